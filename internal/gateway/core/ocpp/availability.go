@@ -128,9 +128,11 @@ func (s *Session) recordUpstreamAvailability(request, reply Frame) {
 	}
 	target := parseUpstreamTarget(request)
 	outlets := target.selectOutlets(&s.station)
+	// In OCPP 2.0.1, an EVSE keeps its own availability through a change of the station's.
+	isSeparate := target.isOneConnector || s.config.Version == Version201 && target.outletID <= 0
 	for index := range outlets {
 		o := &outlets[index]
-		if o.isInoperative = o.isInoperative && !target.isOperative; !target.isOneConnector {
+		if o.isInoperative = o.isInoperative && !target.isOperative; !isSeparate || o == &s.station.outlets[0] {
 			o.isDisabledByUpstream = !target.isOperative
 		}
 	}

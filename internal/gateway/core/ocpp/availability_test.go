@@ -129,3 +129,15 @@ func TestVehicleAtTheSecondConnectorKeepsItsDemandAfterAReconnect(t *testing.T) 
 	h.receive(status, "Available")
 	require.Equal(t, chargerpb.OcppDemand_OCPP_DEMAND_NONE, h.status.Ocpp.Demand)
 }
+
+func TestEVSEIsEnabledAgainWhileTheCSMSHasDisabledItsStation(t *testing.T) {
+	h := newScriptedHarness(t, ocpp.Version201)
+	h.refusesTransactions, h.handover.DisabledOutletIds = true, []int32{1}
+	h.reconnectProxy(20)
+	h.trackAvailability()
+	h.callFromUpstream("ChangeAvailability", `{"operationalStatus":"Inoperative"}`)
+	h.refusesTransactions, h.sent = false, nil
+	h.sendGrant(20, 6)
+	h.advance(6 * time.Second)
+	require.JSONEq(t, `{"evse":{"id":1},"operationalStatus":"Operative"}`, joinPayloads(selectCalls(h.sent, "ChangeAvailability")))
+}
