@@ -36,7 +36,7 @@ func (codec) Marshal(value any) (mem.BufferSlice, error) {
 	}
 	pool := mem.DefaultBufferPool()
 	if reserved, isReserved := value.(*reservedResponse); isReserved {
-		pool = reserved
+		pool = reserved.reservation
 	}
 	buffer := pool.Get(size)
 	if _, err := message.MarshalToSizedBufferVT(*buffer); err != nil {

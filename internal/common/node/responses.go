@@ -22,19 +22,25 @@ const (
 
 type reservationKey struct{}
 
-// reservedResponse is a response that holds a part of the budget. It is also the pool of
-// its own buffer, which is how it learns that gRPC has sent it.
+// reservedResponse is separate from its reservation, which the call's context keeps in memory
+// long after the response is encoded.
 type reservedResponse struct {
 	vtMessage
+	reservation *reservation
+}
+
+// reservation holds a part of the budget. It is also the pool of its response's buffer, which
+// is how it learns that gRPC has sent it.
+type reservation struct {
 	budget  *semaphore.Weighted
 	release func()
 }
 
-func (r *reservedResponse) Get(length int) *[]byte {
+func (r *reservation) Get(length int) *[]byte {
 	return mem.DefaultBufferPool().Get(length)
 }
 
-func (r *reservedResponse) Put(buffer *[]byte) {
+func (r *reservation) Put(buffer *[]byte) {
 	mem.DefaultBufferPool().Put(buffer)
 	r.release()
 }
@@ -43,7 +49,7 @@ func (r *reservedResponse) Put(buffer *[]byte) {
 // after the handler has returned, and keeps the buffer until the client has read it. A unary
 // handler may call it once.
 func ReserveResponse(ctx context.Context, sizeBytes int) error {
-	reserved, isUnaryCall := ctx.Value(reservationKey{}).(*reservedResponse)
+	reserved, isUnaryCall := ctx.Value(reservationKey{}).(*reservation)
 	if !isUnaryCall || sizeBytes < minReservedBytes {
 		return nil
 	}
@@ -59,12 +65,11 @@ func ReserveResponse(ctx context.Context, sizeBytes int) error {
 func newResponseInterceptor() grpc.UnaryServerInterceptor {
 	budget := semaphore.NewWeighted(responseBudgetBytes)
 	return func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-		reserved := &reservedResponse{budget: budget}
+		reserved := &reservation{budget: budget}
 		response, err := handler(context.WithValue(ctx, reservationKey{}, reserved), request)
 		if err != nil || reserved.release == nil {
 			return response, err
 		}
-		reserved.vtMessage = response.(vtMessage)
-		return reserved, nil
+		return &reservedResponse{response.(vtMessage), reserved}, nil
 	}
 }

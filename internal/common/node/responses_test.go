@@ -2,9 +2,11 @@ package node
 
 import (
 	"context"
+	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
+	"weak"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -38,4 +40,19 @@ func TestResponseHoldsItsBudgetUntilItsBufferIsFreed(t *testing.T) {
 		_, err = respond(responseBudgetBytes)
 		assert.NoError(t, err, "after a response that was never sent")
 	})
+}
+
+func TestContextOfACallDoesNotRetainItsResponse(t *testing.T) {
+	contexts := make(chan context.Context, 1)
+	var reference weak.Pointer[wire.Fragment]
+	_, err := newResponseInterceptor()(t.Context(), nil, nil, func(ctx context.Context, _ any) (any, error) {
+		response := &wire.Fragment{}
+		contexts <- ctx
+		reference = weak.Make(response)
+		return response, ReserveResponse(ctx, minReservedBytes)
+	})
+	require.NoError(t, err)
+	runtime.GC()
+	assert.Nil(t, reference.Value())
+	runtime.KeepAlive(contexts)
 }
