@@ -72,6 +72,9 @@ type Progress struct {
 	drawsNothing bool
 	// unconditionalGrant is the latest grant that does not require an idle charger.
 	unconditionalGrant *chargerpb.Grant
+	// mayBeSlow is set for a vehicle that the predecessor had paused, until its charger has applied a grant promptly.
+	// Its slowness may be why it was paused, and taking it for fast would stop another vehicle in its favor (P8).
+	mayBeSlow bool
 	// answerTime is how long the charger has lately taken to put a frame in force.
 	answerTime time.Duration
 	// isAnswerTimeUncertain is set if it was measured across a resend, and so may include a loss.
@@ -116,6 +119,7 @@ func newProgress(depot *Depot, now unit.Instant, index int, charger *authority.C
 	p := Progress{Index: index, Authority: charger, state: Silent, Demand: stored.Demand, GrantedAmps: stored.TargetAmps, depot: depot, heardAt: now, repliedAt: unit.DistantPast}
 	p.stopAwaiting()
 	if stored.IsResponsive {
+		p.mayBeSlow = stored.Demand.MaxAmps > 0 && stored.TargetAmps == 0
 		// The charger keeps its share while it has time to reach this owner, so a takeover changes no target.
 		p.state = Awaiting
 		p.awaitedSince, p.urgentSince, p.repeatedAt = now, now, now
@@ -143,7 +147,7 @@ func (p *Progress) getConfig() *layout.Charger {
 // IsFast reports whether the charger can follow grants that last a few seconds, as those under a reading do.
 func (p *Progress) IsFast() bool {
 	config := p.getConfig()
-	return config.OCPP == nil && config.Settle == 0 && p.usualAnswerTime <= p.depot.Config.AcknowledgementTimeout
+	return config.OCPP == nil && config.Settle == 0 && !p.mayBeSlow && p.usualAnswerTime <= p.depot.Config.AcknowledgementTimeout
 }
 
 // IsStoppedForDrain reports whether a draining charger whose exposure never falls has stopped as far as it can.
@@ -272,7 +276,9 @@ func (p *Progress) recordAcknowledgement(now unit.Instant, sequence, latestSeque
 	if !p.IsAwaiting() || sequence < p.awaitedSequence {
 		return false
 	}
-	if p.recordAnswer(now); sequence >= latestSequence {
+	p.recordAnswer(now)
+	p.mayBeSlow = p.mayBeSlow && (sequence == 0 || p.IsSlow())
+	if sequence >= latestSequence {
 		p.stopAwaiting()
 	} else {
 		p.state, p.awaitedSince, p.awaitedSequence = Awaiting, issuedAt, latestSequence
