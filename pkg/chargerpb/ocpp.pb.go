@@ -439,6 +439,8 @@ type OcppStatus struct {
 	AwaitsBootAcceptance bool `protobuf:"varint,15,opt,name=awaits_boot_acceptance,json=awaitsBootAcceptance,proto3" json:"awaits_boot_acceptance,omitempty"`
 	// The latest reading followed a boot, and no grant has been accepted since that boot.
 	HasRebooted bool `protobuf:"varint,16,opt,name=has_rebooted,json=hasRebooted,proto3" json:"has_rebooted,omitempty"`
+	// The charger did not know the guard when that was renewed. The next setup clears this.
+	HasLostGuard bool `protobuf:"varint,50,opt,name=has_lost_guard,json=hasLostGuard,proto3" json:"has_lost_guard,omitempty"`
 	// No grant has been accepted since the latest reading was requested.
 	IsReadingCurrent bool `protobuf:"varint,17,opt,name=is_reading_current,json=isReadingCurrent,proto3" json:"is_reading_current,omitempty"`
 	// The lowest limit in the latest reading. At most one is set.
@@ -607,6 +609,13 @@ func (x *OcppStatus) GetAwaitsBootAcceptance() bool {
 func (x *OcppStatus) GetHasRebooted() bool {
 	if x != nil {
 		return x.HasRebooted
+	}
+	return false
+}
+
+func (x *OcppStatus) GetHasLostGuard() bool {
+	if x != nil {
+		return x.HasLostGuard
 	}
 	return false
 }
@@ -1387,7 +1396,7 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x0fconnector_count\x18\x05 \x01(\x05R\x0econnectorCount\x12\x1f\n" +
 	"\vphase_count\x18\x06 \x01(\x05R\n" +
 	"phaseCount\x12\x18\n" +
-	"\avoltage\x18\a \x01(\x05R\avoltage\"\xc5\n" +
+	"\avoltage\x18\a \x01(\x05R\avoltage\"\xeb\n" +
 	"\n" +
 	"\n" +
 	"OcppStatus\x12\x18\n" +
@@ -1410,7 +1419,8 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\n" +
 	"expires_at\x18\x0e \x01(\x03R\texpiresAt\x124\n" +
 	"\x16awaits_boot_acceptance\x18\x0f \x01(\bR\x14awaitsBootAcceptance\x12!\n" +
-	"\fhas_rebooted\x18\x10 \x01(\bR\vhasRebooted\x12,\n" +
+	"\fhas_rebooted\x18\x10 \x01(\bR\vhasRebooted\x12$\n" +
+	"\x0ehas_lost_guard\x182 \x01(\bR\fhasLostGuard\x12,\n" +
 	"\x12is_reading_current\x18\x11 \x01(\bR\x10isReadingCurrent\x12*\n" +
 	"\x0escheduled_amps\x18\x12 \x01(\x05H\x01R\rscheduledAmps\x88\x01\x01\x12,\n" +
 	"\x0fscheduled_watts\x18\x13 \x01(\x05H\x02R\x0escheduledWatts\x88\x01\x01\x12$\n" +

@@ -106,6 +106,7 @@ func (m *OcppStatus) CloneVT() *OcppStatus {
 	r.ExpiresAt = m.ExpiresAt
 	r.AwaitsBootAcceptance = m.AwaitsBootAcceptance
 	r.HasRebooted = m.HasRebooted
+	r.HasLostGuard = m.HasLostGuard
 	r.IsReadingCurrent = m.IsReadingCurrent
 	r.IsClockStuck = m.IsClockStuck
 	r.SetupFailure = m.SetupFailure
@@ -568,6 +569,9 @@ func (this *OcppStatus) EqualVT(that *OcppStatus) bool {
 		return false
 	}
 	if this.ProvenAgeMicros != that.ProvenAgeMicros {
+		return false
+	}
+	if this.HasLostGuard != that.HasLostGuard {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1181,6 +1185,18 @@ func (m *OcppStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasLostGuard {
+		i--
+		if m.HasLostGuard {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.ProvenAgeMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProvenAgeMicros))
@@ -2281,6 +2297,9 @@ func (m *OcppStatus) SizeVT() (n int) {
 	}
 	if m.ProvenAgeMicros != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProvenAgeMicros))
+	}
+	if m.HasLostGuard {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3803,6 +3822,26 @@ func (m *OcppStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLostGuard", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLostGuard = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -4,6 +4,7 @@ const (
 	ocppAuthorityFile = "internal/controller/core/authority/ocpp.go"
 	ocppMachineFile   = "internal/controller/core/delivery/ocpp.go"
 	ocppGrantsFile    = "internal/controller/core/delivery/ocpp_grants.go"
+	ocppProfilesFile  = "internal/controller/core/delivery/ocpp_profiles.go"
 	ocppTrustFile     = "internal/controller/core/delivery/ocpp_trust.go"
 	sessionBootFile   = "internal/gateway/core/ocpp/boot.go"
 	ocppAdmissionFile = "internal/controller/core/delivery/ocpp_admission.go"
@@ -75,7 +76,7 @@ var ocppMutations = []mutation{
 		{ocppTrustFile, " && o.Authority.IsDeviceStateStored()", ""},
 	}},
 	{"O9 a new guard restores trust after a loss of profiles", []edit{
-		{ocppTrustFile, "a.RecordOverdraw(now, 0)\n\t\t\to.requireSetup", "o.requireSetup"},
+		{ocppProfilesFile, "o.Authority.RecordOverdraw(now, 0)\n\to.requireSetup", "o.requireSetup"},
 	}},
 	{"O10 expiry frees current without a clock reading", []edit{
 		{ocppMachineFile, "o.clockMissingAt = now", ""},

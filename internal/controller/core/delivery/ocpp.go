@@ -118,6 +118,7 @@ func (o *ocpp) HandleStatus(now unit.Instant, route Route, status *chargerpb.Sta
 	if previous == nil || status.Ocpp.ReadingCount != previous.Ocpp.ReadingCount {
 		o.addAnchor(now)
 		o.wasIdleAtReading = !o.hasTransaction()
+		o.checkSuspectedLoss(now)
 		// One Status may merge a reading during a transaction with that transaction's end.
 		if isVacant(previous) && isVacant(status) {
 			o.checkVacantReading()
@@ -152,7 +153,7 @@ func (o *ocpp) startConnection(now unit.Instant, status *chargerpb.Status) {
 	o.needsGuard = o.needsGuard || o.hasLostProfiles()
 	o.energyBaseWh = o.Demand.EnergyWh - status.SessionEnergyWh
 	o.limitMismatch = nil
-	o.showsWrongLimit = false
+	o.showsWrongLimit, o.showsStationLimit = false, false
 	// The last connection may have been dead for long, and an earlier owner have cut the limit since (O5).
 	if !o.isOwn(o.accepted.GetEpoch()) {
 		o.accepted = nil
@@ -178,6 +179,10 @@ func (o *ocpp) hasAcceptedLatest() bool {
 // notifyGateway sends a frame that awaits no answer. A later Status shows whether it is still needed.
 func (o *ocpp) notifyGateway(route Route, frame *chargerpb.Downlink) {
 	o.depot.Deliveries = append(o.depot.Deliveries, Delivery{route, o.getConfig().ID, wire.Lane_LANE_CUT, frame, true})
+}
+
+func (o *ocpp) requestReading() {
+	o.notifyGateway(o.route, &chargerpb.Downlink{Fence: &chargerpb.Fence{Epoch: uint64(o.Authority.GetEpoch())}})
 }
 
 // isOutdated reports whether status was overtaken, or is of an earlier connection. No safety rule depends
@@ -285,6 +290,10 @@ func (o *ocpp) getKnownAmps(now unit.Instant) unit.Amps {
 func (o *ocpp) Advance(now unit.Instant) (needsService bool) {
 	defer o.updateDeadline()
 	o.acceptBoot()
+	if now >= o.getLossCheckTime() {
+		o.suspectedLoss.isReadingRequested = true
+		o.requestReading()
+	}
 	if now >= o.retryAt {
 		o.retryAt, o.needsGrant = unit.DistantFuture, true
 	}
@@ -305,7 +314,7 @@ func (o *ocpp) getProbeTime() unit.Instant {
 }
 
 func (o *ocpp) updateDeadline() {
-	o.Deadline = min(o.getDeadline(), o.getProbeTime(), o.retryAt)
+	o.Deadline = min(o.getDeadline(), o.getProbeTime(), o.retryAt, o.getLossCheckTime())
 	if o.needsGrant && o.IsConnected || o.bootAcceptance != nil {
 		o.Deadline = unit.DistantPast
 	}

@@ -62,7 +62,7 @@ func (o *ocpp) listWarnings() (warnings []string) {
 		warnings = append(warnings, "does not show its clock in GetCompositeSchedule, so the end of its lease frees no current")
 	}
 	if reported.GetLacksClock() && reported.ScheduledAmps == nil && reported.ScheduledWatts == nil && o.Authority.IsConfigured() {
-		warnings = append(warnings, "does not show its limit in GetCompositeSchedule, so only its meter would show a loss of its profiles")
+		warnings = append(warnings, "does not show its limit in GetCompositeSchedule, so only its meter would show a loss of its profiles between reboots")
 	}
 	if amps, isShown := o.getShownLimit(); isShown && amps == 0 && o.status.LimitAmps > 0 && reported.ExpiresAt > o.status.Clock {
 		warnings = append(warnings, "shows 0 A in GetCompositeSchedule under a higher limit, so its clock or another profile may stop the vehicle")

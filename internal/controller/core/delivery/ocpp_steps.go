@@ -135,7 +135,7 @@ func (o *ocpp) awaitsNewReading(now unit.Instant) bool {
 	}
 	if !o.hasRequestedReading {
 		o.hasRequestedReading = true
-		o.notifyGateway(o.route, &chargerpb.Downlink{Fence: &chargerpb.Fence{Epoch: uint64(o.Authority.GetEpoch())}})
+		o.requestReading()
 	}
 	return true
 }

@@ -45,18 +45,12 @@ type ocppTrust struct {
 	limitMismatch *limitMismatch
 	// showsWrongLimit is set if a rewritten profile has not lowered the limit in this connection's readings.
 	showsWrongLimit bool
+	// showsStationLimit is set if those readings have the sum of the connectors' limits, and not the limit of one.
+	showsStationLimit bool
+	// suspectedLoss is nil unless a transaction's start may yet explain a limitMismatch.
+	suspectedLoss *suspectedLoss
 	// wasIdleAtReading is set if no transaction was known to run when the latest reading arrived.
 	wasIdleAtReading bool
-}
-
-// limitMismatch is a reading with a higher limit than any that the charger was sent.
-type limitMismatch struct {
-	shownAmps unit.Amps
-	// sequence is that of the latest grant before the reading.
-	sequence      unit.Sequence
-	anchorSeconds int64
-	wasConfigured bool
-	wasIdle       bool
 }
 
 // loadDeviceState starts from what earlier owners have stored.
@@ -284,75 +278,6 @@ func (o *ocpp) hasUndeclaredConnector() bool {
 // hasLostProfiles is true until an admin's reset.
 func (o *ocpp) hasLostProfiles() bool {
 	return o.deviceState.HasLostProfiles && o.Authority.IsOverdrawing()
-}
-
-// checkProfiles compares the limit in the latest reading with those that were sent (O9). Many
-// models compute that limit wrongly, so it proves a loss only if rewriting the lease corrects it.
-func (o *ocpp) checkProfiles(now unit.Instant) {
-	a, config := o.Authority, o.getConfig()
-	shownAmps, isShown := o.getShownLimit()
-	wasConfigured, acceptedAmps := a.IsConfigured(), unit.Amps(o.status.LimitAmps)
-	isExcessive := isShown && shownAmps > max(acceptedAmps, min(a.GetAccount().GetExposure(), o.getDrawBound(now)))
-	if o.status.Ocpp.HasRebooted && (!isShown || isExcessive || shownAmps >= config.HardwareMaxAmps) {
-		// The guard follows a grant, and a takeover before the next one would forget it.
-		o.needsGrant = o.needsGrant || !o.needsGuard
-		o.needsGuard = true
-	}
-	switch mismatch := o.limitMismatch; {
-	case mismatch == nil:
-		if isExcessive && !o.showsWrongLimit && (wasConfigured || o.IsUncontrolled) {
-			o.limitMismatch = &limitMismatch{shownAmps, o.lease.sequence, o.status.Ocpp.Anchor, wasConfigured, o.wasIdleAtReading}
-			o.needsGrant = true
-			o.needsGuard = true
-		}
-	case o.isOwn(o.status.Epoch) && unit.Sequence(o.status.Sequence) > mismatch.sequence && o.status.Ocpp.IsReadingCurrent:
-		o.limitMismatch, o.showsWrongLimit = nil, !isShown || shownAmps > acceptedAmps
-		// A reading that was long delayed may show a lease that the ledger had released by its arrival.
-		wasRecent := time.Duration(o.status.Ocpp.Anchor-mismatch.anchorSeconds)*time.Second < getClockMargin(config)
-		// Some models show their maximum until a transaction starts, and report that start after the next reading.
-		mayHaveStarted := mismatch.wasIdle && o.Demand.MaxAmps > 0 && !o.deviceState.ShowsLimitWhileVacant
-		if !o.showsWrongLimit && wasRecent && !mayHaveStarted && shownAmps < mismatch.shownAmps && mismatch.wasConfigured {
-			// It may do so again while it is cut off, so a new guard does not restore its trust.
-			a.RecordOverdraw(now, 0)
-			o.requireSetup(now)
-			o.deviceState.HasLostProfiles = true
-			o.storeDeviceState()
-		}
-	}
-}
-
-// checkVacantReading follows a reading without a vehicle. It learns whether the model shows its limit outside a transaction.
-func (o *ocpp) checkVacantReading() {
-	shownAmps, isShown := o.getShownLimit()
-	acceptedAmps := unit.Amps(o.status.LimitAmps)
-	if !isShown || o.status.Sequence == 0 || acceptedAmps >= o.getConfig().MaxAmps {
-		return
-	}
-	if showsLimit := shownAmps <= acceptedAmps; showsLimit != o.deviceState.ShowsLimitWhileVacant {
-		o.deviceState.ShowsLimitWhileVacant = showsLimit
-		o.storeDeviceState()
-	}
-}
-
-func isVacant(status *chargerpb.Status) bool {
-	return status.GetOcpp().GetDemand() == chargerpb.OcppDemand_OCPP_DEMAND_NONE
-}
-
-// hasTransaction also counts a transaction of the last connection, which this one may not have reported yet.
-func (o *ocpp) hasTransaction() bool {
-	return o.status.Ocpp.Activity == chargerpb.OcppActivity_OCPP_ACTIVITY_RUNNING || len(o.handover.GetRunning()) > 0
-}
-
-// getShownLimit returns false if the latest reading has no limit in the unit of the profiles, or is outdated.
-func (o *ocpp) getShownLimit() (amps unit.Amps, isShown bool) {
-	reported := o.status.GetOcpp()
-	if !reported.GetIsReadingCurrent() {
-		return 0, false
-	}
-	if o.encoding.MilliwattsPerAmp == 0 {
-		return unit.Amps(reported.GetScheduledAmps()), reported.ScheduledAmps != nil
-	}
-	return unit.Amps(int64(reported.GetScheduledWatts()) * 1000 / o.encoding.MilliwattsPerAmp), reported.ScheduledWatts != nil
 }
 
 // hasUnusableClock reports whether the charger's clock ends each lease before its renewal, or is unset.

@@ -315,8 +315,11 @@ func parseCompositeSchedule(reply Frame) (parsed compositeSchedule) {
 	}
 	limit := math.Inf(1)
 	readPeriod := func(p *period) {
-		if value, isNumber := p.Limit.parseNumber(); isNumber && value >= 0 {
+		switch value, isNumber := p.Limit.parseNumber(); {
+		case isNumber && value >= 0:
 			limit = min(limit, value)
+		case isNumber: // MicroOcpp shows -1 if no profile applies.
+			limit = min(limit, math.MaxInt32)
 		}
 	}
 	result := struct {

@@ -30,6 +30,8 @@ type grantState struct {
 	guardFailure string
 	// isGuardUnconfirmed is set from a write of the guard until its reply, which may never arrive.
 	isGuardUnconfirmed bool
+	// hasLostGuard is as in an OcppStatus.
+	hasLostGuard bool
 	// holdsTransactionDefault is set if that is the purpose of the latest accepted profile.
 	holdsTransactionDefault bool
 	// hasInterruptedLease is set once a setup has cleared a lease above 0 A.
@@ -189,6 +191,7 @@ func (s *Session) recordAcceptance(now, sentAt time.Time, grant *chargerpb.Grant
 		s.clock.readingDueAt = now
 	}
 	if grant.Ocpp.IsSetup && g.highest.Ocpp.IsSetup && grant.Ocpp.Encoding.UsesTransactionDefault == g.encoding.UsesTransactionDefault {
+		g.hasLostGuard = false
 		s.startSetup(now, form)
 	} else if grant.Ocpp.NeedsGuard && grant == g.highest {
 		s.renewGuard()

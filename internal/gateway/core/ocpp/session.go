@@ -253,6 +253,7 @@ func (s *Session) buildStatus(now time.Time) *chargerpb.Status {
 			SetupFailure:         s.setup.failure,
 			AwaitsBootAcceptance: s.boot.awaitsOwner,
 			HasRebooted:          s.boot.phase == bootRead,
+			HasLostGuard:         s.grants.hasLostGuard,
 			IsReadingCurrent:     s.clock.acceptedBefore == accepted,
 			ScheduledAmps:        s.clock.schedule.amps,
 			ScheduledWatts:       s.clock.schedule.watts,

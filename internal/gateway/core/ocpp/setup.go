@@ -186,7 +186,25 @@ func (s *Session) writeGuard(mayRetry bool, next func(now time.Time)) {
 
 // renewGuard writes the guard directly after an accepted lease, which limits the charger if the write fails.
 func (s *Session) renewGuard() {
+	if shown := s.clock.schedule; shown.amps == nil && shown.watts == nil && s.grants.accepted.Ocpp.RequiresGuard && !s.grants.mayLackGuard() {
+		s.calls.urgent = append(s.calls.urgent, s.newGuardCheckCall())
+	}
 	s.calls.urgent = append(s.calls.urgent, s.newGuardCall(func(time.Time) {}))
+}
+
+// newGuardCheckCall clears the guard. At a charger that shows no limit, only the reply to that can prove a loss of its profiles (O9).
+func (s *Session) newGuardCheckCall() *call {
+	check := s.newClearCall(s.selectLevel(guardLevel))
+	check.kind, check.prepare = profileCall, s.markGuardUnconfirmed
+	check.handleReply = func(_ time.Time, reply Frame) {
+		s.grants.hasLostGuard, s.isStatusDue = s.grants.hasLostGuard || reply.GetStatus() == "Unknown", true
+	}
+	return check
+}
+
+func (s *Session) markGuardUnconfirmed(time.Time) bool {
+	s.grants.isGuardUnconfirmed, s.isStatusDue = true, true
+	return true
 }
 
 // newGuardRepairCall precedes grant at a charger whose lease may be its only profile. A failed
@@ -208,11 +226,7 @@ func (s *Session) newGuardRepairCall(grant *chargerpb.Grant) *call {
 
 func (s *Session) newGuardCall(next func(now time.Time)) *call {
 	payload := newGuardProfile().Encode(s.config.Version, s.grants.encoding)
-	markUnconfirmed := func(time.Time) bool {
-		s.grants.isGuardUnconfirmed, s.isStatusDue = true, true
-		return true
-	}
-	return &call{kind: profileCall, action: setProfileAction, payload: payload, prepare: markUnconfirmed, handleReply: func(now time.Time, reply Frame) {
+	return &call{kind: profileCall, action: setProfileAction, payload: payload, prepare: s.markGuardUnconfirmed, handleReply: func(now time.Time, reply Frame) {
 		failure := ""
 		if !reply.IsAccepted() {
 			failure = fmt.Sprintf("it rejects the guard profile (%s: %s)", setProfileAction, reply.GetStatus())

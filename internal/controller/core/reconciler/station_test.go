@@ -1,0 +1,127 @@
+package reconciler_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+// newStationFixture has an OCPP charger with model for each id, of which only the first has a vehicle.
+func newStationFixture(t *testing.T, ratingAmps int32, model topology.OCPPModel, ids ...string) *fixture {
+	f := newEmptyFixture(t, slacklessConfig, ratingAmps)
+	for index, id := range ids {
+		f.addCharger(id)
+		f.devices[id].dropsUplink, f.devices[id].dropsDownlink = true, true
+		f.depot.Chargers[index] = wire.EncodeDepot(&topology.Depot{Chargers: []topology.Charger{{
+			ID: id, Circuit: "main", MaxAmps: 64, MinAmps: new(int32(12)), Protocol: topology.ProtocolOCPP, OCPP: &model,
+		}}}).Chargers[0]
+	}
+	f.devices[ids[0]].demand.MaxAmps = 64
+	f.takeOver()
+	return f
+}
+
+// runStations is run with gateways that report each charger's acceptance of its latest grant, and a new reading.
+func (f *fixture) runStations(duration time.Duration) {
+	for end := f.now.Add(duration); f.now < end; f.run(200 * time.Millisecond) {
+		for _, id := range f.listIDs() {
+			d, grant, clock := f.devices[id], f.getLatestGrant(id), f.readStoreClock()
+			status := &chargerpb.Status{
+				BootId: 1, Clock: int64(clock), Epoch: grant.GetEpoch(), Sequence: grant.GetSequence(), LimitAmps: grant.GetLimitAmps(),
+				Ocpp: &chargerpb.OcppStatus{
+					ReadingCount: uint64(clock), Anchor: clock.ToTime().Unix(), ExpiresAt: grant.GetExpiresAt(), IsReadingCurrent: true,
+					IsSetUp: grant != nil, Demand: chargerpb.OcppDemand_OCPP_DEMAND_NONE,
+				},
+			}
+			if d.demand.MaxAmps > 0 {
+				status.Ocpp.Demand, status.Ocpp.Activity = chargerpb.OcppDemand_OCPP_DEMAND_MAXIMUM, chargerpb.OcppActivity_OCPP_ACTIVITY_RUNNING
+			}
+			if d.changeStatus != nil {
+				d.changeStatus(status)
+			}
+			f.owner.HandleStatus(f.now, d.handle, d.route, status)
+		}
+	}
+}
+
+func TestOnlyVehicleAmongUncontrolledChargersGetsItsTarget(t *testing.T) {
+	f := newStationFixture(t, 200, topology.OCPPModel{}, "a", "b", "c")
+	f.putCap("operator", 100)
+	f.runStations(time.Minute)
+	require.EqualValues(t, 64, f.getLatestGrant("a").LimitAmps)
+}
+
+func TestVehicleThatUsesItsConnectorsPartKeepsTheStationsLimit(t *testing.T) {
+	f := newStationFixture(t, 200, topology.OCPPModel{Trust: topology.TrustLeased, Connectors: 2}, "a")
+	vehicleAmps := int32(0)
+	f.devices["a"].changeStatus = func(status *chargerpb.Status) {
+		status.Ocpp.MeasuredAmps, status.Ocpp.MeasuredAt = new(min(status.LimitAmps/2, vehicleAmps)), status.Clock
+	}
+	for _, test := range []struct{ vehicleAmps, expectedAmps int32 }{{32, 64}, {10, 24}, {32, 64}} {
+		vehicleAmps = test.vehicleAmps
+		f.runStations(3 * time.Minute)
+		require.Equal(t, test.expectedAmps, f.getLatestGrant("a").LimitAmps)
+	}
+}
+
+func TestLimitInWattsFollowsAChangeOfPhases(t *testing.T) {
+	for _, previousMask := range []uint32{7, 2} {
+		t.Run(fmt.Sprint(previousMask), func(t *testing.T) {
+			f := newStationFixture(t, 200, topology.OCPPModel{Trust: topology.TrustLeased, Unit: topology.UnitWatts}, "a")
+			f.depot.Chargers[0].PhaseMask = previousMask
+			f.putTopology()
+			f.takeOver()
+			f.runStations(time.Minute)
+			f.depot.Chargers[0].PhaseMask = 1
+			if f.putTopology(); previousMask == 2 {
+				f.takeOver() // The successor finds a charger that drains on all phases.
+			}
+			f.runStations(10 * time.Minute)
+			require.EqualValues(t, 64, f.getLatestGrant("a").LimitAmps)
+			require.EqualValues(t, 230*900*90/100, f.getLatestGrant("a").Ocpp.Encoding.MilliwattsPerAmp)
+		})
+	}
+}
+
+func TestLossOfProfilesIsProvenInEveryFormOfAReading(t *testing.T) {
+	showAmps := func(divisor int32) func(*chargerpb.OcppStatus, int32) {
+		return func(status *chargerpb.OcppStatus, amps int32) { status.ScheduledAmps = new(amps / divisor) }
+	}
+	for name, test := range map[string]struct {
+		model     topology.OCPPModel
+		showLimit func(status *chargerpb.OcppStatus, amps int32)
+	}{
+		"of one connector":  {topology.OCPPModel{Connectors: 2}, showAmps(2)},
+		"of the station":    {topology.OCPPModel{Connectors: 2}, showAmps(1)},
+		"amperes for watts": {topology.OCPPModel{Unit: topology.UnitWatts}, showAmps(1)},
+		"watts for amperes": {topology.OCPPModel{}, func(status *chargerpb.OcppStatus, amps int32) { status.ScheduledWatts = new(amps * 690) }},
+		"none":              {topology.OCPPModel{}, func(status *chargerpb.OcppStatus, amps int32) { status.HasLostGuard = amps == 64 }},
+		"before a transaction": {topology.OCPPModel{}, func(status *chargerpb.OcppStatus, amps int32) {
+			status.ScheduledAmps, status.Activity = &amps, chargerpb.OcppActivity_OCPP_ACTIVITY_IDLE
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			test.model.Trust = topology.TrustLeased
+			f := newStationFixture(t, 200, test.model, "a")
+			f.putCap("operator", 40)
+			var lostSequence uint64
+			f.devices["a"].changeStatus = func(status *chargerpb.Status) {
+				if test.showLimit(status.Ocpp, status.LimitAmps); lostSequence != 0 && status.Sequence == lostSequence {
+					test.showLimit(status.Ocpp, 64)
+				}
+			}
+			f.runStations(time.Minute)
+			require.False(t, f.getRecord(0).IsOverdrawing)
+			require.Empty(t, f.getReport("a").Warning)
+			lostSequence = f.getLatestGrant("a").Sequence
+			f.runStations(5 * time.Second)
+			require.True(t, f.getRecord(0).IsOverdrawing)
+		})
+	}
+}
