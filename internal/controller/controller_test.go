@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -26,8 +27,9 @@ import (
 // fakeStore answers every confirmation and passes on the test's updates. A nil
 // update breaks the stream.
 type fakeStore struct {
-	updates chan *wire.SessionUpdate
-	opens   chan *wire.SessionOpen
+	updates       chan *wire.SessionUpdate
+	opens         chan *wire.SessionOpen
+	dropsRequests atomic.Bool
 }
 
 type fakeStream struct {
@@ -41,6 +43,9 @@ func (s *fakeStore) OpenSession(ctx context.Context) (storeclient.SessionStream,
 }
 
 func (s *fakeStream) Send(request *wire.SessionRequest) error {
+	if s.dropsRequests.Load() {
+		return nil
+	}
 	if request.Open != nil {
 		s.opens <- request.Open
 	}
@@ -218,4 +223,22 @@ func TestTheOutboxOfAStuckGatewayHoldsOneFramePerConnection(t *testing.T) {
 	require.Len(t, deliveries, 2)
 	require.Equal(t, uint64(999), deliveries[0].Frame.Grant.Sequence, "the cut lane goes first")
 	require.Equal(t, uint64(998), deliveries[1].Frame.Grant.Sequence)
+}
+
+func TestOwnerWithoutANewConfirmationReportsNoEnforcement(t *testing.T) {
+	t.Parallel()
+	store, dial := startController(t)
+	assignment, rule := newAssignment("north", 6), &wire.Rule{Id: "cap", Version: 5, Tier: "safety", Scope: &wire.Scope{Depot: "north"}, MaxAmps: new(int32(30))}
+	assignment.PutRules = []*wire.Rule{rule}
+	store.updates <- &wire.SessionUpdate{Revision: 6, Complete: true, Depots: []*wire.DepotUpdate{assignment}}
+	api, request := dial(pki.RoleAPI), &wire.GetEnforcementRequest{Rule: rule, DepotIds: []string{"north"}}
+	require.Eventually(t, func() bool {
+		response, err := api.GetEnforcement(t.Context(), request)
+		return err == nil && len(response.Depots) == 1 && response.Depots[0].Enforced
+	}, time.Minute, 10*time.Millisecond)
+
+	store.dropsRequests.Store(true)
+	response, err := api.GetEnforcement(t.Context(), request)
+	require.NoError(t, err)
+	require.Empty(t, response.Depots)
 }

@@ -75,6 +75,17 @@ func (a *Account) GetFallbackExposure() unit.Amps {
 	return a.fallbackAmps
 }
 
+// GetLastingExposure returns the exposure after all leases have ended and all steps are released that ever will be.
+func (a *Account) GetLastingExposure() unit.Amps {
+	amps := a.floorAmps
+	for index := range a.entries {
+		if e := &a.entries[index]; !e.isSuperseded() {
+			amps = max(amps, e.GetAmpsAt(Breakpoint{}, unit.DistantFuture-1))
+		}
+	}
+	return amps
+}
+
 // GetFloor returns the argument of the latest Ledger.SetFloor.
 func (a *Account) GetFloor() unit.Amps {
 	return a.floorAmps

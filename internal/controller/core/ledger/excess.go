@@ -219,14 +219,25 @@ func (v *View) HasUnreleasedSteps(counter int32) bool {
 // RatingDependsOnSteps reports whether a circuit's counter fits its rating after the readings only if its unreleased
 // steps have been taken. An undetected jump of the store's clock may have made them pass, so status must not rely on them.
 func (v *View) RatingDependsOnSteps(counter int32) bool {
+	return v.HasUnreleasedSteps(counter) && v.computeWorstCaseWithoutSteps(counter).getAmps() > v.layout.Circuits[v.layout.GetCircuit(counter)].RatingAmps
+}
+
+// ComputeExcessWithoutSteps returns how far the chargers on a counter exceed capAmps, beside the readings or after
+// them, if they have taken none of their unreleased steps. It returns 0 for a counter without such steps.
+func (v *View) ComputeExcessWithoutSteps(counter int32, capAmps unit.Amps) unit.Amps {
 	if !v.HasUnreleasedSteps(counter) {
-		return false
+		return 0
 	}
-	worstCaseAmps := v.worstBaseLoad.Get(counter)
+	present, later := load{chargerAmps: v.GetReserved(counter), baseLoadAmps: v.baseLoad.Get(counter)}, v.computeWorstCaseWithoutSteps(counter)
+	return max(present.subtractCap(capAmps).ChargerAmps, later.subtractCap(capAmps).ChargerAmps)
+}
+
+func (v *View) computeWorstCaseWithoutSteps(counter int32) load {
+	worstCase := load{baseLoadAmps: v.worstBaseLoad.Get(counter)}
 	for charger := range v.layout.IterateChargers(counter) {
-		worstCaseAmps += v.accounts[charger].GetExposureAt(ReadingsEnd)
+		worstCase.chargerAmps += v.accounts[charger].GetExposureAt(ReadingsEnd)
 	}
-	return worstCaseAmps > v.layout.Circuits[v.layout.GetCircuit(counter)].RatingAmps
+	return worstCase
 }
 
 // GetBound returns the most that the chargers on a counter really draw.

@@ -44,8 +44,21 @@ func (r *Reconciler) newDemandModel() demandModel {
 		if r.meters.horizon != nil && m.fixed[index] != allocator.NotFixed {
 			m.fixed[index] = min(m.fixed[index], r.getWorstCaseExposure(index))
 		}
+		// The depot holds that current until the charger answers, so no division may promise it to another.
+		if amps := r.getUnreleasableAmps(index); amps > 0 {
+			m.fixed[index], m.loads[index].fixedAmps, m.loads[index].worstCaseAmps = amps, amps, amps
+		}
 	}
 	return m
+}
+
+// getUnreleasableAmps returns the lasting exposure of a silent charger if a total counts that although a lower step has passed, and otherwise 0.
+func (r *Reconciler) getUnreleasableAmps(index int) unit.Amps {
+	account := r.ledger.GetAccount(index)
+	if r.chargers[index].condition != silent || account.GetLastingExposure() <= account.GetSteppedExposure() || !r.hasUnscheduledBudget() {
+		return 0
+	}
+	return account.GetLastingExposure()
 }
 
 func (r *Reconciler) listSilentAmps(getAmps func(*ledger.Account) unit.Amps) []unit.Amps {

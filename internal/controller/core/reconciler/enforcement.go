@@ -27,16 +27,38 @@ func (s *Snapshot) GetEnforcement(rule *wire.Rule) *wire.Enforcement {
 	if active == nil || active.Version != rule.Version {
 		return result
 	}
-	m := s.measureRule(active, present)
-	// Until its first confirmation, a new owner cannot tell which steps of a silent charger have passed.
-	if m.ChargerAmps > 0 && s.storeTime == 0 {
+	// Until its first confirmation, a new owner cannot tell which steps have passed, nor whether a stored sum ceiling rests on one.
+	if !s.isClockKnown {
 		return result
 	}
+	m := s.measureRule(active, present)
 	result.Applied, result.Enforced, result.ExcessAmps = true, m.ChargerAmps == 0, int32(m.ChargerAmps)
 	if result.BaseLoadExcess = s.reportBaseLoadExcess(m); !result.Enforced {
 		result.Blockers = s.findBlockers(s.listExceedingChargers(active, present), func(index int) unit.Amps { return s.chargers[index].excessAmps })
+	} else if !hasStart(active) {
+		s.checkUnreleasedSteps(result, active)
 	}
 	return result
+}
+
+func hasStart(rule *wire.Rule) bool {
+	return rule.StartUnixMicros != nil || rule.Daily != nil
+}
+
+// checkUnreleasedSteps withdraws result.Enforced if the rule holds only by steps that have passed by the store's clock.
+// That clock may have jumped during a takeover, which may break a scheduled cap but no other.
+func (s *Snapshot) checkUnreleasedSteps(result *wire.Enforcement, rule *wire.Rule) {
+	var chargers []int
+	for counter, capAmps := range s.policy.IterateCaps(rule) {
+		if excessAmps := s.ledger.ComputeExcessWithoutSteps(counter, capAmps); excessAmps > 0 {
+			result.Enforced, result.ExcessAmps = false, max(result.ExcessAmps, int32(excessAmps))
+			chargers = slices.AppendSeq(chargers, s.layout.IterateChargers(counter))
+		}
+	}
+	slices.Sort(chargers)
+	result.Blockers = s.findBlockers(slices.Compact(chargers), func(index int) unit.Amps {
+		return s.ledger.GetAccount(index).GetExposure() - s.ledger.GetAccount(index).GetSteppedExposure()
+	})
 }
 
 func (s *Snapshot) reportBaseLoadExcess(m measurement) *wire.BaseLoadExcess {

@@ -110,7 +110,7 @@ func (r *Reconciler) checkPutRule(now unit.Instant, rule *wire.Rule, isNewVersio
 // measureRecentExcess returns the rule's peak from since on, and its start if that has only just passed.
 // The step ceilings then tell a peak after the start from one that a step ended in time.
 func (r *Reconciler) measureRecentExcess(rule *wire.Rule, since unit.Instant) (m measurement, startsAt unit.StoreTime) {
-	if m = r.measureRule(rule, newHistoryPeriod(since)); m.Amps == 0 || rule.StartUnixMicros == nil && rule.Daily == nil {
+	if m = r.measureRule(rule, newHistoryPeriod(since)); m.Amps == 0 || !hasStart(rule) {
 		return m, math.MaxInt64
 	}
 	startsAt, exists := r.schedule.calendar.FindStart(rule, r.clock.GetPassedTime())

@@ -314,3 +314,72 @@ func TestStepFromASlowConfirmationIsTimedAgain(t *testing.T) {
 	f.run(time.Second)
 	f.requireLimits(0)
 }
+
+func TestSettleTimeThatIsRaisedDuringALeaseDelaysItsRelease(t *testing.T) {
+	for _, hasTakeover := range []bool{false, true} {
+		f := newFixture(t, reconciler.DefaultConfig, 32, "a", "b")
+		a := f.devices["a"]
+		a.dropsUplink, a.dropsDownlink = true, true
+		f.run(15 * time.Second)
+		a.config.SettleSeconds = 20
+		if f.putTopology(); hasTakeover {
+			f.takeOver()
+		}
+		f.run(30 * time.Second)
+		f.requireLimits(6, 16)
+		f.run(10 * time.Second)
+		f.requireLimits(6, 26)
+	}
+}
+
+func TestUsageLimitFollowsARaisedMinimum(t *testing.T) {
+	f := newFixture(t, reconciler.DefaultConfig, 100, "a")
+	a := f.devices["a"]
+	a.changeStatus = func(status *chargerpb.Status) { status.MeasuredAmps = new(int32(1)) }
+	f.run(80 * time.Second)
+	f.requireLimits(6)
+	a.demand.MinAmps = 10
+	f.setDemand("a", 32)
+	f.run(time.Second)
+	f.requireLimits(10)
+}
+
+func TestTotalIsEnforcedBesideAFallbackAboveAnInheritedStep(t *testing.T) {
+	f := newFixture(t, reconciler.DefaultConfig, 100, "a", "b")
+	putTotal := func(amps int32) {
+		f.putRule(&wire.Rule{Id: "feeder", Tier: "utility", Scope: &wire.Scope{Fleet: true}, TotalMaxAmps: &amps})
+	}
+	putTotal(64)
+	f.putRule(&wire.Rule{
+		Id: "stop", Tier: "utility", Scope: &wire.Scope{Charger: "a"}, MaxAmps: new(int32(0)), StartUnixMicros: new(int64(f.readStoreClock().Add(10 * time.Second))),
+	})
+	f.run(3 * time.Second)
+	f.devices["a"].dropsUplink, f.devices["a"].dropsDownlink = true, true
+	f.takeOver()
+	f.run(40 * time.Second)
+	putTotal(32)
+	f.run(3 * time.Second)
+	require.True(t, f.read(&wire.Read{Query: &wire.Read_RuleId{RuleId: "feeder"}}).Total.IsEnforced)
+	f.requireLimits(0, 26)
+}
+
+func TestTakeoverGivesNoMeteredCurrentToAPausedSlowCharger(t *testing.T) {
+	f := newEmptyFixture(t, reconciler.DefaultConfig, 24)
+	f.depot.Circuits[0].MaxBaseLoadAmps = 24
+	f.addCharger("a").FallbackAmps = 0
+	f.addCharger("b").FallbackAmps = 0
+	f.devices["a"].SetApplyDelay(5 * time.Second)
+	f.takeOver()
+	f.setDemand("a", 32)
+	f.setDemand("b", 32)
+	f.run(time.Minute)
+	f.saveReading("main", 14, 14, 14)
+	f.run(5 * time.Second)
+	f.requireLimits(0, 10)
+	f.clearLogs()
+	for range 5 {
+		f.takeOver()
+		f.run(17 * time.Second)
+	}
+	require.Equal(t, []int32{10}, f.devices["b"].limits)
+}

@@ -29,10 +29,11 @@ type Snapshot struct {
 	demandModel demandModel
 	budgetIDs   []string
 
-	scheduled schedule.Rules
-	calendar  schedule.Calendar
-	storeTime unit.StoreTime
-	horizons  []*schedule.Horizon
+	scheduled    schedule.Rules
+	calendar     schedule.Calendar
+	storeTime    unit.StoreTime
+	isClockKnown bool
+	horizons     []*schedule.Horizon
 }
 
 type chargerView struct {
@@ -84,6 +85,7 @@ func (r *Reconciler) buildSnapshot(now unit.Instant, summary *wire.DepotSummary)
 		scheduled:     r.schedule.rules.Clone(),
 		calendar:      r.schedule.calendar,
 		storeTime:     r.clock.GetPassedTime(),
+		isClockKnown:  r.clock.IsKnown(),
 	}
 	for index := range r.chargers {
 		progress, account := r.chargers[index].progress, r.ledger.GetAccount(index)

@@ -72,7 +72,9 @@ func (r *Reconciler) allocateFrozen(p *planner, grantable, frozen *policy.Limits
 			p.targets[index] = max(p.targets[index], amps)
 		}
 	}
-	if admitsVehicle && !stopsVehicle && !isUnconfirmed {
+	// A total counts the reserved current, and would otherwise stay exceeded.
+	holdsTotal := containsIndex(len(r.chargers), func(index int) bool { return r.getUnreleasableAmps(index) > 0 }) && !r.awaitsRelease()
+	if (admitsVehicle || holdsTotal) && !stopsVehicle && !isUnconfirmed {
 		return p.allocate(grantable, r.loads)
 	}
 	return limits

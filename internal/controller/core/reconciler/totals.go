@@ -111,8 +111,14 @@ func (r *Reconciler) measureUsage(budgetID string, model demandModel) *wire.Budg
 		}
 		usage.IsEstimate = usage.IsEstimate || r.measureCap(counter, unit.Amps(*budget.MaxAmps), p).IsEstimate
 	}
-	if usage.HeldAmps == *budget.MaxAmps && r.fitsOnlyBySteps(budget) {
+	if !r.fitsOnlyBySteps(budget) {
+		return usage
+	}
+	if usage.HeldAmps == *budget.MaxAmps && r.awaitsRelease() {
 		return nil
+	}
+	for counter := range r.layout.IterateCounters(root) {
+		usage.HeldAmps = max(usage.HeldAmps, int32(r.ledger.GetReserved(counter)+r.ledger.GetBaseLoad(counter)))
 	}
 	return usage
 }
@@ -122,10 +128,26 @@ func (r *Reconciler) measureUsage(budgetID string, model demandModel) *wire.Budg
 func (r *Reconciler) fitsOnlyBySteps(budget *wire.Rule) bool {
 	for counter := range r.layout.IterateCounters(r.layout.Root) {
 		if r.ledger.HasUnreleasedSteps(counter) && r.ledger.GetReserved(counter)+r.ledger.GetBaseLoad(counter) > unit.Amps(*budget.MaxAmps) {
-			return budget.StartUnixMicros == nil && budget.Daily == nil
+			return !hasStart(budget)
 		}
 	}
 	return false
+}
+
+// awaitsRelease reports whether a lease has yet to end whose steps have passed. An inherited step is never released, so a fallback above it stays reserved.
+func (r *Reconciler) awaitsRelease() bool {
+	return containsIndex(len(r.chargers), func(index int) bool {
+		account := r.ledger.GetAccount(index)
+		return account.GetExposure() > max(account.GetSteppedExposure(), account.GetLastingExposure())
+	})
+}
+
+// hasUnscheduledBudget reports whether any of the depot's totals counts current until it is released, whatever steps have passed.
+func (r *Reconciler) hasUnscheduledBudget() bool {
+	return slices.ContainsFunc(r.totals.budgetIDs, func(id string) bool {
+		budget := r.policy.GetRule(id)
+		return budget != nil && !hasStart(budget)
+	})
 }
 
 // addBudgetBlockers names the chargers or the base load that exceed the depot's budget of a total. Only
