@@ -50,7 +50,7 @@ func (o *oracle) checkHistory() {
 	}
 	for _, e := range o.excesses {
 		// After a jump that it could not detect, an owner takes steps for passed that are not.
-		followsMissedJump := o.hasSavedSchedule && o.mayAnyOwnerHaveMissedJump() && e.end > o.store.clockJumps[0].at
+		followsMissedJump := hasSchedule(e.rule) && o.mayAnyOwnerHaveMissedJump() && e.end > o.store.clockJumps[0].at
 		if !followsMissedJump && o.store.hasUniqueDates(e.start-maxReportAge, e.end+maxReportAge) {
 			o.checkExcessIsRecorded(e, intervals)
 		}

@@ -13,8 +13,8 @@ import (
 // raceDuration outlasts every lease that was granted before a race's last fault.
 const raceDuration = charger.LeaseDuration + 5*time.Second
 
-// injectRace fills the site with vehicles, so that current which is counted wrongly overdraws a circuit.
-func (w *world) injectRace() {
+// plugAllVehicles fills the site, so that current which is counted wrongly overdraws a circuit.
+func (w *world) plugAllVehicles() {
 	for _, d := range w.devices {
 		d.setPlugged(true)
 	}
@@ -22,6 +22,10 @@ func (w *world) injectRace() {
 		s.setDemand(ocppMaxAmps)
 	}
 	w.runUntil(w.now + w.drawDuration(5*time.Second, 15*time.Second))
+}
+
+func (w *world) injectRace() {
+	w.plugAllVehicles()
 	races := []action{
 		{name: "race with a stored hold", perform: (*world).raceStoredHold},
 		{name: "race with an unanswered write", perform: (*world).raceUnansweredWrite},

@@ -23,6 +23,8 @@ type Options struct {
 	Properties string
 	// Features, unless it is the zero value, replaces those that the seed draws.
 	Features Features
+	// Sequence, unless it is empty, names one of sequences, which replaces the faults that the seed draws.
+	Sequence string
 }
 
 // Features are the optional parts of an installation. A schedule may have any combination.
@@ -126,6 +128,11 @@ func Run(options Options) (statistics Statistics, violation *Violation) {
 		w.startGateway(index)
 	}
 	w.createSite()
+	if options.Sequence != "" {
+		w.plugAllVehicles()
+		sequences[options.Sequence].run(w)
+		return statistics, violation
+	}
 	if w.HasQuirks {
 		w.runQuirkSchedule()
 		return statistics, violation

@@ -59,8 +59,13 @@ func (s *summary) add(statistics Statistics) {
 	}
 }
 
+func completeOptions(options Options, seed uint64) Options {
+	options.Seed, options.Properties = seed, cmp.Or(*properties, options.Properties)
+	return options
+}
+
 // runSchedules uses all CPUs. Without -keep-going, it starts no further schedule after a violation.
-func runSchedules(count uint64, features Features) summary {
+func runSchedules(count uint64, options Options) summary {
 	result := summary{Statistics: Statistics{ActionCounts: map[string]int{}}}
 	var mutex sync.Mutex
 	var startedCount atomic.Uint64
@@ -68,7 +73,7 @@ func runSchedules(count uint64, features Features) summary {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for offset := startedCount.Add(1) - 1; offset < count; offset = startedCount.Add(1) - 1 {
-				statistics, violation := Run(Options{Seed: *firstSeed + offset, Properties: *properties, Features: features})
+				statistics, violation := Run(completeOptions(options, *firstSeed+offset))
 				mutex.Lock()
 				if result.add(statistics); violation != nil {
 					if result.violations = append(result.violations, violation); !*keepsGoing {
@@ -84,16 +89,17 @@ func runSchedules(count uint64, features Features) summary {
 	return result
 }
 
-func recordTrace(seed uint64, features Features) (string, Statistics) {
+func recordTrace(seed uint64, options Options) (string, Statistics) {
 	var trace strings.Builder
-	statistics, _ := Run(Options{Seed: seed, Trace: &trace, Properties: *properties, Features: features})
+	options.Trace = &trace
+	statistics, _ := Run(completeOptions(options, seed))
 	return trace.String(), statistics
 }
 
 // checkSchedules fails with the trace of the lowest seed that has a violation, or with a list of all.
-func checkSchedules(t *testing.T, count uint64, features Features) summary {
+func checkSchedules(t *testing.T, count uint64, options Options) summary {
 	t.Parallel()
-	result := runSchedules(count, features)
+	result := runSchedules(count, options)
 	t.Logf("%d schedules, %.0f simulated hours: %+v", result.scheduleCount, result.SimulatedTime.Hours(), result.Statistics)
 	if len(result.violations) == 0 {
 		return result
@@ -104,7 +110,7 @@ func checkSchedules(t *testing.T, count uint64, features Features) summary {
 			fmt.Printf("%v %+v\n", violation, violation.Features)
 		}
 	} else {
-		trace, _ := recordTrace(first.Seed, features)
+		trace, _ := recordTrace(first.Seed, options)
 		lines := strings.SplitAfter(trace, "\n")
 		if !*printsTrace {
 			lines = lines[max(len(lines)-traceTailLineCount, 0):]
@@ -117,7 +123,7 @@ func checkSchedules(t *testing.T, count uint64, features Features) summary {
 
 // TestSchedules lets each seed draw its features.
 func TestSchedules(t *testing.T) {
-	result := checkSchedules(t, *scheduleCount, Features{})
+	result := checkSchedules(t, *scheduleCount, Options{})
 	if result.scheduleCount < defaultScheduleCount {
 		return
 	}
@@ -136,27 +142,36 @@ func TestSchedules(t *testing.T) {
 // The next three have one feature each, so that no other masks its faults.
 
 func TestTotalSchedules(t *testing.T) {
-	checkSchedules(t, (*scheduleCount+4)/5, Features{HasTotals: true})
+	checkSchedules(t, (*scheduleCount+4)/5, Options{Features: Features{HasTotals: true}})
 }
 
 func TestMeterSchedules(t *testing.T) {
-	checkSchedules(t, (*scheduleCount+4)/5, Features{HasMeters: true})
+	checkSchedules(t, (*scheduleCount+4)/5, Options{Features: Features{HasMeters: true}})
 }
 
 func TestOCPPSchedules(t *testing.T) {
-	checkSchedules(t, (*scheduleCount+4)/5, Features{HasOCPP: true})
+	checkSchedules(t, (*scheduleCount+4)/5, Options{Features: Features{HasOCPP: true}})
 }
 
 func TestQuirkSchedules(t *testing.T) {
-	checkSchedules(t, (*scheduleCount+9)/10, Features{HasOCPP: true, HasQuirks: true})
+	checkSchedules(t, (*scheduleCount+9)/10, Options{Features: Features{HasOCPP: true, HasQuirks: true}})
+}
+
+func TestSequences(t *testing.T) {
+	t.Parallel()
+	for name, sequence := range sequences {
+		t.Run(name, func(t *testing.T) {
+			checkSchedules(t, *scheduleCount, Options{Features: sequence.features, Sequence: name, Properties: "P1,P3,P5,panic"})
+		})
+	}
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
 	t.Parallel()
 	previousTrace := ""
 	for seed := range uint64(100) {
-		expectedTrace, expectedStatistics := recordTrace(seed, Features{})
-		actualTrace, _ := recordTrace(seed, Features{})
+		expectedTrace, expectedStatistics := recordTrace(seed, Options{})
+		actualTrace, _ := recordTrace(seed, Options{})
 		require.Equal(t, expectedTrace, actualTrace, "seed %d", seed)
 		require.NotEqual(t, previousTrace, actualTrace)
 		untracedStatistics, _ := Run(Options{Seed: seed})

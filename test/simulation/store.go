@@ -149,7 +149,8 @@ func (s *store) confirm(stream *session, number uint64) {
 	if s.sessions[stream.controller.getIndex()] == stream {
 		s.oracle.observeConfirmation()
 		s.confirmedRevisions = append(s.confirmedRevisions, timelineEntry[uint64]{s.now, s.state.GetRevision()})
-		s.sendUpdate(stream, &wire.SessionUpdate{Revision: s.state.GetRevision(), ConfirmationNumber: number, UnixMicros: s.readWallClock(), ConfirmedRevision: s.state.GetRevision()})
+		unixMicros := max(s.readWallClock(), s.state.GetUnixMicros())
+		s.sendUpdate(stream, &wire.SessionUpdate{Revision: s.state.GetRevision(), ConfirmationNumber: number, UnixMicros: unixMicros, ConfirmedRevision: s.state.GetRevision()})
 	}
 }
 
