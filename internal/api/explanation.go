@@ -37,7 +37,12 @@ func explainStatus(status *client.ChargerStatus) (text string) {
 
 func explainUncontrolled(status *client.ChargerStatus) string {
 	text := fmt.Sprintf("%s is uncontrolled and counts as %d A, because %s.", status.ID, status.ExposureAmps, status.UncontrolledReason)
-	if status.Connected {
+	switch {
+	case !status.Connected:
+	case status.LimitAmps < status.TargetAmps:
+		text += fmt.Sprintf(" It is asked to keep to %d A, but nothing relies on that. Its target of %d A must first fit beside what the other chargers may draw,"+
+			" which for an uncontrolled one that is offline is its hardware maximum.", status.LimitAmps, status.TargetAmps)
+	default:
 		text += fmt.Sprintf(" It is asked to keep to %d A, but nothing relies on that.", status.TargetAmps)
 	}
 	return text
