@@ -34,6 +34,13 @@ groups:
           summary: An internal check failed in depot {{ $labels.depot }}, whose grants have stopped.
           runbook: docs/runbook.md#a-depots-grants-have-stopped
 
+      - alert: AmpgrantAssertionFailed
+        expr: increase(ampgrant_controller_assertion_failures_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: An internal check failed in {{ $labels.instance }}, and a depot started a new epoch.
+          runbook: docs/runbook.md#a-depots-grants-have-stopped
+
       - alert: AmpgrantChargerOverdraws
         expr: max by (depot) (ampgrant_controller_depot_overdrawing_chargers) > 0
         labels: {severity: critical}

@@ -102,6 +102,7 @@ tests:
       - {series: 'ampgrant_controller_depot_stale_high_readings{depot="south"}', values: 1x40}
       - {series: 'ampgrant_controller_depot_overdrawing_chargers{depot="south"}', values: 1x40}
       - {series: 'ampgrant_controller_depot_assertion_failed{depot="west"}', values: 1x40}
+      - {series: 'ampgrant_controller_assertion_failures_total{instance="controller-1"}', values: 0x20 1x19}
       - {series: 'ampgrant_api_requests_total{instance="api-1", code="429"}', values: 0+10x40}
       - {series: 'ampgrant_gateway_rejected_connections_total{instance="gateway-1"}', values: 0+10x40}
       - {series: 'ampgrant_failed_handshakes_total{instance="gateway-1", cause="expired"}', values: 0+10x40}
@@ -117,6 +118,7 @@ tests:
           - {labels: '{alertname="AmpgrantNodeMissing"}', value: 1}
           - {labels: '{alertname="AmpgrantStaleHighReading", depot="south"}', value: 1}
           - {labels: '{alertname="AmpgrantChargerOverdraws", depot="south"}', value: 1}
+          - {labels: '{alertname="AmpgrantAssertionFailed", instance="controller-1"}', value: 1}
           - {labels: '{alertname="AmpgrantRecoveryUnconfirmed"}', value: 1}
           - {labels: '{alertname="AmpgrantStoreDiverged"}', value: 1}
           - {labels: '{alertname="AmpgrantStoreMemberMissing"}', value: 1}
