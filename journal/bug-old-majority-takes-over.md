@@ -12,7 +12,10 @@ Cases: `suspects-old-majority-takes-over`, `suspects-old-majority-makes-two-owne
 - Clients store nothing, so they also report that generation to every member. An older member records it in `raft/superseded`, exits, and no longer starts on that data. Gateways are not trusted with this.
 - The store refuses a session whose revision exceeds its own, which was the panic's trigger.
 
+**A regression.** At first any recovery superseded its predecessor. The independent test of the fixes, run by a model, showed one start of an abandoned restore stopping
+the live stores (`fixes-unused-restore-stops-live-cluster`). A cluster now states its generation only once its recovery is confirmed.
+
 **Tests.** `TestClientNeverReturnsToAnEarlierGeneration`, `TestMemberOfAReplacedClusterStopsAndKeepsItsData`, `TestSessionFromALaterRevisionIsRefused`.
 
-**Cost and limit.** Undoing a recovery now takes an override of the old directory. A trial restore that production nodes can reach stops the production stores.
+**Cost and limit.** Undoing a recovery now takes an override of the old directory. Until a recovery is confirmed, clients choose by term, as before.
 Old stores that no informed controller or api node reaches cannot know of the recovery, and still serve nodes that have seen only them.

@@ -8,6 +8,8 @@ Case: `recovery-override-understates-loss`. Found by the independent test of rec
 
 **Fix.** The plan, the confirmation and the cap history's gap take the time at the stored commit index. Every lost write follows that entry. Later entries are still kept.
 
+The test of the fixes showed the same wrong time in `cluster confirm` (`fixes-confirm-understates-loss`).
+
 **Test.** `TestOverrideDatesTheLossFromTheLastCommittedEntry`.
 
 **Cost.** The stored commit index lags by one group commit, so the time can be earlier than necessary.

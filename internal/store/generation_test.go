@@ -26,18 +26,23 @@ func TestMemberOfAReplacedClusterStopsAndKeepsItsData(t *testing.T) {
 	c.stopAllMembers()
 	plan, err := store.PlanOverride([]string{survivor.dataDirectory})
 	require.NoError(t, err)
-	_, err = plan.Execute(plan.DefaultMembers)
+	recovery, err := plan.Execute(plan.DefaultMembers)
 	require.NoError(t, err)
 	c.startMember(survivor)
 	c.findLeader()
+	c.startMember(old)
+	c.waitUntil(func() bool { return c.api.GetClusterView().ReachableMemberCount == 2 }, "an unconfirmed recovery supersedes nothing")
+	old.stop()
+	c.saveWrite(&wire.Write{TokenId: "recovery-" + strings.ToLower(recovery.ClusterID[:8]), Change: &wire.Write_ConfirmRecovery{ConfirmRecovery: true}})
 
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
 	require.ErrorIs(t, store.Run(ctx, c.configureMember(old)), replica.ErrSuperseded)
 	c.api.Close()
 	assert.ErrorIs(t, store.Run(ctx, c.configureMember(old)), replica.ErrSuperseded, "without a node that knows the new cluster")
-	_, err = store.PlanOverride([]string{old.dataDirectory})
-	assert.NoError(t, err)
+	plan, err = store.PlanOverride([]string{old.dataDirectory, c.members["store-3"].dataDirectory})
+	require.NoError(t, err)
+	assert.False(t, plan.IsComplete)
 }
 
 func TestSessionFromALaterRevisionIsRefused(t *testing.T) {

@@ -61,6 +61,10 @@ func (s *server) buildMemberStatus(term *leaderTerm, role pki.Role) *wire.Member
 	if generation := memberStatus.Generation; generation != nil {
 		s.machine.mutex.RLock()
 		generation.Revision, memberStatus.RevokedKeyIds = s.machine.state.GetRevision(), s.machine.state.ListRevokedKeys()
+		// An abandoned restore must not displace the cluster that went on instead.
+		if s.machine.state.IsUnconfirmed() {
+			memberStatus.Generation = nil
+		}
 		s.machine.mutex.RUnlock()
 	}
 	if role == pki.RoleAPI {

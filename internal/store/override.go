@@ -51,6 +51,7 @@ func PlanOverride(dataDirectories []string) (*OverridePlan, error) {
 	plan := &OverridePlan{SkippedDirectories: map[string]string{}}
 	logs := map[string]MemberLog{}
 	var best replica.StoppedNode
+	isSuperseded := false
 	for _, directory := range dataDirectories {
 		replayed := newMachine()
 		var committedTime time.Time
@@ -64,6 +65,7 @@ func PlanOverride(dataDirectories []string) (*OverridePlan, error) {
 		case stopped.ClusterID != cmp.Or(best.ClusterID, stopped.ClusterID):
 			return nil, fmt.Errorf("%s is of cluster %s, but %s is of cluster %s", directory, stopped.ClusterID, plan.Source.DataDirectory, best.ClusterID)
 		}
+		isSuperseded = isSuperseded || stopped.IsSuperseded
 		for name, end := range stopped.ReportedEnds {
 			if known := logs[name]; known.DataDirectory == "" && end.Compare(*cmp.Or(known.End, &replica.LogEnd{})) > 0 {
 				logs[name] = MemberLog{Name: name, End: &end}
@@ -78,6 +80,7 @@ func PlanOverride(dataDirectories []string) (*OverridePlan, error) {
 		return nil, fmt.Errorf("no directory holds a usable log; restore a backup: %v", slices.Sorted(maps.Values(plan.SkippedDirectories)))
 	}
 	plan.SourceRevision = plan.recovered.GetRevision()
+	best.IsSuperseded = isSuperseded
 	plan.compareLogs(best, logs)
 	return plan, nil
 }
@@ -101,7 +104,7 @@ func (p *OverridePlan) compareLogs(source replica.StoppedNode, logs map[string]M
 			bestEnd, p.BetterMember = *log.End, member.Name
 		}
 	}
-	p.IsComplete = p.BetterMember == "" && !source.HasPendingMembers && unreadCount <= len(p.Logs)/2
+	p.IsComplete = p.BetterMember == "" && !source.HasPendingMembers && !source.IsSuperseded && unreadCount <= len(p.Logs)/2
 }
 
 // Execute is RestoreBackup from the plan's source. It keeps all that this log has,

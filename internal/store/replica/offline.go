@@ -52,6 +52,8 @@ type StoppedNode struct {
 	End LogEnd
 	// HasPendingMembers means that a change of Members may have been committed.
 	HasPendingMembers bool
+	// IsSuperseded means that a later cluster may have acknowledged writes.
+	IsSuperseded bool
 	// ReportedEnds has, by name, what the members reported since there was last a leader.
 	ReportedEnds map[string]LogEnd
 }
@@ -84,6 +86,7 @@ func Replay(dataDirectory string, stateMachine StateMachine, onCommitted func())
 		if err := applyEntries(stateMachine, stored.Entries[committedCount:]); err != nil {
 			return err
 		}
+		stopped.IsSuperseded = directory.CheckSuperseded() != nil
 		stopped.HasPendingMembers = slices.ContainsFunc(stored.Entries[committedCount:], func(entry *raftpb.Entry) bool {
 			return entry.GetType() == raftpb.EntryConfChange
 		})

@@ -54,7 +54,7 @@ func (d *Directory) Read() (consensus.Stored, error) {
 // Load is like Read, and also prepares the directory for Write: it raises the
 // format version, cuts off a torn write and deletes whatever is not part of the result.
 func (d *Directory) Load() (consensus.Stored, error) {
-	if err := d.checkSuperseded(); err != nil {
+	if err := d.CheckSuperseded(); err != nil {
 		return consensus.Stored{}, err
 	}
 	stored, err := d.Read()

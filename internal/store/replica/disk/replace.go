@@ -70,10 +70,11 @@ func (d *Directory) MarkSuperseded(evidence string) error {
 	if err := errors.Join(renameio.WriteFile(d.getPath(supersededName), []byte(evidence), 0o600, renameio.WithTempDir(d.getPath())), syncDirectory(d.getPath())); err != nil {
 		return fmt.Errorf("%w (%s); record that: %w", ErrSuperseded, evidence, err)
 	}
-	return d.checkSuperseded()
+	return d.CheckSuperseded()
 }
 
-func (d *Directory) checkSuperseded() error {
+// CheckSuperseded returns ErrSuperseded after MarkSuperseded.
+func (d *Directory) CheckSuperseded() error {
 	evidence, err := os.ReadFile(d.getPath(supersededName))
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
