@@ -11,6 +11,9 @@ One horizon for all tokens would refuse any client with a slow clock, also a saf
 is a day ahead lock out the others for a day, so call times over 10 s ahead have their own maximum, which ignores calls within a minute of the store's clock.
 Readings have no horizon, because a meter's clock may be reset and they have their own order.
 
+The first version also refused new safety cuts from a clock that was 10 minutes behind (`fixes-slow-client-clock-refuses-safety-cut`, found by a model's test of this fix).
+Writes that only add or lower safety caps are now exempt (`TestSafetyCutFromASlowClockIsSaved`), so a forgotten repeat can restore a safety cap that was lifted. Other writes from such a clock are still refused.
+
 I first widened the snapshot's records. The tests of released backups compare those bytes, so the new values have their own field.
 
 What remains: after 100 further dropped keys of the same token, a repeat without its original call time looks like a new write. Bounded memory cannot tell them apart.

@@ -85,6 +85,8 @@ func checkFlag(flag *pflag.Flag, texts []string, allowsOverride bool) error {
 	switch {
 	case !allowsEmpty && slices.ContainsFunc(texts, func(text string) bool { return strings.Trim(text, ", \t\r\n") == "" }):
 		return fmt.Errorf("--%s is empty; give it a value, or omit it", flag.Name)
+	case (flag.Value.Type() == "stringSlice" || flag.Value.Type() == "stringToString") && slices.ContainsFunc(texts, hasSeveralLines):
+		return fmt.Errorf("--%s has a line break; separate its values with commas", flag.Name)
 	case isRepeatable || allowsOverride || flag.Value.Type() == "stringSlice" || flag.Value.Type() == "stringArray":
 		return nil
 	case flag.Value.Type() == "stringToString":
@@ -93,6 +95,11 @@ func checkFlag(flag *pflag.Flag, texts []string, allowsOverride bool) error {
 		return fmt.Errorf("--%s takes one value, but was given %q", flag.Name, texts)
 	}
 	return nil
+}
+
+// hasSeveralLines matters because pflag reads only the first CSV record of a list.
+func hasSeveralLines(text string) bool {
+	return strings.ContainsAny(strings.TrimSpace(text), "\r\n")
 }
 
 // checkPairs splits the texts of a key=value flag as pflag does, which has accepted them.

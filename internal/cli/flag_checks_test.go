@@ -95,6 +95,8 @@ func TestOnlyAmbiguousArgumentsAreRefused(t *testing.T) {
 		setRule + "--depot north --depot north":         0,
 		"status --api-url a --api-url b":                0,
 		"status --api-url ,":                            operator.ExitUsage,
+		setRule + "--labels region=east\ntenant=acme":   operator.ExitUsage,
+		"topology export --depot north\nsouth":          operator.ExitUsage,
 		"rule audit ":                                   operator.ExitUsage,
 	} {
 		_, exitCode, output := parseCommandLine(t, strings.Split(commandLine, " ")...)

@@ -65,6 +65,14 @@ func (s *State) checkForgottenCall(write *wire.Write, displaced displacedKeys) *
 	if s.newCallTime(write) == 0 || callUnixMicros > horizon {
 		return nil
 	}
+	// It may also be a new cut from a host whose clock is behind. To repeat a cut is safer than to refuse one.
+	operations := write.GetRules().GetOperations()
+	isNoCut := func(operation *wire.RuleOperation) bool {
+		return !tightensSafety(s.rules.getRule(operation.Id), operation.Rule)
+	}
+	if len(operations) > 0 && !slices.ContainsFunc(operations, isNoCut) {
+		return nil
+	}
 	return refuse(wire.Refusal_CODE_CONFLICT, "Idempotency-Key", write.IdempotencyKey,
 		"the store has forgotten this token's keys up to the Ampgrant-Call-Time %d, so it cannot tell whether the call of %d was applied, "+
 			"and applied nothing now; read the current state, check the client's clock, and make a new call", horizon, callUnixMicros)

@@ -18,10 +18,11 @@ const displacingWriteCount = 5 * logChunkLength
 
 // keyFixture is a state with small tables of keys, whose clock advances by 1 s with each write.
 type keyFixture struct {
-	t     *testing.T
-	state *State
-	tier  string
-	now   time.Time
+	t       *testing.T
+	state   *State
+	tier    string
+	now     time.Time
+	maxAmps int32
 }
 
 func runKeyTest(t *testing.T, test func(*testing.T, *keyFixture)) {
@@ -31,7 +32,7 @@ func runKeyTest(t *testing.T, test func(*testing.T, *keyFixture)) {
 			_, scheduler := token.Generate("scheduler", tier)
 			s := New([]*wire.Token{dispatcher, scheduler})
 			s.idempotency, s.criticalIdempotency = newIdempotencyTable(2*logChunkLength), newIdempotencyTable(logChunkLength)
-			test(t, &keyFixture{t, s, tier, time.Unix(1_800_000_000, 0)})
+			test(t, &keyFixture{t, s, tier, time.Unix(1_800_000_000, 0), 10})
 		})
 	}
 }
@@ -40,7 +41,7 @@ func runKeyTest(t *testing.T, test func(*testing.T, *keyFixture)) {
 func (f *keyFixture) writeRule(tokenID, key string, callTime time.Time, isDeletion bool) *wire.WriteResult {
 	operation := &wire.RuleOperation{Id: "cap"}
 	if !isDeletion {
-		operation.Rule = &wire.Rule{Tier: f.tier, Scope: &wire.Scope{Fleet: true}, MaxAmps: new(int32(10))}
+		operation.Rule = &wire.Rule{Tier: f.tier, Scope: &wire.Scope{Fleet: true}, MaxAmps: new(f.maxAmps)}
 	}
 	prepared, refusal := PrepareWrite(&wire.Write{
 		TokenId: tokenID, IdempotencyKey: key, CallUnixMicros: callTime.UnixMicro(),
@@ -84,7 +85,9 @@ func TestRepeatOfAForgottenCallIsRefused(t *testing.T) {
 			callTime := f.now.Add(clockOffset)
 			require.NotNil(t, f.writeRule("dispatcher", "refused", callTime, true).Refusal)
 			require.Nil(t, f.writeRule("dispatcher", "saved", callTime, false).Refusal)
+			f.maxAmps = 8
 			f.displaceKeys("dispatcher", clockOffset)
+			f.maxAmps = 10
 			for key, isDeletion := range map[string]bool{"refused": true, "saved": false} {
 				assert.Contains(t, f.writeRule("dispatcher", key, callTime, isDeletion).Refusal.GetMessage(), "cannot tell", clockOffset)
 			}
@@ -92,4 +95,12 @@ func TestRepeatOfAForgottenCallIsRefused(t *testing.T) {
 			assert.Nil(t, f.writeRule("scheduler", "new", callTime, false).Refusal, "another token is not refused")
 		})
 	}
+}
+
+func TestSafetyCutFromASlowClockIsSaved(t *testing.T) {
+	runKeyTest(t, func(t *testing.T, f *keyFixture) {
+		f.displaceKeys("dispatcher", 0)
+		f.maxAmps = 0
+		assert.Equal(t, f.tier == token.RoleSafety, f.writeRule("dispatcher", "cut", f.now.Add(-time.Hour), false).Refusal == nil)
+	})
 }
