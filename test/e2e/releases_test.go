@@ -71,6 +71,11 @@ func readExchanges(t *testing.T, commit, fileName string) (exchanges []releases.
 		if commit == "f5d0639" && exchange.Request.Header != nil && strings.Contains(exchange.Request.Route, " /v1/depots/") {
 			exchanges[index].Response = releases.Response{Status: http.StatusConflict, Body: object{"field": "Idempotency-Key"}}
 		}
+		// A removed depot now keeps its circuits until it has drained, and the upgrade recovers them. cd1c64c showed none.
+		if commit == "cd1c64c" && strings.HasSuffix(exchange.Request.Route, "-closing/status") {
+			status := exchange.Response.Body.(object)
+			status["rating_amps"], status["circuits"] = 40.0, []any{object{"rating_amps": 40.0}}
+		}
 		if strings.Contains(exchange.Request.Route, "/history?") {
 			deleteChargerAmountsOfTotals(exchange.Response.Body.(object))
 		}
