@@ -13,8 +13,8 @@ import (
 )
 
 // newStationFixture has an OCPP charger with model for each id, of which only the first has a vehicle.
-func newStationFixture(t *testing.T, ratingAmps int32, model topology.OCPPModel, ids ...string) *fixture {
-	f := newEmptyFixture(t, slacklessConfig, ratingAmps)
+func newStationFixture(t *testing.T, model topology.OCPPModel, ids ...string) *fixture {
+	f := newEmptyFixture(t, slacklessConfig, 200)
 	for index, id := range ids {
 		f.addCharger(id)
 		f.devices[id].dropsUplink, f.devices[id].dropsDownlink = true, true
@@ -51,14 +51,14 @@ func (f *fixture) runStations(duration time.Duration) {
 }
 
 func TestOnlyVehicleAmongUncontrolledChargersGetsItsTarget(t *testing.T) {
-	f := newStationFixture(t, 200, topology.OCPPModel{}, "a", "b", "c")
+	f := newStationFixture(t, topology.OCPPModel{}, "a", "b", "c")
 	f.putCap("operator", 100)
 	f.runStations(time.Minute)
 	require.EqualValues(t, 64, f.getLatestGrant("a").LimitAmps)
 }
 
 func TestVehicleThatUsesItsConnectorsPartKeepsTheStationsLimit(t *testing.T) {
-	f := newStationFixture(t, 200, topology.OCPPModel{Trust: topology.TrustLeased, Connectors: 2}, "a")
+	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased, Connectors: 2}, "a")
 	vehicleAmps := int32(0)
 	f.devices["a"].changeStatus = func(status *chargerpb.Status) {
 		status.Ocpp.MeasuredAmps, status.Ocpp.MeasuredAt = new(min(status.LimitAmps/2, vehicleAmps)), status.Clock
@@ -73,7 +73,7 @@ func TestVehicleThatUsesItsConnectorsPartKeepsTheStationsLimit(t *testing.T) {
 func TestLimitInWattsFollowsAChangeOfPhases(t *testing.T) {
 	for _, previousMask := range []uint32{7, 2} {
 		t.Run(fmt.Sprint(previousMask), func(t *testing.T) {
-			f := newStationFixture(t, 200, topology.OCPPModel{Trust: topology.TrustLeased, Unit: topology.UnitWatts}, "a")
+			f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased, Unit: topology.UnitWatts}, "a")
 			f.depot.Chargers[0].PhaseMask = previousMask
 			f.putTopology()
 			f.takeOver()
@@ -108,7 +108,7 @@ func TestLossOfProfilesIsProvenInEveryFormOfAReading(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			test.model.Trust = topology.TrustLeased
-			f := newStationFixture(t, 200, test.model, "a")
+			f := newStationFixture(t, test.model, "a")
 			f.putCap("operator", 40)
 			var lostSequence uint64
 			f.devices["a"].changeStatus = func(status *chargerpb.Status) {
