@@ -166,6 +166,19 @@ func TestSequences(t *testing.T) {
 	}
 }
 
+// These schedules show faults of docs/known-faults.md, and need options that open_seeds.txt cannot give.
+func TestKnownFailuresWithOptions(t *testing.T) {
+	t.Parallel()
+	for expectedProperty, options := range map[Property]Options{
+		"P1": {Seed: 9300006105, Features: Features{HasMeters: true}, Sequence: "clock step back beside a stopped meter", Properties: "P1"},
+		"P8": {Seed: 9300001408, Features: Features{HasMeters: true}},
+	} {
+		_, violation := Run(options)
+		require.NotNil(t, violation, "seed %d passes", options.Seed)
+		require.Equal(t, expectedProperty, violation.Property)
+	}
+}
+
 func TestSeedReplaysExactly(t *testing.T) {
 	t.Parallel()
 	previousTrace := ""
