@@ -1,20 +1,8 @@
-# An operator's rule blocked a safety cut by using its id
+# An operator's rule id blocks a safety write (open)
 
-**Case.** `clients-operator-rule-id-blocks-safety-write`. **Found by** the independent test of the clients, run by a model.
-
-**Symptom.** An operator token of one depot saved a rule named `emergency-stop`. Another depot's safety automation then got 403 for its cut, and 404 for a read of that id.
-
-**Cause.** All tiers share one namespace, and a write must be authorized for the rule that it replaces.
-
-**Fix.** When a token saves a rule under the id of a lower tier's, the store moves that one to `ID.displaced-NUMBER` in the same write, with an audit entry.
-A precondition may treat the id as unused, since the token may not see the other rule.
-
-| Rejected | Why |
-|---|---|
-| Replace the lower tier's rule | A safety token could lift a utility's cap in any depot, and an acknowledged rule would be lost. |
-| Reserve prefixes such as `safety.` | It protects no id that an automation uses today. |
-| Displace within a tier too | The owner of the displaced safety rule would next replace or delete the other depot's, which lifts a safety cap. |
-
-**Test.** `TestHigherTierTakesARuleIDAndTheLowerTierKeepsItsCap`.
-
-**Cost and limits.** The lower tier gets 403 for the old id, and finds its rule by that prefix. Limited tokens of one tier still need distinct ids.
+- **Case:** `clients-operator-rule-id-blocks-safety-write`, found by the independent test of the clients, run by a model.
+- **Symptom:** A safety cut is refused because an operator of another depot has a rule with its id.
+- **Cause:** All tiers and depots share one namespace of ids, and a token may not replace another tier's rule.
+- **Failed attempt:** The store moved the lower tier's rule to a new id, also for a write with `If-None-Match: *`. The case passed, but that header no longer gave 412.
+  The dashboard relies on the refusal to choose another id, so its safety Stop renamed the operator's rule, and `TestDashboardGivesEachStopItsOwnRuleAndAnAdminsCapTheSafetyTier` failed. The change was undone.
+- **Left to try:** Moving the rule only if the write has no precondition, or its token cannot see that rule.

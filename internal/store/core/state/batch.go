@@ -24,7 +24,6 @@ func (s *State) applyRuleBatch(write *wire.Write, token *wire.Token, operations 
 	if refusal := s.findBatchRefusal(token, edits, s.resolveOperations(token, operations, edits, 0)); refusal != nil {
 		return &wire.WriteResult{Refusal: refusal}
 	}
-	edits = s.appendDisplacedRules(edits)
 	if write.DryRun {
 		return s.previewRuleBatch(edits)
 	}
@@ -47,7 +46,6 @@ func (s *State) applyLargeRuleBatch(token *wire.Token, operations []*wire.RuleOp
 	if refusal := s.findBatchRefusal(token, edits, cmp.Or(refusals[:]...)); refusal != nil {
 		return &wire.WriteResult{Refusal: refusal}
 	}
-	edits = s.appendDisplacedRules(edits)
 	s.revision++
 	workers.Go(func() { s.recordBatchAudit(token.Id, edits) })
 	s.applyRuleEdits(edits)
@@ -60,7 +58,6 @@ func (s *State) applyLargeRuleBatch(token *wire.Token, operations []*wire.RuleOp
 func (s *State) resolveOperations(token *wire.Token, operations []*wire.RuleOperation, edits []ruleEdit, firstIndex int) *wire.Refusal {
 	for index := firstIndex; index < len(operations); index++ {
 		edits[index] = s.resolveOperation(operations[index])
-		edits[index].displacesOldRule = s.mustDisplaceRule(token, &edits[index])
 		if refusal := s.checkRuleOperation(token, operations[index], &edits[index]); refusal != nil {
 			refusal.OperationIndex = uint32(index)
 			return refusal

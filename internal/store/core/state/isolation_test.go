@@ -1,13 +1,8 @@
 package state_test
 
 import (
-	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
-
-	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
@@ -30,23 +25,6 @@ func newSharedTierHarness(t *testing.T) *harness {
 		h.requireSaved(newTokenWrite(limited))
 	}
 	return h
-}
-
-func TestHigherTierTakesARuleIDAndTheLowerTierKeepsItsCap(t *testing.T) {
-	for _, id := range []string{"stop", strings.Repeat("x", topology.MaxIDLength)} {
-		h := newFleetHarness(t)
-		h.requireSaved(newRuleWrite("operator", id, newRule("operator", southScope)))
-		h.requireRefused(newRuleWrite("safety", id, nil), wire.Refusal_CODE_FORBIDDEN, "tier")
-
-		h.requireSaved(newBatch("safety", &wire.RuleOperation{Id: id, Rule: newRule("safety", northScope), IfVersion: new(uint64(0))}))
-
-		assert.Equal(t, []string{id}, h.getDepot("north").listRuleIDs())
-		displacedIDs := h.getDepot("south").listRuleIDs()
-		require.Len(t, displacedIDs, 1)
-		assert.Contains(t, displacedIDs[0], ".displaced-")
-		assert.Equal(t, displacedIDs[0], readAudit(h.state, "viewer", &wire.AuditFilter{Tier: "operator"}).AuditEntries[0].SubjectId)
-		h.requireSaved(newRuleWrite("operator", displacedIDs[0], nil))
-	}
 }
 
 func TestLimitedTokenCannotUseUpTheWideRulesOfOthers(t *testing.T) {

@@ -19,8 +19,6 @@ type ruleEdit struct {
 	// isUpdate is set if only effects change, as in most writes. No check reads
 	// effects, so oldRule is then newRule, and the saved rule is not decoded.
 	isUpdate bool
-	// displacesOldRule is set if oldRule goes on under another id; see ruleids.go.
-	displacesOldRule bool
 }
 
 // resolveOperation gives the operation's rule the next revision as its version.
@@ -57,32 +55,23 @@ func (s *State) checkRuleOperation(token *wire.Token, operation *wire.RuleOperat
 			return refusal
 		}
 	}
-	if oldRule != nil && !edit.displacesOldRule {
+	if oldRule != nil {
 		if refusal := s.authorizeRule(token, oldRule); refusal != nil {
 			refusal.Message += ", so it cannot change existing rule " + oldRule.Id
 			return refusal
 		}
 	}
-	// The caller may not even see the rule that it displaces.
-	if edit.displacesOldRule && checkRuleVersion(operation, nil, 0) == nil {
-		return nil
-	}
-	return checkRuleVersion(operation, oldRule, edit.oldVersion)
-}
-
-// checkRuleVersion checks the operation's preconditions. oldRule is nil for an unused id.
-func checkRuleVersion(operation *wire.RuleOperation, oldRule *wire.Rule, oldVersion uint64) *wire.Refusal {
 	if operation.Precondition != nil {
-		if refusal := checkPrecondition(operation.Precondition, "rule "+operation.Id, oldRule != nil, oldVersion); refusal != nil {
+		if refusal := checkPrecondition(operation.Precondition, "rule "+operation.Id, oldRule != nil, edit.oldVersion); refusal != nil {
 			return refusal
 		}
 	}
 	switch {
 	case operation.IfVersion != nil && oldRule == nil && *operation.IfVersion != 0:
 		return refuse(wire.Refusal_CODE_VERSION_MISMATCH, "If-Match", *operation.IfVersion, "rule %s does not exist", operation.Id)
-	case operation.IfVersion != nil && oldRule != nil && *operation.IfVersion != oldVersion:
+	case operation.IfVersion != nil && oldRule != nil && *operation.IfVersion != edit.oldVersion:
 		return refuse(wire.Refusal_CODE_VERSION_MISMATCH, "If-Match", *operation.IfVersion,
-			"rule %s has version %d", operation.Id, oldVersion)
+			"rule %s has version %d", operation.Id, edit.oldVersion)
 	case operation.Rule == nil && oldRule == nil:
 		return refuse(wire.Refusal_CODE_NOT_FOUND, "id", operation.Id, "no such rule")
 	}
