@@ -75,3 +75,133 @@ then; [docs/](../docs) describes it as it is.
 - [Injecting faults into real processes](chaos.md)
 - [The independent check](independent-check.md)
 - [Assumptions about libraries, and the caveats in the docs](library-assumptions.md)
+
+## Bugs
+
+- [`cluster backup` replaces a good backup with an HTML page](bug-backup-replaced-by-html.md)
+- [One meter's brief excesses can displace those of other rules (open)](bug-brief-excesses-displace-others.md)
+- [Three exceeded caps under a wrong clock of the store](bug-caps-under-wrong-clocks.md)
+- [A charger's rule read `inactive` after its depot was renamed](bug-charger-rule-inactive-after-depot-rename.md)
+- [A charger with a colon in its id cannot log in](bug-colon-in-charger-id.md)
+- [Concurrent lists exhausted the leader's memory](bug-concurrent-lists-exhaust-memory.md)
+- [The confirmation of a restore broke an enforced total](bug-confirm-exceeds-total.md)
+- [A store with a corrupt identity never rejoined](bug-corrupt-identity.md)
+- [A leader sent its corrupt snapshot without end](bug-corrupt-leader-snapshot.md)
+- [An invalid line in `--csms-passwords` discards a change silently](bug-csms-password-reload.md)
+- [Ditto marks in a sheet's notes drop rows](bug-csv-ditto-marks.md)
+- [A range of phases with spaces is read as two phases](bug-csv-phase-range.md)
+- [Data rows above a sheet's header are dropped](bug-csv-rows-above-header.md)
+- [An owner without the store answered `enforced`](bug-cut-off-owner-answers-enforced.md)
+- [`--daily 4-9pm` is saved as 04:00 to 21:00](bug-daily-range-with-one-suffix.md)
+- [A daily total stopped vehicles for the base load of a depot whose window was closed](bug-daily-total-counts-closed-zone.md)
+- [The Go client keeps using a dead HTTP/2 connection](bug-dead-http2-connection.md)
+- [A repeat whose idempotency key was displaced overwrites a newer rule](bug-displaced-key.md)
+- [A distant member did not regain its vote](bug-distant-member-never-votes.md)
+- [A draining OCPP charger's loss of trust reached neither the renamed depot nor a total](bug-draining-charger-loses-trust-unseen.md)
+- [A draining charger's overdraw reached neither the renamed depot nor a total](bug-draining-charger-overdraws-unseen.md)
+- [`rule set` of the first release drops a cap in watts](bug-earlier-cli-drops-watts.md)
+- [Edits understated what a cut-off charger's grant allows](bug-edit-undercounts-held-grant.md)
+- [An empty `--depot` removes all other depots, and an empty `--prefix` prunes the tier](bug-empty-flag.md)
+- [One invalid topology exhausts an api node's memory](bug-errors-repeat-long-ids.md)
+- [`rule apply` refuses an export that has a rule of a removed charger](bug-export-with-removed-target.md)
+- [A failed depot stayed stopped and answered `enforced`](bug-failed-depot-answers-enforced.md)
+- [A failed override could not be repeated](bug-failed-override-hides-log.md)
+- [A fleet or label cap read `enforced` while a removed depot's chargers drew current](bug-fleet-cap-omits-removed-depot.md)
+- [One depot's floors stopped vehicles in another](bug-floor-stops-other-depot.md)
+- [Handshakes without a token delay a safety client's new connection](bug-handshakes-delay-new-connections.md)
+- [The cluster read healthy while no write committed](bug-healthy-while-disks-stall.md)
+- [`key revoke FILE` revokes only the first certificate](bug-key-revoke-several-certificates.md)
+- [A label edit exceeded the limit of 16 totals, which then blocked all totals of the tier](bug-labels-exceed-total-limit.md)
+- [Legal tokens made the directory too large to send](bug-large-token-directory.md)
+- [The late copy of a refused write applies if it has no call time](bug-late-copy-without-call-time.md)
+- [A leader that had lost its clients kept leading](bug-leader-without-clients.md)
+- [One region's token used up the label rules of its tier](bug-limited-token-uses-up-quota.md)
+- [A list flag drops all values after a line break](bug-line-break-in-flag.md)
+- [A proxy's `Retry-After` makes the CLI wait for hours](bug-long-retry-after.md)
+- [Five kinds of OCPP charger kept their trust after losing their profiles](bug-lost-profiles-unnoticed.md)
+- [A lower `max_amps` freed the current of a charger that ignores limits](bug-lower-max-amps-frees-overdrawn-current.md)
+- [A store that resumes from a snapshot of its memory can lose writes](bug-memory-snapshot-rollback.md)
+- [A total that was saved after a depot's removal omitted that depot](bug-new-total-omits-removed-depot.md)
+- [`null` creates an unlimited token, and drops a schedule](bug-null-fields.md)
+- [The availability of one EVSE prevented the resume at all others](bug-ocpp-availability-of-other-evse.md)
+- [A backup held drivers' PINs and id tags](bug-ocpp-backup-driver-tokens.md)
+- [In an outage, the gateway accepted a blocked id tag](bug-ocpp-blocked-tag-in-outage.md)
+- [After a boot, the CSMS could clear the gateway's default profile](bug-ocpp-csms-clears-limit.md)
+- [An error of the CSMS made a charger drop a billing message](bug-ocpp-csms-errors-lose-billing.md)
+- [The CSMS could make a disabled connector operative](bug-ocpp-csms-lifts-stop.md)
+- [Status did not show a CSMS that refuses a charger](bug-ocpp-csms-refusal.md)
+- [The CSMS got a billing message twice after a reconnect](bug-ocpp-duplicate-billing.md)
+- [The setup left foreign profiles that override the limit](bug-ocpp-foreign-profiles.md)
+- [A disconnect made the gateway forget a missing guard](bug-ocpp-forgotten-guard.md)
+- [A sample of the inlet passed for an overdraw](bug-ocpp-inlet-sample.md)
+- [A status from an outage was lost in a reconnect](bug-ocpp-lost-status.md)
+- [An overdraw that was reported on the neutral conductor was ignored](bug-ocpp-neutral-sample.md)
+- [A station that reports by NotifyEvent kept its share when empty](bug-ocpp-notify-event.md)
+- [The CSMS's Pending for a replayed boot was ignored](bug-ocpp-pending-boot.md)
+- [Qualification passed a model that charges with an unset clock](bug-ocpp-qualify-unset-clock.md)
+- [Qualification never tested 0 A](bug-ocpp-qualify-zero-limit.md)
+- [A rejected notification blocked all billing messages](bug-ocpp-rejected-notification.md)
+- [After a restore, a disabled connector stayed inoperative](bug-ocpp-restore-inoperative-connector.md)
+- [A second boot cancelled the setup for good](bug-ocpp-second-boot.md)
+- [After a reconnect, a vehicle at an EVSE's second connector lost its current](bug-ocpp-second-connector.md)
+- [The setup deleted its own profiles on older libocpp](bug-ocpp-setup-deletes-guard.md)
+- [Samples of different times passed for an overdraw](bug-ocpp-stale-sample.md)
+- [In an outage, a charger that follows no limit could not be stopped](bug-ocpp-stop-in-outage.md)
+- [One message without a reply blocked all later ones, unnoticed](bug-ocpp-unanswered-message.md)
+- [A vehicle that was lowered for its low draw stayed there in an outage](bug-ocpp-usage-limit-in-outage.md)
+- [A vehicle that paused by itself never got current again](bug-ocpp-vehicle-pause.md)
+- [A paused session was resumed under another driver's id tag](bug-ocpp-wrong-driver.md)
+- [`--sequence` reads a zero-padded counter as octal](bug-octal-flags.md)
+- [Old stores took over a recovered cluster](bug-old-majority-takes-over.md)
+- [Operators' batches get a safety batch refused](bug-operator-batches-refuse-safety-batch.md)
+- [An override called an incomplete log complete](bug-override-claims-complete-log.md)
+- [An override dated the loss after lost writes](bug-override-understates-loss.md)
+- [`topology apply` exits with 3 after it has saved some parts](bug-partial-change-exit-code.md)
+- [`init charger-password` on a full disk corrupts the file](bug-password-file-full-disk.md)
+- [After one failed read, a removed password keeps working](bug-password-file-not-read-again.md)
+- [After a proxy's 408, a saved write is reported as refused](bug-proxy-hides-saved-write.md)
+- [Quarantined state filled a disk of the documented size](bug-quarantine-fills-disk.md)
+- [One `reason` makes `rule export` fail, or is changed by it](bug-reason-breaks-export.md)
+- [The delayed copy of a refused `PUT /v1/topology` undoes a later edit](bug-refused-topology-copy.md)
+- [A node that missed a key's reinstatement stayed cut off](bug-reinstated-key-stays-refused.md)
+- [A removal was accepted beside a voter that stored nothing](bug-removal-costs-quorum.md)
+- [Under a total, a removed depot counted at 230 V and in UTC](bug-removed-depot-loses-voltage-and-zone.md)
+- [A rename discarded a reading above `max_base_load_amps`](bug-rename-drops-high-reading.md)
+- [Renaming a depot erased its shortfalls](bug-rename-erases-shortfalls.md)
+- [Renaming a circuit stopped its uncontrolled OCPP chargers for good](bug-rename-strands-uncontrolled-charger.md)
+- [`rule set` drops all but the last value of a repeated flag](bug-repeated-flag.md)
+- [The api ignores all but the first value of a query parameter](bug-repeated-query-parameter.md)
+- [A repeated `init renew` names a key that was never in use](bug-repeated-renewal-names-wrong-key.md)
+- [An OCPP limit in watts kept a former phase count](bug-rephase-keeps-old-watts.md)
+- [A member's former machine kept the membership changing](bug-replaced-store-blocks-rejoin.md)
+- [A charger's own claim excused its overdraw](bug-reported-limit-hides-overdraw.md)
+- [After a restore, one offline charger delayed every cut by a lease](bug-restore-delays-cuts.md)
+- [After a restore, a draining charger counted by its old config only](bug-restore-during-drain-overdraws.md)
+- [A restore loses evidence that no admin wrote (open)](bug-restore-loses-evidence.md)
+- [Repeating a longer lease after a restore freed a live lease's current](bug-restore-ocpp-lease-overdraws.md)
+- [Repeating a device's replacement after a restore overdrew the rating](bug-restore-replaced-device-overdraws.md)
+- [A restore reused audit numbers](bug-restore-reuses-audit-numbers.md)
+- [A restore undoes a later revocation (open)](bug-restore-undoes-revocation.md)
+- [A controller at another's address leaves depots without routes](bug-reused-controller-address.md)
+- [A revoked admin token removes a store member and downloads a backup](bug-revoked-admin-changes-members.md)
+- [A revoked token writes with the rights of the new token that has its id](bug-revoked-token-after-rotation.md)
+- [A cut-off api node accepts a revoked token for status queries](bug-revoked-token-on-cut-off-node.md)
+- [An operator's rule blocked a safety cut by using its id](bug-rule-id-blocks-safety-write.md)
+- [An operator's rules make a depot's status answer 429](bug-rules-block-depot-status.md)
+- [A second restore hid the loss of the first](bug-second-restore-hides-loss.md)
+- [A re-elected leader committed fragments of its earlier term](bug-stale-fragments.md)
+- [A stalled HTTP/2 client keeps its token's reads refused](bug-stalled-http2-client.md)
+- [A stated `voltage` of 230 can be changed without a confirmation](bug-stated-default-voltage.md)
+- [One charger's Status stopped its depot and crashed the controller](bug-status-after-reboot-stops-depot.md)
+- [A takeover gave a meter's free current to a slow charger](bug-takeover-favors-slow-charger.md)
+- [The repeat of a saved `PUT /v1/topology` gets 409, or reports a removal that did not happen](bug-topology-repeat.md)
+- [A total stayed stuck beside inherited steps](bug-total-stuck-beside-inherited-steps.md)
+- [An unchanged `PUT /v1/topology` returns the version of another client's edit](bug-unchanged-topology-version.md)
+- [With the default trust, a vehicle got 0 A under a roomy cap](bug-uncontrolled-chargers-get-nothing.md)
+- [Datagrams to an unreachable depot block the gateways](bug-unreachable-depot-blocks-gateways.md)
+- [The usage limit throttled or stopped vehicles that needed more](bug-usage-limit-strands-vehicle.md)
+- [`--wait` exits with 0 for a cap that is not secured in another time zone](bug-wait-ignores-other-time-zones.md)
+- [`?wait=enforced` answers 200 for a cap that is blocked](bug-wait-uses-earlier-reports.md)
+- [A leader whose clock was ahead deleted acknowledged rules](bug-wrong-clock-deletes-rules.md)
+- [One YAML body blocks all tokens' queries on an api node](bug-yaml-alias-of-long-number.md)
+- [Times at the end of 9999 make api handlers panic](bug-year-10000.md)

@@ -1,0 +1,120 @@
+// Package cases shows each open bug on real processes, in private network, PID and mount namespaces:
+//
+//	sudo go test ./test/cases -python /usr/bin/python3 -run TestOpenBugs/NAME -v
+//
+// It needs Python's cryptography, iproute2, nftables, strace and prometheus. A script exits with
+// 0 if the behaviour is right, 1 if it is wrong and 2 if its setup fails, and its last line says why.
+// open_bugs.txt has the name of each script, its suite, and the text that its bug puts into that line.
+// The suite is default, or extended for a script that is slow or depends on a race or on the machine's speed.
+package cases
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/test/knownbug"
+)
+
+const (
+	scriptTimeout = 9 * time.Minute
+	// maxRunCount allows for a bug that depends on a race, and so is absent from some runs.
+	maxRunCount    = 3
+	namespaceSetup = `ip link set lo up && mount -t tmpfs tmpfs /dev/shm || exit 2; "$@"; exit $?`
+)
+
+var (
+	pythonPath       = flag.String("python", "", "`path` of the interpreter; without it, no script runs")
+	includesExtended = flag.Bool("extended", false, "also run the extended suite, which needs an idle machine with 32 cores")
+)
+
+type openBug struct {
+	symptom    string
+	isExtended bool
+}
+
+// readOpenBugs returns each bug by the name of its script.
+func readOpenBugs(t *testing.T) map[string]openBug {
+	content, err := os.ReadFile("open_bugs.txt")
+	require.NoError(t, err)
+	bugs := map[string]openBug{}
+	for line := range strings.Lines(string(content)) {
+		fields := strings.SplitN(strings.TrimSpace(line), " ", 3)
+		require.Len(t, fields, 3)
+		require.Contains(t, []string{"default", "extended"}, fields[1], line)
+		bugs[fields[0]] = openBug{symptom: fields[2], isExtended: fields[1] == "extended"}
+	}
+	return bugs
+}
+
+func TestEachScriptIsAKnownIssue(t *testing.T) {
+	readme, err := os.ReadFile("../../README.md")
+	require.NoError(t, err)
+	entries, err := os.ReadDir("scripts")
+	require.NoError(t, err)
+	bugs := readOpenBugs(t)
+	require.Len(t, bugs, len(entries))
+	for _, entry := range entries {
+		require.NotEmpty(t, bugs[strings.TrimSuffix(entry.Name(), ".py")], entry.Name())
+		require.True(t, strings.Contains(string(readme), "test/cases/scripts/"+entry.Name()), "README.md does not link to %s", entry.Name())
+	}
+}
+
+func TestOpenBugs(t *testing.T) {
+	if *pythonPath == "" {
+		t.Skip("the scripts need root and the flag -python")
+	}
+	binary := filepath.Join(t.TempDir(), "ampgrant")
+	output, err := exec.Command("go", "build", "-o", binary, "../../cmd/ampgrant").CombinedOutput()
+	require.NoError(t, err, string(output))
+	for name, bug := range readOpenBugs(t) {
+		t.Run(name, func(t *testing.T) {
+			if bug.isExtended && !*includesExtended {
+				t.Skip("the script needs the flag -extended")
+			}
+			// The load- scripts measure latency, so they run alone.
+			if !strings.HasPrefix(name, "load-") {
+				t.Parallel()
+			}
+			knownbug.ExpectFailure(t, name, bug.symptom, reproduceBug(t, binary, name))
+		})
+	}
+}
+
+// reproduceBug returns the first wrong behaviour that a run of the script shows, or nil.
+func reproduceBug(t *testing.T, binary, name string) error {
+	var exitCode int
+	for range maxRunCount {
+		var output string
+		exitCode, output = runScript(t, binary, name)
+		t.Logf("exit code %d:\n%s", exitCode, output)
+		if exitCode == 1 {
+			return errors.New(output[strings.LastIndexByte(output, '\n')+1:])
+		}
+	}
+	require.Zero(t, exitCode, "the script's setup failed")
+	return nil
+}
+
+func runScript(t *testing.T, binary, name string) (exitCode int, output string) {
+	ctx, cancel := context.WithTimeout(t.Context(), scriptTimeout)
+	defer cancel()
+	libraryDirectory, err := filepath.Abs("lib")
+	require.NoError(t, err)
+	command := exec.CommandContext(ctx, "unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc",
+		"sh", "-c", namespaceSetup, "sh", *pythonPath, "-u", "-B", fmt.Sprintf("test/cases/scripts/%s.py", name))
+	command.Dir = "../.."
+	command.Env = append(os.Environ(), "AMPGRANT_BINARY="+binary, "TMPDIR="+t.TempDir(), "PYTHONPATH="+libraryDirectory)
+	content, err := command.CombinedOutput()
+	require.NotNil(t, command.ProcessState, err)
+	return command.ProcessState.ExitCode(), strings.TrimSpace(string(content))
+}
