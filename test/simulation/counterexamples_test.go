@@ -13,44 +13,72 @@ import (
 	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
-// readSeeds returns the number at the start of each line of a file.
-func readSeeds(t *testing.T, path string) (seeds []uint64) {
+// pinnedSchedule is a line of a file in testdata: a seed, optionally "@" and the test that ran it, and optionally a violation.
+type pinnedSchedule struct {
+	name    string
+	options Options
+	symptom string
+}
+
+// getTestOptions returns the options of a test, named as by "go test -v".
+func getTestOptions(t *testing.T, testName string) Options {
+	if name, isSequence := strings.CutPrefix(testName, "TestSequences/"); isSequence {
+		name = strings.ReplaceAll(name, "_", " ")
+		require.Contains(t, sequences, name)
+		return getSequenceOptions(name)
+	}
+	require.Contains(t, testOptions, testName)
+	return testOptions[testName]
+}
+
+func readPinnedSchedules(t *testing.T, path string) (schedules []pinnedSchedule) {
 	text, err := os.ReadFile(path)
 	require.NoError(t, err)
 	for line := range strings.Lines(string(text)) {
-		seed, err := strconv.ParseUint(strings.Fields(line)[0], 10, 64)
+		var pinned pinnedSchedule
+		pinned.name, pinned.symptom, _ = strings.Cut(strings.TrimSpace(line), " ")
+		seed, testName, hasTestName := strings.Cut(pinned.name, "@")
+		if hasTestName {
+			pinned.options = getTestOptions(t, testName)
+		}
+		pinned.options.Seed, err = strconv.ParseUint(seed, 10, 64)
 		require.NoError(t, err)
-		seeds = append(seeds, seed)
+		schedules = append(schedules, pinned)
 	}
-	return seeds
+	return schedules
+}
+
+func checkPinnedSchedulesPass(t *testing.T, path string) {
+	t.Parallel()
+	for _, pinned := range readPinnedSchedules(t, path) {
+		_, violation := Run(pinned.options)
+		assert.Nil(t, violation, "seed %s", pinned.name)
+	}
 }
 
 // Each of these violations occurred in fewer than one of 10,000 schedules, so the default run would
 // miss its return. The seeds lose their meaning when the simulation's random draws change.
 func TestFixedCounterexamples(t *testing.T) {
-	t.Parallel()
-	for _, seed := range readSeeds(t, "testdata/fixed_seeds.txt") {
-		_, violation := Run(Options{Seed: seed})
-		assert.Nil(t, violation, "seed %d", seed)
-	}
+	checkPinnedSchedulesPass(t, "testdata/fixed_seeds.txt")
 }
 
-// These schedules show the untraced faults of docs/known-faults.md. Each line has a seed and its
-// violation. A seed moves to fixed_seeds.txt if its cause is fixed, and not only its timing changed.
+// These schedules had the listed violations, and pass since the product's timing has changed. Their
+// causes are not known to be fixed.
+func TestCounterexamplesNotKnownToBeFixed(t *testing.T) {
+	checkPinnedSchedulesPass(t, "testdata/unfixed_passing_seeds.txt")
+}
+
+// These schedules show faults of docs/known-faults.md. A seed that passes moves to fixed_seeds.txt
+// if its cause is fixed, and otherwise to unfixed_passing_seeds.txt.
 func TestKnownFailures(t *testing.T) {
 	t.Parallel()
-	text, err := os.ReadFile("testdata/open_seeds.txt")
-	require.NoError(t, err)
-	for line := range strings.Lines(string(text)) {
-		number, symptom, _ := strings.Cut(strings.TrimSpace(line), " ")
-		t.Run(number, func(t *testing.T) {
-			seed, err := strconv.ParseUint(number, 10, 64)
-			require.NoError(t, err)
+	for _, pinned := range readPinnedSchedules(t, "testdata/open_seeds.txt") {
+		t.Run(pinned.name, func(t *testing.T) {
 			var failure error
-			if _, violation := Run(Options{Seed: seed}); violation != nil {
+			if _, violation := Run(pinned.options); violation != nil {
 				failure = fmt.Errorf("%s: %s", violation.Property, violation.Message)
 			}
-			knownbug.ExpectFailure(t, "seed-"+number, symptom, failure)
+			knownbug.ExpectFailure(t, "seed-"+pinned.name, pinned.symptom, failure)
 		})
 	}
 }

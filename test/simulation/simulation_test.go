@@ -28,6 +28,14 @@ const (
 	traceTailLineCount   = 60
 )
 
+// testOptions is indexed by the name of a test.
+var testOptions = map[string]Options{
+	"TestTotalSchedules": {Features: Features{HasTotals: true}},
+	"TestMeterSchedules": {Features: Features{HasMeters: true}},
+	"TestOCPPSchedules":  {Features: Features{HasOCPP: true}},
+	"TestQuirkSchedules": {Features: Features{HasOCPP: true, HasQuirks: true}},
+}
+
 func TestMain(m *testing.M) {
 	// The live heap is a few megabytes, so by default the collector would run
 	// almost continuously and double the cost of a schedule.
@@ -142,40 +150,29 @@ func TestSchedules(t *testing.T) {
 // The next three have one feature each, so that no other masks its faults.
 
 func TestTotalSchedules(t *testing.T) {
-	checkSchedules(t, (*scheduleCount+4)/5, Options{Features: Features{HasTotals: true}})
+	checkSchedules(t, (*scheduleCount+4)/5, testOptions[t.Name()])
 }
 
 func TestMeterSchedules(t *testing.T) {
-	checkSchedules(t, (*scheduleCount+4)/5, Options{Features: Features{HasMeters: true}})
+	checkSchedules(t, (*scheduleCount+4)/5, testOptions[t.Name()])
 }
 
 func TestOCPPSchedules(t *testing.T) {
-	checkSchedules(t, (*scheduleCount+4)/5, Options{Features: Features{HasOCPP: true}})
+	checkSchedules(t, (*scheduleCount+4)/5, testOptions[t.Name()])
 }
 
 func TestQuirkSchedules(t *testing.T) {
-	checkSchedules(t, (*scheduleCount+9)/10, Options{Features: Features{HasOCPP: true, HasQuirks: true}})
+	checkSchedules(t, (*scheduleCount+9)/10, testOptions[t.Name()])
+}
+
+func getSequenceOptions(name string) Options {
+	return Options{Features: sequences[name].features, Sequence: name, Properties: "P1,P3,P5,panic"}
 }
 
 func TestSequences(t *testing.T) {
 	t.Parallel()
-	for name, sequence := range sequences {
-		t.Run(name, func(t *testing.T) {
-			checkSchedules(t, *scheduleCount, Options{Features: sequence.features, Sequence: name, Properties: "P1,P3,P5,panic"})
-		})
-	}
-}
-
-// These schedules show faults of docs/known-faults.md, and need options that open_seeds.txt cannot give.
-func TestKnownFailuresWithOptions(t *testing.T) {
-	t.Parallel()
-	for expectedProperty, options := range map[Property]Options{
-		"P1": {Seed: 9300006105, Features: Features{HasMeters: true}, Sequence: "clock step back beside a stopped meter", Properties: "P1"},
-		"P8": {Seed: 9300001408, Features: Features{HasMeters: true}},
-	} {
-		_, violation := Run(options)
-		require.NotNil(t, violation, "seed %d passes", options.Seed)
-		require.Equal(t, expectedProperty, violation.Property)
+	for name := range sequences {
+		t.Run(name, func(t *testing.T) { checkSchedules(t, *scheduleCount, getSequenceOptions(name)) })
 	}
 }
 
