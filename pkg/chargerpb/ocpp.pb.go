@@ -154,6 +154,13 @@ type OcppGrant struct {
 	// A cap may rely on the charger's profiles. After a failed write of the guard, the
 	// gateway refuses this grant unless it can write the guard first (O6).
 	RequiresGuard bool `protobuf:"varint,10,opt,name=requires_guard,json=requiresGuard,proto3" json:"requires_guard,omitempty"`
+	// The store has the handover of a Status with this storage_request, or a later one.
+	// This may change in a repetition of the grant.
+	StorageReceipt uint64 `protobuf:"varint,11,opt,name=storage_receipt,json=storageReceipt,proto3" json:"storage_receipt,omitempty"`
+	// With needs_guard: no reading could prove a loss of profiles, so the gateway first asks by clearing the guard.
+	ChecksGuard bool `protobuf:"varint,12,opt,name=checks_guard,json=checksGuard,proto3" json:"checks_guard,omitempty"`
+	// With is_setup: a cap will rely on the charger once the setup is complete.
+	EarnsTrust    bool `protobuf:"varint,13,opt,name=earns_trust,json=earnsTrust,proto3" json:"earns_trust,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -254,6 +261,27 @@ func (x *OcppGrant) GetNeedsGuard() bool {
 func (x *OcppGrant) GetRequiresGuard() bool {
 	if x != nil {
 		return x.RequiresGuard
+	}
+	return false
+}
+
+func (x *OcppGrant) GetStorageReceipt() uint64 {
+	if x != nil {
+		return x.StorageReceipt
+	}
+	return 0
+}
+
+func (x *OcppGrant) GetChecksGuard() bool {
+	if x != nil {
+		return x.ChecksGuard
+	}
+	return false
+}
+
+func (x *OcppGrant) GetEarnsTrust() bool {
+	if x != nil {
+		return x.EarnsTrust
 	}
 	return false
 }
@@ -467,8 +495,10 @@ type OcppStatus struct {
 	// For how long after boot_id the charger is known to have used this connection. It
 	// stops growing at the largest difference of two gateways' clocks.
 	ProvenAgeMicros uint64 `protobuf:"varint,40,opt,name=proven_age_micros,json=provenAgeMicros,proto3" json:"proven_age_micros,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If not 0, a call or a reply waits until the store has handover. It increases within a connection.
+	StorageRequest uint64 `protobuf:"varint,41,opt,name=storage_request,json=storageRequest,proto3" json:"storage_request,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *OcppStatus) Reset() {
@@ -714,6 +744,13 @@ func (x *OcppStatus) GetIsCharging() bool {
 func (x *OcppStatus) GetProvenAgeMicros() uint64 {
 	if x != nil {
 		return x.ProvenAgeMicros
+	}
+	return 0
+}
+
+func (x *OcppStatus) GetStorageRequest() uint64 {
+	if x != nil {
+		return x.StorageRequest
 	}
 	return 0
 }
@@ -1372,7 +1409,7 @@ var File_ampgrant_charger_v1_ocpp_proto protoreflect.FileDescriptor
 
 const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\n" +
-	"\x1eampgrant/charger/v1/ocpp.proto\x12\x13ampgrant.charger.v1\"\xb0\x03\n" +
+	"\x1eampgrant/charger/v1/ocpp.proto\x12\x13ampgrant.charger.v1\"\x9d\x04\n" +
 	"\tOcppGrant\x12=\n" +
 	"\bencoding\x18\x01 \x01(\v2!.ampgrant.charger.v1.OcppEncodingR\bencoding\x12\x16\n" +
 	"\x06anchor\x18\x02 \x01(\x03R\x06anchor\x12\x19\n" +
@@ -1385,7 +1422,11 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\vneeds_guard\x18\t \x01(\bR\n" +
 	"needsGuard\x12%\n" +
 	"\x0erequires_guard\x18\n" +
-	" \x01(\bR\rrequiresGuard\"?\n" +
+	" \x01(\bR\rrequiresGuard\x12'\n" +
+	"\x0fstorage_receipt\x18\v \x01(\x04R\x0estorageReceipt\x12!\n" +
+	"\fchecks_guard\x18\f \x01(\bR\vchecksGuard\x12\x1f\n" +
+	"\vearns_trust\x18\r \x01(\bR\n" +
+	"earnsTrust\"?\n" +
 	"\x12OcppBootAcceptance\x12)\n" +
 	"\x10firmware_version\x18\x01 \x01(\tR\x0ffirmwareVersion\"\xaa\x02\n" +
 	"\fOcppEncoding\x12,\n" +
@@ -1396,8 +1437,7 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x0fconnector_count\x18\x05 \x01(\x05R\x0econnectorCount\x12\x1f\n" +
 	"\vphase_count\x18\x06 \x01(\x05R\n" +
 	"phaseCount\x12\x18\n" +
-	"\avoltage\x18\a \x01(\x05R\avoltage\"\xeb\n" +
-	"\n" +
+	"\avoltage\x18\a \x01(\x05R\avoltage\"\x94\v\n" +
 	"\n" +
 	"OcppStatus\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12#\n" +
@@ -1435,7 +1475,8 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x1bunaccepted_firmware_version\x18\x1d \x01(\tR\x19unacceptedFirmwareVersion\x12\x1f\n" +
 	"\vis_charging\x18\x1e \x01(\bR\n" +
 	"isCharging\x12*\n" +
-	"\x11proven_age_micros\x18( \x01(\x04R\x0fprovenAgeMicrosB\x10\n" +
+	"\x11proven_age_micros\x18( \x01(\x04R\x0fprovenAgeMicros\x12'\n" +
+	"\x0fstorage_request\x18) \x01(\x04R\x0estorageRequestB\x10\n" +
 	"\x0e_measured_ampsB\x11\n" +
 	"\x0f_scheduled_ampsB\x12\n" +
 	"\x10_scheduled_watts\"\xff\x06\n" +

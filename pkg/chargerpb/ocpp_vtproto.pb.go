@@ -35,6 +35,9 @@ func (m *OcppGrant) CloneVT() *OcppGrant {
 	r.NeedsReading = m.NeedsReading
 	r.NeedsGuard = m.NeedsGuard
 	r.RequiresGuard = m.RequiresGuard
+	r.StorageReceipt = m.StorageReceipt
+	r.ChecksGuard = m.ChecksGuard
+	r.EarnsTrust = m.EarnsTrust
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -117,6 +120,7 @@ func (m *OcppStatus) CloneVT() *OcppStatus {
 	r.UnacceptedFirmwareVersion = m.UnacceptedFirmwareVersion
 	r.IsCharging = m.IsCharging
 	r.ProvenAgeMicros = m.ProvenAgeMicros
+	r.StorageRequest = m.StorageRequest
 	if rhs := m.MeasuredAmps; rhs != nil {
 		tmpVal := *rhs
 		r.MeasuredAmps = &tmpVal
@@ -397,6 +401,15 @@ func (this *OcppGrant) EqualVT(that *OcppGrant) bool {
 	if this.RequiresGuard != that.RequiresGuard {
 		return false
 	}
+	if this.StorageReceipt != that.StorageReceipt {
+		return false
+	}
+	if this.ChecksGuard != that.ChecksGuard {
+		return false
+	}
+	if this.EarnsTrust != that.EarnsTrust {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -569,6 +582,9 @@ func (this *OcppStatus) EqualVT(that *OcppStatus) bool {
 		return false
 	}
 	if this.ProvenAgeMicros != that.ProvenAgeMicros {
+		return false
+	}
+	if this.StorageRequest != that.StorageRequest {
 		return false
 	}
 	if this.HasLostGuard != that.HasLostGuard {
@@ -955,6 +971,31 @@ func (m *OcppGrant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EarnsTrust {
+		i--
+		if m.EarnsTrust {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.ChecksGuard {
+		i--
+		if m.ChecksGuard {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.StorageReceipt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StorageReceipt))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.RequiresGuard {
 		i--
 		if m.RequiresGuard {
@@ -1197,6 +1238,13 @@ func (m *OcppStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.StorageRequest != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StorageRequest))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.ProvenAgeMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProvenAgeMicros))
@@ -2141,6 +2189,15 @@ func (m *OcppGrant) SizeVT() (n int) {
 	if m.RequiresGuard {
 		n += 2
 	}
+	if m.StorageReceipt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StorageReceipt))
+	}
+	if m.ChecksGuard {
+		n += 2
+	}
+	if m.EarnsTrust {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2297,6 +2354,9 @@ func (m *OcppStatus) SizeVT() (n int) {
 	}
 	if m.ProvenAgeMicros != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProvenAgeMicros))
+	}
+	if m.StorageRequest != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StorageRequest))
 	}
 	if m.HasLostGuard {
 		n += 3
@@ -2808,6 +2868,65 @@ func (m *OcppGrant) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RequiresGuard = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StorageReceipt", wireType)
+			}
+			m.StorageReceipt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StorageReceipt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChecksGuard", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ChecksGuard = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarnsTrust", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EarnsTrust = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3818,6 +3937,25 @@ func (m *OcppStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ProvenAgeMicros |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StorageRequest", wireType)
+			}
+			m.StorageRequest = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StorageRequest |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

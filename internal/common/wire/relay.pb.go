@@ -377,7 +377,9 @@ type Claim struct {
 	Epoch      uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	ChargerIds []string               `protobuf:"bytes,3,rep,name=charger_ids,json=chargerIds,proto3" json:"charger_ids,omitempty"`
 	// The epoch has ended; charger_ids is empty.
-	Released      bool `protobuf:"varint,4,opt,name=released,proto3" json:"released,omitempty"`
+	Released bool `protobuf:"varint,4,opt,name=released,proto3" json:"released,omitempty"`
+	// For each OCPP charger that had a device when the claim was made, and each charger with a retired one.
+	Devices       []*ClaimedDevices `protobuf:"bytes,5,rep,name=devices,proto3" json:"devices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -440,6 +442,75 @@ func (x *Claim) GetReleased() bool {
 	return false
 }
 
+func (x *Claim) GetDevices() []*ClaimedDevices {
+	if x != nil {
+		return x.Devices
+	}
+	return nil
+}
+
+// ClaimedDevices tells a gateway which devices the owner would refuse, so that they do not reach the CSMS.
+type ClaimedDevices struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ChargerId string                 `protobuf:"bytes,1,opt,name=charger_id,json=chargerId,proto3" json:"charger_id,omitempty"`
+	// Empty if none is bound.
+	DeviceId         []byte   `protobuf:"bytes,2,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
+	RetiredDeviceIds [][]byte `protobuf:"bytes,3,rep,name=retired_device_ids,json=retiredDeviceIds,proto3" json:"retired_device_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ClaimedDevices) Reset() {
+	*x = ClaimedDevices{}
+	mi := &file_ampgrant_wire_v1_relay_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClaimedDevices) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClaimedDevices) ProtoMessage() {}
+
+func (x *ClaimedDevices) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_relay_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClaimedDevices.ProtoReflect.Descriptor instead.
+func (*ClaimedDevices) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_relay_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ClaimedDevices) GetChargerId() string {
+	if x != nil {
+		return x.ChargerId
+	}
+	return ""
+}
+
+func (x *ClaimedDevices) GetDeviceId() []byte {
+	if x != nil {
+		return x.DeviceId
+	}
+	return nil
+}
+
+func (x *ClaimedDevices) GetRetiredDeviceIds() [][]byte {
+	if x != nil {
+		return x.RetiredDeviceIds
+	}
+	return nil
+}
+
 // Delivery supersedes any unsent delivery for the same connection.
 type Delivery struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -453,7 +524,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_ampgrant_wire_v1_relay_proto_msgTypes[5]
+	mi := &file_ampgrant_wire_v1_relay_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +536,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_relay_proto_msgTypes[5]
+	mi := &file_ampgrant_wire_v1_relay_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +549,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_relay_proto_rawDescGZIP(), []int{5}
+	return file_ampgrant_wire_v1_relay_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Delivery) GetConnectionId() uint64 {
@@ -535,13 +606,19 @@ const file_ampgrant_wire_v1_relay_proto_rawDesc = "" +
 	"pingNumber\x12.\n" +
 	"\x13sole_connection_ids\x18\x04 \x03(\x04R\x11soleConnectionIds\x12\x1f\n" +
 	"\vunix_micros\x18\x14 \x01(\x03R\n" +
-	"unixMicros\"u\n" +
+	"unixMicros\"\xb1\x01\n" +
 	"\x05Claim\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vcharger_ids\x18\x03 \x03(\tR\n" +
 	"chargerIds\x12\x1a\n" +
-	"\breleased\x18\x04 \x01(\bR\breleased\"\x90\x01\n" +
+	"\breleased\x18\x04 \x01(\bR\breleased\x12:\n" +
+	"\adevices\x18\x05 \x03(\v2 .ampgrant.wire.v1.ClaimedDevicesR\adevices\"z\n" +
+	"\x0eClaimedDevices\x12\x1d\n" +
+	"\n" +
+	"charger_id\x18\x01 \x01(\tR\tchargerId\x12\x1b\n" +
+	"\tdevice_id\x18\x02 \x01(\fR\bdeviceId\x12,\n" +
+	"\x12retired_device_ids\x18\x03 \x03(\fR\x10retiredDeviceIds\"\x90\x01\n" +
 	"\bDelivery\x12#\n" +
 	"\rconnection_id\x18\x01 \x01(\x04R\fconnectionId\x12*\n" +
 	"\x04lane\x18\x02 \x01(\x0e2\x16.ampgrant.wire.v1.LaneR\x04lane\x123\n" +
@@ -564,7 +641,7 @@ func file_ampgrant_wire_v1_relay_proto_rawDescGZIP() []byte {
 }
 
 var file_ampgrant_wire_v1_relay_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ampgrant_wire_v1_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_ampgrant_wire_v1_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_ampgrant_wire_v1_relay_proto_goTypes = []any{
 	(Lane)(0),                  // 0: ampgrant.wire.v1.Lane
 	(*RelayUplink)(nil),        // 1: ampgrant.wire.v1.RelayUplink
@@ -572,23 +649,25 @@ var file_ampgrant_wire_v1_relay_proto_goTypes = []any{
 	(*RelayedStatus)(nil),      // 3: ampgrant.wire.v1.RelayedStatus
 	(*RelayDownlink)(nil),      // 4: ampgrant.wire.v1.RelayDownlink
 	(*Claim)(nil),              // 5: ampgrant.wire.v1.Claim
-	(*Delivery)(nil),           // 6: ampgrant.wire.v1.Delivery
-	(*chargerpb.Status)(nil),   // 7: ampgrant.charger.v1.Status
-	(*chargerpb.Downlink)(nil), // 8: ampgrant.charger.v1.Downlink
+	(*ClaimedDevices)(nil),     // 6: ampgrant.wire.v1.ClaimedDevices
+	(*Delivery)(nil),           // 7: ampgrant.wire.v1.Delivery
+	(*chargerpb.Status)(nil),   // 8: ampgrant.charger.v1.Status
+	(*chargerpb.Downlink)(nil), // 9: ampgrant.charger.v1.Downlink
 }
 var file_ampgrant_wire_v1_relay_proto_depIdxs = []int32{
 	2, // 0: ampgrant.wire.v1.RelayUplink.attachments:type_name -> ampgrant.wire.v1.Attachment
 	3, // 1: ampgrant.wire.v1.RelayUplink.statuses:type_name -> ampgrant.wire.v1.RelayedStatus
-	7, // 2: ampgrant.wire.v1.RelayedStatus.status:type_name -> ampgrant.charger.v1.Status
+	8, // 2: ampgrant.wire.v1.RelayedStatus.status:type_name -> ampgrant.charger.v1.Status
 	5, // 3: ampgrant.wire.v1.RelayDownlink.claims:type_name -> ampgrant.wire.v1.Claim
-	6, // 4: ampgrant.wire.v1.RelayDownlink.deliveries:type_name -> ampgrant.wire.v1.Delivery
-	0, // 5: ampgrant.wire.v1.Delivery.lane:type_name -> ampgrant.wire.v1.Lane
-	8, // 6: ampgrant.wire.v1.Delivery.frame:type_name -> ampgrant.charger.v1.Downlink
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	7, // 4: ampgrant.wire.v1.RelayDownlink.deliveries:type_name -> ampgrant.wire.v1.Delivery
+	6, // 5: ampgrant.wire.v1.Claim.devices:type_name -> ampgrant.wire.v1.ClaimedDevices
+	0, // 6: ampgrant.wire.v1.Delivery.lane:type_name -> ampgrant.wire.v1.Lane
+	9, // 7: ampgrant.wire.v1.Delivery.frame:type_name -> ampgrant.charger.v1.Downlink
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_relay_proto_init() }
@@ -602,7 +681,7 @@ func file_ampgrant_wire_v1_relay_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_relay_proto_rawDesc), len(file_ampgrant_wire_v1_relay_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
