@@ -2,6 +2,7 @@ package authority
 
 import (
 	"slices"
+	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/ledger"
@@ -99,12 +100,37 @@ func (c *Charger) RecordOverdraw(now unit.Instant, drawAmps unit.Amps) {
 	c.voidBounds()
 }
 
-// maxPilotAmps is the highest current that the pilot signal of an AC charger can offer (IEC 61851-1).
-const maxPilotAmps = 80
+const (
+	// maxPilotAmps is the highest current that the pilot signal of an AC charger can offer (IEC 61851-1).
+	maxPilotAmps = 80
+	// minExcessDuration is how long a charger must show a current before more than its exposure counts.
+	minExcessDuration = 3 * time.Second
+)
 
-// IsPlausibleDraw is false for a measurement that neither the charger nor its fuses could carry, as one in milliamperes.
-// Counting it would let one faulty meter stop the depot.
-func (c *Charger) IsPlausibleDraw(amps unit.Amps) bool {
+// ExcessWindow covers consecutive samples that each prove an overdraw. The zero value has none.
+type ExcessWindow struct {
+	since      unit.Instant
+	lowestAmps unit.Amps
+}
+
+// RecordExcess is RecordOverdraw for a measurement or a reported limit of amps, which it adds to window. Above the
+// exposure, only a current that lasts for minExcessDuration counts, so that one wrong sample cannot stop the depot.
+func (c *Charger) RecordExcess(now, sampledAt unit.Instant, amps unit.Amps, window *ExcessWindow) {
+	if window.lowestAmps == 0 {
+		*window = ExcessWindow{sampledAt, amps}
+	}
+	drawAmps := min(amps, c.account.GetExposure())
+	if window.lowestAmps = min(window.lowestAmps, amps); sampledAt.Sub(window.since) >= minExcessDuration {
+		if c.isPlausibleDraw(window.lowestAmps) {
+			drawAmps = max(drawAmps, window.lowestAmps)
+		}
+		*window = ExcessWindow{sampledAt, amps}
+	}
+	c.RecordOverdraw(now, drawAmps)
+}
+
+// isPlausibleDraw is false for a current that neither the charger nor its fuses could carry, as one in milliamperes.
+func (c *Charger) isPlausibleDraw(amps unit.Amps) bool {
 	isOverloaded := func(circuit int) bool { return amps > c.authority.layout.Circuits[circuit].RatingAmps }
 	return amps <= maxPilotAmps || amps <= topology.MaxChargerAmps && !slices.ContainsFunc(c.config.Path, isOverloaded)
 }

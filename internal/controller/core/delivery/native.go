@@ -31,6 +31,7 @@ type native struct {
 
 	acknowledgedSequence unit.Sequence
 	claim                limitClaim
+	excessWindow         authority.ExcessWindow
 	// needsGrant is set if a grant is due even though the terms are unchanged.
 	needsGrant bool
 }
@@ -52,10 +53,7 @@ func (n *native) HandleStatus(now unit.Instant, route Route, status *chargerpb.S
 	if received.isBefore(n.anchors.newest) || !isWellFormed(status) {
 		return false
 	}
-	if n.claimsExcessiveLimit(status) && !a.IsOverdrawing() {
-		a.RecordOverdraw(now, 0)
-		needsService = true
-	}
+	needsService = n.checkClaim(now, status)
 	if !a.AcceptEpoch(unit.Epoch(status.Epoch), unit.Sequence(status.Sequence)) {
 		return needsService
 	}

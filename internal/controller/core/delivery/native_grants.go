@@ -34,6 +34,8 @@ type lease struct {
 	issuedAt       unit.Instant
 	// earlierHeldAnchor is the result of getHeldAnchor from before the latest grant, or the first grant's anchor.
 	earlierHeldAnchor anchor
+	// highestUnacknowledgedAmps is at least the limit of each grant of this boot above native.acknowledgedSequence.
+	highestUnacknowledgedAmps unit.Amps
 	// renewalAge is the age of anchor at which the lease is renewed.
 	renewalAge time.Duration
 	renewAt    unit.Instant
@@ -243,6 +245,10 @@ func (n *native) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane
 		n.lease.readingsEnd, n.lease.readingsClock = n.getReadingsEnd(), stepAnchor.clock+n.getReadingsDelay(stepAnchor).Microseconds()
 	}
 	n.lease.stepAnchor, n.lease.jumpSum, n.lease.clockOrigin = stepAnchor, n.depot.Clock.GetJumpSum(), n.depot.Clock.GetOrigin()
+	if n.lease.sequence <= n.acknowledgedSequence {
+		n.lease.highestUnacknowledgedAmps = 0
+	}
+	n.lease.highestUnacknowledgedAmps = max(n.lease.highestUnacknowledgedAmps, terms.LimitAmps)
 	n.lease.terms, n.lease.sequence, n.lease.issuedAt = terms, sequence, now
 	n.GrantedAmps, n.needsGrant = terms.LimitAmps, false
 	n.scheduleRenewal()

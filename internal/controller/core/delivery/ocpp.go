@@ -136,6 +136,7 @@ func (o *ocpp) HandleStatus(now unit.Instant, route Route, status *chargerpb.Sta
 	o.updateTrust(now)
 	o.admission.isSendDue = true
 	isKnownIdle := status.Ocpp.Demand != chargerpb.OcppDemand_OCPP_DEMAND_UNKNOWN && !o.hasTransaction()
+	o.admission.hasBeenIdle = o.admission.hasBeenIdle || isKnownIdle
 	o.drawsNothing = isKnownIdle || o.hasAcceptedLatest() && o.lease.terms.LimitAmps == 0
 	var ownSequence uint64
 	if o.isOwn(status.Epoch) {

@@ -23,6 +23,8 @@ type admission struct {
 	freeAmps unit.Amps
 	// refusesTransactions is set for a charger that follows no limit, unless its transaction fits.
 	refusesTransactions bool
+	// hasBeenIdle is set once this owner has seen the charger without a transaction.
+	hasBeenIdle bool
 	// isSendDue is set until refusesTransactions has been compared with the gateway's.
 	isSendDue bool
 
@@ -229,7 +231,7 @@ func (r *admissionPass) admitTransactions() {
 				// An earlier owner's refusal lasts until the charger has accepted a limit.
 				o.admission.refusesTransactions = o.admission.refusesTransactions && o.accepted == nil
 			case !o.IsConnected || o.getActivity() != activity:
-			case activity == activityIdle:
+			case activity == activityIdle, o.admission.hasBeenIdle && r.authority.IsUnconfirmed(): // A new transaction is an increase (S15).
 				o.admission.refusesTransactions = true
 			case o.admission.refusesTransactions:
 				candidates = append(candidates, o)

@@ -104,7 +104,9 @@ func (o *ocpp) isGrantDue(now unit.Instant, offered *ledger.Profile) bool {
 // Its target then waits for headroom or a write (P8).
 func (o *ocpp) holdsBackStop(now unit.Instant, allowedAmps unit.Amps) bool {
 	a, targetAmps := o.Authority, o.Authority.GetGoal().TargetAmps
-	if allowedAmps > 0 || min(o.GrantedAmps, targetAmps) == 0 {
+	// Only a grant shows whether the charger follows any limit, and tells its gateway to refuse transactions (S15).
+	mayNeedRefusal := a.IsUnconfirmed() && o.IsUncontrolled && o.admission.hasBeenIdle && !o.hasTransaction()
+	if allowedAmps > 0 || min(o.GrantedAmps, targetAmps) == 0 || mayNeedRefusal {
 		o.stopHeldSince = unit.DistantFuture
 		return false
 	}

@@ -48,6 +48,7 @@ type chargerState struct {
 	sampleClock  int64
 	sampleBootID uint64
 	sampledAt    unit.Instant
+	excessWindow authority.ExcessWindow
 }
 
 func (c *chargerState) getDeadline() unit.Instant {

@@ -1,6 +1,7 @@
 package reconciler_test
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"testing"
@@ -132,4 +133,56 @@ func TestOverdrawingChargerCountsAtItsDrawWhateverItsMaxAmps(t *testing.T) {
 			f.requireLimits(6, 32)
 		})
 	}
+}
+
+func TestOneWrongSampleLowersNoNeighbour(t *testing.T) {
+	for name, distort := range map[string]func(*chargerpb.Status, int32){
+		"measurement": func(status *chargerpb.Status, amps int32) { status.MeasuredAmps = &amps },
+		"limit":       func(status *chargerpb.Status, amps int32) { status.LimitAmps = amps },
+	} {
+		for ratingAmps, wrongAmps := range map[int32]int32{200: 200, 64: 80} {
+			t.Run(fmt.Sprint(name, wrongAmps), func(t *testing.T) {
+				f := newFixture(t, reconciler.DefaultConfig, ratingAmps, "a", "b")
+				isWrong := false
+				f.devices["a"].changeStatus = func(status *chargerpb.Status) {
+					if status.MeasuredAmps = new(status.LimitAmps); isWrong {
+						distort(status, wrongAmps)
+					}
+					isWrong = false
+				}
+				for range 3 {
+					f.run(20 * time.Second)
+					f.requireLimits(32, 32)
+					isWrong = true
+				}
+				require.True(t, f.getRecord(0).IsOverdrawing)
+			})
+		}
+	}
+}
+
+func TestStuckChargerCountsAtItsReportedLimitAboveMaxAmps(t *testing.T) {
+	for _, stuckAmps := range []int32{32, 40} {
+		f := newFixture(t, reconciler.DefaultConfig, 64, "a", "b")
+		a := f.devices["a"]
+		a.changeStatus, a.config.MaxAmps = func(status *chargerpb.Status) { status.LimitAmps = stuckAmps }, 16
+		f.putTopology()
+		f.putCap("safety", 48)
+		f.run(time.Second)
+		require.EqualValues(t, 16, f.devices["b"].GetLimit().ActiveAmps)
+		f.run(10 * time.Second)
+		require.Equal(t, 48-stuckAmps, f.devices["b"].GetLimit().ActiveAmps)
+	}
+}
+
+func TestExcessiveLimitUnderAnEarlierGrantReleasesNothing(t *testing.T) {
+	f := newFixture(t, reconciler.DefaultConfig, 64, "a", "b")
+	a := f.devices["a"]
+	a.changeStatus, a.linkDelay = func(status *chargerpb.Status) { status.LimitAmps = 32 }, 2*stepDuration
+	f.putCap("safety", 40)
+	f.run(stepDuration)
+	a.dropsDownlink = true
+	f.putCap("safety", 38)
+	f.run(time.Second)
+	require.EqualValues(t, 32, f.getReport("a").ExposureAmps)
 }

@@ -125,3 +125,34 @@ func TestLossOfProfilesIsProvenInEveryFormOfAReading(t *testing.T) {
 		})
 	}
 }
+
+func TestUnconfirmedRestoreAdmitsNoNewTransaction(t *testing.T) {
+	f := newStationFixture(t, topology.OCPPModel{}, "a", "b", "c")
+	f.depot.Chargers[2].FallbackAmps = 12
+	f.putTopology()
+	for id, d := range f.devices {
+		d.changeStatus = func(status *chargerpb.Status) {
+			grant := f.getLatestGrant(id)
+			status.Epoch, status.Sequence, status.LimitAmps, status.Ocpp.IsSetUp = 0, 0, 0, false
+			if status.Ocpp.RefusesTransactions = grant.GetOcpp().GetRefusesTransactions(); grant != nil {
+				status.Ocpp.Refusal = &chargerpb.OcppRefusal{Epoch: grant.Epoch, Sequence: grant.Sequence, IsUnsupported: true}
+			}
+		}
+	}
+	listRefusals := func() (refusals []bool) {
+		f.runStations(10 * time.Second)
+		for _, id := range f.listIDs() {
+			refusals = append(refusals, f.getLatestGrant(id).GetOcpp().GetRefusesTransactions())
+		}
+		return refusals
+	}
+	require.Equal(t, []bool{false, true, true}, listRefusals())
+	f.devices["b"].demand.MaxAmps = 64 // The backup lacks this transaction.
+	f.clearLogs()
+	f.restore()
+	require.Equal(t, []bool{false, false, true}, listRefusals())
+	f.devices["c"].demand.MaxAmps = 64
+	require.Equal(t, []bool{false, false, true}, listRefusals())
+	f.saveWrite(&wire.Write{Change: &wire.Write_ConfirmRecovery{ConfirmRecovery: true}})
+	require.Equal(t, []bool{false, false, false}, listRefusals())
+}

@@ -110,12 +110,10 @@ func (r *Reconciler) readMeasurement(now unit.Instant, index int, status *charge
 	}
 	c.sampleClock, c.sampleBootID, c.sampledAt, c.measuredAmps = sampleClock, status.BootId, sampledAt, new(max(*amps, 0))
 	m := vehicle.Measurement{Amps: unit.Amps(min(*c.measuredAmps, topology.MaxCircuitAmps+1)), SampledAt: sampledAt, LimitAmps: unit.Amps(status.LimitAmps)}
-	if a := r.authority.GetCharger(index); c.vehicle.IsOverdrawing(now, m) {
-		drawAmps := m.Amps
-		if !a.IsPlausibleDraw(drawAmps) {
-			drawAmps = 0
-		}
-		a.RecordOverdraw(now, drawAmps)
+	if c.vehicle.IsOverdrawing(now, m) {
+		r.authority.GetCharger(index).RecordExcess(now, sampledAt, m.Amps, &c.excessWindow)
+	} else {
+		c.excessWindow = authority.ExcessWindow{}
 	}
 	// One connector may draw all of the measured current, which is rounded, and gets only its part of the limit.
 	if divisor := unit.Amps(c.progress.LimitDivisor); divisor > 1 {
