@@ -81,7 +81,7 @@ func (p *topologyPlan) findCommonAncestors(edit *depotEdit) map[string][]*wire.C
 }
 
 // getCommonSuffix takes two paths that end at their roots.
-func getCommonSuffix(a, b []*wire.Circuit) []*wire.Circuit {
+func getCommonSuffix[E comparable](a, b []E) []E {
 	length := min(len(a), len(b))
 	for length > 0 && a[len(a)-length] != b[len(b)-length] {
 		length--

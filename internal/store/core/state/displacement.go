@@ -76,11 +76,9 @@ func (s *State) displaceChargers(plan *topologyPlan) *wire.Refusal {
 
 func (s *State) findUncertainty(edit *depotEdit) *uncertainty {
 	result := &uncertainty{}
-	identified, changed, arrivals := map[string]bool{}, map[string]bool{}, map[string]bool{}
+	identified, changed, arrivals := edit.findIdentifiedCircuits(), map[string]bool{}, map[string]bool{}
 	for id, charger := range edit.newChargers {
-		if edit.keepsPath(id) {
-			edit.layout.addAncestors(identified, charger.Circuit)
-		} else {
+		if !edit.keepsPath(id) {
 			edit.layout.addAncestors(changed, charger.Circuit)
 		}
 		if before := edit.oldChargers[id]; before != nil {

@@ -8,13 +8,13 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
-// highReading is a reading above max_base_load_amps, of a circuit that an edit removes or takes all chargers from.
+// highReading is a reading above max_base_load_amps, of a circuit that an edit removes or may have renamed.
 // It counts until the next reading or a reset, so no edit may drop it without a confirmation.
 type highReading struct {
 	reading *wire.Reading
 	source  *depotEdit
 	circuit *wire.Circuit
-	// successor is the circuit under its new id, in destination. Both are nil unless that is unambiguous.
+	// successor is the circuit under its new id, in destination. It is nil unless that is unambiguous.
 	successor   *wire.Circuit
 	destination *depotEdit
 	// isDepotGone is set if the depot is removed with all its chargers, so that the load limits none.
@@ -28,22 +28,19 @@ func (p *topologyPlan) findHighReadings() (found []*highReading) {
 		if len(edit.layout.depot.readings) == 0 || edit.oldConfig == nil {
 			continue
 		}
-		before, commonAncestors := newConfigView(edit.oldConfig, edit.oldPaths), p.findCommonAncestors(edit)
-		keepsCharger, destinations := p.followChargers(edit)
+		before, commonAncestors, groups := newConfigView(edit.oldConfig, edit.oldPaths), p.findCommonAncestors(edit), p.followChargers(edit)
 		for _, reading := range edit.layout.depot.readings {
 			circuit := before.getCircuit(reading.CircuitId)
 			if circuit == nil || len(reading.Amps) == 0 || slices.Max(reading.Amps) <= circuit.MaxBaseLoadAmps {
 				continue
 			}
-			candidates, hasChargers := commonAncestors[circuit.Id]
-			isKept := edit.getNewView().getCircuit(circuit.Id) != nil
-			if isKept && (!hasChargers || keepsCharger[circuit.Id]) {
+			group, isKept := groups[circuit.Id], edit.getNewView().getCircuit(circuit.Id) != nil
+			if isKept && (group == nil || group.isAnyKept && !group.mayBeRenamed) {
 				continue
 			}
-			high := &highReading{reading: reading, source: edit, circuit: circuit, isDepotGone: edit.newConfig == nil && len(commonAncestors) == 0}
-			// A renamed circuit has a new id at the same depth, above all the same chargers.
-			if index := len(candidates) - len(edit.oldPaths[circuit.Id]); !isKept && index >= 0 && destinations[circuit.Id].oldPaths[candidates[index].Id] == nil {
-				high.successor, high.destination = candidates[index], destinations[circuit.Id]
+			high := &highReading{reading: reading, source: edit, circuit: circuit, isDepotGone: edit.newConfig == nil && len(groups) == 0}
+			if !isKept && group != nil {
+				high.successor, high.destination = group.findSuccessor(circuit, commonAncestors[circuit.Id]), group.destination
 				successorCounts[high.successor]++
 			}
 			found = append(found, high)
@@ -51,26 +48,75 @@ func (p *topologyPlan) findHighReadings() (found []*highReading) {
 	}
 	for _, high := range found {
 		if successorCounts[high.successor] > 1 {
-			high.successor, high.destination = nil, nil
+			high.successor = nil
 		}
 	}
 	return found
 }
 
-// followChargers returns, by the id of each old circuit, whether any charger stays below it, and an edit that lists one of its chargers.
-func (p *topologyPlan) followChargers(edit *depotEdit) (keepsCharger map[string]bool, destinations map[string]*depotEdit) {
-	keepsCharger, destinations = map[string]bool{}, map[string]*depotEdit{}
+// chargerGroup describes the chargers below an old circuit that stay in the fleet.
+type chargerGroup struct {
+	// oldAncestorIDs are the old circuits above all of them, with the root last.
+	oldAncestorIDs []string
+	// destination is an edit that lists one of them.
+	destination *depotEdit
+	// isAnyKept is set if one of them stays below the circuit's id.
+	isAnyKept bool
+	// mayBeRenamed is set if one of them leaves it for a circuit that may be the same wire under another id.
+	mayBeRenamed bool
+}
+
+// followChargers returns the groups by the id of their old circuit.
+func (p *topologyPlan) followChargers(edit *depotEdit) map[string]*chargerGroup {
+	groups, identified := map[string]*chargerGroup{}, map[*depotEdit]map[string]bool{}
 	for _, charger := range edit.oldConfig.Chargers {
 		destination := p.findDestination(edit, charger.Id)
 		if destination == nil {
 			continue
 		}
-		newPath := edit.layout.circuitPaths[edit.newChargers[charger.Id].GetCircuit()]
-		for _, id := range edit.oldPaths[charger.Circuit] {
-			keepsCharger[id], destinations[id] = keepsCharger[id] || slices.Contains(newPath, id), destination
+		if identified[destination] == nil {
+			identified[destination] = destination.findIdentifiedCircuits()
+		}
+		oldPath, newCircuitID := edit.oldPaths[charger.Circuit], destination.newChargers[charger.Id].Circuit
+		for _, id := range oldPath {
+			if groups[id] == nil {
+				groups[id] = &chargerGroup{oldAncestorIDs: oldPath, destination: destination}
+			}
+			group, isKept := groups[id], destination == edit && slices.Contains(edit.layout.circuitPaths[newCircuitID], id)
+			group.oldAncestorIDs = getCommonSuffix(group.oldAncestorIDs, oldPath)
+			group.isAnyKept = group.isAnyKept || isKept
+			group.mayBeRenamed = group.mayBeRenamed || !isKept && !identified[destination][newCircuitID]
 		}
 	}
-	return keepsCharger, destinations
+	return groups
+}
+
+// findIdentifiedCircuits returns the ids of the circuits that feed a charger which has kept its path.
+func (e *depotEdit) findIdentifiedCircuits() map[string]bool {
+	identified := map[string]bool{}
+	for id, charger := range e.newChargers {
+		if e.keepsPath(id) {
+			e.layout.addAncestors(identified, charger.Circuit)
+		}
+	}
+	return identified
+}
+
+// findSuccessor returns the group's circuit under its new id, or nil if that is ambiguous. newAncestors are
+// the new circuits above the whole group. The successor has the circuit's position among as many of them as before.
+func (g *chargerGroup) findSuccessor(circuit *wire.Circuit, newAncestors []*wire.Circuit) *wire.Circuit {
+	if len(newAncestors) != len(g.oldAncestorIDs) {
+		return nil
+	}
+	index := slices.Index(g.oldAncestorIDs, circuit.Id)
+	isNew := func(candidate *wire.Circuit) bool { return g.destination.oldPaths[candidate.Id] == nil }
+	successor := newAncestors[index]
+	// One edit may add a parent and remove a child, which shifts the positions.
+	mayBeParent := successor.RatingAmps > circuit.RatingAmps && slices.ContainsFunc(newAncestors[:index], isNew)
+	if !isNew(successor) || mayBeParent {
+		return nil
+	}
+	return successor
 }
 
 // listLostReadings returns a loosening for each high reading that no circuit takes over.
