@@ -14,7 +14,8 @@ of a depot that is draining then, from the descriptions of removed elements and 
 
 The alternative was to let the store judge each rule by the removed depot's stored ceilings. That would have been a second implementation of enforcement, without blockers or history.
 
-A total still counts only the chargers of a removed depot. Its base load would count twice after every rename.
+At first a total counted only the chargers of a removed depot, because its base load would count twice after every rename. Now the worst-case base load counts too,
+unless the depots that list its chargers have as much `max_base_load_amps` (`TestTotalCountsTheBaseLoadOfARemovedDepotUnlessAnotherHasIt`). A rename of all charger ids counts it twice until they have drained.
 
 **Tests.** `TestNewTotalCountsARemovedDepotByItsLabelsVoltageAndTimeZone`, `TestUpgradeRecoversTheConfigOfARemovedDepot`.
 

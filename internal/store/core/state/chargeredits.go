@@ -89,6 +89,14 @@ func (e chargerEdit) raiseRecord(r *record) {
 	}
 }
 
+// raiseSlot makes a draining charger, which keeps its old config, wait for the longer of both settle times.
+func (e chargerEdit) raiseSlot(edited *slot) {
+	if edited.isDraining && e.after.SettleSeconds > edited.charger.SettleSeconds {
+		edited.charger = edited.charger.CloneVT()
+		edited.charger.SettleSeconds = e.after.SettleSeconds
+	}
+}
+
 // raiseEditedRecords keeps each record a bound on what its charger may draw, in every depot that counts the charger.
 // It precedes all other changes of the state by plan, to which it adds the depots that it changes.
 func (s *State) raiseEditedRecords(plan *topologyPlan) {
@@ -106,6 +114,7 @@ func (s *State) raiseEditedRecords(plan *topologyPlan) {
 			r := &layout.depot.getWritableRecords()[index]
 			previous := *r
 			edit.raiseRecord(r)
+			edit.raiseSlot(&layout.slots[index])
 			layout.raisedChargerIDs[slot.charger.Id] = r.limitCeilingAmps > previous.limitCeilingAmps || r.steps != previous.steps || r.stepDelayMillis > previous.stepDelayMillis
 			for _, depotID := range slot.displacement.GetDepotIds() {
 				if other := s.depots[depotID]; other != nil {
@@ -116,6 +125,7 @@ func (s *State) raiseEditedRecords(plan *topologyPlan) {
 		for index, addition := range layout.foreignAdditions {
 			if edit, exists := edits[addition.slot.getChargerID()]; exists {
 				edit.raiseRecord(&layout.foreignAdditions[index].record)
+				edit.raiseSlot(&layout.foreignAdditions[index].slot)
 			}
 		}
 	}

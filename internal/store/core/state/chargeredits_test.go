@@ -64,3 +64,23 @@ func TestEditInAnotherDepotRaisesTheCeilingsOfADrainingCharger(t *testing.T) {
 	h.requireSaved(allowLoosening(newTopologyWrite(nil, south)))
 	require.Equal(t, [2]int32{32, 0}, h.getCeilings("north", "n1"))
 }
+
+func TestDrainingChargerTakesALongerSettleTime(t *testing.T) {
+	for name, depotID := range map[string]string{"move": "north", "renamed depot": "yard"} {
+		t.Run(name, func(t *testing.T) {
+			h, edited := newFleetHarness(t), newDepot(depotID, "n1", "n2")
+			require.True(t, h.writeCeilings("north", "n1", 16, 0, ""))
+			edited.Chargers[0].Circuit, edited.Chargers[0].SettleSeconds = "right", 20
+			write := newTopologyWrite(nil, edited)
+			if depotID != "north" {
+				write.GetTopology().DeletedDepotIds = []string{"north"}
+			}
+
+			h.requireSaved(write)
+
+			for _, id := range []string{"north", depotID} {
+				require.Equal(t, int32(20), h.getDepot(id).assignment.Draining[0].Charger.SettleSeconds, id)
+			}
+		})
+	}
+}

@@ -1,6 +1,10 @@
 package state
 
-import "github.com/veltra-depots/ampgrant/internal/common/wire"
+import (
+	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
 
 // A removed depot keeps its circuits, labels, voltage and time zone until it has drained. To its
 // owner and to every rule, it is a depot from which only the chargers were removed.
@@ -9,6 +13,42 @@ func cloneWithoutChargers(config *wire.Depot) *wire.Depot {
 	clone := config.CloneVT()
 	clone.Chargers = nil
 	return clone
+}
+
+// buildRemovedConfig includes the depot's high readings, which no later reading can replace.
+func (d *depot) buildRemovedConfig(config *wire.Depot) *wire.Depot {
+	removed, highestAmps := cloneWithoutChargers(config), map[string]int32{}
+	for _, reading := range d.readings {
+		if len(reading.Amps) > 0 {
+			highestAmps[reading.CircuitId] = slices.Max(reading.Amps)
+		}
+	}
+	for _, circuit := range removed.Circuits {
+		if amps := highestAmps[circuit.Id]; amps > circuit.MaxBaseLoadAmps {
+			circuit.HighReadingAmps = amps
+		}
+	}
+	return removed
+}
+
+// getRemovedBaseLoadAmps returns the base load that a removed depot counts in a total. That is 0 A if the depots
+// which have its chargers now have taken the load over, because it would count twice after each rename.
+func (s *State) getRemovedBaseLoadAmps(removed *depot) int32 {
+	if removed.loads.removedWorstCaseAmps == 0 {
+		return 0
+	}
+	successorAmps, isCounted := int32(0), map[*depot]bool{}
+	for _, chargerID := range removed.departedChargerIDs {
+		successor := s.chargers.getCharger(chargerID).configuredDepot
+		if successor == nil || isCounted[successor] {
+			continue
+		}
+		isCounted[successor] = true
+		if successorAmps += successor.loads.baseLoadAmps; successorAmps >= removed.loads.removedBaseLoadAmps {
+			return 0
+		}
+	}
+	return removed.loads.removedWorstCaseAmps
 }
 
 // recoverRemovedConfigs migrates the depots that were removed before Version4 and have not drained.

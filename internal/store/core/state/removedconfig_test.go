@@ -104,3 +104,34 @@ func TestShortfallsOutlastTheRenameOfTheirDepot(t *testing.T) {
 	h.setTime("2027-01-12T12:00:00Z")
 	assert.Empty(t, listNights())
 }
+
+func TestTotalCountsTheBaseLoadOfARemovedDepotUnlessAnotherHasIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		readingAmps, expectedAmps int32
+		isRenamed                 bool
+	}{
+		"maximum":      {10, 16 + 20, false},
+		"high reading": {70, 16 + 70, false},
+		"rename":       {70, 16, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, south := newFleetHarness(t), newDepot("south", "s1")
+			south.Circuits[1].MaxBaseLoadAmps = 20
+			h.putDepots(south.CloneVT())
+			require.True(t, h.writeCeilings("south", "s1", 16, 16, ""))
+			reading := &wire.Reading{DepotId: "south", CircuitId: "left", Amps: []int32{0, test.readingAmps, 0}}
+			h.requireSaved(&wire.Write{TokenId: "meter", Change: &wire.Write_Reading{Reading: reading}})
+			removal := newTopologyWrite([]string{"south"})
+			if south.Id = "yard"; test.isRenamed {
+				removal.GetTopology().PutDepots = []*wire.Depot{south}
+			}
+			h.requireSaved(removal)
+
+			h.requireSaved(newRuleWrite("utility", "feeder", newTotal(500)))
+			h.reportEnforced("north", 0)
+
+			assert.Equal(t, "south", h.readTotal().Budgets[1].DepotId)
+			assert.Equal(t, test.expectedAmps, h.readTotal().Budgets[1].HeldAmps)
+		})
+	}
+}

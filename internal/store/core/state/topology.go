@@ -61,7 +61,7 @@ func (s *State) changeTopology(write *wire.Write, change *wire.TopologyChange) *
 	}
 	for _, edit := range plan.edits {
 		if edit.newConfig == nil && s.IsVersionAtLeast(Version4) {
-			edit.layout.removedConfig = cloneWithoutChargers(edit.oldConfig)
+			edit.layout.removedConfig = edit.layout.depot.buildRemovedConfig(edit.oldConfig)
 		}
 		s.configureDepot(edit.layout.depot, edit.newConfig, edit.oldChargers)
 		s.recordDepotAudit(write.TokenId, edit.id, edit.oldConfig, edit.newConfig)

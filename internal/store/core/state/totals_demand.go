@@ -14,7 +14,9 @@ type depotLoads struct {
 	voltage int32
 	// baseLoadAmps is that of the root circuit without readings. Format version 2 used rootBaseLoadAmps, which omits the circuits below.
 	baseLoadAmps, rootBaseLoadAmps int32
-	hasForeignSlots                bool
+	// These two replace baseLoadAmps in a removed depot. The second includes its high readings.
+	removedBaseLoadAmps, removedWorstCaseAmps int32
+	hasForeignSlots                           bool
 	// slots is parallel to the records.
 	slots []slotLoad
 }
@@ -28,11 +30,15 @@ type slotLoad struct {
 func (l *depotLayout) summarizeLoads() depotLoads {
 	loads := depotLoads{voltage: l.getLastConfig().ResolveVoltage(), slots: make([]slotLoad, len(l.slots))}
 	children := map[string][]*wire.Circuit{}
-	for _, circuit := range l.config.GetCircuits() {
+	for _, circuit := range l.getLastConfig().GetCircuits() {
 		children[circuit.Parent] = append(children[circuit.Parent], circuit)
 	}
 	for _, root := range children[""] {
-		loads.baseLoadAmps, loads.rootBaseLoadAmps = sumBaseLoad(root, children), root.MaxBaseLoadAmps
+		if amps, worstCaseAmps := sumBaseLoad(root, children); l.config != nil {
+			loads.baseLoadAmps, loads.rootBaseLoadAmps = amps, root.MaxBaseLoadAmps
+		} else {
+			loads.removedBaseLoadAmps, loads.removedWorstCaseAmps = amps, worstCaseAmps
+		}
 	}
 	for index, slot := range l.slots {
 		phaseMask := slot.charger.PhaseMask | slot.displacement.GetPhaseMask()
@@ -43,11 +49,13 @@ func (l *depotLayout) summarizeLoads() depotLoads {
 }
 
 // sumBaseLoad returns the circuit's max_base_load_amps, or the base load of its children if that is more.
-func sumBaseLoad(circuit *wire.Circuit, children map[string][]*wire.Circuit) (amps int32) {
+// worstCaseAmps also counts the high readings of a removed config.
+func sumBaseLoad(circuit *wire.Circuit, children map[string][]*wire.Circuit) (amps, worstCaseAmps int32) {
 	for _, child := range children[circuit.Id] {
-		amps += sumBaseLoad(child, children)
+		childAmps, childWorstCaseAmps := sumBaseLoad(child, children)
+		amps, worstCaseAmps = amps+childAmps, worstCaseAmps+childWorstCaseAmps
 	}
-	return max(amps, circuit.MaxBaseLoadAmps)
+	return max(amps, circuit.MaxBaseLoadAmps), max(worstCaseAmps, circuit.MaxBaseLoadAmps, circuit.HighReadingAmps)
 }
 
 // sumRecords returns the sum on the most loaded phase.
@@ -91,14 +99,17 @@ func getSilentFallbackAmps(r *record, slot slotLoad) int32 {
 type depotEstimate struct {
 	*depot
 	// isVersion3 is as in a budgetEntry.
-	isVersion3                                           bool
+	isVersion3 bool
+	// removedAmps is the base load of a removed depot.
+	removedAmps                                          int32
 	getCeilingAmps, getSilentAmps, getSilentFallbackAmps func() int32
 	getDemand                                            func() *wire.DepotDemand
 }
 
-func newDepotEstimate(d *depot, isVersion3 bool) *depotEstimate {
+func (s *State) newDepotEstimate(d *depot) *depotEstimate {
 	return &depotEstimate{
-		isVersion3:            isVersion3,
+		isVersion3:            s.IsVersionAtLeast(Version3),
+		removedAmps:           s.getRemovedBaseLoadAmps(d),
 		depot:                 d,
 		getCeilingAmps:        sync.OnceValue(func() int32 { return d.sumRecords(getCeilingAmps) }),
 		getSilentAmps:         sync.OnceValue(func() int32 { return d.sumRecords(getSilentAmps) }),
@@ -113,14 +124,14 @@ func (d *depotEstimate) estimateBudget(budget *wire.Budget) {
 	switch {
 	case d.summary == nil:
 		// All its chargers drain, so the last report holds until applyDepotWrite sees a ceiling rise.
-		heldAmps := d.getCeilingAmps()
+		heldAmps := d.removedAmps + d.getCeilingAmps()
 		if budget.IsReported() && !budget.IsScheduled {
-			heldAmps = min(heldAmps, budget.HeldAmps)
+			heldAmps = min(heldAmps, max(budget.HeldAmps, d.removedAmps))
 		}
 		budget.Amps, budget.HeldAmps, budget.FixedAmps = min(budget.Amps, heldAmps), heldAmps, heldAmps
 		budget.ReportedVersion, budget.HeldFromUnixMicros = max(budget.Version, 1), 0
 		if d.isVersion3 { // The others are about to stop, so no vehicle elsewhere is paused for them.
-			budget.FixedAmps = min(heldAmps, d.getSilentAmps())
+			budget.FixedAmps = min(heldAmps, d.removedAmps+d.getSilentAmps())
 		}
 	case budget.ReportedVersion == 0:
 		baseLoadAmps := d.loads.rootBaseLoadAmps

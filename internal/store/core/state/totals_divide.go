@@ -52,7 +52,7 @@ func (s *State) planBudgets(totals []*total) *budgetPlan {
 		for _, budget := range total.budgets {
 			depot := estimates[budget.DepotId]
 			if depot == nil {
-				depot = newDepotEstimate(s.depots[budget.DepotId], isVersion3)
+				depot = s.newDepotEstimate(s.depots[budget.DepotId])
 				estimates[depot.id] = depot
 			}
 			depot.estimateBudget(budget)
