@@ -5,4 +5,4 @@
 - **Cause:** 230 was stored as unset, so the next value counted as the first statement.
 - **Fix:** A stated voltage is stored and exported. `topology diff` shows its statement as a change, so that `apply` saves it.
 - **Test:** `TestStatedDefaultVoltageChangesOnlyWithAConfirmation`, `TestStatementOfTheDefaultVoltageIsAChange`.
-- **Cost:** A depot that an earlier build stored has the guard only once its file is applied again. Omitting a stated 230 is still free, and ends the guard.
+- **Cost:** A depot that an earlier build stored has the guard only once its file is applied again. Omitting a stated 230 was free at first, which ended the guard unnoticed, so it needs the confirmation too (`TestEachFieldOfADepotHasADecision`).

@@ -76,6 +76,9 @@ func CompareDepots(before, after *Depot) []Loosening {
 	c := comparison{subject: "depot " + after.ID}
 	switch newVoltage := after.GetVoltage(); {
 	case before != nil && before.GetVoltage() == newVoltage:
+		if before.Voltage != nil && after.Voltage == nil {
+			c.addLoosening("voltage", newVoltage, "none", true, "it is missing, so its next change would need no confirmation")
+		}
 	case isLineVoltage(newVoltage):
 		c.addLoosening("voltage", "", newVoltage, false, lineVoltageRisk)
 	case before == nil:

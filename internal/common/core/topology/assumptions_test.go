@@ -59,7 +59,7 @@ func checkDecisions[T any](t *testing.T, base string, compare func(before, after
 
 func TestEachFieldOfADepotHasADecision(t *testing.T) {
 	checkDecisions(t, `{}`, topology.CompareDepots, map[string][]string{
-		"voltage":   {"277 ! null", "120 ! null", "230 ! 400", "400 > 230", "480 ! null", "230 ! 120", "230 ! 277", "null > 120", "null > 277", "230 > null", "400 > 400"},
+		"voltage":   {"277 ! null", "120 ! null", "230 ! 400", "400 > 230", "480 ! null", "230 ! 120", "230 ! 277", "null > 120", "null > 277", "230 ! null", "400 > 400"},
 		"time_zone": {`"Europe/Berlin" ! null`, `"Europe/Berlin" > "UTC"`, `"UTC" > null`, `null > "Europe/Berlin"`},
 	}, map[string]string{
 		"id":              "the store compares a depot with each new one that gets its chargers",
