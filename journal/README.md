@@ -186,6 +186,7 @@ then; [docs/](../docs) describes it as it is.
 - [A revoked admin token removes a store member and downloads a backup](bug-revoked-admin-changes-members.md)
 - [A revoked token writes with the rights of the new token that has its id](bug-revoked-token-after-rotation.md)
 - [A cut-off api node accepts a revoked token for status queries](bug-revoked-token-on-cut-off-node.md)
+- [A moved charger drained with its old `settle_seconds`](bug-moved-charger-keeps-short-settle-time.md)
 - [An operator's rule blocked a safety cut by using its id](bug-rule-id-blocks-safety-write.md)
 - [An operator's rules make a depot's status answer 429](bug-rules-block-depot-status.md)
 - [A second restore hid the loss of the first](bug-second-restore-hides-loss.md)

@@ -104,6 +104,7 @@ func (s *session) planRuleChanges(ctx context.Context, file *rules.File, options
 		}
 	}
 	changes := diffRules(stored, file.Rules, options.shouldPrune)
+	s.markDisplacements(ctx, changes)
 	if options.skipsEnded {
 		return s.skipOrphanedRules(ctx, slices.DeleteFunc(changes, addsEndedRule))
 	}

@@ -1,8 +1,11 @@
 package operator
 
 import (
+	"context"
 	"fmt"
 	"maps"
+	"net/http"
+	"slices"
 
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
@@ -27,6 +30,8 @@ type ruleChange struct {
 	Loosening string `json:"loosening,omitempty"`
 	// Retargeting says how the change gives the rule another tier or scope, if it does.
 	Retargeting string `json:"retargeting,omitempty"`
+	// DisplacesOld is set if the old rule is of a lower tier, and stays in force under another id.
+	DisplacesOld bool `json:"displaces_old,omitempty"`
 }
 
 // newRuleChange takes a nil stored for an addition, and a nil requested for a removal.
@@ -101,7 +106,25 @@ func describeRetargeting(old, requested *client.Rule) string {
 
 // needsReplaceFlag is false for a safety rule, whose own flag confirms a retargeting.
 func (c *ruleChange) needsReplaceFlag() bool {
-	return c.Retargeting != "" && c.Loosening == ""
+	return c.Retargeting != "" && c.Loosening == "" && !c.DisplacesOld
+}
+
+func (c *ruleChange) raisesTier() bool {
+	return c.Old != nil && c.New != nil && c.New.Tier != c.Old.Tier && (c.New.Tier == client.TierSafety || c.Old.Tier == client.TierOperator)
+}
+
+// markDisplacements sets DisplacesOld, so that no lower tier's id makes a cut wait for a flag. Only an
+// admin replaces a rule of another tier, and a dry run of its deletion shows whether the token is one.
+func (s *session) markDisplacements(ctx context.Context, changes []ruleChange) {
+	index := slices.IndexFunc(changes, func(change ruleChange) bool { return change.raisesTier() })
+	if index < 0 {
+		return
+	}
+	// The version that fails spares an admin the preview. The store checks it after the token's rights.
+	_, err := s.api.DeleteRule(ctx, changes[index].ID, client.WriteOptions{DryRun: true, IfVersion: new(changes[index].OldVersion + 1)})
+	for index := range changes {
+		changes[index].DisplacesOld = changes[index].raisesTier() && client.HasStatus(err, http.StatusForbidden)
+	}
 }
 
 // describeLoosening returns "" if old is not a safety rule, or if requested is at

@@ -88,7 +88,9 @@ func (s *session) setRule(ctx context.Context, id string, rule client.Rule, opti
 	if err != nil && !client.HasStatus(err, http.StatusNotFound) {
 		return err
 	}
-	writeOptions, err := options.authorizeChange(newRuleChange(id, stored, &rule))
+	changes := []ruleChange{newRuleChange(id, stored, &rule)}
+	s.markDisplacements(ctx, changes)
+	writeOptions, err := options.authorizeChange(changes[0])
 	if err != nil {
 		return err
 	}
@@ -105,6 +107,10 @@ func (s *session) setRule(ctx context.Context, id string, rule client.Rule, opti
 		return err
 	}
 	result.Status, result.PendingDepots, result.Secured, result.BaseLoadExcesses = status.Status, status.PendingDepots, status.Secured, status.BaseLoadExcesses
+	if changes[0].DisplacesOld {
+		printNotices(s.command, "the "+string(stored.Tier)+" rule with this id stays in force under an id that ends with .displaced-NUMBER")
+		stored = nil
+	}
 	err = s.printResult(setResult{result, stored}, func(r *report) {
 		if stored != nil && result.DryRun {
 			r.addLine("Would replace version %d: %s.", stored.Version, formatRule(&stored.Rule))

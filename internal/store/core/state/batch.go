@@ -21,7 +21,8 @@ func (s *State) applyRuleBatch(write *wire.Write, token *wire.Token, operations 
 	}
 	// The edit of a single write stays on the stack.
 	edits := slices.Grow(make([]ruleEdit, 0, 1), len(operations))[:len(operations)]
-	if refusal := s.findBatchRefusal(token, edits, s.resolveOperations(token, operations, edits, 0)); refusal != nil {
+	edits, refusal := s.completeBatch(token, edits, s.resolveOperations(token, operations, edits, 0))
+	if refusal != nil {
 		return &wire.WriteResult{Refusal: refusal}
 	}
 	if write.DryRun {
@@ -43,7 +44,8 @@ func (s *State) applyLargeRuleBatch(token *wire.Token, operations []*wire.RuleOp
 		workers.Go(func() { refusals[worker] = s.resolveOperations(token, operations[:end], edits, start) })
 	}
 	workers.Wait()
-	if refusal := s.findBatchRefusal(token, edits, cmp.Or(refusals[:]...)); refusal != nil {
+	edits, refusal := s.completeBatch(token, edits, cmp.Or(refusals[:]...))
+	if refusal != nil {
 		return &wire.WriteResult{Refusal: refusal}
 	}
 	s.revision++
@@ -58,6 +60,7 @@ func (s *State) applyLargeRuleBatch(token *wire.Token, operations []*wire.RuleOp
 func (s *State) resolveOperations(token *wire.Token, operations []*wire.RuleOperation, edits []ruleEdit, firstIndex int) *wire.Refusal {
 	for index := firstIndex; index < len(operations); index++ {
 		edits[index] = s.resolveOperation(operations[index])
+		edits[index].displacesOldRule = !edits[index].isUpdate && s.mustDisplaceRule(token, edits[index].oldRule.rule, operations[index].Rule)
 		if refusal := s.checkRuleOperation(token, operations[index], &edits[index]); refusal != nil {
 			refusal.OperationIndex = uint32(index)
 			return refusal
@@ -66,15 +69,16 @@ func (s *State) resolveOperations(token *wire.Token, operations []*wire.RuleOper
 	return nil
 }
 
-// findBatchRefusal returns the refusal of an operation, or else of the batch as a whole.
-func (s *State) findBatchRefusal(token *wire.Token, edits []ruleEdit, operationRefusal *wire.Refusal) *wire.Refusal {
+// completeBatch returns all edits of the batch, or the refusal of an operation, or else of the batch as a whole.
+func (s *State) completeBatch(token *wire.Token, edits []ruleEdit, operationRefusal *wire.Refusal) ([]ruleEdit, *wire.Refusal) {
 	if operationRefusal != nil {
-		return operationRefusal
+		return nil, operationRefusal
 	}
+	edits = s.appendDisplacedRules(edits)
 	if refusal := s.checkRuleCounts(token, edits); refusal != nil {
-		return refusal
+		return nil, refusal
 	}
-	return s.checkTotalCounts(token, edits)
+	return edits, s.checkTotalCounts(token, edits)
 }
 
 // recordBatchAudit changes only the audit trail and the cap history, and reads no rule but those in edits.

@@ -57,7 +57,7 @@ func (d *displacedKeys) addRecord(record idempotencyRecord) {
 }
 
 // checkForgottenCall refuses a write with an unknown key if a forgotten record may be that of its call.
-func (s *State) checkForgottenCall(write *wire.Write, displaced displacedKeys) *wire.Refusal {
+func (s *State) checkForgottenCall(write *wire.Write, caller *wire.Token, displaced displacedKeys) *wire.Refusal {
 	horizon, callUnixMicros := displaced.maxCallUnixMicros, write.CallUnixMicros
 	if age := time.UnixMicro(s.clock.unixMicros).Sub(time.UnixMicro(callUnixMicros)); age.Abs() > maxNewCallAge {
 		horizon = max(horizon, displaced.maxAheadCallUnixMicros)
@@ -67,9 +67,7 @@ func (s *State) checkForgottenCall(write *wire.Write, displaced displacedKeys) *
 	}
 	// It may also be a new cut from a host whose clock is behind. To repeat a cut is safer than to refuse one.
 	operations := write.GetRules().GetOperations()
-	isNoCut := func(operation *wire.RuleOperation) bool {
-		return !tightensSafety(s.rules.getRule(operation.Id), operation.Rule)
-	}
+	isNoCut := func(operation *wire.RuleOperation) bool { return !s.isSafetyCut(caller, operation) }
 	if len(operations) > 0 && !slices.ContainsFunc(operations, isNoCut) {
 		return nil
 	}

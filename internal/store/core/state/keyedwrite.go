@@ -32,7 +32,7 @@ func (s *State) applyKeyedWrite(prepared *wire.ClientWrite) *wire.WriteResult {
 	if _, wasRefused := tables.findRecord(refusalKey); wasRefused {
 		return &wire.WriteResult{Refusal: s.repeatRefusal(prepared, caller)}
 	}
-	if refusal := s.checkForgottenCall(write, tables.displaced); refusal != nil {
+	if refusal := s.checkForgottenCall(write, caller, tables.displaced); refusal != nil {
 		return &wire.WriteResult{Refusal: refusal}
 	}
 	result := s.applyPreparedWrite(prepared, caller)

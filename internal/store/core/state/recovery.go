@@ -30,9 +30,7 @@ func (s *State) checkRecoveryAccess(write *wire.Write, caller *wire.Token) *wire
 		return nil
 	}
 	operations := write.GetRules().GetOperations()
-	index := slices.IndexFunc(operations, func(operation *wire.RuleOperation) bool {
-		return !tightensSafety(s.rules.getRule(operation.Id), operation.Rule)
-	})
+	index := slices.IndexFunc(operations, func(operation *wire.RuleOperation) bool { return !s.isSafetyCut(caller, operation) })
 	if len(operations) > 0 && index < 0 {
 		return nil
 	}

@@ -19,6 +19,8 @@ type ruleEdit struct {
 	// isUpdate is set if only effects change, as in most writes. No check reads
 	// effects, so oldRule is then newRule, and the saved rule is not decoded.
 	isUpdate bool
+	// displacesOldRule is set if oldRule continues under another id; see ruleids.go.
+	displacesOldRule bool
 }
 
 // resolveOperation gives the operation's rule the next revision as its version.
@@ -55,7 +57,10 @@ func (s *State) checkRuleOperation(token *wire.Token, operation *wire.RuleOperat
 			return refusal
 		}
 	}
-	if oldRule != nil {
+	if edit.displacesOldRule && !s.canSeeRule(token, oldRule) {
+		oldRule = nil // Preconditions agree with the caller's reads, which get 404.
+	}
+	if oldRule != nil && !edit.displacesOldRule {
 		if refusal := s.authorizeRule(token, oldRule); refusal != nil {
 			refusal.Message += ", so it cannot change existing rule " + oldRule.Id
 			return refusal

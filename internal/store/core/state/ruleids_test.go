@@ -1,0 +1,78 @@
+package state_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// newRuleIDHarness has the safety token "north", which is limited to that depot, and a rule in south.
+func newRuleIDHarness(t *testing.T, id, storedTier string) (h *harness, storedVersion uint64) {
+	h = newFleetHarness(t)
+	limited := newToken("north", "safety")
+	limited.DepotIds = []string{"north"}
+	h.requireSaved(newTokenWrite(limited))
+	return h, h.requireSaved(newRuleWrite(storedTier, id, newRule(storedTier, southScope)))
+}
+
+func TestRuleTakesItsIDFromALowerTierOrAnotherDepotWhichKeepsItsCap(t *testing.T) {
+	for name, test := range map[string]struct {
+		id, storedTier, tokenID, tier string
+		ifVersion                     *uint64
+		isUnconfirmed                 bool
+	}{
+		"lower tier":             {"stop", "operator", "safety", "safety", nil, false},
+		"curtailment":            {"stop", "operator", "utility", "utility", nil, false},
+		"longest id":             {strings.Repeat("x", topology.MaxIDLength), "utility", "safety", "safety", nil, false},
+		"invisible rule":         {"stop", "operator", "north", "safety", new(uint64(0)), false},
+		"safety of other depots": {"stop", "safety", "north", "safety", new(uint64(0)), false},
+		"unconfirmed restore":    {"stop", "operator", "safety", "safety", nil, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, _ := newRuleIDHarness(t, test.id, test.storedTier)
+			if test.isUnconfirmed {
+				require.NoError(t, h.state.StartGeneration(h.now.UnixMicro(), newToken("recovery", "admin")))
+				h.connectController("a", 2)
+			}
+
+			h.requireSaved(newBatch(test.tokenID, &wire.RuleOperation{Id: test.id, Rule: newRule(test.tier, northScope), IfVersion: test.ifVersion}))
+
+			assert.Equal(t, []string{test.id}, h.getDepot("north").listRuleIDs())
+			displacedIDs := h.getDepot("south").listRuleIDs()
+			require.Len(t, displacedIDs, 1)
+			assert.Contains(t, displacedIDs[0], ".displaced-")
+			assert.Equal(t, test.storedTier, h.getDepot("south").rules[displacedIDs[0]].Tier)
+			assert.NoError(t, topology.ValidateID("id", displacedIDs[0]))
+			assert.Equal(t, displacedIDs[0], readAudit(h.state, "viewer", nil).AuditEntries[0].SubjectId)
+		})
+	}
+}
+
+func TestPreconditionsApplyToAVisibleRuleOfALowerTier(t *testing.T) {
+	h, version := newRuleIDHarness(t, "stop", "operator")
+	newWrite := func(ifVersion uint64) *wire.Write {
+		return newBatch("safety", &wire.RuleOperation{Id: "stop", Rule: newRule("safety", northScope), IfVersion: &ifVersion})
+	}
+
+	h.requireRefused(newWrite(0), wire.Refusal_CODE_VERSION_MISMATCH, "If-Match")
+	h.requireRefused(newWrite(version+1), wire.Refusal_CODE_VERSION_MISMATCH, "If-Match")
+	h.requireSaved(newWrite(version))
+}
+
+func TestNoOtherWriteMovesARule(t *testing.T) {
+	h, _ := newRuleIDHarness(t, "stop", "utility")
+	h.requireSaved(newRuleWrite("safety", "fleet", newRule("safety", fleetScope)))
+
+	h.requireRefused(newRuleWrite("safety", "stop", nil), wire.Refusal_CODE_FORBIDDEN, "tier")
+	h.requireRefused(newRuleWrite("operator", "stop", newRule("operator", northScope)), wire.Refusal_CODE_FORBIDDEN, "tier")
+	h.requireRefused(newRuleWrite("operator", "stop", newRule("safety", northScope)), wire.Refusal_CODE_FORBIDDEN, "tier")
+	h.requireRefused(newRuleWrite("north", "fleet", newRule("safety", northScope)), wire.Refusal_CODE_FORBIDDEN, "scope")
+	h.requireSaved(newRuleWrite("admin", "stop", newRule("safety", northScope)))
+
+	assert.ElementsMatch(t, []string{"fleet", "stop"}, h.readRuleIDs("viewer", nil))
+}
