@@ -9,8 +9,8 @@ import (
 // maxSessionMessageBytes is far below gRPC's limit, and takes 30 ms at 300 Mbit/s.
 const maxSessionMessageBytes = 1 << 20
 
-// MaxStepCeilingCount allows for an owner's horizons with and without readings, and one step that has passed.
-const MaxStepCeilingCount = 12
+// MaxStepCeilingCount allows for an owner's ten horizons with and without readings, the end of the readings, and one step that has passed.
+const MaxStepCeilingCount = 22
 
 // SortRules sorts list by id, and returns it.
 func SortRules(list []*Rule) []*Rule {

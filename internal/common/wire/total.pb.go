@@ -103,7 +103,9 @@ type DepotDemand struct {
 	// minimum_amps with what slow chargers still hold of the worst-case shares. It is 0 unless a vehicle waits for its share.
 	LaggingMinimumAmps int32 `protobuf:"varint,10,opt,name=lagging_minimum_amps,json=laggingMinimumAmps,proto3" json:"lagging_minimum_amps,omitempty"`
 	// The part of minimum_amps and lowest_budget_amps that only rules with floor_amps cause.
-	FloorAmps     int32 `protobuf:"varint,11,opt,name=floor_amps,json=floorAmps,proto3" json:"floor_amps,omitempty"`
+	FloorAmps int32 `protobuf:"varint,11,opt,name=floor_amps,json=floorAmps,proto3" json:"floor_amps,omitempty"`
+	// How long before a scheduled start the owner divides by demand. Its chargers step down soon after that.
+	NearSeconds   int32 `protobuf:"varint,12,opt,name=near_seconds,json=nearSeconds,proto3" json:"near_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -211,6 +213,13 @@ func (x *DepotDemand) GetLaggingMinimumAmps() int32 {
 func (x *DepotDemand) GetFloorAmps() int32 {
 	if x != nil {
 		return x.FloorAmps
+	}
+	return 0
+}
+
+func (x *DepotDemand) GetNearSeconds() int32 {
+	if x != nil {
+		return x.NearSeconds
 	}
 	return 0
 }
@@ -758,7 +767,7 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	"\x1campgrant/wire/v1/total.proto\x12\x10ampgrant.wire.v1\"|\n" +
 	"\fBudgetReport\x125\n" +
 	"\x06demand\x18\x01 \x01(\v2\x1d.ampgrant.wire.v1.DepotDemandR\x06demand\x125\n" +
-	"\x06usages\x18\x02 \x03(\v2\x1d.ampgrant.wire.v1.BudgetUsageR\x06usages\"\xd5\x03\n" +
+	"\x06usages\x18\x02 \x03(\v2\x1d.ampgrant.wire.v1.BudgetUsageR\x06usages\"\xf8\x03\n" +
 	"\vDepotDemand\x12!\n" +
 	"\fminimum_amps\x18\x01 \x01(\x05R\vminimumAmps\x12!\n" +
 	"\fvehicle_amps\x18\x02 \x01(\x05R\vvehicleAmps\x12!\n" +
@@ -773,7 +782,8 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	"\x14lagging_minimum_amps\x18\n" +
 	" \x01(\x05R\x12laggingMinimumAmps\x12\x1d\n" +
 	"\n" +
-	"floor_amps\x18\v \x01(\x05R\tfloorAmpsB\r\n" +
+	"floor_amps\x18\v \x01(\x05R\tfloorAmps\x12!\n" +
+	"\fnear_seconds\x18\f \x01(\x05R\vnearSecondsB\r\n" +
 	"\v_fixed_amps\"\xa3\x02\n" +
 	"\vBudgetUsage\x12\x17\n" +
 	"\arule_id\x18\x01 \x01(\tR\x06ruleId\x12\x18\n" +

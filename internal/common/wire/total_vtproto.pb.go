@@ -58,6 +58,7 @@ func (m *DepotDemand) CloneVT() *DepotDemand {
 	r.LowestBudgetAmps = m.LowestBudgetAmps
 	r.LaggingMinimumAmps = m.LaggingMinimumAmps
 	r.FloorAmps = m.FloorAmps
+	r.NearSeconds = m.NearSeconds
 	if rhs := m.FixedAmps; rhs != nil {
 		tmpVal := *rhs
 		r.FixedAmps = &tmpVal
@@ -306,6 +307,9 @@ func (this *DepotDemand) EqualVT(that *DepotDemand) bool {
 		return false
 	}
 	if this.FloorAmps != that.FloorAmps {
+		return false
+	}
+	if this.NearSeconds != that.NearSeconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -668,6 +672,11 @@ func (m *DepotDemand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NearSeconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NearSeconds))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.FloorAmps != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FloorAmps))
@@ -1254,6 +1263,9 @@ func (m *DepotDemand) SizeVT() (n int) {
 	if m.FloorAmps != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FloorAmps))
 	}
+	if m.NearSeconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NearSeconds))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1801,6 +1813,25 @@ func (m *DepotDemand) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FloorAmps |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NearSeconds", wireType)
+			}
+			m.NearSeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NearSeconds |= int32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -87,7 +87,10 @@ func (o *ocpp) Serve(now unit.Instant, limitAmps unit.Amps) {
 // isGrantDue reports whether the charger needs a grant of offered for another reason than the age of its lease.
 func (o *ocpp) isGrantDue(now unit.Instant, offered *ledger.Profile) bool {
 	granted := o.lease.terms
-	granted.TakeSteps(o.getImminentTime(now), unit.DistantPast)
+	// Without a trusted clock a step frees no current, so the charger must also accept it as its limit.
+	if !o.Authority.KeepsLimit() {
+		granted.TakeSteps(o.getImminentTime(now), unit.DistantPast)
+	}
 	granted.HeldUntil = offered.HeldUntil
 	switch {
 	case o.needsGrant || offered.LimitAmps < granted.LimitAmps:

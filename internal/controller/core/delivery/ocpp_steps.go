@@ -54,11 +54,13 @@ func getStepLead(config *layout.Charger) time.Duration {
 }
 
 // GetLongestStepLead returns how long before a scheduled cap the first of the depot's
-// OCPP chargers steps down, or 0 if it has none.
+// chargers steps down, apart from a native one's margin for drift.
 func GetLongestStepLead(depot *layout.Layout) (lead time.Duration) {
 	for index := range depot.Chargers {
 		if config := &depot.Chargers[index]; config.OCPP != nil {
 			lead = max(lead, getStepLead(config))
+		} else {
+			lead = max(lead, config.Settle)
 		}
 	}
 	return lead

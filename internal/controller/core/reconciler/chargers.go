@@ -40,6 +40,8 @@ type chargerState struct {
 
 	// vehicle is nil for a charger without a meter, a minimum pause or an increase interval.
 	vehicle *vehicle.Vehicle
+	// hadZeroTarget is from the record that vehicle started with. A Step replaces that target before the store's clock is known.
+	hadZeroTarget bool
 	// demandLimit and demandLimitDeadline are as of the latest observeVehicle.
 	demandLimit         vehicle.DemandLimit
 	demandLimitDeadline unit.Instant

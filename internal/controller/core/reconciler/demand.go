@@ -2,12 +2,14 @@ package reconciler
 
 import (
 	"slices"
+	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/allocator"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/ledger"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/schedule"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
@@ -139,6 +141,7 @@ func (m demandModel) computeDemand(scratch *allocator.Allocator, budgeted *polic
 		StandbyAmps:      sumBesideFixed(func(_ int, targetAmps unit.Amps) unit.Amps { return targetAmps }),
 		FallbackAmps:     sumBesideFixed(func(index int, _ unit.Amps) unit.Amps { return depot.Chargers[index].FallbackAmps }),
 		LowestBudgetAmps: int32(min(m.sumPresentMinimums(limits.BaseLoad, minimums), capAmps)),
+		NearSeconds:      int32(schedule.GetNearDuration(depot) / time.Second),
 		FixedAmps:        new(int32(m.sumLastingFixed(limits.WorstBaseLoad))),
 	}
 	// A vehicle without a share stops if the meter does, so a total that has room must not wait for a neighbour to settle.

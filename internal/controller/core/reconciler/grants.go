@@ -73,10 +73,10 @@ func (r *Reconciler) serveCharger(now unit.Instant, index int, headroomAmps unit
 		return
 	}
 	previousAmps, previousFallbackAmps := account.GetExposure(), account.GetFallbackExposure()
-	limitAmps, grantedAmps := r.chooseLimit(index, headroomAmps), c.progress.GrantedAmps
-	c.machine.Serve(now, limitAmps)
-	if c.vehicle != nil && c.progress.GrantedAmps != grantedAmps {
-		r.recordGrant(now, index, grantedAmps)
+	grantedAmps, remainingAmps := c.progress.GrantedAmps, r.getRemainingLimit(index)
+	c.machine.Serve(now, r.chooseLimit(index, headroomAmps))
+	if c.vehicle != nil {
+		r.recordGrant(now, index, grantedAmps, remainingAmps)
 	}
 	r.deadlines[index] = c.getDeadline()
 	r.scheduleScan(now, index)
@@ -99,7 +99,7 @@ func (r *Reconciler) chooseLimit(index int, headroomAmps unit.Amps) unit.Amps {
 	// cause a grant. So does one that the write of a higher ceiling is about to supersede, and one
 	// that would use up the charger's increase for a whole interval. A vehicle whose minimum
 	// has risen above the latest grant cannot wait at that limit.
-	currentAmps := progress.Authority.RoundToMinimum(min(progress.GrantedAmps, r.ledger.GetAccount(index).GetStandingLimit()))
+	currentAmps := progress.Authority.RoundToMinimum(r.getRemainingLimit(index))
 	if currentAmps > 0 && (progress.IsAwaiting() || targetAmps > progress.Authority.GetCeiling() || isPaced) {
 		limitAmps = min(limitAmps, currentAmps)
 	}

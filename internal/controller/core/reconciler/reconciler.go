@@ -219,7 +219,7 @@ func (r *Reconciler) HandleConfirmation(now, startedAt unit.Instant, storeTime u
 	r.clock.HandleConfirmation(now, startedAt, storeTime)
 	r.reviewStepDelays(now)
 	if isFirst {
-		r.inheritPauses()
+		r.inheritAllTimers()
 	} else if r.schedule.hasHorizons() && r.clock.IsBehind(origin) {
 		for index := range r.chargers { // Their steps may be early.
 			r.dirty.Add(index)

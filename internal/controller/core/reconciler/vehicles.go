@@ -14,32 +14,39 @@ import (
 // assignVehicle gives the charger a history if its settings or its stored record call for one.
 // Any other charger gets one with its first measurement, so that it costs nothing until then.
 func (r *Reconciler) assignVehicle(now unit.Instant, index int) {
-	c, config, usageAmps := &r.chargers[index], &r.layout.Chargers[index], r.authority.GetCharger(index).GetGoal().UsageAmps
-	if c.vehicle == nil && (config.MinPause > 0 || config.MinIncreaseInterval > 0 || usageAmps > 0) {
+	c, config, stored := &r.chargers[index], &r.layout.Chargers[index], r.authority.GetCharger(index).GetGoal()
+	if c.vehicle == nil && (config.MinPause > 0 || config.MinIncreaseInterval > 0 || stored.UsageAmps > 0) {
 		c.vehicle = vehicle.New(now)
-		c.vehicle.UsageAmps = usageAmps
+		c.vehicle.UsageAmps, c.hadZeroTarget = stored.UsageAmps, stored.TargetAmps == 0
+		if r.clock.IsKnown() {
+			r.inheritTimers(now, index)
+		}
 	}
 	r.observeVehicle(now, index)
 }
 
-// inheritPauses runs once the store's clock is known. That clock may be wrong, so no
-// pause or increase interval lasts longer than a new one would.
-func (r *Reconciler) inheritPauses() {
+// inheritAllTimers runs once the store's clock is known.
+func (r *Reconciler) inheritAllTimers() {
 	confirmedAt := r.clock.GetConfirmedAt()
 	for index := range r.chargers {
-		v, config, stored := r.chargers[index].vehicle, &r.layout.Chargers[index], r.authority.GetCharger(index).GetGoal()
-		if v == nil {
-			continue
+		if r.chargers[index].vehicle != nil {
+			r.inheritTimers(confirmedAt, index)
+			r.observeVehicle(confirmedAt, index)
+			r.observeProgress(index)
 		}
-		// A charger that was moved runs again at once, although its record keeps the pause that the drain began.
-		if stored.TargetAmps == 0 {
-			v.PausedUntil = max(v.PausedUntil, min(r.clock.GetEarliest(stored.PausedUntil), confirmedAt.Add(config.MinPause)))
-		}
-		v.PacedUntil = min(r.clock.GetEarliest(stored.PacedUntil), confirmedAt.Add(config.MinIncreaseInterval))
-		v.GrantedAmps = r.chargers[index].progress.GrantedAmps
-		r.observeVehicle(confirmedAt, index)
-		r.observeProgress(index)
 	}
+}
+
+// inheritTimers continues the stored pause and increase interval. The store's clock
+// may be wrong, so neither lasts longer than a new one would.
+func (r *Reconciler) inheritTimers(now unit.Instant, index int) {
+	c, config, stored := &r.chargers[index], &r.layout.Chargers[index], r.authority.GetCharger(index).GetGoal()
+	v := c.vehicle
+	if c.hadZeroTarget {
+		v.PausedUntil = max(v.PausedUntil, min(r.clock.GetEarliest(stored.PausedUntil), now.Add(config.MinPause)))
+	}
+	v.PacedUntil = min(r.clock.GetEarliest(stored.PacedUntil), now.Add(config.MinIncreaseInterval))
+	v.GrantedAmps = c.progress.GrantedAmps
 }
 
 // getVehicleState returns what a successor needs to know of the charger's history.
@@ -59,10 +66,19 @@ func (r *Reconciler) getVehicleState(now unit.Instant, index int) (state authori
 	return authority.VehicleState{PausedUntil: update(state.PausedUntil, v.PausedUntil), PacedUntil: update(state.PacedUntil, v.PacedUntil), UsageAmps: v.UsageAmps}
 }
 
-// recordGrant follows a grant that has changed the charger's limit from previousAmps.
-func (r *Reconciler) recordGrant(now unit.Instant, index int, previousAmps unit.Amps) {
+// getRemainingLimit returns what the passed steps and an expiry have left of the charger's latest grant.
+func (r *Reconciler) getRemainingLimit(index int) unit.Amps {
+	return min(r.chargers[index].progress.GrantedAmps, r.ledger.GetAccount(index).GetStandingLimit())
+}
+
+// recordGrant follows Serve. grantedAmps and remainingAmps are Progress.GrantedAmps and getRemainingLimit from before it.
+func (r *Reconciler) recordGrant(now unit.Instant, index int, grantedAmps, remainingAmps unit.Amps) {
 	c := &r.chargers[index]
-	c.vehicle.RecordGrant(now, &r.layout.Chargers[index], c.progress.Demand, previousAmps, c.progress.GrantedAmps)
+	isIncrease := r.getRemainingLimit(index) > remainingAmps
+	if c.progress.GrantedAmps == grantedAmps && !isIncrease {
+		return
+	}
+	c.vehicle.RecordGrant(now, &r.layout.Chargers[index], c.progress.Demand, grantedAmps, c.progress.GrantedAmps, isIncrease)
 	// The demand limit applies from the next Step, since this one is serving its lists.
 	c.demandLimitDeadline, r.scanAt = now, min(r.scanAt, now)
 }
@@ -73,10 +89,11 @@ func (r *Reconciler) observeVehicle(now unit.Instant, index int) {
 	if c.vehicle == nil {
 		return
 	}
+	c.vehicle.GrantedAmps = min(c.vehicle.GrantedAmps, r.getRemainingLimit(index))
 	limitAmps := min(c.progress.Reported.LimitAmps, r.getLimitInForce(index))
 	switch {
 	case c.progress.IsLimitUnknown: // A pause would stop a vehicle that may never have stopped.
-		limitAmps = min(c.progress.GrantedAmps, r.ledger.GetAccount(index).GetStandingLimit())
+		limitAmps = r.getRemainingLimit(index)
 	case c.vehicle.IsRunning && !c.progress.Authority.IsFenced():
 		// A slow charger may report the predecessor's stop while it is already applying the restart.
 		limitAmps = r.getLimitInForce(index)

@@ -25,8 +25,8 @@ const (
 	// nearDuration is the time before a start from which targets follow demand. It
 	// exceeds a lease, so before it only fallbacks can reach the start.
 	nearDuration = 45 * time.Second
-	// stepNotice extends it for OCPP chargers, which step down early. They would otherwise
-	// go to their fallbacks before even the mildest cap. It allows for a slow charger's grant.
+	// stepNotice extends it for OCPP chargers and those with a settle time, which step down early. They would
+	// otherwise go to their fallbacks before even the mildest cap. It allows for a slow charger's grant.
 	stepNotice = 30 * time.Second
 	// activationTimeout is how long a horizon outlives its start while the store has
 	// not yet activated its rules.
@@ -120,7 +120,7 @@ func NewPlan(depot *layout.Layout, active *policy.Policy, scheduled Rules, calen
 // horizon has all, so it must not be near before the first has passed: after a burst of mild
 // caps, one of 0 A that is hours away would otherwise stop reachable vehicles.
 func (p *Plan) getLatestIncludedStart(startsAt, finalStart unit.StoreTime) unit.StoreTime {
-	burstEnd := max(startsAt, p.Horizons[0].From.Nominal.Add(p.getNearDuration()))
+	burstEnd := max(startsAt, p.Horizons[0].From.Nominal.Add(GetNearDuration(p.layout)))
 	switch freeCount := p.countFreeHorizons(); {
 	case freeCount == 0:
 		return finalStart
@@ -133,11 +133,7 @@ func (p *Plan) getLatestIncludedStart(startsAt, finalStart unit.StoreTime) unit.
 // countFreeHorizons allows more of them within the step lead of OCPP chargers and the time to settle. Such
 // a charger takes the step of a horizon before the earlier ones have passed, and so before its caps could be separated.
 func (p *Plan) countFreeHorizons() int {
-	lead := delivery.GetLongestStepLead(p.layout)
-	for index := range p.layout.Chargers {
-		lead = max(lead, p.layout.Chargers[index].Settle)
-	}
-	leadEnd, extraCount := p.Horizons[0].From.Nominal.Add(lead), 0
+	leadEnd, extraCount := p.Horizons[0].From.Nominal.Add(delivery.GetLongestStepLead(p.layout)), 0
 	for _, h := range p.Horizons[1:] {
 		if h.From.Nominal <= leadEnd {
 			extraCount++
@@ -146,13 +142,14 @@ func (p *Plan) countFreeHorizons() int {
 	return MaxHorizonCount + min(extraCount, MaxHorizonCount) - len(p.Horizons)
 }
 
-func (p *Plan) getNearDuration() time.Duration {
-	return max(nearDuration, delivery.GetLongestStepLead(p.layout)+stepNotice)
+// GetNearDuration returns the time before a start from which the depot's targets follow demand.
+func GetNearDuration(depot *layout.Layout) time.Duration {
+	return max(nearDuration, delivery.GetLongestStepLead(depot)+stepNotice)
 }
 
 func (p *Plan) finishHorizon(h *Horizon, caps *capBuilder, active *policy.Policy, started []*wire.Rule, calendar Calendar, now unit.StoreTime) {
 	startsAt := h.From.Nominal
-	nearFrom := startsAt.Add(-p.getNearDuration())
+	nearFrom := startsAt.Add(-GetNearDuration(p.layout))
 	h.Caps, h.IsNear = caps.build(), now >= nearFrom
 	h.AfterReadings = authority.Horizon{From: ledger.Breakpoint{Nominal: startsAt, IsAfterReadings: true}, Caps: h.Caps, Targets: slices.Clone(h.Targets)}
 	if !h.IsNear {

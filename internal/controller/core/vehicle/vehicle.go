@@ -18,7 +18,7 @@ type Vehicle struct {
 	PausedUntil unit.Instant
 	// UsageAmps, unless it is 0, bounds a vehicle that keeps drawing far less than its limit.
 	UsageAmps unit.Amps
-	// Until PacedUntil, the limit does not rise above GrantedAmps again.
+	// Until PacedUntil, the limit does not rise above GrantedAmps again. A step or an expiry lowers that too.
 	PacedUntil  unit.Instant
 	GrantedAmps unit.Amps
 	// IsRunning is set while the limit in force suffices for a plugged vehicle.
@@ -38,10 +38,10 @@ func New(now unit.Instant) *Vehicle {
 	return &Vehicle{PausedUntil: unit.DistantPast, PacedUntil: unit.DistantPast, overdraw: overdrawDetector{loweredAt: now}}
 }
 
-// RecordGrant follows a grant that changes the limit from previousAmps. A pause starts
-// here already, because a restart could otherwise overtake the stop's acknowledgement.
-func (v *Vehicle) RecordGrant(now unit.Instant, config *layout.Charger, demand allocator.Demand, previousAmps, amps unit.Amps) {
-	if amps > previousAmps {
+// RecordGrant follows a grant of amps after one of previousAmps. After a step, even a lower one may be an
+// increase. A pause starts here already, because a restart could otherwise overtake the stop's acknowledgement.
+func (v *Vehicle) RecordGrant(now unit.Instant, config *layout.Charger, demand allocator.Demand, previousAmps, amps unit.Amps, isIncrease bool) {
+	if isIncrease {
 		v.PacedUntil = now.Add(config.MinIncreaseInterval)
 	}
 	if amps == 0 && demand.MaxAmps > 0 && previousAmps >= demand.MinAmps && !v.isWithdrawing {

@@ -10,9 +10,10 @@ import (
 )
 
 const (
-	// demandLeadTime is the time before its start from which a scheduled total follows demand.
-	// Owners divide their budgets by demand from 45 s before, when a lease can reach the start.
-	demandLeadTime = 50 * time.Second
+	// A scheduled total follows demand from divisionLead before the first of its owners does. They all do from
+	// minNearDuration before the start, when a lease can reach it.
+	minNearDuration = 45 * time.Second
+	divisionLead    = 5 * time.Second
 	// scheduledDivisionInterval lets a scheduled total notice a new UTC offset.
 	scheduledDivisionInterval = 10 * time.Second
 )
@@ -46,7 +47,7 @@ func (s *State) planBudgets(totals []*total) *budgetPlan {
 	var claims []*division.Claim
 	activeClaims, estimates := map[string]*division.Claim{}, map[string]*depotEstimate{}
 	for _, total := range totals {
-		firstLimit, schedule := len(plan.limits), total.rule.GetSchedule()
+		firstLimit, schedule, demandLead := len(plan.limits), total.rule.GetSchedule(), s.getDemandLead(total)
 		limits := s.newTotalLimits(total)
 		plan.limits = limits.appendLimits(plan.limits)
 		for _, budget := range total.budgets {
@@ -60,7 +61,11 @@ func (s *State) planBudgets(totals []*total) *budgetPlan {
 			switch {
 			case budget.IsScheduled:
 				startMicros := schedule.FindNextBoundary(s.clock.unixMicros, s.getUTCOffset(depot.depot))
-				claim = depot.newClaim(budget, plan.checkNearStart(s.clock.unixMicros, startMicros))
+				// Only the owner knows of a change of the UTC offset before the start.
+				if budget.HeldFromUnixMicros > s.clock.unixMicros-divisionLead.Microseconds() && s.IsVersionAtLeast(Version4) {
+					startMicros = min(startMicros, budget.HeldFromUnixMicros)
+				}
+				claim = depot.newClaim(budget, plan.checkNearStart(s.clock.unixMicros, startMicros-demandLead.Microseconds()))
 			case claim == nil:
 				claim = depot.newClaim(budget, true)
 				activeClaims[depot.id] = claim
@@ -91,9 +96,20 @@ func (s *State) planBudgets(totals []*total) *budgetPlan {
 	return plan
 }
 
+// getDemandLead returns the time before its start from which a scheduled total follows demand. That is the
+// same for all its depots, or the fallbacks of one would take the current that another's vehicles need.
+func (s *State) getDemandLead(total *total) time.Duration {
+	nearDuration := minNearDuration
+	for _, budget := range total.budgets {
+		if budget.IsScheduled {
+			nearDuration = max(nearDuration, time.Duration(s.depots[budget.DepotId].demand.GetNearSeconds())*time.Second)
+		}
+	}
+	return nearDuration + divisionLead
+}
+
 // checkNearStart also notes when the answer changes.
-func (p *budgetPlan) checkNearStart(nowMicros, startMicros int64) (isNear bool) {
-	nearMicros := startMicros - demandLeadTime.Microseconds()
+func (p *budgetPlan) checkNearStart(nowMicros, nearMicros int64) (isNear bool) {
 	if isNear = nowMicros >= nearMicros; !isNear {
 		p.nextMicros = min(p.nextMicros, nearMicros)
 	}

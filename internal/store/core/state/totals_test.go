@@ -290,3 +290,30 @@ func TestDailyTotalIsSharedOnlyByOverlappingWindows(t *testing.T) {
 		require.Equal(t, expectedAmps, *h.getBudget("north").MaxAmps, "window until %s", end)
 	}
 }
+
+func TestScheduledTotalFollowsDemandBeforeItsChargersStep(t *testing.T) {
+	for name, test := range map[string]struct {
+		nearSeconds  int32
+		startDelay   time.Duration
+		expectedAmps int32
+	}{
+		"distant start":                   {45, 100 * time.Second, 0},
+		"early steps":                     {113, 100 * time.Second, 30},
+		"start after a change of offsets": {45, 40 * time.Second, 30},
+	} {
+		h := newFleetHarness(t)
+		rule := newTotal(30)
+		rule.StartUnixMicros = new(h.now.Add(100 * time.Second).UnixMicro())
+		reportedStart := h.now.Add(test.startDelay).UnixMicro()
+		h.requireSaved(newRuleWrite("utility", "feeder", rule))
+		getBudget := func(depotID string) *wire.Rule { return h.getDepot(depotID).scheduledRules[wire.GetBudgetID("feeder")] }
+		for range 3 {
+			for index, demand := range []*wire.DepotDemand{{VehicleAmps: 64, NearSeconds: test.nearSeconds}, {FallbackAmps: 30, NearSeconds: 45}} {
+				depotID := []string{"north", "south"}[index]
+				budget := getBudget(depotID)
+				h.reportDemand(depotID, demand, &wire.BudgetUsage{Version: budget.Version, HeldAmps: *budget.MaxAmps, HeldFromUnixMicros: reportedStart})
+			}
+		}
+		require.Equal(t, test.expectedAmps, *getBudget("north").MaxAmps, name)
+	}
+}

@@ -1,0 +1,59 @@
+package reconciler_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
+)
+
+func (f *fixture) scheduleCap(id string, amps int32, delay time.Duration) *wire.Rule {
+	return f.putRule(&wire.Rule{Id: id, Tier: "utility", Scope: &wire.Scope{Depot: "north"}, MaxAmps: &amps, StartUnixMicros: new(int64(f.readStoreClock().Add(delay)))})
+}
+
+func TestLongSettleTimeStepsToTheTargetAndNotTheFallback(t *testing.T) {
+	f := newFixture(t, reconciler.DefaultConfig, 64, "a", "b")
+	f.depot.Chargers[0].SettleSeconds = 60
+	f.putTopology()
+	f.scheduleCap("mild", 60, 2*time.Minute)
+	f.clearLogs()
+	f.run(130 * time.Second)
+	require.Equal(t, []int32{32, 30}, f.devices["a"].limits)
+}
+
+func TestRampOfCapsBesideAMeterAndAnOCPPChargerOnlyStepsDown(t *testing.T) {
+	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased}, "station")
+	f.depot.Chargers[0].MaxAmps, f.depot.Chargers[0].HardwareMaxAmps, f.depot.Circuits[0].MaxBaseLoadAmps = 16, 16, 30
+	f.devices["station"].demand.MaxAmps = 0
+	native := f.addCharger("a")
+	native.MaxAmps, native.FallbackAmps = 150, 0
+	f.putTopology()
+	f.setDemand("a", 150)
+	f.saveReading("main", 10, 10, 10)
+	for index := range 15 {
+		f.scheduleCap(fmt.Sprint("ramp-", index), int32(160-5*index), time.Duration(130+10*index)*time.Second)
+	}
+	f.run(5 * time.Second)
+	f.clearLogs()
+	f.run(270 * time.Second)
+	require.GreaterOrEqual(t, slices.Min(f.devices["a"].limits), int32(40), f.devices["a"].limits)
+}
+
+func TestStepOfAnAcknowledgedChargerFreesItsCurrentAtTheStart(t *testing.T) {
+	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustAcknowledged, LeaseSeconds: 600, ReplyTimeoutSeconds: 5}, "a", "b")
+	f.devices["b"].demand.MaxAmps = 64
+	f.putCap("operator", 80)
+	f.runStations(time.Minute)
+	// No renewal may fall between the step and the start.
+	f.putRule(&wire.Rule{Id: "later", Tier: "utility", Scope: &wire.Scope{Charger: "a"}, MaxAmps: new(int32(16)), StartUnixMicros: new(int64(f.readStoreClock().Add(40 * time.Second)))})
+	f.runStations(39 * time.Second)
+	require.EqualValues(t, 40, f.getLatestGrant("b").LimitAmps)
+	f.runStations(2 * time.Second)
+	require.EqualValues(t, 64, f.getLatestGrant("b").LimitAmps)
+}

@@ -1,0 +1,72 @@
+package reconciler_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
+)
+
+// newTimerFixture has the charger a with a vehicle, which has had 32 A for a minute.
+func newTimerFixture(t *testing.T, minPauseSeconds, minIncreaseIntervalSeconds int32) *fixture {
+	f := newEmptyFixture(t, reconciler.DefaultConfig, 64)
+	config := f.addCharger("a")
+	config.MinPauseSeconds, config.MinIncreaseIntervalSeconds, config.FallbackAmps = minPauseSeconds, minIncreaseIntervalSeconds, 0
+	f.takeOver()
+	f.setDemand("a", 32)
+	f.run(time.Minute)
+	f.requireLimits(32)
+	return f
+}
+
+func TestPauseOutlastsATakeoverThatStepsBeforeItsFirstConfirmation(t *testing.T) {
+	f := newTimerFixture(t, 30, 0)
+	f.putCap("operator", 0)
+	f.run(time.Second)
+	f.deleteRule("cap")
+	f.run(time.Second)
+	f.takeOver()
+	f.owner.Step(f.now)
+	f.run(27 * time.Second)
+	f.requireLimits(0)
+	f.run(2 * time.Second)
+	f.requireLimits(32)
+}
+
+func TestTimersOutlastAMoveToAnotherDepot(t *testing.T) {
+	for name, f := range map[string]*fixture{"pause": newTimerFixture(t, 30, 0), "increase interval": newTimerFixture(t, 0, 90)} {
+		f.putCap("operator", 0)
+		f.run(time.Second)
+		f.deleteRule("cap")
+		f.run(time.Second)
+		// The new depot's owner gets an edit that brings the charger in with its record.
+		f.putTopology()
+		update := f.state.BuildCompleteUpdate(&wire.SessionOpen{Name: f.ownerID.Name, Incarnation: f.ownerID.Incarnation}).Depots[0]
+		empty := update.CloneVT()
+		empty.Assignment.Depot.Chargers, empty.Assignment.Records = nil, nil
+		f.owner.HandleUpdate(f.now, empty, f.wide)
+		f.owner.HandleUpdate(f.now, update, f.wide)
+		f.attachDevices()
+		f.run(27 * time.Second)
+		require.Zero(t, f.devices["a"].GetLimit().ActiveAmps, name)
+		f.run(2 * time.Second)
+		f.requireLimits(32)
+	}
+}
+
+func TestIncreaseAfterAStepStartsAnInterval(t *testing.T) {
+	f := newTimerFixture(t, 0, 40)
+	f.clearLogs()
+	for range 4 {
+		f.scheduleCap("brief", 10, 3*time.Second)
+		f.run(4 * time.Second)
+		f.deleteRule("brief")
+		f.run(time.Second)
+	}
+	require.Equal(t, []int32{32, 10, 32, 10}, f.devices["a"].limits)
+	f.run(25 * time.Second)
+	f.requireLimits(32)
+}
