@@ -29,11 +29,11 @@ const MaxDisplacementCount = 2_000_000
 
 // uncertainty is what one edit leaves open about the wires of its depot.
 type uncertainty struct {
-	// unidentifiedCircuitIDs are new, changed or have gained a charger, and feed no
+	// unidentified has the circuits that are new, changed or have gained a charger, and feed no
 	// charger that has kept its path.
-	unidentifiedCircuitIDs []string
-	// arrivalCircuitIDs have a charger whose id is new to the fleet.
-	arrivalCircuitIDs []string
+	unidentified circuitSet
+	// unidentifiedOrArrival adds those with a charger whose id is new to the fleet.
+	unidentifiedOrArrival circuitSet
 	// changesPhases is set if any charger is rephased: the phases may have been renumbered.
 	changesPhases bool
 	// isDepotIdentified is set if the depot keeps a charger, so that it is still the same site.
@@ -98,8 +98,33 @@ func (s *State) findUncertainty(edit *depotEdit) *uncertainty {
 		}
 	}
 	maps.DeleteFunc(changed, func(id string, _ bool) bool { return identified[id] })
-	result.unidentifiedCircuitIDs, result.arrivalCircuitIDs = slices.Sorted(maps.Keys(changed)), slices.Sorted(maps.Keys(arrivals))
+	result.unidentified = edit.layout.extendCircuits(nil, slices.Collect(maps.Keys(changed))...)
+	result.unidentifiedOrArrival = edit.layout.extendCircuits(result.unidentified, slices.Collect(maps.Keys(arrivals))...)
 	return result
+}
+
+// circuitSet has sorted circuit ids, and the ancestors of each. It is never modified, so the chargers of a renamed depot share one.
+type circuitSet []string
+
+func (s circuitSet) hasCircuit(id string) bool {
+	_, exists := slices.BinarySearch(s, id)
+	return exists
+}
+
+// extendCircuits returns set with those of circuitIDs that exist, and their ancestors.
+func (l *depotLayout) extendCircuits(set circuitSet, circuitIDs ...string) circuitSet {
+	added := map[string]bool{}
+	l.addAncestors(added, circuitIDs...)
+	maps.DeleteFunc(added, func(id string, _ bool) bool { return set.hasCircuit(id) })
+	if len(added) == 0 {
+		return set
+	}
+	extended := make(circuitSet, 0, len(set)+len(added))
+	for _, id := range slices.Sorted(maps.Keys(added)) {
+		index, _ := slices.BinarySearch(set, id)
+		extended, set = append(append(extended, set[:index]...), id), set[index:]
+	}
+	return append(extended, set...)
 }
 
 // addAncestors adds those of circuitIDs that exist, and their ancestors, to a set
@@ -138,13 +163,12 @@ func (d *displacer) displaceWithinDepot(edit *depotEdit) *wire.Refusal {
 
 // findPossibleCircuits returns the circuits of the edited depot to which the edit
 // may have assigned the wire of a draining charger.
-func (d *displacer) findPossibleCircuits(edit *depotEdit, chargerID string) map[string]bool {
-	circuits, open := map[string]bool{}, d.uncertainties[edit]
-	edit.layout.addAncestors(circuits, open.unidentifiedCircuitIDs...)
+func (d *displacer) findPossibleCircuits(edit *depotEdit, chargerID string) circuitSet {
+	circuits := d.uncertainties[edit].unidentified
 	if config := edit.newChargers[chargerID]; config != nil {
-		edit.layout.addAncestors(circuits, config.Circuit)
+		circuits = edit.layout.extendCircuits(circuits, config.Circuit)
 	} else if !d.isConfigured(chargerID) {
-		edit.layout.addAncestors(circuits, open.arrivalCircuitIDs...)
+		circuits = d.uncertainties[edit].unidentifiedOrArrival
 	}
 	d.pairCount += len(circuits)
 	return circuits
@@ -159,22 +183,24 @@ func (d *displacer) isConfigured(chargerID string) bool {
 	return before != nil || d.plan.arrivals[chargerID] != nil
 }
 
-// displaceSlot makes the slot count on circuits too, which it takes ownership of.
-func (d *displacer) displaceSlot(edit *depotEdit, slot *slot, circuits map[string]bool) {
+// displaceSlot makes the slot count on circuits too.
+func (d *displacer) displaceSlot(edit *depotEdit, slot *slot, circuits circuitSet) {
 	// A former circuit may have new ancestors.
-	edit.layout.addAncestors(circuits, slot.circuitPath...)
-	edit.layout.addAncestors(circuits, slot.displacement.GetCircuitIds()...)
+	formerIDs := slices.DeleteFunc(slices.Concat(slot.circuitPath, slot.displacement.GetCircuitIds()), circuits.hasCircuit)
+	circuitIDs := slices.Clip(edit.layout.extendCircuits(circuits, formerIDs...))
 	for _, id := range slot.circuitPath {
-		delete(circuits, id)
+		if index, exists := slices.BinarySearch(circuitIDs, id); exists {
+			circuitIDs = slices.Concat(circuitIDs[:index], circuitIDs[index+1:])
+		}
 	}
 	phaseMask := slot.displacement.GetPhaseMask() | edit.newChargers[slot.getChargerID()].GetPhaseMask()
 	if d.uncertainties[edit].changesPhases {
 		phaseMask = uint32(topology.AllPhases)
 	}
 	phaseMask &^= slot.charger.PhaseMask
-	if len(circuits) > 0 || phaseMask != 0 || slot.displacement != nil {
+	if len(circuitIDs) > 0 || phaseMask != 0 || slot.displacement != nil {
 		slot.displacement = &wire.Displacement{
-			CircuitIds: slices.Sorted(maps.Keys(circuits)), PhaseMask: phaseMask, DepotIds: slot.displacement.GetDepotIds(),
+			CircuitIds: circuitIDs, PhaseMask: phaseMask, DepotIds: slot.displacement.GetDepotIds(),
 		}
 	}
 }

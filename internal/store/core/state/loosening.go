@@ -10,7 +10,7 @@ import (
 // findLoosenedRules returns, by id, why each safety or utility rule would allow more current
 // after the change, or the same current at other times.
 func (s *State) findLoosenedRules(plan *topologyPlan) map[string]string {
-	check := &looseningCheck{state: s, reasons: map[string]string{}, successorCounts: map[*depotEdit]int{}}
+	check := &looseningCheck{state: s, guardedRules: s.indexGuardedRules(), reasons: map[string]string{}, successorCounts: map[*depotEdit]int{}}
 	for _, edit := range plan.edits {
 		if edit.oldConfig != nil {
 			check.checkEdit(plan, edit)
@@ -70,7 +70,8 @@ type move struct {
 }
 
 type looseningCheck struct {
-	state *State
+	state        *State
+	guardedRules scopeIndex
 	// reasons has the first reason that was found for each rule id.
 	reasons map[string]string
 	// successorCounts has the number of depots that list the chargers of an old config.
@@ -106,7 +107,7 @@ func (c *looseningCheck) checkEdit(plan *topologyPlan, edit *depotEdit) {
 	}
 	delete(successors, nil)
 	c.successorCounts[edit] = len(successors)
-	for _, rule := range c.state.listSharedRules(before.summary) {
+	for _, rule := range c.state.listSharedRules(c.guardedRules, before.summary) {
 		c.checkRule(rule, func() string { return findDepotLoosening(rule, before, edit.getNewView()) })
 		c.checkRule(rule, func() string {
 			for _, charger := range moves {
@@ -175,12 +176,11 @@ func (c *looseningCheck) findMoveLoosening(rule *wire.Rule, charger *wire.Charge
 // findCapLoosening compares two depots that are both in the rule's scope.
 func findCapLoosening(rule *wire.Rule, before, after *configView) string {
 	oldCircuit, newCircuit := before.circuits[rule.Scope.Circuit], after.circuits[rule.Scope.Circuit]
-	subject := "circuit " + newCircuit.Id + " of depot " + after.config.Id
 	switch {
 	case raisesPercentage(rule, oldCircuit.RatingAmps, newCircuit.RatingAmps):
-		return "it is a percentage of the rating of " + subject + ", which is higher"
+		return "it is a percentage of the rating of circuit " + newCircuit.Id + " of depot " + after.config.Id + ", which is higher"
 	case (capsSum(rule) || rule.IsTotal()) && newCircuit.MaxBaseLoadAmps < oldCircuit.MaxBaseLoadAmps:
-		return "the max_base_load_amps of " + subject + " is lower"
+		return "the max_base_load_amps of circuit " + newCircuit.Id + " of depot " + after.config.Id + " is lower"
 	}
 	return findSiteLoosening(rule, before.config, after.config)
 }

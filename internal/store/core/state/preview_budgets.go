@@ -15,10 +15,7 @@ func (s *State) previewBudgets(request credential, query *wire.BudgetQuery) *wir
 		return &wire.ReadResult{Refusal: refusal}
 	}
 	preview := newBatchPreview(s, true)
-	var totals []*total
-	for _, rule := range query.PutTotals {
-		totals = append(totals, s.buildTotal(rule, s.totals.findTotal(rule.Id)))
-	}
+	totals := s.buildTotals(query.PutTotals)
 	for _, total := range s.totals.list {
 		if !slices.Contains(query.RemovedTotalIds, total.rule.Id) {
 			totals = append(totals, total)

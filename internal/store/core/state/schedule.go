@@ -179,9 +179,14 @@ func (s *State) advanceClock(unixMicros int64, offsets []*wire.ZoneOffset) {
 	if s.clock.unixMicros < previous.unixMicros && s.IsVersionAtLeast(Version3) {
 		s.rewindCapHistory()
 	}
-	hasNewOffsets := s.clock.mergeOffsets(offsets, isHeld)
 	dueMicros := s.clock.unixMicros
-	if hasNewOffsets || s.clock.unixMicros < previous.unixMicros {
+	if s.clock.mergeOffsets(offsets, isHeld) {
+		s.advanceWideTimers()
+		if s.hasDepotOffsetChanged(&previous) {
+			dueMicros = never
+		}
+	}
+	if s.clock.unixMicros < previous.unixMicros {
 		dueMicros = never
 	}
 	activationRevision := s.revision + 1
@@ -194,6 +199,21 @@ func (s *State) advanceClock(unixMicros int64, offsets []*wire.ZoneOffset) {
 		}
 		s.scheduleRule(rule)
 	}
+}
+
+// advanceWideTimers makes the wide daily rules due. Their phases are kept for every zone, even for one without a depot.
+func (s *State) advanceWideTimers() {
+	for _, rule := range s.rules.wide.Values() {
+		if rule.Daily != nil {
+			s.timers.setTimer(rule, s.clock.unixMicros)
+		}
+	}
+}
+
+func (s *State) hasDepotOffsetChanged(previous *clock) bool {
+	return slices.ContainsFunc(s.sortedDepots, func(depot *depot) bool {
+		return depot.lastSummary != nil && s.getUTCOffset(depot) != previous.offsetSeconds[depot.lastSummary.timeZone]
+	})
 }
 
 func (s *State) switchRuleInDepots(rule *wire.Rule, previous *clock, activationRevision uint64) {

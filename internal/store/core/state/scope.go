@@ -119,8 +119,7 @@ func (s *State) appendWideRules(list []*wire.Rule, summary *configSummary) []*wi
 }
 
 // listSharedRules returns the rules of a depot that do not name a charger and that may
-// restrict a change of its topology.
-func (s *State) listSharedRules(summary *configSummary) []*wire.Rule {
-	list := slices.DeleteFunc(s.appendWideRules(nil, summary), func(rule *wire.Rule) bool { return getRuleClasses(rule)&classGuarded == 0 })
-	return append(list, s.listDepotScopeRules(summary, classGuarded)...)
+// restrict a change of its topology, in no defined order. guardedRules is from indexGuardedRules.
+func (s *State) listSharedRules(guardedRules scopeIndex, summary *configSummary) []*wire.Rule {
+	return append(guardedRules.listRules(summary), s.listDepotScopeRules(summary, classGuarded)...)
 }

@@ -235,7 +235,7 @@ func (s *State) checkSafetyTargets(plan *topologyPlan) *wire.Refusal {
 // charger the edit removes, or whose label scope the depot leaves.
 func (s *State) listRulesLosingTarget(plan *topologyPlan, edit *depotEdit) []*wire.Rule {
 	after := summarizeConfig(edit.newConfig)
-	losing := slices.DeleteFunc(s.listSharedRules(s.getSummary(edit.id)), func(rule *wire.Rule) bool {
+	losing := slices.DeleteFunc(s.listSharedRules(s.indexGuardedRules(), s.getSummary(edit.id)), func(rule *wire.Rule) bool {
 		// A removed depot drains, so a wide rule loses nothing.
 		return after.isInScope(rule.Scope) || after == nil && rule.IsWide()
 	})

@@ -107,13 +107,8 @@ func (s *State) updateTotals(entryMicros int64) {
 // sends the starts and removals of budgets, and leaves the other changes to the division.
 func (s *State) rebuildTotals() {
 	previous := s.totals
-	s.totals = totalTable{}
-	s.rules.wide.Scan(func(_ string, rule *wire.Rule) bool {
-		if rule.IsTotal() && !s.clock.hasRuleEnded(rule) {
-			s.totals.list = append(s.totals.list, s.buildTotal(rule, previous.findTotal(rule.Id)))
-		}
-		return true
-	})
+	totalRules := slices.DeleteFunc(s.rules.wide.Values(), func(rule *wire.Rule) bool { return !rule.IsTotal() || s.clock.hasRuleEnded(rule) })
+	s.totals = totalTable{list: s.buildTotals(totalRules)}
 	revision := s.revision + 1
 	for _, old := range previous.list {
 		current := s.totals.findTotal(old.rule.Id)
@@ -131,16 +126,31 @@ func (s *State) rebuildTotals() {
 	s.forgetUnusedDemands()
 }
 
+// buildTotals returns a total for each rule, with the budgets of s.totals.
+func (s *State) buildTotals(totalRules []*wire.Rule) (totals []*total) {
+	index, depotsByRule := newScopeIndex(totalRules), make(map[*wire.Rule][]*depot, len(totalRules))
+	for _, depot := range s.sortedDepots {
+		covering := index.listRules(depot.lastSummary)
+		// The chargers of a removed depot draw current until they have drained, also if its labels are not known.
+		if depot.lastSummary == nil {
+			covering = slices.DeleteFunc(slices.Clone(totalRules), func(rule *wire.Rule) bool { return s.totals.findTotal(rule.Id).findBudget(depot.id) == nil })
+		}
+		for _, rule := range covering {
+			depotsByRule[rule] = append(depotsByRule[rule], depot)
+		}
+	}
+	for _, rule := range totalRules {
+		totals = append(totals, s.buildTotal(rule, s.totals.findTotal(rule.Id), depotsByRule[rule]))
+	}
+	return totals
+}
+
 // buildTotal takes over the budgets of previous, which may be nil and is left unchanged.
 // A budget that the owner has yet to get has the version 0.
-func (s *State) buildTotal(rule *wire.Rule, previous *total) *total {
+func (s *State) buildTotal(rule *wire.Rule, previous *total, depots []*depot) *total {
 	built, schedule := &total{rule: rule}, rule.GetSchedule()
-	for _, depot := range s.sortedDepots {
+	for _, depot := range depots {
 		old := previous.findBudget(depot.id)
-		// The chargers of a removed depot draw current until they have drained, also if its labels are not known.
-		if keepsBudget := depot.lastSummary == nil && old != nil; !keepsBudget && !depot.lastSummary.isInScope(rule.Scope) {
-			continue
-		}
 		isActive := schedule.IsActive(s.clock.unixMicros, s.getUTCOffset(depot))
 		budget := &wire.Budget{DepotId: depot.id}
 		if old != nil && s.continuesBudget(old, isActive, schedule == previous.rule.GetSchedule()) {

@@ -16,6 +16,15 @@ func (t *totalTable) cloneForRead(read *wire.Read) (clone totalTable) {
 	return clone
 }
 
+// ListTotalIDs returns the sorted rule ids of the totals that have not ended. It is read-only.
+func (s *State) ListTotalIDs() []string {
+	ids := make([]string, len(s.totals.list))
+	for index, total := range s.totals.list {
+		ids[index] = total.rule.Id
+	}
+	return ids
+}
+
 // readTotal returns nil unless the rule has a total that has not ended.
 func (s *State) readTotal(caller *wire.Token, ruleID string) *wire.TotalStatus {
 	total := s.totals.findTotal(ruleID)

@@ -1,0 +1,52 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// scopeIndex finds the wide rules that cover a depot, without a test of every pair of rule and depot.
+type scopeIndex struct {
+	// rulesByLabel has each rule under that of its labels which the fewest rules require, and a fleet rule under the zero label.
+	rulesByLabel map[[2]string][]*wire.Rule
+}
+
+func newScopeIndex(wideRules []*wire.Rule) scopeIndex {
+	ruleCounts := map[[2]string]int{}
+	for _, rule := range wideRules {
+		for key, value := range rule.Scope.Labels {
+			ruleCounts[[2]string{key, value}]++
+		}
+	}
+	index := scopeIndex{map[[2]string][]*wire.Rule{}}
+	for _, rule := range wideRules {
+		var rarest [2]string
+		for key, value := range rule.Scope.Labels {
+			if label := [2]string{key, value}; rarest[0] == "" || ruleCounts[label] < ruleCounts[rarest] {
+				rarest = label
+			}
+		}
+		index.rulesByLabel[rarest] = append(index.rulesByLabel[rarest], rule)
+	}
+	return index
+}
+
+// listCandidates returns a superset of the rules that cover a depot with these labels.
+func (i scopeIndex) listCandidates(labels map[string]string) []*wire.Rule {
+	candidates := slices.Clone(i.rulesByLabel[[2]string{}])
+	for key, value := range labels {
+		candidates = append(candidates, i.rulesByLabel[[2]string{key, value}]...)
+	}
+	return candidates
+}
+
+// listRules returns the rules that cover the depot, in no defined order. It accepts a nil summary.
+func (i scopeIndex) listRules(summary *configSummary) []*wire.Rule {
+	return slices.DeleteFunc(i.listCandidates(summary.getLabels()), func(rule *wire.Rule) bool { return !summary.isInScope(rule.Scope) })
+}
+
+// indexGuardedRules indexes the wide rules that may restrict a change of the topology.
+func (s *State) indexGuardedRules() scopeIndex {
+	return newScopeIndex(slices.DeleteFunc(s.rules.wide.Values(), func(rule *wire.Rule) bool { return getRuleClasses(rule)&classGuarded == 0 }))
+}
