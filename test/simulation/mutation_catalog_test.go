@@ -197,10 +197,10 @@ var mutations = []mutation{
 		{drainFile, "if !s.canReleaseSlot(&slot, &record) {", "if false {"},
 	}},
 	{"S13 draining charger counts only on ids that still exist", []edit{
-		{displacementFile, "edit.layout.addAncestors(circuits, open.unidentifiedCircuitIDs...)", ""},
+		{displacementFile, "extendCircuits(nil, slices.Collect(maps.Keys(changed))...)", "extendCircuits(nil)"},
 	}},
 	{"S13 draining charger loses its possible circuits at the next edit", []edit{
-		{displacementFile, "edit.layout.addAncestors(circuits, slot.displacement.GetCircuitIds()...)", ""},
+		{displacementFile, "slices.Concat(slot.circuitPath, slot.displacement.GetCircuitIds())", "slices.Clone(slot.circuitPath)"},
 	}},
 	{"S13 draining charger does not count in a renamed depot", []edit{
 		{foreignFile, "finder.addForeignSlot(edit, chargerID)", ""},
