@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
 // Errors of Bind.
@@ -39,6 +41,14 @@ func (c *Charger) Bind(deviceID []byte) error {
 	}
 	if len(b.deviceID) == 0 {
 		b.deviceID = slices.Clone(deviceID)
+	}
+	return nil
+}
+
+// GetClaimedDevices returns what a gateway needs to predict Bind for an OCPP device, or nil.
+func (c *Charger) GetClaimedDevices() *wire.ClaimedDevices {
+	if b := &c.binding; len(b.retiredDeviceIDs) > 0 || c.config.OCPP != nil && len(b.deviceID) > 0 {
+		return &wire.ClaimedDevices{ChargerId: c.config.ID, DeviceId: b.deviceID, RetiredDeviceIds: b.retiredDeviceIDs}
 	}
 	return nil
 }

@@ -106,6 +106,7 @@ func (o *ocpp) HandleStatus(now unit.Instant, route Route, status *chargerpb.Sta
 		o.startConnection(now, status)
 	}
 	o.status = status
+	o.readStorageRequest()
 	if o.useRoute(route) || previous == nil {
 		// What awaits an answer went to another connection, and is never sent on this one (O1).
 		o.endExchange(Current)
@@ -149,6 +150,7 @@ func (o *ocpp) HandleStatus(now unit.Instant, route Route, status *chargerpb.Sta
 // startConnection takes the first Status of a connection.
 func (o *ocpp) startConnection(now unit.Instant, status *chargerpb.Status) {
 	o.prepareHandover()
+	o.storageReceipt = 0
 	// Only the connection of a boot checks whether the profiles have survived it.
 	o.needsGuard = o.needsGuard || o.uncheckedBootID != 0 && o.uncheckedBootID != status.BootId
 	o.needsGuard = o.needsGuard || o.hasLostProfiles()
@@ -291,6 +293,7 @@ func (o *ocpp) getKnownAmps(now unit.Instant) unit.Amps {
 func (o *ocpp) Advance(now unit.Instant) (needsService bool) {
 	defer o.updateDeadline()
 	o.acceptBoot()
+	o.sendStorageReceipt()
 	if now >= o.getLossCheckTime() {
 		o.suspectedLoss.isReadingRequested = true
 		o.requestReading()
@@ -316,7 +319,7 @@ func (o *ocpp) getProbeTime() unit.Instant {
 
 func (o *ocpp) updateDeadline() {
 	o.Deadline = min(o.getDeadline(), o.getProbeTime(), o.retryAt, o.getLossCheckTime())
-	if o.needsGrant && o.IsConnected || o.bootAcceptance != nil {
+	if (o.needsGrant || o.storageRequest != 0) && o.IsConnected || o.bootAcceptance != nil {
 		o.Deadline = unit.DistantPast
 	}
 }

@@ -60,6 +60,7 @@ func (o *ocpp) Serve(now unit.Instant, limitAmps unit.Amps) {
 	defer o.updateDeadline()
 	o.depot.NeedsAdmissionControl = o.depot.NeedsAdmissionControl || o.needsAdmissionControl()
 	o.sendAdmission()
+	o.sendStorageReceipt()
 	from := o.anchors.confirm(o.depot.Clock.GetConfirmedAt())
 	a.SetClockMissing(now, from.receivedAt <= o.clockMissingAt)
 	allowedAmps := o.clampLimit(now, limitAmps)
@@ -232,6 +233,9 @@ func (o *ocpp) buildGrant(now unit.Instant, terms ledger.Profile, from anchor) (
 			NeedsReading:        o.limitMismatch != nil,
 			RequiresGuard:       o.requiresGuard(),
 			NeedsGuard:          o.needsGuard,
+			ChecksGuard:         o.limitMismatch != nil && o.limitMismatch.wasConfigured && o.mayBeExplainedByStart(o.limitMismatch),
+			EarnsTrust:          o.distrust == "",
+			StorageReceipt:      o.storageReceipt,
 		},
 	}
 	if o.status.Ocpp.Handover == nil {

@@ -77,11 +77,16 @@ func (o *ocpp) judgeMismatch(now unit.Instant, mismatch *limitMismatch) {
 	wasRecent := time.Duration(o.status.Ocpp.Anchor-mismatch.anchorSeconds)*time.Second < getClockMargin(o.getConfig())
 	switch {
 	case o.showsWrongLimit || !wasExcessive || !wasRecent || shownAmps >= mismatch.shownAmps || !mismatch.wasConfigured:
-	case mismatch.wasIdle && o.Demand.MaxAmps > 0 && !o.deviceState.ShowsLimitWhileVacant:
+	case o.mayBeExplainedByStart(mismatch):
 		o.suspectedLoss = &suspectedLoss{dueAt: now.Add(startReportDelay), dueClock: o.status.Clock + startReportDelay.Microseconds()}
 	default:
 		o.recordProfileLoss(now)
 	}
+}
+
+// mayBeExplainedByStart reports whether the start of a transaction, and not the rewritten lease, may correct mismatch.
+func (o *ocpp) mayBeExplainedByStart(mismatch *limitMismatch) bool {
+	return mismatch.wasIdle && o.Demand.MaxAmps > 0 && !o.deviceState.ShowsLimitWhileVacant
 }
 
 func (o *ocpp) getLossCheckTime() unit.Instant {

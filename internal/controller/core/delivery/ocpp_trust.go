@@ -29,6 +29,8 @@ type ocppTrust struct {
 	// bootAcceptance, unless it is nil, goes to bootRoute once the store has deviceState.
 	bootAcceptance *chargerpb.OcppBootAcceptance
 	bootRoute      Route
+	// storageRequest is that of the latest Status until it is answered, and storageReceipt the latest answer on this connection.
+	storageRequest, storageReceipt uint64
 	// setupFailure lasts until a setup is completed, on any connection.
 	setupFailure string
 	// abortedSetupCount counts the connections in a row that have ended during a setup.
@@ -104,8 +106,7 @@ func (o *ocpp) readFirmware(status *chargerpb.Status) (isRecorded bool) {
 // A new owner also gets the last Status of connections that have long been dead.
 func (o *ocpp) readHandover(status *chargerpb.Status) (hasChanged bool) {
 	m, reported := o.deviceState, status.Ocpp
-	isInUse := status.BootId == o.handoverConnectionID || o.isOwn(status.Epoch) || o.isOwn(reported.Refusal.GetEpoch())
-	if !isInUse && status.BootId < m.HandoverConnectionId || reported.Handover == nil || reported.Handover.EqualVT(o.handover) {
+	if !o.takesHandover(status) || reported.Handover.EqualVT(o.handover) {
 		return false
 	}
 	stored := reported.Handover.CloneVT()
@@ -114,10 +115,36 @@ func (o *ocpp) readHandover(status *chargerpb.Status) (hasChanged bool) {
 		o.handover, m.Handover, m.HandoverConnectionId = stored, stored, status.BootId
 	}
 	// On any other connection, a later one may have renewed the lease and so postponed the pause.
-	if isInUse {
+	if o.isInUse(status) {
 		o.handover = reported.Handover
 	}
 	return hasChanged
+}
+
+func (o *ocpp) isInUse(status *chargerpb.Status) bool {
+	return status.BootId == o.handoverConnectionID || o.isOwn(status.Epoch) || o.isOwn(status.Ocpp.Refusal.GetEpoch())
+}
+
+func (o *ocpp) takesHandover(status *chargerpb.Status) bool {
+	return status.Ocpp.Handover != nil && (o.isInUse(status) || status.BootId >= o.deviceState.HandoverConnectionId)
+}
+
+func (o *ocpp) readStorageRequest() {
+	if o.storageRequest = 0; o.takesHandover(o.status) {
+		o.storageRequest = o.status.Ocpp.StorageRequest
+	}
+}
+
+// sendStorageReceipt repeats the latest grant with the receipt, because any other frame could supersede that grant on its way.
+func (o *ocpp) sendStorageReceipt() {
+	if o.storageRequest == 0 || !o.IsConnected || !o.Authority.IsDeviceStateStored() {
+		return
+	}
+	if o.storageReceipt, o.storageRequest = o.storageRequest, 0; o.frame != nil {
+		o.frame = o.frame.CloneVT()
+		o.frame.Grant.Ocpp.StorageReceipt = o.storageReceipt
+		o.notifyGateway(o.route, o.frame)
+	}
 }
 
 // prepareHandover adds what the owner knows of the time before a new connection.

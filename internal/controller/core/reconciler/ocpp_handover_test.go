@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
@@ -63,4 +64,42 @@ func TestUsageLimitEndsWhenSamplesCannotArrive(t *testing.T) {
 		f.run(3 * time.Second)
 		require.Equal(t, test.expectedAmps, f.getRecord(0).UsageAmps, test)
 	}
+}
+
+func TestStorageReceiptFollowsTheCommitOfTheHandover(t *testing.T) {
+	status := &chargerpb.OcppStatus{Demand: chargerpb.OcppDemand_OCPP_DEMAND_MAXIMUM}
+	f := newOCPPFixture(t, &wire.ChargerRecord{}, status)
+	f.dropsWrites = false
+	f.reportOnConnection(1, startTime, status)
+	request := status.CloneVT()
+	request.StorageRequest, request.Handover = 3, &chargerpb.OcppHandover{IsGuardUnconfirmed: true}
+	f.dropsWrites = true
+	require.Zero(t, f.reportOnConnection(1, startTime.Add(time.Second), request).Ocpp.StorageReceipt)
+	f.dropsWrites = false
+	f.owner.HandleStreamReset()
+	f.run(time.Second)
+	require.EqualValues(t, 3, f.getLatestGrant("a").Ocpp.StorageReceipt)
+	require.Zero(t, f.reportOnConnection(2, startTime.Add(2*time.Second), status).Ocpp.StorageReceipt)
+}
+
+func TestLossOfProfilesIsProvenAlthoughATransactionStartsMeanwhile(t *testing.T) {
+	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased}, "a")
+	f.putCap("operator", 40)
+	var lostSequence uint64
+	f.devices["a"].changeStatus = func(status *chargerpb.Status) {
+		status.Ocpp.ScheduledAmps = new(status.LimitAmps)
+		switch {
+		case lostSequence == 0:
+			status.Ocpp.Activity = chargerpb.OcppActivity_OCPP_ACTIVITY_IDLE
+		case status.Sequence == lostSequence:
+			status.Ocpp.ScheduledAmps, status.Ocpp.Activity = new(int32(64)), chargerpb.OcppActivity_OCPP_ACTIVITY_IDLE
+		default:
+			status.Ocpp.HasLostGuard = f.getLatestGrant("a").Ocpp.ChecksGuard
+		}
+	}
+	f.runStations(time.Minute)
+	require.False(t, f.getRecord(0).IsOverdrawing)
+	lostSequence = f.getLatestGrant("a").Sequence
+	f.runStations(5 * time.Second)
+	require.True(t, f.getRecord(0).IsOverdrawing)
 }

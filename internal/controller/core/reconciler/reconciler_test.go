@@ -261,6 +261,7 @@ func TestOnlyTheBoundDeviceAttaches(t *testing.T) {
 	f.takeOver()
 	_, err := f.owner.Attach("a", []byte("replacement"))
 	require.ErrorIs(t, err, authority.ErrOtherDevice)
+	require.Equal(t, [][]byte{[]byte("retired")}, f.owner.GetClaim().Devices[0].RetiredDeviceIds)
 	_, err = f.owner.Attach("a", []byte("retired"))
 	require.ErrorIs(t, err, authority.ErrRetiredDevice)
 	_, err = f.owner.Attach("z", []byte("a"))
