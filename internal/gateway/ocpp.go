@@ -86,6 +86,12 @@ type ocppRouter struct {
 	gateway *gateway
 }
 
+func (r ocppRouter) IsDeviceExpected(peer pki.Peer) bool {
+	r.gateway.mutex.Lock()
+	defer r.gateway.mutex.Unlock()
+	return r.gateway.router.IsDeviceExpected(peer.Name, peer.DeviceID)
+}
+
 func (r ocppRouter) Attach(peer pki.Peer, session *ocppserver.Connection) routing.ConnectionID {
 	g := r.gateway
 	added := &connection{transport: ocppTransport{session}}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -24,6 +25,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/gateway"
 	"github.com/veltra-depots/ampgrant/internal/gateway/ocppserver"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
 // ocppGateway relays one charger with a password to a CSMS that only counts its requests.
@@ -34,17 +36,25 @@ type ocppGateway struct {
 	chargerID, password              string
 	passwordsPath, csmsPasswordsPath string
 	csmsRequestCount                 atomic.Int32
+	offeredVersions                  []string
+	// csmsOffers is the set of the subprotocol headers that the CSMS has received.
+	csmsOffers sync.Map
 }
 
-func startOCPPGateway(t *testing.T, chargerID string) *ocppGateway {
+func startOCPPGateway(t *testing.T, chargerID string, devices ...*wire.ClaimedDevices) *ocppGateway {
 	authority, listener := pkitest.New(t), listenOnLoopback(t)
+	claim := &wire.Claim{DepotId: "north", Epoch: 1, ChargerIds: []string{chargerID}, Devices: devices}
 	g := &ocppGateway{
 		testGateway: &testGateway{t: t, node: nodetest.New(t, authority, pki.RoleGateway, "gateway"), address: listener.Addr().String(), directory: make(fakeDirectory)},
-		controller:  startController(t, authority, &wire.Claim{DepotId: "north", Epoch: 1, ChargerIds: []string{chargerID}}, func(context.Context, *wire.RelayUplink) {}),
+		controller:  startController(t, authority, claim, func(context.Context, *wire.RelayUplink) {}),
 		client:      &http.Client{Transport: &http.Transport{TLSClientConfig: authority.GetChargerIssuer().OCPPClientConfig()}},
 		chargerID:   chargerID, passwordsPath: filepath.Join(t.TempDir(), "ocpp"), csmsPasswordsPath: filepath.Join(t.TempDir(), "csms"),
+		offeredVersions: []string{"ocpp1.6", "ocpp2.0.1"},
 	}
-	csms := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { g.csmsRequestCount.Add(1) }))
+	csms := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		g.csmsOffers.Store(request.Header.Get("Sec-WebSocket-Protocol"), nil)
+		g.csmsRequestCount.Add(1)
+	}))
 	t.Cleanup(csms.Close)
 	config := &gateway.OCPPConfig{Listener: listener}
 	var err error
@@ -65,6 +75,7 @@ func startOCPPGateway(t *testing.T, chargerID string) *ocppGateway {
 		result <- gateway.Run(t.Context(), gateway.Config{Node: g.node, Listener: nativeListener, Directory: g.directory, OCPP: config})
 	}()
 	t.Cleanup(func() { require.NoError(t, <-result) })
+	t.Cleanup(g.node.Close) // Its file watchers must not log after the test.
 	g.directory <- newDirectory(g.controller.address, 1)
 	g.controller.downlinks <- &wire.RelayDownlink{UnixMicros: time.Now().UnixMicro()}
 	return g
@@ -72,7 +83,7 @@ func startOCPPGateway(t *testing.T, chargerID string) *ocppGateway {
 
 // connectCharger repeats the upgrade while the gateway lacks the controller's time.
 func (g *ocppGateway) connectCharger() *websocket.Conn {
-	options := &websocket.DialOptions{HTTPClient: g.client, Subprotocols: []string{"ocpp1.6", "ocpp2.0.1"}, HTTPHeader: http.Header{
+	options := &websocket.DialOptions{HTTPClient: g.client, Subprotocols: g.offeredVersions, HTTPHeader: http.Header{
 		"Authorization": {"Basic " + base64.StdEncoding.EncodeToString([]byte(g.chargerID+":"+g.password))},
 	}}
 	for {
@@ -109,4 +120,35 @@ func TestInvalidPasswordFilesAreExportedWithoutAnyLogin(t *testing.T) {
 			return strings.Contains(string(text), name+`"} 1`)
 		}, testTimeout, pollInterval, name)
 	}
+}
+
+// sendFromOwner addresses the gateway's connectionNumber-th connection, once that is its only one.
+func (g *ocppGateway) sendFromOwner(connectionNumber uint64, frame *chargerpb.Downlink) {
+	g.waitForMetric("connections", "", 1)
+	g.controller.downlinks <- &wire.RelayDownlink{UnixMicros: time.Now().UnixMicro(), Deliveries: []*wire.Delivery{{ConnectionId: connectionNumber, Frame: frame}}}
+}
+
+// A charger that offers two versions is normally preceded by a request to the CSMS, before its own upgrade is answered.
+func TestExcludedDeviceReachesTheCSMSOnlyOnceTheOwnerAdmitsIt(t *testing.T) {
+	t.Parallel()
+	g := startOCPPGateway(t, "a", &wire.ClaimedDevices{ChargerId: "a", DeviceId: []byte("replacement")})
+	g.connectCharger()
+	g.waitForMetric("connections", "", 1)
+	require.Zero(t, g.csmsRequestCount.Load())
+	g.sendFromOwner(1, &chargerpb.Downlink{Fence: &chargerpb.Fence{Epoch: 1}})
+	require.Eventually(t, func() bool { return g.csmsRequestCount.Load() > 0 }, testTimeout, pollInterval)
+}
+
+func TestRefusedDeviceDoesNotReachTheCSMSAgain(t *testing.T) {
+	t.Parallel()
+	g := startOCPPGateway(t, "a")
+	socket := g.connectCharger()
+	g.sendFromOwner(1, &chargerpb.Downlink{Close: &chargerpb.Close{Reason: "bound to another device", Refused: true}})
+	for err := error(nil); err == nil; _, _, err = socket.Read(t.Context()) {
+	}
+	require.Positive(t, g.csmsRequestCount.Load())
+	g.offeredVersions = []string{"ocpp2.0.1", "ocpp1.6"} // This tells its requests from late ones of the first connection.
+	g.connectCharger()
+	_, wasRequested := g.csmsOffers.Load("ocpp2.0.1,ocpp1.6")
+	require.False(t, wasRequested)
 }

@@ -27,6 +27,9 @@ type Connection struct {
 	hasPassword bool
 	// offeredVersions are the supported subprotocols of the charger's request.
 	offeredVersions []string
+	// admission is nil for an expected device. Otherwise it is closed by the owner's first frame, and the
+	// CSMS is not dialed before, because the connection would displace that of the charger's real device.
+	admission chan struct{}
 	// id is set before the first update.
 	id routing.ConnectionID
 
@@ -44,6 +47,7 @@ type Connection struct {
 	timerDeadline time.Time
 	closeReason   string
 	isClosed      bool
+	isAdmitted    bool
 }
 
 // run takes over upstreamSocket, which is nil unless it was opened to choose the version.
@@ -79,10 +83,22 @@ func (c *Connection) Deliver(frame *chargerpb.Downlink) {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.closeReason = frame.Close.Reason
+		if frame.Close.Refused {
+			c.server.refusedDeviceIDs.Store(c.deviceID, nil)
+		}
 		c.session.HandleFrame(time.Now(), frame)
-	} else if toCharger, toUpstream := c.step(func(now time.Time) { c.session.HandleFrame(now, frame) }); toCharger != nil || toUpstream != nil {
+	} else if toCharger, toUpstream := c.step(func(now time.Time) { c.handleFrameLocked(now, frame) }); toCharger != nil || toUpstream != nil {
 		go flushBoth(toCharger, toUpstream)
 	}
+}
+
+func (c *Connection) handleFrameLocked(now time.Time, frame *chargerpb.Downlink) {
+	if isFromOwner := frame.Heartbeat == nil; isFromOwner && c.admission != nil && !c.isAdmitted {
+		c.isAdmitted = true
+		c.server.refusedDeviceIDs.Delete(c.deviceID)
+		close(c.admission)
+	}
+	c.session.HandleFrame(now, frame)
 }
 
 // update applies change to the session and writes its output, which may block.

@@ -33,6 +33,8 @@ const (
 // Router connects chargers to their depots' owners. It calls no method of a Connection
 // from within these.
 type Router interface {
+	// IsDeviceExpected is false if the owner may refuse peer, as far as its claim shows.
+	IsDeviceExpected(peer pki.Peer) bool
 	// Attach adds an authenticated connection. The router then passes it frames with
 	// Deliver, and ends it with Close.
 	Attach(peer pki.Peer, connection *Connection) routing.ConnectionID
@@ -66,6 +68,8 @@ type Server struct {
 
 	// histories maps a device id to its ocpp.DeviceHistory, unless that is the zero value.
 	histories sync.Map
+	// refusedDeviceIDs is the set of devices that were refused, and have not been admitted since.
+	refusedDeviceIDs sync.Map
 }
 
 // New returns a server. Serve starts it.
@@ -137,6 +141,9 @@ func (s *Server) upgrade(writer http.ResponseWriter, request *http.Request) {
 	}
 	c := &Connection{server: s, chargerID: peer.Name, deviceID: string(peer.DeviceID), offeredVersions: listOfferedVersions(request)}
 	c.hasPassword = len(request.TLS.PeerCertificates) == 0
+	if _, wasRefused := s.refusedDeviceIDs.Load(c.deviceID); wasRefused || !s.router.IsDeviceExpected(peer) {
+		c.admission = make(chan struct{})
+	}
 	versions, upstreamSocket := c.chooseVersions(request.Context())
 	countControlFrame := func() { c.update(c.session.HandleControlFrame) }
 	socket, err := websocket.Accept(writer, request, &websocket.AcceptOptions{

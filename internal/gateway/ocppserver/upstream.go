@@ -109,6 +109,13 @@ func classifyDialError(err error, response *http.Response, versions []string) er
 
 // runUpstream keeps the charger's connection to the CSMS open until ctx ends. socket is the first one, or nil.
 func (c *Connection) runUpstream(ctx context.Context, version ocpp.Version, socket *websocket.Conn) {
+	if c.admission != nil {
+		select {
+		case <-c.admission:
+		case <-ctx.Done():
+			return
+		}
+	}
 	delays := backoff.NewExponentialBackOff()
 	delays.MaxInterval = maxUpstreamBackoff
 	for delay := time.Duration(0); wait.Sleep(ctx, delay) == nil; delay = delays.NextBackOff() {

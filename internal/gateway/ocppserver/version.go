@@ -47,9 +47,11 @@ func (c *Connection) chooseVersions(ctx context.Context) (versions []string, ups
 	if upstream == nil || len(c.offeredVersions) < 2 {
 		return subprotocols, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, negotiationTimeout)
-	defer cancel()
-	upstreamSocket, _ = c.negotiateUpstream(ctx) // runUpstream tries again, and logs the error.
+	if c.admission == nil {
+		ctx, cancel := context.WithTimeout(ctx, negotiationTimeout)
+		defer cancel()
+		upstreamSocket, _ = c.negotiateUpstream(ctx) // runUpstream tries again, and logs the error.
+	}
 	for _, key := range []string{c.chargerID, anyCharger} {
 		if version, exists := upstream.versionsByCharger.Load(key); exists {
 			return []string{version.(string)}, upstreamSocket

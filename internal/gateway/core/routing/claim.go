@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -13,6 +14,7 @@ type claim struct {
 	depotID    string
 	epoch      uint64
 	chargerIDs []string
+	devices    []*wire.ClaimedDevices
 	// stream is nil once the epoch is released or the stream closed.
 	stream *Stream
 }
@@ -33,7 +35,7 @@ func (r *Router) handleClaim(stream *Stream, message *wire.Claim) {
 		}
 		return
 	}
-	added := &claim{depotID: message.DepotId, epoch: message.Epoch, chargerIDs: message.ChargerIds, stream: stream}
+	added := &claim{depotID: message.DepotId, epoch: message.Epoch, chargerIDs: message.ChargerIds, devices: message.Devices, stream: stream}
 	r.claimsByDepot[added.depotID] = added
 	for _, chargerID := range added.chargerIDs {
 		other := r.claimsByCharger[chargerID]
@@ -50,6 +52,14 @@ func (r *Router) handleClaim(stream *Stream, message *wire.Claim) {
 	if previous != nil {
 		r.removeRoutes(previous)
 	}
+}
+
+// IsDeviceExpected reports whether a claim, which may be suspended, lists chargerID and does not exclude deviceID.
+func (r *Router) IsDeviceExpected(chargerID string, deviceID []byte) bool {
+	owner, isSameDevice := r.claimsByCharger[chargerID], func(other []byte) bool { return bytes.Equal(other, deviceID) }
+	return owner != nil && !slices.ContainsFunc(owner.devices, func(known *wire.ClaimedDevices) bool {
+		return known.ChargerId == chargerID && (len(known.DeviceId) > 0 && !isSameDevice(known.DeviceId) || slices.ContainsFunc(known.RetiredDeviceIds, isSameDevice))
+	})
 }
 
 // suspendClaim detaches the connections that suspended routes.

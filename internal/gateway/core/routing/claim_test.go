@@ -276,3 +276,17 @@ func TestRouteSurvivesTheCloseOfASecondStreamToItsOwner(t *testing.T) {
 	h.CloseStream(duplicate)
 	h.requireUplink(surviving, "attach 1 to north@5", "status 1 at 1/1")
 }
+
+func TestDeviceIsExpectedUnlessItsClaimExcludesIt(t *testing.T) {
+	h := newHarness(t)
+	stream := h.openStream()
+	h.HandleDownlink(stream, &wire.RelayDownlink{Claims: []*wire.Claim{{DepotId: "north", Epoch: 1, ChargerIds: []string{"new", "bound", "replaced"}, Devices: []*wire.ClaimedDevices{
+		{ChargerId: "bound", DeviceId: []byte("first")}, {ChargerId: "replaced", RetiredDeviceIds: [][]byte{[]byte("first")}},
+	}}}})
+	for range 2 {
+		for chargerID, expected := range map[string][2]bool{"new": {true, true}, "bound": {true, false}, "replaced": {false, true}, "unknown": {}} {
+			require.Equal(t, expected, [2]bool{h.IsDeviceExpected(chargerID, []byte("first")), h.IsDeviceExpected(chargerID, []byte("second"))}, chargerID)
+		}
+		h.CloseStream(stream)
+	}
+}
