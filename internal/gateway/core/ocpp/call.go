@@ -60,6 +60,8 @@ type call struct {
 	idPrefix string
 	// isOfSetup is set for a call that resetSetup cancels.
 	isOfSetup bool
+	// risksGuard is set for a call that may delete the guard.
+	risksGuard bool
 	// reading is set for a reading and for its probe.
 	reading *reading
 
@@ -202,9 +204,10 @@ func (s *Session) takeNextCall(now time.Time) *call {
 	wait := max(routineCallDelay, s.getUrgentDelay())
 	// A steady flow of grants must not keep the reading for their renewal waiting.
 	isReadingLate := latest == nil && now.Sub(s.clock.readingDueAt) > maxReadingDelay
+	isAllowed := func(c *call) bool { return !c.risksGuard || s.mayRiskGuard(now) }
 	switch {
-	case len(q.urgent) > 0 && hasWaited(s.getUrgentDelay()):
-		return takeFirst(&q.urgent)
+	case slices.ContainsFunc(q.urgent, isAllowed) && hasWaited(s.getUrgentDelay()):
+		return takeFirst(&q.urgent, isAllowed)
 	case s.isGrantDue(now) && !isReadingLate && hasWaited(s.getGrantDelay(wait)):
 		return s.takeGrantCall(now)
 	case latest != nil && latest.kind == readingCall:
@@ -213,10 +216,10 @@ func (s *Session) takeNextCall(now time.Time) *call {
 		}
 	case s.isDue(now, s.clock.readingDueAt) && !s.isFirstReadingPending() && hasWaited(wait):
 		return s.newReadingCall(now)
-	case len(q.background) > 0 && hasWaited(wait):
-		return takeFirst(&q.background)
+	case slices.ContainsFunc(q.background, isAllowed) && hasWaited(wait):
+		return takeFirst(&q.background, isAllowed)
 	case len(s.proxy.calls) > 0 && hasWaited(ReplyTimeout):
-		return takeFirst(&s.proxy.calls)
+		return takeFirst(&s.proxy.calls, isAllowed)
 	}
 	return nil
 }
@@ -244,9 +247,10 @@ func (s *Session) isFirstReadingPending() bool {
 	return s.clock.readingCount == 0 && s.calls.latest != nil && s.calls.latest.reading != nil
 }
 
-func takeFirst(queue *[]*call) *call {
-	first := (*queue)[0]
-	*queue = slices.Delete(*queue, 0, 1)
+func takeFirst(queue *[]*call, isAllowed func(*call) bool) *call {
+	index := slices.IndexFunc(*queue, isAllowed)
+	first := (*queue)[index]
+	*queue = slices.Delete(*queue, index, index+1)
 	return first
 }
 

@@ -28,9 +28,7 @@ func (s *Session) clearAll(remaining []clearCriteria, next func()) {
 	}
 	s.queueClear(remaining[0], func(hasRemoved bool) {
 		mayLackOwn := hasRemoved && remaining[0].mayMatchOwnProfile()
-		if mayLackOwn {
-			s.grants.unsent = s.grants.highest
-		}
+		s.restoreLease(mayLackOwn)
 		if mayLackOwn && s.setup.hasGuard {
 			s.setup.hasGuard = false
 			s.writeGuard(false, func(time.Time) { s.clearAll(remaining[1:], next) })
@@ -53,38 +51,55 @@ func (s *Session) clearAboveSingleProfile() {
 func (s *Session) clearGuardLevel(next func()) {
 	removal := s.newClearCall(s.selectLevel(guardLevel))
 	removal.prepare = func(time.Time) bool { return s.grants.refusal == nil && !s.grants.highest.Ocpp.RequiresGuard }
-	removal.handleReply = func(time.Time, Frame) { next() }
+	removal.handleReply = func(_ time.Time, reply Frame) {
+		s.restoreLease(reply.IsAccepted()) // Some firmware takes level 0 for a missing field.
+		next()
+	}
 	s.queueSetupCall(removal)
 }
 
+// restoreLease writes the lease again if a clear may have removed it.
+func (s *Session) restoreLease(mayBeRemoved bool) {
+	if mayBeRemoved {
+		s.grants.unsent = s.grants.highest
+	}
+}
+
 // checkLeaseLevel is the same for the lease. Its level can be cleared only by leaving the charger
-// at the guard's 0 A for a moment, so under a higher limit a reading must show the need.
+// at the guard's 0 A for a moment. So under a higher limit it is left alone if a reading shows no need,
+// or if there is no reading and no cap will rely on the charger.
 func (s *Session) checkLeaseLevel() {
 	g, earlier := &s.grants, s.clock.schedule
 	switch {
 	case g.accepted.LimitAmps == 0:
 		s.replaceLeaseLevel(false)
-	case g.hasInterruptedLease || cmp.Or(earlier.amps, earlier.watts) == nil:
+	case g.hasInterruptedLease:
 		s.finishSetup()
+	case cmp.Or(earlier.amps, earlier.watts) == nil:
+		s.judgeLeaseLevel(earlier)
 	default:
 		s.queueSetupCall(&call{action: readingAction, payload: s.encodeReading(topology.MaxLeaseSeconds), handleReply: func(_ time.Time, reply Frame) {
-			if s.exceedsLease(parseCompositeSchedule(reply)) {
-				s.replaceLeaseLevel(true)
-			} else {
-				s.finishSetup()
-			}
+			s.judgeLeaseLevel(parseCompositeSchedule(reply))
 		}})
 	}
 }
 
+func (s *Session) judgeLeaseLevel(schedule compositeSchedule) {
+	if isExceeded, isShown := s.exceedsLease(schedule); isExceeded || !isShown && s.grants.highest.Ocpp.EarnsTrust {
+		s.replaceLeaseLevel(true)
+	} else {
+		s.finishSetup()
+	}
+}
+
 // exceedsLease reports whether the lowest limit in schedule is above that of the accepted grant in the same time.
-func (s *Session) exceedsLease(schedule compositeSchedule) bool {
+func (s *Session) exceedsLease(schedule compositeSchedule) (isExceeded, isShown bool) {
 	encoding, shown := s.grants.encoding.CloneVT(), schedule.amps
 	if encoding.Divisor = 1; encoding.MilliwattsPerAmp != 0 {
 		shown = schedule.watts
 	}
 	end := cmp.Or(schedule.start, s.clock.readAt).Add(max(schedule.duration-time.Second, 0))
-	return shown != nil && int64(*shown) > convertLimit(profileForms[0].newProfile(s.grants.accepted).findAmps(end), encoding)
+	return shown != nil && int64(*shown) > convertLimit(profileForms[0].newProfile(s.grants.accepted).findAmps(end), encoding), shown != nil
 }
 
 // replaceLeaseLevel clears that level, and writes the lease again.

@@ -30,6 +30,9 @@ type grantState struct {
 	guardFailure string
 	// isGuardUnconfirmed is set from a write of the guard until its reply, which may never arrive.
 	isGuardUnconfirmed bool
+	// guardStorageRequest stores that mark from guardMarkedAt on. It is 0 again once a guard is accepted.
+	guardStorageRequest uint64
+	guardMarkedAt       time.Time
 	// hasLostGuard is as in an OcppStatus.
 	hasLostGuard bool
 	// holdsTransactionDefault is set if that is the purpose of the latest accepted profile.
@@ -61,7 +64,9 @@ func (s *Session) HandleGrant(now time.Time, grant *chargerpb.Grant) {
 		s.admission.refusesTransactions = grant.Ocpp.RefusesTransactions
 		s.isStatusDue = true
 	}
-	if order == 0 && s.calls.latest == nil {
+	hasNewReceipt := grant.Ocpp.StorageReceipt > s.storage.receipt
+	s.storage.receipt = max(s.storage.receipt, grant.Ocpp.StorageReceipt)
+	if order == 0 && s.calls.latest == nil && !hasNewReceipt {
 		// The owner repeats a grant to learn whether the charger is alive. A reading shows that without a write.
 		s.clock.readingDueAt = now
 	}
@@ -90,6 +95,9 @@ func (s *Session) HandleGrant(now time.Time, grant *chargerpb.Grant) {
 func (s *Session) isGrantDue(now time.Time) bool {
 	// The owner withdrew this current before it knew of the vehicle, and decides again once it does (P8).
 	if s.grants.unsent.GetRequiresIdle() && (s.station.hasVehicle() || s.awaitsStationState(now)) && !s.isDue(now, s.grants.receivedAt.Add(maxIdleGrantDelay)) {
+		return false
+	}
+	if s.awaitsGuardStorage(now) {
 		return false
 	}
 	blocking := s.grants.blockingCall

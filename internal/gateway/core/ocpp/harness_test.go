@@ -26,8 +26,10 @@ type harness struct {
 	encoding *chargerpb.OcppEncoding
 	sequence uint64
 	// These are the owner's part.
-	lacksOwner, refusesTransactions, repeatsSetup bool
-	handover                                      *chargerpb.OcppHandover
+	lacksOwner, lacksStore, refusesTransactions, repeatsSetup bool
+	// storedHandover is the latest for which the session has had a receipt.
+	storedHandover *chargerpb.OcppHandover
+	handover       *chargerpb.OcppHandover
 
 	status  *chargerpb.Status
 	failure error
@@ -84,6 +86,12 @@ func (h *harness) exchange() {
 		} else if output.Status != nil {
 			h.status, h.handover = output.Status, cmp.Or(output.Status.Ocpp.Handover, h.handover)
 		}
+		sendsReceipt := output.Status.GetOcpp().GetStorageRequest() != 0 && !h.lacksOwner && !h.lacksStore
+		if sendsReceipt {
+			h.storedHandover = h.handover
+			// Its sequence is outdated, so only the receipt counts.
+			h.session.HandleGrant(h.now, &chargerpb.Grant{BootId: connectionID, Ocpp: &chargerpb.OcppGrant{Encoding: h.encoding, StorageReceipt: output.Status.Ocpp.StorageRequest}})
+		}
 		if output.UpstreamFailure != nil {
 			h.upstreamFailure = output.UpstreamFailure
 		}
@@ -95,7 +103,7 @@ func (h *harness) exchange() {
 			h.toCharger = nil
 		}
 		messages, _ := h.charger.Step(h.now)
-		if messages = append(results, messages...); len(messages) == 0 && !acceptsBoot {
+		if messages = append(results, messages...); len(messages) == 0 && !acceptsBoot && !sendsReceipt {
 			return
 		}
 		for _, message := range messages {

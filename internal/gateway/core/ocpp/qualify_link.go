@@ -143,7 +143,7 @@ func (q *qualifier) sendGrant(limitAmps int32, lease time.Duration, isSetup bool
 	grant := &chargerpb.Grant{
 		Epoch: 1, Sequence: q.sequence, BootId: q.connectionCount, LimitAmps: limitAmps, FallbackAmps: lowAmps,
 		ExpiresAt: time.Unix(anchor, 0).Add(lease).UnixMicro(),
-		Ocpp:      &chargerpb.OcppGrant{Encoding: q.encoding, Anchor: anchor, IsSetup: isSetup},
+		Ocpp:      &chargerpb.OcppGrant{Encoding: q.encoding, Anchor: anchor, IsSetup: isSetup, EarnsTrust: true},
 	}
 	if lease == 0 {
 		grant.FallbackAmps = limitAmps

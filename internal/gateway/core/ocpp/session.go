@@ -73,6 +73,7 @@ type Session struct {
 	admission admissionState
 	proxy     proxyState
 	outage    outageState
+	storage   storageState
 
 	// malformedWarning names the latest call whose payload could not be read.
 	malformedWarning string
@@ -164,6 +165,7 @@ func (s *Session) Step(now time.Time) Output {
 		s.stepSetup(now)
 		s.stepProof(now)
 		s.sendNextCall(now)
+		s.stepStorage(now)
 	}
 	if s.output.Failure != nil {
 		if errors.Is(s.output.Failure, ErrMalformed) || errors.Is(s.output.Failure, ErrRateLimit) {
@@ -261,6 +263,7 @@ func (s *Session) buildStatus(now time.Time) *chargerpb.Status {
 			RefusesTransactions:  s.admission.refusesTransactions,
 			Activity:             s.getActivity(now),
 			Handover:             s.buildHandover(now),
+			StorageRequest:       s.getStorageRequest(),
 			Faults:               slices.DeleteFunc([]string{s.proxy.getFault(), s.station.findResumeFault()}, isEmpty),
 			Warnings:             s.listWarnings(),
 		},

@@ -177,7 +177,10 @@ func (s *Session) writeGuard(mayRetry bool, next func(now time.Time)) {
 			s.setup.hasGuard = true
 			next(now)
 		case mayRetry:
-			s.queueClear(s.selectLevel(guardLevel), func(bool) { s.writeGuard(false, next) })
+			s.queueClear(s.selectLevel(guardLevel), func(hasRemoved bool) {
+				s.restoreLease(hasRemoved)
+				s.writeGuard(false, next)
+			})
 		default:
 			s.failSetup(now, "%s", s.grants.guardFailure)
 		}
@@ -186,16 +189,17 @@ func (s *Session) writeGuard(mayRetry bool, next func(now time.Time)) {
 
 // renewGuard writes the guard directly after an accepted lease, which limits the charger if the write fails.
 func (s *Session) renewGuard() {
-	if shown := s.clock.schedule; shown.amps == nil && shown.watts == nil && s.grants.accepted.Ocpp.RequiresGuard && !s.grants.mayLackGuard() {
+	shown, grant := s.clock.schedule, s.grants.accepted.Ocpp
+	if (shown.amps == nil && shown.watts == nil || grant.ChecksGuard) && grant.RequiresGuard && !s.grants.mayLackGuard() {
 		s.calls.urgent = append(s.calls.urgent, s.newGuardCheckCall())
 	}
 	s.calls.urgent = append(s.calls.urgent, s.newGuardCall(func(time.Time) {}))
 }
 
-// newGuardCheckCall clears the guard. At a charger that shows no limit, only the reply to that can prove a loss of its profiles (O9).
+// newGuardCheckCall clears the guard. Where no reading can prove a loss of the profiles, the reply to that does (O9).
 func (s *Session) newGuardCheckCall() *call {
-	check := s.newClearCall(s.selectLevel(guardLevel))
-	check.kind, check.prepare = profileCall, s.markGuardUnconfirmed
+	check := s.newClearCall(s.selectGuard())
+	check.kind, check.risksGuard, check.prepare = profileCall, true, s.markGuardUnconfirmed
 	check.handleReply = func(_ time.Time, reply Frame) {
 		s.grants.hasLostGuard, s.isStatusDue = s.grants.hasLostGuard || reply.GetStatus() == "Unknown", true
 	}
@@ -217,8 +221,12 @@ func (s *Session) newGuardRepairCall(grant *chargerpb.Grant) *call {
 		}
 		s.isStatusDue = true
 		g.unsent, g.refusal = nil, &chargerpb.OcppRefusal{Epoch: grant.Epoch, Sequence: grant.Sequence, Description: g.guardFailure}
-		// Some models reject the guard while a foreign profile holds its level.
-		removal := s.newClearCall(s.selectLevel(guardLevel))
+		// Some models reject the guard while a profile holds its level. Only before a setup can that be a foreign one.
+		criteria := s.selectGuard()
+		if grant.Ocpp.IsSetup {
+			criteria = s.selectLevel(guardLevel)
+		}
+		removal := s.newClearCall(criteria)
 		removal.kind = profileCall // The next guard must not overtake it.
 		s.calls.urgent = append(s.calls.urgent, removal)
 	})
@@ -226,10 +234,12 @@ func (s *Session) newGuardRepairCall(grant *chargerpb.Grant) *call {
 
 func (s *Session) newGuardCall(next func(now time.Time)) *call {
 	payload := newGuardProfile().Encode(s.config.Version, s.grants.encoding)
-	return &call{kind: profileCall, action: setProfileAction, payload: payload, prepare: s.markGuardUnconfirmed, handleReply: func(now time.Time, reply Frame) {
+	return &call{kind: profileCall, action: setProfileAction, payload: payload, risksGuard: true, prepare: s.markGuardUnconfirmed, handleReply: func(now time.Time, reply Frame) {
 		failure := ""
 		if !reply.IsAccepted() {
 			failure = fmt.Sprintf("it rejects the guard profile (%s: %s)", setProfileAction, reply.GetStatus())
+		} else {
+			s.grants.guardStorageRequest = 0
 		}
 		s.grants.guardFailure, s.grants.isGuardUnconfirmed, s.isStatusDue = failure, false, true
 		next(now)
@@ -238,6 +248,13 @@ func (s *Session) newGuardCall(next func(now time.Time)) *call {
 
 func (s *Session) selectLevel(level int32) clearCriteria {
 	return clearCriteria{purpose: getPurpose(s.config.Version, s.grants.encoding.UsesTransactionDefault), level: &level}
+}
+
+// selectGuard names its id, because firmware that takes level 0 for a missing field would clear the lease too.
+func (s *Session) selectGuard() clearCriteria {
+	criteria := s.selectLevel(guardLevel)
+	criteria.id = GuardProfileID
+	return criteria
 }
 
 // listForeignProfiles selects every profile that would override one of the gateway below lowestLevel.

@@ -5,11 +5,13 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
 	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
 // executeAtCharger bypasses the session, which ignores the reply.
@@ -129,4 +131,95 @@ func TestSetupIsRepeatedAfterASecondBoot(t *testing.T) {
 	h.isStalled = false
 	h.receive(`[2,"a","BootNotification",{"firmwareVersion":"1.0"}]`)
 	require.True(t, h.status.Ocpp.IsSetUp)
+}
+
+func TestSetupRestoresTheLeaseAtAModelThatIgnoresLevelZeroInAClear(t *testing.T) {
+	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+		h := newHarness(t, version)
+		h.interceptCall = func(call ocpp.Frame) string {
+			if payload := string(call.Payload); call.Action == "ClearChargingProfile" && strings.Contains(payload, `"stackLevel":0`) && !strings.Contains(payload, `"id"`) {
+				h.executeAtCharger(call.Action, strings.ReplaceAll(payload, `,"stackLevel":0`, ""))
+				return `{"status":"Accepted"}`
+			}
+			return ""
+		}
+		h.sendGrant(20, 6)
+		require.True(t, h.status.Ocpp.IsSetUp)
+		h.requireLimit(20)
+
+		h.sendChangedGrant(20, func(grant *chargerpb.OcppGrant) { grant.NeedsGuard, grant.ChecksGuard = true, true })
+		h.requireLimit(20)
+		h.requireGuard()
+	})
+}
+
+func (h *harness) sendChangedGrant(limitAmps int32, change func(*chargerpb.OcppGrant)) {
+	grant := h.newGrant(limitAmps, 6)
+	change(grant.Ocpp)
+	h.session.HandleGrant(h.now, grant)
+	h.exchange()
+}
+
+func TestTrustWithoutAReadingNeedsAClearOfTheLeasesLevel(t *testing.T) {
+	for _, earnsTrust := range []bool{false, true} {
+		h := newHarness(t, ocpp.Version16, withQuirks(ocppcharger.ShortScheduleError))
+		h.sendChangedGrant(20, func(grant *chargerpb.OcppGrant) { grant.EarnsTrust = earnsTrust })
+		require.Equal(t, earnsTrust, strings.Contains(joinPayloads(selectCalls(h.sent, "ClearChargingProfile")), `"stackLevel":1`))
+		require.True(t, h.status.Ocpp.IsSetUp)
+		h.requireLimit(20)
+	}
+}
+
+func TestTwoFailedWritesLeaveAProfileAlthoughNoReportReachesTheStore(t *testing.T) {
+	h := newHarness(t, ocpp.Version16)
+	h.sendGrant(20, 6)
+	stored := h.handover
+	h.interceptCall = func(call ocpp.Frame) string {
+		if strings.Contains(string(call.Payload), fmt.Sprint(ocpp.GuardProfileID)) {
+			h.charger.Fault = ocppcharger.FailsWrites
+		}
+		return ""
+	}
+	h.lacksStore = true
+	h.sendChangedGrant(20, func(grant *chargerpb.OcppGrant) { grant.NeedsGuard = true })
+	h.advance(2 * time.Second)
+
+	h.lacksStore, h.handover, h.charger.Fault = false, stored, ocppcharger.FailsWrites
+	h.connect()
+	h.sendGrant(16, 6)
+	h.requireLimit(0)
+}
+
+func TestGrantWaitsForTheGuardUntilTheStoreKnowsOfItsWrite(t *testing.T) {
+	for _, storeRecovers := range []bool{false, true} {
+		h := newHarness(t, ocpp.Version16)
+		h.sendGrant(20, 20)
+		h.lacksStore = true
+		h.sendChangedGrant(20, func(grant *chargerpb.OcppGrant) { grant.NeedsGuard = true })
+		h.sendGrant(10, 10)
+		h.requireLimit(20)
+		h.lacksStore = !storeRecovers
+		if h.advance(ocpp.InitialReplyTimeout); !storeRecovers {
+			require.ErrorContains(t, h.failure, "the store has not confirmed")
+			continue
+		}
+		require.True(t, h.storedHandover.IsGuardUnconfirmed)
+		h.requireLimit(10)
+		h.requireGuard()
+	}
+}
+
+func TestRequestedCheckOfTheGuardProvesALoss(t *testing.T) {
+	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+		for _, losesProfiles := range []bool{false, true} {
+			h := newHarness(t, version)
+			if h.sendGrant(20, 6); losesProfiles {
+				h.executeAtCharger("ClearChargingProfile", `{}`)
+			}
+			h.advance(11 * time.Second)
+			h.sendChangedGrant(20, func(grant *chargerpb.OcppGrant) { grant.NeedsGuard, grant.ChecksGuard = true, true })
+			require.Equal(t, losesProfiles, h.status.Ocpp.HasLostGuard)
+			h.requireGuard()
+		}
+	})
 }
