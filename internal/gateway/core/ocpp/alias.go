@@ -1,6 +1,7 @@
 package ocpp
 
 import (
+	"cmp"
 	"regexp"
 	"slices"
 	"time"
@@ -26,7 +27,7 @@ func (s *Session) needsTransactionID() bool {
 
 // acknowledgeBilling answers a billing message in place of the CSMS, which gets the gateway's copy later.
 func (s *Session) acknowledgeBilling(now time.Time, pending *request) {
-	pending.isOnlyCopy, s.isStatusDue = true, true
+	s.isStatusDue = true
 	payload := emptyPayload
 	if pending.frame.Action == "StartTransaction" {
 		// The expiry keeps the unchecked id tag out of the charger's authorization cache.
@@ -42,15 +43,44 @@ func (s *Session) acknowledgeBilling(now time.Time, pending *request) {
 func (s *Session) updateAliases(answered *request, result Frame) {
 	p := &s.proxy
 	switch frame := answered.frame; {
-	case frame.Action == "StartTransaction" && answered.isOnlyCopy:
+	case frame.Action == "StartTransaction" && answered.isOnlyCopy && answered.isAnswered:
 		if upstreamID := findTransactionID(result.Payload); upstreamID != "" {
 			p.aliases = append(p.aliases, &chargerpb.OcppTransactionAlias{LocalId: computeTransactionID(frame), UpstreamId: upstreamID})
 			p.aliases = p.aliases[max(len(p.aliases)-maxAliasCount, 0):]
 		}
-	case frame.Action == "StopTransaction" && len(p.aliases) > 0:
-		localID := findTransactionID(frame.Payload)
-		p.aliases = slices.DeleteFunc(p.aliases, func(alias *chargerpb.OcppTransactionAlias) bool { return alias.LocalId == localID })
-		s.isStatusDue = true
+	case frame.Action == "StopTransaction":
+		s.removeAlias(findTransactionID(frame.Payload))
+	}
+}
+
+func (s *Session) removeAlias(localID string) {
+	p := &s.proxy
+	s.isStatusDue = s.isStatusDue || len(p.aliases) > 0
+	p.aliases = slices.DeleteFunc(p.aliases, func(alias *chargerpb.OcppTransactionAlias) bool { return alias.LocalId == localID })
+}
+
+// awaitsDeferredStart reports whether r names a transaction by the gateway's id while the CSMS has not assigned its own.
+func (p *proxyState) awaitsDeferredStart(r *request) bool {
+	return r.isBilling && r.isOfTransaction() && slices.ContainsFunc(p.requests, func(start *request) bool {
+		return start.isDeferred && start.frame.Action == "StartTransaction" && computeTransactionID(start.frame) == findTransactionID(r.frame.Payload)
+	})
+}
+
+// stopUnauthorized ends a running transaction whose id tag the CSMS refuses in a result that the charger does not get.
+func (s *Session) stopUnauthorized(answered *request, result Frame) {
+	if !answered.isOnlyCopy || !answered.isAnswered || cmp.Or(parseAuthorization(result).getStatus(), "Accepted") == "Accepted" {
+		return
+	}
+	var event report
+	_ = decodeLeniently(answered.frame.Payload, &event) // What cannot be read names no transaction.
+	transactionID := copyValue(event.TransactionInfo.TransactionID)
+	if answered.frame.Action == "StartTransaction" {
+		transactionID = computeTransactionID(answered.frame)
+	}
+	if transactionID != "" && slices.ContainsFunc(s.station.outlets, func(o outlet) bool { return o.transaction.id == transactionID }) {
+		action, payload := s.config.Version.choose("RemoteStopTransaction", "RequestStopTransaction"), formatPayload(`{"transactionId":%s}`, transactionID)
+		s.vetoResume(Frame{Action: action, Payload: payload})
+		s.calls.urgent = append(s.calls.urgent, &call{action: action, payload: payload})
 	}
 }
 

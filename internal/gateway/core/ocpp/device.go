@@ -30,6 +30,9 @@ type DeviceHistory struct {
 	// closeWarning says why the gateway closed the connection, if a message was the cause.
 	closeWarning string
 	profileIDs   profileIDHistory
+	// These two are those of proxyState. Without an owner, no handover has them.
+	cachedDigest uint64
+	cachedResult string
 	// These two are those of grantState.
 	holdsTransactionDefault, hasInterruptedLease bool
 }
@@ -61,6 +64,9 @@ func (s *Session) GetDeviceHistory(now time.Time) DeviceHistory {
 	history := s.config.History
 	history.refusesTransactions, history.closeWarning = s.admission.refusesTransactions, s.closeWarning
 	history.profileIDs = s.grants.profileIDs
+	if history.cachedDigest, history.cachedResult = 0, ""; len(s.proxy.cachedResult) <= maxHandoverBytes {
+		history.cachedDigest, history.cachedResult = s.proxy.cachedDigest, string(s.proxy.cachedResult)
+	}
 	history.holdsTransactionDefault, history.hasInterruptedLease = s.grants.holdsTransactionDefault, s.grants.hasInterruptedLease
 	if count := s.getConnectorCount(); count > 1 {
 		history.connectorCount = count

@@ -82,6 +82,10 @@ func TestTransactionIsResumedOnlyForItsOwnDriver(t *testing.T) {
 		{"pause after a reconnect", "DRIVER-A", func(h *harness) { h.reconnectProxy(20); pause(h, 1, "Other") }},
 		{"unseen next transaction", "", func(h *harness) { h.reconnectProxy(20); pause(h, 2, "Other") }},
 		{"reconnect during the pause", "", func(h *harness) { pause(h, 1, "Other"); h.reconnectProxy(0); h.reportStatus("Preparing", "Occupied") }},
+		{"next driver plugs in without a vacancy", "", func(h *harness) {
+			pause(h, 1, "Other")
+			h.reportStatus("Preparing", "Available")
+		}},
 		{"driver stops as the pause starts", "", func(h *harness) { pause(h, 1, "Local") }},
 		{"vehicle is unplugged as the pause starts", "", func(h *harness) { pause(h, 1, "EVDisconnected") }},
 		{"next transaction has no token", "", func(h *harness) {

@@ -16,19 +16,31 @@ const (
 	maxHandoverCalls = maxQueuedCalls * 3 / 4
 )
 
-// listUnrelayedRequests returns those that the charger may not repeat. Statuses get the room that the others leave.
-func (s *Session) listUnrelayedRequests() (listed []*request) {
-	byteCount := 0
-	for _, selectsStatuses := range []bool{false, true} {
+// selectUnrelayedFrames returns the calls that the charger may not repeat, as far as they fit.
+// The more important ones get the room first, and an only copy is abridged before another call is left out.
+func (s *Session) selectUnrelayedFrames() map[*request]Frame {
+	selected, byteCount := map[*request]Frame{}, 0
+	for _, importance := range descendingImportances {
 		for _, r := range s.proxy.requests {
-			isNeeded := r.isAnswered && r.frame.Action != "Heartbeat" || r.isBilling && r == s.outage.failedRequest
-			fits := len(listed) < maxHandoverCalls && byteCount+len(r.frame.Payload) <= maxHandoverBytes
-			if isNeeded && fits && selectsStatuses == (r.frame.Action == statusAction) {
-				listed, byteCount = append(listed, r), byteCount+len(r.frame.Payload)
+			isNeeded := r.isAnswered && r.frame.Action != "Heartbeat" || r.isOnlyCopy || r.isBilling && r == s.outage.failedRequest
+			if !isNeeded || r.importance != importance {
+				continue
+			}
+			frame := r.frame
+			if r.isOnlyCopy {
+				frame = r.getAbridgedFrame()
+			}
+			if len(selected) < maxHandoverCalls && byteCount+len(frame.Payload) <= maxHandoverBytes {
+				selected[r], byteCount = frame, byteCount+len(frame.Payload)
 			}
 		}
 	}
-	return listed
+	for _, r := range s.proxy.requests {
+		if frame, isSelected := selected[r]; isSelected && byteCount+len(r.frame.Payload)-len(frame.Payload) <= maxHandoverBytes {
+			selected[r], byteCount = r.frame, byteCount+len(r.frame.Payload)-len(frame.Payload)
+		}
+	}
+	return selected
 }
 
 // fitsHandover reports whether the handover has room for every request.
@@ -39,11 +51,16 @@ func (p *proxyState) fitsHandover() bool {
 func (s *Session) fillUnrelayedCalls(handover *chargerpb.OcppHandover) {
 	p := &s.proxy
 	handover.TransactionAliases = slices.Clone(p.aliases)
-	for _, r := range s.listUnrelayedRequests() {
-		handover.UnrelayedCalls = append(handover.UnrelayedCalls, r.frame.Encode())
+	frames := s.selectUnrelayedFrames()
+	for _, r := range p.requests {
+		frame, isSelected := frames[r]
+		if !isSelected {
+			continue
+		}
+		handover.UnrelayedCalls = append(handover.UnrelayedCalls, frame.Encode())
 		if r.isBilling {
 			handover.BillingStates = append(handover.BillingStates, &chargerpb.OcppBillingState{
-				Digest: r.digest, FirstErrorAt: max(r.firstErrorAt.Unix(), 0), IsOnlyCopy: r.isOnlyCopy, IsDeferred: r.isDeferred,
+				Digest: computeDigest(frame), FirstErrorAt: max(r.firstErrorAt.Unix(), 0), IsOnlyCopy: r.isOnlyCopy, IsDeferred: r.isDeferred,
 			})
 		}
 	}
@@ -78,7 +95,8 @@ func (s *Session) inheritRequest(inherited *request, states []*chargerpb.OcppBil
 	p, o := &s.proxy, &s.outage
 	inherited.isAnswered, inherited.isBilling = true, !inherited.canAnswerLocally()
 	switch action := inherited.frame.Action; {
-	case inherited.digest == o.firstBillingDigest, action == bootAction && s.boot.firmwareVersion != "",
+	case inherited.digest == o.firstBillingDigest, inherited.digest == s.config.History.cachedDigest,
+		action == bootAction && s.boot.firmwareVersion != "",
 		action == statusAction && slices.Contains(p.earlyStatusSubjects, inherited.parseSubject()):
 		return
 	case !inherited.isBilling:

@@ -195,25 +195,41 @@ func (s *Session) answerWithoutUpstream(now time.Time, pending *request) {
 		return !r.failedAt.IsZero() && r != p.inFlight && (r == pending || r.blocksBilling())
 	})
 	isFailing := p.state != upstreamOpen || p.isUnresponsive || !isRegistered || hasFailed
+	takesOver := pending.isDeferred || pending.isOnlyCopy || pending.isBilling && isFailing && s.needsTransactionID() && p.fitsHandover()
+	mayFail := !takesOver && frame.Action != "Authorize" && isFailing &&
+		(o.keepsFailedCalls() || pending.isCalledInvalid() || pending.errorCode != "" && !pending.isOfTransaction())
 	switch {
 	case pending.canAnswerLocally():
 		if p.state == upstreamDown || p.isUnresponsive || !isRegistered || hasWaited(upstreamReplyTimeout) {
 			s.answerRequest(now, pending, getStandaloneReply(s.config.Version, frame))
 		}
-	case pending.isDeferred, pending.isBilling && isFailing && s.needsTransactionID() && p.fitsHandover():
+	case takesOver && s.storeOnlyCopy(now, pending):
 		s.acknowledgeBilling(now, pending)
 	case !hasWaited(errorDelay):
 	case frame.Action == "Authorize" && isFailing && isRegistered && o.allowsOfflineStart:
 		// The charger would decide the same if it knew that it is offline.
 		s.answerRequest(now, pending, NewResult("", formatPayload(`{%s}`, s.encodeAuthorization("Accepted", now.Add(authorizationLifetime)))))
-	case frame.Action != "Authorize" && isFailing && (o.keepsFailedCalls() || pending.isCalledInvalid() || pending.errorCode != "" && !pending.isOfTransaction()):
-		s.recordFailure(now, pending)
+	case mayFail && s.storeFailedCall(now, pending):
 		s.answerRequest(now, pending, NewError("", cmp.Or(pending.errorCode, "InternalError"), "the CSMS has not accepted the message"))
 	case hasWaited(HoldTimeout):
 		s.output.Failure = fmt.Errorf("%w to %s within %v", ErrUpstreamUnavailable, frame.Action, HoldTimeout)
 	default:
-		s.recordFailure(now, pending)
+		s.storeFailedCall(now, pending)
 	}
+}
+
+// storeFailedCall reports whether pending may get an error. Some chargers drop a message at the first, whatever their settings say.
+func (s *Session) storeFailedCall(now time.Time, pending *request) bool {
+	s.recordFailure(now, pending)
+	return !pending.isBilling || s.awaitStorage(now, &pending.storageRequest)
+}
+
+// storeOnlyCopy reports whether pending may get a result in place of the CSMS's.
+func (s *Session) storeOnlyCopy(now time.Time, pending *request) bool {
+	if !pending.isOnlyCopy {
+		pending.isOnlyCopy, pending.storageRequest = true, 0
+	}
+	return s.awaitStorage(now, &pending.storageRequest)
 }
 
 // recordFailure assumes a vehicle until the charger shows that it can report one.

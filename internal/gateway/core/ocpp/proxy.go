@@ -83,26 +83,35 @@ type request struct {
 	isBilling bool
 	// isAnswered is set if the gateway has answered. The CSMS is still to learn of it.
 	isAnswered bool
-	// isOnlyCopy is set for a billing message that the charger will not repeat.
+	// isOnlyCopy is set for a billing message that the charger will not repeat once it is answered.
 	isOnlyCopy bool
 	// isDeferred is set for one that no longer holds up the later ones.
 	isDeferred bool
 	upstreamFailures
 	// digest is the same for each repetition.
-	digest uint64
+	digest     uint64
+	importance importance
+	// abridgedPayload caches that of getAbridgedFrame.
+	abridgedPayload jsontext.Value
+	// storageRequest is that for the copy in the handover.
+	storageRequest uint64
 }
 
 // offlineField is the part of a TransactionEvent that a repetition may change.
 var offlineField = regexp.MustCompile(`"offline"\s*:\s*\w+\s*,|,\s*"offline"\s*:\s*\w+`)
 
-func newRequest(now time.Time, frame Frame) *request {
+func computeDigest(frame Frame) uint64 {
 	payload, hash := frame.Payload, fnv.New64a()
 	if bytes.Contains(payload, []byte(`"offline"`)) {
 		payload = offlineField.ReplaceAll(payload, nil)
 	}
 	hash.Write([]byte(frame.Action))
 	hash.Write(payload)
-	added := &request{frame: frame, replyID: frame.ID, receivedAt: now, digest: hash.Sum64()}
+	return hash.Sum64()
+}
+
+func newRequest(now time.Time, frame Frame) *request {
+	added := &request{frame: frame, replyID: frame.ID, receivedAt: now, digest: computeDigest(frame), importance: getImportance(frame)}
 	// Some chargers exceed the length of an id, which the CSMS would reject.
 	if len(frame.ID) > maxIDLength {
 		added.frame.ID = strconv.FormatUint(added.digest, idBase)
@@ -199,7 +208,10 @@ func (s *Session) handleUpstreamReply(now time.Time, reply Frame) {
 		s.recordBillingError(now, answered, reply.ErrorCode)
 		return
 	case answered.isBilling:
-		if s.updateAliases(answered, reply); answered == s.outage.failedRequest {
+		s.updateAliases(answered, reply)
+		s.stopUnauthorized(answered, reply)
+		// The answer to an earlier connection's only copy may have missed the charger.
+		if answered == s.outage.failedRequest || answered.isOnlyCopy && s.outage.firstBillingDigest == 0 {
 			p.cachedDigest, p.cachedResult = answered.digest, reply.Payload
 		}
 	case answered.frame.Action == bootAction && answered.isAnswered && reply.Type == TypeResult && !reply.IsAccepted() && !p.isSuperseded(answered):
@@ -209,10 +221,18 @@ func (s *Session) handleUpstreamReply(now time.Time, reply Frame) {
 	}
 	p.removeRequest(answered)
 	// The handover and the faults no longer list this call.
-	s.isStatusDue = s.isStatusDue || answered.isAnswered || answered == s.outage.failedRequest || !answered.firstErrorAt.IsZero()
+	s.isStatusDue = s.isStatusDue || answered.isAnswered || answered.isOnlyCopy || answered == s.outage.failedRequest || !answered.firstErrorAt.IsZero()
 	if !answered.isAnswered {
 		s.relayReply(now, answered, reply)
 	}
+}
+
+// findRequest returns the oldest one that is selected, or nil.
+func (p *proxyState) findRequest(isSelected func(*request) bool) *request {
+	if index := slices.IndexFunc(p.requests, isSelected); index >= 0 {
+		return p.requests[index]
+	}
+	return nil
 }
 
 func (p *proxyState) removeRequest(removed *request) {
@@ -240,15 +260,19 @@ func (s *Session) queueForUpstream(now time.Time, added *request) {
 		p.cachedDigest, p.cachedResult = 0, nil
 		s.outage.firstBillingDigest = cmp.Or(s.outage.firstBillingDigest, added.digest)
 	}
-	if failed := s.outage.failedRequest; added.repeats(failed) {
-		failed.replyID = added.replyID
-		failed.receivedAt = now
-		failed.isAnswered = false
-		added = failed
-	} else {
+	earlier := s.outage.failedRequest
+	if !added.repeats(earlier) {
 		s.observeNextCall(added)
+		earlier = p.findRequest(func(r *request) bool { return r.isOnlyCopy && added.repeats(r) })
+	}
+	if earlier != nil {
+		earlier.replyID, earlier.receivedAt, earlier.isAnswered = added.replyID, now, false
+		added = earlier
 	}
 	if p.cachedResult != nil && added.digest == p.cachedDigest {
+		if added.frame.Action == "StartTransaction" {
+			s.removeAlias(computeTransactionID(added.frame))
+		}
 		s.relayReply(now, added, NewResult("", p.cachedResult))
 		return
 	}
@@ -275,13 +299,14 @@ func (s *Session) stepProxy(now time.Time) {
 		p.isUnresponsive = true
 	}
 	for _, pending := range p.requests {
+		pending.isDeferred = pending.isDeferred || p.awaitsDeferredStart(pending)
 		if !pending.isAnswered {
 			s.answerWithoutUpstream(now, pending)
 		}
 	}
 	// Any other call is a question, whose answer the charger no longer waits for.
 	p.requests = slices.DeleteFunc(p.requests, func(r *request) bool { return r.isAnswered && !r.isBilling && !r.canAnswerLocally() })
-	p.limitDeferredRequests()
+	s.limitDeferredRequests()
 	if p.state != upstreamOpen || p.inFlight != nil || len(p.requests) == 0 {
 		return
 	}

@@ -93,7 +93,7 @@ type Session struct {
 
 // NewSession returns the session of a connection that has just been opened.
 func NewSession(config Config, now time.Time) *Session {
-	return &Session{
+	s := &Session{
 		config:     config,
 		receivedAt: now,
 		openedAt:   now,
@@ -108,6 +108,10 @@ func NewSession(config Config, now time.Time) *Session {
 		},
 		clock: clockState{readingDueAt: now.Add(firstReadingDelay)},
 	}
+	if history := config.History; history.cachedResult != "" {
+		s.proxy.cachedDigest, s.proxy.cachedResult = history.cachedDigest, []byte(history.cachedResult)
+	}
+	return s
 }
 
 // HandleMessage processes a message from the charger without retaining it.

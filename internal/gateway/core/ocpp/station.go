@@ -262,6 +262,9 @@ func getDemand(state lenientString) chargerpb.OcppDemand {
 func (o *outlet) recordState(now time.Time, state lenientString) {
 	o.setDemand(getDemand(state))
 	o.setCharging(state == "Charging")
+	if state == "Preparing" && o.transaction.isFinishing {
+		o.transaction.driver = driver{} // Someone has plugged in again, or presented an id tag.
+	}
 	o.transaction.isFinishing, o.transaction.isUnavailable = false, false
 	// Some chargers report SuspendedEVSE after the limit has ended the transaction.
 	o.isVacant = false

@@ -13,13 +13,6 @@ import (
 const (
 	// copyRetryDelay is the longest interval at which the gateway repeats a failed call that the charger does not wait for.
 	copyRetryDelay = time.Minute
-	// rejectionDuration is how long a billing message that the CSMS calls invalid holds up the later
-	// ones. It exceeds the time that the usual numbers of attempts take.
-	rejectionDuration  = 15 * time.Minute
-	deferredRetryDelay = 15 * time.Minute
-	// The deferred messages leave half of the handover to the others.
-	maxDeferredCount = 16
-	maxDeferredBytes = maxHandoverBytes / 2
 	// maxBlameCount is that at which a status or a heartbeat is discarded.
 	maxBlameCount = 3
 	// handoverTimeout is how long billing messages wait for the handover, which may show that the CSMS has them already.
@@ -67,7 +60,7 @@ func (s *Session) selectRequest(now time.Time) (selected *request) {
 	isRegistered := p.findUnacceptedBoot() == nil
 	isBillingBlocked := s.grants.encoding == nil && !s.isDue(now, s.openedAt.Add(handoverTimeout))
 	for _, r := range p.requests {
-		isBlocked := r.isBilling && isBillingBlocked || !isRegistered && !p.mayPrecedeRegistration(r)
+		isBlocked := r.isBilling && (isBillingBlocked || p.awaitsDeferredStart(r)) || !isRegistered && !p.mayPrecedeRegistration(r)
 		isBillingBlocked = isBillingBlocked || r.blocksBilling()
 		switch {
 		case isBlocked || !r.failedAt.IsZero() && !s.isDue(now, r.failedAt.Add(r.getRetryDelay())):
@@ -82,10 +75,7 @@ func (s *Session) selectRequest(now time.Time) (selected *request) {
 
 // findUnacceptedBoot returns the boot that the gateway has accepted and the CSMS has not, or nil.
 func (p *proxyState) findUnacceptedBoot() *request {
-	if index := slices.IndexFunc(p.requests, func(r *request) bool { return r.bootStatus != "" }); index >= 0 {
-		return p.requests[index]
-	}
-	return nil
+	return p.findRequest(func(r *request) bool { return r.bootStatus != "" })
 }
 
 // mayPrecedeRegistration is true for a boot, and for the reports that a CSMS requests before it accepts one.
@@ -150,39 +140,13 @@ func (s *Session) recordBillingError(now time.Time, r *request, errorCode string
 	s.deferIfRejected(r)
 }
 
-// deferIfRejected lets later billing messages pass one that the CSMS is unlikely to take soon. The gateway goes on repeating it.
-func (s *Session) deferIfRejected(r *request) {
-	duration := r.failedAt.Sub(cmp.Or(r.firstErrorAt, r.failedAt))
-	isRejected := (r.isOnlyCopy || duration >= rejectionDuration) && (r.isCalledInvalid() || !r.isOfTransaction())
-	if !r.isDeferred && (isRejected || duration >= outageDuration) {
-		r.isDeferred, s.isStatusDue = true, true
-	}
-}
-
-// limitDeferredRequests keeps the newest of them that fit, and those of a transaction first.
-func (p *proxyState) limitDeferredRequests() {
-	count, byteCount := 0, 0
-	for _, selectsTransactions := range []bool{true, false} {
-		for index, r := range slices.Backward(p.requests) {
-			switch {
-			case !r.isDeferred || r.isOfTransaction() != selectsTransactions:
-			case count < maxDeferredCount && byteCount+len(r.frame.Payload) <= maxDeferredBytes || r == p.inFlight:
-				count, byteCount = count+1, byteCount+len(r.frame.Payload)
-			default:
-				p.requests = slices.Delete(p.requests, index, index+1)
-				p.lossWarning = fmt.Sprintf("has given up a %s on which the CSMS kept failing", r.frame.Action)
-			}
-		}
-	}
-}
-
 // blocksBilling reports whether later billing messages must wait for r.
 func (r *request) blocksBilling() bool {
 	return r.isBilling && !r.isDeferred && r.isOfTransaction()
 }
 
 func (r *request) isOfTransaction() bool {
-	return strings.Contains(r.frame.Action, "Transaction") || findTransactionID(r.frame.Payload) != ""
+	return r.importance >= importanceOfSample
 }
 
 // handleNotificationError recognizes a notification that the charger repeats after an error. It is in the billing queue, where the
@@ -217,11 +181,4 @@ func (p *proxyState) getFault() string {
 		}
 	}
 	return p.refusal
-}
-
-func (p *proxyState) getDeferralWarning() string {
-	if index := slices.IndexFunc(p.requests, func(r *request) bool { return r.isDeferred }); index >= 0 {
-		return fmt.Sprintf("has a %s on which the CSMS keeps failing, which the gateway repeats every %.0f minutes", p.requests[index].frame.Action, deferredRetryDelay.Minutes())
-	}
-	return ""
 }
