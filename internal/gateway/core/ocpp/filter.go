@@ -103,6 +103,7 @@ func (s *Session) filterUpstreamCall(request Frame) {
 	s.relayUpstreamCall(request.Action, request.Payload, func(reply Frame) {
 		if request.Action == "ChangeConfiguration" || request.Action == "SetVariables" {
 			s.prepareForOutage()
+			s.limitPingInterval()
 		}
 		if request.Action == availabilityAction {
 			s.recordUpstreamAvailability(request, reply)

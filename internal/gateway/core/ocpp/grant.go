@@ -89,6 +89,7 @@ func (s *Session) HandleGrant(now time.Time, grant *chargerpb.Grant) {
 		s.applyHandover(now, grant.Ocpp.Handover)
 		s.requestStationState(now)
 		s.prepareForOutage()
+		s.limitPingInterval()
 	}
 }
 

@@ -3,9 +3,13 @@ package ocpp
 import (
 	"cmp"
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 )
+
+// maxPingSeconds is a third of the shortest lease.
+const maxPingSeconds = 10
 
 // setting is a configuration key of OCPP 1.6, and the same variable in 2.0.1.
 type setting struct {
@@ -21,6 +25,7 @@ var (
 	offlineStartSetting       = setting{"AllowOfflineTxForUnknownId", "AuthCtrlr", "OfflineTxForUnknownIdEnabled", ""}
 	localAuthorizationSetting = setting{"LocalAuthorizeOffline", "AuthCtrlr", "LocalAuthorizeOffline", ""}
 	localListSetting          = setting{"LocalAuthListEnabled", "LocalAuthListCtrlr", "Enabled", ""}
+	pingIntervalSetting       = setting{"WebSocketPingInterval", "OCPPCommCtrlr", "WebSocketPingInterval", ""}
 	authorizationCacheSetting = setting{"AuthorizationCacheEnabled", "AuthCacheCtrlr", "Enabled", ""}
 )
 
@@ -97,4 +102,13 @@ func (s *Session) newSettingWrite(target setting, value int, handleStatus func(s
 		handleStatus(cmp.Or(string(target.findResult(reply).Status), reply.GetStatus()))
 	}
 	return write
+}
+
+// limitPingInterval makes the charger notice a frozen gateway, whose kernel keeps the connection open. 0 turns pings off.
+func (s *Session) limitPingInterval() {
+	s.queueCall(s.newSettingRead(pingIntervalSetting, func(_ time.Time, value string, _ Frame) {
+		if seconds, err := strconv.Atoi(value); err == nil && (seconds <= 0 || seconds > maxPingSeconds) {
+			s.queueCall(s.newSettingWrite(pingIntervalSetting, maxPingSeconds, func(string) {}))
+		}
+	}))
 }

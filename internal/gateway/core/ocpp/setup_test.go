@@ -223,3 +223,16 @@ func TestRequestedCheckOfTheGuardProvesALoss(t *testing.T) {
 		}
 	})
 }
+
+func TestPingIntervalIsAtMostTenSeconds(t *testing.T) {
+	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+		for value, expectedWriteCount := range map[string]int{"0": 1, "240": 1, "10": 0, "5": 0} {
+			h := newHarness(t, version)
+			h.charger.Config.ReportedSettings = map[string]string{"WebSocketPingInterval": value}
+			h.sendGrant(20, 6)
+			writes := joinPayloads(append(selectCalls(h.sent, "ChangeConfiguration"), selectCalls(h.sent, "SetVariables")...))
+			require.Equal(t, expectedWriteCount, strings.Count(writes, "WebSocketPingInterval"), value)
+			require.Equal(t, expectedWriteCount, strings.Count(writes, `"10"`), value)
+		}
+	})
+}
