@@ -10,6 +10,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
 	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
 // newScriptedHarness returns a proxy whose simulated charger only answers calls. The test sends its reports.
@@ -150,4 +151,24 @@ func TestVehicleAtAnotherConnectorIsNotStartedForAPausedDriver(t *testing.T) {
 	h.sendGrant(20, 6)
 	h.advance(3 * time.Second)
 	require.Zero(t, h.countSent("RequestStartTransaction"))
+}
+
+func TestOldVacancyEndsTheDemandOnlyIfNoVehicleFollowsIt(t *testing.T) {
+	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+		for _, hasNextVehicle := range []bool{false, true} {
+			h := newScriptedHarness(t, version)
+			h.reportStart(1, "DRIVER-A")
+			h.reconnectProxy(20)
+			h.receive(`[2,"old","StatusNotification",{"evseId":1,"connectorId":1,"status":"Available","connectorStatus":"Available","timestamp":%q}]`, ocpp.FormatTime(h.now.Add(-time.Minute)))
+			h.advance(5 * time.Second)
+			require.Equal(t, chargerpb.OcppDemand_OCPP_DEMAND_UNKNOWN, h.status.Ocpp.Demand)
+			expected := chargerpb.OcppDemand_OCPP_DEMAND_NONE
+			if hasNextVehicle {
+				expected = chargerpb.OcppDemand_OCPP_DEMAND_MAXIMUM
+				h.reportStatus("Preparing", "Occupied")
+			}
+			h.advance(2 * time.Second)
+			require.Equal(t, expected, h.status.Ocpp.Demand)
+		}
+	})
 }

@@ -164,6 +164,7 @@ func (s *Session) Step(now time.Time) Output {
 		s.stepBoot(now)
 		s.stepProxy(now)
 		s.stepBacklog(now)
+		s.stepVacancies(now)
 		s.releaseReplies(now)
 		s.stepTransactions(now)
 		s.stepSetup(now)

@@ -25,6 +25,9 @@ const (
 // firstConnectorBit is that of connector 1 in an outlet's masks.
 const firstConnectorBit = 1 << 1
 
+// nextStatusTimeout is the time in which a charger sends the next of its queued statuses, each of which may wait for the CSMS.
+const nextStatusTimeout = upstreamReplyTimeout + time.Second
+
 // station is what a charger has reported of its vehicles on one connection.
 type station struct {
 	// outlets is indexed by the connector id of OCPP 1.6 or the EVSE id of 2.0.1.
@@ -54,6 +57,8 @@ type outlet struct {
 	// queuedDemand is from the latest event out of the charger's queue. It applies once that
 	// queue is empty, or the end of an earlier session would pause the present vehicle.
 	queuedDemand chargerpb.OcppDemand
+	// vacancyDueAt is when an old status without a vehicle takes effect on demand, or zero.
+	vacancyDueAt time.Time
 	isCharging   bool
 	// occupiedMask has a bit for each occupied connector of an EVSE.
 	// Those that reportedMask lacks are from the handover.
@@ -204,6 +209,7 @@ func (s *Session) observeStatus(now time.Time, notification *report) {
 	if o == nil || status == "" {
 		return
 	}
+	previousDemand, vacancyDueAt := o.demand, o.vacancyDueAt
 	switch o.reportsUnavailable = status == "Unavailable"; {
 	case s.config.Version == Version201:
 		o.recordConnectorStatus(notification.occurredAt, notification.ConnectorID.parseID(), status)
@@ -218,6 +224,23 @@ func (s *Session) observeStatus(now time.Time, notification *report) {
 		o.recordVacancy(notification.occurredAt, status)
 	default:
 		o.recordState(now, status)
+	}
+	if notification.isQueued && o.demand == demandNone && previousDemand != demandNone {
+		// The status of the next vehicle may wait behind this one.
+		if o.demand, o.vacancyDueAt = previousDemand, cmp.Or(vacancyDueAt, now.Add(nextStatusTimeout)); vacancyDueAt.IsZero() && s.grants.encoding != nil {
+			s.requestStatuses()
+		}
+	}
+}
+
+// stepVacancies applies the old statuses that no later report has followed.
+func (s *Session) stepVacancies(now time.Time) {
+	for id := range s.station.outlets {
+		if o := &s.station.outlets[id]; s.isDue(now, o.vacancyDueAt) {
+			if o.vacancyDueAt = (time.Time{}); o.isVacant || o.transaction.isFinishing {
+				o.demand, s.isStatusDue = demandNone, true
+			}
+		}
 	}
 }
 
@@ -286,7 +309,7 @@ func (o *outlet) recordVacancy(occurredAt time.Time, status lenientString) {
 }
 
 func (o *outlet) setDemand(demand chargerpb.OcppDemand) {
-	o.demand, o.queuedDemand = demand, demandUnknown
+	o.demand, o.queuedDemand, o.vacancyDueAt = demand, demandUnknown, time.Time{}
 	if demand == demandNone {
 		o.isCharging = false
 		// Meter values end with the transaction, so the last one would stay for ever.
