@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -78,6 +79,33 @@ func decodeStrictly(payload jsontext.Value, target any) error {
 	return json.Unmarshal(payload, target, json.MatchCaseInsensitiveNames(true))
 }
 
+// unfilteredCall is a CALL of the CSMS.
+type unfilteredCall struct {
+	frame      Frame
+	receivedAt time.Time
+}
+
+// filterUpstreamCalls keeps their order. A call about profiles waits for the charger's answer to a first
+// grant, and gets an error after ReplyTimeout, because Rejected or Unknown would pass for the charger's answer.
+func (s *Session) filterUpstreamCalls(now time.Time) {
+	for p := &s.proxy; len(p.unfilteredCalls) > 0; p.unfilteredCalls = slices.Delete(p.unfilteredCalls, 0, 1) {
+		switch next := p.unfilteredCalls[0]; {
+		case s.grants.isModelKnown() || !concernsProfiles(next.frame):
+			s.filterUpstreamCall(next.frame)
+		case s.isDue(now, next.receivedAt.Add(ReplyTimeout)):
+			s.sendToUpstream(NewError(next.frame.ID, "InternalError", "the load manager has not limited this charger yet; repeat the call"))
+		default:
+			return
+		}
+	}
+}
+
+func concernsProfiles(request Frame) bool {
+	var fields upstreamFields
+	_ = decodeStrictly(request.Payload, &fields) // The filter refuses what cannot be read.
+	return request.Action == clearProfileAction || request.Action != "GetChargingProfiles" && cmp.Or(fields.Profile, fields.Profile16) != nil
+}
+
 // filterUpstreamCall relays a call of the CSMS, or answers it if it could lift a limit (O8).
 func (s *Session) filterUpstreamCall(request Frame) {
 	request = s.proxy.translateForCharger(request)
@@ -141,11 +169,15 @@ func (s *Session) isSettingAllowed(name string) bool {
 	return slices.ContainsFunc(harmlessSettings, isSame) || slices.ContainsFunc(s.config.Proxy.AllowedSettings, isSame)
 }
 
+func (g *grantState) isModelKnown() bool {
+	return g.accepted != nil || g.refusal != nil
+}
+
 // mayUseTransactionProfiles is false while the charger's model is unknown, since for
 // some models those profiles take precedence over the lease.
 func (s *Session) mayUseTransactionProfiles() bool {
-	hasAnswered := s.grants.accepted != nil || s.grants.refusal != nil
-	return hasAnswered && !s.grants.holdsTransactionDefault && !s.grants.encoding.UsesTransactionDefault && !profileForms[s.setup.formIndex].usesTransactionDefault
+	g := &s.grants
+	return g.isModelKnown() && !g.holdsTransactionDefault && !g.encoding.UsesTransactionDefault && !profileForms[s.setup.formIndex].usesTransactionDefault
 }
 
 // isHarmless reports whether a profile, which may be nil, can only lower the limit.

@@ -71,6 +71,8 @@ type proxyState struct {
 	refusal string
 	// calls holds the CSMS's calls that have not been sent.
 	calls []*call
+	// unfilteredCalls precede them while the filter must wait for the charger's model.
+	unfilteredCalls []unfilteredCall
 }
 
 // request is a CALL of the charger.
@@ -159,7 +161,7 @@ func (s *Session) HandleUpstreamState(isOpen bool) {
 		s.recordMissingReply()
 	}
 	p.generation++
-	p.calls, p.inFlight = nil, nil
+	p.calls, p.unfilteredCalls, p.inFlight = nil, nil, nil
 }
 
 // HandleVersionMismatch records that the CSMS has refused the session's version.
@@ -184,10 +186,11 @@ func (s *Session) HandleUpstreamMessage(now time.Time, message []byte) {
 		s.failUpstream(fmt.Errorf("%w: %w", ErrMalformed, err))
 	case frame.Type != TypeCall && p.inFlight != nil && frame.ID == p.inFlight.frame.ID:
 		s.handleUpstreamReply(now, frame)
-	case !p.rate.admit(now, len(message)) || len(p.calls) >= maxQueuedCalls:
+	case !p.rate.admit(now, len(message)) || len(p.calls)+len(p.unfilteredCalls) >= maxQueuedCalls:
 		s.failUpstream(newRateLimitError())
 	case frame.Type == TypeCall:
-		s.filterUpstreamCall(frame)
+		p.unfilteredCalls = append(p.unfilteredCalls, unfilteredCall{frame, now})
+		s.filterUpstreamCalls(now)
 	}
 }
 
@@ -298,6 +301,7 @@ func (s *Session) stepProxy(now time.Time) {
 		s.failUpstream(fmt.Errorf("%w to %s within %v", ErrUpstreamUnavailable, expired.frame.Action, HoldTimeout))
 		p.isUnresponsive = true
 	}
+	s.filterUpstreamCalls(now)
 	for _, pending := range p.requests {
 		pending.isDeferred = pending.isDeferred || p.awaitsDeferredStart(pending)
 		if !pending.isAnswered {

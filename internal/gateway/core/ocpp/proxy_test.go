@@ -146,3 +146,24 @@ func TestMalformedMessageOfTheCSMSKeepsTheCharger(t *testing.T) {
 	require.ErrorIs(t, h.upstreamFailure, ocpp.ErrMalformed)
 	h.requireLimit(10)
 }
+
+func TestProfileCallOfTheCSMSWaitsForTheFirstGrant(t *testing.T) {
+	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+		for _, hasOwner := range []bool{false, true} {
+			h := newScriptedHarness(t, version)
+			h.connect()
+			h.openUpstream()
+			h.session.HandleUpstreamMessage(h.now, fmt.Appendf(nil, `[2,"csms","SetChargingProfile",%s]`, formatProfile(version, 7, "TxDefaultProfile", 16)))
+			h.advance(2 * time.Second)
+			require.Empty(t, h.toUpstream)
+			if !hasOwner {
+				h.advance(ocpp.ReplyTimeout)
+				require.Equal(t, "InternalError", h.toUpstream[0].ErrorCode)
+				continue
+			}
+			h.sendGrant(20, 6)
+			require.True(t, h.toUpstream[0].IsAccepted())
+			h.requireLimit(16)
+		}
+	})
+}
