@@ -13,6 +13,8 @@ const (
 	// maxReadingCrashCount such connections in a row make the next skip its first skippedReadingCount readings.
 	maxReadingCrashCount = 2
 	skippedReadingCount  = 20
+	// stopMemoryDuration covers a reboot. Later, the device may have had other sessions at another gateway.
+	stopMemoryDuration = 5 * time.Minute
 )
 
 // DeviceHistory is what a gateway keeps in memory from a device's last connection. Unlike the
@@ -23,6 +25,8 @@ type DeviceHistory struct {
 	connectorCount            int32
 	unacceptedFirmwareVersion string
 	refusesTransactions       bool
+	// stoppedAt is the end of the latest connection with a transaction that the gateway had stopped, or zero.
+	stoppedAt time.Time
 	// forbidsOverlap is set for a charger that disconnects if it gets a call before it has answered the last.
 	forbidsOverlap bool
 	// readingCrashCount counts the connections in a row that have ended at GetCompositeSchedule.
@@ -64,6 +68,11 @@ func (s *Session) GetDeviceHistory(now time.Time) DeviceHistory {
 	history := s.config.History
 	history.refusesTransactions, history.closeWarning = s.admission.refusesTransactions, s.closeWarning
 	history.profileIDs = s.grants.profileIDs
+	if slices.ContainsFunc(s.station.outlets, func(o outlet) bool { return o.transaction.isStoppedByGateway() }) {
+		history.stoppedAt = now
+	} else if s.station.countReportedOutlets() > 0 && s.grants.encoding != nil {
+		history.stoppedAt = time.Time{}
+	}
 	if history.cachedDigest, history.cachedResult = 0, ""; len(s.proxy.cachedResult) <= maxHandoverBytes {
 		history.cachedDigest, history.cachedResult = s.proxy.cachedDigest, string(s.proxy.cachedResult)
 	}

@@ -78,7 +78,9 @@ func (s *Session) applyHandover(now time.Time, handover *chargerpb.OcppHandover)
 			o.isDisabled, o.availabilityDueAt = true, now
 		}
 	}
-	s.station.mayHaveStopped, s.station.mayHaveDisabled = handover.GetMayHaveStopped(), handover.GetMayHaveDisabled()
+	// The report of a stop is lost with an owner that could not write to the store.
+	s.station.mayHaveStopped = handover.GetMayHaveStopped() || s.openedAt.Sub(s.config.History.stoppedAt) < stopMemoryDuration
+	s.station.mayHaveDisabled = handover.GetMayHaveDisabled()
 	for _, earlier := range handover.GetRunning() {
 		s.inheritTransaction(now, earlier, true)
 	}

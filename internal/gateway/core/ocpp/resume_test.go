@@ -152,3 +152,30 @@ func TestVetoOfADepartedVehicleDoesNotApplyToTheNext(t *testing.T) {
 	h.receive(`[2,"a","StatusNotification",{"connectorId":1,"status":"Finishing"}]`)
 	require.Len(t, h.handover.Interrupted, 1)
 }
+
+func TestStopThatNeverReachedTheStoreIsResumed(t *testing.T) {
+	for name, changesGateway := range map[string]bool{"same gateway": false, "end reported to another gateway": true} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, ocpp.Version16)
+			h.sendGrant(20, 20)
+			stored := h.handover
+			h.plug()
+			h.advance(10 * time.Second)
+			h.refusesTransactions, h.isStalled = true, changesGateway
+			if h.sendGrant(20, 20); changesGateway {
+				h.deliverMessages()
+				h.charger.Disconnect()
+				h.charger.Step(h.now)
+			} else {
+				h.advance(time.Second)
+				h.config.History = h.session.GetDeviceHistory(h.now)
+			}
+			h.requireDraw(0)
+			h.refusesTransactions, h.isStalled, h.handover = false, false, stored
+			h.connect()
+			h.sendGrant(20, 20)
+			h.advance(3 * time.Second)
+			h.requireDraw(20)
+		})
+	}
+}

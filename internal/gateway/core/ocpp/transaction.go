@@ -91,6 +91,11 @@ func (t *transaction) followsOwnStop(endedAt time.Time) bool {
 	return t.isStopUnanswered || min(endedAt.Sub(t.stopSentAt), endedAt.Sub(t.stopDeliveredAt)) <= maxStopDelay
 }
 
+// isStoppedByGateway is true from the session's own stop until the next transaction.
+func (t *transaction) isStoppedByGateway() bool {
+	return !t.stopSentAt.IsZero() && !t.isVetoed && (t.state == transactionRunning || t.state == transactionInterrupted)
+}
+
 func (t *transaction) markRunning(now time.Time) {
 	if t.state != transactionRunning {
 		t.driver.isInterrupted = false
@@ -307,7 +312,8 @@ func (s *Session) isEndedByLimit(t *transaction) bool {
 	}
 	switch t.endReason {
 	case "Remote", "DeAuthorized", "UnlockCommand", "ImmediateReset", "SoftReset":
-		return isOwnStop
+		// Without a CSMS, only a gateway can have sent the stop that preceded this connection.
+		return isOwnStop || s.config.Proxy == nil && t.endReason == "Remote" && t.startedAt.IsZero() && t.endedAt.Sub(s.openedAt) <= maxClockOffset
 	case "Other", "StoppedByEV", "EnergyLimitReached", "Timeout":
 		return isOwnStop || !pauseStart.IsZero()
 	case "Local", "EVDisconnected":
