@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"math"
 	"math/bits"
 	"time"
@@ -63,12 +64,29 @@ func (e chargerEdit) getAddedDelay() time.Duration {
 	return time.Duration(settleSeconds+replySeconds) * time.Second
 }
 
+// raisesUncontrolledLoad reports whether the edit takes all trust from the charger, or raises the hardware maximum of one without.
+func (e chargerEdit) raisesUncontrolledLoad() bool {
+	return e.isOfOCPP() && isUncontrolled(e.after.Charger) && (!isUncontrolled(e.before.Charger) || e.after.HardwareMaxAmps > e.before.HardwareMaxAmps)
+}
+
+func isUncontrolled(charger *wire.Charger) bool {
+	return topology.Trust(charger.Ocpp.GetTrust()) == topology.TrustUncontrolled
+}
+
+func (e chargerEdit) addsPhases() bool {
+	return bits.OnesCount32(e.after.PhaseMask) > bits.OnesCount32(e.before.PhaseMask)
+}
+
 // affectsRecord is false for a change of the protocol, which describes another device.
 func (e chargerEdit) affectsRecord() bool {
-	return e.before.Protocol == e.after.Protocol && (e.getAddedDelay() > 0 || e.voidsExpiry() || e.convertAmps(1) > 1)
+	return e.before.Protocol == e.after.Protocol && (e.getAddedDelay() > 0 || e.voidsExpiry() || e.convertAmps(1) > 1 || e.raisesUncontrolledLoad() || e.addsPhases())
 }
 
 func (e chargerEdit) raiseRecord(r *record) {
+	if e.raisesUncontrolledLoad() {
+		r.limitCeilingAmps = max(r.limitCeilingAmps, e.after.HardwareMaxAmps)
+		r.fallbackCeilingAmps, r.steps, r.isConfigured = r.limitCeilingAmps, stepCeilings{}, false
+	}
 	r.limitCeilingAmps, r.fallbackCeilingAmps = e.convertAmps(r.limitCeilingAmps), e.convertAmps(r.fallbackCeilingAmps)
 	if e.voidsExpiry() {
 		r.fallbackCeilingAmps = max(r.fallbackCeilingAmps, r.limitCeilingAmps)
@@ -89,11 +107,26 @@ func (e chargerEdit) raiseRecord(r *record) {
 	}
 }
 
-// raiseSlot makes a draining charger, which keeps its old config, wait for the longer of both settle times.
+// raiseSlot gives a charger that drains, and so keeps its old config, the more cautious of both settle times, trust levels and phase counts.
 func (e chargerEdit) raiseSlot(edited *slot) {
-	if edited.isDraining && e.after.SettleSeconds > edited.charger.SettleSeconds {
-		edited.charger = edited.charger.CloneVT()
-		edited.charger.SettleSeconds = e.after.SettleSeconds
+	if !edited.isDraining {
+		return
+	}
+	config := edited.charger.CloneVT()
+	config.SettleSeconds = max(config.SettleSeconds, e.after.SettleSeconds)
+	if config.Ocpp != nil && e.isOfOCPP() {
+		config.HardwareMaxAmps = max(config.HardwareMaxAmps, e.after.HardwareMaxAmps)
+		config.Ocpp.ReplyTimeoutSeconds = max(config.Ocpp.ReplyTimeoutSeconds, e.after.Ocpp.ReplyTimeoutSeconds)
+		if topology.Trust(config.Ocpp.Trust) == topology.TrustLeased || isUncontrolled(e.after.Charger) {
+			config.Ocpp.Trust = e.after.Ocpp.Trust
+		}
+	}
+	edited.charger = config
+	// The edit may be one of another depot, which need not number its phases alike.
+	if e.addsPhases() {
+		displacement := cmp.Or(edited.displacement.CloneVT(), &wire.Displacement{})
+		displacement.PhaseMask = uint32(topology.AllPhases) &^ config.PhaseMask
+		edited.displacement = displacement
 	}
 }
 

@@ -84,3 +84,34 @@ func TestDrainingChargerTakesALongerSettleTime(t *testing.T) {
 		})
 	}
 }
+
+func TestDrainingChargerLosesItsTrustByAnEdit(t *testing.T) {
+	h, north := newStationHarness(t)
+	station, south := north.Chargers[0], newDepot("south", "s1")
+	north.Chargers, south.Chargers, south.Voltage = north.Chargers[1:], append(south.Chargers, station), north.Voltage
+	h.requireSaved(allowLoosening(newTopologyWrite(nil, north, south.CloneVT())))
+
+	station.Ocpp.Trust = string(topology.TrustUncontrolled)
+	h.requireSaved(allowLoosening(newTopologyWrite(nil, south)))
+
+	for depotID, chargerID := range map[string]string{"north": "n1", "south": "n1@north"} {
+		require.Equal(t, [2]int32{60, 60}, h.getCeilings(depotID, chargerID))
+		require.Equal(t, station.Ocpp.Trust, h.getDepot(depotID).assignment.Draining[0].Charger.Ocpp.Trust)
+	}
+}
+
+func TestChargerThatGainsPhasesInAnotherDepotCountsOnAllWhereItDrains(t *testing.T) {
+	h, north, south := newHarness(t), newDepot("north", "n1", "n2"), newDepot("south", "s1")
+	moved := north.Chargers[0]
+	moved.PhaseMask = 0b001
+	h.connectController("a", 1)
+	h.requireSaved(newTopologyWrite(nil, north.CloneVT(), south.CloneVT()))
+	require.True(t, h.writeCeilings("north", "n1", 16, 6, ""))
+	north.Chargers, south.Chargers = north.Chargers[1:], append(south.Chargers, moved)
+	h.requireSaved(allowLoosening(newTopologyWrite(nil, north, south.CloneVT())))
+
+	moved.PhaseMask = 0b011
+	h.requireSaved(newTopologyWrite(nil, south))
+
+	require.EqualValues(t, topology.AllPhases, h.getDepot("north").assignment.Draining[0].Charger.PhaseMask)
+}

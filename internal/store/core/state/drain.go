@@ -138,6 +138,7 @@ func (s *State) releaseSlots(source *depotLayout, movable map[string]movableReco
 		slot.mayRepeatLostDrain = slot.mayRepeatLostDrain || s.recovery != nil && s.IsVersionAtLeast(Version4)
 		if !s.canReleaseSlot(&slot, &record) {
 			slot.isDraining = true
+			source.countLostReplacement(&slot, s.newForeignRecord(record))
 			rebuild.drainingSlots = append(rebuild.drainingSlots, slot)
 			rebuild.drainingRecords = append(rebuild.drainingRecords, bound)
 			continue

@@ -61,3 +61,34 @@ func TestRepeatedEditUndoesTheExpiryOfASilentCharger(t *testing.T) {
 	assert.Equal(t, [2]int32{32, 6}, h.getCeilings("north", "n1"))
 	assert.Equal(t, [2]int32{6, 6}, h.getCeilings("north", "n2"))
 }
+
+func TestRetiringDeviceDoesNotStandForALostReplacement(t *testing.T) {
+	for name, newRetiringHarness := range map[string]func(*testing.T) *harness{
+		"repeated": func(t *testing.T) *harness {
+			h := newRestoredHarness(t)
+			h.writeCeilings("north", "n1", 32, 6, "old")
+			h.requireSaved(withRecoveryToken(newRetireWrite("n1")))
+			return h
+		},
+		"in the backup": func(t *testing.T) *harness {
+			h := newFleetHarness(t)
+			h.writeCeilings("north", "n1", 8, 6, "old")
+			h.requireSaved(newRetireWrite("n1"))
+			require.NoError(t, h.state.StartGeneration(h.now.UnixMicro(), newToken("recovery", "admin")))
+			h.connectController("a", 2)
+			return h
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newRetiringHarness(t)
+			h.requireSaved(newConfirmWrite("recovery"))
+			h.state = restoreCopy(t, h.state.TakeSnapshot())
+			assert.Equal(t, [2]int32{32, 6}, h.getCeilings("north", "n1@north"))
+
+			h.writeCeilings("north", "n1", 0, 0, "")
+
+			assert.Empty(t, h.getDepot("north").assignment.Draining)
+			assert.Equal(t, [2]int32{32, 6}, h.getCeilings("north", "n1"))
+		})
+	}
+}
