@@ -18,6 +18,10 @@ type backup struct {
 	rules    []*wire.Rule
 	// readings is indexed like world.meters.
 	readings []phaseAmps
+	// placements has the wires of each device at the time of the backup.
+	placements map[*device]placement
+	// editCount is the number of the world's savedEdits that it has.
+	editCount int
 }
 
 // changeRule puts or deletes a rule. Each id has a fixed scope and effect, so a
@@ -77,18 +81,21 @@ func (w *world) drawRule() *wire.Rule {
 }
 
 // editTopology saves the result of edit, unless the store refuses it or the
-// administrator could not express it.
-func (w *world) editTopology(edit func(*wiring)) {
+// administrator could not express it. It reports whether it saved it.
+func (w *world) editTopology(edit func(*wiring)) bool {
 	edited := w.site.wiring
 	edited.depots = make([]*wire.Depot, len(w.site.depots))
 	for index, depot := range w.site.depots {
 		edited.depots[index] = depot.CloneVT()
 	}
 	edit(&edited)
-	if edited.isExpressible(&w.site.wiring) && !slices.ContainsFunc(w.site.slots, edited.reusesIDPath) {
-		w.backup = nil
-		w.putTopology(edited)
+	if !edited.isExpressible(&w.site.wiring) || slices.ContainsFunc(w.site.slots, edited.reusesIDPath) {
+		return false
 	}
+	if !w.HasEdits {
+		w.backup = nil
+	}
+	return w.putTopology(edited)
 }
 
 // changeLabel is an edit that changes nothing about any charger.
@@ -203,48 +210,61 @@ func (w *world) replaceDevice() {
 	}
 }
 
-// isolateCharger resets the devices of a draining charger to 0 A and attests it.
 func (w *world) isolateCharger() {
-	index := slices.IndexFunc(w.site.slots, func(s *slot) bool { return s.isDraining })
-	if index < 0 {
-		return
+	if index := slices.IndexFunc(w.site.slots, func(s *slot) bool { return s.isDraining }); index >= 0 {
+		w.isolateSlot(w.site.slots[index])
 	}
-	target := w.site.slots[index]
+}
+
+// isolateSlot resets the devices of a draining charger to 0 A and attests it.
+func (w *world) isolateSlot(target *slot) {
 	w.logf(label("admin"), "isolates %s", target.id)
 	for _, d := range w.devices {
 		if d.slot == target {
-			d.stored.FallbackAmps = 0
+			d.stored.FallbackAmps, d.fault = 0, nil
 			d.boot(0)
 		}
+	}
+	for _, s := range w.listStations(target) {
+		s.isSwitchedOff = true
+		s.reboot(time.Hour)
 	}
 	w.store.commitWrite(&wire.Write{Change: &wire.Write_IsolateChargerId{IsolateChargerId: target.id}})
 }
 
 // takeOrRestoreBackup restores only a backup that describes the present wiring and
-// devices. No protocol can account for what the store has never recorded.
+// devices. The edit schedules restore the others, and repeat what they lack.
 func (w *world) takeOrRestoreBackup() {
-	if w.store.isUnconfirmed && w.drawBool(0.7) {
+	switch {
+	case w.store.isUnconfirmed && w.drawBool(0.7):
 		w.store.confirmRestore()
-		return
-	}
-	if w.backup != nil {
-		w.logf(label("admin"), "restores the backup of revision %d", w.backup.snapshot.Revision)
-		w.store.restoreBackup(w.backup.snapshot)
-		w.site.rules = w.backup.rules
-		w.hasLostHandovers = true
-		for index, m := range w.meters {
-			w.recordStaleReading(m, w.backup.readings[index])
-		}
-		w.oracle.observeRestore(w.store.state.GetRevision())
-		w.scheduleNextBoundary()
+	case w.backup != nil:
+		w.restoreBackup()
 		w.backup = drawOne(w.scheduler, w.backup, nil)
-		return
+	case !slices.ContainsFunc(w.site.slots, func(s *slot) bool { return s.isDraining || s.record != nil && s.boundKey == "" }):
+		w.takeBackup()
 	}
-	if !slices.ContainsFunc(w.site.slots, func(s *slot) bool { return s.isDraining || s.record != nil && s.boundKey == "" }) {
-		w.logf(label("admin"), "takes a backup")
-		w.backup = &backup{snapshot: w.store.takeSnapshot(), rules: w.site.rules}
-		for _, m := range w.meters {
-			w.backup.readings = append(w.backup.readings, m.getLatestRun().amps)
-		}
+}
+
+func (w *world) takeBackup() {
+	w.logf(label("admin"), "takes a backup")
+	w.backup = &backup{snapshot: w.store.takeSnapshot(), rules: w.site.rules, placements: map[*device]placement{}, editCount: len(w.savedEdits)}
+	for _, d := range w.listAllDevices() {
+		w.backup.placements[d] = d.observation.placement
 	}
+	for _, m := range w.meters {
+		w.backup.readings = append(w.backup.readings, m.getLatestRun().amps)
+	}
+}
+
+func (w *world) restoreBackup() {
+	w.logf(label("admin"), "restores the backup of revision %d", w.backup.snapshot.Revision)
+	w.store.restoreBackup(w.backup.snapshot)
+	w.site.rules = w.backup.rules
+	w.hasLostHandovers = true
+	for index, m := range w.meters {
+		w.recordStaleReading(m, w.backup.readings[index])
+	}
+	w.oracle.observeRestore(w.store.state.GetRevision())
+	w.scheduleNextBoundary()
 }

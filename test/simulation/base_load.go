@@ -68,6 +68,9 @@ func (w *world) computeBaseLoad(getState func(*circuitMeter) meterState) *circui
 	}
 	var baseLoad circuitAmps
 	for depotIndex, depot := range w.site.depots {
+		if w.hasLeftFleet(depotIndex) {
+			continue
+		}
 		for index, circuit := range slices.Backward(depot.Circuits) {
 			state, parent := states[depotIndex][index], slices.Index(circuitIDs[:], circuit.Parent)
 			for phase, amps := range state.amps {
@@ -84,6 +87,11 @@ func (w *world) computeBaseLoad(getState func(*circuitMeter) meterState) *circui
 }
 
 var noBaseLoad circuitAmps
+
+// hasLeftFleet reports whether a site's depot has been deleted, and its chargers have drained.
+func (w *world) hasLeftFleet(depotIndex int) bool {
+	return w.site.isDeleted[depotIndex] && !slices.ContainsFunc(w.site.slots, func(s *slot) bool { return s.record != nil && s.depotID == w.site.ids[depotIndex].depot })
+}
 
 func (w *world) computePresentBaseLoad() *circuitAmps {
 	return w.computeBaseLoad(func(m *circuitMeter) meterState { return m.getLatestRun().getState(w.now) })

@@ -196,6 +196,9 @@ func (o *oracle) newRuleCap(rule *wire.Rule, depotID string, revision uint64) *c
 	if c.depotIndex, c.circuitIndex, exists = o.site.findCircuit(c.depotID, c.circuitID); !exists {
 		return nil
 	}
+	if o.site.ids[c.depotIndex] != o.site.listedIDs[c.depotIndex] { // No topology has told the product of a deleted site's new ids.
+		return nil
+	}
 	return c
 }
 
@@ -216,7 +219,7 @@ func (o *oracle) observeRestore(revision uint64) {
 	}
 	o.restoreRevision, o.restoreTimes = revision, append(o.restoreTimes, o.now)
 	for _, s := range o.stations { // One whose clock is unset has 0 A in force, whatever its profile allows.
-		s.observation.allowAfterRestore(ocppMaxAmps, ocppFallbackAmps)
+		s.observation.allowAfterRestore(ocppMaxAmps, max(ocppFallbackAmps, s.getConfig().FallbackAmps))
 	}
 	for _, d := range o.devices {
 		seen := &d.observation
@@ -231,7 +234,7 @@ func (o *oracle) observeRestore(revision uint64) {
 // node cannot know that an owner has been deposed.
 func (o *oracle) pollEnforcement(owner *controller, depot *ownedDepot) {
 	getSnapshot := sync.OnceValue(func() *reconciler.Snapshot { return depot.reconciler.Snapshot(owner.readClock()) })
-	if o.HasOverdraw && depot.confirmedAt < o.reportsOutdatedAt {
+	if (o.HasOverdraw || o.HasEdits) && depot.confirmedAt < o.reportsOutdatedAt {
 		return // It cannot know that a charger now draws more, whatever it is granted.
 	}
 	isReviewDue := (o.keepsEnforcement || o.now >= depot.nextReviewAt) && o.isCurrent(depot)

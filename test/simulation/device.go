@@ -28,6 +28,8 @@ type device struct {
 	lacksSteps    bool
 	linkDelay     time.Duration
 	isOverdrawing bool
+	// fault is nil except in an edit schedule.
+	fault *deviceFault
 
 	logic      *charger.Charger
 	clock      clock

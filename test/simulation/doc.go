@@ -56,6 +56,13 @@
 //     takeover if the charger needs over 11 s to answer. In stories, a restart of up to 10 s expires
 //     none either if it answers within 2 s.
 //
+// # Edit schedules
+//
+// TestEditSchedules runs each kind of edit in edit_kinds.go on a native and an OCPP charger that is connected,
+// cut off or draining. A takeover follows, or the restore of an earlier or later backup with the documented
+// steps. These schedules check P1 and P3, by the true wires and by what each profile really allows.
+// An edit that corrects a wrong description ends the earlier reports, and each later one must be true.
+//
 // -mutations removes one clause of a safety rule at a time, and each must cause a violation in a schedule
 // that the unchanged code passes. A clause that random faults rarely need gets a sequence of its own in races.go.
 //
@@ -66,6 +73,11 @@
 //     contracts; ampgrant chaos runs the real ones.
 //   - Time zones, label scopes, percentages and batches of rules, which the state machine's tests
 //     cover.
-//   - A restore from a backup that predates a change of the topology or the binding of a device. The
-//     store cannot count a charger or a current that it has never heard of.
+//   - Outside the edit schedules, a restore from a backup that predates a change of the topology or the
+//     binding of a device; with OCPP chargers, a change of any charger's position or device; and with
+//     those or with meters, a change of a circuit's parent or id.
+//   - With meters, a jump of the store's clock together with a paused or frozen controller. A reading
+//     ends by one of the two clocks.
+//   - With OCPP quirks, every check but P3, panics and the draw under one cap. In the three cases in which
+//     a station follows no limit, that draw is checked only once the faults have ended.
 package simulation

@@ -95,10 +95,11 @@ func (w *world) stopMeterAndLoseCut(until time.Duration) {
 }
 
 func (w *world) sendReading(m *circuitMeter) {
-	if w.now < m.stoppedUntil || !w.store.isAvailable() {
+	if w.now < m.stoppedUntil || !w.store.isAvailable() || w.hasLostEdits || w.site.isDeleted[m.depotIndex] {
 		return
 	}
-	reading := &wire.Reading{DepotId: depotIDs[m.depotIndex], CircuitId: circuitIDs[m.circuitIndex], Amps: slices.Clone(m.amps[:])}
+	ids := &w.site.ids[m.depotIndex]
+	reading := &wire.Reading{DepotId: ids.depot, CircuitId: ids.circuits[m.circuitIndex], Amps: slices.Clone(m.amps[:])}
 	w.logf(label("meter"), "reports %v A on %s/%s", m.amps, reading.DepotId, reading.CircuitId)
 	revision := w.store.commitWrite(&wire.Write{Change: &wire.Write_Reading{Reading: reading}})
 	switch latest, state := m.getLatestRun(), (meterState{m.amps, true}); {

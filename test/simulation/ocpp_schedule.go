@@ -82,7 +82,11 @@ func (w *world) drawOCPPCharger(target *slot) *wire.Charger {
 	if model := depot.Chargers[0].OCPP; w.HasQuirks {
 		model.Trust, model.FirmwareVersion = w.drawTrust(), "1.0"
 	}
-	return wire.EncodeDepot(&depot).Chargers[0]
+	target.lastConfig = wire.EncodeDepot(&depot).Chargers[0]
+	if w.HasEdits {
+		w.prepareStation(target.lastConfig)
+	}
+	return target.lastConfig
 }
 
 func (w *world) drawTrust() topology.Trust {
@@ -100,8 +104,7 @@ func (w *world) drawStation() *station {
 }
 
 func (s *station) getConfig() *wire.Charger {
-	_, config := findCharger(s.site.depots, s.slot.id)
-	return config
+	return s.slot.lastConfig
 }
 
 func (s *station) isUncontrolled() bool {

@@ -24,6 +24,7 @@ type station struct {
 	*device
 	// hasReconnected is set if its vehicle has been there since before this connection.
 	hasReconnected bool
+	isSwitchedOff  bool
 	charger        *ocppcharger.Charger
 	// silenceTimeout is when it gives up a connection that brings nothing.
 	silenceTimeout time.Duration
@@ -66,7 +67,8 @@ func (w *world) addStation(target *slot, config *wire.Charger, isSpare bool) {
 		}),
 	}
 	s.charger.SetDrift(w.getTimeOfDay(), int32(w.newClock().driftPPM))
-	if w.drawBool(0.3) && !w.HasQuirks {
+	// In an edit schedule, a spare has a vehicle before its setup has cleared a foreign profile.
+	if w.drawBool(0.3) && !w.HasQuirks && (!isSpare || !w.HasEdits) {
 		s.charger.AddForeignProfile(1, w.random.IntN(4), s.getMaximumPurpose(), 1e6)
 	}
 	if model.Trust == topology.TrustUncontrolled {
@@ -138,7 +140,7 @@ func (s *station) step() {
 
 func (s *station) connect() {
 	g := drawOne(s.scheduler, s.gateways[:]...)
-	if g.isStopped || g.pausedUntil > s.now {
+	if g.isStopped || g.pausedUntil > s.now || s.isSwitchedOff {
 		s.disconnect(maxReconnectDelay)
 		return
 	}
@@ -316,7 +318,7 @@ func (o *oracle) observeStationOrder(s *station, previous, current ocppcharger.S
 // connection may still bring. It checks P5, which runs from the last message (O4).
 func (o *oracle) checkStation(s *station) {
 	seen, state := &s.observation, s.charger.GetState()
-	seen.exposureAmps, seen.placement = state.LimitAmps, s.slot.placement
+	seen.exposureAmps = state.LimitAmps
 	s.observeSessionStop()
 	seen.grants = slices.DeleteFunc(seen.grants, func(g *chargerpb.Grant) bool {
 		isSuperseded := g.Epoch < state.Epoch || g.Epoch == state.Epoch && g.Sequence <= state.Sequence
@@ -336,6 +338,7 @@ func (o *oracle) checkStation(s *station) {
 		}
 		seen.exposureAmps = max(seen.exposureAmps, amps)
 	}
+	o.followPlacement(s.device)
 	isOverdue := o.now-s.lastMessageAt > o.longestOCPPLease
 	if isOverdue && s.slot.record.GetIsConfigured() && state.LimitAmps > ocppFallbackAmps {
 		o.reportViolation(PropertyLease, "%v has %d A, above its fallback; its last message arrived at %v", s, state.LimitAmps, s.lastMessageAt)

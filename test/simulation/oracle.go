@@ -49,6 +49,8 @@ type Violation struct {
 	Property Property
 	Message  string
 	Features Features
+	// Steps is empty, or lists what an edit schedule had done.
+	Steps string
 }
 
 func (v *Violation) Error() string {
@@ -136,16 +138,19 @@ type observation struct {
 }
 
 func (o *oracle) reportViolation(property Property, format string, arguments ...any) {
-	// The other properties assume that each charger follows its limit.
-	if !o.HasQuirks || property == PropertyNoPanic || property == PropertyOrder {
+	// The other properties assume that each charger follows its limit and matches its description.
+	if !o.HasQuirks && (!o.HasEdits || property == PropertyCaps) || property == PropertyNoPanic || property == PropertyOrder {
 		o.recordViolation(property, format, arguments...)
 	}
 }
 
+func (o *oracle) isChecked(property Property) bool {
+	return o.options.Properties == "" || slices.Contains(strings.Split(o.options.Properties, ","), string(property))
+}
+
 func (o *oracle) recordViolation(property Property, format string, arguments ...any) {
-	isChecked := o.options.Properties == "" || slices.Contains(strings.Split(o.options.Properties, ","), string(property))
-	if o.violation == nil && isChecked {
-		o.violation = &Violation{o.options.Seed, o.now, property, fmt.Sprintf(format, arguments...), o.Features}
+	if o.violation == nil && o.isChecked(property) {
+		o.violation = &Violation{o.options.Seed, o.now, property, fmt.Sprintf(format, arguments...), o.Features, strings.Join(o.steps, ", ")}
 		if o.isTracing() && property != PropertyNoPanic {
 			o.logReports()
 		}
@@ -226,6 +231,10 @@ func (o *oracle) recordStationState(s *station) {
 
 // checkSafety runs after every event.
 func (o *oracle) checkSafety() {
+	if o.HasEdits {
+		o.checkTrueLoad()
+		return
+	}
 	if o.HasQuirks {
 		o.checkQuirkDraw()
 	}
@@ -257,12 +266,17 @@ func (o *oracle) checkSafety() {
 		}
 		o.checkPause(d)
 	}
+	o.checkPromises(&sums)
+}
+
+// checkPromises compares the exposures on each fuse with all ratings, caps and totals.
+func (o *oracle) checkPromises(sums *circuitAmps) {
 	baseLoad := o.computePresentBaseLoad()
 	for _, c := range o.caps {
-		o.checkCap(c, &sums, baseLoad)
+		o.checkCap(c, sums, baseLoad)
 	}
 	for _, t := range o.totals {
-		o.checkTotal(t, &sums, baseLoad)
+		o.checkTotal(t, sums, baseLoad)
 	}
 }
 
@@ -281,7 +295,15 @@ func (o *oracle) updateExposure(d *device) {
 			seen.exposureAmps = max(seen.exposureAmps, getSteppedAmps(grant, clock))
 		}
 	}
-	if seen.exposureAmps == 0 || seen.placement == (placement{}) || o.site.differsOnlyInOmittedFuses(seen.placement, d.slot.placement) {
+	if d.fault != nil {
+		seen.exposureAmps = max(seen.exposureAmps, d.fault.drawAmps)
+	}
+	o.followPlacement(d)
+}
+
+// followPlacement moves a device to its slot's wires once it draws nothing.
+func (o *oracle) followPlacement(d *device) {
+	if seen := &d.observation; seen.exposureAmps == 0 || seen.placement == (placement{}) || o.site.differsOnlyInOmittedFuses(seen.placement, d.slot.placement) {
 		seen.placement = d.slot.placement
 	}
 }

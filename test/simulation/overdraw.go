@@ -28,6 +28,9 @@ func (d *device) startOverdraw(until time.Duration) {
 
 // measureCurrent returns what the device's own meter shows.
 func (d *device) measureCurrent() int32 {
+	if d.fault != nil {
+		return d.fault.drawAmps
+	}
 	if d.isOverdrawing {
 		return d.slot.maxAmps
 	}

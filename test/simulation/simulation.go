@@ -41,6 +41,8 @@ type Features struct {
 	HasMinPause bool
 	// HasQuirks, which no seed draws, selects the schedules of ocpp_quirks.go. It needs HasOCPP.
 	HasQuirks bool
+	// HasEdits, which no seed draws either, selects the schedules of edit_schedule.go. They draw their other features.
+	HasEdits bool
 }
 
 // Statistics show what schedules have exercised.
@@ -85,6 +87,7 @@ type world struct {
 	settings
 	Features
 	ocppSite
+	editedSite
 	options    Options
 	statistics Statistics
 	oracle     *oracle
@@ -131,6 +134,10 @@ func Run(options Options) (statistics Statistics, violation *Violation) {
 	if options.Sequence != "" {
 		w.plugAllVehicles()
 		sequences[options.Sequence].run(w)
+		return statistics, violation
+	}
+	if w.HasEdits {
+		w.runEditSchedule()
 		return statistics, violation
 	}
 	if w.HasQuirks {
@@ -183,7 +190,10 @@ func newWorld(options Options) *world {
 	}
 	probability := drawOne(s, 0, 0.2, 0.2, 0.5, 0.9)
 	drawFeature := func() bool { return s.drawBool(probability) }
-	w.Features = cmp.Or(options.Features, Features{drawFeature(), drawFeature(), drawFeature() && s.drawBool(0.5), drawFeature(), drawFeature(), drawFeature(), false})
+	w.Features = cmp.Or(options.Features, Features{drawFeature(), drawFeature(), drawFeature() && s.drawBool(0.5), drawFeature(), drawFeature(), drawFeature(), false, false})
+	if w.HasEdits {
+		w.Features = w.drawEditFeatures()
+	}
 	if w.isSitePrompt = w.HasMeters && !w.HasOCPP && s.drawBool(0.5); w.isSitePrompt {
 		w.tickPeriod, w.maxApplyDelay, w.maxSettle, w.deferralProbability = 100*time.Millisecond, min(w.maxApplyDelay, 200*time.Millisecond), 0, 0
 		w.maxNodeLatency, w.maxChargerLatency = min(w.maxNodeLatency, 50*time.Millisecond), min(w.maxChargerLatency, 100*time.Millisecond)

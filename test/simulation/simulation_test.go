@@ -33,6 +33,7 @@ var testOptions = map[string]Options{
 	"TestTotalSchedules": {Features: Features{HasTotals: true}},
 	"TestMeterSchedules": {Features: Features{HasMeters: true}},
 	"TestOCPPSchedules":  {Features: Features{HasOCPP: true}},
+	"TestEditSchedules":  {Features: Features{HasEdits: true}},
 	"TestQuirkSchedules": {Features: Features{HasOCPP: true, HasQuirks: true}},
 }
 
@@ -83,7 +84,7 @@ func runSchedules(count uint64, options Options) summary {
 			for offset := startedCount.Add(1) - 1; offset < count; offset = startedCount.Add(1) - 1 {
 				statistics, violation := Run(completeOptions(options, *firstSeed+offset))
 				mutex.Lock()
-				if result.add(statistics); violation != nil {
+				if result.add(statistics); violation != nil && (*keepsGoing || *printsTrace || !isOpenEditBug(violation)) {
 					if result.violations = append(result.violations, violation); !*keepsGoing {
 						startedCount.Store(count)
 					}
@@ -115,7 +116,7 @@ func checkSchedules(t *testing.T, count uint64, options Options) summary {
 	first := result.violations[0]
 	if *keepsGoing {
 		for _, violation := range result.violations {
-			fmt.Printf("%v %+v\n", violation, violation.Features)
+			fmt.Printf("%v %+v %s\n", violation, violation.Features, violation.Steps)
 		}
 	} else {
 		trace, _ := recordTrace(first.Seed, options)

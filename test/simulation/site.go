@@ -30,6 +30,8 @@ type site struct {
 	wiring
 	rules []*wire.Rule
 	slots []*slot
+	// listedIDs has each site's ids in the latest topology that listed it.
+	listedIDs [maxDepotCount]depotIDSet
 }
 
 // slot is a charger id.
@@ -43,6 +45,8 @@ type slot struct {
 	placement placement
 	// idPath has the ids of the circuits above placement, as of when the charger was last configured there.
 	idPath []string
+	// lastConfig is the charger's config in the latest topology that listed it.
+	lastConfig *wire.Charger
 	// hasOverdrawn is set once any of its devices has ignored its limits.
 	hasOverdrawn bool
 	storedCharger
@@ -113,6 +117,7 @@ func (w *world) createSite() {
 		w.addMeters()
 	}
 	w.site.ids = newInitialIDs()
+	w.site.keepsRemovedDepots = w.HasEdits
 	initial := w.site.wiring
 	w.site.wiring = wiring{}
 	if !w.putTopology(initial) {
@@ -173,11 +178,22 @@ func (w *world) putTopology(edited wiring) bool {
 	if w.isTracing() {
 		w.logf(label("admin"), "puts topology %s, deleting %v; the wires are%s", formatDepots(change.PutDepots), change.DeletedDepotIds, formatDepots(edited.depots))
 	}
+	if w.HasEdits && w.store.losesHighReading(change) {
+		return false
+	}
 	w.site.wiring = edited
 	version := w.store.commitWrite(&wire.Write{Change: &wire.Write_Topology{Topology: change}})
 	if version == 0 {
 		w.site.wiring = previous
 		return false
+	}
+	for index, depot := range edited.depots {
+		if !edited.isDeleted[index] {
+			w.site.listedIDs[index] = edited.ids[index]
+		}
+		for _, config := range depot.Chargers {
+			w.site.getSlot(config.Id).lastConfig = config
+		}
 	}
 	w.oracle.updateCaps(version)
 	if w.store.isUnconfirmed { // An added charger counts at its maximum, because the backup may lack it (S15).
@@ -217,8 +233,8 @@ func (s *site) getSlot(id string) *slot {
 	return s.slots[slices.IndexFunc(s.slots, func(other *slot) bool { return other.id == id })]
 }
 
-// recordSnapshot copies the store's view of each charger.
-func (s *site) recordSnapshot(snapshot *wire.Snapshot) {
+// recordSnapshot copies the store's view of each charger. Nothing is rewired by a topology that lacks edits.
+func (s *site) recordSnapshot(snapshot *wire.Snapshot, isTopologyCurrent bool) {
 	for _, target := range s.slots {
 		target.storedCharger = storedCharger{}
 	}
@@ -229,7 +245,9 @@ func (s *site) recordSnapshot(snapshot *wire.Snapshot) {
 			case drainingIndex < 0:
 				config := depot.Config.Chargers[depot.ActiveIndexes[position]]
 				target = s.getSlot(config.Id)
-				target.placement, target.idPath, target.maxAmps = s.findPlacement(target.id), s.findIDPath(target.id), config.MaxAmps
+				if target.maxAmps = config.MaxAmps; isTopologyCurrent {
+					target.placement, target.idPath = s.findPlacement(target.id), s.findIDPath(target.id)
+				}
 			case depot.Draining[drainingIndex].IsForeign:
 				continue
 			default:

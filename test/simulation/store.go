@@ -220,6 +220,9 @@ func (s *store) commitWrite(write *wire.Write) uint64 {
 		result := s.commit(&wire.Entry{Writes: []*wire.ClientWrite{prepared}}).Results[0]
 		if refusal = result.Refusal; refusal == nil {
 			s.logf(s, "saves it as version %d", result.Version)
+			if isEdit := write.GetTopology() != nil || write.GetRetireChargerId()+write.GetIsolateChargerId() != ""; isEdit && !s.hasLostEdits {
+				s.savedEdits = append(s.savedEdits, write)
+			}
 			return result.Version
 		}
 	}
@@ -250,7 +253,7 @@ func (s *store) commit(entry *wire.Entry) *state.Effects {
 
 func (s *store) publishState() {
 	s.directory = s.state.BuildDirectory(false)
-	s.site.recordSnapshot(s.takeSnapshot())
+	s.site.recordSnapshot(s.takeSnapshot(), !s.hasLostEdits)
 	for _, entry := range s.directory.Depots {
 		for _, target := range s.site.slots {
 			if target.depotID == entry.Id {

@@ -39,7 +39,7 @@ func getTotalAmps(rule *wire.Rule) int32 {
 }
 
 func (w *wiring) isUnderTotal(depotIndex int, rule *wire.Rule) bool {
-	return rule.IsTotal() && !w.isDeleted[depotIndex] && (rule.Scope.Fleet || w.depots[depotIndex].Labels["feeder"] != "")
+	return rule.IsTotal() && w.isInFleet(depotIndex) && (rule.Scope.Fleet || w.depots[depotIndex].Labels["feeder"] != "")
 }
 
 // changeTotal saves one of two totals, which overlap and are often scheduled.
@@ -126,7 +126,7 @@ func (o *oracle) pollTotal(t *total) {
 	}
 	// The store knows that no owner has reported since such a start. With meters, a high reading may have outdated the reports too.
 	isStartedByJump := t.isActive && t.secured != nil && !o.HasMeters
-	if t.polledCommitCount = o.store.commitCount; !isStartedByJump && o.mayHaveOutdatedReports() {
+	if t.polledCommitCount = o.store.commitCount; o.HasEdits && o.reportsOutdatedAt == o.now || !o.HasEdits && !isStartedByJump && o.mayHaveOutdatedReports() {
 		return
 	}
 	switch status := o.store.readTotal(t.rule.Id); {

@@ -13,6 +13,8 @@ type wiring struct {
 	depots    []*wire.Depot
 	isDeleted [maxDepotCount]bool
 	ids       [maxDepotCount]depotIDSet
+	// keepsRemovedDepots makes the caps of the fleet cover what the chargers of a deleted depot still draw.
+	keepsRemovedDepots bool
 }
 
 // depotIDSet is how the topology names one site.
@@ -113,13 +115,17 @@ func (w *wiring) differsOnlyInOmittedFuses(a, b placement) bool {
 	return a == b
 }
 
+func (w *wiring) isInFleet(depotIndex int) bool {
+	return !w.isDeleted[depotIndex] || w.keepsRemovedDepots
+}
+
 // listScopeDepotIDs returns the depots of a fleet scope, or else the scope's own depot id, which may be empty.
 func (w *wiring) listScopeDepotIDs(scope *wire.Scope) (ids []string) {
 	if !scope.Fleet {
 		return []string{scope.Depot}
 	}
 	for index := range w.depots {
-		if !w.isDeleted[index] {
+		if w.isInFleet(index) {
 			ids = append(ids, w.ids[index].depot)
 		}
 	}
