@@ -62,8 +62,9 @@ type Config struct {
 
 // Controller is the state of a running controller.
 type Controller struct {
-	// timeline belongs to the session's receiver.
-	timeline meter.Timeline
+	// These two belong to the session's receiver.
+	timeline                meter.Timeline
+	skipsConfirmationsUntil time.Duration
 
 	rpc.UnimplementedControllerServer
 

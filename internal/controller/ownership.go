@@ -10,6 +10,9 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
+// confirmationSpacingPerDepot is a few times what a depot takes to apply a confirmation. It gives 200 ms for the largest fleet.
+const confirmationSpacingPerDepot = 10 * time.Microsecond
+
 // applyUpdate applies the depots' part of an update from the store. Depots with
 // a new safety rule or reading are stepped first, and the others for at most inlineBudget.
 func (c *Controller) applyUpdate(update *wire.SessionUpdate, urgent, routine *depotBatch, inlineBudget time.Duration) {
@@ -88,14 +91,23 @@ func (c *Controller) applyDepotUpdate(change *wire.DepotUpdate, wide *policy.Wid
 	return d
 }
 
-// applyConfirmation counts for every depot that the stream has not revoked (S6).
+// applyConfirmation counts for every depot that the stream has not revoked (S6). With thousands of depots it skips
+// some confirmations, which is as if they were lost: the receiver would otherwise do nothing else, and fall behind.
 func (c *Controller) applyConfirmation(startedAt unit.Instant, storeTime unit.StoreTime) {
 	now := c.readInstant()
-	c.stepDepots(slices.DeleteFunc(c.listDepots(), func(d *depot) bool {
+	if c.readClock() < c.skipsConfirmationsUntil {
+		return
+	}
+	depots := c.listDepots()
+	spacing := time.Duration(len(depots)) * confirmationSpacingPerDepot
+	c.stepDepots(slices.DeleteFunc(depots, func(d *depot) bool {
 		needsStep := false
 		isApplied := c.submitEvent(d, false, func(r *reconciler.Reconciler) { needsStep = r.HandleConfirmation(now, startedAt, storeTime) })
 		return !isApplied || !needsStep
 	}))
+	if spacing >= confirmationPeriod/2 {
+		c.skipsConfirmationsUntil = c.readClock() + spacing
+	}
 }
 
 func (c *Controller) releaseUnlisted(owned []*wire.DepotUpdate) {
@@ -118,6 +130,7 @@ func (c *Controller) startEpoch(change *wire.DepotUpdate, wide *policy.WideRules
 	d.paths = make([]chargerPaths, len(d.claim.ChargerIds))
 	c.replaceDepot(change.DepotId, d)
 	c.metrics.epochs.Inc()
+	c.skipsConfirmationsUntil = 0
 	// A takeover delays steps. Handing its depots on would only start a larger one.
 	c.health.failedCheckCount.Store(0)
 	c.config.Node.Logger.Debug("epoch started", "depot", change.DepotId, "epoch", change.Epoch)

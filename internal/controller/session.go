@@ -52,14 +52,15 @@ type session struct {
 	writes map[string]*wire.DepotWrite // The latest unsent write of each depot.
 	// confirmations lists the requests of the current stream without an answer.
 	// The stream timeout bounds its length.
-	confirmations          []confirmation
-	lastConfirmationNumber uint64
-	needsConfirmation      bool
-	isHeartbeatDue         bool
-	confirmedAt            time.Duration
-	isDraining             bool
-	isHandingOver          bool
-	isIsolated             bool
+	confirmations             []confirmation
+	lastConfirmationNumber    uint64
+	appliedConfirmationNumber uint64
+	needsConfirmation         bool
+	isHeartbeatDue            bool
+	confirmedAt               time.Duration
+	isDraining                bool
+	isHandingOver             bool
+	isIsolated                bool
 	// streamNumber is that of the first confirmation on the current stream, or 0.
 	streamNumber uint64
 }
@@ -175,6 +176,7 @@ func (s *session) takeRequestLocked() *wire.SessionRequest {
 	if confirms {
 		s.lastConfirmationNumber++
 		s.isHeartbeatDue, s.needsConfirmation, request.ConfirmationNumber = false, false, s.lastConfirmationNumber
+		request.AppliedConfirmationNumber = s.appliedConfirmationNumber
 		// S6: a confirmation counts from the moment it was started.
 		s.confirmations = append(s.confirmations, confirmation{s.lastConfirmationNumber, s.controller.readClock()})
 	}
@@ -252,7 +254,7 @@ func (s *session) resolveConfirmation(number uint64) (startedAt time.Duration, i
 	if position < 0 {
 		return 0, false
 	}
-	s.confirmedAt = s.confirmations[position].startedAt
+	s.confirmedAt, s.appliedConfirmationNumber = s.confirmations[position].startedAt, number
 	s.streamNumber = cmp.Or(s.streamNumber, number)
 	s.confirmations = slices.Delete(s.confirmations, 0, position+1)
 	return s.confirmedAt, true

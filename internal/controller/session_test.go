@@ -46,3 +46,15 @@ func TestAReplacedStreamTakesNoWrite(t *testing.T) {
 		require.Nil(t, current.requests[1].Open)
 	})
 }
+
+func TestHeartbeatNamesTheLatestAppliedConfirmation(t *testing.T) {
+	s := newController(Config{Node: nodetest.New(t, pkitest.New(t), pki.RoleController, "controller-1")}, nil).session
+	takeHeartbeat := func() *wire.SessionRequest {
+		s.isHeartbeatDue = true
+		return s.takeRequestLocked()
+	}
+	first := takeHeartbeat()
+	require.Zero(t, takeHeartbeat().AppliedConfirmationNumber)
+	s.resolveConfirmation(first.ConfirmationNumber)
+	require.Equal(t, first.ConfirmationNumber, takeHeartbeat().AppliedConfirmationNumber)
+}

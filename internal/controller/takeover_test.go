@@ -15,6 +15,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/pki/pkitest"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
 func TestATakeoverTimesOutOnlyWithoutProgress(t *testing.T) {
@@ -41,5 +42,33 @@ func TestATakeoverTimesOutOnlyWithoutProgress(t *testing.T) {
 		time.Sleep(streamTimeout + time.Second)
 		require.ErrorIs(t, c.checkHealth(), errStuck)
 		require.Error(t, streamContext.Err())
+	})
+}
+
+func TestOnlyAnOwnerOfThousandsOfDepotsSkipsConfirmations(t *testing.T) {
+	localNode := nodetest.New(t, pkitest.New(t), pki.RoleController, "controller-1")
+	synctest.Test(t, func(t *testing.T) {
+		c := newController(Config{Node: localNode, Reconciler: reconciler.DefaultConfig}, nil)
+		addDepots := func(count int) {
+			update := &wire.SessionUpdate{}
+			for index := range count {
+				update.Depots = append(update.Depots, newAssignment(fmt.Sprint("depot-", c.countDepots()+index), 1))
+			}
+			c.applyUpdate(update, &depotBatch{}, &depotBatch{}, 0)
+		}
+		isAppliedAfter := func(delay time.Duration) bool {
+			time.Sleep(delay)
+			c.applyConfirmation(c.readInstant(), unit.StoreTime(time.Now().UnixMicro()))
+			return c.getDepot("depot-0").reconciler.GetConfirmedAt() == c.readInstant()
+		}
+		addDepots(400)
+		require.True(t, isAppliedAfter(time.Millisecond))
+		require.True(t, isAppliedAfter(time.Millisecond))
+		addDepots(2600)
+		require.True(t, isAppliedAfter(time.Millisecond))
+		require.False(t, isAppliedAfter(time.Millisecond))
+		require.True(t, isAppliedAfter(confirmationPeriod))
+		addDepots(1)
+		require.True(t, isAppliedAfter(time.Millisecond), "a new epoch waits for its first confirmation")
 	})
 }

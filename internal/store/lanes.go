@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
@@ -20,6 +21,7 @@ const (
 	laneBulkSafety
 	laneBulkUtility
 	laneBulkOperator
+	laneReading
 	laneCount
 )
 
@@ -39,16 +41,22 @@ const (
 	maxQueuedEntryBytes = 2 * wire.MaxWriteBytes
 	// minExclusiveBacklogBytes lets 512 exclusive entries wait, however short they are.
 	minExclusiveBacklogBytes = 4 << 10
+	// maxMergedWriteCount waiting writes of totals share one entry, and so one division.
+	maxMergedWriteCount = 32
 )
 
-func getWriteLane(write *wire.Write) lane {
+// getWriteLane takes changesTotals from the store, since an api node cannot tell that a write deletes a total.
+func getWriteLane(write *wire.Write, changesTotals bool) lane {
 	writeLane := write.GetLane(write.SizeVT())
 	rank := slices.Index(wire.Priorities[:], writeLane.Priority)
 	if rank < 0 {
 		rank = len(wire.Priorities) - 1
 	}
-	if writeLane.IsBulk {
+	switch {
+	case writeLane.IsBulk || changesTotals:
 		return laneBulkSafety + lane(rank)
+	case writeLane.IsReading:
+		return laneReading
 	}
 	return laneSafety + lane(rank)
 }
@@ -66,7 +74,7 @@ func (l lane) String() string {
 }
 
 func (l lane) isBulk() bool {
-	return l >= laneBulkSafety
+	return l >= laneBulkSafety && l <= laneBulkOperator
 }
 
 // getMaxBacklogBytes is the backlog at which the lane refuses further proposals. That
@@ -89,7 +97,7 @@ func (p *proposal) isExclusive() bool {
 	if !p.lane.isBulk() {
 		return false
 	}
-	return p.sizeBytes > windowBytes ||
+	return p.sizeBytes > windowBytes || p.changesTotals ||
 		slices.ContainsFunc(p.entry.Writes, func(write *wire.ClientWrite) bool { return write.Write.RebuildsDepots() })
 }
 
@@ -110,6 +118,7 @@ type laneSet struct {
 	// pauseCount is the number of pauses after exclusive entries that have not ended.
 	pauseCount     int
 	latestBulkLane lane
+	throttle       throttle
 }
 
 func (s *laneSet) isFull(l lane) bool {
@@ -117,13 +126,13 @@ func (s *laneSet) isFull(l lane) bool {
 }
 
 // mustWait keeps the order within a lane.
-func (s *laneSet) mustWait(submitted *proposal) bool {
-	return len(s.queues[submitted.lane]) > 0 || !s.isWindowOpen(submitted)
+func (s *laneSet) mustWait(submitted *proposal, now time.Time) bool {
+	return len(s.queues[submitted.lane]) > 0 || !s.isWindowOpen(submitted, now)
 }
 
-func (s *laneSet) isWindowOpen(next *proposal) bool {
+func (s *laneSet) isWindowOpen(next *proposal, now time.Time) bool {
 	switch {
-	case len(next.leadingFragments) > 0:
+	case len(next.leadingFragments) > 0 || s.throttle.isClosed(next.lane, now):
 		return false
 	case next.lane == laneControl || next.lane == laneSafety:
 		return true
@@ -147,14 +156,33 @@ func (s *laneSet) enqueueProposal(submitted *proposal) {
 
 // takeAdmitted dequeues the proposal of the highest tier whose window is open, or
 // returns nil. The two lower bulk lanes take turns, so that neither starves the other.
-func (s *laneSet) takeAdmitted() *proposal {
-	order := [...]lane{laneUtility, laneOperator, laneBulkSafety, laneBulkUtility, laneBulkOperator}
+func (s *laneSet) takeAdmitted(now time.Time) *proposal {
+	order := [...]lane{laneReading, laneUtility, laneOperator, laneBulkSafety, laneBulkUtility, laneBulkOperator}
 	if s.latestBulkLane == laneBulkUtility {
 		slices.Reverse(order[len(order)-2:])
 	}
 	for _, l := range order {
-		if queue := s.queues[l]; len(queue) > 0 && s.isWindowOpen(queue[0]) {
-			return s.dequeueProposal(l)
+		if queue := s.queues[l]; len(queue) > 0 && s.isWindowOpen(queue[0], now) {
+			return s.dequeueMerged(l)
+		}
+	}
+	return nil
+}
+
+func (s *laneSet) dequeueMerged(l lane) *proposal {
+	next := s.dequeueProposal(l)
+	isMergeable := func(p *proposal) bool { return p.changesTotals && p.sizeBytes < windowBytes/2 }
+	for len(s.queues[l]) > 0 && isMergeable(next) && isMergeable(s.queues[l][0]) && len(next.entry.Writes) < maxMergedWriteCount {
+		next.appendWrites(s.dequeueProposal(l))
+	}
+	return next
+}
+
+// takeOverdue dequeues a proposal that the throttle has held for too long, or returns nil.
+func (s *laneSet) takeOverdue(now time.Time) *proposal {
+	for l, queue := range s.queues {
+		if len(queue) > 0 && now.Sub(queue[0].submittedAt) > maxThrottleDelay && s.throttle.isClosed(lane(l), now) {
+			return s.dequeueProposal(lane(l))
 		}
 	}
 	return nil
@@ -169,7 +197,8 @@ func (s *laneSet) dequeueProposal(l lane) *proposal {
 	return next
 }
 
-func (s *laneSet) addToLog(proposed *proposal) {
+func (s *laneSet) addToLog(proposed *proposal, now time.Time) {
+	s.throttle.chargeProposal(proposed, now)
 	s.backlogBytes[proposed.lane] += proposed.getBacklogBytes()
 	s.inLogBytes[proposed.lane] += proposed.sizeBytes
 	s.hasExclusiveEntry = s.hasExclusiveEntry || proposed.isExclusive()

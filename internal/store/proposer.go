@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,6 +25,8 @@ type proposal struct {
 	// handleFailure is called if the proposal was queued and the log then
 	// refused it. It must not block.
 	handleFailure func(error)
+	// changesTotals is as for a wire.Write.
+	changesTotals bool
 
 	lane lane
 	// data is the encoded entry, until it is proposed.
@@ -42,6 +45,19 @@ func encodeEntry(entry *wire.Entry) ([]byte, error) {
 		return nil, fmt.Errorf("encode entry: %w", err)
 	}
 	return data, nil
+}
+
+// appendWrites makes p stand for other too. Both are unfragmented proposals of a writeStream.
+func (p *proposal) appendWrites(other *proposal) {
+	first, count := *p, len(p.entry.Writes)
+	p.entry.Writes = slices.Concat(p.entry.Writes, other.entry.Writes)
+	p.data = append(p.data, other.data[proposalIDBytes:]...)
+	p.sizeBytes = len(p.data)
+	p.handleEffects = func(effects *state.Effects) {
+		first.handleEffects(&state.Effects{Results: effects.Results[:count]})
+		other.handleEffects(&state.Effects{Results: effects.Results[count:]})
+	}
+	p.handleFailure = func(err error) { first.handleFailure(err); other.handleFailure(err) }
 }
 
 // proposer orders one term's proposals. Small safety writes and control proposals
@@ -87,7 +103,7 @@ func (p *proposer) submitProposal(submitted *proposal, lane lane) (err error) {
 	switch {
 	case p.lanes.isFull(lane):
 		return replica.ErrOverloaded
-	case p.lanes.mustWait(submitted):
+	case p.lanes.mustWait(submitted, time.Now()):
 		p.lanes.enqueueProposal(submitted)
 		p.proposeFragmentsLocked()
 		return nil
@@ -117,7 +133,7 @@ func (p *proposer) proposeLocked(next *proposal) error {
 	p.zones.markProposed(now)
 	next.data = nil
 	p.inLog[p.nextID] = next
-	p.lanes.addToLog(next)
+	p.lanes.addToLog(next, now)
 	if next.lane == laneSafety || next.lane == laneBulkSafety {
 		p.log.ExpediteCommit()
 	}
@@ -170,13 +186,28 @@ func (p *proposer) changeLanes(change func()) {
 func (p *proposer) refillWindowsLocked() {
 	for {
 		p.proposeFragmentsLocked()
-		next := p.lanes.takeAdmitted()
+		next := p.lanes.takeAdmitted(time.Now())
 		if next == nil {
 			return
 		}
 		if err := p.proposeLocked(next); err != nil {
 			next.handleFailure(err)
 		}
+	}
+}
+
+// recordLag throttles the routine lanes.
+func (p *proposer) recordLag() {
+	p.changeLanes(func() { p.lanes.throttle.recordLag(time.Now()) })
+}
+
+// releaseThrottled proposes what the throttle now admits, and refuses what it has held for too long.
+func (p *proposer) releaseThrottled() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.refillWindowsLocked()
+	for overdue := p.lanes.takeOverdue(time.Now()); overdue != nil; overdue = p.lanes.takeOverdue(time.Now()) {
+		overdue.handleFailure(replica.ErrOverloaded)
 	}
 }
 

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -50,6 +51,9 @@ type session struct {
 	deferredUpdates []*wire.SessionUpdate
 	// unsentMessages has the remaining fragments of a large update.
 	unsentMessages []*wire.SessionUpdate
+
+	confirmationsMutex sync.Mutex
+	confirmations      confirmationLog
 }
 
 func (s *server) Session(transport rpc.Store_SessionServer) error {
@@ -171,6 +175,7 @@ func (s *session) handleRequest(request *wire.SessionRequest) error {
 		s.term.liveness.recordRequest(s.id, now)
 	}
 	if request.ConfirmationNumber != 0 {
+		s.checkLag(request.AppliedConfirmationNumber)
 		s.requestedConfirmation.Store(request.ConfirmationNumber)
 		wait.Notify(s.hasConfirmationRequest)
 	}
@@ -196,6 +201,16 @@ func (s *session) handleRequest(request *wire.SessionRequest) error {
 	return nil
 }
 
+func (s *session) checkLag(appliedNumber uint64) {
+	s.confirmationsMutex.Lock()
+	lag := s.confirmations.measureLag(appliedNumber, time.Now())
+	s.confirmationsMutex.Unlock()
+	if lag > maxControllerLag {
+		s.term.metrics.lagReports.Inc()
+		s.term.proposer.recordLag()
+	}
+}
+
 // confirmRequests answers the latest request that precedes each ReadIndex round.
 func (s *session) confirmRequests() error {
 	select {
@@ -217,6 +232,9 @@ func (s *session) confirmRequests() error {
 		readAt := time.Now()
 		revision := readState(s.term.machine, (*state.State).GetRevision)
 		s.term.revisions.recordRevision(readAt, revision)
+		s.confirmationsMutex.Lock()
+		s.confirmations = append(s.confirmations, queuedConfirmation{number, time.Now()})
+		s.confirmationsMutex.Unlock()
 		s.queueUpdate(&wire.SessionUpdate{ConfirmationNumber: number, UnixMicros: unixMicros, ConfirmedRevision: revision})
 		s.sender.Flush()
 	}

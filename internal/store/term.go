@@ -49,6 +49,9 @@ type leaderTerm struct {
 	revisions revisionLog
 	// isTickPending is set while an entry of proposeTick awaits its commit.
 	isTickPending atomic.Bool
+	// totalIDs is the result of State.ListTotalIDs after the latest write of a total. A write stream
+	// reads it without machine.mutex, which a large entry holds for long.
+	totalIDs atomic.Pointer[[]string]
 	// replySenders has the write streams with queued replies. It belongs to the applier.
 	replySenders []*stream.Sender[wire.WriteReplies]
 
@@ -73,6 +76,7 @@ func newLeaderTerm(number uint64, config termConfig) *leaderTerm {
 		sessions:     map[string]*session{},
 		changeCounts: map[string]uint32{},
 	}
+	term.totalIDs.Store(new(readState(config.machine, (*state.State).ListTotalIDs)))
 	term.liveness.setRegistered(readState(config.machine, (*state.State).ListControllers), time.Now())
 	term.liveness.inheritReports(config.presence, time.Now())
 	term.proposer.raiseClusterVersion(readState(config.machine, (*state.State).GetClusterVersion))
@@ -125,6 +129,9 @@ func (t *leaderTerm) publishEffectsLocked(applied *proposal, effects *state.Effe
 			}
 		}
 	}
+	if applied.changesTotals {
+		t.totalIDs.Store(new(t.machine.state.ListTotalIDs()))
+	}
 	if applied.handleEffects != nil {
 		applied.handleEffects(effects)
 	}
@@ -162,6 +169,7 @@ func (t *leaderTerm) runTimers() {
 		t.proposeTick()
 		t.expireControllers()
 		t.proposeBalanceStep()
+		t.proposer.releaseThrottled()
 		select {
 		case <-ticker.C:
 		case <-t.ctx.Done():

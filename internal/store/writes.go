@@ -65,6 +65,7 @@ func (w *writeStream) takeReplies() *wire.WriteReplies {
 func (w *writeStream) handleBatch(batch *wire.WriteRequests) {
 	defer w.sender.Flush()
 	var lanes [laneCount][]*wire.ClientWrite
+	totalIDs := *w.term.totalIDs.Load()
 	for _, request := range batch.Requests {
 		write, refusal := w.server.prepareWrite(request.Write, w.term.proposer.addTimeZone)
 		if refusal != nil {
@@ -73,7 +74,7 @@ func (w *writeStream) handleBatch(batch *wire.WriteRequests) {
 			continue
 		}
 		write.ClientId, write.Sequence, write.OldestPendingSequence = batch.ClientId, request.Sequence, batch.OldestPendingSequence
-		lane := getWriteLane(write.Write)
+		lane := getWriteLane(write.Write, write.Write.ChangesTotals(totalIDs))
 		lanes[lane] = append(lanes[lane], write)
 	}
 	for lane := range laneCount {
@@ -82,7 +83,7 @@ func (w *writeStream) handleBatch(batch *wire.WriteRequests) {
 			writesPerEntry = 1
 		}
 		for writes := range slices.Chunk(lanes[lane], writesPerEntry) {
-			w.submitWrites(writes, lane)
+			w.submitWrites(writes, lane, lane.isBulk() && writes[0].Write.ChangesTotals(totalIDs))
 		}
 	}
 }
@@ -118,11 +119,12 @@ func (m *machine) runCheck(check state.OperationCheck) *wire.Refusal {
 	return check(m.state)
 }
 
-func (w *writeStream) submitWrites(writes []*wire.ClientWrite, lane lane) {
+func (w *writeStream) submitWrites(writes []*wire.ClientWrite, lane lane, changesTotals bool) {
 	submitted := &proposal{
 		entry:         &wire.Entry{Writes: writes},
 		handleEffects: func(effects *state.Effects) { w.replyWithResults(writes, effects.Results, lane) },
 		handleFailure: func(err error) { w.handleFailure(writes, lane, err) },
+		changesTotals: changesTotals,
 	}
 	if err := w.term.proposer.submitProposal(submitted, lane); err != nil {
 		w.handleFailure(writes, lane, err)

@@ -37,9 +37,12 @@ type SessionRequest struct {
 	// While set, the store moves all depots to other controllers, if there are any.
 	Drain bool `protobuf:"varint,4,opt,name=drain,proto3" json:"drain,omitempty"`
 	// While set, the store moves the depots away in steps. The controller still serves the others.
-	HandOver      bool `protobuf:"varint,5,opt,name=hand_over,json=handOver,proto3" json:"hand_over,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HandOver bool `protobuf:"varint,5,opt,name=hand_over,json=handOver,proto3" json:"hand_over,omitempty"`
+	// Set with confirmation_number: the latest that this incarnation has received, after
+	// all updates before it. The store throttles routine writes while it falls behind.
+	AppliedConfirmationNumber uint64 `protobuf:"varint,6,opt,name=applied_confirmation_number,json=appliedConfirmationNumber,proto3" json:"applied_confirmation_number,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *SessionRequest) Reset() {
@@ -105,6 +108,13 @@ func (x *SessionRequest) GetHandOver() bool {
 		return x.HandOver
 	}
 	return false
+}
+
+func (x *SessionRequest) GetAppliedConfirmationNumber() uint64 {
+	if x != nil {
+		return x.AppliedConfirmationNumber
+	}
+	return 0
 }
 
 type SessionOpen struct {
@@ -1126,13 +1136,14 @@ var File_ampgrant_wire_v1_session_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\n" +
-	"\x1eampgrant/wire/v1/session.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1campgrant/wire/v1/total.proto\"\xdd\x01\n" +
+	"\x1eampgrant/wire/v1/session.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1campgrant/wire/v1/total.proto\"\x9d\x02\n" +
 	"\x0eSessionRequest\x121\n" +
 	"\x04open\x18\x01 \x01(\v2\x1d.ampgrant.wire.v1.SessionOpenR\x04open\x12/\n" +
 	"\x13confirmation_number\x18\x02 \x01(\x04R\x12confirmationNumber\x124\n" +
 	"\x06writes\x18\x03 \x03(\v2\x1c.ampgrant.wire.v1.DepotWriteR\x06writes\x12\x14\n" +
 	"\x05drain\x18\x04 \x01(\bR\x05drain\x12\x1b\n" +
-	"\thand_over\x18\x05 \x01(\bR\bhandOver\"y\n" +
+	"\thand_over\x18\x05 \x01(\bR\bhandOver\x12>\n" +
+	"\x1bapplied_confirmation_number\x18\x06 \x01(\x04R\x19appliedConfirmationNumber\"y\n" +
 	"\vSessionOpen\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +

@@ -28,6 +28,7 @@ func (m *SessionRequest) CloneVT() *SessionRequest {
 	r.ConfirmationNumber = m.ConfirmationNumber
 	r.Drain = m.Drain
 	r.HandOver = m.HandOver
+	r.AppliedConfirmationNumber = m.AppliedConfirmationNumber
 	if rhs := m.Writes; rhs != nil {
 		tmpContainer := make([]*DepotWrite, len(rhs))
 		for k, v := range rhs {
@@ -406,6 +407,9 @@ func (this *SessionRequest) EqualVT(that *SessionRequest) bool {
 		return false
 	}
 	if this.HandOver != that.HandOver {
+		return false
+	}
+	if this.AppliedConfirmationNumber != that.AppliedConfirmationNumber {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1004,6 +1008,11 @@ func (m *SessionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AppliedConfirmationNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedConfirmationNumber))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.HandOver {
 		i--
@@ -2029,6 +2038,9 @@ func (m *SessionRequest) SizeVT() (n int) {
 	if m.HandOver {
 		n += 2
 	}
+	if m.AppliedConfirmationNumber != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AppliedConfirmationNumber))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2576,6 +2588,25 @@ func (m *SessionRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HandOver = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppliedConfirmationNumber", wireType)
+			}
+			m.AppliedConfirmationNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AppliedConfirmationNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"slices"
+
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 )
 
@@ -19,11 +21,23 @@ type WriteLane struct {
 	Priority Priority
 	// IsBulk is set for writes that may take long to apply.
 	IsBulk bool
+	// IsReading is set for a meter's reading. A rise is a safety cut, so it must pass the rules of its priority.
+	IsReading bool
 }
 
 // GetLane takes the encoded size of the write.
 func (w *Write) GetLane(sizeBytes int) WriteLane {
-	return WriteLane{Priority: w.Priority, IsBulk: sizeBytes > maxSmallWriteBytes || w.RebuildsDepots()}
+	isBulk := sizeBytes > maxSmallWriteBytes || w.RebuildsDepots() || w.ChangesTotals(nil)
+	return WriteLane{Priority: w.Priority, IsBulk: isBulk, IsReading: !isBulk && w.GetReading() != nil && w.Priority == Priority_PRIORITY_UTILITY}
+}
+
+// ChangesTotals reports whether the write saves a total, or replaces or deletes one of savedTotalIDs, which is
+// sorted. Its entry then divides all totals anew.
+func (w *Write) ChangesTotals(savedTotalIDs []string) bool {
+	return slices.ContainsFunc(w.GetRules().GetOperations(), func(operation *RuleOperation) bool {
+		_, isSaved := slices.BinarySearch(savedTotalIDs, operation.Id)
+		return isSaved || operation.Rule.IsTotal()
+	})
 }
 
 // RebuildsDepots reports whether the cost of the write may follow the size of the

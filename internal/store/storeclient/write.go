@@ -91,6 +91,7 @@ func newWriteLanes(client *Client) map[wire.WriteLane]*writeLane {
 		lanes[wire.WriteLane{Priority: priority}] = small
 		lanes[wire.WriteLane{Priority: priority, IsBulk: true}] = newWriteLane(client, maxPendingRoutineWrites, defaultSmallBatchCount)
 	}
+	lanes[wire.WriteLane{Priority: wire.Priority_PRIORITY_UTILITY, IsReading: true}] = newWriteLane(client, maxPendingRoutineWrites, routineSmallBatchCount)
 	return lanes
 }
 

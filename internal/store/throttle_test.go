@@ -1,0 +1,162 @@
+package store
+
+import (
+	"crypto/sha256"
+	"log/slog"
+	"strconv"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/stream"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/state"
+)
+
+// writeFixture is a leader with one write stream and one controller's session. Only applyLog commits entries.
+type writeFixture struct {
+	t       *testing.T
+	log     *stalledLog
+	writes  *writeStream
+	session *session
+	// replies has nil for a write that was refused as backpressure.
+	replies                    map[uint64]*wire.WriteResult
+	appliedCount, requestCount int
+}
+
+func (f *writeFixture) Send(batch *wire.WriteReplies) error {
+	for _, reply := range batch.Replies {
+		f.replies[reply.Sequence] = reply.Result
+	}
+	return nil
+}
+
+func newWriteFixture(t *testing.T) *writeFixture {
+	m, f := newMachine(), &writeFixture{t: t, log: &stalledLog{term: 1}, replies: map[uint64]*wire.WriteResult{}}
+	m.state = state.New([]*wire.Token{{Id: "admin", Role: "admin", SecretSha256: make([]byte, sha256.Size)}})
+	term := newLeaderTerm(1, termConfig{log: f.log, machine: m, presence: &presenceTable{},
+		logger: slog.New(slog.DiscardHandler), metrics: newMetrics(prometheus.NewRegistry(), m)})
+	m.replaceTerm(term)
+	t.Cleanup(func() { m.replaceTerm(nil) })
+	f.writes = &writeStream{server: &server{machine: m}, term: term, replies: newOutbox[*wire.WriteReply](t.Context(), nil, maxUnsentReplyCount)}
+	f.writes.sender = stream.NewSender(f, f.writes.takeReplies)
+	f.session = &session{term: term, proposedAction: wire.ControllerCommand_ACTION_RESUME}
+	return f
+}
+
+// submitWrite returns the write's sequence number, and whether it entered the log at once.
+func (f *writeFixture) submitWrite(priority wire.Priority, write *wire.Write) (sequence uint64, isProposed bool) {
+	f.requestCount++
+	write.TokenId, write.Priority, sequence = "admin", priority, uint64(f.requestCount)
+	entryCount := len(f.log.entries)
+	f.writes.handleBatch(&wire.WriteRequests{Requests: []*wire.WriteRequest{{Sequence: sequence, Write: write}}})
+	synctest.Wait()
+	return sequence, len(f.log.entries) > entryCount
+}
+
+func (f *writeFixture) isProposed(priority wire.Priority, write *wire.Write) bool {
+	_, isProposed := f.submitWrite(priority, write)
+	return isProposed
+}
+
+func (f *writeFixture) applyLog() {
+	entries := f.log.entries[f.appliedCount:]
+	f.appliedCount += len(entries)
+	require.NoError(f.t, f.writes.term.machine.Apply(entries))
+	synctest.Wait()
+}
+
+// passTime runs the leader's timer, with the heartbeats of a controller that is stuck at its first confirmation if isLagging.
+func (f *writeFixture) passTime(duration time.Duration, isLagging bool) {
+	f.session.confirmations = confirmationLog{{2, time.Now().Add(-time.Second)}}
+	for range duration / timerInterval {
+		time.Sleep(timerInterval)
+		if isLagging {
+			require.NoError(f.t, f.session.handleRequest(&wire.SessionRequest{ConfirmationNumber: 3, AppliedConfirmationNumber: 1}))
+		}
+		f.writes.term.proposer.releaseThrottled()
+		f.applyLog()
+	}
+}
+
+// newRuleWrite deletes the rules if rule is nil.
+func newRuleWrite(count int, rule *wire.Rule) *wire.Write {
+	batch := &wire.RuleBatch{}
+	for index := range count {
+		batch.Operations = append(batch.Operations, &wire.RuleOperation{Id: strconv.Itoa(index), Rule: rule.CloneVT()})
+	}
+	return &wire.Write{Change: &wire.Write_Rules{Rules: batch}}
+}
+
+func newTotalWrite(amps int32) *wire.Write {
+	return newRuleWrite(1, &wire.Rule{Tier: "utility", Scope: &wire.Scope{Fleet: true}, TotalMaxAmps: &amps})
+}
+
+func TestLaggingControllerThrottlesOnlyRoutineWrites(t *testing.T) {
+	const operator, utility, safety = wire.Priority_PRIORITY_OPERATOR, wire.Priority_PRIORITY_UTILITY, wire.Priority_PRIORITY_SAFETY
+	synctest.Test(t, func(t *testing.T) {
+		f := newWriteFixture(t)
+		f.passTime(time.Second, true)
+		var first, last uint64
+		for _, priority := range []wire.Priority{operator, utility} {
+			var isProposed bool
+			first, isProposed = f.submitWrite(priority, newRuleWrite(1000, nil))
+			require.True(t, isProposed, "no tier uses up the rate of another")
+			for range 50 {
+				last, isProposed = f.submitWrite(priority, newRuleWrite(1000, nil))
+				require.False(t, isProposed)
+			}
+		}
+		for range 50 {
+			require.True(t, f.isProposed(safety, newRuleWrite(1000, nil)))
+			reading := &wire.Reading{DepotId: "north", CircuitId: "main", Amps: []int32{1, 1, 1}}
+			require.True(t, f.isProposed(utility, &wire.Write{Change: &wire.Write_Reading{Reading: reading}}))
+		}
+		f.passTime(maxThrottleDelay+time.Second, true)
+		require.Len(t, f.replies, f.requestCount)
+		require.NotNil(t, f.replies[first+1], "a controller that always lags must not stop all writes")
+		require.Nil(t, f.replies[last])
+
+		// The controller freezes.
+		f.passTime(recoveryDuration+time.Second, false)
+		for range 50 {
+			require.True(t, f.isProposed(operator, newRuleWrite(1000, nil)))
+		}
+	})
+}
+
+func TestLagIsTheAgeOfTheOldestUnappliedConfirmation(t *testing.T) {
+	now := time.Now()
+	log := confirmationLog{{1, now.Add(-3 * time.Second)}, {2, now.Add(-2 * time.Second)}, {5, now.Add(-time.Second)}}
+	for appliedNumber, expected := range []time.Duration{0, 2 * time.Second, time.Second, time.Second, time.Second, 0} {
+		require.Equal(t, expected, log.measureLag(uint64(appliedNumber), now), appliedNumber)
+	}
+}
+
+func TestWritesOfTotalsEnterTheLogInOneEntryAtATime(t *testing.T) {
+	for _, priority := range wire.Priorities {
+		synctest.Test(t, func(t *testing.T) {
+			f := newWriteFixture(t)
+			require.True(t, f.isProposed(priority, newTotalWrite(100)))
+			f.applyLog()
+			require.True(t, f.isProposed(priority, newTotalWrite(101)))
+			for amps := range int32(10) {
+				require.False(t, f.isProposed(priority, newTotalWrite(amps)))
+			}
+			require.False(t, f.isProposed(priority, newRuleWrite(1, nil)), "a deletion divides the totals too")
+			f.applyLog()
+			require.Len(t, f.log.entries, 3, "the waiting writes share an entry")
+			decoded := &wire.Entry{}
+			require.NoError(t, decoded.UnmarshalVT(f.log.entries[2][proposalIDBytes:]))
+			require.Len(t, decoded.Writes, 11)
+			f.applyLog()
+			for sequence := range uint64(12) {
+				require.Greater(t, f.replies[sequence+2].GetVersion(), f.replies[sequence+1].GetVersion())
+			}
+			require.Zero(t, f.writes.term.proposer.lanes.backlogBytes)
+		})
+	}
+}
