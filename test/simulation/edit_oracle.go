@@ -18,10 +18,12 @@ type deviceFault struct {
 	drawAmps int32
 	// isStored is set once the store has known of it. A restore does not clear it.
 	isStored bool
+	// mayBeUnseen is set if a drain can have ended without any Status that shows the fault.
+	mayBeUnseen bool
 }
 
 func (w *world) startFault(d *device) {
-	if d.fault = (&deviceFault{}); d.logic != nil {
+	if d.fault = (&deviceFault{mayBeUnseen: d.observation.exposureAmps == 0}); d.logic != nil {
 		d.fault.drawAmps = d.slot.maxAmps
 	}
 }
@@ -107,6 +109,9 @@ func (o *oracle) checkTrueLoad() {
 	var sums circuitAmps
 	for _, d := range o.listAllDevices() {
 		if d.fault != nil && !d.fault.isStored {
+			if d.fault.mayBeUnseen = d.fault.mayBeUnseen || !d.isReachable(); d.fault.mayBeUnseen {
+				d.observation.placement = d.slot.placement
+			}
 			// A draw above max_amps is noticed later than the overdraw, because one sample may be wrong.
 			d.fault.isStored = d.slot.record.GetIsOverdrawing() && d.fault.drawAmps <= max(d.slot.maxAmps, d.slot.record.GetLimitCeilingAmps())
 			o.withdrawAllReports()

@@ -16,7 +16,6 @@ var openEditBugs = []*regexp.Regexp{
 	regexp.MustCompile(`lost fault`),
 	regexp.MustCompile(`(HasMeters:true.*|ocpp, .*)lost rewiring`),
 	regexp.MustCompile(`HasMeters:true HasTotals:true.*rename the depot`),
-	regexp.MustCompile(`draining.*overdraw|overdraw, (move|remove|rename|rephase|replace|correct)`),
 	regexp.MustCompile(`ocpp, .*correct.*restore of an earlier backup`),
 }
 

@@ -31,7 +31,9 @@ type Charger struct {
 	isConfigured bool
 	// isOverdrawing is set once a meter has shown the charger above its exposure.
 	isOverdrawing, isOverdrawStored bool
-	share                           shareState
+	// showsDraw is set while the latest measurement of a native charger is above 0 A by more than its error.
+	showsDraw bool
+	share     shareState
 	// setupWriteNumber is that of the first write with isConfigured, until the store has it, and otherwise 0.
 	setupWriteNumber uint64
 	ocppState

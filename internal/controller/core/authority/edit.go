@@ -68,7 +68,7 @@ func (c *Charger) copyUnstoredEvidence(now unit.Instant, old *Charger) {
 
 func (c *Charger) copyKnowledge(now unit.Instant, old *Charger) {
 	c.epoch, c.sequence, c.isFenced, c.goal = old.epoch, old.sequence, old.isFenced, old.goal
-	c.binding.deviceID, c.lacksClock = old.binding.deviceID, old.lacksClock
+	c.binding.deviceID, c.lacksClock, c.showsDraw = old.binding.deviceID, old.lacksClock, old.showsDraw
 	if old.share != shareUnknown {
 		c.recordKnownShare()
 	}

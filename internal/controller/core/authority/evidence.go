@@ -135,6 +135,14 @@ func (c *Charger) isPlausibleDraw(amps unit.Amps) bool {
 	return amps <= maxPilotAmps || amps <= topology.MaxChargerAmps && !slices.ContainsFunc(c.config.Path, isOverloaded)
 }
 
+// RecordDraw follows each measurement of a native charger.
+func (c *Charger) RecordDraw(now unit.Instant, showsDraw bool) {
+	if c.showsDraw != showsDraw {
+		c.showsDraw = showsDraw
+		c.Review(now)
+	}
+}
+
 // IsOverdrawing reports whether the charger has been measured above its exposure.
 func (c *Charger) IsOverdrawing() bool {
 	return c.isOverdrawing

@@ -186,3 +186,28 @@ func TestExcessiveLimitUnderAnEarlierGrantReleasesNothing(t *testing.T) {
 	f.run(time.Second)
 	require.EqualValues(t, 32, f.getReport("a").ExposureAmps)
 }
+
+func TestDrainDoesNotEndWhileTheChargerMeasuresCurrent(t *testing.T) {
+	for name, test := range map[string]struct {
+		drawDuration          time.Duration
+		expectedDrainCount    int
+		expectedNeighbourAmps int32
+	}{
+		"stuck contactor": {time.Minute, 1, 16},
+		"lagging meter":   {500 * time.Millisecond, 0, 32},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, reconciler.DefaultConfig, 48, "a", "b")
+			f.devices["b"].changeStatus = func(status *chargerpb.Status) { status.MeasuredAmps = new(int32(24)) }
+			f.run(10 * time.Second)
+			f.depot.Chargers = f.depot.Chargers[:1]
+			f.putTopology()
+			f.run(test.drawDuration)
+			f.devices["b"].changeStatus = func(status *chargerpb.Status) { status.MeasuredAmps = new(int32(0)) }
+			f.run(10 * time.Second)
+
+			require.Len(t, f.takeSnapshot().Depots[0].Draining, test.expectedDrainCount)
+			require.Equal(t, test.expectedNeighbourAmps, f.devices["a"].GetLimit().ActiveAmps)
+		})
+	}
+}

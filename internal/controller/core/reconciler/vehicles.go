@@ -127,6 +127,8 @@ func (r *Reconciler) readMeasurement(now unit.Instant, index int, status *charge
 	}
 	c.sampleClock, c.sampleBootID, c.sampledAt, c.measuredAmps = sampleClock, status.BootId, sampledAt, new(max(*amps, 0))
 	m := vehicle.Measurement{Amps: unit.Amps(min(*c.measuredAmps, topology.MaxCircuitAmps+1)), SampledAt: sampledAt, LimitAmps: unit.Amps(status.LimitAmps)}
+	// An OCPP charger may send no further sample once its transaction has ended.
+	r.authority.GetCharger(index).RecordDraw(now, status.Ocpp == nil && m.ShowsDraw())
 	if c.vehicle.IsOverdrawing(now, m) {
 		r.authority.GetCharger(index).RecordExcess(now, sampledAt, m.Amps, &c.excessWindow)
 	} else {

@@ -81,6 +81,11 @@ func exceeds(measuredAmps, limitAmps unit.Amps) bool {
 	return measuredAmps > limitAmps+max(1, limitAmps/10)
 }
 
+// ShowsDraw reports whether the measurement would be an overdraw of a limit of 0 A.
+func (m Measurement) ShowsDraw() bool {
+	return exceeds(m.Amps, 0)
+}
+
 // IsOverdrawing reports whether the reading proves that the vehicle draws more than its
 // exposure, which includes the time to settle.
 func (v *Vehicle) IsOverdrawing(now unit.Instant, m Measurement) bool {
