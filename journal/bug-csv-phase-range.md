@@ -5,4 +5,4 @@
 - **Cause:** Three exact spellings of the range were refused, while the list syntax accepted any mix of spaces and hyphens.
 - **Fix:** Any cell with the digits 1 and 3 and a hyphen between them is refused as ambiguous, and so is "1/3". The labels cell "region=east zone=1" had the same fault: it became one label, so the depot missed its caps. It is refused too.
 - **Tests:** `TestRangeOfPhasesIsRefusedInEverySpelling`, `TestLabelsWithoutASeparatorAreRefused`.
-- **Cost:** A label whose value has a space and then an equals sign needs YAML or JSON.
+- **Cost:** A label whose value has a space or bar and then an equals sign needs YAML or JSON.

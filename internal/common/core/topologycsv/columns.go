@@ -76,8 +76,8 @@ var (
 	phaseList        = regexp.MustCompile(`^L?[1-3]([\pZ,;/+&-]*L?[1-3]){0,2}$`)
 	phaseRange       = regexp.MustCompile(`^L?(1\D*-\D*3|3\D*-\D*1)$`)
 	phaseCountChoice = regexp.MustCompile(`^(1\pZ*/\pZ*3|3\pZ*/\pZ*1)$`)
-	// furtherLabel matches the value in "region=east zone=1".
-	furtherLabel = regexp.MustCompile(`\S[\pZ\s]+\S+[\pZ\s]*=`)
+	// furtherLabel matches the value in "region=east zone=1", "region= zone=1" and "region=east|zone=1".
+	furtherLabel = regexp.MustCompile(`[\pZ\s|]\S+[\pZ\s]*=`)
 )
 
 func convertText(cell string) (document.Node, error) {
@@ -158,7 +158,7 @@ func convertLabels(cell string) (document.Node, error) {
 			return document.Node{}, errors.New("must be KEY=VALUE pairs, separated by semicolons")
 		}
 		if furtherLabel.MatchString(value) {
-			return document.Node{}, errors.New("is ambiguous, because a value has a space and then an equals sign; separate labels by semicolons")
+			return document.Node{}, errors.New("is ambiguous, because a value has a space or bar and then an equals sign; separate labels by semicolons")
 		}
 		labels.Children = append(labels.Children, document.Node{Key: strings.TrimSpace(key), Value: strings.TrimSpace(value)})
 	}

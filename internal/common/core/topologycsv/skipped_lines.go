@@ -9,7 +9,11 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 )
 
-var quotedText = regexp.MustCompile(`"[^"]*"`)
+var (
+	quotedText = regexp.MustCompile(`"[^"]*"`)
+	// depotValue matches a label, a time zone, a voltage or a boolean, but not the words of a title.
+	depotValue = regexp.MustCompile(`(?i)=|^\pL+/\pL|^(UTC|\d{3} ?V?|true|false|yes|no)$`)
+)
 
 // checkTitles refuses a data row above the header, as after sorting a sheet or joining two.
 func (t *table) checkTitles() error {
@@ -41,7 +45,22 @@ func (t *table) checkLineBreaks(rowText string, line int) error {
 	return nil
 }
 
-// isDataRow reports whether a line has a circuit's id and a further field in their columns.
+// checkDittoMarks refuses a cell that two bare quotes have made of the cells between them.
+func (t *table) checkDittoMarks(cells []string, line int) error {
+	delimiter := string(t.reader.Comma)
+	for _, cell := range cells {
+		if !strings.Contains(cell, delimiter) {
+			continue
+		}
+		cell = strings.Trim(strings.ReplaceAll(cell, "\n", delimiter), " ")
+		if strings.HasPrefix(cell, delimiter) && strings.HasSuffix(cell, delimiter) {
+			return &invalid.Error{Line: line, Message: `a quoted cell starts and ends with a separator, as between two ditto marks; replace each bare " with its text`}
+		}
+	}
+	return nil
+}
+
+// isDataRow reports whether a line has the id of a circuit or depot, and a further field, in their columns.
 // Its quotes need not be valid CSV.
 func (t *table) isDataRow(text string, delimiter rune) bool {
 	separator := string(delimiter)
@@ -50,15 +69,18 @@ func (t *table) isDataRow(text string, delimiter rune) bool {
 	}
 	text = quotedText.ReplaceAllStringFunc(text, func(quoted string) string { return strings.ReplaceAll(quoted, separator, " ") })
 	cells := strings.SplitN(text, separator, len(t.header)+1)
-	hasCircuit, hasField := false, false
+	var hasDepot, hasDepotField, hasCircuit, hasField bool
 	for index, cell := range cells[:min(len(cells), len(t.header))] {
 		switch name, value := t.header[index], strings.Trim(cell, "\" \t\n"); {
-		case value == "" || strings.EqualFold(value, name) || name == depotColumn:
+		case value == "" || strings.EqualFold(value, name):
+		case name == depotColumn:
+			hasDepot = topology.ValidateID(name, value) == nil
 		case name == circuitColumn:
 			hasCircuit = topology.ValidateID(name, value) == nil
 		default:
 			hasField = hasField || columns[name].owner != ""
+			hasDepotField = hasDepotField || columns[name].owner == depotColumn && depotValue.MatchString(value)
 		}
 	}
-	return hasCircuit && hasField
+	return hasCircuit && hasField || hasDepot && hasDepotField
 }

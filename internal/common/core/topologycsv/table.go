@@ -128,6 +128,9 @@ func (t *table) readRow() (cells []string, line int, err error) {
 		if err := t.checkLineBreaks(t.text[startOffset:t.reader.InputOffset()], line); err != nil {
 			return nil, 0, err
 		}
+		if err := t.checkDittoMarks(cells, line); err != nil {
+			return nil, 0, err
+		}
 		for index := range cells {
 			cells[index] = strings.TrimSpace(cells[index])
 		}

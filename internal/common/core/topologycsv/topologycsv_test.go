@@ -116,9 +116,37 @@ func TestNoDataRowIsDropped(t *testing.T) {
 		header + "east,main,32,new\nnorth,main,32,\"\nsouth,main,32,\"":            "line 3: a quoted cell",
 		header + "north,main,32,\"\nwest,main,32\nsouth,main,32,2\"":               "line 2: a quoted cell",
 		"depot;notes;circuit;rating_amps\nnorth;\";main;32\nsouth;\";main;63":      "line 2: a quoted cell",
+		"port,Europe/Berlin,,\ndepot,time_zone,circuit,rating_amps\nport,,main,32": "line 1: this row is above the header in line 2",
+		"depot,labels,circuit,notes\nyard,,main,\"\nport,region=east,,2\"":         "line 2: a quoted cell",
 	} {
 		_, err := topologycsv.Parse([]byte(sheet))
 		assert.ErrorContains(t, err, expected, sheet)
+	}
+}
+
+func TestDittoMarksMergeNoCells(t *testing.T) {
+	for _, sheet := range []string{
+		"depot,circuit,description,notes,rating_amps,max_base_load_amps\nyard,main,\",\",100,30",
+		"depot;circuit;description;notes;rating_amps;max_base_load_amps\nyard;main; \" ; \";100;30",
+		"depot\tcircuit\tdescription\tparent\tnotes\trating_amps\tmax_base_load_amps\nyard\tmain\t\"\t\t\"\t100\t30",
+		"depot,circuit,rating_amps,notes\nyard,main,400,\"\nport,,,\"",
+	} {
+		_, err := topologycsv.Parse([]byte(sheet))
+		assert.ErrorContains(t, err, "line 2: a quoted cell starts and ends with a separator", sheet)
+	}
+}
+
+func TestTitlesAndNotesAreNotTakenForRows(t *testing.T) {
+	fleet, err := topologycsv.Parse([]byte("Revision,3,,,January 2026\ndepot,voltage,circuit,rating_amps,notes\n" +
+		"north,,main,32,\"\nchecked\n\"\neast,,main,16,\"red, green,\"\nwest,,main,16,\"\"\"\"\n"))
+	require.NoError(t, err)
+	assert.Len(t, fleet.Depots, 3)
+}
+
+func TestLabelsWithoutSeparatorAreRefused(t *testing.T) {
+	for _, labels := range []string{"region= zone=1", "region=east|zone=1"} {
+		_, err := topologycsv.Parse([]byte("depot,labels,circuit,rating_amps\nnorth," + labels + ",main,32"))
+		assert.ErrorContains(t, err, "separate labels by semicolons", labels)
 	}
 }
 
