@@ -130,7 +130,8 @@ Install them on every node before the next step. No node needs a restart.
 			files, step := provision.Directory(*directory), pki.RotationStep(arguments[0])
 			if step == pki.StepFinish && !isConfirmed {
 				return errors.New("this step locks out each charger that has an old certificate or lacks the new CA. " +
-					"Check that ampgrant_gateway_previous_ca_connections is 0 on every gateway and that no charger is offline, " +
+					`Check that ampgrant_gateway_previous_ca_connections{credential="certificate"} is 0 on every gateway, ` +
+					"that each charger with a password has the new CA file, and that no charger is offline, " +
 					"and add --confirm-chargers-updated")
 			}
 			renewal, err := provision.Rotate(files, step)

@@ -119,6 +119,7 @@ func Run(ctx context.Context, config Config) error {
 	})
 	workers.Go(func() { g.runTicker(relayCtx) })
 	workers.Go(func() { g.runLinks(relayCtx) })
+	workers.Go(func() { g.runTicketRenewal(relayCtx) })
 	// During a push, the reader occupies a processor too.
 	for range getWorkerCount(2) {
 		workers.Go(func() { g.runWriter(relayCtx) })

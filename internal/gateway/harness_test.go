@@ -71,9 +71,13 @@ func startGateway(t *testing.T, authority *pkitest.Authority, maxConnections int
 }
 
 func startGatewayAt(t *testing.T, authority *pkitest.Authority, maxConnections int, address string) *testGateway {
+	return startGatewayAs(t, nodetest.New(t, authority, pki.RoleGateway, "gateway"), maxConnections, address)
+}
+
+func startGatewayAs(t *testing.T, localNode *node.Node, maxConnections int, address string) *testGateway {
 	listener, err := gateway.Listen(t.Context(), address)
 	require.NoError(t, err)
-	g := &testGateway{t: t, node: nodetest.New(t, authority, pki.RoleGateway, "gateway"), address: listener.Addr().String(), directory: make(fakeDirectory)}
+	g := &testGateway{t: t, node: localNode, address: listener.Addr().String(), directory: make(fakeDirectory)}
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)
 	go func() {

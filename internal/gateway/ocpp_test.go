@@ -144,7 +144,8 @@ func TestRefusedDeviceDoesNotReachTheCSMSAgain(t *testing.T) {
 	g := startOCPPGateway(t, "a")
 	socket := g.connectCharger()
 	g.sendFromOwner(1, &chargerpb.Downlink{Close: &chargerpb.Close{Reason: "bound to another device", Refused: true}})
-	for err := error(nil); err == nil; _, _, err = socket.Read(t.Context()) {
+	for err := error(nil); err == nil; {
+		_, _, err = socket.Read(t.Context())
 	}
 	require.Positive(t, g.csmsRequestCount.Load())
 	g.offeredVersions = []string{"ocpp2.0.1", "ocpp1.6"} // This tells its requests from late ones of the first connection.

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"strings"
 	"sync"
 	"time"
 
@@ -95,8 +96,8 @@ func listenForStandby(g *gateway, listener net.Listener, failureDomain string) (
 	}, nil
 }
 
-func (s *standbyServer) newWelcome(peer pki.Peer) (*chargerpb.Welcome, error) {
-	ticket, ticketKey, err := sealStandbyTicket(s.gateway.node.Credentials.GetTicketSecret(), peer, time.Now())
+func (s *standbyServer) newWelcome(secret []byte, peer pki.Peer) (*chargerpb.Welcome, error) {
+	ticket, ticketKey, err := sealStandbyTicket(secret, peer, time.Now())
 	return &chargerpb.Welcome{FailureDomain: s.failureDomain, Ticket: ticket, TicketKey: ticketKey}, err
 }
 
@@ -217,6 +218,10 @@ func (s *standbyServer) handleFrames(frames []standbyFrame, w *writer) {
 }
 
 func (c *standbySession) writeFrame(downlink *chargerpb.Downlink, buffer []byte) error {
+	// A device has given up a session that it replaces. Only a clone would read this Close, and replace the other's session at once.
+	if strings.HasPrefix(downlink.Close.GetReason(), routing.ReasonDuplicate.String()) {
+		return nil
+	}
 	datagram, err := c.keys.Seal(buffer, downlink)
 	if err == nil {
 		err = c.server.sendDatagram(datagram, c.localAddress, c.address)

@@ -4,11 +4,14 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltra-depots/ampgrant/internal/common/node/nodetest"
+	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/pki/pkitest"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
@@ -97,4 +100,72 @@ func TestStandbySessionFollowsTheChargerUntilItsKeyIsRevoked(t *testing.T) {
 	_, request = standby.NewRequest(welcome.Welcome.Ticket, welcome.Welcome.TicketKey)
 	writeDatagram(t, socket, request)
 	second.waitForMetric("ignored_datagrams_total", "", 6)
+}
+
+// requestTicket returns a connection of charger a, and its first Welcome.
+func requestTicket(t *testing.T, authority *pkitest.Authority, address string) (*testCharger, *chargerpb.Welcome) {
+	connection, err := dialCharger(address, authority.NewChargerConfig("a"))
+	require.NoError(t, err)
+	t.Cleanup(func() { connection.Close() })
+	hello := newHello("a")
+	hello.Hello.RequestsStandby = true
+	require.NoError(t, connection.sendFrames(hello))
+	received, err := connection.readFrame()
+	require.NoError(t, err)
+	return connection, received.Welcome
+}
+
+// openStandbySession returns once the session has sent its first Status.
+func openStandbySession(t *testing.T, socket *net.UDPConn, welcome *chargerpb.Welcome) {
+	_, request := standby.NewRequest(welcome.Ticket, welcome.TicketKey)
+	writeDatagram(t, socket, request)
+	session, _, err := standby.OpenAccept(readDatagram(t, socket), welcome.TicketKey)
+	require.NoError(t, err)
+	datagram, err := session.Seal(nil, newStatus(1))
+	require.NoError(t, err)
+	writeDatagram(t, socket, datagram)
+}
+
+func (g *testGateway) connectToController(authority *pkitest.Authority) {
+	controller := startController(g.t, authority, &wire.Claim{DepotId: "north", Epoch: 1, ChargerIds: []string{"a"}}, func(context.Context, *wire.RelayUplink) {})
+	g.directory <- newDirectory(controller.address, 1)
+	g.waitForMetric("streams", "", 1)
+}
+
+func TestReplacedStandbySessionIsNotPromptedToReplaceTheOther(t *testing.T) {
+	t.Parallel()
+	authority := pkitest.New(t)
+	g := startGateway(t, authority, 0)
+	g.connectToController(authority)
+	_, welcome := requestTicket(t, authority, g.address)
+	original, clone := dialDatagrams(t, netip.MustParseAddrPort(g.address)), dialDatagrams(t, netip.MustParseAddrPort(g.address))
+	openStandbySession(t, original, welcome)
+	g.waitForMetric("standby_sessions", "", 1)
+	openStandbySession(t, clone, welcome)
+	g.waitForMetric("closed_connections_total", "duplicate", 1)
+	openStandbySession(t, original, welcome) // A Close would precede the answer to its request.
+}
+
+func TestNewTicketSecretReplacesTheTicketsOfConnectedChargers(t *testing.T) {
+	t.Parallel()
+	authority, directory := pkitest.New(t), filepath.Join(t.TempDir(), "credentials")
+	localNode := nodetest.New(t, authority, pki.RoleGateway, "gateway")
+	require.NoError(t, localNode.Credentials.Save(directory))
+	var err error
+	localNode.Credentials, err = pki.Load(directory)
+	require.NoError(t, err)
+	g := startGatewayAs(t, localNode, 0, "127.0.0.1:0")
+	connection, _ := requestTicket(t, authority, g.address)
+
+	require.NoError(t, authority.PrepareGatewayRenewal())
+	require.NoError(t, authority.ReissueNode(directory, true, pki.LeafOptions{}))
+	for range 2 {
+		_, err = localNode.Credentials.Reload()
+		require.NoError(t, err)
+	}
+	g.connectToController(authority)
+	received, err := connection.readFrame()
+	require.NoError(t, err)
+	require.NotNil(t, received.Welcome)
+	openStandbySession(t, dialDatagrams(t, netip.MustParseAddrPort(g.address)), received.Welcome)
 }

@@ -1,13 +1,27 @@
 package gateway
 
 import (
+	"bytes"
+	"context"
 	"crypto/tls"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/socket"
+	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/routing"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 	"github.com/veltra-depots/ampgrant/pkg/frame"
+)
+
+const (
+	ticketCheckInterval = 250 * time.Millisecond
+	// ticketsPerSecond leaves the processors to grants.
+	ticketsPerSecond = 5000
 )
 
 // tlsConnection is the TLS connection of a native charger, which the reader serves.
@@ -23,6 +37,8 @@ type tlsConnection struct {
 	// The connection's mutex guards the fields below.
 	tls    *tls.Conn
 	socket socket.Polled
+	// ticketSecret sealed the ticket of the latest Welcome. It is nil before the first.
+	ticketSecret []byte
 }
 
 func (c *tlsConnection) writeFrame(downlink *chargerpb.Downlink, buffer []byte) error {
@@ -67,13 +83,41 @@ func (g *gateway) watchConnection(c *tlsConnection) error {
 
 // sendWelcome bypasses the router's queue, where the next Grant would replace the frame.
 func (g *gateway) sendWelcome(c *tlsConnection) {
-	welcome, err := g.standby.newWelcome(c.peer)
+	c.mutex.Lock()
+	c.ticketSecret = g.node.Credentials.GetTicketSecret()
+	welcome, err := g.standby.newWelcome(c.ticketSecret, c.peer)
 	if err == nil {
-		c.mutex.Lock()
 		err = c.writeFrame(&chargerpb.Downlink{Welcome: welcome}, nil)
-		c.mutex.Unlock()
 	}
+	c.mutex.Unlock()
 	if err != nil {
 		g.closeConnection(&c.connection, routing.ReasonDisconnected)
 	}
+}
+
+// runTicketRenewal replaces the chargers' tickets whenever the ticket secret has changed, until ctx ends.
+// They would otherwise open no standby session until their next refresh.
+func (g *gateway) runTicketRenewal(ctx context.Context) {
+	var secret []byte
+	limiter := rate.NewLimiter(ticketsPerSecond, writeBatchSize)
+	for wait.Sleep(ctx, ticketCheckInterval) == nil {
+		previous := secret
+		if secret = g.node.Credentials.GetTicketSecret(); bytes.Equal(secret, previous) {
+			continue
+		}
+		g.mutex.Lock()
+		connections := slices.Collect(maps.Values(g.connectionsByID))
+		g.mutex.Unlock()
+		for _, c := range connections {
+			if native, isTLS := c.transport.(*tlsConnection); isTLS && native.hasOutdatedTicket(secret) && limiter.Wait(ctx) == nil {
+				g.sendWelcome(native)
+			}
+		}
+	}
+}
+
+func (c *tlsConnection) hasOutdatedTicket(secret []byte) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.ticketSecret != nil && !bytes.Equal(c.ticketSecret, secret)
 }

@@ -110,14 +110,16 @@ func (n *Node) pollFiles(ctx context.Context, name string, source FileSource, re
 			logger.Error("peers refuse this node's certificate", "error", err)
 		}
 		if credentials, ok := source.(*pki.Credentials); ok && rotationProblem.isDue(!isChanged, now) {
-			n.logPreviousCAChargers(credentials.ListPreviousCAChargers())
+			withCertificate, withPassword := credentials.ListPreviousCAChargers()
+			n.logChargers("chargers still use the previous CA", withCertificate)
+			n.logChargers("chargers with passwords may trust only the previous CA", withPassword)
 		}
 	}
 }
 
-func (n *Node) logPreviousCAChargers(chargerIDs []string) {
+func (n *Node) logChargers(message string, chargerIDs []string) {
 	if len(chargerIDs) > 0 {
-		n.Logger.Info("chargers still use the previous CA", "count", len(chargerIDs), "first_ids", chargerIDs[:min(len(chargerIDs), maxLoggedChargerCount)])
+		n.Logger.Info(message, "count", len(chargerIDs), "first_ids", chargerIDs[:min(len(chargerIDs), maxLoggedChargerCount)])
 	}
 }
 
@@ -164,9 +166,14 @@ func (n *Node) watchCredentials() {
 		return 1
 	})
 	if n.Credentials.Role == pki.RoleGateway {
-		addGauge("ampgrant_gateway_previous_ca_connections",
-			"Connections of chargers whose certificates the last step of a CA rotation would invalidate.", nil,
-			func() float64 { return float64(len(n.Credentials.ListPreviousCAChargers())) })
+		for index, credential := range []string{"certificate", "password"} {
+			addGauge("ampgrant_gateway_previous_ca_connections",
+				"Connections of chargers that the last step of a CA rotation may lock out. Those with a password count until that step.",
+				prometheus.Labels{"credential": credential}, func() float64 {
+					withCertificate, withPassword := n.Credentials.ListPreviousCAChargers()
+					return float64([]int{len(withCertificate), len(withPassword)}[index])
+				})
+		}
 		addGauge("ampgrant_gateway_charger_expiry_timestamp_seconds",
 			"Unix time at which the first certificate of a connected charger expires.", nil, func() float64 {
 				if expiryTime, exists := n.Credentials.GetChargerExpiryTime(); exists {

@@ -22,6 +22,8 @@ type Credentials struct {
 	current     atomic.Pointer[parsedCredentials]
 	revokedKeys atomic.Pointer[map[KeyID]bool]
 	reloader    reloader
+	// showsOtherCertificate is set if OCPP chargers get a certificate that no rotation changes.
+	showsOtherCertificate atomic.Bool
 
 	// mutex guards watches.
 	mutex   sync.Mutex
@@ -222,6 +224,7 @@ func (c *Credentials) OCPPServerConfig(certificate *KeyPairFiles) (*tls.Config, 
 		return nil, fmt.Errorf(`the credentials of %q have no P-256 certificate; `+
 			`run "ampgrant init renew %[1]s --output-dir DIR", where DIR holds the directory "authority", and install them`, c.Name)
 	}
+	c.showsOtherCertificate.Store(certificate != nil)
 	verifyCharger := c.newPeerVerifier(RoleCharger)
 	config := &tls.Config{
 		MinVersion: tls.VersionTLS12,

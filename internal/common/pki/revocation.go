@@ -96,18 +96,23 @@ func (c *Credentials) FindConnectedPeer(keyID KeyID) (peer Peer, exists bool) {
 	return Peer{}, false
 }
 
-// ListPreviousCAChargers returns the sorted ids of the connected chargers whose
-// certificates the last step of a rotation would invalidate.
-func (c *Credentials) ListPreviousCAChargers() []string {
+// ListPreviousCAChargers returns the sorted ids of the connected chargers that the last step of a rotation may
+// lock out. Those withPassword have no certificate, so nothing shows whether they have been updated.
+func (c *Credentials) ListPreviousCAChargers() (withCertificate, withPassword []string) {
 	current := c.current.Load()
-	var chargerIDs []string
+	changesCertificate := !c.showsOtherCertificate.Load() && slices.Contains(slices.Collect(maps.Values(current.isPreviousCA)), true)
 	for _, watch := range c.listWatches() {
-		if current.isPreviousCA[watch.peer.CAKeyID] && !watch.peer.IsStandby {
-			chargerIDs = append(chargerIDs, watch.peer.Name)
+		switch peer := watch.peer; {
+		case peer.IsStandby:
+		case current.isPreviousCA[peer.CAKeyID]:
+			withCertificate = append(withCertificate, peer.Name)
+		case changesCertificate && peer.Role == RoleCharger && peer.CAKeyID == KeyID{}:
+			withPassword = append(withPassword, peer.Name)
 		}
 	}
-	slices.Sort(chargerIDs)
-	return chargerIDs
+	slices.Sort(withCertificate)
+	slices.Sort(withPassword)
+	return withCertificate, withPassword
 }
 
 // GetChargerExpiryTime returns when the first certificate of a connected charger expires.

@@ -158,3 +158,19 @@ func TestReloadKeepsTheCredentialsUntilTheFilesAreValid(t *testing.T) {
 	_, err = connect(t, client, server)
 	assert.NoError(t, err)
 }
+
+func TestChargerWithAPasswordCountsAsNotUpdatedUntilTheRotationEnds(t *testing.T) {
+	authority := newTestAuthority(t)
+	for _, step := range []RotationStep{StepTrust, StepIssue, StepFinish} {
+		require.NoError(t, authority.Rotate(step))
+		for _, certificate := range []*KeyPairFiles{nil, {}} {
+			gateway := issueNode(t, authority, RoleGateway)
+			_, err := gateway.OCPPServerConfig(certificate)
+			require.NoError(t, err)
+			gateway.AfterDistrust(Peer{Role: RoleCharger, Name: "c1", DeviceID: make([]byte, len(KeyID{}))}, func(error) {})
+			withCertificate, withPassword := gateway.ListPreviousCAChargers()
+			assert.Empty(t, withCertificate)
+			assert.Equal(t, step == StepIssue && certificate == nil, len(withPassword) == 1, step)
+		}
+	}
+}
