@@ -177,11 +177,11 @@ then; [docs/](../docs) describes it as it is.
 - [A charger's own claim excused its overdraw](bug-reported-limit-hides-overdraw.md)
 - [After a restore, one offline charger delayed every cut by a lease](bug-restore-delays-cuts.md)
 - [After a restore, a draining charger counted by its old config only](bug-restore-during-drain-overdraws.md)
-- [A restore loses evidence that no admin wrote (open)](bug-restore-loses-evidence.md)
+- [A restore loses evidence that no admin wrote](bug-restore-loses-evidence.md)
 - [Repeating a longer lease after a restore freed a live lease's current](bug-restore-ocpp-lease-overdraws.md)
 - [Repeating a device's replacement after a restore overdrew the rating](bug-restore-replaced-device-overdraws.md)
 - [A restore reused audit numbers](bug-restore-reuses-audit-numbers.md)
-- [A restore undoes a later revocation (open)](bug-restore-undoes-revocation.md)
+- [A restore undoes a later revocation](bug-restore-undoes-revocation.md)
 - [A controller at another's address leaves depots without routes](bug-reused-controller-address.md)
 - [A revoked admin token removes a store member and downloads a backup](bug-revoked-admin-changes-members.md)
 - [A revoked token writes with the rights of the new token that has its id](bug-revoked-token-after-rotation.md)

@@ -1,9 +1,17 @@
-# A restore undoes a later revocation (open)
+# A restore undoes a later revocation
 
 **Found by** the review of the [restore's confirmation](restore-confirmation.md), run by a model. It has no script.
 
-**Symptom.** A token or key that was revoked after a backup works again once that backup is restored.
+**Symptom.** A token or key that was revoked after a backup worked again once that backup was restored.
 
-**Why the state cannot fix it.** The backup is the same with and without the revocation. So the store can only distrust all its tokens or none. Until the
-confirmation it restricts all of them to reads and safety cuts. Refusing those too, or revoking all tokens, would block every safety automation and meter just after a disaster.
-The confirmation is the admin's attestation that revocations were repeated. A real fix needs a record of revocations outside the store.
+**Cause.** The backup is the same with and without the revocation. So the store could only distrust all its tokens or none, and to revoke all would block every safety automation and meter just after a disaster.
+
+**Fix.** The state keeps the fingerprints of the latest 5,000 revoked tokens. Members send them with the revoked keys to controllers and api nodes, which report their last
+list from before a restore to its leader. The store takes each list that is newer than all it knows, until the confirmation. Gateways face the chargers' network, and their reports are ignored.
+
+**Tests.** `TestReportRepeatsTheRevocationsThatTheBackupLacks`, `TestRunningNodesGiveARestoredStoreWhatItsBackupLacks`.
+
+**Cost.** Up to 40 kB in each snapshot and member status.
+
+**What remains.** The token works, with the restrictions of an unconfirmed restore, until the first report arrives. If no such node has kept running, the admin must repeat the revocation.
+`TestRestoreWithoutAReportKeepsARevocation` is expected to fail.

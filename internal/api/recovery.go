@@ -32,7 +32,8 @@ func addRecovery(status *client.ClusterStatus, recovery *wire.Recovery) {
 		return
 	}
 	status.Recovery = &client.Recovery{
-		TokenID: recovery.TokenId, RecoveredRevision: recovery.RecoveredRevision, RecoveredTime: time.UnixMicro(recovery.RecoveredUnixMicros).UTC(),
+		UnreportedDepots: recovery.UnreportedDepotIds,
+		TokenID:          recovery.TokenId, RecoveredRevision: recovery.RecoveredRevision, RecoveredTime: time.UnixMicro(recovery.RecoveredUnixMicros).UTC(),
 	}
 	status.Problems = append(status.Problems, fmt.Sprintf(
 		"The store was restored to its state of %s. No limit rises until 'ampgrant cluster confirm' is run with token %s.",

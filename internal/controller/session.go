@@ -61,6 +61,7 @@ type session struct {
 	isDraining                bool
 	isHandingOver             bool
 	isIsolated                bool
+	lostEpochs                lostEpochQueue
 	// streamNumber is that of the first confirmation on the current stream, or 0.
 	streamNumber uint64
 }
@@ -173,6 +174,9 @@ func (s *session) takeRequestLocked() *wire.SessionRequest {
 		request.Writes = append(request.Writes, write)
 	}
 	clear(s.writes)
+	if s.isHeartbeatDue {
+		request.LostEpochs = s.lostEpochs.takeReports()
+	}
 	if confirms {
 		s.lastConfirmationNumber++
 		s.isHeartbeatDue, s.needsConfirmation, request.ConfirmationNumber = false, false, s.lastConfirmationNumber

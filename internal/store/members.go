@@ -61,6 +61,11 @@ func (s *server) buildMemberStatus(term *leaderTerm, role pki.Role) *wire.Member
 	if generation := memberStatus.Generation; generation != nil {
 		s.machine.mutex.RLock()
 		generation.Revision, memberStatus.RevokedKeyIds = s.machine.state.GetRevision(), s.machine.state.ListRevokedKeys()
+		if role != pki.RoleGateway {
+			revocations := s.machine.state.GetRevocations()
+			memberStatus.RevocationRevision, memberStatus.RevokedTokenFingerprints = revocations.Revision, revocations.TokenFingerprints
+			memberStatus.UnconfirmedGenerationRevision = s.machine.state.GetUnconfirmedGenerationRevision()
+		}
 		// An abandoned restore must not displace the cluster that went on instead.
 		if s.machine.state.IsUnconfirmed() {
 			memberStatus.Generation = nil

@@ -14,6 +14,9 @@ type Recovery struct {
 	// Writes after RecoveredRevision and RecoveredTime are lost.
 	RecoveredRevision uint64    `json:"recovered_revision"`
 	RecoveredTime     time.Time `json:"recovered_time"`
+	// UnreportedDepots lists the depots whose controller has not outlived the restore. What
+	// their chargers and meters have shown since RecoveredTime is lost.
+	UnreportedDepots []string `json:"unreported_depots,omitempty"`
 }
 
 // ConfirmRecovery attests that the topology, the safety rules and the tokens are

@@ -156,7 +156,6 @@ func TestRestoreRaisesNothingAndTrustsNoTokenUntilItIsConfirmed(t *testing.T) {
 	c.runCLI("cluster backup", backupFile)
 	derated := writeTopology(t, newDepot("north", 32, "a", "b"))
 	c.runCLI("topology apply -f", derated)
-	c.runCLI("token revoke leaked")
 	c.waitForLimits(limits{"a": 16, "b": 16})
 
 	tokenFile := c.recoverStores("cluster restore", backupFile, c.GetNodes(localcluster.RoleStore))

@@ -9,7 +9,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
+	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/pkg/client"
+)
+
+const (
+	// lostEpochTimeout is how long the review waits for the controllers to reach a restored store and report their depots.
+	lostEpochTimeout      = 5 * time.Second
+	lostEpochPollInterval = 100 * time.Millisecond
 )
 
 // confirmation is the state that an admin attests to be current.
@@ -64,8 +71,12 @@ listed tokens regain their rights. Only the token that the restore printed can d
 }
 
 func (s *session) fetchConfirmation(ctx context.Context) (*confirmation, error) {
-	// These reads are linearizable, so the api node has reached the restored store afterwards.
+	// This read is linearizable, so the api node has reached the restored store afterwards.
 	fleet, _, err := s.api.GetTopology(ctx)
+	if err != nil {
+		return nil, err
+	}
+	recovery, err := s.waitForReports(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -77,14 +88,7 @@ func (s *session) fetchConfirmation(ctx context.Context) (*confirmation, error) 
 	if err != nil {
 		return nil, err
 	}
-	status, err := s.api.GetCluster(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if status.Recovery == nil {
-		return nil, newExitError(ExitRefused, "no restore or override awaits a confirmation")
-	}
-	result := &confirmation{Recovery: status.Recovery, SafetyRules: safetyRules, Tokens: tokens.Tokens}
+	result := &confirmation{Recovery: recovery, SafetyRules: safetyRules, Tokens: tokens.Tokens}
 	for _, depot := range fleet.Depots {
 		summary := confirmedDepot{ID: depot.ID, CircuitCount: len(depot.Circuits), ChargerCount: len(depot.Chargers)}
 		for _, circuit := range depot.Circuits {
@@ -97,12 +101,34 @@ func (s *session) fetchConfirmation(ctx context.Context) (*confirmation, error) 
 	return result, nil
 }
 
+// waitForReports returns the recovery once no depot is unreported, or after lostEpochTimeout.
+func (s *session) waitForReports(ctx context.Context) (*client.Recovery, error) {
+	for deadline := time.Now().Add(lostEpochTimeout); ; {
+		status, err := s.api.GetCluster(ctx)
+		switch {
+		case err != nil:
+			return nil, err
+		case status.Recovery == nil:
+			return nil, newExitError(ExitRefused, "no restore or override awaits a confirmation")
+		case len(status.Recovery.UnreportedDepots) == 0 || time.Now().After(deadline):
+			return status.Recovery, nil
+		}
+		if err := wait.Sleep(ctx, lostEpochPollInterval); err != nil {
+			return nil, err
+		}
+	}
+}
+
 func (c *confirmation) render(r *report) {
 	r.addLine("The store was restored to revision %d of %s. Later writes are lost unless you have repeated them.",
 		c.Recovery.RecoveredRevision, c.Recovery.RecoveredTime.Format(time.RFC3339))
 	r.startTable("DEPOT", "ROOT RATING", "CIRCUITS", "CHARGERS")
 	for _, depot := range c.Depots {
 		r.addRow(depot.ID, formatAmps(depot.RootRatingAmps), depot.CircuitCount, depot.ChargerCount)
+	}
+	if ids := c.Recovery.UnreportedDepots; len(ids) > 0 {
+		r.addLine("No controller has reported on %s from before the restore. Check there that every meter reports and every charger is connected, "+
+			"that no removed charger still has power, and that none has lost its trust since the backup.", strings.Join(ids, ", "))
 	}
 	if len(c.SafetyRules) == 0 {
 		r.addLine("There are no safety rules.")

@@ -108,8 +108,11 @@ type Entry struct {
 	// Each member computes the checksum of its state after this entry.
 	RequestsChecksum bool      `protobuf:"varint,23,opt,name=requests_checksum,json=requestsChecksum,proto3" json:"requests_checksum,omitempty"`
 	Fragment         *Fragment `protobuf:"bytes,24,opt,name=fragment,proto3" json:"fragment,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Both are ignored unless a restore awaits its confirmation.
+	LostEpochs      []*LostEpoch `protobuf:"bytes,70,rep,name=lost_epochs,json=lostEpochs,proto3" json:"lost_epochs,omitempty"`
+	LostRevocations *Revocations `protobuf:"bytes,71,opt,name=lost_revocations,json=lostRevocations,proto3" json:"lost_revocations,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -215,6 +218,20 @@ func (x *Entry) GetRequestsChecksum() bool {
 func (x *Entry) GetFragment() *Fragment {
 	if x != nil {
 		return x.Fragment
+	}
+	return nil
+}
+
+func (x *Entry) GetLostEpochs() []*LostEpoch {
+	if x != nil {
+		return x.LostEpochs
+	}
+	return nil
+}
+
+func (x *Entry) GetLostRevocations() *Revocations {
+	if x != nil {
+		return x.LostRevocations
 	}
 	return nil
 }
@@ -639,7 +656,7 @@ var File_ampgrant_wire_v1_entry_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/entry.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\"\xee\x04\n" +
+	"\x1campgrant/wire/v1/entry.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\"\xf6\x05\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vunix_micros\x18\x02 \x01(\x03R\n" +
@@ -653,7 +670,10 @@ const file_ampgrant_wire_v1_entry_proto_rawDesc = "" +
 	"\n" +
 	"depot_work\x18\x16 \x01(\v2\x1b.ampgrant.wire.v1.DepotWorkR\tdepotWork\x12+\n" +
 	"\x11requests_checksum\x18\x17 \x01(\bR\x10requestsChecksum\x126\n" +
-	"\bfragment\x18\x18 \x01(\v2\x1a.ampgrant.wire.v1.FragmentR\bfragment\"W\n" +
+	"\bfragment\x18\x18 \x01(\v2\x1a.ampgrant.wire.v1.FragmentR\bfragment\x12<\n" +
+	"\vlost_epochs\x18F \x03(\v2\x1b.ampgrant.wire.v1.LostEpochR\n" +
+	"lostEpochs\x12H\n" +
+	"\x10lost_revocations\x18G \x01(\v2\x1d.ampgrant.wire.v1.RevocationsR\x0flostRevocations\"W\n" +
 	"\n" +
 	"ZoneOffset\x12\x1b\n" +
 	"\ttime_zone\x18\x01 \x01(\tR\btimeZone\x12,\n" +
@@ -722,8 +742,10 @@ var file_ampgrant_wire_v1_entry_proto_goTypes = []any{
 	(*Fragment)(nil),              // 7: ampgrant.wire.v1.Fragment
 	nil,                           // 8: ampgrant.wire.v1.DepotWork.ChangeCountsEntry
 	(*DepotWrite)(nil),            // 9: ampgrant.wire.v1.DepotWrite
-	(*Write)(nil),                 // 10: ampgrant.wire.v1.Write
-	(*Refusal)(nil),               // 11: ampgrant.wire.v1.Refusal
+	(*LostEpoch)(nil),             // 10: ampgrant.wire.v1.LostEpoch
+	(*Revocations)(nil),           // 11: ampgrant.wire.v1.Revocations
+	(*Write)(nil),                 // 12: ampgrant.wire.v1.Write
+	(*Refusal)(nil),               // 13: ampgrant.wire.v1.Refusal
 }
 var file_ampgrant_wire_v1_entry_proto_depIdxs = []int32{
 	2,  // 0: ampgrant.wire.v1.Entry.zone_offsets:type_name -> ampgrant.wire.v1.ZoneOffset
@@ -733,15 +755,17 @@ var file_ampgrant_wire_v1_entry_proto_depIdxs = []int32{
 	5,  // 4: ampgrant.wire.v1.Entry.put_nodes:type_name -> ampgrant.wire.v1.ExpectedNode
 	6,  // 5: ampgrant.wire.v1.Entry.depot_work:type_name -> ampgrant.wire.v1.DepotWork
 	7,  // 6: ampgrant.wire.v1.Entry.fragment:type_name -> ampgrant.wire.v1.Fragment
-	10, // 7: ampgrant.wire.v1.ClientWrite.write:type_name -> ampgrant.wire.v1.Write
-	11, // 8: ampgrant.wire.v1.ClientWrite.refusal:type_name -> ampgrant.wire.v1.Refusal
-	0,  // 9: ampgrant.wire.v1.ControllerCommand.action:type_name -> ampgrant.wire.v1.ControllerCommand.Action
-	8,  // 10: ampgrant.wire.v1.DepotWork.change_counts:type_name -> ampgrant.wire.v1.DepotWork.ChangeCountsEntry
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	10, // 7: ampgrant.wire.v1.Entry.lost_epochs:type_name -> ampgrant.wire.v1.LostEpoch
+	11, // 8: ampgrant.wire.v1.Entry.lost_revocations:type_name -> ampgrant.wire.v1.Revocations
+	12, // 9: ampgrant.wire.v1.ClientWrite.write:type_name -> ampgrant.wire.v1.Write
+	13, // 10: ampgrant.wire.v1.ClientWrite.refusal:type_name -> ampgrant.wire.v1.Refusal
+	0,  // 11: ampgrant.wire.v1.ControllerCommand.action:type_name -> ampgrant.wire.v1.ControllerCommand.Action
+	8,  // 12: ampgrant.wire.v1.DepotWork.change_counts:type_name -> ampgrant.wire.v1.DepotWork.ChangeCountsEntry
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_entry_proto_init() }

@@ -30,6 +30,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.DepotWork = m.DepotWork.CloneVT()
 	r.RequestsChecksum = m.RequestsChecksum
 	r.Fragment = m.Fragment.CloneVT()
+	r.LostRevocations = m.LostRevocations.CloneVT()
 	if rhs := m.ZoneOffsets; rhs != nil {
 		tmpContainer := make([]*ZoneOffset, len(rhs))
 		for k, v := range rhs {
@@ -69,6 +70,13 @@ func (m *Entry) CloneVT() *Entry {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.ForgottenNodeNames = tmpContainer
+	}
+	if rhs := m.LostEpochs; rhs != nil {
+		tmpContainer := make([]*LostEpoch, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.LostEpochs = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -329,6 +337,26 @@ func (this *Entry) EqualVT(that *Entry) bool {
 	if !this.Fragment.EqualVT(that.Fragment) {
 		return false
 	}
+	if len(this.LostEpochs) != len(that.LostEpochs) {
+		return false
+	}
+	for i, vx := range this.LostEpochs {
+		vy := that.LostEpochs[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &LostEpoch{}
+			}
+			if q == nil {
+				q = &LostEpoch{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if !this.LostRevocations.EqualVT(that.LostRevocations) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -542,6 +570,32 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LostRevocations != nil {
+		size, err := m.LostRevocations.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xba
+	}
+	if len(m.LostEpochs) > 0 {
+		for iNdEx := len(m.LostEpochs) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.LostEpochs[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0xb2
+		}
 	}
 	if m.Fragment != nil {
 		size, err := m.Fragment.MarshalToSizedBufferVT(dAtA[:i])
@@ -1080,6 +1134,16 @@ func (m *Entry) SizeVT() (n int) {
 		l = m.Fragment.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.LostEpochs) > 0 {
+		for _, e := range m.LostEpochs {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.LostRevocations != nil {
+		l = m.LostRevocations.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1585,6 +1649,76 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				m.Fragment = &Fragment{}
 			}
 			if err := m.Fragment.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostEpochs", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LostEpochs = append(m.LostEpochs, &LostEpoch{})
+			if err := m.LostEpochs[len(m.LostEpochs)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 71:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostRevocations", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.LostRevocations == nil {
+				m.LostRevocations = &Revocations{}
+			}
+			if err := m.LostRevocations.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -78,8 +78,12 @@ type Snapshot struct {
 	// The signed sum of the clock's recent jumps, and the clock after the latest one.
 	ClockJumpSumMicros  int64 `protobuf:"varint,80,opt,name=clock_jump_sum_micros,json=clockJumpSumMicros,proto3" json:"clock_jump_sum_micros,omitempty"`
 	ClockJumpUnixMicros int64 `protobuf:"varint,81,opt,name=clock_jump_unix_micros,json=clockJumpUnixMicros,proto3" json:"clock_jump_unix_micros,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Set only beside recovery.
+	LostEpochs *StoredLostEpochs `protobuf:"bytes,33,opt,name=lost_epochs,json=lostEpochs,proto3" json:"lost_epochs,omitempty"`
+	// As in Revocations.
+	RevokedTokenFingerprints []uint64 `protobuf:"fixed64,34,rep,packed,name=revoked_token_fingerprints,json=revokedTokenFingerprints,proto3" json:"revoked_token_fingerprints,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -348,6 +352,20 @@ func (x *Snapshot) GetClockJumpUnixMicros() int64 {
 		return x.ClockJumpUnixMicros
 	}
 	return 0
+}
+
+func (x *Snapshot) GetLostEpochs() *StoredLostEpochs {
+	if x != nil {
+		return x.LostEpochs
+	}
+	return nil
+}
+
+func (x *Snapshot) GetRevokedTokenFingerprints() []uint64 {
+	if x != nil {
+		return x.RevokedTokenFingerprints
+	}
+	return nil
 }
 
 type StoredDepot struct {
@@ -732,11 +750,126 @@ func (x *ClientResult) GetResult() *WriteResult {
 	return nil
 }
 
+type StoredLostEpochs struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In depot id order.
+	Cursors []*LostEpochCursor `protobuf:"bytes,1,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	// The parts of reports that are not merged yet, oldest first.
+	Pending       []*LostEpoch `protobuf:"bytes,2,rep,name=pending,proto3" json:"pending,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredLostEpochs) Reset() {
+	*x = StoredLostEpochs{}
+	mi := &file_ampgrant_wire_v1_snapshot_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredLostEpochs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredLostEpochs) ProtoMessage() {}
+
+func (x *StoredLostEpochs) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_snapshot_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredLostEpochs.ProtoReflect.Descriptor instead.
+func (*StoredLostEpochs) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_snapshot_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *StoredLostEpochs) GetCursors() []*LostEpochCursor {
+	if x != nil {
+		return x.Cursors
+	}
+	return nil
+}
+
+func (x *StoredLostEpochs) GetPending() []*LostEpoch {
+	if x != nil {
+		return x.Pending
+	}
+	return nil
+}
+
+type LostEpochCursor struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	DepotId string                 `protobuf:"bytes,1,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`
+	// A report on an earlier epoch is older than the backup, or has been received.
+	MinEpoch      uint64 `protobuf:"varint,2,opt,name=min_epoch,json=minEpoch,proto3" json:"min_epoch,omitempty"`
+	IsReported    bool   `protobuf:"varint,3,opt,name=is_reported,json=isReported,proto3" json:"is_reported,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostEpochCursor) Reset() {
+	*x = LostEpochCursor{}
+	mi := &file_ampgrant_wire_v1_snapshot_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostEpochCursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostEpochCursor) ProtoMessage() {}
+
+func (x *LostEpochCursor) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_snapshot_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostEpochCursor.ProtoReflect.Descriptor instead.
+func (*LostEpochCursor) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_snapshot_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *LostEpochCursor) GetDepotId() string {
+	if x != nil {
+		return x.DepotId
+	}
+	return ""
+}
+
+func (x *LostEpochCursor) GetMinEpoch() uint64 {
+	if x != nil {
+		return x.MinEpoch
+	}
+	return 0
+}
+
+func (x *LostEpochCursor) GetIsReported() bool {
+	if x != nil {
+		return x.IsReported
+	}
+	return false
+}
+
 var File_ampgrant_wire_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\xae\x0f\n" +
+	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\xb1\x10\n" +
 	"\bSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12+\n" +
@@ -777,7 +910,10 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"capRecords\x126\n" +
 	"\x06totals\x182 \x01(\v2\x1e.ampgrant.wire.v1.StoredTotalsR\x06totals\x121\n" +
 	"\x15clock_jump_sum_micros\x18P \x01(\x03R\x12clockJumpSumMicros\x123\n" +
-	"\x16clock_jump_unix_micros\x18Q \x01(\x03R\x13clockJumpUnixMicros\"\xae\x06\n" +
+	"\x16clock_jump_unix_micros\x18Q \x01(\x03R\x13clockJumpUnixMicros\x12C\n" +
+	"\vlost_epochs\x18! \x01(\v2\".ampgrant.wire.v1.StoredLostEpochsR\n" +
+	"lostEpochs\x12<\n" +
+	"\x1arevoked_token_fingerprints\x18\" \x03(\x06R\x18revokedTokenFingerprints\"\xae\x06\n" +
 	"\vStoredDepot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\x06config\x18\x02 \x01(\v2\x17.ampgrant.wire.v1.DepotR\x06config\x12>\n" +
@@ -810,7 +946,15 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\aresults\x18\x03 \x03(\v2\x1e.ampgrant.wire.v1.ClientResultR\aresults\"a\n" +
 	"\fClientResult\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x125\n" +
-	"\x06result\x18\x02 \x01(\v2\x1d.ampgrant.wire.v1.WriteResultR\x06resultB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
+	"\x06result\x18\x02 \x01(\v2\x1d.ampgrant.wire.v1.WriteResultR\x06result\"\x86\x01\n" +
+	"\x10StoredLostEpochs\x12;\n" +
+	"\acursors\x18\x01 \x03(\v2!.ampgrant.wire.v1.LostEpochCursorR\acursors\x125\n" +
+	"\apending\x18\x02 \x03(\v2\x1b.ampgrant.wire.v1.LostEpochR\apending\"j\n" +
+	"\x0fLostEpochCursor\x12\x19\n" +
+	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x1b\n" +
+	"\tmin_epoch\x18\x02 \x01(\x04R\bminEpoch\x12\x1f\n" +
+	"\vis_reported\x18\x03 \x01(\bR\n" +
+	"isReportedB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
 
 var (
 	file_ampgrant_wire_v1_snapshot_proto_rawDescOnce sync.Once
@@ -824,70 +968,76 @@ func file_ampgrant_wire_v1_snapshot_proto_rawDescGZIP() []byte {
 	return file_ampgrant_wire_v1_snapshot_proto_rawDescData
 }
 
-var file_ampgrant_wire_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_ampgrant_wire_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_ampgrant_wire_v1_snapshot_proto_goTypes = []any{
 	(*Snapshot)(nil),         // 0: ampgrant.wire.v1.Snapshot
 	(*StoredDepot)(nil),      // 1: ampgrant.wire.v1.StoredDepot
 	(*DisplacedKeys)(nil),    // 2: ampgrant.wire.v1.DisplacedKeys
 	(*StoredClient)(nil),     // 3: ampgrant.wire.v1.StoredClient
 	(*ClientResult)(nil),     // 4: ampgrant.wire.v1.ClientResult
-	(*ZoneOffset)(nil),       // 5: ampgrant.wire.v1.ZoneOffset
-	(*Rule)(nil),             // 6: ampgrant.wire.v1.Rule
-	(*Token)(nil),            // 7: ampgrant.wire.v1.Token
-	(*ControllerEntry)(nil),  // 8: ampgrant.wire.v1.ControllerEntry
-	(*AuditEntry)(nil),       // 9: ampgrant.wire.v1.AuditEntry
-	(*AuditGap)(nil),         // 10: ampgrant.wire.v1.AuditGap
-	(*ExpectedNode)(nil),     // 11: ampgrant.wire.v1.ExpectedNode
-	(*DepotWork)(nil),        // 12: ampgrant.wire.v1.DepotWork
-	(*Fragment)(nil),         // 13: ampgrant.wire.v1.Fragment
-	(*Recovery)(nil),         // 14: ampgrant.wire.v1.Recovery
-	(*DeviceBinding)(nil),    // 15: ampgrant.wire.v1.DeviceBinding
-	(*Depot)(nil),            // 16: ampgrant.wire.v1.Depot
-	(*StoredCapHistory)(nil), // 17: ampgrant.wire.v1.StoredCapHistory
-	(*OpenCapPeriod)(nil),    // 18: ampgrant.wire.v1.OpenCapPeriod
-	(*CapRecord)(nil),        // 19: ampgrant.wire.v1.CapRecord
-	(*StoredTotals)(nil),     // 20: ampgrant.wire.v1.StoredTotals
-	(*DrainingCharger)(nil),  // 21: ampgrant.wire.v1.DrainingCharger
-	(*ChargerRecord)(nil),    // 22: ampgrant.wire.v1.ChargerRecord
-	(*Reading)(nil),          // 23: ampgrant.wire.v1.Reading
-	(*DepotDemand)(nil),      // 24: ampgrant.wire.v1.DepotDemand
-	(*WriteResult)(nil),      // 25: ampgrant.wire.v1.WriteResult
+	(*StoredLostEpochs)(nil), // 5: ampgrant.wire.v1.StoredLostEpochs
+	(*LostEpochCursor)(nil),  // 6: ampgrant.wire.v1.LostEpochCursor
+	(*ZoneOffset)(nil),       // 7: ampgrant.wire.v1.ZoneOffset
+	(*Rule)(nil),             // 8: ampgrant.wire.v1.Rule
+	(*Token)(nil),            // 9: ampgrant.wire.v1.Token
+	(*ControllerEntry)(nil),  // 10: ampgrant.wire.v1.ControllerEntry
+	(*AuditEntry)(nil),       // 11: ampgrant.wire.v1.AuditEntry
+	(*AuditGap)(nil),         // 12: ampgrant.wire.v1.AuditGap
+	(*ExpectedNode)(nil),     // 13: ampgrant.wire.v1.ExpectedNode
+	(*DepotWork)(nil),        // 14: ampgrant.wire.v1.DepotWork
+	(*Fragment)(nil),         // 15: ampgrant.wire.v1.Fragment
+	(*Recovery)(nil),         // 16: ampgrant.wire.v1.Recovery
+	(*DeviceBinding)(nil),    // 17: ampgrant.wire.v1.DeviceBinding
+	(*Depot)(nil),            // 18: ampgrant.wire.v1.Depot
+	(*StoredCapHistory)(nil), // 19: ampgrant.wire.v1.StoredCapHistory
+	(*OpenCapPeriod)(nil),    // 20: ampgrant.wire.v1.OpenCapPeriod
+	(*CapRecord)(nil),        // 21: ampgrant.wire.v1.CapRecord
+	(*StoredTotals)(nil),     // 22: ampgrant.wire.v1.StoredTotals
+	(*DrainingCharger)(nil),  // 23: ampgrant.wire.v1.DrainingCharger
+	(*ChargerRecord)(nil),    // 24: ampgrant.wire.v1.ChargerRecord
+	(*Reading)(nil),          // 25: ampgrant.wire.v1.Reading
+	(*DepotDemand)(nil),      // 26: ampgrant.wire.v1.DepotDemand
+	(*WriteResult)(nil),      // 27: ampgrant.wire.v1.WriteResult
+	(*LostEpoch)(nil),        // 28: ampgrant.wire.v1.LostEpoch
 }
 var file_ampgrant_wire_v1_snapshot_proto_depIdxs = []int32{
-	5,  // 0: ampgrant.wire.v1.Snapshot.zone_offsets:type_name -> ampgrant.wire.v1.ZoneOffset
+	7,  // 0: ampgrant.wire.v1.Snapshot.zone_offsets:type_name -> ampgrant.wire.v1.ZoneOffset
 	1,  // 1: ampgrant.wire.v1.Snapshot.depots:type_name -> ampgrant.wire.v1.StoredDepot
-	6,  // 2: ampgrant.wire.v1.Snapshot.rules:type_name -> ampgrant.wire.v1.Rule
-	7,  // 3: ampgrant.wire.v1.Snapshot.tokens:type_name -> ampgrant.wire.v1.Token
-	8,  // 4: ampgrant.wire.v1.Snapshot.controllers:type_name -> ampgrant.wire.v1.ControllerEntry
+	8,  // 2: ampgrant.wire.v1.Snapshot.rules:type_name -> ampgrant.wire.v1.Rule
+	9,  // 3: ampgrant.wire.v1.Snapshot.tokens:type_name -> ampgrant.wire.v1.Token
+	10, // 4: ampgrant.wire.v1.Snapshot.controllers:type_name -> ampgrant.wire.v1.ControllerEntry
 	3,  // 5: ampgrant.wire.v1.Snapshot.clients:type_name -> ampgrant.wire.v1.StoredClient
-	9,  // 6: ampgrant.wire.v1.Snapshot.routine_audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
-	9,  // 7: ampgrant.wire.v1.Snapshot.critical_audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
+	11, // 6: ampgrant.wire.v1.Snapshot.routine_audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
+	11, // 7: ampgrant.wire.v1.Snapshot.critical_audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
 	2,  // 8: ampgrant.wire.v1.Snapshot.displaced_keys:type_name -> ampgrant.wire.v1.DisplacedKeys
-	9,  // 9: ampgrant.wire.v1.Snapshot.audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
-	10, // 10: ampgrant.wire.v1.Snapshot.audit_gaps:type_name -> ampgrant.wire.v1.AuditGap
-	11, // 11: ampgrant.wire.v1.Snapshot.nodes:type_name -> ampgrant.wire.v1.ExpectedNode
-	12, // 12: ampgrant.wire.v1.Snapshot.depot_work:type_name -> ampgrant.wire.v1.DepotWork
-	13, // 13: ampgrant.wire.v1.Snapshot.fragments:type_name -> ampgrant.wire.v1.Fragment
-	14, // 14: ampgrant.wire.v1.Snapshot.recovery:type_name -> ampgrant.wire.v1.Recovery
-	15, // 15: ampgrant.wire.v1.Snapshot.removed_bindings:type_name -> ampgrant.wire.v1.DeviceBinding
-	16, // 16: ampgrant.wire.v1.Snapshot.removed_elements:type_name -> ampgrant.wire.v1.Depot
-	17, // 17: ampgrant.wire.v1.Snapshot.cap_history:type_name -> ampgrant.wire.v1.StoredCapHistory
-	18, // 18: ampgrant.wire.v1.Snapshot.open_cap_periods:type_name -> ampgrant.wire.v1.OpenCapPeriod
-	19, // 19: ampgrant.wire.v1.Snapshot.cap_records:type_name -> ampgrant.wire.v1.CapRecord
-	20, // 20: ampgrant.wire.v1.Snapshot.totals:type_name -> ampgrant.wire.v1.StoredTotals
-	16, // 21: ampgrant.wire.v1.StoredDepot.config:type_name -> ampgrant.wire.v1.Depot
-	16, // 22: ampgrant.wire.v1.StoredDepot.removed_config:type_name -> ampgrant.wire.v1.Depot
-	21, // 23: ampgrant.wire.v1.StoredDepot.draining:type_name -> ampgrant.wire.v1.DrainingCharger
-	22, // 24: ampgrant.wire.v1.StoredDepot.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	23, // 25: ampgrant.wire.v1.StoredDepot.readings:type_name -> ampgrant.wire.v1.Reading
-	24, // 26: ampgrant.wire.v1.StoredDepot.demand:type_name -> ampgrant.wire.v1.DepotDemand
-	4,  // 27: ampgrant.wire.v1.StoredClient.results:type_name -> ampgrant.wire.v1.ClientResult
-	25, // 28: ampgrant.wire.v1.ClientResult.result:type_name -> ampgrant.wire.v1.WriteResult
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	11, // 9: ampgrant.wire.v1.Snapshot.audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
+	12, // 10: ampgrant.wire.v1.Snapshot.audit_gaps:type_name -> ampgrant.wire.v1.AuditGap
+	13, // 11: ampgrant.wire.v1.Snapshot.nodes:type_name -> ampgrant.wire.v1.ExpectedNode
+	14, // 12: ampgrant.wire.v1.Snapshot.depot_work:type_name -> ampgrant.wire.v1.DepotWork
+	15, // 13: ampgrant.wire.v1.Snapshot.fragments:type_name -> ampgrant.wire.v1.Fragment
+	16, // 14: ampgrant.wire.v1.Snapshot.recovery:type_name -> ampgrant.wire.v1.Recovery
+	17, // 15: ampgrant.wire.v1.Snapshot.removed_bindings:type_name -> ampgrant.wire.v1.DeviceBinding
+	18, // 16: ampgrant.wire.v1.Snapshot.removed_elements:type_name -> ampgrant.wire.v1.Depot
+	19, // 17: ampgrant.wire.v1.Snapshot.cap_history:type_name -> ampgrant.wire.v1.StoredCapHistory
+	20, // 18: ampgrant.wire.v1.Snapshot.open_cap_periods:type_name -> ampgrant.wire.v1.OpenCapPeriod
+	21, // 19: ampgrant.wire.v1.Snapshot.cap_records:type_name -> ampgrant.wire.v1.CapRecord
+	22, // 20: ampgrant.wire.v1.Snapshot.totals:type_name -> ampgrant.wire.v1.StoredTotals
+	5,  // 21: ampgrant.wire.v1.Snapshot.lost_epochs:type_name -> ampgrant.wire.v1.StoredLostEpochs
+	18, // 22: ampgrant.wire.v1.StoredDepot.config:type_name -> ampgrant.wire.v1.Depot
+	18, // 23: ampgrant.wire.v1.StoredDepot.removed_config:type_name -> ampgrant.wire.v1.Depot
+	23, // 24: ampgrant.wire.v1.StoredDepot.draining:type_name -> ampgrant.wire.v1.DrainingCharger
+	24, // 25: ampgrant.wire.v1.StoredDepot.records:type_name -> ampgrant.wire.v1.ChargerRecord
+	25, // 26: ampgrant.wire.v1.StoredDepot.readings:type_name -> ampgrant.wire.v1.Reading
+	26, // 27: ampgrant.wire.v1.StoredDepot.demand:type_name -> ampgrant.wire.v1.DepotDemand
+	4,  // 28: ampgrant.wire.v1.StoredClient.results:type_name -> ampgrant.wire.v1.ClientResult
+	27, // 29: ampgrant.wire.v1.ClientResult.result:type_name -> ampgrant.wire.v1.WriteResult
+	6,  // 30: ampgrant.wire.v1.StoredLostEpochs.cursors:type_name -> ampgrant.wire.v1.LostEpochCursor
+	28, // 31: ampgrant.wire.v1.StoredLostEpochs.pending:type_name -> ampgrant.wire.v1.LostEpoch
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_snapshot_proto_init() }
@@ -908,7 +1058,7 @@ func file_ampgrant_wire_v1_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_snapshot_proto_rawDesc), len(file_ampgrant_wire_v1_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

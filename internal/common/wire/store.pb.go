@@ -2499,8 +2499,16 @@ type Recovery struct {
 	// The last change that the recovered state has, and the state's clock then.
 	RecoveredRevision   uint64 `protobuf:"varint,3,opt,name=recovered_revision,json=recoveredRevision,proto3" json:"recovered_revision,omitempty"`
 	RecoveredUnixMicros int64  `protobuf:"varint,4,opt,name=recovered_unix_micros,json=recoveredUnixMicros,proto3" json:"recovered_unix_micros,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The first revision after the latest restore or override.
+	GenerationRevision uint64 `protobuf:"varint,5,opt,name=generation_revision,json=generationRevision,proto3" json:"generation_revision,omitempty"`
+	// The state has every revocation up to this revision.
+	RevocationRevision uint64 `protobuf:"varint,6,opt,name=revocation_revision,json=revocationRevision,proto3" json:"revocation_revision,omitempty"`
+	// In a Directory only: the depots of which no controller has reported a LostEpoch.
+	UnreportedDepotIds []string `protobuf:"bytes,7,rep,name=unreported_depot_ids,json=unreportedDepotIds,proto3" json:"unreported_depot_ids,omitempty"`
+	// The recovered tokens that a node has reported as revoked.
+	RevokedTokenIds []string `protobuf:"bytes,8,rep,name=revoked_token_ids,json=revokedTokenIds,proto3" json:"revoked_token_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Recovery) Reset() {
@@ -2559,6 +2567,97 @@ func (x *Recovery) GetRecoveredUnixMicros() int64 {
 		return x.RecoveredUnixMicros
 	}
 	return 0
+}
+
+func (x *Recovery) GetGenerationRevision() uint64 {
+	if x != nil {
+		return x.GenerationRevision
+	}
+	return 0
+}
+
+func (x *Recovery) GetRevocationRevision() uint64 {
+	if x != nil {
+		return x.RevocationRevision
+	}
+	return 0
+}
+
+func (x *Recovery) GetUnreportedDepotIds() []string {
+	if x != nil {
+		return x.UnreportedDepotIds
+	}
+	return nil
+}
+
+func (x *Recovery) GetRevokedTokenIds() []string {
+	if x != nil {
+		return x.RevokedTokenIds
+	}
+	return nil
+}
+
+// Revocations lists the credentials that were revoked at a revision.
+type Revocations struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Revision uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	// In byte order.
+	KeyIds [][]byte `protobuf:"bytes,2,rep,name=key_ids,json=keyIds,proto3" json:"key_ids,omitempty"`
+	// Those of the latest revoked tokens, oldest first.
+	TokenFingerprints []uint64 `protobuf:"fixed64,3,rep,packed,name=token_fingerprints,json=tokenFingerprints,proto3" json:"token_fingerprints,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *Revocations) Reset() {
+	*x = Revocations{}
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revocations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revocations) ProtoMessage() {}
+
+func (x *Revocations) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
+func (*Revocations) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *Revocations) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Revocations) GetKeyIds() [][]byte {
+	if x != nil {
+		return x.KeyIds
+	}
+	return nil
+}
+
+func (x *Revocations) GetTokenFingerprints() []uint64 {
+	if x != nil {
+		return x.TokenFingerprints
+	}
+	return nil
 }
 
 var File_ampgrant_wire_v1_store_proto protoreflect.FileDescriptor
@@ -2790,12 +2889,20 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x06labels\x18\x04 \x03(\v2(.ampgrant.wire.v1.DepotEntry.LabelsEntryR\x06labels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb0\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf0\x02\n" +
 	"\bRecovery\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12&\n" +
 	"\x0flater_token_ids\x18\x02 \x03(\tR\rlaterTokenIds\x12-\n" +
 	"\x12recovered_revision\x18\x03 \x01(\x04R\x11recoveredRevision\x122\n" +
-	"\x15recovered_unix_micros\x18\x04 \x01(\x03R\x13recoveredUnixMicros*L\n" +
+	"\x15recovered_unix_micros\x18\x04 \x01(\x03R\x13recoveredUnixMicros\x12/\n" +
+	"\x13generation_revision\x18\x05 \x01(\x04R\x12generationRevision\x12/\n" +
+	"\x13revocation_revision\x18\x06 \x01(\x04R\x12revocationRevision\x120\n" +
+	"\x14unreported_depot_ids\x18\a \x03(\tR\x12unreportedDepotIds\x12*\n" +
+	"\x11revoked_token_ids\x18\b \x03(\tR\x0frevokedTokenIds\"q\n" +
+	"\vRevocations\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x17\n" +
+	"\akey_ids\x18\x02 \x03(\fR\x06keyIds\x12-\n" +
+	"\x12token_fingerprints\x18\x03 \x03(\x06R\x11tokenFingerprints*L\n" +
 	"\bPriority\x12\x15\n" +
 	"\x11PRIORITY_OPERATOR\x10\x00\x12\x13\n" +
 	"\x0fPRIORITY_SAFETY\x10\x01\x12\x14\n" +
@@ -2814,7 +2921,7 @@ func file_ampgrant_wire_v1_store_proto_rawDescGZIP() []byte {
 }
 
 var file_ampgrant_wire_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ampgrant_wire_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_ampgrant_wire_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_ampgrant_wire_v1_store_proto_goTypes = []any{
 	(Priority)(0),            // 0: ampgrant.wire.v1.Priority
 	(Refusal_Code)(0),        // 1: ampgrant.wire.v1.Refusal.Code
@@ -2844,45 +2951,46 @@ var file_ampgrant_wire_v1_store_proto_goTypes = []any{
 	(*ControllerEntry)(nil),  // 25: ampgrant.wire.v1.ControllerEntry
 	(*DepotEntry)(nil),       // 26: ampgrant.wire.v1.DepotEntry
 	(*Recovery)(nil),         // 27: ampgrant.wire.v1.Recovery
-	nil,                      // 28: ampgrant.wire.v1.Token.LabelsEntry
-	nil,                      // 29: ampgrant.wire.v1.DepotEntry.LabelsEntry
-	(*Reading)(nil),          // 30: ampgrant.wire.v1.Reading
-	(*Rule)(nil),             // 31: ampgrant.wire.v1.Rule
-	(*Depot)(nil),            // 32: ampgrant.wire.v1.Depot
-	(*DepotPreview)(nil),     // 33: ampgrant.wire.v1.DepotPreview
-	(*WideRuleUpdate)(nil),   // 34: ampgrant.wire.v1.WideRuleUpdate
-	(*DemandPreview)(nil),    // 35: ampgrant.wire.v1.DemandPreview
-	(*CapHistoryFilter)(nil), // 36: ampgrant.wire.v1.CapHistoryFilter
-	(*ShortfallFilter)(nil),  // 37: ampgrant.wire.v1.ShortfallFilter
-	(*CapHistoryResult)(nil), // 38: ampgrant.wire.v1.CapHistoryResult
-	(*DepotShortfalls)(nil),  // 39: ampgrant.wire.v1.DepotShortfalls
-	(*TotalStatus)(nil),      // 40: ampgrant.wire.v1.TotalStatus
+	(*Revocations)(nil),      // 28: ampgrant.wire.v1.Revocations
+	nil,                      // 29: ampgrant.wire.v1.Token.LabelsEntry
+	nil,                      // 30: ampgrant.wire.v1.DepotEntry.LabelsEntry
+	(*Reading)(nil),          // 31: ampgrant.wire.v1.Reading
+	(*Rule)(nil),             // 32: ampgrant.wire.v1.Rule
+	(*Depot)(nil),            // 33: ampgrant.wire.v1.Depot
+	(*DepotPreview)(nil),     // 34: ampgrant.wire.v1.DepotPreview
+	(*WideRuleUpdate)(nil),   // 35: ampgrant.wire.v1.WideRuleUpdate
+	(*DemandPreview)(nil),    // 36: ampgrant.wire.v1.DemandPreview
+	(*CapHistoryFilter)(nil), // 37: ampgrant.wire.v1.CapHistoryFilter
+	(*ShortfallFilter)(nil),  // 38: ampgrant.wire.v1.ShortfallFilter
+	(*CapHistoryResult)(nil), // 39: ampgrant.wire.v1.CapHistoryResult
+	(*DepotShortfalls)(nil),  // 40: ampgrant.wire.v1.DepotShortfalls
+	(*TotalStatus)(nil),      // 41: ampgrant.wire.v1.TotalStatus
 }
 var file_ampgrant_wire_v1_store_proto_depIdxs = []int32{
 	3,  // 0: ampgrant.wire.v1.Write.rules:type_name -> ampgrant.wire.v1.RuleBatch
 	7,  // 1: ampgrant.wire.v1.Write.topology:type_name -> ampgrant.wire.v1.TopologyChange
 	8,  // 2: ampgrant.wire.v1.Write.create_token:type_name -> ampgrant.wire.v1.Token
-	30, // 3: ampgrant.wire.v1.Write.reading:type_name -> ampgrant.wire.v1.Reading
+	31, // 3: ampgrant.wire.v1.Write.reading:type_name -> ampgrant.wire.v1.Reading
 	0,  // 4: ampgrant.wire.v1.Write.priority:type_name -> ampgrant.wire.v1.Priority
 	4,  // 5: ampgrant.wire.v1.RuleBatch.operations:type_name -> ampgrant.wire.v1.RuleOperation
-	31, // 6: ampgrant.wire.v1.RuleOperation.rule:type_name -> ampgrant.wire.v1.Rule
+	32, // 6: ampgrant.wire.v1.RuleOperation.rule:type_name -> ampgrant.wire.v1.Rule
 	5,  // 7: ampgrant.wire.v1.RuleOperation.precondition:type_name -> ampgrant.wire.v1.Precondition
 	6,  // 8: ampgrant.wire.v1.Precondition.if_match:type_name -> ampgrant.wire.v1.VersionSet
 	6,  // 9: ampgrant.wire.v1.Precondition.if_none_match:type_name -> ampgrant.wire.v1.VersionSet
-	32, // 10: ampgrant.wire.v1.TopologyChange.put_depots:type_name -> ampgrant.wire.v1.Depot
+	33, // 10: ampgrant.wire.v1.TopologyChange.put_depots:type_name -> ampgrant.wire.v1.Depot
 	5,  // 11: ampgrant.wire.v1.TopologyChange.precondition:type_name -> ampgrant.wire.v1.Precondition
-	28, // 12: ampgrant.wire.v1.Token.labels:type_name -> ampgrant.wire.v1.Token.LabelsEntry
+	29, // 12: ampgrant.wire.v1.Token.labels:type_name -> ampgrant.wire.v1.Token.LabelsEntry
 	14, // 13: ampgrant.wire.v1.WriteResult.refusal:type_name -> ampgrant.wire.v1.Refusal
 	11, // 14: ampgrant.wire.v1.WriteResult.preview:type_name -> ampgrant.wire.v1.Preview
 	11, // 15: ampgrant.wire.v1.WriteResult.immediate_preview:type_name -> ampgrant.wire.v1.Preview
 	13, // 16: ampgrant.wire.v1.WriteResult.schedule_edits:type_name -> ampgrant.wire.v1.ScheduleEdit
-	33, // 17: ampgrant.wire.v1.Preview.depots:type_name -> ampgrant.wire.v1.DepotPreview
-	34, // 18: ampgrant.wire.v1.Preview.wide:type_name -> ampgrant.wire.v1.WideRuleUpdate
+	34, // 17: ampgrant.wire.v1.Preview.depots:type_name -> ampgrant.wire.v1.DepotPreview
+	35, // 18: ampgrant.wire.v1.Preview.wide:type_name -> ampgrant.wire.v1.WideRuleUpdate
 	12, // 19: ampgrant.wire.v1.Preview.budget_query:type_name -> ampgrant.wire.v1.BudgetQuery
-	31, // 20: ampgrant.wire.v1.BudgetQuery.put_totals:type_name -> ampgrant.wire.v1.Rule
-	35, // 21: ampgrant.wire.v1.BudgetQuery.demands:type_name -> ampgrant.wire.v1.DemandPreview
-	31, // 22: ampgrant.wire.v1.ScheduleEdit.old_rule:type_name -> ampgrant.wire.v1.Rule
-	31, // 23: ampgrant.wire.v1.ScheduleEdit.new_rule:type_name -> ampgrant.wire.v1.Rule
+	32, // 20: ampgrant.wire.v1.BudgetQuery.put_totals:type_name -> ampgrant.wire.v1.Rule
+	36, // 21: ampgrant.wire.v1.BudgetQuery.demands:type_name -> ampgrant.wire.v1.DemandPreview
+	32, // 22: ampgrant.wire.v1.ScheduleEdit.old_rule:type_name -> ampgrant.wire.v1.Rule
+	32, // 23: ampgrant.wire.v1.ScheduleEdit.new_rule:type_name -> ampgrant.wire.v1.Rule
 	1,  // 24: ampgrant.wire.v1.Refusal.code:type_name -> ampgrant.wire.v1.Refusal.Code
 	16, // 25: ampgrant.wire.v1.Read.rules:type_name -> ampgrant.wire.v1.RuleFilter
 	17, // 26: ampgrant.wire.v1.Read.topology:type_name -> ampgrant.wire.v1.TopologyFilter
@@ -2890,28 +2998,28 @@ var file_ampgrant_wire_v1_store_proto_depIdxs = []int32{
 	2,  // 28: ampgrant.wire.v1.Read.dry_run:type_name -> ampgrant.wire.v1.Write
 	12, // 29: ampgrant.wire.v1.Read.budgets:type_name -> ampgrant.wire.v1.BudgetQuery
 	18, // 30: ampgrant.wire.v1.Read.devices:type_name -> ampgrant.wire.v1.DeviceFilter
-	36, // 31: ampgrant.wire.v1.Read.cap_history:type_name -> ampgrant.wire.v1.CapHistoryFilter
-	37, // 32: ampgrant.wire.v1.Read.shortfalls:type_name -> ampgrant.wire.v1.ShortfallFilter
+	37, // 31: ampgrant.wire.v1.Read.cap_history:type_name -> ampgrant.wire.v1.CapHistoryFilter
+	38, // 32: ampgrant.wire.v1.Read.shortfalls:type_name -> ampgrant.wire.v1.ShortfallFilter
 	14, // 33: ampgrant.wire.v1.ReadResult.refusal:type_name -> ampgrant.wire.v1.Refusal
-	31, // 34: ampgrant.wire.v1.ReadResult.rules:type_name -> ampgrant.wire.v1.Rule
-	32, // 35: ampgrant.wire.v1.ReadResult.depots:type_name -> ampgrant.wire.v1.Depot
+	32, // 34: ampgrant.wire.v1.ReadResult.rules:type_name -> ampgrant.wire.v1.Rule
+	33, // 35: ampgrant.wire.v1.ReadResult.depots:type_name -> ampgrant.wire.v1.Depot
 	22, // 36: ampgrant.wire.v1.ReadResult.audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
 	10, // 37: ampgrant.wire.v1.ReadResult.dry_run_result:type_name -> ampgrant.wire.v1.WriteResult
-	33, // 38: ampgrant.wire.v1.ReadResult.budget_previews:type_name -> ampgrant.wire.v1.DepotPreview
+	34, // 38: ampgrant.wire.v1.ReadResult.budget_previews:type_name -> ampgrant.wire.v1.DepotPreview
 	23, // 39: ampgrant.wire.v1.ReadResult.audit_gaps:type_name -> ampgrant.wire.v1.AuditGap
 	19, // 40: ampgrant.wire.v1.ReadResult.devices:type_name -> ampgrant.wire.v1.DeviceBinding
-	38, // 41: ampgrant.wire.v1.ReadResult.cap_history:type_name -> ampgrant.wire.v1.CapHistoryResult
-	39, // 42: ampgrant.wire.v1.ReadResult.shortfalls:type_name -> ampgrant.wire.v1.DepotShortfalls
-	40, // 43: ampgrant.wire.v1.ReadResult.total:type_name -> ampgrant.wire.v1.TotalStatus
-	31, // 44: ampgrant.wire.v1.AuditEntry.rule:type_name -> ampgrant.wire.v1.Rule
-	31, // 45: ampgrant.wire.v1.AuditEntry.previous_rule:type_name -> ampgrant.wire.v1.Rule
-	32, // 46: ampgrant.wire.v1.AuditEntry.depot:type_name -> ampgrant.wire.v1.Depot
-	32, // 47: ampgrant.wire.v1.AuditEntry.previous_depot:type_name -> ampgrant.wire.v1.Depot
+	39, // 41: ampgrant.wire.v1.ReadResult.cap_history:type_name -> ampgrant.wire.v1.CapHistoryResult
+	40, // 42: ampgrant.wire.v1.ReadResult.shortfalls:type_name -> ampgrant.wire.v1.DepotShortfalls
+	41, // 43: ampgrant.wire.v1.ReadResult.total:type_name -> ampgrant.wire.v1.TotalStatus
+	32, // 44: ampgrant.wire.v1.AuditEntry.rule:type_name -> ampgrant.wire.v1.Rule
+	32, // 45: ampgrant.wire.v1.AuditEntry.previous_rule:type_name -> ampgrant.wire.v1.Rule
+	33, // 46: ampgrant.wire.v1.AuditEntry.depot:type_name -> ampgrant.wire.v1.Depot
+	33, // 47: ampgrant.wire.v1.AuditEntry.previous_depot:type_name -> ampgrant.wire.v1.Depot
 	25, // 48: ampgrant.wire.v1.Directory.controllers:type_name -> ampgrant.wire.v1.ControllerEntry
 	26, // 49: ampgrant.wire.v1.Directory.depots:type_name -> ampgrant.wire.v1.DepotEntry
 	8,  // 50: ampgrant.wire.v1.Directory.tokens:type_name -> ampgrant.wire.v1.Token
 	27, // 51: ampgrant.wire.v1.Directory.recovery:type_name -> ampgrant.wire.v1.Recovery
-	29, // 52: ampgrant.wire.v1.DepotEntry.labels:type_name -> ampgrant.wire.v1.DepotEntry.LabelsEntry
+	30, // 52: ampgrant.wire.v1.DepotEntry.labels:type_name -> ampgrant.wire.v1.DepotEntry.LabelsEntry
 	53, // [53:53] is the sub-list for method output_type
 	53, // [53:53] is the sub-list for method input_type
 	53, // [53:53] is the sub-list for extension type_name
@@ -2963,7 +3071,7 @@ func file_ampgrant_wire_v1_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_store_proto_rawDesc), len(file_ampgrant_wire_v1_store_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

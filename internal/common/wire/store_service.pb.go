@@ -75,8 +75,13 @@ type MemberStatus struct {
 	Generation     *Generation   `protobuf:"bytes,7,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The revoked keys at generation.revision.
 	RevokedKeyIds [][]byte `protobuf:"bytes,8,rep,name=revoked_key_ids,json=revokedKeyIds,proto3" json:"revoked_key_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// These three are not sent to gateways. The first two complete revoked_key_ids to a Revocations.
+	RevocationRevision       uint64   `protobuf:"varint,70,opt,name=revocation_revision,json=revocationRevision,proto3" json:"revocation_revision,omitempty"`
+	RevokedTokenFingerprints []uint64 `protobuf:"fixed64,71,rep,packed,name=revoked_token_fingerprints,json=revokedTokenFingerprints,proto3" json:"revoked_token_fingerprints,omitempty"`
+	// As in a SessionUpdate.
+	UnconfirmedGenerationRevision uint64 `protobuf:"varint,72,opt,name=unconfirmed_generation_revision,json=unconfirmedGenerationRevision,proto3" json:"unconfirmed_generation_revision,omitempty"`
+	unknownFields                 protoimpl.UnknownFields
+	sizeCache                     protoimpl.SizeCache
 }
 
 func (x *MemberStatus) Reset() {
@@ -165,6 +170,27 @@ func (x *MemberStatus) GetRevokedKeyIds() [][]byte {
 	return nil
 }
 
+func (x *MemberStatus) GetRevocationRevision() uint64 {
+	if x != nil {
+		return x.RevocationRevision
+	}
+	return 0
+}
+
+func (x *MemberStatus) GetRevokedTokenFingerprints() []uint64 {
+	if x != nil {
+		return x.RevokedTokenFingerprints
+	}
+	return nil
+}
+
+func (x *MemberStatus) GetUnconfirmedGenerationRevision() uint64 {
+	if x != nil {
+		return x.UnconfirmedGenerationRevision
+	}
+	return 0
+}
+
 // Generation orders the clusters that init, restores and overrides create. Each starts
 // above every revision of the earlier ones.
 type Generation struct {
@@ -231,9 +257,11 @@ type NodeReport struct {
 	// The node receives no MemberStatus from this member.
 	IsMemberSilent bool `protobuf:"varint,20,opt,name=is_member_silent,json=isMemberSilent,proto3" json:"is_member_silent,omitempty"`
 	// The latest generation that the node has seen.
-	Generation    *Generation `protobuf:"bytes,21,opt,name=generation,proto3" json:"generation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Generation *Generation `protobuf:"bytes,21,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Sent to the leader of an unconfirmed restore: the last that the node saw before that restore.
+	LostRevocations *Revocations `protobuf:"bytes,70,opt,name=lost_revocations,json=lostRevocations,proto3" json:"lost_revocations,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -290,6 +318,13 @@ func (x *NodeReport) GetIsMemberSilent() bool {
 func (x *NodeReport) GetGeneration() *Generation {
 	if x != nil {
 		return x.Generation
+	}
+	return nil
+}
+
+func (x *NodeReport) GetLostRevocations() *Revocations {
+	if x != nil {
+		return x.LostRevocations
 	}
 	return nil
 }
@@ -1330,7 +1365,7 @@ var File_ampgrant_wire_v1_store_service_proto protoreflect.FileDescriptor
 const file_ampgrant_wire_v1_store_service_proto_rawDesc = "" +
 	"\n" +
 	"$ampgrant/wire/v1/store_service.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/store.proto\"\x14\n" +
-	"\x12WatchMemberRequest\"\xe9\x02\n" +
+	"\x12WatchMemberRequest\"\xa0\x04\n" +
 	"\fMemberStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vleader_term\x18\x02 \x01(\x04R\n" +
@@ -1342,12 +1377,15 @@ const file_ampgrant_wire_v1_store_service_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\a \x01(\v2\x1c.ampgrant.wire.v1.GenerationR\n" +
 	"generation\x12&\n" +
-	"\x0frevoked_key_ids\x18\b \x03(\fR\rrevokedKeyIds\"G\n" +
+	"\x0frevoked_key_ids\x18\b \x03(\fR\rrevokedKeyIds\x12/\n" +
+	"\x13revocation_revision\x18F \x01(\x04R\x12revocationRevision\x12<\n" +
+	"\x1arevoked_token_fingerprints\x18G \x03(\x06R\x18revokedTokenFingerprints\x12F\n" +
+	"\x1funconfirmed_generation_revision\x18H \x01(\x04R\x1dunconfirmedGenerationRevision\"G\n" +
 	"\n" +
 	"Generation\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision\"\xbd\x01\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"\x87\x02\n" +
 	"\n" +
 	"NodeReport\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12-\n" +
@@ -1355,7 +1393,8 @@ const file_ampgrant_wire_v1_store_service_proto_rawDesc = "" +
 	"\x10is_member_silent\x18\x14 \x01(\bR\x0eisMemberSilent\x12<\n" +
 	"\n" +
 	"generation\x18\x15 \x01(\v2\x1c.ampgrant.wire.v1.GenerationR\n" +
-	"generation\"\x14\n" +
+	"generation\x12H\n" +
+	"\x10lost_revocations\x18F \x01(\v2\x1d.ampgrant.wire.v1.RevocationsR\x0flostRevocations\"\x14\n" +
 	"\x12ReportNodeResponse\"\x9b\x01\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
@@ -1458,33 +1497,35 @@ var file_ampgrant_wire_v1_store_service_proto_goTypes = []any{
 	(*RemoveMemberResponse)(nil),  // 21: ampgrant.wire.v1.RemoveMemberResponse
 	(*BackupRequest)(nil),         // 22: ampgrant.wire.v1.BackupRequest
 	(*BackupChunk)(nil),           // 23: ampgrant.wire.v1.BackupChunk
-	(*Caller)(nil),                // 24: ampgrant.wire.v1.Caller
-	(*Directory)(nil),             // 25: ampgrant.wire.v1.Directory
-	(*Token)(nil),                 // 26: ampgrant.wire.v1.Token
-	(*Write)(nil),                 // 27: ampgrant.wire.v1.Write
-	(*WriteResult)(nil),           // 28: ampgrant.wire.v1.WriteResult
+	(*Revocations)(nil),           // 24: ampgrant.wire.v1.Revocations
+	(*Caller)(nil),                // 25: ampgrant.wire.v1.Caller
+	(*Directory)(nil),             // 26: ampgrant.wire.v1.Directory
+	(*Token)(nil),                 // 27: ampgrant.wire.v1.Token
+	(*Write)(nil),                 // 28: ampgrant.wire.v1.Write
+	(*WriteResult)(nil),           // 29: ampgrant.wire.v1.WriteResult
 }
 var file_ampgrant_wire_v1_store_service_proto_depIdxs = []int32{
 	9,  // 0: ampgrant.wire.v1.MemberStatus.members:type_name -> ampgrant.wire.v1.Member
 	5,  // 1: ampgrant.wire.v1.MemberStatus.nodes:type_name -> ampgrant.wire.v1.NodeStatus
 	2,  // 2: ampgrant.wire.v1.MemberStatus.generation:type_name -> ampgrant.wire.v1.Generation
 	2,  // 3: ampgrant.wire.v1.NodeReport.generation:type_name -> ampgrant.wire.v1.Generation
-	24, // 4: ampgrant.wire.v1.ForgetNodeRequest.caller:type_name -> ampgrant.wire.v1.Caller
-	25, // 5: ampgrant.wire.v1.DirectoryUpdate.directory:type_name -> ampgrant.wire.v1.Directory
-	26, // 6: ampgrant.wire.v1.DirectoryUpdate.put_tokens:type_name -> ampgrant.wire.v1.Token
-	13, // 7: ampgrant.wire.v1.WriteRequests.requests:type_name -> ampgrant.wire.v1.WriteRequest
-	27, // 8: ampgrant.wire.v1.WriteRequest.write:type_name -> ampgrant.wire.v1.Write
-	15, // 9: ampgrant.wire.v1.WriteReplies.replies:type_name -> ampgrant.wire.v1.WriteReply
-	28, // 10: ampgrant.wire.v1.WriteReply.result:type_name -> ampgrant.wire.v1.WriteResult
-	9,  // 11: ampgrant.wire.v1.ListMembersResponse.members:type_name -> ampgrant.wire.v1.Member
-	24, // 12: ampgrant.wire.v1.AddMemberRequest.caller:type_name -> ampgrant.wire.v1.Caller
-	24, // 13: ampgrant.wire.v1.RemoveMemberRequest.caller:type_name -> ampgrant.wire.v1.Caller
-	24, // 14: ampgrant.wire.v1.BackupRequest.caller:type_name -> ampgrant.wire.v1.Caller
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	24, // 4: ampgrant.wire.v1.NodeReport.lost_revocations:type_name -> ampgrant.wire.v1.Revocations
+	25, // 5: ampgrant.wire.v1.ForgetNodeRequest.caller:type_name -> ampgrant.wire.v1.Caller
+	26, // 6: ampgrant.wire.v1.DirectoryUpdate.directory:type_name -> ampgrant.wire.v1.Directory
+	27, // 7: ampgrant.wire.v1.DirectoryUpdate.put_tokens:type_name -> ampgrant.wire.v1.Token
+	13, // 8: ampgrant.wire.v1.WriteRequests.requests:type_name -> ampgrant.wire.v1.WriteRequest
+	28, // 9: ampgrant.wire.v1.WriteRequest.write:type_name -> ampgrant.wire.v1.Write
+	15, // 10: ampgrant.wire.v1.WriteReplies.replies:type_name -> ampgrant.wire.v1.WriteReply
+	29, // 11: ampgrant.wire.v1.WriteReply.result:type_name -> ampgrant.wire.v1.WriteResult
+	9,  // 12: ampgrant.wire.v1.ListMembersResponse.members:type_name -> ampgrant.wire.v1.Member
+	25, // 13: ampgrant.wire.v1.AddMemberRequest.caller:type_name -> ampgrant.wire.v1.Caller
+	25, // 14: ampgrant.wire.v1.RemoveMemberRequest.caller:type_name -> ampgrant.wire.v1.Caller
+	25, // 15: ampgrant.wire.v1.BackupRequest.caller:type_name -> ampgrant.wire.v1.Caller
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_store_service_proto_init() }

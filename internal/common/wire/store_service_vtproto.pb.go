@@ -5,6 +5,7 @@
 package wire
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -45,6 +46,8 @@ func (m *MemberStatus) CloneVT() *MemberStatus {
 	r.UnavailableReason = m.UnavailableReason
 	r.ClusterVersion = m.ClusterVersion
 	r.Generation = m.Generation.CloneVT()
+	r.RevocationRevision = m.RevocationRevision
+	r.UnconfirmedGenerationRevision = m.UnconfirmedGenerationRevision
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
 		for k, v := range rhs {
@@ -67,6 +70,11 @@ func (m *MemberStatus) CloneVT() *MemberStatus {
 			tmpContainer[k] = tmpBytes
 		}
 		r.RevokedKeyIds = tmpContainer
+	}
+	if rhs := m.RevokedTokenFingerprints; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RevokedTokenFingerprints = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -106,6 +114,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.UnavailableReason = m.UnavailableReason
 	r.IsMemberSilent = m.IsMemberSilent
 	r.Generation = m.Generation.CloneVT()
+	r.LostRevocations = m.LostRevocations.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -586,6 +595,21 @@ func (this *MemberStatus) EqualVT(that *MemberStatus) bool {
 			return false
 		}
 	}
+	if this.RevocationRevision != that.RevocationRevision {
+		return false
+	}
+	if len(this.RevokedTokenFingerprints) != len(that.RevokedTokenFingerprints) {
+		return false
+	}
+	for i, vx := range this.RevokedTokenFingerprints {
+		vy := that.RevokedTokenFingerprints[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.UnconfirmedGenerationRevision != that.UnconfirmedGenerationRevision {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -634,6 +658,9 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 		return false
 	}
 	if !this.Generation.EqualVT(that.Generation) {
+		return false
+	}
+	if !this.LostRevocations.EqualVT(that.LostRevocations) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1202,6 +1229,31 @@ func (m *MemberStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnconfirmedGenerationRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnconfirmedGenerationRevision))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc0
+	}
+	if len(m.RevokedTokenFingerprints) > 0 {
+		for iNdEx := len(m.RevokedTokenFingerprints) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RevokedTokenFingerprints[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RevokedTokenFingerprints)*8))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xba
+	}
+	if m.RevocationRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevocationRevision))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.RevokedKeyIds) > 0 {
 		for iNdEx := len(m.RevokedKeyIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.RevokedKeyIds[iNdEx])
@@ -1346,6 +1398,18 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LostRevocations != nil {
+		size, err := m.LostRevocations.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.Generation != nil {
 		size, err := m.Generation.MarshalToSizedBufferVT(dAtA[:i])
@@ -2394,6 +2458,15 @@ func (m *MemberStatus) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.RevocationRevision != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RevocationRevision))
+	}
+	if len(m.RevokedTokenFingerprints) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.RevokedTokenFingerprints)*8)) + len(m.RevokedTokenFingerprints)*8
+	}
+	if m.UnconfirmedGenerationRevision != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnconfirmedGenerationRevision))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2433,6 +2506,10 @@ func (m *NodeReport) SizeVT() (n int) {
 	}
 	if m.Generation != nil {
 		l = m.Generation.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LostRevocations != nil {
+		l = m.LostRevocations.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -3102,6 +3179,96 @@ func (m *MemberStatus) UnmarshalVT(dAtA []byte) error {
 			m.RevokedKeyIds = append(m.RevokedKeyIds, make([]byte, postIndex-iNdEx))
 			copy(m.RevokedKeyIds[len(m.RevokedKeyIds)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevocationRevision", wireType)
+			}
+			m.RevocationRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RevocationRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 71:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.RevokedTokenFingerprints = append(m.RevokedTokenFingerprints, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.RevokedTokenFingerprints) == 0 {
+					m.RevokedTokenFingerprints = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.RevokedTokenFingerprints = append(m.RevokedTokenFingerprints, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevokedTokenFingerprints", wireType)
+			}
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedGenerationRevision", wireType)
+			}
+			m.UnconfirmedGenerationRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnconfirmedGenerationRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3359,6 +3526,42 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				m.Generation = &Generation{}
 			}
 			if err := m.Generation.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostRevocations", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.LostRevocations == nil {
+				m.LostRevocations = &Revocations{}
+			}
+			if err := m.LostRevocations.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

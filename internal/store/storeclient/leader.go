@@ -76,6 +76,7 @@ type leaderTracker struct {
 	generation *wire.Generation
 	// revocationRevision is that of the revoked keys in force.
 	revocationRevision uint64
+	revocations        revocationMemory
 	// changed is closed and replaced when leader changes.
 	changed chan struct{}
 }
@@ -159,6 +160,7 @@ func (t *leaderTracker) setStatus(member *memberWatch, status *wire.MemberStatus
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	member.status = status
+	t.revocations.recordStatus(status)
 	t.updateGenerationLocked(status.GetGeneration())
 	for _, listed := range member.status.GetMembers() {
 		if err := t.addMemberLocked(listed.Address); err != nil {

@@ -35,7 +35,10 @@ func (t *leaderTracker) reportNode(ctx context.Context, member *memberWatch) err
 func (t *leaderTracker) buildReport(member *memberWatch, interval time.Duration) *wire.NodeReport {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return &wire.NodeReport{Version: wire.Version, Generation: t.generation, IsMemberSilent: member.status == nil || time.Since(member.heartbeatTime) > 2*interval}
+	return &wire.NodeReport{
+		Version: wire.Version, Generation: t.generation, IsMemberSilent: member.status == nil || time.Since(member.heartbeatTime) > 2*interval,
+		LostRevocations: t.revocations.getLostRevocations(member.status),
+	}
 }
 
 // ClusterView merges the last statuses of the members that a client reaches.

@@ -14,16 +14,24 @@ const MaxRetiredDeviceCount = 16
 type binding struct {
 	deviceID         []byte
 	retiredDeviceIDs [][]byte
-	// ocppDeviceState is opaque to the store, and ends with the device.
+	// ocppDeviceState is an encoded chargerpb.OcppDeviceState, and ends with the device.
 	ocppDeviceState []byte
 }
 
 func (b binding) canBind(deviceID []byte) bool {
-	isSame := func(other []byte) bool { return bytes.Equal(other, deviceID) }
 	if len(b.deviceID) > 0 {
-		return isSame(b.deviceID)
+		return bytes.Equal(b.deviceID, deviceID)
 	}
-	return !slices.ContainsFunc(b.retiredDeviceIDs, isSame)
+	return !b.hasRetired(deviceID)
+}
+
+func (b binding) hasRetired(deviceID []byte) bool {
+	return slices.ContainsFunc(b.retiredDeviceIDs, func(retired []byte) bool { return bytes.Equal(retired, deviceID) })
+}
+
+func (b binding) isEqual(other binding) bool {
+	return bytes.Equal(b.deviceID, other.deviceID) && bytes.Equal(b.ocppDeviceState, other.ocppDeviceState) &&
+		slices.EqualFunc(b.retiredDeviceIDs, other.retiredDeviceIDs, bytes.Equal)
 }
 
 // retireDevice returns the binding that the next device starts from.

@@ -202,7 +202,7 @@ func (s *State) fillSlots(rebuild depotRebuild, movable map[string]movableRecord
 	}
 	for _, addition := range target.foreignAdditions {
 		rebuild.drainingSlots = append(rebuild.drainingSlots, addition.slot)
-		rebuild.drainingRecords = append(rebuild.drainingRecords, boundRecord{record: addition.record})
+		rebuild.drainingRecords = append(rebuild.drainingRecords, boundRecord{addition.record, addition.binding})
 	}
 	for index, slot := range rebuild.drainingSlots {
 		// A foreign slot ends when its charger has drained at home.

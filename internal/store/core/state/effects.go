@@ -95,6 +95,7 @@ func (s *State) BuildCompleteUpdate(open *wire.SessionOpen) *wire.SessionUpdate 
 		return nil
 	}
 	complete := &wire.SessionUpdate{Revision: s.revision, Complete: true, WideUpdates: []*wire.WideRuleUpdate{s.buildCompleteWideUpdate()}}
+	complete.UnconfirmedGenerationRevision = s.GetUnconfirmedGenerationRevision()
 	for _, depot := range s.sortedDepots {
 		if depot.owner == owner {
 			complete.Depots = append(complete.Depots, s.buildCatchUpUpdate(depot, open.Revision))
@@ -136,7 +137,7 @@ func (s *State) BuildDirectory(includeTokens bool) *wire.Directory {
 		})
 	}
 	if includeTokens {
-		directory.Tokens, directory.Recovery = getSortedValues(s.tokens), s.recovery
+		directory.Tokens, directory.Recovery = getSortedValues(s.tokens), s.describeRecovery()
 	}
 	return directory
 }

@@ -21,10 +21,11 @@ import (
 // foreignSeparator joins the ids of charger and home depot. No valid id has it.
 const foreignSeparator = "@"
 
-// foreignAddition is a foreign slot that has no record in its depot yet.
+// foreignAddition is a draining slot that has no record in its depot yet. It is foreign unless a restore has lost it.
 type foreignAddition struct {
-	slot   slot
-	record record
+	slot    slot
+	record  record
+	binding binding
 }
 
 // getChargerID returns the id under which the slot's device connects.
@@ -167,11 +168,7 @@ func (f *drainFinder) getLayout(depot *depot) *depotLayout {
 func (f *drainFinder) findHomeSlot(chargerID string) (*depotLayout, int) {
 	home := f.getLayout(f.state.chargers.getCharger(chargerID).countingDepot)
 	if f.indexes[home.depot] == nil {
-		indexes := make(map[string]int, len(home.slots))
-		for index := range home.slots {
-			indexes[home.slots[index].charger.Id] = index
-		}
-		f.indexes[home.depot] = indexes
+		f.indexes[home.depot] = home.indexSlots()
 	}
 	return home, f.indexes[home.depot][chargerID]
 }
@@ -203,7 +200,7 @@ func (f *drainFinder) addForeignSlot(edit *depotEdit, chargerID string) {
 	config.Id += foreignSeparator + home.depot.id
 	// Two depots need not number their phases alike.
 	config.Circuit, config.PhaseMask = edit.newChargers[chargerID].GetCircuit(), uint32(topology.AllPhases)
-	added := foreignAddition{slot{charger: config, isDraining: true, isForeign: true}, f.state.newForeignRecord(home.depot.records[index])}
+	added := foreignAddition{slot: slot{charger: config, isDraining: true, isForeign: true}, record: f.state.newForeignRecord(home.depot.records[index])}
 	f.displaceSlot(edit, &added.slot, circuits)
 	edit.layout.foreignAdditions = append(edit.layout.foreignAdditions, added)
 }

@@ -27,6 +27,7 @@ const (
 //   - All controllers are unregistered and all epochs end.
 //   - Every charger's limit ceiling rises to its max_amps, and its fallback
 //     ceiling to its configured fallback. A draining charger has two configs, and both count.
+//   - The nodes that are still running report what the state lacks; see lostepochs.go and lostrevocations.go.
 //   - The state is unconfirmed until adminToken, which must be new, confirms it.
 func (s *State) StartGeneration(unixMicros int64, adminToken *wire.Token) error {
 	return s.StartGenerationAfter(s.clock.unixMicros, unixMicros, adminToken)
@@ -44,7 +45,11 @@ func (s *State) StartGenerationAfter(completeUnixMicros, unixMicros int64, admin
 	s.raiseClusterVersion(FormatVersion)
 	// The writes that an unconfirmed restore has lost may still be missing.
 	lossStart := cmp.Or(s.recovery, &wire.Recovery{RecoveredRevision: s.revision, RecoveredUnixMicros: completeUnixMicros})
-	s.recovery = &wire.Recovery{TokenId: adminToken.Id, RecoveredRevision: lossStart.RecoveredRevision, RecoveredUnixMicros: lossStart.RecoveredUnixMicros}
+	s.recovery = &wire.Recovery{
+		TokenId: adminToken.Id, RecoveredRevision: lossStart.RecoveredRevision, RecoveredUnixMicros: lossStart.RecoveredUnixMicros,
+		GenerationRevision: uint64(unixMicros), RevocationRevision: max(lossStart.RecoveredRevision, lossStart.RevocationRevision),
+	}
+	s.expectLostEpochs()
 	s.tokens[adminToken.Id] = adminToken
 	s.advanceClock(unixMicros, nil)
 	s.revision = uint64(unixMicros)

@@ -117,6 +117,15 @@ func (l *depotLayout) findSlot(chargerID string) int {
 	return slices.IndexFunc(l.slots, func(slot slot) bool { return slot.charger.Id == chargerID })
 }
 
+// indexSlots maps charger ids to the indexes of their slots.
+func (l *depotLayout) indexSlots() map[string]int {
+	indexes := make(map[string]int, len(l.slots))
+	for index := range l.slots {
+		indexes[l.slots[index].charger.Id] = index
+	}
+	return indexes
+}
+
 // saveLayout replaces the depot's layout by l, whose active slots must match its config.
 func (l *depotLayout) saveLayout() {
 	stored := &wire.StoredDepot{Config: l.config, RemovedConfig: l.removedConfig}
@@ -208,8 +217,8 @@ func (c *configSummary) getLabels() map[string]string {
 	return c.labels
 }
 
-func newSet(values []string) map[string]bool {
-	set := make(map[string]bool, len(values))
+func newSet[V comparable](values []V) map[V]bool {
+	set := make(map[V]bool, len(values))
 	for _, value := range values {
 		set[value] = true
 	}

@@ -38,7 +38,7 @@ func (l *depotLayout) countLostReplacement(retiring *slot, ceilings record) {
 	}
 	added := slot{charger: retiring.charger.CloneVT(), circuitPath: retiring.circuitPath, displacement: retiring.displacement.CloneVT(), isDraining: true, isForeign: true}
 	added.charger.Id = id
-	l.foreignAdditions = append(l.foreignAdditions, foreignAddition{added, ceilings})
+	l.foreignAdditions = append(l.foreignAdditions, foreignAddition{slot: added, record: ceilings})
 }
 
 // mayHoldLostGrants reports whether a charger that takes or keeps a slot may hold lost grants of

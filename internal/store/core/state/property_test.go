@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -28,6 +29,8 @@ type model struct {
 	snapshot         *state.Snapshot
 	expectedSnapshot *wire.Snapshot
 	locations        map[string]chargerLocation
+	// adminTokenID, if set, replaces the token of topology writes.
+	adminTokenID string
 }
 
 type chargerLocation struct {
@@ -76,7 +79,9 @@ func (m *model) changeTopology(t *rapid.T) {
 			depots[index].Chargers = append(depots[index].Chargers, charger)
 		}
 	}
-	m.requireSaved(allowLoosening(newTopologyWrite(deletedIDs, depots...)))
+	write := allowLoosening(newTopologyWrite(deletedIDs, depots...))
+	write.TokenId = cmp.Or(m.adminTokenID, write.TokenId)
+	m.requireSaved(write)
 }
 
 func (m *model) changeRules(t *rapid.T) {

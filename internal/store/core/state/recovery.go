@@ -84,8 +84,9 @@ func (s *State) confirmRecovery(write *wire.Write, caller *wire.Token) *wire.Wri
 	if refusal != nil || write.DryRun {
 		return &wire.WriteResult{Refusal: refusal}
 	}
+	s.mergeLostEpochs(true)
 	s.revision++
-	s.recovery = nil
+	s.recovery, s.lostEpochs = nil, lostEpochTable{}
 	if len(s.totals.list) > 0 && s.IsVersionAtLeast(Version3) {
 		s.totals.scheduleDivision() // Budgets follow demand again.
 	}

@@ -15,7 +15,8 @@ func Restore(snapshot *wire.Snapshot) (*State, error) {
 	s := New(snapshot.Tokens)
 	s.clusterVersion = snapshot.FormatVersion
 	s.revision, s.topologyRevision = snapshot.Revision, snapshot.TopologyRevision
-	s.revokedKeyIDs = snapshot.RevokedKeyIds
+	s.revokedKeyIDs, s.revokedFingerprints = snapshot.RevokedKeyIds, snapshot.RevokedTokenFingerprints
+	s.lostEpochs.restore(snapshot.LostEpochs)
 	s.clock.unixMicros = snapshot.UnixMicros
 	s.clockJumps = clockJumps{snapshot.ClockJumpSumMicros, snapshot.ClockJumpUnixMicros}
 	s.clock.mergeOffsets(snapshot.ZoneOffsets, false)

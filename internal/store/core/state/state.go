@@ -24,7 +24,8 @@ type State struct {
 	removedBindings map[string]*wire.DeviceBinding
 	removed         removedElements
 	// recovery is nil unless a restore awaits its confirmation. It is replaced, never modified.
-	recovery *wire.Recovery
+	recovery   *wire.Recovery
+	lostEpochs lostEpochTable
 
 	rules       ruleSet
 	timers      ruleTimers
@@ -36,8 +37,10 @@ type State struct {
 	tokens        map[string]*wire.Token
 	// revokedKeyIDs is sorted. A change replaces it, because snapshots and directories share it.
 	revokedKeyIDs [][]byte
-	clients       clientTable
-	idempotency   idempotencyTable
+	// revokedFingerprints is as in a wire.Revocations. It is replaced, never modified.
+	revokedFingerprints []uint64
+	clients             clientTable
+	idempotency         idempotencyTable
 	// criticalIdempotency repeats the keys of safety and admin tokens.
 	criticalIdempotency idempotencyTable
 	// utilityIdempotency repeats those of utility tokens.
@@ -103,6 +106,8 @@ func (s *State) Apply(entry *wire.Entry) (*Effects, error) {
 	for _, command := range entry.ControllerCommands {
 		s.applyControllerCommand(command)
 	}
+	s.applyLostEpochs(entry.LostEpochs)
+	s.applyLostRevocations(entry.LostRevocations)
 	if entry.DepotWork != nil {
 		s.applyDepotWork(entry.DepotWork)
 	}

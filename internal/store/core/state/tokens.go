@@ -115,6 +115,8 @@ func (s *State) createToken(write *wire.Write, created *wire.Token) *wire.WriteR
 func (s *State) revokeToken(write *wire.Write, id string) *wire.WriteResult {
 	var refusal *wire.Refusal
 	switch {
+	case s.tokens[id] == nil && slices.Contains(s.recovery.GetRevokedTokenIds(), id):
+		return &wire.WriteResult{Version: s.revision} // The admin repeats the lost revocations, and a node was sooner.
 	case s.tokens[id] == nil:
 		refusal = refuse(wire.Refusal_CODE_NOT_FOUND, "id", id, "no such token")
 	case !s.hasOtherAdmin(id):
@@ -126,11 +128,16 @@ func (s *State) revokeToken(write *wire.Write, id string) *wire.WriteResult {
 		return &wire.WriteResult{Refusal: refusal}
 	}
 	s.revision++
-	delete(s.displacedKeys, s.tokens[id].GetFingerprint())
-	delete(s.tokens, id)
-	s.effects.DirectoryChanged = true
-	s.recordAudit(write.TokenId, actionRevokeToken, id)
+	s.rememberRevokedToken(s.tokens[id].GetFingerprint())
+	s.deleteToken(write.TokenId, s.tokens[id])
 	return &wire.WriteResult{Version: s.revision}
+}
+
+func (s *State) deleteToken(callerID string, revoked *wire.Token) {
+	delete(s.displacedKeys, revoked.GetFingerprint())
+	delete(s.tokens, revoked.Id)
+	s.effects.DirectoryChanged = true
+	s.recordAudit(callerID, actionRevokeToken, revoked.Id)
 }
 
 func (s *State) hasOtherAdmin(tokenID string) bool {

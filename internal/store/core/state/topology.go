@@ -68,7 +68,8 @@ func (s *State) changeTopology(write *wire.Write, change *wire.TopologyChange) *
 	}
 	s.copyHighReadings(plan)
 	s.rebuildDepots(plan.layouts)
-	return &wire.WriteResult{Version: s.revision}
+	s.mergeLostEpochs(false)
+	return &wire.WriteResult{Version: s.topologyRevision}
 }
 
 // configureDepot makes a depot the configured one of the chargers in config, and

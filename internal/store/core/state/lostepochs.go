@@ -1,0 +1,186 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// A backup is never taken for what chargers hold. Each controller that outlives a restore reports its
+// last epochs, and the state merges all of a report that raises a load or withdraws trust. A part whose
+// charger or circuit the state lacks waits for the admin to repeat that edit. At the confirmation, the
+// chargers that are still unknown start to drain. The review names the depots without a report.
+
+// lostEpochTable is empty unless a restore awaits its confirmation.
+type lostEpochTable struct {
+	// cursors is by depot id. Its values are replaced, never modified.
+	cursors map[string]*wire.LostEpochCursor
+	// pending has the unmerged parts of reports, oldest first. It is replaced, never modified.
+	pending []*wire.LostEpoch
+}
+
+func (t *lostEpochTable) setCursor(cursor *wire.LostEpochCursor) {
+	if t.cursors == nil {
+		t.cursors = map[string]*wire.LostEpochCursor{}
+	}
+	t.cursors[cursor.DepotId] = cursor
+}
+
+// expectLostEpochs precedes the end of the backup's epochs. A report on an earlier one is older than the backup.
+func (s *State) expectLostEpochs() {
+	for _, depot := range s.sortedDepots {
+		if s.lostEpochs.cursors[depot.id] == nil {
+			s.lostEpochs.setCursor(&wire.LostEpochCursor{DepotId: depot.id, MinEpoch: depot.epoch})
+		}
+	}
+}
+
+// describeRecovery returns nil unless a restore awaits its confirmation.
+func (s *State) describeRecovery() *wire.Recovery {
+	if s.recovery == nil {
+		return nil
+	}
+	described := s.recovery.CloneVT()
+	for _, depot := range s.sortedDepots {
+		if depot.summary != nil && !s.lostEpochs.cursors[depot.id].GetIsReported() {
+			described.UnreportedDepotIds = append(described.UnreportedDepotIds, depot.id)
+		}
+	}
+	return described
+}
+
+func (s *State) applyLostEpochs(reports []*wire.LostEpoch) {
+	if s.recovery == nil {
+		return
+	}
+	previousCount := len(s.lostEpochs.pending)
+	for _, report := range reports {
+		cursor := cmp.Or(s.lostEpochs.cursors[report.Depot.GetId()], &wire.LostEpochCursor{MinEpoch: s.recovery.RecoveredRevision + 1})
+		if report.Depot != nil && report.Epoch >= cursor.MinEpoch {
+			s.lostEpochs.setCursor(&wire.LostEpochCursor{DepotId: report.Depot.Id, MinEpoch: report.Epoch + 1, IsReported: true})
+			s.lostEpochs.pending = append(slices.Clip(s.lostEpochs.pending), report)
+		}
+	}
+	if len(s.lostEpochs.pending) > previousCount {
+		s.revision++
+		s.effects.DirectoryChanged = true
+		s.mergeLostEpochs(false)
+	}
+}
+
+// lostEpochMerge is one pass over the pending reports.
+type lostEpochMerge struct {
+	state *State
+	// isFinal is set at the confirmation, after which no lost edit is repeated.
+	isFinal bool
+	// decoded has each depot that the pass has read, and changed those that it has modified.
+	decoded, changed *layoutSet
+	// slotIndexes maps the charger ids of a decoded depot to their slots.
+	slotIndexes map[*depot]map[string]int
+	// raisedIndexes lists the raised slots of each depot that other depots count too.
+	raisedIndexes map[*depot][]int
+}
+
+// mergeLostEpochs takes further revisions if it changes a depot.
+func (s *State) mergeLostEpochs(isFinal bool) {
+	if len(s.lostEpochs.pending) == 0 {
+		return
+	}
+	m := &lostEpochMerge{
+		state: s, isFinal: isFinal, decoded: newLayoutSet(), changed: newLayoutSet(),
+		slotIndexes: map[*depot]map[string]int{}, raisedIndexes: map[*depot][]int{},
+	}
+	var pending []*wire.LostEpoch
+	for _, report := range s.lostEpochs.pending {
+		rest := &wire.LostEpoch{
+			Epoch: report.Epoch, Depot: report.Depot,
+			Chargers: slices.DeleteFunc(slices.Clone(report.Chargers), m.mergeCharger),
+			Readings: slices.DeleteFunc(slices.Clone(report.Readings), func(lost *wire.Reading) bool { return m.mergeReading(report.Depot.Id, lost) }),
+		}
+		if len(rest.Chargers)+len(rest.Readings) > 0 {
+			pending = append(pending, rest)
+		}
+	}
+	if s.lostEpochs.pending = pending; isFinal {
+		m.addUnknownChargers(pending)
+	}
+	m.publishChanges()
+}
+
+func (m *lostEpochMerge) getLayout(depot *depot) *depotLayout {
+	m.decoded.includeDepot(depot)
+	return m.decoded.byDepot[depot]
+}
+
+func (m *lostEpochMerge) markChanged(layout *depotLayout) {
+	if m.changed.byDepot[layout.depot] == nil {
+		m.changed.addLayout(layout)
+	}
+}
+
+// publishChanges starts new epochs, because an owner that keeps its epoch keeps its own view of each device.
+func (m *lostEpochMerge) publishChanges() {
+	s, changed := m.state, slices.Clone(m.changed.list)
+	if len(changed) == 0 {
+		return
+	}
+	s.revision++
+	s.rebuildDepots(m.changed)
+	for _, layout := range changed {
+		if indexes := m.raisedIndexes[layout.depot]; len(indexes) > 0 {
+			s.raiseForeignRecords(layout.depot, indexes)
+		}
+	}
+	s.revision++
+	for _, layout := range changed {
+		if s.depots[layout.depot.id] != nil {
+			s.startEpoch(layout.depot, layout.depot.owner)
+		}
+	}
+}
+
+// mergeReading reports whether lost needs no further pass. It saves a high reading as a stale one, which frees no current.
+func (m *lostEpochMerge) mergeReading(depotID string, lost *wire.Reading) (isDone bool) {
+	target := m.state.depots[depotID]
+	if target == nil || target.summary == nil {
+		return false
+	}
+	isOfCircuit := func(stored *wire.Reading) bool { return stored.CircuitId == lost.CircuitId }
+	merged := lost.CloneVT()
+	if index := slices.IndexFunc(target.readings, isOfCircuit); index >= 0 {
+		stored := target.readings[index]
+		if len(stored.Amps) > 0 {
+			merged.Amps = listHighestAmps(lost, stored)
+		}
+		if isNewer := stored.UnixMicros > lost.UnixMicros && stored.Revision > lost.Revision; isNewer || slices.Equal(stored.Amps, merged.Amps) {
+			return true
+		}
+	}
+	layout := m.getLayout(target)
+	isExceeded := func(circuit *wire.Circuit) bool {
+		return circuit.Id == lost.CircuitId && slices.Max(lost.Amps) > circuit.MaxBaseLoadAmps
+	}
+	if !slices.ContainsFunc(layout.config.Circuits, isExceeded) {
+		return false
+	}
+	merged.Revision, merged.IsStale = m.state.revision+1, true
+	target.readings = append(target.listReadingsExcept(isOfCircuit), merged)
+	m.state.totals.forgetDepotReports(depotID)
+	m.markChanged(layout)
+	return true
+}
+
+func (t *lostEpochTable) encode() *wire.StoredLostEpochs {
+	if len(t.cursors) == 0 {
+		return nil
+	}
+	return &wire.StoredLostEpochs{Cursors: getSortedValues(t.cursors), Pending: t.pending}
+}
+
+func (t *lostEpochTable) restore(stored *wire.StoredLostEpochs) {
+	t.pending = stored.GetPending()
+	for _, cursor := range stored.GetCursors() {
+		t.setCursor(cursor)
+	}
+}

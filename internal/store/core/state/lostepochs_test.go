@@ -1,0 +1,272 @@
+package state_test
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/mirror"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+	"github.com/veltra-depots/ampgrant/test/knownbug"
+)
+
+// restoreAfter takes a backup, runs changeState, and restores the backup. It returns the owners' reports.
+func (h *harness) restoreAfter(changeState func()) (reports []*wire.LostEpoch) {
+	backup := restoreCopy(h.t, h.state.TakeSnapshot())
+	h.now = h.now.Add(time.Minute)
+	changeState()
+	for _, update := range h.state.BuildCompleteUpdate(&wire.SessionOpen{Name: "a", Incarnation: 1}).Depots {
+		var copied mirror.Depot
+		copied.ApplyUpdate(update)
+		reports = append(reports, copied.BuildLostEpoch())
+	}
+	h.state, h.now = backup, h.now.Add(time.Minute)
+	require.NoError(h.t, h.state.StartGeneration(h.now.UnixMicro(), newToken("recovery", "admin")))
+	h.connectController("a", 2)
+	return reports
+}
+
+func (h *harness) submitLostEpochs(reports []*wire.LostEpoch) {
+	h.applyEntry((&wire.Entry{LostEpochs: reports}).CloneVT())
+	h.state = restoreCopy(h.t, h.state.TakeSnapshot())
+}
+
+func (h *harness) readBaseLoadAmps(depotID string) (amps []int32) {
+	for _, depot := range decodeSnapshot(h.t, h.state.TakeSnapshot()).Depots {
+		for _, reading := range depot.Readings {
+			if depot.Id == depotID && reading.CircuitId == "left" {
+				amps = reading.Amps
+			}
+		}
+	}
+	return amps
+}
+
+func newLeftReading(depotID string, amps ...int32) *wire.Write {
+	return &wire.Write{TokenId: "meter", Change: &wire.Write_Reading{Reading: &wire.Reading{DepotId: depotID, CircuitId: "left", Amps: amps}}}
+}
+
+func TestReportRestoresAHighReadingUnlessANewerOneExists(t *testing.T) {
+	h := newFleetHarness(t)
+	rename := newTopologyWrite([]string{"south"}, newDepot("yard", "s1"))
+	reports := h.restoreAfter(func() {
+		h.requireSaved(rename.CloneVT())
+		h.requireSaved(newLeftReading("north", 80, 0, 0))
+		h.requireSaved(newLeftReading("yard", 70, 0, 0))
+	})
+	h.requireSaved(newLeftReading("north", 5, 0, 0))
+	assert.Equal(t, []string{"north", "south"}, h.state.BuildDirectory(true).Recovery.UnreportedDepotIds)
+
+	h.submitLostEpochs(reports)
+	h.requireSaved(withRecoveryToken(rename))
+
+	assert.Empty(t, h.state.BuildDirectory(true).Recovery.UnreportedDepotIds)
+	assert.Equal(t, []int32{5, 0, 0}, h.readBaseLoadAmps("north"))
+	assert.Equal(t, []int32{70, 0, 0}, h.readBaseLoadAmps("yard"))
+}
+
+func TestReportTakesTheIDBackFromASecondDevice(t *testing.T) {
+	h := newFleetHarness(t)
+	reports := h.restoreAfter(func() { require.True(t, h.writeCeilings("north", "n1", 20, 6, "first")) })
+	require.True(t, h.writeCeilings("north", "n1", 0, 0, "second"))
+	epoch := h.getDepot("north").epoch
+
+	h.submitLostEpochs(reports)
+
+	assert.Greater(t, h.getDepot("north").epoch, epoch)
+	assert.Equal(t, "first", string(h.getDepot("north").getRecord("n1").DeviceId))
+	assert.Equal(t, [2]int32{32, 6}, h.getCeilings("north", "n1"))
+}
+
+func TestReportKeepsALostReplacementWhetherOrNotItIsRepeated(t *testing.T) {
+	for _, isRepeated := range []bool{true, false} {
+		h := newFleetHarness(t)
+		require.True(t, h.writeCeilings("north", "n1", 0, 0, "old"))
+		h.submitLostEpochs(h.restoreAfter(func() {
+			h.requireSaved(newRetireWrite("n1"))
+			h.writeRecord("north", "n1", &wire.ChargerRecord{DeviceId: []byte("new"), IsOverdrawing: true})
+		}))
+		if isRepeated {
+			h.requireSaved(withRecoveryToken(newRetireWrite("n1")))
+			h.requireSaved(withRecoveryToken(newIsolateWrite("n1")))
+		}
+
+		h.requireSaved(newConfirmWrite("recovery"))
+
+		record := h.getDepot("north").getRecord("n1")
+		assert.Equal(t, "new", string(record.DeviceId), "isRepeated %v", isRepeated)
+		assert.Equal(t, [][]byte{[]byte("old")}, record.RetiredDeviceIds)
+		assert.True(t, record.IsOverdrawing)
+	}
+}
+
+func TestReportWithdrawsTrustOnce(t *testing.T) {
+	h, _ := newStationHarness(t)
+	h.writeRecord("north", "n1", &wire.ChargerRecord{DeviceId: []byte("station"), IsConfigured: true})
+	lostState := &chargerpb.OcppDeviceState{HasLostProfiles: true, FirmwareVersion: "2.0", UntrustedFirmwareConnectionId: 7}
+	encoded, err := lostState.MarshalVT()
+	require.NoError(t, err)
+	reports := h.restoreAfter(func() {
+		h.writeRecord("north", "n1", &wire.ChargerRecord{IsOverdrawing: true, OcppDeviceState: encoded, LimitCeilingAmps: 60, FallbackCeilingAmps: 60})
+	})
+
+	h.submitLostEpochs(reports)
+
+	record := h.getDepot("north").getRecord("n1")
+	assert.True(t, record.IsOverdrawing)
+	assert.False(t, record.IsConfigured)
+	assert.Equal(t, encoded, record.OcppDeviceState)
+	assert.Equal(t, [2]int32{60, 60}, h.getCeilings("north", "n1"))
+
+	h.requireSaved(&wire.Write{TokenId: "recovery", Change: &wire.Write_ResetChargerId{ResetChargerId: "n1"}})
+	h.submitLostEpochs(reports)
+	assert.False(t, h.getDepot("north").getRecord("n1").IsOverdrawing, "a repeated report undoes no reset")
+}
+
+func TestReportedChargersThatNoEditRepeatsDrainFromTheConfirmation(t *testing.T) {
+	h := newFleetHarness(t)
+	current := newTopologyWrite(nil, newDepot("north", "n1", "n2", "kept"), newDepot("west", "w1"))
+	h.submitLostEpochs(h.restoreAfter(func() {
+		h.putDepots(newDepot("north", "n1", "n2", "kept", "removed", "unused"), newDepot("east", "e1"))
+		for chargerID, depotID := range map[string]string{"kept": "north", "removed": "north", "e1": "east"} {
+			require.True(t, h.writeCeilings(depotID, chargerID, 20, 16, chargerID))
+		}
+		h.requireSaved(newTopologyWrite([]string{"east"}))
+		h.requireSaved(current.CloneVT())
+	}))
+	h.requireSaved(withRecoveryToken(current))
+	assert.Empty(t, h.getDepot("north").listDrainingIDs())
+
+	h.requireSaved(newConfirmWrite("recovery"))
+
+	assert.Equal(t, []string{"removed"}, h.getDepot("north").listDrainingIDs())
+	assert.Equal(t, [2]int32{20, 16}, h.getCeilings("north", "removed"))
+	assert.Equal(t, "north/left north/root", h.listCountedCircuits("removed"))
+	assert.Equal(t, []string{"e1"}, h.getDepot("east").listDrainingIDs())
+	assert.Equal(t, []string{"e1@east"}, h.getDepot("west").listDrainingIDs())
+	h.requireSaved(newIsolateWrite("e1"))
+	assert.Empty(t, h.getDepot("west").listDrainingIDs())
+}
+
+func TestReportThatAddsNothingOrPrecedesTheBackupEndsNoEpoch(t *testing.T) {
+	h := newFleetHarness(t)
+	require.True(t, h.writeCeilings("north", "n1", 20, 6, "device"))
+	reports := h.restoreAfter(func() {
+		require.True(t, h.writeCeilings("north", "n1", 32, 6, ""))
+		h.writeRecord("south", "s1", &wire.ChargerRecord{IsOverdrawing: true})
+	})
+	reports[1].Epoch--
+	epochs := []uint64{h.getDepot("north").epoch, h.getDepot("south").epoch}
+
+	h.submitLostEpochs(reports)
+
+	assert.Equal(t, epochs, []uint64{h.getDepot("north").epoch, h.getDepot("south").epoch})
+	assert.Equal(t, []string{"south"}, h.state.BuildDirectory(true).Recovery.UnreportedDepotIds)
+}
+
+func TestReportRepeatsTheRevocationsThatTheBackupLacks(t *testing.T) {
+	h, leaked, keyID := newFleetHarness(t), newToken("leaked", "safety"), make([]byte, sha256.Size)
+	leaked.SecretSha256[0] = 1
+	h.requireSaved(newTokenWrite(leaked))
+	var lost *wire.Revocations
+	h.restoreAfter(func() {
+		h.requireSaved(&wire.Write{TokenId: "admin", Change: &wire.Write_RevokeTokenId{RevokeTokenId: "leaked"}})
+		h.requireSaved(&wire.Write{TokenId: "admin", Change: &wire.Write_RevokeKeyId{RevokeKeyId: keyID}})
+		lost = restoreCopy(t, h.state.TakeSnapshot()).GetRevocations()
+	})
+
+	h.applyEntry(&wire.Entry{LostRevocations: lost})
+
+	h.requireRefused(newRuleWrite("leaked", "stop", newRule("safety", northScope)), wire.Refusal_CODE_UNAUTHENTICATED, "token")
+	h.requireSaved(newRuleWrite("safety", "stop", newRule("safety", northScope)))
+	assert.Equal(t, [][]byte{keyID}, h.state.ListRevokedKeys())
+	h.requireSaved(&wire.Write{TokenId: "recovery", Change: &wire.Write_RevokeTokenId{RevokeTokenId: "leaked"}})
+
+	h.requireSaved(&wire.Write{TokenId: "recovery", Change: &wire.Write_ReinstateKeyId{ReinstateKeyId: keyID}})
+	h.applyEntry(&wire.Entry{LostRevocations: lost})
+	assert.Empty(t, h.state.ListRevokedKeys(), "a repeated report undoes no reinstatement")
+}
+
+func TestRandomRestoresCountEveryChargerThatMayDrawCurrent(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		m := &model{harness: newHarness(t), locations: map[string]chargerLocation{}}
+		editRandomly := func() {
+			for range rapid.IntRange(0, 4).Draw(t, "editCount") {
+				m.changeTopology(t)
+				for _, depotID := range modelDepotIDs {
+					for depot := m.getDepot(depotID); depot != nil && len(depot.listActiveIDs()) > 0 && rapid.Bool().Draw(t, "grants"); {
+						chargerID := drawFrom(t, "charger", depot.listActiveIDs()...)
+						if m.writeCeilings(depotID, chargerID, 6, 6, chargerID+drawFrom(t, "device", "-a", "-b")) {
+							m.locations[chargerID] = chargerLocation{}
+						}
+					}
+				}
+				m.retireOrIsolate(t)
+			}
+		}
+		m.connectController("a", 1)
+		editRandomly()
+		reports := m.restoreAfter(editRandomly)
+		chargerIDs := slices.Sorted(maps.Keys(m.locations))
+		m.restoreReplica(t)
+		m.handleEntry = func(entry *wire.Entry) {
+			_, err := m.replica.Apply(entry)
+			require.NoError(t, err)
+		}
+		m.adminTokenID = "recovery"
+
+		if rapid.Bool().Draw(t, "editsFirst") {
+			m.changeTopology(t)
+		}
+		m.submitLostEpochs(reports)
+		for range rapid.IntRange(0, 2).Draw(t, "editCount") {
+			m.changeTopology(t)
+		}
+		m.requireSaved(newConfirmWrite("recovery"))
+
+		clear(m.locations) // Only the admin can repeat a lost move.
+		m.checkInvariants(t)
+		for _, chargerID := range chargerIDs {
+			require.True(t, slices.ContainsFunc(modelDepotIDs, func(depotID string) bool {
+				depot := m.getDepot(depotID)
+				return depot != nil && slices.Contains(append(depot.listActiveIDs(), depot.listDrainingIDs()...), chargerID) && depot.getRecord(chargerID).LimitCeilingAmps >= 6
+			}), "no depot counts charger %s", chargerID)
+		}
+		editRandomly()
+		clear(m.locations)
+		m.checkInvariants(t)
+	})
+}
+
+func TestRestoreWithoutAReportKeepsAHighReading(t *testing.T) {
+	h := newFleetHarness(t)
+	h.restoreAfter(func() { h.requireSaved(newLeftReading("north", 80, 0, 0)) })
+	h.requireSaved(newConfirmWrite("recovery"))
+
+	var failure error
+	if amps := h.readBaseLoadAmps("north"); !slices.Equal(amps, []int32{80, 0, 0}) {
+		failure = fmt.Errorf("expected the reading of 80 A, actual amps: %v", amps)
+	}
+	knownbug.ExpectFailure(t, "restore-loses-evidence", "actual amps: []", failure)
+}
+
+func TestRestoreWithoutAReportKeepsARevocation(t *testing.T) {
+	h := newFleetHarness(t)
+	h.restoreAfter(func() {
+		h.requireSaved(&wire.Write{TokenId: "admin", Change: &wire.Write_RevokeTokenId{RevokeTokenId: "safety"}})
+	})
+
+	var failure error
+	if result := h.submitWrite(newRuleWrite("safety", "stop", newRule("safety", northScope))); result.Refusal == nil {
+		failure = fmt.Errorf("the revoked token saved version %d", result.Version)
+	}
+	knownbug.ExpectFailure(t, "restore-undoes-revocation", "the revoked token saved", failure)
+}

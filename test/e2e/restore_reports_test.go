@@ -1,0 +1,63 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/cli/operator"
+	"github.com/veltra-depots/ampgrant/internal/testbed/localcluster"
+	"github.com/veltra-depots/ampgrant/pkg/client"
+)
+
+func TestRunningNodesGiveARestoredStoreWhatItsBackupLacks(t *testing.T) {
+	t.Parallel()
+	c := startUnverifiedCluster(t, newDepot("north", 100, "a", "b"))
+	c.plug("a", "b")
+	c.waitForLimits(limits{"a": 32, "b": 32})
+	leaked := client.New(c.APIURL, strings.TrimSpace(c.runCLI("token create leaked --role admin")))
+	backupFile := filepath.Join(t.TempDir(), "backup")
+	c.runCLI("cluster backup", backupFile)
+	c.runCLI("token revoke leaked")
+	c.runCLI("meter report north main 80 80 80")
+	c.waitForLimits(limits{"a": 10, "b": 10})
+	time.Sleep(storedStateDelay)
+
+	tokenFile := c.recoverStores("cluster restore", backupFile, c.GetNodes(localcluster.RoleStore))
+	c.waitForOutput("cluster status", "was restored")
+	waitUntil(t, func() error {
+		if _, err := leaked.ListTokens(t.Context()); !client.HasStatus(err, http.StatusUnauthorized) {
+			return fmt.Errorf("expected status 401 for the revoked token, actual error: %w", err)
+		}
+		return nil
+	})
+	c.confirmRecovery(tokenFile)
+
+	c.watchRating(circuitLoad{20, []string{"a", "b"}})
+	c.waitForOutput("status north", `80 A.*stale`)
+}
+
+func TestReviewNamesTheDepotsWhoseControllerEndedBeforeTheRestore(t *testing.T) {
+	t.Parallel()
+	c := startUnverifiedCluster(t, newDepot("north", 100, "a"))
+	backupFile := filepath.Join(t.TempDir(), "backup")
+	c.runCLI("cluster backup", backupFile)
+	for _, controller := range c.GetNodes(localcluster.RoleController) {
+		require.NoError(t, controller.Kill())
+	}
+
+	tokenFile := c.recoverStores("cluster restore", backupFile, c.GetNodes(localcluster.RoleStore))
+	for _, controller := range c.GetNodes(localcluster.RoleController) {
+		require.NoError(t, controller.Start())
+	}
+	c.waitForOutput("status", `north +restored`)
+
+	output, _ := c.runCLIExpecting(operator.ExitRefused, "cluster confirm --token-file", tokenFile)
+	assert.Contains(t, output, "No controller has reported on north")
+}
