@@ -7,4 +7,4 @@
 - **Tests:** `TestSequences`
 - **Rejected or failed:** With the review's fix alone, 13 of 3,000 schedules still failed: a second successor trusted a stored sum ceiling that rested on the step, before its first confirmation. It now reports nothing until then.
 - **Cost and remainder:** Chargers have only their worst-case shares for up to 60 s after a step back. A cap reads `blocked` beside a cut-off charger with a passed step until that is released, or until it returns if its fallback is above an inherited step. A scheduled cap can still be broken by a missed jump.
-- **Still open:** The step back is only partly fixed. One of 12,000 new schedules has 80 A on a rating of 75 A, for a cause that is not traced. `TestKnownFailuresWithOptions` pins it.
+- **Later:** One of 12,000 new schedules still had 80 A on a rating of 75 A. See [the second fix](bug-limits-outlast-discarded-reading.md).

@@ -123,9 +123,12 @@ func (w *world) sendReading(m *circuitMeter) {
 	}
 }
 
-// resetReading is refused unless the meter has stopped.
 func (w *world) resetReading() {
-	m := drawOne(w.scheduler, w.meters...)
+	w.resetMeter(drawOne(w.scheduler, w.meters...))
+}
+
+// resetMeter is refused unless the meter has stopped.
+func (w *world) resetMeter(m *circuitMeter) {
 	reset := &wire.Reading{DepotId: depotIDs[m.depotIndex], CircuitId: circuitIDs[m.circuitIndex], IsStale: true}
 	w.logf(label("admin"), "resets the reading of %s/%s", reset.DepotId, reset.CircuitId)
 	if w.store.commitWrite(&wire.Write{Change: &wire.Write_Reading{Reading: reset}}) != 0 {

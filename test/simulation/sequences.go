@@ -11,9 +11,12 @@ type sequence struct {
 }
 
 var sequences = map[string]sequence{
-	"clock step back beside a stopped meter": {Features{HasMeters: true}, (*world).runStepBackBesideStoppedMeter},
-	"cap after a missed jump":                {Features{HasSecondPath: true}, (*world).runCapAfterMissedJump},
-	"total across a missed jump":             {Features{HasTotals: true}, (*world).runTotalAcrossMissedJump},
+	"clock step back beside a stopped meter":  {Features{HasMeters: true}, (*world).runStepBackBesideStoppedMeter},
+	"takeovers after a short clock step back": {Features{HasMeters: true}, (*world).runTakeoversAfterShortStepBack},
+	"reset of a reading before a takeover":    {Features{HasMeters: true}, (*world).runResetBeforeTakeover},
+	"restore of a backup without readings":    {Features{HasMeters: true}, (*world).runRestoreWithoutReadings},
+	"cap after a missed jump":                 {Features{HasSecondPath: true}, (*world).runCapAfterMissedJump},
+	"total across a missed jump":              {Features{HasTotals: true}, (*world).runTotalAcrossMissedJump},
 }
 
 // runStepBackBesideStoppedMeter makes the state's clock stand still, so that a successor finds equal times in old and new readings (S17).
@@ -26,6 +29,70 @@ func (w *world) runStepBackBesideStoppedMeter() {
 	w.schedule(w.now+w.drawLogDuration(time.Millisecond, 4*time.Second), nil, func() { w.drawDevice().cutOff(end) })
 	w.runUntil(w.now + w.drawDuration(0, time.Second))
 	w.forceTakeover()
+	w.runUntil(end)
+}
+
+// runTakeoversAfterShortStepBack has takeovers after a stopped meter's reading has ended, but before it has by the store's clock (S17).
+func (w *world) runTakeoversAfterShortStepBack() {
+	start := w.now
+	end := start + 35*time.Second
+	drawOne(w.scheduler, w.meters...).stoppedUntil = end
+	w.runUntil(start + w.drawDuration(0, 6*time.Second))
+	stepBack := w.drawDuration(200*time.Millisecond, 12*time.Second)
+	w.store.setClockError(-stepBack)
+	at := start + w.drawDuration(6*time.Second, 8*time.Second+stepBack)
+	w.schedule(max(at-w.drawLogDuration(time.Millisecond, 4*time.Second), w.now), nil, func() { w.drawDevice().cutOff(end) })
+	if w.drawBool(0.5) {
+		w.schedule(max(at-w.drawDuration(time.Second, 8*time.Second), w.now), nil, w.forceTakeover)
+	}
+	w.runUntil(at)
+	w.forceTakeover()
+	w.runUntil(end)
+}
+
+// runResetBeforeTakeover also lets a step of the store's clock allow the reset while limits still rest on the reading (S17).
+func (w *world) runResetBeforeTakeover() {
+	end, m := w.now+35*time.Second, drawOne(w.scheduler, w.meters...)
+	m.stoppedUntil = end
+	if w.drawBool(0.3) {
+		w.runUntil(w.now + w.drawDuration(9*time.Second, 11*time.Second))
+	} else {
+		w.runUntil(w.now + w.drawDuration(0, 4*time.Second))
+		w.store.setClockError(drawOne(w.scheduler, w.drawDuration(5*time.Second, 100*time.Second), -w.drawDuration(65*time.Second, 200*time.Second)))
+		w.runUntil(w.now + w.drawLogDuration(time.Millisecond, 2*time.Second))
+	}
+	for range 2 {
+		w.schedule(w.now+w.drawLogDuration(time.Millisecond, 4*time.Second), nil, func() { w.drawDevice().cutOff(end) })
+	}
+	w.resetMeter(m)
+	w.runUntil(w.now + w.drawLogDuration(time.Millisecond, time.Second))
+	w.forceTakeover()
+	w.runUntil(end)
+}
+
+// runRestoreWithoutReadings restores a backup that has no sign of the readings on which the limits rest (S17).
+func (w *world) runRestoreWithoutReadings() {
+	for _, m := range w.meters {
+		m.stoppedUntil = w.now + 80*time.Second // The owner deletes a reading after a minute.
+	}
+	w.runUntil(w.now + 75*time.Second)
+	w.takeBackup()
+	w.runUntil(w.now + w.drawDuration(10*time.Second, 15*time.Second))
+	end := w.now + 45*time.Second
+	for _, m := range w.meters {
+		m.stoppedUntil = drawOne(w.scheduler, 0, end)
+	}
+	w.runUntil(w.now + w.drawDuration(0, 9*time.Second))
+	w.restoreBackup()
+	for range 2 {
+		w.schedule(w.now+w.drawLogDuration(time.Millisecond, 10*time.Second), nil, func() { w.drawDevice().cutOff(end) })
+	}
+	for _, event := range []func(){w.store.confirmRestore, w.forceTakeover} {
+		if w.drawBool(0.5) {
+			w.runUntil(w.now + w.drawDuration(0, 5*time.Second))
+			event()
+		}
+	}
 	w.runUntil(end)
 }
 

@@ -16,8 +16,8 @@ type readingState struct {
 	// a reading, and otherwise has what the chargers may hold from then on, by counter.
 	staleEnd  unit.Instant
 	staleSums []unit.Amps
-	// lacksReading is as in meter.Progress.
-	lacksReading bool
+	// These are as in meter.Progress.
+	lacksReading, mayUseDiscardedReading bool
 }
 
 // shareState says what is known of the part of a charger's limit that outlasts the readings.
@@ -38,8 +38,8 @@ func hasShare(ceiling *ledger.Profile) bool {
 
 // SetReadingsEnd records that the policy's base load is valid until end. staleEnd is the
 // end of a reading that only the ledger still counts, or unit.DistantFuture.
-func (a *Authority) SetReadingsEnd(end, staleEnd unit.Instant, lacksReading bool) {
-	if a.readings = (readingState{end: end, staleEnd: staleEnd, lacksReading: lacksReading}); staleEnd >= end {
+func (a *Authority) SetReadingsEnd(end, staleEnd unit.Instant, lacksReading, mayUseDiscardedReading bool) {
+	if a.readings = (readingState{end: end, staleEnd: staleEnd, lacksReading: lacksReading, mayUseDiscardedReading: mayUseDiscardedReading}); staleEnd >= end {
 		return
 	}
 	a.readings.staleSums = make([]unit.Amps, a.layout.GetCounterCount())
@@ -84,7 +84,7 @@ func (c *Charger) GetReadingsEnd() unit.Instant {
 	a, s := c.authority, &c.authority.readings
 	end, own := s.end, a.layout.GetChargerCounter(c.index)
 	// Once every meter has reported again, no limit needs a reading that a restore has lost.
-	mayUseLostReading := c.share == shareUnknown && s.lacksReading
+	mayUseLostReading := c.share == shareUnknown && s.lacksReading || s.mayUseDiscardedReading
 	if s.staleSums == nil && !mayUseLostReading {
 		return end
 	}

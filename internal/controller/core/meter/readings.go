@@ -52,6 +52,8 @@ type Reading struct {
 	State  State
 
 	receivedAt unit.Instant
+	// isInherited is set for a reading of the epoch's assignment.
+	isInherited bool
 	// replacedAmps has the highest values of the readings that this one has replaced since the latest Advance.
 	replacedAmps [3]int32
 }
@@ -150,6 +152,7 @@ func (r *Reading) getPeakAmps() [3]int32 {
 func (s *Readings) MarkInherited(now unit.Instant, fitsCaps bool) {
 	for circuit := range s.byCircuit {
 		r := &s.byCircuit[circuit]
+		r.isInherited = true
 		switch age := s.getLag(r); {
 		case r.Reading == nil:
 		case age > wire.ReadingDuration-renewalLead:
@@ -243,6 +246,8 @@ type Progress struct {
 	NextStaleTime unit.StoreTime
 	// LacksReading is set if a circuit with a base load has no valid reading.
 	LacksReading bool
+	// MayUseDiscardedReading is set while a predecessor's limits may rest on a reading that the store has reset or marked as stale.
+	MayUseDiscardedReading bool
 	// HasChanged is set if a reading has changed its state, and HasExpired if the store may delete one.
 	HasChanged, HasExpired bool
 	// NeedsConfirmation is set if a confirmation of the epoch would move End to a later reading.
@@ -282,6 +287,7 @@ func (s *Readings) Advance(now unit.Instant, clock *storeclock.Clock, fitsCaps f
 		// A successor that takes this reading for valid expects all metered limits to end with it.
 		switch {
 		case r.IsStale:
+			p.MayUseDiscardedReading = p.MayUseDiscardedReading || r.isInherited && circuit < len(s.layout.Circuits) && clock.GetConfirmedAt() < holdEnd
 		case r.hasKnownAge() && clock.GetConfirmedAt() < staleAt && staleAt <= now: // That successor may exist already.
 			unconfirmedEnd = min(unconfirmedEnd, end)
 		case clock.GetPassedTime() < staleTime: // This owner has overestimated the age, and the next one may not.

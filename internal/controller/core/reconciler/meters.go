@@ -21,7 +21,9 @@ type meters struct {
 	staleHoldEnd  unit.Instant
 	// A reading is new until a Step applies it, and unchecked until the cap history has its value.
 	hasNewReading, hasUncheckedReading bool
-	expiry                             unsavedChange
+	// hasNewStaleReading is set if a new one has ended a reading that the policy's base load still has.
+	hasNewStaleReading bool
+	expiry             unsavedChange
 }
 
 // HandleReadings takes the readings of an update, after New or HandleUpdate has taken the rest of it.
@@ -33,6 +35,7 @@ func (r *Reconciler) HandleReadings(now unit.Instant, readings []meter.Reading) 
 	for _, reading := range readings {
 		if r.meters.readings.Add(now, reading) {
 			r.meters.hasNewReading, r.meters.hasUncheckedReading = true, true
+			r.meters.hasNewStaleReading = r.meters.hasNewStaleReading || reading.IsStale
 		}
 	}
 	// Those of an assignment were valid all along, so the maximum must not count even until the first Step.
@@ -68,7 +71,7 @@ func (r *Reconciler) advanceReadings(now unit.Instant) (hasNewHorizons bool) {
 	}
 	// Just after an edit or a takeover the authority has no horizons, and would overlook steps that rest on a stale reading.
 	lacksHorizons := r.schedule.plan == nil && r.schedule.rules.GetCount() > 0
-	fitsCaps := sync.OnceValue(func() bool { return !lacksHorizons && r.authority.FitsBaseLoad() })
+	fitsCaps := sync.OnceValue(func() bool { return !lacksHorizons && !m.hasNewStaleReading && r.authority.FitsBaseLoad() })
 	progress := m.readings.Advance(now, r.clock, fitsCaps)
 	if m.hasNewReading || progress.HasChanged || progress.HasExpired {
 		r.applyBaseLoad(now)
@@ -79,7 +82,8 @@ func (r *Reconciler) advanceReadings(now unit.Instant) (hasNewHorizons bool) {
 	}
 	r.shared.NeedsConfirmation = r.shared.NeedsConfirmation || progress.NeedsConfirmation
 	m.nextStaleTime, m.staleHoldEnd, m.hasNewReading = progress.NextStaleTime, progress.StaleHoldEnd, false
-	r.authority.SetReadingsEnd(progress.End, progress.StaleEnd, progress.LacksReading)
+	m.hasNewStaleReading = false
+	r.authority.SetReadingsEnd(progress.End, progress.StaleEnd, progress.LacksReading, progress.MayUseDiscardedReading)
 	r.updateOutlastingLoads(progress)
 	r.staleRises = progress.Rises
 	if m.readings.IsEmpty() == (m.horizon == nil) {

@@ -68,3 +68,36 @@ func TestReadingIsAboveMaxOnlyAboveTheMaximumThatStatusShows(t *testing.T) {
 		require.Equal(t, amps > 20, report.IsAboveMax)
 	}
 }
+
+func TestNoLimitMovesFromAResetReadingToAnotherBeforeTheCapsHold(t *testing.T) {
+	for name, followReset := range map[string]func(*fixture){"same owner": func(*fixture) {}, "takeover": (*fixture).takeOver} {
+		t.Run(name, func(t *testing.T) {
+			// The worst-case shares are 27 and 19 A, and the targets beside the panel's reading alone 24 and 23 A.
+			f := newEmptyFixture(t, reconciler.DefaultConfig, 69)
+			f.depot.Circuits[0].MaxBaseLoadAmps = 22
+			f.depot.Circuits = append(f.depot.Circuits, &wire.Circuit{Id: "panel", Parent: "main", RatingAmps: 42, MaxBaseLoadAmps: 23})
+			f.addCharger("a")
+			f.addCharger("b").Circuit = "panel"
+			f.takeOver()
+			f.setDemand("a", 32)
+			f.setDemand("b", 32)
+			f.run(time.Second)
+			f.saveReading("main", 0, 0, 0)
+			f.saveReading("panel", 0, 0, 0)
+			f.run(3 * time.Second)
+			delete(f.meterAmps, "main")
+			f.run(3 * time.Second)
+			f.requireLimits(32, 32)
+
+			f.storeClockError = -2 * time.Minute // The store now allows the reset.
+			f.devices["a"].dropsUplink, f.devices["a"].dropsDownlink = true, true
+			f.saveReading("panel", 0, 0, 0)
+			f.saveWrite(&wire.Write{Change: &wire.Write_Reading{Reading: &wire.Reading{DepotId: "north", CircuitId: "main", IsStale: true}}})
+			followReset(f)
+			f.run(50 * time.Millisecond)
+			f.devices["b"].dropsUplink, f.devices["b"].dropsDownlink = true, true
+			f.run(12 * time.Second)
+			require.LessOrEqual(t, f.loadAmps["main"], int32(69))
+		})
+	}
+}

@@ -13,8 +13,8 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 )
 
-func (f *fixture) scheduleCap(id string, amps int32, delay time.Duration) *wire.Rule {
-	return f.putRule(&wire.Rule{Id: id, Tier: "utility", Scope: &wire.Scope{Depot: "north"}, MaxAmps: &amps, StartUnixMicros: new(int64(f.readStoreClock().Add(delay)))})
+func (f *fixture) scheduleCap(id string, amps int32, delay time.Duration) {
+	f.putRule(&wire.Rule{Id: id, Tier: "utility", Scope: &wire.Scope{Depot: "north"}, MaxAmps: &amps, StartUnixMicros: new(int64(f.readStoreClock().Add(delay)))})
 }
 
 func TestLongSettleTimeStepsToTheTargetAndNotTheFallback(t *testing.T) {

@@ -74,6 +74,7 @@ func (s *State) saveReading(write *wire.Write, caller *wire.Token, reading *wire
 	// Beside readings that all have the same time, a successor could not tell that another meter has stopped (S17).
 	if s.effects.clockLeadMicros > maxReadingClockLead.Microseconds() && s.IsVersionAtLeast(Version4) {
 		saved.IsStale = true
+		target.markReadingsStale()
 	}
 	s.revision++
 	target.readings = append(target.listReadingsExcept(isReplaced), saved)
@@ -137,14 +138,19 @@ func (c *configSummary) hasCircuit(id string) bool {
 	return exists
 }
 
-// assumeLostReadings ends the readings of a restored depot, so that only a high one still counts. A depot with
-// a base load also gets one of no circuit. Its owners then know that a grant may depend on a lost reading (S17).
-func (d *depot) assumeLostReadings(config *wire.Depot, revision uint64) {
+// markReadingsStale keeps the depot's next owners from freeing current by its present readings.
+func (d *depot) markReadingsStale() {
 	d.readings = slices.Clone(d.readings)
 	for index, reading := range d.readings {
 		d.readings[index] = reading.CloneVT()
 		d.readings[index].IsStale = true
 	}
+}
+
+// assumeLostReadings ends the readings of a restored depot, so that only a high one still counts. A depot with
+// a base load also gets one of no circuit. Its owners then know that a grant may depend on a lost reading (S17).
+func (d *depot) assumeLostReadings(config *wire.Depot, revision uint64) {
+	d.markReadingsStale()
 	if slices.ContainsFunc(config.GetCircuits(), func(circuit *wire.Circuit) bool { return circuit.MaxBaseLoadAmps > 0 }) {
 		d.readings = append(d.readings, &wire.Reading{Revision: revision, IsStale: true})
 	}
