@@ -19,6 +19,15 @@ groups:
           summary: Depot {{ $labels.depot }} has been able to draw more than a cap for {{ $value | humanizeDuration }}.
           runbook: docs/runbook.md#a-cap-is-not-enforced
 
+      # Each depot can keep within its budget while their base loads exceed the total.
+      - alert: AmpgrantTotalNotEnforced
+        expr: max by (rule) (ampgrant_store_total_exceeded and on (job, instance) ampgrant_store_is_leader == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The depots of rule {{ $labels.rule }} can together draw more than its total.
+          runbook: docs/runbook.md#a-cap-is-not-enforced
+
       - alert: AmpgrantDepotOffline
         expr: max by (depot) (ampgrant_controller_depot_offline) == 1
         for: 30s
@@ -55,12 +64,15 @@ groups:
           summary: A meter in depot {{ $labels.depot }} stopped above max_base_load_amps.
           runbook: docs/runbook.md#a-meter-stopped-at-a-high-reading
 
+      # A leader keeps leading while its followers' disks hang, but they are not ready.
       - alert: AmpgrantNoQuorum
-        expr: (max(ampgrant_store_is_leader) or vector(0)) == 0
+        expr: |
+          (max(ampgrant_store_is_leader) or vector(0)) == 0
+            or 2 * sum(ampgrant_node_ready{role="store"}) <= max(ampgrant_store_members and ampgrant_store_is_leader == 1)
         for: 15s
         labels: {severity: critical}
         annotations:
-          summary: Prometheus sees no store leader. Without one, writes fail and chargers go to their fallbacks.
+          summary: Prometheus sees no store leader with a majority of ready members. Without one, writes fail and chargers go to their fallbacks.
           runbook: docs/runbook.md#no-quorum
 
       - alert: AmpgrantRecoveryUnconfirmed
@@ -140,6 +152,15 @@ groups:
           summary: This controller does not reach the store leader.
           runbook: docs/runbook.md#a-controller-is-down-or-cut-off
 
+      # A gateway keeps a stream to each controller that reaches the store.
+      - alert: AmpgrantControllerUnreachable
+        expr: ampgrant_gateway_streams < on () group_left max(ampgrant_store_controllers and ampgrant_store_is_leader == 1)
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: This gateway does not reach every controller.
+          runbook: docs/runbook.md#a-controller-is-down-or-cut-off
+
       - alert: AmpgrantStoreRecovering
         expr: ampgrant_store_is_recovering == 1
         for: 2m
@@ -198,9 +219,11 @@ groups:
           summary: Prometheus cannot scrape this node.
           runbook: docs/runbook.md#a-node-is-down
 
-      # Stores and controllers have alerts of their own.
+      # Controllers and recovering stores have alerts of their own.
       - alert: AmpgrantNodeNotReady
-        expr: ampgrant_node_ready{role=~"gateway|api"} == 0 and on () ampgrant_store_is_leader == 1
+        expr: |
+          ampgrant_node_ready{role!="controller"} == 0 and on () ampgrant_store_is_leader == 1
+            unless on (job, instance) ampgrant_store_is_recovering == 1
         for: 2m
         labels: {severity: warning}
         annotations:

@@ -136,3 +136,60 @@ tests:
           - {labels: '{alertname="AmpgrantCertificateExpiring", instance="api-1"}', value: 1}
           - {labels: '{alertname="AmpgrantCertificateExpired", instance="api-2"}', value: 1}
           - {labels: '{alertname="AmpgrantCertificateReloadFailed", instance="api-2"}', value: 1}
+
+  - name: the disks of both followers hang, and the leader counts them as healthy
+    interval: 15s
+    input_series:
+      - *gateway
+      - &api {series: 'ampgrant_node_ready{instance="api-1", role="api"}', values: 1x40}
+      - &leader {series: 'ampgrant_store_is_leader{instance="store-1"}', values: 1x40}
+      - &members {series: 'ampgrant_store_members{instance="store-1"}', values: 3x40}
+      - &healthy {series: 'ampgrant_store_healthy_members{instance="store-1"}', values: 3x40}
+      - &ready {series: 'ampgrant_node_ready{instance="store-1", role="store"}', values: 1x40}
+      - {series: 'ampgrant_node_ready{instance="store-2", role="store"}', values: 0x40}
+      - {series: 'ampgrant_node_ready{instance="store-3", role="store"}', values: 0x40}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="AmpgrantNoQuorum"}', value: 1}
+          - {labels: '{alertname="AmpgrantNodeNotReady", instance="store-2"}', value: 1}
+          - {labels: '{alertname="AmpgrantNodeNotReady", instance="store-3"}', value: 1}
+
+  - name: a firewall blocks the ports of a store and a controller, whose own connections work
+    interval: 15s
+    input_series:
+      - *gateway
+      - *api
+      - *leader
+      - *members
+      - *healthy
+      - *ready
+      - {series: 'ampgrant_node_ready{instance="store-2", role="store"}', values: 1x40}
+      - {series: 'ampgrant_node_ready{instance="store-3", role="store"}', values: 0x40}
+      - {series: 'ampgrant_store_controllers{instance="store-1"}', values: 2x40}
+      - {series: 'ampgrant_gateway_streams{instance="gateway-1"}', values: 1x40}
+      - {series: 'ampgrant_gateway_streams{instance="gateway-2"}', values: 2x40}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="AmpgrantNodeNotReady", instance="store-3"}', value: 1}
+          - {labels: '{alertname="AmpgrantControllerUnreachable", instance="gateway-1"}', value: 1}
+
+  - name: one total stays exceeded through a change of leader, and another only briefly
+    interval: 15s
+    input_series:
+      - *gateway
+      - *api
+      - {series: 'ampgrant_store_is_leader{instance="store-1"}', values: 1x37 0x2}
+      - {series: 'ampgrant_store_is_leader{instance="store-2"}', values: 0x37 1x2}
+      - {series: 'ampgrant_store_total_exceeded{instance="store-1", rule="feeder"}', values: 1x40}
+      - {series: 'ampgrant_store_total_exceeded{instance="store-2", rule="feeder"}', values: 1x40}
+      - {series: 'ampgrant_store_total_exceeded{instance="store-1", rule="outdated"}', values: _x38 1x2}
+      - {series: 'ampgrant_store_total_exceeded{instance="store-2", rule="brief"}', values: _x38 1x2}
+    promql_expr_test:
+      - expr: count by (alertname, rule) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="AmpgrantTotalNotEnforced", rule="feeder"}', value: 1}

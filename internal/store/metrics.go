@@ -24,6 +24,11 @@ type metrics struct {
 func newMetrics(registry prometheus.Registerer, machine *machine) *metrics {
 	factory := promauto.With(prometheus.WrapRegistererWithPrefix(metricPrefix, registry))
 	registerStateGauges(factory, machine)
+	registry.MustRegister(prometheus.CollectorFunc(func(samples chan<- prometheus.Metric) {
+		for _, ruleID := range readState(machine, (*state.State).ListExceededTotalIDs) {
+			samples <- prometheus.MustNewConstMetric(totalExceededDescription, prometheus.GaugeValue, 1, ruleID)
+		}
+	}))
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
@@ -69,6 +74,9 @@ func registerStateGauges(factory promauto.Factory, machine *machine) {
 	addGauge("rules", "Saved rules.", func(s *state.State) int { return s.GetCounts().RuleCount })
 	addGauge("controllers", "Registered controllers.", func(s *state.State) int { return s.GetCounts().ControllerCount })
 }
+
+var totalExceededDescription = prometheus.NewDesc(metricPrefix+"total_exceeded",
+	"1 while the depots of a total can together draw more than it.", []string{"rule"}, nil)
 
 var nodeUpDescription = prometheus.NewDesc(metricPrefix+"node_up",
 	"1 while this member has the heartbeats of an expected controller, gateway or api node.", []string{"role", "name"}, nil)

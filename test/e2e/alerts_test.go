@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"maps"
 	"net/http"
 	"os"
@@ -32,9 +33,31 @@ func readAlertRules(t *testing.T) string {
 	return string(content)
 }
 
+// startClusterWithExceededTotal has base loads of 80 A under the total "feeder" of 60 A and the total "roomy" of 500 A.
+func startClusterWithExceededTotal(t *testing.T) *testCluster {
+	depots := []topology.Depot{newDepot("north", 63, "north-1"), newDepot("south", 63, "south-1")}
+	for _, depot := range depots {
+		depot.Circuits[0].MaxBaseLoadAmps = 40
+	}
+	c := startUnverifiedCluster(t, depots...)
+	for ruleID, amps := range map[string]int{"feeder": 60, "roomy": 500} {
+		c.putRule(ruleID, object{"tier": "safety", "scope": object{"fleet": true}, "total_max_amps": amps})
+	}
+	for _, store := range c.GetNodes(localcluster.RoleStore) {
+		waitUntil(t, func() error {
+			series := regexp.MustCompile(`(?m)^ampgrant_store_total_exceeded.*`).FindAllString(fetchMonitorPage(t, store, "/metrics"), -1)
+			if !slices.Equal(series, []string{`ampgrant_store_total_exceeded{rule="feeder"} 1`}) {
+				return fmt.Errorf("%s exports %q, expected one series for feeder", store.Name, series)
+			}
+			return nil
+		})
+	}
+	return c
+}
+
 func TestAlertRulesNameOnlyExportedMetrics(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, newDepot("north", 63, "north-1"))
+	c := startClusterWithExceededTotal(t)
 	isExported := map[string]bool{}
 	for _, node := range c.GetNodes() {
 		for _, name := range regexp.MustCompile(`(?m)^\w+`).FindAllString(fetchMonitorPage(t, node, "/metrics"), -1) {

@@ -22,10 +22,7 @@ func (s *State) recordTotalExcesses() {
 		if open == nil {
 			continue
 		}
-		heldAmps := make([]int32, len(total.budgets))
-		for index, budget := range total.budgets {
-			heldAmps[index] = budget.HeldAmps
-		}
+		heldAmps := total.listHeldAmps()
 		previous, measured := open.TotalExcess, s.measureTotalExcess(total, heldAmps)
 		isEstimate := s.IsVersionAtLeast(Version3) && slices.ContainsFunc(total.budgets, func(budget *wire.Budget) bool {
 			return !budget.IsScheduled && budget.IsEstimate || isUnreported(budget)

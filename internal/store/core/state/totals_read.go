@@ -25,6 +25,25 @@ func (s *State) ListTotalIDs() []string {
 	return ids
 }
 
+// ListExceededTotalIDs returns the sorted rule ids of the totals whose depots hold more than the total. It is read-only.
+func (s *State) ListExceededTotalIDs() (ids []string) {
+	for _, total := range s.totals.list {
+		if s.measureTotalExcess(total, total.listHeldAmps()) != nil {
+			ids = append(ids, total.rule.Id)
+		}
+	}
+	return ids
+}
+
+// listHeldAmps returns a slice that is indexed like the budgets.
+func (t *total) listHeldAmps() []int32 {
+	heldAmps := make([]int32, len(t.budgets))
+	for index, budget := range t.budgets {
+		heldAmps[index] = budget.HeldAmps
+	}
+	return heldAmps
+}
+
 // readTotal returns nil unless the rule has a total that has not ended.
 func (s *State) readTotal(caller *wire.Token, ruleID string) *wire.TotalStatus {
 	total := s.totals.findTotal(ruleID)
