@@ -77,7 +77,7 @@ func (s *Session) newReadingCall(now time.Time) *call {
 		// A lease at the hardware maximum looks like no profile, except for its fallback.
 		durationSeconds = topology.MaxLeaseSeconds
 	}
-	payload := s.encodeReading(durationSeconds)
+	payload := formatPayload(`{%q:0,"duration":%d}`, s.config.Version.choose("connectorId", "evseId"), durationSeconds)
 	s.clock.readingDueAt = now.Add(s.getNextReadingDelay(now))
 	r := &reading{sentAt: now, acceptedBefore: s.grants.accepted}
 	if s.config.History.readingCrashCount >= maxReadingCrashCount && s.clock.readingCount < skippedReadingCount {
@@ -98,10 +98,6 @@ func (s *Session) newReadingCall(now time.Time) *call {
 			s.recordIgnoredReading(arrival, r)
 		}
 	}}
-}
-
-func (s *Session) encodeReading(durationSeconds int) []byte {
-	return formatPayload(`{%q:0,"duration":%d}`, s.config.Version.choose("connectorId", "evseId"), durationSeconds)
 }
 
 // restartReading gives up the unanswered readings, because most chargers ignore a call that precedes
@@ -293,7 +289,6 @@ func (c *clockState) getWarning() string {
 // compositeSchedule is the usable part of a reply to a reading.
 type compositeSchedule struct {
 	start       time.Time
-	duration    time.Duration
 	amps, watts *int32
 }
 
@@ -308,10 +303,9 @@ func parseCompositeSchedule(reply Frame) (parsed compositeSchedule) {
 		Limit lenientString `json:"limit"`
 	}
 	type schedule struct {
-		Start    lenientString       `json:"scheduleStart"`
-		Duration lenientString       `json:"duration"`
-		Unit     lenientString       `json:"chargingRateUnit"`
-		Periods  eachElement[period] `json:"chargingSchedulePeriod"`
+		Start   lenientString       `json:"scheduleStart"`
+		Unit    lenientString       `json:"chargingRateUnit"`
+		Periods eachElement[period] `json:"chargingSchedulePeriod"`
 	}
 	limit := math.Inf(1)
 	readPeriod := func(p *period) {
@@ -331,7 +325,6 @@ func parseCompositeSchedule(reply Frame) (parsed compositeSchedule) {
 	if reply.Type != TypeResult || decodeLeniently(reply.Payload, &result) != nil || result.Status != "Accepted" {
 		return parsed
 	}
-	parsed.duration = time.Duration(cmp.Or(result.Schedule16.Duration, result.Schedule201.Duration).parseID()) * time.Second
 	// A time without a zone may be local.
 	start, hasZone := parseTimestamp(cmp.Or(result.Start, result.Schedule201.Start))
 	if hasZone {

@@ -38,7 +38,7 @@ type DeviceHistory struct {
 	cachedDigest uint64
 	cachedResult string
 	// These two are those of grantState.
-	holdsTransactionDefault, hasInterruptedLease bool
+	holdsTransactionDefault, hasOwnLeaseLevel bool
 }
 
 // profileIDHistory recognizes a model that rejects a profile whose id it already holds.
@@ -76,7 +76,7 @@ func (s *Session) GetDeviceHistory(now time.Time) DeviceHistory {
 	if history.cachedDigest, history.cachedResult = 0, ""; len(s.proxy.cachedResult) <= maxHandoverBytes {
 		history.cachedDigest, history.cachedResult = s.proxy.cachedDigest, string(s.proxy.cachedResult)
 	}
-	history.holdsTransactionDefault, history.hasInterruptedLease = s.grants.holdsTransactionDefault, s.grants.hasInterruptedLease
+	history.holdsTransactionDefault, history.hasOwnLeaseLevel = s.grants.holdsTransactionDefault, s.grants.hasOwnLeaseLevel
 	if count := s.getConnectorCount(); count > 1 {
 		history.connectorCount = count
 	}

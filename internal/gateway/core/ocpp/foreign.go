@@ -5,7 +5,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
 // This file has the parts of a setup that remove foreign profiles at the risk of removing the gateway's own.
@@ -42,18 +42,57 @@ func (s *Session) clearAll(remaining []clearCriteria, next func()) {
 func (s *Session) clearAboveSingleProfile() {
 	s.queueSetupCall(s.newSettingRead(stackLevelSetting, func(_ time.Time, value string, _ Frame) {
 		highestLevel, _ := strconv.Atoi(value) // An unknown level counts as that of the lease.
-		s.clearAll(s.listForeignProfiles(int32(min(max(highestLevel, leaseLevel), maxStackLevel)), leaseLevel, s.grants.holdsTransactionDefault), func() {})
+		s.clearAll(s.listForeignProfiles(int32(min(max(highestLevel, leaseLevel), maxStackLevel)), leaseLevel, s.grants.holdsTransactionDefault), func() {
+			if s.grants.holdsTransactionDefault {
+				s.clearOverridingDefaults(s.listConnectorDefaults())
+			}
+		})
 	}))
 }
 
-// clearGuardLevel precedes the guard, because some models keep two profiles at one level. It is
-// skipped if the guard may be the charger's only profile, or if a cap may rely on it.
-func (s *Session) clearGuardLevel(next func()) {
+// clearOverridingDefaults skips each connector that may have a vehicle and shows the limit of the single
+// profile. libocpp copies that profile to each connector in OCPP 1.6, so the clear would leave it unlimited.
+func (s *Session) clearOverridingDefaults(remaining []clearCriteria) {
+	if len(remaining) == 0 {
+		return
+	}
+	next, connectorID := func() { s.clearOverridingDefaults(remaining[1:]) }, *remaining[0].connector
+	if s.clock.schedule.start.IsZero() || s.station.isKnownVacant(connectorID) {
+		s.clearAll(remaining[:1], next)
+		return
+	}
+	var accepted *chargerpb.Grant
+	s.queueSetupCall(&call{
+		action:  readingAction,
+		payload: formatPayload(`{%q:%d,"duration":1,"chargingRateUnit":%q}`, s.config.Version.choose("connectorId", "evseId"), connectorID, getRateUnit(s.grants.encoding)),
+		prepare: func(time.Time) bool {
+			accepted = s.grants.accepted
+			return true
+		},
+		handleReply: func(now time.Time, reply Frame) {
+			schedule := parseCompositeSchedule(reply)
+			expectedAmps := profileForms[s.setup.formIndex].newProfile(accepted).findAmps(cmp.Or(schedule.start, now))
+			if shown := cmp.Or(schedule.amps, schedule.watts); shown != nil && int64(*shown) == convertLimit(expectedAmps, accepted.Ocpp.Encoding) {
+				next()
+			} else {
+				s.clearAll(remaining[:1], next)
+			}
+		},
+	})
+}
+
+// mayRemoveGuard is false if the guard may be the charger's only profile, or if a cap may rely on it.
+func (s *Session) mayRemoveGuard(now time.Time) bool {
+	return s.grants.refusal == nil && !s.grants.highest.Ocpp.RequiresGuard && s.markGuardUnconfirmed(now)
+}
+
+// clearGuardLevel precedes the guard, because some models keep two profiles at one level.
+func (s *Session) clearGuardLevel(next func(isCleared bool)) {
 	removal := s.newClearCall(s.selectLevel(guardLevel))
-	removal.prepare = func(time.Time) bool { return s.grants.refusal == nil && !s.grants.highest.Ocpp.RequiresGuard }
+	removal.prepare = s.mayRemoveGuard
 	removal.handleReply = func(_ time.Time, reply Frame) {
 		s.restoreLease(reply.IsAccepted()) // Some firmware takes level 0 for a missing field.
-		next()
+		next(isClearDone(reply))
 	}
 	s.queueSetupCall(removal)
 }
@@ -65,61 +104,56 @@ func (s *Session) restoreLease(mayBeRemoved bool) {
 	}
 }
 
-// checkLeaseLevel is the same for the lease. Its level can be cleared only by leaving the charger
-// at the guard's 0 A for a moment. So under a higher limit it is left alone if a reading shows no need,
-// or if there is no reading and no cap will rely on the charger.
-func (s *Session) checkLeaseLevel() {
-	g, earlier := &s.grants, s.clock.schedule
-	switch {
-	case g.accepted.LimitAmps == 0:
-		s.replaceLeaseLevel(false)
-	case g.hasInterruptedLease:
-		s.finishSetup()
-	case cmp.Or(earlier.amps, earlier.watts) == nil:
-		s.judgeLeaseLevel(earlier)
-	default:
-		s.queueSetupCall(&call{action: readingAction, payload: s.encodeReading(topology.MaxLeaseSeconds), handleReply: func(_ time.Time, reply Frame) {
-			s.judgeLeaseLevel(parseCompositeSchedule(reply))
-		}})
+// clearLeaseLevelUnderCopy first writes the accepted lease under the guard's id and level, so that the limit stays
+// the same throughout. The next accepted lease resumes the setup. If there is no copy, it calls skip instead.
+func (s *Session) clearLeaseLevelUnderCopy(skip func()) {
+	write := &call{kind: profileCall, action: setProfileAction}
+	write.prepare = func(now time.Time) bool {
+		leaseCopy := profileForm{lacksClock: s.clock.lacksClock}.newProfile(s.grants.accepted)
+		leaseCopy.ID, leaseCopy.Level = GuardProfileID, guardLevel
+		write.payload = leaseCopy.Encode(s.config.Version, s.grants.accepted.Ocpp.Encoding)
+		return s.mayRemoveGuard(now)
 	}
+	write.handleReply = func(_ time.Time, reply Frame) {
+		if !reply.IsAccepted() {
+			skip()
+			return
+		}
+		// A lower lease that preceded this clear would give way to the copy.
+		removal := s.newClearCall(s.selectLevel(leaseLevel))
+		removal.kind = profileCall
+		removal.handleReply = func(_ time.Time, reply Frame) {
+			s.grants.hasOwnLeaseLevel, s.grants.profileIDs.acceptedID = isClearDone(reply), 0
+			s.restoreLease(true)
+		}
+		s.setup.hasLease, s.setup.hasLeaseCopy = false, true
+		s.calls.urgent = append(s.calls.urgent, removal)
+	}
+	s.queueSetupCall(write)
 }
 
-func (s *Session) judgeLeaseLevel(schedule compositeSchedule) {
-	if isExceeded, isShown := s.exceedsLease(schedule); isExceeded || !isShown && s.grants.highest.Ocpp.EarnsTrust {
-		s.replaceLeaseLevel(true)
-	} else {
-		s.finishSetup()
-	}
-}
-
-// exceedsLease reports whether the lowest limit in schedule is above that of the accepted grant in the same time.
-func (s *Session) exceedsLease(schedule compositeSchedule) (isExceeded, isShown bool) {
-	encoding, shown := s.grants.encoding.CloneVT(), schedule.amps
-	if encoding.Divisor = 1; encoding.MilliwattsPerAmp != 0 {
-		shown = schedule.watts
-	}
-	end := cmp.Or(schedule.start, s.clock.readAt).Add(max(schedule.duration-time.Second, 0))
-	return shown != nil && int64(*shown) > convertLimit(profileForms[0].newProfile(s.grants.accepted).findAmps(end), encoding), shown != nil
-}
-
-// replaceLeaseLevel clears that level, and writes the lease again.
-func (s *Session) replaceLeaseLevel(mayInterrupt bool) {
+// clearLeaseLevelUnderGuard is for a charger that has had no copy of the lease. It leaves the charger at the
+// guard's 0 A for a moment, so under a higher limit it is skipped unless a cap will rely on the charger.
+func (s *Session) clearLeaseLevelUnderGuard() {
+	g, isSent := &s.grants, false
 	removal := s.newClearCall(s.selectLevel(leaseLevel))
-	next := s.finishSetup
 	removal.prepare = func(now time.Time) bool {
-		g := &s.grants
-		if g.accepted.LimitAmps > 0 && !mayInterrupt {
-			next = s.checkLeaseLevel
-			return false
+		if isSent = !g.hasOwnLeaseLevel && (g.accepted.LimitAmps == 0 || g.highest.Ocpp.EarnsTrust); isSent {
+			if !g.isPaused(now) {
+				s.vetoEndedTransactions()
+			}
+			g.recordPause(now, now)
+			g.unsent = g.highest
 		}
-		if !g.isPaused(now) {
-			s.vetoEndedTransactions()
-			g.hasInterruptedLease = true
-		}
-		g.recordPause(now, now)
-		g.unsent = g.highest
-		return true
+		return isSent
 	}
-	removal.handleReply = func(time.Time, Frame) { next() }
+	removal.handleReply = func(now time.Time, reply Frame) {
+		if isSent && !isClearDone(reply) {
+			s.failClear(now, reply)
+			return
+		}
+		g.hasOwnLeaseLevel = g.hasOwnLeaseLevel || isSent
+		s.finishSetup()
+	}
 	s.queueSetupCall(removal)
 }

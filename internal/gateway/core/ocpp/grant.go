@@ -37,8 +37,8 @@ type grantState struct {
 	hasLostGuard bool
 	// holdsTransactionDefault is set if that is the purpose of the latest accepted profile.
 	holdsTransactionDefault bool
-	// hasInterruptedLease is set once a setup has cleared a lease above 0 A.
-	hasInterruptedLease bool
+	// hasOwnLeaseLevel is set once a setup has removed the foreign profiles at the level of the lease.
+	hasOwnLeaseLevel bool
 	// blockingCall is a call during which the charger has refused to take a grant, or nil.
 	blockingCall *call
 	// pauseStart is when the accepted profile reaches 0 A, or zero if it never does.

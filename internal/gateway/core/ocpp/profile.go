@@ -158,17 +158,20 @@ func (p Profile) Encode(version Version, encoding *chargerpb.OcppEncoding) jsont
 	for index, period := range p.Periods {
 		periods[index] = fmt.Sprintf(`{"startPeriod":%d,"limit":%d}`, period.StartSeconds, convertLimit(period.Amps, encoding))
 	}
-	unit := "A"
-	if encoding.MilliwattsPerAmp != 0 {
-		unit = "W"
-	}
 	schedule := fmt.Sprintf(`"startSchedule":%q,"chargingRateUnit":%q,"chargingSchedulePeriod":[%s]`,
-		p.Start.UTC().Format(time.RFC3339), unit, strings.Join(periods, ","))
+		p.Start.UTC().Format(time.RFC3339), getRateUnit(encoding), strings.Join(periods, ","))
 	settings := fmt.Sprintf(`"stackLevel":%d,"chargingProfilePurpose":%q,"chargingProfileKind":"Absolute"`, p.Level, getPurpose(version, encoding.UsesTransactionDefault))
 	if version == Version16 {
 		return formatPayload(`{"connectorId":0,"csChargingProfiles":{"chargingProfileId":%d,%s,"chargingSchedule":{%s}}}`, p.ID, settings, schedule)
 	}
 	return formatPayload(`{"evseId":0,"chargingProfile":{"id":%d,%s,"chargingSchedule":[{"id":%[1]d,%[3]s}]}}`, p.ID, settings, schedule)
+}
+
+func getRateUnit(encoding *chargerpb.OcppEncoding) string {
+	if encoding.MilliwattsPerAmp != 0 {
+		return "W"
+	}
+	return "A"
 }
 
 // convertLimit rounds down to whole amperes or watts.

@@ -104,7 +104,7 @@ func NewSession(config Config, now time.Time) *Session {
 		grants: grantState{
 			profileIDs:              config.History.profileIDs,
 			holdsTransactionDefault: config.History.holdsTransactionDefault,
-			hasInterruptedLease:     config.History.hasInterruptedLease,
+			hasOwnLeaseLevel:        config.History.hasOwnLeaseLevel,
 		},
 		clock: clockState{readingDueAt: now.Add(firstReadingDelay)},
 	}

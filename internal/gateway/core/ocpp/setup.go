@@ -19,11 +19,13 @@ const (
 )
 
 // setupState is the progress of a setup (O6). A setup follows an accepted lease: it
-// writes the guard, and then clears each level above the lease. Clearing the whole
-// purpose would take one call, but leave the charger unlimited until the next.
+// clears the levels of the guard and the lease, writes the guard, and then clears each level above the
+// lease. Clearing the whole purpose would take one call, but leave the charger unlimited until the next.
 type setupState struct {
 	// hasLease is set once the charger has accepted the first of profileForms.
 	hasLease bool
+	// hasLeaseCopy is set from the acceptance of that copy until the guard is sent in its place.
+	hasLeaseCopy bool
 	// hasGuard keeps a retry from writing the guard again, because a failed write deletes it.
 	hasGuard bool
 	isDone   bool
@@ -63,15 +65,15 @@ func (s *Session) tryOtherForm(grant *chargerpb.Grant, reply Frame) bool {
 	if !grant.Ocpp.IsSetup || !s.grants.highest.Ocpp.IsSetup || u.hasGuard {
 		return false
 	}
-	if u.hasLease && u.formIndex == 0 {
+	if (u.hasLease || u.hasLeaseCopy) && u.formIndex == 0 {
 		s.resetSetup()
 	}
 	switch {
 	case u.formIndex+1 < len(profileForms):
 		u.formIndex++
-	case !u.hasClearedLeaseLevel && s.grants.accepted == nil && !isUnsupported(reply):
+	case !u.hasClearedLeaseLevel && s.grants.accepted == nil && !isUnsupported(reply) && s.station.isKnownIdle(s.grants.encoding.ConnectorCount):
 		// Some models reject a profile for a level that a foreign one holds. This comes
-		// last, because the profile at that level may be the charger's only limit.
+		// last, because the profile at that level may be the only limit of a transaction.
 		s.clearLeaseLevel()
 		u.formIndex = 0
 	default:
@@ -152,9 +154,13 @@ func (s *Session) readHighestLevel() {
 				s.failSetup(now, "its setup cannot find foreign profiles (%s)", s.describeRead(stackLevelSetting, value, reply))
 			} else {
 				foreign := s.listForeignProfiles(int32(highestLevel), leaseLevel+1, s.grants.encoding.UsesTransactionDefault)
-				s.clearAll(append([]clearCriteria{selectSingleProfile()}, foreign...), s.checkLeaseLevel)
+				if s.grants.encoding.UsesTransactionDefault {
+					foreign = append(foreign, s.listConnectorDefaults()...)
+				}
+				s.clearAll(append([]clearCriteria{selectSingleProfile()}, foreign...), s.clearLeaseLevelUnderGuard)
 			}
 		}
+		finishLevels := func() { s.writeGuard(true, clearLevels) }
 		switch {
 		case err == nil && highestLevel < leaseLevel:
 			s.setup.formIndex = 1
@@ -163,8 +169,18 @@ func (s *Session) readHighestLevel() {
 			s.setup.failure = "it has only stack level 0, and so no guard"
 		case s.setup.hasGuard:
 			clearLevels(now)
+		case s.setup.hasLeaseCopy:
+			s.setup.hasLeaseCopy = false
+			finishLevels()
 		default:
-			s.clearGuardLevel(func() { s.writeGuard(true, clearLevels) })
+			s.clearGuardLevel(func(isCleared bool) {
+				// A charger without trust repeats its setup on each connection, and each write wears its flash.
+				if isCleared && (s.grants.highest.Ocpp.EarnsTrust || !s.grants.hasOwnLeaseLevel) {
+					s.clearLeaseLevelUnderCopy(finishLevels)
+				} else {
+					finishLevels()
+				}
+			})
 		}
 	}))
 }
@@ -264,9 +280,14 @@ func (s *Session) listForeignProfiles(highestLevel, lowestLevel int32, usesTrans
 	}
 	if usesTransactionDefault {
 		list = append(list, clearCriteria{purpose: purposeTransaction})
-		for index := range max(s.grants.encoding.ConnectorCount, s.getConnectorCount()) {
-			list = append(list, clearCriteria{purpose: purposeTransactionDefault, connector: new(index + 1)})
-		}
+	}
+	return list
+}
+
+// listConnectorDefaults selects the rest: the default profiles of single connectors at the guard's level.
+func (s *Session) listConnectorDefaults() (list []clearCriteria) {
+	for index := range max(s.grants.encoding.ConnectorCount, s.getConnectorCount()) {
+		list = append(list, clearCriteria{purpose: purposeTransactionDefault, level: new(int32(guardLevel)), connector: new(index + 1)})
 	}
 	return list
 }
@@ -295,11 +316,19 @@ func (s *Session) newClearCall(criteria clearCriteria) *call {
 func (s *Session) queueClear(criteria clearCriteria, next func(hasRemoved bool)) {
 	added := s.newClearCall(criteria)
 	added.handleReply = func(now time.Time, reply Frame) {
-		if reply.IsAccepted() || reply.GetStatus() == "Unknown" {
+		if isClearDone(reply) {
 			next(reply.IsAccepted())
 		} else {
-			s.failSetup(now, "its setup cannot remove foreign profiles (%s: %s)", clearProfileAction, reply.GetStatus())
+			s.failClear(now, reply)
 		}
 	}
 	s.queueSetupCall(added)
+}
+
+func isClearDone(reply Frame) bool {
+	return reply.IsAccepted() || reply.GetStatus() == "Unknown"
+}
+
+func (s *Session) failClear(now time.Time, reply Frame) {
+	s.failSetup(now, "its setup cannot remove foreign profiles (%s: %s)", clearProfileAction, reply.GetStatus())
 }

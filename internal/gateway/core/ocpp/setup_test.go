@@ -83,26 +83,96 @@ func (h *harness) newIDIgnoringClear(ignoredFields string) func(ocpp.Frame) stri
 	}
 }
 
-func TestSetupClearsTheLevelOfTheLeaseUnlessThatStopsAVehicleNeedlessly(t *testing.T) {
-	for _, test := range []struct {
-		limitAmps, lowestShownAmps int32
-		isCleared                  bool
-	}{{0, 0, true}, {32, 32, true}, {32, 0, false}} {
-		h := newHarness(t, ocpp.Version201)
-		h.interceptCall = func(call ocpp.Frame) string {
-			if call.Action != "GetCompositeSchedule" {
-				return ""
-			}
-			return fmt.Sprintf(`{"status":"Accepted","schedule":{"duration":3600,"chargingRateUnit":"A","chargingSchedulePeriod":[{"limit":%d}]}}`, test.lowestShownAmps)
+// recordLimits returns the set of the limits that the charger has at each later call.
+func (h *harness) recordLimits() map[int32]bool {
+	limits, intercept := map[int32]bool{}, h.interceptCall
+	h.interceptCall = func(call ocpp.Frame) string {
+		if limits[h.charger.GetState().LimitAmps] = true; intercept == nil {
+			return ""
 		}
-		h.sendGrant(test.limitAmps, 0)
+		return intercept(call)
+	}
+	return limits
+}
+
+// copyDefaultsToConnector emulates libocpp on OCPP 1.6, which stores a default profile of the station at each connector.
+func (h *harness) copyDefaultsToConnector() {
+	h.interceptCall = func(call ocpp.Frame) string {
+		if call.Action != "ClearChargingProfile" || !strings.Contains(string(call.Payload), `"connectorId":1`) {
+			return ""
+		}
+		h.executeAtCharger(call.Action, strings.Replace(string(call.Payload), `,"connectorId":1`, "", 1))
+		return `{"status":"Accepted"}`
+	}
+}
+
+func TestSetupNeitherLiftsNorStopsTheLimitOfARunningVehicle(t *testing.T) {
+	for _, usesTransactionDefault := range []bool{false, true} {
+		for _, quirks := range [][]ocppcharger.Quirk{nil, {ocppcharger.LacksMaximumProfile}} {
+			h := newHarness(t, ocpp.Version16, withQuirks(quirks...))
+			h.encoding.UsesTransactionDefault, h.repeatsSetup = usesTransactionDefault, true
+			h.plug()
+			h.sendGrant(20, 6)
+			h.copyDefaultsToConnector()
+			limits := h.recordLimits()
+			h.connect()
+			h.sendChangedGrant(func(grant *chargerpb.OcppGrant) { grant.EarnsTrust = true })
+			require.Equal(t, map[int32]bool{20: true}, limits, "usesTransactionDefault %t, quirks %v", usesTransactionDefault, quirks)
+			require.Equal(t, usesTransactionDefault || quirks == nil, h.status.Ocpp.IsSetUp)
+		}
+	}
+}
+
+func TestSetupClearsTheLevelOfTheLeaseWhateverAReadingShows(t *testing.T) {
+	for _, requiresGuard := range []bool{false, true} {
+		h := newHarness(t, ocpp.Version201)
+		h.sendChangedGrant(func(grant *chargerpb.OcppGrant) { grant.EarnsTrust, grant.RequiresGuard = true, requiresGuard })
 		cleared := joinPayloads(selectCalls(h.sent, "ClearChargingProfile"))
-		require.Contains(t, cleared, `"ChargingStationMaxProfile","stackLevel":0`)
-		require.Equal(t, test.isCleared, strings.Contains(cleared, `"stackLevel":1`), test)
+		require.Equal(t, !requiresGuard, strings.Contains(cleared, `"ChargingStationMaxProfile","stackLevel":0`))
+		require.Equal(t, 1, strings.Count(cleared, `"stackLevel":1`))
 		require.True(t, h.status.Ocpp.IsSetUp)
-		h.requireLimit(test.limitAmps)
+		h.requireLimit(20)
 		h.requireGuard()
 	}
+}
+
+func TestCutDuringASetupIsNotUndoneByTheCopyOfTheLease(t *testing.T) {
+	for callCount := range 8 {
+		h := newHarness(t, ocpp.Version16)
+		h.isStalled, h.repeatsSetup = true, true
+		h.sendGrant(20, 6)
+		for range callCount {
+			require.NoError(t, h.charger.HandleMessage(h.now, h.toCharger[0]))
+			h.toCharger = h.toCharger[1:]
+			h.exchange()
+		}
+		h.interceptCall = func(ocpp.Frame) string {
+			if h.status.LimitAmps == 10 {
+				h.requireLimit(10)
+			}
+			return ""
+		}
+		h.sendGrant(10, 6)
+		h.advance(time.Second)
+		h.isStalled = false
+		h.exchange()
+		require.True(t, h.status.Ocpp.IsSetUp)
+		h.requireLimit(10)
+	}
+}
+
+func TestChargerThatRejectsEveryProfileKeepsAForeignLimitUntilItsTransactionEnds(t *testing.T) {
+	h := newHarness(t, ocpp.Version16, withQuirks(ocppcharger.AcceptsNoProfile))
+	h.charger.AddForeignProfile(1, 1, "ChargePointMaxProfile", 20)
+	h.repeatsSetup = true
+	h.plug()
+	h.sendGrant(20, 6)
+	h.sendGrant(20, 6)
+	h.requireLimit(20)
+	h.charger.SetVehicle(0, ocppcharger.Vehicle{})
+	h.advance(time.Second)
+	h.sendGrant(20, 6)
+	h.requireLimit(32)
 }
 
 func TestGuardWhoseWriteIsUnansweredIsRepairedBeforeTheNextLease(t *testing.T) {
@@ -147,27 +217,17 @@ func TestSetupRestoresTheLeaseAtAModelThatIgnoresLevelZeroInAClear(t *testing.T)
 		require.True(t, h.status.Ocpp.IsSetUp)
 		h.requireLimit(20)
 
-		h.sendChangedGrant(20, func(grant *chargerpb.OcppGrant) { grant.NeedsGuard, grant.ChecksGuard = true, true })
+		h.sendChangedGrant(func(grant *chargerpb.OcppGrant) { grant.NeedsGuard, grant.ChecksGuard = true, true })
 		h.requireLimit(20)
 		h.requireGuard()
 	})
 }
 
-func (h *harness) sendChangedGrant(limitAmps int32, change func(*chargerpb.OcppGrant)) {
-	grant := h.newGrant(limitAmps, 6)
+func (h *harness) sendChangedGrant(change func(*chargerpb.OcppGrant)) {
+	grant := h.newGrant(20, 6)
 	change(grant.Ocpp)
 	h.session.HandleGrant(h.now, grant)
 	h.exchange()
-}
-
-func TestTrustWithoutAReadingNeedsAClearOfTheLeasesLevel(t *testing.T) {
-	for _, earnsTrust := range []bool{false, true} {
-		h := newHarness(t, ocpp.Version16, withQuirks(ocppcharger.ShortScheduleError))
-		h.sendChangedGrant(20, func(grant *chargerpb.OcppGrant) { grant.EarnsTrust = earnsTrust })
-		require.Equal(t, earnsTrust, strings.Contains(joinPayloads(selectCalls(h.sent, "ClearChargingProfile")), `"stackLevel":1`))
-		require.True(t, h.status.Ocpp.IsSetUp)
-		h.requireLimit(20)
-	}
 }
 
 func TestTwoFailedWritesLeaveAProfileAlthoughNoReportReachesTheStore(t *testing.T) {
@@ -181,7 +241,7 @@ func TestTwoFailedWritesLeaveAProfileAlthoughNoReportReachesTheStore(t *testing.
 		return ""
 	}
 	h.lacksStore = true
-	h.sendChangedGrant(20, func(grant *chargerpb.OcppGrant) { grant.NeedsGuard = true })
+	h.sendChangedGrant(func(grant *chargerpb.OcppGrant) { grant.NeedsGuard = true })
 	h.advance(2 * time.Second)
 
 	h.lacksStore, h.handover, h.charger.Fault = false, stored, ocppcharger.FailsWrites
@@ -195,7 +255,7 @@ func TestGrantWaitsForTheGuardUntilTheStoreKnowsOfItsWrite(t *testing.T) {
 		h := newHarness(t, ocpp.Version16)
 		h.sendGrant(20, 20)
 		h.lacksStore = true
-		h.sendChangedGrant(20, func(grant *chargerpb.OcppGrant) { grant.NeedsGuard = true })
+		h.sendChangedGrant(func(grant *chargerpb.OcppGrant) { grant.NeedsGuard = true })
 		h.sendGrant(10, 10)
 		h.requireLimit(20)
 		h.lacksStore = !storeRecovers
@@ -217,7 +277,7 @@ func TestRequestedCheckOfTheGuardProvesALoss(t *testing.T) {
 				h.executeAtCharger("ClearChargingProfile", `{}`)
 			}
 			h.advance(11 * time.Second)
-			h.sendChangedGrant(20, func(grant *chargerpb.OcppGrant) { grant.NeedsGuard, grant.ChecksGuard = true, true })
+			h.sendChangedGrant(func(grant *chargerpb.OcppGrant) { grant.NeedsGuard, grant.ChecksGuard = true, true })
 			require.Equal(t, losesProfiles, h.status.Ocpp.HasLostGuard)
 			h.requireGuard()
 		}

@@ -92,6 +92,15 @@ func (s *station) hasVehicle() bool {
 	return len(s.outlets) > 1 && slices.ContainsFunc(s.outlets[1:], func(o outlet) bool { return o.demand == demandMaximum })
 }
 
+func (s *station) isKnownVacant(outletID int32) bool {
+	return int(outletID) < len(s.outlets) && s.outlets[outletID].isVacant && s.outlets[outletID].demand == demandNone
+}
+
+// isKnownIdle reports whether outletCount outlets have reported their states, and none has a transaction.
+func (s *station) isKnownIdle(outletCount int32) bool {
+	return s.countReportedOutlets() >= outletCount && !slices.ContainsFunc(s.outlets, func(o outlet) bool { return o.transaction.state == transactionRunning })
+}
+
 func (s *station) isCharging() bool {
 	return slices.ContainsFunc(s.outlets, func(o outlet) bool { return o.isCharging })
 }
