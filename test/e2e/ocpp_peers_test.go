@@ -188,11 +188,23 @@ func TestCSMSChoosesTheVersionOfAChargerThatOffersBoth(t *testing.T) {
 	}))
 	t.Cleanup(csms.Close)
 	c := startUnverifiedCluster(t, newDepot("north", 40, "native"))
+	south := newDepot("south", 40, "van")
+	useOCPP(south, 0, leased)
+	c.applyTopology(south)
 	password, gateway := c.createPassword("van"), c.GetNodes(localcluster.RoleGateway)[0]
 	require.NoError(t, gateway.Terminate())
 	gateway.Command = append(gateway.Command, "--csms", "ws://"+csms.Listener.Addr().String())
 	require.NoError(t, gateway.Start())
 	require.NoError(t, gateway.WaitUntilReady(newWaitContext(t)))
+	// The CSMS is asked only once the gateway has the claim of a depot that lists the charger.
+	csmsVersion.Store("ocpp2.0.1")
+	waitUntil(t, func() error {
+		socket := c.waitForOCPPConnection("van", password, "ocpp2.0.1")
+		if _ = socket.CloseNow(); socket.Subprotocol() != "ocpp2.0.1" {
+			return fmt.Errorf("the subprotocol is %s, expected ocpp2.0.1", socket.Subprotocol())
+		}
+		return nil
+	})
 	for _, version := range []string{"ocpp1.6", "ocpp2.0.1"} {
 		csmsVersion.Store(version)
 		socket := c.waitForOCPPConnection("van", password, "ocpp2.0.1")
