@@ -221,7 +221,7 @@ func (c *Charger) Advance(now int64) Actions {
 		c.persistent.FallbackAmps, c.isPersisted = bootAmps, true
 		actions.Persist = &c.persistent
 	}
-	actions.Status = c.reporter.takeStatus(now, c.persistent.BootID, c.inForce.Limit)
+	actions.Status = c.reporter.takeStatus(now, c.persistent.BootID, c.inForce)
 	actions.Deadline = c.getDeadline(now)
 	return actions
 }

@@ -66,7 +66,7 @@ func (r *reporter) getDeadline() int64 {
 }
 
 // takeStatus returns the Status to send at now, or nil if none is due.
-func (r *reporter) takeStatus(now int64, bootID uint64, limit Limit) *chargerpb.Status {
+func (r *reporter) takeStatus(now int64, bootID uint64, inForce terms) *chargerpb.Status {
 	if !r.isConnected || !r.isDue && now < r.getDeadline() {
 		return nil
 	}
@@ -74,6 +74,7 @@ func (r *reporter) takeStatus(now int64, bootID uint64, limit Limit) *chargerpb.
 		r.resendInterval = min(2*r.resendInterval, StatusPeriod)
 	}
 	r.isDue = false
+	limit := inForce.Limit
 	r.status = chargerpb.Status{
 		BootId: bootID,
 		// The owner orders Status messages by clock, so no two may share one.
@@ -88,6 +89,11 @@ func (r *reporter) takeStatus(now int64, bootID uint64, limit Limit) *chargerpb.
 		SessionEnergyWh: r.demand.SessionEnergyWh,
 		MeasuredAmps:    r.measuredAmps,
 		SupportsSteps:   true,
+	}
+	if limit.Sequence == 0 {
+		for _, s := range inForce.steps {
+			r.status.Steps = append(r.status.Steps, &chargerpb.Step{Clock: s.clock, MaxAmps: s.maxAmps})
+		}
 	}
 	if r.unechoedClock == 0 {
 		r.unechoedClock = r.status.Clock

@@ -366,6 +366,9 @@ type Status struct {
 	SupportsSteps bool `protobuf:"varint,11,opt,name=supports_steps,json=supportsSteps,proto3" json:"supports_steps,omitempty"`
 	// The metered current on the most loaded phase, if the charger has a meter.
 	MeasuredAmps *int32 `protobuf:"varint,12,opt,name=measured_amps,json=measuredAmps,proto3,oneof" json:"measured_amps,omitempty"`
+	// The steps that are still ahead. Firmware lists them only while sequence is 0.
+	// After a restore, the new owner has no other record of them.
+	Steps []*Step `protobuf:"bytes,13,rep,name=steps,proto3" json:"steps,omitempty"`
 	// Set by a gateway for an OCPP charger. Firmware never sets it.
 	Ocpp          *OcppStatus `protobuf:"bytes,30,opt,name=ocpp,proto3" json:"ocpp,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -491,6 +494,13 @@ func (x *Status) GetMeasuredAmps() int32 {
 		return *x.MeasuredAmps
 	}
 	return 0
+}
+
+func (x *Status) GetSteps() []*Step {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
 }
 
 func (x *Status) GetOcpp() *OcppStatus {
@@ -861,7 +871,7 @@ const file_ampgrant_charger_v1_charger_proto_rawDesc = "" +
 	"\x06ticket\x18\x02 \x01(\fR\x06ticket\x12\x1d\n" +
 	"\n" +
 	"ticket_key\x18\x03 \x01(\fR\tticketKey\"\a\n" +
-	"\x05Probe\"\x85\x04\n" +
+	"\x05Probe\"\xb6\x04\n" +
 	"\x06Status\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x04R\x06bootId\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12\x14\n" +
@@ -878,7 +888,8 @@ const file_ampgrant_charger_v1_charger_proto_rawDesc = "" +
 	"\vawaits_echo\x18\x14 \x01(\bR\n" +
 	"awaitsEcho\x12%\n" +
 	"\x0esupports_steps\x18\v \x01(\bR\rsupportsSteps\x12(\n" +
-	"\rmeasured_amps\x18\f \x01(\x05H\x00R\fmeasuredAmps\x88\x01\x01\x123\n" +
+	"\rmeasured_amps\x18\f \x01(\x05H\x00R\fmeasuredAmps\x88\x01\x01\x12/\n" +
+	"\x05steps\x18\r \x03(\v2\x19.ampgrant.charger.v1.StepR\x05steps\x123\n" +
 	"\x04ocpp\x18\x1e \x01(\v2\x1f.ampgrant.charger.v1.OcppStatusR\x04ocppB\x10\n" +
 	"\x0e_measured_amps\"\x81\x03\n" +
 	"\x05Grant\x12\x14\n" +
@@ -947,14 +958,15 @@ var file_ampgrant_charger_v1_charger_proto_depIdxs = []int32{
 	10, // 6: ampgrant.charger.v1.Downlink.close:type_name -> ampgrant.charger.v1.Close
 	3,  // 7: ampgrant.charger.v1.Downlink.welcome:type_name -> ampgrant.charger.v1.Welcome
 	11, // 8: ampgrant.charger.v1.Downlink.ocpp_boot_acceptance:type_name -> ampgrant.charger.v1.OcppBootAcceptance
-	12, // 9: ampgrant.charger.v1.Status.ocpp:type_name -> ampgrant.charger.v1.OcppStatus
-	7,  // 10: ampgrant.charger.v1.Grant.steps:type_name -> ampgrant.charger.v1.Step
-	13, // 11: ampgrant.charger.v1.Grant.ocpp:type_name -> ampgrant.charger.v1.OcppGrant
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	7,  // 9: ampgrant.charger.v1.Status.steps:type_name -> ampgrant.charger.v1.Step
+	12, // 10: ampgrant.charger.v1.Status.ocpp:type_name -> ampgrant.charger.v1.OcppStatus
+	7,  // 11: ampgrant.charger.v1.Grant.steps:type_name -> ampgrant.charger.v1.Step
+	13, // 12: ampgrant.charger.v1.Grant.ocpp:type_name -> ampgrant.charger.v1.OcppGrant
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_charger_v1_charger_proto_init() }

@@ -68,7 +68,7 @@ var mutations = []mutation{
 		{chargerFile, "isNewer := ", "isNewer := true || "},
 	}},
 	{"S2 limit is reported before it is in force", []edit{
-		{chargerFile, "c.persistent.BootID, c.inForce.Limit)", "c.persistent.BootID, c.predictTerms(now+c.applyDelayMicros).Limit)"},
+		{chargerFile, "c.persistent.BootID, c.inForce)", "c.persistent.BootID, c.predictTerms(now+c.applyDelayMicros))"},
 	}},
 	{"S3 fallback exceeds the limit", []edit{
 		{grantFile, "c.getHighestFallback(), limitAmps, c.usable.FallbackAmps, ", "c.getHighestFallback(), "},

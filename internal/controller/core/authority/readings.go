@@ -145,3 +145,8 @@ func (c *Charger) AcceptShare(now unit.Instant, report Report) Report {
 	c.recordKnownShare()
 	return c.AcceptFence(now, report)
 }
+
+// HasReadings reports whether a limit of the depot may rest on a reading, be it one that a restore has lost.
+func (c *Charger) HasReadings() bool {
+	return c.authority.hasReadings()
+}

@@ -24,7 +24,8 @@ type native struct {
 	anchors   anchors
 	lease     lease
 	// fenceAnchor is that of the answer to the fence.
-	fenceAnchor anchor
+	fenceAnchor    anchor
+	inheritedSteps inheritedSteps
 
 	// heardJumpSum is the clock's sum of jumps at the arrival of the newest Status.
 	heardJumpSum time.Duration
@@ -74,10 +75,12 @@ func (n *native) HandleStatus(now unit.Instant, route Route, status *chargerpb.S
 	switch isFenced := a.IsFenced(); {
 	case !isFenced && hasOwnEpoch:
 		n.acceptFence(now)
+		n.inheritedSteps = readInheritedSteps(a, status)
 	case !isFenced:
 		n.isResendDue = n.isResendDue || !n.IsAwaiting()
 		return needsService || n.isResendDue
 	case hasRebooted:
+		n.inheritedSteps = nil // Its fallback is at most the lowest of them.
 		n.adoptReport(a.AcceptReboot(now, n.Reported))
 		n.needsGrant = true
 	case hasOwnEpoch && n.awaitsShare() && received.getTimeSince(n.fenceAnchor) > meter.Hold:

@@ -143,7 +143,7 @@ func (n *native) timeSteps(grant *chargerpb.Grant, terms *ledger.Profile, from a
 			grant.Steps = append(grant.Steps, &chargerpb.Step{Clock: clock, MaxAmps: int32(step.Amps)})
 		}
 	}
-	grant.Steps = mergeGrantSteps(grant.Steps)
+	grant.Steps = mergeGrantSteps(n.inheritedSteps.appendTo(grant.Steps), charger.MaxStepCount)
 	return timed
 }
 
@@ -157,8 +157,8 @@ func (n *native) timeStep(at ledger.Breakpoint, from anchor) (later ledger.Break
 	return ledger.Breakpoint{Nominal: at.Nominal}, delay
 }
 
-// mergeGrantSteps returns well-formed steps that allow no more than steps.
-func mergeGrantSteps(steps []*chargerpb.Step) []*chargerpb.Step {
+// mergeGrantSteps returns at most maxCount well-formed steps that allow no more than steps.
+func mergeGrantSteps(steps []*chargerpb.Step, maxCount int) []*chargerpb.Step {
 	slices.SortFunc(steps, func(a, b *chargerpb.Step) int {
 		return cmp.Or(cmp.Compare(a.Clock, b.Clock), cmp.Compare(a.MaxAmps, b.MaxAmps))
 	})
@@ -166,7 +166,7 @@ func mergeGrantSteps(steps []*chargerpb.Step) []*chargerpb.Step {
 	for _, step := range steps {
 		switch count := len(merged); {
 		case count > 0 && step.MaxAmps >= merged[count-1].MaxAmps:
-		case count == charger.MaxStepCount:
+		case count == maxCount:
 			merged[count-1].MaxAmps = step.MaxAmps
 		default:
 			merged = append(merged, step)

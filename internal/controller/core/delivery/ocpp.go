@@ -39,8 +39,9 @@ type ocpp struct {
 
 	// accepted is the newest Status that names an accepted grant: an own one, or any on this connection.
 	// Its limit is in force until acceptedUntil, unless a later grant was refused.
-	accepted      *chargerpb.Status
-	acceptedUntil unit.Instant
+	accepted       *chargerpb.Status
+	acceptedUntil  unit.Instant
+	inheritedSteps inheritedSteps
 	// unacceptedSince is when the oldest grant since then was issued, or unit.DistantFuture.
 	unacceptedSince unit.Instant
 	// stopHeldSince is when holdsBackStop began to wait, or unit.DistantFuture.
@@ -250,6 +251,8 @@ func (o *ocpp) readAcceptance(now unit.Instant) {
 		if isOwn {
 			a.Acknowledge(now, sequence)
 			o.unacceptedSince = unit.DistantFuture
+		} else {
+			o.inheritedSteps = readInheritedSteps(a, status)
 		}
 	}
 	if isOwn && o.recordAcknowledgement(now, sequence, o.lease.sequence, o.lease.issuedAt) && o.IsAwaiting() {

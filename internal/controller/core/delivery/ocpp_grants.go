@@ -205,6 +205,9 @@ func (o *ocpp) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane, 
 	grant.Epoch, grant.Sequence = uint64(epoch), uint64(sequence)
 
 	o.lease = ocppLease{terms, from, sequence, now, grant.Ocpp.IsSetup, a.IsTrusted(), o.needsGuard, findStepWithinLease(grant)}
+	if len(o.inheritedSteps) > 0 {
+		grant.Steps = mergeGrantSteps(o.inheritedSteps.appendTo(grant.Steps), maxOCPPStepCount)
+	}
 	o.GrantedAmps, o.needsGrant, o.retryAt, o.unacceptedSince = terms.LimitAmps, false, unit.DistantFuture, min(o.unacceptedSince, now)
 	o.admission.recordGrant(terms.LimitAmps)
 	o.lowestUnacceptedAmps = min(o.lowestUnacceptedAmps, terms.LimitAmps)

@@ -1,20 +1,27 @@
 package reconciler_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
 // restoreBesideOfflineCharger cuts off the charger d, and restores backup.
 func (f *fixture) restoreBesideOfflineCharger(backup *wire.Snapshot) {
 	f.requireLimits(32, 32, 32, 6)
 	f.devices["d"].dropsUplink, f.devices["d"].dropsDownlink = true, true
+	f.restoreBackup(backup)
+}
+
+func (f *fixture) restoreBackup(backup *wire.Snapshot) {
 	var err error
 	f.state, err = state.Restore(backup)
 	require.NoError(f.t, err)
@@ -75,4 +82,40 @@ func TestMeterRiseAfterARestoreCutsAtOnce(t *testing.T) {
 	f.saveReading("main", 88, 88, 88)
 	f.run(time.Second)
 	f.requireLimits(10, 10, 10, 6)
+}
+
+func TestUnconfirmedRestoreKeepsTheStepsOfALostCap(t *testing.T) {
+	f := newFixture(t, reconciler.DefaultConfig, 64, "a", "b")
+	backup := f.takeSnapshot()
+	f.scheduleCap("lost", 20, 25*time.Second)
+	f.run(time.Second)
+	f.restoreBackup(backup)
+	f.run(5 * time.Second)
+	f.takeOver()
+	f.run(18 * time.Second)
+	f.requireLimits(32, 32)
+	f.run(time.Second)
+	f.clearLogs()
+	f.run(time.Minute)
+	require.Equal(t, []int32{10}, f.devices["a"].limits)
+	require.Equal(t, []int32{10}, f.devices["b"].limits)
+
+	f.saveWrite(&wire.Write{Change: &wire.Write_ConfirmRecovery{ConfirmRecovery: true}})
+	f.run(2 * time.Second)
+	f.requireLimits(32, 32)
+}
+
+func TestUnconfirmedRestoreKeepsTheStepsOfAnOCPPCharger(t *testing.T) {
+	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased, LeaseSeconds: 60, ReplyTimeoutSeconds: 5}, "a")
+	f.devices["a"].changeStatus = func(status *chargerpb.Status) { status.Steps = f.getLatestGrant("a").GetSteps() }
+	f.runStations(time.Minute)
+	backup := f.takeSnapshot()
+	f.scheduleCap("lost", 20, 70*time.Second)
+	f.runStations(25 * time.Second)
+	held := f.getLatestGrant("a")
+	require.Len(t, held.Steps, 1)
+	f.restoreBackup(backup)
+	f.runStations(30 * time.Second)
+	require.Greater(t, f.getLatestGrant("a").Epoch, held.Epoch)
+	require.True(t, slices.EqualFunc(held.Steps, f.getLatestGrant("a").Steps, (*chargerpb.Step).EqualVT))
 }

@@ -246,6 +246,7 @@ func (s *Session) buildStatus(now time.Time) *chargerpb.Status {
 		RuleVersion:  accepted.GetRuleVersion(),
 		LimitAmps:    limitAmps,
 		FallbackAmps: fallbackAmps,
+		Steps:        accepted.GetSteps(),
 		Ocpp: &chargerpb.OcppStatus{
 			Version:              string(s.config.Version),
 			ProvenAgeMicros:      uint64(s.getProvenAge().Microseconds()),

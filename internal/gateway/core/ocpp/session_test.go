@@ -35,6 +35,7 @@ func TestStepsBeforeAndAfterTheExpiryBecomePeriods(t *testing.T) {
 	}
 	h.session.HandleGrant(h.now, grant)
 	h.exchange()
+	require.Equal(t, grant.Steps, h.status.Steps)
 	for _, expectedAmps := range []int32{20, 10, 6, 0} {
 		h.requireLimit(expectedAmps)
 		h.advance(15 * time.Second)

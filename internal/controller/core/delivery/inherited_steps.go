@@ -1,0 +1,32 @@
+package delivery
+
+import (
+	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/meter"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+// inheritedSteps are those of a predecessor's grant, which every grant repeats until a restore is confirmed. They
+// may be all that is left of a scheduled cap (S15). They only lower a limit, so the ledger does not count on them.
+type inheritedSteps []*chargerpb.Step
+
+// readInheritedSteps takes a Status that shows a predecessor's grant in force.
+func readInheritedSteps(a *authority.Charger, status *chargerpb.Status) inheritedSteps {
+	if !a.IsUnconfirmed() {
+		return nil
+	}
+	// A step that may be the end of a reading follows S17 instead. It can stop a vehicle that this owner finds a share for.
+	return slices.DeleteFunc(inheritedSteps(status.Steps).appendTo(nil), func(step *chargerpb.Step) bool {
+		return status.Ocpp == nil && a.HasReadings() && step.Clock <= status.Clock+meter.Hold.Microseconds()
+	})
+}
+
+// appendTo appends copies, because mergeGrantSteps modifies its argument.
+func (s inheritedSteps) appendTo(steps []*chargerpb.Step) []*chargerpb.Step {
+	for _, step := range s {
+		steps = append(steps, &chargerpb.Step{Clock: step.GetClock(), MaxAmps: max(step.GetMaxAmps(), 0)})
+	}
+	return steps
+}
