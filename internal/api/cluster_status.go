@@ -54,6 +54,10 @@ func (s *server) getCluster(ctx context.Context, caller *wire.Token, _ *struct{}
 	status.Controllers = convertAll(slices.Sorted(maps.Keys(controllers)), func(name string) client.ControllerStatus {
 		controller := controllers[name]
 		controller.DepotCount = depotCounts[name]
+		// Controllers report their readiness through the stores. After checkCutOff, none that owns a depot reaches one.
+		if controller.Reachable && view.ReachableMemberCount == 0 {
+			controller.UnavailableReason = "no store node answers"
+		}
 		return controller
 	})
 	status.Problems = listProblems(&status)
@@ -62,14 +66,18 @@ func (s *server) getCluster(ctx context.Context, caller *wire.Token, _ *struct{}
 	return &output[client.ClusterStatus]{status}, nil
 }
 
-// listStores returns an empty list if no store answers.
+// listStores returns the last known members as unreachable if no store answers.
 func (s *server) listStores(ctx context.Context) []client.StoreStatus {
 	ctx, cancel := context.WithTimeout(ctx, listMembersTimeout)
 	defer cancel()
 	members, err := s.store.ListMembers(ctx)
 	if err != nil {
 		s.node.Logger.Debug("cannot list the store's members", "error", err)
+		return convertAll(s.storeMembers.Load().GetMembers(), func(member *wire.Member) client.StoreStatus {
+			return client.StoreStatus{StoreMember: client.StoreMember{Name: member.Name, Address: member.Address}, Voter: member.Voter}
+		})
 	}
+	s.storeMembers.Store(&wire.ListMembersResponse{Members: members})
 	return convertAll(members, func(member *wire.Member) client.StoreStatus {
 		return client.StoreStatus{
 			StoreMember:       client.StoreMember{Name: member.Name, Address: member.Address},
@@ -107,7 +115,8 @@ func listProblems(status *client.ClusterStatus) []string {
 		addProblem(unavailableReason != "", "The %s node %s is not ready: %s.", role, name, unavailableReason)
 	}
 	addProblem(!status.HasQuorum, "The api node %s reaches no store leader.", status.APINode)
-	addProblem(len(status.Stores) == 0, "No store node answers, so the state of the gateways and api nodes is unknown.")
+	hasStore := slices.ContainsFunc(status.Stores, func(store client.StoreStatus) bool { return store.Reachable })
+	addProblem(!hasStore, "No store node answers, so the state of the gateways and api nodes is unknown.")
 	for _, store := range status.Stores {
 		checkNode(pki.RoleStore, store.Name, store.Reachable, store.UnavailableReason)
 	}
@@ -121,7 +130,7 @@ func listProblems(status *client.ClusterStatus) []string {
 		checkNode(pki.RoleAPI, api.Name, api.Reachable, api.UnavailableReason)
 	}
 	addProblem(len(status.Controllers) == 0, "No controller has joined the cluster.")
-	addProblem(len(status.Gateways) == 0 && len(status.Stores) > 0, "No gateway has joined the cluster.")
+	addProblem(len(status.Gateways) == 0 && hasStore, "No gateway has joined the cluster.")
 	addProblem(status.UnownedDepotCount > 0, "Depots without a live controller: %d of %d.", status.UnownedDepotCount, status.DepotCount)
 	return problems
 }

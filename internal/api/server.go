@@ -49,6 +49,8 @@ type server struct {
 	backlog       *backlog
 	pauses        *pauseDetector
 	metrics       *metrics
+	// storeMembers is the latest list that a store has returned.
+	storeMembers atomic.Pointer[wire.ListMembersResponse]
 	// draining is closed when the node starts to shut down.
 	draining <-chan struct{}
 }

@@ -68,5 +68,6 @@ func findNight(depot *wire.DepotShortfalls, date string, now time.Time) (client.
 	}
 	elapsed := min(night.End.Sub(night.Start), now.Sub(night.Start))
 	night.MissingSeconds = uint32(max(elapsed.Seconds()-float64(sum.GetObservedSeconds()), 0))
+	night.IsTruncated = len(sum.GetChargers()) >= caphistory.MaxShortfallCount
 	return night, sum.GetChargers()
 }

@@ -254,6 +254,8 @@ type DepotNight struct {
 	End   time.Time `json:"end"`
 	// MissingSeconds is the part of the night so far for which there are no figures.
 	MissingSeconds uint32 `json:"missing_seconds"`
+	// IsTruncated means that the depot's record is full, so its shortest shortfalls may be missing.
+	IsTruncated bool `json:"is_truncated,omitempty"`
 }
 
 // ListShortfalls returns the vehicles that were paused, or held below their demand, for longest.

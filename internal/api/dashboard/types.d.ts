@@ -343,7 +343,7 @@ interface CapInterval {
 interface ShortfallList {
   shortfalls: Shortfall[];
   omitted_count: number;
-  nights: { missing_seconds: number }[];
+  nights: { depot: string; night: string; missing_seconds: number; is_truncated?: boolean }[];
 }
 
 interface Shortfall {

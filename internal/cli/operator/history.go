@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/caphistory"
 	"github.com/veltra-depots/ampgrant/internal/common/core/document"
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
@@ -147,6 +148,9 @@ func (r *report) addShortfalls(list *client.ShortfallList) {
 	// Every night in progress lacks its last seconds.
 	incompleteCount, worst := 0, client.DepotNight{}
 	for _, night := range list.Nights {
+		if night.IsTruncated {
+			r.addLine("Only the %d longest of %s are on record.", caphistory.MaxShortfallCount, night.Depot)
+		}
 		if toDuration(night.MissingSeconds) >= time.Minute {
 			incompleteCount++
 		}

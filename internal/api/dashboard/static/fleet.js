@@ -54,25 +54,31 @@ export function showFleet(signal) {
   /** @type {PromiseWithResolvers<void>} */
   const firstRender = Promise.withResolvers();
   const filter = bindParameter("#filter", () => {
-    renderDepots(poller.value);
     void searchChargers();
+    renderDepots(poller.value);
   });
 
   let search = new AbortController();
+  let hasSearchResult = false;
   const searchChargers = async () => {
     search.abort();
     search = new AbortController();
     const searchSignal = AbortSignal.any([signal, search.signal]);
     renderContent("#charger-match");
+    hasSearchResult = false;
     const content = await findCharger(searchSignal, filter.value.trim());
-    if (!searchSignal.aborted) renderContent("#charger-match", ...content);
+    if (searchSignal.aborted) return;
+    renderContent("#charger-match", ...content);
+    hasSearchResult = content.length > 0;
+    renderDepots(poller.value);
   };
 
   /** @type {(depots: DepotHeader[] | undefined) => void} */
   const renderDepots = (depots) => {
     renderDepotTotals(depots);
     const matches = depots && filterRows(depots, filter.value, ({ id, condition, labels }) => ({ names: [id, conditions[condition].name], labels }));
-    const emptyText = filter.value ? "No depot has this id or label. To find a charger, enter its whole id." : "There are no depots that this token may see.";
+    const noMatchText = hasSearchResult ? "" : "No depot has this id or label. To find a charger, enter its whole id.";
+    const emptyText = filter.value ? noMatchText : "There are no depots that this token may see.";
     renderTable("#depots", { columns, getKey: (depot) => depot.id, emptyText }, matches);
   };
 

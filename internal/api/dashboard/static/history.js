@@ -4,10 +4,13 @@
 import { callAPI, describeError, downloadFile } from "./api.js";
 import { createElement, getElement, renderContent, showView } from "./dom.js";
 import { clearFieldError, FieldError, readInstant, showFieldError } from "./fields.js";
-import { createHistoryReport, createShortfallReport, historyPageSize, shortfallPageSize } from "./history_report.js";
+import { createHistoryReport, createShortfallReport, historyPageSize } from "./history_report.js";
 import { bindParameter } from "./navigation.js";
 import { scrollToFirstRow } from "./table.js";
 import { browserZone } from "./time.js";
+
+/** The most that one response has. */
+const maxShortfallCount = 10_000;
 
 /** A part of the view that shows the answer to one request, and never that to an earlier one. */
 class Section {
@@ -22,7 +25,7 @@ class Section {
   /** Also cancels the request in progress. @param {string} text */
   showText(text) {
     this.request.abort();
-    renderContent(this.selector, createElement("p", { class: "muted" }, text));
+    renderContent(this.selector, text && createElement("p", { class: "muted" }, text));
   }
 
   /** @param {(signal: AbortSignal) => Promise<Content[]>} load */
@@ -84,9 +87,11 @@ async function loadHistory(section, query) {
 
 /** @param {Section} section @param {string} depot Empty for all. */
 function loadShortfalls(section, depot) {
+  /** The ranks change during a night, so all pages come from one response. @type {ShortfallList | undefined} */
+  let list;
   return section.loadFirstPage(async (signal, offset, showPage) => {
-    const query = { ...(depot && { depot }), offset: String(offset), limit: String(shortfallPageSize) };
-    return createShortfallReport(await callAPI("shortfalls", { query, signal }), offset, showPage);
+    list ??= /** @type {ShortfallList} */ (await callAPI("shortfalls", { query: { ...(depot && { depot }), limit: String(maxShortfallCount) }, signal }));
+    return createShortfallReport(list, offset, showPage);
   });
 }
 
@@ -108,6 +113,7 @@ export async function showHistory(signal) {
   const [intervals, shortfalls, download] = ["#intervals", "#shortfalls", "#download-status"].map((selector) => new Section(signal, selector));
   const clearResults = () => {
     for (const section of [intervals, shortfalls]) section.showText("Choose Show to load this query.");
+    download.showText("");
   };
   const zones = new Set([browserZone, "UTC", ...Intl.supportedValuesOf("timeZone")]);
   getElement("[name=zone]", HTMLSelectElement, form).append(...[...zones].map((zone) => createElement("option", {}, zone)));

@@ -1,13 +1,14 @@
 // The summary and the tables of the history view.
 
 import { createBadge, createElement, createNote } from "./dom.js";
-import { formatCount, formatNumber } from "./format.js";
+import { formatCount, formatList, formatNumber } from "./format.js";
 import { getDepotURL } from "./navigation.js";
 import { createPagedTable, createTable } from "./table.js";
 import { formatInstant, formatPreciseInstant } from "./time.js";
 
 export const historyPageSize = 50;
-export const shortfallPageSize = 20;
+const shortfallPageSize = 20;
+const maxNamedCount = 5;
 
 /** @type {Record<CapInterval["state"], Severity>} */
 const severities = { enforced: "ok", briefly_exceeded: "info", exceeded: "critical", gap: "warning" };
@@ -68,10 +69,9 @@ export function createHistoryReport({ rule, depot, zone, parameters }, { from, u
   return [...content, createElement("section", { id: "interval-page" }, createElement("h3", {}, title), ...page)];
 }
 
-/** @type {Table<Shortfall>} */
+/** @type {Omit<Table<Shortfall>, "emptyText">} */
 const shortfallTable = {
   getKey: (row) => row.charger,
-  emptyText: "No vehicle is on record as paused or below its demand.",
   pageSize: shortfallPageSize,
   columns: [
     { title: "Charger", className: "name", render: ({ charger, depot }) => createElement("a", { href: getDepotURL(depot, { filter: charger }) }, charger) },
@@ -86,8 +86,16 @@ const shortfallTable = {
 export function createShortfallReport({ shortfalls: rows, omitted_count: omittedCount, nights }, offset, showPage) {
   // Every night in progress lacks its last seconds.
   const incompleteCount = nights.filter((night) => night.missing_seconds >= 60).length;
+  const truncatedDepots = nights.filter((night) => night.is_truncated).map((night) => night.depot);
+  const warnings = [
+    incompleteCount > 0 && `The record is incomplete for ${formatCount(incompleteCount, "depot")}.`,
+    truncatedDepots.length > 0 && `Only the 1,000 longest of each depot are on record. Others may be missing for ${formatList(truncatedDepots, maxNamedCount)}.`,
+    omittedCount > 0 && `These are the ${formatNumber(rows.length)} longest of ${formatNumber(rows.length + omittedCount)}. Enter a depot to see the others.`,
+  ];
+  const dates = [...new Set(nights.map((night) => night.night))].sort().join(" or ");
+  const emptyText = `No vehicle is on record as paused or below its demand${dates && ` in the night of ${dates}`}.`;
   return [
-    incompleteCount > 0 ? createElement("p", { class: "warning" }, `The record is incomplete for ${formatCount(incompleteCount, "depot")}.`) : "",
-    ...createPagedTable(shortfallTable, { rows, offset, totalCount: offset + rows.length + omittedCount }, showPage),
+    ...warnings.map((text) => (text ? createElement("p", { class: "warning" }, text) : "")),
+    ...createPagedTable({ ...shortfallTable, emptyText }, { rows: rows.slice(offset, offset + shortfallPageSize), offset, totalCount: rows.length }, showPage),
   ];
 }

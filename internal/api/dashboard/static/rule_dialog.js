@@ -4,9 +4,10 @@ import { describeError, hasStatus, Problem } from "./api.js";
 import { cloneTemplate, createCallout, createElement, getElement } from "./dom.js";
 import { clearFieldError, FieldError, showFieldError } from "./fields.js";
 import { RuleForm } from "./rule_form.js";
+import { describeLift } from "./rule_loosening.js";
 import { createControlWarning, createLiftWarnings, createPreview, createReplacementNotes, createRuleSummary } from "./rule_review.js";
 import { getNextBoundary } from "./rule_timing.js";
-import { createWrite, isRefusal, isRetrying, previewWrite, submitWrite } from "./rule_writes.js";
+import { createWrite, describeRefusal, isDuplicateID, isRefusal, isRetrying, previewWrite, submitWrite } from "./rule_writes.js";
 
 /** After this time other vehicles may be plugged in, so a review is repeated before it is confirmed. */
 const reviewMaxAgeMs = 60_000;
@@ -47,22 +48,6 @@ function isShown(step) {
   return dialog.open && step.isConnected;
 }
 
-/** @param {Write} write @param {unknown} error @returns {boolean} Whether a new rule has the id of an existing one. */
-function isDuplicateID(write, error) {
-  // The store checks access to the existing rule, which may be of another tier, before the precondition.
-  const isInaccessible = hasStatus(error, 403) && /cannot change existing rule/i.test(error.message);
-  return write.rule.version === undefined && (isInaccessible || hasStatus(error, 412));
-}
-
-/** @param {Write} write @param {unknown} error @returns {string} */
-function describeRefusal(write, error) {
-  const { rule } = write;
-  if (isDuplicateID(write, error)) return `A rule ${rule.id} exists already. Edit that rule, or choose another id.`;
-  if (hasStatus(error, 403)) return `Your token does not allow this. ${describeError(error)}`;
-  if (!hasStatus(error, 404, 412)) return describeError(error);
-  return `Someone has changed or lifted rule ${rule.id} since you opened it. Cancel, and look at the list again.`;
-}
-
 /** @param {RuleForm} form @param {Write} write @param {unknown} error */
 function showRefusal(form, write, error) {
   const field = error instanceof Problem ? error.field : "";
@@ -73,9 +58,10 @@ function showRefusal(form, write, error) {
 
 /**
  * A preview needs every controller concerned, but a cap must be savable without them.
- * @param {Write} write @returns {Promise<{content: Content[], expiresAt: number}>} Rejects if the write would be refused.
+ * @param {Write} write @param {Partial<Rule>} saved What an edit replaces.
+ * @returns {Promise<{content: Content[], expiresAt: number}>} Rejects if the write would be refused.
  */
-async function loadPreview(write) {
+async function loadPreview(write, saved = {}) {
   const now = Date.now();
   try {
     const preview = await previewWrite(write);
@@ -85,7 +71,9 @@ async function loadPreview(write) {
   } catch (error) {
     if (isRefusal(error)) throw error;
     const reason = hasStatus(error, 503) ? "A controller or the store does not answer." : describeError(error);
-    return { content: [createCallout("warning", createElement("strong", {}, "It is not known which vehicles would be paused. "), reason)], expiresAt: Infinity };
+    const lift = describeLift(saved, write.rule);
+    const warning = createCallout("warning", createElement("strong", {}, "It is not known which vehicles would be paused. "), reason);
+    return { content: [lift && createCallout("critical", lift), warning], expiresAt: Infinity };
   }
 }
 
@@ -164,7 +152,7 @@ async function reviewForm(context, form, message = "") {
   form.element.ariaBusy = "true";
   showMessage(form.element, "muted", "Checking…");
   try {
-    const { content, expiresAt } = await loadPreview(write).finally(() => showMessage(form.element, "muted", ""));
+    const { content, expiresAt } = await loadPreview(write, form.initial).finally(() => showMessage(form.element, "muted", ""));
     if (isShown(form.element)) showMessage(showReview({ write, form, expiresAt, repeatReview }, [...summary, ...content]), "warning", message);
   } catch (error) {
     if (!isShown(form.element)) return;

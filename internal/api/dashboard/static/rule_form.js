@@ -65,7 +65,8 @@ export class RuleForm {
     if (initial.tier) this.getSelect("tier").value = initial.tier;
     this.getInput("id").value = initial.id ?? "";
     this.getInput("id").readOnly = initial.version !== undefined;
-    this.getInput("reason").value = initial.reason ?? "";
+    // An input drops line breaks.
+    this.getInput("reason").defaultValue = initial.reason?.replaceAll(/[\r\n]+/g, " ") ?? "";
     this.isTierChosen = initial.tier !== undefined;
     this.getSelect("tier").addEventListener("input", () => (this.isTierChosen = true));
     /** The id that the page proposes for a new rule. */
@@ -84,6 +85,12 @@ export class RuleForm {
     if (input.value !== this.suggestedID) return undefined;
     input.value = this.suggestedID = `${this.initial.id}-${Math.random().toString(36).slice(2, 6)}`;
     return input.value;
+  }
+
+  /** @returns {string | undefined} The saved text, unless the user has edited it. */
+  readReason() {
+    const { value, defaultValue } = this.getInput("reason");
+    return value === defaultValue ? this.initial.reason : value.trim() || undefined;
   }
 
   /** @param {string} name @returns {HTMLInputElement} */
@@ -270,7 +277,7 @@ export class RuleForm {
       daily: this.readDailyWindow(),
       id: readID(this.getInput("id"), "rule"),
       tier,
-      reason: this.getInput("reason").value.trim() || undefined,
+      reason: this.readReason(),
     };
   }
 }

@@ -36,6 +36,11 @@ function listLastingBlockers(rule, { blockers = [], excess_amps: excessAmps = 0 
   return blockers.filter((blocker) => !isHealthy(blocker) && blocker.fallback_amps > allowedAmps);
 }
 
+/** Blockers on different phases cannot make up for each other. @param {PendingDepot} depot @returns {boolean} Whether the leases' ends suffice on any wiring. */
+function isReleaseSufficient({ blockers = [], excess_amps: excessAmps = 0 }) {
+  return blockers.every((blocker) => isHealthy(blocker) || blocker.exposure_amps - blocker.fallback_amps >= Math.min(blocker.excess_amps, excessAmps));
+}
+
 /** @param {Blocker[]} blockers @returns {string} */
 function formatChargers(blockers) {
   return formatList(blockers.map((blocker) => blocker.charger), maxNamedCount);
@@ -55,7 +60,8 @@ function explainBlockers(rule, depots) {
   if (uncontrolled) sentences.push(`Waiting will not help. Connected, but not following limits: ${formatChargers(uncontrolled)}. Have them repaired or isolated.`);
   if (failed.length > 0 && !unreachable && !uncontrolled) {
     const waitSeconds = Math.ceil(failed.reduce((latest, blocker) => Math.max(latest, blocker.lease_remaining_ms), 0) / 1000);
-    sentences.push(`Waiting will help: the leases of ${formatChargers(failed)} end within ${waitSeconds} s.`);
+    const leases = `the leases of ${formatChargers(failed)} end within ${waitSeconds} s`;
+    sentences.push(depots.every(isReleaseSufficient) ? `Waiting will help: ${leases}.` : `Waiting may not help: ${leases}, but their offline currents must then fit on each phase.`);
   }
   if (healthy.length > 0) sentences.push(`No action is needed for ${formatChargers(healthy)}, where the cut is in progress.`);
   return sentences;

@@ -14,9 +14,10 @@ const retryTimeoutMs = 5 * 60_000;
 /**
  * @typedef {object} Notice
  * @property {Write} write
- * @property {"retrying" | "abandoned" | "applied"} state
+ * @property {Record<string, string>} headers The same in every attempt.
+ * @property {"retrying" | "abandoned" | "refused" | "applied"} state
  * @property {AbortController} retries
- * @property {string} detail Why the outcome is unknown, or when the write was confirmed.
+ * @property {string} detail Why the outcome is unknown or the write was refused, or when the write was confirmed.
  * @property {number} [version] Of an applied write.
  * @property {RuleStatus | null} [status] Null if the rule does not exist, and undefined if that is not known.
  */
@@ -40,7 +41,7 @@ function sendWrite({ rule: { id, version, ...body }, method, idempotencyKey }, o
     ...options,
     method,
     body: method === "PUT" ? body : undefined,
-    headers: { ...precondition, "Idempotency-Key": idempotencyKey },
+    headers: { ...options.headers, ...precondition, "Idempotency-Key": idempotencyKey },
   });
 }
 
@@ -54,6 +55,22 @@ export function isRefusal(error) {
   return error instanceof Problem && error.status < 500 && !hasStatus(error, 408, 429);
 }
 
+/** @param {Write} write @param {unknown} error @returns {boolean} Whether a new rule has the id of an existing one. */
+export function isDuplicateID(write, error) {
+  // The store checks access to the existing rule, which may be of another tier, before the precondition.
+  const isInaccessible = hasStatus(error, 403) && /cannot change existing rule/i.test(error.message);
+  return write.rule.version === undefined && (isInaccessible || hasStatus(error, 412));
+}
+
+/** @param {Write} write @param {unknown} error @returns {string} */
+export function describeRefusal(write, error) {
+  const { rule } = write;
+  if (isDuplicateID(write, error)) return `A rule ${rule.id} exists already. Edit that rule, or choose another id.`;
+  if (hasStatus(error, 403)) return `Your token does not allow this. ${describeError(error)}`;
+  if (!hasStatus(error, 404, 412)) return describeError(error);
+  return `Someone has changed or lifted rule ${rule.id} since you opened it. Look at the list again.`;
+}
+
 /** @param {string} id @returns {boolean} */
 export function isRetrying(id) {
   return notices.get(id)?.state === "retrying";
@@ -65,16 +82,21 @@ function markApplied(notice, { version }) {
   refreshAll();
 }
 
-/** No later error shows that the first attempt was not applied; only its own answer does. @param {Notice} notice @param {AbortSignal} signal */
+/**
+ * The store answers the repeat of a saved write with its version, and after refusing one attempt
+ * it refuses all with that call time. So 403, 404 and 412 are final, and no other error is.
+ * @param {Notice} notice @param {AbortSignal} signal
+ */
 async function retryWrite(notice, signal) {
   const deadline = Date.now() + retryTimeoutMs;
   while (notice.state === "retrying") {
     await sleep(retryPeriodMs, signal);
     if (Date.now() > deadline) notice.retries.abort();
     try {
-      markApplied(notice, await sendWrite(notice.write, { signal }));
+      markApplied(notice, await sendWrite(notice.write, { signal, headers: notice.headers }));
     } catch (error) {
-      if (signal.aborted || isRefusal(error)) notice.state = "abandoned";
+      if (hasStatus(error, 403, 404, 412)) Object.assign(notice, { state: "refused", detail: describeRefusal(notice.write, error) });
+      else if (signal.aborted || isRefusal(error)) notice.state = "abandoned";
       else notice.detail = describeError(error);
     }
     renderNotices();
@@ -89,11 +111,12 @@ function deleteAppliedNotices() {
 
 /** @param {Write} write @returns {Promise<void>} Rejects only if the write was certainly not applied. */
 export async function submitWrite(write) {
+  const headers = { "Ampgrant-Call-Time": String(Date.now() * 1000) };
   /** @type {Notice} */
-  const notice = { write, state: "retrying", retries: new AbortController(), detail: "" };
+  const notice = { write, headers, state: "retrying", retries: new AbortController(), detail: "" };
   const retrySignal = AbortSignal.any([notice.retries.signal, sessionSignal]);
   try {
-    markApplied(notice, await sendWrite(write, {}));
+    markApplied(notice, await sendWrite(write, { headers }));
   } catch (error) {
     if (isRefusal(error) || hasStatus(error, 408, 429, 503)) throw error;
     notice.detail = describeError(error);
@@ -118,7 +141,13 @@ function createNotice(notice) {
   const { rule, method } = notice.write;
   const verb = method === "PUT" ? "saved" : "lifted";
   const isApplied = notice.state === "applied";
-  const advice = notice.state === "retrying" ? "Trying again; keep this tab open." : "It may still take effect. Check the depot's rules.";
+  const unknownTitle = `It is not known whether rule ${rule.id} was ${verb}. `;
+  const [title, advice] = {
+    applied: [`Rule ${rule.id} was ${verb} at ${notice.detail}. `, ""],
+    refused: [`Rule ${rule.id} was not ${verb}. `, ""],
+    retrying: [unknownTitle, "Trying again; keep this tab open."],
+    abandoned: [unknownTitle, "It may still take effect. Check the depot's rules."],
+  }[notice.state];
   const dismiss = () => {
     notices.delete(rule.id);
     renderNotices();
@@ -129,7 +158,7 @@ function createNotice(notice) {
     createElement(
       "div",
       {},
-      createElement("strong", {}, isApplied ? `Rule ${rule.id} was ${verb} at ${notice.detail}. ` : `It is not known whether rule ${rule.id} was ${verb}. `),
+      createElement("strong", {}, title),
       createElement("p", {}, summarizeRule(rule)),
       ...(isApplied ? createCurrentState(notice) : [createNote(`${notice.detail} ${advice}`)]),
     ),
