@@ -5,6 +5,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/api"
 	"github.com/veltra-depots/ampgrant/internal/common/node"
+	"github.com/veltra-depots/ampgrant/internal/common/pki"
 )
 
 func newAPICommand() *cobra.Command {
@@ -19,6 +20,7 @@ func newAPICommand() *cobra.Command {
 			"    --stores 10.0.0.1:7410,10.0.0.2:7410,10.0.0.3:7410",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
+			options.Role = pki.RoleAPI
 			if config.Node, err = node.Start(options); err != nil {
 				return err
 			}

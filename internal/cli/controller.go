@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/veltra-depots/ampgrant/internal/common/node"
+	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/controller"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 )
@@ -24,6 +25,7 @@ func newControllerCommand() *cobra.Command {
 			if timeout := config.Reconciler.Delivery.AcknowledgementTimeout; timeout <= 0 {
 				return fmt.Errorf("--acknowledgement-timeout %v must be positive", timeout)
 			}
+			options.Role = pki.RoleController
 			if config.Node, err = node.Start(options); err != nil {
 				return err
 			}

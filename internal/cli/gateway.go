@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/veltra-depots/ampgrant/internal/common/node"
+	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/gateway"
 	"github.com/veltra-depots/ampgrant/internal/store/storeclient"
 )
@@ -42,6 +43,7 @@ func newGatewayCommand() *cobra.Command {
 }
 
 func runGateway(ctx context.Context, options gatewayOptions) error {
+	options.node.Role = pki.RoleGateway
 	localNode, err := node.Start(options.node)
 	if err != nil {
 		return err

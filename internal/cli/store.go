@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/veltra-depots/ampgrant/internal/common/node"
+	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/store"
 	"github.com/veltra-depots/ampgrant/internal/store/replica"
 )
@@ -69,6 +70,7 @@ func runStore(ctx context.Context, options storeOptions) error {
 	if err := prepareRuntimeDirectory(options.config.RuntimeDirectory); err != nil {
 		return err
 	}
+	options.node.Role = pki.RoleStore
 	localNode, err := node.Start(options.node)
 	if err != nil {
 		return err

@@ -24,6 +24,8 @@ type Options struct {
 	// CredentialsDirectory is empty for a simulator, which is not a node of the
 	// cluster.
 	CredentialsDirectory string
+	// Role, unless it is empty, must be the role in the certificate.
+	Role pki.Role
 	// MetricsAddress is empty to serve no monitoring endpoints.
 	MetricsAddress string
 	// SourceAddress is the IP address of outgoing connections. If it is empty,
@@ -76,7 +78,7 @@ func Start(options Options) (*Node, error) {
 		n.dialer = net.Dialer{LocalAddr: &net.TCPAddr{IP: ip}, Control: deferPortSelection}
 	}
 	if options.CredentialsDirectory != "" {
-		if err := n.loadCredentials(options.CredentialsDirectory); err != nil {
+		if err := n.loadCredentials(options.CredentialsDirectory, options.Role); err != nil {
 			return nil, err
 		}
 	}
@@ -93,10 +95,13 @@ func Start(options Options) (*Node, error) {
 	return n, nil
 }
 
-func (n *Node) loadCredentials(directory string) error {
+func (n *Node) loadCredentials(directory string, role pki.Role) error {
 	credentials, err := pki.Load(directory)
 	if err != nil {
 		return err
+	}
+	if role != "" && role != credentials.Role {
+		return fmt.Errorf("--credentials %q are those of the %s node %q, expected the role %s", directory, credentials.Role, credentials.Name, role)
 	}
 	if n.Name != "" && n.Name != credentials.Name {
 		return fmt.Errorf("--name %q differs from the name %q in the certificate in %q", n.Name, credentials.Name, directory)

@@ -30,11 +30,12 @@ func TestStartRefusesBadOptions(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, pkitest.New(t).NewCredentials(pki.RoleStore, "store-1").Save(directory))
 	for expectedError, options := range map[string]Options{
-		`--log-level "loud"`:                        {LogLevel: "loud"},
-		`--source-address "127.0.0.1:80"`:           {SourceAddress: "127.0.0.1:80"},
-		`--metrics-listen "127.0.0.1"`:              {MetricsAddress: "127.0.0.1"},
-		`--name "store-2" differs from the name "s`: {Name: "store-2", CredentialsDirectory: directory},
-		"node.crt: no such file":                    {CredentialsDirectory: t.TempDir()},
+		`--log-level "loud"`:                          {LogLevel: "loud"},
+		`--source-address "127.0.0.1:80"`:             {SourceAddress: "127.0.0.1:80"},
+		`--metrics-listen "127.0.0.1"`:                {MetricsAddress: "127.0.0.1"},
+		`--name "store-2" differs from the name "s`:   {Name: "store-2", CredentialsDirectory: directory},
+		`store node "store-1", expected the role api`: {Role: pki.RoleAPI, CredentialsDirectory: directory},
+		"node.crt: no such file":                      {CredentialsDirectory: t.TempDir()},
 	} {
 		_, err := Start(options)
 		assert.ErrorContains(t, err, expectedError)

@@ -147,6 +147,9 @@ func (c *Credentials) installFiles(files fileSet) error {
 	if identity := parsed.identity; identity.Role != c.Role || identity.Name != c.Name {
 		return fmt.Errorf("node.crt is for %s %q, expected %s %q", identity.Role, identity.Name, c.Role, c.Name)
 	}
+	if parsed.p256 == nil && c.HasP256Certificate() {
+		return fmt.Errorf("%s.crt: no such file", gatewayFile)
+	}
 	if err := c.CheckPeer(Peer{Name: c.Name, DeviceID: parsed.identity.DeviceID}); err != nil {
 		return err
 	}

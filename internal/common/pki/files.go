@@ -163,8 +163,14 @@ func (p *fileParser) getContent(fileName string) []byte {
 }
 
 func (p *fileParser) parseBlocks(fileName, blockType string) (blocks [][]byte) {
-	block, rest := pem.Decode(p.getContent(fileName))
-	for ; block != nil && block.Type == blockType; block, rest = pem.Decode(rest) {
+	decoded, err := decodeAllBlocks(p.getContent(fileName))
+	if err != nil && !errors.Is(err, errNoBlock) {
+		p.recordError("%s: %w", fileName, err)
+	}
+	for _, block := range decoded {
+		if block.Type != blockType {
+			break
+		}
 		blocks = append(blocks, block.Bytes)
 	}
 	if len(blocks) == 0 {

@@ -53,6 +53,10 @@ func LoadKeyPairFiles(certificatePath, keyPath string) (*KeyPairFiles, error) {
 		return fileSet{certificatePath: certificate, keyPath: key}, errors.Join(certificateErr, keyErr)
 	}
 	k.reloader.install = func(files fileSet) error {
+		// X509KeyPair skips a damaged block, and would serve the chain without it.
+		if _, err := decodeAllBlocks(files[certificatePath]); err != nil {
+			return fmt.Errorf("load TLS certificate %q: %w", certificatePath, err)
+		}
 		certificate, err := tls.X509KeyPair(files[certificatePath], files[keyPath])
 		if err != nil {
 			return fmt.Errorf("load TLS certificate %q and key %q: %w", certificatePath, keyPath, err)
