@@ -78,6 +78,7 @@ then; [docs/](../docs) describes it as it is.
 
 ## Bugs
 
+- [A backup of format version 4 starts with `ampgrant-backup 3`](bug-backup-header-version.md)
 - [`cluster backup` replaces a good backup with an HTML page](bug-backup-replaced-by-html.md)
 - [One meter's brief excesses can displace those of other rules (open)](bug-brief-excesses-displace-others.md)
 - [Three exceeded caps under a wrong clock of the store](bug-caps-under-wrong-clocks.md)
@@ -121,6 +122,7 @@ then; [docs/](../docs) describes it as it is.
 - [Five kinds of OCPP charger kept their trust after losing their profiles](bug-lost-profiles-unnoticed.md)
 - [A lower `max_amps` freed the current of a charger that ignores limits](bug-lower-max-amps-frees-overdrawn-current.md)
 - [A store that resumes from a snapshot of its memory can lose writes](bug-memory-snapshot-rollback.md)
+- [A new token inherits the idempotency keys of a revoked one with its id](bug-new-token-inherits-keys.md)
 - [A total that was saved after a depot's removal omitted that depot](bug-new-total-omits-removed-depot.md)
 - [`null` creates an unlimited token, and drops a schedule](bug-null-fields.md)
 - [The availability of one EVSE prevented the resume at all others](bug-ocpp-availability-of-other-evse.md)
@@ -164,6 +166,7 @@ then; [docs/](../docs) describes it as it is.
 - [One `reason` makes `rule export` fail, or is changed by it](bug-reason-breaks-export.md)
 - [The delayed copy of a refused `PUT /v1/topology` undoes a later edit](bug-refused-topology-copy.md)
 - [A node that missed a key's reinstatement stayed cut off](bug-reinstated-key-stays-refused.md)
+- [A depot write of an earlier release gets 409 when it is repeated after the upgrade](bug-released-depot-write-repeat.md)
 - [A removal was accepted beside a voter that stored nothing](bug-removal-costs-quorum.md)
 - [Under a total, a removed depot counted at 230 V and in UTC](bug-removed-depot-loses-voltage-and-zone.md)
 - [A rename discarded a reading above `max_base_load_amps`](bug-rename-drops-high-reading.md)

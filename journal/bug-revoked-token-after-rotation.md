@@ -7,4 +7,4 @@
 - **Test:** `TestStoreRefusesARotatedTokenThatTheDirectoryStillHas`, `TestRotatedTokenWorksWhileTheDirectoryHasItsPredecessor`.
 - **Cost:** 9 bytes for each write in the log.
 
-Idempotency keys still belong to the id. A client that repeats a write with its rotated token must get the first version, and stored keys must survive the upgrade.
+Idempotency keys needed [their own fix](bug-new-token-inherits-keys.md).

@@ -210,6 +210,7 @@ func TestRestoreStartsANewGeneration(t *testing.T) {
 	lostVersion := c.saveWrite(newCreateWrite("lost", "safety"))
 	targets := c.stopAllMembers()
 
+	assert.Equal(t, fmt.Sprintf("ampgrant-backup %d\n", wire.Version), backup.String()[:18])
 	corrupt := bytes.Clone(backup.Bytes())
 	corrupt[len(corrupt)/2]++
 	for expected, file := range map[string]io.Reader{

@@ -39,6 +39,8 @@ type Problem struct {
 	// isFromProxy is set if the response is not a problem document.
 	isFromProxy     bool
 	hasOriginHeader bool
+	// clockOffset is by how much the Date header was ahead of the local clock, less up to a second.
+	clockOffset time.Duration
 }
 
 // FieldError is one of the errors of a request.
@@ -74,6 +76,9 @@ func readProblem(response *http.Response) *Problem {
 	problem.hasOriginHeader = response.Header.Get(OriginHeader) != ""
 	if seconds, err := strconv.Atoi(response.Header.Get("Retry-After")); err == nil {
 		problem.RetryAfter = time.Duration(seconds) * time.Second
+	}
+	if date, err := http.ParseTime(response.Header.Get("Date")); err == nil {
+		problem.clockOffset = time.Until(date)
 	}
 	return problem
 }

@@ -81,6 +81,9 @@ func (c *Client) send(ctx context.Context, r request) (*http.Response, error) {
 		}
 	}
 	response, err := call.run(ctx)
+	if r.correctCallTime(err) {
+		response, err = call.run(ctx)
+	}
 	switch {
 	case err == nil || call.unresolvedErr == nil || isRefusalByStore(err):
 		return response, err

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -226,4 +227,33 @@ func TestBackupMovesOnAfterAFailure(t *testing.T) {
 	var file bytes.Buffer
 	require.NoError(t, c.DownloadBackup(t.Context(), &file))
 	assert.Equal(t, newBackupFile(4), file.String())
+}
+
+func TestWriteFromAWrongClockIsRepeatedWithTheNodesTime(t *testing.T) {
+	for clockOffset, expectedCount := range map[time.Duration]int{time.Hour: 2, -time.Hour: 2, 0: 1} {
+		headers := make(chan http.Header, 4)
+		_, err := newTestClient(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			headers <- r.Header
+			if clockOffset != 0 {
+				w.Header().Set("Date", time.Now().Add(clockOffset).UTC().Format(http.TimeFormat))
+			} else {
+				w.Header()["Date"] = nil
+			}
+			if len(headers) == 1 {
+				respond(409, `{"detail": "scripted", "field": "Idempotency-Key"}`)(w, r)
+			} else {
+				respond(200, `{"version": 7}`)(w, r)
+			}
+		})).PutRule(t.Context(), "cap", client.Rule{}, client.WriteOptions{})
+
+		require.Len(t, headers, expectedCount)
+		if first := <-headers; expectedCount == 2 {
+			second := <-headers
+			assert.NoError(t, err)
+			assert.Equal(t, first.Get("Idempotency-Key"), second.Get("Idempotency-Key"))
+			unixMicros, err := strconv.ParseInt(second.Get("Ampgrant-Call-Time"), 10, 64)
+			require.NoError(t, err)
+			assert.WithinDuration(t, time.Now().Add(clockOffset), time.UnixMicro(unixMicros), time.Minute)
+		}
+	}
 }

@@ -3,10 +3,17 @@ package client
 import (
 	"cmp"
 	"crypto/rand"
+	"errors"
 	"net/http"
 	"net/url"
 	"strconv"
 	"time"
+)
+
+const (
+	callTimeHeader = "Ampgrant-Call-Time"
+	// maxClockOffset allows for the resolution of the Date header.
+	maxClockOffset = 2 * time.Second
 )
 
 // WriteOptions modify a write. The zero value is an unconditional write.
@@ -59,7 +66,7 @@ type WriteResult struct {
 func newWriteRequest(method, path string, body any, options WriteOptions) request {
 	r := request{method: method, path: path, body: body, query: newWaitQuery(options.WaitTimeout), header: http.Header{}}
 	r.header.Set("Idempotency-Key", cmp.Or(options.IdempotencyKey, rand.Text()))
-	r.header.Set("Ampgrant-Call-Time", strconv.FormatInt(time.Now().UnixMicro(), 10))
+	r.header.Set(callTimeHeader, strconv.FormatInt(time.Now().UnixMicro(), 10))
 	if options.IfVersion != nil {
 		r.header.Set("If-Match", `"`+strconv.FormatUint(*options.IfVersion, 10)+`"`)
 	}
@@ -73,6 +80,20 @@ func newWriteRequest(method, path string, body any, options WriteOptions) reques
 		r.query.Set("allow_removal", "true")
 	}
 	return r
+}
+
+// correctCallTime converts the call time to the api node's clock if err may be due to the local clock, and reports whether it has.
+// The store refuses a call that seems older than the keys that it has forgotten.
+func (r *request) correctCallTime(err error) bool {
+	problem, ok := errors.AsType[*Problem](err)
+	if !ok || problem.Status != http.StatusConflict || problem.Field != "Idempotency-Key" || problem.clockOffset.Abs() <= maxClockOffset {
+		return false
+	}
+	unixMicros, err := strconv.ParseInt(r.header.Get(callTimeHeader), 10, 64)
+	if err == nil {
+		r.header.Set(callTimeHeader, strconv.FormatInt(unixMicros+problem.clockOffset.Microseconds(), 10))
+	}
+	return err == nil
 }
 
 func newWaitQuery(timeout time.Duration) url.Values {

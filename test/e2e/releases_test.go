@@ -65,12 +65,7 @@ func readExchanges(t *testing.T, commit, fileName string) (exchanges []releases.
 	require.NoError(t, err)
 	require.NoError(t, json.Unmarshal(content, &exchanges))
 	require.NotEmpty(t, exchanges)
-	for index, exchange := range exchanges {
-		// Since fbd6c88 a depot's write has one more field, and so another hash. Its old key is
-		// still known, and the repeat is refused instead of applied again.
-		if commit == "f5d0639" && exchange.Request.Header != nil && strings.Contains(exchange.Request.Route, " /v1/depots/") {
-			exchanges[index].Response = releases.Response{Status: http.StatusConflict, Body: object{"field": "Idempotency-Key"}}
-		}
+	for _, exchange := range exchanges {
 		// A removed depot now keeps its circuits until it has drained, and the upgrade recovers them. cd1c64c showed none.
 		if commit == "cd1c64c" && strings.HasSuffix(exchange.Request.Route, "-closing/status") {
 			status := exchange.Response.Body.(object)

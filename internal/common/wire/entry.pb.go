@@ -302,9 +302,11 @@ type ClientWrite struct {
 	KeyHash  []byte `protobuf:"bytes,5,opt,name=key_hash,json=keyHash,proto3" json:"key_hash,omitempty"`
 	BodyHash uint64 `protobuf:"fixed64,6,opt,name=body_hash,json=bodyHash,proto3" json:"body_hash,omitempty"`
 	// Set if the leader has refused the write. It is the result, unless the write repeats one that was saved.
-	Refusal       *Refusal `protobuf:"bytes,7,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Refusal *Refusal `protobuf:"bytes,7,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// What earlier releases computed as body_hash for the same request, where that differs.
+	ReleasedBodyHashes []uint64 `protobuf:"fixed64,8,rep,packed,name=released_body_hashes,json=releasedBodyHashes,proto3" json:"released_body_hashes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ClientWrite) Reset() {
@@ -382,6 +384,13 @@ func (x *ClientWrite) GetBodyHash() uint64 {
 func (x *ClientWrite) GetRefusal() *Refusal {
 	if x != nil {
 		return x.Refusal
+	}
+	return nil
+}
+
+func (x *ClientWrite) GetReleasedBodyHashes() []uint64 {
+	if x != nil {
+		return x.ReleasedBodyHashes
 	}
 	return nil
 }
@@ -677,7 +686,7 @@ const file_ampgrant_wire_v1_entry_proto_rawDesc = "" +
 	"\n" +
 	"ZoneOffset\x12\x1b\n" +
 	"\ttime_zone\x18\x01 \x01(\tR\btimeZone\x12,\n" +
-	"\x12utc_offset_seconds\x18\x02 \x01(\x05R\x10utcOffsetSeconds\"\x9a\x02\n" +
+	"\x12utc_offset_seconds\x18\x02 \x01(\x05R\x10utcOffsetSeconds\"\xcc\x02\n" +
 	"\vClientWrite\x12-\n" +
 	"\x05write\x18\x01 \x01(\v2\x17.ampgrant.wire.v1.WriteR\x05write\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\x04R\bclientId\x12\x1a\n" +
@@ -685,7 +694,8 @@ const file_ampgrant_wire_v1_entry_proto_rawDesc = "" +
 	"\x17oldest_pending_sequence\x18\x04 \x01(\x04R\x15oldestPendingSequence\x12\x19\n" +
 	"\bkey_hash\x18\x05 \x01(\fR\akeyHash\x12\x1b\n" +
 	"\tbody_hash\x18\x06 \x01(\x06R\bbodyHash\x123\n" +
-	"\arefusal\x18\a \x01(\v2\x19.ampgrant.wire.v1.RefusalR\arefusal\"\xf8\x02\n" +
+	"\arefusal\x18\a \x01(\v2\x19.ampgrant.wire.v1.RefusalR\arefusal\x120\n" +
+	"\x14released_body_hashes\x18\b \x03(\x06R\x12releasedBodyHashes\"\xf8\x02\n" +
 	"\x11ControllerCommand\x12B\n" +
 	"\x06action\x18\x01 \x01(\x0e2*.ampgrant.wire.v1.ControllerCommand.ActionR\x06action\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +

@@ -123,6 +123,11 @@ func (m *ClientWrite) CloneVT() *ClientWrite {
 		copy(tmpBytes, rhs)
 		r.KeyHash = tmpBytes
 	}
+	if rhs := m.ReleasedBodyHashes; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ReleasedBodyHashes = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -415,6 +420,15 @@ func (this *ClientWrite) EqualVT(that *ClientWrite) bool {
 	}
 	if !this.Refusal.EqualVT(that.Refusal) {
 		return false
+	}
+	if len(this.ReleasedBodyHashes) != len(that.ReleasedBodyHashes) {
+		return false
+	}
+	for i, vx := range this.ReleasedBodyHashes {
+		vy := that.ReleasedBodyHashes[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -793,6 +807,15 @@ func (m *ClientWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ReleasedBodyHashes) > 0 {
+		for iNdEx := len(m.ReleasedBodyHashes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReleasedBodyHashes[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReleasedBodyHashes)*8))
+		i--
+		dAtA[i] = 0x42
 	}
 	if m.Refusal != nil {
 		size, err := m.Refusal.MarshalToSizedBufferVT(dAtA[:i])
@@ -1194,6 +1217,9 @@ func (m *ClientWrite) SizeVT() (n int) {
 	if m.Refusal != nil {
 		l = m.Refusal.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.ReleasedBodyHashes) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.ReleasedBodyHashes)*8)) + len(m.ReleasedBodyHashes)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2048,6 +2074,58 @@ func (m *ClientWrite) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.ReleasedBodyHashes = append(m.ReleasedBodyHashes, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.ReleasedBodyHashes) == 0 {
+					m.ReleasedBodyHashes = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.ReleasedBodyHashes = append(m.ReleasedBodyHashes, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedBodyHashes", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -82,8 +82,10 @@ type Snapshot struct {
 	LostEpochs *StoredLostEpochs `protobuf:"bytes,33,opt,name=lost_epochs,json=lostEpochs,proto3" json:"lost_epochs,omitempty"`
 	// As in Revocations.
 	RevokedTokenFingerprints []uint64 `protobuf:"fixed64,34,rep,packed,name=revoked_token_fingerprints,json=revokedTokenFingerprints,proto3" json:"revoked_token_fingerprints,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// Absent, or one for each shard: 8 bytes for each record that displaced_keys have dropped, oldest first.
+	ForgottenKeys [][]byte `protobuf:"bytes,35,rep,name=forgotten_keys,json=forgottenKeys,proto3" json:"forgotten_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -364,6 +366,13 @@ func (x *Snapshot) GetLostEpochs() *StoredLostEpochs {
 func (x *Snapshot) GetRevokedTokenFingerprints() []uint64 {
 	if x != nil {
 		return x.RevokedTokenFingerprints
+	}
+	return nil
+}
+
+func (x *Snapshot) GetForgottenKeys() [][]byte {
+	if x != nil {
+		return x.ForgottenKeys
 	}
 	return nil
 }
@@ -869,7 +878,7 @@ var File_ampgrant_wire_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\xb1\x10\n" +
+	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\xd8\x10\n" +
 	"\bSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12+\n" +
@@ -913,7 +922,8 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\x16clock_jump_unix_micros\x18Q \x01(\x03R\x13clockJumpUnixMicros\x12C\n" +
 	"\vlost_epochs\x18! \x01(\v2\".ampgrant.wire.v1.StoredLostEpochsR\n" +
 	"lostEpochs\x12<\n" +
-	"\x1arevoked_token_fingerprints\x18\" \x03(\x06R\x18revokedTokenFingerprints\"\xae\x06\n" +
+	"\x1arevoked_token_fingerprints\x18\" \x03(\x06R\x18revokedTokenFingerprints\x12%\n" +
+	"\x0eforgotten_keys\x18# \x03(\fR\rforgottenKeys\"\xae\x06\n" +
 	"\vStoredDepot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\x06config\x18\x02 \x01(\v2\x17.ampgrant.wire.v1.DepotR\x06config\x12>\n" +

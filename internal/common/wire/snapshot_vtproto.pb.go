@@ -199,6 +199,15 @@ func (m *Snapshot) CloneVT() *Snapshot {
 		copy(tmpContainer, rhs)
 		r.RevokedTokenFingerprints = tmpContainer
 	}
+	if rhs := m.ForgottenKeys; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.ForgottenKeys = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -683,6 +692,15 @@ func (this *Snapshot) EqualVT(that *Snapshot) bool {
 	for i, vx := range this.RevokedTokenFingerprints {
 		vy := that.RevokedTokenFingerprints[i]
 		if vx != vy {
+			return false
+		}
+	}
+	if len(this.ForgottenKeys) != len(that.ForgottenKeys) {
+		return false
+	}
+	for i, vx := range this.ForgottenKeys {
+		vy := that.ForgottenKeys[i]
+		if string(vx) != string(vy) {
 			return false
 		}
 	}
@@ -1216,6 +1234,17 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x2
 			i--
 			dAtA[i] = 0xc2
+		}
+	}
+	if len(m.ForgottenKeys) > 0 {
+		for iNdEx := len(m.ForgottenKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ForgottenKeys[iNdEx])
+			copy(dAtA[i:], m.ForgottenKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ForgottenKeys[iNdEx])))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0x9a
 		}
 	}
 	if len(m.RevokedTokenFingerprints) > 0 {
@@ -2138,6 +2167,12 @@ func (m *Snapshot) SizeVT() (n int) {
 	}
 	if len(m.RevokedTokenFingerprints) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.RevokedTokenFingerprints)*8)) + len(m.RevokedTokenFingerprints)*8
+	}
+	if len(m.ForgottenKeys) > 0 {
+		for _, b := range m.ForgottenKeys {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if len(m.Nodes) > 0 {
 		for _, e := range m.Nodes {
@@ -3275,6 +3310,38 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RevokedTokenFingerprints", wireType)
 			}
+		case 35:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForgottenKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ForgottenKeys = append(m.ForgottenKeys, make([]byte, postIndex-iNdEx))
+			copy(m.ForgottenKeys[len(m.ForgottenKeys)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Nodes", wireType)

@@ -106,8 +106,29 @@ func TestRetentionOfKeysAndClientsIsBounded(t *testing.T) {
 	replica = restoreCopy(t, replica.TakeSnapshot())
 	assert.Equal(t, safetyVersion, send(safetyNumber, 0), "routine writes do not displace a safety token's key")
 	assert.Equal(t, safetyVersion+excessCount+1, send(excessCount+1, 0), "the oldest key within the retention")
-	assert.Greater(t, send(1, 0), uint64(state.RetainedKeyCount), "a forgotten key")
+	assert.Zero(t, send(1, 0), "the repeat of a forgotten key is refused")
 	snapshot := decodeSnapshot(t, replica.TakeSnapshot())
 	assert.Less(t, len(snapshot.IdempotencyRecords), 32*(state.RetainedKeyCount+excessCount/2))
 	assert.Len(t, snapshot.Clients, 1024)
+}
+
+func TestDepotWriteOfAnEarlierReleaseIsRecognized(t *testing.T) {
+	for release, convert := range map[string]func(*wire.TopologyChange){
+		"cd1c64c": func(change *wire.TopologyChange) { change.PutDepots[0].Voltage = 230 },
+		"f5d0639": func(change *wire.TopologyChange) {
+			change.Precondition = &wire.Precondition{IfMatch: &wire.VersionSet{Versions: []uint64{*change.IfRevision}}}
+			change.PreconditionDepotId, change.IfRevision = "west", nil
+		},
+	} {
+		h := newFleetHarness(t)
+		write := newTopologyWrite(nil, newDepot("west"))
+		write.IdempotencyKey, write.GetTopology().IfRevision = "key", new(h.state.GetRevision())
+		version := h.requireSaved(write)
+
+		convert(write.GetTopology())
+
+		assert.Equal(t, version, h.submitWrite(write).Version, release)
+		write.GetTopology().PutDepots[0].ReserveStandby = true
+		h.requireRefused(write, wire.Refusal_CODE_CONFLICT, "Idempotency-Key")
+	}
 }

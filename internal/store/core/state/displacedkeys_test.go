@@ -2,6 +2,8 @@ package state
 
 import (
 	"bytes"
+	"errors"
+	"math/rand/v2"
 	"strconv"
 	"testing"
 	"time"
@@ -11,6 +13,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/token"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 // displacingWriteCount exceeds the capacity of a keyFixture's tables and RetainedDisplacedKeyCount.
@@ -102,5 +105,75 @@ func TestSafetyCutFromASlowClockIsSaved(t *testing.T) {
 		f.displaceKeys("dispatcher", 0)
 		f.maxAmps = 0
 		assert.Equal(t, f.tier == token.RoleSafety, f.writeRule("dispatcher", "cut", f.now.Add(-time.Hour), false).Refusal == nil)
+	})
+}
+
+func TestForgottenRepeatWithoutItsCallTimeIsRefused(t *testing.T) {
+	runKeyTest(t, func(t *testing.T, f *keyFixture) {
+		noTime := time.UnixMicro(0)
+		require.NotNil(t, f.writeRule("dispatcher", "refused", noTime, true).Refusal)
+		require.Nil(t, f.writeRule("dispatcher", "untimed", noTime, false).Refusal)
+		require.Nil(t, f.writeRule("dispatcher", "timed", f.now, false).Refusal)
+		f.maxAmps = 8
+		f.displaceKeys("dispatcher", 0)
+		f.maxAmps = 10
+
+		assert.Contains(t, f.writeRule("dispatcher", "refused", noTime, true).Refusal.GetMessage(), "has forgotten the result")
+		assert.Contains(t, f.writeRule("dispatcher", "untimed", noTime, false).Refusal.GetMessage(), "has forgotten the result")
+		assert.Contains(t, f.writeRule("dispatcher", "timed", f.now, false).Refusal.GetMessage(), "has forgotten the result")
+		assert.Nil(t, f.writeRule("dispatcher", "new", noTime, false).Refusal)
+		f.maxAmps = 12
+		assert.Nil(t, f.writeRule("dispatcher", "untimed", noTime, false).Refusal, "another request is no repeat")
+	})
+}
+
+func TestForgottenRepeatWithoutItsCallTimeIsRefusedAfterAnyTraffic(t *testing.T) {
+	var forgotten forgottenKeys
+	newRecord := func(number uint64) *idempotencyRecord {
+		return &idempotencyRecord{bodyHash: rand.NewPCG(number, 0).Uint64()}
+	}
+	for number := range uint64(forgottenShardLength + 1) {
+		forgotten.addRecord(newRecord(number))
+	}
+	require.Len(t, forgotten[0], forgottenShardLength*callHashBytes)
+	require.True(t, forgotten.hasRecord(newRecord(1)))
+
+	var failure error
+	if !forgotten.hasRecord(newRecord(0)) {
+		failure = errors.New("the oldest call counts as new")
+	}
+	knownbug.ExpectFailure(t, "displaced-key", "counts as new", failure)
+}
+
+func TestLateCopyOfARefusedDeletionIsRefusedWithoutACallTime(t *testing.T) {
+	runKeyTest(t, func(t *testing.T, f *keyFixture) {
+		noTime := time.UnixMicro(0)
+		require.Equal(t, wire.Refusal_CODE_NOT_FOUND, f.writeRule("dispatcher", "key", noTime, true).Refusal.GetCode())
+		require.Nil(t, f.writeRule("scheduler", "create", noTime, false).Refusal)
+
+		assert.Contains(t, f.writeRule("dispatcher", "key", noTime, true).Refusal.GetMessage(), "late copy")
+		assert.Nil(t, f.writeRule("dispatcher", "key", noTime, false).Refusal, "the key is free for another request")
+		assert.Nil(t, f.writeRule("dispatcher", "other", noTime, true).Refusal)
+	})
+}
+
+func TestNewTokenDoesNotInheritTheKeysOfItsID(t *testing.T) {
+	runKeyTest(t, func(t *testing.T, f *keyFixture) {
+		callTime := f.now
+		version := f.writeRule("dispatcher", "repeated", callTime, false).Version
+		require.Nil(t, f.writeRule("dispatcher", "reused", callTime, false).Refusal)
+		require.Nil(t, f.writeRule("dispatcher", "delete", callTime, true).Refusal)
+		_, f.state.tokens["dispatcher"] = token.Generate("dispatcher", f.tier)
+
+		assert.Equal(t, version, f.writeRule("dispatcher", "repeated", callTime, false).Version, "one call is applied once")
+		if result := f.writeRule("dispatcher", "repeated", f.now, false); f.tier == token.RoleSafety {
+			assert.Equal(t, f.state.GetRevision(), result.Version, "a cut is saved")
+		} else {
+			assert.Contains(t, result.Refusal.GetMessage(), "revoked token")
+		}
+		f.maxAmps = 12
+		saved := f.writeRule("dispatcher", "reused", f.now, false)
+		assert.Equal(t, f.state.GetRevision(), saved.Version)
+		assert.Equal(t, saved.Version, f.writeRule("dispatcher", "reused", f.now, false).Version)
 	})
 }

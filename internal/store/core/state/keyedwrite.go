@@ -1,7 +1,9 @@
 package state
 
 import (
+	"cmp"
 	"encoding/binary"
+	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/token"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -22,33 +24,53 @@ func (s *State) applyKeyedWrite(prepared *wire.ClientWrite) *wire.WriteResult {
 	key, tables := keyHash(prepared.KeyHash), s.selectKeyTables(write, caller)
 	tables.displaced = s.displacedKeys[caller.GetFingerprint()]
 	if earlier, exists := tables.findRecord(key); exists {
-		if earlier.bodyHash != prepared.BodyHash {
-			return &wire.WriteResult{Refusal: refuse(wire.Refusal_CODE_CONFLICT, "Idempotency-Key", write.IdempotencyKey,
-				"was used for a different request, which has version %d", earlier.version)}
+		if result := s.answerRepeat(prepared, caller, earlier); result != nil {
+			return result
 		}
-		return &wire.WriteResult{Version: earlier.version, IsRepeat: s.IsVersionAtLeast(Version4) && len(write.GetTopology().GetRequestSha256()) > 0}
 	}
-	refusalKey := key.deriveRefusalKey(write.CallUnixMicros)
+	refusalKey := key.deriveRefusalKey(prepared)
 	if _, wasRefused := tables.findRecord(refusalKey); wasRefused {
 		return &wire.WriteResult{Refusal: s.repeatRefusal(prepared, caller)}
 	}
-	if refusal := s.checkForgottenCall(write, caller, tables.displaced); refusal != nil {
+	if refusal := s.checkForgottenCall(prepared, caller, tables.displaced); refusal != nil {
 		return &wire.WriteResult{Refusal: refusal}
 	}
 	result := s.applyPreparedWrite(prepared, caller)
 	if result.Refusal == nil {
 		s.recordKey(tables, write, caller, idempotencyRecord{key: key, bodyHash: prepared.BodyHash, version: result.Version})
-	} else if write.CallUnixMicros != 0 && endsCall(write, result.Refusal) {
+	} else if s.endsCall(write, result.Refusal) {
 		s.recordKey(tables, write, caller, idempotencyRecord{key: refusalKey})
 	}
 	return result
 }
 
+// answerRepeat returns nil if the write is new although earlier has its key. A key belongs to a token's id,
+// so that a call which is repeated across a rotation is not applied twice.
+func (s *State) answerRepeat(prepared *wire.ClientWrite, caller *wire.Token, earlier *idempotencyRecord) *wire.WriteResult {
+	write, isReleased := prepared.Write, earlier.tokenFingerprint == 0
+	isSameBody := earlier.bodyHash == prepared.BodyHash || isReleased && slices.Contains(prepared.ReleasedBodyHashes, earlier.bodyHash)
+	isSameToken := isReleased || earlier.tokenFingerprint == caller.GetFingerprint()
+	isSameCall := write.CallUnixMicros != 0 && earlier.callTime.getUnixMicros() == write.CallUnixMicros
+	switch {
+	case isSameBody && (isSameToken || isSameCall):
+		return &wire.WriteResult{Version: earlier.version, IsRepeat: s.IsVersionAtLeast(Version4) && len(write.GetTopology().GetRequestSha256()) > 0}
+	case isSameToken:
+		return &wire.WriteResult{Refusal: refuse(wire.Refusal_CODE_CONFLICT, "Idempotency-Key", write.IdempotencyKey,
+			"was used for a different request, which has version %d", earlier.version)}
+	case isSameBody && write.GetReading() == nil && !s.hasOnlySafetyCuts(caller, write):
+		return &wire.WriteResult{Refusal: refuse(wire.Refusal_CODE_CONFLICT, "Idempotency-Key", write.IdempotencyKey,
+			"was used for the same request by a revoked token with the id %s, which saved version %d; nothing was applied now, so use a new key to save it again",
+			caller.Id, earlier.version)}
+	}
+	return nil
+}
+
 // deriveRefusalKey returns the key under which the refusal of one call is recorded. A script that reuses
 // one idempotency key would otherwise put all its refusals in one chain, which each of its writes would scan.
 // Call times are never ordered, because the next call may come from a host whose clock is behind.
-func (k keyHash) deriveRefusalKey(callUnixMicros int64) keyHash {
-	binary.LittleEndian.PutUint64(k[:], binary.LittleEndian.Uint64(k[:])^uint64(callUnixMicros))
+// Without a call time, only the body tells one call from the next.
+func (k keyHash) deriveRefusalKey(prepared *wire.ClientWrite) keyHash {
+	binary.LittleEndian.PutUint64(k[:], binary.LittleEndian.Uint64(k[:])^cmp.Or(uint64(prepared.Write.CallUnixMicros), prepared.BodyHash))
 	return k
 }
 
@@ -59,10 +81,25 @@ func (s *State) applyPreparedWrite(prepared *wire.ClientWrite, caller *wire.Toke
 	return s.applyWrite(prepared.Write, caller)
 }
 
-// endsCall is false if the difference that an api node has computed from a request is
-// outdated. That node then sends another one within the same call.
-func endsCall(write *wire.Write, refusal *wire.Refusal) bool {
+// endsCall reports whether all later transmissions of a refused write are refused too.
+func (s *State) endsCall(write *wire.Write, refusal *wire.Refusal) bool {
+	if write.CallUnixMicros == 0 {
+		return s.IsVersionAtLeast(Version4) && isRemovalWithoutTarget(write, refusal)
+	}
+	// The difference that an api node has computed from a request is outdated. That node sends another one within the same call.
 	return len(write.GetTopology().GetRequestSha256()) == 0 || refusal.Code != wire.Refusal_CODE_VERSION_MISMATCH
+}
+
+// isRemovalWithoutTarget reports whether a refused write can succeed only by undoing a later event. Any
+// other may be sent again unchanged once its cause is fixed, which without a call time looks like a late copy.
+func isRemovalWithoutTarget(write *wire.Write, refusal *wire.Refusal) bool {
+	switch write.Change.(type) {
+	case *wire.Write_Rules, *wire.Write_Topology, *wire.Write_ReinstateKeyId:
+		return refusal.Code == wire.Refusal_CODE_NOT_FOUND
+	case *wire.Write_IsolateChargerId, *wire.Write_ResetChargerId, *wire.Write_RetireChargerId:
+		return refusal.Code == wire.Refusal_CODE_NOT_FOUND || refusal.Code == wire.Refusal_CODE_CONFLICT
+	}
+	return false
 }
 
 // repeatRefusal refuses a write even if it would succeed by now. Otherwise the delayed
@@ -72,6 +109,10 @@ func (s *State) repeatRefusal(prepared *wire.ClientWrite, caller *wire.Token) *w
 	prepared.Write.DryRun = true
 	if refusal := s.applyPreparedWrite(prepared, caller).Refusal; refusal != nil {
 		return refusal
+	}
+	if prepared.Write.CallUnixMicros == 0 {
+		return refuse(wire.Refusal_CODE_CONFLICT, "Ampgrant-Call-Time", "",
+			"is absent, and this request was refused before with the same Idempotency-Key, so it may be a late copy; nothing was saved; use a new key")
 	}
 	return refuse(wire.Refusal_CODE_CONFLICT, "Ampgrant-Call-Time", prepared.Write.CallUnixMicros,
 		"an earlier transmission of this call was refused, so nothing was saved; make a new call")
@@ -112,8 +153,8 @@ func (s *State) recordKey(tables keyTables, write *wire.Write, caller *wire.Toke
 			s.displacedKeys[record.tokenFingerprint] = displacedKeys{}
 		}
 	}
-	s.retainDisplacedKeys(tables.shared.addRecord(record))
+	s.retainDisplacedKeys(tables.shared.addRecord(record), write.GetReading() == nil)
 	if tables.reserved != nil {
-		s.retainDisplacedKeys(tables.reserved.addRecord(record))
+		s.retainDisplacedKeys(tables.reserved.addRecord(record), true)
 	}
 }

@@ -36,14 +36,53 @@ func PrepareWrite(write *wire.Write) (*wire.ClientWrite, *wire.Refusal) {
 	if write.IdempotencyKey == "" || write.DryRun {
 		return prepared, nil
 	}
-	body, err := encodeChange(write)
-	if err != nil {
+	key := sha256.Sum256([]byte(write.TokenId + "\x00" + write.IdempotencyKey))
+	prepared.KeyHash = key[:keyHashBytes]
+	var err error
+	if prepared.BodyHash, err = hashChange(write); err != nil {
 		return nil, convertToRefusal(err)
 	}
-	bodyHash := sha256.Sum256(body)
-	key := sha256.Sum256([]byte(write.TokenId + "\x00" + write.IdempotencyKey))
-	prepared.KeyHash, prepared.BodyHash = key[:keyHashBytes], binary.BigEndian.Uint64(bodyHash[:])
+	for _, released := range listReleasedChanges(write.GetTopology()) {
+		hash, err := hashChange(&wire.Write{Change: &wire.Write_Topology{Topology: released}})
+		if err != nil {
+			return nil, convertToRefusal(err)
+		}
+		prepared.ReleasedBodyHashes = append(prepared.ReleasedBodyHashes, hash)
+	}
 	return prepared, nil
+}
+
+func hashChange(write *wire.Write) (uint64, error) {
+	body, err := encodeChange(write)
+	hash := sha256.Sum256(body)
+	return binary.BigEndian.Uint64(hash[:]), err
+}
+
+// listReleasedChanges returns the other forms in which earlier releases encoded the request of change, which may be nil.
+func listReleasedChanges(change *wire.TopologyChange) (released []*wire.TopologyChange) {
+	if change == nil || len(change.RequestSha256) > 0 {
+		return nil
+	}
+	// fbd6c88 and cd1c64c encoded a stated default voltage as unset.
+	isDefault := func(depot *wire.Depot) bool { return depot.Voltage == topology.DefaultVoltage }
+	if slices.ContainsFunc(change.PutDepots, isDefault) {
+		unset := change.CloneVT()
+		for _, depot := range unset.PutDepots {
+			if isDefault(depot) {
+				depot.Voltage = 0
+			}
+		}
+		released = append(released, unset)
+	}
+	// f5d0639 encoded a depot's If-Match as if_revision.
+	if change.PreconditionDepotId != "" {
+		first := &wire.TopologyChange{PutDepots: change.PutDepots, DeletedDepotIds: change.DeletedDepotIds}
+		if versions := change.Precondition.GetIfMatch().GetVersions(); len(versions) == 1 {
+			first.IfRevision = &versions[0]
+		}
+		released = append(released, first)
+	}
+	return released
 }
 
 // encodeChange returns the same bytes for equal changes. The generated encoder is

@@ -81,6 +81,7 @@ func (s *State) restoreLogs(snapshot *wire.Snapshot) {
 		records := slices.Collect(decodeIdempotencyRecords(stored.Records, stored.Callers))
 		s.displacedKeys[stored.TokenFingerprint] = displacedKeys{records, stored.MaxCallUnixMicros, stored.MaxAheadCallUnixMicros}
 	}
+	s.forgottenKeys = snapshot.ForgottenKeys
 	s.audit.restore(snapshot)
 	s.capHistory.restore(snapshot)
 }

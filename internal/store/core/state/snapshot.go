@@ -25,6 +25,7 @@ const (
 	auditField               = 17
 	readingIdempotencyField  = 19
 	idempotencyCallersField  = 22
+	forgottenKeysField       = 35
 	depotRecordsField        = 10
 )
 
@@ -38,6 +39,7 @@ type Snapshot struct {
 	idempotencyRecords, criticalIdempotencyRecords       boundedLog[idempotencyRecord]
 	utilityIdempotencyRecords, readingIdempotencyRecords boundedLog[idempotencyRecord]
 	displacedKeys                                        map[uint64]displacedKeys
+	forgottenKeys                                        forgottenKeys
 	audit                                                auditTrail
 	capHistory                                           capHistory
 }
@@ -71,6 +73,7 @@ func (s *State) TakeSnapshot() *Snapshot {
 		utilityIdempotencyRecords:  s.utilityIdempotency.records.clone(),
 		readingIdempotencyRecords:  s.readingIdempotency.records.clone(),
 		displacedKeys:              maps.Clone(s.displacedKeys),
+		forgottenKeys:              slices.Clone(s.forgottenKeys),
 		audit:                      s.audit,
 		capHistory:                 s.capHistory.clone(),
 	}
@@ -116,6 +119,9 @@ func (s *Snapshot) Encode(output io.Writer) error {
 	if s.header.FormatVersion >= Version4 {
 		encoder.writeIdempotencyCallers(&s.idempotencyRecords, &s.criticalIdempotencyRecords, &s.utilityIdempotencyRecords, &s.readingIdempotencyRecords)
 		encoder.writeDisplacedKeys(s.displacedKeys)
+	}
+	for _, shard := range s.forgottenKeys {
+		encoder.writeField(forgottenKeysField, shard)
 	}
 	encoder.writeAuditTrail(&s.audit)
 	encoder.writeCapHistory(&s.capHistory)

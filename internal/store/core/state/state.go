@@ -48,6 +48,7 @@ type State struct {
 	readingIdempotency idempotencyTable
 	// displacedKeys has, by fingerprint, the tokens that have used a key.
 	displacedKeys map[uint64]displacedKeys
+	forgottenKeys forgottenKeys
 	audit         auditTrail
 	capHistory    capHistory
 
