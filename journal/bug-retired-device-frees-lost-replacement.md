@@ -8,11 +8,12 @@ confirmed. When the old device then acknowledged 0 A, a neighbour rose at once, 
 **Cause.** The store counts the replacement only from the end of the drain. The owner releases the old device's current at its acknowledgement, one round trip
 to the store earlier, and a neighbour whose ceiling has room needs no write.
 
-**Fix.** While a retiring slot may repeat a lost drain, its depot also has a foreign slot with a copy of its ceilings. No device can answer for that slot, and
-it ends in the same entry in which the replacement starts to count.
+**Fix.** The assignment marks a retiring slot that may repeat a lost drain. Its owner sets a floor under the slot's exposure before it reads a `Status` of the device,
+and reports the end of the drain by `is_stopped` instead of ceilings of 0 A. The store then counts the replacement in the same entry that ends the slot.
 
-A floor in the owner's ledger was considered. The stored record is computed from that ledger and must reach 0 A to end the drain, so it would need two exposures for each charger.
+**Failed attempt.** The first fix added a foreign slot with a copy of the ceilings. It was safe, but counted the charger twice and listed a device
+that does not exist, so the tests that restore the released backups failed.
 
-**Tests.** `TestRetiringDeviceDoesNotStandForALostReplacement` and `TestEditSchedules`.
+**Tests.** `TestRetiredDeviceFreesNoCurrentOfALostReplacement`, `TestRetiringDeviceDoesNotStandForALostReplacement` and `TestEditSchedules`.
 
-**Cost.** After a restore, a retired device that is neither reachable nor isolated counts twice.
+**Cost.** After a restore, a retired device that answers once and is then cut off keeps its maximum until it returns or is isolated.

@@ -593,8 +593,8 @@ type DrainingCharger struct {
 	IsForeign bool `protobuf:"varint,3,opt,name=is_foreign,json=isForeign,proto3" json:"is_foreign,omitempty"`
 	// In a StoredDepot only. An Assignment has it merged into charger and circuit_ids.
 	Displacement *Displacement `protobuf:"bytes,4,opt,name=displacement,proto3" json:"displacement,omitempty"`
-	// In a StoredDepot only. The drain may repeat one that a restore has lost, so the next
-	// device or slot of this id may hold grants already.
+	// The drain may repeat one that a restore has lost, so the next device or slot of this id
+	// may hold grants already. An Assignment has it only for a retired device.
 	MayRepeatLostDrain bool `protobuf:"varint,5,opt,name=may_repeat_lost_drain,json=mayRepeatLostDrain,proto3" json:"may_repeat_lost_drain,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -708,6 +708,7 @@ type ChargerRecord struct {
 	PacedUntilUnixMicros int64 `protobuf:"varint,18,opt,name=paced_until_unix_micros,json=pacedUntilUnixMicros,proto3" json:"paced_until_unix_micros,omitempty"`
 	// The charger is draining and uncontrolled, so its ceilings never reach 0. It is connected, and
 	// has accepted 0 A or has no transaction. It may then take its new slot at these ceilings.
+	// Or it is a retired device at 0 A, whose ceilings stand for a replacement that a restore may have lost.
 	IsStopped     bool `protobuf:"varint,30,opt,name=is_stopped,json=isStopped,proto3" json:"is_stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -77,6 +77,9 @@ func (c *Charger) copyKnowledge(now unit.Instant, old *Charger) {
 	}
 	c.authority.ledger.CopyReservations(now, c.index, old.account)
 	c.copyUnstoredEvidence(now, old)
+	if old.isFenced {
+		c.holdForReplacement(now, c.usable.LimitAmps)
+	}
 	// A stored hold runs from its write, which was before now.
 	if c.usable.HeldUntil != unit.DistantFuture {
 		c.usable.HeldUntil = min(c.usable.HeldUntil, old.usable.HeldUntil.Postpone(max(c.config.Settle-old.config.Settle, 0)))

@@ -72,6 +72,8 @@ type Charger struct {
 	Draining bool
 	// IsForeign is set for a draining charger whose connection goes to another depot's owner.
 	IsForeign bool
+	// MayBeReplaced is set for a retired device whose replacement may hold grants that a restore has lost.
+	MayBeReplaced bool
 	// RecordIndex is the charger's index in wire.Assignment.Records.
 	RecordIndex int
 	// Path lists the circuits that the charger counts on, innermost first.
@@ -114,7 +116,8 @@ func New(depot *wire.Depot, draining []*wire.DrainingCharger) *Layout {
 	}
 	for _, charger := range draining {
 		l.addCharger(charger.Charger, l.findRemainingCircuits(charger.CircuitIds), true)
-		l.Chargers[len(l.Chargers)-1].IsForeign = charger.IsForeign
+		added := &l.Chargers[len(l.Chargers)-1]
+		added.IsForeign, added.MayBeReplaced = charger.IsForeign, charger.MayRepeatLostDrain
 	}
 	slices.SortFunc(l.Chargers, func(a, b Charger) int { return strings.Compare(a.ID, b.ID) })
 	for index, charger := range l.Chargers {

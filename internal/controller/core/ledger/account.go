@@ -86,6 +86,18 @@ func (a *Account) GetLastingExposure() unit.Amps {
 	return amps
 }
 
+// HasReservationBelow reports whether any reservation above 0 A has a lower limit or fallback than ceiling.
+func (a *Account) HasReservationBelow(ceiling *Profile) bool {
+	return slices.ContainsFunc(a.entries, func(e entry) bool {
+		return e.LimitAmps > 0 && (e.LimitAmps < ceiling.LimitAmps || e.FallbackAmps < ceiling.FallbackAmps)
+	})
+}
+
+// HasOnlyFloor reports whether no reservation is above 0 A.
+func (a *Account) HasOnlyFloor() bool {
+	return !slices.ContainsFunc(a.entries, func(e entry) bool { return e.LimitAmps > 0 })
+}
+
 // GetFloor returns the argument of the latest Ledger.SetFloor.
 func (a *Account) GetFloor() unit.Amps {
 	return a.floorAmps

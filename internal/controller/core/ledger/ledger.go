@@ -168,8 +168,9 @@ func (l *Ledger) Advance(now unit.Instant) (lowered []int, expiryCount int) {
 		}
 		l.releaseSettled(now, charger, confirmedAt)
 		// A settled reservation may differ from its successor only in a step, whose ceiling can now fall.
-		mayHaveLowerSteps := previous.hasSteps && len(account.entries) < len(previous.entries)
-		if mayHaveLowerSteps || account.exposureAmps < previous.exposureAmps || account.fallbackAmps < previous.fallbackAmps || account.steppedAmps < previous.steppedAmps {
+		// A floor hides the release from the exposure, but not from the record.
+		mayHaveNewRecord := (previous.hasSteps || previous.floorAmps > 0) && len(account.entries) < len(previous.entries)
+		if mayHaveNewRecord || account.exposureAmps < previous.exposureAmps || account.fallbackAmps < previous.fallbackAmps || account.steppedAmps < previous.steppedAmps {
 			if lowered = append(lowered, charger); hasLostLease {
 				expiryCount++
 			}

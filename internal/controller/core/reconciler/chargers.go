@@ -116,6 +116,7 @@ func (r *Reconciler) HandleStatus(now unit.Instant, handle Handle, route deliver
 	}
 	defer r.recoverFailure()
 	previousAmps, wasFenced := r.ledger.GetAccount(index).GetExposure(), r.authority.GetCharger(index).IsFenced()
+	r.authority.GetCharger(index).HoldForReplacement(now)
 	if r.chargers[index].machine.HandleStatus(now, route, status) {
 		r.dirty.Add(index)
 	}

@@ -138,7 +138,6 @@ func (s *State) releaseSlots(source *depotLayout, movable map[string]movableReco
 		slot.mayRepeatLostDrain = slot.mayRepeatLostDrain || s.recovery != nil && s.IsVersionAtLeast(Version4)
 		if !s.canReleaseSlot(&slot, &record) {
 			slot.isDraining = true
-			source.countLostReplacement(&slot, s.newForeignRecord(record))
 			rebuild.drainingSlots = append(rebuild.drainingSlots, slot)
 			rebuild.drainingRecords = append(rebuild.drainingRecords, bound)
 			continue
@@ -171,7 +170,11 @@ func (s *State) canReleaseSlot(slot *slot, r *record) bool {
 	if s.waitsForHomeSlot(slot.isForeign) {
 		return false
 	}
-	return r.isDrained() || r.isStopped && !slot.isRetiring && s.chargers.getCharger(slot.charger.Id).configuredDepot != nil
+	if slot.isRetiring { // Its owner keeps the ceilings for a replacement that a restore may have lost.
+		followsLimits := !r.isOverdrawing && (slot.charger.Ocpp == nil || r.isConfigured)
+		return r.isDrained() || r.isStopped && slot.mayRepeatLostDrain && followsLimits
+	}
+	return r.isDrained() || r.isStopped && s.chargers.getCharger(slot.charger.Id).configuredDepot != nil
 }
 
 // fillSlots gives a slot to each configured charger that is not draining anywhere.

@@ -155,7 +155,7 @@ func (l *depotLayout) saveLayout() {
 
 // encodeDraining makes the owner count the charger wherever it may be wired.
 func (s *slot) encodeDraining() *wire.DrainingCharger {
-	draining := &wire.DrainingCharger{Charger: s.charger, CircuitIds: s.circuitPath, IsForeign: s.isForeign}
+	draining := &wire.DrainingCharger{Charger: s.charger, CircuitIds: s.circuitPath, IsForeign: s.isForeign, MayRepeatLostDrain: s.isRetiring && s.mayRepeatLostDrain}
 	if s.displacement != nil {
 		draining.Charger = s.charger.CloneVT()
 		draining.Charger.PhaseMask |= s.displacement.PhaseMask

@@ -2,7 +2,6 @@ package state
 
 import (
 	"maps"
-	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -27,18 +26,6 @@ func (r *record) assumeLostDrain(slotConfig, nextConfig *wire.Charger) {
 	if nextConfig.Ocpp != nil && (slotConfig.Ocpp == nil || slotConfig.HasShorterLeaseThan(nextConfig)) {
 		r.fallbackCeilingAmps = r.limitCeilingAmps
 	}
-}
-
-// countLostReplacement adds a foreign slot for the device that may have replaced a retiring one in the lost generation.
-// The retiring device's acknowledgement would otherwise free that current until the owner has the next layout.
-func (l *depotLayout) countLostReplacement(retiring *slot, ceilings record) {
-	id := retiring.charger.Id + foreignSeparator + l.depot.id
-	if !retiring.isRetiring || !retiring.mayRepeatLostDrain || l.findSlot(id) >= 0 {
-		return
-	}
-	added := slot{charger: retiring.charger.CloneVT(), circuitPath: retiring.circuitPath, displacement: retiring.displacement.CloneVT(), isDraining: true, isForeign: true}
-	added.charger.Id = id
-	l.foreignAdditions = append(l.foreignAdditions, foreignAddition{slot: added, record: ceilings})
 }
 
 // mayHoldLostGrants reports whether a charger that takes or keeps a slot may hold lost grants of
@@ -120,10 +107,4 @@ func (s *State) assumeLostGeneration() {
 		}
 	}
 	s.assumeLostDrains(draining, nextConfigs)
-	retiring := slices.DeleteFunc(draining.list, func(layout *depotLayout) bool {
-		return !slices.ContainsFunc(layout.slots, func(slot slot) bool { return slot.isRetiring })
-	})
-	if len(retiring) > 0 {
-		s.rebuildDepots(newLayoutSet(retiring...))
-	}
 }

@@ -83,9 +83,9 @@ func TestRetiringDeviceDoesNotStandForALostReplacement(t *testing.T) {
 			h := newRetiringHarness(t)
 			h.requireSaved(newConfirmWrite("recovery"))
 			h.state = restoreCopy(t, h.state.TakeSnapshot())
-			assert.Equal(t, [2]int32{32, 6}, h.getCeilings("north", "n1@north"))
+			assert.True(t, h.getDepot("north").assignment.Draining[0].MayRepeatLostDrain)
 
-			h.writeCeilings("north", "n1", 0, 0, "")
+			h.writeRecord("north", "n1", &wire.ChargerRecord{LimitCeilingAmps: 32, FallbackCeilingAmps: 32, IsStopped: true})
 
 			assert.Empty(t, h.getDepot("north").assignment.Draining)
 			assert.Equal(t, [2]int32{32, 6}, h.getCeilings("north", "n1"))
