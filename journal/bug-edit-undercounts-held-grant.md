@@ -8,3 +8,11 @@
 - **Tests:** `TestEditRaisesCeilingsToWhatTheHeldProfileAllows`, `TestEditInAnotherDepotRaisesTheCeilingsOfADrainingCharger`, `TestSettleTimeThatIsRaisedDuringALeaseDelaysItsRelease`
 - **Rejected or failed:** Counting the hardware maximum after every such edit is simpler, but a small correction of the voltage could then pause a whole DC depot. Only a change of the unit does that.
 - **Cost and remainder:** It belongs to format version 4. After a lower trust or a higher settle time, a cut-off OCPP charger holds its limit until it returns. A lease that was released before the edit stays released.
+
+**Later finds** of the edit schedules, each in under one of 20,000:
+
+| Cause | Fix |
+|---|---|
+| The ceilings of an OCPP charger were at its hardware maximum, so the edit could not raise them. The sum ceilings, which rested on its lower profile, stayed valid. | Every edit that raises the value of a profile voids them. |
+| For the same reason, the owner kept the lower reservations of a draining charger. | It drops them if any is below the stored ceilings. |
+| A successor released a limit at the end of the readings, without a settle time that an edit had added. | It adds that time. |

@@ -497,8 +497,11 @@ type OcppStatus struct {
 	ProvenAgeMicros uint64 `protobuf:"varint,40,opt,name=proven_age_micros,json=provenAgeMicros,proto3" json:"proven_age_micros,omitempty"`
 	// If not 0, a call or a reply waits until the store has handover. It increases within a connection.
 	StorageRequest uint64 `protobuf:"varint,41,opt,name=storage_request,json=storageRequest,proto3" json:"storage_request,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// These two are from the encoding of the last accepted grant. The divisor is 0 without one.
+	AcceptedMilliwattsPerAmp int64 `protobuf:"varint,60,opt,name=accepted_milliwatts_per_amp,json=acceptedMilliwattsPerAmp,proto3" json:"accepted_milliwatts_per_amp,omitempty"`
+	AcceptedDivisor          int32 `protobuf:"varint,61,opt,name=accepted_divisor,json=acceptedDivisor,proto3" json:"accepted_divisor,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *OcppStatus) Reset() {
@@ -751,6 +754,20 @@ func (x *OcppStatus) GetProvenAgeMicros() uint64 {
 func (x *OcppStatus) GetStorageRequest() uint64 {
 	if x != nil {
 		return x.StorageRequest
+	}
+	return 0
+}
+
+func (x *OcppStatus) GetAcceptedMilliwattsPerAmp() int64 {
+	if x != nil {
+		return x.AcceptedMilliwattsPerAmp
+	}
+	return 0
+}
+
+func (x *OcppStatus) GetAcceptedDivisor() int32 {
+	if x != nil {
+		return x.AcceptedDivisor
 	}
 	return 0
 }
@@ -1437,7 +1454,7 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x0fconnector_count\x18\x05 \x01(\x05R\x0econnectorCount\x12\x1f\n" +
 	"\vphase_count\x18\x06 \x01(\x05R\n" +
 	"phaseCount\x12\x18\n" +
-	"\avoltage\x18\a \x01(\x05R\avoltage\"\x94\v\n" +
+	"\avoltage\x18\a \x01(\x05R\avoltage\"\xfe\v\n" +
 	"\n" +
 	"OcppStatus\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12#\n" +
@@ -1476,7 +1493,9 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\vis_charging\x18\x1e \x01(\bR\n" +
 	"isCharging\x12*\n" +
 	"\x11proven_age_micros\x18( \x01(\x04R\x0fprovenAgeMicros\x12'\n" +
-	"\x0fstorage_request\x18) \x01(\x04R\x0estorageRequestB\x10\n" +
+	"\x0fstorage_request\x18) \x01(\x04R\x0estorageRequest\x12=\n" +
+	"\x1baccepted_milliwatts_per_amp\x18< \x01(\x03R\x18acceptedMilliwattsPerAmp\x12)\n" +
+	"\x10accepted_divisor\x18= \x01(\x05R\x0facceptedDivisorB\x10\n" +
 	"\x0e_measured_ampsB\x11\n" +
 	"\x0f_scheduled_ampsB\x12\n" +
 	"\x10_scheduled_watts\"\xff\x06\n" +

@@ -121,6 +121,8 @@ func (m *OcppStatus) CloneVT() *OcppStatus {
 	r.IsCharging = m.IsCharging
 	r.ProvenAgeMicros = m.ProvenAgeMicros
 	r.StorageRequest = m.StorageRequest
+	r.AcceptedMilliwattsPerAmp = m.AcceptedMilliwattsPerAmp
+	r.AcceptedDivisor = m.AcceptedDivisor
 	if rhs := m.MeasuredAmps; rhs != nil {
 		tmpVal := *rhs
 		r.MeasuredAmps = &tmpVal
@@ -588,6 +590,12 @@ func (this *OcppStatus) EqualVT(that *OcppStatus) bool {
 		return false
 	}
 	if this.HasLostGuard != that.HasLostGuard {
+		return false
+	}
+	if this.AcceptedMilliwattsPerAmp != that.AcceptedMilliwattsPerAmp {
+		return false
+	}
+	if this.AcceptedDivisor != that.AcceptedDivisor {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1226,6 +1234,20 @@ func (m *OcppStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AcceptedDivisor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AcceptedDivisor))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.AcceptedMilliwattsPerAmp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AcceptedMilliwattsPerAmp))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.HasLostGuard {
 		i--
@@ -2360,6 +2382,12 @@ func (m *OcppStatus) SizeVT() (n int) {
 	}
 	if m.HasLostGuard {
 		n += 3
+	}
+	if m.AcceptedMilliwattsPerAmp != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AcceptedMilliwattsPerAmp))
+	}
+	if m.AcceptedDivisor != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AcceptedDivisor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3980,6 +4008,44 @@ func (m *OcppStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasLostGuard = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptedMilliwattsPerAmp", wireType)
+			}
+			m.AcceptedMilliwattsPerAmp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AcceptedMilliwattsPerAmp |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptedDivisor", wireType)
+			}
+			m.AcceptedDivisor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AcceptedDivisor |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

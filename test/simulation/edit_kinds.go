@@ -204,8 +204,10 @@ func (w *world) distrustClock(target *slot) {
 func (w *world) distrustProfiles(target *slot) {
 	isSaved := w.editConfig(target, func(config *wire.Charger) { config.Ocpp.Trust = string(topology.TrustUncontrolled) })
 	w.correctStations(isSaved, target, func(s *station) {
-		s.charger.Fault = ocppcharger.IgnoresProfiles
-		s.liftLimit()
+		if s.key == target.boundKey { // Nothing could count a device that is refused.
+			s.charger.Fault = ocppcharger.IgnoresProfiles
+			s.liftLimit()
+		}
 	})
 }
 

@@ -97,6 +97,10 @@ func (o *oracle) checkTrueLoad() {
 		o.recordState(d, d.commandAmps, d.getFallbackAmps(), true)
 	}
 	for _, s := range o.stations {
+		if s.isUncontrolled() && o.hasLostEdits && o.repeatedWiring != nil && s.isActive() {
+			// It can end a repeated drain that it had not ended before the restore, and still draws afterwards.
+			s.slot.placement = cmp.Or(o.repeatedWiring.findPlacement(s.slot.id), s.slot.placement)
+		}
 		if s.isUncontrolled() && s.observation.placement != s.slot.placement {
 			// Nothing limits it on its new wires, just as if it had been added.
 			s.observation.placement = s.slot.placement

@@ -59,15 +59,23 @@ func listEditCases() (cases []editCase) {
 	return cases
 }
 
+// savedEdit is a change of the topology or of a device, and the installation that the topology then describes.
+type savedEdit struct {
+	write  *wire.Write
+	wiring wiring
+}
+
 // editedSite is the part of a world that only an edit schedule uses.
 type editedSite struct {
 	editCase editCase
 	// steps names what the schedule has done so far.
 	steps []string
 	// savedEdits has the accepted changes of topology and devices, in order.
-	savedEdits []*wire.Write
+	savedEdits []savedEdit
 	// hasLostEdits is set from a restore until the administrator has repeated those that the backup lacks.
 	hasLostEdits bool
+	// repeatedWiring is nil, or that of the latest edit that has been repeated.
+	repeatedWiring *wiring
 	// hasCorrection is set once an edit has shown that the topology did not match the installation.
 	hasCorrection bool
 	hasSlowClock  bool
@@ -231,7 +239,7 @@ func (w *world) restoreAndRepeatEdits() {
 	for _, edit := range lostEdits {
 		w.runRandomInterval()
 		w.logf(label("admin"), "repeats a lost edit")
-		if w.store.commitWrite(edit) == 0 && edit.GetTopology() != nil {
+		if w.repeatedWiring = &edit.wiring; w.store.commitWrite(edit.write) == 0 && edit.write.GetTopology() != nil {
 			panic("the store refused the repetition of an edit")
 		}
 	}

@@ -14,9 +14,6 @@ import (
 var openEditBugs = []*regexp.Regexp{
 	regexp.MustCompile(`lost high reading`),
 	regexp.MustCompile(`lost fault`),
-	regexp.MustCompile(`(HasMeters:true.*|ocpp, .*)lost rewiring`),
-	regexp.MustCompile(`HasMeters:true HasTotals:true.*rename the depot`),
-	regexp.MustCompile(`ocpp, .*correct.*restore of an earlier backup`),
 }
 
 func isOpenEditBug(violation *Violation) bool {

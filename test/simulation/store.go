@@ -221,7 +221,7 @@ func (s *store) commitWrite(write *wire.Write) uint64 {
 		if refusal = result.Refusal; refusal == nil {
 			s.logf(s, "saves it as version %d", result.Version)
 			if isEdit := write.GetTopology() != nil || write.GetRetireChargerId()+write.GetIsolateChargerId() != ""; isEdit && !s.hasLostEdits {
-				s.savedEdits = append(s.savedEdits, write)
+				s.savedEdits = append(s.savedEdits, savedEdit{write, s.site.wiring})
 			}
 			return result.Version
 		}

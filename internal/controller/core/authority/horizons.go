@@ -133,6 +133,10 @@ func (c *Charger) getAllowedAmps(h *horizon, at ledger.Breakpoint) unit.Amps {
 	case c.share != shareStored:
 		keptAmps = min(keptAmps, c.GetKnownShare())
 	}
+	// A higher share is an increase once the readings end, and the backup's ratings may be too high (S15).
+	if h.From == ledger.ReadingsEnd && c.authority.isUnconfirmed {
+		return keptAmps
+	}
 	return max(keptAmps, c.getFreeAmps(h))
 }
 

@@ -85,8 +85,10 @@ func (c *Charger) keepsOCPPSettings(old *Charger) bool {
 	isSameModel := *config.OCPP == *oldConfig.OCPP && config.HardwareMaxAmps == oldConfig.HardwareMaxAmps && c.authority.layout.Voltage == old.authority.layout.Voltage
 	// The phases of a draining charger are all on which it counts, and not those by which its limit is encoded.
 	hasSamePhases := config.Draining || !oldConfig.Draining && config.PhaseMask == oldConfig.PhaseMask
-	// The store may have raised the ceilings for a new config that a draining charger's slot does not show.
-	mayBeRaised := config.Draining && (c.usable.LimitAmps > old.usable.LimitAmps || c.usable.FallbackAmps > old.usable.FallbackAmps)
+	// A draining charger's slot does not show its new config, by which only the stored ceilings bound its profiles.
+	// They need not have risen, because they may have been at the hardware maximum.
+	hasRisen := c.usable.LimitAmps > old.usable.LimitAmps || c.usable.FallbackAmps > old.usable.FallbackAmps
+	mayBeRaised := config.Draining && (hasRisen || old.account.HasReservationBelow(&c.usable))
 	return isSameModel && hasSamePhases && !mayBeRaised && config.Settle <= oldConfig.Settle && (c.isConfigured || !old.isConfigured)
 }
 

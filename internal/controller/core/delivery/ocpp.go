@@ -107,6 +107,7 @@ func (o *ocpp) HandleStatus(now unit.Instant, route Route, status *chargerpb.Sta
 		o.startConnection(now, status)
 	}
 	o.status = status
+	o.keepAcceptedEncoding()
 	o.readStorageRequest()
 	if o.useRoute(route) || previous == nil {
 		// What awaits an answer went to another connection, and is never sent on this one (O1).
@@ -146,6 +147,21 @@ func (o *ocpp) HandleStatus(now unit.Instant, route Route, status *chargerpb.Sta
 	}
 	o.needsGrant = o.readDiscard(ownSequence) || o.needsGrant
 	return true
+}
+
+// keepAcceptedEncoding lets no limit mean more than before a restore, until that is confirmed (S15).
+// The backup may lack an edit of the phases, the voltage, the unit or the connectors.
+func (o *ocpp) keepAcceptedEncoding() {
+	reported := o.status.Ocpp
+	if !o.Authority.IsUnconfirmed() || reported.AcceptedDivisor == 0 {
+		return
+	}
+	milliwatts := reported.AcceptedMilliwattsPerAmp
+	if milliwatts != 0 && o.encoding.MilliwattsPerAmp != 0 {
+		milliwatts = min(milliwatts, o.encoding.MilliwattsPerAmp)
+	}
+	o.encoding = o.encoding.CloneVT()
+	o.encoding.MilliwattsPerAmp, o.encoding.Divisor = milliwatts, max(o.encoding.Divisor, reported.AcceptedDivisor)
 }
 
 // startConnection takes the first Status of a connection.

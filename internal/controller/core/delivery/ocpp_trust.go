@@ -266,7 +266,7 @@ func (o *ocpp) applyDeviceState(now unit.Instant) {
 	if o.IsUncontrolled {
 		o.requireSetup(now)
 	}
-	if o.hasUndeclaredConnector() && o.encoding.Divisor != o.deviceState.ConnectorCount {
+	if o.hasUndeclaredConnector() && o.encoding.Divisor < o.deviceState.ConnectorCount {
 		o.encoding, o.needsGrant = o.encoding.CloneVT(), true
 		o.encoding.Divisor = o.deviceState.ConnectorCount
 	}

@@ -119,3 +119,40 @@ func TestUnconfirmedRestoreKeepsTheStepsOfAnOCPPCharger(t *testing.T) {
 	require.Greater(t, f.getLatestGrant("a").Epoch, held.Epoch)
 	require.True(t, slices.EqualFunc(held.Steps, f.getLatestGrant("a").Steps, (*chargerpb.Step).EqualVT))
 }
+
+func TestRetiredDeviceFreesNoCurrentOfALostReplacement(t *testing.T) {
+	f := newFixture(t, reconciler.DefaultConfig, 40, "a", "b")
+	f.restore()
+	f.devices["a"].dropsUplink, f.devices["a"].dropsDownlink = true, true
+	f.saveWrite(&wire.Write{Change: &wire.Write_RetireChargerId{RetireChargerId: "a"}})
+	f.saveWrite(&wire.Write{Change: &wire.Write_ConfirmRecovery{ConfirmRecovery: true}})
+	f.run(40 * time.Second)
+	f.requireLimits(6, 32)
+	f.putCap("safety", 35)
+	f.run(5 * time.Second)
+	f.requireLimits(6, 29)
+
+	// The store counts the replacement only once it has the write that ends the drain.
+	f.dropsWrites, f.devices["a"].dropsUplink, f.devices["a"].dropsDownlink = true, false, false
+	f.run(10 * time.Second)
+
+	f.requireLimits(0, 29)
+}
+
+func TestUnconfirmedRestoreRaisesNoWorstCaseShare(t *testing.T) {
+	f := newFixture(t, reconciler.DefaultConfig, 60, "a")
+	f.depot.Circuits[0].MaxBaseLoadAmps = 26
+	f.putTopology()
+	backup := f.takeSnapshot()
+	f.depot.Circuits[0].RatingAmps = 36
+	f.putTopology()
+	f.saveReading("main", 0, 0, 0)
+	f.run(5 * time.Second)
+	f.requireLimits(32)
+
+	clear(f.meterAmps)
+	f.restoreBackup(backup)
+	f.run(20 * time.Second)
+
+	f.requireLimits(10)
+}

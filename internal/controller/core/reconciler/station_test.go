@@ -37,6 +37,7 @@ func (f *fixture) runStations(duration time.Duration) {
 				Ocpp: &chargerpb.OcppStatus{
 					ReadingCount: uint64(clock), Anchor: clock.ToTime().Unix(), ExpiresAt: grant.GetExpiresAt(), IsReadingCurrent: true,
 					IsSetUp: grant != nil, Demand: chargerpb.OcppDemand_OCPP_DEMAND_NONE,
+					AcceptedMilliwattsPerAmp: grant.GetOcpp().GetEncoding().GetMilliwattsPerAmp(), AcceptedDivisor: grant.GetOcpp().GetEncoding().GetDivisor(),
 				},
 			}
 			if d.demand.MaxAmps > 0 {
@@ -155,4 +156,36 @@ func TestUnconfirmedRestoreAdmitsNoNewTransaction(t *testing.T) {
 	require.Equal(t, []bool{false, false, true}, listRefusals())
 	f.saveWrite(&wire.Write{Change: &wire.Write_ConfirmRecovery{ConfirmRecovery: true}})
 	require.Equal(t, []bool{false, false, false}, listRefusals())
+}
+
+func TestUnconfirmedRestoreRaisesNoProfileByAnEarlierDescription(t *testing.T) {
+	for name, edit := range map[string]func(*wire.Charger){
+		"phases":     func(config *wire.Charger) { config.PhaseMask = 1 },
+		"connectors": func(config *wire.Charger) { config.Ocpp.Connectors = 2 },
+		"unit": func(config *wire.Charger) {
+			config.Ocpp.Unit, config.Ocpp.EfficiencyPercent = string(topology.UnitAmps), 0
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased, Unit: topology.UnitWatts}, "a")
+			getScale := func() [2]int64 {
+				f.runStations(3 * time.Minute)
+				grant := f.getLatestGrant("a")
+				require.EqualValues(t, f.owner.GetClaim().Epoch>>32, grant.Epoch>>32, "the grant is of the present generation")
+				require.EqualValues(t, 64, grant.LimitAmps)
+				return [2]int64{grant.Ocpp.Encoding.MilliwattsPerAmp, int64(grant.Ocpp.Encoding.Divisor)}
+			}
+			backupScale, backup := getScale(), f.takeSnapshot()
+			edit(f.depot.Chargers[0])
+			f.putTopology()
+			editedScale := getScale()
+			require.NotEqual(t, backupScale, editedScale)
+
+			f.restoreBackup(backup)
+			require.Equal(t, editedScale, getScale())
+
+			f.saveWrite(&wire.Write{Change: &wire.Write_ConfirmRecovery{ConfirmRecovery: true}})
+			require.Equal(t, backupScale, getScale())
+		})
+	}
 }

@@ -269,9 +269,12 @@ func (s *Session) buildStatus(now time.Time) *chargerpb.Status {
 			RefusesTransactions:  s.admission.refusesTransactions,
 			Activity:             s.getActivity(now),
 			Handover:             s.buildHandover(now),
-			StorageRequest:       s.getStorageRequest(),
-			Faults:               slices.DeleteFunc([]string{s.proxy.getFault(), s.station.findResumeFault()}, isEmpty),
-			Warnings:             s.listWarnings(),
+
+			AcceptedMilliwattsPerAmp: accepted.GetOcpp().GetEncoding().GetMilliwattsPerAmp(),
+			AcceptedDivisor:          accepted.GetOcpp().GetEncoding().GetDivisor(),
+			StorageRequest:           s.getStorageRequest(),
+			Faults:                   slices.DeleteFunc([]string{s.proxy.getFault(), s.station.findResumeFault()}, isEmpty),
+			Warnings:                 s.listWarnings(),
 		},
 	}
 	if s.boot.firmwareVersion == "" {

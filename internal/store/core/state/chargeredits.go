@@ -148,7 +148,9 @@ func (s *State) raiseEditedRecords(plan *topologyPlan) {
 			previous := *r
 			edit.raiseRecord(r)
 			edit.raiseSlot(&layout.slots[index])
-			layout.raisedChargerIDs[slot.charger.Id] = r.limitCeilingAmps > previous.limitCeilingAmps || r.steps != previous.steps || r.stepDelayMillis > previous.stepDelayMillis
+			// Ceilings at the hardware maximum cannot rise, but the sum ceilings may rest on the lower limit of a profile.
+			layout.raisedChargerIDs[slot.charger.Id] = edit.convertAmps(1) > 1 || r.limitCeilingAmps > previous.limitCeilingAmps ||
+				r.steps != previous.steps || r.stepDelayMillis > previous.stepDelayMillis
 			for _, depotID := range slot.displacement.GetDepotIds() {
 				if other := s.depots[depotID]; other != nil {
 					plan.layouts.includeDepot(other)

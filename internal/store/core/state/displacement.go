@@ -151,7 +151,10 @@ func (d *displacer) displaceWithinDepot(edit *depotEdit) *wire.Refusal {
 		if isInPlace || layout.depot.records[index].isDrained() && !d.state.waitsForHomeSlot(slot.isForeign) {
 			continue
 		}
-		d.displaceSlot(edit, slot, d.findPossibleCircuits(edit, chargerID))
+		// A removed depot keeps its circuits, and its chargers stay on those that they count on.
+		if edit.newConfig != nil || !d.state.IsVersionAtLeast(Version4) {
+			d.displaceSlot(edit, slot, d.findPossibleCircuits(edit, chargerID))
+		}
 		// An edit that undoes a removal ends the drain, unless the wire is in doubt.
 		slot.isDraining = slot.isRetiring || hasLostAllChargers || !layout.isConfiguredAt(edit.newChargers[chargerID], slot)
 		if refusal := d.checkPairCount(edit); refusal != nil {

@@ -135,3 +135,30 @@ func TestTotalCountsTheBaseLoadOfARemovedDepotUnlessAnotherHasIt(t *testing.T) {
 		})
 	}
 }
+
+func TestTotalCountsTheHighReadingOfARenamedDepotBeforeItsFirstReport(t *testing.T) {
+	h, south := newFleetHarness(t), newDepot("south", "s1")
+	south.Circuits[1].MaxBaseLoadAmps = 20
+	h.putDepots(south.CloneVT())
+	h.requireSaved(&wire.Write{TokenId: "meter", Change: &wire.Write_Reading{Reading: &wire.Reading{DepotId: "south", CircuitId: "left", Amps: []int32{0, 70, 0}}}})
+	south.Id = "yard"
+	h.requireSaved(newTopologyWrite([]string{"south"}, south))
+
+	h.requireSaved(newRuleWrite("utility", "feeder", newTotal(60)))
+
+	assert.Equal(t, "yard", h.readTotal().Budgets[1].DepotId)
+	assert.EqualValues(t, 70, h.readTotal().Budgets[1].FixedAmps)
+}
+
+func TestRemovedDepotKeepsTheCircuitsOfADrainingCharger(t *testing.T) {
+	h, north := newFleetHarness(t), newDepot("north", "n1", "n2")
+	h.writeCeilings("north", "n1", 32, 6, "")
+	north.Chargers[0].Circuit = "right"
+	h.putDepots(north)
+	circuitIDs := h.getDepot("north").assignment.Draining[0].CircuitIds
+	require.Subset(t, circuitIDs, []string{"left", "right"})
+
+	h.requireSaved(newTopologyWrite([]string{"north"}))
+
+	assert.Equal(t, circuitIDs, h.getDepot("north").assignment.Draining[0].CircuitIds)
+}

@@ -29,10 +29,7 @@ type slotLoad struct {
 
 func (l *depotLayout) summarizeLoads() depotLoads {
 	loads := depotLoads{voltage: l.getLastConfig().ResolveVoltage(), slots: make([]slotLoad, len(l.slots))}
-	children := map[string][]*wire.Circuit{}
-	for _, circuit := range l.getLastConfig().GetCircuits() {
-		children[circuit.Parent] = append(children[circuit.Parent], circuit)
-	}
+	children := groupByParent(l.getLastConfig())
 	for _, root := range children[""] {
 		if amps, worstCaseAmps := sumBaseLoad(root, children); l.config != nil {
 			loads.baseLoadAmps, loads.rootBaseLoadAmps = amps, root.MaxBaseLoadAmps
@@ -46,6 +43,24 @@ func (l *depotLayout) summarizeLoads() depotLoads {
 		loads.hasForeignSlots = loads.hasForeignSlots || slot.isForeign
 	}
 	return loads
+}
+
+func groupByParent(config *wire.Depot) map[string][]*wire.Circuit {
+	children := map[string][]*wire.Circuit{}
+	for _, circuit := range config.GetCircuits() {
+		children[circuit.Parent] = append(children[circuit.Parent], circuit)
+	}
+	return children
+}
+
+// computeWorstCaseBaseLoad returns the base load of a configured depot's root, with the readings that are above their maximum.
+func (d *depot) computeWorstCaseBaseLoad() int32 {
+	if len(d.readings) == 0 {
+		return d.loads.baseLoadAmps
+	}
+	children := groupByParent(d.buildRemovedConfig(d.decodeLayout().config))
+	_, amps := sumBaseLoad(children[""][0], children)
+	return amps
 }
 
 // sumBaseLoad returns the circuit's max_base_load_amps, or the base load of its children if that is more.
@@ -103,11 +118,13 @@ type depotEstimate struct {
 	// removedAmps is the base load of a removed depot.
 	removedAmps                                          int32
 	getCeilingAmps, getSilentAmps, getSilentFallbackAmps func() int32
-	getDemand                                            func() *wire.DepotDemand
+	// getWorstCaseBaseLoad is nil before Version4.
+	getWorstCaseBaseLoad func() int32
+	getDemand            func() *wire.DepotDemand
 }
 
 func (s *State) newDepotEstimate(d *depot) *depotEstimate {
-	return &depotEstimate{
+	estimate := &depotEstimate{
 		isVersion3:            s.IsVersionAtLeast(Version3),
 		removedAmps:           s.getRemovedBaseLoadAmps(d),
 		depot:                 d,
@@ -116,6 +133,10 @@ func (s *State) newDepotEstimate(d *depot) *depotEstimate {
 		getSilentFallbackAmps: sync.OnceValue(func() int32 { return d.sumRecords(getSilentFallbackAmps) }),
 		getDemand:             sync.OnceValue(d.estimateDemand),
 	}
+	if s.IsVersionAtLeast(Version4) {
+		estimate.getWorstCaseBaseLoad = sync.OnceValue(d.computeWorstCaseBaseLoad)
+	}
+	return estimate
 }
 
 // estimateBudget counts a depot at its stored ceilings (S7) while its owner cannot report:
@@ -137,6 +158,9 @@ func (d *depotEstimate) estimateBudget(budget *wire.Budget) {
 		baseLoadAmps := d.loads.rootBaseLoadAmps
 		if d.isVersion3 { // After a restore, the backup's report still includes a reading above the maximum.
 			baseLoadAmps = max(d.loads.baseLoadAmps, budget.MaxBaseLoadAmps)
+		}
+		if d.getWorstCaseBaseLoad != nil { // A renamed depot has its high readings, but no report.
+			baseLoadAmps = max(baseLoadAmps, d.getWorstCaseBaseLoad())
 		}
 		// An owner learns that a later ceiling is stored only after it has received the present budget, so an earlier and
 		// higher budget holds nothing. A report on a scheduled start goes on counting, because it may have secured the total.
