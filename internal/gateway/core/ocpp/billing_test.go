@@ -257,3 +257,28 @@ func TestEqualNotificationsHoldUpNoTransaction(t *testing.T) {
 	require.Len(t, selectCalls(h.runCSMS(2*time.Second, failOnText("Firmware", "InternalError")), "StartTransaction"), 1)
 	require.Empty(t, h.handover.BillingRisk)
 }
+
+func TestCSMSGetsNoMessageIDTwice(t *testing.T) {
+	h := newScriptedHarness(t, ocpp.Version16)
+	h.receive(`[2,"a","StopTransaction",{"transactionId":1}]`)
+	received := h.runCSMS(10*time.Second, failOnText("StopTransaction", "InternalError"))
+	require.Equal(t, "a", received[0].ID)
+	received = append(received, h.runCSMS(time.Minute, acceptEveryCall)...)
+	require.Greater(t, len(received), 2)
+	for index, call := range received {
+		require.False(t, slices.ContainsFunc(received[:index], func(earlier ocpp.Frame) bool { return earlier.ID == call.ID }), call.ID)
+	}
+	require.Empty(t, h.handover.UnrelayedCalls)
+}
+
+func TestCopyFromAnEarlierConnectionLeavesItsMessageIDToTheCharger(t *testing.T) {
+	h := newScriptedHarness(t, ocpp.Version16)
+	h.session.HandleUpstreamState(false)
+	h.receive(`[2,"a","StopTransaction",{"transactionId":1}]`)
+	h.advance(4 * time.Second)
+	h.reconnectInOutage()
+	h.session.HandleUpstreamState(true)
+	received := selectCalls(h.runCSMS(time.Minute, acceptEveryCall), "StopTransaction")
+	require.Len(t, received, 1)
+	require.NotEqual(t, "a", received[0].ID)
+}

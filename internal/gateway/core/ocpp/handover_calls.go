@@ -93,7 +93,7 @@ func (s *Session) inheritOutage(now time.Time, handover *chargerpb.OcppHandover)
 // inheritRequest queues a call of an earlier connection, unless the charger has sent it, or a newer one, on this one.
 func (s *Session) inheritRequest(inherited *request, states []*chargerpb.OcppBillingState) {
 	p, o := &s.proxy, &s.outage
-	inherited.isAnswered, inherited.isBilling = true, !inherited.canAnswerLocally()
+	inherited.isAnswered, inherited.needsOwnID, inherited.isBilling = true, true, !inherited.canAnswerLocally()
 	switch action := inherited.frame.Action; {
 	case inherited.digest == o.firstBillingDigest, inherited.digest == s.config.History.cachedDigest,
 		action == bootAction && s.boot.firmwareVersion != "",

@@ -48,9 +48,12 @@ type proxyState struct {
 	rate       rateWindow
 	// requests holds the charger's calls that the CSMS has not answered, oldest first.
 	requests []*request
-	// inFlight is the one that was sent at sentAt on the current connection, or nil.
+	// inFlight is the one that was sent at sentAt under sentID on the current connection, or nil.
 	inFlight *request
 	sentAt   time.Time
+	sentID   string
+	// ownIDCount counts the calls that the CSMS has got under an id of the gateway.
+	ownIDCount uint64
 	// isUnresponsive is set from a timeout until the next reply.
 	isUnresponsive bool
 	repliedAt      time.Time
@@ -81,6 +84,8 @@ type request struct {
 	// replyID and receivedAt are those of its latest repetition.
 	replyID    string
 	receivedAt time.Time
+	// needsOwnID is set if the CSMS may have had another call under the id of frame, which OCPP-J forbids.
+	needsOwnID bool
 	// isBilling is set for a message of a transaction, and for any other that the charger repeats after an error.
 	isBilling bool
 	// isAnswered is set if the gateway has answered. The CSMS is still to learn of it.
@@ -116,7 +121,7 @@ func newRequest(now time.Time, frame Frame) *request {
 	added := &request{frame: frame, replyID: frame.ID, receivedAt: now, digest: computeDigest(frame), importance: getImportance(frame)}
 	// Some chargers exceed the length of an id, which the CSMS would reject.
 	if len(frame.ID) > maxIDLength {
-		added.frame.ID = strconv.FormatUint(added.digest, idBase)
+		added.frame.ID, added.needsOwnID = strconv.FormatUint(added.digest, idBase), true
 	}
 	return added
 }
@@ -184,7 +189,7 @@ func (s *Session) HandleUpstreamMessage(now time.Time, message []byte) {
 	case p.state != upstreamOpen:
 	case err != nil:
 		s.failUpstream(fmt.Errorf("%w: %w", ErrMalformed, err))
-	case frame.Type != TypeCall && p.inFlight != nil && frame.ID == p.inFlight.frame.ID:
+	case frame.Type != TypeCall && p.inFlight != nil && frame.ID == p.sentID:
 		s.handleUpstreamReply(now, frame)
 	case !p.rate.admit(now, len(message)) || len(p.calls)+len(p.unfilteredCalls) >= maxQueuedCalls:
 		s.failUpstream(newRateLimitError())
@@ -315,8 +320,13 @@ func (s *Session) stepProxy(now time.Time) {
 		return
 	}
 	if p.inFlight = s.selectRequest(now); p.inFlight != nil {
-		p.sentAt = now
-		s.sendToUpstream(p.translateForUpstream(p.inFlight.frame))
+		frame := p.translateForUpstream(p.inFlight.frame)
+		if p.inFlight.needsOwnID {
+			p.ownIDCount++
+			frame.ID = "gw-" + strconv.FormatUint(s.config.ConnectionID, idBase) + "-" + strconv.FormatUint(p.ownIDCount, idBase)
+		}
+		p.sentAt, p.sentID, p.inFlight.needsOwnID = now, frame.ID, true
+		s.sendToUpstream(frame)
 		s.scheduleStep(now.Add(HoldTimeout))
 	}
 }
