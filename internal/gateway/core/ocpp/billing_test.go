@@ -1,6 +1,7 @@
 package ocpp_test
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 	"testing"
@@ -281,4 +282,13 @@ func TestCopyFromAnEarlierConnectionLeavesItsMessageIDToTheCharger(t *testing.T)
 	received := selectCalls(h.runCSMS(time.Minute, acceptEveryCall), "StopTransaction")
 	require.Len(t, received, 1)
 	require.NotEqual(t, "a", received[0].ID)
+}
+
+func TestCopyWithADuplicateNameSurvivesAReconnect(t *testing.T) {
+	h := newScriptedHarness(t, ocpp.Version16)
+	h.session.HandleUpstreamState(false)
+	h.receive(`[2,"a","StopTransaction",{"transactionId":1,"reason":"Local","reason":"Local"}]`)
+	h.advance(4 * time.Second)
+	h.reconnectInOutage()
+	require.Contains(t, string(bytes.Join(h.handover.UnrelayedCalls, nil)), "StopTransaction")
 }

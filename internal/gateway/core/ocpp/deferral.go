@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 )
 
@@ -60,11 +59,22 @@ func getImportance(frame Frame) importance {
 func (r *request) getAbridgedFrame() Frame {
 	if r.abridgedPayload == nil {
 		r.abridgedPayload = r.frame.Payload
-		var fields map[string]jsontext.Value
-		_ = json.Unmarshal(r.frame.Payload, &fields) // What cannot be read stays whole.
-		for _, name := range []string{"transactionData", "meterValue"} {
-			if samples := []jsontext.Value(nil); json.Unmarshal(fields[name], &samples) == nil && len(samples) > 2 {
-				r.abridgedPayload = bytes.Replace(r.abridgedPayload, fields[name], formatPayload(`[%s,%s]`, samples[0], samples[len(samples)-1]), 1)
+		var fields struct {
+			Samples16  jsontext.Value `json:"transactionData"`
+			Samples201 jsontext.Value `json:"meterValue"`
+		}
+		_ = decodeLeniently(r.frame.Payload, &fields) // What cannot be read stays whole.
+		for _, samples := range []jsontext.Value{fields.Samples16, fields.Samples201} {
+			var first, last jsontext.Value
+			keepEnds := eachElement[jsontext.Value](func(sample *jsontext.Value) {
+				if first == nil {
+					first = *sample
+				} else {
+					last = *sample
+				}
+			})
+			if decodeLeniently(samples, &keepEnds) == nil && last != nil {
+				r.abridgedPayload = bytes.Replace(r.abridgedPayload, samples, formatPayload(`[%s,%s]`, first, last), 1)
 			}
 		}
 	}

@@ -21,6 +21,10 @@ const (
 // MaxMessageBytes admits a StopTransaction with a day of meter values.
 const MaxMessageBytes = 1 << 20
 
+// maxStrictBytes is the size up to which a charger's message is checked for duplicate names, because
+// that takes 15 times the size of a message with many.
+const maxStrictBytes = 32 << 10
+
 // maxIDLength is that of OCPP-J. It also bounds an action and an error code.
 const maxIDLength = 36
 
@@ -52,12 +56,16 @@ var emptyPayload = jsontext.Value("{}")
 // ParseFrame decodes a message. The result does not refer to message. Duplicate
 // names are an error, since two parsers could pick different values.
 func ParseFrame(message []byte) (Frame, error) {
+	return parseFrame(message, false)
+}
+
+func parseFrame(message []byte, allowsDuplicateNames bool) (Frame, error) {
 	if len(message) > MaxMessageBytes {
 		return Frame{}, fmt.Errorf("message has %d bytes; the limit is %d", len(message), MaxMessageBytes)
 	}
 	// A slice would let a message of a million commas allocate a million values.
 	var elements boundedElements
-	if err := json.Unmarshal(message, &elements); err != nil {
+	if err := json.Unmarshal(message, &elements, jsontext.AllowDuplicateNames(allowsDuplicateNames)); err != nil {
 		return Frame{}, err
 	}
 	var frame Frame
@@ -173,7 +181,7 @@ func (f Frame) GetStatus() string {
 	var result struct {
 		Status string `json:"status"`
 	}
-	if json.Unmarshal(f.Payload, &result) != nil || result.Status == "" || len(result.Status) > maxIDLength {
+	if len(f.Payload) > maxStrictBytes || json.Unmarshal(f.Payload, &result) != nil || result.Status == "" || len(result.Status) > maxIDLength {
 		return "no valid status"
 	}
 	return removeControlCharacters(result.Status)

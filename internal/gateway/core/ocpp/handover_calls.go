@@ -80,7 +80,7 @@ func (s *Session) inheritOutage(now time.Time, handover *chargerpb.OcppHandover)
 	}
 	p.aliases = slices.Concat(handover.GetTransactionAliases(), p.aliases)
 	for _, message := range slices.Backward(handover.GetUnrelayedCalls()) {
-		if frame, err := ParseFrame(message); err == nil {
+		if frame, err := parseFrame(message, true); err == nil {
 			s.inheritRequest(newRequest(now, frame), handover.BillingStates)
 		}
 	}

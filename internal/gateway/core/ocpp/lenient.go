@@ -112,7 +112,7 @@ func (e *eachElement[T]) decodeElement(decoder *jsontext.Decoder, element *T) er
 // every connection. A malformed reply counts as an error. A call whose payload is not
 // JSON has a nil Payload.
 func (s *Session) parseChargerFrame(message []byte) (Frame, error) {
-	frame, err := ParseFrame(message)
+	frame, err := parseFrame(message, len(message) > maxStrictBytes)
 	if err == nil || len(message) > MaxMessageBytes {
 		frame.ErrorCode = removeControlCharacters(frame.ErrorCode)
 		return frame, err
