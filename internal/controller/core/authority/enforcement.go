@@ -170,7 +170,8 @@ func (a *Authority) updatePendingCaps(now unit.Instant) {
 	s := &a.caps
 	isExceeded := func(counter int32) bool {
 		capAmps, _ := a.policy.GetCaps(counter)
-		return a.exceedsCap(counter, capAmps)
+		index, isCharger := a.layout.FindCounterCharger(counter)
+		return a.exceedsCap(counter, capAmps) && (!isCharger || a.chargers[index].IsEnforceable(capAmps))
 	}
 	s.pending = slices.DeleteFunc(s.pending, func(p pendingCap) bool {
 		s.isPending[p.counter] = isExceeded(p.counter)
@@ -249,5 +250,12 @@ func (c *Charger) IsUnderPendingSafetyCap() bool {
 
 // ExceedsSafetyCap reports whether a cut of the charger is a safety cut.
 func (c *Charger) ExceedsSafetyCap() bool {
-	return c.account.GetExposure() > c.authority.policy.Chargers[c.index].SafetyCapAmps || c.IsUnderPendingSafetyCap()
+	capAmps := c.authority.policy.Chargers[c.index].SafetyCapAmps
+	return c.account.GetExposure() > capAmps && c.IsEnforceable(capAmps) || c.IsUnderPendingSafetyCap()
+}
+
+// IsEnforceable reports whether the charger's exposure must come within capAmps, a cap of its own. That is false if capAmps
+// is only the max_amps of an OCPP charger without trust, which counts at hardware_max_amps whatever it is granted.
+func (c *Charger) IsEnforceable(capAmps unit.Amps) bool {
+	return c.config.OCPP == nil || c.IsTrusted() || c.isOverdrawing || capAmps < c.config.MaxAmps
 }

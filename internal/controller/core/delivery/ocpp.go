@@ -133,8 +133,8 @@ func (o *ocpp) HandleStatus(now unit.Instant, route Route, status *chargerpb.Sta
 	o.Reported = authority.Report{LimitAmps: o.getKnownAmps(now), FallbackAmps: unit.Amps(o.accepted.GetFallbackAmps())}
 	o.IsLimitUnknown = o.accepted == nil || o.IsAwaiting()
 	o.IsRefusing = o.refusal != nil
-	if o.IsRefusing {
-		o.Reported.LimitAmps = a.GetAccount().GetStandingLimit()
+	if o.ReportedUntil = o.acceptedUntil; o.IsRefusing {
+		o.Reported.LimitAmps, o.ReportedUntil = a.GetAccount().GetStandingLimit(), unit.DistantFuture
 	}
 	o.updateTrust(now)
 	o.admission.isSendDue = true

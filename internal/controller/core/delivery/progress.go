@@ -46,6 +46,8 @@ type Progress struct {
 	// Reported and RuleVersion are from the newest Status.
 	Reported    authority.Report
 	RuleVersion unit.Revision
+	// ReportedUntil is when the reported limit of an OCPP charger falls to the fallback, if its clock is right.
+	ReportedUntil unit.Instant
 	// IsLimitUnknown is set if Reported is only a lower bound, as on an OCPP charger's new connection.
 	IsLimitUnknown bool
 	// LacksHeadroom is set once an OCPP charger has waited for seconds for headroom for its minimum.
@@ -117,6 +119,7 @@ type outstanding struct {
 func newProgress(depot *Depot, now unit.Instant, index int, charger *authority.Charger) Progress {
 	stored := charger.GetGoal()
 	p := Progress{Index: index, Authority: charger, state: Silent, Demand: stored.Demand, GrantedAmps: stored.TargetAmps, depot: depot, heardAt: now, repliedAt: unit.DistantPast}
+	p.ReportedUntil = unit.DistantFuture
 	p.stopAwaiting()
 	if stored.IsResponsive {
 		p.mayBeSlow = stored.Demand.MaxAmps > 0 && stored.TargetAmps == 0

@@ -53,6 +53,7 @@ type fixture struct {
 	// These are the latest that were committed.
 	capReport    *wire.CapReport
 	budgetReport *wire.BudgetReport
+	nights       []*wire.NightTotals
 }
 
 type message struct {
@@ -248,6 +249,9 @@ func (f *fixture) deliver(d *device, frame *chargerpb.Downlink) {
 
 func (f *fixture) commitDepotWrite(write *wire.DepotWrite) {
 	f.capReport, f.budgetReport = cmp.Or(write.CapReport, f.capReport), cmp.Or(write.BudgetReport, f.budgetReport)
+	if nights := write.CapReport.GetNights(); len(nights) > 0 {
+		f.nights = nights
+	}
 	if isHeartbeat := write.CapReport != nil && len(write.Records) == 0; !isHeartbeat {
 		f.writeCount++
 	}

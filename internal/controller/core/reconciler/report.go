@@ -98,7 +98,7 @@ func (r *Reconciler) buildSummary(now unit.Instant) *wire.DepotSummary {
 		countIf(&summary.WaitingCount, r.isBelowTarget(index))
 		countIf(&summary.DrainingCount, r.layout.Chargers[index].Draining)
 		countIf(&summary.NoFallbackCount, r.getFallbackInForce(index) == 0)
-		countIf(&summary.OverCapCount, isOverCap(r.layout.GetChargerCounter(index)))
+		countIf(&summary.OverCapCount, isOverCap(r.layout.GetChargerCounter(index)) && progress.Authority.IsEnforceable(r.policy.Chargers[index].CapAmps))
 	}
 	return summary
 }

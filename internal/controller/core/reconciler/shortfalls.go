@@ -47,16 +47,24 @@ func (r *Reconciler) sampleShortfalls() {
 	c.chargers = append(c.chargers, make([]shortfall, len(r.handles)-len(c.chargers))...)
 	c.observed, c.isUnsaved, c.writeNumber = c.observed+elapsed, true, 0
 	for index := range r.chargers {
-		demand := r.chargers[index].progress.Demand
+		progress := r.chargers[index].progress
+		demand := progress.Demand
 		config, total := &r.layout.Chargers[index], &c.chargers[r.chargers[index].handle]
 		if demand.MaxAmps == 0 || config.Draining {
 			continue
 		}
-		limitAmps := r.getLimitInForce(index)
+		limitAmps, neededAmps := r.getLimitInForce(index), min(demand.MaxAmps, config.MaxAmps)
+		// The ledger counts on the end of a lease only for a trusted clock, but every OCPP charger has one.
+		if r.clock.GetConfirmedAt() >= progress.ReportedUntil {
+			limitAmps = min(limitAmps, progress.Reported.FallbackAmps)
+		}
+		if v := r.chargers[index].vehicle; v != nil {
+			neededAmps = v.GetNeededAmps(neededAmps)
+		}
 		total.chargerID = config.ID
 		if limitAmps < max(demand.MinAmps, 1) {
 			total.paused += elapsed
-		} else if limitAmps < min(demand.MaxAmps, config.MaxAmps) {
+		} else if limitAmps < neededAmps {
 			total.limited += elapsed
 		}
 	}

@@ -189,3 +189,19 @@ func TestUnconfirmedRestoreRaisesNoProfileByAnEarlierDescription(t *testing.T) {
 		})
 	}
 }
+
+func TestUncontrolledChargerIsOverCapOnlyUnderARule(t *testing.T) {
+	f := newStationFixture(t, topology.OCPPModel{}, "a")
+	f.depot.Chargers[0].MaxAmps, f.depot.Chargers[0].HardwareMaxAmps = 24, 64
+	f.putTopology()
+	f.runStations(time.Minute)
+	summary := f.owner.Summarize(f.now)
+	require.Zero(t, summary.OverCapCount)
+	require.Zero(t, summary.OverCapMs)
+
+	f.putRule(&wire.Rule{Id: "cap", Tier: "safety", Scope: &wire.Scope{Charger: "a"}, MaxAmps: new(int32(16))})
+	f.runStations(time.Minute)
+	summary = f.owner.Summarize(f.now)
+	require.EqualValues(t, 1, summary.OverCapCount)
+	require.Positive(t, summary.OverCapMs)
+}

@@ -1,6 +1,7 @@
 package vehicle
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
@@ -38,7 +39,7 @@ type usageWindow struct {
 
 // ClearUsage lifts UsageAmps, and forgets the readings so far.
 func (v *Vehicle) ClearUsage() {
-	v.UsageAmps, v.usage = 0, usageWindow{}
+	v.UsageAmps, v.usage, v.sufficientAmps = 0, usageWindow{}, 0
 }
 
 // RecordUsage sets or lifts UsageAmps. lowerAmps is the least limit at which the vehicle charges.
@@ -47,6 +48,9 @@ func (v *Vehicle) RecordUsage(m Measurement, lowerAmps unit.Amps) {
 		v.UsageAmps = 0
 	}
 	getSufficientAmps := func(drawAmps unit.Amps) unit.Amps { return max(drawAmps+usageMarginAmps, lowerAmps) }
+	if v.sufficientAmps = getSufficientAmps(m.Amps); !v.IsRunning || v.sufficientAmps > m.LimitAmps {
+		v.sufficientAmps = 0
+	}
 	if !v.IsRunning || getSufficientAmps(m.Amps)+minUnusedAmps > m.LimitAmps {
 		v.usage = usageWindow{}
 		return
@@ -57,6 +61,11 @@ func (v *Vehicle) RecordUsage(m Measurement, lowerAmps unit.Amps) {
 	if v.usage.peakAmps = max(v.usage.peakAmps, m.Amps); m.SampledAt.Sub(v.usage.since) >= usageDuration {
 		v.UsageAmps, v.usage = getSufficientAmps(v.usage.peakAmps), usageWindow{}
 	}
+}
+
+// GetNeededAmps returns the part of demandAmps that the vehicle would draw, as far as its measurements show.
+func (v *Vehicle) GetNeededAmps(demandAmps unit.Amps) unit.Amps {
+	return min(demandAmps, cmp.Or(v.sufficientAmps, demandAmps), cmp.Or(v.UsageAmps, demandAmps))
 }
 
 // overdrawDetector avoids blaming a charger for a reading from before its latest decrease.

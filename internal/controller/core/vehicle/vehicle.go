@@ -29,8 +29,10 @@ type Vehicle struct {
 	// isWithdrawing is set until an idle charger has answered a grant of 0 A. A vehicle that
 	// arrives meanwhile has not really started, so neither a pause nor an increase interval delays it.
 	isWithdrawing bool
-	usage         usageWindow
-	overdraw      overdrawDetector
+	// sufficientAmps is 0 unless the latest measurement was so far below the limit that the vehicle needs no more than this.
+	sufficientAmps unit.Amps
+	usage          usageWindow
+	overdraw       overdrawDetector
 }
 
 // New returns the history of a charger that has none. An earlier owner may just have lowered it.
