@@ -9,6 +9,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/caphistory"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
 func TestExcessFollowsItsCircuitToAnotherIndex(t *testing.T) {
@@ -183,6 +184,23 @@ func TestHistoryMeasuresARuleBeforeAnEditRenamesItsCircuit(t *testing.T) {
 	f.depot.Circuits[0].Id, f.depot.Chargers[0].Circuit = "renamed", "renamed"
 	f.putTopology()
 	require.Equal(t, 22, f.getHighestExcess())
+}
+
+func TestHistoryDatesAFleetRuleFromItsStartIfItArrivesWithAnEdit(t *testing.T) {
+	f := newFixture(t, reconciler.DefaultConfig, 32, "a")
+	f.devices["a"].dropsDownlink = true
+	start := f.readStoreClock().Add(time.Second)
+	f.scheduleRule(&wire.Rule{Scope: &wire.Scope{Fleet: true}, MaxAmps: new(int32(10))}, time.Second)
+	f.run(time.Second - stepDuration)
+	f.now = f.now.Add(50 * time.Millisecond)
+	f.owner.HandleConfirmation(f.now, f.now, f.readStoreClock()) // The store has not activated the rule yet.
+	f.putTopology()
+	require.Equal(t, 22, f.getHighestExcess())
+	for _, interval := range f.readHistory("cap") {
+		if interval.End > int64(start) {
+			require.NotNil(t, interval.Excess, "at %v from the start", unit.StoreTime(interval.Start).Sub(start))
+		}
+	}
 }
 
 func TestHistoryCountsAReadingThatIsReplacedJustAfterAStart(t *testing.T) {

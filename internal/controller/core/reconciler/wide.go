@@ -15,9 +15,7 @@ func (r *Reconciler) applyWideRules(now unit.Instant, wide *policy.WideRules) (h
 	if wide == r.wide {
 		return false
 	}
-	r.history.unchecked.puts = append(r.history.unchecked.puts, rulePuts{revision: r.wide.GetRevision(), wide: wide})
-	r.clock.HandleActivation(now, wide.GetStoreTime())
-	r.wide, r.shared.Revision = wide, max(r.shared.Revision, unit.Revision(wide.GetRevision()))
+	r.replaceWideRules(now, wide)
 	previous, selection := r.selection, wide.Select(r.labels, r.schedule.timeZone)
 	if selection.IsEqual(previous) {
 		return false
@@ -35,6 +33,15 @@ func (r *Reconciler) applyWideRules(now unit.Instant, wide *policy.WideRules) (h
 	}
 	s.hasNewSafetyRule = s.hasNewSafetyRule || selection.GetScheduledSafetyVersion() > previous.GetScheduledSafetyVersion()
 	return hasChanged
+}
+
+// replaceWideRules lets the cap history check the rules that were saved or have started since the previous set.
+func (r *Reconciler) replaceWideRules(now unit.Instant, wide *policy.WideRules) {
+	if isFirstAssignment := r.claim == nil; !isFirstAssignment && wide != r.wide {
+		r.history.unchecked.puts = append(r.history.unchecked.puts, rulePuts{revision: r.wide.GetRevision(), wide: wide})
+		r.clock.HandleActivation(now, wide.GetStoreTime())
+	}
+	r.wide, r.shared.Revision = wide, max(r.shared.Revision, unit.Revision(wide.GetRevision()))
 }
 
 // getSharedPlanInterval spaces the plans that wide rules make expensive. Every depot plans
