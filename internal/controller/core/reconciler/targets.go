@@ -128,24 +128,31 @@ func (r *Reconciler) findGrantableLimits(p *planner, allowed *policy.Limits) (gr
 		}
 	}
 	// Current that is reserved but no longer drawn must not let a floor or an arrival displace a running vehicle.
-	if len(loweredCounters) > 0 && p.stopsFurtherVehicle(allowed, grantable, r.loads) {
+	// A stop on a counter that is frozen anyway does not happen, and must not freeze the others.
+	if len(loweredCounters) > 0 && p.stopsFurtherVehicle(r.freezeCounters(allowed, frozenCounters), r.freezeCounters(grantable, frozenCounters), r.loads) {
 		frozenCounters = append(frozenCounters, loweredCounters...)
 	}
 	if len(frozenCounters) == 0 && !a.IsUnconfirmed() {
 		return grantable, nil
 	}
-	frozen = grantable.Clone()
 	slices.Sort(frozenCounters)
 	r.frozenCounters = slices.Compact(frozenCounters)
-	for _, counter := range r.frozenCounters {
-		r.freezeCounter(frozen, counter)
-	}
+	frozen = r.freezeCounters(grantable, r.frozenCounters)
 	if a.IsUnconfirmed() {
 		for index := range r.chargers {
 			frozen.LowerChargerCap(index, r.getKeptLimit(index))
 		}
 	}
 	return grantable, frozen
+}
+
+// freezeCounters returns a copy of limits in which counters, which may repeat, are frozen.
+func (r *Reconciler) freezeCounters(limits *policy.Limits, counters []int32) *policy.Limits {
+	frozen := limits.Clone()
+	for _, counter := range slices.Compact(slices.Sorted(slices.Values(counters))) {
+		r.freezeCounter(frozen, counter)
+	}
+	return frozen
 }
 
 // freezeCounter replaces the cap on a counter with the present limits of its chargers.
