@@ -292,3 +292,67 @@ func TestCopyWithADuplicateNameSurvivesAReconnect(t *testing.T) {
 	h.reconnectInOutage()
 	require.Contains(t, string(bytes.Join(h.handover.UnrelayedCalls, nil)), "StopTransaction")
 }
+
+func TestAnsweredStatusOutlastsErrorsOfTheCSMSUnlessItIsInvalid(t *testing.T) {
+	for errorCode, expectedCount := range map[string]int{"InternalError": 1, "GenericError": 1, "FormationViolation": 0, "NotImplemented": 0} {
+		h := newScriptedHarness(t, ocpp.Version16)
+		h.session.HandleUpstreamState(false)
+		h.receive(`[2,"a","StatusNotification",{"connectorId":1,"status":"Faulted"}]`)
+		h.session.HandleUpstreamState(true)
+		require.Less(t, len(h.runCSMS(time.Minute, failOnText("Faulted", errorCode))), 10)
+		require.Regexp(t, "StatusNotification that the CSMS answers with", append(h.status.Ocpp.Faults, h.status.Ocpp.Warnings...))
+		require.Equal(t, expectedCount, strings.Count(joinPayloads(h.runCSMS(time.Minute, acceptEveryCall)), "Faulted"), errorCode)
+		require.Empty(t, h.status.Ocpp.Faults)
+	}
+}
+
+func TestCopiesOfAnotherVersionHoldUpNoBillingAndWaitForThatVersion(t *testing.T) {
+	old := newScriptedHarness(t, ocpp.Version16)
+	old.session.HandleUpstreamState(false)
+	old.receive(`[2,"a","StatusNotification",{"connectorId":1,"errorCode":"NoError","status":"Faulted"}]`)
+	for transactionID := range 2 { // The charger drops the first after its error.
+		old.receive(`[2,"b","StopTransaction",{"transactionId":%d}]`, transactionID)
+		old.advance(4 * time.Second)
+	}
+
+	h := newProxyHarness(t, ocpp.Version201)
+	h.handover = old.handover
+	h.reconnectInOutage()
+	h.session.HandleUpstreamState(true)
+	h.plug()
+	received := h.runCSMS(20*time.Second, failOnText("StopTransaction", "NotImplemented"))
+	require.NotEmpty(t, selectCalls(received, "TransactionEvent"))
+	require.NotRegexp(t, `"transactionId":\d}|Faulted`, joinPayloads(received))
+	require.Regexp(t, "StopTransaction that can reach the CSMS only on a connection with ocpp1.6", h.status.Ocpp.Warnings)
+
+	old.handover = h.handover
+	old.reconnectInOutage()
+	old.session.HandleUpstreamState(true)
+	require.JSONEq(t, `{"transactionId":0}`, joinPayloads(selectCalls(old.runCSMS(time.Minute, acceptEveryCall), "StopTransaction")))
+}
+
+func TestConnectionIsClosedWellBeforeAnAuthorizeTimesOut(t *testing.T) {
+	const microOcppTimeout, roundTrip = 20 * time.Second, 2 * time.Second
+	h := newScriptedHarness(t, ocpp.Version16)
+	h.charger.Config.ReportedSettings = map[string]string{"AllowOfflineTxForUnknownId": "false"}
+	h.reconnectInOutage()
+	h.receive(`[2,"a","Authorize",{"idTag":"A"}]`)
+	h.advance(microOcppTimeout - roundTrip)
+	require.ErrorIs(t, h.failure, ocpp.ErrUpstreamUnavailable)
+}
+
+func TestChargerThatSendsNoRequestedMessageIsNamed(t *testing.T) {
+	for _, triggerStatus := range []string{"Accepted", "Rejected"} {
+		h := newHarness(t, ocpp.Version16)
+		h.interceptCall = func(call ocpp.Frame) string {
+			if call.Action != "TriggerMessage" {
+				return ""
+			}
+			return `{"status":"` + triggerStatus + `"}`
+		}
+		h.connect()
+		h.sendGrant(20, 20)
+		h.advance(150 * time.Second)
+		require.Equal(t, triggerStatus == "Accepted", strings.Contains(strings.Join(h.status.Ocpp.Faults, ""), "sends no message"))
+	}
+}

@@ -1,7 +1,9 @@
 package ocpp
 
 import (
+	"bytes"
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -94,21 +96,47 @@ func (s *Session) inheritOutage(now time.Time, handover *chargerpb.OcppHandover)
 func (s *Session) inheritRequest(inherited *request, states []*chargerpb.OcppBillingState) {
 	p, o := &s.proxy, &s.outage
 	inherited.isAnswered, inherited.needsOwnID, inherited.isBilling = true, true, !inherited.canAnswerLocally()
+	isOnlyCopy := slices.ContainsFunc(states, func(state *chargerpb.OcppBillingState) bool {
+		return state.Digest == inherited.digest && state.IsOnlyCopy
+	})
+	version := cmp.Or(findCallVersion(inherited.frame), s.config.Version)
 	switch action := inherited.frame.Action; {
+	case version != s.config.Version && isOnlyCopy:
+		inherited.isOnlyCopy, inherited.isDeferred, inherited.isOfOtherVersion = true, true, true
+	case version != s.config.Version:
+		if inherited.isBilling {
+			p.lossWarning = fmt.Sprintf("has left a %s of %s undelivered, unless it repeats that message in %s", action, version, s.config.Version)
+		}
+		return
 	case inherited.digest == o.firstBillingDigest, inherited.digest == s.config.History.cachedDigest,
 		action == bootAction && s.boot.firmwareVersion != "",
 		action == statusAction && slices.Contains(p.earlyStatusSubjects, inherited.parseSubject()):
 		return
 	case !inherited.isBilling:
-	case o.firstBillingDigest != 0,
-		slices.ContainsFunc(states, func(state *chargerpb.OcppBillingState) bool {
-			return state.Digest == inherited.digest && state.IsOnlyCopy
-		}):
+	case o.firstBillingDigest != 0 || isOnlyCopy:
 		inherited.isOnlyCopy = true
 	default:
 		o.failedRequest, o.firstBillingDigest = inherited, inherited.digest
 	}
 	p.requests = slices.Insert(p.requests, 0, inherited)
+}
+
+// findCallVersion returns the only version that has a call like frame, or "" if both may.
+func findCallVersion(frame Frame) Version {
+	hasField := func(name string) bool { return bytes.Contains(frame.Payload, []byte(`"`+name+`"`)) }
+	switch frame.Action {
+	case "StartTransaction", "StopTransaction":
+		return Version16
+	case "TransactionEvent":
+		return Version201
+	case bootAction, statusAction, "MeterValues":
+		if hasField("evseId") || hasField("chargingStation") {
+			return Version201
+		} else if hasField("connectorId") || hasField("chargePointVendor") {
+			return Version16
+		}
+	}
+	return ""
 }
 
 func (s *Session) inheritBillingState(now time.Time, state *chargerpb.OcppBillingState) {
@@ -126,7 +154,7 @@ func (s *Session) inheritBillingState(now time.Time, state *chargerpb.OcppBillin
 			s.relayReply(now, r, NewResult("", state.Result))
 		}
 	case state.FirstErrorAt != 0:
-		r.firstErrorAt, r.isDeferred = time.Unix(state.FirstErrorAt, 0), state.IsDeferred
+		r.firstErrorAt, r.isDeferred = time.Unix(state.FirstErrorAt, 0), state.IsDeferred || r.isOfOtherVersion
 		r.failedAt = cmp.Or(r.failedAt, r.firstErrorAt)
 	}
 }

@@ -24,7 +24,8 @@ const (
 	// HoldTimeout is how long any other call waits, if it must not be answered with an error.
 	// Most chargers count a timeout, typically of 30 s or more, as a failed attempt, but not
 	// a disconnect. So the gateway closes the connection first, and the next one renews the lease.
-	HoldTimeout = 20 * time.Second
+	// It avoids the usual timeouts, such as MicroOcpp's 20 s for Authorize, at which the next call would be lost.
+	HoldTimeout = 17 * time.Second
 	// maxQueuedCalls bounds the calls that wait in each direction. A station has a
 	// status for each connector, and otherwise one call at a time.
 	maxQueuedCalls = 64
@@ -94,6 +95,8 @@ type request struct {
 	isOnlyCopy bool
 	// isDeferred is set for one that no longer holds up the later ones.
 	isDeferred bool
+	// isOfOtherVersion is set for a deferred one that only a connection of the other OCPP version can carry.
+	isOfOtherVersion bool
 	upstreamFailures
 	// digest is the same for each repetition.
 	digest     uint64
@@ -213,8 +216,14 @@ func (s *Session) handleUpstreamReply(now time.Time, reply Frame) {
 	}
 	switch {
 	case answered.isBilling && reply.Type == TypeError:
-		s.recordBillingError(now, answered, reply.ErrorCode)
+		s.recordError(now, answered, reply.ErrorCode)
+		s.deferIfRejected(answered)
 		return
+	case reply.Type == TypeError && answered.isAnswered && answered.canAnswerLocally() && answered.frame.Action != "Heartbeat" && !p.isSuperseded(answered):
+		if s.recordError(now, answered, reply.ErrorCode); !answered.isCalledInvalid() && !isUnsupported(reply) {
+			return
+		}
+		s.warnOfRejection(answered, reply)
 	case answered.isBilling:
 		s.updateAliases(answered, reply)
 		s.stopUnauthorized(answered, reply)

@@ -273,7 +273,7 @@ func (s *Session) buildStatus(now time.Time) *chargerpb.Status {
 			AcceptedMilliwattsPerAmp: accepted.GetOcpp().GetEncoding().GetMilliwattsPerAmp(),
 			AcceptedDivisor:          accepted.GetOcpp().GetEncoding().GetDivisor(),
 			StorageRequest:           s.getStorageRequest(),
-			Faults:                   slices.DeleteFunc([]string{s.proxy.getFault(), s.station.findResumeFault()}, isEmpty),
+			Faults:                   slices.DeleteFunc([]string{s.proxy.getFault(), s.station.findResumeFault(), s.station.findSilenceFault(now)}, isEmpty),
 			Warnings:                 s.listWarnings(),
 		},
 	}

@@ -25,6 +25,9 @@ const (
 // firstConnectorBit is that of connector 1 in an outlet's masks.
 const firstConnectorBit = 1 << 1
 
+// maxCallSilence is above the time for which a charger awaits the reply to a call of its last connection.
+const maxCallSilence = 2 * time.Minute
+
 // nextStatusTimeout is the time in which a charger sends the next of its queued statuses, each of which may wait for the CSMS.
 const nextStatusTimeout = upstreamReplyTimeout + time.Second
 
@@ -41,6 +44,8 @@ type station struct {
 	observedSince time.Time
 	// stateDueAt is when the outlets should have reported their states. It is zero if the charger has refused that.
 	stateDueAt time.Time
+	// hasSentCall is set by the charger's first call.
+	hasSentCall bool
 	// hasOutputSamples is set by a usable sample of another location than the inlet, and hasExactOutputSamples if it is no lower bound.
 	hasOutputSamples, hasExactOutputSamples bool
 	// hasSetClock is set by a StatusNotification with a plausible timestamp.
@@ -163,6 +168,7 @@ var observers = map[string]func(*Session, time.Time, *report){
 // handleCall processes a CALL of the charger, and reports whether it is a billing message from its queue.
 func (s *Session) handleCall(now time.Time, frame Frame) (isQueuedBilling bool) {
 	added := newRequest(now, frame)
+	s.station.hasSentCall = true
 	if observe := observers[frame.Action]; observe != nil {
 		decoded := s.decodeReport(now, frame)
 		added.isBilling = decoded.TransactionID != nil || strings.Contains(frame.Action, "Transaction")
@@ -373,6 +379,14 @@ func (s *Session) requestStationState(now time.Time) {
 func (s *Session) awaitsStationState(now time.Time) bool {
 	dueAt := s.station.stateDueAt
 	return s.station.countReportedOutlets() < s.grants.encoding.ConnectorCount && !dueAt.IsZero() && !s.isDue(now, dueAt)
+}
+
+// findSilenceFault names a charger whose queue of calls is stuck, or returns "".
+func (s *station) findSilenceFault(now time.Time) string {
+	if s.hasSentCall || s.stateDueAt.IsZero() || now.Sub(s.stateDueAt) < maxCallSilence {
+		return ""
+	}
+	return "accepts TriggerMessage but sends no message, so it reports neither vehicles nor billing; restart it"
 }
 
 func (s *station) countReportedOutlets() (count int32) {

@@ -63,7 +63,7 @@ func (s *Session) selectRequest(now time.Time) (selected *request) {
 		isBlocked := r.isBilling && (isBillingBlocked || p.awaitsDeferredStart(r)) || !isRegistered && !p.mayPrecedeRegistration(r)
 		isBillingBlocked = isBillingBlocked || r.blocksBilling()
 		switch {
-		case isBlocked || !r.failedAt.IsZero() && !s.isDue(now, r.failedAt.Add(r.getRetryDelay())):
+		case isBlocked || r.isOfOtherVersion || !r.failedAt.IsZero() && !s.isDue(now, r.failedAt.Add(r.getRetryDelay())):
 		case r.frame.Action == bootAction:
 			return r
 		case selected == nil || r.failedAt.Before(selected.failedAt):
@@ -133,11 +133,14 @@ func (p *proxyState) isSuperseded(older *request) bool {
 	return slices.ContainsFunc(p.requests[slices.Index(p.requests, older)+1:], func(r *request) bool { return r.supersedes(older) })
 }
 
-// recordBillingError keeps the request, because the charger may not repeat it.
-func (s *Session) recordBillingError(now time.Time, r *request, errorCode string) {
+// recordError keeps the request, because the charger may not repeat it.
+func (s *Session) recordError(now time.Time, r *request, errorCode string) {
 	s.isStatusDue = s.isStatusDue || r.errorCode != errorCode
 	r.failedAt, r.firstErrorAt, r.errorCode = now, cmp.Or(r.firstErrorAt, now), cmp.Or(errorCode, "GenericError")
-	s.deferIfRejected(r)
+}
+
+func (s *Session) warnOfRejection(r *request, reply Frame) {
+	s.proxy.lossWarning, s.isStatusDue = fmt.Sprintf("has given up a %s that the CSMS answers with %s", r.frame.Action, reply.ErrorCode), true
 }
 
 // blocksBilling reports whether later billing messages must wait for r.
@@ -160,7 +163,7 @@ func (s *Session) handleNotificationError(r *request, reply *Frame) {
 	case r.digest != p.rejectedDigest:
 		p.rejectedDigest = r.digest
 	case isUnsupported(*reply):
-		p.lossWarning, s.isStatusDue = fmt.Sprintf("has given up a %s that the CSMS answers with %s", r.frame.Action, reply.ErrorCode), true
+		s.warnOfRejection(r, *reply)
 		*reply = NewResult("", emptyPayload)
 	default:
 		r.isBilling = true
@@ -174,6 +177,8 @@ func (p *proxyState) getFault() string {
 		case p.refusal != "" || r.isDeferred:
 		case r.bootStatus != "":
 			return fmt.Sprintf("has a %s that the CSMS answers with %s, so its other messages wait", bootAction, r.bootStatus)
+		case r.errorCode != "" && !r.isBilling:
+			return fmt.Sprintf("repeats a %s that the CSMS answers with an error", r.frame.Action)
 		case r.errorCode != "":
 			return fmt.Sprintf("repeats a %s that the CSMS answers with an error, so its later billing messages wait", r.frame.Action)
 		case !r.firstErrorAt.IsZero():
