@@ -21,6 +21,9 @@ func (s *server) describeDryRun(ctx context.Context, caller *wire.Token, dryRun 
 	if err != nil {
 		return client.WriteResult{}, err
 	}
+	if dryRun.ImmediatePreview != nil {
+		effect = removeFirstPauses(effect)
+	}
 	result := client.WriteResult{DryRun: true, TargetChanges: effect.TargetChanges, PausedCount: effect.PausedCount}
 	for _, edit := range dryRun.ScheduleEdits {
 		location, err := topology.LoadLocation(edit.TimeZone)
@@ -36,6 +39,14 @@ func (s *server) describeDryRun(ctx context.Context, caller *wire.Token, dryRun 
 		result.Immediate, err = s.previewTargets(ctx, caller, dryRun.ImmediatePreview)
 	}
 	return result, err
+}
+
+// removeFirstPauses is for a cap that starts later, since slow chargers step down in time for that.
+func removeFirstPauses(effect *client.Effect) *client.Effect {
+	for index := range effect.TargetChanges {
+		effect.TargetChanges[index].PausedFirst = false
+	}
+	return newEffect(slices.DeleteFunc(effect.TargetChanges, func(change client.TargetChange) bool { return change.OldTargetAmps == change.NewTargetAmps }))
 }
 
 // findActivity returns the rule's current or next window in the location of now, or nil for an absent rule.
@@ -130,7 +141,7 @@ func classifyImpact(change client.TargetChange) impact {
 	switch {
 	case !change.Plugged:
 		return impactStandby
-	case change.NewTargetAmps == 0:
+	case change.NewTargetAmps == 0 || change.PausedFirst:
 		return impactPause
 	}
 	return impactVehicle
@@ -165,5 +176,6 @@ func convertTargetChange(change *wire.TargetChange) client.TargetChange {
 		OldTargetAmps: change.OldTargetAmps,
 		NewTargetAmps: change.NewTargetAmps,
 		Plugged:       change.Plugged,
+		PausedFirst:   change.IsPausedFirst,
 	}
 }

@@ -19,6 +19,8 @@ type TargetChange struct {
 	NewTargetAmps int32  `json:"new_target_amps"`
 	// Plugged is false for an idle charger, whose target is a standby current.
 	Plugged bool `json:"plugged"`
+	// PausedFirst means that the vehicle stops until slower chargers have followed a safety cap, and then gets NewTargetAmps.
+	PausedFirst bool `json:"paused_first,omitempty"`
 }
 
 // ScheduleChange is the edit of one rule in the depots of one time zone.

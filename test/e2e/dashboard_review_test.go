@@ -50,7 +50,7 @@ func TestDashboardSaysWhatSavingDoesNowAndLater(t *testing.T) {
 	b.setValue("start_time", "2099-07-01T00:00")
 	b.typeText("value", "0\r")
 	b.waitForText("#effect-now .critical", "The rule is active, and saving lifts it at once. No vehicle would be paused. 2 vehicles would charge faster.")
-	assert.Regexp(t, "takes effect on .* 1 Jul 2099, 00:00 UTC, until it is lifted. .* 2 vehicles would be paused", b.getText("#effect-later"))
+	assert.Regexp(t, "takes effect on .* 1 Jul 2099, 00:00 UTC, until it is lifted. Its effect then is not known.* If it were active now: 2 vehicles would be paused", b.getText("#effect-later"))
 	b.cancelReview()
 
 	// The daily window lies outside these dates.

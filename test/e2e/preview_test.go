@@ -88,6 +88,32 @@ func TestDryRunPredictsTheBudgetsOfATotal(t *testing.T) {
 	f.previewAndSave("feeder", newCap(feeder, 24), limits{"e1": 12, "e2": 12, "w1": 24})
 }
 
+func TestDryRunPredictsATotalBelowTheMaximumBaseLoad(t *testing.T) {
+	t.Parallel()
+	depot := newDepot("north", 200, "a")
+	depot.Circuits[0].MaxBaseLoadAmps = 120
+	c := startUnverifiedCluster(t, depot)
+	c.plug("a")
+	f := &previewedFleet{c, client.New(c.APIURL, c.Tokens[token.RoleAdmin]), limits{"a": 32}}
+	c.waitForLimits(f.current)
+	_, err := f.admin.PutBaseLoad(t.Context(), "north", "main", client.Reading{Amps: []float64{10, 10, 10}}, client.WriteOptions{})
+	require.NoError(t, err)
+	f.previewAndSave("feeder", &client.Rule{Tier: client.TierUtility, Scope: client.Scope{Fleet: true}, TotalMaxAmps: new(int32(110))}, limits{"a": 0})
+}
+
+func TestDryRunCountsAPauseBesideASettlingCharger(t *testing.T) {
+	t.Parallel()
+	depot := newDepot("north", 64, "settling", "prompt")
+	depot.Chargers[0].SettleSeconds = new(int32(15))
+	c := startUnverifiedCluster(t, depot)
+	c.plug("settling", "prompt")
+	c.waitForLimits(limits{"settling": 32, "prompt": 32})
+	const command = "rule set cap --tier safety --depot north --max-amps 36 --dry-run"
+	assert.Regexp(t, `(?s)would be paused: 1\..*prompt +32 A +18 A, after a pause`, c.runCLI(command))
+	// Chargers step down in time for a scheduled cap.
+	assert.NotContains(t, c.runCLI(command+" --start-time 2099-01-01T00:00:00Z"), "pause")
+}
+
 func TestDryRunSaysWhatSavingDoesNowAndLater(t *testing.T) {
 	t.Parallel()
 	f := startPreviewedFleet(t)

@@ -179,6 +179,7 @@ interface TargetChange {
   charger: string;
   old_target_amps: number;
   new_target_amps: number;
+  paused_first?: boolean;
   plugged: boolean;
 }
 

@@ -31,7 +31,11 @@ func (r *report) addEffect(prefix string, effect *client.Effect) {
 		r.startTable("DEPOT", "CHARGER", "OLD TARGET", "NEW TARGET")
 	}
 	for _, change := range effect.TargetChanges {
-		r.addRow(change.Depot, change.Charger, formatAmps(change.OldTargetAmps), formatAmps(change.NewTargetAmps))
+		newTarget := formatAmps(change.NewTargetAmps)
+		if change.PausedFirst {
+			newTarget += ", after a pause"
+		}
+		r.addRow(change.Depot, change.Charger, formatAmps(change.OldTargetAmps), newTarget)
 	}
 }
 

@@ -1666,10 +1666,11 @@ type DemandPreview struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	DepotId string                 `protobuf:"bytes,1,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`
 	Demand  *DepotDemand           `protobuf:"bytes,2,opt,name=demand,proto3" json:"demand,omitempty"`
-	// As in a BudgetUsage.
-	FixedAmps     int32 `protobuf:"varint,3,opt,name=fixed_amps,json=fixedAmps,proto3" json:"fixed_amps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Both as in a BudgetUsage.
+	FixedAmps       int32 `protobuf:"varint,3,opt,name=fixed_amps,json=fixedAmps,proto3" json:"fixed_amps,omitempty"`
+	MaxBaseLoadAmps int32 `protobuf:"varint,4,opt,name=max_base_load_amps,json=maxBaseLoadAmps,proto3" json:"max_base_load_amps,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DemandPreview) Reset() {
@@ -1723,6 +1724,13 @@ func (x *DemandPreview) GetFixedAmps() int32 {
 	return 0
 }
 
+func (x *DemandPreview) GetMaxBaseLoadAmps() int32 {
+	if x != nil {
+		return x.MaxBaseLoadAmps
+	}
+	return 0
+}
+
 type TargetChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	DepotId       string                 `protobuf:"bytes,1,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`
@@ -1730,7 +1738,9 @@ type TargetChange struct {
 	OldTargetAmps int32                  `protobuf:"varint,3,opt,name=old_target_amps,json=oldTargetAmps,proto3" json:"old_target_amps,omitempty"`
 	NewTargetAmps int32                  `protobuf:"varint,4,opt,name=new_target_amps,json=newTargetAmps,proto3" json:"new_target_amps,omitempty"`
 	// A vehicle asks for current. Otherwise the targets are standby currents.
-	Plugged       bool `protobuf:"varint,5,opt,name=plugged,proto3" json:"plugged,omitempty"`
+	Plugged bool `protobuf:"varint,5,opt,name=plugged,proto3" json:"plugged,omitempty"`
+	// The vehicle stops until slower chargers have followed a safety cap, and then gets its new target.
+	IsPausedFirst bool `protobuf:"varint,6,opt,name=is_paused_first,json=isPausedFirst,proto3" json:"is_paused_first,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1796,6 +1806,13 @@ func (x *TargetChange) GetNewTargetAmps() int32 {
 func (x *TargetChange) GetPlugged() bool {
 	if x != nil {
 		return x.Plugged
+	}
+	return false
+}
+
+func (x *TargetChange) GetIsPausedFirst() bool {
+	if x != nil {
+		return x.IsPausedFirst
 	}
 	return false
 }
@@ -1965,19 +1982,21 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\areading\x18< \x01(\v2\x19.ampgrant.wire.v1.ReadingR\areading\"\x86\x01\n" +
 	"\x0fPreviewResponse\x128\n" +
 	"\achanges\x18\x01 \x03(\v2\x1e.ampgrant.wire.v1.TargetChangeR\achanges\x129\n" +
-	"\ademands\x18\x02 \x03(\v2\x1f.ampgrant.wire.v1.DemandPreviewR\ademands\"\x80\x01\n" +
+	"\ademands\x18\x02 \x03(\v2\x1f.ampgrant.wire.v1.DemandPreviewR\ademands\"\xad\x01\n" +
 	"\rDemandPreview\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x125\n" +
 	"\x06demand\x18\x02 \x01(\v2\x1d.ampgrant.wire.v1.DepotDemandR\x06demand\x12\x1d\n" +
 	"\n" +
-	"fixed_amps\x18\x03 \x01(\x05R\tfixedAmps\"\xb2\x01\n" +
+	"fixed_amps\x18\x03 \x01(\x05R\tfixedAmps\x12+\n" +
+	"\x12max_base_load_amps\x18\x04 \x01(\x05R\x0fmaxBaseLoadAmps\"\xda\x01\n" +
 	"\fTargetChange\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x1d\n" +
 	"\n" +
 	"charger_id\x18\x02 \x01(\tR\tchargerId\x12&\n" +
 	"\x0fold_target_amps\x18\x03 \x01(\x05R\roldTargetAmps\x12&\n" +
 	"\x0fnew_target_amps\x18\x04 \x01(\x05R\rnewTargetAmps\x12\x18\n" +
-	"\aplugged\x18\x05 \x01(\bR\apluggedB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
+	"\aplugged\x18\x05 \x01(\bR\aplugged\x12&\n" +
+	"\x0fis_paused_first\x18\x06 \x01(\bR\risPausedFirstB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
 
 var (
 	file_ampgrant_wire_v1_inspect_proto_rawDescOnce sync.Once

@@ -534,6 +534,7 @@ func (m *DemandPreview) CloneVT() *DemandPreview {
 	r.DepotId = m.DepotId
 	r.Demand = m.Demand.CloneVT()
 	r.FixedAmps = m.FixedAmps
+	r.MaxBaseLoadAmps = m.MaxBaseLoadAmps
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -555,6 +556,7 @@ func (m *TargetChange) CloneVT() *TargetChange {
 	r.OldTargetAmps = m.OldTargetAmps
 	r.NewTargetAmps = m.NewTargetAmps
 	r.Plugged = m.Plugged
+	r.IsPausedFirst = m.IsPausedFirst
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1418,6 +1420,9 @@ func (this *DemandPreview) EqualVT(that *DemandPreview) bool {
 	if this.FixedAmps != that.FixedAmps {
 		return false
 	}
+	if this.MaxBaseLoadAmps != that.MaxBaseLoadAmps {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1447,6 +1452,9 @@ func (this *TargetChange) EqualVT(that *TargetChange) bool {
 		return false
 	}
 	if this.Plugged != that.Plugged {
+		return false
+	}
+	if this.IsPausedFirst != that.IsPausedFirst {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2996,6 +3004,11 @@ func (m *DemandPreview) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxBaseLoadAmps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxBaseLoadAmps))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.FixedAmps != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FixedAmps))
 		i--
@@ -3050,6 +3063,16 @@ func (m *TargetChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsPausedFirst {
+		i--
+		if m.IsPausedFirst {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Plugged {
 		i--
@@ -3721,6 +3744,9 @@ func (m *DemandPreview) SizeVT() (n int) {
 	if m.FixedAmps != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FixedAmps))
 	}
+	if m.MaxBaseLoadAmps != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxBaseLoadAmps))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3746,6 +3772,9 @@ func (m *TargetChange) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NewTargetAmps))
 	}
 	if m.Plugged {
+		n += 2
+	}
+	if m.IsPausedFirst {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -7831,6 +7860,25 @@ func (m *DemandPreview) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxBaseLoadAmps", wireType)
+			}
+			m.MaxBaseLoadAmps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxBaseLoadAmps |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8004,6 +8052,26 @@ func (m *TargetChange) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Plugged = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPausedFirst", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPausedFirst = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

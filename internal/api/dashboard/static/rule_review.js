@@ -23,9 +23,10 @@ const changeTable = {
 };
 
 /** @param {TargetChange} change @returns {[Severity, string]} */
-function classifyChange({ plugged, old_target_amps: oldAmps, new_target_amps: newAmps }) {
+function classifyChange({ plugged, paused_first: isPausedFirst, old_target_amps: oldAmps, new_target_amps: newAmps }) {
   if (!plugged) return ["muted", "none"];
   if (newAmps === 0) return ["critical", "paused"];
+  if (isPausedFirst) return ["critical", "paused until the others have slowed"];
   if (oldAmps === 0) return ["ok", "resumed"];
   return newAmps < oldAmps ? ["warning", "slower"] : ["ok", "faster"];
 }
@@ -116,7 +117,7 @@ function describeOtherChanges(changes) {
 export function createPreview({ rule, method }, preview) {
   const { immediate, schedules = [] } = preview;
   const future = describeFuture(rule, schedules);
-  if (immediate) future.push("Compared with now, if the same vehicles are plugged in then:");
+  if (immediate) future.push("Its effect then is not known, because vehicles and other rules may change. If it were active now:");
   /** @type {Phase[]} */
   const phases = [{ title: "Now", sentences: describePresent(rule, schedules), effect: immediate ?? preview, isLift: method === "PUT" && liftsActiveRule(schedules) }];
   if (future.length > 0) phases.push({ title: "Later", sentences: future, effect: immediate && preview });

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
@@ -57,8 +58,7 @@ func (e *explainer) findConstraint(index int) *wire.Constraint {
 	case vehicleAmps < capAmps:
 		return &wire.Constraint{Kind: "vehicle", Amps: int32(demand.MaxAmps)}
 	case capAmps < config.MaxAmps:
-		ids := e.policy.ListBindingRules(e.layout.GetChargerCounter(index), 1+maxEqualRuleCount)
-		return &wire.Constraint{Kind: "charger_rule", Amps: int32(capAmps), RuleId: ids[0], EqualRuleIds: ids[1:]}
+		return e.explainCap(index, e.layout.GetChargerCounter(index), nil)
 	default:
 		return &wire.Constraint{Kind: "charger", Amps: int32(capAmps)}
 	}
@@ -94,17 +94,42 @@ func (e *explainer) findPendingIncrease(index int) *wire.PendingIncrease {
 // findStoppingRule returns the id of a rule whose cap is below the charger's minimum, or "". A budget follows demand, and so is none.
 func (e *explainer) findStoppingRule(index int) string {
 	config := &e.layout.Chargers[index]
-	for _, counter := range config.AllCounters {
-		if capAmps, _ := e.policy.GetCaps(counter); capAmps >= max(config.MinAmps, 1) {
-			continue
-		}
-		for _, id := range e.policy.ListBindingRules(counter, maxEqualRuleCount) {
-			if _, isBudget := wire.ParseBudgetID(id); !isBudget {
-				return id
-			}
+	counters := slices.DeleteFunc(slices.Clone(config.AllCounters), func(counter int32) bool { return e.getCap(counter) >= max(config.MinAmps, 1) })
+	for _, id := range e.listBindingRules(counters) {
+		if _, isBudget := wire.ParseBudgetID(id); !isBudget {
+			return id
 		}
 	}
 	return ""
+}
+
+func (e *explainer) getCap(counter int32) unit.Amps {
+	capAmps, _ := e.policy.GetCaps(counter)
+	return capAmps
+}
+
+// listBindingRules returns the rules that set the counters' caps, each once, by tier and then in the order of counters.
+func (e *explainer) listBindingRules(counters []int32) (ids []string) {
+	for _, counter := range counters {
+		for _, id := range e.policy.ListBindingRules(counter, 1+maxEqualRuleCount) {
+			if !slices.Contains(ids, id) {
+				ids = append(ids, id)
+			}
+		}
+	}
+	slices.SortStableFunc(ids, func(a, b string) int { return cmp.Compare(e.getTierRank(a), e.getTierRank(b)) })
+	return ids
+}
+
+// getTierRank is lowest for the highest tier.
+func (e *explainer) getTierRank(ruleID string) int {
+	switch rule := e.policy.GetRule(ruleID); {
+	case rule.IsSafety():
+		return 0
+	case rule.GetTier() == string(rules.TierUtility):
+		return 1
+	}
+	return 2
 }
 
 // explainCircuit returns the constraint of a charger whose circuits leave it less than it could take.
@@ -113,21 +138,40 @@ func (e *explainer) explainCircuit(index int) *wire.Constraint {
 	if c := &e.chargers[index]; !e.isFast[index] && c.targetAmps == c.worstCaseAmps && e.spare[counter] > 0 && e.policy.ExceedsWorstCase() {
 		return &wire.Constraint{Kind: "worst_case", Amps: int32(c.worstCaseAmps)}
 	}
-	circuit := e.circuits[e.layout.GetCircuit(counter)]
-	capAmps, _ := e.policy.GetCaps(counter)
-	constraint := &wire.Constraint{
-		Kind: "circuit", Amps: int32(capAmps), CircuitId: circuit.Id, RuleId: circuit.CapRuleId, CapScope: circuit.CapScope,
-		BaseLoadAmps: int32(e.policy.BaseLoad[counter]), BaseLoadSource: circuit.BaseLoad.GetSource(),
-	}
-	// Lifting the named rule alone would not help if others leave as little.
-	for _, other := range e.layout.Chargers[index].Counters {
-		if e.spare[other] > max(e.spare[counter], 0) {
-			continue
+	isLooser := func(other int32) bool { return e.spare[other] > max(e.spare[counter], 0) }
+	return e.explainCap(index, counter, slices.DeleteFunc(slices.Clone(e.layout.Chargers[index].Counters), isLooser))
+}
+
+// explainCap names the cap on counter, unless a higher tier has one that leaves the charger no more. Lifting
+// the named rule alone would not help then, or while one of fullCounters has a rule, so those are listed too.
+func (e *explainer) explainCap(index int, counter int32, fullCounters []int32) *wire.Constraint {
+	config := &e.layout.Chargers[index]
+	equalAmps := max(e.getCap(counter), e.chargers[index].demand.GetLowerAmps(config.MinAmps)-1)
+	equalCounters := slices.DeleteFunc(slices.Clone(config.AllCounters), func(other int32) bool {
+		if _, isCharger := e.layout.FindCounterCharger(other); isCharger {
+			return other != counter && e.getCap(other) > e.chargers[index].targetAmps
 		}
-		for _, id := range e.policy.ListBindingRules(other, 1+maxEqualRuleCount) {
-			if id, _ = wire.ParseBudgetID(id); id != constraint.RuleId && len(constraint.EqualRuleIds) < maxEqualRuleCount {
-				constraint.EqualRuleIds = append(constraint.EqualRuleIds, id)
+		return e.getCap(other) > equalAmps
+	})
+	if own := e.policy.ListBindingRules(counter, 1); len(own) > 0 {
+		rank := e.getTierRank(own[0])
+		for _, other := range equalCounters {
+			if ids := e.policy.ListBindingRules(other, 1); len(ids) > 0 && e.getTierRank(ids[0]) < rank {
+				counter, rank = other, e.getTierRank(ids[0])
 			}
+		}
+	}
+	constraint := &wire.Constraint{Kind: "charger_rule", Amps: int32(e.getCap(counter))}
+	if counter == e.layout.GetChargerCounter(index) {
+		constraint.RuleId = e.policy.ListBindingRules(counter, 1)[0]
+	} else {
+		circuit := e.circuits[e.layout.GetCircuit(counter)]
+		constraint.Kind, constraint.CircuitId, constraint.RuleId, constraint.CapScope = "circuit", circuit.Id, circuit.CapRuleId, circuit.CapScope
+		constraint.BaseLoadAmps, constraint.BaseLoadSource = int32(e.policy.BaseLoad[counter]), circuit.BaseLoad.GetSource()
+	}
+	for _, id := range e.listBindingRules(slices.Concat(equalCounters, fullCounters)) {
+		if id, _ = wire.ParseBudgetID(id); id != constraint.RuleId && len(constraint.EqualRuleIds) < maxEqualRuleCount {
+			constraint.EqualRuleIds = append(constraint.EqualRuleIds, id)
 		}
 	}
 	return constraint

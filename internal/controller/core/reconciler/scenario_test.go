@@ -138,7 +138,15 @@ func (s *scenario) runCommand(c command) {
 	case "edit":
 		s.putTopology()
 	case "cap":
-		s.saveCap(c)
+		s.putRule(s.parseCap(c))
+	case "preview":
+		s.printPreview(&wire.DepotPreview{PutRules: []*wire.Rule{s.parseCap(c)}})
+	case "preview-delete":
+		s.printPreview(&wire.DepotPreview{DeletedRuleIds: c.arguments})
+	case "preview-meter":
+		// The revision is that of a dry run which the meter's next reading has overtaken.
+		amps := s.parseAmps(c.arguments[0])
+		s.printPreview(&wire.DepotPreview{Reading: &wire.Reading{CircuitId: "main", Amps: []int32{amps, amps, amps}, Revision: 1}})
 	case "delete":
 		s.deleteRule(c.arguments[0])
 	case "wait":
@@ -236,7 +244,7 @@ func (s *scenario) addChargers(c command) {
 	}
 }
 
-func (s *scenario) saveCap(c command) {
+func (s *scenario) parseCap(c command) *wire.Rule {
 	rule := &wire.Rule{Id: c.arguments[0], Tier: c.arguments[1], Scope: &wire.Scope{Depot: "north"}, MaxAmps: new(s.parseAmps(c.arguments[2]))}
 	switch rule.Scope.Circuit = c.options["circuit"]; {
 	case c.options["each"] == "yes":
@@ -249,7 +257,17 @@ func (s *scenario) saveCap(c command) {
 	if delay := s.parseDuration(c.options["in"]); delay > 0 {
 		rule.StartUnixMicros = new(int64(s.readStoreClock().Add(delay)))
 	}
-	s.putRule(rule)
+	return rule
+}
+
+func (s *scenario) printPreview(change *wire.DepotPreview) {
+	changes := s.owner.Snapshot(s.now).Preview(change, nil)
+	if len(changes) == 0 {
+		s.printf("no change")
+	}
+	for _, c := range changes {
+		s.printf("%s: %d to %d A, paused first %t", c.ChargerId, c.OldTargetAmps, c.NewTargetAmps, c.IsPausedFirst)
+	}
 }
 
 // wait prints the limits in force whenever they change. Long waits take coarse steps.

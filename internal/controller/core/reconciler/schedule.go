@@ -228,7 +228,7 @@ func (r *Reconciler) getStepLimits(h *schedule.Horizon) *policy.Limits {
 	limits := r.schedule.plan.GetLimits(h, h.Policy)
 	for _, counter := range r.frozenCounters {
 		if limits.Caps[counter] == r.policy.Caps[counter] {
-			r.freezeCounter(limits, counter)
+			freezeCounter(r.layout, limits, counter, r.getKeptLimit)
 		}
 	}
 	return limits

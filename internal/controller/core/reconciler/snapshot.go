@@ -22,12 +22,13 @@ type Snapshot struct {
 	timeZone      string
 	isUnconfirmed bool
 
-	chargers    []chargerView
-	demands     []allocator.Demand
-	isFast      []bool
-	loads       []load
-	demandModel demandModel
-	budgetIDs   []string
+	chargers       []chargerView
+	demands        []allocator.Demand
+	isFast         []bool
+	loads          []load
+	demandModel    demandModel
+	budgetIDs      []string
+	frozenCounters []int32
 
 	scheduled    schedule.Rules
 	calendar     schedule.Calendar
@@ -43,6 +44,8 @@ type chargerView struct {
 	measuredAmps *int32
 	// worstCaseAmps is the target after the readings, and excessAmps the result of getExcessAmps.
 	targetAmps, worstCaseAmps, excessAmps unit.Amps
+	// keptAmps is the result of getKeptLimit.
+	keptAmps unit.Amps
 	// limitAmps and fallbackAmps are in force.
 	limitAmps, fallbackAmps unit.Amps
 	ruleVersion             unit.Revision
@@ -72,20 +75,21 @@ func (s *Snapshot) HasFailed() bool {
 func (r *Reconciler) buildSnapshot(now unit.Instant, summary *wire.DepotSummary) *Snapshot {
 	defer r.recoverFailure()
 	s := &Snapshot{
-		summary:       summary,
-		depotView:     depotView{r.layout, r.policy.Clone(), r.ledger.Clone(), r.readings.Clone(), r.outlastingLoads, r.staleRises},
-		timeZone:      r.schedule.timeZone,
-		isUnconfirmed: r.authority.IsUnconfirmed(),
-		chargers:      make([]chargerView, len(r.chargers)),
-		demands:       slices.Clone(r.demands),
-		isFast:        slices.Clone(r.isFast),
-		loads:         r.appendLoads(make([]load, 0, len(r.chargers))),
-		demandModel:   r.newDemandModel(),
-		budgetIDs:     slices.Clone(r.totals.budgetIDs),
-		scheduled:     r.schedule.rules.Clone(),
-		calendar:      r.schedule.calendar,
-		storeTime:     r.clock.GetPassedTime(),
-		isClockKnown:  r.clock.IsKnown(),
+		summary:        summary,
+		depotView:      depotView{r.layout, r.policy.Clone(), r.ledger.Clone(), r.readings.Clone(), r.outlastingLoads, r.staleRises},
+		timeZone:       r.schedule.timeZone,
+		isUnconfirmed:  r.authority.IsUnconfirmed(),
+		chargers:       make([]chargerView, len(r.chargers)),
+		demands:        slices.Clone(r.demands),
+		isFast:         slices.Clone(r.isFast),
+		loads:          r.appendLoads(make([]load, 0, len(r.chargers))),
+		demandModel:    r.newDemandModel(),
+		budgetIDs:      slices.Clone(r.totals.budgetIDs),
+		frozenCounters: slices.Clone(r.frozenCounters),
+		scheduled:      r.schedule.rules.Clone(),
+		calendar:       r.schedule.calendar,
+		storeTime:      r.clock.GetPassedTime(),
+		isClockKnown:   r.clock.IsKnown(),
 	}
 	for index := range r.chargers {
 		progress, account := r.chargers[index].progress, r.ledger.GetAccount(index)
@@ -96,6 +100,7 @@ func (r *Reconciler) buildSnapshot(now unit.Instant, summary *wire.DepotSummary)
 			targetAmps:        r.targets[index],
 			worstCaseAmps:     r.planner.getWorstCaseTargets()[index],
 			excessAmps:        r.getExcessAmps(index),
+			keptAmps:          r.getKeptLimit(index),
 			limitAmps:         r.getLimitInForce(index),
 			fallbackAmps:      r.getFallbackInForce(index),
 			ruleVersion:       progress.RuleVersion,

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/ledger"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
@@ -150,16 +151,16 @@ func (r *Reconciler) findGrantableLimits(p *planner, allowed *policy.Limits) (gr
 func (r *Reconciler) freezeCounters(limits *policy.Limits, counters []int32) *policy.Limits {
 	frozen := limits.Clone()
 	for _, counter := range slices.Compact(slices.Sorted(slices.Values(counters))) {
-		r.freezeCounter(frozen, counter)
+		freezeCounter(r.layout, frozen, counter, r.getKeptLimit)
 	}
 	return frozen
 }
 
 // freezeCounter replaces the cap on a counter with the present limits of its chargers.
-func (r *Reconciler) freezeCounter(limits *policy.Limits, counter int32) {
+func freezeCounter(depot *layout.Layout, limits *policy.Limits, counter int32, getKeptLimit func(index int) unit.Amps) {
 	limits.RemoveCap(counter)
-	for index := range r.layout.IterateChargers(counter) {
-		limits.LowerChargerCap(index, r.getKeptLimit(index))
+	for index := range depot.IterateChargers(counter) {
+		limits.LowerChargerCap(index, getKeptLimit(index))
 	}
 }
 

@@ -54,7 +54,7 @@ func (s *State) assumeDemands(totals []*total, demands []*wire.DemandPreview) {
 			if report := demandsByDepot[budget.DepotId]; report != nil {
 				s.depots[budget.DepotId].demand = report.Demand
 				budget.FixedAmps, budget.HeldAmps = report.FixedAmps, max(budget.HeldAmps, report.FixedAmps)
-				budget.ReportedVersion = s.revision
+				budget.ReportedVersion, budget.MaxBaseLoadAmps = s.revision, report.MaxBaseLoadAmps
 			}
 		}
 	}
