@@ -118,7 +118,10 @@ func fetchJSONAndHeader[T any](ctx context.Context, c *Client, r request) (*T, h
 	}
 	defer response.Body.Close()
 	result := new(T)
-	if err := c.decodeResponse(r, response.Body, result); err != nil {
+	if err = c.decodeResponse(r, response.Body, result); err == nil && response.Header.Get(OriginHeader) == "" {
+		err = checkWriteResponse(result)
+	}
+	if err != nil {
 		err = fmt.Errorf("%s %s: read the response with status %d: %w", r.method, r.path, response.StatusCode, err)
 		if r.isWrite() {
 			err = fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)

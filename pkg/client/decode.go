@@ -45,3 +45,13 @@ func (c *Client) decodeResponse(r request, body io.Reader, result any) error {
 	c.OnUnknownField(err)
 	return nil
 }
+
+// checkWriteResponse refuses the JSON of a proxy, which decodes without an error but has none of a write's fields.
+func checkWriteResponse(result any) error {
+	written, isWrite := result.(*WriteResult)
+	created, isToken := result.(*CreatedToken)
+	if isWrite && written.Version == 0 && !written.DryRun || isToken && created.Bearer == "" {
+		return errors.New("the JSON is not an api node's")
+	}
+	return nil
+}

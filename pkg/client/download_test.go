@@ -3,6 +3,7 @@ package client_test
 import (
 	"crypto/sha256"
 	"io"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -36,4 +37,14 @@ func TestPageOfAProxyIsNoSuccess(t *testing.T) {
 	assert.ErrorContains(t, c.DownloadBackup(t.Context(), io.Discard), "not an ampgrant backup")
 	assert.ErrorContains(t, c.DownloadCapHistoryCSV(t.Context(), client.HistoryFilter{Rule: "cut"}, io.Discard), "text/html")
 	assert.ErrorIs(t, c.RemoveMember(t.Context(), "store-1"), client.ErrOutcomeUnknown)
+}
+
+func TestJSONOfAProxyIsNoSavedWrite(t *testing.T) {
+	c := newTestClient(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, `{"status": "maintenance"}`) }))
+	_, err := c.DeleteRule(t.Context(), "cut", client.WriteOptions{})
+	assert.ErrorIs(t, err, client.ErrOutcomeUnknown)
+	_, err = c.DeleteRule(t.Context(), "cut", client.WriteOptions{DryRun: true})
+	assert.ErrorContains(t, err, "not an api node's")
+	_, err = c.CreateToken(t.Context(), client.TokenSpec{})
+	assert.ErrorIs(t, err, client.ErrOutcomeUnknown)
 }

@@ -127,7 +127,7 @@ func TestWriteGetsPastAFrozenNodeWithTheSameKey(t *testing.T) {
 
 func TestUnrepeatableWriteGoesToOneNodeThatAnswers(t *testing.T) {
 	frozenKeys := make(chan string, 1)
-	_, err := newFailoverClient(t, newFrozenHandler(frozenKeys), respond(200, "{}")).CreateToken(t.Context(), client.TokenSpec{ID: "kiosk"})
+	_, err := newFailoverClient(t, newFrozenHandler(frozenKeys), respond(200, `{"token": "kiosk.secret"}`)).CreateToken(t.Context(), client.TokenSpec{ID: "kiosk"})
 	require.NoError(t, err)
 	assert.Empty(t, frozenKeys)
 }
@@ -192,11 +192,11 @@ func TestWaitOutlastsANodeThatStops(t *testing.T) {
 	t.Parallel()
 	stopping := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set(client.DegradedHeader, "true")
-		respond(202, `{"status": "blocked"}`)(w, r)
+		respond(202, `{"version": 7, "status": "blocked"}`)(w, r)
 	})
 	waiting := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		time.Sleep(2 * time.Second)
-		fmt.Fprint(w, `{"status": "enforced"}`)
+		fmt.Fprint(w, `{"version": 7, "status": "enforced"}`)
 	})
 	result, err := newFailoverClient(t, stopping, waiting).PutRule(t.Context(), "cut", client.Rule{}, client.WriteOptions{WaitTimeout: time.Minute})
 	require.NoError(t, err)
@@ -213,7 +213,7 @@ func newFailingHandler(status int) http.Handler {
 
 func TestUnrepeatableWriteMovesOnOnlyIfNothingWasSaved(t *testing.T) {
 	for status, isRepeated := range map[int]bool{429: true, 503: true, 504: false, 409: false} {
-		c := newFailoverClient(t, newFailingHandler(status), respond(200, "{}"))
+		c := newFailoverClient(t, newFailingHandler(status), respond(200, `{"token": "kiosk.secret"}`))
 		c.HedgeDelay = time.Hour
 		_, err := c.CreateToken(t.Context(), client.TokenSpec{ID: "kiosk"})
 		assert.Equal(t, isRepeated, err == nil, "status %d: %v", status, err)

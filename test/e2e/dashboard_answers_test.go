@@ -44,6 +44,27 @@ func TestDashboardSaysThatARepeatedStopWasRefused(t *testing.T) {
 	assert.Regexp(t, `^\d{16}$`, firstHeader.Load().Get("Ampgrant-Call-Time"))
 }
 
+func TestDashboardTakesAProxysJSONForNoSavedRule(t *testing.T) {
+	t.Parallel()
+	c := startUnverifiedCluster(t, newDepot("north", 40, "a"))
+	proxy := startProxy(t, c.APIURL)
+	b := startBrowser(t)
+	b.openDashboard(c, proxy.URL+"/#/depots/north")
+	b.click(getButtonSelector("Stop a"))
+	b.click("#review-rule")
+	b.waitForText("#review", "charger a")
+	proxy.setFault(func(w http.ResponseWriter, r *http.Request, api http.Handler) {
+		if r.Method == http.MethodPut {
+			fmt.Fprint(w, `{"status": "maintenance"}`)
+			return
+		}
+		api.ServeHTTP(w, r)
+	})
+	b.click("#confirm")
+	b.waitForText("#notices", "stop-a")
+	assert.Contains(t, b.getText("#notices"), "It is not known whether rule stop-a was saved.")
+}
+
 func TestDashboardKeepsAReasonThatWasNotEdited(t *testing.T) {
 	t.Parallel()
 	b := startBrowser(t)

@@ -153,6 +153,7 @@ interface TargetChanges {
 
 /** The changes of a dry run are those with the rule active. */
 interface WriteResult extends TargetChanges {
+  dry_run?: boolean;
   version?: number;
   /** What saving does now, if the rule starts later in any depot. */
   immediate?: TargetChanges;

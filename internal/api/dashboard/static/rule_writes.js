@@ -1,6 +1,6 @@
 // Sends rule writes, repeats those whose outcome is unknown, and reports each in a notice.
 
-import { callAPI, describeError, hasStatus, Problem } from "./api.js";
+import { callAPI, describeError, hasStatus, NoAnswer, Problem } from "./api.js";
 import { createBadge, createButton, createElement, createNote, renderContent } from "./dom.js";
 import { refreshAll, sleep, startPolling } from "./polling.js";
 import { createRuleStatus, fetchRuleStatuses } from "./rule_status.js";
@@ -34,15 +34,18 @@ export function createWrite(rule, method) {
 }
 
 /** @param {Write} write @param {RequestOptions} options @returns {Promise<WriteResult>} */
-function sendWrite({ rule: { id, version, ...body }, method, idempotencyKey }, options) {
+async function sendWrite({ rule: { id, version, ...body }, method, idempotencyKey }, options) {
   /** A write never replaces a rule that the user has not seen. @type {Record<string, string>} */
   const precondition = version === undefined ? { "If-None-Match": "*" } : { "If-Match": `"${version}"` };
-  return callAPI(`rules/${encodeURIComponent(id)}`, {
+  /** @type {WriteResult} */
+  const result = await callAPI(`rules/${encodeURIComponent(id)}`, {
     ...options,
     method,
     body: method === "PUT" ? body : undefined,
     headers: { ...options.headers, ...precondition, "Idempotency-Key": idempotencyKey },
   });
+  if (!result.version && !result.dry_run) throw new NoAnswer("The server does not answer; a proxy in front of it sent something else.");
+  return result;
 }
 
 /** @param {Write} write @returns {Promise<WriteResult>} */
