@@ -5,5 +5,4 @@
 - **Cause:** The experiments used only 16 A and 6 A.
 - **Fix:** Any trust now needs a stop at 0 A, a stop under the guard alone, and a restart after each.
 - **Tests:** `TestQualifyGivesTheTrustThatAChargerEarns`.
-- **Attempts and what remains:** Nothing tests A1 or a `TxProfile`.
 - **Cost:** Two more experiments.

@@ -32,7 +32,7 @@ func newChargerCommand() *cobra.Command {
 		Long: `Act as the server of one OCPP charger, test it, and print the settings for its model.
 
 Point the charger at wss://ADDRESS/CHARGER, reboot it, and charge one vehicle. The experiments
-take about ten minutes. They replace its maximum profiles, and ask you for one power cut.
+take about 15 minutes. They replace its maximum profiles, and ask you for one power cut.
 
 No cluster counts this current, so use a circuit that carries the charger's hardware maximum.`,
 		Example: "  ampgrant charger qualify bus-1 --listen :7443 --credentials gateway-1/credentials --ocpp-passwords ocpp-passwords",

@@ -83,5 +83,6 @@ func TestQualifyRunsExperimentsOnAConnectedCharger(t *testing.T) {
 	}
 	healthy, rejecting := qualify(ocppcharger.NoFault), qualify(ocppcharger.RejectsProfiles)
 	rejecting.waitForOutput(`(?s)FAILED  accepts a lease and the guard.*trust: uncontrolled\n  firmware_version: "7.1"`)
-	healthy.waitForOutput(`passed  accepts a lease and the guard\npassed  follows a cut\npassed  keeps the limit under a higher default profile\nNow switch`)
+	healthy.waitForOutput(`passed  accepts a lease and the guard\npassed  follows a cut\npassed  keeps the limit under a higher default profile\n`)
+	healthy.waitForOutput(`higher default profile\npassed  keeps the limit under a higher transaction profile\nNow switch`)
 }

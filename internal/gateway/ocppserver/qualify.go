@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
@@ -35,6 +36,8 @@ type Link struct {
 	events chan socketEvent
 	// socket is the newest connection that Receive has reported.
 	socket *websocket.Conn
+	// isOffline is set while connections are refused.
+	isOffline atomic.Bool
 }
 
 type socketEvent struct {
@@ -65,6 +68,10 @@ func (l *Link) upgrade(writer http.ResponseWriter, request *http.Request) {
 		l.config.Logger.Warn("connection refused", "error", err)
 		writer.Header().Set("WWW-Authenticate", `Basic realm="ocpp"`)
 		http.Error(writer, err.Error(), http.StatusUnauthorized)
+		return
+	}
+	if l.isOffline.Load() {
+		http.Error(writer, "the qualification keeps the charger offline", http.StatusServiceUnavailable)
 		return
 	}
 	socket, err := websocket.Accept(writer, request, &websocket.AcceptOptions{Subprotocols: subprotocols, InsecureSkipVerify: true})
@@ -109,7 +116,12 @@ func (l *Link) RequestPowerCycle() {
 }
 
 // Disconnect implements ocpp.Link.
-func (l *Link) Disconnect() {
+func (l *Link) Disconnect(offlineDuration time.Duration) {
+	if offlineDuration > 0 {
+		fmt.Fprintf(l.config.Prompts, "The charger is now kept offline for %v.\n", offlineDuration.Round(time.Second))
+		l.isOffline.Store(true)
+		time.AfterFunc(offlineDuration, func() { l.isOffline.Store(false) })
+	}
 	_ = l.socket.CloseNow() // It may be closed already.
 }
 

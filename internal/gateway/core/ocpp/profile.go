@@ -154,17 +154,31 @@ func appendLower(periods []Period, period Period) []Period {
 // Encode returns the payload of SetChargingProfile. It has no duration, validFrom or
 // validTo, because a profile that has ended limits nothing.
 func (p Profile) Encode(version Version, encoding *chargerpb.OcppEncoding) jsontext.Value {
+	return p.encodeFor(version, encoding, profileTarget{purpose: getPurpose(version, encoding.UsesTransactionDefault)})
+}
+
+// profileTarget is what a profile limits. transactionID is JSON, or empty.
+type profileTarget struct {
+	purpose       string
+	outletID      int
+	transactionID string
+}
+
+func (p Profile) encodeFor(version Version, encoding *chargerpb.OcppEncoding, target profileTarget) jsontext.Value {
 	periods := make([]string, len(p.Periods))
 	for index, period := range p.Periods {
 		periods[index] = fmt.Sprintf(`{"startPeriod":%d,"limit":%d}`, period.StartSeconds, convertLimit(period.Amps, encoding))
 	}
 	schedule := fmt.Sprintf(`"startSchedule":%q,"chargingRateUnit":%q,"chargingSchedulePeriod":[%s]`,
 		p.Start.UTC().Format(time.RFC3339), getRateUnit(encoding), strings.Join(periods, ","))
-	settings := fmt.Sprintf(`"stackLevel":%d,"chargingProfilePurpose":%q,"chargingProfileKind":"Absolute"`, p.Level, getPurpose(version, encoding.UsesTransactionDefault))
-	if version == Version16 {
-		return formatPayload(`{"connectorId":0,"csChargingProfiles":{"chargingProfileId":%d,%s,"chargingSchedule":{%s}}}`, p.ID, settings, schedule)
+	settings := fmt.Sprintf(`"stackLevel":%d,"chargingProfilePurpose":%q,"chargingProfileKind":"Absolute"`, p.Level, target.purpose)
+	if target.transactionID != "" {
+		settings += `,"transactionId":` + target.transactionID
 	}
-	return formatPayload(`{"evseId":0,"chargingProfile":{"id":%d,%s,"chargingSchedule":[{"id":%[1]d,%[3]s}]}}`, p.ID, settings, schedule)
+	if version == Version16 {
+		return formatPayload(`{"connectorId":%d,"csChargingProfiles":{"chargingProfileId":%d,%s,"chargingSchedule":{%s}}}`, target.outletID, p.ID, settings, schedule)
+	}
+	return formatPayload(`{"evseId":%d,"chargingProfile":{"id":%d,%s,"chargingSchedule":[{"id":%[2]d,%[4]s}]}}`, target.outletID, p.ID, settings, schedule)
 }
 
 func getRateUnit(encoding *chargerpb.OcppEncoding) string {

@@ -59,11 +59,15 @@ func Qualify(link Link, model topology.OCPPModel, milliwattsPerAmp int64, report
 	}{
 		{"accepts a lease and the guard", q.testSetup, ""},
 		{"follows a cut", q.testCut, ""},
-		{"keeps the limit under a higher default profile", q.testForeignProfile, ""},
+		{"keeps the limit under a higher default profile", q.testDefaultProfile, ""},
+		{"keeps the limit under a higher transaction profile", q.testTransactionProfile, ""},
 		{"keeps the limit through a power cut", q.testReboot, ""},
+		{"keeps the limit while it is offline", q.testOffline, ""},
 		{"stops at a limit of 0 A", q.testZeroLimit, ""},
-		{"stops under the guard alone", q.testGuard, topology.TrustAcknowledged},
-		{"falls back when the lease ends", q.testExpiry, ""},
+		{"stops under the guard alone", q.testGuard, ""},
+		// A secured cap relies on a profile's later periods at both levels of trust.
+		{"falls back when the lease ends", q.testExpiry, topology.TrustAcknowledged},
+		{"shows its clock", q.testClock, ""},
 		{"ignores the time in a late Heartbeat reply", q.testLateReply, topology.TrustLeased},
 	}
 	for _, experiment := range experiments {
@@ -92,7 +96,7 @@ func (q *qualifier) getSettle() time.Duration {
 }
 
 func (q *qualifier) testSetup() error {
-	if err := q.waitForBoot(); err != nil {
+	if err := q.waitForReading(rebootTimeout, true); err != nil {
 		return err
 	}
 	q.model.FirmwareVersion = q.session.boot.firmwareVersion
@@ -160,21 +164,36 @@ func (q *qualifier) checkLowDraw(start time.Time) error {
 	return nil
 }
 
-func (q *qualifier) testForeignProfile() error {
+func (q *qualifier) testDefaultProfile() error {
+	return q.checkForeignProfile(profileTarget{purpose: purposeTransactionDefault})
+}
+
+func (q *qualifier) testTransactionProfile() error {
+	for id, o := range q.session.station.outlets {
+		if id > 0 && o.transaction.state == transactionRunning {
+			return q.checkForeignProfile(profileTarget{purposeTransaction, id, o.transaction.id})
+		}
+	}
+	return errors.New("the charger has reported no running transaction")
+}
+
+// checkForeignProfile writes a higher limit as a CSMS might, at the highest stack level that the charger accepts.
+func (q *qualifier) checkForeignProfile(target profileTarget) error {
 	if q.encoding.UsesTransactionDefault {
 		return nil // The proxy relays no profile to such a charger (O8).
 	}
 	version := q.session.config.Version
-	encoding := &chargerpb.OcppEncoding{MilliwattsPerAmp: q.encoding.MilliwattsPerAmp, UsesTransactionDefault: true}
-	profile := Profile{ID: foreignProfileID, Level: leaseLevel + 1, Start: guardStart, Periods: []Period{{0, highAmps}}}
-	if err := q.callCharger(setProfileAction, profile.Encode(version, encoding)); err != nil {
-		return err
+	for level := leaseLevel + 1; level >= 0; level-- {
+		profile := Profile{ID: foreignProfileID, Level: level, Start: guardStart, Periods: []Period{{0, highAmps}}}
+		if isAccepted, err := q.callCharger(setProfileAction, profile.encodeFor(version, q.encoding, target)); err != nil {
+			return err
+		} else if isAccepted {
+			failure := q.checkLowDraw(q.link.Now())
+			_, err := q.callCharger(clearProfileAction, clearCriteria{id: foreignProfileID, purpose: target.purpose}.encode(version))
+			return cmp.Or(err, failure)
+		}
 	}
-	failure := q.checkLowDraw(q.link.Now())
-	if err := q.callCharger(clearProfileAction, clearCriteria{id: foreignProfileID}.encode(version)); err != nil {
-		return err
-	}
-	return failure
+	return nil
 }
 
 // testReboot leaves the charger without a reply after its boot. The energy register shows
@@ -198,18 +217,34 @@ func (q *qualifier) testReboot() error {
 	if err := q.withholdReplies(computeSilence(q.link.Now().Sub(sampledAt) + q.getSettle())); err != nil {
 		return err
 	}
-	if err := q.waitForBoot(); err != nil {
+	if err := q.waitForReading(rebootTimeout, true); err != nil {
 		return err
 	}
+	return q.checkEnergy(sampledAt, startWh, maxWatts, "while its clock is unset")
+}
+
+// testOffline finds a model that ignores its profiles without a connection, as libocpp can be configured to.
+func (q *qualifier) testOffline() error {
+	sampledAt, startWh, maxWatts := time.UnixMicro(q.status.Ocpp.MeasuredAt), q.readRegisters(), q.getLowWatts()
+	duration := computeSilence(q.link.Now().Sub(sampledAt) + q.getSettle())
+	q.disconnect(duration)
+	if err := q.waitForReading(duration+rebootTimeout, false); err != nil {
+		return err
+	}
+	return q.checkEnergy(sampledAt, startWh, maxWatts, "while it is offline")
+}
+
+// checkEnergy compares the energy since the register read startWh with maxWatts. condition names the time without samples.
+func (q *qualifier) checkEnergy(sampledAt time.Time, startWh, maxWatts float64, condition string) error {
 	if err := q.checkLowDraw(q.link.Now()); err != nil {
 		return err
 	}
 	drawnWh, maxWh := q.readRegisters()-startWh, maxWatts*q.link.Now().Sub(sampledAt).Hours()+1
 	switch {
 	case drawnWh <= 0:
-		return newFailure("its Energy.Active.Import.Register has not risen, so its draw during the reboot is unknown")
+		return newFailure("its Energy.Active.Import.Register has not risen, so its draw is unknown %s", condition)
 	case drawnWh > maxWh:
-		return newFailure("it drew %.0f Wh where %d A allow %.0f Wh, so it has no limit while its clock is unset", drawnWh, lowAmps, maxWh)
+		return newFailure("it drew %.0f Wh where %d A allow %.0f Wh, so it has no limit %s", drawnWh, lowAmps, maxWh, condition)
 	}
 	return nil
 }
@@ -258,7 +293,7 @@ func (q *qualifier) testGuard() error {
 		return err
 	}
 	q.session.grants.recordPause(q.link.Now(), q.link.Now())
-	if err := q.callCharger(clearProfileAction, q.session.selectLevel(leaseLevel).encode(q.session.config.Version)); err != nil {
+	if _, err := q.callCharger(clearProfileAction, q.session.selectLevel(leaseLevel).encode(q.session.config.Version)); err != nil {
 		return err
 	}
 	if err := q.checkNoDraw(); err != nil {
@@ -283,10 +318,14 @@ func (q *qualifier) checkNoDraw() error {
 	return newFailure("it still draws %d A after %v at a limit of 0 A", q.status.Ocpp.GetMeasuredAmps(), stepTimeout)
 }
 
-func (q *qualifier) testExpiry() error {
+func (q *qualifier) testClock() error {
 	if q.status.Ocpp.LacksClock {
 		return newFailure("its reply to %s has no scheduleStart", readingAction)
 	}
+	return nil
+}
+
+func (q *qualifier) testExpiry() error {
 	lease := 2 * q.getSettle()
 	expiresAt := q.link.Now().Add(lease)
 	if err := q.raiseLimit(lease); err != nil {

@@ -23,8 +23,8 @@ type Link interface {
 	Send(message []byte)
 	// RequestPowerCycle asks the user to switch the charger off and on. It does not wait.
 	RequestPowerCycle()
-	// Disconnect closes the newest connection.
-	Disconnect()
+	// Disconnect closes the newest connection, and refuses others for offlineDuration. It does not wait.
+	Disconnect(offlineDuration time.Duration)
 	// Receive returns the next event, or the zero value at deadline.
 	Receive(deadline time.Time) (LinkEvent, error)
 }
@@ -111,23 +111,29 @@ func (q *qualifier) withholdReplies(duration time.Duration) error {
 			return err
 		}
 	}
-	q.link.Disconnect()
-	q.session, q.status = nil, nil
+	q.disconnect(0)
 	return nil
 }
 
-// waitForBoot returns after a clock reading on a connection with a BootNotification.
-func (q *qualifier) waitForBoot() error {
-	for end := q.link.Now().Add(rebootTimeout); ; {
-		isMet, err := q.waitUntil(end.Sub(q.link.Now()), func() bool { return q.status != nil && q.session.boot.firmwareVersion != "" })
+func (q *qualifier) disconnect(offlineDuration time.Duration) {
+	q.link.Disconnect(offlineDuration)
+	q.session, q.status = nil, nil
+}
+
+// waitForReading returns after a clock reading. With needsBoot, its connection must have had a BootNotification.
+func (q *qualifier) waitForReading(timeout time.Duration, needsBoot bool) error {
+	for end := q.link.Now().Add(timeout); ; {
+		isMet, err := q.waitUntil(end.Sub(q.link.Now()), func() bool { return q.status != nil && (!needsBoot || q.session.boot.firmwareVersion != "") })
 		switch {
 		case errors.Is(err, errReconnected):
 		case errors.Is(err, ErrReplyTimeout):
 			q.session, q.status = nil, nil // The charger is rebooting.
 		case err != nil:
 			return err
+		case !isMet && needsBoot:
+			return fmt.Errorf("the charger has sent no BootNotification within %v", timeout)
 		case !isMet:
-			return fmt.Errorf("the charger has sent no BootNotification within %v", rebootTimeout)
+			return fmt.Errorf("the charger has not reconnected within %v", timeout.Round(time.Second))
 		default:
 			// A new session reports the meter only once it knows the encoding.
 			q.session.grants.encoding = q.encoding
@@ -167,12 +173,12 @@ func (q *qualifier) sendGrant(limitAmps int32, lease time.Duration, isSetup bool
 }
 
 // callCharger returns after any reply.
-func (q *qualifier) callCharger(action string, payload jsontext.Value) error {
+func (q *qualifier) callCharger(action string, payload jsontext.Value) (isAccepted bool, err error) {
 	isAnswered := false
 	q.session.calls.background = append(q.session.calls.background,
-		&call{action: action, payload: payload, handleReply: func(time.Time, Frame) { isAnswered = true }})
-	_, err := q.waitUntil(stepTimeout, func() bool { return isAnswered })
-	return err
+		&call{action: action, payload: payload, handleReply: func(_ time.Time, reply Frame) { isAnswered, isAccepted = true, reply.IsAccepted() }})
+	_, err = q.waitUntil(stepTimeout, func() bool { return isAnswered })
+	return isAccepted, err
 }
 
 // waitForSample passes isDone each measurement that was taken after start.

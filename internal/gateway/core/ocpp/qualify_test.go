@@ -1,7 +1,9 @@
 package ocpp_test
 
 import (
-	"bytes"
+	"fmt"
+	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -22,14 +24,17 @@ type simulatedLink struct {
 	forgetsProfiles bool
 	// unsetClockAmps is drawn from a reboot until the next reply.
 	unsetClockAmps int32
+	// offlineAmps, unless it is 0, is drawn until reconnectAt.
+	offlineAmps int32
+	reconnectAt time.Time
 	// restartDelay is the part of that time that has yet to pass before the vehicle resumes.
 	restartDelay time.Duration
-	// misreadText in a message becomes unlimitedText.
-	misreadText, unlimitedText string
-	hasPowerCut                bool
-	isClockUnset               bool
-	energyWh                   float64
-	vehicle                    ocppcharger.Vehicle
+	// misreadMessage, if not nil, returns what the charger understands.
+	misreadMessage func(message string) string
+	hasPowerCut    bool
+	isClockUnset   bool
+	energyWh       float64
+	vehicle        ocppcharger.Vehicle
 }
 
 func (l *simulatedLink) Now() time.Time {
@@ -42,14 +47,17 @@ func (l *simulatedLink) connect() {
 	l.events = append(l.events, ocpp.LinkEvent{Version: l.charger.Config.Version})
 }
 
-func (l *simulatedLink) Disconnect() {
+func (l *simulatedLink) Disconnect(offlineDuration time.Duration) {
 	l.charger.Disconnect()
-	l.connect()
+	l.events, l.reconnectAt = nil, l.now.Add(offlineDuration)
 }
 
 func (l *simulatedLink) Send(message []byte) {
 	l.isClockUnset = false
-	message = bytes.ReplaceAll(message, []byte(l.misreadText), []byte(l.unlimitedText))
+	require.NotContains(l.t, string(message), `"chargingProfilePurpose":""`)
+	if l.misreadMessage != nil {
+		message = []byte(l.misreadMessage(string(message)))
+	}
 	require.NoError(l.t, l.charger.HandleMessage(l.now, message))
 }
 
@@ -70,6 +78,10 @@ func (l *simulatedLink) Receive(deadline time.Time) (event ocpp.LinkEvent, err e
 		l.reboot()
 	}
 	for ; ; l.advance(50 * time.Millisecond) {
+		if !l.reconnectAt.IsZero() && !l.now.Before(l.reconnectAt) {
+			l.reconnectAt = time.Time{}
+			l.connect()
+		}
 		messages, _ := l.charger.Step(l.now)
 		for _, message := range messages {
 			l.events = append(l.events, ocpp.LinkEvent{Message: message})
@@ -91,9 +103,35 @@ func (l *simulatedLink) advance(duration time.Duration) {
 			amps = l.unsetClockAmps
 		}
 	}
+	if l.offlineAmps != 0 && !l.reconnectAt.IsZero() {
+		amps = l.offlineAmps
+	}
 	l.now, l.energyWh = l.now.Add(duration), l.energyWh+float64(amps*topology.DefaultVoltage)*duration.Hours()
 	l.vehicle.SessionEnergyWh = int64(l.energyWh)
 	l.charger.SetVehicle(0, l.vehicle)
+}
+
+func misreadPattern(pattern, replacement string) func(*simulatedLink) {
+	compiled := regexp.MustCompile(pattern)
+	return func(l *simulatedLink) {
+		l.misreadMessage = func(message string) string { return compiled.ReplaceAllString(message, replacement) }
+	}
+}
+
+// overrideMaximum makes a profile of purpose override the lease at acceptedLevel. At other levels it is rejected.
+func overrideMaximum(purpose string, acceptedLevel int) func(*simulatedLink) {
+	return func(l *simulatedLink) {
+		override := strings.NewReplacer(fmt.Sprintf(`"stackLevel":%d`, acceptedLevel), `"stackLevel":3`, purpose, getMaximumPurpose(l.charger.Config.Version))
+		l.misreadMessage = func(message string) string {
+			switch {
+			case !strings.Contains(message, "SetChargingProfile") || !strings.Contains(message, purpose):
+				return message
+			case strings.Contains(message, fmt.Sprintf(`"stackLevel":%d`, acceptedLevel)):
+				return override.Replace(message)
+			}
+			return strings.Replace(message, `"chargingRateUnit":"A"`, `"chargingRateUnit":"W"`, 1)
+		}
+	}
 }
 
 func TestQualifyGivesTheTrustThatAChargerEarns(t *testing.T) {
@@ -110,8 +148,13 @@ func TestQualifyGivesTheTrustThatAChargerEarns(t *testing.T) {
 		{"volatile profiles", func(l *simulatedLink) { l.forgetsProfiles = true }, topology.TrustUncontrolled, "draws 32 A", 15},
 		{"no limit without a clock", func(l *simulatedLink) { l.unsetClockAmps = 16 }, topology.TrustUncontrolled, "clock is unset", 15},
 		{"late restart without a clock", func(l *simulatedLink) { l.unsetClockAmps, l.restartDelay = 14, 85*time.Second }, topology.TrustUncontrolled, "clock is unset", 15},
-		{"0 A is no limit", func(l *simulatedLink) { l.misreadText, l.unlimitedText = `"limit":0`, `"limit":32` }, topology.TrustUncontrolled, "32 A after 2m0s at a limit of 0 A", 15},
-		{"ignores the guard", func(l *simulatedLink) { l.misreadText, l.unlimitedText = "2020-01-01", "2099-01-01" }, topology.TrustUncontrolled, "at a limit of 0 A", 15},
+		{"0 A is no limit", misreadPattern(`"limit":0`, `"limit":32`), topology.TrustUncontrolled, "32 A after 2m0s at a limit of 0 A", 15},
+		{"ignores the guard", misreadPattern("2020-01-01", "2099-01-01"), topology.TrustUncontrolled, "at a limit of 0 A", 15},
+		{"no limit while offline", func(l *simulatedLink) { l.offlineAmps = 14 }, topology.TrustUncontrolled, "no limit while it is offline", 15},
+		{"ignores later periods", misreadPattern(`,{"startPeriod":\d+,"limit":\d+}`, ""), topology.TrustUncontrolled, "draws 16 A", 15},
+		{"transaction profile overrides", overrideMaximum("TxProfile", 2), topology.TrustUncontrolled, "draws 16 A", 15},
+		{"default profile of level 1 overrides", overrideMaximum("TxDefaultProfile", 1), topology.TrustUncontrolled, "draws 16 A", 15},
+		{"hides its clock", func(l *simulatedLink) { l.charger.Quirks = []ocppcharger.Quirk{ocppcharger.ShortScheduleError} }, topology.TrustAcknowledged, "no scheduleStart", 15},
 		{"ends at 0 A", func(l *simulatedLink) { l.charger.Quirks = []ocppcharger.Quirk{ocppcharger.EndsAtZero} }, topology.TrustLeased, "", 15},
 		{"ignores profiles", func(l *simulatedLink) { l.charger.Fault = ocppcharger.IgnoresProfiles }, topology.TrustUncontrolled, "still draws", 120},
 		{"no smart charging", func(l *simulatedLink) { l.charger.Fault = ocppcharger.LacksSmartCharging }, topology.TrustUncontrolled, "NotSupported", 15},
