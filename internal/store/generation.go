@@ -30,6 +30,17 @@ func (s *server) checkGeneration(reporter pki.Peer, reported *wire.Generation) {
 	}
 }
 
+// checkAbandonment stops the leader of an unused recovery for good if the earlier cluster has gone on, so that
+// no later outage of that cluster lets it take over. A follower may not have applied the first use yet.
+func (s *server) checkAbandonment(reporter pki.Peer, abandonedClusterID string) {
+	if abandonedClusterID == "" || reporter.Role == pki.RoleGateway || abandonedClusterID != s.replica.GetStatus().ClusterID {
+		return
+	}
+	if term, _ := s.machine.getTerm(); term != nil && readState(s.machine, (*state.State).IsUnusedRecovery) {
+		s.replica.MarkSuperseded(reporter.Name + " has seen the earlier cluster lead before this restore or override was used")
+	}
+}
+
 // submitLostEpochs proposes what a controller knew before a restore. A reported depot may return to the state.
 func (s *session) submitLostEpochs(reports []*wire.LostEpoch) error {
 	if len(reports) == 0 {

@@ -26,14 +26,14 @@ func TestMemberOfAReplacedClusterStopsAndKeepsItsData(t *testing.T) {
 	c.stopAllMembers()
 	plan, err := store.PlanOverride([]string{survivor.dataDirectory})
 	require.NoError(t, err)
-	recovery, err := plan.Execute(plan.DefaultMembers)
+	_, err = plan.Execute(plan.DefaultMembers)
 	require.NoError(t, err)
 	c.startMember(survivor)
 	c.findLeader()
 	c.startMember(old)
-	c.waitUntil(func() bool { return c.api.GetClusterView().ReachableMemberCount == 2 }, "an unconfirmed recovery supersedes nothing")
+	c.waitUntil(func() bool { return c.api.GetClusterView().ReachableMemberCount == 2 }, "an unused recovery supersedes nothing")
 	old.stop()
-	c.saveWrite(&wire.Write{TokenId: "recovery-" + strings.ToLower(recovery.ClusterID[:8]), Change: &wire.Write_ConfirmRecovery{ConfirmRecovery: true}})
+	c.saveWrite(newCreateWrite("derating", "safety"))
 
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
@@ -43,6 +43,23 @@ func TestMemberOfAReplacedClusterStopsAndKeepsItsData(t *testing.T) {
 	plan, err = store.PlanOverride([]string{old.dataDirectory, c.members["store-3"].dataDirectory})
 	require.NoError(t, err)
 	assert.False(t, plan.IsComplete)
+}
+
+func TestUnusedRecoveryStopsBesideTheLiveCluster(t *testing.T) {
+	c := newCluster(t, 3)
+	c.findLeader()
+	abandoned := c.members["store-1"]
+	abandoned.stop()
+	plan, err := store.PlanOverride([]string{abandoned.dataDirectory})
+	require.NoError(t, err)
+	_, err = plan.Execute(plan.DefaultMembers)
+	require.NoError(t, err)
+	version := c.saveWrite(newCreateWrite("derating", "safety"))
+
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	require.ErrorIs(t, store.Run(ctx, c.configureMember(abandoned)), replica.ErrSuperseded)
+	assert.Equal(t, map[string]uint64{"derating": version}, c.readVersions())
 }
 
 func TestSessionFromALaterRevisionIsRefused(t *testing.T) {

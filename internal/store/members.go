@@ -67,8 +67,8 @@ func (s *server) buildMemberStatus(term *leaderTerm, role pki.Role) *wire.Member
 			memberStatus.UnconfirmedGenerationRevision = s.machine.state.GetUnconfirmedGenerationRevision()
 		}
 		// An abandoned restore must not displace the cluster that went on instead.
-		if s.machine.state.IsUnconfirmed() {
-			memberStatus.Generation = nil
+		if s.machine.state.IsUnusedRecovery() {
+			memberStatus.Generation, memberStatus.UnusedGeneration = nil, generation
 		}
 		s.machine.mutex.RUnlock()
 	}

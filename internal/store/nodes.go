@@ -32,6 +32,7 @@ func (s *server) ReportNode(stream rpc.Store_ReportNodeServer) error {
 			return err
 		}
 		s.checkGeneration(peer, report.Generation)
+		s.checkAbandonment(peer, report.AbandonedClusterId)
 		s.submitLostRevocations(peer, report.LostRevocations)
 		s.presence.recordReport(presence, report, time.Now())
 	}

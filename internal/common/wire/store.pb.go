@@ -2507,8 +2507,10 @@ type Recovery struct {
 	UnreportedDepotIds []string `protobuf:"bytes,7,rep,name=unreported_depot_ids,json=unreportedDepotIds,proto3" json:"unreported_depot_ids,omitempty"`
 	// The recovered tokens that a node has reported as revoked.
 	RevokedTokenIds []string `protobuf:"bytes,8,rep,name=revoked_token_ids,json=revokedTokenIds,proto3" json:"revoked_token_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A client's write or a controller's command has been applied. Since version 4.
+	IsUsed        bool `protobuf:"varint,20,opt,name=is_used,json=isUsed,proto3" json:"is_used,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Recovery) Reset() {
@@ -2595,6 +2597,13 @@ func (x *Recovery) GetRevokedTokenIds() []string {
 		return x.RevokedTokenIds
 	}
 	return nil
+}
+
+func (x *Recovery) GetIsUsed() bool {
+	if x != nil {
+		return x.IsUsed
+	}
+	return false
 }
 
 // Revocations lists the credentials that were revoked at a revision.
@@ -2889,7 +2898,7 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x06labels\x18\x04 \x03(\v2(.ampgrant.wire.v1.DepotEntry.LabelsEntryR\x06labels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf0\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x89\x03\n" +
 	"\bRecovery\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12&\n" +
 	"\x0flater_token_ids\x18\x02 \x03(\tR\rlaterTokenIds\x12-\n" +
@@ -2898,7 +2907,8 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x13generation_revision\x18\x05 \x01(\x04R\x12generationRevision\x12/\n" +
 	"\x13revocation_revision\x18\x06 \x01(\x04R\x12revocationRevision\x120\n" +
 	"\x14unreported_depot_ids\x18\a \x03(\tR\x12unreportedDepotIds\x12*\n" +
-	"\x11revoked_token_ids\x18\b \x03(\tR\x0frevokedTokenIds\"q\n" +
+	"\x11revoked_token_ids\x18\b \x03(\tR\x0frevokedTokenIds\x12\x17\n" +
+	"\ais_used\x18\x14 \x01(\bR\x06isUsed\"q\n" +
 	"\vRevocations\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x17\n" +
 	"\akey_ids\x18\x02 \x03(\fR\x06keyIds\x12-\n" +

@@ -80,8 +80,10 @@ type MemberStatus struct {
 	RevokedTokenFingerprints []uint64 `protobuf:"fixed64,71,rep,packed,name=revoked_token_fingerprints,json=revokedTokenFingerprints,proto3" json:"revoked_token_fingerprints,omitempty"`
 	// As in a SessionUpdate.
 	UnconfirmedGenerationRevision uint64 `protobuf:"varint,72,opt,name=unconfirmed_generation_revision,json=unconfirmedGenerationRevision,proto3" json:"unconfirmed_generation_revision,omitempty"`
-	unknownFields                 protoimpl.UnknownFields
-	sizeCache                     protoimpl.SizeCache
+	// Replaces generation while the cluster's recovery is unused; see Recovery.is_used.
+	UnusedGeneration *Generation `protobuf:"bytes,9,opt,name=unused_generation,json=unusedGeneration,proto3" json:"unused_generation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *MemberStatus) Reset() {
@@ -191,6 +193,13 @@ func (x *MemberStatus) GetUnconfirmedGenerationRevision() uint64 {
 	return 0
 }
 
+func (x *MemberStatus) GetUnusedGeneration() *Generation {
+	if x != nil {
+		return x.UnusedGeneration
+	}
+	return nil
+}
+
 // Generation orders the clusters that init, restores and overrides create. Each starts
 // above every revision of the earlier ones.
 type Generation struct {
@@ -260,8 +269,10 @@ type NodeReport struct {
 	Generation *Generation `protobuf:"bytes,21,opt,name=generation,proto3" json:"generation,omitempty"`
 	// Sent to the leader of an unconfirmed restore: the last that the node saw before that restore.
 	LostRevocations *Revocations `protobuf:"bytes,70,opt,name=lost_revocations,json=lostRevocations,proto3" json:"lost_revocations,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The member's unused recovery, if the node has seen an earlier cluster lead since that started.
+	AbandonedClusterId string `protobuf:"bytes,22,opt,name=abandoned_cluster_id,json=abandonedClusterId,proto3" json:"abandoned_cluster_id,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -327,6 +338,13 @@ func (x *NodeReport) GetLostRevocations() *Revocations {
 		return x.LostRevocations
 	}
 	return nil
+}
+
+func (x *NodeReport) GetAbandonedClusterId() string {
+	if x != nil {
+		return x.AbandonedClusterId
+	}
+	return ""
 }
 
 type ReportNodeResponse struct {
@@ -1365,7 +1383,7 @@ var File_ampgrant_wire_v1_store_service_proto protoreflect.FileDescriptor
 const file_ampgrant_wire_v1_store_service_proto_rawDesc = "" +
 	"\n" +
 	"$ampgrant/wire/v1/store_service.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/store.proto\"\x14\n" +
-	"\x12WatchMemberRequest\"\xa0\x04\n" +
+	"\x12WatchMemberRequest\"\xeb\x04\n" +
 	"\fMemberStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vleader_term\x18\x02 \x01(\x04R\n" +
@@ -1380,12 +1398,13 @@ const file_ampgrant_wire_v1_store_service_proto_rawDesc = "" +
 	"\x0frevoked_key_ids\x18\b \x03(\fR\rrevokedKeyIds\x12/\n" +
 	"\x13revocation_revision\x18F \x01(\x04R\x12revocationRevision\x12<\n" +
 	"\x1arevoked_token_fingerprints\x18G \x03(\x06R\x18revokedTokenFingerprints\x12F\n" +
-	"\x1funconfirmed_generation_revision\x18H \x01(\x04R\x1dunconfirmedGenerationRevision\"G\n" +
+	"\x1funconfirmed_generation_revision\x18H \x01(\x04R\x1dunconfirmedGenerationRevision\x12I\n" +
+	"\x11unused_generation\x18\t \x01(\v2\x1c.ampgrant.wire.v1.GenerationR\x10unusedGeneration\"G\n" +
 	"\n" +
 	"Generation\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision\"\x87\x02\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"\xb9\x02\n" +
 	"\n" +
 	"NodeReport\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12-\n" +
@@ -1394,7 +1413,8 @@ const file_ampgrant_wire_v1_store_service_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x15 \x01(\v2\x1c.ampgrant.wire.v1.GenerationR\n" +
 	"generation\x12H\n" +
-	"\x10lost_revocations\x18F \x01(\v2\x1d.ampgrant.wire.v1.RevocationsR\x0flostRevocations\"\x14\n" +
+	"\x10lost_revocations\x18F \x01(\v2\x1d.ampgrant.wire.v1.RevocationsR\x0flostRevocations\x120\n" +
+	"\x14abandoned_cluster_id\x18\x16 \x01(\tR\x12abandonedClusterId\"\x14\n" +
 	"\x12ReportNodeResponse\"\x9b\x01\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
@@ -1508,24 +1528,25 @@ var file_ampgrant_wire_v1_store_service_proto_depIdxs = []int32{
 	9,  // 0: ampgrant.wire.v1.MemberStatus.members:type_name -> ampgrant.wire.v1.Member
 	5,  // 1: ampgrant.wire.v1.MemberStatus.nodes:type_name -> ampgrant.wire.v1.NodeStatus
 	2,  // 2: ampgrant.wire.v1.MemberStatus.generation:type_name -> ampgrant.wire.v1.Generation
-	2,  // 3: ampgrant.wire.v1.NodeReport.generation:type_name -> ampgrant.wire.v1.Generation
-	24, // 4: ampgrant.wire.v1.NodeReport.lost_revocations:type_name -> ampgrant.wire.v1.Revocations
-	25, // 5: ampgrant.wire.v1.ForgetNodeRequest.caller:type_name -> ampgrant.wire.v1.Caller
-	26, // 6: ampgrant.wire.v1.DirectoryUpdate.directory:type_name -> ampgrant.wire.v1.Directory
-	27, // 7: ampgrant.wire.v1.DirectoryUpdate.put_tokens:type_name -> ampgrant.wire.v1.Token
-	13, // 8: ampgrant.wire.v1.WriteRequests.requests:type_name -> ampgrant.wire.v1.WriteRequest
-	28, // 9: ampgrant.wire.v1.WriteRequest.write:type_name -> ampgrant.wire.v1.Write
-	15, // 10: ampgrant.wire.v1.WriteReplies.replies:type_name -> ampgrant.wire.v1.WriteReply
-	29, // 11: ampgrant.wire.v1.WriteReply.result:type_name -> ampgrant.wire.v1.WriteResult
-	9,  // 12: ampgrant.wire.v1.ListMembersResponse.members:type_name -> ampgrant.wire.v1.Member
-	25, // 13: ampgrant.wire.v1.AddMemberRequest.caller:type_name -> ampgrant.wire.v1.Caller
-	25, // 14: ampgrant.wire.v1.RemoveMemberRequest.caller:type_name -> ampgrant.wire.v1.Caller
-	25, // 15: ampgrant.wire.v1.BackupRequest.caller:type_name -> ampgrant.wire.v1.Caller
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	2,  // 3: ampgrant.wire.v1.MemberStatus.unused_generation:type_name -> ampgrant.wire.v1.Generation
+	2,  // 4: ampgrant.wire.v1.NodeReport.generation:type_name -> ampgrant.wire.v1.Generation
+	24, // 5: ampgrant.wire.v1.NodeReport.lost_revocations:type_name -> ampgrant.wire.v1.Revocations
+	25, // 6: ampgrant.wire.v1.ForgetNodeRequest.caller:type_name -> ampgrant.wire.v1.Caller
+	26, // 7: ampgrant.wire.v1.DirectoryUpdate.directory:type_name -> ampgrant.wire.v1.Directory
+	27, // 8: ampgrant.wire.v1.DirectoryUpdate.put_tokens:type_name -> ampgrant.wire.v1.Token
+	13, // 9: ampgrant.wire.v1.WriteRequests.requests:type_name -> ampgrant.wire.v1.WriteRequest
+	28, // 10: ampgrant.wire.v1.WriteRequest.write:type_name -> ampgrant.wire.v1.Write
+	15, // 11: ampgrant.wire.v1.WriteReplies.replies:type_name -> ampgrant.wire.v1.WriteReply
+	29, // 12: ampgrant.wire.v1.WriteReply.result:type_name -> ampgrant.wire.v1.WriteResult
+	9,  // 13: ampgrant.wire.v1.ListMembersResponse.members:type_name -> ampgrant.wire.v1.Member
+	25, // 14: ampgrant.wire.v1.AddMemberRequest.caller:type_name -> ampgrant.wire.v1.Caller
+	25, // 15: ampgrant.wire.v1.RemoveMemberRequest.caller:type_name -> ampgrant.wire.v1.Caller
+	25, // 16: ampgrant.wire.v1.BackupRequest.caller:type_name -> ampgrant.wire.v1.Caller
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_store_service_proto_init() }

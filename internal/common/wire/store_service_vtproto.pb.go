@@ -48,6 +48,7 @@ func (m *MemberStatus) CloneVT() *MemberStatus {
 	r.Generation = m.Generation.CloneVT()
 	r.RevocationRevision = m.RevocationRevision
 	r.UnconfirmedGenerationRevision = m.UnconfirmedGenerationRevision
+	r.UnusedGeneration = m.UnusedGeneration.CloneVT()
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
 		for k, v := range rhs {
@@ -115,6 +116,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.IsMemberSilent = m.IsMemberSilent
 	r.Generation = m.Generation.CloneVT()
 	r.LostRevocations = m.LostRevocations.CloneVT()
+	r.AbandonedClusterId = m.AbandonedClusterId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -595,6 +597,9 @@ func (this *MemberStatus) EqualVT(that *MemberStatus) bool {
 			return false
 		}
 	}
+	if !this.UnusedGeneration.EqualVT(that.UnusedGeneration) {
+		return false
+	}
 	if this.RevocationRevision != that.RevocationRevision {
 		return false
 	}
@@ -658,6 +663,9 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 		return false
 	}
 	if !this.Generation.EqualVT(that.Generation) {
+		return false
+	}
+	if this.AbandonedClusterId != that.AbandonedClusterId {
 		return false
 	}
 	if !this.LostRevocations.EqualVT(that.LostRevocations) {
@@ -1254,6 +1262,16 @@ func (m *MemberStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.UnusedGeneration != nil {
+		size, err := m.UnusedGeneration.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4a
+	}
 	if len(m.RevokedKeyIds) > 0 {
 		for iNdEx := len(m.RevokedKeyIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.RevokedKeyIds[iNdEx])
@@ -1408,6 +1426,15 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
+	}
+	if len(m.AbandonedClusterId) > 0 {
+		i -= len(m.AbandonedClusterId)
+		copy(dAtA[i:], m.AbandonedClusterId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AbandonedClusterId)))
+		i--
+		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xb2
 	}
@@ -2458,6 +2485,10 @@ func (m *MemberStatus) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.UnusedGeneration != nil {
+		l = m.UnusedGeneration.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.RevocationRevision != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RevocationRevision))
 	}
@@ -2506,6 +2537,10 @@ func (m *NodeReport) SizeVT() (n int) {
 	}
 	if m.Generation != nil {
 		l = m.Generation.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.AbandonedClusterId)
+	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.LostRevocations != nil {
@@ -3179,6 +3214,42 @@ func (m *MemberStatus) UnmarshalVT(dAtA []byte) error {
 			m.RevokedKeyIds = append(m.RevokedKeyIds, make([]byte, postIndex-iNdEx))
 			copy(m.RevokedKeyIds[len(m.RevokedKeyIds)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnusedGeneration", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.UnusedGeneration == nil {
+				m.UnusedGeneration = &Generation{}
+			}
+			if err := m.UnusedGeneration.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RevocationRevision", wireType)
@@ -3528,6 +3599,38 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 			if err := m.Generation.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 22:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbandonedClusterId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AbandonedClusterId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 70:
 			if wireType != 2 {

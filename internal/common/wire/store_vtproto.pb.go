@@ -940,6 +940,7 @@ func (m *Recovery) CloneVT() *Recovery {
 	r.RecoveredUnixMicros = m.RecoveredUnixMicros
 	r.GenerationRevision = m.GenerationRevision
 	r.RevocationRevision = m.RevocationRevision
+	r.IsUsed = m.IsUsed
 	if rhs := m.LaterTokenIds; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2603,6 +2604,9 @@ func (this *Recovery) EqualVT(that *Recovery) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.IsUsed != that.IsUsed {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4973,6 +4977,18 @@ func (m *Recovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsUsed {
+		i--
+		if m.IsUsed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.RevokedTokenIds) > 0 {
 		for iNdEx := len(m.RevokedTokenIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.RevokedTokenIds[iNdEx])
@@ -6143,6 +6159,9 @@ func (m *Recovery) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsUsed {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12328,6 +12347,26 @@ func (m *Recovery) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RevokedTokenIds = append(m.RevokedTokenIds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUsed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUsed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -60,6 +60,12 @@ type memberWatch struct {
 	status *wire.MemberStatus
 	// heartbeatTime has the same guard.
 	heartbeatTime time.Time
+	// The remaining fields have that guard too. unreachableSince is valid while status is nil.
+	unreachableSince time.Time
+	// abandonedClusterID is that of the member's unused recovery, if an earlier cluster has led since its start.
+	abandonedClusterID string
+	// blockedClusterID is that of the last unused recovery for which the member has caused a warning.
+	blockedClusterID string
 }
 
 // leaderTracker watches all members. The leader is the reachable member that
@@ -110,7 +116,7 @@ func (t *leaderTracker) addMemberLocked(address string) error {
 		return err
 	}
 	ctx, cancel := context.WithCancel(t.ctx)
-	member := &memberWatch{address: address, store: rpc.NewStoreClient(connection), cancel: cancel}
+	member := &memberWatch{address: address, store: rpc.NewStoreClient(connection), cancel: cancel, unreachableSince: time.Now()}
 	t.members[address] = member
 	t.goroutines.Go(func() {
 		defer connection.Close()
@@ -159,9 +165,12 @@ func (t *leaderTracker) watchMember(ctx context.Context, member *memberWatch) er
 func (t *leaderTracker) setStatus(member *memberWatch, status *wire.MemberStatus) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if member.status != nil && status == nil {
+		member.unreachableSince = time.Now()
+	}
 	member.status = status
 	t.revocations.recordStatus(status)
-	t.updateGenerationLocked(status.GetGeneration())
+	t.updateGenerationLocked(status)
 	for _, listed := range member.status.GetMembers() {
 		if err := t.addMemberLocked(listed.Address); err != nil {
 			t.node.Logger.Warn("cannot dial store member", "address", listed.Address, "error", err)
@@ -182,17 +191,6 @@ func (t *leaderTracker) setRevokedKeysLocked(revision uint64, keyIDs [][]byte) {
 	t.node.Credentials.SetRevokedKeys(keyIDs)
 }
 
-func (t *leaderTracker) updateGenerationLocked(seen *wire.Generation) {
-	if seen.GetRevision() > t.generation.GetRevision() {
-		t.generation = seen
-	}
-	for _, member := range t.members {
-		if t.generation.Supersedes(member.status.GetGeneration()) {
-			member.status = nil
-		}
-	}
-}
-
 func (t *leaderTracker) dropRemovedMembersLocked(current []*wire.Member) {
 	for address, member := range t.members {
 		isListed := slices.ContainsFunc(current, func(listed *wire.Member) bool { return listed.Address == address })
@@ -207,12 +205,12 @@ func (t *leaderTracker) selectLeaderLocked() {
 	var best *memberWatch
 	var bestTerm uint64
 	for _, member := range t.members {
-		if term := member.status.GetLeaderTerm(); term > bestTerm {
+		if term := member.status.GetLeaderTerm(); term > bestTerm && t.canFollowLocked(member) {
 			best, bestTerm = member, term
 		}
 	}
 	if t.leader != nil {
-		if t.leader.term == bestTerm && t.leader.member.status.GetLeaderTerm() == bestTerm {
+		if t.leader.term == bestTerm && t.leader.member.status.GetLeaderTerm() == bestTerm && t.canFollowLocked(t.leader.member) {
 			return
 		}
 		t.leader.cancel()

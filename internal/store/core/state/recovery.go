@@ -17,6 +17,18 @@ func (s *State) IsUnconfirmed() bool {
 	return s.recovery != nil
 }
 
+// IsUnusedRecovery reports whether no client has changed the state since its restore or override. It is read-only.
+func (s *State) IsUnusedRecovery() bool {
+	return s.recovery != nil && !s.recovery.IsUsed
+}
+
+func (s *State) recordRecoveryUse(entry *wire.Entry) {
+	if s.IsUnusedRecovery() && len(entry.Writes)+len(entry.ControllerCommands) > 0 && s.IsVersionAtLeast(Version4) {
+		s.recovery = s.recovery.CloneVT()
+		s.recovery.IsUsed = true
+	}
+}
+
 // checkRecoveryAccess refuses the writes that an unconfirmed recovery does not allow.
 func (s *State) checkRecoveryAccess(write *wire.Write, caller *wire.Token) *wire.Refusal {
 	if s.recovery == nil {

@@ -98,6 +98,7 @@ func (s *State) Apply(entry *wire.Entry) (*Effects, error) {
 	s.advanceClock(entry.UnixMicros, entry.ZoneOffsets)
 	effects.clockLeadMicros = s.clock.unixMicros - entry.UnixMicros
 	s.startCapHistory()
+	s.recordRecoveryUse(entry)
 	for index, write := range entry.Writes {
 		effects.Results[index] = s.applyClientWrite(write)
 	}

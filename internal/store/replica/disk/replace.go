@@ -17,8 +17,8 @@ const (
 	supersededName = "superseded"
 )
 
-// ErrSuperseded marks the state of a cluster that a restore or override has replaced.
-var ErrSuperseded = errors.New("a restore or override has replaced this member's cluster")
+// ErrSuperseded marks the state of a cluster that a restore or override has replaced, or of an abandoned one.
+var ErrSuperseded = errors.New("another cluster has replaced this member's cluster")
 
 // GetStagingPath returns where to create the data directory that StartReplacement takes.
 func (d *Directory) GetStagingPath() string {
