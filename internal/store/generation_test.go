@@ -62,6 +62,22 @@ func TestUnusedRecoveryStopsBesideTheLiveCluster(t *testing.T) {
 	assert.Equal(t, map[string]uint64{"derating": version}, c.readVersions())
 }
 
+func TestOverrideOfAnArchiveIsNotComplete(t *testing.T) {
+	members := newCluster(t, 1).stopAllMembers()
+	directory := members[0].DataDirectory
+	plan, err := store.PlanOverride([]string{directory})
+	require.NoError(t, err)
+	require.True(t, plan.IsComplete)
+	recovery, err := plan.Execute(members)
+	require.NoError(t, err)
+
+	require.NoError(t, os.RemoveAll(filepath.Join(directory, "raft")))
+	require.NoError(t, os.Rename(recovery.ArchiveDirectories[0], filepath.Join(directory, "raft")))
+	plan, err = store.PlanOverride([]string{directory})
+	require.NoError(t, err)
+	assert.False(t, plan.IsComplete)
+}
+
 func TestSessionFromALaterRevisionIsRefused(t *testing.T) {
 	c := newCluster(t, 1)
 	open := &wire.SessionOpen{Name: "controller-1", Incarnation: 1, Revision: 1_000}

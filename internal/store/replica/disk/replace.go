@@ -38,12 +38,15 @@ func (d *Directory) StartReplacement() error {
 }
 
 // CommitReplacement returns the new path of the replaced state, or "" if there was none.
+// That state is marked as superseded, because its successor may acknowledge writes.
 func (d *Directory) CommitReplacement() (archivePath string, err error) {
 	replacedPath := filepath.Join(d.path, replacedName)
 	if isEmpty := os.Remove(replacedPath) == nil; !isEmpty {
 		archivePath = filepath.Join(d.path, "archive-"+time.Now().UTC().Format("20060102T150405.000"))
-		err = os.Rename(replacedPath, archivePath)
-		_ = releasePreallocatedSpace(archivePath) // The replacement is valid without it.
+		if err = os.Rename(replacedPath, archivePath); err == nil {
+			_ = releasePreallocatedSpace(archivePath) // The replacement is valid without it.
+			err = writeSupersededFile(archivePath, "a restore or override has archived this state")
+		}
 	}
 	return archivePath, errors.Join(err, syncDirectory(d.path))
 }
@@ -67,10 +70,14 @@ func (d *Directory) AbortReplacement() error {
 
 // MarkSuperseded makes Load fail from now on, and returns that error. Read still works.
 func (d *Directory) MarkSuperseded(evidence string) error {
-	if err := errors.Join(renameio.WriteFile(d.getPath(supersededName), []byte(evidence), 0o600, renameio.WithTempDir(d.getPath())), syncDirectory(d.getPath())); err != nil {
+	if err := writeSupersededFile(d.getPath(), evidence); err != nil {
 		return fmt.Errorf("%w (%s); record that: %w", ErrSuperseded, evidence, err)
 	}
 	return d.CheckSuperseded()
+}
+
+func writeSupersededFile(raftPath, evidence string) error {
+	return errors.Join(renameio.WriteFile(filepath.Join(raftPath, supersededName), []byte(evidence), 0o600, renameio.WithTempDir(raftPath)), syncDirectory(raftPath))
 }
 
 // CheckSuperseded returns ErrSuperseded after MarkSuperseded.
