@@ -7,7 +7,8 @@ Case: `recovery-reinstated-key-stays-refused`. Found by the independent test of 
 **Cause.** Revoked keys came only from the leader.
 
 **Fix.** Every member's status has the revoked keys and their revision. A controller, gateway or api node without a leader takes a list that is newer than its own.
+A store member had the same fault, and stayed without a leader. It now asks its peers for their lists once a second while it has revoked keys and no leader.
 
-**Test.** `TestClientWithoutALeaderTakesNewerRevokedKeysFromAFollower`.
+**Test.** `TestClientWithoutALeaderTakesNewerRevokedKeysFromAFollower`, `TestMemberThatMissedTheReinstatementOfItsLeaderRejoins`.
 
-**Cost and limit.** 32 bytes for each revoked key, twice a second. By reading, a store member that missed the reinstatement still refuses that leader until another one leads.
+**Cost and limit.** 32 bytes for each revoked key, twice a second.

@@ -41,6 +41,7 @@ type member struct {
 	proxy                                 net.Listener
 	stop                                  func()
 	registry                              *prometheus.Registry
+	credentials                           *pki.Credentials
 
 	mutex   sync.Mutex
 	backend string
@@ -170,7 +171,7 @@ func (c *cluster) configureMember(started *member) store.Config {
 		ControllerTimeout: time.Second, ChecksumInterval: time.Second,
 	}
 	started.setBackend(config.Listener.Addr().String())
-	started.registry = config.Node.Registry
+	started.registry, started.credentials = config.Node.Registry, config.Node.Credentials
 	return config
 }
 
