@@ -128,7 +128,7 @@ func (n *native) acceptFence(now unit.Instant) {
 // adoptReport starts again from what the charger has in force.
 func (n *native) adoptReport(report authority.Report) {
 	n.lease = lease{terms: ledger.Profile{LimitAmps: report.LimitAmps, FallbackAmps: report.FallbackAmps}, renewAt: unit.DistantFuture}
-	n.GrantedAmps, n.frame = report.LimitAmps, nil
+	n.GrantedAmps, n.frame, n.early = report.LimitAmps, nil, earlySteps{}
 	n.endExchange(Current)
 }
 

@@ -210,6 +210,7 @@ func (o *ocpp) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane, 
 	}
 	o.GrantedAmps, o.needsGrant, o.retryAt, o.unacceptedSince = terms.LimitAmps, false, unit.DistantFuture, min(o.unacceptedSince, now)
 	o.admission.recordGrant(terms.LimitAmps)
+	o.recordEarlySteps(grant, from)
 	o.lowestUnacceptedAmps = min(o.lowestUnacceptedAmps, terms.LimitAmps)
 	o.awaitSequence(sequence)
 	o.send(now, lane, &chargerpb.Downlink{Grant: grant})

@@ -86,6 +86,7 @@ type Progress struct {
 	heardAt         unit.Instant
 	// repliedAt is the arrival of the latest Status that was not periodic. A charger with a dead downlink still sends those that are.
 	repliedAt unit.Instant
+	early     earlySteps
 	outstanding
 }
 

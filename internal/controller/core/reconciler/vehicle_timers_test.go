@@ -6,8 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
 // newTimerFixture has the charger a with a vehicle, which has had 32 A for a minute.
@@ -69,4 +71,33 @@ func TestIncreaseAfterAStepStartsAnInterval(t *testing.T) {
 	require.Equal(t, []int32{32, 10, 32, 10}, f.devices["a"].limits)
 	f.run(25 * time.Second)
 	f.requireLimits(32)
+}
+
+func TestTimersCountFromAStepThatPrecedesItsCapByTheSettleTime(t *testing.T) {
+	for stepAmps, f := range map[int32]*fixture{0: newTimerFixture(t, 30, 0), 10: newTimerFixture(t, 0, 92)} {
+		f.depot.Chargers[0].SettleSeconds = 15
+		f.putTopology()
+		f.scheduleCap("deleted", stepAmps, 18*time.Second)
+		f.run(3500 * time.Millisecond)
+		f.requireLimits(stepAmps)
+		f.deleteRule("deleted")
+		f.run(27 * time.Second)
+		f.requireLimits(stepAmps)
+		f.run(4 * time.Second)
+		f.requireLimits(32)
+	}
+}
+
+func TestPauseCountsFromTheEarlyStepOfAnOCPPCharger(t *testing.T) {
+	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased, LeaseSeconds: 600}, "a")
+	f.runStations(time.Minute)
+	f.scheduleCap("deleted", 0, 2*time.Minute)
+	f.runStations(5 * time.Second)
+	stepTime := unit.StoreTime(f.getLatestGrant("a").Steps[0].Clock)
+	f.runStations(stepTime.Sub(f.readStoreClock()) + 4*time.Second)
+	f.deleteRule("deleted")
+	f.runStations(50 * time.Second)
+	require.Zero(t, f.getLatestGrant("a").LimitAmps)
+	f.runStations(15 * time.Second)
+	require.EqualValues(t, 64, f.getLatestGrant("a").LimitAmps)
 }

@@ -68,7 +68,8 @@ func (r *Reconciler) getVehicleState(now unit.Instant, index int) (state authori
 
 // getRemainingLimit returns what the passed steps and an expiry have left of the charger's latest grant.
 func (r *Reconciler) getRemainingLimit(index int) unit.Amps {
-	return min(r.chargers[index].progress.GrantedAmps, r.ledger.GetAccount(index).GetStandingLimit())
+	progress := r.chargers[index].progress
+	return progress.ApplyEarlySteps(min(progress.GrantedAmps, r.ledger.GetAccount(index).GetStandingLimit()))
 }
 
 // recordGrant follows Serve. grantedAmps and remainingAmps are Progress.GrantedAmps and getRemainingLimit from before it.
@@ -78,7 +79,7 @@ func (r *Reconciler) recordGrant(now unit.Instant, index int, grantedAmps, remai
 	if c.progress.GrantedAmps == grantedAmps && !isIncrease {
 		return
 	}
-	c.vehicle.RecordGrant(now, &r.layout.Chargers[index], c.progress.Demand, grantedAmps, c.progress.GrantedAmps, isIncrease)
+	c.vehicle.RecordGrant(now, &r.layout.Chargers[index], c.progress.Demand, remainingAmps, c.progress.GrantedAmps, isIncrease)
 	// The demand limit applies from the next Step, since this one is serving its lists.
 	c.demandLimitDeadline, r.scanAt = now, min(r.scanAt, now)
 }
@@ -89,8 +90,9 @@ func (r *Reconciler) observeVehicle(now unit.Instant, index int) {
 	if c.vehicle == nil {
 		return
 	}
+	nextStepAt := c.progress.TakeEarlySteps(now)
 	c.vehicle.GrantedAmps = min(c.vehicle.GrantedAmps, r.getRemainingLimit(index))
-	limitAmps := min(c.progress.Reported.LimitAmps, r.getLimitInForce(index))
+	limitAmps := c.progress.ApplyEarlySteps(min(c.progress.Reported.LimitAmps, r.getLimitInForce(index)))
 	switch {
 	case c.progress.IsLimitUnknown: // A pause would stop a vehicle that may never have stopped.
 		limitAmps = r.getRemainingLimit(index)
@@ -99,7 +101,7 @@ func (r *Reconciler) observeVehicle(now unit.Instant, index int) {
 		limitAmps = r.getLimitInForce(index)
 	}
 	c.vehicle.RecordLimit(now, &r.layout.Chargers[index], c.progress.Demand, limitAmps, r.ledger.GetAccount(index).GetExposure(), c.progress.MayHaveGrantsInFlight())
-	c.demandLimit, c.demandLimitDeadline = c.vehicle.GetDemandLimit(now), c.vehicle.GetDeadline(now)
+	c.demandLimit, c.demandLimitDeadline = c.vehicle.GetDemandLimit(now), min(c.vehicle.GetDeadline(now), nextStepAt)
 }
 
 // readMeasurement acts on the metered current in a Status, if it has a new one.

@@ -40,13 +40,13 @@ func New(now unit.Instant) *Vehicle {
 	return &Vehicle{PausedUntil: unit.DistantPast, PacedUntil: unit.DistantPast, overdraw: overdrawDetector{loweredAt: now}}
 }
 
-// RecordGrant follows a grant of amps after one of previousAmps. After a step, even a lower one may be an
-// increase. A pause starts here already, because a restart could otherwise overtake the stop's acknowledgement.
+// RecordGrant follows a grant of amps. previousAmps is what steps and an expiry have left of the one before.
+// A pause starts here already, because a restart could otherwise overtake the stop's acknowledgement.
 func (v *Vehicle) RecordGrant(now unit.Instant, config *layout.Charger, demand allocator.Demand, previousAmps, amps unit.Amps, isIncrease bool) {
 	if isIncrease {
 		v.PacedUntil = now.Add(config.MinIncreaseInterval)
 	}
-	if amps == 0 && demand.MaxAmps > 0 && previousAmps >= demand.MinAmps && !v.isWithdrawing {
+	if amps == 0 && demand.MaxAmps > 0 && previousAmps >= max(demand.MinAmps, 1) && !v.isWithdrawing {
 		v.PausedUntil = now.Add(config.MinPause)
 	}
 	v.isWithdrawing = v.isWithdrawing || amps == 0 && demand.MaxAmps == 0
