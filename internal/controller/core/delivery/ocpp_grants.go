@@ -123,8 +123,8 @@ func (o *ocpp) holdsBackStop(now unit.Instant, allowedAmps unit.Amps) bool {
 	case a.IsUnconfirmed(): // A limit that the charger is not known to have cannot be renewed (S15).
 		return true
 	}
-	// Two chargers may each wait for the current that only the other's accepted grant frees.
-	return now.Sub(o.stopHeldSince) < getLeaseDuration(o.getConfig())
+	// The headroom may wait for a silent charger, and this one's own lease ends meanwhile.
+	return !o.MustStop && now.Sub(o.stopHeldSince) < getLeaseDuration(o.getConfig())
 }
 
 // awaitsHeadroom holds back the first grant after a takeover, which would be a needless cut
@@ -209,6 +209,7 @@ func (o *ocpp) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane, 
 		grant.Steps = mergeGrantSteps(o.inheritedSteps.appendTo(grant.Steps), maxOCPPStepCount)
 	}
 	o.GrantedAmps, o.needsGrant, o.retryAt, o.unacceptedSince = terms.LimitAmps, false, unit.DistantFuture, min(o.unacceptedSince, now)
+	o.MustStop = false
 	o.admission.recordGrant(terms.LimitAmps)
 	o.recordEarlySteps(grant, from)
 	o.lowestUnacceptedAmps = min(o.lowestUnacceptedAmps, terms.LimitAmps)

@@ -52,6 +52,8 @@ type Progress struct {
 	IsLimitUnknown bool
 	// LacksHeadroom is set once an OCPP charger has waited for seconds for headroom for its minimum.
 	LacksHeadroom bool
+	// MustStop ends that wait with a grant of 0 A. The reconciler sets it, and the next grant clears it.
+	MustStop bool
 	// GrantedAmps is the latest limit that was sent or adopted.
 	GrantedAmps unit.Amps
 	LacksSteps  bool

@@ -224,6 +224,9 @@ func (r *Reconciler) scanTimers(now unit.Instant) {
 		}
 	}
 	r.shared.NeedsProbes = false
+	if r.exceptionCount > 1 || r.deadlockedChargers != nil {
+		r.breakHeadroomDeadlock(now)
+	}
 	if r.shared.NeedsAdmissionControl {
 		r.shared.ControlAdmission(now, r.authority, r.policy, func(index int) delivery.Machine { return r.chargers[index].machine }, &r.dirty)
 	}

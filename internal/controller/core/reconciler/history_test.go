@@ -250,3 +250,26 @@ func TestKnownFaultOfOldPeaksWhileTheClockStandsStill(t *testing.T) {
 	f.putCap("utility", 10)
 	require.Equal(t, 22, f.getHighestExcess())
 }
+
+func TestTotalHasNoExcessWhenOneOfTwoMetersStops(t *testing.T) {
+	f := newEmptyFixture(t, reconciler.DefaultConfig, 200)
+	f.depot.Circuits[0].MaxBaseLoadAmps = 60
+	f.depot.Circuits = append(f.depot.Circuits, &wire.Circuit{Id: "office", Parent: "main", RatingAmps: 100, MaxBaseLoadAmps: 10})
+	for _, id := range []string{"a", "b", "c"} {
+		f.addCharger(id)
+		f.devices[id].linkDelay = 100 * time.Millisecond
+	}
+	f.takeOver()
+	for _, id := range f.listIDs() {
+		f.setDemand(id, 32)
+	}
+	f.saveReading("main", 10, 10, 10)
+	f.saveReading("office", 5, 5, 5)
+	f.putRule(&wire.Rule{Id: "cap", Tier: "utility", Scope: &wire.Scope{Fleet: true}, TotalMaxAmps: new(int32(106))})
+	f.run(5 * time.Second)
+	f.requireLimits(32, 32, 32)
+	delete(f.meterAmps, "main")
+	f.run(15 * time.Second)
+	f.requireLimits(16, 15, 15)
+	require.Zero(t, f.getHighestExcess())
+}

@@ -108,6 +108,9 @@ type layoutState struct {
 	dependsOnExposure, isFrozen bool
 	// frozenCounters have more reserved than their caps allow, although those are known to hold.
 	frozenCounters []int32
+	// deadlockedChargers have lacked headroom since deadlockedSince.
+	deadlockedChargers []int
+	deadlockedSince    unit.Instant
 	// passInterval spaces the passes over a large depot, and nextPassAt is when the next may start.
 	passInterval time.Duration
 	nextPassAt   unit.Instant

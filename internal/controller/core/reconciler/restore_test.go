@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
@@ -155,4 +156,23 @@ func TestUnconfirmedRestoreRaisesNoWorstCaseShare(t *testing.T) {
 	f.run(20 * time.Second)
 
 	f.requireLimits(10)
+}
+
+func TestOCPPChargersThatAwaitEachOtherAfterARestoreStopOnlyOne(t *testing.T) {
+	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased}, "a", "b")
+	f.devices["b"].demand.MaxAmps = 64
+	f.putCap("safety", 30)
+	f.runStations(2 * time.Minute)
+	f.restore()
+	f.saveWrite(&wire.Write{Change: &wire.Write_ConfirmRecovery{ConfirmRecovery: true}})
+	f.clearLogs() // Each charger now reports no accepted grant, as on a new connection.
+	f.runStations(30 * time.Second)
+	require.Zero(t, f.getLatestGrant("a").GetLimitAmps())
+	require.Positive(t, f.getLatestGrant("b").GetLimitAmps())
+	require.False(t, slices.ContainsFunc(f.deliveries, func(sent delivery.Delivery) bool {
+		return sent.ChargerID == "b" && sent.Frame.Grant != nil && sent.Frame.Grant.LimitAmps == 0
+	}))
+	f.runStations(2 * time.Minute)
+	require.EqualValues(t, 15, f.getLatestGrant("a").LimitAmps)
+	require.EqualValues(t, 15, f.getLatestGrant("b").LimitAmps)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/ledger"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/meter"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
@@ -106,7 +107,8 @@ func (r *Reconciler) measureUsage(budgetID string, model demandModel) *wire.Budg
 	usage.HeldAmps = max(*budget.MaxAmps, usage.MaxBaseLoadAmps)
 	for counter := range r.layout.IterateCounters(root) {
 		usage.HeldAmps = max(usage.HeldAmps, int32(r.getHighestLoad(counter, p)))
-		if p == present {
+		// outlastingLoads has this owner's grants that run past a stale reading, but may lack a predecessor's.
+		if p == present && r.clock.GetConfirmedAt().Sub(r.startedAt) < meter.Hold {
 			usage.HeldAmps = max(usage.HeldAmps, int32(min(r.authority.GetStaleSum(counter), r.ledger.GetBound(counter))+r.policy.BaseLoad.Get(counter)))
 		}
 		usage.IsEstimate = usage.IsEstimate || r.measureCap(counter, unit.Amps(*budget.MaxAmps), p).IsEstimate
