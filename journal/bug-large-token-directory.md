@@ -7,8 +7,9 @@ Case: `stress-large-token-directory-disables-api`. Found by the independent test
 **Cause.** Every change sent all tokens in one message, which exceeded 256 MiB.
 
 **Fix.** A stream sends each token once, in messages of 1 MiB, and afterwards only changes. They take effect together with the directory that follows.
+The directory that an api node fetches without a quorum, to serve `cluster status`, is sent likewise.
 A limit on the directory's size would have lowered the documented limits.
 
-**Test.** `TestTokensAreSentOnceAndInBoundedMessages`.
+**Test.** `TestTokensAreSentOnceAndInBoundedMessages`, `TestLocalDirectoryHasEveryTokenInBoundedMessages`.
 
-**Cost and limit.** No cost. The directory that an api node fetches without a quorum, only to serve `cluster status`, is still one message.
+**Cost.** None.

@@ -38,8 +38,6 @@ func (s *server) watchQuorum(ctx context.Context) {
 }
 
 func (s *server) fetchLocalDirectory(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, listMembersTimeout)
-	defer cancel()
 	if entries, err := s.store.FetchLocalDirectory(ctx); err == nil {
 		s.quorumless.authenticator.directory.update(entries)
 	}

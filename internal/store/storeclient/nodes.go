@@ -91,13 +91,32 @@ func (c *Client) ForgetNode(ctx context.Context, caller *wire.Caller, name strin
 }
 
 // FetchLocalDirectory returns the directory of the reachable member with the best log.
-// It needs no quorum, so the result may lack committed changes.
+// It needs no quorum, so the result may lack committed changes. It fails once the member is silent for 2 s.
 func (c *Client) FetchLocalDirectory(ctx context.Context) (*wire.Directory, error) {
 	store := c.tracker.findBestLog()
 	if store == nil {
 		return nil, ErrUnavailable
 	}
-	return store.GetLocalDirectory(ctx, &wire.LocalDirectoryRequest{})
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	silence := time.AfterFunc(silenceTimeout, cancel)
+	defer silence.Stop()
+	stream, err := store.GetLocalDirectory(ctx, &wire.LocalDirectoryRequest{})
+	if err != nil {
+		return nil, err
+	}
+	var tokens []*wire.Token
+	for {
+		update, err := stream.Recv()
+		if err != nil {
+			return nil, err
+		}
+		silence.Reset(silenceTimeout)
+		if tokens = append(tokens, update.PutTokens...); update.Directory != nil {
+			update.Directory.Tokens = tokens
+			return update.Directory, nil
+		}
+	}
 }
 
 // findBestLog returns nil if no reachable member has a log.

@@ -25,12 +25,12 @@ var File_ampgrant_rpc_v1_store_proto protoreflect.FileDescriptor
 
 const file_ampgrant_rpc_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x1bampgrant/rpc/v1/store.proto\x12\x0fampgrant.rpc.v1\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a$ampgrant/wire/v1/store_service.proto2\x81\b\n" +
+	"\x1bampgrant/rpc/v1/store.proto\x12\x0fampgrant.rpc.v1\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a$ampgrant/wire/v1/store_service.proto2\x89\b\n" +
 	"\x05Store\x12U\n" +
 	"\vWatchMember\x12$.ampgrant.wire.v1.WatchMemberRequest\x1a\x1e.ampgrant.wire.v1.MemberStatus0\x01\x12R\n" +
 	"\n" +
-	"ReportNode\x12\x1c.ampgrant.wire.v1.NodeReport\x1a$.ampgrant.wire.v1.ReportNodeResponse(\x01\x12Y\n" +
-	"\x11GetLocalDirectory\x12'.ampgrant.wire.v1.LocalDirectoryRequest\x1a\x1b.ampgrant.wire.v1.Directory\x12^\n" +
+	"ReportNode\x12\x1c.ampgrant.wire.v1.NodeReport\x1a$.ampgrant.wire.v1.ReportNodeResponse(\x01\x12a\n" +
+	"\x11GetLocalDirectory\x12'.ampgrant.wire.v1.LocalDirectoryRequest\x1a!.ampgrant.wire.v1.DirectoryUpdate0\x01\x12^\n" +
 	"\x0eWatchDirectory\x12'.ampgrant.wire.v1.WatchDirectoryRequest\x1a!.ampgrant.wire.v1.DirectoryUpdate0\x01\x12P\n" +
 	"\aSession\x12 .ampgrant.wire.v1.SessionRequest\x1a\x1f.ampgrant.wire.v1.SessionUpdate(\x010\x01\x12L\n" +
 	"\x05Write\x12\x1f.ampgrant.wire.v1.WriteRequests\x1a\x1e.ampgrant.wire.v1.WriteReplies(\x010\x01\x12<\n" +
@@ -57,16 +57,15 @@ var file_ampgrant_rpc_v1_store_proto_goTypes = []any{
 	(*wire.BackupRequest)(nil),         // 11: ampgrant.wire.v1.BackupRequest
 	(*wire.MemberStatus)(nil),          // 12: ampgrant.wire.v1.MemberStatus
 	(*wire.ReportNodeResponse)(nil),    // 13: ampgrant.wire.v1.ReportNodeResponse
-	(*wire.Directory)(nil),             // 14: ampgrant.wire.v1.Directory
-	(*wire.DirectoryUpdate)(nil),       // 15: ampgrant.wire.v1.DirectoryUpdate
-	(*wire.SessionUpdate)(nil),         // 16: ampgrant.wire.v1.SessionUpdate
-	(*wire.WriteReplies)(nil),          // 17: ampgrant.wire.v1.WriteReplies
-	(*wire.ReadResult)(nil),            // 18: ampgrant.wire.v1.ReadResult
-	(*wire.ListMembersResponse)(nil),   // 19: ampgrant.wire.v1.ListMembersResponse
-	(*wire.AddMemberResponse)(nil),     // 20: ampgrant.wire.v1.AddMemberResponse
-	(*wire.RemoveMemberResponse)(nil),  // 21: ampgrant.wire.v1.RemoveMemberResponse
-	(*wire.ForgetNodeResponse)(nil),    // 22: ampgrant.wire.v1.ForgetNodeResponse
-	(*wire.BackupChunk)(nil),           // 23: ampgrant.wire.v1.BackupChunk
+	(*wire.DirectoryUpdate)(nil),       // 14: ampgrant.wire.v1.DirectoryUpdate
+	(*wire.SessionUpdate)(nil),         // 15: ampgrant.wire.v1.SessionUpdate
+	(*wire.WriteReplies)(nil),          // 16: ampgrant.wire.v1.WriteReplies
+	(*wire.ReadResult)(nil),            // 17: ampgrant.wire.v1.ReadResult
+	(*wire.ListMembersResponse)(nil),   // 18: ampgrant.wire.v1.ListMembersResponse
+	(*wire.AddMemberResponse)(nil),     // 19: ampgrant.wire.v1.AddMemberResponse
+	(*wire.RemoveMemberResponse)(nil),  // 20: ampgrant.wire.v1.RemoveMemberResponse
+	(*wire.ForgetNodeResponse)(nil),    // 21: ampgrant.wire.v1.ForgetNodeResponse
+	(*wire.BackupChunk)(nil),           // 22: ampgrant.wire.v1.BackupChunk
 }
 var file_ampgrant_rpc_v1_store_proto_depIdxs = []int32{
 	0,  // 0: ampgrant.rpc.v1.Store.WatchMember:input_type -> ampgrant.wire.v1.WatchMemberRequest
@@ -83,16 +82,16 @@ var file_ampgrant_rpc_v1_store_proto_depIdxs = []int32{
 	11, // 11: ampgrant.rpc.v1.Store.Backup:input_type -> ampgrant.wire.v1.BackupRequest
 	12, // 12: ampgrant.rpc.v1.Store.WatchMember:output_type -> ampgrant.wire.v1.MemberStatus
 	13, // 13: ampgrant.rpc.v1.Store.ReportNode:output_type -> ampgrant.wire.v1.ReportNodeResponse
-	14, // 14: ampgrant.rpc.v1.Store.GetLocalDirectory:output_type -> ampgrant.wire.v1.Directory
-	15, // 15: ampgrant.rpc.v1.Store.WatchDirectory:output_type -> ampgrant.wire.v1.DirectoryUpdate
-	16, // 16: ampgrant.rpc.v1.Store.Session:output_type -> ampgrant.wire.v1.SessionUpdate
-	17, // 17: ampgrant.rpc.v1.Store.Write:output_type -> ampgrant.wire.v1.WriteReplies
-	18, // 18: ampgrant.rpc.v1.Store.Read:output_type -> ampgrant.wire.v1.ReadResult
-	19, // 19: ampgrant.rpc.v1.Store.ListMembers:output_type -> ampgrant.wire.v1.ListMembersResponse
-	20, // 20: ampgrant.rpc.v1.Store.AddMember:output_type -> ampgrant.wire.v1.AddMemberResponse
-	21, // 21: ampgrant.rpc.v1.Store.RemoveMember:output_type -> ampgrant.wire.v1.RemoveMemberResponse
-	22, // 22: ampgrant.rpc.v1.Store.ForgetNode:output_type -> ampgrant.wire.v1.ForgetNodeResponse
-	23, // 23: ampgrant.rpc.v1.Store.Backup:output_type -> ampgrant.wire.v1.BackupChunk
+	14, // 14: ampgrant.rpc.v1.Store.GetLocalDirectory:output_type -> ampgrant.wire.v1.DirectoryUpdate
+	14, // 15: ampgrant.rpc.v1.Store.WatchDirectory:output_type -> ampgrant.wire.v1.DirectoryUpdate
+	15, // 16: ampgrant.rpc.v1.Store.Session:output_type -> ampgrant.wire.v1.SessionUpdate
+	16, // 17: ampgrant.rpc.v1.Store.Write:output_type -> ampgrant.wire.v1.WriteReplies
+	17, // 18: ampgrant.rpc.v1.Store.Read:output_type -> ampgrant.wire.v1.ReadResult
+	18, // 19: ampgrant.rpc.v1.Store.ListMembers:output_type -> ampgrant.wire.v1.ListMembersResponse
+	19, // 20: ampgrant.rpc.v1.Store.AddMember:output_type -> ampgrant.wire.v1.AddMemberResponse
+	20, // 21: ampgrant.rpc.v1.Store.RemoveMember:output_type -> ampgrant.wire.v1.RemoveMemberResponse
+	21, // 22: ampgrant.rpc.v1.Store.ForgetNode:output_type -> ampgrant.wire.v1.ForgetNodeResponse
+	22, // 23: ampgrant.rpc.v1.Store.Backup:output_type -> ampgrant.wire.v1.BackupChunk
 	12, // [12:24] is the sub-list for method output_type
 	0,  // [0:12] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name

@@ -46,7 +46,7 @@ type StoreClient interface {
 	WatchMember(ctx context.Context, in *wire.WatchMemberRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[wire.MemberStatus], error)
 	ReportNode(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[wire.NodeReport, wire.ReportNodeResponse], error)
 	// For api nodes: the directory according to this member's log, which may be out of date.
-	GetLocalDirectory(ctx context.Context, in *wire.LocalDirectoryRequest, opts ...grpc.CallOption) (*wire.Directory, error)
+	GetLocalDirectory(ctx context.Context, in *wire.LocalDirectoryRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[wire.DirectoryUpdate], error)
 	// For api nodes and gateways.
 	WatchDirectory(ctx context.Context, in *wire.WatchDirectoryRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[wire.DirectoryUpdate], error)
 	// For controllers.
@@ -101,19 +101,28 @@ func (c *storeClient) ReportNode(ctx context.Context, opts ...grpc.CallOption) (
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Store_ReportNodeClient = grpc.ClientStreamingClient[wire.NodeReport, wire.ReportNodeResponse]
 
-func (c *storeClient) GetLocalDirectory(ctx context.Context, in *wire.LocalDirectoryRequest, opts ...grpc.CallOption) (*wire.Directory, error) {
+func (c *storeClient) GetLocalDirectory(ctx context.Context, in *wire.LocalDirectoryRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[wire.DirectoryUpdate], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(wire.Directory)
-	err := c.cc.Invoke(ctx, Store_GetLocalDirectory_FullMethodName, in, out, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[2], Store_GetLocalDirectory_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	return out, nil
+	x := &grpc.GenericClientStream[wire.LocalDirectoryRequest, wire.DirectoryUpdate]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
 }
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Store_GetLocalDirectoryClient = grpc.ServerStreamingClient[wire.DirectoryUpdate]
 
 func (c *storeClient) WatchDirectory(ctx context.Context, in *wire.WatchDirectoryRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[wire.DirectoryUpdate], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[2], Store_WatchDirectory_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[3], Store_WatchDirectory_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -132,7 +141,7 @@ type Store_WatchDirectoryClient = grpc.ServerStreamingClient[wire.DirectoryUpdat
 
 func (c *storeClient) Session(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[wire.SessionRequest, wire.SessionUpdate], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[3], Store_Session_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[4], Store_Session_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -145,7 +154,7 @@ type Store_SessionClient = grpc.BidiStreamingClient[wire.SessionRequest, wire.Se
 
 func (c *storeClient) Write(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[wire.WriteRequests, wire.WriteReplies], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[4], Store_Write_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[5], Store_Write_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -208,7 +217,7 @@ func (c *storeClient) ForgetNode(ctx context.Context, in *wire.ForgetNodeRequest
 
 func (c *storeClient) Backup(ctx context.Context, in *wire.BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[wire.BackupChunk], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[5], Store_Backup_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[6], Store_Backup_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -237,7 +246,7 @@ type StoreServer interface {
 	WatchMember(*wire.WatchMemberRequest, grpc.ServerStreamingServer[wire.MemberStatus]) error
 	ReportNode(grpc.ClientStreamingServer[wire.NodeReport, wire.ReportNodeResponse]) error
 	// For api nodes: the directory according to this member's log, which may be out of date.
-	GetLocalDirectory(context.Context, *wire.LocalDirectoryRequest) (*wire.Directory, error)
+	GetLocalDirectory(*wire.LocalDirectoryRequest, grpc.ServerStreamingServer[wire.DirectoryUpdate]) error
 	// For api nodes and gateways.
 	WatchDirectory(*wire.WatchDirectoryRequest, grpc.ServerStreamingServer[wire.DirectoryUpdate]) error
 	// For controllers.
@@ -266,8 +275,8 @@ func (UnimplementedStoreServer) WatchMember(*wire.WatchMemberRequest, grpc.Serve
 func (UnimplementedStoreServer) ReportNode(grpc.ClientStreamingServer[wire.NodeReport, wire.ReportNodeResponse]) error {
 	return status.Error(codes.Unimplemented, "method ReportNode not implemented")
 }
-func (UnimplementedStoreServer) GetLocalDirectory(context.Context, *wire.LocalDirectoryRequest) (*wire.Directory, error) {
-	return nil, status.Error(codes.Unimplemented, "method GetLocalDirectory not implemented")
+func (UnimplementedStoreServer) GetLocalDirectory(*wire.LocalDirectoryRequest, grpc.ServerStreamingServer[wire.DirectoryUpdate]) error {
+	return status.Error(codes.Unimplemented, "method GetLocalDirectory not implemented")
 }
 func (UnimplementedStoreServer) WatchDirectory(*wire.WatchDirectoryRequest, grpc.ServerStreamingServer[wire.DirectoryUpdate]) error {
 	return status.Error(codes.Unimplemented, "method WatchDirectory not implemented")
@@ -335,23 +344,16 @@ func _Store_ReportNode_Handler(srv interface{}, stream grpc.ServerStream) error 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Store_ReportNodeServer = grpc.ClientStreamingServer[wire.NodeReport, wire.ReportNodeResponse]
 
-func _Store_GetLocalDirectory_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(wire.LocalDirectoryRequest)
-	if err := dec(in); err != nil {
-		return nil, err
+func _Store_GetLocalDirectory_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(wire.LocalDirectoryRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
 	}
-	if interceptor == nil {
-		return srv.(StoreServer).GetLocalDirectory(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Store_GetLocalDirectory_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(StoreServer).GetLocalDirectory(ctx, req.(*wire.LocalDirectoryRequest))
-	}
-	return interceptor(ctx, in, info, handler)
+	return srv.(StoreServer).GetLocalDirectory(m, &grpc.GenericServerStream[wire.LocalDirectoryRequest, wire.DirectoryUpdate]{ServerStream: stream})
 }
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Store_GetLocalDirectoryServer = grpc.ServerStreamingServer[wire.DirectoryUpdate]
 
 func _Store_WatchDirectory_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(wire.WatchDirectoryRequest)
@@ -487,10 +489,6 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 	HandlerType: (*StoreServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{
-			MethodName: "GetLocalDirectory",
-			Handler:    _Store_GetLocalDirectory_Handler,
-		},
-		{
 			MethodName: "Read",
 			Handler:    _Store_Read_Handler,
 		},
@@ -521,6 +519,11 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 			StreamName:    "ReportNode",
 			Handler:       _Store_ReportNode_Handler,
 			ClientStreams: true,
+		},
+		{
+			StreamName:    "GetLocalDirectory",
+			Handler:       _Store_GetLocalDirectory_Handler,
+			ServerStreams: true,
 		},
 		{
 			StreamName:    "WatchDirectory",
