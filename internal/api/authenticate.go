@@ -69,11 +69,12 @@ func (a *authenticator) waitForToken(ctx context.Context, id, secret string) *pr
 	if a.directory.waitUntil(ctx, func(d *directory) bool { return d.entries != nil }).entries == nil {
 		return newProblem(http.StatusServiceUnavailable, "the node has not yet reached a store leader, so it cannot check tokens")
 	}
-	if !a.lookupLimit.Allow() && a.store.IsDirectoryFresh() {
-		return nil
+	var refusal *problem
+	mayExist := true
+	if a.lookupLimit.Allow() || !a.store.IsDirectoryFresh() {
+		mayExist, refusal = a.checkTokenInStore(ctx, &wire.Token{Id: id, SecretSha256: token.HashSecret(secret)})
 	}
-	exists, refusal := a.checkTokenInStore(ctx, &wire.Token{Id: id, SecretSha256: token.HashSecret(secret)})
-	if exists {
+	if mayExist {
 		a.directory.waitUntil(ctx, func(d *directory) bool { return token.Matches(d.tokens[id], secret) })
 	}
 	return refusal

@@ -2,8 +2,12 @@ package api
 
 import (
 	"context"
+	"errors"
+	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/storeclient"
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 
@@ -16,6 +20,11 @@ type WriteParameters struct {
 	DryRun         bool   `query:"dry_run" doc:"Checks the write, reports its effect and changes nothing"`
 }
 
+const (
+	leaderlessTimeout   = 4600 * time.Millisecond
+	leaderCheckInterval = 100 * time.Millisecond
+)
+
 // writeStore submits write on behalf of caller. A refusal is a refusalError.
 func (s *server) writeStore(ctx context.Context, caller *wire.Token, parameters WriteParameters, write *wire.Write) (*wire.WriteResult, error) {
 	write.TokenId, write.TokenFingerprint, write.DryRun = caller.Id, caller.GetFingerprint(), parameters.DryRun
@@ -27,7 +36,15 @@ func (s *server) writeStore(ctx context.Context, caller *wire.Token, parameters 
 		releaseBatchTree(ctx, batch)
 	}
 	write.Priority = choosePriority(caller, write)
+	if write.Priority != wire.Priority_PRIORITY_SAFETY {
+		var stop func()
+		ctx, stop = s.cancelWithoutLeader(ctx)
+		defer stop()
+	}
 	if err := s.admitWrite(ctx, caller, write); err != nil {
+		if errors.Is(context.Cause(ctx), storeclient.ErrNotSaved) {
+			return nil, storeclient.ErrNotSaved
+		}
 		return nil, err
 	}
 	if err := s.pauses.checkAbandoned(ctx); err != nil {
@@ -43,6 +60,24 @@ func (s *server) writeStore(ctx context.Context, caller *wire.Token, parameters 
 		return result, reserveAnswer(ctx, result)
 	}
 	return result, nil
+}
+
+// cancelWithoutLeader ends a write that is older than leaderlessTimeout as soon as the node
+// reaches no store leader. Its pacing would otherwise add to the store's timeout (P2).
+func (s *server) cancelWithoutLeader(parent context.Context) (ctx context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(parent)
+	timer := time.AfterFunc(leaderlessTimeout, func() {
+		for s.store.IsDirectoryFresh() {
+			if wait.Sleep(ctx, leaderCheckInterval) != nil {
+				return
+			}
+		}
+		cancel(storeclient.ErrNotSaved)
+	})
+	return ctx, func() {
+		timer.Stop()
+		cancel(nil)
+	}
 }
 
 // admitWrite never delays a safety write. A dry run was paced as a query.

@@ -133,9 +133,12 @@ func (f *File) readIfChanged() error {
 
 func parseSecrets(path string, content []byte, isPlain bool) (map[string][]string, error) {
 	secrets := map[string][]string{}
-	for index, line := range strings.Split(strings.TrimPrefix(string(content), "\uFEFF"), "\n") {
+	lines := strings.Split(strings.TrimPrefix(string(content), "\uFEFF"), "\n")
+	for index, line := range lines {
 		switch fields := strings.Fields(line); {
 		case len(fields) == 0:
+		case len(fields) == 2 && !isPlain && index == len(lines)-1 && len(fields[1]) < hex.EncodedLen(sha256.Size):
+			return nil, fmt.Errorf("%s, line %d: ends within a hash, so the file is incomplete", path, index+1)
 		case len(fields) == 2 || len(fields) > 2 && isPlain:
 			_, secret, _ := strings.Cut(line, fields[0])
 			secrets[fields[0]] = append(secrets[fields[0]], strings.TrimSpace(secret))

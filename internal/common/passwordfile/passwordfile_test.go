@@ -13,7 +13,7 @@ import (
 
 func TestPasswordsAreReloadedAndSurviveABrokenFile(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "passwords")
-	require.NoError(t, os.WriteFile(path, []byte("\uFEFFother 00\r\n\r\nlast 00"), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte("\uFEFFother 00\r\n\r\nlast "+strings.Repeat("00", 32)), 0o600))
 	file, err := Open(path)
 	require.NoError(t, err)
 	password, err := AddPassword(path, "a")
@@ -131,4 +131,13 @@ func TestFileThatIsBeingCopiedRemovesNoPassword(t *testing.T) {
 	require.Empty(t, removedIDs)
 	reloadFile()
 	require.Equal(t, []string{"b"}, removedIDs)
+}
+
+func TestFileThatEndsWithinAHashIsInvalid(t *testing.T) {
+	content := "a " + strings.Repeat("0a", 32) + "\nb " + strings.Repeat("0b", 32)
+	file, path := createFile(t, content)
+	require.NoError(t, os.WriteFile(path, []byte(content[:40]), 0o600))
+	secrets, err := file.ListSecrets("b")
+	require.ErrorContains(t, err, "line 1: ends within a hash")
+	require.Len(t, secrets, 1)
 }

@@ -21,21 +21,28 @@ type explainer struct {
 	*Snapshot
 	circuits []*wire.CircuitReport
 	// spare is what the vehicles' targets and the other chargers' exposures leave of the caps.
-	spare    layout.Counters
-	blockers map[int][]*wire.Blocker // By circuit.
+	spare layout.Counters
+	// admissionSpare is the same with each charging vehicle at its minimum.
+	admissionSpare layout.Counters
+	blockers       map[int][]*wire.Blocker // By circuit.
 }
 
 func (s *Snapshot) newExplainer(circuits []*wire.CircuitReport) *explainer {
-	spare := slices.Clone(s.policy.Caps)
+	spare, admissionSpare := slices.Clone(s.policy.Caps), slices.Clone(s.policy.Caps)
 	for index, l := range s.loads {
-		switch {
-		case l.condition != prompt:
-			spare.Add(&s.layout.Chargers[index], -max(l.exposureAmps, s.chargers[index].targetAmps))
-		case s.demands[index].MaxAmps > 0 || s.layout.ReserveStandby:
-			spare.Add(&s.layout.Chargers[index], -s.chargers[index].targetAmps)
+		config, amps := &s.layout.Chargers[index], s.chargers[index].targetAmps
+		if l.condition != prompt {
+			amps = max(amps, l.exposureAmps)
+		} else if s.demands[index].MaxAmps == 0 && !s.layout.ReserveStandby {
+			continue
 		}
+		spare.Add(config, -amps)
+		if l.condition != silent {
+			amps = min(s.chargers[index].targetAmps, s.demands[index].GetLowerAmps(config.MinAmps))
+		}
+		admissionSpare.Add(config, -amps)
 	}
-	return &explainer{s, circuits, spare, map[int][]*wire.Blocker{}}
+	return &explainer{s, circuits, spare, admissionSpare, map[int][]*wire.Blocker{}}
 }
 
 func (e *explainer) findConstraint(index int) *wire.Constraint {
@@ -134,6 +141,13 @@ func (e *explainer) getTierRank(ruleID string) int {
 
 // explainCircuit returns the constraint of a charger whose circuits leave it less than it could take.
 func (e *explainer) explainCircuit(index int) *wire.Constraint {
+	// Vehicles are admitted before the rest is shared, so a circuit that is full only of those shares pauses none.
+	if c, config := &e.chargers[index], &e.layout.Chargers[index]; c.targetAmps == 0 {
+		admits := func(counter int32) bool { return e.admissionSpare[counter] >= c.demand.GetLowerAmps(config.MinAmps) }
+		if counter := e.findTightestCounter(index, e.admissionSpare.Get); !admits(counter) {
+			return e.explainCap(index, counter, slices.DeleteFunc(slices.Clone(config.Counters), admits))
+		}
+	}
 	counter := e.findTightestCounter(index, e.spare.Get)
 	if c := &e.chargers[index]; !e.isFast[index] && c.targetAmps == c.worstCaseAmps && e.spare[counter] > 0 && e.policy.ExceedsWorstCase() {
 		return &wire.Constraint{Kind: "worst_case", Amps: int32(c.worstCaseAmps)}
