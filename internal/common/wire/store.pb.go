@@ -1729,8 +1729,10 @@ type DeviceBinding struct {
 	// Empty if no device is bound.
 	DeviceId         []byte   `protobuf:"bytes,3,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
 	RetiredDeviceIds [][]byte `protobuf:"bytes,4,rep,name=retired_device_ids,json=retiredDeviceIds,proto3" json:"retired_device_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Only in a snapshot, from version 4: the billing messages of a removed charger that the CSMS lacks.
+	OcppDeviceState []byte `protobuf:"bytes,5,opt,name=ocpp_device_state,json=ocppDeviceState,proto3" json:"ocpp_device_state,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DeviceBinding) Reset() {
@@ -1787,6 +1789,13 @@ func (x *DeviceBinding) GetDeviceId() []byte {
 func (x *DeviceBinding) GetRetiredDeviceIds() [][]byte {
 	if x != nil {
 		return x.RetiredDeviceIds
+	}
+	return nil
+}
+
+func (x *DeviceBinding) GetOcppDeviceState() []byte {
+	if x != nil {
+		return x.OcppDeviceState
 	}
 	return nil
 }
@@ -2816,13 +2825,14 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x1d\n" +
 	"\n" +
 	"charger_id\x18\x02 \x01(\tR\tchargerId\x12$\n" +
-	"\x0eafter_depot_id\x18\x03 \x01(\tR\fafterDepotId\"\x94\x01\n" +
+	"\x0eafter_depot_id\x18\x03 \x01(\tR\fafterDepotId\"\xc0\x01\n" +
 	"\rDeviceBinding\x12\x1d\n" +
 	"\n" +
 	"charger_id\x18\x01 \x01(\tR\tchargerId\x12\x19\n" +
 	"\bdepot_id\x18\x02 \x01(\tR\adepotId\x12\x1b\n" +
 	"\tdevice_id\x18\x03 \x01(\fR\bdeviceId\x12,\n" +
-	"\x12retired_device_ids\x18\x04 \x03(\fR\x10retiredDeviceIds\"\xc9\x01\n" +
+	"\x12retired_device_ids\x18\x04 \x03(\fR\x10retiredDeviceIds\x12*\n" +
+	"\x11ocpp_device_state\x18\x05 \x01(\fR\x0focppDeviceState\"\xc9\x01\n" +
 	"\vAuditFilter\x12\x17\n" +
 	"\arule_id\x18\x01 \x01(\tR\x06ruleId\x12\x19\n" +
 	"\btoken_id\x18\x02 \x01(\tR\atokenId\x12#\n" +

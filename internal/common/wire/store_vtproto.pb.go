@@ -665,6 +665,11 @@ func (m *DeviceBinding) CloneVT() *DeviceBinding {
 		}
 		r.RetiredDeviceIds = tmpContainer
 	}
+	if rhs := m.OcppDeviceState; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.OcppDeviceState = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2102,6 +2107,9 @@ func (this *DeviceBinding) EqualVT(that *DeviceBinding) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if string(this.OcppDeviceState) != string(that.OcppDeviceState) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4221,6 +4229,13 @@ func (m *DeviceBinding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.OcppDeviceState) > 0 {
+		i -= len(m.OcppDeviceState)
+		copy(dAtA[i:], m.OcppDeviceState)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OcppDeviceState)))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if len(m.RetiredDeviceIds) > 0 {
 		for iNdEx := len(m.RetiredDeviceIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.RetiredDeviceIds[iNdEx])
@@ -5818,6 +5833,10 @@ func (m *DeviceBinding) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.OcppDeviceState)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10105,6 +10124,40 @@ func (m *DeviceBinding) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RetiredDeviceIds = append(m.RetiredDeviceIds, make([]byte, postIndex-iNdEx))
 			copy(m.RetiredDeviceIds[len(m.RetiredDeviceIds)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OcppDeviceState", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OcppDeviceState = append(m.OcppDeviceState[:0], dAtA[iNdEx:postIndex]...)
+			if m.OcppDeviceState == nil {
+				m.OcppDeviceState = []byte{}
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

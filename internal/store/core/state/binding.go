@@ -14,7 +14,7 @@ const MaxRetiredDeviceCount = 16
 type binding struct {
 	deviceID         []byte
 	retiredDeviceIDs [][]byte
-	// ocppDeviceState is an encoded chargerpb.OcppDeviceState, and ends with the device.
+	// ocppDeviceState is an encoded chargerpb.OcppDeviceState. Only its billing messages outlast the device.
 	ocppDeviceState []byte
 }
 
@@ -35,12 +35,12 @@ func (b binding) isEqual(other binding) bool {
 }
 
 // retireDevice returns the binding that the next device starts from.
-func (b binding) retireDevice() binding {
+func (s *State) retireDevice(b binding) binding {
 	retired := b.retiredDeviceIDs
 	if len(b.deviceID) > 0 {
 		retired = append(retired, b.deviceID)
 	}
-	return binding{retiredDeviceIDs: retired[max(0, len(retired)-MaxRetiredDeviceCount):]}
+	return binding{retiredDeviceIDs: retired[max(0, len(retired)-MaxRetiredDeviceCount):], ocppDeviceState: s.keepBillingCopies(b.ocppDeviceState)}
 }
 
 // bindingSpan is the position of a binding in a bindingLog.
@@ -99,11 +99,12 @@ func (d *depot) compactBindings() {
 	d.bindings = slices.Grow(compacted, len(compacted))
 }
 
-// keepRetiredDevices remembers the retired devices of a charger that leaves the
+// keepRetiredDevices remembers the retired devices and the billing messages of a charger that leaves the
 // topology. Otherwise removing its id and adding it again would admit a stolen one.
 func (s *State) keepRetiredDevices(chargerID string, removed binding) {
-	if len(removed.retiredDeviceIDs) > 0 && s.IsVersionAtLeast(Version2) {
-		s.removedBindings[chargerID] = &wire.DeviceBinding{ChargerId: chargerID, RetiredDeviceIds: removed.retiredDeviceIDs}
+	billingCopies := s.keepBillingCopies(removed.ocppDeviceState)
+	if (len(removed.retiredDeviceIDs) > 0 || billingCopies != nil) && s.IsVersionAtLeast(Version2) {
+		s.removedBindings[chargerID] = &wire.DeviceBinding{ChargerId: chargerID, RetiredDeviceIds: removed.retiredDeviceIDs, OcppDeviceState: billingCopies}
 	}
 }
 
@@ -111,5 +112,5 @@ func (s *State) keepRetiredDevices(chargerID string, removed binding) {
 func (s *State) takeRetiredDevices(chargerID string) binding {
 	removed := s.removedBindings[chargerID]
 	delete(s.removedBindings, chargerID)
-	return binding{retiredDeviceIDs: slices.Clip(removed.GetRetiredDeviceIds())}
+	return binding{retiredDeviceIDs: slices.Clip(removed.GetRetiredDeviceIds()), ocppDeviceState: removed.GetOcppDeviceState()}
 }

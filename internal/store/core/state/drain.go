@@ -146,7 +146,7 @@ func (s *State) releaseSlots(source *depotLayout, movable map[string]movableReco
 			continue
 		}
 		if slot.isRetiring {
-			bound = boundRecord{binding: bound.binding.retireDevice()}
+			bound = boundRecord{binding: s.retireDevice(bound.binding)}
 		}
 		movable[chargerID] = movableRecord{bound, slot.charger, slot.mayRepeatLostDrain && (slot.isRetiring || slot.isIsolated)}
 		s.chargers.removeCounting(chargerID)

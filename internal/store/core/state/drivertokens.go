@@ -11,6 +11,12 @@ var driverTokenField = regexp.MustCompile(`(?i)"id(Tag|Token)"`)
 
 // RemoveDriverTokens takes drivers' id tags and PINs out of the OCPP handovers, because a backup holds no secret.
 func (s *Snapshot) RemoveDriverTokens() {
+	for index, removed := range s.header.RemovedBindings {
+		if redacted, hasChanged := removeDriverTokens(removed.OcppDeviceState); hasChanged {
+			s.header.RemovedBindings[index] = removed.CloneVT()
+			s.header.RemovedBindings[index].OcppDeviceState = redacted
+		}
+	}
 	for depotIndex := range s.depots {
 		d, isShared := &s.depots[depotIndex], true
 		for index := range d.records {

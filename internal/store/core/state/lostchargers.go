@@ -63,7 +63,7 @@ func mergeLostRecord(stored boundRecord, lost *wire.ChargerRecord, config *wire.
 		}
 		// Nothing rises before the confirmation, so the stored device has gained nothing under this id since the restore.
 		r.assumeLostGrants(config)
-		r.isConfigured, r.isResponsive, b.ocppDeviceState = lost.IsConfigured, false, nil
+		r.isConfigured, r.isResponsive, b.ocppDeviceState = lost.IsConfigured, false, extractBillingCopies(b.ocppDeviceState)
 	}
 	b.deviceID, b.ocppDeviceState = reported.deviceID, mergeDeviceStates(b.ocppDeviceState, reported.ocppDeviceState)
 	retired := slices.Concat(b.retiredDeviceIDs, slices.DeleteFunc(slices.Clone(reported.retiredDeviceIDs), b.hasRetired))
