@@ -5,6 +5,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"net/url"
 	"reflect"
 	"strconv"
 
@@ -47,7 +48,8 @@ func (s *server) addMember(ctx context.Context, caller *wire.Token, input *bodyI
 
 func validateMember(member client.StoreMember) error {
 	host, portText, _ := net.SplitHostPort(member.Address) // Both are empty after an error.
-	if port, err := strconv.ParseUint(portText, 10, 16); err != nil || port == 0 || host == "" {
+	_, urlErr := url.Parse("//" + member.Address)          // gRPC dials it as part of a URL.
+	if port, err := strconv.ParseUint(portText, 10, 16); err != nil || urlErr != nil || port == 0 || host == "" {
 		return invalid.Errorf("address", member.Address, "must be host:port")
 	}
 	return topology.ValidateID("name", member.Name)

@@ -84,6 +84,7 @@ func TestBadRequestsNameFieldAndValueAndChangeNothing(t *testing.T) {
 		{"POST /v1/tokens", `{"id":"t","role":"root"}`, "", 422, "role", "root"},
 		{"POST /v1/tokens", `{"id":"t","role":"safety","depots":[]}`, "", 422, "depots", ""},
 		{"POST /v1/cluster/members", `{"name":"store-2","address":"nowhere"}`, "", 422, "address", "nowhere"},
+		{"POST /v1/cluster/members", `{"name":"store-2","address":"[::1%lo]:22000"}`, "", 422, "address", "[::1%lo]:22000"},
 	} {
 		var headers []string
 		if test.header != "" {

@@ -10,7 +10,7 @@ import (
 // readingTimeout ends the retries of a reading, which counts as new when it is saved.
 const readingTimeout = 3 * time.Second
 
-// Reading is what loads other than chargers draw on a circuit. It is valid for about 10 s.
+// Reading is what loads other than chargers draw on a circuit. It is stale after 7.5 to 9 s, so send one every second.
 type Reading struct {
 	// Amps has the current on L1, L2 and L3. The server rounds it up.
 	Amps []float64 `json:"amps" minItems:"3" maxItems:"3"`

@@ -7,7 +7,7 @@ import (
 )
 
 // Recovery is a restore or override that awaits its confirmation. Until then no
-// limit rises, and earlier tokens can only read and add or lower safety caps.
+// limit rises, and earlier tokens can only read, add or lower safety caps, and report a higher base load.
 type Recovery struct {
 	// TokenID names the token that the restore printed. No other can confirm it.
 	TokenID string `json:"token_id"`

@@ -22,7 +22,7 @@ const (
 	ConditionOverCap Condition = "over_cap"
 	// ConditionRestored means that no limit rises until a restore is confirmed.
 	ConditionRestored Condition = "restored"
-	// ConditionUnresponsive means that chargers are disconnected or acknowledge late.
+	// ConditionUnresponsive means that chargers are disconnected or silent.
 	ConditionUnresponsive Condition = "unresponsive"
 	// ConditionDraining means that removed or moved chargers still hold current.
 	ConditionDraining Condition = "draining"

@@ -127,7 +127,9 @@ func (a *Authority) ReissueNode(directory string, keepKey bool, options LeafOpti
 	}
 	if keepKey && options.Validity == 0 {
 		// Only a new key gets a new expiry time.
-		options.Validity = max(time.Until(existing[0].NotAfter), time.Second)
+		options.notBefore, options.Validity = existing[0].NotBefore, max(time.Until(existing[0].NotAfter), time.Second)
+	} else if options.KeepsValidity {
+		options.Validity = max(existing[0].NotAfter.Sub(existing[0].NotBefore)-maxClockSkew, time.Second)
 	}
 	files, err := a.buildNodeFiles(role, name, key, options)
 	if err != nil {

@@ -26,6 +26,10 @@ const (
 type LeafOptions struct {
 	// Validity is 10 years if it is 0.
 	Validity time.Duration
+	// KeepsValidity gives a node's new certificate the validity period of the one that it replaces.
+	KeepsValidity bool
+	// notBefore is the present if it is zero.
+	notBefore time.Time
 	// Hosts are the DNS names and IP addresses under which chargers that verify a
 	// host name reach a gateway. Other roles ignore them.
 	Hosts []string
@@ -82,6 +86,9 @@ func (p *keyPair) signLeaf(role Role, name string, publicKey crypto.PublicKey, o
 		return nil, fmt.Errorf("certificate validity %v must be positive", options.Validity)
 	}
 	template := newTemplate(pkix.Name{CommonName: name, OrganizationalUnit: []string{string(role)}}, leafValidityYears)
+	if !options.notBefore.IsZero() {
+		template.NotBefore = options.notBefore
+	}
 	if options.Validity > 0 {
 		template.NotAfter = time.Now().Add(options.Validity)
 	}

@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -139,4 +141,22 @@ func TestFileWithSeveralKeysIsRefused(t *testing.T) {
 	assert.ErrorContains(t, err, "incomplete")
 	_, err = readKey(first + strings.Repeat("\n", maxRequestBytes) + second)
 	assert.ErrorContains(t, err, "bytes")
+}
+
+func TestRotationKeepsTheValidityOfANodesCertificate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory := createCluster(t)
+		_, err := Renew(directory, []string{"store-1"}, pki.LeafOptions{Validity: 24 * time.Hour})
+		require.NoError(t, err)
+		time.Sleep(20 * time.Hour)
+		for _, step := range []pki.RotationStep{pki.StepTrust, pki.StepIssue} {
+			_, err = Rotate(directory, step)
+			require.NoError(t, err)
+		}
+		for name, expected := range map[string]time.Time{"store-1": time.Now().Add(24 * time.Hour), "gateway-1": time.Now().AddDate(10, 0, 0)} {
+			credentials, err := pki.Load(directory.GetCredentialsPath(name))
+			require.NoError(t, err)
+			assert.WithinDuration(t, expected, credentials.GetExpiryTime(), time.Minute, name)
+		}
+	})
 }

@@ -78,7 +78,7 @@ func Rotate(directory Directory, step pki.RotationStep) (*Renewal, error) {
 		return nil, err
 	}
 	for _, node := range nodes {
-		if err := renewal.reissueNode(directory, authority, node, step != pki.StepIssue, pki.LeafOptions{}); err != nil {
+		if err := renewal.reissueNode(directory, authority, node, step != pki.StepIssue, pki.LeafOptions{KeepsValidity: true}); err != nil {
 			return nil, err
 		}
 	}

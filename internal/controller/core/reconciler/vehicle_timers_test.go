@@ -101,3 +101,18 @@ func TestPauseCountsFromTheEarlyStepOfAnOCPPCharger(t *testing.T) {
 	f.runStations(15 * time.Second)
 	require.EqualValues(t, 64, f.getLatestGrant("a").LimitAmps)
 }
+
+func TestEditShortensARunningTimer(t *testing.T) {
+	for name, f := range map[string]*fixture{"pause": newTimerFixture(t, 600, 0), "increase interval": newTimerFixture(t, 0, 600)} {
+		f.putCap("operator", 0)
+		f.run(time.Second)
+		f.deleteRule("cap")
+		f.run(time.Second)
+		require.Zero(t, f.getReport("a").LimitAmps, name)
+		config := f.depot.Chargers[0]
+		config.MinPauseSeconds, config.MinIncreaseIntervalSeconds = min(config.MinPauseSeconds, 5), min(config.MinIncreaseIntervalSeconds, 5)
+		f.putTopology()
+		f.run(6 * time.Second)
+		require.EqualValues(t, 32, f.getReport("a").LimitAmps, name)
+	}
+}

@@ -22,6 +22,10 @@ func (r *Reconciler) assignVehicle(now unit.Instant, index int) {
 			r.inheritTimers(now, index)
 		}
 	}
+	// An edit may have shortened a timer that is running.
+	if v := c.vehicle; v != nil && !config.Draining {
+		v.PausedUntil, v.PacedUntil = min(v.PausedUntil, now.Add(config.MinPause)), min(v.PacedUntil, now.Add(config.MinIncreaseInterval))
+	}
 	r.observeVehicle(now, index)
 }
 
