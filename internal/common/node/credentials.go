@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
@@ -96,6 +97,7 @@ type watchedConnection struct {
 func (c *watchedConnection) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
 	if alert, ok := errors.AsType[*net.OpError](err); ok && alert.Op == remoteAlertOperation {
+		c.node.refusedAt.Store(new(time.Now()))
 		c.node.LogHandshakeFailure(c.RemoteAddr().String(), err)
 	}
 	return count, err

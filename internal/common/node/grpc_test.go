@@ -2,9 +2,11 @@ package node
 
 import (
 	"context"
+	"errors"
 	"net"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -101,4 +103,20 @@ func TestCodecReplacesTheContentOfItsTarget(t *testing.T) {
 		require.NoError(t, codec{}.Unmarshal(data, test.target))
 		assert.True(t, proto.Equal(test.expected, test.target), "actual: %v", test.target)
 	}
+}
+
+func TestUnreadyNodeSaysThatAPeerRefusesItsCertificate(t *testing.T) {
+	authority := pkitest.New(t)
+	address, refused := startEchoServer(t, authority), startNode(t, authority, pki.RoleStore, Options{})
+	refused.SetReadinessCheck(func() error { return errors.New("no leader") })
+	require.EqualError(t, refused.CheckReadiness(), "no leader")
+	connection, err := refused.Dial(address, pki.RoleController)
+	require.NoError(t, err)
+	defer connection.Close()
+	require.Eventually(t, func() bool {
+		return strings.Contains(refused.CheckReadiness().Error(), "no leader; a peer refuses this node's certificate")
+	}, 30*time.Second, 10*time.Millisecond)
+
+	refused.SetReadinessCheck(func() error { return nil })
+	assert.NoError(t, refused.CheckReadiness())
 }

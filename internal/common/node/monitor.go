@@ -45,6 +45,9 @@ func (n *Node) CheckHealth() error {
 	return nil
 }
 
+// refusalDuration is how long readiness mentions a refused certificate. It spans many attempts to reconnect.
+const refusalDuration = 5 * time.Second
+
 // CheckReadiness returns the result of the readiness check, unless a certificate is invalid.
 func (n *Node) CheckReadiness() error {
 	if err := n.CheckCertificates(); err != nil {
@@ -54,7 +57,12 @@ func (n *Node) CheckReadiness() error {
 	if check == nil {
 		return errors.New("node is starting")
 	}
-	return (*check)()
+	err := (*check)()
+	// A node need not learn of its own revocation: its peers may apply it first, and cut it off.
+	if refusedAt := n.refusedAt.Load(); err != nil && refusedAt != nil && time.Since(*refusedAt) < refusalDuration {
+		return fmt.Errorf("%w; a peer refuses this node's certificate, as when its key is revoked or its CA is not trusted", err)
+	}
+	return err
 }
 
 func (n *Node) startMonitor(address string) error {

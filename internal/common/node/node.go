@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -60,6 +61,8 @@ type Node struct {
 	healthCheck, readinessCheck atomic.Pointer[func() error]
 	certificates                certificateWatcher
 	handshakeLog                handshakeLog
+	// refusedAt is when a peer last refused this node's certificate.
+	refusedAt atomic.Pointer[time.Time]
 }
 
 // Start loads the credentials and starts the monitoring endpoints. The node
