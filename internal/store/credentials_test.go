@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"strings"
@@ -48,6 +49,19 @@ func TestMemberThatMissedTheReinstatementOfItsLeaderRejoins(t *testing.T) {
 	waitForRevision(revocationVersion)
 	resume()
 	c.findLeader()
+}
+
+func TestRebootedMemberRefusesARevokedKeyBeforeItsLogIsApplied(t *testing.T) {
+	c := newCluster(t, 3)
+	rebooted, leaked := c.findLeader(), pki.Peer{DeviceID: bytes.Repeat([]byte{1}, sha256.Size)}
+	c.saveWrite(&wire.Write{TokenId: "admin", Change: &wire.Write_RevokeKeyId{RevokeKeyId: leaked.DeviceID}})
+	isRefused := func() bool { return rebooted.credentials.CheckPeer(leaked) != nil }
+	c.waitUntil(isRefused, "the revocation")
+	c.stopAllMembers()
+
+	rebooted.runtimeDirectory = t.TempDir()
+	c.startMember(rebooted)
+	c.waitUntil(isRefused, "the revocation after the reboot")
 }
 
 func TestLocalDirectoryHasEveryTokenInBoundedMessages(t *testing.T) {

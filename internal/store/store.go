@@ -80,10 +80,18 @@ type server struct {
 // returns an error if the disk or the listener fails, or if the state cannot be trusted.
 func Run(ctx context.Context, config Config) error {
 	defer config.Listener.Close()
+	revoked, err := readRevokedKeys(config.DataDirectory)
+	if err != nil {
+		return err
+	}
 	s, err := newServer(config)
 	if err != nil {
 		return err
 	}
+	if revoked.ClusterID != s.replica.GetStatus().ClusterID {
+		revoked = revokedKeys{}
+	}
+	config.Node.Credentials.SetRevokedKeys(revoked.KeyIDs)
 	grpcServer := config.Node.NewGRPCServer(pki.RoleStore, pki.RoleController, pki.RoleGateway, pki.RoleAPI)
 	s.replica.Register(grpcServer)
 	rpc.RegisterStoreServer(grpcServer, s)
@@ -91,7 +99,7 @@ func Run(ctx context.Context, config Config) error {
 
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return grpcServer.Serve(config.Listener) })
-	group.Go(func() error { s.followRevocations(groupCtx); return nil })
+	group.Go(func() error { s.followRevocations(groupCtx, config.DataDirectory, revoked); return nil })
 	group.Go(func() error {
 		defer grpcServer.Stop()
 		defer s.handleLeadership(replica.Leadership{})
