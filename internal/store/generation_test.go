@@ -78,6 +78,19 @@ func TestOverrideOfAnArchiveIsNotComplete(t *testing.T) {
 	assert.False(t, plan.IsComplete)
 }
 
+func TestOverrideOfAnUnconfirmedRecoveryRepeatsItsLoss(t *testing.T) {
+	members := newCluster(t, 1).stopAllMembers()
+	first, err := store.PlanOverride([]string{members[0].DataDirectory})
+	require.NoError(t, err)
+	_, err = first.Execute(members)
+	require.NoError(t, err)
+
+	second, err := store.PlanOverride([]string{members[0].DataDirectory})
+	require.NoError(t, err)
+	assert.False(t, second.IsComplete)
+	assert.Equal(t, first.SourceTime, second.SourceTime)
+}
+
 func TestSessionFromALaterRevisionIsRefused(t *testing.T) {
 	c := newCluster(t, 1)
 	open := &wire.SessionOpen{Name: "controller-1", Incarnation: 1, Revision: 1_000}

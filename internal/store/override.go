@@ -26,7 +26,8 @@ type OverridePlan struct {
 	// Source is the best of the given logs.
 	Source MemberLog `json:"source"`
 	// SourceRevision belongs to its last entry, and SourceTime to the last one that it knows to be
-	// committed. A deposed leader may have appended the others after the lost writes.
+	// committed. A deposed leader may have appended the others after the lost writes. After an unconfirmed
+	// recovery, SourceTime is the start of what that has lost.
 	SourceRevision uint64    `json:"source_revision"`
 	SourceTime     time.Time `json:"source_time"`
 	// Logs has each voter of Source's configuration, in name order.
@@ -82,6 +83,10 @@ func PlanOverride(dataDirectories []string) (*OverridePlan, error) {
 	plan.SourceRevision = plan.recovered.GetRevision()
 	best.IsSuperseded = isSuperseded
 	plan.compareLogs(best, logs)
+	// The writes that an unconfirmed recovery has lost may still be missing.
+	if recovery := plan.recovered.BuildDirectory(true).Recovery; recovery != nil {
+		plan.IsComplete, plan.SourceTime = false, time.UnixMicro(recovery.RecoveredUnixMicros).UTC()
+	}
 	return plan, nil
 }
 
