@@ -37,6 +37,7 @@ type ocppGateway struct {
 	passwordsPath, csmsPasswordsPath string
 	csmsRequestCount                 atomic.Int32
 	offeredVersions                  []string
+	handlePing                       func(context.Context, []byte) bool
 	// csmsOffers is the set of the subprotocol headers that the CSMS has received.
 	csmsOffers sync.Map
 }
@@ -83,7 +84,7 @@ func startOCPPGateway(t *testing.T, chargerID string, devices ...*wire.ClaimedDe
 
 // connectCharger repeats the upgrade while the gateway lacks the controller's time.
 func (g *ocppGateway) connectCharger() *websocket.Conn {
-	options := &websocket.DialOptions{HTTPClient: g.client, Subprotocols: g.offeredVersions, HTTPHeader: http.Header{
+	options := &websocket.DialOptions{HTTPClient: g.client, Subprotocols: g.offeredVersions, OnPingReceived: g.handlePing, HTTPHeader: http.Header{
 		"Authorization": {"Basic " + base64.StdEncoding.EncodeToString([]byte(g.chargerID+":"+g.password))},
 	}}
 	for {
@@ -152,4 +153,31 @@ func TestRefusedDeviceDoesNotReachTheCSMSAgain(t *testing.T) {
 	g.connectCharger()
 	_, wasRequested := g.csmsOffers.Load("ocpp2.0.1,ocpp1.6")
 	require.False(t, wasRequested)
+}
+
+func TestCSMSIsDialedAgainOnlyOnceTheChargerHasAnsweredAPing(t *testing.T) {
+	t.Parallel()
+	g := startOCPPGateway(t, "a")
+	g.waitForMetric("streams", "", 1)
+	g.offeredVersions = []string{"ocpp1.6"}
+	countsAtPing := make(chan int32, 1)
+	g.handlePing = func(context.Context, []byte) bool {
+		select {
+		case countsAtPing <- g.csmsRequestCount.Load():
+		default:
+		}
+		return true
+	}
+	socket := g.connectCharger()
+	g.sendFromOwner(1, &chargerpb.Downlink{Fence: &chargerpb.Fence{Epoch: 1}})
+	require.Eventually(t, func() bool { return g.csmsRequestCount.Load() > 0 }, testTimeout, pollInterval)
+	time.Sleep(time.Second) // This exceeds the first backoff. The charger reads nothing meanwhile.
+	go func() {
+		for err := error(nil); err == nil; {
+			_, _, err = socket.Read(t.Context())
+		}
+	}()
+	require.Eventually(t, func() bool { return g.csmsRequestCount.Load() > 1 }, testTimeout, pollInterval)
+	require.Len(t, countsAtPing, 1)
+	require.EqualValues(t, 1, <-countsAtPing)
 }

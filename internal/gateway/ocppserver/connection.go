@@ -30,6 +30,8 @@ type Connection struct {
 	// admission is nil for an expected device. Otherwise it is closed by the owner's first frame, and the
 	// CSMS is not dialed before, because the connection would displace that of the charger's real device.
 	admission chan struct{}
+	// arrivals has an element after a message or a pong of the charger.
+	arrivals chan struct{}
 	// id is set before the first update.
 	id routing.ConnectionID
 
@@ -56,13 +58,14 @@ func (c *Connection) run(peer pki.Peer, socket, upstreamSocket *websocket.Conn) 
 	config := ocpp.Config{Version: getVersion(socket), ConnectionID: c.server.newConnectionID(now), History: c.server.loadHistory(c.deviceID)}
 
 	c.mutex.Lock()
+	c.charger = &sender{socket: socket}
 	if upstream != nil {
 		config.Proxy = &upstream.Policy
 		var ctx context.Context
 		ctx, c.stopUpstream = context.WithCancel(context.Background())
 		go c.runUpstream(ctx, config.Version, upstreamSocket)
 	}
-	c.session, c.charger = ocpp.NewSession(config, now), &sender{socket: socket}
+	c.session = ocpp.NewSession(config, now)
 	c.timer = time.AfterFunc(ocpp.ReplyTimeout, func() { c.update(func(time.Time) {}) })
 	c.id = c.server.router.Attach(peer, c)
 	c.mutex.Unlock()
@@ -72,6 +75,7 @@ func (c *Connection) run(peer pki.Peer, socket, upstreamSocket *websocket.Conn) 
 	}
 	c.update(func(time.Time) {})
 	err := c.server.chargerReader.readMessages(socket, func(message []byte) {
+		c.signalArrival()
 		c.update(func(now time.Time) { c.session.HandleMessage(now, message) })
 	})
 	c.server.router.Detach(c.id, getCloseReason(err))

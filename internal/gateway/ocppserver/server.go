@@ -140,7 +140,7 @@ func (s *Server) upgrade(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	c := &Connection{server: s, chargerID: peer.Name, deviceID: string(peer.DeviceID), offeredVersions: listOfferedVersions(request)}
-	c.hasPassword = len(request.TLS.PeerCertificates) == 0
+	c.hasPassword, c.arrivals = len(request.TLS.PeerCertificates) == 0, make(chan struct{}, 1)
 	if _, wasRefused := s.refusedDeviceIDs.Load(c.deviceID); wasRefused || !s.router.IsDeviceExpected(peer) {
 		c.admission = make(chan struct{})
 	}
@@ -151,7 +151,7 @@ func (s *Server) upgrade(writer http.ResponseWriter, request *http.Request) {
 		// Firmware libraries send arbitrary origins, and no browser holds a charger's credentials.
 		InsecureSkipVerify: true,
 		OnPingReceived:     func(context.Context, []byte) bool { countControlFrame(); return true },
-		OnPongReceived:     func(context.Context, []byte) { countControlFrame() },
+		OnPongReceived:     func(context.Context, []byte) { c.signalArrival(); countControlFrame() },
 	})
 	if err != nil {
 		s.node.LogHandshakeFailure(request.RemoteAddr, err)

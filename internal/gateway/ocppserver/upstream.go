@@ -118,7 +118,7 @@ func (c *Connection) runUpstream(ctx context.Context, version ocpp.Version, sock
 	}
 	delays := backoff.NewExponentialBackOff()
 	delays.MaxInterval = maxUpstreamBackoff
-	for delay := time.Duration(0); wait.Sleep(ctx, delay) == nil; delay = delays.NextBackOff() {
+	for delay := time.Duration(0); wait.Sleep(ctx, delay) == nil && (delay == 0 || c.waitForCharger(ctx)); delay = delays.NextBackOff() {
 		startedAt := time.Now()
 		var err error
 		if socket == nil {
@@ -139,6 +139,34 @@ func (c *Connection) runUpstream(ctx context.Context, version ocpp.Version, sock
 		if time.Since(startedAt) > maxUpstreamBackoff {
 			delays.Reset()
 		}
+	}
+}
+
+// waitForCharger returns false if ctx ends before the charger has answered a ping or sent a message. If the
+// charger has abandoned this connection, another dial would displace its next one at the CSMS.
+func (c *Connection) waitForCharger(ctx context.Context) bool {
+	select {
+	case <-c.arrivals:
+	default:
+	}
+	go func() {
+		// The end of this context would close the socket during the write, so an arrival does not end it.
+		pingCtx, cancel := context.WithTimeout(context.Background(), ocpp.InitialReplyTimeout)
+		defer cancel()
+		_ = c.charger.socket.Ping(pingCtx) // The pong is an arrival.
+	}()
+	select {
+	case <-c.arrivals:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (c *Connection) signalArrival() {
+	select {
+	case c.arrivals <- struct{}{}:
+	default:
 	}
 }
 

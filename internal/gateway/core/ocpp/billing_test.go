@@ -356,3 +356,52 @@ func TestChargerThatSendsNoRequestedMessageIsNamed(t *testing.T) {
 		require.Equal(t, triggerStatus == "Accepted", strings.Contains(strings.Join(h.status.Ocpp.Faults, ""), "sends no message"))
 	}
 }
+
+func TestAbandonedConnectionSendsNoCopy(t *testing.T) {
+	h := newScriptedHarness(t, ocpp.Version16)
+	h.session.HandleUpstreamState(false)
+	h.receive(`[2,"a","StatusNotification",{"connectorId":1,"status":"Preparing"}]`)
+	h.isStalled = true
+	h.advance(3 * time.Second)
+	h.session.HandleUpstreamState(true)
+	require.Empty(t, h.runCSMS(2*time.Second, acceptEveryCall))
+	h.isStalled = false
+	require.Contains(t, joinPayloads(h.runCSMS(time.Second, acceptEveryCall)), "Preparing")
+}
+
+func TestTriggeredSampleOutsideTheBillingQueueShowsNoDroppedMessage(t *testing.T) {
+	for _, context := range []string{"", `"context":"Trigger",`} {
+		h := newScriptedHarness(t, ocpp.Version16)
+		h.interceptCall = func(call ocpp.Frame) string {
+			if call.Action != "TriggerMessage" {
+				return ""
+			}
+			return `{"status":"Accepted"}`
+		}
+		const periodic = `[2,"a","MeterValues",{"connectorId":1,"transactionId":1,"meterValue":[]}]`
+		h.session.HandleUpstreamState(false)
+		h.receive(periodic)
+		h.advance(4 * time.Second)
+		if h.reconnectInOutage(); context != "" {
+			h.advance(10 * time.Second)
+		}
+		h.receive(`[2,"b","MeterValues",{"connectorId":1,"transactionId":1,"meterValue":[{"sampledValue":[{%s"value":"7"}]}]}]`, context)
+		for range 6 {
+			h.receive(periodic)
+			h.advance(4 * time.Second)
+		}
+		require.NoError(t, h.failure)
+		require.Empty(t, h.status.Ocpp.Warnings)
+		h.session.HandleUpstreamState(true)
+		require.Len(t, selectCalls(h.runCSMS(5*time.Second, acceptEveryCall), "MeterValues"), 2)
+	}
+}
+
+func TestBootIsAcceptedWhateverFormItsIntervalHas(t *testing.T) {
+	for interval, expected := range map[string]string{"300.0": "300", `"300"`: "300", "null": "0", "1e12": "2147483647"} {
+		h := newScriptedHarness(t, ocpp.Version201)
+		h.receive(`[2,"a","BootNotification",{}]`)
+		h.replyFromUpstream(`{"status":"Accepted","interval":` + interval + `}`)
+		require.Contains(t, joinPayloads(h.sent), `"interval":`+expected+`,"status":"Accepted"`)
+	}
+}

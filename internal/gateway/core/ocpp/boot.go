@@ -3,6 +3,7 @@ package ocpp
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -103,14 +104,15 @@ func stampTime(now time.Time, isBoot bool, payload jsontext.Value) jsontext.Valu
 	return formatPayload(`{"currentTime":%q,"interval":%d,"status":%q}`, FormatTime(now), intervalSeconds, status)
 }
 
-// parseBootResult takes any status that it cannot read for Pending.
+// parseBootResult takes any status that it cannot read for Pending, and any interval for 0, which lets the charger choose.
 func parseBootResult(payload jsontext.Value) (status string, intervalSeconds int32) {
 	var boot struct {
-		Status   string `json:"status"`
-		Interval int32  `json:"interval"`
+		Status   string        `json:"status"`
+		Interval lenientString `json:"interval"`
 	}
 	if json.Unmarshal(payload, &boot) != nil || (boot.Status != "Accepted" && boot.Status != "Rejected") {
 		boot.Status = "Pending"
 	}
-	return boot.Status, boot.Interval
+	seconds, _ := boot.Interval.parseNumber()
+	return boot.Status, int32(min(max(seconds, 0), math.MaxInt32))
 }

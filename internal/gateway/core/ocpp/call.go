@@ -262,9 +262,19 @@ func (s *Session) queueCall(added *call) {
 func (s *Session) queueTrigger(requestedMessage, target string) {
 	payload := formatPayload(`{"requestedMessage":%q%s}`, requestedMessage, target)
 	if !slices.ContainsFunc(s.calls.background, func(c *call) bool { return slices.Equal(c.payload, payload) }) {
-		s.queueCall(&call{action: "TriggerMessage", payload: payload, handleReply: func(_ time.Time, reply Frame) {
-			if requestedMessage == "StatusNotification" && !reply.IsAccepted() {
+		recordTime := func(now time.Time) bool {
+			if requestedMessage == "MeterValues" {
+				s.station.sampleTriggeredAt = now
+			}
+			return true
+		}
+		s.queueCall(&call{action: "TriggerMessage", payload: payload, prepare: recordTime, handleReply: func(_ time.Time, reply Frame) {
+			switch {
+			case reply.IsAccepted():
+			case requestedMessage == "StatusNotification":
 				s.station.stateDueAt = time.Time{}
+			case requestedMessage == "MeterValues":
+				s.station.sampleTriggeredAt = time.Time{}
 			}
 		}})
 	}

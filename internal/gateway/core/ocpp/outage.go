@@ -195,6 +195,8 @@ func (s *Session) answerWithoutUpstream(now time.Time, pending *request) {
 		return !r.failedAt.IsZero() && r != p.inFlight && (r == pending || r.blocksBilling())
 	})
 	isFailing := p.state != upstreamOpen || p.isUnresponsive || !isRegistered || hasFailed
+	// The charger may not repeat it, and an error for it would make that of the failed message pass for dropped.
+	pending.isDeferred = pending.isDeferred || pending.isTriggeredSample && isFailing
 	takesOver := pending.isDeferred || pending.isOnlyCopy || pending.isBilling && isFailing && s.needsTransactionID() && p.fitsHandover()
 	mayFail := !takesOver && frame.Action != "Authorize" && isFailing &&
 		(o.keepsFailedCalls() || pending.isCalledInvalid() || pending.errorCode != "" && !pending.isOfTransaction())
@@ -254,7 +256,7 @@ func (s *Session) observeNextCall(added *request) {
 	}
 	s.isStatusDue = s.isStatusDue || o.isBlocked
 	o.isBlocked, o.blockedAt = false, time.Time{}
-	if o.failedRequest.isBilling && !added.isBilling {
+	if o.failedRequest.isBilling && !added.isOfBillingQueue() {
 		o.hasSeparateQueue = true
 		return
 	}

@@ -53,6 +53,8 @@ type proxyState struct {
 	inFlight *request
 	sentAt   time.Time
 	sentID   string
+	// checkedAt is when confirmConnection last asked for a reading.
+	checkedAt time.Time
 	// ownIDCount counts the calls that the CSMS has got under an id of the gateway.
 	ownIDCount uint64
 	// isUnresponsive is set from a timeout until the next reply.
@@ -93,6 +95,8 @@ type request struct {
 	isAnswered bool
 	// isOnlyCopy is set for a billing message that the charger will not repeat once it is answered.
 	isOnlyCopy bool
+	// isTriggeredSample is set for one that answers a TriggerMessage, and so may have bypassed the charger's billing queue.
+	isTriggeredSample bool
 	// isDeferred is set for one that no longer holds up the later ones.
 	isDeferred bool
 	// isOfOtherVersion is set for a deferred one that only a connection of the other OCPP version can carry.
@@ -132,6 +136,10 @@ func newRequest(now time.Time, frame Frame) *request {
 // repeats reports whether r is another attempt at earlier, which may be nil.
 func (r *request) repeats(earlier *request) bool {
 	return earlier != nil && r.digest == earlier.digest
+}
+
+func (r *request) isOfBillingQueue() bool {
+	return r.isBilling && !r.isTriggeredSample
 }
 
 // canAnswerLocally is true for the calls without which a charger stops working, and
@@ -273,7 +281,7 @@ func (s *Session) queueForUpstream(now time.Time, added *request) {
 			p.earlyStatusSubjects = append(p.earlyStatusSubjects, reported)
 		}
 	}
-	if added.isBilling && added.digest != p.cachedDigest {
+	if added.isOfBillingQueue() && added.digest != p.cachedDigest {
 		p.cachedDigest, p.cachedResult = 0, nil
 		s.outage.firstBillingDigest = cmp.Or(s.outage.firstBillingDigest, added.digest)
 	}
@@ -328,7 +336,8 @@ func (s *Session) stepProxy(now time.Time) {
 	if p.state != upstreamOpen || p.inFlight != nil || len(p.requests) == 0 {
 		return
 	}
-	if p.inFlight = s.selectRequest(now); p.inFlight != nil {
+	if next := s.selectRequest(now); next != nil && (!next.isAnswered || s.confirmConnection(now)) {
+		p.inFlight = next
 		frame := p.translateForUpstream(p.inFlight.frame)
 		if p.inFlight.needsOwnID {
 			p.ownIDCount++

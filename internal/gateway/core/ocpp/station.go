@@ -1,6 +1,7 @@
 package ocpp
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"math"
@@ -44,6 +45,8 @@ type station struct {
 	observedSince time.Time
 	// stateDueAt is when the outlets should have reported their states. It is zero if the charger has refused that.
 	stateDueAt time.Time
+	// sampleTriggeredAt is when the session last sent a TriggerMessage for MeterValues.
+	sampleTriggeredAt time.Time
 	// hasSentCall is set by the charger's first call.
 	hasSentCall bool
 	// hasOutputSamples is set by a usable sample of another location than the inlet, and hasExactOutputSamples if it is no lower bound.
@@ -174,6 +177,7 @@ func (s *Session) handleCall(now time.Time, frame Frame) (isQueuedBilling bool) 
 		added.isBilling = decoded.TransactionID != nil || strings.Contains(frame.Action, "Transaction")
 		isQueuedBilling = added.isBilling && decoded.isQueued
 		if !added.repeats(s.outage.failedRequest) {
+			added.isTriggeredSample = added.isBilling && !decoded.isQueued && s.station.isTriggeredSample(now, frame)
 			observe(s, now, decoded)
 			s.scheduleUnsetClockCheck(now)
 			s.isStatusDue = s.isStatusDue || !isQueuedBilling
@@ -189,6 +193,12 @@ func (s *Session) handleCall(now time.Time, frame Frame) (isQueuedBilling bool) 
 		s.replyToCharger(now, frame.Action, getStandaloneReply(s.config.Version, frame))
 	}
 	return isQueuedBilling
+}
+
+// isTriggeredSample also goes by the time, because not every model gives such a sample the context Trigger.
+func (s *station) isTriggeredSample(now time.Time, frame Frame) bool {
+	hasContext := func(prefix string) bool { return bytes.Contains(frame.Payload, []byte(`"`+prefix)) }
+	return frame.Action == "MeterValues" && (hasContext(`Trigger"`) || now.Sub(s.sampleTriggeredAt) <= nextStatusTimeout && !hasContext("Sample."))
 }
 
 // decodeReport returns the fields before the first that cannot be read.

@@ -17,6 +17,8 @@ const (
 	maxBlameCount = 3
 	// handoverTimeout is how long billing messages wait for the handover, which may show that the CSMS has them already.
 	handoverTimeout = 2 * time.Second
+	// maxMessageAge is the time for which a message of the charger shows that it still uses the connection.
+	maxMessageAge = 2 * time.Second
 )
 
 // upstreamFailures is what the CSMS has done with a request instead of accepting it.
@@ -71,6 +73,18 @@ func (s *Session) selectRequest(now time.Time) (selected *request) {
 		}
 	}
 	return selected
+}
+
+// confirmConnection reports whether a copy may be sent, and otherwise asks for a reading. If the charger has abandoned
+// this connection, its next one sends that copy too, or a newer status that this one would overwrite.
+func (s *Session) confirmConnection(now time.Time) bool {
+	if now.Sub(s.receivedAt) <= maxMessageAge {
+		return true
+	}
+	if p := &s.proxy; !p.checkedAt.After(s.receivedAt) {
+		p.checkedAt, s.clock.readingDueAt = now, now
+	}
+	return false
 }
 
 // findUnacceptedBoot returns the boot that the gateway has accepted and the CSMS has not, or nil.
