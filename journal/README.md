@@ -78,6 +78,7 @@ then; [docs/](../docs) describes it as it is.
 
 ## Bugs
 
+- [A backup drops the only copy of a `StopTransaction` that has an `idTag`](bug-backup-drops-billing.md)
 - [A backup of format version 4 starts with `ampgrant-backup 3`](bug-backup-header-version.md)
 - [`cluster backup` replaces a good backup with an HTML page](bug-backup-replaced-by-html.md)
 - [One meter's brief excesses can displace those of other rules (open)](bug-brief-excesses-displace-others.md)

@@ -1,13 +1,12 @@
 package state
 
 import (
-	"regexp"
+	"bytes"
 	"slices"
 
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
-
-var driverTokenField = regexp.MustCompile(`(?i)"id(Tag|Token)"`)
 
 // RemoveDriverTokens takes drivers' id tags and PINs out of the OCPP handovers, because a backup holds no secret.
 func (s *Snapshot) RemoveDriverTokens() {
@@ -39,13 +38,7 @@ func removeDriverTokens(encoded []byte) (redacted []byte, hasChanged bool) {
 	if deviceState.UnmarshalVT(encoded) != nil || deviceState.Handover == nil {
 		return nil, false
 	}
-	handover := deviceState.Handover
-	for _, transaction := range slices.Concat(handover.Running, handover.Interrupted) {
-		transaction.IdToken = ""
-	}
-	handover.UnrelayedCalls = slices.DeleteFunc(handover.UnrelayedCalls, driverTokenField.Match)
-	handover.BillingStates = nil // A short PIN could be found from a digest.
-
+	ocpp.RemoveDriverTokens(deviceState.Handover)
 	redacted, _ = deviceState.MarshalVT() // The generated code has no failing path for this message.
-	return redacted, len(redacted) != len(encoded)
+	return redacted, !bytes.Equal(redacted, encoded)
 }

@@ -13,8 +13,12 @@ import (
 func TestBackupHoldsNoTokenOfADriver(t *testing.T) {
 	h := newFleetHarness(t)
 	deviceState, err := (&chargerpb.OcppDeviceState{FirmwareVersion: "firmware-1", Handover: &chargerpb.OcppHandover{
-		Running:        []*chargerpb.OcppTransaction{{OutletId: 1, IdToken: `"73915804"`}},
-		UnrelayedCalls: [][]byte{[]byte(`[2,"a","StartTransaction",{"idTag":"73915804"}]`), []byte(`[2,"b","MeterValues",{}]`)},
+		Running: []*chargerpb.OcppTransaction{{OutletId: 1, IdToken: `"73915804"`}},
+		UnrelayedCalls: [][]byte{
+			[]byte(`[2,"a","StartTransaction",{"idTag":"73915804"}]`), []byte(`[2,"b","MeterValues",{}]`),
+			[]byte(`[2,"c","StopTransaction",{"idTag":"73915804"}]`), []byte(`[2,"d","TransactionEvent",{"eventType":"Ended","idToken":{"idToken":"73915804"}}]`),
+			[]byte(`[2,"e","StopTransaction",{"nested":{"idTag":"73915804"}}]`),
+		},
 	}}).MarshalVT()
 	require.NoError(t, err)
 	h.applyEntry(&wire.Entry{DepotWrites: []*wire.DepotWrite{{
@@ -29,6 +33,8 @@ func TestBackupHoldsNoTokenOfADriver(t *testing.T) {
 
 	require.NotContains(t, backup.String(), "73915804")
 	require.Contains(t, backup.String(), "firmware-1")
-	require.Contains(t, backup.String(), "MeterValues")
+	for _, action := range []string{"MeterValues", "StopTransaction", "TransactionEvent"} {
+		require.Contains(t, backup.String(), action)
+	}
 	require.Contains(t, live.String(), string(deviceState))
 }
