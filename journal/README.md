@@ -101,6 +101,7 @@ then; [docs/](../docs) describes it as it is.
 - [A distant member did not regain its vote](bug-distant-member-never-votes.md)
 - [A draining OCPP charger's loss of trust reached neither the renamed depot nor a total](bug-draining-charger-loses-trust-unseen.md)
 - [A draining charger's overdraw reached neither the renamed depot nor a total](bug-draining-charger-overdraws-unseen.md)
+- [A limited token's dry run lists other depots' chargers, and says that their total is lifted](bug-dry-run-of-displaced-rule.md)
 - [`rule set` of the first release drops a cap in watts](bug-earlier-cli-drops-watts.md)
 - [Edits understated what a cut-off charger's grant allows](bug-edit-undercounts-held-grant.md)
 - [An empty `--depot` removes all other depots, and an empty `--prefix` prunes the tier](bug-empty-flag.md)
@@ -199,6 +200,7 @@ then; [docs/](../docs) describes it as it is.
 - [A stated `voltage` of 230 can be changed without a confirmation](bug-stated-default-voltage.md)
 - [One charger's Status stopped its depot and crashed the controller](bug-status-after-reboot-stops-depot.md)
 - [A takeover gave a meter's free current to a slow charger](bug-takeover-favors-slow-charger.md)
+- [An operator's rule id still blocks `rule apply --tier safety`](bug-tier-flag-hides-rule-id.md)
 - [The repeat of a saved `PUT /v1/topology` gets 409, or reports a removal that did not happen](bug-topology-repeat.md)
 - [A total stayed stuck beside inherited steps](bug-total-stuck-beside-inherited-steps.md)
 - [An unchanged `PUT /v1/topology` returns the version of another client's edit](bug-unchanged-topology-version.md)

@@ -16,6 +16,7 @@ func TestSafetyCutNeedsNoFlagForTheIDOfAnOperatorRule(t *testing.T) {
 	c.plug("b")
 	c.runCLI("rule set set-stop --tier operator --depot south --max-amps 10")
 	c.runCLI("rule set apply-stop --tier operator --depot south --max-amps 20")
+	c.runCLI("rule set prune-stop --tier operator --depot south --max-amps 30")
 	const setCut = "rule set set-stop --tier safety --depot north --max-amps 8"
 	assert.Contains(t, c.runRefusedCLI(setCut), "--replace", "an admin would lift the operator's rule")
 
@@ -23,6 +24,8 @@ func TestSafetyCutNeedsNoFlagForTheIDOfAnOperatorRule(t *testing.T) {
 	c.runCLI(setCut+" --token-file", tokenFile)
 	file := writeFile(t, "rules.yaml", "rules: [{id: apply-stop, tier: safety, scope: {depot: north}, max_amps: 7}]")
 	c.runCLI("rule apply -f", file, "--token-file", tokenFile)
+	file = writeFile(t, "rules.yaml", "rules: [{id: prune-stop, tier: safety, scope: {depot: north}, max_amps: 9}]")
+	c.runCLI("rule apply --tier safety --prefix prune- --prune -f", file, "--token-file", tokenFile)
 
 	c.waitForLimits(limits{"a": 7, "b": 10})
 	assert.Equal(t, client.TierSafety, c.readRule("set-stop").Tier)

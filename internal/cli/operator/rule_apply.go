@@ -16,6 +16,9 @@ import (
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 
+// maxSingleReadCount is the most rules that are read one at a time.
+const maxSingleReadCount = 50
+
 type ruleApplyOptions struct {
 	path                              string
 	filter                            client.RuleFilter
@@ -104,11 +107,54 @@ func (s *session) planRuleChanges(ctx context.Context, file *rules.File, options
 		}
 	}
 	changes := diffRules(stored, file.Rules, options.shouldPrune)
+	if err := s.findRulesOfOtherTiers(ctx, filter, changes); err != nil {
+		return nil, err
+	}
 	s.markDisplacements(ctx, changes)
 	if options.skipsEnded {
 		return s.skipOrphanedRules(ctx, slices.DeleteFunc(changes, addsEndedRule))
 	}
 	return changes, nil
+}
+
+// findRulesOfOtherTiers corrects the additions whose id has a rule that filter.Tier has hidden.
+func (s *session) findRulesOfOtherTiers(ctx context.Context, filter client.RuleFilter, changes []ruleChange) error {
+	if filter.Tier == "" {
+		return nil
+	}
+	var additions []*ruleChange
+	for index := range changes {
+		if changes[index].Old == nil {
+			additions = append(additions, &changes[index])
+		}
+	}
+	stored, err := s.readRules(ctx, filter.IDPrefix, additions)
+	for _, addition := range additions {
+		*addition = newRuleChange(addition.ID, stored[addition.ID], addition.New)
+	}
+	return err
+}
+
+// readRules returns, by id, at least the stored rules of changes. A list of all tiers would delay a few safety cuts by every operator's rules.
+func (s *session) readRules(ctx context.Context, idPrefix string, changes []*ruleChange) (map[string]*client.RuleEntry, error) {
+	prefixes := []string{idPrefix}
+	if len(changes) <= maxSingleReadCount {
+		prefixes = nil
+		for _, change := range changes {
+			prefixes = append(prefixes, change.ID)
+		}
+	}
+	byID := map[string]*client.RuleEntry{}
+	for _, prefix := range prefixes {
+		entries, err := s.api.ListAllRules(ctx, client.RuleFilter{IDPrefix: prefix})
+		if err != nil {
+			return nil, err
+		}
+		for index := range entries {
+			byID[entries[index].ID] = &entries[index]
+		}
+	}
+	return byID, nil
 }
 
 // skipOrphanedRules drops the additions of operator rules whose scope matches nothing. An export has those,

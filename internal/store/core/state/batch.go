@@ -26,7 +26,7 @@ func (s *State) applyRuleBatch(write *wire.Write, token *wire.Token, operations 
 		return &wire.WriteResult{Refusal: refusal}
 	}
 	if write.DryRun {
-		return s.previewRuleBatch(edits)
+		return s.previewRuleBatch(edits[:len(operations)], edits[len(operations):])
 	}
 	s.revision++
 	s.recordBatchAudit(token.Id, edits)

@@ -6,8 +6,8 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
-// previewRuleBatch describes a batch that has passed all checks.
-func (s *State) previewRuleBatch(edits []ruleEdit) *wire.WriteResult {
+// previewRuleBatch describes a batch that has passed all checks. displaced is from appendDisplacedRules.
+func (s *State) previewRuleBatch(edits, displaced []ruleEdit) *wire.WriteResult {
 	// The applier needs only the refusal of a dry run, and a preview may visit every depot.
 	if !s.isView() {
 		return &wire.WriteResult{}
@@ -19,11 +19,16 @@ func (s *State) previewRuleBatch(edits []ruleEdit) *wire.WriteResult {
 		if s.isQueryCanceled() {
 			break
 		}
-		edit := &edits[index]
+		edit, put := &edits[index], edits[index].newRule.rule
+		// A displaced rule changes no target, and may be of other depots. So it keeps its id here, and the new one takes the unused id.
+		if edit.displacesOldRule {
+			put = put.CloneVT()
+			put.Id, edit.oldRule, displaced = displaced[0].newRule.rule.Id, resolvedRule{}, displaced[1:]
+		}
 		oldTargets, newTargets := scopes.findTargets(edit.oldRule), scopes.findTargets(edit.newRule)
 		for _, preview := range [...]*batchPreview{whenActive, immediate} {
 			preview.removeRule(edit.oldRule.rule, oldTargets)
-			preview.putRule(edit.newRule.rule, newTargets)
+			preview.putRule(put, newTargets)
 		}
 		result.ScheduleEdits = appendScheduleEdits(result.ScheduleEdits, edit, oldTargets.timeZones, newTargets.timeZones)
 	}

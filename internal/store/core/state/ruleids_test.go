@@ -76,3 +76,17 @@ func TestNoOtherWriteMovesARule(t *testing.T) {
 
 	assert.ElementsMatch(t, []string{"fleet", "stop"}, h.readRuleIDs("viewer", nil))
 }
+
+func TestDryRunLeavesADisplacedRuleInForce(t *testing.T) {
+	h, _ := newRuleIDHarness(t, "stop", "safety")
+
+	preview := h.previewWrite(newRuleWrite("north", "stop", newRule("safety", northScope))).Preview
+	require.Len(t, preview.Depots, 1)
+	assert.Equal(t, "north", preview.Depots[0].DepotId)
+
+	h.requireSaved(newRuleWrite("operator", "slow", newRule("operator", northScope)))
+	north := h.previewWrite(newRuleWrite("north", "slow", newRule("safety", northScope))).Preview.Depots[0]
+	assert.Empty(t, north.DeletedRuleIds)
+	require.Len(t, north.PutRules, 1)
+	assert.NotEqual(t, "slow", north.PutRules[0].Id, "the owner would replace the operator's rule")
+}
