@@ -186,6 +186,7 @@ then; [docs/](../docs) describes it as it is.
 - [Repeating a longer lease after a restore freed a live lease's current](bug-restore-ocpp-lease-overdraws.md)
 - [Repeating a device's replacement after a restore overdrew the rating](bug-restore-replaced-device-overdraws.md)
 - [A restore reused audit numbers](bug-restore-reuses-audit-numbers.md)
+- [After a restore, an offline depot stops the vehicles of the other depots under a total](bug-restore-stops-depots-under-total.md)
 - [A restore undoes a later revocation](bug-restore-undoes-revocation.md)
 - [A controller at another's address leaves depots without routes](bug-reused-controller-address.md)
 - [A revoked admin token removes a store member and downloads a backup](bug-revoked-admin-changes-members.md)

@@ -118,6 +118,7 @@ func (m *Budget) CloneVT() *Budget {
 	r.IsEstimate = m.IsEstimate
 	r.FitsMinimums = m.FitsMinimums
 	r.AvailableAmps = m.AvailableAmps
+	r.HeldInBackup = m.HeldInBackup
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -411,6 +412,9 @@ func (this *Budget) EqualVT(that *Budget) bool {
 		return false
 	}
 	if this.AvailableAmps != that.AvailableAmps {
+		return false
+	}
+	if this.HeldInBackup != that.HeldInBackup {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -845,6 +849,18 @@ func (m *Budget) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HeldInBackup {
+		i--
+		if m.HeldInBackup {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.AvailableAmps != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AvailableAmps))
@@ -1356,6 +1372,9 @@ func (m *Budget) SizeVT() (n int) {
 	}
 	if m.AvailableAmps != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AvailableAmps))
+	}
+	if m.HeldInBackup {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2406,6 +2425,26 @@ func (m *Budget) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldInBackup", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HeldInBackup = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -113,11 +113,45 @@ func (s *State) confirmRecovery(write *wire.Write, caller *wire.Token) *wire.Wri
 	return &wire.WriteResult{Version: s.revision}
 }
 
+// markHeldTotals precedes the raising of a restored state's ceilings.
+func (s *State) markHeldTotals() {
+	for _, total := range s.totals.list {
+		if s.isTotalHeld(total, isActiveBudget) {
+			for _, budget := range total.budgets {
+				budget.HeldInBackup = !budget.IsScheduled
+			}
+		}
+	}
+}
+
+// unmarkHeldTotals precedes a division.
+func (s *State) unmarkHeldTotals() {
+	for _, total := range s.totals.list {
+		if slices.ContainsFunc(total.budgets, (*wire.Budget).GetHeldInBackup) && s.isTotalHeld(total, isActiveBudget) {
+			for _, budget := range total.budgets {
+				budget.HeldInBackup = false
+			}
+		}
+	}
+}
+
+func isActiveBudget(budget *wire.Budget) bool {
+	return !budget.IsScheduled
+}
+
+// getEstimatedAmps returns what a charger counts for only until it answers or its lease ends.
+func getEstimatedAmps(r *record, slot slotLoad) int32 {
+	if !r.isEstimate {
+		return 0
+	}
+	return getCeilingAmps(r, slot) - r.fallbackCeilingAmps
+}
+
 // withdrawUnusedBudgets lowers the active budgets of each exceeded total to what their depots are known to use. A budget from
 // the backup may have gone to another depot since, so any increase must wait for that depot's cut (S16).
 func (s *State) withdrawUnusedBudgets() {
 	for _, total := range s.totals.list {
-		if s.isTotalHeld(total, func(budget *wire.Budget) bool { return !budget.IsScheduled }) {
+		if s.isTotalHeld(total, isActiveBudget) {
 			continue
 		}
 		for _, budget := range total.budgets {

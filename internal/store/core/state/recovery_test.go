@@ -151,3 +151,22 @@ func TestConfirmationWithdrawsABudgetThatAnotherDepotHolds(t *testing.T) {
 	h.settleBudgets(64, 32)
 	h.requireBudgets(20, 10)
 }
+
+func TestOfflineDepotPausesNoVehicleUnderATotalThatHeldInTheBackup(t *testing.T) {
+	for _, isLowered := range []bool{false, true} {
+		h := newTotalHarness(t)
+		require.NoError(t, h.state.StartGeneration(h.now.UnixMicro(), newToken("recovery", "admin")))
+		h.connectController("a", 2)
+		if isLowered {
+			h.requireSaved(newRuleWrite("recovery", "feeder", newTotal(29)))
+		}
+		for _, chargerID := range []string{"n1", "n2"} {
+			h.writeRecord("north", chargerID, &wire.ChargerRecord{Responsive: true, TargetAmps: 12, LimitCeilingAmps: 12})
+		}
+
+		h.reportDemand("south", newDemand(32, 0), &wire.BudgetUsage{Version: h.getBudget("south").Version, HeldAmps: 32, FixedAmps: 32})
+		h.reportDemand("north", newDemand(0, 2), &wire.BudgetUsage{Version: h.getBudget("north").Version, HeldAmps: 24})
+
+		assert.Equal(t, !isLowered, h.getBudget("north").FitsMinimums, "isLowered %v", isLowered)
+	}
+}

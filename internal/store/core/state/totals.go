@@ -158,7 +158,7 @@ func (s *State) buildTotal(rule *wire.Rule, previous *total, depots []*depot) *t
 		}
 		budget.IsScheduled = !isActive
 		if old != nil && rule.Version != previous.rule.Version {
-			budget.Version = 0
+			budget.Version, budget.HeldInBackup = 0, false
 		}
 		built.budgets = append(built.budgets, budget)
 	}

@@ -121,6 +121,8 @@ type depotEstimate struct {
 	// getWorstCaseBaseLoad is nil before Version4.
 	getWorstCaseBaseLoad func() int32
 	getDemand            func() *wire.DepotDemand
+	// unexcusedAmps is the UnconfirmedAmps that excuseEstimates has raised, or nil.
+	unexcusedAmps *int32
 }
 
 func (s *State) newDepotEstimate(d *depot) *depotEstimate {
@@ -193,6 +195,19 @@ func (d *depot) estimateDemand() *wire.DepotDemand {
 		return amps
 	})
 	return demand
+}
+
+// excuseEstimates keeps the ceilings that a restore has assumed from pausing vehicles, if all active totals of the depot held in
+// the backup. If its chargers do hold that current, the other depots gave it up before the restore, and cannot rise.
+func (d *depotEstimate) excuseEstimates(claim *division.Claim, budget *wire.Budget) {
+	switch {
+	case budget.IsScheduled:
+	case budget.HeldInBackup && len(claim.Weights) == 0:
+		d.unexcusedAmps = new(claim.UnconfirmedAmps)
+		claim.UnconfirmedAmps = max(claim.UnconfirmedAmps, min(d.sumRecords(getEstimatedAmps), claim.StageAmps[division.StageFixed]))
+	case !budget.HeldInBackup && d.unexcusedAmps != nil:
+		claim.UnconfirmedAmps = *d.unexcusedAmps
+	}
 }
 
 // newClaim returns a claim without weights. Unless followsDemand, it asks for the fallbacks

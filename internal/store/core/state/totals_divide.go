@@ -73,6 +73,7 @@ func (s *State) planBudgets(totals []*total) *budgetPlan {
 				// The budget has just started. The reports on the others still count silent chargers without their steps.
 				claim.StageAmps = depot.newClaim(budget, true).StageAmps
 			}
+			depot.excuseEstimates(claim, budget)
 			if len(claim.Weights) == 0 {
 				claims, claim.AlwaysTakesFixed, claim.CannotRise = append(claims, claim), isVersion3, isVersion3 && s.recovery != nil
 				claim.IsFromBackup = claim.CannotRise && budget.ReportedVersion == 0
@@ -153,6 +154,7 @@ func (d *depot) listWeights(rule *wire.Rule, firstLimit int) (weights []division
 
 // divideTotals moves each budget as far towards its goal as is safe, and sends those that change.
 func (s *State) divideTotals() {
+	s.unmarkHeldTotals()
 	plan := s.planBudgets(s.totals.list)
 	s.totals.dueMicros = plan.nextMicros
 	free := plan.limits

@@ -1,0 +1,8 @@
+# After a restore, an offline depot stops the vehicles of the other depots under a total
+
+- **Case:** `tools2-restore-stops-depots-under-total`, found by the second independent test of the tools, run by a model.
+- **Symptom:** Two vehicles fell from 18 A to 0 A, and stayed there until the confirmation.
+- **Cause:** The offline chargers count at `max_amps` for a lease. The division served that as fixed load, before any minimum.
+- **Fix:** A restore marks the totals that held in its backup. Until such a total holds again or is changed, the part of an estimate above its fallback pauses no vehicle. If the offline chargers did get that current after the backup, the others were cut for it, and no limit rises.
+- **Test:** `TestOfflineDepotPausesNoVehicleUnderATotalThatHeldInTheBackup`.
+- **Cost:** The other vehicles still fall to their minimums until the confirmation.
