@@ -98,6 +98,7 @@ then; [docs/](../docs) describes it as it is.
 - [A daily total stopped vehicles for the base load of a depot whose window was closed](bug-daily-total-counts-closed-zone.md)
 - [The Go client keeps using a dead HTTP/2 connection](bug-dead-http2-connection.md)
 - [A repeat whose idempotency key was displaced overwrites a newer rule](bug-displaced-key.md)
+- [An enforced total is exceeded when a higher tier saves a rule under its id](bug-displaced-total-loses-budgets.md)
 - [A distant member did not regain its vote](bug-distant-member-never-votes.md)
 - [A draining OCPP charger's loss of trust reached neither the renamed depot nor a total](bug-draining-charger-loses-trust-unseen.md)
 - [A draining charger's overdraw reached neither the renamed depot nor a total](bug-draining-charger-overdraws-unseen.md)
@@ -207,6 +208,7 @@ then; [docs/](../docs) describes it as it is.
 - [An unchanged `PUT /v1/topology` returns the version of another client's edit](bug-unchanged-topology-version.md)
 - [With the default trust, a vehicle got 0 A under a roomy cap](bug-uncontrolled-chargers-get-nothing.md)
 - [Datagrams to an unreachable depot block the gateways](bug-unreachable-depot-blocks-gateways.md)
+- [After the upgrade, a total omits the base load of a depot that cd1c64c has removed](bug-upgrade-omits-removed-base-load.md)
 - [The usage limit throttled or stopped vehicles that needed more](bug-usage-limit-strands-vehicle.md)
 - [`--wait` exits with 0 for a cap that is not secured in another time zone](bug-wait-ignores-other-time-zones.md)
 - [`?wait=enforced` answers 200 for a cap that is blocked](bug-wait-uses-earlier-reports.md)

@@ -29,6 +29,7 @@ func (s *State) applyRuleBatch(write *wire.Write, token *wire.Token, operations 
 		return s.previewRuleBatch(edits[:len(operations)], edits[len(operations):])
 	}
 	s.revision++
+	s.moveTotals(edits)
 	s.recordBatchAudit(token.Id, edits)
 	s.applyRuleEdits(edits)
 	return &wire.WriteResult{Version: s.revision}
@@ -49,6 +50,7 @@ func (s *State) applyLargeRuleBatch(token *wire.Token, operations []*wire.RuleOp
 		return &wire.WriteResult{Refusal: refusal}
 	}
 	s.revision++
+	s.moveTotals(edits)
 	workers.Go(func() { s.recordBatchAudit(token.Id, edits) })
 	s.applyRuleEdits(edits)
 	workers.Wait()

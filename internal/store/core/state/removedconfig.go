@@ -70,6 +70,7 @@ func (s *State) recoverRemovedConfigs() {
 		layout.removedConfig = config
 		layout.saveLayout()
 		s.scheduleDepotRules(layout)
+		s.totals.forgetDepotReports(config.Id) // They omit its base load.
 		s.totals.noteTopologyChange()
 		s.capHistory.invalidateDepotSpans()
 	}

@@ -162,3 +162,22 @@ func TestRemovedDepotKeepsTheCircuitsOfADrainingCharger(t *testing.T) {
 
 	assert.Equal(t, circuitIDs, h.getDepot("north").assignment.Draining[0].CircuitIds)
 }
+
+func TestUpgradeAddsTheBaseLoadOfARemovedDepotToItsReport(t *testing.T) {
+	h, south := newFleetHarness(t), newDepot("south", "s1")
+	south.Circuits[1].MaxBaseLoadAmps = 20
+	h.putDepots(south)
+	require.True(t, h.writeCeilings("south", "s1", 16, 16, ""))
+	h.requireSaved(newTopologyWrite([]string{"south"}))
+	h.requireSaved(newRuleWrite("utility", "feeder", newTotal(500)))
+	snapshot := decodeSnapshot(t, h.state.TakeSnapshot())
+	snapshot.FormatVersion, snapshot.Depots[1].RemovedConfig = state.Version3, nil
+	snapshot.Totals.Totals[0].Budgets[1].HeldAmps = 16
+	var err error
+	h.state, err = state.Restore(snapshot)
+	require.NoError(t, err)
+
+	h.connectController("a", 2)
+
+	assert.EqualValues(t, 16+20, h.readTotal().Budgets[1].HeldAmps)
+}

@@ -90,3 +90,29 @@ func TestDryRunLeavesADisplacedRuleInForce(t *testing.T) {
 	require.Len(t, north.PutRules, 1)
 	assert.NotEqual(t, "slow", north.PutRules[0].Id, "the owner would replace the operator's rule")
 }
+
+func TestTotalKeepsItsBudgetsUnderAnotherID(t *testing.T) {
+	safetyTotal := newTotal(500)
+	safetyTotal.Tier = "safety"
+	for name, write := range map[string]*wire.Write{
+		"displaced by a cap":   newRuleWrite("safety", "feeder", newRule("safety", southScope)),
+		"displaced by a total": newRuleWrite("safety", "feeder", safetyTotal),
+		"renamed by a batch":   newBatch("utility", &wire.RuleOperation{Id: "feeder"}, &wire.RuleOperation{Id: "feeder.next", Rule: newTotal(30)}),
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newTotalHarness(t)
+			// The ceilings of north lag behind its cut.
+			require.True(t, h.writeCeilings("north", "n1", 30, 0, ""))
+			h.settleBudgets(0, 64)
+			require.True(t, h.writeCeilings("south", "s1", 30, 0, ""))
+			h.reportEnforced("north", 64)
+
+			h.requireSaved(write)
+
+			movedID := h.readRuleIDs("admin", &wire.RuleFilter{Tier: "utility"})[0]
+			assert.Zero(t, *h.getDepot("north").rules[wire.GetBudgetID(movedID)].MaxAmps, "south has not been cut yet")
+			assert.Equal(t, name == "displaced by a total", h.getBudget("north") != nil)
+			assert.True(t, h.state.Read(&wire.Read{TokenId: "admin", Query: &wire.Read_RuleId{RuleId: movedID}}).Decode().Total.IsEnforced)
+		})
+	}
+}
