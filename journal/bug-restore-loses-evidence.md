@@ -24,3 +24,12 @@ restore, and nothing bounds an unknown charger.
 **Cost.** A controller keeps about 90 more bytes for each charger, and each depot's config. `cluster confirm` waits up to 5 s for the reports.
 
 **What remains.** If the depot's controller was lost too, nothing has the evidence. The review then names the depot. `TestRestoreWithoutAReportKeepsAHighReading` is expected to fail.
+
+**Later finds** of the edit schedules, once their controllers sent these reports:
+
+| Seeds | Cause | Fix and test |
+|---|---|---|
+| 2180 | The confirmation dropped the report of a replacement while the retired device was still offline. A third device then took the id, and freed the replacement's current. | The report proves that drain, so the confirmation binds the replacement. `TestConfirmationKeepsALostReplacementWhileTheRetiredDeviceIsOffline` |
+| 5789, 6958, 7336, 7730 | A new owner called a cap `enforced` before the former one's report of a faulty charger had arrived. | An api node ignores an unreported depot's answer for 5 s. `TestRuleIsNotEnforcedUntilAFormerOwnerHasHadTimeToReport` |
+
+Without that timeout no safety cap could read `enforced` before the confirmation if the controllers were restarted too. They then pay 5 s of `saved`. Cuts do not wait.

@@ -178,7 +178,7 @@ func (t *enforcementTracker) collectReports(ctx context.Context, d *directory, r
 	}
 }
 
-// fetchEnforcement returns the owners' reports by depot id. It has none for an owner that does not answer.
+// fetchEnforcement returns the owners' reports by depot id. It has none for an owner that does not answer, or that knows only a backup.
 func fetchEnforcement(ctx context.Context, d *directory, rule *wire.Rule, depotIDs []string) map[string]*wire.Enforcement {
 	groups := d.groupByOwner(slices.Values(depotIDs))
 	responses := callControllers(ctx, d, maps.Keys(groups), ownerCallTimeout,
@@ -188,7 +188,9 @@ func fetchEnforcement(ctx context.Context, d *directory, rule *wire.Rule, depotI
 	reports := map[string]*wire.Enforcement{}
 	for _, response := range responses {
 		for _, report := range response.Depots {
-			reports[report.DepotId] = report
+			if !d.awaitsLostEpoch(report.DepotId) {
+				reports[report.DepotId] = report
+			}
 		}
 	}
 	return reports

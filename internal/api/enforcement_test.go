@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 
@@ -131,4 +132,18 @@ func TestWaitNeedsEveryDepotToFitTheCapAtOnce(t *testing.T) {
 	require.Empty(t, results)
 	controller.blockedDepotID.Store("")
 	assert.Equal(t, client.RuleEnforced, (<-results).Status)
+}
+
+func TestRuleIsNotEnforcedUntilAFormerOwnerHasHadTimeToReport(t *testing.T) {
+	f := newFixture(t)
+	restoredAt := time.Now()
+	f.store.mutex.Lock()
+	require.NoError(t, f.store.state.StartGeneration(restoredAt.UnixMicro(), &wire.Token{Id: "recovery", Role: "admin"}))
+	f.store.mutex.Unlock()
+	f.startController("controller-1")
+
+	response := f.send("safety", "PUT /v1/rules/cut?wait=enforced&timeout=1m", northCapJSON)
+
+	assert.Contains(t, response.body, `"status":"enforced"`)
+	assert.GreaterOrEqual(t, time.Since(restoredAt), wire.LostEpochTimeout)
 }

@@ -47,3 +47,9 @@ func (d *directory) markRestored(header *client.DepotHeader) {
 		header.Condition = client.ConditionRestored
 	}
 }
+
+// awaitsLostEpoch reports whether the depot's owner from before a restore may yet report a load that the backup lacks.
+func (d *directory) awaitsLostEpoch(depotID string) bool {
+	_, isUnreported := slices.BinarySearch(d.entries.GetRecovery().GetUnreportedDepotIds(), depotID)
+	return isUnreported && time.Now().Before(d.lostEpochDeadline)
+}

@@ -12,7 +12,7 @@ const (
 	// minStaleAge is the age from which a prompt owner may take a reading for stale beside a live meter.
 	minStaleAge = 7 * time.Second
 	// maxCutDelay is how long a lower reading may still explain the limits while later ones are valid.
-	maxCutDelay = 45 * time.Second
+	maxCutDelay = 11 * time.Second
 )
 
 // meterState is a meter's latest reading. One that is not valid counts only where it exceeds max_base_load_amps.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/meter"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/mirror"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
@@ -40,12 +41,16 @@ type controller struct {
 	confirmedCount         int
 	needsConfirmation      bool
 	lastProgressAt         unit.Instant
+	// lostEpochs has the reports on the epochs that a restore has ended, of which this stream has carried sentLostEpochCount.
+	lostEpochs         []*wire.LostEpoch
+	sentLostEpochCount int
 }
 
 // ownedDepot is one epoch of a depot.
 type ownedDepot struct {
 	claim      *wire.Claim
 	reconciler *reconciler.Reconciler
+	mirror     mirror.Depot
 	// layoutRevision is that of the epoch or of its latest edit.
 	layoutRevision uint64
 	editedAt       time.Duration
@@ -128,7 +133,20 @@ func (c *controller) sendRequest(request *wire.SessionRequest) {
 func (c *controller) requestConfirmation() {
 	c.needsConfirmation = false
 	c.confirmationStarts, c.confirmationTrueStarts = append(c.confirmationStarts, c.readClock()), append(c.confirmationTrueStarts, c.now)
-	c.sendRequest(&wire.SessionRequest{ConfirmationNumber: uint64(len(c.confirmationStarts))})
+	c.sendRequest(&wire.SessionRequest{ConfirmationNumber: uint64(len(c.confirmationStarts)), LostEpochs: c.lostEpochs[c.sentLostEpochCount:]})
+	c.sentLostEpochCount = len(c.lostEpochs)
+}
+
+// collectLostEpochs takes the complete update of a stream, before that ends any epoch.
+func (c *controller) collectLostEpochs(complete *wire.SessionUpdate) {
+	if c.sentLostEpochCount = 0; complete.UnconfirmedGenerationRevision == 0 {
+		c.lostEpochs = nil
+	}
+	for _, depot := range c.owned {
+		if uint64(depot.reconciler.GetEpoch()) < complete.UnconfirmedGenerationRevision {
+			c.lostEpochs = append(c.lostEpochs, depot.mirror.BuildLostEpoch())
+		}
+	}
 }
 
 func (c *controller) handleSessionEnd(s *session) {
@@ -141,6 +159,9 @@ func (c *controller) handleSessionEnd(s *session) {
 func (c *controller) handleUpdate(s *session, update *wire.SessionUpdate) {
 	if c.session != s {
 		return
+	}
+	if update.Complete {
+		c.collectLostEpochs(update)
 	}
 	for _, depot := range c.owned {
 		isListed := func(change *wire.DepotUpdate) bool { return change.DepotId == depot.claim.DepotId }
@@ -177,6 +198,7 @@ func (c *controller) applyChange(change *wire.DepotUpdate, wide *policy.WideRule
 		if isNewStream {
 			depot.reconciler.HandleStreamReset()
 		}
+		depot.mirror.ApplyUpdate(change)
 		depot.reconciler.HandleUpdate(c.readClock(), change, wide)
 		depot.reconciler.HandleReadings(c.readClock(), c.timeline.DateReadings(change.Readings))
 		if change.Assignment != nil {
@@ -203,7 +225,11 @@ func (c *controller) applyChange(change *wire.DepotUpdate, wide *policy.WideRule
 	started.HandleReadings(c.readClock(), c.timeline.DateReadings(change.Readings))
 	claim := started.GetClaim()
 	_, exposureAmps := started.GetRootLoad()
-	c.owned = append(c.owned, &ownedDepot{claim: claim, layoutRevision: claim.Epoch, reconciler: started, needsStep: true, rootExposureAmps: exposureAmps})
+	depot = &ownedDepot{claim: claim, layoutRevision: claim.Epoch, reconciler: started, needsStep: true, rootExposureAmps: exposureAmps}
+	if depot.mirror.ApplyUpdate(change); !change.Assignment.GetIsUnconfirmed() {
+		c.lostEpochs, c.sentLostEpochCount = nil, 0
+	}
+	c.owned = append(c.owned, depot)
 	c.broadcastClaim(claim)
 }
 
@@ -244,6 +270,7 @@ func (c *controller) stepDepots() {
 			if c.isTracing() {
 				c.logf(c, "sends %s", formatWrite(output.Write))
 			}
+			depot.mirror.ApplyWrite(output.Write)
 			c.sendRequest(&wire.SessionRequest{Writes: []*wire.DepotWrite{output.Write}})
 		}
 		c.needsConfirmation = c.needsConfirmation || output.NeedsConfirmation

@@ -86,7 +86,7 @@ func (o *oracle) observeRepeatedEdits() {
 func (o *oracle) isMisdescribed() bool {
 	// A vehicle may still be following a cut that its owner released by the former settle time.
 	isSettling := o.settleRaisedAt != 0 && o.now < o.settleRaisedAt+raisedSettle+time.Second
-	return o.hasLostEdits || isSettling
+	return o.hasLostEdits || isSettling || o.store.awaitsLostEpochs()
 }
 
 // checkTrueLoad is checkSafety for an edit schedule.

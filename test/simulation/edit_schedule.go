@@ -250,5 +250,8 @@ func (w *world) restoreAndRepeatEdits() {
 	}
 	w.saveRandomCap(0.3)
 	w.runRandomInterval()
+	for w.store.awaitsLostEpochs() && w.oracle.violation == nil { // So does "cluster confirm".
+		w.runUntil(w.now + 100*time.Millisecond)
+	}
 	w.store.confirmRestore()
 }

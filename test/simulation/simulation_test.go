@@ -84,7 +84,7 @@ func runSchedules(count uint64, options Options) summary {
 			for offset := startedCount.Add(1) - 1; offset < count; offset = startedCount.Add(1) - 1 {
 				statistics, violation := Run(completeOptions(options, *firstSeed+offset))
 				mutex.Lock()
-				if result.add(statistics); violation != nil && (*keepsGoing || *printsTrace || !isOpenEditBug(violation)) {
+				if result.add(statistics); violation != nil {
 					if result.violations = append(result.violations, violation); !*keepsGoing {
 						startedCount.Store(count)
 					}

@@ -115,7 +115,10 @@ func (s *store) handleRequest(stream *session, request *wire.SessionRequest) {
 		s.proposeDepotWrite(c, write)
 	}
 	if number := request.ConfirmationNumber; number != 0 {
-		s.sendOrdered(&s.log, func() { s.confirm(stream, number) })
+		s.sendOrdered(&s.log, func() {
+			s.commitLostEpochs(c, request.LostEpochs)
+			s.confirm(stream, number)
+		})
 	}
 	action := wire.ControllerCommand_ACTION_RESUME
 	if request.Drain {
@@ -125,6 +128,20 @@ func (s *store) handleRequest(stream *session, request *wire.SessionRequest) {
 		stream.proposedAction = action
 		s.sendOrdered(&s.log, func() { s.commitCommand(action, c.getID()) })
 	}
+}
+
+func (s *store) commitLostEpochs(reporter *controller, reports []*wire.LostEpoch) {
+	if len(reports) == 0 {
+		return
+	}
+	entry := &wire.Entry{LostEpochs: reports}
+	s.logf(s, "commits %d lost epochs of %v", len(reports), reporter)
+	s.commit(entry.CloneVT())
+}
+
+// awaitsLostEpochs reports whether an api node still withholds some depot's status after a restore.
+func (s *store) awaitsLostEpochs() bool {
+	return len(s.directory.GetRecovery().GetUnreportedDepotIds()) > 0 && s.now < slices.Max(s.oracle.restoreTimes)+wire.LostEpochTimeout
 }
 
 func (s *store) registerController(stream *session, open *wire.SessionOpen) {
@@ -252,7 +269,7 @@ func (s *store) commit(entry *wire.Entry) *state.Effects {
 }
 
 func (s *store) publishState() {
-	s.directory = s.state.BuildDirectory(false)
+	s.directory = s.state.BuildDirectory(true)
 	s.site.recordSnapshot(s.takeSnapshot(), !s.hasLostEdits)
 	for _, entry := range s.directory.Depots {
 		for _, target := range s.site.slots {

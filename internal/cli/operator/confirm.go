@@ -10,14 +10,11 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 
-const (
-	// lostEpochTimeout is how long the review waits for the controllers to reach a restored store and report their depots.
-	lostEpochTimeout      = 5 * time.Second
-	lostEpochPollInterval = 100 * time.Millisecond
-)
+const lostEpochPollInterval = 100 * time.Millisecond
 
 // confirmation is the state that an admin attests to be current.
 type confirmation struct {
@@ -101,9 +98,9 @@ func (s *session) fetchConfirmation(ctx context.Context) (*confirmation, error) 
 	return result, nil
 }
 
-// waitForReports returns the recovery once no depot is unreported, or after lostEpochTimeout.
+// waitForReports returns the recovery once no depot is unreported, or after wire.LostEpochTimeout.
 func (s *session) waitForReports(ctx context.Context) (*client.Recovery, error) {
-	for deadline := time.Now().Add(lostEpochTimeout); ; {
+	for deadline := time.Now().Add(wire.LostEpochTimeout); ; {
 		status, err := s.api.GetCluster(ctx)
 		switch {
 		case err != nil:

@@ -1,6 +1,9 @@
 package wire
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // Restricts reports whether the token is from before the restore. It may have been
 // revoked in the lost writes, so it can only read and add safety caps. A nil
@@ -14,3 +17,6 @@ func (r *Recovery) ExplainRestriction() string {
 	return "is from before a restore that is not confirmed yet, and can only read, add or lower safety caps and report a rise of the base load; use token " +
 		r.TokenId + ", which the restore printed"
 }
+
+// LostEpochTimeout is how long the controllers may take to reach a restored store and report their depots.
+const LostEpochTimeout = 5 * time.Second

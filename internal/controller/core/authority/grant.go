@@ -120,6 +120,8 @@ func (c *Charger) Offer(limitAmps unit.Amps, heldUntil unit.Instant, isMetered b
 func (c *Charger) Issue(now unit.Instant, grant ledger.Profile, anchoredAt unit.Instant) (unit.Epoch, unit.Sequence) {
 	c.checkGrant(&grant, anchoredAt)
 	isIncrease := grant.LimitAmps > c.account.GetStandingLimit()
+	// An OCPP charger that has lost its profiles counts at its hardware maximum, and may rise into what another such one leaves (O11).
+	isIncrease = isIncrease && (c.config.OCPP == nil || !c.isOverdrawing)
 	if isIncrease {
 		c.checkIncrease(grant.LimitAmps)
 	}

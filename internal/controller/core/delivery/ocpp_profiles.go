@@ -40,7 +40,9 @@ func (o *ocpp) checkProfiles(now unit.Instant) {
 	a := o.Authority
 	shownAmps, isShown := o.getShownLimit()
 	allowedAmps := max(unit.Amps(o.status.LimitAmps), min(a.GetAccount().GetExposure(), o.getDrawBound(now)))
-	isExcessive := isShown && o.sumConnectors(shownAmps) > allowedAmps
+	// After an edit, an earlier profile may show more than the hardware maximum, at which the ceilings end.
+	mayPrecedeEdit := !o.isOwn(o.accepted.GetEpoch()) && allowedAmps >= o.getConfig().HardwareMaxAmps
+	isExcessive := isShown && o.sumConnectors(shownAmps) > allowedAmps && !mayPrecedeEdit
 	if o.status.Ocpp.HasRebooted && (!isShown || isExcessive || o.sumConnectors(shownAmps) >= o.getConfig().HardwareMaxAmps) {
 		// The guard follows a grant, and a takeover before the next one would forget it.
 		o.needsGrant = o.needsGrant || !o.needsGuard

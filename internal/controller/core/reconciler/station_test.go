@@ -205,3 +205,36 @@ func TestUncontrolledChargerIsOverCapOnlyUnderARule(t *testing.T) {
 	require.EqualValues(t, 1, summary.OverCapCount)
 	require.Positive(t, summary.OverCapMs)
 }
+
+func TestLowerVoltageProvesNoLossOfProfiles(t *testing.T) {
+	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased, Unit: topology.UnitWatts}, "a")
+	f.putCap("operator", 40)
+	f.devices["a"].changeStatus = func(status *chargerpb.Status) {
+		status.Ocpp.ScheduledWatts = new(int32(int64(status.LimitAmps) * status.Ocpp.AcceptedMilliwattsPerAmp / 1000))
+	}
+	f.runStations(time.Minute)
+
+	f.depot.Voltage = 120
+	f.putTopology()
+	f.runStations(time.Minute)
+
+	require.False(t, f.getRecord(0).IsOverdrawing)
+}
+
+func TestChargersThatHaveLostTheirProfilesShareAnExceededCap(t *testing.T) {
+	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased}, "a", "b")
+	f.putCap("operator", 30)
+	f.runStations(time.Minute)
+	for _, hasLostGuard := range []bool{true, false} {
+		for _, d := range f.devices {
+			d.changeStatus = func(status *chargerpb.Status) { status.Ocpp.HasLostGuard = hasLostGuard }
+		}
+		f.runStations(time.Minute)
+	}
+	require.True(t, f.getRecord(0).IsOverdrawing && f.getRecord(1).IsOverdrawing)
+
+	f.putCap("operator", 100)
+	f.runStations(time.Minute)
+
+	require.EqualValues(t, 64, f.getLatestGrant("a").LimitAmps)
+}

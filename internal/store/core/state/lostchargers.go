@@ -23,10 +23,13 @@ func (m *lostEpochMerge) mergeCharger(lost *wire.LostCharger) (isDone bool) {
 	layout, index := m.findSlot(home, chargerID)
 	slot, stored, reported := &layout.slots[index], boundRecord{home.records[index], home.getBinding(index)}, decodeBinding(lost.Record)
 	isOtherDevice := len(stored.binding.deviceID) > 0 && !bytes.Equal(stored.binding.deviceID, reported.deviceID)
-	switch {
+	switch wasReplaced := isOtherDevice && reported.hasRetired(stored.binding.deviceID); {
 	case stored.binding.hasRetired(reported.deviceID):
 		return true
-	case isOtherDevice && (slot.isRetiring || reported.hasRetired(stored.binding.deviceID) && !m.isFinal):
+	case wasReplaced && m.isFinal:
+		// The stored device has drained in the lost generation. At the end of another drain, any device could take the id.
+		slot.isRetiring = false
+	case wasReplaced || isOtherDevice && slot.isRetiring:
 		// A repeated retirement would lock the replacement out.
 		return m.isFinal
 	}

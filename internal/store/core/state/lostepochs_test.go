@@ -108,6 +108,22 @@ func TestReportKeepsALostReplacementWhetherOrNotItIsRepeated(t *testing.T) {
 	}
 }
 
+func TestConfirmationKeepsALostReplacementWhileTheRetiredDeviceIsOffline(t *testing.T) {
+	h := newFleetHarness(t)
+	require.True(t, h.writeCeilings("north", "n1", 32, 6, "old"))
+	h.requireSaved(newRetireWrite("n1"))
+	h.submitLostEpochs(h.restoreAfter(func() {
+		h.writeCeilings("north", "n1", 0, 0, "")
+		h.writeCeilings("north", "n1", 10, 6, "new")
+	}))
+
+	h.requireSaved(newConfirmWrite("recovery"))
+
+	assert.Empty(t, h.getDepot("north").assignment.Draining)
+	assert.Equal(t, "new", string(h.getDepot("north").getRecord("n1").DeviceId))
+	assert.Equal(t, [2]int32{32, 6}, h.getCeilings("north", "n1"))
+}
+
 func TestReportWithdrawsTrustOnce(t *testing.T) {
 	h, _ := newStationHarness(t)
 	h.writeRecord("north", "n1", &wire.ChargerRecord{DeviceId: []byte("station"), IsConfigured: true})
