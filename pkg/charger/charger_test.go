@@ -141,7 +141,7 @@ func TestFenceActsOnArrivalAndIsAnsweredAfterAcceptedGrants(t *testing.T) {
 	require.Nil(t, device.HandleFence(2*second, &chargerpb.Fence{Epoch: 2}).Status)
 	require.Zero(t, device.HandleGrant(2*second, newGrant(1, 2, 32, 6)).Status.Epoch)
 
-	expected := &chargerpb.Status{BootId: 1, Clock: 5 * second, Epoch: 2, RuleVersion: 1, LimitAmps: 16, FallbackAmps: 6, SupportsSteps: true}
+	expected := &chargerpb.Status{BootId: 1, Clock: 5 * second, Epoch: 2, RuleVersion: 1, LimitAmps: 16, FallbackAmps: 6, SupportsSteps: true, ListsSteps: true}
 	require.True(t, expected.EqualVT(device.Advance(5*second).Status))
 }
 

@@ -90,7 +90,7 @@ func (r *reporter) takeStatus(now int64, bootID uint64, inForce terms) *chargerp
 		MeasuredAmps:    r.measuredAmps,
 		SupportsSteps:   true,
 	}
-	if limit.Sequence == 0 {
+	if r.status.ListsSteps = limit.Epoch != 0 && limit.Sequence == 0; r.status.ListsSteps {
 		for _, s := range inForce.steps {
 			r.status.Steps = append(r.status.Steps, &chargerpb.Step{Clock: s.clock, MaxAmps: s.maxAmps})
 		}

@@ -140,6 +140,7 @@ func (m *Status) CloneVT() *Status {
 	r.SessionEnergyWh = m.SessionEnergyWh
 	r.AwaitsEcho = m.AwaitsEcho
 	r.SupportsSteps = m.SupportsSteps
+	r.ListsSteps = m.ListsSteps
 	r.Ocpp = m.Ocpp.CloneVT()
 	if rhs := m.MeasuredAmps; rhs != nil {
 		tmpVal := *rhs
@@ -449,6 +450,9 @@ func (this *Status) EqualVT(that *Status) bool {
 				return false
 			}
 		}
+	}
+	if this.ListsSteps != that.ListsSteps {
+		return false
 	}
 	if this.AwaitsEcho != that.AwaitsEcho {
 		return false
@@ -963,6 +967,16 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.ListsSteps {
+		i--
+		if m.ListsSteps {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
 	}
 	if len(m.Steps) > 0 {
 		for iNdEx := len(m.Steps) - 1; iNdEx >= 0; iNdEx-- {
@@ -1479,6 +1493,9 @@ func (m *Status) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ListsSteps {
+		n += 2
 	}
 	if m.AwaitsEcho {
 		n += 3
@@ -2618,6 +2635,26 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListsSteps", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ListsSteps = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsEcho", wireType)

@@ -34,6 +34,8 @@ type Charger struct {
 	// showsDraw is set while the latest measurement of a native charger is above 0 A by more than its error.
 	showsDraw bool
 	share     shareState
+	// reportedShareAmps is the argument of RecordReportedShare.
+	reportedShareAmps unit.Amps
 	// setupWriteNumber is that of the first write with isConfigured, until the store has it, and otherwise 0.
 	setupWriteNumber uint64
 	ocppState

@@ -114,13 +114,22 @@ func (c *Charger) GetWorstCaseShare() unit.Amps {
 func (c *Charger) GetKnownShare() unit.Amps {
 	if c.share == shareUnknown {
 		_, fallbackAmps := c.account.GetStanding(unit.DistantPast)
-		return fallbackAmps
+		// Until a grant is needed, the predecessor's allows more than the reported share.
+		if c.sequence == 0 && !c.ExceedsSafetyCap() {
+			return fallbackAmps
+		}
+		return max(fallbackAmps, min(c.reportedShareAmps, c.account.GetStandingLimit()))
 	}
 	amps := c.account.GetExposureAt(ledger.ReadingsEnd)
 	if c.account.IsEstimate() { // An inherited ceiling stays reserved while the vehicle settles.
 		return min(amps, c.account.GetStandingLimit())
 	}
 	return amps
+}
+
+// RecordReportedShare takes what the answer to a fence shows of a share that a restore may have lost.
+func (c *Charger) RecordReportedShare(amps unit.Amps) {
+	c.reportedShareAmps = amps
 }
 
 // canStoreShare is false while only an upper bound is known. A successor would take that for granted.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/meter"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
@@ -19,8 +20,26 @@ func readInheritedSteps(a *authority.Charger, status *chargerpb.Status) inherite
 	}
 	// A step that may be the end of a reading follows S17 instead. It can stop a vehicle that this owner finds a share for.
 	return slices.DeleteFunc(inheritedSteps(status.Steps).appendTo(nil), func(step *chargerpb.Step) bool {
-		return status.Ocpp == nil && a.HasReadings() && step.Clock <= status.Clock+meter.Hold.Microseconds()
+		return status.Ocpp == nil && a.HasReadings() && mayEndReading(step, status)
 	})
+}
+
+func mayEndReading(step *chargerpb.Step, status *chargerpb.Status) bool {
+	return step.GetClock() <= status.Clock+meter.Hold.Microseconds()
+}
+
+// readShare returns what a predecessor's grant allows after its readings end, or 0 if status does not show that.
+func readShare(status *chargerpb.Status) unit.Amps {
+	if !status.SupportsSteps || !status.ListsSteps {
+		return 0
+	}
+	amps := status.LimitAmps
+	for _, step := range status.Steps {
+		if mayEndReading(step, status) {
+			amps = min(amps, step.GetMaxAmps())
+		}
+	}
+	return unit.Amps(amps)
 }
 
 // appendTo appends copies, because mergeGrantSteps modifies its argument.

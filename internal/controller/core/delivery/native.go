@@ -76,6 +76,7 @@ func (n *native) HandleStatus(now unit.Instant, route Route, status *chargerpb.S
 	case !isFenced && hasOwnEpoch:
 		n.acceptFence(now)
 		n.inheritedSteps = readInheritedSteps(a, status)
+		a.RecordReportedShare(readShare(status))
 	case !isFenced:
 		n.isResendDue = n.isResendDue || !n.IsAwaiting()
 		return needsService || n.isResendDue

@@ -176,3 +176,23 @@ func TestOCPPChargersThatAwaitEachOtherAfterARestoreStopOnlyOne(t *testing.T) {
 	require.EqualValues(t, 15, f.getLatestGrant("a").LimitAmps)
 	require.EqualValues(t, 15, f.getLatestGrant("b").LimitAmps)
 }
+
+func TestSafetyCutAfterARestoreKeepsTheShareThatAChargerReports(t *testing.T) {
+	for listsSteps, expectedAmps := range map[bool]int32{true: 8, false: 0} {
+		f := newFixture(t, reconciler.DefaultConfig, 60, "a")
+		f.devices["a"].changeStatus = func(status *chargerpb.Status) { status.ListsSteps = status.ListsSteps && listsSteps }
+		f.depot.Circuits[0].MaxBaseLoadAmps, f.depot.Chargers[0].FallbackAmps = 50, 0
+		f.putTopology()
+		f.saveReading("main", 0, 0, 0)
+		f.run(5 * time.Second)
+		clear(f.meterAmps)
+		f.restore()
+		f.run(time.Second)
+		f.requireLimits(32)
+
+		f.putRule(&wire.Rule{Id: "cut", Tier: "safety", Scope: &wire.Scope{Charger: "a"}, MaxAmps: new(int32(8))})
+		f.run(time.Second)
+
+		f.requireLimits(expectedAmps)
+	}
+}
