@@ -8,3 +8,4 @@
 - **Attempts and what remains:** `Finishing` on a later connection was rejected as evidence, because a lost connection may have consumed another driver's messages. The first version took the 1.6 id only from the reply to the start, and the simulation, whose CSMS omits it, stranded vehicles. It also took an end with a timestamp in whole seconds for one from before the connection.
 - **Cost:** With a CSMS, a vehicle whose transaction has ended must be plugged in again after any reconnect, and at a model that reports `Local` for an end at 0 A. In an outage of the CSMS, its resume waits for the report of the end. Nothing changes without a CSMS.
 - **Found by the independent test of the fix,** run by a model: a vehicle at an EVSE's other connector was started for the paused driver (`fixes-other-connector-bills-previous-driver`). A second occupied connector now ends the evidence; see `TestVehicleAtAnotherConnectorIsNotStartedForAPausedDriver`.
+- **Found by the independent test of the upgrade,** run by a model: a token that the previous release had stored for the wrong transaction was still used (`tools2-upgrade-keeps-previous-driver-token`). A stored token now counts only with `is_token_bound`, so a transaction that runs through the upgrade is not resumed.

@@ -17,6 +17,8 @@ const (
 	standbyProbePeriod = 25 * time.Second
 	// TicketRefreshPeriod is the age at which a charger asks for a new ticket.
 	TicketRefreshPeriod = 6 * time.Hour
+	// refusalRetryDelay replaces it if the connection outlasts a refusal of the session, as when a key is reinstated.
+	refusalRetryDelay = time.Minute
 
 	// A gateway has three round trips to answer a datagram, and at least one of these. The
 	// short one is for a charger without a connection. As the only one, it would make
@@ -146,6 +148,7 @@ func (p *Paths) HandleFrame(now int64, path Path, frame *chargerpb.Downlink) {
 		p.isWelcomed, p.hasTicket, p.ticketRefreshAt = true, true, now+TicketRefreshPeriod.Microseconds()
 	case frame.Close.GetRefused():
 		p.hasTicket, p.paths[PathStandby].isOpen = false, false
+		p.ticketRefreshAt = min(p.ticketRefreshAt, now+refusalRetryDelay.Microseconds())
 	case frame.Close != nil && path == PathStandby:
 		state.isOpen = false
 		// In a rolling restart, the lost connection's gateway is back by now, and this is the one to avoid.

@@ -155,3 +155,13 @@ func TestRollingRestartOfTwoGatewaysCostsNoHandshake(t *testing.T) {
 		require.True(t, h.CanDeferConnection())
 	}
 }
+
+func TestRefusedSessionIsReplacedIfTheConnectionLasts(t *testing.T) {
+	h := newPathsHarness(7, 8)
+	h.advanceTime(time.Second)
+	h.HandleFrame(h.now, charger.PathStandby, &chargerpb.Downlink{Close: &chargerpb.Close{Refused: true}})
+	require.Contains(t, h.advanceTime(61*time.Second), "hello")
+	h.HandleFrame(h.now, charger.PathConnection, &chargerpb.Downlink{Welcome: &chargerpb.Welcome{FailureDomain: 7}})
+	h.advanceTime(time.Second)
+	require.True(t, h.HasStandby())
+}

@@ -1158,7 +1158,9 @@ type OcppTransaction struct {
 	// The gateway has asked for its end.
 	IsStopping bool `protobuf:"varint,4,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
 	// The CSMS has refused or ended it.
-	IsVetoed      bool `protobuf:"varint,6,opt,name=is_vetoed,json=isVetoed,proto3" json:"is_vetoed,omitempty"`
+	IsVetoed bool `protobuf:"varint,6,opt,name=is_vetoed,json=isVetoed,proto3" json:"is_vetoed,omitempty"`
+	// id_token has authorized this transaction. Earlier releases stored the outlet's latest one, which may be another driver's.
+	IsTokenBound  bool `protobuf:"varint,7,opt,name=is_token_bound,json=isTokenBound,proto3" json:"is_token_bound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1224,6 +1226,13 @@ func (x *OcppTransaction) GetIsStopping() bool {
 func (x *OcppTransaction) GetIsVetoed() bool {
 	if x != nil {
 		return x.IsVetoed
+	}
+	return false
+}
+
+func (x *OcppTransaction) GetIsTokenBound() bool {
+	if x != nil {
+		return x.IsTokenBound
 	}
 	return false
 }
@@ -1534,14 +1543,15 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x14OcppTransactionAlias\x12\x19\n" +
 	"\blocal_id\x18\x01 \x01(\tR\alocalId\x12\x1f\n" +
 	"\vupstream_id\x18\x02 \x01(\tR\n" +
-	"upstreamId\"\xb4\x01\n" +
+	"upstreamId\"\xda\x01\n" +
 	"\x0fOcppTransaction\x12\x1b\n" +
 	"\toutlet_id\x18\x01 \x01(\x05R\boutletId\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\tR\rtransactionId\x12\x19\n" +
 	"\bid_token\x18\x03 \x01(\tR\aidToken\x12\x1f\n" +
 	"\vis_stopping\x18\x04 \x01(\bR\n" +
 	"isStopping\x12\x1b\n" +
-	"\tis_vetoed\x18\x06 \x01(\bR\bisVetoedJ\x04\b\x05\x10\x06\"\x91\x04\n" +
+	"\tis_vetoed\x18\x06 \x01(\bR\bisVetoed\x12$\n" +
+	"\x0eis_token_bound\x18\a \x01(\bR\fisTokenBoundJ\x04\b\x05\x10\x06\"\x91\x04\n" +
 	"\x0fOcppDeviceState\x12)\n" +
 	"\x10firmware_version\x18\x01 \x01(\tR\x0ffirmwareVersion\x12G\n" +
 	" untrusted_firmware_connection_id\x18\x02 \x01(\x04R\x1duntrustedFirmwareConnectionId\x12'\n" +

@@ -310,6 +310,7 @@ func (m *OcppTransaction) CloneVT() *OcppTransaction {
 	r.IdToken = m.IdToken
 	r.IsStopping = m.IsStopping
 	r.IsVetoed = m.IsVetoed
+	r.IsTokenBound = m.IsTokenBound
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -863,6 +864,9 @@ func (this *OcppTransaction) EqualVT(that *OcppTransaction) bool {
 		return false
 	}
 	if this.IsVetoed != that.IsVetoed {
+		return false
+	}
+	if this.IsTokenBound != that.IsTokenBound {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1956,6 +1960,16 @@ func (m *OcppTransaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsTokenBound {
+		i--
+		if m.IsTokenBound {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.IsVetoed {
 		i--
 		if m.IsVetoed {
@@ -2567,6 +2581,9 @@ func (m *OcppTransaction) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsVetoed {
+		n += 2
+	}
+	if m.IsTokenBound {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5242,6 +5259,26 @@ func (m *OcppTransaction) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsVetoed = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsTokenBound", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsTokenBound = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

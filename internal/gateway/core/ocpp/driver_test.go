@@ -81,6 +81,11 @@ func TestTransactionIsResumedOnlyForItsOwnDriver(t *testing.T) {
 	}{
 		{"pause", "DRIVER-A", func(h *harness) { pause(h, 1, "Other") }},
 		{"pause after a reconnect", "DRIVER-A", func(h *harness) { h.reconnectProxy(20); pause(h, 1, "Other") }},
+		{"token of an earlier release", "", func(h *harness) {
+			h.handover.Running[0].IsTokenBound = false
+			h.reconnectProxy(20)
+			pause(h, 1, "Other")
+		}},
 		{"unseen next transaction", "", func(h *harness) { h.reconnectProxy(20); pause(h, 2, "Other") }},
 		{"reconnect during the pause", "", func(h *harness) { pause(h, 1, "Other"); h.reconnectProxy(0); h.reportStatus("Preparing", "Occupied") }},
 		{"next driver plugs in without a vacancy", "", func(h *harness) {

@@ -43,7 +43,7 @@ func (s *Session) buildHandover(now time.Time) *chargerpb.OcppHandover {
 		}
 		// No message on a later connection could show that the vehicle of an ended transaction is still there.
 		if s.config.Proxy != nil && t.state == transactionRunning && !t.isVetoed && t.id != "" && t.id == t.driver.transactionID {
-			known.IdToken = t.driver.idToken
+			known.IdToken, known.IsTokenBound = t.driver.idToken, true
 		}
 		if t.state == transactionRunning {
 			handover.Running = append(handover.Running, known)
@@ -122,7 +122,9 @@ func (s *Session) inheritTransaction(now time.Time, earlier *chargerpb.OcppTrans
 	}
 	t := &o.transaction
 	if d := &t.driver; wasRunning && earlier.TransactionId != "" && d.idToken == "" && cmp.Or(d.transactionID, earlier.TransactionId) == earlier.TransactionId {
-		*d = driver{idToken: earlier.IdToken, transactionID: earlier.TransactionId}
+		if *d = (driver{transactionID: earlier.TransactionId}); earlier.IsTokenBound {
+			d.idToken = earlier.IdToken
+		}
 		d.recordStop(t.endedID, t.endReason)
 	}
 	if earlier.IsStopping || s.station.mayHaveStopped {
