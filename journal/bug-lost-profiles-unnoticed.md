@@ -6,4 +6,4 @@
 - **Cause:** The proof discarded a reading with -1 or another unit, compared one connector's limit with the station's, gave up while a vehicle awaited its transaction, and needed `GetCompositeSchedule`.
 - **Fix:** A negative limit means unlimited, and units are converted. A reading counts for each connector until the model shows that it is the sum. With a waiting vehicle, a reading 3 s later decides. A model that shows no limit has its guard cleared before the renewal that follows a reboot, and `Unknown` proves the loss.
 - **Tests:** `TestLossOfProfilesIsProvenInEveryFormOfAReading`, `TestNegativeLimitInAReadingMeansUnlimited`, `TestGuardRenewalProvesALossAtAChargerThatShowsNoLimit`
-- **Cost and remainder:** One more call for each reboot of such a model, and one more write of both profiles for each connection of a model that shows the sum. A transaction that starts within the 3 s still leaves the question open, and a reply without periods counts as showing no limit.
+- **Cost and remainder:** One more call for each reboot of such a model, and one more write of both profiles for each connection of a model that shows the sum. Where a transaction's start could explain the reading, the guard is cleared as well (`TestLossOfProfilesIsProvenAlthoughATransactionStartsMeanwhile`). A reply without periods counts as showing no limit.

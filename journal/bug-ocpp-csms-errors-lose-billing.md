@@ -5,5 +5,5 @@
 - **Cause:** Errors were relayed at once and to every charger, and the gateway discarded its own copy. It also shortened the retry interval while the raised attempts still needed a reboot.
 - **Fix:** An error now counts as an outage: the gateway keeps the message, repeats it itself, and answers the charger after 3 s or holds the call. The interval falls only once the attempts are in force. A message that used to be given up after 15 minutes or 24 hours is now deferred: later ones pass it, and it is repeated every 15 minutes. The handover keeps that state.
 - **Tests:** `TestErrorsOfTheCSMSArePaced`, `TestMessageThatAChargerDropsAfterAnErrorOfTheCSMSIsKept`, `TestModelWithFixedAttemptsGetsNoErrorOfAFailingCSMS`, `TestRetryIntervalStaysWhileTheAttemptsNeedAReboot`, `TestRejectedMessageArrivesOnceTheCSMSTakesIt`.
-- **Attempts and what remains:** Beyond 16 deferred messages or 8 KiB for one charger, the oldest is still given up.
+- **Attempts and what remains:** Beyond 16 deferred messages or 8 KiB for one charger, the least important is [still given up](bug-ocpp-open.md).
 - **Cost:** A charger whose attempts cannot be raised reconnects every 20 s while the CSMS fails. A deferred message arrives out of order.

@@ -5,5 +5,5 @@
 - **Cause:** Only the old connection knew the CSMS's result.
 - **Fix:** The handover has that result, and a new connection relays no billing message before its handover.
 - **Tests:** `TestDeliveredCopyIsNotSentAgainAfterAReconnect`.
-- **Attempts and what remains:** A message whose reply is lost with a connection, or whose handover is missing, is still sent again. OCPP has no way to ask whether it arrived.
+- **Attempts and what remains:** A message whose reply is lost with a connection, or whose handover is missing at another gateway, is still sent again. OCPP has no way to ask whether it arrived.
 - **Cost:** A connection's first billing message waits for its first grant, for at most 2 s.

@@ -5,5 +5,5 @@
 - **Cause:** Only a reply marked the guard as failed, and the doubt after a boot was only in the owner's memory, until the lease was accepted.
 - **Fix:** The handover marks the guard as unconfirmed from the moment that its write is sent. The store keeps the doubt from before a boot's acceptance until a reading or a new guard ends it.
 - **Tests:** `TestGuardWhoseWriteIsUnansweredIsRepairedBeforeTheNextLease`, `TestGuardIsRenewedIfAConnectionEndsDirectlyAfterABoot`.
-- **Attempts and what remains:** The mark is sent together with the call. If it is lost too, two failed writes can still remove both profiles.
+- **Attempts:** At first the mark was sent together with the call, and could be lost with it. The call now waits until the store has the mark; see `TestTwoFailedWritesLeaveAProfileAlthoughNoReportReachesTheStore`.
 - **Cost:** Every boot waits for a write to the store, and a write of the guard adds two.
