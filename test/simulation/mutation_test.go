@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -37,8 +38,21 @@ type edit struct {
 	path, original, replacement string
 }
 
+func listMutations() []mutation {
+	all := slices.Concat(mutations, meterMutations, ocppMutations)
+	for _, pattern := range slices.Sorted(maps.Keys(directedMutations)) {
+		all = append(all, directedMutations[pattern]...)
+	}
+	return all
+}
+
 // getTestPattern selects the schedules that exercise the mutated rule.
 func (m *mutation) getTestPattern() string {
+	for pattern, directed := range directedMutations {
+		if slices.ContainsFunc(directed, func(other mutation) bool { return other.name == m.name }) {
+			return pattern
+		}
+	}
 	if strings.HasPrefix(m.name, "S16 ") {
 		return "^TestTotalSchedules$"
 	}
@@ -91,7 +105,7 @@ func (m *mutation) writeOverlay(t *testing.T) string {
 
 func TestMutationsApplyAndCoverEveryRule(t *testing.T) {
 	coveredRules := map[string]bool{}
-	for _, m := range slices.Concat(mutations, meterMutations, ocppMutations) {
+	for _, m := range listMutations() {
 		coveredRules[strings.Fields(m.name)[0]] = true
 		m.writeOverlay(t)
 	}
@@ -109,7 +123,7 @@ func TestMutationsAreCaught(t *testing.T) {
 		t.Skip("pass -mutations to run it")
 	}
 	violationPattern := regexp.MustCompile(`seed (\d+) violates .*`)
-	for _, m := range slices.Concat(mutations, meterMutations, ocppMutations) {
+	for _, m := range listMutations() {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel() // Most of the time is spent in the compiler and the linker.
 			runTest := func(flags ...string) (string, error) {
