@@ -257,6 +257,12 @@ func (c *ocppConnection) step() {
 	for _, message := range output.ToCharger {
 		c.sendToStation(func() { c.receive(message) })
 	}
+	if output.UpstreamFailure != nil { // A gateway then dials the CSMS again.
+		s.schedule(s.now+time.Second, &c.gateway.process, func() {
+			c.session.HandleUpstreamState(true)
+			c.step()
+		})
+	}
 	for _, message := range output.ToUpstream {
 		c.answerAsCSMS(message)
 	}

@@ -205,7 +205,9 @@ func (r *admissionPass) shareAmongUntrusted() {
 	})
 	for _, o := range r.stations {
 		o.admission.freeAmps = 0
-		if !o.sharesCurrent() || !o.IsConnected || r.authority.IsUnconfirmed() {
+		// A cap may be enforced by this charger's lost setup, and by the hardware maximum of one that only seems to follow its limits.
+		mayBeReliedOn := o.deviceState.MayHaveBeenSetUp && o.distrust == ""
+		if !o.sharesCurrent() || !o.IsConnected || r.authority.IsUnconfirmed() || mayBeReliedOn {
 			continue
 		}
 		drawAmps := o.getDrawBound(r.now)

@@ -238,3 +238,22 @@ func TestChargersThatHaveLostTheirProfilesShareAnExceededCap(t *testing.T) {
 
 	require.EqualValues(t, 64, f.getLatestGrant("a").LimitAmps)
 }
+
+func TestChargerWhoseSetupARestoreHasLostTakesNoCurrentFromAnUncontrolledOne(t *testing.T) {
+	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased}, "a", "b")
+	f.depot.Chargers[1].Ocpp.Trust = string(topology.TrustUncontrolled)
+	f.putTopology()
+	rule, backup := f.putCap("safety", 70), f.takeSnapshot()
+	f.runStations(time.Minute)
+	require.True(t, f.owner.Snapshot(f.now).GetEnforcement(rule).Enforced)
+	require.Zero(t, f.getLatestGrant("a").LimitAmps)
+
+	f.devices["a"].changeStatus = func(status *chargerpb.Status) {
+		status.Ocpp.IsSetUp, status.Ocpp.SetupFailure = false, "it clears no profile"
+	}
+	f.restoreBackup(backup)
+	f.saveWrite(&wire.Write{Change: &wire.Write_ConfirmRecovery{ConfirmRecovery: true}})
+	f.runStations(2 * time.Minute)
+
+	require.Zero(t, f.getLatestGrant("a").LimitAmps)
+}

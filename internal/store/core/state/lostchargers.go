@@ -68,7 +68,7 @@ func mergeLostRecord(stored boundRecord, lost *wire.ChargerRecord, config *wire.
 		r.assumeLostGrants(config)
 		r.isConfigured, r.isResponsive, b.ocppDeviceState = lost.IsConfigured, false, extractBillingCopies(b.ocppDeviceState)
 	}
-	b.deviceID, b.ocppDeviceState = reported.deviceID, mergeDeviceStates(b.ocppDeviceState, reported.ocppDeviceState)
+	b.deviceID, b.ocppDeviceState = reported.deviceID, mergeDeviceStates(b.ocppDeviceState, reported.ocppDeviceState, lost.IsConfigured && !r.isConfigured)
 	retired := slices.Concat(b.retiredDeviceIDs, slices.DeleteFunc(slices.Clone(reported.retiredDeviceIDs), b.hasRetired))
 	b.retiredDeviceIDs = retired[max(0, len(retired)-MaxRetiredDeviceCount):]
 	r.isOverdrawing, r.isConfigured = r.isOverdrawing || lost.IsOverdrawing, r.isConfigured && lost.IsConfigured
@@ -84,13 +84,15 @@ func mergeLostRecord(stored boundRecord, lost *wire.ChargerRecord, config *wire.
 }
 
 // mergeDeviceStates returns stored with each doubt of lost. Either may be the newer one.
-func mergeDeviceStates(stored, lost []byte) []byte {
+// hasLostSetup is set if a cap may have relied on a setup that the stored record lacks.
+func mergeDeviceStates(stored, lost []byte, hasLostSetup bool) []byte {
 	var before, reported chargerpb.OcppDeviceState
 	if before.UnmarshalVT(stored) != nil || reported.UnmarshalVT(lost) != nil {
 		return stored
 	}
 	merged := before.CloneVT()
 	merged.HasLostProfiles, merged.MayLackGuard = before.HasLostProfiles || reported.HasLostProfiles, before.MayLackGuard || reported.MayLackGuard
+	merged.MayHaveBeenSetUp = before.MayHaveBeenSetUp || reported.MayHaveBeenSetUp || hasLostSetup
 	merged.ConnectorCount = max(before.ConnectorCount, reported.ConnectorCount)
 	if before.FirmwareVersion == "" || reported.UntrustedFirmwareConnectionId > before.UntrustedFirmwareConnectionId {
 		merged.FirmwareVersion, merged.UntrustedFirmwareConnectionId = reported.FirmwareVersion, reported.UntrustedFirmwareConnectionId

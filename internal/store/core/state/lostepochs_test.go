@@ -124,6 +124,17 @@ func TestConfirmationKeepsALostReplacementWhileTheRetiredDeviceIsOffline(t *test
 	assert.Equal(t, [2]int32{32, 6}, h.getCeilings("north", "n1"))
 }
 
+func TestReportShowsThatACapMayRelyOnALostSetup(t *testing.T) {
+	h, _ := newStationHarness(t)
+	h.writeRecord("north", "n1", &wire.ChargerRecord{DeviceId: []byte("station")})
+
+	h.submitLostEpochs(h.restoreAfter(func() { h.writeRecord("north", "n1", &wire.ChargerRecord{IsConfigured: true}) }))
+
+	var deviceState chargerpb.OcppDeviceState
+	require.NoError(t, deviceState.UnmarshalVT(h.getDepot("north").getRecord("n1").OcppDeviceState))
+	assert.True(t, deviceState.MayHaveBeenSetUp)
+}
+
 func TestReportWithdrawsTrustOnce(t *testing.T) {
 	h, _ := newStationHarness(t)
 	h.writeRecord("north", "n1", &wire.ChargerRecord{DeviceId: []byte("station"), IsConfigured: true})
