@@ -28,7 +28,7 @@ import (
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
-// ocppGateway relays one charger with a password to a CSMS that only counts its requests.
+// ocppGateway relays one charger with a password to a CSMS that counts its requests.
 type ocppGateway struct {
 	*testGateway
 	controller                       *fakeController
@@ -40,6 +40,8 @@ type ocppGateway struct {
 	handlePing                       func(context.Context, []byte) bool
 	// csmsOffers is the set of the subprotocol headers that the CSMS has received.
 	csmsOffers sync.Map
+	// serveCSMS, if set, answers each request to the CSMS.
+	serveCSMS atomic.Pointer[http.HandlerFunc]
 }
 
 func startOCPPGateway(t *testing.T, chargerID string, devices ...*wire.ClaimedDevices) *ocppGateway {
@@ -52,9 +54,12 @@ func startOCPPGateway(t *testing.T, chargerID string, devices ...*wire.ClaimedDe
 		chargerID:   chargerID, passwordsPath: filepath.Join(t.TempDir(), "ocpp"), csmsPasswordsPath: filepath.Join(t.TempDir(), "csms"),
 		offeredVersions: []string{"ocpp1.6", "ocpp2.0.1"},
 	}
-	csms := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+	csms := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		g.csmsOffers.Store(request.Header.Get("Sec-WebSocket-Protocol"), nil)
 		g.csmsRequestCount.Add(1)
+		if serve := g.serveCSMS.Load(); serve != nil {
+			(*serve)(writer, request)
+		}
 	}))
 	t.Cleanup(csms.Close)
 	config := &gateway.OCPPConfig{Listener: listener}
@@ -123,10 +128,10 @@ func TestInvalidPasswordFilesAreExportedWithoutAnyLogin(t *testing.T) {
 	}
 }
 
-// sendFromOwner addresses the gateway's connectionNumber-th connection, once that is its only one.
-func (g *ocppGateway) sendFromOwner(connectionNumber uint64, frame *chargerpb.Downlink) {
+// sendFromOwner addresses the gateway's first connection, once that is open.
+func (g *ocppGateway) sendFromOwner(frame *chargerpb.Downlink) {
 	g.waitForMetric("connections", "", 1)
-	g.controller.downlinks <- &wire.RelayDownlink{UnixMicros: time.Now().UnixMicro(), Deliveries: []*wire.Delivery{{ConnectionId: connectionNumber, Frame: frame}}}
+	g.controller.downlinks <- &wire.RelayDownlink{UnixMicros: time.Now().UnixMicro(), Deliveries: []*wire.Delivery{{ConnectionId: 1, Frame: frame}}}
 }
 
 // A charger that offers two versions is normally preceded by a request to the CSMS, before its own upgrade is answered.
@@ -136,7 +141,7 @@ func TestExcludedDeviceReachesTheCSMSOnlyOnceTheOwnerAdmitsIt(t *testing.T) {
 	g.connectCharger()
 	g.waitForMetric("connections", "", 1)
 	require.Zero(t, g.csmsRequestCount.Load())
-	g.sendFromOwner(1, &chargerpb.Downlink{Fence: &chargerpb.Fence{Epoch: 1}})
+	g.sendFromOwner(&chargerpb.Downlink{Fence: &chargerpb.Fence{Epoch: 1}})
 	require.Eventually(t, func() bool { return g.csmsRequestCount.Load() > 0 }, testTimeout, pollInterval)
 }
 
@@ -144,7 +149,7 @@ func TestRefusedDeviceDoesNotReachTheCSMSAgain(t *testing.T) {
 	t.Parallel()
 	g := startOCPPGateway(t, "a")
 	socket := g.connectCharger()
-	g.sendFromOwner(1, &chargerpb.Downlink{Close: &chargerpb.Close{Reason: "bound to another device", Refused: true}})
+	g.sendFromOwner(&chargerpb.Downlink{Close: &chargerpb.Close{Reason: "bound to another device", Refused: true}})
 	for err := error(nil); err == nil; {
 		_, _, err = socket.Read(t.Context())
 	}
@@ -169,7 +174,7 @@ func TestCSMSIsDialedAgainOnlyOnceTheChargerHasAnsweredAPing(t *testing.T) {
 		return true
 	}
 	socket := g.connectCharger()
-	g.sendFromOwner(1, &chargerpb.Downlink{Fence: &chargerpb.Fence{Epoch: 1}})
+	g.sendFromOwner(&chargerpb.Downlink{Fence: &chargerpb.Fence{Epoch: 1}})
 	require.Eventually(t, func() bool { return g.csmsRequestCount.Load() > 0 }, testTimeout, pollInterval)
 	time.Sleep(time.Second) // This exceeds the first backoff. The charger reads nothing meanwhile.
 	go func() {
@@ -180,4 +185,42 @@ func TestCSMSIsDialedAgainOnlyOnceTheChargerHasAnsweredAPing(t *testing.T) {
 	require.Eventually(t, func() bool { return g.csmsRequestCount.Load() > 1 }, testTimeout, pollInterval)
 	require.Len(t, countsAtPing, 1)
 	require.EqualValues(t, 1, <-countsAtPing)
+}
+
+func discardMessages(ctx context.Context, socket *websocket.Conn) {
+	for err := error(nil); err == nil; {
+		_, _, err = socket.Read(ctx)
+	}
+}
+
+// connectPingingCharger connects a charger that pings until the test ends. The CSMS answers a ping if handlePing returns true.
+func (g *ocppGateway) connectPingingCharger(handlePing func() bool) {
+	serve := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		socket, err := websocket.Accept(writer, request, &websocket.AcceptOptions{
+			Subprotocols: []string{"ocpp1.6"}, OnPingReceived: func(context.Context, []byte) bool { return handlePing() },
+		})
+		if err == nil {
+			discardMessages(g.t.Context(), socket)
+		}
+	})
+	g.serveCSMS.Store(&serve)
+	g.offeredVersions = []string{"ocpp1.6"}
+	g.waitForMetric("streams", "", 1)
+	socket := g.connectCharger()
+	g.sendFromOwner(&chargerpb.Downlink{Fence: &chargerpb.Fence{Epoch: 1}})
+	go discardMessages(g.t.Context(), socket)
+	go func() {
+		for socket.Ping(g.t.Context()) == nil {
+			time.Sleep(50 * time.Millisecond) // This stays below the rate limit.
+		}
+	}()
+}
+
+func TestPingsOfAChargerReachTheCSMS(t *testing.T) {
+	t.Parallel()
+	g := startOCPPGateway(t, "a")
+	var pingCount atomic.Int32
+	g.connectPingingCharger(func() bool { pingCount.Add(1); return true })
+	require.Eventually(t, func() bool { return pingCount.Load() >= 3 }, testTimeout, pollInterval)
+	require.EqualValues(t, 1, g.csmsRequestCount.Load())
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
@@ -32,6 +33,8 @@ type Connection struct {
 	admission chan struct{}
 	// arrivals has an element after a message or a pong of the charger.
 	arrivals chan struct{}
+	// upstreamPinger is nil unless a connection to the CSMS is open.
+	upstreamPinger atomic.Pointer[pinger]
 	// id is set before the first update.
 	id routing.ConnectionID
 

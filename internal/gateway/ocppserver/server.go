@@ -150,8 +150,12 @@ func (s *Server) upgrade(writer http.ResponseWriter, request *http.Request) {
 		Subprotocols: versions,
 		// Firmware libraries send arbitrary origins, and no browser holds a charger's credentials.
 		InsecureSkipVerify: true,
-		OnPingReceived:     func(context.Context, []byte) bool { countControlFrame(); return true },
-		OnPongReceived:     func(context.Context, []byte) { c.signalArrival(); countControlFrame() },
+		OnPingReceived: func(context.Context, []byte) bool {
+			countControlFrame()
+			c.upstreamPinger.Load().forwardPing()
+			return true
+		},
+		OnPongReceived: func(context.Context, []byte) { c.signalArrival(); countControlFrame() },
 	})
 	if err != nil {
 		s.node.LogHandshakeFailure(request.RemoteAddr, err)

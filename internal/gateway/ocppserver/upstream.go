@@ -1,6 +1,7 @@
 package ocppserver
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/base64"
@@ -173,14 +174,19 @@ func (c *Connection) signalArrival() {
 // useUpstream returns why one connection to the CSMS has ended.
 func (c *Connection) useUpstream(ctx context.Context, socket *websocket.Conn) error {
 	defer socket.CloseNow() //nolint:errcheck // It has usually been closed already.
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	defer context.AfterFunc(ctx, func() { _ = socket.CloseNow() })()
+	c.upstreamPinger.Store(&pinger{socket: socket, handleFailure: cancel, pongTimeout: upstreamPongTimeout})
+	defer c.upstreamPinger.Store(nil)
 	c.update(func(time.Time) {
 		c.upstream = &sender{socket: socket}
 		c.session.HandleUpstreamState(true)
 	})
-	return c.server.upstreamReader.readMessages(socket, func(message []byte) {
+	err := c.server.upstreamReader.readMessages(socket, func(message []byte) {
 		c.update(func(now time.Time) { c.session.HandleUpstreamMessage(now, message) })
 	})
+	return cmp.Or(context.Cause(ctx), err)
 }
 
 func (c *Connection) dropUpstreamLocked(cause error) {
