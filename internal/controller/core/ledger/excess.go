@@ -199,6 +199,27 @@ func (l *Ledger) CopyPeaks(now unit.Instant, old *Ledger) {
 			l.counters[counter].peaks = append(l.counters[counter].peaks[:0], old.counters[previous].peaks...)
 		}
 	}
+	for counter := range int32(len(l.layout.MaxBaseLoad)) {
+		l.recordJoinedPeak(now, old, counter)
+	}
+}
+
+// recordJoinedPeak covers a charger that an edit has put on a circuit's counter, and that was
+// cut while the edit was on its way. The earlier peaks of that counter lack it.
+func (l *Ledger) recordJoinedPeak(now unit.Instant, old *Ledger, counter int32) {
+	oldCounter, hasOldCounter := old.layout.FindCounter(l.layout, counter)
+	joined, hasCut := peak{load{baseLoadAmps: l.baseLoad.Get(counter), isEstimate: true}, now}, false
+	for charger := range l.layout.IterateChargers(counter) {
+		own := l.layout.GetChargerCounter(charger)
+		amps := l.GetPeakBound(own, l.clock.GetConfirmedAt())
+		if joined.chargerAmps += amps; amps > l.GetBound(own) {
+			previous, exists := old.layout.FindCharger(l.layout.Chargers[charger].ID)
+			hasCut = hasCut || exists && (!hasOldCounter || !slices.Contains(old.layout.Chargers[previous].Counters, oldCounter))
+		}
+	}
+	if hasCut {
+		l.counters[counter].peaks = append(l.counters[counter].peaks, joined)
+	}
 }
 
 // GetAccount returns the account of a charger.

@@ -1,6 +1,7 @@
 package reconciler_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -184,6 +185,29 @@ func TestHistoryMeasuresARuleBeforeAnEditRenamesItsCircuit(t *testing.T) {
 	f.depot.Circuits[0].Id, f.depot.Chargers[0].Circuit = "renamed", "renamed"
 	f.putTopology()
 	require.Equal(t, 22, f.getHighestExcess())
+}
+
+func TestHistoryUnderstatesNoChargerThatALateEditHadPutUnderARule(t *testing.T) {
+	f := newFixture(t, reconciler.DefaultConfig, 64, "a")
+	f.depot.Circuits = append(f.depot.Circuits, &wire.Circuit{Id: "panel", Parent: "main", RatingAmps: 64})
+	f.putTopology()
+	f.putRule(&wire.Rule{Id: "cap", Tier: "utility", Scope: &wire.Scope{Depot: "north", Circuit: "panel"}, MaxAmps: new(int32(8))})
+	f.run(time.Second)
+
+	// The owner lowers the charger from 32 A to 10 A between the edit's commit and its arrival.
+	owner, editTime := f.owner, int64(f.readStoreClock())
+	f.owner, f.depot.Chargers[0].Circuit = nil, "panel"
+	f.putTopology()
+	f.owner, f.dropsConfirmations, f.dropsWrites = owner, true, true
+	f.setDemand("a", 10)
+	f.run(500 * time.Millisecond)
+	f.requireLimits(10)
+	f.dropsConfirmations, f.dropsWrites = false, false
+	f.putTopology()
+	f.run(2 * caphistory.HeartbeatPeriod)
+	intervals := f.readHistory("cap")
+	index := slices.IndexFunc(intervals, func(interval caphistory.Interval) bool { return interval.End > editTime })
+	require.Equal(t, wire.CapGap_CAUSE_UNCONFIRMED_LIMITS, intervals[index].Gap.GetCause(), "%v", intervals[index].Excess)
 }
 
 func TestHistoryDatesAFleetRuleFromItsStartIfItArrivesWithAnEdit(t *testing.T) {
