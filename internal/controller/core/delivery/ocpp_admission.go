@@ -5,6 +5,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/ledger"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
@@ -139,13 +140,22 @@ func (d *Depot) ControlAdmission(now unit.Instant, a *authority.Authority, limit
 	d.NeedsAdmissionControl = slices.ContainsFunc(r.stations, (*ocpp).needsAdmissionControl)
 }
 
-// computeHeadroom returns what the caps leave if each charger draws the result of getAmps.
-// Its second argument is nil for a native charger.
+// computeHeadroom returns what the caps leave if each charger draws the result of getAmps. That is the lower of the
+// headroom beside the readings and after them, because nothing that an OCPP charger gets ends with those (S17).
+// The second argument of getAmps is nil for a native charger.
 func (r *admissionPass) computeHeadroom(getAmps func(index int, o *ocpp) unit.Amps) layout.Counters {
-	headroom := slices.Clone(r.limits.Caps)
+	headroom, worstCase := slices.Clone(r.limits.Caps), slices.Clone(r.limits.WorstCaseCaps)
 	for index := range r.Layout.Chargers {
 		o, _ := r.getMachine(index).(*ocpp)
-		headroom.Add(&r.Layout.Chargers[index], -getAmps(index, o))
+		amps := getAmps(index, o)
+		headroom.Add(&r.Layout.Chargers[index], -amps)
+		if o == nil {
+			amps = min(amps, r.authority.GetCharger(index).GetAccount().GetExposureAt(ledger.ReadingsEnd))
+		}
+		worstCase.Add(&r.Layout.Chargers[index], -amps)
+	}
+	for counter, amps := range worstCase {
+		headroom[counter] = min(headroom[counter], amps)
 	}
 	return headroom
 }

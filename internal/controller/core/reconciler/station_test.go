@@ -257,3 +257,35 @@ func TestChargerWhoseSetupARestoreHasLostTakesNoCurrentFromAnUncontrolledOne(t *
 
 	require.Zero(t, f.getLatestGrant("a").LimitAmps)
 }
+
+func TestChargerWithoutTrustGetsNoCurrentThatAReadingFrees(t *testing.T) {
+	for name, isUnlimited := range map[string]bool{"limit": false, "transaction": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustAcknowledged, FirmwareVersion: "1.0"}, "a", "b")
+			f.depot.Circuits[0].RatingAmps, f.depot.Circuits[0].MaxBaseLoadAmps = 140, 60
+			f.putTopology()
+			f.saveReading("main", 0, 0, 0)
+			f.runStations(2 * time.Minute)
+			require.EqualValues(t, 64, f.getLatestGrant("a").LimitAmps)
+
+			offline := f.devices["a"]
+			f.owner.HandleDetach(offline.handle, offline.route)
+			offline.changeStatus = func(status *chargerpb.Status) { status.BootId = 0 } // The owner ignores it.
+			f.devices["b"].changeStatus = func(status *chargerpb.Status) {
+				status.Ocpp.FirmwareVersion = "1.1"
+				if grant := f.getLatestGrant("b"); isUnlimited {
+					status.Ocpp.Refusal = &chargerpb.OcppRefusal{Epoch: grant.Epoch, Sequence: grant.Sequence, IsUnsupported: true}
+				}
+			}
+			f.runStations(2 * time.Minute)
+			f.devices["b"].demand.MaxAmps = 64
+			f.runStations(2 * time.Minute)
+			require.NotEmpty(t, f.getReport("b").UncontrolledReason)
+			if isUnlimited {
+				require.True(t, f.getLatestGrant("b").Ocpp.RefusesTransactions)
+			} else {
+				require.EqualValues(t, 16, f.getLatestGrant("b").LimitAmps)
+			}
+		})
+	}
+}
