@@ -208,6 +208,8 @@ then; [docs/](../docs) describes it as it is.
 - [An unchanged `PUT /v1/topology` returns the version of another client's edit](bug-unchanged-topology-version.md)
 - [With the default trust, a vehicle got 0 A under a roomy cap](bug-uncontrolled-chargers-get-nothing.md)
 - [Datagrams to an unreachable depot block the gateways](bug-unreachable-depot-blocks-gateways.md)
+- [After the upgrade, a draining charger's earlier overdraw reaches neither the renamed depot nor a total](bug-upgrade-keeps-low-foreign-record.md)
+- [After the upgrade, a removed depot whose description was displaced counts in no label cap or new total](bug-upgrade-omits-displaced-removed-depot.md)
 - [After the upgrade, a total omits the base load of a depot that cd1c64c has removed](bug-upgrade-omits-removed-base-load.md)
 - [The usage limit throttled or stopped vehicles that needed more](bug-usage-limit-strands-vehicle.md)
 - [`--wait` exits with 0 for a cap that is not secured in another time zone](bug-wait-ignores-other-time-zones.md)

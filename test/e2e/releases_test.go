@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/provision"
 	"github.com/veltra-depots/ampgrant/internal/common/token"
 	"github.com/veltra-depots/ampgrant/pkg/client"
@@ -66,10 +67,13 @@ func readExchanges(t *testing.T, commit, fileName string) (exchanges []releases.
 	require.NoError(t, json.Unmarshal(content, &exchanges))
 	require.NotEmpty(t, exchanges)
 	for _, exchange := range exchanges {
-		// A removed depot now keeps its circuits until it has drained, and the upgrade recovers them. cd1c64c showed none.
-		if commit == "cd1c64c" && strings.HasSuffix(exchange.Request.Route, "-closing/status") {
-			status := exchange.Response.Body.(object)
-			status["rating_amps"], status["circuits"] = 40.0, []any{object{"rating_amps": 40.0}}
+		// A removed depot now keeps its circuits until it has drained, and the upgrade recovers them. No release showed any, and f5d0639 has not kept the rating.
+		if strings.HasSuffix(exchange.Request.Route, "-closing/status") {
+			status, ratingAmps := exchange.Response.Body.(object), 40.0
+			if commit == "f5d0639" {
+				ratingAmps = topology.MaxCircuitAmps
+			}
+			status["rating_amps"], status["circuits"] = ratingAmps, []any{object{"rating_amps": ratingAmps}}
 		}
 		if strings.Contains(exchange.Request.Route, "/history?") {
 			deleteChargerAmountsOfTotals(exchange.Response.Body.(object))

@@ -196,11 +196,16 @@ func (f *drainFinder) addForeignSlot(edit *depotEdit, chargerID string) {
 		f.plan.layouts.addLayout(home)
 	}
 
-	config := homeSlot.charger.CloneVT()
-	config.Id += foreignSeparator + home.depot.id
-	// Two depots need not number their phases alike.
-	config.Circuit, config.PhaseMask = edit.newChargers[chargerID].GetCircuit(), uint32(topology.AllPhases)
-	added := foreignAddition{slot: slot{charger: config, isDraining: true, isForeign: true}, record: f.state.newForeignRecord(home.depot.records[index])}
+	added := f.state.newForeignAddition(home, index, edit.newChargers[chargerID].GetCircuit())
 	f.displaceSlot(edit, &added.slot, circuits)
 	edit.layout.foreignAdditions = append(edit.layout.foreignAdditions, added)
+}
+
+// newForeignAddition copies the slot of home at index, without its displacement. circuitID may be empty.
+func (s *State) newForeignAddition(home *depotLayout, index int, circuitID string) foreignAddition {
+	config := home.slots[index].charger.CloneVT()
+	config.Id += foreignSeparator + home.depot.id
+	// Two depots need not number their phases alike.
+	config.Circuit, config.PhaseMask = circuitID, uint32(topology.AllPhases)
+	return foreignAddition{slot: slot{charger: config, isDraining: true, isForeign: true}, record: s.newForeignRecord(home.depot.records[index])}
 }

@@ -89,3 +89,27 @@ func TestStoppedUncontrolledChargerLeavesItsSlotOnlyForANewOne(t *testing.T) {
 		})
 	}
 }
+
+func TestUpgradeRaisesOrRecreatesTheCopyOfAnOverdrawingCharger(t *testing.T) {
+	for _, hasEnded := range []bool{false, true} {
+		h := newHarness(t)
+		h.connectController("a", 1)
+		h.requireSaved(parseChange("n r/x:a,b"))
+		h.writeCeilings("n", "b", 20, 6, "device")
+		h.requireSaved(parseChange("-n; m r/x:a,b"))
+
+		h.upgradeFromVersion3(func(snapshot *wire.Snapshot) {
+			m, n := snapshot.Depots[0], snapshot.Depots[1]
+			n.Records[0] = &wire.ChargerRecord{LimitCeilingAmps: 32, FallbackCeilingAmps: 32, IsOverdrawing: true}
+			if hasEnded {
+				m.Draining, m.Records = nil, m.Records[:1]
+			}
+		})
+
+		require.Equal(t, []string{"b@n"}, h.getDepot("m").listDrainingIDs(), "hasEnded %v", hasEnded)
+		assert.Subset(t, h.getDepot("m").assignment.Draining[0].CircuitIds, []string{"r", "x"})
+		assert.EqualValues(t, 32, h.getDepot("m").getRecord("b@n").FallbackCeilingAmps)
+		h.requireSaved(newIsolateWrite("b"))
+		assert.Empty(t, h.getDepot("m").listDrainingIDs())
+	}
+}

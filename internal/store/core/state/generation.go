@@ -42,9 +42,9 @@ func (s *State) StartGenerationAfter(completeUnixMicros, unixMicros int64, admin
 	}
 	s.effects = &Effects{}
 	defer func() { s.effects = nil }()
-	s.raiseClusterVersion(FormatVersion)
 	// The writes that an unconfirmed restore has lost may still be missing.
 	lossStart := cmp.Or(s.recovery, &wire.Recovery{RecoveredRevision: s.revision, RecoveredUnixMicros: completeUnixMicros})
+	s.raiseClusterVersion(FormatVersion)
 	s.recovery = &wire.Recovery{
 		TokenId: adminToken.Id, RecoveredRevision: lossStart.RecoveredRevision, RecoveredUnixMicros: lossStart.RecoveredUnixMicros,
 		GenerationRevision: uint64(unixMicros), RevocationRevision: max(lossStart.RecoveredRevision, lossStart.RevocationRevision),

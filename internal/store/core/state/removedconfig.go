@@ -3,11 +3,14 @@ package state
 import (
 	"slices"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
 // A removed depot keeps its circuits, labels, voltage and time zone until it has drained. To its
 // owner and to every rule, it is a depot from which only the chargers were removed.
+
+const unknownRootID = "unknown"
 
 func cloneWithoutChargers(config *wire.Depot) *wire.Depot {
 	clone := config.CloneVT()
@@ -51,18 +54,35 @@ func (s *State) getRemovedBaseLoadAmps(removed *depot) int32 {
 	return removed.loads.removedWorstCaseAmps
 }
 
-// recoverRemovedConfigs migrates the depots that were removed before Version4 and have not drained.
-// Their labels are in the cap history, and their other fields in the removed elements.
+// recoverRemovedConfigs migrates the depots that were removed before Version4 and have not drained. Their labels are in the
+// cap history, and their other fields in the removed elements or else in the audit trail. Without either, they get one unlimited circuit.
 func (s *State) recoverRemovedConfigs() {
 	configs := map[string]*wire.Depot{}
+	for _, depot := range s.sortedDepots {
+		if depot.summary == nil {
+			configs[depot.id] = &wire.Depot{Id: depot.id, Circuits: []*wire.Circuit{{Id: unknownRootID, RatingAmps: topology.MaxCircuitAmps}}}
+		}
+	}
+	if len(configs) == 0 {
+		return
+	}
+	for data := range s.audit.getLog(wire.AuditTierAdmin).all() {
+		entry := decodeMessage(data, &wire.AuditEntry{})
+		circuitCount := len(entry.PreviousDepot.GetCircuits())
+		if entry.Action == actionDeleteDepot && configs[entry.SubjectId] != nil && circuitCount > 0 && circuitCount < MaxAuditedElementCount {
+			configs[entry.SubjectId] = cloneWithoutChargers(entry.PreviousDepot)
+		}
+	}
 	for _, entry := range s.removed {
-		if depot := s.depots[entry.Id]; depot != nil && depot.summary == nil {
+		if configs[entry.Id] != nil {
+			labels := configs[entry.Id].Labels
 			configs[entry.Id] = cloneWithoutChargers(entry)
+			configs[entry.Id].Labels = labels
 		}
 	}
 	for data := range s.capHistory.getLog(spanClass, false).all() {
 		if record := decodeMessage(data, &wire.CapRecord{}); configs[record.DepotId] != nil {
-			configs[record.DepotId].Labels = record.Span.GetLabels()
+			configs[record.DepotId].Labels, configs[record.DepotId].TimeZone = record.Span.GetLabels(), record.Span.GetTimeZone()
 		}
 	}
 	for _, config := range getSortedValues(configs) {

@@ -42,20 +42,45 @@ func TestNewTotalCountsARemovedDepotByItsLabelsVoltageAndTimeZone(t *testing.T) 
 	requireTotalCountsRemovedDepot(t, newRemovedDepotHarness(t))
 }
 
-func TestUpgradeRecoversTheConfigOfARemovedDepot(t *testing.T) {
-	h := newRemovedDepotHarness(t)
-	snapshot := decodeSnapshot(t, h.state.TakeSnapshot())
-	snapshot.FormatVersion, snapshot.Depots[1].RemovedConfig = state.Version3, nil
-	// Version3 ends the depot's span at its removal.
-	span := snapshot.CapHistory.Depots[1].Span
-	snapshot.CapHistory.Depots = snapshot.CapHistory.Depots[:1]
-	snapshot.CapRecords = append(snapshot.CapRecords, &wire.CapRecord{DepotId: "south", Class: wire.CapRecordClass_CAP_RECORD_CLASS_SPAN, Span: span})
+// upgradeFromVersion3 lets changeSnapshot turn the state into one of that version, and applies the next entry.
+func (h *harness) upgradeFromVersion3(changeSnapshot func(*wire.Snapshot)) {
+	snapshot := decodeSnapshot(h.t, h.state.TakeSnapshot())
+	snapshot.FormatVersion = state.Version3
+	for _, depot := range snapshot.Depots {
+		depot.RemovedConfig = nil
+	}
+	changeSnapshot(snapshot)
 	var err error
 	h.state, err = state.Restore(snapshot)
-	require.NoError(t, err)
+	require.NoError(h.t, err)
 	h.connectController("a", 2)
+}
 
-	requireTotalCountsRemovedDepot(t, h)
+func TestUpgradeRecoversTheConfigOfARemovedDepot(t *testing.T) {
+	for _, source := range []string{"removed elements", "audit trail", "cap history"} {
+		t.Run(source, func(t *testing.T) {
+			h := newRemovedDepotHarness(t)
+
+			h.upgradeFromVersion3(func(snapshot *wire.Snapshot) {
+				// Version3 ends the depot's span at its removal.
+				span := snapshot.CapHistory.Depots[1].Span
+				snapshot.CapHistory.Depots = snapshot.CapHistory.Depots[:1]
+				snapshot.CapRecords = append(snapshot.CapRecords, &wire.CapRecord{DepotId: "south", Class: wire.CapRecordClass_CAP_RECORD_CLASS_SPAN, Span: span})
+				if source != "removed elements" {
+					snapshot.RemovedElements = nil
+				}
+				if source != "audit trail" {
+					snapshot.AuditEntries = nil
+				}
+			})
+
+			h.requireSaved(newRuleWrite("safety", "stop", newRule("safety", eastLabelScope)))
+			assert.Equal(t, []string{"stop"}, h.getDepot("south").listRuleIDs())
+			if source != "cap history" { // It has no voltage.
+				requireTotalCountsRemovedDepot(t, h)
+			}
+		})
+	}
 }
 
 func TestRulesApplyToARemovedDepotUntilItHasDrained(t *testing.T) {
@@ -170,14 +195,8 @@ func TestUpgradeAddsTheBaseLoadOfARemovedDepotToItsReport(t *testing.T) {
 	require.True(t, h.writeCeilings("south", "s1", 16, 16, ""))
 	h.requireSaved(newTopologyWrite([]string{"south"}))
 	h.requireSaved(newRuleWrite("utility", "feeder", newTotal(500)))
-	snapshot := decodeSnapshot(t, h.state.TakeSnapshot())
-	snapshot.FormatVersion, snapshot.Depots[1].RemovedConfig = state.Version3, nil
-	snapshot.Totals.Totals[0].Budgets[1].HeldAmps = 16
-	var err error
-	h.state, err = state.Restore(snapshot)
-	require.NoError(t, err)
 
-	h.connectController("a", 2)
+	h.upgradeFromVersion3(func(snapshot *wire.Snapshot) { snapshot.Totals.Totals[0].Budgets[1].HeldAmps = 16 })
 
 	assert.EqualValues(t, 16+20, h.readTotal().Budgets[1].HeldAmps)
 }

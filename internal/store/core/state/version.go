@@ -38,10 +38,11 @@ func (s *State) IsVersionAtLeast(version uint32) bool {
 // raiseClusterVersion runs before anything else of an entry is applied. A migration
 // of the stored state belongs here.
 func (s *State) raiseClusterVersion(version uint32) {
-	if s.clusterVersion < Version4 && version >= Version4 {
+	reachesVersion4 := s.clusterVersion < Version4 && version >= Version4
+	if s.clusterVersion = max(s.clusterVersion, version); reachesVersion4 {
 		s.recoverRemovedConfigs()
+		s.recoverForeignSlots()
 	}
-	s.clusterVersion = max(s.clusterVersion, version)
 }
 
 func checkVersion(subject string, version uint32) error {
