@@ -58,7 +58,7 @@ func (o *ocppOptions) load(ctx context.Context, localNode *node.Node) (*gateway.
 		return nil, nil
 	}
 	config := &gateway.OCPPConfig{}
-	certificate, err := watchKeyPair(localNode, "ocpp", o.certificatePath, o.keyPath)
+	certificate, err := watchKeyPair(localNode.WatchCertificates, "ocpp", o.certificatePath, o.keyPath)
 	if err != nil {
 		return nil, err
 	}
@@ -95,7 +95,8 @@ func (o *upstreamOptions) load(localNode *node.Node) (*ocppserver.Upstream, erro
 			return nil, errors.Join(fmt.Errorf("--csms-ca %q holds no PEM certificate", o.caPath), err)
 		}
 	}
-	certificate, err := watchKeyPair(localNode, "csms", o.certificatePath, o.keyPath)
+	// Chargers are limited without the CSMS, so this certificate must not take the gateway out of a load balancer.
+	certificate, err := watchKeyPair(localNode.WatchExpiry, "csms", o.certificatePath, o.keyPath)
 	if err != nil {
 		return nil, err
 	}
@@ -112,13 +113,13 @@ func (o *upstreamOptions) load(localNode *node.Node) (*ocppserver.Upstream, erro
 }
 
 // watchKeyPair returns nil for an empty certificatePath.
-func watchKeyPair(localNode *node.Node, name, certificatePath, keyPath string) (*pki.KeyPairFiles, error) {
+func watchKeyPair(watch func(string, node.CertificateSource), name, certificatePath, keyPath string) (*pki.KeyPairFiles, error) {
 	if certificatePath == "" {
 		return nil, nil
 	}
 	files, err := pki.LoadKeyPairFiles(certificatePath, keyPath)
 	if err == nil {
-		localNode.WatchCertificates(name, files)
+		watch(name, files)
 	}
 	return files, err
 }

@@ -42,15 +42,19 @@ type certificateWatcher struct {
 	running sync.WaitGroup
 }
 
-// WatchCertificates reloads source until Close, exports its expiry time with the label
-// certificate=name, and makes the node unready while it is invalid.
-func (n *Node) WatchCertificates(name string, source CertificateSource) {
+// WatchExpiry reloads source until Close, and exports its expiry time with the label certificate=name.
+func (n *Node) WatchExpiry(name string, source CertificateSource) {
 	factory := promauto.With(prometheus.WrapRegistererWith(prometheus.Labels{"certificate": name}, n.Registry))
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "ampgrant_certificate_expiry_timestamp_seconds",
 		Help: "Unix time at which a certificate of this node, or its CA's, expires.",
 	}, func() float64 { return float64(source.GetExpiryTime().Unix()) })
 	n.WatchFiles(name, source)
+}
+
+// WatchCertificates is WatchExpiry, and makes the node unready while source is invalid.
+func (n *Node) WatchCertificates(name string, source CertificateSource) {
+	n.WatchExpiry(name, source)
 	w := &n.certificates
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
