@@ -47,6 +47,8 @@ type joinedExcess struct {
 	start, end               int64
 	isOngoing                bool
 	highestPart, longestPart *caphistory.Interval
+	// totalParts has the parts of a total's excess that name chargers.
+	totalParts []*caphistory.Interval
 }
 
 // joinExcesses takes intervals ordered by start, and keeps that order.
@@ -75,6 +77,9 @@ func joinExcesses(intervals []caphistory.Interval) []*joinedExcess {
 // addPart prefers, among the equal parts of a total's excess, that of a depot whose chargers caused it.
 func (e *joinedExcess) addPart(part *caphistory.Interval) {
 	e.end, e.isOngoing = max(e.end, part.End), e.isOngoing || part.IsOngoing
+	if part.Excess.Total != nil && len(part.Excess.Chargers) > 0 {
+		e.totalParts = append(e.totalParts, part)
+	}
 	selectGreater := func(other *caphistory.Interval, getValue func(*caphistory.Interval) int64) *caphistory.Interval {
 		if cmp.Or(cmp.Compare(getValue(part), getValue(other)), cmp.Compare(len(part.Excess.Chargers), len(other.Excess.Chargers))) > 0 {
 			return part
@@ -85,12 +90,25 @@ func (e *joinedExcess) addPart(part *caphistory.Interval) {
 	e.longestPart = selectGreater(e.longestPart, func(part *caphistory.Interval) int64 { return part.End - part.Start })
 }
 
+// addOtherDepots returns a copy of part that also names the chargers of the other depots at its start.
+func (e *joinedExcess) addOtherDepots(part caphistory.Interval) caphistory.Interval {
+	part.Excess = part.Excess.CloneVT()
+	for _, other := range e.totalParts {
+		if other.DepotID != part.DepotID && other.Start <= part.Start && part.Start < other.End {
+			named := other.Excess.Chargers[:min(len(other.Excess.Chargers), max(maxNamedCount-len(part.Excess.Chargers), 0))]
+			part.Excess.Chargers = append(part.Excess.Chargers, named...)
+			part.Excess.OmittedChargerCount += other.Excess.OmittedChargerCount + uint32(len(other.Excess.Chargers)-len(named))
+		}
+	}
+	return part
+}
+
 func getExcessAmount(part *caphistory.Interval) int64 {
 	return cmp.Or(part.Excess.Total.GetExcess(), int64(part.Excess.ExcessAmps))
 }
 
 func convertJoinedExcess(excess *joinedExcess) client.CapInterval {
-	whole, longest := *excess.highestPart, excess.longestPart
+	whole, longest := excess.addOtherDepots(*excess.highestPart), new(excess.addOtherDepots(*excess.longestPart))
 	whole.Start, whole.End, whole.IsOngoing, whole.DepotID = excess.start, excess.end, excess.isOngoing, excess.depotID
 	converted := convertCapInterval(whole)
 	// The highest amount is usually that of the first milliseconds, before any charger was cut.

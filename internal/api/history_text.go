@@ -17,7 +17,7 @@ const maxNamedCount = 5
 
 var gapCauses = map[wire.CapGap_Cause]struct{ name, detail string }{
 	wire.CapGap_CAUSE_NO_OWNER:           {"no_owner", "No controller observed the depot."},
-	wire.CapGap_CAUSE_NO_STORE:           {"no_store_majority", "The depot's controller had no contact with a majority of the store."},
+	wire.CapGap_CAUSE_NO_STORE:           {"no_store_majority", "A controller had no contact with a majority of the store, or that majority saved nothing."},
 	wire.CapGap_CAUSE_UNREPORTED:         {"unreported", "The depot's controller has not reported on this time yet."},
 	wire.CapGap_CAUSE_DISPLACED:          {"displaced", "More rules were exceeded at once than a controller reports."},
 	wire.CapGap_CAUSE_RESTORED:           {"restored", "The store was restored from a state before this time."},
@@ -155,6 +155,9 @@ func describeExcess(excess *client.CapExcess) string {
 	capValue, amount, unit := excess.GetSize()
 	text := fmt.Sprintf("Up to %d %s against %d %s", capValue+amount, unit, capValue, unit)
 	switch total := excess.Total; {
+	case total != nil && total.Excess == 0:
+		text = fmt.Sprintf("More than %d %s in all depots together, including some that this token may not see.", capValue, unit)
+		text += cmp.Or(formatNames(" Above budget: ", 0, convertAll(total.Depots, describeExcessDepot)), " None of its depots is on record as above its budget.")
 	case total != nil:
 		text += " in all depots together."
 		text += formatNames(" Above budget: ", 0, convertAll(total.Depots, describeExcessDepot))

@@ -76,6 +76,7 @@ type proposer struct {
 	nextID uint64
 	inLog  map[uint64]*proposal
 	lanes  laneSet
+	stalls stallTracker
 	// fragmentInLogCount counts the leading fragments in inLog.
 	fragmentInLogCount int
 }
@@ -115,7 +116,7 @@ func (p *proposer) submitProposal(submitted *proposal, lane lane) (err error) {
 // the mutex, so that no entry has a time for which the offsets follow later.
 func (p *proposer) proposeLocked(next *proposal) error {
 	now := time.Now()
-	header := &wire.Entry{FormatVersion: max(p.clusterVersion, wire.MinPeerVersion), UnixMicros: now.UnixMicro()}
+	header := &wire.Entry{FormatVersion: max(p.clusterVersion, wire.MinPeerVersion), UnixMicros: now.UnixMicro(), CommitStall: p.stalls.getStall(now)}
 	if p.zones.areDue(now) {
 		header.ZoneOffsets = p.zones.getOffsets(now)
 	}
@@ -125,12 +126,14 @@ func (p *proposer) proposeLocked(next *proposal) error {
 		return fmt.Errorf("encode entry header: %w", err)
 	}
 	next.entry.FormatVersion, next.entry.UnixMicros, next.entry.ZoneOffsets = header.FormatVersion, header.UnixMicros, header.ZoneOffsets
+	next.entry.CommitStall = header.CommitStall
 	p.nextID++
 	binary.BigEndian.PutUint64(next.data, p.nextID)
 	if err := p.log.Propose(p.term, append(next.data, encodedHeader...)); err != nil {
 		return err
 	}
 	p.zones.markProposed(now)
+	p.stalls.recordProposal(now)
 	next.data = nil
 	p.inLog[p.nextID] = next
 	p.lanes.addToLog(next, now)
@@ -153,6 +156,7 @@ func (p *proposer) takeProposals(ids ...uint64) []*proposal {
 		}
 		proposals[index] = committed
 		delete(p.inLog, id)
+		p.stalls.recordCommit(time.Now())
 		if committed.isLeadingFragment() {
 			p.fragmentInLogCount--
 			continue

@@ -153,9 +153,10 @@ func (e *CapExcess) GetSize() (capValue, amount int64, unit string) {
 
 // TotalExcess is the excess of total_max_amps or total_max_watts.
 type TotalExcess struct {
-	Unit   string `json:"unit" enum:"A,W"`
-	Cap    int64  `json:"cap"`
-	Excess int64  `json:"excess"`
+	Unit string `json:"unit" enum:"A,W"`
+	Cap  int64  `json:"cap"`
+	// Excess is 0 for a token that may not see all of the total's depots.
+	Excess int64 `json:"excess"`
 	// Depots has those that were furthest above their budgets.
 	Depots []ExcessDepot `json:"depots"`
 }

@@ -75,6 +75,13 @@ func readExchanges(t *testing.T, commit, fileName string) (exchanges []releases.
 			}
 			status["rating_amps"], status["circuits"] = ratingAmps, []any{object{"rating_amps": ratingAmps}}
 		}
+		// The summary of a total now names the chargers of all its depots, after those of the one that cd1c64c named.
+		if commit == "cd1c64c" && strings.Contains(exchange.Request.Route, "/a-total/history?") {
+			for _, longest := range exchange.Response.Body.(object)["summary"].(object)["longest_excesses"].([]any)[:2] {
+				excess := longest.(object)["excess"].(object)
+				excess["chargers"] = append(excess["chargers"].([]any), object{})
+			}
+		}
 		if strings.Contains(exchange.Request.Route, "/history?") {
 			deleteChargerAmountsOfTotals(exchange.Response.Body.(object))
 		}

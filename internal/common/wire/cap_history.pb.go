@@ -556,7 +556,8 @@ type TotalExcess struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	IsInWatts bool                   `protobuf:"varint,1,opt,name=is_in_watts,json=isInWatts,proto3" json:"is_in_watts,omitempty"`
 	Cap       int64                  `protobuf:"varint,2,opt,name=cap,proto3" json:"cap,omitempty"`
-	Excess    int64                  `protobuf:"varint,3,opt,name=excess,proto3" json:"excess,omitempty"`
+	// 0 in the answer to a token that may not see all of the total's depots.
+	Excess int64 `protobuf:"varint,3,opt,name=excess,proto3" json:"excess,omitempty"`
 	// The depots that were furthest above their budgets.
 	Depots        []*ExcessDepot `protobuf:"bytes,4,rep,name=depots,proto3" json:"depots,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -787,8 +788,11 @@ type CapPeriod struct {
 	BriefExcessAmps   int32  `protobuf:"varint,11,opt,name=brief_excess_amps,json=briefExcessAmps,proto3" json:"brief_excess_amps,omitempty"`
 	// The highest of those that exceeded total_max_watts.
 	BriefExcessWatts int64 `protobuf:"varint,13,opt,name=brief_excess_watts,json=briefExcessWatts,proto3" json:"brief_excess_watts,omitempty"`
-	// For a charger's rule: the depots that counted the charger at the start and at the end.
-	DepotIds      []string `protobuf:"bytes,12,rep,name=depot_ids,json=depotIds,proto3" json:"depot_ids,omitempty"`
+	// For a charger's rule: the depot that counted the charger. Before format version 4, a period
+	// lasted through moves, and has the depots at its start and at its end.
+	DepotIds []string `protobuf:"bytes,12,rep,name=depot_ids,json=depotIds,proto3" json:"depot_ids,omitempty"`
+	// For a circuit's rule: its depot had no such circuit.
+	LacksCircuit  bool `protobuf:"varint,14,opt,name=lacks_circuit,json=lacksCircuit,proto3" json:"lacks_circuit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -914,6 +918,13 @@ func (x *CapPeriod) GetDepotIds() []string {
 	return nil
 }
 
+func (x *CapPeriod) GetLacksCircuit() bool {
+	if x != nil {
+		return x.LacksCircuit
+	}
+	return false
+}
+
 // OpenCapPeriod belongs to a saved rule. Its periods have no rule.
 type OpenCapPeriod struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1004,8 +1015,12 @@ type CapGap struct {
 	Tier string `protobuf:"bytes,4,opt,name=tier,proto3" json:"tier,omitempty"`
 	// For a log that has dropped records.
 	DisplacedClass CapRecordClass `protobuf:"varint,5,opt,name=displaced_class,json=displacedClass,proto3,enum=ampgrant.wire.v1.CapRecordClass" json:"displaced_class,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set in an answer for the gap of a total, which is that of any of its depots.
+	RuleId string `protobuf:"bytes,6,opt,name=rule_id,json=ruleId,proto3" json:"rule_id,omitempty"`
+	// Set for a depot's gap from format version 4, so that an upgrade changes no earlier history.
+	CoversTotals  bool `protobuf:"varint,7,opt,name=covers_totals,json=coversTotals,proto3" json:"covers_totals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CapGap) Reset() {
@@ -1071,6 +1086,20 @@ func (x *CapGap) GetDisplacedClass() CapRecordClass {
 		return x.DisplacedClass
 	}
 	return CapRecordClass_CAP_RECORD_CLASS_UNSPECIFIED
+}
+
+func (x *CapGap) GetRuleId() string {
+	if x != nil {
+		return x.RuleId
+	}
+	return ""
+}
+
+func (x *CapGap) GetCoversTotals() bool {
+	if x != nil {
+		return x.CoversTotals
+	}
+	return false
 }
 
 // DepotSpan is an interval in which a depot existed with these labels and this time zone.
@@ -1849,7 +1878,7 @@ const file_ampgrant_wire_v1_cap_history_proto_rawDesc = "" +
 	"\vexcess_amps\x18\x03 \x01(\x05R\n" +
 	"excessAmps\x12%\n" +
 	"\x0eis_unreachable\x18\x04 \x01(\bR\risUnreachable\x12\x16\n" +
-	"\x06reason\x18\x05 \x01(\tR\x06reason\"\x90\x04\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\"\xb5\x04\n" +
 	"\tCapPeriod\x12*\n" +
 	"\x04rule\x18\x01 \x01(\v2\x16.ampgrant.wire.v1.RuleR\x04rule\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x10\n" +
@@ -1865,7 +1894,8 @@ const file_ampgrant_wire_v1_cap_history_proto_rawDesc = "" +
 	" \x01(\x03R\x11briefExcessMicros\x12*\n" +
 	"\x11brief_excess_amps\x18\v \x01(\x05R\x0fbriefExcessAmps\x12,\n" +
 	"\x12brief_excess_watts\x18\r \x01(\x03R\x10briefExcessWatts\x12\x1b\n" +
-	"\tdepot_ids\x18\f \x03(\tR\bdepotIdsB\x0e\n" +
+	"\tdepot_ids\x18\f \x03(\tR\bdepotIds\x12#\n" +
+	"\rlacks_circuit\x18\x0e \x01(\bR\flacksCircuitB\x0e\n" +
 	"\f_lowest_ampsB\x0f\n" +
 	"\r_highest_amps\"\xed\x01\n" +
 	"\rOpenCapPeriod\x12\x17\n" +
@@ -1874,13 +1904,15 @@ const file_ampgrant_wire_v1_cap_history_proto_rawDesc = "" +
 	"\x03run\x18\x03 \x01(\v2\x1b.ampgrant.wire.v1.CapPeriodR\x03run\x12\x1d\n" +
 	"\n" +
 	"drained_at\x18\x04 \x01(\x03R\tdrainedAt\x12>\n" +
-	"\ftotal_excess\x18\x05 \x01(\v2\x1b.ampgrant.wire.v1.CapExcessR\vtotalExcess\"\x83\x03\n" +
+	"\ftotal_excess\x18\x05 \x01(\v2\x1b.ampgrant.wire.v1.CapExcessR\vtotalExcess\"\xc1\x03\n" +
 	"\x06CapGap\x124\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x1e.ampgrant.wire.v1.CapGap.CauseR\x05cause\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\x03R\x03end\x12\x12\n" +
 	"\x04tier\x18\x04 \x01(\tR\x04tier\x12I\n" +
-	"\x0fdisplaced_class\x18\x05 \x01(\x0e2 .ampgrant.wire.v1.CapRecordClassR\x0edisplacedClass\"\xbb\x01\n" +
+	"\x0fdisplaced_class\x18\x05 \x01(\x0e2 .ampgrant.wire.v1.CapRecordClassR\x0edisplacedClass\x12\x17\n" +
+	"\arule_id\x18\x06 \x01(\tR\x06ruleId\x12#\n" +
+	"\rcovers_totals\x18\a \x01(\bR\fcoversTotals\"\xbb\x01\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eCAUSE_NO_OWNER\x10\x01\x12\x12\n" +

@@ -216,6 +216,7 @@ func (m *CapPeriod) CloneVT() *CapPeriod {
 	r.BriefExcessMicros = m.BriefExcessMicros
 	r.BriefExcessAmps = m.BriefExcessAmps
 	r.BriefExcessWatts = m.BriefExcessWatts
+	r.LacksCircuit = m.LacksCircuit
 	if rhs := m.LowestAmps; rhs != nil {
 		tmpVal := *rhs
 		r.LowestAmps = &tmpVal
@@ -271,6 +272,8 @@ func (m *CapGap) CloneVT() *CapGap {
 	r.End = m.End
 	r.Tier = m.Tier
 	r.DisplacedClass = m.DisplacedClass
+	r.RuleId = m.RuleId
+	r.CoversTotals = m.CoversTotals
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -905,6 +908,9 @@ func (this *CapPeriod) EqualVT(that *CapPeriod) bool {
 	if this.BriefExcessWatts != that.BriefExcessWatts {
 		return false
 	}
+	if this.LacksCircuit != that.LacksCircuit {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -965,6 +971,12 @@ func (this *CapGap) EqualVT(that *CapGap) bool {
 		return false
 	}
 	if this.DisplacedClass != that.DisplacedClass {
+		return false
+	}
+	if this.RuleId != that.RuleId {
+		return false
+	}
+	if this.CoversTotals != that.CoversTotals {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1896,6 +1908,16 @@ func (m *CapPeriod) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LacksCircuit {
+		i--
+		if m.LacksCircuit {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.BriefExcessWatts != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BriefExcessWatts))
 		i--
@@ -2077,6 +2099,23 @@ func (m *CapGap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CoversTotals {
+		i--
+		if m.CoversTotals {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
+	if len(m.RuleId) > 0 {
+		i -= len(m.RuleId)
+		copy(dAtA[i:], m.RuleId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RuleId)))
+		i--
+		dAtA[i] = 0x32
 	}
 	if m.DisplacedClass != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DisplacedClass))
@@ -3034,6 +3073,9 @@ func (m *CapPeriod) SizeVT() (n int) {
 	if m.BriefExcessWatts != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BriefExcessWatts))
 	}
+	if m.LacksCircuit {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3088,6 +3130,13 @@ func (m *CapGap) SizeVT() (n int) {
 	}
 	if m.DisplacedClass != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DisplacedClass))
+	}
+	l = len(m.RuleId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CoversTotals {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5042,6 +5091,26 @@ func (m *CapPeriod) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksCircuit", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksCircuit = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5411,6 +5480,58 @@ func (m *CapGap) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RuleId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RuleId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CoversTotals", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CoversTotals = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -108,6 +108,8 @@ type Entry struct {
 	// Each member computes the checksum of its state after this entry.
 	RequestsChecksum bool      `protobuf:"varint,23,opt,name=requests_checksum,json=requestsChecksum,proto3" json:"requests_checksum,omitempty"`
 	Fragment         *Fragment `protobuf:"bytes,24,opt,name=fragment,proto3" json:"fragment,omitempty"`
+	// Owners had confirmations in this interval, but not the entries that were dated in it.
+	CommitStall *CapGap `protobuf:"bytes,25,opt,name=commit_stall,json=commitStall,proto3" json:"commit_stall,omitempty"`
 	// Both are ignored unless a restore awaits its confirmation.
 	LostEpochs      []*LostEpoch `protobuf:"bytes,70,rep,name=lost_epochs,json=lostEpochs,proto3" json:"lost_epochs,omitempty"`
 	LostRevocations *Revocations `protobuf:"bytes,71,opt,name=lost_revocations,json=lostRevocations,proto3" json:"lost_revocations,omitempty"`
@@ -218,6 +220,13 @@ func (x *Entry) GetRequestsChecksum() bool {
 func (x *Entry) GetFragment() *Fragment {
 	if x != nil {
 		return x.Fragment
+	}
+	return nil
+}
+
+func (x *Entry) GetCommitStall() *CapGap {
+	if x != nil {
+		return x.CommitStall
 	}
 	return nil
 }
@@ -665,7 +674,7 @@ var File_ampgrant_wire_v1_entry_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/entry.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\"\xf6\x05\n" +
+	"\x1campgrant/wire/v1/entry.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\"\xb3\x06\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vunix_micros\x18\x02 \x01(\x03R\n" +
@@ -679,7 +688,8 @@ const file_ampgrant_wire_v1_entry_proto_rawDesc = "" +
 	"\n" +
 	"depot_work\x18\x16 \x01(\v2\x1b.ampgrant.wire.v1.DepotWorkR\tdepotWork\x12+\n" +
 	"\x11requests_checksum\x18\x17 \x01(\bR\x10requestsChecksum\x126\n" +
-	"\bfragment\x18\x18 \x01(\v2\x1a.ampgrant.wire.v1.FragmentR\bfragment\x12<\n" +
+	"\bfragment\x18\x18 \x01(\v2\x1a.ampgrant.wire.v1.FragmentR\bfragment\x12;\n" +
+	"\fcommit_stall\x18\x19 \x01(\v2\x18.ampgrant.wire.v1.CapGapR\vcommitStall\x12<\n" +
 	"\vlost_epochs\x18F \x03(\v2\x1b.ampgrant.wire.v1.LostEpochR\n" +
 	"lostEpochs\x12H\n" +
 	"\x10lost_revocations\x18G \x01(\v2\x1d.ampgrant.wire.v1.RevocationsR\x0flostRevocations\"W\n" +
@@ -752,10 +762,11 @@ var file_ampgrant_wire_v1_entry_proto_goTypes = []any{
 	(*Fragment)(nil),              // 7: ampgrant.wire.v1.Fragment
 	nil,                           // 8: ampgrant.wire.v1.DepotWork.ChangeCountsEntry
 	(*DepotWrite)(nil),            // 9: ampgrant.wire.v1.DepotWrite
-	(*LostEpoch)(nil),             // 10: ampgrant.wire.v1.LostEpoch
-	(*Revocations)(nil),           // 11: ampgrant.wire.v1.Revocations
-	(*Write)(nil),                 // 12: ampgrant.wire.v1.Write
-	(*Refusal)(nil),               // 13: ampgrant.wire.v1.Refusal
+	(*CapGap)(nil),                // 10: ampgrant.wire.v1.CapGap
+	(*LostEpoch)(nil),             // 11: ampgrant.wire.v1.LostEpoch
+	(*Revocations)(nil),           // 12: ampgrant.wire.v1.Revocations
+	(*Write)(nil),                 // 13: ampgrant.wire.v1.Write
+	(*Refusal)(nil),               // 14: ampgrant.wire.v1.Refusal
 }
 var file_ampgrant_wire_v1_entry_proto_depIdxs = []int32{
 	2,  // 0: ampgrant.wire.v1.Entry.zone_offsets:type_name -> ampgrant.wire.v1.ZoneOffset
@@ -765,17 +776,18 @@ var file_ampgrant_wire_v1_entry_proto_depIdxs = []int32{
 	5,  // 4: ampgrant.wire.v1.Entry.put_nodes:type_name -> ampgrant.wire.v1.ExpectedNode
 	6,  // 5: ampgrant.wire.v1.Entry.depot_work:type_name -> ampgrant.wire.v1.DepotWork
 	7,  // 6: ampgrant.wire.v1.Entry.fragment:type_name -> ampgrant.wire.v1.Fragment
-	10, // 7: ampgrant.wire.v1.Entry.lost_epochs:type_name -> ampgrant.wire.v1.LostEpoch
-	11, // 8: ampgrant.wire.v1.Entry.lost_revocations:type_name -> ampgrant.wire.v1.Revocations
-	12, // 9: ampgrant.wire.v1.ClientWrite.write:type_name -> ampgrant.wire.v1.Write
-	13, // 10: ampgrant.wire.v1.ClientWrite.refusal:type_name -> ampgrant.wire.v1.Refusal
-	0,  // 11: ampgrant.wire.v1.ControllerCommand.action:type_name -> ampgrant.wire.v1.ControllerCommand.Action
-	8,  // 12: ampgrant.wire.v1.DepotWork.change_counts:type_name -> ampgrant.wire.v1.DepotWork.ChangeCountsEntry
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	10, // 7: ampgrant.wire.v1.Entry.commit_stall:type_name -> ampgrant.wire.v1.CapGap
+	11, // 8: ampgrant.wire.v1.Entry.lost_epochs:type_name -> ampgrant.wire.v1.LostEpoch
+	12, // 9: ampgrant.wire.v1.Entry.lost_revocations:type_name -> ampgrant.wire.v1.Revocations
+	13, // 10: ampgrant.wire.v1.ClientWrite.write:type_name -> ampgrant.wire.v1.Write
+	14, // 11: ampgrant.wire.v1.ClientWrite.refusal:type_name -> ampgrant.wire.v1.Refusal
+	0,  // 12: ampgrant.wire.v1.ControllerCommand.action:type_name -> ampgrant.wire.v1.ControllerCommand.Action
+	8,  // 13: ampgrant.wire.v1.DepotWork.change_counts:type_name -> ampgrant.wire.v1.DepotWork.ChangeCountsEntry
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_entry_proto_init() }
@@ -783,6 +795,7 @@ func file_ampgrant_wire_v1_entry_proto_init() {
 	if File_ampgrant_wire_v1_entry_proto != nil {
 		return
 	}
+	file_ampgrant_wire_v1_cap_history_proto_init()
 	file_ampgrant_wire_v1_session_proto_init()
 	file_ampgrant_wire_v1_store_proto_init()
 	type x struct{}

@@ -30,6 +30,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.DepotWork = m.DepotWork.CloneVT()
 	r.RequestsChecksum = m.RequestsChecksum
 	r.Fragment = m.Fragment.CloneVT()
+	r.CommitStall = m.CommitStall.CloneVT()
 	r.LostRevocations = m.LostRevocations.CloneVT()
 	if rhs := m.ZoneOffsets; rhs != nil {
 		tmpContainer := make([]*ZoneOffset, len(rhs))
@@ -342,6 +343,9 @@ func (this *Entry) EqualVT(that *Entry) bool {
 	if !this.Fragment.EqualVT(that.Fragment) {
 		return false
 	}
+	if !this.CommitStall.EqualVT(that.CommitStall) {
+		return false
+	}
 	if len(this.LostEpochs) != len(that.LostEpochs) {
 		return false
 	}
@@ -610,6 +614,18 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xb2
 		}
+	}
+	if m.CommitStall != nil {
+		size, err := m.CommitStall.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xca
 	}
 	if m.Fragment != nil {
 		size, err := m.Fragment.MarshalToSizedBufferVT(dAtA[:i])
@@ -1157,6 +1173,10 @@ func (m *Entry) SizeVT() (n int) {
 		l = m.Fragment.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.CommitStall != nil {
+		l = m.CommitStall.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if len(m.LostEpochs) > 0 {
 		for _, e := range m.LostEpochs {
 			l = e.SizeVT()
@@ -1675,6 +1695,42 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				m.Fragment = &Fragment{}
 			}
 			if err := m.Fragment.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 25:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitStall", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.CommitStall == nil {
+				m.CommitStall = &CapGap{}
+			}
+			if err := m.CommitStall.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

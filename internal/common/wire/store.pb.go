@@ -2101,6 +2101,9 @@ type AuditEntry struct {
 	PreviousDepot *Depot `protobuf:"bytes,10,opt,name=previous_depot,json=previousDepot,proto3" json:"previous_depot,omitempty"`
 	// The circuits and chargers that differ and are not listed.
 	OmittedElementCount uint32 `protobuf:"varint,11,opt,name=omitted_element_count,json=omittedElementCount,proto3" json:"omitted_element_count,omitempty"`
+	// For rules of a charger, from format version 4: the depot that counted the charger then.
+	RuleDepotId         string `protobuf:"bytes,12,opt,name=rule_depot_id,json=ruleDepotId,proto3" json:"rule_depot_id,omitempty"`
+	PreviousRuleDepotId string `protobuf:"bytes,13,opt,name=previous_rule_depot_id,json=previousRuleDepotId,proto3" json:"previous_rule_depot_id,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -2210,6 +2213,20 @@ func (x *AuditEntry) GetOmittedElementCount() uint32 {
 		return x.OmittedElementCount
 	}
 	return 0
+}
+
+func (x *AuditEntry) GetRuleDepotId() string {
+	if x != nil {
+		return x.RuleDepotId
+	}
+	return ""
+}
+
+func (x *AuditEntry) GetPreviousRuleDepotId() string {
+	if x != nil {
+		return x.PreviousRuleDepotId
+	}
+	return ""
 }
 
 // AuditGap is the newest entry of a tier that is no longer kept.
@@ -2866,7 +2883,7 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"shortfalls\x18G \x03(\v2!.ampgrant.wire.v1.DepotShortfallsR\n" +
 	"shortfalls\x12.\n" +
 	"\x13scheduled_depot_ids\x18\v \x03(\tR\x11scheduledDepotIds\x123\n" +
-	"\x05total\x182 \x01(\v2\x1d.ampgrant.wire.v1.TotalStatusR\x05total\"\xbd\x03\n" +
+	"\x05total\x182 \x01(\v2\x1d.ampgrant.wire.v1.TotalStatusR\x05total\"\x96\x04\n" +
 	"\n" +
 	"AuditEntry\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
@@ -2882,7 +2899,9 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x05depot\x18\t \x01(\v2\x17.ampgrant.wire.v1.DepotR\x05depot\x12>\n" +
 	"\x0eprevious_depot\x18\n" +
 	" \x01(\v2\x17.ampgrant.wire.v1.DepotR\rpreviousDepot\x122\n" +
-	"\x15omitted_element_count\x18\v \x01(\rR\x13omittedElementCount\"W\n" +
+	"\x15omitted_element_count\x18\v \x01(\rR\x13omittedElementCount\x12\"\n" +
+	"\rrule_depot_id\x18\f \x01(\tR\vruleDepotId\x123\n" +
+	"\x16previous_rule_depot_id\x18\r \x01(\tR\x13previousRuleDepotId\"W\n" +
 	"\bAuditGap\x12\x12\n" +
 	"\x04tier\x18\x01 \x01(\tR\x04tier\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1f\n" +

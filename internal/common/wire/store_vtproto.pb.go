@@ -811,6 +811,8 @@ func (m *AuditEntry) CloneVT() *AuditEntry {
 	r.Depot = m.Depot.CloneVT()
 	r.PreviousDepot = m.PreviousDepot.CloneVT()
 	r.OmittedElementCount = m.OmittedElementCount
+	r.RuleDepotId = m.RuleDepotId
+	r.PreviousRuleDepotId = m.PreviousRuleDepotId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2381,6 +2383,12 @@ func (this *AuditEntry) EqualVT(that *AuditEntry) bool {
 		return false
 	}
 	if this.OmittedElementCount != that.OmittedElementCount {
+		return false
+	}
+	if this.RuleDepotId != that.RuleDepotId {
+		return false
+	}
+	if this.PreviousRuleDepotId != that.PreviousRuleDepotId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4598,6 +4606,20 @@ func (m *AuditEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.PreviousRuleDepotId) > 0 {
+		i -= len(m.PreviousRuleDepotId)
+		copy(dAtA[i:], m.PreviousRuleDepotId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PreviousRuleDepotId)))
+		i--
+		dAtA[i] = 0x6a
+	}
+	if len(m.RuleDepotId) > 0 {
+		i -= len(m.RuleDepotId)
+		copy(dAtA[i:], m.RuleDepotId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RuleDepotId)))
+		i--
+		dAtA[i] = 0x62
+	}
 	if m.OmittedElementCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OmittedElementCount))
 		i--
@@ -6020,6 +6042,14 @@ func (m *AuditEntry) SizeVT() (n int) {
 	}
 	if m.OmittedElementCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OmittedElementCount))
+	}
+	l = len(m.RuleDepotId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.PreviousRuleDepotId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11369,6 +11399,70 @@ func (m *AuditEntry) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RuleDepotId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RuleDepotId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousRuleDepotId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PreviousRuleDepotId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -43,7 +43,7 @@ func IsInScope(period *wire.CapPeriod, depotID string, span *wire.DepotSpan) boo
 	case scope.Charger != "":
 		return slices.Contains(period.DepotIds, depotID)
 	case scope.Depot != "":
-		return scope.Depot == depotID
+		return scope.Depot == depotID && !period.LacksCircuit
 	default:
 		return scope.Fleet || (&rules.Scope{Labels: scope.Labels}).MatchesLabels(span.Labels)
 	}

@@ -52,13 +52,15 @@ type timelineBuilder struct {
 	excesses map[excessKey][]*wire.CapExcess
 	// displaced has the gaps of logs that have dropped excesses or gaps.
 	displaced []*wire.CapGap
+	// shared has the gaps of all depots: by rule id those of a total, and under "" those of stalled commits.
+	shared    map[string][]*wire.CapGap
 	intervals []Interval
 }
 
 // BuildTimeline returns the intervals of the store's answer to filter, ordered by start.
 func BuildTimeline(filter *wire.CapHistoryFilter, records [][]byte, now int64) ([]Interval, error) {
 	b := &timelineBuilder{
-		filter: filter, now: now,
+		filter: filter, now: now, shared: map[string][]*wire.CapGap{},
 		spans: map[string][]*wire.DepotSpan{}, gaps: map[string][]*wire.CapGap{}, excesses: map[excessKey][]*wire.CapExcess{},
 	}
 	for _, data := range records {
@@ -101,6 +103,8 @@ func (b *timelineBuilder) addRecord(record *wire.CapRecord) {
 		b.excesses[key] = append(b.excesses[key], record.Excess)
 	case record.DepotId != "":
 		b.gaps[record.DepotId] = append(b.gaps[record.DepotId], record.Gap)
+	case record.Gap.RuleId != "" || record.Gap.Cause == wire.CapGap_CAUSE_NO_STORE:
+		b.shared[record.Gap.RuleId] = append(b.shared[record.Gap.RuleId], record.Gap)
 	case hidesExcesses(record.Gap):
 		b.displaced = append(b.displaced, record.Gap)
 	default:
@@ -149,6 +153,11 @@ func (b *timelineBuilder) addSpan(depotID string, span *wire.DepotSpan) {
 // addWindow divides a time in which the rule was active.
 func (b *timelineBuilder) addWindow(window Interval, startsBySchedule bool) {
 	parts := []Interval{window}
+	for _, ruleID := range []string{"", window.Period.Rule.Id} {
+		for _, gap := range b.shared[ruleID] {
+			parts = overwrite(parts, gap.Start, gap.End, nil, gap)
+		}
+	}
 	for _, gap := range b.displaced {
 		isRun := window.Period.IsRun()
 		if (gap.Tier == "" || gap.Tier == window.Period.Rule.Tier) && (isRun || gap.DisplacedClass != wire.CapRecordClass_CAP_RECORD_CLASS_RUN_EXCESS) {
@@ -182,7 +191,7 @@ func (b *timelineBuilder) addWindow(window Interval, startsBySchedule bool) {
 		}
 		parts = overwrite(parts, start, b.getEnd(gap.End), nil, gap)
 	}
-	if last := len(parts) - 1; last > 0 && b.isReportPending(parts[last].Gap) {
+	if last := len(parts) - 1; last > 0 && IsReportPending(parts[last].Gap, b.now) {
 		parts[last-1].IsOngoing, parts = window.End > b.now, parts[:last]
 	}
 	for _, part := range parts {
@@ -234,9 +243,9 @@ func (b *timelineBuilder) listExcesses(depotID, ruleID string) []*wire.CapExcess
 	return slices.Concat(excesses, estimates, own)
 }
 
-// isReportPending reports whether gap is only the time since a healthy depot's last report.
-func (b *timelineBuilder) isReportPending(gap *wire.CapGap) bool {
-	return gap.GetCause() == wire.CapGap_CAUSE_UNREPORTED && b.now-gap.Start <= maxReportDelay.Microseconds()
+// IsReportPending reports whether gap is only the time since a healthy depot's last report.
+func IsReportPending(gap *wire.CapGap, now int64) bool {
+	return gap.GetCause() == wire.CapGap_CAUSE_UNREPORTED && now-gap.Start <= maxReportDelay.Microseconds()
 }
 
 // overwrite gives the time from start to end another state. parts are adjacent and in order.

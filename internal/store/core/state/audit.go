@@ -93,6 +93,12 @@ func (s *State) recordRuleAudit(tokenID, action string, edit *ruleEdit) {
 	case oldRule != nil && s.IsVersionAtLeast(Version2):
 		previous = edit.replaced
 	}
+	if s.IsVersionAtLeast(Version4) {
+		entry.RuleDepotId = edit.oldRule.getChargerDepotID()
+		if newRule != nil {
+			entry.RuleDepotId, entry.PreviousRuleDepotId = edit.newRule.getChargerDepotID(), entry.RuleDepotId
+		}
+	}
 	s.appendAuditEntry(wire.GetAuditTier(oldRule, newRule), &entry, rule, previous)
 }
 

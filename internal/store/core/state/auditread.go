@@ -68,13 +68,20 @@ func (s *State) selectAuditEntry(caller *wire.Token, filter *wire.AuditFilter, e
 		return nil
 	case !caller.IsLimited():
 		return entry
-	case entry.Rule == nil || !s.canSeeRule(caller, entry.Rule):
+	}
+	entry.Rule, entry.PreviousRule = s.selectAuditedRule(caller, entry.Rule, entry.RuleDepotId), s.selectAuditedRule(caller, entry.PreviousRule, entry.PreviousRuleDepotId)
+	if entry.Rule == nil && entry.PreviousRule == nil {
 		return nil
 	}
-	if entry.PreviousRule != nil && !s.canSeeRule(caller, entry.PreviousRule) {
-		entry.PreviousRule = nil
-	}
 	return entry
+}
+
+// selectAuditedRule returns rule if the caller may see it, or nil. Without a recorded depot, a charger's present one decides.
+func (s *State) selectAuditedRule(caller *wire.Token, rule *wire.Rule, chargerDepotID string) *wire.Rule {
+	if rule == nil || chargerDepotID == "" && !s.canSeeRule(caller, rule) || chargerDepotID != "" && !s.canAccessDepot(caller, chargerDepotID) {
+		return nil
+	}
+	return rule
 }
 
 // listEntries merges the logs that may have entries for filter, from its position

@@ -49,6 +49,8 @@ type capHistory struct {
 	logs [len(retainedCapBytes)][2]auditLog
 	// topologyRevision is the one that the spans of depots were last compared with.
 	topologyRevision uint64
+	// movedRules is for updateCapScopes, and empty between entries.
+	movedRules []*wire.Rule
 }
 
 func newCapHistory() capHistory {
@@ -107,6 +109,13 @@ func (s *State) recordRestoreGap(startMicros int64) {
 	if s.capHistory.isStarted {
 		gap := &wire.CapGap{Cause: wire.CapGap_CAUSE_RESTORED, Start: startMicros, End: s.clock.unixMicros}
 		s.appendCapRecord(&wire.CapRecord{Class: spanClass, Gap: gap})
+	}
+}
+
+// recordCommitStall accepts nil. Owners have reported on that time without the rules and readings that were dated in it.
+func (s *State) recordCommitStall(stall *wire.CapGap) {
+	if stall != nil && s.IsVersionAtLeast(Version4) {
+		s.appendCapRecord(&wire.CapRecord{Class: gapClass, Gap: &wire.CapGap{Cause: wire.CapGap_CAUSE_NO_STORE, Start: stall.Start, End: stall.End}})
 	}
 }
 

@@ -34,7 +34,7 @@ func (s *State) newCapPeriod(resolved resolvedRule) *wire.CapPeriod {
 	rule := resolved.rule
 	return &wire.CapPeriod{
 		Start: s.clock.unixMicros, FirstVersion: rule.Version, LastVersion: rule.Version, VersionCount: 1,
-		LowestAmps: rule.MaxAmps, HighestAmps: rule.MaxAmps, DepotIds: appendChargerDepot(nil, resolved),
+		LowestAmps: rule.MaxAmps, HighestAmps: rule.MaxAmps, DepotIds: appendChargerDepot(nil, resolved), LacksCircuit: s.lacksCircuit(rule.Scope),
 	}
 }
 
@@ -83,8 +83,13 @@ func (s *State) endCapPeriod(open *wire.OpenCapPeriod, edit *ruleEdit) {
 	} else if edit.newRule.rule == nil {
 		briefClass = deletedPeriod
 	}
-	for _, period := range completePeriods(open, replaced) {
-		record := &wire.CapRecord{Period: period, Class: briefClass, IsSafety: replaced.rule.IsSafety()}
+	s.appendPeriods(open, replaced, briefClass)
+}
+
+// appendPeriods moves the run and the current period, which has ended, to their logs.
+func (s *State) appendPeriods(open *wire.OpenCapPeriod, ended resolvedRule, briefClass wire.CapRecordClass) {
+	for _, period := range completePeriods(open, ended) {
+		record := &wire.CapRecord{Period: period, Class: briefClass, IsSafety: ended.rule.IsSafety()}
 		if isLasting(period) {
 			record.Class = lastingPeriod
 		}

@@ -20,6 +20,10 @@ type capQuery struct {
 	filter *wire.CapHistoryFilter
 	// spans has the depots that the filter selects and the caller may access.
 	spans map[string][]*wire.DepotSpan
+	// allSpans has those of all depots.
+	allSpans []*wire.CapRecord
+	// totals has the totals in the answer, by rule id.
+	totals map[string]*queriedTotal
 	// These describe the periods in the answer.
 	depotIDs, ruleIDs, tiers map[string]bool
 	hasWideRule              bool
@@ -32,7 +36,7 @@ type capQuery struct {
 func (s *State) readCapHistory(caller *wire.Token, filter *wire.CapHistoryFilter) *wire.ReadResult {
 	q := &capQuery{
 		state: s, caller: caller, filter: filter, spans: map[string][]*wire.DepotSpan{},
-		depotIDs: map[string]bool{}, ruleIDs: map[string]bool{}, tiers: map[string]bool{},
+		depotIDs: map[string]bool{}, ruleIDs: map[string]bool{}, tiers: map[string]bool{}, totals: map[string]*queriedTotal{},
 	}
 	q.selectDepots()
 	if filter.DepotId != "" && len(q.spans) == 0 {
@@ -42,6 +46,7 @@ func (s *State) readCapHistory(caller *wire.Token, filter *wire.CapHistoryFilter
 	}
 	q.addPeriods()
 	q.addDepotRecords()
+	q.addTotalGaps()
 	mayHavePeriods := q.addSharedGaps() || q.hasAnyPeriod
 	if q.sizeBytes > maxCapResultBytes {
 		return &wire.ReadResult{Refusal: refuse(wire.Refusal_CODE_INVALID, "from", "",
@@ -92,11 +97,12 @@ func (q *capQuery) scanLogs(classes []wire.CapRecordClass, texts ...string) iter
 // selectDepots judges a depot that has drained by its id alone, since it has no labels any more.
 func (q *capQuery) selectDepots() {
 	addSpan := func(depotID string, span *wire.DepotSpan) {
+		q.allSpans = append(q.allSpans, &wire.CapRecord{DepotId: depotID, Span: span})
 		if (q.filter.DepotId == "" || q.filter.DepotId == depotID) && q.state.canAccessDepot(q.caller, depotID) {
 			q.spans[depotID] = append(q.spans[depotID], span)
 		}
 	}
-	for record := range q.scanLogs([]wire.CapRecordClass{spanClass}, q.filter.DepotId) {
+	for record := range q.scanLogs([]wire.CapRecordClass{spanClass}) {
 		if record.Span != nil {
 			addSpan(record.DepotId, record.Span)
 		}
@@ -146,6 +152,9 @@ func (q *capQuery) addPeriod(period *wire.CapPeriod) {
 	}
 	if isSelected {
 		q.ruleIDs[period.Rule.Id], q.hasWideRule = true, q.hasWideRule || period.Rule.IsWide()
+		if period.Rule.IsWide() && (period.Rule.IsTotal() || period.IsRun() && period.LowestAmps == nil) {
+			q.noteTotal(period)
+		}
 		q.addRecord(&wire.CapRecord{Period: period})
 	}
 }
@@ -160,6 +169,9 @@ func (q *capQuery) addExcess(depotID string, excess *wire.CapExcess) {
 	}
 	if total := excess.Total; total != nil {
 		total.Depots = slices.DeleteFunc(total.Depots, func(depot *wire.ExcessDepot) bool { return !q.state.canAccessDepot(q.caller, depot.Id) })
+		if queried := q.totals[ruleID]; q.caller.IsLimited() && (queried == nil || queried.hasHiddenDepot) {
+			total.Excess = 0
+		}
 	}
 	q.addRecord(&wire.CapRecord{DepotId: depotID, Excess: excess})
 }
@@ -173,9 +185,15 @@ func (q *capQuery) addDepotRecords() {
 	for record := range q.scanLogs([]wire.CapRecordClass{briefExcess, lastingExcess, runExcess}, q.filter.RuleId, depotText) {
 		q.addExcess(record.DepotId, record.Excess)
 	}
-	for record := range q.scanLogs([]wire.CapRecordClass{gapClass}, q.filter.DepotId) {
-		if q.depotIDs[record.DepotId] && q.overlaps(record.Gap.Start, record.Gap.End) {
+	for record := range q.scanLogs([]wire.CapRecordClass{gapClass}) {
+		if !q.overlaps(record.Gap.Start, record.Gap.End) {
+			continue
+		}
+		if q.depotIDs[record.DepotId] || record.DepotId == "" && len(q.depotIDs) > 0 {
 			q.addRecord(record)
+		}
+		if record.Gap.CoversTotals {
+			q.noteTotalGap(record.DepotId, record.Gap)
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(q.depotIDs)) {
@@ -189,12 +207,17 @@ func (q *capQuery) addDepotRecords() {
 		for _, excess := range stored.Report.OpenExcesses {
 			q.addExcess(id, excess)
 		}
-		gap := &wire.CapGap{Cause: wire.CapGap_CAUSE_UNREPORTED, Start: stored.Report.ObservedUntil}
-		if depot := q.state.depots[id]; depot.owner == nil || depot.epoch != stored.Epoch {
-			gap.Cause = wire.CapGap_CAUSE_NO_OWNER
-		}
-		q.addRecord(&wire.CapRecord{DepotId: id, Gap: gap})
+		q.addRecord(&wire.CapRecord{DepotId: id, Gap: q.state.getOpenGap(stored)})
 	}
+}
+
+// getOpenGap returns the time since a depot's latest report.
+func (s *State) getOpenGap(stored *wire.StoredDepotHistory) *wire.CapGap {
+	gap := &wire.CapGap{Cause: wire.CapGap_CAUSE_UNREPORTED, Start: stored.Report.ObservedUntil}
+	if depot := s.depots[stored.DepotId]; depot.owner == nil || depot.epoch != stored.Epoch {
+		gap.Cause = wire.CapGap_CAUSE_NO_OWNER
+	}
+	return gap
 }
 
 // addSharedGaps adds the gaps of all depots, and reports whether there are any.

@@ -45,7 +45,8 @@ func (s *State) applyCapReport(depot *depot, report *wire.CapReport) {
 // recordGap records the time from the depot's latest report until end, if there is any.
 func (s *State) recordGap(stored *wire.StoredDepotHistory, end int64, cause wire.CapGap_Cause) {
 	if start := stored.Report.ObservedUntil; start < end {
-		s.appendCapRecord(&wire.CapRecord{DepotId: stored.DepotId, Class: gapClass, Gap: &wire.CapGap{Cause: cause, Start: start, End: end}})
+		gap := &wire.CapGap{Cause: cause, Start: start, End: end, CoversTotals: s.IsVersionAtLeast(Version4)}
+		s.appendCapRecord(&wire.CapRecord{DepotId: stored.DepotId, Class: gapClass, Gap: gap})
 	}
 }
 

@@ -50,7 +50,9 @@ func (s *State) recordTotalExcesses() {
 			}
 		case measured.IsInWatts == previous.Total.IsInWatts && measured.Excess < previous.Total.Excess:
 			// Without further divisions the record would keep its first size for as long as it lasts.
-			previous.Total.Depots = measured.Depots
+			if !s.IsVersionAtLeast(Version4) {
+				previous.Total.Depots = measured.Depots
+			}
 			s.totals.scheduleDivision()
 		default:
 			previous.Total = measured

@@ -64,3 +64,20 @@ func TestCountOfATotalsBriefExcessesHasTheHighestAmountInEachUnit(t *testing.T) 
 	require.EqualValues(t, 7, period.BriefExcessAmps)
 	require.EqualValues(t, 690, period.BriefExcessWatts)
 }
+
+func TestExcessOfATotalKeepsTheDepotsOfItsHighestAmount(t *testing.T) {
+	h := newTotalHarness(t)
+	for _, heldAmps := range []int32{50, 40} {
+		depot := h.getDepot("north")
+		usage := &wire.BudgetUsage{RuleId: "feeder", Version: h.getBudget("north").Version, HeldAmps: heldAmps}
+		h.applyEntry(&wire.Entry{DepotWrites: []*wire.DepotWrite{{
+			DepotId: "north", Epoch: depot.epoch, Number: depot.writeNumber + 1, LayoutRevision: depot.assignment.EditRevision,
+			BudgetReport: &wire.BudgetReport{Demand: &wire.DepotDemand{VehicleAmps: 64}, Usages: []*wire.BudgetUsage{usage}},
+		}}})
+		h.now = h.now.Add(300 * time.Millisecond)
+		h.applyEntry(&wire.Entry{})
+	}
+	excess := decodeSnapshot(t, h.state.TakeSnapshot()).OpenCapPeriods[0].TotalExcess.Total
+	require.EqualValues(t, 20, excess.Excess)
+	require.EqualValues(t, 50, excess.Depots[0].HeldAmps)
+}

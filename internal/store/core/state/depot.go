@@ -15,7 +15,9 @@ type depot struct {
 	// lastSummary is summary, or that of a removed depot's last config. Rules, totals, tokens and the cap
 	// history select the depot by it. It is nil for a depot that was removed before Version4.
 	lastSummary *configSummary
-	layout      encodedLayout
+	// hasUncheckedCircuits only spares updateCapScopes the other depots, so members may differ in it.
+	hasUncheckedCircuits bool
+	layout               encodedLayout
 	// departedChargerIDs lists the chargers that have left the config while others
 	// drain. A depot that gains one of them may be this depot under another id.
 	departedChargerIDs []string

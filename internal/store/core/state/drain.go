@@ -150,6 +150,7 @@ func (s *State) releaseSlots(source *depotLayout, movable map[string]movableReco
 		}
 		movable[chargerID] = movableRecord{bound, slot.charger, slot.mayRepeatLostDrain && (slot.isRetiring || slot.isIsolated)}
 		s.chargers.removeCounting(chargerID)
+		s.noteChargerMove(chargerID)
 		if destination := s.chargers.getCharger(chargerID).configuredDepot; destination != nil {
 			changed.includeDepot(destination)
 		} else {
@@ -190,6 +191,7 @@ func (s *State) fillSlots(rebuild depotRebuild, movable map[string]movableRecord
 			}
 			moved, isKnown = movable[charger.Id]
 			s.chargers.addCounting(charger.Id, target.depot)
+			s.noteChargerMove(charger.Id)
 		}
 		if !isKnown {
 			moved.binding = s.takeRetiredDevices(charger.Id)

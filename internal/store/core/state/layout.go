@@ -150,7 +150,7 @@ func (l *depotLayout) saveLayout() {
 	l.depot.departedChargerIDs, l.depot.mayHaveChangedSite = stored.DepartedChargerIds, stored.MayHaveChangedSite
 	l.depot.layout, l.depot.activeCount = appendMessage(nil, stored), len(stored.ActiveIndexes)
 	l.depot.summary, l.depot.loads = summarizeConfig(l.config), l.summarizeLoads()
-	l.depot.lastSummary = cmp.Or(l.depot.summary, summarizeConfig(l.removedConfig))
+	l.depot.lastSummary, l.depot.hasUncheckedCircuits = cmp.Or(l.depot.summary, summarizeConfig(l.removedConfig)), true
 }
 
 // encodeDraining makes the owner count the charger wherever it may be wired.

@@ -23,6 +23,14 @@ func (s *State) resolveRule(rule *wire.Rule) resolvedRule {
 	return resolved
 }
 
+// getChargerDepotID returns "" unless the rule names a charger that a depot counts.
+func (r resolvedRule) getChargerDepotID() string {
+	if r.charger.countingDepot == nil {
+		return ""
+	}
+	return r.charger.countingDepot.id
+}
+
 // hasLabels reports whether required is not empty and labels includes all of it.
 func hasLabels(labels, required map[string]string) bool {
 	return (&rules.Scope{Labels: required}).MatchesLabels(labels)

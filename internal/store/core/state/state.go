@@ -94,10 +94,15 @@ func (s *State) Apply(entry *wire.Entry) (*Effects, error) {
 	}
 	effects := &Effects{Results: make([]*wire.WriteResult, len(entry.Writes))}
 	s.effects = effects
+	isRaisedToVersion4 := !s.IsVersionAtLeast(Version4) && entry.FormatVersion >= Version4
 	s.raiseClusterVersion(entry.FormatVersion)
 	s.advanceClock(entry.UnixMicros, entry.ZoneOffsets)
 	effects.clockLeadMicros = s.clock.unixMicros - entry.UnixMicros
 	s.startCapHistory()
+	if isRaisedToVersion4 {
+		s.migrateCapScopes()
+	}
+	s.recordCommitStall(entry.CommitStall)
 	s.recordRecoveryUse(entry)
 	for index, write := range entry.Writes {
 		effects.Results[index] = s.applyClientWrite(write)
@@ -116,6 +121,7 @@ func (s *State) Apply(entry *wire.Entry) (*Effects, error) {
 	s.updateExpectedNodes(entry.PutNodes, entry.ForgottenNodeNames)
 	s.deleteEndedRules()
 	s.updateTotals(entry.UnixMicros)
+	s.updateCapScopes()
 	s.updateDepotSpans()
 	s.publishWideUpdates()
 	for _, output := range effects.sessions {

@@ -1,0 +1,135 @@
+package state_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// observeFor lets duration pass, and reports it as the owner of each depot.
+func (h *harness) observeFor(duration time.Duration, depotIDs ...string) {
+	h.now = h.now.Add(duration)
+	for _, id := range depotIDs {
+		h.reportCaps(id, &wire.CapReport{})
+	}
+}
+
+func (h *harness) createLimitedViewer(depotID string) {
+	limited := newToken(depotID, "viewer")
+	limited.DepotIds = []string{depotID}
+	h.requireSaved(newTokenWrite(limited))
+}
+
+// putDrainedDepots saves depots, and ends the drain of a charger that the edit has moved or removed.
+func (h *harness) putDrainedDepots(chargerID string, depots ...*wire.Depot) {
+	write := newTopologyWrite(nil, depots...)
+	write.GetTopology().AllowLoosening = true
+	h.requireSaved(write)
+	h.submitWrite(newIsolateWrite(chargerID)) // It is refused if the charger has held nothing.
+}
+
+func TestHistoryOfACircuitsRuleEndsWithTheCircuit(t *testing.T) {
+	h := newFleetHarness(t)
+	withCircuit := newDepot("north", "n1", "n2")
+	withCircuit.Circuits = append(withCircuit.Circuits, &wire.Circuit{Id: "spare", Parent: withCircuit.Circuits[0].Id, RatingAmps: 32})
+	h.putDepots(withCircuit)
+	h.requireSaved(newRuleWrite("safety", "hot", newRule("safety", &wire.Scope{Depot: "north", Circuit: "spare"})))
+	h.observeFor(time.Minute, "north")
+	h.putDrainedDepots("n1", newDepot("north", "n1", "n2"))
+	h.observeFor(time.Minute, "north")
+	h.putDepots(withCircuit)
+	h.observeFor(time.Minute, "north")
+	expected := []string{"Jan 7 12:00:00 1m0s north enforced", "Jan 7 12:02:00 1m0s north enforced"}
+	assert.Equal(t, expected, h.formatTimeline("viewer", &wire.CapHistoryFilter{RuleId: "hot"}))
+}
+
+func TestHistoryOfAChargersRuleFollowsItsMovesAndOutlastsItsRemoval(t *testing.T) {
+	h := newFleetHarness(t)
+	version := h.requireSaved(newRuleWrite("safety", "cable", newRule("safety", &wire.Scope{Charger: "n2"})))
+	h.observeFor(time.Minute, "north", "south")
+	h.putDrainedDepots("n2", newDepot("north", "n1"), newDepot("south", "s1", "n2"))
+	h.observeFor(time.Minute, "north")
+	h.reportCaps("south", &wire.CapReport{EndedExcesses: []*wire.CapExcess{h.newExcess("cable", version, 10*time.Second)}, EndedCount: 1})
+	h.putDrainedDepots("n2", newDepot("south", "s1"))
+	h.observeFor(time.Minute, "north")
+	expected := []string{"Jan 7 12:00:00 1m0s north enforced", "Jan 7 12:01:00 50s south enforced", "Jan 7 12:01:50 10s south 140 A over"}
+	assert.Equal(t, expected, h.formatTimeline("viewer", &wire.CapHistoryFilter{RuleId: "cable"}))
+}
+
+func TestStalledCommitsAreAGapExceptForARecordedExcess(t *testing.T) {
+	h := newFleetHarness(t)
+	version := h.requireSaved(newRuleWrite("utility", "curtail", newRule("utility", northScope)))
+	start := h.now.Add(10 * time.Second)
+	h.now = start.Add(12 * time.Second)
+	h.applyEntry(&wire.Entry{CommitStall: &wire.CapGap{Start: start.UnixMicro(), End: h.now.UnixMicro()}})
+	h.reportCaps("north", &wire.CapReport{EndedExcesses: []*wire.CapExcess{h.newExcess("curtail", version, 2*time.Second)}, EndedCount: 1})
+	expected := []string{"Jan 7 12:00:00 10s north enforced", "Jan 7 12:00:10 10s north NO_STORE", "Jan 7 12:00:20 2s north 140 A over"}
+	assert.Equal(t, expected, h.formatTimeline("viewer", &wire.CapHistoryFilter{RuleId: "curtail"}))
+	assert.Equal(t, expected, h.formatTimeline("viewer", &wire.CapHistoryFilter{DepotId: "north"}))
+}
+
+func TestOneDepotsGapIsAGapOfTheTotalInAllDepots(t *testing.T) {
+	h := newTotalHarness(t)
+	h.createLimitedViewer("south")
+	h.settleBudgets(30, 30)
+	h.observeFor(time.Minute, "north", "south")
+	filter := &wire.CapHistoryFilter{RuleId: "feeder", From: h.now.UnixMicro()}
+	readStates := func() (states []string) {
+		for _, line := range h.formatTimeline("south", filter) {
+			states = append(states, line[len("Jan 7 12:00:00 "):])
+		}
+		return states
+	}
+	h.observeFor(time.Second, "south")
+	assert.Equal(t, []string{"1s south enforced"}, readStates())
+	h.observeFor(9*time.Second, "south")
+	assert.Equal(t, []string{"10s south UNREPORTED"}, readStates())
+
+	h.reportCaps("north", &wire.CapReport{ObservedFrom: h.now.UnixMicro(), GapCause: wire.CapGap_CAUSE_NO_STORE})
+	h.observeFor(5*time.Second, "north", "south")
+	assert.Equal(t, []string{"10s south NO_STORE", "5s south enforced"}, readStates())
+}
+
+func TestLimitedTokenSeesNoAmountOfATotalOverOtherDepots(t *testing.T) {
+	h := newTotalHarness(t)
+	h.createLimitedViewer("south")
+	h.settleBudgets(60, 0)
+	require.EqualValues(t, 4, h.reportLoadRise(&wire.LoadRise{Start: h.now.Add(-time.Millisecond).UnixMicro(), PeakAmps: 34, AddedAmps: 4}))
+	excessCount := 0
+	for _, data := range h.readHistory("south", &wire.CapHistoryFilter{RuleId: "feeder"}).CapHistory.Records {
+		var record wire.CapRecord
+		require.NoError(t, record.UnmarshalVT(data))
+		if total := record.Excess.GetTotal(); total.GetCap() > 0 {
+			excessCount++
+			assert.Zero(t, total.Excess)
+		}
+	}
+	assert.Positive(t, excessCount)
+}
+
+func TestAuditEntriesStayWithTheDepotOfTheirTime(t *testing.T) {
+	h := newFleetHarness(t)
+	h.createLimitedViewer("north")
+	h.createLimitedViewer("south")
+	h.requireSaved(newRuleWrite("safety", "lockout", newRule("safety", &wire.Scope{Charger: "n2"})))
+	h.requireSaved(newRuleWrite("safety", "lockout", nil))
+	h.putDrainedDepots("n2", newDepot("north", "n1"), newDepot("south", "s1", "n2"))
+	h.requireSaved(newRuleWrite("operator", "moved", newRule("operator", northScope)))
+	h.requireSaved(newRuleWrite("operator", "moved", newRule("operator", &wire.Scope{Depot: "south"})))
+	readEntries := func(tokenID, ruleID string) []*wire.AuditEntry {
+		read := &wire.Read{TokenId: tokenID, Query: &wire.Read_Audit{Audit: &wire.AuditFilter{RuleId: ruleID}}}
+		return restoreCopy(t, h.state.TakeSnapshot()).Read(read).Decode().AuditEntries
+	}
+	assert.Len(t, readEntries("north", "lockout"), 2)
+	assert.Empty(t, readEntries("south", "lockout"))
+
+	// North learns that its rule was replaced, but not by what.
+	entries := readEntries("north", "moved")
+	require.Len(t, entries, 2)
+	assert.Nil(t, entries[0].Rule)
+	assert.Equal(t, "north", entries[0].PreviousRule.GetScope().GetDepot())
+}
