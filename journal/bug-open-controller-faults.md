@@ -1,0 +1,38 @@
+# Faults of the controller that stay open
+
+All were found by the deterministic simulation or by independent tests and reviews, each run by a model. The traces of the named seeds were read.
+
+## Exceeded caps
+
+| Fault | Attempt or argument | Expected failure |
+|---|---|---|
+| An `acknowledged` charger's step secures a cap | Tried: the ledger ignored such a charger's steps for status. In 3,000 OCPP schedules, 31 then lost a `secured` that had been reported, because the charger's limit may rise again before the start, and 3 missed P4. Keeping `secured` would hold its vehicle at the later cap for up to 25 h. Never reporting it would raise the alert without end under a daily cap. | `TestScheduledCapIsNotSecuredByAnUntrustedClock` |
+| A jump during a takeover makes a scheduled cap read `enforced` | A successor cannot tell the jump from elapsed time, and the cut-off charger exceeds the cap in any case. Distrusting every inherited step would withdraw each secured cap at its start after a takeover. Not tried: the store's leader could detect jumps by its monotonic clock and add them to the records' step delays, which needs a new entry. | `TestScheduledCapIsNotEnforcedByAStepThatAMissedJumpHasPassed` |
+| A limit rises under a pending cap | The owner cannot tell a lost increase from a lost acknowledgement, and the increase itself may still arrive after the cap. Cutting to the last acknowledged limit would stop a vehicle in the second case and not prevent the third. No exposure rises. | `TestNoLimitRisesUnderAPendingCapAfterALostIncrease` |
+
+## Late limits
+
+| Fault | Argument |
+|---|---|
+| OCPP chargers change gateways in a takeover | None reports its limit, so any grant may be an increase until a neighbour has accepted one (O5). [The wait is now bounded](bug-ocpp-chargers-await-each-other.md). |
+| A slow charger applies a limit in a takeover | Its answer to the fence must include that limit (S11). |
+| Old firmware keeps a lowered fallback | If it is cut off it keeps its fallback through the start, so a higher one would break `secured`. |
+
+## Status and history
+
+| Seed | Cause | Why it stays |
+|---|---|---|
+| 12002006667 | A successor counts a ceiling with slack beside a passed step, and does not trust the stored sum, which may rest on that step. It is a cost of [the fix for missed jumps](bug-caps-under-wrong-clocks.md), in about 1 of 20,000 schedules with totals. | It errs towards `blocked`. A fix needs a second bound without steps in the ledger and in the stored sums. Not tried. |
+| 3533056479 | A lower reading arrives 11 ms after a cap's start, in one batch with it. The history omits those 11 ms of the maximum base load. | The load was assumed, not measured. Not tried. |
+
+## Needless stops
+
+| Case or seed | Cause | Why it stays |
+|---|---|---|
+| `earlier-arrival-during-standby-withdrawal` | The firmware ignores `requires_idle`. | The owner has received the same messages with and without the arrival, so only `reserve_standby` avoids it. |
+| 3536034057 | A vehicle that needs 10 A arrives while a withdrawal and then a standby grant of 6 A are on their way. The second is an increase, and so lacks `requires_idle`. | A charger keeps a pending grant that allows more than would remain, and the owner's account of discards relies on that. Not tried. |
+| 3527038962, 3528032116 | A charger is unreachable after a takeover, and counts at a ceiling with slack. | It looks the same as one that draws its ceiling. |
+| 9300001408, 13000029150 | A device is retired before a restore is confirmed, and its charger counts at its maximum. The previous release passed. | It is the cost of [counting a lost replacement](bug-retired-device-frees-lost-replacement.md), without which a rating is overdrawn. |
+| 3546005187 | A moved charger counts under a total in both depots while it drains. | Its wiring is unknown until it has stopped. |
+| 3515003871 | Old firmware takes 10 s to answer, and its lease ends during a takeover. | The fence and the grant each take that long. |
+| 3513002414, 3544012192, 7712350325, 13000038005 | Each stops at a step or a shortened lease, after a cut-off, a takeover or a restore. | Not traced further. |
