@@ -7,4 +7,4 @@
 - **Fix:** Delivery follows the times of the steps that it has sent, and the timers count each from then.
 - **Tests:** `TestTimersCountFromAStepThatPrecedesItsCapByTheSettleTime`, `TestPauseCountsFromTheEarlyStepOfAnOCPPCharger`
 - **Failed at first:** The next renewal, of 0 A, started the pause again. A grant now starts one only if the steps had left the vehicle running.
-- **Remainder:** A grant that is sent within about 100 ms of a step, or 1 s on OCPP, can still overtake it.
+- **Remainder:** A grant that is sent just before a step, or within 100 ms after it, can still overtake it.

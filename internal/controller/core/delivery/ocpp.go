@@ -32,8 +32,9 @@ type ocpp struct {
 	anchors     anchors
 	lease       ocppLease
 	// readingCount counts the readings that this owner has received.
-	readingCount        int
-	hasRequestedReading bool
+	readingCount int
+	// readingRequestedAt is when awaitsNewReading began to wait, or unit.DistantFuture.
+	readingRequestedAt unit.Instant
 	// clockMissingAt is when the newest anchor without the charger's time arrived (O10).
 	clockMissingAt unit.Instant
 
@@ -66,7 +67,7 @@ type ocpp struct {
 
 func newOCPP(progress Progress, now unit.Instant) *ocpp {
 	o := &ocpp{Progress: progress, unacceptedSince: unit.DistantFuture, retryAt: unit.DistantFuture, clockMissingAt: unit.DistantPast}
-	o.stopHeldSince = unit.DistantFuture
+	o.stopHeldSince, o.readingRequestedAt = unit.DistantFuture, unit.DistantFuture
 	config := o.getConfig()
 	phaseCount := bits.OnesCount(uint(config.PhaseMask))
 	o.encoding = &chargerpb.OcppEncoding{

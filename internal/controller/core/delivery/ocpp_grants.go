@@ -211,7 +211,8 @@ func (o *ocpp) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane, 
 	o.GrantedAmps, o.needsGrant, o.retryAt, o.unacceptedSince = terms.LimitAmps, false, unit.DistantFuture, min(o.unacceptedSince, now)
 	o.MustStop = false
 	o.admission.recordGrant(terms.LimitAmps)
-	o.recordEarlySteps(grant, from)
+	// The anchor's reading may have been seconds old at its arrival, but a Status has the present time.
+	o.recordEarlySteps(grant, anchor{clock: o.status.Clock + o.status.Ocpp.ClockOffsetSeconds*time.Second.Microseconds(), receivedAt: o.heardAt})
 	o.lowestUnacceptedAmps = min(o.lowestUnacceptedAmps, terms.LimitAmps)
 	o.awaitSequence(sequence)
 	o.send(now, lane, &chargerpb.Downlink{Grant: grant})

@@ -129,15 +129,17 @@ func (o *ocpp) isCutCertain(now unit.Instant, limitAmps unit.Amps, terms *ledger
 	return certain.LimitAmps < o.GrantedAmps
 }
 
-// awaitsNewReading asks for a reading before this owner's first grant.
-// The gateway hands a new owner the last one, whose unknown age would make the steps that much early.
+// awaitsNewReading asks for a reading if this machine has only its first. After a takeover
+// or an edit the gateway hands it the last one, whose unknown age would make the steps that much early.
 func (o *ocpp) awaitsNewReading(now unit.Instant) bool {
-	if o.readingCount > 1 || o.frame != nil || now.Sub(o.connectedAt) >= maxStepError {
+	if o.readingCount > 1 {
 		return false
 	}
-	if !o.hasRequestedReading {
-		o.hasRequestedReading = true
+	if o.readingRequestedAt == unit.DistantFuture {
+		o.readingRequestedAt = now
 		o.requestReading()
 	}
-	return true
+	isWaiting := now.Sub(o.readingRequestedAt) < maxStepError
+	o.needsGrant = o.needsGrant || isWaiting
+	return isWaiting
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
 // newTimerFixture has the charger a with a vehicle, which has had 32 A for a minute.
@@ -115,4 +116,34 @@ func TestEditShortensARunningTimer(t *testing.T) {
 		f.run(6 * time.Second)
 		require.EqualValues(t, 32, f.getReport("a").LimitAmps, name)
 	}
+}
+
+// newStaleReadingFixture has an OCPP charger whose only reading was 8 s old when its owner received it.
+func newStaleReadingFixture(t *testing.T) *fixture {
+	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased}, "a")
+	f.runStations(time.Minute)
+	anchor := f.readStoreClock().ToTime().Unix() - 8
+	f.devices["a"].changeStatus = func(status *chargerpb.Status) { status.Ocpp.ReadingCount, status.Ocpp.Anchor = 1, anchor }
+	f.takeOver()
+	f.runStations(3 * time.Second)
+	return f
+}
+
+func TestNearStepAwaitsANewReadingAlsoAfterTheFirstGrant(t *testing.T) {
+	f := newStaleReadingFixture(t)
+	f.scheduleCap("stop", 0, 2*time.Minute)
+	f.runStations(time.Second)
+	require.Empty(t, f.getLatestGrant("a").Steps)
+	require.NotNil(t, f.deliveries[len(f.deliveries)-1].Frame.Fence, "the request for a reading")
+}
+
+func TestRenewalPostponesNoStepThatAnOCPPChargerHasTaken(t *testing.T) {
+	f := newStaleReadingFixture(t)
+	f.scheduleCap("stop", 0, 2*time.Minute)
+	f.runStations(5 * time.Second)
+	stepTime := unit.StoreTime(f.getLatestGrant("a").Steps[0].Clock)
+	f.runStations(stepTime.Sub(f.readStoreClock()) + 500*time.Millisecond)
+	f.devices["a"].changeStatus = nil
+	f.runStations(2 * time.Second)
+	require.Zero(t, f.getLatestGrant("a").LimitAmps)
 }
