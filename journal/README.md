@@ -81,7 +81,7 @@ then; [docs/](../docs) describes it as it is.
 - [A backup drops the only copy of a `StopTransaction` that has an `idTag`](bug-backup-drops-billing.md)
 - [A backup of format version 4 starts with `ampgrant-backup 3`](bug-backup-header-version.md)
 - [`cluster backup` replaces a good backup with an HTML page](bug-backup-replaced-by-html.md)
-- [One meter's brief excesses can displace those of other rules (open)](bug-brief-excesses-displace-others.md)
+- [One meter's brief excesses displace those of other rules](bug-brief-excesses-displace-others.md)
 - [Three exceeded caps under a wrong clock of the store](bug-caps-under-wrong-clocks.md)
 - [A charger's rule read `inactive` after its depot was renamed](bug-charger-rule-inactive-after-depot-rename.md)
 - [A charger with a colon in its id cannot log in](bug-colon-in-charger-id.md)

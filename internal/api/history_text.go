@@ -31,6 +31,7 @@ var displacedRecords = map[wire.CapRecordClass]string{
 	wire.CapRecordClass_CAP_RECORD_CLASS_REPLACED_PERIOD: "rules that were replaced within 15 minutes",
 	wire.CapRecordClass_CAP_RECORD_CLASS_LASTING_EXCESS:  "excesses",
 	wire.CapRecordClass_CAP_RECORD_CLASS_BRIEF_EXCESS:    "excesses of less than a second",
+	wire.CapRecordClass_CAP_RECORD_CLASS_FREQUENT_EXCESS: "frequent excesses of less than a second",
 	wire.CapRecordClass_CAP_RECORD_CLASS_RUN_EXCESS:      "excesses of merged versions",
 	wire.CapRecordClass_CAP_RECORD_CLASS_GAP:             "gaps",
 	wire.CapRecordClass_CAP_RECORD_CLASS_SPAN:            "removed depots, and depots with their former labels",

@@ -43,6 +43,8 @@ const (
 	CapRecordClass_CAP_RECORD_CLASS_GAP CapRecordClass = 7
 	// Also the gaps of restores, which concern all depots.
 	CapRecordClass_CAP_RECORD_CLASS_SPAN CapRecordClass = 8
+	// A brief excess beyond the RiseBucket of its depot.
+	CapRecordClass_CAP_RECORD_CLASS_FREQUENT_EXCESS CapRecordClass = 9
 )
 
 // Enum value maps for CapRecordClass.
@@ -57,6 +59,7 @@ var (
 		6: "CAP_RECORD_CLASS_RUN_EXCESS",
 		7: "CAP_RECORD_CLASS_GAP",
 		8: "CAP_RECORD_CLASS_SPAN",
+		9: "CAP_RECORD_CLASS_FREQUENT_EXCESS",
 	}
 	CapRecordClass_value = map[string]int32{
 		"CAP_RECORD_CLASS_UNSPECIFIED":     0,
@@ -68,6 +71,7 @@ var (
 		"CAP_RECORD_CLASS_RUN_EXCESS":      6,
 		"CAP_RECORD_CLASS_GAP":             7,
 		"CAP_RECORD_CLASS_SPAN":            8,
+		"CAP_RECORD_CLASS_FREQUENT_EXCESS": 9,
 	}
 )
 
@@ -1467,8 +1471,10 @@ type StoredCapHistory struct {
 	// When the cluster was upgraded, or 0 if it had no depots before.
 	StartedAt int64 `protobuf:"varint,1,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
 	// One for each log that has dropped records.
-	Displaced     []*CapGap             `protobuf:"bytes,2,rep,name=displaced,proto3" json:"displaced,omitempty"`
-	Depots        []*StoredDepotHistory `protobuf:"bytes,3,rep,name=depots,proto3" json:"depots,omitempty"`
+	Displaced []*CapGap             `protobuf:"bytes,2,rep,name=displaced,proto3" json:"displaced,omitempty"`
+	Depots    []*StoredDepotHistory `protobuf:"bytes,3,rep,name=depots,proto3" json:"depots,omitempty"`
+	// In depot id order.
+	RiseBuckets   []*RiseBucket `protobuf:"bytes,40,rep,name=rise_buckets,json=riseBuckets,proto3" json:"rise_buckets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1524,6 +1530,77 @@ func (x *StoredCapHistory) GetDepots() []*StoredDepotHistory {
 	return nil
 }
 
+func (x *StoredCapHistory) GetRiseBuckets() []*RiseBucket {
+	if x != nil {
+		return x.RiseBuckets
+	}
+	return nil
+}
+
+// RiseBucket is a leaky bucket of the brief excesses that rises of a depot's load have caused.
+type RiseBucket struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for all totals.
+	DepotId string `protobuf:"bytes,1,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`
+	// It is empty at this time.
+	DrainedAt int64 `protobuf:"varint,2,opt,name=drained_at,json=drainedAt,proto3" json:"drained_at,omitempty"`
+	// The start of the first excess that did not fit, or 0.
+	FirstOverflowAt int64 `protobuf:"varint,3,opt,name=first_overflow_at,json=firstOverflowAt,proto3" json:"first_overflow_at,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *RiseBucket) Reset() {
+	*x = RiseBucket{}
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RiseBucket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RiseBucket) ProtoMessage() {}
+
+func (x *RiseBucket) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RiseBucket.ProtoReflect.Descriptor instead.
+func (*RiseBucket) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *RiseBucket) GetDepotId() string {
+	if x != nil {
+		return x.DepotId
+	}
+	return ""
+}
+
+func (x *RiseBucket) GetDrainedAt() int64 {
+	if x != nil {
+		return x.DrainedAt
+	}
+	return 0
+}
+
+func (x *RiseBucket) GetFirstOverflowAt() int64 {
+	if x != nil {
+		return x.FirstOverflowAt
+	}
+	return 0
+}
+
 type StoredDepotHistory struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	DepotId string                 `protobuf:"bytes,1,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`
@@ -1537,7 +1614,7 @@ type StoredDepotHistory struct {
 
 func (x *StoredDepotHistory) Reset() {
 	*x = StoredDepotHistory{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[15]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1626,7 @@ func (x *StoredDepotHistory) String() string {
 func (*StoredDepotHistory) ProtoMessage() {}
 
 func (x *StoredDepotHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[15]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1639,7 @@ func (x *StoredDepotHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredDepotHistory.ProtoReflect.Descriptor instead.
 func (*StoredDepotHistory) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{15}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StoredDepotHistory) GetDepotId() string {
@@ -1606,7 +1683,7 @@ type CapHistoryFilter struct {
 
 func (x *CapHistoryFilter) Reset() {
 	*x = CapHistoryFilter{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[16]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1618,7 +1695,7 @@ func (x *CapHistoryFilter) String() string {
 func (*CapHistoryFilter) ProtoMessage() {}
 
 func (x *CapHistoryFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[16]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1631,7 +1708,7 @@ func (x *CapHistoryFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapHistoryFilter.ProtoReflect.Descriptor instead.
 func (*CapHistoryFilter) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{16}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CapHistoryFilter) GetRuleId() string {
@@ -1673,7 +1750,7 @@ type CapHistoryResult struct {
 
 func (x *CapHistoryResult) Reset() {
 	*x = CapHistoryResult{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[17]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +1762,7 @@ func (x *CapHistoryResult) String() string {
 func (*CapHistoryResult) ProtoMessage() {}
 
 func (x *CapHistoryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[17]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +1775,7 @@ func (x *CapHistoryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapHistoryResult.ProtoReflect.Descriptor instead.
 func (*CapHistoryResult) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{17}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CapHistoryResult) GetRecords() [][]byte {
@@ -1718,7 +1795,7 @@ type ShortfallFilter struct {
 
 func (x *ShortfallFilter) Reset() {
 	*x = ShortfallFilter{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[18]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1730,7 +1807,7 @@ func (x *ShortfallFilter) String() string {
 func (*ShortfallFilter) ProtoMessage() {}
 
 func (x *ShortfallFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[18]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1743,7 +1820,7 @@ func (x *ShortfallFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShortfallFilter.ProtoReflect.Descriptor instead.
 func (*ShortfallFilter) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{18}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ShortfallFilter) GetDepotId() string {
@@ -1764,7 +1841,7 @@ type DepotShortfalls struct {
 
 func (x *DepotShortfalls) Reset() {
 	*x = DepotShortfalls{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[19]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1776,7 +1853,7 @@ func (x *DepotShortfalls) String() string {
 func (*DepotShortfalls) ProtoMessage() {}
 
 func (x *DepotShortfalls) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[19]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1789,7 +1866,7 @@ func (x *DepotShortfalls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepotShortfalls.ProtoReflect.Descriptor instead.
 func (*DepotShortfalls) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{19}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DepotShortfalls) GetDepotId() string {
@@ -1954,12 +2031,19 @@ const file_ampgrant_wire_v1_cap_history_proto_rawDesc = "" +
 	"\n" +
 	"charger_id\x18\x01 \x01(\tR\tchargerId\x12%\n" +
 	"\x0epaused_seconds\x18\x02 \x01(\rR\rpausedSeconds\x12'\n" +
-	"\x0flimited_seconds\x18\x03 \x01(\rR\x0elimitedSeconds\"\xa7\x01\n" +
+	"\x0flimited_seconds\x18\x03 \x01(\rR\x0elimitedSeconds\"\xe8\x01\n" +
 	"\x10StoredCapHistory\x12\x1d\n" +
 	"\n" +
 	"started_at\x18\x01 \x01(\x03R\tstartedAt\x126\n" +
 	"\tdisplaced\x18\x02 \x03(\v2\x18.ampgrant.wire.v1.CapGapR\tdisplaced\x12<\n" +
-	"\x06depots\x18\x03 \x03(\v2$.ampgrant.wire.v1.StoredDepotHistoryR\x06depots\"\xab\x01\n" +
+	"\x06depots\x18\x03 \x03(\v2$.ampgrant.wire.v1.StoredDepotHistoryR\x06depots\x12?\n" +
+	"\frise_buckets\x18( \x03(\v2\x1c.ampgrant.wire.v1.RiseBucketR\vriseBuckets\"r\n" +
+	"\n" +
+	"RiseBucket\x12\x19\n" +
+	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x1d\n" +
+	"\n" +
+	"drained_at\x18\x02 \x01(\x03R\tdrainedAt\x12*\n" +
+	"\x11first_overflow_at\x18\x03 \x01(\x03R\x0ffirstOverflowAt\"\xab\x01\n" +
 	"\x12StoredDepotHistory\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12/\n" +
 	"\x04span\x18\x02 \x01(\v2\x1b.ampgrant.wire.v1.DepotSpanR\x04span\x12\x14\n" +
@@ -1977,7 +2061,7 @@ const file_ampgrant_wire_v1_cap_history_proto_rawDesc = "" +
 	"\x0fDepotShortfalls\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x1b\n" +
 	"\ttime_zone\x18\x02 \x01(\tR\btimeZone\x125\n" +
-	"\x06nights\x18\x03 \x03(\v2\x1d.ampgrant.wire.v1.NightTotalsR\x06nights*\xc0\x02\n" +
+	"\x06nights\x18\x03 \x03(\v2\x1d.ampgrant.wire.v1.NightTotalsR\x06nights*\xe6\x02\n" +
 	"\x0eCapRecordClass\x12 \n" +
 	"\x1cCAP_RECORD_CLASS_UNSPECIFIED\x10\x00\x12#\n" +
 	"\x1fCAP_RECORD_CLASS_LASTING_PERIOD\x10\x01\x12#\n" +
@@ -1987,7 +2071,8 @@ const file_ampgrant_wire_v1_cap_history_proto_rawDesc = "" +
 	"\x1dCAP_RECORD_CLASS_BRIEF_EXCESS\x10\x05\x12\x1f\n" +
 	"\x1bCAP_RECORD_CLASS_RUN_EXCESS\x10\x06\x12\x18\n" +
 	"\x14CAP_RECORD_CLASS_GAP\x10\a\x12\x19\n" +
-	"\x15CAP_RECORD_CLASS_SPAN\x10\bB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
+	"\x15CAP_RECORD_CLASS_SPAN\x10\b\x12$\n" +
+	" CAP_RECORD_CLASS_FREQUENT_EXCESS\x10\tB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
 
 var (
 	file_ampgrant_wire_v1_cap_history_proto_rawDescOnce sync.Once
@@ -2002,7 +2087,7 @@ func file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP() []byte {
 }
 
 var file_ampgrant_wire_v1_cap_history_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ampgrant_wire_v1_cap_history_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_ampgrant_wire_v1_cap_history_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_ampgrant_wire_v1_cap_history_proto_goTypes = []any{
 	(CapRecordClass)(0),        // 0: ampgrant.wire.v1.CapRecordClass
 	(CapGap_Cause)(0),          // 1: ampgrant.wire.v1.CapGap.Cause
@@ -2021,13 +2106,14 @@ var file_ampgrant_wire_v1_cap_history_proto_goTypes = []any{
 	(*ShortfallList)(nil),      // 14: ampgrant.wire.v1.ShortfallList
 	(*Shortfall)(nil),          // 15: ampgrant.wire.v1.Shortfall
 	(*StoredCapHistory)(nil),   // 16: ampgrant.wire.v1.StoredCapHistory
-	(*StoredDepotHistory)(nil), // 17: ampgrant.wire.v1.StoredDepotHistory
-	(*CapHistoryFilter)(nil),   // 18: ampgrant.wire.v1.CapHistoryFilter
-	(*CapHistoryResult)(nil),   // 19: ampgrant.wire.v1.CapHistoryResult
-	(*ShortfallFilter)(nil),    // 20: ampgrant.wire.v1.ShortfallFilter
-	(*DepotShortfalls)(nil),    // 21: ampgrant.wire.v1.DepotShortfalls
-	nil,                        // 22: ampgrant.wire.v1.DepotSpan.LabelsEntry
-	(*Rule)(nil),               // 23: ampgrant.wire.v1.Rule
+	(*RiseBucket)(nil),         // 17: ampgrant.wire.v1.RiseBucket
+	(*StoredDepotHistory)(nil), // 18: ampgrant.wire.v1.StoredDepotHistory
+	(*CapHistoryFilter)(nil),   // 19: ampgrant.wire.v1.CapHistoryFilter
+	(*CapHistoryResult)(nil),   // 20: ampgrant.wire.v1.CapHistoryResult
+	(*ShortfallFilter)(nil),    // 21: ampgrant.wire.v1.ShortfallFilter
+	(*DepotShortfalls)(nil),    // 22: ampgrant.wire.v1.DepotShortfalls
+	nil,                        // 23: ampgrant.wire.v1.DepotSpan.LabelsEntry
+	(*Rule)(nil),               // 24: ampgrant.wire.v1.Rule
 }
 var file_ampgrant_wire_v1_cap_history_proto_depIdxs = []int32{
 	4,  // 0: ampgrant.wire.v1.CapReport.open_excesses:type_name -> ampgrant.wire.v1.CapExcess
@@ -2038,13 +2124,13 @@ var file_ampgrant_wire_v1_cap_history_proto_depIdxs = []int32{
 	7,  // 5: ampgrant.wire.v1.CapExcess.chargers:type_name -> ampgrant.wire.v1.ExcessCharger
 	5,  // 6: ampgrant.wire.v1.CapExcess.total:type_name -> ampgrant.wire.v1.TotalExcess
 	6,  // 7: ampgrant.wire.v1.TotalExcess.depots:type_name -> ampgrant.wire.v1.ExcessDepot
-	23, // 8: ampgrant.wire.v1.CapPeriod.rule:type_name -> ampgrant.wire.v1.Rule
+	24, // 8: ampgrant.wire.v1.CapPeriod.rule:type_name -> ampgrant.wire.v1.Rule
 	8,  // 9: ampgrant.wire.v1.OpenCapPeriod.current:type_name -> ampgrant.wire.v1.CapPeriod
 	8,  // 10: ampgrant.wire.v1.OpenCapPeriod.run:type_name -> ampgrant.wire.v1.CapPeriod
 	4,  // 11: ampgrant.wire.v1.OpenCapPeriod.total_excess:type_name -> ampgrant.wire.v1.CapExcess
 	1,  // 12: ampgrant.wire.v1.CapGap.cause:type_name -> ampgrant.wire.v1.CapGap.Cause
 	0,  // 13: ampgrant.wire.v1.CapGap.displaced_class:type_name -> ampgrant.wire.v1.CapRecordClass
-	22, // 14: ampgrant.wire.v1.DepotSpan.labels:type_name -> ampgrant.wire.v1.DepotSpan.LabelsEntry
+	23, // 14: ampgrant.wire.v1.DepotSpan.labels:type_name -> ampgrant.wire.v1.DepotSpan.LabelsEntry
 	8,  // 15: ampgrant.wire.v1.CapRecord.period:type_name -> ampgrant.wire.v1.CapPeriod
 	4,  // 16: ampgrant.wire.v1.CapRecord.excess:type_name -> ampgrant.wire.v1.CapExcess
 	10, // 17: ampgrant.wire.v1.CapRecord.gap:type_name -> ampgrant.wire.v1.CapGap
@@ -2052,15 +2138,16 @@ var file_ampgrant_wire_v1_cap_history_proto_depIdxs = []int32{
 	0,  // 19: ampgrant.wire.v1.CapRecord.class:type_name -> ampgrant.wire.v1.CapRecordClass
 	15, // 20: ampgrant.wire.v1.ShortfallList.chargers:type_name -> ampgrant.wire.v1.Shortfall
 	10, // 21: ampgrant.wire.v1.StoredCapHistory.displaced:type_name -> ampgrant.wire.v1.CapGap
-	17, // 22: ampgrant.wire.v1.StoredCapHistory.depots:type_name -> ampgrant.wire.v1.StoredDepotHistory
-	11, // 23: ampgrant.wire.v1.StoredDepotHistory.span:type_name -> ampgrant.wire.v1.DepotSpan
-	2,  // 24: ampgrant.wire.v1.StoredDepotHistory.report:type_name -> ampgrant.wire.v1.CapReport
-	13, // 25: ampgrant.wire.v1.DepotShortfalls.nights:type_name -> ampgrant.wire.v1.NightTotals
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	18, // 22: ampgrant.wire.v1.StoredCapHistory.depots:type_name -> ampgrant.wire.v1.StoredDepotHistory
+	17, // 23: ampgrant.wire.v1.StoredCapHistory.rise_buckets:type_name -> ampgrant.wire.v1.RiseBucket
+	11, // 24: ampgrant.wire.v1.StoredDepotHistory.span:type_name -> ampgrant.wire.v1.DepotSpan
+	2,  // 25: ampgrant.wire.v1.StoredDepotHistory.report:type_name -> ampgrant.wire.v1.CapReport
+	13, // 26: ampgrant.wire.v1.DepotShortfalls.nights:type_name -> ampgrant.wire.v1.NightTotals
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_cap_history_proto_init() }
@@ -2077,7 +2164,7 @@ func file_ampgrant_wire_v1_cap_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_cap_history_proto_rawDesc), len(file_ampgrant_wire_v1_cap_history_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

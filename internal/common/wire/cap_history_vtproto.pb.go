@@ -426,6 +426,13 @@ func (m *StoredCapHistory) CloneVT() *StoredCapHistory {
 		}
 		r.Depots = tmpContainer
 	}
+	if rhs := m.RiseBuckets; rhs != nil {
+		tmpContainer := make([]*RiseBucket, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.RiseBuckets = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -434,6 +441,25 @@ func (m *StoredCapHistory) CloneVT() *StoredCapHistory {
 }
 
 func (m *StoredCapHistory) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *RiseBucket) CloneVT() *RiseBucket {
+	if m == nil {
+		return (*RiseBucket)(nil)
+	}
+	r := new(RiseBucket)
+	r.DepotId = m.DepotId
+	r.DrainedAt = m.DrainedAt
+	r.FirstOverflowAt = m.FirstOverflowAt
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *RiseBucket) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1198,11 +1224,53 @@ func (this *StoredCapHistory) EqualVT(that *StoredCapHistory) bool {
 			}
 		}
 	}
+	if len(this.RiseBuckets) != len(that.RiseBuckets) {
+		return false
+	}
+	for i, vx := range this.RiseBuckets {
+		vy := that.RiseBuckets[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &RiseBucket{}
+			}
+			if q == nil {
+				q = &RiseBucket{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *StoredCapHistory) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*StoredCapHistory)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *RiseBucket) EqualVT(that *RiseBucket) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.DepotId != that.DepotId {
+		return false
+	}
+	if this.DrainedAt != that.DrainedAt {
+		return false
+	}
+	if this.FirstOverflowAt != that.FirstOverflowAt {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *RiseBucket) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*RiseBucket)
 	if !ok {
 		return false
 	}
@@ -2505,6 +2573,20 @@ func (m *StoredCapHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RiseBuckets) > 0 {
+		for iNdEx := len(m.RiseBuckets) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.RiseBuckets[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xc2
+		}
+	}
 	if len(m.Depots) > 0 {
 		for iNdEx := len(m.Depots) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Depots[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2533,6 +2615,56 @@ func (m *StoredCapHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartedAt))
 		i--
 		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *RiseBucket) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *RiseBucket) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *RiseBucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FirstOverflowAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstOverflowAt))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.DrainedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DrainedAt))
+		i--
+		dAtA[i] = 0x10
+	}
+	if len(m.DepotId) > 0 {
+		i -= len(m.DepotId)
+		copy(dAtA[i:], m.DepotId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DepotId)))
+		i--
+		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -3293,6 +3425,32 @@ func (m *StoredCapHistory) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if len(m.RiseBuckets) > 0 {
+		for _, e := range m.RiseBuckets {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *RiseBucket) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.DepotId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DrainedAt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DrainedAt))
+	}
+	if m.FirstOverflowAt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstOverflowAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6598,6 +6756,161 @@ func (m *StoredCapHistory) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RiseBuckets", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RiseBuckets = append(m.RiseBuckets, &RiseBucket{})
+			if err := m.RiseBuckets[len(m.RiseBuckets)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *RiseBucket) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: RiseBucket: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: RiseBucket: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DepotId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DepotId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DrainedAt", wireType)
+			}
+			m.DrainedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DrainedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstOverflowAt", wireType)
+			}
+			m.FirstOverflowAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstOverflowAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -16,6 +16,7 @@ const (
 	lastingExcess  = wire.CapRecordClass_CAP_RECORD_CLASS_LASTING_EXCESS
 	briefExcess    = wire.CapRecordClass_CAP_RECORD_CLASS_BRIEF_EXCESS
 	runExcess      = wire.CapRecordClass_CAP_RECORD_CLASS_RUN_EXCESS
+	frequentExcess = wire.CapRecordClass_CAP_RECORD_CLASS_FREQUENT_EXCESS
 	gapClass       = wire.CapRecordClass_CAP_RECORD_CLASS_GAP
 	spanClass      = wire.CapRecordClass_CAP_RECORD_CLASS_SPAN
 )
@@ -24,7 +25,7 @@ const (
 // each of 400 depots fill half of lastingPeriod and of briefExcess in 90 days.
 var retainedCapBytes = [...]int{
 	lastingPeriod: 16 << 20, deletedPeriod: 4 << 20, replacedPeriod: 12 << 20,
-	lastingExcess: 8 << 20, briefExcess: 12 << 20, runExcess: 2 << 20,
+	lastingExcess: 8 << 20, briefExcess: 12 << 20, runExcess: 2 << 20, frequentExcess: 4 << 20,
 	gapClass: 8 << 20, spanClass: 1 << 20,
 }
 
@@ -45,6 +46,8 @@ type capHistory struct {
 	depots map[string]*wire.StoredDepotHistory
 	// removedDepots keeps the nights of depots that are gone. Only their spans have an end.
 	removedDepots map[string]*wire.StoredDepotHistory
+	// riseBuckets is by depot id. Its values are replaced, never modified.
+	riseBuckets map[string]*wire.RiseBucket
 	// logs is by class, and then 1 for the safety tier and 0 for all else.
 	logs [len(retainedCapBytes)][2]auditLog
 	// topologyRevision is the one that the spans of depots were last compared with.
@@ -55,6 +58,7 @@ type capHistory struct {
 
 func newCapHistory() capHistory {
 	history := capHistory{depots: map[string]*wire.StoredDepotHistory{}, removedDepots: map[string]*wire.StoredDepotHistory{}}
+	history.riseBuckets = map[string]*wire.RiseBucket{}
 	readUnixMicros := func(entry []byte) int64 { return decodeMessage(entry, &wire.CapRecord{}).AppendedAt }
 	for class, sizeBytes := range retainedCapBytes {
 		log := auditLog{retainedCount: math.MaxInt, retainedBytes: sizeBytes, readUnixMicros: readUnixMicros}
@@ -67,7 +71,7 @@ func newCapHistory() capHistory {
 func (h *capHistory) clone() capHistory {
 	copied := *h
 	copied.openPeriods, copied.depots = h.openPeriods.Clone(), maps.Clone(h.depots)
-	copied.removedDepots = maps.Clone(h.removedDepots)
+	copied.removedDepots, copied.riseBuckets = maps.Clone(h.removedDepots), maps.Clone(h.riseBuckets)
 	return copied
 }
 
@@ -125,7 +129,7 @@ func (h *capHistory) listDisplaced() (gaps []*wire.CapGap) {
 		class := wire.CapRecordClass(index)
 		for _, isSafety := range []bool{true, false} {
 			gap := &wire.CapGap{Cause: wire.CapGap_CAUSE_DISPLACED, DisplacedClass: class, End: h.getLog(class, isSafety).droppedUnixMicros}
-			if class < gapClass {
+			if class != gapClass && class != spanClass {
 				gap.Tier = wire.GetCapTier(isSafety)
 			}
 			if gap.End != 0 {
@@ -140,7 +144,7 @@ func (e *snapshotEncoder) writeCapHistory(h *capHistory) {
 	if !h.isStarted {
 		return
 	}
-	e.writePart(&wire.Snapshot{CapHistory: &wire.StoredCapHistory{StartedAt: h.startedAt, Displaced: h.listDisplaced()}})
+	e.writePart(&wire.Snapshot{CapHistory: &wire.StoredCapHistory{StartedAt: h.startedAt, Displaced: h.listDisplaced(), RiseBuckets: getSortedValues(h.riseBuckets)}})
 	for _, depot := range append(getSortedValues(h.depots), getSortedValues(h.removedDepots)...) {
 		e.writePart(&wire.Snapshot{CapHistory: &wire.StoredCapHistory{Depots: []*wire.StoredDepotHistory{depot}}})
 	}
@@ -164,6 +168,9 @@ func (h *capHistory) restore(snapshot *wire.Snapshot) {
 		} else {
 			h.removedDepots[depot.DepotId] = depot
 		}
+	}
+	for _, bucket := range snapshot.CapHistory.GetRiseBuckets() {
+		h.riseBuckets[bucket.DepotId] = bucket
 	}
 	for _, period := range snapshot.OpenCapPeriods {
 		h.saveOpenPeriod(period)

@@ -191,7 +191,7 @@ func (s *State) addExcess(open *wire.OpenCapPeriod, depotID string, excess *wire
 		s.countBriefExcess(open.Current, excess, excess.End-start)
 		return true
 	case isBrief:
-		record.Class = briefExcess
+		record.Class = s.selectBriefClass(depotID, excess)
 	case isInRun:
 		record.Class = runExcess
 	}

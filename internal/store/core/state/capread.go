@@ -182,7 +182,7 @@ func (q *capQuery) addDepotRecords() {
 	if q.hasWideRule {
 		depotText = "" // The excess of a total names no depot.
 	}
-	for record := range q.scanLogs([]wire.CapRecordClass{briefExcess, lastingExcess, runExcess}, q.filter.RuleId, depotText) {
+	for record := range q.scanLogs([]wire.CapRecordClass{briefExcess, frequentExcess, lastingExcess, runExcess}, q.filter.RuleId, depotText) {
 		q.addExcess(record.DepotId, record.Excess)
 	}
 	for record := range q.scanLogs([]wire.CapRecordClass{gapClass}) {
@@ -233,6 +233,9 @@ func (q *capQuery) addSharedGaps() (exists bool) {
 		}
 	}
 	for _, gap := range gaps {
+		if gap.DisplacedClass == frequentExcess && !q.narrowFrequentGap(gap) {
+			continue
+		}
 		isOfOtherTier := q.filter.RuleId != "" && q.hasAnyPeriod && gap.Tier != "" && !q.tiers[gap.Tier]
 		if gap.End != 0 && q.overlaps(gap.Start, gap.End) && !isOfOtherTier {
 			q.addRecord(&wire.CapRecord{Gap: gap})
