@@ -8,4 +8,5 @@
 - **Cost:** A deliberate repeat of such a write needs a new key or the header.
 
 What remains is the late copy of a refused `PUT`. Clients do repeat those unchanged once the cause is fixed, and are promised that they may; see [client failover](client-failover.md).
+`TestLateCopyOfARefusedPutIsRefusedWithoutACallTime` is expected to fail.
 The time at which an api node receives a request cannot replace the header, since the delay may be in the network or in a frozen node's socket.

@@ -3,6 +3,7 @@ package state_test
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
+	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 func TestClientRetryIsAppliedOnce(t *testing.T) {
@@ -131,4 +133,19 @@ func TestDepotWriteOfAnEarlierReleaseIsRecognized(t *testing.T) {
 		write.GetTopology().PutDepots[0].ReserveStandby = true
 		h.requireRefused(write, wire.Refusal_CODE_CONFLICT, "Idempotency-Key")
 	}
+}
+
+func TestLateCopyOfARefusedPutIsRefusedWithoutACallTime(t *testing.T) {
+	h := newFleetHarness(t)
+	late := newRuleWrite("utility", "cap", newRule("utility", &wire.Scope{Depot: "west"}))
+	late.IdempotencyKey = "key"
+	h.requireRefused(late, wire.Refusal_CODE_INVALID, "scope.depot")
+	h.putDepots(newDepot("west"))
+	h.requireSaved(newRuleWrite("admin", "cap", newRule("utility", northScope)))
+
+	var failure error
+	if result := h.submitWrite(late); result.Refusal == nil {
+		failure = fmt.Errorf("the late copy saved version %d", result.Version)
+	}
+	knownbug.ExpectFailure(t, "late-copy-without-call-time", "the late copy saved", failure)
 }
