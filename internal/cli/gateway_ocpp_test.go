@@ -2,6 +2,7 @@ package cli
 
 import (
 	"crypto/ed25519"
+	"crypto/rand"
 	"crypto/x509"
 	"encoding/pem"
 	"os"
@@ -22,7 +23,7 @@ func TestExpiredCertificateForTheCSMSLeavesTheGatewayReady(t *testing.T) {
 	publicKey, privateKey, err := ed25519.GenerateKey(nil)
 	require.NoError(t, err)
 	template := &x509.Certificate{NotAfter: time.Unix(1e9, 0)}
-	certificate, err := x509.CreateCertificate(nil, template, template, publicKey, privateKey)
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, privateKey)
 	require.NoError(t, err)
 	key, err := x509.MarshalPKCS8PrivateKey(privateKey)
 	require.NoError(t, err)
