@@ -85,7 +85,11 @@ type editedSite struct {
 
 // drawEditFeatures selects the combination, and features that allow it.
 func (w *world) drawEditFeatures() Features {
-	w.editCase = editCases[w.options.Seed%uint64(len(editCases))]
+	cases := editCases
+	if name := w.options.EditKind; name != "" {
+		cases = slices.DeleteFunc(slices.Clone(cases), func(other editCase) bool { return other.kind.name != name })
+	}
+	w.editCase = cases[w.options.Seed%uint64(len(cases))]
 	return Features{
 		HasEdits: true, HasOCPP: w.editCase.isOCPP || w.drawBool(0.2), HasMeters: w.editCase.kind.needsMeters || w.drawBool(0.2),
 		HasTotals: w.drawBool(0.3), HasSecondPath: w.drawBool(0.3), HasOverdraw: w.editCase.kind.needsMeasurements,

@@ -13,7 +13,7 @@ func TestEditSchedules(t *testing.T) {
 		count = uint64(len(editCases))
 	}
 	result := checkSchedules(t, count, testOptions[t.Name()])
-	if result.scheduleCount < len(editCases) {
+	if result.scheduleCount < len(editCases) || *editKindName != "" {
 		return
 	}
 	for _, kind := range editKinds {

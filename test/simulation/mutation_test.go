@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
-	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -40,19 +39,23 @@ type edit struct {
 
 func listMutations() []mutation {
 	all := slices.Concat(mutations, meterMutations, ocppMutations)
-	for _, pattern := range slices.Sorted(maps.Keys(directedMutations)) {
-		all = append(all, directedMutations[pattern]...)
+	for _, directed := range directedMutations {
+		all = append(all, directed.mutation)
 	}
 	return all
 }
 
-// getTestPattern selects the schedules that exercise the mutated rule.
-func (m *mutation) getTestPattern() string {
-	for pattern, directed := range directedMutations {
-		if slices.ContainsFunc(directed, func(other mutation) bool { return other.name == m.name }) {
-			return pattern
+// listTestFlags selects the schedules that exercise the mutated rule.
+func (m *mutation) listTestFlags() []string {
+	for _, directed := range directedMutations {
+		if directed.name == m.name {
+			return directed.testFlags
 		}
 	}
+	return []string{"-run", m.getTestPattern()}
+}
+
+func (m *mutation) getTestPattern() string {
 	if strings.HasPrefix(m.name, "S16 ") {
 		return "^TestTotalSchedules$"
 	}
@@ -127,8 +130,8 @@ func TestMutationsAreCaught(t *testing.T) {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel() // Most of the time is spent in the compiler and the linker.
 			runTest := func(flags ...string) (string, error) {
-				arguments := append([]string{"test", ".", "-vet=off", "-timeout=0"}, flags...)
-				output, err := exec.CommandContext(t.Context(), "go", append(arguments, "-run", m.getTestPattern(), "-properties", m.getProperties())...).CombinedOutput()
+				arguments := slices.Concat([]string{"test", ".", "-vet=off", "-timeout=0"}, flags, m.listTestFlags())
+				output, err := exec.CommandContext(t.Context(), "go", append(arguments, "-properties", m.getProperties())...).CombinedOutput()
 				return string(output), err
 			}
 			output, err := runTest("-overlay", m.writeOverlay(t), "-schedules", fmt.Sprint(*maxMutationSchedules))

@@ -25,6 +25,8 @@ type Options struct {
 	Features Features
 	// Sequence, unless it is empty, names one of sequences, which replaces the faults that the seed draws.
 	Sequence string
+	// EditKind, unless it is empty, names the only one of editKinds among which the seed selects.
+	EditKind string
 }
 
 // Features are the optional parts of an installation. A schedule may have any combination.

@@ -21,6 +21,7 @@ var (
 	printsTrace   = flag.Bool("trace-events", false, "print the whole trace of a violation, instead of its last lines")
 	keepsGoing    = flag.Bool("keep-going", false, "run all schedules, and list every violation instead of one trace")
 	properties    = flag.String("properties", "", "report only violations of these, such as P1,P3,P5")
+	editKindName  = flag.String("edit-kind", "", "run only the edit schedules of this kind, such as rephase")
 )
 
 const (
@@ -69,7 +70,7 @@ func (s *summary) add(statistics Statistics) {
 }
 
 func completeOptions(options Options, seed uint64) Options {
-	options.Seed, options.Properties = seed, cmp.Or(*properties, options.Properties)
+	options.Seed, options.Properties, options.EditKind = seed, cmp.Or(*properties, options.Properties), *editKindName
 	return options
 }
 
