@@ -1,4 +1,4 @@
-# OCPP bugs that remain open
+# Bugs of OCPP and the gateways that remain open
 
 They were found in earlier runs with scripted and real chargers, by a model. Each was traced in the code again. No fix was built for them
 beyond those that the entries name, for the reasons below. The tests that are expected to fail are in `internal/gateway/core/ocpp/knownbugs_test.go`.
@@ -11,5 +11,13 @@ beyond those that the entries name, for the reasons below. The tests that are ex
 | A transaction that ended at 0 A is not resumed after a reconnect, or at a model that rejects the start | Resuming without evidence [billed the wrong driver](bug-ocpp-wrong-driver.md), and no call shows which vehicle is plugged in. | `TestTransactionThatEndedAtZeroIsResumedAfterAReconnect` |
 | A current without a phase hides an overdraw of a three-phase charger | Some models send the sum and some one phase's current. Taking it for the latter makes correct chargers lose their trust. | `TestCurrentWithoutAPhaseShowsAnOverdrawOfThreePhases` |
 | A model hides a wrong clock that cannot be set | A lease would have to be anchored by the timestamps of its messages. Those may be in local time while its profiles run by UTC, and the lease would then last hours too long. | `TestChargerWithAHiddenClockThatIsAheadGetsItsLimit` |
-| A model follows no limit | Only the end of its session cuts it, which takes up to 10 s. It counts at its maximum meanwhile. | None |
-| Chargers that change gateways in a takeover wait 3 s for each other | Their limits are unknown (O5). A reading could supply them, but many models compute it wrongly, and a wrong one would free current that is in use. | None |
+| A model follows no limit | Only the end of its session cuts it, which takes up to 10 s. It counts at its maximum meanwhile. | `TestChargerThatFollowsNoLimitIsCutWithinASecondInAnOutage` |
+| A clock that steps forward ends the lease | The charger reports no such step, and only the next reading shows it. A profile that ignored the clock would not end after a reboot. | `TestLimitHoldsThroughAForwardStepOfTheClock` |
+| A hidden clock that is behind stops a vehicle before a scheduled cap | With any current, it would take its step late and exceed the cap. | `TestHiddenClockThatIsBehindStopsNoVehicleBeforeAScheduledCap` |
+| A message on which the CSMS fails holds up later ones for 24 hours | Such an error looks like an outage. Taking messages from the charger sooner would fill the bounded room, and then drop them. | `TestFailingBillingMessageHoldsUpNoLaterOne` |
+| A charger with a single queue admits no driver in an outage | The same: only its own queue can hold a day of messages. | `TestBillingMessageLeavesTheChargersQueueInAnOutage` |
+| The copies of a removed charger, or of another OCPP version, wait | A gateway reaches the CSMS only on a charger's connection, and a translated bill would lack its transaction. | `TestOnlyCopyReachesTheCSMSAfterAChangeOfVersion` |
+| A stop that neither the store nor the gateway remembers is not resumed | It looks like a stop by the CSMS. Waiting for the store before each stop would delay safety cuts. | `TestStopThatNeitherTheStoreNorTheGatewayRemembersIsResumed` |
+| A native charger's two gateways freeze together | Only the charger can open a third path. To notice within a second, 60,000 chargers would each have to probe several times a second. | `TestChargerLeavesTwoFrozenGatewaysWithinASecond`, in `pkg/charger` |
+| An OCPP charger's gateway freezes | The frozen process holds its only connection. The [ping interval](bug-ocpp-frozen-gateway.md) shortens the wait. | None |
+| Chargers that change gateways in a takeover wait 3 s for each other | Their limits are unknown (O5). A reading could supply them, but many models compute it wrongly, and a wrong one would free current that is in use. | `TestKnownFaultOfOCPPChargersThatAwaitEachOthersHeadroom`, in `reconciler` |

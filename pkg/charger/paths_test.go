@@ -2,6 +2,7 @@ package charger_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/pkg/charger"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 // pathsHarness connects a charger to gateway 0. Gateways answer at once unless they are silent.
@@ -164,4 +166,15 @@ func TestRefusedSessionIsReplacedIfTheConnectionLasts(t *testing.T) {
 	h.HandleFrame(h.now, charger.PathConnection, &chargerpb.Downlink{Welcome: &chargerpb.Welcome{FailureDomain: 7}})
 	h.advanceTime(time.Second)
 	require.True(t, h.HasStandby())
+}
+
+func TestChargerLeavesTwoFrozenGatewaysWithinASecond(t *testing.T) {
+	h := newPathsHarness(7, 8, 9)
+	h.advanceTime(time.Second)
+	h.isSilent[0], h.isSilent[h.GetStandbyGatewayIndex()] = true, true
+	var failure error
+	if actions := h.advanceTime(time.Second); !slices.Contains(actions, "close") && !slices.Contains(actions, "request 2") {
+		failure = fmt.Errorf("expected a new path, got the actions %v", actions)
+	}
+	knownbug.ExpectFailure(t, "two-gateways-fail", "got the actions []", failure)
 }

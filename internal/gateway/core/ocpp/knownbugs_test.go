@@ -10,6 +10,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
 	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
@@ -81,4 +82,74 @@ func TestChargerWithAHiddenClockThatIsAheadGetsItsLimit(t *testing.T) {
 	h.advance(15 * time.Second)
 	h.sendGrant(20, 6)
 	knownbug.ExpectFailure(t, "ocpp-hidden-clock-ends-lease", "got 6", compareCount("A", 20, int(h.charger.GetState().LimitAmps)))
+}
+
+func TestLimitHoldsThroughAForwardStepOfTheClock(t *testing.T) {
+	h := newHarness(t, ocpp.Version16)
+	h.sendGrant(20, 6)
+	h.charger.StepClock(time.Hour)
+	h.advance(time.Second)
+	knownbug.ExpectFailure(t, "ocpp-clock-step-ends-lease", "got 6", compareCount("A", 20, int(h.charger.GetState().LimitAmps)))
+}
+
+func TestHiddenClockThatIsBehindStopsNoVehicleBeforeAScheduledCap(t *testing.T) {
+	h := newHarness(t, ocpp.Version16, withQuirks(ocppcharger.ShortScheduleError, ocppcharger.StuckClock))
+	h.charger.StepClock(-10 * time.Minute)
+	grant := h.newGrant(20, 6)
+	grant.Steps = []*chargerpb.Step{{Clock: h.now.Add(20 * time.Second).UnixMicro(), MaxAmps: 10}}
+	h.session.HandleGrant(h.now, grant)
+	h.exchange()
+	knownbug.ExpectFailure(t, "ocpp-hidden-clock-waits-for-step", "got 0", compareCount("A", 20, int(h.charger.GetState().LimitAmps)))
+}
+
+func TestChargerThatFollowsNoLimitIsCutWithinASecondInAnOutage(t *testing.T) {
+	h := newProxyHarness(t, ocpp.Version16, ocppcharger.AcceptsNoProfile)
+	h.session.HandleUpstreamState(false)
+	h.plug()
+	h.advance(5 * time.Second)
+	h.refusesTransactions = true
+	h.sendGrant(0, 0)
+	h.advance(time.Second)
+	knownbug.ExpectFailure(t, "ocpp-late-stop-without-limit", "got 32", compareCount("A", 0, int(h.charger.GetDrawAmps())))
+}
+
+func TestFailingBillingMessageHoldsUpNoLaterOne(t *testing.T) {
+	h := newProxyHarness(t, ocpp.Version16)
+	h.plug()
+	h.charger.SetVehicle(0, ocppcharger.Vehicle{})
+	stopCount := len(selectCalls(h.runCSMS(20*time.Minute, failOnText("MeterValues", "InternalError")), "StopTransaction"))
+	knownbug.ExpectFailure(t, "ocpp-failing-message-delays-billing", "got 0", compareCount("stops", 1, stopCount))
+}
+
+// A charger with a single queue sends no Authorize until its billing message has a result.
+func TestBillingMessageLeavesTheChargersQueueInAnOutage(t *testing.T) {
+	h := newScriptedHarness(t, ocpp.Version16)
+	h.session.HandleUpstreamState(false)
+	h.receive(`[2,"a","StopTransaction",%s]`, formatStop(1))
+	h.advance(5 * time.Second)
+	knownbug.ExpectFailure(t, "ocpp-single-queue-blocks-drivers", "got 1", compareCount("errors", 0, h.countSentErrors()))
+}
+
+func TestOnlyCopyReachesTheCSMSAfterAChangeOfVersion(t *testing.T) {
+	old := newScriptedHarness(t, ocpp.Version16)
+	require.NotEmpty(t, old.sendBilling("StopTransaction", formatStop(1), time.Hour, failOnText("transactionId", invalidError)))
+	h := newScriptedHarness(t, ocpp.Version201)
+	h.handover = old.handover
+	billCount := strings.Count(joinPayloads(h.collectAfterReconnect()), "5000")
+	knownbug.ExpectFailure(t, "ocpp-copy-awaits-its-connection", "got 0", compareCount("bills", 1, billCount))
+}
+
+func TestStopThatNeitherTheStoreNorTheGatewayRemembersIsResumed(t *testing.T) {
+	h := newProxyHarness(t, ocpp.Version16)
+	h.plug()
+	h.runCSMS(10*time.Second, acceptEveryCall)
+	stored := h.handover
+	h.refusesTransactions = true
+	h.sendGrant(20, 20)
+	h.runCSMS(2*time.Second, acceptEveryCall)
+	h.requireDraw(0)
+	h.refusesTransactions, h.handover = false, stored
+	h.reconnectProxy(20)
+	h.runCSMS(10*time.Second, acceptEveryCall)
+	knownbug.ExpectFailure(t, "ocpp-forgotten-stop", "got 0", compareCount("A", 20, int(h.charger.GetDrawAmps())))
 }
