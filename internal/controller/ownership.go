@@ -97,6 +97,7 @@ func (c *Controller) applyDepotUpdate(change *wire.DepotUpdate, wide *policy.Wid
 // some confirmations, which is as if they were lost: the receiver would otherwise do nothing else, and fall behind.
 func (c *Controller) applyConfirmation(startedAt unit.Instant, storeTime unit.StoreTime) {
 	now := c.readInstant()
+	c.config.Reconciler.Jumps.RecordConfirmation(now, startedAt, storeTime)
 	if c.readClock() < c.skipsConfirmationsUntil {
 		return
 	}

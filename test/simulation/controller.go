@@ -10,6 +10,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/mirror"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/storeclock"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
@@ -34,6 +35,7 @@ type controller struct {
 	revision uint64
 	wide     *policy.WideRules
 	timeline meter.Timeline
+	jumps    storeclock.JumpLog
 	// confirmationStarts is indexed by confirmation number - 1.
 	confirmationStarts []unit.Instant
 	// confirmationTrueStarts is the same in true time.
@@ -181,6 +183,7 @@ func (c *controller) handleUpdate(s *session, update *wire.SessionUpdate) {
 	if number := int(update.ConfirmationNumber); number > c.confirmedCount {
 		c.confirmedCount, c.lastProgressAt = number, c.readClock()
 		c.timeline.RecordConfirmation(c.confirmationStarts[number-1], unit.Revision(update.ConfirmedRevision))
+		c.jumps.RecordConfirmation(c.readClock(), c.confirmationStarts[number-1], unit.StoreTime(update.UnixMicros))
 		for _, depot := range c.owned {
 			c.oracle.observeClockReading(depot, c.confirmationTrueStarts[number-1])
 			depot.needsStep = depot.reconciler.HandleConfirmation(c.readClock(), c.confirmationStarts[number-1], unit.StoreTime(update.UnixMicros)) || depot.needsStep
@@ -221,7 +224,9 @@ func (c *controller) applyChange(change *wire.DepotUpdate, wide *policy.WideRule
 	if depot != nil {
 		c.removeDepot(depot)
 	}
-	started := reconciler.New(c.reconcilerConfig, c.readClock(), change, wide)
+	config := c.reconcilerConfig
+	config.Jumps = &c.jumps
+	started := reconciler.New(config, c.readClock(), change, wide)
 	started.HandleReadings(c.readClock(), c.timeline.DateReadings(change.Readings))
 	claim := started.GetClaim()
 	_, exposureAmps := started.GetRootLoad()

@@ -52,6 +52,9 @@ func (o *oracle) observeClockReading(depot *ownedDepot, startedAt time.Duration)
 // mayHaveMissedJump is false if each jump lay alone between two of the owner's confirmations,
 // and was too large for the time between them. Its reports of enforcement must then be true.
 func (o *oracle) mayHaveMissedJump(depot *ownedDepot) bool {
+	if o.areJumpsLogged {
+		return false
+	}
 	recentCount := 0
 	for _, jump := range o.store.clockJumps {
 		if jump.at < depot.confirmedAt {

@@ -62,6 +62,8 @@ func (v *Violation) Error() string {
 type oracle struct {
 	// hasMissedJump is set once mayHaveMissedJump was true for any owner.
 	hasMissedJump bool
+	// areJumpsLogged is set by a sequence in which every controller detects each jump.
+	areJumpsLogged bool
 	// hasSavedSchedule is set once any rule has had a schedule.
 	hasSavedSchedule bool
 	*world

@@ -2,6 +2,8 @@ package simulation
 
 import (
 	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/controller/core/storeclock"
 )
 
 // sequence is a race that has a test of its own, so that adding one changes no other seed's schedule.
@@ -15,6 +17,7 @@ var sequences = map[string]sequence{
 	"takeovers after a short clock step back": {Features{HasMeters: true}, (*world).runTakeoversAfterShortStepBack},
 	"reset of a reading before a takeover":    {Features{HasMeters: true}, (*world).runResetBeforeTakeover},
 	"restore of a backup without readings":    {Features{HasMeters: true}, (*world).runRestoreWithoutReadings},
+	"scheduled cap across a logged jump":      {Features{HasSecondPath: true}, (*world).runLoggedJump},
 	"cap after a missed jump":                 {Features{HasSecondPath: true}, (*world).runCapAfterMissedJump},
 	"total across a missed jump":              {Features{HasTotals: true}, (*world).runTotalAcrossMissedJump},
 }
@@ -97,7 +100,7 @@ func (w *world) runRestoreWithoutReadings() {
 }
 
 // jumpDuringTakeover moves the store's clock past a start for which cut-off chargers have steps. It returns a time after those steps.
-func (w *world) jumpDuringTakeover() (end time.Duration) {
+func (w *world) jumpDuringTakeover(beforeJump func()) (end time.Duration) {
 	notice := w.drawDuration(15*time.Second, 40*time.Second)
 	end = w.now + notice + 10*time.Second
 	w.scheduleFleetCap("boundary", w.random.Int32N(30), notice)
@@ -108,13 +111,29 @@ func (w *world) jumpDuringTakeover() (end time.Duration) {
 		}
 	}
 	w.forceTakeover()
+	beforeJump()
 	w.store.setClockError(notice)
 	w.runUntil(w.now + w.drawDuration(100*time.Millisecond, 3*time.Second))
 	return end
 }
 
+// missJump is jumpDuringTakeover for controllers that have no earlier confirmation, as after their start.
+func (w *world) missJump() (end time.Duration) {
+	return w.jumpDuringTakeover(func() {
+		for _, c := range w.controllers {
+			c.jumps = storeclock.JumpLog{}
+		}
+	})
+}
+
+// runLoggedJump has the oracle excuse nothing, because the successor's process has confirmations from before the jump.
+func (w *world) runLoggedJump() {
+	w.oracle.areJumpsLogged = true
+	w.runUntil(w.jumpDuringTakeover(func() {}))
+}
+
 func (w *world) runCapAfterMissedJump() {
-	end := w.jumpDuringTakeover()
+	end := w.missJump()
 	w.saveBindingCap("binding", w.drawBindingAmps(), 0)
 	w.runUntil(end)
 }
@@ -123,7 +142,7 @@ func (w *world) runCapAfterMissedJump() {
 func (w *world) runTotalAcrossMissedJump() {
 	w.changeTotal()
 	w.runUntil(w.now + w.drawDuration(5*time.Second, 8*time.Second))
-	end := w.jumpDuringTakeover()
+	end := w.missJump()
 	for _, d := range w.devices {
 		if w.drawBool(0.3) {
 			d.setPlugged(false)

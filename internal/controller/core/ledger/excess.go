@@ -234,7 +234,17 @@ func (v *View) GetReserved(counter int32) unit.Amps {
 
 // HasUnreleasedSteps reports whether steps on a counter have passed by the store's clock, but not yet by the owner's.
 func (v *View) HasUnreleasedSteps(counter int32) bool {
-	return v.counters[counter].steppedAmps < v.counters[counter].reservedAmps
+	c := &v.counters[counter]
+	if c.steppedAmps < c.reservedAmps || c.boundAmps == c.reservedAmps {
+		return c.steppedAmps < c.reservedAmps
+	}
+	// The bound is a stored sum ceiling. A predecessor that missed a jump may have based it on a step that this owner knows to be late.
+	for charger := range v.layout.IterateChargers(counter) {
+		if a := &v.accounts[charger]; a.GetStepDelay() > 0 && a.GetExposureAt(Breakpoint{Nominal: v.clock.GetPassedTime()}) < a.exposureAmps {
+			return true
+		}
+	}
+	return false
 }
 
 // RatingDependsOnSteps reports whether a circuit's counter fits its rating after the readings only if its unreleased

@@ -23,12 +23,14 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
-// Config holds the settings that affect speed and availability, never safety.
+// Config holds the settings, which affect only speed and availability, and what the depots of a process share.
 type Config struct {
 	Authority authority.Config
 	Delivery  delivery.Config
 	// CountDepots, unless it is nil, returns the number of depots that share the process.
 	CountDepots func() int
+	// Jumps, unless it is nil, is the log of the process. Without it, every jump during a takeover goes unnoticed.
+	Jumps *storeclock.JumpLog
 }
 
 // DefaultConfig is the configuration of a controller without flags.
@@ -219,7 +221,9 @@ func (r *Reconciler) HandleConfirmation(now, startedAt unit.Instant, storeTime u
 	}
 	defer r.recoverFailure()
 	isFirst, origin := !r.clock.IsKnown(), r.clock.GetOrigin()
-	r.clock.HandleConfirmation(now, startedAt, storeTime)
+	if r.clock.HandleConfirmation(now, startedAt, storeTime); isFirst {
+		r.clock.InheritJumps(r.config.Jumps, r.startedAt)
+	}
 	r.reviewStepDelays(now)
 	if isFirst {
 		r.inheritAllTimers()
