@@ -27,6 +27,9 @@ After these, both seeds of `leader-partition` passed (67 faults, at most 753 ms)
 
 By reading, we also found that the first heartbeats waited for the state's lock, so a large entry could have looked like a cut. They are now empty messages.
 
+We suspected that a large update on a slow link would delay those heartbeats, so that a healthy controller lost its depots, and built a check of all data received.
+It changed nothing with links of 2 to 10 Mbit/s and queues of 0.1 to 3 s: at 2 Mbit/s every build, cd1c64c too, moved the depots, and above it none did. We dropped it.
+
 **Tests.** `TestLeadershipFollowsTheClients`, `TestCutThatFollowsTheLeaderCausesFewElections`, `TestControllerThatReceivesNothingTimesOut`.
 
 **Cost.** Each member exchanges 20 small messages a second, in each direction, with each controller and api node.
