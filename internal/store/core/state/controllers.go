@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"hash/crc32"
 	"slices"
+	"sync"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
@@ -98,11 +99,29 @@ func (s *State) CanBalance() bool {
 func (s *State) executePlan(plan *assignmentPlan) {
 	s.revision++
 	s.effects.DirectoryChanged = true
+	var updates []*wire.DepotUpdate
 	for _, depot := range s.sortedDepots {
 		if owner := plan.owners[depot]; owner != depot.owner {
-			s.startEpoch(depot, owner)
+			if update := s.setOwner(depot, owner); update != nil {
+				updates = append(updates, update)
+			}
 		}
 	}
+	completeUpdates := func(first, stride int) {
+		for index := first; index < len(updates); index += stride {
+			s.completeCatchUpUpdate(updates[index], s.depots[updates[index].DepotId], 0)
+		}
+	}
+	if s.rules.byID.GetLength()+s.chargers.configuredCount < minParallelOperationCount {
+		completeUpdates(0, 1)
+		return
+	}
+	// Every safety write waits while the rules and chargers of a takeover are decoded.
+	var workers sync.WaitGroup
+	for worker := range checkWorkerCount {
+		workers.Go(func() { completeUpdates(worker, checkWorkerCount) })
+	}
+	workers.Wait()
 }
 
 func (s *State) compareHeaviestFirst(a, b *depot) int {

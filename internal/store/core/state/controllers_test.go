@@ -170,3 +170,11 @@ func TestHandOverMovesDepotsInStepsAndNeedsASuccessor(t *testing.T) {
 	}
 	assert.Equal(t, 900, b.countChargers())
 }
+
+func TestLargeTakeoverAssignsEveryDepot(t *testing.T) {
+	h := newHarness(t)
+	h.putDepots(newFleet(90, 30)...)
+	a, b := h.connectController("a", 1), h.connectController("b", 1)
+	h.applyCommand(wire.ControllerCommand_ACTION_EXPIRE, a.id)
+	assert.Equal(t, 2700, b.countChargers())
+}

@@ -219,15 +219,25 @@ func (s *State) applyDepotWrite(write *wire.DepotWrite) {
 // startEpoch gives the depot to owner, which may be nil or the present owner, in
 // an epoch equal to the current revision.
 func (s *State) startEpoch(depot *depot, owner *controller) {
+	if update := s.setOwner(depot, owner); update != nil {
+		s.completeCatchUpUpdate(update, depot, 0)
+	}
+}
+
+// setOwner returns the owner's update, which lacks completeCatchUpUpdate, or nil without an owner.
+func (s *State) setOwner(depot *depot, owner *controller) *wire.DepotUpdate {
 	if depot.owner != owner {
 		s.revokeDepot(depot)
 	}
 	depot.owner, depot.epoch, depot.revision, depot.writeNumber = owner, s.revision, s.revision, 0
 	depot.latestRuleUpdate = nil
 	s.effects.DirectoryChanged = true
-	if owner != nil {
-		s.effects.addDepotUpdate(owner, s.buildCatchUpUpdate(depot, 0))
+	if owner == nil {
+		return nil
 	}
+	update := depot.newUpdate()
+	s.effects.addDepotUpdate(owner, update)
+	return update
 }
 
 // getLayoutRevision returns the revision from which the owner's assignment dates.

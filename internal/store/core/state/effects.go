@@ -107,7 +107,11 @@ func (s *State) BuildCompleteUpdate(open *wire.SessionOpen) *wire.SessionUpdate 
 // buildCatchUpUpdate returns what an owner lacks if it has applied every change
 // up to knownRevision.
 func (s *State) buildCatchUpUpdate(depot *depot, knownRevision uint64) *wire.DepotUpdate {
-	update := depot.newUpdate()
+	return s.completeCatchUpUpdate(depot.newUpdate(), depot, knownRevision)
+}
+
+// completeCatchUpUpdate changes only update, and returns it.
+func (s *State) completeCatchUpUpdate(update *wire.DepotUpdate, depot *depot, knownRevision uint64) *wire.DepotUpdate {
 	update.CommittedWriteNumber, update.Readings = depot.writeNumber, depot.readings
 	if depot.revision <= knownRevision {
 		return update
