@@ -18,7 +18,6 @@ const (
 )
 
 // scheduleBalanceLocked plans the step that follows an applied entry's controller commands.
-// A new leader leaves the remaining steps to the balancing by work.
 func (t *leaderTerm) scheduleBalanceLocked(commands []*wire.ControllerCommand, effects *state.Effects) {
 	for _, command := range commands {
 		switch {
@@ -28,6 +27,13 @@ func (t *leaderTerm) scheduleBalanceLocked(commands []*wire.ControllerCommand, e
 		case command.Action == wire.ControllerCommand_ACTION_REGISTER, command.Action == wire.ControllerCommand_ACTION_RESUME, !t.balanceAt.IsZero():
 			t.balanceAt = time.Now().Add(balanceDelay)
 		}
+	}
+}
+
+// resumeBalance continues the steps of the previous leader, if the balancing by work would otherwise do them at once.
+func (t *leaderTerm) resumeBalance() {
+	if readState(t.machine, (*state.State).HasOverloadedController) {
+		t.balanceAt = time.Now().Add(balanceDelay)
 	}
 }
 

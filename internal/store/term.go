@@ -78,6 +78,7 @@ func newLeaderTerm(number uint64, config termConfig) *leaderTerm {
 	}
 	term.totalIDs.Store(new(readState(config.machine, (*state.State).ListTotalIDs)))
 	term.liveness.setRegistered(readState(config.machine, (*state.State).ListControllers), time.Now())
+	term.resumeBalance()
 	term.liveness.inheritReports(config.presence, time.Now())
 	term.proposer.raiseClusterVersion(readState(config.machine, (*state.State).GetClusterVersion))
 	for _, zone := range readState(config.machine, (*state.State).ListTimeZones) {

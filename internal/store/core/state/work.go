@@ -27,6 +27,11 @@ func (s *State) HasDepotWork() bool {
 	return len(s.depotWork) > 0
 }
 
+// HasOverloadedController reports whether the next DepotWork may move depots, all at once. It is read-only.
+func (s *State) HasOverloadedController() bool {
+	return s.newAssignmentPlan().isOverloaded()
+}
+
 // getWeight is a depot's share of a controller's load. No depot has work at Version1.
 func (s *State) getWeight(depot *depot) int {
 	return 1 + len(depot.records) + int(s.depotWork[depot.id])
