@@ -11,6 +11,10 @@ import (
 // about as much CPU as a snapshot, and writes nothing.
 const defaultChecksumInterval = time.Minute
 
+// firstChecksumDelay follows the start of each term, so that neither a restart nor frequent
+// elections postpone the comparison. It leaves the CPU to the failover.
+const firstChecksumDelay = 5 * time.Second
+
 // checksumJob is the state just after an entry that requests a checksum.
 type checksumJob struct {
 	proposalID uint64

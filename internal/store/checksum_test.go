@@ -1,10 +1,13 @@
 package store_test
 
 import (
+	"context"
 	"crypto/sha256"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -12,6 +15,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store"
 	"github.com/veltra-depots/ampgrant/internal/store/replica"
+	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 func (m *member) getMetric(t *testing.T, name string) float64 {
@@ -25,6 +29,16 @@ func (m *member) getMetric(t *testing.T, name string) float64 {
 	return 0
 }
 
+// corruptState puts the log of a stopped member on top of another initial state, in which the admin is a viewer.
+func (c *cluster) corruptState(diverged *member) {
+	other := c.t.TempDir()
+	require.NoError(c.t, store.Bootstrap(other, diverged.name, store.Genesis{ClusterID: "test", Members: c.getAddresses(), Tokens: []*wire.Token{
+		{Id: "admin", Role: "viewer", SecretSha256: make([]byte, sha256.Size)},
+	}}))
+	const snapshotPath = "raft/00000000000000000001/snapshot"
+	require.NoError(c.t, os.Rename(filepath.Join(other, snapshotPath), filepath.Join(diverged.dataDirectory, snapshotPath)))
+}
+
 func TestDivergedMemberStopsAndRejoinsWithTheStateOfTheMajority(t *testing.T) {
 	c := newCluster(t, 3)
 	diverged, witness := c.members["store-3"], c.members["store-1"]
@@ -32,14 +46,8 @@ func TestDivergedMemberStopsAndRejoinsWithTheStateOfTheMajority(t *testing.T) {
 	c.waitUntil(func() bool { return witness.getMetric(t, "checksums_total") >= 2 }, "two checksums")
 	assert.Zero(t, witness.getMetric(t, "checksum_mismatches_total"))
 
-	// The same log on top of another initial state gives another state.
 	diverged.stop()
-	other := t.TempDir()
-	require.NoError(t, store.Bootstrap(other, diverged.name, store.Genesis{ClusterID: "test", Members: c.getAddresses(), Tokens: []*wire.Token{
-		{Id: "admin", Role: "viewer", SecretSha256: make([]byte, sha256.Size)},
-	}}))
-	const snapshotPath = "raft/00000000000000000001/snapshot"
-	require.NoError(t, os.Rename(filepath.Join(other, snapshotPath), filepath.Join(diverged.dataDirectory, snapshotPath)))
+	c.corruptState(diverged)
 	require.ErrorIs(t, store.Run(t.Context(), c.configureMember(diverged)), replica.ErrDiverged)
 	c.waitUntil(func() bool { return witness.getMetric(t, "checksum_mismatches_total") > 0 }, "a counted mismatch")
 
@@ -48,4 +56,52 @@ func TestDivergedMemberStopsAndRejoinsWithTheStateOfTheMajority(t *testing.T) {
 	c.waitUntil(func() bool { return diverged.getMetric(t, "checksums_total") >= 3 }, "three checksums after the rejoin")
 	assert.Zero(t, diverged.getMetric(t, "checksum_mismatches_total"))
 	assert.Len(t, c.readVersions(), 1)
+}
+
+func TestStatesAreComparedSoonAfterAnElection(t *testing.T) {
+	c := newCluster(t, 3)
+	c.findLeader()
+	c.stopAllMembers()
+	c.checksumInterval = time.Hour
+	diverged := c.members["store-3"]
+	c.corruptState(diverged)
+	c.startMember(c.members["store-1"])
+	c.startMember(c.members["store-2"])
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	require.ErrorIs(t, store.Run(ctx, c.configureMember(diverged)), replica.ErrDiverged)
+}
+
+// requireRuleIsLost expects that the leader lacks the acknowledged rule "kept".
+func (c *cluster) requireRuleIsLost(bugName string) {
+	var failure error
+	if c.readVersions()["kept"] == 0 {
+		failure = errors.New("the acknowledged rule is missing")
+	}
+	knownbug.ExpectFailure(c.t, bugName, "is missing", failure)
+}
+
+func TestDivergedLeaderGivesNoWrongAnswer(t *testing.T) {
+	c := newCluster(t, 3)
+	c.saveWrite(newCreateWrite("kept", "safety"))
+	c.stopAllMembers()
+	c.corruptState(c.members["store-2"])
+	c.startMember(c.members["store-1"])
+	c.startMember(c.members["store-2"])
+	c.handOverToSecondMember()
+	c.requireRuleIsLost("diverged-leader")
+}
+
+func TestCorruptSnapshotsOfAMajorityLoseNoWrite(t *testing.T) {
+	c := newCluster(t, 3)
+	c.saveWrite(newCreateWrite("kept", "safety"))
+	c.stopAllMembers()
+	for _, name := range []string{"store-1", "store-2"} {
+		c.corruptState(c.members[name])
+		c.startMember(c.members[name])
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	_ = store.Run(ctx, c.configureMember(c.members["store-3"]))
+	c.requireRuleIsLost("snapshot-of-joined-fragments")
 }

@@ -33,6 +33,8 @@ type cluster struct {
 	authority *pkitest.Authority
 	members   map[string]*member
 	api       *storeclient.Client
+	// checksumInterval applies to the members that start from now on.
+	checksumInterval time.Duration
 }
 
 // member is reached through a proxy, whose address survives its restarts.
@@ -54,7 +56,7 @@ func newCluster(t testing.TB, memberCount int) *cluster {
 	if test, isTest := t.(*testing.T); isTest {
 		test.Parallel()
 	}
-	c := &cluster{t: t, authority: pkitest.New(t), members: map[string]*member{}}
+	c := &cluster{t: t, authority: pkitest.New(t), members: map[string]*member{}, checksumInterval: time.Second}
 	for number := range memberCount {
 		c.addMember(fmt.Sprintf("store-%d", number+1))
 	}
@@ -168,7 +170,7 @@ func (c *cluster) configureMember(started *member) store.Config {
 	config := store.Config{
 		Node: nodetest.New(c.t, c.authority, pki.RoleStore, started.name), Listener: listenOnLoopback(c.t),
 		DataDirectory: started.dataDirectory, RuntimeDirectory: started.runtimeDirectory, Peers: c.getAddresses(),
-		ControllerTimeout: time.Second, ChecksumInterval: time.Second,
+		ControllerTimeout: time.Second, ChecksumInterval: c.checksumInterval,
 	}
 	started.setBackend(config.Listener.Addr().String())
 	started.registry, started.credentials = config.Node.Registry, config.Node.Credentials
@@ -217,6 +219,18 @@ func (c *cluster) findLeader() (leader *member) {
 		return leader != nil
 	}, "a healthy cluster")
 	return leader
+}
+
+// handOverToSecondMember needs a cluster in which only store-1 and store-2 run.
+func (c *cluster) handOverToSecondMember() {
+	c.waitUntil(func() bool {
+		members, _ := c.api.ListMembers(c.t.Context())
+		if len(members) > 0 && members[0].Leader {
+			c.members["store-1"].stop()
+			c.startMember(c.members["store-1"])
+		}
+		return len(members) > 0 && members[1].Leader
+	}, "the leadership of store-2")
 }
 
 // saveWrite retries with an idempotency key, since a busy host may cause elections.

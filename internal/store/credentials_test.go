@@ -34,15 +34,7 @@ func TestMemberThatMissedTheReinstatementOfItsLeaderRejoins(t *testing.T) {
 		}, "the removal")
 		c.members[name].stop()
 	}
-	// Only store-1 can lead instead, and it hands over when it stops.
-	c.waitUntil(func() bool {
-		members, _ := c.api.ListMembers(t.Context())
-		if len(members) > 0 && members[0].Leader {
-			c.members["store-1"].stop()
-			c.startMember(c.members["store-1"])
-		}
-		return len(members) > 0 && members[1].Leader
-	}, "the leadership of the reinstated member")
+	c.handOverToSecondMember()
 
 	resume := absent.pauseProxy()
 	c.startMember(absent)

@@ -49,7 +49,13 @@ func (s *server) startPeriodicProposals(term *leaderTerm) {
 	start := func(interval time.Duration, buildEntry func() *wire.Entry) {
 		s.goroutines.Go(func() { term.proposePeriodically(interval, buildEntry) })
 	}
-	start(s.checksumInterval, func() *wire.Entry { return &wire.Entry{RequestsChecksum: true} })
+	buildChecksumRequest := func() *wire.Entry { return &wire.Entry{RequestsChecksum: true} }
+	start(s.checksumInterval, buildChecksumRequest)
+	s.goroutines.Go(func() {
+		if s.checksumInterval > firstChecksumDelay && wait.Sleep(term.ctx, firstChecksumDelay) == nil {
+			_ = term.commitEntry(term.ctx, buildChecksumRequest())
+		}
+	})
 	start(nodeUpdateInterval, func() *wire.Entry { return s.buildNodeUpdate(term) })
 	start(state.WorkInterval, term.buildWorkUpdate)
 }
