@@ -197,6 +197,7 @@ then; [docs/](../docs) describes it as it is.
 - [An operator's rule blocked a safety cut by using its id](bug-rule-id-blocks-safety-write.md)
 - [An operator's rules make a depot's status answer 429](bug-rules-block-depot-status.md)
 - [A second restore hid the loss of the first](bug-second-restore-hides-loss.md)
+- [A repeated restore undoes a revocation, although the nodes kept running](bug-second-restore-undoes-revocation.md)
 - [A re-elected leader committed fragments of its earlier term](bug-stale-fragments.md)
 - [A stalled HTTP/2 client keeps its token's reads refused](bug-stalled-http2-client.md)
 - [A stated `voltage` of 230 can be changed without a confirmation](bug-stated-default-voltage.md)

@@ -1,20 +1,47 @@
 package storeclient
 
-import "github.com/veltra-depots/ampgrant/internal/common/wire"
+import (
+	"bytes"
+	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
 
 // revocationMemory lets a node tell a restored store of the revocations that its backup lacks.
 type revocationMemory struct {
-	// latest is the newest list that any member has sent, and lost was that list when a restored store first appeared.
-	latest, lost *wire.Revocations
+	// lost is the newest list of a confirmed store, with those of the unconfirmed restores that have ended since.
+	lost              *wire.Revocations
+	confirmedRevision uint64
+	// unconfirmed is the newest list of the restore that starts at generationRevision. It may lack all of lost.
+	unconfirmed        *wire.Revocations
+	generationRevision uint64
 }
 
 // recordStatus accepts nil.
 func (m *revocationMemory) recordStatus(status *wire.MemberStatus) {
-	if m.latest.GetRevision() < status.GetUnconfirmedGenerationRevision() {
-		m.lost = m.latest
+	revision, generationRevision := status.GetRevocationRevision(), status.GetUnconfirmedGenerationRevision()
+	listed := &wire.Revocations{Revision: revision, KeyIds: status.GetRevokedKeyIds(), TokenFingerprints: status.GetRevokedTokenFingerprints()}
+	switch {
+	case generationRevision == 0 && revision > m.confirmedRevision:
+		*m = revocationMemory{lost: listed, confirmedRevision: revision}
+	case generationRevision <= m.confirmedRevision || revision <= m.unconfirmed.GetRevision():
+	default:
+		if generationRevision != m.generationRevision && m.unconfirmed != nil {
+			m.lost = mergeRevocations(m.lost, m.unconfirmed)
+		}
+		m.unconfirmed, m.generationRevision = listed, generationRevision
 	}
-	if status.GetRevocationRevision() > m.latest.GetRevision() {
-		m.latest = &wire.Revocations{Revision: status.RevocationRevision, KeyIds: status.RevokedKeyIds, TokenFingerprints: status.RevokedTokenFingerprints}
+}
+
+// mergeRevocations accepts a nil earlier.
+func mergeRevocations(earlier, later *wire.Revocations) *wire.Revocations {
+	keyIDs := slices.Concat(earlier.GetKeyIds(), later.KeyIds)
+	slices.SortFunc(keyIDs, bytes.Compare)
+	fingerprints := slices.DeleteFunc(slices.Clone(later.TokenFingerprints), func(fingerprint uint64) bool {
+		return slices.Contains(earlier.GetTokenFingerprints(), fingerprint)
+	})
+	return &wire.Revocations{
+		Revision: later.Revision, KeyIds: slices.CompactFunc(keyIDs, bytes.Equal), TokenFingerprints: slices.Concat(earlier.GetTokenFingerprints(), fingerprints),
 	}
 }
 

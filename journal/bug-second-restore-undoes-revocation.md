@@ -1,0 +1,8 @@
+# A repeated restore undoes a revocation, although the nodes kept running
+
+- **Case:** `fixes2-second-restore-undoes-revocation`, found by a model's test of [the first fix](bug-restore-undoes-revocation.md).
+- **Symptom:** One member of a restore started, and the restore was repeated. A revoked token then deleted a safety rule.
+- **Cause:** A node took the list with the highest revision. That of a restore is the wall clock, although it has only the backup's revocations.
+- **Fix:** Only a confirmed store's list replaces the node's. That of an unconfirmed restore is added once another restore follows.
+- **Test:** `TestRevocationsOutlastAnUnconfirmedRestore`.
+- **Cost:** A key that was reinstated between the backup and two restores is revoked again.
