@@ -98,6 +98,7 @@ then; [docs/](../docs) describes it as it is.
 - [A daily total stopped vehicles for the base load of a depot whose window was closed](bug-daily-total-counts-closed-zone.md)
 - [The Go client keeps using a dead HTTP/2 connection](bug-dead-http2-connection.md)
 - [A repeat whose idempotency key was displaced overwrites a newer rule](bug-displaced-key.md)
+- [The owner of a displaced rule lifts the safety cap that took its id](bug-displaced-owner-lifts-cap.md)
 - [An enforced total is exceeded when a higher tier saves a rule under its id](bug-displaced-total-loses-budgets.md)
 - [A distant member did not regain its vote](bug-distant-member-never-votes.md)
 - [A draining OCPP charger's loss of trust reached neither the renamed depot nor a total](bug-draining-charger-loses-trust-unseen.md)

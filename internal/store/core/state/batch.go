@@ -76,6 +76,11 @@ func (s *State) completeBatch(token *wire.Token, edits []ruleEdit, operationRefu
 	if operationRefusal != nil {
 		return nil, operationRefusal
 	}
+	if s.IsVersionAtLeast(Version4) {
+		if refusal := s.checkFormerOwner(token, edits); refusal != nil {
+			return nil, refusal
+		}
+	}
 	edits = s.appendDisplacedRules(edits)
 	if refusal := s.checkRuleCounts(token, edits); refusal != nil {
 		return nil, refusal

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -11,13 +12,81 @@ import (
 // All tiers and depots share one namespace of ids, and none may block a more important rule by using its id first.
 // So the stored rule moves to an unused id. To replace it would let a token lift a cap that it may not change.
 
+const (
+	displacedInfix    = ".displaced-"
+	maxRevisionDigits = 16
+)
+
 // mustDisplaceRule reports whether requested takes the id of stored, which the caller may not change. Either may be nil.
 // It does so from a lower tier, and a safety rule also does so from a safety rule of other depots.
 func (s *State) mustDisplaceRule(caller *wire.Token, stored, requested *wire.Rule) bool {
-	if stored == nil || requested == nil || isAdmin(caller) || !s.IsVersionAtLeast(Version4) {
+	switch {
+	case stored == nil || requested == nil || !s.IsVersionAtLeast(Version4):
 		return false
+	case !isAdmin(caller) && (getTierIndex(requested) < getTierIndex(stored) || requested.IsSafety() && !s.canSeeRule(caller, stored)):
+		return true
 	}
-	return getTierIndex(requested) < getTierIndex(stored) || requested.IsSafety() && !s.canSeeRule(caller, stored)
+	// The caller may mean its own rule, which stored has displaced.
+	return requested.IsSafety() && stored.IsSafety() && !hasSameTarget(stored, requested) &&
+		slices.ContainsFunc(s.listDisplacedRules(caller, stored), (*wire.Rule).IsSafety)
+}
+
+func hasSameTarget(a, b *wire.Rule) bool {
+	return a.Tier == b.Tier && a.Scope.EqualVT(b.Scope)
+}
+
+// listDisplacedRules returns the rules that have lost their id to stored, have another target, and that the caller may change.
+func (s *State) listDisplacedRules(caller *wire.Token, stored *wire.Rule) (displaced []*wire.Rule) {
+	prefix := stored.Id + displacedInfix
+	if maxLength := topology.MaxIDLength - len(displacedInfix) - maxRevisionDigits; len(stored.Id) > maxLength {
+		prefix = stored.Id[:maxLength]
+	}
+	for id, data := range s.rules.byID.Ascend(prefix) {
+		if !bytes.HasPrefix(id, []byte(prefix)) {
+			break
+		}
+		index := bytes.LastIndex(id, []byte(displacedInfix))
+		if index < 0 || string(id) != formatDisplacedID(stored.Id, string(id[index:])) {
+			continue
+		}
+		if rule := decodeRule(data); rule.Id != stored.Id && !hasSameTarget(rule, stored) && s.authorizeRule(caller, rule) == nil {
+			displaced = append(displaced, rule)
+		}
+	}
+	return displaced
+}
+
+func formatDisplacedID(oldID, suffix string) string {
+	return oldID[:min(len(oldID), topology.MaxIDLength-len(suffix))] + suffix
+}
+
+// checkFormerOwner refuses to lift a cap for a caller that may mean the rule which that cap has displaced. A precondition shows
+// that the caller has seen the higher tier. It says nothing within the safety tier, because the CLI reads the version by itself.
+func (s *State) checkFormerOwner(caller *wire.Token, edits []ruleEdit) *wire.Refusal {
+	var isEdited map[string]bool
+	for index := range edits {
+		edit := &edits[index]
+		stored, requested := edit.oldRule.rule, edit.newRule.rule
+		if edit.isUpdate || edit.displacesOldRule || !stored.HasCapHistory() || requested != nil && hasSameTarget(stored, requested) {
+			continue
+		}
+		for _, displaced := range s.listDisplacedRules(caller, stored) {
+			if isEdited == nil {
+				isEdited = map[string]bool{}
+				for _, other := range edits {
+					isEdited[other.oldRule.rule.GetId()] = true
+				}
+			}
+			if !isEdited[displaced.Id] && (displaced.IsSafety() || !edit.isConditional) {
+				refusal := refuse(wire.Refusal_CODE_CONFLICT, "id", stored.Id,
+					"is now another writer's %s rule, and the earlier rule with this id continues as %s; change that one, or delete it first to lift this one",
+					stored.Tier, displaced.Id)
+				refusal.OperationIndex = uint32(index)
+				return refusal
+			}
+		}
+	}
+	return nil
 }
 
 // isSafetyCut reports whether the operation adds a safety rule or tightens one.
@@ -46,8 +115,7 @@ func (s *State) appendDisplacedRules(edits []ruleEdit) []ruleEdit {
 		rule := edits[index].oldRule.rule.CloneVT()
 		for oldID := rule.Id; isInBatch[rule.Id] || s.rules.getRule(rule.Id) != nil; {
 			number++
-			suffix := fmt.Sprintf(".displaced-%d", number)
-			rule.Id = oldID[:min(len(oldID), topology.MaxIDLength-len(suffix))] + suffix
+			rule.Id = formatDisplacedID(oldID, fmt.Sprint(displacedInfix, number))
 		}
 		edits = append(edits, s.resolveOperation(&wire.RuleOperation{Id: rule.Id, Rule: rule}))
 	}

@@ -116,3 +116,29 @@ func TestTotalKeepsItsBudgetsUnderAnotherID(t *testing.T) {
 		})
 	}
 }
+
+func TestFormerOwnerOfAnIDDoesNotLiftTheCapThatTookIt(t *testing.T) {
+	for _, id := range []string{"stop", strings.Repeat("x", topology.MaxIDLength)} {
+		h, _ := newRuleIDHarness(t, id, "safety")
+		version := h.requireSaved(newRuleWrite("north", id, newRule("safety", northScope)))
+		displacedID := h.getDepot("south").listRuleIDs()[0]
+
+		refusal := h.requireRefused(newRuleWrite("safety", id, nil), wire.Refusal_CODE_CONFLICT, "id")
+		assert.Contains(t, refusal.Message, displacedID)
+		h.requireRefused(newBatch("safety", &wire.RuleOperation{Id: id, IfVersion: &version}), wire.Refusal_CODE_CONFLICT, "id")
+		assert.Nil(t, h.previewWrite(newRuleWrite("north", id, nil)).Refusal, "its own writer lifts it")
+		assert.Nil(t, h.previewWrite(newBatch("safety", &wire.RuleOperation{Id: id}, &wire.RuleOperation{Id: displacedID})).Refusal)
+
+		h.requireSaved(newRuleWrite("safety", id, newRule("safety", southScope)))
+		assert.Len(t, h.getDepot("north").listRuleIDs(), 1, "a cut is saved, and replaces no other depot's cap")
+	}
+}
+
+func TestAdminNeedsAVersionToLiftACapThatDisplacedALowerTier(t *testing.T) {
+	h, _ := newRuleIDHarness(t, "stop", "operator")
+	version := h.requireSaved(newRuleWrite("safety", "stop", newRule("safety", northScope)))
+
+	h.requireRefused(newRuleWrite("admin", "stop", nil), wire.Refusal_CODE_CONFLICT, "id")
+	h.requireRefused(newRuleWrite("admin", "stop", newRule("operator", southScope)), wire.Refusal_CODE_CONFLICT, "id")
+	h.requireSaved(newBatch("admin", &wire.RuleOperation{Id: "stop", IfVersion: &version}))
+}

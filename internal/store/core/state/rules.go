@@ -21,11 +21,14 @@ type ruleEdit struct {
 	isUpdate bool
 	// displacesOldRule is set if oldRule continues under another id; see ruleids.go.
 	displacesOldRule bool
+	// isConditional is set if the operation names the version that it expects.
+	isConditional bool
 }
 
 // resolveOperation gives the operation's rule the next revision as its version.
 func (s *State) resolveOperation(operation *wire.RuleOperation) ruleEdit {
 	edit := ruleEdit{newRule: s.resolveRule(operation.Rule)}
+	edit.isConditional = operation.IfVersion != nil || len(operation.Precondition.GetIfMatch().GetVersions()) > 0
 	saved, _ := s.rules.byID.Get(operation.Id)
 	if rule := operation.Rule; rule != nil {
 		rule.Version = s.revision + 1
