@@ -51,6 +51,7 @@ type chargerState struct {
 	sampleBootID uint64
 	sampledAt    unit.Instant
 	excessWindow authority.ExcessWindow
+	settling     settlingLimit
 }
 
 func (c *chargerState) getDeadline() unit.Instant {

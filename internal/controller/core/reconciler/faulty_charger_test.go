@@ -211,3 +211,32 @@ func TestDrainDoesNotEndWhileTheChargerMeasuresCurrent(t *testing.T) {
 		})
 	}
 }
+
+func TestLateSamplesOfASettlingVehicleAreNoOverdraw(t *testing.T) {
+	for settleDuration, isOverdrawing := range map[time.Duration]bool{10 * time.Second: false, 20 * time.Second: true} {
+		f := newFixture(t, reconciler.DefaultConfig, 64, "a")
+		f.depot.Chargers[0].SettleSeconds, f.depot.Chargers[0].MinPauseSeconds = 10, 5
+		f.putTopology()
+		f.run(time.Second)
+		d := f.devices["a"]
+		followedAt := d.GetLimit().ExpiresAt + settleDuration.Microseconds()
+
+		// Every Status from the fence on is held for 70 s, in which the lease ends and the vehicle follows.
+		var backlog []*chargerpb.Status
+		d.changeStatus = func(status *chargerpb.Status) {
+			held := status.CloneVT()
+			if held.MeasuredAmps = new(status.LimitAmps); status.Clock < followedAt {
+				held.MeasuredAmps = new(int32(32))
+			}
+			if status.Sequence == 0 {
+				backlog, status.BootId = append(backlog, held), 0
+			}
+		}
+		f.takeOver()
+		f.run(70 * time.Second)
+		for _, status := range backlog {
+			f.owner.HandleStatus(f.now, d.handle, d.route, status)
+		}
+		require.Equal(t, isOverdrawing, f.owner.Summarize(f.now).OverdrawingCount == 1, "the vehicle follows after %v", settleDuration)
+	}
+}

@@ -135,7 +135,11 @@ func (r *Reconciler) readMeasurement(now unit.Instant, index int, status *charge
 	m := vehicle.Measurement{Amps: unit.Amps(min(*c.measuredAmps, topology.MaxCircuitAmps+1)), SampledAt: sampledAt, LimitAmps: unit.Amps(status.LimitAmps)}
 	// An OCPP charger may send no further sample once its transaction has ended.
 	r.authority.GetCharger(index).RecordDraw(now, status.Ocpp == nil && m.ShowsDraw())
-	if c.vehicle.IsOverdrawing(now, m) {
+	allowed := m
+	if status.Ocpp == nil {
+		allowed.LimitAmps = c.settling.recordLimit(status, r.layout.Chargers[index].Settle)
+	}
+	if c.vehicle.IsOverdrawing(now, allowed) {
 		r.authority.GetCharger(index).RecordExcess(now, sampledAt, m.Amps, &c.excessWindow)
 	} else {
 		c.excessWindow = authority.ExcessWindow{}
@@ -149,6 +153,32 @@ func (r *Reconciler) readMeasurement(now unit.Instant, index int, status *charge
 	}
 	c.vehicle.RecordUsage(m, c.progress.Demand.GetLowerAmps(r.layout.Chargers[index].MinAmps))
 	r.observeVehicle(now, index)
+}
+
+// settlingLimit follows a native charger's reported limits by its own clock. The ledger also allows for
+// the settle time, but has long released a lease if the Status that shows its end arrives a minute late.
+type settlingLimit struct {
+	bootID uint64
+	// latestAmps is the latest reported limit. The vehicle may follow earlierAmps until untilClock.
+	latestAmps, earlierAmps unit.Amps
+	untilClock              int64
+}
+
+// recordLimit returns the highest reported limit that the vehicle may still follow.
+func (s *settlingLimit) recordLimit(status *chargerpb.Status, settle time.Duration) unit.Amps {
+	if status.BootId != s.bootID {
+		*s = settlingLimit{bootID: status.BootId}
+	}
+	if status.Clock >= s.untilClock {
+		s.earlierAmps = 0
+	}
+	amps := unit.Amps(status.LimitAmps)
+	if amps < s.latestAmps && settle > 0 {
+		// The charger's clock may be 1% fast.
+		s.earlierAmps, s.untilClock = max(s.earlierAmps, s.latestAmps), status.Clock+(settle+settle/100).Microseconds()
+	}
+	s.latestAmps = amps
+	return max(amps, s.earlierAmps)
 }
 
 // lacksSamples reports whether no sample of an OCPP charger would soon show a higher draw. Its boot id is the time of its connection.
