@@ -83,6 +83,9 @@ type Controller struct {
 	// wideRules is replaced by the session's receiver.
 	wideRules atomic.Pointer[policy.WideRules]
 	health    health
+	// unconfirmed has the depots that have asked for a confirmation since the last one.
+	unconfirmed      depotBatch
+	unconfirmedMutex sync.Mutex
 
 	mutex  sync.RWMutex
 	depots map[string]*depot
@@ -212,13 +215,11 @@ func (c *Controller) runTimers(ctx context.Context) {
 		case <-c.wakeTimers:
 		}
 		now := c.readClock()
+		// Reading thousands of deadlines under the lock would delay each epoch of a takeover.
 		c.mutex.RLock()
-		for _, d := range c.depots {
-			if time.Duration(d.deadline.Load()) <= now {
-				due = append(due, d)
-			}
-		}
+		due = slices.AppendSeq(due, maps.Values(c.depots))
 		c.mutex.RUnlock()
+		due = slices.DeleteFunc(due, func(d *depot) bool { return time.Duration(d.deadline.Load()) > now })
 		c.stepDepots(due)
 		due = slices.Delete(due, 0, len(due))
 	}

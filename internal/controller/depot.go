@@ -23,6 +23,8 @@ const (
 	parallelStepCount = 64
 	// maxInlineStepDuration bounds how long routine steps keep a safety rule unread.
 	maxInlineStepDuration = time.Millisecond
+	// usualRelayCount sizes a list that stays on the stack.
+	usualRelayCount = 32
 )
 
 // depot is one epoch of one depot. A new epoch is a new depot value.
@@ -150,9 +152,14 @@ func (c *Controller) stepDepots(depots []*depot) {
 // last, since cuts are in force sooner that way and no cut waits for a write.
 func (c *Controller) flushOutput() {
 	defer c.session.flush()
+	// Writing under the lock would delay each epoch of a takeover.
+	relays := make([]*relay, 0, usualRelayCount)
 	c.mutex.RLock()
-	defer c.mutex.RUnlock()
 	for relay := range c.relays {
+		relays = append(relays, relay)
+	}
+	c.mutex.RUnlock()
+	for _, relay := range relays {
 		relay.outbox.sender.Flush()
 	}
 }
@@ -184,6 +191,9 @@ func (c *Controller) stepDepotLocked(d *depot) {
 		c.session.queueWrite(output.Write)
 	}
 	if output.NeedsConfirmation {
+		c.unconfirmedMutex.Lock()
+		c.unconfirmed.add(d)
+		c.unconfirmedMutex.Unlock()
 		c.session.requestConfirmation()
 	}
 	if output.ExpiryCount > 0 {

@@ -93,16 +93,19 @@ func (c *Controller) applyDepotUpdate(change *wire.DepotUpdate, wide *policy.Wid
 	return d
 }
 
-// applyConfirmation counts for every depot that the stream has not revoked (S6). With thousands of depots it skips
-// some confirmations, which is as if they were lost: the receiver would otherwise do nothing else, and fall behind.
+// applyConfirmation counts for every depot that the stream has not revoked (S6). With thousands of depots, some confirmations reach
+// only those that have asked for one. For the others that is as if it were lost: the receiver would otherwise do nothing else, and fall behind.
 func (c *Controller) applyConfirmation(startedAt unit.Instant, storeTime unit.StoreTime) {
 	now := c.readInstant()
-	c.config.Reconciler.Jumps.RecordConfirmation(now, startedAt, storeTime)
-	if c.readClock() < c.skipsConfirmationsUntil {
-		return
+	c.unconfirmedMutex.Lock()
+	depots := slices.Clone(c.unconfirmed.depots)
+	c.unconfirmed.reset()
+	c.unconfirmedMutex.Unlock()
+	var spacing time.Duration
+	if c.readClock() >= c.skipsConfirmationsUntil {
+		depots = c.listDepots()
+		spacing = time.Duration(len(depots)) * confirmationSpacingPerDepot
 	}
-	depots := c.listDepots()
-	spacing := time.Duration(len(depots)) * confirmationSpacingPerDepot
 	c.stepDepots(slices.DeleteFunc(depots, func(d *depot) bool {
 		needsStep := false
 		isApplied := c.submitEvent(d, false, func(r *reconciler.Reconciler) { needsStep = r.HandleConfirmation(now, startedAt, storeTime) })

@@ -14,8 +14,10 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/pki/pkitest"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
 func TestATakeoverTimesOutOnlyWithoutProgress(t *testing.T) {
@@ -68,6 +70,13 @@ func TestOnlyAnOwnerOfThousandsOfDepotsSkipsConfirmations(t *testing.T) {
 		require.True(t, isAppliedAfter(time.Millisecond))
 		require.False(t, isAppliedAfter(time.Millisecond))
 		require.True(t, isAppliedAfter(confirmationPeriod))
+		c.getDepot("depot-0").useReconciler(func(r *reconciler.Reconciler) {
+			charger, err := r.Attach("depot-0-1", []byte("bound"))
+			require.NoError(t, err)
+			r.HandleStatus(c.readInstant(), charger, delivery.Route{StreamID: 1}, &chargerpb.Status{BootId: 1, Clock: 1000, Epoch: 1, DemandMaxAmps: 32})
+		})
+		c.stepDepot(c.getDepot("depot-0"))
+		require.True(t, isAppliedAfter(time.Millisecond), "the first grant waits for a confirmation")
 		addDepots(1)
 		require.True(t, isAppliedAfter(time.Millisecond), "a new epoch waits for its first confirmation")
 	})
