@@ -31,8 +31,7 @@ func (n *Node) RecordChecksum(checksum *replicapb.StateChecksum) {
 // and the mismatch is only counted and logged.
 func (n *Node) CompareChecksums() error {
 	c := &n.checksums
-	// The wait lets the peers count the mismatch before this node stops.
-	if c.latest == nil || n.now-c.recordedAt < n.config.ElectionTimeout {
+	if c.latest == nil {
 		return nil
 	}
 	members := n.log.getCommittedConfiguration().GetMembers()
@@ -46,7 +45,8 @@ func (n *Node) CompareChecksums() error {
 			c.mismatchCount++
 			n.config.Logger.Errorf("state checksums differ: %s has %x, and this member has %x", member.GetName(), other, c.latest.GetValue())
 		}
-		if hasQuorum(members, func(voter *replicapb.Member) bool { return slices.Equal(n.getComparableChecksum(voter), other) }) {
+		// The wait lets the peers count the mismatch before this node stops.
+		if n.now-c.recordedAt >= n.config.ElectionTimeout && hasQuorum(members, func(voter *replicapb.Member) bool { return slices.Equal(n.getComparableChecksum(voter), other) }) {
 			return fmt.Errorf("%w: its checksum is %x, and that of the majority is %x", ErrDiverged, c.latest.GetValue(), other)
 		}
 	}
