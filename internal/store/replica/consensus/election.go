@@ -11,6 +11,10 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/store/replica/replicapb"
 )
 
+// maxElectionTimeoutFactor bounds a follower's adaptive timeout, as a multiple of its base. With the
+// default base, that leaves 250 ms for the failover out of the 1 s that P7 allows.
+const maxElectionTimeoutFactor = 3
+
 const (
 	maxElectionBackoffExponent = 4
 	// slowDiskRatio is how much faster a peer's disk must be to take over.
@@ -182,7 +186,8 @@ func (n *Node) forgetLeader() {
 func (n *Node) observeLeaderMessage(from string, message *raftpb.Message) {
 	isFromLeader := message.GetFrom() == n.leaderID && message.GetTerm() == n.log.hardState.GetTerm()
 	if isFromLeader && message.GetType() != raftpb.MsgPreVote {
-		n.election.recordLeaderContact(n.now, n.peers.getOrAdd(from).timeout.GetTimeout(n.config.ElectionTimeout, n.now))
+		timeout := n.peers.getOrAdd(from).timeout.GetTimeout(n.config.ElectionTimeout, n.now)
+		n.election.recordLeaderContact(n.now, min(timeout, maxElectionTimeoutFactor*n.config.ElectionTimeout))
 		n.scheduleCampaign(n.election.leaderTimeout)
 	}
 }

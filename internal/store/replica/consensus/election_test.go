@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 func TestFailoverTimes(t *testing.T) {
@@ -125,4 +126,17 @@ func TestRepeatedStallsStopCausingElections(t *testing.T) {
 	}
 	s.waitUntilHealthy()
 	assert.Equal(t, expected, s.findLeader().process.leadership)
+}
+
+func TestLeaderThatFreezesAfterStallsIsReplacedWithinThreeTimeouts(t *testing.T) {
+	s := newScenario(t, 3)
+	for _, duration := range []time.Duration{electionTimeout * 3 / 4, electionTimeout * 5 / 4, electionTimeout * 2} {
+		s.partition([]*machine{s.leader})
+		s.runFor(duration)
+		s.healNetwork()
+		s.runFor(2 * heartbeatInterval)
+	}
+	require.Same(t, s.leader, s.findLeader())
+	s.kill(s.leader)
+	assert.LessOrEqual(t, s.measureFailover(), 3*electionTimeout+2*heartbeatInterval)
 }
