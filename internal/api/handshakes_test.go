@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"runtime"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 func newTestPacer(t *testing.T) *handshakePacer {
@@ -47,6 +49,22 @@ func TestHandshakeDoesNotWaitForThoseOfAnotherHost(t *testing.T) {
 
 	require.True(t, pacer.admitBatch())
 	assert.Equal(t, map[string][]chan struct{}{"busy": expectedWaiters}, pacer.waitersByHost)
+}
+
+func TestHandshakeOfASafetyClientDoesNotWaitForAFloodFromItsHost(t *testing.T) {
+	pacer := newTestPacer(t)
+	for range 3 * handshakeBatchSize {
+		pacer.waitersByHost["proxy"] = append(pacer.waitersByHost["proxy"], make(chan struct{}))
+	}
+	admitted := pacer.waitersByHost["proxy"][3*handshakeBatchSize-1]
+	pacer.admitBatch()
+	var failure error
+	select {
+	case <-admitted:
+	default:
+		failure = errors.New("the last handshake waits for the earlier ones")
+	}
+	knownbug.ExpectFailure(t, "handshakes-delay-new-connections", "waits for the earlier ones", failure)
 }
 
 func TestOpenConnectionIsServedDuringABurstOfHandshakes(t *testing.T) {

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/veltra-depots/ampgrant/internal/store/replica/replicapb"
+	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 var (
@@ -312,6 +313,12 @@ func TestDiskLossDuringARejoinCostsOnlyProgress(t *testing.T) {
 			assert.NoError(t, err, "seed %d", seed)
 		}
 	}
+}
+
+func TestDiskLossDuringARejoinNeedsNoOverride(t *testing.T) {
+	s := newSchedule(177)
+	s.ignoresRejoins = true
+	knownbug.ExpectFailure(t, "disk-loss-during-rejoin", errNoProgress.Error(), s.run())
 }
 
 func TestRandomFaultsLoseWritesWithoutRecovery(t *testing.T) {
