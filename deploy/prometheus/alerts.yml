@@ -68,7 +68,7 @@ groups:
       - alert: AmpgrantNoQuorum
         expr: |
           (max(ampgrant_store_is_leader) or vector(0)) == 0
-            or 2 * sum(ampgrant_node_ready{role="store"}) <= max(ampgrant_store_members and ampgrant_store_is_leader == 1)
+            or 2 * sum(ampgrant_node_ready{role="store"}) <= max(ampgrant_store_voters and ampgrant_store_is_leader == 1)
         for: 15s
         labels: {severity: critical}
         annotations:

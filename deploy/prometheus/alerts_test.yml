@@ -143,7 +143,8 @@ tests:
       - *gateway
       - &api {series: 'ampgrant_node_ready{instance="api-1", role="api"}', values: 1x40}
       - &leader {series: 'ampgrant_store_is_leader{instance="store-1"}', values: 1x40}
-      - &members {series: 'ampgrant_store_members{instance="store-1"}', values: 3x40}
+      - {series: 'ampgrant_store_members{instance="store-1"}', values: 3x40}
+      - {series: 'ampgrant_store_voters{instance="store-1"}', values: 3x40}
       - &healthy {series: 'ampgrant_store_healthy_members{instance="store-1"}', values: 3x40}
       - &ready {series: 'ampgrant_node_ready{instance="store-1", role="store"}', values: 1x40}
       - {series: 'ampgrant_node_ready{instance="store-2", role="store"}', values: 0x40}
@@ -162,9 +163,11 @@ tests:
       - *gateway
       - *api
       - *leader
-      - *members
+      - {series: 'ampgrant_store_members{instance="store-1"}', values: 4x40}
       - *healthy
       - *ready
+      # Two of three voters are a quorum, whatever the number of learners.
+      - {series: 'ampgrant_store_voters{instance="store-1"}', values: 3x40}
       - {series: 'ampgrant_node_ready{instance="store-2", role="store"}', values: 1x40}
       - {series: 'ampgrant_node_ready{instance="store-3", role="store"}', values: 0x40}
       - {series: 'ampgrant_store_controllers{instance="store-1"}', values: 2x40}
@@ -175,6 +178,7 @@ tests:
         eval_time: 10m
         exp_samples:
           - {labels: '{alertname="AmpgrantNodeNotReady", instance="store-3"}', value: 1}
+          - {labels: '{alertname="AmpgrantStoreMemberMissing"}', value: 1}
           - {labels: '{alertname="AmpgrantControllerUnreachable", instance="gateway-1"}', value: 1}
 
   - name: one total stays exceeded through a change of leader, and another only briefly

@@ -31,6 +31,7 @@ func registerMetrics(registry prometheus.Registerer, getStatus func() Status) *m
 	addStatusGauge("is_recovering", "1 while this node counts toward no quorum because its disk may be old.",
 		func(s Status) float64 { return node.ConvertBool[float64](s.IsRecovering()) })
 	addStatusGauge("members", "Members of the store.", func(s Status) float64 { return float64(len(s.Members)) })
+	addStatusGauge("voters", "Members that count toward the quorum, reachable or not.", countVoters)
 	addStatusGauge("healthy_members", "Members that are reachable from this node and that vote.", countHealthyMembers)
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "checksum_mismatches_total", Help: "State checksums from which another member's differed."},
 		func() float64 { return float64(getStatus().ChecksumMismatchCount) })
@@ -59,6 +60,14 @@ func countHealthyMembers(status Status) float64 {
 	count := 0.0
 	for _, member := range status.Members {
 		count += node.ConvertBool[float64](member.Healthy)
+	}
+	return count
+}
+
+func countVoters(status Status) float64 {
+	count := 0.0
+	for _, member := range status.Members {
+		count += node.ConvertBool[float64](member.RaftID != 0)
 	}
 	return count
 }
