@@ -33,8 +33,8 @@ type cluster struct {
 	authority *pkitest.Authority
 	members   map[string]*member
 	api       *storeclient.Client
-	// checksumInterval applies to the members that start from now on.
-	checksumInterval time.Duration
+	// These apply to the members that start from now on.
+	checksumInterval, controllerTimeout time.Duration
 }
 
 // member is reached through a proxy, whose address survives its restarts.
@@ -56,7 +56,7 @@ func newCluster(t testing.TB, memberCount int) *cluster {
 	if test, isTest := t.(*testing.T); isTest {
 		test.Parallel()
 	}
-	c := &cluster{t: t, authority: pkitest.New(t), members: map[string]*member{}, checksumInterval: time.Second}
+	c := &cluster{t: t, authority: pkitest.New(t), members: map[string]*member{}, checksumInterval: time.Second, controllerTimeout: time.Second}
 	for number := range memberCount {
 		c.addMember(fmt.Sprintf("store-%d", number+1))
 	}
@@ -170,7 +170,7 @@ func (c *cluster) configureMember(started *member) store.Config {
 	config := store.Config{
 		Node: nodetest.New(c.t, c.authority, pki.RoleStore, started.name), Listener: listenOnLoopback(c.t),
 		DataDirectory: started.dataDirectory, RuntimeDirectory: started.runtimeDirectory, Peers: c.getAddresses(),
-		ControllerTimeout: time.Second, ChecksumInterval: c.checksumInterval,
+		ControllerTimeout: c.controllerTimeout, ChecksumInterval: c.checksumInterval,
 	}
 	started.setBackend(config.Listener.Addr().String())
 	started.registry, started.credentials = config.Node.Registry, config.Node.Credentials

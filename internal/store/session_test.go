@@ -145,6 +145,10 @@ func TestDepotsMoveToTheRemainingController(t *testing.T) {
 
 func TestSessionNeedsItsOwnUnusedName(t *testing.T) {
 	c := newCluster(t, 1)
+	c.stopAllMembers()
+	c.controllerTimeout = time.Hour // The first session sends no heartbeats.
+	c.startMember(c.members["store-1"])
+	c.findLeader()
 	client := c.newClient(pki.RoleController, "controller-1")
 	_, err := startSession(t, client, &wire.SessionOpen{Name: "controller-2", Incarnation: 1}).stream.Recv()
 	assert.Equal(t, codes.PermissionDenied, status.Code(err))
