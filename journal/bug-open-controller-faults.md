@@ -1,6 +1,7 @@
 # Faults of the controller that stay open
 
-All were found by the deterministic simulation or by independent tests and reviews, each run by a model. The traces of the named seeds were read.
+All were found by the deterministic simulation or by independent tests and reviews, each run by a model. The ends of the named seeds' traces were read.
+The expected failures are those seeds, `known_faults_test.go` in `reconciler`, and its two tests named `TestKnownFault`.
 
 ## Exceeded caps
 
@@ -25,7 +26,26 @@ All were found by the deterministic simulation or by independent tests and revie
 | 12002006667 | A successor counts a ceiling with slack beside a passed step, and does not trust the stored sum, which may rest on that step. It is a cost of [the fix for missed jumps](bug-caps-under-wrong-clocks.md), in about 1 of 20,000 schedules with totals. | It errs towards `blocked`. A fix needs a second bound without steps in the ledger and in the stored sums. Not tried. |
 | 3533056479 | A lower reading arrives 11 ms after a cap's start, in one batch with it. The history omits those 11 ms of the maximum base load. | The load was assumed, not measured. Not tried. |
 
+The other rows of the known faults stay for these reasons. No fix was tried.
+
+| Fault | Argument |
+|---|---|
+| `blocked` again just after a takeover | The sum ceiling is stored after `enforced` is reported. Waiting for that write would delay every `enforced`. |
+| `secured` is lost after a stall or a restore, or 11 s before a metered start | The evidence is really gone. Keeping the answer would be a false promise. |
+| The history overstates an excess | A successor, and the owner of a draining charger, have only upper bounds. |
+| A false excess while the owner's clock stands still | Only that clock dates the peaks, and dropping them could understate an excess. |
+
 ## Needless stops
+
+The rows of the known faults have five causes. A fix for any would let a grant rest on a guess, so none was tried.
+
+| Cause | Why no owner can do better |
+|---|---|
+| A demand changes within the last round trips before a step | A step may rise only once the neighbours' are confirmed lower (S14, S17). |
+| A silent charger's draw or wiring is unknown | One at its ceiling and one below it look the same. |
+| A stall looks like a jump, and a clock that stands still hides a stopped meter | The other reading of the same evidence exceeds a cap. |
+| A slow link looks like a dead one under a pending cap | A longer timeout misses the 1 s of P4, and a stop that was sent cannot be recalled. |
+| A charger cannot follow a reading of 10 s, or its lease ends | That is S17 and P5 themselves. |
 
 | Case or seed | Cause | Why it stays |
 |---|---|---|
@@ -35,4 +55,7 @@ All were found by the deterministic simulation or by independent tests and revie
 | 9300001408, 13000029150 | A device is retired before a restore is confirmed, and its charger counts at its maximum. The previous release passed. | It is the cost of [counting a lost replacement](bug-retired-device-frees-lost-replacement.md), without which a rating is overdrawn. |
 | 3546005187 | A moved charger counts under a total in both depots while it drains. | Its wiring is unknown until it has stopped. |
 | 3515003871 | Old firmware takes 10 s to answer, and its lease ends during a takeover. | The fence and the grant each take that long. |
-| 3513002414, 3544012192, 7712350325, 13000038005 | Each stops at a step or a shortened lease, after a cut-off, a takeover or a restore. | Not traced further. |
+| 14200015038, 14200044199 | A charger takes an inherited step before a restore is confirmed. Both pass if grants repeat no steps. | It is the cost of [keeping a lost cap's steps](bug-restore-erases-secured-steps.md). |
+| 14100011217 | A vehicle arrives during a withdrawal that is a safety cut, because `max_amps` was just lowered. | No safety cut may depend on `requires_idle`. |
+| 14200002450 | Two chargers that reject all profiles report a demand but no request for a transaction, so neither is admitted. | Not traced further. |
+| 3513002414, 3544012192, 7712350325, 13000038005, 14200006276, 14200006403 | Each stops at a step or a shortened lease, after a cut-off, a takeover or a restore. | Not traced further. |

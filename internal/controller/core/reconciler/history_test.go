@@ -272,10 +272,11 @@ func TestKnownFaultOfOldPeaksWhileTheClockStandsStill(t *testing.T) {
 		f.stepServers()
 	}
 	f.putCap("utility", 10)
-	require.Equal(t, 22, f.getHighestExcess())
+	expectFault(t, f.getHighestExcess() > 0, "the history has an excess")
 }
 
-func TestTotalHasNoExcessWhenOneOfTwoMetersStops(t *testing.T) {
+// newTwoMeterTotalFixture has three vehicles at 32 A, which fit a total "cap" only by the reading of the circuit main.
+func newTwoMeterTotalFixture(t *testing.T) *fixture {
 	f := newEmptyFixture(t, reconciler.DefaultConfig, 200)
 	f.depot.Circuits[0].MaxBaseLoadAmps = 60
 	f.depot.Circuits = append(f.depot.Circuits, &wire.Circuit{Id: "office", Parent: "main", RatingAmps: 100, MaxBaseLoadAmps: 10})
@@ -292,6 +293,11 @@ func TestTotalHasNoExcessWhenOneOfTwoMetersStops(t *testing.T) {
 	f.putRule(&wire.Rule{Id: "cap", Tier: "utility", Scope: &wire.Scope{Fleet: true}, TotalMaxAmps: new(int32(106))})
 	f.run(5 * time.Second)
 	f.requireLimits(32, 32, 32)
+	return f
+}
+
+func TestTotalHasNoExcessWhenOneOfTwoMetersStops(t *testing.T) {
+	f := newTwoMeterTotalFixture(t)
 	delete(f.meterAmps, "main")
 	f.run(15 * time.Second)
 	f.requireLimits(16, 15, 15)

@@ -282,8 +282,9 @@ func TestKnownFaultOfOCPPChargersThatAwaitEachOthersHeadroom(t *testing.T) {
 		}
 		return grantedAmps
 	}
-	f.run(2900 * time.Millisecond)
-	require.Empty(t, listGrantedAmps())
-	f.run(300 * time.Millisecond)
+	f.run(time.Second)
+	isLate := len(listGrantedAmps()) == 0
+	f.run(2200 * time.Millisecond)
 	require.Equal(t, []int32{16, 16}, listGrantedAmps(), "each target is 20 A, but the other charger still counts as 24 A")
+	expectFault(t, isLate, "no grant is sent within 1 s")
 }

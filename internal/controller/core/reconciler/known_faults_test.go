@@ -1,0 +1,333 @@
+package reconciler_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+	"github.com/veltra-depots/ampgrant/test/knownbug"
+)
+
+// This file has expected failures for rows of docs/known-faults.md.
+
+// expectFault ends a test with knownbug.ExpectFailure. The right behaviour is that isFaulty is false.
+func expectFault(t *testing.T, isFaulty bool, symptom string) {
+	t.Helper()
+	var failure error
+	if isFaulty {
+		failure = errors.New(symptom)
+	}
+	knownbug.ExpectFailure(t, t.Name(), symptom, failure)
+}
+
+// newFallbackFreeFixture has chargers without a fallback, of which demands lists the vehicles' maximums in the order a, b, c.
+func newFallbackFreeFixture(t *testing.T, ratingAmps, maxBaseLoadAmps int32, demands ...int32) *fixture {
+	f := newEmptyFixture(t, reconciler.DefaultConfig, ratingAmps)
+	f.depot.Circuits[0].MaxBaseLoadAmps = maxBaseLoadAmps
+	for index := range demands {
+		f.addCharger(string(rune('a' + index))).FallbackAmps = 0
+	}
+	f.takeOver()
+	for index, id := range f.listIDs() {
+		f.setDemand(id, demands[index])
+	}
+	if maxBaseLoadAmps > 0 {
+		f.saveReading("main", 0, 0, 0)
+	}
+	f.run(4 * time.Second)
+	return f
+}
+
+func (f *fixture) setCutOff(id string, isCutOff bool) {
+	f.devices[id].dropsUplink, f.devices[id].dropsDownlink = isCutOff, isCutOff
+}
+
+// hasStopped reports whether the charger has gone to 0 A from a higher limit since clearLogs.
+func (f *fixture) hasStopped(id string) bool {
+	return slices.Contains(f.devices[id].limits[1:], 0)
+}
+
+func (f *fixture) getEnforcement(rule *wire.Rule) *wire.Enforcement {
+	return f.owner.Snapshot(f.now).GetEnforcement(rule)
+}
+
+func (f *fixture) putScheduledCap(amps int32, delay time.Duration) *wire.Rule {
+	rule := &wire.Rule{Scope: &wire.Scope{Depot: "north"}, MaxAmps: &amps}
+	f.scheduleRule(rule, delay)
+	return rule
+}
+
+// The fixture's owner has no log of jumps, like one whose controller has just started.
+func TestScheduledCapIsNotEnforcedByAStepThatAMissedJumpHasPassed(t *testing.T) {
+	f := newFixture(t, reconciler.DefaultConfig, 64, "a")
+	rule := f.putScheduledCap(10, 20*time.Second)
+	f.run(time.Second)
+	f.setCutOff("a", true)
+	f.storeClockError = time.Minute
+	f.takeOver()
+	f.run(2 * time.Second)
+	f.requireLimits(32)
+	expectFault(t, f.getEnforcement(rule).Enforced, "a cap of 10 A reads enforced at 32 A")
+}
+
+func TestScheduledCapIsNotSecuredByAnUntrustedClock(t *testing.T) {
+	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustAcknowledged}, "a")
+	f.runStations(time.Minute)
+	rule := f.putScheduledCap(20, time.Hour)
+	f.runStations(time.Minute)
+	require.EqualValues(t, 64, f.getLatestGrant("a").LimitAmps)
+	expectFault(t, f.getEnforcement(rule).Secured, "a cap of 20 A reads secured, although only the charger's clock would end its 64 A")
+}
+
+func TestNoLimitRisesUnderAPendingCapAfterALostIncrease(t *testing.T) {
+	f := newFixture(t, reconciler.DefaultConfig, 64, "a", "b")
+	f.setDemand("b", 0)
+	f.run(time.Second)
+	f.devices["a"].dropsDownlink, f.devices["b"].dropsDownlink = true, true
+	f.setDemand("b", 32)
+	f.run(50 * time.Millisecond)
+	f.requireLimits(32, 6)
+	f.putCap("utility", 20)
+	f.devices["b"].dropsDownlink = false
+	f.run(stepDuration)
+	expectFault(t, f.devices["b"].GetLimit().ActiveAmps > 6, "b rises from 6 A beside 32 A, under a cap of 20 A")
+}
+
+// Each of these returns a fixture in which the vehicle of charger b has had room all along.
+var needlessStops = map[string]func(t *testing.T) *fixture{
+	"early step after a stall": func(t *testing.T) *fixture {
+		f := newFallbackFreeFixture(t, 64, 0, 0, 32)
+		f.scheduleCap("stop", 0, 20*time.Second)
+		f.run(time.Second)
+		f.setCutOff("b", true)
+		f.stallDuration += 8 * time.Second
+		f.putRule(&wire.Rule{Id: "other", Tier: "utility", Scope: &wire.Scope{Depot: "north"}, MaxAmps: new(int32(20))})
+		f.run(4 * time.Second)
+		f.setCutOff("b", false)
+		f.clearLogs()
+		f.run(4 * time.Second)
+		return f
+	},
+	"arrival just before a start": func(t *testing.T) *fixture {
+		f := newFallbackFreeFixture(t, 64, 0, 32, 0)
+		f.scheduleCap("night", 16, 5*time.Second)
+		f.run(4 * time.Second)
+		f.devices["a"].linkDelay = 600 * time.Millisecond
+		f.clearLogs()
+		f.setDemand("b", 32)
+		f.run(3 * time.Second)
+		return f
+	},
+	"stored bound of an unreachable charger": func(t *testing.T) *fixture {
+		f := newFallbackFreeFixture(t, 64, 0, 32, 32)
+		f.putCap("utility", 20)
+		f.run(3 * time.Second)
+		f.setCutOff("a", true)
+		f.takeOver()
+		f.clearLogs()
+		f.putCap("utility", 16)
+		f.run(5 * time.Second)
+		require.EqualValues(t, 10, f.devices["a"].GetLimit().ActiveAmps)
+		return f
+	},
+	"stall beside a cut-off charger": func(t *testing.T) *fixture {
+		f := newFallbackFreeFixture(t, 64, 0, 32, 32)
+		f.scheduleCap("night", 16, 15*time.Second)
+		f.run(2 * time.Second)
+		f.setCutOff("a", true)
+		f.stallDuration += 300 * time.Millisecond
+		f.clearLogs()
+		f.run(15 * time.Second)
+		return f
+	},
+	"unreachable draining charger": func(t *testing.T) *fixture {
+		f := newFallbackFreeFixture(t, 64, 0, 32, 32)
+		f.depot.Circuits = append(f.depot.Circuits, &wire.Circuit{Id: "panel", Parent: "main", RatingAmps: 32})
+		f.depot.Chargers[1].Circuit = "panel"
+		f.putTopology()
+		f.run(3 * time.Second)
+		f.setCutOff("a", true)
+		f.clearLogs()
+		moved := f.depot.Chargers[0].CloneVT() // The device itself stays wired to main.
+		moved.Circuit, f.depot.Chargers[0] = "panel", moved
+		f.putTopology()
+		f.run(3 * time.Second)
+		return f
+	},
+	"stalled gateway under a pending cap": func(t *testing.T) *fixture {
+		f := newFallbackFreeFixture(t, 64, 0, 32, 32)
+		f.devices["a"].linkDelay = 400 * time.Millisecond
+		f.clearLogs()
+		f.putCap("utility", 20)
+		f.run(3 * time.Second)
+		return f
+	},
+	"stop that was sent during an outage": func(t *testing.T) *fixture {
+		f := newFallbackFreeFixture(t, 64, 0, 32, 32)
+		f.setCutOff("a", true)
+		f.setCutOff("b", true)
+		f.putCap("utility", 0)
+		f.run(3 * time.Second)
+		f.putCap("utility", 20)
+		f.run(3 * time.Second)
+		f.setCutOff("a", false)
+		f.setCutOff("b", false)
+		f.devices["a"].linkDelay = 200 * time.Millisecond
+		f.clearLogs()
+		f.run(5 * time.Second)
+		return f
+	},
+	"arrival just before a reading ends": func(t *testing.T) *fixture {
+		f := newFixture(t, reconciler.DefaultConfig, 50, "a", "b")
+		f.depot.Circuits[0].MaxBaseLoadAmps = 30
+		f.putTopology()
+		f.setDemand("b", 0)
+		f.saveReading("main", 0, 0, 0)
+		f.run(4 * time.Second)
+		f.devices["a"].linkDelay = 900 * time.Millisecond
+		clear(f.meterAmps)
+		f.run(f.savedAt["main"].Add(8700 * time.Millisecond).Sub(f.now))
+		f.clearLogs()
+		f.setDemand("b", 32)
+		f.run(3 * time.Second)
+		return f
+	},
+	"safety cut of firmware that lists no steps": func(t *testing.T) *fixture {
+		f := newFallbackFreeFixture(t, 60, 50, 0, 32)
+		f.devices["b"].changeStatus = func(status *chargerpb.Status) { status.ListsSteps = false }
+		clear(f.meterAmps)
+		f.restore()
+		f.run(time.Second)
+		f.clearLogs()
+		f.putRule(&wire.Rule{Id: "cut", Tier: "safety", Scope: &wire.Scope{Charger: "b"}, MaxAmps: new(int32(8))})
+		f.run(time.Second)
+		return f
+	},
+	"step of a cap that is deleted before a confirmation": func(t *testing.T) *fixture {
+		f := newFallbackFreeFixture(t, 64, 0, 0, 32)
+		f.scheduleCap("stop", 0, 10*time.Second)
+		f.run(time.Second)
+		f.restore()
+		f.run(time.Second)
+		f.deleteRule("stop")
+		f.clearLogs()
+		f.run(10 * time.Second)
+		return f
+	},
+	"clock that is set back beside a meter": func(t *testing.T) *fixture {
+		f := newFallbackFreeFixture(t, 40, 38, 0, 32)
+		f.clearLogs()
+		f.storeClockError = -30 * time.Second
+		f.run(15 * time.Second)
+		return f
+	},
+	"settle time beside a meter": func(t *testing.T) *fixture {
+		f := newFallbackFreeFixture(t, 40, 38, 0, 32)
+		f.clearLogs()
+		f.depot.Chargers[1].SettleSeconds = 1
+		f.putTopology()
+		f.run(15 * time.Second)
+		return f
+	},
+	"outage of all controllers": func(t *testing.T) *fixture {
+		f := newFallbackFreeFixture(t, 64, 0, 0, 32)
+		f.run(8 * time.Second)
+		f.clearLogs()
+		f.isOwnerDead = true
+		f.run(28 * time.Second)
+		f.isOwnerDead = false
+		f.takeOver()
+		f.run(time.Minute)
+		return f
+	},
+}
+
+func TestNoVehicleStopsAlthoughThereIsRoom(t *testing.T) {
+	for name, run := range needlessStops {
+		t.Run(name, func(t *testing.T) { expectFault(t, run(t).hasStopped("b"), "the vehicle of b stops") })
+	}
+}
+
+func TestTakeoverDelaysNoCutOfASlowCharger(t *testing.T) {
+	f := newFallbackFreeFixture(t, 64, 0, 32)
+	f.devices["a"].SetApplyDelay(5 * time.Second)
+	f.putCap("utility", 20)
+	f.run(100 * time.Millisecond)
+	f.takeOver()
+	f.clearLogs()
+	f.putCap("utility", 10)
+	f.run(time.Second)
+	expectFault(t, !slices.Contains(f.devices["a"].limits, 10), "the cut is not commanded within 1 s")
+}
+
+func TestOldFirmwareRegainsItsFallbackBeforeADistantCap(t *testing.T) {
+	f := newFixture(t, reconciler.DefaultConfig, 64, "a")
+	f.devices["a"].lacksSteps = true
+	f.putCap("utility", 0)
+	f.run(10 * time.Second)
+	f.putScheduledCap(0, time.Hour)
+	f.run(time.Minute)
+	f.requireLimits(32)
+	expectFault(t, f.devices["a"].GetLimit().FallbackAmps != 6, "the fallback stays lowered")
+}
+
+func TestCapStaysEnforcedInATakeoverJustAfterItsCut(t *testing.T) {
+	f := newFallbackFreeFixture(t, 64, 0, 32)
+	rule := f.putCap("utility", 10)
+	f.run(3 * stepDuration)
+	require.True(t, f.getEnforcement(rule).Enforced)
+	f.setCutOff("a", true)
+	f.takeOver()
+	f.run(time.Second)
+	expectFault(t, !f.getEnforcement(rule).Enforced, "the cap reads blocked again")
+}
+
+func TestMeteredCapStaysSecuredUntilItsStart(t *testing.T) {
+	f := newFallbackFreeFixture(t, 64, 40, 32)
+	f.saveReading("main", 35, 35, 35)
+	f.run(3 * time.Second)
+	f.dropsWrites = true
+	rule := f.putScheduledCap(64, 20*time.Second)
+	f.run(time.Second)
+	require.True(t, f.getEnforcement(rule).Secured)
+	f.run(15 * time.Second)
+	expectFault(t, !f.getEnforcement(rule).Secured, "the cap is no longer secured")
+}
+
+func TestCapStaysSecuredAfterAStallOfItsOwner(t *testing.T) {
+	f := newFallbackFreeFixture(t, 64, 0, 32)
+	rule := f.putScheduledCap(10, 20*time.Second)
+	f.run(time.Second)
+	require.True(t, f.getEnforcement(rule).Secured)
+	f.setCutOff("a", true)
+	f.stallDuration += time.Second
+	f.run(time.Second)
+	expectFault(t, !f.getEnforcement(rule).Secured, "the cap is no longer secured")
+}
+
+func TestTotalHasNoExcessWhenAMeterStopsInATakeover(t *testing.T) {
+	f := newTwoMeterTotalFixture(t)
+	delete(f.meterAmps, "main")
+	f.takeOver()
+	f.run(15 * time.Second)
+	expectFault(t, f.getHighestExcess() > 0, "the history has an excess")
+}
+
+func TestHistoryOverstatesNoExcessBesideADrainingCharger(t *testing.T) {
+	f := newFallbackFreeFixture(t, 64, 0, 32)
+	f.depot.Circuits = append(f.depot.Circuits, &wire.Circuit{Id: "panel", Parent: "main", RatingAmps: 64})
+	f.putTopology()
+	f.putRule(&wire.Rule{Id: "cap", Tier: "utility", Scope: &wire.Scope{Depot: "north", Circuit: "panel"}, MaxAmps: new(int32(10))})
+	f.setCutOff("a", true)
+	moved := f.depot.Chargers[0].CloneVT() // The device itself stays wired to main.
+	moved.Circuit, f.depot.Chargers[0] = "panel", moved
+	f.putTopology()
+	expectFault(t, f.getHighestExcess() > 0, "the history has an excess")
+}
