@@ -74,6 +74,7 @@ then; [docs/](../docs) describes it as it is.
 - [The verifier](verifier.md)
 - [Injecting faults into real processes](chaos.md)
 - [The independent check](independent-check.md)
+- [Reviews of changes to tests and checkers](check-reviews.md)
 - [Assumptions about libraries, and the caveats in the docs](library-assumptions.md)
 
 ## Bugs
