@@ -10,6 +10,9 @@ A removed one never counted again, and a moved one only on its new circuit: 47 A
 **Fix.** While the latest measurement of a responsive, draining, native charger is above 1 A, its limit ceiling stays at 1 A. The next measurement then either
 ends the drain or proves the overdraw. OCPP chargers are left out, because they may send no sample after their transaction has ended.
 
-**Test.** `TestDrainDoesNotEndWhileTheChargerMeasuresCurrent`.
+**Regression.** Firmware that omits `measured_amps` at 0 A then never finished a drain (`fixes3-drain-waits-for-absent-sample`, found by the independent test of the fixes, run by a model).
+A `Status` without a measurement now ends the wait too.
+
+**Tests.** `TestDrainDoesNotEndWhileTheChargerMeasuresCurrent`, `TestDrainEndsIfTheChargerMeasuresNothingAtZero`.
 
 **Cost.** A charger whose meter lags starts in its new position up to 5 s later.

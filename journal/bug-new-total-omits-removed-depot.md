@@ -16,6 +16,8 @@ The alternative was to let the store judge each rule by the removed depot's stor
 
 At first a total counted only the chargers of a removed depot, because its base load would count twice after every rename. Now the worst-case base load counts too,
 unless the depots that list its chargers have as much `max_base_load_amps` (`TestTotalCountsTheBaseLoadOfARemovedDepotUnlessAnotherHasIt`). A rename of all charger ids counts it twice until they have drained.
+The edit schedules then exceeded a total by moving a cut-off charger to a depot with a base load of its own (seeds 205433 and 292508). So only the base load that those depots
+gain with or after the removal counts as taken over (`TestTotalCountsTheBaseLoadOfARemovedDepotBesideThatOfItsChargersNewDepot`). A merge that raises it before the removal counts it twice until the drain ends.
 
 **Tests.** `TestNewTotalCountsARemovedDepotByItsLabelsVoltageAndTimeZone`, `TestUpgradeRecoversTheConfigOfARemovedDepot`.
 

@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -134,13 +135,31 @@ func TestWaitNeedsEveryDepotToFitTheCapAtOnce(t *testing.T) {
 	assert.Equal(t, client.RuleEnforced, (<-results).Status)
 }
 
-func TestRuleIsNotEnforcedUntilAFormerOwnerHasHadTimeToReport(t *testing.T) {
-	f := newFixture(t)
-	restoredAt := time.Now()
+// restoreStore starts a generation that the admin's token confirms, and whose depots no controller reports.
+func (f *fixture) restoreStore() (restoredAt time.Time) {
+	tokens := f.store.buildDirectory().Tokens
+	admin := tokens[slices.IndexFunc(tokens, func(entry *wire.Token) bool { return entry.Role == "admin" })]
+	restoredAt = time.Now()
 	f.store.mutex.Lock()
-	require.NoError(t, f.store.state.StartGeneration(restoredAt.UnixMicro(), &wire.Token{Id: "recovery", Role: "admin"}))
+	require.NoError(f.t, f.store.state.StartGeneration(restoredAt.UnixMicro(), admin))
 	f.store.mutex.Unlock()
 	f.startController("controller-1")
+	return restoredAt
+}
+
+func TestConfirmationWaitsUntilAFormerOwnerHasHadTimeToReport(t *testing.T) {
+	f := newFixture(t)
+	restoredAt := f.restoreStore()
+
+	response := f.send("admin", "POST /v1/cluster/confirm", "")
+
+	assert.Equal(t, http.StatusOK, response.status, response.body)
+	assert.GreaterOrEqual(t, time.Since(restoredAt), wire.LostEpochTimeout)
+}
+
+func TestRuleIsNotEnforcedUntilAFormerOwnerHasHadTimeToReport(t *testing.T) {
+	f := newFixture(t)
+	restoredAt := f.restoreStore()
 
 	response := f.send("safety", "PUT /v1/rules/cut?wait=enforced&timeout=1m", northCapJSON)
 

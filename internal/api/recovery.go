@@ -18,12 +18,25 @@ func (s *server) registerRecoveryOperations(r *router) {
 }
 
 func (s *server) confirmRecovery(ctx context.Context, caller *wire.Token, input *struct{ WriteParameters }) (*output[client.WriteResult], error) {
+	if !input.DryRun {
+		s.waitForLostEpochs(ctx)
+	}
 	response, err := s.applyWrite(ctx, caller, input.WriteParameters, &wire.Write{Change: &wire.Write_ConfirmRecovery{ConfirmRecovery: true}})
 	if err == nil && !input.DryRun {
 		// The caller's next request must not see the restore in a stale directory.
 		s.directory.waitUntil(ctx, func(d *directory) bool { return d.entries.GetRecovery() == nil })
 	}
 	return response, err
+}
+
+// waitForLostEpochs precedes a confirmation, after which the store drops the former owners' reports.
+func (s *server) waitForLostEpochs(ctx context.Context) {
+	isComplete := func(d *directory) bool {
+		return len(d.entries.GetRecovery().GetUnreportedDepotIds()) == 0 || !time.Now().Before(d.lostEpochDeadline)
+	}
+	for ctx.Err() == nil && !isComplete(s.directory.getLatest()) {
+		s.directory.waitUntil(ctx, isComplete)
+	}
 }
 
 // addRecovery reports an unconfirmed restore, which may be nil, as a problem of the cluster.

@@ -260,6 +260,9 @@ func (w *world) addDeviceLike(target *slot, config *wire.Charger) {
 
 // renameSlot lists a new device under a new id, while the former keeps its current on the same wire.
 func (w *world) renameSlot(target *slot) {
+	if len(w.site.slots) == maxSlotCount {
+		return
+	}
 	added := w.addSlot(0)
 	added.settle, added.minPause = target.settle, target.minPause
 	isSaved := w.editConfig(target, func(config *wire.Charger) {
@@ -290,6 +293,9 @@ func (w *world) removeAndIsolateCharger(target *slot) {
 }
 
 func (w *world) changeParent(target *slot) {
+	if w.site.isDeleted[target.placement.depotIndex] { // No topology could describe it.
+		return
+	}
 	isSaved := w.editTopology(func(edited *wiring) {
 		circuit := edited.depots[target.placement.depotIndex].Circuits[2]
 		circuit.Parent = drawOther(w.scheduler, circuit.Parent, circuitIDs[:2]...)

@@ -82,6 +82,17 @@ func (o *oracle) observeRepeatedEdits() {
 	}
 }
 
+// followUnsettledDrains moves the chargers whose repeated drain has ended before the settle time was corrected
+// again. Their vehicles may never have reached 0 A, which is when all others move.
+func (w *world) followUnsettledDrains() {
+	for _, d := range w.listAllDevices() {
+		if d.slot.settle == raisedSettle && w.settleRaisedAt != 0 && d.isActive() && d.observation.placement != d.slot.placement {
+			d.observation.placement = d.slot.placement
+			w.observeCorrection()
+		}
+	}
+}
+
 // isMisdescribed reports whether the store lacks a fact on which P1 depends, so that no new report counts.
 func (o *oracle) isMisdescribed() bool {
 	// A vehicle may still be following a cut that its owner released by the former settle time.

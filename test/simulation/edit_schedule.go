@@ -251,10 +251,11 @@ func (w *world) restoreAndRepeatEdits() {
 		w.oracle.observeRepeatedEdits()
 		w.hasLostEdits = false
 		w.store.publishState()
+		w.followUnsettledDrains()
 	}
 	w.saveRandomCap(0.3)
 	w.runRandomInterval()
-	for w.store.awaitsLostEpochs() && w.oracle.violation == nil { // So does "cluster confirm".
+	for w.store.awaitsLostEpochs() && w.oracle.violation == nil { // So does an api node.
 		w.runUntil(w.now + 100*time.Millisecond)
 	}
 	w.store.confirmRestore()

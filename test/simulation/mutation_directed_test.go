@@ -38,8 +38,8 @@ var directedMutations = []directedMutation{
 	{selectEdits(""), mutation{"S13 draining charger keeps its former config", []edit{
 		{chargerEditsFile, "if !edited.isDraining {", "if true {"},
 	}}},
-	{selectEdits("correct voltage"), mutation{"S13 edit keeps the sum ceilings of a charger at its hardware maximum", []edit{
-		{chargerEditsFile, "= edit.convertAmps(1) > 1 ||", "="},
+	{selectEdits("distrust the profiles"), mutation{"S13 edit keeps the sum ceilings unless a ceiling rises", []edit{
+		{chargerEditsFile, "layout.markRaised(slot.charger.Id)", ""},
 	}}},
 	{selectEdits("correct voltage"), mutation{"S13 edit keeps the lower reservations of a draining charger", []edit{
 		{ocppAuthorityFile, " || old.account.HasReservationBelow(&c.usable)", ""},

@@ -32,6 +32,7 @@ var ocppMutations = []mutation{
 	}},
 	{"O4 shorter lease shortens the hold of earlier grants", []edit{
 		{ocppStoreFile, "r.fallbackCeilingAmps = r.limitCeilingAmps", ""},
+		{chargerEditsFile, " || e.after.HasShorterLeaseThan(e.before.Charger)", ""},
 	}},
 	{"O4 the CSMS sets the clock", []edit{
 		{sessionBootFile, "reply.Payload = stampTime(now, isBoot, reply.Payload)", "if s.config.Proxy == nil {\nreply.Payload = stampTime(now, isBoot, reply.Payload)\n}"},

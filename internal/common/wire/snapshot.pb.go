@@ -384,10 +384,12 @@ type StoredDepot struct {
 	Config *Depot `protobuf:"bytes,2,opt,name=config,proto3" json:"config,omitempty"`
 	// The last config of such a depot, without chargers.
 	RemovedConfig *Depot `protobuf:"bytes,32,opt,name=removed_config,json=removedConfig,proto3" json:"removed_config,omitempty"`
-	Owner         string `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
-	Epoch         uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Revision      uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
-	WriteNumber   uint64 `protobuf:"varint,6,opt,name=write_number,json=writeNumber,proto3" json:"write_number,omitempty"`
+	// The base load that the depots with its chargers have gained since its removal, or with that.
+	TakenBaseLoadAmps int32  `protobuf:"varint,33,opt,name=taken_base_load_amps,json=takenBaseLoadAmps,proto3" json:"taken_base_load_amps,omitempty"`
+	Owner             string `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
+	Epoch             uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Revision          uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
+	WriteNumber       uint64 `protobuf:"varint,6,opt,name=write_number,json=writeNumber,proto3" json:"write_number,omitempty"`
 	// The indexes in config.chargers of the chargers that are not draining.
 	ActiveIndexes      []uint32           `protobuf:"varint,7,rep,packed,name=active_indexes,json=activeIndexes,proto3" json:"active_indexes,omitempty"`
 	Draining           []*DrainingCharger `protobuf:"bytes,8,rep,name=draining,proto3" json:"draining,omitempty"`
@@ -459,6 +461,13 @@ func (x *StoredDepot) GetRemovedConfig() *Depot {
 		return x.RemovedConfig
 	}
 	return nil
+}
+
+func (x *StoredDepot) GetTakenBaseLoadAmps() int32 {
+	if x != nil {
+		return x.TakenBaseLoadAmps
+	}
+	return 0
 }
 
 func (x *StoredDepot) GetOwner() string {
@@ -923,11 +932,12 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\vlost_epochs\x18! \x01(\v2\".ampgrant.wire.v1.StoredLostEpochsR\n" +
 	"lostEpochs\x12<\n" +
 	"\x1arevoked_token_fingerprints\x18\" \x03(\x06R\x18revokedTokenFingerprints\x12%\n" +
-	"\x0eforgotten_keys\x18# \x03(\fR\rforgottenKeys\"\xae\x06\n" +
+	"\x0eforgotten_keys\x18# \x03(\fR\rforgottenKeys\"\xdf\x06\n" +
 	"\vStoredDepot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\x06config\x18\x02 \x01(\v2\x17.ampgrant.wire.v1.DepotR\x06config\x12>\n" +
-	"\x0eremoved_config\x18  \x01(\v2\x17.ampgrant.wire.v1.DepotR\rremovedConfig\x12\x14\n" +
+	"\x0eremoved_config\x18  \x01(\v2\x17.ampgrant.wire.v1.DepotR\rremovedConfig\x12/\n" +
+	"\x14taken_base_load_amps\x18! \x01(\x05R\x11takenBaseLoadAmps\x12\x14\n" +
 	"\x05owner\x18\x03 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\brevision\x18\x05 \x01(\x04R\brevision\x12!\n" +

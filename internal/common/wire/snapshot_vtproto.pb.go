@@ -227,6 +227,7 @@ func (m *StoredDepot) CloneVT() *StoredDepot {
 	r.Id = m.Id
 	r.Config = m.Config.CloneVT()
 	r.RemovedConfig = m.RemovedConfig.CloneVT()
+	r.TakenBaseLoadAmps = m.TakenBaseLoadAmps
 	r.Owner = m.Owner
 	r.Epoch = m.Epoch
 	r.Revision = m.Revision
@@ -901,6 +902,9 @@ func (this *StoredDepot) EqualVT(that *StoredDepot) bool {
 		return false
 	}
 	if !this.RemovedConfig.EqualVT(that.RemovedConfig) {
+		return false
+	}
+	if this.TakenBaseLoadAmps != that.TakenBaseLoadAmps {
 		return false
 	}
 	if !this.Demand.EqualVT(that.Demand) {
@@ -1585,6 +1589,13 @@ func (m *StoredDepot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x92
+	}
+	if m.TakenBaseLoadAmps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TakenBaseLoadAmps))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.RemovedConfig != nil {
 		size, err := m.RemovedConfig.MarshalToSizedBufferVT(dAtA[:i])
@@ -2297,6 +2308,9 @@ func (m *StoredDepot) SizeVT() (n int) {
 	if m.RemovedConfig != nil {
 		l = m.RemovedConfig.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TakenBaseLoadAmps != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TakenBaseLoadAmps))
 	}
 	if m.Demand != nil {
 		l = m.Demand.SizeVT()
@@ -4211,6 +4225,25 @@ func (m *StoredDepot) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakenBaseLoadAmps", wireType)
+			}
+			m.TakenBaseLoadAmps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TakenBaseLoadAmps |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Demand", wireType)

@@ -120,8 +120,6 @@ func (c *Charger) Offer(limitAmps unit.Amps, heldUntil unit.Instant, isMetered b
 func (c *Charger) Issue(now unit.Instant, grant ledger.Profile, anchoredAt unit.Instant) (unit.Epoch, unit.Sequence) {
 	c.checkGrant(&grant, anchoredAt)
 	isIncrease := grant.LimitAmps > c.account.GetStandingLimit()
-	// An OCPP charger that has lost its profiles counts at its hardware maximum, and may rise into what another such one leaves (O11).
-	isIncrease = isIncrease && (c.config.OCPP == nil || !c.isOverdrawing)
 	if isIncrease {
 		c.checkIncrease(grant.LimitAmps)
 	}
@@ -192,6 +190,10 @@ func (c *Charger) checkIncrease(amps unit.Amps) {
 	}
 	if capAmps := a.policy.Chargers[c.index].CapAmps; amps > capAmps {
 		c.fail("increase to %d A exceeds its cap of %d A (S5)", amps, capAmps)
+	}
+	// An OCPP charger that has lost its profiles counts at its hardware maximum, and may rise into what another such one leaves (O11).
+	if c.config.OCPP != nil && c.isOverdrawing {
+		return
 	}
 	for _, counter := range c.config.Counters {
 		sumAmps, capAmps := a.ledger.GetReserved(counter)-c.account.GetExposure()+amps, min(a.policy.Caps[counter], a.writer.usableSums[counter])

@@ -240,3 +240,19 @@ func TestLateSamplesOfASettlingVehicleAreNoOverdraw(t *testing.T) {
 		require.Equal(t, isOverdrawing, f.owner.Summarize(f.now).OverdrawingCount == 1, "the vehicle follows after %v", settleDuration)
 	}
 }
+
+func TestDrainEndsIfTheChargerMeasuresNothingAtZero(t *testing.T) {
+	f := newFixture(t, reconciler.DefaultConfig, 48, "a", "b")
+	f.devices["b"].changeStatus = func(status *chargerpb.Status) {
+		if status.LimitAmps > 0 {
+			status.MeasuredAmps = new(status.LimitAmps)
+		}
+	}
+	f.run(10 * time.Second)
+	f.depot.Chargers = f.depot.Chargers[:1]
+	f.putTopology()
+
+	f.run(time.Second)
+
+	require.Empty(t, f.takeSnapshot().Depots[0].Draining)
+}

@@ -119,6 +119,10 @@ func (r *Reconciler) readMeasurement(now unit.Instant, index int, status *charge
 			r.observeVehicle(now, index)
 		}
 	}
+	// Some firmware measures only while it delivers current.
+	if amps == nil && (status.BootId > c.sampleBootID || status.BootId == c.sampleBootID && sampleClock > c.sampleClock) {
+		r.authority.GetCharger(index).RecordDraw(now, false)
+	}
 	if amps == nil || sampleClock == c.sampleClock || status.Ocpp == nil && status.BootId < c.sampleBootID || !r.authority.GetCharger(index).IsFenced() {
 		return
 	}

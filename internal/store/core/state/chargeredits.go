@@ -138,19 +138,16 @@ func (s *State) raiseEditedRecords(plan *topologyPlan) {
 		return
 	}
 	for layout := range plan.layouts.iterateLayouts {
-		layout.raisedChargerIDs = map[string]bool{}
 		for index, slot := range layout.slots {
-			edit, exists := edits[slot.getChargerID()]
-			if !exists {
+			if len(edits[slot.getChargerID()]) == 0 {
 				continue
 			}
-			r := &layout.depot.getWritableRecords()[index]
-			previous := *r
-			edit.raiseRecord(r)
-			edit.raiseSlot(&layout.slots[index])
-			// Ceilings at the hardware maximum cannot rise, but the sum ceilings may rest on the lower limit of a profile.
-			layout.raisedChargerIDs[slot.charger.Id] = edit.convertAmps(1) > 1 || r.limitCeilingAmps > previous.limitCeilingAmps ||
-				r.steps != previous.steps || r.stepDelayMillis > previous.stepDelayMillis
+			for _, edit := range edits[slot.getChargerID()] {
+				edit.raiseRecord(&layout.depot.getWritableRecords()[index])
+				edit.raiseSlot(&layout.slots[index])
+			}
+			// Even if its ceilings have not risen, the sum ceilings may rest on a lower limit that the owner knew.
+			layout.markRaised(slot.charger.Id)
 			for _, depotID := range slot.displacement.GetDepotIds() {
 				if other := s.depots[depotID]; other != nil {
 					plan.layouts.includeDepot(other)
@@ -158,7 +155,7 @@ func (s *State) raiseEditedRecords(plan *topologyPlan) {
 			}
 		}
 		for index, addition := range layout.foreignAdditions {
-			if edit, exists := edits[addition.slot.getChargerID()]; exists {
+			for _, edit := range edits[addition.slot.getChargerID()] {
 				edit.raiseRecord(&layout.foreignAdditions[index].record)
 				edit.raiseSlot(&layout.foreignAdditions[index].slot)
 			}
@@ -167,22 +164,27 @@ func (s *State) raiseEditedRecords(plan *topologyPlan) {
 }
 
 // findChargerEdits returns those that affect a record, by charger id, and adds the depots with those records to plan.
-func (s *State) findChargerEdits(plan *topologyPlan) map[string]chargerEdit {
-	edits, depotEdits := map[string]chargerEdit{}, make(map[*depot]*depotEdit, len(plan.edits))
+func (s *State) findChargerEdits(plan *topologyPlan) map[string][]chargerEdit {
+	edits, depotEdits := map[string][]chargerEdit{}, make(map[*depot]*depotEdit, len(plan.edits))
 	addEdit := func(chargerID string, edit chargerEdit) {
 		if edit.affectsRecord() {
-			edits[chargerID] = edit
+			edits[chargerID] = append(edits[chargerID], edit)
 			plan.layouts.includeDepot(s.chargers.getCharger(chargerID).countingDepot)
 		}
 	}
 	for _, edit := range plan.edits {
 		depotEdits[edit.layout.depot] = edit
-		// A removed charger has no config to edit, but its depot has a voltage.
-		oldVoltage, newVoltage := edit.layout.depot.loads.voltage, edit.newConfig.ResolveVoltage()
-		for _, slot := range edit.layout.slots {
-			if edit.newConfig != nil && newVoltage < oldVoltage && !slot.isForeign && edit.newChargers[slot.charger.Id] == nil {
-				addEdit(slot.charger.Id, chargerEdit{suppliedCharger{slot.charger, oldVoltage}, suppliedCharger{slot.charger, newVoltage}})
+		// A charger that this depot does not list has no config to edit, but may be wired to its voltage.
+		addVoltageEdit := func(draining *slot, oldVoltage int32) {
+			if newVoltage := edit.newConfig.ResolveVoltage(); edit.newConfig != nil && newVoltage < oldVoltage && edit.newChargers[draining.getChargerID()] == nil {
+				addEdit(draining.getChargerID(), chargerEdit{suppliedCharger{draining.charger, oldVoltage}, suppliedCharger{draining.charger, newVoltage}})
 			}
+		}
+		for index := range edit.layout.slots {
+			addVoltageEdit(&edit.layout.slots[index], edit.layout.depot.loads.voltage)
+		}
+		for _, addition := range edit.layout.foreignAdditions {
+			addVoltageEdit(&addition.slot, s.chargers.getCharger(addition.slot.getChargerID()).countingDepot.loads.voltage)
 		}
 	}
 	homes := newLayoutSet()

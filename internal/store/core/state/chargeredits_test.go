@@ -115,3 +115,33 @@ func TestChargerThatGainsPhasesInAnotherDepotCountsOnAllWhereItDrains(t *testing
 
 	require.EqualValues(t, topology.AllPhases, h.getDepot("north").assignment.Draining[0].Charger.PhaseMask)
 }
+
+func TestLowerVoltageRaisesTheCeilingsOfAChargerThatMayBeWiredThere(t *testing.T) {
+	for name, initialVoltage := range map[string]int32{"with the rename": 230, "after the rename": 400} {
+		t.Run(name, func(t *testing.T) {
+			h, yard := newStationHarness(t)
+			yard.Id, yard.Voltage, yard.Chargers = "yard", initialVoltage, yard.Chargers[1:]
+			h.requireSaved(allowLoosening(newTopologyWrite([]string{"north"}, yard.CloneVT())))
+			yard.Voltage = 230
+			h.requireSaved(allowLoosening(newTopologyWrite(nil, yard)))
+
+			require.Equal(t, [2]int32{28, 0}, h.getCeilings("north", "n1"))
+			require.Equal(t, [2]int32{28, 0}, h.getCeilings("yard", "n1@north"))
+		})
+	}
+}
+
+func TestEditVoidsTheSumCeilingsEvenIfNoCeilingCanRise(t *testing.T) {
+	h, north := newStationHarness(t)
+	view := h.getDepot("north")
+	h.applyEntry(&wire.Entry{DepotWrites: []*wire.DepotWrite{{
+		DepotId: "north", Epoch: view.epoch, Number: view.writeNumber + 1, LayoutRevision: view.getLayoutRevision(), SumCeilings: []int32{16, 16, 16},
+		Records: []*wire.ChargerRecord{{LimitCeilingAmps: 60, FallbackCeilingAmps: 60}},
+	}}})
+	require.Equal(t, []int32{16, 16, 16}, decodeSnapshot(t, h.state.TakeSnapshot()).Depots[0].SumCeilings)
+
+	north.Chargers[0].Ocpp.Trust = string(topology.TrustUncontrolled)
+	h.requireSaved(allowLoosening(newTopologyWrite(nil, north)))
+
+	require.Greater(t, h.getDepot("north").assignment.SumCeilings[0], int32(60))
+}

@@ -14,8 +14,9 @@ type depotLayout struct {
 	depot *depot
 	// config is nil if the depot was removed and its chargers are still draining.
 	config *wire.Depot
-	// removedConfig is as in a wire.StoredDepot.
-	removedConfig *wire.Depot
+	// These two are as in a wire.StoredDepot.
+	removedConfig     *wire.Depot
+	takenBaseLoadAmps int32
 	// circuitPaths maps each circuit of config to itself and its ancestors.
 	circuitPaths map[string][]string
 	// slots lists the chargers that count in the depot: the active ones in the
@@ -63,7 +64,7 @@ func newLayout(depot *depot, stored *wire.StoredDepot) *depotLayout {
 	layout := &depotLayout{depot: depot, slots: make([]slot, 0, len(stored.ActiveIndexes)+len(stored.Draining))}
 	layout.departedChargerIDs, layout.mayHaveChangedSite = stored.DepartedChargerIds, stored.MayHaveChangedSite
 	layout.setConfig(stored.Config)
-	layout.removedConfig = stored.RemovedConfig
+	layout.removedConfig, layout.takenBaseLoadAmps = stored.RemovedConfig, stored.TakenBaseLoadAmps
 	for _, index := range stored.ActiveIndexes {
 		layout.addActiveSlot(stored.Config.Chargers[index])
 	}
@@ -84,7 +85,7 @@ func newLayout(depot *depot, stored *wire.StoredDepot) *depotLayout {
 
 // setConfig leaves the slots as they are.
 func (l *depotLayout) setConfig(config *wire.Depot) {
-	l.config, l.removedConfig = config, nil
+	l.config, l.removedConfig, l.takenBaseLoadAmps = config, nil, 0
 	parents := make(map[string]string, len(config.GetCircuits()))
 	for _, circuit := range config.GetCircuits() {
 		parents[circuit.Id] = circuit.Parent
@@ -128,7 +129,7 @@ func (l *depotLayout) indexSlots() map[string]int {
 
 // saveLayout replaces the depot's layout by l, whose active slots must match its config.
 func (l *depotLayout) saveLayout() {
-	stored := &wire.StoredDepot{Config: l.config, RemovedConfig: l.removedConfig}
+	stored := &wire.StoredDepot{Config: l.config, RemovedConfig: l.removedConfig, TakenBaseLoadAmps: l.takenBaseLoadAmps}
 	configIndex := 0
 	for _, slot := range l.slots {
 		if slot.isRetiring {

@@ -43,7 +43,7 @@ func (s *State) describeRecovery() *wire.Recovery {
 	}
 	described := s.recovery.CloneVT()
 	for _, depot := range s.sortedDepots {
-		if depot.summary != nil && !s.lostEpochs.cursors[depot.id].GetIsReported() {
+		if !s.lostEpochs.cursors[depot.id].GetIsReported() {
 			described.UnreportedDepotIds = append(described.UnreportedDepotIds, depot.id)
 		}
 	}

@@ -68,7 +68,7 @@ func TestReportRestoresAHighReadingUnlessANewerOneExists(t *testing.T) {
 	h.submitLostEpochs(reports)
 	h.requireSaved(withRecoveryToken(rename))
 
-	assert.Empty(t, h.state.BuildDirectory(true).Recovery.UnreportedDepotIds)
+	assert.Equal(t, []string{"south"}, h.state.BuildDirectory(true).Recovery.UnreportedDepotIds, "it had drained, and so had no owner")
 	assert.Equal(t, []int32{5, 0, 0}, h.readBaseLoadAmps("north"))
 	assert.Equal(t, []int32{70, 0, 0}, h.readBaseLoadAmps("yard"))
 }
@@ -133,6 +133,16 @@ func TestReportShowsThatACapMayRelyOnALostSetup(t *testing.T) {
 	var deviceState chargerpb.OcppDeviceState
 	require.NoError(t, deviceState.UnmarshalVT(h.getDepot("north").getRecord("n1").OcppDeviceState))
 	assert.True(t, deviceState.MayHaveBeenSetUp)
+}
+
+func TestRemovedDepotIsUnreportedToo(t *testing.T) {
+	h := newFleetHarness(t)
+	require.True(t, h.writeCeilings("south", "s1", 16, 6, ""))
+	h.requireSaved(newTopologyWrite([]string{"south"}))
+
+	h.submitLostEpochs(h.restoreAfter(func() {})[:1])
+
+	assert.Equal(t, []string{"south"}, h.state.BuildDirectory(true).Recovery.UnreportedDepotIds)
 }
 
 func TestReportWithdrawsTrustOnce(t *testing.T) {

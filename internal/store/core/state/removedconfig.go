@@ -1,6 +1,7 @@
 package state
 
 import (
+	"math"
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
@@ -34,11 +35,52 @@ func (d *depot) buildRemovedConfig(config *wire.Depot) *wire.Depot {
 	return removed
 }
 
+// computeMaxBaseLoad returns the base load of the root of config, or 0 if that is nil.
+func computeMaxBaseLoad(config *wire.Depot) (amps int32) {
+	children := groupByParent(config)
+	for _, root := range children[""] {
+		amps, _ = sumBaseLoad(root, children)
+	}
+	return amps
+}
+
+// recordTakenBaseLoads credits each removed depot with the base load that plan adds to the depots that list its chargers.
+// The load that such a depot had before is that of its own site.
+func (s *State) recordTakenBaseLoads(plan *topologyPlan) {
+	gains := map[*depot]int32{}
+	for _, edit := range plan.edits {
+		if amps := computeMaxBaseLoad(edit.newConfig) - computeMaxBaseLoad(edit.oldConfig); amps > 0 {
+			gains[edit.layout.depot] = amps
+		}
+	}
+	if len(gains) == 0 {
+		return
+	}
+	for _, removed := range s.sortedDepots {
+		isRemoved, chargerIDs := removed.summary == nil, removed.departedChargerIDs
+		if layout := plan.layouts.byDepot[removed]; layout != nil {
+			isRemoved, chargerIDs = layout.config == nil, layout.departedChargerIDs
+		}
+		if !isRemoved {
+			continue
+		}
+		isCounted := map[*depot]bool{}
+		for _, chargerID := range chargerIDs {
+			if successor := s.chargers.getCharger(chargerID).configuredDepot; gains[successor] > 0 && !isCounted[successor] {
+				isCounted[successor] = true
+				plan.layouts.includeDepot(removed)
+				layout := plan.layouts.byDepot[removed]
+				layout.takenBaseLoadAmps = int32(min(int64(layout.takenBaseLoadAmps)+int64(gains[successor]), math.MaxInt32))
+			}
+		}
+	}
+}
+
 // getRemovedBaseLoadAmps returns the base load that a removed depot counts in a total. That is 0 A if the depots
 // which have its chargers now have taken the load over, because it would count twice after each rename.
 func (s *State) getRemovedBaseLoadAmps(removed *depot) int32 {
-	if removed.loads.removedWorstCaseAmps == 0 {
-		return 0
+	if removed.loads.removedWorstCaseAmps == 0 || !removed.loads.isBaseLoadTaken {
+		return removed.loads.removedWorstCaseAmps
 	}
 	successorAmps, isCounted := int32(0), map[*depot]bool{}
 	for _, chargerID := range removed.departedChargerIDs {
@@ -87,7 +129,7 @@ func (s *State) recoverRemovedConfigs() {
 	}
 	for _, config := range getSortedValues(configs) {
 		layout := s.depots[config.Id].decodeLayout()
-		layout.removedConfig = config
+		layout.removedConfig, layout.takenBaseLoadAmps = config, math.MaxInt32 // Nothing has recorded what its successors had before.
 		layout.saveLayout()
 		s.scheduleDepotRules(layout)
 		s.totals.forgetDepotReports(config.Id) // They omit its base load.

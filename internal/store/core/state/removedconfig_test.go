@@ -200,3 +200,22 @@ func TestUpgradeAddsTheBaseLoadOfARemovedDepotToItsReport(t *testing.T) {
 
 	assert.EqualValues(t, 16+20, h.readTotal().Budgets[1].HeldAmps)
 }
+
+func TestTotalCountsTheBaseLoadOfARemovedDepotBesideThatOfItsChargersNewDepot(t *testing.T) {
+	h, north, south := newFleetHarness(t), newDepot("north", "n1", "n2"), newDepot("south", "s1")
+	north.Circuits[1].MaxBaseLoadAmps, south.Circuits[1].MaxBaseLoadAmps = 30, 20
+	h.putDepots(north.CloneVT(), south)
+	require.True(t, h.writeCeilings("south", "s1", 16, 16, ""))
+	north.Chargers = append(north.Chargers, south.Chargers[0].CloneVT())
+	h.requireSaved(allowLoosening(newTopologyWrite([]string{"south"}, north.CloneVT())))
+	h.requireSaved(newRuleWrite("utility", "feeder", newTotal(500)))
+	h.reportEnforced("north", 0)
+	assert.EqualValues(t, 16+20, h.readTotal().Budgets[1].HeldAmps)
+
+	north.Circuits[1].MaxBaseLoadAmps = 50
+	h.putDepots(north)
+	h.state = restoreCopy(t, h.state.TakeSnapshot())
+	h.requireSaved(newRuleWrite("utility", "feeder", newTotal(400)))
+	h.reportEnforced("north", 0)
+	assert.EqualValues(t, 16, h.readTotal().Budgets[1].HeldAmps)
+}

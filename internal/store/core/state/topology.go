@@ -66,6 +66,9 @@ func (s *State) changeTopology(write *wire.Write, change *wire.TopologyChange) *
 		s.configureDepot(edit.layout.depot, edit.newConfig, edit.oldChargers)
 		s.recordDepotAudit(write.TokenId, edit.id, edit.oldConfig, edit.newConfig)
 	}
+	if s.IsVersionAtLeast(Version4) {
+		s.recordTakenBaseLoads(plan)
+	}
 	s.copyHighReadings(plan)
 	s.rebuildDepots(plan.layouts)
 	s.mergeLostEpochs(false)

@@ -16,7 +16,9 @@ type depotLoads struct {
 	baseLoadAmps, rootBaseLoadAmps int32
 	// These two replace baseLoadAmps in a removed depot. The second includes its high readings.
 	removedBaseLoadAmps, removedWorstCaseAmps int32
-	hasForeignSlots                           bool
+	// isBaseLoadTaken is set if other depots have gained at least removedBaseLoadAmps together with its chargers.
+	isBaseLoadTaken bool
+	hasForeignSlots bool
 	// slots is parallel to the records.
 	slots []slotLoad
 }
@@ -34,7 +36,7 @@ func (l *depotLayout) summarizeLoads() depotLoads {
 		if amps, worstCaseAmps := sumBaseLoad(root, children); l.config != nil {
 			loads.baseLoadAmps, loads.rootBaseLoadAmps = amps, root.MaxBaseLoadAmps
 		} else {
-			loads.removedBaseLoadAmps, loads.removedWorstCaseAmps = amps, worstCaseAmps
+			loads.removedBaseLoadAmps, loads.removedWorstCaseAmps, loads.isBaseLoadTaken = amps, worstCaseAmps, l.takenBaseLoadAmps >= amps
 		}
 	}
 	for index, slot := range l.slots {
