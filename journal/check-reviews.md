@@ -4,12 +4,12 @@ A `Check-change:` trailer marks a commit that changes what a test or checker acc
 release cd1c64c, and of those without a trailer that edit a checker or replace lines of a test. Each review was by a model that wrote none of them.
 It judged by the diff whether a limit, wait, workload, seed, expected value or exemption is looser, whether the old check was wrong, and whether the new one is as strict.
 
-## 426e36c, and the commits after 1bcfa85 up to fe37100
+## 426e36c, and the commits after 1bcfa85 up to 16d1abb
 
 | Commit | What it loosens | Verdict | Repair |
 |---|---|---|---|
-| d81c5b1 Close the edit schedules' open bugs with the former owners' reports | The simulated admin waits for the former owners' reports before the confirmation. The trailer omits this. | **Excused a real fault.** Only the CLI waited, and `POST /v1/cluster/confirm` did not. Without the wait, 14 of seeds 1 to 8,000 exceed a cap; with it, none. | fe37100: the api node waits too. |
-| d81c5b1 | The owner's check of an increase skips an OCPP charger that counts at its hardware maximum. | **Too wide.** That is right for the sums (S5), but it also skipped the charger's own cap and the unconfirmed restore (S15). | fe37100 skips only the sums. |
+| d81c5b1 Close the edit schedules' open bugs with the former owners' reports | The simulated admin waits for the former owners' reports before the confirmation. The trailer omits this. | **Excused a real fault.** Only the CLI waited, and `POST /v1/cluster/confirm` did not. Without the wait, 14 of seeds 1 to 8,000 exceed a cap; with it, none. | 16d1abb: the api node waits too. |
+| d81c5b1 | The owner's check of an increase skips an OCPP charger that counts at its hardware maximum. | **Too wide.** That is right for the sums (S5), but it also skipped the charger's own cap and the unconfirmed restore (S15). | 16d1abb skips only the sums. |
 | d81c5b1 | No report counts for up to 5 s while any depot is unreported. | Sound. An api node ignores only that depot. With the exemption narrowed likewise, 1 of 8,000 seeds fails (7336), by an answer that a real controller would delay until its next confirmation. | |
 | 426e36c Stop moving a lower tier's rule to another id | Deletes a test. | Sound. It undoes the tested change too. | 1bcfa85 pins the bug. c83b085 fixes it, with new tests. |
 | 1557dc5 Simulate each kind of edit before a takeover or a restore | The new schedules tolerate exceeded caps by pattern. In all schedules, a rule is no cap under ids that no topology has listed. | The patterns could hide other faults, but each had a pinned seed. The exemption is sound, since the product cannot know those ids. | 7043544, 1fb6cd8 and d81c5b1 remove all patterns. |
@@ -27,7 +27,7 @@ It judged by the diff whether a limit, wait, workload, seed, expected value or e
 | 74d7d6d Let the cap history claim only what was observed, where the rule applied | Two summaries may name one more charger, with any fields. | Sound. The old answer omitted it, and all else is compared as before. | |
 | 4a07413 Keep the first session of the name test alive through a stall | One test's controller timeout is 1 h instead of 1 s. | Sound. Its session sends no heartbeats, and the timeout can no longer satisfy its last assertion. | |
 | 43f4747 Pin the controller's known faults as expected failures | Two tests no longer assert the exact wrong result. | Sound. They now expect the failure of the right one. | |
-| fe37100 Fix four more exceeded caps of the edit schedules, and a drain that never ended | No edit changes a parent in a deleted depot, or adds a seventh charger. After repeated edits, a charger with a raised settle time moves once its drain has ended. | The first two are sound. The third is accepted, but wider than its reason: it also applies if the store knew that settle time during the drain. | None. The schedules without lost edits still check that drain. |
+| 16d1abb Fix four more exceeded caps of the edit schedules, and a drain that never ended | No edit changes a parent in a deleted depot, or adds a seventh charger. After repeated edits, a charger with a raised settle time moves once its drain has ended. | The first two are sound. The third is accepted, but wider than its reason: it also applies if the store knew that settle time during the drain. | None. The schedules without lost edits still check that drain. |
 
 These loosen nothing:
 
