@@ -38,7 +38,8 @@ type DeviceHistory struct {
 	cachedDigest uint64
 	cachedResult string
 	// These two are those of grantState.
-	holdsTransactionDefault, hasOwnLeaseLevel bool
+	holdsTransactionDefault bool
+	ownLeasePurpose         string
 }
 
 // profileIDHistory recognizes a model that rejects a profile whose id it already holds.
@@ -76,7 +77,7 @@ func (s *Session) GetDeviceHistory(now time.Time) DeviceHistory {
 	if history.cachedDigest, history.cachedResult = 0, ""; len(s.proxy.cachedResult) <= maxHandoverBytes {
 		history.cachedDigest, history.cachedResult = s.proxy.cachedDigest, string(s.proxy.cachedResult)
 	}
-	history.holdsTransactionDefault, history.hasOwnLeaseLevel = s.grants.holdsTransactionDefault, s.grants.hasOwnLeaseLevel
+	history.holdsTransactionDefault, history.ownLeasePurpose = s.grants.holdsTransactionDefault, s.grants.ownLeasePurpose
 	if count := s.getConnectorCount(); count > 1 {
 		history.connectorCount = count
 	}

@@ -2,6 +2,7 @@ package ocpp
 
 import (
 	"cmp"
+	"slices"
 	"strconv"
 	"time"
 
@@ -73,12 +74,35 @@ func (s *Session) clearOverridingDefaults(remaining []clearCriteria) {
 			schedule := parseCompositeSchedule(reply)
 			expectedAmps := profileForms[s.setup.formIndex].newProfile(accepted).findAmps(cmp.Or(schedule.start, now))
 			if shown := cmp.Or(schedule.amps, schedule.watts); shown != nil && int64(*shown) == convertLimit(expectedAmps, accepted.Ocpp.Encoding) {
+				s.setup.skippedDefaults = append(s.setup.skippedDefaults, skippedDefault{remaining[0], accepted.LimitAmps})
 				next()
 			} else {
 				s.clearAll(remaining[:1], next)
 			}
 		},
 	})
+}
+
+// skippedDefault is a connector that has shown the limit of a grant of limitAmps. A foreign profile may have the same limit.
+type skippedDefault struct {
+	criteria  clearCriteria
+	limitAmps int32
+}
+
+// recheckSkippedDefaults repeats clearOverridingDefaults for each connector that is vacant, or has accepted another limit.
+func (s *Session) recheckSkippedDefaults() {
+	if !s.grants.holdsTransactionDefault || !profileForms[s.setup.formIndex].isSingle {
+		return
+	}
+	var due []clearCriteria
+	s.setup.skippedDefaults = slices.DeleteFunc(s.setup.skippedDefaults, func(skipped skippedDefault) bool {
+		isDue := skipped.limitAmps != s.grants.accepted.LimitAmps || s.station.isKnownVacant(*skipped.criteria.connector)
+		if isDue {
+			due = append(due, skipped.criteria)
+		}
+		return isDue
+	})
+	s.clearOverridingDefaults(due)
 }
 
 // mayRemoveGuard is false if the guard may be the charger's only profile, or if a cap may rely on it.
@@ -95,6 +119,11 @@ func (s *Session) clearGuardLevel(next func(isCleared bool)) {
 		next(isClearDone(reply))
 	}
 	s.queueSetupCall(removal)
+}
+
+// hasOwnLeaseLevel reports whether no foreign profile shares the purpose and the level of the lease.
+func (s *Session) hasOwnLeaseLevel() bool {
+	return s.grants.ownLeasePurpose == getPurpose(s.config.Version, s.grants.encoding.UsesTransactionDefault)
 }
 
 // restoreLease writes the lease again if a clear may have removed it.
@@ -120,10 +149,13 @@ func (s *Session) clearLeaseLevelUnderCopy(skip func()) {
 			return
 		}
 		// A lower lease that preceded this clear would give way to the copy.
-		removal := s.newClearCall(s.selectLevel(leaseLevel))
+		criteria := s.selectLevel(leaseLevel)
+		removal := s.newClearCall(criteria)
 		removal.kind = profileCall
 		removal.handleReply = func(_ time.Time, reply Frame) {
-			s.grants.hasOwnLeaseLevel, s.grants.profileIDs.acceptedID = isClearDone(reply), 0
+			if s.grants.ownLeasePurpose, s.grants.profileIDs.acceptedID = "", 0; isClearDone(reply) {
+				s.grants.ownLeasePurpose = criteria.purpose
+			}
 			s.restoreLease(true)
 		}
 		s.setup.hasLease, s.setup.hasLeaseCopy = false, true
@@ -135,10 +167,10 @@ func (s *Session) clearLeaseLevelUnderCopy(skip func()) {
 // clearLeaseLevelUnderGuard is for a charger that has had no copy of the lease. It leaves the charger at the
 // guard's 0 A for a moment, so under a higher limit it is skipped unless a cap will rely on the charger.
 func (s *Session) clearLeaseLevelUnderGuard() {
-	g, isSent := &s.grants, false
-	removal := s.newClearCall(s.selectLevel(leaseLevel))
+	g, criteria, isSent := &s.grants, s.selectLevel(leaseLevel), false
+	removal := s.newClearCall(criteria)
 	removal.prepare = func(now time.Time) bool {
-		if isSent = !g.hasOwnLeaseLevel && (g.accepted.LimitAmps == 0 || g.highest.Ocpp.EarnsTrust); isSent {
+		if isSent = !s.hasOwnLeaseLevel() && (g.accepted.LimitAmps == 0 || g.highest.Ocpp.EarnsTrust); isSent {
 			if !g.isPaused(now) {
 				s.vetoEndedTransactions()
 			}
@@ -152,7 +184,9 @@ func (s *Session) clearLeaseLevelUnderGuard() {
 			s.failClear(now, reply)
 			return
 		}
-		g.hasOwnLeaseLevel = g.hasOwnLeaseLevel || isSent
+		if isSent {
+			g.ownLeasePurpose = criteria.purpose
+		}
 		s.finishSetup()
 	}
 	s.queueSetupCall(removal)

@@ -37,8 +37,8 @@ type grantState struct {
 	hasLostGuard bool
 	// holdsTransactionDefault is set if that is the purpose of the latest accepted profile.
 	holdsTransactionDefault bool
-	// hasOwnLeaseLevel is set once a setup has removed the foreign profiles at the level of the lease.
-	hasOwnLeaseLevel bool
+	// ownLeasePurpose is the purpose whose foreign profiles a setup has removed at the level of the lease, or empty.
+	ownLeasePurpose string
 	// blockingCall is a call during which the charger has refused to take a grant, or nil.
 	blockingCall *call
 	// pauseStart is when the accepted profile reaches 0 A, or zero if it never does.
@@ -78,6 +78,9 @@ func (s *Session) HandleGrant(now time.Time, grant *chargerpb.Grant) {
 	g.unsent = grant
 	g.encoding = grant.Ocpp.Encoding
 	g.receivedAt = now
+	if !s.hasOwnLeaseLevel() {
+		g.ownLeasePurpose = "" // The CSMS may set profiles of a purpose that the lease does not have.
+	}
 	s.advanceReading(now)
 	if !grant.Ocpp.IsSetup || previous.GetUsesTransactionDefault() != g.encoding.UsesTransactionDefault {
 		s.resetSetup()

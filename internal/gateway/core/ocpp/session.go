@@ -104,7 +104,7 @@ func NewSession(config Config, now time.Time) *Session {
 		grants: grantState{
 			profileIDs:              config.History.profileIDs,
 			holdsTransactionDefault: config.History.holdsTransactionDefault,
-			hasOwnLeaseLevel:        config.History.hasOwnLeaseLevel,
+			ownLeasePurpose:         config.History.ownLeasePurpose,
 		},
 		clock: clockState{readingDueAt: now.Add(firstReadingDelay)},
 	}
@@ -168,6 +168,7 @@ func (s *Session) Step(now time.Time) Output {
 		s.releaseReplies(now)
 		s.stepTransactions(now)
 		s.stepSetup(now)
+		s.recheckSkippedDefaults()
 		s.stepProof(now)
 		s.sendNextCall(now)
 		s.stepStorage(now)

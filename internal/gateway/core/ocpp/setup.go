@@ -35,6 +35,8 @@ type setupState struct {
 	hasClearedLeaseLevel bool
 	// clearedPurpose is that of the latest clearAboveSingleProfile.
 	clearedPurpose string
+	// skippedDefaults are the connectors that clearOverridingDefaults has not cleared yet.
+	skippedDefaults []skippedDefault
 
 	failure    string
 	retryAt    time.Time
@@ -175,7 +177,7 @@ func (s *Session) readHighestLevel() {
 		default:
 			s.clearGuardLevel(func(isCleared bool) {
 				// A charger without trust repeats its setup on each connection, and each write wears its flash.
-				if isCleared && (s.grants.highest.Ocpp.EarnsTrust || !s.grants.hasOwnLeaseLevel) {
+				if isCleared && (s.grants.highest.Ocpp.EarnsTrust || !s.hasOwnLeaseLevel()) {
 					s.clearLeaseLevelUnderCopy(finishLevels)
 				} else {
 					finishLevels()
