@@ -807,7 +807,8 @@ type OcppHandover struct {
 	// The record is new or from a backup, so disabled_outlet_ids may lack an outlet.
 	MayHaveDisabled bool `protobuf:"varint,16,opt,name=may_have_disabled,json=mayHaveDisabled,proto3" json:"may_have_disabled,omitempty"`
 	// Only for the EVSEs at which another connector than the first is occupied.
-	OccupiedConnectors []*OcppConnectors `protobuf:"bytes,17,rep,name=occupied_connectors,json=occupiedConnectors,proto3" json:"occupied_connectors,omitempty"`
+	OccupiedConnectors []*OcppConnectors  `protobuf:"bytes,17,rep,name=occupied_connectors,json=occupiedConnectors,proto3" json:"occupied_connectors,omitempty"`
+	CopiedStarts       []*OcppCopiedStart `protobuf:"bytes,18,rep,name=copied_starts,json=copiedStarts,proto3" json:"copied_starts,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -961,6 +962,76 @@ func (x *OcppHandover) GetOccupiedConnectors() []*OcppConnectors {
 	return nil
 }
 
+func (x *OcppHandover) GetCopiedStarts() []*OcppCopiedStart {
+	if x != nil {
+		return x.CopiedStarts
+	}
+	return nil
+}
+
+// OcppCopiedStart is the latest transaction of a connector in OCPP 1.6, if the CSMS has accepted the
+// gateway's copy of its start. A charger that has dropped that start names it by the id -1.
+type OcppCopiedStart struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	ConnectorId int32                  `protobuf:"varint,1,opt,name=connector_id,json=connectorId,proto3" json:"connector_id,omitempty"`
+	IdTag       string                 `protobuf:"bytes,2,opt,name=id_tag,json=idTag,proto3" json:"id_tag,omitempty"`
+	// The id that the CSMS has assigned, as JSON.
+	UpstreamId    string `protobuf:"bytes,3,opt,name=upstream_id,json=upstreamId,proto3" json:"upstream_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OcppCopiedStart) Reset() {
+	*x = OcppCopiedStart{}
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OcppCopiedStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OcppCopiedStart) ProtoMessage() {}
+
+func (x *OcppCopiedStart) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OcppCopiedStart.ProtoReflect.Descriptor instead.
+func (*OcppCopiedStart) Descriptor() ([]byte, []int) {
+	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *OcppCopiedStart) GetConnectorId() int32 {
+	if x != nil {
+		return x.ConnectorId
+	}
+	return 0
+}
+
+func (x *OcppCopiedStart) GetIdTag() string {
+	if x != nil {
+		return x.IdTag
+	}
+	return ""
+}
+
+func (x *OcppCopiedStart) GetUpstreamId() string {
+	if x != nil {
+		return x.UpstreamId
+	}
+	return ""
+}
+
 type OcppConnectors struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	OutletId int32                  `protobuf:"varint,1,opt,name=outlet_id,json=outletId,proto3" json:"outlet_id,omitempty"`
@@ -972,7 +1043,7 @@ type OcppConnectors struct {
 
 func (x *OcppConnectors) Reset() {
 	*x = OcppConnectors{}
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[5]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1055,7 @@ func (x *OcppConnectors) String() string {
 func (*OcppConnectors) ProtoMessage() {}
 
 func (x *OcppConnectors) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[5]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1068,7 @@ func (x *OcppConnectors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OcppConnectors.ProtoReflect.Descriptor instead.
 func (*OcppConnectors) Descriptor() ([]byte, []int) {
-	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{5}
+	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *OcppConnectors) GetOutletId() int32 {
@@ -1026,14 +1097,18 @@ type OcppBillingState struct {
 	// It no longer holds up later messages.
 	IsDeferred bool `protobuf:"varint,4,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`
 	// The payload of the CSMS's result, which the charger may not have received, or empty.
-	Result        []byte `protobuf:"bytes,5,opt,name=result,proto3" json:"result,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Result []byte `protobuf:"bytes,5,opt,name=result,proto3" json:"result,omitempty"`
+	// The copy has only the first and the last of its samples.
+	IsAbridged bool `protobuf:"varint,6,opt,name=is_abridged,json=isAbridged,proto3" json:"is_abridged,omitempty"`
+	// The whole payload of such a copy in the DEFLATE format, or empty if that does not fit either.
+	CompressedPayload []byte `protobuf:"bytes,7,opt,name=compressed_payload,json=compressedPayload,proto3" json:"compressed_payload,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *OcppBillingState) Reset() {
 	*x = OcppBillingState{}
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[6]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1120,7 @@ func (x *OcppBillingState) String() string {
 func (*OcppBillingState) ProtoMessage() {}
 
 func (x *OcppBillingState) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[6]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1133,7 @@ func (x *OcppBillingState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OcppBillingState.ProtoReflect.Descriptor instead.
 func (*OcppBillingState) Descriptor() ([]byte, []int) {
-	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{6}
+	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OcppBillingState) GetDigest() uint64 {
@@ -1096,6 +1171,20 @@ func (x *OcppBillingState) GetResult() []byte {
 	return nil
 }
 
+func (x *OcppBillingState) GetIsAbridged() bool {
+	if x != nil {
+		return x.IsAbridged
+	}
+	return false
+}
+
+func (x *OcppBillingState) GetCompressedPayload() []byte {
+	if x != nil {
+		return x.CompressedPayload
+	}
+	return nil
+}
+
 // OcppTransactionAlias is a transaction of OCPP 1.6 whose id the gateway has assigned. Both ids are JSON.
 type OcppTransactionAlias struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1107,7 +1196,7 @@ type OcppTransactionAlias struct {
 
 func (x *OcppTransactionAlias) Reset() {
 	*x = OcppTransactionAlias{}
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[7]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1208,7 @@ func (x *OcppTransactionAlias) String() string {
 func (*OcppTransactionAlias) ProtoMessage() {}
 
 func (x *OcppTransactionAlias) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[7]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1221,7 @@ func (x *OcppTransactionAlias) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OcppTransactionAlias.ProtoReflect.Descriptor instead.
 func (*OcppTransactionAlias) Descriptor() ([]byte, []int) {
-	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{7}
+	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OcppTransactionAlias) GetLocalId() string {
@@ -1167,7 +1256,7 @@ type OcppTransaction struct {
 
 func (x *OcppTransaction) Reset() {
 	*x = OcppTransaction{}
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[8]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1268,7 @@ func (x *OcppTransaction) String() string {
 func (*OcppTransaction) ProtoMessage() {}
 
 func (x *OcppTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[8]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1281,7 @@ func (x *OcppTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OcppTransaction.ProtoReflect.Descriptor instead.
 func (*OcppTransaction) Descriptor() ([]byte, []int) {
-	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{8}
+	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *OcppTransaction) GetOutletId() int32 {
@@ -1263,7 +1352,7 @@ type OcppDeviceState struct {
 
 func (x *OcppDeviceState) Reset() {
 	*x = OcppDeviceState{}
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[9]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1364,7 @@ func (x *OcppDeviceState) String() string {
 func (*OcppDeviceState) ProtoMessage() {}
 
 func (x *OcppDeviceState) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[9]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1377,7 @@ func (x *OcppDeviceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OcppDeviceState.ProtoReflect.Descriptor instead.
 func (*OcppDeviceState) Descriptor() ([]byte, []int) {
-	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{9}
+	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OcppDeviceState) GetFirmwareVersion() string {
@@ -1375,7 +1464,7 @@ type OcppRefusal struct {
 
 func (x *OcppRefusal) Reset() {
 	*x = OcppRefusal{}
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[10]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1387,7 +1476,7 @@ func (x *OcppRefusal) String() string {
 func (*OcppRefusal) ProtoMessage() {}
 
 func (x *OcppRefusal) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[10]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1400,7 +1489,7 @@ func (x *OcppRefusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OcppRefusal.ProtoReflect.Descriptor instead.
 func (*OcppRefusal) Descriptor() ([]byte, []int) {
-	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{10}
+	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *OcppRefusal) GetEpoch() uint64 {
@@ -1507,7 +1596,7 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x10accepted_divisor\x18= \x01(\x05R\x0facceptedDivisorB\x10\n" +
 	"\x0e_measured_ampsB\x11\n" +
 	"\x0f_scheduled_ampsB\x12\n" +
-	"\x10_scheduled_watts\"\xff\x06\n" +
+	"\x10_scheduled_watts\"\xca\a\n" +
 	"\fOcppHandover\x12>\n" +
 	"\arunning\x18\x01 \x03(\v2$.ampgrant.charger.v1.OcppTransactionR\arunning\x12F\n" +
 	"\vinterrupted\x18\x02 \x03(\v2$.ampgrant.charger.v1.OcppTransactionR\vinterrupted\x12'\n" +
@@ -1528,10 +1617,16 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x13transaction_aliases\x18\x0e \x03(\v2).ampgrant.charger.v1.OcppTransactionAliasR\x12transactionAliases\x120\n" +
 	"\x14is_guard_unconfirmed\x18\x0f \x01(\bR\x12isGuardUnconfirmed\x12*\n" +
 	"\x11may_have_disabled\x18\x10 \x01(\bR\x0fmayHaveDisabled\x12T\n" +
-	"\x13occupied_connectors\x18\x11 \x03(\v2#.ampgrant.charger.v1.OcppConnectorsR\x12occupiedConnectors\"A\n" +
+	"\x13occupied_connectors\x18\x11 \x03(\v2#.ampgrant.charger.v1.OcppConnectorsR\x12occupiedConnectors\x12I\n" +
+	"\rcopied_starts\x18\x12 \x03(\v2$.ampgrant.charger.v1.OcppCopiedStartR\fcopiedStarts\"l\n" +
+	"\x0fOcppCopiedStart\x12!\n" +
+	"\fconnector_id\x18\x01 \x01(\x05R\vconnectorId\x12\x15\n" +
+	"\x06id_tag\x18\x02 \x01(\tR\x05idTag\x12\x1f\n" +
+	"\vupstream_id\x18\x03 \x01(\tR\n" +
+	"upstreamId\"A\n" +
 	"\x0eOcppConnectors\x12\x1b\n" +
 	"\toutlet_id\x18\x01 \x01(\x05R\boutletId\x12\x12\n" +
-	"\x04mask\x18\x02 \x01(\rR\x04mask\"\xab\x01\n" +
+	"\x04mask\x18\x02 \x01(\rR\x04mask\"\xfb\x01\n" +
 	"\x10OcppBillingState\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12$\n" +
 	"\x0efirst_error_at\x18\x02 \x01(\x03R\ffirstErrorAt\x12 \n" +
@@ -1539,7 +1634,10 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"isOnlyCopy\x12\x1f\n" +
 	"\vis_deferred\x18\x04 \x01(\bR\n" +
 	"isDeferred\x12\x16\n" +
-	"\x06result\x18\x05 \x01(\fR\x06result\"R\n" +
+	"\x06result\x18\x05 \x01(\fR\x06result\x12\x1f\n" +
+	"\vis_abridged\x18\x06 \x01(\bR\n" +
+	"isAbridged\x12-\n" +
+	"\x12compressed_payload\x18\a \x01(\fR\x11compressedPayload\"R\n" +
 	"\x14OcppTransactionAlias\x12\x19\n" +
 	"\blocal_id\x18\x01 \x01(\tR\alocalId\x12\x1f\n" +
 	"\vupstream_id\x18\x02 \x01(\tR\n" +
@@ -1592,7 +1690,7 @@ func file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP() []byte {
 }
 
 var file_ampgrant_charger_v1_ocpp_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ampgrant_charger_v1_ocpp_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_ampgrant_charger_v1_ocpp_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_ampgrant_charger_v1_ocpp_proto_goTypes = []any{
 	(OcppActivity)(0),            // 0: ampgrant.charger.v1.OcppActivity
 	(OcppDemand)(0),              // 1: ampgrant.charger.v1.OcppDemand
@@ -1601,31 +1699,33 @@ var file_ampgrant_charger_v1_ocpp_proto_goTypes = []any{
 	(*OcppEncoding)(nil),         // 4: ampgrant.charger.v1.OcppEncoding
 	(*OcppStatus)(nil),           // 5: ampgrant.charger.v1.OcppStatus
 	(*OcppHandover)(nil),         // 6: ampgrant.charger.v1.OcppHandover
-	(*OcppConnectors)(nil),       // 7: ampgrant.charger.v1.OcppConnectors
-	(*OcppBillingState)(nil),     // 8: ampgrant.charger.v1.OcppBillingState
-	(*OcppTransactionAlias)(nil), // 9: ampgrant.charger.v1.OcppTransactionAlias
-	(*OcppTransaction)(nil),      // 10: ampgrant.charger.v1.OcppTransaction
-	(*OcppDeviceState)(nil),      // 11: ampgrant.charger.v1.OcppDeviceState
-	(*OcppRefusal)(nil),          // 12: ampgrant.charger.v1.OcppRefusal
+	(*OcppCopiedStart)(nil),      // 7: ampgrant.charger.v1.OcppCopiedStart
+	(*OcppConnectors)(nil),       // 8: ampgrant.charger.v1.OcppConnectors
+	(*OcppBillingState)(nil),     // 9: ampgrant.charger.v1.OcppBillingState
+	(*OcppTransactionAlias)(nil), // 10: ampgrant.charger.v1.OcppTransactionAlias
+	(*OcppTransaction)(nil),      // 11: ampgrant.charger.v1.OcppTransaction
+	(*OcppDeviceState)(nil),      // 12: ampgrant.charger.v1.OcppDeviceState
+	(*OcppRefusal)(nil),          // 13: ampgrant.charger.v1.OcppRefusal
 }
 var file_ampgrant_charger_v1_ocpp_proto_depIdxs = []int32{
 	4,  // 0: ampgrant.charger.v1.OcppGrant.encoding:type_name -> ampgrant.charger.v1.OcppEncoding
 	6,  // 1: ampgrant.charger.v1.OcppGrant.handover:type_name -> ampgrant.charger.v1.OcppHandover
 	1,  // 2: ampgrant.charger.v1.OcppStatus.demand:type_name -> ampgrant.charger.v1.OcppDemand
-	12, // 3: ampgrant.charger.v1.OcppStatus.refusal:type_name -> ampgrant.charger.v1.OcppRefusal
+	13, // 3: ampgrant.charger.v1.OcppStatus.refusal:type_name -> ampgrant.charger.v1.OcppRefusal
 	0,  // 4: ampgrant.charger.v1.OcppStatus.activity:type_name -> ampgrant.charger.v1.OcppActivity
 	6,  // 5: ampgrant.charger.v1.OcppStatus.handover:type_name -> ampgrant.charger.v1.OcppHandover
-	10, // 6: ampgrant.charger.v1.OcppHandover.running:type_name -> ampgrant.charger.v1.OcppTransaction
-	10, // 7: ampgrant.charger.v1.OcppHandover.interrupted:type_name -> ampgrant.charger.v1.OcppTransaction
-	8,  // 8: ampgrant.charger.v1.OcppHandover.billing_states:type_name -> ampgrant.charger.v1.OcppBillingState
-	9,  // 9: ampgrant.charger.v1.OcppHandover.transaction_aliases:type_name -> ampgrant.charger.v1.OcppTransactionAlias
-	7,  // 10: ampgrant.charger.v1.OcppHandover.occupied_connectors:type_name -> ampgrant.charger.v1.OcppConnectors
-	6,  // 11: ampgrant.charger.v1.OcppDeviceState.handover:type_name -> ampgrant.charger.v1.OcppHandover
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	11, // 6: ampgrant.charger.v1.OcppHandover.running:type_name -> ampgrant.charger.v1.OcppTransaction
+	11, // 7: ampgrant.charger.v1.OcppHandover.interrupted:type_name -> ampgrant.charger.v1.OcppTransaction
+	9,  // 8: ampgrant.charger.v1.OcppHandover.billing_states:type_name -> ampgrant.charger.v1.OcppBillingState
+	10, // 9: ampgrant.charger.v1.OcppHandover.transaction_aliases:type_name -> ampgrant.charger.v1.OcppTransactionAlias
+	8,  // 10: ampgrant.charger.v1.OcppHandover.occupied_connectors:type_name -> ampgrant.charger.v1.OcppConnectors
+	7,  // 11: ampgrant.charger.v1.OcppHandover.copied_starts:type_name -> ampgrant.charger.v1.OcppCopiedStart
+	6,  // 12: ampgrant.charger.v1.OcppDeviceState.handover:type_name -> ampgrant.charger.v1.OcppHandover
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_charger_v1_ocpp_proto_init() }
@@ -1640,7 +1740,7 @@ func file_ampgrant_charger_v1_ocpp_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_charger_v1_ocpp_proto_rawDesc), len(file_ampgrant_charger_v1_ocpp_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -228,6 +228,13 @@ func (m *OcppHandover) CloneVT() *OcppHandover {
 		}
 		r.OccupiedConnectors = tmpContainer
 	}
+	if rhs := m.CopiedStarts; rhs != nil {
+		tmpContainer := make([]*OcppCopiedStart, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.CopiedStarts = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -236,6 +243,25 @@ func (m *OcppHandover) CloneVT() *OcppHandover {
 }
 
 func (m *OcppHandover) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *OcppCopiedStart) CloneVT() *OcppCopiedStart {
+	if m == nil {
+		return (*OcppCopiedStart)(nil)
+	}
+	r := new(OcppCopiedStart)
+	r.ConnectorId = m.ConnectorId
+	r.IdTag = m.IdTag
+	r.UpstreamId = m.UpstreamId
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *OcppCopiedStart) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -266,10 +292,16 @@ func (m *OcppBillingState) CloneVT() *OcppBillingState {
 	r.FirstErrorAt = m.FirstErrorAt
 	r.IsOnlyCopy = m.IsOnlyCopy
 	r.IsDeferred = m.IsDeferred
+	r.IsAbridged = m.IsAbridged
 	if rhs := m.Result; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Result = tmpBytes
+	}
+	if rhs := m.CompressedPayload; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.CompressedPayload = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -760,11 +792,53 @@ func (this *OcppHandover) EqualVT(that *OcppHandover) bool {
 			}
 		}
 	}
+	if len(this.CopiedStarts) != len(that.CopiedStarts) {
+		return false
+	}
+	for i, vx := range this.CopiedStarts {
+		vy := that.CopiedStarts[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &OcppCopiedStart{}
+			}
+			if q == nil {
+				q = &OcppCopiedStart{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *OcppHandover) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*OcppHandover)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *OcppCopiedStart) EqualVT(that *OcppCopiedStart) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.ConnectorId != that.ConnectorId {
+		return false
+	}
+	if this.IdTag != that.IdTag {
+		return false
+	}
+	if this.UpstreamId != that.UpstreamId {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *OcppCopiedStart) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*OcppCopiedStart)
 	if !ok {
 		return false
 	}
@@ -811,6 +885,12 @@ func (this *OcppBillingState) EqualVT(that *OcppBillingState) bool {
 		return false
 	}
 	if string(this.Result) != string(that.Result) {
+		return false
+	}
+	if this.IsAbridged != that.IsAbridged {
+		return false
+	}
+	if string(this.CompressedPayload) != string(that.CompressedPayload) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1561,6 +1641,20 @@ func (m *OcppHandover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.CopiedStarts) > 0 {
+		for iNdEx := len(m.CopiedStarts) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.CopiedStarts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0x92
+		}
+	}
 	if len(m.OccupiedConnectors) > 0 {
 		for iNdEx := len(m.OccupiedConnectors) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.OccupiedConnectors[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1769,6 +1863,58 @@ func (m *OcppHandover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *OcppCopiedStart) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *OcppCopiedStart) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *OcppCopiedStart) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.UpstreamId) > 0 {
+		i -= len(m.UpstreamId)
+		copy(dAtA[i:], m.UpstreamId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UpstreamId)))
+		i--
+		dAtA[i] = 0x1a
+	}
+	if len(m.IdTag) > 0 {
+		i -= len(m.IdTag)
+		copy(dAtA[i:], m.IdTag)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IdTag)))
+		i--
+		dAtA[i] = 0x12
+	}
+	if m.ConnectorId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConnectorId))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *OcppConnectors) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1841,6 +1987,23 @@ func (m *OcppBillingState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.CompressedPayload) > 0 {
+		i -= len(m.CompressedPayload)
+		copy(dAtA[i:], m.CompressedPayload)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CompressedPayload)))
+		i--
+		dAtA[i] = 0x3a
+	}
+	if m.IsAbridged {
+		i--
+		if m.IsAbridged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.Result) > 0 {
 		i -= len(m.Result)
@@ -2496,6 +2659,33 @@ func (m *OcppHandover) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.CopiedStarts) > 0 {
+		for _, e := range m.CopiedStarts {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *OcppCopiedStart) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ConnectorId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConnectorId))
+	}
+	l = len(m.IdTag)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.UpstreamId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2535,6 +2725,13 @@ func (m *OcppBillingState) SizeVT() (n int) {
 		n += 2
 	}
 	l = len(m.Result)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsAbridged {
+		n += 2
+	}
+	l = len(m.CompressedPayload)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -4727,6 +4924,174 @@ func (m *OcppHandover) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 18:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopiedStarts", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CopiedStarts = append(m.CopiedStarts, &OcppCopiedStart{})
+			if err := m.CopiedStarts[len(m.CopiedStarts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *OcppCopiedStart) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: OcppCopiedStart: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: OcppCopiedStart: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConnectorId", wireType)
+			}
+			m.ConnectorId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConnectorId |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IdTag", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IdTag = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UpstreamId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UpstreamId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4968,6 +5333,60 @@ func (m *OcppBillingState) UnmarshalVT(dAtA []byte) error {
 			m.Result = append(m.Result[:0], dAtA[iNdEx:postIndex]...)
 			if m.Result == nil {
 				m.Result = []byte{}
+			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAbridged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAbridged = bool(v != 0)
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompressedPayload", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CompressedPayload = append(m.CompressedPayload[:0], dAtA[iNdEx:postIndex]...)
+			if m.CompressedPayload == nil {
+				m.CompressedPayload = []byte{}
 			}
 			iNdEx = postIndex
 		default:

@@ -71,9 +71,7 @@ func (s *Session) stopUnauthorized(answered *request, result Frame) {
 	if !answered.isOnlyCopy || !answered.isAnswered || cmp.Or(parseAuthorization(result).getStatus(), "Accepted") == "Accepted" {
 		return
 	}
-	var event report
-	_ = decodeLeniently(answered.frame.Payload, &event) // What cannot be read names no transaction.
-	transactionID := copyValue(event.TransactionInfo.TransactionID)
+	transactionID := copyValue(parseReport(answered.frame).TransactionInfo.TransactionID)
 	if answered.frame.Action == "StartTransaction" {
 		transactionID = computeTransactionID(answered.frame)
 	}

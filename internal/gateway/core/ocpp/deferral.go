@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"time"
-
-	"github.com/go-json-experiment/json/jsontext"
 )
 
 // A billing message on which the CSMS keeps failing is deferred: the gateway answers it, so that later
@@ -53,34 +51,6 @@ func getImportance(frame Frame) importance {
 		return importanceOfSample
 	}
 	return importanceOfNotification
-}
-
-// getAbridgedFrame keeps only the first and the last of the samples in r, for a handover that lacks the room for all.
-func (r *request) getAbridgedFrame() Frame {
-	if r.abridgedPayload == nil {
-		r.abridgedPayload = r.frame.Payload
-		var fields struct {
-			Samples16  jsontext.Value `json:"transactionData"`
-			Samples201 jsontext.Value `json:"meterValue"`
-		}
-		_ = decodeLeniently(r.frame.Payload, &fields) // What cannot be read stays whole.
-		for _, samples := range []jsontext.Value{fields.Samples16, fields.Samples201} {
-			var first, last jsontext.Value
-			keepEnds := eachElement[jsontext.Value](func(sample *jsontext.Value) {
-				if first == nil {
-					first = *sample
-				} else {
-					last = *sample
-				}
-			})
-			if decodeLeniently(samples, &keepEnds) == nil && last != nil {
-				r.abridgedPayload = bytes.Replace(r.abridgedPayload, samples, formatPayload(`[%s,%s]`, first, last), 1)
-			}
-		}
-	}
-	abridged := r.frame
-	abridged.Payload = r.abridgedPayload
-	return abridged
 }
 
 // deferIfRejected lets later billing messages pass one that the CSMS is unlikely to take soon.

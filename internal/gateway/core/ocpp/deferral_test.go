@@ -73,15 +73,65 @@ func TestChargerKeepsARejectedStopForWhichTheGatewayHasNoRoom(t *testing.T) {
 }
 
 func TestLargeRejectedStopReachesTheCSMS(t *testing.T) {
-	for _, reconnects := range []bool{false, true} {
-		h := newScriptedHarness(t, ocpp.Version16)
-		stop := `{"transactionId":1,"meterStop":5000,"transactionData":[{"value":"first"},` + strings.Repeat(`{"value":"middle"},`, 2000) + `{"value":"last"}]}`
-		require.NotEmpty(t, h.sendBilling("StopTransaction", stop, time.Hour, failOnText("transactionId", invalidError)))
-		if !reconnects {
-			require.JSONEq(t, stop, joinPayloads(h.runCSMS(16*time.Minute, acceptEveryCall)))
-			continue
+	for reconnectCount := range 3 {
+		h, stop := deferLargeStop(t, 600)
+		for range reconnectCount {
+			h.reconnectInOutage()
+			h.session.HandleUpstreamState(true)
 		}
-		require.JSONEq(t, strings.ReplaceAll(stop, `{"value":"middle"},`, ""), joinPayloads(selectCalls(h.collectAfterReconnect(), "StopTransaction")))
+		require.JSONEq(t, stop, joinPayloads(selectCalls(h.runCSMS(16*time.Minute, acceptEveryCall), "StopTransaction")))
+		require.Empty(t, h.status.Ocpp.Warnings)
+	}
+}
+
+func TestLargeStopThatHasHadAnErrorArrivesOnceAfterAReconnect(t *testing.T) {
+	for _, isRepeated := range []bool{false, true} {
+		h := newScriptedHarness(t, ocpp.Version16)
+		stop := h.formatLargeStop(600)
+		h.session.HandleUpstreamState(false)
+		h.receive(`[2,"a","StopTransaction",%s]`, stop)
+		h.advance(4 * time.Second)
+		require.Equal(t, 1, h.countSentErrors())
+		h.reconnectInOutage()
+		h.session.HandleUpstreamState(true)
+		received := h.runCSMS(time.Minute, acceptEveryCall)
+		if isRepeated {
+			h.receive(`[2,"b","StopTransaction",%s]`, stop)
+		}
+		require.JSONEq(t, stop, joinPayloads(selectCalls(append(received, h.runCSMS(time.Minute, acceptEveryCall)...), "StopTransaction")))
+	}
+}
+
+// formatLargeStop returns a stop with a sample for each of minuteCount minutes.
+func (h *harness) formatLargeStop(minuteCount int) string {
+	const template = `{"timestamp":%q,"sampledValue":[{"value":"%d","context":"Sample.Periodic","measurand":"Energy.Active.Import.Register","unit":"Wh"}]}`
+	samples := make([]string, minuteCount)
+	for index := range samples {
+		samples[index] = fmt.Sprintf(template, ocpp.FormatTime(h.now.Add(time.Duration(index-minuteCount)*time.Minute)), index*183+index*index%7)
+	}
+	return `{"transactionId":1,"idTag":"73915804","meterStop":5000,"transactionData":[` + strings.Join(samples, ",") + `]}`
+}
+
+// deferLargeStop returns once the gateway has the only copy of such a stop.
+func deferLargeStop(t *testing.T, minuteCount int) (h *harness, stop string) {
+	h = newScriptedHarness(t, ocpp.Version16)
+	stop = h.formatLargeStop(minuteCount)
+	require.NotEmpty(t, h.sendBilling("StopTransaction", stop, time.Hour, failOnText("transactionId", invalidError)))
+	require.Less(t, h.handover.SizeVT(), 17<<10)
+	return h, stop
+}
+
+func TestLostSamplesOfAnOnlyCopyAreNamed(t *testing.T) {
+	for minuteCount, isFromBackup := range map[int]bool{3000: false, 600: true} {
+		h, _ := deferLargeStop(t, minuteCount)
+		if isFromBackup {
+			ocpp.RemoveDriverTokens(h.handover)
+		}
+		h.reconnectInOutage()
+		stop := joinPayloads(selectCalls(h.collectAfterReconnect(), "StopTransaction"))
+		require.Equal(t, 2, strings.Count(stop, "sampledValue"))
+		require.Equal(t, !isFromBackup, strings.Contains(stop, "73915804"))
+		require.Regexp(t, "has lost all but the first and the last sample of a StopTransaction", h.status.Ocpp.Warnings)
 	}
 }
 

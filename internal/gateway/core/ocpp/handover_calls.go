@@ -20,8 +20,17 @@ const (
 
 // selectUnrelayedFrames returns the calls that the charger may not repeat, as far as they fit.
 // The more important ones get the room first, and an only copy is abridged before another call is left out.
-func (s *Session) selectUnrelayedFrames() map[*request]Frame {
-	selected, byteCount := map[*request]Frame{}, 0
+func (s *Session) selectUnrelayedFrames() (selected map[*request]Frame, compressedPayloads map[*request][]byte) {
+	selected, compressedPayloads = map[*request]Frame{}, map[*request][]byte{}
+	byteCount, expandedByteCount := 0, 0
+	addCompressed := func(r *request, abridgedByteCount int) (fits bool) {
+		if expandedByteCount+len(r.frame.Payload) > maxExpandedBytes || byteCount+abridgedByteCount+len(r.getCompressedPayload()) > maxHandoverBytes {
+			return false
+		}
+		compressedPayloads[r] = r.getCompressedPayload()
+		byteCount, expandedByteCount = byteCount+abridgedByteCount+len(compressedPayloads[r]), expandedByteCount+len(r.frame.Payload)
+		return true
+	}
 	for _, importance := range descendingImportances {
 		for _, r := range s.proxy.requests {
 			isNeeded := r.isAnswered && r.frame.Action != "Heartbeat" || r.isOnlyCopy || r.isBilling && r == s.outage.failedRequest
@@ -32,17 +41,26 @@ func (s *Session) selectUnrelayedFrames() map[*request]Frame {
 			if r.isOnlyCopy {
 				frame = r.getAbridgedFrame()
 			}
-			if len(selected) < maxHandoverCalls && byteCount+len(frame.Payload) <= maxHandoverBytes {
+			switch {
+			case len(selected) >= maxHandoverCalls:
+			case byteCount+len(frame.Payload) <= maxHandoverBytes:
 				selected[r], byteCount = frame, byteCount+len(frame.Payload)
+			case r.isBilling && len(r.getAbridgedFrame().Payload) < len(frame.Payload) && addCompressed(r, len(r.getAbridgedFrame().Payload)):
+				// Without the whole payload, the charger's repetition would not be recognized.
+				selected[r] = r.getAbridgedFrame()
 			}
 		}
 	}
 	for _, r := range s.proxy.requests {
-		if frame, isSelected := selected[r]; isSelected && byteCount+len(r.frame.Payload)-len(frame.Payload) <= maxHandoverBytes {
+		switch frame, isSelected := selected[r]; {
+		case !isSelected || compressedPayloads[r] != nil:
+		case byteCount+len(r.frame.Payload)-len(frame.Payload) <= maxHandoverBytes:
 			selected[r], byteCount = r.frame, byteCount+len(r.frame.Payload)-len(frame.Payload)
+		default:
+			addCompressed(r, 0)
 		}
 	}
-	return selected
+	return selected, compressedPayloads
 }
 
 // fitsHandover reports whether the handover has room for every request.
@@ -52,8 +70,8 @@ func (p *proxyState) fitsHandover() bool {
 
 func (s *Session) fillUnrelayedCalls(handover *chargerpb.OcppHandover) {
 	p := &s.proxy
-	handover.TransactionAliases = slices.Clone(p.aliases)
-	frames := s.selectUnrelayedFrames()
+	handover.TransactionAliases, handover.CopiedStarts = slices.Clone(p.aliases), slices.Clone(p.copiedStarts)
+	frames, compressedPayloads := s.selectUnrelayedFrames()
 	for _, r := range p.requests {
 		frame, isSelected := frames[r]
 		if !isSelected {
@@ -63,6 +81,7 @@ func (s *Session) fillUnrelayedCalls(handover *chargerpb.OcppHandover) {
 		if r.isBilling {
 			handover.BillingStates = append(handover.BillingStates, &chargerpb.OcppBillingState{
 				Digest: computeDigest(frame), FirstErrorAt: max(r.firstErrorAt.Unix(), 0), IsOnlyCopy: r.isOnlyCopy, IsDeferred: r.isDeferred,
+				IsAbridged: r.hasLostSamples || len(frame.Payload) < len(r.frame.Payload), CompressedPayload: compressedPayloads[r],
 			})
 		}
 	}
@@ -81,12 +100,18 @@ func (s *Session) inheritOutage(now time.Time, handover *chargerpb.OcppHandover)
 		o.failedRequest, o.isBlocked = &request{}, true
 	}
 	p.aliases = slices.Concat(handover.GetTransactionAliases(), p.aliases)
+	if !p.hasRelayedBill {
+		p.copiedStarts = slices.Clone(handover.GetCopiedStarts())
+	}
+	states := slices.Clone(handover.GetBillingStates())
 	for _, message := range slices.Backward(handover.GetUnrelayedCalls()) {
 		if frame, err := parseFrame(message, true); err == nil {
-			s.inheritRequest(newRequest(now, frame), handover.BillingStates)
+			inherited := newRequest(now, frame)
+			s.expandCopy(inherited, states)
+			s.inheritRequest(inherited, states)
 		}
 	}
-	for _, state := range handover.GetBillingStates() {
+	for _, state := range states {
 		s.inheritBillingState(now, state)
 	}
 	p.earlyStatusSubjects = nil

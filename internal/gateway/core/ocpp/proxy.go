@@ -65,6 +65,9 @@ type proxyState struct {
 	cachedDigest uint64
 	cachedResult jsontext.Value
 	aliases      []*chargerpb.OcppTransactionAlias
+	copiedStarts []*chargerpb.OcppCopiedStart
+	// hasRelayedBill is set once the CSMS has accepted a start or a stop, which outdates the copiedStarts of a later handover.
+	hasRelayedBill bool
 	// earlyStatusSubjects are those of the statuses that have preceded the handover.
 	earlyStatusSubjects []subject
 	// triggeredAction is the latest that the CSMS has requested before its acceptance of a boot.
@@ -107,6 +110,10 @@ type request struct {
 	importance importance
 	// abridgedPayload caches that of getAbridgedFrame.
 	abridgedPayload jsontext.Value
+	// compressedPayload caches that of getCompressedPayload.
+	compressedPayload []byte
+	// isExpanded is set for one that was inherited compressed, and hasLostSamples for one that was inherited only abridged.
+	isExpanded, hasLostSamples bool
 	// storageRequest is that for the copy in the handover.
 	storageRequest uint64
 }
@@ -233,6 +240,7 @@ func (s *Session) handleUpstreamReply(now time.Time, reply Frame) {
 		}
 		s.warnOfRejection(answered, reply)
 	case answered.isBilling:
+		s.updateCopiedStarts(answered, reply)
 		s.updateAliases(answered, reply)
 		s.stopUnauthorized(answered, reply)
 		// The answer to an earlier connection's only copy may have missed the charger.
@@ -312,7 +320,12 @@ func (s *Session) queueForUpstream(now time.Time, added *request) {
 
 func (p *proxyState) countQueuedBytes() (byteCount int) {
 	for _, pending := range p.requests {
-		byteCount += len(pending.frame.Payload)
+		// Otherwise an expanded copy and a call of the largest size would end every connection.
+		if pending.isExpanded {
+			byteCount += len(pending.getAbridgedFrame().Payload)
+		} else {
+			byteCount += len(pending.frame.Payload)
+		}
 	}
 	return byteCount
 }
@@ -338,7 +351,7 @@ func (s *Session) stepProxy(now time.Time) {
 	}
 	if next := s.selectRequest(now); next != nil && (!next.isAnswered || s.confirmConnection(now)) {
 		p.inFlight = next
-		frame := p.translateForUpstream(p.inFlight.frame)
+		frame := s.buildUpstreamFrame(next)
 		if p.inFlight.needsOwnID {
 			p.ownIDCount++
 			frame.ID = "gw-" + strconv.FormatUint(s.config.ConnectionID, idBase) + "-" + strconv.FormatUint(p.ownIDCount, idBase)

@@ -20,6 +20,9 @@ func RemoveDriverTokens(handover *chargerpb.OcppHandover) {
 	for _, transaction := range slices.Concat(handover.Running, handover.Interrupted) {
 		transaction.IdToken = ""
 	}
+	for _, copied := range handover.CopiedStarts {
+		copied.IdTag = ""
+	}
 	calls, states := handover.UnrelayedCalls, handover.BillingStates
 	handover.UnrelayedCalls, handover.BillingStates = nil, nil
 	for _, call := range calls {
@@ -31,6 +34,7 @@ func RemoveDriverTokens(handover *chargerpb.OcppHandover) {
 		digest := computeDigest(frame)
 		if index := slices.IndexFunc(states, func(s *chargerpb.OcppBillingState) bool { return s.Digest == digest && len(s.Result) == 0 }); index >= 0 {
 			state = states[index].CloneVT()
+			state.CompressedPayload = nil // It has the same tokens as the call.
 		}
 		if driverTokenField.Match(frame.Payload) {
 			if frame.Payload = redactPayload(frame, state.GetIsOnlyCopy()); frame.Payload == nil {
