@@ -102,6 +102,7 @@ then; [docs/](../docs) describes it as it is.
 - [The owner of a displaced rule lifts the safety cap that took its id](bug-displaced-owner-lifts-cap.md)
 - [An enforced total is exceeded when a higher tier saves a rule under its id](bug-displaced-total-loses-budgets.md)
 - [A distant member did not regain its vote](bug-distant-member-never-votes.md)
+- [The time to a start in the year 2400 is negative](bug-distant-start-overflows.md)
 - [A draining OCPP charger's loss of trust reached neither the renamed depot nor a total](bug-draining-charger-loses-trust-unseen.md)
 - [A draining charger's overdraw reached neither the renamed depot nor a total](bug-draining-charger-overdraws-unseen.md)
 - [A limited token's dry run lists other depots' chargers, and says that their total is lifted](bug-dry-run-of-displaced-rule.md)
@@ -111,7 +112,9 @@ then; [docs/](../docs) describes it as it is.
 - [One invalid topology exhausts an api node's memory](bug-errors-repeat-long-ids.md)
 - [`rule apply` refuses an export that has a rule of a removed charger](bug-export-with-removed-target.md)
 - [A failed depot stayed stopped and answered `enforced`](bug-failed-depot-answers-enforced.md)
+- [A failed `init node` leaves credentials that no command accepts](bug-failed-init-node.md)
 - [A failed override could not be repeated](bug-failed-override-hides-log.md)
+- [A stream stays open after a failed send](bug-failed-send-leaves-stream-open.md)
 - [A fleet or label cap read `enforced` while a removed depot's chargers drew current](bug-fleet-cap-omits-removed-depot.md)
 - [One depot's floors stopped vehicles in another](bug-floor-stops-other-depot.md)
 - [Handshakes without a token delay a safety client's new connection](bug-handshakes-delay-new-connections.md)
@@ -119,6 +122,7 @@ then; [docs/](../docs) describes it as it is.
 - [`key revoke FILE` revokes only the first certificate](bug-key-revoke-several-certificates.md)
 - [A label edit exceeded the limit of 16 totals, which then blocked all totals of the tier](bug-labels-exceed-total-limit.md)
 - [Legal tokens made the directory too large to send](bug-large-token-directory.md)
+- [A large complete update ends its own session](bug-large-update-fills-outbox.md)
 - [The late copy of a refused write applies if it has no call time](bug-late-copy-without-call-time.md)
 - [A leader that had lost its clients kept leading](bug-leader-without-clients.md)
 - [One region's token used up the label rules of its tier](bug-limited-token-uses-up-quota.md)

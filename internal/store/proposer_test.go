@@ -201,3 +201,11 @@ func TestOutboxOverflowEndsTheStream(t *testing.T) {
 	assert.ErrorIs(t, context.Cause(ctx), errOutboxOverflow)
 	assert.Equal(t, []int{1}, sent)
 }
+
+func TestCompleteUpdateDoesNotFillTheOutbox(t *testing.T) {
+	ctx, cancel := context.WithCancelCause(t.Context())
+	s := &session{outbox: newOutbox[*wire.SessionUpdate](ctx, cancel, 10)}
+	s.queueUpdate(&wire.SessionUpdate{Complete: true, Depots: []*wire.DepotUpdate{{DeletedRuleIds: make([]string, 100)}}})
+	s.queueUpdate(&wire.SessionUpdate{})
+	assert.Len(t, s.outbox.takeItems(), 2)
+}

@@ -251,6 +251,10 @@ func (s *session) queueUpdate(update *wire.SessionUpdate) {
 	for _, wide := range update.WideUpdates {
 		weight += 1 + len(wide.PutRules) + len(wide.DeletedRuleIds)
 	}
+	// A stream that ended for the size of its complete update would start with the same one again.
+	if update.Complete {
+		weight = 1
+	}
 	s.outbox.pushItems(weight, update)
 }
 

@@ -96,8 +96,18 @@ func (s fileSet) create(directory string) error {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
+	var createdPaths []string
 	for name, content := range s {
-		if err := WriteSecretFile(filepath.Join(directory, name), content); err != nil {
+		path := filepath.Join(directory, name)
+		err := WriteSecretFile(path, content)
+		if !errors.Is(err, fs.ErrExist) {
+			createdPaths = append(createdPaths, path)
+		}
+		if err != nil {
+			// No command accepts some of the files, so a repetition must find none. A directory with other files stays.
+			for _, path := range append(createdPaths, directory) {
+				_ = os.Remove(path)
+			}
 			return err
 		}
 	}

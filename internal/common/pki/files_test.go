@@ -156,3 +156,11 @@ func TestIssuePEM(t *testing.T) {
 		}
 	})
 }
+
+func TestFailedCreationLeavesNoFile(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "credentials")
+
+	require.Error(t, fileSet{"first": nil, "missing/second": nil, "third": nil}.create(directory))
+
+	assert.NoDirExists(t, directory)
+}

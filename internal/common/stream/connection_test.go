@@ -121,3 +121,15 @@ func TestUnreachablePeerLosesItsConnection(t *testing.T) {
 		})
 	}
 }
+
+func TestFailedSendEndsAConnectionThatThePeerKeepsOpen(t *testing.T) {
+	local, peer := connectToPeer(t)
+	local.socket.startBuffering()
+	require.NoError(t, local.socket.SetWriteDeadline(time.Unix(1, 0)))
+	_, err := peer.Write([]byte{byte(frameMessage), 0, 0, 0, 0})
+	require.NoError(t, err)
+
+	require.ErrorIs(t, local.SendMsg(&wire.WriteReplies{}), io.EOF)
+
+	assert.Equal(t, codes.Unavailable, status.Code(local.receiveMessage(&wire.WriteReplies{})))
+}

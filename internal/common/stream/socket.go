@@ -128,5 +128,9 @@ func (s *Socket) flush(mayBlock bool) (isEmpty bool, err error) {
 	if pollErr == nil && errors.Is(err, syscall.EAGAIN) {
 		return false, nil
 	}
+	// The receiver notices these two by itself, and may still read the peer's status. After any other, such as ENOBUFS, it would wait for ever.
+	if !errors.Is(err, syscall.EPIPE) && !errors.Is(err, syscall.ECONNRESET) {
+		s.Conn.Close()
+	}
 	return false, io.EOF
 }

@@ -57,9 +57,12 @@ func (t StoreTime) Add(duration time.Duration) StoreTime {
 	return t + StoreTime(duration.Microseconds())
 }
 
-// Sub returns the time from earlier to t.
+// maxStoreInterval is about 146 years, which leaves room to add it to an Instant.
+const maxStoreInterval = StoreTime(math.MaxInt64 / 2 / time.Microsecond)
+
+// Sub returns the time from earlier to t, or at most maxStoreInterval. A rule may start in the year 9999.
 func (t StoreTime) Sub(earlier StoreTime) time.Duration {
-	return time.Duration(t-earlier) * time.Microsecond
+	return time.Duration(max(min(t-earlier, maxStoreInterval), -maxStoreInterval)) * time.Microsecond
 }
 
 // ToTime converts t for calendar arithmetic.
