@@ -202,6 +202,7 @@ then; [docs/](../docs) describes it as it is.
 - [A moved charger drained with its old `settle_seconds`](bug-moved-charger-keeps-short-settle-time.md)
 - [An operator's rule blocked a safety cut by using its id](bug-rule-id-blocks-safety-write.md)
 - [An operator's rules make a depot's status answer 429](bug-rules-block-depot-status.md)
+- [A repeated restore ignores a report, or takes an old one for current](bug-second-restore-drops-report.md)
 - [A second restore hid the loss of the first](bug-second-restore-hides-loss.md)
 - [A repeated restore undoes a revocation, although the nodes kept running](bug-second-restore-undoes-revocation.md)
 - [A re-elected leader committed fragments of its earlier term](bug-stale-fragments.md)

@@ -1159,7 +1159,9 @@ type LostEpoch struct {
 	Depot    *Depot         `protobuf:"bytes,2,opt,name=depot,proto3" json:"depot,omitempty"`
 	Chargers []*LostCharger `protobuf:"bytes,3,rep,name=chargers,proto3" json:"chargers,omitempty"`
 	// The latest of each circuit.
-	Readings      []*Reading `protobuf:"bytes,4,rep,name=readings,proto3" json:"readings,omitempty"`
+	Readings []*Reading `protobuf:"bytes,4,rep,name=readings,proto3" json:"readings,omitempty"`
+	// As in the epoch's Assignment.
+	IsUnconfirmed bool `protobuf:"varint,20,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1220,6 +1222,13 @@ func (x *LostEpoch) GetReadings() []*Reading {
 		return x.Readings
 	}
 	return nil
+}
+
+func (x *LostEpoch) GetIsUnconfirmed() bool {
+	if x != nil {
+		return x.IsUnconfirmed
+	}
+	return false
 }
 
 type LostCharger struct {
@@ -1395,12 +1404,13 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"circuitIds\x12\x1d\n" +
 	"\n" +
 	"phase_mask\x18\x02 \x01(\rR\tphaseMask\x12\x1b\n" +
-	"\tdepot_ids\x18\x03 \x03(\tR\bdepotIds\"\xc2\x01\n" +
+	"\tdepot_ids\x18\x03 \x03(\tR\bdepotIds\"\xe9\x01\n" +
 	"\tLostEpoch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12-\n" +
 	"\x05depot\x18\x02 \x01(\v2\x17.ampgrant.wire.v1.DepotR\x05depot\x129\n" +
 	"\bchargers\x18\x03 \x03(\v2\x1d.ampgrant.wire.v1.LostChargerR\bchargers\x125\n" +
-	"\breadings\x18\x04 \x03(\v2\x19.ampgrant.wire.v1.ReadingR\breadings\"}\n" +
+	"\breadings\x18\x04 \x03(\v2\x19.ampgrant.wire.v1.ReadingR\breadings\x12%\n" +
+	"\x0eis_unconfirmed\x18\x14 \x01(\bR\risUnconfirmed\"}\n" +
 	"\vLostCharger\x125\n" +
 	"\x04slot\x18\x01 \x01(\v2!.ampgrant.wire.v1.DrainingChargerR\x04slot\x127\n" +
 	"\x06record\x18\x02 \x01(\v2\x1f.ampgrant.wire.v1.ChargerRecordR\x06recordB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"

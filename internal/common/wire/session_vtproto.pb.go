@@ -389,6 +389,7 @@ func (m *LostEpoch) CloneVT() *LostEpoch {
 	r := new(LostEpoch)
 	r.Epoch = m.Epoch
 	r.Depot = m.Depot.CloneVT()
+	r.IsUnconfirmed = m.IsUnconfirmed
 	if rhs := m.Chargers; rhs != nil {
 		tmpContainer := make([]*LostCharger, len(rhs))
 		for k, v := range rhs {
@@ -1102,6 +1103,9 @@ func (this *LostEpoch) EqualVT(that *LostEpoch) bool {
 				return false
 			}
 		}
+	}
+	if this.IsUnconfirmed != that.IsUnconfirmed {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2220,6 +2224,18 @@ func (m *LostEpoch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsUnconfirmed {
+		i--
+		if m.IsUnconfirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.Readings) > 0 {
 		for iNdEx := len(m.Readings) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Readings[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2765,6 +2781,9 @@ func (m *LostEpoch) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsUnconfirmed {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5675,6 +5694,26 @@ func (m *LostEpoch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnconfirmed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

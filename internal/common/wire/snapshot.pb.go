@@ -825,9 +825,14 @@ func (x *StoredLostEpochs) GetPending() []*LostEpoch {
 type LostEpochCursor struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	DepotId string                 `protobuf:"bytes,1,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`
-	// A report on an earlier epoch is older than the backup, or has been received.
-	MinEpoch      uint64 `protobuf:"varint,2,opt,name=min_epoch,json=minEpoch,proto3" json:"min_epoch,omitempty"`
-	IsReported    bool   `protobuf:"varint,3,opt,name=is_reported,json=isReported,proto3" json:"is_reported,omitempty"`
+	// A report on an earlier epoch is older than the first backup whose restore is unconfirmed.
+	MinEpoch uint64 `protobuf:"varint,2,opt,name=min_epoch,json=minEpoch,proto3" json:"min_epoch,omitempty"`
+	// An owner has reported an epoch of a confirmed store. That of an unconfirmed one lacks its pending reports.
+	HasConfirmedReport bool `protobuf:"varint,3,opt,name=has_confirmed_report,json=hasConfirmedReport,proto3" json:"has_confirmed_report,omitempty"`
+	// The epochs of the received reports.
+	ReportedEpochs []uint64 `protobuf:"varint,4,rep,packed,name=reported_epochs,json=reportedEpochs,proto3" json:"reported_epochs,omitempty"`
+	// The depot's epoch in the latest backup.
+	BackupEpoch   uint64 `protobuf:"varint,5,opt,name=backup_epoch,json=backupEpoch,proto3" json:"backup_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -876,11 +881,25 @@ func (x *LostEpochCursor) GetMinEpoch() uint64 {
 	return 0
 }
 
-func (x *LostEpochCursor) GetIsReported() bool {
+func (x *LostEpochCursor) GetHasConfirmedReport() bool {
 	if x != nil {
-		return x.IsReported
+		return x.HasConfirmedReport
 	}
 	return false
+}
+
+func (x *LostEpochCursor) GetReportedEpochs() []uint64 {
+	if x != nil {
+		return x.ReportedEpochs
+	}
+	return nil
+}
+
+func (x *LostEpochCursor) GetBackupEpoch() uint64 {
+	if x != nil {
+		return x.BackupEpoch
+	}
+	return 0
 }
 
 var File_ampgrant_wire_v1_snapshot_proto protoreflect.FileDescriptor
@@ -969,12 +988,13 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\x06result\x18\x02 \x01(\v2\x1d.ampgrant.wire.v1.WriteResultR\x06result\"\x86\x01\n" +
 	"\x10StoredLostEpochs\x12;\n" +
 	"\acursors\x18\x01 \x03(\v2!.ampgrant.wire.v1.LostEpochCursorR\acursors\x125\n" +
-	"\apending\x18\x02 \x03(\v2\x1b.ampgrant.wire.v1.LostEpochR\apending\"j\n" +
+	"\apending\x18\x02 \x03(\v2\x1b.ampgrant.wire.v1.LostEpochR\apending\"\xc7\x01\n" +
 	"\x0fLostEpochCursor\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x1b\n" +
-	"\tmin_epoch\x18\x02 \x01(\x04R\bminEpoch\x12\x1f\n" +
-	"\vis_reported\x18\x03 \x01(\bR\n" +
-	"isReportedB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
+	"\tmin_epoch\x18\x02 \x01(\x04R\bminEpoch\x120\n" +
+	"\x14has_confirmed_report\x18\x03 \x01(\bR\x12hasConfirmedReport\x12'\n" +
+	"\x0freported_epochs\x18\x04 \x03(\x04R\x0ereportedEpochs\x12!\n" +
+	"\fbackup_epoch\x18\x05 \x01(\x04R\vbackupEpochB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
 
 var (
 	file_ampgrant_wire_v1_snapshot_proto_rawDescOnce sync.Once

@@ -397,7 +397,13 @@ func (m *LostEpochCursor) CloneVT() *LostEpochCursor {
 	r := new(LostEpochCursor)
 	r.DepotId = m.DepotId
 	r.MinEpoch = m.MinEpoch
-	r.IsReported = m.IsReported
+	r.HasConfirmedReport = m.HasConfirmedReport
+	r.BackupEpoch = m.BackupEpoch
+	if rhs := m.ReportedEpochs; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ReportedEpochs = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1091,7 +1097,19 @@ func (this *LostEpochCursor) EqualVT(that *LostEpochCursor) bool {
 	if this.MinEpoch != that.MinEpoch {
 		return false
 	}
-	if this.IsReported != that.IsReported {
+	if this.HasConfirmedReport != that.HasConfirmedReport {
+		return false
+	}
+	if len(this.ReportedEpochs) != len(that.ReportedEpochs) {
+		return false
+	}
+	for i, vx := range this.ReportedEpochs {
+		vy := that.ReportedEpochs[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.BackupEpoch != that.BackupEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2016,9 +2034,34 @@ func (m *LostEpochCursor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsReported {
+	if m.BackupEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackupEpoch))
 		i--
-		if m.IsReported {
+		dAtA[i] = 0x28
+	}
+	if len(m.ReportedEpochs) > 0 {
+		var pksize2 int
+		for _, num := range m.ReportedEpochs {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.ReportedEpochs {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x22
+	}
+	if m.HasConfirmedReport {
+		i--
+		if m.HasConfirmedReport {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2427,8 +2470,18 @@ func (m *LostEpochCursor) SizeVT() (n int) {
 	if m.MinEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinEpoch))
 	}
-	if m.IsReported {
+	if m.HasConfirmedReport {
 		n += 2
+	}
+	if len(m.ReportedEpochs) > 0 {
+		l = 0
+		for _, e := range m.ReportedEpochs {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.BackupEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BackupEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4933,7 +4986,7 @@ func (m *LostEpochCursor) UnmarshalVT(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsReported", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HasConfirmedReport", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -4950,7 +5003,102 @@ func (m *LostEpochCursor) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsReported = bool(v != 0)
+			m.HasConfirmedReport = bool(v != 0)
+		case 4:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.ReportedEpochs = append(m.ReportedEpochs, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.ReportedEpochs) == 0 {
+					m.ReportedEpochs = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.ReportedEpochs = append(m.ReportedEpochs, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportedEpochs", wireType)
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackupEpoch", wireType)
+			}
+			m.BackupEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BackupEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -14,6 +14,7 @@ import (
 // messages that it is given, and modifies none. It is not safe for concurrent use.
 type Depot struct {
 	epoch, layoutRevision uint64
+	isUnconfirmed         bool
 	config                *wire.Depot
 	draining              []*wire.DrainingCharger
 	// records is indexed like wire.Assignment.Records.
@@ -32,6 +33,7 @@ type record struct {
 func (d *Depot) ApplyUpdate(update *wire.DepotUpdate) {
 	if assignment := update.Assignment; assignment != nil {
 		d.epoch, d.layoutRevision = update.Epoch, max(update.Epoch, assignment.EditRevision)
+		d.isUnconfirmed = assignment.IsUnconfirmed
 		d.config, d.draining, d.records = assignment.Depot, assignment.Draining, make([]record, len(assignment.Records))
 		for index, stored := range assignment.Records {
 			d.records[index].retiredDeviceIDs = stored.RetiredDeviceIds
@@ -68,7 +70,7 @@ func (r *record) update(written *wire.ChargerRecord) {
 
 // BuildLostEpoch returns the report for a later generation of the store.
 func (d *Depot) BuildLostEpoch() *wire.LostEpoch {
-	lost := &wire.LostEpoch{Epoch: d.epoch, Depot: d.config.CloneVT()}
+	lost := &wire.LostEpoch{Epoch: d.epoch, IsUnconfirmed: d.isUnconfirmed, Depot: d.config.CloneVT()}
 	var slots []*wire.DrainingCharger
 	for _, charger := range lost.Depot.Chargers {
 		slots = append(slots, &wire.DrainingCharger{Charger: charger, CircuitIds: []string{charger.Circuit}})

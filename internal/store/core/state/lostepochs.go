@@ -30,10 +30,22 @@ func (t *lostEpochTable) setCursor(cursor *wire.LostEpochCursor) {
 // expectLostEpochs precedes the end of the backup's epochs. A report on an earlier one is older than the backup.
 func (s *State) expectLostEpochs() {
 	for _, depot := range s.sortedDepots {
-		if s.lostEpochs.cursors[depot.id] == nil {
-			s.lostEpochs.setCursor(&wire.LostEpochCursor{DepotId: depot.id, MinEpoch: depot.epoch})
+		cursor := s.copyCursor(depot.id)
+		if cursor.BackupEpoch = depot.epoch; s.lostEpochs.cursors[depot.id] == nil {
+			cursor.MinEpoch = min(cursor.MinEpoch, depot.epoch)
 		}
+		s.lostEpochs.setCursor(cursor)
 	}
+}
+
+// copyCursor also accepts a depot that the backup lacks.
+func (s *State) copyCursor(depotID string) *wire.LostEpochCursor {
+	return cmp.Or(s.lostEpochs.cursors[depotID].CloneVT(), &wire.LostEpochCursor{DepotId: depotID, MinEpoch: s.recovery.RecoveredRevision + 1})
+}
+
+// isReported accepts nil.
+func isReported(cursor *wire.LostEpochCursor) bool {
+	return cursor.GetHasConfirmedReport() && slices.ContainsFunc(cursor.ReportedEpochs, func(epoch uint64) bool { return epoch >= cursor.BackupEpoch })
 }
 
 // describeRecovery returns nil unless a restore awaits its confirmation.
@@ -43,7 +55,7 @@ func (s *State) describeRecovery() *wire.Recovery {
 	}
 	described := s.recovery.CloneVT()
 	for _, depot := range s.sortedDepots {
-		if !s.lostEpochs.cursors[depot.id].GetIsReported() {
+		if !isReported(s.lostEpochs.cursors[depot.id]) {
 			described.UnreportedDepotIds = append(described.UnreportedDepotIds, depot.id)
 		}
 	}
@@ -56,13 +68,16 @@ func (s *State) applyLostEpochs(reports []*wire.LostEpoch) {
 	}
 	previousCount := len(s.lostEpochs.pending)
 	for _, report := range reports {
-		cursor := cmp.Or(s.lostEpochs.cursors[report.Depot.GetId()], &wire.LostEpochCursor{MinEpoch: s.recovery.RecoveredRevision + 1})
-		if report.Depot != nil && report.Epoch >= cursor.MinEpoch {
-			s.lostEpochs.setCursor(&wire.LostEpochCursor{DepotId: report.Depot.Id, MinEpoch: report.Epoch + 1, IsReported: true})
+		cursor := s.copyCursor(report.Depot.GetId())
+		// After a repeated restore, the owners of several epochs report in any order.
+		if report.Depot != nil && report.Epoch >= cursor.MinEpoch && !slices.Contains(cursor.ReportedEpochs, report.Epoch) {
+			cursor.ReportedEpochs, cursor.HasConfirmedReport = append(cursor.ReportedEpochs, report.Epoch), cursor.HasConfirmedReport || !report.IsUnconfirmed
+			s.lostEpochs.setCursor(cursor)
 			s.lostEpochs.pending = append(slices.Clip(s.lostEpochs.pending), report)
 		}
 	}
 	if len(s.lostEpochs.pending) > previousCount {
+		slices.SortStableFunc(s.lostEpochs.pending, func(a, b *wire.LostEpoch) int { return cmp.Compare(a.Epoch, b.Epoch) })
 		s.revision++
 		s.effects.DirectoryChanged = true
 		s.mergeLostEpochs(false)

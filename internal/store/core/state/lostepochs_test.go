@@ -14,6 +14,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/mirror"
+	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
@@ -23,15 +24,25 @@ func (h *harness) restoreAfter(changeState func()) (reports []*wire.LostEpoch) {
 	backup := restoreCopy(h.t, h.state.TakeSnapshot())
 	h.now = h.now.Add(time.Minute)
 	changeState()
-	for _, update := range h.state.BuildCompleteUpdate(&wire.SessionOpen{Name: "a", Incarnation: 1}).Depots {
+	reports = h.listLostEpochs(1)
+	h.restoreBackup(backup, "recovery", 2)
+	return reports
+}
+
+// listLostEpochs returns the reports of controller a on its present epochs.
+func (h *harness) listLostEpochs(incarnation uint64) (reports []*wire.LostEpoch) {
+	for _, update := range h.state.BuildCompleteUpdate(&wire.SessionOpen{Name: "a", Incarnation: incarnation}).Depots {
 		var copied mirror.Depot
 		copied.ApplyUpdate(update)
 		reports = append(reports, copied.BuildLostEpoch())
 	}
-	h.state, h.now = backup, h.now.Add(time.Minute)
-	require.NoError(h.t, h.state.StartGeneration(h.now.UnixMicro(), newToken("recovery", "admin")))
-	h.connectController("a", 2)
 	return reports
+}
+
+func (h *harness) restoreBackup(backup *state.State, tokenID string, incarnation uint64) {
+	h.state, h.now = backup, h.now.Add(time.Minute)
+	require.NoError(h.t, h.state.StartGeneration(h.now.UnixMicro(), newToken(tokenID, "admin")))
+	h.connectController("a", incarnation)
 }
 
 func (h *harness) submitLostEpochs(reports []*wire.LostEpoch) {
@@ -306,4 +317,39 @@ func TestRestoreWithoutAReportKeepsARevocation(t *testing.T) {
 		failure = fmt.Errorf("the revoked token saved version %d", result.Version)
 	}
 	knownbug.ExpectFailure(t, "restore-undoes-revocation", "the revoked token saved", failure)
+}
+
+func TestRepeatedRestoreTakesTheReportOfAnEarlierEpochToo(t *testing.T) {
+	h := newFleetHarness(t)
+	backup := restoreCopy(t, h.state.TakeSnapshot())
+	first := h.restoreAfter(func() {
+		h.putDepots(newDepot("north", "n1", "n2", "removed"))
+		require.True(t, h.writeCeilings("north", "removed", 20, 16, "device"))
+		h.putDepots(newDepot("north", "n1", "n2"))
+	})
+	h.submitLostEpochs(first)
+	second := h.listLostEpochs(2)
+	h.restoreBackup(backup, "recovery", 3)
+
+	h.submitLostEpochs(second)
+	assert.Equal(t, []string{"north", "south"}, h.state.BuildDirectory(true).Recovery.UnreportedDepotIds)
+	h.submitLostEpochs(first)
+	assert.Empty(t, h.state.BuildDirectory(true).Recovery.UnreportedDepotIds)
+	h.requireSaved(newConfirmWrite("recovery"))
+
+	assert.Equal(t, []string{"removed"}, h.getDepot("north").listDrainingIDs())
+}
+
+func TestBackupOfAnUnconfirmedStateNeedsNewReports(t *testing.T) {
+	h := newFleetHarness(t)
+	first := h.restoreAfter(func() {})
+	h.submitLostEpochs(first)
+	second := h.listLostEpochs(2)
+
+	h.restoreBackup(restoreCopy(t, h.state.TakeSnapshot()), "second-recovery", 3)
+
+	h.submitLostEpochs(first)
+	assert.Equal(t, []string{"north", "south"}, h.state.BuildDirectory(true).Recovery.UnreportedDepotIds)
+	h.submitLostEpochs(second)
+	assert.Empty(t, h.state.BuildDirectory(true).Recovery.UnreportedDepotIds)
 }
