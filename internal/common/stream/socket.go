@@ -130,7 +130,7 @@ func (s *Socket) flush(mayBlock bool) (isEmpty bool, err error) {
 	}
 	// The receiver notices these two by itself, and may still read the peer's status. After any other, such as ENOBUFS, it would wait for ever.
 	if !errors.Is(err, syscall.EPIPE) && !errors.Is(err, syscall.ECONNRESET) {
-		s.Conn.Close()
+		s.Close()
 	}
 	return false, io.EOF
 }
