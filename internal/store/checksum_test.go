@@ -72,13 +72,12 @@ func TestStatesAreComparedSoonAfterAnElection(t *testing.T) {
 	require.ErrorIs(t, store.Run(ctx, c.configureMember(diverged)), replica.ErrDiverged)
 }
 
-// requireRuleIsLost expects that the leader lacks the acknowledged rule "kept".
-func (c *cluster) requireRuleIsLost(bugName string) {
-	var failure error
+// checkRuleIsKept reads the acknowledged rule "kept" from the leader.
+func (c *cluster) checkRuleIsKept() error {
 	if c.readVersions()["kept"] == 0 {
-		failure = errors.New("the acknowledged rule is missing")
+		return errors.New("the acknowledged rule is missing")
 	}
-	knownbug.ExpectFailure(c.t, bugName, "is missing", failure)
+	return nil
 }
 
 func TestDivergedLeaderGivesNoWrongAnswer(t *testing.T) {
@@ -88,8 +87,13 @@ func TestDivergedLeaderGivesNoWrongAnswer(t *testing.T) {
 	c.corruptState(c.members["store-2"])
 	c.startMember(c.members["store-1"])
 	c.startMember(c.members["store-2"])
-	c.handOverToSecondMember()
-	c.requireRuleIsLost("diverged-leader")
+	// On a busy machine, an election can replace the diverged leader before the read.
+	var failure error
+	for deadline := time.Now().Add(testTimeout); failure == nil && time.Now().Before(deadline); {
+		c.handOverToSecondMember()
+		failure = c.checkRuleIsKept()
+	}
+	knownbug.ExpectFailure(t, "diverged-leader", "is missing", failure)
 }
 
 func TestCorruptSnapshotsOfAMajorityLoseNoWrite(t *testing.T) {
@@ -103,5 +107,5 @@ func TestCorruptSnapshotsOfAMajorityLoseNoWrite(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
 	_ = store.Run(ctx, c.configureMember(c.members["store-3"]))
-	c.requireRuleIsLost("snapshot-of-joined-fragments")
+	knownbug.ExpectFailure(t, "snapshot-of-joined-fragments", "is missing", c.checkRuleIsKept())
 }
