@@ -110,7 +110,8 @@ func (s *Session) mayRemoveGuard(now time.Time) bool {
 	return s.grants.refusal == nil && !s.grants.highest.Ocpp.RequiresGuard && s.markGuardUnconfirmed(now)
 }
 
-// clearGuardLevel precedes the guard, because some models keep two profiles at one level.
+// clearGuardLevel precedes the guard, because some models keep two profiles at one level. At others it removes
+// the lease too, so it is only for a setup that earns trust, which is not repeated on each connection.
 func (s *Session) clearGuardLevel(next func(isCleared bool)) {
 	removal := s.newClearCall(s.selectLevel(guardLevel))
 	removal.prepare = s.mayRemoveGuard

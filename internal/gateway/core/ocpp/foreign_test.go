@@ -1,12 +1,17 @@
 package ocpp_test
 
 import (
+	"encoding/json"
+	"maps"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
 	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
 // setConnectorDefault installs a foreign default profile of 32 A for connector 1.
@@ -53,4 +58,54 @@ func TestForeignDefaultThatEqualsTheFirstGrantIsCleared(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestChargerWithoutTrustKeepsItsLimitAtAModelThatIgnoresLevelZeroInAClear(t *testing.T) {
+	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+		h := newHarness(t, version)
+		h.repeatsSetup = true
+		h.plug()
+		h.sendGrant(20, 6)
+		h.ignoreLevelZeroInClears()
+		limits := h.recordLimits()
+		h.connect()
+		h.sendGrant(20, 6)
+		require.True(t, h.status.Ocpp.IsSetUp)
+		require.Equal(t, map[int32]bool{20: true}, limits)
+	})
+}
+
+func TestSetupOfAModelThatRejectsAHeldIDBacksOff(t *testing.T) {
+	for _, earnsTrust := range []bool{false, true} {
+		h := newHarness(t, ocpp.Version16)
+		h.repeatsSetup = true
+		levelsByID, writeCount := map[int]int{}, 0
+		h.interceptCall = func(call ocpp.Frame) string {
+			var fields struct {
+				Level   *int `json:"stackLevel"`
+				ID      int  `json:"id"`
+				Profile struct {
+					ID    int `json:"chargingProfileId"`
+					Level int `json:"stackLevel"`
+				} `json:"csChargingProfiles"`
+			}
+			require.NoError(t, json.Unmarshal(call.Payload, &fields))
+			switch _, isHeld := levelsByID[fields.Profile.ID]; {
+			case call.Action == "SetChargingProfile" && isHeld:
+				return `{"status":"Rejected"}`
+			case call.Action == "SetChargingProfile":
+				levelsByID[fields.Profile.ID] = fields.Profile.Level
+				writeCount++
+			case call.Action == "ClearChargingProfile" && fields.Level != nil && fields.ID == 0:
+				maps.DeleteFunc(levelsByID, func(_, level int) bool { return level == *fields.Level })
+			}
+			return ""
+		}
+		levelsByID[ocpp.LeaseProfileID] = 1
+		h.sendChangedGrant(func(grant *chargerpb.OcppGrant) { grant.EarnsTrust = earnsTrust })
+		h.advance(2 * time.Minute)
+		writeCount = 0
+		h.advance(time.Minute)
+		require.LessOrEqual(t, writeCount, 4, "earnsTrust %t", earnsTrust)
+	}
 }

@@ -68,7 +68,9 @@ func (s *Session) tryOtherForm(grant *chargerpb.Grant, reply Frame) bool {
 		return false
 	}
 	if (u.hasLease || u.hasLeaseCopy) && u.formIndex == 0 {
+		retryDelay := u.retryDelay
 		s.resetSetup()
+		u.retryDelay = retryDelay // A model that refuses every second lease would otherwise be retried each second.
 	}
 	switch {
 	case u.formIndex+1 < len(profileForms):
@@ -174,15 +176,19 @@ func (s *Session) readHighestLevel() {
 		case s.setup.hasLeaseCopy:
 			s.setup.hasLeaseCopy = false
 			finishLevels()
-		default:
+		case s.grants.highest.Ocpp.EarnsTrust:
 			s.clearGuardLevel(func(isCleared bool) {
-				// A charger without trust repeats its setup on each connection, and each write wears its flash.
-				if isCleared && (s.grants.highest.Ocpp.EarnsTrust || !s.hasOwnLeaseLevel()) {
+				if isCleared {
 					s.clearLeaseLevelUnderCopy(finishLevels)
 				} else {
 					finishLevels()
 				}
 			})
+		case s.hasOwnLeaseLevel():
+			// A charger without trust repeats its setup on each connection, and each write wears its flash.
+			finishLevels()
+		default:
+			s.clearLeaseLevelUnderCopy(finishLevels)
 		}
 	}))
 }

@@ -203,17 +203,21 @@ func TestSetupIsRepeatedAfterASecondBoot(t *testing.T) {
 	require.True(t, h.status.Ocpp.IsSetUp)
 }
 
+func (h *harness) ignoreLevelZeroInClears() {
+	h.interceptCall = func(call ocpp.Frame) string {
+		if payload := string(call.Payload); call.Action == "ClearChargingProfile" && strings.Contains(payload, `"stackLevel":0`) && !strings.Contains(payload, `"id"`) {
+			h.executeAtCharger(call.Action, strings.ReplaceAll(payload, `,"stackLevel":0`, ""))
+			return `{"status":"Accepted"}`
+		}
+		return ""
+	}
+}
+
 func TestSetupRestoresTheLeaseAtAModelThatIgnoresLevelZeroInAClear(t *testing.T) {
 	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
 		h := newHarness(t, version)
-		h.interceptCall = func(call ocpp.Frame) string {
-			if payload := string(call.Payload); call.Action == "ClearChargingProfile" && strings.Contains(payload, `"stackLevel":0`) && !strings.Contains(payload, `"id"`) {
-				h.executeAtCharger(call.Action, strings.ReplaceAll(payload, `,"stackLevel":0`, ""))
-				return `{"status":"Accepted"}`
-			}
-			return ""
-		}
-		h.sendGrant(20, 6)
+		h.ignoreLevelZeroInClears()
+		h.sendChangedGrant(func(grant *chargerpb.OcppGrant) { grant.EarnsTrust = true })
 		require.True(t, h.status.Ocpp.IsSetUp)
 		h.requireLimit(20)
 
