@@ -295,9 +295,6 @@ var mutations = []mutation{
 		{totalsDivideFile, "entry.budget.Amps = min(entry.budget.Amps, entry.goalAmps)",
 			"entry.budget.Amps = min(entry.budget.Amps, entry.goalAmps); entry.budget.HeldAmps = entry.budget.Amps"},
 	}},
-	{"S16 late report frees current", []edit{
-		{totalsFile, "if usage.Version < budget.RaisedVersion {", "if false {"},
-	}},
 	{"S16 owner reports a budget that it has only applied", []edit{
 		{budgetReportFile, "usage.HeldAmps = max(usage.HeldAmps, int32(r.getHighestLoad(counter, p)))", "if p.from != 0 { usage.HeldAmps = max(usage.HeldAmps, int32(r.getHighestLoad(counter, p))) }"},
 	}},

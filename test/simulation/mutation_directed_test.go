@@ -56,7 +56,7 @@ var directedMutations = []directedMutation{
 	{selectEdits(""), mutation{"S15 repeated edit assumes no lost grants", []edit{
 		{lostGrantsFile, "\tcase moved.mayRepeatLostDrain:\n", "\tcase true:\n\t\treturn false\n\tcase moved.mayRepeatLostDrain:\n"},
 	}}},
-	{selectEdits("lower a rating"), mutation{"S15 worst-case share rises before the confirmation", []edit{
+	{selectSequence("restore from before a derating"), mutation{"S15 worst-case share rises before the confirmation", []edit{
 		{horizonsFile, "h.From == ledger.ReadingsEnd && c.authority.isUnconfirmed", "false"},
 	}}},
 	{selectEdits("rephase"), mutation{"S15 profile is encoded by the backup's topology", []edit{
@@ -86,7 +86,13 @@ var directedMutations = []directedMutation{
 	{selectSequence("total across a missed jump"), mutation{"S16 total without a schedule relies on a passed step", []edit{
 		{budgetReportFile, "if !r.fitsOnlyBySteps(budget) {", "if true {"},
 	}}},
-	{selectSequence("clock step back beside a stopped meter"), mutation{"S17 reading frees current while the store's clock stands still", []edit{
-		{storeReadingsFile, "\t\tsaved.IsStale = true\n", ""},
+	{selectSequence("takeovers after a short clock step back"), mutation{"S17 reading frees current while the store's clock stands still", []edit{
+		{storeReadingsFile, "s.effects.clockLeadMicros > maxReadingClockLead.Microseconds()", "false"},
+	}}},
+	{selectSequence("earlier start of a total"), mutation{"S16 late report frees current", []edit{
+		{totalsFile, "if usage.Version < budget.RaisedVersion {", "if false {"},
+	}}},
+	{selectSequence("restore of a backup without readings"), mutation{"S17 inherited limit is taken for a worst-case share", []edit{
+		{authorityFile, "c.share = shareUnknown", ""},
 	}}},
 }

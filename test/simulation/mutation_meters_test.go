@@ -16,9 +16,6 @@ var meterMutations = []mutation{
 		{horizonsFile, "return max(keptAmps, c.getFreeAmps(h))", "if h.Caps == nil { return unit.Unlimited }; return max(keptAmps, c.getFreeAmps(h))"},
 		removeAssertions,
 	}},
-	{"S17 inherited limit is taken for a worst-case share", []edit{
-		{authorityFile, "c.share = shareUnknown", ""},
-	}},
 	{"S17 grant outlasts a stale reading by another circuit's", []edit{
 		{sharesFile, "end = s.staleEnd", ""},
 	}},

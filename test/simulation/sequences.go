@@ -1,7 +1,10 @@
 package simulation
 
 import (
+	"slices"
 	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 
 	"github.com/veltra-depots/ampgrant/internal/controller/core/storeclock"
 )
@@ -20,6 +23,8 @@ var sequences = map[string]sequence{
 	"scheduled cap across a logged jump":      {Features{HasSecondPath: true}, (*world).runLoggedJump},
 	"cap after a missed jump":                 {Features{HasSecondPath: true}, (*world).runCapAfterMissedJump},
 	"total across a missed jump":              {Features{HasTotals: true}, (*world).runTotalAcrossMissedJump},
+	"earlier start of a total":                {Features{HasTotals: true}, (*world).runEarlierStartOfTotal},
+	"restore from before a derating":          {Features{HasMeters: true}, (*world).runRestoreBeforeDerating},
 }
 
 // runStepBackBesideStoppedMeter makes the state's clock stand still, so that a successor finds equal times in old and new readings (S17).
@@ -148,5 +153,42 @@ func (w *world) runTotalAcrossMissedJump() {
 			d.setPlugged(false)
 		}
 	}
+	w.runUntil(end)
+}
+
+// runEarlierStartOfTotal brings a total's start forward while a report on its former start is on its way (S16).
+func (w *world) runEarlierStartOfTotal() {
+	amps := w.random.Int32N(20)
+	saveTotal := func(notice time.Duration) {
+		start := w.store.readWallClock() + notice.Microseconds()
+		w.saveRule(&wire.Rule{Id: "total.fleet", Tier: "utility", Scope: &wire.Scope{Fleet: true}, TotalMaxAmps: &amps, StartUnixMicros: &start})
+	}
+	saveTotal(time.Hour)
+	w.runUntil(w.now + w.drawDuration(2*time.Second, 5*time.Second))
+	end := w.now + 15*time.Second
+	w.drawDevice().cutOff(end)
+	for _, d := range w.devices {
+		d.setPlugged(w.drawBool(0.5))
+	}
+	w.runUntil(w.now + w.drawLogDuration(time.Millisecond, 3*time.Second))
+	saveTotal(w.drawDuration(time.Second, 10*time.Second))
+	w.runUntil(end)
+}
+
+// runRestoreBeforeDerating stops the meters while the backup's rating leaves room for higher worst-case shares (S15).
+func (w *world) runRestoreBeforeDerating() {
+	w.takeBackup()
+	taken := w.backup
+	w.editTopology(func(edited *wiring) { edited.depots[0].Circuits[0].RatingAmps -= 1 + w.random.Int32N(20) })
+	w.backup = taken
+	w.runUntil(w.now + w.drawDuration(5*time.Second, 15*time.Second))
+	if slices.ContainsFunc(w.oracle.caps, func(c *capacity) bool { return c.enforcedAmps != c.savedAmps }) {
+		return // The restored owner's report would be on the backup's rating.
+	}
+	end := w.now + raceDuration
+	for _, m := range w.meters {
+		m.stoppedUntil = end
+	}
+	w.restoreBackup()
 	w.runUntil(end)
 }
