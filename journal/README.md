@@ -189,6 +189,7 @@ then; [docs/](../docs) describes it as it is.
 - [A charger's own claim excused its overdraw](bug-reported-limit-hides-overdraw.md)
 - [After a restore, one offline charger delayed every cut by a lease](bug-restore-delays-cuts.md)
 - [After a restore, a draining charger counted by its old config only](bug-restore-during-drain-overdraws.md)
+- [After a restore, a cut-off charger does not count where its controller reports it](bug-restore-ignores-reported-slot.md)
 - [A restore loses evidence that no admin wrote](bug-restore-loses-evidence.md)
 - [Repeating a longer lease after a restore freed a live lease's current](bug-restore-ocpp-lease-overdraws.md)
 - [Repeating a device's replacement after a restore overdrew the rating](bug-restore-replaced-device-overdraws.md)

@@ -1236,9 +1236,11 @@ type LostCharger struct {
 	// That of a charger which was not draining lists only its own circuit.
 	Slot *DrainingCharger `protobuf:"bytes,1,opt,name=slot,proto3" json:"slot,omitempty"`
 	// It has the limit and fallback ceilings, the binding, is_configured and is_overdrawing.
-	Record        *ChargerRecord `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Record *ChargerRecord `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+	// In the store: only the slot is still to be merged.
+	IsRecordMerged bool `protobuf:"varint,20,opt,name=is_record_merged,json=isRecordMerged,proto3" json:"is_record_merged,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LostCharger) Reset() {
@@ -1283,6 +1285,13 @@ func (x *LostCharger) GetRecord() *ChargerRecord {
 		return x.Record
 	}
 	return nil
+}
+
+func (x *LostCharger) GetIsRecordMerged() bool {
+	if x != nil {
+		return x.IsRecordMerged
+	}
+	return false
 }
 
 var File_ampgrant_wire_v1_session_proto protoreflect.FileDescriptor
@@ -1410,10 +1419,11 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\x05depot\x18\x02 \x01(\v2\x17.ampgrant.wire.v1.DepotR\x05depot\x129\n" +
 	"\bchargers\x18\x03 \x03(\v2\x1d.ampgrant.wire.v1.LostChargerR\bchargers\x125\n" +
 	"\breadings\x18\x04 \x03(\v2\x19.ampgrant.wire.v1.ReadingR\breadings\x12%\n" +
-	"\x0eis_unconfirmed\x18\x14 \x01(\bR\risUnconfirmed\"}\n" +
+	"\x0eis_unconfirmed\x18\x14 \x01(\bR\risUnconfirmed\"\xa7\x01\n" +
 	"\vLostCharger\x125\n" +
 	"\x04slot\x18\x01 \x01(\v2!.ampgrant.wire.v1.DrainingChargerR\x04slot\x127\n" +
-	"\x06record\x18\x02 \x01(\v2\x1f.ampgrant.wire.v1.ChargerRecordR\x06recordB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
+	"\x06record\x18\x02 \x01(\v2\x1f.ampgrant.wire.v1.ChargerRecordR\x06record\x12(\n" +
+	"\x10is_record_merged\x18\x14 \x01(\bR\x0eisRecordMergedB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
 
 var (
 	file_ampgrant_wire_v1_session_proto_rawDescOnce sync.Once

@@ -422,6 +422,7 @@ func (m *LostCharger) CloneVT() *LostCharger {
 	r := new(LostCharger)
 	r.Slot = m.Slot.CloneVT()
 	r.Record = m.Record.CloneVT()
+	r.IsRecordMerged = m.IsRecordMerged
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1127,6 +1128,9 @@ func (this *LostCharger) EqualVT(that *LostCharger) bool {
 		return false
 	}
 	if !this.Record.EqualVT(that.Record) {
+		return false
+	}
+	if this.IsRecordMerged != that.IsRecordMerged {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2308,6 +2312,18 @@ func (m *LostCharger) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRecordMerged {
+		i--
+		if m.IsRecordMerged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Record != nil {
 		size, err := m.Record.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2802,6 +2818,9 @@ func (m *LostCharger) SizeVT() (n int) {
 	if m.Record != nil {
 		l = m.Record.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsRecordMerged {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5837,6 +5856,26 @@ func (m *LostCharger) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRecordMerged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRecordMerged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3,7 +3,6 @@ package state
 import (
 	"bytes"
 	"cmp"
-	"maps"
 	"slices"
 	"strings"
 
@@ -115,12 +114,11 @@ func (m *lostEpochMerge) addUnknownChargers(reports []*wire.LostEpoch) {
 				id, added := lost.Slot.Charger.Id, decodeRecord(lost.Record)
 				switch home := displacements[id]; {
 				case !isForeign && !added.isDrained() && s.chargers.getCharger(id).countingDepot == nil:
-					layout := m.includeLostDepot(report.Depot)
-					displacements[id+foreignSeparator+report.Depot.Id] = layout.addLostSlot(lost, added)
-					s.chargers.addCounting(id, layout.depot)
+					displacements[id+foreignSeparator+report.Depot.Id] = m.addLostSlot(report.Depot, lost, added)
+					s.chargers.addCounting(id, s.depots[report.Depot.Id])
 				case isForeign && home != nil && !slices.Contains(home.DepotIds, report.Depot.Id):
 					home.DepotIds = append(home.DepotIds, report.Depot.Id)
-					m.includeLostDepot(report.Depot).addLostSlot(lost, s.newForeignRecord(added))
+					m.addLostSlot(report.Depot, lost, s.newForeignRecord(added))
 				}
 			}
 		}
@@ -141,19 +139,12 @@ func (m *lostEpochMerge) includeLostDepot(config *wire.Depot) *depotLayout {
 	return layout
 }
 
-// addLostSlot counts the charger on its reported circuits and their present ancestors, and returns its displacement.
-func (l *depotLayout) addLostSlot(lost *wire.LostCharger, added record) *wire.Displacement {
-	ancestors, circuitIDs := map[string]bool{}, lost.Slot.CircuitIds
-	paths := &depotLayout{}
-	paths.setConfig(l.getLastConfig())
-	paths.addAncestors(ancestors, circuitIDs...)
-	for _, id := range circuitIDs {
-		delete(ancestors, id)
-	}
-	displacement := &wire.Displacement{CircuitIds: slices.Sorted(maps.Keys(ancestors))}
-	l.foreignAdditions = append(l.foreignAdditions, foreignAddition{
-		slot:   slot{charger: lost.Slot.Charger, circuitPath: circuitIDs, isDraining: true, isForeign: lost.Slot.IsForeign, displacement: displacement},
-		record: added, binding: decodeBinding(lost.Record),
-	})
-	return displacement
+// addLostSlot returns the displacement of the added slot.
+func (m *lostEpochMerge) addLostSlot(reported *wire.Depot, lost *wire.LostCharger, ceilings record) *wire.Displacement {
+	layout := m.includeLostDepot(reported)
+	added := slot{charger: lost.Slot.Charger, circuitPath: lost.Slot.CircuitIds, isDraining: true, isForeign: lost.Slot.IsForeign}
+	circuits, _ := m.findLostCircuits(layout, reported, lost)
+	added.addDisplacement(circuits, 0)
+	layout.foreignAdditions = append(layout.foreignAdditions, foreignAddition{slot: added, record: ceilings, binding: decodeBinding(lost.Record)})
+	return added.displacement
 }

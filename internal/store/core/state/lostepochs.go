@@ -95,6 +95,8 @@ type lostEpochMerge struct {
 	slotIndexes map[*depot]map[string]int
 	// raisedIndexes lists the raised slots of each depot that other depots count too.
 	raisedIndexes map[*depot][]int
+	// paths is for getPaths.
+	paths map[*wire.Depot]*depotLayout
 }
 
 // mergeLostEpochs takes further revisions if it changes a depot.
@@ -104,13 +106,13 @@ func (s *State) mergeLostEpochs(isFinal bool) {
 	}
 	m := &lostEpochMerge{
 		state: s, isFinal: isFinal, decoded: newLayoutSet(), changed: newLayoutSet(),
-		slotIndexes: map[*depot]map[string]int{}, raisedIndexes: map[*depot][]int{},
+		slotIndexes: map[*depot]map[string]int{}, raisedIndexes: map[*depot][]int{}, paths: map[*wire.Depot]*depotLayout{},
 	}
 	var pending []*wire.LostEpoch
 	for _, report := range s.lostEpochs.pending {
 		rest := &wire.LostEpoch{
 			Epoch: report.Epoch, Depot: report.Depot,
-			Chargers: slices.DeleteFunc(slices.Clone(report.Chargers), m.mergeCharger),
+			Chargers: m.mergeChargers(report),
 			Readings: slices.DeleteFunc(slices.Clone(report.Readings), func(lost *wire.Reading) bool { return m.mergeReading(report.Depot.Id, lost) }),
 		}
 		if len(rest.Chargers)+len(rest.Readings) > 0 {

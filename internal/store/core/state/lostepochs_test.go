@@ -353,3 +353,49 @@ func TestBackupOfAnUnconfirmedStateNeedsNewReports(t *testing.T) {
 	h.submitLostEpochs(second)
 	assert.Empty(t, h.state.BuildDirectory(true).Recovery.UnreportedDepotIds)
 }
+
+func TestSilentChargerCountsWhereItsOwnerReportsIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		// Charger b gets current after the edit wired. The lost edit current is repeated unless it is empty.
+		backup, wired, current, expected string
+		hasAnswered                      bool
+	}{
+		"moved and removed":          {"n r/x:a,b; s r/x:c", "n r/x:a; s r/x:c,b", "n r/x:a; s r/x:c", "n/r n/x s/r s/x", false},
+		"moved in a depot":           {"n r/x:a,b r/y:c r/z:d", "n r/x:a r/y:c,b r/z:d", "n r/x:a r/y:c r/z:d", "n/r n/x n/y", false},
+		"added and moved":            {"n r/x:a; s r/x:c", "n r/x:a,b; s r/x:c", "n r/x:a; s r/x:c,b", "n/r n/x s/r s/x", false},
+		"added, moved and answered":  {"n r/x:a; s r/x:c", "n r/x:a,b; s r/x:c", "n r/x:a; s r/x:c,b", "", true},
+		"added on a lost circuit":    {"n r/x:a r/z:c", "n r/x:a r/x/y:b r/z:c", "", "n/r n/x", false},
+		"added on a renamed circuit": {"n r/x:a r/z:c", "n r/y:a,b r/z:c", "", "n/r n/x", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			h.connectController("a", 1)
+			h.requireSaved(parseChange(test.backup))
+			h.submitLostEpochs(h.restoreAfter(func() {
+				h.requireSaved(allowLoosening(parseChange(test.wired)))
+				for _, depotID := range []string{"n", "s"} {
+					if depot := h.getDepot(depotID); depot != nil && slices.Contains(depot.listActiveIDs(), "b") {
+						require.True(t, h.writeCeilings(depotID, "b", 16, 16, "device"))
+					}
+				}
+				if test.current != "" {
+					h.requireSaved(allowLoosening(parseChange(test.current)))
+				}
+			}))
+			if test.current != "" {
+				h.requireSaved(withRecoveryToken(allowLoosening(parseChange(test.current))))
+			}
+			if test.hasAnswered {
+				h.writeRecord("s", "b", &wire.ChargerRecord{Responsive: true, LimitCeilingAmps: 16})
+			}
+
+			h.requireSaved(newConfirmWrite("recovery"))
+
+			assert.Equal(t, test.expected, h.listCountedCircuits("b"))
+			if test.expected != "" {
+				h.requireSaved(newIsolateWrite("b"))
+				assert.Empty(t, h.listCountedCircuits("b"))
+			}
+		})
+	}
+}
