@@ -132,6 +132,7 @@ then; [docs/](../docs) describes it as it is.
 - [A lower `max_amps` freed the current of a charger that ignores limits](bug-lower-max-amps-frees-overdrawn-current.md)
 - [A store that resumes from a snapshot of its memory can lose writes](bug-memory-snapshot-rollback.md)
 - [A new token inherits the idempotency keys of a revoked one with its id](bug-new-token-inherits-keys.md)
+- [A new total that does not bind pauses one vehicle to start another](bug-new-total-moves-minimums.md)
 - [A total that was saved after a depot's removal omitted that depot](bug-new-total-omits-removed-depot.md)
 - [`null` creates an unlimited token, and drops a schedule](bug-null-fields.md)
 - [The availability of one EVSE prevented the resume at all others](bug-ocpp-availability-of-other-evse.md)

@@ -6,3 +6,6 @@
 - **Fix:** Only a confirmed store's list replaces the node's. That of an unconfirmed restore is added once another restore follows.
 - **Test:** `TestRevocationsOutlastAnUnconfirmedRestore`.
 - **Cost:** A key that was reinstated between the backup and two restores is revoked again.
+
+That list at first took the restore's revision, so the emptier one of a restarted node could win (`fixes2-restarted-node-hides-revocations`). It now ranks by the confirmed list,
+and the store takes revoked tokens from every list (`TestListOfARestartedNodeRanksBelowThatOfARunningOne`, `TestEachNodesRevokedTokensCountInAnyOrder`).

@@ -33,7 +33,7 @@ func (m *revocationMemory) recordStatus(status *wire.MemberStatus) {
 	}
 }
 
-// mergeRevocations accepts a nil earlier.
+// mergeRevocations accepts a nil earlier. The result ranks by that, or it would displace the list of a node that has seen more.
 func mergeRevocations(earlier, later *wire.Revocations) *wire.Revocations {
 	keyIDs := slices.Concat(earlier.GetKeyIds(), later.KeyIds)
 	slices.SortFunc(keyIDs, bytes.Compare)
@@ -41,7 +41,7 @@ func mergeRevocations(earlier, later *wire.Revocations) *wire.Revocations {
 		return slices.Contains(earlier.GetTokenFingerprints(), fingerprint)
 	})
 	return &wire.Revocations{
-		Revision: later.Revision, KeyIds: slices.CompactFunc(keyIDs, bytes.Equal), TokenFingerprints: slices.Concat(earlier.GetTokenFingerprints(), fingerprints),
+		Revision: earlier.GetRevision() + 1, KeyIds: slices.CompactFunc(keyIDs, bytes.Equal), TokenFingerprints: slices.Concat(earlier.GetTokenFingerprints(), fingerprints),
 	}
 }
 

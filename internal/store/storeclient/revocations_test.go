@@ -30,3 +30,14 @@ func TestRevocationsOutlastAnUnconfirmedRestore(t *testing.T) {
 		assert.Less(t, lost.Revision, last.UnconfirmedGenerationRevision, name)
 	}
 }
+
+func TestListOfARestartedNodeRanksBelowThatOfARunningOne(t *testing.T) {
+	var running, restarted revocationMemory
+	running.recordStatus(&wire.MemberStatus{RevocationRevision: 10})
+	for _, revision := range []uint64{100, 200} {
+		status := &wire.MemberStatus{UnconfirmedGenerationRevision: revision, RevocationRevision: revision}
+		running.recordStatus(status)
+		restarted.recordStatus(status)
+	}
+	assert.Less(t, restarted.lost.Revision, running.lost.Revision)
+}

@@ -399,3 +399,17 @@ func TestSilentChargerCountsWhereItsOwnerReportsIt(t *testing.T) {
 		})
 	}
 }
+
+func TestEachNodesRevokedTokensCountInAnyOrder(t *testing.T) {
+	h, leaked := newFleetHarness(t), newToken("leaked", "safety")
+	leaked.SecretSha256[0] = 1
+	revision := h.requireSaved(newTokenWrite(leaked))
+	h.restoreAfter(func() {})
+	lost := &wire.Revocations{Revision: revision + 1, TokenFingerprints: []uint64{leaked.GetFingerprint()}}
+
+	h.applyEntry(&wire.Entry{LostRevocations: &wire.Revocations{Revision: revision + 2}})
+	h.applyEntry(&wire.Entry{LostRevocations: lost})
+
+	h.requireRefused(newRuleWrite("leaked", "stop", newRule("safety", northScope)), wire.Refusal_CODE_UNAUTHENTICATED, "token")
+	assert.False(t, h.state.LacksRevocations(lost))
+}

@@ -29,9 +29,16 @@ func (s *State) GetUnconfirmedGenerationRevision() uint64 {
 	return s.recovery.GetGenerationRevision()
 }
 
-// LacksRevocations reports whether lost, which may be nil, is newer than all that the restored state knows. It is read-only.
+// LacksRevocations reports whether lost, which may be nil, is newer than all that the restored state knows, or names one of its tokens. It is read-only.
 func (s *State) LacksRevocations(lost *wire.Revocations) bool {
-	return lost.GetRevision() > s.recovery.GetRevocationRevision() && lost.Revision < s.recovery.GetGenerationRevision()
+	return lost != nil && lost.Revision < s.recovery.GetGenerationRevision() && (lost.Revision > s.recovery.RevocationRevision || len(s.listRevokedTokens(lost)) > 0)
+}
+
+func (s *State) listRevokedTokens(lost *wire.Revocations) []*wire.Token {
+	isRevoked := newSet(lost.TokenFingerprints)
+	return slices.DeleteFunc(getSortedValues(s.tokens), func(stored *wire.Token) bool {
+		return !isRevoked[stored.GetFingerprint()] || !s.recovery.Restricts(stored.Id)
+	})
 }
 
 func (s *State) applyLostRevocations(lost *wire.Revocations) {
@@ -41,17 +48,17 @@ func (s *State) applyLostRevocations(lost *wire.Revocations) {
 	s.revision++
 	s.effects.DirectoryChanged = true
 	s.recovery = s.recovery.CloneVT()
-	s.recovery.RevocationRevision = lost.Revision
 	isKnown := newSet(s.revokedFingerprints)
-	added := slices.DeleteFunc(slices.Clone(lost.TokenFingerprints), func(fingerprint uint64) bool { return isKnown[fingerprint] })
-	s.rememberRevokedToken(added...)
-	isRevoked := newSet(added)
-	for _, stored := range getSortedValues(s.tokens) {
-		if isRevoked[stored.GetFingerprint()] && s.recovery.Restricts(stored.Id) {
-			s.deleteToken("", stored)
-			s.recovery.RevokedTokenIds = append(s.recovery.RevokedTokenIds, stored.Id)
-		}
+	s.rememberRevokedToken(slices.DeleteFunc(slices.Clone(lost.TokenFingerprints), func(fingerprint uint64) bool { return isKnown[fingerprint] })...)
+	for _, stored := range s.listRevokedTokens(lost) {
+		s.deleteToken("", stored)
+		s.recovery.RevokedTokenIds = append(s.recovery.RevokedTokenIds, stored.Id)
 	}
+	// An older list may have a key that was reinstated since.
+	if lost.Revision <= s.recovery.RevocationRevision {
+		return
+	}
+	s.recovery.RevocationRevision = lost.Revision
 	keyIDs := slices.Clone(s.revokedKeyIDs)
 	for _, keyID := range lost.KeyIds {
 		if index, exists := slices.BinarySearchFunc(keyIDs, keyID, bytes.Compare); !exists {

@@ -56,6 +56,20 @@ func (s *State) listDisplacedRules(caller *wire.Token, stored *wire.Rule) (displ
 	return displaced
 }
 
+func formatScope(scope *wire.Scope) string {
+	switch {
+	case scope.Charger != "":
+		return "charger " + scope.Charger
+	case scope.Circuit != "":
+		return "circuit " + scope.Depot + "/" + scope.Circuit
+	case scope.Depot != "":
+		return "depot " + scope.Depot
+	case scope.Fleet:
+		return "the fleet"
+	}
+	return "the labels " + formatLabels(scope.Labels)
+}
+
 func formatDisplacedID(oldID, suffix string) string {
 	return oldID[:min(len(oldID), topology.MaxIDLength-len(suffix))] + suffix
 }
@@ -79,8 +93,9 @@ func (s *State) checkFormerOwner(caller *wire.Token, edits []ruleEdit) *wire.Ref
 			}
 			if !isEdited[displaced.Id] && (displaced.IsSafety() || !edit.isConditional) {
 				refusal := refuse(wire.Refusal_CODE_CONFLICT, "id", stored.Id,
-					"is now another writer's %s rule, and the earlier rule with this id continues as %s; change that one, or delete it first to lift this one",
-					stored.Tier, displaced.Id)
+					"has been used for two rules, which may have different writers: it now names a %s rule for %s, and the %s rule for %s continues as %s; "+
+						"if you mean that one, use its id; otherwise let a token that is limited to this rule's depots change it, or first give that one another id",
+					stored.Tier, formatScope(stored.Scope), displaced.Tier, formatScope(displaced.Scope), displaced.Id)
 				refusal.OperationIndex = uint32(index)
 				return refusal
 			}

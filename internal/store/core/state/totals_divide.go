@@ -45,6 +45,7 @@ type budgetEntry struct {
 func (s *State) planBudgets(totals []*total) *budgetPlan {
 	plan, isVersion3 := &budgetPlan{nextMicros: never}, s.IsVersionAtLeast(Version3)
 	var claims []*division.Claim
+	hasPreviousAmps := map[*division.Claim]bool{}
 	activeClaims, estimates := map[string]*division.Claim{}, map[string]*depotEstimate{}
 	for _, total := range totals {
 		firstLimit, schedule, demandLead := len(plan.limits), total.rule.GetSchedule(), s.getDemandLead(total)
@@ -79,7 +80,15 @@ func (s *State) planBudgets(totals []*total) *budgetPlan {
 				claim.IsFromBackup = claim.CannotRise && budget.ReportedVersion == 0
 			}
 			weights := limits.listWeights(depot.depot, firstLimit)
-			claim.Weights, claim.PreviousAmps = append(claim.Weights, weights...), min(claim.PreviousAmps, budget.Amps)
+			claim.Weights = append(claim.Weights, weights...)
+			// A new total's budget of 0 A says nothing about which vehicles run.
+			switch isNew := budget.RaisedVersion == 0 && s.IsVersionAtLeast(Version4); {
+			case isNew:
+			case hasPreviousAmps[claim]:
+				claim.PreviousAmps = min(claim.PreviousAmps, budget.Amps)
+			default:
+				claim.PreviousAmps, hasPreviousAmps[claim] = budget.Amps, true
+			}
 			isJoining := budget.RaisedVersion == 0 && !depot.loads.hasForeignSlots
 			plan.entries = append(plan.entries, budgetEntry{total: total, budget: budget, weights: weights, claim: claim, isJoining: isJoining, isVersion3: isVersion3})
 		}

@@ -317,3 +317,24 @@ func TestScheduledTotalFollowsDemandBeforeItsChargersStep(t *testing.T) {
 		require.Equal(t, test.expectedAmps, *getBudget("north").MaxAmps, name)
 	}
 }
+
+func TestNewTotalThatDoesNotBindMovesNoMinimum(t *testing.T) {
+	h := newFleetHarness(t)
+	h.requireSaved(newRuleWrite("utility", "feeder", newTotal(6)))
+	reportVehicles := func(northCount int32) {
+		for range 3 {
+			for index, depotID := range []string{"north", "south"} {
+				count := max(northCount, int32(index))
+				budget := h.getBudget(depotID)
+				h.reportDemand(depotID, newDemand(0, count), &wire.BudgetUsage{Version: budget.Version, HeldAmps: *budget.MaxAmps})
+			}
+		}
+	}
+	reportVehicles(0)
+	reportVehicles(1)
+	h.requireBudgets(0, 6)
+
+	h.requireSaved(newRuleWrite("utility", "other", newTotal(40)))
+
+	h.requireBudgets(0, 6)
+}
