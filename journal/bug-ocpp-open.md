@@ -11,7 +11,6 @@ beyond those that the entries name, for the reasons below. The tests that are ex
 | A transaction that ended at 0 A is not resumed after a reconnect, or at a model that rejects the start | Resuming without evidence [billed the wrong driver](bug-ocpp-wrong-driver.md), and no call shows which vehicle is plugged in. | `TestTransactionThatEndedAtZeroIsResumedAfterAReconnect` |
 | A current without a phase hides an overdraw of a three-phase charger | Some models send the sum and some one phase's current. Taking it for the latter makes correct chargers lose their trust. | `TestCurrentWithoutAPhaseShowsAnOverdrawOfThreePhases` |
 | A model hides a wrong clock that cannot be set | A lease would have to be anchored by the timestamps of its messages. Those may be in local time while its profiles run by UTC, and the lease would then last hours too long. | `TestChargerWithAHiddenClockThatIsAheadGetsItsLimit` |
-| A model follows no limit | Only the end of its session cuts it, which takes up to 10 s. It counts at its maximum meanwhile. | `TestChargerThatFollowsNoLimitIsCutWithinASecondInAnOutage` |
 | A clock that steps forward ends the lease | The charger reports no such step, and only the next reading shows it. A profile that ignored the clock would not end after a reboot. | `TestLimitHoldsThroughAForwardStepOfTheClock` |
 | A hidden clock that is behind stops a vehicle before a scheduled cap | With any current, it would take its step late and exceed the cap. | `TestHiddenClockThatIsBehindStopsNoVehicleBeforeAScheduledCap` |
 | A message on which the CSMS fails holds up later ones for 24 hours | Such an error looks like an outage. Taking messages from the charger sooner would fill the bounded room, and then drop them. | `TestFailingBillingMessageHoldsUpNoLaterOne` |
@@ -19,5 +18,11 @@ beyond those that the entries name, for the reasons below. The tests that are ex
 | The copies of a removed charger, or of another OCPP version, wait | A gateway reaches the CSMS only on a charger's connection, and a translated bill would lack its transaction. | `TestOnlyCopyReachesTheCSMSAfterAChangeOfVersion` |
 | A stop that neither the store nor the gateway remembers is not resumed | It looks like a stop by the CSMS. Waiting for the store before each stop would delay safety cuts. | `TestStopThatNeitherTheStoreNorTheGatewayRemembersIsResumed` |
 | A native charger's two gateways freeze together | Only the charger can open a third path. To notice within a second, 60,000 chargers would each have to probe several times a second. | `TestChargerLeavesTwoFrozenGatewaysWithinASecond`, in `pkg/charger` |
-| An OCPP charger's gateway freezes | The frozen process holds its only connection. The [ping interval](bug-ocpp-frozen-gateway.md) shortens the wait. | None |
+| An OCPP charger's gateway freezes | The frozen process holds its only connection. The [ping interval](bug-ocpp-frozen-gateway.md) shortens the wait. | `TestOCPPChargerOfAFrozenGatewayIsCutWithinASecond`, in `e2e` |
+| A charger with a 30 s lease and calls of over 4 s renews too late | A grant that waits behind a reading has the older anchor, and the renewal follows it. Holding it back for the renewal would delay cuts. It passes with calls of up to 4.3 s. | `TestSlowChargerWhoseLimitKeepsChangingRenewsItsLeaseInTime` |
+| An offline uncontrolled charger keeps its neighbour at 0 A | One without power and one that draws its maximum send the same: nothing. | `TestOfflineUncontrolledChargerLeavesCurrentToItsNeighbour`, in `reconciler` |
+| A charger steps down about 80 s before a scheduled cap | A late `Heartbeat` reply can set its clock back by `reply_timeout_seconds` (O4), and it may be cut off from then on. A later step would exceed the cap. | `TestOCPPChargerStepsDownAtTheStartOfAScheduledCap`, in `reconciler` |
+| A stop above 256 KiB, or above 16 KiB when compressed, loses samples in a reconnect | [Compression](bug-ocpp-large-stop.md) has raised the bound, but a message may have 1 MiB, and the store holds copies for 60,000 chargers. | `TestStopOfAnySizeKeepsItsSamplesInAReconnect` |
+| The stop of a dropped start keeps the id -1 at a station with several connectors | Without an id tag it looks like the stop of another connector, whose start was dropped offline. The [other cases are translated](bug-ocpp-stop-of-dropped-start.md). | `TestStopWithoutAnIDTagGetsTheIDOfItsDroppedStartAtTwoConnectors` |
+| The warning of a setting that needs a reboot outlasts a power cycle on 1.6 | That boot has no reason, and many models send the same one on each connection. Taking it for a restart would send errors to a charger that then drops its messages. A `Reset` by the CSMS ends the warning. | `TestPowerCycleEndsTheWarningOfASettingThatNeedsAReboot` |
 | Chargers that change gateways in a takeover wait 3 s for each other | Their limits are unknown (O5). A reading could supply them, but many models compute it wrongly, and a wrong one would free current that is in use. | `TestKnownFaultOfOCPPChargersThatAwaitEachOthersHeadroom`, in `reconciler` |

@@ -135,6 +135,10 @@ func (s *Session) stopTransaction(now time.Time, outletID int) {
 	}
 	isRepeated := !t.stopSentAt.IsZero()
 	t.stopSentAt = now
+	if t.id == "" && o.stopCount < maxStopCount-1 && s.isStartHeldUp(int32(outletID)) {
+		// The earlier attempts would only wait for an id.
+		o.stopCount, isRepeated = maxStopCount-1, true
+	}
 	o.stopCount++
 	// A new transaction shows that the outlet is operative again, as after a reboot.
 	o.isInoperative = o.isInoperative && isRepeated
@@ -172,6 +176,14 @@ func (s *Session) stopTransaction(now time.Time, outletID int) {
 			}
 		}})
 	}
+}
+
+// isStartHeldUp reports whether the StartTransaction of an outlet waits for the end of an outage of the CSMS.
+func (s *Session) isStartHeldUp(outletID int32) bool {
+	return s.proxy.findRequest(func(r *request) bool {
+		return r.frame.Action == "StartTransaction" && !r.isOnlyCopy && (s.proxy.state == upstreamDown || r == s.outage.failedRequest) &&
+			parseReport(r.frame).ConnectorID.parseID() == outletID
+	}) != nil
 }
 
 // recordDeliveredStops follows the reply to a call from sentAt. The link is ordered, so all earlier stops have arrived.

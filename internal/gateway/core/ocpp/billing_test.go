@@ -217,6 +217,17 @@ func TestDeliveredCopyIsNotSentAgainAfterAReconnect(t *testing.T) {
 	require.Contains(t, joinPayloads(h.sent), `"transactionId":77`)
 }
 
+func TestChargerThatFollowsNoLimitIsCutWithinASecondInAnOutage(t *testing.T) {
+	h := newProxyHarness(t, ocpp.Version16, ocppcharger.AcceptsNoProfile)
+	h.session.HandleUpstreamState(false)
+	h.plug()
+	h.advance(5 * time.Second)
+	h.refusesTransactions = true
+	h.sendGrant(0, 0)
+	h.advance(time.Second)
+	h.requireDraw(0)
+}
+
 func TestTransactionThatNeedsAnIDIsStoppedInAnOutageAndBilled(t *testing.T) {
 	h := newProxyHarness(t, ocpp.Version16)
 	h.session.HandleUpstreamState(false)

@@ -102,17 +102,6 @@ func TestHiddenClockThatIsBehindStopsNoVehicleBeforeAScheduledCap(t *testing.T) 
 	knownbug.ExpectFailure(t, "ocpp-hidden-clock-waits-for-step", "got 0", compareCount("A", 20, int(h.charger.GetState().LimitAmps)))
 }
 
-func TestChargerThatFollowsNoLimitIsCutWithinASecondInAnOutage(t *testing.T) {
-	h := newProxyHarness(t, ocpp.Version16, ocppcharger.AcceptsNoProfile)
-	h.session.HandleUpstreamState(false)
-	h.plug()
-	h.advance(5 * time.Second)
-	h.refusesTransactions = true
-	h.sendGrant(0, 0)
-	h.advance(time.Second)
-	knownbug.ExpectFailure(t, "ocpp-late-stop-without-limit", "got 32", compareCount("A", 0, int(h.charger.GetDrawAmps())))
-}
-
 func TestFailingBillingMessageHoldsUpNoLaterOne(t *testing.T) {
 	h := newProxyHarness(t, ocpp.Version16)
 	h.plug()
@@ -152,4 +141,49 @@ func TestStopThatNeitherTheStoreNorTheGatewayRemembersIsResumed(t *testing.T) {
 	h.reconnectProxy(20)
 	h.runCSMS(10*time.Second, acceptEveryCall)
 	knownbug.ExpectFailure(t, "ocpp-forgotten-stop", "got 0", compareCount("A", 20, int(h.charger.GetDrawAmps())))
+}
+
+func TestSlowChargerWhoseLimitKeepsChangingRenewsItsLeaseInTime(t *testing.T) {
+	h := newHarness(t, ocpp.Version16)
+	h.sendGrant(20, 6)
+	h.isStalled = true
+	limitAmps, lowestAmps := int32(20), int32(20)
+	for range 30 {
+		// Each call takes 4.5 s, and the owner sends another limit from the latest anchor during each.
+		limitAmps = 36 - limitAmps
+		h.sendGrant(limitAmps, 6)
+		for range 45 {
+			h.advance(100 * time.Millisecond)
+			lowestAmps = min(lowestAmps, h.charger.GetState().LimitAmps)
+		}
+		require.Empty(t, h.deliverMessages())
+		h.toCharger = nil
+		h.exchange()
+	}
+	require.NoError(t, h.failure)
+	knownbug.ExpectFailure(t, "ocpp-slow-calls-delay-renewal", "got 6", compareCount("A", 16, int(lowestAmps)))
+}
+
+func TestPowerCycleEndsTheWarningOfASettingThatNeedsAReboot(t *testing.T) {
+	h := newProxyHarness(t, ocpp.Version16)
+	h.handover.BillingRisk = "it needs a Reset to apply its new TransactionMessageAttempts"
+	h.charger.Reboot()
+	h.reconnectInOutage()
+	warningCount := strings.Count(strings.Join(h.status.Ocpp.Warnings, ""), "needs a Reset")
+	knownbug.ExpectFailure(t, "ocpp-reboot-warning-stays", "got 1", compareCount("warnings", 0, warningCount))
+}
+
+func TestStopOfAnySizeKeepsItsSamplesInAReconnect(t *testing.T) {
+	h, _ := deferLargeStop(t, 3000)
+	sampleCount := strings.Count(joinPayloads(selectCalls(h.collectAfterReconnect(), "StopTransaction")), "sampledValue")
+	knownbug.ExpectFailure(t, "ocpp-huge-stop-loses-samples", "got 2", compareCount("samples", 3000, sampleCount))
+}
+
+func TestStopWithoutAnIDTagGetsTheIDOfItsDroppedStartAtTwoConnectors(t *testing.T) {
+	h := newScriptedHarness(t, ocpp.Version16)
+	h.encoding.ConnectorCount = 2
+	h.dropStart(1, "A")
+	h.endOutage(77)
+	stopCount := strings.Count(h.relayBilling("StopTransaction", formatStop(-1)), `"transactionId":77`)
+	knownbug.ExpectFailure(t, "ocpp-stop-without-id", "got 0", compareCount("stops with id 77", 1, stopCount))
 }
