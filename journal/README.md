@@ -165,6 +165,7 @@ then; [docs/](../docs) describes it as it is.
 - [A paused session was resumed under another driver's id tag](bug-ocpp-wrong-driver.md)
 - [`--sequence` reads a zero-padded counter as octal](bug-octal-flags.md)
 - [Old stores took over a recovered cluster](bug-old-majority-takes-over.md)
+- [Faults of the store that stay open](bug-open-store-faults.md)
 - [Operators' batches get a safety batch refused](bug-operator-batches-refuse-safety-batch.md)
 - [An override called an incomplete log complete](bug-override-claims-complete-log.md)
 - [An override dated the loss after lost writes](bug-override-understates-loss.md)
@@ -214,6 +215,7 @@ then; [docs/](../docs) describes it as it is.
 - [A takeover gave a meter's free current to a slow charger](bug-takeover-favors-slow-charger.md)
 - [An operator's rule id still blocks `rule apply --tier safety`](bug-tier-flag-hides-rule-id.md)
 - [The repeat of a saved `PUT /v1/topology` gets 409, or reports a removal that did not happen](bug-topology-repeat.md)
+- [A large `PUT /v1/topology` can get 503 because its decoding is slow](bug-topology-timeout-includes-decoding.md)
 - [A total stayed stuck beside inherited steps](bug-total-stuck-beside-inherited-steps.md)
 - [An unchanged `PUT /v1/topology` returns the version of another client's edit](bug-unchanged-topology-version.md)
 - [With the default trust, a vehicle got 0 A under a roomy cap](bug-uncontrolled-chargers-get-nothing.md)

@@ -10,5 +10,5 @@
 `If-Match` suffices only if the displaced rule is of a lower tier. The CLI sends the version that it has just read, and an owner of a safety rule passes `--loosen-safety` anyway.
 
 The refusal at first called the stored rule another writer's, and advised the deletion of the displaced one. After a second displacement that was the other depot's cap
-(`fixes2-refusal-names-other-writers-cap`). The store does not know the writers, so it now names both scopes. To skip the check once a displaced rule has the stored
+(`fixes2-refusal-names-other-writers-cap`). The store does not know the writers, so it now names each rule with its scope. To skip the check once a displaced rule has the stored
 rule's scope would let the fleet's token lift the other cap after a third displacement.

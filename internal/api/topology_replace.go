@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// replaceTopologyTimeout covers the read and the write together.
+	// replaceTopologyTimeout covers the read and the write together, but not the decoding and comparison of a large body.
 	replaceTopologyTimeout = 4500 * time.Millisecond
 	// maxReplaceAttempts bounds the retries after concurrent topology changes.
 	maxReplaceAttempts = 5
@@ -35,8 +35,6 @@ func (s *server) putTopology(ctx context.Context, caller *wire.Token, input *put
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, replaceTopologyTimeout)
-	defer cancel()
 	var fleet *topology.Fleet
 	if !isCSV(input.ContentType) {
 		if fleet, err = topology.Parse(input.RawBody); err != nil {
@@ -44,7 +42,7 @@ func (s *server) putTopology(ctx context.Context, caller *wire.Token, input *put
 		}
 	}
 	requestHash := sha256.Sum256(input.RawBody)
-	request := &replacement{input, fleet, precondition, requestHash[:]}
+	request := &replacement{input, fleet, precondition, requestHash[:], callBudget{replaceTopologyTimeout}}
 	summary, err := s.replaceTopology(ctx, caller, request)
 	for attempt := 1; attempt < maxReplaceAttempts && hasRefusalCode(err, wire.Refusal_CODE_VERSION_MISMATCH); attempt++ {
 		summary, err = s.replaceTopology(ctx, caller, request)
@@ -62,12 +60,36 @@ type replacement struct {
 	fleet        *topology.Fleet
 	precondition *wire.Precondition
 	bodySHA256   []byte
+	storeCalls   callBudget
+}
+
+// callBudget is a timeout that runs only during calls.
+type callBudget struct {
+	remaining time.Duration
+}
+
+// startCall returns the call's context, and a function that ends the call.
+func (b *callBudget) startCall(ctx context.Context) (context.Context, func()) {
+	deadline := time.Now().Add(b.remaining)
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	return ctx, func() {
+		b.remaining = time.Until(deadline)
+		cancel()
+	}
+}
+
+func (s *server) writeReplacement(ctx context.Context, caller *wire.Token, request *replacement, change *wire.TopologyChange) (*wire.WriteResult, error) {
+	ctx, endCall := request.storeCalls.startCall(ctx)
+	defer endCall()
+	return s.writeStore(ctx, caller, request.WriteParameters, &wire.Write{Change: &wire.Write_Topology{Topology: change}})
 }
 
 // replaceTopology writes the difference between the stored topology and the request,
 // on condition that the stored one has not changed since it was read.
 func (s *server) replaceTopology(ctx context.Context, caller *wire.Token, request *replacement) (summary client.WriteResult, err error) {
-	current, err := s.readDepots(ctx, caller)
+	readCtx, endCall := request.storeCalls.startCall(ctx)
+	current, err := s.readDepots(readCtx, caller)
+	endCall()
 	if err != nil {
 		return summary, err
 	}
@@ -89,7 +111,7 @@ func (s *server) replaceTopology(ctx context.Context, caller *wire.Token, reques
 			"is missing; the body lacks %d of the stored depots, and removing them needs allow_removal=true", len(ids))
 	}
 	change.IfRevision, change.AllowLoosening, change.RequestSha256 = &current.TopologyRevision, request.AllowLoosening, request.bodySHA256
-	result, err := s.writeStore(ctx, caller, request.WriteParameters, &wire.Write{Change: &wire.Write_Topology{Topology: change}})
+	result, err := s.writeReplacement(ctx, caller, request, change)
 	if result.GetIsRepeat() {
 		summary = client.WriteResult{} // The saved write may have had another difference.
 	}
@@ -112,7 +134,7 @@ func isRefusalOfContent(err error) bool {
 // refusal, and the store refuses the later transmissions of the call.
 func (s *server) commitRefusal(ctx context.Context, caller *wire.Token, request *replacement, refusal error) (client.WriteResult, error) {
 	change := &wire.TopologyChange{RequestSha256: request.bodySHA256, IsRefused: true}
-	result, err := s.writeStore(ctx, caller, request.WriteParameters, &wire.Write{Change: &wire.Write_Topology{Topology: change}})
+	result, err := s.writeReplacement(ctx, caller, request, change)
 	// A refusal with a field is about the token or the key, and takes precedence.
 	if recorded, ok := errors.AsType[refusalError](err); ok && recorded.Field == "" {
 		err = refusal

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -13,8 +14,9 @@ import (
 // So the stored rule moves to an unused id. To replace it would let a token lift a cap that it may not change.
 
 const (
-	displacedInfix    = ".displaced-"
-	maxRevisionDigits = 16
+	displacedInfix         = ".displaced-"
+	maxRevisionDigits      = 16
+	maxNamedDisplacedCount = 10
 )
 
 // mustDisplaceRule reports whether requested takes the id of stored, which the caller may not change. Either may be nil.
@@ -28,14 +30,14 @@ func (s *State) mustDisplaceRule(caller *wire.Token, stored, requested *wire.Rul
 	}
 	// The caller may mean its own rule, which stored has displaced.
 	return requested.IsSafety() && stored.IsSafety() && !hasSameTarget(stored, requested) &&
-		slices.ContainsFunc(s.listDisplacedRules(caller, stored), (*wire.Rule).IsSafety)
+		slices.ContainsFunc(s.listDisplacedRules(caller, stored), func(rule *wire.Rule) bool { return rule.IsSafety() && !hasSameTarget(rule, stored) })
 }
 
 func hasSameTarget(a, b *wire.Rule) bool {
 	return a.Tier == b.Tier && a.Scope.EqualVT(b.Scope)
 }
 
-// listDisplacedRules returns the rules that have lost their id to stored, have another target, and that the caller may change.
+// listDisplacedRules returns the rules that have lost their id to stored, and that the caller may change.
 func (s *State) listDisplacedRules(caller *wire.Token, stored *wire.Rule) (displaced []*wire.Rule) {
 	prefix := stored.Id + displacedInfix
 	if maxLength := topology.MaxIDLength - len(displacedInfix) - maxRevisionDigits; len(stored.Id) > maxLength {
@@ -49,7 +51,7 @@ func (s *State) listDisplacedRules(caller *wire.Token, stored *wire.Rule) (displ
 		if index < 0 || string(id) != formatDisplacedID(stored.Id, string(id[index:])) {
 			continue
 		}
-		if rule := decodeRule(data); rule.Id != stored.Id && !hasSameTarget(rule, stored) && s.authorizeRule(caller, rule) == nil {
+		if rule := decodeRule(data); rule.Id != stored.Id && s.authorizeRule(caller, rule) == nil {
 			displaced = append(displaced, rule)
 		}
 	}
@@ -84,24 +86,33 @@ func (s *State) checkFormerOwner(caller *wire.Token, edits []ruleEdit) *wire.Ref
 		if edit.isUpdate || edit.displacesOldRule || !stored.HasCapHistory() || requested != nil && hasSameTarget(stored, requested) {
 			continue
 		}
-		for _, displaced := range s.listDisplacedRules(caller, stored) {
-			if isEdited == nil {
-				isEdited = map[string]bool{}
-				for _, other := range edits {
-					isEdited[other.oldRule.rule.GetId()] = true
-				}
+		displaced := s.listDisplacedRules(caller, stored)
+		if len(displaced) > 0 && isEdited == nil {
+			isEdited = map[string]bool{}
+			for _, other := range edits {
+				isEdited[other.oldRule.rule.GetId()] = true
 			}
-			if !isEdited[displaced.Id] && (displaced.IsSafety() || !edit.isConditional) {
-				refusal := refuse(wire.Refusal_CODE_CONFLICT, "id", stored.Id,
-					"has been used for two rules, which may have different writers: it now names a %s rule for %s, and the %s rule for %s continues as %s; "+
-						"if you mean that one, use its id; otherwise let a token that is limited to this rule's depots change it, or first give that one another id",
-					stored.Tier, formatScope(stored.Scope), displaced.Tier, formatScope(displaced.Scope), displaced.Id)
-				refusal.OperationIndex = uint32(index)
-				return refusal
-			}
+		}
+		if slices.ContainsFunc(displaced, func(rule *wire.Rule) bool {
+			return !isEdited[rule.Id] && !hasSameTarget(rule, stored) && (rule.IsSafety() || !edit.isConditional)
+		}) {
+			refusal := refuseSharedID(stored, displaced)
+			refusal.OperationIndex = uint32(index)
+			return refusal
 		}
 	}
 	return nil
+}
+
+func refuseSharedID(stored *wire.Rule, displaced []*wire.Rule) *wire.Refusal {
+	var names []string
+	for _, rule := range displaced[:min(len(displaced), maxNamedDisplacedCount)] {
+		names = append(names, fmt.Sprintf("%s (%s, %s)", rule.Id, rule.Tier, formatScope(rule.Scope)))
+	}
+	return refuse(wire.Refusal_CODE_CONFLICT, "id", stored.Id,
+		"has been used by rules that may have different writers: it now names a %s rule for %s, and earlier ones continue as %s; if you mean one of those, "+
+			"use its id; otherwise let a token that is limited to this rule's depots change it, or first give those other ids",
+		stored.Tier, formatScope(stored.Scope), strings.Join(names, ", "))
 }
 
 // isSafetyCut reports whether the operation adds a safety rule or tightens one.

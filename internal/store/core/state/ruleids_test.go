@@ -124,13 +124,14 @@ func TestFormerOwnerOfAnIDDoesNotLiftTheCapThatTookIt(t *testing.T) {
 		displacedID := h.getDepot("south").listRuleIDs()[0]
 
 		refusal := h.requireRefused(newRuleWrite("safety", id, nil), wire.Refusal_CODE_CONFLICT, "id")
-		assert.Contains(t, refusal.Message, "rule for depot north, and the safety rule for depot south continues as "+displacedID)
+		assert.Contains(t, refusal.Message, "rule for depot north, and earlier ones continue as "+displacedID+" (safety, depot south)")
 		h.requireRefused(newBatch("safety", &wire.RuleOperation{Id: id, IfVersion: &version}), wire.Refusal_CODE_CONFLICT, "id")
 		assert.Nil(t, h.previewWrite(newRuleWrite("north", id, nil)).Refusal, "its own writer lifts it")
 		assert.Nil(t, h.previewWrite(newBatch("safety", &wire.RuleOperation{Id: id}, &wire.RuleOperation{Id: displacedID})).Refusal)
 
 		h.requireSaved(newRuleWrite("safety", id, newRule("safety", southScope)))
 		assert.Len(t, h.getDepot("north").listRuleIDs(), 1, "a cut is saved, and replaces no other depot's cap")
+		assert.Contains(t, h.requireRefused(newRuleWrite("safety", id, nil), wire.Refusal_CODE_CONFLICT, "id").Message, displacedID)
 	}
 }
 

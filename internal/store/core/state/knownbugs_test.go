@@ -1,0 +1,65 @@
+package state_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/common/stream"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/test/knownbug"
+)
+
+func TestTotalIsNotEnforcedAfterAReadingThatExceedsIt(t *testing.T) {
+	h := newTotalHarness(t)
+	h.requireSaved(newLeftReading("north", 80, 80, 80))
+
+	var failure error
+	if h.readTotal().IsEnforced {
+		failure = fmt.Errorf("a total of 30 A reads enforced beside %v A", h.readBaseLoadAmps("north"))
+	}
+	knownbug.ExpectFailure(t, "total-status-awaits-report", "reads enforced", failure)
+}
+
+func TestHistoryKeepsTheDatesThatAClockRepeats(t *testing.T) {
+	h := newFleetHarness(t)
+	h.requireSaved(newRuleWrite("utility", "curtail", newRule("utility", northScope)))
+	h.now = h.now.Add(time.Hour)
+	h.reportCaps("north", &wire.CapReport{})
+	h.now = h.now.Add(-50 * time.Minute)
+	h.requireSaved(newRuleWrite("utility", "curtail", nil))
+	h.now = h.now.Add(2 * time.Hour)
+
+	var failure error
+	if lines := h.formatTimeline("viewer", &wire.CapHistoryFilter{RuleId: "curtail"}); !slices.Contains(lines, "Jan 7 12:00:00 1h0m0s north enforced") {
+		failure = fmt.Errorf("expected an hour, got %v", lines)
+	}
+	knownbug.ExpectFailure(t, "history-repeated-dates", "10m0s north enforced", failure)
+}
+
+func TestUpgradeRecoversTheVoltageOfARemovedDepotWithoutARecord(t *testing.T) {
+	h := newRemovedDepotHarness(t)
+	h.upgradeFromVersion3(func(snapshot *wire.Snapshot) { snapshot.RemovedElements, snapshot.AuditEntries = nil, nil })
+
+	var failure error
+	if voltage := h.getDepot("south").assignment.Depot.ResolveVoltage(); voltage != 277 {
+		failure = fmt.Errorf("expected 277 V, got %d V", voltage)
+	}
+	knownbug.ExpectFailure(t, "upgrade-omits-displaced-removed-depot", "got 230 V", failure)
+}
+
+func TestLargestTopologyFitsOneMessage(t *testing.T) {
+	const maxChargerCount = 1_000_000
+	longID := strings.Repeat("x", topology.MaxIDLength)
+	depot := newDepot("north", longID)
+	depot.Chargers[0].Circuit = longID
+
+	var failure error
+	if sizeBytes := maxChargerCount * depot.Chargers[0].SizeVT(); sizeBytes > stream.MaxMessageBytes {
+		failure = fmt.Errorf("its %d bytes exceed the limit of %d", sizeBytes, stream.MaxMessageBytes)
+	}
+	knownbug.ExpectFailure(t, "largest-topology-exceeds-message", "exceed the limit", failure)
+}
