@@ -307,6 +307,9 @@ func (w *world) changeParent(target *slot) {
 
 func (w *world) lowerRating(target *slot) {
 	depotIndex := target.placement.depotIndex
+	if w.site.isDeleted[depotIndex] { // No topology could describe it.
+		return
+	}
 	index := drawOne(w.scheduler, w.site.listFuses(depotIndex, target.lastConfig.Circuit)...)
 	w.editTopology(func(edited *wiring) { edited.depots[depotIndex].Circuits[index].RatingAmps -= 1 + w.random.Int32N(20) })
 }

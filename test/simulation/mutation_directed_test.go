@@ -78,7 +78,7 @@ var directedMutations = []directedMutation{
 		{highReadingsFile, "\t\tif high.successor == nil {\n\t\t\tcontinue\n", "\t\tif true {\n\t\t\tcontinue\n"},
 	}}},
 	{selectEdits("correct the settle time"), mutation{"S17 successor ignores an added settle time", []edit{
-		{authorityFile, "meter.Hold + c.config.Settle", "meter.Hold"},
+		{chargerEditsFile, "step.IsAfterReadings && e.getAddedDelay() > 0", "false"},
 	}}},
 	{selectSequence("cap after a missed jump"), mutation{"S14 cap without a schedule relies on a passed step", []edit{
 		{ruleStatusFile, "} else if !hasStart(active) {", "} else if false {"},

@@ -64,8 +64,7 @@ func (c *Charger) inheritRecord(now unit.Instant, stored *wire.ChargerRecord, ha
 		c.share, inherited.Steps = shareStored, slices.Clone(inherited.Steps)
 		for index, step := range inherited.Steps {
 			if step.From.IsAfterReadings {
-				// A charger with a settle time has a limit above its share only if an edit has added that time.
-				inherited.Steps[index].Latest = now.Add(meter.Hold + c.config.Settle)
+				inherited.Steps[index].Latest = now.Add(meter.Hold)
 			}
 		}
 	} else if hasReadings && c.config.OCPP == nil {

@@ -101,3 +101,28 @@ func TestNoLimitMovesFromAResetReadingToAnotherBeforeTheCapsHold(t *testing.T) {
 		})
 	}
 }
+
+func TestLongerSettleTimeWithdrawsAWorstCaseShare(t *testing.T) {
+	for name, followEdit := range map[string]func(*fixture){"same owner": func(*fixture) {}, "takeover": (*fixture).takeOver} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, reconciler.DefaultConfig, 60, "a")
+			f.depot.Circuits[0].MaxBaseLoadAmps = 50
+			f.putTopology()
+			f.saveReading("main", 0, 0, 0)
+			rule := f.putCap("safety", 58)
+			f.run(5 * time.Second)
+			f.requireLimits(32)
+			require.True(t, f.owner.Snapshot(f.now).GetEnforcement(rule).Enforced)
+
+			f.devices["a"].dropsUplink, f.devices["a"].dropsDownlink = true, true
+			f.depot.Chargers[0].SettleSeconds = 10
+			f.putTopology()
+			followEdit(f)
+			f.run(12 * time.Second)
+			require.False(t, f.owner.Snapshot(f.now).GetEnforcement(rule).Enforced)
+
+			f.run(35 * time.Second)
+			require.True(t, f.owner.Snapshot(f.now).GetEnforcement(rule).Enforced)
+		})
+	}
+}

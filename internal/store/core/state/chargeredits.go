@@ -93,7 +93,10 @@ func (e chargerEdit) raiseRecord(r *record) {
 	}
 	steps := r.steps.encode()
 	for _, step := range steps {
-		step.Amps = e.convertAmps(step.Amps)
+		// With a longer settle time, the vehicle follows its worst-case share only after the readings have ended.
+		if step.Amps = e.convertAmps(step.Amps); step.IsAfterReadings && e.getAddedDelay() > 0 {
+			step.Amps = max(step.Amps, r.limitCeilingAmps)
+		}
 	}
 	r.steps = decodeStepCeilings(steps)
 	addDelay := func(millis uint32) uint32 {
