@@ -136,7 +136,9 @@ func (s *store) commitLostEpochs(reporter *controller, reports []*wire.LostEpoch
 	}
 	entry := &wire.Entry{LostEpochs: reports}
 	s.logf(s, "commits %d lost epochs of %v", len(reports), reporter)
-	s.commit(entry.CloneVT())
+	if s.commit(entry.CloneVT()); !s.HasEdits { // An edit schedule never lets a restore lower the load.
+		s.followReportedReadings()
+	}
 }
 
 // awaitsLostEpochs reports whether an api node still withholds some depot's status after a restore.
