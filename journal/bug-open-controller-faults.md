@@ -23,7 +23,6 @@ The expected failures are those seeds, `known_faults_test.go` in `reconciler`, a
 
 | Seed | Cause | Why it stays |
 |---|---|---|
-| 12002006667 | A successor counts a ceiling with slack beside a passed step, and does not trust the stored sum, which may rest on that step. It is a cost of [the fix for missed jumps](bug-caps-under-wrong-clocks.md), in about 1 of 20,000 schedules with totals. | It errs towards `blocked`. A fix needs a second bound without steps in the ledger and in the stored sums. Not tried. |
 | 3533056479 | A lower reading arrives 11 ms after a cap's start, in one batch with it. The history omits those 11 ms of the maximum base load. | The load was assumed, not measured. Not tried. |
 
 The other rows of the known faults stay for these reasons. No fix was tried.

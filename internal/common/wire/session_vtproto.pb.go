@@ -181,6 +181,7 @@ func (m *Assignment) CloneVT() *Assignment {
 	r.IsUnconfirmed = m.IsUnconfirmed
 	r.EditRevision = m.EditRevision
 	r.AreSumCeilingsOutdated = m.AreSumCeilingsOutdated
+	r.AreSumCeilingsStepFree = m.AreSumCeilingsStepFree
 	if rhs := m.Draining; rhs != nil {
 		tmpContainer := make([]*DrainingCharger, len(rhs))
 		for k, v := range rhs {
@@ -323,6 +324,7 @@ func (m *DepotWrite) CloneVT() *DepotWrite {
 	r.Epoch = m.Epoch
 	r.Number = m.Number
 	r.LayoutRevision = m.LayoutRevision
+	r.AreSumCeilingsStepFree = m.AreSumCeilingsStepFree
 	r.ExpiredReadingRevision = m.ExpiredReadingRevision
 	r.CapReport = m.CapReport.CloneVT()
 	r.BudgetReport = m.BudgetReport.CloneVT()
@@ -776,6 +778,9 @@ func (this *Assignment) EqualVT(that *Assignment) bool {
 	if this.AreSumCeilingsOutdated != that.AreSumCeilingsOutdated {
 		return false
 	}
+	if this.AreSumCeilingsStepFree != that.AreSumCeilingsStepFree {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -990,6 +995,9 @@ func (this *DepotWrite) EqualVT(that *DepotWrite) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.AreSumCeilingsStepFree != that.AreSumCeilingsStepFree {
+		return false
 	}
 	if !this.CapReport.EqualVT(that.CapReport) {
 		return false
@@ -1583,6 +1591,16 @@ func (m *Assignment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AreSumCeilingsStepFree {
+		i--
+		if m.AreSumCeilingsStepFree {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.AreSumCeilingsOutdated {
 		i--
 		if m.AreSumCeilingsOutdated {
@@ -2084,6 +2102,16 @@ func (m *DepotWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7a
 	}
+	if m.AreSumCeilingsStepFree {
+		i--
+		if m.AreSumCeilingsStepFree {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.SumCeilings) > 0 {
 		var pksize4 int
 		for _, num := range m.SumCeilings {
@@ -2557,6 +2585,9 @@ func (m *Assignment) SizeVT() (n int) {
 	if m.AreSumCeilingsOutdated {
 		n += 2
 	}
+	if m.AreSumCeilingsStepFree {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2722,6 +2753,9 @@ func (m *DepotWrite) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.AreSumCeilingsStepFree {
+		n += 2
 	}
 	if m.CapReport != nil {
 		l = m.CapReport.SizeVT()
@@ -4151,6 +4185,26 @@ func (m *Assignment) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AreSumCeilingsOutdated = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AreSumCeilingsStepFree", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AreSumCeilingsStepFree = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5218,6 +5272,26 @@ func (m *DepotWrite) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SumCeilings", wireType)
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AreSumCeilingsStepFree", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AreSumCeilingsStepFree = bool(v != 0)
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CapReport", wireType)

@@ -235,6 +235,7 @@ func (m *StoredDepot) CloneVT() *StoredDepot {
 	r.MayHaveChangedSite = m.MayHaveChangedSite
 	r.EditRevision = m.EditRevision
 	r.AreSumCeilingsOutdated = m.AreSumCeilingsOutdated
+	r.AreSumCeilingsStepFree = m.AreSumCeilingsStepFree
 	r.Demand = m.Demand.CloneVT()
 	if rhs := m.ActiveIndexes; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
@@ -933,6 +934,9 @@ func (this *StoredDepot) EqualVT(that *StoredDepot) bool {
 			}
 		}
 	}
+	if this.AreSumCeilingsStepFree != that.AreSumCeilingsStepFree {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1581,6 +1585,18 @@ func (m *StoredDepot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AreSumCeilingsStepFree {
+		i--
+		if m.AreSumCeilingsStepFree {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if len(m.Readings) > 0 {
 		for iNdEx := len(m.Readings) - 1; iNdEx >= 0; iNdEx-- {
@@ -2364,6 +2380,9 @@ func (m *StoredDepot) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.AreSumCeilingsStepFree {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4367,6 +4386,26 @@ func (m *StoredDepot) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AreSumCeilingsStepFree", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AreSumCeilingsStepFree = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -50,8 +50,11 @@ func (a *Authority) inheritBounds(update *wire.DepotUpdate) {
 		ceilings = slices.Repeat(layout.Counters{unit.Unlimited}, len(ceilings))
 	}
 	a.writer.writtenSums, a.writer.usableSums = ceilings, slices.Clone(ceilings)
+	a.writer.areSumsStepFree = update.Assignment.AreSumCeilingsStepFree
 	for counter, amps := range ceilings {
-		a.ledger.SetBound(int32(counter), amps)
+		if a.ledger.SetBound(int32(counter), amps); a.writer.areSumsStepFree {
+			a.ledger.SetBoundWithoutSteps(int32(counter), amps)
+		}
 	}
 	for index := range a.chargers {
 		a.ledger.SetBound(a.layout.GetChargerCounter(index), unit.Unlimited)
@@ -130,7 +133,7 @@ func (s *capState) raisePresumedSum(counter int32, amps unit.Amps) {
 func (c *Charger) voidBounds() {
 	a := c.authority
 	for _, counter := range c.config.AllCounters {
-		a.ledger.SetBound(counter, unit.Unlimited)
+		a.ledger.RaiseBounds(counter, unit.Unlimited)
 		a.caps.raisePresumedSum(counter, unit.Unlimited)
 	}
 	a.caps.raised = append(a.caps.raised, c.config.AllCounters...)

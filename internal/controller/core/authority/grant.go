@@ -143,7 +143,7 @@ func (c *Charger) Issue(now unit.Instant, grant ledger.Profile, anchoredAt unit.
 func (c *Charger) raiseBounds() {
 	a := c.authority
 	for _, counter := range c.config.Counters {
-		a.ledger.SetBound(counter, max(a.ledger.GetBound(counter), a.policy.Caps[counter]))
+		a.ledger.RaiseBounds(counter, a.policy.Caps[counter])
 	}
 	a.ledger.SetBound(a.layout.GetChargerCounter(c.index), unit.Unlimited)
 }

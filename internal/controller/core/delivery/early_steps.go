@@ -1,13 +1,17 @@
 package delivery
 
 import (
+	"slices"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
-// earlySteps follows the steps of a charger that takes them long before the ledger does, so that its
+// timerMargin is above the resolution of the reconciler's timers.
+const timerMargin = 150 * time.Millisecond
+
+// earlySteps follows the steps of a charger, which takes them before the ledger does, to allow for drift and so that its
 // vehicle can settle. Only the vehicle's timers go by it. The zero value has no steps.
 type earlySteps struct {
 	steps []*chargerpb.Step
@@ -18,13 +22,28 @@ type earlySteps struct {
 }
 
 // recordEarlySteps follows a grant whose steps were timed from stepAnchor.
-func (p *Progress) recordEarlySteps(grant *chargerpb.Grant, stepAnchor anchor) {
-	if config := p.getConfig(); config.Settle > 0 || config.OCPP != nil {
-		p.early.steps, p.early.stepAnchor = grant.Steps, stepAnchor
-	}
-	if grant.LimitAmps > p.early.latestTaken.GetMaxAmps() {
+func (p *Progress) recordEarlySteps(limitAmps int32, steps []*chargerpb.Step, stepAnchor anchor) {
+	p.early.steps, p.early.stepAnchor = steps, stepAnchor
+	if limitAmps > p.early.latestTaken.GetMaxAmps() {
 		p.early.latestTaken = nil
 	}
+}
+
+// recordTimedSteps is recordEarlySteps for the latest grant. A step counts as taken once no further grant
+// would arrive before it. Otherwise the deletion of its cap could restart a vehicle that has just stopped.
+func (n *native) recordTimedSteps(grant *chargerpb.Grant) {
+	var steps []*chargerpb.Step
+	config, stepAnchor := n.getConfig(), n.lease.stepAnchor
+	if hasTimers := config.MinPause > 0 || config.MinIncreaseInterval > 0; hasTimers {
+		stepAnchor.receivedAt = stepAnchor.receivedAt.Add(-timerMargin - min(n.usualAnswerTime, stepLead))
+		// The step at the end of the readings usually moves with the next reading.
+		steps = slices.DeleteFunc(slices.Clone(grant.Steps), func(step *chargerpb.Step) bool {
+			return n.lease.terms.IsMetered() && step.Clock == n.lease.readingsClock
+		})
+	} else if config.Settle > 0 {
+		steps = grant.Steps
+	}
+	n.recordEarlySteps(grant.LimitAmps, steps, stepAnchor)
 }
 
 // TakeEarlySteps passes those that are due at now, if the charger has answered their grant. It returns when the next is due.

@@ -251,7 +251,7 @@ func (n *native) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane
 	n.lease.highestUnacknowledgedAmps = max(n.lease.highestUnacknowledgedAmps, terms.LimitAmps)
 	n.lease.terms, n.lease.sequence, n.lease.issuedAt = terms, sequence, now
 	n.GrantedAmps, n.needsGrant = terms.LimitAmps, false
-	n.recordEarlySteps(grant, stepAnchor)
+	n.recordTimedSteps(grant)
 	n.scheduleRenewal()
 	if n.awaitSequence(sequence); n.awaitedSequence == sequence {
 		n.awaitsIdleGrant = grant.RequiresIdle

@@ -212,7 +212,7 @@ func (o *ocpp) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane, 
 	o.MustStop = false
 	o.admission.recordGrant(terms.LimitAmps)
 	// The anchor's reading may have been seconds old at its arrival, but a Status has the present time.
-	o.recordEarlySteps(grant, anchor{clock: o.status.Clock + o.status.Ocpp.ClockOffsetSeconds*time.Second.Microseconds(), receivedAt: o.heardAt})
+	o.recordEarlySteps(grant.LimitAmps, grant.Steps, anchor{clock: o.status.Clock + o.status.Ocpp.ClockOffsetSeconds*time.Second.Microseconds(), receivedAt: o.heardAt})
 	o.lowestUnacceptedAmps = min(o.lowestUnacceptedAmps, terms.LimitAmps)
 	o.awaitSequence(sequence)
 	o.send(now, lane, &chargerpb.Downlink{Grant: grant})

@@ -136,6 +136,13 @@ func (a *Account) GetDelayedExposureAt(at Breakpoint) unit.Amps {
 	return a.computeExposure(at, a.clock.GetEarliest(at.Nominal), true)
 }
 
+// GetStandingAt is GetDelayedExposureAt without the reservations from which the vehicle is only settling.
+func (a *Account) GetStandingAt(at Breakpoint) unit.Amps {
+	standing := *a
+	standing.entries = slices.DeleteFunc(slices.Clone(a.entries), func(e entry) bool { return e.isSuperseded() })
+	return standing.GetDelayedExposureAt(at)
+}
+
 // GetExposureAfter returns the exposure less the steps that have passed, and less all that is released by instant.
 func (a *Account) GetExposureAfter(instant unit.Instant) unit.Amps {
 	return a.computeExposure(Breakpoint{Nominal: a.clock.GetSteadyTime()}, max(instant, a.clock.GetConfirmedAt()), true)

@@ -30,7 +30,9 @@ type counter struct {
 	reservedAmps, steppedAmps unit.Amps
 	// boundAmps is the most that the chargers really draw. It is below steppedAmps while a
 	// successor counts ceilings that add up to more than the stored ceiling of their sum.
-	boundAmps     unit.Amps
+	boundAmps unit.Amps
+	// stepFreeAmps is such a bound that rests on no unreleased step, or unit.Unlimited.
+	stepFreeAmps  unit.Amps
 	estimateCount int32
 	// peaks has recent loads from before a decrease, oldest first.
 	peaks []peak
@@ -259,7 +261,7 @@ func (v *View) ComputeExcessWithoutSteps(counter int32, capAmps unit.Amps) unit.
 	if !v.HasUnreleasedSteps(counter) {
 		return 0
 	}
-	present, later := load{chargerAmps: v.GetReserved(counter), baseLoadAmps: v.baseLoad.Get(counter)}, v.computeWorstCaseWithoutSteps(counter)
+	present, later := load{chargerAmps: v.GetBoundWithoutSteps(counter), baseLoadAmps: v.baseLoad.Get(counter)}, v.computeWorstCaseWithoutSteps(counter)
 	return max(present.subtractCap(capAmps).ChargerAmps, later.subtractCap(capAmps).ChargerAmps)
 }
 
@@ -268,7 +270,13 @@ func (v *View) computeWorstCaseWithoutSteps(counter int32) load {
 	for charger := range v.layout.IterateChargers(counter) {
 		worstCase.chargerAmps += v.accounts[charger].GetExposureAt(ReadingsEnd)
 	}
+	worstCase.chargerAmps = min(worstCase.chargerAmps, v.counters[counter].stepFreeAmps)
 	return worstCase
+}
+
+// GetBoundWithoutSteps is GetBound if the chargers have taken none of their unreleased steps.
+func (v *View) GetBoundWithoutSteps(counter int32) unit.Amps {
+	return min(v.counters[counter].reservedAmps, v.counters[counter].stepFreeAmps)
 }
 
 // GetBound returns the most that the chargers on a counter really draw.

@@ -47,7 +47,7 @@ func New(depot *layout.Layout, clock *storeclock.Clock, baseLoad, worstBaseLoad 
 		l.accounts[index] = Account{entries: entries[index][:0], settle: depot.Chargers[index].Settle, clock: clock}
 	}
 	for index := range l.counters {
-		l.counters[index].peaks = peaks[index][:0]
+		l.counters[index].peaks, l.counters[index].stepFreeAmps = peaks[index][:0], unit.Unlimited
 	}
 	return l
 }
@@ -243,7 +243,7 @@ func (l *Ledger) scheduleSteps(a *Account) unit.Amps {
 }
 
 // SetBound records that the chargers on a counter draw at most amps, even if their accounts add
-// up to more. unit.Unlimited voids an earlier bound, as every rise of a limit must.
+// up to more. Every rise of a limit must call RaiseBounds.
 func (l *Ledger) SetBound(counter int32, amps unit.Amps) {
 	c := &l.counters[counter]
 	c.boundAmps = min(c.reservedAmps, amps)
@@ -251,6 +251,17 @@ func (l *Ledger) SetBound(counter int32, amps unit.Amps) {
 	if c.steppedAmps < c.boundAmps && !l.exceedsRating(counter) {
 		c.boundAmps = c.steppedAmps
 	}
+}
+
+// SetBoundWithoutSteps is SetBound for GetBoundWithoutSteps.
+func (l *Ledger) SetBoundWithoutSteps(counter int32, amps unit.Amps) {
+	l.counters[counter].stepFreeAmps = amps
+}
+
+// RaiseBounds records that the chargers on a counter may now draw up to amps.
+func (l *Ledger) RaiseBounds(counter int32, amps unit.Amps) {
+	l.SetBound(counter, max(l.GetBound(counter), amps))
+	l.SetBoundWithoutSteps(counter, max(l.counters[counter].stepFreeAmps, amps))
 }
 
 func (l *Ledger) exceedsRating(counter int32) bool {

@@ -166,7 +166,8 @@ func (r *Reconciler) updateStepTargets() {
 			loads[index] = load{condition: r.chargers[index].condition, isRunning: r.isRunning(index)}
 			if l, account := &loads[index], r.ledger.GetAccount(index); l.condition == silent {
 				l.exposureAmps, l.worstCaseAmps = account.GetDelayedExposureAt(h.From), account.GetDelayedExposureAt(h.AfterReadings.From)
-				if l.fixedAmps = l.exposureAmps; r.isFrozen && account.IsEstimate() {
+				// As in appendLoads, a disconnect takes from no neighbor the current from which a vehicle is settling.
+				if l.fixedAmps = account.GetStandingAt(h.From); r.isFrozen && account.IsEstimate() {
 					l.fixedAmps = min(l.fixedAmps, r.getKeptLimit(index))
 				}
 			}

@@ -129,7 +129,7 @@ func (r *Reconciler) measureUsage(budgetID string, model demandModel) *wire.Budg
 // A jump that no owner detects may break a scheduled total, but must move no current of another.
 func (r *Reconciler) fitsOnlyBySteps(budget *wire.Rule) bool {
 	for counter := range r.layout.IterateCounters(r.layout.Root) {
-		if r.ledger.HasUnreleasedSteps(counter) && r.ledger.GetReserved(counter)+r.ledger.GetBaseLoad(counter) > unit.Amps(*budget.MaxAmps) {
+		if r.ledger.HasUnreleasedSteps(counter) && r.ledger.GetBoundWithoutSteps(counter)+r.ledger.GetBaseLoad(counter) > unit.Amps(*budget.MaxAmps) {
 			return !hasStart(budget)
 		}
 	}

@@ -36,10 +36,11 @@ type depot struct {
 	epoch       uint64
 	revision    uint64
 	writeNumber uint64
-	// These three are as in a wire.Assignment. sumCeilings is replaced, never modified.
+	// These four are as in a wire.Assignment. sumCeilings is replaced, never modified.
 	editRevision           uint64
 	sumCeilings            []int32
 	areSumCeilingsOutdated bool
+	areSumCeilingsStepFree bool
 	loads                  depotLoads
 	// hasBudget is derived from the totals, which the view of a dry run lacks.
 	hasBudget bool
@@ -177,6 +178,7 @@ func (s *State) applyDepotWrite(write *wire.DepotWrite) {
 	}
 	if target.writeNumber = write.Number; len(write.SumCeilings) > 0 {
 		target.sumCeilings, target.areSumCeilingsOutdated = write.SumCeilings, false
+		target.areSumCeilingsStepFree = write.AreSumCeilingsStepFree && s.IsVersionAtLeast(Version4)
 	}
 	s.applyBudgetReport(target, write.BudgetReport)
 	target.expireReadings(write)

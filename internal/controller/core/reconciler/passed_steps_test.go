@@ -1,0 +1,82 @@
+package reconciler_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
+)
+
+func TestCapStaysEnforcedInATakeoverBesideAStepThatItDoesNotNeed(t *testing.T) {
+	f := newFallbackFreeFixture(t, 64, 0, 32)
+	rule := f.putCap("utility", 10)
+	f.scheduleCap("night", 10, 10*time.Second)
+	f.run(5 * time.Second)
+	require.True(t, f.getEnforcement(rule).Enforced)
+	f.setCutOff("a", true)
+	f.isOwnerDead = true
+	f.run(6 * time.Second)
+	f.isOwnerDead = false
+	for range 2 {
+		require.NotEmpty(t, f.getRecord(0).StepCeilings)
+		f.takeOver()
+		f.run(3 * time.Second)
+		require.True(t, f.getEnforcement(rule).Enforced)
+	}
+}
+
+func TestStoredSumThatRestsOnAStepEnforcesNoCapWithoutASchedule(t *testing.T) {
+	f := newFixture(t, reconciler.DefaultConfig, 64, "a")
+	f.scheduleCap("night", 10, 20*time.Second)
+	f.run(time.Second)
+	f.setCutOff("a", true)
+	f.storeClockError = time.Minute
+	f.takeOver()
+	f.run(3 * time.Second)
+	require.EqualValues(t, 10, f.takeSnapshot().Depots[0].SumCeilings[0])
+	rule := f.putCap("utility", 12)
+	f.takeOver()
+	f.run(time.Second)
+	f.requireLimits(32)
+	require.False(t, f.getEnforcement(rule).Enforced)
+}
+
+func TestDisconnectWhileVehiclesSettleStopsNoNeighborBeforeAScheduledCap(t *testing.T) {
+	f := newFallbackFreeFixture(t, 60, 0, 32, 32, 32)
+	for _, config := range f.depot.Chargers {
+		config.SettleSeconds = 15
+	}
+	f.putTopology()
+	f.run(20 * time.Second)
+	f.requireLimits(20, 20, 20)
+	f.scheduleCap("night", 24, 13*time.Second)
+	f.run(7 * time.Second)
+	f.requireLimits(8, 8, 8)
+	f.clearLogs()
+	f.setCutOff("c", true)
+	f.owner.HandleDetach(f.devices["c"].handle, f.devices["c"].route)
+	f.run(15 * time.Second)
+	require.Equal(t, []int32{8}, f.devices["a"].limits)
+	require.Equal(t, []int32{8}, f.devices["b"].limits)
+}
+
+func TestDeletionJustBeforeAStartEndsNoMinimumPause(t *testing.T) {
+	for _, linkDelay := range []time.Duration{0, 50 * time.Millisecond} {
+		for lead := time.Duration(0); lead < time.Second; lead += stepDuration {
+			f := newFallbackFreeFixture(t, 64, 0, 32)
+			f.depot.Chargers[0].MinPauseSeconds, f.devices["a"].linkDelay = 10, linkDelay
+			f.putTopology()
+			f.run(time.Second)
+			f.clearLogs()
+			f.scheduleCap("stop", 0, 5*time.Second)
+			f.run(5*time.Second - lead)
+			f.deleteRule("stop")
+			f.run(5 * time.Second)
+			require.Contains(t, [][]int32{{32}, {32, 0}}, f.devices["a"].limits, "linkDelay %v, lead %v", linkDelay, lead)
+			f.run(7 * time.Second)
+			f.requireLimits(32)
+		}
+	}
+}
