@@ -7,5 +7,6 @@
 - **Fix:** A controller keeps a `JumpLog` across its depots and streams. At its first confirmation, an epoch adds the jumps since 5 s before its start to the delay of all inherited steps.
 - **Tests:** The sequence "scheduled cap across a logged jump", in which the oracle excuses no jump. It fails 2,358 of 3,000 schedules without the fix, and none of 10,000 with it. The two sequences with missed jumps now clear the logs.
 - **Failed attempts:** The fix alone broke a cap without a schedule in 5 of 3,000 schedules. A first successor missed the jump and stored a sum ceiling that rested on the steps. The second knew of the jump, so it saw no passed step and trusted that ceiling. Voiding the ceiling made the reported exposure rise above the cap, which the simulation forbids. `HasUnreleasedSteps` now also covers a late step under a stored sum.
+- **Later:** An edit of `applyConfirmation` dropped the call that fills the log, so the fix worked only in the simulation, which has its own copy of that loop. A reading of the code found it. `TestNewEpochInheritsTheJumpsThatItsControllerKnows` now runs the real session.
 - **Cost:** A jump that the predecessor has stored within those 5 s counts twice, so a cut-off charger blocks a cap that much longer. A stall of the successor's own clock just before the takeover counts too, and withdraws `secured` until the chargers have new steps (seed 14300008215).
 - **Still open:** A controller that has just started has no earlier confirmation.
