@@ -15,7 +15,7 @@ beyond those that the entries name, for the reasons below. The tests that are ex
 | A hidden clock that is behind stops a vehicle before a scheduled cap | With any current, it would take its step late and exceed the cap. | `TestHiddenClockThatIsBehindStopsNoVehicleBeforeAScheduledCap` |
 | A message on which the CSMS fails holds up later ones for 24 hours | Such an error looks like an outage. Taking messages from the charger sooner would fill the bounded room, and then drop them. | `TestFailingBillingMessageHoldsUpNoLaterOne` |
 | A charger with a single queue admits no driver in an outage | The same: only its own queue can hold a day of messages. | `TestBillingMessageLeavesTheChargersQueueInAnOutage` |
-| The copies of a removed charger, or of another OCPP version, wait | A gateway reaches the CSMS only on a charger's connection, and a translated bill would lack its transaction. | `TestOnlyCopyReachesTheCSMSAfterAChangeOfVersion` |
+| The copies of a removed charger wait, as do those of a version that the CSMS has dropped | A gateway reaches the CSMS only for a connected charger, and a translated bill would lack its transaction. The [other version is now dialed](bug-ocpp-version-change-blocks-billing.md). Not tried: a gateway that dials for a removed charger, whose password at the CSMS may be gone. | `TestOnlyCopyReachesTheCSMSWhileItsChargerIsSilent` |
 | A stop that neither the store nor the gateway remembers is not resumed | It looks like a stop by the CSMS. Waiting for the store before each stop would delay safety cuts. | `TestStopThatNeitherTheStoreNorTheGatewayRemembersIsResumed` |
 | A native charger's two gateways freeze together | Only the charger can open a third path. To notice within a second, 60,000 chargers would each have to probe several times a second. | `TestChargerLeavesTwoFrozenGatewaysWithinASecond`, in `pkg/charger` |
 | An OCPP charger's gateway freezes | The frozen process holds its only connection. The [ping interval](bug-ocpp-frozen-gateway.md) shortens the wait. | `TestOCPPChargerOfAFrozenGatewayIsCutWithinASecond`, in `e2e` |

@@ -74,6 +74,10 @@ func (c *Connection) negotiateUpstream(ctx context.Context) (*websocket.Conn, er
 
 // dialUpstream makes the charger reconnect if the CSMS chooses another version than the session's.
 func (c *Connection) dialUpstream(ctx context.Context, version ocpp.Version) (*websocket.Conn, error) {
+	var otherVersion ocpp.Version
+	if c.update(func(time.Time) { otherVersion = c.session.BeginUpstreamDial() }); otherVersion != "" {
+		return c.server.config.Upstream.dial(ctx, c.chargerID, []string{string(otherVersion)})
+	}
 	socket, err := c.negotiateUpstream(ctx)
 	if err != nil || getVersion(socket) == version {
 		return socket, err

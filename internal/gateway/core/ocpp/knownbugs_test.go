@@ -119,13 +119,12 @@ func TestBillingMessageLeavesTheChargersQueueInAnOutage(t *testing.T) {
 	knownbug.ExpectFailure(t, "ocpp-single-queue-blocks-drivers", "got 1", compareCount("errors", 0, h.countSentErrors()))
 }
 
-func TestOnlyCopyReachesTheCSMSAfterAChangeOfVersion(t *testing.T) {
-	old := newScriptedHarness(t, ocpp.Version16)
-	require.NotEmpty(t, old.sendBilling("StopTransaction", formatStop(1), time.Hour, failOnText("transactionId", invalidError)))
-	h := newScriptedHarness(t, ocpp.Version201)
-	h.handover = old.handover
-	billCount := strings.Count(joinPayloads(h.collectAfterReconnect()), "5000")
-	knownbug.ExpectFailure(t, "ocpp-copy-awaits-its-connection", "got 0", compareCount("bills", 1, billCount))
+func TestOnlyCopyReachesTheCSMSWhileItsChargerIsSilent(t *testing.T) {
+	h := newScriptedHarness(t, ocpp.Version16)
+	require.NotEmpty(t, h.sendBilling("StopTransaction", formatStop(1), time.Hour, failOnText("transactionId", invalidError)))
+	h.isStalled = true
+	stopCount := len(selectCalls(h.runCSMS(16*time.Minute, acceptEveryCall), "StopTransaction"))
+	knownbug.ExpectFailure(t, "ocpp-copy-awaits-its-connection", "got 0", compareCount("stops", 1, stopCount))
 }
 
 func TestStopThatNeitherTheStoreNorTheGatewayRemembersIsResumed(t *testing.T) {

@@ -194,7 +194,7 @@ func (s *Session) answerWithoutUpstream(now time.Time, pending *request) {
 	hasFailed := pending.isBilling && slices.ContainsFunc(p.requests, func(r *request) bool {
 		return !r.failedAt.IsZero() && r != p.inFlight && (r == pending || r.blocksBilling())
 	})
-	isFailing := p.state != upstreamOpen || p.isUnresponsive || !isRegistered || hasFailed
+	isFailing := p.state != upstreamOpen || p.otherVersion.isInUse || p.isUnresponsive || !isRegistered || hasFailed
 	// The charger may not repeat it, and an error for it would make that of the failed message pass for dropped.
 	pending.isDeferred = pending.isDeferred || pending.isTriggeredSample && isFailing
 	takesOver := pending.isDeferred || pending.isOnlyCopy || pending.isBilling && isFailing && s.needsTransactionID() && p.fitsHandover()
@@ -202,7 +202,7 @@ func (s *Session) answerWithoutUpstream(now time.Time, pending *request) {
 		(o.keepsFailedCalls() || pending.isCalledInvalid() || pending.errorCode != "" && !pending.isOfTransaction())
 	switch {
 	case pending.canAnswerLocally():
-		if p.state == upstreamDown || p.isUnresponsive || !isRegistered || hasWaited(upstreamReplyTimeout) {
+		if p.state == upstreamDown || p.otherVersion.isInUse || p.isUnresponsive || !isRegistered || hasWaited(upstreamReplyTimeout) {
 			s.answerRequest(now, pending, getStandaloneReply(s.config.Version, frame))
 		}
 	case takesOver && s.storeOnlyCopy(now, pending):

@@ -82,6 +82,7 @@ type proxyState struct {
 	calls []*call
 	// unfilteredCalls precede them while the filter must wait for the charger's model.
 	unfilteredCalls []unfilteredCall
+	otherVersion    otherVersionState
 }
 
 // request is a CALL of the charger.
@@ -189,12 +190,18 @@ func (s *Session) HandleUpstreamState(isOpen bool) {
 
 // HandleVersionMismatch records that the CSMS has refused the session's version.
 func (s *Session) HandleVersionMismatch() {
+	if s.proxy.otherVersion.isInUse {
+		return
+	}
 	s.proxy.refusal = fmt.Sprintf("speaks %s, which the CSMS refuses, so nothing is relayed", s.config.Version)
 	s.isStatusDue = true
 }
 
 // HandleUpstreamRefusal records that the CSMS is up, and that cause has failed the handshake with it.
 func (s *Session) HandleUpstreamRefusal(cause string) {
+	if s.proxy.otherVersion.isInUse {
+		return
+	}
 	s.proxy.refusal = fmt.Sprintf("has no connection to the CSMS (%.200s), so nothing is relayed", removeControlCharacters(cause))
 	s.isStatusDue = true
 }
@@ -211,6 +218,8 @@ func (s *Session) HandleUpstreamMessage(now time.Time, message []byte) {
 		s.handleUpstreamReply(now, frame)
 	case !p.rate.admit(now, len(message)) || len(p.calls)+len(p.unfilteredCalls) >= maxQueuedCalls:
 		s.failUpstream(newRateLimitError())
+	case frame.Type == TypeCall && p.otherVersion.isInUse:
+		s.sendToUpstream(NewError(frame.ID, "InternalError", "this connection only delivers billing messages of the charger's previous OCPP version; repeat the call"))
 	case frame.Type == TypeCall:
 		p.unfilteredCalls = append(p.unfilteredCalls, unfilteredCall{frame, now})
 		s.filterUpstreamCalls(now)
@@ -244,7 +253,7 @@ func (s *Session) handleUpstreamReply(now time.Time, reply Frame) {
 		s.updateAliases(answered, reply)
 		s.stopUnauthorized(answered, reply)
 		// The answer to an earlier connection's only copy may have missed the charger.
-		if answered == s.outage.failedRequest || answered.isOnlyCopy && s.outage.firstBillingDigest == 0 {
+		if answered == s.outage.failedRequest || answered.isOnlyCopy && !answered.isOfOtherVersion && s.outage.firstBillingDigest == 0 {
 			p.cachedDigest, p.cachedResult = answered.digest, reply.Payload
 		}
 	case answered.frame.Action == bootAction && answered.isAnswered && reply.Type == TypeResult && !reply.IsAccepted() && !p.isSuperseded(answered):
@@ -346,10 +355,13 @@ func (s *Session) stepProxy(now time.Time) {
 	// Any other call is a question, whose answer the charger no longer waits for.
 	p.requests = slices.DeleteFunc(p.requests, func(r *request) bool { return r.isAnswered && !r.isBilling && !r.canAnswerLocally() })
 	s.limitDeferredRequests()
+	if p.state == upstreamOpen && p.inFlight == nil {
+		s.stepOtherVersion(now)
+	}
 	if p.state != upstreamOpen || p.inFlight != nil || len(p.requests) == 0 {
 		return
 	}
-	if next := s.selectRequest(now); next != nil && (!next.isAnswered || s.confirmConnection(now)) {
+	if next := s.selectRequest(now, p.otherVersion.isInUse); next != nil && (!next.isAnswered || s.confirmConnection(now)) {
 		p.inFlight = next
 		frame := s.buildUpstreamFrame(next)
 		if p.inFlight.needsOwnID {

@@ -57,7 +57,7 @@ func (r *request) getRetryDelay() time.Duration {
 
 // selectRequest returns the call to send next, or nil. A boot goes first, and billing messages keep their order.
 // Otherwise a call that has failed goes last, so that it cannot block the others.
-func (s *Session) selectRequest(now time.Time) (selected *request) {
+func (s *Session) selectRequest(now time.Time, isOfOtherVersion bool) (selected *request) {
 	p := &s.proxy
 	isRegistered := p.findUnacceptedBoot() == nil
 	isBillingBlocked := s.grants.encoding == nil && !s.isDue(now, s.openedAt.Add(handoverTimeout))
@@ -65,7 +65,7 @@ func (s *Session) selectRequest(now time.Time) (selected *request) {
 		isBlocked := r.isBilling && (isBillingBlocked || p.awaitsDeferredStart(r)) || !isRegistered && !p.mayPrecedeRegistration(r)
 		isBillingBlocked = isBillingBlocked || r.blocksBilling()
 		switch {
-		case isBlocked || r.isOfOtherVersion || !r.failedAt.IsZero() && !s.isDue(now, r.failedAt.Add(r.getRetryDelay())):
+		case isBlocked || r.isOfOtherVersion != isOfOtherVersion || !r.failedAt.IsZero() && !s.isDue(now, r.failedAt.Add(r.getRetryDelay())):
 		case r.frame.Action == bootAction:
 			return r
 		case selected == nil || r.failedAt.Before(selected.failedAt):
