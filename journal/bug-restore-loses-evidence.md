@@ -32,6 +32,7 @@ restore, and nothing bounds an unknown charger.
 | 2180 | The confirmation dropped the report of a replacement while the retired device was still offline. A third device then took the id, and freed the replacement's current. | The report proves that drain, so the confirmation binds the replacement. `TestConfirmationKeepsALostReplacementWhileTheRetiredDeviceIsOffline` |
 | 140858, 203938, 242251, 255404 | Neither the review nor the status waited for the report of a removed depot. | They do. `TestRemovedDepotIsUnreportedToo` |
 | 358, found by a model's review of this change | Only the CLI waited for the reports. `POST /v1/cluster/confirm` did not, and the store dropped them afterwards. | The api node waits too. `TestConfirmationWaitsUntilAFormerOwnerHasHadTimeToReport` |
+| 15000041029 | A high reading was not merged into a depot that had been removed and was still draining. | It is. `TestReportRestoresTheHighReadingOfARemovedDepot` |
 | 5789, 6958, 7336, 7730 | A new owner called a cap `enforced` before the former one's report of a faulty charger had arrived. | An api node ignores an unreported depot's answer for 5 s. `TestRuleIsNotEnforcedUntilAFormerOwnerHasHadTimeToReport` |
 
 Without that timeout no safety cap could read `enforced` before the confirmation if the controllers were restarted too. They then pay 5 s of `saved`. Cuts do not wait.

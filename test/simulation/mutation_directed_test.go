@@ -63,7 +63,7 @@ var directedMutations = []directedMutation{
 		{ocppMachineFile, "\to.keepAcceptedEncoding()\n", ""},
 	}}},
 	{selectEdits("rename beside a high reading"), mutation{"S15 former owner's high reading is dropped", []edit{
-		{lostEpochsFile, "if !slices.ContainsFunc(layout.config.Circuits, isExceeded) {", "if true || isExceeded(nil) {"},
+		{lostEpochsFile, "if !slices.ContainsFunc(layout.getLastConfig().GetCircuits(), isExceeded) {", "if true || isExceeded(nil) {"},
 	}}},
 	{selectEdits("overdraw"), mutation{"S15 former owner's evidence of an overdraw is dropped", []edit{
 		{lostChargersFile, "merged := mergeLostRecord(stored, lost.Record, slot.charger)", "merged := stored"},

@@ -160,9 +160,11 @@ func (m *lostEpochMerge) publishChanges() {
 // mergeReading reports whether lost needs no further pass. It saves a high reading as a stale one, which frees no current.
 func (m *lostEpochMerge) mergeReading(depotID string, lost *wire.Reading) (isDone bool) {
 	target := m.state.depots[depotID]
-	if target == nil || target.summary == nil {
+	if target == nil {
 		return false
 	}
+	// A removed depot may finish its drain before a repeated edit adds it again.
+	isConfigured := target.summary != nil
 	isOfCircuit := func(stored *wire.Reading) bool { return stored.CircuitId == lost.CircuitId }
 	merged := lost.CloneVT()
 	if index := slices.IndexFunc(target.readings, isOfCircuit); index >= 0 {
@@ -171,21 +173,24 @@ func (m *lostEpochMerge) mergeReading(depotID string, lost *wire.Reading) (isDon
 			merged.Amps = listHighestAmps(lost, stored)
 		}
 		if isNewer := stored.UnixMicros > lost.UnixMicros && stored.Revision > lost.Revision; isNewer || slices.Equal(stored.Amps, merged.Amps) {
-			return true
+			return isConfigured
 		}
 	}
 	layout := m.getLayout(target)
 	isExceeded := func(circuit *wire.Circuit) bool {
 		return circuit.Id == lost.CircuitId && slices.Max(lost.Amps) > circuit.MaxBaseLoadAmps
 	}
-	if !slices.ContainsFunc(layout.config.Circuits, isExceeded) {
+	if !slices.ContainsFunc(layout.getLastConfig().GetCircuits(), isExceeded) {
 		return false
 	}
 	merged.Revision, merged.IsStale = m.state.revision+1, true
 	target.readings = append(target.listReadingsExcept(isOfCircuit), merged)
+	if !isConfigured {
+		layout.removedConfig = target.buildRemovedConfig(layout.removedConfig)
+	}
 	m.state.totals.forgetDepotReports(depotID)
 	m.markChanged(layout)
-	return true
+	return isConfigured
 }
 
 func (t *lostEpochTable) encode() *wire.StoredLostEpochs {

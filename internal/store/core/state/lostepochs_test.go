@@ -146,6 +146,18 @@ func TestReportShowsThatACapMayRelyOnALostSetup(t *testing.T) {
 	assert.True(t, deviceState.MayHaveBeenSetUp)
 }
 
+func TestReportRestoresTheHighReadingOfARemovedDepot(t *testing.T) {
+	h := newFleetHarness(t)
+	require.True(t, h.writeCeilings("south", "s1", 16, 6, ""))
+	reports := h.restoreAfter(func() { h.requireSaved(newLeftReading("south", 70, 0, 0)) })
+	h.requireSaved(withRecoveryToken(newTopologyWrite([]string{"south"})))
+
+	h.submitLostEpochs(reports)
+
+	assert.Equal(t, []int32{70, 0, 0}, h.readBaseLoadAmps("south"))
+	assert.EqualValues(t, 70, decodeSnapshot(t, h.state.TakeSnapshot()).Depots[1].RemovedConfig.Circuits[1].HighReadingAmps)
+}
+
 func TestRemovedDepotIsUnreportedToo(t *testing.T) {
 	h := newFleetHarness(t)
 	require.True(t, h.writeCeilings("south", "s1", 16, 6, ""))
