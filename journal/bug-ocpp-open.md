@@ -1,7 +1,7 @@
 # Bugs of OCPP and the gateways that remain open
 
-They were found in earlier runs with scripted and real chargers, by a model. Each was traced in the code again. No fix was built for them
-beyond those that the entries name, for the reasons below. The tests that are expected to fail are in `internal/gateway/core/ocpp/knownbugs_test.go`.
+They were found in earlier runs with scripted and real chargers, by a model. Each was traced in the code again. Each entry names the fixes
+that were tried or built; the others are only argued. The tests that are expected to fail are in `internal/gateway/core/ocpp/knownbugs_test.go`.
 
 | Bug | Why it stays | Test |
 |---|---|---|
@@ -9,11 +9,11 @@ beyond those that the entries name, for the reasons below. The tests that are ex
 | A message whose reply is lost arrives twice | OCPP cannot ask whether it arrived, so the choice is between a duplicate and a loss. | `TestBillingMessageWhoseReplyIsLostArrivesOnce` |
 | A cut waits behind a slow call of the CSMS | The cut is sent after 500 ms, and OCPP cannot cancel the call that a charger is executing. Refusing `UnlockConnector` would trap cables. | `TestCutIsInForceWithinASecondBehindASlowCallOfTheCSMS` |
 | A transaction that ended at 0 A is not resumed after a reconnect, or at a model that rejects the start | Resuming without evidence [billed the wrong driver](bug-ocpp-wrong-driver.md), and no call shows which vehicle is plugged in. | `TestTransactionThatEndedAtZeroIsResumedAfterAReconnect` |
-| A current without a phase hides an overdraw of a three-phase charger | Some models send the sum and some one phase's current. Taking it for the latter makes correct chargers lose their trust. | `TestCurrentWithoutAPhaseShowsAnOverdrawOfThreePhases` |
+| A current without a phase hides an overdraw of a three-phase charger | Some models send the sum and some one phase's current. Taking it for the latter makes correct chargers lose their trust. The [energy register](bug-ocpp-current-without-phase.md) now proves a lasting overdraw; without one, the messages are the same. | `TestCurrentWithoutAPhaseShowsAnOverdrawOfThreePhases` |
 | A model hides a wrong clock that cannot be set | A lease would have to be anchored by the timestamps of its messages. Those may be in local time while its profiles run by UTC, and the lease would then last hours too long. | `TestChargerWithAHiddenClockThatIsAheadGetsItsLimit` |
 | A clock that steps forward ends the lease | The charger reports no such step, and only the next reading shows it. A profile that ignored the clock would not end after a reboot. | `TestLimitHoldsThroughAForwardStepOfTheClock` |
 | A hidden clock that is behind stops a vehicle before a scheduled cap | With any current, it would take its step late and exceed the cap. | `TestHiddenClockThatIsBehindStopsNoVehicleBeforeAScheduledCap` |
-| A message on which the CSMS fails holds up later ones for 24 hours | Such an error looks like an outage. Taking messages from the charger sooner would fill the bounded room, and then drop them. | `TestFailingBillingMessageHoldsUpNoLaterOne` |
+| A message on which the CSMS fails holds up later ones for 24 hours | Such an error looks like an outage. Taking messages from the charger sooner would fill the bounded room, and then drop them. That was tried: if they pass after 15 minutes as for an invalid one, this test passes, but 12 hours of `InternalError` lose 7,124 of a backlog of 7,140 samples. Not tried: letting one pass as a probe. | `TestFailingBillingMessageHoldsUpNoLaterOne` |
 | A charger with a single queue admits no driver in an outage | The same: only its own queue can hold a day of messages. | `TestBillingMessageLeavesTheChargersQueueInAnOutage` |
 | The copies of a removed charger wait, as do those of a version that the CSMS has dropped | A gateway reaches the CSMS only for a connected charger, and a translated bill would lack its transaction. The [other version is now dialed](bug-ocpp-version-change-blocks-billing.md). Not tried: a gateway that dials for a removed charger, whose password at the CSMS may be gone. | `TestOnlyCopyReachesTheCSMSWhileItsChargerIsSilent` |
 | A stop that neither the store nor the gateway remembers is not resumed | It looks like a stop by the CSMS. Waiting for the store before each stop would delay safety cuts. | `TestStopThatNeitherTheStoreNorTheGatewayRemembersIsResumed` |

@@ -193,6 +193,7 @@ func (s *Session) recordAcceptance(now, sentAt time.Time, grant *chargerpb.Grant
 	}
 	g.mayBePaused = false
 	g.accepted = grant
+	s.station.recordLimit(grant.LimitAmps)
 	g.holdsTransactionDefault = form.usesTransactionDefault || grant.Ocpp.Encoding.UsesTransactionDefault
 	g.refusal = nil
 	s.isStatusDue = true

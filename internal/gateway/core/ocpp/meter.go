@@ -32,6 +32,7 @@ type meter struct {
 	// and otherwise its first value on this connection.
 	startWh, registerWh          float64
 	hasRegister, hasSessionStart bool
+	window                       energyWindow
 
 	// load has the gateway's time, which is zero without a usable sample.
 	load        load
@@ -97,6 +98,9 @@ func (s *Session) recordMeterValues(now time.Time, o *outlet, values *meterValue
 		return
 	}
 	if m.load != previous {
+		if values.hasRegister && !values.hasInletRegister && o != &s.station.outlets[0] {
+			m.load.output.overdrawAmps = s.updateEnergyWindow(now, m)
+		}
 		s.updateConcurrentAmps(o)
 		m.hasPaused = false
 	}
@@ -236,6 +240,7 @@ func (l *locationValues) estimateAmps(encoding *chargerpb.OcppEncoding) phaseAmp
 			result.amps, result.isLowerBound = fromPower, true
 		}
 	}
+	result.amps[0] = max(result.amps[0], l.overdrawAmps)
 	if slices.Max(result.amps[:]) < 1 {
 		result.isLowerBound = false // The vehicle draws nothing.
 	} else if !isSinglePhase && !l.watts.hasPhases {

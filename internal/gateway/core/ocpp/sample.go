@@ -77,6 +77,8 @@ func (p *phaseValues) mergeValues(other *phaseValues) {
 type locationValues struct {
 	amps, watts phaseValues
 	neutralAmps float64
+	// overdrawAmps is that of updateEnergyWindow.
+	overdrawAmps float64
 }
 
 func (l *locationValues) mergeValues(other *locationValues) {
@@ -98,6 +100,8 @@ type samples struct {
 	// startWh is the register at the start of the transaction.
 	registerWh, startWh   float64
 	hasRegister, hasStart bool
+	// hasInletRegister is set if the register may be the building's.
+	hasInletRegister bool
 	// problem describes a sample of the current or the power that cannot be read.
 	problem string
 }
@@ -129,7 +133,7 @@ func (m *samples) addSample(s *sample) {
 	case isPower:
 		location.watts.addValue(phaseIndex, value)
 	case phaseIndex == noPhase && (s.Measurand == "" || isMeasurand("Energy.Active.Import.Register")):
-		m.registerWh, m.hasRegister = value, true
+		m.registerWh, m.hasRegister, m.hasInletRegister = value, true, location == &m.load.inlet
 		if s.Context == "Transaction.Begin" {
 			m.startWh, m.hasStart = value, true
 		}
@@ -159,7 +163,7 @@ func (m *meterValues) addValue(value *meterValue) {
 		m.startWh, m.hasStart = added.startWh, true
 	}
 	if added.hasRegister {
-		m.registerWh, m.hasRegister = added.registerWh, true
+		m.registerWh, m.hasRegister, m.hasInletRegister = added.registerWh, true, added.hasInletRegister
 	}
 	if added.load == (load{}) {
 		return

@@ -1,0 +1,47 @@
+package ocpp
+
+import "time"
+
+// A current without a phase may be the sum of three phases or that of one. The energy register can still prove an overdraw.
+
+// registerErrorWh covers a register in whole kilowatt-hours that is also a minute old, and a vehicle that is settling.
+const registerErrorWh = 3000
+
+// energyWindow begins at a sample, and lasts while the limit does not fall.
+type energyWindow struct {
+	startedAt        time.Time
+	startWh          float64
+	highestLimitAmps int32
+}
+
+// recordLimit follows an accepted grant.
+func (s *station) recordLimit(limitAmps int32) {
+	for id := range s.outlets {
+		window := &s.outlets[id].meter.window
+		window.highestLimitAmps = max(window.highestLimitAmps, limitAmps)
+	}
+}
+
+// updateEnergyWindow follows a sample of the load that has a register. It returns the
+// least mean current of a phase in the window if that exceeds each of its limits, and otherwise 0.
+func (s *Session) updateEnergyWindow(now time.Time, m *meter) (overdrawAmps float64) {
+	encoding, window := s.grants.encoding, &m.window
+	if s.grants.accepted == nil || encoding.Voltage == 0 || encoding.PhaseCount <= 1 {
+		return 0
+	}
+	limitAmps := profileForms[s.setup.formIndex].newProfile(s.grants.accepted).findAmps(now)
+	if !m.load.sampledAt.After(window.startedAt) {
+		return 0
+	}
+	if window.startedAt.IsZero() || limitAmps < window.highestLimitAmps || m.registerWh < window.startWh {
+		*window = energyWindow{m.load.sampledAt, m.registerWh, limitAmps}
+		return 0
+	}
+	watts := (m.registerWh - window.startWh - registerErrorWh) / m.load.sampledAt.Sub(window.startedAt).Hours()
+	amps := watts / (highestVoltageFactor * float64(encoding.Voltage*encoding.PhaseCount))
+	// A register that exceeds the sampled current has a wrong unit, or is the building's.
+	if amps <= float64(limitAmps) || amps > m.load.output.amps.values[noPhase] {
+		return 0
+	}
+	return amps
+}
