@@ -9,4 +9,5 @@
 - **Failed attempts:** The fix alone broke a cap without a schedule in 5 of 3,000 schedules. A first successor missed the jump and stored a sum ceiling that rested on the steps. The second knew of the jump, so it saw no passed step and trusted that ceiling. Voiding the ceiling made the reported exposure rise above the cap, which the simulation forbids. `HasUnreleasedSteps` now also covers a late step under a stored sum.
 - **Later:** An edit of `applyConfirmation` dropped the call that fills the log, so the fix worked only in the simulation, which has its own copy of that loop. A reading of the code found it. `TestNewEpochInheritsTheJumpsThatItsControllerKnows` now runs the real session.
 - **Cost:** A jump that the predecessor has stored within those 5 s counts twice, so a cut-off charger blocks a cap that much longer. A stall of the successor's own clock just before the takeover counts too, and withdraws `secured` until the chargers have new steps (seed 14300008215).
-- **Still open:** A controller that has just started has no earlier confirmation.
+- **A controller that has just started** has no earlier confirmation. The store's leader now compares its wall clock with its monotonic one, and each confirmation has the forward jumps of at least 1 s that it has detected in the last minute. A controller logs those of its first confirmation. That needs no log entry, unlike the first idea of adding the jumps to the stored step delays. The sequence "scheduled cap across a reported jump" excuses nothing, and passes 3,000 schedules. Such a jump may count twice, as above.
+- **Still open:** The leader is new too. It could compare its clock with the dates of the entries that it has applied, but a late entry looks like a jump, so every restarted member would report one.

@@ -8,7 +8,7 @@ The expected failures are those seeds, `known_faults_test.go` in `reconciler`, a
 | Fault | Attempt or argument | Expected failure |
 |---|---|---|
 | An `acknowledged` charger's step secures a cap | Tried: the ledger ignored such a charger's steps for status. In 3,000 OCPP schedules, 31 then lost a `secured` that had been reported, because the charger's limit may rise again before the start, and 3 missed P4. Keeping `secured` would hold its vehicle at the later cap for up to 25 h. Never reporting it would raise the alert without end under a daily cap. | `TestScheduledCapIsNotSecuredByAnUntrustedClock` |
-| A jump during a takeover makes a scheduled cap read `enforced` | [Fixed for a controller that was running](bug-jump-during-takeover.md). One that has just started cannot tell the jump from elapsed time, and the cut-off charger exceeds the cap in any case. Distrusting every inherited step would withdraw each secured cap at its start after a takeover. Not tried: the store's leader could detect jumps by its monotonic clock and add them to the records' step delays, which needs a new entry. | `TestScheduledCapIsNotEnforcedByAStepThatAMissedJumpHasPassed` |
+| A jump during a takeover makes a scheduled cap read `enforced` | [Fixed unless both the controller and the store's leader are new](bug-jump-during-takeover.md). Neither can then tell the jump from elapsed time, and the cut-off charger exceeds the cap in any case. Distrusting every inherited step would withdraw each secured cap at its start after a takeover. | `TestScheduledCapIsNotEnforcedByAStepThatAMissedJumpHasPassed` |
 | A limit rises under a pending cap | The owner cannot tell a lost increase from a lost acknowledgement, and the increase itself may still arrive after the cap. Cutting to the last acknowledged limit would stop a vehicle in the second case and not prevent the third. No exposure rises. | `TestNoLimitRisesUnderAPendingCapAfterALostIncrease` |
 
 ## Late limits

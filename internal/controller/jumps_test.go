@@ -17,6 +17,7 @@ import (
 func TestNewEpochInheritsTheJumpsThatItsControllerKnows(t *testing.T) {
 	for name, updates := range map[string][]*wire.SessionUpdate{
 		"between two confirmations": {{UnixMicros: 1}, {UnixMicros: time.Hour.Microseconds()}},
+		"before the first":          {{UnixMicros: 1, RecentJumpMicros: time.Hour.Microseconds()}, {UnixMicros: 1, RecentJumpMicros: time.Hour.Microseconds()}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newController(Config{Node: nodetest.New(t, pkitest.New(t), pki.RoleController, "controller-1"), Reconciler: reconciler.DefaultConfig}, nil)

@@ -97,7 +97,6 @@ func (c *Controller) applyDepotUpdate(change *wire.DepotUpdate, wide *policy.Wid
 // only those that have asked for one. For the others that is as if it were lost: the receiver would otherwise do nothing else, and fall behind.
 func (c *Controller) applyConfirmation(startedAt unit.Instant, storeTime unit.StoreTime) {
 	now := c.readInstant()
-	c.config.Reconciler.Jumps.RecordConfirmation(now, startedAt, storeTime)
 	c.unconfirmedMutex.Lock()
 	depots := slices.Clone(c.unconfirmed.depots)
 	c.unconfirmed.reset()

@@ -238,7 +238,9 @@ func (s *session) confirmRequests() error {
 		s.confirmationsMutex.Lock()
 		s.confirmations = append(s.confirmations, queuedConfirmation{number, time.Now()})
 		s.confirmationsMutex.Unlock()
-		s.queueUpdate(&wire.SessionUpdate{ConfirmationNumber: number, UnixMicros: unixMicros, ConfirmedRevision: revision})
+		s.queueUpdate(&wire.SessionUpdate{
+			ConfirmationNumber: number, UnixMicros: unixMicros, ConfirmedRevision: revision, RecentJumpMicros: s.term.sumRecentJumps(readAt).Microseconds(),
+		})
 		s.sender.Flush()
 	}
 }
@@ -277,6 +279,7 @@ func (s *session) takeUpdate() *wire.SessionUpdate {
 		s.sentRevision = max(s.sentRevision, update.Revision)
 		if update.ConfirmationNumber > merged.ConfirmationNumber {
 			merged.ConfirmationNumber, merged.UnixMicros, merged.ConfirmedRevision = update.ConfirmationNumber, update.UnixMicros, update.ConfirmedRevision
+			merged.RecentJumpMicros = update.RecentJumpMicros
 		}
 		merged.Depots = append(merged.Depots, update.Depots...)
 		merged.WideUpdates = append(merged.WideUpdates, update.WideUpdates...)

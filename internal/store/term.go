@@ -14,6 +14,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/stream"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/clockjumps"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
 
@@ -47,6 +48,9 @@ type leaderTerm struct {
 	proposer  *proposer
 	liveness  *livenessTable
 	revisions revisionLog
+	// startedAt is the origin of the monotonic times in clockJumps.
+	startedAt  time.Time
+	clockJumps clockjumps.Log
 	// isTickPending is set while an entry of proposeTick awaits its commit.
 	isTickPending atomic.Bool
 	// totalIDs is the result of State.ListTotalIDs after the latest write of a total. A write stream
@@ -69,6 +73,7 @@ func newLeaderTerm(number uint64, config termConfig) *leaderTerm {
 	term := &leaderTerm{
 		termConfig:   config,
 		number:       number,
+		startedAt:    time.Now(),
 		ctx:          ctx,
 		cancel:       cancel,
 		proposer:     newProposer(config.log, number, config.metrics),
@@ -79,6 +84,7 @@ func newLeaderTerm(number uint64, config termConfig) *leaderTerm {
 	term.totalIDs.Store(new(readState(config.machine, (*state.State).ListTotalIDs)))
 	term.liveness.setRegistered(readState(config.machine, (*state.State).ListControllers), time.Now())
 	term.resumeBalance()
+	term.sumRecentJumps(term.startedAt)
 	term.liveness.inheritReports(config.presence, time.Now())
 	term.proposer.raiseClusterVersion(readState(config.machine, (*state.State).GetClusterVersion))
 	for _, zone := range readState(config.machine, (*state.State).ListTimeZones) {
@@ -90,6 +96,11 @@ func newLeaderTerm(number uint64, config termConfig) *leaderTerm {
 		config.logger.Warn("this member's clock is behind that of an earlier leader", "lag", lag)
 	}
 	return term
+}
+
+// sumRecentJumps is clockjumps.Log.RecordSample.
+func (t *leaderTerm) sumRecentJumps(now time.Time) time.Duration {
+	return t.clockJumps.RecordSample(now.Sub(t.startedAt), now.UnixMicro())
 }
 
 // bindContext returns a context that ends with requestCtx or with the term. The

@@ -183,7 +183,7 @@ func (c *controller) handleUpdate(s *session, update *wire.SessionUpdate) {
 	if number := int(update.ConfirmationNumber); number > c.confirmedCount {
 		c.confirmedCount, c.lastProgressAt = number, c.readClock()
 		c.timeline.RecordConfirmation(c.confirmationStarts[number-1], unit.Revision(update.ConfirmedRevision))
-		c.jumps.RecordConfirmation(c.readClock(), c.confirmationStarts[number-1], unit.StoreTime(update.UnixMicros))
+		c.jumps.RecordConfirmation(c.readClock(), c.confirmationStarts[number-1], unit.StoreTime(update.UnixMicros), time.Duration(update.RecentJumpMicros)*time.Microsecond)
 		for _, depot := range c.owned {
 			c.oracle.observeClockReading(depot, c.confirmationTrueStarts[number-1])
 			depot.needsStep = depot.reconciler.HandleConfirmation(c.readClock(), c.confirmationStarts[number-1], unit.StoreTime(update.UnixMicros)) || depot.needsStep

@@ -7,6 +7,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 
 	"github.com/veltra-depots/ampgrant/internal/controller/core/storeclock"
+	"github.com/veltra-depots/ampgrant/internal/store/core/clockjumps"
 )
 
 // sequence is a race that has a test of its own, so that adding one changes no other seed's schedule.
@@ -21,6 +22,7 @@ var sequences = map[string]sequence{
 	"reset of a reading before a takeover":    {Features{HasMeters: true}, (*world).runResetBeforeTakeover},
 	"restore of a backup without readings":    {Features{HasMeters: true}, (*world).runRestoreWithoutReadings},
 	"scheduled cap across a logged jump":      {Features{HasSecondPath: true}, (*world).runLoggedJump},
+	"scheduled cap across a reported jump":    {Features{HasSecondPath: true}, (*world).runReportedJump},
 	"cap after a missed jump":                 {Features{HasSecondPath: true}, (*world).runCapAfterMissedJump},
 	"total across a missed jump":              {Features{HasTotals: true}, (*world).runTotalAcrossMissedJump},
 	"earlier start of a total":                {Features{HasTotals: true}, (*world).runEarlierStartOfTotal},
@@ -122,13 +124,24 @@ func (w *world) jumpDuringTakeover(beforeJump func()) (end time.Duration) {
 	return end
 }
 
-// missJump is jumpDuringTakeover for controllers that have no earlier confirmation, as after their start.
+// missJump is jumpDuringTakeover for controllers that have no earlier confirmation, as after their start, and a leader that is new too.
 func (w *world) missJump() (end time.Duration) {
 	return w.jumpDuringTakeover(func() {
-		for _, c := range w.controllers {
-			c.jumps = storeclock.JumpLog{}
-		}
+		w.clearJumpLogs()
+		w.store.leaderJumps = clockjumps.Log{}
 	})
+}
+
+func (w *world) clearJumpLogs() {
+	for _, c := range w.controllers {
+		c.jumps = storeclock.JumpLog{}
+	}
+}
+
+// runReportedJump is runLoggedJump for controllers that learn of the jump only from the store's leader.
+func (w *world) runReportedJump() {
+	w.oracle.areJumpsLogged = true
+	w.runUntil(w.jumpDuringTakeover(w.clearJumpLogs))
 }
 
 // runLoggedJump has the oracle excuse nothing, because the successor's process has confirmations from before the jump.

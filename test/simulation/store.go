@@ -9,6 +9,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/token"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+	"github.com/veltra-depots/ampgrant/internal/store/core/clockjumps"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
 
@@ -33,6 +34,8 @@ type store struct {
 	sessions      [controllerCount]*session
 	lastRequestAt [controllerCount]time.Duration
 	log           pipe
+	// leaderJumps is the present leader's.
+	leaderJumps clockjumps.Log
 	// writeFault applies to the controllers' depot writes.
 	writeFault impairment
 	// bootUnixMicros is the true wall clock at time 0, and clockError that of the store's.
@@ -169,7 +172,10 @@ func (s *store) confirm(stream *session, number uint64) {
 		s.oracle.observeConfirmation()
 		s.confirmedRevisions = append(s.confirmedRevisions, timelineEntry[uint64]{s.now, s.state.GetRevision()})
 		unixMicros := max(s.readWallClock(), s.state.GetUnixMicros())
-		s.sendUpdate(stream, &wire.SessionUpdate{Revision: s.state.GetRevision(), ConfirmationNumber: number, UnixMicros: unixMicros, ConfirmedRevision: s.state.GetRevision()})
+		s.sendUpdate(stream, &wire.SessionUpdate{
+			Revision: s.state.GetRevision(), ConfirmationNumber: number, UnixMicros: unixMicros, ConfirmedRevision: s.state.GetRevision(),
+			RecentJumpMicros: s.leaderJumps.RecordSample(s.now, s.readWallClock()).Microseconds(),
+		})
 	}
 }
 
@@ -186,7 +192,7 @@ func (s *store) closeSession(index int) {
 
 // changeLeader ends all streams and restarts the controllers' timeouts.
 func (s *store) changeLeader() {
-	s.confirmedRevisions = nil
+	s.confirmedRevisions, s.leaderJumps = nil, clockjumps.Log{}
 	for index := range s.sessions {
 		s.closeSession(index)
 		s.lastRequestAt[index] = max(s.now, s.pausedUntil)

@@ -217,6 +217,8 @@ type SessionUpdate struct {
 	UnixMicros int64 `protobuf:"varint,5,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"`
 	// Set with confirmation_number: the leader's revision, read at the same time.
 	ConfirmedRevision uint64 `protobuf:"varint,60,opt,name=confirmed_revision,json=confirmedRevision,proto3" json:"confirmed_revision,omitempty"`
+	// Set with confirmation_number: the sum of the forward jumps of its wall clock that the leader has detected in the last minute.
+	RecentJumpMicros int64 `protobuf:"varint,80,opt,name=recent_jump_micros,json=recentJumpMicros,proto3" json:"recent_jump_micros,omitempty"`
 	// In a complete update, oldest first. They cover the duration of a reading.
 	RevisionAges []*RevisionAge `protobuf:"bytes,61,rep,name=revision_ages,json=revisionAges,proto3" json:"revision_ages,omitempty"`
 	// In revision order. Each takes effect together with the entries of depots that
@@ -300,6 +302,13 @@ func (x *SessionUpdate) GetUnixMicros() int64 {
 func (x *SessionUpdate) GetConfirmedRevision() uint64 {
 	if x != nil {
 		return x.ConfirmedRevision
+	}
+	return 0
+}
+
+func (x *SessionUpdate) GetRecentJumpMicros() int64 {
+	if x != nil {
+		return x.RecentJumpMicros
 	}
 	return 0
 }
@@ -1330,7 +1339,7 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x04R\brevision\"\x95\x04\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\"\xc3\x04\n" +
 	"\rSessionUpdate\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x125\n" +
@@ -1338,7 +1347,8 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\x13confirmation_number\x18\x04 \x01(\x04R\x12confirmationNumber\x12\x1f\n" +
 	"\vunix_micros\x18\x05 \x01(\x03R\n" +
 	"unixMicros\x12-\n" +
-	"\x12confirmed_revision\x18< \x01(\x04R\x11confirmedRevision\x12B\n" +
+	"\x12confirmed_revision\x18< \x01(\x04R\x11confirmedRevision\x12,\n" +
+	"\x12recent_jump_micros\x18P \x01(\x03R\x10recentJumpMicros\x12B\n" +
 	"\rrevision_ages\x18= \x03(\v2\x1d.ampgrant.wire.v1.RevisionAgeR\frevisionAges\x12C\n" +
 	"\fwide_updates\x18\x06 \x03(\v2 .ampgrant.wire.v1.WideRuleUpdateR\vwideUpdates\x12\x1a\n" +
 	"\bfragment\x18\a \x01(\fR\bfragment\x12'\n" +

@@ -84,6 +84,7 @@ func (m *SessionUpdate) CloneVT() *SessionUpdate {
 	r.ConfirmationNumber = m.ConfirmationNumber
 	r.UnixMicros = m.UnixMicros
 	r.ConfirmedRevision = m.ConfirmedRevision
+	r.RecentJumpMicros = m.RecentJumpMicros
 	r.RemainingBytes = m.RemainingBytes
 	r.UnconfirmedGenerationRevision = m.UnconfirmedGenerationRevision
 	if rhs := m.Depots; rhs != nil {
@@ -608,6 +609,9 @@ func (this *SessionUpdate) EqualVT(that *SessionUpdate) bool {
 		}
 	}
 	if this.UnconfirmedGenerationRevision != that.UnconfirmedGenerationRevision {
+		return false
+	}
+	if this.RecentJumpMicros != that.RecentJumpMicros {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1336,6 +1340,13 @@ func (m *SessionUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RecentJumpMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecentJumpMicros))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.UnconfirmedGenerationRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnconfirmedGenerationRevision))
@@ -2486,6 +2497,9 @@ func (m *SessionUpdate) SizeVT() (n int) {
 	if m.UnconfirmedGenerationRevision != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnconfirmedGenerationRevision))
 	}
+	if m.RecentJumpMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecentJumpMicros))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3541,6 +3555,25 @@ func (m *SessionUpdate) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnconfirmedGenerationRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecentJumpMicros", wireType)
+			}
+			m.RecentJumpMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecentJumpMicros |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

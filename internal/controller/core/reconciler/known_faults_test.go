@@ -64,7 +64,7 @@ func (f *fixture) putScheduledCap(amps int32, delay time.Duration) *wire.Rule {
 	return rule
 }
 
-// The fixture's owner has no log of jumps, like one whose controller has just started.
+// The fixture's owner has no log of jumps, like one whose controller has just started under a new store leader.
 func TestScheduledCapIsNotEnforcedByAStepThatAMissedJumpHasPassed(t *testing.T) {
 	f := newFixture(t, reconciler.DefaultConfig, 64, "a")
 	rule := f.putScheduledCap(10, 20*time.Second)

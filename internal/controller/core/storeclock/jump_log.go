@@ -29,12 +29,13 @@ type jump struct {
 	size       time.Duration
 }
 
-// RecordConfirmation is as Clock.HandleConfirmation, and precedes that of the depots.
-func (l *JumpLog) RecordConfirmation(now, startedAt unit.Instant, storeTime unit.StoreTime) {
+// RecordConfirmation is as Clock.HandleConfirmation, and precedes that of the depots. recentJumpSum is
+// what the store's leader has detected. Only the first confirmation needs it.
+func (l *JumpLog) RecordConfirmation(now, startedAt unit.Instant, storeTime unit.StoreTime, recentJumpSum time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.clock == nil {
-		l.clock = New()
+		l.clock, l.jumps = New(), []jump{{now, recentJumpSum}}
 	}
 	previousSum := l.clock.jumpSum
 	if l.clock.HandleConfirmation(now, startedAt, storeTime); l.clock.jumpSum > previousSum {
