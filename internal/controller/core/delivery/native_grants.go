@@ -126,14 +126,16 @@ func (n *native) getKnownAmps(now unit.Instant) unit.Amps {
 	if n.lease.sequence <= n.acknowledgedSequence {
 		return n.Reported.LimitAmps // The usual case, without a cache miss for the frame.
 	}
-	grant := n.frame.GetGrant()
+	// An unconfirmed grant may have been lost. Under a pending cap it counts only as far as the vehicle needs it to keep charging (P8).
+	grant, certainAmps := n.frame.GetGrant(), max(n.Reported.LimitAmps, n.Demand.GetLowerAmps(n.getConfig().MinAmps))
 	if !grant.GetRequiresIdle() || !n.discardsIdleGrants() {
+		if n.Authority.IsUnderPendingCap() {
+			return min(n.getAmpsUnder(now, grant), certainAmps)
+		}
 		return n.getAmpsUnder(now, grant)
 	}
-	// The charger discards the latest grant. An unconfirmed one before it may have been lost
-	// seconds ago, so it counts only as far as the vehicle needs it to keep charging (P8).
-	lowerAmps := n.Demand.GetLowerAmps(n.depot.Layout.Chargers[n.Index].MinAmps)
-	amps := min(n.getAmpsUnder(now, n.unconditionalGrant), max(n.Reported.LimitAmps, lowerAmps))
+	// The charger discards the latest grant, and the one before it may have been lost seconds ago.
+	amps := min(n.getAmpsUnder(now, n.unconditionalGrant), certainAmps)
 	// The Status with the vehicle may have been on its way for 20 s, in which the charger has taken a step.
 	if from := n.lease.anchor; n.unconditionalGrant.GetBootId() == from.bootID && from.bootID == n.anchors.newest.bootID {
 		amps = applyPassedSteps(amps, n.unconditionalGrant, from.clock+n.anchors.getAge(now, from).Microseconds())

@@ -86,18 +86,11 @@ func TestScheduledCapIsNotSecuredByAnUntrustedClock(t *testing.T) {
 	expectFault(t, f.getEnforcement(rule).Secured, "a cap of 20 A reads secured, although only the charger's clock would end its 64 A")
 }
 
-func TestNoLimitRisesUnderAPendingCapAfterALostIncrease(t *testing.T) {
-	f := newFixture(t, reconciler.DefaultConfig, 64, "a", "b")
-	f.setDemand("b", 0)
-	f.run(time.Second)
-	f.devices["a"].dropsDownlink, f.devices["b"].dropsDownlink = true, true
-	f.setDemand("b", 32)
-	f.run(50 * time.Millisecond)
-	f.requireLimits(32, 6)
-	f.putCap("utility", 20)
-	f.devices["b"].dropsDownlink = false
-	f.run(stepDuration)
-	expectFault(t, f.devices["b"].GetLimit().ActiveAmps > 6, "b rises from 6 A beside 32 A, under a cap of 20 A")
+func TestNoVehicleStartsUnderAPendingCapAfterALostIncrease(t *testing.T) {
+	f := newFallbackFreeFixture(t, 64, 0, 32, 0)
+	f.loseIncreaseBeforeCap(0)
+	require.LessOrEqual(t, f.devices["b"].GetLimit().ActiveAmps, int32(6))
+	expectFault(t, f.devices["b"].GetLimit().ActiveAmps > 0, "b rises from 0 A beside 32 A, under a cap of 20 A")
 }
 
 // Each of these returns a fixture in which the vehicle of charger b has had room all along.

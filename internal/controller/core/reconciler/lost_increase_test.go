@@ -1,0 +1,30 @@
+package reconciler_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// loseIncreaseBeforeCap loses an increase of b from limitAmps. Then a cap of 20 A reaches b, but not a at 32 A.
+func (f *fixture) loseIncreaseBeforeCap(limitAmps int32) {
+	f.devices["a"].dropsDownlink, f.devices["b"].dropsDownlink = true, true
+	f.setDemand("b", 32)
+	f.run(50 * time.Millisecond)
+	f.requireLimits(32, limitAmps)
+	f.putCap("utility", 20)
+	f.devices["b"].dropsDownlink = false
+	f.run(stepDuration)
+}
+
+func TestNoLimitRisesUnderAPendingCapAfterALostIncrease(t *testing.T) {
+	f := newFallbackFreeFixture(t, 64, 0, 32, 7)
+	f.loseIncreaseBeforeCap(7)
+	f.run(200 * time.Millisecond)
+	require.NotContains(t, f.devices["b"].limits, int32(10))
+
+	f.devices["a"].dropsDownlink = false
+	f.run(5 * time.Second)
+	f.requireLimits(10, 10)
+}
