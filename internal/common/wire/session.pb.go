@@ -506,10 +506,10 @@ type Assignment struct {
 	SumCeilings []int32 `protobuf:"varint,12,rep,packed,name=sum_ceilings,json=sumCeilings,proto3" json:"sum_ceilings,omitempty"`
 	// They are from before a restore, and so bound nothing.
 	AreSumCeilingsOutdated bool `protobuf:"varint,13,opt,name=are_sum_ceilings_outdated,json=areSumCeilingsOutdated,proto3" json:"are_sum_ceilings_outdated,omitempty"`
-	// As in a DepotWrite.
-	AreSumCeilingsStepFree bool `protobuf:"varint,14,opt,name=are_sum_ceilings_step_free,json=areSumCeilingsStepFree,proto3" json:"are_sum_ceilings_step_free,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// As in a DepotWrite. It is empty if none are known.
+	StepFreeSumCeilings []int32 `protobuf:"varint,15,rep,packed,name=step_free_sum_ceilings,json=stepFreeSumCeilings,proto3" json:"step_free_sum_ceilings,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
@@ -591,11 +591,11 @@ func (x *Assignment) GetAreSumCeilingsOutdated() bool {
 	return false
 }
 
-func (x *Assignment) GetAreSumCeilingsStepFree() bool {
+func (x *Assignment) GetStepFreeSumCeilings() []int32 {
 	if x != nil {
-		return x.AreSumCeilingsStepFree
+		return x.StepFreeSumCeilings
 	}
-	return false
+	return nil
 }
 
 // DrainingCharger was removed, moved, rephased or retired, and counts where it
@@ -985,8 +985,8 @@ type DepotWrite struct {
 	// Upper bounds of what the chargers on each circuit draw together, in the order of
 	// Depot.circuits, with one value or one for each phase. Empty leaves them unchanged.
 	SumCeilings []int32 `protobuf:"varint,7,rep,packed,name=sum_ceilings,json=sumCeilings,proto3" json:"sum_ceilings,omitempty"`
-	// sum_ceilings hold even if no charger has taken an unreleased step. It is stored with them, from format version 4 on.
-	AreSumCeilingsStepFree bool `protobuf:"varint,8,opt,name=are_sum_ceilings_step_free,json=areSumCeilingsStepFree,proto3" json:"are_sum_ceilings_step_free,omitempty"`
+	// Like sum_ceilings, but these hold even if no charger has taken an unreleased step. They are stored with those, from format version 4 on.
+	StepFreeSumCeilings []int32 `protobuf:"varint,9,rep,packed,name=step_free_sum_ceilings,json=stepFreeSumCeilings,proto3" json:"step_free_sum_ceilings,omitempty"`
 	// No grant depends on the readings up to this revision, and the store deletes them,
 	// except for the sorted kept_reading_revisions.
 	ExpiredReadingRevision uint64     `protobuf:"varint,60,opt,name=expired_reading_revision,json=expiredReadingRevision,proto3" json:"expired_reading_revision,omitempty"`
@@ -1072,11 +1072,11 @@ func (x *DepotWrite) GetSumCeilings() []int32 {
 	return nil
 }
 
-func (x *DepotWrite) GetAreSumCeilingsStepFree() bool {
+func (x *DepotWrite) GetStepFreeSumCeilings() []int32 {
 	if x != nil {
-		return x.AreSumCeilingsStepFree
+		return x.StepFreeSumCeilings
 	}
-	return false
+	return nil
 }
 
 func (x *DepotWrite) GetExpiredReadingRevision() uint64 {
@@ -1368,7 +1368,7 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\x16committed_write_number\x18\t \x01(\x04R\x14committedWriteNumber\x12?\n" +
 	"\x0fscheduled_rules\x18\n" +
 	" \x03(\v2\x16.ampgrant.wire.v1.RuleR\x0escheduledRules\x125\n" +
-	"\breadings\x18< \x03(\v2\x19.ampgrant.wire.v1.ReadingR\breadings\"\x9b\x03\n" +
+	"\breadings\x18< \x03(\v2\x19.ampgrant.wire.v1.ReadingR\breadings\"\x94\x03\n" +
 	"\n" +
 	"Assignment\x12-\n" +
 	"\x05depot\x18\x01 \x01(\v2\x17.ampgrant.wire.v1.DepotR\x05depot\x12=\n" +
@@ -1378,8 +1378,8 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\redit_revision\x18\n" +
 	" \x01(\x04R\feditRevision\x12!\n" +
 	"\fsum_ceilings\x18\f \x03(\x05R\vsumCeilings\x129\n" +
-	"\x19are_sum_ceilings_outdated\x18\r \x01(\bR\x16areSumCeilingsOutdated\x12:\n" +
-	"\x1aare_sum_ceilings_step_free\x18\x0e \x01(\bR\x16areSumCeilingsStepFree\"\xfd\x01\n" +
+	"\x19are_sum_ceilings_outdated\x18\r \x01(\bR\x16areSumCeilingsOutdated\x123\n" +
+	"\x16step_free_sum_ceilings\x18\x0f \x03(\x05R\x13stepFreeSumCeilings\"\xfd\x01\n" +
 	"\x0fDrainingCharger\x123\n" +
 	"\acharger\x18\x01 \x01(\v2\x19.ampgrant.wire.v1.ChargerR\acharger\x12\x1f\n" +
 	"\vcircuit_ids\x18\x02 \x03(\tR\n" +
@@ -1421,7 +1421,7 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\vStepCeiling\x12*\n" +
 	"\x11start_unix_micros\x18\x01 \x01(\x03R\x0fstartUnixMicros\x12\x12\n" +
 	"\x04amps\x18\x02 \x01(\x05R\x04amps\x12*\n" +
-	"\x11is_after_readings\x18\x03 \x01(\bR\x0fisAfterReadings\"\xae\x04\n" +
+	"\x11is_after_readings\x18\x03 \x01(\bR\x0fisAfterReadings\"\xa7\x04\n" +
 	"\n" +
 	"DepotWrite\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
@@ -1429,8 +1429,8 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x129\n" +
 	"\arecords\x18\x04 \x03(\v2\x1f.ampgrant.wire.v1.ChargerRecordR\arecords\x12'\n" +
 	"\x0flayout_revision\x18\x05 \x01(\x04R\x0elayoutRevision\x12!\n" +
-	"\fsum_ceilings\x18\a \x03(\x05R\vsumCeilings\x12:\n" +
-	"\x1aare_sum_ceilings_step_free\x18\b \x01(\bR\x16areSumCeilingsStepFree\x128\n" +
+	"\fsum_ceilings\x18\a \x03(\x05R\vsumCeilings\x123\n" +
+	"\x16step_free_sum_ceilings\x18\t \x03(\x05R\x13stepFreeSumCeilings\x128\n" +
 	"\x18expired_reading_revision\x18< \x01(\x04R\x16expiredReadingRevision\x124\n" +
 	"\x16kept_reading_revisions\x18= \x03(\x04R\x14keptReadingRevisions\x12:\n" +
 	"\n" +

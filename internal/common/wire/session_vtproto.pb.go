@@ -182,7 +182,6 @@ func (m *Assignment) CloneVT() *Assignment {
 	r.IsUnconfirmed = m.IsUnconfirmed
 	r.EditRevision = m.EditRevision
 	r.AreSumCeilingsOutdated = m.AreSumCeilingsOutdated
-	r.AreSumCeilingsStepFree = m.AreSumCeilingsStepFree
 	if rhs := m.Draining; rhs != nil {
 		tmpContainer := make([]*DrainingCharger, len(rhs))
 		for k, v := range rhs {
@@ -201,6 +200,11 @@ func (m *Assignment) CloneVT() *Assignment {
 		tmpContainer := make([]int32, len(rhs))
 		copy(tmpContainer, rhs)
 		r.SumCeilings = tmpContainer
+	}
+	if rhs := m.StepFreeSumCeilings; rhs != nil {
+		tmpContainer := make([]int32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.StepFreeSumCeilings = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -325,7 +329,6 @@ func (m *DepotWrite) CloneVT() *DepotWrite {
 	r.Epoch = m.Epoch
 	r.Number = m.Number
 	r.LayoutRevision = m.LayoutRevision
-	r.AreSumCeilingsStepFree = m.AreSumCeilingsStepFree
 	r.ExpiredReadingRevision = m.ExpiredReadingRevision
 	r.CapReport = m.CapReport.CloneVT()
 	r.BudgetReport = m.BudgetReport.CloneVT()
@@ -341,6 +344,11 @@ func (m *DepotWrite) CloneVT() *DepotWrite {
 		tmpContainer := make([]int32, len(rhs))
 		copy(tmpContainer, rhs)
 		r.SumCeilings = tmpContainer
+	}
+	if rhs := m.StepFreeSumCeilings; rhs != nil {
+		tmpContainer := make([]int32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.StepFreeSumCeilings = tmpContainer
 	}
 	if rhs := m.KeptReadingRevisions; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -782,8 +790,14 @@ func (this *Assignment) EqualVT(that *Assignment) bool {
 	if this.AreSumCeilingsOutdated != that.AreSumCeilingsOutdated {
 		return false
 	}
-	if this.AreSumCeilingsStepFree != that.AreSumCeilingsStepFree {
+	if len(this.StepFreeSumCeilings) != len(that.StepFreeSumCeilings) {
 		return false
+	}
+	for i, vx := range this.StepFreeSumCeilings {
+		vy := that.StepFreeSumCeilings[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1000,8 +1014,14 @@ func (this *DepotWrite) EqualVT(that *DepotWrite) bool {
 			return false
 		}
 	}
-	if this.AreSumCeilingsStepFree != that.AreSumCeilingsStepFree {
+	if len(this.StepFreeSumCeilings) != len(that.StepFreeSumCeilings) {
 		return false
+	}
+	for i, vx := range this.StepFreeSumCeilings {
+		vy := that.StepFreeSumCeilings[i]
+		if vx != vy {
+			return false
+		}
 	}
 	if !this.CapReport.EqualVT(that.CapReport) {
 		return false
@@ -1602,15 +1622,26 @@ func (m *Assignment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.AreSumCeilingsStepFree {
-		i--
-		if m.AreSumCeilingsStepFree {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
+	if len(m.StepFreeSumCeilings) > 0 {
+		var pksize2 int
+		for _, num := range m.StepFreeSumCeilings {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
+		i -= pksize2
+		j1 := i
+		for _, num1 := range m.StepFreeSumCeilings {
+			num := uint64(num1)
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
 		i--
-		dAtA[i] = 0x70
+		dAtA[i] = 0x7a
 	}
 	if m.AreSumCeilingsOutdated {
 		i--
@@ -1623,23 +1654,23 @@ func (m *Assignment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x68
 	}
 	if len(m.SumCeilings) > 0 {
-		var pksize2 int
+		var pksize4 int
 		for _, num := range m.SumCeilings {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize2
-		j1 := i
+		i -= pksize4
+		j3 := i
 		for _, num1 := range m.SumCeilings {
 			num := uint64(num1)
 			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j1++
+				j3++
 			}
-			dAtA[j1] = uint8(num)
-			j1++
+			dAtA[j3] = uint8(num)
+			j3++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0x62
 	}
@@ -2113,24 +2144,14 @@ func (m *DepotWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7a
 	}
-	if m.AreSumCeilingsStepFree {
-		i--
-		if m.AreSumCeilingsStepFree {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x40
-	}
-	if len(m.SumCeilings) > 0 {
+	if len(m.StepFreeSumCeilings) > 0 {
 		var pksize4 int
-		for _, num := range m.SumCeilings {
+		for _, num := range m.StepFreeSumCeilings {
 			pksize4 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize4
 		j3 := i
-		for _, num1 := range m.SumCeilings {
+		for _, num1 := range m.StepFreeSumCeilings {
 			num := uint64(num1)
 			for num >= 1<<7 {
 				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
@@ -2141,6 +2162,27 @@ func (m *DepotWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j3++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
+		i--
+		dAtA[i] = 0x4a
+	}
+	if len(m.SumCeilings) > 0 {
+		var pksize6 int
+		for _, num := range m.SumCeilings {
+			pksize6 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize6
+		j5 := i
+		for _, num1 := range m.SumCeilings {
+			num := uint64(num1)
+			for num >= 1<<7 {
+				dAtA[j5] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j5++
+			}
+			dAtA[j5] = uint8(num)
+			j5++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize6))
 		i--
 		dAtA[i] = 0x3a
 	}
@@ -2599,8 +2641,12 @@ func (m *Assignment) SizeVT() (n int) {
 	if m.AreSumCeilingsOutdated {
 		n += 2
 	}
-	if m.AreSumCeilingsStepFree {
-		n += 2
+	if len(m.StepFreeSumCeilings) > 0 {
+		l = 0
+		for _, e := range m.StepFreeSumCeilings {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2768,8 +2814,12 @@ func (m *DepotWrite) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
-	if m.AreSumCeilingsStepFree {
-		n += 2
+	if len(m.StepFreeSumCeilings) > 0 {
+		l = 0
+		for _, e := range m.StepFreeSumCeilings {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	if m.CapReport != nil {
 		l = m.CapReport.SizeVT()
@@ -4218,26 +4268,82 @@ func (m *Assignment) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AreSumCeilingsOutdated = bool(v != 0)
-		case 14:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AreSumCeilingsStepFree", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
+		case 15:
+			if wireType == 0 {
+				var v int32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= int32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
 				}
-				if iNdEx >= l {
+				m.StepFreeSumCeilings = append(m.StepFreeSumCeilings, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
 					return io.ErrUnexpectedEOF
 				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
 				}
+				elementCount = count
+				if elementCount != 0 && len(m.StepFreeSumCeilings) == 0 {
+					m.StepFreeSumCeilings = make([]int32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= int32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.StepFreeSumCeilings = append(m.StepFreeSumCeilings, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field StepFreeSumCeilings", wireType)
 			}
-			m.AreSumCeilingsStepFree = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5305,26 +5411,82 @@ func (m *DepotWrite) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SumCeilings", wireType)
 			}
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AreSumCeilingsStepFree", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
+		case 9:
+			if wireType == 0 {
+				var v int32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= int32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
 				}
-				if iNdEx >= l {
+				m.StepFreeSumCeilings = append(m.StepFreeSumCeilings, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
 					return io.ErrUnexpectedEOF
 				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
 				}
+				elementCount = count
+				if elementCount != 0 && len(m.StepFreeSumCeilings) == 0 {
+					m.StepFreeSumCeilings = make([]int32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= int32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.StepFreeSumCeilings = append(m.StepFreeSumCeilings, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field StepFreeSumCeilings", wireType)
 			}
-			m.AreSumCeilingsStepFree = bool(v != 0)
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CapReport", wireType)

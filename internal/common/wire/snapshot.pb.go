@@ -404,7 +404,7 @@ type StoredDepot struct {
 	EditRevision           uint64  `protobuf:"varint,11,opt,name=edit_revision,json=editRevision,proto3" json:"edit_revision,omitempty"`
 	SumCeilings            []int32 `protobuf:"varint,13,rep,packed,name=sum_ceilings,json=sumCeilings,proto3" json:"sum_ceilings,omitempty"`
 	AreSumCeilingsOutdated bool    `protobuf:"varint,14,opt,name=are_sum_ceilings_outdated,json=areSumCeilingsOutdated,proto3" json:"are_sum_ceilings_outdated,omitempty"`
-	AreSumCeilingsStepFree bool    `protobuf:"varint,70,opt,name=are_sum_ceilings_step_free,json=areSumCeilingsStepFree,proto3" json:"are_sum_ceilings_step_free,omitempty"`
+	StepFreeSumCeilings    []int32 `protobuf:"varint,71,rep,packed,name=step_free_sum_ceilings,json=stepFreeSumCeilings,proto3" json:"step_free_sum_ceilings,omitempty"`
 	// In revision order.
 	Readings []*Reading `protobuf:"bytes,60,rep,name=readings,proto3" json:"readings,omitempty"`
 	// As last reported. Only a depot with budgets has it.
@@ -562,11 +562,11 @@ func (x *StoredDepot) GetAreSumCeilingsOutdated() bool {
 	return false
 }
 
-func (x *StoredDepot) GetAreSumCeilingsStepFree() bool {
+func (x *StoredDepot) GetStepFreeSumCeilings() []int32 {
 	if x != nil {
-		return x.AreSumCeilingsStepFree
+		return x.StepFreeSumCeilings
 	}
-	return false
+	return nil
 }
 
 func (x *StoredDepot) GetReadings() []*Reading {
@@ -959,7 +959,7 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\vlost_epochs\x18! \x01(\v2\".ampgrant.wire.v1.StoredLostEpochsR\n" +
 	"lostEpochs\x12<\n" +
 	"\x1arevoked_token_fingerprints\x18\" \x03(\x06R\x18revokedTokenFingerprints\x12%\n" +
-	"\x0eforgotten_keys\x18# \x03(\fR\rforgottenKeys\"\x9b\a\n" +
+	"\x0eforgotten_keys\x18# \x03(\fR\rforgottenKeys\"\x94\a\n" +
 	"\vStoredDepot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\x06config\x18\x02 \x01(\v2\x17.ampgrant.wire.v1.DepotR\x06config\x12>\n" +
@@ -978,8 +978,8 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\x15may_have_changed_site\x18\x1f \x01(\bR\x12mayHaveChangedSite\x12#\n" +
 	"\redit_revision\x18\v \x01(\x04R\feditRevision\x12!\n" +
 	"\fsum_ceilings\x18\r \x03(\x05R\vsumCeilings\x129\n" +
-	"\x19are_sum_ceilings_outdated\x18\x0e \x01(\bR\x16areSumCeilingsOutdated\x12:\n" +
-	"\x1aare_sum_ceilings_step_free\x18F \x01(\bR\x16areSumCeilingsStepFree\x125\n" +
+	"\x19are_sum_ceilings_outdated\x18\x0e \x01(\bR\x16areSumCeilingsOutdated\x123\n" +
+	"\x16step_free_sum_ceilings\x18G \x03(\x05R\x13stepFreeSumCeilings\x125\n" +
 	"\breadings\x18< \x03(\v2\x19.ampgrant.wire.v1.ReadingR\breadings\x125\n" +
 	"\x06demand\x182 \x01(\v2\x1d.ampgrant.wire.v1.DepotDemandR\x06demandJ\x04\b\f\x10\rJ\x04\b\x13\x10\x14\"\xdd\x01\n" +
 	"\rDisplacedKeys\x12+\n" +

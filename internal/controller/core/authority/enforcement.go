@@ -31,10 +31,8 @@ type pendingCap struct {
 	since   unit.Instant
 }
 
-// inheritBounds takes the stored ceiling of each circuit's sum, which has one value or one for each phase.
-func (a *Authority) inheritBounds(update *wire.DepotUpdate) {
-	stored := update.Assignment.SumCeilings
-	a.caps.isPending = make([]bool, a.layout.GetCounterCount())
+// decodeSumCeilings takes one value for each circuit, one for each of its phases, or none.
+func (a *Authority) decodeSumCeilings(stored []int32) layout.Counters {
 	ceilings := slices.Repeat(layout.Counters{unit.Unlimited}, len(a.policy.Caps))
 	for circuit := range min(len(a.layout.Circuits), len(stored)) {
 		count, phases := len(stored)/len(a.layout.Circuits), a.layout.GetPhases(ceilings, circuit)
@@ -45,16 +43,23 @@ func (a *Authority) inheritBounds(update *wire.DepotUpdate) {
 			}
 		}
 	}
+	return ceilings
+}
+
+// inheritBounds takes the stored ceilings of each circuit's sum.
+func (a *Authority) inheritBounds(update *wire.DepotUpdate) {
+	stored, stepFree := update.Assignment.SumCeilings, update.Assignment.StepFreeSumCeilings
+	a.caps.isPending = make([]bool, a.layout.GetCounterCount())
+	ceilings := a.decodeSumCeilings(stored)
 	if len(stored) == 0 || update.Assignment.AreSumCeilingsOutdated {
 		a.presumeSums(ceilings)
-		ceilings = slices.Repeat(layout.Counters{unit.Unlimited}, len(ceilings))
+		ceilings, stepFree = a.decodeSumCeilings(nil), nil
 	}
 	a.writer.writtenSums, a.writer.usableSums = ceilings, slices.Clone(ceilings)
-	a.writer.areSumsStepFree = update.Assignment.AreSumCeilingsStepFree
+	a.writer.writtenStepFreeSums = a.decodeSumCeilings(stepFree)
 	for counter, amps := range ceilings {
-		if a.ledger.SetBound(int32(counter), amps); a.writer.areSumsStepFree {
-			a.ledger.SetBoundWithoutSteps(int32(counter), amps)
-		}
+		a.ledger.SetBound(int32(counter), amps)
+		a.ledger.SetBoundWithoutSteps(int32(counter), a.writer.writtenStepFreeSums[counter])
 	}
 	for index := range a.chargers {
 		a.ledger.SetBound(a.layout.GetChargerCounter(index), unit.Unlimited)

@@ -31,8 +31,8 @@ type writer struct {
 	// The store has a ceiling for the sum on each circuit and phase, which tells a successor what caps
 	// hold. writtenSums is as last sent, and never modified. No grant raises a sum above usableSums (S7).
 	writtenSums, usableSums layout.Counters
-	// areSumsStepFree is as last sent with writtenSums.
-	areSumsStepFree bool
+	// writtenStepFreeSums was sent with writtenSums, and holds even if an undetected jump of the store's clock has made steps pass.
+	writtenStepFreeSums layout.Counters
 	// hasNewSums is set if a sum ceiling should change, and hasNewEnforcement if that is because a cap now holds.
 	hasNewSums, hasNewEnforcement bool
 
@@ -51,8 +51,8 @@ type write struct {
 	number  uint64
 	entries []writeEntry
 	// sums is nil if the write leaves the sum ceilings as they are.
-	sums            layout.Counters
-	areSumsStepFree bool
+	sums         layout.Counters
+	stepFreeSums layout.Counters
 }
 
 type writeEntry struct {
@@ -114,7 +114,7 @@ func (a *Authority) reviewSumCeiling(now unit.Instant, counter int32) {
 // addSumCeilings adds all of them if any has changed.
 func (a *Authority) addSumCeilings(pending *write, message *wire.DepotWrite) {
 	w := &a.writer
-	hasChanged := w.hasNewSums || w.hasNewEnforcement || w.repeatsSums || a.HasPendingCap() || w.areSumsStepFree != a.fitsWithoutSteps(w.writtenSums)
+	hasChanged := w.hasNewSums || w.hasNewEnforcement || w.repeatsSums || a.HasPendingCap() || a.hasNewStepFreeSums()
 	// After a restore, twelve unfenced chargers count as 384 A on a panel of 72 A. If that were stored,
 	// the next owner would take the rating for exceeded and pause vehicles.
 	if w.hasNewSums, w.hasNewEnforcement = false, false; !hasChanged || a.caps.presumedSums != nil {
@@ -125,18 +125,27 @@ func (a *Authority) addSumCeilings(pending *write, message *wire.DepotWrite) {
 		amps := a.chooseSumCeiling(int32(counter))
 		pending.sums[counter], message.SumCeilings[counter], w.usableSums[counter] = amps, int32(amps), min(w.usableSums[counter], amps)
 	}
-	w.writtenSums, w.repeatsSums, w.areSumsStepFree = pending.sums, true, a.fitsWithoutSteps(pending.sums)
-	pending.areSumsStepFree, message.AreSumCeilingsStepFree = w.areSumsStepFree, w.areSumsStepFree
+	w.writtenSums, w.repeatsSums = pending.sums, true
+	pending.stepFreeSums, message.StepFreeSumCeilings = a.layout.NewCounters(), make([]int32, len(pending.sums))
+	for counter := range pending.sums {
+		amps := a.chooseStepFreeSumCeiling(counter)
+		pending.stepFreeSums[counter], message.StepFreeSumCeilings[counter] = amps, int32(amps)
+	}
+	w.writtenStepFreeSums = pending.stepFreeSums
 }
 
-// fitsWithoutSteps reports whether sums hold even if an undetected jump of the store's clock has made steps pass.
-func (a *Authority) fitsWithoutSteps(sums layout.Counters) bool {
-	for counter, amps := range sums {
-		if a.ledger.GetBoundWithoutSteps(int32(counter)) > amps {
-			return false
+// chooseStepFreeSumCeiling is at least the written sum ceiling, up to which grants may raise the sum.
+func (a *Authority) chooseStepFreeSumCeiling(counter int) unit.Amps {
+	return max(a.ledger.GetBoundWithoutSteps(int32(counter)), a.writer.writtenSums[counter])
+}
+
+func (a *Authority) hasNewStepFreeSums() bool {
+	for counter, amps := range a.writer.writtenStepFreeSums {
+		if amps != a.chooseStepFreeSumCeiling(counter) {
+			return true
 		}
 	}
-	return true
+	return false
 }
 
 // BuildWrite returns the write that is due, or nil. It includes all unresolved
@@ -237,7 +246,7 @@ func (a *Authority) ResolveWrite(now unit.Instant, number uint64, unblocked *lay
 			a.chargers[entry.index].includeCeiling(now, &entry.ceiling)
 		}
 		for counter, amps := range later.sums {
-			w.repeatsSums = w.repeatsSums || amps != resolved.sums.Get(int32(counter)) || later.areSumsStepFree != resolved.areSumsStepFree
+			w.repeatsSums = w.repeatsSums || amps != resolved.sums.Get(int32(counter)) || later.stepFreeSums[counter] != resolved.stepFreeSums.Get(int32(counter))
 			w.usableSums[counter] = min(w.usableSums[counter], amps)
 		}
 	}

@@ -36,11 +36,11 @@ type depot struct {
 	epoch       uint64
 	revision    uint64
 	writeNumber uint64
-	// These four are as in a wire.Assignment. sumCeilings is replaced, never modified.
+	// These four are as in a wire.Assignment. The slices are replaced, never modified.
 	editRevision           uint64
 	sumCeilings            []int32
 	areSumCeilingsOutdated bool
-	areSumCeilingsStepFree bool
+	stepFreeSumCeilings    []int32
 	loads                  depotLoads
 	// hasBudget is derived from the totals, which the view of a dry run lacks.
 	hasBudget bool
@@ -178,7 +178,9 @@ func (s *State) applyDepotWrite(write *wire.DepotWrite) {
 	}
 	if target.writeNumber = write.Number; len(write.SumCeilings) > 0 {
 		target.sumCeilings, target.areSumCeilingsOutdated = write.SumCeilings, false
-		target.areSumCeilingsStepFree = write.AreSumCeilingsStepFree && s.IsVersionAtLeast(Version4)
+		if s.IsVersionAtLeast(Version4) {
+			target.stepFreeSumCeilings = write.StepFreeSumCeilings
+		}
 	}
 	s.applyBudgetReport(target, write.BudgetReport)
 	target.expireReadings(write)

@@ -180,7 +180,7 @@ func (l *depotLayout) buildAssignment() *wire.Assignment {
 		EditRevision:           l.depot.editRevision,
 		SumCeilings:            l.depot.sumCeilings,
 		AreSumCeilingsOutdated: l.depot.areSumCeilingsOutdated,
-		AreSumCeilingsStepFree: l.depot.areSumCeilingsStepFree,
+		StepFreeSumCeilings:    l.depot.stepFreeSumCeilings,
 	}
 	for _, slot := range l.slots {
 		if slot.isDraining {

@@ -41,7 +41,8 @@ func (l *depotLayout) moveSumCeilings(records []boundRecord, unixMicros int64) (
 		}
 		hasAddedCurrent = true
 	}
-	d.sumCeilings = nil
+	areStepFree := slices.Equal(d.sumCeilings, d.stepFreeSumCeilings)
+	d.sumCeilings, d.stepFreeSumCeilings = nil, nil
 	for _, circuit := range l.getLastConfig().GetCircuits() {
 		values := byCircuit[circuit.Id]
 		if hasPassedStep && circuit.RatingAmps < oldRatings[circuit.Id] {
@@ -52,6 +53,9 @@ func (l *depotLayout) moveSumCeilings(records []boundRecord, unixMicros int64) (
 			values = slices.Repeat([]int32{voidSumCeiling}, valueCount)
 		}
 		d.sumCeilings = append(d.sumCeilings, values...)
+	}
+	if areStepFree {
+		d.stepFreeSumCeilings = d.sumCeilings
 	}
 	return hasAddedCurrent
 }
