@@ -99,6 +99,19 @@ func (r *Reconciler) checkBeforeUpdate(now unit.Instant, update *wire.DepotUpdat
 	}
 }
 
+// checkBeforeReadings measures the rules of a batch beside the maximum that has replaced a stale reading, before
+// a later reading of that batch ends it. The ledger still has the stale reading, and so no peak for that maximum.
+func (r *Reconciler) checkBeforeReadings(now unit.Instant) {
+	h := &r.history
+	if len(h.unchecked.puts) == 0 || r.meters.hasNewReading || h.observedUntil == 0 {
+		return
+	}
+	isStale := func(counter int) bool { return r.ledger.GetBaseLoad(int32(counter)) < r.policy.BaseLoad[counter] }
+	if containsIndex(len(r.policy.BaseLoad), isStale) && !r.checkPutRules(now) {
+		h.recordOverflow()
+	}
+}
+
 // recordOverflow makes the time of excesses that do not fit into a report a gap.
 func (h *capHistory) recordOverflow() {
 	h.observedFrom, h.gapCause = h.observedUntil, wire.CapGap_CAUSE_DISPLACED

@@ -32,6 +32,9 @@ func (r *Reconciler) HandleReadings(now unit.Instant, readings []meter.Reading) 
 		return
 	}
 	defer r.recoverFailure()
+	if len(readings) > 0 {
+		r.checkBeforeReadings(now)
+	}
 	for _, reading := range readings {
 		if r.meters.readings.Add(now, reading) {
 			r.meters.hasNewReading, r.meters.hasUncheckedReading = true, true
