@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/common/stream"
@@ -33,7 +34,7 @@ func TestConfirmationHasTheLeadersRecentClockJumps(t *testing.T) {
 		s.attached, s.hasConfirmationRequest = make(chan struct{}), make(chan struct{})
 		s.outbox, s.sender = newOutbox[*wire.SessionUpdate](s.ctx, nil, maxSessionWeight), stream.NewSender(&recorder, s.takeMessage)
 		close(s.attached)
-		go s.confirmRequests()
+		go func() { assert.NoError(t, s.confirmRequests()) }()
 
 		// A monotonic clock that has counted an hour less is the same as a jump of the wall clock.
 		s.term.startedAt = s.term.startedAt.Add(time.Hour)
