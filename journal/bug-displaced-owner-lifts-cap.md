@@ -12,3 +12,6 @@
 The refusal at first called the stored rule another writer's, and advised the deletion of the displaced one. After a second displacement that was the other depot's cap
 (`fixes2-refusal-names-other-writers-cap`). The store does not know the writers, so it now names each rule with its scope. To skip the check once a displaced rule has the stored
 rule's scope would let the fleet's token lift the other cap after a third displacement.
+
+A displaced rule is known only by its id, so an operator's `ID.displaced-1` got an admin's wider safety cap refused (`fixes4-operator-id-blocks-wider-safety-cap`). Every safety
+rule now displaces where it would be refused (`TestIDThatLooksDisplacedBlocksNoSafetyCap`), which leaves the earlier cap in force.

@@ -9,3 +9,5 @@
 
 That list at first took the restore's revision, so the emptier one of a restarted node could win (`fixes2-restarted-node-hides-revocations`). It now ranks by the confirmed list,
 and the store takes revoked tokens from every list (`TestListOfARestartedNodeRanksBelowThatOfARunningOne`, `TestEachNodesRevokedTokensCountInAnyOrder`).
+That rank then lost a key which was revoked during the first restore, if no node had seen a confirmed store (`fixes4-second-restore-reinstates-key`). One revision cannot order both
+kinds of list, so each has its own (`TestKeyThatWasRevokedInAnEarlierRestoreIsRevokedOnce`).

@@ -947,6 +947,7 @@ func (m *Recovery) CloneVT() *Recovery {
 	r.RecoveredUnixMicros = m.RecoveredUnixMicros
 	r.GenerationRevision = m.GenerationRevision
 	r.RevocationRevision = m.RevocationRevision
+	r.UnconfirmedRevocationRevision = m.UnconfirmedRevocationRevision
 	r.IsUsed = m.IsUsed
 	if rhs := m.LaterTokenIds; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -980,6 +981,7 @@ func (m *Revocations) CloneVT() *Revocations {
 	}
 	r := new(Revocations)
 	r.Revision = m.Revision
+	r.UnconfirmedRevision = m.UnconfirmedRevision
 	if rhs := m.KeyIds; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -993,6 +995,15 @@ func (m *Revocations) CloneVT() *Revocations {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.TokenFingerprints = tmpContainer
+	}
+	if rhs := m.UnconfirmedKeyIds; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.UnconfirmedKeyIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2624,6 +2635,9 @@ func (this *Recovery) EqualVT(that *Recovery) bool {
 	if this.IsUsed != that.IsUsed {
 		return false
 	}
+	if this.UnconfirmedRevocationRevision != that.UnconfirmedRevocationRevision {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2660,6 +2674,18 @@ func (this *Revocations) EqualVT(that *Revocations) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if len(this.UnconfirmedKeyIds) != len(that.UnconfirmedKeyIds) {
+		return false
+	}
+	for i, vx := range this.UnconfirmedKeyIds {
+		vy := that.UnconfirmedKeyIds[i]
+		if string(vx) != string(vy) {
+			return false
+		}
+	}
+	if this.UnconfirmedRevision != that.UnconfirmedRevision {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -5014,6 +5040,13 @@ func (m *Recovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnconfirmedRevocationRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnconfirmedRevocationRevision))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.IsUsed {
 		i--
 		if m.IsUsed {
@@ -5112,6 +5145,20 @@ func (m *Revocations) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnconfirmedRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnconfirmedRevision))
+		i--
+		dAtA[i] = 0x28
+	}
+	if len(m.UnconfirmedKeyIds) > 0 {
+		for iNdEx := len(m.UnconfirmedKeyIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnconfirmedKeyIds[iNdEx])
+			copy(dAtA[i:], m.UnconfirmedKeyIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnconfirmedKeyIds[iNdEx])))
+			i--
+			dAtA[i] = 0x22
+		}
 	}
 	if len(m.TokenFingerprints) > 0 {
 		for iNdEx := len(m.TokenFingerprints) - 1; iNdEx >= 0; iNdEx-- {
@@ -6212,6 +6259,9 @@ func (m *Recovery) SizeVT() (n int) {
 	if m.IsUsed {
 		n += 3
 	}
+	if m.UnconfirmedRevocationRevision != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnconfirmedRevocationRevision))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6233,6 +6283,15 @@ func (m *Revocations) SizeVT() (n int) {
 	}
 	if len(m.TokenFingerprints) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.TokenFingerprints)*8)) + len(m.TokenFingerprints)*8
+	}
+	if len(m.UnconfirmedKeyIds) > 0 {
+		for _, b := range m.UnconfirmedKeyIds {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.UnconfirmedRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnconfirmedRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12514,6 +12573,25 @@ func (m *Recovery) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUsed = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedRevocationRevision", wireType)
+			}
+			m.UnconfirmedRevocationRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnconfirmedRevocationRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12667,6 +12745,57 @@ func (m *Revocations) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field TokenFingerprints", wireType)
+			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedKeyIds", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnconfirmedKeyIds = append(m.UnconfirmedKeyIds, make([]byte, postIndex-iNdEx))
+			copy(m.UnconfirmedKeyIds[len(m.UnconfirmedKeyIds)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedRevision", wireType)
+			}
+			m.UnconfirmedRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnconfirmedRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -33,15 +33,16 @@ func (m *revocationMemory) recordStatus(status *wire.MemberStatus) {
 	}
 }
 
-// mergeRevocations accepts a nil earlier. The result ranks by that, or it would displace the list of a node that has seen more.
+// mergeRevocations accepts a nil earlier. The keys of later keep their own revision, which says nothing about the confirmed store's.
 func mergeRevocations(earlier, later *wire.Revocations) *wire.Revocations {
-	keyIDs := slices.Concat(earlier.GetKeyIds(), later.KeyIds)
+	keyIDs := slices.Concat(earlier.GetUnconfirmedKeyIds(), later.KeyIds)
 	slices.SortFunc(keyIDs, bytes.Compare)
 	fingerprints := slices.DeleteFunc(slices.Clone(later.TokenFingerprints), func(fingerprint uint64) bool {
 		return slices.Contains(earlier.GetTokenFingerprints(), fingerprint)
 	})
 	return &wire.Revocations{
-		Revision: earlier.GetRevision() + 1, KeyIds: slices.CompactFunc(keyIDs, bytes.Equal), TokenFingerprints: slices.Concat(earlier.GetTokenFingerprints(), fingerprints),
+		UnconfirmedRevision: later.Revision, UnconfirmedKeyIds: slices.CompactFunc(keyIDs, bytes.Equal),
+		Revision: earlier.GetRevision(), KeyIds: earlier.GetKeyIds(), TokenFingerprints: slices.Concat(earlier.GetTokenFingerprints(), fingerprints),
 	}
 }
 

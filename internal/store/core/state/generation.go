@@ -49,6 +49,7 @@ func (s *State) StartGenerationAfter(completeUnixMicros, unixMicros int64, admin
 		TokenId: adminToken.Id, RecoveredRevision: lossStart.RecoveredRevision, RecoveredUnixMicros: lossStart.RecoveredUnixMicros,
 		GenerationRevision: uint64(unixMicros), RevocationRevision: max(lossStart.RecoveredRevision, lossStart.RevocationRevision),
 	}
+	s.recovery.UnconfirmedRevocationRevision = s.revision
 	s.expectLostEpochs()
 	s.tokens[adminToken.Id] = adminToken
 	s.advanceClock(unixMicros, nil)

@@ -425,3 +425,14 @@ func TestEachNodesRevokedTokensCountInAnyOrder(t *testing.T) {
 	h.requireRefused(newRuleWrite("leaked", "stop", newRule("safety", northScope)), wire.Refusal_CODE_UNAUTHENTICATED, "token")
 	assert.False(t, h.state.LacksRevocations(lost))
 }
+
+func TestKeyThatWasRevokedInAnEarlierRestoreIsRevokedOnce(t *testing.T) {
+	h, keyID := newFleetHarness(t), make([]byte, sha256.Size)
+	lost := &wire.Revocations{UnconfirmedRevision: uint64(h.now.UnixMicro()), UnconfirmedKeyIds: [][]byte{keyID}}
+	h.restoreAfter(func() {})
+
+	h.applyEntry(&wire.Entry{LostRevocations: lost})
+
+	assert.Equal(t, [][]byte{keyID}, h.state.ListRevokedKeys())
+	assert.False(t, h.state.LacksRevocations(lost))
+}

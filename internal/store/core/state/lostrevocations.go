@@ -31,7 +31,10 @@ func (s *State) GetUnconfirmedGenerationRevision() uint64 {
 
 // LacksRevocations reports whether lost, which may be nil, is newer than all that the restored state knows, or names one of its tokens. It is read-only.
 func (s *State) LacksRevocations(lost *wire.Revocations) bool {
-	return lost != nil && lost.Revision < s.recovery.GetGenerationRevision() && (lost.Revision > s.recovery.RevocationRevision || len(s.listRevokedTokens(lost)) > 0)
+	if lost == nil || max(lost.Revision, lost.UnconfirmedRevision) >= s.recovery.GetGenerationRevision() {
+		return false
+	}
+	return lost.Revision > s.recovery.RevocationRevision || lost.UnconfirmedRevision > s.recovery.UnconfirmedRevocationRevision || len(s.listRevokedTokens(lost)) > 0
 }
 
 func (s *State) listRevokedTokens(lost *wire.Revocations) []*wire.Token {
@@ -55,12 +58,19 @@ func (s *State) applyLostRevocations(lost *wire.Revocations) {
 		s.recovery.RevokedTokenIds = append(s.recovery.RevokedTokenIds, stored.Id)
 	}
 	// An older list may have a key that was reinstated since.
-	if lost.Revision <= s.recovery.RevocationRevision {
-		return
+	if lost.Revision > s.recovery.RevocationRevision {
+		s.recovery.RevocationRevision = lost.Revision
+		s.revokeLostKeys(lost.KeyIds)
 	}
-	s.recovery.RevocationRevision = lost.Revision
+	if lost.UnconfirmedRevision > s.recovery.UnconfirmedRevocationRevision {
+		s.recovery.UnconfirmedRevocationRevision = lost.UnconfirmedRevision
+		s.revokeLostKeys(lost.UnconfirmedKeyIds)
+	}
+}
+
+func (s *State) revokeLostKeys(lostKeyIDs [][]byte) {
 	keyIDs := slices.Clone(s.revokedKeyIDs)
-	for _, keyID := range lost.KeyIds {
+	for _, keyID := range lostKeyIDs {
 		if index, exists := slices.BinarySearchFunc(keyIDs, keyID, bytes.Compare); !exists {
 			keyIDs = slices.Insert(keyIDs, index, keyID)
 			s.recordAudit("", actionRevokeKey, hex.EncodeToString(keyID))

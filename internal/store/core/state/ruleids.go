@@ -76,7 +76,7 @@ func formatDisplacedID(oldID, suffix string) string {
 	return oldID[:min(len(oldID), topology.MaxIDLength-len(suffix))] + suffix
 }
 
-// checkFormerOwner refuses to lift a cap for a caller that may mean the rule which that cap has displaced. A precondition shows
+// checkFormerOwner keeps a cap from a caller that may mean the rule which that cap has displaced, by a refusal or a displacement. A precondition shows
 // that the caller has seen the higher tier. It says nothing within the safety tier, because the CLI reads the version by itself.
 func (s *State) checkFormerOwner(caller *wire.Token, edits []ruleEdit) *wire.Refusal {
 	var isEdited map[string]bool
@@ -96,6 +96,10 @@ func (s *State) checkFormerOwner(caller *wire.Token, edits []ruleEdit) *wire.Ref
 		if slices.ContainsFunc(displaced, func(rule *wire.Rule) bool {
 			return !isEdited[rule.Id] && !hasSameTarget(rule, stored) && (rule.IsSafety() || !edit.isConditional)
 		}) {
+			// Any tier can save a rule under an id that looks displaced, and must not block a safety cap with it.
+			if edit.displacesOldRule = requested.IsSafety(); edit.displacesOldRule {
+				continue
+			}
 			refusal := refuseSharedID(stored, displaced)
 			refusal.OperationIndex = uint32(index)
 			return refusal

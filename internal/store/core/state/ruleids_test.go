@@ -143,3 +143,13 @@ func TestAdminNeedsAVersionToLiftACapThatDisplacedALowerTier(t *testing.T) {
 	h.requireRefused(newRuleWrite("admin", "stop", newRule("operator", southScope)), wire.Refusal_CODE_CONFLICT, "id")
 	h.requireSaved(newBatch("admin", &wire.RuleOperation{Id: "stop", IfVersion: &version}))
 }
+
+func TestIDThatLooksDisplacedBlocksNoSafetyCap(t *testing.T) {
+	h, _ := newRuleIDHarness(t, "stop.displaced-1", "operator")
+	h.requireSaved(newRuleWrite("admin", "stop", newRule("safety", &wire.Scope{Charger: "n1"})))
+
+	h.requireSaved(newRuleWrite("admin", "stop", newRule("safety", northScope)))
+
+	assert.Equal(t, "north", h.getDepot("north").rules["stop"].Scope.Depot)
+	assert.Len(t, h.getDepot("north").rules, 2, "the earlier cap stays in force")
+}
