@@ -1,8 +1,11 @@
 # A foreign default profile survived if its limit equalled the first grant
 
-- **Found by** the independent test of the fixes, run by a model. Case: `fixes3-equal-foreign-default-survives`.
+- **Found by** the independent test of the fixes, run by a model. Cases: `fixes3-equal-foreign-default-survives`, `fixes5-vacancy-clear-lifts-limit`.
 - **How it showed:** A charger that accepts only a `TxDefaultProfile` kept an earlier CSMS's 32 A for its connector, and 52 A flowed under a later cap of 40 A.
 - **Cause:** The setup [skips an occupied connector](bug-ocpp-setup-lifts-limit.md) that shows the granted limit, and never checked it again. Both limits were the hardware maximum.
-- **Fix:** A skipped connector is read again after each accepted grant with another limit, and cleared once it is vacant.
-- **Test:** `TestForeignDefaultThatEqualsTheFirstGrantIsCleared`.
-- **Cost:** One reading for each change of the limit, until the vehicle that was there at the setup has left.
+- **Fix:** A skipped connector is read again once it has a transaction under another limit, and cleared if it does not show that one.
+- **Failed attempt:** The first fix also cleared a connector once it was vacant. At a model that copies the profile to its connectors, that removed the only one, and after a link failure the next vehicles drew 64 A on 40 A.
+  The setup had the same gap at a vacant connector, which it now reads first too.
+- **Tests:** `TestForeignDefaultThatEqualsTheFirstGrantIsCleared`, `TestVacantConnectorKeepsTheCopyOfTheOnlyProfile`.
+- **What remains:** Such a model still has that clear in a setup if its schedule does not show the profile.
+- **Cost:** Up to two readings for each connector. A foreign profile that has survived applies for the first two round trips of a transaction.

@@ -45,20 +45,21 @@ func (s *Session) clearAboveSingleProfile() {
 		highestLevel, _ := strconv.Atoi(value) // An unknown level counts as that of the lease.
 		s.clearAll(s.listForeignProfiles(int32(min(max(highestLevel, leaseLevel), maxStackLevel)), leaseLevel, s.grants.holdsTransactionDefault), func() {
 			if s.grants.holdsTransactionDefault {
-				s.clearOverridingDefaults(s.listConnectorDefaults())
+				s.clearOverridingDefaults(s.listConnectorDefaults(), false)
 			}
 		})
 	}))
 }
 
-// clearOverridingDefaults skips each connector that may have a vehicle and shows the limit of the single
+// clearOverridingDefaults skips each connector that shows the limit of the single
 // profile. libocpp copies that profile to each connector in OCPP 1.6, so the clear would leave it unlimited.
-func (s *Session) clearOverridingDefaults(remaining []clearCriteria) {
+// One that shows it in a recheck has followed two limits, and so has no foreign profile.
+func (s *Session) clearOverridingDefaults(remaining []clearCriteria, isRecheck bool) {
 	if len(remaining) == 0 {
 		return
 	}
-	next, connectorID := func() { s.clearOverridingDefaults(remaining[1:]) }, *remaining[0].connector
-	if s.clock.schedule.start.IsZero() || s.station.isKnownVacant(connectorID) {
+	next, connectorID := func() { s.clearOverridingDefaults(remaining[1:], isRecheck) }, *remaining[0].connector
+	if s.clock.schedule.start.IsZero() && !isRecheck {
 		s.clearAll(remaining[:1], next)
 		return
 	}
@@ -74,7 +75,9 @@ func (s *Session) clearOverridingDefaults(remaining []clearCriteria) {
 			schedule := parseCompositeSchedule(reply)
 			expectedAmps := profileForms[s.setup.formIndex].newProfile(accepted).findAmps(cmp.Or(schedule.start, now))
 			if shown := cmp.Or(schedule.amps, schedule.watts); shown != nil && int64(*shown) == convertLimit(expectedAmps, accepted.Ocpp.Encoding) {
-				s.setup.skippedDefaults = append(s.setup.skippedDefaults, skippedDefault{remaining[0], accepted.LimitAmps})
+				if !isRecheck {
+					s.setup.skippedDefaults = append(s.setup.skippedDefaults, skippedDefault{remaining[0], accepted.LimitAmps})
+				}
 				next()
 			} else {
 				s.clearAll(remaining[:1], next)
@@ -89,20 +92,21 @@ type skippedDefault struct {
 	limitAmps int32
 }
 
-// recheckSkippedDefaults repeats clearOverridingDefaults for each connector that is vacant, or has accepted another limit.
+// recheckSkippedDefaults repeats clearOverridingDefaults for each connector that has a transaction
+// under another limit. Without a transaction, a model need not show a default profile in its schedule.
 func (s *Session) recheckSkippedDefaults() {
 	if !s.grants.holdsTransactionDefault || !profileForms[s.setup.formIndex].isSingle {
 		return
 	}
 	var due []clearCriteria
 	s.setup.skippedDefaults = slices.DeleteFunc(s.setup.skippedDefaults, func(skipped skippedDefault) bool {
-		isDue := skipped.limitAmps != s.grants.accepted.LimitAmps || s.station.isKnownVacant(*skipped.criteria.connector)
+		isDue := skipped.limitAmps != s.grants.accepted.LimitAmps && s.station.hasTransactionAt(*skipped.criteria.connector)
 		if isDue {
 			due = append(due, skipped.criteria)
 		}
 		return isDue
 	})
-	s.clearOverridingDefaults(due)
+	s.clearOverridingDefaults(due, true)
 }
 
 // mayRemoveGuard is false if the guard may be the charger's only profile, or if a cap may rely on it.

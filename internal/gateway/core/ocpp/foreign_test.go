@@ -50,14 +50,31 @@ func TestForeignDefaultThatEqualsTheFirstGrantIsCleared(t *testing.T) {
 			h.sendGrant(32, 6)
 			if becomesVacant {
 				h.charger.SetVehicle(0, ocppcharger.Vehicle{})
-				h.advance(30 * time.Second)
-				h.requireLimit(6)
-			} else {
-				h.sendGrant(20, 6)
-				h.requireDraw(20)
+				h.advance(time.Second)
 			}
+			h.sendGrant(20, 6)
+			h.plug()
+			h.requireDraw(20)
 		}
 	})
+}
+
+func TestVacantConnectorKeepsTheCopyOfTheOnlyProfile(t *testing.T) {
+	for _, hasVehicleAtSetup := range []bool{false, true} {
+		h := newHarness(t, ocpp.Version16, withQuirks(ocppcharger.LacksMaximumProfile))
+		h.repeatsSetup = true
+		if hasVehicleAtSetup {
+			h.plug()
+		}
+		h.copyDefaultsToConnector()
+		h.sendGrant(20, 6)
+		h.charger.SetVehicle(0, ocppcharger.Vehicle{})
+		h.advance(time.Second)
+		h.sendGrant(10, 6)
+		h.plug()
+		h.requireDraw(10)
+		require.NotContains(t, joinPayloads(selectCalls(h.sent, "ClearChargingProfile")), `"connectorId":1`, "hasVehicleAtSetup %t", hasVehicleAtSetup)
+	}
 }
 
 func TestChargerWithoutTrustKeepsItsLimitAtAModelThatIgnoresLevelZeroInAClear(t *testing.T) {

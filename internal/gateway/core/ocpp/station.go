@@ -100,8 +100,8 @@ func (s *station) hasVehicle() bool {
 	return len(s.outlets) > 1 && slices.ContainsFunc(s.outlets[1:], func(o outlet) bool { return o.demand == demandMaximum })
 }
 
-func (s *station) isKnownVacant(outletID int32) bool {
-	return int(outletID) < len(s.outlets) && s.outlets[outletID].isVacant && s.outlets[outletID].demand == demandNone
+func (s *station) hasTransactionAt(outletID int32) bool {
+	return int(outletID) < len(s.outlets) && s.outlets[outletID].transaction.state == transactionRunning
 }
 
 // isKnownIdle reports whether outletCount outlets have reported their states, and none has a transaction.
