@@ -1,4 +1,4 @@
-"""P7: the loss of one of three controllers, each pinned to one core, must cause no further failover and expire no lease.
+"""P7: the loss of one of three saturated controllers, which share one core, must delay no safety cut past 1 s.
 
 Usage: controller-loss-under-load [FLEET_CHANGES_PER_SECOND [DEPOT_COUNT [DURATION_SECONDS]]]
 """
@@ -11,7 +11,7 @@ with start_cluster(make_fleet(depot_count, 150), "--controllers", "3") as cluste
     first_cpu, last_cpu = map(int, CPU_LIST.split("-"))
     os.sched_setaffinity(0, range(first_cpu + 3, last_cpu + 1))
     for node in cluster.description["nodes"]:
-        cpus = str(first_cpu + int(node["name"][-1]) - 1) if node["role"] == "controller" else f"{first_cpu + 3}-{last_cpu}"
+        cpus = str(first_cpu) if node["role"] == "controller" else f"{first_cpu + 3}-{last_cpu}"
         subprocess.run(["taskset", "-apc", cpus, str(node["pid"])], stdout=subprocess.DEVNULL, check=True)
     cluster.plug_vehicles()
     charger_ids = iterate_charger_ids(depot_count, 150)

@@ -1,11 +1,11 @@
-"""P7: a takeover of depots with far fewer than the 400,000 rules that P6 assumes must not delay a safety cut past 1 s.
+"""P7: a takeover of depots with half of all rules must not delay a safety cut past 1 s.
 
 Usage: failover-with-daily-rules [RULE_COUNT [SIGNAL]]
 """
 
 from stress_probe import *
 
-rule_count, signal_name = parse_arguments(360_000, "SIGSTOP")
+rule_count, signal_name = parse_arguments(720_000, "SIGSTOP")
 with start_cluster(make_fleet(100, 50)) as cluster:
     cluster.plug_vehicles()
     charger_ids, start_hour = iterate_charger_ids(100, 50), (time.gmtime().tm_hour + 6) % 24
