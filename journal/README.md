@@ -58,6 +58,7 @@ then; [docs/](../docs) describes it as it is.
 - [Bounding the memory of an api node](api-memory.md)
 - [Ten times the fleet](scale-out.md)
 - [Memory and disk over 30 minutes](soak.md)
+- [What the bug fixes since cd1c64c cost in speed](cost-of-fixes.md)
 
 ## Operation
 
@@ -79,151 +80,254 @@ then; [docs/](../docs) describes it as it is.
 
 ## Bugs
 
+- [The step of an `acknowledged` charger withheld its current](bug-acknowledged-step-withholds-current.md)
+- [The densest accepted requests take gigabytes of an api node](bug-api-memory-of-dense-bodies.md)
+- [A limited token's audit trail changed when a charger moved](bug-audit-follows-present-topology.md)
 - [A backup drops the only copy of a `StopTransaction` that has an `idTag`](bug-backup-drops-billing.md)
 - [A backup of format version 4 starts with `ampgrant-backup 3`](bug-backup-header-version.md)
 - [`cluster backup` replaces a good backup with an HTML page](bug-backup-replaced-by-html.md)
 - [One meter's brief excesses displace those of other rules](bug-brief-excesses-displace-others.md)
+- [A ramp of caps overflowed the step ceilings of a record](bug-cap-ramp-overflows-step-ceilings.md)
 - [Three exceeded caps under a wrong clock of the store](bug-caps-under-wrong-clocks.md)
 - [A charger's rule read `inactive` after its depot was renamed](bug-charger-rule-inactive-after-depot-rename.md)
+- [A cloned device replaced its standby session in a loop](bug-cloned-device-standby-loop.md)
 - [A charger with a colon in its id cannot log in](bug-colon-in-charger-id.md)
 - [Concurrent lists exhausted the leader's memory](bug-concurrent-lists-exhaust-memory.md)
 - [The confirmation of a restore broke an enforced total](bug-confirm-exceeds-total.md)
+- [Accepted load delayed safety cuts and expired leases](bug-controller-overload.md)
 - [A store with a corrupt identity never rejoined](bug-corrupt-identity.md)
 - [A leader sent its corrupt snapshot without end](bug-corrupt-leader-snapshot.md)
+- [An api node with a gateway's credentials was ready](bug-credentials-of-another-role.md)
+- [An expired certificate for the CSMS made every gateway unready](bug-csms-certificate-fails-readiness.md)
 - [An invalid line in `--csms-passwords` discards a change silently](bug-csms-password-reload.md)
-- [Ditto marks in a sheet's notes drop rows](bug-csv-ditto-marks.md)
+- [Ditto marks in a sheet drop rows and shift columns](bug-csv-ditto-marks.md)
 - [A range of phases with spaces is read as two phases](bug-csv-phase-range.md)
 - [Data rows above a sheet's header are dropped](bug-csv-rows-above-header.md)
 - [An owner without the store answered `enforced`](bug-cut-off-owner-answers-enforced.md)
 - [`--daily 4-9pm` is saved as 04:00 to 21:00](bug-daily-range-with-one-suffix.md)
 - [A daily total stopped vehicles for the base load of a depot whose window was closed](bug-daily-total-counts-closed-zone.md)
+- [Controllers read "running" while all stores were down](bug-dashboard-controllers-green.md)
+- [Editing a rule in the dashboard changed its reason](bug-dashboard-edit-changes-reason.md)
+- [The review of a later cap claimed its effect at that time](bug-dashboard-later-uses-present-rules.md)
+- [The dashboard said that a refused Stop may still take effect](bug-dashboard-refused-retry.md)
+- [Without a preview, the dashboard did not say that an edit lifts a cap](bug-dashboard-review-omits-lift.md)
+- [Pages of shortfalls skipped rows, and ended silently](bug-dashboard-shortfall-pages.md)
+- [The dashboard kept messages that no longer held](bug-dashboard-stale-messages.md)
+- ["Waiting will help" ignored phases](bug-dashboard-waiting-ignores-phases.md)
 - [The Go client keeps using a dead HTTP/2 connection](bug-dead-http2-connection.md)
+- [Deleting a cap just before its start ended the minimum pause](bug-deleted-cap-ends-min-pause.md)
+- [A disconnect stopped the neighbours of a settling charger before a scheduled cap](bug-disconnect-while-settling-stops-neighbours.md)
+- [The loss of a disk during another member's rejoin needs an override](bug-disk-loss-during-rejoin.md)
 - [A repeat whose idempotency key was displaced overwrites a newer rule](bug-displaced-key.md)
 - [The owner of a displaced rule lifts the safety cap that took its id](bug-displaced-owner-lifts-cap.md)
 - [An enforced total is exceeded when a higher tier saves a rule under its id](bug-displaced-total-loses-budgets.md)
 - [A distant member did not regain its vote](bug-distant-member-never-votes.md)
 - [The time to a start in the year 2400 is negative](bug-distant-start-overflows.md)
+- [A diverged store serves until its checksum is compared](bug-diverged-leader.md)
+- [A drain ended although the charger measured current](bug-drain-ends-despite-measured-current.md)
+- [A draining charger ignored a loss of trust and added phases](bug-draining-charger-ignores-edit.md)
 - [A draining OCPP charger's loss of trust reached neither the renamed depot nor a total](bug-draining-charger-loses-trust-unseen.md)
 - [A draining charger's overdraw reached neither the renamed depot nor a total](bug-draining-charger-overdraws-unseen.md)
+- [Dry runs omitted vehicles that the write stops or resumes](bug-dry-run-misses-stops.md)
 - [A limited token's dry run lists other depots' chargers, and says that their total is lifted](bug-dry-run-of-displaced-rule.md)
 - [`rule set` of the first release drops a cap in watts](bug-earlier-cli-drops-watts.md)
+- [A vehicle's timers ignored a step that the charger took early](bug-early-step-ignores-timers.md)
+- [A shorter `min_pause_seconds` did not release a paused vehicle](bug-edit-keeps-long-timer.md)
 - [Edits understated what a cut-off charger's grant allows](bug-edit-undercounts-held-grant.md)
+- [After a stall, the election timeout took the whole second of P7](bug-election-timeout-uses-whole-second.md)
 - [An empty `--depot` removes all other depots, and an empty `--prefix` prunes the tier](bug-empty-flag.md)
 - [One invalid topology exhausts an api node's memory](bug-errors-repeat-long-ids.md)
+- [`explain` named an operator's rule instead of an equal safety rule](bug-explain-hides-safety-rule.md)
 - [`rule apply` refuses an export that has a rule of a removed charger](bug-export-with-removed-target.md)
 - [A failed depot stayed stopped and answered `enforced`](bug-failed-depot-answers-enforced.md)
 - [A failed `init node` leaves credentials that no command accepts](bug-failed-init-node.md)
 - [A failed override could not be repeated](bug-failed-override-hides-log.md)
 - [A stream stays open after a failed send](bug-failed-send-leaves-stream-open.md)
+- [Four lasting faults raised no alert](bug-faults-without-alert.md)
 - [A fleet or label cap read `enforced` while a removed depot's chargers drew current](bug-fleet-cap-omits-removed-depot.md)
 - [One depot's floors stopped vehicles in another](bug-floor-stops-other-depot.md)
+- [A cut-off charger's panel kept a vehicle on another circuit paused](bug-frozen-panel-freezes-depot.md)
 - [Handshakes without a token delay a safety client's new connection](bug-handshakes-delay-new-connections.md)
 - [The cluster read healthy while no write committed](bug-healthy-while-disks-stall.md)
+- [While commits stalled, the history read `enforced` for an exceeded cap](bug-history-hides-stalled-commits.md)
+- [The history understated a charger that an edit had put under a rule](bug-history-misses-joined-charger.md)
+- [The history missed the start of a fleet rule that arrived with an edit](bug-history-misses-start-before-edit.md)
+- [The history omitted an excess between a cap's start and the next reading](bug-history-omits-maximum-before-a-reading.md)
+- [The history ignored that a rule's circuit or charger had gone](bug-history-outlasts-scope.md)
+- [A jump of the store's clock during a takeover broke a scheduled total](bug-jump-during-takeover.md)
 - [`key revoke FILE` revokes only the first certificate](bug-key-revoke-several-certificates.md)
 - [A label edit exceeded the limit of 16 totals, which then blocked all totals of the tier](bug-labels-exceed-total-limit.md)
 - [Legal tokens made the directory too large to send](bug-large-token-directory.md)
 - [A large complete update ends its own session](bug-large-update-fills-outbox.md)
 - [The late copy of a refused write applies if it has no call time](bug-late-copy-without-call-time.md)
+- [Late samples of a settling vehicle passed for an overdraw](bug-late-samples-pass-for-overdraw.md)
 - [A leader that had lost its clients kept leading](bug-leader-without-clients.md)
 - [One region's token used up the label rules of its tier](bug-limited-token-uses-up-quota.md)
+- [Limits outlasted a reading that a clock step or a reset had ended](bug-limits-outlast-discarded-reading.md)
 - [A list flag drops all values after a line break](bug-line-break-in-flag.md)
 - [A proxy's `Retry-After` makes the CLI wait for hours](bug-long-retry-after.md)
+- [A long settle time dropped a charger to its fallback before each scheduled cap](bug-long-settle-steps-to-fallback.md)
+- [The cut of a lost increase raised a charger under a pending cap](bug-lost-increase-rises-under-pending-cap.md)
 - [Five kinds of OCPP charger kept their trust after losing their profiles](bug-lost-profiles-unnoticed.md)
+- [A charger whose setup a restore had lost took an uncontrolled neighbour's current](bug-lost-setup-shares-current.md)
 - [A lower `max_amps` freed the current of a charger that ignores limits](bug-lower-max-amps-frees-overdrawn-current.md)
 - [A store that resumes from a snapshot of its memory can lose writes](bug-memory-snapshot-rollback.md)
+- [A moved charger drained with its old `settle_seconds`](bug-moved-charger-keeps-short-settle-time.md)
+- [A new store leader moved the rest of a controller's share at once](bug-new-leader-drops-balancing.md)
 - [A new token inherits the idempotency keys of a revoked one with its id](bug-new-token-inherits-keys.md)
+- [A new token got 401 while unknown tokens flooded the node](bug-new-token-refused-in-flood.md)
 - [A new total that does not bind pauses one vehicle to start another](bug-new-total-moves-minimums.md)
 - [A total that was saved after a depot's removal omitted that depot](bug-new-total-omits-removed-depot.md)
 - [`null` creates an unlimited token, and drops a schedule](bug-null-fields.md)
+- [The session of an abandoned connection went on using the CSMS](bug-ocpp-abandoned-connection.md)
 - [The availability of one EVSE prevented the resume at all others](bug-ocpp-availability-of-other-evse.md)
 - [A backup held drivers' PINs and id tags](bug-ocpp-backup-driver-tokens.md)
+- [A gateway answered a billing message before the store had its copy](bug-ocpp-billing-copy-not-stored.md)
 - [In an outage, the gateway accepted a blocked id tag](bug-ocpp-blocked-tag-in-outage.md)
+- [An interval of 300.0 turned the CSMS's acceptance of a boot into Pending](bug-ocpp-boot-interval.md)
+- [After a restore, OCPP chargers waited a lease for each other](bug-ocpp-chargers-await-each-other.md)
+- [The gateway's close in an outage left MicroOcpp unable to send](bug-ocpp-close-at-authorize-timeout.md)
 - [After a boot, the CSMS could clear the gateway's default profile](bug-ocpp-csms-clears-limit.md)
 - [An error of the CSMS made a charger drop a billing message](bug-ocpp-csms-errors-lose-billing.md)
 - [The CSMS could make a disabled connector operative](bug-ocpp-csms-lifts-stop.md)
 - [Status did not show a CSMS that refuses a charger](bug-ocpp-csms-refusal.md)
+- [A current without a phase hid an overdraw of a three-phase charger](bug-ocpp-current-without-phase.md)
+- [Messages with many distinct keys took a gigabyte of a gateway's memory](bug-ocpp-distinct-keys-exhaust-memory.md)
 - [The CSMS got a billing message twice after a reconnect](bug-ocpp-duplicate-billing.md)
+- [The CSMS's profile calls got false answers directly after a reconnect](bug-ocpp-early-profile-call.md)
+- [A foreign default profile survived if its limit equalled the first grant](bug-ocpp-equal-foreign-default.md)
 - [The setup left foreign profiles that override the limit](bug-ocpp-foreign-profiles.md)
 - [A disconnect made the gateway forget a missing guard](bug-ocpp-forgotten-guard.md)
+- [An OCPP charger stayed at a frozen gateway for minutes](bug-ocpp-frozen-gateway.md)
+- [The clear of level 0 left a charger without trust unlimited on each connection](bug-ocpp-guard-level-clear.md)
+- [The setup of a model that rejects a held profile id repeated every second](bug-ocpp-held-profile-id-loops-setup.md)
 - [A sample of the inlet passed for an overdraw](bug-ocpp-inlet-sample.md)
+- [A large stop was lost in a reconnect, or lost its samples without a warning](bug-ocpp-large-stop.md)
+- [After an edit of limit_mode, a default profile of the CSMS overrode the lease](bug-ocpp-limit-mode-keeps-default.md)
 - [A status from an outage was lost in a reconnect](bug-ocpp-lost-status.md)
 - [An overdraw that was reported on the neutral conductor was ignored](bug-ocpp-neutral-sample.md)
 - [A station that reports by NotifyEvent kept its share when empty](bug-ocpp-notify-event.md)
+- [Bugs of OCPP and the gateways that remain open](bug-ocpp-open.md)
 - [The CSMS's Pending for a replayed boot was ignored](bug-ocpp-pending-boot.md)
+- [A CSMS with an idle timeout dropped every charger between two heartbeats](bug-ocpp-pings-not-forwarded.md)
 - [Qualification passed a model that charges with an unset clock](bug-ocpp-qualify-unset-clock.md)
+- [Qualification trusted four kinds of model that lift their limit](bug-ocpp-qualify-untested-assumptions.md)
 - [Qualification never tested 0 A](bug-ocpp-qualify-zero-limit.md)
+- [A status from a charger's queue stopped its next vehicle](bug-ocpp-queued-vacancy.md)
 - [A rejected notification blocked all billing messages](bug-ocpp-rejected-notification.md)
+- [A repeated billing message reused its message id](bug-ocpp-repeated-message-id.md)
 - [After a restore, a disabled connector stayed inoperative](bug-ocpp-restore-inoperative-connector.md)
+- [Retiring a device dropped the billing messages that the store kept for the CSMS](bug-ocpp-retire-loses-billing-copy.md)
+- [A retired device reached the CSMS under its replacement's id](bug-ocpp-retired-device-reaches-csms.md)
 - [A second boot cancelled the setup for good](bug-ocpp-second-boot.md)
 - [After a reconnect, a vehicle at an EVSE's second connector lost its current](bug-ocpp-second-connector.md)
+- [Three schedules left an OCPP charger away from its target](bug-ocpp-seeds-below-target.md)
 - [The setup deleted its own profiles on older libocpp](bug-ocpp-setup-deletes-guard.md)
+- [The setup lifted the limit of a running transaction](bug-ocpp-setup-lifts-limit.md)
 - [Samples of different times passed for an overdraw](bug-ocpp-stale-sample.md)
 - [In an outage, a charger that follows no limit could not be stopped](bug-ocpp-stop-in-outage.md)
+- [The stop of a dropped start reached the CSMS with the id -1](bug-ocpp-stop-of-dropped-start.md)
+- [A triggered sample passed for proof of a dropped billing message](bug-ocpp-triggered-sample.md)
 - [One message without a reply blocked all later ones, unnoticed](bug-ocpp-unanswered-message.md)
+- [A session whose stop the store had missed was never resumed](bug-ocpp-unstored-stop.md)
 - [A vehicle that was lowered for its low draw stayed there in an outage](bug-ocpp-usage-limit-in-outage.md)
 - [A vehicle that paused by itself never got current again](bug-ocpp-vehicle-pause.md)
+- [A copy in the other OCPP version blocked a charger's billing](bug-ocpp-version-change-blocks-billing.md)
 - [A paused session was resumed under another driver's id tag](bug-ocpp-wrong-driver.md)
 - [`--sequence` reads a zero-padded counter as octal](bug-octal-flags.md)
 - [Old stores took over a recovered cluster](bug-old-majority-takes-over.md)
+- [One wrong sample stopped every vehicle on a circuit](bug-one-wrong-sample-stops-depot.md)
+- [Faults of the controller that stay open](bug-open-controller-faults.md)
 - [Faults of the store that stay open](bug-open-store-faults.md)
 - [Operators' batches get a safety batch refused](bug-operator-batches-refuse-safety-batch.md)
 - [An override called an incomplete log complete](bug-override-claims-complete-log.md)
 - [An override dated the loss after lost writes](bug-override-understates-loss.md)
+- [A paced write failed after up to 12.5 s without a majority](bug-paced-write-outlasts-lost-majority.md)
 - [`topology apply` exits with 3 after it has saved some parts](bug-partial-change-exit-code.md)
 - [`init charger-password` on a full disk corrupts the file](bug-password-file-full-disk.md)
 - [After one failed read, a removed password keeps working](bug-password-file-not-read-again.md)
+- [After an edit, an OCPP charger stepped too early and was restarted within its pause](bug-postponed-step-ends-min-pause.md)
+- [After a power loss, the stores enforced the revoked keys of their snapshots](bug-power-loss-revives-revocation.md)
 - [After a proxy's 408, a saved write is reported as refused](bug-proxy-hides-saved-write.md)
+- [A proxy's JSON passed for a saved write](bug-proxy-json-passes-for-write.md)
 - [Quarantined state filled a disk of the documented size](bug-quarantine-fills-disk.md)
 - [One `reason` makes `rule export` fail, or is changed by it](bug-reason-breaks-export.md)
+- [A refused standby session was not replaced for 6 hours](bug-refused-standby-session.md)
 - [The delayed copy of a refused `PUT /v1/topology` undoes a later edit](bug-refused-topology-copy.md)
 - [A node that missed a key's reinstatement stayed cut off](bug-reinstated-key-stays-refused.md)
 - [A depot write of an earlier release gets 409 when it is repeated after the upgrade](bug-released-depot-write-repeat.md)
+- [A reload installed partly copied credentials](bug-reload-installs-partial-files.md)
 - [A removal was accepted beside a voter that stored nothing](bug-removal-costs-quorum.md)
+- [Removing a depot took a draining charger off circuits on which it counted](bug-removed-depot-forgets-displacement.md)
 - [Under a total, a removed depot counted at 230 V and in UTC](bug-removed-depot-loses-voltage-and-zone.md)
 - [A rename discarded a reading above `max_base_load_amps`](bug-rename-drops-high-reading.md)
 - [Renaming a depot erased its shortfalls](bug-rename-erases-shortfalls.md)
 - [Renaming a circuit stopped its uncontrolled OCPP chargers for good](bug-rename-strands-uncontrolled-charger.md)
+- [Renewing one gateway disabled every charger's second path for 6 hours](bug-renewal-disables-second-path.md)
 - [`rule set` drops all but the last value of a repeated flag](bug-repeated-flag.md)
 - [The api ignores all but the first value of a query parameter](bug-repeated-query-parameter.md)
 - [A repeated `init renew` names a key that was never in use](bug-repeated-renewal-names-wrong-key.md)
 - [An OCPP limit in watts kept a former phase count](bug-rephase-keeps-old-watts.md)
 - [A member's former machine kept the membership changing](bug-replaced-store-blocks-rejoin.md)
+- [A stuck charger without a meter counted at its lowered `max_amps`](bug-reported-limit-above-derating.md)
 - [A charger's own claim excused its overdraw](bug-reported-limit-hides-overdraw.md)
 - [After a restore, one offline charger delayed every cut by a lease](bug-restore-delays-cuts.md)
 - [After a restore, a draining charger counted by its old config only](bug-restore-during-drain-overdraws.md)
+- [An unconfirmed restore erased the steps of a lost cap](bug-restore-erases-secured-steps.md)
 - [After a restore, a cut-off charger does not count where its controller reports it](bug-restore-ignores-reported-slot.md)
 - [A restore loses evidence that no admin wrote](bug-restore-loses-evidence.md)
 - [Repeating a longer lease after a restore freed a live lease's current](bug-restore-ocpp-lease-overdraws.md)
+- [A restore raised an OCPP charger's profile by an earlier description](bug-restore-raises-profile-in-watts.md)
+- [A restore raised a worst-case share](bug-restore-raises-worst-case-share.md)
 - [Repeating a device's replacement after a restore overdrew the rating](bug-restore-replaced-device-overdraws.md)
 - [A restore reused audit numbers](bug-restore-reuses-audit-numbers.md)
 - [After a restore, an offline depot stops the vehicles of the other depots under a total](bug-restore-stops-depots-under-total.md)
 - [A restore undoes a later revocation](bug-restore-undoes-revocation.md)
+- [After a restore, a retired device freed its replacement's current](bug-retired-device-frees-lost-replacement.md)
 - [A controller at another's address leaves depots without routes](bug-reused-controller-address.md)
 - [A revoked admin token removes a store member and downloads a backup](bug-revoked-admin-changes-members.md)
+- [A revoked store did not always say why it was not ready](bug-revoked-store-names-no-cause.md)
 - [A revoked token writes with the rights of the new token that has its id](bug-revoked-token-after-rotation.md)
 - [A cut-off api node accepts a revoked token for status queries](bug-revoked-token-on-cut-off-node.md)
-- [A moved charger drained with its old `settle_seconds`](bug-moved-charger-keeps-short-settle-time.md)
+- [A rotation replaced short certificates by ones for 10 years](bug-rotation-extends-validity.md)
+- [The check before the end of a CA rotation missed chargers with passwords](bug-rotation-misses-password-chargers.md)
 - [An operator's rule blocked a safety cut by using its id](bug-rule-id-blocks-safety-write.md)
 - [An operator's rules make a depot's status answer 429](bug-rules-block-depot-status.md)
+- [A scheduled total stopped vehicles that it had room for](bug-scheduled-total-divided-too-late.md)
+- [An override called the log of an unconfirmed recovery complete](bug-second-override-claims-complete-log.md)
 - [A repeated restore ignores a report, or takes an old one for current](bug-second-restore-drops-report.md)
 - [A second restore hid the loss of the first](bug-second-restore-hides-loss.md)
 - [A repeated restore undoes a revocation, although the nodes kept running](bug-second-restore-undoes-revocation.md)
+- [`shortfalls` omitted a stopped vehicle and listed a satisfied one](bug-shortfalls-misjudge-vehicles.md)
+- [Cuts wait for seconds after all stores lose power](bug-slow-restart-of-all-stores.md)
 - [A re-elected leader committed fragments of its earlier term](bug-stale-fragments.md)
 - [A stalled HTTP/2 client keeps its token's reads refused](bug-stalled-http2-client.md)
 - [A stated `voltage` of 230 can be changed without a confirmation](bug-stated-default-voltage.md)
 - [One charger's Status stopped its depot and crashed the controller](bug-status-after-reboot-stops-depot.md)
+- [A total recorded a false excess when one of two meters stopped](bug-stopped-meter-records-false-total-excess.md)
 - [A takeover gave a meter's free current to a slow charger](bug-takeover-favors-slow-charger.md)
+- [A takeover withdrew `enforced` beside a step that the cap did not need](bug-takeover-withdraws-enforced-beside-a-step.md)
 - [An operator's rule id still blocks `rule apply --tier safety`](bug-tier-flag-hides-rule-id.md)
 - [The repeat of a saved `PUT /v1/topology` gets 409, or reports a removal that did not happen](bug-topology-repeat.md)
 - [A large `PUT /v1/topology` can get 503 because its decoding is slow](bug-topology-timeout-includes-decoding.md)
+- [A total's history was judged, named and shown by single depots](bug-total-history-per-depot.md)
+- [A total omitted the high reading of a renamed depot](bug-total-omits-renamed-high-reading.md)
 - [A total stayed stuck beside inherited steps](bug-total-stuck-beside-inherited-steps.md)
 - [An unchanged `PUT /v1/topology` returns the version of another client's edit](bug-unchanged-topology-version.md)
+- [An unconfirmed restore admitted a session that a lost cap had refused](bug-unconfirmed-restore-admits-session.md)
+- [A derated uncontrolled charger kept its depot `over_cap`](bug-uncontrolled-charger-always-over-cap.md)
 - [With the default trust, a vehicle got 0 A under a roomy cap](bug-uncontrolled-chargers-get-nothing.md)
+- [A member that computed its checksum late counted no mismatch](bug-uncounted-checksum-mismatch.md)
+- [A store member could be added at an address that no node can dial](bug-undialable-member-address.md)
+- [The undo of a recovery called the archived log complete](bug-undo-claims-complete-log.md)
 - [Datagrams to an unreachable depot block the gateways](bug-unreachable-depot-blocks-gateways.md)
+- [An OCPP charger without trust kept current that a meter had freed](bug-untrusted-charger-keeps-metered-current.md)
 - [After the upgrade, a draining charger's earlier overdraw reaches neither the renamed depot nor a total](bug-upgrade-keeps-low-foreign-record.md)
 - [After the upgrade, a removed depot whose description was displaced counts in no label cap or new total](bug-upgrade-omits-displaced-removed-depot.md)
 - [After the upgrade, a total omits the base load of a depot that cd1c64c has removed](bug-upgrade-omits-removed-base-load.md)
 - [The usage limit throttled or stopped vehicles that needed more](bug-usage-limit-strands-vehicle.md)
+- [A takeover, a move or a step ended a vehicle's timers](bug-vehicle-timers-end-early.md)
+- [A lower voltage passed for a loss of profiles, and two such chargers failed their depot](bug-voltage-edit-proves-lost-profiles.md)
 - [`--wait` exits with 0 for a cap that is not secured in another time zone](bug-wait-ignores-other-time-zones.md)
 - [`?wait=enforced` answers 200 for a cap that is blocked](bug-wait-uses-earlier-reports.md)
 - [A leader whose clock was ahead deleted acknowledged rules](bug-wrong-clock-deletes-rules.md)

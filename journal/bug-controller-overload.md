@@ -7,18 +7,18 @@ The nine cases below were found by the independent stress test, run by a model. 
 Each figure is a run's slowest safety cut, against a limit of 1 s. cd1c64c and 4a07413 took turns on an idle AMD EPYC machine with 32 cores,
 which ran up to three cases at a time, each on its own 8 cores. The fixed cases' scripts are in `test/cases/scripts` at 4a07413.
 
-| Case (`load-`) | cd1c64c | 4a07413 | State |
+| Case | cd1c64c | 4a07413 | State |
 |---|---|---|---|
-| `totals-feeder-updates` | Over 20 s, and all 2,000 leases expired, in each run | 0.01, 0.02, 0.01 s | Fixed |
-| `totals-overlapping-updates` | 1.19, 1.79, 1.19 s | 0.26, 0.28, 0.33 s | Fixed |
-| `bulk-topology-with-label-rules` | 1.78, 2.21, 2.06 s | 0.35, 0.36, 0.38 s | Fixed |
-| `new-time-zone-with-daily-rules` | 1.05, 1.51, 1.33 s | 0.004, 0.005, 0.009 s | Fixed |
-| `topology-rename-depot` | 2.33, 1.49, 1.43 s | 0.67, 0.83, 0.74 s | Fixed |
-| `failover-many-depots` | 0.93, 1.19, 1.08 s | 0.59, 0.76, 0.62 s | Fixed |
-| `failover-with-daily-rules`, 360,000 rules | 0.94, 0.99, 0.93 s | 0.81, 0.86, 0.78 s | No margin |
+| `load-totals-feeder-updates` | Over 20 s, and all 2,000 leases expired, in each run | 0.01, 0.02, 0.01 s | Fixed |
+| `load-totals-overlapping-updates` | 1.19, 1.79, 1.19 s | 0.26, 0.28, 0.33 s | Fixed |
+| `load-bulk-topology-with-label-rules` | 1.78, 2.21, 2.06 s | 0.35, 0.36, 0.38 s | Fixed |
+| `load-new-time-zone-with-daily-rules` | 1.05, 1.51, 1.33 s | 0.004, 0.005, 0.009 s | Fixed |
+| `load-topology-rename-depot` | 2.33, 1.49, 1.43 s | 0.67, 0.83, 0.74 s | Fixed |
+| `load-failover-many-depots` | 0.93, 1.19, 1.08 s | 0.59, 0.76, 0.62 s | Fixed |
+| `load-failover-with-daily-rules`, 360,000 rules | 0.94, 0.99, 0.93 s | 0.81, 0.86, 0.78 s | No margin |
 | The same with 720,000 | Not run | 1.54, 1.45, 1.42 s | Open |
-| `batches-by-several-tokens` | 0.94, 1.10, 0.74 s | 0.85, 0.71, 0.87 s | Open: no margin |
-| `controller-loss-under-load`, a core for each controller | 0.21, 0.57, 0.29 s | 0.33, 0.42, 0.29 s | This machine does not saturate them |
+| `load-batches-by-several-tokens` | 0.94, 1.10, 0.74 s | 0.85, 0.71, 0.87 s | Open: no margin |
+| `load-controller-loss-under-load`, a core for each controller | 0.21, 0.57, 0.29 s | 0.33, 0.42, 0.29 s | This machine does not saturate them |
 | The same with one core for all three | 6.6, 2.7, 2.8 s | 4.7, 5.1, 3.1 s | Open |
 | That load before the failure | 1.30, 1.27, 1.70 s | 0.73, 0.76, 0.61 s | Fixed |
 

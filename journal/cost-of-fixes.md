@@ -1,0 +1,31 @@
+# What the bug fixes since cd1c64c cost in speed
+
+Many fixes add work to the paths that the benchmarks time: the store checks every credential, and controllers store more about each charger.
+Each bug's entry names its own cost in availability. This one measures all fixes together.
+
+**Method.** `ampgrant bench` with 60,000 chargers on an idle AMD EPYC machine with 32 cores. The two builds took turns, three runs each.
+Each cell is the range of those runs, and times are p99. Every run passed the verifier.
+
+| Workload | Figure | cd1c64c | 6e432c2 |
+|---|---|---|---|
+| `peak` | Convergence | 10.5 to 11.2 ms | 10.8 to 15.3 ms |
+| | Safety cut | 5.8 to 6.7 ms | 6.0 to 26.7 ms |
+| | Server cores | 6.86 to 6.99 | 6.77 to 7.35 |
+| | Memory | 2,564 to 2,592 MiB | 2,675 to 2,733 MiB |
+| `flip` | Convergence | 270 to 329 ms | 275 to 293 ms |
+| | Safety cut | 25 to 37 ms | 27 to 36 ms |
+| | Server cores | 3.11 to 3.65 | 3.40 to 3.80 |
+| `storm` | Recovery | 1,118 to 1,693 ms | 1,092 to 1,188 ms |
+| | Safety cut | 208 to 373 ms | 149 to 214 ms |
+
+Memory grew by about 5%, and cuts in a storm are faster. All other ranges overlap. One run of `peak` was slower than the others, and we did not find out why.
+
+An earlier comparison, with part of the fixes, covers `outage`:
+
+| Workload | Figure | cd1c64c | 426e36c |
+|---|---|---|---|
+| `peak` | Convergence | 10.9 to 11.7 ms | 10.8 to 11.9 ms |
+| `outage` | Convergence | 482 to 571 ms | 514 to 559 ms |
+| | Safety cut | 359 to 405 ms | 355 to 463 ms |
+
+Saturated controllers now [accept fewer routine changes](bug-controller-overload.md#cost).
