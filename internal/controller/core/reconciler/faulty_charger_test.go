@@ -256,3 +256,30 @@ func TestDrainEndsIfTheChargerMeasuresNothingAtZero(t *testing.T) {
 
 	require.Empty(t, f.takeSnapshot().Depots[0].Draining)
 }
+
+func TestRepeatedCutsHideNoOverdraw(t *testing.T) {
+	for name, ignoresLimits := range map[string]bool{"ignores its limits": true, "follows each limit after 9 s": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, reconciler.DefaultConfig, 64, "a", "b")
+			f.depot.Chargers[0].SettleSeconds = 10
+			f.putTopology()
+			var statuses []*chargerpb.Status
+			f.devices["a"].changeStatus = func(status *chargerpb.Status) {
+				statuses = append(statuses, status)
+				for !ignoresLimits && len(statuses) > 1 && status.Clock-statuses[1].Clock >= (9*time.Second).Microseconds() {
+					statuses = statuses[1:]
+				}
+				status.MeasuredAmps = new(statuses[0].LimitAmps)
+			}
+			f.run(10 * time.Second)
+			for capAmps := int32(48); capAmps >= 40; capAmps -= 2 {
+				f.putCap("safety", capAmps)
+				f.run(6 * time.Second)
+			}
+			require.Equal(t, ignoresLimits, f.getRecord(0).IsOverdrawing)
+			if ignoresLimits {
+				require.EqualValues(t, 8, f.devices["b"].GetLimit().ActiveAmps)
+			}
+		})
+	}
+}

@@ -1,6 +1,7 @@
 package reconciler
 
 import (
+	"slices"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
@@ -163,9 +164,16 @@ func (r *Reconciler) readMeasurement(now unit.Instant, index int, status *charge
 // the settle time, but has long released a lease if the Status that shows its end arrives a minute late.
 type settlingLimit struct {
 	bootID uint64
-	// latestAmps is the latest reported limit. The vehicle may follow earlierAmps until untilClock.
-	latestAmps, earlierAmps unit.Amps
-	untilClock              int64
+	// latestAmps is the latest reported limit.
+	latestAmps unit.Amps
+	// earlier has the limits above latestAmps that the vehicle may still follow, in descending order.
+	earlier []earlierLimit
+}
+
+// earlierLimit has its own deadline, which later cuts must not extend: they would hide an overdraw.
+type earlierLimit struct {
+	amps       unit.Amps
+	untilClock int64
 }
 
 // recordLimit returns the highest reported limit that the vehicle may still follow.
@@ -173,16 +181,17 @@ func (s *settlingLimit) recordLimit(status *chargerpb.Status, settle time.Durati
 	if status.BootId != s.bootID {
 		*s = settlingLimit{bootID: status.BootId}
 	}
-	if status.Clock >= s.untilClock {
-		s.earlierAmps = 0
-	}
 	amps := unit.Amps(status.LimitAmps)
-	if amps < s.latestAmps && settle > 0 {
+	s.earlier = slices.DeleteFunc(s.earlier, func(limit earlierLimit) bool { return status.Clock >= limit.untilClock || limit.amps <= amps })
+	if max(amps, 0) < s.latestAmps && settle > 0 {
 		// The charger's clock may be 1% fast.
-		s.earlierAmps, s.untilClock = max(s.earlierAmps, s.latestAmps), status.Clock+(settle+settle/100).Microseconds()
+		s.earlier = append(s.earlier, earlierLimit{s.latestAmps, status.Clock + (settle + settle/100).Microseconds()})
 	}
-	s.latestAmps = amps
-	return max(amps, s.earlierAmps)
+	// The bound on latestAmps also bounds the length of earlier.
+	if s.latestAmps = min(amps, topology.MaxChargerAmps); len(s.earlier) > 0 {
+		return s.earlier[0].amps
+	}
+	return amps
 }
 
 // lacksSamples reports whether no sample of an OCPP charger would soon show a higher draw. Its boot id is the time of its connection.
