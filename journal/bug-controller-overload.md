@@ -5,7 +5,7 @@ The nine cases below were found by the independent stress test, run by a model. 
 ## Measurements
 
 Each figure is a run's slowest safety cut, against a limit of 1 s. cd1c64c and 4a07413 took turns on an idle AMD EPYC machine with 32 cores,
-which ran up to three cases at a time, each on its own 8 cores. The fixed cases' scripts are in `test/cases/scripts` at 4a07413.
+which ran up to three cases at a time, each on its own 8 cores. `TestFixedBugs` in `test/cases` runs the fixed cases.
 
 | Case | cd1c64c | 4a07413 | State |
 |---|---|---|---|

@@ -26,3 +26,4 @@ that were tried or built; the others are only argued. The tests that are expecte
 | The stop of a dropped start keeps the id -1 at a station with several connectors | Without an id tag it looks like the stop of another connector, whose start was dropped offline. The [other cases are translated](bug-ocpp-stop-of-dropped-start.md). | `TestStopWithoutAnIDTagGetsTheIDOfItsDroppedStartAtTwoConnectors` |
 | The warning of a setting that needs a reboot outlasts a power cycle on 1.6 | That boot has no reason, and many models send the same one on each connection. Taking it for a restart would send errors to a charger that then drops its messages. A `Reset` by the CSMS ends the warning. | `TestPowerCycleEndsTheWarningOfASettingThatNeedsAReboot` |
 | Chargers that change gateways in a takeover wait 3 s for each other | Their limits are unknown (O5). A reading could supply them, but many models compute it wrongly, and a wrong one would free current that is in use. | `TestKnownFaultOfOCPPChargersThatAwaitEachOthersHeadroom`, in `reconciler` |
+| A foreign default profile that equals the first grant outlasts the lease | Only a reading under another limit tells it from a copy of the gateway's own. Clearing it at a vacant connector [removed that copy](bug-ocpp-equal-foreign-default.md). | `TestVacantConnectorWithAnEqualForeignDefaultDropsToItsFallback` |

@@ -4,6 +4,43 @@ A `Check-change:` trailer marks a commit that changes what a test or checker acc
 release cd1c64c, and of those without a trailer that edit a checker or replace lines of a test. Each review was by a model that wrote none of them.
 It judged by the diff whether a limit, wait, workload, seed, expected value or exemption is looser, whether the old check was wrong, and whether the new one is as strict.
 
+## The commits after 16d1abb up to 8bcf904
+
+The repairs are in the commit "Restore the checks that six commits had weakened".
+
+| Commit | What it loosens | Verdict | Repair |
+|---|---|---|---|
+| f2d4baf Record which overload cases are fixed, and keep three pinned | Deletes the scripts of six fixed cases. No trailer. | **Lost coverage.** `load-failover-many-depots` was the only test of a fix. | All six are back, and `TestFixedBugs` requires them to pass. |
+| f2d4baf | Two expected failures get heavier workloads, so that they still fail: one core for three controllers, and 720,000 rules instead of 360,000. | The limit of 1 s stands, but the former workloads no longer ran. The symptom also tolerated expired leases, which the README no longer lists for these cases. | The run with a core for each controller must pass, and all three symptoms require that no lease expires. 360,000 rules have no margin, and so are in neither list. |
+| 3822703 Read a vacant connector before clearing its default profiles | Drops the check that a vacant connector with a foreign profile reaches its fallback. No trailer. | **Hid a real fault.** The old check gets 32 A instead of 6 A on both OCPP versions. The bug that the commit fixes was worse, and such a charger counts at its hardware maximum. | That check is an expected failure, with a row in the README. |
+| 5c7a617 Let the oracle follow the high readings that a former owner reports | The oracle copies those readings from the store that it checks. | **Too wide.** A store that adds 100 A to each passed 1,000 meter schedules. | A copied value must be one that the oracle has recorded for that meter. Seed 622 now catches that store. |
+| 132e4a3 Add sequences for the mutations that random schedules no longer caught | One mutation removes two statements instead of one, and so is easier to catch. Three others only get new schedules. No trailer. | **Weaker.** No test of `state` failed without `saved.IsStale = true`. | `TestReadingIsStaleWhileTheClockStandsStill` does. |
+| a359d70 Raise no running vehicle by the cut of a lost increase | A scenario's vehicle asks for 8 A instead of 6 A. Two others expect a brief lower limit. No trailer. | **Changed a workload.** The old one dips to 6 A, for a time that depends on the cap's scope. No vehicle stops, and the dips are the recorded cost of a fix of P1. | The old workload is a Go test, and the dip is in the known faults. |
+| ffdaece Clear level 0 only in a setup that earns trust, and keep its retry delay | A test's charger now earns trust. The trailer omits this. | Needed to reach the clear, but it dropped the case without trust, which still passes. | Both run. |
+| 036f08b Withdraw a worst-case share when an edit raises the settle time | No edit lowers a rating in a deleted depot. A mutation follows its clause to the store. | Sound. No write could tell the product of that rating. Both seeds still run. | |
+| 88b73e3 Read from the diverged leader itself in its known-bug test | Repeats the handover until the bug shows. | Sound. Any wrong read counts, and the test fails without one. | |
+| 2cbb0f1 Tell a new controller of the leader's recent clock jumps | The sequences with a missed jump also clear the leader's log. No trailer. | Sound. The jump stays missed, and a new sequence excuses no reported one. | |
+| a83d3db Deliver large stops whole, and the stop of a dropped start with its id | A test's stop has 600 realistic samples instead of 2,002 tiny ones. No trailer. | Sound. It is larger, and must now arrive whole after a reconnect. | |
+
+These loosen nothing:
+
+- **Replace expected failures by tests that must pass:** f011ab0, f7fe03f, efa38e1, 570f3e4 and 4e285f3.
+- **Require more:** 81ed7b4, 6e432c2, a6a66be and b5b56f8.
+- **Adapt a mutation or a fixture:** 3ef6688 and 29bfd53.
+- **Pin new failures:** 58b0922, 19cc74b and c845cb7.
+
+The seven mutations that these commits changed were run, and each is caught within 300 seeds. No seed has left `test/simulation/testdata`.
+The restored scripts need an idle machine. Only `load-topology-rename-depot` was run, at a load average near 500 on 32 cores, and it failed with 2.1 s.
+Their last valid results are [those of 4a07413](bug-controller-overload.md).
+
+### Promises and limits since cd1c64c
+
+| Change | Verdict |
+|---|---|
+| P1 assumes S14. A charger with a second path gets heartbeats on request. `topology apply` takes 128 MiB instead of any size. | Corrections. `protocol.md`, `gateway.md` and `limits.md` said so at cd1c64c. |
+| A safety cut can wait 0.8 s for a batch. Three kinds of write can exceed an api node's memory limits. | Weaker, and in the README's known issues. |
+| Routine writes are throttled, a depot's status has 10,000 rules, a number has 100 characters, and long texts count as several YAML values. | New limits that are not in the known issues. Each is the cost of a fix, and the client gets an error or `omitted_rule_count`. |
+
 ## 426e36c, and the commits after 1bcfa85 up to 16d1abb
 
 | Commit | What it loosens | Verdict | Repair |

@@ -6,6 +6,7 @@
 // 0 if the behaviour is right, 1 if it is wrong and 2 if its setup fails, and its last line says why.
 // open_bugs.txt has the name of each script, its suite, and the text that its bug puts into that line.
 // The suite is default, or extended for a script that is slow or depends on a race or on the machine's speed.
+// fixed_bugs.txt has the name and the arguments of each run that TestFixedBugs requires to pass. All are extended.
 package cases
 
 import (
@@ -56,26 +57,66 @@ func readOpenBugs(t *testing.T) map[string]openBug {
 	return bugs
 }
 
-func TestEachScriptIsAKnownIssue(t *testing.T) {
+// readFixedBugs returns the arguments of each run by the name of its script.
+func readFixedBugs(t *testing.T) map[string][]string {
+	content, err := os.ReadFile("fixed_bugs.txt")
+	require.NoError(t, err)
+	argumentsByName := map[string][]string{}
+	for line := range strings.Lines(string(content)) {
+		fields := strings.Fields(line)
+		require.NotEmpty(t, fields)
+		require.FileExists(t, "scripts/"+fields[0]+".py")
+		argumentsByName[fields[0]] = fields[1:]
+	}
+	return argumentsByName
+}
+
+func TestEachScriptIsAKnownIssueOrFixed(t *testing.T) {
 	readme, err := os.ReadFile("../../README.md")
 	require.NoError(t, err)
 	entries, err := os.ReadDir("scripts")
 	require.NoError(t, err)
-	bugs := readOpenBugs(t)
-	require.Len(t, bugs, len(entries))
+	openBugs, fixedBugs := readOpenBugs(t), readFixedBugs(t)
 	for _, entry := range entries {
-		require.NotEmpty(t, bugs[strings.TrimSuffix(entry.Name(), ".py")], entry.Name())
-		require.True(t, strings.Contains(string(readme), "test/cases/scripts/"+entry.Name()), "README.md does not link to %s", entry.Name())
+		name := strings.TrimSuffix(entry.Name(), ".py")
+		if _, isFixed := fixedBugs[name]; !isFixed {
+			require.Contains(t, openBugs, name)
+		}
+	}
+	for name := range openBugs {
+		path := "scripts/" + name + ".py"
+		require.FileExists(t, path)
+		require.True(t, strings.Contains(string(readme), "test/cases/"+path), "README.md does not link to %s", path)
 	}
 }
 
-func TestOpenBugs(t *testing.T) {
+// buildBinary skips the test unless the flag -python is set.
+func buildBinary(t *testing.T) string {
 	if *pythonPath == "" {
 		t.Skip("the scripts need root and the flag -python")
 	}
 	binary := filepath.Join(t.TempDir(), "ampgrant")
 	output, err := exec.Command("go", "build", "-o", binary, "../../cmd/ampgrant").CombinedOutput()
 	require.NoError(t, err, string(output))
+	return binary
+}
+
+func TestFixedBugs(t *testing.T) {
+	if !*includesExtended {
+		t.Skip("the scripts need the flag -extended")
+	}
+	binary := buildBinary(t)
+	for name, arguments := range readFixedBugs(t) {
+		t.Run(name, func(t *testing.T) {
+			exitCode, output := runScript(t, binary, name, arguments...)
+			t.Log(output)
+			require.Zero(t, exitCode)
+		})
+	}
+}
+
+func TestOpenBugs(t *testing.T) {
+	binary := buildBinary(t)
 	for name, bug := range readOpenBugs(t) {
 		t.Run(name, func(t *testing.T) {
 			if bug.isExtended && !*includesExtended {
@@ -105,13 +146,14 @@ func reproduceBug(t *testing.T, binary, name string) error {
 	return nil
 }
 
-func runScript(t *testing.T, binary, name string) (exitCode int, output string) {
+func runScript(t *testing.T, binary, name string, arguments ...string) (exitCode int, output string) {
 	ctx, cancel := context.WithTimeout(t.Context(), scriptTimeout)
 	defer cancel()
 	libraryDirectory, err := filepath.Abs("lib")
 	require.NoError(t, err)
 	command := exec.CommandContext(ctx, "unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc",
 		"sh", "-c", namespaceSetup, "sh", *pythonPath, "-u", "-B", fmt.Sprintf("test/cases/scripts/%s.py", name))
+	command.Args = append(command.Args, arguments...)
 	command.Dir = "../.."
 	command.Env = append(os.Environ(), "AMPGRANT_BINARY="+binary, "TMPDIR="+t.TempDir(), "PYTHONPATH="+libraryDirectory)
 	content, err := command.CombinedOutput()

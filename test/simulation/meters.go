@@ -156,6 +156,9 @@ func (w *world) followReportedReadings() {
 				amps := latest.amps
 				for phase := range amps {
 					amps[phase] = max(amps[phase], reading.Amps[phase])
+					if !slices.ContainsFunc(m.runs, func(run timelineEntry[readingRun]) bool { return run.value.amps[phase] == amps[phase] }) {
+						w.oracle.reportViolation(PropertyConvergence, "the store has a reading of %v A on %s/%s that no meter has sent", reading.Amps, depot.Id, reading.CircuitId)
+					}
 				}
 				if amps != latest.amps {
 					w.recordStaleReading(m, amps)

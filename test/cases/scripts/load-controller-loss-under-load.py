@@ -1,17 +1,17 @@
-"""P7: the loss of one of three saturated controllers, which share one core, must delay no safety cut past 1 s.
+"""P7: the loss of one of three saturated controllers, which share one core, must delay no safety cut past 1 s and expire no lease.
 
-Usage: controller-loss-under-load [FLEET_CHANGES_PER_SECOND [DEPOT_COUNT [DURATION_SECONDS]]]
+Usage: controller-loss-under-load [FLEET_CHANGES_PER_SECOND [DEPOT_COUNT [DURATION_SECONDS [CONTROLLER_CORE_COUNT]]]]
 """
 
 from stress_probe import *
 
-change_rate, depot_count, duration_seconds = parse_arguments(60_000, 100, 32)
+change_rate, depot_count, duration_seconds, controller_core_count = parse_arguments(60_000, 100, 32, 1)
 BATCH_SIZE = 100
 with start_cluster(make_fleet(depot_count, 150), "--controllers", "3") as cluster:
     first_cpu, last_cpu = map(int, CPU_LIST.split("-"))
     os.sched_setaffinity(0, range(first_cpu + 3, last_cpu + 1))
     for node in cluster.description["nodes"]:
-        cpus = str(first_cpu) if node["role"] == "controller" else f"{first_cpu + 3}-{last_cpu}"
+        cpus = str(first_cpu + (int(node["name"][-1]) - 1) % controller_core_count) if node["role"] == "controller" else f"{first_cpu + 3}-{last_cpu}"
         subprocess.run(["taskset", "-apc", cpus, str(node["pid"])], stdout=subprocess.DEVNULL, check=True)
     cluster.plug_vehicles()
     charger_ids = iterate_charger_ids(depot_count, 150)

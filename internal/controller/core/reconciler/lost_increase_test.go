@@ -28,3 +28,17 @@ func TestNoLimitRisesUnderAPendingCapAfterALostIncrease(t *testing.T) {
 	f.run(5 * time.Second)
 	f.requireLimits(10, 10)
 }
+
+// This is no scenario file, because the time of the last grant depends on hasFleetScope.
+func TestUnansweredIncreaseFromBelowTheTargetStopsNoVehicleUnderASafetyCap(t *testing.T) {
+	for _, hasFleetScope := range []bool{false, true} {
+		s := &scenario{t: t, hasFleetScope: hasFleetScope}
+		for _, line := range []string{
+			"fuse 32", "chargers a b", "plug a max=6", "plug b", "start", "slow a link=200ms", "plug a", "wait 450ms",
+			"slow a link=20ms", "cap fault safety 16", "wait 2s",
+		} {
+			s.runLine(line + "\n")
+		}
+		require.Regexp(t, `wait 2s\s+> +0s  a=16 b=16\s+> +10ms  a=16 b=8\s+> +30ms  a=6 b=8\s+> +[68]0ms  a=8 b=8\n$`, s.output.String())
+	}
+}

@@ -186,3 +186,17 @@ func TestStopWithoutAnIDTagGetsTheIDOfItsDroppedStartAtTwoConnectors(t *testing.
 	stopCount := strings.Count(h.relayBilling("StopTransaction", formatStop(-1)), `"transactionId":77`)
 	knownbug.ExpectFailure(t, "ocpp-stop-without-id", "got 0", compareCount("stops with id 77", 1, stopCount))
 }
+
+func TestVacantConnectorWithAnEqualForeignDefaultDropsToItsFallback(t *testing.T) {
+	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+		h := newHarness(t, version, withQuirks(ocppcharger.LacksMaximumProfile))
+		h.repeatsSetup = true
+		h.setConnectorDefault("0")
+		h.plug()
+		h.sendGrant(32, 6)
+		h.charger.SetVehicle(0, ocppcharger.Vehicle{})
+		h.advance(30 * time.Second)
+		require.False(t, h.status.Ocpp.IsSetUp, "the charger must count at its hardware maximum")
+		knownbug.ExpectFailure(t, "ocpp-equal-foreign-default", "got 32", compareCount("A", 6, int(h.charger.GetState().LimitAmps)))
+	})
+}

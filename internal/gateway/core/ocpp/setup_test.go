@@ -215,15 +215,17 @@ func (h *harness) ignoreLevelZeroInClears() {
 
 func TestSetupRestoresTheLeaseAtAModelThatIgnoresLevelZeroInAClear(t *testing.T) {
 	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
-		h := newHarness(t, version)
-		h.ignoreLevelZeroInClears()
-		h.sendChangedGrant(func(grant *chargerpb.OcppGrant) { grant.EarnsTrust = true })
-		require.True(t, h.status.Ocpp.IsSetUp)
-		h.requireLimit(20)
+		for _, earnsTrust := range []bool{false, true} {
+			h := newHarness(t, version)
+			h.ignoreLevelZeroInClears()
+			h.sendChangedGrant(func(grant *chargerpb.OcppGrant) { grant.EarnsTrust = earnsTrust })
+			require.True(t, h.status.Ocpp.IsSetUp)
+			h.requireLimit(20)
 
-		h.sendChangedGrant(func(grant *chargerpb.OcppGrant) { grant.NeedsGuard, grant.ChecksGuard = true, true })
-		h.requireLimit(20)
-		h.requireGuard()
+			h.sendChangedGrant(func(grant *chargerpb.OcppGrant) { grant.NeedsGuard, grant.ChecksGuard = true, true })
+			h.requireLimit(20)
+			h.requireGuard()
+		}
 	})
 }
 
