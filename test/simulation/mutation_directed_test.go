@@ -95,4 +95,7 @@ var directedMutations = []directedMutation{
 	{selectSequence("restore of a backup without readings"), mutation{"S17 inherited limit is taken for a worst-case share", []edit{
 		{authorityFile, "c.share = shareUnknown", ""},
 	}}},
+	{selectSequence("lost cut beside a stale reading"), mutation{"S17 grant outlasts a stale reading by another circuit's", []edit{
+		{sharesFile, "end = s.staleEnd", ""},
+	}}},
 }

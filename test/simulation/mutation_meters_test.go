@@ -16,9 +16,6 @@ var meterMutations = []mutation{
 		{horizonsFile, "return max(keptAmps, c.getFreeAmps(h))", "if h.Caps == nil { return unit.Unlimited }; return max(keptAmps, c.getFreeAmps(h))"},
 		removeAssertions,
 	}},
-	{"S17 grant outlasts a stale reading by another circuit's", []edit{
-		{sharesFile, "end = s.staleEnd", ""},
-	}},
 	{"S17 reading's end follows the store's wall clock alone", []edit{
 		{readingsFile, "return min(r.EndsAt, r.getStoreEnd(clock))", "return r.getStoreEnd(clock)"},
 	}},

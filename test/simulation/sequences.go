@@ -27,6 +27,7 @@ var sequences = map[string]sequence{
 	"total across a missed jump":              {Features{HasTotals: true}, (*world).runTotalAcrossMissedJump},
 	"earlier start of a total":                {Features{HasTotals: true}, (*world).runEarlierStartOfTotal},
 	"restore from before a derating":          {Features{HasMeters: true}, (*world).runRestoreBeforeDerating},
+	"lost cut beside a stale reading":         {Features{HasMeters: true}, (*world).runLostCutBesideStaleReading},
 }
 
 // runStepBackBesideStoppedMeter makes the state's clock stand still, so that a successor finds equal times in old and new readings (S17).
@@ -203,5 +204,21 @@ func (w *world) runRestoreBeforeDerating() {
 		m.stoppedUntil = end
 	}
 	w.restoreBackup()
+	w.runUntil(end)
+}
+
+// runLostCutBesideStaleReading stops one of several meters, and gives a charger the targets of neighbours that keep
+// their worst-case shares. Its limit must end with the stale reading, although the other meters renew theirs (S17).
+func (w *world) runLostCutBesideStaleReading() {
+	start, preferred := w.now, w.drawDevice()
+	end := start + 2*maxReadingAge
+	drawOne(w.scheduler, w.meters...).stoppedUntil = end
+	w.runUntil(start + w.drawDuration(minStaleAge-2*time.Second, minStaleAge+time.Second))
+	for _, d := range w.devices {
+		if d != preferred {
+			d.cutOff(end)
+		}
+	}
+	w.saveRule(&wire.Rule{Id: "preferred", Tier: "operator", Scope: &wire.Scope{Charger: preferred.slot.id}, Priority: new(int32(1))})
 	w.runUntil(end)
 }
