@@ -16,4 +16,4 @@
 | The ceilings of an OCPP charger were at its hardware maximum, so the edit could not raise them. The sum ceilings, which rested on its lower profile, stayed valid. | Every edit that affects a record voids them. At first only those that raise a profile did, and an edit of the trust still exceeded a cap (`TestEditVoidsTheSumCeilingsEvenIfNoCeilingCanRise`). |
 | A lower `voltage` did not convert the profile of a charger that drains in another depot and may be wired here. | It does (`TestLowerVoltageRaisesTheCeilingsOfAChargerThatMayBeWiredThere`). |
 | For the same reason, the owner kept the lower reservations of a draining charger. | It drops them if any is below the stored ceilings. |
-| A vehicle whose settle time an edit had raised still counted at its worst-case share from the end of the readings (seeds 2796 and 1031439). | It counts at its limit until it has settled on another grant, or its lease has ended (`TestLongerSettleTimeWithdrawsAWorstCaseShare`). Only releasing it later left a rating `enforced` too early. |
+| A vehicle whose settle time an edit had raised still counted at its worst-case share from the end of the readings (seeds 2796 and 1031439). | It counts at its limit until it has settled, or [will have by the end of the readings](bug-settle-edit-stops-neighbour.md) (`TestLongerSettleTimeWithdrawsAWorstCaseShare`). Only releasing it later left a rating `enforced` too early. |

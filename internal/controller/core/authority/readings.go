@@ -55,6 +55,19 @@ func (a *Authority) SetReadingsEnd(end, staleEnd unit.Instant, lacksReading, may
 	}
 }
 
+// ReinstateShares is ledger.Ledger.ReinstateShares for the first end of any reading. It follows SetReadingsEnd.
+func (a *Authority) ReinstateShares(now unit.Instant) (changed []int) {
+	end := min(a.readings.end, a.readings.staleEnd)
+	if end == unit.DistantFuture || a.readings.mayUseDiscardedReading {
+		return nil
+	}
+	changed = a.ledger.ReinstateShares(now, end)
+	for _, index := range changed {
+		a.chargers[index].updateHorizonSums()
+	}
+	return changed
+}
+
 // FitsBaseLoad reports whether the chargers are within the present and the near caps beside the policy's base load.
 func (a *Authority) FitsBaseLoad() bool {
 	for counter, capAmps := range a.policy.Caps {

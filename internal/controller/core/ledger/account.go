@@ -34,11 +34,15 @@ func (e *entry) isSuperseded() bool {
 // postpone makes each decrease of the entry later by delay.
 func (e *entry) postpone(delay time.Duration) {
 	e.HeldUntil, e.settledAt = e.HeldUntil.Postpone(delay), e.settledAt.Postpone(delay)
+	e.Steps, e.jumpSum = slices.Clone(e.Steps), e.jumpSum-delay
 	// The vehicle no longer follows a step by the end of the readings, which is not postponed.
-	e.Steps, e.jumpSum = slices.DeleteFunc(slices.Clone(e.Steps), func(step Step) bool { return step.From.IsAfterReadings }), e.jumpSum-delay
 	for index := range e.Steps {
-		e.Steps[index].Latest = e.Steps[index].Latest.Postpone(delay)
+		step := &e.Steps[index]
+		if step.Latest = step.Latest.Postpone(delay); step.From == ReadingsEnd {
+			step.From = unreachableBreakpoint
+		}
 	}
+	e.Steps = slices.DeleteFunc(e.Steps, func(step Step) bool { return step.From.IsAfterReadings })
 }
 
 // Account is what one charger may draw. Only its Ledger changes it.

@@ -30,6 +30,8 @@ type Ledger struct {
 	// nextNominal no later than the next step by the store's clock.
 	nextRelease unit.Instant
 	nextNominal unit.StoreTime
+	// mayHavePostponedShares is set if any step may be at unreachableBreakpoint.
+	mayHavePostponedShares bool
 }
 
 // usualListLength has room for the grant in force and one in flight.
@@ -62,6 +64,36 @@ func (l *Ledger) CopyReservations(now unit.Instant, charger int, source *Account
 		}
 	}
 	l.updateAccount(now, charger)
+}
+
+// ReinstateShares counts each worst-case share that a longer settle time has withdrawn again, if its
+// vehicle will have followed it by readingsEnd (S17). It returns the chargers with such a share.
+func (l *Ledger) ReinstateShares(now, readingsEnd unit.Instant) (changed []int) {
+	if !l.mayHavePostponedShares {
+		return nil
+	}
+	l.mayHavePostponedShares = false
+	for charger := range l.accounts {
+		hasChanged := false
+		for index := range l.accounts[charger].entries {
+			e := &l.accounts[charger].entries[index]
+			for stepIndex, step := range e.Steps {
+				switch {
+				case step.From != unreachableBreakpoint:
+				case step.Latest > readingsEnd:
+					l.mayHavePostponedShares = true
+				default:
+					e.Steps, hasChanged = slices.Clone(e.Steps), true
+					e.Steps[stepIndex].From = ReadingsEnd
+				}
+			}
+		}
+		if hasChanged {
+			l.updateAccount(now, charger)
+			changed = append(changed, charger)
+		}
+	}
+	return changed
 }
 
 // SetFloor makes amps the charger's least exposure, with or without a lease.
@@ -224,6 +256,7 @@ func (l *Ledger) scheduleSteps(a *Account) unit.Amps {
 	schedule := func(steps []Step, delay time.Duration) {
 		for _, step := range steps {
 			a.isShareConstant = a.isShareConstant && step.From == ReadingsEnd
+			l.mayHavePostponedShares = l.mayHavePostponedShares || step.From == unreachableBreakpoint
 			// A step that also waits for a start stays in its profile after the readings have ended.
 			if step.Latest > confirmedAt || step.isTaken(Breakpoint{}, confirmedAt) {
 				l.nextRelease = min(l.nextRelease, step.Latest)

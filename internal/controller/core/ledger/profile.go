@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
@@ -17,6 +18,9 @@ type Breakpoint struct {
 
 // ReadingsEnd is the breakpoint from which a charger has only its worst-case share.
 var ReadingsEnd = Breakpoint{IsAfterReadings: true}
+
+// unreachableBreakpoint is the From of a step that counts only from its Latest. Adding a step delay cannot overflow it.
+var unreachableBreakpoint = Breakpoint{Nominal: math.MaxInt64 / 2}
 
 // IsReachedBy reports whether b is certain to be no later than other.
 func (b Breakpoint) IsReachedBy(other Breakpoint) bool {

@@ -229,6 +229,19 @@ var needlessStops = map[string]func(t *testing.T) *fixture{
 		f.run(15 * time.Second)
 		return f
 	},
+	"settle time that outlasts the readings": func(t *testing.T) *fixture {
+		f := newSettleEditFixture(t)
+		f.depot.Chargers[0].SettleSeconds = 20
+		f.putTopology()
+		f.run(5 * time.Second)
+		return f
+	},
+	"takeover just after a settle time has risen": func(t *testing.T) *fixture {
+		f := newSettleEditFixture(t)
+		f.takeOver()
+		f.run(15 * time.Second)
+		return f
+	},
 	"outage of all controllers": func(t *testing.T) *fixture {
 		f := newFallbackFreeFixture(t, 64, 0, 0, 32)
 		f.run(8 * time.Second)

@@ -87,6 +87,10 @@ func (r *Reconciler) advanceReadings(now unit.Instant) (hasNewHorizons bool) {
 	m.nextStaleTime, m.staleHoldEnd, m.hasNewReading = progress.NextStaleTime, progress.StaleHoldEnd, false
 	m.hasNewStaleReading = false
 	r.authority.SetReadingsEnd(progress.End, progress.StaleEnd, progress.LacksReading, progress.MayUseDiscardedReading)
+	for _, index := range r.authority.ReinstateShares(now) {
+		r.dirty.Add(index)
+		r.needsAllocation, r.schedule.needsTargets = true, true
+	}
 	r.updateOutlastingLoads(progress)
 	r.staleRises = progress.Rises
 	if m.readings.IsEmpty() == (m.horizon == nil) {

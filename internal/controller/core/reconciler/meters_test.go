@@ -10,6 +10,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
 // newMeteredFixture has a vehicle at 22 A, of which 12 A are its worst-case share.
@@ -103,7 +104,8 @@ func TestNoLimitMovesFromAResetReadingToAnotherBeforeTheCapsHold(t *testing.T) {
 }
 
 func TestLongerSettleTimeWithdrawsAWorstCaseShare(t *testing.T) {
-	for name, followEdit := range map[string]func(*fixture){"same owner": func(*fixture) {}, "takeover": (*fixture).takeOver} {
+	stopMeter := func(f *fixture) { clear(f.meterAmps) }
+	for name, followEdit := range map[string]func(*fixture){"same owner": stopMeter, "takeover": (*fixture).takeOver} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, reconciler.DefaultConfig, 60, "a")
 			f.depot.Circuits[0].MaxBaseLoadAmps = 50
@@ -125,4 +127,66 @@ func TestLongerSettleTimeWithdrawsAWorstCaseShare(t *testing.T) {
 			require.True(t, f.owner.Snapshot(f.now).GetEnforcement(rule).Enforced)
 		})
 	}
+}
+
+func TestWithdrawnShareCountsOnlyIfItsVehicleSettlesBeforeTheReadingsEnd(t *testing.T) {
+	for meterSeconds := range 15 {
+		for _, hasTakeover := range []bool{false, true} {
+			f := newFallbackFreeFixture(t, 60, 50, 32)
+			rule := f.putCap("safety", 58)
+			f.run(5 * time.Second)
+			f.setCutOff("a", true)
+			settledAt := unit.Instant(0).Add(time.Duration(f.getLatestGrant("a").Steps[0].Clock)*time.Microsecond + 10*time.Second)
+			f.depot.Chargers[0].SettleSeconds = 10
+			f.putTopology()
+			for index := range 500 {
+				if index == meterSeconds*10 {
+					if clear(f.meterAmps); hasTakeover {
+						f.takeOver()
+					}
+				}
+				if f.run(100 * time.Millisecond); f.getEnforcement(rule).Enforced {
+					require.LessOrEqual(t, settledAt, max(f.now, f.savedAt["main"].Add(wire.ReadingDuration)), "meterSeconds %d, hasTakeover %t", meterSeconds, hasTakeover)
+				}
+			}
+			require.True(t, f.getEnforcement(rule).Enforced)
+		}
+	}
+}
+
+// newSettleEditFixture has just raised the settle time of a, which is cut off above its share. b gets only its own share.
+func newSettleEditFixture(t *testing.T) *fixture {
+	f := newFallbackFreeFixture(t, 100, 70, 32, 32)
+	f.depot.Chargers[1].SettleSeconds = 2
+	f.putTopology()
+	f.run(12 * time.Second)
+	f.requireLimits(32, 15)
+	f.setCutOff("a", true)
+	f.run(6 * time.Second)
+	f.clearLogs()
+	f.depot.Chargers[0].SettleSeconds = 5
+	f.putTopology()
+	return f
+}
+
+func TestLongerSettleTimeOfASilentChargerStopsNoNeighbour(t *testing.T) {
+	for name, followEdit := range map[string]func(*fixture){"same owner": func(*fixture) {}, "edit": (*fixture).putTopology, "takeover": (*fixture).takeOver} {
+		t.Run(name, func(t *testing.T) {
+			f := newSettleEditFixture(t)
+			f.run(100 * time.Millisecond)
+			followEdit(f)
+			f.run(40 * time.Second)
+			require.False(t, f.hasStopped("b"), "limits %v", f.devices["b"].limits)
+		})
+	}
+}
+
+func TestWithdrawnShareIsReleasedOnceItsVehicleHasSettled(t *testing.T) {
+	f := newFallbackFreeFixture(t, 100, 70, 32, 32)
+	f.setCutOff("a", true)
+	clear(f.meterAmps)
+	f.depot.Chargers[0].SettleSeconds = 5
+	f.putTopology()
+	f.run(16 * time.Second)
+	f.requireLimits(15, 15)
 }
