@@ -178,6 +178,17 @@ groups:
           summary: "{{ $value }} store members are down, cut off or without a vote."
           runbook: docs/runbook.md#a-store-is-down-or-cut-off
 
+      # Such a member votes, so the leader counts it as healthy.
+      - alert: AmpgrantStoreLinkDown
+        expr: >-
+          count by (job, instance) (ampgrant_store_node_up == 0 and on (name) ampgrant_store_node_up == 1)
+          and on (job, instance) ampgrant_node_ready == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: This store receives no heartbeats from {{ $value }} running nodes, which it could not serve as the leader.
+          runbook: docs/runbook.md#a-store-is-down-or-cut-off
+
       # The range is shorter than "for", so that a single slow write cannot raise it.
       - alert: AmpgrantStoreDiskSlow
         expr: histogram_quantile(0.99, rate(ampgrant_store_raft_write_seconds_bucket[2m])) > 0.1

@@ -197,3 +197,19 @@ tests:
         eval_time: 10m
         exp_samples:
           - {labels: '{alertname="AmpgrantTotalNotEnforced", rule="feeder"}', value: 1}
+
+  - name: a firewall cuts a follower off from a controller
+    interval: 15s
+    input_series:
+      - *gateway
+      - *api
+      - *leader
+      - *ready
+      - {series: 'ampgrant_node_ready{instance="store-2", role="store"}', values: 1x40}
+      - {series: 'ampgrant_store_node_up{instance="store-1", role="controller", name="controller-1"}', values: 1x40}
+      - {series: 'ampgrant_store_node_up{instance="store-2", role="controller", name="controller-1"}', values: 0x40}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="AmpgrantStoreLinkDown", instance="store-2"}', value: 1}

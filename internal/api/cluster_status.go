@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -60,7 +61,7 @@ func (s *server) getCluster(ctx context.Context, caller *wire.Token, _ *struct{}
 		}
 		return controller
 	})
-	status.Problems = listProblems(&status)
+	status.Problems = listProblems(&status, view.CutOffNodeNames)
 	addRecovery(&status, d.entries.GetRecovery())
 	status.Healthy = len(status.Problems) == 0
 	return &output[client.ClusterStatus]{status}, nil
@@ -102,7 +103,8 @@ func selectNodes(nodes []*wire.NodeStatus, role pki.Role) []client.NodeStatus {
 	return selected
 }
 
-func listProblems(status *client.ClusterStatus) []string {
+// listProblems takes the cutOffNodeNames of a storeclient.ClusterView.
+func listProblems(status *client.ClusterStatus, cutOffNodeNames map[string][]string) []string {
 	problems := []string{}
 	addProblem := func(isPresent bool, format string, arguments ...any) {
 		if isPresent {
@@ -119,6 +121,8 @@ func listProblems(status *client.ClusterStatus) []string {
 	addProblem(!hasStore, "No store node answers, so the state of the gateways and api nodes is unknown.")
 	for _, store := range status.Stores {
 		checkNode(pki.RoleStore, store.Name, store.Reachable, store.UnavailableReason)
+		names := cutOffNodeNames[store.Name]
+		addProblem(len(names) > 0, "The store node %s receives no heartbeats from %s.", store.Name, strings.Join(names, ", "))
 	}
 	for _, controller := range status.Controllers {
 		checkNode(pki.RoleController, controller.Name, controller.Reachable, controller.UnavailableReason)

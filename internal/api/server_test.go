@@ -125,6 +125,13 @@ func TestClusterStatusWorksWithoutAQuorum(t *testing.T) {
 	assert.Equal(t, 2, actual.Controllers[0].DepotCount)
 }
 
+func TestClusterStatusNamesAStoreThatIsCutOffFromOtherNodes(t *testing.T) {
+	problems := listProblems(&client.ClusterStatus{Stores: []client.StoreStatus{{StoreMember: client.StoreMember{Name: "store-2"}, Reachable: true}}},
+		map[string][]string{"store-2": {"api-2", "controller-1"}})
+
+	assert.Contains(t, problems, "The store node store-2 receives no heartbeats from api-2, controller-1.")
+}
+
 func TestFailedBackupSendsNoPartialFile(t *testing.T) {
 	f := newFixture(t)
 	var file bytes.Buffer

@@ -74,3 +74,15 @@ func TestClientFollowsAnUnusedRecoveryOnlyWithoutAnEarlierCluster(t *testing.T) 
 		require.Same(t, recovered, tracker.leader.member, "another node has used the recovery")
 	})
 }
+
+func TestClusterViewNamesTheRunningNodesThatAMemberLacks(t *testing.T) {
+	newMember := func(name string, hasController bool) *memberWatch {
+		return &memberWatch{status: &wire.MemberStatus{Name: name, Nodes: []*wire.NodeStatus{
+			{Name: "api-1", Reachable: true}, {Name: "controller-1", Reachable: hasController}, {Name: "stopped"},
+		}}}
+	}
+	client := &Client{tracker: newLeaderTracker(t.Context(), nil, nil)}
+	client.tracker.members = map[string]*memberWatch{"a": newMember("store-1", true), "b": newMember("store-2", false)}
+
+	assert.Equal(t, map[string][]string{"store-2": {"controller-1"}}, client.GetClusterView().CutOffNodeNames)
+}

@@ -52,12 +52,14 @@ type ClusterView struct {
 	ReachableMemberCount int
 	// HasLeader means that some member knows a leader, which this client need not reach.
 	HasLeader bool
+	// CutOffNodeNames lists, by member name, the reachable nodes whose heartbeats that member does not receive.
+	CutOffNodeNames map[string][]string
 }
 
 // GetClusterView does not block, and works without a quorum.
 func (c *Client) GetClusterView() ClusterView {
 	statuses := c.tracker.getStatuses()
-	view := ClusterView{ReachableMemberCount: len(statuses)}
+	view := ClusterView{ReachableMemberCount: len(statuses), CutOffNodeNames: map[string][]string{}}
 	nodes := map[string]*wire.NodeStatus{}
 	for _, status := range statuses {
 		view.ClusterVersion = max(view.ClusterVersion, status.ClusterVersion)
@@ -74,6 +76,13 @@ func (c *Client) GetClusterView() ClusterView {
 	}
 	for _, name := range slices.Sorted(maps.Keys(nodes)) {
 		view.Nodes = append(view.Nodes, nodes[name])
+	}
+	for _, status := range statuses {
+		for _, node := range status.Nodes {
+			if !node.Reachable && nodes[node.Name].GetReachable() {
+				view.CutOffNodeNames[status.Name] = append(view.CutOffNodeNames[status.Name], node.Name)
+			}
+		}
 	}
 	return view
 }
