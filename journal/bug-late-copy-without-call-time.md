@@ -7,6 +7,12 @@
 - **Test:** `TestLateCopyOfARefusedDeletionIsRefusedWithoutACallTime`.
 - **Cost:** A deliberate repeat of such a write needs a new key or the header.
 
-What remains is the late copy of a refused `PUT`. Clients do repeat those unchanged once the cause is fixed, and are promised that they may; see [client failover](client-failover.md).
-`TestLateCopyOfARefusedPutIsRefusedWithoutACallTime` is expected to fail.
+The late copy of a refused `PUT` restored 500 A over a newer 10 A on real processes. Clients do repeat those unchanged once the cause is fixed, and are promised that they may; see [client failover](client-failover.md).
+So the store records such a refusal with a hash of the ETags that the write replaces, and refuses a repeat only if that has changed. Safety cuts are exempt.
+The tests are `TestLateCopyOfARefusedPutIsRefusedWithoutACallTime`, `TestLateCopyOfARefusedDepotIsRefusedWithoutACallTime` and `TestRefusedPutCanBeRepeatedIfItUndoesNoWriteOrIsASafetyCut`.
+It costs a record and a lookup of each rule for such a refusal, and a new key if the cause is fixed by a write of the same rule or of the topology.
+
+What remains is a rule that was absent at the refusal, and was created and deleted since. The late copy creates it again, because a deleted rule leaves no version.
+A count of all deletions would refuse nearly every repeat in a busy cluster. Tombstones could work, but are a new table in the state, which we did not build.
+`TestLateCopyOfARefusedPutUndoesNoDeletion` is expected to fail.
 The time at which an api node receives a request cannot replace the header, since the delay may be in the network or in a frozen node's socket.

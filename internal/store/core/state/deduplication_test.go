@@ -41,6 +41,12 @@ func TestIdempotencyKeyAppliesAtMostOnce(t *testing.T) {
 		write.IdempotencyKey = "key"
 		return write
 	}
+	h.applyEntry(&wire.Entry{})
+	before := decodeSnapshot(t, h.state.TakeSnapshot())
+	h.submitWrite(newKeyedWrite("utility", &wire.Scope{Depot: "west"}))
+	after := decodeSnapshot(t, h.state.TakeSnapshot())
+	after.IdempotencyRecords, after.UtilityIdempotencyRecords, after.IdempotencyCallers, after.DisplacedKeys = nil, nil, before.IdempotencyCallers, nil
+	require.True(t, before.EqualVT(after), "a refusal records only its key")
 	h.requireRefused(newKeyedWrite("utility", &wire.Scope{Depot: "west"}), wire.Refusal_CODE_INVALID, "scope.depot")
 	version := h.requireSaved(newKeyedWrite("utility", northScope))
 	h.requireSaved(newRuleWrite("utility", "cap", nil))
@@ -135,13 +141,52 @@ func TestDepotWriteOfAnEarlierReleaseIsRecognized(t *testing.T) {
 	}
 }
 
+// refuseKeyedRule returns a write without a call time that was refused for a depot which exists now.
+func (h *harness) refuseKeyedRule(tier string) *wire.Write {
+	refused := newRuleWrite("admin", "cap", newRule(tier, &wire.Scope{Depot: "west"}))
+	refused.IdempotencyKey = "key"
+	assert.Equal(h.t, "scope.depot", h.submitWrite(refused).Refusal.GetField())
+	h.putDepots(newDepot("west"))
+	h.state = restoreCopy(h.t, h.state.TakeSnapshot())
+	return refused
+}
+
 func TestLateCopyOfARefusedPutIsRefusedWithoutACallTime(t *testing.T) {
 	h := newFleetHarness(t)
-	late := newRuleWrite("utility", "cap", newRule("utility", &wire.Scope{Depot: "west"}))
-	late.IdempotencyKey = "key"
-	h.requireRefused(late, wire.Refusal_CODE_INVALID, "scope.depot")
-	h.putDepots(newDepot("west"))
+	late := h.refuseKeyedRule("utility")
 	h.requireSaved(newRuleWrite("admin", "cap", newRule("utility", northScope)))
+
+	h.requireRefused(late, wire.Refusal_CODE_CONFLICT, "Ampgrant-Call-Time")
+}
+
+func TestRefusedPutCanBeRepeatedIfItUndoesNoWriteOrIsASafetyCut(t *testing.T) {
+	for tier, changedID := range map[string]string{"utility": "other", "safety": "cap"} {
+		h := newFleetHarness(t)
+		repeated := h.refuseKeyedRule(tier)
+		higher := newRule(tier, &wire.Scope{Depot: "west"})
+		*higher.MaxAmps++
+		h.requireSaved(newRuleWrite("admin", changedID, higher))
+
+		version := h.requireSaved(repeated)
+		assert.Equal(t, version, h.submitWrite(repeated).Version, tier)
+	}
+}
+
+func TestLateCopyOfARefusedDepotIsRefusedWithoutACallTime(t *testing.T) {
+	h := newFleetHarness(t)
+	late := newTopologyWrite(nil, newDepot("west", "n1"))
+	late.IdempotencyKey = "key"
+	assert.NotNil(t, h.submitWrite(late).Refusal)
+	h.putDepots(newDepot("north", "n2"), newDepot("west", "n1", "w1"))
+
+	h.requireRefused(late, wire.Refusal_CODE_CONFLICT, "Ampgrant-Call-Time")
+}
+
+func TestLateCopyOfARefusedPutUndoesNoDeletion(t *testing.T) {
+	h := newFleetHarness(t)
+	late := h.refuseKeyedRule("utility")
+	h.requireSaved(newRuleWrite("admin", "cap", newRule("utility", northScope)))
+	h.requireSaved(newRuleWrite("admin", "cap", nil))
 
 	var failure error
 	if result := h.submitWrite(late); result.Refusal == nil {

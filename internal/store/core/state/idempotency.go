@@ -30,7 +30,8 @@ type keyHash [keyHashBytes]byte
 type idempotencyRecord struct {
 	key      keyHash
 	bodyHash uint64
-	version  uint64
+	// version is that of a saved write. For a refusal it is 0 if that ends the call, and otherwise from hashTargetVersions.
+	version uint64
 	// tokenFingerprint is 0 in a record from before Version4.
 	tokenFingerprint uint64
 	callTime         callTime

@@ -29,17 +29,21 @@ func (s *State) applyKeyedWrite(prepared *wire.ClientWrite) *wire.WriteResult {
 		}
 	}
 	refusalKey := key.deriveRefusalKey(prepared)
-	if _, wasRefused := tables.findRecord(refusalKey); wasRefused {
+	refused, wasRefused := tables.findRecord(refusalKey)
+	if wasRefused && !s.canRepeatRefusedWrite(write, caller, refused) {
 		return &wire.WriteResult{Refusal: s.repeatRefusal(prepared, caller)}
 	}
 	if refusal := s.checkForgottenCall(prepared, caller, tables.displaced); refusal != nil {
 		return &wire.WriteResult{Refusal: refusal}
 	}
 	result := s.applyPreparedWrite(prepared, caller)
-	if result.Refusal == nil {
+	switch {
+	case result.Refusal == nil:
 		s.recordKey(tables, write, caller, idempotencyRecord{key: key, bodyHash: prepared.BodyHash, version: result.Version})
-	} else if s.endsCall(write, result.Refusal) {
+	case s.endsCall(write, result.Refusal):
 		s.recordKey(tables, write, caller, idempotencyRecord{key: refusalKey})
+	case !wasRefused && s.IsVersionAtLeast(Version4) && (write.GetRules() != nil || write.GetTopology() != nil) && !isOutdatedDifference(write, result.Refusal):
+		s.recordKey(tables, write, caller, idempotencyRecord{key: refusalKey, version: s.hashTargetVersions(write)})
 	}
 	return result
 }
@@ -86,8 +90,31 @@ func (s *State) endsCall(write *wire.Write, refusal *wire.Refusal) bool {
 	if write.CallUnixMicros == 0 {
 		return s.IsVersionAtLeast(Version4) && isRemovalWithoutTarget(write, refusal)
 	}
-	// The difference that an api node has computed from a request is outdated. That node sends another one within the same call.
-	return len(write.GetTopology().GetRequestSha256()) == 0 || refusal.Code != wire.Refusal_CODE_VERSION_MISMATCH
+	return !isOutdatedDifference(write, refusal)
+}
+
+// isOutdatedDifference reports whether the api node that computed write from a request sends another one within the same call.
+func isOutdatedDifference(write *wire.Write, refusal *wire.Refusal) bool {
+	return len(write.GetTopology().GetRequestSha256()) > 0 && refusal.Code == wire.Refusal_CODE_VERSION_MISMATCH
+}
+
+// canRepeatRefusedWrite reports whether write is harmless even as a late copy: its targets
+// are as they were at the refusal, or it only lowers safety caps.
+func (s *State) canRepeatRefusedWrite(write *wire.Write, caller *wire.Token, refused *idempotencyRecord) bool {
+	return refused.version != 0 && (refused.version == s.hashTargetVersions(write) || s.hasOnlySafetyCuts(caller, write))
+}
+
+// hashTargetVersions covers the ETags of the rules or the topology that write replaces. The result is never 0.
+func (s *State) hashTargetVersions(write *wire.Write) uint64 {
+	const multiplier = 0x9e3779b97f4a7c15
+	var hash uint64
+	if write.GetTopology() != nil {
+		hash = s.topologyRevision
+	}
+	for _, operation := range write.GetRules().GetOperations() {
+		hash = (hash^hash>>32)*multiplier + s.rules.getRule(operation.Id).GetVersion()
+	}
+	return hash | 1<<63
 }
 
 // isRemovalWithoutTarget reports whether a refused write can succeed only by undoing a later event. Any
