@@ -13,9 +13,13 @@ import (
 	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
-func TestTotalIsNotEnforcedAfterAReadingThatExceedsIt(t *testing.T) {
+func TestTotalIsNotEnforcedAfterTwoReadingsThatExceedIt(t *testing.T) {
 	h := newTotalHarness(t)
-	h.requireSaved(newLeftReading("north", 80, 80, 80))
+	reading := newLeftReading("north", 20, 20, 20)
+	h.requireSaved(reading)
+	h.reportUsage("north", 64, &wire.BudgetUsage{Version: h.getBudget("north").Version, HeldAmps: 30, BaseLoadAmps: 20, MaxBaseLoadAmps: 20})
+	reading.GetReading().CircuitId = "right"
+	h.requireSaved(reading)
 
 	var failure error
 	if h.readTotal().IsEnforced {
@@ -62,4 +66,21 @@ func TestLargestTopologyFitsOneMessage(t *testing.T) {
 		failure = fmt.Errorf("its %d bytes exceed the limit of %d", sizeBytes, stream.MaxMessageBytes)
 	}
 	knownbug.ExpectFailure(t, "largest-topology-exceeds-message", "exceed the limit", failure)
+}
+
+func TestTotalCountsADrainingChargerOnce(t *testing.T) {
+	h := newFleetHarness(t)
+	h.writeCeilings("south", "s1", 32, 32, "device")
+	h.requireSaved(parseChange("-south; a r:a1; b r:b1; c r:c1"))
+	h.requireSaved(newRuleWrite("utility", "feeder", newTotal(100)))
+
+	var heldAmps int32
+	for _, budget := range h.readTotal().Budgets {
+		heldAmps += budget.HeldAmps
+	}
+	var failure error
+	if heldAmps > 100 {
+		failure = fmt.Errorf("one charger of 32 A holds %d A of a total of 100 A", heldAmps)
+	}
+	knownbug.ExpectFailure(t, "total-multiplies-draining-charger", "holds 128 A", failure)
 }

@@ -50,16 +50,33 @@ func (s *State) readTotal(caller *wire.Token, ruleID string) *wire.TotalStatus {
 	if total == nil {
 		return nil
 	}
+	total = total.clone()
+	for _, budget := range total.budgets {
+		budget.HeldAmps += s.depots[budget.DepotId].getUnreportedAmps(budget)
+	}
 	status := &wire.TotalStatus{
 		IsEnforced: s.isTotalHeld(total, func(budget *wire.Budget) bool { return !budget.IsScheduled }),
 		IsSecured:  s.isTotalHeld(total, func(*wire.Budget) bool { return true }),
 	}
 	for _, budget := range total.budgets {
 		if s.canAccessDepot(caller, budget.DepotId) {
-			status.Budgets = append(status.Budgets, budget.CloneVT())
+			status.Budgets = append(status.Budgets, budget)
 		}
 	}
 	return status
+}
+
+// getUnreportedAmps returns by how much one of the depot's readings exceeds the base load in the latest report on budget.
+func (d *depot) getUnreportedAmps(budget *wire.Budget) (amps int32) {
+	if d.summary == nil || budget.IsScheduled || !budget.HasCurrentReport() {
+		return 0
+	}
+	for _, reading := range d.readings {
+		if len(reading.Amps) > 0 && d.summary.hasCircuit(reading.CircuitId) {
+			amps = max(amps, slices.Max(reading.Amps)-max(budget.BaseLoadAmps, budget.MaxBaseLoadAmps))
+		}
+	}
+	return amps
 }
 
 // isTotalHeld reports whether the selected budgets are reported and together fit the total.

@@ -338,3 +338,14 @@ func TestNewTotalThatDoesNotBindMovesNoMinimum(t *testing.T) {
 
 	h.requireBudgets(0, 6)
 }
+
+func TestTotalIsNotEnforcedAfterAReadingThatExceedsIt(t *testing.T) {
+	h := newTotalHarness(t)
+
+	h.requireSaved(newLeftReading("north", 0, 20, 0))
+
+	require.False(t, h.readTotal().IsEnforced)
+	require.False(t, h.readTotal().IsSecured)
+	h.reportUsage("north", 64, &wire.BudgetUsage{Version: h.getBudget("north").Version, HeldAmps: 30, BaseLoadAmps: 20, MaxBaseLoadAmps: 20})
+	require.True(t, h.readTotal().IsEnforced)
+}
