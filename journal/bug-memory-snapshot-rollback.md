@@ -1,6 +1,7 @@
 # A store that resumes from a snapshot of its memory can lose writes
 
-This is an assumption of P2, listed by a model's review of the earlier journal. It has no case, and stays open because no fix keeps the other promises.
+This is an assumption of P2, listed by a model's review of the earlier journal. It stays open because no fix keeps the other promises.
+`TestMemberThatResumesFromAMemorySnapshotLosesNoWrite` shows the loss in the simulation, and is expected to fail.
 
 **How it would show.** A and B acknowledge a write that C lacks. B's machine is rolled back, with its memory and disk, to a moment before that write, and A fails. B and C elect a leader without the write.
 

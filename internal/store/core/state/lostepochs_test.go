@@ -445,3 +445,13 @@ func TestReadingIsStaleWhileTheClockStandsStill(t *testing.T) {
 		assert.Equal(t, stepBack > 0, decodeSnapshot(t, h.state.TakeSnapshot()).Depots[0].Readings[0].IsStale, "stepBack %v", stepBack)
 	}
 }
+
+func TestKeyListOfARestoreBeforeTheBackupRevokesNothing(t *testing.T) {
+	h := newFleetHarness(t)
+	outdated := &wire.Revocations{UnconfirmedRevision: h.state.GetRevision(), UnconfirmedKeyIds: [][]byte{make([]byte, sha256.Size)}}
+	h.restoreAfter(func() {})
+
+	h.applyEntry(&wire.Entry{LostRevocations: outdated})
+
+	assert.Empty(t, h.state.ListRevokedKeys(), "the key was reinstated before the backup")
+}

@@ -170,3 +170,15 @@ func TestOfflineDepotPausesNoVehicleUnderATotalThatHeldInTheBackup(t *testing.T)
 		assert.Equal(t, !isLowered, h.getBudget("north").FitsMinimums, "isLowered %v", isLowered)
 	}
 }
+
+func TestTotalThatHasHeldSinceTheRestoreExcusesNoEstimate(t *testing.T) {
+	h := newTotalHarness(t)
+	require.NoError(t, h.state.StartGeneration(h.now.UnixMicro(), newToken("recovery", "admin")))
+	h.connectController("a", 2)
+	require.True(t, h.readTotal().Budgets[0].HeldInBackup)
+
+	h.settleBudgets(64, 0)
+
+	require.True(t, h.readTotal().IsEnforced)
+	assert.False(t, h.readTotal().Budgets[0].HeldInBackup)
+}
