@@ -13,5 +13,9 @@ list from before a restore to its leader. The store takes each list that is newe
 
 **Cost.** Up to 40 kB in each snapshot and member status.
 
-**What remains.** The token works, with the restrictions of an unconfirmed restore, until the first report arrives. If no such node has kept running, the admin must repeat the revocation.
+**Second fix.** With every node stopped, the revocation was lost although it was in the directories that the restore archived. The restore now replays those and keeps their
+revocations (`TestRestoreKeepsTheRevocationsOfTheDirectoriesThatItReplaces`). It ignores errors and panics, since a bad log may be its reason. It costs one replay for each
+directory, and a key is revoked again if one log lacks its reinstatement. To trust only the highest revision would let a log of another cluster hide the right list.
+
+**What remains.** The token works, with the restrictions of an unconfirmed restore, until the first report arrives. If no such node has kept running and the restore is given no old log, no input differs from one without the revocation, and the admin must repeat it.
 `TestRestoreWithoutAReportKeepsARevocation` is expected to fail.

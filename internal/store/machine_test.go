@@ -29,3 +29,7 @@ func TestRegistrationIsPublishedBeforeTheNextEntryIsApplied(t *testing.T) {
 	require.NoError(t, m.Apply(log.entries))
 	assert.Equal(t, []int{1, 2}, controllerCounts)
 }
+
+func TestPanicInTheReplayOfAReplacedLogIsAnError(t *testing.T) {
+	require.ErrorContains(t, guardedMachine{newMachine()}.Restore(nil), "panic in the replay")
+}

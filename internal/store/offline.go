@@ -44,35 +44,38 @@ type Recovery struct {
 	Revision          uint64 `json:"revision"`
 	// Token is a new admin token, the only one that can confirm the recovery.
 	Token string `json:"token"`
-	// TokenIDs lists the recovered tokens, which include any that were revoked later.
+	// TokenIDs lists the recovered tokens, which may include some that were revoked later.
 	TokenIDs []string `json:"token_ids"`
 	// ArchiveDirectories hold what was in the data directories before.
 	ArchiveDirectories []string `json:"archive_directories,omitempty"`
 }
 
 // RestoreBackup creates a cluster from a backup file. Every member of the old
-// cluster must be stopped. Writes after the backup are lost, token revocations
-// included. See state.State.StartGeneration for how chargers stay within their caps.
+// cluster must be stopped. Writes after the backup are lost, except for the revocations in the
+// members' data directories. See state.State.StartGeneration for how chargers stay within their caps.
 func RestoreBackup(backup io.Reader, members []RecoveredMember) (Recovery, error) {
 	recovered, err := decodeBackup(backup)
 	if err != nil {
 		return Recovery{}, err
 	}
-	return createGeneration(recovered, recovered.GetUnixMicros(), members)
+	return createGeneration(recovered, recovered.GetUnixMicros(), members, readReplacedRevocations(members)...)
 }
 
-func createGeneration(recovered *state.State, completeUnixMicros int64, members []RecoveredMember) (Recovery, error) {
+func createGeneration(recovered *state.State, completeUnixMicros int64, members []RecoveredMember, replaced ...*wire.Revocations) (Recovery, error) {
 	addresses, err := indexAddresses(members)
 	if err != nil {
 		return Recovery{}, err
 	}
 	recovery := Recovery{ClusterID: rand.Text(), RecoveredRevision: recovered.GetRevision()}
-	for _, record := range recovered.BuildDirectory(true).Tokens {
-		recovery.TokenIDs = append(recovery.TokenIDs, record.Id)
-	}
 	bearer, adminToken := token.Generate("recovery-"+strings.ToLower(recovery.ClusterID[:8]), token.RoleAdmin)
 	if err := recovered.StartGenerationAfter(completeUnixMicros, time.Now().UnixMicro(), adminToken); err != nil {
 		return Recovery{}, err
+	}
+	recovered.RepeatRevocations(replaced)
+	for _, record := range recovered.BuildDirectory(true).Tokens {
+		if record.Id != adminToken.Id {
+			recovery.TokenIDs = append(recovery.TokenIDs, record.Id)
+		}
 	}
 	recovery.Revision, recovery.Token = recovered.GetRevision(), bearer
 	dataDirectories := map[string]string{}

@@ -63,7 +63,7 @@ func TestStoreMembersAreAddedRemovedAndReplaced(t *testing.T) {
 
 // recoverStores stops all stores, runs a recovery command for members, and starts those.
 // It returns the path of a file with the token that can confirm the recovery.
-func (c *testCluster) recoverStores(commandLine, source string, members []*localcluster.Node) (tokenFile string) {
+func (c *testCluster) recoverStores(commandLine, source string, members []*localcluster.Node, afterStop ...func()) (tokenFile string) {
 	c.t.Helper()
 	arguments := []string{source}
 	for _, member := range members {
@@ -72,6 +72,9 @@ func (c *testCluster) recoverStores(commandLine, source string, members []*local
 	c.runCLIExpecting(operator.ExitFailure, commandLine+" --confirm-stopped", arguments...)
 	for _, store := range c.GetNodes(localcluster.RoleStore) {
 		require.NoError(c.t, store.Kill())
+	}
+	for _, action := range afterStop {
+		action()
 	}
 	c.runRefusedCLI(commandLine, arguments...)
 	output := c.runCLI(commandLine+" --confirm-stopped", arguments...)

@@ -3,7 +3,9 @@ package e2e
 import (
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -29,7 +31,12 @@ func TestRunningNodesGiveARestoredStoreWhatItsBackupLacks(t *testing.T) {
 	c.waitForLimits(limits{"a": 10, "b": 10})
 	time.Sleep(storedStateDelay)
 
-	tokenFile := c.recoverStores("cluster restore", backupFile, c.GetNodes(localcluster.RoleStore))
+	tokenFile := c.recoverStores("cluster restore", backupFile, c.GetNodes(localcluster.RoleStore), func() {
+		// Only the running nodes then know of the revocation.
+		for _, store := range c.GetNodes(localcluster.RoleStore) {
+			require.NoError(t, os.RemoveAll(store.DataDirectory))
+		}
+	})
 	c.waitForOutput("cluster status", "was restored")
 	waitUntil(t, func() error {
 		if _, err := leaked.ListTokens(t.Context()); !client.HasStatus(err, http.StatusUnauthorized) {
@@ -60,4 +67,28 @@ func TestReviewNamesTheDepotsWhoseControllerEndedBeforeTheRestore(t *testing.T) 
 
 	output, _ := c.runCLIExpecting(operator.ExitRefused, "cluster confirm --token-file", tokenFile)
 	assert.Contains(t, output, "No controller has reported on north")
+}
+
+func TestRestoreKeepsTheRevocationsOfTheDirectoriesThatItReplaces(t *testing.T) {
+	t.Parallel()
+	c := startUnverifiedCluster(t, newDepot("north", 100, "a"))
+	leaked, keyID := client.New(c.APIURL, strings.TrimSpace(c.runCLI("token create leaked --role admin"))), strings.Repeat("ab", 32)
+	backupFile := filepath.Join(t.TempDir(), "backup")
+	c.runCLI("cluster backup", backupFile)
+	c.runCLI("token revoke leaked")
+	c.runCLI("key revoke", keyID)
+	reporters := slices.Concat(c.GetNodes(localcluster.RoleController), c.GetNodes(localcluster.RoleAPI))
+	for _, reporter := range reporters {
+		require.NoError(t, reporter.Kill())
+	}
+
+	c.recoverStores("cluster restore", backupFile, c.GetNodes(localcluster.RoleStore))
+	for _, reporter := range reporters {
+		require.NoError(t, reporter.Start())
+	}
+	c.waitForOutput("cluster status", "was restored")
+
+	_, err := leaked.ListTokens(t.Context())
+	assert.True(t, client.HasStatus(err, http.StatusUnauthorized), "actual error: %v", err)
+	assert.Contains(t, c.runCLI("key list"), keyID)
 }

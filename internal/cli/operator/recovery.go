@@ -53,7 +53,7 @@ func newClusterRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore FILE --member NAME=ADDRESS=DIR... --confirm-stopped",
 		Short: "Create a cluster from a backup, offline",
-		Long: `Create a cluster from a backup. Later writes are lost, token revocations included.
+		Long: `Create a cluster from a backup. Later writes are lost, except for the revocations in each DIR.
 No limit rises until 'ampgrant cluster confirm' is run with the token that this command prints.` + recoveryHelp,
 		Example: "  ampgrant cluster restore ampgrant.backup --member store-1=10.0.0.1:7410=/var/lib/ampgrant --confirm-stopped",
 		Args:    cobra.ExactArgs(1),

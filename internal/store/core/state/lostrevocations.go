@@ -51,12 +51,7 @@ func (s *State) applyLostRevocations(lost *wire.Revocations) {
 	s.revision++
 	s.effects.DirectoryChanged = true
 	s.recovery = s.recovery.CloneVT()
-	isKnown := newSet(s.revokedFingerprints)
-	s.rememberRevokedToken(slices.DeleteFunc(slices.Clone(lost.TokenFingerprints), func(fingerprint uint64) bool { return isKnown[fingerprint] })...)
-	for _, stored := range s.listRevokedTokens(lost) {
-		s.deleteToken("", stored)
-		s.recovery.RevokedTokenIds = append(s.recovery.RevokedTokenIds, stored.Id)
-	}
+	s.revokeLostTokens(lost)
 	// An older list may have a key that was reinstated since.
 	if lost.Revision > s.recovery.RevocationRevision {
 		s.recovery.RevocationRevision = lost.Revision
@@ -65,6 +60,30 @@ func (s *State) applyLostRevocations(lost *wire.Revocations) {
 	if lost.UnconfirmedRevision > s.recovery.UnconfirmedRevocationRevision {
 		s.recovery.UnconfirmedRevocationRevision = lost.UnconfirmedRevision
 		s.revokeLostKeys(lost.UnconfirmedKeyIds)
+	}
+}
+
+// RepeatRevocations directly follows StartGeneration, and takes the lists of the logs that the restore replaces.
+// Such a log may be incomplete or of another cluster, so the nodes' reports count whatever its revision.
+func (s *State) RepeatRevocations(lists []*wire.Revocations) {
+	s.effects = &Effects{}
+	defer func() { s.effects = nil }()
+	s.recovery = s.recovery.CloneVT()
+	for _, lost := range lists {
+		if lost.Revision > s.recovery.RecoveredRevision {
+			s.revokeLostTokens(lost)
+			s.revokeLostKeys(lost.KeyIds)
+		}
+	}
+}
+
+// revokeLostTokens modifies s.recovery, which the caller must have cloned.
+func (s *State) revokeLostTokens(lost *wire.Revocations) {
+	isKnown := newSet(s.revokedFingerprints)
+	s.rememberRevokedToken(slices.DeleteFunc(slices.Clone(lost.TokenFingerprints), func(fingerprint uint64) bool { return isKnown[fingerprint] })...)
+	for _, stored := range s.listRevokedTokens(lost) {
+		s.deleteToken("", stored)
+		s.recovery.RevokedTokenIds = append(s.recovery.RevokedTokenIds, stored.Id)
 	}
 }
 

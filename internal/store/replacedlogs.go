@@ -1,0 +1,43 @@
+package store
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/replica"
+)
+
+// readReplacedRevocations returns the revocations in the data directories that a restore replaces. A
+// directory may be missing, or its damage may be the reason for the restore, so each is read as far as possible.
+func readReplacedRevocations(members []RecoveredMember) (lists []*wire.Revocations) {
+	for _, member := range members {
+		replayed := guardedMachine{newMachine()}
+		appendList := func() { lists = append(lists, replayed.state.GetRevocations()) }
+		// The committed list counts too, because an entry that was never acknowledged may reinstate a key.
+		_, _ = replica.Replay(member.DataDirectory, replayed, appendList)
+		appendList()
+	}
+	return lists
+}
+
+// guardedMachine converts panics to errors, so that a log which crashes every store does not prevent the restore.
+type guardedMachine struct {
+	*machine
+}
+
+func (m guardedMachine) Apply(entries [][]byte) (err error) {
+	defer convertPanic(&err)
+	return m.machine.Apply(entries)
+}
+
+func (m guardedMachine) Restore(input io.Reader) (err error) {
+	defer convertPanic(&err)
+	return m.machine.Restore(input)
+}
+
+func convertPanic(err *error) {
+	if value := recover(); value != nil {
+		*err = fmt.Errorf("panic in the replay: %v", value)
+	}
+}
