@@ -212,11 +212,19 @@ func (o *ocpp) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane, 
 	o.MustStop = false
 	o.admission.recordGrant(terms.LimitAmps)
 	// The anchor's reading may have been seconds old at its arrival, but a Status has the present time.
-	o.recordEarlySteps(grant.LimitAmps, grant.Steps, anchor{clock: o.status.Clock + o.status.Ocpp.ClockOffsetSeconds*time.Second.Microseconds(), receivedAt: o.heardAt})
+	o.recordEarlySteps(grant.LimitAmps, grant.Steps, anchor{clock: o.getExpectedClock(), receivedAt: o.heardAt})
 	o.lowestUnacceptedAmps = min(o.lowestUnacceptedAmps, terms.LimitAmps)
 	o.awaitSequence(sequence)
 	o.send(now, lane, &chargerpb.Downlink{Grant: grant})
 	return true
+}
+
+// getExpectedClock returns the charger's time at the latest Status, without an offset that its gateway is about to correct.
+func (o *ocpp) getExpectedClock() int64 {
+	if !o.status.Ocpp.IsClockStuck {
+		return o.status.Clock
+	}
+	return o.status.Clock + o.status.Ocpp.ClockOffsetSeconds*time.Second.Microseconds()
 }
 
 // buildGrant puts terms on the charger's clock, and on the owner's for the ledger.
