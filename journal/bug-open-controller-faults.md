@@ -26,7 +26,6 @@ These rows of the known faults stay for these reasons. No fix was tried.
 | Fault | Argument |
 |---|---|
 | `blocked` again just after a takeover | The sum ceiling is stored after `enforced` is reported. Waiting for that write would delay every `enforced`. |
-| `blocked` again after an edit beside an unreleased step | [The edit drops the sum ceilings without steps](bug-takeover-withdraws-enforced-beside-a-step.md) if they differ from the others. |
 | `secured` is lost after a stall or a restore, or 11 s before a metered start | The evidence is really gone. Keeping the answer would be a false promise. |
 | The history overstates an excess | A successor, and the owner of a draining charger, have only upper bounds. |
 | A false excess while the owner's clock stands still | Only that clock dates the peaks, and dropping them could understate an excess. |

@@ -8,4 +8,5 @@
 - **Tests:** `TestCapStaysEnforcedInATakeoverBesideAStepThatItDoesNotNeed` and the seeds. `TestStoredSumThatRestsOnAStepEnforcesNoCapWithoutASchedule` fails if they rest on steps too.
 - **Failed attempt:** One flag that said whether the ordinary sums need no steps. A first successor then stored lower sums that did, and a second one had no bound left (15300000990).
 - **Rejected:** Storing only sums without steps would withdraw a scheduled cap in a second takeover. Ceilings without slack before a start would not cover the chargers that have no step.
-- **Cost and remainder:** One field in format version 4. An edit drops the second set if it differs from the first (`TestEditKeepsACapEnforcedBesideAnInheritedStep`).
+- **Edits:** At first an edit dropped the second set if it differed from the first, and the cap read `blocked` again. It now moves and voids both alike (`TestEditKeepsACapEnforcedBesideAnInheritedStep`).
+- **Cost:** One field in format version 4.

@@ -337,20 +337,3 @@ func TestHistoryOverstatesNoExcessBesideADrainingCharger(t *testing.T) {
 	f.putTopology()
 	expectFault(t, f.getHighestExcess() > 0, "the history has an excess")
 }
-
-func TestEditKeepsACapEnforcedBesideAnInheritedStep(t *testing.T) {
-	f := newFallbackFreeFixture(t, 64, 0, 32)
-	rule := f.putCap("utility", 10)
-	f.scheduleCap("night", 6, 10*time.Second)
-	f.run(5 * time.Second)
-	f.setCutOff("a", true)
-	f.isOwnerDead = true
-	f.run(6 * time.Second)
-	f.isOwnerDead = false
-	f.takeOver()
-	f.run(500 * time.Millisecond)
-	require.True(t, f.getEnforcement(rule).Enforced)
-	f.putTopology()
-	f.run(stepDuration)
-	expectFault(t, !f.getEnforcement(rule).Enforced, "the cap reads blocked again")
-}

@@ -80,3 +80,25 @@ func TestDeletionJustBeforeAStartEndsNoMinimumPause(t *testing.T) {
 		}
 	}
 }
+
+func TestEditKeepsACapEnforcedBesideAnInheritedStep(t *testing.T) {
+	f := newFallbackFreeFixture(t, 64, 0, 32)
+	rule := f.putCap("utility", 10)
+	f.scheduleCap("night", 6, 10*time.Second)
+	f.run(5 * time.Second)
+	f.setCutOff("a", true)
+	f.isOwnerDead = true
+	f.run(6 * time.Second)
+	f.isOwnerDead = false
+	f.takeOver()
+	f.run(500 * time.Millisecond)
+	require.True(t, f.getEnforcement(rule).Enforced)
+	f.putTopology()
+	f.run(stepDuration)
+	require.True(t, f.getEnforcement(rule).Enforced)
+
+	// The sum that rests on the step must not replace the other one.
+	rule = f.putCap("safety", 8)
+	f.run(stepDuration)
+	require.False(t, f.getEnforcement(rule).Enforced)
+}

@@ -19,10 +19,10 @@ func (l *depotLayout) moveSumCeilings(records []boundRecord, unixMicros int64) (
 	old := d.decodeLayout()
 	old.setConfig(old.getLastConfig())
 	valueCount := len(d.sumCeilings) / len(old.config.Circuits)
-	byCircuit := make(map[string][]int32, len(old.config.Circuits))
+	offsets := make(map[string]int, len(old.config.Circuits))
 	oldRatings := make(map[string]int32, len(old.config.Circuits))
 	for index, circuit := range old.config.Circuits {
-		byCircuit[circuit.Id], oldRatings[circuit.Id] = d.sumCeilings[index*valueCount:][:valueCount], circuit.RatingAmps
+		offsets[circuit.Id], oldRatings[circuit.Id] = index*valueCount, circuit.RatingAmps
 	}
 	// A sum that rests on a passed step is wrong after an undetected clock jump, so it proves no lowered rating.
 	hasPassedStep := slices.ContainsFunc(d.records, func(r record) bool { return r.steps.hasStartBy(unixMicros) })
@@ -37,26 +37,29 @@ func (l *depotLayout) moveSumCeilings(records []boundRecord, unixMicros int64) (
 			continue
 		}
 		for _, id := range slices.Concat(slot.circuitPath, slot.displacement.GetCircuitIds()) {
-			delete(byCircuit, id)
+			delete(offsets, id)
 		}
 		hasAddedCurrent = true
 	}
-	areStepFree := slices.Equal(d.sumCeilings, d.stepFreeSumCeilings)
-	d.sumCeilings, d.stepFreeSumCeilings = nil, nil
-	for _, circuit := range l.getLastConfig().GetCircuits() {
-		values := byCircuit[circuit.Id]
-		if hasPassedStep && circuit.RatingAmps < oldRatings[circuit.Id] {
-			values = nil
+	moveCeilings := func(ceilings []int32) (moved []int32) {
+		for _, circuit := range l.getLastConfig().GetCircuits() {
+			offset, isKept := offsets[circuit.Id]
+			isKept = isKept && (!hasPassedStep || circuit.RatingAmps >= oldRatings[circuit.Id])
+			// Every draining charger counts on the root, whatever its id.
+			if !isKept || circuit.Parent == "" && (hasAddedCurrent || len(old.circuitPaths[circuit.Id]) > 1) {
+				moved = append(moved, slices.Repeat([]int32{voidSumCeiling}, valueCount)...)
+			} else {
+				moved = append(moved, ceilings[offset:][:valueCount]...)
+			}
 		}
-		// Every draining charger counts on the root, whatever its id.
-		if values == nil || circuit.Parent == "" && (hasAddedCurrent || len(old.circuitPaths[circuit.Id]) > 1) {
-			values = slices.Repeat([]int32{voidSumCeiling}, valueCount)
-		}
-		d.sumCeilings = append(d.sumCeilings, values...)
+		return moved
 	}
-	if areStepFree {
-		d.stepFreeSumCeilings = d.sumCeilings
+	if len(d.stepFreeSumCeilings) == len(d.sumCeilings) {
+		d.stepFreeSumCeilings = moveCeilings(d.stepFreeSumCeilings)
+	} else {
+		d.stepFreeSumCeilings = nil
 	}
+	d.sumCeilings = moveCeilings(d.sumCeilings)
 	return hasAddedCurrent
 }
 
