@@ -53,7 +53,7 @@ type chargerView struct {
 	description             delivery.Description
 	blockerReason           string
 
-	isConnected, isResponsive, isRefusing, isFenced, isSlow, lacksSteps, isWaitingForStore bool
+	isConnected, isResponsive, isRefusing, isFenced, isSlow, lacksSteps, keepsLimit, isWaitingForStore bool
 }
 
 // Snapshot returns the state after the latest Step.
@@ -113,6 +113,7 @@ func (r *Reconciler) buildSnapshot(now unit.Instant, summary *wire.DepotSummary)
 			isFenced:          progress.Authority.IsFenced(),
 			isSlow:            progress.IsSlow(),
 			lacksSteps:        progress.LacksSteps,
+			keepsLimit:        progress.Authority.KeepsLimit(),
 			isWaitingForStore: progress.Authority.GetCeiling() < r.targets[index] || r.shared.Unanchored.Contains(index),
 		}
 	}

@@ -289,3 +289,38 @@ func TestChargerWithoutTrustGetsNoCurrentThatAReadingFrees(t *testing.T) {
 		})
 	}
 }
+
+func TestScheduledCapIsNotEnforcedByAnUntrustedClock(t *testing.T) {
+	for name, test := range map[string]struct {
+		trust                             topology.Trust
+		isCutOff, hasTakeover, isEnforced bool
+	}{
+		"connected":             {topology.TrustAcknowledged, false, false, true},
+		"cut off":               {topology.TrustAcknowledged, true, false, false},
+		"cut off in a takeover": {topology.TrustAcknowledged, true, true, false},
+		"cut off and trusted":   {topology.TrustLeased, true, false, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newStationFixture(t, topology.OCPPModel{Trust: test.trust}, "a")
+			f.runStations(time.Minute)
+			rule := f.putScheduledCap(20, 3*time.Minute)
+			f.runStations(time.Minute)
+			run := f.runStations
+			if test.isCutOff {
+				run = f.run
+			}
+			if test.hasTakeover {
+				f.takeOver()
+			}
+			run(2*time.Minute + 200*time.Millisecond)
+			enforcement := f.getEnforcement(rule)
+			require.Equal(t, test.isEnforced, enforcement.Enforced)
+			if !test.isEnforced {
+				require.EqualValues(t, 44, enforcement.ExcessAmps)
+				require.Len(t, enforcement.Blockers, 1)
+			}
+			f.runStations(time.Minute)
+			require.True(t, f.getEnforcement(rule).Enforced)
+		})
+	}
+}
