@@ -65,7 +65,7 @@ func (s *server) Session(transport rpc.Store_SessionServer) error {
 	if err != nil {
 		return err
 	}
-	session, err := term.openSession(transport, first.Open)
+	session, err := term.openSession(transport, first.Open, first.Drain)
 	if err != nil {
 		return err
 	}
@@ -78,7 +78,7 @@ func (s *server) Session(transport rpc.Store_SessionServer) error {
 
 // openSession proposes the controller's registration, which changes nothing for a
 // known incarnation. Its commit proves that the complete update is current.
-func (t *leaderTerm) openSession(transport rpc.Store_SessionServer, open *wire.SessionOpen) (*session, error) {
+func (t *leaderTerm) openSession(transport rpc.Store_SessionServer, open *wire.SessionOpen, isDraining bool) (*session, error) {
 	peer, err := node.GetPeer(transport.Context())
 	id := state.ControllerID{Name: open.GetName(), Incarnation: open.GetIncarnation()}
 	switch {
@@ -105,6 +105,7 @@ func (t *leaderTerm) openSession(transport rpc.Store_SessionServer, open *wire.S
 	opened.sender = stream.NewSender(transport, opened.takeMessage)
 	registration := newControllerProposal(wire.ControllerCommand_ACTION_REGISTER, id)
 	registration.entry.ControllerCommands[0].Address = open.Address
+	registration.entry.ControllerCommands[0].IsDraining = isDraining
 	registration.handleEffects = func(*state.Effects) { t.attachSessionLocked(opened, open) }
 	return opened, opened.submitProposal(registration)
 }

@@ -143,6 +143,26 @@ func TestDepotsMoveToTheRemainingController(t *testing.T) {
 	}
 }
 
+func TestControllerThatRegistersWhileDrainingTakesNoDepot(t *testing.T) {
+	c := newCluster(t, 1)
+	c.stopAllMembers()
+	c.controllerTimeout = time.Hour // The sessions send no heartbeats.
+	c.startMember(c.members["store-1"])
+	c.openNewSession("controller-1")
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	stream, err := c.newClient(pki.RoleController, "controller-2").OpenSession(ctx)
+	require.NoError(t, err)
+	require.NoError(t, stream.Send(&wire.SessionRequest{Open: &wire.SessionOpen{Name: "controller-2", Incarnation: 1}, Drain: true}))
+	isolated := &testSession{t: t, stream: stream}
+
+	isolated.confirmEpochs(&wire.SessionRequest{Drain: true})
+
+	require.Empty(t, isolated.depots)
+	require.NoError(t, stream.Send(&wire.SessionRequest{}))
+	isolated.waitForUpdate(isAssignment)
+}
+
 func TestSessionNeedsItsOwnUnusedName(t *testing.T) {
 	c := newCluster(t, 1)
 	c.stopAllMembers()

@@ -150,6 +150,7 @@ func (m *ControllerCommand) CloneVT() *ControllerCommand {
 	r.Incarnation = m.Incarnation
 	r.Address = m.Address
 	r.MaxMovedChargerCount = m.MaxMovedChargerCount
+	r.IsDraining = m.IsDraining
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -463,6 +464,9 @@ func (this *ControllerCommand) EqualVT(that *ControllerCommand) bool {
 		return false
 	}
 	if this.MaxMovedChargerCount != that.MaxMovedChargerCount {
+		return false
+	}
+	if this.IsDraining != that.IsDraining {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -914,6 +918,16 @@ func (m *ControllerCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsDraining {
+		i--
+		if m.IsDraining {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.MaxMovedChargerCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxMovedChargerCount))
 		i--
@@ -1267,6 +1281,9 @@ func (m *ControllerCommand) SizeVT() (n int) {
 	}
 	if m.MaxMovedChargerCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxMovedChargerCount))
+	}
+	if m.IsDraining {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2354,6 +2371,26 @@ func (m *ControllerCommand) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDraining", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDraining = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

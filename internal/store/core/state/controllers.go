@@ -64,7 +64,7 @@ func (s *State) applyControllerCommand(command *wire.ControllerCommand) {
 	isBalanceStep := command.Action == wire.ControllerCommand_ACTION_BALANCE
 	switch {
 	case isRegistration && registered == nil:
-		s.controllers[id.Name] = &controller{id: id, address: command.Address}
+		s.controllers[id.Name] = &controller{id: id, address: command.Address, isDraining: command.IsDraining}
 	case command.Action == wire.ControllerCommand_ACTION_DRAIN && registered != nil && !registered.isDraining:
 		registered.isDraining = true
 	case isResumption && registered != nil && registered.isDraining:
