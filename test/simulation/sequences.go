@@ -28,6 +28,7 @@ var sequences = map[string]sequence{
 	"earlier start of a total":                {Features{HasTotals: true}, (*world).runEarlierStartOfTotal},
 	"restore from before a derating":          {Features{HasMeters: true}, (*world).runRestoreBeforeDerating},
 	"lost cut beside a stale reading":         {Features{HasMeters: true}, (*world).runLostCutBesideStaleReading},
+	"reconnect with a wrong clock":            {Features{HasOCPP: true}, (*world).runReconnectWithWrongClock},
 }
 
 // runStepBackBesideStoppedMeter makes the state's clock stand still, so that a successor finds equal times in old and new readings (S17).
@@ -220,5 +221,19 @@ func (w *world) runLostCutBesideStaleReading() {
 		}
 	}
 	w.saveRule(&wire.Rule{Id: "preferred", Tier: "operator", Scope: &wire.Scope{Charger: preferred.slot.id}, Priority: new(int32(1))})
+	w.runUntil(end)
+}
+
+// runReconnectWithWrongClock has a gateway correct the clock of an OCPP charger that holds a step for a scheduled cap.
+func (w *world) runReconnectWithWrongClock() {
+	notice := w.drawDuration(50*time.Second, 70*time.Second)
+	end := w.now + notice + 5*time.Second
+	w.scheduleFleetCap("boundary", w.random.Int32N(10), notice)
+	w.runUntil(w.now + w.drawDuration(time.Second, 10*time.Second))
+	s, offset := w.drawStation(), w.drawDuration(-200*time.Second, 200*time.Second)
+	w.logf(s, "steps its clock by %v", offset)
+	s.charger.StepClock(offset)
+	s.step()
+	s.cutOff(w.now, w.now+w.drawDuration(0, time.Second))
 	w.runUntil(end)
 }

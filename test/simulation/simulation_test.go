@@ -178,6 +178,12 @@ func TestSequences(t *testing.T) {
 	}
 }
 
+func TestCorrectedClockStopsNoVehicle(t *testing.T) {
+	options := getSequenceOptions("reconnect with a wrong clock")
+	options.Properties = "P8"
+	checkSchedules(t, (*scheduleCount+4)/5, options)
+}
+
 func TestSeedReplaysExactly(t *testing.T) {
 	t.Parallel()
 	previousTrace := ""

@@ -219,9 +219,10 @@ func (o *ocpp) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane, 
 	return true
 }
 
-// getExpectedClock returns the charger's time at the latest Status, without an offset that its gateway is about to correct.
+// getExpectedClock returns the charger's time at the latest Status. Unless its clock is stuck, the gateway may
+// correct it at any moment, so this is the earlier of the two times. No step then counts as taken before it is.
 func (o *ocpp) getExpectedClock() int64 {
-	if !o.status.Ocpp.IsClockStuck {
+	if !o.status.Ocpp.IsClockStuck && o.status.Ocpp.ClockOffsetSeconds > 0 {
 		return o.status.Clock
 	}
 	return o.status.Clock + o.status.Ocpp.ClockOffsetSeconds*time.Second.Microseconds()
