@@ -1,6 +1,6 @@
 # A corrected clock of an OCPP charger stopped its vehicle ahead of a scheduled cap
 
-- **Cases:** seeds 21000011817, 21000034536 and 21000021723 (`TestOCPPSchedules`), 3 of 80,000 schedules. Not reproduced on real processes.
+- **Cases:** seeds 21000011817, 21000034536 and 21000021723 (`TestOCPPSchedules`), 3 of 80,000 schedules. On real processes, `ocpp-corrected-clock-stops-vehicle` stops a vehicle for over 23 s at f2d4baf. It passes with the fix, and at cd1c64c.
 - **Found by:** the deterministic simulation, run by a model.
 - **How it showed:** A charger reconnected with a clock that was minutes ahead. The gateway corrected it, and the charger accepted 16 A. It was then sent 0 A for the rest of its increase interval (P8).
 - **Cause:** `sendGrant` timed the early steps by the offset of the latest reading, which predated the correction. A step to 0 A that was 50 s away counted as taken, so the present limit counted as an increase.
