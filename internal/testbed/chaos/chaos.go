@@ -208,7 +208,9 @@ func (r *run) evaluateHistory() (*Result, error) {
 	if err := checkChargerHistory(r.config.HistoryDirectory, r.getIdleDepots(), r.faults, &r.expectations); err != nil {
 		return nil, err
 	}
-	report, err := verify.Check(r.config.HistoryDirectory, verify.Options{ListOutages: true, RecoveryTime: settleTime, CapHistory: r.capHistory})
+	report, err := verify.Check(r.config.HistoryDirectory, verify.Options{
+		ListOutages: true, RecoveryTime: settleTime, CapHistory: r.capHistory, UncontrolledDepotID: r.config.Workload.UncontrolledDepot,
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -11,7 +11,7 @@ import (
 const minListedExcess = convergenceLimit
 
 // CapAccount is the verifier's account of the safety and utility caps, from the chargers'
-// side. It leaves out circuits with a base load.
+// side. It leaves out circuits with a base load. On the others, an uncontrolled charger counts at its hardware maximum.
 type CapAccount struct {
 	// Excesses has those of at least a second.
 	Excesses []CapExcess `json:"excesses"`
@@ -113,6 +113,10 @@ func (c *depotChecker) listSumChanges(exposures []exposureChange) []series {
 	for _, change := range exposures {
 		applyBaseLoads(change.time)
 		changed := c.depot.chargers[change.charger]
+		// Its profiles prove nothing, so a cap is enforced only if its hardware maximum fits.
+		if model := changed.ocpp; model != nil && (model.isUncontrolled || c.depot.id == c.options.UncontrolledDepotID) {
+			change.amps = model.hardwareMaxAmps
+		}
 		sums.add(changed, change.amps-current[change.charger])
 		current[change.charger] = change.amps
 		addPoints(changed.path, change.time)

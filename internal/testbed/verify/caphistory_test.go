@@ -81,3 +81,28 @@ func TestBaseLoadExplainsARecordedExcess(t *testing.T) {
 	require.Len(t, disagreements, 1)
 	assert.Contains(t, disagreements[0], checkHistoryCauses)
 }
+
+func TestHistoryMustCountAnUncontrolledChargerAtItsHardwareMaximum(t *testing.T) {
+	for name, test := range map[string]struct {
+		trust, uncontrolledDepotID string
+		recordedAmps               int32
+		expectedCheck              string
+	}{
+		"uncontrolled":   {"uncontrolled", "", 7, ""},
+		"has lost trust": {"acknowledged", "north", 7, ""},
+		"understated":    {"acknowledged", "north", 6, checkHistoryExcesses},
+		"trusted":        {"acknowledged", "south", 7, checkHistoryCauses},
+	} {
+		s := newScenario(t)
+		s.useOCPPForA(test.trust)
+		// Both chargers hold 20 A, and a can draw 32 A.
+		s.putRule("curtail", `{"tier": "utility", "scope": {"depot": "north"}, "max_amps": 45}`)
+		s.advance(5 * time.Second)
+		s.setLimit("b", 20)
+		recorded := RecordedInterval{Start: scenarioStart, End: scenarioStart.Add(time.Minute), State: "exceeded", Rule: "curtail"}
+		recorded.Excess.Amps = test.recordedAmps
+		options := Options{UncontrolledDepotID: test.uncontrolledDepotID, CapHistory: map[string]CapHistory{"north": {Intervals: []RecordedInterval{recorded}}}}
+		failedCheck, _, _ := strings.Cut(strings.Join(s.finish(options).CapAccount.Disagreements, ""), ":")
+		assert.Equal(t, test.expectedCheck, failedCheck, name)
+	}
+}

@@ -45,6 +45,8 @@ type Options struct {
 	ListCapExcesses bool
 	// CapHistory does so too, and compares the account with this export, by depot id (chaos).
 	CapHistory map[string]CapHistory
+	// UncontrolledDepotID names a depot whose OCPP chargers have all lost the trust that the topology gives them (chaos).
+	UncontrolledDepotID string
 	// Shard limits all checks but P2 to some of the depots.
 	Shard Shard
 	// IsRunning says that the files were copied from a cluster that was still
