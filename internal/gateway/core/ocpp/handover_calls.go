@@ -20,6 +20,7 @@ const (
 
 // selectUnrelayedFrames returns the calls that the charger may not repeat, as far as they fit.
 // The more important ones get the room first, and an only copy is abridged before another call is left out.
+// Any other call is compressed before an only copy is left out.
 func (s *Session) selectUnrelayedFrames() (selected map[*request]Frame, compressedPayloads map[*request][]byte) {
 	selected, compressedPayloads = map[*request]Frame{}, map[*request][]byte{}
 	byteCount, expandedByteCount := 0, 0
@@ -31,6 +32,13 @@ func (s *Session) selectUnrelayedFrames() (selected map[*request]Frame, compress
 		byteCount, expandedByteCount = byteCount+abridgedByteCount+len(compressedPayloads[r]), expandedByteCount+len(r.frame.Payload)
 		return true
 	}
+	// reservedByteCount is that of the only copies that have not been considered yet.
+	reservedByteCount := 0
+	for _, r := range s.proxy.requests {
+		if r.isOnlyCopy {
+			reservedByteCount += len(r.getAbridgedFrame().Payload)
+		}
+	}
 	for _, importance := range descendingImportances {
 		for _, r := range s.proxy.requests {
 			isNeeded := r.isAnswered && r.frame.Action != "Heartbeat" || r.isOnlyCopy || r.isBilling && r == s.outage.failedRequest
@@ -40,14 +48,15 @@ func (s *Session) selectUnrelayedFrames() (selected map[*request]Frame, compress
 			frame := r.frame
 			if r.isOnlyCopy {
 				frame = r.getAbridgedFrame()
+				reservedByteCount -= len(frame.Payload)
 			}
-			switch {
+			switch needsCompression := byteCount+len(frame.Payload)+reservedByteCount > maxHandoverBytes; {
 			case len(selected) >= maxHandoverCalls:
-			case byteCount+len(frame.Payload) <= maxHandoverBytes:
-				selected[r], byteCount = frame, byteCount+len(frame.Payload)
-			case r.isBilling && len(r.getAbridgedFrame().Payload) < len(frame.Payload) && addCompressed(r, len(r.getAbridgedFrame().Payload)):
+			case needsCompression && r.isBilling && len(r.getAbridgedFrame().Payload) < len(frame.Payload) && addCompressed(r, len(r.getAbridgedFrame().Payload)):
 				// Without the whole payload, the charger's repetition would not be recognized.
 				selected[r] = r.getAbridgedFrame()
+			case byteCount+len(frame.Payload) <= maxHandoverBytes:
+				selected[r], byteCount = frame, byteCount+len(frame.Payload)
 			}
 		}
 	}

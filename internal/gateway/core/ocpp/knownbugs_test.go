@@ -102,12 +102,12 @@ func TestHiddenClockThatIsBehindStopsNoVehicleBeforeAScheduledCap(t *testing.T) 
 	knownbug.ExpectFailure(t, "ocpp-hidden-clock-waits-for-step", "got 0", compareCount("A", 20, int(h.charger.GetState().LimitAmps)))
 }
 
-func TestFailingBillingMessageHoldsUpNoLaterOne(t *testing.T) {
-	h := newProxyHarness(t, ocpp.Version16)
+func TestFailingStartHoldsUpNoLaterMessage(t *testing.T) {
+	h := newProxyHarness(t, ocpp.Version201)
 	h.plug()
 	h.charger.SetVehicle(0, ocppcharger.Vehicle{})
-	stopCount := len(selectCalls(h.runCSMS(20*time.Minute, failOnText("MeterValues", "InternalError")), "StopTransaction"))
-	knownbug.ExpectFailure(t, "ocpp-failing-message-delays-billing", "got 0", compareCount("stops", 1, stopCount))
+	endCount := strings.Count(joinPayloads(h.runCSMS(20*time.Minute, failOnText(`"Started"`, "InternalError"))), `"Ended"`)
+	knownbug.ExpectFailure(t, "ocpp-failing-message-delays-billing", "got 0", compareCount("ends", 1, endCount))
 }
 
 // A charger with a single queue sends no Authorize until its billing message has a result.

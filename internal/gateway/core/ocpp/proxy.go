@@ -103,6 +103,8 @@ type request struct {
 	isTriggeredSample bool
 	// isDeferred is set for one that no longer holds up the later ones.
 	isDeferred bool
+	// isOvertaken is set for a failing one once the CSMS has accepted a later one. It then holds up none either.
+	isOvertaken bool
 	// isOfOtherVersion is set for a deferred one that only a connection of the other OCPP version can carry.
 	isOfOtherVersion bool
 	upstreamFailures
@@ -249,6 +251,7 @@ func (s *Session) handleUpstreamReply(now time.Time, reply Frame) {
 		}
 		s.warnOfRejection(answered, reply)
 	case answered.isBilling:
+		s.recordOvertaking(answered)
 		s.updateCopiedStarts(answered, reply)
 		s.updateAliases(answered, reply)
 		s.stopUnauthorized(answered, reply)

@@ -62,8 +62,7 @@ func (s *Session) selectRequest(now time.Time, isOfOtherVersion bool) (selected 
 	isRegistered := p.findUnacceptedBoot() == nil
 	isBillingBlocked := s.grants.encoding == nil && !s.isDue(now, s.openedAt.Add(handoverTimeout))
 	for _, r := range p.requests {
-		isBlocked := r.isBilling && (isBillingBlocked || p.awaitsDeferredStart(r)) || !isRegistered && !p.mayPrecedeRegistration(r)
-		isBillingBlocked = isBillingBlocked || r.blocksBilling()
+		isBlocked := r.isBilling && (isBillingBlocked || p.awaitsEarlierBilling(now, r) || p.awaitsDeferredStart(r)) || !isRegistered && !p.mayPrecedeRegistration(r)
 		switch {
 		case isBlocked || r.isOfOtherVersion != isOfOtherVersion || !r.failedAt.IsZero() && !s.isDue(now, r.failedAt.Add(r.getRetryDelay())):
 		case r.frame.Action == bootAction:
@@ -159,7 +158,7 @@ func (s *Session) warnOfRejection(r *request, reply Frame) {
 
 // blocksBilling reports whether later billing messages must wait for r.
 func (r *request) blocksBilling() bool {
-	return r.isBilling && !r.isDeferred && r.isOfTransaction()
+	return r.isBilling && !r.isDeferred && !r.isOvertaken && r.isOfTransaction()
 }
 
 func (r *request) isOfTransaction() bool {
@@ -191,7 +190,7 @@ func (p *proxyState) getFault() string {
 		case p.refusal != "" || r.isDeferred:
 		case r.bootStatus != "":
 			return fmt.Sprintf("has a %s that the CSMS answers with %s, so its other messages wait", bootAction, r.bootStatus)
-		case r.errorCode != "" && !r.isBilling:
+		case r.errorCode != "" && (!r.isBilling || r.isOvertaken):
 			return fmt.Sprintf("repeats a %s that the CSMS answers with an error", r.frame.Action)
 		case r.errorCode != "":
 			return fmt.Sprintf("repeats a %s that the CSMS answers with an error, so its later billing messages wait", r.frame.Action)
