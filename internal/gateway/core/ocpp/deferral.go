@@ -111,7 +111,7 @@ func (p *proxyState) getDeferralWarning() string {
 	if kept := p.findRequest(func(r *request) bool { return r.isOfOtherVersion }); kept != nil {
 		return fmt.Sprintf("has a %s that can reach the CSMS only on a connection with %s", kept.frame.Action, findCallVersion(kept.frame))
 	}
-	if index := slices.IndexFunc(p.requests, func(r *request) bool { return r.isDeferred && !r.failedAt.IsZero() }); index >= 0 {
+	if index := slices.IndexFunc(p.requests, func(r *request) bool { return r.isDeferred && !r.firstErrorAt.IsZero() }); index >= 0 {
 		return fmt.Sprintf("has a %s on which the CSMS keeps failing, which the gateway repeats every %.0f minutes", p.requests[index].frame.Action, deferredRetryDelay.Minutes())
 	}
 	return ""

@@ -213,3 +213,24 @@ func TestDeliveredCopyIsNotSentAgainAfterAReconnectWithoutAnOwner(t *testing.T) 
 	h.sendGrant(20, 6)
 	require.Empty(t, h.runCSMS(5*time.Second, acceptEveryCall))
 }
+
+func TestTriggeredSampleIsRepeatedSoonAfterOneFailure(t *testing.T) {
+	const sample = `{"connectorId":1,"transactionId":1,"meterValue":[{"sampledValue":[{"context":"Trigger","value":"7"}]}]}`
+	for _, reaction := range []string{closesConnection, "InternalError"} {
+		h := newScriptedHarness(t, ocpp.Version16)
+		h.receive(`[2,"a","MeterValues",%s]`, sample)
+		h.runCSMS(100*time.Millisecond, failOnText("MeterValues", reaction))
+		require.Equal(t, reaction == closesConnection, len(h.status.Ocpp.Warnings) == 0, h.status.Ocpp.Warnings)
+		require.Len(t, selectCalls(h.runCSMS(10*time.Second, acceptEveryCall), "MeterValues"), 1, reaction)
+	}
+}
+
+func TestStopDoesNotOvertakeATriggeredSampleWhoseConnectionHasEnded(t *testing.T) {
+	h := newScriptedHarness(t, ocpp.Version16)
+	h.receive(`[2,"a","MeterValues",{"connectorId":1,"transactionId":1,"meterValue":[{"sampledValue":[{"context":"Trigger"}]}]}]`)
+	h.toUpstream = nil
+	h.session.HandleUpstreamState(false)
+	h.advance(time.Second)
+	h.receive(`[2,"b","StopTransaction",%s]`, formatStop(1))
+	require.Regexp(t, "(?s)Trigger.*meterStop", joinPayloads(h.endOutage(1)))
+}

@@ -76,7 +76,7 @@ func (s *Session) clearOverridingDefaults(remaining []clearCriteria, isRecheck b
 			expectedAmps := profileForms[s.setup.formIndex].newProfile(accepted).findAmps(cmp.Or(schedule.start, now))
 			if shown := cmp.Or(schedule.amps, schedule.watts); shown != nil && int64(*shown) == convertLimit(expectedAmps, accepted.Ocpp.Encoding) {
 				if !isRecheck {
-					s.setup.skippedDefaults = append(s.setup.skippedDefaults, skippedDefault{remaining[0], accepted.LimitAmps})
+					s.setup.skippedDefaults = append(s.setup.skippedDefaults, skippedDefault{remaining[0], accepted.LimitAmps, expectedAmps})
 				}
 				next()
 			} else {
@@ -86,21 +86,27 @@ func (s *Session) clearOverridingDefaults(remaining []clearCriteria, isRecheck b
 	})
 }
 
-// skippedDefault is a connector that has shown the limit of a grant of limitAmps. A foreign profile may have the same limit.
+// skippedDefault is a connector that has shown shownAmps, as expected under a grant of limitAmps. A foreign profile may have the same limit.
 type skippedDefault struct {
-	criteria  clearCriteria
-	limitAmps int32
+	criteria             clearCriteria
+	limitAmps, shownAmps int32
 }
 
 // recheckSkippedDefaults repeats clearOverridingDefaults for each connector that has a transaction
 // under another limit. Without a transaction, a model need not show a default profile in its schedule.
 func (s *Session) recheckSkippedDefaults() {
-	if !s.grants.holdsTransactionDefault || !profileForms[s.setup.formIndex].isSingle {
+	if len(s.setup.skippedDefaults) == 0 || !s.grants.holdsTransactionDefault || !profileForms[s.setup.formIndex].isSingle {
 		return
 	}
 	var due []clearCriteria
+	// The latest reading's time is one that the charger's clock has reached, so the recheck cannot precede a step or the end of the lease.
+	currentAmps := s.grants.accepted.LimitAmps
+	if profile, clock := profileForms[s.setup.formIndex].newProfile(s.grants.accepted), s.clock.schedule.start; !s.clock.lacksClock && clock.After(profile.Start) {
+		currentAmps = profile.findAmps(clock)
+	}
 	s.setup.skippedDefaults = slices.DeleteFunc(s.setup.skippedDefaults, func(skipped skippedDefault) bool {
-		isDue := skipped.limitAmps != s.grants.accepted.LimitAmps && s.station.hasTransactionAt(*skipped.criteria.connector)
+		hasOtherLimit := skipped.limitAmps != s.grants.accepted.LimitAmps || currentAmps < skipped.shownAmps
+		isDue := hasOtherLimit && s.station.hasTransactionAt(*skipped.criteria.connector)
 		if isDue {
 			due = append(due, skipped.criteria)
 		}

@@ -126,3 +126,15 @@ func TestSetupOfAModelThatRejectsAHeldIDBacksOff(t *testing.T) {
 		require.LessOrEqual(t, writeCount, 4, "earnsTrust %t", earnsTrust)
 	}
 }
+
+func TestTransactionWithAnEqualForeignDefaultDropsToItsFallback(t *testing.T) {
+	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+		h := newHarness(t, version, withQuirks(ocppcharger.LacksMaximumProfile))
+		h.repeatsSetup = true
+		h.setConnectorDefault("0")
+		h.plug()
+		h.sendGrant(32, 6)
+		h.advance(31 * time.Second)
+		h.requireDraw(6)
+	})
+}

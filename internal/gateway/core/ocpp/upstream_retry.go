@@ -43,7 +43,10 @@ func (r *request) getRetryDelay() time.Duration {
 	switch {
 	case r.bootStatus != "":
 		return r.bootInterval
-	case r.isDeferred:
+	case r.isDeferred && r.errorCode != "" && r.isTriggeredSample:
+		// It was deferred at its first failure.
+		return min(max(r.failedAt.Sub(r.firstErrorAt), errorDelay), deferredRetryDelay)
+	case r.isDeferred && (r.isOfOtherVersion || !r.firstErrorAt.IsZero()):
 		return deferredRetryDelay
 	case r.errorCode == "" && r.blameCount == 0:
 		return 0
@@ -67,6 +70,7 @@ func (s *Session) selectRequest(now time.Time, isOfOtherVersion bool) (selected 
 		case isBlocked || r.isOfOtherVersion != isOfOtherVersion || !r.failedAt.IsZero() && !s.isDue(now, r.failedAt.Add(r.getRetryDelay())):
 		case r.frame.Action == bootAction:
 			return r
+		case selected != nil && selected.isOfTransaction() && r.isBilling && selected.firstErrorAt.IsZero():
 		case selected == nil || r.failedAt.Before(selected.failedAt):
 			selected = r
 		}
