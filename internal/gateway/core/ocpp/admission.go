@@ -61,7 +61,7 @@ func (s *Session) observeAuthorize(now time.Time, _ *report) {
 
 // replyToCharger answers a CALL of the charger, as soon as the owner allows that.
 func (s *Session) replyToCharger(now time.Time, action string, reply Frame) {
-	if o := s.station.getOutlet(s.station.startingOutletID); o != nil && (action == "StartTransaction" || action == "TransactionEvent" && s.config.Proxy != nil) {
+	if o := s.station.getStartingOutlet(); o != nil && (action == "StartTransaction" || action == "TransactionEvent" && s.config.Proxy != nil) {
 		t, parsed := &o.transaction, parseAuthorization(reply)
 		t.id, t.isVetoed = cmp.Or(copyValue(parsed.TransactionID), t.id), t.isVetoed || cmp.Or(parsed.getStatus(), "Accepted") != "Accepted"
 		if assignedID := copyValue(parsed.TransactionID); assignedID != "" && t.driver.awaitsID {
@@ -84,7 +84,7 @@ func (s *Session) mustHold(held *heldReply) bool {
 	case !s.admission.refusesTransactions:
 		return false
 	case held.action == "StartTransaction" || held.action == "TransactionEvent":
-		if o := s.station.getOutlet(s.station.startingOutletID); o == nil || o.transaction.state != transactionRunning || !o.transaction.stopSentAt.IsZero() && o.transaction.stopSentAt.Before(held.heldAt) {
+		if o := s.station.getStartingOutlet(); o == nil || o.transaction.state != transactionRunning || !o.transaction.stopSentAt.IsZero() && o.transaction.stopSentAt.Before(held.heldAt) {
 			return false
 		}
 	case held.action != "Authorize":
@@ -116,6 +116,10 @@ func (s *Session) refuseTransaction(now time.Time, held *heldReply) jsontext.Val
 	s.isStatusDue = true
 	info := s.encodeAuthorization(s.config.Version.choose("Blocked", "NotAtThisTime"), now)
 	if transactionID := copyValue(parseAuthorization(held.frame).TransactionID); transactionID != "" {
+		// The refusal may only suspend the transaction, so a stop must follow before the owner can admit it.
+		if o := s.station.getStartingOutlet(); o != nil && !o.transaction.stopSentAt.IsZero() {
+			o.transaction.stopSentAt = now.Add(-stopRetryDelay)
+		}
 		return formatPayload(`{%s,"transactionId":%s}`, info, transactionID)
 	}
 	return formatPayload(`{%s}`, info)
@@ -130,12 +134,12 @@ func (s *Session) encodeAuthorization(status string, expiry time.Time) []byte {
 func (s *Session) stopTransaction(now time.Time, outletID int) {
 	o, version := &s.station.outlets[outletID], s.config.Version
 	t := &o.transaction
-	if !s.isDue(now, t.startedAt.Add(admissionTimeout)) || !s.isDue(now, t.stopSentAt.Add(stopRetryDelay)) || len(s.calls.urgent) >= len(s.station.outlets) {
+	if s.holdsStartReply(o) || !s.isDue(now, t.startedAt.Add(admissionTimeout)) || !s.isDue(now, t.stopSentAt.Add(stopRetryDelay)) || len(s.calls.urgent) >= len(s.station.outlets) {
 		return
 	}
 	isRepeated := !t.stopSentAt.IsZero()
 	t.stopSentAt = now
-	if t.id == "" && o.stopCount < maxStopCount-1 && s.isStartHeldUp(int32(outletID)) {
+	if t.id == "" && o.stopCount < maxStopCount-1 && s.isStartHeldUp() {
 		// The earlier attempts would only wait for an id.
 		o.stopCount, isRepeated = maxStopCount-1, true
 	}
@@ -178,12 +182,16 @@ func (s *Session) stopTransaction(now time.Time, outletID int) {
 	}
 }
 
-// isStartHeldUp reports whether the StartTransaction of an outlet waits for the end of an outage of the CSMS.
-func (s *Session) isStartHeldUp(outletID int32) bool {
-	return s.proxy.findRequest(func(r *request) bool {
-		return r.frame.Action == "StartTransaction" && !r.isOnlyCopy && (s.proxy.state == upstreamDown || r == s.outage.failedRequest) &&
-			parseReport(r.frame).ConnectorID.parseID() == outletID
+// isStartHeldUp reports whether a StartTransaction waits for the end of an outage of the CSMS, perhaps behind another message in the charger.
+func (s *Session) isStartHeldUp() bool {
+	return s.config.Version == Version16 && s.proxy.findRequest(func(r *request) bool {
+		return r.isOfBillingQueue() && !r.isOnlyCopy && (s.proxy.state == upstreamDown || r == s.outage.failedRequest)
 	}) != nil
+}
+
+// holdsStartReply reports whether the charger has yet to learn the id of the transaction at o.
+func (s *Session) holdsStartReply(o *outlet) bool {
+	return o == s.station.getStartingOutlet() && slices.ContainsFunc(s.admission.heldReplies, func(held heldReply) bool { return held.action == "StartTransaction" })
 }
 
 // recordDeliveredStops follows the reply to a call from sentAt. The link is ordered, so all earlier stops have arrived.

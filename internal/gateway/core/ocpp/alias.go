@@ -32,7 +32,7 @@ func (s *Session) acknowledgeBilling(now time.Time, pending *request) {
 	if pending.frame.Action == "StartTransaction" {
 		// The expiry keeps the unchecked id tag out of the charger's authorization cache.
 		payload = formatPayload(`{%s,"transactionId":%s}`, s.encodeAuthorization("Accepted", now), computeTransactionID(pending.frame))
-		if o := s.station.getOutlet(s.station.startingOutletID); o != nil && s.admission.refusesTransactions {
+		if o := s.station.getStartingOutlet(); o != nil && s.admission.refusesTransactions {
 			o.transaction.stopSentAt = now // This reply becomes a refusal.
 		}
 	}

@@ -21,6 +21,8 @@ type availability struct {
 	isDisabledByUpstream      bool
 	// reportsUnavailable is set if that is its latest status.
 	reportsUnavailable bool
+	// hasLostSession is set if that status, which hides a change of vehicles, has ended a stopped session. The next start or vacancy resets it.
+	hasLostSession bool
 }
 
 // updateAvailability keeps a disabled outlet inoperative for as long as transactions are refused.

@@ -339,7 +339,7 @@ func TestCopiesOfAnotherVersionHoldUpNoBillingAndWaitForThatVersion(t *testing.T
 	old.handover = h.handover
 	old.reconnectInOutage()
 	old.session.HandleUpstreamState(true)
-	require.JSONEq(t, `{"transactionId":0}`, joinPayloads(selectCalls(old.runCSMS(time.Minute, acceptEveryCall), "StopTransaction")))
+	require.Equal(t, `{"transactionId":0}{"transactionId":1}`, joinPayloads(selectCalls(old.runCSMS(time.Minute, acceptEveryCall), "StopTransaction")))
 }
 
 func TestConnectionIsClosedWellBeforeAnAuthorizeTimesOut(t *testing.T) {

@@ -1,17 +1,25 @@
 package ocpp
 
-import "time"
+import (
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+)
 
 // A current without a phase may be the sum of three phases or that of one. The energy register can still prove an overdraw.
 
-// registerErrorWh covers a register in whole kilowatt-hours that is also a minute old, and a vehicle that is settling.
+// registerErrorWh covers a register in whole kilowatt-hours that is also a minute old.
 const registerErrorWh = 3000
 
-// energyWindow begins at a sample, and lasts while the limit does not fall.
+// windowDelay covers a vehicle that is settling, and such a register.
+const windowDelay = topology.MaxSettleSeconds*time.Second + time.Minute
+
+// energyWindow begins at the first sample from settledAt on, and lasts while the limit does not fall.
 type energyWindow struct {
 	startedAt        time.Time
 	startWh          float64
 	highestLimitAmps int32
+	settledAt        time.Time
 }
 
 // recordLimit follows an accepted grant.
@@ -34,13 +42,21 @@ func (s *Session) updateEnergyWindow(now time.Time, m *meter) (overdrawAmps floa
 		return 0
 	}
 	if window.startedAt.IsZero() || limitAmps < window.highestLimitAmps || m.registerWh < window.startWh {
-		*window = energyWindow{m.load.sampledAt, m.registerWh, limitAmps}
+		*window = energyWindow{m.load.sampledAt, m.registerWh, limitAmps, m.load.sampledAt.Add(windowDelay)}
+		return 0
+	}
+	if window.startedAt.Before(window.settledAt) {
+		window.startedAt, window.startWh = m.load.sampledAt, m.registerWh
 		return 0
 	}
 	watts := (m.registerWh - window.startWh - registerErrorWh) / m.load.sampledAt.Sub(window.startedAt).Hours()
 	amps := watts / (highestVoltageFactor * float64(encoding.Voltage*encoding.PhaseCount))
-	// A register that exceeds the sampled current has a wrong unit, or is the building's.
-	if amps <= float64(limitAmps) || amps > m.load.output.amps.values[noPhase] {
+	// A register that exceeds the sampled current has jumped, has a wrong unit, or is the building's.
+	if amps > max(float64(limitAmps), m.load.output.amps.values[noPhase]) {
+		window.startedAt, window.startWh = m.load.sampledAt, m.registerWh
+		return 0
+	}
+	if amps <= float64(limitAmps) {
 		return 0
 	}
 	return amps

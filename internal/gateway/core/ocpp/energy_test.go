@@ -44,3 +44,27 @@ func TestEnergyRegisterProvesOnlyARealOverdrawBesideACurrentWithoutAPhase(t *tes
 		require.Equal(t, test.expectsOverdraw, showsOverdraw, name)
 	}
 }
+
+func TestEnergyRegisterProvesNoOverdrawByASettlingVehicleOrAWrongSample(t *testing.T) {
+	for _, isSettling := range []bool{false, true} {
+		h := newHarness(t, ocpp.Version16, withQuirks(ocppcharger.LacksTrigger))
+		h.encoding.PhaseCount = 3
+		h.sendGrant(20, 20)
+		registerWh := 20_000.0
+		for minute := range 120 {
+			amps := 20.0
+			if isSettling && minute <= 2 {
+				amps = 400
+			}
+			registerWh += amps * 3 * 230 / 60
+			sampledWh := registerWh
+			if !isSettling && minute >= 10 && minute < 20 {
+				sampledWh = 0
+			}
+			h.receive(`[2,"a","MeterValues",{"connectorId":1,"meterValue":[{"timestamp":%q,"sampledValue":[{"measurand":"Current.Import","value":"%f"},{"value":"%f"}]}]}]`,
+				ocpp.FormatTime(h.now), 3*amps, sampledWh)
+			require.EqualValues(t, amps, h.status.Ocpp.GetMeasuredAmps(), "isSettling %t, minute %d", isSettling, minute)
+			h.skipTime(time.Minute)
+		}
+	}
+}

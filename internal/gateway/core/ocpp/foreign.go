@@ -2,7 +2,6 @@ package ocpp
 
 import (
 	"cmp"
-	"slices"
 	"strconv"
 	"time"
 
@@ -45,7 +44,7 @@ func (s *Session) clearAboveSingleProfile() {
 		highestLevel, _ := strconv.Atoi(value) // An unknown level counts as that of the lease.
 		s.clearAll(s.listForeignProfiles(int32(min(max(highestLevel, leaseLevel), maxStackLevel)), leaseLevel, s.grants.holdsTransactionDefault), func() {
 			if s.grants.holdsTransactionDefault {
-				s.clearOverridingDefaults(s.listConnectorDefaults(), false)
+				s.clearOverridingDefaults(s.listConnectorDefaults())
 			}
 		})
 	}))
@@ -53,16 +52,29 @@ func (s *Session) clearAboveSingleProfile() {
 
 // clearOverridingDefaults skips each connector that shows the limit of the single
 // profile. libocpp copies that profile to each connector in OCPP 1.6, so the clear would leave it unlimited.
-// One that shows it in a recheck has followed two limits, and so has no foreign profile.
-func (s *Session) clearOverridingDefaults(remaining []clearCriteria, isRecheck bool) {
+func (s *Session) clearOverridingDefaults(remaining []clearCriteria) {
 	if len(remaining) == 0 {
 		return
 	}
-	next, connectorID := func() { s.clearOverridingDefaults(remaining[1:], isRecheck) }, *remaining[0].connector
-	if s.clock.schedule.start.IsZero() && !isRecheck {
+	next := func() { s.clearOverridingDefaults(remaining[1:]) }
+	if s.clock.schedule.start.IsZero() {
 		s.clearAll(remaining[:1], next)
 		return
 	}
+	s.readConnectorLimit(*remaining[0].connector, func(shownLimit, expectedLimit int64) {
+		if shownLimit == expectedLimit {
+			s.setup.skippedDefaults = append(s.setup.skippedDefaults, skippedDefault{remaining[0], shownLimit, shownLimit, shownLimit})
+			next()
+		} else {
+			s.clearAll(remaining[:1], next)
+		}
+	})
+}
+
+const unknownLimit = -1
+
+// readConnectorLimit passes next the connector's limit or unknownLimit, and that of the single profile, both in the charger's unit.
+func (s *Session) readConnectorLimit(connectorID int32, next func(shownLimit, expectedLimit int64)) {
 	var accepted *chargerpb.Grant
 	s.queueSetupCall(&call{
 		action:  readingAction,
@@ -72,47 +84,72 @@ func (s *Session) clearOverridingDefaults(remaining []clearCriteria, isRecheck b
 			return true
 		},
 		handleReply: func(now time.Time, reply Frame) {
-			schedule := parseCompositeSchedule(reply)
-			expectedAmps := profileForms[s.setup.formIndex].newProfile(accepted).findAmps(cmp.Or(schedule.start, now))
-			if shown := cmp.Or(schedule.amps, schedule.watts); shown != nil && int64(*shown) == convertLimit(expectedAmps, accepted.Ocpp.Encoding) {
-				if !isRecheck {
-					s.setup.skippedDefaults = append(s.setup.skippedDefaults, skippedDefault{remaining[0], accepted.LimitAmps, expectedAmps})
-				}
-				next()
-			} else {
-				s.clearAll(remaining[:1], next)
+			schedule, shownLimit := parseCompositeSchedule(reply), int64(unknownLimit)
+			if shown := cmp.Or(schedule.amps, schedule.watts); shown != nil {
+				shownLimit = int64(*shown)
 			}
+			expectedAmps := profileForms[s.setup.formIndex].newProfile(accepted).findAmps(cmp.Or(schedule.start, now))
+			next(shownLimit, convertLimit(expectedAmps, accepted.Ocpp.Encoding))
 		},
 	})
 }
 
-// skippedDefault is a connector that has shown shownAmps, as expected under a grant of limitAmps. A foreign profile may have the same limit.
+// skippedDefault is a connector that has shown the limit of the single profile. A foreign profile may have the same limit.
 type skippedDefault struct {
-	criteria             clearCriteria
-	limitAmps, shownAmps int32
+	criteria   clearCriteria
+	shownLimit int64
+	// These are the limits for which it was last read with and without a transaction.
+	occupiedCheckLimit, vacantCheckLimit int64
 }
 
-// recheckSkippedDefaults repeats clearOverridingDefaults for each connector that has a transaction
-// under another limit. Without a transaction, a model need not show a default profile in its schedule.
+// recheckSkippedDefaults reads each connector again once a grant, a step or the end of the lease has changed its limit.
 func (s *Session) recheckSkippedDefaults() {
-	if len(s.setup.skippedDefaults) == 0 || !s.grants.holdsTransactionDefault || !profileForms[s.setup.formIndex].isSingle {
+	form, accepted := profileForms[s.setup.formIndex], s.grants.accepted
+	if len(s.setup.skippedDefaults) == 0 || !s.grants.holdsTransactionDefault || !form.isSingle {
 		return
 	}
-	var due []clearCriteria
-	// The latest reading's time is one that the charger's clock has reached, so the recheck cannot precede a step or the end of the lease.
-	currentAmps := s.grants.accepted.LimitAmps
-	if profile, clock := profileForms[s.setup.formIndex].newProfile(s.grants.accepted), s.clock.schedule.start; !s.clock.lacksClock && clock.After(profile.Start) {
-		currentAmps = profile.findAmps(clock)
+	currentAmps := accepted.LimitAmps
+	if profile, chargerTime := form.newProfile(accepted), s.clock.schedule.start; !s.clock.lacksClock && chargerTime.After(profile.Start) {
+		currentAmps = profile.findAmps(chargerTime)
 	}
-	s.setup.skippedDefaults = slices.DeleteFunc(s.setup.skippedDefaults, func(skipped skippedDefault) bool {
-		hasOtherLimit := skipped.limitAmps != s.grants.accepted.LimitAmps || currentAmps < skipped.shownAmps
-		isDue := hasOtherLimit && s.station.hasTransactionAt(*skipped.criteria.connector)
-		if isDue {
-			due = append(due, skipped.criteria)
+	limit, waiting := convertLimit(currentAmps, accepted.Ocpp.Encoding), s.setup.skippedDefaults[:0]
+	for _, skipped := range s.setup.skippedDefaults {
+		switch isOccupied := s.station.hasTransactionAt(*skipped.criteria.connector); {
+		case isOccupied && limit != skipped.occupiedCheckLimit:
+			skipped.occupiedCheckLimit = limit
+			s.recheckDefault(skipped, true)
+		case !isOccupied && limit != skipped.vacantCheckLimit:
+			skipped.vacantCheckLimit = limit
+			s.recheckDefault(skipped, false)
+		default:
+			waiting = append(waiting, skipped)
 		}
-		return isDue
+	}
+	s.setup.skippedDefaults = waiting
+}
+
+// recheckDefault clears the connector, skips it again, or forgets it because it has followed two limits.
+// Without a transaction, a model need not show a default profile, and may show its maximum instead.
+func (s *Session) recheckDefault(skipped skippedDefault, isOccupied bool) {
+	clearIf := func(isForeign bool) {
+		if isForeign {
+			s.clearAll([]clearCriteria{skipped.criteria}, func() {})
+		} else {
+			s.setup.skippedDefaults = append(s.setup.skippedDefaults, skipped)
+		}
+	}
+	s.readConnectorLimit(*skipped.criteria.connector, func(shownLimit, expectedLimit int64) {
+		switch {
+		case shownLimit == expectedLimit && shownLimit != skipped.shownLimit:
+		case shownLimit == expectedLimit || isOccupied || shownLimit != skipped.shownLimit:
+			clearIf(shownLimit != expectedLimit && isOccupied)
+		default:
+			// Such a model shows that maximum for the whole station too, or its sum over the connectors.
+			s.readConnectorLimit(0, func(stationLimit, _ int64) {
+				clearIf(stationLimit != unknownLimit && shownLimit > 0 && (stationLimit == 0 || stationLimit%shownLimit != 0))
+			})
+		}
 	})
-	s.clearOverridingDefaults(due, true)
 }
 
 // mayRemoveGuard is false if the guard may be the charger's only profile, or if a cap may rely on it.

@@ -138,3 +138,33 @@ func TestTransactionWithAnEqualForeignDefaultDropsToItsFallback(t *testing.T) {
 		h.requireDraw(6)
 	})
 }
+
+func TestTwoGrantsWithTheSameConnectorLimitRuleOutNoForeignDefault(t *testing.T) {
+	h := newHarness(t, ocpp.Version16, withQuirks(ocppcharger.LacksMaximumProfile))
+	h.repeatsSetup, h.encoding.Divisor = true, 2
+	h.setConnectorDefault("0")
+	h.plug()
+	for _, limitAmps := range []int32{64, 65, 20} {
+		h.sendGrant(limitAmps, 12)
+	}
+	h.requireDraw(10)
+}
+
+func TestVacantConnectorThatKeepsItsLimitIsClearedUnlessThatMayBeItsMaximum(t *testing.T) {
+	for stationLimit, expectedCount := range map[string]int{"10": 1, "0": 1, "40": 1, "16": 0, "32": 0} {
+		h := newHarness(t, ocpp.Version16, withQuirks(ocppcharger.LacksMaximumProfile))
+		h.repeatsSetup = true
+		h.interceptCall = func(call ocpp.Frame) string {
+			limit := stationLimit
+			if call.Action != "GetCompositeSchedule" {
+				return ""
+			} else if strings.Contains(string(call.Payload), `"connectorId":1`) {
+				limit = "16"
+			}
+			return `{"status":"Accepted","chargingSchedule":{"chargingRateUnit":"A","chargingSchedulePeriod":[{"limit":` + limit + `}]}}`
+		}
+		h.sendGrant(16, 6)
+		h.sendGrant(10, 6)
+		require.Equal(t, expectedCount, strings.Count(joinPayloads(selectCalls(h.sent, "ClearChargingProfile")), `"connectorId":1`), stationLimit)
+	}
+}

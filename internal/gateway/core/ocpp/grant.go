@@ -3,6 +3,7 @@ package ocpp
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
@@ -14,6 +15,8 @@ const (
 	clearProfileAction = "ClearChargingProfile"
 	// maxIdleGrantDelay is the time that the owner has to replace a grant with requires_idle.
 	maxIdleGrantDelay = 5 * time.Second
+	// maxEarlierPauseCount is small, because a transaction that ends at 0 A does so in its first pause.
+	maxEarlierPauseCount = 16
 )
 
 // grantState follows the grants on one connection.
@@ -50,6 +53,12 @@ type grantState struct {
 	mayBePaused bool
 	// The latest pause that has ended ran from lastPauseStart to lastPauseEnd.
 	lastPauseStart, lastPauseEnd time.Time
+	// earlierPauses has the first pauses of an outage of the CSMS, whose effects are still in the charger's queue.
+	earlierPauses []pauseInterval
+}
+
+type pauseInterval struct {
+	start, end time.Time
 }
 
 // HandleGrant queues a grant from the depot's owner, and retains it. It replaces an
@@ -184,6 +193,7 @@ func (s *Session) recordAcceptance(now, sentAt time.Time, grant *chargerpb.Grant
 	}
 	profile := form.newProfile(grant)
 	g.profileIDs.recordAcceptance(profile.ID)
+	s.retainLastPause()
 	g.recordPause(now, profile.findPauseStart())
 	if g.mayBePaused || !wasPaused && g.isPaused(now) {
 		g.pauseRoundTrip = now.Sub(sentAt)
@@ -211,6 +221,17 @@ func (s *Session) recordAcceptance(now, sentAt time.Time, grant *chargerpb.Grant
 	}
 }
 
+// retainLastPause precedes a change that may replace it.
+func (s *Session) retainLastPause() {
+	g := &s.grants
+	switch last := (pauseInterval{g.lastPauseStart, g.lastPauseEnd}); {
+	case !s.outage.hasBacklog():
+		g.earlierPauses = nil
+	case !last.end.IsZero() && len(g.earlierPauses) < maxEarlierPauseCount && !slices.Contains(g.earlierPauses, last):
+		g.earlierPauses = append(g.earlierPauses, last)
+	}
+}
+
 // recordPause updates the times at 0 A for an accepted profile. It reaches 0 A at start, or never if that is zero.
 func (g *grantState) recordPause(now, start time.Time) {
 	switch isPaused := !start.IsZero() && !start.After(now); {
@@ -232,11 +253,14 @@ func (g *grantState) isPaused(now time.Time) bool {
 
 // findPauseStart returns the start of the pause that lasted until about instant, or the zero time.
 func (g *grantState) findPauseStart(instant time.Time) time.Time {
-	switch latest := instant.Add(maxClockOffset + g.pauseRoundTrip); {
-	case g.isPaused(latest):
+	latest := instant.Add(maxClockOffset + g.pauseRoundTrip)
+	if g.isPaused(latest) {
 		return g.pauseStart
-	case !latest.Before(g.lastPauseStart) && instant.Sub(g.lastPauseEnd) <= maxClockOffset:
-		return g.lastPauseStart
+	}
+	for _, pause := range slices.Backward(append(slices.Clip(g.earlierPauses), pauseInterval{g.lastPauseStart, g.lastPauseEnd})) {
+		if !latest.Before(pause.start) && instant.Sub(pause.end) <= maxClockOffset {
+			return pause.start
+		}
 	}
 	return time.Time{}
 }
@@ -244,6 +268,7 @@ func (g *grantState) findPauseStart(instant time.Time) time.Time {
 func (s *Session) recordRefusal(now time.Time, grant *chargerpb.Grant, reply Frame) {
 	if g := &s.grants; g.refusal == nil && !grant.Ocpp.IsSetup && !g.isPaused(now) {
 		// A failed write may have left only the guard.
+		s.retainLastPause()
 		g.lastPauseStart, g.lastPauseEnd = now, now
 		s.judgeEndsAgain()
 	}

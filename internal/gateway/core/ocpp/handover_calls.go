@@ -3,7 +3,6 @@ package ocpp
 import (
 	"bytes"
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
@@ -135,12 +134,10 @@ func (s *Session) inheritRequest(inherited *request, states []*chargerpb.OcppBil
 	})
 	version := cmp.Or(findCallVersion(inherited.frame), s.config.Version)
 	switch action := inherited.frame.Action; {
-	case version != s.config.Version && isOnlyCopy:
+	case version != s.config.Version && inherited.isBilling:
+		// The charger's queue may not have survived the change, and a duplicate costs less than a loss.
 		inherited.isOnlyCopy, inherited.isDeferred, inherited.isOfOtherVersion = true, true, true
 	case version != s.config.Version:
-		if inherited.isBilling {
-			p.lossWarning = fmt.Sprintf("has left a %s of %s undelivered, unless it repeats that message in %s", action, version, s.config.Version)
-		}
 		return
 	case inherited.digest == o.firstBillingDigest, inherited.digest == s.config.History.cachedDigest,
 		action == bootAction && s.boot.firmwareVersion != "",

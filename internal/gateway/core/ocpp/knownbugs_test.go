@@ -200,3 +200,9 @@ func TestVacantConnectorWithAnEqualForeignDefaultDropsToItsFallback(t *testing.T
 		knownbug.ExpectFailure(t, "ocpp-equal-foreign-default", "got 32", compareCount("A", 6, int(h.charger.GetState().LimitAmps)))
 	})
 }
+
+func TestTransactionThatWasStoppedInAnOutageIsResumed(t *testing.T) {
+	h := disableInOutage(t)
+	h.advance(10 * time.Second)
+	knownbug.ExpectFailure(t, "ocpp-stop-in-outage-disables-evse", "got 0", compareCount("remote starts", 1, h.countSent("RequestStartTransaction")))
+}

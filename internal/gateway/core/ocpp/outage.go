@@ -68,6 +68,10 @@ func (o *outageState) keepsFailedCalls() bool {
 	return o.isPrepared && o.observedRisk == ""
 }
 
+func (o *outageState) hasBacklog() bool {
+	return o.failedRequest != nil || !o.backlogEndsAt.IsZero()
+}
+
 // recordRestart is not called for every BootNotification, because many models send one on each connection.
 func (o *outageState) recordRestart() {
 	o.hasRestarted, o.observedRisk = true, ""

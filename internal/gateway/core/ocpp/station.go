@@ -96,6 +96,14 @@ func (s *station) getOutlet(id int32) *outlet {
 	return &s.outlets[id]
 }
 
+// getStartingOutlet returns nil if the transaction of startingOutletID has been replaced since its message.
+func (s *station) getStartingOutlet() *outlet {
+	if o := s.getOutlet(s.startingOutletID); o != nil && o.transaction.isReported {
+		return o
+	}
+	return nil
+}
+
 func (s *station) hasVehicle() bool {
 	return len(s.outlets) > 1 && slices.ContainsFunc(s.outlets[1:], func(o outlet) bool { return o.demand == demandMaximum })
 }
@@ -328,6 +336,7 @@ func (o *outlet) recordVacancy(occurredAt time.Time, status lenientString) {
 	o.transaction.mayBeReplaced = true
 	o.transaction.isFinishing = false
 	if status != "Faulted" {
+		o.hasLostSession = status == "Unavailable" && (o.hasLostSession || o.isDisabled && o.transaction.isStoppedByGateway())
 		o.vacatedTransactionID = cmp.Or(o.transaction.id, o.vacatedTransactionID)
 		o.transaction, o.vacantAt = transaction{hasVehicleLeft: status == "Available"}, occurredAt
 	}

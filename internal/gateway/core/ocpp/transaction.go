@@ -45,6 +45,8 @@ type transaction struct {
 	driver    driver
 	state     transactionState
 	startedAt time.Time
+	// isReported is set by a StartTransaction or TransactionEvent. The reply to an earlier transaction's may arrive before.
+	isReported bool
 	// stopSentAt is when the session last refused it or asked for its end, or zero.
 	stopSentAt time.Time
 	// isStopUnanswered is set while a stalled link may still deliver that call, which can be after its timeout.
@@ -130,7 +132,7 @@ func (s *Session) observeStart(now time.Time, start *report) {
 			o.transaction.stopDeliveredAt = stopDeliveredAt
 		}
 		o.recordDriver(start, copyValue(start.IDTag), "")
-		s.station.startingOutletID = start.ConnectorID.parseID()
+		s.station.startingOutletID, o.transaction.isReported = start.ConnectorID.parseID(), true
 	}
 }
 
@@ -159,7 +161,7 @@ func (s *Session) observeTransactionEvent(now time.Time, event *report) {
 	case t.state != transactionInterrupted || event.EventType == "Started" || state == "Charging":
 		t.markRunning(now)
 	}
-	t.id = transactionID
+	t.id, t.isReported = transactionID, true
 	if state := event.TransactionInfo.ChargingState; state != "" {
 		o.recordEventDemand(event, getDemand(state))
 		o.setCharging(state == "Charging")
@@ -347,6 +349,7 @@ func (o *outlet) awaitsResume() bool {
 func (s *Session) stepTransactions(now time.Time) {
 	for id := 1; id < len(s.station.outlets); id++ {
 		o := &s.station.outlets[id]
+		o.hasLostSession = o.hasLostSession && o.transaction.state != transactionRunning
 		switch t := &o.transaction; {
 		case t.state == transactionRunning && s.admission.refusesTransactions:
 			s.stopTransaction(now, id)
@@ -372,7 +375,7 @@ func (s *Session) resumeTransaction(now time.Time, outletID int) {
 	t.resumeCount++
 	t.resumeAt = now.Add(firstResumeDelay << t.resumeCount)
 	s.isStatusDue = true
-	idToken := t.getResumeToken(s.outage.failedRequest != nil || !s.outage.backlogEndsAt.IsZero())
+	idToken := t.getResumeToken(s.outage.hasBacklog())
 	if bits.OnesCount32(s.station.outlets[outletID].occupiedMask) > 1 {
 		idToken = ""
 	}
@@ -401,6 +404,9 @@ func (s *station) findResumeFault() string {
 	for id := range s.outlets {
 		if t := &s.outlets[id].transaction; t.resumeCount > maxResumeCount {
 			return fmt.Sprintf("has ended the transaction at connector %d for lack of current and does not restart it (%s), so the vehicle must be plugged in again", id, t.resumeOutcome)
+		}
+		if o := &s.outlets[id]; o.hasLostSession && !o.isVacant && !o.isDisabled {
+			return fmt.Sprintf("has had no transaction at connector %d since the gateway made it inoperative, so the vehicle must be plugged in again", id)
 		}
 	}
 	return ""
