@@ -7,3 +7,4 @@
 - **Test:** `TestEnergyRegisterProvesOnlyARealOverdrawBesideACurrentWithoutAPhase`. It was not run on real processes.
 - **What remains:** The proof of 30 A under 20 A takes about 35 minutes without a cut. A model without that register [stays unchecked](bug-ocpp-open.md).
 - **Cost:** A model that sends the sum, and the building's register as its outlet's, can lose its trust.
+- **Found by the independent test of the core,** run by a model: a 400 A charger drew more than 3 kWh while it settled, and lost its trust (`core3-settling-passes-for-overdraw`). So did one with a sample of 0 Wh. The window now starts 3 minutes after a cut, and again after a jump of the register, which delays a proof by that much; see `TestEnergyRegisterProvesNoOverdrawByASettlingVehicleOrAWrongSample`.

@@ -9,3 +9,6 @@
 - **Tests:** `TestForeignDefaultThatEqualsTheFirstGrantIsCleared`, `TestVacantConnectorKeepsTheCopyOfTheOnlyProfile`.
 - **What remains:** Such a model still has that clear in a setup if its schedule does not show the profile.
 - **Cost:** Up to two readings for each connector. A foreign profile that has survived applies for the first two round trips of a transaction.
+- **Found by the independent test of the core,** run by a model: 32 and 33 A at two connectors passed for two limits (`core3-rounded-limit-keeps-foreign-default`), and a vacant connector was not read after a cut (`core3-vacant-foreign-default-survives`).
+  The recheck now follows the limit in the charger's unit, also through a step or the end of the lease. A vacant connector that keeps its limit is cleared, unless the station shows a multiple of it, since it may then be the maximum. That costs up to two more readings for each change of the limit while the question is open.
+  See `TestTwoGrantsWithTheSameConnectorLimitRuleOutNoForeignDefault`, `TestVacantConnectorThatKeepsItsLimitIsClearedUnlessThatMayBeItsMaximum` and `TestTransactionWithAnEqualForeignDefaultDropsToItsFallback`.

@@ -13,7 +13,8 @@ that were tried or built; the others are only argued. The tests that are expecte
 | A model hides a wrong clock that cannot be set | A lease would have to be anchored by the timestamps of its messages. Those may be in local time while its profiles run by UTC, and the lease would then last hours too long. | `TestChargerWithAHiddenClockThatIsAheadGetsItsLimit` |
 | A clock that steps forward ends the lease | The charger reports no such step, and only the next reading shows it. A profile that ignored the clock would not end after a reboot. | `TestLimitHoldsThroughAForwardStepOfTheClock` |
 | A hidden clock that is behind stops a vehicle before a scheduled cap | With any current, it would take its step late and exceed the cap. | `TestHiddenClockThatIsBehindStopsNoVehicleBeforeAScheduledCap` |
-| A message on which the CSMS fails holds up later ones for 24 hours | Such an error looks like an outage. Taking messages from the charger sooner would fill the bounded room, and then drop them. That was tried: if they pass after 15 minutes as for an invalid one, this test passes, but 12 hours of `InternalError` lose 7,124 of a backlog of 7,140 samples. Not tried: letting one pass as a probe. | `TestFailingBillingMessageHoldsUpNoLaterOne` |
+| A start on which the CSMS fails, a message that it ignores, or a ninth failing one holds up later ones for 24 hours | Such a failure looks like an outage, and the room for copies is bounded. Other messages are now [overtaken](bug-ocpp-failing-message-blocks-billing.md). | `TestFailingStartHoldsUpNoLaterMessage` |
+| A 2.0.1 session that is stopped in an outage is not resumed | Only an inoperative EVSE rules out an unreported restart, and [it hides a change of vehicles](bug-ocpp-obeyed-stop-disables-evse.md). | `TestTransactionThatWasStoppedInAnOutageIsResumed` |
 | A charger with a single queue admits no driver in an outage | The same: only its own queue can hold a day of messages. | `TestBillingMessageLeavesTheChargersQueueInAnOutage` |
 | The copies of a removed charger wait, as do those of a version that the CSMS has dropped | A gateway reaches the CSMS only for a connected charger, and a translated bill would lack its transaction. The [other version is now dialed](bug-ocpp-version-change-blocks-billing.md). Not tried: a gateway that dials for a removed charger, whose password at the CSMS may be gone. | `TestOnlyCopyReachesTheCSMSWhileItsChargerIsSilent` |
 | A stop that neither the store nor the gateway remembers is not resumed | It looks like a stop by the CSMS. Waiting for the store before each stop would delay safety cuts. | `TestStopThatNeitherTheStoreNorTheGatewayRemembersIsResumed` |

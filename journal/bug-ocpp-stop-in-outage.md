@@ -8,3 +8,4 @@
 - **Tests:** `TestChargerThatFollowsNoLimitIsCutWithinASecondInAnOutage`, `TestTransactionThatNeedsAnIDIsStoppedInAnOutageAndBilled`, `TestTransactionWhoseStartWaitsInTheChargerIsEndedByAReset`.
 - **Cost:** For such a transaction the gateway and the store have the only copy of the start. It is lost if the connection ends before an owner has it.
   A session that would have fitted within those 10 s is now ended too.
+- **Found by the independent test of the core,** run by a model: a start behind another message in the charger's queue still took 10 s (`core3-queued-start-delays-cut`). Any waiting billing message now counts, and that cut takes 0.1 s; see `TestSessionWhoseStartWaitsBehindAnotherMessageIsCutAtOnce`.

@@ -7,3 +7,4 @@
 - **Tests:** `TestTriggeredSampleOutsideTheBillingQueueShowsNoDroppedMessage`.
 - **Not chosen:** Discarding such a sample would lose a periodic one that was mistaken for it.
 - **Cost:** None.
+- **Found by the independent check of the clients' record,** run by a model: after one lost connection such a sample waited for 15 minutes, behind its stop (`record3-sample-after-trigger-waits-15-minutes`). It is now repeated at once and in order, and after an error with a growing delay; see `TestTriggeredSampleIsRepeatedSoonAfterOneFailure`.

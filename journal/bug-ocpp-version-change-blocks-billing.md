@@ -6,5 +6,5 @@
 - **Fix:** A call's version follows from its action and fields, which also works for stored ones. One of the other version is never sent on the charger's connection to the CSMS. If the charger no longer has it, it stays in the handover, and status names it.
   That alone left such a bill undelivered for good. So the gateway replaces the idle connection with one of the other version, sends the copies, and returns.
 - **Tests:** `TestCopiesOfAnotherVersionHoldUpNoBillingAndWaitForThatVersion`, `TestOnlyCopyReachesTheCSMSAfterAChangeOfVersion` and the others of `other_version_test.go`.
-- **Not chosen:** Keeping the copy of a message that the charger still has would bill it twice if the version changed back.
+- **Found by the independent test of the core,** run by a model: the first fix dropped the copy of a message that the charger still had, to avoid a duplicate. A new stack lacks the old queue, so that stop was lost (`core3-upgrade-drops-stored-stop`). It is now delivered, and arrives twice if the charger repeats it.
 - **Cost:** While such a copy waits, the CSMS loses that charger for two dials on each of its connections and once an hour, or for 17 s more if it does not reply. The other connection has no `BootNotification`, which a CSMS may require.
