@@ -6,3 +6,10 @@
 - **Fix:** A restore marks the totals that held in its backup. Until such a total holds again or is changed, the part of an estimate above its fallback pauses no vehicle. If the offline chargers did get that current after the backup, the others were cut for it, and no limit rises.
 - **Test:** `TestOfflineDepotPausesNoVehicleUnderATotalThatHeldInTheBackup`.
 - **Cost:** The other vehicles still fall to their minimums until the confirmation.
+
+A model's test of this fix found two gaps.
+
+| Case | Cause | Fix | Test |
+|---|---|---|---|
+| `tools3-restore-stops-depots-beside-fallbacks` | The restore also raises fallbacks, which no lease ends. | Each budget records that rise, which pauses no vehicle either while those chargers are silent. The total reads `blocked`, and the others stay at their minimums, until they answer. | `TestAssumedFallbacksPauseNoVehicleUnderATotalThatHeldInTheBackup` |
+| `tools3-old-backup-with-removed-depot-stops-total` | The migration to version 4 forgot a removed depot's report before the totals were marked. | They are marked first. | `TestTotalWithARemovedDepotHoldsInABackupOfVersion3` |

@@ -11,3 +11,5 @@ That list at first took the restore's revision, so the emptier one of a restarte
 and the store takes revoked tokens from every list (`TestListOfARestartedNodeRanksBelowThatOfARunningOne`, `TestEachNodesRevokedTokensCountInAnyOrder`).
 That rank then lost a key which was revoked during the first restore, if no node had seen a confirmed store (`fixes4-second-restore-reinstates-key`). One revision cannot order both
 kinds of list, so each has its own (`TestKeyThatWasRevokedInAnEarlierRestoreIsRevokedOnce`).
+That gave the keys of the first restore's backup the restore's revision too, so they outranked a reinstatement in a newer backup (`tools3-second-restore-revokes-reinstated-key`).
+They now keep their backup's revision, and the recovery lists the later ones (`TestSecondRestoreTakesOnlyTheKeysRevokedDuringTheFirst`).

@@ -13,7 +13,7 @@ import (
 func readReplacedRevocations(members []RecoveredMember) (lists []*wire.Revocations) {
 	for _, member := range members {
 		replayed := guardedMachine{newMachine()}
-		appendList := func() { lists = append(lists, replayed.state.GetRevocations()) }
+		appendList := func() { lists = append(lists, replayed.state.GetRevocationsByOrigin()) }
 		// The committed list counts too, because an entry that was never acknowledged may reinstate a key.
 		_, _ = replica.Replay(member.DataDirectory, replayed, appendList)
 		appendList()

@@ -2535,6 +2535,8 @@ type Recovery struct {
 	RevokedTokenIds []string `protobuf:"bytes,8,rep,name=revoked_token_ids,json=revokedTokenIds,proto3" json:"revoked_token_ids,omitempty"`
 	// As revocation_revision, for Revocations.unconfirmed_revision.
 	UnconfirmedRevocationRevision uint64 `protobuf:"varint,40,opt,name=unconfirmed_revocation_revision,json=unconfirmedRevocationRevision,proto3" json:"unconfirmed_revocation_revision,omitempty"`
+	// The keys that were revoked after recovered_revision, and still are.
+	LaterKeyIds [][]byte `protobuf:"bytes,41,rep,name=later_key_ids,json=laterKeyIds,proto3" json:"later_key_ids,omitempty"`
 	// A client's write or a controller's command has been applied. Since version 4.
 	IsUsed        bool `protobuf:"varint,20,opt,name=is_used,json=isUsed,proto3" json:"is_used,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2634,6 +2636,13 @@ func (x *Recovery) GetUnconfirmedRevocationRevision() uint64 {
 	return 0
 }
 
+func (x *Recovery) GetLaterKeyIds() [][]byte {
+	if x != nil {
+		return x.LaterKeyIds
+	}
+	return nil
+}
+
 func (x *Recovery) GetIsUsed() bool {
 	if x != nil {
 		return x.IsUsed
@@ -2649,7 +2658,7 @@ type Revocations struct {
 	KeyIds [][]byte `protobuf:"bytes,2,rep,name=key_ids,json=keyIds,proto3" json:"key_ids,omitempty"`
 	// Those of the latest revoked tokens, oldest first.
 	TokenFingerprints []uint64 `protobuf:"fixed64,3,rep,packed,name=token_fingerprints,json=tokenFingerprints,proto3" json:"token_fingerprints,omitempty"`
-	// In a NodeReport: the revoked keys of the unconfirmed restores that have ended since revision, and the latest revision of those.
+	// In a NodeReport: the keys revoked during the unconfirmed restores that have ended since revision, and the latest revision of those.
 	UnconfirmedKeyIds   [][]byte `protobuf:"bytes,4,rep,name=unconfirmed_key_ids,json=unconfirmedKeyIds,proto3" json:"unconfirmed_key_ids,omitempty"`
 	UnconfirmedRevision uint64   `protobuf:"varint,5,opt,name=unconfirmed_revision,json=unconfirmedRevision,proto3" json:"unconfirmed_revision,omitempty"`
 	unknownFields       protoimpl.UnknownFields
@@ -2953,7 +2962,7 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x06labels\x18\x04 \x03(\v2(.ampgrant.wire.v1.DepotEntry.LabelsEntryR\x06labels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd1\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf5\x03\n" +
 	"\bRecovery\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12&\n" +
 	"\x0flater_token_ids\x18\x02 \x03(\tR\rlaterTokenIds\x12-\n" +
@@ -2963,7 +2972,8 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x13revocation_revision\x18\x06 \x01(\x04R\x12revocationRevision\x120\n" +
 	"\x14unreported_depot_ids\x18\a \x03(\tR\x12unreportedDepotIds\x12*\n" +
 	"\x11revoked_token_ids\x18\b \x03(\tR\x0frevokedTokenIds\x12F\n" +
-	"\x1funconfirmed_revocation_revision\x18( \x01(\x04R\x1dunconfirmedRevocationRevision\x12\x17\n" +
+	"\x1funconfirmed_revocation_revision\x18( \x01(\x04R\x1dunconfirmedRevocationRevision\x12\"\n" +
+	"\rlater_key_ids\x18) \x03(\fR\vlaterKeyIds\x12\x17\n" +
 	"\ais_used\x18\x14 \x01(\bR\x06isUsed\"\xd4\x01\n" +
 	"\vRevocations\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x17\n" +

@@ -80,6 +80,9 @@ type MemberStatus struct {
 	RevokedTokenFingerprints []uint64 `protobuf:"fixed64,71,rep,packed,name=revoked_token_fingerprints,json=revokedTokenFingerprints,proto3" json:"revoked_token_fingerprints,omitempty"`
 	// As in a SessionUpdate.
 	UnconfirmedGenerationRevision uint64 `protobuf:"varint,72,opt,name=unconfirmed_generation_revision,json=unconfirmedGenerationRevision,proto3" json:"unconfirmed_generation_revision,omitempty"`
+	// As in a Recovery. They are not sent to gateways either.
+	RecoveredRevision uint64   `protobuf:"varint,73,opt,name=recovered_revision,json=recoveredRevision,proto3" json:"recovered_revision,omitempty"`
+	LaterKeyIds       [][]byte `protobuf:"bytes,74,rep,name=later_key_ids,json=laterKeyIds,proto3" json:"later_key_ids,omitempty"`
 	// Replaces generation while the cluster's recovery is unused; see Recovery.is_used.
 	UnusedGeneration *Generation `protobuf:"bytes,9,opt,name=unused_generation,json=unusedGeneration,proto3" json:"unused_generation,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -191,6 +194,20 @@ func (x *MemberStatus) GetUnconfirmedGenerationRevision() uint64 {
 		return x.UnconfirmedGenerationRevision
 	}
 	return 0
+}
+
+func (x *MemberStatus) GetRecoveredRevision() uint64 {
+	if x != nil {
+		return x.RecoveredRevision
+	}
+	return 0
+}
+
+func (x *MemberStatus) GetLaterKeyIds() [][]byte {
+	if x != nil {
+		return x.LaterKeyIds
+	}
+	return nil
 }
 
 func (x *MemberStatus) GetUnusedGeneration() *Generation {
@@ -1383,7 +1400,7 @@ var File_ampgrant_wire_v1_store_service_proto protoreflect.FileDescriptor
 const file_ampgrant_wire_v1_store_service_proto_rawDesc = "" +
 	"\n" +
 	"$ampgrant/wire/v1/store_service.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/store.proto\"\x14\n" +
-	"\x12WatchMemberRequest\"\xeb\x04\n" +
+	"\x12WatchMemberRequest\"\xbe\x05\n" +
 	"\fMemberStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vleader_term\x18\x02 \x01(\x04R\n" +
@@ -1398,7 +1415,9 @@ const file_ampgrant_wire_v1_store_service_proto_rawDesc = "" +
 	"\x0frevoked_key_ids\x18\b \x03(\fR\rrevokedKeyIds\x12/\n" +
 	"\x13revocation_revision\x18F \x01(\x04R\x12revocationRevision\x12<\n" +
 	"\x1arevoked_token_fingerprints\x18G \x03(\x06R\x18revokedTokenFingerprints\x12F\n" +
-	"\x1funconfirmed_generation_revision\x18H \x01(\x04R\x1dunconfirmedGenerationRevision\x12I\n" +
+	"\x1funconfirmed_generation_revision\x18H \x01(\x04R\x1dunconfirmedGenerationRevision\x12-\n" +
+	"\x12recovered_revision\x18I \x01(\x04R\x11recoveredRevision\x12\"\n" +
+	"\rlater_key_ids\x18J \x03(\fR\vlaterKeyIds\x12I\n" +
 	"\x11unused_generation\x18\t \x01(\v2\x1c.ampgrant.wire.v1.GenerationR\x10unusedGeneration\"G\n" +
 	"\n" +
 	"Generation\x12\x1d\n" +

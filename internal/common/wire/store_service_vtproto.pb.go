@@ -48,6 +48,7 @@ func (m *MemberStatus) CloneVT() *MemberStatus {
 	r.Generation = m.Generation.CloneVT()
 	r.RevocationRevision = m.RevocationRevision
 	r.UnconfirmedGenerationRevision = m.UnconfirmedGenerationRevision
+	r.RecoveredRevision = m.RecoveredRevision
 	r.UnusedGeneration = m.UnusedGeneration.CloneVT()
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
@@ -76,6 +77,15 @@ func (m *MemberStatus) CloneVT() *MemberStatus {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.RevokedTokenFingerprints = tmpContainer
+	}
+	if rhs := m.LaterKeyIds; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.LaterKeyIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -614,6 +624,18 @@ func (this *MemberStatus) EqualVT(that *MemberStatus) bool {
 	}
 	if this.UnconfirmedGenerationRevision != that.UnconfirmedGenerationRevision {
 		return false
+	}
+	if this.RecoveredRevision != that.RecoveredRevision {
+		return false
+	}
+	if len(this.LaterKeyIds) != len(that.LaterKeyIds) {
+		return false
+	}
+	for i, vx := range this.LaterKeyIds {
+		vy := that.LaterKeyIds[i]
+		if string(vx) != string(vy) {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1236,6 +1258,24 @@ func (m *MemberStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.LaterKeyIds) > 0 {
+		for iNdEx := len(m.LaterKeyIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.LaterKeyIds[iNdEx])
+			copy(dAtA[i:], m.LaterKeyIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LaterKeyIds[iNdEx])))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0xd2
+		}
+	}
+	if m.RecoveredRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveredRevision))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.UnconfirmedGenerationRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnconfirmedGenerationRevision))
@@ -2498,6 +2538,15 @@ func (m *MemberStatus) SizeVT() (n int) {
 	if m.UnconfirmedGenerationRevision != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnconfirmedGenerationRevision))
 	}
+	if m.RecoveredRevision != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveredRevision))
+	}
+	if len(m.LaterKeyIds) > 0 {
+		for _, b := range m.LaterKeyIds {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3340,6 +3389,57 @@ func (m *MemberStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 73:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveredRevision", wireType)
+			}
+			m.RecoveredRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveredRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 74:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LaterKeyIds", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LaterKeyIds = append(m.LaterKeyIds, make([]byte, postIndex-iNdEx))
+			copy(m.LaterKeyIds[len(m.LaterKeyIds)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

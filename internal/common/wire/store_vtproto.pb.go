@@ -964,6 +964,15 @@ func (m *Recovery) CloneVT() *Recovery {
 		copy(tmpContainer, rhs)
 		r.RevokedTokenIds = tmpContainer
 	}
+	if rhs := m.LaterKeyIds; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.LaterKeyIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2637,6 +2646,15 @@ func (this *Recovery) EqualVT(that *Recovery) bool {
 	}
 	if this.UnconfirmedRevocationRevision != that.UnconfirmedRevocationRevision {
 		return false
+	}
+	if len(this.LaterKeyIds) != len(that.LaterKeyIds) {
+		return false
+	}
+	for i, vx := range this.LaterKeyIds {
+		vy := that.LaterKeyIds[i]
+		if string(vx) != string(vy) {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -5040,6 +5058,17 @@ func (m *Recovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.LaterKeyIds) > 0 {
+		for iNdEx := len(m.LaterKeyIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.LaterKeyIds[iNdEx])
+			copy(dAtA[i:], m.LaterKeyIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LaterKeyIds[iNdEx])))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xca
+		}
+	}
 	if m.UnconfirmedRevocationRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnconfirmedRevocationRevision))
 		i--
@@ -6261,6 +6290,12 @@ func (m *Recovery) SizeVT() (n int) {
 	}
 	if m.UnconfirmedRevocationRevision != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnconfirmedRevocationRevision))
+	}
+	if len(m.LaterKeyIds) > 0 {
+		for _, b := range m.LaterKeyIds {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12592,6 +12627,38 @@ func (m *Recovery) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 41:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LaterKeyIds", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LaterKeyIds = append(m.LaterKeyIds, make([]byte, postIndex-iNdEx))
+			copy(m.LaterKeyIds[len(m.LaterKeyIds)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

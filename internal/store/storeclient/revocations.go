@@ -24,25 +24,30 @@ func (m *revocationMemory) recordStatus(status *wire.MemberStatus) {
 	switch {
 	case generationRevision == 0 && revision > m.confirmedRevision:
 		*m = revocationMemory{lost: listed, confirmedRevision: revision}
-	case generationRevision <= m.confirmedRevision || revision <= m.unconfirmed.GetRevision():
+	case generationRevision <= m.confirmedRevision || revision <= m.unconfirmed.GetUnconfirmedRevision():
 	default:
 		if generationRevision != m.generationRevision && m.unconfirmed != nil {
 			m.lost = mergeRevocations(m.lost, m.unconfirmed)
 		}
+		listed.Revision, listed.UnconfirmedRevision, listed.UnconfirmedKeyIds = status.RecoveredRevision, revision, status.LaterKeyIds
 		m.unconfirmed, m.generationRevision = listed, generationRevision
 	}
 }
 
-// mergeRevocations accepts a nil earlier. The keys of later keep their own revision, which says nothing about the confirmed store's.
+// mergeRevocations accepts a nil earlier. The keys that were revoked during a restore keep their own revision, which says nothing about the confirmed store's.
 func mergeRevocations(earlier, later *wire.Revocations) *wire.Revocations {
-	keyIDs := slices.Concat(earlier.GetUnconfirmedKeyIds(), later.KeyIds)
+	keyIDs := slices.Concat(earlier.GetUnconfirmedKeyIds(), later.UnconfirmedKeyIds)
 	slices.SortFunc(keyIDs, bytes.Compare)
 	fingerprints := slices.DeleteFunc(slices.Clone(later.TokenFingerprints), func(fingerprint uint64) bool {
 		return slices.Contains(earlier.GetTokenFingerprints(), fingerprint)
 	})
+	confirmed := earlier
+	if later.Revision > earlier.GetRevision() {
+		confirmed = later
+	}
 	return &wire.Revocations{
-		UnconfirmedRevision: later.Revision, UnconfirmedKeyIds: slices.CompactFunc(keyIDs, bytes.Equal),
-		Revision: earlier.GetRevision(), KeyIds: earlier.GetKeyIds(), TokenFingerprints: slices.Concat(earlier.GetTokenFingerprints(), fingerprints),
+		UnconfirmedRevision: later.UnconfirmedRevision, UnconfirmedKeyIds: slices.CompactFunc(keyIDs, bytes.Equal),
+		Revision: confirmed.GetRevision(), KeyIds: confirmed.GetKeyIds(), TokenFingerprints: slices.Concat(earlier.GetTokenFingerprints(), fingerprints),
 	}
 }
 

@@ -35,11 +35,14 @@ func TestListOfARestartedNodeRanksBelowThatOfARunningOne(t *testing.T) {
 	var running, restarted revocationMemory
 	running.recordStatus(&wire.MemberStatus{RevocationRevision: 10})
 	for _, revision := range []uint64{100, 200} {
-		status := &wire.MemberStatus{UnconfirmedGenerationRevision: revision, RevocationRevision: revision, RevokedKeyIds: [][]byte{{1}}}
+		status := &wire.MemberStatus{UnconfirmedGenerationRevision: revision, RevocationRevision: revision, RevokedKeyIds: [][]byte{{1}, {2}}}
+		status.RecoveredRevision, status.LaterKeyIds = 5, [][]byte{{1}}
 		running.recordStatus(status)
 		restarted.recordStatus(status)
 	}
 	assert.Less(t, restarted.lost.Revision, running.lost.Revision)
 	assert.EqualValues(t, 100, restarted.lost.UnconfirmedRevision)
-	assert.Equal(t, [][]byte{{1}}, restarted.lost.UnconfirmedKeyIds)
+	assert.Equal(t, [][]byte{{1}}, restarted.lost.UnconfirmedKeyIds, "the other key is from the backup")
+	assert.EqualValues(t, 5, restarted.lost.Revision)
+	assert.Contains(t, restarted.lost.KeyIds, []byte{2})
 }

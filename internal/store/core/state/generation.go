@@ -44,20 +44,20 @@ func (s *State) StartGenerationAfter(completeUnixMicros, unixMicros int64, admin
 	defer func() { s.effects = nil }()
 	// The writes that an unconfirmed restore has lost may still be missing.
 	lossStart := cmp.Or(s.recovery, &wire.Recovery{RecoveredRevision: s.revision, RecoveredUnixMicros: completeUnixMicros})
+	s.markHeldTotals()
 	s.raiseClusterVersion(FormatVersion)
 	s.recovery = &wire.Recovery{
 		TokenId: adminToken.Id, RecoveredRevision: lossStart.RecoveredRevision, RecoveredUnixMicros: lossStart.RecoveredUnixMicros,
 		GenerationRevision: uint64(unixMicros), RevocationRevision: max(lossStart.RecoveredRevision, lossStart.RevocationRevision),
 	}
-	s.recovery.UnconfirmedRevocationRevision = s.revision
+	s.recovery.UnconfirmedRevocationRevision, s.recovery.LaterKeyIds = s.revision, lossStart.LaterKeyIds
 	s.expectLostEpochs()
 	s.tokens[adminToken.Id] = adminToken
 	s.advanceClock(unixMicros, nil)
 	s.revision = uint64(unixMicros)
 	s.audit.latestNumber = max(s.audit.latestNumber, s.revision)
 	clear(s.controllers)
-	s.markHeldTotals()
-	s.assumeLostGeneration()
+	s.recordAssumedFallbacks(s.assumeLostGeneration)
 	for _, depot := range s.sortedDepots {
 		depot.areSumCeilingsOutdated = true
 		s.startEpoch(depot, nil)

@@ -44,6 +44,9 @@ func (s *State) revokeKey(write *wire.Write, keyID []byte) *wire.WriteResult {
 	}
 	index, isRevoked := slices.BinarySearchFunc(s.revokedKeyIDs, keyID, bytes.Compare)
 	if isRevoked {
+		if !write.DryRun {
+			s.setLaterKey(keyID, true)
+		}
 		return &wire.WriteResult{Version: s.revision}
 	}
 	if len(s.revokedKeyIDs) >= MaxRevokedKeyCount {
@@ -70,6 +73,7 @@ func (s *State) replaceRevokedKeys(write *wire.Write, keyIDs [][]byte, action st
 	}
 	s.revision++
 	s.revokedKeyIDs = keyIDs
+	s.setLaterKey(changedID, action == actionRevokeKey)
 	s.effects.DirectoryChanged = true
 	s.recordAudit(write.TokenId, action, hex.EncodeToString(changedID))
 	return &wire.WriteResult{Version: s.revision}

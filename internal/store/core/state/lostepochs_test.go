@@ -455,3 +455,19 @@ func TestKeyListOfARestoreBeforeTheBackupRevokesNothing(t *testing.T) {
 
 	assert.Empty(t, h.state.ListRevokedKeys(), "the key was reinstated before the backup")
 }
+
+func TestSecondRestoreTakesOnlyTheKeysRevokedDuringTheFirst(t *testing.T) {
+	h, reinstatedID, leakedID := newFleetHarness(t), make([]byte, sha256.Size), slices.Repeat([]byte{1}, sha256.Size)
+	h.requireSaved(&wire.Write{TokenId: "admin", Change: &wire.Write_RevokeKeyId{RevokeKeyId: reinstatedID}})
+	older := restoreCopy(t, h.state.TakeSnapshot())
+	h.requireSaved(&wire.Write{TokenId: "admin", Change: &wire.Write_ReinstateKeyId{ReinstateKeyId: reinstatedID}})
+	current := h.state
+	h.state = older
+	require.NoError(t, older.StartGeneration(h.now.UnixMicro(), newToken("recovery", "admin")))
+	h.requireSaved(&wire.Write{TokenId: "recovery", Change: &wire.Write_RevokeKeyId{RevokeKeyId: leakedID}})
+
+	require.NoError(t, current.StartGeneration(h.now.Add(time.Minute).UnixMicro(), newToken("recovery", "admin")))
+	current.RepeatRevocations([]*wire.Revocations{h.state.GetRevocationsByOrigin()})
+
+	assert.Equal(t, [][]byte{leakedID}, current.ListRevokedKeys())
+}

@@ -24,6 +24,15 @@ func (s *State) GetRevocations() *wire.Revocations {
 	return &wire.Revocations{Revision: s.revision, KeyIds: s.revokedKeyIDs, TokenFingerprints: s.revokedFingerprints}
 }
 
+// GetRevocationsByOrigin is GetRevocations, except that the keys of an unconfirmed restore's backup have that backup's revision.
+func (s *State) GetRevocationsByOrigin() *wire.Revocations {
+	listed := s.GetRevocations()
+	if s.recovery != nil && s.IsVersionAtLeast(Version4) {
+		listed.Revision, listed.UnconfirmedRevision, listed.UnconfirmedKeyIds = s.recovery.RecoveredRevision, s.revision, s.recovery.LaterKeyIds
+	}
+	return listed
+}
+
 // GetUnconfirmedGenerationRevision returns the first revision after an unconfirmed restore, or 0. It is read-only.
 func (s *State) GetUnconfirmedGenerationRevision() uint64 {
 	return s.recovery.GetGenerationRevision()
@@ -70,9 +79,12 @@ func (s *State) RepeatRevocations(lists []*wire.Revocations) {
 	defer func() { s.effects = nil }()
 	s.recovery = s.recovery.CloneVT()
 	for _, lost := range lists {
-		if lost.Revision > s.recovery.RecoveredRevision {
-			s.revokeLostTokens(lost)
+		s.revokeLostTokens(lost)
+		if lost.Revision > s.recovery.RevocationRevision {
 			s.revokeLostKeys(lost.KeyIds)
+		}
+		if lost.UnconfirmedRevision > s.recovery.UnconfirmedRevocationRevision {
+			s.revokeLostKeys(lost.UnconfirmedKeyIds)
 		}
 	}
 }
@@ -87,11 +99,24 @@ func (s *State) revokeLostTokens(lost *wire.Revocations) {
 	}
 }
 
+// setLaterKey records a revocation or reinstatement during an unconfirmed restore.
+func (s *State) setLaterKey(keyID []byte, isRevoked bool) {
+	if s.recovery == nil || !s.IsVersionAtLeast(Version4) {
+		return
+	}
+	s.recovery = s.recovery.CloneVT()
+	s.recovery.LaterKeyIds = slices.DeleteFunc(s.recovery.LaterKeyIds, func(listed []byte) bool { return bytes.Equal(listed, keyID) })
+	if isRevoked {
+		s.recovery.LaterKeyIds = append(s.recovery.LaterKeyIds, keyID)
+	}
+}
+
+// revokeLostKeys modifies s.recovery, which the caller must have cloned.
 func (s *State) revokeLostKeys(lostKeyIDs [][]byte) {
 	keyIDs := slices.Clone(s.revokedKeyIDs)
 	for _, keyID := range lostKeyIDs {
 		if index, exists := slices.BinarySearchFunc(keyIDs, keyID, bytes.Compare); !exists {
-			keyIDs = slices.Insert(keyIDs, index, keyID)
+			keyIDs, s.recovery.LaterKeyIds = slices.Insert(keyIDs, index, keyID), append(s.recovery.LaterKeyIds, keyID)
 			s.recordAudit("", actionRevokeKey, hex.EncodeToString(keyID))
 		}
 	}

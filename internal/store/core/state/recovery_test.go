@@ -182,3 +182,38 @@ func TestTotalThatHasHeldSinceTheRestoreExcusesNoEstimate(t *testing.T) {
 	require.True(t, h.readTotal().IsEnforced)
 	assert.False(t, h.readTotal().Budgets[0].HeldInBackup)
 }
+
+func TestAssumedFallbacksPauseNoVehicleUnderATotalThatHeldInTheBackup(t *testing.T) {
+	for baseLoadAmps, fitsMinimums := range map[int32]bool{0: true, 19: false} {
+		h, south := newFleetHarness(t), newDepot("south", "s1")
+		south.Chargers[0].FallbackAmps = 24
+		h.putDepots(south)
+		h.requireSaved(newRuleWrite("utility", "feeder", newTotal(30)))
+		h.settleBudgets(64, 0)
+		require.NoError(t, h.state.StartGeneration(h.now.UnixMicro(), newToken("recovery", "admin")))
+		h.connectController("a", 2)
+		h.writeRecord("south", "s1", &wire.ChargerRecord{LimitCeilingAmps: 24, FallbackCeilingAmps: 24})
+		for _, chargerID := range []string{"n1", "n2"} {
+			h.writeRecord("north", chargerID, &wire.ChargerRecord{Responsive: true, TargetAmps: 12, LimitCeilingAmps: 12})
+		}
+
+		fixedAmps := 24 + baseLoadAmps
+		h.reportDemand("south", newDemand(fixedAmps, 0), &wire.BudgetUsage{Version: h.getBudget("south").Version, HeldAmps: fixedAmps, FixedAmps: fixedAmps})
+		h.reportDemand("north", newDemand(0, 2), &wire.BudgetUsage{Version: h.getBudget("north").Version, HeldAmps: 24})
+
+		assert.Equal(t, fitsMinimums, h.getBudget("north").FitsMinimums, "baseLoadAmps %d", baseLoadAmps)
+	}
+}
+
+func TestTotalWithARemovedDepotHoldsInABackupOfVersion3(t *testing.T) {
+	h := newTotalHarness(t)
+	h.settleBudgets(64, 32)
+	h.writeCeilings("south", "s1", 6, 6, "device")
+	h.requireSaved(parseChange("-south"))
+	require.True(t, h.readTotal().IsEnforced)
+	h.downgradeToVersion3(func(*wire.Snapshot) {})
+
+	require.NoError(t, h.state.StartGeneration(h.now.UnixMicro(), newToken("recovery", "admin")))
+
+	assert.True(t, h.readTotal().Budgets[0].HeldInBackup)
+}

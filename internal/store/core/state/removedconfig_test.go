@@ -44,6 +44,11 @@ func TestNewTotalCountsARemovedDepotByItsLabelsVoltageAndTimeZone(t *testing.T) 
 
 // upgradeFromVersion3 lets changeSnapshot turn the state into one of that version, and applies the next entry.
 func (h *harness) upgradeFromVersion3(changeSnapshot func(*wire.Snapshot)) {
+	h.downgradeToVersion3(changeSnapshot)
+	h.connectController("a", 2)
+}
+
+func (h *harness) downgradeToVersion3(changeSnapshot func(*wire.Snapshot)) {
 	snapshot := decodeSnapshot(h.t, h.state.TakeSnapshot())
 	snapshot.FormatVersion = state.Version3
 	for _, depot := range snapshot.Depots {
@@ -53,7 +58,6 @@ func (h *harness) upgradeFromVersion3(changeSnapshot func(*wire.Snapshot)) {
 	var err error
 	h.state, err = state.Restore(snapshot)
 	require.NoError(h.t, err)
-	h.connectController("a", 2)
 }
 
 func TestUpgradeRecoversTheConfigOfARemovedDepot(t *testing.T) {
