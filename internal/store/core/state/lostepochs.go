@@ -111,7 +111,7 @@ func (s *State) mergeLostEpochs(isFinal bool) {
 	var pending []*wire.LostEpoch
 	for _, report := range s.lostEpochs.pending {
 		rest := &wire.LostEpoch{
-			Epoch: report.Epoch, Depot: report.Depot,
+			Epoch: report.Epoch, Depot: report.Depot, IsUnconfirmed: report.IsUnconfirmed,
 			Chargers: m.mergeChargers(report),
 			Readings: slices.DeleteFunc(slices.Clone(report.Readings), func(lost *wire.Reading) bool { return m.mergeReading(report.Depot.Id, lost) }),
 		}

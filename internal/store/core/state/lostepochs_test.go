@@ -471,3 +471,24 @@ func TestSecondRestoreTakesOnlyTheKeysRevokedDuringTheFirst(t *testing.T) {
 
 	assert.Equal(t, [][]byte{leakedID}, current.ListRevokedKeys())
 }
+
+func TestAbandonedRestoreBringsBackNoDrainedCharger(t *testing.T) {
+	for _, hasConfirmedReport := range []bool{true, false} {
+		h := newFleetHarness(t)
+		older := restoreCopy(t, h.state.TakeSnapshot())
+		h.requireSaved(newTopologyWrite([]string{"south"}, newDepot("north", "n1")))
+		current, confirmed := h.state, h.listLostEpochs(1)
+		h.restoreBackup(older, "recovery", 2)
+		unconfirmed := h.listLostEpochs(2)
+		h.restoreBackup(current, "recovery", 3)
+
+		h.submitLostEpochs(unconfirmed)
+		if hasConfirmedReport {
+			h.submitLostEpochs(confirmed)
+		}
+		h.requireSaved(newConfirmWrite("recovery"))
+
+		assert.Equal(t, hasConfirmedReport, len(h.getDepot("north").listDrainingIDs()) == 0)
+		assert.Equal(t, hasConfirmedReport, h.state.GetCounts().DepotCount == 1)
+	}
+}

@@ -51,6 +51,16 @@ func (r removedElements) appendRemovals(plan *topologyPlan) removedElements {
 	return all
 }
 
+func (r removedElements) indexChargerIDs() map[string]bool {
+	ids := map[string]bool{}
+	for _, entry := range r {
+		for _, charger := range entry.Chargers {
+			ids[charger.Id] = true
+		}
+	}
+	return ids
+}
+
 // findOmissions compares each element that the plan adds again with its last description. It returns only
 // the fields that are left out, because other hardware may have taken the id, and then has other values.
 func (r removedElements) findOmissions(plan *topologyPlan) (loosenings []topology.Loosening) {
