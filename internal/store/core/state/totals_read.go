@@ -68,7 +68,7 @@ func (s *State) readTotal(caller *wire.Token, ruleID string) *wire.TotalStatus {
 
 // getUnreportedAmps returns by how much one of the depot's readings exceeds the base load in the latest report on budget.
 func (d *depot) getUnreportedAmps(budget *wire.Budget) (amps int32) {
-	if d.summary == nil || budget.IsScheduled || !budget.HasCurrentReport() {
+	if d.summary == nil || budget.IsScheduled || !budget.IsReported() {
 		return 0
 	}
 	for _, reading := range d.readings {
