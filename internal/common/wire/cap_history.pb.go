@@ -163,7 +163,7 @@ func (x CapGap_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CapGap_Cause.Descriptor instead.
 func (CapGap_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{8, 0}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{9, 0}
 }
 
 // CapReport is an owner's account of a depot. It repeats what no committed write has carried.
@@ -395,7 +395,9 @@ type CapExcess struct {
 	// Whether it began when first_version was saved. Records of format version 2 do not say.
 	StartsWithVersion *bool `protobuf:"varint,23,opt,name=starts_with_version,json=startsWithVersion,proto3,oneof" json:"starts_with_version,omitempty"`
 	// The depot's voltage, if the rule has max_watts.
-	Voltage       int32 `protobuf:"varint,14,opt,name=voltage,proto3" json:"voltage,omitempty"`
+	Voltage int32 `protobuf:"varint,14,opt,name=voltage,proto3" json:"voltage,omitempty"`
+	// Oldest first. It is empty for a single version, and in records from before format version 4.
+	VersionPeaks  []*VersionPeak `protobuf:"bytes,24,rep,name=version_peaks,json=versionPeaks,proto3" json:"version_peaks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -556,6 +558,114 @@ func (x *CapExcess) GetVoltage() int32 {
 	return 0
 }
 
+func (x *CapExcess) GetVersionPeaks() []*VersionPeak {
+	if x != nil {
+		return x.VersionPeaks
+	}
+	return nil
+}
+
+// The highest amount of a CapExcess under some of its versions. The fields are as in that message.
+type VersionPeak struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	FirstVersion   uint64                 `protobuf:"varint,1,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`
+	Version        uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	ExcessAmps     int32                  `protobuf:"varint,3,opt,name=excess_amps,json=excessAmps,proto3" json:"excess_amps,omitempty"`
+	CapAmps        int32                  `protobuf:"varint,4,opt,name=cap_amps,json=capAmps,proto3" json:"cap_amps,omitempty"`
+	CircuitId      string                 `protobuf:"bytes,5,opt,name=circuit_id,json=circuitId,proto3" json:"circuit_id,omitempty"`
+	BaseLoadAmps   int32                  `protobuf:"varint,6,opt,name=base_load_amps,json=baseLoadAmps,proto3" json:"base_load_amps,omitempty"`
+	BaseLoadSource string                 `protobuf:"bytes,7,opt,name=base_load_source,json=baseLoadSource,proto3" json:"base_load_source,omitempty"`
+	Voltage        int32                  `protobuf:"varint,8,opt,name=voltage,proto3" json:"voltage,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *VersionPeak) Reset() {
+	*x = VersionPeak{}
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionPeak) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionPeak) ProtoMessage() {}
+
+func (x *VersionPeak) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionPeak.ProtoReflect.Descriptor instead.
+func (*VersionPeak) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *VersionPeak) GetFirstVersion() uint64 {
+	if x != nil {
+		return x.FirstVersion
+	}
+	return 0
+}
+
+func (x *VersionPeak) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *VersionPeak) GetExcessAmps() int32 {
+	if x != nil {
+		return x.ExcessAmps
+	}
+	return 0
+}
+
+func (x *VersionPeak) GetCapAmps() int32 {
+	if x != nil {
+		return x.CapAmps
+	}
+	return 0
+}
+
+func (x *VersionPeak) GetCircuitId() string {
+	if x != nil {
+		return x.CircuitId
+	}
+	return ""
+}
+
+func (x *VersionPeak) GetBaseLoadAmps() int32 {
+	if x != nil {
+		return x.BaseLoadAmps
+	}
+	return 0
+}
+
+func (x *VersionPeak) GetBaseLoadSource() string {
+	if x != nil {
+		return x.BaseLoadSource
+	}
+	return ""
+}
+
+func (x *VersionPeak) GetVoltage() int32 {
+	if x != nil {
+		return x.Voltage
+	}
+	return 0
+}
+
 type TotalExcess struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	IsInWatts bool                   `protobuf:"varint,1,opt,name=is_in_watts,json=isInWatts,proto3" json:"is_in_watts,omitempty"`
@@ -570,7 +680,7 @@ type TotalExcess struct {
 
 func (x *TotalExcess) Reset() {
 	*x = TotalExcess{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[3]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -582,7 +692,7 @@ func (x *TotalExcess) String() string {
 func (*TotalExcess) ProtoMessage() {}
 
 func (x *TotalExcess) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[3]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -595,7 +705,7 @@ func (x *TotalExcess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TotalExcess.ProtoReflect.Descriptor instead.
 func (*TotalExcess) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{3}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TotalExcess) GetIsInWatts() bool {
@@ -639,7 +749,7 @@ type ExcessDepot struct {
 
 func (x *ExcessDepot) Reset() {
 	*x = ExcessDepot{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[4]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +761,7 @@ func (x *ExcessDepot) String() string {
 func (*ExcessDepot) ProtoMessage() {}
 
 func (x *ExcessDepot) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[4]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +774,7 @@ func (x *ExcessDepot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExcessDepot.ProtoReflect.Descriptor instead.
 func (*ExcessDepot) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{4}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ExcessDepot) GetId() string {
@@ -709,7 +819,7 @@ type ExcessCharger struct {
 
 func (x *ExcessCharger) Reset() {
 	*x = ExcessCharger{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[5]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +831,7 @@ func (x *ExcessCharger) String() string {
 func (*ExcessCharger) ProtoMessage() {}
 
 func (x *ExcessCharger) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[5]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +844,7 @@ func (x *ExcessCharger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExcessCharger.ProtoReflect.Descriptor instead.
 func (*ExcessCharger) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{5}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ExcessCharger) GetId() string {
@@ -803,7 +913,7 @@ type CapPeriod struct {
 
 func (x *CapPeriod) Reset() {
 	*x = CapPeriod{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[6]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -815,7 +925,7 @@ func (x *CapPeriod) String() string {
 func (*CapPeriod) ProtoMessage() {}
 
 func (x *CapPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[6]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -828,7 +938,7 @@ func (x *CapPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapPeriod.ProtoReflect.Descriptor instead.
 func (*CapPeriod) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{6}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CapPeriod) GetRule() *Rule {
@@ -946,7 +1056,7 @@ type OpenCapPeriod struct {
 
 func (x *OpenCapPeriod) Reset() {
 	*x = OpenCapPeriod{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[7]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1068,7 @@ func (x *OpenCapPeriod) String() string {
 func (*OpenCapPeriod) ProtoMessage() {}
 
 func (x *OpenCapPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[7]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1081,7 @@ func (x *OpenCapPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenCapPeriod.ProtoReflect.Descriptor instead.
 func (*OpenCapPeriod) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{7}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OpenCapPeriod) GetRuleId() string {
@@ -1029,7 +1139,7 @@ type CapGap struct {
 
 func (x *CapGap) Reset() {
 	*x = CapGap{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[8]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1151,7 @@ func (x *CapGap) String() string {
 func (*CapGap) ProtoMessage() {}
 
 func (x *CapGap) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[8]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1164,7 @@ func (x *CapGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapGap.ProtoReflect.Descriptor instead.
 func (*CapGap) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{8}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CapGap) GetCause() CapGap_Cause {
@@ -1120,7 +1230,7 @@ type DepotSpan struct {
 
 func (x *DepotSpan) Reset() {
 	*x = DepotSpan{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[9]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1242,7 @@ func (x *DepotSpan) String() string {
 func (*DepotSpan) ProtoMessage() {}
 
 func (x *DepotSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[9]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1255,7 @@ func (x *DepotSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepotSpan.ProtoReflect.Descriptor instead.
 func (*DepotSpan) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{9}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DepotSpan) GetStart() int64 {
@@ -1195,7 +1305,7 @@ type CapRecord struct {
 
 func (x *CapRecord) Reset() {
 	*x = CapRecord{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[10]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1317,7 @@ func (x *CapRecord) String() string {
 func (*CapRecord) ProtoMessage() {}
 
 func (x *CapRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[10]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1330,7 @@ func (x *CapRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapRecord.ProtoReflect.Descriptor instead.
 func (*CapRecord) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{10}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CapRecord) GetDepotId() string {
@@ -1295,7 +1405,7 @@ type NightTotals struct {
 
 func (x *NightTotals) Reset() {
 	*x = NightTotals{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[11]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1417,7 @@ func (x *NightTotals) String() string {
 func (*NightTotals) ProtoMessage() {}
 
 func (x *NightTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[11]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1430,7 @@ func (x *NightTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NightTotals.ProtoReflect.Descriptor instead.
 func (*NightTotals) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{11}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *NightTotals) GetDate() string {
@@ -1362,7 +1472,7 @@ type ShortfallList struct {
 
 func (x *ShortfallList) Reset() {
 	*x = ShortfallList{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[12]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1484,7 @@ func (x *ShortfallList) String() string {
 func (*ShortfallList) ProtoMessage() {}
 
 func (x *ShortfallList) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[12]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1497,7 @@ func (x *ShortfallList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShortfallList.ProtoReflect.Descriptor instead.
 func (*ShortfallList) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{12}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ShortfallList) GetChargers() []*Shortfall {
@@ -1416,7 +1526,7 @@ type Shortfall struct {
 
 func (x *Shortfall) Reset() {
 	*x = Shortfall{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[13]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1538,7 @@ func (x *Shortfall) String() string {
 func (*Shortfall) ProtoMessage() {}
 
 func (x *Shortfall) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[13]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1551,7 @@ func (x *Shortfall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shortfall.ProtoReflect.Descriptor instead.
 func (*Shortfall) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{13}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Shortfall) GetChargerId() string {
@@ -1481,7 +1591,7 @@ type StoredCapHistory struct {
 
 func (x *StoredCapHistory) Reset() {
 	*x = StoredCapHistory{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[14]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1603,7 @@ func (x *StoredCapHistory) String() string {
 func (*StoredCapHistory) ProtoMessage() {}
 
 func (x *StoredCapHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[14]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1616,7 @@ func (x *StoredCapHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredCapHistory.ProtoReflect.Descriptor instead.
 func (*StoredCapHistory) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{14}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StoredCapHistory) GetStartedAt() int64 {
@@ -1552,7 +1662,7 @@ type RiseBucket struct {
 
 func (x *RiseBucket) Reset() {
 	*x = RiseBucket{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[15]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1674,7 @@ func (x *RiseBucket) String() string {
 func (*RiseBucket) ProtoMessage() {}
 
 func (x *RiseBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[15]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1687,7 @@ func (x *RiseBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RiseBucket.ProtoReflect.Descriptor instead.
 func (*RiseBucket) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{15}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RiseBucket) GetDepotId() string {
@@ -1614,7 +1724,7 @@ type StoredDepotHistory struct {
 
 func (x *StoredDepotHistory) Reset() {
 	*x = StoredDepotHistory{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[16]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1736,7 @@ func (x *StoredDepotHistory) String() string {
 func (*StoredDepotHistory) ProtoMessage() {}
 
 func (x *StoredDepotHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[16]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1749,7 @@ func (x *StoredDepotHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredDepotHistory.ProtoReflect.Descriptor instead.
 func (*StoredDepotHistory) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{16}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StoredDepotHistory) GetDepotId() string {
@@ -1683,7 +1793,7 @@ type CapHistoryFilter struct {
 
 func (x *CapHistoryFilter) Reset() {
 	*x = CapHistoryFilter{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[17]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1805,7 @@ func (x *CapHistoryFilter) String() string {
 func (*CapHistoryFilter) ProtoMessage() {}
 
 func (x *CapHistoryFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[17]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1818,7 @@ func (x *CapHistoryFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapHistoryFilter.ProtoReflect.Descriptor instead.
 func (*CapHistoryFilter) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{17}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CapHistoryFilter) GetRuleId() string {
@@ -1750,7 +1860,7 @@ type CapHistoryResult struct {
 
 func (x *CapHistoryResult) Reset() {
 	*x = CapHistoryResult{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[18]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1872,7 @@ func (x *CapHistoryResult) String() string {
 func (*CapHistoryResult) ProtoMessage() {}
 
 func (x *CapHistoryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[18]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1885,7 @@ func (x *CapHistoryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapHistoryResult.ProtoReflect.Descriptor instead.
 func (*CapHistoryResult) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{18}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CapHistoryResult) GetRecords() [][]byte {
@@ -1795,7 +1905,7 @@ type ShortfallFilter struct {
 
 func (x *ShortfallFilter) Reset() {
 	*x = ShortfallFilter{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[19]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1807,7 +1917,7 @@ func (x *ShortfallFilter) String() string {
 func (*ShortfallFilter) ProtoMessage() {}
 
 func (x *ShortfallFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[19]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1820,7 +1930,7 @@ func (x *ShortfallFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShortfallFilter.ProtoReflect.Descriptor instead.
 func (*ShortfallFilter) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{19}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShortfallFilter) GetDepotId() string {
@@ -1841,7 +1951,7 @@ type DepotShortfalls struct {
 
 func (x *DepotShortfalls) Reset() {
 	*x = DepotShortfalls{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[20]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1853,7 +1963,7 @@ func (x *DepotShortfalls) String() string {
 func (*DepotShortfalls) ProtoMessage() {}
 
 func (x *DepotShortfalls) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[20]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1866,7 +1976,7 @@ func (x *DepotShortfalls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepotShortfalls.ProtoReflect.Descriptor instead.
 func (*DepotShortfalls) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{20}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DepotShortfalls) GetDepotId() string {
@@ -1913,7 +2023,7 @@ const file_ampgrant_wire_v1_cap_history_proto_rawDesc = "" +
 	"\n" +
 	"added_amps\x18\x04 \x01(\x05R\taddedAmps\x12\x1f\n" +
 	"\vis_estimate\x18\x05 \x01(\bR\n" +
-	"isEstimate\"\xaa\x05\n" +
+	"isEstimate\"\xee\x05\n" +
 	"\tCapExcess\x12\x17\n" +
 	"\arule_id\x18\x01 \x01(\tR\x06ruleId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1b\n" +
@@ -1936,8 +2046,20 @@ const file_ampgrant_wire_v1_cap_history_proto_rawDesc = "" +
 	"\vis_estimate\x18\x16 \x01(\bR\n" +
 	"isEstimate\x123\n" +
 	"\x13starts_with_version\x18\x17 \x01(\bH\x00R\x11startsWithVersion\x88\x01\x01\x12\x18\n" +
-	"\avoltage\x18\x0e \x01(\x05R\avoltageB\x16\n" +
-	"\x14_starts_with_version\"\x8e\x01\n" +
+	"\avoltage\x18\x0e \x01(\x05R\avoltage\x12B\n" +
+	"\rversion_peaks\x18\x18 \x03(\v2\x1d.ampgrant.wire.v1.VersionPeakR\fversionPeaksB\x16\n" +
+	"\x14_starts_with_version\"\x91\x02\n" +
+	"\vVersionPeak\x12#\n" +
+	"\rfirst_version\x18\x01 \x01(\x04R\ffirstVersion\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +
+	"\vexcess_amps\x18\x03 \x01(\x05R\n" +
+	"excessAmps\x12\x19\n" +
+	"\bcap_amps\x18\x04 \x01(\x05R\acapAmps\x12\x1d\n" +
+	"\n" +
+	"circuit_id\x18\x05 \x01(\tR\tcircuitId\x12$\n" +
+	"\x0ebase_load_amps\x18\x06 \x01(\x05R\fbaseLoadAmps\x12(\n" +
+	"\x10base_load_source\x18\a \x01(\tR\x0ebaseLoadSource\x12\x18\n" +
+	"\avoltage\x18\b \x01(\x05R\avoltage\"\x8e\x01\n" +
 	"\vTotalExcess\x12\x1e\n" +
 	"\vis_in_watts\x18\x01 \x01(\bR\tisInWatts\x12\x10\n" +
 	"\x03cap\x18\x02 \x01(\x03R\x03cap\x12\x16\n" +
@@ -2087,67 +2209,69 @@ func file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP() []byte {
 }
 
 var file_ampgrant_wire_v1_cap_history_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ampgrant_wire_v1_cap_history_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_ampgrant_wire_v1_cap_history_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_ampgrant_wire_v1_cap_history_proto_goTypes = []any{
 	(CapRecordClass)(0),        // 0: ampgrant.wire.v1.CapRecordClass
 	(CapGap_Cause)(0),          // 1: ampgrant.wire.v1.CapGap.Cause
 	(*CapReport)(nil),          // 2: ampgrant.wire.v1.CapReport
 	(*LoadRise)(nil),           // 3: ampgrant.wire.v1.LoadRise
 	(*CapExcess)(nil),          // 4: ampgrant.wire.v1.CapExcess
-	(*TotalExcess)(nil),        // 5: ampgrant.wire.v1.TotalExcess
-	(*ExcessDepot)(nil),        // 6: ampgrant.wire.v1.ExcessDepot
-	(*ExcessCharger)(nil),      // 7: ampgrant.wire.v1.ExcessCharger
-	(*CapPeriod)(nil),          // 8: ampgrant.wire.v1.CapPeriod
-	(*OpenCapPeriod)(nil),      // 9: ampgrant.wire.v1.OpenCapPeriod
-	(*CapGap)(nil),             // 10: ampgrant.wire.v1.CapGap
-	(*DepotSpan)(nil),          // 11: ampgrant.wire.v1.DepotSpan
-	(*CapRecord)(nil),          // 12: ampgrant.wire.v1.CapRecord
-	(*NightTotals)(nil),        // 13: ampgrant.wire.v1.NightTotals
-	(*ShortfallList)(nil),      // 14: ampgrant.wire.v1.ShortfallList
-	(*Shortfall)(nil),          // 15: ampgrant.wire.v1.Shortfall
-	(*StoredCapHistory)(nil),   // 16: ampgrant.wire.v1.StoredCapHistory
-	(*RiseBucket)(nil),         // 17: ampgrant.wire.v1.RiseBucket
-	(*StoredDepotHistory)(nil), // 18: ampgrant.wire.v1.StoredDepotHistory
-	(*CapHistoryFilter)(nil),   // 19: ampgrant.wire.v1.CapHistoryFilter
-	(*CapHistoryResult)(nil),   // 20: ampgrant.wire.v1.CapHistoryResult
-	(*ShortfallFilter)(nil),    // 21: ampgrant.wire.v1.ShortfallFilter
-	(*DepotShortfalls)(nil),    // 22: ampgrant.wire.v1.DepotShortfalls
-	nil,                        // 23: ampgrant.wire.v1.DepotSpan.LabelsEntry
-	(*Rule)(nil),               // 24: ampgrant.wire.v1.Rule
+	(*VersionPeak)(nil),        // 5: ampgrant.wire.v1.VersionPeak
+	(*TotalExcess)(nil),        // 6: ampgrant.wire.v1.TotalExcess
+	(*ExcessDepot)(nil),        // 7: ampgrant.wire.v1.ExcessDepot
+	(*ExcessCharger)(nil),      // 8: ampgrant.wire.v1.ExcessCharger
+	(*CapPeriod)(nil),          // 9: ampgrant.wire.v1.CapPeriod
+	(*OpenCapPeriod)(nil),      // 10: ampgrant.wire.v1.OpenCapPeriod
+	(*CapGap)(nil),             // 11: ampgrant.wire.v1.CapGap
+	(*DepotSpan)(nil),          // 12: ampgrant.wire.v1.DepotSpan
+	(*CapRecord)(nil),          // 13: ampgrant.wire.v1.CapRecord
+	(*NightTotals)(nil),        // 14: ampgrant.wire.v1.NightTotals
+	(*ShortfallList)(nil),      // 15: ampgrant.wire.v1.ShortfallList
+	(*Shortfall)(nil),          // 16: ampgrant.wire.v1.Shortfall
+	(*StoredCapHistory)(nil),   // 17: ampgrant.wire.v1.StoredCapHistory
+	(*RiseBucket)(nil),         // 18: ampgrant.wire.v1.RiseBucket
+	(*StoredDepotHistory)(nil), // 19: ampgrant.wire.v1.StoredDepotHistory
+	(*CapHistoryFilter)(nil),   // 20: ampgrant.wire.v1.CapHistoryFilter
+	(*CapHistoryResult)(nil),   // 21: ampgrant.wire.v1.CapHistoryResult
+	(*ShortfallFilter)(nil),    // 22: ampgrant.wire.v1.ShortfallFilter
+	(*DepotShortfalls)(nil),    // 23: ampgrant.wire.v1.DepotShortfalls
+	nil,                        // 24: ampgrant.wire.v1.DepotSpan.LabelsEntry
+	(*Rule)(nil),               // 25: ampgrant.wire.v1.Rule
 }
 var file_ampgrant_wire_v1_cap_history_proto_depIdxs = []int32{
 	4,  // 0: ampgrant.wire.v1.CapReport.open_excesses:type_name -> ampgrant.wire.v1.CapExcess
 	4,  // 1: ampgrant.wire.v1.CapReport.ended_excesses:type_name -> ampgrant.wire.v1.CapExcess
-	13, // 2: ampgrant.wire.v1.CapReport.nights:type_name -> ampgrant.wire.v1.NightTotals
+	14, // 2: ampgrant.wire.v1.CapReport.nights:type_name -> ampgrant.wire.v1.NightTotals
 	1,  // 3: ampgrant.wire.v1.CapReport.gap_cause:type_name -> ampgrant.wire.v1.CapGap.Cause
 	3,  // 4: ampgrant.wire.v1.CapReport.load_rise:type_name -> ampgrant.wire.v1.LoadRise
-	7,  // 5: ampgrant.wire.v1.CapExcess.chargers:type_name -> ampgrant.wire.v1.ExcessCharger
-	5,  // 6: ampgrant.wire.v1.CapExcess.total:type_name -> ampgrant.wire.v1.TotalExcess
-	6,  // 7: ampgrant.wire.v1.TotalExcess.depots:type_name -> ampgrant.wire.v1.ExcessDepot
-	24, // 8: ampgrant.wire.v1.CapPeriod.rule:type_name -> ampgrant.wire.v1.Rule
-	8,  // 9: ampgrant.wire.v1.OpenCapPeriod.current:type_name -> ampgrant.wire.v1.CapPeriod
-	8,  // 10: ampgrant.wire.v1.OpenCapPeriod.run:type_name -> ampgrant.wire.v1.CapPeriod
-	4,  // 11: ampgrant.wire.v1.OpenCapPeriod.total_excess:type_name -> ampgrant.wire.v1.CapExcess
-	1,  // 12: ampgrant.wire.v1.CapGap.cause:type_name -> ampgrant.wire.v1.CapGap.Cause
-	0,  // 13: ampgrant.wire.v1.CapGap.displaced_class:type_name -> ampgrant.wire.v1.CapRecordClass
-	23, // 14: ampgrant.wire.v1.DepotSpan.labels:type_name -> ampgrant.wire.v1.DepotSpan.LabelsEntry
-	8,  // 15: ampgrant.wire.v1.CapRecord.period:type_name -> ampgrant.wire.v1.CapPeriod
-	4,  // 16: ampgrant.wire.v1.CapRecord.excess:type_name -> ampgrant.wire.v1.CapExcess
-	10, // 17: ampgrant.wire.v1.CapRecord.gap:type_name -> ampgrant.wire.v1.CapGap
-	11, // 18: ampgrant.wire.v1.CapRecord.span:type_name -> ampgrant.wire.v1.DepotSpan
-	0,  // 19: ampgrant.wire.v1.CapRecord.class:type_name -> ampgrant.wire.v1.CapRecordClass
-	15, // 20: ampgrant.wire.v1.ShortfallList.chargers:type_name -> ampgrant.wire.v1.Shortfall
-	10, // 21: ampgrant.wire.v1.StoredCapHistory.displaced:type_name -> ampgrant.wire.v1.CapGap
-	18, // 22: ampgrant.wire.v1.StoredCapHistory.depots:type_name -> ampgrant.wire.v1.StoredDepotHistory
-	17, // 23: ampgrant.wire.v1.StoredCapHistory.rise_buckets:type_name -> ampgrant.wire.v1.RiseBucket
-	11, // 24: ampgrant.wire.v1.StoredDepotHistory.span:type_name -> ampgrant.wire.v1.DepotSpan
-	2,  // 25: ampgrant.wire.v1.StoredDepotHistory.report:type_name -> ampgrant.wire.v1.CapReport
-	13, // 26: ampgrant.wire.v1.DepotShortfalls.nights:type_name -> ampgrant.wire.v1.NightTotals
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	8,  // 5: ampgrant.wire.v1.CapExcess.chargers:type_name -> ampgrant.wire.v1.ExcessCharger
+	6,  // 6: ampgrant.wire.v1.CapExcess.total:type_name -> ampgrant.wire.v1.TotalExcess
+	5,  // 7: ampgrant.wire.v1.CapExcess.version_peaks:type_name -> ampgrant.wire.v1.VersionPeak
+	7,  // 8: ampgrant.wire.v1.TotalExcess.depots:type_name -> ampgrant.wire.v1.ExcessDepot
+	25, // 9: ampgrant.wire.v1.CapPeriod.rule:type_name -> ampgrant.wire.v1.Rule
+	9,  // 10: ampgrant.wire.v1.OpenCapPeriod.current:type_name -> ampgrant.wire.v1.CapPeriod
+	9,  // 11: ampgrant.wire.v1.OpenCapPeriod.run:type_name -> ampgrant.wire.v1.CapPeriod
+	4,  // 12: ampgrant.wire.v1.OpenCapPeriod.total_excess:type_name -> ampgrant.wire.v1.CapExcess
+	1,  // 13: ampgrant.wire.v1.CapGap.cause:type_name -> ampgrant.wire.v1.CapGap.Cause
+	0,  // 14: ampgrant.wire.v1.CapGap.displaced_class:type_name -> ampgrant.wire.v1.CapRecordClass
+	24, // 15: ampgrant.wire.v1.DepotSpan.labels:type_name -> ampgrant.wire.v1.DepotSpan.LabelsEntry
+	9,  // 16: ampgrant.wire.v1.CapRecord.period:type_name -> ampgrant.wire.v1.CapPeriod
+	4,  // 17: ampgrant.wire.v1.CapRecord.excess:type_name -> ampgrant.wire.v1.CapExcess
+	11, // 18: ampgrant.wire.v1.CapRecord.gap:type_name -> ampgrant.wire.v1.CapGap
+	12, // 19: ampgrant.wire.v1.CapRecord.span:type_name -> ampgrant.wire.v1.DepotSpan
+	0,  // 20: ampgrant.wire.v1.CapRecord.class:type_name -> ampgrant.wire.v1.CapRecordClass
+	16, // 21: ampgrant.wire.v1.ShortfallList.chargers:type_name -> ampgrant.wire.v1.Shortfall
+	11, // 22: ampgrant.wire.v1.StoredCapHistory.displaced:type_name -> ampgrant.wire.v1.CapGap
+	19, // 23: ampgrant.wire.v1.StoredCapHistory.depots:type_name -> ampgrant.wire.v1.StoredDepotHistory
+	18, // 24: ampgrant.wire.v1.StoredCapHistory.rise_buckets:type_name -> ampgrant.wire.v1.RiseBucket
+	12, // 25: ampgrant.wire.v1.StoredDepotHistory.span:type_name -> ampgrant.wire.v1.DepotSpan
+	2,  // 26: ampgrant.wire.v1.StoredDepotHistory.report:type_name -> ampgrant.wire.v1.CapReport
+	14, // 27: ampgrant.wire.v1.DepotShortfalls.nights:type_name -> ampgrant.wire.v1.NightTotals
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_cap_history_proto_init() }
@@ -2157,14 +2281,14 @@ func file_ampgrant_wire_v1_cap_history_proto_init() {
 	}
 	file_ampgrant_wire_v1_model_proto_init()
 	file_ampgrant_wire_v1_cap_history_proto_msgTypes[2].OneofWrappers = []any{}
-	file_ampgrant_wire_v1_cap_history_proto_msgTypes[6].OneofWrappers = []any{}
+	file_ampgrant_wire_v1_cap_history_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_cap_history_proto_rawDesc), len(file_ampgrant_wire_v1_cap_history_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -123,6 +123,13 @@ func (m *CapExcess) CloneVT() *CapExcess {
 		tmpVal := *rhs
 		r.StartsWithVersion = &tmpVal
 	}
+	if rhs := m.VersionPeaks; rhs != nil {
+		tmpContainer := make([]*VersionPeak, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.VersionPeaks = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -131,6 +138,30 @@ func (m *CapExcess) CloneVT() *CapExcess {
 }
 
 func (m *CapExcess) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *VersionPeak) CloneVT() *VersionPeak {
+	if m == nil {
+		return (*VersionPeak)(nil)
+	}
+	r := new(VersionPeak)
+	r.FirstVersion = m.FirstVersion
+	r.Version = m.Version
+	r.ExcessAmps = m.ExcessAmps
+	r.CapAmps = m.CapAmps
+	r.CircuitId = m.CircuitId
+	r.BaseLoadAmps = m.BaseLoadAmps
+	r.BaseLoadSource = m.BaseLoadSource
+	r.Voltage = m.Voltage
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *VersionPeak) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -772,11 +803,68 @@ func (this *CapExcess) EqualVT(that *CapExcess) bool {
 	if p, q := this.StartsWithVersion, that.StartsWithVersion; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if len(this.VersionPeaks) != len(that.VersionPeaks) {
+		return false
+	}
+	for i, vx := range this.VersionPeaks {
+		vy := that.VersionPeaks[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &VersionPeak{}
+			}
+			if q == nil {
+				q = &VersionPeak{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *CapExcess) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*CapExcess)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *VersionPeak) EqualVT(that *VersionPeak) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.FirstVersion != that.FirstVersion {
+		return false
+	}
+	if this.Version != that.Version {
+		return false
+	}
+	if this.ExcessAmps != that.ExcessAmps {
+		return false
+	}
+	if this.CapAmps != that.CapAmps {
+		return false
+	}
+	if this.CircuitId != that.CircuitId {
+		return false
+	}
+	if this.BaseLoadAmps != that.BaseLoadAmps {
+		return false
+	}
+	if this.BaseLoadSource != that.BaseLoadSource {
+		return false
+	}
+	if this.Voltage != that.Voltage {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *VersionPeak) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*VersionPeak)
 	if !ok {
 		return false
 	}
@@ -1620,6 +1708,20 @@ func (m *CapExcess) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.VersionPeaks) > 0 {
+		for iNdEx := len(m.VersionPeaks) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.VersionPeaks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xc2
+		}
+	}
 	if m.StartsWithVersion != nil {
 		i--
 		if *m.StartsWithVersion {
@@ -1755,6 +1857,83 @@ func (m *CapExcess) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RuleId)))
 		i--
 		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *VersionPeak) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *VersionPeak) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *VersionPeak) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Voltage != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Voltage))
+		i--
+		dAtA[i] = 0x40
+	}
+	if len(m.BaseLoadSource) > 0 {
+		i -= len(m.BaseLoadSource)
+		copy(dAtA[i:], m.BaseLoadSource)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BaseLoadSource)))
+		i--
+		dAtA[i] = 0x3a
+	}
+	if m.BaseLoadAmps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BaseLoadAmps))
+		i--
+		dAtA[i] = 0x30
+	}
+	if len(m.CircuitId) > 0 {
+		i -= len(m.CircuitId)
+		copy(dAtA[i:], m.CircuitId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CircuitId)))
+		i--
+		dAtA[i] = 0x2a
+	}
+	if m.CapAmps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CapAmps))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.ExcessAmps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExcessAmps))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.Version != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.FirstVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstVersion))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -3076,6 +3255,48 @@ func (m *CapExcess) SizeVT() (n int) {
 	}
 	if m.StartsWithVersion != nil {
 		n += 3
+	}
+	if len(m.VersionPeaks) > 0 {
+		for _, e := range m.VersionPeaks {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *VersionPeak) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.FirstVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstVersion))
+	}
+	if m.Version != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
+	}
+	if m.ExcessAmps != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExcessAmps))
+	}
+	if m.CapAmps != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CapAmps))
+	}
+	l = len(m.CircuitId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.BaseLoadAmps != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BaseLoadAmps))
+	}
+	l = len(m.BaseLoadSource)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Voltage != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Voltage))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4463,6 +4684,269 @@ func (m *CapExcess) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.StartsWithVersion = &b
+		case 24:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VersionPeaks", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VersionPeaks = append(m.VersionPeaks, &VersionPeak{})
+			if err := m.VersionPeaks[len(m.VersionPeaks)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *VersionPeak) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: VersionPeak: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: VersionPeak: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstVersion", wireType)
+			}
+			m.FirstVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
+			}
+			m.Version = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Version |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExcessAmps", wireType)
+			}
+			m.ExcessAmps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExcessAmps |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CapAmps", wireType)
+			}
+			m.CapAmps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CapAmps |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CircuitId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CircuitId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseLoadAmps", wireType)
+			}
+			m.BaseLoadAmps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BaseLoadAmps |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseLoadSource", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BaseLoadSource = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Voltage", wireType)
+			}
+			m.Voltage = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Voltage |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

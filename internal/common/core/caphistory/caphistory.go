@@ -37,6 +37,12 @@ func IsSplitDue(excess *wire.CapExcess, now int64) bool {
 	return now-excess.Start >= minDuration.Microseconds()
 }
 
+// SetExcessAmounts copies all fields of peak to excess, except for the versions.
+func SetExcessAmounts(excess *wire.CapExcess, peak *wire.VersionPeak) {
+	excess.ExcessAmps, excess.CapAmps, excess.CircuitId, excess.Voltage = peak.ExcessAmps, peak.CapAmps, peak.CircuitId, peak.Voltage
+	excess.BaseLoadAmps, excess.BaseLoadSource = peak.BaseLoadAmps, peak.BaseLoadSource
+}
+
 // IsInScope reports whether the rule of period applied to a depot during span.
 func IsInScope(period *wire.CapPeriod, depotID string, span *wire.DepotSpan) bool {
 	switch scope := period.Rule.Scope; {

@@ -172,7 +172,12 @@ func (b *timelineBuilder) addWindow(window Interval, startsBySchedule bool) {
 		if excess.IsEstimate {
 			parts = overwrite(parts, start, end, nil, unconfirmedLimitsGap)
 		} else {
-			parts = overwrite(parts, start, end, excess, nil)
+			parts = overwrite(parts, start, end, selectVersionPeak(excess, window.Period), nil)
+		}
+		// The amount was measured after the rule's commit, and says nothing about a stall before it.
+		for index := 0; start < excess.Start && index < len(b.shared[""]); index++ {
+			gap := b.shared[""][index]
+			parts = overwrite(parts, max(gap.Start, start), min(gap.End, excess.Start), nil, gap)
 		}
 	}
 	// Owners judge a scheduled rule only once the store has activated it, which may be a second after its start.
@@ -202,6 +207,23 @@ func (b *timelineBuilder) addWindow(window Interval, startsBySchedule bool) {
 	}
 }
 
+// selectVersionPeak returns excess with the highest amount of the versions in period, if it has their amounts.
+func selectVersionPeak(excess *wire.CapExcess, period *wire.CapPeriod) *wire.CapExcess {
+	var highest *wire.VersionPeak
+	for _, peak := range excess.VersionPeaks {
+		if peak.Version >= period.FirstVersion && peak.FirstVersion <= period.LastVersion && peak.ExcessAmps > highest.GetExcessAmps() {
+			highest = peak
+		}
+	}
+	if highest == nil {
+		return excess
+	}
+	selected := excess.CloneVT()
+	selected.VersionPeaks, selected.Chargers = nil, excess.Chargers // All intervals of a record share its chargers.
+	SetExcessAmounts(selected, highest)
+	return selected
+}
+
 // getExcessStart allows for the time that the store takes to commit a rule after it has dated it.
 func getExcessStart(excess *wire.CapExcess, window *Interval) int64 {
 	startsWithWindow := excess.GetStartsWithVersion() && excess.FirstVersion == window.Period.FirstVersion
@@ -210,7 +232,8 @@ func getExcessStart(excess *wire.CapExcess, window *Interval) int64 {
 		isFirst := !excess.IsContinuation || excess.FirstVersion == window.Period.FirstVersion
 		startsWithWindow = isFirst && excess.Start-window.Start < MaxConfirmationInterval.Microseconds()
 	}
-	if startsWithWindow {
+	// An excess that goes on from an earlier version may have been noticed only after this one was dated.
+	if startsWithWindow || excess.StartsWithVersion != nil && excess.Total == nil && 0 < excess.FirstVersion && excess.FirstVersion < window.Period.FirstVersion {
 		return min(excess.Start, window.Start)
 	}
 	return excess.Start

@@ -18,3 +18,27 @@ func TestExcessOfATotalNamesTheChargersOfTheLongestOverlap(t *testing.T) {
 	}}
 	require.Equal(t, "longest", b.listExcesses("north", "feeder")[0].Chargers[0].Id)
 }
+
+func TestExcessCoversALaterVersionThatWasDatedBeforeItsStart(t *testing.T) {
+	excess := &wire.CapExcess{RuleId: "cap", FirstVersion: 1, Version: 2, Start: 30, End: 90, StartsWithVersion: new(true)}
+	b := &timelineBuilder{now: 100, filter: &wire.CapHistoryFilter{Until: 100}, excesses: map[excessKey][]*wire.CapExcess{{"north", "cap"}: {excess}}}
+	period := &wire.CapPeriod{Rule: &wire.Rule{Id: "cap"}, FirstVersion: 2, LastVersion: 2}
+	b.addWindow(Interval{Start: 20, End: 90, DepotID: "north", Period: period}, false)
+	require.Len(t, b.intervals, 1)
+	require.NotNil(t, b.intervals[0].Excess)
+}
+
+func TestExcessThatWasMeasuredAfterStalledCommitsDoesNotReplaceTheirGap(t *testing.T) {
+	excess := &wire.CapExcess{RuleId: "cap", FirstVersion: 1, Version: 1, Start: 60, End: 90, StartsWithVersion: new(true)}
+	gap := &wire.CapGap{Cause: wire.CapGap_CAUSE_NO_STORE, Start: 10, End: 62}
+	b := &timelineBuilder{
+		now: 100, filter: &wire.CapHistoryFilter{Until: 100},
+		excesses: map[excessKey][]*wire.CapExcess{{"north", "cap"}: {excess}}, shared: map[string][]*wire.CapGap{"": {gap}},
+	}
+	period := &wire.CapPeriod{Rule: &wire.Rule{Id: "cap"}, FirstVersion: 1, LastVersion: 1}
+	b.addWindow(Interval{Start: 20, End: 90, DepotID: "north", Period: period}, false)
+	require.Equal(t, []Interval{
+		{Start: 20, End: 60, DepotID: "north", Period: period, Gap: gap},
+		{Start: 60, End: 90, DepotID: "north", Period: period, Excess: excess},
+	}, b.intervals)
+}

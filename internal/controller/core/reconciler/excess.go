@@ -20,6 +20,8 @@ const (
 	// minNamingDuration leaves out the chargers of an excess that an ordinary round trip ends.
 	minNamingDuration = 500 * time.Millisecond
 	maxNamedCount     = 16
+	// maxVersionPeakCount covers the versions of a burst that the store does not merge, the merged ones and the latest.
+	maxVersionPeakCount = 18
 )
 
 // uncheckedChanges has what may have begun an excess. No grant does, so only a new rule, an edit,
@@ -132,10 +134,14 @@ func (r *Reconciler) observeExcess(now unit.Instant, rule *wire.Rule, m measurem
 	}
 	e := h.latest[rule.Id]
 	if e != nil && e.continues(rule, m, start) {
+		if rule.Version != e.rule.Version && !rule.IsBudget() {
+			e.addVersionPeak(rule.Version)
+		}
 		if e.rule, e.record.Version = rule, rule.Version; m.Amps > e.peak.Amps {
 			r.setPeak(e, m)
 		}
 		e.setCurrent(now, m)
+		r.raiseVersionPeak(e, m)
 		return true
 	}
 	if len(h.open) == maxOpenExcessCount {
@@ -197,13 +203,43 @@ func (r *Reconciler) openExcess(rule *wire.Rule, m measurement, start unit.Store
 }
 
 func (r *Reconciler) setPeak(e *openExcess, m measurement) {
+	e.peak, e.record.IsEstimate = m, e.record.IsEstimate || m.IsEstimate
+	var peak wire.VersionPeak
+	r.setPeakAmounts(&peak, e.rule, m)
+	caphistory.SetExcessAmounts(e.record, &peak)
+}
+
+// addVersionPeak precedes the continuation of e under another version, whose cap may differ.
+func (e *openExcess) addVersionPeak(version uint64) {
 	record := e.record
-	e.peak, record.IsEstimate = m, record.IsEstimate || m.IsEstimate
+	peaks := record.VersionPeaks
+	switch count := len(peaks); count {
+	case 0:
+		peaks = []*wire.VersionPeak{{
+			FirstVersion: record.FirstVersion, Version: record.Version, ExcessAmps: record.ExcessAmps, CapAmps: record.CapAmps,
+			CircuitId: record.CircuitId, BaseLoadAmps: record.BaseLoadAmps, BaseLoadSource: record.BaseLoadSource, Voltage: record.Voltage,
+		}}
+	case maxVersionPeakCount:
+		merged := slices.MaxFunc(peaks[count-2:], func(a, b *wire.VersionPeak) int { return cmp.Compare(a.ExcessAmps, b.ExcessAmps) })
+		merged.FirstVersion, merged.Version = peaks[count-2].FirstVersion, peaks[count-1].Version
+		peaks = append(peaks[:count-2], merged)
+	}
+	peaks = append(peaks, &wire.VersionPeak{FirstVersion: version, Version: version})
+	record.VersionPeaks = peaks
+}
+
+func (r *Reconciler) raiseVersionPeak(e *openExcess, m measurement) {
+	if peaks := e.record.VersionPeaks; len(peaks) > 0 && int32(m.Amps) > peaks[len(peaks)-1].ExcessAmps {
+		r.setPeakAmounts(peaks[len(peaks)-1], e.rule, m)
+	}
+}
+
+func (r *Reconciler) setPeakAmounts(record *wire.VersionPeak, rule *wire.Rule, m measurement) {
 	record.ExcessAmps, record.CapAmps, record.BaseLoadAmps = int32(m.Amps), int32(m.capAmps), int32(m.BaseLoadAmps)
 	if record.CircuitId, record.BaseLoadSource = "", ""; m.circuit != layout.NoCircuit {
 		record.CircuitId = r.layout.Circuits[m.circuit].ID
 	}
-	if e.rule.MaxWatts != nil {
+	if rule.MaxWatts != nil {
 		record.Voltage = r.layout.Voltage
 	}
 	if m.BaseLoadAmps > 0 {
@@ -226,6 +262,7 @@ func (r *Reconciler) measureOpenExcesses(now unit.Instant) {
 		if e.setCurrent(now, m); m.Amps > e.peak.Amps {
 			r.setPeak(e, m)
 		}
+		r.raiseVersionPeak(e, m)
 		if capCount++; e.rule.ChargerMaxAmps != nil || !r.readings.IsEmpty() {
 			capCount += len(r.chargers)
 		}

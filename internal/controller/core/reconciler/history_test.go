@@ -303,3 +303,22 @@ func TestTotalHasNoExcessWhenOneOfTwoMetersStops(t *testing.T) {
 	f.requireLimits(16, 15, 15)
 	require.Zero(t, f.getHighestExcess())
 }
+
+func TestEachVersionOfABriefExcessHasItsOwnAmount(t *testing.T) {
+	for _, caps := range [][]int32{{0, 30}, {30, 0}, {9, 3, 7, 1, 8, 2, 6, 4, 5, 11, 19, 12, 18, 13, 17, 14, 16, 15, 0, 20, 21, 22, 30}} {
+		f := newFallbackFreeFixture(t, 64, 0, 32)
+		f.setCutOff("a", true)
+		for _, amps := range caps {
+			f.putCap("utility", amps)
+			f.run(3 * stepDuration)
+		}
+		require.Equal(t, 32, f.getHighestExcess())
+		for _, interval := range f.readHistory("cap") {
+			capAmps := interval.Period.Rule.GetMaxAmps()
+			if interval.Period.IsRun() {
+				capAmps = interval.Period.GetLowestAmps()
+			}
+			require.Equal(t, []int32{capAmps, 32 - capAmps}, []int32{interval.Excess.GetCapAmps(), interval.Excess.GetExcessAmps()}, "caps %v", caps)
+		}
+	}
+}
