@@ -217,8 +217,14 @@ func TestStalledExportsDoNotHoldTheirResponses(t *testing.T) {
 		statusLine, err := bufio.NewReader(connection).ReadString('\n')
 		require.NoError(t, err)
 		require.Contains(t, statusLine, "200")
+		// Until the socket's buffers are full, the export allocates during each collection, and that garbage counts.
+		heapBytes := measureHeapBytes()
+		for range 20 {
+			time.Sleep(10 * time.Millisecond)
+			heapBytes = min(heapBytes, measureHeapBytes())
+		}
 		// The response has over 1,000 bytes for each interval.
-		assert.Less(t, measureHeapBytes()-heapBytesBefore, int64(200*curtailmentCount*depotCount), name)
+		assert.Less(t, heapBytes-heapBytesBefore, int64(200*curtailmentCount*depotCount), name)
 	}
 	assert.Equal(t, curtailmentCount*depotCount, f.getHistory(client.HistoryFilter{Limit: 1}).IntervalCount)
 }
