@@ -29,6 +29,14 @@ func (s *State) previewBudgets(request credential, query *wire.BudgetQuery) *wir
 	// The order decides who gets the remainder of a division.
 	slices.SortFunc(totals, func(a, b *total) int { return cmp.Compare(a.rule.Id, b.rule.Id) })
 	s.assumeDemands(totals, query.Demands)
+	isAffected := map[string]bool{}
+	for depotID := range preview.depots {
+		isAffected[depotID] = true
+	}
+	for _, demand := range query.Demands {
+		isAffected[demand.DepotId] = true
+	}
+	totals = selectAffectedTotals(totals, query.PutTotals, isAffected)
 	for _, entry := range s.planBudgets(totals).entries {
 		budget := entry.budget
 		isUnchanged := budget.Amps == entry.goalAmps && budget.Version != 0
@@ -41,6 +49,26 @@ func (s *State) previewBudgets(request credential, query *wire.BudgetQuery) *wir
 		depot.PutRules = append(depot.PutRules, budget.BuildRule(entry.total.rule))
 	}
 	return &wire.ReadResult{BudgetPreviews: getSortedValues(preview.depots)}
+}
+
+// selectAffectedTotals returns the totals of putRules or over an affected depot, and those that overlap them. It adds
+// their depots to isAffected. The others may have a division pending, which the change does not cause.
+func selectAffectedTotals(totals []*total, putRules []*wire.Rule, isAffected map[string]bool) []*total {
+	isPut, isSelected := newSet(putRules), map[*total]bool{}
+	hasAffectedDepot := func(budget *wire.Budget) bool { return isAffected[budget.DepotId] }
+	for previousCount := -1; len(isSelected) > previousCount; {
+		previousCount = len(isSelected)
+		for _, total := range totals {
+			if isSelected[total] || !isPut[total.rule] && !slices.ContainsFunc(total.budgets, hasAffectedDepot) {
+				continue
+			}
+			isSelected[total] = true
+			for _, budget := range total.budgets {
+				isAffected[budget.DepotId] = true
+			}
+		}
+	}
+	return slices.DeleteFunc(totals, func(total *total) bool { return !isSelected[total] })
 }
 
 // assumeDemands treats demands as the owners' reports on their budgets.

@@ -349,3 +349,28 @@ func TestTotalIsNotEnforcedAfterAReadingThatExceedsIt(t *testing.T) {
 	h.reportUsage("north", 64, &wire.BudgetUsage{Version: h.getBudget("north").Version, HeldAmps: 30, BaseLoadAmps: 20, MaxBaseLoadAmps: 20})
 	require.True(t, h.readTotal().IsEnforced)
 }
+
+func TestDryRunOmitsThePendingDivisionOfAnUnrelatedTotal(t *testing.T) {
+	for _, hasOverlap := range []bool{false, true} {
+		h := newHarness(t)
+		h.connectController("a", 1)
+		h.requireSaved(parseChange("north r:n1; south r:s1"))
+		for id, depotID := range map[string]string{"feeder": "north", "other": "south"} {
+			total := newTotal(30)
+			total.Scope = &wire.Scope{Labels: map[string]string{"site": depotID}}
+			h.requireSaved(newRuleWrite("utility", id, total))
+		}
+		if hasOverlap {
+			h.requireSaved(newRuleWrite("utility", "grid", newTotal(200)))
+		}
+		// The budget rises only once its owner has reported.
+		raised := newTotal(90)
+		raised.Scope = &wire.Scope{Labels: map[string]string{"site": "north"}}
+		h.requireSaved(newRuleWrite("utility", "feeder", raised))
+
+		query := &wire.BudgetQuery{Demands: []*wire.DemandPreview{{DepotId: "south", Demand: &wire.DepotDemand{}}}}
+		previews := h.state.TakeView(&wire.Read{TokenId: "admin", Query: &wire.Read_Budgets{Budgets: query}}).Read(func() bool { return false }).BudgetPreviews
+
+		require.Equal(t, hasOverlap, len(previews) > 0 && previews[0].DepotId == "north")
+	}
+}
