@@ -18,5 +18,6 @@ revocations (`TestRestoreKeepsTheRevocationsOfTheDirectoriesThatItReplaces`). It
 directory, and a key is revoked again if one log lacks its reinstatement. To trust only the highest revision would let a log of another cluster hide the right list.
 
 **What remains.** The token works, with the restrictions of an unconfirmed restore, until the first report arrives. If no such node has kept running and the restore is given no old log, no input differs from one without the revocation, and the admin must repeat it.
-The same holds for a token that was revoked before format version 4, which left no fingerprint. Its absence from a later state proves nothing, since that state may stem from an older backup.
+A token that was revoked before format version 4 has left no fingerprint, so no node reports it (`fixes6-restore-undoes-revocation-in-released-log`).
+Only an old log's audit trail shows it, which the restore now reads (`TestReplacedLogOfVersion3ShowsItsRevokedTokens`).
 `TestRestoreWithoutAReportKeepsARevocation` is expected to fail.

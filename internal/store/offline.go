@@ -58,7 +58,7 @@ func RestoreBackup(backup io.Reader, members []RecoveredMember) (Recovery, error
 	if err != nil {
 		return Recovery{}, err
 	}
-	return createGeneration(recovered, recovered.GetUnixMicros(), members, readReplacedRevocations(members)...)
+	return createGeneration(recovered, recovered.GetUnixMicros(), members, readReplacedRevocations(members, recovered)...)
 }
 
 func createGeneration(recovered *state.State, completeUnixMicros int64, members []RecoveredMember, replaced ...*wire.Revocations) (Recovery, error) {

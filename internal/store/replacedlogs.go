@@ -5,18 +5,20 @@ import (
 	"io"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 	"github.com/veltra-depots/ampgrant/internal/store/replica"
 )
 
 // readReplacedRevocations returns the revocations in the data directories that a restore replaces. A
 // directory may be missing, or its damage may be the reason for the restore, so each is read as far as possible.
-func readReplacedRevocations(members []RecoveredMember) (lists []*wire.Revocations) {
+func readReplacedRevocations(members []RecoveredMember, backup *state.State) (lists []*wire.Revocations) {
 	for _, member := range members {
 		replayed := guardedMachine{newMachine()}
 		appendList := func() { lists = append(lists, replayed.state.GetRevocationsByOrigin()) }
 		// The committed list counts too, because an entry that was never acknowledged may reinstate a key.
 		_, _ = replica.Replay(member.DataDirectory, replayed, appendList)
 		appendList()
+		lists = append(lists, replayed.state.FindAuditedRevocations(backup))
 	}
 	return lists
 }

@@ -492,3 +492,23 @@ func TestAbandonedRestoreBringsBackNoDrainedCharger(t *testing.T) {
 		assert.Equal(t, hasConfirmedReport, h.state.GetCounts().DepotCount == 1)
 	}
 }
+
+func TestReplacedLogOfVersion3ShowsItsRevokedTokens(t *testing.T) {
+	h, leaked := newFleetHarness(t), newToken("leaked", "safety")
+	leaked.SecretSha256[0] = 1
+	h.requireSaved(newTokenWrite(leaked))
+	copyAsVersion3 := func() *state.State {
+		current := h.state
+		defer func() { h.state = current }()
+		h.downgradeToVersion3(func(snapshot *wire.Snapshot) { snapshot.RevokedTokenFingerprints = nil })
+		return h.state
+	}
+	backup := copyAsVersion3()
+	h.requireSaved(newRevokeWrite("admin", "leaked"))
+	replaced := copyAsVersion3()
+
+	assert.Equal(t, []uint64{leaked.GetFingerprint()}, replaced.FindAuditedRevocations(backup).TokenFingerprints)
+
+	h.requireSaved(newTokenWrite(newToken("leaked", "safety")))
+	assert.Empty(t, replaced.FindAuditedRevocations(copyAsVersion3()).TokenFingerprints, "a later backup has a new token with that id")
+}

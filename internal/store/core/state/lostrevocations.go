@@ -72,6 +72,28 @@ func (s *State) applyLostRevocations(lost *wire.Revocations) {
 	}
 }
 
+// FindAuditedRevocations returns the tokens of backup whose later revocation is in the
+// audit trail. One from before Version4 has left no fingerprint. It is read-only.
+func (s *State) FindAuditedRevocations(backup *State) *wire.Revocations {
+	found := &wire.Revocations{}
+	if backup.IsVersionAtLeast(Version4) {
+		return found
+	}
+	for encoded := range s.audit.listEntries(&wire.AuditFilter{Tier: wire.AuditTierAdmin}) {
+		if !bytes.Contains(encoded, []byte(actionRevokeToken)) {
+			continue
+		}
+		entry := decodeMessage(encoded, &wire.AuditEntry{})
+		stored := backup.tokens[entry.SubjectId]
+		// An entry without a caller is from a restore, and may repeat the revocation of an earlier token with that id.
+		isLater := entry.Action == actionRevokeToken && entry.TokenId != "" && entry.Version > backup.revision
+		if isLater && stored != nil && !slices.Contains(found.TokenFingerprints, stored.GetFingerprint()) {
+			found.TokenFingerprints = append(found.TokenFingerprints, stored.GetFingerprint())
+		}
+	}
+	return found
+}
+
 // RepeatRevocations directly follows StartGeneration, and takes the lists of the logs that the restore replaces.
 // Such a log may be incomplete or of another cluster, so the nodes' reports count whatever its revision.
 func (s *State) RepeatRevocations(lists []*wire.Revocations) {
