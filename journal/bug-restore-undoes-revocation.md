@@ -15,7 +15,11 @@ list from before a restore to its leader. The store takes each list that is newe
 
 **Second fix.** With every node stopped, the revocation was lost although it was in the directories that the restore archived. The restore now replays those and keeps their
 revocations (`TestRestoreKeepsTheRevocationsOfTheDirectoriesThatItReplaces`). It ignores errors and panics, since a bad log may be its reason. It costs one replay for each
-directory, and a key is revoked again if one log lacks its reinstatement. To trust only the highest revision would let a log of another cluster hide the right list.
+directory.
+
+A model's test of that found two faults. It took the keys of every log, also at the stored commit index, which lags, and so undid a reinstatement (`fixes6-restore-revokes-reinstated-key`).
+Keys now come only from the end of the newest log. And one damaged byte hid a whole log (`fixes6-restore-ignores-damaged-log`), which is now read up to the damage
+(`TestRestoreKeepsARevocationThatPrecedesTheDamageOfALog`).
 
 **What remains.** The token works, with the restrictions of an unconfirmed restore, until the first report arrives. If no such node has kept running and the restore is given no old log, no input differs from one without the revocation, and the admin must repeat it.
 A token that was revoked before format version 4 has left no fingerprint, so no node reports it (`fixes6-restore-undoes-revocation-in-released-log`).

@@ -12,15 +12,18 @@ import (
 // readReplacedRevocations returns the revocations in the data directories that a restore replaces. A
 // directory may be missing, or its damage may be the reason for the restore, so each is read as far as possible.
 func readReplacedRevocations(members []RecoveredMember, backup *state.State) (lists []*wire.Revocations) {
+	newest := &wire.Revocations{}
 	for _, member := range members {
 		replayed := guardedMachine{newMachine()}
-		appendList := func() { lists = append(lists, replayed.state.GetRevocationsByOrigin()) }
-		// The committed list counts too, because an entry that was never acknowledged may reinstate a key.
-		_, _ = replica.Replay(member.DataDirectory, replayed, appendList)
-		appendList()
-		lists = append(lists, replayed.state.FindAuditedRevocations(backup))
+		_ = replica.ReplayIntactPrefix(member.DataDirectory, replayed)
+		listed := replayed.state.GetRevocationsByOrigin()
+		lists = append(lists, &wire.Revocations{TokenFingerprints: listed.TokenFingerprints}, replayed.state.FindAuditedRevocations(backup))
+		// An older log may have a key that was reinstated since.
+		if max(listed.Revision, listed.UnconfirmedRevision) > max(newest.Revision, newest.UnconfirmedRevision) {
+			newest = listed
+		}
 	}
-	return lists
+	return append(lists, newest)
 }
 
 // guardedMachine converts panics to errors, so that a log which crashes every store does not prevent the restore.

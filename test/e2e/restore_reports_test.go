@@ -77,6 +77,13 @@ func TestRestoreKeepsTheRevocationsOfTheDirectoriesThatItReplaces(t *testing.T) 
 	c.runCLI("cluster backup", backupFile)
 	c.runCLI("token revoke leaked")
 	c.runCLI("key revoke", keyID)
+	reinstatedID := strings.Repeat("cd", 32)
+	c.runCLI("key revoke", reinstatedID)
+	c.runCLI("key reinstate", reinstatedID)
+	// A paused store cannot save the commit index of that write.
+	for _, store := range c.GetNodes(localcluster.RoleStore) {
+		require.NoError(t, store.Pause())
+	}
 	reporters := slices.Concat(c.GetNodes(localcluster.RoleController), c.GetNodes(localcluster.RoleAPI))
 	for _, reporter := range reporters {
 		require.NoError(t, reporter.Kill())
@@ -91,4 +98,5 @@ func TestRestoreKeepsTheRevocationsOfTheDirectoriesThatItReplaces(t *testing.T) 
 	_, err := leaked.ListTokens(t.Context())
 	assert.True(t, client.HasStatus(err, http.StatusUnauthorized), "actual error: %v", err)
 	assert.Contains(t, c.runCLI("key list"), keyID)
+	assert.NotContains(t, c.runCLI("key list"), reinstatedID)
 }

@@ -107,6 +107,20 @@ func Replay(dataDirectory string, stateMachine StateMachine, onCommitted func())
 	return stopped, err
 }
 
+// ReplayIntactPrefix is Replay up to the first damage in dataDirectory.
+func ReplayIntactPrefix(dataDirectory string, stateMachine StateMachine) error {
+	if _, err := os.Stat(dataDirectory); err != nil {
+		return err
+	}
+	return withDirectory(dataDirectory, func(directory *disk.Directory) error {
+		snapshotIndex, entries, err := directory.ReadIntactPrefix()
+		if err != nil {
+			return err
+		}
+		return replayLog(directory, snapshotIndex, entries, stateMachine)
+	})
+}
+
 // ReplaceCluster is Bootstrap for several data directories (by member name), which may hold
 // stopped nodes. It returns the subdirectories that then hold those nodes' logs. It builds
 // all new states first, so after a failure or a kill each directory has its old one.

@@ -106,7 +106,7 @@ func mergeDeviceStates(stored, lost []byte, hasLostSetup bool) []byte {
 func (m *lostEpochMerge) addUnknownChargers(reports []*wire.LostEpoch) {
 	s, displacements, isRemoved := m.state, map[string]*wire.Displacement{}, m.state.removed.indexChargerIDs()
 	// A depot that had drained before the backup has no confirmed epoch to report.
-	areAllReported := len(s.sortedDepots) > 0 && len(s.describeRecovery().UnreportedDepotIds) == 0
+	areAllReported := len(s.sortedDepots) > 0 && !slices.ContainsFunc(s.sortedDepots, func(d *depot) bool { return !isReported(s.lostEpochs.cursors[d.id]) })
 	for _, isForeign := range []bool{false, true} {
 		for _, report := range slices.Backward(reports) {
 			// An unconfirmed epoch may be from an older backup. It has raised nothing, so if the state

@@ -18,6 +18,11 @@ import (
 // With one bit of it flipped, the library reads a hard state as an empty entry that
 // replaces the committed one, or skips an entry.
 func verifyRecordTypes(walPath string) error {
+	return visitRecords(walPath, func(*walpb.Record) {})
+}
+
+// visitRecords calls visit for each record before the first damaged one.
+func visitRecords(walPath string, visit func(*walpb.Record)) error {
 	names, err := fileutil.ReadDir(walPath, fileutil.WithExt(".wal"))
 	if err != nil {
 		return err
@@ -46,6 +51,7 @@ func verifyRecordTypes(walPath string) error {
 		if record.GetType() == wal.CrcType {
 			decoder.UpdateCRC(record.GetCrc())
 		}
+		visit(record)
 	}
 }
 

@@ -1,0 +1,44 @@
+package store_test
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/token"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store"
+)
+
+func (c *cluster) takeBackup() *bytes.Buffer {
+	var backup bytes.Buffer
+	c.waitUntil(func() bool { backup.Reset(); return c.api.Backup(c.t.Context(), adminCaller, &backup) == nil }, "a backup")
+	return &backup
+}
+
+func TestRestoreKeepsARevocationThatPrecedesTheDamageOfALog(t *testing.T) {
+	c := newCluster(t, 1)
+	_, leaked := token.Generate("leaked", token.RoleSafety)
+	c.saveWrite(&wire.Write{TokenId: "admin", Change: &wire.Write_CreateToken{CreateToken: leaked}})
+	backup := c.takeBackup()
+	c.saveWrite(&wire.Write{TokenId: "admin", Change: &wire.Write_RevokeTokenId{RevokeTokenId: "leaked"}})
+	c.saveWrite(newCreateWrite("intact", "safety"))
+	c.saveWrite(newCreateWrite("last", "safety"))
+	targets := c.stopAllMembers()
+	paths, err := filepath.Glob(filepath.Join(targets[0].DataDirectory, "raft/*/*/*.wal"))
+	require.NoError(t, err)
+	require.Len(t, paths, 1)
+	content, err := os.ReadFile(paths[0])
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(paths[0], bytes.Replace(content, []byte("intact"), []byte("broken"), 1), 0o600))
+	_, err = store.PlanOverride([]string{targets[0].DataDirectory})
+	require.ErrorContains(t, err, "corrupt")
+
+	recovery, err := store.RestoreBackup(backup, targets)
+
+	require.NoError(t, err)
+	require.NotContains(t, recovery.TokenIDs, "leaked")
+}
