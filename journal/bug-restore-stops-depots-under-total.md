@@ -11,5 +11,5 @@ A model's test of this fix found two gaps.
 
 | Case | Cause | Fix | Test |
 |---|---|---|---|
-| `tools3-restore-stops-depots-beside-fallbacks` | The restore also raises fallbacks, which no lease ends. | Each budget records that rise, which pauses no vehicle either while those chargers are silent. The total reads `blocked`, and the others stay at their minimums, until they answer. | `TestAssumedFallbacksPauseNoVehicleUnderATotalThatHeldInTheBackup` |
+| `tools3-restore-stops-depots-beside-fallbacks` | The restore also raises fallbacks, which no lease ends. | None. We excused that rise too, and undid it: a total that had been raised after the backup then stayed at 44 A of 36 A (`fixes6-restore-excuses-real-fallbacks`). The former owner's report could tell the two apart, if it is of the last epoch. | `TestAssumedFallbacksPauseNoVehicleUnderATotalThatHeldInTheBackup`, expected to fail |
 | `tools3-old-backup-with-removed-depot-stops-total` | The migration to version 4 forgot a removed depot's report before the totals were marked. | They are marked first. | `TestTotalWithARemovedDepotHoldsInABackupOfVersion3` |

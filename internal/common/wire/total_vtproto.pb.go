@@ -119,8 +119,6 @@ func (m *Budget) CloneVT() *Budget {
 	r.FitsMinimums = m.FitsMinimums
 	r.AvailableAmps = m.AvailableAmps
 	r.HeldInBackup = m.HeldInBackup
-	r.BackupSilentAmps = m.BackupSilentAmps
-	r.AssumedFallbackAmps = m.AssumedFallbackAmps
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -417,12 +415,6 @@ func (this *Budget) EqualVT(that *Budget) bool {
 		return false
 	}
 	if this.HeldInBackup != that.HeldInBackup {
-		return false
-	}
-	if this.BackupSilentAmps != that.BackupSilentAmps {
-		return false
-	}
-	if this.AssumedFallbackAmps != that.AssumedFallbackAmps {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -857,20 +849,6 @@ func (m *Budget) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.AssumedFallbackAmps != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AssumedFallbackAmps))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xd0
-	}
-	if m.BackupSilentAmps != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackupSilentAmps))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xc8
 	}
 	if m.HeldInBackup {
 		i--
@@ -1397,12 +1375,6 @@ func (m *Budget) SizeVT() (n int) {
 	}
 	if m.HeldInBackup {
 		n += 3
-	}
-	if m.BackupSilentAmps != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackupSilentAmps))
-	}
-	if m.AssumedFallbackAmps != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.AssumedFallbackAmps))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2473,44 +2445,6 @@ func (m *Budget) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HeldInBackup = bool(v != 0)
-		case 41:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BackupSilentAmps", wireType)
-			}
-			m.BackupSilentAmps = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.BackupSilentAmps |= int32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 42:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AssumedFallbackAmps", wireType)
-			}
-			m.AssumedFallbackAmps = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.AssumedFallbackAmps |= int32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -57,7 +57,7 @@ func (s *State) StartGenerationAfter(completeUnixMicros, unixMicros int64, admin
 	s.revision = uint64(unixMicros)
 	s.audit.latestNumber = max(s.audit.latestNumber, s.revision)
 	clear(s.controllers)
-	s.recordAssumedFallbacks(s.assumeLostGeneration)
+	s.assumeLostGeneration()
 	for _, depot := range s.sortedDepots {
 		depot.areSumCeilingsOutdated = true
 		s.startEpoch(depot, nil)

@@ -105,13 +105,11 @@ func mergeDeviceStates(stored, lost []byte, hasLostSetup bool) []byte {
 // addUnknownChargers gives a draining slot to each reported charger that the state lacks and that may draw current.
 func (m *lostEpochMerge) addUnknownChargers(reports []*wire.LostEpoch) {
 	s, displacements, isRemoved := m.state, map[string]*wire.Displacement{}, m.state.removed.indexChargerIDs()
-	// A depot that had drained before the backup has no confirmed epoch to report.
-	areAllReported := len(s.sortedDepots) > 0 && !slices.ContainsFunc(s.sortedDepots, func(d *depot) bool { return !isReported(s.lostEpochs.cursors[d.id]) })
 	for _, isForeign := range []bool{false, true} {
 		for _, report := range slices.Backward(reports) {
 			// An unconfirmed epoch may be from an older backup. It has raised nothing, so if the state
 			// has seen one of its chargers drain, only the confirmed epoch can have given it current again.
-			mayBeOutdated := report.IsUnconfirmed && (areAllReported || s.lostEpochs.cursors[report.Depot.Id].GetHasConfirmedReport())
+			mayBeOutdated := report.IsUnconfirmed && s.lostEpochs.cursors[report.Depot.Id].GetHasConfirmedReport()
 			for _, lost := range report.Chargers {
 				if lost.Slot.IsForeign != isForeign || mayBeOutdated && isRemoved[lost.Slot.Charger.Id] {
 					continue

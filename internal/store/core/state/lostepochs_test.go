@@ -489,7 +489,7 @@ func TestAbandonedRestoreBringsBackNoDrainedCharger(t *testing.T) {
 		h.requireSaved(newConfirmWrite("recovery"))
 
 		assert.Equal(t, hasConfirmedReport, len(h.getDepot("north").listDrainingIDs()) == 0)
-		assert.Equal(t, hasConfirmedReport, h.state.GetCounts().DepotCount == 1)
+		assert.Equal(t, []string{"s1"}, h.getDepot("south").listDrainingIDs(), "a depot without a confirmed report may have returned")
 	}
 }
 

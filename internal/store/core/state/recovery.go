@@ -119,35 +119,9 @@ func (s *State) markHeldTotals() {
 		if s.isTotalHeld(total, isActiveBudget) {
 			for _, budget := range total.budgets {
 				budget.HeldInBackup = !budget.IsScheduled
-				budget.BackupSilentAmps, budget.AssumedFallbackAmps = s.depots[budget.DepotId].sumRecords(getSilentFallbackAmps), 0
 			}
 		}
 	}
-}
-
-// recordAssumedFallbacks notes in each marked budget by how much raiseCeilings raises its depot's fallbacks.
-func (s *State) recordAssumedFallbacks(raiseCeilings func()) {
-	getFallbackAmps := func(r *record, _ slotLoad) int32 { return r.fallbackCeilingAmps }
-	previousAmps := map[string]int32{}
-	for _, depot := range s.sortedDepots {
-		previousAmps[depot.id] = depot.sumRecords(getFallbackAmps)
-	}
-	raiseCeilings()
-	for _, total := range s.totals.list {
-		for _, budget := range total.budgets {
-			if budget.HeldInBackup {
-				budget.AssumedFallbackAmps += s.depots[budget.DepotId].sumRecords(getFallbackAmps) - previousAmps[budget.DepotId]
-			}
-		}
-	}
-}
-
-// getUnconfirmedFallbackAmps returns the fallback of a charger that may not have answered since a restore.
-func getUnconfirmedFallbackAmps(r *record, _ slotLoad) int32 {
-	if r.isOverdrawing || r.isResponsive && !r.isEstimate {
-		return 0
-	}
-	return r.fallbackCeilingAmps
 }
 
 // unmarkHeldTotals precedes a division.

@@ -206,8 +206,7 @@ func (d *depotEstimate) excuseEstimates(claim *division.Claim, budget *wire.Budg
 	case budget.IsScheduled:
 	case budget.HeldInBackup && len(claim.Weights) == 0:
 		d.unexcusedAmps = new(claim.UnconfirmedAmps)
-		fallbackAmps := min(budget.AssumedFallbackAmps, max(0, d.sumRecords(getUnconfirmedFallbackAmps)-budget.BackupSilentAmps))
-		claim.UnconfirmedAmps = max(claim.UnconfirmedAmps, min(d.sumRecords(getEstimatedAmps)+fallbackAmps, claim.StageAmps[division.StageFixed]))
+		claim.UnconfirmedAmps = max(claim.UnconfirmedAmps, min(d.sumRecords(getEstimatedAmps), claim.StageAmps[division.StageFixed]))
 	case !budget.HeldInBackup && d.unexcusedAmps != nil:
 		claim.UnconfirmedAmps = *d.unexcusedAmps
 	}
