@@ -177,3 +177,15 @@ func TestOldVacancyEndsTheDemandOnlyIfNoVehicleFollowsIt(t *testing.T) {
 		}
 	})
 }
+
+func TestVehicleThatCameAndLeftInABriefDisconnectHasNoDemand(t *testing.T) {
+	h := newScriptedHarness(t, ocpp.Version201)
+	h.sendGrant(0, 0)
+	h.advance(20 * time.Second)
+	h.reportStatus("", "Available")
+	h.receive(`[2,"start","TransactionEvent",{"eventType":"Started","timestamp":%q,"evse":{"id":1},"transactionInfo":{"transactionId":"1","chargingState":"SuspendedEVSE"}}]`,
+		ocpp.FormatTime(h.now.Add(-5*time.Second)))
+	h.answerUpstream()
+	h.reportEnd(1, "", "EVDisconnected", h.now)
+	require.Equal(t, chargerpb.OcppDemand_OCPP_DEMAND_NONE, h.status.Ocpp.Demand)
+}

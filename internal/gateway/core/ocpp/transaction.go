@@ -108,7 +108,8 @@ func (t *transaction) markRunning(now time.Time) {
 // recordStart takes a new transaction as proof of a vehicle. The StatusNotification may wait in the charger
 // for a held reply, and a pause meanwhile would otherwise veto the restart of that transaction.
 func (o *outlet) recordStart(now time.Time, start *report) {
-	o.isVacant = o.isVacant && start.isQueued
+	// The second allows for a timestamp in whole seconds.
+	o.isVacant = o.isVacant && (start.isQueued || o.vacantAt.Sub(start.occurredAt) > time.Second)
 	// The report of a stop has waited in the charger for this repeated start.
 	if t := &o.transaction; start.isQueued && !t.stopSentAt.IsZero() {
 		t.stopDeliveredAt = now
