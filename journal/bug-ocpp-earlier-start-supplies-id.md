@@ -6,3 +6,4 @@
 - **Fix:** A reply applies only to the transaction that its message has reported. That includes a refusal by the CSMS, in both versions. The case now ends after 2.3 s.
 - **Test:** `TestStartOfAVehicleThatHasLeftGivesNoIDToTheNext`.
 - **Cost:** None.
+- **Found by the independent test of the fix,** run by a model: without a vacancy, the earlier session's queued stop passed for the end of the present one (`core3-earlier-stop-hides-session`). In an outage, a later `Charging` now outweighs it; see `TestQueuedStopOfAnEarlierSessionEndsNoStopsOfThePresentOne`.

@@ -108,3 +108,37 @@ func TestEndWhoseReportWaitsThroughSeveralPausesIsResumed(t *testing.T) {
 	h.advance(3 * time.Second)
 	require.Equal(t, 1, h.countSent("RequestStartTransaction"))
 }
+
+func TestQueuedStopOfAnEarlierSessionEndsNoStopsOfThePresentOne(t *testing.T) {
+	for _, isStartQueued := range []bool{false, true} {
+		h := newScriptedHarness(t, ocpp.Version16)
+		h.dropStart(1, "EARLIER")
+		endedAt := ocpp.FormatTime(h.now)
+		h.reportStatusInOutage("Finishing")
+		h.advance(5 * time.Second)
+		h.reportStatusInOutage("Charging")
+		h.setRefusal(true)
+		h.advance(2 * time.Second)
+		h.dropStart(1, "EARLIER")
+		if isStartQueued {
+			h.receive(`[2,"b","StartTransaction",{"connectorId":1,"timestamp":%q}]`, endedAt)
+			h.advance(time.Second)
+		}
+		h.receive(`[2,"c","StopTransaction",{"transactionId":1,"timestamp":%q}]`, endedAt)
+		h.advance(20 * time.Second)
+		require.Equal(t, 1, h.countSent("Reset"), "isStartQueued %t", isStartQueued)
+	}
+}
+
+func TestEndIsResumedAfterASecondPauseBesideASlowCSMS(t *testing.T) {
+	h := newScriptedHarness(t, ocpp.Version16)
+	h.reportStart(1, "DRIVER-A")
+	endedAt := h.now.Add(time.Second)
+	for _, limitAmps := range []int32{0, 20, 0, 20} {
+		h.sendGrant(limitAmps, limitAmps)
+		h.advance(2500 * time.Millisecond)
+	}
+	h.reportEnd(1, "", "Other", endedAt)
+	h.advance(3 * time.Second)
+	require.Equal(t, 1, h.countSent("RemoteStartTransaction"))
+}

@@ -17,6 +17,8 @@ const (
 	maxIdleGrantDelay = 5 * time.Second
 	// maxEarlierPauseCount is small, because a transaction that ends at 0 A does so in its first pause.
 	maxEarlierPauseCount = 16
+	// recentPauseCount covers a report that waits for a slow CSMS.
+	recentPauseCount = 4
 )
 
 // grantState follows the grants on one connection.
@@ -53,7 +55,7 @@ type grantState struct {
 	mayBePaused bool
 	// The latest pause that has ended ran from lastPauseStart to lastPauseEnd.
 	lastPauseStart, lastPauseEnd time.Time
-	// earlierPauses has the first pauses of an outage of the CSMS, whose effects are still in the charger's queue.
+	// earlierPauses has the recent ones and the first of an outage of the CSMS, whose effects may still be in the charger's queue.
 	earlierPauses []pauseInterval
 }
 
@@ -224,10 +226,11 @@ func (s *Session) recordAcceptance(now, sentAt time.Time, grant *chargerpb.Grant
 // retainLastPause precedes a change that may replace it.
 func (s *Session) retainLastPause() {
 	g := &s.grants
-	switch last := (pauseInterval{g.lastPauseStart, g.lastPauseEnd}); {
-	case !s.outage.hasBacklog():
-		g.earlierPauses = nil
-	case !last.end.IsZero() && len(g.earlierPauses) < maxEarlierPauseCount && !slices.Contains(g.earlierPauses, last):
+	if !s.outage.hasBacklog() {
+		g.earlierPauses = slices.Delete(g.earlierPauses, 0, max(len(g.earlierPauses)-recentPauseCount, 0))
+	}
+	last := pauseInterval{g.lastPauseStart, g.lastPauseEnd}
+	if !last.end.IsZero() && len(g.earlierPauses) < maxEarlierPauseCount && !slices.Contains(g.earlierPauses, last) {
 		g.earlierPauses = append(g.earlierPauses, last)
 	}
 }

@@ -68,6 +68,8 @@ type outlet struct {
 	// vacancyDueAt is when an old status without a vehicle takes effect on demand, or zero.
 	vacancyDueAt time.Time
 	isCharging   bool
+	// runningAt is the time of the latest status of OCPP 1.6 if that shows a transaction, and otherwise zero.
+	runningAt time.Time
 	// occupiedMask has a bit for each occupied connector of an EVSE.
 	// Those that reportedMask lacks are from the handover.
 	occupiedMask, reportedMask uint32
@@ -243,6 +245,9 @@ func (s *Session) observeStatus(now time.Time, notification *report) {
 		return
 	}
 	previousDemand, vacancyDueAt := o.demand, o.vacancyDueAt
+	if o.runningAt = (time.Time{}); status == "Charging" || status == "SuspendedEV" {
+		o.runningAt = notification.occurredAt
+	}
 	switch o.reportsUnavailable = status == "Unavailable"; {
 	case s.config.Version == Version201:
 		o.recordConnectorStatus(notification.occurredAt, notification.ConnectorID.parseID(), status)

@@ -191,11 +191,15 @@ func (s *Session) findOutletID(message *report) int32 {
 	return int32(id)
 }
 
-func (s *Session) observeEnd(_ time.Time, end *report) {
+func (s *Session) observeEnd(now time.Time, end *report) {
 	s.station.startingOutletID = -1
 	transactionID := copyValue(end.TransactionID, end.TransactionInfo.TransactionID)
 	switch o := s.station.getOutlet(s.findOutletID(end)); {
 	case o != nil && end.isQueued && transactionID != o.transaction.id && o.mayPrecedeVacancy(end):
+	case o != nil && o.runningAt.Sub(end.occurredAt) > maxClockOffset && s.proxy.holdsUpBilling():
+		// A later transaction runs, whose start may wait in the charger for the whole outage.
+		o.transaction.markRunning(now)
+		o.transaction.id, o.transaction.driver, o.transaction.isReported = "", driver{}, false
 	case o != nil && !o.isOutdated(end):
 		o.transaction.isEndUnseen, o.transaction.endedID = false, transactionID
 		if o.transaction.driver.recordStop(transactionID, end.getStopReason()); o.isVacant {

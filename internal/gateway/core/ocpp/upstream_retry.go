@@ -165,6 +165,11 @@ func (r *request) blocksBilling() bool {
 	return r.isBilling && !r.isDeferred && !r.isOvertaken && r.isOfTransaction()
 }
 
+// holdsUpBilling reports whether the CSMS is down, or has yet to take a billing message that the gateway has answered in an outage.
+func (p *proxyState) holdsUpBilling() bool {
+	return p.state == upstreamDown || p.findRequest(func(r *request) bool { return r.isOnlyCopy && r.blocksBilling() }) != nil
+}
+
 func (r *request) isOfTransaction() bool {
 	return r.importance >= importanceOfSample
 }
