@@ -188,7 +188,7 @@ func fetchEnforcement(ctx context.Context, d *directory, rule *wire.Rule, depotI
 	reports := map[string]*wire.Enforcement{}
 	for _, response := range responses {
 		for _, report := range response.Depots {
-			if !d.awaitsLostEpoch(report.DepotId) {
+			if !d.awaitsLostEpochs() {
 				reports[report.DepotId] = report
 			}
 		}

@@ -166,3 +166,18 @@ func TestRuleIsNotEnforcedUntilAFormerOwnerHasHadTimeToReport(t *testing.T) {
 	assert.Contains(t, response.body, `"status":"enforced"`)
 	assert.GreaterOrEqual(t, time.Since(restoredAt), wire.LostEpochTimeout)
 }
+
+func TestRuleIsNotEnforcedWhileAnotherDepotIsUnreported(t *testing.T) {
+	f := newFixture(t)
+	restoredAt := f.restoreStore()
+	f.store.mutex.Lock()
+	report := &wire.LostEpoch{Epoch: f.store.state.GetRevision(), Depot: &wire.Depot{Id: "north"}}
+	f.store.applyLocked(&wire.Entry{LostEpochs: []*wire.LostEpoch{report}})
+	f.store.mutex.Unlock()
+	require.Equal(t, []string{"south"}, f.store.buildDirectory().Recovery.UnreportedDepotIds)
+
+	response := f.send("safety", "PUT /v1/rules/cut?wait=enforced&timeout=1m", northCapJSON)
+
+	assert.Contains(t, response.body, `"status":"enforced"`)
+	assert.GreaterOrEqual(t, time.Since(restoredAt), wire.LostEpochTimeout, "a charger of south may have moved to north")
+}

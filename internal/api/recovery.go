@@ -31,9 +31,7 @@ func (s *server) confirmRecovery(ctx context.Context, caller *wire.Token, input 
 
 // waitForLostEpochs precedes a confirmation, after which the store drops the former owners' reports.
 func (s *server) waitForLostEpochs(ctx context.Context) {
-	isComplete := func(d *directory) bool {
-		return len(d.entries.GetRecovery().GetUnreportedDepotIds()) == 0 || !time.Now().Before(d.lostEpochDeadline)
-	}
+	isComplete := func(d *directory) bool { return !d.awaitsLostEpochs() }
 	for ctx.Err() == nil && !isComplete(s.directory.getLatest()) {
 		s.directory.waitUntil(ctx, isComplete)
 	}
@@ -61,8 +59,8 @@ func (d *directory) markRestored(header *client.DepotHeader) {
 	}
 }
 
-// awaitsLostEpoch reports whether the depot's owner from before a restore may yet report a load that the backup lacks.
-func (d *directory) awaitsLostEpoch(depotID string) bool {
-	_, isUnreported := slices.BinarySearch(d.entries.GetRecovery().GetUnreportedDepotIds(), depotID)
-	return isUnreported && time.Now().Before(d.lostEpochDeadline)
+// awaitsLostEpochs reports whether an owner from before a restore may yet report a load that the backup lacks.
+// That load can be in any depot, because a repeated edit may have moved its charger.
+func (d *directory) awaitsLostEpochs() bool {
+	return len(d.entries.GetRecovery().GetUnreportedDepotIds()) > 0 && time.Now().Before(d.lostEpochDeadline)
 }

@@ -59,6 +59,13 @@ func (s *State) describeRecovery() *wire.Recovery {
 			described.UnreportedDepotIds = append(described.UnreportedDepotIds, depot.id)
 		}
 	}
+	// A depot of the backup may have drained since, and its report is then about chargers of other depots.
+	for _, cursor := range getSortedValues(s.lostEpochs.cursors) {
+		if s.depots[cursor.DepotId] == nil && !isReported(cursor) {
+			described.UnreportedDepotIds = append(described.UnreportedDepotIds, cursor.DepotId)
+		}
+	}
+	slices.Sort(described.UnreportedDepotIds)
 	return described
 }
 

@@ -512,3 +512,20 @@ func TestReplacedLogOfVersion3ShowsItsRevokedTokens(t *testing.T) {
 	h.requireSaved(newTokenWrite(newToken("leaked", "safety")))
 	assert.Empty(t, replaced.FindAuditedRevocations(copyAsVersion3()).TokenFingerprints, "a later backup has a new token with that id")
 }
+
+func TestDepotThatDrainsAfterARestoreStaysUnreportedUntilItsReport(t *testing.T) {
+	h := newFleetHarness(t)
+	rename := newTopologyWrite([]string{"south"}, newDepot("yard", "s1"))
+	reports := h.restoreAfter(func() {
+		h.writeRecord("south", "s1", &wire.ChargerRecord{DeviceId: []byte("first"), LimitCeilingAmps: 32, FallbackCeilingAmps: 32, IsOverdrawing: true})
+		h.requireSaved(rename.CloneVT())
+	})
+	h.submitLostEpochs(slices.DeleteFunc(slices.Clone(reports), func(report *wire.LostEpoch) bool { return report.Depot.Id == "south" }))
+	h.requireSaved(withRecoveryToken(rename))
+	require.True(t, h.writeCeilings("south", "s1", 0, 0, "first"))
+
+	assert.Equal(t, []string{"south"}, h.state.BuildDirectory(true).Recovery.UnreportedDepotIds)
+	h.submitLostEpochs(reports)
+	assert.Empty(t, h.state.BuildDirectory(true).Recovery.UnreportedDepotIds)
+	assert.True(t, h.getDepot("yard").getRecord("s1").IsOverdrawing)
+}
