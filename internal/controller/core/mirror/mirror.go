@@ -91,13 +91,17 @@ func (d *Depot) BuildLostEpoch() *wire.LostEpoch {
 	return lost
 }
 
-// removeHandover keeps drivers' tags out of the report, which a backup may contain.
+// removeHandover keeps drivers' tags out of the report, which a backup may contain. Only a doubt about the guard remains.
 func removeHandover(encoded []byte) []byte {
 	var deviceState chargerpb.OcppDeviceState
 	if len(encoded) == 0 || deviceState.UnmarshalVT(encoded) != nil {
 		return nil
 	}
+	handover := deviceState.Handover
 	deviceState.Handover, deviceState.HandoverConnectionId = nil, 0
+	if handover.GetGuardFailure() != "" || handover.GetIsGuardUnconfirmed() {
+		deviceState.Handover = &chargerpb.OcppHandover{IsGuardUnconfirmed: true}
+	}
 	encoded, _ = deviceState.MarshalVT() // The generated code has no failing path for this message.
 	return encoded
 }

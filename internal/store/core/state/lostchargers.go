@@ -93,6 +93,11 @@ func mergeDeviceStates(stored, lost []byte, hasLostSetup bool) []byte {
 	merged.HasLostProfiles, merged.MayLackGuard = before.HasLostProfiles || reported.HasLostProfiles, before.MayLackGuard || reported.MayLackGuard
 	merged.MayHaveBeenSetUp = before.MayHaveBeenSetUp || reported.MayHaveBeenSetUp || hasLostSetup
 	merged.ConnectorCount = max(before.ConnectorCount, reported.ConnectorCount)
+	// The lease may be the only profile, so the guard must be written first (O6). An owner takes a missing handover for MayHaveDisabled.
+	if reported.Handover.GetIsGuardUnconfirmed() && before.Handover.GetGuardFailure() == "" {
+		merged.Handover = cmp.Or(merged.Handover, &chargerpb.OcppHandover{MayHaveDisabled: true})
+		merged.Handover.IsGuardUnconfirmed = true
+	}
 	if before.FirmwareVersion == "" || reported.UntrustedFirmwareConnectionId > before.UntrustedFirmwareConnectionId {
 		merged.FirmwareVersion, merged.UntrustedFirmwareConnectionId = reported.FirmwareVersion, reported.UntrustedFirmwareConnectionId
 	}

@@ -529,3 +529,20 @@ func TestDepotThatDrainsAfterARestoreStaysUnreportedUntilItsReport(t *testing.T)
 	assert.Empty(t, h.state.BuildDirectory(true).Recovery.UnreportedDepotIds)
 	assert.True(t, h.getDepot("yard").getRecord("s1").IsOverdrawing)
 }
+
+func TestReportShowsThatAFailedWriteMayHaveDeletedTheGuard(t *testing.T) {
+	for _, handover := range []*chargerpb.OcppHandover{{GuardFailure: "Rejected"}, {IsGuardUnconfirmed: true}, {MayHaveStopped: true}} {
+		h, _ := newStationHarness(t)
+		h.writeRecord("north", "n1", &wire.ChargerRecord{DeviceId: []byte("station"), IsConfigured: true})
+		encoded, err := (&chargerpb.OcppDeviceState{Handover: handover}).MarshalVT()
+		require.NoError(t, err)
+
+		h.submitLostEpochs(h.restoreAfter(func() {
+			h.writeRecord("north", "n1", &wire.ChargerRecord{IsConfigured: true, OcppDeviceState: encoded})
+		}))
+
+		var deviceState chargerpb.OcppDeviceState
+		require.NoError(t, deviceState.UnmarshalVT(h.getDepot("north").getRecord("n1").OcppDeviceState))
+		assert.Equal(t, !handover.MayHaveStopped, deviceState.Handover.GetIsGuardUnconfirmed(), "handover {%v}", handover)
+	}
+}
