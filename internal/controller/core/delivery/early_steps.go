@@ -19,6 +19,8 @@ type earlySteps struct {
 	stepAnchor anchor
 	// latestTaken is the latest one that TakeEarlySteps has passed, until a grant exceeds it.
 	latestTaken *chargerpb.Step
+	// isFirstRepeated is set if an answered grant and all since had the first of steps, so that it needs no answer.
+	isFirstRepeated bool
 }
 
 // recordEarlySteps follows a grant whose steps were timed from stepAnchor.
@@ -35,7 +37,11 @@ func (n *native) recordTimedSteps(grant *chargerpb.Grant) {
 	var steps []*chargerpb.Step
 	config, stepAnchor := n.getConfig(), n.lease.stepAnchor
 	if hasTimers := config.MinPause > 0 || config.MinIncreaseInterval > 0; hasTimers {
-		stepAnchor.receivedAt = stepAnchor.receivedAt.Add(-timerMargin - min(n.usualAnswerTime, stepLead))
+		answerTime := n.usualAnswerTime
+		if n.isAnswerTimeUncertain { // It may include an outage.
+			answerTime = min(answerTime, n.depot.Config.AcknowledgementTimeout)
+		}
+		stepAnchor.receivedAt = stepAnchor.receivedAt.Add(-timerMargin - answerTime)
 		// The step at the end of the readings usually moves with the next reading.
 		steps = slices.DeleteFunc(slices.Clone(grant.Steps), func(step *chargerpb.Step) bool {
 			return n.lease.terms.IsMetered() && step.Clock == n.lease.readingsClock
@@ -43,15 +49,24 @@ func (n *native) recordTimedSteps(grant *chargerpb.Grant) {
 	} else if config.Settle > 0 {
 		steps = grant.Steps
 	}
+	previous := n.early
 	n.recordEarlySteps(grant.LimitAmps, steps, stepAnchor)
+	n.early.isFirstRepeated = config.MinPause > 0 && (previous.isFirstRepeated || !n.IsAwaiting() || n.isProbe) && n.early.hasFirstStepOf(&previous)
+}
+
+// hasFirstStepOf allows for the variation of a step's time with each anchor.
+func (e *earlySteps) hasFirstStepOf(other *earlySteps) bool {
+	return len(e.steps) > 0 && len(other.steps) > 0 && e.steps[0].MaxAmps == other.steps[0].MaxAmps &&
+		(time.Duration(e.steps[0].Clock-other.steps[0].Clock)*time.Microsecond).Abs() <= stepLead
 }
 
 // TakeEarlySteps passes those that are due at now, if the charger has answered their grant. It returns when the next is due.
 func (p *Progress) TakeEarlySteps(now unit.Instant) (next unit.Instant) {
-	for e := &p.early; len(e.steps) > 0 && (!p.IsAwaiting() || p.isProbe) && !p.IsRefusing; e.latestTaken, e.steps = e.steps[0], e.steps[1:] {
+	for e := &p.early; len(e.steps) > 0 && (!p.IsAwaiting() || p.isProbe || e.isFirstRepeated && p.state < Late) && !p.IsRefusing; e.latestTaken, e.steps = e.steps[0], e.steps[1:] {
 		if next = e.stepAnchor.receivedAt.Add(time.Duration(e.steps[0].Clock-e.stepAnchor.clock) * time.Microsecond); now < next {
 			return next
 		}
+		e.isFirstRepeated = false
 	}
 	return unit.DistantFuture
 }

@@ -102,3 +102,24 @@ func TestEditKeepsACapEnforcedBesideAnInheritedStep(t *testing.T) {
 	f.run(stepDuration)
 	require.False(t, f.getEnforcement(rule).Enforced)
 }
+
+func TestDeletionDuringAMeteredRenewalEndsNoMinimumPause(t *testing.T) {
+	for delay := 10 * time.Second; delay < 16*time.Second; delay += 130 * time.Millisecond {
+		for _, lead := range []time.Duration{700 * time.Millisecond, 900 * time.Millisecond} {
+			f := newFallbackFreeFixture(t, 60, 50, 32)
+			f.depot.Chargers[0].MinPauseSeconds, f.devices["a"].linkDelay = 10, 400*time.Millisecond
+			f.putTopology()
+			f.run(8 * time.Second)
+			f.scheduleCap("stop", 0, delay)
+			f.run(delay - 3*time.Second)
+			f.clearLogs()
+			f.run(3*time.Second - lead)
+			f.deleteRule("stop")
+			f.run(5 * time.Second)
+			limits := f.devices["a"].limits
+			require.NotContains(t, limits[:len(limits)-1], int32(0), "delay %v, lead %v", delay, lead)
+			f.run(10 * time.Second)
+			f.requireLimits(32)
+		}
+	}
+}
