@@ -337,3 +337,20 @@ func TestHistoryOverstatesNoExcessBesideADrainingCharger(t *testing.T) {
 	f.putTopology()
 	expectFault(t, f.getHighestExcess() > 0, "the history has an excess")
 }
+
+func TestRecoveredChargerGetsMeteredCurrentWithinASecond(t *testing.T) {
+	f := newFallbackFreeFixture(t, 60, 50, 32)
+	f.devices["a"].SetApplyDelay(2 * time.Second)
+	f.run(30 * time.Second)
+	for f.clearLogs(); f.getLatestGrant("a") == nil; {
+		f.run(stepDuration)
+	}
+	f.run(3 * time.Second)
+	f.requireLimits(10)
+	f.devices["a"].SetApplyDelay(0)
+	f.run(3 * time.Second)
+	isLate := f.devices["a"].GetLimit().ActiveAmps == 10
+	f.run(12 * time.Second)
+	f.requireLimits(32)
+	expectFault(t, isLate, "the charger keeps its worst-case share until its next renewal")
+}
