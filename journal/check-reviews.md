@@ -4,6 +4,12 @@ A `Check-change:` trailer marks a commit that changes what a test or checker acc
 release cd1c64c, and of those without a trailer that edit a checker or replace lines of a test. Each review was by a model that wrote none of them.
 It judged by the diff whether a limit, wait, workload, seed, expected value or exemption is looser, whether the old check was wrong, and whether the new one is as strict.
 
+## 47719dc Restore the checks that six commits had weakened
+
+A model that did not write it read the diff of its tests, and found nothing looser. The scripts exit with 1 only for a late cut or an expiry, so the
+symptom `lease expiries 0` implies the former one. A script may now be absent from `open_bugs.txt` only if it must pass. The default of
+`load-controller-loss-under-load` is still one core, and the oracle only gains a check. The review did not run the load scripts.
+
 ## The commits after 16d1abb up to 8bcf904
 
 The repairs are in the commit "Restore the checks that six commits had weakened".
