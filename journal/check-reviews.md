@@ -4,6 +4,28 @@ A `Check-change:` trailer marks a commit that changes what a test or checker acc
 release cd1c64c, and of those without a trailer that edit a checker or replace lines of a test. Each review was by a model that wrote none of them.
 It judged by the diff whether a limit, wait, workload, seed, expected value or exemption is looser, whether the old check was wrong, and whether the new one is as strict.
 
+## The commits after 8bcf904 up to e5c5bf6
+
+The repairs are in the commit "Restore two dropped inputs, and narrow a refusal's exemption". They all pass, so no loosening hid a fault.
+
+| Commit | What it loosens | Verdict | Repair |
+|---|---|---|---|
+| 9c8aef2 Undo two excuses after a restore that let a total be exceeded | Two assertions become expected failures, and the case with a base load of 19 A is dropped. No trailer. | The first is sound: their fixes are undone, and the README lists both bugs. The second **lost coverage** of a pause that the total needs. | `TestBaseLoadPausesVehiclesUnderATotalThatHeldInTheBackup` |
+| 33cf0b4 Count a high reading in a total's status before its owner reports | An expected failure gets two readings of 20 A instead of one of 80 A. No trailer. | Sound, since one reading is fixed. But **the bug's original input no longer ran.** | `TestTotalIsNotEnforcedAfterAReadingThatAloneExceedsIt` |
+| 2f63202 Refuse the late copy of a refused PUT once its target has changed | A keyed refusal may change the snapshot. | The fix needs that record. **Too wide:** the test ignored four fields, whatever they held. | It requires one record, and no displaced key. |
+| 75f6ef2 Count a withdrawn share again once the readings outlast its settling | A test's meter stops at the edit instead of running on. | Sound. With a running meter the cap does hold. A new test covers that workload, and fails if a share counts 1 s too early. | |
+| 498917a Count uncontrolled chargers at their maximum in the verifier's cap account | `history_invents_nothing` accepts an excess that rests on an uncontrolled charger's hardware maximum. | Sound. That is how such a charger must count, and `history_shows_excesses` now requires it. The topology and the workload select those chargers, not the product. | |
+| 48a846a Measure a stalled export's heap once it has stalled | Takes the lowest of 21 measurements instead of the first. | Sound. The limit stands, and the export stays stalled throughout. One that retains 200 more bytes for each interval fails 5 of 5 runs. | |
+| ef67140 Let billing messages overtake one on which only the CSMS's handler fails | An expected failure gets a failing start instead of a failing sample. No trailer. | Sound. The old input must now pass, in the same time. | |
+| 0db00b4 Add a sequence for a grant that outlasts a stale reading | A mutation runs on a new sequence instead of the meter schedules. No trailer. | Sound. The mutation is the same, seed 105 catches it, and `TestSequences` runs that sequence on the unchanged code. | |
+| 2edd4a5 Keep the revocations of the logs that a restore replaces | A test deletes the data directories before its restore. No trailer. | Sound. It would otherwise pass without the running nodes' reports. A new test keeps the directories. | |
+
+These loosen nothing:
+
+- **Replace expected failures by tests that must pass:** 62550c8.
+- **Require more:** 47719dc, 5696bf5 and a9c6c5d.
+- **Pin new failures:** e5c5bf6.
+
 ## 47719dc Restore the checks that six commits had weakened
 
 A model that did not write it read the diff of its tests, and found nothing looser. The scripts exit with 1 only for a late cut or an expiry, so the

@@ -45,6 +45,11 @@ func TestIdempotencyKeyAppliesAtMostOnce(t *testing.T) {
 	before := decodeSnapshot(t, h.state.TakeSnapshot())
 	h.submitWrite(newKeyedWrite("utility", &wire.Scope{Depot: "west"}))
 	after := decodeSnapshot(t, h.state.TakeSnapshot())
+	const recordBytes = 32
+	require.Len(t, after.IdempotencyRecords, recordBytes)
+	require.Equal(t, after.IdempotencyRecords, after.UtilityIdempotencyRecords)
+	require.Len(t, after.DisplacedKeys, 1)
+	require.True(t, after.DisplacedKeys[0].EqualVT(&wire.DisplacedKeys{TokenFingerprint: after.DisplacedKeys[0].TokenFingerprint}))
 	after.IdempotencyRecords, after.UtilityIdempotencyRecords, after.IdempotencyCallers, after.DisplacedKeys = nil, nil, before.IdempotencyCallers, nil
 	require.True(t, before.EqualVT(after), "a refusal records only its key")
 	h.requireRefused(newKeyedWrite("utility", &wire.Scope{Depot: "west"}), wire.Refusal_CODE_INVALID, "scope.depot")

@@ -185,7 +185,8 @@ func TestTotalThatHasHeldSinceTheRestoreExcusesNoEstimate(t *testing.T) {
 	assert.False(t, h.readTotal().Budgets[0].HeldInBackup)
 }
 
-func TestAssumedFallbacksPauseNoVehicleUnderATotalThatHeldInTheBackup(t *testing.T) {
+// newAssumedFallbackHarness has a restored total of 30 A. South counts at 24 A plus baseLoadAmps, and north has two vehicles.
+func newAssumedFallbackHarness(t *testing.T, baseLoadAmps int32) *harness {
 	h, south := newFleetHarness(t), newDepot("south", "s1")
 	south.Chargers[0].FallbackAmps = 24
 	h.putDepots(south)
@@ -198,9 +199,18 @@ func TestAssumedFallbacksPauseNoVehicleUnderATotalThatHeldInTheBackup(t *testing
 		h.writeRecord("north", chargerID, &wire.ChargerRecord{Responsive: true, TargetAmps: 12, LimitCeilingAmps: 12})
 	}
 
-	const fixedAmps = 24
+	fixedAmps := 24 + baseLoadAmps
 	h.reportDemand("south", newDemand(fixedAmps, 0), &wire.BudgetUsage{Version: h.getBudget("south").Version, HeldAmps: fixedAmps, FixedAmps: fixedAmps})
 	h.reportDemand("north", newDemand(0, 2), &wire.BudgetUsage{Version: h.getBudget("north").Version, HeldAmps: 24})
+	return h
+}
+
+func TestBaseLoadPausesVehiclesUnderATotalThatHeldInTheBackup(t *testing.T) {
+	assert.False(t, newAssumedFallbackHarness(t, 19).getBudget("north").FitsMinimums)
+}
+
+func TestAssumedFallbacksPauseNoVehicleUnderATotalThatHeldInTheBackup(t *testing.T) {
+	h := newAssumedFallbackHarness(t, 0)
 
 	var failure error
 	if !h.getBudget("north").FitsMinimums {

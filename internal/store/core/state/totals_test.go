@@ -339,6 +339,14 @@ func TestNewTotalThatDoesNotBindMovesNoMinimum(t *testing.T) {
 	h.requireBudgets(0, 6)
 }
 
+func TestTotalIsNotEnforcedAfterAReadingThatAloneExceedsIt(t *testing.T) {
+	h := newTotalHarness(t)
+
+	h.requireSaved(newLeftReading("north", 80, 80, 80))
+
+	require.False(t, h.readTotal().IsEnforced)
+}
+
 func TestTotalIsNotEnforcedAfterAReadingThatExceedsIt(t *testing.T) {
 	h := newTotalHarness(t)
 
