@@ -117,9 +117,13 @@ func (r *Reconciler) HandleStatus(now unit.Instant, handle Handle, route deliver
 	}
 	defer r.recoverFailure()
 	previousAmps, wasFenced := r.ledger.GetAccount(index).GetExposure(), r.authority.GetCharger(index).IsFenced()
+	grantedAmps := r.chargers[index].progress.GrantedAmps
 	r.authority.GetCharger(index).HoldForReplacement(now)
 	if r.chargers[index].machine.HandleStatus(now, route, status) {
 		r.dirty.Add(index)
+	}
+	if !wasFenced && status.Ocpp == nil {
+		r.paceUnstoredIncrease(now, index, grantedAmps)
 	}
 	r.observeVehicle(now, index)
 	r.readMeasurement(now, index, status)

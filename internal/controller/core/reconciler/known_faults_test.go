@@ -354,3 +354,7 @@ func TestRecoveredChargerGetsMeteredCurrentWithinASecond(t *testing.T) {
 	f.requireLimits(32)
 	expectFault(t, isLate, "the charger keeps its worst-case share until its next renewal")
 }
+
+func TestTakeoverEndsNoIntervalOfAnIncreaseWhoseTargetWasStoredFirst(t *testing.T) {
+	expectFault(t, risesAgainAfterTakeover(t, 28, 1), "the limit rises twice within its interval")
+}

@@ -123,3 +123,31 @@ func TestDeletionDuringAMeteredRenewalEndsNoMinimumPause(t *testing.T) {
 		}
 	}
 }
+
+// risesAgainAfterTakeover raises a paced charger from 16 A to amps. The owner stores only the writes of storedStepCount Steps.
+func risesAgainAfterTakeover(t *testing.T, amps int32, storedStepCount int) bool {
+	f := newFallbackFreeFixture(t, 64, 0, 16)
+	f.depot.Chargers[0].MinIncreaseIntervalSeconds = 15
+	f.putTopology()
+	f.run(20 * time.Second)
+	f.setDemand("a", amps)
+	f.run(time.Duration(storedStepCount) * stepDuration)
+	f.dropsWrites = true
+	f.run(100 * time.Millisecond)
+	f.requireLimits(amps)
+	f.dropsWrites = false
+	f.clearLogs()
+	f.takeOver()
+	f.run(2 * time.Second)
+	f.setDemand("a", 32)
+	f.run(12 * time.Second)
+	hasRisen := len(f.devices["a"].limits) > 1
+	f.run(2 * time.Second)
+	f.requireLimits(32)
+	return hasRisen
+}
+
+func TestTakeoverJustAfterAnIncreaseEndsNoIncreaseInterval(t *testing.T) {
+	require.False(t, risesAgainAfterTakeover(t, 18, 0))
+	require.False(t, risesAgainAfterTakeover(t, 18, 1))
+}

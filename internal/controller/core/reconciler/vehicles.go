@@ -50,8 +50,18 @@ func (r *Reconciler) inheritTimers(now unit.Instant, index int) {
 	if c.hadZeroTarget {
 		v.PausedUntil = max(v.PausedUntil, min(r.clock.GetEarliest(stored.PausedUntil), now.Add(config.MinPause)))
 	}
-	v.PacedUntil = min(r.clock.GetEarliest(stored.PacedUntil), now.Add(config.MinIncreaseInterval))
+	v.PacedUntil = max(v.PacedUntil, min(r.clock.GetEarliest(stored.PacedUntil), now.Add(config.MinIncreaseInterval)))
 	v.GrantedAmps = c.progress.GrantedAmps
+}
+
+// paceUnstoredIncrease starts an increase interval if the answer to a fence has a limit above storedAmps, the
+// stored target. An increase within the ceiling waits for no write, so the predecessor may not have stored its interval.
+func (r *Reconciler) paceUnstoredIncrease(now unit.Instant, index int, storedAmps unit.Amps) {
+	c, interval := &r.chargers[index], r.layout.Chargers[index].MinIncreaseInterval
+	// The target in a backup says nothing about recent grants.
+	if interval > 0 && c.progress.GrantedAmps > storedAmps && r.isRunning(index) && !r.authority.IsUnconfirmed() {
+		c.vehicle.PacedUntil, c.vehicle.GrantedAmps = now.Add(interval), c.progress.GrantedAmps
+	}
 }
 
 // getVehicleState returns what a successor needs to know of the charger's history.
@@ -85,6 +95,12 @@ func (r *Reconciler) recordGrant(now unit.Instant, index int, grantedAmps, remai
 		return
 	}
 	c.vehicle.RecordGrant(now, &r.layout.Chargers[index], c.progress.Demand, remainingAmps, c.progress.GrantedAmps, isIncrease)
+	// paceUnstoredIncrease would miss a target that the write of this Step stores without its increase interval.
+	if config := &r.layout.Chargers[index]; isIncrease && config.MinIncreaseInterval > 0 && config.OCPP == nil {
+		goal := c.progress.Authority.GetGoal()
+		goal.VehicleState = r.getVehicleState(now, index)
+		c.progress.Authority.SetGoal(now, goal)
+	}
 	// The demand limit applies from the next Step, since this one is serving its lists.
 	c.demandLimitDeadline, r.scanAt = now, min(r.scanAt, now)
 }
