@@ -12,18 +12,21 @@ import (
 // readReplacedRevocations returns the revocations in the data directories that a restore replaces. A
 // directory may be missing, or its damage may be the reason for the restore, so each is read as far as possible.
 func readReplacedRevocations(members []RecoveredMember, backup *state.State) (lists []*wire.Revocations) {
-	newest := &wire.Revocations{}
+	newest, newestUnconfirmed := &wire.Revocations{}, &wire.Revocations{}
 	for _, member := range members {
 		replayed := guardedMachine{newMachine()}
 		_ = replica.ReplayIntactPrefix(member.DataDirectory, replayed)
 		listed := replayed.state.GetRevocationsByOrigin()
 		lists = append(lists, &wire.Revocations{TokenFingerprints: listed.TokenFingerprints}, replayed.state.FindAuditedRevocations(backup))
 		// An older log may have a key that was reinstated since.
-		if max(listed.Revision, listed.UnconfirmedRevision) > max(newest.Revision, newest.UnconfirmedRevision) {
-			newest = listed
+		if listed.Revision > newest.Revision {
+			newest.Revision, newest.KeyIds = listed.Revision, listed.KeyIds
+		}
+		if listed.UnconfirmedRevision > newestUnconfirmed.UnconfirmedRevision {
+			newestUnconfirmed.UnconfirmedRevision, newestUnconfirmed.UnconfirmedKeyIds = listed.UnconfirmedRevision, listed.UnconfirmedKeyIds
 		}
 	}
-	return append(lists, newest)
+	return append(lists, newest, newestUnconfirmed)
 }
 
 // guardedMachine converts panics to errors, so that a log which crashes every store does not prevent the restore.

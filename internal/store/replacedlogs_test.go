@@ -42,3 +42,19 @@ func TestRestoreKeepsARevocationThatPrecedesTheDamageOfALog(t *testing.T) {
 	require.NoError(t, err)
 	require.NotContains(t, recovery.TokenIDs, "leaked")
 }
+
+func TestLogOfAnAbandonedRestoreHidesNoRevokedKey(t *testing.T) {
+	c, keyID := newCluster(t, 1), bytes.Repeat([]byte("k"), 32)
+	backup := c.takeBackup().Bytes()
+	c.saveWrite(&wire.Write{TokenId: "admin", Change: &wire.Write_RevokeKeyId{RevokeKeyId: keyID}})
+	abandoned := store.RecoveredMember{Name: "store-2", Address: "127.0.0.1:2", DataDirectory: t.TempDir()}
+	_, err := store.RestoreBackup(bytes.NewReader(backup), []store.RecoveredMember{abandoned})
+	require.NoError(t, err)
+
+	_, err = store.RestoreBackup(bytes.NewReader(backup), append(c.stopAllMembers(), abandoned))
+
+	require.NoError(t, err)
+	snapshot, err := os.ReadFile(filepath.Join(abandoned.DataDirectory, "raft/00000000000000000001/snapshot"))
+	require.NoError(t, err)
+	require.True(t, bytes.Contains(snapshot, keyID), "the restored state lacks the revoked key")
+}
