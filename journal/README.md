@@ -89,12 +89,14 @@ then; [docs/](../docs) describes it as it is.
 - [One meter's brief excesses displace those of other rules](bug-brief-excesses-displace-others.md)
 - [A ramp of caps overflowed the step ceilings of a record](bug-cap-ramp-overflows-step-ceilings.md)
 - [Three exceeded caps under a wrong clock of the store](bug-caps-under-wrong-clocks.md)
+- [The verifier took the excess of uncontrolled chargers for an invented one](bug-chaos-uncontrolled-excess.md)
 - [A charger's rule read `inactive` after its depot was renamed](bug-charger-rule-inactive-after-depot-rename.md)
 - [A cloned device replaced its standby session in a loop](bug-cloned-device-standby-loop.md)
 - [A charger with a colon in its id cannot log in](bug-colon-in-charger-id.md)
 - [Concurrent lists exhausted the leader's memory](bug-concurrent-lists-exhaust-memory.md)
 - [The confirmation of a restore broke an enforced total](bug-confirm-exceeds-total.md)
 - [Accepted load delayed safety cuts and expired leases](bug-controller-overload.md)
+- [A corrected clock of an OCPP charger stopped its vehicle ahead of a scheduled cap](bug-corrected-clock-stops-a-vehicle.md)
 - [A store with a corrupt identity never rejoined](bug-corrupt-identity.md)
 - [A leader sent its corrupt snapshot without end](bug-corrupt-leader-snapshot.md)
 - [An api node with a gateway's credentials was ready](bug-credentials-of-another-role.md)
@@ -103,6 +105,7 @@ then; [docs/](../docs) describes it as it is.
 - [Ditto marks in a sheet drop rows and shift columns](bug-csv-ditto-marks.md)
 - [A range of phases with spaces is read as two phases](bug-csv-phase-range.md)
 - [Data rows above a sheet's header are dropped](bug-csv-rows-above-header.md)
+- [The cluster read healthy while a follower was cut off from its clients](bug-cut-off-follower-reads-healthy.md)
 - [An owner without the store answered `enforced`](bug-cut-off-owner-answers-enforced.md)
 - [`--daily 4-9pm` is saved as 04:00 to 21:00](bug-daily-range-with-one-suffix.md)
 - [A daily total stopped vehicles for the base load of a depot whose window was closed](bug-daily-total-counts-closed-zone.md)
@@ -128,6 +131,7 @@ then; [docs/](../docs) describes it as it is.
 - [A draining charger ignored a loss of trust and added phases](bug-draining-charger-ignores-edit.md)
 - [A draining OCPP charger's loss of trust reached neither the renamed depot nor a total](bug-draining-charger-loses-trust-unseen.md)
 - [A draining charger's overdraw reached neither the renamed depot nor a total](bug-draining-charger-overdraws-unseen.md)
+- [A dry run listed changes under an unrelated total](bug-dry-run-lists-unrelated-total.md)
 - [Dry runs omitted vehicles that the write stops or resumes](bug-dry-run-misses-stops.md)
 - [A limited token's dry run lists other depots' chargers, and says that their total is lifted](bug-dry-run-of-displaced-rule.md)
 - [`rule set` of the first release drops a cap in watts](bug-earlier-cli-drops-watts.md)
@@ -149,11 +153,13 @@ then; [docs/](../docs) describes it as it is.
 - [A cut-off charger's panel kept a vehicle on another circuit paused](bug-frozen-panel-freezes-depot.md)
 - [Handshakes without a token delay a safety client's new connection](bug-handshakes-delay-new-connections.md)
 - [The cluster read healthy while no write committed](bug-healthy-while-disks-stall.md)
+- [The cap history confused two versions that were saved within a second](bug-history-confuses-quick-versions.md)
 - [While commits stalled, the history read `enforced` for an exceeded cap](bug-history-hides-stalled-commits.md)
 - [The history understated a charger that an edit had put under a rule](bug-history-misses-joined-charger.md)
 - [The history missed the start of a fleet rule that arrived with an edit](bug-history-misses-start-before-edit.md)
 - [The history omitted an excess between a cap's start and the next reading](bug-history-omits-maximum-before-a-reading.md)
 - [The history ignored that a rule's circuit or charger had gone](bug-history-outlasts-scope.md)
+- [A controller that returned from a partition took depots before it had gateways](bug-isolated-controller-takes-depots.md)
 - [A jump of the store's clock during a takeover broke a scheduled total](bug-jump-during-takeover.md)
 - [`key revoke FILE` revokes only the first certificate](bug-key-revoke-several-certificates.md)
 - [A label edit exceeded the limit of 16 totals, which then blocked all totals of the tier](bug-labels-exceed-total-limit.md)
@@ -192,21 +198,26 @@ then; [docs/](../docs) describes it as it is.
 - [The CSMS could make a disabled connector operative](bug-ocpp-csms-lifts-stop.md)
 - [Status did not show a CSMS that refuses a charger](bug-ocpp-csms-refusal.md)
 - [A current without a phase hid an overdraw of a three-phase charger](bug-ocpp-current-without-phase.md)
+- [A vehicle that came and left in a brief disconnect counted as paused](bug-ocpp-departed-vehicle-counts-as-paused.md)
 - [Messages with many distinct keys took a gigabyte of a gateway's memory](bug-ocpp-distinct-keys-exhaust-memory.md)
 - [The CSMS got a billing message twice after a reconnect](bug-ocpp-duplicate-billing.md)
+- [A session was stopped under the id of the previous vehicle's start](bug-ocpp-earlier-start-supplies-id.md)
 - [The CSMS's profile calls got false answers directly after a reconnect](bug-ocpp-early-profile-call.md)
 - [A foreign default profile survived if its limit equalled the first grant](bug-ocpp-equal-foreign-default.md)
+- [One message on which the CSMS failed held up all later bills for 24 hours](bug-ocpp-failing-message-blocks-billing.md)
 - [The setup left foreign profiles that override the limit](bug-ocpp-foreign-profiles.md)
 - [A disconnect made the gateway forget a missing guard](bug-ocpp-forgotten-guard.md)
 - [An OCPP charger stayed at a frozen gateway for minutes](bug-ocpp-frozen-gateway.md)
 - [The clear of level 0 left a charger without trust unlimited on each connection](bug-ocpp-guard-level-clear.md)
 - [The setup of a model that rejects a held profile id repeated every second](bug-ocpp-held-profile-id-loops-setup.md)
 - [A sample of the inlet passed for an overdraw](bug-ocpp-inlet-sample.md)
+- [A large failed stop displaced the only copy of a sample from the store](bug-ocpp-large-stop-displaces-copy.md)
 - [A large stop was lost in a reconnect, or lost its samples without a warning](bug-ocpp-large-stop.md)
 - [After an edit of limit_mode, a default profile of the CSMS overrode the lease](bug-ocpp-limit-mode-keeps-default.md)
 - [A status from an outage was lost in a reconnect](bug-ocpp-lost-status.md)
 - [An overdraw that was reported on the neutral conductor was ignored](bug-ocpp-neutral-sample.md)
 - [A station that reports by NotifyEvent kept its share when empty](bug-ocpp-notify-event.md)
+- [A 2.0.1 charger that obeys a stop in an outage is reset, and not resumed](bug-ocpp-obeyed-stop-disables-evse.md)
 - [Bugs of OCPP and the gateways that remain open](bug-ocpp-open.md)
 - [The CSMS's Pending for a replayed boot was ignored](bug-ocpp-pending-boot.md)
 - [A CSMS with an idle timeout dropped every charger between two heartbeats](bug-ocpp-pings-not-forwarded.md)
@@ -221,12 +232,14 @@ then; [docs/](../docs) describes it as it is.
 - [A retired device reached the CSMS under its replacement's id](bug-ocpp-retired-device-reaches-csms.md)
 - [A second boot cancelled the setup for good](bug-ocpp-second-boot.md)
 - [After a reconnect, a vehicle at an EVSE's second connector lost its current](bug-ocpp-second-connector.md)
+- [A second pause in an outage prevented the resume of a transaction](bug-ocpp-second-pause-prevents-resume.md)
 - [Three schedules left an OCPP charger away from its target](bug-ocpp-seeds-below-target.md)
 - [The setup deleted its own profiles on older libocpp](bug-ocpp-setup-deletes-guard.md)
 - [The setup lifted the limit of a running transaction](bug-ocpp-setup-lifts-limit.md)
 - [Samples of different times passed for an overdraw](bug-ocpp-stale-sample.md)
 - [In an outage, a charger that follows no limit could not be stopped](bug-ocpp-stop-in-outage.md)
 - [The stop of a dropped start reached the CSMS with the id -1](bug-ocpp-stop-of-dropped-start.md)
+- [A briefly refused session stayed suspended](bug-ocpp-stop-precedes-start-reply.md)
 - [A triggered sample passed for proof of a dropped billing message](bug-ocpp-triggered-sample.md)
 - [One message without a reply blocked all later ones, unnoticed](bug-ocpp-unanswered-message.md)
 - [A session whose stop the store had missed was never resumed](bug-ocpp-unstored-stop.md)
@@ -238,6 +251,7 @@ then; [docs/](../docs) describes it as it is.
 - [Old stores took over a recovered cluster](bug-old-majority-takes-over.md)
 - [One wrong sample stopped every vehicle on a circuit](bug-one-wrong-sample-stops-depot.md)
 - [Faults of the controller that stay open](bug-open-controller-faults.md)
+- [Failures of a sweep of 800,000 schedules that stay open](bug-open-simulation-seeds.md)
 - [Faults of the store that stay open](bug-open-store-faults.md)
 - [Operators' batches get a safety batch refused](bug-operator-batches-refuse-safety-batch.md)
 - [An override called an incomplete log complete](bug-override-claims-complete-log.md)
@@ -252,6 +266,7 @@ then; [docs/](../docs) describes it as it is.
 - [A proxy's JSON passed for a saved write](bug-proxy-json-passes-for-write.md)
 - [Quarantined state filled a disk of the documented size](bug-quarantine-fills-disk.md)
 - [One `reason` makes `rule export` fail, or is changed by it](bug-reason-breaks-export.md)
+- [A charger that has recovered counts as slow until its next grant (open)](bug-recovered-charger-stays-slow.md)
 - [A refused standby session was not replaced for 6 hours](bug-refused-standby-session.md)
 - [The delayed copy of a refused `PUT /v1/topology` undoes a later edit](bug-refused-topology-copy.md)
 - [A node that missed a key's reinstatement stayed cut off](bug-reinstated-key-stays-refused.md)
@@ -259,11 +274,13 @@ then; [docs/](../docs) describes it as it is.
 - [A reload installed partly copied credentials](bug-reload-installs-partial-files.md)
 - [A removal was accepted beside a voter that stored nothing](bug-removal-costs-quorum.md)
 - [Removing a depot took a draining charger off circuits on which it counted](bug-removed-depot-forgets-displacement.md)
+- [A depot that drained after a restore was no longer awaited](bug-removed-depot-is-not-unreported.md)
 - [Under a total, a removed depot counted at 230 V and in UTC](bug-removed-depot-loses-voltage-and-zone.md)
 - [A rename discarded a reading above `max_base_load_amps`](bug-rename-drops-high-reading.md)
 - [Renaming a depot erased its shortfalls](bug-rename-erases-shortfalls.md)
 - [Renaming a circuit stopped its uncontrolled OCPP chargers for good](bug-rename-strands-uncontrolled-charger.md)
 - [Renewing one gateway disabled every charger's second path for 6 hours](bug-renewal-disables-second-path.md)
+- [Repeated cuts hid the overdraw of a charger with a settle time](bug-repeated-cuts-hide-overdraw.md)
 - [`rule set` drops all but the last value of a repeated flag](bug-repeated-flag.md)
 - [The api ignores all but the first value of a query parameter](bug-repeated-query-parameter.md)
 - [A repeated `init renew` names a key that was never in use](bug-repeated-renewal-names-wrong-key.md)
@@ -274,6 +291,7 @@ then; [docs/](../docs) describes it as it is.
 - [After a restore, one offline charger delayed every cut by a lease](bug-restore-delays-cuts.md)
 - [After a restore, a draining charger counted by its old config only](bug-restore-during-drain-overdraws.md)
 - [An unconfirmed restore erased the steps of a lost cap](bug-restore-erases-secured-steps.md)
+- [A restore forgot that a failed write had deleted the guard](bug-restore-forgets-lost-guard.md)
 - [After a restore, a cut-off charger does not count where its controller reports it](bug-restore-ignores-reported-slot.md)
 - [A restore loses evidence that no admin wrote](bug-restore-loses-evidence.md)
 - [Repeating a longer lease after a restore freed a live lease's current](bug-restore-ocpp-lease-overdraws.md)
@@ -297,7 +315,9 @@ then; [docs/](../docs) describes it as it is.
 - [An override called the log of an unconfirmed recovery complete](bug-second-override-claims-complete-log.md)
 - [A repeated restore ignores a report, or takes an old one for current](bug-second-restore-drops-report.md)
 - [A second restore hid the loss of the first](bug-second-restore-hides-loss.md)
+- [A second restore brought back chargers that had drained before its backup](bug-second-restore-undoes-removal.md)
 - [A repeated restore undoes a revocation, although the nodes kept running](bug-second-restore-undoes-revocation.md)
+- [A higher settle time beside a silent charger stopped a neighbour for a lease](bug-settle-edit-stops-neighbour.md)
 - [`shortfalls` omitted a stopped vehicle and listed a satisfied one](bug-shortfalls-misjudge-vehicles.md)
 - [Cuts wait for seconds after all stores lose power](bug-slow-restart-of-all-stores.md)
 - [A re-elected leader committed fragments of its earlier term](bug-stale-fragments.md)
@@ -305,12 +325,15 @@ then; [docs/](../docs) describes it as it is.
 - [A stated `voltage` of 230 can be changed without a confirmation](bug-stated-default-voltage.md)
 - [One charger's Status stopped its depot and crashed the controller](bug-status-after-reboot-stops-depot.md)
 - [A total recorded a false excess when one of two meters stopped](bug-stopped-meter-records-false-total-excess.md)
+- [A takeover just after an increase ended its interval](bug-takeover-ends-increase-interval.md)
 - [A takeover gave a meter's free current to a slow charger](bug-takeover-favors-slow-charger.md)
 - [A takeover withdrew `enforced` beside a step that the cap did not need](bug-takeover-withdraws-enforced-beside-a-step.md)
 - [An operator's rule id still blocks `rule apply --tier safety`](bug-tier-flag-hides-rule-id.md)
 - [The repeat of a saved `PUT /v1/topology` gets 409, or reports a removal that did not happen](bug-topology-repeat.md)
 - [A large `PUT /v1/topology` can get 503 because its decoding is slow](bug-topology-timeout-includes-decoding.md)
+- [A total read `enforced` just after a reading that exceeded it](bug-total-enforced-after-high-reading.md)
 - [A total's history was judged, named and shown by single depots](bug-total-history-per-depot.md)
+- [A total counts one draining charger in every later depot](bug-total-multiplies-draining-charger.md)
 - [A total omitted the high reading of a renamed depot](bug-total-omits-renamed-high-reading.md)
 - [A total stayed stuck beside inherited steps](bug-total-stuck-beside-inherited-steps.md)
 - [An unchanged `PUT /v1/topology` returns the version of another client's edit](bug-unchanged-topology-version.md)
@@ -322,6 +345,7 @@ then; [docs/](../docs) describes it as it is.
 - [The undo of a recovery called the archived log complete](bug-undo-claims-complete-log.md)
 - [Datagrams to an unreachable depot block the gateways](bug-unreachable-depot-blocks-gateways.md)
 - [An OCPP charger without trust kept current that a meter had freed](bug-untrusted-charger-keeps-metered-current.md)
+- [A scheduled cap read `enforced` by a clock that is not trusted](bug-untrusted-step-reads-enforced.md)
 - [After the upgrade, a draining charger's earlier overdraw reaches neither the renamed depot nor a total](bug-upgrade-keeps-low-foreign-record.md)
 - [After the upgrade, a removed depot whose description was displaced counts in no label cap or new total](bug-upgrade-omits-displaced-removed-depot.md)
 - [After the upgrade, a total omits the base load of a depot that cd1c64c has removed](bug-upgrade-omits-removed-base-load.md)
