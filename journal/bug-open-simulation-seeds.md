@@ -5,7 +5,6 @@ their traces; none was reproduced on real processes, and no fix was tried. The t
 
 | Seeds | Cause | Why it stays |
 |---|---|---|
-| 390007 (P1) | A restore loses a retirement and a later edit to `uncontrolled`. The repeated drain ends on an accepted profile, 2 s before that edit is repeated, so the old device counts nowhere. | It was found too late to test a fix. The store could take the lower trust from the former owner's report, or end no such drain before the confirmation. |
 | 001435, 071635, 150780, 230705, 350448 | A worst-case share of 0 A cannot rise before a restore is confirmed, and a meter stops. | That is S15. |
 | 010794, 211129, 256971, 310134, 338652 | A step to 0 A stays before a restore is confirmed, although there is room at its start. | That is S15. |
 | 070462 | A device is retired before a restore is confirmed, and its maximum takes a whole total. | The restore may have lost its replacement. |

@@ -250,7 +250,9 @@ func (s *State) retireCharger(write *wire.Write, chargerID string) *wire.WriteRe
 	target.slots[index].isRetiring = true
 	s.rebuildDepots(newLayoutSet(target))
 	s.recordAudit(write.TokenId, actionRetireCharger, chargerID)
-	return &wire.WriteResult{Version: s.revision}
+	result := &wire.WriteResult{Version: s.revision}
+	s.mergeLostEpochs(false)
+	return result
 }
 
 func (s *State) isolateCharger(write *wire.Write, chargerID string) *wire.WriteResult {

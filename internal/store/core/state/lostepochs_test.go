@@ -546,3 +546,17 @@ func TestReportShowsThatAFailedWriteMayHaveDeletedTheGuard(t *testing.T) {
 		assert.Equal(t, !handover.MayHaveStopped, deviceState.Handover.GetIsGuardUnconfirmed(), "handover {%v}", handover)
 	}
 }
+
+func TestRepeatedRetirementDrainsWithTheReportedLossOfTrust(t *testing.T) {
+	h, north := newStationHarness(t)
+	require.True(t, h.writeCeilings("north", "n1", 16, 0, "old"))
+	h.submitLostEpochs(h.restoreAfter(func() {
+		h.requireSaved(newRetireWrite("n1"))
+		north.Chargers[0].Ocpp.Trust = "uncontrolled"
+		h.requireSaved(allowLoosening(newTopologyWrite(nil, north.CloneVT())))
+	}))
+
+	h.requireSaved(withRecoveryToken(newRetireWrite("n1")))
+
+	assert.Equal(t, "uncontrolled", h.getDepot("north").assignment.Draining[0].Charger.Ocpp.Trust)
+}

@@ -13,14 +13,41 @@ import (
 // mergeChargers returns the chargers of report that need a further pass.
 func (m *lostEpochMerge) mergeChargers(report *wire.LostEpoch) (rest []*wire.LostCharger) {
 	for _, lost := range report.Chargers {
-		switch {
+		switch isTrustMerged := m.mergeTrust(lost); {
 		case !lost.IsRecordMerged && !m.mergeCharger(lost):
 			rest = append(rest, lost)
-		case !m.mergeSlot(report.Depot, lost):
+		case !m.mergeSlot(report.Depot, lost) || !isTrustMerged:
 			rest = append(rest, &wire.LostCharger{Slot: lost.Slot, Record: lost.Record, IsRecordMerged: true})
 		}
 	}
 	return rest
+}
+
+// mergeTrust takes all trust from a draining charger that the report has as uncontrolled. An accepted
+// profile could otherwise end its drain before the admin has repeated that edit. It reports whether lost needs no further pass.
+func (m *lostEpochMerge) mergeTrust(lost *wire.LostCharger) (isDone bool) {
+	reported := lost.Slot.Charger
+	home := m.state.chargers.getCharger(reported.Id).countingDepot
+	if home == nil || lost.Slot.IsForeign || !isUncontrolled(reported) {
+		return true
+	}
+	layout, index := m.findSlot(home, reported.Id)
+	draining := &layout.slots[index]
+	if draining.charger.Ocpp == nil || isUncontrolled(draining.charger) {
+		return true
+	}
+	if !draining.isDraining {
+		return m.isFinal
+	}
+	edit := chargerEdit{suppliedCharger{draining.charger, home.loads.voltage}, suppliedCharger{reported, home.loads.voltage}}
+	edit.raiseRecord(&home.getWritableRecords()[index])
+	edit.raiseSlot(draining)
+	layout.markRaised(reported.Id)
+	if len(draining.displacement.GetDepotIds()) > 0 {
+		m.raisedIndexes[home] = append(m.raisedIndexes[home], index)
+	}
+	m.markChanged(layout)
+	return true
 }
 
 // mergeSlot reports whether lost needs no further pass.
