@@ -4,7 +4,7 @@ A `Check-change:` trailer marks a commit that changes what a test or checker acc
 release cd1c64c, and of those without a trailer that edit a checker or replace lines of a test. Each review was by a model that wrote none of them.
 It judged by the diff whether a limit, wait, workload, seed, expected value or exemption is looser, whether the old check was wrong, and whether the new one is as strict.
 
-## The commits after 8bcf904 up to 19368eb
+## The commits after 8bcf904 up to 2853373
 
 The repairs are in the commit "Restore two dropped inputs, and narrow a refusal's exemption". They all pass, so no loosening hid a fault.
 
@@ -22,7 +22,7 @@ The repairs are in the commit "Restore two dropped inputs, and narrow a refusal'
 
 These loosen nothing:
 
-- **Replace expected failures by tests that must pass:** 62550c8.
+- **Replace expected failures by tests that must pass:** 62550c8 and 2853373.
 - **Require more:** 47719dc, 5696bf5 and a9c6c5d.
 - **Pin new failures:** e5c5bf6 and 6d02317.
 
