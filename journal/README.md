@@ -254,6 +254,7 @@ then; [docs/](../docs) describes it as it is.
 - [Failures of a sweep of 800,000 schedules that stay open](bug-open-simulation-seeds.md)
 - [Faults of the store that stay open](bug-open-store-faults.md)
 - [Operators' batches get a safety batch refused](bug-operator-batches-refuse-safety-batch.md)
+- [An outage shortens the increase interval](bug-outage-shortens-increase-interval.md)
 - [An override called an incomplete log complete](bug-override-claims-complete-log.md)
 - [An override dated the loss after lost writes](bug-override-understates-loss.md)
 - [A paced write failed after up to 12.5 s without a majority](bug-paced-write-outlasts-lost-majority.md)
@@ -281,6 +282,7 @@ then; [docs/](../docs) describes it as it is.
 - [Renaming a circuit stopped its uncontrolled OCPP chargers for good](bug-rename-strands-uncontrolled-charger.md)
 - [Renewing one gateway disabled every charger's second path for 6 hours](bug-renewal-disables-second-path.md)
 - [Repeated cuts hid the overdraw of a charger with a settle time](bug-repeated-cuts-hide-overdraw.md)
+- [A repeated drain ended by a trust that a lost edit had withdrawn](bug-repeated-drain-ends-on-lost-trust.md)
 - [`rule set` drops all but the last value of a repeated flag](bug-repeated-flag.md)
 - [The api ignores all but the first value of a query parameter](bug-repeated-query-parameter.md)
 - [A repeated `init renew` names a key that was never in use](bug-repeated-renewal-names-wrong-key.md)
@@ -316,9 +318,11 @@ then; [docs/](../docs) describes it as it is.
 - [A repeated restore ignores a report, or takes an old one for current](bug-second-restore-drops-report.md)
 - [A second restore hid the loss of the first](bug-second-restore-hides-loss.md)
 - [A second restore brought back chargers that had drained before its backup](bug-second-restore-undoes-removal.md)
+- [A second restore undoes the repeated revocation of a key](bug-second-restore-undoes-repeated-revocation.md)
 - [A repeated restore undoes a revocation, although the nodes kept running](bug-second-restore-undoes-revocation.md)
 - [A higher settle time beside a silent charger stopped a neighbour for a lease](bug-settle-edit-stops-neighbour.md)
 - [`shortfalls` omitted a stopped vehicle and listed a satisfied one](bug-shortfalls-misjudge-vehicles.md)
+- [A slow charger restarts within its minimum pause](bug-slow-charger-restarts-within-min-pause.md)
 - [Cuts wait for seconds after all stores lose power](bug-slow-restart-of-all-stores.md)
 - [A re-elected leader committed fragments of its earlier term](bug-stale-fragments.md)
 - [A stalled HTTP/2 client keeps its token's reads refused](bug-stalled-http2-client.md)

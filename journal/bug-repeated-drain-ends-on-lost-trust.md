@@ -1,6 +1,6 @@
 # A repeated drain ended by a trust that a lost edit had withdrawn
 
-- **Cases:** seed 21000390007 (`TestEditSchedules`). It was not reproduced on real processes, and no independent test has tried the fix.
+- **Cases:** seed 21000390007 (`TestEditSchedules`). The independent test of the fixes, run by a model, confirmed the bug and its fix on real processes, for a retirement and a removal.
 - **Found by:** the deterministic simulation, run by a model.
 - **How it showed:** A restore lost the retirement of an OCPP device, and a later edit to `uncontrolled`. The repeated drain ended on an accepted profile, 2 s before that edit was repeated. The old device then counted nowhere, and the exposure was 23 A under a cap of 21 A (P1).
 - **Cause:** The store merged the record in a former owner's report, but not the trust in its config.
