@@ -18,3 +18,10 @@ The figures are single runs on a machine that other work loaded too.
 With both, `.ci/run` took 325 s and `test/e2e` 271 s, in a run in which one failed test waited out its 2 minutes.
 
 The two tests of the alerts take 80 and 90 s, and Go may start them last. `store/core/state` takes 150 to 200 s, and would be the next limit.
+
+## Stalls in the store's tests
+
+In three runs in a row, a different cluster test of `internal/store` failed, and loopback TLS handshakes timed out.
+We first blamed the deterministic packages, which use every processor. At the lowest priority they changed nothing: the package took 56 s instead of 55 s, and failed again.
+The stalls arise within the process. `TestClientFollowsMembershipChanges` took 4.6 s beside the package's other tests, but at most 0.9 s in 120 runs, spread over 24 concurrent processes.
+The cluster tests now run one at a time, with unchanged limits. We did not find out what they contend for.

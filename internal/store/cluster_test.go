@@ -51,11 +51,9 @@ type member struct {
 	resumed chan struct{}
 }
 
-// newCluster has the depots north and south.
+// newCluster has the depots north and south. Its tests do not run in parallel: under the race
+// detector, many clusters in one process stall each other until TLS handshakes time out.
 func newCluster(t testing.TB, memberCount int) *cluster {
-	if test, isTest := t.(*testing.T); isTest {
-		test.Parallel()
-	}
 	c := &cluster{t: t, authority: pkitest.New(t), members: map[string]*member{}, checksumInterval: time.Second, controllerTimeout: time.Second}
 	for number := range memberCount {
 		c.addMember(fmt.Sprintf("store-%d", number+1))
