@@ -52,7 +52,7 @@ func newDirectory(controllerAddress string, epoch uint64) *wire.Directory {
 }
 
 func listenOnLoopback(t testing.TB) *net.TCPListener {
-	listener, err := gateway.Listen(t.Context(), "127.0.0.1:0")
+	listener, err := gateway.Listen(t.Context(), nodetest.ReserveAddress(t).String())
 	require.NoError(t, err)
 	return listener
 }
@@ -67,7 +67,7 @@ type testGateway struct {
 }
 
 func startGateway(t *testing.T, authority *pkitest.Authority, maxConnections int) *testGateway {
-	return startGatewayAt(t, authority, maxConnections, "127.0.0.1:0")
+	return startGatewayAt(t, authority, maxConnections, nodetest.ReserveAddress(t).String())
 }
 
 func startGatewayAt(t *testing.T, authority *pkitest.Authority, maxConnections int, address string) *testGateway {

@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"net/netip"
 	"path/filepath"
@@ -49,7 +50,7 @@ func TestStandbySessionFollowsTheChargerUntilItsKeyIsRevoked(t *testing.T) {
 			attachments <- attachment
 		}
 	})
-	first, second := startGateway(t, authority, 0), startGatewayAt(t, authority, 0, ":0")
+	first, second := startGateway(t, authority, 0), startGatewayAt(t, authority, 0, fmt.Sprintf(":%d", nodetest.ReserveAddress(t).Port))
 	second.directory <- newDirectory(controller.address, 1)
 	second.waitForMetric("streams", "", 1)
 
@@ -154,7 +155,7 @@ func TestNewTicketSecretReplacesTheTicketsOfConnectedChargers(t *testing.T) {
 	var err error
 	localNode.Credentials, err = pki.Load(directory)
 	require.NoError(t, err)
-	g := startGatewayAs(t, localNode, 0, "127.0.0.1:0")
+	g := startGatewayAs(t, localNode, 0, nodetest.ReserveAddress(t).String())
 	connection, _ := requestTicket(t, authority, g.address)
 
 	require.NoError(t, authority.PrepareGatewayRenewal())

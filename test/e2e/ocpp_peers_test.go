@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/common/node/nodetest"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
 	"github.com/veltra-depots/ampgrant/internal/testbed/localcluster"
 )
@@ -105,7 +106,7 @@ func TestIndependentChargerAcceptsEveryMessage(t *testing.T) {
 func TestProxyKeepsItsLimitsAndLosesNoBillingMessage(t *testing.T) {
 	t.Parallel()
 	requirePeers(t)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", nodetest.ReserveAddress(t).String())
 	require.NoError(t, err)
 	c := startUnverifiedCluster(t, newDepot("north", 40, "native"))
 	gateway := c.GetNodes(localcluster.RoleGateway)[0]

@@ -3,7 +3,6 @@ package e2e
 import (
 	"encoding/json"
 	"fmt"
-	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -14,6 +13,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/node/nodetest"
 )
 
 // prometheusServer is a Prometheus process with the released alert rules.
@@ -45,16 +46,14 @@ func startPrometheus(t *testing.T, c *testCluster) *prometheusServer {
 		"scrape_configs": []object{{"job_name": "ampgrant", "static_configs": targets}},
 	})
 	require.NoError(t, err)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	require.NoError(t, listener.Close())
+	address := nodetest.ReserveAddress(t).String()
 	command := exec.CommandContext(t.Context(), findPrometheus(t), "--config.file", writeFile(t, "prometheus.yml", string(config)),
-		"--storage.tsdb.path", t.TempDir(), "--web.listen-address", listener.Addr().String(), "--log.level", "error")
+		"--storage.tsdb.path", t.TempDir(), "--web.listen-address", address, "--log.level", "error")
 	command.Stderr = os.Stderr
 	require.NoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() }) // The end of the test's context kills it.
 
-	p := &prometheusServer{t, "http://" + listener.Addr().String()}
+	p := &prometheusServer{t, "http://" + address}
 	waitUntil(t, func() error {
 		series, err := p.query("up == 1")
 		if err == nil && len(series) < len(targets) {

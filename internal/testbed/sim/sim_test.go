@@ -57,7 +57,7 @@ func startTestBed(t *testing.T) *testBed {
 	}}
 	serverConfig := authority.NewCredentials(pki.RoleGateway, "gateway").ServerConfig(pki.RoleCharger)
 	for range 2 {
-		listener, err := tls.Listen("tcp", "127.0.0.1:0", serverConfig)
+		listener, err := tls.Listen("tcp", nodetest.ReserveAddress(t).String(), serverConfig)
 		require.NoError(t, err)
 		t.Cleanup(func() { listener.Close() })
 		bed.config.GatewayAddresses = append(bed.config.GatewayAddresses, listener.Addr().String())
