@@ -169,14 +169,19 @@ func (c *Charger) HandleGrant(now int64, grant *chargerpb.Grant) Actions {
 	isOutdated := grant.RequiresIdle && (c.reporter.demand.MaxAmps > 0 || grant.SeenClock < c.reporter.vehicleClock)
 
 	if isLive && isNewer && isWellFormed && !isOutdated && len(c.pending) < maxPendingGrants {
-		c.pending = append(c.pending, transition{inForceAt, grant.RequiresIdle, terms{Limit{
+		accepted := terms{Limit{
 			Epoch:        grant.Epoch,
 			Sequence:     grant.Sequence,
 			RuleVersion:  grant.RuleVersion,
 			ActiveAmps:   grant.LimitAmps,
 			FallbackAmps: grant.FallbackAmps,
 			ExpiresAt:    grant.ExpiresAt,
-		}, copySteps(grant.Steps)}})
+		}, copySteps(grant.Steps)}
+		// S5: the owner may not know that an earlier grant was lost, or that a step or an expiry has lowered the limit.
+		if kept := newest.advance(inForceAt); grant.ForbidsIncrease && kept.ActiveAmps < grant.LimitAmps {
+			accepted.ActiveAmps, accepted.FallbackAmps = kept.ActiveAmps, min(kept.FallbackAmps, grant.FallbackAmps)
+		}
+		c.pending = append(c.pending, transition{inForceAt, grant.RequiresIdle, accepted})
 	} else {
 		c.reporter.isDue = true
 	}

@@ -204,3 +204,26 @@ func TestLimitInForceFollowsCommandsAndLeases(t *testing.T) {
 		}
 	})
 }
+
+func TestGrantThatForbidsAnIncreaseRaisesNoLimit(t *testing.T) {
+	for name, test := range map[string]struct {
+		arrivalClock                       int64
+		expectedAmps, expectedFallbackAmps int32
+	}{
+		"cut":                         {2 * second, 16, 8},
+		"step within the apply delay": {4500 * millisecond, 10, 6},
+		"after a step":                {6 * second, 10, 6},
+		"after the expiry":            {11 * second, 6, 6},
+	} {
+		t.Run(name, func(t *testing.T) {
+			device, first, next := bootConnected(time.Second), newGrant(1, 1, 32, 6), newGrant(1, 2, 16, 8)
+			first.ExpiresAt, first.Steps, next.ForbidsIncrease = 10*second, []*chargerpb.Step{{Clock: 5 * second, MaxAmps: 10}}, true
+			device.HandleGrant(2, first)
+			require.Equal(t, test.expectedAmps, device.HandleGrant(test.arrivalClock, next).CommandAmps)
+			status := device.Advance(test.arrivalClock + second).Status
+			require.EqualValues(t, 2, status.Sequence)
+			require.Equal(t, test.expectedAmps, status.LimitAmps)
+			require.Equal(t, test.expectedFallbackAmps, status.FallbackAmps)
+		})
+	}
+}

@@ -540,6 +540,10 @@ type Grant struct {
 	// charger that has a vehicle by now, or has reported one after seen_clock, discards it,
 	// and the owner decides again.
 	RequiresIdle bool `protobuf:"varint,10,opt,name=requires_idle,json=requiresIdle,proto3" json:"requires_idle,omitempty"`
+	// A cap above the charger is exceeded. If limit_amps is above the limit that the charger
+	// would have without this grant, it accepts the grant with that limit instead, and with the
+	// lower of the two fallbacks.
+	ForbidsIncrease bool `protobuf:"varint,11,opt,name=forbids_increase,json=forbidsIncrease,proto3" json:"forbids_increase,omitempty"`
 	// Set for an OCPP charger. Firmware never receives it.
 	Ocpp          *OcppGrant `protobuf:"bytes,30,opt,name=ocpp,proto3" json:"ocpp,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -642,6 +646,13 @@ func (x *Grant) GetSteps() []*Step {
 func (x *Grant) GetRequiresIdle() bool {
 	if x != nil {
 		return x.RequiresIdle
+	}
+	return false
+}
+
+func (x *Grant) GetForbidsIncrease() bool {
+	if x != nil {
+		return x.ForbidsIncrease
 	}
 	return false
 }
@@ -902,7 +913,7 @@ const file_ampgrant_charger_v1_charger_proto_rawDesc = "" +
 	"\vlists_steps\x18\x0e \x01(\bR\n" +
 	"listsSteps\x123\n" +
 	"\x04ocpp\x18\x1e \x01(\v2\x1f.ampgrant.charger.v1.OcppStatusR\x04ocppB\x10\n" +
-	"\x0e_measured_amps\"\x81\x03\n" +
+	"\x0e_measured_amps\"\xac\x03\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12!\n" +
@@ -917,7 +928,8 @@ const file_ampgrant_charger_v1_charger_proto_rawDesc = "" +
 	"seen_clock\x18\b \x01(\x03R\tseenClock\x12/\n" +
 	"\x05steps\x18\t \x03(\v2\x19.ampgrant.charger.v1.StepR\x05steps\x12#\n" +
 	"\rrequires_idle\x18\n" +
-	" \x01(\bR\frequiresIdle\x122\n" +
+	" \x01(\bR\frequiresIdle\x12)\n" +
+	"\x10forbids_increase\x18\v \x01(\bR\x0fforbidsIncrease\x122\n" +
 	"\x04ocpp\x18\x1e \x01(\v2\x1e.ampgrant.charger.v1.OcppGrantR\x04ocpp\"7\n" +
 	"\x04Step\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x19\n" +

@@ -178,6 +178,7 @@ func (m *Grant) CloneVT() *Grant {
 	r.ExpiresAt = m.ExpiresAt
 	r.SeenClock = m.SeenClock
 	r.RequiresIdle = m.RequiresIdle
+	r.ForbidsIncrease = m.ForbidsIncrease
 	r.Ocpp = m.Ocpp.CloneVT()
 	if rhs := m.Steps; rhs != nil {
 		tmpContainer := make([]*Step, len(rhs))
@@ -518,6 +519,9 @@ func (this *Grant) EqualVT(that *Grant) bool {
 		}
 	}
 	if this.RequiresIdle != that.RequiresIdle {
+		return false
+	}
+	if this.ForbidsIncrease != that.ForbidsIncrease {
 		return false
 	}
 	if !this.Ocpp.EqualVT(that.Ocpp) {
@@ -1100,6 +1104,16 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.ForbidsIncrease {
+		i--
+		if m.ForbidsIncrease {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.RequiresIdle {
 		i--
 		if m.RequiresIdle {
@@ -1545,6 +1559,9 @@ func (m *Grant) SizeVT() (n int) {
 		}
 	}
 	if m.RequiresIdle {
+		n += 2
+	}
+	if m.ForbidsIncrease {
 		n += 2
 	}
 	if m.Ocpp != nil {
@@ -2968,6 +2985,26 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RequiresIdle = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForbidsIncrease", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ForbidsIncrease = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Ocpp", wireType)

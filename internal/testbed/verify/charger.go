@@ -98,7 +98,8 @@ func (c *depotChecker) checkLimitSource(events *chargerEvents, previous, current
 	isKeyGranted := current.key.sequence == 0 || applied != nil && applied.ruleVersion == current.ruleVersion
 	// A charger that is powered off draws 0 A.
 	isLimitGranted := current.activeAmps == 0 || current.activeAmps == current.fallbackAmps ||
-		applied != nil && events.allowsAmps(applied, applied.limitAmps, current.activeAmps)
+		applied != nil && events.allowsAmps(applied, applied.limitAmps, current.activeAmps) ||
+		applied != nil && applied.forbidsIncrease && current.activeAmps <= min(previous.activeAmps, applied.limitAmps)
 	// A charger persists the fallback of a grant before the grant is in force.
 	isFallbackGranted := current.fallbackAmps == previous.fallbackAmps || events.wasFallbackSent(previous, current.fallbackAmps) ||
 		applied != nil && events.allowsAmps(applied, previous.fallbackAmps, current.fallbackAmps)

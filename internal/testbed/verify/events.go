@@ -40,6 +40,7 @@ type grant struct {
 	// firstStep and stepCount locate the grant's steps in its eventFile.
 	firstStep, stepCount int32
 	requiresIdle         bool
+	forbidsIncrease      bool
 }
 
 // grantStep lowers a grant's limit and fallback to maxAmps at a reading of the charger's clock.
@@ -57,7 +58,7 @@ func (f *eventFile) newGrant(from origin, g *chargerpb.Grant) grant {
 	acceptedKey := grantKey{g.Ocpp.GetAcceptedEpoch(), g.Ocpp.GetAcceptedSequence()}
 	return grant{
 		from, grantKey{g.Epoch, g.Sequence}, g.RuleVersion, g.BootId, g.ExpiresAt, g.SeenClock, g.LimitAmps, g.FallbackAmps,
-		acceptedKey, firstStep, int32(len(g.Steps)), g.RequiresIdle,
+		acceptedKey, firstStep, int32(len(g.Steps)), g.RequiresIdle, g.ForbidsIncrease,
 	}
 }
 

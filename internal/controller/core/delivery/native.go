@@ -138,6 +138,9 @@ func (n *native) acceptAcknowledgement(now unit.Instant, sequence unit.Sequence,
 	if sequence > n.acknowledgedSequence {
 		n.acknowledgedSequence, needsService = sequence, true
 		a.Acknowledge(now, sequence)
+		if sequence == n.lease.sequence && n.hasWithheldIncrease(limitAmps) {
+			n.GrantedAmps, n.needsGrant = limitAmps, true
+		}
 	}
 	a.RecordLimit(now, sequence, limitAmps)
 	n.scheduleRenewal()
@@ -149,6 +152,12 @@ func (n *native) acceptAcknowledgement(now unit.Instant, sequence unit.Sequence,
 	hasBecomeSlow := n.IsSlow() && n.usualAnswerTime <= n.depot.Config.AcknowledgementTimeout
 	n.needsGrant = n.needsGrant || wasSilent || hadOutage && hasBecomeSlow
 	return true
+}
+
+// hasWithheldIncrease reports whether the charger has accepted the latest grant with only limitAmps, because of forbids_increase.
+func (n *native) hasWithheldIncrease(limitAmps unit.Amps) bool {
+	grantedAmps := n.lease.terms.LimitAmps
+	return limitAmps < grantedAmps && n.frame.GetGrant().GetForbidsIncrease() && limitAmps < applyPassedSteps(grantedAmps, n.frame.Grant, n.anchors.newest.clock)
 }
 
 // Describe implements Machine.

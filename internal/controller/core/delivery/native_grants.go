@@ -75,7 +75,7 @@ func (n *native) serveGrant(now unit.Instant, allowedAmps unit.Amps) {
 	terms := n.offerTerms(now, limitAmps, n.lease.anchor)
 	n.lease.isHeldBack = hasAnchor && n.wouldStopNeedlessly(limitAmps, &terms, n.getImminentTime(now))
 	lane := n.chooseLane(terms.LimitAmps, n.lease.anchor != anchor{} && n.anchors.getAge(now, n.lease.anchor) > promotionAge)
-	needsGrant := n.needsGrant || n.needsNewTerms(now, &terms) || n.isResendDue && !n.isLive(now, n.lease.anchor)
+	needsGrant := n.needsGrant || n.needsNewTerms(now, &terms) || n.isResendDue && (!n.isLive(now, n.lease.anchor) || n.mayRepeatForbiddenIncrease())
 	if needsGrant && !n.lease.isHeldBack && n.sendGrant(now, limitAmps, lane) {
 		return
 	}
@@ -84,6 +84,18 @@ func (n *native) serveGrant(now unit.Instant, allowedAmps unit.Amps) {
 		n.awaitSequence(n.lease.sequence)
 		n.repeat(now, lane)
 	}
+}
+
+// forbidsIncrease reports whether a pending cap allows limitAmps only if the charger has that much already (S5).
+func (n *native) forbidsIncrease(limitAmps unit.Amps) bool {
+	return n.Authority.IsUnderPendingCap() && n.Authority.ClampIncrease(limitAmps, 0) < limitAmps
+}
+
+// mayRepeatForbiddenIncrease reports whether the latest grant is an unanswered increase from before a pending cap.
+func (n *native) mayRepeatForbiddenIncrease() bool {
+	limitAmps := n.lease.terms.LimitAmps
+	isUnansweredIncrease := n.lease.sequence > n.acknowledgedSequence && limitAmps > n.Reported.LimitAmps
+	return isUnansweredIncrease && !n.frame.GetGrant().GetForbidsIncrease() && n.forbidsIncrease(limitAmps)
 }
 
 // chooseLimit returns the highest limit up to amps that a grant can have now, and whether an anchor can carry amps.
@@ -225,6 +237,7 @@ func (n *native) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane
 		SeenClock:    n.anchors.newest.clock,
 		RequiresIdle: n.requiresIdle(terms.LimitAmps, lane),
 	}
+	grant.ForbidsIncrease = n.forbidsIncrease(terms.LimitAmps)
 	reservation := terms
 	reservation.Steps = n.timeSteps(grant, &terms, stepAnchor)
 	epoch, sequence := a.Issue(now, reservation, from.receivedAt)

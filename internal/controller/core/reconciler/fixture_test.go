@@ -238,6 +238,10 @@ func (f *fixture) deliver(d *device, frame *chargerpb.Downlink) {
 	if d.dropsDownlink {
 		return
 	}
+	if d.lacksSteps && frame.Grant.GetForbidsIncrease() { // Such firmware predates that field too.
+		frame = frame.CloneVT()
+		frame.Grant.ForbidsIncrease = false
+	}
 	f.transmit(d, func() {
 		if frame.Grant != nil {
 			f.perform(d, d.HandleGrant(f.readClock(), frame.Grant))

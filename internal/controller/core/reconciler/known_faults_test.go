@@ -86,8 +86,9 @@ func TestScheduledCapIsNotSecuredByAnUntrustedClock(t *testing.T) {
 	expectFault(t, f.getEnforcement(rule).Secured, "a cap of 20 A reads secured, although only the charger's clock would end its 64 A")
 }
 
-func TestNoVehicleStartsUnderAPendingCapAfterALostIncrease(t *testing.T) {
+func TestOldFirmwareStartsNoVehicleUnderAPendingCapAfterALostIncrease(t *testing.T) {
 	f := newFallbackFreeFixture(t, 64, 0, 32, 0)
+	f.devices["b"].lacksSteps = true
 	f.loseIncreaseBeforeCap(0)
 	require.LessOrEqual(t, f.devices["b"].GetLimit().ActiveAmps, int32(6))
 	expectFault(t, f.devices["b"].GetLimit().ActiveAmps > 0, "b rises from 0 A beside 32 A, under a cap of 20 A")

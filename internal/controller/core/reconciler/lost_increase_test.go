@@ -42,3 +42,36 @@ func TestUnansweredIncreaseFromBelowTheTargetStopsNoVehicleUnderASafetyCap(t *te
 		require.Regexp(t, `wait 2s\s+> +0s  a=16 b=16\s+> +10ms  a=16 b=8\s+> +30ms  a=6 b=8\s+> +[68]0ms  a=8 b=8\n$`, s.output.String())
 	}
 }
+
+func TestNoVehicleStartsUnderAPendingCapAfterALostIncrease(t *testing.T) {
+	// The cap changes the grant of 32 A, and leaves that of 6 A to be repeated.
+	for _, demandAmps := range []int32{32, 6} {
+		f := newFallbackFreeFixture(t, 64, 0, 32, 0)
+		f.devices["a"].dropsDownlink, f.devices["b"].dropsDownlink = true, true
+		f.setDemand("b", demandAmps)
+		f.run(50 * time.Millisecond)
+		f.putCap("utility", 20)
+		f.devices["b"].dropsDownlink = false
+		f.run(2 * time.Second)
+		require.Equal(t, []int32{0}, f.devices["b"].limits, "demandAmps %d", demandAmps)
+
+		f.devices["a"].dropsDownlink = false
+		f.run(5 * time.Second)
+		f.requireLimits(20-min(demandAmps, 10), min(demandAmps, 10))
+	}
+}
+
+func TestLostAcknowledgementOfAStartStopsNoVehicleUnderAPendingCap(t *testing.T) {
+	f := newFallbackFreeFixture(t, 64, 0, 32, 0)
+	f.devices["a"].SetApplyDelay(500 * time.Millisecond)
+	f.setDemand("b", 32)
+	f.devices["b"].dropsUplink = true
+	f.run(50 * time.Millisecond)
+	f.requireLimits(32, 32)
+	f.clearLogs()
+	f.putCap("utility", 20)
+	f.devices["b"].dropsUplink = false
+	f.run(2 * time.Second)
+	require.False(t, f.hasStopped("b"))
+	f.requireLimits(10, 10)
+}
