@@ -60,7 +60,9 @@ type Charger struct {
 	persistent       Persistent
 	isPersisted      bool
 	applyDelayMicros int64
-	inForce          terms
+	// hasShorterApplyDelay is set until the charger has asked for a grant that shows the owner that delay.
+	hasShorterApplyDelay bool
+	inForce              terms
 	// pending holds what was accepted and is not yet in force, in increasing
 	// order of (epoch, sequence) and of inForceAt.
 	pending  []transition
@@ -102,8 +104,9 @@ func (c *Charger) GetNextDecrease() int64 {
 }
 
 // SetApplyDelay sets the longest time that the vehicle takes to follow a
-// command. The default is 0.
+// command. The default is 0. The caller must call Advance after lowering it.
 func (c *Charger) SetApplyDelay(delay time.Duration) {
+	c.hasShorterApplyDelay = c.hasShorterApplyDelay || delay.Microseconds() < c.applyDelayMicros
 	c.applyDelayMicros = delay.Microseconds()
 }
 
@@ -214,6 +217,11 @@ func (c *Charger) Advance(now int64) Actions {
 	if dueCount > 0 {
 		c.pending = append(c.pending[:0], c.pending[dueCount:]...)
 		c.reporter.isDue = true
+	}
+	// The owner gives a slow charger no current that a meter frees, and only a new grant measures it again.
+	if c.hasShorterApplyDelay && len(c.pending) == 0 {
+		c.hasShorterApplyDelay = false
+		c.reporter.requestEcho(DemandResendDelay)
 	}
 
 	// Commands run one apply delay ahead, so that the fallback is in force by

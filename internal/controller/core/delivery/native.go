@@ -35,6 +35,8 @@ type native struct {
 	excessWindow         authority.ExcessWindow
 	// needsGrant is set if a grant is due even though the terms are unchanged.
 	needsGrant bool
+	// missingPromptAnswerCount is the number of prompt answers after which the link no longer counts as slow.
+	missingPromptAnswerCount int
 }
 
 func newNative(progress Progress, now unit.Instant) *native {
@@ -145,13 +147,26 @@ func (n *native) acceptAcknowledgement(now unit.Instant, sequence unit.Sequence,
 	a.RecordLimit(now, sequence, limitAmps)
 	n.scheduleRenewal()
 	wasSilent, hadOutage := n.state == Silent, n.hasLostRepetition
+	isPrompt := n.IsAwaiting() && now.Sub(n.awaitedSince) <= n.depot.Config.AcknowledgementTimeout/2
 	if !n.recordAcknowledgement(now, sequence, n.lease.sequence, n.lease.issuedAt) {
 		return needsService
 	}
 	// An answer's time that includes an outage is measured again. Otherwise a safety cap would pause the neighbours of a prompt charger.
 	hasBecomeSlow := n.IsSlow() && n.usualAnswerTime <= n.depot.Config.AcknowledgementTimeout
-	n.needsGrant = n.needsGrant || wasSilent || hadOutage && hasBecomeSlow
+	n.needsGrant = n.needsGrant || wasSilent || hadOutage && hasBecomeSlow || isPrompt && n.needsLinkProbe()
+	if isPrompt {
+		n.missingPromptAnswerCount = max(n.missingPromptAnswerCount-1, 0)
+	} else if hadOutage {
+		n.missingPromptAnswerCount = 2 // A single one may be the late answer to an earlier repetition.
+	}
 	return true
+}
+
+// needsLinkProbe reports whether only its link may keep a vehicle from the current that a meter frees. A probe shows
+// the link's recovery. Unlike a grant it is never being applied, and so delays no fence.
+func (n *native) needsLinkProbe() bool {
+	return n.missingPromptAnswerCount > 0 && !n.IsFast() && n.getConfig().Settle == 0 &&
+		n.Authority.GetWorstCaseShare() < min(n.Demand.MaxAmps, n.getConfig().MaxAmps)
 }
 
 // hasWithheldIncrease reports whether the charger has accepted the latest grant with only limitAmps, because of forbids_increase.
@@ -172,7 +187,7 @@ func (n *native) Describe() (description Description) {
 func (n *native) Advance(now unit.Instant) (needsService bool) {
 	defer n.updateDeadline()
 	// With a steady demand nothing else would show that the charger was cut off.
-	if now >= n.getProbeTime() {
+	if now >= n.getProbeTime() || n.needsLinkProbe() && !n.depot.IsCongested() {
 		n.RequestProbe()
 	}
 	if now >= n.lease.renewAt && n.canRenew(now) {
@@ -198,7 +213,7 @@ func (n *native) updateDeadline() {
 	if n.IsConnected {
 		n.Deadline = min(n.Deadline, n.getProbeTime(), n.lease.renewAt, n.getMeteredRenewalTime(), n.getRetimingTime())
 	}
-	if n.hasTruncatedLease() || n.lease.isHeldBack && n.IsConnected {
+	if n.hasTruncatedLease() || (n.lease.isHeldBack || n.needsLinkProbe()) && n.IsConnected {
 		n.Deadline = unit.DistantPast
 	}
 }

@@ -339,8 +339,13 @@ func TestHistoryOverstatesNoExcessBesideADrainingCharger(t *testing.T) {
 	expectFault(t, f.getHighestExcess() > 0, "the history has an excess")
 }
 
-func TestRecoveredChargerGetsMeteredCurrentWithinASecond(t *testing.T) {
+func TestTakeoverEndsNoIntervalOfAnIncreaseWhoseTargetWasStoredFirst(t *testing.T) {
+	expectFault(t, risesAgainAfterTakeover(t, 28, 1), "the limit rises twice within its interval")
+}
+
+func TestChargerThatRecoversUnannouncedGetsMeteredCurrentWithinASecond(t *testing.T) {
 	f := newFallbackFreeFixture(t, 60, 50, 32)
+	f.devices["a"].changeStatus = func(status *chargerpb.Status) { status.AwaitsEcho = false }
 	f.devices["a"].SetApplyDelay(2 * time.Second)
 	f.run(30 * time.Second)
 	for f.clearLogs(); f.getLatestGrant("a") == nil; {
@@ -354,8 +359,4 @@ func TestRecoveredChargerGetsMeteredCurrentWithinASecond(t *testing.T) {
 	f.run(12 * time.Second)
 	f.requireLimits(32)
 	expectFault(t, isLate, "the charger keeps its worst-case share until its next renewal")
-}
-
-func TestTakeoverEndsNoIntervalOfAnIncreaseWhoseTargetWasStoredFirst(t *testing.T) {
-	expectFault(t, risesAgainAfterTakeover(t, 28, 1), "the limit rises twice within its interval")
 }

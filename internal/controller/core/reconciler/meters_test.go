@@ -190,3 +190,35 @@ func TestWithdrawnShareIsReleasedOnceItsVehicleHasSettled(t *testing.T) {
 	f.run(16 * time.Second)
 	f.requireLimits(15, 15)
 }
+
+func TestRecoveredChargerGetsMeteredCurrentWithinASecond(t *testing.T) {
+	const answerTime = 2 * time.Second
+	for name, setAnswerTime := range map[string]func(*device, time.Duration){
+		"firmware": func(d *device, duration time.Duration) { d.SetApplyDelay(duration) },
+		"link":     func(d *device, duration time.Duration) { d.linkDelay = duration / 2 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			for duration := 20 * time.Second; duration < 35*time.Second; duration += 700 * time.Millisecond {
+				f := newFallbackFreeFixture(t, 60, 50, 32)
+				setAnswerTime(f.devices["a"], answerTime)
+				f.run(duration)
+				f.requireLimits(10)
+				setAnswerTime(f.devices["a"], 0)
+				f.run(answerTime + 500*time.Millisecond) // A frame that is on its way still takes answerTime.
+				f.requireLimits(32)
+			}
+		})
+	}
+}
+
+func TestSlowChargerOnAMeteredCircuitGetsOnlyItsRenewals(t *testing.T) {
+	for _, linkDelay := range []time.Duration{0, time.Second} {
+		f := newFallbackFreeFixture(t, 60, 50, 32)
+		f.devices["a"].SetApplyDelay(3 * time.Second)
+		f.devices["a"].linkDelay = linkDelay
+		f.run(30 * time.Second)
+		firstSequence := f.getLatestGrant("a").Sequence
+		f.run(time.Minute)
+		require.LessOrEqual(t, f.getLatestGrant("a").Sequence-firstSequence, uint64(20))
+	}
+}
