@@ -21,6 +21,8 @@ type earlySteps struct {
 	latestTaken *chargerpb.Step
 	// isFirstRepeated is set if an answered grant and all since had the first of steps, so that it needs no answer.
 	isFirstRepeated bool
+	// firstSequence is that of the grant since which all have had the first of steps, or 0.
+	firstSequence unit.Sequence
 }
 
 // recordEarlySteps follows a grant whose steps were timed from stepAnchor.
@@ -38,7 +40,7 @@ func (n *native) recordTimedSteps(grant *chargerpb.Grant) {
 	config, stepAnchor := n.getConfig(), n.lease.stepAnchor
 	if hasTimers := config.MinPause > 0 || config.MinIncreaseInterval > 0; hasTimers {
 		answerTime := n.usualAnswerTime
-		if n.isAnswerTimeUncertain { // It may include an outage.
+		if n.isAnswerTimeUncertain && n.acknowledgedSequence == 0 { // It is that of the fence alone, and may include an outage.
 			answerTime = min(answerTime, n.depot.Config.AcknowledgementTimeout)
 		}
 		stepAnchor.receivedAt = stepAnchor.receivedAt.Add(-timerMargin - answerTime)
@@ -51,7 +53,16 @@ func (n *native) recordTimedSteps(grant *chargerpb.Grant) {
 	}
 	previous := n.early
 	n.recordEarlySteps(grant.LimitAmps, steps, stepAnchor)
-	n.early.isFirstRepeated = config.MinPause > 0 && (previous.isFirstRepeated || !n.IsAwaiting() || n.isProbe) && n.early.hasFirstStepOf(&previous)
+	if previous.firstSequence == 0 || !n.early.hasFirstStepOf(&previous) {
+		n.early.firstSequence = n.lease.sequence
+	}
+	n.confirmFirstStep()
+}
+
+// confirmFirstStep follows each grant and acknowledgement. A very slow charger never has all of its grants answered.
+func (n *native) confirmFirstStep() {
+	e := &n.early
+	e.isFirstRepeated = len(e.steps) > 0 && e.firstSequence != 0 && e.firstSequence <= n.acknowledgedSequence && n.getConfig().MinPause > 0
 }
 
 // hasFirstStepOf allows for the variation of a step's time with each anchor.
@@ -62,13 +73,18 @@ func (e *earlySteps) hasFirstStepOf(other *earlySteps) bool {
 
 // TakeEarlySteps passes those that are due at now, if the charger has answered their grant. It returns when the next is due.
 func (p *Progress) TakeEarlySteps(now unit.Instant) (next unit.Instant) {
-	for e := &p.early; len(e.steps) > 0 && (!p.IsAwaiting() || p.isProbe || e.isFirstRepeated && p.state < Late) && !p.IsRefusing; e.latestTaken, e.steps = e.steps[0], e.steps[1:] {
+	for e := &p.early; len(e.steps) > 0 && (!p.IsAwaiting() || p.isProbe || e.isFirstRepeated && p.isAnsweringAsUsual()) && !p.IsRefusing; e.latestTaken, e.steps = e.steps[0], e.steps[1:] {
 		if next = e.stepAnchor.receivedAt.Add(time.Duration(e.steps[0].Clock-e.stepAnchor.clock) * time.Microsecond); now < next {
 			return next
 		}
-		e.isFirstRepeated = false
+		e.isFirstRepeated, e.firstSequence = false, 0
 	}
 	return unit.DistantFuture
+}
+
+// isAnsweringAsUsual allows for a slow charger, which is Late with each grant.
+func (p *Progress) isAnsweringAsUsual() bool {
+	return p.state < Late || p.state == Late && p.IsSlow()
 }
 
 // ApplyEarlySteps lowers amps by the steps that TakeEarlySteps has passed.

@@ -140,6 +140,7 @@ func (n *native) acceptAcknowledgement(now unit.Instant, sequence unit.Sequence,
 	if sequence > n.acknowledgedSequence {
 		n.acknowledgedSequence, needsService = sequence, true
 		a.Acknowledge(now, sequence)
+		n.confirmFirstStep()
 		if sequence == n.lease.sequence && n.hasWithheldIncrease(limitAmps) {
 			n.GrantedAmps, n.needsGrant = limitAmps, true
 		}

@@ -125,6 +125,7 @@ func (r *Reconciler) HandleStatus(now unit.Instant, handle Handle, route deliver
 	if !wasFenced && status.Ocpp == nil {
 		r.paceUnstoredIncrease(now, index, grantedAmps)
 	}
+	r.paceReportedIncrease(now, index)
 	r.observeVehicle(now, index)
 	r.readMeasurement(now, index, status)
 	r.observeProgress(index)

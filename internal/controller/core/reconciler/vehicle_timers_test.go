@@ -147,3 +147,49 @@ func TestRenewalPostponesNoStepThatAnOCPPChargerHasTaken(t *testing.T) {
 	f.runStations(2 * time.Second)
 	require.Zero(t, f.getLatestGrant("a").LimitAmps)
 }
+
+func TestOutageShortensNoIncreaseInterval(t *testing.T) {
+	for _, outageDuration := range []time.Duration{0, 7 * time.Second, 12 * time.Second} {
+		f := newFallbackFreeFixture(t, 64, 0, 32)
+		f.putCap("utility", 10)
+		f.depot.Chargers[0].MinIncreaseIntervalSeconds = 10
+		f.putTopology()
+		f.run(time.Second)
+		f.setCutOff("a", true)
+		f.putCap("utility", 20)
+		f.run(outageDuration)
+		for f.setCutOff("a", false); f.devices["a"].GetLimit().ActiveAmps == 10; {
+			f.run(stepDuration)
+		}
+		f.putCap("utility", 30)
+		f.run(10*time.Second - 2*stepDuration)
+		f.requireLimits(20)
+		f.run(200 * time.Millisecond)
+		f.requireLimits(30)
+	}
+}
+
+func TestDeletionJustBeforeAStartEndsNoMinimumPauseOfASlowCharger(t *testing.T) {
+	for _, delays := range []struct{ link, apply time.Duration }{
+		{0, 2500 * time.Millisecond}, {0, 6 * time.Second}, {700 * time.Millisecond, 0}, {2500 * time.Millisecond, 0}, {time.Second, 2 * time.Second},
+	} {
+		for lead := time.Duration(0); lead < 10*time.Second; lead += 250 * time.Millisecond {
+			f := newFallbackFreeFixture(t, 64, 0, 32)
+			f.depot.Chargers[0].MinPauseSeconds, f.devices["a"].linkDelay = 30, delays.link
+			f.devices["a"].SetApplyDelay(delays.apply)
+			f.putTopology()
+			f.run(20 * time.Second)
+			f.clearLogs()
+			f.scheduleCap("stop", 0, 20*time.Second)
+			f.run(20*time.Second - lead)
+			f.deleteRule("stop")
+			f.run(20 * time.Second)
+			require.Contains(t, [][]int32{{32}, {32, 0}}, f.devices["a"].limits, "delays %v, lead %v", delays, lead)
+			if lead > 2*delays.link+delays.apply+time.Second {
+				require.False(t, f.hasStopped("a"), "delays %v, lead %v", delays, lead)
+			}
+			f.run(30 * time.Second)
+			f.requireLimits(32)
+		}
+	}
+}

@@ -64,6 +64,14 @@ func (r *Reconciler) paceUnstoredIncrease(now unit.Instant, index int, storedAmp
 	}
 }
 
+// paceReportedIncrease follows a Status.
+func (r *Reconciler) paceReportedIncrease(now unit.Instant, index int) {
+	c, config := &r.chargers[index], &r.layout.Chargers[index]
+	if config.MinIncreaseInterval > 0 && c.progress.Authority.IsFenced() && !c.progress.IsLimitUnknown && !c.progress.IsRefusing {
+		c.vehicle.RecordReport(now, config, c.progress.Reported.LimitAmps, c.progress.MayHaveGrantsInFlight())
+	}
+}
+
 // getVehicleState returns what a successor needs to know of the charger's history.
 func (r *Reconciler) getVehicleState(now unit.Instant, index int) (state authority.VehicleState) {
 	v := r.chargers[index].vehicle

@@ -21,6 +21,10 @@ type Vehicle struct {
 	// Until PacedUntil, the limit does not rise above GrantedAmps again. A step or an expiry lowers that too.
 	PacedUntil  unit.Instant
 	GrantedAmps unit.Amps
+	// reportedAmps is the limit of the latest RecordReport.
+	reportedAmps unit.Amps
+	// hasUnreportedIncrease is set from the grant of an increase until all grants are answered.
+	hasUnreportedIncrease bool
 	// IsRunning is set while the limit in force suffices for a plugged vehicle.
 	IsRunning bool
 
@@ -44,13 +48,23 @@ func New(now unit.Instant) *Vehicle {
 // A pause starts here already, because a restart could otherwise overtake the stop's acknowledgement.
 func (v *Vehicle) RecordGrant(now unit.Instant, config *layout.Charger, demand allocator.Demand, previousAmps, amps unit.Amps, isIncrease bool) {
 	if isIncrease {
-		v.PacedUntil = now.Add(config.MinIncreaseInterval)
+		v.PacedUntil, v.hasUnreportedIncrease = now.Add(config.MinIncreaseInterval), true
+		v.reportedAmps = min(v.reportedAmps, previousAmps)
 	}
 	if amps == 0 && demand.MaxAmps > 0 && previousAmps >= max(demand.MinAmps, 1) && !v.isWithdrawing {
 		v.PausedUntil = now.Add(config.MinPause)
 	}
 	v.isWithdrawing = v.isWithdrawing || amps == 0 && demand.MaxAmps == 0
 	v.GrantedAmps, v.isStopGranted = amps, v.isStopGranted || amps == 0
+}
+
+// RecordReport follows a Status with limitAmps in force. The interval of an increase starts again
+// with its report, because an outage may have delayed the grant.
+func (v *Vehicle) RecordReport(now unit.Instant, config *layout.Charger, limitAmps unit.Amps, isAwaiting bool) {
+	if v.hasUnreportedIncrease && limitAmps > v.reportedAmps {
+		v.PacedUntil = now.Add(config.MinIncreaseInterval)
+	}
+	v.reportedAmps, v.hasUnreportedIncrease = limitAmps, v.hasUnreportedIncrease && isAwaiting
 }
 
 // RecordLimit follows the limit in force, which an expiry, a step or a reboot also lowers.
@@ -61,7 +75,7 @@ func (v *Vehicle) RecordLimit(now unit.Instant, config *layout.Charger, demand a
 		v.PausedUntil = now.Add(config.MinPause)
 	}
 	if v.isWithdrawing && isPlugged {
-		v.PacedUntil = unit.DistantPast
+		v.PacedUntil, v.hasUnreportedIncrease = unit.DistantPast, false
 	}
 	v.isStopGranted = v.isStopGranted && isAwaiting
 	v.isWithdrawing = v.isWithdrawing && isAwaiting
