@@ -8,4 +8,5 @@
 - **Failed attempts:** The first part alone still failed on real processes, where the target was stored one write before the interval. Applying the second part to OCPP changed the timing of at least five seeds with other open faults, so that they no longer showed them.
 - **Test:** `TestTakeoverJustAfterAnIncreaseEndsNoIncreaseInterval`
 - **Cost:** A cut that was stored but not delivered before a takeover also starts an interval.
-- **Still open:** An increase whose target was stored earlier, and any on OCPP, whose chargers may report no limit (`TestTakeoverEndsNoIntervalOfAnIncreaseWhoseTargetWasStoredFirst` shows the former). Each increase would have to wait for the write of its interval. That was not tried.
+- **Later:** The store could still get a target before its increase, which then waited for a ceiling or for headroom, as every one on OCPP does. The stored target of a charger with an interval is now at most its latest grant, and a successor also compares it with the limit that an OCPP charger has accepted (`TestTakeoverJustAfterAnIncreaseEndsNoIncreaseIntervalOnOCPP`).
+- **Still open:** An OCPP charger that also reconnects in that takeover reports no limit (`TestTakeoverWithANewConnectionEndsNoIncreaseIntervalOnOCPP`). Presuming the increase, or storing its interval first, would hold a vehicle that never got it at 0 A for that interval.

@@ -94,6 +94,11 @@ func (c *Charger) IsFenced() bool {
 	return c.isFenced
 }
 
+// HasIssuedGrant reports whether this owner has issued any grant to the charger.
+func (c *Charger) HasIssuedGrant() bool {
+	return c.sequence > 0
+}
+
 // fail reports a broken safety rule.
 func (c *Charger) fail(format string, arguments ...any) {
 	panic(fmt.Sprintf("charger %s: %s", c.config.ID, fmt.Sprintf(format, arguments...)))

@@ -15,8 +15,11 @@ import (
 // derived that. They are stored, so that a successor computes the same targets
 // before it has heard from any charger.
 type Goal struct {
-	TargetAmps   unit.Amps
-	IsResponsive bool
+	TargetAmps unit.Amps
+	// UngrantedAmps is the part of a paced charger's target that no grant has had yet. The store gets the target
+	// without it, so that a successor can tell an increase whose interval was not stored.
+	UngrantedAmps unit.Amps
+	IsResponsive  bool
 	// IsStopped is as in a wire.ChargerRecord.
 	IsStopped bool
 	Demand    allocator.Demand
@@ -74,6 +77,7 @@ func (c *Charger) buildRecord(now unit.Instant) (r record, requiredAmps unit.Amp
 		requiredAmps = max(requiredAmps, 1)
 	}
 	r = record{Goal: c.goal, recordFlags: recordFlags{len(c.binding.deviceID) > 0, c.isConfigured, c.isOverdrawing}, isEstimate: c.account.IsEstimate()}
+	r.TargetAmps, r.UngrantedAmps = r.TargetAmps-r.UngrantedAmps, 0
 	r.ceiling = ledger.Profile{
 		LimitAmps:    requiredAmps,
 		FallbackAmps: max(c.account.GetFallbackExposure(), min(c.getHighestFallback(), c.GetTargetAt(ledger.ReadingsEnd))),

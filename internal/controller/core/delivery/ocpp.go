@@ -132,6 +132,9 @@ func (o *ocpp) HandleStatus(now unit.Instant, route Route, status *chargerpb.Sta
 	o.readAcceptance(now)
 	o.readRefusal(now)
 	o.Reported = authority.Report{LimitAmps: o.getKnownAmps(now), FallbackAmps: unit.Amps(o.accepted.GetFallbackAmps())}
+	if !a.HasIssuedGrant() && !a.IsUnconfirmed() { // The stored target may lack the predecessor's last increase.
+		o.GrantedAmps = max(o.GrantedAmps, min(o.Reported.LimitAmps, a.GetAccount().GetStandingLimit()))
+	}
 	o.IsLimitUnknown = o.accepted == nil || o.IsAwaiting()
 	o.IsRefusing = o.refusal != nil
 	if o.ReportedUntil = o.acceptedUntil; o.IsRefusing {

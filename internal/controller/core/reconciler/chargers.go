@@ -122,7 +122,7 @@ func (r *Reconciler) HandleStatus(now unit.Instant, handle Handle, route deliver
 	if r.chargers[index].machine.HandleStatus(now, route, status) {
 		r.dirty.Add(index)
 	}
-	if !wasFenced && status.Ocpp == nil {
+	if !wasFenced || status.Ocpp != nil && !r.authority.GetCharger(index).HasIssuedGrant() {
 		r.paceUnstoredIncrease(now, index, grantedAmps)
 	}
 	r.paceReportedIncrease(now, index)

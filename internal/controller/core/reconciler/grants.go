@@ -12,7 +12,7 @@ func (r *Reconciler) serveDirty(now unit.Instant) {
 		c := &r.chargers[index]
 		c.progress.Authority.SetGoal(now, authority.Goal{
 			TargetAmps: r.targets[index], Demand: c.progress.Demand, IsResponsive: c.condition != silent, VehicleState: r.getVehicleState(now, index),
-			IsStopped: c.progress.IsStoppedForDrain() || c.progress.Authority.IsHeldOnlyForReplacement(),
+			IsStopped: c.progress.IsStoppedForDrain() || c.progress.Authority.IsHeldOnlyForReplacement(), UngrantedAmps: r.getUngrantedAmps(index),
 		})
 		if r.ledger.GetAccount(index).HasUnconfirmedSettling() {
 			r.shared.Unanchored.Add(index) // Its step ceilings may fall then.

@@ -339,10 +339,6 @@ func TestHistoryOverstatesNoExcessBesideADrainingCharger(t *testing.T) {
 	expectFault(t, f.getHighestExcess() > 0, "the history has an excess")
 }
 
-func TestTakeoverEndsNoIntervalOfAnIncreaseWhoseTargetWasStoredFirst(t *testing.T) {
-	expectFault(t, risesAgainAfterTakeover(t, 28, 1), "the limit rises twice within its interval")
-}
-
 func TestChargerThatRecoversUnannouncedGetsMeteredCurrentWithinASecond(t *testing.T) {
 	f := newFallbackFreeFixture(t, 60, 50, 32)
 	f.devices["a"].changeStatus = func(status *chargerpb.Status) { status.AwaitsEcho = false }
@@ -359,4 +355,8 @@ func TestChargerThatRecoversUnannouncedGetsMeteredCurrentWithinASecond(t *testin
 	f.run(12 * time.Second)
 	f.requireLimits(32)
 	expectFault(t, isLate, "the charger keeps its worst-case share until its next renewal")
+}
+
+func TestTakeoverWithANewConnectionEndsNoIncreaseIntervalOnOCPP(t *testing.T) {
+	expectFault(t, risesAgainAfterStationTakeover(t, true), "the limit rises twice within its interval")
 }

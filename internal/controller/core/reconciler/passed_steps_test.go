@@ -150,4 +150,5 @@ func risesAgainAfterTakeover(t *testing.T, amps int32, storedStepCount int) bool
 func TestTakeoverJustAfterAnIncreaseEndsNoIncreaseInterval(t *testing.T) {
 	require.False(t, risesAgainAfterTakeover(t, 18, 0))
 	require.False(t, risesAgainAfterTakeover(t, 18, 1))
+	require.False(t, risesAgainAfterTakeover(t, 28, 1), "the increase waits for the write of its ceiling")
 }

@@ -324,3 +324,32 @@ func TestScheduledCapIsNotEnforcedByAnUntrustedClock(t *testing.T) {
 		})
 	}
 }
+
+// risesAgainAfterStationTakeover loses the write that follows an increase of an OCPP charger. With hasNewConnection, no Status shows that increase.
+func risesAgainAfterStationTakeover(t *testing.T, hasNewConnection bool) bool {
+	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased}, "a")
+	f.putCap("utility", 20)
+	f.runStations(2 * time.Minute)
+	for f.putCap("utility", 30); f.getLatestGrant("a").LimitAmps == 20; f.dropsWrites = f.getRecord(0).LimitCeilingAmps == 30 {
+		f.run(stepDuration)
+	}
+	f.dropsWrites = false
+	previousEpoch := f.getLatestGrant("a").Epoch
+	f.devices["a"].changeStatus = func(status *chargerpb.Status) {
+		if hasNewConnection && status.Epoch == previousEpoch {
+			status.Epoch, status.Sequence, status.LimitAmps = 0, 0, 0
+		}
+	}
+	f.takeOver()
+	f.putCap("utility", 40)
+	f.runStations(29 * time.Second)
+	amps := f.getLatestGrant("a").LimitAmps
+	require.GreaterOrEqual(t, amps, int32(30))
+	f.runStations(3 * time.Second)
+	require.EqualValues(t, 40, f.getLatestGrant("a").LimitAmps)
+	return amps > 30
+}
+
+func TestTakeoverJustAfterAnIncreaseEndsNoIncreaseIntervalOnOCPP(t *testing.T) {
+	require.False(t, risesAgainAfterStationTakeover(t, false))
+}

@@ -54,7 +54,7 @@ func (r *Reconciler) inheritTimers(now unit.Instant, index int) {
 	v.GrantedAmps = c.progress.GrantedAmps
 }
 
-// paceUnstoredIncrease starts an increase interval if the answer to a fence has a limit above storedAmps, the
+// paceUnstoredIncrease starts an increase interval if a Status has shown a predecessor's limit above storedAmps, the
 // stored target. An increase within the ceiling waits for no write, so the predecessor may not have stored its interval.
 func (r *Reconciler) paceUnstoredIncrease(now unit.Instant, index int, storedAmps unit.Amps) {
 	c, interval := &r.chargers[index], r.layout.Chargers[index].MinIncreaseInterval
@@ -62,6 +62,14 @@ func (r *Reconciler) paceUnstoredIncrease(now unit.Instant, index int, storedAmp
 	if interval > 0 && c.progress.GrantedAmps > storedAmps && r.isRunning(index) && !r.authority.IsUnconfirmed() {
 		c.vehicle.PacedUntil, c.vehicle.GrantedAmps = now.Add(interval), c.progress.GrantedAmps
 	}
+}
+
+// getUngrantedAmps returns authority.Goal.UngrantedAmps.
+func (r *Reconciler) getUngrantedAmps(index int) unit.Amps {
+	if r.layout.Chargers[index].MinIncreaseInterval == 0 {
+		return 0
+	}
+	return max(r.targets[index]-r.chargers[index].progress.GrantedAmps, 0)
 }
 
 // paceReportedIncrease follows a Status.
@@ -103,10 +111,10 @@ func (r *Reconciler) recordGrant(now unit.Instant, index int, grantedAmps, remai
 		return
 	}
 	c.vehicle.RecordGrant(now, &r.layout.Chargers[index], c.progress.Demand, remainingAmps, c.progress.GrantedAmps, isIncrease)
-	// paceUnstoredIncrease would miss a target that the write of this Step stores without its increase interval.
-	if config := &r.layout.Chargers[index]; isIncrease && config.MinIncreaseInterval > 0 && config.OCPP == nil {
+	// paceUnstoredIncrease needs the store to get the higher target and its interval in one write.
+	if isIncrease && r.layout.Chargers[index].MinIncreaseInterval > 0 {
 		goal := c.progress.Authority.GetGoal()
-		goal.VehicleState = r.getVehicleState(now, index)
+		goal.VehicleState, goal.UngrantedAmps = r.getVehicleState(now, index), r.getUngrantedAmps(index)
 		c.progress.Authority.SetGoal(now, goal)
 	}
 	// The demand limit applies from the next Step, since this one is serving its lists.
