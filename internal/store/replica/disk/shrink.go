@@ -2,10 +2,13 @@ package disk
 
 import (
 	"bytes"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 )
+
+const scanBlockBytes = 64 << 10
 
 // releasePreallocatedSpace frees what the logs in a moved Raft state have reserved and not
 // used, which is up to 128 MB for each. The segments keep their content, as sparse files.
@@ -19,17 +22,40 @@ func releasePreallocatedSpace(statePath string) error {
 		case filepath.Ext(path) != ".wal" && filepath.Ext(path) != ".broken":
 			return nil
 		}
-		data, err := os.ReadFile(path)
+		usedBytes, sizeBytes, err := measureSegment(path)
 		if err != nil {
 			return err
 		}
 		// The margin covers the last record's padding, in case the second call never runs.
-		usedBytes := min(len(bytes.TrimRight(data, "\x00"))+walHeaderBytes, len(data))
-		if err := os.Truncate(path, int64(usedBytes)); err != nil {
+		if err := os.Truncate(path, min(usedBytes+walHeaderBytes, sizeBytes)); err != nil {
 			return err
 		}
-		return os.Truncate(path, int64(len(data)))
+		return os.Truncate(path, sizeBytes)
 	})
+}
+
+// measureSegment returns the size of the file at path without and with its trailing zeros.
+func measureSegment(path string) (usedBytes, sizeBytes int64, err error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return 0, 0, err
+	}
+	defer file.Close()
+	if sizeBytes, err = file.Seek(0, io.SeekEnd); err != nil {
+		return 0, 0, err
+	}
+	buffer, zeros := make([]byte, scanBlockBytes), make([]byte, scanBlockBytes)
+	for endOffset := sizeBytes; endOffset > 0; endOffset -= scanBlockBytes {
+		offset := max(0, endOffset-scanBlockBytes)
+		block := buffer[:endOffset-offset]
+		if _, err := file.ReadAt(block, offset); err != nil {
+			return 0, 0, err
+		}
+		if !bytes.HasPrefix(zeros, block) {
+			return offset + int64(len(bytes.TrimRight(block, "\x00"))), sizeBytes, nil
+		}
+	}
+	return 0, sizeBytes, nil
 }
 
 // DeleteQuarantine deletes the state that Quarantine has moved aside, if any.
