@@ -95,19 +95,21 @@ func (c *Client) RemoveMember(ctx context.Context, caller *wire.Caller, name str
 }
 
 // changeMembership retries change across leaders. An attempt without an answer may
-// have succeeded, so each retry first asks isDone about the leader's members.
+// have succeeded, so each retry first asks isDone about the leader's members. That proves
+// nothing if it held before the first attempt, as for the removal of a mistyped name.
 func (c *Client) changeMembership(
 	ctx context.Context, isDone func([]*wire.Member) bool, change func(context.Context, rpc.StoreClient) error,
 ) error {
-	wasSent := false
+	wasSent, wasDone := false, false
 	err := c.callWithRetries(ctx, func(ctx context.Context, store rpc.StoreClient) error {
-		if wasSent {
-			response, err := store.ListMembers(ctx, &wire.ListMembersRequest{})
-			if err != nil || isDone(response.Members) {
-				return err
-			}
+		switch response, err := store.ListMembers(ctx, &wire.ListMembersRequest{}); {
+		case err != nil:
+			return err
+		case !wasSent:
+			wasSent, wasDone = true, isDone(response.Members)
+		case !wasDone && isDone(response.Members):
+			return nil
 		}
-		wasSent = true
 		return change(ctx, store)
 	})
 	switch {
