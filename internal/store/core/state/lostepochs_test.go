@@ -472,6 +472,24 @@ func TestSecondRestoreTakesOnlyTheKeysRevokedDuringTheFirst(t *testing.T) {
 	assert.Equal(t, [][]byte{leakedID}, current.ListRevokedKeys())
 }
 
+func TestRepeatedRevocationOutlastsRestoresOfBackupsFromTheFirstRevocation(t *testing.T) {
+	h, keyID := newFleetHarness(t), make([]byte, sha256.Size)
+	h.requireSaved(&wire.Write{TokenId: "admin", Change: &wire.Write_RevokeKeyId{RevokeKeyId: keyID}})
+	revoked := h.state.TakeSnapshot()
+	h.requireSaved(&wire.Write{TokenId: "admin", Change: &wire.Write_ReinstateKeyId{ReinstateKeyId: keyID}})
+	reinstated := h.state.TakeSnapshot()
+	h.requireSaved(&wire.Write{TokenId: "admin", Change: &wire.Write_RevokeKeyId{RevokeKeyId: keyID}})
+
+	for index, backup := range []*state.Snapshot{revoked, revoked, reinstated} {
+		replaced := h.state.GetRevocationsByOrigin()
+		h.state, h.now = restoreCopy(t, backup), h.now.Add(time.Minute)
+		require.NoError(t, h.state.StartGeneration(h.now.UnixMicro(), newToken("recovery", "admin")))
+		h.state.RepeatRevocations([]*wire.Revocations{replaced})
+
+		assert.Equal(t, [][]byte{keyID}, h.state.ListRevokedKeys(), "restore %d", index)
+	}
+}
+
 func TestAbandonedRestoreBringsBackNoDrainedCharger(t *testing.T) {
 	for _, hasConfirmedReport := range []bool{true, false} {
 		h := newFleetHarness(t)

@@ -135,10 +135,14 @@ func (s *State) setLaterKey(keyID []byte, isRevoked bool) {
 
 // revokeLostKeys modifies s.recovery, which the caller must have cloned.
 func (s *State) revokeLostKeys(lostKeyIDs [][]byte) {
+	// A key that this backup lists too may have been reinstated in between, and the next restore's backup may be from then.
+	laterKeyIDs := slices.Concat(s.recovery.LaterKeyIds, lostKeyIDs)
+	slices.SortFunc(laterKeyIDs, bytes.Compare)
+	s.recovery.LaterKeyIds = slices.CompactFunc(laterKeyIDs, bytes.Equal)
 	keyIDs := slices.Clone(s.revokedKeyIDs)
 	for _, keyID := range lostKeyIDs {
 		if index, exists := slices.BinarySearchFunc(keyIDs, keyID, bytes.Compare); !exists {
-			keyIDs, s.recovery.LaterKeyIds = slices.Insert(keyIDs, index, keyID), append(s.recovery.LaterKeyIds, keyID)
+			keyIDs = slices.Insert(keyIDs, index, keyID)
 			s.recordAudit("", actionRevokeKey, hex.EncodeToString(keyID))
 		}
 	}
