@@ -4,7 +4,6 @@ Models found each of these. No fix was built for these; the table says why. Each
 
 | Fault | Why it stays |
 |---|---|
-| A total reads `enforced` from a high reading that [exceeds the reported base load only in a sum](bug-total-enforced-after-high-reading.md) until its depot's owner has reported | The store would have to repeat the owner's sum of readings and loads. To forget the depot's report at each reading would count it at its stored ceilings, and cut the other depots once a second. |
 | A rule that ends among dates which a clock repeats loses the later ones | Records are keyed by the store's clock alone. To close and reopen every period at the step would let 400,000 rules displace the retained records; see [the cap history](cap-history.md). |
 | 1,000,000 chargers with ids and circuit ids of about 128 characters exceed one message of 256 MiB, so `GET` and `PUT /v1/topology` get 429 | A higher limit lets one read take gigabytes of an api node, which its memory budget does not count. A read in pages needs a view that outlasts one call. This follows from the sizes, and was not run. |
 | A total counts a draining charger once for each depot to which it may be wired | See [its entry](bug-total-multiplies-draining-charger.md). |

@@ -7,5 +7,6 @@
 - **Test:** `TestTotalIsNotEnforcedAfterAReadingThatExceedsIt`.
 - **Cost:** If the reading fits the depot's unused budget, the total can read `blocked` until the report.
 
-A reading that raises the base load only in a sum with other circuits still awaits the report; `TestTotalIsNotEnforcedAfterTwoReadingsThatExceedIt` is expected to fail.
-The store's own sum, `computeWorstCaseBaseLoad`, adds the highest phases of all circuits. It can stay above the owner's, so a total that holds would read `blocked` for good.
+A reading that raised the base load only in a sum with other circuits still awaited the report (`store-total-enforced-after-two-readings`).
+`computeWorstCaseBaseLoad` adds the highest phases of all circuits, so a total that holds would have read `blocked` for good.
+Status now adds up each phase as the owner does (`TestTotalIsNotEnforcedAfterTwoReadingsThatExceedIt`). That costs 16 bytes of memory for each circuit.

@@ -13,21 +13,6 @@ import (
 	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
-func TestTotalIsNotEnforcedAfterTwoReadingsThatExceedIt(t *testing.T) {
-	h := newTotalHarness(t)
-	reading := newLeftReading("north", 20, 20, 20)
-	h.requireSaved(reading)
-	h.reportUsage("north", 64, &wire.BudgetUsage{Version: h.getBudget("north").Version, HeldAmps: 30, BaseLoadAmps: 20, MaxBaseLoadAmps: 20})
-	reading.GetReading().CircuitId = "right"
-	h.requireSaved(reading)
-
-	var failure error
-	if h.readTotal().IsEnforced {
-		failure = fmt.Errorf("a total of 30 A reads enforced beside %v A", h.readBaseLoadAmps("north"))
-	}
-	knownbug.ExpectFailure(t, "total-status-awaits-report", "reads enforced", failure)
-}
-
 func TestHistoryKeepsTheDatesThatAClockRepeats(t *testing.T) {
 	h := newFleetHarness(t)
 	h.requireSaved(newRuleWrite("utility", "curtail", newRule("utility", northScope)))

@@ -21,6 +21,8 @@ type depotLoads struct {
 	hasForeignSlots bool
 	// slots is parallel to the records.
 	slots []slotLoad
+	// circuits starts with the root, and is empty in a removed depot.
+	circuits []circuitLoad
 }
 
 type slotLoad struct {
@@ -35,6 +37,7 @@ func (l *depotLayout) summarizeLoads() depotLoads {
 	for _, root := range children[""] {
 		if amps, worstCaseAmps := sumBaseLoad(root, children); l.config != nil {
 			loads.baseLoadAmps, loads.rootBaseLoadAmps = amps, root.MaxBaseLoadAmps
+			loads.circuits = appendCircuitLoads(make([]circuitLoad, 0, len(l.config.Circuits)), root, 0, children)
 		} else {
 			loads.removedBaseLoadAmps, loads.removedWorstCaseAmps, loads.isBaseLoadTaken = amps, worstCaseAmps, l.takenBaseLoadAmps >= amps
 		}

@@ -66,17 +66,12 @@ func (s *State) readTotal(caller *wire.Token, ruleID string) *wire.TotalStatus {
 	return status
 }
 
-// getUnreportedAmps returns by how much one of the depot's readings exceeds the base load in the latest report on budget.
-func (d *depot) getUnreportedAmps(budget *wire.Budget) (amps int32) {
-	if d.summary == nil || budget.IsScheduled || !budget.IsReported() {
+// getUnreportedAmps returns by how much the depot's readings exceed the base load in the latest report on budget.
+func (d *depot) getUnreportedAmps(budget *wire.Budget) int32 {
+	if len(d.loads.circuits) == 0 || len(d.readings) == 0 || budget.IsScheduled || !budget.IsReported() {
 		return 0
 	}
-	for _, reading := range d.readings {
-		if len(reading.Amps) > 0 && d.summary.hasCircuit(reading.CircuitId) {
-			amps = max(amps, slices.Max(reading.Amps)-max(budget.BaseLoadAmps, budget.MaxBaseLoadAmps))
-		}
-	}
-	return amps
+	return max(0, d.sumReadings()-max(budget.BaseLoadAmps, budget.MaxBaseLoadAmps))
 }
 
 // isTotalHeld reports whether the selected budgets are reported and together fit the total.

@@ -358,6 +358,20 @@ func TestTotalIsNotEnforcedAfterAReadingThatExceedsIt(t *testing.T) {
 	require.True(t, h.readTotal().IsEnforced)
 }
 
+func TestTotalIsNotEnforcedAfterTwoReadingsThatExceedIt(t *testing.T) {
+	for rightAmps, isEnforced := range map[[3]int32]bool{{20, 0, 0}: false, {0, 20, 0}: true} {
+		h := newTotalHarness(t)
+		h.requireSaved(newLeftReading("north", 20, 0, 0))
+		h.reportUsage("north", 64, &wire.BudgetUsage{Version: h.getBudget("north").Version, HeldAmps: 30, BaseLoadAmps: 20, MaxBaseLoadAmps: 20})
+		reading := newLeftReading("north", rightAmps[:]...)
+		reading.GetReading().CircuitId = "right"
+
+		h.requireSaved(reading)
+
+		require.Equal(t, isEnforced, h.readTotal().IsEnforced, "rightAmps %v", rightAmps)
+	}
+}
+
 func TestDryRunOmitsThePendingDivisionOfAnUnrelatedTotal(t *testing.T) {
 	for _, hasOverlap := range []bool{false, true} {
 		h := newHarness(t)

@@ -1,0 +1,47 @@
+package state
+
+import (
+	"hash/maphash"
+	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// circuitLoad lets a total's status add up readings without decoding a layout. It has no pointers.
+type circuitLoad struct {
+	idHash uint64
+	// parentIndex is below the circuit's own index, except that it is 0 for the root.
+	parentIndex, maxBaseLoadAmps int32
+}
+
+// appendCircuitLoads appends circuit and all below it.
+func appendCircuitLoads(loads []circuitLoad, circuit *wire.Circuit, parentIndex int, children map[string][]*wire.Circuit) []circuitLoad {
+	index := len(loads)
+	loads = append(loads, circuitLoad{maphash.String(bucketSeed, circuit.Id), int32(parentIndex), circuit.MaxBaseLoadAmps})
+	for _, child := range children[circuit.Id] {
+		loads = appendCircuitLoads(loads, child, index, children)
+	}
+	return loads
+}
+
+// sumReadings returns the max_base_load_amps that a configured depot's owner reports once it has the depot's readings.
+// On each phase, a circuit carries the highest of its reading, its maximum and the sum of its children.
+func (d *depot) sumReadings() int32 {
+	readings := make(map[uint64][]int32, len(d.readings))
+	for _, reading := range d.readings {
+		readings[maphash.String(bucketSeed, reading.CircuitId)] = reading.Amps
+	}
+	sums := make([][topology.PhaseCount]int32, len(d.loads.circuits))
+	for index, circuit := range slices.Backward(d.loads.circuits) {
+		var reading [topology.PhaseCount]int32
+		copy(reading[:], readings[circuit.idHash])
+		for phase, amps := range reading {
+			sums[index][phase] = max(sums[index][phase], amps, circuit.maxBaseLoadAmps)
+			if index > 0 {
+				sums[circuit.parentIndex][phase] += sums[index][phase]
+			}
+		}
+	}
+	return slices.Max(sums[0][:])
+}
