@@ -84,8 +84,10 @@ type Snapshot struct {
 	RevokedTokenFingerprints []uint64 `protobuf:"fixed64,34,rep,packed,name=revoked_token_fingerprints,json=revokedTokenFingerprints,proto3" json:"revoked_token_fingerprints,omitempty"`
 	// Absent, or one for each shard: 8 bytes for each record that displaced_keys have dropped, oldest first.
 	ForgottenKeys [][]byte `protobuf:"bytes,35,rep,name=forgotten_keys,json=forgottenKeys,proto3" json:"forgotten_keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Pairs in hash order: the hash of a rule id that a refused write found absent, and a revision since which it has not been created.
+	WatchedRuleIds []uint64 `protobuf:"fixed64,36,rep,packed,name=watched_rule_ids,json=watchedRuleIds,proto3" json:"watched_rule_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -373,6 +375,13 @@ func (x *Snapshot) GetRevokedTokenFingerprints() []uint64 {
 func (x *Snapshot) GetForgottenKeys() [][]byte {
 	if x != nil {
 		return x.ForgottenKeys
+	}
+	return nil
+}
+
+func (x *Snapshot) GetWatchedRuleIds() []uint64 {
+	if x != nil {
+		return x.WatchedRuleIds
 	}
 	return nil
 }
@@ -914,7 +923,7 @@ var File_ampgrant_wire_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\xd8\x10\n" +
+	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\x82\x11\n" +
 	"\bSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12+\n" +
@@ -959,7 +968,8 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\vlost_epochs\x18! \x01(\v2\".ampgrant.wire.v1.StoredLostEpochsR\n" +
 	"lostEpochs\x12<\n" +
 	"\x1arevoked_token_fingerprints\x18\" \x03(\x06R\x18revokedTokenFingerprints\x12%\n" +
-	"\x0eforgotten_keys\x18# \x03(\fR\rforgottenKeys\"\x94\a\n" +
+	"\x0eforgotten_keys\x18# \x03(\fR\rforgottenKeys\x12(\n" +
+	"\x10watched_rule_ids\x18$ \x03(\x06R\x0ewatchedRuleIds\"\x94\a\n" +
 	"\vStoredDepot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\x06config\x18\x02 \x01(\v2\x17.ampgrant.wire.v1.DepotR\x06config\x12>\n" +

@@ -208,6 +208,11 @@ func (m *Snapshot) CloneVT() *Snapshot {
 		}
 		r.ForgottenKeys = tmpContainer
 	}
+	if rhs := m.WatchedRuleIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.WatchedRuleIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -713,6 +718,15 @@ func (this *Snapshot) EqualVT(that *Snapshot) bool {
 	for i, vx := range this.ForgottenKeys {
 		vy := that.ForgottenKeys[i]
 		if string(vx) != string(vy) {
+			return false
+		}
+	}
+	if len(this.WatchedRuleIds) != len(that.WatchedRuleIds) {
+		return false
+	}
+	for i, vx := range this.WatchedRuleIds {
+		vy := that.WatchedRuleIds[i]
+		if vx != vy {
 			return false
 		}
 	}
@@ -1271,6 +1285,17 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xc2
 		}
+	}
+	if len(m.WatchedRuleIds) > 0 {
+		for iNdEx := len(m.WatchedRuleIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WatchedRuleIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WatchedRuleIds)*8))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa2
 	}
 	if len(m.ForgottenKeys) > 0 {
 		for iNdEx := len(m.ForgottenKeys) - 1; iNdEx >= 0; iNdEx-- {
@@ -2264,6 +2289,9 @@ func (m *Snapshot) SizeVT() (n int) {
 			l = len(b)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if len(m.WatchedRuleIds) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.WatchedRuleIds)*8)) + len(m.WatchedRuleIds)*8
 	}
 	if len(m.Nodes) > 0 {
 		for _, e := range m.Nodes {
@@ -3453,6 +3481,58 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 			m.ForgottenKeys = append(m.ForgottenKeys, make([]byte, postIndex-iNdEx))
 			copy(m.ForgottenKeys[len(m.ForgottenKeys)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 36:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.WatchedRuleIds = append(m.WatchedRuleIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.WatchedRuleIds) == 0 {
+					m.WatchedRuleIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.WatchedRuleIds = append(m.WatchedRuleIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field WatchedRuleIds", wireType)
+			}
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Nodes", wireType)

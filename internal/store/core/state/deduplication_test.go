@@ -3,7 +3,6 @@ package state_test
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
-	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 func TestClientRetryIsAppliedOnce(t *testing.T) {
@@ -51,7 +49,9 @@ func TestIdempotencyKeyAppliesAtMostOnce(t *testing.T) {
 	require.Len(t, after.DisplacedKeys, 1)
 	require.True(t, after.DisplacedKeys[0].EqualVT(&wire.DisplacedKeys{TokenFingerprint: after.DisplacedKeys[0].TokenFingerprint}))
 	after.IdempotencyRecords, after.UtilityIdempotencyRecords, after.IdempotencyCallers, after.DisplacedKeys = nil, nil, before.IdempotencyCallers, nil
-	require.True(t, before.EqualVT(after), "a refusal records only its key")
+	require.Equal(t, []uint64{after.Revision}, after.WatchedRuleIds[1:])
+	after.WatchedRuleIds = nil
+	require.True(t, before.EqualVT(after), "a refusal records only its key and its absent rule")
 	h.requireRefused(newKeyedWrite("utility", &wire.Scope{Depot: "west"}), wire.Refusal_CODE_INVALID, "scope.depot")
 	version := h.requireSaved(newKeyedWrite("utility", northScope))
 	h.requireSaved(newRuleWrite("utility", "cap", nil))
@@ -192,10 +192,10 @@ func TestLateCopyOfARefusedPutUndoesNoDeletion(t *testing.T) {
 	late := h.refuseKeyedRule("utility")
 	h.requireSaved(newRuleWrite("admin", "cap", newRule("utility", northScope)))
 	h.requireSaved(newRuleWrite("admin", "cap", nil))
+	other := late.CloneVT()
+	other.IdempotencyKey, other.GetRules().Operations[0].Rule.Scope.Depot = "other", "east"
+	assert.NotNil(t, h.submitWrite(other).Refusal)
+	h.state = restoreCopy(t, h.state.TakeSnapshot())
 
-	var failure error
-	if result := h.submitWrite(late); result.Refusal == nil {
-		failure = fmt.Errorf("the late copy saved version %d", result.Version)
-	}
-	knownbug.ExpectFailure(t, "late-copy-without-call-time", "the late copy saved", failure)
+	h.requireRefused(late, wire.Refusal_CODE_CONFLICT, "Ampgrant-Call-Time")
 }

@@ -177,3 +177,22 @@ func TestNewTokenDoesNotInheritTheKeysOfItsID(t *testing.T) {
 		assert.Equal(t, saved.Version, f.writeRule("dispatcher", "reused", f.now, false).Version)
 	})
 }
+
+func TestOverflowOfWatchedRuleIDsHidesNoCreation(t *testing.T) {
+	runKeyTest(t, func(t *testing.T, f *keyFixture) {
+		operations := []*wire.RuleOperation{{Id: "cap"}}
+		f.state.watchAbsentRules(operations)
+		refusedVersion := f.state.getTargetVersion("cap")
+		for hash := range uint64(maxWatchedRuleIDCount) {
+			f.state.watchedRuleIDs[hash] = 0
+		}
+		f.state.watchAbsentRules(nil)
+		require.Empty(t, f.state.watchedRuleIDs)
+		require.Nil(t, f.writeRule("scheduler", "create", f.now, false).Refusal)
+		require.Nil(t, f.writeRule("scheduler", "delete", f.now, true).Refusal)
+
+		assert.NotEqual(t, refusedVersion, f.state.getTargetVersion("cap"))
+		f.state.watchAbsentRules(operations)
+		assert.NotEqual(t, refusedVersion, f.state.getTargetVersion("cap"), "after another refusal")
+	})
+}

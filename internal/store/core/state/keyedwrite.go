@@ -43,6 +43,7 @@ func (s *State) applyKeyedWrite(prepared *wire.ClientWrite) *wire.WriteResult {
 	case s.endsCall(write, result.Refusal):
 		s.recordKey(tables, write, caller, idempotencyRecord{key: refusalKey})
 	case !wasRefused && s.IsVersionAtLeast(Version4) && (write.GetRules() != nil || write.GetTopology() != nil) && !isOutdatedDifference(write, result.Refusal):
+		s.watchAbsentRules(write.GetRules().GetOperations())
 		s.recordKey(tables, write, caller, idempotencyRecord{key: refusalKey, version: s.hashTargetVersions(write)})
 	}
 	return result
@@ -112,7 +113,7 @@ func (s *State) hashTargetVersions(write *wire.Write) uint64 {
 		hash = s.topologyRevision
 	}
 	for _, operation := range write.GetRules().GetOperations() {
-		hash = (hash^hash>>32)*multiplier + s.rules.getRule(operation.Id).GetVersion()
+		hash = (hash^hash>>32)*multiplier + s.getTargetVersion(operation.Id)
 	}
 	return hash | 1<<63
 }

@@ -82,7 +82,7 @@ func (s *State) restoreLogs(snapshot *wire.Snapshot) {
 		records := slices.Collect(decodeIdempotencyRecords(stored.Records, stored.Callers))
 		s.displacedKeys[stored.TokenFingerprint] = displacedKeys{records, stored.MaxCallUnixMicros, stored.MaxAheadCallUnixMicros}
 	}
-	s.forgottenKeys = snapshot.ForgottenKeys
+	s.forgottenKeys, s.watchedRuleIDs = snapshot.ForgottenKeys, decodeWatchedRuleIDs(snapshot.WatchedRuleIds)
 	s.audit.restore(snapshot)
 	s.capHistory.restore(snapshot)
 }

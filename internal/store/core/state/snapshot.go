@@ -40,6 +40,7 @@ type Snapshot struct {
 	utilityIdempotencyRecords, readingIdempotencyRecords boundedLog[idempotencyRecord]
 	displacedKeys                                        map[uint64]displacedKeys
 	forgottenKeys                                        forgottenKeys
+	watchedRuleIDs                                       watchedRuleIDs
 	audit                                                auditTrail
 	capHistory                                           capHistory
 }
@@ -74,6 +75,7 @@ func (s *State) TakeSnapshot() *Snapshot {
 		readingIdempotencyRecords:  s.readingIdempotency.records.clone(),
 		displacedKeys:              maps.Clone(s.displacedKeys),
 		forgottenKeys:              slices.Clone(s.forgottenKeys),
+		watchedRuleIDs:             maps.Clone(s.watchedRuleIDs),
 		audit:                      s.audit,
 		capHistory:                 s.capHistory.clone(),
 	}
@@ -123,6 +125,7 @@ func (s *Snapshot) Encode(output io.Writer) error {
 	for _, shard := range s.forgottenKeys {
 		encoder.writeField(forgottenKeysField, shard)
 	}
+	encoder.writePart(&wire.Snapshot{WatchedRuleIds: s.watchedRuleIDs.encode()})
 	encoder.writeAuditTrail(&s.audit)
 	encoder.writeCapHistory(&s.capHistory)
 	return encoder.output.Flush()

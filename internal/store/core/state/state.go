@@ -47,10 +47,11 @@ type State struct {
 	utilityIdempotency idempotencyTable
 	readingIdempotency idempotencyTable
 	// displacedKeys has, by fingerprint, the tokens that have used a key.
-	displacedKeys map[uint64]displacedKeys
-	forgottenKeys forgottenKeys
-	audit         auditTrail
-	capHistory    capHistory
+	displacedKeys  map[uint64]displacedKeys
+	forgottenKeys  forgottenKeys
+	watchedRuleIDs watchedRuleIDs
+	audit          auditTrail
+	capHistory     capHistory
 
 	// effects collects the output of the entry that is being applied.
 	effects *Effects
