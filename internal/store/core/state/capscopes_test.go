@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -92,6 +93,47 @@ func TestOneDepotsGapIsAGapOfTheTotalInAllDepots(t *testing.T) {
 	h.reportCaps("north", &wire.CapReport{ObservedFrom: h.now.UnixMicro(), GapCause: wire.CapGap_CAUSE_NO_STORE})
 	h.observeFor(5*time.Second, "north", "south")
 	assert.Equal(t, []string{"10s south NO_STORE", "5s south enforced"}, readStates())
+}
+
+func TestGapOfADepotOutsideATotalIsNoGapOfThatTotal(t *testing.T) {
+	labels := map[string]string{"feeder": "a"}
+	for name, setMembership := range map[string]func(h *harness, isMember bool){
+		"by its labels": func(h *harness, isMember bool) {
+			north := newDepot("north", "n1", "n2")
+			if isMember {
+				north.Labels = labels
+			}
+			h.requireSaved(allowLoosening(newTopologyWrite(nil, north)))
+		},
+		"by the scope": func(h *harness, isMember bool) {
+			total := newTotal(30)
+			if !isMember {
+				total.Scope = &wire.Scope{Labels: labels}
+			}
+			h.requireSaved(newRuleWrite("utility", "feeder", total))
+		},
+	} {
+		h, south, total := newFleetHarness(t), newDepot("south", "s1"), newTotal(30)
+		south.Labels, total.Scope = labels, &wire.Scope{Labels: labels}
+		h.putDepots(south)
+		h.requireSaved(newRuleWrite("utility", "feeder", total))
+		h.reportEnforced("south", 0)
+		for _, isMember := range []bool{false, true, false} {
+			if setMembership(h, isMember); isMember {
+				h.reportEnforced("north", 0)
+			}
+			h.observeFor(10*time.Second, "south")
+		}
+		h.reportCaps("north", &wire.CapReport{ObservedFrom: h.now.UnixMicro()})
+
+		var gapLines []string
+		for _, line := range h.formatTimeline("admin", &wire.CapHistoryFilter{RuleId: "feeder", DepotId: "south"}) {
+			if strings.HasSuffix(line, "NO_OWNER") {
+				gapLines = append(gapLines, line[len("Jan 7 12:00:00 "):])
+			}
+		}
+		assert.Equal(t, []string{"10s south NO_OWNER"}, gapLines, name)
+	}
 }
 
 func TestLimitedTokenSeesNoAmountOfATotalOverOtherDepots(t *testing.T) {
