@@ -138,7 +138,7 @@ func (s *State) newDepotEstimate(d *depot) *depotEstimate {
 		getCeilingAmps:        sync.OnceValue(func() int32 { return d.sumRecords(getCeilingAmps) }),
 		getSilentAmps:         sync.OnceValue(func() int32 { return d.sumRecords(getSilentAmps) }),
 		getSilentFallbackAmps: sync.OnceValue(func() int32 { return d.sumRecords(getSilentFallbackAmps) }),
-		getDemand:             sync.OnceValue(d.estimateDemand),
+		getDemand:             sync.OnceValue(func() *wire.DepotDemand { return s.estimateDemand(d) }),
 	}
 	if s.IsVersionAtLeast(Version4) {
 		estimate.getWorstCaseBaseLoad = sync.OnceValue(d.computeWorstCaseBaseLoad)
@@ -180,7 +180,7 @@ func (d *depotEstimate) estimateBudget(budget *wire.Budget) {
 }
 
 // estimateDemand reads the stored targets of a depot that has had no budget, which no total has cut.
-func (d *depot) estimateDemand() *wire.DepotDemand {
+func (s *State) estimateDemand(d *depot) *wire.DepotDemand {
 	demand := &wire.DepotDemand{
 		VehicleAmps: d.sumResponsive(func(r *record, _ slotLoad) int32 {
 			if r.demandMaxAmps == 0 {
@@ -196,6 +196,9 @@ func (d *depot) estimateDemand() *wire.DepotDemand {
 			return 0
 		}
 		amps := max(r.demandMinAmps, int32(slot.minAmps))
+		if s.IsVersionAtLeast(Version4) { // A charger may report any minimum, and one that ignores its limits keeps a target.
+			amps = min(amps, r.targetAmps)
+		}
 		demand.AddVehicle(amps, r.sessionEnergyWh)
 		return amps
 	})

@@ -372,6 +372,19 @@ func TestTotalIsNotEnforcedAfterTwoReadingsThatExceedIt(t *testing.T) {
 	}
 }
 
+func TestFirstDivisionCountsNoMinimumAboveAChargersTarget(t *testing.T) {
+	h := newFleetHarness(t)
+	for depotID, minAmps := range map[string]int32{"north": 1_000_000, "south": 6} {
+		h.writeRecord(depotID, depotID[:1]+"1", &wire.ChargerRecord{
+			Responsive: true, LimitCeilingAmps: 16, TargetAmps: 16, DemandMinAmps: minAmps, DemandMaxAmps: max(minAmps, 16),
+		})
+	}
+
+	h.requireSaved(newRuleWrite("utility", "feeder", newTotal(32)))
+
+	h.requireBudgets(16, 16)
+}
+
 func TestDryRunOmitsThePendingDivisionOfAnUnrelatedTotal(t *testing.T) {
 	for _, hasOverlap := range []bool{false, true} {
 		h := newHarness(t)
