@@ -33,6 +33,8 @@ type electionState struct {
 	nextHeartbeatTime time.Duration
 	// fastDiskTime is when the write latency was last under two ticks.
 	fastDiskTime time.Duration
+	// unblockedTime is when this node last did not lead, or served, or had no successor that could serve.
+	unblockedTime time.Duration
 	// leaderlessTermCount counts the terms since the last message from a leader.
 	leaderlessTermCount int
 	isTransferring      bool
@@ -79,7 +81,7 @@ func (n *Node) tickElection() {
 		n.tickLeader()
 		return
 	}
-	e.isTransferring, e.transfereeID = false, raft.None
+	e.isTransferring, e.transfereeID, e.unblockedTime = false, raft.None, n.now
 	n.clients.adequateTime, n.clients.startTime = n.now, n.now
 	if n.leaderID != raft.None && n.now-e.leaderContactTime >= e.leaderTimeout {
 		n.forgetLeader()
@@ -118,9 +120,27 @@ func (n *Node) tickLeader() {
 	}
 	if successor != nil && (e.isDraining || getWriteLatency(successor)*slowDiskRatio < latency) {
 		n.transferLeadership(successor)
-	} else {
+	} else if !n.transferIfUnapplied() {
 		n.transferIfCutOff()
 	}
+}
+
+// transferIfUnapplied hands over if this leader has yet to apply the committed entries of earlier terms, as
+// after its restart, and a voter has applied them. An election compares only the stored logs.
+func (n *Node) transferIfUnapplied() (hasTransferred bool) {
+	var successor *replicapb.PeerStatus
+	if !n.proposals.isServing && n.applier.appliedIndex < n.log.hardState.GetCommit() {
+		successor = n.findSuccessorAmong(func(candidate *replicapb.PeerStatus) bool {
+			return !candidate.GetIsLagging() && n.getClientDeficit(candidate.GetStableClientCounts()) <= n.getClientDeficit(n.clients.counts.Stable)
+		})
+	}
+	if successor != nil && n.now-n.election.unblockedTime < n.config.ElectionTimeout {
+		return false
+	}
+	if n.election.unblockedTime = n.now; successor != nil {
+		n.transferLeadership(successor)
+	}
+	return successor != nil
 }
 
 // getLeaderTickInterval stretches the heartbeat interval like the longest timeout of a

@@ -54,6 +54,28 @@ func TestDrainingLeaderSkipsALaggingFollower(t *testing.T) {
 	}
 }
 
+func TestNewLeaderThatHasNotAppliedItsLogHandsOver(t *testing.T) {
+	for index := range 2 {
+		s := newScenario(t, 3)
+		s.followers[index].process.isApplierStalled = true
+		s.write()
+		s.runFor(electionTimeout)
+		s.killAndDisconnect(s.leader)
+		assert.LessOrEqual(t, s.measureFailover(), electionTimeout+4*heartbeatInterval)
+	}
+}
+
+func TestLeadershipStaysWhileNoMemberHasAppliedItsLog(t *testing.T) {
+	s := newScenario(t, 3)
+	for _, m := range s.followers {
+		m.process.isApplierStalled = true
+	}
+	expectedTerm := s.leader.process.leadership.Term + 1
+	s.killAndDisconnect(s.leader)
+	s.runFor(20 * electionTimeout)
+	assert.Equal(t, expectedTerm, s.followers[0].process.GetStatus().Term)
+}
+
 func TestRestartedFollowerIsReadyOnceItHasAppliedItsLog(t *testing.T) {
 	s := newScenario(t, 3)
 	restarted := s.followers[0]
