@@ -24,4 +24,22 @@ The two tests of the alerts take 80 and 90 s, and Go may start them last. `store
 In three runs in a row, a different cluster test of `internal/store` failed, and loopback TLS handshakes timed out.
 We first blamed the deterministic packages, which use every processor. At the lowest priority they changed nothing: the package took 56 s instead of 55 s, and failed again.
 The stalls arise within the process. `TestClientFollowsMembershipChanges` took 4.6 s beside the package's other tests, but at most 0.9 s in 120 runs, spread over 24 concurrent processes.
-The cluster tests now run one at a time, with unchanged limits. We did not find out what they contend for.
+The cluster tests now run one at a time, with unchanged limits.
+
+They contended for the race detector's shadow memory, which the whole process shares. Three parallel runs on a busy machine showed this:
+
+| Tool | Result |
+|---|---|
+| Execution trace | Goroutines waited 4,553 s to run, and 14 s for `fsync`. So it is not the disk. |
+| `GODEBUG=gctrace=1` | The heap grew from 90 MB to 1.8 GB once the clusters ran. One stop of the world took 1.1 s. |
+| `strace` | The detector twice mapped all its shadow memory anew, 3.4 and 4.0 GB. Each call took 0.4 to 0.5 s. |
+| `perf` | Page faults took 25% of the CPU time, most of it in TLB shootdowns, which wait for every processor that runs the process. |
+| Both profiles | The states' tables of idempotency keys allocated 1 GB, at 8 MB each. `releasePreallocatedSpace` allocated 1 GB too, and took 20% of the CPU time. |
+
+The last was a defect of the product: each restore, override and quarantine read every 64 MB segment into memory. It now scans blocks of 64 KiB
+(`TestReleaseOfPreallocatedSpaceKeepsTheContentAndNeedsLittleMemory`). A real store has one state and no race detector, so the rest concerns only the tests.
+
+One failure in those runs was [a wrong answer](bug-retried-removal-of-unknown-member.md). `TestLocalDirectoryHasEveryTokenInBoundedMessages` failed once in 15 serial runs,
+because it did not repeat a call that a member refuses while it applies an entry. The other 14 passed at loads of 60 to 135, ten of them in pairs on 2 cores, and so did 8 concurrent runs on 2 cores.
+
+We had also given `TestConfirmationFollowsEveryAcknowledgedWrite` a longer controller timeout. That was a wrong guess, and is undone: the only controller never expires.

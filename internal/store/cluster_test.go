@@ -52,7 +52,7 @@ type member struct {
 }
 
 // newCluster has the depots north and south. Its tests do not run in parallel: under the race
-// detector, many clusters in one process stall each other until TLS handshakes time out.
+// detector, whose shadow memory they share, many clusters stall each other; see journal/ci-duration.md.
 func newCluster(t testing.TB, memberCount int) *cluster {
 	c := &cluster{t: t, authority: pkitest.New(t), members: map[string]*member{}, checksumInterval: time.Second, controllerTimeout: time.Second}
 	for number := range memberCount {

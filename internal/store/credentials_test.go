@@ -78,9 +78,13 @@ func TestLocalDirectoryHasEveryTokenInBoundedMessages(t *testing.T) {
 	connection, err := nodetest.New(t, c.authority, pki.RoleAPI, "api-2").Dial(c.getAddresses()["store-1"], pki.RoleStore)
 	require.NoError(t, err)
 	defer connection.Close()
-	stream, err := rpc.NewStoreClient(connection).GetLocalDirectory(t.Context(), &wire.LocalDirectoryRequest{})
-	require.NoError(t, err)
-	first, err := stream.Recv()
-	require.NoError(t, err)
+	var first *wire.DirectoryUpdate
+	// A member refuses the call while it applies an entry.
+	c.waitUntil(func() bool {
+		if stream, err := rpc.NewStoreClient(connection).GetLocalDirectory(t.Context(), &wire.LocalDirectoryRequest{}); err == nil {
+			first, _ = stream.Recv()
+		}
+		return first != nil
+	}, "the first message")
 	require.Less(t, first.SizeVT(), directory.SizeVT()*2/3, "the size of one message")
 }

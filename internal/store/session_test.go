@@ -86,10 +86,6 @@ func isAssignment(update *wire.DepotUpdate) bool { return update.Assignment != n
 
 func TestConfirmationFollowsEveryAcknowledgedWrite(t *testing.T) {
 	c := newCluster(t, 1)
-	c.stopAllMembers()
-	c.controllerTimeout = time.Hour // The session sends no heartbeats during a write.
-	c.startMember(c.members["store-1"])
-	c.findLeader()
 	session := c.openNewSession("controller-1")
 	for _, id := range []string{"a", "b", "c", "d", "e"} {
 		version := c.saveWrite(newCreateWrite(id, "safety"))
