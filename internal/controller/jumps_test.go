@@ -33,7 +33,7 @@ func TestNewEpochInheritsTheJumpsThatItsControllerKnows(t *testing.T) {
 			require.Error(t, c.session.receiveUpdates(stream))
 
 			clock := storeclock.New()
-			clock.InheritJumps(c.config.Reconciler.Jumps, startedAt)
+			clock.InheritJumps(c.config.Reconciler.Jumps, startedAt, 0)
 			require.InDelta(t, time.Hour, clock.GetJumpSum(), float64(time.Minute))
 		})
 	}

@@ -36,6 +36,9 @@ func TestConfirmationHasTheLeadersRecentClockJumps(t *testing.T) {
 		close(s.attached)
 		go func() { assert.NoError(t, s.confirmRequests()) }()
 
+		earlierClockID := s.term.clockJumps.IdentifyClock(time.Since(s.term.startedAt), time.Now().UnixMicro())
+		time.Sleep(time.Millisecond)
+
 		// A monotonic clock that has counted an hour less is the same as a jump of the wall clock.
 		s.term.startedAt = s.term.startedAt.Add(time.Hour)
 		s.requestedConfirmation.Store(1)
@@ -43,5 +46,12 @@ func TestConfirmationHasTheLeadersRecentClockJumps(t *testing.T) {
 		synctest.Wait()
 		require.Len(t, recorder.updates, 1)
 		require.Equal(t, time.Hour.Microseconds(), recorder.updates[0].RecentJumpMicros)
+		require.NotContains(t, []int64{0, earlierClockID}, recorder.updates[0].ClockId)
+
+		time.Sleep(time.Millisecond)
+		s.requestedConfirmation.Store(2)
+		s.hasConfirmationRequest <- struct{}{}
+		synctest.Wait()
+		require.Equal(t, recorder.updates[0].ClockId, recorder.updates[1].ClockId)
 	})
 }

@@ -232,7 +232,8 @@ func (s *session) confirmRequests() error {
 		if err := s.term.confirmLeadership(s.ctx); err != nil {
 			return err
 		}
-		unixMicros := max(time.Now().UnixMicro(), readState(s.term.machine, (*state.State).GetUnixMicros))
+		now := time.Now()
+		unixMicros := max(now.UnixMicro(), readState(s.term.machine, (*state.State).GetUnixMicros))
 		readAt := time.Now()
 		revision := readState(s.term.machine, (*state.State).GetRevision)
 		s.term.revisions.recordRevision(readAt, revision)
@@ -241,6 +242,7 @@ func (s *session) confirmRequests() error {
 		s.confirmationsMutex.Unlock()
 		s.queueUpdate(&wire.SessionUpdate{
 			ConfirmationNumber: number, UnixMicros: unixMicros, ConfirmedRevision: revision, RecentJumpMicros: s.term.sumRecentJumps(readAt).Microseconds(),
+			ClockId: s.term.clockJumps.IdentifyClock(now.Sub(s.term.startedAt), unixMicros),
 		})
 		s.sender.Flush()
 	}
@@ -280,7 +282,7 @@ func (s *session) takeUpdate() *wire.SessionUpdate {
 		s.sentRevision = max(s.sentRevision, update.Revision)
 		if update.ConfirmationNumber > merged.ConfirmationNumber {
 			merged.ConfirmationNumber, merged.UnixMicros, merged.ConfirmedRevision = update.ConfirmationNumber, update.UnixMicros, update.ConfirmedRevision
-			merged.RecentJumpMicros = update.RecentJumpMicros
+			merged.RecentJumpMicros, merged.ClockId = update.RecentJumpMicros, update.ClockId
 		}
 		merged.Depots = append(merged.Depots, update.Depots...)
 		merged.WideUpdates = append(merged.WideUpdates, update.WideUpdates...)

@@ -183,9 +183,10 @@ func (c *controller) handleUpdate(s *session, update *wire.SessionUpdate) {
 	if number := int(update.ConfirmationNumber); number > c.confirmedCount {
 		c.confirmedCount, c.lastProgressAt = number, c.readClock()
 		c.timeline.RecordConfirmation(c.confirmationStarts[number-1], unit.Revision(update.ConfirmedRevision))
-		c.jumps.RecordConfirmation(c.readClock(), c.confirmationStarts[number-1], unit.StoreTime(update.UnixMicros), time.Duration(update.RecentJumpMicros)*time.Microsecond)
+		c.jumps.RecordConfirmation(c.readClock(), c.confirmationStarts[number-1], update)
 		for _, depot := range c.owned {
 			c.oracle.observeClockReading(depot, c.confirmationTrueStarts[number-1])
+			depot.reconciler.SetClockID(update.ClockId)
 			depot.needsStep = depot.reconciler.HandleConfirmation(c.readClock(), c.confirmationStarts[number-1], unit.StoreTime(update.UnixMicros)) || depot.needsStep
 		}
 	}

@@ -174,7 +174,7 @@ func (s *store) confirm(stream *session, number uint64) {
 		unixMicros := max(s.readWallClock(), s.state.GetUnixMicros())
 		s.sendUpdate(stream, &wire.SessionUpdate{
 			Revision: s.state.GetRevision(), ConfirmationNumber: number, UnixMicros: unixMicros, ConfirmedRevision: s.state.GetRevision(),
-			RecentJumpMicros: s.leaderJumps.RecordSample(s.now, s.readWallClock()).Microseconds(),
+			RecentJumpMicros: s.leaderJumps.RecordSample(s.now, s.readWallClock()).Microseconds(), ClockId: s.leaderJumps.IdentifyClock(s.now, unixMicros),
 		})
 	}
 }

@@ -219,6 +219,9 @@ type SessionUpdate struct {
 	ConfirmedRevision uint64 `protobuf:"varint,60,opt,name=confirmed_revision,json=confirmedRevision,proto3" json:"confirmed_revision,omitempty"`
 	// Set with confirmation_number: the sum of the forward jumps of its wall clock that the leader has detected in the last minute.
 	RecentJumpMicros int64 `protobuf:"varint,80,opt,name=recent_jump_micros,json=recentJumpMicros,proto3" json:"recent_jump_micros,omitempty"`
+	// Set with confirmation_number. It changes with each term and each jump of the leader's
+	// clock, so a controller can tell a stall of its own clock from a jump.
+	ClockId int64 `protobuf:"varint,81,opt,name=clock_id,json=clockId,proto3" json:"clock_id,omitempty"`
 	// In a complete update, oldest first. They cover the duration of a reading.
 	RevisionAges []*RevisionAge `protobuf:"bytes,61,rep,name=revision_ages,json=revisionAges,proto3" json:"revision_ages,omitempty"`
 	// In revision order. Each takes effect together with the entries of depots that
@@ -309,6 +312,13 @@ func (x *SessionUpdate) GetConfirmedRevision() uint64 {
 func (x *SessionUpdate) GetRecentJumpMicros() int64 {
 	if x != nil {
 		return x.RecentJumpMicros
+	}
+	return 0
+}
+
+func (x *SessionUpdate) GetClockId() int64 {
+	if x != nil {
+		return x.ClockId
 	}
 	return 0
 }
@@ -508,8 +518,10 @@ type Assignment struct {
 	AreSumCeilingsOutdated bool `protobuf:"varint,13,opt,name=are_sum_ceilings_outdated,json=areSumCeilingsOutdated,proto3" json:"are_sum_ceilings_outdated,omitempty"`
 	// As in a DepotWrite. It is empty if none are known.
 	StepFreeSumCeilings []int32 `protobuf:"varint,15,rep,packed,name=step_free_sum_ceilings,json=stepFreeSumCeilings,proto3" json:"step_free_sum_ceilings,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// As in the latest DepotWrite that had one.
+	ReviewedClockId int64 `protobuf:"varint,81,opt,name=reviewed_clock_id,json=reviewedClockId,proto3" json:"reviewed_clock_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
@@ -596,6 +608,13 @@ func (x *Assignment) GetStepFreeSumCeilings() []int32 {
 		return x.StepFreeSumCeilings
 	}
 	return nil
+}
+
+func (x *Assignment) GetReviewedClockId() int64 {
+	if x != nil {
+		return x.ReviewedClockId
+	}
+	return 0
 }
 
 // DrainingCharger was removed, moved, rephased or retired, and counts where it
@@ -995,9 +1014,11 @@ type DepotWrite struct {
 	// Set if the depot has budgets.
 	BudgetReport *BudgetReport `protobuf:"bytes,30,opt,name=budget_report,json=budgetReport,proto3" json:"budget_report,omitempty"`
 	// The owner has failed an assertion, and asks for a new epoch. Only depot_id and epoch are set beside it.
-	EndsEpoch     bool `protobuf:"varint,40,opt,name=ends_epoch,json=endsEpoch,proto3" json:"ends_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EndsEpoch bool `protobuf:"varint,40,opt,name=ends_epoch,json=endsEpoch,proto3" json:"ends_epoch,omitempty"`
+	// If not 0, the records' step delays include the jumps up to the one that began this SessionUpdate.clock_id.
+	ReviewedClockId int64 `protobuf:"varint,81,opt,name=reviewed_clock_id,json=reviewedClockId,proto3" json:"reviewed_clock_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DepotWrite) Reset() {
@@ -1112,6 +1133,13 @@ func (x *DepotWrite) GetEndsEpoch() bool {
 		return x.EndsEpoch
 	}
 	return false
+}
+
+func (x *DepotWrite) GetReviewedClockId() int64 {
+	if x != nil {
+		return x.ReviewedClockId
+	}
+	return 0
 }
 
 // Displacement is where else a draining charger may be wired, after edits that
@@ -1339,7 +1367,7 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x04R\brevision\"\xc3\x04\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\"\xde\x04\n" +
 	"\rSessionUpdate\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x125\n" +
@@ -1348,7 +1376,8 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\vunix_micros\x18\x05 \x01(\x03R\n" +
 	"unixMicros\x12-\n" +
 	"\x12confirmed_revision\x18< \x01(\x04R\x11confirmedRevision\x12,\n" +
-	"\x12recent_jump_micros\x18P \x01(\x03R\x10recentJumpMicros\x12B\n" +
+	"\x12recent_jump_micros\x18P \x01(\x03R\x10recentJumpMicros\x12\x19\n" +
+	"\bclock_id\x18Q \x01(\x03R\aclockId\x12B\n" +
 	"\rrevision_ages\x18= \x03(\v2\x1d.ampgrant.wire.v1.RevisionAgeR\frevisionAges\x12C\n" +
 	"\fwide_updates\x18\x06 \x03(\v2 .ampgrant.wire.v1.WideRuleUpdateR\vwideUpdates\x12\x1a\n" +
 	"\bfragment\x18\a \x01(\fR\bfragment\x12'\n" +
@@ -1368,7 +1397,7 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\x16committed_write_number\x18\t \x01(\x04R\x14committedWriteNumber\x12?\n" +
 	"\x0fscheduled_rules\x18\n" +
 	" \x03(\v2\x16.ampgrant.wire.v1.RuleR\x0escheduledRules\x125\n" +
-	"\breadings\x18< \x03(\v2\x19.ampgrant.wire.v1.ReadingR\breadings\"\x94\x03\n" +
+	"\breadings\x18< \x03(\v2\x19.ampgrant.wire.v1.ReadingR\breadings\"\xc0\x03\n" +
 	"\n" +
 	"Assignment\x12-\n" +
 	"\x05depot\x18\x01 \x01(\v2\x17.ampgrant.wire.v1.DepotR\x05depot\x12=\n" +
@@ -1379,7 +1408,8 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	" \x01(\x04R\feditRevision\x12!\n" +
 	"\fsum_ceilings\x18\f \x03(\x05R\vsumCeilings\x129\n" +
 	"\x19are_sum_ceilings_outdated\x18\r \x01(\bR\x16areSumCeilingsOutdated\x123\n" +
-	"\x16step_free_sum_ceilings\x18\x0f \x03(\x05R\x13stepFreeSumCeilings\"\xfd\x01\n" +
+	"\x16step_free_sum_ceilings\x18\x0f \x03(\x05R\x13stepFreeSumCeilings\x12*\n" +
+	"\x11reviewed_clock_id\x18Q \x01(\x03R\x0freviewedClockId\"\xfd\x01\n" +
 	"\x0fDrainingCharger\x123\n" +
 	"\acharger\x18\x01 \x01(\v2\x19.ampgrant.wire.v1.ChargerR\acharger\x12\x1f\n" +
 	"\vcircuit_ids\x18\x02 \x03(\tR\n" +
@@ -1421,7 +1451,7 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\vStepCeiling\x12*\n" +
 	"\x11start_unix_micros\x18\x01 \x01(\x03R\x0fstartUnixMicros\x12\x12\n" +
 	"\x04amps\x18\x02 \x01(\x05R\x04amps\x12*\n" +
-	"\x11is_after_readings\x18\x03 \x01(\bR\x0fisAfterReadings\"\xa7\x04\n" +
+	"\x11is_after_readings\x18\x03 \x01(\bR\x0fisAfterReadings\"\xd3\x04\n" +
 	"\n" +
 	"DepotWrite\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
@@ -1437,7 +1467,8 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"cap_report\x18\x0f \x01(\v2\x1b.ampgrant.wire.v1.CapReportR\tcapReport\x12C\n" +
 	"\rbudget_report\x18\x1e \x01(\v2\x1e.ampgrant.wire.v1.BudgetReportR\fbudgetReport\x12\x1d\n" +
 	"\n" +
-	"ends_epoch\x18( \x01(\bR\tendsEpochJ\x04\b\x06\x10\a\"k\n" +
+	"ends_epoch\x18( \x01(\bR\tendsEpoch\x12*\n" +
+	"\x11reviewed_clock_id\x18Q \x01(\x03R\x0freviewedClockIdJ\x04\b\x06\x10\a\"k\n" +
 	"\fDisplacement\x12\x1f\n" +
 	"\vcircuit_ids\x18\x01 \x03(\tR\n" +
 	"circuitIds\x12\x1d\n" +

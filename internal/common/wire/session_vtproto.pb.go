@@ -85,6 +85,7 @@ func (m *SessionUpdate) CloneVT() *SessionUpdate {
 	r.UnixMicros = m.UnixMicros
 	r.ConfirmedRevision = m.ConfirmedRevision
 	r.RecentJumpMicros = m.RecentJumpMicros
+	r.ClockId = m.ClockId
 	r.RemainingBytes = m.RemainingBytes
 	r.UnconfirmedGenerationRevision = m.UnconfirmedGenerationRevision
 	if rhs := m.Depots; rhs != nil {
@@ -182,6 +183,7 @@ func (m *Assignment) CloneVT() *Assignment {
 	r.IsUnconfirmed = m.IsUnconfirmed
 	r.EditRevision = m.EditRevision
 	r.AreSumCeilingsOutdated = m.AreSumCeilingsOutdated
+	r.ReviewedClockId = m.ReviewedClockId
 	if rhs := m.Draining; rhs != nil {
 		tmpContainer := make([]*DrainingCharger, len(rhs))
 		for k, v := range rhs {
@@ -333,6 +335,7 @@ func (m *DepotWrite) CloneVT() *DepotWrite {
 	r.CapReport = m.CapReport.CloneVT()
 	r.BudgetReport = m.BudgetReport.CloneVT()
 	r.EndsEpoch = m.EndsEpoch
+	r.ReviewedClockId = m.ReviewedClockId
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([]*ChargerRecord, len(rhs))
 		for k, v := range rhs {
@@ -622,6 +625,9 @@ func (this *SessionUpdate) EqualVT(that *SessionUpdate) bool {
 	if this.RecentJumpMicros != that.RecentJumpMicros {
 		return false
 	}
+	if this.ClockId != that.ClockId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -798,6 +804,9 @@ func (this *Assignment) EqualVT(that *Assignment) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.ReviewedClockId != that.ReviewedClockId {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1043,6 +1052,9 @@ func (this *DepotWrite) EqualVT(that *DepotWrite) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.ReviewedClockId != that.ReviewedClockId {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1361,6 +1373,13 @@ func (m *SessionUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClockId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockId))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.RecentJumpMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecentJumpMicros))
 		i--
@@ -1621,6 +1640,13 @@ func (m *Assignment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReviewedClockId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReviewedClockId))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
 	}
 	if len(m.StepFreeSumCeilings) > 0 {
 		var pksize2 int
@@ -2080,6 +2106,13 @@ func (m *DepotWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReviewedClockId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReviewedClockId))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
 	}
 	if len(m.KeptReadingRevisions) > 0 {
 		var pksize2 int
@@ -2542,6 +2575,9 @@ func (m *SessionUpdate) SizeVT() (n int) {
 	if m.RecentJumpMicros != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecentJumpMicros))
 	}
+	if m.ClockId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClockId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2647,6 +2683,9 @@ func (m *Assignment) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.ReviewedClockId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReviewedClockId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2841,6 +2880,9 @@ func (m *DepotWrite) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.ReviewedClockId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReviewedClockId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3628,6 +3670,25 @@ func (m *SessionUpdate) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockId", wireType)
+			}
+			m.ClockId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockId |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4343,6 +4404,25 @@ func (m *Assignment) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field StepFreeSumCeilings", wireType)
+			}
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReviewedClockId", wireType)
+			}
+			m.ReviewedClockId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReviewedClockId |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -5673,6 +5753,25 @@ func (m *DepotWrite) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeptReadingRevisions", wireType)
+			}
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReviewedClockId", wireType)
+			}
+			m.ReviewedClockId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReviewedClockId |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

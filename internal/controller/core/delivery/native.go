@@ -70,7 +70,7 @@ func (n *native) HandleStatus(now unit.Instant, route Route, status *chargerpb.S
 	hasRebooted := status.BootId != n.anchors.newest.bootID
 	n.anchors.add(received, n.depot.Clock.GetConfirmedAt())
 	n.recordStatus(now)
-	n.heardJumpSum = n.depot.Clock.GetJumpSum()
+	n.heardJumpSum = n.depot.Clock.GetSkewSum()
 	needsService = n.readStatus(status) || needsService
 
 	hasOwnEpoch := unit.Epoch(status.Epoch) == a.GetEpoch()

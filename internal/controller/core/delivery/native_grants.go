@@ -259,7 +259,7 @@ func (n *native) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane
 	if terms.IsMetered() {
 		n.lease.readingsEnd, n.lease.readingsClock = n.getReadingsEnd(), stepAnchor.clock+n.getReadingsDelay(stepAnchor).Microseconds()
 	}
-	n.lease.stepAnchor, n.lease.jumpSum, n.lease.clockOrigin = stepAnchor, n.depot.Clock.GetJumpSum(), n.depot.Clock.GetOrigin()
+	n.lease.stepAnchor, n.lease.jumpSum, n.lease.clockOrigin = stepAnchor, n.depot.Clock.GetSkewSum(), n.depot.Clock.GetOrigin()
 	if n.lease.sequence <= n.acknowledgedSequence {
 		n.lease.highestUnacknowledgedAmps = 0
 	}

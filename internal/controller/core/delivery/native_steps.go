@@ -117,7 +117,7 @@ func (n *native) getRetimingTime() unit.Instant {
 	if len(n.lease.terms.Steps) == 0 || n.lease.sequence != n.acknowledgedSequence {
 		return unit.DistantFuture
 	}
-	if clock := n.depot.Clock; n.lease.jumpSum == clock.GetJumpSum() && !clock.IsBehind(n.lease.clockOrigin) {
+	if clock := n.depot.Clock; n.lease.jumpSum == clock.GetSkewSum() && !clock.IsBehind(n.lease.clockOrigin) {
 		return unit.DistantFuture
 	}
 	return n.lease.issuedAt.Add(stepLead)
@@ -264,7 +264,7 @@ func (n *native) hasStepWithin(terms *ledger.Profile, from anchor, duration time
 // needsStatusAfterJump reports whether terms should wait for the answer to a probe. What looks like a jump of 4 s may be
 // a stall of the owner's clock, and steps from an earlier Status would then be 4 s early. No cut waits for that answer.
 func (n *native) needsStatusAfterJump(terms *ledger.Profile) bool {
-	return len(terms.Steps) > 0 && n.depot.Clock.GetJumpSum()-n.heardJumpSum > stepLead &&
+	return len(terms.Steps) > 0 && n.depot.Clock.GetSkewSum()-n.heardJumpSum > stepLead &&
 		terms.LimitAmps >= n.GrantedAmps && n.state < Late && n.frame != nil
 }
 

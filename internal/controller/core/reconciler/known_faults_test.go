@@ -131,7 +131,7 @@ var needlessStops = map[string]func(t *testing.T) *fixture{
 		require.EqualValues(t, 10, f.devices["a"].GetLimit().ActiveAmps)
 		return f
 	},
-	"stall beside a cut-off charger": func(t *testing.T) *fixture {
+	"stall during an election, beside a cut-off charger": func(t *testing.T) *fixture {
 		f := newFallbackFreeFixture(t, 64, 0, 32, 32)
 		f.scheduleCap("night", 16, 15*time.Second)
 		f.run(2 * time.Second)
@@ -308,7 +308,8 @@ func TestMeteredCapStaysSecuredUntilItsStart(t *testing.T) {
 	expectFault(t, !f.getEnforcement(rule).Secured, "the cap is no longer secured")
 }
 
-func TestCapStaysSecuredAfterAStallOfItsOwner(t *testing.T) {
+// The fixture's confirmations have no clock id, like those of changing store leaders.
+func TestCapStaysSecuredAfterAStallDuringAnElection(t *testing.T) {
 	f := newFallbackFreeFixture(t, 64, 0, 32)
 	rule := f.putScheduledCap(10, 20*time.Second)
 	f.run(time.Second)

@@ -82,6 +82,8 @@ type Reconciler struct {
 	// reviewedJumpSum is the clock's sum of jumps at the latest reviewStepDelays, and nextJumpReviewAt when the next may run.
 	reviewedJumpSum  time.Duration
 	nextJumpReviewAt unit.Instant
+	// reviewedClockID is that of the epoch's first assignment.
+	reviewedClockID int64
 	layoutState
 }
 
@@ -135,6 +137,7 @@ func New(config Config, now unit.Instant, update *wire.DepotUpdate, wide *policy
 	}
 	r.scanAt = now.Add(r.shared.GetJitter(scanPeriod))
 	defer r.recoverFailure()
+	r.reviewedClockID = update.Assignment.GetReviewedClockId()
 	r.applyAssignment(now, update, wide)
 	return r
 }
@@ -212,6 +215,11 @@ func (r *Reconciler) applyRules(now unit.Instant, update *wire.DepotUpdate, wide
 	}
 }
 
+// SetClockID takes the wire.SessionUpdate.ClockId of the confirmation that follows.
+func (r *Reconciler) SetClockID(id int64) {
+	r.clock.SetNextID(id)
+}
+
 // HandleConfirmation records that a confirmation requested at startedAt has succeeded by now,
 // with the store's clock. Every update that preceded it in the stream must have been
 // applied. Step need not follow unless needsStep is true.
@@ -222,7 +230,7 @@ func (r *Reconciler) HandleConfirmation(now, startedAt unit.Instant, storeTime u
 	defer r.recoverFailure()
 	isFirst, origin := !r.clock.IsKnown(), r.clock.GetOrigin()
 	if r.clock.HandleConfirmation(now, startedAt, storeTime); isFirst {
-		r.clock.InheritJumps(r.config.Jumps, r.startedAt)
+		r.clock.InheritJumps(r.config.Jumps, r.startedAt, r.reviewedClockID)
 	}
 	r.reviewStepDelays(now)
 	if isFirst {

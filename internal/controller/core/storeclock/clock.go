@@ -21,9 +21,11 @@ type Clock struct {
 	// receivedAt is after the store's leader read storeTime.
 	receivedAt unit.Instant
 	// jumpSum is at least the sum of the forward jumps of the store's clock that this
-	// owner has detected. A stall of the owner's clock counts as one.
-	jumpSum    time.Duration
-	steadyTime unit.StoreTime
+	// owner has detected. A stall of the owner's clock counts as one, unless id excludes a jump. It is then in stallSum.
+	jumpSum, stallSum time.Duration
+	steadyTime        unit.StoreTime
+	// id is the wire.SessionUpdate.ClockId of the latest confirmation, or 0 if that is unknown.
+	id, nextID int64
 }
 
 // clockResolution is the error that rounding adds to a difference of two store times.
@@ -104,6 +106,32 @@ func (c *Clock) GetJumpSum() time.Duration {
 	return c.jumpSum
 }
 
+// GetSkewSum is GetJumpSum with all stalls. A stall makes no step late, but those early that are timed from an anchor before it.
+func (c *Clock) GetSkewSum() time.Duration {
+	return c.jumpSum + c.stallSum
+}
+
+// SetNextID takes the wire.SessionUpdate.ClockId of the confirmation that follows.
+func (c *Clock) SetNextID(id int64) {
+	c.nextID = id
+}
+
+// GetID returns the wire.SessionUpdate.ClockId of the latest confirmation, or 0.
+func (c *Clock) GetID() int64 {
+	return c.id
+}
+
+// hasID reports whether the store's clock has not jumped between a confirmation with id and the latest one.
+func (c *Clock) hasID(id int64) bool {
+	return id != 0 && id == c.id
+}
+
+// isStall reports whether only a stall of the owner's clock explains storeTime. A slew of
+// the store's clock keeps its id too, but makes it less than 10% faster.
+func (c *Clock) isStall(receivedAt unit.Instant, storeTime unit.StoreTime) bool {
+	return c.hasID(c.nextID) && storeTime.Sub(c.storeTime) > c.getMaxAdvance(receivedAt)/10*11
+}
+
 // getMaxAdvance returns the most that the store's clock has advanced since storeTime by now,
 // unless it has jumped or the owner's clock is over 1% slow.
 func (c *Clock) getMaxAdvance(now unit.Instant) time.Duration {
@@ -129,6 +157,10 @@ func (c *Clock) HandleConfirmation(now, startedAt unit.Instant, storeTime unit.S
 		return
 	}
 	jump, steadyTime := c.measureJump(startedAt, now, storeTime), storeTime
+	stallSum := c.stallSum
+	if jump > 0 && c.isStall(now, storeTime) {
+		jump, stallSum = 0, stallSum+jump
+	}
 	if isSetBack := storeTime < c.storeTime; !isSetBack {
 		steadyTime = max(steadyTime, c.steadyTime)
 	}
@@ -139,7 +171,7 @@ func (c *Clock) HandleConfirmation(now, startedAt unit.Instant, storeTime unit.S
 	}
 	*c = Clock{
 		confirmedAt: startedAt, storeTime: storeTime, passedTime: passedTime,
-		receivedAt: now, jumpSum: c.jumpSum + jump, steadyTime: steadyTime,
+		receivedAt: now, jumpSum: c.jumpSum + jump, stallSum: stallSum, steadyTime: steadyTime, id: c.nextID,
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
@@ -27,32 +28,36 @@ type JumpLog struct {
 type jump struct {
 	detectedAt unit.Instant
 	size       time.Duration
+	// isSlew is set if the clock has kept its id.
+	isSlew bool
 }
 
-// RecordConfirmation is as Clock.HandleConfirmation, and precedes that of the depots. recentJumpSum is
-// what the store's leader has detected. Only the first confirmation needs it.
-func (l *JumpLog) RecordConfirmation(now, startedAt unit.Instant, storeTime unit.StoreTime, recentJumpSum time.Duration) {
+// RecordConfirmation is as Clock.HandleConfirmation, and precedes that of the depots.
+// Only the first confirmation needs the jumps that the store's leader has detected.
+func (l *JumpLog) RecordConfirmation(now, startedAt unit.Instant, update *wire.SessionUpdate) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.clock == nil {
-		l.clock, l.jumps = New(), []jump{{now, recentJumpSum}}
+		l.clock, l.jumps = New(), []jump{{now, time.Duration(update.RecentJumpMicros) * time.Microsecond, false}}
 	}
-	previousSum := l.clock.jumpSum
-	if l.clock.HandleConfirmation(now, startedAt, storeTime); l.clock.jumpSum > previousSum {
+	previousSum, isSlew := l.clock.jumpSum, l.clock.hasID(update.ClockId)
+	l.clock.SetNextID(update.ClockId)
+	if l.clock.HandleConfirmation(now, startedAt, unit.StoreTime(update.UnixMicros)); l.clock.jumpSum > previousSum {
 		l.jumps = slices.DeleteFunc(l.jumps, func(j jump) bool { return now.Sub(j.detectedAt) > jumpRetention })
-		l.jumps = append(l.jumps, jump{now, l.clock.jumpSum - previousSum})
+		l.jumps = append(l.jumps, jump{now, l.clock.jumpSum - previousSum, isSlew})
 	}
 }
 
 // InheritJumps adds the jumps that the predecessor of an epoch from startedAt may not have stored. log may be nil.
-func (c *Clock) InheritJumps(log *JumpLog, startedAt unit.Instant) {
+// reviewedID is the assignment's reviewed_clock_id.
+func (c *Clock) InheritJumps(log *JumpLog, startedAt unit.Instant, reviewedID int64) {
 	if log == nil {
 		return
 	}
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
 	for _, j := range log.jumps {
-		if startedAt.Sub(j.detectedAt) <= takeoverWindow {
+		if startedAt.Sub(j.detectedAt) <= takeoverWindow && (j.isSlew || !c.hasID(reviewedID)) {
 			c.jumpSum += j.size
 		}
 	}

@@ -22,6 +22,7 @@ type Log struct {
 	offset    time.Duration
 	hasSample bool
 	jumps     []jump
+	identity  identity
 }
 
 type jump struct {

@@ -41,7 +41,9 @@ type depot struct {
 	sumCeilings            []int32
 	areSumCeilingsOutdated bool
 	stepFreeSumCeilings    []int32
-	loads                  depotLoads
+	// reviewedClockID is as in a wire.Assignment.
+	reviewedClockID int64
+	loads           depotLoads
 	// hasBudget is derived from the totals, which the view of a dry run lacks.
 	hasBudget bool
 	// demand is nil unless the owner has reported on a budget. It is replaced, never modified.
@@ -181,6 +183,9 @@ func (s *State) applyDepotWrite(write *wire.DepotWrite) {
 		if s.IsVersionAtLeast(Version4) {
 			target.stepFreeSumCeilings = write.StepFreeSumCeilings
 		}
+	}
+	if write.ReviewedClockId != 0 && s.IsVersionAtLeast(Version4) {
+		target.reviewedClockID = write.ReviewedClockId
 	}
 	s.applyBudgetReport(target, write.BudgetReport)
 	target.expireReadings(write)

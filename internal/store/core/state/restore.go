@@ -52,7 +52,7 @@ func (s *State) restoreDepot(stored *wire.StoredDepot) {
 	depot.owner = s.controllers[stored.Owner]
 	depot.epoch, depot.revision, depot.writeNumber = stored.Epoch, stored.Revision, stored.WriteNumber
 	depot.editRevision, depot.sumCeilings, depot.areSumCeilingsOutdated = stored.EditRevision, stored.SumCeilings, stored.AreSumCeilingsOutdated
-	depot.stepFreeSumCeilings = stored.StepFreeSumCeilings
+	depot.stepFreeSumCeilings, depot.reviewedClockID = stored.StepFreeSumCeilings, stored.ReviewedClockId
 	depot.demand = stored.Demand
 	depot.readings = stored.Readings
 	layout := newLayout(depot, stored)

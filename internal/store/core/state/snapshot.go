@@ -186,7 +186,8 @@ func (d *depot) appendStoredDepot(data []byte) []byte {
 	data = appendMessage(data, &wire.StoredDepot{
 		Id: d.id, Owner: d.owner.getName(), Epoch: d.epoch, Revision: d.revision, WriteNumber: d.writeNumber,
 		EditRevision: d.editRevision, SumCeilings: d.sumCeilings, AreSumCeilingsOutdated: d.areSumCeilingsOutdated, StepFreeSumCeilings: d.stepFreeSumCeilings,
-		Demand: d.demand, Readings: d.readings,
+		ReviewedClockId: d.reviewedClockID,
+		Demand:          d.demand, Readings: d.readings,
 	})
 	data = append(data, d.layout...)
 	encoded := &wire.ChargerRecord{}

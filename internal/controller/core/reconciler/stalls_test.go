@@ -1,0 +1,58 @@
+package reconciler_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/controller/core/storeclock"
+)
+
+// newJumpLogFixture is newFallbackFreeFixture with confirmations that have a clock id, and a log of jumps that all owners share.
+func newJumpLogFixture(t *testing.T, demands ...int32) *fixture {
+	f := newFallbackFreeFixture(t, 64, 0, demands...)
+	f.config.Jumps = &storeclock.JumpLog{}
+	f.run(time.Second)
+	return f
+}
+
+func TestOnlyALateStepWithdrawsASecuredCap(t *testing.T) {
+	for name, test := range map[string]struct {
+		stall, jump                     time.Duration
+		isRetimed, isUnsaved, isSecured bool
+	}{
+		"stall":                         {stall: time.Second, isSecured: true},
+		"jump with a new step":          {jump: time.Second, isRetimed: true, isSecured: true},
+		"jump":                          {jump: time.Second},
+		"jump during a stall":           {stall: time.Second, jump: time.Second},
+		"jump whose write is not saved": {jump: time.Second, isUnsaved: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newJumpLogFixture(t, 32)
+			rule := f.putScheduledCap(10, 20*time.Second)
+			f.run(time.Second)
+			f.setCutOff("a", !test.isRetimed)
+			f.stallDuration, f.storeClockError, f.dropsWrites = test.stall, test.jump, test.isUnsaved
+			f.run(3 * time.Second)
+			require.Equal(t, test.isSecured, f.getEnforcement(rule).Secured)
+
+			f.setCutOff("a", true)
+			f.dropsWrites = false
+			f.takeOver()
+			f.run(time.Second)
+			require.Equal(t, test.isSecured, f.getEnforcement(rule).Secured, "after a takeover")
+		})
+	}
+}
+
+func TestStallBesideACutOffChargerStopsNoNeighbour(t *testing.T) {
+	f := newJumpLogFixture(t, 32, 32)
+	f.scheduleCap("night", 16, 15*time.Second)
+	f.run(2 * time.Second)
+	f.setCutOff("a", true)
+	f.stallDuration += 300 * time.Millisecond
+	f.clearLogs()
+	f.run(15 * time.Second)
+	require.False(t, f.hasStopped("b"))
+}
