@@ -89,6 +89,15 @@ func (e *chargerEvents) wasFallbackSent(s *state, fallbackAmps int32) bool {
 	})
 }
 
+// keepsLimit reports whether current has the limit that the charger would have had without applied.
+func (e *chargerEvents) keepsLimit(previous, current *state, applied *grant) bool {
+	earlier := e.getAppliedGrant(previous)
+	if current.activeAmps == previous.activeAmps || earlier == applied {
+		return current.activeAmps == previous.activeAmps
+	}
+	return current.activeAmps == previous.fallbackAmps || earlier != nil && e.allowsAmps(earlier, previous.activeAmps, current.activeAmps)
+}
+
 // checkLimitSource checks that a controller granted what the charger holds.
 func (c *depotChecker) checkLimitSource(events *chargerEvents, previous, current *state) {
 	if current.bootID != previous.bootID {
@@ -99,7 +108,7 @@ func (c *depotChecker) checkLimitSource(events *chargerEvents, previous, current
 	// A charger that is powered off draws 0 A.
 	isLimitGranted := current.activeAmps == 0 || current.activeAmps == current.fallbackAmps ||
 		applied != nil && events.allowsAmps(applied, applied.limitAmps, current.activeAmps) ||
-		applied != nil && applied.forbidsIncrease && current.activeAmps <= min(previous.activeAmps, applied.limitAmps)
+		applied != nil && applied.forbidsIncrease && current.activeAmps < applied.limitAmps && events.keepsLimit(previous, current, applied)
 	// A charger persists the fallback of a grant before the grant is in force.
 	isFallbackGranted := current.fallbackAmps == previous.fallbackAmps || events.wasFallbackSent(previous, current.fallbackAmps) ||
 		applied != nil && events.allowsAmps(applied, previous.fallbackAmps, current.fallbackAmps)

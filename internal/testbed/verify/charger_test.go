@@ -6,6 +6,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/testbed/history"
 	"github.com/veltra-depots/ampgrant/internal/testbed/history/historypb"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
 func TestOrder(t *testing.T) {
@@ -95,6 +96,9 @@ func TestLease(t *testing.T) {
 			s.updateState("c", func(state *historypb.ChargerState) { state.Epoch, state.Sequence = g.Epoch, 0 })
 			s.applyGrant("c", g)
 		}, expectedChecks: []string{"granted_limit"}},
+		{name: "forbidden increase keeps the limit", record: func(s *scenario) { applyForbiddenIncrease(s, 10) }},
+		{name: "forbidden increase leaves a limit that nobody granted", record: func(s *scenario) { applyForbiddenIncrease(s, 8) },
+			expectedChecks: []string{"granted_limit"}},
 		{name: "fallback that nobody granted", record: func(s *scenario) {
 			s.updateState("c", func(state *historypb.ChargerState) { state.FallbackAmps = 8 })
 		}, expectedChecks: []string{"granted_limit"}},
@@ -110,4 +114,12 @@ func TestLease(t *testing.T) {
 			}
 		}},
 	})
+}
+
+// applyForbiddenIncrease lets charger c hold heldAmps under a grant of 16 A that must not raise its 10 A.
+func applyForbiddenIncrease(s *scenario, heldAmps int32) {
+	s.setLimit("c", 10)
+	g := s.sendGrant("c", 16, func(g *chargerpb.Grant) { g.ForbidsIncrease = true })
+	g.LimitAmps = heldAmps
+	s.applyGrant("c", g)
 }
