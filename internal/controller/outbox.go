@@ -20,6 +20,8 @@ const (
 	// earlyClaimCount claims are sent while further epochs start, so that a gateway attaches
 	// chargers meanwhile. A message for each depot and gateway made large takeovers take seconds.
 	earlyClaimCount = 16
+	// maxClaimBytes ends the claims of a batch. A gateway closes a stream on which no whole message arrives within its timeout.
+	maxClaimBytes = 64 << 10
 )
 
 // outbox holds what is to be sent to one gateway: the latest claim of each
@@ -103,10 +105,15 @@ func (o *outbox) takeBatch() *wire.RelayDownlink {
 	}
 	batch, deliveries := &o.batch, o.deliveries[:min(o.frames.Len(), maxBatchSize)]
 	*batch = wire.RelayDownlink{Deliveries: batch.Deliveries[:0], UnixMicros: time.Now().UnixMicro()}
-	for _, claim := range o.claims {
-		batch.Claims = append(batch.Claims, claim)
+	claimBytes := 0
+	for depotID, claim := range o.claims {
+		if claimBytes >= maxClaimBytes {
+			deliveries = nil // No frame overtakes the claim of its depot.
+			break
+		}
+		batch.Claims, claimBytes = append(batch.Claims, claim), claimBytes+claim.SizeVT()
+		delete(o.claims, depotID)
 	}
-	clear(o.claims)
 	if len(o.soleConnectionIDs) > 0 {
 		batch.SoleConnectionIds = slices.Collect(maps.Keys(o.soleConnectionIDs))
 		o.soleConnectionIDs = map[uint64]struct{}{}
