@@ -283,3 +283,21 @@ func TestRepeatedCutsHideNoOverdraw(t *testing.T) {
 		})
 	}
 }
+
+func TestOverdrawOfAChargerThatAnswersNoFenceCounts(t *testing.T) {
+	for _, isOverdrawing := range []bool{false, true} {
+		f := newFallbackFreeFixture(t, 40, 0, 32, 32)
+		f.devices["a"].dropsDownlink = true
+		f.devices["a"].changeStatus = func(status *chargerpb.Status) {
+			if status.MeasuredAmps = new(status.LimitAmps); isOverdrawing {
+				status.MeasuredAmps = new(int32(20))
+			}
+		}
+		f.takeOver()
+		f.run(time.Minute)
+		require.Equal(t, isOverdrawing, f.getRecord(0).IsOverdrawing)
+		if isOverdrawing {
+			f.requireLimits(0, 8)
+		}
+	}
+}

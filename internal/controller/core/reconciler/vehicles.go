@@ -144,7 +144,7 @@ func (r *Reconciler) observeVehicle(now unit.Instant, index int) {
 // readMeasurement acts on the metered current in a Status, if it has a new one.
 func (r *Reconciler) readMeasurement(now unit.Instant, index int, status *chargerpb.Status) {
 	c := &r.chargers[index]
-	amps, sampleClock := status.MeasuredAmps, status.Clock
+	amps, sampleClock, isFenced := status.MeasuredAmps, status.Clock, r.authority.GetCharger(index).IsFenced()
 	if status.Ocpp != nil {
 		amps, sampleClock = status.Ocpp.MeasuredAmps, status.Ocpp.MeasuredAt
 		if c.vehicle != nil && lacksSamples(status) {
@@ -156,9 +156,11 @@ func (r *Reconciler) readMeasurement(now unit.Instant, index int, status *charge
 	if amps == nil && (status.BootId > c.sampleBootID || status.BootId == c.sampleBootID && sampleClock > c.sampleClock) {
 		r.authority.GetCharger(index).RecordDraw(now, false)
 	}
-	if amps == nil || sampleClock == c.sampleClock || status.Ocpp == nil && status.BootId < c.sampleBootID || !r.authority.GetCharger(index).IsFenced() {
+	if amps == nil || sampleClock == c.sampleClock || status.Ocpp == nil && status.BootId < c.sampleBootID || status.Ocpp != nil && !isFenced {
 		return
 	}
+	// A charger that answers no fence may overdraw too. But its first Status may be of any age, and from while its vehicle was settling.
+	isDated := isFenced || status.BootId == c.sampleBootID && sampleClock > c.sampleClock && r.layout.Chargers[index].OCPP == nil
 	if c.vehicle == nil {
 		c.vehicle = vehicle.New(now)
 		r.observeVehicle(now, index)
@@ -169,6 +171,9 @@ func (r *Reconciler) readMeasurement(now unit.Instant, index int, status *charge
 		sampledAt = min(sampledAt, c.sampledAt.Add(elapsed+elapsed.Abs()/40))
 	}
 	c.sampleClock, c.sampleBootID, c.sampledAt, c.measuredAmps = sampleClock, status.BootId, sampledAt, new(max(*amps, 0))
+	if !isDated {
+		return
+	}
 	m := vehicle.Measurement{Amps: unit.Amps(min(*c.measuredAmps, topology.MaxCircuitAmps+1)), SampledAt: sampledAt, LimitAmps: unit.Amps(status.LimitAmps)}
 	// An OCPP charger may send no further sample once its transaction has ended.
 	r.authority.GetCharger(index).RecordDraw(now, status.Ocpp == nil && m.ShowsDraw())
