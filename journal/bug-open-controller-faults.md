@@ -7,7 +7,7 @@ The expected failures are those seeds, `known_faults_test.go` in `reconciler`, a
 
 | Fault | Attempt or argument | Expected failure |
 |---|---|---|
-| An `acknowledged` charger's step secures a cap | [The cap no longer reads `enforced`](bug-untrusted-step-reads-enforced.md). Tried for `secured`: the ledger ignored such a charger's steps for status. In 3,000 OCPP schedules, 31 then lost a `secured` that had been reported, because the charger's limit may rise again before the start, and 3 missed P4. Keeping `secured` would hold its vehicle at the later cap for up to 25 h. Never reporting it would raise the alert without end under a daily cap. | `TestScheduledCapIsNotSecuredByAnUntrustedClock` |
+| An `acknowledged` charger takes its step late | [The cap reads neither `secured` nor `enforced`](bug-untrusted-step-reads-enforced.md). A first attempt let the ledger ignore such steps. In 3,000 OCPP schedules, 31 then lost a `secured` that had been reported, because the charger's limit may rise again before the start, and 3 missed P4. | `TestHistoryReliesOnNoStepOfAnUntrustedClock` |
 | A jump during a takeover makes a scheduled cap read `enforced` | [Fixed unless both the controller and the store's leader are new](bug-jump-during-takeover.md). Neither can then tell the jump from elapsed time, and the cut-off charger exceeds the cap in any case. Distrusting every inherited step would withdraw each secured cap at its start after a takeover. | `TestScheduledCapIsNotEnforcedByAStepThatAMissedJumpHasPassed` |
 | A limit rises under a pending cap | [Fixed for firmware that follows `forbids_increase`](bug-lost-increase-rises-under-pending-cap.md). With other firmware, the owner cannot tell a lost start from a lost acknowledgement, and 0 A would stop the vehicle in the second case. An expiry that the charger has not reported is as invisible. No exposure rises. | `TestOldFirmwareStartsNoVehicleUnderAPendingCapAfterALostIncrease` |
 

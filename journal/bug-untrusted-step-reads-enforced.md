@@ -8,4 +8,5 @@
 - **Fix:** `enforced` counts such a charger at its limit until it has accepted a lower one, and the charger is named as a blocker. A connected one does so before the start.
 - **Test:** `TestScheduledCapIsNotEnforcedByAnUntrustedClock`
 - **Cost:** The cap also reads `blocked` if the clock was right, until the charger returns or is isolated. No limit changes.
-- **Still open:** `secured`, totals and the cap history still count the step. Counting the limit in a total would take current from other depots for as long as the charger is offline.
+- **Later:** `secured` and totals still counted the step. An owner now also names the chargers whose maximum a secured cap or budget has no room for, and the API then reports `secured: false`. That answer does not change with their limits, and neither the ledger nor the alert goes by it, which avoids both failures of the first attempt. A scheduled total reads `blocked` like a cap (`TestScheduledCapIsNotSecuredByAnUntrustedClock`, `TestScheduledTotalReliesOnNoUntrustedClock`). The cost is that `--wait` exits with 5 for every such rule.
+- **Still open:** The charger exceeds the cap in any case. Only holding it at that cap for up to 25 h would prevent that. The cap history still counts the step (`TestHistoryReliesOnNoStepOfAnUntrustedClock`), and so does the division of a total.

@@ -72,6 +72,8 @@ func describeConstraint(status *client.ChargerStatus) string {
 		return fmt.Sprintf("rule %s caps it at %d A", constraint.Rule, constraint.Amps)
 	case "circuit":
 		return describeCircuitConstraint(status) + describeBaseLoad(constraint)
+	case "scheduled_cap":
+		return fmt.Sprintf("it steps down to %d A ahead of rule %s, which starts in %d s", constraint.Amps, constraint.Rule, (constraint.RemainingMS+999)/1000)
 	case "worst_case":
 		return "it follows a cut too slowly to rely on a meter's reading, and gets its share beside max_base_load_amps"
 	case "min_pause":

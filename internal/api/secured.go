@@ -23,6 +23,8 @@ func (t *enforcementTracker) checkSecured(ctx context.Context, d *directory, rul
 		// The rule may have started since the store was read.
 		if report := reports[id]; !report.GetSecured() && !report.GetEnforced() {
 			t.status.UnsecuredDepots = append(t.status.UnsecuredDepots, client.UnsecuredDepot{ID: id, UnconfirmedChargers: report.GetUnconfirmedChargerIds()})
+		} else if len(report.UntrustedChargerIds) > 0 {
+			t.status.UnsecuredDepots = append(t.status.UnsecuredDepots, client.UnsecuredDepot{ID: id, UnconfirmedChargers: report.UntrustedChargerIds})
 		}
 	}
 	slices.SortFunc(t.status.UnsecuredDepots, func(a, b client.UnsecuredDepot) int {

@@ -135,7 +135,7 @@ type DepotBudget struct {
 // UnsecuredDepot is a depot in which an outage could keep a scheduled cap from holding at its start.
 type UnsecuredDepot struct {
 	ID string `json:"id"`
-	// UnconfirmedChargers have not confirmed their share of the cap. It is empty if the
+	// UnconfirmedChargers have not confirmed their share of the cap, or their clocks are not trusted. It is empty if the
 	// start is over 25 h ahead, or if the depot's owner has not reported.
 	UnconfirmedChargers []string `json:"unconfirmed_chargers,omitempty"`
 }

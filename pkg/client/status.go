@@ -187,10 +187,11 @@ type ChargerStatus struct {
 
 // Constraint is what keeps a charger's target from being higher.
 type Constraint struct {
-	Kind    string `json:"kind" enum:"vehicle,charger,charger_rule,circuit,worst_case,idle,unresponsive,uncontrolled,draining,min_pause,increase_interval,usage"`
+	Kind    string `json:"kind" enum:"vehicle,charger,charger_rule,circuit,scheduled_cap,worst_case,idle,unresponsive,uncontrolled,draining,min_pause,increase_interval,usage"`
 	Amps    int32  `json:"amps"`
 	Circuit string `json:"circuit,omitempty"`
-	// RemainingMS is the time until a "min_pause" or an "increase_interval" ends.
+	// RemainingMS is the time until a "min_pause" or an "increase_interval" ends, or until a "scheduled_cap" starts.
+	// That kind lowers the limit to Amps ahead of the target.
 	RemainingMS int64 `json:"remaining_ms,omitempty"`
 	// Rule is empty for a circuit that is limited by its rating.
 	Rule     string   `json:"rule,omitempty"`

@@ -923,7 +923,7 @@ func (x *ChargerReport) GetSettling() bool {
 type Constraint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One of "vehicle", "charger", "charger_rule", "circuit", "worst_case", "idle",
-	// "unresponsive" and "draining".
+	// "scheduled_cap", "unresponsive" and "draining".
 	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	// The value of the limit.
 	Amps      int32  `protobuf:"varint,2,opt,name=amps,proto3" json:"amps,omitempty"`
@@ -935,7 +935,7 @@ type Constraint struct {
 	// For "circuit": what other loads take of amps on the charger's tightest phase, and its BaseLoadReport.source.
 	BaseLoadAmps   int32  `protobuf:"varint,60,opt,name=base_load_amps,json=baseLoadAmps,proto3" json:"base_load_amps,omitempty"`
 	BaseLoadSource string `protobuf:"bytes,61,opt,name=base_load_source,json=baseLoadSource,proto3" json:"base_load_source,omitempty"`
-	// For "min_pause" and "increase_interval": the time until the limit may rise.
+	// For "min_pause" and "increase_interval": the time until the limit may rise. For "scheduled_cap": that until its start.
 	RemainingMs int64 `protobuf:"varint,20,opt,name=remaining_ms,json=remainingMs,proto3" json:"remaining_ms,omitempty"`
 	// Further rules that leave the charger no more than rule_id does.
 	EqualRuleIds  []string `protobuf:"bytes,21,rep,name=equal_rule_ids,json=equalRuleIds,proto3" json:"equal_rule_ids,omitempty"`
@@ -1297,10 +1297,12 @@ type Enforcement struct {
 	Blockers   []*Blocker `protobuf:"bytes,5,rep,name=blockers,proto3" json:"blockers,omitempty"`
 	// The owner has this version of the rule among its scheduled rules.
 	Scheduled bool `protobuf:"varint,20,opt,name=scheduled,proto3" json:"scheduled,omitempty"`
-	// The scheduled rule's caps will hold from their first instant, whatever fails.
+	// The scheduled rule's caps will hold from their first instant, whatever fails but a charger's clock.
 	Secured bool `protobuf:"varint,21,opt,name=secured,proto3" json:"secured,omitempty"`
 	// If it is not secured: the chargers that may still exceed their share then.
 	UnconfirmedChargerIds []string `protobuf:"bytes,22,rep,name=unconfirmed_charger_ids,json=unconfirmedChargerIds,proto3" json:"unconfirmed_charger_ids,omitempty"`
+	// If it is secured: the chargers whose steps it needs although their clocks are not trusted. The API does not call it secured then.
+	UntrustedChargerIds []string `protobuf:"bytes,81,rep,name=untrusted_charger_ids,json=untrustedChargerIds,proto3" json:"untrusted_charger_ids,omitempty"`
 	// Set if the base load alone is above the rule's cap.
 	BaseLoadExcess *BaseLoadExcess `protobuf:"bytes,23,opt,name=base_load_excess,json=baseLoadExcess,proto3" json:"base_load_excess,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -1389,6 +1391,13 @@ func (x *Enforcement) GetSecured() bool {
 func (x *Enforcement) GetUnconfirmedChargerIds() []string {
 	if x != nil {
 		return x.UnconfirmedChargerIds
+	}
+	return nil
+}
+
+func (x *Enforcement) GetUntrustedChargerIds() []string {
+	if x != nil {
+		return x.UntrustedChargerIds
 	}
 	return nil
 }
@@ -1952,7 +1961,7 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\x04rule\x18\x01 \x01(\v2\x16.ampgrant.wire.v1.RuleR\x04rule\x12\x1b\n" +
 	"\tdepot_ids\x18\x02 \x03(\tR\bdepotIds\"O\n" +
 	"\x16GetEnforcementResponse\x125\n" +
-	"\x06depots\x18\x01 \x03(\v2\x1d.ampgrant.wire.v1.EnforcementR\x06depots\"\xf2\x02\n" +
+	"\x06depots\x18\x01 \x03(\v2\x1d.ampgrant.wire.v1.EnforcementR\x06depots\"\xa6\x03\n" +
 	"\vEnforcement\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\bR\aapplied\x12\x1a\n" +
@@ -1962,7 +1971,8 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\bblockers\x18\x05 \x03(\v2\x19.ampgrant.wire.v1.BlockerR\bblockers\x12\x1c\n" +
 	"\tscheduled\x18\x14 \x01(\bR\tscheduled\x12\x18\n" +
 	"\asecured\x18\x15 \x01(\bR\asecured\x126\n" +
-	"\x17unconfirmed_charger_ids\x18\x16 \x03(\tR\x15unconfirmedChargerIds\x12J\n" +
+	"\x17unconfirmed_charger_ids\x18\x16 \x03(\tR\x15unconfirmedChargerIds\x122\n" +
+	"\x15untrusted_charger_ids\x18Q \x03(\tR\x13untrustedChargerIds\x12J\n" +
 	"\x10base_load_excess\x18\x17 \x01(\v2 .ampgrant.wire.v1.BaseLoadExcessR\x0ebaseLoadExcess\"\xa5\x01\n" +
 	"\x0eBaseLoadExcess\x12\x1d\n" +
 	"\n" +

@@ -409,6 +409,11 @@ func (m *Enforcement) CloneVT() *Enforcement {
 		copy(tmpContainer, rhs)
 		r.UnconfirmedChargerIds = tmpContainer
 	}
+	if rhs := m.UntrustedChargerIds; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UntrustedChargerIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1226,6 +1231,15 @@ func (this *Enforcement) EqualVT(that *Enforcement) bool {
 	}
 	if !this.BaseLoadExcess.EqualVT(that.BaseLoadExcess) {
 		return false
+	}
+	if len(this.UntrustedChargerIds) != len(that.UntrustedChargerIds) {
+		return false
+	}
+	for i, vx := range this.UntrustedChargerIds {
+		vy := that.UntrustedChargerIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2618,6 +2632,17 @@ func (m *Enforcement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UntrustedChargerIds) > 0 {
+		for iNdEx := len(m.UntrustedChargerIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UntrustedChargerIds[iNdEx])
+			copy(dAtA[i:], m.UntrustedChargerIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UntrustedChargerIds[iNdEx])))
+			i--
+			dAtA[i] = 0x5
+			i--
+			dAtA[i] = 0x8a
+		}
+	}
 	if m.BaseLoadExcess != nil {
 		size, err := m.BaseLoadExcess.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3620,6 +3645,12 @@ func (m *Enforcement) SizeVT() (n int) {
 	if m.BaseLoadExcess != nil {
 		l = m.BaseLoadExcess.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.UntrustedChargerIds) > 0 {
+		for _, s := range m.UntrustedChargerIds {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7103,6 +7134,38 @@ func (m *Enforcement) UnmarshalVT(dAtA []byte) error {
 			if err := m.BaseLoadExcess.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 81:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UntrustedChargerIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UntrustedChargerIds = append(m.UntrustedChargerIds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

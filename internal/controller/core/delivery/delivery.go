@@ -28,6 +28,8 @@ type Machine interface {
 	Serve(now unit.Instant, limitAmps unit.Amps)
 	// Describe returns what an operator should know of the charger.
 	Describe() Description
+	// DescribeSteps returns what the steps that the charger takes early have left of its reported limit, and of its target.
+	DescribeSteps(now unit.Instant) (limitAmps, targetAmps unit.Amps)
 }
 
 // Description is for status queries.

@@ -94,3 +94,23 @@ func (p *Progress) ApplyEarlySteps(amps unit.Amps) unit.Amps {
 	}
 	return amps
 }
+
+// DescribeSteps implements Machine.
+func (n *native) DescribeSteps(now unit.Instant) (limitAmps, targetAmps unit.Amps) {
+	limitAmps, targetAmps = n.Reported.LimitAmps, n.Authority.GetTargetAt(n.getImminentTime(now))
+	if len(n.lease.terms.Steps) > 0 && n.lease.sequence == n.acknowledgedSequence && n.frame.GetGrant() != nil {
+		// The two clocks may differ by 2%.
+		newest := n.anchors.newest
+		limitAmps = applyPassedSteps(limitAmps, n.frame.Grant, newest.clock+now.Sub(newest.receivedAt).Microseconds()/100*98)
+	}
+	return limitAmps, targetAmps
+}
+
+// DescribeSteps implements Machine.
+func (o *ocpp) DescribeSteps(now unit.Instant) (limitAmps, targetAmps unit.Amps) {
+	limitAmps, targetAmps = o.Reported.LimitAmps, o.Authority.GetTargetAt(o.getImminentTime(now))
+	if o.frame != nil && o.hasAcceptedLatest() && !o.Authority.KeepsLimit() {
+		limitAmps = applyPassedSteps(limitAmps, o.frame.Grant, o.getExpectedClock()+now.Sub(o.heardAt).Microseconds()/100*98)
+	}
+	return limitAmps, targetAmps
+}

@@ -110,6 +110,7 @@ func (s *Snapshot) checkScheduledCaps(result *wire.Enforcement, rule *wire.Rule)
 	start := period{from: startsAt, since: unit.DistantFuture}
 	m := s.measureRule(rule, start)
 	if result.Secured, result.BaseLoadExcess = m.ChargerAmps == 0, s.reportBaseLoadExcess(m); result.Secured {
+		result.UntrustedChargerIds = s.listUntrustedChargers(rule, start)
 		return
 	}
 	for _, index := range s.listExceedingChargers(rule, start) {
@@ -121,6 +122,39 @@ func (s *Snapshot) checkScheduledCaps(result *wire.Enforcement, rule *wire.Rule)
 			result.UnconfirmedChargerIds = append(result.UnconfirmedChargerIds, s.layout.Chargers[index].ID)
 		}
 	}
+}
+
+// listUntrustedChargers returns the ids of the chargers that may exceed the rule's caps at start if their clocks
+// fail (O4). Each counts at its maximum, because its limit may still rise before it is cut off.
+func (s *Snapshot) listUntrustedChargers(rule *wire.Rule, start period) (ids []string) {
+	for counter, capAmps := range s.policy.IterateCaps(rule) {
+		if _, isCharger := s.layout.FindCounterCharger(counter); !isCharger && capAmps >= s.layout.Circuits[s.layout.GetCircuit(counter)].RatingAmps {
+			continue // No rating relies on such a step.
+		}
+		var untrustedAmps unit.Amps
+		var untrustedIDs []string
+		for index := range s.layout.IterateChargers(counter) {
+			if amps := s.getUntrustedAmpsAt(index, start); amps > 0 {
+				untrustedAmps, untrustedIDs = untrustedAmps+amps, append(untrustedIDs, s.layout.Chargers[index].ID)
+			}
+		}
+		if untrustedAmps > 0 && s.getHighestLoad(counter, start)+untrustedAmps > capAmps {
+			ids = append(ids, untrustedIDs...)
+		}
+	}
+	return mergeIDs(ids, nil)
+}
+
+// getUntrustedAmpsAt returns how much more than its step the charger may draw at start.
+func (s *Snapshot) getUntrustedAmpsAt(index int, start period) unit.Amps {
+	if !s.chargers[index].keepsLimit {
+		return 0
+	}
+	amps := s.ledger.GetAccount(index).GetExposure()
+	if config := &s.layout.Chargers[index]; !config.Draining {
+		amps = max(amps, config.MaxAmps)
+	}
+	return amps - s.getHighestLoad(s.layout.GetChargerCounter(index), start)
 }
 
 // findHorizon returns a scheduled rule's start and the latest horizon up to it. Only if that has

@@ -25,6 +25,8 @@ type explainer struct {
 	// admissionSpare is the same with each charging vehicle at its minimum.
 	admissionSpare layout.Counters
 	blockers       map[int][]*wire.Blocker // By circuit.
+	// steps is nil until explainStep needs it.
+	steps *stepExplainer
 }
 
 func (s *Snapshot) newExplainer(circuits []*wire.CircuitReport) *explainer {
@@ -42,7 +44,7 @@ func (s *Snapshot) newExplainer(circuits []*wire.CircuitReport) *explainer {
 		}
 		admissionSpare.Add(config, -amps)
 	}
-	return &explainer{s, circuits, spare, admissionSpare, map[int][]*wire.Blocker{}}
+	return &explainer{s, circuits, spare, admissionSpare, map[int][]*wire.Blocker{}, nil}
 }
 
 func (e *explainer) findConstraint(index int) *wire.Constraint {
@@ -60,6 +62,8 @@ func (e *explainer) findConstraint(index int) *wire.Constraint {
 		return &wire.Constraint{Kind: demandLimit.Kind, Amps: int32(demandLimit.Amps), RemainingMs: demandLimit.Remaining.Milliseconds()}
 	case demand.MaxAmps == 0:
 		return &wire.Constraint{Kind: "idle", Amps: int32(config.FallbackAmps), RuleId: e.findStoppingRule(index)}
+	case e.chargers[index].steppedTargetAmps < targetAmps:
+		return e.explainStep(index)
 	case targetAmps < upperAmps && upperAmps >= demand.GetLowerAmps(config.MinAmps):
 		return e.explainCircuit(index)
 	case vehicleAmps < capAmps:
@@ -73,7 +77,7 @@ func (e *explainer) findConstraint(index int) *wire.Constraint {
 
 func (e *explainer) findPendingIncrease(index int) *wire.PendingIncrease {
 	switch c := &e.chargers[index]; {
-	case c.targetAmps <= e.ledger.GetAccount(index).GetStandingLimit():
+	case c.steppedTargetAmps <= e.ledger.GetAccount(index).GetStandingLimit():
 		return nil
 	case e.isUnconfirmed:
 		return &wire.PendingIncrease{WaitingFor: "admin"}
@@ -165,7 +169,8 @@ func (e *explainer) explainCap(index int, counter int32, fullCounters []int32) *
 		if _, isCharger := e.layout.FindCounterCharger(other); isCharger {
 			return other != counter && e.getCap(other) > e.chargers[index].targetAmps
 		}
-		return e.getCap(other) > equalAmps
+		// A circuit below the binding one may have a lower cap and yet not be full.
+		return e.getCap(other) > equalAmps || fullCounters != nil && !slices.Contains(fullCounters, other)
 	})
 	if own := e.policy.ListBindingRules(counter, 1); len(own) > 0 {
 		rank := e.getTierRank(own[0])

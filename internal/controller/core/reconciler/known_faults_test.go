@@ -77,15 +77,6 @@ func TestScheduledCapIsNotEnforcedByAStepThatAMissedJumpHasPassed(t *testing.T) 
 	expectFault(t, f.getEnforcement(rule).Enforced, "a cap of 10 A reads enforced at 32 A")
 }
 
-func TestScheduledCapIsNotSecuredByAnUntrustedClock(t *testing.T) {
-	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustAcknowledged}, "a")
-	f.runStations(time.Minute)
-	rule := f.putScheduledCap(20, time.Hour)
-	f.runStations(time.Minute)
-	require.EqualValues(t, 64, f.getLatestGrant("a").LimitAmps)
-	expectFault(t, f.getEnforcement(rule).Secured, "a cap of 20 A reads secured, although only the charger's clock would end its 64 A")
-}
-
 func TestOldFirmwareStartsNoVehicleUnderAPendingCapAfterALostIncrease(t *testing.T) {
 	f := newFallbackFreeFixture(t, 64, 0, 32, 0)
 	f.devices["b"].lacksSteps = true
@@ -360,4 +351,14 @@ func TestChargerThatRecoversUnannouncedGetsMeteredCurrentWithinASecond(t *testin
 
 func TestTakeoverWithANewConnectionEndsNoIncreaseIntervalOnOCPP(t *testing.T) {
 	expectFault(t, risesAgainAfterStationTakeover(t, true), "the limit rises twice within its interval")
+}
+
+func TestHistoryReliesOnNoStepOfAnUntrustedClock(t *testing.T) {
+	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustAcknowledged}, "a")
+	f.runStations(time.Minute)
+	rule := f.putScheduledCap(20, 3*time.Minute)
+	f.runStations(time.Minute)
+	f.run(2*time.Minute + 10*time.Second)
+	require.False(t, f.getEnforcement(rule).Enforced)
+	expectFault(t, f.getHighestExcess() == 0, "the history has no excess")
 }

@@ -383,3 +383,19 @@ func TestTakeoverGivesNoMeteredCurrentToAPausedSlowCharger(t *testing.T) {
 	}
 	require.Equal(t, []int32{10}, f.devices["b"].limits)
 }
+
+func TestExplanationNamesNoCircuitThatIsNotFull(t *testing.T) {
+	f := newEmptyFixture(t, reconciler.DefaultConfig, 200)
+	f.depot.Circuits = append(f.depot.Circuits, &wire.Circuit{Id: "panel", Parent: "main", RatingAmps: 100})
+	f.addCharger("a").Circuit = "panel"
+	f.addCharger("b")
+	f.takeOver()
+	f.setDemand("a", 32)
+	f.setDemand("b", 32)
+	rule := f.putCap("operator", 40)
+	f.putRule(&wire.Rule{Id: "hot", Tier: "safety", Scope: &wire.Scope{Depot: "north", Circuit: "panel"}, MaxAmps: new(int32(30))})
+	f.run(3 * time.Second)
+	f.requireLimits(20, 20)
+	require.Equal(t, rule.Id, f.getReport("a").Constraint.RuleId)
+	require.Empty(t, f.getReport("a").Constraint.EqualRuleIds)
+}

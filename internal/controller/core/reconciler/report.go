@@ -84,7 +84,8 @@ func (r *Reconciler) buildSummary(now unit.Instant) *wire.DepotSummary {
 		progress := r.chargers[index].progress
 		isPlugged := progress.Demand.MaxAmps > 0
 		// A charger whose lease has ended keeps its target, but its fallback may be below the vehicle's minimum.
-		isCharging := progress.IsConnected && r.getLimitInForce(index) >= max(progress.Demand.MinAmps, 1)
+		limitAmps, _ := r.describeSteps(now, index)
+		isCharging := progress.IsConnected && limitAmps >= max(progress.Demand.MinAmps, 1)
 		countIf(&summary.OverdrawingCount, r.authority.GetCharger(index).IsOverdrawing())
 		countIf(&summary.BoundCount, r.authority.GetCharger(index).IsBound())
 		countIf(&summary.ConnectedCount, progress.IsConnected)

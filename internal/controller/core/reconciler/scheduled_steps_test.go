@@ -57,3 +57,42 @@ func TestStepOfAnAcknowledgedChargerFreesItsCurrentAtTheStart(t *testing.T) {
 	f.runStations(2 * time.Second)
 	require.EqualValues(t, 64, f.getLatestGrant("b").LimitAmps)
 }
+
+func TestStatusShowsAStepThatASettlingChargerTakesEarly(t *testing.T) {
+	f := newFallbackFreeFixture(t, 64, 0, 32)
+	f.depot.Chargers[0].SettleSeconds = 20
+	f.putTopology()
+	for f.scheduleCap("night", 10, 30*time.Second); f.devices["a"].GetLimit().ActiveAmps == 32; {
+		require.EqualValues(t, 32, f.getReport("a").LimitAmps)
+		f.run(stepDuration)
+	}
+	for range 90 {
+		f.run(200 * time.Millisecond)
+		require.EqualValues(t, 10, f.getReport("a").LimitAmps)
+		require.Nil(t, f.getReport("a").PendingIncrease)
+	}
+}
+
+func TestOCPPChargerThatHasSteppedEarlyAwaitsNoIncrease(t *testing.T) {
+	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased}, "a")
+	f.runStations(time.Minute)
+	f.scheduleCap("night", 20, 3*time.Minute)
+	f.runStations(170 * time.Second)
+	require.EqualValues(t, 20, f.getReport("a").LimitAmps)
+	require.Nil(t, f.getReport("a").PendingIncrease)
+	constraint := f.getReport("a").Constraint
+	require.True(t, constraint.EqualVT(&wire.Constraint{Kind: "scheduled_cap", Amps: 20, RuleId: "night", RemainingMs: 10_000}), constraint)
+}
+
+func TestOCPPChargerThatHasSteppedToZeroIsNotCharging(t *testing.T) {
+	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased}, "a")
+	f.runStations(time.Minute)
+	f.scheduleCap("stop", 0, 2*time.Minute)
+	f.runStations(5 * time.Second)
+	require.EqualValues(t, 1, f.owner.Summarize(f.now).ChargingCount)
+	for f.getLatestGrant("a").Steps[0].Clock > int64(f.readStoreClock().Add(-time.Second)) {
+		f.runStations(time.Second)
+	}
+	require.Zero(t, f.getReport("a").LimitAmps)
+	require.Zero(t, f.owner.Summarize(f.now).ChargingCount)
+}

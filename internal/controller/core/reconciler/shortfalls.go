@@ -53,7 +53,8 @@ func (r *Reconciler) sampleShortfalls() {
 		if demand.MaxAmps == 0 || config.Draining {
 			continue
 		}
-		limitAmps, neededAmps := r.getLimitInForce(index), min(demand.MaxAmps, config.MaxAmps)
+		limitAmps, _ := r.describeSteps(r.clock.GetConfirmedAt(), index)
+		neededAmps := min(demand.MaxAmps, config.MaxAmps)
 		// The ledger counts on the end of a lease only for a trusted clock, but every OCPP charger has one.
 		if r.clock.GetConfirmedAt() >= progress.ReportedUntil {
 			limitAmps = min(limitAmps, progress.Reported.FallbackAmps)

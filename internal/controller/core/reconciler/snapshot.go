@@ -44,6 +44,8 @@ type chargerView struct {
 	measuredAmps *int32
 	// worstCaseAmps is the target after the readings, and excessAmps the result of getExcessAmps.
 	targetAmps, worstCaseAmps, excessAmps unit.Amps
+	// steppedTargetAmps is the target less the steps that the charger takes early.
+	steppedTargetAmps unit.Amps
 	// keptAmps is the result of getKeptLimit.
 	keptAmps unit.Amps
 	// limitAmps and fallbackAmps are in force.
@@ -93,6 +95,7 @@ func (r *Reconciler) buildSnapshot(now unit.Instant, summary *wire.DepotSummary)
 	}
 	for index := range r.chargers {
 		progress, account := r.chargers[index].progress, r.ledger.GetAccount(index)
+		limitAmps, steppedTargetAmps := r.describeSteps(now, index)
 		s.chargers[index] = chargerView{
 			demand:            progress.Demand,
 			demandLimit:       r.getDemandLimit(now, index),
@@ -101,7 +104,8 @@ func (r *Reconciler) buildSnapshot(now unit.Instant, summary *wire.DepotSummary)
 			worstCaseAmps:     r.planner.getWorstCaseTargets()[index],
 			excessAmps:        r.getExcessAmps(index),
 			keptAmps:          r.getKeptLimit(index),
-			limitAmps:         r.getLimitInForce(index),
+			steppedTargetAmps: steppedTargetAmps,
+			limitAmps:         limitAmps,
 			fallbackAmps:      r.getFallbackInForce(index),
 			ruleVersion:       progress.RuleVersion,
 			holdRemaining:     max(account.GetHoldEnd(account.GetFallbackExposure()).Sub(now), 0),
@@ -121,6 +125,16 @@ func (r *Reconciler) buildSnapshot(now unit.Instant, summary *wire.DepotSummary)
 		s.horizons = append(s.horizons, &schedule.Horizon{Horizon: authority.Horizon{From: h.From, Caps: h.Caps, Targets: slices.Clone(h.Targets)}})
 	}
 	return s
+}
+
+// describeSteps returns getLimitInForce and the target for status, less the steps that the charger takes before their caps start.
+func (r *Reconciler) describeSteps(now unit.Instant, index int) (limitAmps, targetAmps unit.Amps) {
+	c := &r.chargers[index]
+	if !r.schedule.hasHorizons() || !c.progress.Authority.IsFenced() {
+		return r.getLimitInForce(index), r.targets[index]
+	}
+	limitAmps, targetAmps = c.machine.DescribeSteps(now)
+	return min(limitAmps, r.getLimitInForce(index)), min(targetAmps, r.targets[index])
 }
 
 // getLimitInForce returns the reported limit, less what has ended since. Like getFallbackInForce,

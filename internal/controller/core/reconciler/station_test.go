@@ -353,3 +353,40 @@ func risesAgainAfterStationTakeover(t *testing.T, hasNewConnection bool) bool {
 func TestTakeoverJustAfterAnIncreaseEndsNoIncreaseIntervalOnOCPP(t *testing.T) {
 	require.False(t, risesAgainAfterStationTakeover(t, false))
 }
+
+func TestScheduledCapIsNotSecuredByAnUntrustedClock(t *testing.T) {
+	for name, test := range map[string]struct {
+		trust       topology.Trust
+		capAmps     int32
+		expectedIDs []string
+	}{
+		"untrusted":         {topology.TrustAcknowledged, 63, []string{"a"}},
+		"above its maximum": {topology.TrustAcknowledged, 64, nil},
+		"trusted":           {topology.TrustLeased, 20, nil},
+	} {
+		f := newStationFixture(t, topology.OCPPModel{Trust: test.trust}, "a")
+		f.putCap("operator", 16) // Its deletion would let the limit rise before the start.
+		f.runStations(time.Minute)
+		rule := f.putScheduledCap(test.capAmps, time.Hour)
+		f.runStations(time.Minute)
+		require.True(t, f.getEnforcement(rule).Secured, name)
+		require.Equal(t, test.expectedIDs, f.getEnforcement(rule).UntrustedChargerIds, name)
+	}
+}
+
+func TestScheduledTotalReliesOnNoUntrustedClock(t *testing.T) {
+	for _, isCutOff := range []bool{false, true} {
+		f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustAcknowledged}, "a")
+		f.runStations(time.Minute)
+		total := &wire.Rule{Scope: &wire.Scope{Fleet: true}, TotalMaxAmps: new(int32(20))}
+		f.scheduleRule(total, 4*time.Minute)
+		f.runStations(time.Minute)
+		require.Equal(t, []string{"a"}, f.getEnforcement(total).UntrustedChargerIds)
+		run := f.runStations
+		if isCutOff {
+			run = f.run
+		}
+		run(3*time.Minute + time.Second)
+		require.Equal(t, !isCutOff, f.getEnforcement(total).Enforced)
+	}
+}

@@ -167,6 +167,13 @@ func (s *Snapshot) addBudgetBlockers(result *wire.Enforcement, totalID string) {
 		if len(result.UnconfirmedChargerIds) == 0 {
 			result.UnconfirmedChargerIds = report.UnconfirmedChargerIds
 		}
+		result.UntrustedChargerIds = mergeIDs(result.UntrustedChargerIds, report.UntrustedChargerIds)
+		if report.Applied && hasStart(budget) { // The store counts every step of a scheduled total.
+			var untrusted wire.Enforcement
+			if s.checkUntrustedSteps(&untrusted, budget); !untrusted.Enforced {
+				result.Enforced, result.ExcessAmps = false, max(result.ExcessAmps, untrusted.ExcessAmps)
+			}
+		}
 		if result.BaseLoadExcess == nil && report.BaseLoadExcess != nil {
 			result.BaseLoadExcess = report.BaseLoadExcess
 			result.BaseLoadExcess.IsBudget = true
