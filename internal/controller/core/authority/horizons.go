@@ -235,6 +235,13 @@ func (c *Charger) GetTargetAt(at ledger.Breakpoint) unit.Amps {
 	return amps
 }
 
+// ExceedsStepTarget reports whether the charger's exposure is above its target at any scheduled start up to at.
+func (c *Charger) ExceedsStepTarget(at ledger.Breakpoint) bool {
+	return slices.ContainsFunc(c.authority.horizons, func(h horizon) bool {
+		return h.isCovered[c.index] && h.From.IsReachedBy(at) && c.account.GetExposureAt(h.From) > h.Targets[c.index]
+	})
+}
+
 // checkStepCeilings verifies that the ceiling of a write withdraws no secured cap, unless the charger's exposure has.
 func (c *Charger) checkStepCeilings(ceiling *ledger.Profile) {
 	a := c.authority

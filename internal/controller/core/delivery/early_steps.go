@@ -87,6 +87,13 @@ func (p *Progress) isAnsweringAsUsual() bool {
 	return p.state < Late || p.state == Late && p.IsSlow()
 }
 
+// hasStoppedEarly reports whether the charger has taken a step to 0 A by now.
+func (p *Progress) hasStoppedEarly(now unit.Instant) bool {
+	stepped := *p
+	stepped.TakeEarlySteps(now)
+	return stepped.ApplyEarlySteps(p.GrantedAmps) == 0
+}
+
 // ApplyEarlySteps lowers amps by the steps that TakeEarlySteps has passed.
 func (p *Progress) ApplyEarlySteps(amps unit.Amps) unit.Amps {
 	if step := p.early.latestTaken; step != nil {

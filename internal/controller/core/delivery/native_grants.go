@@ -73,7 +73,7 @@ func (n *native) serveGrant(now unit.Instant, allowedAmps unit.Amps) {
 		return
 	}
 	terms := n.offerTerms(now, limitAmps, n.lease.anchor)
-	n.lease.isHeldBack = hasAnchor && n.wouldStopNeedlessly(limitAmps, &terms, n.getImminentTime(now))
+	n.lease.isHeldBack = hasAnchor && n.wouldStopNeedlessly(now, limitAmps, &terms, n.getImminentTime(now))
 	lane := n.chooseLane(terms.LimitAmps, n.lease.anchor != anchor{} && n.anchors.getAge(now, n.lease.anchor) > promotionAge)
 	needsGrant := n.needsGrant || n.needsNewTerms(now, &terms) || n.isResendDue && (!n.isLive(now, n.lease.anchor) || n.mayRepeatForbiddenIncrease())
 	if needsGrant && !n.lease.isHeldBack && n.sendGrant(now, limitAmps, lane) {

@@ -71,7 +71,7 @@ func (o *ocpp) Serve(now unit.Instant, limitAmps unit.Amps) {
 		return
 	}
 	terms := o.offerTerms(now, allowedAmps, o.anchors.newest)
-	if allowedAmps > 0 && o.wouldStopNeedlessly(allowedAmps, &terms, o.getImminentTime(now)) || o.awaitsStepTiming(now, allowedAmps, &terms) {
+	if allowedAmps > 0 && o.wouldStopNeedlessly(now, allowedAmps, &terms, o.getImminentTime(now)) || o.awaitsStepTiming(now, allowedAmps, &terms) {
 		return
 	}
 	lane, isDue := o.chooseLane(terms.LimitAmps, o.isNearExpiry(now)), o.isGrantDue(now, &terms)
@@ -96,6 +96,8 @@ func (o *ocpp) isGrantDue(now unit.Instant, offered *ledger.Profile) bool {
 	switch {
 	case o.needsGrant || offered.LimitAmps < granted.LimitAmps:
 		return true
+	case offered.LimitAmps < o.lease.terms.LimitAmps && o.Authority.ExceedsStepTarget(o.getImminentTime(now)):
+		return true // The step has been taken, but counts only from its own cap's start and not for an earlier one.
 	case o.retryAt != unit.DistantFuture: // Only a cut goes to a charger that has just refused a grant.
 		return false
 	}

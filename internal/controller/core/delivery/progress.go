@@ -345,7 +345,7 @@ func (p *Progress) awaitSequence(sequence unit.Sequence) {
 
 // wouldStopNeedlessly reports whether terms stop a running vehicle that may have limitAmps, although its target
 // at imminent is not 0 A. A higher grant then only waits for a write, an acknowledgement or headroom (P8).
-func (p *Progress) wouldStopNeedlessly(limitAmps unit.Amps, terms *ledger.Profile, imminent ledger.Breakpoint) bool {
+func (p *Progress) wouldStopNeedlessly(now unit.Instant, limitAmps unit.Amps, terms *ledger.Profile, imminent ledger.Breakpoint) bool {
 	a := p.Authority
 	if terms.LimitAmps > 0 || p.GrantedAmps == 0 || a.RoundToMinimum(a.GetAccount().GetStandingLimit()) == 0 || a.ExceedsSafetyCap() {
 		return false
@@ -355,7 +355,8 @@ func (p *Progress) wouldStopNeedlessly(limitAmps unit.Amps, terms *ledger.Profil
 	if limitAmps == 0 && (p.state == Silent || p.state != Awaiting && a.GetGoal().TargetAmps < a.GetAccount().GetExposure()) {
 		return false
 	}
-	if a.HasDelayedStop() {
+	// A vehicle that has stopped early loses nothing, and its step cannot rise until a grant has secured an earlier cap.
+	if a.HasDelayedStop() || a.ExceedsStepTarget(imminent) && p.hasStoppedEarly(now) {
 		return false
 	}
 	// A charger discards a grant whose lease was cut short for lack of steps, or that requires it to be idle.

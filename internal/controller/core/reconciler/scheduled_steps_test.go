@@ -96,3 +96,21 @@ func TestOCPPChargerThatHasSteppedToZeroIsNotCharging(t *testing.T) {
 	require.Zero(t, f.getReport("a").LimitAmps)
 	require.Zero(t, f.owner.Summarize(f.now).ChargingCount)
 }
+
+func TestEarlierAndHigherCapRestartsVehiclesAfterTheirEarlySteps(t *testing.T) {
+	for _, trust := range []topology.Trust{topology.TrustLeased, topology.TrustAcknowledged} {
+		f := newStationFixture(t, topology.OCPPModel{Trust: trust}, "a", "b")
+		f.devices["b"].demand.MaxAmps, f.depot.Chargers[0].MinPauseSeconds, f.depot.Chargers[1].MinPauseSeconds = 64, 0, 0
+		f.putTopology()
+		f.runStations(time.Minute)
+		f.putScheduledCap(0, 2*time.Minute)
+		for f.runStations(5 * time.Second); f.getLatestGrant("a").LimitAmps > 0 && f.getLatestGrant("a").Steps[0].Clock > int64(f.readStoreClock()); {
+			f.runStations(time.Second)
+		}
+		rule := f.putScheduledCap(64, 55*time.Second)
+		f.runStations(20 * time.Second)
+		require.True(t, f.getEnforcement(rule).Secured, trust)
+		require.EqualValues(t, 32, f.getReport("a").LimitAmps, trust)
+		require.EqualValues(t, 32, f.getReport("b").LimitAmps, trust)
+	}
+}
