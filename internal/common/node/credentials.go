@@ -15,6 +15,8 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/stream"
 )
 
+var errKeyChanged = errors.New("this node's key changed during the handshake")
+
 // transportCredentials authenticates the connections of gRPC and of package stream,
 // which share a node's port.
 type transportCredentials struct {
@@ -61,6 +63,7 @@ func (t transportCredentials) Clone() credentials.TransportCredentials {
 func (t transportCredentials) runHandshake(
 	plain net.Conn, protocols []string, handshake func(credentials.TransportCredentials, net.Conn) (net.Conn, credentials.AuthInfo, error),
 ) (net.Conn, credentials.AuthInfo, error) {
+	ownKeyID := t.node.Credentials.GetKeyID()
 	// The configuration itself is modified, because its GetConfigForClient derives from it.
 	config := t.getConfig()
 	config.NextProtos = slices.Clone(protocols)
@@ -82,6 +85,11 @@ func (t transportCredentials) runHandshake(
 		t.node.Logger.Warn("closing a connection", "peer", peer.Name, "cause", cause)
 		plain.Close()
 	})
+	// The watch covers only later reloads, and the handshake may have used the previous key.
+	if t.node.Credentials.GetKeyID() != ownKeyID {
+		stopWatch()
+		return nil, nil, errors.Join(errKeyChanged, plain.Close())
+	}
 	return &watchedConnection{secure, t.node, stopWatch}, info, nil
 }
 
