@@ -34,6 +34,8 @@ type topologyPlan struct {
 	stored   map[string]*client.Depot
 	revision uint64
 	changes  []topologyChange
+	// storedSize includes the depots that a partial file leaves alone.
+	storedSize fleetSize
 }
 
 // topologyResult is the JSON output of diff and apply.
@@ -55,11 +57,12 @@ func (s *session) planTopology(ctx context.Context, source topologySource) (*top
 	if err != nil {
 		return nil, err
 	}
+	storedSize := measureFleet(stored)
 	if source.isPartial || len(source.depotIDs) > 0 {
 		listed := indexDepots(fleet)
 		stored.Depots = slices.DeleteFunc(stored.Depots, func(depot client.Depot) bool { return listed[depot.ID] == nil })
 	}
-	return &topologyPlan{fleet: fleet, stored: indexDepots(stored), revision: revision, changes: diffTopology(stored, fleet)}, nil
+	return &topologyPlan{fleet: fleet, stored: indexDepots(stored), revision: revision, changes: diffTopology(stored, fleet), storedSize: storedSize}, nil
 }
 
 // selectDepots returns the depots with the ids, or all of them if ids is empty.
@@ -200,6 +203,9 @@ func (p *topologyPlan) checkRemovals(path string) error {
 // saveTopology sends only the depots that change.
 func (s *session) saveTopology(ctx context.Context, plan *topologyPlan, options client.WriteOptions) (*client.WriteResult, error) {
 	patches, revision := plan.buildPatches(), plan.revision
+	if err := plan.checkFleetSize(patches); err != nil {
+		return nil, err
+	}
 	sendPatch := func(patch *client.TopologyPatch, isDryRun bool) (*client.WriteResult, error) {
 		result, err := s.api.PatchTopology(ctx, patch, client.WriteOptions{IfVersion: &revision, DryRun: isDryRun, AllowLoosening: options.AllowLoosening})
 		if problem, ok := errors.AsType[*client.Problem](err); ok {

@@ -84,3 +84,40 @@ func (p *topologyPlan) buildPatches() []*client.TopologyPatch {
 	}
 	return patches
 }
+
+type fleetSize struct {
+	depotCount, chargerCount int
+}
+
+func measureFleet(fleet *client.Fleet) fleetSize {
+	size := fleetSize{depotCount: len(fleet.Depots)}
+	for _, depot := range fleet.Depots {
+		size.chargerCount += len(depot.Chargers)
+	}
+	return size
+}
+
+// checkFleetSize refuses parts that exceed the fleet's limits only together, which the dry run of no part shows.
+// As in the store, a removed depot still counts, because it must drain first.
+func (p *topologyPlan) checkFleetSize(patches []*client.TopologyPatch) error {
+	size := p.storedSize
+	for index, patch := range patches {
+		for _, id := range patch.RemovedDepots {
+			size.chargerCount -= len(p.stored[id].Chargers)
+		}
+		for _, depot := range patch.Depots {
+			size.chargerCount += len(depot.Chargers)
+			if stored := p.stored[depot.ID]; stored != nil {
+				size.chargerCount -= len(stored.Chargers)
+			} else {
+				size.depotCount++
+			}
+		}
+		if len(patches) > 1 && (size.depotCount > topology.MaxDepotCount || size.chargerCount > topology.MaxChargerCount) {
+			return newExitError(ExitRefused, "nothing was saved: after part %d of %d, the fleet would have %d depots and %d chargers; "+
+				"the limits are %d and %d; apply any removals first, and let them drain",
+				index+1, len(patches), size.depotCount, size.chargerCount, topology.MaxDepotCount, topology.MaxChargerCount)
+		}
+	}
+	return nil
+}

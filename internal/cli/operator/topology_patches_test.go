@@ -35,3 +35,21 @@ func TestLargeChangeIsSplitBetweenDepotsThatExchangeNoCharger(t *testing.T) {
 	require.Len(t, patches[0].Depots, 2)
 	assert.Equal(t, []string{"d03", "d07"}, []string{patches[0].Depots[0].ID, patches[0].Depots[1].ID})
 }
+
+func TestPartsThatTogetherExceedTheFleetsLimitsAreNotSent(t *testing.T) {
+	const depotCount, chargerCount = 10, 10 * topology.MaxChargersPerDepot
+	plan := &topologyPlan{fleet: new(client.Fleet)}
+	for index := range depotCount {
+		id := fmt.Sprintf("d%02d", index)
+		plan.fleet.Depots = append(plan.fleet.Depots, client.Depot{ID: id, Chargers: make([]client.Charger, topology.MaxChargersPerDepot)})
+		plan.changes = append(plan.changes, topologyChange{Action: actionAdd, Kind: kindDepot, Depot: id, ID: id})
+	}
+	plan.storedSize = fleetSize{topology.MaxDepotCount - depotCount, topology.MaxChargerCount - chargerCount}
+	require.NoError(t, plan.checkFleetSize(plan.buildPatches()))
+
+	for _, size := range []fleetSize{{depotCount: plan.storedSize.depotCount + 1}, {chargerCount: plan.storedSize.chargerCount + 1}} {
+		plan.storedSize = size
+		_, err := new(session).saveTopology(t.Context(), plan, client.WriteOptions{})
+		assert.ErrorContains(t, err, "nothing was saved: after part 10 of 10")
+	}
+}
