@@ -18,6 +18,8 @@ const (
 	logsDirectoryName  = "logs"
 	lockFileName       = "lock"
 	layoutFileName     = "layout.json"
+	// provisioningFileName exists from the creation of nodesDirectoryName until the layout is saved.
+	provisioningFileName = "provisioning.incomplete"
 	// TopologyFileName is the fleet that the latest run applied.
 	TopologyFileName = "topology.json"
 	// ManifestFileName exists while the cluster is ready.

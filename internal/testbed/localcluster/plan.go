@@ -1,7 +1,9 @@
 package localcluster
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -122,13 +124,16 @@ func (c *Cluster) provisionCluster() error {
 		current.StorePorts = append(current.StorePorts, store.port)
 	}
 	if !c.isResumed {
-		if err := provision.Create(c.files, stores); err != nil {
+		if err := c.createNodeFiles(stores); err != nil {
 			return err
 		}
 	} else if err := c.addP256Certificates(); err != nil {
 		return err
 	}
 	if err := writeJSON(filepath.Join(c.config.Directory, layoutFileName), current); err != nil {
+		return err
+	}
+	if err := removeIfExists(filepath.Join(c.config.Directory, provisioningFileName)); err != nil {
 		return err
 	}
 	var err error
@@ -141,6 +146,22 @@ func (c *Cluster) provisionCluster() error {
 	}
 	passwords.Close()
 	return os.MkdirAll(filepath.Join(c.config.Directory, logsDirectoryName), 0o700)
+}
+
+// createNodeFiles replaces only the files of a first run that ended before it started a node.
+func (c *Cluster) createNodeFiles(stores []provision.NodeSpec) error {
+	markerPath := filepath.Join(c.config.Directory, provisioningFileName)
+	if _, err := os.Stat(markerPath); err == nil {
+		if err := os.RemoveAll(string(c.files)); err != nil {
+			return err
+		}
+	}
+	if _, err := os.Lstat(string(c.files)); errors.Is(err, fs.ErrNotExist) {
+		if err := os.WriteFile(markerPath, nil, 0o600); err != nil {
+			return err
+		}
+	}
+	return provision.Create(c.files, stores)
 }
 
 // addP256Certificates renews the gateways of a directory of the first release, which lack
