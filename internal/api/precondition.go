@@ -53,7 +53,9 @@ func parseEntityTags(header, value string, matchesWeak bool) (*wire.VersionSet, 
 		if groups == nil {
 			return nil, invalid.Errorf(header, value, `must be * or a list of entity tags such as "7"`)
 		}
-		if version, err := strconv.ParseUint(groups[2]+groups[3], 10, 64); err == nil && (groups[1] == "" || matchesWeak) {
+		version, err := strconv.ParseUint(groups[2]+groups[3], 10, 64)
+		isPadded := len(groups[2]) > 1 && groups[2][0] == '0'
+		if err == nil && !isPadded && (groups[1] == "" || matchesWeak) {
 			set.Versions = append(set.Versions, version)
 		}
 		if rest = strings.TrimLeft(rest[len(groups[0]):], ", \t"); rest == "" {

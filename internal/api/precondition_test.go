@@ -98,3 +98,9 @@ func TestWriteAfterAPauseWaitsForTheClientsClose(t *testing.T) {
 		assert.Zero(t, time.Since(start))
 	})
 }
+
+func TestEntityTagWithLeadingZerosMatchesNoVersion(t *testing.T) {
+	f := newFixture(t)
+	paddedTag := `"00` + formatETag(f.putRule("cut", northCap))[1:]
+	assert.Equal(t, http.StatusPreconditionFailed, f.send("safety", "DELETE /v1/rules/cut", "", "If-Match: "+paddedTag).status)
+}
