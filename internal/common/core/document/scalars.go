@@ -36,8 +36,9 @@ var (
 	// offset's signed hours and its minutes.
 	timePattern = regexp.MustCompile(`^(\d{4}-\d\d-\d\d)[T ](\d\d?:\d\d)(:\d\d(?:[.,]\d+)?)? ?(?:Z|UTC|([+-](?:[01]\d|2[0-3]))(?::?([0-5]\d))?)$`)
 
-	errNotInteger = errors.New("must be a decimal integer, without quotes or a unit")
-	errNotTime    = errors.New("must be an RFC 3339 time with an offset from -23:59 to +23:59, such as 2027-03-01T22:00:00+01:00")
+	errScalarTooLong = fmt.Errorf("is longer than %d characters", MaxScalarBytes)
+	errNotInteger    = errors.New("must be a decimal integer, without quotes or a unit")
+	errNotTime       = errors.New("must be an RFC 3339 time with an offset from -23:59 to +23:59, such as 2027-03-01T22:00:00+01:00")
 )
 
 // ParseInteger converts a number that a person typed, such as 16, 16.0 or 32.5, to
@@ -54,7 +55,7 @@ func ParseInteger(text string, bitCount int, rounding Rounding) (value int64, no
 // parseJSONInteger is ParseInteger for a format in which a point has one meaning.
 func parseJSONInteger(text string, bitCount int, rounding Rounding) (value int64, notice string, err error) {
 	if len(text) > MaxScalarBytes {
-		return 0, "", fmt.Errorf("is longer than %d characters", MaxScalarBytes)
+		return 0, "", errScalarTooLong
 	}
 	if value, err := strconv.ParseInt(text, 10, bitCount); err == nil {
 		return value, "", nil
@@ -85,7 +86,7 @@ func parseJSONInteger(text string, bitCount int, rounding Rounding) (value int64
 // time.Parse alone refuses these, and accepts offsets up to +24:60.
 func ParseTime(text string) (time.Time, error) {
 	if len(text) > MaxScalarBytes {
-		return time.Time{}, errNotTime
+		return time.Time{}, errScalarTooLong
 	}
 	groups := timePattern.FindStringSubmatch(strings.ToUpper(strings.TrimSpace(text)))
 	if groups == nil {

@@ -52,6 +52,8 @@ func TestParseTime(t *testing.T) {
 		_, err := document.ParseTime(text)
 		assert.Error(t, err, text)
 	}
+	_, err := document.ParseTime("2027-03-01T22:00:00." + strings.Repeat("0", document.MaxScalarBytes) + "Z")
+	assert.ErrorContains(t, err, "longer than 100 characters")
 }
 
 func TestParseListsEveryErrorOnce(t *testing.T) {
