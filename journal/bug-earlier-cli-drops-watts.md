@@ -7,4 +7,8 @@
 - **Test:** `TestPutOfAnEarlierGoClientDropsNoCapInWatts`.
 - **Cost:** The second release's `rule set`, and Go programs that look the same, need a reason or `allow_loosening=true` to remove such a field.
 
-An old client with its own `User-Agent` is not covered. Its request equals that of any current program that means to remove the field.
+A program that sets its own `User-Agent` is recognized by the form of the keys that the Go client generates (`TestEarlierGoClientWithItsOwnUserAgentIsRecognizedByItsKey`).
+
+No fix is possible for one that also sets its own keys, or for a client in another language that drops unknown fields. Its request equals, byte for byte, that of a
+program which means to remove the field, and `PUT` promises the latter a replacement. To keep the omitted fields would leave such a program's cap in force without an error.
+`TestEarlierClientWithItsOwnUserAgentDropsNoCapInWatts` is expected to fail.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -113,10 +114,16 @@ type RuleWriteParameters struct {
 	AllowLoosening bool   `query:"allow_loosening" doc:"Lets an earlier Go client remove max_watts, a total or daily.weekdays from a rule"`
 }
 
-// mayDropFields reports whether the request may be from an earlier Go client. Those have
-// the User-Agent of net/http and always send a key, but no call time.
+// generatedKeyPattern matches rand.Text, with which earlier Go clients generate a key.
+var generatedKeyPattern = regexp.MustCompile(`^[A-Z2-7]{26}$`)
+
+// mayDropFields reports whether the request may be from an earlier Go client. Those always send a key, but no
+// call time. A program can replace their User-Agent or their keys, and is recognized unless it replaces both.
 func (p *RuleWriteParameters) mayDropFields() bool {
-	return strings.HasPrefix(p.UserAgent, "Go-http-client/") && p.IdempotencyKey != "" && p.CallTime == 0 && !p.AllowLoosening
+	if p.IdempotencyKey == "" || p.CallTime != 0 || p.AllowLoosening {
+		return false
+	}
+	return strings.HasPrefix(p.UserAgent, "Go-http-client/") || generatedKeyPattern.MatchString(p.IdempotencyKey)
 }
 
 type ruleBatchInput struct {

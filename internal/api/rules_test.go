@@ -209,3 +209,10 @@ func TestPutOfAnEarlierGoClientDropsNoCapInWatts(t *testing.T) {
 	assert.Contains(t, f.send("safety", "PUT /v1/rules/cut", northCapJSON, headers...).decodeProblem(t).Detail, "would lose its max_watts")
 	assert.Equal(t, http.StatusOK, f.send("safety", "PUT /v1/rules/cut?allow_loosening=true", northCapJSON, headers...).status)
 }
+
+func TestEarlierGoClientWithItsOwnUserAgentIsRecognizedByItsKey(t *testing.T) {
+	f, inWatts := newFixture(t), northCap
+	inWatts.MaxWatts = new(int32(11_000))
+	headers := []string{"User-Agent: dispatcher/1.0", "Idempotency-Key: N5XW6ZDFMFRGGZDFMZTWQ2LKNM", "If-Match: " + formatETag(f.putRule("cut", inWatts))}
+	assert.Equal(t, http.StatusConflict, f.send("safety", "PUT /v1/rules/cut", northCapJSON, headers...).status)
+}
