@@ -5,12 +5,17 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
-// maxReportedRuleCount allows a rule for each charger of the largest depot, and keeps a report far below stream.MaxMessageBytes.
-const maxReportedRuleCount = 10_000
+const (
+	// maxReportedRuleCount allows a rule for each charger of the largest depot, and keeps a report far below stream.MaxMessageBytes.
+	maxReportedRuleCount = 10_000
+	// maxCompleteRuleBytes is the size up to which a report has any number of rules. An api node reserves
+	// 24 times as much for the response, which leaves room for the other requests of its token.
+	maxCompleteRuleBytes = 4 << 20
+)
 
 // limitActiveRules omits the rules of the lowest tiers first.
 func limitActiveRules(report *wire.DepotReport) {
-	if len(report.ActiveRules) <= maxReportedRuleCount {
+	if len(report.ActiveRules) <= maxReportedRuleCount || fitsCompleteReport(report.ActiveRules) {
 		return
 	}
 	kept := make([]*wire.Rule, 0, maxReportedRuleCount)
@@ -23,4 +28,14 @@ func limitActiveRules(report *wire.DepotReport) {
 	}
 	report.OmittedRuleCount = uint32(len(report.ActiveRules) - len(kept))
 	report.ActiveRules = wire.SortRules(kept)
+}
+
+func fitsCompleteReport(activeRules []*wire.Rule) bool {
+	sizeBytes := 0
+	for _, rule := range activeRules {
+		if sizeBytes += rule.SizeVT(); sizeBytes > maxCompleteRuleBytes {
+			return false
+		}
+	}
+	return true
 }

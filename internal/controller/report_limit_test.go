@@ -2,6 +2,7 @@ package controller
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -13,11 +14,21 @@ import (
 func TestReportOmitsOperatorRulesBeforeSafetyRules(t *testing.T) {
 	report := new(wire.DepotReport)
 	for index := range maxReportedRuleCount + 5 {
-		report.ActiveRules = append(report.ActiveRules, &wire.Rule{Id: fmt.Sprintf("bus-%05d", index), Tier: "operator"})
+		report.ActiveRules = append(report.ActiveRules, &wire.Rule{Id: fmt.Sprintf("bus-%05d", index), Tier: "operator", Reason: strings.Repeat("a", 1024)})
 	}
 	report.ActiveRules = append(report.ActiveRules, &wire.Rule{Id: "hot-panel", Tier: "safety"})
 	limitActiveRules(report)
 	require.Len(t, report.ActiveRules, maxReportedRuleCount)
 	assert.Equal(t, "hot-panel", report.ActiveRules[maxReportedRuleCount-1].Id)
 	assert.EqualValues(t, 6, report.OmittedRuleCount)
+}
+
+func TestReportHasAllOfManySmallRules(t *testing.T) {
+	const ruleCount = 10 * maxReportedRuleCount
+	report := new(wire.DepotReport)
+	for index := range ruleCount {
+		report.ActiveRules = append(report.ActiveRules, &wire.Rule{Id: fmt.Sprintf("bus-%05d", index), Tier: "operator"})
+	}
+	limitActiveRules(report)
+	assert.Zero(t, report.OmittedRuleCount)
 }

@@ -110,7 +110,7 @@ type DepotStatus struct {
 	Circuits    []CircuitStatus `json:"circuits"`
 	Chargers    []ChargerStatus `json:"chargers"`
 	ActiveRules []RuleEntry     `json:"active_rules"`
-	// OmittedRuleCount counts the active rules beyond the 10,000 of the highest tiers.
+	// OmittedRuleCount counts the active rules beyond the 10,000 of the highest tiers, if all take over 4 MiB.
 	OmittedRuleCount int `json:"omitted_rule_count,omitempty"`
 	// Samples has the root circuit once a second, oldest first.
 	Samples []ExposureSample `json:"samples"`
