@@ -59,7 +59,7 @@ func (c *fakeController) expire() {
 	c.store.applyCommand(&wire.ControllerCommand{Action: wire.ControllerCommand_ACTION_EXPIRE, Name: c.name, Incarnation: 1})
 }
 
-func (c *fakeController) ListDepots(ctx context.Context, _ *wire.ListDepotsRequest) (*wire.ListDepotsResponse, error) {
+func (c *fakeController) ListDepots(ctx context.Context, request *wire.ListDepotsRequest) (*wire.ListDepotsResponse, error) {
 	c.callCount.Add(1)
 	if c.isPaused.Load() {
 		<-ctx.Done()
@@ -71,7 +71,7 @@ func (c *fakeController) ListDepots(ctx context.Context, _ *wire.ListDepotsReque
 		if entry.Id == c.blockedDepotID.Load() {
 			summary.OverCapCount = 1
 		}
-		if entry.Owner == c.name {
+		if chargerID := request.GetChargerId(); entry.Owner == c.name && (chargerID == "" || chargerID == entry.Id[:1]+"1") {
 			response.Depots = append(response.Depots, summary)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
+	"github.com/veltra-depots/ampgrant/internal/store/storeclient"
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 
@@ -67,15 +68,49 @@ func (s *server) selectDepots(ctx context.Context, caller *wire.Token, d *direct
 	if input.Charger == "" {
 		return d.depots, nil
 	}
-	location, err := s.readStore(ctx, caller, &wire.Read{Query: &wire.Read_ChargerId{ChargerId: input.Charger}})
+	depotID, err := s.findChargerDepot(ctx, caller, input.Charger)
 	if err != nil && !hasRefusalCode(err, wire.Refusal_CODE_NOT_FOUND) {
 		return nil, err
 	}
 	selected := map[string]*wire.DepotEntry{}
-	if entry := d.depots[location.GetChargerDepotId()]; entry != nil {
+	if entry := d.depots[depotID]; entry != nil {
 		selected[entry.Id] = entry
 	}
 	return selected, nil
+}
+
+// findChargerDepot falls back on the controllers without a store majority. Only the store can show that no depot has the charger.
+func (s *server) findChargerDepot(ctx context.Context, caller *wire.Token, chargerID string) (depotID string, err error) {
+	if !s.store.IsDirectoryFresh() {
+		if depotID = s.findChargerAtOwners(ctx, caller, chargerID); depotID != "" {
+			return depotID, nil
+		}
+	}
+	location, err := s.readStore(ctx, caller, &wire.Read{Query: &wire.Read_ChargerId{ChargerId: chargerID}})
+	if errors.Is(err, storeclient.ErrUnavailable) {
+		if depotID = s.findChargerAtOwners(ctx, caller, chargerID); depotID != "" {
+			return depotID, nil
+		}
+	}
+	return location.GetChargerDepotId(), err
+}
+
+// findChargerAtOwners returns "" unless the owner of one of caller's depots has the charger.
+func (s *server) findChargerAtOwners(ctx context.Context, caller *wire.Token, chargerID string) (depotID string) {
+	markDegraded(ctx)
+	d := s.directory.getLatest()
+	responses := callControllers(ctx, d, maps.Keys(d.controllers), summaryCallTimeout,
+		func(ctx context.Context, _ string, controller rpc.ControllerClient) (*wire.ListDepotsResponse, error) {
+			return controller.ListDepots(ctx, &wire.ListDepotsRequest{ChargerId: chargerID})
+		})
+	for _, response := range responses {
+		for _, summary := range response.Depots {
+			if entry := d.depots[summary.DepotId]; entry != nil && summary.Epoch >= entry.Epoch && caller.CanAccessDepot(entry.Id, entry.Labels) {
+				return entry.Id
+			}
+		}
+	}
+	return ""
 }
 
 func (s *server) listDepots(ctx context.Context, caller *wire.Token, input *listDepotsInput) (*output[client.DepotList], error) {
@@ -169,11 +204,11 @@ func (s *server) getDepotStatus(ctx context.Context, caller *wire.Token, input *
 }
 
 func (s *server) explainCharger(ctx context.Context, caller *wire.Token, input *idInput) (*output[client.ChargerStatus], error) {
-	location, err := s.readStore(ctx, caller, &wire.Read{Query: &wire.Read_ChargerId{ChargerId: input.ID}})
+	depotID, err := s.findChargerDepot(ctx, caller, input.ID)
 	if err != nil {
 		return nil, err
 	}
-	status, err := s.fetchDepotStatus(ctx, &wire.GetDepotRequest{DepotId: location.ChargerDepotId, ChargerId: input.ID})
+	status, err := s.fetchDepotStatus(ctx, &wire.GetDepotRequest{DepotId: depotID, ChargerId: input.ID})
 	if err != nil {
 		return nil, err
 	}

@@ -62,13 +62,24 @@ func (c *Controller) recoverQuery(err *error) {
 }
 
 // ListDepots implements rpc.ControllerServer.
-func (c *Controller) ListDepots(ctx context.Context, _ *wire.ListDepotsRequest) (*wire.ListDepotsResponse, error) {
+func (c *Controller) ListDepots(ctx context.Context, request *wire.ListDepotsRequest) (*wire.ListDepotsResponse, error) {
 	release, err := admitQuery(ctx, c.queries.checks)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
-	return &wire.ListDepotsResponse{Depots: c.summarizeDepots()}, nil
+	if request.ChargerId == "" {
+		return &wire.ListDepotsResponse{Depots: c.summarizeDepots()}, nil
+	}
+	response := new(wire.ListDepotsResponse)
+	for _, d := range c.listDepots() {
+		d.useReconciler(func(r *reconciler.Reconciler) {
+			if r.HasConfiguredCharger(request.ChargerId) {
+				response.Depots = append(response.Depots, r.Summarize(c.readInstant()))
+			}
+		})
+	}
+	return response, nil
 }
 
 func (c *Controller) summarizeDepots() []*wire.DepotSummary {

@@ -24,7 +24,9 @@ const (
 )
 
 type ListDepotsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If set, only the depot whose config has this charger.
+	ChargerId     string `protobuf:"bytes,1,opt,name=charger_id,json=chargerId,proto3" json:"charger_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -57,6 +59,13 @@ func (x *ListDepotsRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ListDepotsRequest.ProtoReflect.Descriptor instead.
 func (*ListDepotsRequest) Descriptor() ([]byte, []int) {
 	return file_ampgrant_wire_v1_inspect_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *ListDepotsRequest) GetChargerId() string {
+	if x != nil {
+		return x.ChargerId
+	}
+	return ""
 }
 
 type ListDepotsResponse struct {
@@ -1830,8 +1839,10 @@ var File_ampgrant_wire_v1_inspect_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\n" +
-	"\x1eampgrant/wire/v1/inspect.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1campgrant/wire/v1/total.proto\"\x13\n" +
-	"\x11ListDepotsRequest\"L\n" +
+	"\x1eampgrant/wire/v1/inspect.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1campgrant/wire/v1/total.proto\"2\n" +
+	"\x11ListDepotsRequest\x12\x1d\n" +
+	"\n" +
+	"charger_id\x18\x01 \x01(\tR\tchargerId\"L\n" +
 	"\x12ListDepotsResponse\x126\n" +
 	"\x06depots\x18\x01 \x03(\v2\x1e.ampgrant.wire.v1.DepotSummaryR\x06depots\"\xcd\b\n" +
 	"\fDepotSummary\x12\x19\n" +

@@ -24,6 +24,7 @@ func (m *ListDepotsRequest) CloneVT() *ListDepotsRequest {
 		return (*ListDepotsRequest)(nil)
 	}
 	r := new(ListDepotsRequest)
+	r.ChargerId = m.ChargerId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -577,6 +578,9 @@ func (this *ListDepotsRequest) EqualVT(that *ListDepotsRequest) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
+		return false
+	}
+	if this.ChargerId != that.ChargerId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1510,6 +1514,13 @@ func (m *ListDepotsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ChargerId) > 0 {
+		i -= len(m.ChargerId)
+		copy(dAtA[i:], m.ChargerId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ChargerId)))
+		i--
+		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -3142,6 +3153,10 @@ func (m *ListDepotsRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	l = len(m.ChargerId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3841,6 +3856,38 @@ func (m *ListDepotsRequest) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: ListDepotsRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChargerId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ChargerId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

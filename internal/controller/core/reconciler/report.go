@@ -220,3 +220,12 @@ func (s *Snapshot) reportCharger(index int, explainer *explainer) *wire.ChargerR
 		PendingIncrease:    explainer.findPendingIncrease(index),
 	}
 }
+
+// HasConfiguredCharger is false for a draining charger, which may have moved to another depot.
+func (r *Reconciler) HasConfiguredCharger(chargerID string) bool {
+	if r.failure != nil {
+		return false
+	}
+	index, exists := r.layout.FindCharger(chargerID)
+	return exists && !r.layout.Chargers[index].Draining
+}
