@@ -8,4 +8,4 @@ Found by a review of the earlier journal, made by a model. The figures are from 
 
 **Fix.** None in the node. One budget for all roles lets an operator block a safety batch, and a smaller one refuses fleets that the limits allow. The guide now asks for 6 GiB.
 
-**Test.** None shows the sum. The tests in `internal/api/memory_test.go` check each role's bound.
+**Test.** `TestDensestBatchesOfAllRolesExceedTheNodesMemoryByOneRequestAtMost` is expected to fail. It adds up the reservations, and does not measure the heap. The tests in `internal/api/memory_test.go` check each role's bound.

@@ -6,3 +6,5 @@
 - **Fix:** None is possible in the node: any order of indistinguishable handshakes makes some client last, and that may be the safety client. Addresses already take turns, and [the earlier attempts](rest-api.md) did not help within one address. Only a firewall, a proxy or a listener of its own can tell such a client apart.
 - **Test:** `TestHandshakeOfASafetyClientDoesNotWaitForAFloodFromItsHost` is expected to fail.
 - **Cost:** None.
+
+A gateway's handshakes wait in one queue for the same reason: a charger's certificate arrives after the costly part. No test shows that wait.

@@ -8,3 +8,5 @@
 - **Cost:** `cluster status` needs another api node in that case.
 
 A node whose controllers are cut off too cannot tell that from a lost quorum, in which status must still answer. No revocation of a token or key can reach it. It can change nothing meanwhile.
+So no fix is possible for that case: the node receives the same messages in both, and a refusal would end status in every loss of the quorum.
+`TestNodeThatIsCutOffWithItsControllersAcceptsNoRevokedToken` is expected to fail.

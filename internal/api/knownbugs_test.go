@@ -1,10 +1,16 @@
 package api
 
 import (
+	"context"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/token"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
@@ -31,4 +37,22 @@ func TestNodeThatIsCutOffWithItsControllersAcceptsNoRevokedToken(t *testing.T) {
 	f.store.setFaults(storeFaults{noQuorum: true})
 
 	knownbug.ExpectFailure(t, "revoked-token-on-cut-off-node", "got status 200", checkRefusal(f.send("viewer", "GET /v1/cluster", "").status))
+}
+
+func TestDensestBatchesOfAllRolesExceedTheNodesMemoryByOneRequestAtMost(t *testing.T) {
+	const batchBytes = 768 << 20
+	budget := newMemoryBudget()
+	for _, role := range []string{token.RoleOperator, token.RoleUtility, token.RoleAdmin, token.RoleSafety} {
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/rules:batch", nil)
+		admitted, refusal := budget.admitRequest(request, &operation{access: accessWriter}, &wire.Token{Id: role, Role: role})
+		require.Nil(t, refusal)
+		_ = reserveMemory(context.WithValue(t.Context(), reservationKey{}, admitted), batchBytes)
+	}
+
+	var failure error
+	if reservedBytes := budget.getReservedBytes(); reservedBytes > nodeLimits.sumBytes()+batchBytes {
+		failure = fmt.Errorf("%d MiB are reserved", reservedBytes>>20)
+	}
+
+	knownbug.ExpectFailure(t, "api-memory-of-dense-bodies", "3072 MiB are reserved", failure)
 }
