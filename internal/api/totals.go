@@ -52,7 +52,7 @@ func (t *enforcementTracker) addTotal(total *wire.TotalStatus) {
 		t.status.BaseLoadExcesses = slices.DeleteFunc(t.status.BaseLoadExcesses, func(excess client.BaseLoadExcess) bool { return excess.IsBudget })
 	}
 	t.status.Budgets = convertAll(total.Budgets, func(budget *wire.Budget) client.DepotBudget {
-		return client.DepotBudget{Depot: budget.DepotId, Amps: budget.Amps, HeldAmps: budget.HeldAmps}
+		return client.DepotBudget{Depot: budget.DepotId, Amps: budget.SubtractDuplicates(budget.Amps), HeldAmps: budget.SubtractDuplicates(budget.HeldAmps)}
 	})
 }
 

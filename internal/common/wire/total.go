@@ -45,6 +45,11 @@ func (b *Budget) BuildRule(total *Rule) *Rule {
 	}
 }
 
+// SubtractDuplicates returns the part of the budget's Amps or HeldAmps that counts against the total.
+func (b *Budget) SubtractDuplicates(amps int32) int32 {
+	return max(amps-b.DuplicateAmps, 0)
+}
+
 // IsReported is false until the owner has said what the depot holds under the budget.
 // Of a start that is too far ahead for the chargers to be told, it can say nothing.
 func (b *Budget) IsReported() bool {

@@ -362,7 +362,10 @@ type Budget struct {
 	// If the depot's need has fallen to this since its report, the next division will set fits_minimums.
 	AvailableAmps int32 `protobuf:"varint,15,opt,name=available_amps,json=availableAmps,proto3" json:"available_amps,omitempty"`
 	// This version of the total held in a restored backup, and has not been shown to hold since.
-	HeldInBackup  bool `protobuf:"varint,40,opt,name=held_in_backup,json=heldInBackup,proto3" json:"held_in_backup,omitempty"`
+	HeldInBackup bool `protobuf:"varint,40,opt,name=held_in_backup,json=heldInBackup,proto3" json:"held_in_backup,omitempty"`
+	// The part of amps and held_amps that does not count against the total: the fallbacks of
+	// the chargers which drain elsewhere, and which another of the total's depots counts too.
+	DuplicateAmps int32 `protobuf:"varint,43,opt,name=duplicate_amps,json=duplicateAmps,proto3" json:"duplicate_amps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -507,6 +510,13 @@ func (x *Budget) GetHeldInBackup() bool {
 		return x.HeldInBackup
 	}
 	return false
+}
+
+func (x *Budget) GetDuplicateAmps() int32 {
+	if x != nil {
+		return x.DuplicateAmps
+	}
+	return 0
 }
 
 type StoredTotals struct {
@@ -804,7 +814,7 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	"\x0ebase_load_amps\x18\x06 \x01(\x05R\fbaseLoadAmps\x12+\n" +
 	"\x12max_base_load_amps\x18\a \x01(\x05R\x0fmaxBaseLoadAmps\x12\x1f\n" +
 	"\vis_estimate\x18\b \x01(\bR\n" +
-	"isEstimate\"\xbe\x04\n" +
+	"isEstimate\"\xe5\x04\n" +
 	"\x06Budget\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x12\n" +
 	"\x04amps\x18\x02 \x01(\x05R\x04amps\x12\x18\n" +
@@ -824,7 +834,8 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	"isEstimate\x12#\n" +
 	"\rfits_minimums\x18\x0e \x01(\bR\ffitsMinimums\x12%\n" +
 	"\x0eavailable_amps\x18\x0f \x01(\x05R\ravailableAmps\x12$\n" +
-	"\x0eheld_in_backup\x18( \x01(\bR\fheldInBackup\"\x9d\x01\n" +
+	"\x0eheld_in_backup\x18( \x01(\bR\fheldInBackup\x12%\n" +
+	"\x0eduplicate_amps\x18+ \x01(\x05R\rduplicateAmps\"\x9d\x01\n" +
 	"\fStoredTotals\x125\n" +
 	"\x06totals\x18\x01 \x03(\v2\x1d.ampgrant.wire.v1.StoredTotalR\x06totals\x12.\n" +
 	"\x13divided_unix_micros\x18\x02 \x01(\x03R\x11dividedUnixMicros\x12&\n" +

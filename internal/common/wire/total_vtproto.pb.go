@@ -119,6 +119,7 @@ func (m *Budget) CloneVT() *Budget {
 	r.FitsMinimums = m.FitsMinimums
 	r.AvailableAmps = m.AvailableAmps
 	r.HeldInBackup = m.HeldInBackup
+	r.DuplicateAmps = m.DuplicateAmps
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -415,6 +416,9 @@ func (this *Budget) EqualVT(that *Budget) bool {
 		return false
 	}
 	if this.HeldInBackup != that.HeldInBackup {
+		return false
+	}
+	if this.DuplicateAmps != that.DuplicateAmps {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -849,6 +853,13 @@ func (m *Budget) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DuplicateAmps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DuplicateAmps))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.HeldInBackup {
 		i--
@@ -1375,6 +1386,9 @@ func (m *Budget) SizeVT() (n int) {
 	}
 	if m.HeldInBackup {
 		n += 3
+	}
+	if m.DuplicateAmps != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DuplicateAmps))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2445,6 +2459,25 @@ func (m *Budget) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HeldInBackup = bool(v != 0)
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DuplicateAmps", wireType)
+			}
+			m.DuplicateAmps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DuplicateAmps |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -165,7 +165,7 @@ func (s *State) measureTotalExcess(total *total, heldAmps []int32) *wire.TotalEx
 		if budget.IsScheduled || depot == nil { // A depot that has drained keeps its budget until the end of the entry.
 			continue
 		}
-		free.Take(depot.listWeights(total.rule, 0), heldAmps[index])
+		free.Take(depot.listWeights(total.rule, 0), budget.SubtractDuplicates(heldAmps[index]))
 		if heldAmps[index] > budget.Amps {
 			named := &wire.ExcessDepot{Id: budget.DepotId, HeldAmps: heldAmps[index], BudgetAmps: budget.Amps}
 			if s.IsVersionAtLeast(Version3) {

@@ -213,6 +213,8 @@ func (s *State) fillSlots(rebuild depotRebuild, movable map[string]movableRecord
 		// A foreign slot ends when its charger has drained at home.
 		if _, hasDrained := movable[slot.getChargerID()]; !hasDrained {
 			target.slots, records = append(target.slots, slot), append(records, rebuild.drainingRecords[index])
+		} else {
+			s.lowerDuplicateAmps(target.depot, rebuild.drainingRecords[index].record.getPinnedAmps(), s.revision)
 		}
 	}
 	hasAddedCurrent, previousBaseLoadAmps := target.moveSumCeilings(records, s.clock.unixMicros), target.depot.loads.baseLoadAmps

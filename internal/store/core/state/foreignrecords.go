@@ -20,6 +20,10 @@ func (s *State) newForeignRecord(home record) record {
 	if s.IsVersionAtLeast(Version3) {
 		home.stepDelayMillis = math.MaxUint32
 	}
+	// Totals rely on the owner counting the whole fallback; see totals_duplicates.go.
+	if s.IsVersionAtLeast(Version4) && home.getPinnedAmps() < home.fallbackCeilingAmps {
+		home.steps = stepCeilings{}
+	}
 	return home
 }
 
@@ -56,9 +60,16 @@ func (s *State) updateForeignRecords(home *depot, indexes []int, update func(cop
 			}
 			changed.includeDepot(other)
 			layout := changed.byDepot[other]
-			if otherIndex := layout.findSlot(foreignID); otherIndex >= 0 && update(&other.getWritableRecords()[otherIndex], &home.records[index]) {
+			otherIndex := layout.findSlot(foreignID)
+			if otherIndex < 0 {
+				continue
+			}
+			copied := &other.getWritableRecords()[otherIndex]
+			pinnedAmps := copied.getPinnedAmps()
+			if update(copied, &home.records[index]) {
 				layout.markRaised(foreignID)
 			}
+			s.lowerDuplicateAmps(other, pinnedAmps-copied.getPinnedAmps(), s.revision+1)
 		}
 	}
 	if len(changed.list) > 0 {

@@ -53,23 +53,6 @@ func TestLargestTopologyFitsOneMessage(t *testing.T) {
 	knownbug.ExpectFailure(t, "largest-topology-exceeds-message", "exceed the limit", failure)
 }
 
-func TestTotalCountsADrainingChargerOnce(t *testing.T) {
-	h := newFleetHarness(t)
-	h.writeCeilings("south", "s1", 32, 32, "device")
-	h.requireSaved(parseChange("-south; a r:a1; b r:b1; c r:c1"))
-	h.requireSaved(newRuleWrite("utility", "feeder", newTotal(100)))
-
-	var heldAmps int32
-	for _, budget := range h.readTotal().Budgets {
-		heldAmps += budget.HeldAmps
-	}
-	var failure error
-	if heldAmps > 100 {
-		failure = fmt.Errorf("one charger of 32 A holds %d A of a total of 100 A", heldAmps)
-	}
-	knownbug.ExpectFailure(t, "total-multiplies-draining-charger", "holds 128 A", failure)
-}
-
 func TestAbandonedRestoreBringsBackNoDrainedDepot(t *testing.T) {
 	h := newFleetHarness(t)
 	older := restoreCopy(t, h.state.TakeSnapshot())

@@ -162,6 +162,9 @@ func (s *State) buildTotal(rule *wire.Rule, previous *total, depots []*depot) *t
 		}
 		built.budgets = append(built.budgets, budget)
 	}
+	if s.IsVersionAtLeast(Version4) && s.setDuplicateAmps(built, depots) {
+		return built
+	}
 	if previous != nil && rule.Version == previous.rule.Version && slices.EqualFunc(built.budgets, previous.budgets, func(a, b *wire.Budget) bool {
 		return a.DepotId == b.DepotId && a.IsScheduled == b.IsScheduled
 	}) {

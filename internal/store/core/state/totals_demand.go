@@ -19,6 +19,7 @@ type depotLoads struct {
 	// isBaseLoadTaken is set if other depots have gained at least removedBaseLoadAmps together with its chargers.
 	isBaseLoadTaken bool
 	hasForeignSlots bool
+	foreignSlots    []foreignSlot
 	// slots is parallel to the records.
 	slots []slotLoad
 	// circuits starts with the root, and is empty in a removed depot.
@@ -46,6 +47,9 @@ func (l *depotLayout) summarizeLoads() depotLoads {
 		phaseMask := slot.charger.PhaseMask | slot.displacement.GetPhaseMask()
 		loads.slots[index] = slotLoad{uint8(phaseMask), slot.isForeign, int16(slot.charger.MinAmps), int16(slot.charger.FallbackAmps)}
 		loads.hasForeignSlots = loads.hasForeignSlots || slot.isForeign
+		if slot.isForeign {
+			loads.foreignSlots = append(loads.foreignSlots, foreignSlot{slot.charger.Id, index})
+		}
 	}
 	return loads
 }

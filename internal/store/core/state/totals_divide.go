@@ -81,6 +81,7 @@ func (s *State) planBudgets(totals []*total) *budgetPlan {
 			}
 			weights := limits.listWeights(depot.depot, firstLimit)
 			claim.Weights = append(claim.Weights, weights...)
+			plan.limits.Take(weights, -min(budget.DuplicateAmps, budget.HeldAmps))
 			// A new total's budget of 0 A says nothing about which vehicles run.
 			switch isNew := budget.RaisedVersion == 0 && s.IsVersionAtLeast(Version4); {
 			case isNew:

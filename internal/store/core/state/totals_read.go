@@ -85,7 +85,7 @@ func (s *State) isTotalHeld(total *total, isSelected func(*wire.Budget) bool) bo
 		if !budget.HasCurrentReport() {
 			return false
 		}
-		free.Take(limits.listWeights(s.depots[budget.DepotId], 0), budget.HeldAmps)
+		free.Take(limits.listWeights(s.depots[budget.DepotId], 0), budget.SubtractDuplicates(budget.HeldAmps))
 	}
 	return slices.Min(free) >= 0
 }
