@@ -5,4 +5,5 @@
 - **Cause:** An election compares only the stored logs.
 - **Fix:** A leader that has not applied its first entry for an election timeout hands over to a voter that does not lag. Delaying its campaign would not help when it has the best log.
 - **Tests:** `TestNewLeaderThatHasNotAppliedItsLogHandsOver`, `TestLeadershipStaysWhileNoMemberHasAppliedItsLog`.
+- **On real processes:** After 600,000 rule writes, a follower was restarted and the leader killed 0.9 s later. The next write took 2.9 to 3.5 s in three failovers, and 0.4 s with the fix.
 - **Cost:** One more term in such a failover, which takes 250 ms longer than an ordinary one.

@@ -13,3 +13,6 @@ A model's test of this fix found two gaps.
 |---|---|---|---|
 | `tools3-restore-stops-depots-beside-fallbacks` | The restore also raises fallbacks, which no lease ends. | None. We excused that rise too, and undid it: a total that had been raised after the backup then stayed at 44 A of 36 A (`fixes6-restore-excuses-real-fallbacks`). The former owner's report could tell the two apart, if it is of the last epoch. | `TestAssumedFallbacksPauseNoVehicleUnderATotalThatHeldInTheBackup`, expected to fail |
 | `tools3-old-backup-with-removed-depot-stops-total` | The migration to version 4 forgot a removed depot's report before the totals were marked. | They are marked first. | `TestTotalWithARemovedDepotHoldsInABackupOfVersion3` |
+
+No report proves that its epoch was the last. A controller that started after the backup may have taken the depot, raised its fallbacks and ended with the stores.
+The restored store gets the same inputs with and without that, so to trust the reported fallbacks would exceed the total in one of the two histories. The first gap therefore stays open.

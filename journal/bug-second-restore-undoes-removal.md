@@ -8,3 +8,4 @@
 - **Cost:** Without such a report, as for a removed depot, or after about 50,000 further removals, the charger still counts until it is isolated.
 - **Rejected:** Ignoring every unknown charger of an unconfirmed epoch. If the first backup was the newer one, that may be the only report of it.
 - **Undone:** Accepting the reports of all other depots instead. That dropped the only report of a charger which was reinstalled in a later depot, and gave 48 A under an `enforced` total of 32 A (`fixes6-second-restore-drops-reinstalled-charger`).
+- **Why a removed depot stays open:** If that reinstalled charger is offline and its controller is lost, the report on the first restore is the only sign of it, and counting it is the safe choice. Dropping only the slots that an older backup alone has brought back would need each report to say where each slot came from, which we did not build. `TestAbandonedRestoreBringsBackNoDrainedDepot` is expected to fail.

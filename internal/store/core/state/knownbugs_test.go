@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -51,6 +52,61 @@ func TestLargestTopologyFitsOneMessage(t *testing.T) {
 		failure = fmt.Errorf("its %d bytes exceed the limit of %d", sizeBytes, stream.MaxMessageBytes)
 	}
 	knownbug.ExpectFailure(t, "largest-topology-exceeds-message", "exceed the limit", failure)
+}
+
+func TestTotalCountsADrainingChargerOnce(t *testing.T) {
+	h := newDuplicateHarness(t)
+	h.requireSaved(newRuleWrite("utility", "feeder", nil))
+	h.requireSaved(newRuleWrite("utility", "feeder", newTotal(32)))
+
+	var failure error
+	if heldAmps := h.sumHeldAmps(); heldAmps > 32 {
+		failure = fmt.Errorf("one charger of 32 A holds %d A", heldAmps)
+	}
+	knownbug.ExpectFailure(t, "total-multiplies-draining-charger", "holds 64 A", failure)
+}
+
+func TestLeaderWhoseClockIsAheadEndsNoCapEarly(t *testing.T) {
+	h, rule := newFleetHarness(t), newRule("safety", northScope)
+	rule.EndUnixMicros = new(h.now.Add(time.Hour).UnixMicro())
+	h.requireSaved(newRuleWrite("safety", "cap", rule))
+	h.now = h.now.Add(24 * time.Hour)
+	h.applyEntry(&wire.Entry{})
+
+	var failure error
+	if h.getDepot("north").rules["cap"] == nil {
+		failure = errors.New("the cap has ended")
+	}
+	knownbug.ExpectFailure(t, "wrong-clock-shifts-rules", "has ended", failure)
+}
+
+func TestTotalAddsItsDepotsByPhase(t *testing.T) {
+	h, north, south := newHarness(t), newDepot("north", "n1"), newDepot("south", "s1")
+	north.Chargers[0].PhaseMask, south.Chargers[0].PhaseMask = 1, 2
+	h.connectController("a", 1)
+	h.putDepots(north, south)
+	h.requireSaved(newRuleWrite("utility", "feeder", newTotal(30)))
+	h.settleBudgets(30, 30)
+
+	var failure error
+	if amps := *h.getBudget("north").MaxAmps; amps != 30 {
+		failure = fmt.Errorf("expected 30 A, got %d A", amps)
+	}
+	knownbug.ExpectFailure(t, "total-adds-different-phases", "got 15 A", failure)
+}
+
+func TestReadingFreesCurrentForAnotherDepotOfATotal(t *testing.T) {
+	h := newTotalHarness(t)
+	for range 3 {
+		h.reportUsage("north", 0, &wire.BudgetUsage{Version: h.getBudget("north").Version, HeldAmps: 30, FixedAmps: 30, BaseLoadAmps: 5, MaxBaseLoadAmps: 30})
+		h.reportEnforced("south", 32)
+	}
+
+	var failure error
+	if amps := *h.getBudget("south").MaxAmps; amps != 25 {
+		failure = fmt.Errorf("expected 25 A, got %d A", amps)
+	}
+	knownbug.ExpectFailure(t, "total-reserves-maximum-base-load", "got 0 A", failure)
 }
 
 func TestAbandonedRestoreBringsBackNoDrainedDepot(t *testing.T) {
