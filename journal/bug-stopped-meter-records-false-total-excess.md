@@ -6,4 +6,5 @@
 - **Cause:** The budget report added all of the chargers' present current to the maximum base load, as if every grant ran past the stale reading. None does before the sum fits the caps.
 - **Fix:** The report goes by `outlastingLoads`, as a cap's status does. It keeps the higher figure only for the first 10 s of an epoch, while a predecessor's grants may run past that reading.
 - **Tests:** `TestTotalHasNoExcessWhenOneOfTwoMetersStops`
-- **Remainder:** The false excess is still possible within those 10 s.
+- **Later:** The higher figure also ends once every charger has acknowledged a grant of this owner (`TestTotalHasNoExcessWhenAMeterStopsInATakeover`).
+- **Still open:** A charger that is cut off in those 10 s may have such a grant, and looks the same without one (`TestTotalHasNoExcessWhenAMeterStopsInATakeoverBesideACutOffCharger`).

@@ -242,3 +242,19 @@ func TestOwnerWithoutANewConfirmationReportsNoEnforcement(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, response.Depots)
 }
+
+func TestEnforcedCapAwaitsTheWriteOfItsCeiling(t *testing.T) {
+	t.Parallel()
+	store, dial := startController(t) // It commits no write.
+	assignment, rule := newAssignment("north", 6), &wire.Rule{Id: "cap", Version: 5, Tier: "safety", Scope: &wire.Scope{Depot: "north"}, MaxAmps: new(int32(30))}
+	assignment.PutRules, assignment.Assignment.SumCeilings = []*wire.Rule{rule}, []int32{32}
+	store.updates <- &wire.SessionUpdate{Revision: 6, Complete: true, Depots: []*wire.DepotUpdate{assignment}}
+	api, request := dial(pki.RoleAPI), &wire.GetEnforcementRequest{Rule: rule, DepotIds: []string{"north"}}
+	require.Eventually(t, func() bool {
+		calledAt := time.Now()
+		response, err := api.GetEnforcement(t.Context(), request)
+		isEnforced := err == nil && len(response.Depots) == 1 && response.Depots[0].Enforced
+		assert.False(t, isEnforced && time.Since(calledAt) < ceilingWaitTimeout)
+		return isEnforced
+	}, time.Minute, 10*time.Millisecond)
+}

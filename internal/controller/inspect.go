@@ -26,6 +26,8 @@ const (
 	// confirmationWaitTimeout is below that time too.
 	confirmationWaitTimeout = 400 * time.Millisecond
 	confirmationPollPeriod  = time.Millisecond
+	// ceilingWaitTimeout counts from the same call, and is far above the time of a write.
+	ceilingWaitTimeout = 200 * time.Millisecond
 )
 
 // errDepotFailed has the code of a change of owner, after which an api node repeats its query.
@@ -126,7 +128,41 @@ func (c *Controller) GetEnforcement(ctx context.Context, request *wire.GetEnforc
 	if err := node.RequireRole(ctx, pki.RoleAPI); err != nil {
 		return nil, err
 	}
-	confirmedIDs := c.confirmDepots(ctx, request.DepotIds)
+	waitCtx, cancel := context.WithTimeout(ctx, ceilingWaitTimeout)
+	defer cancel()
+	response, err := c.checkEnforcement(ctx, request.Rule, c.confirmDepots(ctx, request.DepotIds))
+	if err == nil {
+		c.storeEnforcement(waitCtx, request.Rule, response.Depots)
+	}
+	return response, err
+}
+
+// storeEnforcement waits until a successor would report the rule as enforced too, or until ctx ends. The reports are true either way.
+func (c *Controller) storeEnforcement(ctx context.Context, rule *wire.Rule, reports []*wire.Enforcement) {
+	writeNumbers := map[*depot]uint64{}
+	for _, report := range reports {
+		if d := c.getDepot(report.DepotId); d != nil && report.Enforced && ctx.Err() == nil {
+			d.useReconciler(func(r *reconciler.Reconciler) {
+				if number := r.StoreEnforcement(rule); number != 0 {
+					writeNumbers[d] = number
+					c.stepDepotLocked(d)
+				}
+			})
+		}
+	}
+	c.flushOutput()
+	for d, number := range writeNumbers {
+		for {
+			isAwaited := false
+			d.useReconciler(func(r *reconciler.Reconciler) { isAwaited = r.AwaitsWrite(number) })
+			if !isAwaited || wait.Sleep(ctx, confirmationPollPeriod) != nil {
+				break
+			}
+		}
+	}
+}
+
+func (c *Controller) checkEnforcement(ctx context.Context, rule *wire.Rule, confirmedIDs []string) (*wire.GetEnforcementResponse, error) {
 	release, err := admitQuery(ctx, c.queries.checks)
 	if err != nil {
 		return nil, err
@@ -139,7 +175,7 @@ func (c *Controller) GetEnforcement(ctx context.Context, request *wire.GetEnforc
 		}
 		// The response leaves out a depot that this controller does not own.
 		if snapshot, err := c.takeSnapshot(id, nil); err == nil {
-			response.Depots = append(response.Depots, snapshot.GetEnforcement(request.Rule))
+			response.Depots = append(response.Depots, snapshot.GetEnforcement(rule))
 		}
 	}
 	return response, nil

@@ -55,7 +55,7 @@ func (a *Authority) inheritBounds(update *wire.DepotUpdate) {
 		a.presumeSums(ceilings)
 		ceilings, stepFree = a.decodeSumCeilings(nil), nil
 	}
-	a.writer.writtenSums, a.writer.usableSums = ceilings, slices.Clone(ceilings)
+	a.writer.writtenSums, a.writer.committedSums, a.writer.usableSums = ceilings, ceilings, slices.Clone(ceilings)
 	a.writer.writtenStepFreeSums = a.decodeSumCeilings(stepFree)
 	for counter, amps := range ceilings {
 		a.ledger.SetBound(int32(counter), amps)

@@ -7,6 +7,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/ledger"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
@@ -31,6 +32,8 @@ type writer struct {
 	// The store has a ceiling for the sum on each circuit and phase, which tells a successor what caps
 	// hold. writtenSums is as last sent, and never modified. No grant raises a sum above usableSums (S7).
 	writtenSums, usableSums layout.Counters
+	// committedSums is the latest writtenSums that the store is known to have.
+	committedSums layout.Counters
 	// writtenStepFreeSums was sent with writtenSums, and holds even if an undetected jump of the store's clock has made steps pass.
 	writtenStepFreeSums layout.Counters
 	// hasNewSums is set if a sum ceiling should change, and hasNewEnforcement if that is because a cap now holds.
@@ -92,6 +95,37 @@ func (a *Authority) isWriteDue(now unit.Instant) bool {
 // RequestWrite makes a write due even if no record has changed.
 func (a *Authority) RequestWrite() {
 	a.writer.isRequested = true
+}
+
+// RequestCeilingWrite makes a write due at once if that would lower the stored ceiling of a counter to capAmps or
+// below, which includes the base load. It returns the number of the write that does so, or 0 if none is outstanding.
+func (a *Authority) RequestCeilingWrite(counter int32, capAmps unit.Amps) (writeNumber uint64) {
+	w := &a.writer
+	if index, isCharger := a.layout.FindCounterCharger(counter); isCharger {
+		switch c := &a.chargers[index]; {
+		case c.written.ceiling.LimitAmps > capAmps && c.account.GetExposure() <= capAmps && w.deferred.Contains(index):
+			w.urgent.Add(index)
+			return w.lastNumber + 1
+		case c.written.ceiling.LimitAmps <= capAmps && c.account.GetCeiling().LimitAmps > capAmps:
+			return w.lastNumber
+		}
+		return 0
+	}
+	switch amps := policy.SubtractBaseLoad(capAmps, a.policy.BaseLoad.Get(counter)); {
+	case a.PresumesSums():
+	case w.writtenSums[counter] > amps && a.chooseSumCeiling(counter) <= amps:
+		w.hasNewSums, w.isRequested = true, true
+		return w.lastNumber + 1
+	case w.writtenSums[counter] <= amps && w.committedSums[counter] > amps:
+		return w.lastNumber
+	}
+	return 0
+}
+
+// AwaitsWrite reports whether the write with this number is still to be sent or answered.
+func (a *Authority) AwaitsWrite(number uint64) bool {
+	w := &a.writer
+	return number > w.lastNumber || len(w.unresolved) > 0 && w.unresolved[0].number <= number
 }
 
 // chooseSumCeiling returns the lowest ceiling under which no increase waits for a write.
@@ -239,7 +273,9 @@ func (a *Authority) ResolveWrite(now unit.Instant, number uint64, unblocked *lay
 		}
 		c.setHighestCeiling(now, entry.ceiling)
 	}
-	copy(w.usableSums, resolved.sums)
+	if copy(w.usableSums, resolved.sums); resolved.sums != nil {
+		w.committedSums = resolved.sums
+	}
 	w.repeatsSums = w.repeatsSums && resolved.sums == nil
 	for _, later := range w.unresolved {
 		for _, entry := range later.entries {

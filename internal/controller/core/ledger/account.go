@@ -98,6 +98,11 @@ func (a *Account) HasReservationBelow(ceiling *Profile) bool {
 	})
 }
 
+// HasInheritedCurrent reports whether a reservation above 0 A comes from a stored ceiling or a report.
+func (a *Account) HasInheritedCurrent() bool {
+	return slices.ContainsFunc(a.entries, func(e entry) bool { return e.Sequence == 0 && e.LimitAmps > 0 })
+}
+
 // HasOnlyFloor reports whether no reservation is above 0 A.
 func (a *Account) HasOnlyFloor() bool {
 	return !slices.ContainsFunc(a.entries, func(e entry) bool { return e.LimitAmps > 0 })

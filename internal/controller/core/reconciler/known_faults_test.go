@@ -276,11 +276,15 @@ func TestOldFirmwareRegainsItsFallbackBeforeADistantCap(t *testing.T) {
 	expectFault(t, f.devices["a"].GetLimit().FallbackAmps != 6, "the fallback stays lowered")
 }
 
-func TestCapStaysEnforcedInATakeoverJustAfterItsCut(t *testing.T) {
+func TestCapStaysEnforcedInATakeoverWhileNoWriteCommits(t *testing.T) {
 	f := newFallbackFreeFixture(t, 64, 0, 32)
 	rule := f.putCap("utility", 10)
 	f.run(3 * stepDuration)
 	require.True(t, f.getEnforcement(rule).Enforced)
+	f.dropsWrites = true
+	f.owner.StoreEnforcement(rule)
+	f.run(time.Second)
+	f.dropsWrites = false
 	f.setCutOff("a", true)
 	f.takeOver()
 	f.run(time.Second)
@@ -311,8 +315,9 @@ func TestCapStaysSecuredAfterAStallDuringAnElection(t *testing.T) {
 	expectFault(t, !f.getEnforcement(rule).Secured, "the cap is no longer secured")
 }
 
-func TestTotalHasNoExcessWhenAMeterStopsInATakeover(t *testing.T) {
+func TestTotalHasNoExcessWhenAMeterStopsInATakeoverBesideACutOffCharger(t *testing.T) {
 	f := newTwoMeterTotalFixture(t)
+	f.setCutOff("a", true)
 	delete(f.meterAmps, "main")
 	f.takeOver()
 	f.run(15 * time.Second)

@@ -222,3 +222,11 @@ func TestSlowChargerOnAMeteredCircuitGetsOnlyItsRenewals(t *testing.T) {
 		require.LessOrEqual(t, f.getLatestGrant("a").Sequence-firstSequence, uint64(20))
 	}
 }
+
+func TestTotalHasNoExcessWhenAMeterStopsInATakeover(t *testing.T) {
+	f := newTwoMeterTotalFixture(t)
+	delete(f.meterAmps, "main")
+	f.takeOver()
+	f.run(15 * time.Second)
+	require.Zero(t, f.getHighestExcess())
+}

@@ -399,3 +399,23 @@ func TestExplanationNamesNoCircuitThatIsNotFull(t *testing.T) {
 	require.Equal(t, rule.Id, f.getReport("a").Constraint.RuleId)
 	require.Empty(t, f.getReport("a").Constraint.EqualRuleIds)
 }
+
+func TestCapStaysEnforcedInATakeoverJustAfterItsCut(t *testing.T) {
+	for _, scope := range []*wire.Scope{{Depot: "north"}, {Charger: "a"}} {
+		f := newFallbackFreeFixture(t, 64, 0, 32)
+		rule := &wire.Rule{Id: "cap", Tier: "utility", Scope: scope, MaxAmps: new(int32(10))}
+		f.putRule(rule)
+		f.run(3 * stepDuration)
+		require.True(t, f.getEnforcement(rule).Enforced)
+		writeNumber := f.owner.StoreEnforcement(rule)
+		require.True(t, f.owner.AwaitsWrite(writeNumber))
+		f.run(stepDuration)
+		require.False(t, f.owner.AwaitsWrite(writeNumber))
+		require.Zero(t, f.owner.StoreEnforcement(rule), "a further query causes no write")
+
+		f.setCutOff("a", true)
+		f.takeOver()
+		f.run(time.Second)
+		require.True(t, f.getEnforcement(rule).Enforced)
+	}
+}

@@ -108,7 +108,7 @@ func (r *Reconciler) measureUsage(budgetID string, model demandModel) *wire.Budg
 	for counter := range r.layout.IterateCounters(root) {
 		usage.HeldAmps = max(usage.HeldAmps, int32(r.getHighestLoad(counter, p)))
 		// outlastingLoads has this owner's grants that run past a stale reading, but may lack a predecessor's.
-		if p == present && r.clock.GetConfirmedAt().Sub(r.startedAt) < meter.Hold {
+		if p == present && r.mayInheritMeteredGrants() {
 			usage.HeldAmps = max(usage.HeldAmps, int32(min(r.authority.GetStaleSum(counter), r.ledger.GetBound(counter))+r.policy.BaseLoad.Get(counter)))
 		}
 		usage.IsEstimate = usage.IsEstimate || r.measureCap(counter, unit.Amps(*budget.MaxAmps), p).IsEstimate
@@ -123,6 +123,12 @@ func (r *Reconciler) measureUsage(budgetID string, model demandModel) *wire.Budg
 		usage.HeldAmps = max(usage.HeldAmps, int32(r.ledger.GetReserved(counter)+r.ledger.GetBaseLoad(counter)))
 	}
 	return usage
+}
+
+// mayInheritMeteredGrants reports whether a predecessor's grant that rests on a reading may still be in force.
+func (r *Reconciler) mayInheritMeteredGrants() bool {
+	return r.clock.GetConfirmedAt().Sub(r.startedAt) < meter.Hold &&
+		containsIndex(len(r.chargers), func(index int) bool { return r.ledger.GetAccount(index).HasInheritedCurrent() })
 }
 
 // fitsOnlyBySteps reports whether a budget without a schedule holds only if the store's clock is right.

@@ -41,3 +41,21 @@ func (r *Reconciler) resolveWrite(now unit.Instant, number uint64) {
 func (r *Reconciler) listUnsavedChanges() [3]*unsavedChange {
 	return [...]*unsavedChange{&r.meters.expiry, &r.history.rise.unsavedChange, &r.history.rise.budgetReport}
 }
+
+// StoreEnforcement hastens the write of the ceilings that show a successor that an enforced rule holds. A Step must follow.
+// It returns the number of that write, or 0 if none is outstanding.
+func (r *Reconciler) StoreEnforcement(rule *wire.Rule) (writeNumber uint64) {
+	if r.failure != nil {
+		return 0
+	}
+	defer r.recoverFailure()
+	for counter, capAmps := range r.policy.IterateCaps(rule) {
+		writeNumber = max(writeNumber, r.authority.RequestCeilingWrite(counter, capAmps))
+	}
+	return writeNumber
+}
+
+// AwaitsWrite reports whether the write with this number is still to be sent or answered.
+func (r *Reconciler) AwaitsWrite(number uint64) bool {
+	return r.failure == nil && r.authority.AwaitsWrite(number)
+}
