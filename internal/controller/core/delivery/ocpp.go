@@ -172,6 +172,10 @@ func (o *ocpp) keepAcceptedEncoding() {
 func (o *ocpp) startConnection(now unit.Instant, status *chargerpb.Status) {
 	o.prepareHandover()
 	o.storageReceipt = 0
+	// A stalled link gets a grant whose steps have all passed. It ends with its connection (O1), so they are never taken.
+	if grant := o.frame.GetGrant(); grant != nil && grant.ExpiresAt <= grant.SeenClock && !o.hasAcceptedLatest() {
+		o.early.steps = nil
+	}
 	// Only the connection of a boot checks whether the profiles have survived it.
 	o.needsGuard = o.needsGuard || o.uncheckedBootID != 0 && o.uncheckedBootID != status.BootId
 	o.needsGuard = o.needsGuard || o.hasLostProfiles()

@@ -288,3 +288,25 @@ func TestKnownFaultOfOCPPChargersThatAwaitEachOthersHeadroom(t *testing.T) {
 	require.Equal(t, []int32{16, 16}, listGrantedAmps(), "each target is 20 A, but the other charger still counts as 24 A")
 	expectFault(t, isLate, "no grant is sent within 1 s")
 }
+
+func TestStepOfALostGrantFromAnExpiredAnchorStopsNoVehicle(t *testing.T) {
+	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased}, "a")
+	f.putCap("operator", 20)
+	f.scheduleCap("stop", 0, time.Hour)
+	f.runStations(time.Minute)
+	d, expiredAnchor := f.devices["a"], startTime.AddDate(-5, 0, 0).Unix()
+	d.changeStatus = func(status *chargerpb.Status) {
+		status.BootId, status.Epoch, status.Sequence = 2, 0, 0
+		status.Ocpp.Anchor, status.Ocpp.LacksClock = expiredAnchor, true
+	}
+	f.runStations(200 * time.Millisecond)
+	f.putCap("operator", 30)
+	f.runStations(time.Second)
+	lost := f.getLatestGrant("a")
+	require.EqualValues(t, 30, lost.LimitAmps)
+	require.Equal(t, expiredAnchor, lost.Ocpp.Anchor)
+	d.changeStatus = func(status *chargerpb.Status) { status.BootId, status.Epoch, status.Sequence = 3, 0, 0 }
+	f.runStations(5 * time.Second)
+	require.EqualValues(t, 3, f.getLatestGrant("a").BootId)
+	require.EqualValues(t, 30, f.getLatestGrant("a").LimitAmps)
+}
