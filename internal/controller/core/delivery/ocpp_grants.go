@@ -87,17 +87,12 @@ func (o *ocpp) Serve(now unit.Instant, limitAmps unit.Amps) {
 
 // isGrantDue reports whether the charger needs a grant of offered for another reason than the age of its lease.
 func (o *ocpp) isGrantDue(now unit.Instant, offered *ledger.Profile) bool {
+	// A step counts only from its own cap's start, over a minute after it is taken. So the charger must also accept it as its limit.
 	granted := o.lease.terms
-	// Without a trusted clock a step frees no current, so the charger must also accept it as its limit.
-	if !o.Authority.KeepsLimit() {
-		granted.TakeSteps(o.getImminentTime(now), unit.DistantPast)
-	}
 	granted.HeldUntil = offered.HeldUntil
 	switch {
 	case o.needsGrant || offered.LimitAmps < granted.LimitAmps:
 		return true
-	case offered.LimitAmps < o.lease.terms.LimitAmps && o.Authority.ExceedsStepTarget(o.getImminentTime(now)):
-		return true // The step has been taken, but counts only from its own cap's start and not for an earlier one.
 	case o.retryAt != unit.DistantFuture: // Only a cut goes to a charger that has just refused a grant.
 		return false
 	}

@@ -58,7 +58,7 @@ func (e *explainer) findConstraint(index int) *wire.Constraint {
 		return &wire.Constraint{Kind: "unresponsive", Amps: int32(e.loads[index].exposureAmps)}
 	case e.loads[index].condition == silent && demand.MaxAmps > 0:
 		return &wire.Constraint{Kind: "uncontrolled", Amps: int32(e.loads[index].exposureAmps)}
-	case demandLimit.Kind != "" && targetAmps >= demandLimit.Amps && demandLimit.Amps < min(upperAmps, demand.MaxAmps):
+	case demandLimit.Kind != "" && targetAmps >= demandLimit.Amps && demandLimit.Amps < min(upperAmps, demand.MaxAmps) && e.findStoppingRule(index) == "":
 		return &wire.Constraint{Kind: demandLimit.Kind, Amps: int32(demandLimit.Amps), RemainingMs: demandLimit.Remaining.Milliseconds()}
 	case demand.MaxAmps == 0:
 		return &wire.Constraint{Kind: "idle", Amps: int32(config.FallbackAmps), RuleId: e.findStoppingRule(index)}
@@ -105,7 +105,8 @@ func (e *explainer) findPendingIncrease(index int) *wire.PendingIncrease {
 // findStoppingRule returns the id of a rule whose cap is below the charger's minimum, or "". A budget follows demand, and so is none.
 func (e *explainer) findStoppingRule(index int) string {
 	config := &e.layout.Chargers[index]
-	counters := slices.DeleteFunc(slices.Clone(config.AllCounters), func(counter int32) bool { return e.getCap(counter) >= max(config.MinAmps, 1) })
+	lowerAmps := max(e.chargers[index].demand.GetLowerAmps(config.MinAmps), 1)
+	counters := slices.DeleteFunc(slices.Clone(config.AllCounters), func(counter int32) bool { return e.getCap(counter) >= lowerAmps })
 	for _, id := range e.listBindingRules(counters) {
 		if _, isBudget := wire.ParseBudgetID(id); !isBudget {
 			return id

@@ -11,6 +11,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
 func (f *fixture) scheduleCap(id string, amps int32, delay time.Duration) {
@@ -90,9 +91,9 @@ func TestOCPPChargerThatHasSteppedToZeroIsNotCharging(t *testing.T) {
 	f.scheduleCap("stop", 0, 2*time.Minute)
 	f.runStations(5 * time.Second)
 	require.EqualValues(t, 1, f.owner.Summarize(f.now).ChargingCount)
-	for f.getLatestGrant("a").Steps[0].Clock > int64(f.readStoreClock().Add(-time.Second)) {
-		f.runStations(time.Second)
-	}
+	f.runStations(unit.StoreTime(f.getLatestGrant("a").Steps[0].Clock).Sub(f.readStoreClock()) - 8*time.Second)
+	f.run(10 * time.Second) // No Status follows the step.
+	require.EqualValues(t, 64, f.getLatestGrant("a").LimitAmps)
 	require.Zero(t, f.getReport("a").LimitAmps)
 	require.Zero(t, f.owner.Summarize(f.now).ChargingCount)
 }
@@ -113,4 +114,16 @@ func TestEarlierAndHigherCapRestartsVehiclesAfterTheirEarlySteps(t *testing.T) {
 		require.EqualValues(t, 32, f.getReport("a").LimitAmps, trust)
 		require.EqualValues(t, 32, f.getReport("b").LimitAmps, trust)
 	}
+}
+
+func TestEarlyStepOfAnOCPPChargerBlocksNoNewCap(t *testing.T) {
+	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased}, "a")
+	f.runStations(time.Minute)
+	f.scheduleCap("night", 20, 90*time.Second)
+	f.runStations(30 * time.Second)
+	require.EqualValues(t, 20, f.getReport("a").LimitAmps)
+	rule := f.putCap("safety", 30)
+	f.runStations(time.Second)
+	require.True(t, f.getEnforcement(rule).Enforced)
+	require.Zero(t, f.getHighestExcess())
 }
