@@ -91,6 +91,11 @@ func (n *native) forbidsIncrease(limitAmps unit.Amps) bool {
 	return n.Authority.IsUnderPendingCap() && n.Authority.ClampIncrease(limitAmps, 0) < limitAmps
 }
 
+// mayUndoUnreportedStop reports whether limitAmps would end a minimum pause if a step or an expiry had stopped the vehicle since the latest Status.
+func (n *native) mayUndoUnreportedStop(limitAmps unit.Amps) bool {
+	return n.Demand.MaxAmps > 0 && limitAmps > 0 && limitAmps <= min(n.Reported.LimitAmps, n.GrantedAmps) && n.getConfig().MinPause > 0
+}
+
 // mayRepeatForbiddenIncrease reports whether the latest grant is an unanswered increase from before a pending cap.
 func (n *native) mayRepeatForbiddenIncrease() bool {
 	limitAmps := n.lease.terms.LimitAmps
@@ -237,7 +242,7 @@ func (n *native) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane
 		SeenClock:    n.anchors.newest.clock,
 		RequiresIdle: n.requiresIdle(terms.LimitAmps, lane),
 	}
-	grant.ForbidsIncrease = n.forbidsIncrease(terms.LimitAmps)
+	grant.ForbidsIncrease = n.forbidsIncrease(terms.LimitAmps) || n.mayUndoUnreportedStop(terms.LimitAmps)
 	reservation := terms
 	reservation.Steps = n.timeSteps(grant, &terms, stepAnchor)
 	epoch, sequence := a.Issue(now, reservation, from.receivedAt)

@@ -42,6 +42,8 @@ type chargerState struct {
 	vehicle *vehicle.Vehicle
 	// hadZeroTarget is from the record that vehicle started with. A Step replaces that target before the store's clock is known.
 	hadZeroTarget bool
+	// mayHaveUnstoredStop is set if that record had a running vehicle, until its limit is known.
+	mayHaveUnstoredStop bool
 	// demandLimit and demandLimitDeadline are as of the latest observeVehicle.
 	demandLimit         vehicle.DemandLimit
 	demandLimitDeadline unit.Instant
@@ -126,6 +128,7 @@ func (r *Reconciler) HandleStatus(now unit.Instant, handle Handle, route deliver
 		r.paceUnstoredIncrease(now, index, grantedAmps)
 	}
 	r.paceReportedIncrease(now, index)
+	r.pauseUnstoredStop(now, index)
 	r.observeVehicle(now, index)
 	r.readMeasurement(now, index, status)
 	r.observeProgress(index)

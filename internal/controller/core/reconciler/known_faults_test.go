@@ -367,3 +367,27 @@ func TestHistoryReliesOnNoStepOfAnUntrustedClock(t *testing.T) {
 	require.False(t, f.getEnforcement(rule).Enforced)
 	expectFault(t, f.getHighestExcess() == 0, "the history has no excess")
 }
+
+func TestRemovingAndAddingAChargerEndsNoMinimumPause(t *testing.T) {
+	f := newMinimumPauseFixture(t)
+	chargers := f.depot.Chargers
+	f.depot.Chargers = nil
+	f.putTopology()
+	f.run(3 * time.Second)
+	f.requireLimits(0)
+	f.depot.Chargers = chargers
+	f.putTopology()
+	f.run(3 * time.Second)
+	expectFault(t, f.devices["a"].GetLimit().ActiveAmps > 0, "the vehicle restarts within its minimum pause")
+}
+
+func TestExpiryWithoutAnOwnerStartsAMinimumPause(t *testing.T) {
+	f := newMinimumPauseFixture(t)
+	for f.isOwnerDead = true; !f.hasStopped("a"); {
+		f.run(time.Second)
+	}
+	f.isOwnerDead = false
+	f.takeOver()
+	f.run(3 * time.Second)
+	expectFault(t, f.devices["a"].GetLimit().ActiveAmps > 0, "the vehicle restarts within its minimum pause")
+}

@@ -193,3 +193,66 @@ func TestDeletionJustBeforeAStartEndsNoMinimumPauseOfASlowCharger(t *testing.T) 
 		}
 	}
 }
+
+func newMinimumPauseFixture(t *testing.T) *fixture {
+	f := newFallbackFreeFixture(t, 64, 0, 32)
+	f.depot.Chargers[0].MinPauseSeconds = 20
+	f.putTopology()
+	f.run(2 * time.Second)
+	f.clearLogs()
+	return f
+}
+
+func TestTakeoverEndsNoPauseThatWasNotStored(t *testing.T) {
+	for name, stopInTakeover := range map[string]func(*fixture){
+		"step without an owner": func(f *fixture) {
+			f.scheduleCap("stop", 0, 5*time.Second)
+			f.run(4 * time.Second)
+			f.isOwnerDead = true
+			f.run(1500 * time.Millisecond)
+			f.isOwnerDead = false
+			f.takeOver()
+			f.run(time.Second)
+		},
+		"step after the fence": func(f *fixture) {
+			f.scheduleCap("stop", 0, 5*time.Second)
+			f.run(4 * time.Second)
+			f.takeOver()
+			f.run(2 * stepDuration)
+			f.setCutOff("a", true)
+			f.scheduleCap("stop", 32, time.Hour)
+			f.run(1200 * time.Millisecond)
+			f.setCutOff("a", false)
+		},
+		"stop whose write is lost": func(f *fixture) {
+			f.dropsWrites = true
+			f.putRule(&wire.Rule{Id: "stop", Tier: "utility", Scope: &wire.Scope{Depot: "north"}, MaxAmps: new(int32(0))})
+			f.run(100 * time.Millisecond)
+			f.dropsWrites = false
+			f.takeOver()
+			f.run(time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newMinimumPauseFixture(t)
+			stopInTakeover(f)
+			f.deleteRule("stop")
+			f.run(15 * time.Second)
+			require.Equal(t, []int32{32, 0}, f.devices["a"].limits)
+			f.run(8 * time.Second)
+			f.requireLimits(32)
+		})
+	}
+}
+
+func TestExplanationOfAPauseNamesARuleThatOutlastsIt(t *testing.T) {
+	for _, scope := range []*wire.Scope{{Depot: "north"}, {Charger: "a"}} {
+		f := newMinimumPauseFixture(t)
+		f.putRule(&wire.Rule{Id: "stop", Tier: "safety", Scope: scope, MaxAmps: new(int32(5))})
+		f.run(time.Second)
+		require.Equal(t, "stop", f.getReport("a").Constraint.RuleId)
+		f.deleteRule("stop")
+		f.run(time.Second)
+		require.Equal(t, "min_pause", f.getReport("a").Constraint.Kind)
+	}
+}

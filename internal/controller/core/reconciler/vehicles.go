@@ -19,6 +19,7 @@ func (r *Reconciler) assignVehicle(now unit.Instant, index int) {
 	if c.vehicle == nil && (config.MinPause > 0 || config.MinIncreaseInterval > 0 || stored.UsageAmps > 0) {
 		c.vehicle = vehicle.New(now)
 		c.vehicle.UsageAmps, c.hadZeroTarget = stored.UsageAmps, stored.TargetAmps == 0
+		c.mayHaveUnstoredStop = config.MinPause > 0 && r.isRunning(index) && !r.authority.IsUnconfirmed()
 		if r.clock.IsKnown() {
 			r.inheritTimers(now, index)
 		}
@@ -61,6 +62,19 @@ func (r *Reconciler) paceUnstoredIncrease(now unit.Instant, index int, storedAmp
 	// The target in a backup says nothing about recent grants.
 	if interval > 0 && c.progress.GrantedAmps > storedAmps && r.isRunning(index) && !r.authority.IsUnconfirmed() {
 		c.vehicle.PacedUntil, c.vehicle.GrantedAmps = now.Add(interval), c.progress.GrantedAmps
+	}
+}
+
+// pauseUnstoredStop follows a Status. It starts a pause if the first known limit of a vehicle that was stored as running is 0 A, and
+// a target or a step explains that. The predecessor has then failed before it stored the stop. An expiry may be of any age.
+func (r *Reconciler) pauseUnstoredStop(now unit.Instant, index int) {
+	c := &r.chargers[index]
+	if !c.mayHaveUnstoredStop || !c.progress.Authority.IsFenced() || c.progress.IsLimitUnknown || r.schedule.plan == nil {
+		return
+	}
+	c.mayHaveUnstoredStop = false
+	if limitAmps, targetAmps := r.describeSteps(now, index); limitAmps == 0 && targetAmps == 0 && !c.progress.Authority.HasIssuedGrant() && c.condition != silent {
+		c.vehicle.PausedUntil = now.Add(r.layout.Chargers[index].MinPause)
 	}
 }
 
