@@ -121,7 +121,7 @@ func (o *ocpp) HandleStatus(now unit.Instant, route Route, status *chargerpb.Sta
 	o.recordStatus(now)
 	if previous == nil || status.Ocpp.ReadingCount != previous.Ocpp.ReadingCount {
 		o.addAnchor(now)
-		o.wasIdleAtReading = !o.hasTransaction()
+		o.wasIdleAtReading, o.transactionCountAtReading = o.mayLimitByStart(), o.countTransactions()
 		o.checkSuspectedLoss(now)
 		// One Status may merge a reading during a transaction with that transaction's end.
 		if isVacant(previous) && isVacant(status) {

@@ -23,6 +23,9 @@ type limitMismatch struct {
 	exceedsStationLimit bool
 	wasConfigured       bool
 	wasIdle             bool
+	// allowedAmps is the highest limit that the charger may have had, and transactionCount the result of countTransactions.
+	allowedAmps      unit.Amps
+	transactionCount int
 }
 
 // suspectedLoss is a limitMismatch that a rewritten lease has corrected while a vehicle awaited its transaction.
@@ -32,6 +35,8 @@ type suspectedLoss struct {
 	dueAt              unit.Instant
 	dueClock           int64
 	isReadingRequested bool
+	// transactionCount is that of the limitMismatch.
+	transactionCount int
 }
 
 // checkProfiles compares the limit in the latest reading with those that were sent. Many
@@ -51,7 +56,9 @@ func (o *ocpp) checkProfiles(now unit.Instant) {
 	switch mismatch := o.limitMismatch; {
 	case mismatch == nil:
 		if isExcessive && !o.showsWrongLimit && (a.IsConfigured() || o.IsUncontrolled) {
-			o.limitMismatch = &limitMismatch{o.lease.sequence, o.status.Ocpp.Anchor, shownAmps, shownAmps > allowedAmps, a.IsConfigured(), o.wasIdleAtReading}
+			o.limitMismatch = &limitMismatch{
+				o.lease.sequence, o.status.Ocpp.Anchor, shownAmps, shownAmps > allowedAmps, a.IsConfigured(), o.wasIdleAtReading, allowedAmps, o.transactionCountAtReading,
+			}
 			o.needsGrant = true
 			o.needsGuard = true
 		}
@@ -59,7 +66,7 @@ func (o *ocpp) checkProfiles(now unit.Instant) {
 		o.limitMismatch = nil
 		o.judgeMismatch(now, mismatch)
 	}
-	if o.hasTransaction() {
+	if o.suspectedLoss != nil && o.countTransactions() > o.suspectedLoss.transactionCount {
 		o.suspectedLoss = nil
 	}
 	if o.status.Ocpp.HasLostGuard && a.IsConfigured() {
@@ -72,6 +79,7 @@ func (o *ocpp) judgeMismatch(now unit.Instant, mismatch *limitMismatch) {
 	shownAmps, isShown := o.getShownLimit()
 	acceptedAmps := unit.Amps(o.status.LimitAmps)
 	o.showsWrongLimit = !isShown || shownAmps > acceptedAmps
+	o.hasShownWrongLimit = o.hasShownWrongLimit || shownAmps > acceptedAmps
 	o.showsStationLimit = o.showsStationLimit || o.sumConnectors(shownAmps) > acceptedAmps
 	// At 0 A, the limit of one connector and that of the station look the same.
 	wasExcessive := mismatch.exceedsStationLimit || !o.showsStationLimit && shownAmps > 0
@@ -79,11 +87,21 @@ func (o *ocpp) judgeMismatch(now unit.Instant, mismatch *limitMismatch) {
 	wasRecent := time.Duration(o.status.Ocpp.Anchor-mismatch.anchorSeconds)*time.Second < getClockMargin(o.getConfig())
 	switch {
 	case o.showsWrongLimit || !wasExcessive || !wasRecent || shownAmps >= mismatch.shownAmps || !mismatch.wasConfigured:
+	case o.mayBeExplainedByCut(mismatch, shownAmps, acceptedAmps):
 	case o.mayBeExplainedByStart(mismatch):
-		o.suspectedLoss = &suspectedLoss{dueAt: now.Add(startReportDelay), dueClock: o.status.Clock + startReportDelay.Microseconds()}
+		o.suspectedLoss = &suspectedLoss{dueAt: now.Add(startReportDelay), dueClock: o.status.Clock + startReportDelay.Microseconds(), transactionCount: mismatch.transactionCount}
 	default:
 		o.recordProfileLoss(now)
 	}
+}
+
+// mayBeExplainedByCut reports whether the model may show each limit too high by one factor, which rounding hides in shownAmps
+// for the lower acceptedAmps. Unless the model is known for that, only a wrong voltage counts, which is off by at most a quarter.
+func (o *ocpp) mayBeExplainedByCut(mismatch *limitMismatch, shownAmps, acceptedAmps unit.Amps) bool {
+	earlierAmps, allowedAmps := int64(o.sumConnectors(mismatch.shownAmps)), int64(mismatch.allowedAmps)
+	hasOneFactor := earlierAmps*int64(acceptedAmps) < int64(o.sumConnectors(shownAmps+1))*allowedAmps
+	isSmallError := earlierAmps <= allowedAmps*5/4 && earlierAmps < int64(o.getConfig().HardwareMaxAmps)
+	return acceptedAmps < mismatch.allowedAmps && hasOneFactor && (isSmallError || o.hasShownWrongLimit)
 }
 
 // mayBeExplainedByStart reports whether the start of a transaction, and not the rewritten lease, may correct mismatch.
@@ -100,7 +118,7 @@ func (o *ocpp) getLossCheckTime() unit.Instant {
 
 // checkSuspectedLoss follows a new reading. The link is ordered, so it has delivered every earlier report of a start.
 func (o *ocpp) checkSuspectedLoss(now unit.Instant) {
-	if o.suspectedLoss != nil && o.status.Clock >= o.suspectedLoss.dueClock && !o.hasTransaction() {
+	if o.suspectedLoss != nil && o.status.Clock >= o.suspectedLoss.dueClock && o.countTransactions() <= o.suspectedLoss.transactionCount {
 		o.recordProfileLoss(now)
 	}
 }
@@ -133,6 +151,18 @@ func isVacant(status *chargerpb.Status) bool {
 // hasTransaction also counts a transaction of the last connection, which this one may not have reported yet.
 func (o *ocpp) hasTransaction() bool {
 	return o.status.Ocpp.Activity == chargerpb.OcppActivity_OCPP_ACTIVITY_RUNNING || len(o.handover.GetRunning()) > 0
+}
+
+func (o *ocpp) countTransactions() int {
+	if !o.hasTransaction() {
+		return 0
+	}
+	return max(len(o.handover.GetRunning()), 1)
+}
+
+// mayLimitByStart reports whether a further transaction may bring the lease into force on an outlet.
+func (o *ocpp) mayLimitByStart() bool {
+	return !o.hasTransaction() || o.encoding.UsesTransactionDefault && o.countTransactions() < int(o.encoding.ConnectorCount)
 }
 
 // getShownLimit returns false if the latest reading has no limit, or is outdated. The charger chooses the unit of that limit.

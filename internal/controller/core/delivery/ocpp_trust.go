@@ -47,12 +47,15 @@ type ocppTrust struct {
 	limitMismatch *limitMismatch
 	// showsWrongLimit is set if a rewritten profile has not lowered the limit in this connection's readings.
 	showsWrongLimit bool
+	// hasShownWrongLimit is the same for any connection of this epoch.
+	hasShownWrongLimit bool
 	// showsStationLimit is set if those readings have the sum of the connectors' limits, and not the limit of one.
 	showsStationLimit bool
 	// suspectedLoss is nil unless a transaction's start may yet explain a limitMismatch.
 	suspectedLoss *suspectedLoss
-	// wasIdleAtReading is set if no transaction was known to run when the latest reading arrived.
-	wasIdleAtReading bool
+	// These are the results of mayLimitByStart and countTransactions when the latest reading arrived.
+	wasIdleAtReading          bool
+	transactionCountAtReading int
 }
 
 // loadDeviceState starts from what earlier owners have stored.

@@ -390,3 +390,40 @@ func TestScheduledTotalReliesOnNoUntrustedClock(t *testing.T) {
 		require.Equal(t, !isCutOff, f.getEnforcement(total).Enforced)
 	}
 }
+
+func TestLowerLimitOrSecondStartProvesNoLossOfProfiles(t *testing.T) {
+	divided := topology.OCPPModel{Connectors: 2, LimitMode: topology.LimitTransactionDefault}
+	for name, test := range map[string]struct {
+		model topology.OCPPModel
+		// A reading under the limit of 40 A shows shownAmps. The next grant has capAmps.
+		shownAmps, capAmps           int32
+		hasSecondStart, isLossProven bool
+	}{
+		"small error and a cut":   {shownAmps: 41, capAmps: 20},
+		"small error and a stop":  {shownAmps: 41},
+		"loss and a cut":          {shownAmps: 45, capAmps: 20, isLossProven: true},
+		"loss and a stop":         {shownAmps: 64, isLossProven: true},
+		"second start":            {model: divided, shownAmps: 52, capAmps: 40, hasSecondStart: true},
+		"loss with a free outlet": {model: divided, shownAmps: 52, capAmps: 40, isLossProven: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			test.model.Trust = topology.TrustLeased
+			f := newStationFixture(t, test.model, "a")
+			f.putCap("operator", 40)
+			f.runStations(time.Minute)
+			firstSequence := f.getLatestGrant("a").Sequence
+			f.devices["a"].changeStatus = func(status *chargerpb.Status) {
+				running := []*chargerpb.OcppTransaction{{}}
+				if status.Ocpp.ScheduledAmps = &status.LimitAmps; status.Sequence == firstSequence {
+					status.Ocpp.ScheduledAmps = &test.shownAmps
+					f.putCap("operator", test.capAmps)
+				} else if test.hasSecondStart {
+					running = append(running, &chargerpb.OcppTransaction{})
+				}
+				status.Ocpp.Handover = &chargerpb.OcppHandover{Running: running}
+			}
+			f.runStations(10 * time.Second)
+			require.Equal(t, test.isLossProven, f.getRecord(0).IsOverdrawing)
+		})
+	}
+}
