@@ -87,8 +87,11 @@ func (o *ocpp) Serve(now unit.Instant, limitAmps unit.Amps) {
 
 // isGrantDue reports whether the charger needs a grant of offered for another reason than the age of its lease.
 func (o *ocpp) isGrantDue(now unit.Instant, offered *ledger.Profile) bool {
-	// A step counts only from its own cap's start, over a minute after it is taken. So the charger must also accept it as its limit.
 	granted := o.lease.terms
+	// A step frees no current before its cap starts, and none at all without a trusted clock. So the charger must also accept it as its limit.
+	if steppedAmps, _ := o.DescribeSteps(now); !o.Authority.KeepsLimit() && steppedAmps == o.Reported.LimitAmps {
+		granted.TakeSteps(o.getImminentTime(now), unit.DistantPast)
+	}
 	granted.HeldUntil = offered.HeldUntil
 	switch {
 	case o.needsGrant || offered.LimitAmps < granted.LimitAmps:

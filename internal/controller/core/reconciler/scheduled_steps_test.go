@@ -93,7 +93,6 @@ func TestOCPPChargerThatHasSteppedToZeroIsNotCharging(t *testing.T) {
 	require.EqualValues(t, 1, f.owner.Summarize(f.now).ChargingCount)
 	f.runStations(unit.StoreTime(f.getLatestGrant("a").Steps[0].Clock).Sub(f.readStoreClock()) - 8*time.Second)
 	f.run(10 * time.Second) // No Status follows the step.
-	require.EqualValues(t, 64, f.getLatestGrant("a").LimitAmps)
 	require.Zero(t, f.getReport("a").LimitAmps)
 	require.Zero(t, f.owner.Summarize(f.now).ChargingCount)
 }
