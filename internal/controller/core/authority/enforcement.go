@@ -24,6 +24,8 @@ type capState struct {
 	presumedSums layout.Counters
 	// advancedAt is the confirmation of the latest Advance.
 	advancedAt unit.Instant
+	// hasVoidedBounds is set from voidBounds until TakeVoidedBounds.
+	hasVoidedBounds bool
 }
 
 type pendingCap struct {
@@ -141,7 +143,13 @@ func (c *Charger) voidBounds() {
 		a.ledger.RaiseBounds(counter, unit.Unlimited)
 		a.caps.raisePresumedSum(counter, unit.Unlimited)
 	}
-	a.caps.raised = append(a.caps.raised, c.config.AllCounters...)
+	a.caps.raised, a.caps.hasVoidedBounds = append(a.caps.raised, c.config.AllCounters...), true
+}
+
+// TakeVoidedBounds reports whether a charger has turned out since the last call to draw more than it was granted.
+func (a *Authority) TakeVoidedBounds() (hasVoided bool) {
+	hasVoided, a.caps.hasVoidedBounds = a.caps.hasVoidedBounds, false
+	return hasVoided
 }
 
 // SetBaseLoad replaces the base load that the ledger counts. It keeps a reading for longer

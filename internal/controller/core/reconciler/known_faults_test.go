@@ -234,6 +234,20 @@ var needlessStops = map[string]func(t *testing.T) *fixture{
 		f.run(15 * time.Second)
 		return f
 	},
+	"new OCPP charger before its setup": func(t *testing.T) *fixture {
+		f := newFallbackFreeFixture(t, 64, 0, 0, 32)
+		f.putCap("safety", 32)
+		f.run(time.Second)
+		f.addCharger("c")
+		f.setCutOff("c", true)
+		f.depot.Chargers[2] = wire.EncodeDepot(&topology.Depot{Chargers: []topology.Charger{{
+			ID: "c", Circuit: "main", MaxAmps: 32, Protocol: topology.ProtocolOCPP, OCPP: &topology.OCPPModel{Trust: topology.TrustLeased},
+		}}}).Chargers[0]
+		f.clearLogs()
+		f.putTopology()
+		f.run(100 * time.Millisecond)
+		return f
+	},
 	"outage of all controllers": func(t *testing.T) *fixture {
 		f := newFallbackFreeFixture(t, 64, 0, 0, 32)
 		f.run(8 * time.Second)
@@ -390,4 +404,30 @@ func TestExpiryWithoutAnOwnerStartsAMinimumPause(t *testing.T) {
 	f.takeOver()
 	f.run(3 * time.Second)
 	expectFault(t, f.devices["a"].GetLimit().ActiveAmps > 0, "the vehicle restarts within its minimum pause")
+}
+
+func TestCapCutsNoChargerBelowItsTargetDuringAnAcknowledgement(t *testing.T) {
+	f := newFallbackFreeFixture(t, 64, 0, 32, 7)
+	f.devices["a"].linkDelay, f.devices["b"].linkDelay = 50*time.Millisecond, 50*time.Millisecond
+	for f.setDemand("b", 32); f.devices["b"].GetLimit().ActiveAmps < 32; {
+		f.run(stepDuration)
+	}
+	f.clearLogs()
+	f.putCap("utility", 20)
+	f.run(2 * time.Second)
+	f.requireLimits(10, 10)
+	expectFault(t, slices.Min(f.devices["b"].limits) < 10, "b is cut below its target")
+}
+
+func TestHistoryHasAnExcessThatEndsDuringTheCommitOfItsCap(t *testing.T) {
+	f := newFallbackFreeFixture(t, 64, 0, 32)
+	f.dropsWrites = true
+	f.run(400 * time.Millisecond)
+	f.setDemand("a", 10)
+	f.run(400 * time.Millisecond)
+	f.storeClockError = -800 * time.Millisecond // The entry has the time of its proposal.
+	f.putCap("utility", 10)
+	f.storeClockError, f.dropsWrites = 0, false
+	f.run(5 * time.Second)
+	expectFault(t, f.getHighestExcess() == 0, "the history has no excess")
 }

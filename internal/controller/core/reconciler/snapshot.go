@@ -29,6 +29,8 @@ type Snapshot struct {
 	demandModel    demandModel
 	budgetIDs      []string
 	frozenCounters []int32
+	// exceededTotalIDs has the totals whose status in the store lacks an excess of this depot.
+	exceededTotalIDs []string
 
 	scheduled    schedule.Rules
 	calendar     schedule.Calendar
@@ -93,6 +95,7 @@ func (r *Reconciler) buildSnapshot(now unit.Instant, summary *wire.DepotSummary)
 		storeTime:      r.clock.GetPassedTime(),
 		isClockKnown:   r.clock.IsKnown(),
 	}
+	s.exceededTotalIDs = r.totals.listUnsavedExcesses()
 	for index := range r.chargers {
 		progress, account := r.chargers[index].progress, r.ledger.GetAccount(index)
 		limitAmps, steppedTargetAmps := r.describeSteps(now, index)

@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/storeclock"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
 // newJumpLogFixture is newFallbackFreeFixture with confirmations that have a clock id, and a log of jumps that all owners share.
@@ -55,4 +57,33 @@ func TestStallBesideACutOffChargerStopsNoNeighbour(t *testing.T) {
 	f.clearLogs()
 	f.run(15 * time.Second)
 	require.False(t, f.hasStopped("b"))
+}
+
+func TestTotalIsWithdrawnBeforeTheReportOfAnOverdrawOrJumpIsSaved(t *testing.T) {
+	for _, isJump := range []bool{false, true} {
+		f := newJumpLogFixture(t, 32)
+		total := &wire.Rule{Id: "total", Tier: "utility", Scope: &wire.Scope{Fleet: true}, TotalMaxAmps: new(int32(10))}
+		if isJump {
+			f.scheduleRule(total, 20*time.Second)
+		} else {
+			f.putRule(total)
+		}
+		isHeld := func() bool { return f.getEnforcement(total).Enforced || f.getEnforcement(total).Secured }
+		f.run(2 * time.Second)
+		require.True(t, isHeld())
+
+		f.dropsWrites = true
+		if f.setCutOff("a", isJump); isJump {
+			f.storeClockError = 5 * time.Second
+		}
+		f.devices["a"].changeStatus = func(status *chargerpb.Status) { status.LimitAmps = 32 }
+		f.setDemand("a", 31)
+		f.run(stepDuration)
+		require.False(t, isHeld(), "isJump %t", isJump)
+
+		f.dropsWrites = false
+		f.run(2 * time.Second)
+		require.EqualValues(t, 32, f.budgetReport.Usages[0].HeldAmps)
+		require.True(t, isHeld(), "the store decides once it has the report")
+	}
 }

@@ -1,6 +1,7 @@
 package reconciler
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -29,6 +30,11 @@ type totals struct {
 	report *wire.BudgetReport
 	// keepsVehicles is set while the targets exceed a budget, and so depend on the rules that it hides and on which vehicles run.
 	keepsVehicles bool
+	// reportedJumpSum is the clock's sum of jumps at the latest report.
+	reportedJumpSum time.Duration
+	// exceededTotalIDs has the totals whose budgets a jump or an overdraw has exceeded, until the store has that report. It is replaced, never modified.
+	exceededTotalIDs []string
+	excess           unsavedChange
 }
 
 func (t *totals) addBudgets(update *wire.DepotUpdate) (hasBudget bool) {
@@ -55,7 +61,8 @@ func (r *Reconciler) reportBudgets(now unit.Instant, hasRisen bool) {
 	if len(t.budgetIDs) == 0 || r.layout.Root == layout.NoCircuit || !r.clock.IsKnown() {
 		return
 	}
-	if now < t.nextReportAt && !hasRisen {
+	hasJumped := r.clock.GetJumpSum() != t.reportedJumpSum
+	if now < t.nextReportAt && !hasRisen && !hasJumped {
 		r.scanAt = min(r.scanAt, t.nextReportAt)
 		return
 	}
@@ -76,11 +83,39 @@ func (r *Reconciler) reportBudgets(now unit.Instant, hasRisen bool) {
 			report.Usages = append(report.Usages, usage)
 		}
 	}
+	if t.reportedJumpSum = r.clock.GetJumpSum(); r.authority.TakeVoidedBounds() || hasJumped {
+		r.recordExceededTotals(report)
+	}
 	if !t.report.EqualVT(report) {
 		t.report = report
 		r.history.rise.setReported(report)
 		r.authority.RequestWrite()
 	}
+}
+
+// recordExceededTotals notes the budgets that report has as exceeded by more than the one before it.
+func (r *Reconciler) recordExceededTotals(report *wire.BudgetReport) {
+	t, previousAmps := &r.totals, map[string]int32{}
+	for _, usage := range t.report.GetUsages() {
+		previousAmps[usage.RuleId] = usage.HeldAmps
+	}
+	var ids []string
+	for _, usage := range report.Usages {
+		budgetID := wire.GetBudgetID(usage.RuleId)
+		if budget := cmp.Or(r.policy.GetRule(budgetID), r.schedule.rules.GetRule(budgetID)); usage.HeldAmps > max(*budget.MaxAmps, previousAmps[usage.RuleId]) {
+			ids = append(ids, usage.RuleId)
+		}
+	}
+	if len(ids) > 0 {
+		t.exceededTotalIDs, t.excess = mergeIDs(t.listUnsavedExcesses(), ids), unsavedChange{exists: true}
+	}
+}
+
+func (t *totals) listUnsavedExcesses() (totalIDs []string) {
+	if !t.excess.exists {
+		return nil
+	}
+	return t.exceededTotalIDs
 }
 
 // measureUsage returns nil if the store must keep the previous report, as for a scheduled budget that the horizons do not reflect yet.
@@ -161,6 +196,9 @@ func (r *Reconciler) hasUnscheduledBudget() bool {
 // addBudgetBlockers names the chargers or the base load that exceed the depot's budget of a total. Only
 // the store knows whether the total holds, since budgets move while it does.
 func (s *Snapshot) addBudgetBlockers(result *wire.Enforcement, totalID string) {
+	if slices.Contains(s.exceededTotalIDs, totalID) {
+		result.Enforced, result.Secured = false, false
+	}
 	budgetID := wire.GetBudgetID(totalID)
 	for _, budget := range []*wire.Rule{s.policy.GetRule(budgetID), s.scheduled.GetRule(budgetID)} {
 		if budget == nil {

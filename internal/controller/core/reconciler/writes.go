@@ -38,8 +38,8 @@ func (r *Reconciler) resolveWrite(now unit.Instant, number uint64) {
 	}
 }
 
-func (r *Reconciler) listUnsavedChanges() [3]*unsavedChange {
-	return [...]*unsavedChange{&r.meters.expiry, &r.history.rise.unsavedChange, &r.history.rise.budgetReport}
+func (r *Reconciler) listUnsavedChanges() [4]*unsavedChange {
+	return [...]*unsavedChange{&r.meters.expiry, &r.history.rise.unsavedChange, &r.history.rise.budgetReport, &r.totals.excess}
 }
 
 // StoreEnforcement hastens the write of the ceilings that show a successor that an enforced rule holds. A Step must follow.
