@@ -18,15 +18,19 @@ The expected failures are those seeds, `known_faults_test.go` in `reconciler`, a
 | OCPP chargers change gateways in a takeover | None reports its limit, so any grant may be an increase until a neighbour has accepted one (O5). [The wait is now bounded](bug-ocpp-chargers-await-each-other.md). |
 | A slow charger applies a limit in a takeover | Its answer to the fence must include that limit (S11). |
 | Old firmware keeps a lowered fallback | If it is cut off it keeps its fallback through the start, so a higher one would break `secured`. |
+| A cap arrives during the acknowledgement of an increase | With `forbids_increase` the cut could have the whole target. But no `Status` shows whether firmware follows that field, and other firmware would then rise under a pending cap. |
+| A wide daily rule's end in a new time zone | Not tried. The store would have to resend all such rules with each zone, and that work has delayed safety cuts before. No cap depends on that end (`TestWideDailyRuleEndsByTheClockOfANewTimeZone`). |
 
 ## Status and history
 
-These rows of the known faults stay for these reasons. No fix was tried.
+These rows of the known faults stay for these reasons. Fixes were tried only where a link says so.
 
 | Fault | Argument |
 |---|---|
-| `blocked` again just after a takeover | The sum ceiling is stored after `enforced` is reported. Waiting for that write would delay every `enforced`. |
-| `secured` is lost after a stall or a restore, or 11 s before a metered start | The evidence is really gone. Keeping the answer would be a false promise. |
+| `blocked` again just after a takeover | [Fixed unless commits take over 200 ms](bug-takeover-withdraws-enforced.md). |
+| The same after a meter has stopped | It has no test. It did not occur in takeovers at each 0.5 s of those 22 s in two depots, nor in 6,000 meter schedules without the oracle's exemption. Its cause is not known to be fixed. |
+| The history misses an excess during a commit | [A lower threshold would make each busy moment a gap](bug-history-hides-stalled-commits.md) (`TestHistoryHasAnExcessThatEndsDuringTheCommitOfItsCap`). |
+| `secured` is lost after a jump, [a stall during an election](bug-takeover-withdraws-secured.md) or a restore, or 11 s before a metered start | The evidence is really gone. Keeping the answer would be a false promise. |
 | The history overstates an excess | A successor, and the owner of a draining charger, have only upper bounds. |
 | A false excess while the owner's clock stands still | Only that clock dates the peaks, and dropping them could understate an excess. |
 
@@ -38,6 +42,7 @@ The rows of the known faults have five causes. A fix for any would let a grant r
 |---|---|
 | A demand changes within the last round trips before a step | A step may rise only once the neighbours' are confirmed lower (S14, S17). |
 | A silent charger's draw or wiring is unknown | One at its ceiling and one below it look the same. |
+| A new OCPP charger has had no setup | It may draw its hardware maximum (O6). |
 | A stall looks like a jump, and a clock that stands still hides a stopped meter | The other reading of the same evidence exceeds a cap. |
 | A slow link looks like a dead one under a pending cap | A longer timeout misses the 1 s of P4, and a stop that was sent cannot be recalled. |
 | A charger cannot follow a reading of 10 s, or its lease ends | That is S17 and P5 themselves. |

@@ -9,7 +9,6 @@ their traces; none was reproduced on real processes, and no fix was tried. The t
 | 010794, 211129, 256971, 310134, 338652 | A step to 0 A stays before a restore is confirmed, although there is room at its start. | That is S15. |
 | 070462 | A device is retired before a restore is confirmed, and its maximum takes a whole total. | The restore may have lost its replacement. |
 | 131949 | The first division of a total adds a silent charger's 10 A and a minimum of 6 A on another phase (`newClaim`). | No time. A fix changes how an entry is applied. |
-| 047498 | An increase on an expired anchor, which never arrives, starts the increase interval. | No time. |
-| 350703, 381333 | The increase interval gives an OCPP charger a target of 0 A, after a step of its clock or a stalled link. | Not traced further. |
+| 350703 | The increase interval gives an OCPP charger a target of 0 A, after a step of its clock or a stalled link. | Not traced further. |
 | 171548, 259160 | A vehicle is paused after a takeover in a metered depot, beside a neighbour that answers late or after a jump of the store's clock. | Not traced further. |
-| 031942, 041178, 180639, 261396, 273949, 293360, 351923 | Steps count as late after a jump of the store's clock, or at a successor whose own clock had stalled, so a cap loses `secured`. | An owner cannot tell a stall from a jump. |
+| 261396 | The depot's writes are lost within 11 s of a metered start, so its cap loses `secured`. | The evidence is gone. The other six such seeds [are fixed](bug-takeover-withdraws-secured.md). |
