@@ -21,8 +21,11 @@ A model's test of that found two faults. It took the keys of every log, also at 
 Keys now come only from the ends of the newest confirmed log and the newest unconfirmed one (`TestLogOfAnAbandonedRestoreHidesNoRevokedKey`). And one damaged byte hid a whole log (`fixes6-restore-ignores-damaged-log`), which is now read up to the damage
 (`TestRestoreKeepsARevocationThatPrecedesTheDamageOfALog`).
 
+A newer log of another cluster among the directories still hid the revoked keys, so each cluster's newest log now counts (`TestNewerLogOfAnotherClusterHidesNoRevokedKey`).
+A key is thus revoked again if only another generation's log has its reinstatement.
+
 **What remains.** The token works, with the restrictions of an unconfirmed restore, until the first report arrives. If no such node has kept running and the restore is given no old log, no input differs from one without the revocation, and the admin must repeat it.
 A token that was revoked before format version 4 has left no fingerprint, so no node reports it (`fixes6-restore-undoes-revocation-in-released-log`).
 Only an old log's audit trail shows it, which the restore now reads (`TestReplacedLogOfVersion3ShowsItsRevokedTokens`).
-A log that is damaged before the revocation counts as none, without a warning. A newer log of another cluster among the directories hides the revoked keys.
+A log that is damaged before the revocation counts as none, without a warning.
 `TestRestoreWithoutAReportKeepsARevocation` is expected to fail.

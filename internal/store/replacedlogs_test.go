@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -55,6 +56,28 @@ func TestLogOfAnAbandonedRestoreHidesNoRevokedKey(t *testing.T) {
 
 	require.NoError(t, err)
 	snapshot, err := os.ReadFile(filepath.Join(abandoned.DataDirectory, "raft/00000000000000000001/snapshot"))
+	require.NoError(t, err)
+	require.True(t, bytes.Contains(snapshot, keyID), "the restored state lacks the revoked key")
+}
+
+func TestNewerLogOfAnotherClusterHidesNoRevokedKey(t *testing.T) {
+	c, keyID := newCluster(t, 1), bytes.Repeat([]byte("k"), 32)
+	backup := c.takeBackup().Bytes()
+	c.saveWrite(&wire.Write{TokenId: "admin", Change: &wire.Write_RevokeKeyId{RevokeKeyId: keyID}})
+	original := c.stopAllMembers()[0]
+	other := original
+	original.Name, original.Address, other.DataDirectory = "store-2", "127.0.0.1:2", t.TempDir()
+	recovery, err := store.RestoreBackup(bytes.NewReader(backup), []store.RecoveredMember{other})
+	require.NoError(t, err)
+	c.members["store-1"].dataDirectory = other.DataDirectory
+	c.startMember(c.members["store-1"])
+	c.saveWrite(&wire.Write{TokenId: "recovery-" + strings.ToLower(recovery.ClusterID[:8]), Change: &wire.Write_ConfirmRecovery{ConfirmRecovery: true}})
+	c.stopAllMembers()
+
+	_, err = store.RestoreBackup(bytes.NewReader(backup), []store.RecoveredMember{original, other})
+
+	require.NoError(t, err)
+	snapshot, err := os.ReadFile(filepath.Join(other.DataDirectory, "raft/00000000000000000001/snapshot"))
 	require.NoError(t, err)
 	require.True(t, bytes.Contains(snapshot, keyID), "the restored state lacks the revoked key")
 }

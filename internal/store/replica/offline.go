@@ -107,18 +107,20 @@ func Replay(dataDirectory string, stateMachine StateMachine, onCommitted func())
 	return stopped, err
 }
 
-// ReplayIntactPrefix is Replay up to the first damage in dataDirectory.
-func ReplayIntactPrefix(dataDirectory string, stateMachine StateMachine) error {
+// ReplayIntactPrefix is Replay up to the first damage in dataDirectory. clusterID is valid despite an error, or empty.
+func ReplayIntactPrefix(dataDirectory string, stateMachine StateMachine) (clusterID string, err error) {
 	if _, err := os.Stat(dataDirectory); err != nil {
-		return err
+		return "", err
 	}
-	return withDirectory(dataDirectory, func(directory *disk.Directory) error {
+	err = withDirectory(dataDirectory, func(directory *disk.Directory) error {
+		clusterID = directory.ReadClusterID()
 		snapshotIndex, entries, err := directory.ReadIntactPrefix()
 		if err != nil {
 			return err
 		}
 		return replayLog(directory, snapshotIndex, entries, stateMachine)
 	})
+	return clusterID, err
 }
 
 // ReplaceCluster is Bootstrap for several data directories (by member name), which may hold

@@ -48,3 +48,9 @@ func (d *Directory) readIntactEntries(snapshotIndex uint64) (entries []*raftpb.E
 	})
 	return entries
 }
+
+// ReadClusterID returns "" if the identity is absent or damaged.
+func (d *Directory) ReadClusterID() string {
+	identity, _ := d.readIdentity()
+	return identity.GetClusterId()
+}
