@@ -10,3 +10,12 @@ Models found each of these. Each has a test in `internal/store/core/state/knownb
 | A leader's wrong clock starts or ends a rule at the wrong time | The entries are the same as if that time had come. Comparing the members' clocks would help only while a majority is right, and was not tried. |
 | A total adds the most loaded phases of its depots | Two depots need not number their phases alike, and nothing reports how they do. |
 | A total reserves each depot's maximum base load | A grant in another depot would not end with the reading that freed its current (S17). |
+
+## Leads that needed no fix
+
+| Lead | Result |
+|---|---|
+| An unconfirmed restore raises steps by a scheduled total's old budget | On real processes the steps stayed within 32 A, also with one depot cut off. With firmware that [does not list its steps](bug-restore-erases-secured-steps.md) they added up to 48 A for 1.9 s, which is that open bug. |
+| A leader with 30% packet loss pauses writes and stops vehicles | In three runs of 40 s the leadership moved, and no vehicle stopped. One of 1,049 safety writes took over 1 s, at 1.1 s. |
+| The repeat of a reading whose key was displaced replaces a newer one | By the code it does, without a sequence or call time, after 200,000 keyed readings. That is [the bound on keys](bug-displaced-key.md). |
+| Running vehicles keep their minimums above a safety total's budget | By the code the store counts that current as held, so no other depot gets it. A cut can take one more division. |

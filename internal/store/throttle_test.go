@@ -2,6 +2,7 @@ package store
 
 import (
 	"crypto/sha256"
+	"errors"
 	"log/slog"
 	"strconv"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/stream"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
+	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 // writeFixture is a leader with one write stream and one controller's session. Only applyLog commits entries.
@@ -126,6 +128,25 @@ func TestLaggingControllerThrottlesOnlyRoutineWrites(t *testing.T) {
 			require.True(t, f.isProposed(operator, newRuleWrite(1000, nil)))
 		}
 	})
+}
+
+func TestLagFromOperatorWritesRefusesNoUtilityWrite(t *testing.T) {
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		f := newWriteFixture(t)
+		f.submitWrite(wire.Priority_PRIORITY_OPERATOR, newRuleWrite(1000, nil))
+		f.passTime(time.Second, true)
+		var last uint64
+		for range 50 {
+			last, _ = f.submitWrite(wire.Priority_PRIORITY_UTILITY, newRuleWrite(1000, nil))
+		}
+		f.passTime(maxThrottleDelay+time.Second, true)
+		require.Len(t, f.replies, f.requestCount)
+		if f.replies[last] == nil {
+			failure = errors.New("a utility write was refused as backpressure")
+		}
+	})
+	knownbug.ExpectFailure(t, "operator-lag-refuses-utility-write", "as backpressure", failure)
 }
 
 func TestLagIsTheAgeOfTheOldestUnappliedConfirmation(t *testing.T) {
