@@ -114,8 +114,8 @@ func (c *depotChecker) compareWindow(window *capWindow, checked interval, interv
 			recordedAmps = max(recorded.BriefExcesses.HighestAmps, recorded.BriefExcesses.HighestWatts)
 		}
 		if recorded.State != "gap" {
-			c.countComparison(checkHistoryExcesses, recordedAmps >= amps, "rule %s version %d was exceeded by %d, but the history has %s by %d from %s to %s",
-				o.ruleID, o.write.version, amps, recorded.State, recordedAmps, formatTime(span.start), formatTime(span.end))
+			c.countComparison(checkHistoryExcesses, recordedAmps >= amps, "rule %s version %d was exceeded by %d, but the history has %s by %d from %s to %s, and brief excesses of up to %d A",
+				o.ruleID, o.write.version, amps, recorded.State, recordedAmps, formatTime(span.start), formatTime(span.end), recorded.BriefExcesses.HighestAmps)
 		}
 	}
 	c.countComparison(checkHistoryCoverage, coveredTime >= checked.end-checked.start-tolerance, "rule %s version %d was active from %s to %s, but the history covers only %v of that",

@@ -131,16 +131,18 @@ func (c *stopChecker) checkStop(stopped *charger, g *grant, stop *state) {
 		c.countExemption(exemptStopAtEnd, recent.end > c.run.span.end) {
 		return
 	}
-	// Under a cap that is still pending a successor goes by the stored ceilings, which the history lacks.
+	// Under a cap that is still pending a successor goes by the stored ceilings. The history lacks them, but none exceeds its charger's maximum.
 	hasCapChanged := func(node int) bool {
 		lowest, highest := c.caps[node].getRange(recent)
 		return lowest < highest
 	}
-	if c.countExemption(exemptStopUnderNewCap, isNearFault && slices.ContainsFunc(stopped.path, hasCapChanged)) {
+	lacksRoom := func(countsMaximums bool) bool {
+		return slices.ContainsFunc(stopped.path, func(node int) bool { return !c.hasRoom(stopped, node, recent, isNearFault, countsMaximums) })
+	}
+	hasRoom := !lacksRoom(false)
+	if c.countExemption(exemptStopUnderNewCap, hasRoom && isNearFault && slices.ContainsFunc(stopped.path, hasCapChanged) && lacksRoom(true)) {
 		return
 	}
-	lacksRoom := func(node int) bool { return !c.hasRoom(stopped, node, recent, isNearFault) }
-	hasRoom := !slices.ContainsFunc(stopped.path, lacksRoom)
 	if !c.countExemption(exemptStopOnArrival, hasRoom && c.isBriefStopOnArrival(stopped, g, stop)) && c.countCheck(checkNeedlessStops, hasRoom) {
 		c.addViolation(checkNeedlessStops, g.time, "grant %s stopped the vehicle at charger %s, although every cap left room for its minimum", g.key, stopped.id)
 	}
@@ -173,7 +175,7 @@ func (c *charger) getSettleTime() int64 {
 	return c.settle
 }
 
-func (c *stopChecker) hasRoom(stopped *charger, node int, recent interval, isNearFault bool) bool {
+func (c *stopChecker) hasRoom(stopped *charger, node int, recent interval, isNearFault, countsMaximums bool) bool {
 	capAmps, _ := c.caps[node].getRange(recent)
 	safetyAmps, _ := c.safetyCaps[node].getRange(recent)
 	_, extraAmps := c.extraBaseLoads[node].getRange(recent)
@@ -188,6 +190,8 @@ func (c *stopChecker) hasRoom(stopped *charger, node int, recent interval, isNea
 			admissionAmps, heldAmps, followsCuts := c.getLoad(index, recent)
 			if index == stopped.index {
 				heldAmps = 0
+			} else if countsMaximums {
+				heldAmps = max(heldAmps, c.depot.nodes[index].ratingAmps)
 			}
 			exposureAmps += max(admissionAmps, heldAmps)
 			if followsCuts && !isNearFault {

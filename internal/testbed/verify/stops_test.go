@@ -44,7 +44,21 @@ func TestNeedlessStops(t *testing.T) {
 			s.advance(6 * time.Second)
 		}
 	}
+	stopInFault := func(capAmps int) func(*scenario) {
+		return func(s *scenario) {
+			s.cutNorth(14, 0)
+			s.renewLeases(45*time.Second, "a", "b", "c", "d")
+			s.recordMarker(history.MarkerFaultStart)
+			s.putRule("cap", formatCap(capAmps))
+			s.renewLeases(45*time.Second, "a", "b", "c", "d")
+			s.putRule("cap", formatCap(capAmps-1))
+			s.setLimit("b", 0)
+			s.advance(4 * time.Second)
+		}
+	}
 	runPromiseCases(t, []promiseCase{
+		{name: "a new cap in a fault has no room for a ceiling", record: stopInFault(30), expectedExemption: "stop_under_new_cap_in_fault"},
+		{name: "a new cap in a fault has room for any ceiling", record: stopInFault(39), expectedChecks: []string{"needless_stops"}},
 		{name: "a cap leaves room for one vehicle", record: func(s *scenario) {
 			s.putRule("cap", formatCap(10))
 			s.setLimit("a", 10)
