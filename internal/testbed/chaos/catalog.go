@@ -29,6 +29,8 @@ type faultKind struct {
 	mayFailWrites bool
 	// isSingleFailure requires P7: at most one server is down or cut off at a time.
 	isSingleFailure bool
+	// keepsSafetyCuts requires P6: no safety cut takes over 1 s.
+	keepsSafetyCuts bool
 	// keepsLimits requires that no limit of the idle depots changes.
 	keepsLimits bool
 	needsOCPP   bool
@@ -55,11 +57,11 @@ var catalog = []faultKind{
 	{name: "controller-partition", summary: "cut a controller off from the stores, but not from the gateways", weight: 5, inject: (*injection).cutControllerFromStores, isSingleFailure: true},
 	{name: "relay-partition", summary: "cut a controller off from the gateways for longer than a lease", weight: 1, inject: (*injection).cutControllerFromGateways, isSingleFailure: true},
 
-	{name: "wipe-disk", summary: "restart a store with an empty disk", weight: 4, inject: (*injection).wipeDisk},
-	{name: "roll-back-disk", summary: "restart a store on an older copy of its disk", weight: 4, inject: (*injection).rollBackDisk},
-	{name: "corrupt-disk", summary: "restart a store with damaged files", weight: 4, inject: (*injection).corruptDisk},
-	{name: "fill-disk", summary: "make a store's disk writes fail", weight: 4, inject: (*injection).fillDisk},
-	{name: "slow-disk", summary: "stall a store's disk writes (needs root)", weight: 4, inject: (*injection).slowDisk, needsRoot: true},
+	{name: "wipe-disk", summary: "restart a store with an empty disk", weight: 4, inject: (*injection).wipeDisk, isSingleFailure: true},
+	{name: "roll-back-disk", summary: "restart a store on an older copy of its disk", weight: 4, inject: (*injection).rollBackDisk, isSingleFailure: true},
+	{name: "corrupt-disk", summary: "restart a store with damaged files", weight: 4, inject: (*injection).corruptDisk, isSingleFailure: true},
+	{name: "fill-disk", summary: "make a store's disk writes fail", weight: 4, inject: (*injection).fillDisk, isSingleFailure: true},
+	{name: "slow-disk", summary: "stall a store's disk writes (needs root)", weight: 4, inject: (*injection).slowDisk, isSingleFailure: true, needsRoot: true},
 	{name: "old-disk-election", summary: "leave only stores that lack acknowledged writes", weight: 2, inject: (*injection).electOnOldDisks, isOutage: true},
 
 	{name: "majority-loss", summary: "lose the store majority for longer than a lease", weight: 1, inject: (*injection).loseMajorityPastLease, isOutage: true},
@@ -67,7 +69,7 @@ var catalog = []faultKind{
 	{name: "restart-all", summary: "kill all servers and start them within 10 s", weight: 2, inject: (*injection).restartAllServers, mayFailWrites: true, keepsLimits: true},
 	{name: "power-loss", summary: "the same, and the stores lose their runtime directories", weight: 2, inject: (*injection).losePower, isOutage: true},
 
-	{name: "abuse", summary: "send the most expensive requests for longer than a lease", weight: 1, inject: (*injection).sendAbuse, keepsLimits: true},
+	{name: "abuse", summary: "send the most expensive requests for longer than a lease", weight: 1, inject: (*injection).sendAbuse, keepsSafetyCuts: true, keepsLimits: true},
 	{name: "abuse-takeover", summary: "send them while a controller or the store leader fails", weight: 2, inject: (*injection).forceTakeoverDuringAbuse},
 
 	{name: "charger-loss", summary: "lose, delay, duplicate and reorder chargers' messages", weight: 5, inject: (*injection).impairChargers},

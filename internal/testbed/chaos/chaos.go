@@ -218,6 +218,7 @@ func (r *run) evaluateHistory() (*Result, error) {
 		return nil, fmt.Errorf("%d events were not verified, because a process still has its event file open", report.SkippedEventCount)
 	}
 	checkSingleFailures(r.faults, report.Outages, &r.expectations)
+	checkSafetyCuts(r.faults, report.Outages, &r.expectations)
 	r.expectations.addCapAccount(report.CapAccount)
 	report.ViolationCount += len(r.expectations.failures)
 	return &Result{

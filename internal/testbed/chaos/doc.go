@@ -17,8 +17,9 @@
 //     s of retries.
 //   - no_lease_expiry (all but outages): No lease expires, except of the chargers that the fault
 //     impairs.
-//   - converges_within_1s (kills, pauses, restarts and partitions of one server at a time): P7: in each
-//     second until 2 s after the recovery, convergence has a p99 of at most 1 s.
+//   - converges_within_1s (kills, pauses, restarts, partitions and disk faults of one server at a time): P7:
+//     in each second until 2 s after the recovery, convergence has a p99 of at most 1 s.
+//   - safety_cuts_within_1s (abuse): P6: no safety cut takes over 1 s.
 //   - no_limit_change (takeover, edits, restarts): No limit changes in the depots without load.
 //   - slow_chargers_converge (slow-chargers): Each reaches its target within 60 s.
 //   - clean_exit_on_sigterm (restart, rolling-restart): The process exits with code 0.

@@ -24,6 +24,7 @@ const (
 	expectSlowConvergence = "slow_chargers_converge"
 	expectRefusal         = "writes_refused_within_5s"
 	expectConvergence     = "converges_within_1s"
+	expectSafetyCuts      = "safety_cuts_within_1s"
 	expectQuirksWithinCap = "untrusted_chargers_within_cap"
 	expectQuirksCharge    = "untrusted_chargers_charge"
 	expectFallback        = "fallbacks_within_30s"
@@ -62,6 +63,23 @@ func checkSingleFailures(faults []*FaultRecord, outages []verify.Outage, log *ex
 			err = fmt.Errorf("the p99 of the %d changes in the worst second is %.0f ms, above %d ms", worst.Count, worst.P99, maxConvergenceMs)
 		}
 		log.countCheck(expectConvergence, fault, err)
+	}
+}
+
+// maxSafetyCutMs is the bound of P6.
+const maxSafetyCutMs = 1000
+
+// checkSafetyCuts is checkSingleFailures for P6.
+func checkSafetyCuts(faults []*FaultRecord, outages []verify.Outage, log *expectationLog) {
+	for index, fault := range faults {
+		if !fault.kind.keepsSafetyCuts {
+			continue
+		}
+		var err error
+		if worst := outages[index].SafetyCutMs; worst.Max > maxSafetyCutMs {
+			err = fmt.Errorf("a safety cut took %.0f ms, above %d ms", worst.Max, maxSafetyCutMs)
+		}
+		log.countCheck(expectSafetyCuts, fault, err)
 	}
 }
 

@@ -52,6 +52,19 @@ func TestChargerHistoryFailsOnlyWhatTheFaultDoesNotAllow(t *testing.T) {
 	assert.Equal(t, verify.Counts{CheckedCount: 3, ViolationCount: 1}, log.counts[expectNoLeaseExpiry])
 }
 
+func TestLateLimitsFailADiskFaultAndAbuse(t *testing.T) {
+	late := verify.Distribution{P99: 1001, Max: 1001, Count: 1}
+	for name, expectedCount := range map[string]int{"fill-disk": 1, "abuse": 1, "majority-loss": 0} {
+		kinds, _, err := selectFaultKinds(name, false)
+		require.NoError(t, err)
+		faults, outages := []*FaultRecord{{kind: kinds[0]}}, []verify.Outage{{ConvergenceMs: late, SafetyCutMs: late}}
+		log := &expectationLog{counts: make(map[string]verify.Counts)}
+		checkSingleFailures(faults, outages, log)
+		checkSafetyCuts(faults, outages, log)
+		assert.Len(t, log.failures, expectedCount, name)
+	}
+}
+
 func TestRefusalMustBeAPromptError(t *testing.T) {
 	newReply := func(statusCode int, elapsed time.Duration) *load.Reply {
 		return &load.Reply{StatusCode: statusCode, Received: time.Time{}.Add(elapsed)}
