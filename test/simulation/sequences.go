@@ -28,6 +28,8 @@ var sequences = map[string]sequence{
 	"earlier start of a total":                {Features{HasTotals: true}, (*world).runEarlierStartOfTotal},
 	"restore from before a derating":          {Features{HasMeters: true}, (*world).runRestoreBeforeDerating},
 	"lost cut beside a stale reading":         {Features{HasMeters: true}, (*world).runLostCutBesideStaleReading},
+	"clock step beside a paused owner":        {Features{HasMeters: true}, (*world).runClockStepBesidePausedOwner},
+	"clock step beside a frozen clock":        {Features{HasMeters: true}, (*world).runClockStepBesideFrozenClock},
 	"reconnect with a wrong clock":            {Features{HasOCPP: true}, (*world).runReconnectWithWrongClock},
 }
 
@@ -235,5 +237,31 @@ func (w *world) runReconnectWithWrongClock() {
 	s.charger.StepClock(offset)
 	s.step()
 	s.cutOff(w.now, w.now+w.drawDuration(0, time.Second))
+	w.runUntil(end)
+}
+
+func (w *world) runClockStepBesidePausedOwner() {
+	w.stepClockBeside(w.pauseController)
+}
+
+func (w *world) runClockStepBesideFrozenClock() {
+	w.stepClockBeside(w.freezeControllerClock)
+}
+
+// stepClockBeside combines a fault of a controller, a step of the store's clock and a stopped meter, in any order (S17).
+// A step back that ends before the meter stops is among knownFaults.
+func (w *world) stepClockBeside(injectFault func(until time.Duration)) {
+	end := w.now + 40*time.Second
+	for _, event := range []func(){
+		func() { injectFault(w.now + w.drawLogDuration(100*time.Millisecond, 20*time.Second)) },
+		func() {
+			w.store.setClockError(drawOne[time.Duration](w.scheduler, -1, 1) * w.drawLogDuration(15*time.Second, 5*time.Minute))
+		},
+		func() { w.stopMeter(end) },
+		func() { w.drawDevice().cutOff(end) },
+		drawOne(w.scheduler, func() {}, w.forceTakeover),
+	} {
+		w.schedule(w.now+w.drawDuration(0, 12*time.Second), nil, event)
+	}
 	w.runUntil(end)
 }

@@ -41,6 +41,10 @@ func (t *Timeline) RecordConfirmation(startedAt unit.Instant, revision unit.Revi
 // RecordAges takes the ages that the store's leader measured after openedAt. Its clock
 // may be 1% slow, and the controller's 1% fast.
 func (t *Timeline) RecordAges(openedAt unit.Instant, ages []*wire.RevisionAge) {
+	// After a suspend, the controller's own samples seem too recent. It needs them only under a new leader.
+	if len(ages) > 0 && ages[0].AgeMicros >= (wire.ReadingDuration-renewalLead).Microseconds() {
+		t.samples = nil
+	}
 	for _, age := range ages {
 		t.RecordConfirmation(openedAt.Add(-time.Duration(age.AgeMicros)*time.Microsecond/100*102), unit.Revision(age.Revision))
 	}

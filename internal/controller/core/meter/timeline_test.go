@@ -35,3 +35,10 @@ func TestNewControllerDatesReadingsByTheLeadersAges(t *testing.T) {
 	timeline.RecordAges(unit.Instant(2*time.Second), []*wire.RevisionAge{{Revision: 20, AgeMicros: 3_000_000}})
 	assert.Equal(t, 10900*time.Millisecond, getEnd(&timeline, 31))
 }
+
+func TestLeadersAgesReplaceSamplesFromBeforeASuspend(t *testing.T) {
+	var timeline meter.Timeline
+	timeline.RecordConfirmation(0, 10)
+	timeline.RecordAges(0, []*wire.RevisionAge{{Revision: 5, AgeMicros: 9_000_000}, {Revision: 10, AgeMicros: 5_000_000}})
+	assert.Equal(t, 4800*time.Millisecond, getEnd(&timeline, 15))
+}

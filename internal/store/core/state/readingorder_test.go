@@ -63,3 +63,15 @@ func TestSequenceOrdersReadingsForAMinute(t *testing.T) {
 	h.now = h.now.Add(time.Second)
 	h.requireSaved(newSequencedWrite(300, 1, 2))
 }
+
+func TestStepBackOfTheClockEndsAllReadings(t *testing.T) {
+	for _, stepBack := range []time.Duration{time.Second, 10 * time.Second, time.Hour} {
+		h := newFleetHarness(t)
+		savedRevision := h.requireSaved(newLeftReading("north", 5, 5, 5))
+		h.now = h.now.Add(-stepBack)
+		h.applyEntry(&wire.Entry{})
+		stored := decodeSnapshot(t, h.state.TakeSnapshot()).Depots[0].Readings[0]
+		assert.Equal(t, stepBack > time.Second, stored.IsStale && stored.Revision > savedRevision, "stepBack %v", stepBack)
+		assert.Equal(t, []int32{5, 5, 5}, stored.Amps)
+	}
+}

@@ -147,6 +147,24 @@ func (d *depot) markReadingsStale() {
 	}
 }
 
+// endAllReadings follows a step back of the clock. An owner whose own clock stalls could no longer tell their ages (S17).
+func (s *State) endAllReadings() {
+	for _, target := range s.sortedDepots {
+		for _, reading := range target.readings {
+			if reading.IsStale {
+				continue
+			}
+			s.revision++ // An owner ignores a revision that it has.
+			ended := reading.CloneVT()
+			ended.IsStale, ended.Revision = true, s.revision
+			target.readings = append(target.listReadingsExcept(func(stored *wire.Reading) bool { return stored == reading }), ended)
+			update := target.newUpdate()
+			update.Readings = []*wire.Reading{ended}
+			s.effects.addDepotUpdate(target.owner, update)
+		}
+	}
+}
+
 // assumeLostReadings ends the readings of a restored depot, so that only a high one still counts. A depot with
 // a base load also gets one of no circuit. Its owners then know that a grant may depend on a lost reading (S17).
 func (d *depot) assumeLostReadings(config *wire.Depot, revision uint64) {

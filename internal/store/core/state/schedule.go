@@ -199,6 +199,9 @@ func (s *State) advanceClock(unixMicros int64, offsets []*wire.ZoneOffset) {
 		}
 		s.scheduleRule(rule)
 	}
+	if previous.unixMicros-unixMicros > maxReadingClockLead.Microseconds() && s.IsVersionAtLeast(Version4) {
+		s.endAllReadings()
+	}
 }
 
 // advanceWideTimers makes the wide daily rules due. Their phases are kept for every zone, even for one without a depot.
