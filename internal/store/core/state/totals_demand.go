@@ -115,6 +115,14 @@ func getSilentAmps(r *record, slot slotLoad) int32 {
 	return getCeilingAmps(r, slot)
 }
 
+// getLowestAmps returns the ceiling of a silent charger, and otherwise the minimum of a running vehicle.
+func getLowestAmps(r *record, slot slotLoad) int32 {
+	if !r.isResponsive || r.demandMaxAmps == 0 || r.targetAmps == 0 {
+		return getSilentAmps(r, slot)
+	}
+	return min(max(r.demandMinAmps, int32(slot.minAmps)), r.targetAmps)
+}
+
 func getSilentFallbackAmps(r *record, slot slotLoad) int32 {
 	return min(getSilentAmps(r, slot), r.fallbackCeilingAmps)
 }
@@ -127,9 +135,9 @@ type depotEstimate struct {
 	// removedAmps is the base load of a removed depot.
 	removedAmps                                          int32
 	getCeilingAmps, getSilentAmps, getSilentFallbackAmps func() int32
-	// getWorstCaseBaseLoad is nil before Version4.
-	getWorstCaseBaseLoad func() int32
-	getDemand            func() *wire.DepotDemand
+	// These two are nil before Version4.
+	getWorstCaseBaseLoad, getLowestAmps func() int32
+	getDemand                           func() *wire.DepotDemand
 	// unexcusedAmps is the UnconfirmedAmps that excuseEstimates has raised, or nil.
 	unexcusedAmps *int32
 }
@@ -146,6 +154,7 @@ func (s *State) newDepotEstimate(d *depot) *depotEstimate {
 	}
 	if s.IsVersionAtLeast(Version4) {
 		estimate.getWorstCaseBaseLoad = sync.OnceValue(d.computeWorstCaseBaseLoad)
+		estimate.getLowestAmps = sync.OnceValue(func() int32 { return d.sumRecords(getLowestAmps) })
 	}
 	return estimate
 }
@@ -241,8 +250,12 @@ func (d *depotEstimate) newClaim(budget *wire.Budget, followsDemand bool) *divis
 		claim.StageAmps[division.StageStandby] = fixedAmps + demand.FallbackAmps
 		return claim
 	}
-	claim.StageAmps[division.StageMinimum] = fixedAmps + demand.MinimumAmps
-	claim.StageAmps[division.StageWorstCaseMinimum] = fixedAmps + demand.MinimumAmps
+	minimumAmps := demand.MinimumAmps
+	if d.demand == nil && d.getLowestAmps != nil { // The silent chargers may load another phase than the vehicles.
+		minimumAmps = d.getLowestAmps() - d.getSilentAmps()
+	}
+	claim.StageAmps[division.StageMinimum] = fixedAmps + minimumAmps
+	claim.StageAmps[division.StageWorstCaseMinimum] = fixedAmps + minimumAmps
 	// These are about the time of their report, so they say nothing of a budget that starts later.
 	if d.isVersion3 && demand.FixedAmps != nil && !budget.IsScheduled && budget.HeldFromUnixMicros == 0 {
 		claim.StageAmps[division.StageFixed], claim.StageAmps[division.StageMinimum] = *demand.FixedAmps, demand.LowestBudgetAmps

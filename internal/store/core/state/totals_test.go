@@ -409,3 +409,15 @@ func TestDryRunOmitsThePendingDivisionOfAnUnrelatedTotal(t *testing.T) {
 		require.Equal(t, hasOverlap, len(previews) > 0 && previews[0].DepotId == "north")
 	}
 }
+
+func TestFirstDivisionAddsSilentChargersAndVehiclesByPhase(t *testing.T) {
+	h, north := newHarness(t), newDepot("north", "n1", "n2")
+	north.Chargers[0].PhaseMask, north.Chargers[1].PhaseMask = 1, 2
+	h.connectController("a", 1)
+	h.putDepots(north, newDepot("south", "s1"))
+	h.writeRecord("north", "n1", &wire.ChargerRecord{LimitCeilingAmps: 10, FallbackCeilingAmps: 10})
+	h.writeRecord("north", "n2", &wire.ChargerRecord{Responsive: true, DemandMaxAmps: 32, TargetAmps: 16, LimitCeilingAmps: 16})
+	h.writeRecord("south", "s1", &wire.ChargerRecord{Responsive: true, DemandMaxAmps: 32, TargetAmps: 16, LimitCeilingAmps: 16, SessionEnergyWh: 9000})
+	h.requireSaved(newRuleWrite("utility", "feeder", newTotal(16)))
+	h.requireBudgets(10, 6)
+}
