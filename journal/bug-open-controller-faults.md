@@ -58,4 +58,3 @@ The rows of the known faults have five causes. A fix for any would let a grant r
 | 14200015038, 14200044199, 15200007976 | A charger takes an inherited step before a restore is confirmed. The first two pass if grants repeat no steps. | It is the cost of [keeping a lost cap's steps](bug-restore-erases-secured-steps.md). |
 | 14100011217 | A vehicle arrives during a withdrawal that is a safety cut, because `max_amps` was just lowered. | No safety cut may depend on `requires_idle`. |
 | 14200002450 | Two chargers that reject all profiles report a demand but no request for a transaction, so neither is admitted. | A gateway had stopped a transaction, and its report was [lost with the owner](bug-ocpp-unstored-stop.md). The seed no longer fails, by a change of timing. The seed has passed since later changes of the gateway. |
-| 3513002414, 3544012192, 7712350325, 13000038005, 14200006276, 14200006403, 14300011011 | Each stops at a step or a shortened lease, after a cut-off, a takeover or a restore. | Not traced further. |

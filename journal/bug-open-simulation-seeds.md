@@ -1,14 +1,32 @@
-# Failures of a sweep of 800,000 schedules that stay open
+# Failures of random schedules that stay open
 
-All were found by the deterministic simulation, run by a model. `TestKnownFailures` has each as an expected failure. The causes come from the ends of
-their traces; none was reproduced on real processes, and no fix was tried. The table omits the prefix 21000 of each seed.
+All were found by the deterministic simulation, run by a model. The causes come from their traces, and none was reproduced on real processes.
+A seed that still fails is an expected failure of `TestKnownFailures`. A change of timing makes many pass, so `TestKnownFaults` has sequences for the most frequent causes.
+[Earlier seeds](bug-open-controller-faults.md#needless-stops) have their own table.
 
-| Seeds | Cause | Why it stays |
+| Cause | Seeds | Why it stays |
 |---|---|---|
-| 001435, 071635, 150780, 230705, 350448 | A worst-case share of 0 A cannot rise before a restore is confirmed, and a meter stops. | That is S15. |
-| 010794, 211129, 256971, 310134, 338652 | A step to 0 A stays before a restore is confirmed, although there is room at its start. | That is S15. |
-| 070462 | A device is retired before a restore is confirmed, and its maximum takes a whole total. | The restore may have lost its replacement. |
-| 131949 | The first division of a total adds a silent charger's 10 A and a minimum of 6 A on another phase (`newClaim`). | No time. A fix changes how an entry is applied. |
-| 350703 | The increase interval gives an OCPP charger a target of 0 A, after a step of its clock or a stalled link. | Not traced further. |
-| 171548, 259160 | A vehicle is paused after a takeover in a metered depot, beside a neighbour that answers late or after a jump of the store's clock. | Not traced further. |
-| 261396 | The depot's writes are lost within 11 s of a metered start, so its cap loses `secured`. | The evidence is gone. The other six such seeds [are fixed](bug-takeover-withdraws-secured.md). |
+| A step to 0 A stays before a restore is confirmed, although there is room at its start. | 13000038005, 14300011011, 21000010794, 21000211129, 21000256971, 21000310134, 21000338652, 31000121336, 31000130105, 31000200788, 31000220050, 33400000699, 34000040907, 34000054573 | The step may be all that is left of a lost cap (S15). A cap of the backup with the same start proves nothing, because a lost write may have lowered it. |
+| A worst-case share of 0 A cannot rise before a restore is confirmed, and a meter stops. | 14200006276, 14200006403, 21000001435, 21000071635, 21000150780, 21000230705, 21000350448, 31000122389, 31000232663, 34000021536 | A higher share is an increase under a rating that the backup may lack (S15). |
+| A meter stops just after a restore, before the charger has shown its share. | 3544012192 | Any grant above its fallback could raise that share (S17). |
+| A device is retired before a restore is confirmed, and its maximum takes a whole total. | 21000070462 | The restore may have lost its replacement. |
+| After a takeover or restore, a silent or slow neighbour counts at its stored ceiling. | 7712350325, 21000171548, 21000259160, 31000193802, 31000230713 | It looks the same as one that draws that ceiling. The planner's path was not traced for the second and the fourth. |
+| An OCPP clock steps forward by 40 s, 0.2 s after its correction, and so counts as stuck. | 31000131821 | The gateway corrects a clock once a minute. No fix was tried. |
+| The depot's writes are lost within 11 s of a metered start, so its cap loses `secured`. | 21000261396 | The evidence is gone. |
+| A successor's clock has stalled across a change of the store's leader, so a cap loses `secured`. | 34000049788 | The new leader's clock may be ahead by as much. |
+| The oracle is wrong: a preferred vehicle takes the current. It lacks the case of a silent neighbour at its step, and of one that its increase interval holds at 0 A. | 3513002414, 21000350703 | Two seeds did not justify a wider exemption. |
+
+## The arguments against fixing needless stops
+
+An independent review, run by a model, argued from reading that most cannot be fixed safely.
+
+| Argument | Result |
+|---|---|
+| A demand changes within the last round trip, and the owner has the same messages either way. | It holds for the owner. Only the charger can tell, which `requires_idle` uses. |
+| A silent charger's draw or wiring is unknown. | It holds, but not for the [first division of a total](bug-first-division-adds-phases.md), whose bound was needlessly high. |
+| A stall looks like a jump. | Wrong under one leader, whose monotonic clock is a third one (`clock_id`). It holds across an election. |
+| Slow looks like dead under a pending cap, and a longer timeout misses P4. | P4 assumes responsive chargers, so this is a choice: a longer timeout would leave the cap exceeded for longer beside a dead charger. A stop that was sent cannot be recalled. |
+| A charger cannot follow a reading of 10 s. | It holds (S17). |
+| The device or the CSMS is at fault. | It holds, except for the minute between two corrections of a clock. |
+| The stop precedes its record. | It holds: a safety stop must not wait for the store, and a restore loses the record in any case. |
+| The lease is too short. | It holds (P5). |

@@ -74,6 +74,12 @@ func TestKnownFailures(t *testing.T) {
 	t.Parallel()
 	for _, pinned := range readPinnedSchedules(t, "testdata/open_seeds.txt") {
 		t.Run(pinned.name, func(t *testing.T) {
+			// A schedule ends at its first violation, which would hide a later one of safety.
+			safetyOptions := pinned.options
+			safetyOptions.Properties = safetyProperties
+			_, safetyViolation := Run(safetyOptions)
+			require.Nil(t, safetyViolation)
+
 			var failure error
 			if _, violation := Run(pinned.options); violation != nil {
 				failure = fmt.Errorf("%s: %s", violation.Property, violation.Message)

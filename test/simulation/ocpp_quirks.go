@@ -18,7 +18,7 @@ const quirkCapAmps int32 = 24
 type quirkCase struct {
 	name          string
 	first, second []ocppcharger.Quirk
-	// isLate is set if the cap may be exceeded until the faults have ended.
+	// isLate is set if the cap may be exceeded until the faults have ended: from the call of during, or else from their start.
 	isLate bool
 	// These change the first station before the faults, amid them, and once all has settled. Each may be nil.
 	before, during, after func(*station)
@@ -81,9 +81,14 @@ func (w *world) runQuirkSchedule() {
 	change(selected.before)
 	w.settleQuirks()
 
-	w.mustKeepQuirkCap = !selected.isLate
+	w.mustKeepQuirkCap = true
+	w.oracle.checkQuirkDraw()
+	w.mustKeepQuirkCap = !selected.isLate || selected.during != nil
 	end := w.now + drawOne(w.scheduler, 20*time.Second, 90*time.Second, 180*time.Second)
-	w.schedule(w.drawDuration(w.now, end), nil, func() { change(selected.during) })
+	w.schedule(w.drawDuration(w.now, end), nil, func() {
+		w.mustKeepQuirkCap = !selected.isLate
+		change(selected.during)
+	})
 	w.injectFaults(end)
 	w.endFaults()
 	w.settleQuirks()

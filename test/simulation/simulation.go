@@ -27,6 +27,8 @@ type Options struct {
 	Sequence string
 	// EditKind, unless it is empty, names the only one of editKinds among which the seed selects.
 	EditKind string
+	// runSequence, unless it is nil, is like Sequence for one that is not in sequences.
+	runSequence func(*world)
 }
 
 // Features are the optional parts of an installation. A schedule may have any combination.
@@ -134,8 +136,11 @@ func Run(options Options) (statistics Statistics, violation *Violation) {
 	}
 	w.createSite()
 	if options.Sequence != "" {
+		options.runSequence = sequences[options.Sequence].run
+	}
+	if options.runSequence != nil {
 		w.plugAllVehicles()
-		sequences[options.Sequence].run(w)
+		options.runSequence(w)
 		return statistics, violation
 	}
 	if w.HasEdits {

@@ -27,6 +27,7 @@ var (
 const (
 	defaultScheduleCount = 1000
 	traceTailLineCount   = 60
+	safetyProperties     = "P1,P3,P5,panic"
 )
 
 // testOptions is indexed by the name of a test.
@@ -168,7 +169,7 @@ func TestQuirkSchedules(t *testing.T) {
 }
 
 func getSequenceOptions(name string) Options {
-	return Options{Features: sequences[name].features, Sequence: name, Properties: "P1,P3,P5,panic"}
+	return Options{Features: sequences[name].features, Sequence: name, Properties: safetyProperties}
 }
 
 func TestSequences(t *testing.T) {

@@ -1,0 +1,152 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/test/knownbug"
+)
+
+// knownFaultScheduleCount gives each of knownFaults several failures, so that no change of timing removes them all.
+const knownFaultScheduleCount = 200
+
+// knownFault is a sequence that shows a row of docs/known-faults.md, without the oracle's exemption for it.
+type knownFault struct {
+	features Features
+	run      func(*world)
+	// Each violation of property must contain symptom, and no other one of safety may occur.
+	property Property
+	symptom  string
+}
+
+var knownFaults = map[string]knownFault{
+	"scheduled cap across a missed jump":        {Features{HasSecondPath: true}, (*world).runUnexcusedJumpPastCap, PropertyCaps, "the enforced value of rule boundary:"},
+	"scheduled total across a missed jump":      {Features{HasTotals: true}, (*world).runUnexcusedJumpPastCap, PropertyCaps, "the enforced value of boundary:"},
+	"scheduled cap beside an untrusted clock":   {Features{HasOCPP: true}, (*world).runUntrustedClockBehindStep, PropertyCaps, "the enforced value of rule boundary:"},
+	"scheduled total beside an untrusted clock": {Features{HasOCPP: true, HasTotals: true}, (*world).runUntrustedClockBehindStep, PropertyCaps, "the enforced value of boundary:"},
+	"short step back beside a frozen clock":     {Features{HasMeters: true}, (*world).runShortStepBackBesideFrozenClock, PropertyCaps, "the enforced value of the rating"},
+	"retirement before a confirmation":          {Features{HasSecondPath: true}, (*world).runRetirementBeforeConfirmation, PropertyNoStop, "stops its vehicle"},
+	"stopped meter before a confirmation":       {Features{HasMeters: true}, (*world).runStoppedMeterBeforeConfirmation, PropertyNoStop, "stops its vehicle"},
+	"return of OCPP chargers after a restore":   {Features{HasOCPP: true}, (*world).runReturnOfStations, PropertyNoStop, "is sent 0 A"},
+}
+
+func TestKnownFaults(t *testing.T) {
+	t.Parallel()
+	for name, fault := range knownFaults {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			options := Options{Features: fault.features, runSequence: fault.run, Properties: safetyProperties + "," + string(fault.property)}
+			failureCount := 0
+			for options.Seed = range uint64(knownFaultScheduleCount) {
+				if _, violation := Run(options); violation != nil {
+					require.Equal(t, fault.property, violation.Property, "%v", violation)
+					require.Contains(t, violation.Error(), fault.symptom)
+					failureCount++
+				}
+			}
+			var failure error
+			if failureCount > 0 {
+				failure = fmt.Errorf("%s in %d of %d schedules", fault.symptom, failureCount, knownFaultScheduleCount)
+			}
+			knownbug.ExpectFailure(t, name, fault.symptom, failure)
+		})
+	}
+}
+
+func (w *world) runUnexcusedJumpPastCap() {
+	const notice = 25 * time.Second
+	end := w.now + notice
+	w.oracle.areJumpsLogged = true
+	w.saveBindingCap("boundary", w.drawBindingAmps(), notice)
+	w.runUntil(w.now + 4*time.Second)
+	w.drawDevice().cutOff(end)
+	for _, c := range w.controllers {
+		c.stop()
+		w.startController(c.getIndex())
+	}
+	w.store.changeLeader()
+	w.store.setClockError(notice)
+	w.runUntil(end)
+}
+
+func (w *world) runUntrustedClockBehindStep() {
+	const notice = 70 * time.Second
+	s, end := w.stations[0], w.now+notice+time.Second
+	if s.getConfig().Ocpp.Trust != string(topology.TrustAcknowledged) {
+		return
+	}
+	w.longestOCPPLease = time.Hour // P5 does not cover such a charger.
+	w.saveBindingCap("boundary", ocppFallbackAmps, notice)
+	w.runUntil(w.now + 10*time.Second)
+	s.disconnect(end - w.now)
+	for w.now < end && w.oracle.violation == nil {
+		w.runUntil(w.now + time.Second)
+		s.charger.StepClock(-time.Second)
+		s.step()
+	}
+}
+
+func (w *world) runShortStepBackBesideFrozenClock() {
+	w.stopAllMeters()
+	w.runUntil(w.now + 2*time.Second)
+	for _, c := range w.controllers {
+		c.freezeClock(w.now + 3*time.Second)
+	}
+	w.store.setClockError(-time.Second)
+	w.runUntil(w.now + 2*maxReadingAge)
+}
+
+func (w *world) runRetirementBeforeConfirmation() {
+	w.takeBackup()
+	w.restoreBackup()
+	w.runUntil(w.now + 20*time.Second)
+	w.store.commitWrite(&wire.Write{Change: &wire.Write_RetireChargerId{RetireChargerId: w.drawDevice().slot.id}})
+	w.runUntil(w.now + maxReadingAge)
+}
+
+// runStoppedMeterBeforeConfirmation frees a worst-case share that no other vehicle may then get (S15).
+func (w *world) runStoppedMeterBeforeConfirmation() {
+	w.takeBackup()
+	w.restoreBackup()
+	w.drawDevice().setPlugged(false)
+	w.runUntil(w.now + raceDuration)
+	w.stopAllMeters()
+	w.runUntil(w.now + 2*maxReadingAge)
+}
+
+func (w *world) stopAllMeters() {
+	for _, m := range w.meters {
+		m.stoppedUntil = w.now + time.Hour
+	}
+}
+
+// runReturnOfStations reconnects them under a full cap just after a restore, so that their owner knows only upper bounds (O5).
+func (w *world) runReturnOfStations() {
+	for _, d := range w.devices {
+		d.setPlugged(false)
+	}
+	w.saveBindingCap("binding", 20, 0)
+	w.runUntil(w.now + 2*raceDuration)
+	if slices.ContainsFunc(w.stations, func(s *station) bool { return s.isUncontrolled() || s.charger.GetDrawAmps() == 0 }) {
+		return
+	}
+	w.takeBackup()
+	w.restoreBackup()
+	w.store.confirmRestore()
+	for _, s := range w.stations {
+		s.cutOff(w.now, w.now+time.Second)
+	}
+	for end := w.now + 15*time.Second; w.now < end && w.oracle.violation == nil; w.runUntil(w.now + 100*time.Millisecond) {
+		for _, s := range w.stations {
+			if s.observation.latestGrant.LimitAmps == 0 {
+				w.oracle.reportViolation(PropertyNoStop, "%v is sent 0 A, although no rule or demand has changed", s)
+			}
+		}
+	}
+}
