@@ -48,6 +48,9 @@ type Claim struct {
 	// PreviousAmps breaks ties of Rank, or each change of demand would pause a vehicle
 	// in one depot to start one in another.
 	PreviousAmps int32
+	// KeepsOnlyMinimums limits that to the stages that can pause a vehicle, since a dry run does
+	// not know the budgets of the divisions before the last one. All claims have the same value.
+	KeepsOnlyMinimums bool
 	// CannotRise is set while no limit may rise, because a restore is not confirmed (S15).
 	CannotRise bool
 	// IsFromBackup is set until the depot has reported after that restore, which may have lost the readings that StageAmps rests on.
@@ -227,6 +230,9 @@ func (s *stageDivision) divideInProportion() (hasGiven bool) {
 // divideRemainder gives each claim one more step, and then all that it can use.
 func (s *stageDivision) divideRemainder() {
 	slices.SortStableFunc(s.claims, func(a, b *Claim) int {
+		if s.stage >= StageVehicles && a.KeepsOnlyMinimums {
+			return cmp.Compare(a.Rank, b.Rank)
+		}
 		return cmp.Or(cmp.Compare(a.Rank, b.Rank), cmp.Compare(a.ShareAmps-a.PreviousAmps, b.ShareAmps-b.PreviousAmps))
 	})
 	for _, claim := range s.claims {

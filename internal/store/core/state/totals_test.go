@@ -83,6 +83,18 @@ func TestBudgetRisesOnlyAfterAnotherIsEnforced(t *testing.T) {
 	require.True(t, h.readTotal().IsEnforced)
 }
 
+func TestRemainderAboveTheMinimumsDoesNotDependOnEarlierBudgets(t *testing.T) {
+	for _, earlierAmps := range [][2]int32{{64, 0}, {0, 64}} {
+		h := newFleetHarness(t)
+		h.requireSaved(newRuleWrite("utility", "feeder", newTotal(31)))
+		h.settleBudgets(earlierAmps[0], earlierAmps[1])
+
+		h.settleBudgets(64, 64)
+
+		h.requireBudgets(16, 15)
+	}
+}
+
 func TestLateReportOfTheSameValueReleasesNothing(t *testing.T) {
 	h := newTotalHarness(t)
 	h.reportEnforced("south", 32)
