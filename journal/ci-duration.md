@@ -43,3 +43,8 @@ One failure in those runs was [a wrong answer](bug-retried-removal-of-unknown-me
 because it did not repeat a call that a member refuses while it applies an entry. The other 14 passed at loads of 60 to 135, ten of them in pairs on 2 cores, and so did 8 concurrent runs on 2 cores.
 
 We had also given `TestConfirmationFollowsEveryAcknowledgedWrite` a longer controller timeout. That was a wrong guess, and is undone: the only controller never expires.
+
+## The test of the dashboard's history
+
+It expects one interval that has not ended, and failed in four of five runs of CI on an overloaded machine. In the two that we traced, the interval ended at a change of the store's leader.
+A slow disk is enough to cause one, so the test now has one store. Its assertions are unchanged.

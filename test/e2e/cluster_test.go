@@ -71,15 +71,17 @@ func startUnverifiedCluster(t *testing.T, depots ...topology.Depot) *testCluster
 
 func startClusterWithHistory(t *testing.T, historyDirectory string, depots []topology.Depot) *testCluster {
 	t.Helper()
-	c := &testCluster{t: t, historyDirectory: historyDirectory}
+	return startClusterWithConfig(t, localcluster.Config{Fleet: &topology.Fleet{Depots: depots}, HistoryDirectory: historyDirectory})
+}
+
+// startClusterWithConfig sets Binary, Directory and OnUnexpectedExit of config.
+func startClusterWithConfig(t *testing.T, config localcluster.Config) *testCluster {
+	t.Helper()
+	config.Binary, config.Directory = binary, t.TempDir()
+	config.OnUnexpectedExit = func(node *localcluster.Node, err error) { t.Errorf("%s exited: %v", node.Name, err) }
+	c := &testCluster{t: t, historyDirectory: config.HistoryDirectory}
 	var err error
-	c.Cluster, err = localcluster.Start(t.Context(), localcluster.Config{
-		Binary:           binary,
-		Directory:        t.TempDir(),
-		Fleet:            &topology.Fleet{Depots: depots},
-		HistoryDirectory: c.historyDirectory,
-		OnUnexpectedExit: func(node *localcluster.Node, err error) { t.Errorf("%s exited: %v", node.Name, err) },
-	})
+	c.Cluster, err = localcluster.Start(t.Context(), config)
 	require.NoError(t, err)
 	c.apiClient = &apiClient{t: t, url: c.APIURL, bearer: c.Tokens[token.RoleAdmin]}
 	t.Cleanup(c.stopAndVerify)

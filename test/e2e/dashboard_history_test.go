@@ -7,6 +7,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/testbed/localcluster"
 )
 
 // captureDownloads sets window.download to the name and the text of each saved file.
@@ -25,7 +28,8 @@ func TestDashboardLeadsTheHistoryWithItsLongestExcessAndPagesTheRest(t *testing.
 		depots[index].TimeZone = getZoneAtHour(2)
 		chargerIDs = append(chargerIDs, depots[index].Chargers[0].ID)
 	}
-	c := startUnverifiedCluster(t, depots...)
+	// A change of the store's leader would end the excess's interval, and a slow disk can cause one.
+	c := startClusterWithConfig(t, localcluster.Config{Fleet: &topology.Fleet{Depots: depots}, StoreCount: 1})
 	c.plug(chargerIDs...)
 	expectedLimits := limits{}
 	for _, id := range chargerIDs {
