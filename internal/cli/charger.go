@@ -33,6 +33,7 @@ func newChargerCommand() *cobra.Command {
 
 Point the charger at wss://ADDRESS/CHARGER, reboot it, and charge one vehicle. The experiments
 take about 15 minutes. They replace its maximum profiles, and ask you for one power cut.
+They run twice if the charger offers both OCPP versions.
 
 No cluster counts this current, so use a circuit that carries the charger's hardware maximum.`,
 		Example: "  ampgrant charger qualify bus-1 --listen :7443 --credentials gateway-1/credentials --ocpp-passwords ocpp-passwords",

@@ -38,6 +38,8 @@ type Link struct {
 	socket *websocket.Conn
 	// isOffline is set while connections are refused.
 	isOffline atomic.Bool
+	// hasOfferedBoth is set by a connection that offers both versions, and isTestingOther by SelectOtherVersion.
+	hasOfferedBoth, isTestingOther atomic.Bool
 }
 
 type socketEvent struct {
@@ -74,7 +76,13 @@ func (l *Link) upgrade(writer http.ResponseWriter, request *http.Request) {
 		http.Error(writer, "the qualification keeps the charger offline", http.StatusServiceUnavailable)
 		return
 	}
-	socket, err := websocket.Accept(writer, request, &websocket.AcceptOptions{Subprotocols: subprotocols, InsecureSkipVerify: true})
+	versions := subprotocols
+	if l.isTestingOther.Load() {
+		versions = subprotocols[1:]
+	} else if len(listOfferedVersions(request)) > 1 {
+		l.hasOfferedBoth.Store(true)
+	}
+	socket, err := websocket.Accept(writer, request, &websocket.AcceptOptions{Subprotocols: versions, InsecureSkipVerify: true})
 	if err != nil {
 		l.config.Logger.Warn("upgrade failed", "error", err)
 		return
@@ -83,7 +91,7 @@ func (l *Link) upgrade(writer http.ResponseWriter, request *http.Request) {
 	defer closeSocket()
 	defer context.AfterFunc(l.ctx, closeSocket)()
 	if socket.Subprotocol() == "" {
-		l.config.Logger.Warn("no supported subprotocol", "supported", subprotocols)
+		l.config.Logger.Warn("no supported subprotocol", "supported", versions)
 		return
 	}
 	l.queueEvent(socketEvent{ocpp.LinkEvent{Version: getVersion(socket)}, socket})
@@ -123,6 +131,16 @@ func (l *Link) Disconnect(offlineDuration time.Duration) {
 		time.AfterFunc(offlineDuration, func() { l.isOffline.Store(false) })
 	}
 	_ = l.socket.CloseNow() // It may be closed already.
+}
+
+// SelectOtherVersion implements ocpp.Link.
+func (l *Link) SelectOtherVersion() bool {
+	if !l.hasOfferedBoth.Load() || l.isTestingOther.Swap(true) {
+		return false
+	}
+	l.Disconnect(0)
+	fmt.Fprintf(l.config.Prompts, "The charger also offers %s, so the experiments are repeated with it. Reboot the charger, and charge the vehicle again.\n", subprotocols[1])
+	return true
 }
 
 // Receive implements ocpp.Link.

@@ -47,6 +47,26 @@ func newFailure(format string, arguments ...any) error {
 // uses. Its evidence is the charger's meter. model has the unit and the reply timeout to test.
 // It stops at the first experiment that fails, and passes each outcome to report.
 func Qualify(link Link, model topology.OCPPModel, milliwattsPerAmp int64, report func(experiment string, failure error)) (Qualification, error) {
+	first, err := qualifyVersion(link, model, milliwattsPerAmp, report)
+	// A CSMS chooses among the offered versions, so each must earn the trust.
+	if err != nil || first.Model.Trust == topology.TrustUncontrolled || !link.SelectOtherVersion() {
+		return first, err
+	}
+	result, err := qualifyVersion(link, model, milliwattsPerAmp, report)
+	if err != nil {
+		return Qualification{}, err
+	}
+	result.SettleSeconds, result.Model.Connectors = max(result.SettleSeconds, first.SettleSeconds), max(result.Model.Connectors, first.Model.Connectors)
+	if result.Model.LimitMode != first.Model.LimitMode {
+		report("takes the same limit_mode in both versions", newFailure("one needs %s and the other %s", first.Model.LimitMode, result.Model.LimitMode))
+		result.Model.Trust = topology.TrustUncontrolled
+	} else if result.Model.Trust == topology.TrustLeased {
+		result.Model.Trust = first.Model.Trust
+	}
+	return result, nil
+}
+
+func qualifyVersion(link Link, model topology.OCPPModel, milliwattsPerAmp int64, report func(experiment string, failure error)) (Qualification, error) {
 	q := &qualifier{link: link, model: model, encoding: &chargerpb.OcppEncoding{
 		Divisor: 1, ConnectorCount: 1, PhaseCount: 1, ReadingPeriodSeconds: 1, MilliwattsPerAmp: milliwattsPerAmp,
 	}}

@@ -25,6 +25,9 @@ type Link interface {
 	RequestPowerCycle()
 	// Disconnect closes the newest connection, and refuses others for offlineDuration. It does not wait.
 	Disconnect(offlineDuration time.Duration)
+	// SelectOtherVersion reports false unless the charger has offered a version that is still untested. Otherwise it
+	// closes the newest connection, accepts only that version from then on, and asks the user for a reboot.
+	SelectOtherVersion() bool
 	// Receive returns the next event, or the zero value at deadline.
 	Receive(deadline time.Time) (LinkEvent, error)
 }

@@ -20,6 +20,8 @@ type simulatedLink struct {
 	now     time.Time
 	charger *ocppcharger.Charger
 	events  []ocpp.LinkEvent
+	// changeOtherVersion is nil unless the charger offers both versions.
+	changeOtherVersion func(*simulatedLink)
 	// forgetsProfiles makes a reboot lose them.
 	forgetsProfiles bool
 	// unsetClockAmps is drawn from a reboot until the next reply.
@@ -195,5 +197,32 @@ func newSimulatedLink(t *testing.T, version ocpp.Version) *simulatedLink {
 		charger: ocppcharger.New(ocppcharger.Config{
 			Version: version, HardwareMaxAmps: 32, ConnectorCount: 1, ReplyTimeout: time.Minute, MeterPeriod: time.Minute, FirmwareVersion: "1.0",
 		}),
+	}
+}
+
+func (l *simulatedLink) SelectOtherVersion() bool {
+	if l.changeOtherVersion == nil {
+		return false
+	}
+	config := l.charger.Config
+	config.Version = ocpp.Version16
+	l.charger, l.events = ocppcharger.New(config), nil
+	l.changeOtherVersion(l)
+	l.connect()
+	return true
+}
+
+func TestQualifyGivesTheLowerTrustOfTwoOfferedVersions(t *testing.T) {
+	for expectedTrust, change := range map[topology.Trust]func(*simulatedLink){
+		topology.TrustLeased:       func(*simulatedLink) {},
+		topology.TrustAcknowledged: func(l *simulatedLink) { l.charger.Config.ReplyTimeout = time.Hour },
+		topology.TrustUncontrolled: func(l *simulatedLink) { l.forgetsProfiles = true },
+	} {
+		link := newSimulatedLink(t, ocpp.Version201)
+		link.changeOtherVersion = change
+		link.connect()
+		result, err := ocpp.Qualify(link, (&topology.Charger{}).GetOCPPModel(), 0, func(string, error) {})
+		require.NoError(t, err)
+		require.Equal(t, expectedTrust, result.Model.Trust)
 	}
 }
