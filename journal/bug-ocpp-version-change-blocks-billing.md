@@ -8,3 +8,4 @@
 - **Tests:** `TestCopiesOfAnotherVersionHoldUpNoBillingAndWaitForThatVersion`, `TestOnlyCopyReachesTheCSMSAfterAChangeOfVersion` and the others of `other_version_test.go`.
 - **Found by the independent test of the core,** run by a model: the first fix dropped the copy of a message that the charger still had, to avoid a duplicate. A new stack lacks the old queue, so that stop was lost (`core3-upgrade-drops-stored-stop`). It is now delivered, and arrives twice if the charger repeats it.
 - **Cost:** While such a copy waits, the CSMS loses that charger for two dials on each of its connections and once an hour, or for 17 s more if it does not reply. The other connection has no `BootNotification`, which a CSMS may require.
+- **Found by the same test,** as a lead: both dials of the switch inherited the backoff of the outage, which kept the charger from the CSMS for 47 to 64 s. They now reset it, and the switch takes 1.0 to 1.3 s on real processes. See `TestOnlyTheTwoDialsOfAVersionSwitchSkipTheBackoff`.

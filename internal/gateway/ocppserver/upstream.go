@@ -128,7 +128,9 @@ func (c *Connection) runUpstream(ctx context.Context, version ocpp.Version, sock
 		if err == nil {
 			err, socket = c.useUpstream(ctx, socket), nil
 		}
+		var isSwitchingVersion bool
 		c.update(func(time.Time) {
+			isSwitchingVersion = c.session.IsSwitchingVersion()
 			c.dropUpstreamLocked(err)
 			c.session.HandleUpstreamState(false)
 			if errors.Is(err, errVersionRefused) {
@@ -137,7 +139,7 @@ func (c *Connection) runUpstream(ctx context.Context, version ocpp.Version, sock
 				c.session.HandleUpstreamRefusal(err.Error())
 			}
 		})
-		if time.Since(startedAt) > maxUpstreamBackoff {
+		if isSwitchingVersion || time.Since(startedAt) > maxUpstreamBackoff {
 			delays.Reset()
 		}
 	}

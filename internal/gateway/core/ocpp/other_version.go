@@ -49,3 +49,8 @@ func (s *Session) stepOtherVersion(now time.Time) {
 		s.failUpstream(errVersionSwitch)
 	}
 }
+
+// IsSwitchingVersion reports whether the next dial begins or ends that replacement, and so follows no outage.
+func (s *Session) IsSwitchingVersion() bool {
+	return s.proxy.otherVersion.isRequested || s.proxy.otherVersion.isInUse
+}

@@ -87,3 +87,14 @@ func TestCallOfTheCSMSInTheOtherVersionDoesNotReachTheCharger(t *testing.T) {
 	require.Zero(t, h.countSent("Reset"))
 	require.Equal(t, "InternalError", h.toUpstream[0].ErrorCode)
 }
+
+func TestOnlyTheTwoDialsOfAVersionSwitchSkipTheBackoff(t *testing.T) {
+	h := newChangedVersionHarness(t)
+	require.False(t, h.session.IsSwitchingVersion())
+	h.runCSMS(5*time.Second, acceptEveryCall)
+	for _, expectedVersion := range []ocpp.Version{ocpp.Version16, ""} {
+		require.True(t, h.session.IsSwitchingVersion())
+		require.Equal(t, expectedVersion, h.session.BeginUpstreamDial())
+	}
+	require.False(t, h.session.IsSwitchingVersion())
+}
