@@ -6,5 +6,6 @@
 - **Fix:** The handover keeps the CSMS's id for each connector's latest copied start. A sample gets it by its connector, and a stop by its id tag or because the station has one connector.
   The first draft also translated triggered samples. Those bypass the charger's queue, and so can be of a later transaction.
 - **Tests:** `TestMessagesOfADroppedStartGetTheIDThatTheCSMSHasAssigned`, and the others of `copied_start_test.go`.
-- **What remains:** A guess could bill another driver. So -1 stays in a stop without a matching tag at a station with several connectors, in one with another tag than its start, and after a start that the CSMS has rejected.
+- **Later fix:** A stop without a tag also gets the id if the statuses around its timestamp rule out every other connector. See `TestStopWithoutAnIDTagGetsTheIDOfTheOnlyConnectorThatCanHaveSentIt`. On real processes, such a stop kept -1 before this fix, and gets its id now.
+- **What remains:** A guess could bill another driver. So -1 stays in a stop that neither its tag nor the statuses assign to a connector, in one with another tag than its start, and after a start that the CSMS has rejected.
 - **Cost:** A new field in the handover.

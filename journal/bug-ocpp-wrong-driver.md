@@ -9,3 +9,4 @@
 - **Cost:** With a CSMS, a vehicle whose transaction has ended must be plugged in again after any reconnect, and at a model that reports `Local` for an end at 0 A. In an outage of the CSMS, its resume waits for the report of the end. Nothing changes without a CSMS.
 - **Found by the independent test of the fix,** run by a model: a vehicle at an EVSE's other connector was started for the paused driver (`fixes-other-connector-bills-previous-driver`). A second occupied connector now ends the evidence; see `TestVehicleAtAnotherConnectorIsNotStartedForAPausedDriver`.
 - **Found by the independent test of the upgrade,** run by a model: a token that the previous release had stored for the wrong transaction was still used (`tools2-upgrade-keeps-previous-driver-token`). A stored token now counts only with `is_token_bound`, so a transaction that runs through the upgrade is not resumed.
+- **Found by the independent test of the operator's tools,** run by a model: that stranded vehicles after a plain upgrade (`tools4-upgrade-prevents-resume`). Such a token now counts if the report of the end names the same one. The report alone would not do, since its tag may be that of whoever stopped the transaction.

@@ -500,8 +500,15 @@ type OcppStatus struct {
 	// These two are from the encoding of the last accepted grant. The divisor is 0 without one.
 	AcceptedMilliwattsPerAmp int64 `protobuf:"varint,60,opt,name=accepted_milliwatts_per_amp,json=acceptedMilliwattsPerAmp,proto3" json:"accepted_milliwatts_per_amp,omitempty"`
 	AcceptedDivisor          int32 `protobuf:"varint,61,opt,name=accepted_divisor,json=acceptedDivisor,proto3" json:"accepted_divisor,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// If not 0, the station divides its limit so that no vehicle charges below this.
+	MinAmps int32 `protobuf:"varint,62,opt,name=min_amps,json=minAmps,proto3" json:"min_amps,omitempty"`
+	// Before the first grant: the highest metered current of a charging outlet, or 0, and the time of that sample.
+	InheritedDrawAmps int32 `protobuf:"varint,63,opt,name=inherited_draw_amps,json=inheritedDrawAmps,proto3" json:"inherited_draw_amps,omitempty"`
+	InheritedDrawAt   int64 `protobuf:"varint,64,opt,name=inherited_draw_at,json=inheritedDrawAt,proto3" json:"inherited_draw_at,omitempty"`
+	// One of faults says that a vehicle must be plugged in again. It has no demand, although it needs energy.
+	HasStrandedVehicle bool `protobuf:"varint,65,opt,name=has_stranded_vehicle,json=hasStrandedVehicle,proto3" json:"has_stranded_vehicle,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *OcppStatus) Reset() {
@@ -770,6 +777,34 @@ func (x *OcppStatus) GetAcceptedDivisor() int32 {
 		return x.AcceptedDivisor
 	}
 	return 0
+}
+
+func (x *OcppStatus) GetMinAmps() int32 {
+	if x != nil {
+		return x.MinAmps
+	}
+	return 0
+}
+
+func (x *OcppStatus) GetInheritedDrawAmps() int32 {
+	if x != nil {
+		return x.InheritedDrawAmps
+	}
+	return 0
+}
+
+func (x *OcppStatus) GetInheritedDrawAt() int64 {
+	if x != nil {
+		return x.InheritedDrawAt
+	}
+	return 0
+}
+
+func (x *OcppStatus) GetHasStrandedVehicle() bool {
+	if x != nil {
+		return x.HasStrandedVehicle
+	}
+	return false
 }
 
 // OcppHandover is what one connection has learned and the next one needs. A gateway
@@ -1249,7 +1284,9 @@ type OcppTransaction struct {
 	// The CSMS has refused or ended it.
 	IsVetoed bool `protobuf:"varint,6,opt,name=is_vetoed,json=isVetoed,proto3" json:"is_vetoed,omitempty"`
 	// id_token has authorized this transaction. Earlier releases stored the outlet's latest one, which may be another driver's.
-	IsTokenBound  bool `protobuf:"varint,7,opt,name=is_token_bound,json=isTokenBound,proto3" json:"is_token_bound,omitempty"`
+	IsTokenBound bool `protobuf:"varint,7,opt,name=is_token_bound,json=isTokenBound,proto3" json:"is_token_bound,omitempty"`
+	// The energy register less the vehicle's energy. The owner has only the sum of a station's vehicles.
+	StartWh       *int64 `protobuf:"varint,8,opt,name=start_wh,json=startWh,proto3,oneof" json:"start_wh,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1324,6 +1361,13 @@ func (x *OcppTransaction) GetIsTokenBound() bool {
 		return x.IsTokenBound
 	}
 	return false
+}
+
+func (x *OcppTransaction) GetStartWh() int64 {
+	if x != nil && x.StartWh != nil {
+		return *x.StartWh
+	}
+	return 0
 }
 
 // OcppDeviceState is what the store keeps of a device, so that neither a reconnect nor a
@@ -1552,7 +1596,7 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x0fconnector_count\x18\x05 \x01(\x05R\x0econnectorCount\x12\x1f\n" +
 	"\vphase_count\x18\x06 \x01(\x05R\n" +
 	"phaseCount\x12\x18\n" +
-	"\avoltage\x18\a \x01(\x05R\avoltage\"\xfe\v\n" +
+	"\avoltage\x18\a \x01(\x05R\avoltage\"\xa7\r\n" +
 	"\n" +
 	"OcppStatus\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12#\n" +
@@ -1593,7 +1637,11 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x11proven_age_micros\x18( \x01(\x04R\x0fprovenAgeMicros\x12'\n" +
 	"\x0fstorage_request\x18) \x01(\x04R\x0estorageRequest\x12=\n" +
 	"\x1baccepted_milliwatts_per_amp\x18< \x01(\x03R\x18acceptedMilliwattsPerAmp\x12)\n" +
-	"\x10accepted_divisor\x18= \x01(\x05R\x0facceptedDivisorB\x10\n" +
+	"\x10accepted_divisor\x18= \x01(\x05R\x0facceptedDivisor\x12\x19\n" +
+	"\bmin_amps\x18> \x01(\x05R\aminAmps\x12.\n" +
+	"\x13inherited_draw_amps\x18? \x01(\x05R\x11inheritedDrawAmps\x12*\n" +
+	"\x11inherited_draw_at\x18@ \x01(\x03R\x0finheritedDrawAt\x120\n" +
+	"\x14has_stranded_vehicle\x18A \x01(\bR\x12hasStrandedVehicleB\x10\n" +
 	"\x0e_measured_ampsB\x11\n" +
 	"\x0f_scheduled_ampsB\x12\n" +
 	"\x10_scheduled_watts\"\xca\a\n" +
@@ -1641,7 +1689,7 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x14OcppTransactionAlias\x12\x19\n" +
 	"\blocal_id\x18\x01 \x01(\tR\alocalId\x12\x1f\n" +
 	"\vupstream_id\x18\x02 \x01(\tR\n" +
-	"upstreamId\"\xda\x01\n" +
+	"upstreamId\"\x87\x02\n" +
 	"\x0fOcppTransaction\x12\x1b\n" +
 	"\toutlet_id\x18\x01 \x01(\x05R\boutletId\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\tR\rtransactionId\x12\x19\n" +
@@ -1649,7 +1697,9 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\vis_stopping\x18\x04 \x01(\bR\n" +
 	"isStopping\x12\x1b\n" +
 	"\tis_vetoed\x18\x06 \x01(\bR\bisVetoed\x12$\n" +
-	"\x0eis_token_bound\x18\a \x01(\bR\fisTokenBoundJ\x04\b\x05\x10\x06\"\x91\x04\n" +
+	"\x0eis_token_bound\x18\a \x01(\bR\fisTokenBound\x12\x1e\n" +
+	"\bstart_wh\x18\b \x01(\x03H\x00R\astartWh\x88\x01\x01B\v\n" +
+	"\t_start_whJ\x04\b\x05\x10\x06\"\x91\x04\n" +
 	"\x0fOcppDeviceState\x12)\n" +
 	"\x10firmware_version\x18\x01 \x01(\tR\x0ffirmwareVersion\x12G\n" +
 	" untrusted_firmware_connection_id\x18\x02 \x01(\x04R\x1duntrustedFirmwareConnectionId\x12'\n" +
@@ -1734,6 +1784,7 @@ func file_ampgrant_charger_v1_ocpp_proto_init() {
 		return
 	}
 	file_ampgrant_charger_v1_ocpp_proto_msgTypes[3].OneofWrappers = []any{}
+	file_ampgrant_charger_v1_ocpp_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -123,6 +123,10 @@ func (m *OcppStatus) CloneVT() *OcppStatus {
 	r.StorageRequest = m.StorageRequest
 	r.AcceptedMilliwattsPerAmp = m.AcceptedMilliwattsPerAmp
 	r.AcceptedDivisor = m.AcceptedDivisor
+	r.MinAmps = m.MinAmps
+	r.InheritedDrawAmps = m.InheritedDrawAmps
+	r.InheritedDrawAt = m.InheritedDrawAt
+	r.HasStrandedVehicle = m.HasStrandedVehicle
 	if rhs := m.MeasuredAmps; rhs != nil {
 		tmpVal := *rhs
 		r.MeasuredAmps = &tmpVal
@@ -343,6 +347,10 @@ func (m *OcppTransaction) CloneVT() *OcppTransaction {
 	r.IsStopping = m.IsStopping
 	r.IsVetoed = m.IsVetoed
 	r.IsTokenBound = m.IsTokenBound
+	if rhs := m.StartWh; rhs != nil {
+		tmpVal := *rhs
+		r.StartWh = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -629,6 +637,18 @@ func (this *OcppStatus) EqualVT(that *OcppStatus) bool {
 		return false
 	}
 	if this.AcceptedDivisor != that.AcceptedDivisor {
+		return false
+	}
+	if this.MinAmps != that.MinAmps {
+		return false
+	}
+	if this.InheritedDrawAmps != that.InheritedDrawAmps {
+		return false
+	}
+	if this.InheritedDrawAt != that.InheritedDrawAt {
+		return false
+	}
+	if this.HasStrandedVehicle != that.HasStrandedVehicle {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -947,6 +967,9 @@ func (this *OcppTransaction) EqualVT(that *OcppTransaction) bool {
 		return false
 	}
 	if this.IsTokenBound != that.IsTokenBound {
+		return false
+	}
+	if p, q := this.StartWh, that.StartWh; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1318,6 +1341,39 @@ func (m *OcppStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasStrandedVehicle {
+		i--
+		if m.HasStrandedVehicle {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.InheritedDrawAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InheritedDrawAt))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.InheritedDrawAmps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InheritedDrawAmps))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.MinAmps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinAmps))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.AcceptedDivisor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AcceptedDivisor))
@@ -2123,6 +2179,11 @@ func (m *OcppTransaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StartWh != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.StartWh))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.IsTokenBound {
 		i--
 		if m.IsTokenBound {
@@ -2566,6 +2627,18 @@ func (m *OcppStatus) SizeVT() (n int) {
 	if m.AcceptedDivisor != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AcceptedDivisor))
 	}
+	if m.MinAmps != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinAmps))
+	}
+	if m.InheritedDrawAmps != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.InheritedDrawAmps))
+	}
+	if m.InheritedDrawAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.InheritedDrawAt))
+	}
+	if m.HasStrandedVehicle {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2782,6 +2855,9 @@ func (m *OcppTransaction) SizeVT() (n int) {
 	}
 	if m.IsTokenBound {
 		n += 2
+	}
+	if m.StartWh != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.StartWh))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4260,6 +4336,83 @@ func (m *OcppStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinAmps", wireType)
+			}
+			m.MinAmps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinAmps |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 63:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritedDrawAmps", wireType)
+			}
+			m.InheritedDrawAmps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InheritedDrawAmps |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 64:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritedDrawAt", wireType)
+			}
+			m.InheritedDrawAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InheritedDrawAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 65:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasStrandedVehicle", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasStrandedVehicle = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5698,6 +5851,26 @@ func (m *OcppTransaction) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsTokenBound = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartWh", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StartWh = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -22,6 +22,8 @@ type capState struct {
 	// presumedSums is nil except for one lease after a restore or an upgrade, when no stored sum ceiling
 	// is valid. It then has what the chargers on each circuit most likely draw.
 	presumedSums layout.Counters
+	// presumedSince is the time of the first Advance with presumedSums, or unit.DistantFuture.
+	presumedSince unit.Instant
 	// advancedAt is the confirmation of the latest Advance.
 	advancedAt unit.Instant
 	// hasVoidedBounds is set from voidBounds until TakeVoidedBounds.
@@ -91,11 +93,12 @@ func (a *Authority) presumeSums(ceilings layout.Counters) {
 			sums[counter] = amps
 		}
 	}
-	a.caps.presumedSums = sums
+	a.caps.presumedSums, a.caps.presumedSince = sums, unit.DistantFuture
 }
 
 // copyPresumedSums keeps what old has learned, because an edit brings the same stored sums again.
 func (a *Authority) copyPresumedSums(old *Authority) {
+	a.caps.presumedSince = old.caps.presumedSince
 	for counter := range int32(len(a.caps.presumedSums)) {
 		if previous, exists := old.layout.FindCounter(a.layout, counter); exists {
 			a.caps.raisePresumedSum(counter, old.caps.presumedSums.Get(previous))
@@ -203,7 +206,12 @@ func (a *Authority) updatePendingCaps(now unit.Instant) {
 		}
 	}
 	s.checkedCount = len(s.raised)
+	s.presumedSince = min(s.presumedSince, now)
 	mayFall := func(c Charger) bool {
+		// No lease ends its estimate, so it gets as long to accept a grant as a leased charger does.
+		if c.KeepsLimit() && c.IsTrusted() && c.account.IsEstimate() && now.Sub(s.presumedSince) < c.hold {
+			return true
+		}
 		return (c.account.IsEstimate() || c.share == shareUnknown) && c.account.GetExposure() > c.account.GetFallbackExposure()
 	}
 	if s.presumedSums != nil && !slices.ContainsFunc(a.chargers, mayFall) {

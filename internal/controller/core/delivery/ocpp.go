@@ -43,6 +43,7 @@ type ocpp struct {
 	accepted       *chargerpb.Status
 	acceptedUntil  unit.Instant
 	inheritedSteps inheritedSteps
+	inheritedDraw  inheritedDraw
 	// unacceptedSince is when the oldest grant since then was issued, or unit.DistantFuture.
 	unacceptedSince unit.Instant
 	// stopHeldSince is when holdsBackStop began to wait, or unit.DistantFuture.
@@ -129,6 +130,7 @@ func (o *ocpp) HandleStatus(now unit.Instant, route Route, status *chargerpb.Sta
 		}
 	}
 	o.readDemand()
+	o.readInheritedDraw(now)
 	o.readAcceptance(now)
 	o.readRefusal(now)
 	o.Reported = authority.Report{LimitAmps: o.getKnownAmps(now), FallbackAmps: unit.Amps(o.accepted.GetFallbackAmps())}
@@ -136,7 +138,7 @@ func (o *ocpp) HandleStatus(now unit.Instant, route Route, status *chargerpb.Sta
 		o.GrantedAmps = max(o.GrantedAmps, min(o.Reported.LimitAmps, a.GetAccount().GetStandingLimit()))
 	}
 	o.IsLimitUnknown = o.accepted == nil || o.IsAwaiting()
-	o.IsRefusing = o.refusal != nil
+	o.IsRefusing, o.HasStrandedVehicle = o.refusal != nil, status.Ocpp.HasStrandedVehicle
 	if o.ReportedUntil = o.acceptedUntil; o.IsRefusing {
 		o.Reported.LimitAmps, o.ReportedUntil = a.GetAccount().GetStandingLimit(), unit.DistantFuture
 	}
@@ -176,6 +178,7 @@ func (o *ocpp) startConnection(now unit.Instant, status *chargerpb.Status) {
 	if grant := o.frame.GetGrant(); grant != nil && grant.ExpiresAt <= grant.SeenClock && !o.hasAcceptedLatest() {
 		o.early.steps = nil
 	}
+	o.inheritedDraw = newInheritedDraw()
 	// Only the connection of a boot checks whether the profiles have survived it.
 	o.needsGuard = o.needsGuard || o.uncheckedBootID != 0 && o.uncheckedBootID != status.BootId
 	o.needsGuard = o.needsGuard || o.hasLostProfiles()
@@ -244,7 +247,7 @@ func (o *ocpp) readDemand() {
 	}
 	switch o.status.Ocpp.Demand {
 	case chargerpb.OcppDemand_OCPP_DEMAND_MAXIMUM:
-		o.Demand = allocator.Demand{MaxAmps: config.MaxAmps, EnergyWh: energyWh}
+		o.Demand = allocator.Demand{MinAmps: unit.Amps(max(o.status.Ocpp.MinAmps, 0)), MaxAmps: config.MaxAmps, EnergyWh: energyWh}
 	case chargerpb.OcppDemand_OCPP_DEMAND_MINIMUM:
 		o.Demand = allocator.Demand{MaxAmps: max(config.MinAmps, 1), EnergyWh: energyWh}
 	case chargerpb.OcppDemand_OCPP_DEMAND_NONE:
@@ -255,6 +258,7 @@ func (o *ocpp) readDemand() {
 	if o.hasUnusableClock() {
 		o.Demand.MaxAmps = min(o.Demand.MaxAmps, config.FallbackAmps)
 	}
+	o.Demand.MinAmps = min(o.Demand.MinAmps, o.Demand.MaxAmps)
 }
 
 func (o *ocpp) readAcceptance(now unit.Instant) {

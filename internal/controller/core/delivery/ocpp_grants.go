@@ -67,6 +67,7 @@ func (o *ocpp) Serve(now unit.Instant, limitAmps unit.Amps) {
 	isStopHeldBack := o.holdsBackStop(now, allowedAmps)
 	// In most takeovers, the others' answers free the headroom without any cut.
 	o.LacksHeadroom = isStopHeldBack && !a.IsUnconfirmed() && now.Sub(o.stopHeldSince) >= o.depot.Config.AcknowledgementTimeout+reconnectSpread
+	o.requestInheritedDraw(now)
 	if isStopHeldBack || allowedAmps < limitAmps && o.awaitsHeadroom(now) || o.awaitsFallbackCeiling(now) {
 		return
 	}
@@ -124,7 +125,7 @@ func (o *ocpp) holdsBackStop(now unit.Instant, allowedAmps unit.Amps) bool {
 		return true
 	}
 	// The headroom may wait for a silent charger, and this one's own lease ends meanwhile.
-	return !o.MustStop && now.Sub(o.stopHeldSince) < getLeaseDuration(o.getConfig())
+	return (!o.MustStop || o.awaitsSettledDraw(now)) && now.Sub(o.stopHeldSince) < getLeaseDuration(o.getConfig())
 }
 
 // awaitsHeadroom holds back the first grant after a takeover, which would be a needless cut
@@ -162,7 +163,7 @@ func (o *ocpp) clampLimit(now unit.Instant, limitAmps unit.Amps) unit.Amps {
 	if o.accepted.GetBootId() != o.status.BootId {
 		limitAmps = a.ClampIncrease(limitAmps, max(o.lowestUnacceptedAmps, o.admission.freeAmps))
 	}
-	return a.RoundToMinimum(a.ClampIncrease(limitAmps, max(o.getKnownAmps(now), o.admission.freeAmps)))
+	return a.RoundToMinimum(a.ClampIncrease(limitAmps, max(o.getKnownAmps(now), o.admission.freeAmps, o.getProvenAmps(now))))
 }
 
 // needsRenewal is true from a third of the lease on. A constant limit is never renewed,

@@ -59,6 +59,8 @@ type Progress struct {
 	LacksSteps  bool
 	// LimitDivisor, unless it is 0, is the number of connectors among which a limit is divided equally.
 	LimitDivisor int32
+	// HasStrandedVehicle is as in the latest OcppStatus.
+	HasStrandedVehicle bool
 	// IsUncontrolled makes the charger a fixed load, whatever its State.
 	IsUncontrolled bool
 	// IsRefusing is set if the charger has answered its latest grant with a refusal.

@@ -50,7 +50,7 @@ func (r *Reconciler) sampleShortfalls() {
 		progress := r.chargers[index].progress
 		demand := progress.Demand
 		config, total := &r.layout.Chargers[index], &c.chargers[r.chargers[index].handle]
-		if demand.MaxAmps == 0 || config.Draining {
+		if demand.MaxAmps == 0 && !progress.HasStrandedVehicle || config.Draining {
 			continue
 		}
 		limitAmps, _ := r.describeSteps(r.clock.GetConfirmedAt(), index)
@@ -63,7 +63,7 @@ func (r *Reconciler) sampleShortfalls() {
 			neededAmps = v.GetNeededAmps(neededAmps)
 		}
 		total.chargerID = config.ID
-		if limitAmps < max(demand.MinAmps, 1) {
+		if limitAmps < max(demand.MinAmps, 1) || progress.HasStrandedVehicle {
 			total.paused += elapsed
 		} else if limitAmps < neededAmps {
 			total.limited += elapsed

@@ -45,3 +45,11 @@ func TestVehicleIsPausedOnceTheLeaseOfItsUncontrolledChargerHasEnded(t *testing.
 	f.run(2 * time.Minute)
 	require.InDelta(t, 85, f.getShortfall().PausedSeconds, 20)
 }
+
+func TestVehicleThatMustBePluggedInAgainCountsAsPaused(t *testing.T) {
+	f := newNightFixture(t)
+	f.devices["a"].demand.MaxAmps = 0
+	f.devices["a"].changeStatus = func(status *chargerpb.Status) { status.Ocpp.HasStrandedVehicle = true }
+	f.runStations(time.Minute)
+	require.InDelta(t, 60, f.getShortfall().PausedSeconds, 12)
+}

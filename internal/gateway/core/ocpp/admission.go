@@ -63,7 +63,10 @@ func (s *Session) observeAuthorize(now time.Time, _ *report) {
 func (s *Session) replyToCharger(now time.Time, action string, reply Frame) {
 	if o := s.station.getStartingOutlet(); o != nil && (action == "StartTransaction" || action == "TransactionEvent" && s.config.Proxy != nil) {
 		t, parsed := &o.transaction, parseAuthorization(reply)
-		t.id, t.isVetoed = cmp.Or(copyValue(parsed.TransactionID), t.id), t.isVetoed || cmp.Or(parsed.getStatus(), "Accepted") != "Accepted"
+		t.id = cmp.Or(copyValue(parsed.TransactionID), t.id)
+		if cmp.Or(parsed.getStatus(), "Accepted") != "Accepted" {
+			t.isVetoed, t.vetoingPauseAt = true, time.Time{}
+		}
 		if assignedID := copyValue(parsed.TransactionID); assignedID != "" && t.driver.awaitsID {
 			t.driver.transactionID, t.driver.awaitsID = assignedID, false
 		}
@@ -134,6 +137,9 @@ func (s *Session) encodeAuthorization(status string, expiry time.Time) []byte {
 func (s *Session) stopTransaction(now time.Time, outletID int) {
 	o, version := &s.station.outlets[outletID], s.config.Version
 	t := &o.transaction
+	if t.stopAwaitsID && t.id != "" && !s.holdsStartReply(o) && now.Sub(t.stopSentAt) < stopRetryDelay {
+		s.sendRemoteStop(outletID)
+	}
 	if s.holdsStartReply(o) || !s.isDue(now, t.startedAt.Add(admissionTimeout)) || !s.isDue(now, t.stopSentAt.Add(stopRetryDelay)) || len(s.calls.urgent) >= len(s.station.outlets) {
 		return
 	}
@@ -162,24 +168,30 @@ func (s *Session) stopTransaction(now time.Time, outletID int) {
 		// The charger's next attempt at StartTransaction, whose reply would assign an id, may be minutes away.
 		s.calls.urgent = append(s.calls.urgent, &call{action: "Reset", payload: jsontext.Value(`{"type":"Soft"}`)})
 	case t.id == "":
+		t.stopAwaitsID = true
 		s.requestTransactions()
 	default:
 		if isRepeated {
 			s.requestTransactions() // The last stop may have named a wrong id.
 		}
-		action := version.choose("RemoteStopTransaction", "RequestStopTransaction")
-		t.isStopUnanswered = true
-		transactionID := t.id
-		s.calls.urgent = append(s.calls.urgent, &call{action: action, payload: formatPayload(`{"transactionId":%s}`, t.id), handleReply: func(now time.Time, reply Frame) {
-			// The charger needs time to carry out a stop that a stalled link has delayed, before the next one.
-			if stopped := &s.station.outlets[outletID].transaction; reply.IsAccepted() && !stopped.stopSentAt.IsZero() {
-				stopped.stopSentAt = now
-				if stopped.state == transactionRunning {
-					stopped.driver.recordStop(transactionID, "Remote")
-				}
-			}
-		}})
+		s.sendRemoteStop(outletID)
 	}
+}
+
+func (s *Session) sendRemoteStop(outletID int) {
+	t := &s.station.outlets[outletID].transaction
+	action := s.config.Version.choose("RemoteStopTransaction", "RequestStopTransaction")
+	t.isStopUnanswered, t.stopAwaitsID = true, false
+	transactionID := t.id
+	s.calls.urgent = append(s.calls.urgent, &call{action: action, payload: formatPayload(`{"transactionId":%s}`, t.id), handleReply: func(now time.Time, reply Frame) {
+		// The charger needs time to carry out a stop that a stalled link has delayed, before the next one.
+		if stopped := &s.station.outlets[outletID].transaction; reply.IsAccepted() && !stopped.stopSentAt.IsZero() {
+			stopped.stopSentAt = now
+			if stopped.state == transactionRunning {
+				stopped.driver.recordStop(transactionID, "Remote")
+			}
+		}
+	}})
 }
 
 // isStartHeldUp reports whether a StartTransaction waits for the end of an outage of the CSMS, perhaps behind another message in the charger.
@@ -209,9 +221,9 @@ func (s *Session) getActivity(now time.Time) chargerpb.OcppActivity {
 		activity = chargerpb.OcppActivity_OCPP_ACTIVITY_REQUESTED
 	}
 	for id := 1; id < len(s.station.outlets); id++ {
-		if o := &s.station.outlets[id]; o.transaction.state == transactionRunning {
+		if o := &s.station.outlets[id]; o.transaction.state == transactionRunning && !o.transaction.probe.showsEnd {
 			return chargerpb.OcppActivity_OCPP_ACTIVITY_RUNNING
-		} else if o.awaitsResume() || o.isDisabled {
+		} else if o.transaction.state == transactionRunning || o.awaitsResume() || o.isDisabled {
 			activity = chargerpb.OcppActivity_OCPP_ACTIVITY_REQUESTED
 		}
 	}

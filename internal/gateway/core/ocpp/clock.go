@@ -197,6 +197,8 @@ func (s *Session) recordReading(now time.Time, r *reading, schedule compositeSch
 	if !c.lacksClock {
 		// A clock that is ahead may be set back to UTC later.
 		c.anchor = min(c.anchor, schedule.start.Unix())
+		// A profile from the year 1 would start in the invalid year 0. No power flows under such a clock (A3).
+		c.anchor = max(c.anchor, 0)
 		if schedule.start.Before(r.sentAt.Add(-maxClockOffset)) || schedule.start.After(now.Add(maxClockOffset)) {
 			c.offsetSeconds = schedule.start.Unix() - now.Unix()
 		}

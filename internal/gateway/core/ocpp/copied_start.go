@@ -76,5 +76,6 @@ func (s *Session) belongsToStart(message *report, copied *chargerpb.OcppCopiedSt
 	if idTag := parseIDTag(message); idTag != "" && copied.IdTag != "" {
 		return string(idTag) == copied.IdTag
 	}
-	return s.grants.encoding != nil && max(s.grants.encoding.ConnectorCount, s.getConnectorCount()) == 1
+	outletCount := s.getOutletCount()
+	return s.grants.encoding != nil && (outletCount == 1 || s.station.isOnlyPossibleOutlet(message, copied.ConnectorId, outletCount))
 }

@@ -101,3 +101,25 @@ func TestCopiedStartLosesItsDriverTokenInABackup(t *testing.T) {
 	ocpp.RemoveDriverTokens(h.handover)
 	require.NotContains(t, h.handover.String(), "73915804")
 }
+
+func TestStopWithoutAnIDTagGetsTheIDOfTheOnlyConnectorThatCanHaveSentIt(t *testing.T) {
+	for _, test := range []struct {
+		otherBefore, otherAfter string
+		expectedID              int
+	}{{"Available", "Available", 77}, {"Charging", "Charging", 77}, {"Charging", "Available", -1}, {"SuspendedEVSE", "SuspendedEVSE", -1}, {"", "Available", -1}} {
+		h := newScriptedHarness(t, ocpp.Version16)
+		h.encoding.ConnectorCount = 2
+		h.reportConnectorStatus(2, test.otherBefore)
+		h.reportConnectorStatus(1, "Charging")
+		h.dropStart(1, "A")
+		h.advance(time.Minute)
+		const stop = `{"transactionId":%d,"timestamp":%q}`
+		stoppedAt := ocpp.FormatTime(h.now)
+		h.reportConnectorStatus(1, "Finishing")
+		h.reportConnectorStatus(2, test.otherAfter)
+		h.advance(time.Minute)
+		h.reportConnectorStatus(1, "Available")
+		h.endOutage(77)
+		require.JSONEq(t, fmt.Sprintf(stop, test.expectedID, stoppedAt), h.relayBilling("StopTransaction", fmt.Sprintf(stop, -1, stoppedAt)), test)
+	}
+}

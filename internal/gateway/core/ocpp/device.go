@@ -104,3 +104,8 @@ func (s *Session) GetDeviceHistory(now time.Time) DeviceHistory {
 func (s *Session) getConnectorCount() int32 {
 	return max(s.config.History.connectorCount, s.station.configuredOutletCount, int32(len(s.station.outlets)-1))
 }
+
+// getOutletCount exceeds ocpp.connectors at a station whose outlets cannot all charge at once.
+func (s *Session) getOutletCount() int32 {
+	return max(s.grants.encoding.GetConnectorCount(), s.getConnectorCount())
+}

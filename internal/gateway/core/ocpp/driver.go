@@ -1,6 +1,9 @@
 package ocpp
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // A remote start bills the driver whose id token it has. This file decides when there is evidence
 // that the vehicle at an outlet is still that driver's. Any doubt counts against it.
@@ -9,6 +12,8 @@ import "time"
 type driver struct {
 	idToken       string
 	transactionID string
+	// unboundToken is from a handover of an earlier release, which may have stored that of another transaction.
+	unboundToken string
 	// awaitsID is set in OCPP 1.6 until the reply to StartTransaction has assigned it.
 	awaitsID bool
 	// isInterrupted is set once the charger has named transactionID on this connection, in a stop that was not the driver's.
@@ -19,7 +24,7 @@ type driver struct {
 func (o *outlet) recordDriver(message *report, idToken, transactionID string) {
 	d := &o.transaction.driver
 	switch {
-	case transactionID != "" && transactionID == d.transactionID && d.idToken != "":
+	case transactionID != "" && transactionID == d.transactionID && (d.idToken != "" || idToken == "" && d.unboundToken != ""):
 	case transactionID != "" && transactionID == o.vacatedTransactionID, o.mayPrecedeVacancy(message):
 		*d = driver{}
 	default:
@@ -38,6 +43,13 @@ func (o *outlet) mayPrecedeVacancy(message *report) bool {
 // Local and EVDisconnected, so these are no evidence even directly after a limit of 0 A.
 func (d *driver) recordStop(transactionID string, reason lenientString) {
 	d.isInterrupted = transactionID != "" && transactionID == d.transactionID && reason != "Local" && reason != "EVDisconnected"
+}
+
+// bindToken takes the report of an end. A token that is only in that report may be of someone who has stopped the transaction.
+func (d *driver) bindToken(transactionID, idToken string) {
+	if idToken != "" && idToken == d.unboundToken && d.idToken == "" && cmp.Or(d.transactionID, transactionID) == transactionID {
+		d.idToken, d.transactionID = idToken, transactionID
+	}
 }
 
 // getResumeToken returns the id token under which the transaction may be resumed, or "".

@@ -69,6 +69,16 @@ func (h *harness) reconnectProxy(limitAmps int32) {
 	h.sendGrant(limitAmps, limitAmps)
 }
 
+// pauseAfterUpgrade ends transaction 1, whose token an earlier release has stored, with a report of idTag.
+func (h *harness) pauseAfterUpgrade(idTag string) {
+	h.handover.Running[0].IsTokenBound = false
+	h.reconnectProxy(20)
+	h.reconnectProxy(20)
+	h.sendGrant(0, 0)
+	h.reportEnd(1, idTag, "Other", h.now)
+	h.reportStatus("Finishing", "Occupied")
+}
+
 func TestTransactionIsResumedOnlyForItsOwnDriver(t *testing.T) {
 	pause := func(h *harness, transactionID int, reason string) {
 		h.sendGrant(0, 0)
@@ -85,6 +95,14 @@ func TestTransactionIsResumedOnlyForItsOwnDriver(t *testing.T) {
 			h.handover.Running[0].IsTokenBound = false
 			h.reconnectProxy(20)
 			pause(h, 1, "Other")
+		}},
+		{"token of an earlier release that the end repeats", "DRIVER-A", func(h *harness) { h.pauseAfterUpgrade("DRIVER-A") }},
+		{"token of an earlier release that the end contradicts", "", func(h *harness) { h.pauseAfterUpgrade("DRIVER-B") }},
+		{"token of an earlier release without its transaction id", "DRIVER-A", func(h *harness) {
+			if h.config.Version == ocpp.Version16 {
+				h.handover.Running[0].TransactionId = ""
+			}
+			h.pauseAfterUpgrade("DRIVER-A")
 		}},
 		{"unseen next transaction", "", func(h *harness) { h.reconnectProxy(20); pause(h, 2, "Other") }},
 		{"reconnect during the pause", "", func(h *harness) { pause(h, 1, "Other"); h.reconnectProxy(0); h.reportStatus("Preparing", "Occupied") }},
@@ -188,4 +206,59 @@ func TestVehicleThatCameAndLeftInABriefDisconnectHasNoDemand(t *testing.T) {
 	h.answerUpstream()
 	h.reportEnd(1, "", "EVDisconnected", h.now)
 	require.Equal(t, chargerpb.OcppDemand_OCPP_DEMAND_NONE, h.status.Ocpp.Demand)
+}
+
+func TestEndInAnEarlierPauseIsResumedAlthoughItsStatusHasCausedAnother(t *testing.T) {
+	for _, test := range []struct {
+		reason, upstreamAction string
+		endDelay               time.Duration
+		expectedCount          int
+	}{{"Other", "", 0, 1}, {"Local", "", 0, 0}, {"Other", "", 8 * time.Second, 0}, {"Other", "UnlockConnector", 0, 0}} {
+		h := newScriptedHarness(t, ocpp.Version16)
+		h.reportStart(1, "DRIVER-A")
+		endedAt := h.now.Add(test.endDelay)
+		for _, limitAmps := range []int32{0, 20} {
+			h.sendGrant(limitAmps, 0)
+			h.advance(4 * time.Second)
+		}
+		h.reportStatus("Finishing", "")
+		h.sendGrant(0, 0)
+		if test.upstreamAction != "" {
+			h.callFromUpstream(test.upstreamAction, `{"connectorId":1}`)
+		}
+		h.reportEnd(1, "", test.reason, endedAt)
+		h.sendGrant(20, 0)
+		h.advance(3 * time.Second)
+		require.Equal(t, test.expectedCount, h.countSent("RemoteStartTransaction"), test)
+	}
+}
+
+func TestVetoOfAVehicleThatHasLeftPreventsNoResumeOfTheNext(t *testing.T) {
+	h := newScriptedHarness(t, ocpp.Version201)
+	startedAt := ocpp.FormatTime(h.now)
+	h.advance(4 * time.Second)
+	h.reportStatus("", "Available")
+	h.relayBilling("TransactionEvent", fmt.Sprintf(`{"eventType":"Started","timestamp":%q,"evse":{"id":1},"transactionInfo":{"transactionId":"1"}}`, startedAt))
+	h.sendGrant(0, 0)
+	h.reportStatus("", "Occupied")
+	h.reportStart(2, "DRIVER-B")
+	h.reportEnd(2, "", "Other", h.now)
+	h.sendGrant(20, 0)
+	h.advance(3 * time.Second)
+	require.Contains(t, joinPayloads(selectCalls(h.sent, "RequestStartTransaction")), "DRIVER-B")
+}
+
+func TestTransactionThatTheCSMSRefusesBeforeTheFirstGrantIsNotResumed(t *testing.T) {
+	h := newScriptedHarness(t, ocpp.Version16)
+	h.connect()
+	h.openUpstream()
+	h.receive(`[2,"start","StartTransaction",{"connectorId":1,"idTag":"A"}]`)
+	h.advance(3 * time.Second)
+	h.replyFromUpstream(`{"transactionId":1,"idTagInfo":{"status":"Blocked"}}`)
+	h.reconnectProxy(0)
+	h.reportEnd(1, "A", "Other", h.now)
+	h.reportStatus("Finishing", "")
+	h.sendGrant(20, 6)
+	h.advance(10 * time.Second)
+	require.Zero(t, h.countSent("RemoteStartTransaction"))
 }

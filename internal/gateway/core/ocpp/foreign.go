@@ -220,7 +220,7 @@ func (s *Session) clearLeaseLevelUnderGuard() {
 	removal.prepare = func(now time.Time) bool {
 		if isSent = !s.hasOwnLeaseLevel() && (g.accepted.LimitAmps == 0 || g.highest.Ocpp.EarnsTrust); isSent {
 			if !g.isPaused(now) {
-				s.vetoEndedTransactions()
+				s.vetoEndedTransactions(now)
 			}
 			g.recordPause(now, now)
 			g.unsent = g.highest

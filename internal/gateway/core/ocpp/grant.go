@@ -144,7 +144,7 @@ func (s *Session) takeGrantCall(now time.Time) *call {
 	}
 	s.grants.unsent, s.grants.blockingCall = nil, nil
 	if grant.LimitAmps == 0 && !s.grants.mayBePaused && !s.grants.isPaused(now) {
-		s.vetoEndedTransactions()
+		s.vetoEndedTransactions(now)
 	}
 	sent := s.newGrantCall(grant, form)
 	sent.handleReply = func(now time.Time, reply Frame) {
@@ -195,6 +195,7 @@ func (s *Session) recordAcceptance(now, sentAt time.Time, grant *chargerpb.Grant
 	}
 	profile := form.newProfile(grant)
 	g.profileIDs.recordAcceptance(profile.ID)
+	s.sharedLimit.recordProfile(now, profile, grant.Ocpp.Encoding)
 	s.retainLastPause()
 	g.recordPause(now, profile.findPauseStart())
 	if g.mayBePaused || !wasPaused && g.isPaused(now) {
@@ -256,16 +257,21 @@ func (g *grantState) isPaused(now time.Time) bool {
 
 // findPauseStart returns the start of the pause that lasted until about instant, or the zero time.
 func (g *grantState) findPauseStart(instant time.Time) time.Time {
-	latest := instant.Add(maxClockOffset + g.pauseRoundTrip)
-	if g.isPaused(latest) {
+	if g.isPaused(instant.Add(maxClockOffset + g.pauseRoundTrip)) {
 		return g.pauseStart
 	}
+	return g.findEndedPause(instant).start
+}
+
+// findEndedPause is findPauseStart without the pause of the accepted profile.
+func (g *grantState) findEndedPause(instant time.Time) pauseInterval {
+	latest := instant.Add(maxClockOffset + g.pauseRoundTrip)
 	for _, pause := range slices.Backward(append(slices.Clip(g.earlierPauses), pauseInterval{g.lastPauseStart, g.lastPauseEnd})) {
 		if !latest.Before(pause.start) && instant.Sub(pause.end) <= maxClockOffset {
-			return pause.start
+			return pause
 		}
 	}
-	return time.Time{}
+	return pauseInterval{}
 }
 
 func (s *Session) recordRefusal(now time.Time, grant *chargerpb.Grant, reply Frame) {

@@ -45,7 +45,11 @@ func (s *Session) buildHandover(now time.Time) *chargerpb.OcppHandover {
 		if s.config.Proxy != nil && t.state == transactionRunning && !t.isVetoed && t.id != "" && t.id == t.driver.transactionID {
 			known.IdToken, known.IsTokenBound = t.driver.idToken, true
 		}
+		if known.IdToken == "" && t.state == transactionRunning && !t.isVetoed {
+			known.IdToken, known.IsTokenBound = t.driver.unboundToken, false
+		}
 		if t.state == transactionRunning {
+			known.StartWh = s.station.outlets[id].getStartWh()
 			handover.Running = append(handover.Running, known)
 		} else {
 			handover.Interrupted = append(handover.Interrupted, known)
@@ -127,6 +131,9 @@ func (s *Session) inheritTransaction(now time.Time, earlier *chargerpb.OcppTrans
 		}
 		d.recordStop(t.endedID, t.endReason)
 	}
+	if wasRunning && !earlier.IsTokenBound {
+		t.driver.unboundToken = earlier.IdToken
+	}
 	if earlier.IsStopping || s.station.mayHaveStopped {
 		t.stopSentAt = now.Add(-stopRetryDelay)
 	}
@@ -147,6 +154,9 @@ func (s *Session) inheritTransaction(now time.Time, earlier *chargerpb.OcppTrans
 		s.recordFinishing(now, o)
 	case t.id == "" || t.id == earlier.TransactionId:
 		t.id, t.state = earlier.TransactionId, transactionRunning
+		if earlier.StartWh != nil {
+			t.inherited = earlier
+		}
 		if s.config.Version == Version201 && t.id != "" {
 			s.confirmTransaction(earlier.OutletId, t.id)
 		}
@@ -168,4 +178,31 @@ func (s *Session) confirmTransaction(outletID int32, transactionID string) {
 			s.isStatusDue = true
 		}
 	}})
+}
+
+// getStartWh returns the start_wh of the outlet's transaction, or nil.
+func (o *outlet) getStartWh() *int64 {
+	switch t := &o.transaction; {
+	case o.meter.hasSessionStart:
+		return new(int64(o.meter.startWh - t.earlierEnergyWh))
+	case t.inherited != nil && t.id != "" && t.id == t.inherited.TransactionId:
+		return t.inherited.StartWh
+	}
+	return nil
+}
+
+// applyInheritedStarts waits until that leaves no session's energy partial, because the owner adds its own sum until then.
+func (s *station) applyInheritedStarts() {
+	isPartial := func(o *outlet) bool { return o.demand != demandNone && !o.meter.hasSessionStart }
+	staysPartial := func(_ int, o *outlet) bool {
+		return isPartial(o) && (o.getStartWh() == nil || !o.meter.hasRegister || o.meter.registerWh < float64(*o.getStartWh()))
+	}
+	if s.countOutlets(staysPartial) > 0 {
+		return
+	}
+	for id := 1; id < len(s.outlets); id++ {
+		if o := &s.outlets[id]; isPartial(o) {
+			o.meter.startWh, o.meter.hasSessionStart = float64(*o.getStartWh()), true
+		}
+	}
 }

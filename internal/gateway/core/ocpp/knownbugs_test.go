@@ -206,3 +206,47 @@ func TestTransactionThatWasStoppedInAnOutageIsResumed(t *testing.T) {
 	h.advance(10 * time.Second)
 	knownbug.ExpectFailure(t, "ocpp-stop-in-outage-disables-evse", "got 0", compareCount("remote starts", 1, h.countSent("RequestStartTransaction")))
 }
+
+func TestTransactionFromBeforeTheUpgradeIsResumedAlthoughItsEndNamesNoDriver(t *testing.T) {
+	h := newScriptedHarness(t, ocpp.Version201)
+	h.reportStart(1, "DRIVER-A")
+	h.pauseAfterUpgrade("")
+	h.sendGrant(20, 6)
+	h.advance(3 * time.Second)
+	knownbug.ExpectFailure(t, "ocpp-upgrade-prevents-resume", "got 0", compareCount("remote starts", 1, h.countSent("RequestStartTransaction")))
+}
+
+func TestModelWithTwoPeriodsTakesACutBeforeAScheduledCap(t *testing.T) {
+	h := newHarness(t, ocpp.Version16)
+	h.interceptCall = func(call ocpp.Frame) string {
+		if strings.Count(string(call.Payload), "startPeriod") > 2 {
+			return `{"status":"Rejected"}`
+		}
+		return ""
+	}
+	h.sendGrant(20, 6)
+	require.True(t, h.status.Ocpp.IsSetUp)
+	grant := h.newGrant(16, 6)
+	grant.Steps = []*chargerpb.Step{{Clock: h.now.Add(20 * time.Second).UnixMicro(), MaxAmps: 10}}
+	h.session.HandleGrant(h.now, grant)
+	h.exchange()
+	knownbug.ExpectFailure(t, "ocpp-two-periods-reject-step", "got 20", compareCount("A", 16, int(h.charger.GetState().LimitAmps)))
+}
+
+func TestEnergyCountsFromAStartThatNoOwnerHasReceived(t *testing.T) {
+	h := newScriptedHarness(t, ocpp.Version16)
+	stored := h.handover
+	h.reportStart(1, "DRIVER-A")
+	h.handover = stored
+	h.reconnectProxy(20)
+	h.reportStatus("Charging", "")
+	h.receiveSamples(1, `{"value":"5000"}`)
+	knownbug.ExpectFailure(t, "ocpp-lost-start-hides-energy", "got 0", compareCount("Wh", 5000, int(h.status.SessionEnergyWh)))
+}
+
+func TestSessionWhoseIDWaitsInAnOutageIsStoppedWithoutUnlockingIt(t *testing.T) {
+	h := newScriptedHarness(t, ocpp.Version16)
+	h.dropStart(1, "DRIVER-A")
+	h.setRefusal(true)
+	knownbug.ExpectFailure(t, "ocpp-stop-without-id-ends-session", "got 1", compareCount("unlocks", 0, h.countSent("UnlockConnector")))
+}

@@ -265,6 +265,7 @@ func (p *phaseValues) divideAmongPhases(phaseCount int32, divisor float64) (resu
 // station's own meter counts only if no outlet has a sample.
 func (s *Session) fillMeasurement(now time.Time, extension *chargerpb.OcppStatus) {
 	if s.grants.encoding == nil {
+		s.fillInheritedDraw(extension)
 		return
 	}
 	var latestSums, sums [topology.PhaseCount]float64
@@ -284,6 +285,9 @@ func (s *Session) fillMeasurement(now time.Time, extension *chargerpb.OcppStatus
 		case m.zeroSampleCount >= minReportsWithoutLoad && !m.hasShownCurrent:
 			problem = cmp.Or(problem, "they amount to less than 1 A while it reports Charging, as kilowatts do without the unit kW")
 			extension.IsMeasurementLowerBound = true
+		case m.load.sampledAt.Before(newest) && slices.Max(current.amps[:]) < 1 && s.station.hasLoadedOutlet(s.grants.encoding):
+			// It adds nothing, and would date the sum.
+			extension.IsMeasurementLowerBound = extension.IsMeasurementLowerBound || s.station.outlets[id].isCharging
 		case newest.Sub(m.load.sampledAt) > maxOutletLag:
 			extension.IsMeasurementLowerBound = true
 		default:
@@ -318,6 +322,13 @@ func (s *station) addConcurrentAmps(m *meter, amps [topology.PhaseCount]float64)
 	return amps
 }
 
+func (s *station) hasLoadedOutlet(encoding *chargerpb.OcppEncoding) bool {
+	return s.countOutlets(func(_ int, o *outlet) bool {
+		current := o.meter.load.getAmps(encoding)
+		return slices.Max(current.amps[:]) >= 1
+	}) > 0
+}
+
 func (s *station) findNewestSample() (newest time.Time) {
 	for id := range s.outlets {
 		if sampledAt := s.outlets[id].meter.load.sampledAt; sampledAt.After(newest) {
@@ -341,4 +352,24 @@ func (s *station) getUnsampledDuration(now time.Time, id int) time.Duration {
 	}
 	instants := []time.Time{s.observedSince, o.transaction.startedAt, o.meter.load.sampledAt, s.outlets[0].meter.load.sampledAt}
 	return now.Sub(slices.MaxFunc(instants, time.Time.Compare))
+}
+
+// requestInheritedDraw asks for the reports that fillInheritedDraw needs, unless the first grant may still be on its way.
+func (s *Session) requestInheritedDraw(now time.Time) {
+	if s.grants.encoding == nil && now.Sub(s.openedAt) > handoverTimeout {
+		s.queueTrigger(s.config.Version.choose(statusAction, "TransactionEvent"), "")
+		s.queueTrigger("MeterValues", "")
+	}
+}
+
+// fillInheritedDraw reports the highest current of a charging outlet under the profile of an earlier connection.
+// It assumes three phases and ignores the inlet, so that it never overstates that current.
+func (s *Session) fillInheritedDraw(extension *chargerpb.OcppStatus) {
+	for id := 1; id < len(s.station.outlets); id++ {
+		o := &s.station.outlets[id]
+		current := o.meter.load.output.getAmps(&chargerpb.OcppEncoding{PhaseCount: topology.PhaseCount})
+		if amps := int32(math.Round(slices.Max(current.amps[:]))); o.isCharging && amps > extension.InheritedDrawAmps {
+			extension.InheritedDrawAmps, extension.InheritedDrawAt = amps, o.meter.load.sampledAt.UnixMicro()
+		}
+	}
 }

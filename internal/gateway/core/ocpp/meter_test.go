@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
 func (h *harness) receiveSamples(connectorID int, samples string) {
@@ -79,4 +81,20 @@ func TestInletOfTheStationCountsOnlyIfNoOutletIsSampled(t *testing.T) {
 		require.Equal(t, expectedAmps, h.status.Ocpp.GetMeasuredAmps())
 		h.advance(time.Minute)
 	}
+}
+
+func TestDrawBeforeTheFirstGrantIsReportedOnRequest(t *testing.T) {
+	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+		for _, limitAmps := range []int32{0, 21} {
+			h := newHarness(t, version, func(_ *harness, config *ocppcharger.Config) { config.MeterPeriod = time.Minute })
+			h.plug()
+			h.sendGrant(limitAmps, limitAmps)
+			h.connect()
+			h.advance(3 * time.Second)
+			h.session.HandleFrame(h.now, &chargerpb.Downlink{Fence: &chargerpb.Fence{Epoch: 2}})
+			h.advance(time.Second)
+			require.Equal(t, limitAmps, h.status.Ocpp.InheritedDrawAmps)
+			require.Nil(t, h.status.Ocpp.MeasuredAmps, "the owner would take it for an overdraw of 0 A")
+		}
+	})
 }

@@ -132,3 +132,14 @@ func TestTransactionWithoutAnIDIsStoppedInAnOutage(t *testing.T) {
 	h.advance(18 * time.Second)
 	require.Equal(t, 1, h.countSent("UnlockConnector"))
 }
+
+// Many models send a BootNotification on each connection, and still have their old number of attempts then.
+func TestBootWithoutAReasonEarnsNoErrorsForASettingThatNeedsAReboot(t *testing.T) {
+	h := newScriptedHarness(t, ocpp.Version16)
+	h.handover.BillingRisk = "it needs a Reset to apply its new TransactionMessageAttempts"
+	h.reconnectInOutage()
+	h.receive(`[2,"boot","BootNotification",{"firmwareVersion":"1.0"}]`)
+	h.receive(`[2,"a","StopTransaction",%s]`, formatStop(1))
+	h.advance(5 * time.Second)
+	require.Zero(t, h.countSentErrors())
+}

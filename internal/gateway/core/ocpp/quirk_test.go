@@ -608,3 +608,14 @@ func TestStopThatArrivesAfterItsTimeoutIsStillTheSessionsOwn(t *testing.T) {
 	h.exchange()
 	require.Len(t, h.handover.Interrupted, 1)
 }
+
+func TestClockInTheYearOneGetsNoProfileFromTheYearZero(t *testing.T) {
+	h := newHarness(t, ocpp.Version16)
+	h.interceptCall = func(call ocpp.Frame) string {
+		return map[string]string{"GetCompositeSchedule": `{"status":"Accepted","scheduleStart":"0001-01-01T00:00:05Z"}`}[call.Action]
+	}
+	h.connect()
+	h.sendGrant(20, 6)
+	require.NotContains(t, joinPayloads(h.sent), `"0000-`)
+	h.requireLimit(6)
+}

@@ -75,6 +75,8 @@ type Session struct {
 	outage    outageState
 	storage   storageState
 
+	sharedLimit sharedLimitState
+
 	// malformedWarning names the latest call whose payload could not be read.
 	malformedWarning string
 	// closeWarning is that of the DeviceHistory.
@@ -145,6 +147,7 @@ func (s *Session) HandleFrame(now time.Time, frame *chargerpb.Downlink) {
 		s.isClosedByRouter = true
 	case frame.Fence != nil: // A new owner needs a current anchor. Only its first grant fences the charger (O5).
 		s.clock.readingDueAt = now
+		s.requestInheritedDraw(now)
 	case frame.OcppBootAcceptance != nil && frame.OcppBootAcceptance.FirmwareVersion == s.boot.firmwareVersion:
 		s.boot.awaitsOwner = false
 	}
@@ -167,6 +170,7 @@ func (s *Session) Step(now time.Time) Output {
 		s.stepVacancies(now)
 		s.releaseReplies(now)
 		s.stepTransactions(now)
+		s.stepSharedLimit(now)
 		s.stepSetup(now)
 		s.recheckSkippedDefaults()
 		s.stepProof(now)
@@ -239,6 +243,7 @@ func (s *Session) buildStatus(now time.Time) *chargerpb.Status {
 			limitAmps, fallbackAmps = min(limitAmps, step.MaxAmps), min(fallbackAmps, step.MaxAmps)
 		}
 	}
+	resumeFault := s.station.findResumeFault(s.outage.hasBacklog())
 	status := &chargerpb.Status{
 		BootId:       s.config.ConnectionID,
 		Clock:        s.statusClock,
@@ -273,8 +278,9 @@ func (s *Session) buildStatus(now time.Time) *chargerpb.Status {
 
 			AcceptedMilliwattsPerAmp: accepted.GetOcpp().GetEncoding().GetMilliwattsPerAmp(),
 			AcceptedDivisor:          accepted.GetOcpp().GetEncoding().GetDivisor(),
+			HasStrandedVehicle:       resumeFault != "",
 			StorageRequest:           s.getStorageRequest(),
-			Faults:                   slices.DeleteFunc([]string{s.proxy.getFault(), s.station.findResumeFault(), s.station.findSilenceFault(now)}, isEmpty),
+			Faults:                   slices.DeleteFunc([]string{s.proxy.getFault(), resumeFault, s.station.findSilenceFault(now)}, isEmpty),
 			Warnings:                 s.listWarnings(),
 		},
 	}
@@ -283,6 +289,7 @@ func (s *Session) buildStatus(now time.Time) *chargerpb.Status {
 	}
 	s.fillDemand(status)
 	s.fillMeasurement(now, status.Ocpp)
+	s.fillSharedLimit(status)
 	return status
 }
 

@@ -165,6 +165,14 @@ func TestDemandAndEnergySurviveAReconnect(t *testing.T) {
 		require.Equal(t, chargerpb.OcppDemand_OCPP_DEMAND_MINIMUM, h.status.Ocpp.Demand)
 		h.charger.SetVehicle(0, ocppcharger.Vehicle{MaxAmps: 32, SessionEnergyWh: 5300})
 		h.exchange()
+		require.Equal(t, int64(5300), h.status.SessionEnergyWh)
+		require.False(t, h.status.Ocpp.IsEnergyPartial)
+
+		h.handover.Running[0].StartWh = nil
+		h.connect()
+		h.sendGrant(6, 6)
+		h.charger.SetVehicle(0, ocppcharger.Vehicle{MaxAmps: 32, SessionEnergyWh: 5600})
+		h.exchange()
 		require.Equal(t, int64(300), h.status.SessionEnergyWh)
 		require.True(t, h.status.Ocpp.IsEnergyPartial)
 

@@ -75,7 +75,7 @@ func (s *Session) tryOtherForm(grant *chargerpb.Grant, reply Frame) bool {
 	switch {
 	case u.formIndex+1 < len(profileForms):
 		u.formIndex++
-	case !u.hasClearedLeaseLevel && s.grants.accepted == nil && !isUnsupported(reply) && s.station.isKnownIdle(s.grants.encoding.ConnectorCount):
+	case !u.hasClearedLeaseLevel && s.grants.accepted == nil && !isUnsupported(reply) && s.station.isKnownIdle(s.getOutletCount()):
 		// Some models reject a profile for a level that a foreign one holds. This comes
 		// last, because the profile at that level may be the only limit of a transaction.
 		s.clearLeaseLevel()
@@ -294,7 +294,7 @@ func (s *Session) listForeignProfiles(highestLevel, lowestLevel int32, usesTrans
 
 // listConnectorDefaults selects the rest: the default profiles of single connectors at the guard's level.
 func (s *Session) listConnectorDefaults() (list []clearCriteria) {
-	for index := range max(s.grants.encoding.ConnectorCount, s.getConnectorCount()) {
+	for index := range s.getOutletCount() {
 		list = append(list, clearCriteria{purpose: purposeTransactionDefault, level: new(int32(guardLevel)), connector: new(index + 1)})
 	}
 	return list

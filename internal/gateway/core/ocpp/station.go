@@ -53,6 +53,10 @@ type station struct {
 	hasOutputSamples, hasExactOutputSamples bool
 	// hasSetClock is set by a StatusNotification with a plausible timestamp.
 	hasSetClock bool
+	// latestStatusTimestamp is on the charger's clock.
+	latestStatusTimestamp time.Time
+	// acceptsProbes is set once the charger has accepted the call of a transactionProbe.
+	acceptsProbes bool
 	// startingOutletID is that of the latest StartTransaction or TransactionEvent, for its reply, or -1.
 	startingOutletID int32
 	// earlyEnds holds the ends of transactions that began on an earlier connection, until the handover.
@@ -70,6 +74,8 @@ type outlet struct {
 	isCharging   bool
 	// runningAt is the time of the latest status of OCPP 1.6 if that shows a transaction, and otherwise zero.
 	runningAt time.Time
+	// statusChanges has the latest ones of OCPP 1.6, oldest first.
+	statusChanges []statusChange
 	// occupiedMask has a bit for each occupied connector of an EVSE.
 	// Those that reportedMask lacks are from the handover.
 	occupiedMask, reportedMask uint32
@@ -244,6 +250,9 @@ func (s *Session) observeStatus(now time.Time, notification *report) {
 	if o == nil || status == "" {
 		return
 	}
+	if s.config.Version == Version16 && s.config.Proxy != nil {
+		s.station.recordStatusChange(o, notification)
+	}
 	previousDemand, vacancyDueAt := o.demand, o.vacancyDueAt
 	if o.runningAt = (time.Time{}); status == "Charging" || status == "SuspendedEV" {
 		o.runningAt = notification.occurredAt
@@ -252,7 +261,7 @@ func (s *Session) observeStatus(now time.Time, notification *report) {
 	case s.config.Version == Version201:
 		o.recordConnectorStatus(notification.occurredAt, notification.ConnectorID.parseID(), status)
 		if o.occupiedMask != 0 && o.transaction.state == transactionUnknown && s.outage.failedRequest != nil {
-			o.transaction.markRunning(now) // Its Started event would wait in the charger's queue.
+			o.transaction.assumeRunning(now) // Its Started event would wait in the charger's queue.
 		}
 	case status == "Finishing":
 		s.recordFinishing(now, o)
@@ -402,7 +411,7 @@ func (s *Session) requestStationState(now time.Time) {
 // Its vehicle may have arrived while no owner could be told.
 func (s *Session) awaitsStationState(now time.Time) bool {
 	dueAt := s.station.stateDueAt
-	return s.station.countReportedOutlets() < s.grants.encoding.ConnectorCount && !dueAt.IsZero() && !s.isDue(now, dueAt)
+	return s.station.countReportedOutlets() < s.getOutletCount() && !dueAt.IsZero() && !s.isDue(now, dueAt)
 }
 
 // findSilenceFault names a charger whose queue of calls is stuck, or returns "".
@@ -431,7 +440,7 @@ func (s *Session) requestStatuses() {
 		s.queueTrigger("StatusNotification", "")
 		return
 	}
-	for index := range s.grants.encoding.GetConnectorCount() {
+	for index := range s.getOutletCount() {
 		mask := uint32(firstConnectorBit)
 		if int(index+1) < len(s.station.outlets) {
 			mask |= s.station.outlets[index+1].occupiedMask
@@ -447,6 +456,7 @@ func (s *Session) fillDemand(status *chargerpb.Status) {
 	extension, outlets := status.Ocpp, s.station.outlets
 	reportedCount := s.station.countReportedOutlets()
 	var energyWh, previousEnergyWh float64
+	s.station.applyInheritedStarts()
 	for id := 1; id < len(outlets); id++ {
 		o := &outlets[id]
 		extension.Demand = max(extension.Demand, o.demand)
@@ -465,7 +475,10 @@ func (s *Session) fillDemand(status *chargerpb.Status) {
 	}
 	extension.ConnectorCount, status.SessionEnergyWh = s.getConnectorCount(), int64(min(energyWh, math.MaxInt32))
 	// The idle connector that reports first must not pause the other's vehicle.
-	if encoding := s.grants.encoding; extension.Demand != demandMaximum && (encoding == nil || reportedCount < encoding.ConnectorCount) {
+	hasUnreportedVehicle := s.station.countOutlets(func(_ int, o *outlet) bool {
+		return o.demand == demandUnknown && o.transaction.state == transactionRunning
+	}) > 0
+	if encoding := s.grants.encoding; extension.Demand != demandMaximum && (encoding == nil || hasUnreportedVehicle || reportedCount < encoding.ConnectorCount) {
 		extension.Demand = demandUnknown
 	}
 	if extension.Handover != nil {

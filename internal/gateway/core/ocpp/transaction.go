@@ -47,12 +47,17 @@ type transaction struct {
 	startedAt time.Time
 	// isReported is set by a StartTransaction or TransactionEvent. The reply to an earlier transaction's may arrive before.
 	isReported bool
+	// isAssumed is set while only an occupied connector in an outage of the CSMS, or an event from before a lost session's end, suggests it.
+	isAssumed bool
 	// stopSentAt is when the session last refused it or asked for its end, or zero.
 	stopSentAt time.Time
 	// isStopUnanswered is set while a stalled link may still deliver that call, which can be after its timeout.
 	isStopUnanswered bool
+	// stopAwaitsID is set if a stop was due before id was known.
+	stopAwaitsID bool
 	// stopDeliveredAt is when the charger was first able to report its effect.
 	stopDeliveredAt time.Time
+	probe           transactionProbe
 
 	// endedID is the transaction id in the report of its end.
 	endedID   string
@@ -60,6 +65,8 @@ type transaction struct {
 	endedAt   time.Time
 	// isVetoed is set once the CSMS has refused or ended it, and if it had ended before a pause began.
 	isVetoed bool
+	// vetoingPauseAt is when that pause was sent, if it is the only cause and the end has not been reported yet.
+	vetoingPauseAt time.Time
 	// hasVehicleLeft is set from a vacancy until the next start.
 	hasVehicleLeft bool
 	// mayBeReplaced is set if the outlet has been unobserved for long enough to have another vehicle.
@@ -72,10 +79,14 @@ type transaction struct {
 	// earlierEnergyWh is what the vehicle had before its interruptions. Without it, a paused
 	// vehicle would pass for an arrival and have the next one paused in turn.
 	earlierEnergyWh float64
-	resumeAt        time.Time
-	resumeCount     int
+	// inherited is its entry in the handover if that has a start_wh, and otherwise nil.
+	inherited   *chargerpb.OcppTransaction
+	resumeAt    time.Time
+	resumeCount int
 	// resumeOutcome is the charger's answer to the latest remote start.
 	resumeOutcome string
+	// mayHaveResumed is set once the charger has had a remote start that it has not rejected.
+	mayHaveResumed bool
 }
 
 // copyValue returns a JSON value that is short enough to keep, or "".
@@ -148,11 +159,13 @@ func (s *Session) observeTransactionEvent(now time.Time, event *report) {
 		s.station.startingOutletID = -1
 		return
 	}
-	if event.EventType == "Started" {
-		o.recordStart(now, event)
-	}
 	t := &o.transaction
 	transactionID := copyValue(event.TransactionInfo.TransactionID)
+	if event.EventType == "Started" {
+		o.recordStart(now, event)
+		// The end of the previous transaction was ignored if its vehicle had left by then.
+		t.isVetoed = t.isVetoed && (t.id == "" || t.id == transactionID)
+	}
 	o.recordDriver(event, copyValue(event.IDToken), transactionID)
 	switch state := event.TransactionInfo.ChargingState; {
 	case !t.stopSentAt.IsZero() && (event.TriggerReason == "RemoteStop" || event.TriggerReason == "Deauthorized") && state != "Charging":
@@ -162,7 +175,7 @@ func (s *Session) observeTransactionEvent(now time.Time, event *report) {
 	case t.state != transactionInterrupted || event.EventType == "Started" || state == "Charging":
 		t.markRunning(now)
 	}
-	t.id, t.isReported = transactionID, true
+	t.id, t.isReported, t.isAssumed = transactionID, true, o.hasLostSession && o.mayPrecedeVacancy(event)
 	if state := event.TransactionInfo.ChargingState; state != "" {
 		o.recordEventDemand(event, getDemand(state))
 		o.setCharging(state == "Charging")
@@ -186,7 +199,7 @@ func (s *Session) findOutletID(message *report) int32 {
 	transactionID := copyValue(message.TransactionID, message.TransactionInfo.TransactionID)
 	id := slices.IndexFunc(s.station.outlets, func(o outlet) bool { return o.transaction.id == transactionID && transactionID != "" })
 	if id < 0 && s.grants.encoding.GetConnectorCount() == 1 {
-		return 1
+		return int32(max(slices.IndexFunc(s.station.outlets, func(o outlet) bool { return o.transaction.state == transactionRunning }), 1))
 	}
 	return int32(id)
 }
@@ -202,9 +215,11 @@ func (s *Session) observeEnd(now time.Time, end *report) {
 		o.transaction.id, o.transaction.driver, o.transaction.isReported = "", driver{}, false
 	case o != nil && !o.isOutdated(end):
 		o.transaction.isEndUnseen, o.transaction.endedID = false, transactionID
+		o.transaction.driver.bindToken(transactionID, copyValue(end.IDTag, end.IDToken))
 		if o.transaction.driver.recordStop(transactionID, end.getStopReason()); o.isVacant {
 			o.transaction.driver = driver{}
 		}
+		s.reviewVeto(&o.transaction, end.occurredAt)
 		s.endTransaction(o, end)
 	case o == nil && s.grants.encoding == nil && len(s.station.earlyEnds) < topology.MaxConnectorCount:
 		// The other fields of end may be large.
@@ -287,16 +302,29 @@ func (s *Session) judgeEndsAgain() {
 
 // vetoEndedTransactions prevents the restart of the transactions that have ended before a pause is sent.
 // Finishing or Faulted makes the owner grant 0 A, and the StopTransaction that follows must not be blamed on that.
-func (s *Session) vetoEndedTransactions() {
+func (s *Session) vetoEndedTransactions(now time.Time) {
 	for id := range s.station.outlets {
 		o := &s.station.outlets[id]
 		t := &o.transaction
 		// The StopTransaction of an unseen end may still show that an earlier pause or the session's stop caused it.
 		mayHaveEarlierCause := t.isEndUnseen && (!s.grants.lastPauseEnd.IsZero() || !t.stopSentAt.IsZero())
 		if t.state == transactionEnded && !mayHaveEarlierCause || t.state == transactionRunning && o.isVacant {
+			if !t.isVetoed && t.isFinishing && t.endedID == "" {
+				t.vetoingPauseAt = now
+			}
 			t.isVetoed = true
 		}
 	}
+}
+
+// reviewVeto withdraws the veto of a pause if the report of the end shows that an earlier limit has caused it.
+func (s *Session) reviewVeto(t *transaction, endedAt time.Time) {
+	if t.vetoingPauseAt.IsZero() {
+		return
+	}
+	pause := s.grants.findEndedPause(endedAt)
+	hasEarlierCause := !pause.start.IsZero() && pause.start.Before(t.vetoingPauseAt) || s.mayHaveLackedShare(endedAt)
+	t.isVetoed, t.vetoingPauseAt = !hasEarlierCause || !t.driver.isInterrupted, time.Time{}
 }
 
 // getStopReason names a driver's badge in OCPP 2.0.1, and fills in the default of both versions.
@@ -322,7 +350,7 @@ func (s *Session) isEndedByLimit(t *transaction) bool {
 		// Without a CSMS, only a gateway can have sent the stop that preceded this connection.
 		return isOwnStop || s.config.Proxy == nil && t.endReason == "Remote" && t.startedAt.IsZero() && t.endedAt.Sub(s.openedAt) <= maxClockOffset
 	case "Other", "StoppedByEV", "EnergyLimitReached", "Timeout":
-		return isOwnStop || !pauseStart.IsZero()
+		return isOwnStop || !pauseStart.IsZero() || s.mayHaveLackedShare(t.endedAt)
 	case "Local", "EVDisconnected":
 		// Drivers cause these reasons too, so they count only directly after the limit became 0 A.
 		return !pauseStart.IsZero() && min(t.endedAt.Sub(pauseStart), t.endedAt.Sub(t.startedAt)) <= maxEndDelay
@@ -336,7 +364,7 @@ func (s *Session) vetoResume(request Frame) {
 	outlets := target.selectOutlets(&s.station)
 	for index := range outlets {
 		if t := &outlets[index].transaction; !target.isOperative && (target.transactionID == "" || t.id == "" || t.id == target.transactionID) {
-			t.isVetoed = true
+			t.isVetoed, t.vetoingPauseAt = true, time.Time{}
 			s.isStatusDue = true
 			if t.state == transactionInterrupted {
 				t.state = transactionEnded
@@ -354,13 +382,18 @@ func (o *outlet) awaitsResume() bool {
 func (s *Session) stepTransactions(now time.Time) {
 	for id := 1; id < len(s.station.outlets); id++ {
 		o := &s.station.outlets[id]
-		o.hasLostSession = o.hasLostSession && o.transaction.state != transactionRunning
+		o.hasLostSession = o.hasLostSession && (o.transaction.state != transactionRunning || o.transaction.isAssumed || o.isVacant)
+		s.findUnreportedTransaction(now, id)
+		if o.transaction.state == transactionRunning {
+			s.stepProbe(now, id)
+		}
 		switch t := &o.transaction; {
 		case t.state == transactionRunning && s.admission.refusesTransactions:
 			s.stopTransaction(now, id)
 		case !o.awaitsResume():
+		case t.mayHaveResumed && s.config.Version == Version201 && s.outage.failedRequest != nil: // Its Started event would wait in the charger.
 		case s.admission.refusesTransactions || s.grants.refusal == nil && s.grants.isPaused(now),
-			s.grants.mayHoldOnlyGuard() && t.stopSentAt.IsZero():
+			s.grants.mayHoldOnlyGuard() && t.stopSentAt.IsZero(), s.lacksShare(now, id):
 			t.resumeAt, t.resumeCount = time.Time{}, 0
 		case t.resumeAt.IsZero():
 			t.resumeAt = now.Add(firstResumeDelay)
@@ -400,17 +433,19 @@ func (s *Session) resumeTransaction(now time.Time, outletID int) {
 		start = &call{action: "RequestStartTransaction", payload: formatPayload(`{"evseId":%d,"idToken":%s,"remoteStartId":%d}`, outletID, idToken, remoteStartID)}
 	}
 	start.handleReply = func(_ time.Time, reply Frame) {
-		s.station.outlets[outletID].transaction.resumeOutcome = start.action + ": " + reply.GetStatus()
+		resumed := &s.station.outlets[outletID].transaction
+		resumed.resumeOutcome = start.action + ": " + reply.GetStatus()
+		resumed.mayHaveResumed = resumed.state == transactionInterrupted && (resumed.mayHaveResumed || reply.GetStatus() != "Rejected")
 	}
 	s.queueCall(start)
 }
 
-func (s *station) findResumeFault() string {
+func (s *station) findResumeFault(hasBacklog bool) string {
 	for id := range s.outlets {
 		if t := &s.outlets[id].transaction; t.resumeCount > maxResumeCount {
 			return fmt.Sprintf("has ended the transaction at connector %d for lack of current and does not restart it (%s), so the vehicle must be plugged in again", id, t.resumeOutcome)
 		}
-		if o := &s.outlets[id]; o.hasLostSession && !o.isVacant && !o.isDisabled {
+		if o := &s.outlets[id]; o.hasLostSession && !o.isVacant && !o.isDisabled && (!o.transaction.isAssumed || !hasBacklog) {
 			return fmt.Sprintf("has had no transaction at connector %d since the gateway made it inoperative, so the vehicle must be plugged in again", id)
 		}
 	}

@@ -1,0 +1,77 @@
+package reconciler_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+// listGrantsAfterRestore returns the limits that charger a is sent within duration, if it reports drawAmps on a new connection.
+func listGrantsAfterRestore(t *testing.T, rateUnit topology.RateUnit, drawAmps int32, sampleAge, duration time.Duration) (grantedAmps []int32) {
+	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased, Unit: rateUnit}, "a", "b")
+	f.devices["b"].demand.MaxAmps = 64
+	f.putCap("safety", 30)
+	f.runStations(2 * time.Minute)
+	f.restore()
+	f.saveWrite(&wire.Write{Change: &wire.Write_ConfirmRecovery{ConfirmRecovery: true}})
+	f.clearLogs()
+	connectionID := uint64(f.readStoreClock())
+	for _, d := range f.devices {
+		d.changeStatus = func(status *chargerpb.Status) {
+			if status.BootId = connectionID; status.Ocpp != nil && status.Sequence == 0 {
+				status.Ocpp.InheritedDrawAmps, status.Ocpp.InheritedDrawAt = drawAmps, status.Clock-sampleAge.Microseconds()
+			}
+		}
+	}
+	f.runStations(duration)
+	for _, sent := range f.deliveries {
+		if sent.ChargerID == "a" && sent.Frame.Grant != nil {
+			grantedAmps = append(grantedAmps, sent.Frame.Grant.LimitAmps)
+		}
+	}
+	return slices.Compact(grantedAmps)
+}
+
+func TestOCPPVehicleThatDrawsCurrentKeepsItsMinimumAfterARestore(t *testing.T) {
+	require.Equal(t, []int32{12, 15}, listGrantsAfterRestore(t, topology.UnitAmps, 15, 0, 2*time.Minute))
+}
+
+func TestUnsettledOrOutdatedOrLowDrawProvesNoLimit(t *testing.T) {
+	require.Empty(t, listGrantsAfterRestore(t, topology.UnitAmps, 15, 0, 15*time.Second))
+	require.Equal(t, []int32{0}, listGrantsAfterRestore(t, topology.UnitAmps, 15, 5*time.Second, 30*time.Second))
+	require.Equal(t, []int32{0}, listGrantsAfterRestore(t, topology.UnitAmps, 11, 0, 30*time.Second))
+	require.Equal(t, []int32{0}, listGrantsAfterRestore(t, topology.UnitWatts, 15, 0, 30*time.Second))
+}
+
+func TestStationGetsTheMinimumThatItReportsOrNothing(t *testing.T) {
+	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased, Connectors: 3, LimitMode: topology.LimitStation}, "a", "b")
+	f.devices["b"].demand.MaxAmps = 64
+	f.devices["a"].changeStatus = func(status *chargerpb.Status) { status.Ocpp.MinAmps = 18 }
+	f.putCap("safety", 30)
+	f.runStations(2 * time.Minute)
+	require.EqualValues(t, 18, f.getLatestGrant("a").LimitAmps)
+	f.putCap("safety", 17)
+	f.runStations(2 * time.Minute)
+	require.Zero(t, f.getLatestGrant("a").LimitAmps)
+}
+
+func TestRestoreStopsNoAcknowledgedChargerThatConnectsBeforeItsNeighbour(t *testing.T) {
+	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustAcknowledged}, "a", "b")
+	f.devices["b"].demand.MaxAmps = 64
+	f.putCap("safety", 30)
+	f.runStations(2 * time.Minute)
+	f.restore()
+	f.clearLogs()
+	f.devices["b"].changeStatus = func(status *chargerpb.Status) { status.BootId = 0 } // The owner ignores it.
+	f.runStations(time.Minute)
+	require.Nil(t, f.getLatestGrant("a"))
+	f.runStations(6 * time.Minute)
+	require.NotNil(t, f.getLatestGrant("a"), "the cap is presumed to hold only for a lease")
+	require.Zero(t, f.getLatestGrant("a").LimitAmps)
+}

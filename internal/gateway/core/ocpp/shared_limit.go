@@ -1,0 +1,134 @@
+package ocpp
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+// With limit_mode station, a limit above 0 A can be too low for all vehicles. Some models then charge one at a time, and need
+// nothing. Others divide it equally, and so suspend every vehicle or end a transaction.
+
+const (
+	// suspensionTimeout is above the time in which a vehicle starts once it has current.
+	suspensionTimeout = 15 * time.Second
+	// maxPartErrorAmps covers a part that is rounded down, and a vehicle that stays a little below it.
+	maxPartErrorAmps = 1.5
+	maxLowLimitCount = 16
+)
+
+// lowLimit is a time in which the limit was above 0 A, but below the minimum for all connectors. end is zero if it has none.
+type lowLimit struct {
+	start, end time.Time
+	// vehicleCount is the number of vehicles for which it suffices.
+	vehicleCount int32
+}
+
+type sharedLimitState struct {
+	// lowLimits is in order of time, and includes those of the accepted profile's later periods.
+	lowLimits []lowLimit
+	// suspendedSince is the time from which no vehicle has charged under a low limit, or zero.
+	suspendedSince time.Time
+	// needsMinimumForAll is set from suspensionTimeout later, until fewer than two transactions run.
+	needsMinimumForAll bool
+}
+
+func (l *sharedLimitState) recordProfile(now time.Time, profile Profile, encoding *chargerpb.OcppEncoding) {
+	l.lowLimits = slices.DeleteFunc(l.lowLimits, func(low lowLimit) bool { return low.start.After(now) })
+	isShared := encoding.Divisor <= 1 && encoding.MilliwattsPerAmp == 0
+	for _, period := range profile.Periods {
+		start := now.Add(max(profile.Start.Add(time.Duration(period.StartSeconds)*time.Second).Sub(now), 0))
+		vehicleCount := period.Amps / topology.DefaultMinAmps
+		isLow := isShared && vehicleCount > 0 && vehicleCount < encoding.ConnectorCount
+		if count := len(l.lowLimits); count > 0 && l.lowLimits[count-1].contains(start, 0) {
+			last := &l.lowLimits[count-1]
+			if last.end = start; isLow && last.vehicleCount == vehicleCount {
+				last.end = time.Time{}
+				continue
+			}
+		}
+		if isLow {
+			l.lowLimits = append(l.lowLimits, lowLimit{start: start, vehicleCount: vehicleCount})
+		}
+	}
+	l.lowLimits = slices.Delete(l.lowLimits, 0, max(len(l.lowLimits)-maxLowLimitCount, 0))
+}
+
+func (l lowLimit) contains(instant time.Time, margin time.Duration) bool {
+	return l.start.Sub(instant) <= margin && (l.end.IsZero() || instant.Sub(l.end) < margin)
+}
+
+func (l *sharedLimitState) isTooLow(instant time.Time, margin time.Duration, vehicleCount int32) bool {
+	return slices.ContainsFunc(l.lowLimits, func(low lowLimit) bool { return low.vehicleCount < vehicleCount && low.contains(instant, margin) })
+}
+
+func (s *station) countOutlets(isSelected func(id int, o *outlet) bool) (count int32) {
+	for id := 1; id < len(s.outlets); id++ {
+		if isSelected(id, &s.outlets[id]) {
+			count++
+		}
+	}
+	return count
+}
+
+func (s *station) countTransactions() int32 {
+	return s.countOutlets(func(_ int, o *outlet) bool { return o.transaction.state == transactionRunning })
+}
+
+// mayHaveLackedShare reports whether the limit at instant was too low for the vehicles that were plugged in then.
+func (s *Session) mayHaveLackedShare(instant time.Time) bool {
+	return s.sharedLimit.isTooLow(instant, maxClockOffset, s.station.countOutlets(func(_ int, o *outlet) bool { return !o.isVacant || o.vacantAt.After(instant) }))
+}
+
+// lacksShare reports whether a restart at outletID would leave a vehicle below its minimum. Lower ids go first.
+func (s *Session) lacksShare(now time.Time, outletID int) bool {
+	return s.sharedLimit.isTooLow(now, 0, s.station.countOutlets(func(id int, o *outlet) bool {
+		return o.transaction.state == transactionRunning || id <= outletID && o.awaitsResume()
+	}))
+}
+
+func (s *Session) stepSharedLimit(now time.Time) {
+	l, transactionCount := &s.sharedLimit, s.station.countTransactions()
+	l.needsMinimumForAll = l.needsMinimumForAll && transactionCount > 1
+	// In OCPP 2.0.1, the report that a vehicle charges waits behind a backlog.
+	isStateKnown := s.config.Version == Version16 || !s.outage.hasBacklog()
+	if !l.isTooLow(now, 0, transactionCount) || s.station.isCharging() || !s.station.hasVehicle() || !isStateKnown {
+		l.suspendedSince = time.Time{}
+		return
+	}
+	if l.suspendedSince.IsZero() {
+		l.suspendedSince = now
+	}
+	if !l.needsMinimumForAll && s.isDue(now, l.suspendedSince.Add(suspensionTimeout)) {
+		l.needsMinimumForAll, s.isStatusDue = true, true
+	}
+}
+
+// fillSharedLimit follows fillMeasurement.
+func (s *Session) fillSharedLimit(status *chargerpb.Status) {
+	if s.sharedLimit.needsMinimumForAll {
+		status.Ocpp.MinAmps = s.station.countTransactions() * topology.DefaultMinAmps
+	}
+	// The owner would otherwise keep the limit at what the other vehicles draw.
+	if s.holdsBackVehicle() {
+		status.Ocpp.IsMeasurementLowerBound = true
+	}
+}
+
+// holdsBackVehicle reports whether one of several vehicles gets nothing of a shared limit, or draws just an equal part of it.
+func (s *Session) holdsBackVehicle() bool {
+	hasSession := func(_ int, o *outlet) bool { return o.transaction.state == transactionRunning || o.awaitsResume() }
+	sessionCount := s.station.countOutlets(hasSession)
+	if sessionCount < 2 || s.grants.accepted == nil || s.grants.encoding.Divisor > 1 {
+		return false
+	}
+	partAmps := float64(s.grants.accepted.LimitAmps) / float64(sessionCount)
+	return s.station.countOutlets(func(id int, o *outlet) bool {
+		current := o.meter.load.getAmps(s.grants.encoding)
+		isLimited := !o.isCharging || math.Abs(slices.Max(current.amps[:])-partAmps) <= maxPartErrorAmps
+		return o.awaitsResume() || hasSession(id, o) && o.demand == demandMaximum && isLimited
+	}) > 0
+}

@@ -1,0 +1,107 @@
+package ocpp_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+func (h *harness) reportConnectorStatus(connectorID int, status string) {
+	h.receive(`[2,"status","StatusNotification",{"connectorId":%d,"status":%q,"timestamp":%q}]`, connectorID, status, ocpp.FormatTime(h.now))
+	h.answerUpstream()
+}
+
+func newSharedLimitHarness(t *testing.T) *harness {
+	h := newScriptedHarness(t, ocpp.Version16)
+	h.encoding.ConnectorCount = 2
+	h.reportStart(1, "DRIVER-A")
+	h.reportConnectorStatus(2, "Charging")
+	return h
+}
+
+func TestStationThatSuspendsBothVehiclesDemandsTheMinimumOfBoth(t *testing.T) {
+	for secondStatus, expectedAmps := range map[string]int32{"SuspendedEVSE": 12, "Charging": 0} {
+		h := newSharedLimitHarness(t)
+		h.sendGrant(10, 10)
+		h.reportConnectorStatus(1, "SuspendedEVSE")
+		h.reportConnectorStatus(2, secondStatus)
+		h.advance(16 * time.Second)
+		require.Equal(t, expectedAmps, h.status.Ocpp.MinAmps)
+		h.sendGrant(12, 12)
+		h.reportConnectorStatus(1, "Charging")
+		require.Equal(t, expectedAmps, h.status.Ocpp.MinAmps)
+		h.reportConnectorStatus(2, "Available")
+		require.Zero(t, h.status.Ocpp.MinAmps)
+	}
+}
+
+func TestTransactionThatEndsForLackOfItsShareIsResumedOnceBothFit(t *testing.T) {
+	for _, test := range []struct{ limitAmps, fallbackAmps, expectedCount int32 }{{8, 8, 1}, {20, 8, 1}, {12, 12, 0}} {
+		h := newSharedLimitHarness(t)
+		h.sendGrant(test.limitAmps, test.fallbackAmps)
+		h.advance(30 * time.Second)
+		h.reportEnd(1, "", "Other", h.now)
+		h.reportConnectorStatus(1, "Finishing")
+		h.advance(5 * time.Minute)
+		require.Zero(t, h.countSent("RemoteStartTransaction"))
+		h.sendGrant(12, 12)
+		h.advance(3 * time.Second)
+		require.EqualValues(t, test.expectedCount, h.countSent("RemoteStartTransaction"))
+	}
+}
+
+func TestDrawOfAStationThatHoldsBackAVehicleIsALowerBound(t *testing.T) {
+	for _, test := range []struct {
+		secondStatus string
+		secondAmps   int
+		isLowerBound bool
+	}{{"SuspendedEVSE", 0, true}, {"Charging", 10, true}, {"Charging", 7, false}, {"SuspendedEV", 0, false}} {
+		h := newSharedLimitHarness(t)
+		h.reportConnectorStatus(2, test.secondStatus)
+		h.receiveSamples(1, formatSample("Current.Import", "Outlet", 7))
+		h.receiveSamples(2, formatSample("Current.Import", "Outlet", test.secondAmps))
+		require.Equal(t, test.isLowerBound, h.status.Ocpp.IsMeasurementLowerBound, test)
+	}
+}
+
+func TestSampleOfAnIdleConnectorHidesNoLaterOneOfAnother(t *testing.T) {
+	h := newSharedLimitHarness(t)
+	h.reportConnectorStatus(2, "Available")
+	h.receiveSamples(2, formatSample("Current.Import", "Outlet", 0))
+	for _, amps := range []int{20, 32} {
+		h.advance(5 * time.Second)
+		h.receiveSamples(1, formatSample("Current.Import", "Outlet", amps))
+		require.EqualValues(t, amps, h.status.Ocpp.GetMeasuredAmps())
+		require.Equal(t, h.now.Unix(), time.UnixMicro(h.status.Ocpp.MeasuredAt).Unix())
+	}
+}
+
+func TestIdleFirstEVSEStopsNoVehicleAtAnUndeclaredSecond(t *testing.T) {
+	h := newScriptedHarness(t, ocpp.Version201)
+	h.relayBilling("TransactionEvent", `{"eventType":"Started","evse":{"id":2},"transactionInfo":{"transactionId":"1","chargingState":"Charging"}}`)
+	h.sent = nil
+	h.reconnectProxy(20)
+	h.reportStatus("", "Available")
+	require.Equal(t, chargerpb.OcppDemand_OCPP_DEMAND_UNKNOWN, h.status.Ocpp.Demand)
+	require.Contains(t, joinPayloads(h.sent), `"evse":{"id":2`)
+}
+
+func TestVehicleThatLeavesAfterAReconnectTakesItsEnergyWithIt(t *testing.T) {
+	h := newSharedLimitHarness(t)
+	h.receive(`[2,"start","StartTransaction",{"connectorId":2,"meterStart":1000}]`)
+	h.replyFromUpstream(`{"transactionId":2}`)
+	h.reportConnectorStatus(2, "Charging")
+	h.reconnectProxy(20)
+	h.reconnectProxy(20)
+	h.receiveSamples(1, `{"value":"80000"}`)
+	require.True(t, h.status.Ocpp.IsEnergyPartial)
+	require.Zero(t, h.status.SessionEnergyWh)
+	h.receiveSamples(2, `{"value":"1500"}`)
+	h.reportConnectorStatus(1, "Available")
+	require.False(t, h.status.Ocpp.IsEnergyPartial)
+	require.EqualValues(t, 500, h.status.SessionEnergyWh)
+}

@@ -1,0 +1,89 @@
+package ocpp
+
+import "time"
+
+// In OCPP 2.0.1 only a TransactionEvent shows that a stop has worked, and it waits in the charger while the CSMS is down
+// or slow. The reply to a TriggerMessage for that event does not wait, and is Rejected if the EVSE has no transaction.
+// Unlike GetTransactionStatus, it also shows a new transaction.
+
+// probeInterval is below stopRetryDelay.
+const probeInterval = 2 * time.Second
+
+// transactionProbe is a transaction's part in that.
+type transactionProbe struct {
+	sentAt       time.Time
+	isUnanswered bool
+	// followsEnd is set if the end had been reported at sentAt.
+	followsEnd bool
+	// showsEnd is set while transactions are refused and the latest probe has found none.
+	showsEnd bool
+}
+
+func (t *transaction) assumeRunning(now time.Time) {
+	t.markRunning(now)
+	t.isAssumed = true
+}
+
+// findUnreportedTransaction looks for one that must be stopped although its Started event waits behind a failed message.
+func (s *Session) findUnreportedTransaction(now time.Time, outletID int) {
+	o := &s.station.outlets[outletID]
+	switch t := &o.transaction; {
+	case s.config.Version != Version201 || s.outage.failedRequest == nil || !s.admission.refusesTransactions || o.isVacant:
+	case t.state == transactionRunning:
+	case t.mayHaveResumed, t.state == transactionUnknown && o.occupiedMask != 0:
+		t.assumeRunning(now)
+	case s.station.acceptsProbes && !t.endedAt.IsZero() && !t.probe.isUnanswered && s.isDue(now, t.probe.sentAt.Add(probeInterval)):
+		s.sendProbe(now, outletID)
+	}
+}
+
+// stepProbe takes an outlet whose transaction counts as running.
+func (s *Session) stepProbe(now time.Time, outletID int) {
+	t := &s.station.outlets[outletID].transaction
+	isStopping := s.admission.refusesTransactions && !t.stopSentAt.IsZero()
+	t.probe.showsEnd = t.probe.showsEnd && isStopping
+	switch {
+	case s.config.Version != Version201 || s.config.Proxy == nil || t.probe.isUnanswered:
+	case !s.station.acceptsProbes:
+		// Some models reject every trigger, so Rejected counts only after an Accepted.
+		if s.grants.refusal != nil && t.isReported && t.probe.sentAt.IsZero() && !isStopping {
+			s.sendProbe(now, outletID)
+		}
+	case isStopping && (t.probe.showsEnd || !t.probe.sentAt.After(t.stopSentAt)) && s.isDue(now, t.stopSentAt.Add(probeInterval)):
+		s.sendProbe(now, outletID)
+	}
+}
+
+func (s *Session) sendProbe(now time.Time, outletID int) {
+	t := &s.station.outlets[outletID].transaction
+	t.probe.sentAt, t.probe.isUnanswered, t.probe.followsEnd = now, true, t.state != transactionRunning
+	payload := formatPayload(`{"requestedMessage":"TransactionEvent","evse":{"id":%d}}`, outletID)
+	s.queueCall(&call{action: "TriggerMessage", payload: payload, handleReply: func(repliedAt time.Time, reply Frame) {
+		s.station.acceptsProbes = s.station.acceptsProbes || reply.IsAccepted()
+		if o := &s.station.outlets[outletID]; o.transaction.probe.sentAt.Equal(now) {
+			s.recordProbeReply(repliedAt, o, reply)
+		}
+	}})
+}
+
+// recordProbeReply postpones the next stop for as long as the outlet has no transaction.
+func (s *Session) recordProbeReply(now time.Time, o *outlet, reply Frame) {
+	t := &o.transaction
+	t.probe.isUnanswered = false
+	if t.state != transactionRunning && reply.IsAccepted() && t.probe.followsEnd {
+		t.assumeRunning(now)
+	}
+	if t.state != transactionRunning || t.stopSentAt.IsZero() || !s.admission.refusesTransactions {
+		return
+	}
+	showsEnd := s.station.acceptsProbes && reply.Type == TypeResult && reply.GetStatus() == "Rejected"
+	switch {
+	case showsEnd:
+		t.stopSentAt = now
+	case t.probe.showsEnd:
+		// The id of the new transaction waits in the charger, so only a Reset can end it.
+		o.stopCount, t.stopSentAt = maxStopCount-1, now.Add(-stopRetryDelay)
+	}
+	s.isStatusDue = s.isStatusDue || showsEnd != t.probe.showsEnd
+	t.probe.showsEnd = showsEnd
+}

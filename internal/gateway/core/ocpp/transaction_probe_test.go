@@ -1,0 +1,132 @@
+package ocpp_test
+
+import (
+	"cmp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+// stopInOutage stops a transaction whose end waits in the charger for a minute. The charger accepts a trigger of that event while *acceptsProbe is set.
+func stopInOutage(t *testing.T, acceptsProbe *bool, obeysStop bool) *harness {
+	h := newScriptedHarness(t, ocpp.Version201)
+	h.interceptCall = func(call ocpp.Frame) string {
+		const accepted, rejected = `{"status":"Accepted"}`, `{"status":"Rejected"}`
+		*acceptsProbe = *acceptsProbe && (call.Action != "RequestStopTransaction" || !obeysStop)
+		if *acceptsProbe && strings.Contains(string(call.Payload), `"TransactionEvent"`) {
+			return accepted
+		}
+		return map[string]string{"RequestStopTransaction": accepted, "Reset": accepted, "SetChargingProfile": rejected, "TriggerMessage": rejected}[call.Action]
+	}
+	h.sendGrant(20, 20)
+	h.reportStart(1, "DRIVER-A")
+	h.session.HandleUpstreamState(false)
+	h.setRefusal(true)
+	h.advance(time.Minute)
+	return h
+}
+
+func TestStopThatIsObeyedInAnOutageIsNotFollowedByAReset(t *testing.T) {
+	h := stopInOutage(t, new(true), true)
+	require.Zero(t, h.countSent("Reset")+h.countSent("ChangeAvailability"))
+	require.Equal(t, chargerpb.OcppActivity_OCPP_ACTIVITY_REQUESTED, h.status.Ocpp.Activity)
+	h.openUpstream()
+	h.reportEnd(1, "", "Remote", h.now.Add(-59*time.Second))
+	h.setRefusal(false)
+	h.advance(3 * time.Second)
+	require.Contains(t, joinPayloads(selectCalls(h.sent, "RequestStartTransaction")), "DRIVER-A")
+}
+
+func TestUnreportedRestartInAnOutageIsReset(t *testing.T) {
+	acceptsProbe := true
+	h := stopInOutage(t, &acceptsProbe, true)
+	acceptsProbe, h.sent = true, nil
+	h.advance(2100 * time.Millisecond)
+	require.Equal(t, 1, h.countSent("Reset"))
+	require.Equal(t, chargerpb.OcppActivity_OCPP_ACTIVITY_RUNNING, h.status.Ocpp.Activity)
+}
+
+func TestStopThatNoProbeConfirmsIsFollowedByAReset(t *testing.T) {
+	require.Equal(t, 1, stopInOutage(t, new(true), false).countSent("Reset"))
+	require.Equal(t, 1, stopInOutage(t, new(false), false).countSent("Reset"))
+}
+
+func TestStatusNamesAVehicleWhoseOutletWasEnabledInAnOutage(t *testing.T) {
+	const sample = `{"eventType":"Updated","offline":true,"evse":{"id":1},"timestamp":"2030-03-01T12:00:01Z","transactionInfo":{"transactionId":"1"}}`
+	h := stopInOutage(t, new(false), false)
+	h.receive(`[2,"a","TransactionEvent",%s]`, sample)
+	h.reportStatusInOutage("Unavailable")
+	h.setRefusal(false)
+	h.advance(6 * time.Second)
+	h.reportStatusInOutage("Occupied")
+	h.openUpstream()
+	h.relayBilling("TransactionEvent", sample)
+	require.Regexp(t, "must be plugged in again", h.status.Ocpp.Faults)
+	require.True(t, h.status.Ocpp.HasStrandedVehicle)
+}
+
+func TestStopFollowsTheLateReplyThatAssignsItsID(t *testing.T) {
+	h := newScriptedHarness(t, ocpp.Version16)
+	h.setRefusal(true)
+	h.receive(`[2,"start","StartTransaction",{"connectorId":1,"idTag":"A"}]`)
+	h.advance(2500 * time.Millisecond)
+	h.replyFromUpstream(`{"transactionId":7,"idTagInfo":{"status":"Accepted"}}`)
+	require.JSONEq(t, `{"transactionId":7}`, joinPayloads(selectCalls(h.sent, "RemoteStopTransaction")))
+}
+
+func TestTransactionThatStartsBehindAFailedMessageIsStopped(t *testing.T) {
+	for _, isResumed := range []bool{false, true} {
+		acceptsProbe := true
+		h := stopInOutage(t, &acceptsProbe, true)
+		interceptOthers := h.interceptCall
+		h.interceptCall = func(call ocpp.Frame) string {
+			return cmp.Or(map[string]string{"RequestStartTransaction": `{"status":"Accepted"}`}[call.Action], interceptOthers(call))
+		}
+		h.receive(`[2,"end","TransactionEvent",{"eventType":"Ended","transactionInfo":{"transactionId":"1","stoppedReason":"Remote"}}]`)
+		h.advance(4 * time.Second)
+		h.reportStatusInOutage("Occupied")
+		h.setRefusal(!isResumed)
+		h.advance(20 * time.Second)
+		require.Equal(t, isResumed, h.countSent("RequestStartTransaction") > 0)
+		require.Zero(t, h.countSent("Reset"))
+		acceptsProbe = true
+		h.setRefusal(true)
+		h.advance(14 * time.Second)
+		require.Equal(t, 1, h.countSent("Reset"))
+	}
+}
+
+func TestRecentEventsOfAResetTransactionHideNoLostSession(t *testing.T) {
+	for _, status := range []string{"Unavailable", "Occupied"} {
+		h := stopInOutage(t, new(false), false)
+		endedAt := h.now.Add(-time.Second)
+		h.reportStatusInOutage("Unavailable")
+		h.openUpstream()
+		h.reportStatus("", status)
+		h.relayBilling("TransactionEvent", `{"eventType":"Updated","timestamp":"`+ocpp.FormatTime(endedAt)+`","transactionInfo":{"transactionId":"1"}}`)
+		h.reportEnd(1, "", "ImmediateReset", endedAt)
+		h.setRefusal(false)
+		h.advance(6 * time.Second)
+		h.reportStatus("", "Occupied")
+		require.Regexp(t, "must be plugged in again", h.status.Ocpp.Faults, status)
+	}
+}
+
+func TestResumeWhoseStartWaitsInTheChargerIsNotCalledFailed(t *testing.T) {
+	h := stopInOutage(t, new(true), true)
+	h.interceptCall = func(call ocpp.Frame) string {
+		return map[string]string{"RequestStartTransaction": `{"status":"Accepted"}`}[call.Action]
+	}
+	h.receive(`[2,"end","TransactionEvent",{"eventType":"Ended","transactionInfo":{"transactionId":"1","stoppedReason":"Remote"}}]`)
+	h.advance(4 * time.Second)
+	h.reportStatusInOutage("Occupied")
+	h.setRefusal(false)
+	h.advance(5 * time.Minute)
+	require.Equal(t, 1, h.countSent("RequestStartTransaction"))
+	require.False(t, h.status.Ocpp.HasStrandedVehicle)
+}

@@ -1,0 +1,9 @@
+# A transaction that began behind a failed message was not stopped
+
+- **Found by** the random test of the core's tester, run again by a model.
+- **How it showed:** A 2.0.1 charger that follows no limit drew 32 A under a cap of 10 A until the CSMS was back.
+- **Cause:** The gateway had resumed the transaction itself, but its `Started` event waited in the charger, so it still counted as ended.
+- **Fix:** While transactions are refused and a message has failed, one is assumed after a remote start that was not rejected, and at an occupied outlet that has reported none. An outlet whose transaction has ended is [probed](bug-ocpp-obeyed-stop-disables-evse.md).
+  On real processes it is stopped after 11 s, and was not after 60 s before. Such a start is also no longer repeated until status calls it failed.
+- **Tests:** `TestTransactionThatStartsBehindAFailedMessageIsStopped`, `TestResumeWhoseStartWaitsInTheChargerIsNotCalledFailed`.
+- **Cost:** Its id is unknown, so it is ended by a `Reset` after 10 s, and the vehicle must be plugged in again.
