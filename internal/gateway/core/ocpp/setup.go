@@ -46,6 +46,10 @@ type setupState struct {
 // resetSetup cancels the setup. The next grant with is_setup starts another.
 func (s *Session) resetSetup() {
 	s.setup = setupState{}
+	s.cancelSetupCalls()
+}
+
+func (s *Session) cancelSetupCalls() {
 	s.calls.background = slices.DeleteFunc(s.calls.background, func(c *call) bool { return c.isOfSetup })
 	for _, sent := range slices.Concat(s.calls.unanswered, s.calls.urgent) {
 		if sent.isOfSetup {
@@ -97,6 +101,11 @@ func (s *Session) clearLeaseLevel() {
 func (s *Session) startSetup(now time.Time, form profileForm) {
 	switch u := &s.setup; {
 	case !form.isSingle && !u.hasLease:
+		// The rest of clearAboveSingleProfile would remove this lease, and the guard would then replace the only limit.
+		if u.clearedPurpose != "" {
+			u.clearedPurpose = ""
+			s.cancelSetupCalls()
+		}
 		u.hasLease = true
 		u.hasClearedLeaseLevel = false
 		u.formIndex = 0

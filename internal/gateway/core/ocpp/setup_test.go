@@ -302,3 +302,23 @@ func TestPingIntervalIsAtMostTenSeconds(t *testing.T) {
 		}
 	})
 }
+
+func TestRetriedLeaseIsNotClearedAsAForeignProfile(t *testing.T) {
+	for roundTrip := 100 * time.Millisecond; roundTrip <= time.Second; roundTrip += 100 * time.Millisecond {
+		h := newHarness(t, ocpp.Version16)
+		h.isStalled, h.charger.Fault = true, ocppcharger.RejectsProfiles
+		h.sendGrant(20, 6)
+		for len(h.toCharger) > 0 {
+			h.advance(roundTrip)
+			message := h.toCharger[0]
+			h.toCharger = h.toCharger[1:]
+			require.NoError(t, h.charger.HandleMessage(h.now, message))
+			if strings.Contains(string(message), "SetChargingProfile") {
+				h.charger.Fault = ocppcharger.NoFault
+			}
+			if h.exchange(); h.status.LimitAmps == 20 {
+				require.EqualValues(t, 20, h.charger.GetState().LimitAmps, "roundTrip %v", roundTrip)
+			}
+		}
+	}
+}
