@@ -229,6 +229,26 @@ func TestBriefEstimateUnderARuleThatChangesConstantlyIsAGap(t *testing.T) {
 	assert.Equal(t, []string{"Jan 7 13:39:00 59.99s north enforced", "Jan 7 13:39:59 10ms north UNCONFIRMED_LIMITS"}, lines[len(lines)-2:])
 }
 
+func TestExcessThatATakeoverSplitsIsNotCountedAsBrief(t *testing.T) {
+	const part = 600 * time.Millisecond
+	h := newFleetHarness(t)
+	var version uint64
+	for range 100 {
+		version = h.requireSaved(newRuleWrite("utility", "churn", newRule("utility", northScope)))
+		h.now = h.now.Add(time.Minute)
+	}
+	open := h.newExcess("churn", version, part)
+	open.End = 0
+	h.reportCaps("north", &wire.CapReport{OpenExcesses: []*wire.CapExcess{open}})
+	h.connectController("a", 2)
+	h.now = h.now.Add(2 * part)
+	ended := h.newExcess("churn", version, part)
+	h.reportCaps("north", &wire.CapReport{ObservedFrom: ended.Start, EndedExcesses: []*wire.CapExcess{ended}, EndedCount: 1})
+	lines := h.formatTimeline("viewer", &wire.CapHistoryFilter{RuleId: "churn"})
+	expected := []string{"Jan 7 13:39:59 600ms north 140 A over", "Jan 7 13:40:00 600ms north NO_OWNER", "Jan 7 13:40:00 600ms north 140 A over"}
+	assert.Equal(t, expected, lines[len(lines)-3:])
+}
+
 func TestHistoryHasARuleThatWasSavedWhileTheClockWasAhead(t *testing.T) {
 	h := newFleetHarness(t)
 	h.now = h.now.Add(24 * time.Hour)

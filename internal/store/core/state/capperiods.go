@@ -162,12 +162,16 @@ func (s *State) recordExcess(depotID string, excess *wire.CapExcess) {
 	}
 }
 
+func isBriefExcess(excess *wire.CapExcess) bool {
+	return excess.End-excess.Start < caphistory.MinLastingExcess.Microseconds() && !excess.IsContinuation
+}
+
 // addExcess accepts a nil open, and reports whether it has changed it.
 func (s *State) addExcess(open *wire.OpenCapPeriod, depotID string, excess *wire.CapExcess) (hasChanged bool) {
 	record := &wire.CapRecord{DepotId: depotID, Excess: excess, Class: lastingExcess, IsSafety: excess.IsSafety}
 	hasRun := open.GetRun() != nil && excess.Version >= open.Run.FirstVersion
 	isInRun := hasRun && excess.Version <= open.Run.LastVersion
-	isBrief := excess.End-excess.Start < caphistory.MinLastingExcess.Microseconds() && !excess.IsContinuation
+	isBrief := isBriefExcess(excess)
 	// A brief excess goes on through later versions. Format version 2 counts it for the last one only.
 	firstVersion := excess.Version
 	if s.IsVersionAtLeast(Version3) {

@@ -28,7 +28,11 @@ func (s *State) applyCapReport(depot *depot, report *wire.CapReport) {
 	s.recordGap(stored, report.ObservedFrom, cause)
 	// A report repeats the excesses of earlier ones whose commit its owner has not seen.
 	for _, excess := range report.EndedExcesses[len(report.EndedExcesses)-int(min(newCount, uint64(len(report.EndedExcesses)))):] {
-		s.recordExcess(depot.id, excess)
+		if excess.Start <= report.ObservedFrom {
+			s.recordExcessBesideGap(depot.id, excess)
+		} else {
+			s.recordExcess(depot.id, excess)
+		}
 	}
 	if report.LoadRise != nil && !report.LoadRise.EqualVT(previous.LoadRise) {
 		s.recordLoadRise(depot.id, report.LoadRise)
@@ -55,7 +59,16 @@ func (s *State) endOpenExcesses(stored *wire.StoredDepotHistory) {
 	for _, open := range stored.Report.OpenExcesses {
 		ended := open.CloneVT()
 		ended.End = max(stored.Report.ObservedUntil, ended.Start+1)
-		s.recordExcess(stored.DepotId, ended)
+		s.recordExcessBesideGap(stored.DepotId, ended)
+	}
+}
+
+// recordExcessBesideGap never only counts an excess as brief, because most of it may be in the gap.
+func (s *State) recordExcessBesideGap(depotID string, excess *wire.CapExcess) {
+	if _, isBudget := wire.ParseBudgetID(excess.RuleId); !isBudget && isBriefExcess(excess) && s.IsVersionAtLeast(Version4) {
+		s.addExcess(nil, depotID, excess)
+	} else {
+		s.recordExcess(depotID, excess)
 	}
 }
 
