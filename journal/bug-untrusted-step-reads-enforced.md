@@ -9,4 +9,5 @@
 - **Test:** `TestScheduledCapIsNotEnforcedByAnUntrustedClock`
 - **Cost:** The cap also reads `blocked` if the clock was right, until the charger returns or is isolated. No limit changes.
 - **Later:** `secured` and totals still counted the step. An owner now also names the chargers whose maximum a secured cap or budget has no room for, and the API then reports `secured: false`. That answer does not change with their limits, and neither the ledger nor the alert goes by it, which avoids both failures of the first attempt. A scheduled total reads `blocked` like a cap (`TestScheduledCapIsNotSecuredByAnUntrustedClock`, `TestScheduledTotalReliesOnNoUntrustedClock`). The cost is that `--wait` exits with 5 for every such rule.
+- **Gap:** That counted the other chargers at their present steps, so an arrival withdrew `secured`, and 52 A flowed under 40 A (`fixes8-arrival-withdraws-secured`, found by the eighth independent test of the fixes). All now count at their maximums (`TestScheduledCapIsNotSecuredIfAnArrivalWouldNeedAnUntrustedStep`).
 - **Still open:** The charger exceeds the cap in any case. Only holding it at that cap for up to 25 h would prevent that. The cap history still counts the step (`TestHistoryReliesOnNoStepOfAnUntrustedClock`), and so does the division of a total.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/schedule"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
@@ -110,7 +111,7 @@ func (s *Snapshot) checkScheduledCaps(result *wire.Enforcement, rule *wire.Rule)
 	start := period{from: startsAt, since: unit.DistantFuture}
 	m := s.measureRule(rule, start)
 	if result.Secured, result.BaseLoadExcess = m.ChargerAmps == 0, s.reportBaseLoadExcess(m); result.Secured {
-		result.UntrustedChargerIds = s.listUntrustedChargers(rule, start)
+		result.UntrustedChargerIds = s.listUntrustedChargers(rule)
 		return
 	}
 	for _, index := range s.listExceedingChargers(rule, start) {
@@ -124,37 +125,26 @@ func (s *Snapshot) checkScheduledCaps(result *wire.Enforcement, rule *wire.Rule)
 	}
 }
 
-// listUntrustedChargers returns the ids of the chargers that may exceed the rule's caps at start if their clocks
-// fail (O4). Each counts at its maximum, because its limit may still rise before it is cut off.
-func (s *Snapshot) listUntrustedChargers(rule *wire.Rule, start period) (ids []string) {
+// listUntrustedChargers returns the ids of the chargers whose steps the rule's caps may need although their clocks
+// are not trusted (O4). All chargers count at their maximums, because any limit or step may still rise before the start.
+func (s *Snapshot) listUntrustedChargers(rule *wire.Rule) (ids []string) {
 	for counter, capAmps := range s.policy.IterateCaps(rule) {
 		if _, isCharger := s.layout.FindCounterCharger(counter); !isCharger && capAmps >= s.layout.Circuits[s.layout.GetCircuit(counter)].RatingAmps {
 			continue // No rating relies on such a step.
 		}
-		var untrustedAmps unit.Amps
-		var untrustedIDs []string
+		sumAmps, previousCount := s.policy.WorstBaseLoad.Get(counter), len(ids)
 		for index := range s.layout.IterateChargers(counter) {
-			if amps := s.getUntrustedAmpsAt(index, start); amps > 0 {
-				untrustedAmps, untrustedIDs = untrustedAmps+amps, append(untrustedIDs, s.layout.Chargers[index].ID)
+			config := &s.layout.Chargers[index]
+			sumAmps += max(config.MaxAmps, s.ledger.GetAccount(index).GetExposure())
+			if s.chargers[index].keepsLimit && config.OCPP.Trust != topology.TrustUncontrolled {
+				ids = append(ids, config.ID)
 			}
 		}
-		if untrustedAmps > 0 && s.getHighestLoad(counter, start)+untrustedAmps > capAmps {
-			ids = append(ids, untrustedIDs...)
+		if sumAmps <= capAmps {
+			ids = ids[:previousCount]
 		}
 	}
 	return mergeIDs(ids, nil)
-}
-
-// getUntrustedAmpsAt returns how much more than its step the charger may draw at start.
-func (s *Snapshot) getUntrustedAmpsAt(index int, start period) unit.Amps {
-	if !s.chargers[index].keepsLimit {
-		return 0
-	}
-	amps := s.ledger.GetAccount(index).GetExposure()
-	if config := &s.layout.Chargers[index]; !config.Draining {
-		amps = max(amps, config.MaxAmps)
-	}
-	return amps - s.getHighestLoad(s.layout.GetChargerCounter(index), start)
 }
 
 // findHorizon returns a scheduled rule's start and the latest horizon up to it. Only if that has

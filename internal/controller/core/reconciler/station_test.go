@@ -427,3 +427,16 @@ func TestLowerLimitOrSecondStartProvesNoLossOfProfiles(t *testing.T) {
 		})
 	}
 }
+
+func TestScheduledCapIsNotSecuredIfAnArrivalWouldNeedAnUntrustedStep(t *testing.T) {
+	for capAmps, expectedIDs := range map[int32][]string{127: {"a"}, 128: nil} {
+		f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustAcknowledged}, "a", "b")
+		f.depot.Chargers[1].Ocpp.Trust = string(topology.TrustLeased)
+		f.putTopology()
+		f.runStations(time.Minute)
+		rule := f.putScheduledCap(capAmps, 100*time.Second)
+		f.runStations(5 * time.Second)
+		require.True(t, f.getEnforcement(rule).Secured)
+		require.Equal(t, expectedIDs, f.getEnforcement(rule).UntrustedChargerIds)
+	}
+}
