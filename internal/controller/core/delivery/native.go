@@ -142,7 +142,7 @@ func (n *native) acceptAcknowledgement(now unit.Instant, sequence unit.Sequence,
 		a.Acknowledge(now, sequence)
 		n.confirmFirstStep()
 		if sequence == n.lease.sequence && n.hasWithheldIncrease(limitAmps) {
-			n.GrantedAmps, n.needsGrant = limitAmps, true
+			n.GrantedAmps, n.needsGrant, n.IsIncreaseWithheld = limitAmps, true, true
 		}
 	}
 	a.RecordLimit(now, sequence, limitAmps)

@@ -270,7 +270,7 @@ func (n *native) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane
 	}
 	n.lease.highestUnacknowledgedAmps = max(n.lease.highestUnacknowledgedAmps, terms.LimitAmps)
 	n.lease.terms, n.lease.sequence, n.lease.issuedAt = terms, sequence, now
-	n.GrantedAmps, n.needsGrant = terms.LimitAmps, false
+	n.GrantedAmps, n.needsGrant, n.IsIncreaseWithheld = terms.LimitAmps, false, false
 	n.recordTimedSteps(grant)
 	n.scheduleRenewal()
 	if n.awaitSequence(sequence); n.awaitedSequence == sequence {

@@ -57,6 +57,8 @@ type Progress struct {
 	// GrantedAmps is the latest limit that was sent or adopted.
 	GrantedAmps unit.Amps
 	LacksSteps  bool
+	// IsIncreaseWithheld is set if the charger has accepted the latest grant with a lower limit, because of forbids_increase.
+	IsIncreaseWithheld bool
 	// LimitDivisor, unless it is 0, is the number of connectors among which a limit is divided equally.
 	LimitDivisor int32
 	// HasStrandedVehicle is as in the latest OcppStatus.

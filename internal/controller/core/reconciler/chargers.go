@@ -54,6 +54,8 @@ type chargerState struct {
 	sampledAt    unit.Instant
 	excessWindow authority.ExcessWindow
 	settling     settlingLimit
+	// settledClock is when the vehicle has left each limit from before the first sample of sampleBootID.
+	settledClock int64
 }
 
 func (c *chargerState) getDeadline() unit.Instant {

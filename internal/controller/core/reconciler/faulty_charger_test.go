@@ -301,3 +301,23 @@ func TestOverdrawOfAChargerThatAnswersNoFenceCounts(t *testing.T) {
 		}
 	}
 }
+
+func TestDelayedSettlingOfAnUnfencedChargerIsNoOverdraw(t *testing.T) {
+	f := newFallbackFreeFixture(t, 64, 0, 32)
+	f.depot.Chargers[0].SettleSeconds = 15
+	f.putTopology()
+	d, loweredClock := f.devices["a"], int64(0)
+	d.changeStatus = func(status *chargerpb.Status) {
+		if status.MeasuredAmps = new(int32(0)); loweredClock == 0 || status.Clock < loweredClock+(15*time.Second).Microseconds() {
+			status.MeasuredAmps = new(int32(32))
+		}
+	}
+	for d.dropsDownlink, d.linkDelay = true, 40*time.Second; d.GetLimit().ActiveAmps > 0; {
+		f.run(stepDuration)
+	}
+	loweredClock = f.readClock()
+	f.run(39 * time.Second)
+	f.takeOver()
+	f.run(30 * time.Second)
+	require.False(t, f.getRecord(0).IsOverdrawing)
+}

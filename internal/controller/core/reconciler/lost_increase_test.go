@@ -75,3 +75,16 @@ func TestLostAcknowledgementOfAStartStopsNoVehicleUnderAPendingCap(t *testing.T)
 	require.False(t, f.hasStopped("b"))
 	f.requireLimits(10, 10)
 }
+
+func TestWithheldStartUsesUpNoIncreaseInterval(t *testing.T) {
+	f := newFallbackFreeFixture(t, 64, 0, 32, 0)
+	f.depot.Chargers[1].MinIncreaseIntervalSeconds, f.depot.Chargers[1].MinPauseSeconds = 30, 30
+	f.putTopology()
+	f.run(time.Second)
+	f.loseIncreaseBeforeCap(0)
+	f.run(200 * time.Millisecond)
+	f.requireLimits(32, 0)
+	f.devices["a"].dropsDownlink = false
+	f.run(2 * time.Second)
+	f.requireLimits(10, 10)
+}

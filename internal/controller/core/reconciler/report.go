@@ -84,7 +84,7 @@ func (r *Reconciler) buildSummary(now unit.Instant) *wire.DepotSummary {
 		progress := r.chargers[index].progress
 		isPlugged := progress.Demand.MaxAmps > 0
 		// A charger whose lease has ended keeps its target, but its fallback may be below the vehicle's minimum.
-		limitAmps, _ := r.describeSteps(now, index)
+		limitAmps, targetAmps := r.describeSteps(now, index)
 		isCharging := progress.IsConnected && limitAmps >= max(progress.Demand.MinAmps, 1)
 		countIf(&summary.OverdrawingCount, r.authority.GetCharger(index).IsOverdrawing())
 		countIf(&summary.BoundCount, r.authority.GetCharger(index).IsBound())
@@ -96,7 +96,7 @@ func (r *Reconciler) buildSummary(now unit.Instant) *wire.DepotSummary {
 		countIf(&summary.PluggedCount, isPlugged)
 		countIf(&summary.ChargingCount, isPlugged && isCharging)
 		countIf(&summary.PausedCount, isPlugged && r.targets[index] == 0)
-		countIf(&summary.WaitingCount, r.isBelowTarget(index))
+		countIf(&summary.WaitingCount, targetAmps > r.ledger.GetAccount(index).GetStandingLimit())
 		countIf(&summary.DrainingCount, r.layout.Chargers[index].Draining)
 		countIf(&summary.NoFallbackCount, r.getFallbackInForce(index) == 0)
 		countIf(&summary.OverCapCount, isOverCap(r.layout.GetChargerCounter(index)) && progress.Authority.IsEnforceable(r.policy.Chargers[index].CapAmps))

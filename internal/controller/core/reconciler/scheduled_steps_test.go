@@ -81,6 +81,7 @@ func TestOCPPChargerThatHasSteppedEarlyAwaitsNoIncrease(t *testing.T) {
 	f.runStations(170 * time.Second)
 	require.EqualValues(t, 20, f.getReport("a").LimitAmps)
 	require.Nil(t, f.getReport("a").PendingIncrease)
+	require.Zero(t, f.owner.Summarize(f.now).WaitingCount)
 	constraint := f.getReport("a").Constraint
 	require.True(t, constraint.EqualVT(&wire.Constraint{Kind: "scheduled_cap", Amps: 20, RuleId: "night", RemainingMs: 10_000}), constraint)
 }
@@ -93,6 +94,7 @@ func TestOCPPChargerThatHasSteppedToZeroIsNotCharging(t *testing.T) {
 	require.EqualValues(t, 1, f.owner.Summarize(f.now).ChargingCount)
 	f.runStations(unit.StoreTime(f.getLatestGrant("a").Steps[0].Clock).Sub(f.readStoreClock()) - 8*time.Second)
 	f.run(10 * time.Second) // No Status follows the step.
+	require.EqualValues(t, 64, f.getLatestGrant("a").LimitAmps)
 	require.Zero(t, f.getReport("a").LimitAmps)
 	require.Zero(t, f.owner.Summarize(f.now).ChargingCount)
 }

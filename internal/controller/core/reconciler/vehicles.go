@@ -90,7 +90,7 @@ func (r *Reconciler) getUngrantedAmps(index int) unit.Amps {
 func (r *Reconciler) paceReportedIncrease(now unit.Instant, index int) {
 	c, config := &r.chargers[index], &r.layout.Chargers[index]
 	if config.MinIncreaseInterval > 0 && c.progress.Authority.IsFenced() && !c.progress.IsLimitUnknown && !c.progress.IsRefusing {
-		c.vehicle.RecordReport(now, config, c.progress.Reported.LimitAmps, c.progress.MayHaveGrantsInFlight())
+		c.vehicle.RecordReport(now, config, c.progress.Reported.LimitAmps, c.progress.MayHaveGrantsInFlight(), c.progress.IsIncreaseWithheld)
 	}
 }
 
@@ -108,6 +108,9 @@ func (r *Reconciler) getVehicleState(now unit.Instant, index int) (state authori
 		return stored
 	}
 	state = r.authority.GetCharger(index).GetGoal().VehicleState
+	if r.chargers[index].progress.IsIncreaseWithheld && v.PacedUntil == unit.DistantPast {
+		state.PacedUntil = 0
+	}
 	return authority.VehicleState{PausedUntil: update(state.PausedUntil, v.PausedUntil), PacedUntil: update(state.PacedUntil, v.PacedUntil), UsageAmps: v.UsageAmps}
 }
 
@@ -174,7 +177,10 @@ func (r *Reconciler) readMeasurement(now unit.Instant, index int, status *charge
 		return
 	}
 	// A charger that answers no fence may overdraw too. But its first Status may be of any age, and from while its vehicle was settling.
-	isDated := isFenced || status.BootId == c.sampleBootID && sampleClock > c.sampleClock && r.layout.Chargers[index].OCPP == nil
+	if settle := r.layout.Chargers[index].Settle; status.BootId != c.sampleBootID {
+		c.settledClock = sampleClock + (settle + settle/100).Microseconds()
+	}
+	isDated := isFenced || sampleClock > max(c.sampleClock, c.settledClock) && r.layout.Chargers[index].OCPP == nil
 	if c.vehicle == nil {
 		c.vehicle = vehicle.New(now)
 		r.observeVehicle(now, index)
@@ -186,6 +192,7 @@ func (r *Reconciler) readMeasurement(now unit.Instant, index int, status *charge
 	}
 	c.sampleClock, c.sampleBootID, c.sampledAt, c.measuredAmps = sampleClock, status.BootId, sampledAt, new(max(*amps, 0))
 	if !isDated {
+		c.settling.recordLimit(status, r.layout.Chargers[index].Settle)
 		return
 	}
 	m := vehicle.Measurement{Amps: unit.Amps(min(*c.measuredAmps, topology.MaxCircuitAmps+1)), SampledAt: sampledAt, LimitAmps: unit.Amps(status.LimitAmps)}

@@ -25,6 +25,8 @@ type Vehicle struct {
 	reportedAmps unit.Amps
 	// hasUnreportedIncrease is set from the grant of an increase until all grants are answered.
 	hasUnreportedIncrease bool
+	// mayHaveLostIncrease is the same, except that the report of a higher limit clears it too.
+	mayHaveLostIncrease bool
 	// IsRunning is set while the limit in force suffices for a plugged vehicle.
 	IsRunning bool
 
@@ -49,7 +51,7 @@ func New(now unit.Instant) *Vehicle {
 func (v *Vehicle) RecordGrant(now unit.Instant, config *layout.Charger, demand allocator.Demand, previousAmps, amps unit.Amps, isIncrease bool) {
 	if isIncrease {
 		v.PacedUntil, v.hasUnreportedIncrease = now.Add(config.MinIncreaseInterval), true
-		v.reportedAmps = min(v.reportedAmps, previousAmps)
+		v.reportedAmps, v.mayHaveLostIncrease = min(v.reportedAmps, previousAmps), true
 	}
 	if amps == 0 && demand.MaxAmps > 0 && previousAmps >= max(demand.MinAmps, 1) && !v.isWithdrawing {
 		v.PausedUntil = now.Add(config.MinPause)
@@ -59,11 +61,15 @@ func (v *Vehicle) RecordGrant(now unit.Instant, config *layout.Charger, demand a
 }
 
 // RecordReport follows a Status with limitAmps in force. The interval of an increase starts again
-// with its report, because an outage may have delayed the grant.
-func (v *Vehicle) RecordReport(now unit.Instant, config *layout.Charger, limitAmps unit.Amps, isAwaiting bool) {
+// with its report, because an outage may have delayed the grant. It ends if the charger has withheld that increase.
+func (v *Vehicle) RecordReport(now unit.Instant, config *layout.Charger, limitAmps unit.Amps, isAwaiting, isWithheld bool) {
 	if v.hasUnreportedIncrease && limitAmps > v.reportedAmps {
-		v.PacedUntil = now.Add(config.MinIncreaseInterval)
+		v.PacedUntil, v.mayHaveLostIncrease = now.Add(config.MinIncreaseInterval), false
 	}
+	if isWithheld && v.mayHaveLostIncrease {
+		v.PacedUntil = unit.DistantPast
+	}
+	v.mayHaveLostIncrease = v.mayHaveLostIncrease && isAwaiting
 	v.reportedAmps, v.hasUnreportedIncrease = limitAmps, v.hasUnreportedIncrease && isAwaiting
 }
 
