@@ -306,18 +306,15 @@ func TestDelayedSettlingOfAnUnfencedChargerIsNoOverdraw(t *testing.T) {
 	f := newFallbackFreeFixture(t, 64, 0, 32)
 	f.depot.Chargers[0].SettleSeconds = 15
 	f.putTopology()
-	d, loweredClock := f.devices["a"], int64(0)
-	d.changeStatus = func(status *chargerpb.Status) {
-		if status.MeasuredAmps = new(int32(0)); loweredClock == 0 || status.Clock < loweredClock+(15*time.Second).Microseconds() {
-			status.MeasuredAmps = new(int32(32))
-		}
-	}
-	for d.dropsDownlink, d.linkDelay = true, 40*time.Second; d.GetLimit().ActiveAmps > 0; {
-		f.run(stepDuration)
-	}
-	loweredClock = f.readClock()
-	f.run(39 * time.Second)
+	d, grant := f.devices["a"], f.getLatestGrant("a")
+	f.setCutOff("a", true)
+	f.run(90 * time.Second)
 	f.takeOver()
-	f.run(30 * time.Second)
+	for _, sinceExpiry := range []time.Duration{time.Second, 6 * time.Second, 11 * time.Second} {
+		f.owner.HandleStatus(f.now, d.handle, d.route, &chargerpb.Status{
+			BootId: grant.BootId, Clock: grant.ExpiresAt + sinceExpiry.Microseconds(), Epoch: grant.Epoch, Sequence: grant.Sequence, MeasuredAmps: new(int32(32)),
+		})
+		f.run(5 * time.Second)
+	}
 	require.False(t, f.getRecord(0).IsOverdrawing)
 }

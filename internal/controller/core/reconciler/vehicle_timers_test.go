@@ -256,3 +256,23 @@ func TestExplanationOfAPauseNamesARuleThatOutlastsIt(t *testing.T) {
 		require.Equal(t, "min_pause", f.getReport("a").Constraint.Kind)
 	}
 }
+
+func TestLostStopCancelsNoPauseOfALaterExpiry(t *testing.T) {
+	f := newFallbackFreeFixture(t, 64, 0, 32)
+	f.depot.Chargers[0].MinPauseSeconds = 8
+	f.putTopology()
+	f.run(time.Second)
+	f.clearLogs()
+	f.devices["a"].dropsDownlink = true
+	rule := f.putCap("utility", 0)
+	f.run(15 * time.Second)
+	for f.deleteRule(rule.Id); !f.hasStopped("a"); {
+		f.run(stepDuration)
+	}
+	f.run(time.Second)
+	f.devices["a"].dropsDownlink = false
+	f.run(7*time.Second - stepDuration)
+	require.Equal(t, []int32{32, 0}, f.devices["a"].limits)
+	f.run(6 * time.Second)
+	f.requireLimits(32)
+}

@@ -154,6 +154,9 @@ func (r *Reconciler) observeVehicle(now unit.Instant, index int) {
 		// A slow charger may report the predecessor's stop while it is already applying the restart.
 		limitAmps = r.getLimitInForce(index)
 	}
+	if c.progress.IsConnected && c.progress.IsUnreachable(now) {
+		c.vehicle.RecordLostGrants()
+	}
 	c.vehicle.RecordLimit(now, &r.layout.Chargers[index], c.progress.Demand, limitAmps, r.ledger.GetAccount(index).GetExposure(), c.progress.MayHaveGrantsInFlight())
 	c.demandLimit, c.demandLimitDeadline = c.vehicle.GetDemandLimit(now), min(c.vehicle.GetDeadline(now), nextStepAt)
 }

@@ -73,6 +73,11 @@ func (v *Vehicle) RecordReport(now unit.Instant, config *layout.Charger, limitAm
 	v.reportedAmps, v.hasUnreportedIncrease = limitAmps, v.hasUnreportedIncrease && isAwaiting
 }
 
+// RecordLostGrants follows the finding that a connected charger answers nothing. A later limit of 0 A is then no late report of a granted stop.
+func (v *Vehicle) RecordLostGrants() {
+	v.isStopGranted = false
+}
+
 // RecordLimit follows the limit in force, which an expiry, a step or a reboot also lowers.
 func (v *Vehicle) RecordLimit(now unit.Instant, config *layout.Charger, demand allocator.Demand, limitAmps, exposureAmps unit.Amps, isAwaiting bool) {
 	isPlugged := demand.MaxAmps > 0
