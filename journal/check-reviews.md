@@ -4,6 +4,40 @@ A `Check-change:` trailer marks a commit that changes what a test or checker acc
 release cd1c64c, and of those without a trailer that edit a checker or replace lines of a test. Each review was by a model that wrote none of them.
 It judged by the diff whether a limit, wait, workload, seed, expected value or exemption is looser, whether the old check was wrong, and whether the new one is as strict.
 
+## cd98e79, and the commits after 2853373 up to 483442d
+
+| Commit | What it loosens | Verdict | Repair |
+|---|---|---|---|
+| fc2d491 Let no grant raise a native charger under a pending cap | `granted_limit` accepts a lower limit under `forbids_increase`. An expected failure now uses old firmware. | Needed, but **too wide:** any limit up to the previous one passed. The old input must now pass. | 4762bab accepts only the limit that the charger would have kept. |
+| 2c2feb5 Run the store's cluster tests one at a time | The clusters no longer compete within one process. | Sound. No test's fault, limit or assertion changes, and that contention was no intended load. Its cause was unknown, and so could have been in the product. | cf25c62 traces it, and 91d3f30 fixes the product's part. |
+| 4a8c9c9 Keep the confirmation test's session alive through a slow write | One test's controller timeout is 1 h instead of 1 s. | Sound. The test checks the order of confirmations, and others check the timeout. | cf25c62 undoes it as needless. |
+| cf25c62 Explain the stalls of the store's tests, and repeat a refused call | A call is repeated until it gives a message. | Sound. The assertion on that message's size is outside the loop. | |
+| c91ea7a Pin a lost repeated revocation and two early increases | Nothing that existed. | One new symptom tolerated any early increase, and not only one that is early by the outage. | All three scripts must now pass. |
+| daaeb4e Measure a slow charger again as soon as it recovers | An expected failure gets firmware that does not announce its recovery. No trailer. | Sound. The old input must now pass. | |
+| cc636a4 Report steps by the clock that takes them | A scenario's explanation names one rule instead of two. No trailer. | Sound. The omitted rule's panel carries 10 A of 11 A, so the old answer was wrong. | |
+| d6ec3d1 List all active rules of a depot again, up to 4 MiB | The test of omitted rules gets long reasons. | Sound, as another model found. Its assertions stand, and short rules must now all be listed. | |
+| 3812824 Store a cap's ceilings before reporting it as enforced | Two expected failures get one more fault each. No trailer. | Sound. Both old inputs must now pass. | |
+| 58d1e60 Grant an OCPP charger each step that it has taken, and 5d2d094 | A test of status may now pass by the new grant, without its own fix. No trailer. | Accepted. Its earlier assertions stand, and a native charger's test checks the same status. | |
+| d652ce1 Test the dashboard's history on a cluster with one store | One store instead of several. No trailer. | Sound. It tests a page and injects no fault of a store, and the gap at an election is a right answer. No assertion changes. | |
+| a223469 Round a total's shares alike in a dry run and a write, and 95bef3e | Two open seeds miss their faults by timing. | Sound. Both still run and must pass, and neither is called fixed. | |
+
+These loosen nothing:
+
+- **Require more:** cd98e79, 9a22751 with 47016f5, 00d59de, 4870c80, 996ce10, the oracle of 95bef3e, and dbd44db, which checks the length and the revision of the one field that it exempts.
+- **Replace expected failures by tests that must pass:** 28c4146, db02f75, 35ad57b and c68021d. The 11 seeds that 90d73c9 moves must pass too.
+- **Change only fixtures, ports or the text of a mutation:** 699e5f7, c8a7529 and 429f084.
+
+### The four new limits
+
+| Limit | The documents of cd1c64c | Verdict |
+|---|---|---|
+| Routine writes get 429 while a controller lags | 429 is backpressure, but "no tier's writes make a higher tier's get 429". | **Breaks that promise** by the code: a lag that operators cause can get utility writes refused. No run on real processes has shown it. It is [pinned and listed](bug-operator-lag-refuses-utility-write.md). |
+| 10,000 `active_rules` | The status has them, without a limit. | **Lower than the fix needed.** d6ec3d1 gives all up to 4 MiB. [Larger lists](bug-rules-block-depot-status.md) are still cut, and the response says so. |
+| A number or a time has 100 characters | No length. | Sound. No documented form needs that many. The error for a time did not name the limit; 31db68d does. |
+| Each 2 KiB of an aliased text counts as a value | Aliases may add 1,000,000 values. | Not lower. The longest valid text has 1,024 bytes, and so counts once. |
+
+`limits.md` had all four. The changelog lacked the last two, and has them now.
+
 ## The commits after 8bcf904 up to 2853373
 
 The repairs are in the commit "Restore two dropped inputs, and narrow a refusal's exemption". They all pass, so no loosening hid a fault.

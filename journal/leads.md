@@ -1,0 +1,102 @@
+# Outcomes of the suspicions about cd1c64c
+
+The independent tests of cd1c64c left suspicions that they had not shown, and a review listed the faults that the manual omitted. A model went through all the
+suspicions, and the review's rows on lost data, wrong answers and security. An outcome without figures follows from the code and the journal, not from a new run.
+"Listed" means that the README's known issues or the known faults have it.
+
+## Store, API and tools
+
+| Suspicion | Outcome |
+|---|---|
+| Stale fragments diverge silently | [Fixed](bug-stale-fragments.md) |
+| A member applies an old list of revoked keys | [Fixed](bug-reinstated-key-stays-refused.md), also [after a power loss](bug-power-loss-revives-revocation.md) |
+| A removal counts a voter that has just died | [Fixed](bug-removal-costs-quorum.md): the remaining voters must store an entry |
+| The checksum interval restarts with each term | [Fixed](bug-diverged-leader.md) |
+| A follower that applies slowly wins an election | [Fixed](bug-elected-store-still-replays.md) |
+| A revoked key works on nodes that follow the old cluster | [Fixed](bug-old-majority-takes-over.md): no node follows it |
+| `If-Match: "007"` matches version 7 | Fixed (`TestEntityTagWithLeadingZerosMatchesNoVersion`) |
+| `If-Match: "0"` creates a rule | Kept and documented, since every released Go client sends it. It replaces nothing. |
+| A large read on a slow link makes an api node drop its leader | Not reproduced. We read 48,000 chargers in a loop at 100, 10 and 4 Mbit/s, shaped at the sender. All 751 safety writes through that node succeeded within 0.22 s, and the leader stayed. |
+| An enforced rule reads `saved` with 450,000 chargers on one controller of two processors | Unchanged, and not run again. `saved` is defined as an owner that has not reported, and that answer has `Ampgrant-Degraded`. |
+| The repeat of a reading whose key was displaced | [True](bug-open-store-faults.md#leads-that-needed-no-fix) without a sequence or call time, and listed |
+| A leader with 30% packet loss pauses writes and moves depots | [Three runs](bug-open-store-faults.md#leads-that-needed-no-fix) had no stop. One of 1,049 safety writes took 1.1 s. |
+| An unconfirmed restore raises steps into a scheduled budget from the backup | [Reproduced](bug-open-store-faults.md#leads-that-needed-no-fix) only with firmware that does not list its steps, which is listed |
+| `estimateDemand` overflows | [Fixed](bug-first-division-trusts-minimum.md) |
+| 3 of 480 dry runs under overlapping totals gave 1 A to another depot than the write | The [rounding](bug-dry-run-of-new-total-rounds-differently.md) and [a tie](bug-new-total-moves-minimums.md) are fixed. Those runs were not repeated. |
+| An api node starts with an expired `--tls-cert` | No fault. It is unready, and loads a new one without a restart. |
+| `--csms-ca` is read only at the start | True, and now documented. No reload was promised. |
+| A standby session outlasts the renewal of the gateways | No promise forbids it. The documented steps after a leak end with a rotation, which closes it. |
+| The deployment guide overwrites `ampgrant.env`, and its loop ignores `METRICS_HOST` | Fixed in 4f8efdf |
+| The units' sandbox stops a node | The units have still not run under systemd. Under `strace`, the start and 5 s of `dev` used no system call or address family that they forbid. |
+
+These have their own files: [the disk's size](bug-quarantine-fills-disk.md), [the timeout of a topology](bug-topology-timeout-includes-decoding.md), [its size](bug-open-store-faults.md),
+[its late copy](bug-refused-topology-copy.md), [its parts](bug-topology-parts-exceed-fleet-limit.md), [the search for a charger](bug-charger-search-needs-store.md), [a clock that is ahead](bug-wrong-clock-deletes-rules.md),
+[the outbox](bug-large-update-fills-outbox.md), [a failed send](bug-failed-send-leaves-stream-open.md), [a member's address](bug-undialable-member-address.md), [a handshake in a renewal](bug-handshake-keeps-old-key.md),
+[a killed `dev`](bug-killed-first-dev-run.md), [a rotation's validity](bug-rotation-extends-validity.md), [a full disk](bug-password-file-full-disk.md), [a failed `init node`](bug-failed-init-node.md),
+[a replaced password file](bug-password-file-not-read-again.md), [`Retry-After`](bug-long-retry-after.md), [several certificates](bug-key-revoke-several-certificates.md), [repeated parameters](bug-repeated-query-parameter.md),
+[octal flags](bug-octal-flags.md), [ditto marks](bug-csv-ditto-marks.md), [`--wait` across time zones](bug-wait-ignores-other-time-zones.md), and [a total's gaps and its sum for a limited token](bug-total-history-per-depot.md).
+
+## Controller
+
+| Suspicion | Outcome |
+|---|---|
+| A cut-off `acknowledged` charger freezes a budget's report | [Not reproduced](bug-ocpp-leads.md) since [a related fix](bug-total-stuck-beside-inherited-steps.md) |
+| A removed depot's base load leaves a total at once | [Fixed](bug-new-total-omits-removed-depot.md) |
+| A hung charger's overdraw is unnoticed after a takeover | [Fixed](bug-unfenced-charger-overdraws-unseen.md) |
+| `explain` misses an early step, or blames headroom | [Fixed](bug-status-misses-early-step.md) |
+| A gateway's claims exceed the stream's timeout | [Fixed](bug-claims-exceed-stream-timeout.md) |
+| A limit rises after a step, under an exceeded cap | [Fixed](bug-lost-increase-rises-under-pending-cap.md) for current firmware, and otherwise listed. Those runs were not repeated. |
+| A wide daily rule's `lasting` times use offset 0 | True, and listed (`TestWideDailyRuleEndsByTheClockOfANewTimeZone`) |
+| A move under a tight total stops another vehicle for 0.24 s | Not traced |
+| New OCPP chargers stop a capped depot for 60 ms | Listed |
+| The history reads `enforced` for 4 to 8 ms of a new cap | Listed, as a commit of under 1 s |
+| Leases of old firmware expire on a metered circuit | Documented in `meters.md`: it drops to its fallback if it is cut off. |
+| A total and a cap read `blocked` for up to 29 s after an upgrade beside an offline charger | Not run again. That charger's limit is unknown for a lease, as [after a restore](bug-restore-delays-cuts.md). |
+| 80 of 20,232 stops differ from the reference allocation | Not traced |
+
+These have their own files: [wrong clocks](bug-caps-under-wrong-clocks.md), [edits of a cut-off OCPP charger, also of its unit](bug-edit-undercounts-held-grant.md), [a shorter pause](bug-edit-keeps-long-timer.md),
+[a distant start](bug-distant-start-overflows.md), [a draining charger's ceilings](bug-draining-charger-loses-trust-unseen.md), [a removed depot under a fleet cap](bug-fleet-cap-omits-removed-depot.md),
+[a cut-off owner](bug-cut-off-owner-answers-enforced.md), and [a high reading in a restore](bug-restore-loses-evidence.md).
+
+## OCPP and the gateways
+
+| Suspicion | Outcome |
+|---|---|
+| `charger qualify` tests only 2.0.1 at a charger that offers both | [Fixed](bug-ocpp-qualify-one-version.md) |
+| A model with two periods rejects a lease with a step | Reproduced, and listed |
+| A `scheduleStart` in the year 1 gives one in the year 0 | [Fixed](bug-ocpp-year-zero.md) |
+| The handover lacks what a connection learns before its first grant | [Harmless](bug-ocpp-leads.md) in a test: nothing is resumed |
+| A lost `RebootRequired` leaves no warning | [No loss](bug-ocpp-leads.md), since the copy arrives. Not run again. |
+| The stop of one connector ends the sessions of all | [True](bug-ocpp-leads.md), and now documented |
+| A DC charger with two plugs and one output loses its trust | The manual now says how to count its connectors |
+| A repeated stop near 1 MiB delays acknowledgements by 8 s | [About 2 s](bug-ocpp-leads.md) by calculation. Not run. |
+
+These have their own files: [pings](bug-ocpp-pings-not-forwarded.md), [an unanswered message](bug-ocpp-unanswered-message.md), [the wrong driver](bug-ocpp-wrong-driver.md), [untested profiles](bug-ocpp-qualify-untested-assumptions.md),
+[a foreign profile at level 1](bug-ocpp-foreign-profiles.md), [the retry interval](bug-ocpp-csms-errors-lose-billing.md), [a refusing CSMS](bug-ocpp-csms-refusal.md), [a forgotten availability](bug-ocpp-csms-lifts-stop.md),
+[id tags in backups](bug-ocpp-backup-driver-tokens.md), [the CSMS's certificate](bug-csms-certificate-fails-readiness.md), and [a refused standby session](bug-refused-standby-session.md).
+
+## Rows of the review
+
+| Row | Fault | Outcome |
+|---|---|---|
+| L1 | A repeat whose key was displaced | [Fixed](bug-displaced-key.md) for 4 million further writes; the rest is listed |
+| L2 | A late copy without a call time | [Fixed in part](bug-late-copy-without-call-time.md); the rest is listed |
+| L3 | An old client drops fields | [Fixed](bug-earlier-cli-drops-watts.md) where the request shows such a client; the rest is listed |
+| L4, L5 | Billing messages are given up or dropped | [Fixed in part](bug-ocpp-csms-errors-lose-billing.md); [the rest](bug-ocpp-open.md) is listed |
+| L6 | A snapshot of a store's memory | [Listed](bug-memory-snapshot-rollback.md) |
+| L7 | Brief excesses displace others | [Fixed](bug-brief-excesses-displace-others.md) |
+| W1 | The wrong driver is billed | [Fixed](bug-ocpp-wrong-driver.md) |
+| W2 | The history outlasts a circuit | [Fixed](bug-history-outlasts-scope.md) |
+| W3 | `enforced` in the history is the absence of a report | [Fixed for stalls](bug-history-hides-stalled-commits.md). A defect that dropped a rule from the stream would still not show; none is known. |
+| W4 | A diverged leader | [Listed](bug-diverged-leader.md) |
+| W5 | A wrong clock shifts schedules | Listed |
+| W6 | A billing message arrives twice | [Fixed](bug-ocpp-duplicate-billing.md) unless its reply is lost, which is listed |
+| W7 | "Waiting will help" | [Fixed](bug-dashboard-waiting-ignores-phases.md) |
+| W8 | A session whose start the owner missed has too little energy | Listed |
+| W9 | The repeat of an earlier release's depot write | [Fixed](bug-released-depot-write-repeat.md) |
+| W10, W12 | The protocol's page, the runbook and the deployment guide | Fixed in 695edb5 and 4f8efdf |
+| W11 | Sentences that known faults contradict | Those of the runbook and the history's page are gone. The README keeps its promises, and lists their exceptions. |
+| S1, S2 | A revoked gateway's key and ticket secret | [Listed](bug-revoked-gateway-stays-trusted.md) |
+| S3 | A revoked token on a cut-off node | [Fixed](bug-revoked-token-on-cut-off-node.md) unless the controllers are cut off too, which is listed |
+| S4 | A restore undoes a revocation | [Fixed](bug-restore-undoes-revocation.md) where a log or a node remembers it; the rest is listed |
+| S5 | A flood of handshakes | [Listed](bug-handshakes-delay-new-connections.md) |
