@@ -5,6 +5,7 @@
 - **Cause:** The store checks each part's dry run against the stored topology alone.
 - **Fix:** The CLI adds up the depots and chargers after each part before it sends any. The same command now saves nothing.
 - **Test:** `TestPartsThatTogetherExceedTheFleetsLimitsAreNotSent`.
-- **Cost:** Depots that the change removes count, as in a single write. Near the limit they must be removed first.
+- **Regression:** `fixes9-apply-refuses-replacement-of-drained-depots`, found by a model's test of this fix. The first version still counted the depots that the change removes, and refused a replacement that the store accepts (`TestRemovedDepotLeavesRoomForALaterPart`).
+- **Cost:** None.
 
-The topology omits the depots that still drain from an earlier change, and the store counts them. If only they exceed the limit, the command still stops at that part, says so and exits with 1.
+The store also counts the removed depots that still drain, and the CLI cannot know for how long. If only they exceed the limit, the command still stops at that part, says so and exits with 1. A later run saves the rest.

@@ -98,10 +98,11 @@ func measureFleet(fleet *client.Fleet) fleetSize {
 }
 
 // checkFleetSize refuses parts that exceed the fleet's limits only together, which the dry run of no part shows.
-// As in the store, a removed depot still counts, because it must drain first.
+// It counts no removed depot, because the store deletes one at once if it has nothing to drain.
 func (p *topologyPlan) checkFleetSize(patches []*client.TopologyPatch) error {
 	size := p.storedSize
 	for index, patch := range patches {
+		size.depotCount -= len(patch.RemovedDepots)
 		for _, id := range patch.RemovedDepots {
 			size.chargerCount -= len(p.stored[id].Chargers)
 		}
@@ -115,7 +116,7 @@ func (p *topologyPlan) checkFleetSize(patches []*client.TopologyPatch) error {
 		}
 		if len(patches) > 1 && (size.depotCount > topology.MaxDepotCount || size.chargerCount > topology.MaxChargerCount) {
 			return newExitError(ExitRefused, "nothing was saved: after part %d of %d, the fleet would have %d depots and %d chargers; "+
-				"the limits are %d and %d; apply any removals first, and let them drain",
+				"the limits are %d and %d; apply any removals first",
 				index+1, len(patches), size.depotCount, size.chargerCount, topology.MaxDepotCount, topology.MaxChargerCount)
 		}
 	}

@@ -53,3 +53,8 @@ func TestPartsThatTogetherExceedTheFleetsLimitsAreNotSent(t *testing.T) {
 		assert.ErrorContains(t, err, "nothing was saved: after part 10 of 10")
 	}
 }
+
+func TestRemovedDepotLeavesRoomForALaterPart(t *testing.T) {
+	plan := &topologyPlan{stored: map[string]*client.Depot{"old": {ID: "old"}}, storedSize: fleetSize{depotCount: topology.MaxDepotCount}}
+	assert.NoError(t, plan.checkFleetSize([]*client.TopologyPatch{{RemovedDepots: []string{"old"}}, {Depots: []client.Depot{{ID: "new"}}}}))
+}
