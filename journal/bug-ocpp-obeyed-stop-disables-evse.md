@@ -8,3 +8,4 @@
 - **Tests:** `TestStopThatIsObeyedInAnOutageIsNotFollowedByAReset`, `TestUnreportedRestartInAnOutageIsReset`, `TestStopThatNoProbeConfirmsIsFollowedByAReset`.
 - **What remains:** A model that accepts no such trigger is still reset, as is a session whose id waits in the charger. Status says so until the next reconnect.
 - **Cost:** One more event on each connection of a charger that follows no limit. A restart can run for 2 s on current that a neighbour has been admitted to.
+- **Found by the independent test of the fix,** run by a model: a model that rejects a trigger while its last one is queued drew 32 A under a cap of 10 A (`fixes10-rejected-probe-passes-for-end`). `Rejected` now counts only after an accepted stop, and while no triggered event waits; see `TestRejectedProbeShowsNoEndBehindAQueuedTriggerOrWithoutAnAcceptedStop`. A model that rejects triggers only in an outage, and also ignores an accepted stop or restarts by itself, would still go unnoticed.

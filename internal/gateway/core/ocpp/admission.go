@@ -186,7 +186,7 @@ func (s *Session) sendRemoteStop(outletID int) {
 	s.calls.urgent = append(s.calls.urgent, &call{action: action, payload: formatPayload(`{"transactionId":%s}`, t.id), handleReply: func(now time.Time, reply Frame) {
 		// The charger needs time to carry out a stop that a stalled link has delayed, before the next one.
 		if stopped := &s.station.outlets[outletID].transaction; reply.IsAccepted() && !stopped.stopSentAt.IsZero() {
-			stopped.stopSentAt = now
+			stopped.stopSentAt, stopped.hasAcceptedStop = now, stopped.id == transactionID
 			if stopped.state == transactionRunning {
 				stopped.driver.recordStop(transactionID, "Remote")
 			}

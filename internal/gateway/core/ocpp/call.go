@@ -271,6 +271,7 @@ func (s *Session) queueTrigger(requestedMessage, target string) {
 		s.queueCall(&call{action: "TriggerMessage", payload: payload, prepare: recordTime, handleReply: func(_ time.Time, reply Frame) {
 			switch {
 			case reply.IsAccepted():
+				s.station.hasQueuedTrigger = s.station.hasQueuedTrigger || requestedMessage == "TransactionEvent"
 			case requestedMessage == "StatusNotification":
 				s.station.stateDueAt = time.Time{}
 			case requestedMessage == "MeterValues":

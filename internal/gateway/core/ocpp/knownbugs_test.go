@@ -250,3 +250,12 @@ func TestSessionWhoseIDWaitsInAnOutageIsStoppedWithoutUnlockingIt(t *testing.T) 
 	h.setRefusal(true)
 	knownbug.ExpectFailure(t, "ocpp-stop-without-id-ends-session", "got 1", compareCount("unlocks", 0, h.countSent("UnlockConnector")))
 }
+
+func TestStationThatDividesItsLimitWithAFullVehicleDemandsTheMinimumOfBoth(t *testing.T) {
+	h := newSharedLimitHarness(t)
+	h.sendGrant(10, 10)
+	h.reportConnectorStatus(1, "SuspendedEVSE")
+	h.reportConnectorStatus(2, "SuspendedEV")
+	h.advance(time.Minute)
+	knownbug.ExpectFailure(t, "ocpp-full-vehicle-keeps-share", "got 0", compareCount("A", 12, int(h.status.Ocpp.MinAmps)))
+}

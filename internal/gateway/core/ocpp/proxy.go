@@ -251,6 +251,7 @@ func (s *Session) handleUpstreamReply(now time.Time, reply Frame) {
 		}
 		s.warnOfRejection(answered, reply)
 	case answered.isBilling:
+		s.station.hasQueuedTrigger = s.station.hasQueuedTrigger && !bytes.Contains(answered.frame.Payload, []byte(`"Trigger"`))
 		s.recordOvertaking(answered)
 		s.updateCopiedStarts(answered, reply)
 		s.updateAliases(answered, reply)

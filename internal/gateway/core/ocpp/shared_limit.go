@@ -85,8 +85,15 @@ func (s *Session) mayHaveLackedShare(instant time.Time) bool {
 
 // lacksShare reports whether a restart at outletID would leave a vehicle below its minimum. Lower ids go first.
 func (s *Session) lacksShare(now time.Time, outletID int) bool {
+	o := &s.station.outlets[outletID]
+	// A model that divides its limit among paused vehicles too would end each new transaction at once.
+	o.hasTriedUnusedShare = o.hasTriedUnusedShare && s.isTooLowWith(now, outletID, true)
+	return o.hasTriedUnusedShare || s.isTooLowWith(now, outletID, false)
+}
+
+func (s *Session) isTooLowWith(now time.Time, outletID int, countsPaused bool) bool {
 	return s.sharedLimit.isTooLow(now, 0, s.station.countOutlets(func(id int, o *outlet) bool {
-		return o.transaction.state == transactionRunning || id <= outletID && o.awaitsResume()
+		return o.transaction.state == transactionRunning && (countsPaused || o.demand != demandMinimum) || id <= outletID && o.awaitsResume()
 	}))
 }
 
@@ -95,7 +102,9 @@ func (s *Session) stepSharedLimit(now time.Time) {
 	l.needsMinimumForAll = l.needsMinimumForAll && transactionCount > 1
 	// In OCPP 2.0.1, the report that a vehicle charges waits behind a backlog.
 	isStateKnown := s.config.Version == Version16 || !s.outage.hasBacklog()
-	if !l.isTooLow(now, 0, transactionCount) || s.station.isCharging() || !s.station.hasVehicle() || !isStateKnown {
+	// A model that charges one vehicle at a time may be offering the limit to one that has paused.
+	hasPausedVehicle := s.station.countOutlets(func(_ int, o *outlet) bool { return o.demand == demandMinimum }) > 0
+	if !l.isTooLow(now, 0, transactionCount) || hasPausedVehicle || s.station.isCharging() || !s.station.hasVehicle() || !isStateKnown {
 		l.suspendedSince = time.Time{}
 		return
 	}

@@ -24,7 +24,7 @@ func newSharedLimitHarness(t *testing.T) *harness {
 }
 
 func TestStationThatSuspendsBothVehiclesDemandsTheMinimumOfBoth(t *testing.T) {
-	for secondStatus, expectedAmps := range map[string]int32{"SuspendedEVSE": 12, "Charging": 0} {
+	for secondStatus, expectedAmps := range map[string]int32{"SuspendedEVSE": 12, "Charging": 0, "SuspendedEV": 0} {
 		h := newSharedLimitHarness(t)
 		h.sendGrant(10, 10)
 		h.reportConnectorStatus(1, "SuspendedEVSE")
@@ -104,4 +104,17 @@ func TestVehicleThatLeavesAfterAReconnectTakesItsEnergyWithIt(t *testing.T) {
 	h.reportConnectorStatus(1, "Available")
 	require.False(t, h.status.Ocpp.IsEnergyPartial)
 	require.EqualValues(t, 500, h.status.SessionEnergyWh)
+}
+
+func TestTransactionIsResumedOnceOnALimitThatAFullVehicleLeavesUnused(t *testing.T) {
+	h := newSharedLimitHarness(t)
+	h.sendGrant(10, 10)
+	h.reportConnectorStatus(2, "SuspendedEV")
+	for transactionID := 1; transactionID <= 2; transactionID++ {
+		h.reportEnd(transactionID, "", "Other", h.now)
+		h.reportConnectorStatus(1, "Finishing")
+		h.advance(3 * time.Second)
+		require.Equal(t, 1, h.countSent("RemoteStartTransaction"))
+		h.reportStart(transactionID+1, "DRIVER-A")
+	}
 }

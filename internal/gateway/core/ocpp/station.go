@@ -57,6 +57,8 @@ type station struct {
 	latestStatusTimestamp time.Time
 	// acceptsProbes is set once the charger has accepted the call of a transactionProbe.
 	acceptsProbes bool
+	// hasQueuedTrigger is set from an accepted trigger of a TransactionEvent until the CSMS has that event. Some models reject others meanwhile.
+	hasQueuedTrigger bool
 	// startingOutletID is that of the latest StartTransaction or TransactionEvent, for its reply, or -1.
 	startingOutletID int32
 	// earlyEnds holds the ends of transactions that began on an earlier connection, until the handover.
@@ -86,6 +88,8 @@ type outlet struct {
 	vacatedTransactionID string
 	// stopCount counts the stops since transactions were last admitted.
 	stopCount int
+	// hasTriedUnusedShare is set by a remote start under a limit that suffices only if the vehicles that have paused get none of it.
+	hasTriedUnusedShare bool
 	availability
 	// previousEnergyWh is the energy of the last session.
 	previousEnergyWh float64
@@ -346,7 +350,7 @@ func (o *outlet) recordState(now time.Time, state lenientString) {
 // recordVacancy keeps the transaction through a fault, which may pass with the vehicle still there.
 func (o *outlet) recordVacancy(occurredAt time.Time, status lenientString) {
 	o.setDemand(demandNone)
-	o.isVacant = true
+	o.isVacant, o.hasTriedUnusedShare = true, false
 	o.transaction.mayBeReplaced = true
 	o.transaction.isFinishing = false
 	if status != "Faulted" {

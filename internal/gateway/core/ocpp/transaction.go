@@ -54,7 +54,8 @@ type transaction struct {
 	// isStopUnanswered is set while a stalled link may still deliver that call, which can be after its timeout.
 	isStopUnanswered bool
 	// stopAwaitsID is set if a stop was due before id was known.
-	stopAwaitsID bool
+	stopAwaitsID    bool
+	hasAcceptedStop bool
 	// stopDeliveredAt is when the charger was first able to report its effect.
 	stopDeliveredAt time.Time
 	probe           transactionProbe
@@ -410,6 +411,7 @@ func (s *Session) stepTransactions(now time.Time) {
 // resumeTransaction starts a transaction for the driver of the interrupted one. The CSMS authorizes it like any other.
 func (s *Session) resumeTransaction(now time.Time, outletID int) {
 	t, version := &s.station.outlets[outletID].transaction, s.config.Version
+	s.station.outlets[outletID].hasTriedUnusedShare = s.isTooLowWith(now, outletID, true)
 	t.resumeCount++
 	t.resumeAt = now.Add(firstResumeDelay << t.resumeCount)
 	s.isStatusDue = true

@@ -60,6 +60,7 @@ func (s *Session) sendProbe(now time.Time, outletID int) {
 	payload := formatPayload(`{"requestedMessage":"TransactionEvent","evse":{"id":%d}}`, outletID)
 	s.queueCall(&call{action: "TriggerMessage", payload: payload, handleReply: func(repliedAt time.Time, reply Frame) {
 		s.station.acceptsProbes = s.station.acceptsProbes || reply.IsAccepted()
+		s.station.hasQueuedTrigger = s.station.hasQueuedTrigger || reply.IsAccepted()
 		if o := &s.station.outlets[outletID]; o.transaction.probe.sentAt.Equal(now) {
 			s.recordProbeReply(repliedAt, o, reply)
 		}
@@ -76,7 +77,7 @@ func (s *Session) recordProbeReply(now time.Time, o *outlet, reply Frame) {
 	if t.state != transactionRunning || t.stopSentAt.IsZero() || !s.admission.refusesTransactions {
 		return
 	}
-	showsEnd := s.station.acceptsProbes && reply.Type == TypeResult && reply.GetStatus() == "Rejected"
+	showsEnd := t.hasAcceptedStop && s.station.acceptsProbes && !s.station.hasQueuedTrigger && reply.Type == TypeResult && reply.GetStatus() == "Rejected"
 	switch {
 	case showsEnd:
 		t.stopSentAt = now

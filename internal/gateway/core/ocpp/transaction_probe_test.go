@@ -12,8 +12,8 @@ import (
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
-// stopInOutage stops a transaction whose end waits in the charger for a minute. The charger accepts a trigger of that event while *acceptsProbe is set.
-func stopInOutage(t *testing.T, acceptsProbe *bool, obeysStop bool) *harness {
+// newProbedHarness returns a charger that follows no limit and has a transaction. It accepts a trigger of its event while *acceptsProbe is set.
+func newProbedHarness(t *testing.T, acceptsProbe *bool, obeysStop bool) *harness {
 	h := newScriptedHarness(t, ocpp.Version201)
 	h.interceptCall = func(call ocpp.Frame) string {
 		const accepted, rejected = `{"status":"Accepted"}`, `{"status":"Rejected"}`
@@ -25,6 +25,15 @@ func stopInOutage(t *testing.T, acceptsProbe *bool, obeysStop bool) *harness {
 	}
 	h.sendGrant(20, 20)
 	h.reportStart(1, "DRIVER-A")
+	return h
+}
+
+const triggeredEvent = `{"eventType":"Updated","triggerReason":"Trigger","transactionInfo":{"transactionId":"1"}}`
+
+// stopInOutage stops that transaction, whose end waits in the charger for a minute.
+func stopInOutage(t *testing.T, acceptsProbe *bool, obeysStop bool) *harness {
+	h := newProbedHarness(t, acceptsProbe, obeysStop)
+	h.relayBilling("TransactionEvent", triggeredEvent)
 	h.session.HandleUpstreamState(false)
 	h.setRefusal(true)
 	h.advance(time.Minute)
@@ -129,4 +138,20 @@ func TestResumeWhoseStartWaitsInTheChargerIsNotCalledFailed(t *testing.T) {
 	h.advance(5 * time.Minute)
 	require.Equal(t, 1, h.countSent("RequestStartTransaction"))
 	require.False(t, h.status.Ocpp.HasStrandedVehicle)
+}
+
+func TestRejectedProbeShowsNoEndBehindAQueuedTriggerOrWithoutAnAcceptedStop(t *testing.T) {
+	for _, isTriggerQueued := range []bool{false, true} {
+		acceptsProbe := true
+		h := newProbedHarness(t, &acceptsProbe, false)
+		if !isTriggerQueued {
+			h.relayBilling("TransactionEvent", triggeredEvent)
+			h.interceptCall = func(ocpp.Frame) string { return `{"status":"Rejected"}` }
+		}
+		acceptsProbe = false
+		h.session.HandleUpstreamState(false)
+		h.setRefusal(true)
+		h.advance(12 * time.Second)
+		require.Equal(t, 1, h.countSent("Reset"))
+	}
 }
