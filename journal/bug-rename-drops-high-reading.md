@@ -17,3 +17,7 @@ It also ignored a circuit that kept its id and one charger, while the others wen
 **Test.** `TestEditKeepsAHighReadingOrNeedsAConfirmation`.
 
 **Cost.** The copy counts until the meter reports under the new id, or an admin resets it. Moving a charger from a circuit with a high reading to a new or empty one, or moving its last charger, needs the confirmation.
+
+**Later.** The deterministic simulation, run by a model, renamed a depot that had no charger left (`-edit-kind 'rename beside a high reading'`, seed 3768). That passed for a removal, so its reading
+was dropped without a confirmation, and a total of 66 A read `enforced` at 72 A. A removal beside a high reading now needs the confirmation if the same write adds a depot.
+Two separate writes look like a real removal and a new site.

@@ -17,13 +17,14 @@ type highReading struct {
 	// successor is the circuit under its new id, in destination. It is nil unless that is unambiguous.
 	successor   *wire.Circuit
 	destination *depotEdit
-	// isDepotGone is set if the depot is removed with all its chargers, so that the load limits none.
+	// isDepotGone is set if the depot is removed with all its chargers, and no new depot may be the same site.
 	isDepotGone bool
 }
 
 // findHighReadings returns those that the plan separates from their circuits or chargers.
 func (p *topologyPlan) findHighReadings() (found []*highReading) {
 	successorCounts := map[*wire.Circuit]int{}
+	addsDepot := slices.ContainsFunc(p.edits, func(edit *depotEdit) bool { return edit.oldConfig == nil && edit.newConfig != nil })
 	for _, edit := range p.edits {
 		if len(edit.layout.depot.readings) == 0 || edit.oldConfig == nil {
 			continue
@@ -38,7 +39,7 @@ func (p *topologyPlan) findHighReadings() (found []*highReading) {
 			if isKept && (group == nil || group.isAnyKept && !group.mayBeRenamed) {
 				continue
 			}
-			high := &highReading{reading: reading, source: edit, circuit: circuit, isDepotGone: edit.newConfig == nil && len(groups) == 0}
+			high := &highReading{reading: reading, source: edit, circuit: circuit, isDepotGone: edit.newConfig == nil && len(groups) == 0 && !addsDepot}
 			if !isKept && group != nil {
 				high.successor, high.destination = group.findSuccessor(circuit, commonAncestors[circuit.Id]), group.destination
 				successorCounts[high.successor]++

@@ -15,20 +15,21 @@ func TestEditKeepsAHighReadingOrNeedsAConfirmation(t *testing.T) {
 		// expected is the DEPOT/CIRCUIT that has the reading after the last change.
 		expected string
 	}{
-		"unrelated edit":           {[]string{"n r/x:a r/y:b,c"}, "n/x"},
-		"renamed circuit":          {[]string{"n r/w:a,b r/y:c"}, "n/w"},
-		"renamed twice":            {[]string{"n r/w:a,b r/y:c", "n q/v:a,b q/y:c"}, "n/v"},
-		"renamed depot":            {[]string{"-n; m r/x:a,b r/y:c"}, "m/x"},
-		"removed circuit":          {[]string{"n r/y:c"}, refused},
-		"split circuit":            {[]string{"n r/v:a r/w:b r/y:c"}, refused},
-		"split that keeps the id":  {[]string{"n r/x:a r/w:b r/y:c"}, refused},
-		"rename and new parent":    {[]string{"n r/p/w:a,b r/y:c"}, refused},
-		"rename and new root":      {[]string{"n t/r/w:a,b t/r/y:c"}, refused},
-		"rename and new child":     {[]string{"n r/w/p:a,b r/y:c"}, refused},
-		"rename and child for one": {[]string{"n r/w:a r/w/p:b r/y:c"}, "n/w"},
-		"swapped circuits":         {[]string{"n r/y:a,b r/x:c"}, refused},
-		"depot added again":        {[]string{"-n", "n r/x:a,b r/y:c"}, refused},
-		"added again and renamed":  {[]string{"-n", "m r/w:a,b r/y:c"}, refused},
+		"unrelated edit":            {[]string{"n r/x:a r/y:b,c"}, "n/x"},
+		"renamed circuit":           {[]string{"n r/w:a,b r/y:c"}, "n/w"},
+		"renamed twice":             {[]string{"n r/w:a,b r/y:c", "n q/v:a,b q/y:c"}, "n/v"},
+		"renamed depot":             {[]string{"-n; m r/x:a,b r/y:c"}, "m/x"},
+		"removed circuit":           {[]string{"n r/y:c"}, refused},
+		"split circuit":             {[]string{"n r/v:a r/w:b r/y:c"}, refused},
+		"split that keeps the id":   {[]string{"n r/x:a r/w:b r/y:c"}, refused},
+		"rename and new parent":     {[]string{"n r/p/w:a,b r/y:c"}, refused},
+		"rename and new root":       {[]string{"n t/r/w:a,b t/r/y:c"}, refused},
+		"rename and new child":      {[]string{"n r/w/p:a,b r/y:c"}, refused},
+		"rename and child for one":  {[]string{"n r/w:a r/w/p:b r/y:c"}, "n/w"},
+		"swapped circuits":          {[]string{"n r/y:a,b r/x:c"}, refused},
+		"renamed with its chargers": {[]string{"-n; m r/x:d,e r/y:f"}, refused},
+		"depot added again":         {[]string{"-n", "n r/x:a,b r/y:c"}, refused},
+		"added again and renamed":   {[]string{"-n", "m r/w:a,b r/y:c"}, refused},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t)
