@@ -54,6 +54,18 @@ func (s *State) recordGap(stored *wire.StoredDepotHistory, end int64, cause wire
 	}
 }
 
+// recordLastGap precedes the deletion of a drained depot, after which it is unknown whether that had an owner.
+func (s *State) recordLastGap(depot *depot) {
+	stored := s.capHistory.depots[depot.id].CloneVT()
+	if stored == nil || !s.IsVersionAtLeast(Version4) {
+		return
+	}
+	s.endOpenExcesses(stored)
+	s.recordGap(stored, s.clock.unixMicros, s.getOpenGap(stored).Cause)
+	stored.Report.OpenExcesses, stored.Report.ObservedUntil = nil, s.clock.unixMicros
+	s.capHistory.depots[depot.id] = stored
+}
+
 // endOpenExcesses ends them at the last report of an owner that sends no more.
 func (s *State) endOpenExcesses(stored *wire.StoredDepotHistory) {
 	for _, open := range stored.Report.OpenExcesses {

@@ -175,3 +175,20 @@ func TestAuditEntriesStayWithTheDepotOfTheirTime(t *testing.T) {
 	assert.Nil(t, entries[0].Rule)
 	assert.Equal(t, "north", entries[0].PreviousRule.GetScope().GetDepot())
 }
+
+func TestLastGapOfADrainedDepotIsUnreportedIfItHadAnOwner(t *testing.T) {
+	for expected, hasTakeover := range map[string]bool{"1s north UNREPORTED": false, "1s north NO_OWNER": true} {
+		h := newTotalHarness(t)
+		h.observeFor(time.Minute, "north", "south")
+		filter := &wire.CapHistoryFilter{RuleId: "feeder", DepotId: "north", From: h.now.UnixMicro()}
+		h.observeFor(time.Second, "north")
+		if hasTakeover {
+			h.connectController("a", 2)
+		}
+
+		h.requireSaved(allowLoosening(parseChange("-south")))
+		h.observeFor(time.Minute, "north")
+
+		assert.Contains(t, h.formatTimeline("admin", filter)[0], expected)
+	}
+}
