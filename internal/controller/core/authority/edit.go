@@ -23,13 +23,18 @@ func (a *Authority) Edit(now unit.Instant, edit Epoch) (next *Authority, previou
 	for index := range next.chargers {
 		c := &next.chargers[index]
 		previous, exists := a.layout.FindCharger(c.config.ID)
-		if !exists || !c.hasDeviceOf(&a.chargers[previous]) {
+		if !exists {
 			continue
 		}
-		if old := &a.chargers[previous]; c.continues(old) {
+		old := &a.chargers[previous]
+		if c.hasDeviceOf(old) && c.continues(old) {
 			previousIndexes[index] = previous
 			c.copyKnowledge(now, old)
-		} else if !c.config.Draining { // An isolated charger must stay at 0 A.
+			continue
+		}
+		// The edit may have overtaken the write of a jump of the store's clock.
+		next.ledger.RaiseStepDelay(now, index, old.account.GetStepDelay())
+		if c.hasDeviceOf(old) && !c.config.Draining { // An isolated charger must stay at 0 A.
 			c.copyUnstoredEvidence(now, old)
 		}
 	}

@@ -121,6 +121,15 @@ func (l *Ledger) Reserve(now unit.Instant, charger int, added Reservation, stepD
 	l.updateAccount(now, charger)
 }
 
+// RaiseStepDelay makes the steps of the charger's reservations at least delay late.
+func (l *Ledger) RaiseStepDelay(now unit.Instant, charger int, delay time.Duration) {
+	entries := l.accounts[charger].entries
+	for index := range entries {
+		entries[index].jumpSum = min(entries[index].jumpSum, l.clock.GetJumpSum()-delay)
+	}
+	l.updateAccount(now, charger)
+}
+
 // Replace is Reserve for a report that supersedes all of the charger's reservations, which have at most lastSequence.
 func (l *Ledger) Replace(now unit.Instant, charger int, added Reservation, lastSequence unit.Sequence, stepDelay time.Duration) {
 	account := &l.accounts[charger]
