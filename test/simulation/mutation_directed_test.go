@@ -88,6 +88,11 @@ var directedMutations = []directedMutation{
 	}}},
 	{selectSequence("takeovers after a short clock step back"), mutation{"S17 reading frees current while the store's clock stands still", []edit{
 		{storeReadingsFile, "s.effects.clockLeadMicros > maxReadingClockLead.Microseconds()", "false"},
+		keepReadingsAfterStepBack, // The next entry would end that reading.
+	}}},
+	{selectSequence("clock step beside a frozen clock"), mutation{"S17 readings outlast a step back of the store's clock", []edit{keepReadingsAfterStepBack}}},
+	{selectSequence("takeovers after a short clock step back"), mutation{"S17 reading's end follows the store's wall clock alone", []edit{
+		{readingsFile, "return min(r.EndsAt, r.getStoreEnd(clock))", "return r.getStoreEnd(clock)"},
 	}}},
 	{selectSequence("earlier start of a total"), mutation{"S16 late report frees current", []edit{
 		{totalsFile, "if usage.Version < budget.RaisedVersion {", "if false {"},
@@ -99,3 +104,5 @@ var directedMutations = []directedMutation{
 		{sharesFile, "end = s.staleEnd", ""},
 	}}},
 }
+
+var keepReadingsAfterStepBack = edit{"internal/store/core/state/schedule.go", "s.endAllReadings()", ""}

@@ -16,9 +16,6 @@ var meterMutations = []mutation{
 		{horizonsFile, "return max(keptAmps, c.getFreeAmps(h))", "if h.Caps == nil { return unit.Unlimited }; return max(keptAmps, c.getFreeAmps(h))"},
 		removeAssertions,
 	}},
-	{"S17 reading's end follows the store's wall clock alone", []edit{
-		{readingsFile, "return min(r.EndsAt, r.getStoreEnd(clock))", "return r.getStoreEnd(clock)"},
-	}},
 	{"S17 reading's end follows the owner's clock alone", []edit{
 		{readingsFile, "if !clock.IsKnown() {\n\t\treturn unit.DistantFuture", "if true {\n\t\treturn unit.DistantFuture"},
 		{readingsFile, "if !clock.IsKnown() {\n\t\treturn staleAt", "if true {\n\t\treturn staleAt"},
