@@ -24,5 +24,5 @@ Without the fall of the budget, the same seeds exceeded a total. The first such 
 
 **Cost.** A depot's status shows its budget with the copy, and the rule's status without it.
 
-**What remains.** The charger counts twice, as it does in a rename: its own depot may leave the total, and the one copy covers all phases. A limit above its fallback counts in every copy until its lease ends.
-`TestTotalCountsADrainingChargerOnce` is expected to fail. The experimental build counted it once, but relies on the home depot for the other site's phases and voltage, which we could not show to be safe.
+**What remains.** The charger counts twice, as it does in a rename: its own depot may leave the total, and the one copy covers all phases. A limit above its fallback counts in every copy until its lease ends. In the ninth independent test of the fixes, run by a model, a leased OCPP charger thus stopped four depots for 75 s; about 30 runs of that test exceeded no total.
+`TestTotalCountsADrainingChargerOnce` and `TestTotalCountsTheLeaseOfADrainingChargerOnce` are expected to fail. The experimental build counted it once, but relies on the home depot for the other site's phases and voltage, which we could not show to be safe.

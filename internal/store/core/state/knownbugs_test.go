@@ -66,6 +66,19 @@ func TestTotalCountsADrainingChargerOnce(t *testing.T) {
 	knownbug.ExpectFailure(t, "total-multiplies-draining-charger", "holds 64 A", failure)
 }
 
+func TestTotalCountsTheLeaseOfADrainingChargerOnce(t *testing.T) {
+	h := newFleetHarness(t)
+	h.writeCeilings("south", "s1", 32, 0, "device")
+	h.requireSaved(parseChange("-south; a r:a1; b r:b1; c r:c1"))
+	h.requireSaved(newRuleWrite("utility", "feeder", newTotal(100)))
+
+	var failure error
+	if heldAmps := h.sumHeldAmps(); heldAmps > 100 {
+		failure = fmt.Errorf("one charger of 32 A holds %d A", heldAmps)
+	}
+	knownbug.ExpectFailure(t, "total-multiplies-draining-charger", "holds 128 A", failure)
+}
+
 func TestLeaderWhoseClockIsAheadEndsNoCapEarly(t *testing.T) {
 	h, rule := newFleetHarness(t), newRule("safety", northScope)
 	rule.EndUnixMicros = new(h.now.Add(time.Hour).UnixMicro())
