@@ -7,3 +7,5 @@
   On real processes it is stopped after 11 s, and was not after 60 s before. Such a start is also no longer repeated until status calls it failed.
 - **Tests:** `TestTransactionThatStartsBehindAFailedMessageIsStopped`, `TestResumeWhoseStartWaitsInTheChargerIsNotCalledFailed`.
 - **Cost:** Its id is unknown, so it is ended by a `Reset` after 10 s, and the vehicle must be plugged in again.
+- **Found by the independent test of the fix,** run by a model: no probe was sent after a reconnect, or to a model without that trigger (`fixes10-reconnect-hides-unreported-restart`). Every occupied outlet of such a charger now counts as running, and is reset if it does not fit, although its session may have ended. See `TestEndedOutletThatCannotBeProbedCountsAsRunningInAnOutage`.
+  In that case the EVSE is now inoperative before the driver starts again.

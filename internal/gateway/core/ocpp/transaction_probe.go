@@ -30,8 +30,9 @@ func (s *Session) findUnreportedTransaction(now time.Time, outletID int) {
 	switch t := &o.transaction; {
 	case s.config.Version != Version201 || s.outage.failedRequest == nil || !s.admission.refusesTransactions || o.isVacant:
 	case t.state == transactionRunning:
-	case t.mayHaveResumed, t.state == transactionUnknown && o.occupiedMask != 0:
+	case t.mayHaveResumed, o.occupiedMask != 0 && (t.state == transactionUnknown || !s.station.acceptsProbes):
 		t.assumeRunning(now)
+		s.isStatusDue = true
 	case s.station.acceptsProbes && !t.endedAt.IsZero() && !t.probe.isUnanswered && s.isDue(now, t.probe.sentAt.Add(probeInterval)):
 		s.sendProbe(now, outletID)
 	}

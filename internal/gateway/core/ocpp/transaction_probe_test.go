@@ -155,3 +155,14 @@ func TestRejectedProbeShowsNoEndBehindAQueuedTriggerOrWithoutAnAcceptedStop(t *t
 		require.Equal(t, 1, h.countSent("Reset"))
 	}
 }
+
+func TestEndedOutletThatCannotBeProbedCountsAsRunningInAnOutage(t *testing.T) {
+	h := newProbedHarness(t, new(false), false)
+	h.session.HandleUpstreamState(false)
+	h.receive(`[2,"end","TransactionEvent",{"eventType":"Ended","transactionInfo":{"transactionId":"1"}}]`)
+	h.setRefusal(true)
+	h.advance(4 * time.Second)
+	require.Equal(t, chargerpb.OcppActivity_OCPP_ACTIVITY_RUNNING, h.status.Ocpp.Activity)
+	h.advance(11 * time.Second)
+	require.Equal(t, 1, h.countSent("Reset"))
+}
