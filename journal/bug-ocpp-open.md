@@ -31,3 +31,4 @@ that were tried or built; the others are only argued. The tests that are expecte
 | The warning of a setting that needs a reboot outlasts a power cycle on 1.6 | That boot has no reason, and many models send the same one on each connection. Taking it for a restart would send errors to a charger that then drops its messages. A `Reset` by the CSMS ends the warning. Tried: counting every boot, which fails `TestBootWithoutAReasonEarnsNoErrorsForASettingThatNeedsAReboot`. | `TestPowerCycleEndsTheWarningOfASettingThatNeedsAReboot` |
 | Chargers that change gateways in a takeover wait 3 s for each other | Their limits are unknown (O5). A reading could supply them, but many models compute it wrongly, and a wrong one would free current that is in use. | `TestKnownFaultOfOCPPChargersThatAwaitEachOthersHeadroom`, in `reconciler` |
 | A foreign default profile that equals the first grant outlasts the lease | Only a reading under another limit tells it from a copy of the gateway's own. Clearing it at a vacant connector [removed that copy](bug-ocpp-equal-foreign-default.md). | `TestVacantConnectorWithAnEqualForeignDefaultDropsToItsFallback` |
+| A 2.0.1 transaction whose end is reported late is not resumed after any earlier reconnect, nor at libocpp in an outage | Doubt about the vehicle lasts for the whole transaction (`fixes10-earlier-reconnect-prevents-resume`). Not tried: ending it earlier, because it also [protects drivers](bug-ocpp-wrong-driver.md) whose statuses are queued. | `TestLateReportOfAnEndIsResumedAfterAnEarlierReconnect` |

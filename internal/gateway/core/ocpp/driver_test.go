@@ -262,3 +262,18 @@ func TestTransactionThatTheCSMSRefusesBeforeTheFirstGrantIsNotResumed(t *testing
 	h.advance(10 * time.Second)
 	require.Zero(t, h.countSent("RemoteStartTransaction"))
 }
+
+func TestHeartbeatThatPassesAFailedMessageShowsNoVehicle(t *testing.T) {
+	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+		h := newScriptedHarness(t, version)
+		h.reportStart(1, "DRIVER-A")
+		h.sendGrant(0, 0)
+		h.session.HandleUpstreamState(false)
+		h.reportEnd(1, "", "Other", h.now)
+		h.advance(4 * time.Second)
+		h.receive(`[2,"heartbeat","Heartbeat",{}]`)
+		h.sendGrant(20, 20)
+		h.advance(time.Minute)
+		require.Zero(t, h.countSent("RemoteStartTransaction")+h.countSent("RequestStartTransaction"))
+	})
+}

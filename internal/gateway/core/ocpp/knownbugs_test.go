@@ -259,3 +259,18 @@ func TestStationThatDividesItsLimitWithAFullVehicleDemandsTheMinimumOfBoth(t *te
 	h.advance(time.Minute)
 	knownbug.ExpectFailure(t, "ocpp-full-vehicle-keeps-share", "got 0", compareCount("A", 12, int(h.status.Ocpp.MinAmps)))
 }
+
+func TestLateReportOfAnEndIsResumedAfterAnEarlierReconnect(t *testing.T) {
+	h := newScriptedHarness(t, ocpp.Version201)
+	h.reportStart(1, "DRIVER-A")
+	h.reconnectProxy(20)
+	h.reportStatus("", "Occupied")
+	h.advance(10 * time.Second)
+	h.sendGrant(0, 0)
+	endedAt := h.now
+	h.advance(20 * time.Second)
+	h.reportEnd(1, "", "Other", endedAt)
+	h.sendGrant(20, 20)
+	h.advance(10 * time.Second)
+	knownbug.ExpectFailure(t, "ocpp-earlier-reconnect-prevents-resume", "got 0", compareCount("remote starts", 1, min(h.countSent("RequestStartTransaction"), 1)))
+}

@@ -1,6 +1,7 @@
 package ocpp
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -51,7 +52,7 @@ type outageState struct {
 	// is assumed from blockedAt on, unless the charger has sent a requested status by then.
 	isBlocked bool
 	blockedAt time.Time
-	// hasSeparateQueue is set once another call has overtaken a failed billing message.
+	// hasSeparateQueue is set once a status has overtaken a failed billing message.
 	hasSeparateQueue bool
 	backlogEndsAt    time.Time
 }
@@ -257,6 +258,10 @@ func (s *Session) observeNextCall(added *request) {
 	o := &s.outage
 	o.hasReceivedCall = true
 	if o.failedRequest == nil {
+		return
+	}
+	// Some models queue their statuses with the billing messages, but no other calls.
+	if o.failedRequest.isBilling && !added.isOfBillingQueue() && added.frame.Action != statusAction && !bytes.Contains(added.frame.Payload, []byte("AvailabilityState")) {
 		return
 	}
 	s.isStatusDue = s.isStatusDue || o.isBlocked

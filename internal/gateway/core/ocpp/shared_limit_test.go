@@ -117,4 +117,8 @@ func TestTransactionIsResumedOnceOnALimitThatAFullVehicleLeavesUnused(t *testing
 		require.Equal(t, 1, h.countSent("RemoteStartTransaction"))
 		h.reportStart(transactionID+1, "DRIVER-A")
 	}
+	h.advance(6 * time.Second)
+	h.reportEnd(3, "", "Other", h.now)
+	h.advance(3 * time.Second)
+	require.Equal(t, 2, h.countSent("RemoteStartTransaction"), "a transaction that has charged allows another attempt")
 }

@@ -49,6 +49,8 @@ type transaction struct {
 	isReported bool
 	// isAssumed is set while only an occupied connector in an outage of the CSMS, or an event from before a lost session's end, suggests it.
 	isAssumed bool
+	// beforeAssumption is what it was before it was assumed to run, or nil.
+	beforeAssumption *transaction
 	// stopSentAt is when the session last refused it or asked for its end, or zero.
 	stopSentAt time.Time
 	// isStopUnanswered is set while a stalled link may still deliver that call, which can be after its timeout.
@@ -384,6 +386,9 @@ func (s *Session) stepTransactions(now time.Time) {
 	for id := 1; id < len(s.station.outlets); id++ {
 		o := &s.station.outlets[id]
 		o.hasLostSession = o.hasLostSession && (o.transaction.state != transactionRunning || o.transaction.isAssumed || o.isVacant)
+		if o.hasTriedUnusedShare && o.isCharging && o.transaction.state == transactionRunning && s.isDue(now, o.transaction.startedAt.Add(maxEndDelay)) {
+			o.hasTriedUnusedShare = false
+		}
 		s.findUnreportedTransaction(now, id)
 		if o.transaction.state == transactionRunning {
 			s.stepProbe(now, id)
@@ -396,6 +401,7 @@ func (s *Session) stepTransactions(now time.Time) {
 		case s.admission.refusesTransactions || s.grants.refusal == nil && s.grants.isPaused(now),
 			s.grants.mayHoldOnlyGuard() && t.stopSentAt.IsZero(), s.lacksShare(now, id):
 			t.resumeAt, t.resumeCount = time.Time{}, 0
+		case s.config.Proxy != nil && s.outage.hasBacklog() && !s.outage.hasSeparateQueue: // A change of vehicles may wait in that backlog.
 		case t.resumeAt.IsZero():
 			t.resumeAt = now.Add(firstResumeDelay)
 			s.scheduleStep(t.resumeAt)

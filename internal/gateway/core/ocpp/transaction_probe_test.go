@@ -47,7 +47,7 @@ func TestStopThatIsObeyedInAnOutageIsNotFollowedByAReset(t *testing.T) {
 	h.openUpstream()
 	h.reportEnd(1, "", "Remote", h.now.Add(-59*time.Second))
 	h.setRefusal(false)
-	h.advance(3 * time.Second)
+	h.advance(6 * time.Second) // The backlog ends after 3 s.
 	require.Contains(t, joinPayloads(selectCalls(h.sent, "RequestStartTransaction")), "DRIVER-A")
 }
 
@@ -165,4 +165,24 @@ func TestEndedOutletThatCannotBeProbedCountsAsRunningInAnOutage(t *testing.T) {
 	require.Equal(t, chargerpb.OcppActivity_OCPP_ACTIVITY_RUNNING, h.status.Ocpp.Activity)
 	h.advance(11 * time.Second)
 	require.Equal(t, 1, h.countSent("Reset"))
+}
+
+func TestAssumedTransactionEndsWithTheBacklog(t *testing.T) {
+	const end = `{"eventType":"Ended","triggerReason":"StopAuthorized","transactionInfo":{"transactionId":"1"}}`
+	for _, reconnects := range []bool{false, true} {
+		h := newProbedHarness(t, new(false), false)
+		h.session.HandleUpstreamState(false)
+		h.receive(`[2,"end","TransactionEvent",%s]`, end)
+		h.setRefusal(true)
+		h.advance(3500 * time.Millisecond)
+		if h.setRefusal(false); reconnects {
+			h.reconnectInOutage()
+			h.reportStatusInOutage("Occupied")
+		}
+		require.Equal(t, chargerpb.OcppActivity_OCPP_ACTIVITY_RUNNING, h.status.Ocpp.Activity)
+		h.openUpstream()
+		h.relayBilling("TransactionEvent", end)
+		h.advance(20 * time.Second)
+		require.Equal(t, chargerpb.OcppActivity_OCPP_ACTIVITY_IDLE, h.status.Ocpp.Activity, "reconnects %v", reconnects)
+	}
 }
