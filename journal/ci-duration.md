@@ -48,3 +48,11 @@ We had also given `TestConfirmationFollowsEveryAcknowledgedWrite` a longer contr
 
 It expects one interval that has not ended, and failed in four of five runs of CI on an overloaded machine. In the two that we traced, the interval ended at a change of the store's leader.
 A slow disk is enough to cause one, so the test now has one store. Its assertions are unchanged.
+It then failed once more at a load average of 200, when a controller timed out.
+
+## Failovers that no test asked for
+
+`TestStatusSaysWhyEachChargerBlocksACap` failed twice on the overloaded machine because its commands outlasted a settle time of 20 s, which is now 60 s.
+With that, 3 of 20 concurrent runs on a busy machine still failed. In the two that we traced, a controller had timed out, and the history showed a gap instead of the excess.
+A starved node fails over, and many end-to-end tests assume that none does. So `.ci/run` now finishes the linters and the deterministic tests before it starts any cluster.
+That gives up the gain of running them side by side.

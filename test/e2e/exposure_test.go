@@ -193,7 +193,7 @@ func TestHighReadingOfAStoppedMeterCountsUntilItIsReset(t *testing.T) {
 func TestStatusSaysWhyEachChargerBlocksACap(t *testing.T) {
 	t.Parallel()
 	depot := newDepot("north", 96, "faulty", "settling", "silent")
-	depot.Chargers[1].SettleSeconds = new(int32(20))
+	depot.Chargers[1].SettleSeconds = new(int32(60)) // It must outlast the commands that follow the cut.
 	c := startUnverifiedCluster(t, depot)
 	c.runCLI("rule set feeder --tier utility --fleet --total-max-amps 48")
 	c.runCLI("rule set hot --tier safety --depot north --max-amps 48 --wait")
