@@ -6,4 +6,5 @@
 - **Cause:** The owner counted the step as taken too late. It bounded an answer time that spans a resend by 1 s, although every answer of a slow charger does. It also passed no step while an answer was late, or unless all grants had once been answered together.
 - **Fix:** The shorter of the last two answer times counts whole. A step counts once any grant with it is acknowledged, also while a slow charger is late.
 - **Tests:** `TestDeletionJustBeforeAStartEndsNoMinimumPauseOfASlowCharger`, with slow links and slow firmware, and that case in `TestFixedBugs`.
-- **Cost:** After two outages in a row, a vehicle with timers can be stopped earlier by the shorter one, at most 15 s.
+- **Regression:** One outage could lengthen both answer times, which stopped a vehicle 14 s early (seed 34000208409, found by the deterministic simulation). An answer that spans a silence counts for at most 1 s.
+- **Cost:** After two shorter losses in a row, a vehicle with timers can be stopped earlier by the shorter one.

@@ -40,7 +40,7 @@ func (n *native) recordTimedSteps(grant *chargerpb.Grant) {
 	config, stepAnchor := n.getConfig(), n.lease.stepAnchor
 	if hasTimers := config.MinPause > 0 || config.MinIncreaseInterval > 0; hasTimers {
 		answerTime := n.usualAnswerTime
-		if n.isAnswerTimeUncertain && n.acknowledgedSequence == 0 { // It is that of the fence alone, and may include an outage.
+		if n.isAnswerTimeUncertain && (n.acknowledgedSequence == 0 || n.answerSpansSilence) { // It may include an outage.
 			answerTime = min(answerTime, n.depot.Config.AcknowledgementTimeout)
 		}
 		stepAnchor.receivedAt = stepAnchor.receivedAt.Add(-timerMargin - answerTime)

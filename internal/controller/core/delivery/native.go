@@ -37,6 +37,9 @@ type native struct {
 	needsGrant bool
 	// missingPromptAnswerCount is the number of prompt answers after which the link no longer counts as slow.
 	missingPromptAnswerCount int
+	// silentUntil is the arrival of the latest Status while Silent. answerSpansSilence is set if the latest answer time began before that.
+	silentUntil        unit.Instant
+	answerSpansSilence bool
 }
 
 func newNative(progress Progress, now unit.Instant) *native {
@@ -61,6 +64,9 @@ func (n *native) HandleStatus(now unit.Instant, route Route, status *chargerpb.S
 		return needsService
 	}
 	defer n.updateDeadline()
+	if n.state == Silent {
+		n.silentUntil = now
+	}
 	if n.useRoute(route) {
 		n.needsGrant, needsService = true, true
 	}
@@ -149,9 +155,11 @@ func (n *native) acceptAcknowledgement(now unit.Instant, sequence unit.Sequence,
 	n.scheduleRenewal()
 	wasSilent, hadOutage := n.state == Silent, n.hasLostRepetition
 	isPrompt := n.IsAwaiting() && now.Sub(n.awaitedSince) <= n.depot.Config.AcknowledgementTimeout/2
+	spansSilence := n.awaitedSince < n.silentUntil || n.isProbe && n.answerSpansSilence
 	if !n.recordAcknowledgement(now, sequence, n.lease.sequence, n.lease.issuedAt) {
 		return needsService
 	}
+	n.answerSpansSilence = spansSilence
 	// An answer's time that includes an outage is measured again. Otherwise a safety cap would pause the neighbours of a prompt charger.
 	hasBecomeSlow := n.IsSlow() && n.usualAnswerTime <= n.depot.Config.AcknowledgementTimeout
 	n.needsGrant = n.needsGrant || wasSilent || hadOutage && hasBecomeSlow || isPrompt && n.needsLinkProbe()
