@@ -11,3 +11,4 @@
 - **Found by the independent test of the upgrade,** run by a model: a token that the previous release had stored for the wrong transaction was still used (`tools2-upgrade-keeps-previous-driver-token`). A stored token now counts only with `is_token_bound`, so a transaction that runs through the upgrade is not resumed.
 - **Found by the independent test of the operator's tools,** run by a model: that stranded vehicles after a plain upgrade (`tools4-upgrade-prevents-resume`). Such a token now counts if the report of the end names the same one. The report alone would not do, since its tag may be that of whoever stopped the transaction.
 - **Found by the independent test of the fixes,** run by a model: a `Heartbeat` that passed a failed message counted as proof that statuses do, and the next vehicle charged for the previous driver (`fixes10-heartbeat-hides-queued-statuses`). Only a status now proves that, and without the proof a resume waits for the end of the backlog. See `TestHeartbeatThatPassesAFailedMessageShowsNoVehicle`.
+  On 1.6 that was not enough: only billing messages extended the backlog, so a queued `Finishing` passed for the present state (`fixes10-queued-finishing-passes-for-present`). A resume now also waits until 6 s after the last queued status; see `TestResumeWaitsForTheLastOfTheQueuedStatuses`.

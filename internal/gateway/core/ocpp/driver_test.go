@@ -277,3 +277,23 @@ func TestHeartbeatThatPassesAFailedMessageShowsNoVehicle(t *testing.T) {
 		require.Zero(t, h.countSent("RemoteStartTransaction")+h.countSent("RequestStartTransaction"))
 	})
 }
+
+func TestResumeWaitsForTheLastOfTheQueuedStatuses(t *testing.T) {
+	for lastStatus, expectedCount := range map[string]int{"Finishing": 1, "Available": 0} {
+		h := newScriptedHarness(t, ocpp.Version16)
+		h.reportStart(1, "DRIVER-A")
+		h.sendGrant(0, 0)
+		endedAt := h.now
+		h.advance(time.Minute)
+		h.reportEnd(1, "", "Other", endedAt)
+		h.sendGrant(20, 20)
+		for _, status := range []string{"Finishing", "Finishing", lastStatus} {
+			require.Zero(t, h.countSent("RemoteStartTransaction"))
+			h.receive(`[2,"status","StatusNotification",{"connectorId":1,"status":%q,"timestamp":%q}]`, status, ocpp.FormatTime(endedAt))
+			h.advance(4 * time.Second)
+			h.answerUpstream()
+		}
+		h.advance(5 * time.Second)
+		require.Equal(t, expectedCount, h.countSent("RemoteStartTransaction"))
+	}
+}

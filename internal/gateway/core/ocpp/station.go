@@ -47,6 +47,8 @@ type station struct {
 	stateDueAt time.Time
 	// sampleTriggeredAt is when the session last sent a TriggerMessage for MeterValues.
 	sampleTriggeredAt time.Time
+	// queuedStatusesEndAt is nextStatusTimeout after the latest status that had waited in the charger.
+	queuedStatusesEndAt time.Time
 	// hasSentCall is set by the charger's first call.
 	hasSentCall bool
 	// hasOutputSamples is set by a usable sample of another location than the inlet, and hasExactOutputSamples if it is no lower bound.
@@ -256,6 +258,9 @@ func (s *Session) observeStatus(now time.Time, notification *report) {
 	}
 	if s.config.Version == Version16 && s.config.Proxy != nil {
 		s.station.recordStatusChange(o, notification)
+	}
+	if notification.isQueued {
+		s.station.queuedStatusesEndAt = now.Add(nextStatusTimeout)
 	}
 	previousDemand, vacancyDueAt := o.demand, o.vacancyDueAt
 	if o.runningAt = (time.Time{}); status == "Charging" || status == "SuspendedEV" {

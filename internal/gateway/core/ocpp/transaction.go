@@ -402,6 +402,8 @@ func (s *Session) stepTransactions(now time.Time) {
 			s.grants.mayHoldOnlyGuard() && t.stopSentAt.IsZero(), s.lacksShare(now, id):
 			t.resumeAt, t.resumeCount = time.Time{}, 0
 		case s.config.Proxy != nil && s.outage.hasBacklog() && !s.outage.hasSeparateQueue: // A change of vehicles may wait in that backlog.
+		case s.config.Proxy != nil && now.Before(s.station.queuedStatusesEndAt):
+			s.scheduleStep(s.station.queuedStatusesEndAt)
 		case t.resumeAt.IsZero():
 			t.resumeAt = now.Add(firstResumeDelay)
 			s.scheduleStep(t.resumeAt)
