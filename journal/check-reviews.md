@@ -4,7 +4,7 @@ A `Check-change:` trailer marks a commit that changes what a test or checker acc
 release cd1c64c, and of those without a trailer that edit a checker or replace lines of a test. Each review was by a model that wrote none of them.
 It judged by the diff whether a limit, wait, workload, seed, expected value or exemption is looser, whether the old check was wrong, and whether the new one is as strict.
 
-## cd98e79, and the commits after 2853373 up to 483442d
+## cd98e79, and the commits after 2853373 up to ae34519
 
 | Commit | What it loosens | Verdict | Repair |
 |---|---|---|---|
@@ -20,10 +20,13 @@ It judged by the diff whether a limit, wait, workload, seed, expected value or e
 | 58d1e60 Grant an OCPP charger each step that it has taken, and 5d2d094 | A test of status may now pass by the new grant, without its own fix. No trailer. | Accepted. Its earlier assertions stand, and a native charger's test checks the same status. | |
 | d652ce1 Test the dashboard's history on a cluster with one store | One store instead of several. No trailer. | Sound. It tests a page and injects no fault of a store, and the gap at an election is a right answer. No assertion changes. | |
 | a223469 Round a total's shares alike in a dry run and a write, and 95bef3e | Two open seeds miss their faults by timing. | Sound. Both still run and must pass, and neither is called fixed. | |
+| 1c0f00e Start a minimum pause for an expiry after a lost stop | A test injects three late statuses instead of delaying the link by 40 s. No trailer. | Sound. The assertion stands, and the old input still passed in the review's run. | |
+| 1a7d940 Adapt two mutations to the end of readings after a step back | One mutation removes two defences, and so is easier to catch. Another runs on a sequence. | Sound. Without the first defence alone, `TestReadingIsStaleWhileTheClockStandsStill` failed in the review's run. The second has a new mutation. | |
+| ae34519 Resume no transaction while a change of vehicles may be queued | A test waits 6 s instead of 3 s for a resume. No trailer. | Looser, and accepted. The fix of a wrong bill delays that resume by 3 s. | |
 
 These loosen nothing:
 
-- **Require more:** cd98e79, 9a22751 with 47016f5, 00d59de, 4870c80, 996ce10, the oracle of 95bef3e, and dbd44db, which checks the length and the revision of the one field that it exempts.
+- **Require more:** cd98e79, 9a22751 with 47016f5, 00d59de, 4870c80, 996ce10, d2f9e35, 75577db, the oracle of 95bef3e, and dbd44db, which checks the length and the revision of the one field that it exempts.
 - **Replace expected failures by tests that must pass:** 28c4146, db02f75, 35ad57b and c68021d. The 11 seeds that 90d73c9 moves must pass too.
 - **Change only fixtures, ports or the text of a mutation:** 699e5f7, c8a7529 and 429f084.
 
