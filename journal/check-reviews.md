@@ -4,7 +4,7 @@ A `Check-change:` trailer marks a commit that changes what a test or checker acc
 release cd1c64c, and of those without a trailer that edit a checker or replace lines of a test. Each review was by a model that wrote none of them.
 It judged by the diff whether a limit, wait, workload, seed, expected value or exemption is looser, whether the old check was wrong, and whether the new one is as strict.
 
-## cd98e79, and the commits after 2853373 up to ae34519
+## cd98e79, and the commits after 2853373 up to 5705c50
 
 | Commit | What it loosens | Verdict | Repair |
 |---|---|---|---|
@@ -23,6 +23,7 @@ It judged by the diff whether a limit, wait, workload, seed, expected value or e
 | 1c0f00e Start a minimum pause for an expiry after a lost stop | A test injects three late statuses instead of delaying the link by 40 s. No trailer. | Sound. The assertion stands, and the old input still passed in the review's run. | |
 | 1a7d940 Adapt two mutations to the end of readings after a step back | One mutation removes two defences, and so is easier to catch. Another runs on a sequence. | Sound. Without the first defence alone, `TestReadingIsStaleWhileTheClockStandsStill` failed in the review's run. The second has a new mutation. | |
 | ae34519 Resume no transaction while a change of vehicles may be queued | A test waits 6 s instead of 3 s for a resume. No trailer. | Looser, and accepted. The fix of a wrong bill delays that resume by 3 s. | |
+| cf70f67 Finish the CPU-bound checks before CI starts clusters | A test's charger settles for 60 s instead of 20 s. No trailer. | Sound. The test checks the wording of that state, and no deadline. | |
 
 These loosen nothing:
 
