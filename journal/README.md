@@ -77,6 +77,7 @@ then; [docs/](../docs) describes it as it is.
 - [The independent check](independent-check.md)
 - [Reviews of changes to tests and checkers](check-reviews.md)
 - [Assumptions about libraries, and the caveats in the docs](library-assumptions.md)
+- [The outcome of each suspicion](leads.md)
 
 ## Bugs
 
@@ -91,6 +92,8 @@ then; [docs/](../docs) describes it as it is.
 - [Three exceeded caps under a wrong clock of the store](bug-caps-under-wrong-clocks.md)
 - [The verifier took the excess of uncontrolled chargers for an invented one](bug-chaos-uncontrolled-excess.md)
 - [A charger's rule read `inactive` after its depot was renamed](bug-charger-rule-inactive-after-depot-rename.md)
+- [The search for a charger failed without a store majority](bug-charger-search-needs-store.md)
+- [A large fleet's claims outlasted a gateway's stream timeout](bug-claims-exceed-stream-timeout.md)
 - [A cloned device replaced its standby session in a loop](bug-cloned-device-standby-loop.md)
 - [A charger with a colon in its id cannot log in](bug-colon-in-charger-id.md)
 - [Concurrent lists exhausted the leader's memory](bug-concurrent-lists-exhaust-memory.md)
@@ -107,6 +110,7 @@ then; [docs/](../docs) describes it as it is.
 - [Data rows above a sheet's header are dropped](bug-csv-rows-above-header.md)
 - [The cluster read healthy while a follower was cut off from its clients](bug-cut-off-follower-reads-healthy.md)
 - [An owner without the store answered `enforced`](bug-cut-off-owner-answers-enforced.md)
+- [A cut, or a second transaction, passed for proof of lost profiles](bug-cut-proves-lost-profiles.md)
 - [`--daily 4-9pm` is saved as 04:00 to 21:00](bug-daily-range-with-one-suffix.md)
 - [A daily total stopped vehicles for the base load of a depot whose window was closed](bug-daily-total-counts-closed-zone.md)
 - [Controllers read "running" while all stores were down](bug-dashboard-controllers-green.md)
@@ -119,6 +123,7 @@ then; [docs/](../docs) describes it as it is.
 - ["Waiting will help" ignored phases](bug-dashboard-waiting-ignores-phases.md)
 - [The Go client keeps using a dead HTTP/2 connection](bug-dead-http2-connection.md)
 - [Deleting a cap just before its start ended the minimum pause](bug-deleted-cap-ends-min-pause.md)
+- [A depot's removal gave its total a `no_owner` gap](bug-depot-removal-makes-no-owner-gap.md)
 - [A disconnect stopped the neighbours of a settling charger before a scheduled cap](bug-disconnect-while-settling-stops-neighbours.md)
 - [The loss of a disk during another member's rejoin needs an override](bug-disk-loss-during-rejoin.md)
 - [A repeat whose idempotency key was displaced overwrites a newer rule](bug-displaced-key.md)
@@ -134,10 +139,15 @@ then; [docs/](../docs) describes it as it is.
 - [A dry run listed changes under an unrelated total](bug-dry-run-lists-unrelated-total.md)
 - [Dry runs omitted vehicles that the write stops or resumes](bug-dry-run-misses-stops.md)
 - [A limited token's dry run lists other depots' chargers, and says that their total is lifted](bug-dry-run-of-displaced-rule.md)
+- [The dry run of a new total rounded differently from the write](bug-dry-run-of-new-total-rounds-differently.md)
+- [A cap that moved to an earlier start stranded OCPP vehicles at their early step](bug-earlier-cap-strands-early-step.md)
 - [`rule set` of the first release drops a cap in watts](bug-earlier-cli-drops-watts.md)
+- [An OCPP charger's early step blocked a cap that it fitted](bug-early-step-blocks-new-cap.md)
 - [A vehicle's timers ignored a step that the charger took early](bug-early-step-ignores-timers.md)
+- [An edit made an owner forget a jump of the store's clock](bug-edit-forgets-clock-jump.md)
 - [A shorter `min_pause_seconds` did not release a paused vehicle](bug-edit-keeps-long-timer.md)
 - [Edits understated what a cut-off charger's grant allows](bug-edit-undercounts-held-grant.md)
+- [A store that still replays its log keeps the leadership](bug-elected-store-still-replays.md)
 - [After a stall, the election timeout took the whole second of P7](bug-election-timeout-uses-whole-second.md)
 - [An empty `--depot` removes all other depots, and an empty `--prefix` prunes the tier](bug-empty-flag.md)
 - [One invalid topology exhausts an api node's memory](bug-errors-repeat-long-ids.md)
@@ -148,12 +158,17 @@ then; [docs/](../docs) describes it as it is.
 - [A failed override could not be repeated](bug-failed-override-hides-log.md)
 - [A stream stays open after a failed send](bug-failed-send-leaves-stream-open.md)
 - [Four lasting faults raised no alert](bug-faults-without-alert.md)
+- [A total's first division added the loads of different phases](bug-first-division-adds-phases.md)
+- [A total's first division trusted any reported minimum](bug-first-division-trusts-minimum.md)
 - [A fleet or label cap read `enforced` while a removed depot's chargers drew current](bug-fleet-cap-omits-removed-depot.md)
 - [One depot's floors stopped vehicles in another](bug-floor-stops-other-depot.md)
 - [A cut-off charger's panel kept a vehicle on another circuit paused](bug-frozen-panel-freezes-depot.md)
+- [A takeover turned a lasting excess into counted brief ones](bug-gap-splits-excess-into-brief-ones.md)
+- [A handshake during a renewal kept the node's old key](bug-handshake-keeps-old-key.md)
 - [Handshakes without a token delay a safety client's new connection](bug-handshakes-delay-new-connections.md)
 - [The cluster read healthy while no write committed](bug-healthy-while-disks-stall.md)
 - [The cap history confused two versions that were saved within a second](bug-history-confuses-quick-versions.md)
+- [After a takeover, a certain excess is recorded as a gap (open)](bug-history-gap-hides-certain-excess.md)
 - [While commits stalled, the history read `enforced` for an exceeded cap](bug-history-hides-stalled-commits.md)
 - [The history understated a charger that an edit had put under a rule](bug-history-misses-joined-charger.md)
 - [The history missed the start of a fleet rule that arrived with an edit](bug-history-misses-start-before-edit.md)
@@ -162,6 +177,7 @@ then; [docs/](../docs) describes it as it is.
 - [A controller that returned from a partition took depots before it had gateways](bug-isolated-controller-takes-depots.md)
 - [A jump of the store's clock during a takeover broke a scheduled total](bug-jump-during-takeover.md)
 - [`key revoke FILE` revokes only the first certificate](bug-key-revoke-several-certificates.md)
+- [A first `dev` run that was killed early left a directory that no run accepts](bug-killed-first-dev-run.md)
 - [A label edit exceeded the limit of 16 totals, which then blocked all totals of the tier](bug-labels-exceed-total-limit.md)
 - [Legal tokens made the directory too large to send](bug-large-token-directory.md)
 - [A large complete update ends its own session](bug-large-update-fills-outbox.md)
@@ -173,9 +189,11 @@ then; [docs/](../docs) describes it as it is.
 - [A list flag drops all values after a line break](bug-line-break-in-flag.md)
 - [A proxy's `Retry-After` makes the CLI wait for hours](bug-long-retry-after.md)
 - [A long settle time dropped a charger to its fallback before each scheduled cap](bug-long-settle-steps-to-fallback.md)
+- [The steps of a lost grant stopped an OCPP vehicle](bug-lost-grant-steps-count-as-taken.md)
 - [The cut of a lost increase raised a charger under a pending cap](bug-lost-increase-rises-under-pending-cap.md)
 - [Five kinds of OCPP charger kept their trust after losing their profiles](bug-lost-profiles-unnoticed.md)
 - [A charger whose setup a restore had lost took an uncontrolled neighbour's current](bug-lost-setup-shares-current.md)
+- [A lost stop cancelled the minimum pause of a later expiry](bug-lost-stop-cancels-min-pause.md)
 - [A lower `max_amps` freed the current of a charger that ignores limits](bug-lower-max-amps-frees-overdrawn-current.md)
 - [A store that resumes from a snapshot of its memory can lose writes](bug-memory-snapshot-rollback.md)
 - [A moved charger drained with its old `settle_seconds`](bug-moved-charger-keeps-short-settle-time.md)
@@ -198,6 +216,7 @@ then; [docs/](../docs) describes it as it is.
 - [The CSMS could make a disabled connector operative](bug-ocpp-csms-lifts-stop.md)
 - [Status did not show a CSMS that refuses a charger](bug-ocpp-csms-refusal.md)
 - [A current without a phase hid an overdraw of a three-phase charger](bug-ocpp-current-without-phase.md)
+- [After a reconnect, a station kept the energy of a vehicle that had left](bug-ocpp-departed-energy.md)
 - [A vehicle that came and left in a brief disconnect counted as paused](bug-ocpp-departed-vehicle-counts-as-paused.md)
 - [Messages with many distinct keys took a gigabyte of a gateway's memory](bug-ocpp-distinct-keys-exhaust-memory.md)
 - [The CSMS got a billing message twice after a reconnect](bug-ocpp-duplicate-billing.md)
@@ -210,9 +229,12 @@ then; [docs/](../docs) describes it as it is.
 - [An OCPP charger stayed at a frozen gateway for minutes](bug-ocpp-frozen-gateway.md)
 - [The clear of level 0 left a charger without trust unlimited on each connection](bug-ocpp-guard-level-clear.md)
 - [The setup of a model that rejects a held profile id repeated every second](bug-ocpp-held-profile-id-loops-setup.md)
+- [After a reconnect, an idle first EVSE stopped the vehicle at the second](bug-ocpp-idle-first-evse.md)
+- [A sample of an idle connector hid an overdraw for two minutes](bug-ocpp-idle-sample.md)
 - [A sample of the inlet passed for an overdraw](bug-ocpp-inlet-sample.md)
 - [A large failed stop displaced the only copy of a sample from the store](bug-ocpp-large-stop-displaces-copy.md)
 - [A large stop was lost in a reconnect, or lost its samples without a warning](bug-ocpp-large-stop.md)
+- [Leads on OCPP that needed no fix](bug-ocpp-leads.md)
 - [After an edit of limit_mode, a default profile of the CSMS overrode the lease](bug-ocpp-limit-mode-keeps-default.md)
 - [A status from an outage was lost in a reconnect](bug-ocpp-lost-status.md)
 - [An overdraw that was reported on the neutral conductor was ignored](bug-ocpp-neutral-sample.md)
@@ -221,6 +243,7 @@ then; [docs/](../docs) describes it as it is.
 - [Bugs of OCPP and the gateways that remain open](bug-ocpp-open.md)
 - [The CSMS's Pending for a replayed boot was ignored](bug-ocpp-pending-boot.md)
 - [A CSMS with an idle timeout dropped every charger between two heartbeats](bug-ocpp-pings-not-forwarded.md)
+- [`charger qualify` trusted a version that it had not tested](bug-ocpp-qualify-one-version.md)
 - [Qualification passed a model that charges with an unset clock](bug-ocpp-qualify-unset-clock.md)
 - [Qualification trusted four kinds of model that lift their limit](bug-ocpp-qualify-untested-assumptions.md)
 - [Qualification never tested 0 A](bug-ocpp-qualify-zero-limit.md)
@@ -228,33 +251,42 @@ then; [docs/](../docs) describes it as it is.
 - [A rejected notification blocked all billing messages](bug-ocpp-rejected-notification.md)
 - [A repeated billing message reused its message id](bug-ocpp-repeated-message-id.md)
 - [After a restore, a disabled connector stayed inoperative](bug-ocpp-restore-inoperative-connector.md)
+- [A restore that restarted every node stopped OCPP vehicles for a minute](bug-ocpp-restore-stops-vehicles.md)
 - [Retiring a device dropped the billing messages that the store kept for the CSMS](bug-ocpp-retire-loses-billing-copy.md)
 - [A retired device reached the CSMS under its replacement's id](bug-ocpp-retired-device-reaches-csms.md)
 - [A second boot cancelled the setup for good](bug-ocpp-second-boot.md)
 - [After a reconnect, a vehicle at an EVSE's second connector lost its current](bug-ocpp-second-connector.md)
 - [A second pause in an outage prevented the resume of a transaction](bug-ocpp-second-pause-prevents-resume.md)
 - [Three schedules left an OCPP charger away from its target](bug-ocpp-seeds-below-target.md)
+- [A setup cleared its own lease as a foreign profile](bug-ocpp-setup-clears-own-lease.md)
 - [The setup deleted its own profiles on older libocpp](bug-ocpp-setup-deletes-guard.md)
 - [The setup lifted the limit of a running transaction](bug-ocpp-setup-lifts-limit.md)
+- [Two vehicles shared a limit that sufficed for one](bug-ocpp-shared-limit.md)
+- [Vehicles stayed at 0 A without a fault after a slow or failed CSMS](bug-ocpp-silent-stranding.md)
 - [Samples of different times passed for an overdraw](bug-ocpp-stale-sample.md)
 - [In an outage, a charger that follows no limit could not be stopped](bug-ocpp-stop-in-outage.md)
 - [The stop of a dropped start reached the CSMS with the id -1](bug-ocpp-stop-of-dropped-start.md)
 - [A briefly refused session stayed suspended](bug-ocpp-stop-precedes-start-reply.md)
+- [`shortfalls` omitted a vehicle that must be plugged in again](bug-ocpp-stranded-shortfall.md)
 - [A triggered sample passed for proof of a dropped billing message](bug-ocpp-triggered-sample.md)
 - [One message without a reply blocked all later ones, unnoticed](bug-ocpp-unanswered-message.md)
+- [A transaction that began behind a failed message was not stopped](bug-ocpp-unreported-restart.md)
 - [A session whose stop the store had missed was never resumed](bug-ocpp-unstored-stop.md)
+- [The usage limit of a station's first vehicle kept its second at 0 A](bug-ocpp-usage-limit-blocks-second-vehicle.md)
 - [A vehicle that was lowered for its low draw stayed there in an outage](bug-ocpp-usage-limit-in-outage.md)
 - [A vehicle that paused by itself never got current again](bug-ocpp-vehicle-pause.md)
 - [A copy in the other OCPP version blocked a charger's billing](bug-ocpp-version-change-blocks-billing.md)
 - [A paused session was resumed under another driver's id tag](bug-ocpp-wrong-driver.md)
+- [A clock in the year 1 got a profile from the year 0](bug-ocpp-year-zero.md)
 - [`--sequence` reads a zero-padded counter as octal](bug-octal-flags.md)
 - [Old stores took over a recovered cluster](bug-old-majority-takes-over.md)
 - [One wrong sample stopped every vehicle on a circuit](bug-one-wrong-sample-stops-depot.md)
 - [Faults of the controller that stay open](bug-open-controller-faults.md)
-- [Failures of a sweep of 800,000 schedules that stay open](bug-open-simulation-seeds.md)
+- [Failures of random schedules that stay open](bug-open-simulation-seeds.md)
 - [Faults of the store that stay open](bug-open-store-faults.md)
 - [Operators' batches get a safety batch refused](bug-operator-batches-refuse-safety-batch.md)
-- [An outage shortens the increase interval](bug-outage-shortens-increase-interval.md)
+- [A lag that operators cause gets utility writes refused](bug-operator-lag-refuses-utility-write.md)
+- [An outage shortened the increase interval](bug-outage-shortens-increase-interval.md)
 - [An override called an incomplete log complete](bug-override-claims-complete-log.md)
 - [An override dated the loss after lost writes](bug-override-understates-loss.md)
 - [A paced write failed after up to 12.5 s without a majority](bug-paced-write-outlasts-lost-majority.md)
@@ -266,8 +298,9 @@ then; [docs/](../docs) describes it as it is.
 - [After a proxy's 408, a saved write is reported as refused](bug-proxy-hides-saved-write.md)
 - [A proxy's JSON passed for a saved write](bug-proxy-json-passes-for-write.md)
 - [Quarantined state filled a disk of the documented size](bug-quarantine-fills-disk.md)
+- [A charger that is removed and added again loses its timers (open)](bug-readded-charger-loses-timers.md)
 - [One `reason` makes `rule export` fail, or is changed by it](bug-reason-breaks-export.md)
-- [A charger that has recovered counts as slow until its next grant (open)](bug-recovered-charger-stays-slow.md)
+- [A charger that has recovered counted as slow until its next grant](bug-recovered-charger-stays-slow.md)
 - [A refused standby session was not replaced for 6 hours](bug-refused-standby-session.md)
 - [The delayed copy of a refused `PUT /v1/topology` undoes a later edit](bug-refused-topology-copy.md)
 - [A node that missed a key's reinstatement stayed cut off](bug-reinstated-key-stays-refused.md)
@@ -304,8 +337,10 @@ then; [docs/](../docs) describes it as it is.
 - [After a restore, an offline depot stops the vehicles of the other depots under a total](bug-restore-stops-depots-under-total.md)
 - [A restore undoes a later revocation](bug-restore-undoes-revocation.md)
 - [After a restore, a retired device freed its replacement's current](bug-retired-device-frees-lost-replacement.md)
+- [A retried removal of an unknown member reads as done](bug-retried-removal-of-unknown-member.md)
 - [A controller at another's address leaves depots without routes](bug-reused-controller-address.md)
 - [A revoked admin token removes a store member and downloads a backup](bug-revoked-admin-changes-members.md)
+- [Revoking a gateway's key does not end the use of its credentials (open)](bug-revoked-gateway-stays-trusted.md)
 - [A revoked store did not always say why it was not ready](bug-revoked-store-names-no-cause.md)
 - [A revoked token writes with the rights of the new token that has its id](bug-revoked-token-after-rotation.md)
 - [A cut-off api node accepts a revoked token for status queries](bug-revoked-token-on-cut-off-node.md)
@@ -322,22 +357,31 @@ then; [docs/](../docs) describes it as it is.
 - [A repeated restore undoes a revocation, although the nodes kept running](bug-second-restore-undoes-revocation.md)
 - [A higher settle time beside a silent charger stopped a neighbour for a lease](bug-settle-edit-stops-neighbour.md)
 - [`shortfalls` omitted a stopped vehicle and listed a satisfied one](bug-shortfalls-misjudge-vehicles.md)
-- [A slow charger restarts within its minimum pause](bug-slow-charger-restarts-within-min-pause.md)
+- [A slow charger restarted within its minimum pause](bug-slow-charger-restarts-within-min-pause.md)
 - [Cuts wait for seconds after all stores lose power](bug-slow-restart-of-all-stores.md)
 - [A re-elected leader committed fragments of its earlier term](bug-stale-fragments.md)
+- [A stalled owner and a step back of the store's clock prolonged a reading](bug-stall-and-step-back-prolong-reading.md)
 - [A stalled HTTP/2 client keeps its token's reads refused](bug-stalled-http2-client.md)
 - [A stated `voltage` of 230 can be changed without a confirmation](bug-stated-default-voltage.md)
 - [One charger's Status stopped its depot and crashed the controller](bug-status-after-reboot-stops-depot.md)
+- [Status missed a step that a charger takes early](bug-status-misses-early-step.md)
 - [A total recorded a false excess when one of two meters stopped](bug-stopped-meter-records-false-total-excess.md)
 - [A takeover just after an increase ended its interval](bug-takeover-ends-increase-interval.md)
 - [A takeover gave a meter's free current to a slow charger](bug-takeover-favors-slow-charger.md)
+- [A stop that no owner had stored or seen started no minimum pause](bug-takeover-loses-unstored-pause.md)
 - [A takeover withdrew `enforced` beside a step that the cap did not need](bug-takeover-withdraws-enforced-beside-a-step.md)
+- [A takeover just after a cut withdrew `enforced`](bug-takeover-withdraws-enforced.md)
+- [A stall, or a jump that was counted twice, withdrew `secured`](bug-takeover-withdraws-secured.md)
+- [Tests bound ports that they had not reserved](bug-tests-bind-unreserved-ports.md)
 - [An operator's rule id still blocks `rule apply --tier safety`](bug-tier-flag-hides-rule-id.md)
+- [`topology apply` saved most of a change that exceeds the fleet's limits](bug-topology-parts-exceed-fleet-limit.md)
 - [The repeat of a saved `PUT /v1/topology` gets 409, or reports a removal that did not happen](bug-topology-repeat.md)
 - [A large `PUT /v1/topology` can get 503 because its decoding is slow](bug-topology-timeout-includes-decoding.md)
 - [A total read `enforced` just after a reading that exceeded it](bug-total-enforced-after-high-reading.md)
+- [A total read `enforced` until its owner's report of an excess was saved](bug-total-enforced-until-report.md)
 - [A total's history was judged, named and shown by single depots](bug-total-history-per-depot.md)
-- [A total counts one draining charger in every later depot](bug-total-multiplies-draining-charger.md)
+- [A total's history took the gaps of depots outside its scope](bug-total-history-takes-outside-gap.md)
+- [A total counted one draining charger in every later depot](bug-total-multiplies-draining-charger.md)
 - [A total omitted the high reading of a renamed depot](bug-total-omits-renamed-high-reading.md)
 - [A total stayed stuck beside inherited steps](bug-total-stuck-beside-inherited-steps.md)
 - [An unchanged `PUT /v1/topology` returns the version of another client's edit](bug-unchanged-topology-version.md)
@@ -347,6 +391,7 @@ then; [docs/](../docs) describes it as it is.
 - [A member that computed its checksum late counted no mismatch](bug-uncounted-checksum-mismatch.md)
 - [A store member could be added at an address that no node can dial](bug-undialable-member-address.md)
 - [The undo of a recovery called the archived log complete](bug-undo-claims-complete-log.md)
+- [A charger that answered no fence overdrew unnoticed](bug-unfenced-charger-overdraws-unseen.md)
 - [Datagrams to an unreachable depot block the gateways](bug-unreachable-depot-blocks-gateways.md)
 - [An OCPP charger without trust kept current that a meter had freed](bug-untrusted-charger-keeps-metered-current.md)
 - [A scheduled cap read `enforced` by a clock that is not trusted](bug-untrusted-step-reads-enforced.md)
