@@ -7,3 +7,4 @@
 - **Fix:** The interval starts again when the charger reports the increase.
 - **Tests:** `TestOutageShortensNoIncreaseInterval`, and that case in `TestFixedBugs`.
 - **Cost:** Each interval is longer by the time until that report, and one that takes over 0.1 s causes another write.
+- **Lost coverage:** Seed 701 caught the mutation "S13 edit keeps the lower reservations of a draining charger" until this fix. Since then 20,000 schedules miss it, for a cause that is not traced. That rule is unchanged, and no test of the reconciler covers it.
