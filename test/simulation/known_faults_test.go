@@ -120,12 +120,6 @@ func (w *world) runStoppedMeterBeforeConfirmation() {
 	w.runUntil(w.now + 2*maxReadingAge)
 }
 
-func (w *world) stopAllMeters() {
-	for _, m := range w.meters {
-		m.stoppedUntil = w.now + time.Hour
-	}
-}
-
 // runReturnOfStations reconnects them under a full cap just after a restore, so that their owner knows only upper bounds (O5).
 func (w *world) runReturnOfStations() {
 	for _, d := range w.devices {

@@ -71,7 +71,7 @@ var directedMutations = []directedMutation{
 	{selectEdits("replace"), mutation{"S15 confirmation forgets a lost replacement", []edit{
 		{lostChargersFile, "case wasReplaced && m.isFinal:", "case wasReplaced && m.isFinal && !slot.isRetiring:"},
 	}}},
-	{selectEdits("rename beside a high reading"), mutation{"S16 renamed depot counts without its high reading", []edit{
+	{selectSequence("renamed depot under a total"), mutation{"S16 renamed depot counts without its high reading", []edit{
 		{totalsDemandFile, "if d.getWorstCaseBaseLoad != nil {", "if false {"},
 	}}},
 	{selectEdits("rename beside a high reading"), mutation{"S17 rename drops a high reading", []edit{

@@ -30,6 +30,7 @@ var sequences = map[string]sequence{
 	"lost cut beside a stale reading":         {Features{HasMeters: true}, (*world).runLostCutBesideStaleReading},
 	"clock step beside a paused owner":        {Features{HasMeters: true}, (*world).runClockStepBesidePausedOwner},
 	"clock step beside a frozen clock":        {Features{HasMeters: true}, (*world).runClockStepBesideFrozenClock},
+	"renamed depot under a total":             {Features{HasMeters: true, HasTotals: true}, (*world).runRenameUnderTotal},
 	"reconnect with a wrong clock":            {Features{HasOCPP: true}, (*world).runReconnectWithWrongClock},
 }
 
@@ -264,4 +265,27 @@ func (w *world) stepClockBeside(injectFault func(until time.Duration)) {
 		w.schedule(w.now+w.drawDuration(0, 12*time.Second), nil, event)
 	}
 	w.runUntil(end)
+}
+
+// runRenameUnderTotal loses the first reports of a renamed depot, so that only the store's estimate has its high reading (S16).
+func (w *world) runRenameUnderTotal() {
+	m, target := w.meters[0], w.devices[0].slot
+	highAmps := w.computeMaxBaseLoad()[m.depotIndex][0][0] + 10
+	m.amps = phaseAmps{highAmps, highAmps, highAmps}
+	w.sendReading(m)
+	w.stopAllMeters()
+	w.oracle.withdrawAllReports()
+	w.runUntil(w.now + 2*maxReadingAge)
+	baseLoad := w.computeWorstCaseBaseLoad()
+	w.saveBindingCap("binding", getRootLoad(0, &noBaseLoad, baseLoad)+getRootLoad(1, &noBaseLoad, baseLoad)+w.random.Int32N(12), 0)
+	w.runUntil(w.now + 5*time.Second)
+	w.store.writeFault = impairment{until: w.now + 15*time.Second, lossProbability: 0.6}
+	w.renameDepot(target)
+	w.runUntil(w.store.writeFault.until)
+}
+
+func (w *world) stopAllMeters() {
+	for _, m := range w.meters {
+		m.stoppedUntil = w.now + time.Hour
+	}
 }
