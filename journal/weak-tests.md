@@ -1,0 +1,30 @@
+# Weak tests, and the mixed fault runs on one machine
+
+An independent review of cd1c64c, run by a model, listed twelve weak tests.
+
+| Gap | State |
+|---|---|
+| The long mixed runs had a loosened cap. | Repeated; see below. |
+| The simulation edits no OCPP charger, and never combines meters, a clock jump and a stalled owner. | The edit schedules and two sequences do. The sequences [found an exceeded rating](bug-stall-and-step-back-prolong-reading.md). |
+| Three quirk cases may exceed their cap until all faults have ended. | All three are checked before the faults, and two until their quirk begins. |
+| The verifier skips P4 and P8 under a total, and the oracle excuses any stop under a full one. | Unchanged. The history lacks the budgets. |
+| The verifier skips stops near a fault and a change of a cap. | In one mixed run it had judged 269 of 16,480 stops, and now judges all. OCPP neighbours still count at their hardware maximum, so few stops in a mixed depot can fail. Raises near a start and OCPP expiries stay exempt. |
+| After a missed jump, the oracle checks only ratings. | It excuses only scheduled rules, and `TestKnownFaults` runs those without the excuse. The verifier still compares no amounts beside a base load. |
+| P7's check trusts the owner's receipts. | Unchanged. No other record shows whether an answer has left a gateway. |
+| No latency is checked under `abuse` or a disk fault. | P7 is checked in the five disk faults, and P6 under `abuse`. Each passed 60 s at scale 0.02. |
+| Pinned seeds stop reaching their faults. | `TestKnownFaults` has eight sequences, of which 11 to 180 schedules in 200 fail. An open seed must also keep P1, P3 and P5 to its end. |
+| Tests skip without their tools. | `.ci/run` installs all of them. |
+
+The other two are the [reviews of changed checks](check-reviews.md) and [tests on a busy machine](ci-duration.md).
+
+## Mixed runs
+
+`chaos --protocol mixed --scale 0.05 --duration 5m` ran on 32 cores that other tests kept at a load of 20 to 300.
+
+| Seed | Commit | Faults | Result |
+|---|---|---|---|
+RUNS
+## A recovered slow charger
+
+`chaos --protocol mixed --meters --scale 0.05 --duration 45s --seed 19676` had missed P7 in 4 of 21 runs. At 90d73c9 it passed 19 of 20.
+The other took 1,936 ms in a takeover, with 245 runnable threads. Chargers of both protocols in 14 depots were late, and the median of that second was 731 ms, so the load is the likely cause.
