@@ -31,6 +31,10 @@ type Clock struct {
 // clockResolution is the error that rounding adds to a difference of two store times.
 const clockResolution = 2 * time.Microsecond
 
+// maxHeldStepBack is above the time between two log entries. While the store holds its clock at the latest
+// entry, a confirmation can be that far behind the one before. After a larger step, its daily rules start again.
+const maxHeldStepBack = 4 * time.Second
+
 // New returns a clock without a confirmation.
 func New() *Clock {
 	return &Clock{confirmedAt: unit.DistantPast}
@@ -166,7 +170,7 @@ func (c *Clock) HandleConfirmation(now, startedAt unit.Instant, storeTime unit.S
 	}
 	passedTime := c.passedTime
 	// The reading may be from just before an activation. A larger gap means that the clock was set back.
-	if passedTime < storeTime || passedTime.Sub(storeTime) > time.Minute {
+	if passedTime < storeTime || passedTime.Sub(storeTime) > time.Minute || c.storeTime.Sub(storeTime) > maxHeldStepBack {
 		passedTime = storeTime
 	}
 	*c = Clock{
