@@ -23,8 +23,21 @@ The other two are the [reviews of changed checks](check-reviews.md) and [tests o
 
 | Seed | Commit | Faults | Result |
 |---|---|---|---|
-RUNS
+| 241 | 2c2feb5 | 17 | [The history counted a lasting excess as brief](bug-gap-splits-excess-into-brief-ones.md). |
+| 242 | 2c2feb5 | 20 | Passed |
+| 243 | Between 0fd5b18 and 95bef3e | 23 | P7 took 1,202 ms at a load of 70, as gateways restarted 0.6 s after the controllers. Six changes in two depots took over 0.9 s. That fits the known wait for OCPP neighbours. |
+| 245 | The same | 19 | P7 took 1,109 ms at a load of 99, after the leader had lost all clients. The new leader stood after 0.5 s. Two changes took over 0.9 s. |
+| 244, 246 | The same, with `--meters` | 48 | Passed |
+| 241, and 248 with `--meters` | 1a7d940 | 43 | Passed |
+
+Neither miss of P7 was repeated on an idle machine.
+
 ## A recovered slow charger
 
 `chaos --protocol mixed --meters --scale 0.05 --duration 45s --seed 19676` had missed P7 in 4 of 21 runs. At 90d73c9 it passed 19 of 20.
 The other took 1,936 ms in a takeover, with 245 runnable threads. Chargers of both protocols in 14 depots were late, and the median of that second was 731 ms, so the load is the likely cause.
+
+## A mutation that survives
+
+"S13 edit keeps the lower reservations of a draining charger" survives 100,000 schedules. It needs a cut-off OCPP charger in watts whose ceilings are at its hardware maximum and above its reservation, and then a drain and a lower voltage.
+A sequence that kept those ceilings by losing writes did not catch it in 2,000 schedules: in the trace that was read, the drain's own edit already restarted the charger from its record.
