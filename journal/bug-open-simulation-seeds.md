@@ -18,6 +18,7 @@ A seed that still fails is an expected failure of `TestKnownFailures`. A change 
 | A deposed owner takes a charger for silent and stops it as its reading ends, before a restore is confirmed. | 27254 | Not traced further. |
 | A device is retired before a restore is confirmed, and the history counts its maximum as an excess of 2 A for 0.1 s. | 34000070065 | No fix was tried. |
 | A gateway stops the session of a charger that rejects profiles, and the end is reported on the next connection, under another epoch. The session is never resumed. | 34000165531 | No fix was tried. |
+| A successor's clock has stalled for 1 to 2 s under one leader, and its steps still count as late. | 85786006372, 85786012075 | Not traced further. |
 | A fleet cap is never reported as enforced after depots were renamed and deleted. | 34000250282 | Not traced; the oracle may be wrong. |
 | An overdrawing charger counts at its former `max_amps`, and the oracle at the lowered one. | 34000236332 | That is [deliberate](bug-lower-max-amps-frees-overdrawn-current.md). |
 | The oracle is wrong: a preferred vehicle takes the current. It lacks the case of a silent neighbour at its step, and of one that its increase interval holds at 0 A. | 3513002414, 21000350703 | Two seeds did not justify a wider exemption. |
