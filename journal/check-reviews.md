@@ -35,7 +35,7 @@ These loosen nothing:
 
 | Limit | The documents of cd1c64c | Verdict |
 |---|---|---|
-| Routine writes get 429 while a controller lags | 429 is backpressure, but "no tier's writes make a higher tier's get 429". | **Breaks that promise** by the code: a lag that operators cause can get utility writes refused. No run on real processes has shown it. It is [pinned and listed](bug-operator-lag-refuses-utility-write.md). |
+| Routine writes get 429 while a controller lags | 429 is backpressure, but "no tier's writes make a higher tier's get 429". | **Breaks that promise** by the code: a lag that operators cause can get utility writes refused. Runs on real processes have since shown it. It is [pinned and listed](bug-operator-lag-refuses-utility-write.md). |
 | 10,000 `active_rules` | The status has them, without a limit. | **Lower than the fix needed.** d6ec3d1 gives all up to 4 MiB. [Larger lists](bug-rules-block-depot-status.md) are still cut, and the response says so. |
 | A number or a time has 100 characters | No length. | Sound. No documented form needs that many. The error for a time did not name the limit; 31db68d does. |
 | Each 2 KiB of an aliased text counts as a value | Aliases may add 1,000,000 values. | Not lower. The longest valid text has 1,024 bytes, and so counts once. |
