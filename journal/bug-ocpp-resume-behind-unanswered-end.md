@@ -1,0 +1,7 @@
+# Open: a slow reply hides a change of vehicles, and the previous driver is billed
+
+- **Found by** the independent test of the fixes, run by a model. Case: `fixes11-slow-reply-hides-vehicle-change`.
+- **How it showed:** After an earlier outage on the same connection, the CSMS took 12 s to answer an end at 0 A. The vehicle changed meanwhile, and the next one drew 32 A under the previous driver's id tag, on 1.6 and 2.0.1. Without the earlier outage, the case passes. cd1c64c fails too.
+- **Cause:** The outage sets `hasSeparateQueue`, so `stepTransactions` resumes despite a backlog. That flag shows only that statuses pass a message which has had an error. No call passes one that is still unanswered.
+- **Fix:** None was attempted, for lack of time. A resume could wait while a call of the charger is unanswered, and briefly afterwards.
+- **Test:** The case is an expected failure in the extended suite of `TestOpenBugs`.
