@@ -154,9 +154,6 @@ func (s *Session) inheritTransaction(now time.Time, earlier *chargerpb.OcppTrans
 		s.recordFinishing(now, o)
 	case t.id == "" || t.id == earlier.TransactionId:
 		t.id, t.state = earlier.TransactionId, transactionRunning
-		if s.config.Version == Version201 && s.config.Proxy != nil && t.id == "" {
-			t.beforeAssumption = &transaction{} // Every event has an id.
-		}
 		if earlier.StartWh != nil {
 			t.inherited = earlier
 		}

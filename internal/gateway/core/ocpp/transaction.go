@@ -49,8 +49,6 @@ type transaction struct {
 	isReported bool
 	// isAssumed is set while only an occupied connector in an outage of the CSMS, or an event from before a lost session's end, suggests it.
 	isAssumed bool
-	// beforeAssumption is what it was before it was assumed to run, or nil.
-	beforeAssumption *transaction
 	// stopSentAt is when the session last refused it or asked for its end, or zero.
 	stopSentAt time.Time
 	// isStopUnanswered is set while a stalled link may still deliver that call, which can be after its timeout.

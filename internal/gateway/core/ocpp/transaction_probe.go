@@ -20,37 +20,14 @@ type transactionProbe struct {
 }
 
 func (t *transaction) assumeRunning(now time.Time) {
-	previous := *t
-	previous.beforeAssumption = nil
 	t.markRunning(now)
-	t.isAssumed, t.beforeAssumption = true, &previous
-}
-
-// withdrawAssumption takes an outlet whose charger has emptied its queue without an event of the assumed transaction.
-func (s *Session) withdrawAssumption(o *outlet) {
-	assumed := o.transaction
-	o.transaction = *assumed.beforeAssumption
-	t := &o.transaction
-	t.isVetoed, t.mayBeReplaced = t.isVetoed || assumed.isVetoed, t.mayBeReplaced || assumed.mayBeReplaced
-	if t.mayHaveResumed, t.probe = false, (transactionProbe{}); assumed.driver.idToken == "" {
-		t.driver = driver{}
-	}
-	if t.isVetoed && t.state == transactionInterrupted {
-		t.state = transactionEnded
-	}
-	s.isStatusDue = true
-	s.requestTransactions()
+	t.isAssumed = true
 }
 
 // findUnreportedTransaction looks for one that must be stopped although its Started event waits behind a failed message.
 func (s *Session) findUnreportedTransaction(now time.Time, outletID int) {
 	o := &s.station.outlets[outletID]
 	switch t := &o.transaction; {
-	case t.beforeAssumption != nil && t.state == transactionRunning && !t.isReported && !s.outage.hasBacklog():
-		// On a new connection, the backlog may not have shown yet.
-		if s.isDue(now, s.openedAt.Add(HoldTimeout)) {
-			s.withdrawAssumption(o)
-		}
 	case s.config.Version != Version201 || s.outage.failedRequest == nil || !s.admission.refusesTransactions || o.isVacant:
 	case t.state == transactionRunning:
 	case t.mayHaveResumed, o.occupiedMask != 0 && (t.state == transactionUnknown || !s.station.acceptsProbes):

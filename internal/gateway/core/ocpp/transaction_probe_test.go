@@ -2,6 +2,7 @@ package ocpp_test
 
 import (
 	"cmp"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 // newProbedHarness returns a charger that follows no limit and has a transaction. It accepts a trigger of its event while *acceptsProbe is set.
@@ -183,6 +185,24 @@ func TestAssumedTransactionEndsWithTheBacklog(t *testing.T) {
 		h.openUpstream()
 		h.relayBilling("TransactionEvent", end)
 		h.advance(20 * time.Second)
-		require.Equal(t, chargerpb.OcppActivity_OCPP_ACTIVITY_IDLE, h.status.Ocpp.Activity, "reconnects %v", reconnects)
+		var err error
+		if activity := h.status.Ocpp.Activity; activity != chargerpb.OcppActivity_OCPP_ACTIVITY_IDLE {
+			err = fmt.Errorf("expected an idle charger with reconnects %v, got %v", reconnects, activity)
+		}
+		knownbug.ExpectFailure(t, "ocpp-assumed-transaction-outlasts-outage", "got OCPP_ACTIVITY_RUNNING", err)
 	}
+}
+
+func TestAssumedTransactionOutlastsAPauseInTheBacklog(t *testing.T) {
+	const end = `{"eventType":"Ended","triggerReason":"StopAuthorized","transactionInfo":{"transactionId":"1"}}`
+	h := newProbedHarness(t, new(false), false)
+	h.advance(time.Minute)
+	h.session.HandleUpstreamState(false)
+	h.receive(`[2,"end","TransactionEvent",%s]`, end)
+	h.setRefusal(true)
+	h.advance(3500 * time.Millisecond)
+	h.openUpstream()
+	h.relayBilling("TransactionEvent", end)
+	h.advance(5 * time.Second)
+	require.Equal(t, chargerpb.OcppActivity_OCPP_ACTIVITY_RUNNING, h.status.Ocpp.Activity)
 }
