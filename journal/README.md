@@ -247,11 +247,13 @@ then; [docs/](../docs) describes it as it is.
 - [Qualification passed a model that charges with an unset clock](bug-ocpp-qualify-unset-clock.md)
 - [Qualification trusted four kinds of model that lift their limit](bug-ocpp-qualify-untested-assumptions.md)
 - [Qualification never tested 0 A](bug-ocpp-qualify-zero-limit.md)
+- [A queued status counts as current, and the previous driver gets a transaction](bug-ocpp-queued-status-without-timestamp.md)
 - [A status from a charger's queue stopped its next vehicle](bug-ocpp-queued-vacancy.md)
 - [A rejected notification blocked all billing messages](bug-ocpp-rejected-notification.md)
 - [A repeated billing message reused its message id](bug-ocpp-repeated-message-id.md)
 - [After a restore, a disabled connector stayed inoperative](bug-ocpp-restore-inoperative-connector.md)
 - [A restore that restarted every node stopped OCPP vehicles for a minute](bug-ocpp-restore-stops-vehicles.md)
+- [A slow reply hides a change of vehicles, and the previous driver is billed](bug-ocpp-resume-behind-unanswered-end.md)
 - [Retiring a device dropped the billing messages that the store kept for the CSMS](bug-ocpp-retire-loses-billing-copy.md)
 - [A retired device reached the CSMS under its replacement's id](bug-ocpp-retired-device-reaches-csms.md)
 - [A second boot cancelled the setup for good](bug-ocpp-second-boot.md)
@@ -289,6 +291,7 @@ then; [docs/](../docs) describes it as it is.
 - [An outage shortened the increase interval](bug-outage-shortens-increase-interval.md)
 - [An override called an incomplete log complete](bug-override-claims-complete-log.md)
 - [An override dated the loss after lost writes](bug-override-understates-loss.md)
+- [An owner missed a step back of just over a minute](bug-owner-misses-clock-rewind.md)
 - [A paced write failed after up to 12.5 s without a majority](bug-paced-write-outlasts-lost-majority.md)
 - [`topology apply` exits with 3 after it has saved some parts](bug-partial-change-exit-code.md)
 - [`init charger-password` on a full disk corrupts the file](bug-password-file-full-disk.md)

@@ -28,4 +28,15 @@ An earlier comparison, with part of the fixes, covers `outage`:
 | `outage` | Convergence | 482 to 571 ms | 514 to 559 ms |
 | | Safety cut | 359 to 405 ms | 355 to 463 ms |
 
+A later comparison has nearly all fixes. In cd1c64c's slowest run of `peak`, the host delayed the machine's processors.
+
+| Workload | Figure | cd1c64c | ab8b0ba |
+|---|---|---|---|
+| `peak` | Convergence | 10.7 to 21.9 ms | 11.2 to 12.6 ms |
+| | Safety cut | 6.4 to 12.8 ms | 6.0 to 7.7 ms |
+| | Server cores | 6.78 to 7.46 | 6.91 to 7.54 |
+| | Memory | 2,675 to 2,731 MiB | 2,808 to 2,835 MiB |
+| `flip` | Convergence | 289 to 357 ms | 282 to 305 ms |
+| | Safety cut | 28 to 44 ms | 32 to 36 ms |
+
 Saturated controllers now [accept fewer routine changes](bug-controller-overload.md#cost).

@@ -297,3 +297,22 @@ func TestResumeWaitsForTheLastOfTheQueuedStatuses(t *testing.T) {
 		require.Equal(t, expectedCount, h.countSent("RemoteStartTransaction"))
 	}
 }
+
+func TestResumeWaitsForTheStatusesBehindASlowReply(t *testing.T) {
+	for lastStatus, expectedCount := range map[string]int{"Finishing": 1, "Available": 0} {
+		h := newScriptedHarness(t, ocpp.Version16)
+		h.reportStart(1, "DRIVER-A")
+		h.sendGrant(0, 0)
+		h.reportEnd(1, "", "Other", h.now)
+		h.sendGrant(20, 20)
+		for _, status := range []string{"Finishing", "Finishing", lastStatus} {
+			require.Zero(t, h.countSent("RemoteStartTransaction"))
+			h.receive(`[2,"status","StatusNotification",{"connectorId":1,"status":%q}]`, status)
+			h.advance(2500 * time.Millisecond)
+			h.answerUpstream()
+			h.advance(100 * time.Millisecond)
+		}
+		h.advance(5 * time.Second)
+		require.Equal(t, expectedCount, h.countSent("RemoteStartTransaction"))
+	}
+}

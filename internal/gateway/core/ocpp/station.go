@@ -49,6 +49,8 @@ type station struct {
 	sampleTriggeredAt time.Time
 	// queuedStatusesEndAt is nextStatusTimeout after the latest status that had waited in the charger.
 	queuedStatusesEndAt time.Time
+	// slowReplyAt is the time of the latest reply that took slowReplyDelay or more.
+	slowReplyAt time.Time
 	// hasSentCall is set by the charger's first call.
 	hasSentCall bool
 	// hasOutputSamples is set by a usable sample of another location than the inlet, and hasExactOutputSamples if it is no lower bound.

@@ -22,6 +22,8 @@ const (
 	// The delay doubles after each of maxResumeCount remote starts.
 	firstResumeDelay = 2 * time.Second
 	maxResumeCount   = 5
+	// slowReplyDelay is the wait for a reply after which the charger may have queued statuses.
+	slowReplyDelay = 500 * time.Millisecond
 	// remoteStartID is far from the ids that a CSMS counts up.
 	remoteStartID = 2_000_000_000
 )
@@ -405,7 +407,10 @@ func (s *Session) stepTransactions(now time.Time) {
 		case t.resumeAt.IsZero():
 			t.resumeAt = now.Add(firstResumeDelay)
 			s.scheduleStep(t.resumeAt)
-		case s.isDue(now, t.resumeAt):
+		case !s.isDue(now, t.resumeAt), !s.isDue(now, s.station.slowReplyAt.Add(firstResumeDelay)):
+		case slices.ContainsFunc(s.proxy.requests, func(r *request) bool { return !r.isAnswered }): // No status passes an unanswered call.
+			s.scheduleStep(now.Add(slowReplyDelay))
+		default:
 			s.resumeTransaction(now, id)
 		}
 	}
