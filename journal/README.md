@@ -247,13 +247,16 @@ then; [docs/](../docs) describes it as it is.
 - [Qualification passed a model that charges with an unset clock](bug-ocpp-qualify-unset-clock.md)
 - [Qualification trusted four kinds of model that lift their limit](bug-ocpp-qualify-untested-assumptions.md)
 - [Qualification never tested 0 A](bug-ocpp-qualify-zero-limit.md)
+- [Open: a queued remote start reaches the next vehicle](bug-ocpp-queued-resume-outlasts-vehicle.md)
 - [A queued status counts as current, and the previous driver gets a transaction](bug-ocpp-queued-status-without-timestamp.md)
 - [A status from a charger's queue stopped its next vehicle](bug-ocpp-queued-vacancy.md)
 - [A rejected notification blocked all billing messages](bug-ocpp-rejected-notification.md)
+- [Open: a repeated report of the end prevents the resume in an outage](bug-ocpp-repeated-end-prevents-resume.md)
 - [A repeated billing message reused its message id](bug-ocpp-repeated-message-id.md)
 - [After a restore, a disabled connector stayed inoperative](bug-ocpp-restore-inoperative-connector.md)
 - [A restore that restarted every node stopped OCPP vehicles for a minute](bug-ocpp-restore-stops-vehicles.md)
 - [A slow reply hides a change of vehicles, and the previous driver is billed](bug-ocpp-resume-behind-unanswered-end.md)
+- [Open: many fast replies hide a change of vehicles](bug-ocpp-resume-between-fast-replies.md)
 - [Retiring a device dropped the billing messages that the store kept for the CSMS](bug-ocpp-retire-loses-billing-copy.md)
 - [A retired device reached the CSMS under its replacement's id](bug-ocpp-retired-device-reaches-csms.md)
 - [A second boot cancelled the setup for good](bug-ocpp-second-boot.md)
@@ -265,6 +268,7 @@ then; [docs/](../docs) describes it as it is.
 - [The setup lifted the limit of a running transaction](bug-ocpp-setup-lifts-limit.md)
 - [Two vehicles shared a limit that sufficed for one](bug-ocpp-shared-limit.md)
 - [Vehicles stayed at 0 A without a fault after a slow or failed CSMS](bug-ocpp-silent-stranding.md)
+- [Open: slow replies to another connector's samples prevent the resume](bug-ocpp-slow-samples-prevent-resume.md)
 - [Samples of different times passed for an overdraw](bug-ocpp-stale-sample.md)
 - [In an outage, a charger that follows no limit could not be stopped](bug-ocpp-stop-in-outage.md)
 - [The stop of a dropped start reached the CSMS with the id -1](bug-ocpp-stop-of-dropped-start.md)

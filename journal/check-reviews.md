@@ -4,6 +4,10 @@ A `Check-change:` trailer marks a commit that changes what a test or checker acc
 release cd1c64c, and of those without a trailer that edit a checker or replace lines of a test. Each review was by a model that wrote none of them.
 It judged by the diff whether a limit, wait, workload, seed, expected value or exemption is looser, whether the old check was wrong, and whether the new one is as strict.
 
+## 637b290, aa298fa, 5a08a49, d2429ff and be465d4
+
+None loosens a limit, wait or checker. aa298fa runs an unchanged mutation on a directed sequence instead of random schedules, which is sound. Two others pin 12 new seeds.
+
 ## 7141eed
 
 It undoes a fix that let a cap be exceeded, and turns that fix's test into an expected failure. The review approved it, and saw its new test fail without it.
