@@ -197,6 +197,7 @@ then; [docs/](../docs) describes it as it is.
 - [A lower `max_amps` freed the current of a charger that ignores limits](bug-lower-max-amps-frees-overdrawn-current.md)
 - [A store that resumes from a snapshot of its memory can lose writes](bug-memory-snapshot-rollback.md)
 - [A moved charger drained with its old `settle_seconds`](bug-moved-charger-keeps-short-settle-time.md)
+- [Open: limits exceed a cap after an OCPP charger moves to another depot](bug-moved-ocpp-charger-exceeds-cap.md)
 - [A new store leader moved the rest of a controller's share at once](bug-new-leader-drops-balancing.md)
 - [A new token inherits the idempotency keys of a revoked one with its id](bug-new-token-inherits-keys.md)
 - [A new token got 401 while unknown tokens flooded the node](bug-new-token-refused-in-flood.md)

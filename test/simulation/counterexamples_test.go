@@ -80,11 +80,23 @@ func TestKnownFailures(t *testing.T) {
 			_, safetyViolation := Run(safetyOptions)
 			require.Nil(t, safetyViolation)
 
-			var failure error
-			if _, violation := Run(pinned.options); violation != nil {
-				failure = fmt.Errorf("%s: %s", violation.Property, violation.Message)
-			}
-			knownbug.ExpectFailure(t, "seed-"+pinned.name, pinned.symptom, failure)
+			pinned.expectFailure(t)
 		})
 	}
+}
+
+// These schedules exceed a cap, which TestKnownFailures never tolerates.
+func TestKnownFailuresOfCaps(t *testing.T) {
+	t.Parallel()
+	for _, pinned := range readPinnedSchedules(t, "testdata/open_cap_seeds.txt") {
+		t.Run(pinned.name, pinned.expectFailure)
+	}
+}
+
+func (pinned pinnedSchedule) expectFailure(t *testing.T) {
+	var failure error
+	if _, violation := Run(pinned.options); violation != nil {
+		failure = fmt.Errorf("%s: %s", violation.Property, violation.Message)
+	}
+	knownbug.ExpectFailure(t, "seed-"+pinned.name, pinned.symptom, failure)
 }
