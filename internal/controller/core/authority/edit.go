@@ -73,7 +73,7 @@ func (c *Charger) copyUnstoredEvidence(now unit.Instant, old *Charger) {
 
 func (c *Charger) copyKnowledge(now unit.Instant, old *Charger) {
 	c.epoch, c.sequence, c.isFenced, c.goal = old.epoch, old.sequence, old.isFenced, old.goal
-	c.binding.deviceID, c.lacksClock, c.showsDraw = old.binding.deviceID, old.lacksClock, old.showsDraw
+	c.binding.deviceID, c.lacksClock, c.showsDraw, c.held = old.binding.deviceID, old.lacksClock, old.showsDraw, old.held
 	if old.share != shareUnknown {
 		c.recordKnownShare()
 	}

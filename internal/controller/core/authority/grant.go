@@ -124,6 +124,9 @@ func (c *Charger) Issue(now unit.Instant, grant ledger.Profile, anchoredAt unit.
 		c.checkIncrease(grant.LimitAmps)
 	}
 	c.sequence++
+	if c.config.OCPP != nil {
+		c.held.latestGrant = grant
+	}
 	c.authority.ledger.Reserve(now, c.index, ledger.Reservation{Profile: grant, Sequence: c.sequence}, 0)
 	// What an OCPP charger has in force may be less than its reservations (O5).
 	if isIncrease || c.config.OCPP != nil {

@@ -130,6 +130,7 @@ func (c *Charger) getAllowedAmps(h *horizon, at ledger.Breakpoint) unit.Amps {
 		// its lease ends before the start, so that its exposure then is only its fallback.
 		at.IsAfterReadings = true
 		keptAmps = max(keptAmps, min(c.usable.GetAmpsAt(at, unit.DistantPast), c.account.GetStandingLimit()))
+		keptAmps = min(keptAmps, c.getHighestKeptAmps(at))
 	case c.share != shareStored:
 		keptAmps = min(keptAmps, c.GetKnownShare())
 	}

@@ -19,6 +19,35 @@ type ocppState struct {
 	// until the store has it, and otherwise 0.
 	deviceState            []byte
 	deviceStateWriteNumber uint64
+	held                   heldLimit
+}
+
+// heldLimit is what an OCPP charger has been granted, which its account hides while it counts at its hardware maximum.
+type heldLimit struct {
+	// latestGrant is valid once this owner has issued a grant.
+	latestGrant ledger.Profile
+	// These are the arguments of the latest SetKnownLimit.
+	knownAmps      unit.Amps
+	isUncontrolled bool
+}
+
+// SetKnownLimit takes a limit that an OCPP charger is known to have in force, or 0.
+func (c *Charger) SetKnownLimit(knownAmps unit.Amps, isUncontrolled bool) {
+	c.held.knownAmps, c.held.isUncontrolled = knownAmps, isUncontrolled
+}
+
+// getHighestKeptAmps returns the most that the charger may keep at a scheduled start without headroom. Before its setup, an OCPP
+// charger's ceilings rise to its hardware maximum without any (O6), so they may cover current that others hold at that start (S14).
+func (c *Charger) getHighestKeptAmps(at ledger.Breakpoint) unit.Amps {
+	switch {
+	case c.config.OCPP == nil || c.held.isUncontrolled || c.isOverdrawing: // Admission control limits the last two (O11).
+		return unit.Unlimited
+	case min(c.usable.FallbackAmps, c.usable.GetAmpsAt(at, unit.DistantPast)) < c.config.HardwareMaxAmps:
+		return unit.Unlimited
+	case !c.HasIssuedGrant():
+		return c.held.knownAmps
+	}
+	return c.held.latestGrant.GetAmpsAt(at, c.authority.clock.GetEarliest(at.Nominal))
 }
 
 // KeepsLimit reports whether the charger counts at its limit until it accepts another,

@@ -124,6 +124,7 @@ func (o *ocpp) HandleStatus(now unit.Instant, route Route, status *chargerpb.Sta
 		o.addAnchor(now)
 		o.wasIdleAtReading, o.transactionCountAtReading = o.mayLimitByStart(), o.countTransactions()
 		o.checkSuspectedLoss(now)
+		o.countFailedSetupReading(now)
 		// One Status may merge a reading during a transaction with that transaction's end.
 		if isVacant(previous) && isVacant(status) {
 			o.checkVacantReading()
@@ -146,7 +147,7 @@ func (o *ocpp) HandleStatus(now unit.Instant, route Route, status *chargerpb.Sta
 	o.admission.isSendDue = true
 	isKnownIdle := status.Ocpp.Demand != chargerpb.OcppDemand_OCPP_DEMAND_UNKNOWN && !o.hasTransaction()
 	o.admission.hasBeenIdle = o.admission.hasBeenIdle || isKnownIdle
-	o.drawsNothing = isKnownIdle || o.hasAcceptedLatest() && o.lease.terms.LimitAmps == 0
+	o.drawsNothing = o.hasStopped(isKnownIdle)
 	var ownSequence uint64
 	if o.isOwn(status.Epoch) {
 		ownSequence = status.Sequence
@@ -173,7 +174,7 @@ func (o *ocpp) keepAcceptedEncoding() {
 // startConnection takes the first Status of a connection.
 func (o *ocpp) startConnection(now unit.Instant, status *chargerpb.Status) {
 	o.prepareHandover()
-	o.storageReceipt = 0
+	o.storageReceipt, o.failedSetupReadingCount = 0, 0
 	// A stalled link gets a grant whose steps have all passed. It ends with its connection (O1), so they are never taken.
 	if grant := o.frame.GetGrant(); grant != nil && grant.ExpiresAt <= grant.SeenClock && !o.hasAcceptedLatest() {
 		o.early.steps = nil

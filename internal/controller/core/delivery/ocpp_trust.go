@@ -17,6 +17,8 @@ const (
 	// After maxAbortedSetupCount, each further setup waits for abortedSetupDelay.
 	maxAbortedSetupCount = 3
 	abortedSetupDelay    = time.Minute
+	// minFailedSetupReadingCount tells a lasting failure from a lost link. The first reading may precede the failure.
+	minFailedSetupReadingCount = 2
 )
 
 // ocppTrust is the evidence on which a charger's profiles are relied on.
@@ -33,6 +35,8 @@ type ocppTrust struct {
 	storageRequest, storageReceipt uint64
 	// setupFailure lasts until a setup is completed, on any connection.
 	setupFailure string
+	// failedSetupReadingCount counts this connection's consecutive readings that arrived with a failed setup.
+	failedSetupReadingCount int
 	// abortedSetupCount counts the connections in a row that have ended during a setup.
 	abortedSetupCount int
 	setupAllowedAt    unit.Instant
@@ -256,6 +260,27 @@ func (o *ocpp) recordAbortedSetup(now unit.Instant) {
 	if o.abortedSetupCount >= maxAbortedSetupCount {
 		o.setupFailure, o.setupAllowedAt = "its connection ends during each setup", now.Add(abortedSetupDelay)
 	}
+}
+
+// countFailedSetupReading follows each new reading.
+func (o *ocpp) countFailedSetupReading(now unit.Instant) {
+	if o.status.Ocpp.SetupFailure != "" || now < o.setupAllowedAt {
+		o.failedSetupReadingCount++
+	} else {
+		o.failedSetupReadingCount = 0
+	}
+}
+
+// hasStopped reports whether an uncontrolled charger may end its drain (S13). A setup also fails if the link is lost
+// during a call. A foreign profile may then override an accepted 0 A until the next connection completes the setup (O6).
+func (o *ocpp) hasStopped(isKnownIdle bool) bool {
+	hasAcceptedStop := o.hasAcceptedLatest() && o.lease.terms.LimitAmps == 0
+	if o.distrust != "" {
+		return isKnownIdle || hasAcceptedStop
+	}
+	shownAmps, isShown := o.getShownLimit()
+	showsStop := isShown && shownAmps == 0 || !isShown && !o.status.Ocpp.IsCharging
+	return o.failedSetupReadingCount >= minFailedSetupReadingCount && (isKnownIdle || hasAcceptedStop && showsStop)
 }
 
 func (o *ocpp) allowsSetup(now unit.Instant) bool {

@@ -76,7 +76,7 @@ type Progress struct {
 	route Route
 	// speaksOtherProtocol is set if the latest Status was ignored for that reason.
 	speaksOtherProtocol bool
-	// drawsNothing is set if an OCPP charger has accepted 0 A as its latest grant, or has no transaction.
+	// drawsNothing is the result of ocpp.hasStopped for the latest Status.
 	drawsNothing bool
 	// unconditionalGrant is the latest grant that does not require an idle charger.
 	unconditionalGrant *chargerpb.Grant

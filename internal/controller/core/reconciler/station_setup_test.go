@@ -1,0 +1,79 @@
+package reconciler_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+func TestFailedSetupEndsADrainOnlyWithEvidenceOfAStop(t *testing.T) {
+	for name, test := range map[string]struct {
+		shownAmps                                 *int32
+		isIdle, isCharging, isLinkDead, isDrained bool
+	}{
+		"dead link":                  {isLinkDead: true},
+		"dead link while idle":       {isLinkDead: true, isIdle: true},
+		"foreign profile":            {shownAmps: new(int32(64))},
+		"charging without a reading": {isCharging: true},
+		"reading of 0 A":             {shownAmps: new(int32(0)), isCharging: true, isDrained: true},
+		"suspended":                  {isDrained: true},
+		"idle":                       {shownAmps: new(int32(64)), isIdle: true, isDrained: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased}, "a")
+			if test.isIdle {
+				f.devices["a"].demand.MaxAmps = 0
+			}
+			f.devices["a"].changeStatus = func(status *chargerpb.Status) {
+				status.Ocpp.IsSetUp, status.Ocpp.SetupFailure = false, "its setup cannot remove foreign profiles"
+				status.Ocpp.ScheduledAmps, status.Ocpp.IsCharging = test.shownAmps, test.isCharging
+				if test.isLinkDead {
+					status.Ocpp.ReadingCount = 1
+				}
+			}
+			f.runStations(5 * time.Second)
+			f.depot.Circuits = append(f.depot.Circuits, &wire.Circuit{Id: "panel", Parent: "main", RatingAmps: 64})
+			f.depot.Chargers[0].Circuit = "panel"
+			f.putTopology()
+			f.runStations(10 * time.Second)
+			require.Equal(t, test.isDrained, !f.getReport("a").Draining)
+		})
+	}
+}
+
+func TestAddedChargerRisesIntoNoStepCeilingThatOnlyItsHardwareMaximumCaused(t *testing.T) {
+	for _, trust := range []topology.Trust{topology.TrustLeased, topology.TrustAcknowledged} {
+		for _, delay := range []time.Duration{10 * time.Second, 90 * time.Second} {
+			f := newStationFixture(t, topology.OCPPModel{Trust: trust}, "a")
+			rule := f.putScheduledCap(40, 2*time.Minute+delay)
+			f.runStations(2 * time.Minute)
+			require.True(t, f.getEnforcement(rule).Secured)
+
+			acceptedSequence := f.getLatestGrant("a").Sequence // Charger a keeps all 40 A at the start.
+			f.devices["a"].changeStatus = func(status *chargerpb.Status) { status.Sequence = acceptedSequence }
+			f.addCharger("b")
+			f.setCutOff("b", true)
+			f.devices["b"].demand.MaxAmps = 64
+			f.depot.Chargers[1] = f.depot.Chargers[0].CloneVT()
+			f.depot.Chargers[1].Id = "b"
+			f.putTopology()
+			f.runStations(5 * time.Second)
+
+			require.NotNil(t, f.getLatestGrant("b"))
+			for _, sent := range f.deliveries {
+				if grant := sent.Frame.Grant; sent.ChargerID == "b" && grant != nil {
+					amps := grant.LimitAmps
+					for _, step := range grant.Steps {
+						amps = min(amps, step.MaxAmps)
+					}
+					require.Zero(t, amps, "trust %s, %v before the start", trust, delay)
+				}
+			}
+		}
+	}
+}
