@@ -182,7 +182,13 @@ func (w *world) correctVoltage(target *slot) {
 
 // correctConnectors describes a second connector, to which the station gives the same limit.
 func (w *world) correctConnectors(target *slot) {
+	w.editWithConnectors(target, func(*wire.Charger) {})
+}
+
+// editWithConnectors saves edit and correctConnectors as one change.
+func (w *world) editWithConnectors(target *slot, edit func(*wire.Charger)) {
 	isSaved := w.editConfig(target, func(config *wire.Charger) {
+		edit(config)
 		config.Ocpp.Connectors, config.MinAmps, config.MaxAmps, config.FallbackAmps = 2, 2*topology.DefaultMinAmps, ocppMaxAmps, 0
 	})
 	w.correctStations(isSaved, target, func(s *station) { s.charger.Quirks = append(s.charger.Quirks, ocppcharger.ExtraConnector) })

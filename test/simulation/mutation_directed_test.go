@@ -10,6 +10,7 @@ const (
 	storeReadingsFile = "internal/store/core/state/readings.go"
 	totalsDemandFile  = "internal/store/core/state/totals_demand.go"
 	replacementFile   = "internal/controller/core/authority/replacement.go"
+	depotWritesFile   = "internal/controller/core/reconciler/writes.go"
 	ruleStatusFile    = "internal/controller/core/reconciler/enforcement.go"
 )
 
@@ -41,7 +42,7 @@ var directedMutations = []directedMutation{
 	{selectEdits("distrust the profiles"), mutation{"S13 edit keeps the sum ceilings unless a ceiling rises", []edit{
 		{chargerEditsFile, "layout.markRaised(slot.charger.Id)", ""},
 	}}},
-	{selectEdits("correct voltage"), mutation{"S13 edit keeps the lower reservations of a draining charger", []edit{
+	{selectSequence("correction after an unstored cut"), mutation{"S13 edit keeps the lower reservations of a draining charger", []edit{
 		{ocppAuthorityFile, " || old.account.HasReservationBelow(&c.usable)", ""},
 	}}},
 	{selectEdits("overdraw"), mutation{"S13 overdraw of a draining charger counts only at home", []edit{
@@ -102,6 +103,12 @@ var directedMutations = []directedMutation{
 	}}},
 	{selectSequence("lost cut beside a stale reading"), mutation{"S17 grant outlasts a stale reading by another circuit's", []edit{
 		{sharesFile, "end = s.staleEnd", ""},
+	}}},
+	{selectSequence("failed write after a setup"), mutation{"O6 no guard", []edit{
+		{sessionSetupFile, "s.writeGuard(true, clearLevels)", "clearLevels(now)"},
+	}}},
+	{selectSequence("jump that only a successor has seen"), mutation{"S14 owner that saw no jump stores its clock id", []edit{
+		{depotWritesFile, "r.reviewedJumpSum > 0 && ", ""},
 	}}},
 }
 

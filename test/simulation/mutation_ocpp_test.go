@@ -46,9 +46,6 @@ var ocppMutations = []mutation{
 	{"O6 new charger counts at 0 A", []edit{
 		{ocppAuthorityFile, "if !config.Draining {", "if false {"},
 	}},
-	{"O6 no guard", []edit{
-		{sessionSetupFile, "s.writeGuard(true, clearLevels)", "clearLevels(now)"},
-	}},
 	{"O6 higher levels stay", []edit{
 		{sessionSetupFile, "level <= highestLevel", "level <= highestLevel && false"},
 	}},

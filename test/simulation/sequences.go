@@ -1,13 +1,17 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 
 	"github.com/veltra-depots/ampgrant/internal/controller/core/storeclock"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
 	"github.com/veltra-depots/ampgrant/internal/store/core/clockjumps"
+	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
 )
 
 // sequence is a race that has a test of its own, so that adding one changes no other seed's schedule.
@@ -32,6 +36,9 @@ var sequences = map[string]sequence{
 	"clock step beside a frozen clock":        {Features{HasMeters: true}, (*world).runClockStepBesideFrozenClock},
 	"renamed depot under a total":             {Features{HasMeters: true, HasTotals: true}, (*world).runRenameUnderTotal},
 	"reconnect with a wrong clock":            {Features{HasOCPP: true}, (*world).runReconnectWithWrongClock},
+	"failed write after a setup":              {Features{HasOCPP: true}, (*world).runFailedWriteAfterSetup},
+	"correction after an unstored cut":        {Features{HasOCPP: true}, (*world).runCorrectionAfterUnstoredCut},
+	"jump that only a successor has seen":     {Features{HasSecondPath: true}, (*world).runJumpSeenBySuccessor},
 }
 
 // runStepBackBesideStoppedMeter makes the state's clock stand still, so that a successor finds equal times in old and new readings (S17).
@@ -288,4 +295,65 @@ func (w *world) stopAllMeters() {
 	for _, m := range w.meters {
 		m.stoppedUntil = w.now + time.Hour
 	}
+}
+
+// runFailedWriteAfterSetup deletes each lease under an enforced cap (O6). Most setups are followed by a repair or
+// a check of the guard. One after a restore, of a charger that has no guard and has not just booted, is not.
+func (w *world) runFailedWriteAfterSetup() {
+	removal := ocpp.Frame{Type: ocpp.TypeCall, ID: "installer", Action: "ClearChargingProfile", Payload: fmt.Appendf(nil, `{"id":%d,"chargingProfileId":%[1]d}`, ocpp.GuardProfileID)}
+	for _, s := range w.stations {
+		for _, trust := range []string{string(topology.TrustUncontrolled), s.getConfig().Ocpp.Trust} {
+			w.editConfig(s.slot, func(config *wire.Charger) { config.Ocpp.Trust = trust })
+		}
+		if !s.slot.record.GetIsConfigured() { // The store may have refused the first edit.
+			checkError(s.charger.HandleMessage(w.getTimeOfDay(), removal.Encode()))
+		}
+		s.disconnect(0)
+		s.step()
+	}
+	w.takeBackup()
+	w.restoreBackup()
+	w.store.confirmRestore()
+	w.saveBindingCap("binding", ocppMaxAmps+w.random.Int32N(ocppMaxAmps), 0)
+	w.runUntil(w.now + w.drawDuration(10*time.Second, 20*time.Second))
+	for _, s := range w.stations {
+		if s.slot.record.GetIsConfigured() {
+			s.charger.Fault = ocppcharger.FailsWrites
+		}
+	}
+	w.runUntil(w.now + maxLease/2)
+}
+
+// runCorrectionAfterUnstoredCut moves a station, and doubles what its profile allows, before the owner has written
+// the ceiling for a cut. The draining slot keeps its model, and a ceiling at the hardware maximum cannot rise (S13).
+func (w *world) runCorrectionAfterUnstoredCut() {
+	s, end := w.drawStation(), w.now+5*time.Second
+	w.HasEdits = true // The oracle then ignores reports by an owner that cannot know of the correction.
+	w.saveRule(&wire.Rule{Id: "binding", Tier: "utility", Scope: &wire.Scope{Charger: s.slot.id}, MaxAmps: new(ocppMaxAmps / 2)})
+	w.runUntil(w.now + w.drawDuration(w.maxRoundTrip/2, w.maxRoundTrip))
+	s.cutOff(w.now, end)
+	w.editWithConnectors(s.slot, w.drawOtherCircuit)
+	w.runUntil(end)
+}
+
+// runJumpSeenBySuccessor has a jump that ends before a scheduled start. The controller that misses it stops
+// soon after, and the other must count the jump whatever that one has stored (S14).
+func (w *world) runJumpSeenBySuccessor() {
+	const notice = 25 * time.Second
+	end, restarted := w.now+notice+5*time.Second, w.drawController()
+	w.oracle.areJumpsLogged = true
+	w.saveBindingCap("boundary", w.drawBindingAmps(), notice)
+	w.runUntil(w.now + 4*time.Second)
+	if slices.ContainsFunc(w.oracle.caps, func(c *capacity) bool { return c.rule != nil && c.secured == nil }) {
+		return // A first report by the controller that misses the jump is among knownFaults.
+	}
+	w.drawDevice().cutOff(end)
+	w.forceTakeover()
+	restarted.jumps = storeclock.JumpLog{}
+	w.store.changeLeader()
+	w.store.setClockError(w.drawDuration(5*time.Second, 10*time.Second))
+	w.runUntil(w.now + w.drawDuration(1500*time.Millisecond, 3*time.Second))
+	restarted.stop()
+	w.store.commitCommand(wire.ControllerCommand_ACTION_EXPIRE, restarted.getID())
+	w.runUntil(end)
 }
