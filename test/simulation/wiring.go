@@ -135,6 +135,10 @@ func (w *wiring) listScopeDepotIDs(scope *wire.Scope) (ids []string) {
 // findCircuit returns the fuse that ids denote. An empty circuitID is the root.
 func (w *wiring) findCircuit(depotID, circuitID string) (depotIndex, circuitIndex int, exists bool) {
 	for depotIndex, depot := range w.depots {
+		// The renaming of a deleted site saves no revision, so the next site to be renamed gets the same id.
+		if w.isDeleted[depotIndex] && w.hasDepot(depotID) {
+			continue
+		}
 		for circuitIndex, fuse := range depot.Circuits {
 			ids := &w.ids[depotIndex]
 			isMatch := ids.circuits[circuitIndex] == circuitID || circuitID == "" && len(w.listPath(depotIndex, fuse.Id)) == 1
