@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"slices"
 	"sync"
@@ -32,6 +33,8 @@ type fakeController struct {
 	isPaused          atomic.Bool
 	callCount         atomic.Int64
 	confirmationAgeMs atomic.Int64
+	// omittedRuleCount is the number of rules that only StreamDepot sends. It fails before the last unsentRuleCount.
+	omittedRuleCount, unsentRuleCount atomic.Uint32
 }
 
 // startController returns once the api node reaches the new controller.
@@ -83,8 +86,9 @@ func (c *fakeController) GetDepot(ctx context.Context, request *wire.GetDepotReq
 	for _, summary := range owned.GetDepots() {
 		if summary.DepotId == request.DepotId {
 			return &wire.DepotReport{
-				Summary:  summary,
-				Circuits: []*wire.CircuitReport{{Id: "main", RatingAmps: 100, CapAmps: 40, CapRuleId: "cut"}},
+				Summary:          summary,
+				OmittedRuleCount: c.omittedRuleCount.Load(),
+				Circuits:         []*wire.CircuitReport{{Id: "main", RatingAmps: 100, CapAmps: 40, CapRuleId: "cut"}},
 				Chargers: []*wire.ChargerReport{{
 					Id: request.DepotId[:1] + "1", TargetAmps: 10, LimitAmps: 10, ExposureAmps: 10, Connected: true,
 					Constraint: &wire.Constraint{Kind: "vehicle", Amps: 10},
@@ -93,6 +97,17 @@ func (c *fakeController) GetDepot(ctx context.Context, request *wire.GetDepotReq
 		}
 	}
 	return nil, status.Error(codes.NotFound, "not the owner")
+}
+
+func (c *fakeController) StreamDepot(request *wire.GetDepotRequest, stream rpc.Controller_StreamDepotServer) error {
+	report, err := c.GetDepot(stream.Context(), request)
+	if err == nil {
+		err = stream.Send(report)
+	}
+	for index := uint32(0); err == nil && index < report.OmittedRuleCount-c.unsentRuleCount.Load(); index += 2 {
+		err = stream.Send(&wire.DepotReport{ActiveRules: []*wire.Rule{{Id: fmt.Sprint("bus-", index)}, {Id: fmt.Sprint("bus-", index+1)}}})
+	}
+	return err
 }
 
 func (c *fakeController) GetEnforcement(ctx context.Context, request *wire.GetEnforcementRequest) (*wire.GetEnforcementResponse, error) {

@@ -51,6 +51,8 @@ type pacer struct {
 	// the processors. The runtime then has an idle one with which to notice a safety
 	// write. adminDecoders keeps an admin's safety batch from waiting for other tokens.
 	codecs, adminDecoders *fair.Limiter
+	// ruleEncoder gives one processor to all streamed depot statuses, whose tokens take turns.
+	ruleEncoder *fair.Limiter
 
 	mutex        sync.Mutex
 	querySlots   map[queryKey]*semaphore.Weighted
@@ -75,6 +77,7 @@ func newPacer() *pacer {
 	return &pacer{
 		codecs:        fair.NewLimiter(fair.Config{SlotCount: slotCount, Share: 0.1, Burst: time.Second, MaxDelay: pacingTimeout / 2}),
 		adminDecoders: fair.NewLimiter(fair.Config{SlotCount: slotCount}),
+		ruleEncoder:   fair.NewLimiter(fair.Config{SlotCount: 1}),
 		querySlots:    map[queryKey]*semaphore.Weighted{},
 		writeBudgets:  map[string]writeBudget{},
 	}

@@ -7,8 +7,12 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"reflect"
 	"slices"
+	"strings"
 	"time"
+
+	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
@@ -30,7 +34,9 @@ var errCutOff = errors.New("the store has a majority, but this api node cannot r
 
 func (s *server) registerStatusOperations(r *router) {
 	register(r, operation{id: "list-depots", route: "GET /v1/depots", summary: "Summarize all depots, the most severe condition first"}, s.listDepots)
-	register(r, operation{id: "get-depot-status", route: "GET /v1/depots/{id}/status", summary: "Get a depot's live state"}, s.getDepotStatus)
+	register(r, operation{
+		id: "get-depot-status", route: "GET /v1/depots/{id}/status", summary: "Get a depot's live state", streamedType: reflect.TypeFor[client.DepotStatus](),
+	}, s.getDepotStatus)
 	register(r, operation{id: "explain-charger", route: "GET /v1/chargers/{id}/explanation", summary: "Explain a charger's limit"}, s.explainCharger)
 	register(r, operation{id: "list-rule-statuses", route: "GET /v1/rules:status", summary: "Get whether each of several rules is enforced"}, s.listRuleStatuses)
 }
@@ -191,16 +197,28 @@ func (s *server) checkDepotExists(ctx context.Context, caller *wire.Token, id st
 	return err
 }
 
-func (s *server) getDepotStatus(ctx context.Context, caller *wire.Token, input *idInput) (*output[client.DepotStatus], error) {
+type depotStatusInput struct {
+	ID     string `path:"id" maxLength:"128"`
+	Prefer string `header:"Prefer" doc:"With return=minimal, active rules that take over 4 MiB are cut to the 10,000 of the highest tiers"`
+}
+
+func (s *server) getDepotStatus(ctx context.Context, caller *wire.Token, input *depotStatusInput) (*huma.StreamResponse, error) {
 	if err := s.checkDepotExists(ctx, caller, input.ID); err != nil {
 		return nil, err
 	}
-	status, err := s.fetchDepotStatus(ctx, &wire.GetDepotRequest{DepotId: input.ID})
+	request, releaseStatus := &wire.GetDepotRequest{DepotId: input.ID}, markMemory(ctx)
+	status, err := s.fetchDepotStatus(ctx, request)
 	if err != nil {
 		return nil, err
 	}
+	if status.OmittedRuleCount > 0 && !strings.Contains(input.Prefer, "return=minimal") {
+		releaseStatus()
+		return s.streamDepotStatus(ctx, caller, request)
+	}
 	s.directory.getLatest().markRestored(&status.DepotHeader)
-	return &output[client.DepotStatus]{status}, nil
+	return &huma.StreamResponse{Body: func(response huma.Context) {
+		_ = huma.DefaultJSONFormat.Marshal(startJSONResponse(response), status) // A failure means that the client has left.
+	}}, nil
 }
 
 func (s *server) explainCharger(ctx context.Context, caller *wire.Token, input *idInput) (*output[client.ChargerStatus], error) {
@@ -219,15 +237,21 @@ func (s *server) explainCharger(ctx context.Context, caller *wire.Token, input *
 }
 
 func (s *server) fetchDepotStatus(ctx context.Context, request *wire.GetDepotRequest) (client.DepotStatus, error) {
-	return retryAcrossOwners(ctx, s.directory, func(ctx context.Context, d *directory) (client.DepotStatus, error) {
-		owner := d.getOwner(request.DepotId)
-		if owner == nil {
-			return client.DepotStatus{}, fmt.Errorf("depot %s has no owner", request.DepotId)
-		}
+	return s.queryDepotOwner(ctx, request.DepotId, func(owner rpc.ControllerClient) (*wire.DepotReport, error) {
 		ctx, cancel := newOwnerContext(ctx, ownerCallTimeout)
 		defer cancel()
-		entry := d.depots[request.DepotId]
-		report, err := owner.GetDepot(ctx, request)
+		return owner.GetDepot(ctx, request)
+	})
+}
+
+func (s *server) queryDepotOwner(ctx context.Context, depotID string, fetchReport func(rpc.ControllerClient) (*wire.DepotReport, error)) (client.DepotStatus, error) {
+	return retryAcrossOwners(ctx, s.directory, func(_ context.Context, d *directory) (client.DepotStatus, error) {
+		owner := d.getOwner(depotID)
+		if owner == nil {
+			return client.DepotStatus{}, fmt.Errorf("depot %s has no owner", depotID)
+		}
+		entry := d.depots[depotID]
+		report, err := fetchReport(owner)
 		switch {
 		case err != nil:
 			return client.DepotStatus{}, fmt.Errorf("controller %s: %w", entry.Owner, err)

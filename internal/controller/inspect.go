@@ -15,6 +15,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 )
@@ -93,7 +94,21 @@ func (c *Controller) summarizeDepots() []*wire.DepotSummary {
 }
 
 // GetDepot implements rpc.ControllerServer.
-func (c *Controller) GetDepot(ctx context.Context, request *wire.GetDepotRequest) (_ *wire.DepotReport, err error) {
+func (c *Controller) GetDepot(ctx context.Context, request *wire.GetDepotRequest) (*wire.DepotReport, error) {
+	return c.buildReport(ctx, request, limitActiveRules)
+}
+
+// StreamDepot implements rpc.ControllerServer. It holds no slot while it sends, so a slow reader delays no other query.
+func (c *Controller) StreamDepot(request *wire.GetDepotRequest, stream rpc.Controller_StreamDepotServer) error {
+	report, err := c.buildReport(stream.Context(), request, func(*wire.DepotReport) {})
+	if err != nil {
+		return err
+	}
+	return sendInChunks(report, stream.Send)
+}
+
+// buildReport calls finish while it holds the query's slot.
+func (c *Controller) buildReport(ctx context.Context, request *wire.GetDepotRequest, finish func(*wire.DepotReport)) (_ *wire.DepotReport, err error) {
 	defer c.recoverQuery(&err)
 	waitCtx, cancel := context.WithTimeout(ctx, reportWaitTimeout)
 	defer cancel()
@@ -111,7 +126,7 @@ func (c *Controller) GetDepot(ctx context.Context, request *wire.GetDepotRequest
 		return nil, errDepotFailed
 	}
 	report := snapshot.Report(request.ChargerId)
-	limitActiveRules(report)
+	finish(report)
 	if request.ChargerId == "" {
 		now := c.readClock()
 		for _, s := range samples {

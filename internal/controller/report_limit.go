@@ -11,6 +11,8 @@ const (
 	// maxCompleteRuleBytes is the size up to which a report has any number of rules. An api node reserves
 	// 24 times as much for the response, which leaves room for the other requests of its token.
 	maxCompleteRuleBytes = 4 << 20
+	// ruleChunkBytes is the size at which a message of a streamed report takes no further rule.
+	ruleChunkBytes = 128 << 10
 )
 
 // limitActiveRules omits the rules of the lowest tiers first.
@@ -38,4 +40,20 @@ func fitsCompleteReport(activeRules []*wire.Rule) bool {
 		}
 	}
 	return true
+}
+
+// sendInChunks sends the report without its rules, and then those in their order.
+func sendInChunks(report *wire.DepotReport, send func(*wire.DepotReport) error) error {
+	remaining := report.ActiveRules
+	report.ActiveRules, report.OmittedRuleCount = nil, uint32(len(remaining))
+	err := send(report)
+	for err == nil && len(remaining) > 0 {
+		count := 0
+		for sizeBytes := 0; count < len(remaining) && sizeBytes < ruleChunkBytes; count++ {
+			sizeBytes += remaining[count].SizeVT()
+		}
+		err = send(&wire.DepotReport{ActiveRules: remaining[:count]})
+		remaining = remaining[count:]
+	}
+	return err
 }

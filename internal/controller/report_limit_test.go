@@ -2,6 +2,7 @@ package controller
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -31,4 +32,21 @@ func TestReportHasAllOfManySmallRules(t *testing.T) {
 	}
 	limitActiveRules(report)
 	assert.Zero(t, report.OmittedRuleCount)
+}
+
+func TestStreamedReportHasAllRulesInSmallMessages(t *testing.T) {
+	var expected, received []*wire.Rule
+	for index := range maxReportedRuleCount + 5 {
+		expected = append(expected, &wire.Rule{Id: fmt.Sprintf("bus-%05d", index), Reason: strings.Repeat("a", 1024)})
+	}
+	var announcedCounts []uint32
+
+	require.NoError(t, sendInChunks(&wire.DepotReport{ActiveRules: expected}, func(message *wire.DepotReport) error {
+		assert.Less(t, message.SizeVT(), 2*ruleChunkBytes)
+		received, announcedCounts = append(received, message.ActiveRules...), append(announcedCounts, message.OmittedRuleCount)
+		return nil
+	}))
+
+	assert.EqualValues(t, len(expected), announcedCounts[0])
+	assert.True(t, slices.Equal(expected, received))
 }

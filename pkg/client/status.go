@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"net/http"
 	"net/url"
 	"strings"
 )
@@ -110,7 +111,7 @@ type DepotStatus struct {
 	Circuits    []CircuitStatus `json:"circuits"`
 	Chargers    []ChargerStatus `json:"chargers"`
 	ActiveRules []RuleEntry     `json:"active_rules"`
-	// OmittedRuleCount counts the active rules beyond the 10,000 of the highest tiers, if all take over 4 MiB.
+	// OmittedRuleCount counts the active rules that GetMinimalDepotStatus has left out.
 	OmittedRuleCount int `json:"omitted_rule_count,omitempty"`
 	// Samples has the root circuit once a second, oldest first.
 	Samples []ExposureSample `json:"samples"`
@@ -264,6 +265,14 @@ func (c *Client) ListDepots(ctx context.Context) (*DepotList, error) {
 // GetDepotStatus returns the live state of a depot's circuits and chargers.
 func (c *Client) GetDepotStatus(ctx context.Context, id string) (*DepotStatus, error) {
 	return fetchJSON[DepotStatus](ctx, c, newGetRequest(getDepotPath(id)+"/status", nil))
+}
+
+// GetMinimalDepotStatus is GetDepotStatus with a bounded size. Active rules that take
+// over 4 MiB are cut to the 10,000 of the highest tiers.
+func (c *Client) GetMinimalDepotStatus(ctx context.Context, id string) (*DepotStatus, error) {
+	r := newGetRequest(getDepotPath(id)+"/status", nil)
+	r.header = http.Header{"Prefer": {"return=minimal"}}
+	return fetchJSON[DepotStatus](ctx, c, r)
 }
 
 // ExplainCharger returns a charger's target and limit, and what binds them.

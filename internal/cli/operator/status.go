@@ -52,7 +52,11 @@ func (s *session) fetchStatus(ctx context.Context, arguments []string) (any, fun
 		list, err := s.api.ListDepots(ctx)
 		return list, func(r *report) { r.addDepots(list.Depots) }, err
 	}
-	status, err := s.api.GetDepotStatus(ctx, arguments[0])
+	getStatus := s.api.GetMinimalDepotStatus
+	if s.isJSON {
+		getStatus = s.api.GetDepotStatus
+	}
+	status, err := getStatus(ctx, arguments[0])
 	return status, func(r *report) { r.addDepotStatus(status) }, err
 }
 

@@ -154,7 +154,7 @@ export function showDepot(signal, id, identity) {
   render(undefined, false);
   startPolling(signal, {
     name: "depot",
-    load: () => /** @type {Promise<DepotStatus>} */ (callAPI(`depots/${encodeURIComponent(id)}/status`, { signal })),
+    load: () => /** @type {Promise<DepotStatus>} */ (callAPI(`depots/${encodeURIComponent(id)}/status`, { signal, headers: { Prefer: "return=minimal" } })),
     render: (depot, isStale) => firstRender.resolve(render(depot, isStale)),
     describeError: (error) => (hasStatus(error, 503) ? "No controller answers for this depot, so its currents are unknown." : context.describeError(error)),
   });

@@ -25,13 +25,14 @@ var File_ampgrant_rpc_v1_controller_proto protoreflect.FileDescriptor
 
 const file_ampgrant_rpc_v1_controller_proto_rawDesc = "" +
 	"\n" +
-	" ampgrant/rpc/v1/controller.proto\x12\x0fampgrant.rpc.v1\x1a\x1eampgrant/wire/v1/inspect.proto\x1a\x1campgrant/wire/v1/relay.proto2\xb5\x03\n" +
+	" ampgrant/rpc/v1/controller.proto\x12\x0fampgrant.rpc.v1\x1a\x1eampgrant/wire/v1/inspect.proto\x1a\x1campgrant/wire/v1/relay.proto2\x88\x04\n" +
 	"\n" +
 	"Controller\x12K\n" +
 	"\x05Relay\x12\x1d.ampgrant.wire.v1.RelayUplink\x1a\x1f.ampgrant.wire.v1.RelayDownlink(\x010\x01\x12W\n" +
 	"\n" +
 	"ListDepots\x12#.ampgrant.wire.v1.ListDepotsRequest\x1a$.ampgrant.wire.v1.ListDepotsResponse\x12L\n" +
-	"\bGetDepot\x12!.ampgrant.wire.v1.GetDepotRequest\x1a\x1d.ampgrant.wire.v1.DepotReport\x12c\n" +
+	"\bGetDepot\x12!.ampgrant.wire.v1.GetDepotRequest\x1a\x1d.ampgrant.wire.v1.DepotReport\x12Q\n" +
+	"\vStreamDepot\x12!.ampgrant.wire.v1.GetDepotRequest\x1a\x1d.ampgrant.wire.v1.DepotReport0\x01\x12c\n" +
 	"\x0eGetEnforcement\x12'.ampgrant.wire.v1.GetEnforcementRequest\x1a(.ampgrant.wire.v1.GetEnforcementResponse\x12N\n" +
 	"\aPreview\x12 .ampgrant.wire.v1.PreviewRequest\x1a!.ampgrant.wire.v1.PreviewResponseB<Z:github.com/veltra-depots/ampgrant/internal/common/wire/rpcb\x06proto3"
 
@@ -51,15 +52,17 @@ var file_ampgrant_rpc_v1_controller_proto_depIdxs = []int32{
 	0, // 0: ampgrant.rpc.v1.Controller.Relay:input_type -> ampgrant.wire.v1.RelayUplink
 	1, // 1: ampgrant.rpc.v1.Controller.ListDepots:input_type -> ampgrant.wire.v1.ListDepotsRequest
 	2, // 2: ampgrant.rpc.v1.Controller.GetDepot:input_type -> ampgrant.wire.v1.GetDepotRequest
-	3, // 3: ampgrant.rpc.v1.Controller.GetEnforcement:input_type -> ampgrant.wire.v1.GetEnforcementRequest
-	4, // 4: ampgrant.rpc.v1.Controller.Preview:input_type -> ampgrant.wire.v1.PreviewRequest
-	5, // 5: ampgrant.rpc.v1.Controller.Relay:output_type -> ampgrant.wire.v1.RelayDownlink
-	6, // 6: ampgrant.rpc.v1.Controller.ListDepots:output_type -> ampgrant.wire.v1.ListDepotsResponse
-	7, // 7: ampgrant.rpc.v1.Controller.GetDepot:output_type -> ampgrant.wire.v1.DepotReport
-	8, // 8: ampgrant.rpc.v1.Controller.GetEnforcement:output_type -> ampgrant.wire.v1.GetEnforcementResponse
-	9, // 9: ampgrant.rpc.v1.Controller.Preview:output_type -> ampgrant.wire.v1.PreviewResponse
-	5, // [5:10] is the sub-list for method output_type
-	0, // [0:5] is the sub-list for method input_type
+	2, // 3: ampgrant.rpc.v1.Controller.StreamDepot:input_type -> ampgrant.wire.v1.GetDepotRequest
+	3, // 4: ampgrant.rpc.v1.Controller.GetEnforcement:input_type -> ampgrant.wire.v1.GetEnforcementRequest
+	4, // 5: ampgrant.rpc.v1.Controller.Preview:input_type -> ampgrant.wire.v1.PreviewRequest
+	5, // 6: ampgrant.rpc.v1.Controller.Relay:output_type -> ampgrant.wire.v1.RelayDownlink
+	6, // 7: ampgrant.rpc.v1.Controller.ListDepots:output_type -> ampgrant.wire.v1.ListDepotsResponse
+	7, // 8: ampgrant.rpc.v1.Controller.GetDepot:output_type -> ampgrant.wire.v1.DepotReport
+	7, // 9: ampgrant.rpc.v1.Controller.StreamDepot:output_type -> ampgrant.wire.v1.DepotReport
+	8, // 10: ampgrant.rpc.v1.Controller.GetEnforcement:output_type -> ampgrant.wire.v1.GetEnforcementResponse
+	9, // 11: ampgrant.rpc.v1.Controller.Preview:output_type -> ampgrant.wire.v1.PreviewResponse
+	6, // [6:12] is the sub-list for method output_type
+	0, // [0:6] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name

@@ -23,6 +23,7 @@ const (
 	Controller_Relay_FullMethodName          = "/ampgrant.rpc.v1.Controller/Relay"
 	Controller_ListDepots_FullMethodName     = "/ampgrant.rpc.v1.Controller/ListDepots"
 	Controller_GetDepot_FullMethodName       = "/ampgrant.rpc.v1.Controller/GetDepot"
+	Controller_StreamDepot_FullMethodName    = "/ampgrant.rpc.v1.Controller/StreamDepot"
 	Controller_GetEnforcement_FullMethodName = "/ampgrant.rpc.v1.Controller/GetEnforcement"
 	Controller_Preview_FullMethodName        = "/ampgrant.rpc.v1.Controller/Preview"
 )
@@ -36,6 +37,8 @@ type ControllerClient interface {
 	Relay(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[wire.RelayUplink, wire.RelayDownlink], error)
 	ListDepots(ctx context.Context, in *wire.ListDepotsRequest, opts ...grpc.CallOption) (*wire.ListDepotsResponse, error)
 	GetDepot(ctx context.Context, in *wire.GetDepotRequest, opts ...grpc.CallOption) (*wire.DepotReport, error)
+	// Sends the report with all of its rules omitted, and then reports that hold only the next of those rules.
+	StreamDepot(ctx context.Context, in *wire.GetDepotRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[wire.DepotReport], error)
 	GetEnforcement(ctx context.Context, in *wire.GetEnforcementRequest, opts ...grpc.CallOption) (*wire.GetEnforcementResponse, error)
 	Preview(ctx context.Context, in *wire.PreviewRequest, opts ...grpc.CallOption) (*wire.PreviewResponse, error)
 }
@@ -81,6 +84,25 @@ func (c *controllerClient) GetDepot(ctx context.Context, in *wire.GetDepotReques
 	return out, nil
 }
 
+func (c *controllerClient) StreamDepot(ctx context.Context, in *wire.GetDepotRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[wire.DepotReport], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Controller_ServiceDesc.Streams[1], Controller_StreamDepot_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[wire.GetDepotRequest, wire.DepotReport]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Controller_StreamDepotClient = grpc.ServerStreamingClient[wire.DepotReport]
+
 func (c *controllerClient) GetEnforcement(ctx context.Context, in *wire.GetEnforcementRequest, opts ...grpc.CallOption) (*wire.GetEnforcementResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(wire.GetEnforcementResponse)
@@ -110,6 +132,8 @@ type ControllerServer interface {
 	Relay(grpc.BidiStreamingServer[wire.RelayUplink, wire.RelayDownlink]) error
 	ListDepots(context.Context, *wire.ListDepotsRequest) (*wire.ListDepotsResponse, error)
 	GetDepot(context.Context, *wire.GetDepotRequest) (*wire.DepotReport, error)
+	// Sends the report with all of its rules omitted, and then reports that hold only the next of those rules.
+	StreamDepot(*wire.GetDepotRequest, grpc.ServerStreamingServer[wire.DepotReport]) error
 	GetEnforcement(context.Context, *wire.GetEnforcementRequest) (*wire.GetEnforcementResponse, error)
 	Preview(context.Context, *wire.PreviewRequest) (*wire.PreviewResponse, error)
 	mustEmbedUnimplementedControllerServer()
@@ -130,6 +154,9 @@ func (UnimplementedControllerServer) ListDepots(context.Context, *wire.ListDepot
 }
 func (UnimplementedControllerServer) GetDepot(context.Context, *wire.GetDepotRequest) (*wire.DepotReport, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetDepot not implemented")
+}
+func (UnimplementedControllerServer) StreamDepot(*wire.GetDepotRequest, grpc.ServerStreamingServer[wire.DepotReport]) error {
+	return status.Error(codes.Unimplemented, "method StreamDepot not implemented")
 }
 func (UnimplementedControllerServer) GetEnforcement(context.Context, *wire.GetEnforcementRequest) (*wire.GetEnforcementResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetEnforcement not implemented")
@@ -201,6 +228,17 @@ func _Controller_GetDepot_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Controller_StreamDepot_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(wire.GetDepotRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(ControllerServer).StreamDepot(m, &grpc.GenericServerStream[wire.GetDepotRequest, wire.DepotReport]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Controller_StreamDepotServer = grpc.ServerStreamingServer[wire.DepotReport]
+
 func _Controller_GetEnforcement_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(wire.GetEnforcementRequest)
 	if err := dec(in); err != nil {
@@ -267,6 +305,11 @@ var Controller_ServiceDesc = grpc.ServiceDesc{
 			Handler:       _Controller_Relay_Handler,
 			ServerStreams: true,
 			ClientStreams: true,
+		},
+		{
+			StreamName:    "StreamDepot",
+			Handler:       _Controller_StreamDepot_Handler,
+			ServerStreams: true,
 		},
 	},
 	Metadata: "ampgrant/rpc/v1/controller.proto",
