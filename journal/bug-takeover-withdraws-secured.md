@@ -9,3 +9,13 @@
 - **Tests:** `TestOnlyALateStepWithdrawsASecuredCap`, `TestStallBesideACutOffChargerStopsNoNeighbour`, `TestOnlyAStallUnderOneClockIDIsNoJump`. None runs real processes, whose clocks cannot be changed there.
 - **Cost:** A slew of the store's clock during a stall now goes unnoticed.
 - **Still open:** A stall during a change of the store's leader counts as a jump (`TestCapStaysSecuredAfterAStallDuringAnElection`). The two leaders' clocks may really differ by that much.
+
+## What remains
+
+The [open seeds](bug-open-simulation-seeds.md) withdraw `secured` for three causes. Each attempt was built and run, and none was kept.
+
+| Cause | Attempt | Result |
+|---|---|---|
+| A standby controller's clock stalls at any time between two of its confirmations, which can be minutes apart, and the store's leader changes in that time too. It takes over within 5 s of the second. | An owner stores `reviewed_clock_id` even if it has seen no jump. | Four of five seeds pass; in the fifth the writes are lost. But an owner that has missed a real jump then hides it from a successor that has seen it: 210 of 1,000 seeds of the sequence "jump that only a successor has seen" exceed a secured cap. It is now a mutation. |
+| Under one leader, the stall is under 10% of the time between two confirmations. The first or last part of a long stall suffices. | Every surplus under one `clock_id` counts as a stall. | Both seeds pass. But a slew then makes steps late unnoticed, by up to 10% of their notice. It moves the leader's monotonic clock too, so the messages are the same. `CLOCK_MONOTONIC_RAW` could tell the two apart. That was not built, because no test here may slew a clock, and it would miss a leader whose raw clock is fast. |
+| Within 11 s of a start, a stored ceiling that lasts until the readings end counts for that start. It stays high if the writes are lost, or if a reading rises and the charger is cut off. | The ceilings after the readings count until the start. | Both seeds that still failed pass, but 2 of 2,000 meter schedules exceed a cap. |

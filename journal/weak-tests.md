@@ -37,7 +37,11 @@ Neither miss of P7 was repeated on an idle machine.
 `chaos --protocol mixed --meters --scale 0.05 --duration 45s --seed 19676` had missed P7 in 4 of 21 runs. At 90d73c9 it passed 19 of 20.
 The other took 1,936 ms in a takeover, with 245 runnable threads. Chargers of both protocols in 14 depots were late, and the median of that second was 731 ms, so the load is the likely cause.
 
-## A mutation that survives
+## Two mutations that random schedules miss
 
-"S13 edit keeps the lower reservations of a draining charger" survives 100,000 schedules. It needs a cut-off OCPP charger in watts whose ceilings are at its hardware maximum and above its reservation, and then a drain and a lower voltage.
-A sequence that kept those ceilings by losing writes did not catch it in 2,000 schedules: in the trace that was read, the drain's own edit already restarted the charger from its record.
+"S13 edit keeps the lower reservations of a draining charger" survived 100,000 schedules. Losing the owner's writes did not help: a write that is only sent already
+lowers the usable ceiling, and the edit's higher one then restarts the charger from its record. The clause matters only if one edit moves a station and adds a connector
+after a cut is acknowledged and before its ceiling is written. The sequence "correction after an unstored cut" catches it in 41 of 1,000 seeds.
+
+"O6 no guard" needed 70,000 schedules. Three sequences with failed writes missed it in 1,000 seeds each, because the check after a boot or the repair before the next grant
+writes a guard too. Neither follows the setup after a restore. With that, "failed write after a setup" catches it in 587 of 1,000 seeds.

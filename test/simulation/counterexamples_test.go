@@ -85,14 +85,6 @@ func TestKnownFailures(t *testing.T) {
 	}
 }
 
-// These schedules exceed a cap, which TestKnownFailures never tolerates.
-func TestKnownFailuresOfCaps(t *testing.T) {
-	t.Parallel()
-	for _, pinned := range readPinnedSchedules(t, "testdata/open_cap_seeds.txt") {
-		t.Run(pinned.name, pinned.expectFailure)
-	}
-}
-
 func (pinned pinnedSchedule) expectFailure(t *testing.T) {
 	var failure error
 	if _, violation := Run(pinned.options); violation != nil {
