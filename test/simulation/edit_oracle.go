@@ -127,8 +127,9 @@ func (o *oracle) checkTrueLoad() {
 			if d.fault.mayBeUnseen = d.fault.mayBeUnseen || !d.isReachable(); d.fault.mayBeUnseen {
 				d.observation.placement = d.slot.placement
 			}
-			// A draw above max_amps is noticed later than the overdraw, because one sample may be wrong.
-			d.fault.isStored = d.slot.record.GetIsOverdrawing() && d.fault.drawAmps <= max(d.slot.maxAmps, d.slot.record.GetLimitCeilingAmps())
+			// A draw above max_amps is noticed later than the overdraw, because one sample may be wrong. It then
+			// raises both ceilings. The limit ceiling alone proves nothing, since a restore sets it to the backup's max_amps.
+			d.fault.isStored = d.slot.record.GetIsOverdrawing() && d.fault.drawAmps <= max(d.slot.maxAmps, d.slot.record.GetFallbackCeilingAmps())
 			o.withdrawAllReports()
 		}
 		sums.add(d.observation.placement, d.observation.exposureAmps)
