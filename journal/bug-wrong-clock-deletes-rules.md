@@ -19,4 +19,5 @@ ended rules are still deleted once a tier has 10,000 rules more than its limit.
 **Tests.** `TestClockThatIsAheadDeletesNoRule`, `TestRulesThatEndedInAnOutageAreDeletedAfterTheJumpRetention`, `TestEndedRulesStayBoundedThroughClockJumps`.
 
 **Cost and limits.** An outage looks like a jump, so for a week after one, deletions lag by its duration. An error of under 2 minutes, or one that
-lasts for over a week, is not covered. A wrong clock still ends rules early until it is corrected, because the state has no other clock.
+lasts for over a week, is not covered. A wrong clock still ends rules early until it is corrected, because the state has no other clock,
+unless [a majority of the members contradicts it](bug-wrong-clock-shifts-rules.md).

@@ -59,6 +59,8 @@ type Replica struct {
 	directory  *disk.Directory
 	markFile   *disk.MarkFile
 	metrics    *metrics
+	// startedAt is the origin of the core's monotonic clock.
+	startedAt time.Time
 
 	// Each signal has capacity 1 and wakes one of Run's goroutines.
 	writeSignal    chan struct{}
@@ -99,6 +101,7 @@ func Open(config Config) (*Replica, error) {
 	r := &Replica{
 		config:         config,
 		coreConfig:     coreConfig,
+		startedAt:      time.Now(),
 		writeSignal:    make(chan struct{}, 1),
 		taskSignal:     make(chan struct{}, 1),
 		pruneSignal:    make(chan struct{}, 1),
@@ -225,6 +228,8 @@ func (r *Replica) update(change func()) {
 	if r.lifetime.Err() != nil {
 		return
 	}
+	now := time.Now()
+	r.core.SetClock(now.Sub(r.startedAt), now.UnixMicro())
 	change()
 	links = r.queueMessages(r.core.TakeMessages(), links)
 	if r.core.HasWrite() {

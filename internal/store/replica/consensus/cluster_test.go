@@ -208,6 +208,11 @@ func (c *cluster) runUntil(timeout time.Duration, condition func() bool) bool {
 
 func (c *cluster) step() {
 	c.now += stepInterval
+	for _, m := range c.machines {
+		if m.process != nil {
+			m.process.setClock(c.now)
+		}
+	}
 	packets := c.network.packets
 	c.network.packets = packets[:0]
 	for _, packet := range packets {

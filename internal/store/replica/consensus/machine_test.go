@@ -19,6 +19,9 @@ type machine struct {
 	process         *process
 	// lastNode is the node of the current or last process.
 	lastNode *Node
+	// clockError is the error of the wall clock. omitsClock models a release that reports no clock.
+	clockError time.Duration
+	omitsClock bool
 }
 
 // diskImage is immutable, so a copy of it is a backup.
@@ -71,6 +74,12 @@ func (d diskImage) getLastIndex() uint64 {
 
 func (p *process) isPaused(now time.Duration) bool {
 	return now < p.resumeTime
+}
+
+func (p *process) setClock(now time.Duration) {
+	if !p.machine.omitsClock {
+		p.SetClock(now-p.startTime, time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC).Add(now+p.machine.clockError).UnixMicro())
+	}
 }
 
 func (p *process) step(c *cluster) {

@@ -90,6 +90,7 @@ type Node struct {
 	reads     readState
 	checksums checksumState
 	clients   clientState
+	clock     clockState
 }
 
 // New returns a node that starts from stored. mark is nil if there is none.

@@ -32,6 +32,8 @@ type peer struct {
 	nextEmptyAppendTime time.Duration
 	// timeout applies while the peer leads. It follows the delays of its peer statuses.
 	timeout detector.AdaptiveTimeout
+	// clockOffset outlasts peerStatus, so a failed member still counts in the comparison of clocks.
+	clockOffset clockOffset
 }
 
 type peerTable struct {
@@ -77,6 +79,7 @@ func (n *Node) ReceivePeerStatus(from, clusterID string, peerStatus *replicapb.P
 		n.peers.nextPeerStatusTime = n.now
 	}
 	p.clusterID, p.peerStatus, p.peerStatusTime = clusterID, peerStatus, n.now
+	p.clockOffset = n.measureClockOffset(peerStatus)
 }
 
 // GetAddresses returns the address of each node that this one sends to. Besides
@@ -133,6 +136,7 @@ func (n *Node) tickPeers() {
 		peerStatus.IsLagging = isLagging
 		peerStatus.EchoedChallenge = n.peers.getOrAdd(name).peerStatus.GetChallenge()
 		peerStatus.EchoedIncarnation = n.peers.getOrAdd(name).peerStatus.GetIncarnation()
+		peerStatus.EchoedMonotonicMicros = n.peers.getOrAdd(name).peerStatus.GetMonotonicMicros()
 		n.outbox = append(n.outbox, Message{To: name, PeerStatus: peerStatus})
 	}
 }
@@ -152,6 +156,9 @@ func (n *Node) buildPeerStatus() *replicapb.PeerStatus {
 		Version:            n.config.Version,
 		StateChecksum:      n.checksums.latest,
 		StableClientCounts: n.clients.counts.Stable,
+		UnixMicros:         n.clock.unixMicros,
+		MonotonicMicros:    n.clock.monotonicMicros,
+		HasWrongClock:      n.hasWrongClock(),
 	}
 }
 

@@ -540,8 +540,15 @@ type PeerStatus struct {
 	StableClientCounts []uint32 `protobuf:"varint,15,rep,packed,name=stable_client_counts,json=stableClientCounts,proto3" json:"stable_client_counts,omitempty"`
 	// The receiver's incarnation, which shows that the sender listens at its member's address.
 	EchoedIncarnation uint64 `protobuf:"varint,16,opt,name=echoed_incarnation,json=echoedIncarnation,proto3" json:"echoed_incarnation,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Simultaneous readings of the node's wall clock and monotonic clock. Releases up to version 3 send 0.
+	UnixMicros      int64 `protobuf:"varint,17,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"`
+	MonotonicMicros int64 `protobuf:"varint,18,opt,name=monotonic_micros,json=monotonicMicros,proto3" json:"monotonic_micros,omitempty"`
+	// The latest monotonic_micros from echoed_incarnation.
+	EchoedMonotonicMicros int64 `protobuf:"varint,19,opt,name=echoed_monotonic_micros,json=echoedMonotonicMicros,proto3" json:"echoed_monotonic_micros,omitempty"`
+	// The node's wall clock differs from those of a majority of the voters.
+	HasWrongClock bool `protobuf:"varint,20,opt,name=has_wrong_clock,json=hasWrongClock,proto3" json:"has_wrong_clock,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerStatus) Reset() {
@@ -684,6 +691,34 @@ func (x *PeerStatus) GetEchoedIncarnation() uint64 {
 		return x.EchoedIncarnation
 	}
 	return 0
+}
+
+func (x *PeerStatus) GetUnixMicros() int64 {
+	if x != nil {
+		return x.UnixMicros
+	}
+	return 0
+}
+
+func (x *PeerStatus) GetMonotonicMicros() int64 {
+	if x != nil {
+		return x.MonotonicMicros
+	}
+	return 0
+}
+
+func (x *PeerStatus) GetEchoedMonotonicMicros() int64 {
+	if x != nil {
+		return x.EchoedMonotonicMicros
+	}
+	return 0
+}
+
+func (x *PeerStatus) GetHasWrongClock() bool {
+	if x != nil {
+		return x.HasWrongClock
+	}
+	return false
 }
 
 // StateChecksum covers the state machine after one proposal.
@@ -930,7 +965,7 @@ const file_ampgrant_replica_v1_replica_proto_rawDesc = "" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x06 \x01(\x04R\x04vote\x120\n" +
 	"\x04last\x18\a \x01(\v2\x1c.ampgrant.replica.v1.EntryIDR\x04last\x12>\n" +
-	"\vreplacement\x18\b \x01(\v2\x1c.ampgrant.replica.v1.EntryIDR\vreplacement\"\xd3\x06\n" +
+	"\vreplacement\x18\b \x01(\v2\x1c.ampgrant.replica.v1.EntryIDR\vreplacement\"\xff\a\n" +
 	"\n" +
 	"PeerStatus\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12;\n" +
@@ -951,7 +986,12 @@ const file_ampgrant_replica_v1_replica_proto_rawDesc = "" +
 	"\n" +
 	"is_lagging\x18\x0e \x01(\bR\tisLagging\x120\n" +
 	"\x14stable_client_counts\x18\x0f \x03(\rR\x12stableClientCounts\x12-\n" +
-	"\x12echoed_incarnation\x18\x10 \x01(\x04R\x11echoedIncarnation\"\x95\x01\n" +
+	"\x12echoed_incarnation\x18\x10 \x01(\x04R\x11echoedIncarnation\x12\x1f\n" +
+	"\vunix_micros\x18\x11 \x01(\x03R\n" +
+	"unixMicros\x12)\n" +
+	"\x10monotonic_micros\x18\x12 \x01(\x03R\x0fmonotonicMicros\x126\n" +
+	"\x17echoed_monotonic_micros\x18\x13 \x01(\x03R\x15echoedMonotonicMicros\x12&\n" +
+	"\x0fhas_wrong_clock\x18\x14 \x01(\bR\rhasWrongClock\"\x95\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10STATE_RECOVERING\x10\x01\x12\x11\n" +

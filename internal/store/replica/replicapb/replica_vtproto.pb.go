@@ -168,6 +168,10 @@ func (m *PeerStatus) CloneVT() *PeerStatus {
 	r.StateChecksum = m.StateChecksum.CloneVT()
 	r.IsLagging = m.IsLagging
 	r.EchoedIncarnation = m.EchoedIncarnation
+	r.UnixMicros = m.UnixMicros
+	r.MonotonicMicros = m.MonotonicMicros
+	r.EchoedMonotonicMicros = m.EchoedMonotonicMicros
+	r.HasWrongClock = m.HasWrongClock
 	if rhs := m.Configurations; rhs != nil {
 		tmpContainer := make([]*Configuration, len(rhs))
 		for k, v := range rhs {
@@ -532,6 +536,18 @@ func (this *PeerStatus) EqualVT(that *PeerStatus) bool {
 		}
 	}
 	if this.EchoedIncarnation != that.EchoedIncarnation {
+		return false
+	}
+	if this.UnixMicros != that.UnixMicros {
+		return false
+	}
+	if this.MonotonicMicros != that.MonotonicMicros {
+		return false
+	}
+	if this.EchoedMonotonicMicros != that.EchoedMonotonicMicros {
+		return false
+	}
+	if this.HasWrongClock != that.HasWrongClock {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1027,6 +1043,39 @@ func (m *PeerStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasWrongClock {
+		i--
+		if m.HasWrongClock {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.EchoedMonotonicMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoedMonotonicMicros))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.MonotonicMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MonotonicMicros))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.UnixMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixMicros))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.EchoedIncarnation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoedIncarnation))
@@ -1554,6 +1603,18 @@ func (m *PeerStatus) SizeVT() (n int) {
 	}
 	if m.EchoedIncarnation != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EchoedIncarnation))
+	}
+	if m.UnixMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnixMicros))
+	}
+	if m.MonotonicMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MonotonicMicros))
+	}
+	if m.EchoedMonotonicMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EchoedMonotonicMicros))
+	}
+	if m.HasWrongClock {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2986,6 +3047,83 @@ func (m *PeerStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnixMicros", wireType)
+			}
+			m.UnixMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnixMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MonotonicMicros", wireType)
+			}
+			m.MonotonicMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MonotonicMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoedMonotonicMicros", wireType)
+			}
+			m.EchoedMonotonicMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoedMonotonicMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasWrongClock", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasWrongClock = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
