@@ -15,6 +15,17 @@ Found by a review of the earlier journal, made by a model. It has not occurred i
 | Stop when no majority agrees | With one member down, one bad member would stop the fleet. |
 | Repair a snapshot that holds joined fragments | Not possible. The log before it is deleted, and the snapshot is valid. All followers joined the same bytes, so they outvote the one correct member, whose state remains only in its `DATA/corrupt`. |
 
+**A shorter interval, tried and dropped.** In the simulated cluster of three, the leader had a wrong checksum, and one follower computed each checksum late. These are the times until the leader stopped:
+
+| Interval | No delay | Follower 1.5 s late | Follower 6 s late |
+|---|---|---|---|
+| 1 s | 1.2 s | Not in 3 minutes | Not in 3 minutes |
+| 5 s | 5.2 s | 6.5 s | Not in 3 minutes |
+| 60 s | 60.2 s | 61.5 s | 66.0 s |
+
+Members report only their latest checksum, so one that is an interval late is never compared. A list of checksums would repair that, but not close the window. On a busy machine,
+one checksum of 60,000 chargers took 56 ms with a rule each, and 265 ms with 720,000 rules. At 5 s that is 1% to 5% of a core on every member.
+
 **Why no complete fix exists.** With one of three members down, the other two look the same whichever of them has diverged, so they can only both serve or both stop.
 With all three up, a member's memory can change after any comparison, so only a client that compares several members' answers is safe. To compare states before each answer would not close that window,
 and one checksum of 600,000 chargers takes 54 ms on an idle machine and 160 ms on a busy one, which allows under 20 answers a second. We built neither.
