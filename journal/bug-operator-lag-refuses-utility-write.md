@@ -28,4 +28,17 @@ in batches of 100. Each run had 40 safety cuts. The machine was busy, with a loa
 So it did not end the refusals, and it may delay safety cuts, although these runs are too noisy to prove that. The likely cause, by the code: once operators
 are throttled, utility writes are most of the bytes, so the remaining lag is attributed to them. Until then their higher rate slows the controller's recovery.
 
-Not tried: keep the attribution until the lag ends, and charge the operator lanes for what the utility lanes admit. It needs an idle machine to measure.
+## Two more attempts that were dropped
+
+A trace of that load showed lags of 0.6 to 1.2 s, about one every 2 s, and an empty utility queue 0.2 s after each. So a utility write is refused only if one lag lasts for over 3 s.
+Both attempts keep the sum of the admitted rates. The runs alternated, with a load average of up to 108, and busy loops on the controllers' core to lengthen the lags. No lease expired.
+
+| Build | Utility batches that got 429 | Operator batches that got 429, in all runs | Safety cuts over 1 s |
+|---|---|---|---|
+| Unchanged, one busy loop | 0, 0, 0, 11, 0 | 213 | 0 of 200 |
+| Utility writes take 7/8 of the operators' rate while both wait | 7, 0, 0, 0, 0 | 597 | 2 of 200 |
+| Unchanged, two busy loops | 0, 0, 0, 0, 33, 18 | 464 | 4 of 240 |
+| Small utility writes wait for 3.5 s instead of 2 s | 0, 0, 7, 7, 23, 0 | 650 | 14 of 240 |
+
+Neither ended the refusals, and the other differences are within the noise. A write must be answered within 5 s, so during a longer lag it is either refused or put ahead of later safety cuts.
+To avoid both, safety updates would have to overtake routine ones on a controller's stream, or operators' unapplied work would need a bound before any lag. We built neither.

@@ -22,6 +22,8 @@ succeeded, and the slowest of 50 safety cuts took 23 ms.
 | Step down, or never campaign, with a wrong clock | If that member has the only complete log, the only fast disk or the only clients, writes would stop. |
 | A threshold of seconds | The transfer from a clock that drifts ahead would be a step back of over 1 s, which ends all meter readings. |
 
+Earlier releases cannot be peers of this one, and a peer status without a clock contradicts nobody.
+
 **Tests.** `consensus/clocks_test.go`. Two of my expectations there were wrong. Clocks that step at the same instant cause a transfer, since each member sees its own step first.
 And without writes, a successor whose disk was slow keeps that latency, and is not chosen (seed 100058).
 
@@ -29,6 +31,6 @@ And without writes, a successor whose disk was slow keeps that latency, and is n
 and is repeated after 10 s, 20 s and so on. If only the member with the wrong clock can win, an election among three takes 50 ms longer. Two of three clocks that are wrong
 in the same direction take the leadership from the right one.
 
-**What remains.** The wrong clock still applies without a majority that contradicts it: with one or two members, with a common wrong time source, or beside a member of an earlier release
-or one that has been down since the leader's process started. It also applies while no successor is ready, and during the backoff. A confirmation or a read in the milliseconds
+**What remains.** The wrong clock still applies without a majority that contradicts it: with one or two members, with a common wrong time source, or beside a member
+that has been down since the leader's process started. It also applies while no successor is ready, and during the backoff. A confirmation or a read in the milliseconds
 before the transfer can carry the wrong time. The state has no other clock, so `TestLeaderWhoseClockIsAheadEndsNoCapEarly` is still expected to fail.
