@@ -3,6 +3,8 @@ package operator
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -34,7 +36,11 @@ func newClusterBackupCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}, func(ctx context.Context, arguments []string) error {
 		path := arguments[0]
-		file, err := renameio.NewPendingFile(path, renameio.WithStaticPermissions(0o600), renameio.WithTempDir(filepath.Dir(path)))
+		targetPath, err := resolveBackupPath(path)
+		if err != nil {
+			return err
+		}
+		file, err := renameio.NewPendingFile(targetPath, renameio.WithStaticPermissions(0o600), renameio.WithTempDir(filepath.Dir(targetPath)))
 		if err != nil {
 			return err
 		}
@@ -47,6 +53,21 @@ func newClusterBackupCommand() *cobra.Command {
 		}
 		return s.printMessage(backupResult{Path: path}, "Saved the backup as %s.", path)
 	})
+}
+
+// resolveBackupPath returns the file that a backup replaces. A rename would replace a link or a pipe itself.
+func resolveBackupPath(path string) (string, error) {
+	if _, err := os.Lstat(path); errors.Is(err, os.ErrNotExist) {
+		return path, nil
+	}
+	info, err := os.Stat(path)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return "", err
+	}
+	if err != nil || !info.Mode().IsRegular() {
+		return "", fmt.Errorf("FILE %q exists, and is neither a regular file nor a symbolic link to one", path)
+	}
+	return filepath.EvalSymlinks(path)
 }
 
 func newClusterRestoreCommand() *cobra.Command {
