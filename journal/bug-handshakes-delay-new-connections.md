@@ -7,4 +7,4 @@
 - **Test:** `TestHandshakeOfASafetyClientDoesNotWaitForAFloodFromItsHost` is expected to fail.
 - **Cost:** None.
 
-A gateway's handshakes wait in one queue for the same reason: a charger's certificate arrives after the costly part. No test shows that wait.
+A gateway's handshakes wait in one queue for the same reason: a charger's certificate arrives after the costly part. `TestHandshakeOfAChargerDoesNotWaitForAFlood` shows that order, and is expected to fail.

@@ -7,4 +7,4 @@
 - **Rejected:** Always demanding 6 A for each would stop a model that charges one vehicle at a time on 10 A.
 - **Tests:** `TestStationThatSuspendsBothVehiclesDemandsTheMinimumOfBoth`, `TestTransactionThatEndsForLackOfItsShareIsResumedOnceBothFit`, `TestStationGetsTheMinimumThatItReportsOrNothing`.
 - **Cost:** The 15 s at 0 A recur on each connection. A limit in watts has no known minimum for a connector, and needs `min_amps`.
-- **Found by the independent test of the fix,** run by a model: a vehicle's own pause counted towards the 15 s, and stopped a model that charges one at a time (`fixes10-own-pause-latches-double-minimum`). It no longer counts, so a model that divides equally stays suspended beside a full vehicle. A full vehicle also blocked the other's resume (`fixes10-full-vehicle-blocks-resume`), which is now tried once, and again if it has charged (`fixes10-unused-share-is-tried-once`); see `TestTransactionIsResumedOnceOnALimitThatAFullVehicleLeavesUnused`.
+- **Found by the independent test of the fix,** run by a model: a vehicle's own pause counted towards the 15 s, and stopped a model that charges one at a time (`fixes10-own-pause-latches-double-minimum`). It no longer counts, so a model that divides equally stays suspended beside a full vehicle, for which `TestStationThatDividesItsLimitWithAFullVehicleDemandsTheMinimumOfBoth` is expected to fail. A full vehicle also blocked the other's resume (`fixes10-full-vehicle-blocks-resume`), which is now tried once, and again if it has charged (`fixes10-unused-share-is-tried-once`); see `TestTransactionIsResumedOnceOnALimitThatAFullVehicleLeavesUnused`.

@@ -1,6 +1,6 @@
 # A transaction that began behind a failed message was not stopped
 
-- **Found by** the random test of the core's tester, run again by a model.
+- **Found by** the random runs of the core's independent test, run again by a model.
 - **How it showed:** A 2.0.1 charger that follows no limit drew 32 A under a cap of 10 A until the CSMS was back.
 - **Cause:** The gateway had resumed the transaction itself, but its `Started` event waited in the charger, so it still counted as ended.
 - **Fix:** While transactions are refused and a message has failed, one is assumed after a remote start that was not rejected, and at an occupied outlet that has reported none. An outlet whose transaction has ended is [probed](bug-ocpp-obeyed-stop-disables-evse.md).

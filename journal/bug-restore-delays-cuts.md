@@ -7,4 +7,4 @@
 - **Fix:** A presumed sum rises to what chargers report, and to the cap under which any grant is issued. It outlasts edits. If the backup's cap has ended, only the rating is presumed to hold. An upgrade uses the same code.
 - **Tests:** `TestLowerCapAfterARestoreCutsAtOnceWhateverTheBackupHeld`, `TestCapThatARestoreBringsBackCutsAtOnce`, `TestMeterRiseAfterARestoreCutsAtOnce`
 - **Cost and remainder:** Within a lease of a restore, any lower cap or higher reading counts an offline charger at its maximum.
-- **Still open:** One of 2,400 new schedules with meters stops a vehicle 16 s after a restore, and passes at cd1c64c. It is not traced, and may be this cost. `TestKnownFailuresWithOptions` pins it.
+- **Still open:** One of 2,400 new schedules with meters stops a vehicle 16 s after a restore, and passes at cd1c64c. It is not traced, and may be this cost. It is among the [pinned seeds](bug-open-simulation-seeds.md).

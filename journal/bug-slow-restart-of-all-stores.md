@@ -8,6 +8,7 @@ Found by the fault runs on [separate machines](separate-machines.md#with-the-sec
 
 **Attempt.** We tried to reproduce it on one machine: 60,000 chargers, 9,000 changes a second, and all stores killed just before a snapshot and restarted on 2 cores each.
 The first safety cut followed 2.5, 2.7 and 3.2 s after the start, which is within the bound. That run had no reboot, a warm page cache and batches of 10.
-The only fix that we know is more frequent snapshots, which cost latency at peak. We did not make that trade without a run that shows the gain.
+The only fix that we know for the log's part is more frequent snapshots, which cost latency at peak. We did not make that trade without a run that shows the gain.
 
-**Test.** None, since it did not reproduce on one machine.
+**Test.** `load-power-loss-of-all-stores` is expected to fail. With 960,000 daily rules, and three stores on four cores of a busy machine, the first cut took 7.8, 10.4 and 13.1 s.
+Without rules it took 0.3 s.

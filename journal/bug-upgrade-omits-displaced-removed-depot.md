@@ -4,5 +4,5 @@
 - **Symptom:** A safety cap of 0 A read `enforced` at 32 A.
 - **Cause:** The upgrade rebuilt a removed depot's config only from the latest 50,000 removed elements. So it also missed every depot that f5d0639 or fbd6c88 had removed.
 - **Fix:** It also reads the audit trail. Without either, the depot gets one unlimited circuit, and the labels and time zone of the cap history.
-- **Test:** `TestUpgradeRecoversTheConfigOfARemovedDepot`.
+- **Test:** `TestUpgradeRecoversTheConfigOfARemovedDepot`. For the last case, `TestUpgradeRecoversTheVoltageOfARemovedDepotWithoutARecord` is expected to fail.
 - **Cost:** In that last case nothing has its voltage, ratings or base load. It counts at 230 V, and a `max_percent` above 0 does not apply.

@@ -1,7 +1,7 @@
 # Outcomes of the suspicions about cd1c64c
 
 The independent tests of cd1c64c left suspicions that they had not shown, and a review listed the faults that the manual omitted. A model went through all the
-suspicions, and the review's rows on lost data, wrong answers and security. An outcome without figures follows from the code and the journal, not from a new run.
+suspicions, and the review's rows on the product. An outcome without figures follows from the code and the journal, not from a new run.
 "Listed" means that the README's known issues or the known faults have it.
 
 ## Store, API and tools
@@ -100,3 +100,26 @@ These have their own files: [pings](bug-ocpp-pings-not-forwarded.md), [an unansw
 | S3 | A revoked token on a cut-off node | [Fixed](bug-revoked-token-on-cut-off-node.md) unless the controllers are cut off too, which is listed |
 | S4 | A restore undoes a revocation | [Fixed](bug-restore-undoes-revocation.md) where a log or a node remembers it; the rest is listed |
 | S5 | A flood of handshakes | [Listed](bug-handshakes-delay-new-connections.md) |
+| C1 | Lost OCPP profiles go unnoticed | [Fixed](bug-lost-profiles-unnoticed.md) |
+| C2, C11, C12 | A model loses its clock, follows no limit, or sends unusable samples | [Listed](bug-ocpp-open.md) |
+| C3, C4 | A restore loses bindings, chargers and losses of trust | [Fixed](bug-restore-loses-evidence.md) while the controllers run; the rest is listed |
+| C5 | A base load rises | [Listed](bug-base-load-rise-exceeds-rating.md) |
+| C6, C7 | A jump of the store's clock | [Fixed](bug-caps-under-wrong-clocks.md) for rules without a schedule; the rest is listed |
+| C8 | `secured` by an untrusted clock | [Fixed](bug-untrusted-step-reads-enforced.md); the late step is listed |
+| C9, C10 | A draw rises under a pending cap | [Fixed](bug-lost-increase-rises-under-pending-cap.md) for current firmware; the rest is listed |
+| C13 | Minimums above a safety total's budget | [No excess](bug-open-store-faults.md#leads-that-needed-no-fix) |
+| C14 | An edit onto the wrong circuit | [Listed](bug-edit-onto-wrong-circuit.md) |
+| C15 | Further faults that the simulation may find | [Listed](bug-open-simulation-seeds.md) |
+| H1, D2, D19 | A slow start of all stores | [Listed](bug-slow-restart-of-all-stores.md) |
+| H2, H3, H6 | [A disk's loss in a rejoin](bug-disk-loss-during-rejoin.md), [dense bodies](bug-api-memory-of-dense-bodies.md), [saturated gateways](bug-handshakes-delay-new-connections.md) | Listed |
+| H4, H5, H7 | [Many keys](bug-ocpp-distinct-keys-exhaust-memory.md), [a cloned device](bug-cloned-device-standby-loop.md), [a failed assertion](bug-status-after-reboot-stops-depot.md) | Fixed |
+| H8 | A store's memory may grow with 600,000 chargers | Not run again |
+| H9 | The units' sandbox | See above |
+| D1, D4 | A controller's loss misses P7 | [Fixed](bug-controller-overload.md) for many small depots; the rest is listed |
+| D3, D5, D16 to D18 | Two gateways, a slow call, stranded vehicles, hidden clocks and early steps | [Listed](bug-ocpp-open.md) |
+| D6 | Single seconds over 1 s with 600,000 chargers and no fault | Not run again. It is among the known faults, without a test, because it needs 16 machines. |
+| D8 | The covering cut waits 1 s in each new epoch | Not reproduced in the core: with a safety cap in the first snapshot, it took under 250 ms |
+| D9 | A new leader moves depots at once | [Fixed](bug-new-leader-drops-balancing.md) |
+| D11 | A later cap stops a slow charger early | Not reproduced in the core, with an apply delay of 11 s, five caps 2, 5 or 10 s apart, and one of 0 A three minutes after the first |
+| D12 to D15 | A slow link, [totals](bug-open-store-faults.md), a stopped meter, [a rename](bug-rename-stops-vehicles.md) | Listed |
+| D7, D20, D21 | One cut of 1.6 s, changed limits in a restart of gateways, stops in an overload | Seen once or twice at earlier commits, and not traced |
