@@ -7,3 +7,4 @@
 - **Failed attempts:** The first excluded the failed message, but a message counts as failed before it gets its error. The second added the 2 s to the usual delay of a resume, which two tests noticed.
 - **Tests:** `TestResumeWaitsForTheStatusesBehindASlowReply`, and the case in `TestFixedBugs`. No independent test has tried this fix.
 - **Cost:** A vehicle is not resumed for as long as its station keeps a slow CSMS busy without a pause of 2 s.
+- **Replaced** by [the status barrier](bug-ocpp-resume-between-fast-replies.md), after an independent test had broken this wait.

@@ -69,6 +69,7 @@ func (s *Session) replyToCharger(now time.Time, action string, reply Frame) {
 		}
 		if assignedID := copyValue(parsed.TransactionID); assignedID != "" && t.driver.awaitsID {
 			t.driver.transactionID, t.driver.awaitsID = assignedID, false
+			s.isStatusDue = s.isStatusDue || s.config.Proxy != nil // The handover now has the id token.
 		}
 	}
 	held := heldReply{action, reply, now}

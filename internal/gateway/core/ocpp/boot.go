@@ -78,6 +78,7 @@ func (s *Session) isBooting(now time.Time) bool {
 // sendReply answers a CALL of the charger. It stamps currentTime itself, because
 // a CSMS could otherwise extend a lease by setting the clock back (O4).
 func (s *Session) sendReply(now time.Time, action string, reply Frame) {
+	s.station.repliedAt = now
 	isBoot := action == bootAction
 	if reply.Type == TypeResult && (isBoot || action == "Heartbeat") {
 		reply.Payload = stampTime(now, isBoot, reply.Payload)
@@ -88,6 +89,9 @@ func (s *Session) sendReply(now time.Time, action string, reply Frame) {
 	if isBoot && reply.IsAccepted() {
 		s.restartReading(now)
 		s.boot.phase = bootAccepted
+		for id := range s.station.outlets {
+			s.station.outlets[id].relayedStatusDigest = 0
+		}
 		if s.grants.encoding != nil {
 			s.prepareForOutage()
 		}

@@ -185,6 +185,9 @@ func (s *Session) sendNextCall(now time.Time) {
 	} else if !s.clock.ignoresReadings {
 		next.overtaken = q.latest
 	}
+	if next.action == "TriggerMessage" {
+		s.station.recordTrigger(now, next)
+	}
 	q.sentCount++
 	next.id, next.sentAt = next.idPrefix+"-"+strconv.FormatUint(q.sentCount, idBase), now
 	q.unanswered, q.latest = append(q.unanswered, next), next

@@ -274,3 +274,23 @@ func TestLateReportOfAnEndIsResumedAfterAnEarlierReconnect(t *testing.T) {
 	h.advance(10 * time.Second)
 	knownbug.ExpectFailure(t, "ocpp-earlier-reconnect-prevents-resume", "got 0", compareCount("remote starts", 1, min(h.countSent("RequestStartTransaction"), 1)))
 }
+
+func TestStationWhoseQueueNeverEmptiesIsResumed(t *testing.T) {
+	h := newQueueHarness(t, ocpp.Version16, queueModel{sampleInterval: 2 * time.Second, replyDelay: 3 * time.Second})
+	h.sendGrant(20, 20)
+	h.advanceQueue(time.Minute)
+	knownbug.ExpectFailure(t, "ocpp-busy-station-is-not-resumed", "got 0", compareCount("remote starts", 1, h.countSent("RemoteStartTransaction")))
+}
+
+func TestStalledLinkDeliversNoRemoteStartToTheNextVehicle(t *testing.T) {
+	h := newQueueHarness(t, ocpp.Version16, queueModel{})
+	h.sendGrant(20, 20)
+	h.advanceQueue(2 * time.Second)
+	h.isStalled = true
+	h.advanceQueue(time.Second)
+	h.queueStatus("Available")
+	h.advanceQueue(5 * time.Second)
+	h.queueStatus("Preparing")
+	startCount := len(selectCalls(h.appendFrames(nil, h.toCharger), "RemoteStartTransaction"))
+	knownbug.ExpectFailure(t, "ocpp-delayed-remote-start", "got 1", compareCount("remote starts in transit", 0, startCount))
+}

@@ -287,9 +287,6 @@ func (p *proxyState) removeRequest(removed *request) {
 
 func (s *Session) answerRequest(now time.Time, pending *request, reply Frame) {
 	pending.isAnswered, reply.ID = true, pending.replyID
-	if now.Sub(pending.receivedAt) >= slowReplyDelay {
-		s.station.slowReplyAt = now
-	}
 	s.replyToCharger(now, pending.frame.Action, reply)
 }
 

@@ -243,7 +243,7 @@ func (s *Session) buildStatus(now time.Time) *chargerpb.Status {
 			limitAmps, fallbackAmps = min(limitAmps, step.MaxAmps), min(fallbackAmps, step.MaxAmps)
 		}
 	}
-	resumeFault := s.station.findResumeFault(s.outage.hasBacklog())
+	resumeFault, overdueFault := s.station.findResumeFault(s.outage.hasBacklog()), s.station.findOverdueResumeFault()
 	status := &chargerpb.Status{
 		BootId:       s.config.ConnectionID,
 		Clock:        s.statusClock,
@@ -278,9 +278,9 @@ func (s *Session) buildStatus(now time.Time) *chargerpb.Status {
 
 			AcceptedMilliwattsPerAmp: accepted.GetOcpp().GetEncoding().GetMilliwattsPerAmp(),
 			AcceptedDivisor:          accepted.GetOcpp().GetEncoding().GetDivisor(),
-			HasStrandedVehicle:       resumeFault != "",
+			HasStrandedVehicle:       resumeFault != "" || overdueFault != "",
 			StorageRequest:           s.getStorageRequest(),
-			Faults:                   slices.DeleteFunc([]string{s.proxy.getFault(), resumeFault, s.station.findSilenceFault(now)}, isEmpty),
+			Faults:                   slices.DeleteFunc([]string{s.proxy.getFault(), resumeFault, overdueFault, s.station.findSilenceFault(now)}, isEmpty),
 			Warnings:                 s.listWarnings(),
 		},
 	}

@@ -49,10 +49,14 @@ type station struct {
 	sampleTriggeredAt time.Time
 	// queuedStatusesEndAt is nextStatusTimeout after the latest status that had waited in the charger.
 	queuedStatusesEndAt time.Time
-	// slowReplyAt is the time of the latest reply that took slowReplyDelay or more.
-	slowReplyAt time.Time
-	// hasSentCall is set by the charger's first call.
-	hasSentCall bool
+	// callCount counts the charger's calls, and repliedAt is when it was last sent a reply.
+	callCount uint64
+	repliedAt time.Time
+	// sendsWithoutGap is set once a call has followed a reply within minSilence.
+	sendsWithoutGap bool
+	// datedCallAt is the occurredAt of the latest call with a timestamp.
+	datedCallAt time.Time
+	barrier     statusBarrier
 	// hasOutputSamples is set by a usable sample of another location than the inlet, and hasExactOutputSamples if it is no lower bound.
 	hasOutputSamples, hasExactOutputSamples bool
 	// hasSetClock is set by a StatusNotification with a plausible timestamp.
@@ -80,6 +84,13 @@ type outlet struct {
 	isCharging   bool
 	// runningAt is the time of the latest status of OCPP 1.6 if that shows a transaction, and otherwise zero.
 	runningAt time.Time
+	// status is the latest one of OCPP 1.6.
+	status lenientString
+	// statusTriggerCount counts the triggered statuses that have not arrived. The latest is from statusTriggeredAt.
+	statusTriggerCount int
+	statusTriggeredAt  time.Time
+	// relayedStatusDigest is that of the latest status for the CSMS without its timestamp, or 0 if the CSMS expects another.
+	relayedStatusDigest uint64
 	// statusChanges has the latest ones of OCPP 1.6, oldest first.
 	statusChanges []statusChange
 	// occupiedMask has a bit for each occupied connector of an EVSE.
@@ -177,6 +188,10 @@ type report struct {
 
 	// occurredAt is the timestamp by the gateway's clock, or the time of arrival without one.
 	occurredAt time.Time
+	// isDated is set if it has a readable timestamp.
+	isDated bool
+	// isTriggered is set for a status that repeats the previous one after a TriggerMessage.
+	isTriggered bool
 	// isQueued is set for a message that has waited in the charger, and so may be outdated.
 	isQueued bool
 }
@@ -195,7 +210,10 @@ var observers = map[string]func(*Session, time.Time, *report){
 // handleCall processes a CALL of the charger, and reports whether it is a billing message from its queue.
 func (s *Session) handleCall(now time.Time, frame Frame) (isQueuedBilling bool) {
 	added := newRequest(now, frame)
-	s.station.hasSentCall = true
+	s.station.callCount++
+	s.station.sendsWithoutGap = s.station.sendsWithoutGap || now.Sub(s.station.repliedAt) < minSilence+s.calls.roundTrip
+	// No CSMS could read a payload that is not JSON, and an error would make the charger repeat it.
+	isRelayed := s.config.Proxy != nil && frame.Payload != nil
 	if observe := observers[frame.Action]; observe != nil {
 		decoded := s.decodeReport(now, frame)
 		added.isBilling = decoded.TransactionID != nil || strings.Contains(frame.Action, "Transaction")
@@ -205,13 +223,16 @@ func (s *Session) handleCall(now time.Time, frame Frame) (isQueuedBilling bool) 
 			observe(s, now, decoded)
 			s.scheduleUnsetClockCheck(now)
 			s.isStatusDue = s.isStatusDue || !isQueuedBilling
+			if isRelayed && frame.Action == statusAction && !s.filterStatus(now, frame, decoded) {
+				isRelayed = false
+				s.observeNextCall(added)
+			}
 		}
 	}
 	if isQueuedBilling {
 		s.outage.backlogEndsAt = now.Add(backlogGap)
 	}
-	// No CSMS could read a payload that is not JSON, and an error would make the charger repeat it.
-	if s.config.Proxy != nil && frame.Payload != nil {
+	if isRelayed {
 		s.queueForUpstream(now, added)
 	} else {
 		s.replyToCharger(now, frame.Action, getStandaloneReply(s.config.Version, frame))
@@ -239,6 +260,7 @@ func (s *Session) dateReport(now time.Time, decoded *report) {
 	decoded.occurredAt = now
 	if timestamp, _ := parseTimestamp(cmp.Or(decoded.Timestamp, decoded.MeterValues.timestamp)); !timestamp.IsZero() {
 		decoded.occurredAt = now.Add(min(s.clock.convertTimestamp(now, timestamp).Sub(now), 0))
+		decoded.isDated, s.station.datedCallAt = true, decoded.occurredAt
 	}
 	decoded.isQueued = decoded.Offline == "true" || now.Sub(decoded.occurredAt) > maxSampleAge
 }
@@ -263,6 +285,15 @@ func (s *Session) observeStatus(now time.Time, notification *report) {
 	}
 	if notification.isQueued {
 		s.station.queuedStatusesEndAt = now.Add(nextStatusTimeout)
+	}
+	isRepeated := (status == "Occupied") == (o.occupiedMask&(1<<(notification.ConnectorID.parseID()&31)) != 0)
+	if s.config.Version == Version16 {
+		isRepeated, o.status = status == o.status, status
+	}
+	if isRepeated {
+		s.recordRepeatedStatus(now, id.parseID(), notification)
+	} else if o.demand == demandUnknown {
+		o.statusTriggerCount = max(o.statusTriggerCount-1, 0)
 	}
 	previousDemand, vacancyDueAt := o.demand, o.vacancyDueAt
 	if o.runningAt = (time.Time{}); status == "Charging" || status == "SuspendedEV" {
@@ -427,7 +458,7 @@ func (s *Session) awaitsStationState(now time.Time) bool {
 
 // findSilenceFault names a charger whose queue of calls is stuck, or returns "".
 func (s *station) findSilenceFault(now time.Time) string {
-	if s.hasSentCall || s.stateDueAt.IsZero() || now.Sub(s.stateDueAt) < maxCallSilence {
+	if s.callCount > 0 || s.stateDueAt.IsZero() || now.Sub(s.stateDueAt) < maxCallSilence {
 		return ""
 	}
 	return "accepts TriggerMessage but sends no message, so it reports neither vehicles nor billing; restart it"

@@ -22,8 +22,8 @@ const (
 	// The delay doubles after each of maxResumeCount remote starts.
 	firstResumeDelay = 2 * time.Second
 	maxResumeCount   = 5
-	// slowReplyDelay is the wait for a reply after which the charger may have queued statuses.
-	slowReplyDelay = 500 * time.Millisecond
+	// maxResumeDelay is how long a resume waits for the statusBarrier before status names it.
+	maxResumeDelay = 15 * time.Second
 	// remoteStartID is far from the ids that a CSMS counts up.
 	remoteStartID = 2_000_000_000
 )
@@ -86,6 +86,10 @@ type transaction struct {
 	inherited   *chargerpb.OcppTransaction
 	resumeAt    time.Time
 	resumeCount int
+	// mayResume is set if a remote start may be sent in the present Step, and isResumeOverdue after maxResumeDelay without that.
+	mayResume, isResumeOverdue bool
+	// queuedResume is the remote start that has not been sent yet, or nil.
+	queuedResume *call
 	// resumeOutcome is the charger's answer to the latest remote start.
 	resumeOutcome string
 	// mayHaveResumed is set once the charger has had a remote start that it has not rejected.
@@ -383,6 +387,7 @@ func (o *outlet) awaitsResume() bool {
 
 // stepTransactions stops the transactions that do not fit, and resumes those that have current again.
 func (s *Session) stepTransactions(now time.Time) {
+	needsBarrier := false
 	for id := 1; id < len(s.station.outlets); id++ {
 		o := &s.station.outlets[id]
 		o.hasLostSession = o.hasLostSession && (o.transaction.state != transactionRunning || o.transaction.isAssumed || o.isVacant)
@@ -393,7 +398,8 @@ func (s *Session) stepTransactions(now time.Time) {
 		if o.transaction.state == transactionRunning {
 			s.stepProbe(now, id)
 		}
-		switch t := &o.transaction; {
+		t, isResumeDue := &o.transaction, false
+		switch {
 		case t.state == transactionRunning && s.admission.refusesTransactions:
 			s.stopTransaction(now, id)
 		case !o.awaitsResume():
@@ -401,56 +407,110 @@ func (s *Session) stepTransactions(now time.Time) {
 		case s.admission.refusesTransactions || s.grants.refusal == nil && s.grants.isPaused(now),
 			s.grants.mayHoldOnlyGuard() && t.stopSentAt.IsZero(), s.lacksShare(now, id):
 			t.resumeAt, t.resumeCount = time.Time{}, 0
-		case s.config.Proxy != nil && s.outage.hasBacklog() && !s.outage.hasSeparateQueue: // A change of vehicles may wait in that backlog.
-		case s.config.Proxy != nil && now.Before(s.station.queuedStatusesEndAt):
-			s.scheduleStep(s.station.queuedStatusesEndAt)
 		case t.resumeAt.IsZero():
 			t.resumeAt = now.Add(firstResumeDelay)
 			s.scheduleStep(t.resumeAt)
-		case !s.isDue(now, t.resumeAt), !s.isDue(now, s.station.slowReplyAt.Add(firstResumeDelay)):
-		case slices.ContainsFunc(s.proxy.requests, func(r *request) bool { return !r.isAnswered }): // No status passes an unanswered call.
-			s.scheduleStep(now.Add(slowReplyDelay))
 		default:
-			s.resumeTransaction(now, id)
+			isResumeDue = s.isDue(now, t.resumeAt)
 		}
+		s.stepResume(now, id, isResumeDue)
+		needsBarrier = needsBarrier || isResumeDue
+	}
+	if !needsBarrier {
+		s.station.barrier = statusBarrier{}
 	}
 	for id := range s.station.outlets {
 		s.updateAvailability(now, id)
 	}
 }
 
-// resumeTransaction starts a transaction for the driver of the interrupted one. The CSMS authorizes it like any other.
-func (s *Session) resumeTransaction(now time.Time, outletID int) {
-	t, version := &s.station.outlets[outletID].transaction, s.config.Version
-	s.station.outlets[outletID].hasTriedUnusedShare = s.isTooLowWith(now, outletID, true)
-	t.resumeCount++
-	t.resumeAt = now.Add(firstResumeDelay << t.resumeCount)
-	s.isStatusDue = true
-	idToken := t.getResumeToken(s.outage.hasBacklog())
-	if bits.OnesCount32(s.station.outlets[outletID].occupiedMask) > 1 {
-		idToken = ""
+// stepResume runs in each Step before a call is sent, so a queued remote start never acts on an earlier decision.
+func (s *Session) stepResume(now time.Time, outletID int, isDue bool) {
+	t := &s.station.outlets[outletID].transaction
+	switch {
+	case !isDue || s.config.Proxy == nil:
+		t.mayResume = isDue
+	case s.findResumeToken(outletID) != "":
+		t.mayResume = s.passStatusBarrier(now, outletID)
+	case s.outage.hasBacklog() && !s.outage.hasSeparateQueue || s.hasStatusBacklog(now):
+		t.mayResume = false // The evidence for the token may wait in that backlog.
+	default:
+		t.mayResume = t.resumeCount > 0 || s.passStatusBarrier(now, outletID) // Nothing is sent, so one barrier is enough.
 	}
-	if s.config.Proxy == nil {
-		idToken = cmp.Or(idToken, version.choose(`"ampgrant"`, `{"idToken":"ampgrant","type":"Central"}`))
-	}
-	if idToken == "" {
+	isOverdue := isDue && !t.mayResume && s.isDue(now, t.resumeAt.Add(maxResumeDelay))
+	s.isStatusDue = s.isStatusDue || isOverdue != t.isResumeOverdue
+	t.isResumeOverdue = isOverdue
+	switch {
+	case !t.mayResume || t.queuedResume != nil:
+	case s.findResumeToken(outletID) == "":
+		s.countResume(now, outletID)
 		// Nothing is sent, so a longer delay would only keep the current from other vehicles.
 		t.resumeOutcome, t.resumeAt = "its driver is not certain", now.Add(firstResumeDelay)
+		s.scheduleStep(t.resumeAt)
+	case t.resumeCount == maxResumeCount:
+		s.countResume(now, outletID)
+	default:
+		s.resumeTransaction(outletID)
 	}
-	s.scheduleStep(t.resumeAt)
-	if idToken == "" || t.resumeCount > maxResumeCount {
-		return
+}
+
+func (s *Session) countResume(now time.Time, outletID int) {
+	o := &s.station.outlets[outletID]
+	o.hasTriedUnusedShare = s.isTooLowWith(now, outletID, true)
+	o.transaction.resumeCount++
+	o.transaction.resumeAt = now.Add(firstResumeDelay << o.transaction.resumeCount)
+	s.isStatusDue, s.station.barrier.interval = true, 0
+	s.scheduleStep(o.transaction.resumeAt)
+}
+
+// findResumeToken returns the JSON of the id token for a remote start, or "".
+func (s *Session) findResumeToken(outletID int) (idToken string) {
+	if o := &s.station.outlets[outletID]; bits.OnesCount32(o.occupiedMask) <= 1 {
+		idToken = o.transaction.getResumeToken(s.outage.hasBacklog())
 	}
-	start := &call{action: "RemoteStartTransaction", payload: formatPayload(`{"connectorId":%d,"idTag":%s}`, outletID, idToken)}
-	if version == Version201 {
-		start = &call{action: "RequestStartTransaction", payload: formatPayload(`{"evseId":%d,"idToken":%s,"remoteStartId":%d}`, outletID, idToken, remoteStartID)}
+	if s.config.Proxy == nil {
+		return cmp.Or(idToken, s.config.Version.choose(`"ampgrant"`, `{"idToken":"ampgrant","type":"Central"}`))
+	}
+	return idToken
+}
+
+// resumeTransaction starts a transaction for the driver of the interrupted one. The CSMS authorizes it like any other.
+func (s *Session) resumeTransaction(outletID int) {
+	start := &call{action: s.config.Version.choose("RemoteStartTransaction", "RequestStartTransaction")}
+	start.prepare = func(now time.Time) bool {
+		t, idToken := &s.station.outlets[outletID].transaction, s.findResumeToken(outletID)
+		if t.queuedResume != start {
+			return false
+		}
+		if t.queuedResume = nil; !t.mayResume || idToken == "" {
+			s.scheduleStep(now.Add(firstResumeDelay))
+			return false
+		}
+		s.countResume(now, outletID)
+		start.payload = formatPayload(`{"connectorId":%d,"idTag":%s}`, outletID, idToken)
+		if s.config.Version == Version201 {
+			start.payload = formatPayload(`{"evseId":%d,"idToken":%s,"remoteStartId":%d}`, outletID, idToken, remoteStartID)
+		}
+		return true
 	}
 	start.handleReply = func(_ time.Time, reply Frame) {
-		resumed := &s.station.outlets[outletID].transaction
-		resumed.resumeOutcome = start.action + ": " + reply.GetStatus()
-		resumed.mayHaveResumed = resumed.state == transactionInterrupted && (resumed.mayHaveResumed || reply.GetStatus() != "Rejected")
+		if resumed := &s.station.outlets[outletID].transaction; !start.sentAt.IsZero() {
+			resumed.resumeOutcome = start.action + ": " + reply.GetStatus()
+			resumed.mayHaveResumed = resumed.state == transactionInterrupted && (resumed.mayHaveResumed || reply.GetStatus() != "Rejected")
+		}
 	}
+	s.station.outlets[outletID].transaction.queuedResume = start
 	s.queueCall(start)
+}
+
+// findOverdueResumeFault names a vehicle that waits for the statusBarrier, or returns "".
+func (s *station) findOverdueResumeFault() string {
+	id := slices.IndexFunc(s.outlets, func(o outlet) bool { return o.transaction.isResumeOverdue })
+	if id < 0 {
+		return ""
+	}
+	return fmt.Sprintf("has ended the transaction at connector %d for lack of current, and a change of vehicles may wait behind its calls to the CSMS, "+
+		"so the vehicle is not resumed until those are answered or it is plugged in again", id)
 }
 
 func (s *station) findResumeFault(hasBacklog bool) string {
