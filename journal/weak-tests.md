@@ -30,7 +30,7 @@ The other two are the [reviews of changed checks](check-reviews.md) and [tests o
 | 244, 246 | The same, with `--meters` | 48 | Passed |
 | 241, and 248 with `--meters` | 1a7d940 | 43 | Passed |
 
-Neither miss of P7 was repeated on an idle machine.
+On a machine that ran only these three clusters, seeds 243 and 245 each passed 3 of 3 runs at 97ad424, and the seed of the next section 9 of 9. So did cd1c64c, in alternating runs.
 
 ## A recovered slow charger
 
