@@ -32,7 +32,7 @@ These rows of the known faults stay for these reasons. Fixes were tried only whe
 | The history misses an excess during a commit | [A lower threshold would make each busy moment a gap](bug-history-hides-stalled-commits.md) (`TestHistoryHasAnExcessThatEndsDuringTheCommitOfItsCap`). |
 | `secured` is lost after a jump, [a stall during an election](bug-takeover-withdraws-secured.md) or a restore, or 11 s before a metered start | The evidence is really gone. Keeping the answer would be a false promise. |
 | The history overstates an excess | A successor, and the owner of a draining charger, have only upper bounds. |
-| A false excess while the owner's clock stands still | Only that clock dates the peaks, and dropping them could understate an excess. |
+| A gap while the owner's clock stands still | Only that clock dates the peaks, and dropping them could understate an excess. [It was a false excess](bug-history-states-uncertain-loads.md). |
 
 ## Needless stops
 

@@ -96,7 +96,7 @@ func (c *Charger) RecordOverdraw(now unit.Instant, drawAmps unit.Amps) {
 		return
 	}
 	c.isOverdrawing = true
-	c.authority.ledger.SetFloor(now, c.index, amps)
+	c.authority.ledger.SetFloor(now, c.index, amps, false)
 	c.voidBounds()
 }
 

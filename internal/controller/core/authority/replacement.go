@@ -12,7 +12,7 @@ func (c *Charger) HoldForReplacement(now unit.Instant) {
 
 func (c *Charger) holdForReplacement(now unit.Instant, amps unit.Amps) {
 	if c.config.MayBeReplaced && amps > c.account.GetFloor() {
-		c.authority.ledger.SetFloor(now, c.index, amps)
+		c.authority.ledger.SetFloor(now, c.index, amps, !c.isOverdrawing)
 	}
 }
 

@@ -57,9 +57,13 @@ type Account struct {
 	isShareConstant bool
 	shareAmps       unit.Amps
 	// floorAmps is what the charger may draw whatever it is granted.
-	floorAmps  unit.Amps
-	isEstimate bool
-	entries    []entry // In the order of their reservation.
+	floorAmps unit.Amps
+	// isFloorEstimate is set if floorAmps is for a device that may not exist.
+	isFloorEstimate bool
+	isEstimate      bool
+	// isLoadEstimate is isEstimate, and also set if such a floor is above all reservations.
+	isLoadEstimate bool
+	entries        []entry // In the order of their reservation.
 	// replacedSequence is that of the last grant before the latest Replace. No grant up to it supersedes anything.
 	replacedSequence unit.Sequence
 	// ceiling is the highest that a successor may find in the store.

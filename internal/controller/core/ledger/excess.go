@@ -15,6 +15,9 @@ import (
 // peakResolution merges the peaks that the acknowledgements of one cut would each leave.
 const peakResolution = unit.Instant(10 * time.Millisecond)
 
+// maxPeakSkew is the longest stall or jump after which a peak's instant still shows whether it preceded a rule.
+const maxPeakSkew = 100 * time.Millisecond
+
 // View is the read-only part of a Ledger.
 type View struct {
 	layout   *layout.Layout
@@ -46,6 +49,8 @@ type load struct {
 type peak struct {
 	load
 	until unit.Instant
+	// skewSum is the clock's at until.
+	skewSum time.Duration
 }
 
 // Constraint is a rating, a cap or a budget on one counter. Amps includes the base load.
@@ -116,6 +121,7 @@ func (v *View) ComputePeakExcess(c Constraint, since unit.Instant) Excess {
 		if c.From != (Breakpoint{}) {
 			p.chargerAmps = counted.chargerAmps
 		}
+		p.isEstimate = p.isEstimate || v.clock.GetSkewSum()-p.skewSum > maxPeakSkew
 		if excess := p.subtractCap(c.Amps); excess.Amps > highest.Amps {
 			highest = excess
 		}
@@ -153,7 +159,7 @@ func (l load) subtractCap(capAmps unit.Amps) Excess {
 // recordPeak precedes a decrease of a counter's load. A rule that the owner has not
 // received yet may have been exceeded until now.
 func (l *Ledger) recordPeak(now unit.Instant, counter int32) {
-	added, peaks := peak{l.getLoad(counter), now}, l.counters[counter].peaks
+	added, peaks := peak{l.getLoad(counter), now, l.clock.GetSkewSum()}, l.counters[counter].peaks
 	for ; len(peaks) > 0; peaks = peaks[:len(peaks)-1] {
 		// One with more charger current stays even if its sum is lower, because a late reading may raise its base load.
 		last := peaks[len(peaks)-1]
@@ -163,7 +169,7 @@ func (l *Ledger) recordPeak(now unit.Instant, counter int32) {
 		if last.until/peakResolution != now/peakResolution || last.baseLoadAmps != added.baseLoadAmps {
 			break
 		}
-		added.load = last.load
+		added.load, added.skewSum = last.load, last.skewSum
 	}
 	if oldest := l.clock.GetConfirmedAt().Add(-caphistory.MaxConfirmationInterval); len(peaks) > 0 && peaks[0].until < oldest {
 		peaks = slices.DeleteFunc(peaks, func(p peak) bool { return p.until < oldest })
@@ -210,7 +216,7 @@ func (l *Ledger) CopyPeaks(now unit.Instant, old *Ledger) {
 // cut while the edit was on its way. The earlier peaks of that counter lack it.
 func (l *Ledger) recordJoinedPeak(now unit.Instant, old *Ledger, counter int32) {
 	oldCounter, hasOldCounter := old.layout.FindCounter(l.layout, counter)
-	joined, hasCut := peak{load{baseLoadAmps: l.baseLoad.Get(counter), isEstimate: true}, now}, false
+	joined, hasCut := peak{load{baseLoadAmps: l.baseLoad.Get(counter), isEstimate: true}, now, l.clock.GetSkewSum()}, false
 	for charger := range l.layout.IterateChargers(counter) {
 		own := l.layout.GetChargerCounter(charger)
 		amps := l.GetPeakBound(own, l.clock.GetConfirmedAt())

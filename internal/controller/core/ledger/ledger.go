@@ -97,8 +97,8 @@ func (l *Ledger) ReinstateShares(now, readingsEnd unit.Instant) (changed []int) 
 }
 
 // SetFloor makes amps the charger's least exposure, with or without a lease.
-func (l *Ledger) SetFloor(now unit.Instant, charger int, amps unit.Amps) {
-	l.accounts[charger].floorAmps = amps
+func (l *Ledger) SetFloor(now unit.Instant, charger int, amps unit.Amps, isEstimate bool) {
+	l.accounts[charger].floorAmps, l.accounts[charger].isFloorEstimate = amps, isEstimate
 	l.updateAccount(now, charger)
 }
 
@@ -236,11 +236,12 @@ func (l *Ledger) updateAccount(now unit.Instant, charger int) {
 			l.nextRelease = min(l.nextRelease, e.HeldUntil)
 		}
 	}
+	isLoadEstimate := isEstimate || a.isFloorEstimate && !slices.ContainsFunc(a.entries, func(e entry) bool { return e.LimitAmps >= a.floorAmps })
 	steppedAmps := exposureAmps
 	if a.hasSteps, a.isShareConstant = hasSteps, hasSteps; hasSteps {
 		steppedAmps = l.scheduleSteps(a)
 	}
-	if exposureAmps == a.exposureAmps && steppedAmps == a.steppedAmps && isEstimate == a.isEstimate {
+	if a.isEstimate = isEstimate; exposureAmps == a.exposureAmps && steppedAmps == a.steppedAmps && isLoadEstimate == a.isLoadEstimate {
 		return
 	}
 	for _, index := range l.layout.Chargers[charger].AllCounters {
@@ -250,13 +251,13 @@ func (l *Ledger) updateAccount(now unit.Instant, charger int) {
 			l.recordPeak(now, index)
 			l.SetBound(index, c.boundAmps)
 		}
-		if isEstimate && !a.isEstimate {
+		if isLoadEstimate && !a.isLoadEstimate {
 			c.estimateCount++
-		} else if a.isEstimate && !isEstimate {
+		} else if a.isLoadEstimate && !isLoadEstimate {
 			c.estimateCount--
 		}
 	}
-	a.exposureAmps, a.steppedAmps, a.isEstimate = exposureAmps, steppedAmps, isEstimate
+	a.exposureAmps, a.steppedAmps, a.isLoadEstimate = exposureAmps, steppedAmps, isLoadEstimate
 }
 
 // scheduleSteps makes Advance due at the account's next step, updates its share, and returns its exposure after those that have passed.

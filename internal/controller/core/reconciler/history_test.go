@@ -260,8 +260,8 @@ func TestHistoryCountsAReadingWhoseRuleIsDeletedBeforeAStep(t *testing.T) {
 	require.Equal(t, 7, f.getHighestExcess())
 }
 
-// This is a fault of docs/known-faults.md. The right excess is 0 A, because the cut came 5 s before the cap.
-func TestKnownFaultOfOldPeaksWhileTheClockStandsStill(t *testing.T) {
+// The cut comes 5 s before the cap, which the owner's clock does not show.
+func TestOldPeakIsNoExcessWhileTheClockStandsStill(t *testing.T) {
 	f := newFixture(t, reconciler.DefaultConfig, 32, "a")
 	f.setDemand("a", 6)
 	for f.getReport("a").ExposureAmps > 6 {
@@ -272,7 +272,28 @@ func TestKnownFaultOfOldPeaksWhileTheClockStandsStill(t *testing.T) {
 		f.stepServers()
 	}
 	f.putCap("utility", 10)
-	expectFault(t, f.getHighestExcess() > 0, "the history has an excess")
+	require.Zero(t, f.getHighestExcess())
+}
+
+func TestCurrentThatIsHeldForALostReplacementIsNoExcess(t *testing.T) {
+	f := newFallbackFreeFixture(t, 64, 0, 32)
+	f.restore()
+	f.run(5 * time.Second)
+	f.dropsWrites = true // The ceiling stays at 32 A.
+	f.setDemand("a", 10)
+	f.run(500 * time.Millisecond)
+	f.requireLimits(10)
+	f.devices["a"].dropsUplink, f.devices["a"].dropsDownlink = true, true
+	f.saveWrite(&wire.Write{Change: &wire.Write_RetireChargerId{RetireChargerId: "a"}})
+	f.dropsWrites = false
+	rule := f.putCap("utility", 12)
+
+	require.Zero(t, f.getHighestExcess())
+	require.False(t, f.getEnforcement(rule).Enforced)
+	intervals := f.readHistory("cap")
+	require.True(t, slices.ContainsFunc(intervals, func(interval caphistory.Interval) bool {
+		return interval.Gap.GetCause() == wire.CapGap_CAUSE_UNCONFIRMED_LIMITS
+	}))
 }
 
 // newTwoMeterTotalFixture has three vehicles at 32 A, which fit a total "cap" only by the reading of the circuit main.
