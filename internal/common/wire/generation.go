@@ -9,3 +9,8 @@ func (g *Generation) Supersedes(other *Generation) bool {
 	return other.GetClusterId() != "" && g.GetClusterId() != other.GetClusterId() &&
 		g.GetRevision() > max(other.GetRevision(), minRecoveredRevision)
 }
+
+// IsRecoveredRevision reports whether a restore or override has preceded revision.
+func IsRecoveredRevision(revision uint64) bool {
+	return revision > minRecoveredRevision
+}

@@ -57,6 +57,7 @@ func (c *Charger) inheritRecord(now unit.Instant, stored *wire.ChargerRecord, ha
 
 	isLeased := r.ceiling.LimitAmps > r.ceiling.FallbackAmps
 	inherited := ledger.Reservation{Profile: r.ceiling, IsEstimate: r.isEstimate || r.IsResponsive && isLeased}
+	inherited.MayBeFromRestore = r.isEstimate && wire.IsRecoveredRevision(uint64(c.authority.epoch))
 	inherited.HeldUntil = min(inherited.HeldUntil, now.Add(c.hold))
 	// The predecessor's clock is unknown, so the steps of scheduled caps release nothing. But its
 	// readings were saved before this epoch began.

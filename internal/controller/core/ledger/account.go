@@ -16,6 +16,8 @@ type Reservation struct {
 	Sequence unit.Sequence
 	// IsEstimate is set for a stored ceiling that may be above all that was granted.
 	IsEstimate bool
+	// MayBeFromRestore is set for an estimate that may be the charger's maximum, which no owner has allowed.
+	MayBeFromRestore bool
 }
 
 type entry struct {
@@ -63,7 +65,10 @@ type Account struct {
 	isEstimate      bool
 	// isLoadEstimate is isEstimate, and also set if such a floor is above all reservations.
 	isLoadEstimate bool
-	entries        []entry // In the order of their reservation.
+	// estimatedAmps is the part of steppedAmps that is such an estimate.
+	estimatedAmps      unit.Amps
+	hasRestoreEstimate bool
+	entries            []entry // In the order of their reservation.
 	// replacedSequence is that of the last grant before the latest Replace. No grant up to it supersedes anything.
 	replacedSequence unit.Sequence
 	// ceiling is the highest that a successor may find in the store.

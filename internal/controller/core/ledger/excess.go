@@ -26,11 +26,14 @@ type View struct {
 	counters []counter
 	// baseLoad applies now, and worstBaseLoad after the readings.
 	baseLoad, worstBaseLoad layout.Counters
+	// restoreEstimateCount counts the accounts with an estimate from a restore. Peaks may include one until restorePeaksUntil.
+	restoreEstimateCount int
+	restorePeaksUntil    unit.Instant
 }
 
 // counter has the sums of the accounts on one circuit and phase, or of one account.
 type counter struct {
-	reservedAmps, steppedAmps unit.Amps
+	reservedAmps, steppedAmps, estimatedAmps unit.Amps
 	// boundAmps is the most that the chargers really draw. It is below steppedAmps while a
 	// successor counts ceilings that add up to more than the stored ceiling of their sum.
 	boundAmps unit.Amps
@@ -43,7 +46,9 @@ type counter struct {
 
 type load struct {
 	chargerAmps, baseLoadAmps unit.Amps
-	isEstimate                bool
+	// confirmedAmps is the part of chargerAmps that may prove an excess beside estimates.
+	confirmedAmps unit.Amps
+	isEstimate    bool
 }
 
 type peak struct {
@@ -68,6 +73,8 @@ type Excess struct {
 	Amps, ChargerAmps, BaseLoadAmps unit.Amps
 	// IsEstimate is set if any account that it counts is an estimate.
 	IsEstimate bool
+	// IsProven is set if the constraint is also exceeded without those accounts, and no estimate is from a restore.
+	IsProven bool
 }
 
 // ComputeExcess is the one test of whether a cap holds. For now it goes by the chargers'
@@ -119,9 +126,11 @@ func (v *View) ComputePeakExcess(c Constraint, since unit.Instant) Excess {
 			break
 		}
 		if c.From != (Breakpoint{}) {
-			p.chargerAmps = counted.chargerAmps
+			p.chargerAmps, p.confirmedAmps = counted.chargerAmps, 0
 		}
-		p.isEstimate = p.isEstimate || v.clock.GetSkewSum()-p.skewSum > maxPeakSkew
+		if v.clock.GetSkewSum()-p.skewSum > maxPeakSkew {
+			p.isEstimate, p.confirmedAmps = true, 0
+		}
 		if excess := p.subtractCap(c.Amps); excess.Amps > highest.Amps {
 			highest = excess
 		}
@@ -142,7 +151,11 @@ func (v *View) GetPeakBound(counter int32, since unit.Instant) unit.Amps {
 
 func (v *View) getLoad(counter int32) load {
 	c := &v.counters[counter]
-	return load{c.boundAmps, v.baseLoad.Get(counter), c.estimateCount > 0}
+	present := load{chargerAmps: c.boundAmps, baseLoadAmps: v.baseLoad.Get(counter), isEstimate: c.estimateCount > 0}
+	if v.restoreEstimateCount == 0 && v.clock.GetConfirmedAt() >= v.restorePeaksUntil {
+		present.confirmedAmps = min(c.steppedAmps-c.estimatedAmps, c.boundAmps)
+	}
+	return present
 }
 
 func (l load) getAmps() unit.Amps {
@@ -151,7 +164,8 @@ func (l load) getAmps() unit.Amps {
 
 func (l load) subtractCap(capAmps unit.Amps) Excess {
 	if amps := l.getAmps() - capAmps; amps > 0 {
-		return Excess{amps, min(amps, l.chargerAmps), l.baseLoadAmps, l.isEstimate}
+		isProven := l.confirmedAmps > 0 && l.confirmedAmps+l.baseLoadAmps > capAmps
+		return Excess{amps, min(amps, l.chargerAmps), l.baseLoadAmps, l.isEstimate, isProven}
 	}
 	return Excess{}
 }

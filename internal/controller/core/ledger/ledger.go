@@ -18,6 +18,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/caphistory"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/storeclock"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
@@ -40,7 +41,7 @@ const usualListLength = 2
 // New returns a ledger without reservations.
 func New(depot *layout.Layout, clock *storeclock.Clock, baseLoad, worstBaseLoad layout.Counters) *Ledger {
 	l := &Ledger{View: View{
-		layout: depot, clock: clock, baseLoad: baseLoad, worstBaseLoad: worstBaseLoad,
+		layout: depot, clock: clock, baseLoad: baseLoad, worstBaseLoad: worstBaseLoad, restorePeaksUntil: unit.DistantPast,
 		accounts: make([]Account, len(depot.Chargers)), counters: make([]counter, depot.GetCounterCount()),
 	}}
 	// Neighbors change together, so their lists start out adjacent in memory.
@@ -241,6 +242,9 @@ func (l *Ledger) updateAccount(now unit.Instant, charger int) {
 	if a.hasSteps, a.isShareConstant = hasSteps, hasSteps; hasSteps {
 		steppedAmps = l.scheduleSteps(a)
 	}
+	if isLoadEstimate || a.isLoadEstimate {
+		defer l.updateEstimates(now, charger) // The peaks below need the previous values.
+	}
 	if a.isEstimate = isEstimate; exposureAmps == a.exposureAmps && steppedAmps == a.steppedAmps && isLoadEstimate == a.isLoadEstimate {
 		return
 	}
@@ -258,6 +262,26 @@ func (l *Ledger) updateAccount(now unit.Instant, charger int) {
 		}
 	}
 	a.exposureAmps, a.steppedAmps, a.isLoadEstimate = exposureAmps, steppedAmps, isLoadEstimate
+}
+
+// updateEstimates follows updateAccount for a charger whose load is or was an estimate.
+func (l *Ledger) updateEstimates(now unit.Instant, charger int) {
+	a := &l.accounts[charger]
+	var estimatedAmps unit.Amps
+	if a.isLoadEstimate {
+		estimatedAmps = a.steppedAmps - a.floorAmps
+	}
+	for _, index := range l.layout.Chargers[charger].AllCounters {
+		l.counters[index].estimatedAmps += estimatedAmps - a.estimatedAmps
+	}
+	isFromRestore := a.isLoadEstimate && (a.isFloorEstimate || slices.ContainsFunc(a.entries, func(e entry) bool { return e.IsEstimate && e.MayBeFromRestore }))
+	if isFromRestore && !a.hasRestoreEstimate {
+		l.restoreEstimateCount++
+	} else if a.hasRestoreEstimate && !isFromRestore {
+		l.restoreEstimateCount--
+		l.restorePeaksUntil = now.Add(2 * caphistory.MaxConfirmationInterval)
+	}
+	a.estimatedAmps, a.hasRestoreEstimate = estimatedAmps, isFromRestore
 }
 
 // scheduleSteps makes Advance due at the account's next step, updates its share, and returns its exposure after those that have passed.

@@ -129,7 +129,7 @@ func (r *Reconciler) measureRecentExcess(rule *wire.Rule, since unit.Instant) (m
 // observeExcess records that a rule may have been exceeded by m at some time from start on.
 func (r *Reconciler) observeExcess(now unit.Instant, rule *wire.Rule, m measurement, start unit.StoreTime, startsWithVersion bool) (fits bool) {
 	h := &r.history
-	if m.Amps == 0 {
+	if m = m.applyProof(rule); m.Amps == 0 {
 		return true
 	}
 	e := h.latest[rule.Id]
@@ -257,7 +257,7 @@ func (r *Reconciler) measureOpenExcesses(now unit.Instant) {
 	for _, e := range h.open {
 		var m measurement
 		if h.latest[e.rule.Id] == e && r.policy.GetRule(e.rule.Id).GetVersion() == e.rule.Version {
-			m = r.measureRule(e.rule, newHistoryPeriod(unit.DistantFuture))
+			m = r.measureRule(e.rule, newHistoryPeriod(unit.DistantFuture)).applyProof(e.rule)
 		}
 		if e.setCurrent(now, m); m.Amps > e.peak.Amps {
 			r.setPeak(e, m)

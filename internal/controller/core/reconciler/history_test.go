@@ -11,6 +11,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
 func TestExcessFollowsItsCircuitToAnotherIndex(t *testing.T) {
@@ -341,5 +342,37 @@ func TestEachVersionOfABriefExcessHasItsOwnAmount(t *testing.T) {
 			}
 			require.Equal(t, []int32{capAmps, 32 - capAmps}, []int32{interval.Excess.GetCapAmps(), interval.Excess.GetExcessAmps()}, "caps %v", caps)
 		}
+	}
+}
+
+func TestHistoryHasAnExcessThatConfirmedChargersProveAfterATakeover(t *testing.T) {
+	takeOverTwice := func(f *fixture) {
+		f.takeOver()
+		f.run(3 * time.Second)
+		f.takeOver()
+	}
+	for name, test := range map[string]struct {
+		startEpoch              func(*fixture)
+		maxAmps, chargerMaxAmps *int32
+		// expectedAmps is 0 for a gap.
+		expectedAmps int
+	}{
+		"depot cap":                {(*fixture).takeOver, new(int32(31)), nil, 33},
+		"cap of each charger":      {(*fixture).takeOver, nil, new(int32(31)), 2},
+		"two takeovers":            {takeOverTwice, new(int32(31)), nil, 33},
+		"the confirmed one fits":   {(*fixture).takeOver, new(int32(32)), nil, 0},
+		"a restore assumes limits": {(*fixture).restore, new(int32(31)), nil, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFallbackFreeFixture(t, 64, 0, 32, 32)
+			f.devices["b"].changeStatus = func(status *chargerpb.Status) { status.LimitAmps = 32 }
+			f.setCutOff("a", true)
+			test.startEpoch(f)
+			f.putRule(&wire.Rule{Id: "cap", Tier: "utility", Scope: &wire.Scope{Depot: "north"}, MaxAmps: test.maxAmps, ChargerMaxAmps: test.chargerMaxAmps})
+			f.run(10 * time.Second)
+			require.True(t, f.getRecord(1).IsOverdrawing)
+			require.Equal(t, test.expectedAmps, f.getHighestExcess())
+			require.Equal(t, test.expectedAmps == 0, f.capReport.OpenExcesses[0].IsEstimate)
+		})
 	}
 }

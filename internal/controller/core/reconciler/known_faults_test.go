@@ -431,15 +431,3 @@ func TestHistoryHasAnExcessThatEndsDuringTheCommitOfItsCap(t *testing.T) {
 	f.run(5 * time.Second)
 	expectFault(t, f.getHighestExcess() == 0, "the history has no excess")
 }
-
-func TestHistoryHasAnExcessThatConfirmedChargersProveAfterATakeover(t *testing.T) {
-	f := newFallbackFreeFixture(t, 64, 0, 32, 32)
-	f.devices["b"].changeStatus = func(status *chargerpb.Status) { status.LimitAmps = 32 }
-	f.setCutOff("a", true)
-	f.takeOver()
-	f.putCap("utility", 1)
-	f.run(10 * time.Second)
-	require.True(t, f.getRecord(1).IsOverdrawing)
-	require.NotEmpty(t, f.capReport.OpenExcesses)
-	expectFault(t, f.capReport.OpenExcesses[0].IsEstimate, "a certain excess is recorded as a gap")
-}

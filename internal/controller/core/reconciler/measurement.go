@@ -122,7 +122,7 @@ type measurement struct {
 }
 
 func (v *depotView) measureRule(rule *wire.Rule, p period) measurement {
-	m := measurement{circuit: layout.NoCircuit}
+	m, isProven := measurement{circuit: layout.NoCircuit}, false
 	// The counters of the chargers come first.
 	for counter, capAmps := range v.policy.IterateCaps(rule) {
 		excess := v.measureCap(counter, capAmps, p)
@@ -133,8 +133,16 @@ func (v *depotView) measureRule(rule *wire.Rule, p period) measurement {
 		} else if excess.Amps > m.Amps {
 			m = measurement{excess, capAmps, v.layout.GetCircuit(counter)}
 		}
-		m.ChargerAmps = chargerAmps
+		isProven = isProven || excess.IsProven
+		m.ChargerAmps, m.IsProven = chargerAmps, isProven
 	}
+	return m
+}
+
+// applyProof returns m for the history, where a proven excess is no gap although its amount includes
+// stored ceilings. An exceeded budget proves nothing about its total.
+func (m measurement) applyProof(rule *wire.Rule) measurement {
+	m.IsEstimate, m.IsProven = m.IsEstimate && (!m.IsProven || rule.IsBudget()), false
 	return m
 }
 
