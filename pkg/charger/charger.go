@@ -212,8 +212,9 @@ func (c *Charger) HandleFence(now int64, fence *chargerpb.Fence) Actions {
 
 // Advance performs what is due at now. It may be called at any time.
 func (c *Charger) Advance(now int64) Actions {
-	dueCount := c.countDueTransitions(now)
+	dueCount, previousAmps := c.countDueTransitions(now), c.inForce.ActiveAmps
 	c.inForce = c.predictTerms(now)
+	c.reporter.recordLimit(now, previousAmps, c.inForce.ActiveAmps)
 	if dueCount > 0 {
 		c.pending = append(c.pending[:0], c.pending[dueCount:]...)
 		c.reporter.isDue = true

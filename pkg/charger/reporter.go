@@ -32,6 +32,8 @@ type reporter struct {
 	unechoedClock int64
 	// vehicleClock is that of the latest Status that showed a vehicle.
 	vehicleClock int64
+	// stoppedAt is as in a Status.
+	stoppedAt int64
 	// status is the latest one sent.
 	status chargerpb.Status
 }
@@ -42,6 +44,14 @@ func (r *reporter) setDemand(demand Demand) {
 		r.requestEcho(DemandResendDelay)
 	}
 	r.demand = demand
+}
+
+func (r *reporter) recordLimit(now int64, previousAmps, amps int32) {
+	if amps > 0 {
+		r.stoppedAt = 0
+	} else if r.demand.MaxAmps > 0 && previousAmps >= max(r.demand.MinAmps, 1) {
+		r.stoppedAt = now
+	}
 }
 
 func (r *reporter) requestEcho(resendInterval time.Duration) {
@@ -91,6 +101,7 @@ func (r *reporter) takeStatus(now int64, bootID uint64, inForce terms) *chargerp
 		SupportsSteps:   true,
 	}
 	if r.status.ListsSteps = limit.Epoch != 0 && limit.Sequence == 0; r.status.ListsSteps {
+		r.status.StoppedAt = r.stoppedAt
 		for _, s := range inForce.steps {
 			r.status.Steps = append(r.status.Steps, &chargerpb.Step{Clock: s.clock, MaxAmps: s.maxAmps})
 		}

@@ -371,6 +371,9 @@ type Status struct {
 	Steps []*Step `protobuf:"bytes,13,rep,name=steps,proto3" json:"steps,omitempty"`
 	// Set beside steps, also if there are none. Firmware from before that field lists none that it has.
 	ListsSteps bool `protobuf:"varint,14,opt,name=lists_steps,json=listsSteps,proto3" json:"lists_steps,omitempty"`
+	// The clock at which the limit fell to 0 A and so stopped a vehicle. It is set only beside
+	// lists_steps, while the limit is still 0 A. A new owner counts min_pause_seconds from it.
+	StoppedAt int64 `protobuf:"varint,15,opt,name=stopped_at,json=stoppedAt,proto3" json:"stopped_at,omitempty"`
 	// Set by a gateway for an OCPP charger. Firmware never sets it.
 	Ocpp          *OcppStatus `protobuf:"bytes,30,opt,name=ocpp,proto3" json:"ocpp,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -510,6 +513,13 @@ func (x *Status) GetListsSteps() bool {
 		return x.ListsSteps
 	}
 	return false
+}
+
+func (x *Status) GetStoppedAt() int64 {
+	if x != nil {
+		return x.StoppedAt
+	}
+	return 0
 }
 
 func (x *Status) GetOcpp() *OcppStatus {
@@ -891,7 +901,7 @@ const file_ampgrant_charger_v1_charger_proto_rawDesc = "" +
 	"\x06ticket\x18\x02 \x01(\fR\x06ticket\x12\x1d\n" +
 	"\n" +
 	"ticket_key\x18\x03 \x01(\fR\tticketKey\"\a\n" +
-	"\x05Probe\"\xd7\x04\n" +
+	"\x05Probe\"\xf6\x04\n" +
 	"\x06Status\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x04R\x06bootId\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12\x14\n" +
@@ -911,7 +921,9 @@ const file_ampgrant_charger_v1_charger_proto_rawDesc = "" +
 	"\rmeasured_amps\x18\f \x01(\x05H\x00R\fmeasuredAmps\x88\x01\x01\x12/\n" +
 	"\x05steps\x18\r \x03(\v2\x19.ampgrant.charger.v1.StepR\x05steps\x12\x1f\n" +
 	"\vlists_steps\x18\x0e \x01(\bR\n" +
-	"listsSteps\x123\n" +
+	"listsSteps\x12\x1d\n" +
+	"\n" +
+	"stopped_at\x18\x0f \x01(\x03R\tstoppedAt\x123\n" +
 	"\x04ocpp\x18\x1e \x01(\v2\x1f.ampgrant.charger.v1.OcppStatusR\x04ocppB\x10\n" +
 	"\x0e_measured_amps\"\xac\x03\n" +
 	"\x05Grant\x12\x14\n" +

@@ -141,6 +141,7 @@ func (m *Status) CloneVT() *Status {
 	r.AwaitsEcho = m.AwaitsEcho
 	r.SupportsSteps = m.SupportsSteps
 	r.ListsSteps = m.ListsSteps
+	r.StoppedAt = m.StoppedAt
 	r.Ocpp = m.Ocpp.CloneVT()
 	if rhs := m.MeasuredAmps; rhs != nil {
 		tmpVal := *rhs
@@ -453,6 +454,9 @@ func (this *Status) EqualVT(that *Status) bool {
 		}
 	}
 	if this.ListsSteps != that.ListsSteps {
+		return false
+	}
+	if this.StoppedAt != that.StoppedAt {
 		return false
 	}
 	if this.AwaitsEcho != that.AwaitsEcho {
@@ -971,6 +975,11 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.StoppedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoppedAt))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.ListsSteps {
 		i--
@@ -1510,6 +1519,9 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.ListsSteps {
 		n += 2
+	}
+	if m.StoppedAt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StoppedAt))
 	}
 	if m.AwaitsEcho {
 		n += 3
@@ -2672,6 +2684,25 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ListsSteps = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoppedAt", wireType)
+			}
+			m.StoppedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoppedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsEcho", wireType)

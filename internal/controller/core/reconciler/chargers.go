@@ -44,6 +44,8 @@ type chargerState struct {
 	hadZeroTarget bool
 	// mayHaveUnstoredStop is set if that record had a running vehicle, until its limit is known.
 	mayHaveUnstoredStop bool
+	// unstoredIncreaseAmps is the result of getUnstoredIncrease for that record.
+	unstoredIncreaseAmps unit.Amps
 	// demandLimit and demandLimitDeadline are as of the latest observeVehicle.
 	demandLimit         vehicle.DemandLimit
 	demandLimitDeadline unit.Instant
@@ -130,6 +132,9 @@ func (r *Reconciler) HandleStatus(now unit.Instant, handle Handle, route deliver
 		r.paceUnstoredIncrease(now, index, grantedAmps)
 	}
 	r.paceReportedIncrease(now, index)
+	if !wasFenced {
+		r.pauseReportedStop(now, index, status)
+	}
 	r.pauseUnstoredStop(now, index)
 	r.observeVehicle(now, index)
 	r.readMeasurement(now, index, status)

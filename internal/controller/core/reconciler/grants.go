@@ -74,7 +74,7 @@ func (r *Reconciler) serveCharger(now unit.Instant, index int, headroomAmps unit
 	}
 	previousAmps, previousFallbackAmps := account.GetExposure(), account.GetFallbackExposure()
 	grantedAmps, remainingAmps := c.progress.GrantedAmps, r.getRemainingLimit(index)
-	c.machine.Serve(now, r.chooseLimit(index, headroomAmps))
+	c.machine.Serve(now, r.chooseLimit(now, index, headroomAmps))
 	if c.vehicle != nil {
 		r.recordGrant(now, index, grantedAmps, remainingAmps)
 	}
@@ -86,8 +86,8 @@ func (r *Reconciler) serveCharger(now unit.Instant, index int, headroomAmps unit
 }
 
 // chooseLimit returns the limit nearest to the target that can be granted now.
-func (r *Reconciler) chooseLimit(index int, headroomAmps unit.Amps) unit.Amps {
-	progress, targetAmps := r.chargers[index].progress, r.targets[index]
+func (r *Reconciler) chooseLimit(now unit.Instant, index int, headroomAmps unit.Amps) unit.Amps {
+	progress, targetAmps := r.chargers[index].progress, r.getGrantableTarget(now, index)
 	limitAmps := progress.Authority.ClampLimit(min(targetAmps, r.ledger.GetAccount(index).GetExposure()+headroomAmps), progress.GrantedAmps)
 	isPaced := r.layout.Chargers[index].MinIncreaseInterval > 0
 	// An increase is partial too if the worst-case share, which bounds the grant, is still rising to the target.

@@ -368,10 +368,6 @@ func TestChargerThatRecoversUnannouncedGetsMeteredCurrentWithinASecond(t *testin
 	expectFault(t, isLate, "the charger keeps its worst-case share until its next renewal")
 }
 
-func TestTakeoverWithANewConnectionEndsNoIncreaseIntervalOnOCPP(t *testing.T) {
-	expectFault(t, risesAgainAfterStationTakeover(t, true), "the limit rises twice within its interval")
-}
-
 func TestHistoryReliesOnNoStepOfAnUntrustedClock(t *testing.T) {
 	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustAcknowledged}, "a")
 	f.runStations(time.Minute)
@@ -380,30 +376,6 @@ func TestHistoryReliesOnNoStepOfAnUntrustedClock(t *testing.T) {
 	f.run(2*time.Minute + 10*time.Second)
 	require.False(t, f.getEnforcement(rule).Enforced)
 	expectFault(t, f.getHighestExcess() == 0, "the history has no excess")
-}
-
-func TestRemovingAndAddingAChargerEndsNoMinimumPause(t *testing.T) {
-	f := newMinimumPauseFixture(t)
-	chargers := f.depot.Chargers
-	f.depot.Chargers = nil
-	f.putTopology()
-	f.run(3 * time.Second)
-	f.requireLimits(0)
-	f.depot.Chargers = chargers
-	f.putTopology()
-	f.run(3 * time.Second)
-	expectFault(t, f.devices["a"].GetLimit().ActiveAmps > 0, "the vehicle restarts within its minimum pause")
-}
-
-func TestExpiryWithoutAnOwnerStartsAMinimumPause(t *testing.T) {
-	f := newMinimumPauseFixture(t)
-	for f.isOwnerDead = true; !f.hasStopped("a"); {
-		f.run(time.Second)
-	}
-	f.isOwnerDead = false
-	f.takeOver()
-	f.run(3 * time.Second)
-	expectFault(t, f.devices["a"].GetLimit().ActiveAmps > 0, "the vehicle restarts within its minimum pause")
 }
 
 func TestCapCutsNoChargerBelowItsTargetDuringAnAcknowledgement(t *testing.T) {
@@ -430,4 +402,20 @@ func TestHistoryHasAnExcessThatEndsDuringTheCommitOfItsCap(t *testing.T) {
 	f.storeClockError, f.dropsWrites = 0, false
 	f.run(5 * time.Second)
 	expectFault(t, f.getHighestExcess() == 0, "the history has no excess")
+}
+
+func TestExpiryWithoutAnOwnerStartsAMinimumPauseWithoutStoppedAt(t *testing.T) {
+	f := newMinimumPauseFixture(t)
+	f.devices["a"].changeStatus = omitStoppedAt
+	f.expireWithoutOwner(0)
+	f.run(3 * time.Second)
+	expectFault(t, f.devices["a"].GetLimit().ActiveAmps > 0, "the vehicle restarts within its minimum pause")
+}
+
+func TestTakeoverBetweenRemovalAndAdditionEndsNoMinimumPauseWithoutStoppedAt(t *testing.T) {
+	f := newMinimumPauseFixture(t)
+	f.devices["a"].changeStatus = omitStoppedAt
+	f.removeAndAddChargers(true)
+	f.run(3 * time.Second)
+	expectFault(t, f.devices["a"].GetLimit().ActiveAmps > 0, "the vehicle restarts within its minimum pause")
 }

@@ -352,6 +352,7 @@ func risesAgainAfterStationTakeover(t *testing.T, hasNewConnection bool) bool {
 
 func TestTakeoverJustAfterAnIncreaseEndsNoIncreaseIntervalOnOCPP(t *testing.T) {
 	require.False(t, risesAgainAfterStationTakeover(t, false))
+	require.False(t, risesAgainAfterStationTakeover(t, true), "with a new connection")
 }
 
 func TestScheduledCapIsNotSecuredByAnUntrustedClock(t *testing.T) {

@@ -276,3 +276,58 @@ func TestLostStopCancelsNoPauseOfALaterExpiry(t *testing.T) {
 	f.run(6 * time.Second)
 	f.requireLimits(32)
 }
+
+func omitStoppedAt(status *chargerpb.Status) {
+	status.StoppedAt = 0
+}
+
+// expireWithoutOwner starts a takeover takeoverDelay after the lease of charger a has ended.
+func (f *fixture) expireWithoutOwner(takeoverDelay time.Duration) {
+	for f.isOwnerDead = true; !f.hasStopped("a"); {
+		f.run(stepDuration)
+	}
+	f.run(takeoverDelay)
+	f.isOwnerDead = false
+	f.takeOver()
+}
+
+// removeAndAddChargers takes 3 s.
+func (f *fixture) removeAndAddChargers(hasTakeover bool) {
+	chargers := f.depot.Chargers
+	f.depot.Chargers = nil
+	f.putTopology()
+	f.run(3 * time.Second)
+	f.requireLimits(0)
+	if hasTakeover {
+		f.takeOver()
+	}
+	f.depot.Chargers = chargers
+	f.putTopology()
+}
+
+func TestMinimumPauseRunsFromAStopThatNoRecordHas(t *testing.T) {
+	for name, stop := range map[string]func(*fixture){
+		"expiry without an owner": func(f *fixture) { f.expireWithoutOwner(3 * time.Second) },
+		"removal and a takeover":  func(f *fixture) { f.removeAndAddChargers(true) },
+		"removal without stopped_at": func(f *fixture) {
+			f.devices["a"].changeStatus = omitStoppedAt
+			f.removeAndAddChargers(false)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newMinimumPauseFixture(t)
+			stop(f)
+			f.run(16900 * time.Millisecond)
+			f.requireLimits(0)
+			f.run(600 * time.Millisecond)
+			f.requireLimits(32)
+		})
+	}
+}
+
+func TestOutageLongerThanTheMinimumPauseDelaysNoRestart(t *testing.T) {
+	f := newMinimumPauseFixture(t)
+	f.expireWithoutOwner(21 * time.Second)
+	f.run(time.Second)
+	f.requireLimits(32)
+}

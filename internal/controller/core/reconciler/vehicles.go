@@ -1,6 +1,7 @@
 package reconciler
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -20,6 +21,10 @@ func (r *Reconciler) assignVehicle(now unit.Instant, index int) {
 		c.vehicle = vehicle.New(now)
 		c.vehicle.UsageAmps, c.hadZeroTarget = stored.UsageAmps, stored.TargetAmps == 0
 		c.mayHaveUnstoredStop = config.MinPause > 0 && r.isRunning(index) && !r.authority.IsUnconfirmed()
+		c.unstoredIncreaseAmps = r.getUnstoredIncrease(index)
+		if pausedUntil, exists := r.removedPauses[config.ID]; exists {
+			c.vehicle.PausedUntil = pausedUntil
+		}
 		if r.clock.IsKnown() {
 			r.inheritTimers(now, index)
 		}
@@ -29,6 +34,44 @@ func (r *Reconciler) assignVehicle(now unit.Instant, index int) {
 		v.PausedUntil, v.PacedUntil = min(v.PausedUntil, now.Add(config.MinPause)), min(v.PacedUntil, now.Add(config.MinIncreaseInterval))
 	}
 	r.observeVehicle(now, index)
+}
+
+// updateRemovedPauses follows an edit. The store deletes a pause with the record of a charger that has drained.
+func (r *Reconciler) updateRemovedPauses(now unit.Instant, previous *layoutState) {
+	for index := range previous.chargers {
+		if v := previous.chargers[index].vehicle; v != nil && now < v.PausedUntil {
+			if r.removedPauses == nil {
+				r.removedPauses = map[string]unit.Instant{}
+			}
+			r.removedPauses[previous.layout.Chargers[index].ID] = v.PausedUntil
+		}
+	}
+	maps.DeleteFunc(r.removedPauses, func(id string, pausedUntil unit.Instant) bool {
+		_, exists := r.layout.FindCharger(id)
+		return exists || now >= pausedUntil
+	})
+}
+
+// getUnstoredIncrease returns the limit to which a predecessor may just have raised an OCPP charger without storing its interval,
+// or 0. Such a charger's ceiling has no slack, so it is above the stored target from the write that precedes an increase.
+func (r *Reconciler) getUnstoredIncrease(index int) unit.Amps {
+	a, config := r.authority.GetCharger(index), &r.layout.Chargers[index]
+	stored, amps := a.GetGoal(), a.RoundToMinimum(a.GetCeiling())
+	if config.OCPP == nil || !stored.IsResponsive || stored.Demand.MaxAmps == 0 || amps <= max(stored.TargetAmps, config.FallbackAmps) {
+		return 0
+	}
+	return amps
+}
+
+// getGrantableTarget bounds the first grant by an unstored increase, which a new connection does not report. That grant
+// repeats the increase or makes it, and starts an interval in both cases.
+func (r *Reconciler) getGrantableTarget(now unit.Instant, index int) unit.Amps {
+	c := &r.chargers[index]
+	if c.unstoredIncreaseAmps > 0 && c.progress.IsLimitUnknown && !c.progress.Authority.HasIssuedGrant() &&
+		now.Sub(r.startedAt) < r.layout.Chargers[index].MinIncreaseInterval {
+		return min(r.targets[index], max(c.unstoredIncreaseAmps, r.planner.getLowerAmps(index)))
+	}
+	return r.targets[index]
 }
 
 // inheritAllTimers runs once the store's clock is known.
@@ -62,6 +105,18 @@ func (r *Reconciler) paceUnstoredIncrease(now unit.Instant, index int, storedAmp
 	// The target in a backup says nothing about recent grants.
 	if interval > 0 && c.progress.GrantedAmps > storedAmps && r.isRunning(index) && !r.authority.IsUnconfirmed() {
 		c.vehicle.PacedUntil, c.vehicle.GrantedAmps = now.Add(interval), c.progress.GrantedAmps
+	}
+}
+
+// pauseReportedStop follows the answer to a fence, which dates a stop that no owner may have seen.
+func (r *Reconciler) pauseReportedStop(now unit.Instant, index int, status *chargerpb.Status) {
+	c, minPause := &r.chargers[index], r.layout.Chargers[index].MinPause
+	if minPause == 0 || !c.progress.Authority.IsFenced() || status.LimitAmps != 0 || status.StoppedAt <= 0 || status.StoppedAt > status.Clock {
+		return
+	}
+	// The two clocks may differ by 2%.
+	if age := time.Duration(status.Clock-status.StoppedAt) * time.Microsecond / 100 * 98; age < minPause {
+		c.vehicle.PausedUntil = max(c.vehicle.PausedUntil, now.Add(minPause-age))
 	}
 }
 
