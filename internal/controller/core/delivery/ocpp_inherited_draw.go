@@ -15,6 +15,8 @@ const (
 	maxDrawAge = 2 * drawRequestInterval
 	// sampleTimeError covers the offset and the resolution of the charger's clock.
 	sampleTimeError = 3 * time.Second
+	// maxNewConnectionAge covers a reconnect during a takeover, and so bounds the age of that connection's reading.
+	maxNewConnectionAge = 10 * time.Second
 )
 
 // inheritedDraw follows the samples that precede a connection's first grant.
@@ -24,10 +26,12 @@ type inheritedDraw struct {
 	validUntil unit.Instant
 	// isSettled is set if the vehicle had followed every earlier connection's limit by then.
 	isSettled bool
+	// targetShownUntil is maxDrawAge after the latest Status, if showsStoredTarget was true for that.
+	targetShownUntil unit.Instant
 }
 
 func newInheritedDraw() inheritedDraw {
-	return inheritedDraw{requestDueAt: unit.DistantPast, validUntil: unit.DistantPast}
+	return inheritedDraw{requestDueAt: unit.DistantPast, validUntil: unit.DistantPast, targetShownUntil: unit.DistantPast}
 }
 
 // mayProveLimit is false for a limit in watts, because the current of a DC charger is that of its output.
@@ -56,7 +60,10 @@ func (o *ocpp) readInheritedDraw(now unit.Instant) {
 		return // The gateway reports none after the first grant.
 	}
 	sampledAt := now.Add(-time.Duration(max(status.Clock-status.Ocpp.InheritedDrawAt, 0)) * time.Microsecond)
-	d.validUntil = unit.DistantPast
+	d.validUntil, d.targetShownUntil = unit.DistantPast, unit.DistantPast
+	if o.showsStoredTarget() {
+		d.targetShownUntil = now.Add(maxDrawAge)
+	}
 	// An earlier owner may have given the current to others since an earlier sample.
 	if unit.Amps(status.Ocpp.InheritedDrawAmps) >= max(config.MinAmps, 1) && sampledAt >= o.connectedAt {
 		connectionAge := time.Duration(min(status.Ocpp.InheritedDrawAt, status.Clock)-int64(status.BootId)) * time.Microsecond
@@ -64,9 +71,25 @@ func (o *ocpp) readInheritedDraw(now unit.Instant) {
 	}
 }
 
+// showsStoredTarget reports whether a new connection's reading has exactly the predecessor's stored target. Neither proves a limit
+// alone: the predecessor may not have stored a later stop, and a model may compute its reading wrongly or always show its maximum.
+func (o *ocpp) showsStoredTarget() bool {
+	a := o.Authority
+	if a.HasIssuedGrant() || a.IsFromBackup() || a.GetAccount().HasRestoreEstimate() {
+		return false
+	}
+	shownAmps, isShown := o.getShownLimit()
+	isInRange := o.getConfig().MinAmps <= o.GrantedAmps && o.GrantedAmps < o.getConfig().MaxAmps
+	connectionAge := time.Duration(o.status.Clock-int64(o.status.BootId)) * time.Microsecond
+	return isShown && o.sumConnectors(shownAmps) == o.GrantedAmps && isInRange && connectionAge <= maxNewConnectionAge
+}
+
 // getProvenAmps returns only the minimum, because a meter's error could otherwise raise the limit.
 func (o *ocpp) getProvenAmps(now unit.Instant) unit.Amps {
-	if d := &o.inheritedDraw; !d.isSettled || now >= d.validUntil || !o.mayProveLimit() {
+	d := &o.inheritedDraw
+	// A pending cap waits for no settled sample, so the vehicle would otherwise be stopped (P8).
+	isProven := d.isSettled && now < d.validUntil || now < d.targetShownUntil && o.Authority.IsUnderPendingCap()
+	if !isProven || !o.mayProveLimit() {
 		return 0
 	}
 	return min(o.getConfig().MinAmps, o.Authority.GetAccount().GetStandingLimit())

@@ -132,6 +132,11 @@ func (a *Account) IsEstimate() bool {
 	return a.isEstimate
 }
 
+// HasRestoreEstimate reports whether the exposure may be one that a restore has assumed.
+func (a *Account) HasRestoreEstimate() bool {
+	return a.hasRestoreEstimate
+}
+
 // GetCeiling returns the highest ceiling that the store may have.
 func (a *Account) GetCeiling() Profile {
 	return a.ceiling

@@ -13,7 +13,7 @@ import (
 )
 
 // listGrantsAfterRestore returns the limits that charger a is sent within duration, if it reports drawAmps on a new connection.
-func listGrantsAfterRestore(t *testing.T, rateUnit topology.RateUnit, drawAmps int32, sampleAge, duration time.Duration) (grantedAmps []int32) {
+func listGrantsAfterRestore(t *testing.T, rateUnit topology.RateUnit, drawAmps int32, sampleAge, duration time.Duration) []int32 {
 	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased, Unit: rateUnit}, "a", "b")
 	f.devices["b"].demand.MaxAmps = 64
 	f.putCap("safety", 30)
@@ -30,8 +30,13 @@ func listGrantsAfterRestore(t *testing.T, rateUnit topology.RateUnit, drawAmps i
 		}
 	}
 	f.runStations(duration)
+	return f.listGrantedAmps("a")
+}
+
+// listGrantedAmps returns the charger's limits since clearLogs, without repetitions.
+func (f *fixture) listGrantedAmps(id string) (grantedAmps []int32) {
 	for _, sent := range f.deliveries {
-		if sent.ChargerID == "a" && sent.Frame.Grant != nil {
+		if sent.ChargerID == id && sent.Frame.Grant != nil {
 			grantedAmps = append(grantedAmps, sent.Frame.Grant.LimitAmps)
 		}
 	}
@@ -74,4 +79,46 @@ func TestRestoreStopsNoAcknowledgedChargerThatConnectsBeforeItsNeighbour(t *test
 	f.runStations(6 * time.Minute)
 	require.NotNil(t, f.getLatestGrant("a"), "the cap is presumed to hold only for a lease")
 	require.Zero(t, f.getLatestGrant("a").LimitAmps)
+}
+
+func TestTakeoverWithNewConnectionsStopsNoVehicleThatShowsItsStoredTarget(t *testing.T) {
+	for name, test := range map[string]struct {
+		shownAmps     int32
+		connectionAge time.Duration
+		hasRestore    bool
+		expectedAmps  []int32
+	}{
+		"stored target":  {shownAmps: 15, expectedAmps: []int32{12, 15}},
+		"another limit":  {shownAmps: 64, expectedAmps: []int32{0, 15}},
+		"old connection": {shownAmps: 15, connectionAge: time.Minute, expectedAmps: []int32{0, 15}},
+		"restore":        {shownAmps: 15, hasRestore: true, expectedAmps: []int32{0, 15}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased}, "a", "b")
+			f.devices["b"].demand.MaxAmps = 64
+			f.runStations(2 * time.Minute)
+			rule := f.putCap("utility", 30)
+			if f.runStations(3 * time.Second); test.hasRestore {
+				f.restore()
+				f.saveWrite(&wire.Write{Change: &wire.Write_ConfirmRecovery{ConfirmRecovery: true}})
+			} else {
+				f.takeOver()
+			}
+			f.clearLogs()
+			connectionID := uint64(f.readStoreClock().Add(-test.connectionAge))
+			for _, d := range f.devices {
+				d.changeStatus = func(status *chargerpb.Status) {
+					status.BootId, status.Ocpp.ScheduledAmps = connectionID, &test.shownAmps
+				}
+			}
+			f.runStations(200 * time.Millisecond)
+			f.run(2 * time.Second) // The chargers answer slowly.
+			for _, d := range f.devices {
+				d.changeStatus = func(status *chargerpb.Status) { status.BootId = connectionID }
+			}
+			f.runStations(2 * time.Minute)
+			require.Equal(t, test.expectedAmps, f.listGrantedAmps("a"))
+			require.True(t, f.getEnforcement(rule).Enforced)
+		})
+	}
 }
