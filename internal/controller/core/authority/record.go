@@ -16,7 +16,7 @@ import (
 // before it has heard from any charger.
 type Goal struct {
 	TargetAmps unit.Amps
-	// UngrantedAmps is the part of a paced charger's target that no grant has had yet. The store gets the target
+	// UngrantedAmps is the part of a paced or waiting charger's target that no grant has had yet. The store gets the target
 	// without it, so that a successor can tell an increase whose interval was not stored.
 	UngrantedAmps unit.Amps
 	IsResponsive  bool

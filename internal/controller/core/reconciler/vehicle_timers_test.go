@@ -331,3 +331,19 @@ func TestOutageLongerThanTheMinimumPauseDelaysNoRestart(t *testing.T) {
 	f.run(time.Second)
 	f.requireLimits(32)
 }
+
+func TestTakeoverStartsNoPauseForAVehicleThatWasWaiting(t *testing.T) {
+	f := newFallbackFreeFixture(t, 32, 0, 32, 0)
+	f.depot.Chargers[0].SettleSeconds, f.depot.Chargers[1].MinPauseSeconds = 15, 60
+	f.putTopology()
+	f.run(time.Second)
+	f.setDemand("b", 32)
+	f.run(3 * time.Second)
+	f.requireLimits(16, 0)
+	f.putRule(&wire.Rule{Id: "stop", Tier: "operator", Scope: &wire.Scope{Charger: "b"}, MaxAmps: new(int32(0))})
+	f.takeOver()
+	f.run(time.Second)
+	f.deleteRule("stop")
+	f.run(20 * time.Second)
+	f.requireLimits(16, 16)
+}

@@ -135,10 +135,13 @@ func (r *Reconciler) pauseUnstoredStop(now unit.Instant, index int) {
 
 // getUngrantedAmps returns authority.Goal.UngrantedAmps.
 func (r *Reconciler) getUngrantedAmps(index int) unit.Amps {
-	if r.layout.Chargers[index].MinIncreaseInterval == 0 {
+	config, progress := &r.layout.Chargers[index], r.chargers[index].progress
+	// pauseUnstoredStop would take a waiting vehicle with a stored target for a stopped one.
+	isWaiting := config.MinPause > 0 && progress.GrantedAmps == 0 && progress.Demand.MaxAmps > 0
+	if config.MinIncreaseInterval == 0 && !isWaiting {
 		return 0
 	}
-	return max(r.targets[index]-r.chargers[index].progress.GrantedAmps, 0)
+	return max(r.targets[index]-progress.GrantedAmps, 0)
 }
 
 // paceReportedIncrease follows a Status.
