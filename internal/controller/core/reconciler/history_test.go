@@ -84,6 +84,27 @@ func TestHistoryAddsALateReadingToTheLoadBeforeACut(t *testing.T) {
 	require.Equal(t, 7, f.getHighestExcess())
 }
 
+func TestHistoryOfATotalHasEqualRisesBetweenTwoConfirmations(t *testing.T) {
+	f := newCappedMeteredFixture(t, true)
+	f.dropsConfirmations = true
+	var riseTimes []int64
+	for range 3 {
+		f.saveReading("main", 30, 30, 30)
+		riseTimes = append(riseTimes, int64(f.readStoreClock()))
+		f.now = f.now.Add(time.Millisecond)
+		f.saveReading("main", 2, 2, 2)
+		f.run(250 * time.Millisecond)
+	}
+	f.dropsConfirmations = false
+
+	require.Equal(t, 12, f.getHighestExcess())
+	for index, riseTime := range riseTimes {
+		require.True(t, slices.ContainsFunc(f.readHistory("cap"), func(interval caphistory.Interval) bool {
+			return interval.Start <= riseTime && riseTime < interval.End && interval.Excess != nil
+		}), "rise %d", index)
+	}
+}
+
 func TestRiseThatIsReportedAfterItsTotalWasDeletedIsAGap(t *testing.T) {
 	f := newCappedMeteredFixture(t, true)
 	f.dropsWrites = true

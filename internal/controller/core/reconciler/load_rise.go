@@ -21,6 +21,8 @@ type loadRise struct {
 	budgetReport unsavedChange
 	// earlierAmps is the result of getStoredAmps before that report.
 	earlierAmps unit.Amps
+	// sameStartCount is the number of rises that were added with latestStart.
+	latestStart, sameStartCount int64
 }
 
 // getStoredAmps returns the least that the store counts for the depot. The latest report may be lost, or arrive late.
@@ -44,11 +46,17 @@ func (l *loadRise) setReported(report *wire.BudgetReport) {
 	}
 }
 
-// add merges rise with one that no committed write has carried.
+// add merges rise with one that no committed write has carried. The store ignores a record that
+// equals the previous one as a repetition, so each further rise with the same start begins 1 µs earlier.
 func (l *loadRise) add(rise *wire.LoadRise) {
+	if rise.Start != l.latestStart {
+		l.latestStart, l.sameStartCount = rise.Start, 0
+	}
+	rise.Start -= l.sameStartCount
+	l.sameStartCount++
 	if earlier := l.record; l.exists {
 		rise.SafetyTotalIds, rise.UtilityTotalIds = mergeIDs(rise.SafetyTotalIds, earlier.SafetyTotalIds), mergeIDs(rise.UtilityTotalIds, earlier.UtilityTotalIds)
-		rise.Start, rise.PeakAmps = min(rise.Start, earlier.Start), max(rise.PeakAmps, earlier.PeakAmps)
+		rise.Start, rise.PeakAmps = min(rise.Start, earlier.Start-1), max(rise.PeakAmps, earlier.PeakAmps)
 		rise.AddedAmps, rise.IsEstimate = min(rise.AddedAmps+earlier.AddedAmps, rise.PeakAmps), rise.IsEstimate || earlier.IsEstimate
 	}
 	l.record, l.unsavedChange = rise, unsavedChange{exists: true}
