@@ -1,7 +1,9 @@
-# After a takeover, a certain excess is recorded as a gap (open)
+# After a takeover, a certain excess was recorded as a gap
 
 - **Found by:** a model, in 3 of 20 runs of `TestStatusSaysWhyEachChargerBlocksACap` on a loaded machine.
 - **How it showed:** Beside a silent charger, the history read `unconfirmed_limits` for over 35 s, although an answering charger alone exceeded the cap.
 - **Cause:** An excess is an estimate if any charger under the cap counts at a stored ceiling.
-- **Fix:** None was tried. The ledger and its peaks would need a second sum without those chargers, for the amount that is certain.
-- **Expected failure:** `TestHistoryHasAnExcessThatConfirmedChargersProveAfterATakeover`
+- **Fix:** The ledger and its peaks also have the sum without those chargers. If that exceeds the cap, the history records an excess. Its amount includes the stored ceilings, because the history must not understate one.
+- **Test:** `TestHistoryHasAnExcessThatConfirmedChargersProveAfterATakeover`
+- **Cost:** The amount can be too high by the slack of the silent chargers' ceilings.
+- **Still a gap:** After a restore, the amount would include maximums that no owner has granted. A stored estimate does not say whether it is from a restore, so each counts as one in a restored cluster. And one depot's excess over its budget proves nothing about a total.

@@ -6,4 +6,5 @@
 - **Fix:** A successor starts a pause if a vehicle that was stored as running reports 0 A, and its target or step is 0 A too. For a native charger with a minimum pause, each grant that is no increase has `forbids_increase`.
 - **Test:** `TestTakeoverEndsNoPauseThatWasNotStored`
 - **Cost:** A renewal that arrives just after an expiry to 0 A now leaves the vehicle its whole pause.
-- **Still open:** An expiry without an owner starts no pause (`TestExpiryWithoutAnOwnerStartsAMinimumPause`). No `Status` dates it, so a pause would also delay every vehicle after a long outage.
+- **Later:** An expiry without an owner started no pause, because no `Status` dated it. The answer to a fence now has `stopped_at`, from which the successor counts the pause (`TestMinimumPauseRunsFromAStopThatNoRecordHas`).
+- **Still open:** OCPP and older firmware report no such time (`TestExpiryWithoutAnOwnerStartsAMinimumPauseWithoutStoppedAt`). A whole pause would also delay every vehicle after a long outage.
