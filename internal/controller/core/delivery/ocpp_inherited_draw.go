@@ -15,7 +15,7 @@ const (
 	maxDrawAge = 2 * drawRequestInterval
 	// sampleTimeError covers the offset and the resolution of the charger's clock.
 	sampleTimeError = 3 * time.Second
-	// maxNewConnectionAge covers a reconnect during a takeover, and so bounds the age of that connection's reading.
+	// maxNewConnectionAge covers a reconnect during a takeover, and so bounds the age of its first reading.
 	maxNewConnectionAge = 10 * time.Second
 )
 
@@ -61,7 +61,7 @@ func (o *ocpp) readInheritedDraw(now unit.Instant) {
 	}
 	sampledAt := now.Add(-time.Duration(max(status.Clock-status.Ocpp.InheritedDrawAt, 0)) * time.Microsecond)
 	d.validUntil, d.targetShownUntil = unit.DistantPast, unit.DistantPast
-	if o.showsStoredTarget() {
+	if o.showsStoredTarget(now) {
 		d.targetShownUntil = now.Add(maxDrawAge)
 	}
 	// An earlier owner may have given the current to others since an earlier sample.
@@ -73,22 +73,24 @@ func (o *ocpp) readInheritedDraw(now unit.Instant) {
 
 // showsStoredTarget reports whether a new connection's reading has exactly the predecessor's stored target. Neither proves a limit
 // alone: the predecessor may not have stored a later stop, and a model may compute its reading wrongly or always show its maximum.
-func (o *ocpp) showsStoredTarget() bool {
+func (o *ocpp) showsStoredTarget(now unit.Instant) bool {
 	a := o.Authority
 	if a.HasIssuedGrant() || a.IsFromBackup() || a.GetAccount().HasRestoreEstimate() {
 		return false
 	}
 	shownAmps, isShown := o.getShownLimit()
-	isInRange := o.getConfig().MinAmps <= o.GrantedAmps && o.GrantedAmps < o.getConfig().MaxAmps
+	targetAmps := min(o.GrantedAmps, a.GetAccount().GetSteppedExposure())
+	isInRange := o.getConfig().MinAmps <= targetAmps && targetAmps < o.getConfig().MaxAmps
 	connectionAge := time.Duration(o.status.Clock-int64(o.status.BootId)) * time.Microsecond
-	return isShown && o.sumConnectors(shownAmps) == o.GrantedAmps && isInRange && connectionAge <= maxNewConnectionAge
+	isRecent := connectionAge <= maxNewConnectionAge || o.readingCount > 1 && now.Sub(o.anchors.newest.receivedAt) < maxDrawAge
+	return isShown && o.sumConnectors(shownAmps) == targetAmps && isInRange && isRecent
 }
 
 // getProvenAmps returns only the minimum, because a meter's error could otherwise raise the limit.
 func (o *ocpp) getProvenAmps(now unit.Instant) unit.Amps {
 	d := &o.inheritedDraw
-	// A pending cap waits for no settled sample, so the vehicle would otherwise be stopped (P8).
-	isProven := d.isSettled && now < d.validUntil || now < d.targetShownUntil && o.Authority.IsUnderPendingCap()
+	// The reading counts only where the vehicle would otherwise be stopped (P8).
+	isProven := d.isSettled && now < d.validUntil || now < d.targetShownUntil && (o.MustStop || o.Authority.IsUnderPendingCap())
 	if !isProven || !o.mayProveLimit() {
 		return 0
 	}

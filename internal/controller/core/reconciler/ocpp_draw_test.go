@@ -122,3 +122,31 @@ func TestTakeoverWithNewConnectionsStopsNoVehicleThatShowsItsStoredTarget(t *tes
 		})
 	}
 }
+
+func TestTakeoverAcrossAScheduledStartStopsNoVehicleThatShowsItsStep(t *testing.T) {
+	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased}, "a", "b", "c", "d")
+	for _, d := range f.devices {
+		d.demand.MaxAmps = 64
+	}
+	f.runStations(2 * time.Minute)
+	f.putScheduledCap(80, 80*time.Second)
+	f.runStations(77 * time.Second)
+	f.isOwnerDead = true
+	f.run(5 * time.Second)
+	f.isOwnerDead = false
+	f.takeOver()
+	f.clearLogs()
+	connectionID := uint64(f.readStoreClock())
+	for _, d := range f.devices {
+		d.changeStatus = func(status *chargerpb.Status) {
+			if status.BootId = connectionID; status.Sequence == 0 {
+				status.Ocpp.ScheduledAmps = new(int32(20))
+			}
+		}
+	}
+	f.runStations(3 * time.Minute)
+	for id := range f.devices {
+		require.NotContains(t, f.listGrantedAmps(id), int32(0))
+		require.EqualValues(t, 20, f.getLatestGrant(id).LimitAmps)
+	}
+}
