@@ -60,6 +60,8 @@ func (p *Progress) getTimeouts(isUrgent bool) (lateTimeout, silenceTimeout time.
 		return lateTimeout, lateTimeout
 	case isUrgent && p.IsConnected && p.answerTime == 0: // Its link may be far slower than those that this owner has measured.
 		return lateTimeout, 3 * p.depot.Config.AcknowledgementTimeout
+	case isUrgent && p.getConfig().OCPP != nil && !p.Authority.IsFenced(): // It has no second path, and may be reconnecting after a takeover.
+		return lateTimeout, p.depot.Config.AcknowledgementTimeout + reconnectSpread
 	default:
 		return lateTimeout, max(2*lateTimeout, minSilenceTimeout)
 	}

@@ -150,3 +150,19 @@ func TestTakeoverAcrossAScheduledStartStopsNoVehicleThatShowsItsStep(t *testing.
 		require.EqualValues(t, 20, f.getLatestGrant(id).LimitAmps)
 	}
 }
+
+func TestTakeoverUnderAPendingCapWaitsForAReconnectOnlyOutsideTheSafetyTier(t *testing.T) {
+	for tier, isWaiting := range map[string]bool{"utility": true, "safety": false} {
+		f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased}, "a", "b")
+		f.devices["b"].demand.MaxAmps = 64
+		f.runStations(2 * time.Minute)
+		f.putCap(tier, 30)
+		f.runStations(3 * time.Second)
+		f.takeOver()
+		f.devices["b"].changeStatus = func(status *chargerpb.Status) { status.BootId = 0 } // The owner ignores it.
+		f.runStations(2600 * time.Millisecond)
+		require.Equal(t, isWaiting, f.getLatestGrant("a").LimitAmps > 0, tier)
+		f.runStations(time.Second)
+		require.Zero(t, f.getLatestGrant("a").LimitAmps, tier)
+	}
+}
