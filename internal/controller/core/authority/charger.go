@@ -31,7 +31,8 @@ type Charger struct {
 	isConfigured bool
 	// isOverdrawing is set once a meter has shown the charger above its exposure.
 	isOverdrawing, isOverdrawStored bool
-	// showsDraw is set while the latest measurement of a native charger is above 0 A by more than its error.
+	// showsDraw is set while the latest measurement of a native charger is above 0 A by more than its error,
+	// or an OCPP charger reports that it charges above its limit.
 	showsDraw bool
 	share     shareState
 	// reportedShareAmps is the argument of RecordReportedShare.

@@ -135,7 +135,7 @@ func (c *Charger) isPlausibleDraw(amps unit.Amps) bool {
 	return amps <= maxPilotAmps || amps <= topology.MaxChargerAmps && !slices.ContainsFunc(c.config.Path, isOverloaded)
 }
 
-// RecordDraw follows each measurement of a native charger.
+// RecordDraw follows each measurement of a native charger, and each Status of an OCPP charger.
 func (c *Charger) RecordDraw(now unit.Instant, showsDraw bool) {
 	if c.showsDraw != showsDraw {
 		c.showsDraw = showsDraw

@@ -148,6 +148,7 @@ func (o *ocpp) HandleStatus(now unit.Instant, route Route, status *chargerpb.Sta
 	isKnownIdle := status.Ocpp.Demand != chargerpb.OcppDemand_OCPP_DEMAND_UNKNOWN && !o.hasTransaction()
 	o.admission.hasBeenIdle = o.admission.hasBeenIdle || isKnownIdle
 	o.drawsNothing = o.hasStopped(isKnownIdle)
+	o.Authority.RecordDraw(now, o.contradictsLimit())
 	var ownSequence uint64
 	if o.isOwn(status.Epoch) {
 		ownSequence = status.Sequence

@@ -276,11 +276,20 @@ func (o *ocpp) countFailedSetupReading(now unit.Instant) {
 func (o *ocpp) hasStopped(isKnownIdle bool) bool {
 	hasAcceptedStop := o.hasAcceptedLatest() && o.lease.terms.LimitAmps == 0
 	if o.distrust != "" {
-		return isKnownIdle || hasAcceptedStop
+		return isKnownIdle || hasAcceptedStop && !o.contradictsLimit()
 	}
 	shownAmps, isShown := o.getShownLimit()
 	showsStop := isShown && shownAmps == 0 || !isShown && !o.status.Ocpp.IsCharging
 	return o.failedSetupReadingCount >= minFailedSetupReadingCount && (isKnownIdle || hasAcceptedStop && showsStop)
+}
+
+// contradictsLimit reports whether the charger is charging, and its readings stay above the limit that it has accepted.
+// Some models get either of the two wrong, so one alone is no evidence.
+func (o *ocpp) contradictsLimit() bool {
+	reported := o.status.Ocpp
+	shownAmps, isShown := o.getShownLimit()
+	measuresNothing := reported.MeasuredAmps != nil && *reported.MeasuredAmps == 0
+	return o.showsWrongLimit && isShown && shownAmps > unit.Amps(o.status.LimitAmps) && reported.IsCharging && !measuresNothing
 }
 
 func (o *ocpp) allowsSetup(now unit.Instant) bool {

@@ -46,6 +46,41 @@ func TestFailedSetupEndsADrainOnlyWithEvidenceOfAStop(t *testing.T) {
 	}
 }
 
+func TestAcceptedStopEndsNoDrainWhileTheChargerContradictsIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		measuredAmps                        *int32
+		showsMaximum, isCharging, isDrained bool
+	}{
+		"ignored limit":        {showsMaximum: true, isCharging: true},
+		"only a wrong reading": {showsMaximum: true, isDrained: true},
+		"only a wrong state":   {isCharging: true, isDrained: true},
+		"sample of 0 A":        {showsMaximum: true, isCharging: true, measuredAmps: new(int32(0)), isDrained: true},
+	} {
+		for _, trust := range []topology.Trust{topology.TrustLeased, topology.TrustUncontrolled} {
+			t.Run(name+", "+string(trust), func(t *testing.T) {
+				f, isCharging := newStationFixture(t, topology.OCPPModel{Trust: trust}, "a"), test.isCharging
+				f.putCap("operator", 40)
+				f.devices["a"].changeStatus = func(status *chargerpb.Status) {
+					status.Ocpp.IsCharging, status.Ocpp.MeasuredAmps, status.Ocpp.MeasuredAt = isCharging, test.measuredAmps, status.Clock
+					if status.Ocpp.ScheduledAmps = &status.LimitAmps; test.showsMaximum {
+						status.Ocpp.ScheduledAmps = new(int32(64))
+					}
+				}
+				f.runStations(2 * time.Minute)
+				f.depot.Circuits = append(f.depot.Circuits, &wire.Circuit{Id: "panel", Parent: "main", RatingAmps: 64})
+				f.depot.Chargers[0].Circuit = "panel"
+				f.putTopology()
+				f.runStations(30 * time.Second)
+				require.Equal(t, test.isDrained, !f.getReport("a").Draining)
+
+				isCharging = false
+				f.runStations(30 * time.Second)
+				require.False(t, f.getReport("a").Draining)
+			})
+		}
+	}
+}
+
 func TestAddedChargerRisesIntoNoStepCeilingThatOnlyItsHardwareMaximumCaused(t *testing.T) {
 	for _, trust := range []topology.Trust{topology.TrustLeased, topology.TrustAcknowledged} {
 		for _, delay := range []time.Duration{10 * time.Second, 90 * time.Second} {

@@ -231,7 +231,7 @@ func (r *Reconciler) readMeasurement(now unit.Instant, index int, status *charge
 		}
 	}
 	// Some firmware measures only while it delivers current.
-	if amps == nil && (status.BootId > c.sampleBootID || status.BootId == c.sampleBootID && sampleClock > c.sampleClock) {
+	if amps == nil && status.Ocpp == nil && (status.BootId > c.sampleBootID || status.BootId == c.sampleBootID && sampleClock > c.sampleClock) {
 		r.authority.GetCharger(index).RecordDraw(now, false)
 	}
 	if amps == nil || sampleClock == c.sampleClock || status.Ocpp == nil && status.BootId < c.sampleBootID || status.Ocpp != nil && !isFenced {
@@ -257,10 +257,10 @@ func (r *Reconciler) readMeasurement(now unit.Instant, index int, status *charge
 		return
 	}
 	m := vehicle.Measurement{Amps: unit.Amps(min(*c.measuredAmps, topology.MaxCircuitAmps+1)), SampledAt: sampledAt, LimitAmps: unit.Amps(status.LimitAmps)}
-	// An OCPP charger may send no further sample once its transaction has ended.
-	r.authority.GetCharger(index).RecordDraw(now, status.Ocpp == nil && m.ShowsDraw())
 	allowed := m
 	if status.Ocpp == nil {
+		// An OCPP charger may send no further sample once its transaction has ended.
+		r.authority.GetCharger(index).RecordDraw(now, m.ShowsDraw())
 		allowed.LimitAmps = c.settling.recordLimit(status, r.layout.Chargers[index].Settle)
 	}
 	if c.vehicle.IsOverdrawing(now, allowed) {
