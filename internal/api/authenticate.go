@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"strings"
@@ -74,10 +75,12 @@ func (a *authenticator) waitForToken(ctx context.Context, id, secret string) *pr
 	if a.lookupLimit.Allow() || !a.store.IsDirectoryFresh() {
 		mayExist, refusal = a.checkTokenInStore(ctx, &wire.Token{Id: id, SecretSha256: token.HashSecret(secret)})
 	}
-	if mayExist {
-		a.directory.waitUntil(ctx, func(d *directory) bool { return token.Matches(d.tokens[id], secret) })
+	if !mayExist {
+		// Only the store can refuse it, since isOutageShared outlasts an outage until its next check.
+		return cmp.Or(refusal, newProblem(http.StatusServiceUnavailable, "the node does not know the token, and reaches no store leader to check it"))
 	}
-	return refusal
+	a.directory.waitUntil(ctx, func(d *directory) bool { return token.Matches(d.tokens[id], secret) })
+	return nil
 }
 
 // checkTokenInStore precedes an answer that a stale directory would make wrong. It passes

@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -53,5 +54,20 @@ func TestNewTokenWorksWhileLookupsAreExhausted(t *testing.T) {
 		_, refusal = a.authenticate(t.Context(), "Bearer "+unknownBearer)
 		require.NotNil(t, refusal)
 		assert.Equal(t, http.StatusUnauthorized, refusal.Status)
+	})
+}
+
+func TestNewTokenGetsNo401BeforeTheNodeNoticesTheEndOfAnOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, store := newBareServer(t)
+		isOutageShared := new(atomic.Bool)
+		isOutageShared.Store(true)
+		store.setFaults(storeFaults{noQuorum: true})
+		bearer, _ := token.Generate("new", "viewer")
+
+		_, refusal := newAuthenticator(store, s.directory, isOutageShared).authenticate(t.Context(), "Bearer "+bearer)
+
+		require.NotNil(t, refusal)
+		assert.Equal(t, http.StatusServiceUnavailable, refusal.Status)
 	})
 }
