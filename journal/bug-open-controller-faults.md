@@ -1,7 +1,7 @@
 # Faults of the controller that stay open
 
 All were found by the deterministic simulation or by independent tests and reviews, each run by a model. The ends of the named seeds' traces were read.
-The expected failures are those seeds, `known_faults_test.go` in `reconciler`, and its two tests named `TestKnownFault`.
+The expected failures are those seeds, the files `known_faults*_test.go` in `reconciler`, and its two tests named `TestKnownFault`.
 
 ## Exceeded caps
 

@@ -3,6 +3,12 @@ package reconciler_test
 import (
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/meter"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
 func TestRatingHoldsWhenTheBaseLoadRisesPastItsMaximum(t *testing.T) {
@@ -26,4 +32,36 @@ func TestRenamingACircuitStopsNoVehicle(t *testing.T) {
 	f.run(3 * time.Second)
 	f.requireLimits(32)
 	expectFault(t, f.hasStopped("a"), "the vehicle stops while its charger drains")
+}
+
+func TestMeterThatStopsAsAControllerStartsStopsNoVehicle(t *testing.T) {
+	f := newFallbackFreeFixture(t, 44, 0, 32, 32)
+	f.depot.Circuits = append(f.depot.Circuits,
+		&wire.Circuit{Id: "panel", Parent: "main", RatingAmps: 64, MaxBaseLoadAmps: 40},
+		&wire.Circuit{Id: "workshop", Parent: "main", RatingAmps: 64, MaxBaseLoadAmps: 4})
+	f.putTopology()
+	f.saveReading("panel", 0, 0, 0)
+	f.saveReading("workshop", 0, 0, 0)
+	f.run(3 * time.Second)
+	f.requireLimits(22, 22)
+	f.clearLogs()
+	delete(f.meterAmps, "workshop")
+	f.timeline = meter.Timeline{}
+	f.takeOver()
+	f.run(15 * time.Second)
+	f.requireLimits(20, 20)
+	expectFault(t, f.hasStopped("a"), "the vehicle stops when the last reading ends")
+}
+
+func TestFirstSampleAboveMaxAmpsWithdrawsEnforced(t *testing.T) {
+	f := newFallbackFreeFixture(t, 64, 0, 32)
+	rule := f.putCap("safety", 40)
+	f.devices["a"].changeStatus = func(status *chargerpb.Status) { status.MeasuredAmps = new(int32(50)) }
+	for startTime := f.now; !f.getRecord(0).IsOverdrawing; f.run(stepDuration) {
+		require.Less(t, f.now.Sub(startTime), time.Minute)
+	}
+	wasEnforced := f.getEnforcement(rule).Enforced
+	f.run(15 * time.Second)
+	require.False(t, f.getEnforcement(rule).Enforced)
+	expectFault(t, wasEnforced, "a cap of 40 A reads enforced at 50 A")
 }
