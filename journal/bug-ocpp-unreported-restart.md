@@ -9,6 +9,8 @@
 - **Cost:** Its id is unknown, so it is ended by a `Reset` after 10 s, and the vehicle must be plugged in again.
 - **Found by the independent test of the fix,** run by a model: no probe was sent after a reconnect, or to a model without that trigger (`fixes10-reconnect-hides-unreported-restart`). Every occupied outlet of such a charger now counts as running, and is reset if it does not fit, although its session may have ended. See `TestEndedOutletThatCannotBeProbedCountsAsRunningInAnOutage`.
   In that case the EVSE is now inoperative before the driver starts again.
-- **Open:** That assumed transaction outlasts the outage, and can keep a neighbour refused until its vehicle leaves (`fixes10-assumed-transaction-outlasts-outage`). `TestAssumedTransactionEndsWithTheBacklog` is expected to fail.
+- **A regression:** That assumed transaction outlasted the outage, and kept a neighbour refused until its vehicle left (`fixes10-assumed-transaction-outlasts-outage`).
 - **Failed attempt:** ae34519 ended it with the backlog. A slow CSMS leaves pauses of over 3 s in a backlog, so a real transaction was forgotten and drew 32 A under a cap of 10 A (`fixes11-slow-backlog-withdraws-transaction`, found by the next independent test).
-  That is worse, and the attempt is undone; see `TestAssumedTransactionOutlastsAPauseInTheBacklog`. Not tried: asking for `messagesInQueue` with `GetTransactionStatus`, which would show an empty queue.
+  That is worse, and the attempt is undone; see `TestAssumedTransactionOutlastsAPauseInTheBacklog`.
+- **Its fix:** The transaction ends once the charger rejects a trigger of its event, and then answers `GetTransactionStatus` with `messagesInQueue: false`. See `TestAssumedTransactionEndsOnceTheChargerDeniesItAndHasAnEmptyQueue`.
+- **Open:** It stays at a model that lacks either call or may drop billing messages. `TestAssumedTransactionEndsWithTheBacklog` is expected to fail.

@@ -79,6 +79,9 @@ func (s *Session) isBooting(now time.Time) bool {
 // a CSMS could otherwise extend a lease by setting the clock back (O4).
 func (s *Session) sendReply(now time.Time, action string, reply Frame) {
 	s.station.repliedAt = now
+	if action == "Authorize" && parseAuthorization(reply).getStatus() == "Accepted" {
+		s.openOffers(s.station.outlets)
+	}
 	isBoot := action == bootAction
 	if reply.Type == TypeResult && (isBoot || action == "Heartbeat") {
 		reply.Payload = stampTime(now, isBoot, reply.Payload)

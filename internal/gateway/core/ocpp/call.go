@@ -272,6 +272,9 @@ func (s *Session) queueTrigger(requestedMessage, target string) {
 			return true
 		}
 		s.queueCall(&call{action: "TriggerMessage", payload: payload, prepare: recordTime, handleReply: func(_ time.Time, reply Frame) {
+			if requestedMessage == "TransactionEvent" {
+				s.station.hasDeniedTransactions = reply.Type == TypeResult && reply.GetStatus() == "Rejected"
+			}
 			switch {
 			case reply.IsAccepted():
 				s.station.hasQueuedTrigger = s.station.hasQueuedTrigger || requestedMessage == "TransactionEvent"

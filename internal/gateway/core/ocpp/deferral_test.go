@@ -234,3 +234,11 @@ func TestStopDoesNotOvertakeATriggeredSampleWhoseConnectionHasEnded(t *testing.T
 	h.receive(`[2,"b","StopTransaction",%s]`, formatStop(1))
 	require.Regexp(t, "(?s)Trigger.*meterStop", joinPayloads(h.endOutage(1)))
 }
+
+func TestTriggeredSampleIsRepeatedSoonAfterAReconnect(t *testing.T) {
+	h := newScriptedHarness(t, ocpp.Version16)
+	h.receive(`[2,"a","MeterValues",{"connectorId":1,"transactionId":1,"meterValue":[{"sampledValue":[{"context":"Trigger","value":"7"}]}]}]`)
+	h.runCSMS(100*time.Millisecond, failOnText("MeterValues", "InternalError"))
+	h.reconnectProxy(20)
+	require.Len(t, selectCalls(h.runCSMS(10*time.Second, acceptEveryCall), "MeterValues"), 1)
+}

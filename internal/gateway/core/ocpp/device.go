@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
 const (
@@ -27,6 +29,8 @@ type DeviceHistory struct {
 	refusesTransactions       bool
 	// stoppedAt is the end of the latest connection with a transaction that the gateway had stopped, or zero.
 	stoppedAt time.Time
+	// starts is nil if no transaction with a known start was running.
+	starts *startHistory
 	// forbidsOverlap is set for a charger that disconnects if it gets a call before it has answered the last.
 	forbidsOverlap bool
 	// readingCrashCount counts the connections in a row that have ended at GetCompositeSchedule.
@@ -74,6 +78,9 @@ func (s *Session) GetDeviceHistory(now time.Time) DeviceHistory {
 	} else if s.station.countReportedOutlets() > 0 && s.grants.encoding != nil {
 		history.stoppedAt = time.Time{}
 	}
+	if s.grants.encoding != nil || s.station.countTransactions() > 0 {
+		history.starts = s.station.buildStartHistory(now)
+	}
 	if history.cachedDigest, history.cachedResult = 0, ""; len(s.proxy.cachedResult) <= maxHandoverBytes {
 		history.cachedDigest, history.cachedResult = s.proxy.cachedDigest, string(s.proxy.cachedResult)
 	}
@@ -98,6 +105,33 @@ func (s *Session) GetDeviceHistory(now time.Time) DeviceHistory {
 	}
 	history.forbidsOverlap = history.forbidsOverlap && !s.clock.ignoresReadings
 	return history
+}
+
+// startHistory has the start_wh of the transactions that ran at closedAt, which may not have reached an owner.
+type startHistory struct {
+	transactions []*chargerpb.OcppTransaction
+	closedAt     time.Time
+}
+
+func (s *station) buildStartHistory(now time.Time) *startHistory {
+	var starts []*chargerpb.OcppTransaction
+	for id := range s.outlets {
+		if o := &s.outlets[id]; o.transaction.state == transactionRunning && o.transaction.id != "" && o.getStartWh() != nil {
+			starts = append(starts, &chargerpb.OcppTransaction{OutletId: int32(id), TransactionId: o.transaction.id, StartWh: o.getStartWh()})
+		}
+	}
+	if starts == nil {
+		return nil
+	}
+	return &startHistory{starts, now}
+}
+
+// getRecentStarts leaves out old ones, because a transaction id may be used again.
+func (h *DeviceHistory) getRecentStarts(now time.Time) []*chargerpb.OcppTransaction {
+	if h.starts == nil || now.Sub(h.starts.closedAt) > stopMemoryDuration {
+		return nil
+	}
+	return h.starts.transactions
 }
 
 // getConnectorCount returns the highest connector that the device has reported.

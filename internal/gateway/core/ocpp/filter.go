@@ -136,6 +136,9 @@ func (s *Session) filterUpstreamCall(request Frame) {
 		if request.Action == availabilityAction {
 			s.recordUpstreamAvailability(request, reply)
 		}
+		if request.Action == "RequestStartTransaction" && reply.IsAccepted() {
+			s.openOffers(parseUpstreamTarget(request).selectOutlets(&s.station))
+		}
 		if request.Action == "Reset" && reply.IsAccepted() {
 			s.outage.recordRestart()
 			s.isStatusDue = true

@@ -89,6 +89,9 @@ func (s *Session) HandleGrant(now time.Time, grant *chargerpb.Grant) {
 	g.unsent = grant
 	g.encoding = grant.Ocpp.Encoding
 	g.receivedAt = now
+	if milliwatts := g.encoding.MilliwattsPerAmp; milliwatts != previous.GetMilliwattsPerAmp() {
+		s.station.recordNewConversion(now, previous, milliwatts)
+	}
 	if !s.hasOwnLeaseLevel() {
 		g.ownLeasePurpose = "" // The CSMS may set profiles of a purpose that the lease does not have.
 	}

@@ -116,6 +116,7 @@ func (o *outlet) inheritVeto(hasVehicleLeft bool) {
 	t := &o.transaction
 	if hasLaterVehicle := !t.startedAt.IsZero() || !o.vacantAt.IsZero() || hasVehicleLeft && t.isFinishing; !hasLaterVehicle {
 		t.isVetoed, t.hasVehicleLeft = true, hasVehicleLeft
+		t.offer.followsInheritedEnd = !hasVehicleLeft
 	}
 }
 
@@ -193,6 +194,11 @@ func (o *outlet) getStartWh() *int64 {
 
 // applyInheritedStarts waits until that leaves no session's energy partial, because the owner adds its own sum until then.
 func (s *station) applyInheritedStarts() {
+	for _, earlier := range s.rememberedStarts {
+		if id := int(earlier.OutletId); id < len(s.outlets) && s.outlets[id].transaction.id == earlier.TransactionId && s.outlets[id].getStartWh() == nil {
+			s.outlets[id].transaction.inherited = earlier
+		}
+	}
 	isPartial := func(o *outlet) bool { return o.demand != demandNone && !o.meter.hasSessionStart }
 	staysPartial := func(_ int, o *outlet) bool {
 		return isPartial(o) && (o.getStartWh() == nil || !o.meter.hasRegister || o.meter.registerWh < float64(*o.getStartWh()))

@@ -187,5 +187,7 @@ func (s *Session) inheritBillingState(now time.Time, state *chargerpb.OcppBillin
 	case state.FirstErrorAt != 0:
 		r.firstErrorAt, r.isDeferred = time.Unix(state.FirstErrorAt, 0), state.IsDeferred || r.isOfOtherVersion
 		r.failedAt = cmp.Or(r.failedAt, r.firstErrorAt)
+		// No other sample is deferred this soon after its first error.
+		r.isTriggeredSample = r.isTriggeredSample || state.IsDeferred && !r.isOfOtherVersion && r.frame.Action == "MeterValues" && now.Sub(r.firstErrorAt) < deferredRetryDelay
 	}
 }

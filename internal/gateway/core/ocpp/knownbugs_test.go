@@ -294,3 +294,40 @@ func TestStalledLinkDeliversNoRemoteStartToTheNextVehicle(t *testing.T) {
 	startCount := len(selectCalls(h.appendFrames(nil, h.toCharger), "RemoteStartTransaction"))
 	knownbug.ExpectFailure(t, "ocpp-delayed-remote-start", "got 1", compareCount("remote starts in transit", 0, startCount))
 }
+
+func TestConnectorsWithRotatedPhasesShowNoOverdraw(t *testing.T) {
+	h := newSharedLimitHarness(t)
+	h.encoding.PhaseCount = 3
+	h.charger.Config.ReportedSettings = map[string]string{"ConnectorPhaseRotation": "0.RST,1.RST,2.STR"}
+	for _, connectorID := range []int{1, 2} {
+		h.receiveSamples(connectorID, `{"measurand":"Current.Import","phase":"L1","value":"16"}`)
+	}
+	knownbug.ExpectFailure(t, "ocpp-rotated-phases", "got 32", compareCount("A", 16, int(h.status.Ocpp.GetMeasuredAmps())))
+}
+
+func TestMeanFromBeforeACutShowsNoOverdrawWithoutPeriodicSamples(t *testing.T) {
+	h := newScriptedHarness(t, ocpp.Version16)
+	h.reportStart(1, "DRIVER-A")
+	h.sendGrant(10, 10)
+	h.advance(time.Minute)
+	h.receiveSamples(1, `{"measurand":"Current.Import","context":"Sample.Clock","value":"18"}`)
+	knownbug.ExpectFailure(t, "ocpp-aligned-mean", "got 18", compareCount("A", 10, max(int(h.status.Ocpp.GetMeasuredAmps()), 10)))
+}
+
+func TestRefusedSessionIsStoppedWithin15SecondsBehindASlowCSMS(t *testing.T) {
+	h := &queueHarness{harness: newScriptedHarness(t, ocpp.Version16), queueModel: queueModel{replyDelay: 5 * time.Second}}
+	h.setRefusal(true)
+	h.queueStatus("Preparing")
+	h.queueStatus("Charging")
+	h.queue = append(h.queue, `"StartTransaction",{"connectorId":1,"idTag":"DRIVER-A"}`)
+	h.advanceQueue(15 * time.Second)
+	knownbug.ExpectFailure(t, "ocpp-slow-csms-delays-stop", "got 0", compareCount("stops", 1, h.countSent("RemoteStopTransaction")+h.countSent("UnlockConnector")))
+}
+
+func TestFinishedVehicleGivesUpItsCurrentWithoutTriggerMessage(t *testing.T) {
+	h := newFinishedHarness(t)
+	h.reconnectProxy(20)
+	h.reportStatus("", "Occupied")
+	h.advance(time.Minute)
+	knownbug.ExpectFailure(t, "ocpp-finished-vehicle-keeps-demand", "got 3", compareCount("as the demand", int(chargerpb.OcppDemand_OCPP_DEMAND_NONE), int(h.status.Ocpp.Demand)))
+}

@@ -92,6 +92,7 @@ func (m *meter) recordValues(now time.Time, values *meterValues, clock *clockSta
 func (s *Session) recordMeterValues(now time.Time, o *outlet, values *meterValues) {
 	m := &o.meter
 	s.discardSiteLoad(now, o, &values.load)
+	s.discardAlignedLoad(now, values)
 	previous := m.load
 	m.recordValues(now, values, &s.clock)
 	if values.load == (load{}) || s.grants.encoding == nil {
@@ -101,6 +102,9 @@ func (s *Session) recordMeterValues(now time.Time, o *outlet, values *meterValue
 		if values.hasRegister && !values.hasInletRegister && o != &s.station.outlets[0] {
 			m.load.output.overdrawAmps = s.updateEnergyWindow(now, m)
 		}
+		if current := m.load.getAmps(s.grants.encoding); values.isInstantaneous && slices.Max(current.amps[:]) >= 1 {
+			s.station.hasInstantaneousSamples, s.station.areSamplesExact = true, !current.isLowerBound
+		}
 		s.updateConcurrentAmps(o)
 		m.hasPaused = false
 	}
@@ -109,6 +113,18 @@ func (s *Session) recordMeterValues(now time.Time, o *outlet, values *meterValue
 		m.hasShownCurrent = true
 	case current.isKnown && s.station.isChargingAt(o) && !s.grants.isPaused(now):
 		m.zeroSampleCount++
+	}
+}
+
+// discardAlignedLoad removes what may be a mean from before a cut, as long as other samples would show an overdraw.
+func (s *Session) discardAlignedLoad(now time.Time, values *meterValues) {
+	st := &s.station
+	if values.isInstantaneous || !st.hasInstantaneousSamples {
+		return
+	}
+	st.hasInstantaneousSamples = st.countOutlets(func(id int, _ *outlet) bool { return st.getUnsampledDuration(now, id) > sampleTimeout }) == 0
+	if st.hasInstantaneousSamples && (st.areSamplesExact || values.load.getAmps(s.grants.encoding).isLowerBound) {
+		values.load = load{}
 	}
 }
 
@@ -261,6 +277,17 @@ func (p *phaseValues) divideAmongPhases(phaseCount int32, divisor float64) (resu
 	return result
 }
 
+// recordNewConversion allows time to settle if the watts fall although the limit in amperes may not.
+func (s *station) recordNewConversion(now time.Time, previous *chargerpb.OcppEncoding, milliwattsPerAmp int64) {
+	if now.Before(s.settledAt) {
+		previous = s.settlingEncoding
+	}
+	s.settlingEncoding, s.settledAt = nil, time.Time{}
+	if milliwattsPerAmp != 0 && milliwattsPerAmp < previous.GetMilliwattsPerAmp() {
+		s.settlingEncoding, s.settledAt = previous, now.Add(topology.MaxSettleSeconds*time.Second)
+	}
+}
+
 // fillMeasurement sums the outlets' currents, as of the oldest of their samples. The
 // station's own meter counts only if no outlet has a sample.
 func (s *Session) fillMeasurement(now time.Time, extension *chargerpb.OcppStatus) {
@@ -275,6 +302,10 @@ func (s *Session) fillMeasurement(now time.Time, extension *chargerpb.OcppStatus
 	for id := len(s.station.outlets) - 1; id >= 0 && (id > 0 || oldest.IsZero()); id-- {
 		m := &s.station.outlets[id].meter
 		current := m.load.getAmps(s.grants.encoding)
+		if m.load.sampledAt.Before(s.station.settledAt) {
+			current = m.load.getAmps(s.station.settlingEncoding)
+			current.isLowerBound = true
+		}
 		problem = cmp.Or(problem, m.problem, current.problem)
 		sendsOnlyEnergy := m.reportCount >= minReportsWithoutLoad && newest.IsZero()
 		if id > 0 && (sendsOnlyEnergy || s.station.getUnsampledDuration(now, id) > sampleTimeout) {

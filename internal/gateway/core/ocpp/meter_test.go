@@ -98,3 +98,41 @@ func TestDrawBeforeTheFirstGrantIsReportedOnRequest(t *testing.T) {
 		}
 	})
 }
+
+func TestAlignedSampleCountsOnlyWithoutPeriodicOnes(t *testing.T) {
+	const aligned = `{"measurand":"Current.Import","context":"Sample.Clock","value":"%d"}`
+	h := newScriptedHarness(t, ocpp.Version16)
+	h.reportStart(1, "DRIVER-A")
+	for _, test := range []struct {
+		sample       string
+		delay        time.Duration
+		expectedAmps int32
+	}{
+		{fmt.Sprintf(aligned, 20), time.Second, 20},
+		{formatSample("Current.Import", "Outlet", 10), time.Second, 10},
+		{fmt.Sprintf(aligned, 18), time.Minute, 10},
+		{fmt.Sprintf(aligned, 18), 2 * time.Minute, 18},
+	} {
+		h.advance(test.delay)
+		h.receiveSamples(1, test.sample)
+		h.answerUpstream()
+		require.Equal(t, test.expectedAmps, h.status.Ocpp.GetMeasuredAmps())
+	}
+}
+
+func TestWattsAreConvertedByThePreviousVoltageWhileAVehicleMaySettle(t *testing.T) {
+	h := newScriptedHarness(t, ocpp.Version16)
+	h.charger.Config.WattsPerAmp = 1000
+	h.reportStart(1, "DRIVER-A")
+	for _, milliwatts := range []int64{1_000_000, 500_000} {
+		h.encoding = h.encoding.CloneVT()
+		h.encoding.MilliwattsPerAmp = milliwatts
+		h.sendGrant(20, 20)
+	}
+	for _, expectedAmps := range []int32{20, 20, 40} {
+		h.receiveSamples(1, formatSample("Power.Active.Import", "Outlet", 20_000))
+		h.answerUpstream()
+		require.Equal(t, expectedAmps, h.status.Ocpp.GetMeasuredAmps())
+		h.advance(70 * time.Second)
+	}
+}

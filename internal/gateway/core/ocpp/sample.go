@@ -97,6 +97,8 @@ type load struct {
 // samples is the usable part of a list of sampledValue.
 type samples struct {
 	load load
+	// isInstantaneous is set if load has a sample without the context Sample.Clock, which may be the mean of its interval.
+	isInstantaneous bool
 	// startWh is the register at the start of the transaction.
 	registerWh, startWh   float64
 	hasRegister, hasStart bool
@@ -130,8 +132,10 @@ func (m *samples) addSample(s *sample) {
 		}
 	case isCurrent:
 		location.amps.addValue(phaseIndex, value)
+		m.isInstantaneous = m.isInstantaneous || s.Context != "Sample.Clock"
 	case isPower:
 		location.watts.addValue(phaseIndex, value)
+		m.isInstantaneous = m.isInstantaneous || s.Context != "Sample.Clock"
 	case phaseIndex == noPhase && (s.Measurand == "" || isMeasurand("Energy.Active.Import.Register")):
 		m.registerWh, m.hasRegister, m.hasInletRegister = value, true, location == &m.load.inlet
 		if s.Context == "Transaction.Begin" {
@@ -171,9 +175,10 @@ func (m *meterValues) addValue(value *meterValue) {
 	added.load.sampledAt, _ = parseTimestamp(value.Timestamp)
 	// Some chargers send an element for each phase.
 	if age := m.load.sampledAt.Sub(added.load.sampledAt); m.load == (load{}) || age < -maxSampleSpread {
-		m.load, m.loadTimestamp = added.load, value.Timestamp
+		m.load, m.loadTimestamp, m.isInstantaneous = added.load, value.Timestamp, added.isInstantaneous
 	} else if age <= maxSampleSpread {
 		m.load.output.mergeValues(&added.load.output)
 		m.load.inlet.mergeValues(&added.load.inlet)
+		m.isInstantaneous = m.isInstantaneous || added.isInstantaneous
 	}
 }

@@ -101,7 +101,7 @@ func NewSession(config Config, now time.Time) *Session {
 		openedAt:   now,
 		aliveAt:    now,
 		proofDueAt: now.Add(maxProvenAge),
-		station:    station{observedSince: now},
+		station:    station{observedSince: now, rememberedStarts: config.History.getRecentStarts(now)},
 		admission:  admissionState{refusesTransactions: config.History.refusesTransactions},
 		grants: grantState{
 			profileIDs:              config.History.profileIDs,

@@ -9,7 +9,7 @@ import (
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
-// With limit_mode station, a limit above 0 A can be too low for all vehicles. Some models then charge one at a time, and need
+// At a station that shares its profile, a limit above 0 A can be too low for all vehicles. Some models then charge one at a time, and need
 // nothing. Others divide it equally, and so suspend every vehicle or end a transaction.
 
 const (
@@ -104,7 +104,8 @@ func (s *Session) stepSharedLimit(now time.Time) {
 	isStateKnown := s.config.Version == Version16 || !s.outage.hasBacklog()
 	// A model that charges one vehicle at a time may be offering the limit to one that has paused.
 	hasPausedVehicle := s.station.countOutlets(func(_ int, o *outlet) bool { return o.demand == demandMinimum }) > 0
-	if !l.isTooLow(now, 0, transactionCount) || hasPausedVehicle || s.station.isCharging() || !s.station.hasVehicle() || !isStateKnown {
+	isTooLow := l.isTooLow(now, 0, transactionCount) || s.isDividedLimitTooLow(now, transactionCount)
+	if !isTooLow || hasPausedVehicle || s.station.isCharging() || !s.station.hasVehicle() || !isStateKnown {
 		l.suspendedSince = time.Time{}
 		return
 	}
@@ -116,10 +117,20 @@ func (s *Session) stepSharedLimit(now time.Time) {
 	}
 }
 
+// isDividedLimitTooLow reports whether a model that shares the profile of limit_mode per_connector would suspend its vehicles.
+func (s *Session) isDividedLimitTooLow(now time.Time, vehicleCount int32) bool {
+	encoding := s.grants.encoding
+	if vehicleCount < 2 || s.grants.accepted == nil || encoding.Divisor <= 1 || encoding.MilliwattsPerAmp != 0 || encoding.UsesTransactionDefault {
+		return false
+	}
+	servedCount := profileForms[s.setup.formIndex].newProfile(s.grants.accepted).findAmps(now) / encoding.Divisor / topology.DefaultMinAmps
+	return servedCount > 0 && servedCount < vehicleCount
+}
+
 // fillSharedLimit follows fillMeasurement.
 func (s *Session) fillSharedLimit(status *chargerpb.Status) {
 	if s.sharedLimit.needsMinimumForAll {
-		status.Ocpp.MinAmps = s.station.countTransactions() * topology.DefaultMinAmps
+		status.Ocpp.MinAmps = s.station.countTransactions() * topology.DefaultMinAmps * max(s.grants.encoding.GetDivisor(), 1)
 	}
 	// The owner would otherwise keep the limit at what the other vehicles draw.
 	if s.holdsBackVehicle() {
@@ -131,10 +142,10 @@ func (s *Session) fillSharedLimit(status *chargerpb.Status) {
 func (s *Session) holdsBackVehicle() bool {
 	hasSession := func(_ int, o *outlet) bool { return o.transaction.state == transactionRunning || o.awaitsResume() }
 	sessionCount := s.station.countOutlets(hasSession)
-	if sessionCount < 2 || s.grants.accepted == nil || s.grants.encoding.Divisor > 1 {
+	if sessionCount < 2 || s.grants.accepted == nil {
 		return false
 	}
-	partAmps := float64(s.grants.accepted.LimitAmps) / float64(sessionCount)
+	partAmps := float64(s.grants.accepted.LimitAmps) / float64(sessionCount*max(s.grants.encoding.Divisor, 1))
 	return s.station.countOutlets(func(id int, o *outlet) bool {
 		current := o.meter.load.getAmps(s.grants.encoding)
 		isLimited := !o.isCharging || math.Abs(slices.Max(current.amps[:])-partAmps) <= maxPartErrorAmps

@@ -122,3 +122,29 @@ func TestTransactionIsResumedOnceOnALimitThatAFullVehicleLeavesUnused(t *testing
 	h.advance(3 * time.Second)
 	require.Equal(t, 2, h.countSent("RemoteStartTransaction"), "a transaction that has charged allows another attempt")
 }
+
+func TestStationThatSharesADividedLimitDemandsTheMinimumOfBothVehicles(t *testing.T) {
+	for secondStatus, expectedAmps := range map[string]int32{"SuspendedEVSE": 24, "Charging": 0} {
+		h := newSharedLimitHarness(t)
+		h.encoding.Divisor = 2
+		h.sendGrant(20, 20)
+		h.reportConnectorStatus(1, "SuspendedEVSE")
+		h.reportConnectorStatus(2, secondStatus)
+		h.advance(16 * time.Second)
+		require.Equal(t, expectedAmps, h.status.Ocpp.MinAmps)
+		require.True(t, h.status.Ocpp.IsMeasurementLowerBound)
+	}
+}
+
+func TestGatewayRemembersAStartThatNoOwnerHasReceived(t *testing.T) {
+	for transactionID, expectedWh := range map[int]int64{1: 5000, 2: 0} {
+		h := newScriptedHarness(t, ocpp.Version16)
+		stored := h.handover
+		h.reportStart(1, "DRIVER-A")
+		h.handover, h.config.History = stored, h.session.GetDeviceHistory(h.now)
+		h.reconnectProxy(20)
+		h.reportStatus("Charging", "")
+		h.receive(`[2,"a","MeterValues",{"connectorId":1,"transactionId":%d,"meterValue":[{"sampledValue":[{"value":"5000"}]}]}]`, transactionID)
+		require.Equal(t, expectedWh, h.status.SessionEnergyWh)
+	}
+}

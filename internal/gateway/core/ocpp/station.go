@@ -59,6 +59,11 @@ type station struct {
 	barrier     statusBarrier
 	// hasOutputSamples is set by a usable sample of another location than the inlet, and hasExactOutputSamples if it is no lower bound.
 	hasOutputSamples, hasExactOutputSamples bool
+	// hasInstantaneousSamples is set while samples that are not clock-aligned show its current, and areSamplesExact if the latest is no lower bound.
+	hasInstantaneousSamples, areSamplesExact bool
+	// settlingEncoding converts the samples from before settledAt, after an edit has lowered milliwatts_per_amp.
+	settlingEncoding *chargerpb.OcppEncoding
+	settledAt        time.Time
 	// hasSetClock is set by a StatusNotification with a plausible timestamp.
 	hasSetClock bool
 	// latestStatusTimestamp is on the charger's clock.
@@ -67,6 +72,10 @@ type station struct {
 	acceptsProbes bool
 	// hasQueuedTrigger is set from an accepted trigger of a TransactionEvent until the CSMS has that event. Some models reject others meanwhile.
 	hasQueuedTrigger bool
+	// hasDeniedTransactions is set if the latest trigger of a TransactionEvent for all EVSEs was rejected.
+	hasDeniedTransactions bool
+	// rememberedStarts is from the DeviceHistory.
+	rememberedStarts []*chargerpb.OcppTransaction
 	// startingOutletID is that of the latest StartTransaction or TransactionEvent, for its reply, or -1.
 	startingOutletID int32
 	// earlyEnds holds the ends of transactions that began on an earlier connection, until the handover.

@@ -61,6 +61,7 @@ type transaction struct {
 	// stopDeliveredAt is when the charger was first able to report its effect.
 	stopDeliveredAt time.Time
 	probe           transactionProbe
+	offer           offer
 
 	// endedID is the transaction id in the report of its end.
 	endedID   string
@@ -174,6 +175,7 @@ func (s *Session) observeTransactionEvent(now time.Time, event *report) {
 		t.isVetoed = t.isVetoed && (t.id == "" || t.id == transactionID)
 	}
 	o.recordDriver(event, copyValue(event.IDToken), transactionID)
+	followsOffer := t.offer.isWithdrawn
 	switch state := event.TransactionInfo.ChargingState; {
 	case !t.stopSentAt.IsZero() && (event.TriggerReason == "RemoteStop" || event.TriggerReason == "Deauthorized") && state != "Charging":
 		// With TxStopPoint=EVConnected, a stopped transaction lasts until the vehicle leaves.
@@ -186,6 +188,8 @@ func (s *Session) observeTransactionEvent(now time.Time, event *report) {
 	if state := event.TransactionInfo.ChargingState; state != "" {
 		o.recordEventDemand(event, getDemand(state))
 		o.setCharging(state == "Charging")
+	} else if followsOffer {
+		o.recordEventDemand(event, demandMaximum)
 	}
 	s.recordMeterValues(now, o, &event.MeterValues)
 }
@@ -205,7 +209,9 @@ func (s *Session) findOutletID(message *report) int32 {
 	}
 	transactionID := copyValue(message.TransactionID, message.TransactionInfo.TransactionID)
 	id := slices.IndexFunc(s.station.outlets, func(o outlet) bool { return o.transaction.id == transactionID && transactionID != "" })
-	if id < 0 && s.grants.encoding.GetConnectorCount() == 1 {
+	// At a station with several plugs for one output, the running transaction may be that of the next vehicle.
+	isVacated := len(s.station.outlets) > 2 && transactionID != "" && slices.ContainsFunc(s.station.outlets, func(o outlet) bool { return o.vacatedTransactionID == transactionID })
+	if id < 0 && !isVacated && s.grants.encoding.GetConnectorCount() == 1 {
 		return int32(max(slices.IndexFunc(s.station.outlets, func(o outlet) bool { return o.transaction.state == transactionRunning }), 1))
 	}
 	return int32(id)
@@ -394,9 +400,11 @@ func (s *Session) stepTransactions(now time.Time) {
 		if o.hasTriedUnusedShare && o.isCharging && o.transaction.state == transactionRunning && s.isDue(now, o.transaction.startedAt.Add(maxEndDelay)) {
 			o.hasTriedUnusedShare = false
 		}
+		s.stepOffer(now, o)
 		s.findUnreportedTransaction(now, id)
 		if o.transaction.state == transactionRunning {
 			s.stepProbe(now, id)
+			s.checkAssumption(now, id)
 		}
 		t, isResumeDue := &o.transaction, false
 		switch {

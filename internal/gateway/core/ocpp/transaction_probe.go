@@ -9,6 +9,8 @@ import "time"
 // probeInterval is below stopRetryDelay.
 const probeInterval = 2 * time.Second
 
+const assumptionCheckInterval = 10 * time.Second
+
 // transactionProbe is a transaction's part in that.
 type transactionProbe struct {
 	sentAt       time.Time
@@ -17,6 +19,9 @@ type transactionProbe struct {
 	followsEnd bool
 	// showsEnd is set while transactions are refused and the latest probe has found none.
 	showsEnd bool
+	// checkedAt is when checkAssumption last asked, and isChecking is set unless it should ask again.
+	checkedAt  time.Time
+	isChecking bool
 }
 
 func (t *transaction) assumeRunning(now time.Time) {
@@ -36,6 +41,45 @@ func (s *Session) findUnreportedTransaction(now time.Time, outletID int) {
 	case s.station.acceptsProbes && !t.endedAt.IsZero() && !t.probe.isUnanswered && s.isDue(now, t.probe.sentAt.Add(probeInterval)):
 		s.sendProbe(now, outletID)
 	}
+}
+
+// checkAssumption ends a transaction of which no event has arrived, once the charger denies it and then has no event queued.
+// Neither is enough alone: some models reject triggers, and a Started event may have been dropped.
+func (s *Session) checkAssumption(now time.Time, outletID int) {
+	isUnconfirmed := func() bool {
+		t := &s.station.outlets[outletID].transaction
+		return t.state == transactionRunning && t.id == "" && !t.isReported && !s.outage.hasBacklog() && s.outage.keepsFailedCalls()
+	}
+	probe := &s.station.outlets[outletID].transaction.probe
+	if s.config.Version != Version201 || !isUnconfirmed() || probe.isChecking || !s.isDue(now, probe.checkedAt.Add(assumptionCheckInterval)) {
+		return
+	}
+	probe.checkedAt, probe.isChecking = now, true
+	finishCheck := func(isDenied bool) {
+		if t := &s.station.outlets[outletID].transaction; t.probe.checkedAt.Equal(now) {
+			if t.probe.isChecking = false; isDenied && isUnconfirmed() {
+				*t, s.isStatusDue = transaction{state: transactionEnded, endedAt: now, isVetoed: true}, true
+			}
+		}
+	}
+	queueCheck := &call{action: "GetTransactionStatus", payload: emptyPayload, handleReply: func(_ time.Time, reply Frame) {
+		var status struct {
+			HasMessages lenientString `json:"messagesInQueue"`
+		}
+		_ = decodeLeniently(reply.Payload, &status) // Without an answer it counts as running.
+		finishCheck(status.HasMessages == "false")
+	}}
+	payload := formatPayload(`{"requestedMessage":"TransactionEvent","evse":{"id":%d}}`, outletID)
+	s.queueCall(&call{action: "TriggerMessage", payload: payload, handleReply: func(_ time.Time, reply Frame) {
+		switch {
+		case reply.IsAccepted():
+			s.station.hasQueuedTrigger = true // Its event names the transaction, so no further check is needed.
+		case reply.Type == TypeResult && reply.GetStatus() == "Rejected":
+			s.queueCall(queueCheck)
+		case isTimeout(reply):
+			finishCheck(false)
+		}
+	}})
 }
 
 // stepProbe takes an outlet whose transaction counts as running.

@@ -169,33 +169,55 @@ func TestEndedOutletThatCannotBeProbedCountsAsRunningInAnOutage(t *testing.T) {
 	require.Equal(t, 1, h.countSent("Reset"))
 }
 
-func TestAssumedTransactionEndsWithTheBacklog(t *testing.T) {
+// findActivityAfterOutage has a transaction end in an outage. The charger answers later checks with triggerStatus and queueReply.
+func findActivityAfterOutage(t *testing.T, reconnects bool, triggerStatus, queueReply string) chargerpb.OcppActivity {
 	const end = `{"eventType":"Ended","triggerReason":"StopAuthorized","transactionInfo":{"transactionId":"1"}}`
-	for _, reconnects := range []bool{false, true} {
-		h := newProbedHarness(t, new(false), false)
-		h.session.HandleUpstreamState(false)
-		h.receive(`[2,"end","TransactionEvent",%s]`, end)
-		h.setRefusal(true)
-		h.advance(3500 * time.Millisecond)
-		if h.setRefusal(false); reconnects {
-			h.reconnectInOutage()
-			h.reportStatusInOutage("Occupied")
-		}
-		require.Equal(t, chargerpb.OcppActivity_OCPP_ACTIVITY_RUNNING, h.status.Ocpp.Activity)
-		h.openUpstream()
-		h.relayBilling("TransactionEvent", end)
-		h.advance(20 * time.Second)
-		var err error
-		if activity := h.status.Ocpp.Activity; activity != chargerpb.OcppActivity_OCPP_ACTIVITY_IDLE {
-			err = fmt.Errorf("expected an idle charger with reconnects %v, got %v", reconnects, activity)
-		}
-		knownbug.ExpectFailure(t, "ocpp-assumed-transaction-outlasts-outage", "got OCPP_ACTIVITY_RUNNING", err)
+	h := newProbedHarness(t, new(false), false)
+	h.session.HandleUpstreamState(false)
+	h.receive(`[2,"end","TransactionEvent",%s]`, end)
+	h.setRefusal(true)
+	h.advance(3500 * time.Millisecond)
+	if h.setRefusal(false); reconnects {
+		h.reconnectInOutage()
+		h.reportStatusInOutage("Occupied")
 	}
+	require.Equal(t, chargerpb.OcppActivity_OCPP_ACTIVITY_RUNNING, h.status.Ocpp.Activity)
+	h.interceptCall = func(call ocpp.Frame) string {
+		return map[string]string{"TriggerMessage": fmt.Sprintf(`{"status":%q}`, triggerStatus), "GetTransactionStatus": queueReply}[call.Action]
+	}
+	h.openUpstream()
+	h.relayBilling("TransactionEvent", end)
+	h.advance(20 * time.Second)
+	return h.status.Ocpp.Activity
+}
+
+const emptyQueueReply = `{"messagesInQueue":false}`
+
+func TestAssumedTransactionEndsOnceTheChargerDeniesItAndHasAnEmptyQueue(t *testing.T) {
+	for _, reconnects := range []bool{false, true} {
+		require.Equal(t, chargerpb.OcppActivity_OCPP_ACTIVITY_IDLE, findActivityAfterOutage(t, reconnects, "Rejected", emptyQueueReply))
+		for _, replies := range [][2]string{{"Rejected", `{"messagesInQueue":true}`}, {"Rejected", "{}"}, {"Accepted", emptyQueueReply}} {
+			require.Equal(t, chargerpb.OcppActivity_OCPP_ACTIVITY_RUNNING, findActivityAfterOutage(t, reconnects, replies[0], replies[1]), replies)
+		}
+	}
+}
+
+func TestAssumedTransactionEndsWithTheBacklog(t *testing.T) {
+	var err error
+	if activity := findActivityAfterOutage(t, false, "NotImplemented", emptyQueueReply); activity != chargerpb.OcppActivity_OCPP_ACTIVITY_IDLE {
+		err = fmt.Errorf("expected an idle charger, got %v", activity)
+	}
+	knownbug.ExpectFailure(t, "ocpp-assumed-transaction-outlasts-outage", "got OCPP_ACTIVITY_RUNNING", err)
 }
 
 func TestAssumedTransactionOutlastsAPauseInTheBacklog(t *testing.T) {
 	const end = `{"eventType":"Ended","triggerReason":"StopAuthorized","transactionInfo":{"transactionId":"1"}}`
 	h := newProbedHarness(t, new(false), false)
+	answerCall := h.interceptCall
+	// The simulated charger does not know of the scripted backlog.
+	h.interceptCall = func(call ocpp.Frame) string {
+		return cmp.Or(answerCall(call), map[string]string{"GetTransactionStatus": `{"messagesInQueue":true}`}[call.Action])
+	}
 	h.advance(time.Minute)
 	h.session.HandleUpstreamState(false)
 	h.receive(`[2,"end","TransactionEvent",%s]`, end)

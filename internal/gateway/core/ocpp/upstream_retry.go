@@ -43,7 +43,7 @@ func (r *request) getRetryDelay() time.Duration {
 	switch {
 	case r.bootStatus != "":
 		return r.bootInterval
-	case r.isDeferred && r.errorCode != "" && r.isTriggeredSample:
+	case r.isDeferred && r.isTriggeredSample && (r.errorCode != "" || r.blameCount == 0 && !r.firstErrorAt.IsZero()):
 		// It was deferred at its first failure.
 		return min(max(r.failedAt.Sub(r.firstErrorAt), errorDelay), deferredRetryDelay)
 	case r.isDeferred && (r.isOfOtherVersion || !r.firstErrorAt.IsZero()):

@@ -1,0 +1,8 @@
+# In the default `limit_mode`, a station suspended both vehicles
+
+- **Found by** the independent test of connectors, run by a model. Cases: `connect5-divided-limit-suspends-both-vehicles`, `connect5-divided-usage-limit-stops-both-vehicles`.
+- **How it showed:** Eight vehicles drew 0 A on 80 A, and two stayed there once the others had left.
+- **Cause:** [The earlier fix](bug-ocpp-shared-limit.md) assumed that a divided limit goes to each connector. A conforming station divides it again, so 12 to 23 A gave each vehicle under 6 A. The usage limit then followed that draw.
+- **Fix:** After 15 s of that, the station demands 6 A times the divisor for each vehicle. Its draw also counts as a lower bound. The eight vehicles now draw 39 A.
+- **Test:** `TestStationThatSharesADividedLimitDemandsTheMinimumOfBothVehicles`.
+- **Cost:** The 15 s. Such a station uses only half of its limit without `limit_mode: station`, and a transaction that it ends for lack of a share is not resumed.
