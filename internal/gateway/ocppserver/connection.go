@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -185,9 +184,6 @@ func (c *Connection) Close() {
 	c.timer.Stop()
 	if c.stopUpstream != nil {
 		c.stopUpstream()
-	}
-	if strings.HasPrefix(c.closeReason, routing.ReasonUnknownCharger.String()) {
-		go c.deliverCopies(getVersion(c.charger.socket), c.session.ListBillingCopies())
 	}
 	go c.charger.close(c.closeReason)
 }
