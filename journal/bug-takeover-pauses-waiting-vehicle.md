@@ -4,6 +4,7 @@
 - **Found by:** the fifth independent test of recorded load, run by a model.
 - **How it showed:** A vehicle that never had current started after 78 s instead of 23 s.
 - **Cause:** The store had its target, so the [fix for unstored stops](bug-takeover-loses-unstored-pause.md) took its 0 A for one.
-- **Fix:** A vehicle with a minimum pause has a stored target of 0 A until it is granted current.
+- **Fix:** A vehicle at a native charger with a minimum pause has a stored target of 0 A until it is granted current.
+- **Failed attempt:** On OCPP, the same let a successor stop a vehicle that had just started (`fixes14-takeover-stops-started-vehicle`, `TestStartOfAnOCPPVehicleWithoutAnIncreaseIntervalIsStoredAtOnce`). So the late start remains there if `min_increase_interval_seconds` is 0.
 - **Test:** `TestTakeoverStartsNoPauseForAVehicleThatWasWaiting`
 - **Cost:** Its target is stored up to 1 s after its start. That timing makes 9 seeds of other open faults pass, which are now in `unfixed_passing_seeds.txt`: 3515003871, 3536034057, 3544012192, 34000054573, 34000133020, 27254, 87354039809, 87354128801, 87354243938.

@@ -76,6 +76,8 @@ type Progress struct {
 	route Route
 	// speaksOtherProtocol is set if the latest Status was ignored for that reason.
 	speaksOtherProtocol bool
+	// ShowsStoredTarget is the latest result of ocpp.showsStoredTarget.
+	ShowsStoredTarget bool
 	// drawsNothing is the result of ocpp.hasStopped for the latest Status.
 	drawsNothing bool
 	// unconditionalGrant is the latest grant that does not require an idle charger.

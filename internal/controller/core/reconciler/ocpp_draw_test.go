@@ -166,3 +166,32 @@ func TestTakeoverUnderAPendingCapWaitsForAReconnectOnlyOutsideTheSafetyTier(t *t
 		require.Zero(t, f.getLatestGrant("a").LimitAmps, tier)
 	}
 }
+
+func TestStartOfAnOCPPVehicleWithoutAnIncreaseIntervalIsStoredAtOnce(t *testing.T) {
+	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased}, "a", "b")
+	f.depot.Chargers[1].MinIncreaseIntervalSeconds = 0
+	f.putTopology()
+	f.putCap("utility", 30)
+	f.runStations(2 * time.Minute)
+	for f.devices["b"].demand.MaxAmps = 64; f.getLatestGrant("b").LimitAmps == 0; {
+		f.runStations(200 * time.Millisecond)
+	}
+	require.EqualValues(t, 15, f.getRecord(1).TargetAmps)
+}
+
+func TestTakeoverAfterACutPresumesNoIncreaseIfTheReadingShowsThatCut(t *testing.T) {
+	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased}, "a")
+	f.putCap("utility", 30)
+	f.runStations(2 * time.Minute)
+	f.putCap("utility", 20)
+	f.runStations(3 * time.Second)
+	f.takeOver()
+	f.clearLogs()
+	f.deleteRule("cap")
+	connectionID := uint64(f.readStoreClock())
+	f.devices["a"].changeStatus = func(status *chargerpb.Status) {
+		status.BootId, status.Ocpp.ScheduledAmps = connectionID, new(int32(20))
+	}
+	f.runStations(5 * time.Second)
+	require.EqualValues(t, 64, f.getLatestGrant("a").LimitAmps)
+}

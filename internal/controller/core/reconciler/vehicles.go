@@ -67,7 +67,7 @@ func (r *Reconciler) getUnstoredIncrease(index int) unit.Amps {
 // repeats the increase or makes it, and starts an interval in both cases.
 func (r *Reconciler) getGrantableTarget(now unit.Instant, index int) unit.Amps {
 	c := &r.chargers[index]
-	if c.unstoredIncreaseAmps > 0 && c.progress.IsLimitUnknown && !c.progress.Authority.HasIssuedGrant() &&
+	if c.unstoredIncreaseAmps > 0 && c.progress.IsLimitUnknown && !c.progress.ShowsStoredTarget && !c.progress.Authority.HasIssuedGrant() &&
 		now.Sub(r.startedAt) < r.layout.Chargers[index].MinIncreaseInterval {
 		return min(r.targets[index], max(c.unstoredIncreaseAmps, r.planner.getLowerAmps(index)))
 	}
@@ -136,8 +136,9 @@ func (r *Reconciler) pauseUnstoredStop(now unit.Instant, index int) {
 // getUngrantedAmps returns authority.Goal.UngrantedAmps.
 func (r *Reconciler) getUngrantedAmps(index int) unit.Amps {
 	config, progress := &r.layout.Chargers[index], r.chargers[index].progress
-	// pauseUnstoredStop would take a waiting vehicle with a stored target for a stopped one.
-	isWaiting := config.MinPause > 0 && progress.GrantedAmps == 0 && progress.Demand.MaxAmps > 0
+	// pauseUnstoredStop would take a waiting vehicle with a stored target for a stopped one. The start is then
+	// stored up to 1 s late, which only the answer to a fence corrects for a successor.
+	isWaiting := config.OCPP == nil && config.MinPause > 0 && progress.GrantedAmps == 0 && progress.Demand.MaxAmps > 0
 	if config.MinIncreaseInterval == 0 && !isWaiting {
 		return 0
 	}
