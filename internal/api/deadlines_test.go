@@ -41,6 +41,18 @@ func TestPacedWriteFailsWithin5sWithoutAMajority(t *testing.T) {
 	})
 }
 
+func TestDelayedDrainFailsWithin5sWithoutAMajority(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, store := newBareServer(t)
+		s.directory.update(&wire.Directory{Recovery: &wire.Recovery{GenerationRevision: 1, UnreportedDepotIds: []string{"north"}}})
+		store.setFaults(storeFaults{noQuorum: true})
+		startTime := time.Now()
+		_, err := s.retireCharger(t.Context(), &wire.Token{Role: token.RoleAdmin}, &actionInput{ID: "n1"})
+		assert.ErrorIs(t, err, storeclient.ErrNotSaved)
+		assert.Equal(t, leaderlessTimeout, time.Since(startTime))
+	})
+}
+
 func TestNewTokenWorksWhileLookupsAreExhausted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, store := newBareServer(t)

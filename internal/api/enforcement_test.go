@@ -3,6 +3,7 @@ package api
 import (
 	"net/http"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -155,6 +156,28 @@ func TestConfirmationWaitsUntilAFormerOwnerHasHadTimeToReport(t *testing.T) {
 
 	assert.Equal(t, http.StatusOK, response.status, response.body)
 	assert.GreaterOrEqual(t, time.Since(restoredAt), wire.LostEpochTimeout)
+}
+
+func TestDrainStartsOnlyAfterAFormerOwnerHasHadTimeToReport(t *testing.T) {
+	f := newFixture(t)
+	restoredAt := f.restoreStore()
+
+	var requests sync.WaitGroup
+	for _, test := range []struct {
+		route, body    string
+		expectedStatus int
+	}{
+		{"PUT /v1/topology", testTopology, http.StatusOK},
+		{"DELETE /v1/depots/unknown", "", http.StatusNotFound},
+		{"POST /v1/chargers/unknown/retire", "", http.StatusNotFound},
+	} {
+		requests.Go(func() {
+			response := f.send("admin", test.route, test.body)
+			assert.Equal(t, test.expectedStatus, response.status, response.body)
+			assert.GreaterOrEqual(t, time.Since(restoredAt), wire.LostEpochTimeout, test.route)
+		})
+	}
+	requests.Wait()
 }
 
 func TestRuleIsNotEnforcedUntilAFormerOwnerHasHadTimeToReport(t *testing.T) {

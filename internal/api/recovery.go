@@ -37,6 +37,17 @@ func (s *server) waitForLostEpochs(ctx context.Context) {
 	}
 }
 
+// delayDrain precedes a write that can start a drain, which could otherwise end by a trust that a report
+// withdraws. With the returned context, the wait counts toward leaderlessTimeout.
+func (s *server) delayDrain(parent context.Context, parameters WriteParameters) (ctx context.Context, stop func()) {
+	if parameters.DryRun || !s.directory.getLatest().awaitsLostEpochs() {
+		return parent, func() {}
+	}
+	ctx, stop = s.cancelWithoutLeader(parent)
+	s.waitForLostEpochs(ctx)
+	return ctx, stop
+}
+
 // addRecovery reports an unconfirmed restore, which may be nil, as a problem of the cluster.
 func addRecovery(status *client.ClusterStatus, recovery *wire.Recovery) {
 	if recovery == nil {

@@ -149,6 +149,8 @@ func (s *server) changeTopology(ctx context.Context, caller *wire.Token, paramet
 		return nil, err
 	}
 	change.AllowLoosening, change.PreconditionDepotId = parameters.AllowLoosening, depotID
+	ctx, stop := s.delayDrain(ctx, parameters.WriteParameters)
+	defer stop()
 	return s.applyWrite(ctx, caller, parameters.WriteParameters, &wire.Write{Change: &wire.Write_Topology{Topology: change}})
 }
 
@@ -159,6 +161,8 @@ type actionInput struct {
 }
 
 func (s *server) retireCharger(ctx context.Context, caller *wire.Token, input *actionInput) (*output[client.WriteResult], error) {
+	ctx, stop := s.delayDrain(ctx, input.WriteParameters)
+	defer stop()
 	return s.applyWrite(ctx, caller, input.WriteParameters, &wire.Write{Change: &wire.Write_RetireChargerId{RetireChargerId: input.ID}})
 }
 
