@@ -242,6 +242,9 @@ func (w *world) restoreAndRepeatEdits() {
 	}
 	for _, edit := range lostEdits {
 		w.runRandomInterval()
+		if edit.write.GetIsolateChargerId() == "" {
+			w.waitForLostEpochs()
+		}
 		w.logf(label("admin"), "repeats a lost edit")
 		if w.repeatedWiring = &edit.wiring; w.store.commitWrite(edit.write) == 0 && edit.write.GetTopology() != nil {
 			panic("the store refused the repetition of an edit")
@@ -255,8 +258,13 @@ func (w *world) restoreAndRepeatEdits() {
 	}
 	w.saveRandomCap(0.3)
 	w.runRandomInterval()
-	for w.store.awaitsLostEpochs() && w.oracle.violation == nil { // So does an api node.
+	w.waitForLostEpochs()
+	w.store.confirmRestore()
+}
+
+// waitForLostEpochs does what an api node does before an edit, a retirement or a confirmation.
+func (w *world) waitForLostEpochs() {
+	for w.store.awaitsLostEpochs() && w.oracle.violation == nil {
 		w.runUntil(w.now + 100*time.Millisecond)
 	}
-	w.store.confirmRestore()
 }
