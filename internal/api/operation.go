@@ -234,9 +234,13 @@ func isWait(request *http.Request) bool {
 	return request.URL.RawQuery != "" && request.URL.Query().Has("wait")
 }
 
-// checkRequest refuses a body that is announced as too large, and each parameter that is empty or repeated.
+// checkRequest refuses a header or an announced body that is too large, and each parameter that is empty or repeated.
 // huma would read it as absent or take its first value, which widens a filter or turns a dry run into a write.
 func checkRequest(request *http.Request, maxBodyBytes int64) *problem {
+	// net/http accepts up to 8 KiB more than its MaxHeaderBytes.
+	if sizeBytes := sumHeaderBytes(request.Header); sizeBytes > maxHeaderBytes {
+		return newFieldProblem(http.StatusRequestHeaderFieldsTooLarge, "header", sizeBytes, "the limit is %d bytes", maxHeaderBytes)
+	}
 	if request.ContentLength > maxBodyBytes {
 		return newFieldProblem(http.StatusRequestEntityTooLarge, "Content-Length", request.ContentLength, "the limit is %d bytes", maxBodyBytes)
 	}
@@ -258,6 +262,15 @@ func checkRequest(request *http.Request, maxBodyBytes int64) *problem {
 		}
 	}
 	return nil
+}
+
+func sumHeaderBytes(header http.Header) (sizeBytes int) {
+	for name, values := range header {
+		for _, value := range values {
+			sizeBytes += len(name) + len(value) + len(": \r\n")
+		}
+	}
+	return sizeBytes
 }
 
 // checkSingleValue accepts an empty "after", which is the cursor of the first page.

@@ -193,3 +193,10 @@ func TestConnectionPastTheLimitIsClosed(t *testing.T) {
 	}
 	assert.True(t, limits.isNearConnectionLimit())
 }
+
+func TestHeaderJustOverItsLimitIsRefused(t *testing.T) {
+	f := newFixture(t)
+	for paddingBytes, expected := range map[int]int{maxHeaderBytes - 1024: http.StatusOK, maxHeaderBytes: http.StatusRequestHeaderFieldsTooLarge} {
+		assert.Equal(t, expected, f.send("admin", "GET /v1/rules", "", "X-Padding: "+strings.Repeat("x", paddingBytes)).status)
+	}
+}
