@@ -82,11 +82,14 @@ then; [docs/](../docs) describes it as it is.
 ## Bugs
 
 - [The step of an `acknowledged` charger withheld its current](bug-acknowledged-step-withholds-current.md)
+- [An added OCPP charger was granted current that others held under a secured cap](bug-added-ocpp-charger-exceeds-secured-cap.md)
 - [The densest accepted requests take gigabytes of an api node](bug-api-memory-of-dense-bodies.md)
 - [A limited token's audit trail changed when a charger moved](bug-audit-follows-present-topology.md)
 - [A backup drops the only copy of a `StopTransaction` that has an `idTag`](bug-backup-drops-billing.md)
 - [A backup of format version 4 starts with `ampgrant-backup 3`](bug-backup-header-version.md)
 - [`cluster backup` replaces a good backup with an HTML page](bug-backup-replaced-by-html.md)
+- [`cluster backup` replaces a symbolic link or a pipe](bug-backup-replaces-link.md)
+- [A rise of the base load exceeds a rating until the cut (open)](bug-base-load-rise-exceeds-rating.md)
 - [One meter's brief excesses displace those of other rules](bug-brief-excesses-displace-others.md)
 - [A ramp of caps overflowed the step ceilings of a record](bug-cap-ramp-overflows-step-ceilings.md)
 - [Three exceeded caps under a wrong clock of the store](bug-caps-under-wrong-clocks.md)
@@ -98,6 +101,7 @@ then; [docs/](../docs) describes it as it is.
 - [A charger with a colon in its id cannot log in](bug-colon-in-charger-id.md)
 - [Concurrent lists exhausted the leader's memory](bug-concurrent-lists-exhaust-memory.md)
 - [The confirmation of a restore broke an enforced total](bug-confirm-exceeds-total.md)
+- [An OCPP charger ended its drain with a stop that it contradicted](bug-contradicted-stop-ends-drain.md)
 - [Accepted load delayed safety cuts and expired leases](bug-controller-overload.md)
 - [A corrected clock of an OCPP charger stopped its vehicle ahead of a scheduled cap](bug-corrected-clock-stops-a-vehicle.md)
 - [A store with a corrupt identity never rejoined](bug-corrupt-identity.md)
@@ -133,6 +137,7 @@ then; [docs/](../docs) describes it as it is.
 - [The time to a start in the year 2400 is negative](bug-distant-start-overflows.md)
 - [A diverged store serves until its checksum is compared](bug-diverged-leader.md)
 - [A drain ended although the charger measured current](bug-drain-ends-despite-measured-current.md)
+- [A repeated retirement ended before the report of a loss of trust](bug-drain-precedes-report.md)
 - [A draining charger ignored a loss of trust and added phases](bug-draining-charger-ignores-edit.md)
 - [A draining OCPP charger's loss of trust reached neither the renamed depot nor a total](bug-draining-charger-loses-trust-unseen.md)
 - [A draining charger's overdraw reached neither the renamed depot nor a total](bug-draining-charger-overdraws-unseen.md)
@@ -146,6 +151,7 @@ then; [docs/](../docs) describes it as it is.
 - [A vehicle's timers ignored a step that the charger took early](bug-early-step-ignores-timers.md)
 - [An edit made an owner forget a jump of the store's clock](bug-edit-forgets-clock-jump.md)
 - [A shorter `min_pause_seconds` did not release a paused vehicle](bug-edit-keeps-long-timer.md)
+- [An edit onto the wrong circuit or phase needs no confirmation (open)](bug-edit-onto-wrong-circuit.md)
 - [Edits understated what a cut-off charger's grant allows](bug-edit-undercounts-held-grant.md)
 - [A store that still replays its log keeps the leadership](bug-elected-store-still-replays.md)
 - [After a stall, the election timeout took the whole second of P7](bug-election-timeout-uses-whole-second.md)
@@ -166,14 +172,17 @@ then; [docs/](../docs) describes it as it is.
 - [A takeover turned a lasting excess into counted brief ones](bug-gap-splits-excess-into-brief-ones.md)
 - [A handshake during a renewal kept the node's old key](bug-handshake-keeps-old-key.md)
 - [Handshakes without a token delay a safety client's new connection](bug-handshakes-delay-new-connections.md)
+- [A header of 24,000 bytes is accepted](bug-header-exceeds-limit.md)
 - [The cluster read healthy while no write committed](bug-healthy-while-disks-stall.md)
 - [The cap history confused two versions that were saved within a second](bug-history-confuses-quick-versions.md)
-- [After a takeover, a certain excess is recorded as a gap (open)](bug-history-gap-hides-certain-excess.md)
+- [A total's history missed the second of two equal rises](bug-history-drops-equal-rise.md)
+- [After a takeover, a certain excess was recorded as a gap](bug-history-gap-hides-certain-excess.md)
 - [While commits stalled, the history read `enforced` for an exceeded cap](bug-history-hides-stalled-commits.md)
 - [The history understated a charger that an edit had put under a rule](bug-history-misses-joined-charger.md)
 - [The history missed the start of a fleet rule that arrived with an edit](bug-history-misses-start-before-edit.md)
 - [The history omitted an excess between a cap's start and the next reading](bug-history-omits-maximum-before-a-reading.md)
 - [The history ignored that a rule's circuit or charger had gone](bug-history-outlasts-scope.md)
+- [The cap history stated two uncertain loads as excesses](bug-history-states-uncertain-loads.md)
 - [A controller that returned from a partition took depots before it had gateways](bug-isolated-controller-takes-depots.md)
 - [A jump of the store's clock during a takeover broke a scheduled total](bug-jump-during-takeover.md)
 - [`key revoke FILE` revokes only the first certificate](bug-key-revoke-several-certificates.md)
@@ -197,14 +206,16 @@ then; [docs/](../docs) describes it as it is.
 - [A lower `max_amps` freed the current of a charger that ignores limits](bug-lower-max-amps-frees-overdrawn-current.md)
 - [A store that resumes from a snapshot of its memory can lose writes](bug-memory-snapshot-rollback.md)
 - [A moved charger drained with its old `settle_seconds`](bug-moved-charger-keeps-short-settle-time.md)
-- [Open: limits exceed a cap after an OCPP charger moves to another depot](bug-moved-ocpp-charger-exceeds-cap.md)
+- [An OCPP charger whose setup was interrupted left its depot while it still drew current](bug-moved-ocpp-charger-exceeds-cap.md)
 - [A new store leader moved the rest of a controller's share at once](bug-new-leader-drops-balancing.md)
 - [A new token inherits the idempotency keys of a revoked one with its id](bug-new-token-inherits-keys.md)
+- [A new token gets 401 directly after an outage of the store](bug-new-token-refused-after-outage.md)
 - [A new token got 401 while unknown tokens flooded the node](bug-new-token-refused-in-flood.md)
 - [A new total that does not bind pauses one vehicle to start another](bug-new-total-moves-minimums.md)
 - [A total that was saved after a depot's removal omitted that depot](bug-new-total-omits-removed-depot.md)
 - [`null` creates an unlimited token, and drops a schedule](bug-null-fields.md)
 - [The session of an abandoned connection went on using the CSMS](bug-ocpp-abandoned-connection.md)
+- [A clock-aligned mean passed for an overdraw](bug-ocpp-aligned-mean.md)
 - [The availability of one EVSE prevented the resume at all others](bug-ocpp-availability-of-other-evse.md)
 - [A backup held drivers' PINs and id tags](bug-ocpp-backup-driver-tokens.md)
 - [A gateway answered a billing message before the store had its copy](bug-ocpp-billing-copy-not-stored.md)
@@ -220,11 +231,13 @@ then; [docs/](../docs) describes it as it is.
 - [After a reconnect, a station kept the energy of a vehicle that had left](bug-ocpp-departed-energy.md)
 - [A vehicle that came and left in a brief disconnect counted as paused](bug-ocpp-departed-vehicle-counts-as-paused.md)
 - [Messages with many distinct keys took a gigabyte of a gateway's memory](bug-ocpp-distinct-keys-exhaust-memory.md)
+- [In the default `limit_mode`, a station suspended both vehicles](bug-ocpp-divided-limit.md)
 - [The CSMS got a billing message twice after a reconnect](bug-ocpp-duplicate-billing.md)
 - [A session was stopped under the id of the previous vehicle's start](bug-ocpp-earlier-start-supplies-id.md)
 - [The CSMS's profile calls got false answers directly after a reconnect](bug-ocpp-early-profile-call.md)
 - [A foreign default profile survived if its limit equalled the first grant](bug-ocpp-equal-foreign-default.md)
 - [One message on which the CSMS failed held up all later bills for 24 hours](bug-ocpp-failing-message-blocks-billing.md)
+- [On 2.0.1, a vehicle without a transaction had the wrong demand](bug-ocpp-finished-vehicle-demand.md)
 - [The setup left foreign profiles that override the limit](bug-ocpp-foreign-profiles.md)
 - [A disconnect made the gateway forget a missing guard](bug-ocpp-forgotten-guard.md)
 - [An OCPP charger stayed at a frozen gateway for minutes](bug-ocpp-frozen-gateway.md)
@@ -235,6 +248,7 @@ then; [docs/](../docs) describes it as it is.
 - [A sample of the inlet passed for an overdraw](bug-ocpp-inlet-sample.md)
 - [A large failed stop displaced the only copy of a sample from the store](bug-ocpp-large-stop-displaces-copy.md)
 - [A large stop was lost in a reconnect, or lost its samples without a warning](bug-ocpp-large-stop.md)
+- [The end at one plug ended the other's transaction](bug-ocpp-late-end-at-second-plug.md)
 - [Leads on OCPP that needed no fix](bug-ocpp-leads.md)
 - [After an edit of limit_mode, a default profile of the CSMS overrode the lease](bug-ocpp-limit-mode-keeps-default.md)
 - [A status from an outage was lost in a reconnect](bug-ocpp-lost-status.md)
@@ -248,18 +262,20 @@ then; [docs/](../docs) describes it as it is.
 - [Qualification passed a model that charges with an unset clock](bug-ocpp-qualify-unset-clock.md)
 - [Qualification trusted four kinds of model that lift their limit](bug-ocpp-qualify-untested-assumptions.md)
 - [Qualification never tested 0 A](bug-ocpp-qualify-zero-limit.md)
-- [Open: a queued remote start reaches the next vehicle](bug-ocpp-queued-resume-outlasts-vehicle.md)
+- [A queued remote start reaches the next vehicle](bug-ocpp-queued-resume-outlasts-vehicle.md)
 - [A queued status counts as current, and the previous driver gets a transaction](bug-ocpp-queued-status-without-timestamp.md)
 - [A status from a charger's queue stopped its next vehicle](bug-ocpp-queued-vacancy.md)
+- [A reconnect delayed a failed sample by 15 minutes](bug-ocpp-reconnect-delays-sample.md)
 - [A rejected notification blocked all billing messages](bug-ocpp-rejected-notification.md)
-- [Open: a repeated report of the end prevents the resume in an outage](bug-ocpp-repeated-end-prevents-resume.md)
+- [A repeated report of the end prevents the resume in an outage](bug-ocpp-repeated-end-prevents-resume.md)
 - [A repeated billing message reused its message id](bug-ocpp-repeated-message-id.md)
 - [After a restore, a disabled connector stayed inoperative](bug-ocpp-restore-inoperative-connector.md)
 - [A restore that restarted every node stopped OCPP vehicles for a minute](bug-ocpp-restore-stops-vehicles.md)
 - [A slow reply hides a change of vehicles, and the previous driver is billed](bug-ocpp-resume-behind-unanswered-end.md)
-- [Open: many fast replies hide a change of vehicles](bug-ocpp-resume-between-fast-replies.md)
+- [Many fast replies hide a change of vehicles](bug-ocpp-resume-between-fast-replies.md)
 - [Retiring a device dropped the billing messages that the store kept for the CSMS](bug-ocpp-retire-loses-billing-copy.md)
 - [A retired device reached the CSMS under its replacement's id](bug-ocpp-retired-device-reaches-csms.md)
+- [Open: connectors with rotated phases pass for an overdraw](bug-ocpp-rotated-phases.md)
 - [A second boot cancelled the setup for good](bug-ocpp-second-boot.md)
 - [After a reconnect, a vehicle at an EVSE's second connector lost its current](bug-ocpp-second-connector.md)
 - [A second pause in an outage prevented the resume of a transaction](bug-ocpp-second-pause-prevents-resume.md)
@@ -269,7 +285,8 @@ then; [docs/](../docs) describes it as it is.
 - [The setup lifted the limit of a running transaction](bug-ocpp-setup-lifts-limit.md)
 - [Two vehicles shared a limit that sufficed for one](bug-ocpp-shared-limit.md)
 - [Vehicles stayed at 0 A without a fault after a slow or failed CSMS](bug-ocpp-silent-stranding.md)
-- [Open: slow replies to another connector's samples prevent the resume](bug-ocpp-slow-samples-prevent-resume.md)
+- [Open: a slow CSMS delays the stop of a 1.6 charger that follows no limit](bug-ocpp-slow-csms-delays-stop.md)
+- [Slow replies to another connector's samples prevent the resume](bug-ocpp-slow-samples-prevent-resume.md)
 - [Samples of different times passed for an overdraw](bug-ocpp-stale-sample.md)
 - [In an outage, a charger that follows no limit could not be stopped](bug-ocpp-stop-in-outage.md)
 - [The stop of a dropped start reached the CSMS with the id -1](bug-ocpp-stop-of-dropped-start.md)
@@ -278,11 +295,13 @@ then; [docs/](../docs) describes it as it is.
 - [A triggered sample passed for proof of a dropped billing message](bug-ocpp-triggered-sample.md)
 - [One message without a reply blocked all later ones, unnoticed](bug-ocpp-unanswered-message.md)
 - [A transaction that began behind a failed message was not stopped](bug-ocpp-unreported-restart.md)
+- [A restart just after a 1.6 start lost its driver](bug-ocpp-unstored-driver.md)
 - [A session whose stop the store had missed was never resumed](bug-ocpp-unstored-stop.md)
 - [The usage limit of a station's first vehicle kept its second at 0 A](bug-ocpp-usage-limit-blocks-second-vehicle.md)
 - [A vehicle that was lowered for its low draw stayed there in an outage](bug-ocpp-usage-limit-in-outage.md)
 - [A vehicle that paused by itself never got current again](bug-ocpp-vehicle-pause.md)
 - [A copy in the other OCPP version blocked a charger's billing](bug-ocpp-version-change-blocks-billing.md)
+- [A lower voltage made a settling DC charger pass for overdrawing](bug-ocpp-voltage-edit-overdraw.md)
 - [A paused session was resumed under another driver's id tag](bug-ocpp-wrong-driver.md)
 - [A clock in the year 1 got a profile from the year 0](bug-ocpp-year-zero.md)
 - [`--sequence` reads a zero-padded counter as octal](bug-octal-flags.md)
@@ -306,7 +325,7 @@ then; [docs/](../docs) describes it as it is.
 - [After a proxy's 408, a saved write is reported as refused](bug-proxy-hides-saved-write.md)
 - [A proxy's JSON passed for a saved write](bug-proxy-json-passes-for-write.md)
 - [Quarantined state filled a disk of the documented size](bug-quarantine-fills-disk.md)
-- [A charger that is removed and added again loses its timers (open)](bug-readded-charger-loses-timers.md)
+- [A charger that was removed and added again lost its pause](bug-readded-charger-loses-timers.md)
 - [One `reason` makes `rule export` fail, or is changed by it](bug-reason-breaks-export.md)
 - [A charger that has recovered counted as slow until its next grant](bug-recovered-charger-stays-slow.md)
 - [A refused standby session was not replaced for 6 hours](bug-refused-standby-session.md)
@@ -320,6 +339,7 @@ then; [docs/](../docs) describes it as it is.
 - [Under a total, a removed depot counted at 230 V and in UTC](bug-removed-depot-loses-voltage-and-zone.md)
 - [A rename discarded a reading above `max_base_load_amps`](bug-rename-drops-high-reading.md)
 - [Renaming a depot erased its shortfalls](bug-rename-erases-shortfalls.md)
+- [Renaming a circuit stops its vehicles for a round trip (open)](bug-rename-stops-vehicles.md)
 - [Renaming a circuit stopped its uncontrolled OCPP chargers for good](bug-rename-strands-uncontrolled-charger.md)
 - [Renewing one gateway disabled every charger's second path for 6 hours](bug-renewal-disables-second-path.md)
 - [Repeated cuts hid the overdraw of a charger with a settle time](bug-repeated-cuts-hide-overdraw.md)
@@ -356,6 +376,7 @@ then; [docs/](../docs) describes it as it is.
 - [The check before the end of a CA rotation missed chargers with passwords](bug-rotation-misses-password-chargers.md)
 - [An operator's rule blocked a safety cut by using its id](bug-rule-id-blocks-safety-write.md)
 - [An operator's rules make a depot's status answer 429](bug-rules-block-depot-status.md)
+- [Hundreds of thousands of rules that start at once delay safety cuts (open)](bug-rules-start-at-once.md)
 - [A scheduled total stopped vehicles that it had room for](bug-scheduled-total-divided-too-late.md)
 - [An override called the log of an unconfirmed recovery complete](bug-second-override-claims-complete-log.md)
 - [A repeated restore ignores a report, or takes an old one for current](bug-second-restore-drops-report.md)
@@ -377,6 +398,8 @@ then; [docs/](../docs) describes it as it is.
 - [A takeover just after an increase ended its interval](bug-takeover-ends-increase-interval.md)
 - [A takeover gave a meter's free current to a slow charger](bug-takeover-favors-slow-charger.md)
 - [A stop that no owner had stored or seen started no minimum pause](bug-takeover-loses-unstored-pause.md)
+- [A takeover started a minimum pause for a vehicle that was only waiting](bug-takeover-pauses-waiting-vehicle.md)
+- [A takeover with new connections stopped all OCPP vehicles that were settling](bug-takeover-stops-settling-ocpp-vehicles.md)
 - [A takeover withdrew `enforced` beside a step that the cap did not need](bug-takeover-withdraws-enforced-beside-a-step.md)
 - [A takeover just after a cut withdrew `enforced`](bug-takeover-withdraws-enforced.md)
 - [A stall, or a jump that was counted twice, withdrew `secured`](bug-takeover-withdraws-secured.md)
@@ -412,5 +435,6 @@ then; [docs/](../docs) describes it as it is.
 - [`--wait` exits with 0 for a cap that is not secured in another time zone](bug-wait-ignores-other-time-zones.md)
 - [`?wait=enforced` answers 200 for a cap that is blocked](bug-wait-uses-earlier-reports.md)
 - [A leader whose clock was ahead deleted acknowledged rules](bug-wrong-clock-deletes-rules.md)
+- [A leader with a wrong clock ended caps early](bug-wrong-clock-shifts-rules.md)
 - [One YAML body blocks all tokens' queries on an api node](bug-yaml-alias-of-long-number.md)
 - [Times at the end of 9999 make api handlers panic](bug-year-10000.md)

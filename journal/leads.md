@@ -123,3 +123,25 @@ These have their own files: [pings](bug-ocpp-pings-not-forwarded.md), [an unansw
 | D11 | A later cap stops a slow charger early | Not reproduced in the core, with an apply delay of 11 s, five caps 2, 5 or 10 s apart, and one of 0 A three minutes after the first |
 | D12 to D15 | A slow link, [totals](bug-open-store-faults.md), a stopped meter, [a rename](bug-rename-stops-vehicles.md) | Listed |
 | D7, D20, D21 | One cut of 1.6 s, changed limits in a restart of gateways, stops in an overload | Seen once or twice at earlier commits, and not traced |
+
+## Leads from the tests of the fixes
+
+Three independent tests, each run by a model between 97ad424f and e7e3a1ad, left these without a script. None is traced unless its row says so.
+
+| Lead | State |
+|---|---|
+| A header of 24,000 bytes is accepted | [Fixed](bug-header-exceeds-limit.md) |
+| The repeat of a keyed `PUT /v1/topology` of fbd6c88 gets 409 after the upgrade | By the code, that release hashed the difference from the topology of that time, which is gone, and not the body. The repeat changes nothing, and the changelog says so. No fix was tried, and it has no test. |
+| A new operator total was exceeded by 3 A for 4 s beside a slow charger | Seen, and not reproduced by itself |
+| Before a restore's confirmation, three limits and a fallback fell and rose again within 0.2 s | The same |
+| Scheduled totals lose `secured` without a node's fault | The same |
+| Idle OCPP chargers kept a safety cap `blocked` for 11 s after a confirmation | The same |
+| A first setup rewrites the lease after a rejected guard | The same |
+| The time of a restore also reads `no_owner`, and `blocked` sometimes names no charger | The same |
+| An upgrade with 10,208 chargers on one gateway stopped three vehicles | Seen in one run on a busy machine. Two native ones stood for under 2 s, possibly after an expiry. An OCPP one stood for 63 s beside an offline charger under a changing safety cap. |
+| Restores and overrides stopped an offline charger's neighbours under scheduled caps for up to 95 s | Seen. It resembles the known fault of stored upper bounds. |
+| `measured_amps` reads 32 A 170 s after an OCPP session has ended | Seen, and not reproduced by itself |
+| libocpp in watts gets a warning that it lacks `Power.Active.Import` | The same |
+| An unauthorized vehicle in `Preparing` may displace a charging one | Not run |
+
+The check of recorded requests also had mismatches of stops, expiries, targets, explanations and alerts, where its model is incomplete. Many are not traced.
