@@ -160,6 +160,10 @@ func (o *ocpp) clampLimit(now unit.Instant, limitAmps unit.Amps) unit.Amps {
 		limitAmps = min(limitAmps, a.GetAccount().GetFallbackExposure())
 	}
 	limitAmps = min(limitAmps, a.GetCeiling(), o.admission.maxAmps)
+	// An unanswered cut may be in force, so a return to the accepted limit is an increase (S15).
+	if a.IsUnconfirmed() && a.HasIssuedGrant() && !o.hasAcceptedLatest() {
+		limitAmps = min(limitAmps, o.GrantedAmps)
+	}
 	// The answer to a cut may have been lost with the last connection, so a limit above that cut is an increase (O5).
 	if o.accepted.GetBootId() != o.status.BootId {
 		limitAmps = a.ClampIncrease(limitAmps, max(o.lowestUnacceptedAmps, o.admission.freeAmps))

@@ -195,3 +195,22 @@ func TestTakeoverAfterACutPresumesNoIncreaseIfTheReadingShowsThatCut(t *testing.
 	f.runStations(5 * time.Second)
 	require.EqualValues(t, 64, f.getLatestGrant("a").LimitAmps)
 }
+
+func TestUnconfirmedRestoreUndoesNoCutThatAnOCPPChargerHasYetToAnswer(t *testing.T) {
+	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased}, "a")
+	f.runStations(2 * time.Minute)
+	f.restore()
+	f.runStations(time.Minute)
+	require.EqualValues(t, 64, f.getLatestGrant("a").LimitAmps)
+	f.clearLogs()
+	f.putCap("safety", 20)
+	f.run(100 * time.Millisecond)
+	f.deleteRule("cap")
+	f.run(100 * time.Millisecond)
+	f.runStations(5 * time.Second)
+	require.Equal(t, []int32{20}, f.listGrantedAmps("a"))
+
+	f.saveWrite(&wire.Write{Change: &wire.Write_ConfirmRecovery{ConfirmRecovery: true}})
+	f.runStations(time.Minute)
+	require.EqualValues(t, 64, f.getLatestGrant("a").LimitAmps)
+}
