@@ -92,7 +92,7 @@ func (m *meter) recordValues(now time.Time, values *meterValues, clock *clockSta
 func (s *Session) recordMeterValues(now time.Time, o *outlet, values *meterValues) {
 	m := &o.meter
 	s.discardSiteLoad(now, o, &values.load)
-	s.discardAlignedLoad(now, values)
+	s.discardAlignedLoad(now, o, values)
 	previous := m.load
 	m.recordValues(now, values, &s.clock)
 	if values.load == (load{}) || s.grants.encoding == nil {
@@ -102,7 +102,12 @@ func (s *Session) recordMeterValues(now time.Time, o *outlet, values *meterValue
 		if values.hasRegister && !values.hasInletRegister && o != &s.station.outlets[0] {
 			m.load.output.overdrawAmps = s.updateEnergyWindow(now, m)
 		}
-		if current := m.load.getAmps(s.grants.encoding); values.isInstantaneous && slices.Max(current.amps[:]) >= 1 {
+		// Not every model gives a triggered sample the context Trigger.
+		isPeriodic := values.isPeriodic && now.Sub(s.station.loadTriggeredAt) > nextStatusTimeout
+		if isPeriodic {
+			o.skipsAlignedLoad, s.station.outlets[0].skipsAlignedLoad = true, true
+		}
+		if current := m.load.getAmps(s.grants.encoding); isPeriodic && slices.Max(current.amps[:]) >= 1 {
 			s.station.hasInstantaneousSamples, s.station.areSamplesExact = true, !current.isLowerBound
 		}
 		s.updateConcurrentAmps(o)
@@ -116,10 +121,15 @@ func (s *Session) recordMeterValues(now time.Time, o *outlet, values *meterValue
 	}
 }
 
-// discardAlignedLoad removes what may be a mean from before a cut, as long as other samples would show an overdraw.
-func (s *Session) discardAlignedLoad(now time.Time, values *meterValues) {
+// discardAlignedLoad removes what may be a mean from before a cut, if a periodic sample has arrived since the previous one.
+func (s *Session) discardAlignedLoad(now time.Time, o *outlet, values *meterValues) {
 	st := &s.station
-	if values.isInstantaneous || !st.hasInstantaneousSamples {
+	if values.isInstantaneous || values.load == (load{}) || !st.hasInstantaneousSamples {
+		return
+	}
+	if o.skipsAlignedLoad {
+		o.skipsAlignedLoad, o.alignedLoadSkippedAt = false, now
+	} else if now.Sub(o.alignedLoadSkippedAt) > maxSampleSpread {
 		return
 	}
 	st.hasInstantaneousSamples = st.countOutlets(func(id int, _ *outlet) bool { return st.getUnsampledDuration(now, id) > sampleTimeout }) == 0

@@ -111,7 +111,11 @@ func TestAlignedSampleCountsOnlyWithoutPeriodicOnes(t *testing.T) {
 		{fmt.Sprintf(aligned, 20), time.Second, 20},
 		{formatSample("Current.Import", "Outlet", 10), time.Second, 10},
 		{fmt.Sprintf(aligned, 18), time.Minute, 10},
-		{fmt.Sprintf(aligned, 18), 2 * time.Minute, 18},
+		{fmt.Sprintf(aligned, 18), 10 * time.Second, 18},
+		{`{"measurand":"Current.Import","context":"Trigger","value":"10"}`, time.Second, 10},
+		{fmt.Sprintf(aligned, 19), 10 * time.Second, 19},
+		{formatSample("Current.Import", "Outlet", 10), time.Second, 10},
+		{fmt.Sprintf(aligned, 18), 3 * time.Minute, 18},
 	} {
 		h.advance(test.delay)
 		h.receiveSamples(1, test.sample)

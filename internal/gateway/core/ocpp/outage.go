@@ -54,7 +54,9 @@ type outageState struct {
 	blockedAt time.Time
 	// hasSeparateQueue is set once a status has overtaken a failed billing message.
 	hasSeparateQueue bool
-	backlogEndsAt    time.Time
+	// reportsChanges is set once one that nobody had triggered has done so.
+	reportsChanges bool
+	backlogEndsAt  time.Time
 }
 
 func (o *outageState) getWarning() string {

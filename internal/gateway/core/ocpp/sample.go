@@ -16,6 +16,8 @@ import (
 // maxSampleSpread is the most by which the timestamps of one measurement's phases differ.
 const maxSampleSpread = 2 * time.Second
 
+const periodicContext = "Sample.Periodic"
+
 // sample is a sampledValue of either version.
 type sample struct {
 	Value         lenientString `json:"value"`
@@ -99,6 +101,8 @@ type samples struct {
 	load load
 	// isInstantaneous is set if load has a sample without the context Sample.Clock, which may be the mean of its interval.
 	isInstantaneous bool
+	// isPeriodic is set if it has one with periodicContext, which is the default.
+	isPeriodic bool
 	// startWh is the register at the start of the transaction.
 	registerWh, startWh   float64
 	hasRegister, hasStart bool
@@ -133,9 +137,11 @@ func (m *samples) addSample(s *sample) {
 	case isCurrent:
 		location.amps.addValue(phaseIndex, value)
 		m.isInstantaneous = m.isInstantaneous || s.Context != "Sample.Clock"
+		m.isPeriodic = m.isPeriodic || cmp.Or(s.Context, periodicContext) == periodicContext
 	case isPower:
 		location.watts.addValue(phaseIndex, value)
 		m.isInstantaneous = m.isInstantaneous || s.Context != "Sample.Clock"
+		m.isPeriodic = m.isPeriodic || cmp.Or(s.Context, periodicContext) == periodicContext
 	case phaseIndex == noPhase && (s.Measurand == "" || isMeasurand("Energy.Active.Import.Register")):
 		m.registerWh, m.hasRegister, m.hasInletRegister = value, true, location == &m.load.inlet
 		if s.Context == "Transaction.Begin" {
@@ -175,10 +181,11 @@ func (m *meterValues) addValue(value *meterValue) {
 	added.load.sampledAt, _ = parseTimestamp(value.Timestamp)
 	// Some chargers send an element for each phase.
 	if age := m.load.sampledAt.Sub(added.load.sampledAt); m.load == (load{}) || age < -maxSampleSpread {
-		m.load, m.loadTimestamp, m.isInstantaneous = added.load, value.Timestamp, added.isInstantaneous
+		m.load, m.loadTimestamp, m.isInstantaneous, m.isPeriodic = added.load, value.Timestamp, added.isInstantaneous, added.isPeriodic
 	} else if age <= maxSampleSpread {
 		m.load.output.mergeValues(&added.load.output)
 		m.load.inlet.mergeValues(&added.load.inlet)
 		m.isInstantaneous = m.isInstantaneous || added.isInstantaneous
+		m.isPeriodic = m.isPeriodic || added.isPeriodic
 	}
 }

@@ -47,19 +47,22 @@ type station struct {
 	stateDueAt time.Time
 	// sampleTriggeredAt is when the session last sent a TriggerMessage for MeterValues.
 	sampleTriggeredAt time.Time
+	// loadTriggeredAt is that of anyone's latest trigger of a message with samples.
+	loadTriggeredAt time.Time
 	// queuedStatusesEndAt is nextStatusTimeout after the latest status that had waited in the charger.
 	queuedStatusesEndAt time.Time
 	// callCount counts the charger's calls, and repliedAt is when it was last sent a reply.
 	callCount uint64
 	repliedAt time.Time
-	// sendsWithoutGap is set once a call has followed a reply within minSilence.
+	// sendsWithoutGap is set once a message of the billing queue has followed the previous call, from calledAt, within minSilence.
 	sendsWithoutGap bool
+	calledAt        time.Time
 	// datedCallAt is the occurredAt of the latest call with a timestamp.
 	datedCallAt time.Time
 	barrier     statusBarrier
 	// hasOutputSamples is set by a usable sample of another location than the inlet, and hasExactOutputSamples if it is no lower bound.
 	hasOutputSamples, hasExactOutputSamples bool
-	// hasInstantaneousSamples is set while samples that are not clock-aligned show its current, and areSamplesExact if the latest is no lower bound.
+	// hasInstantaneousSamples is set while periodic samples show its current, and areSamplesExact if the latest is no lower bound.
 	hasInstantaneousSamples, areSamplesExact bool
 	// settlingEncoding converts the samples from before settledAt, after an edit has lowered milliwatts_per_amp.
 	settlingEncoding *chargerpb.OcppEncoding
@@ -115,6 +118,9 @@ type outlet struct {
 	// hasTriedUnusedShare is set by a remote start under a limit that suffices only if the vehicles that have paused get none of it.
 	hasTriedUnusedShare bool
 	availability
+	// skipsAlignedLoad is set from a periodic sample until the next clock-aligned one, at alignedLoadSkippedAt.
+	skipsAlignedLoad     bool
+	alignedLoadSkippedAt time.Time
 	// previousEnergyWh is the energy of the last session.
 	previousEnergyWh float64
 	transaction      transaction
@@ -220,7 +226,6 @@ var observers = map[string]func(*Session, time.Time, *report){
 func (s *Session) handleCall(now time.Time, frame Frame) (isQueuedBilling bool) {
 	added := newRequest(now, frame)
 	s.station.callCount++
-	s.station.sendsWithoutGap = s.station.sendsWithoutGap || now.Sub(s.station.repliedAt) < minSilence+s.calls.roundTrip
 	// No CSMS could read a payload that is not JSON, and an error would make the charger repeat it.
 	isRelayed := s.config.Proxy != nil && frame.Payload != nil
 	if observe := observers[frame.Action]; observe != nil {
@@ -238,7 +243,10 @@ func (s *Session) handleCall(now time.Time, frame Frame) (isQueuedBilling bool) 
 			}
 		}
 	}
-	if isQueuedBilling {
+	if added.isOfBillingQueue() && now.Sub(s.station.calledAt) < minSilence+s.calls.roundTrip && !bytes.Contains(frame.Payload, []byte(`"Trigger"`)) {
+		s.station.sendsWithoutGap = true
+	}
+	if s.station.calledAt = now; isQueuedBilling {
 		s.outage.backlogEndsAt = now.Add(backlogGap)
 	}
 	if isRelayed {
@@ -303,6 +311,8 @@ func (s *Session) observeStatus(now time.Time, notification *report) {
 		s.recordRepeatedStatus(now, id.parseID(), notification)
 	} else if o.demand == demandUnknown {
 		o.statusTriggerCount = max(o.statusTriggerCount-1, 0)
+	} else if failed := s.outage.failedRequest; failed != nil && failed.isBilling && o.statusTriggerCount == 0 {
+		s.outage.reportsChanges = true
 	}
 	previousDemand, vacancyDueAt := o.demand, o.vacancyDueAt
 	if o.runningAt = (time.Time{}); status == "Charging" || status == "SuspendedEV" {

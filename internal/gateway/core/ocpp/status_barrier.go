@@ -47,7 +47,7 @@ type statusBarrier struct {
 // passStatusBarrier reports whether the charger has reported every change of vehicles by now. Otherwise it asks for evidence.
 func (s *Session) passStatusBarrier(now time.Time, outletID int) bool {
 	b := &s.station.barrier
-	if s.hasStatusBacklog(now) {
+	if s.hasStatusBacklog(now, outletID) {
 		return false
 	}
 	if !b.sentAt.IsZero() && s.isSilenceConclusive(now) && s.confirmSilence(now) {
@@ -71,10 +71,17 @@ func (s *station) hasRecentCall(now time.Time) bool {
 }
 
 // hasStatusBacklog covers a charger that is silent because it waits to repeat a message, with statuses behind that.
-func (s *Session) hasStatusBacklog(now time.Time) bool {
+func (s *Session) hasStatusBacklog(now time.Time, outletID int) bool {
 	o, endsAt := &s.outage, s.station.queuedStatusesEndAt
 	hasBacklog := o.failedRequest != nil || o.hasBacklog() && (o.isBlocked || !s.station.hasRecentCall(now))
-	return hasBacklog && !o.hasSeparateQueue || !endsAt.IsZero() && !s.isDue(now, endsAt)
+	return hasBacklog && !s.isObservedInBacklog(outletID) || !endsAt.IsZero() && !s.isDue(now, endsAt)
+}
+
+// isObservedInBacklog reports whether a change of vehicles would show behind a failed billing message. At some models only
+// a triggered status passes that. Of those, only Finishing rules out another vehicle, unless that has had a session too.
+func (s *Session) isObservedInBacklog(outletID int) bool {
+	t := &s.station.outlets[outletID].transaction
+	return s.outage.hasSeparateQueue && (s.outage.reportsChanges || t.isFinishing && !s.admission.requestedAt.After(t.endedAt))
 }
 
 // isSilentFor reports whether the charger has been free to send a call for duration, and has sent none.
@@ -92,9 +99,10 @@ func (s *Session) mayTriggerBarrier(now time.Time) bool {
 }
 
 func (s *Session) isSilenceConclusive(now time.Time) bool {
-	switch b, roundTrip := &s.station.barrier, s.calls.roundTrip; {
-	case !b.showsNoQueue:
-		return s.isSilentFor(now, nextStatusTimeout+roundTrip) && s.isDue(now, b.sentAt.Add(nextStatusTimeout+roundTrip))
+	b, roundTrip := &s.station.barrier, s.calls.roundTrip
+	switch hasTimedOut := s.isDue(now, b.sentAt.Add(nextStatusTimeout+roundTrip)); {
+	case !b.showsNoQueue && (!s.station.sendsWithoutGap || b.awaitsStatus && !hasTimedOut):
+		return s.isSilentFor(now, nextStatusTimeout+roundTrip) && hasTimedOut
 	case now.Sub(s.station.datedCallAt) <= maxFreshCallAge:
 		return s.isSilentFor(now, minSilence+roundTrip)
 	default:
@@ -102,16 +110,16 @@ func (s *Session) isSilenceConclusive(now time.Time) bool {
 	}
 }
 
-// confirmSilence reports whether the charger has received the trigger and the latest reply. A stalled link is silent too.
+// confirmSilence reports whether the charger has just answered a call that followed the trigger and the latest reply. A stalled link is silent too.
 func (s *Session) confirmSilence(now time.Time) bool {
 	b := &s.station.barrier
-	isOutdated := func(timestamp time.Time) bool {
-		return timestamp.Before(b.sentAt) || timestamp.Before(s.station.repliedAt)
+	if !s.aliveAt.Before(b.sentAt) && !s.aliveAt.Before(s.station.repliedAt) && now.Sub(s.aliveAt) <= maxEvidenceAge+s.calls.roundTrip {
+		return true
 	}
-	if isOutdated(s.aliveAt) && isOutdated(b.checkedAt) {
+	if !b.checkedAt.After(s.aliveAt) {
 		b.checkedAt, s.clock.readingDueAt = now, now
 	}
-	return !isOutdated(s.aliveAt)
+	return false
 }
 
 func (s *Session) queueBarrierTrigger(outletID int) {
@@ -140,6 +148,9 @@ func (s *Session) queueBarrierTrigger(outletID int) {
 
 // recordTrigger takes the call for every TriggerMessage, because the status for an earlier one would pass for the barrier's.
 func (s *station) recordTrigger(now time.Time, trigger *call) {
+	if bytes.Contains(trigger.payload, []byte("MeterValues")) || bytes.Contains(trigger.payload, []byte("TransactionEvent")) {
+		s.loadTriggeredAt = now
+	}
 	var target report
 	if !bytes.Contains(trigger.payload, []byte(statusAction)) || decodeLeniently(trigger.payload, &target) != nil {
 		return
@@ -196,7 +207,7 @@ func (s *Session) recordRepeatedStatus(now time.Time, outletID int32, notificati
 		o.statusTriggerCount--
 	}
 	// Without a current timestamp, it may be a repetition that was queued long before the trigger.
-	if b.showsNoQueue && notification.isDated && !notification.isQueued {
+	if b.showsNoQueue && notification.isDated && b.sentAt.Sub(notification.occurredAt) <= maxFreshCallAge {
 		b.passedAt = now
 	}
 }

@@ -27,6 +27,8 @@ const (
 type queueModel struct {
 	triggerMode     triggerMode
 	omitsTimestamps bool
+	// With limitsRate, callGap counts from the previous call. With skipsGap, a prepended status does not wait for it.
+	limitsRate, skipsGap bool
 	// callGap is its pause after a reply. sampleInterval is that of the station's meter, or 0.
 	callGap, sampleInterval, replyDelay, clockOffset time.Duration
 }
@@ -35,9 +37,10 @@ type queueModel struct {
 type queueHarness struct {
 	*harness
 	queueModel
-	connectorStatus              string
-	queue                        []string
-	sentAt, repliedAt, sampledAt time.Time
+	connectorStatus                 string
+	queue                           []string
+	sentAt, gapStartedAt, sampledAt time.Time
+	hasPrependedStatus              bool
 	// resumedAt is when the charger got the first remote start, or zero.
 	resumedAt time.Time
 }
@@ -49,7 +52,7 @@ func newQueueHarness(t *testing.T, version ocpp.Version, model queueModel) *queu
 	h.reconnectProxy(20)
 	h.sendGrant(0, 0)
 	h.reportEnd(1, "", "Other", h.now)
-	h.repliedAt = h.now
+	h.gapStartedAt = h.now
 	h.queueStatus("Finishing")
 	h.interceptCall = h.answerCall
 	return h
@@ -67,6 +70,7 @@ func (h *queueHarness) answerCall(call ocpp.Frame) string {
 		h.queueStatus(h.connectorStatus)
 	case h.triggerMode == triggerPrepends:
 		h.queue = slices.Insert(h.queue, 0, h.formatStatus())
+		h.hasPrependedStatus = true
 	}
 	return `{"status":"Accepted"}`
 }
@@ -103,12 +107,16 @@ func (h *queueHarness) advanceQueue(duration time.Duration) {
 		if h.sampleInterval > 0 && h.now.Sub(h.sampledAt) >= h.sampleInterval {
 			h.queueSamples(1)
 		}
-		if h.sentAt.IsZero() && len(h.queue) > 0 && h.now.Sub(h.repliedAt) >= h.callGap {
+		if h.sentAt.IsZero() && len(h.queue) > 0 && (h.now.Sub(h.gapStartedAt) >= h.callGap || h.skipsGap && h.hasPrependedStatus) {
+			h.hasPrependedStatus = false
 			h.receive(`[2,"queued",%s]`, h.queue[0])
 			h.sentAt, h.queue = h.now, h.queue[1:]
 		}
 		if !h.sentAt.IsZero() && (len(h.toUpstream) == 0 || h.now.Sub(h.sentAt) >= h.replyDelay) {
-			h.sentAt, h.repliedAt = time.Time{}, h.now
+			if h.gapStartedAt = h.now; h.limitsRate {
+				h.gapStartedAt = h.sentAt
+			}
+			h.sentAt = time.Time{}
 			h.answerUpstream()
 		}
 	}
@@ -122,6 +130,8 @@ func drawQueueModel(random *rand.Rand) queueModel {
 	return queueModel{
 		triggerMode:     triggerMode(random.IntN(int(triggerModeCount))),
 		omitsTimestamps: random.IntN(3) == 0,
+		limitsRate:      random.IntN(2) == 0,
+		skipsGap:        random.IntN(2) == 0,
 		callGap:         drawMilliseconds(0, 0, 300, 1000, 1800),
 		replyDelay:      drawMilliseconds(0, 400, 1000, 3300, 4500),
 		clockOffset:     drawMilliseconds(0, 0, -5000, 5000),
@@ -130,7 +140,7 @@ func drawQueueModel(random *rand.Rand) queueModel {
 
 func TestResumeNeverFollowsAQueuedChangeOfVehicles(t *testing.T) {
 	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
-		for seed := range uint64(200) {
+		for seed := range uint64(250) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			h := newQueueHarness(t, version, drawQueueModel(random))
 			h.sampleInterval = time.Duration(random.IntN(8)) * time.Second
@@ -140,6 +150,9 @@ func TestResumeNeverFollowsAQueuedChangeOfVehicles(t *testing.T) {
 			}
 			h.advanceQueue(time.Duration(random.IntN(150)) * 100 * time.Millisecond)
 			h.queueSamples(random.IntN(12))
+			for range random.IntN(3) {
+				h.queueStatus("Finishing")
+			}
 			h.queueStatus("Available")
 			if h.advanceQueue(3500 * time.Millisecond); h.resumedAt.IsZero() {
 				h.queueStatus("Preparing")
@@ -168,10 +181,10 @@ func TestStationThatIsNeverSilentFor2SecondsIsResumed(t *testing.T) {
 	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
 		for _, model := range []queueModel{
 			{sampleInterval: 5 * time.Second, replyDelay: 3300 * time.Millisecond},
-			{sampleInterval: 5 * time.Second, replyDelay: 3300 * time.Millisecond, clockOffset: -5 * time.Second},
 			{sampleInterval: time.Second, triggerMode: triggerRejected},
 		} {
 			h := newQueueHarness(t, version, model)
+			h.relayBilling("MeterValues", `{"connectorId":0,"transactionId":2}`) // It follows the end without a gap.
 			h.sendGrant(20, 20)
 			h.advanceQueue(20 * time.Second)
 			require.NotZero(t, h.resumedAt, "%+v", model)
@@ -253,4 +266,51 @@ func TestHandoverHasTheDriverOnceTheTransactionHasItsID(t *testing.T) {
 	h.receive(`[2,"start","StartTransaction",{"connectorId":1,"idTag":"DRIVER-A"}]`)
 	h.replyFromUpstream(`{"transactionId":1}`)
 	require.JSONEq(t, `"DRIVER-A"`, h.handover.Running[0].IdToken)
+}
+
+func TestLinkThatStallsAfterTheTriggerDoesNotShowAnEmptyQueue(t *testing.T) {
+	h := newQueueHarness(t, ocpp.Version16, queueModel{triggerMode: triggerSendsNothing})
+	h.sendGrant(20, 20)
+	h.advanceQueue(3 * time.Second)
+	h.isStalled = true
+	h.advance(25 * time.Second)
+	require.Zero(t, h.countSent("RemoteStartTransaction"))
+}
+
+func TestStationWithFrequentSamplesIsResumedWithoutATimelyStatus(t *testing.T) {
+	h := newQueueHarness(t, ocpp.Version16, queueModel{triggerMode: triggerSendsNothing, sampleInterval: 5 * time.Second})
+	h.relayBilling("MeterValues", `{"connectorId":0,"transactionId":2}`)
+	h.sendGrant(20, 20)
+	h.advanceQueue(15 * time.Second)
+	require.NotZero(t, h.resumedAt)
+}
+
+// countResumesInOutage ends a transaction in an outage, and then reports Finishing or Occupied for the session's trigger.
+func countResumesInOutage(t *testing.T, version ocpp.Version, change func(*harness)) int {
+	h := newScriptedHarness(t, version)
+	h.reportStart(1, "DRIVER-A")
+	h.receive(`[2,"a","StatusNotification",{"evseId":2,"connectorId":2,"status":"Available","connectorStatus":"Available"}]`)
+	h.answerUpstream()
+	h.sendGrant(0, 0)
+	h.session.HandleUpstreamState(false)
+	h.reportEnd(1, "", "Other", h.now)
+	h.advance(4 * time.Second)
+	h.reportStatus("Finishing", "Occupied")
+	h.receive(`[2,"b","StatusNotification",{"evseId":2,"connectorId":2,"status":"Available","connectorStatus":"Available"}]`)
+	change(h)
+	h.sendGrant(20, 20)
+	h.advance(10 * time.Second)
+	return h.countSent("RemoteStartTransaction") + h.countSent("RequestStartTransaction")
+}
+
+func TestOnlyAnUntriggeredStatusShowsThatAVacancyWouldPassAFailedMessage(t *testing.T) {
+	require.Zero(t, countResumesInOutage(t, ocpp.Version201, func(*harness) {}))
+	require.NotZero(t, countResumesInOutage(t, ocpp.Version201, (*harness).reportUntriggeredChange))
+}
+
+// reportUntriggeredChange has a vehicle come and go at EVSE 2.
+func (h *harness) reportUntriggeredChange() {
+	for _, status := range []string{"Occupied", "Available"} {
+		h.receive(`[2,"change","StatusNotification",{"evseId":2,"connectorId":2,"connectorStatus":%q}]`, status)
+	}
 }

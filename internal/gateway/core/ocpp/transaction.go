@@ -440,7 +440,7 @@ func (s *Session) stepResume(now time.Time, outletID int, isDue bool) {
 		t.mayResume = isDue
 	case s.findResumeToken(outletID) != "":
 		t.mayResume = s.passStatusBarrier(now, outletID)
-	case s.outage.hasBacklog() && !s.outage.hasSeparateQueue || s.hasStatusBacklog(now):
+	case s.outage.hasBacklog() && !s.isObservedInBacklog(outletID) || s.hasStatusBacklog(now, outletID):
 		t.mayResume = false // The evidence for the token may wait in that backlog.
 	default:
 		t.mayResume = t.resumeCount > 0 || s.passStatusBarrier(now, outletID) // Nothing is sent, so one barrier is enough.
