@@ -174,6 +174,7 @@ then; [docs/](../docs) describes it as it is.
 - [Handshakes without a token delay a safety client's new connection](bug-handshakes-delay-new-connections.md)
 - [A header of 24,000 bytes is accepted](bug-header-exceeds-limit.md)
 - [The cluster read healthy while no write committed](bug-healthy-while-disks-stall.md)
+- [A topology write that is held after a restore delays a safety batch](bug-held-drain-delays-safety-batch.md)
 - [The cap history confused two versions that were saved within a second](bug-history-confuses-quick-versions.md)
 - [A total's history missed the second of two equal rises](bug-history-drops-equal-rise.md)
 - [After a takeover, a certain excess was recorded as a gap](bug-history-gap-hides-certain-excess.md)
@@ -416,6 +417,7 @@ then; [docs/](../docs) describes it as it is.
 - [A total omitted the high reading of a renamed depot](bug-total-omits-renamed-high-reading.md)
 - [A total stayed stuck beside inherited steps](bug-total-stuck-beside-inherited-steps.md)
 - [An unchanged `PUT /v1/topology` returns the version of another client's edit](bug-unchanged-topology-version.md)
+- [Before a confirmation, an OCPP charger alternated between two limits](bug-unconfirmed-ocpp-limit-alternates.md)
 - [An unconfirmed restore admitted a session that a lost cap had refused](bug-unconfirmed-restore-admits-session.md)
 - [A derated uncontrolled charger kept its depot `over_cap`](bug-uncontrolled-charger-always-over-cap.md)
 - [With the default trust, a vehicle got 0 A under a roomy cap](bug-uncontrolled-chargers-get-nothing.md)

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -81,5 +82,19 @@ func TestNewTokenGetsNo401BeforeTheNodeNoticesTheEndOfAnOutage(t *testing.T) {
 
 		require.NotNil(t, refusal)
 		assert.Equal(t, http.StatusServiceUnavailable, refusal.Status)
+	})
+}
+
+func TestDelayedDrainHoldsNoDecoder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, _ := newBareServer(t)
+		s.directory.update(&wire.Directory{Recovery: &wire.Recovery{GenerationRevision: 1, UnreportedDepotIds: []string{"north"}}})
+		var releaseTime time.Time
+		paced, startTime := &pacedRequest{releaseCodec: func() { releaseTime = time.Now() }}, time.Now()
+
+		_, stop := s.delayDrain(context.WithValue(t.Context(), pacedRequestKey{}, paced), WriteParameters{})
+		stop()
+
+		assert.Equal(t, startTime, releaseTime)
 	})
 }

@@ -31,6 +31,7 @@ func (s *server) confirmRecovery(ctx context.Context, caller *wire.Token, input 
 
 // waitForLostEpochs precedes a confirmation, after which the store drops the former owners' reports.
 func (s *server) waitForLostEpochs(ctx context.Context) {
+	endDecoding(ctx) // A safety batch may need that slot meanwhile.
 	isComplete := func(d *directory) bool { return !d.awaitsLostEpochs() }
 	for ctx.Err() == nil && !isComplete(s.directory.getLatest()) {
 		s.directory.waitUntil(ctx, isComplete)
