@@ -93,6 +93,14 @@ func (w *world) followUnsettledDrains() {
 	}
 }
 
+// followDrainAfterRestore moves the slot of a device whose drain has ended, although the admin has yet to repeat other lost edits.
+func (w *world) followDrainAfterRestore(d *device) {
+	if w.hasLostEdits && d.isActive() {
+		described := cmp.Or(w.repeatedWiring, &w.savedEdits[w.backup.editCount-1].wiring)
+		d.slot.placement = cmp.Or(described.findPlacement(d.slot.id), d.slot.placement)
+	}
+}
+
 // isMisdescribed reports whether the store lacks a fact on which P1 depends, so that no new report counts.
 func (o *oracle) isMisdescribed() bool {
 	// A vehicle may still be following a cut that its owner released by the former settle time.
@@ -125,6 +133,7 @@ func (o *oracle) checkTrueLoad() {
 	for _, d := range o.listAllDevices() {
 		if d.fault != nil && !d.fault.isStored {
 			if d.fault.mayBeUnseen = d.fault.mayBeUnseen || !d.isReachable(); d.fault.mayBeUnseen {
+				o.followDrainAfterRestore(d)
 				d.observation.placement = d.slot.placement
 			}
 			// A draw above max_amps is noticed later than the overdraw, because one sample may be wrong. It then
