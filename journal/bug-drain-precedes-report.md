@@ -7,4 +7,4 @@
 - **Fix:** An api node holds topology writes and retirements while it awaits those reports, as it does confirmations.
 - **Tests:** `TestDrainStartsOnlyAfterAFormerOwnerHasHadTimeToReport` fails without the fix. `TestDelayedDrainFailsWithin5sWithoutAMajority` keeps the bound of P2.
 - **Rejected:** To bind the reported device again needs a slot that a replacement may have taken. To end no drain in an unreported depot would block replacements until the confirmation whenever its controller was lost.
-- **Cost and remainder:** If a controller has not outlived the restore, those writes wait until 5 s after the api node first saw the restore, also one that lowers a rating. The fault remains if a report arrives after those 5 s, or never.
+- **Cost and remainder:** If a controller has not outlived the restore, those writes wait until 5 s after the api node first saw the restore, also one that lowers a rating. The fault remains if a report arrives after those 5 s (`TestLateReportCountsAnOverdrawingDeviceWhoseRetirementWasRepeated`), or never.

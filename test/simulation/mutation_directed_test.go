@@ -48,7 +48,7 @@ var directedMutations = []directedMutation{
 	{selectEdits("overdraw"), mutation{"S13 overdraw of a draining charger counts only at home", []edit{
 		{depotFile, "s.raiseForeignRecords(target, raisedIndexes)", ""},
 	}}},
-	{selectEdits("overdraw"), mutation{"S13 drain ends despite a measured current", []edit{
+	{selectSequence("move at the start of an overdraw"), mutation{"S13 drain ends despite a measured current", []edit{
 		{recordFile, "if c.config.Draining && c.showsDraw && c.goal.IsResponsive {", "if false {"},
 	}}},
 	{selectEdits("replace"), mutation{"S15 retired device frees the current of a lost replacement", []edit{

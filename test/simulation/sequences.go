@@ -39,6 +39,7 @@ var sequences = map[string]sequence{
 	"failed write after a setup":              {Features{HasOCPP: true}, (*world).runFailedWriteAfterSetup},
 	"correction after an unstored cut":        {Features{HasOCPP: true}, (*world).runCorrectionAfterUnstoredCut},
 	"jump that only a successor has seen":     {Features{HasSecondPath: true}, (*world).runJumpSeenBySuccessor},
+	"move at the start of an overdraw":        {Features{HasOverdraw: true}, (*world).runMoveAtOverdraw},
 }
 
 // runStepBackBesideStoppedMeter makes the state's clock stand still, so that a successor finds equal times in old and new readings (S17).
@@ -356,4 +357,18 @@ func (w *world) runJumpSeenBySuccessor() {
 	restarted.stop()
 	w.store.commitCommand(wire.ControllerCommand_ACTION_EXPIRE, restarted.getID())
 	w.runUntil(end)
+}
+
+// runMoveAtOverdraw moves a charger whose first sample of an overdraw comes with its acknowledgement of 0 A (S13).
+func (w *world) runMoveAtOverdraw() {
+	target := w.drawDevice()
+	w.HasEdits = true // The oracle then counts what a draining charger really draws.
+	for _, d := range w.devices {
+		d.setPlugged(d == target)
+	}
+	w.runUntil(w.now + 5*time.Second)
+	w.startLastingOverdraw(target.slot)
+	w.moveChargerToOtherDepot(target.slot)
+	w.saveBindingCap("binding", w.random.Int32N(16), 0)
+	w.runUntil(w.now + 20*time.Second)
 }

@@ -578,3 +578,24 @@ func TestRepeatedRetirementDrainsWithTheReportedLossOfTrust(t *testing.T) {
 
 	assert.Equal(t, "uncontrolled", h.getDepot("north").assignment.Draining[0].Charger.Ocpp.Trust)
 }
+
+func TestLateReportCountsAnOverdrawingDeviceWhoseRetirementWasRepeated(t *testing.T) {
+	h, _ := newStationHarness(t)
+	require.True(t, h.writeCeilings("north", "n1", 16, 0, "old"))
+	reports := h.restoreAfter(func() {
+		h.writeRecord("north", "n1", &wire.ChargerRecord{LimitCeilingAmps: 32, FallbackCeilingAmps: 32, IsOverdrawing: true})
+		h.requireSaved(newRetireWrite("n1"))
+	})
+	h.requireSaved(withRecoveryToken(newRetireWrite("n1")))
+	h.writeCeilings("north", "n1", 0, 0, "")
+	require.Empty(t, h.getDepot("north").assignment.Draining)
+
+	h.submitLostEpochs(reports)
+	h.requireSaved(newConfirmWrite("recovery"))
+
+	var failure error
+	if draining := h.getDepot("north").assignment.Draining; len(draining) != 1 {
+		failure = fmt.Errorf("expected the retired device to count, actual draining chargers: %d", len(draining))
+	}
+	knownbug.ExpectFailure(t, "drain-precedes-report", "actual draining chargers: 0", failure)
+}
