@@ -57,7 +57,7 @@ func (c *Charger) inheritRecord(now unit.Instant, stored *wire.ChargerRecord, ha
 	c.isConfigured, c.binding, c.goal = r.isConfigured, binding{stored.DeviceId, stored.RetiredDeviceIds, r.isBound}, r.Goal
 
 	isLeased := r.ceiling.LimitAmps > r.ceiling.FallbackAmps
-	inherited := ledger.Reservation{Profile: r.ceiling, IsEstimate: r.isEstimate || r.IsResponsive && isLeased}
+	inherited := ledger.Reservation{Profile: r.ceiling, IsStoredCeiling: true, IsEstimate: r.isEstimate || r.IsResponsive && isLeased}
 	inherited.MayBeFromRestore = r.isEstimate && wire.IsRecoveredRevision(uint64(c.authority.epoch))
 	inherited.HeldUntil = min(inherited.HeldUntil, now.Add(c.hold))
 	// The predecessor's clock is unknown, so the steps of scheduled caps release nothing. But its

@@ -14,6 +14,8 @@ type Reservation struct {
 	Profile
 	// Sequence is 0 for a reservation that comes from a stored ceiling or a report.
 	Sequence unit.Sequence
+	// IsStoredCeiling is set for one from a record. It proves no excess, because its vehicle may have settled since.
+	IsStoredCeiling bool
 	// IsEstimate is set for a stored ceiling that may be above all that was granted.
 	IsEstimate bool
 	// MayBeFromRestore is set for an estimate that may be the charger's maximum, which no owner has allowed.
@@ -65,7 +67,7 @@ type Account struct {
 	isEstimate      bool
 	// isLoadEstimate is isEstimate, and also set if such a floor is above all reservations.
 	isLoadEstimate bool
-	// estimatedAmps is the part of steppedAmps that is such an estimate.
+	// estimatedAmps is the part of steppedAmps that is such an estimate or a stored ceiling.
 	estimatedAmps      unit.Amps
 	hasRestoreEstimate bool
 	entries            []entry // In the order of their reservation.
@@ -130,6 +132,15 @@ func (a *Account) GetSteppedExposure() unit.Amps {
 // IsEstimate reports whether any reservation is an estimate.
 func (a *Account) IsEstimate() bool {
 	return a.isEstimate
+}
+
+func (a *Account) hasStoredCeiling() bool {
+	for index := range a.entries {
+		if e := &a.entries[index]; e.IsStoredCeiling && e.LimitAmps > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // HasRestoreEstimate reports whether the exposure may be one that a restore has assumed.

@@ -242,7 +242,7 @@ func (l *Ledger) updateAccount(now unit.Instant, charger int) {
 	if a.hasSteps, a.isShareConstant = hasSteps, hasSteps; hasSteps {
 		steppedAmps = l.scheduleSteps(a)
 	}
-	if isLoadEstimate || a.isLoadEstimate {
+	if isLoadEstimate || a.isLoadEstimate || a.estimatedAmps != 0 || a.hasStoredCeiling() {
 		defer l.updateEstimates(now, charger) // The peaks below need the previous values.
 	}
 	if a.isEstimate = isEstimate; exposureAmps == a.exposureAmps && steppedAmps == a.steppedAmps && isLoadEstimate == a.isLoadEstimate {
@@ -268,7 +268,7 @@ func (l *Ledger) updateAccount(now unit.Instant, charger int) {
 func (l *Ledger) updateEstimates(now unit.Instant, charger int) {
 	a := &l.accounts[charger]
 	var estimatedAmps unit.Amps
-	if a.isLoadEstimate {
+	if a.isLoadEstimate || a.hasStoredCeiling() {
 		estimatedAmps = a.steppedAmps - a.floorAmps
 	}
 	for _, index := range l.layout.Chargers[charger].AllCounters {

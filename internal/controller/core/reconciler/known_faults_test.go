@@ -419,3 +419,7 @@ func TestTakeoverBetweenRemovalAndAdditionEndsNoMinimumPauseWithoutStoppedAt(t *
 	f.run(3 * time.Second)
 	expectFault(t, f.devices["a"].GetLimit().ActiveAmps > 0, "the vehicle restarts within its minimum pause")
 }
+
+func TestHistoryHasNoExcessOfStoredCeilingsIfAllChargersAreAcknowledged(t *testing.T) {
+	expectFault(t, measureExcessAfterSettledCut(t, topology.TrustAcknowledged) > 0, "the history has an excess")
+}

@@ -214,3 +214,25 @@ func TestUnconfirmedRestoreUndoesNoCutThatAnOCPPChargerHasYetToAnswer(t *testing
 	f.runStations(time.Minute)
 	require.EqualValues(t, 64, f.getLatestGrant("a").LimitAmps)
 }
+
+// measureExcessAfterSettledCut saves a cap that holds, after a takeover that finds the ceilings from before a cut.
+// Charger a has the trust acknowledged, and b has otherTrust.
+func measureExcessAfterSettledCut(t *testing.T, otherTrust topology.Trust) int {
+	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustAcknowledged}, "a", "b")
+	f.depot.Chargers[1].Ocpp.Trust, f.devices["b"].demand.MaxAmps = string(otherTrust), 64
+	f.putTopology()
+	f.runStations(2 * time.Minute)
+	f.putRule(&wire.Rule{Id: "cut", Tier: "utility", Scope: &wire.Scope{Depot: "north"}, MaxAmps: new(int32(30))})
+	f.runStations(3 * time.Second)
+	f.isOwnerDead = true
+	f.run(20 * time.Second)
+	f.isOwnerDead = false
+	f.takeOver()
+	f.putCap("utility", 40)
+	f.runStations(30 * time.Second)
+	return f.getHighestExcess()
+}
+
+func TestStoredCeilingOfAnAcknowledgedChargerProvesNoExcess(t *testing.T) {
+	require.Zero(t, measureExcessAfterSettledCut(t, topology.TrustLeased))
+}
