@@ -6,3 +6,5 @@
 - **Fix:** After 15 s of that, the station demands 6 A times the divisor for each vehicle. Its draw also counts as a lower bound. The eight vehicles now draw 39 A.
 - **Test:** `TestStationThatSharesADividedLimitDemandsTheMinimumOfBothVehicles`.
 - **Cost:** The 15 s. Such a station uses only half of its limit without `limit_mode: station`, and a transaction that it ends for lack of a share is not resumed.
+- **Found by the independent test of the fix,** run by a model: vehicles that awaited their authorization, or whose state was unknown after a reconnect, counted as suspended and stayed at 0 A (`fixes17-divided-minimum-stops-waiting-vehicles`, `fixes17-divided-minimum-stops-vehicles-after-reconnect`).
+  All must now report `SuspendedEVSE`. That can have other causes, so the minimum also ends after 2 minutes at 0 A, which can pause a neighbour for another attempt. See `TestMinimumOfADividedLimitNeedsReportedSuspensionsAndExpiresAtZero`.

@@ -8,3 +8,4 @@
 - **Tests:** `TestFinishedVehicleGivesUpItsCurrentAfterAReconnect`, `TestAuthorizationOffersCurrentToAFinishedVehicle`.
 - **Cost:** A neighbour can pause for the offer. With that start point, a vehicle that arrived during the disconnect gets no current if it is authorized locally after the offer.
 - **What remains:** The demand stays after a reboot, without `TriggerMessage`, or if another EVSE had a transaction at the reconnect (`TestFinishedVehicleGivesUpItsCurrentWithoutTriggerMessage`).
+- **Found by the independent test of the fix,** run by a model: a vehicle that had paused by itself passed for finished after a reconnect (`fixes17-offer-strands-paused-vehicle`). Only an outlet without a demand is now handed over as finished; see `TestVehicleThatHasPausedByItselfKeepsItsDemandAfterAReconnect`.

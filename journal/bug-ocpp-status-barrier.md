@@ -10,5 +10,5 @@
 | `fixes13-late-triggered-status-prevents-resume` (regression) | A late status required 6 s of silence. | A charger that does not pace its queue needs only the shorter silences. | `TestStationWithFrequentSamplesIsResumedWithoutATimelyStatus` |
 
 - **Cost:** On 2.0.1, a transaction that ends in an outage of the CSMS is usually resumed only after it, and status says so.
-- **What remains:** On 1.6, `Finishing` may be that of a next driver who was authorized locally (`TestTriggeredFinishingInAnOutageResumesNoTransaction`). Rejecting it would strand vehicles at conforming 1.6 models for a whole outage.
+- **What remains:** On 1.6, `Finishing` may be that of a next driver who was authorized locally (`fixes17-second-finishing-passes-for-first`, `TestTriggeredFinishingInAnOutageResumesNoTransaction`). Rejecting it would strand vehicles at conforming 1.6 models for a whole outage.
 - **Open:** In an outage, a station's second end waits behind its first, so only one vehicle is resumed before the CSMS returns (`fixes13-outage-strands-second-connector`). cd1c64c resumed both, but a resume without that report [billed the wrong driver](bug-ocpp-wrong-driver.md).

@@ -32,7 +32,9 @@ func (s *Session) buildHandover(now time.Time) *chargerpb.OcppHandover {
 			if t.isVetoed {
 				handover.VetoedOutletIds = append(handover.VetoedOutletIds, int32(id))
 			}
-			if t.isVetoed && t.hasVehicleLeft {
+			// In OCPP 2.0.1 that list only prevents an offer, which a vehicle that has not finished must not lose.
+			awaitsCurrent := s.config.Version == Version201 && s.station.outlets[id].demand > demandNone && t.offer == (offer{})
+			if t.isVetoed && (t.hasVehicleLeft || awaitsCurrent) {
 				handover.VacatedOutletIds = append(handover.VacatedOutletIds, int32(id))
 			}
 			continue

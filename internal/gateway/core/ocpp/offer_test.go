@@ -76,3 +76,21 @@ func TestLateEndAtOnePlugEndsNoTransactionAtTheOther(t *testing.T) {
 	h.relayBilling("TransactionEvent", `{"eventType":"Ended","transactionInfo":{"transactionId":"1"}}`)
 	h.requireDemand(chargerpb.OcppDemand_OCPP_DEMAND_MAXIMUM)
 }
+
+func TestVehicleThatHasPausedByItselfKeepsItsDemandAfterAReconnect(t *testing.T) {
+	h := newScriptedHarness(t, ocpp.Version201)
+	h.reportStart(1, "DRIVER-A")
+	h.relayBilling("TransactionEvent", `{"eventType":"Ended","transactionInfo":{"transactionId":"1","chargingState":"SuspendedEV","stoppedReason":"StoppedByEV"}}`)
+	h.sendGrant(0, 0)
+	h.interceptCall = func(call ocpp.Frame) string {
+		return map[string]string{"TriggerMessage": `{"status":"Rejected"}`}[call.Action]
+	}
+	for range 2 {
+		h.connect()
+		h.openUpstream()
+		h.sendGrant(20, 20)
+		h.reportStatus("", "Occupied")
+		h.advance(time.Minute)
+		h.requireDemand(chargerpb.OcppDemand_OCPP_DEMAND_MAXIMUM)
+	}
+}

@@ -15,6 +15,8 @@ import (
 const (
 	// suspensionTimeout is above the time in which a vehicle starts once it has current.
 	suspensionTimeout = 15 * time.Second
+	// After dividedMinimumTimeout at 0 A, a lower divided limit is tried again, because the suspension may have had another cause.
+	dividedMinimumTimeout = 2 * time.Minute
 	// maxPartErrorAmps covers a part that is rounded down, and a vehicle that stays a little below it.
 	maxPartErrorAmps = 1.5
 	maxLowLimitCount = 16
@@ -100,6 +102,9 @@ func (s *Session) isTooLowWith(now time.Time, outletID int, countsPaused bool) b
 func (s *Session) stepSharedLimit(now time.Time) {
 	l, transactionCount := &s.sharedLimit, s.station.countTransactions()
 	l.needsMinimumForAll = l.needsMinimumForAll && transactionCount > 1
+	if l.needsMinimumForAll && s.grants.encoding.Divisor > 1 && s.grants.isPaused(now) && s.isDue(now, s.grants.pauseStart.Add(dividedMinimumTimeout)) {
+		l.needsMinimumForAll, s.isStatusDue = false, true
+	}
 	// In OCPP 2.0.1, the report that a vehicle charges waits behind a backlog.
 	isStateKnown := s.config.Version == Version16 || !s.outage.hasBacklog()
 	// A model that charges one vehicle at a time may be offering the limit to one that has paused.
@@ -124,7 +129,8 @@ func (s *Session) isDividedLimitTooLow(now time.Time, vehicleCount int32) bool {
 		return false
 	}
 	servedCount := profileForms[s.setup.formIndex].newProfile(s.grants.accepted).findAmps(now) / encoding.Divisor / topology.DefaultMinAmps
-	return servedCount > 0 && servedCount < vehicleCount
+	suspendedCount := s.station.countOutlets(func(_ int, o *outlet) bool { return o.transaction.state == transactionRunning && o.isSuspended })
+	return servedCount > 0 && servedCount < vehicleCount && suspendedCount == vehicleCount
 }
 
 // fillSharedLimit follows fillMeasurement.

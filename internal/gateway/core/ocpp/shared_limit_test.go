@@ -148,3 +148,23 @@ func TestGatewayRemembersAStartThatNoOwnerHasReceived(t *testing.T) {
 		require.Equal(t, expectedWh, h.status.SessionEnergyWh)
 	}
 }
+
+func TestMinimumOfADividedLimitNeedsReportedSuspensionsAndExpiresAtZero(t *testing.T) {
+	for state, expectedAmps := range map[string]int32{"SuspendedEVSE": 24, "EVConnected": 0, "": 0} {
+		h := newScriptedHarness(t, ocpp.Version201)
+		h.encoding.ConnectorCount, h.encoding.Divisor = 2, 2
+		h.sendGrant(20, 20)
+		for _, id := range []int{1, 2} {
+			h.receive(`[2,"a","TransactionEvent",{"eventType":"Updated","evse":{"id":%[1]d},"transactionInfo":{"transactionId":"%[1]d","chargingState":%[2]q}}]`, id, state)
+			h.answerUpstream()
+		}
+		h.reportStatus("", "Occupied")
+		h.advance(16 * time.Second)
+		for range 2 {
+			require.Equal(t, expectedAmps, h.status.Ocpp.MinAmps, state)
+			h.sendGrant(0, 0)
+			h.advance(61 * time.Second)
+		}
+		require.Zero(t, h.status.Ocpp.MinAmps)
+	}
+}

@@ -94,6 +94,8 @@ type outlet struct {
 	// vacancyDueAt is when an old status without a vehicle takes effect on demand, or zero.
 	vacancyDueAt time.Time
 	isCharging   bool
+	// isSuspended is set while the latest state is SuspendedEVSE.
+	isSuspended bool
 	// runningAt is the time of the latest status of OCPP 1.6 if that shows a transaction, and otherwise zero.
 	runningAt time.Time
 	// status is the latest one of OCPP 1.6.
@@ -393,6 +395,7 @@ func getDemand(state lenientString) chargerpb.OcppDemand {
 func (o *outlet) recordState(now time.Time, state lenientString) {
 	o.setDemand(getDemand(state))
 	o.setCharging(state == "Charging")
+	o.isSuspended = state == "SuspendedEVSE"
 	if state == "Preparing" && o.transaction.isFinishing {
 		o.transaction.driver = driver{} // Someone has plugged in again, or presented an id tag.
 	}
@@ -420,7 +423,7 @@ func (o *outlet) recordVacancy(occurredAt time.Time, status lenientString) {
 func (o *outlet) setDemand(demand chargerpb.OcppDemand) {
 	o.demand, o.queuedDemand, o.vacancyDueAt = demand, demandUnknown, time.Time{}
 	if demand == demandNone {
-		o.isCharging = false
+		o.isCharging, o.isSuspended = false, false
 		// Meter values end with the transaction, so the last one would stay for ever.
 		o.previousEnergyWh, o.meter = cmp.Or(o.meter.getEnergyWh(), o.previousEnergyWh), meter{}
 	}

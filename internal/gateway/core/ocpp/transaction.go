@@ -188,6 +188,7 @@ func (s *Session) observeTransactionEvent(now time.Time, event *report) {
 	if state := event.TransactionInfo.ChargingState; state != "" {
 		o.recordEventDemand(event, getDemand(state))
 		o.setCharging(state == "Charging")
+		o.isSuspended = state == "SuspendedEVSE"
 	} else if followsOffer {
 		o.recordEventDemand(event, demandMaximum)
 	}
