@@ -7,4 +7,4 @@
 - **Fix:** [The status barrier](bug-ocpp-resume-between-fast-replies.md) needs a pause of 0.5 s. The gateway also answers an unchanged status itself if only it has asked for that.
 - **Failed attempt:** The barrier alone, because of the second cause.
 - **Tests:** `TestStationThatIsNeverSilentFor2SecondsIsResumed`, `TestCSMSGetsARepeatedStatusUnlessOnlyTheGatewayHasAskedForIt`, and the case in `TestFixedBugs`.
-- **What remains:** Such a station still waits if it rejects triggers or omits timestamps, but status says so.
+- **What remains:** Such a station still waits if it rejects triggers, omits timestamps, has a clock over 3 s behind, or has sent no billing message without a pause on that connection. Status says so; see `TestBusyStationIsResumedWithoutAnEarlierBurstOrWithAClockThatIsBehind`.

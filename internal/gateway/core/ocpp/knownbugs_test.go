@@ -337,3 +337,18 @@ func TestTriggeredFinishingInAnOutageResumesNoTransaction(t *testing.T) {
 	startCount := min(countResumesInOutage(t, ocpp.Version16, func(*harness) {}), 1)
 	knownbug.ExpectFailure(t, "ocpp-triggered-finishing-hides-session", "got 1", compareCount("resumed transactions", 0, startCount))
 }
+
+func TestBusyStationIsResumedWithoutAnEarlierBurstOrWithAClockThatIsBehind(t *testing.T) {
+	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+		for _, clockOffset := range []time.Duration{0, -5 * time.Second} {
+			h := newQueueHarness(t, version, queueModel{sampleInterval: 5 * time.Second, replyDelay: 3300 * time.Millisecond, clockOffset: clockOffset})
+			if clockOffset != 0 {
+				h.relayBilling("MeterValues", `{"connectorId":0,"transactionId":2}`)
+			}
+			h.sendGrant(20, 20)
+			h.advanceQueue(20 * time.Second)
+			startCount := h.countSent("RemoteStartTransaction") + h.countSent("RequestStartTransaction")
+			knownbug.ExpectFailure(t, "ocpp-busy-station-is-not-resumed", "got 0", compareCount("remote starts", 1, startCount))
+		}
+	})
+}
