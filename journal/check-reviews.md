@@ -4,6 +4,47 @@ A `Check-change:` trailer marks a commit that changes what a test or checker acc
 release cd1c64c, and of those without a trailer that edit a checker or replace lines of a test. Each review was by a model that wrote none of them.
 It judged by the diff whether a limit, wait, workload, seed, expected value or exemption is looser, whether the old check was wrong, and whether the new one is as strict.
 
+## The commits after be465d4 up to b0a4e81
+
+| Commit | What it loosens | Verdict | Repair |
+|---|---|---|---|
+| 97ad424 Pin the failures of 500,000 new schedules | It adds 21 expected failures. No trailer. | As another model found, it changes no existing check. Those are wider exemptions, and stay because open bugs must be pinned. | The two that exceeded a cap must pass since 8ba3c2a. |
+| 72b0620 Add sequences for three mutations, and 26e42bc | Three unchanged mutations run on directed sequences. No trailer. | Sound. Each was caught within 25 seeds in the review's run. | |
+| 968de43 Take no restored ceiling for a stored overdraw in the oracle | After a restore, a draw above `max_amps` counts only once the store has it. | Looser, and accepted: the oracle already waited for that without a restore. The wait **excuses a real fault** of about 5 s. All three mutations of the overdraw schedules are still caught. | That fault has an expected failure and a row in the README. |
+| 0224209 Keep a vehicle's timers where no record has them | Two expected failures get firmware without `stopped_at`, and one a takeover. No trailer. | Sound. Both stops must now start a pause with current firmware. | |
+| 9d2aae0 Fix false overdraws and wrong demands of OCPP chargers | A test's charger reports its backlog. An expected failure gets a charger without triggers, which the trailer omits. | Sound. The old charger denied its own backlog. One that rejects the trigger must now pass, and three other replies must not end the transaction. | |
+| 05a10a0 Simulate the api node's wait before a repeated edit | A repeated edit waits for the former owners' reports. | Sound. The api node waits for the same writes and as long since b0d1f8d. One mutation was caught by 4 of 6,000 seeds instead of 6. | 26e42bc gives it a sequence, and pins a report that comes after the wait. |
+| 6995f33 Close the holes in the status barrier and in skipping aligned samples | Two tests of a resume get one more status. A third drops a wrong clock, and gets one more sample, which the trailer omits. | The fix of a wrong bill needs these, but it **lost coverage.** Without that sample, the busy station is not resumed. | The README lists the resume in an outage. |
+| 22f0387 Follow an unseen drain in the oracle while lost edits are repeated | A faulty charger whose drain ended unseen takes its new wires, also between repeated edits. | Sound. That exemption applied at all other times, and still ends once the store knows of the fault. | |
+
+These loosen nothing:
+
+- **Require more:** 791c73f, 8ba3c2a and d8c3e22. The nine seeds that a1dc4fa moves must pass, and are not called fixed.
+- **Replace expected failures by tests that must pass:** 36838a2, 50785c8 and 4579dd7.
+- **Change only fixtures or comments:** 9ebd968, b120f46, d69ecab and 0338d40.
+- **Pin new failures:** 827fb27, f3b8ddb, 023c35e, 2330a7b, 16ff228 and b0a4e81.
+
+No seed or script has left the lists, and `.ci/run` is unchanged.
+
+### The checker of the recorded load
+
+Its author narrowed it after tracing its alarms. The review checked six records again with 14 of those changes undone, and traced samples of the mismatches.
+
+| Change | Verdict |
+|---|---|
+| Before a restore's confirmation, a limit may rise within what its vehicle may still draw. | **Hid a real fault:** an OCPP limit rose 210 times in 2.7 s. A new check then found [that alternation](bug-unconfirmed-ocpp-limit-alternates.md) on metered circuits without a restore. |
+| A repeated key may get another version after a restore. | Sound. The restored backup was older than that key. This and the next change made a failed run pass. |
+| Before the confirmation, a fallback may return to its value at the restore. | Looser than the promise. Its one case was 1 A lower for 26 ms. |
+| Samples that a known bug delayed may be missing. | Needless since 9d2aae0, and undone. |
+| The others: lost edits and history, revoked recovery tokens, warnings of the CSMS's errors, and dry runs beside other changes. | No sampled mismatch was a fault. |
+
+A pass also ignores the "advisory" checks of stops, expiries, targets and explanations, and so says nothing of those promises. Their sampled mismatches showed no lost write
+and no exceeded cap that read `enforced`. Not all were traced. Three are small faults:
+
+- A scheduled total over `acknowledged` OCPP chargers can lose `secured` at its next division.
+- After a takeover or restore, status gives a silent charger's stored ceiling as its limit.
+- A vehicle that was stopped before a confirmation can wait for its minimum pause again after it.
+
 ## 637b290, aa298fa, 5a08a49, d2429ff and be465d4
 
 None loosens a limit, wait or checker. aa298fa runs an unchanged mutation on a directed sequence instead of random schedules, which is sound. Two others pin 12 new seeds.
