@@ -7,4 +7,4 @@
 - **Failed attempt:** The first version ignored them for 150 s after any other sample, even a triggered one. The next independent test had 32 A under a cap of 10 A for 100 s (`fixes13-triggered-sample-hides-overdraw`).
 - **Test:** `TestAlignedSampleCountsOnlyWithoutPeriodicOnes`.
 - **Cost:** An overdraw may be noticed one sample later.
-- **What remains:** Without them, it still counts (`TestMeanFromBeforeACutShowsNoOverdrawWithoutPeriodicSamples`). Other models send a present value under that context, and it is then the only check of a cut.
+- **What remains:** Without periodic ones, as directly after a reconnect, it still counts (`fixes17-reconnect-revives-aligned-mean`, `TestMeanFromBeforeACutShowsNoOverdrawWithoutPeriodicSamples`). Other models send a present value under that context, and it is then the only check of a cut.
