@@ -25,6 +25,10 @@ which ran up to three cases at a time, each on its own 8 cores. `TestFixedBugs` 
 No other run expired a lease. Other machines of the same type were slower: with the same fixes for them, the batches once took 1.48 s, and 360,000 rules 1.14 s.
 With a core for each controller and twice the offered load, one of six runs took 1.13 s, and none of cd1c64c's. Other cases ran beside that one.
 
+01c642a ran all ten `load-` cases three times, four at once, and passed 28 of the 30 runs; cd1c64c passed 7. Both misses were in a run in which the host
+delayed the machine's processors: the rename took 1.19 s (otherwise 0.97 and 0.75 s), and the loss of a controller 2.0 s (otherwise 0.43 and 0.50 s).
+So the rename has no margin either.
+
 ## Causes and fixes
 
 | Cause | Fix | Test |
