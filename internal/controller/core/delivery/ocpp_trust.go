@@ -289,7 +289,9 @@ func (o *ocpp) contradictsLimit() bool {
 	reported := o.status.Ocpp
 	shownAmps, isShown := o.getShownLimit()
 	measuresNothing := reported.MeasuredAmps != nil && *reported.MeasuredAmps == 0
-	return o.showsWrongLimit && isShown && shownAmps > unit.Amps(o.status.LimitAmps) && reported.IsCharging && !measuresNothing
+	// The Status that accepts a limit has no current reading, and so refutes no earlier one.
+	showsHigherLimit := isShown && shownAmps > unit.Amps(o.status.LimitAmps) || !reported.IsReadingCurrent && o.hasShownWrongLimit
+	return o.showsWrongLimit && showsHigherLimit && reported.IsCharging && !measuresNothing
 }
 
 func (o *ocpp) allowsSetup(now unit.Instant) bool {

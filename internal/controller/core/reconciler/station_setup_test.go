@@ -60,7 +60,10 @@ func TestAcceptedStopEndsNoDrainWhileTheChargerContradictsIt(t *testing.T) {
 			t.Run(name+", "+string(trust), func(t *testing.T) {
 				f, isCharging := newStationFixture(t, topology.OCPPModel{Trust: trust}, "a"), test.isCharging
 				f.putCap("operator", 40)
+				var acceptedSequence uint64
 				f.devices["a"].changeStatus = func(status *chargerpb.Status) {
+					// A gateway reports an acceptance before it has a reading under that grant.
+					status.Ocpp.IsReadingCurrent, acceptedSequence = status.Sequence == acceptedSequence, status.Sequence
 					status.Ocpp.IsCharging, status.Ocpp.MeasuredAmps, status.Ocpp.MeasuredAt = isCharging, test.measuredAmps, status.Clock
 					if status.Ocpp.ScheduledAmps = &status.LimitAmps; test.showsMaximum {
 						status.Ocpp.ScheduledAmps = new(int32(64))
