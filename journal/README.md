@@ -289,6 +289,7 @@ then; [docs/](../docs) describes it as it is.
 - [Open: a slow CSMS delays the stop of a 1.6 charger that follows no limit](bug-ocpp-slow-csms-delays-stop.md)
 - [Slow replies to another connector's samples prevent the resume](bug-ocpp-slow-samples-prevent-resume.md)
 - [Samples of different times passed for an overdraw](bug-ocpp-stale-sample.md)
+- [Four wrong drivers and a stranded vehicle at the status barrier](bug-ocpp-status-barrier.md)
 - [In an outage, a charger that follows no limit could not be stopped](bug-ocpp-stop-in-outage.md)
 - [The stop of a dropped start reached the CSMS with the id -1](bug-ocpp-stop-of-dropped-start.md)
 - [A briefly refused session stayed suspended](bug-ocpp-stop-precedes-start-reply.md)

@@ -126,7 +126,7 @@ These have their own files: [pings](bug-ocpp-pings-not-forwarded.md), [an unansw
 
 ## Leads from the tests of the fixes
 
-Three independent tests, each run by a model between 97ad424f and e7e3a1ad, left these without a script. None is traced unless its row says so.
+Independent tests, each run by a model after 97ad424f, left these without a script. None is traced unless its row says so.
 
 | Lead | State |
 |---|---|
@@ -143,5 +143,11 @@ Three independent tests, each run by a model between 97ad424f and e7e3a1ad, left
 | `measured_amps` reads 32 A 170 s after an OCPP session has ended | Seen, and not reproduced by itself |
 | libocpp in watts gets a warning that it lacks `Power.Active.Import` | The same |
 | An unauthorized vehicle in `Preparing` may displace a charging one | Not run |
+| `cluster backup` to a new file at `LINK/../FILE`, where the link leads to another file system, exits 1 | Seen. Nothing is lost. |
+| An unread depot status holds an api node's shutdown for its drain timeout of 10 s | Seen |
+| Without smart charging, an `Authorize` revives a finished vehicle's demand | Seen for 90 s. No harm was shown. |
+| A real OCPP charger that rejects profiles, and was stopped in an outage of the CSMS, is at 0 A 50 s after it | Seen. It resembles the known issue of chargers that follow no limit. |
+| libocpp 1.6 was not resumed after it had ended a transaction at 0 A, and status showed no fault | Seen before and after the status barrier |
+| The loss of a controller and a gateway within 0.4 s of a cut stops OCPP vehicles | Seen, also at 97ad424f |
 
 The check of recorded requests also had mismatches of stops, expiries, targets, explanations and alerts, where its model is incomplete. Many are not traced.
