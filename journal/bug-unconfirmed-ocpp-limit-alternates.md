@@ -6,4 +6,4 @@
 - **Fix:** Until the confirmation, no grant exceeds an unanswered one.
 - **Test:** `TestUnconfirmedRestoreUndoesNoCutThatAnOCPPChargerHasYetToAnswer` shows the first rise. The recorded load was not run again.
 - **Cost:** A cut that is withdrawn within its round trip lasts until the confirmation, like any other.
-- **Still open:** The recorded load has the same alternation without a restore, up to 228 times in 2 s. It follows if a metered circuit's worst case has no headroom for the accepted limit (`TestWithdrawnCutWithoutWorstCaseHeadroomStartsNoOscillation`). cd1c64c has the same code. It was found too late for a fix.
+- **Later:** The recorded load has the same alternation without a restore, up to 228 times in 2 s. It follows if a metered circuit's worst case has no headroom for the accepted limit (`TestWithdrawnCutWithoutWorstCaseHeadroomStartsNoOscillation`). cd1c64c has the same code. A grant above an unanswered one now always needs headroom.

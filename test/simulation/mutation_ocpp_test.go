@@ -38,7 +38,7 @@ var ocppMutations = []mutation{
 		{sessionBootFile, "reply.Payload = stampTime(now, isBoot, reply.Payload)", "if s.config.Proxy == nil {\nreply.Payload = stampTime(now, isBoot, reply.Payload)\n}"},
 	}},
 	{"O5 ceiling passes for the limit in force", []edit{
-		{ocppGrantsFile, "a.ClampIncrease(limitAmps, max(o.getKnownAmps(now), o.admission.freeAmps, o.getProvenAmps(now)))", "limitAmps"},
+		{ocppGrantsFile, "a.ClampIncrease(limitAmps, max(knownAmps, o.admission.freeAmps, o.getProvenAmps(now)))", "limitAmps"},
 	}},
 	{"O5 limit on a dead connection passes for the one in force", []edit{
 		{ocppMachineFile, "o.accepted = nil", ""},

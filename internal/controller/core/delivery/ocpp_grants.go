@@ -160,15 +160,16 @@ func (o *ocpp) clampLimit(now unit.Instant, limitAmps unit.Amps) unit.Amps {
 		limitAmps = min(limitAmps, a.GetAccount().GetFallbackExposure())
 	}
 	limitAmps = min(limitAmps, a.GetCeiling(), o.admission.maxAmps)
-	// An unanswered cut may be in force, so a return to the accepted limit is an increase (S15).
-	if a.IsUnconfirmed() && a.HasIssuedGrant() && !o.hasAcceptedLatest() {
-		limitAmps = min(limitAmps, o.GrantedAmps)
+	// An unanswered cut may be in force, so a return to the accepted limit is an increase (O5, S15).
+	knownAmps := o.getKnownAmps(now)
+	if a.HasIssuedGrant() && !o.hasAcceptedLatest() {
+		knownAmps = min(knownAmps, o.GrantedAmps)
 	}
 	// The answer to a cut may have been lost with the last connection, so a limit above that cut is an increase (O5).
 	if o.accepted.GetBootId() != o.status.BootId {
 		limitAmps = a.ClampIncrease(limitAmps, max(o.lowestUnacceptedAmps, o.admission.freeAmps))
 	}
-	return a.RoundToMinimum(a.ClampIncrease(limitAmps, max(o.getKnownAmps(now), o.admission.freeAmps, o.getProvenAmps(now))))
+	return a.RoundToMinimum(a.ClampIncrease(limitAmps, max(knownAmps, o.admission.freeAmps, o.getProvenAmps(now))))
 }
 
 // needsRenewal is true from a third of the lease on. A constant limit is never renewed,

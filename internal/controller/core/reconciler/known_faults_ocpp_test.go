@@ -50,31 +50,3 @@ func TestOCPPChargerStepsDownAtTheStartOfAScheduledCap(t *testing.T) {
 	require.Less(t, leadTime, 90*time.Second)
 	expectFault(t, leadTime > 10*time.Second, "the step is more than 10 s early")
 }
-
-func TestWithdrawnCutWithoutWorstCaseHeadroomStartsNoOscillation(t *testing.T) {
-	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased}, "a", "b")
-	f.depot.Circuits[0].MaxBaseLoadAmps, f.depot.Chargers[0].MinIncreaseIntervalSeconds, f.devices["b"].demand.MaxAmps = 120, 0, 64
-	f.putTopology()
-	f.saveReading("main", 0, 0, 0)
-	f.runStations(3 * time.Minute)
-	f.putCap("utility", 190)
-	f.runStations(2 * time.Second)
-	accepted := f.getLatestGrant("a")
-	f.clearLogs()
-	// The charger accepts one grant for each Status, in order.
-	f.devices["a"].changeStatus = func(status *chargerpb.Status) {
-		for _, sent := range f.deliveries {
-			if sent.ChargerID == "a" && sent.Frame.Grant.GetSequence() > accepted.Sequence {
-				accepted = sent.Frame.Grant
-				break
-			}
-		}
-		status.Sequence, status.LimitAmps, status.Ocpp.ExpiresAt = accepted.Sequence, accepted.LimitAmps, accepted.ExpiresAt
-	}
-	f.putRule(&wire.Rule{Id: "cut", Tier: "operator", Scope: &wire.Scope{Charger: "a"}, MaxAmps: new(int32(32))})
-	f.run(100 * time.Millisecond)
-	f.deleteRule("cut")
-	f.run(100 * time.Millisecond)
-	f.runStations(5 * time.Second)
-	expectFault(t, len(f.listGrantedAmps("a")) > 2, "the limit alternates")
-}
