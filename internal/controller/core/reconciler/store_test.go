@@ -19,6 +19,9 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
 
+// otherDepotID is that of a depot for which the fixture runs no reconciler.
+const otherDepotID = "other"
+
 // storeFixture is the store's state machine, with one depot and one controller.
 type storeFixture struct {
 	state   *state.State
@@ -60,6 +63,9 @@ func (f *fixture) commit(entry *wire.Entry) *state.Effects {
 
 func (f *fixture) handleSessionUpdate(update *wire.SessionUpdate) {
 	f.wide = f.wide.ApplySession(update, func(change *wire.DepotUpdate, wide *policy.WideRules) {
+		if change.DepotId == otherDepotID {
+			return
+		}
 		var claim *wire.Claim
 		if f.owner == nil || unit.Epoch(change.Epoch) != f.owner.GetEpoch() {
 			f.owner = reconciler.New(f.config, f.now, change, wide)
