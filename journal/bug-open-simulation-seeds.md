@@ -22,7 +22,7 @@ A seed that still fails is an expected failure of `TestKnownFailures`. A change 
 | A charger that takes 9 to 11 s to apply a grant discards those with `requires_idle` as its vehicle arrives. They were also its renewals, so its lease expires just before the next is in force. | 87354091667, 87354128801 | A discarded grant cannot renew the higher limit before it, whose reservation ends earlier (S1). No fix was tried. |
 | Two answers in a row take over 10 s, so the charger counts as that slow. Its owner takes a step to 0 A for passed 10 s early, and starts the minimum pause. | 87354243938, 120001601995 | A charger that is that slow has stopped by then. No fix was tried. |
 | A neighbour unplugs 15 s before a scheduled cap, and the charger takes 10 s to apply its higher step. | 91000001858 | A step rises only once the neighbour's is confirmed lower (S14). |
-| A meter stops just after a takeover beside a silent charger, and a share of 0 A is not raised in time. | 87354144514 | Not traced further. |
+| A meter stops just after a takeover beside a silent charger, and a share of 0 A is not raised in time. | 87354144514, 120004500788 | Not traced further. |
 | The first division of a new total gives a depot 0 A beside a metered one. | 120003004925 | Not traced further. |
 | A lease that ends with the readings runs out while meters stop amid takeovers. | 120003900803 | Not traced further. |
 | An overdrawing charger counts at its former `max_amps`, and the oracle at the lowered one. | 34000236332 | That is [deliberate](bug-lower-max-amps-frees-overdrawn-current.md). |
