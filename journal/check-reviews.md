@@ -4,7 +4,7 @@ A `Check-change:` trailer marks a commit that changes what a test or checker acc
 release cd1c64c, and of those without a trailer that edit a checker or replace lines of a test. Each review was by a model that wrote none of them.
 It judged by the diff whether a limit, wait, workload, seed, expected value or exemption is looser, whether the old check was wrong, and whether the new one is as strict.
 
-## The commits after be465d4 up to b0a4e81
+## The commits after be465d4 up to bf59732
 
 | Commit | What it loosens | Verdict | Repair |
 |---|---|---|---|
@@ -14,15 +14,15 @@ It judged by the diff whether a limit, wait, workload, seed, expected value or e
 | 0224209 Keep a vehicle's timers where no record has them | Two expected failures get firmware without `stopped_at`, and one a takeover. No trailer. | Sound. Both stops must now start a pause with current firmware. | |
 | 9d2aae0 Fix false overdraws and wrong demands of OCPP chargers | A test's charger reports its backlog. An expected failure gets a charger without triggers, which the trailer omits. | Sound. The old charger denied its own backlog. One that rejects the trigger must now pass, and three other replies must not end the transaction. | |
 | 05a10a0 Simulate the api node's wait before a repeated edit | A repeated edit waits for the former owners' reports. | Sound. The api node waits for the same writes and as long since b0d1f8d. One mutation was caught by 4 of 6,000 seeds instead of 6. | 26e42bc gives it a sequence, and pins a report that comes after the wait. |
-| 6995f33 Close the holes in the status barrier and in skipping aligned samples | Two tests of a resume get one more status. A third drops a wrong clock, and gets one more sample, which the trailer omits. | The fix of a wrong bill needs these, but it **lost coverage.** Without that sample, the busy station is not resumed. | The README lists the resume in an outage. |
+| 6995f33 Close the holes in the status barrier and in skipping aligned samples | Two tests of a resume get one more status. A third drops a wrong clock, and gets one more sample, which the trailer omits. | The fix of a wrong bill needs these, but it **lost coverage.** Without that sample, the busy station is not resumed. | f6a6102 pins both inputs of the third test, and 82a33e4 the resume in an outage. |
 | 22f0387 Follow an unseen drain in the oracle while lost edits are repeated | A faulty charger whose drain ended unseen takes its new wires, also between repeated edits. | Sound. That exemption applied at all other times, and still ends once the store knows of the fault. | |
 
 These loosen nothing:
 
 - **Require more:** 791c73f, 8ba3c2a and d8c3e22. The nine seeds that a1dc4fa moves must pass, and are not called fixed.
-- **Replace expected failures by tests that must pass:** 36838a2, 50785c8 and 4579dd7.
-- **Change only fixtures or comments:** 9ebd968, b120f46, d69ecab and 0338d40.
-- **Pin new failures:** 827fb27, f3b8ddb, 023c35e, 2330a7b, 16ff228 and b0a4e81.
+- **Replace expected failures by tests that must pass:** 36838a2, 50785c8, 4579dd7 and 3ef0406, whose adapted mutation is still caught.
+- **Change only fixtures or comments:** 9ebd968, b120f46, d69ecab, 0338d40 and 6a211fa.
+- **Pin new failures:** 827fb27, f3b8ddb, 023c35e, 2330a7b, 16ff228, b0a4e81, 32738d7, 37f826a and bf59732.
 
 No seed or script has left the lists, and `.ci/run` is unchanged.
 
@@ -32,7 +32,7 @@ Its author narrowed it after tracing its alarms. The review checked six records 
 
 | Change | Verdict |
 |---|---|
-| Before a restore's confirmation, a limit may rise within what its vehicle may still draw. | **Hid a real fault:** an OCPP limit rose 210 times in 2.7 s. A new check then found [that alternation](bug-unconfirmed-ocpp-limit-alternates.md) on metered circuits without a restore. |
+| Before a restore's confirmation, a limit may rise within what its vehicle may still draw. | **Hid a real fault:** an OCPP limit rose 210 times in 2.7 s. A new check then found [that alternation](bug-unconfirmed-ocpp-limit-alternates.md) on metered circuits without a restore. With the fix of 3ef0406, a run with 49 faults and 7 restores passes the old check and the new one. |
 | A repeated key may get another version after a restore. | Sound. The restored backup was older than that key. This and the next change made a failed run pass. |
 | Before the confirmation, a fallback may return to its value at the restore. | Looser than the promise. Its one case was 1 A lower for 26 ms. |
 | Samples that a known bug delayed may be missing. | Needless since 9d2aae0, and undone. |
@@ -44,6 +44,8 @@ and no exceeded cap that read `enforced`. Not all were traced. Three are small f
 - A scheduled total over `acknowledged` OCPP chargers can lose `secured` at its next division.
 - After a takeover or restore, status gives a silent charger's stored ceiling as its limit.
 - A vehicle that was stopped before a confirmation can wait for its minimum pause again after it.
+
+37f826a pins the first two. The last run also had a restart within a minimum pause while a controller stalled, and a total's dry run that missed a stop. Neither is traced.
 
 ## 637b290, aa298fa, 5a08a49, d2429ff and be465d4
 
