@@ -128,6 +128,10 @@ func (s *Session) isDividedLimitTooLow(now time.Time, vehicleCount int32) bool {
 	if vehicleCount < 2 || s.grants.accepted == nil || encoding.Divisor <= 1 || encoding.MilliwattsPerAmp != 0 || encoding.UsesTransactionDefault {
 		return false
 	}
+	// A station with one queue for all messages reports Charging only after its backlog, also in OCPP 1.6.
+	if s.outage.hasBacklog() {
+		return false
+	}
 	servedCount := profileForms[s.setup.formIndex].newProfile(s.grants.accepted).findAmps(now) / encoding.Divisor / topology.DefaultMinAmps
 	suspendedCount := s.station.countOutlets(func(_ int, o *outlet) bool { return o.transaction.state == transactionRunning && o.isSuspended })
 	return servedCount > 0 && servedCount < vehicleCount && suspendedCount == vehicleCount

@@ -168,3 +168,17 @@ func TestMinimumOfADividedLimitNeedsReportedSuspensionsAndExpiresAtZero(t *testi
 		require.Zero(t, h.status.Ocpp.MinAmps)
 	}
 }
+
+func TestSuspensionsFromBeforeABacklogRaiseNoMinimumOfADividedLimit(t *testing.T) {
+	h := newSharedLimitHarness(t)
+	h.encoding.Divisor = 2
+	h.sendGrant(0, 0)
+	h.reportConnectorStatus(1, "SuspendedEVSE")
+	h.reportConnectorStatus(2, "SuspendedEVSE")
+	h.session.HandleUpstreamState(false)
+	h.receive(`[2,"a","MeterValues",{"connectorId":1,"transactionId":1,"meterValue":[{"sampledValue":[{"value":"5000"}]}]}]`)
+	h.advance(10 * time.Second)
+	h.sendGrant(20, 20)
+	h.advance(16 * time.Second)
+	require.Zero(t, h.status.Ocpp.MinAmps)
+}
