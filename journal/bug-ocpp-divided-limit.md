@@ -9,3 +9,5 @@
 - **Found by the independent test of the fix,** run by a model: vehicles that awaited their authorization, or whose state was unknown after a reconnect, counted as suspended and stayed at 0 A (`fixes17-divided-minimum-stops-waiting-vehicles`, `fixes17-divided-minimum-stops-vehicles-after-reconnect`).
   All must now report `SuspendedEVSE`. That can have other causes, so the minimum also ends after 2 minutes at 0 A, which can pause a neighbour for another attempt. See `TestMinimumOfADividedLimitNeedsReportedSuspensionsAndExpiresAtZero`.
 - **Found by the next such test:** In an outage of the CSMS, the `Charging` statuses of a 1.6 station with one queue waited behind its backlog, and both vehicles were at 0 A for 141 of 170 s (`fixes18-queued-status-stops-charging-vehicles`). A backlog now raises no minimum, so the original bug remains during one. See `TestSuspensionsFromBeforeABacklogRaiseNoMinimumOfADividedLimit`.
+- **Also found by that test:** A station that suspended both vehicles for its own reason kept the raised minimum, and its neighbour stayed at 0 A (`fixes18-own-suspension-stops-neighbour`). Samples above a shared profile now end it (`TestDrawAboveASharedProfileEndsTheMinimumOfADividedLimit`).
+  The neighbour still stops until those samples, which cd1c64c did not do, so the case stays open. The fix stays, because the original bug strands vehicles in plain use.

@@ -105,6 +105,9 @@ func (s *Session) stepSharedLimit(now time.Time) {
 	if l.needsMinimumForAll && s.grants.encoding.Divisor > 1 && s.grants.isPaused(now) && s.isDue(now, s.grants.pauseStart.Add(dividedMinimumTimeout)) {
 		l.needsMinimumForAll, s.isStatusDue = false, true
 	}
+	if l.needsMinimumForAll && s.exceedsSharedProfile() {
+		l.needsMinimumForAll, s.isStatusDue = false, true
+	}
 	// In OCPP 2.0.1, the report that a vehicle charges waits behind a backlog.
 	isStateKnown := s.config.Version == Version16 || !s.outage.hasBacklog()
 	// A model that charges one vehicle at a time may be offering the limit to one that has paused.
@@ -135,6 +138,19 @@ func (s *Session) isDividedLimitTooLow(now time.Time, vehicleCount int32) bool {
 	servedCount := profileForms[s.setup.formIndex].newProfile(s.grants.accepted).findAmps(now) / encoding.Divisor / topology.DefaultMinAmps
 	suspendedCount := s.station.countOutlets(func(_ int, o *outlet) bool { return o.transaction.state == transactionRunning && o.isSuspended })
 	return servedCount > 0 && servedCount < vehicleCount && suspendedCount == vehicleCount
+}
+
+// exceedsSharedProfile reports whether the vehicles draw more than a model that shares a divided limit would allow.
+func (s *Session) exceedsSharedProfile() bool {
+	encoding := s.grants.encoding
+	if s.grants.accepted == nil || encoding.Divisor <= 1 {
+		return false
+	}
+	halfAmps := float64(s.grants.accepted.LimitAmps/encoding.Divisor) / 2
+	return halfAmps >= topology.DefaultMinAmps && s.station.countOutlets(func(_ int, o *outlet) bool {
+		current := o.meter.load.getAmps(encoding)
+		return o.isCharging && slices.Max(current.amps[:]) > halfAmps+maxPartErrorAmps
+	}) > 1
 }
 
 // fillSharedLimit follows fillMeasurement.

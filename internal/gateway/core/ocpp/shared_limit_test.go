@@ -182,3 +182,24 @@ func TestSuspensionsFromBeforeABacklogRaiseNoMinimumOfADividedLimit(t *testing.T
 	h.advance(16 * time.Second)
 	require.Zero(t, h.status.Ocpp.MinAmps)
 }
+
+func TestDrawAboveASharedProfileEndsTheMinimumOfADividedLimit(t *testing.T) {
+	// The profile has 14 A, so each vehicle of a model that shares it gets 7 A.
+	for sampleAmps, expectedAmps := range map[int]int32{7: 24, 14: 0} {
+		h := newSharedLimitHarness(t)
+		h.encoding.Divisor = 2
+		h.sendGrant(20, 20)
+		h.reportConnectorStatus(1, "SuspendedEVSE")
+		h.reportConnectorStatus(2, "SuspendedEVSE")
+		h.advance(16 * time.Second)
+		require.EqualValues(t, 24, h.status.Ocpp.MinAmps)
+		h.sendGrant(28, 28)
+		for _, id := range []int{1, 2} {
+			h.reportConnectorStatus(id, "Charging")
+			h.receiveSamples(id, formatSample("Current.Import", "Outlet", sampleAmps))
+			h.answerUpstream()
+		}
+		h.advance(time.Second)
+		require.Equal(t, expectedAmps, h.status.Ocpp.MinAmps, sampleAmps)
+	}
+}
