@@ -39,4 +39,23 @@ A later comparison has nearly all fixes. In cd1c64c's slowest run of `peak`, the
 | `flip` | Convergence | 289 to 357 ms | 282 to 305 ms |
 | | Safety cut | 28 to 44 ms | 32 to 36 ms |
 
+The last comparison has all fixes but two for OCPP stations with several connectors, which these workloads lack. Each cell has all three runs, on random seeds.
+
+| Workload | Figure | cd1c64c | 3ef0406 |
+|---|---|---|---|
+| `peak`, 10 s | Convergence, ms | 13.8, 11.4, 10.9 | 11.1, 10.8, 11.7 |
+| | Safety cut, ms | 9.7, 6.5, 6.6 | 7.6, 7.0, 8.7 |
+| | Server cores | 7.4, 6.7, 6.7 | 7.1, 6.5, 7.1 |
+| | KiB per charger | 44.1, 44.6, 43.7 | 46.6, 46.0, 46.7 |
+| `flip`, 16 s | Convergence, ms | 320, 284, 255 | 285, 301, 267 |
+| | Safety cut, ms | 36, 27, 31 | 32, 29, 31 |
+| `storm`, 7 s | Recovery, ms | 1,167, 1,154, 1,135 | 1,166, 1,093, 1,189 |
+| | Safety cut, ms | 261, 211, 212 | 215, 346, 266 |
+| | Server cores | 11.0, 10.7, 10.8 | 11.3, 11.2, 11.1 |
+| `outage`, 58 s | Convergence, ms | 547, 519, 559 | 476, 506, 459 |
+| | Safety cut, ms | 435, 374, 375 | 340, 404, 395 |
+| | KiB per charger | 58.7, 58.0, 58.6 | 63.3, 64.0, 63.6 |
+
+Memory grew by 5% at `peak` and 9% in `outage`, and a storm takes 3% more CPU. `outage` converges sooner. The other ranges overlap, so the faster cuts in a storm did not repeat.
+
 Saturated controllers now [accept fewer routine changes](bug-controller-overload.md#cost).
