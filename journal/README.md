@@ -136,6 +136,7 @@ then; [docs/](../docs) describes it as it is.
 - [A distant member did not regain its vote](bug-distant-member-never-votes.md)
 - [The time to a start in the year 2400 is negative](bug-distant-start-overflows.md)
 - [A diverged store serves until its checksum is compared](bug-diverged-leader.md)
+- [A scheduled total over acknowledged chargers loses secured (open)](bug-division-withdraws-secured-total.md)
 - [A drain ended although the charger measured current](bug-drain-ends-despite-measured-current.md)
 - [A repeated retirement ended before the report of a loss of trust](bug-drain-precedes-report.md)
 - [A draining charger ignored a loss of trust and added phases](bug-draining-charger-ignores-edit.md)
@@ -395,6 +396,7 @@ then; [docs/](../docs) describes it as it is.
 - [A stalled HTTP/2 client keeps its token's reads refused](bug-stalled-http2-client.md)
 - [A stated `voltage` of 230 can be changed without a confirmation](bug-stated-default-voltage.md)
 - [One charger's Status stopped its depot and crashed the controller](bug-status-after-reboot-stops-depot.md)
+- [Status gives a silent charger's stored ceiling as its limit (open)](bug-status-gives-ceiling-as-limit.md)
 - [Status missed a step that a charger takes early](bug-status-misses-early-step.md)
 - [A total recorded a false excess when one of two meters stopped](bug-stopped-meter-records-false-total-excess.md)
 - [A takeover just after an increase ended its interval](bug-takeover-ends-increase-interval.md)

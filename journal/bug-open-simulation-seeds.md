@@ -17,7 +17,7 @@ A seed that still fails is an expected failure of `TestKnownFailures`. A change 
 | A step back of the store's clock ends the readings while a vehicle's worst-case share is 0 A. | 55200, 31001103012, 34000133020, 87354000640, 87354150208, 87354161624, 87354191844, 120001003736, 120002900288, 120003901160 | It is the cost of [a fix for P1](bug-stall-and-step-back-prolong-reading.md). For a step under a minute, the next reading had the same effect before. |
 | A deposed owner takes a charger for silent and stops it as its reading ends, before a restore is confirmed. | 27254 | Not traced further. |
 | A device is retired before a restore is confirmed, and the history counts its maximum as an excess of 2 A for 0.1 s. | 34000070065 | No fix was tried. |
-| A gateway stops the session of a charger that rejects profiles, and the end is reported on the next connection, under another epoch. The session is never resumed. | 34000165531 | No fix was tried. |
+| A gateway stops the session of a charger that rejects profiles, and the end is reported on the next connection, under another epoch. The session is never resumed. | 34000165531 | Presuming the gateway's own stop on 2.0.1 too, as `applyHandover` does on 1.6, passes the seed. It could resume a session that the CSMS has stopped, so it was dropped. |
 | A successor's clock has stalled under one leader, for under 10% of the time between two confirmations. | 85786006372, 85786012075 | [It looks like a slew of the store's clock](bug-takeover-withdraws-secured.md#what-remains). |
 | A charger that takes 9 to 11 s to apply a grant discards those with `requires_idle` as its vehicle arrives. They were also its renewals, so its lease expires just before the next is in force. | 87354091667, 87354128801 | A discarded grant cannot renew the higher limit before it, whose reservation ends earlier (S1). No fix was tried. |
 | Two answers in a row take over 10 s, so the charger counts as that slow. Its owner takes a step to 0 A for passed 10 s early, and starts the minimum pause. | 87354243938, 120001601995 | A charger that is that slow has stopped by then. No fix was tried. |
