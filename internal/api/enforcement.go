@@ -78,8 +78,15 @@ func (s *server) getRuleStatus(ctx context.Context, caller *wire.Token, input *r
 		return &ruleStatusOutput{Status: getWaitStatusCode(status), Body: status}, nil
 	}
 	// "saved" also covers an owner that is changing, so the query is retried.
+	var reportDeadline time.Time
 	_, _ = retryAcrossOwners(ctx, s.directory, func(ctx context.Context, d *directory) (struct{}, error) {
-		if tracker.update(ctx, d, result); tracker.status.Status == client.RuleSaved {
+		if !reportDeadline.IsZero() {
+			result = s.refreshTotal(ctx, caller, result)
+		}
+		tracker.update(ctx, d, result)
+		now := time.Now()
+		reportDeadline = cmp.Or(reportDeadline, now.Add(budgetReportTimeout))
+		if tracker.status.Status == client.RuleSaved || result.Total != nil && lacksBlockers(tracker.status) && now.Before(reportDeadline) {
 			return struct{}{}, errOwnerUnavailable
 		}
 		return struct{}{}, nil

@@ -2,6 +2,8 @@ package api
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -11,6 +13,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/token"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/pkg/client"
 	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
@@ -28,6 +31,33 @@ func TestEarlierClientWithItsOwnUserAgentDropsNoCapInWatts(t *testing.T) {
 	response := f.send("safety", "PUT /v1/rules/cut", northCapJSON, "User-Agent: dispatcher/1.0", "Idempotency-Key: set", "If-Match: "+formatETag(f.putRule("cut", inWatts)))
 
 	knownbug.ExpectFailure(t, "earlier-cli-drops-watts", "got status 200", checkRefusal(response.status))
+}
+
+func TestEarlierClientWithoutAVersionDropsNoCapInWatts(t *testing.T) {
+	f, inWatts := newFixture(t), northCap
+	inWatts.MaxWatts = new(int32(11_000))
+	f.putRule("cut", inWatts)
+
+	response := f.send("safety", "PUT /v1/rules/cut", northCapJSON, earlierClientKey)
+
+	knownbug.ExpectFailure(t, "earlier-cli-drops-watts", "got status 200", checkRefusal(response.status))
+}
+
+func TestListedTotalThatIsBlockedNamesACharger(t *testing.T) {
+	response := startDelayedReport(t, newTotalRead(64), newTotalRead(40)).send("viewer", "GET /v1/rules:status?ids=feeder", "")
+	var list client.RuleStatusList
+	require.NoError(t, json.Unmarshal([]byte(response.body), &list))
+	require.Len(t, list.Statuses, 1)
+	if list.Statuses[0].Status == client.RuleSaved {
+		t.Skipf("the owner did not answer within %s", ownerCallTimeout)
+	}
+
+	var failure error
+	if lacksBlockers(list.Statuses[0]) {
+		failure = errors.New("blocked without a blocker")
+	}
+
+	knownbug.ExpectFailure(t, "total-status-lags-report", "blocked without a blocker", failure)
 }
 
 // The node cannot tell whether the token was revoked while it was cut off.

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"crypto/rand"
 	"fmt"
 	"io"
 	"net/http"
@@ -210,9 +211,27 @@ func TestPutOfAnEarlierGoClientDropsNoCapInWatts(t *testing.T) {
 	assert.Equal(t, http.StatusOK, f.send("safety", "PUT /v1/rules/cut?allow_loosening=true", northCapJSON, headers...).status)
 }
 
+// earlierClientKey has the form of the keys that earlier Go clients generate.
+const earlierClientKey = "Idempotency-Key: N5XW6ZDFMFRGGZDFMZTWQ2LKNM"
+
+// A guard against dropped fields must not refuse either of these writes, which an earlier Go client can send.
+func TestUnconditionalPutReplacesACapInWattsAndCanBeRepeated(t *testing.T) {
+	f, inWatts := newFixture(t), northCap
+	inWatts.MaxAmps, inWatts.MaxWatts = nil, new(int32(11_000))
+	first := f.send("safety", "PUT /v1/rules/cut", northCapJSON, earlierClientKey)
+	require.Equal(t, http.StatusOK, first.status)
+	f.putRule("cut", inWatts)
+
+	repeated := f.send("safety", "PUT /v1/rules/cut", northCapJSON, earlierClientKey)
+	stop := f.send("safety", "PUT /v1/rules/cut", `{"tier": "safety", "scope": {"depot": "north"}, "max_amps": 0}`, "Idempotency-Key: "+rand.Text())
+
+	assert.Equal(t, first.body, repeated.body)
+	assert.Equal(t, http.StatusOK, stop.status, stop.body)
+}
+
 func TestEarlierGoClientWithItsOwnUserAgentIsRecognizedByItsKey(t *testing.T) {
 	f, inWatts := newFixture(t), northCap
 	inWatts.MaxWatts = new(int32(11_000))
-	headers := []string{"User-Agent: dispatcher/1.0", "Idempotency-Key: N5XW6ZDFMFRGGZDFMZTWQ2LKNM", "If-Match: " + formatETag(f.putRule("cut", inWatts))}
+	headers := []string{"User-Agent: dispatcher/1.0", earlierClientKey, "If-Match: " + formatETag(f.putRule("cut", inWatts))}
 	assert.Equal(t, http.StatusConflict, f.send("safety", "PUT /v1/rules/cut", northCapJSON, headers...).status)
 }

@@ -1,7 +1,11 @@
 package api
 
 import (
+	"bufio"
+	"io"
+	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -22,6 +26,24 @@ func TestDepotStatusOmitsRulesOnlyOnRequest(t *testing.T) {
 	assert.Equal(t, ruleCount, minimal.OmittedRuleCount)
 	minimal.ActiveRules, minimal.OmittedRuleCount = complete.ActiveRules, 0
 	assert.Equal(t, minimal, complete)
+}
+
+func TestUnreadDepotStatusDelaysAShutdownByTheDrainTimeoutAtMost(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.startController("controller-1").omittedRuleCount.Store(1_000_000)
+	connection := f.openStalledRequest("viewer", "GET /v1/depots/north/status", "0")
+	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, http.StatusOK, response.StatusCode)
+	startTime := time.Now()
+
+	f.stop()
+
+	assert.Less(t, time.Since(startTime), drainTimeout+testTimeout, "the write timeout is %s", responseTimeout)
+	_, err = io.Copy(io.Discard, response.Body)
+	assert.Error(t, err, "a response that breaks off must not read as complete")
 }
 
 func TestDepotStatusFailsIfItsOwnerSendsOnlySomeRules(t *testing.T) {

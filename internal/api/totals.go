@@ -1,7 +1,9 @@
 package api
 
 import (
+	"context"
 	"slices"
+	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/pkg/client"
@@ -9,6 +11,31 @@ import (
 
 // Owners know only their budgets, which move while the total holds. So whether a total
 // is enforced or secured comes from the store, and owners only name the chargers.
+
+// budgetReportTimeout is how long a status query waits for the store to learn of a cut
+// that the owners have finished. They report every 50 ms.
+const budgetReportTimeout = 250 * time.Millisecond
+
+// refreshTotal returns a new read of a rule with a total, which has the owners' later reports.
+// It returns previous for any other rule, if the read fails, or if the rule's version has changed.
+func (s *server) refreshTotal(ctx context.Context, caller *wire.Token, previous *wire.ReadResult) *wire.ReadResult {
+	if previous.Total == nil {
+		return previous
+	}
+	ctx, cancel := context.WithTimeout(ctx, ownerCallTimeout)
+	defer cancel()
+	result, err := s.readRule(ctx, caller, previous.Rules[0].Id)
+	if err != nil || result.Rules[0].Version != previous.Rules[0].Version {
+		return previous
+	}
+	return result
+}
+
+// lacksBlockers reports whether status is blocked, but names neither a charger nor a base load.
+func lacksBlockers(status client.RuleStatus) bool {
+	return status.Status == client.RuleBlocked && len(status.BaseLoadExcesses) == 0 &&
+		!slices.ContainsFunc(status.PendingDepots, func(depot client.PendingDepot) bool { return len(depot.Blockers) > 0 })
+}
 
 // listPendingBudgets returns the budgets that keep the total from being enforced, or with
 // isScheduled from being secured. total is nil for a rule without one.

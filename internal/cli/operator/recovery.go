@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
@@ -51,14 +52,33 @@ func newClusterBackupCommand() *cobra.Command {
 		if err := file.CloseAtomicallyReplace(); err != nil {
 			return err
 		}
+		if err := syncDirectory(filepath.Dir(targetPath)); err != nil {
+			return err
+		}
 		return s.printMessage(backupResult{Path: path}, "Saved the backup as %s.", path)
 	})
+}
+
+// syncDirectory makes a rename in path durable, unless the user cannot read path or its file system has no such call.
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err == nil {
+		defer directory.Close()
+		err = directory.Sync()
+	}
+	if errors.Is(err, os.ErrPermission) || errors.Is(err, errors.ErrUnsupported) || errors.Is(err, syscall.EINVAL) {
+		return nil
+	}
+	return err
 }
 
 // resolveBackupPath returns the file that a backup replaces. A rename would replace a link or a pipe itself.
 func resolveBackupPath(path string) (string, error) {
 	if _, err := os.Lstat(path); errors.Is(err, os.ErrNotExist) {
-		return path, nil
+		// filepath.Dir would clean LINK/.. to another directory than the kernel resolves.
+		directory, name := filepath.Split(path)
+		directory, err := filepath.EvalSymlinks(cmp.Or(directory, "."))
+		return filepath.Join(directory, name), err
 	}
 	info, err := os.Stat(path)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {

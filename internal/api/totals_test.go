@@ -1,0 +1,51 @@
+package api
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/pkg/client"
+)
+
+// newTotalRead returns the store's read of a total of 40 A, on whose budget the owner has last reported heldAmps, or nothing if that is 0.
+func newTotalRead(heldAmps int32) *wire.ReadResult {
+	budget := &wire.Budget{DepotId: "north", Amps: 40, Version: 7, HeldAmps: heldAmps}
+	if heldAmps > 0 {
+		budget.ReportedVersion = budget.Version
+	}
+	return &wire.ReadResult{
+		Rules: []*wire.Rule{{Id: "feeder", Version: 7, TotalMaxAmps: new(int32(40))}}, ActiveDepotIds: []string{"north"},
+		Total: &wire.TotalStatus{IsEnforced: heldAmps == 40, Budgets: []*wire.Budget{budget}},
+	}
+}
+
+// startDelayedReport has the first read of a total return first, and all later reads second. The total's owner has no blockers.
+func startDelayedReport(t *testing.T, first, second *wire.ReadResult) *fixture {
+	f := newFixture(t)
+	f.startController("controller-1")
+	f.store.setFaults(storeFaults{readResult: first, afterRead: func() { f.store.setFaults(storeFaults{readResult: second}) }})
+	return f
+}
+
+func TestStatusOfATotalIncludesAReportThatIsOnItsWay(t *testing.T) {
+	replaced := newTotalRead(40)
+	replaced.Rules[0].Version++
+	for name, test := range map[string]struct {
+		first, second *wire.ReadResult
+		expected      client.RuleState
+	}{
+		"first report":      {newTotalRead(0), newTotalRead(40), client.RuleEnforced},
+		"report of the cut": {newTotalRead(64), newTotalRead(40), client.RuleEnforced},
+		"no report":         {newTotalRead(64), newTotalRead(64), client.RuleBlocked},
+		"another version":   {newTotalRead(64), replaced, client.RuleBlocked},
+	} {
+		t.Run(name, func(t *testing.T) {
+			status, err := startDelayedReport(t, test.first, test.second).admin.GetRuleStatus(t.Context(), "feeder", 0)
+			require.NoError(t, err)
+			assert.Equal(t, test.expected, status.Status)
+		})
+	}
+}
