@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"strings"
@@ -71,13 +72,21 @@ func newInitNodeCommand(directory *string) *cobra.Command {
 		Short: "Issue the credentials of a further store, controller, gateway or api node",
 		Long: `Issue the credentials of a further node, with the authority in --output-dir.
 
-A further store gets no data directory. It joins through "ampgrant cluster".`,
+A further store gets no data directory. It joins through "ampgrant cluster".
+Without --gateway-hosts, a gateway gets those of the other gateways in --output-dir.`,
 		Example: "  ampgrant init node controller controller-3",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			files, role, name := provision.Directory(*directory), pki.Role(arguments[0]), arguments[1]
 			if err := provision.AddNode(files, role, name, options); err != nil {
 				return err
+			}
+			if role == pki.RoleGateway {
+				hosts, err := pki.ReadGatewayHosts(files.GetCredentialsPath(name))
+				if err != nil {
+					return err
+				}
+				fmt.Fprintf(command.ErrOrStderr(), "Its --gateway-hosts, which OCPP chargers verify: %s.\n", cmp.Or(strings.Join(hosts, ", "), "none"))
 			}
 			_, err := fmt.Fprintf(command.OutOrStdout(), "Copy %s to the host of %s, and pass it as --credentials.\n", files.GetCredentialsPath(name), name)
 			return err

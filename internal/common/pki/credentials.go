@@ -296,3 +296,21 @@ func ReadNodeCertificate(directory string) (Peer, []byte, error) {
 	keyID := getKeyID(certificates[0])
 	return Peer{Role: role, Name: name, DeviceID: keyID[:]}, content, err
 }
+
+// ReadGatewayHosts returns the LeafOptions.Hosts of a gateway's credentials directory. It verifies
+// nothing, and needs no private key.
+func ReadGatewayHosts(directory string) ([]string, error) {
+	content, err := os.ReadFile(filepath.Join(directory, gatewayFile+".crt"))
+	if errors.Is(err, os.ErrNotExist) { // Only a gateway has this file, and only if its authority has a CA for P-256.
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	parser := fileParser{files: fileSet{gatewayFile + ".crt": content}}
+	certificates := parser.parseCertificates(gatewayFile)
+	if parser.err != nil {
+		return nil, fmt.Errorf("read credentials in %q: %w", directory, parser.err)
+	}
+	return listHosts(certificates[0]), nil
+}

@@ -58,7 +58,8 @@ func Create(directory Directory, nodes []NodeSpec) error {
 }
 
 // AddNode issues the credentials of a further node. It creates no store data,
-// since a further store gets its data from the running cluster.
+// since a further store gets its data from the running cluster. A gateway
+// without options.Hosts gets those of the directory's other gateways.
 func AddNode(directory Directory, role pki.Role, name string, options pki.LeafOptions) error {
 	if err := validateName(name); err != nil {
 		return err
@@ -67,7 +68,29 @@ func AddNode(directory Directory, role pki.Role, name string, options pki.LeafOp
 	if err != nil {
 		return err
 	}
+	if role == pki.RoleGateway && len(options.Hosts) == 0 {
+		if options.Hosts, err = listGatewayHosts(directory); err != nil {
+			return fmt.Errorf("find the other gateways' hosts, since --gateway-hosts is not given: %w", err)
+		}
+	}
 	return writeCredentials(directory, authority, role, name, options)
+}
+
+// listGatewayHosts returns the sorted hosts of all gateways in directory.
+func listGatewayHosts(directory Directory) (hosts []string, err error) {
+	_, nodes, err := loadAuthorityAndNodes(directory)
+	if err != nil {
+		return nil, err
+	}
+	for _, node := range nodes {
+		nodeHosts, err := pki.ReadGatewayHosts(directory.GetCredentialsPath(node.Name))
+		if err != nil {
+			return nil, err
+		}
+		hosts = append(hosts, nodeHosts...)
+	}
+	slices.Sort(hosts)
+	return slices.Compact(hosts), nil
 }
 
 func validateName(name string) error {

@@ -83,6 +83,20 @@ func TestAddNodeCreatesNoStoreData(t *testing.T) {
 	assert.ErrorContains(t, AddNode(directory, pki.RoleAPI, "../api", pki.LeafOptions{}), `node name "../api"`)
 }
 
+func TestAddedGatewayHasTheOtherGatewaysHostsByDefault(t *testing.T) {
+	directory := createCluster(t)
+	addGateway := func(name string, hosts ...string) []string {
+		require.NoError(t, AddNode(directory, pki.RoleGateway, name, pki.LeafOptions{Hosts: hosts}))
+		actual, err := pki.ReadGatewayHosts(directory.GetCredentialsPath(name))
+		require.NoError(t, err)
+		return actual
+	}
+	assert.Empty(t, addGateway("gateway-2"))
+	addGateway("gateway-3", "chargers.example", "10.0.0.9")
+	assert.Equal(t, []string{"chargers.example"}, addGateway("gateway-4", "chargers.example"))
+	assert.Equal(t, []string{"chargers.example", "10.0.0.9"}, addGateway("gateway-5"))
+}
+
 func TestCreateRefusesBadNodesAndLeavesNoFile(t *testing.T) {
 	for expectedError, node := range map[string]NodeSpec{
 		`node name "a/b"`:                      {Role: pki.RoleAPI, Name: "a/b"},
