@@ -8,4 +8,4 @@
   so the trigger waits for 2 s of silence unless the charger has been seen to send without a pause. Timestamps alone cannot decide: they are optional in 1.6, and clocks differ.
 - **Tests:** `TestResumeNeverFollowsAQueuedChangeOfVehicles`, `TestResumeFollowsTheEndOfEveryQueue`, `TestStalledLinkDoesNotShowAnEmptyQueue`, and the case in `TestFixedBugs`.
 - **Cost:** One more round trip for each resume with a CSMS, or 2 to 8 s at a model without triggers or timestamps. A station whose queue never empties is not resumed; status says so, and `shortfalls` counts it.
-- **What remains:** OCPP has no conditional start, so a link or charger that delays the call itself for a whole change of vehicles still starts the next one.
+- **What remains:** OCPP has no conditional start, so a link or charger that delays the call itself for a whole change of vehicles still starts the next one. The gateway [now stops it](bug-ocpp-delayed-remote-start.md).

@@ -10,7 +10,7 @@
 | `fixes13-late-triggered-status-prevents-resume` (regression) | A late status required 6 s of silence. | A charger that does not pace its queue needs only the shorter silences. | `TestStationWithFrequentSamplesIsResumedWithoutATimelyStatus` |
 
 - **Cost:** On 2.0.1, a transaction that ends in an outage of the CSMS is usually resumed only after it, and status says so (`fixes17-outage-prevents-resume-on-201`). cd1c64c resumed it within 5 s.
-- **What remains:** On 1.6, `Finishing` may be that of a next driver who was authorized locally (`fixes17-second-finishing-passes-for-first`, `TestTriggeredFinishingInAnOutageResumesNoTransaction`). Rejecting it would strand vehicles at conforming 1.6 models for a whole outage.
+- **Later fix:** On 1.6, `Finishing` could be that of a next driver who was authorized locally, so it [no longer counts](bug-ocpp-second-finishing.md).
 - **Open:** In an outage, a station's second end waits behind its first, so only one vehicle is resumed before the CSMS returns (`fixes13-outage-strands-second-connector`). cd1c64c resumed both, but a resume without that report [billed the wrong driver](bug-ocpp-wrong-driver.md).
 
 The case `record5-late-start-leaves-phantom-demand`, from the independent check of recorded load, run by a model, also passes since the barrier.

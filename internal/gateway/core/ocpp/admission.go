@@ -64,6 +64,7 @@ func (s *Session) replyToCharger(now time.Time, action string, reply Frame) {
 	if o := s.station.getStartingOutlet(); o != nil && (action == "StartTransaction" || action == "TransactionEvent" && s.config.Proxy != nil) {
 		t, parsed := &o.transaction, parseAuthorization(reply)
 		t.id = cmp.Or(copyValue(parsed.TransactionID), t.id)
+		o.sentResume.recordAssignedID(copyValue(parsed.TransactionID))
 		if cmp.Or(parsed.getStatus(), "Accepted") != "Accepted" {
 			t.isVetoed, t.vetoingPauseAt = true, time.Time{}
 		}

@@ -22,6 +22,7 @@ type driver struct {
 
 // recordDriver keeps the first id token of a transaction, unless its vehicle may have left.
 func (o *outlet) recordDriver(message *report, idToken, transactionID string) {
+	o.sentResume.recordTransaction(message, idToken, transactionID)
 	d := &o.transaction.driver
 	switch {
 	case transactionID != "" && transactionID == d.transactionID && (d.idToken != "" || idToken == "" && d.unboundToken != ""):

@@ -3,6 +3,7 @@ package ocpp_test
 import (
 	"cmp"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -34,8 +35,10 @@ type harness struct {
 	status  *chargerpb.Status
 	failure error
 	// toCharger is delivered unless isStalled is set. sent keeps every message.
-	toCharger       [][]byte
-	isStalled       bool
+	toCharger [][]byte
+	isStalled bool
+	// stallsAtAction, unless it is empty, sets isStalled at a call whose action ends with it.
+	stallsAtAction  string
 	sent            []ocpp.Frame
 	toUpstream      []ocpp.Frame
 	upstreamFailure error
@@ -97,6 +100,9 @@ func (h *harness) exchange() {
 		}
 		h.toCharger = append(h.toCharger, output.ToCharger...)
 		h.sent, h.toUpstream = h.appendFrames(h.sent, output.ToCharger), h.appendFrames(h.toUpstream, output.ToUpstream)
+		if h.stallsAtAction != "" && len(output.ToCharger) > 0 && strings.HasSuffix(h.sent[len(h.sent)-1].Action, h.stallsAtAction) {
+			h.isStalled = true
+		}
 		var results [][]byte
 		if !h.isStalled {
 			results = h.deliverMessages()

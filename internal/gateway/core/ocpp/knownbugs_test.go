@@ -332,12 +332,6 @@ func TestFinishedVehicleGivesUpItsCurrentWithoutTriggerMessage(t *testing.T) {
 	knownbug.ExpectFailure(t, "ocpp-finished-vehicle-keeps-demand", "got 3", compareCount("as the demand", int(chargerpb.OcppDemand_OCPP_DEMAND_NONE), int(h.status.Ocpp.Demand)))
 }
 
-// The next driver's whole session may wait in the charger, whose triggered status then shows Finishing again.
-func TestTriggeredFinishingInAnOutageResumesNoTransaction(t *testing.T) {
-	startCount := min(countResumesInOutage(t, ocpp.Version16, func(*harness) {}), 1)
-	knownbug.ExpectFailure(t, "ocpp-triggered-finishing-hides-session", "got 1", compareCount("resumed transactions", 0, startCount))
-}
-
 func TestBusyStationIsResumedWithoutAnEarlierBurstOrWithAClockThatIsBehind(t *testing.T) {
 	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
 		for _, clockOffset := range []time.Duration{0, -5 * time.Second} {

@@ -297,6 +297,7 @@ func (s *Session) listWarnings() []string {
 	return slices.DeleteFunc([]string{
 		s.outage.getWarning(), s.outage.authorizationWarning, s.clock.getWarning(), s.grants.profileIDs.getWarning(),
 		s.proxy.getDeferralWarning(), s.proxy.lossWarning, s.station.getAvailabilityWarning(), s.malformedWarning, s.config.History.closeWarning,
+		s.station.lateStartWarning,
 	}, isEmpty)
 }
 

@@ -83,6 +83,8 @@ type station struct {
 	startingOutletID int32
 	// earlyEnds holds the ends of transactions that began on an earlier connection, until the handover.
 	earlyEnds []*report
+	// lateStartWarning names the latest transaction that stopLateStart has stopped, or is empty.
+	lateStartWarning string
 }
 
 // outlet serves one vehicle at a time.
@@ -126,6 +128,7 @@ type outlet struct {
 	// previousEnergyWh is the energy of the last session.
 	previousEnergyWh float64
 	transaction      transaction
+	sentResume       sentResume
 	meter            meter
 }
 
@@ -413,6 +416,9 @@ func (o *outlet) recordVacancy(occurredAt time.Time, status lenientString) {
 	o.isVacant, o.hasTriedUnusedShare = true, false
 	o.transaction.mayBeReplaced = true
 	o.transaction.isFinishing = false
+	if status == "Available" {
+		o.sentResume.recordVacancy(occurredAt)
+	}
 	if status != "Faulted" {
 		o.hasLostSession = status == "Unavailable" && (o.hasLostSession || o.isDisabled && o.transaction.isStoppedByGateway())
 		o.vacatedTransactionID = cmp.Or(o.transaction.id, o.vacatedTransactionID)

@@ -47,7 +47,7 @@ type statusBarrier struct {
 // passStatusBarrier reports whether the charger has reported every change of vehicles by now. Otherwise it asks for evidence.
 func (s *Session) passStatusBarrier(now time.Time, outletID int) bool {
 	b := &s.station.barrier
-	if s.hasStatusBacklog(now, outletID) {
+	if s.hasStatusBacklog(now) {
 		return false
 	}
 	if !b.sentAt.IsZero() && s.isSilenceConclusive(now) && s.confirmSilence(now) {
@@ -71,17 +71,16 @@ func (s *station) hasRecentCall(now time.Time) bool {
 }
 
 // hasStatusBacklog covers a charger that is silent because it waits to repeat a message, with statuses behind that.
-func (s *Session) hasStatusBacklog(now time.Time, outletID int) bool {
+func (s *Session) hasStatusBacklog(now time.Time) bool {
 	o, endsAt := &s.outage, s.station.queuedStatusesEndAt
 	hasBacklog := o.failedRequest != nil || o.hasBacklog() && (o.isBlocked || !s.station.hasRecentCall(now))
-	return hasBacklog && !s.isObservedInBacklog(outletID) || !endsAt.IsZero() && !s.isDue(now, endsAt)
+	return hasBacklog && !s.isObservedInBacklog() || !endsAt.IsZero() && !s.isDue(now, endsAt)
 }
 
 // isObservedInBacklog reports whether a change of vehicles would show behind a failed billing message. At some models only
-// a triggered status passes that. Of those, only Finishing rules out another vehicle, unless that has had a session too.
-func (s *Session) isObservedInBacklog(outletID int) bool {
-	t := &s.station.outlets[outletID].transaction
-	return s.outage.hasSeparateQueue && (s.outage.reportsChanges || t.isFinishing && !s.admission.requestedAt.After(t.endedAt))
+// a triggered status passes that, and even its Finishing may be that of the next driver's session.
+func (s *Session) isObservedInBacklog() bool {
+	return s.outage.hasSeparateQueue && s.outage.reportsChanges
 }
 
 // isSilentFor reports whether the charger has been free to send a call for duration, and has sent none.

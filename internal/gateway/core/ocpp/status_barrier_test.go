@@ -308,6 +308,11 @@ func TestOnlyAnUntriggeredStatusShowsThatAVacancyWouldPassAFailedMessage(t *test
 	require.NotZero(t, countResumesInOutage(t, ocpp.Version201, (*harness).reportUntriggeredChange))
 }
 
+// The next driver's whole session may wait in the charger, whose triggered status then shows Finishing again.
+func TestTriggeredFinishingInAnOutageResumesNoTransaction(t *testing.T) {
+	require.Zero(t, countResumesInOutage(t, ocpp.Version16, func(*harness) {}))
+}
+
 // reportUntriggeredChange has a vehicle come and go at EVSE 2.
 func (h *harness) reportUntriggeredChange() {
 	for _, status := range []string{"Occupied", "Available"} {

@@ -221,6 +221,7 @@ func (s *Session) findOutletID(message *report) int32 {
 func (s *Session) observeEnd(now time.Time, end *report) {
 	s.station.startingOutletID = -1
 	transactionID := copyValue(end.TransactionID, end.TransactionInfo.TransactionID)
+	s.station.recordResumeEnd(transactionID)
 	switch o := s.station.getOutlet(s.findOutletID(end)); {
 	case o != nil && end.isQueued && transactionID != o.transaction.id && o.mayPrecedeVacancy(end):
 	case o != nil && o.runningAt.Sub(end.occurredAt) > maxClockOffset && s.proxy.holdsUpBilling():
@@ -401,6 +402,7 @@ func (s *Session) stepTransactions(now time.Time) {
 		if o.hasTriedUnusedShare && o.isCharging && o.transaction.state == transactionRunning && s.isDue(now, o.transaction.startedAt.Add(maxEndDelay)) {
 			o.hasTriedUnusedShare = false
 		}
+		s.stopLateStart(now, id)
 		s.stepOffer(now, o)
 		s.findUnreportedTransaction(now, id)
 		if o.transaction.state == transactionRunning {
@@ -441,7 +443,7 @@ func (s *Session) stepResume(now time.Time, outletID int, isDue bool) {
 		t.mayResume = isDue
 	case s.findResumeToken(outletID) != "":
 		t.mayResume = s.passStatusBarrier(now, outletID)
-	case s.outage.hasBacklog() && !s.isObservedInBacklog(outletID) || s.hasStatusBacklog(now, outletID):
+	case s.outage.hasBacklog() && !s.isObservedInBacklog() || s.hasStatusBacklog(now):
 		t.mayResume = false // The evidence for the token may wait in that backlog.
 	default:
 		t.mayResume = t.resumeCount > 0 || s.passStatusBarrier(now, outletID) // Nothing is sent, so one barrier is enough.
@@ -496,6 +498,9 @@ func (s *Session) resumeTransaction(outletID int) {
 			return false
 		}
 		s.countResume(now, outletID)
+		if s.config.Proxy != nil {
+			s.station.outlets[outletID].sentResume.recordSending(now, idToken)
+		}
 		start.payload = formatPayload(`{"connectorId":%d,"idTag":%s}`, outletID, idToken)
 		if s.config.Version == Version201 {
 			start.payload = formatPayload(`{"evseId":%d,"idToken":%s,"remoteStartId":%d}`, outletID, idToken, remoteStartID)
@@ -506,6 +511,9 @@ func (s *Session) resumeTransaction(outletID int) {
 		if resumed := &s.station.outlets[outletID].transaction; !start.sentAt.IsZero() {
 			resumed.resumeOutcome = start.action + ": " + reply.GetStatus()
 			resumed.mayHaveResumed = resumed.state == transactionInterrupted && (resumed.mayHaveResumed || reply.GetStatus() != "Rejected")
+		}
+		if reply.GetStatus() == "Rejected" {
+			s.station.outlets[outletID].sentResume.recordRejection(start.sentAt)
 		}
 	}
 	s.station.outlets[outletID].transaction.queuedResume = start
