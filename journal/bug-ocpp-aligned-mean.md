@@ -7,4 +7,7 @@
 - **Failed attempt:** The first version ignored them for 150 s after any other sample, even a triggered one. The next independent test had 32 A under a cap of 10 A for 100 s (`fixes13-triggered-sample-hides-overdraw`).
 - **Test:** `TestAlignedSampleCountsOnlyWithoutPeriodicOnes`.
 - **Cost:** An overdraw may be noticed one sample later.
-- **What remains:** Without periodic ones, as directly after a reconnect, it still counts (`fixes17-reconnect-revives-aligned-mean`, `TestMeanFromBeforeACutShowsNoOverdrawWithoutPeriodicSamples`). Other models send a present value under that context, and it is then the only check of a cut.
+- **Found by the independent test of the fix,** run by a model: a new connection has seen no periodic sample, so the mean counted again (`fixes17-reconnect-revives-aligned-mean`).
+  An aligned sample above the limit now waits up to 6 s for a triggered one; see `TestAlignedSampleAboveTheLimitWaitsForATriggeredOne`. That costs those 6 s, and one more sample for the CSMS.
+  Ignoring each connection's first aligned sample was not chosen: at a model without others, it would hide an overdraw for a whole interval.
+- **What remains:** Without periodic or triggered ones it still counts (`TestMeanFromBeforeACutShowsNoOverdrawWithoutPeriodicOrTriggeredSamples`). Other models send a present value under that context, and it is then the only check of a cut.

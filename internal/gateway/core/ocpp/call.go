@@ -271,7 +271,7 @@ func (s *Session) queueTrigger(requestedMessage, target string) {
 			}
 			return true
 		}
-		s.queueCall(&call{action: "TriggerMessage", payload: payload, prepare: recordTime, handleReply: func(_ time.Time, reply Frame) {
+		s.queueCall(&call{action: "TriggerMessage", payload: payload, prepare: recordTime, handleReply: func(now time.Time, reply Frame) {
 			if requestedMessage == "TransactionEvent" {
 				s.station.hasDeniedTransactions = reply.Type == TypeResult && reply.GetStatus() == "Rejected"
 			}
@@ -282,6 +282,7 @@ func (s *Session) queueTrigger(requestedMessage, target string) {
 				s.station.stateDueAt = time.Time{}
 			case requestedMessage == "MeterValues":
 				s.station.sampleTriggeredAt = time.Time{}
+				s.station.releaseHeldLoads(now)
 			}
 		}})
 	}

@@ -37,7 +37,7 @@ func (s *Session) updateEnergyWindow(now time.Time, m *meter) (overdrawAmps floa
 	if s.grants.accepted == nil || encoding.Voltage == 0 || encoding.PhaseCount <= 1 {
 		return 0
 	}
-	limitAmps := profileForms[s.setup.formIndex].newProfile(s.grants.accepted).findAmps(now)
+	limitAmps := s.findAcceptedAmps(now)
 	if !m.load.sampledAt.After(window.startedAt) {
 		return 0
 	}

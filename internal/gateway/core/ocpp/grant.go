@@ -301,3 +301,8 @@ func isUnsupported(reply Frame) bool {
 	status := reply.GetStatus()
 	return status == "NotSupported" || status == "NotImplemented"
 }
+
+// findAcceptedAmps returns the limit of the accepted grant at now. There must be one.
+func (s *Session) findAcceptedAmps(now time.Time) int32 {
+	return profileForms[s.setup.formIndex].newProfile(s.grants.accepted).findAmps(now)
+}

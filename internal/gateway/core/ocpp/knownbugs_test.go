@@ -305,7 +305,7 @@ func TestConnectorsWithRotatedPhasesShowNoOverdraw(t *testing.T) {
 	knownbug.ExpectFailure(t, "ocpp-rotated-phases", "got 32", compareCount("A", 16, int(h.status.Ocpp.GetMeasuredAmps())))
 }
 
-func TestMeanFromBeforeACutShowsNoOverdrawWithoutPeriodicSamples(t *testing.T) {
+func TestMeanFromBeforeACutShowsNoOverdrawWithoutPeriodicOrTriggeredSamples(t *testing.T) {
 	h := newScriptedHarness(t, ocpp.Version16)
 	h.reportStart(1, "DRIVER-A")
 	h.sendGrant(10, 10)

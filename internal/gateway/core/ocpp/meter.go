@@ -24,6 +24,8 @@ const (
 	minReportsWithoutLoad = 3
 	// sampleTimeout is above twice the usual sample interval of a minute.
 	sampleTimeout = 150 * time.Second
+
+	missingPowerProblem = "ocpp.unit W needs Power.Active.Import"
 )
 
 // meter holds an outlet's latest values.
@@ -36,6 +38,7 @@ type meter struct {
 
 	// load has the gateway's time, which is zero without a usable sample.
 	load        load
+	heldLoad    heldLoad
 	reportCount int
 	// concurrentAmps has, by outlet id, a lower bound of each other outlet's current at the time of load.
 	concurrentAmps [][topology.PhaseCount]float64
@@ -87,12 +90,18 @@ func (m *meter) recordValues(now time.Time, values *meterValues, clock *clockSta
 	m.load.sampledAt = sampledAt
 }
 
-// recordMeterValues also compares the samples with the outlet's state. Kilowatts without their unit
-// read as watts, and so as no current, like the samples of a meter that is not connected.
 func (s *Session) recordMeterValues(now time.Time, o *outlet, values *meterValues) {
-	m := &o.meter
 	s.discardSiteLoad(now, o, &values.load)
+	s.discardLoadWithoutPower(o, values)
 	s.discardAlignedLoad(now, o, values)
+	s.holdAlignedLoad(now, o, values)
+	s.applyMeterValues(now, o, values)
+}
+
+// applyMeterValues also compares the samples with the outlet's state. Kilowatts without their unit
+// read as watts, and so as no current, like the samples of a meter that is not connected.
+func (s *Session) applyMeterValues(now time.Time, o *outlet, values *meterValues) {
+	m := &o.meter
 	previous := m.load
 	m.recordValues(now, values, &s.clock)
 	if values.load == (load{}) || s.grants.encoding == nil {
@@ -118,6 +127,16 @@ func (s *Session) recordMeterValues(now time.Time, o *outlet, values *meterValue
 		m.hasShownCurrent = true
 	case current.isKnown && s.station.isChargingAt(o) && !s.grants.isPaused(now):
 		m.zeroSampleCount++
+	}
+}
+
+// discardLoadWithoutPower removes a current that cannot check a limit in watts, if the periodic samples may have the power.
+// The start and the end of a transaction, and the clock-aligned samples, have their own lists of measurands.
+func (s *Session) discardLoadWithoutPower(o *outlet, values *meterValues) {
+	encoding := s.grants.encoding
+	if encoding != nil && !values.isPeriodic && values.load.getAmps(encoding).problem == missingPowerProblem &&
+		(values.isInstantaneous || o.meter.load.getAmps(encoding).isKnown) {
+		values.load = load{}
 	}
 }
 
@@ -235,7 +254,7 @@ func (l *locationValues) getAmps(encoding *chargerpb.OcppEncoding) (result phase
 		result.amps[0] = watts * 1000 / float64(encoding.MilliwattsPerAmp)
 	case encoding.MilliwattsPerAmp != 0 && l.amps != phaseValues{}:
 		// A DC charger's Current.Import is its output current.
-		return phaseAmps{problem: "ocpp.unit W needs Power.Active.Import"}
+		return phaseAmps{problem: missingPowerProblem}
 	case l.amps.hasPhases || l.amps.hasTotal || l.neutralAmps > 0 && encoding.PhaseCount == 1 || hasWatts && encoding.Voltage > 0:
 		result.amps = [topology.PhaseCount]float64(l.amps.values[:noPhase])
 		// Some meters report 0 for what they do not measure, so the other samples count then.

@@ -2,6 +2,7 @@ package ocpp_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -138,5 +139,61 @@ func TestWattsAreConvertedByThePreviousVoltageWhileAVehicleMaySettle(t *testing.
 		h.answerUpstream()
 		require.Equal(t, expectedAmps, h.status.Ocpp.GetMeasuredAmps())
 		h.advance(70 * time.Second)
+	}
+}
+
+func TestAlignedSampleAboveTheLimitWaitsForATriggeredOne(t *testing.T) {
+	const triggered = `{"measurand":%q,"context":"Trigger","value":"%d"}`
+	for name, test := range map[string]struct {
+		sample       string
+		expectedAmps int32
+	}{
+		"within the limit": {fmt.Sprintf(triggered, "Current.Import", 10), 10},
+		"above the limit":  {fmt.Sprintf(triggered, "Current.Import", 17), 17},
+		"only the energy":  {fmt.Sprintf(triggered, "Energy.Active.Import.Register", 10), 18},
+		"less exact":       {fmt.Sprintf(triggered, "Power.Active.Import", 2300), 18},
+		"no current":       {fmt.Sprintf(triggered, "Current.Import", 0), 18},
+		"another mean":     {`{"measurand":"Current.Import","context":"Sample.Clock","value":"19"}`, 19},
+	} {
+		h := newScriptedHarness(t, ocpp.Version16)
+		h.reportStart(1, "DRIVER-A")
+		h.reconnectProxy(10)
+		h.reportStatus("Charging", "")
+		h.interceptCall = func(call ocpp.Frame) string {
+			return map[string]string{"TriggerMessage": `{"status":"Accepted"}`}[call.Action]
+		}
+		h.sent = nil
+		h.receiveSamples(1, `{"measurand":"Current.Import","context":"Sample.Clock","value":"18"}`)
+		h.answerUpstream()
+		require.Nil(t, h.status.Ocpp.MeasuredAmps, name)
+		require.Contains(t, joinPayloads(selectCalls(h.sent, "TriggerMessage")), "MeterValues", name)
+		h.advance(time.Second)
+		h.receiveSamples(1, test.sample)
+		h.answerUpstream()
+		h.advance(5 * time.Second)
+		require.Equal(t, test.expectedAmps, h.status.Ocpp.GetMeasuredAmps(), name)
+	}
+}
+
+func TestOnlyAPeriodicSampleWithoutPowerShowsThatALimitInWattsIsUnchecked(t *testing.T) {
+	const current = `{"measurand":"Current.Import","context":%q,"value":"16"}`
+	h := newScriptedHarness(t, ocpp.Version16)
+	h.reportStart(1, "DRIVER-A")
+	h.encoding.MilliwattsPerAmp = 230_000
+	for _, test := range []struct {
+		sample       string
+		expectedAmps int32
+		hasWarning   bool
+	}{
+		{fmt.Sprintf(current, "Transaction.Begin"), 0, false},
+		{formatSample("Power.Active.Import", "Outlet", 2300), 10, false},
+		{fmt.Sprintf(current, "Trigger"), 10, false},
+		{fmt.Sprintf(current, "Sample.Clock"), 10, false},
+		{fmt.Sprintf(current, "Sample.Periodic"), 0, true},
+	} {
+		h.receiveSamples(1, test.sample)
+		h.answerUpstream()
+		require.Equal(t, test.expectedAmps, h.status.Ocpp.GetMeasuredAmps(), test.sample)
+		require.Equal(t, test.hasWarning, strings.Contains(strings.Join(h.status.Ocpp.Warnings, ""), "needs Power.Active.Import"), test.sample)
 	}
 }

@@ -129,6 +129,7 @@ func (m *samples) addSample(s *sample) {
 	case s.Phase == "N":
 		if isValid && isCurrent {
 			location.neutralAmps = max(location.neutralAmps, value)
+			m.isInstantaneous = m.isInstantaneous || s.Context != "Sample.Clock"
 		}
 	case !isValid || phaseIndex < 0:
 		if m.problem == "" && (isCurrent || isPower) {

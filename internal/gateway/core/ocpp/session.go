@@ -168,6 +168,7 @@ func (s *Session) Step(now time.Time) Output {
 		s.stepProxy(now)
 		s.stepBacklog(now)
 		s.stepVacancies(now)
+		s.stepHeldLoads(now)
 		s.releaseReplies(now)
 		s.stepTransactions(now)
 		s.stepSharedLimit(now)

@@ -1,0 +1,78 @@
+package ocpp
+
+import (
+	"slices"
+	"time"
+)
+
+// A clock-aligned sample may be the mean of an interval that began before a cut. So one that exceeds
+// the limit waits for a triggered sample, and counts only if none that is as exact arrives.
+
+// heldLoad is such a sample. It is zero if there is none.
+type heldLoad struct {
+	load              load
+	timestamp         lenientString
+	receivedAt, dueAt time.Time
+}
+
+// holdAlignedLoad moves the load of values into the outlet's heldLoad, or lets it replace that.
+func (s *Session) holdAlignedLoad(now time.Time, o *outlet, values *meterValues) {
+	encoding, held := s.grants.encoding, &o.meter.heldLoad
+	if encoding == nil || values.load == (load{}) {
+		return
+	}
+	if sampledAt := values.load.sampledAt; sampledAt.IsZero() || now.Sub(s.clock.convertTimestamp(now, sampledAt)).Abs() > maxSampleAge {
+		return
+	}
+	switch current := values.load.getAmps(encoding); {
+	case !current.isKnown:
+	case values.isInstantaneous:
+		// Some meters report 0 for what they do not measure.
+		if (!current.isLowerBound || held.load.getAmps(encoding).isLowerBound) && (slices.Max(current.amps[:]) >= 1 || !s.station.isChargingAt(o)) {
+			*held = heldLoad{}
+		}
+	case s.exceedsLimit(now, o, current):
+		if held.dueAt.IsZero() {
+			held.dueAt = now.Add(nextStatusTimeout)
+			s.queueTrigger("MeterValues", "")
+		}
+		held.load, held.timestamp, held.receivedAt, values.load = values.load, values.loadTimestamp, now, load{}
+	default:
+		*held = heldLoad{}
+	}
+}
+
+// exceedsLimit adds the latest samples of the other outlets to current, which is that of sampled.
+func (s *Session) exceedsLimit(now time.Time, sampled *outlet, current phaseAmps) bool {
+	if slices.Max(current.amps[:]) < 1 {
+		return false
+	}
+	for id := 1; id < len(s.station.outlets) && sampled != &s.station.outlets[0]; id++ {
+		if other := &s.station.outlets[id]; other != sampled {
+			for phase, amps := range other.meter.load.getAmps(s.grants.encoding).amps {
+				current.amps[phase] += amps
+			}
+		}
+	}
+	return s.grants.accepted == nil || slices.Max(current.amps[:]) > float64(s.findAcceptedAmps(now))+1
+}
+
+// stepHeldLoads applies the samples that nothing has replaced.
+func (s *Session) stepHeldLoads(now time.Time) {
+	for id := range s.station.outlets {
+		o := &s.station.outlets[id]
+		if held := o.meter.heldLoad; s.isDue(now, held.dueAt) {
+			o.meter.heldLoad, s.isStatusDue = heldLoad{}, true
+			s.applyMeterValues(held.receivedAt, o, &meterValues{samples: samples{load: held.load}, loadTimestamp: held.timestamp})
+		}
+	}
+}
+
+// releaseHeldLoads follows the refusal of a trigger.
+func (s *station) releaseHeldLoads(now time.Time) {
+	for id := range s.outlets {
+		if held := &s.outlets[id].meter.heldLoad; !held.dueAt.IsZero() {
+			held.dueAt = now
+		}
+	}
+}
