@@ -11,3 +11,12 @@
 - **Found by the next such test:** In an outage of the CSMS, the `Charging` statuses of a 1.6 station with one queue waited behind its backlog, and both vehicles were at 0 A for 141 of 170 s (`fixes18-queued-status-stops-charging-vehicles`). A backlog now raises no minimum, so the original bug remains during one. See `TestSuspensionsFromBeforeABacklogRaiseNoMinimumOfADividedLimit`.
 - **Also found by that test:** A station that suspended both vehicles for its own reason kept the raised minimum, and its neighbour stayed at 0 A (`fixes18-own-suspension-stops-neighbour`). Samples above a shared profile now end it (`TestDrawAboveASharedProfileEndsTheMinimumOfADividedLimit`).
   The neighbour still stops until those samples, which cd1c64c did not do, so the case stays open. The fix stays, because the original bug strands vehicles in plain use.
+- **Found by the independent test of those two fixes,** run by a model, which also proposed the corrections:
+
+| Case | Cause | Fix | Test |
+|---|---|---|---|
+| `fixes19-stale-samples-end-divided-minimum` | Samples from before a cut refuted each new minimum, and both vehicles stopped in a loop. | Only samples from 15 s after the latest decrease count. | `TestSamplesFromBeforeACutEndNoMinimumOfADividedLimit` |
+| `fixes19-queued-status-stops-station-mode` | With `limit_mode: station`, outdated suspensions still raised the minimum in a backlog. | One condition for both modes. | `TestOnlySuspensionsThatPassABacklogRaiseTheMinimum` |
+| `fixes19-outage-suspends-divided-station` | Current suspensions were ignored in a backlog. | They count once an untriggered status has passed a failed message. | The same |
+
+- **What remains:** Where the states wait behind the backlog, a station that charges one vehicle and one that suspends both send the same (`TestStationWhoseStatusesWaitInAnOutageDemandsTheMinimumOfBothVehicles`). Raising the minimum was tried, and stopped the former.

@@ -346,3 +346,10 @@ func TestBusyStationIsResumedWithoutAnEarlierBurstOrWithAClockThatIsBehind(t *te
 		}
 	})
 }
+
+func TestStationWhoseStatusesWaitInAnOutageDemandsTheMinimumOfBothVehicles(t *testing.T) {
+	h := newSuspendedHarness(t, 1, false)
+	h.sendGrant(10, 10)
+	h.advance(time.Minute)
+	knownbug.ExpectFailure(t, "ocpp-backlog-hides-suspensions", "got 0", compareCount("A", 12, int(h.status.Ocpp.MinAmps)))
+}

@@ -36,10 +36,17 @@ type sharedLimitState struct {
 	suspendedSince time.Time
 	// needsMinimumForAll is set from suspensionTimeout later, until fewer than two transactions run.
 	needsMinimumForAll bool
+	// profileAmps is the first limit of the accepted profile, and loweredAt the time at which it last fell.
+	profileAmps int32
+	loweredAt   time.Time
 }
 
 func (l *sharedLimitState) recordProfile(now time.Time, profile Profile, encoding *chargerpb.OcppEncoding) {
 	l.lowLimits = slices.DeleteFunc(l.lowLimits, func(low lowLimit) bool { return low.start.After(now) })
+	if profile.Periods[0].Amps < l.profileAmps || l.loweredAt.IsZero() {
+		l.loweredAt = now
+	}
+	l.profileAmps = profile.Periods[0].Amps
 	isShared := encoding.Divisor <= 1 && encoding.MilliwattsPerAmp == 0
 	for _, period := range profile.Periods {
 		start := now.Add(max(profile.Start.Add(time.Duration(period.StartSeconds)*time.Second).Sub(now), 0))
@@ -108,8 +115,8 @@ func (s *Session) stepSharedLimit(now time.Time) {
 	if l.needsMinimumForAll && s.exceedsSharedProfile() {
 		l.needsMinimumForAll, s.isStatusDue = false, true
 	}
-	// In OCPP 2.0.1, the report that a vehicle charges waits behind a backlog.
-	isStateKnown := s.config.Version == Version16 || !s.outage.hasBacklog()
+	// The report that a vehicle charges waits behind a backlog, unless it is an OCPP 1.6 status that passes the billing queue.
+	isStateKnown := !s.outage.hasBacklog() || s.config.Version == Version16 && s.isObservedInBacklog()
 	// A model that charges one vehicle at a time may be offering the limit to one that has paused.
 	hasPausedVehicle := s.station.countOutlets(func(_ int, o *outlet) bool { return o.demand == demandMinimum }) > 0
 	isTooLow := l.isTooLow(now, 0, transactionCount) || s.isDividedLimitTooLow(now, transactionCount)
@@ -131,10 +138,6 @@ func (s *Session) isDividedLimitTooLow(now time.Time, vehicleCount int32) bool {
 	if vehicleCount < 2 || s.grants.accepted == nil || encoding.Divisor <= 1 || encoding.MilliwattsPerAmp != 0 || encoding.UsesTransactionDefault {
 		return false
 	}
-	// A station with one queue for all messages reports Charging only after its backlog, also in OCPP 1.6.
-	if s.outage.hasBacklog() {
-		return false
-	}
 	servedCount := profileForms[s.setup.formIndex].newProfile(s.grants.accepted).findAmps(now) / encoding.Divisor / topology.DefaultMinAmps
 	suspendedCount := s.station.countOutlets(func(_ int, o *outlet) bool { return o.transaction.state == transactionRunning && o.isSuspended })
 	return servedCount > 0 && servedCount < vehicleCount && suspendedCount == vehicleCount
@@ -149,7 +152,8 @@ func (s *Session) exceedsSharedProfile() bool {
 	halfAmps := float64(s.grants.accepted.LimitAmps/encoding.Divisor) / 2
 	return halfAmps >= topology.DefaultMinAmps && s.station.countOutlets(func(_ int, o *outlet) bool {
 		current := o.meter.load.getAmps(encoding)
-		return o.isCharging && slices.Max(current.amps[:]) > halfAmps+maxPartErrorAmps
+		isCurrent := o.meter.load.sampledAt.Sub(s.sharedLimit.loweredAt) >= suspensionTimeout
+		return o.isCharging && isCurrent && slices.Max(current.amps[:]) > halfAmps+maxPartErrorAmps
 	}) > 1
 }
 

@@ -203,3 +203,56 @@ func TestDrawAboveASharedProfileEndsTheMinimumOfADividedLimit(t *testing.T) {
 		require.Equal(t, expectedAmps, h.status.Ocpp.MinAmps, sampleAmps)
 	}
 }
+
+func TestSamplesFromBeforeACutEndNoMinimumOfADividedLimit(t *testing.T) {
+	h := newSharedLimitHarness(t)
+	h.encoding.Divisor = 2
+	h.sendGrant(20, 20)
+	h.reportConnectorStatus(1, "SuspendedEVSE")
+	h.reportConnectorStatus(2, "SuspendedEVSE")
+	h.advance(16 * time.Second)
+	h.sendGrant(40, 40)
+	for _, id := range []int{1, 2} {
+		h.reportConnectorStatus(id, "Charging")
+		h.receiveSamples(id, formatSample("Current.Import", "Outlet", 10))
+		h.answerUpstream()
+	}
+	h.sendGrant(24, 24)
+	h.advance(20 * time.Second)
+	require.EqualValues(t, 24, h.status.Ocpp.MinAmps)
+}
+
+// newSuspendedHarness returns a station at 0 A in an outage. It has reported its suspensions behind a failed message if passesBacklog is set.
+func newSuspendedHarness(t *testing.T, divisor int32, passesBacklog bool) *harness {
+	h := newSharedLimitHarness(t)
+	h.encoding.Divisor = divisor
+	h.sendGrant(0, 0)
+	reportSuspensions := func() {
+		h.reportConnectorStatus(1, "SuspendedEVSE")
+		h.reportConnectorStatus(2, "SuspendedEVSE")
+	}
+	if !passesBacklog {
+		reportSuspensions()
+	}
+	h.session.HandleUpstreamState(false)
+	h.receive(`[2,"a","MeterValues",{"connectorId":1,"transactionId":1,"meterValue":[{"sampledValue":[{"value":"5000"}]}]}]`)
+	h.advance(10 * time.Second)
+	if passesBacklog {
+		h.reportConnectorStatus(1, "Charging") // These two answer the session's trigger.
+		h.reportConnectorStatus(2, "Charging")
+		reportSuspensions()
+	}
+	return h
+}
+
+func TestOnlySuspensionsThatPassABacklogRaiseTheMinimum(t *testing.T) {
+	for _, test := range []struct {
+		divisor, expectedAmps int32
+		passesBacklog         bool
+	}{{1, 0, false}, {1, 12, true}, {2, 24, true}} {
+		h := newSuspendedHarness(t, test.divisor, test.passesBacklog)
+		h.sendGrant(10*test.divisor, 10*test.divisor)
+		h.advance(16 * time.Second)
+		require.Equal(t, test.expectedAmps, h.status.Ocpp.MinAmps, test)
+	}
+}
