@@ -141,7 +141,7 @@ Independent tests, each run by a model after 97ad424f, left these without a scri
 | `blocked` sometimes names no charger | [Reproduced for totals, and partly fixed](bug-total-status-lags-report.md) |
 | An upgrade with 10,208 chargers on one gateway stopped three vehicles | Seen in one run on a busy machine. Two native ones stood for under 2 s, possibly after an expiry. An OCPP one stood for 63 s beside an offline charger under a changing safety cap. |
 | Restores and overrides stopped an offline charger's neighbours under scheduled caps for up to 95 s | Seen. It resembles the known fault of stored upper bounds. |
-| `measured_amps` reads 32 A 170 s after an OCPP session has ended | Seen, and not reproduced by itself |
+| `measured_amps` reads 32 A 170 s after an OCPP session has ended | [Fixed](bug-ocpp-measurement-outlasts-session.md) |
 | libocpp in watts gets a warning that it lacks `Power.Active.Import` | [Fixed](bug-ocpp-start-sample-without-power.md) |
 | An unauthorized vehicle in `Preparing` may displace a charging one | Not run |
 | `cluster backup` to a new file at `LINK/../FILE`, where the link leads to another file system, exits 1 | [Fixed](bug-backup-directory.md) |

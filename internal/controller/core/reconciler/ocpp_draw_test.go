@@ -264,3 +264,23 @@ func TestWithdrawnCutWithoutWorstCaseHeadroomStartsNoOscillation(t *testing.T) {
 	f.runStations(5 * time.Second)
 	require.Equal(t, []int32{32}, f.listGrantedAmps("a"))
 }
+
+func TestMeasuredCurrentOfAnOCPPChargerEndsWithItsSession(t *testing.T) {
+	for _, keepsSample := range []bool{false, true} {
+		f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased}, "a")
+		isCharging, sampleClock := true, int64(0)
+		f.devices["a"].changeStatus = func(status *chargerpb.Status) {
+			if status.Ocpp.IsCharging = isCharging; isCharging {
+				sampleClock = status.Clock
+			}
+			if isCharging || keepsSample {
+				status.Ocpp.MeasuredAmps, status.Ocpp.MeasuredAt = new(int32(32)), sampleClock
+			}
+		}
+		f.runStations(time.Minute)
+		require.EqualValues(t, 32, f.getReport("a").GetMeasuredAmps())
+		isCharging = false
+		f.runStations(2 * time.Minute)
+		require.Nil(t, f.getReport("a").MeasuredAmps)
+	}
+}

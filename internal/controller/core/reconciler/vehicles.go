@@ -220,12 +220,19 @@ func (r *Reconciler) observeVehicle(now unit.Instant, index int) {
 	c.demandLimit, c.demandLimitDeadline = c.vehicle.GetDemandLimit(now), min(c.vehicle.GetDeadline(now), nextStepAt)
 }
 
+// idleSampleLifetime is how long the sample of an OCPP charger that is not charging is reported.
+const idleSampleLifetime = time.Minute
+
 // readMeasurement acts on the metered current in a Status, if it has a new one.
 func (r *Reconciler) readMeasurement(now unit.Instant, index int, status *chargerpb.Status) {
 	c := &r.chargers[index]
 	amps, sampleClock, isFenced := status.MeasuredAmps, status.Clock, r.authority.GetCharger(index).IsFenced()
 	if status.Ocpp != nil {
 		amps, sampleClock = status.Ocpp.MeasuredAmps, status.Ocpp.MeasuredAt
+		// Samples end with the transaction, so the last one would be reported for ever.
+		if !status.Ocpp.IsCharging && (amps == nil || time.Duration(status.Clock-sampleClock)*time.Microsecond > idleSampleLifetime) {
+			c.measuredAmps = nil
+		}
 		if c.vehicle != nil && lacksSamples(status) {
 			c.vehicle.ClearUsage()
 			r.observeVehicle(now, index)
