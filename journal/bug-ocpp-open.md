@@ -13,7 +13,7 @@ that were tried or built; the others are only argued. The tests that are expecte
 | A model hides a wrong clock that cannot be set | A lease would have to be anchored by the timestamps of its messages. Those may be in local time while its profiles run by UTC, and the lease would then last hours too long. | `TestChargerWithAHiddenClockThatIsAheadGetsItsLimit` |
 | A clock that steps forward ends the lease | The charger reports no such step, and only the next reading shows it. A profile that ignored the clock would not end after a reboot. | `TestLimitHoldsThroughAForwardStepOfTheClock` |
 | A hidden clock that is behind stops a vehicle before a scheduled cap | With any current, it would take its step late and exceed the cap. | `TestHiddenClockThatIsBehindStopsNoVehicleBeforeAScheduledCap` |
-| A start on which the CSMS fails, a message that it ignores, or a ninth failing one holds up later ones for 24 hours | Such a failure looks like an outage, and the room for copies is bounded. Other messages are now [overtaken](bug-ocpp-failing-message-blocks-billing.md). Tried with a CSMS that fails on a 2.0.1 start for 3 h and discards the events of an unknown transaction: overtaking the start delivered the next one after 22 minutes, but lost all 31 events. Holding back only that transaction's events filled the room, and the next start still took 3 h. | `TestFailingStartHoldsUpNoLaterMessage` |
+| A start on which the CSMS fails, a message that it ignores, or a ninth failing one holds up later ones for 24 hours | Such a failure looks like an outage, and the room for copies is bounded. Other messages are now [overtaken](bug-ocpp-failing-message-blocks-billing.md). Tried with a CSMS that fails on a 2.0.1 start for 3 h and discards the events of an unknown transaction: overtaking the start delivered the next one after 22 minutes, but lost all 31 events. Holding back only that transaction's events filled the room, and the next start still took 3 h. Tried for a sample that the CSMS ignores while it answers statuses: overtaking it delivered the next after 23 minutes. But a CSMS that ignores all billing messages is usually repaired during an unanswered attempt, and 9 of 20 such runs then delivered them out of order. | `TestFailingStartHoldsUpNoLaterMessage` |
 | A session that is stopped in an outage is not resumed, if its id is unknown or its 2.0.1 charger accepts no trigger | No remote stop works without an id. Without a [probe](bug-ocpp-obeyed-stop-disables-evse.md), only an inoperative EVSE rules out an unreported restart, and it hides a change of vehicles. | `TestTransactionThatWasStoppedInAnOutageIsResumed`, `TestSessionWhoseIDWaitsInAnOutageIsStoppedWithoutUnlockingIt` |
 | A transaction from before the upgrade is not resumed if its end names no driver | The stored token alone [billed the wrong driver](bug-ocpp-wrong-driver.md), and no call returns a transaction's token. | `TestTransactionFromBeforeTheUpgradeIsResumedAlthoughItsEndNamesNoDriver` |
 | The energy of a session is too low if no owner got its start before a reconnect | The handover [now has that start](bug-ocpp-departed-energy.md), but needs an owner. The gateway also remembers it for 5 minutes (`TestGatewayRemembersAStartThatNoOwnerHasReceived`). Another gateway cannot learn it: gateways share state only through an owner, and no OCPP call returns it. | `TestEnergyCountsFromAStartThatNoOwnerHasReceived` |

@@ -316,3 +316,25 @@ func TestResumeWaitsForTheStatusesBehindASlowReply(t *testing.T) {
 		require.Equal(t, expectedCount, h.countSent("RemoteStartTransaction"))
 	}
 }
+
+func TestStartAndEndBehindTheLastStatusOfASessionLeaveNoDemand(t *testing.T) {
+	for _, test := range []struct {
+		status                    string
+		sessionDuration, endDelay time.Duration
+	}{{"Available", 3 * time.Second, 0}, {"Available", 0, 0}, {"Finishing", 3 * time.Second, 0}, {"Available", 0, 15 * time.Second}, {"Available", 3 * time.Second, 15 * time.Second}} {
+		h := newScriptedHarness(t, ocpp.Version16)
+		startedAt := h.now
+		h.reportStatus("Charging", "")
+		h.advance(test.sessionDuration)
+		endedAt := h.now
+		h.advance(time.Second)
+		h.reportStatus(test.status, "")
+		h.receive(`[2,"start","StartTransaction",{"connectorId":1,"idTag":"DRIVER-A","timestamp":%q}]`, startedAt.Format(time.RFC3339Nano))
+		h.replyFromUpstream(`{"transactionId":1}`)
+		h.advance(test.endDelay)
+		h.reportEnd(1, "", "EVDisconnected", endedAt)
+		h.advance(5 * time.Second)
+		require.Equal(t, chargerpb.OcppDemand_OCPP_DEMAND_NONE, h.status.Ocpp.Demand, test)
+		require.Equal(t, chargerpb.OcppActivity_OCPP_ACTIVITY_IDLE, h.status.Ocpp.Activity, test)
+	}
+}

@@ -228,7 +228,7 @@ func (s *Session) observeEnd(now time.Time, end *report) {
 		// A later transaction runs, whose start may wait in the charger for the whole outage.
 		o.transaction.markRunning(now)
 		o.transaction.id, o.transaction.driver, o.transaction.isReported = "", driver{}, false
-	case o != nil && !o.isOutdated(end):
+	case o != nil && (!o.isOutdated(end) || o.endsWithoutVehicle(transactionID)):
 		o.transaction.isEndUnseen, o.transaction.endedID = false, transactionID
 		o.transaction.driver.bindToken(transactionID, copyValue(end.IDTag, end.IDToken))
 		if o.transaction.driver.recordStop(transactionID, end.getStopReason()); o.isVacant {
@@ -240,6 +240,16 @@ func (s *Session) observeEnd(now time.Time, end *report) {
 		// The other fields of end may be large.
 		s.station.earlyEnds = append(s.station.earlyEnds, &report{TransactionID: jsontext.Value(transactionID), Reason: end.getStopReason(), occurredAt: end.occurredAt, isQueued: true})
 	}
+}
+
+// endsWithoutVehicle reports whether transactionID is the outlet's, and its start has arrived behind the last status of its session.
+func (o *outlet) endsWithoutVehicle(transactionID string) bool {
+	return transactionID != "" && transactionID == o.transaction.id && o.transaction.state == transactionRunning && o.reportsNoDemand()
+}
+
+// reportsNoDemand reports whether the latest status of OCPP 1.6 shows that no vehicle needs current.
+func (o *outlet) reportsNoDemand() bool {
+	return o.status != "" && getDemand(o.status) == demandNone
 }
 
 // recordFinishing ends a transaction of OCPP 1.6 for the most likely reason. StopTransaction
@@ -281,6 +291,10 @@ func (s *Session) endTransaction(o *outlet, end *report) {
 	if t.state == transactionInterrupted {
 		t.earlierEnergyWh += o.meter.getEnergyWh()
 		o.meter = meter{}
+	}
+	// A start that has arrived behind that status has raised the demand again.
+	if o.demand > demandNone && o.reportsNoDemand() && o.vacancyDueAt.IsZero() {
+		o.setDemand(demandNone)
 	}
 	// After a queued end, an occupied connector may have the next vehicle.
 	if s.config.Version == Version201 && (o.occupiedMask == 0 || !end.isQueued) {

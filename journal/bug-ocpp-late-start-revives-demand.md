@@ -1,0 +1,9 @@
+# An empty OCPP 1.6 charger kept a demand after a short session
+
+- **Found by** the independent test of connectors, run by a model. Case: `connect6-late-start-revives-demand`.
+- **How it showed:** A driver unplugged after 3 s, and the CSMS took 2 s for each reply. The empty charger then demanded 32 A, and its neighbour stayed at 0 A.
+- **Cause:** `StartTransaction` arrived behind `Available` or `Finishing`, and raised the demand. On 1.6 only a status lowered it, and none followed.
+- **Fix:** The end of a transaction lowers the demand if the latest status shows none. That includes an end from before the vacancy, if it names the outlet's running transaction.
+- **Not chosen:** Ignoring a start from before the vacancy. With an undated status and a clock that is behind, the start of a present vehicle looks the same.
+- **Tests:** `TestStartAndEndBehindTheLastStatusOfASessionLeaveNoDemand`, and the case in `TestFixedBugs`.
+- **Cost:** None. The false demand lasts from that start until its end arrives.
