@@ -16,7 +16,9 @@
 | Case | Cause | Fix | Test |
 |---|---|---|---|
 | `fixes19-stale-samples-end-divided-minimum` | Samples from before a cut refuted each new minimum, and both vehicles stopped in a loop. | Only samples from 15 s after the latest decrease count. | `TestSamplesFromBeforeACutEndNoMinimumOfADividedLimit` |
-| `fixes19-queued-status-stops-station-mode` | With `limit_mode: station`, outdated suspensions still raised the minimum in a backlog. | One condition for both modes. | `TestOnlySuspensionsThatPassABacklogRaiseTheMinimum` |
+| `fixes19-queued-status-stops-station-mode` | With `limit_mode: station`, outdated suspensions still raised the minimum in a backlog. | They count only if statuses pass the failed message. Requiring an untriggered one stranded a station that was suspended before the outage. | `TestOnlySuspensionsThatPassABacklogRaiseTheMinimum` |
 | `fixes19-outage-suspends-divided-station` | Current suspensions were ignored in a backlog. | They count once an untriggered status has passed a failed message. | The same |
+| `fixes19-own-suspension-stops-station-mode` | With `limit_mode: station`, the minimum never expired at 0 A. | It expires after 2 minutes there too, so such a station can also pause a neighbour for another attempt. | `TestRaisedMinimumOfAStationLimitExpiresAtZero` |
 
 - **What remains:** Where the states wait behind the backlog, a station that charges one vehicle and one that suspends both send the same (`TestStationWhoseStatusesWaitInAnOutageDemandsTheMinimumOfBothVehicles`). Raising the minimum was tried, and stopped the former.
+  The handover lacks the raised minimum, so a reconnect stops both vehicles for another 15 s (`fixes19-reconnect-ends-divided-minimum`). No fix was tried: it needs a new field, and would carry a wrong minimum too.

@@ -15,8 +15,8 @@ import (
 const (
 	// suspensionTimeout is above the time in which a vehicle starts once it has current.
 	suspensionTimeout = 15 * time.Second
-	// After dividedMinimumTimeout at 0 A, a lower divided limit is tried again, because the suspension may have had another cause.
-	dividedMinimumTimeout = 2 * time.Minute
+	// After raisedMinimumTimeout at 0 A, a lower limit is tried again, because the suspension may have had another cause.
+	raisedMinimumTimeout = 2 * time.Minute
 	// maxPartErrorAmps covers a part that is rounded down, and a vehicle that stays a little below it.
 	maxPartErrorAmps = 1.5
 	maxLowLimitCount = 16
@@ -109,14 +109,14 @@ func (s *Session) isTooLowWith(now time.Time, outletID int, countsPaused bool) b
 func (s *Session) stepSharedLimit(now time.Time) {
 	l, transactionCount := &s.sharedLimit, s.station.countTransactions()
 	l.needsMinimumForAll = l.needsMinimumForAll && transactionCount > 1
-	if l.needsMinimumForAll && s.grants.encoding.Divisor > 1 && s.grants.isPaused(now) && s.isDue(now, s.grants.pauseStart.Add(dividedMinimumTimeout)) {
+	if l.needsMinimumForAll && s.grants.isPaused(now) && s.isDue(now, s.grants.pauseStart.Add(raisedMinimumTimeout)) {
 		l.needsMinimumForAll, s.isStatusDue = false, true
 	}
 	if l.needsMinimumForAll && s.exceedsSharedProfile() {
 		l.needsMinimumForAll, s.isStatusDue = false, true
 	}
 	// The report that a vehicle charges waits behind a backlog, unless it is an OCPP 1.6 status that passes the billing queue.
-	isStateKnown := !s.outage.hasBacklog() || s.config.Version == Version16 && s.isObservedInBacklog()
+	isStateKnown := !s.outage.hasBacklog() || s.config.Version == Version16 && s.outage.hasSeparateQueue
 	// A model that charges one vehicle at a time may be offering the limit to one that has paused.
 	hasPausedVehicle := s.station.countOutlets(func(_ int, o *outlet) bool { return o.demand == demandMinimum }) > 0
 	isTooLow := l.isTooLow(now, 0, transactionCount) || s.isDividedLimitTooLow(now, transactionCount)
@@ -136,6 +136,10 @@ func (s *Session) stepSharedLimit(now time.Time) {
 func (s *Session) isDividedLimitTooLow(now time.Time, vehicleCount int32) bool {
 	encoding := s.grants.encoding
 	if vehicleCount < 2 || s.grants.accepted == nil || encoding.Divisor <= 1 || encoding.MilliwattsPerAmp != 0 || encoding.UsesTransactionDefault {
+		return false
+	}
+	// Some models let only triggered statuses pass their billing queue.
+	if s.outage.hasBacklog() && !s.outage.reportsChanges {
 		return false
 	}
 	servedCount := profileForms[s.setup.formIndex].newProfile(s.grants.accepted).findAmps(now) / encoding.Divisor / topology.DefaultMinAmps

@@ -256,3 +256,25 @@ func TestOnlySuspensionsThatPassABacklogRaiseTheMinimum(t *testing.T) {
 		require.Equal(t, test.expectedAmps, h.status.Ocpp.MinAmps, test)
 	}
 }
+
+func TestRaisedMinimumOfAStationLimitExpiresAtZero(t *testing.T) {
+	h := newSharedLimitHarness(t)
+	h.sendGrant(10, 10)
+	h.reportConnectorStatus(1, "SuspendedEVSE")
+	h.reportConnectorStatus(2, "SuspendedEVSE")
+	h.advance(16 * time.Second)
+	for range 2 {
+		require.EqualValues(t, 12, h.status.Ocpp.MinAmps)
+		h.sendGrant(0, 0)
+		h.advance(61 * time.Second)
+	}
+	require.Zero(t, h.status.Ocpp.MinAmps)
+}
+
+func TestTriggeredSuspensionsRaiseTheMinimumOfAStationLimitInAnOutage(t *testing.T) {
+	h := newSuspendedHarness(t, 1, false)
+	h.reportConnectorStatus(1, "SuspendedEVSE")
+	h.sendGrant(10, 10)
+	h.advance(16 * time.Second)
+	require.EqualValues(t, 12, h.status.Ocpp.MinAmps)
+}
