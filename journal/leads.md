@@ -27,7 +27,7 @@ suspicions, and the review's rows on the product. An outcome without figures fol
 | `--csms-ca` is read only at the start | True, and now documented. No reload was promised. |
 | A standby session outlasts the renewal of the gateways | No promise forbids it. The documented steps after a leak end with a rotation, which closes it. |
 | The deployment guide overwrites `ampgrant.env`, and its loop ignores `METRICS_HOST` | Fixed in 4f8efdf |
-| The units' sandbox stops a node | The units have still not run under systemd. Under `strace`, the start and 5 s of `dev` used no system call or address family that they forbid. |
+| The units' sandbox stops a node | The units have still not run under systemd. Under `strace`, the start and 5 s of `dev` used no system call or address family that they forbid. Nor did the four units' command lines, as an unprivileged user on a read-only root, with a native and an OCPP charger, a backup, a store's restart and all drains. That run [found one bug](bug-controller-advertises-no-host.md). |
 
 These have their own files: [the disk's size](bug-quarantine-fills-disk.md), [the timeout of a topology](bug-topology-timeout-includes-decoding.md), [its size](bug-open-store-faults.md),
 [its late copy](bug-refused-topology-copy.md), [its parts](bug-topology-parts-exceed-fleet-limit.md), [the search for a charger](bug-charger-search-needs-store.md), [a clock that is ahead](bug-wrong-clock-deletes-rules.md),

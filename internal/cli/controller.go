@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"net"
 
 	"github.com/spf13/cobra"
 
@@ -25,6 +26,9 @@ func newControllerCommand() *cobra.Command {
 			if timeout := config.Reconciler.Delivery.AcknowledgementTimeout; timeout <= 0 {
 				return fmt.Errorf("--acknowledgement-timeout %v must be positive", timeout)
 			}
+			if err := checkAdvertisedAddress(config.AdvertisedAddress); err != nil {
+				return err
+			}
 			options.Role = pki.RoleController
 			if config.Node, err = node.Start(options); err != nil {
 				return err
@@ -43,4 +47,12 @@ func newControllerCommand() *cobra.Command {
 		"time after which neighbours are lowered to cover for a charger whose limit is not in force")
 	requireFlags(command, "listen")
 	return command
+}
+
+// checkAdvertisedAddress refuses an address at which each node would dial its own machine.
+func checkAdvertisedAddress(address string) error {
+	if host, _, err := net.SplitHostPort(address); err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
+		return fmt.Errorf("--advertise %q names no host that other nodes can dial; with the systemd unit, set HOST_ADDRESS in ampgrant.env", address)
+	}
+	return nil
 }

@@ -15,6 +15,7 @@ func TestErrorsHaveTheirExitCodeAndNameTheCause(t *testing.T) {
 	t.Setenv("AMPGRANT_API_URL", "http://127.0.0.1:0")
 	t.Setenv("AMPGRANT_TOKEN", "id.secret")
 	const setRule = "rule set r --tier safety --depot north "
+	const runController = "controller --credentials absent --stores 127.0.0.1:0 --listen 127.0.0.1:0 --advertise "
 	for commandLine, expected := range map[string]struct {
 		code    int
 		message string
@@ -31,6 +32,9 @@ func TestErrorsHaveTheirExitCodeAndNameTheCause(t *testing.T) {
 		setRule + "--max-amps 10 --circuit=":       {operator.ExitUsage, "--circuit"},
 		setRule + "--max-amps -1":                  {operator.ExitRefused, `max_amps "-1"`},
 		setRule + "--max-amps 1 --wait-timeout 1s": {operator.ExitUsage, "needs --wait"},
+		runController + ":7420":                    {operator.ExitFailure, "set HOST_ADDRESS"},
+		runController + "[::]:7420":                {operator.ExitFailure, "names no host"},
+		runController + "controller-1:7420":        {operator.ExitFailure, "absent"},
 		"topology isolate a":                       {operator.ExitRefused, "--confirm-disconnected"},
 		"topology validate -f -":                   {operator.ExitRefused, "line 2"},
 		"topology validate -f \x1b[2J":             {operator.ExitFailure, `\x1b[2J`},
