@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -58,7 +59,9 @@ type acceptor struct {
 	gateway    *gateway
 	tlsConfig  *tls.Config
 	ticketKeys ticketKeyRotator
-	admission  *admission
+	// allowsResumption is unset while ticketKeys may be known to a revoked gateway.
+	allowsResumption atomic.Bool
+	admission        *admission
 	// takeOver runs the handshake. If it succeeds, the connection keeps its share of socketPermits.
 	takeOver func(*net.TCPConn) error
 }
@@ -77,6 +80,7 @@ func newAcceptor(g *gateway) *acceptor {
 
 // run accepts connections until ctx ends, and returns once no handshake is left.
 func (a *acceptor) run(ctx context.Context, listener *net.TCPListener) {
+	a.tlsConfig.UnwrapSession = a.openTicket
 	var handshakes sync.WaitGroup
 	defer handshakes.Wait()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
@@ -84,7 +88,7 @@ func (a *acceptor) run(ctx context.Context, listener *net.TCPListener) {
 		tcpConnection, err := listener.AcceptTCP()
 		switch {
 		case err == nil && a.gateway.socketPermits.TryAcquire(1):
-			a.ticketKeys.updateKeys(a.gateway.node.Credentials.GetTicketSecret(), time.Now())
+			a.updateTicketKeys()
 			handshakes.Go(func() { a.serve(ctx, tcpConnection) })
 		case err == nil:
 			// Closing sends the charger to another gateway sooner than a full backlog would.
@@ -95,6 +99,20 @@ func (a *acceptor) run(ctx context.Context, listener *net.TCPListener) {
 			time.Sleep(acceptRetryDelay)
 		}
 	}
+}
+
+func (a *acceptor) updateTicketKeys() {
+	salt := a.gateway.ticketSalt.Load()
+	a.ticketKeys.updateKeys(salt.deriveSecret(a.gateway.node.Credentials), time.Now())
+	a.allowsResumption.Store(salt != nil && salt.isCurrent)
+}
+
+// openTicket is a tls.Config.UnwrapSession, for which a nil session selects a full handshake.
+func (a *acceptor) openTicket(ticket []byte, state tls.ConnectionState) (session *tls.SessionState, err error) {
+	if a.allowsResumption.Load() {
+		session, err = a.tlsConfig.DecryptTicket(ticket, state)
+	}
+	return session, err
 }
 
 func (a *acceptor) serve(ctx context.Context, tcpConnection *net.TCPConn) {

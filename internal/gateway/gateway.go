@@ -16,6 +16,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -66,6 +67,8 @@ type gateway struct {
 	metrics   *metrics
 	poller    *socket.Poller
 	standby   *standbyServer
+	// ticketSalt is nil before the first directory.
+	ticketSalt atomic.Pointer[ticketSalt]
 	// ocppServer is nil without Config.OCPP.
 	ocppServer *ocppserver.Server
 	// socketPermits has one permit for each socket that may still be accepted.

@@ -226,6 +226,7 @@ func TestSessionResumesAtAnotherGatewayWithTheSameIdentity(t *testing.T) {
 
 	other := startGateway(t, f.authority, 0)
 	other.directory <- newDirectory(f.controller.address, 1)
+	other.waitForMetric("streams", "", 1)
 	mismatched := other.dial(config)
 	require.True(t, mismatched.ConnectionState().DidResume)
 	require.NoError(t, mismatched.sendFrames(newHello("b")))

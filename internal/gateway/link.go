@@ -41,6 +41,7 @@ func (g *gateway) runLinks(ctx context.Context) {
 	defer links.Wait()
 	running := make(map[controllerKey]context.CancelFunc)
 	g.directory.WatchDirectory(ctx, func(directory *wire.Directory) {
+		g.updateTicketSalt(directory)
 		g.mutex.Lock()
 		g.router.SetDirectory(directory)
 		g.unlockAndSignal()

@@ -163,7 +163,7 @@ func (s *standbyServer) openDatagram(message *ipv6.Message, frames []standbyFram
 
 func (s *standbyServer) acceptRequest(message *ipv6.Message) error {
 	request, credentials := message.Buffers[0][:message.N], s.gateway.node.Credentials
-	peer, ticketKey, err := openStandbyTicket(credentials.GetTicketSecret(), standby.GetTicket(request), time.Now())
+	peer, ticketKey, err := openStandbyTicket(s.gateway.getTicketSecret(), standby.GetTicket(request), time.Now())
 	if err != nil {
 		return err
 	}

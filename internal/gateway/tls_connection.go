@@ -84,7 +84,7 @@ func (g *gateway) watchConnection(c *tlsConnection) error {
 // sendWelcome bypasses the router's queue, where the next Grant would replace the frame.
 func (g *gateway) sendWelcome(c *tlsConnection) {
 	c.mutex.Lock()
-	c.ticketSecret = g.node.Credentials.GetTicketSecret()
+	c.ticketSecret = g.getTicketSecret()
 	welcome, err := g.standby.newWelcome(c.ticketSecret, c.peer)
 	if err == nil {
 		err = c.writeFrame(&chargerpb.Downlink{Welcome: welcome}, nil)
@@ -99,10 +99,13 @@ func (g *gateway) sendWelcome(c *tlsConnection) {
 // They would otherwise open no standby session until their next refresh.
 func (g *gateway) runTicketRenewal(ctx context.Context) {
 	var secret []byte
+	var salt *ticketSalt
 	limiter := rate.NewLimiter(ticketsPerSecond, writeBatchSize)
 	for wait.Sleep(ctx, ticketCheckInterval) == nil {
-		previous := secret
-		if secret = g.node.Credentials.GetTicketSecret(); bytes.Equal(secret, previous) {
+		// A reinstatement brings an earlier secret back, and a Welcome may have used another one in between.
+		previousSecret, previousSalt := secret, salt
+		salt = g.ticketSalt.Load()
+		if secret = salt.deriveSecret(g.node.Credentials); bytes.Equal(secret, previousSecret) && salt == previousSalt {
 			continue
 		}
 		g.mutex.Lock()

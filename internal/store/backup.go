@@ -46,6 +46,7 @@ func (s backupSender) Write(data []byte) (int, error) {
 
 func writeBackup(output io.Writer, snapshot *state.Snapshot) error {
 	snapshot.RemoveDriverTokens()
+	snapshot.RemoveTicketSeed()
 	file, checksum := bufio.NewWriterSize(output, backupChunkBytes), sha256.New()
 	content := io.MultiWriter(file, checksum)
 	// Flush returns the first error of any write.

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -54,6 +55,37 @@ func TestRebootedMemberRefusesARevokedKeyBeforeItsLogIsApplied(t *testing.T) {
 	rebooted.runtimeDirectory = t.TempDir()
 	c.startMember(rebooted)
 	c.waitUntil(isRefused, "the revocation after the reboot")
+}
+
+func TestOnlyGatewaysGetATicketSaltAfterARevocation(t *testing.T) {
+	c := newCluster(t, 3)
+	watchDirectory := func(role pki.Role, name string) func() *wire.Directory {
+		var latest atomic.Pointer[wire.Directory]
+		go c.newClient(role, name).WatchDirectory(t.Context(), latest.Store)
+		return latest.Load
+	}
+	getFirst, getSecond := watchDirectory(pki.RoleGateway, "first"), watchDirectory(pki.RoleGateway, "second")
+	c.waitUntil(func() bool { return getFirst() != nil }, "the first directory")
+	require.Empty(t, getFirst().TicketSalt)
+
+	c.saveWrite(&wire.Write{TokenId: "admin", Change: &wire.Write_RevokeKeyId{RevokeKeyId: bytes.Repeat([]byte{1}, sha256.Size)}})
+
+	c.waitUntil(func() bool { return len(getFirst().GetTicketSalt()) > 0 && len(getSecond().GetTicketSalt()) > 0 }, "the salt")
+	salt := getFirst().TicketSalt
+	require.Equal(t, salt, getSecond().TicketSalt)
+	for _, role := range []pki.Role{pki.RoleAPI, pki.RoleController} {
+		getLatest := watchDirectory(role, fmt.Sprint("other-", role))
+		c.waitUntil(func() bool { return getLatest() != nil }, "the directory of another role")
+		require.Empty(t, getLatest().TicketSalt)
+	}
+
+	var backup bytes.Buffer
+	require.NoError(t, c.api.Backup(t.Context(), adminCaller, &backup))
+	_, content, _ := bytes.Cut(backup.Bytes(), []byte("\n"))
+	var snapshot wire.Snapshot
+	require.NoError(t, snapshot.UnmarshalVT(content[:len(content)-sha256.Size]))
+	require.Len(t, snapshot.RevokedKeyIds, 1)
+	require.Empty(t, snapshot.TicketSeed)
 }
 
 func TestLocalDirectoryHasEveryTokenInBoundedMessages(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
@@ -200,8 +201,12 @@ func readState[T any](m *machine, read func(*state.State) T) T {
 }
 
 // getDirectory also returns a channel that is closed when the directory changes.
-func (m *machine) getDirectory(includeTokens bool) (*wire.Directory, <-chan struct{}) {
+func (m *machine) getDirectory(recipient pki.Peer) (*wire.Directory, <-chan struct{}) {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	return m.state.BuildDirectory(includeTokens), m.directoryChanged
+	directory := m.state.BuildDirectory(recipient.Role == pki.RoleAPI)
+	if recipient.Role == pki.RoleGateway {
+		directory.TicketSalt = m.state.DeriveTicketSalt(recipient.DeviceID)
+	}
+	return directory, m.directoryChanged
 }

@@ -109,7 +109,7 @@ func (s *server) GetLocalDirectory(_ *wire.LocalDirectoryRequest, stream rpc.Sto
 	} else if current := s.replica.GetStatus(); current.IsRecovering() || current.AppliedIndex < current.CommitIndex {
 		return status.Error(codes.Unavailable, "this store member has not yet read its log")
 	} else {
-		directory, _ = s.machine.getDirectory(true)
+		directory, _ = s.machine.getDirectory(pki.Peer{Role: pki.RoleAPI})
 	}
 	for _, update := range new(directoryEncoder).buildUpdates(directory) {
 		if err := stream.Send(update); err != nil {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"crypto/rand"
 	"slices"
 	"time"
 
@@ -57,7 +58,18 @@ func (s *server) startPeriodicProposals(term *leaderTerm) {
 		}
 	})
 	start(nodeUpdateInterval, func() *wire.Entry { return s.buildNodeUpdate(term) })
+	start(nodeUpdateInterval, s.buildTicketSeedEntry)
 	start(state.WorkInterval, term.buildWorkUpdate)
+}
+
+// buildTicketSeedEntry returns nil unless the state needs a ticket seed.
+func (s *server) buildTicketSeedEntry() *wire.Entry {
+	if !readState(s.machine, (*state.State).NeedsTicketSeed) {
+		return nil
+	}
+	seed := make([]byte, state.TicketSeedBytes)
+	_, _ = rand.Read(seed) // It never returns an error.
+	return &wire.Entry{TicketSeed: seed}
 }
 
 // buildNodeUpdate records new nodes and their versions, and raises the cluster version.

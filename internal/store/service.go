@@ -66,7 +66,10 @@ func (s *server) WatchDirectory(_ *wire.WatchDirectoryRequest, stream rpc.Store_
 	if err != nil {
 		return err
 	}
-	includeTokens := node.RequireRole(stream.Context(), pki.RoleAPI) == nil
+	recipient, err := node.GetPeer(stream.Context())
+	if err != nil {
+		return err
+	}
 	ctx, _ := term.bindContext(stream.Context())
 	var changed <-chan struct{}
 	var encoder directoryEncoder
@@ -77,7 +80,7 @@ func (s *server) WatchDirectory(_ *wire.WatchDirectoryRequest, stream rpc.Store_
 		updates := []*wire.DirectoryUpdate{{}}
 		if changed == nil {
 			var directory *wire.Directory
-			directory, changed = s.machine.getDirectory(includeTokens)
+			directory, changed = s.machine.getDirectory(recipient)
 			updates = encoder.buildUpdates(directory)
 		}
 		for _, update := range updates {

@@ -1,7 +1,6 @@
 package pki
 
 import (
-	"bytes"
 	"errors"
 	"testing"
 
@@ -27,15 +26,4 @@ func TestChargerRefusesARevokedGateway(t *testing.T) {
 	}
 
 	knownbug.ExpectFailure(t, "revoked-gateway-stays-trusted", "accepts the revoked gateway", failure)
-}
-
-func TestRevokedGatewayHasNoValidTicketSecret(t *testing.T) {
-	revoked, remaining := revokeGateway(t, newTestAuthority(t))
-
-	var failure error
-	if bytes.Equal(revoked.GetTicketSecret(), remaining.GetTicketSecret()) {
-		failure = errors.New("the ticket secret is still in use")
-	}
-
-	knownbug.ExpectFailure(t, "revoked-gateway-stays-trusted", "still in use", failure)
 }

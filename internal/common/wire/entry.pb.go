@@ -113,8 +113,10 @@ type Entry struct {
 	// Both are ignored unless a restore awaits its confirmation.
 	LostEpochs      []*LostEpoch `protobuf:"bytes,70,rep,name=lost_epochs,json=lostEpochs,proto3" json:"lost_epochs,omitempty"`
 	LostRevocations *Revocations `protobuf:"bytes,71,opt,name=lost_revocations,json=lostRevocations,proto3" json:"lost_revocations,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From version 4: random bytes for Snapshot.ticket_seed. Ignored if the state has one.
+	TicketSeed    []byte `protobuf:"bytes,26,opt,name=ticket_seed,json=ticketSeed,proto3" json:"ticket_seed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -241,6 +243,13 @@ func (x *Entry) GetLostEpochs() []*LostEpoch {
 func (x *Entry) GetLostRevocations() *Revocations {
 	if x != nil {
 		return x.LostRevocations
+	}
+	return nil
+}
+
+func (x *Entry) GetTicketSeed() []byte {
+	if x != nil {
+		return x.TicketSeed
 	}
 	return nil
 }
@@ -683,7 +692,7 @@ var File_ampgrant_wire_v1_entry_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/entry.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\"\xb3\x06\n" +
+	"\x1campgrant/wire/v1/entry.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\"\xd4\x06\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vunix_micros\x18\x02 \x01(\x03R\n" +
@@ -701,7 +710,9 @@ const file_ampgrant_wire_v1_entry_proto_rawDesc = "" +
 	"\fcommit_stall\x18\x19 \x01(\v2\x18.ampgrant.wire.v1.CapGapR\vcommitStall\x12<\n" +
 	"\vlost_epochs\x18F \x03(\v2\x1b.ampgrant.wire.v1.LostEpochR\n" +
 	"lostEpochs\x12H\n" +
-	"\x10lost_revocations\x18G \x01(\v2\x1d.ampgrant.wire.v1.RevocationsR\x0flostRevocations\"W\n" +
+	"\x10lost_revocations\x18G \x01(\v2\x1d.ampgrant.wire.v1.RevocationsR\x0flostRevocations\x12\x1f\n" +
+	"\vticket_seed\x18\x1a \x01(\fR\n" +
+	"ticketSeed\"W\n" +
 	"\n" +
 	"ZoneOffset\x12\x1b\n" +
 	"\ttime_zone\x18\x01 \x01(\tR\btimeZone\x12,\n" +

@@ -79,6 +79,11 @@ func (m *Entry) CloneVT() *Entry {
 		}
 		r.LostEpochs = tmpContainer
 	}
+	if rhs := m.TicketSeed; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.TicketSeed = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -345,6 +350,9 @@ func (this *Entry) EqualVT(that *Entry) bool {
 		return false
 	}
 	if !this.CommitStall.EqualVT(that.CommitStall) {
+		return false
+	}
+	if string(this.TicketSeed) != string(that.TicketSeed) {
 		return false
 	}
 	if len(this.LostEpochs) != len(that.LostEpochs) {
@@ -618,6 +626,15 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xb2
 		}
+	}
+	if len(m.TicketSeed) > 0 {
+		i -= len(m.TicketSeed)
+		copy(dAtA[i:], m.TicketSeed)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TicketSeed)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd2
 	}
 	if m.CommitStall != nil {
 		size, err := m.CommitStall.MarshalToSizedBufferVT(dAtA[:i])
@@ -1191,6 +1208,10 @@ func (m *Entry) SizeVT() (n int) {
 		l = m.CommitStall.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.TicketSeed)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if len(m.LostEpochs) > 0 {
 		for _, e := range m.LostEpochs {
 			l = e.SizeVT()
@@ -1749,6 +1770,40 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.CommitStall.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 26:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TicketSeed", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TicketSeed = append(m.TicketSeed[:0], dAtA[iNdEx:postIndex]...)
+			if m.TicketSeed == nil {
+				m.TicketSeed = []byte{}
 			}
 			iNdEx = postIndex
 		case 70:

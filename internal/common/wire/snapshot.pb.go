@@ -86,8 +86,10 @@ type Snapshot struct {
 	ForgottenKeys [][]byte `protobuf:"bytes,35,rep,name=forgotten_keys,json=forgottenKeys,proto3" json:"forgotten_keys,omitempty"`
 	// Pairs in hash order: the hash of a rule id that a refused write found absent, and a revision since which it has not been created.
 	WatchedRuleIds []uint64 `protobuf:"fixed64,36,rep,packed,name=watched_rule_ids,json=watchedRuleIds,proto3" json:"watched_rule_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The secret from which Directory.ticket_salt is derived. A backup has none.
+	TicketSeed    []byte `protobuf:"bytes,37,opt,name=ticket_seed,json=ticketSeed,proto3" json:"ticket_seed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -382,6 +384,13 @@ func (x *Snapshot) GetForgottenKeys() [][]byte {
 func (x *Snapshot) GetWatchedRuleIds() []uint64 {
 	if x != nil {
 		return x.WatchedRuleIds
+	}
+	return nil
+}
+
+func (x *Snapshot) GetTicketSeed() []byte {
+	if x != nil {
+		return x.TicketSeed
 	}
 	return nil
 }
@@ -932,7 +941,7 @@ var File_ampgrant_wire_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\x82\x11\n" +
+	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\xa3\x11\n" +
 	"\bSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12+\n" +
@@ -978,7 +987,9 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"lostEpochs\x12<\n" +
 	"\x1arevoked_token_fingerprints\x18\" \x03(\x06R\x18revokedTokenFingerprints\x12%\n" +
 	"\x0eforgotten_keys\x18# \x03(\fR\rforgottenKeys\x12(\n" +
-	"\x10watched_rule_ids\x18$ \x03(\x06R\x0ewatchedRuleIds\"\xc0\a\n" +
+	"\x10watched_rule_ids\x18$ \x03(\x06R\x0ewatchedRuleIds\x12\x1f\n" +
+	"\vticket_seed\x18% \x01(\fR\n" +
+	"ticketSeed\"\xc0\a\n" +
 	"\vStoredDepot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\x06config\x18\x02 \x01(\v2\x17.ampgrant.wire.v1.DepotR\x06config\x12>\n" +

@@ -213,6 +213,11 @@ func (m *Snapshot) CloneVT() *Snapshot {
 		copy(tmpContainer, rhs)
 		r.WatchedRuleIds = tmpContainer
 	}
+	if rhs := m.TicketSeed; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.TicketSeed = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -730,6 +735,9 @@ func (this *Snapshot) EqualVT(that *Snapshot) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if string(this.TicketSeed) != string(that.TicketSeed) {
+		return false
 	}
 	if len(this.Nodes) != len(that.Nodes) {
 		return false
@@ -1289,6 +1297,15 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xc2
 		}
+	}
+	if len(m.TicketSeed) > 0 {
+		i -= len(m.TicketSeed)
+		copy(dAtA[i:], m.TicketSeed)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TicketSeed)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xaa
 	}
 	if len(m.WatchedRuleIds) > 0 {
 		for iNdEx := len(m.WatchedRuleIds) - 1; iNdEx >= 0; iNdEx-- {
@@ -2303,6 +2320,10 @@ func (m *Snapshot) SizeVT() (n int) {
 	}
 	if len(m.WatchedRuleIds) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.WatchedRuleIds)*8)) + len(m.WatchedRuleIds)*8
+	}
+	l = len(m.TicketSeed)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Nodes) > 0 {
 		for _, e := range m.Nodes {
@@ -3547,6 +3568,40 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field WatchedRuleIds", wireType)
 			}
+		case 37:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TicketSeed", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TicketSeed = append(m.TicketSeed[:0], dAtA[iNdEx:postIndex]...)
+			if m.TicketSeed == nil {
+				m.TicketSeed = []byte{}
+			}
+			iNdEx = postIndex
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Nodes", wireType)

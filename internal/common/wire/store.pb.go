@@ -2301,7 +2301,10 @@ type Directory struct {
 	// In byte order.
 	RevokedKeyIds [][]byte `protobuf:"bytes,20,rep,name=revoked_key_ids,json=revokedKeyIds,proto3" json:"revoked_key_ids,omitempty"`
 	// Sent to api nodes only, from a restore or override until its confirmation.
-	Recovery      *Recovery `protobuf:"bytes,30,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	Recovery *Recovery `protobuf:"bytes,30,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	// Sent only to gateways that are not in revoked_key_ids, and changes with that list. Gateways mix it
+	// into their ticket secret. It is empty if that list is, and until the state has a ticket seed.
+	TicketSalt    []byte `protobuf:"bytes,21,opt,name=ticket_salt,json=ticketSalt,proto3" json:"ticket_salt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2374,6 +2377,13 @@ func (x *Directory) GetRevokedKeyIds() [][]byte {
 func (x *Directory) GetRecovery() *Recovery {
 	if x != nil {
 		return x.Recovery
+	}
+	return nil
+}
+
+func (x *Directory) GetTicketSalt() []byte {
+	if x != nil {
+		return x.TicketSalt
 	}
 	return nil
 }
@@ -2941,14 +2951,16 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x04tier\x18\x01 \x01(\tR\x04tier\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1f\n" +
 	"\vunix_micros\x18\x03 \x01(\x03R\n" +
-	"unixMicros\"\xb3\x02\n" +
+	"unixMicros\"\xd4\x02\n" +
 	"\tDirectory\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12C\n" +
 	"\vcontrollers\x18\x02 \x03(\v2!.ampgrant.wire.v1.ControllerEntryR\vcontrollers\x124\n" +
 	"\x06depots\x18\x03 \x03(\v2\x1c.ampgrant.wire.v1.DepotEntryR\x06depots\x12/\n" +
 	"\x06tokens\x18\x04 \x03(\v2\x17.ampgrant.wire.v1.TokenR\x06tokens\x12&\n" +
 	"\x0frevoked_key_ids\x18\x14 \x03(\fR\rrevokedKeyIds\x126\n" +
-	"\brecovery\x18\x1e \x01(\v2\x1a.ampgrant.wire.v1.RecoveryR\brecovery\"}\n" +
+	"\brecovery\x18\x1e \x01(\v2\x1a.ampgrant.wire.v1.RecoveryR\brecovery\x12\x1f\n" +
+	"\vticket_salt\x18\x15 \x01(\fR\n" +
+	"ticketSalt\"}\n" +
 	"\x0fControllerEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +

@@ -880,6 +880,11 @@ func (m *Directory) CloneVT() *Directory {
 		}
 		r.RevokedKeyIds = tmpContainer
 	}
+	if rhs := m.TicketSalt; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.TicketSalt = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2514,6 +2519,9 @@ func (this *Directory) EqualVT(that *Directory) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if string(this.TicketSalt) != string(that.TicketSalt) {
+		return false
 	}
 	if !this.Recovery.EqualVT(that.Recovery) {
 		return false
@@ -4840,6 +4848,15 @@ func (m *Directory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if len(m.TicketSalt) > 0 {
+		i -= len(m.TicketSalt)
+		copy(dAtA[i:], m.TicketSalt)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TicketSalt)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xaa
+	}
 	if len(m.RevokedKeyIds) > 0 {
 		for iNdEx := len(m.RevokedKeyIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.RevokedKeyIds[iNdEx])
@@ -6183,6 +6200,10 @@ func (m *Directory) SizeVT() (n int) {
 			l = len(b)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.TicketSalt)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Recovery != nil {
 		l = m.Recovery.SizeVT()
@@ -11881,6 +11902,40 @@ func (m *Directory) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RevokedKeyIds = append(m.RevokedKeyIds, make([]byte, postIndex-iNdEx))
 			copy(m.RevokedKeyIds[len(m.RevokedKeyIds)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TicketSalt", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TicketSalt = append(m.TicketSalt[:0], dAtA[iNdEx:postIndex]...)
+			if m.TicketSalt == nil {
+				m.TicketSalt = []byte{}
+			}
 			iNdEx = postIndex
 		case 30:
 			if wireType != 2 {

@@ -16,6 +16,7 @@ func Restore(snapshot *wire.Snapshot) (*State, error) {
 	s.clusterVersion = snapshot.FormatVersion
 	s.revision, s.topologyRevision = snapshot.Revision, snapshot.TopologyRevision
 	s.revokedKeyIDs, s.revokedFingerprints = snapshot.RevokedKeyIds, snapshot.RevokedTokenFingerprints
+	s.ticketSeed = snapshot.TicketSeed
 	s.lostEpochs.restore(snapshot.LostEpochs)
 	s.clock.unixMicros = snapshot.UnixMicros
 	s.clockJumps = clockJumps{snapshot.ClockJumpSumMicros, snapshot.ClockJumpUnixMicros}

@@ -55,6 +55,7 @@ func (s *State) TakeSnapshot() *Snapshot {
 			UnixMicros:               s.clock.unixMicros,
 			Tokens:                   getSortedValues(s.tokens),
 			RevokedKeyIds:            s.revokedKeyIDs,
+			TicketSeed:               s.ticketSeed,
 			Totals:                   s.totals.encode(),
 			Recovery:                 s.recovery,
 			LostEpochs:               s.lostEpochs.encode(),

@@ -37,6 +37,8 @@ type State struct {
 	tokens        map[string]*wire.Token
 	// revokedKeyIDs is sorted. A change replaces it, because snapshots and directories share it.
 	revokedKeyIDs [][]byte
+	// ticketSeed is empty until a key is revoked; see ticketsalt.go.
+	ticketSeed []byte
 	// revokedFingerprints is as in a wire.Revocations. It is replaced, never modified.
 	revokedFingerprints []uint64
 	clients             clientTable
@@ -116,6 +118,7 @@ func (s *State) Apply(entry *wire.Entry) (*Effects, error) {
 	}
 	s.applyLostEpochs(entry.LostEpochs)
 	s.applyLostRevocations(entry.LostRevocations)
+	s.applyTicketSeed(entry.TicketSeed)
 	if entry.DepotWork != nil {
 		s.applyDepotWork(entry.DepotWork)
 	}

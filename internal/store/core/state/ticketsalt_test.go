@@ -1,0 +1,55 @@
+package state_test
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/state"
+)
+
+func newSeedEntry(value byte) *wire.Entry {
+	return &wire.Entry{TicketSeed: bytes.Repeat([]byte{value}, state.TicketSeedBytes)}
+}
+
+func TestRevokedKeyNeverGetsTheCurrentTicketSalt(t *testing.T) {
+	h := newHarness(t)
+	device, leaked, remaining := bytes.Repeat([]byte{1}, 32), bytes.Repeat([]byte{2}, 32), bytes.Repeat([]byte{3}, 32)
+	require.False(t, h.state.NeedsTicketSeed())
+	h.requireSaved(newRevokeKeyWrite("admin", device))
+	require.True(t, h.state.NeedsTicketSeed())
+	require.Empty(t, h.state.DeriveTicketSalt(remaining))
+	require.True(t, h.applyEntry(newSeedEntry(1)).DirectoryChanged)
+	leakedSalt := h.state.DeriveTicketSalt(leaked)
+	require.NotEmpty(t, leakedSalt)
+
+	h.requireSaved(newRevokeKeyWrite("admin", leaked))
+
+	salt := h.state.DeriveTicketSalt(remaining)
+	assert.NotEmpty(t, salt)
+	assert.NotEqual(t, leakedSalt, salt)
+	assert.Empty(t, h.state.DeriveTicketSalt(leaked))
+	h.applyEntry(newSeedEntry(2))
+	assert.Equal(t, salt, restoreCopy(t, h.state.TakeSnapshot()).DeriveTicketSalt(remaining), "after a second seed and a snapshot")
+}
+
+func TestTicketSaltDependsOnTheSeed(t *testing.T) {
+	var salts [][]byte
+	for value := range byte(2) {
+		h := newHarness(t)
+		h.requireSaved(newRevokeKeyWrite("admin", bytes.Repeat([]byte{1}, 32)))
+		h.applyEntry(newSeedEntry(value))
+		salts = append(salts, h.state.DeriveTicketSalt(nil))
+	}
+	assert.NotEqual(t, salts[0], salts[1])
+}
+
+func TestStateOfVersion3NeedsNoTicketSeed(t *testing.T) {
+	h := newHarness(t)
+	h.requireSaved(newRevokeKeyWrite("admin", bytes.Repeat([]byte{1}, 32)))
+	h.downgradeToVersion3(func(*wire.Snapshot) {})
+	assert.False(t, h.state.NeedsTicketSeed())
+}
