@@ -16,3 +16,14 @@ A model's test of this fix found two gaps.
 
 No report proves that its epoch was the last. A controller that started after the backup may have taken the depot, raised its fallbacks and ended with the stores.
 The restored store gets the same inputs with and without that, so to trust the reported fallbacks would exceed the total in one of the two histories. The first gap therefore stays open.
+
+## The fix depended on a race
+
+A model ran the first case again, because a script of it had passed once and failed once. With the chargers offline throughout, all 10 runs passed, also with changing demand or a takeover.
+When 16 chargers returned 30 ms apart before the confirmation, both vehicles of the other depot stopped in 10 of 10 runs. We cannot tell whether the earlier failure was this one.
+
+- **Cause:** The store took the fixed current from the owner's demand, and its excused part from the records. An owner renews its demand at most every 50 ms, but writes a record at once. A charger that had just answered thus still counted at `max_amps`, and was no longer excused.
+- **Fix:** The demand states its own estimated part, and the higher of the two counts. All 10 runs pass.
+- **Rejected:** To excuse all that the records do not show as fixed would also excuse real current whose record is late. To report before each write would still miss a demand that waits for its allocation.
+- **Tests:** `TestDemandThatIsOlderThanTheRecordsPausesNoVehicleAfterARestore`, `TestDemandStatesItsEstimatedPartAfterARestore`, and the script of the first case.
+- **Cost:** One field in each demand.

@@ -105,7 +105,10 @@ type DepotDemand struct {
 	// The part of minimum_amps and lowest_budget_amps that only rules with floor_amps cause.
 	FloorAmps int32 `protobuf:"varint,11,opt,name=floor_amps,json=floorAmps,proto3" json:"floor_amps,omitempty"`
 	// How long before a scheduled start the owner divides by demand. Its chargers step down soon after that.
-	NearSeconds   int32 `protobuf:"varint,12,opt,name=near_seconds,json=nearSeconds,proto3" json:"near_seconds,omitempty"`
+	NearSeconds int32 `protobuf:"varint,12,opt,name=near_seconds,json=nearSeconds,proto3" json:"near_seconds,omitempty"`
+	// The part of the silent chargers' current that rests on unconfirmed ceilings and ends with their leases.
+	// It is as old as the other fields, while the records of the same write may be newer.
+	EstimatedAmps int32 `protobuf:"varint,13,opt,name=estimated_amps,json=estimatedAmps,proto3" json:"estimated_amps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -220,6 +223,13 @@ func (x *DepotDemand) GetFloorAmps() int32 {
 func (x *DepotDemand) GetNearSeconds() int32 {
 	if x != nil {
 		return x.NearSeconds
+	}
+	return 0
+}
+
+func (x *DepotDemand) GetEstimatedAmps() int32 {
+	if x != nil {
+		return x.EstimatedAmps
 	}
 	return 0
 }
@@ -786,7 +796,7 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	"\x1campgrant/wire/v1/total.proto\x12\x10ampgrant.wire.v1\"|\n" +
 	"\fBudgetReport\x125\n" +
 	"\x06demand\x18\x01 \x01(\v2\x1d.ampgrant.wire.v1.DepotDemandR\x06demand\x125\n" +
-	"\x06usages\x18\x02 \x03(\v2\x1d.ampgrant.wire.v1.BudgetUsageR\x06usages\"\xf8\x03\n" +
+	"\x06usages\x18\x02 \x03(\v2\x1d.ampgrant.wire.v1.BudgetUsageR\x06usages\"\x9f\x04\n" +
 	"\vDepotDemand\x12!\n" +
 	"\fminimum_amps\x18\x01 \x01(\x05R\vminimumAmps\x12!\n" +
 	"\fvehicle_amps\x18\x02 \x01(\x05R\vvehicleAmps\x12!\n" +
@@ -802,7 +812,8 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	" \x01(\x05R\x12laggingMinimumAmps\x12\x1d\n" +
 	"\n" +
 	"floor_amps\x18\v \x01(\x05R\tfloorAmps\x12!\n" +
-	"\fnear_seconds\x18\f \x01(\x05R\vnearSecondsB\r\n" +
+	"\fnear_seconds\x18\f \x01(\x05R\vnearSeconds\x12%\n" +
+	"\x0eestimated_amps\x18\r \x01(\x05R\restimatedAmpsB\r\n" +
 	"\v_fixed_amps\"\xa3\x02\n" +
 	"\vBudgetUsage\x12\x17\n" +
 	"\arule_id\x18\x01 \x01(\tR\x06ruleId\x12\x18\n" +

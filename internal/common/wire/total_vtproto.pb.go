@@ -59,6 +59,7 @@ func (m *DepotDemand) CloneVT() *DepotDemand {
 	r.LaggingMinimumAmps = m.LaggingMinimumAmps
 	r.FloorAmps = m.FloorAmps
 	r.NearSeconds = m.NearSeconds
+	r.EstimatedAmps = m.EstimatedAmps
 	if rhs := m.FixedAmps; rhs != nil {
 		tmpVal := *rhs
 		r.FixedAmps = &tmpVal
@@ -312,6 +313,9 @@ func (this *DepotDemand) EqualVT(that *DepotDemand) bool {
 		return false
 	}
 	if this.NearSeconds != that.NearSeconds {
+		return false
+	}
+	if this.EstimatedAmps != that.EstimatedAmps {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -680,6 +684,11 @@ func (m *DepotDemand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EstimatedAmps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EstimatedAmps))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.NearSeconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NearSeconds))
@@ -1293,6 +1302,9 @@ func (m *DepotDemand) SizeVT() (n int) {
 	if m.NearSeconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NearSeconds))
 	}
+	if m.EstimatedAmps != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EstimatedAmps))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1865,6 +1877,25 @@ func (m *DepotDemand) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NearSeconds |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EstimatedAmps", wireType)
+			}
+			m.EstimatedAmps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EstimatedAmps |= int32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

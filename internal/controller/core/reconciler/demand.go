@@ -63,6 +63,19 @@ func (r *Reconciler) getUnreleasableAmps(index int) unit.Amps {
 	return account.GetLastingExposure()
 }
 
+// sumEstimatedAmps returns the wire.DepotDemand.EstimatedAmps of model, which must describe the present.
+func (r *Reconciler) sumEstimatedAmps(model demandModel) unit.Amps {
+	if len(model.bounds) == 0 {
+		return 0
+	}
+	return slices.Max(model.sumPhases(r.layout.NewCounters(), func(index int) unit.Amps {
+		if account := r.ledger.GetAccount(index); account.IsEstimate() {
+			return model.loads[index].fixedAmps - account.GetFallbackExposure()
+		}
+		return 0
+	}))
+}
+
 func (r *Reconciler) listSilentAmps(getAmps func(*ledger.Account) unit.Amps) []unit.Amps {
 	fixed := slices.Repeat([]unit.Amps{allocator.NotFixed}, len(r.chargers))
 	for index := range r.chargers {

@@ -75,6 +75,7 @@ func (r *Reconciler) reportBudgets(now unit.Instant, hasRisen bool) {
 	model := r.newDemandModel()
 	if t.demand == nil || t.demandRevision != r.shared.Revision {
 		t.demand, t.demandRevision = model.computeDemand(r.planner.allocator, r.policy, t.budgetIDs), r.shared.Revision
+		t.demand.EstimatedAmps = int32(r.sumEstimatedAmps(model))
 	}
 	report := &wire.BudgetReport{Demand: t.demand}
 	for _, id := range t.budgetIDs {

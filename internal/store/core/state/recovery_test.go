@@ -173,6 +173,25 @@ func TestOfflineDepotPausesNoVehicleUnderATotalThatHeldInTheBackup(t *testing.T)
 	}
 }
 
+func TestDemandThatIsOlderThanTheRecordsPausesNoVehicleAfterARestore(t *testing.T) {
+	for _, estimatedAmps := range []int32{32, 0} {
+		h := newTotalHarness(t)
+		require.NoError(t, h.state.StartGeneration(h.now.UnixMicro(), newToken("recovery", "admin")))
+		h.connectController("a", 2)
+		for _, chargerID := range []string{"n1", "n2"} {
+			h.writeRecord("north", chargerID, &wire.ChargerRecord{Responsive: true, TargetAmps: 12, LimitCeilingAmps: 12})
+		}
+		demand := newDemand(32, 0)
+		demand.EstimatedAmps = estimatedAmps
+		h.reportDemand("south", demand, &wire.BudgetUsage{Version: h.getBudget("south").Version, HeldAmps: 32, FixedAmps: 32})
+
+		h.writeRecord("south", "s1", &wire.ChargerRecord{Responsive: true})
+		h.reportDemand("north", newDemand(0, 2), &wire.BudgetUsage{Version: h.getBudget("north").Version, HeldAmps: 24})
+
+		assert.Equal(t, estimatedAmps > 0, h.getBudget("north").FitsMinimums, "estimatedAmps %d", estimatedAmps)
+	}
+}
+
 func TestTotalThatHasHeldSinceTheRestoreExcusesNoEstimate(t *testing.T) {
 	h := newTotalHarness(t)
 	require.NoError(t, h.state.StartGeneration(h.now.UnixMicro(), newToken("recovery", "admin")))

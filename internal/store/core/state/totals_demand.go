@@ -225,7 +225,9 @@ func (d *depotEstimate) excuseEstimates(claim *division.Claim, budget *wire.Budg
 	case budget.IsScheduled:
 	case budget.HeldInBackup && len(claim.Weights) == 0:
 		d.unexcusedAmps = new(claim.UnconfirmedAmps)
-		claim.UnconfirmedAmps = max(claim.UnconfirmedAmps, min(d.sumRecords(getEstimatedAmps), claim.StageAmps[division.StageFixed]))
+		// The demand may still count a charger whose answer the records already have.
+		estimatedAmps := max(d.sumRecords(getEstimatedAmps), d.demand.GetEstimatedAmps())
+		claim.UnconfirmedAmps = max(claim.UnconfirmedAmps, min(estimatedAmps, claim.StageAmps[division.StageFixed]))
 	case !budget.HeldInBackup && d.unexcusedAmps != nil:
 		claim.UnconfirmedAmps = *d.unexcusedAmps
 	}
