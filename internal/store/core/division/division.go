@@ -56,7 +56,7 @@ type Claim struct {
 	// IsFromBackup is set until the depot has reported after that restore, which may have lost the readings that StageAmps rests on.
 	IsFromBackup bool
 
-	// UnconfirmedAmps is the part of StageFixed that the depot's first report may remove.
+	// UnconfirmedAmps is the part of StageFixed and StageMinimum that the depot's first report may remove.
 	UnconfirmedAmps int32
 	// AlwaysTakesFixed takes all of StageFixed from each limit, even if another limit keeps the share
 	// below it. The depot draws that current anyway, so no other claim can have it.

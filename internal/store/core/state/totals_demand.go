@@ -255,6 +255,10 @@ func (d *depotEstimate) newClaim(budget *wire.Budget, followsDemand bool) *divis
 	minimumAmps := demand.MinimumAmps
 	if d.demand == nil && d.getLowestAmps != nil { // The silent chargers may load another phase than the vehicles.
 		minimumAmps = d.getLowestAmps() - d.getSilentAmps()
+		// Only the owner knows how much of the worst-case base load its readings free for those minimums.
+		if slices.ContainsFunc(d.readings, func(reading *wire.Reading) bool { return !reading.IsStale }) {
+			claim.UnconfirmedAmps += min(minimumAmps, d.loads.baseLoadAmps)
+		}
 	}
 	claim.StageAmps[division.StageMinimum] = fixedAmps + minimumAmps
 	claim.StageAmps[division.StageWorstCaseMinimum] = fixedAmps + minimumAmps

@@ -422,6 +422,28 @@ func TestDryRunOmitsThePendingDivisionOfAnUnrelatedTotal(t *testing.T) {
 	}
 }
 
+func TestFirstDivisionPausesNoVehicleForABaseLoadThatAReadingMayFree(t *testing.T) {
+	for _, hasReading := range []bool{true, false} {
+		h, north := newHarness(t), newDepot("north", "n1")
+		north.Circuits[0].MaxBaseLoadAmps = 20
+		h.connectController("a", 1)
+		h.putDepots(north, newDepot("south", "s1"))
+		running := &wire.ChargerRecord{Responsive: true, DemandMaxAmps: 32, TargetAmps: 16, LimitCeilingAmps: 16}
+		h.writeRecord("north", "n1", running.CloneVT())
+		h.writeRecord("south", "s1", running.CloneVT())
+		if hasReading {
+			reading := &wire.Reading{DepotId: "north", CircuitId: north.Circuits[0].Id, Amps: []int32{2, 2, 2}}
+			h.requireSaved(&wire.Write{TokenId: "admin", Change: &wire.Write_Reading{Reading: reading}})
+		}
+
+		h.requireSaved(newRuleWrite("utility", "feeder", newTotal(28)))
+
+		northBudget, southBudget := h.getBudget("north"), h.getBudget("south")
+		require.Equal(t, hasReading, northBudget.FitsMinimums && southBudget.FitsMinimums, "hasReading %v", hasReading)
+		require.LessOrEqual(t, *northBudget.MaxAmps+*southBudget.MaxAmps, int32(28))
+	}
+}
+
 func TestFirstDivisionAddsSilentChargersAndVehiclesByPhase(t *testing.T) {
 	h, north := newHarness(t), newDepot("north", "n1", "n2")
 	north.Chargers[0].PhaseMask, north.Chargers[1].PhaseMask = 1, 2
