@@ -8,5 +8,9 @@
 - **Test:** `TestAcceptedStopEndsNoDrainWhileTheChargerContradictsIt`.
 - **Failed first fix:** It needed a current reading, which the Status that accepts 0 A never has. The independent test of the fixes, run by a model, showed that on real processes (`fixes17-contradicted-stop-still-ends-drain`). The drain now lasts there.
 - **Cost:** A model that computes its composite schedule wrongly, reports `Charging` at 0 A and sends no samples drains only when its session ends.
-- **Remainder:** A charger that ignores limits but has had its maximum has shown nothing wrong yet, so its acceptance still ends the drain. So does the disconnect of a trusted one, whose acceptance also frees its current for its neighbours: in that case the two still draw 36 A under an enforced cap of 20 A. These are the known issue of models that follow no limit.
-- **Also open:** One reconnect ends such a drain, because a new connection clears `showsWrongLimit` (`fixes18-reconnect-ends-contradicted-drain`, `TestReconnectEndsNoDrainThatTheChargerContradicts`). It was found too late for a fix.
+- **Remainder:** A charger that ignores limits but has had its maximum has shown nothing wrong yet, so its acceptance still ends the drain. So does one whose wrong readings only an earlier owner has seen. The acceptance of a trusted one also frees its current for its neighbours. These are the known issue of models that follow no limit.
+- **Second case:** One reconnect ended such a drain (`fixes18-reconnect-ends-contradicted-drain`, from the independent test of the fixes, run by a model). A new connection cleared `showsWrongLimit`, a disconnect made the charger silent, and a successor knew of no reading.
+- **Second fix:** A contradicted stop is stored in the device state (`contradicts_stop`), which a restore also takes from the lost epoch. Only evidence ends it: the end of `Charging` on a connection that has reported it, an idle charger, or a reading or sample of 0 A. A wrong reading now counts for the whole epoch, so a reconnect before the stop hides nothing.
+- **Rejected:** Storing the contradiction of any limit. A model with a wrong composite schedule that fails during a session would then never drain by its lease (`TestLeaseEndsTheDrainOfAnOfflineChargerWithWrongReadings`).
+- **Tests:** `TestReconnectEndsNoDrainThatTheChargerContradicts`, `TestReconnectBeforeTheStopEndsNoDrainThatTheChargerContradicts`
+- **Cost:** One field in format version 4. A charger that goes offline for good while it contradicts a stop must be isolated.

@@ -25,8 +25,8 @@ A seed that still fails is an expected failure of `TestKnownFailures`. A change 
 | A meter stops just after a takeover beside a silent charger, and a share of 0 A is not raised in time. | 87354144514, 120004500788 | Not traced further. |
 | A lease that ends with the readings runs out while meters stop amid takeovers. | 120003900803 | Not traced further. |
 | An overdrawing charger counts at its former `max_amps`, and the oracle at the lowered one. | 34000236332 | That is [deliberate](bug-lower-max-amps-frees-overdrawn-current.md). |
-| A native charger ignores its limits and draws 32 A, and its `max_amps` is lowered to 12 A. A restore and two takeovers follow within 4 s, and a cap of 15 A reads `enforced`. | 95348102545 | A draw above `max_amps` counts only once one owner has seen it for 3 s. No fix was tried. The seed passes at 97ad424, for a reason that was not traced. |
-| Not traced. | 95348015183, 95348024903, 95348049682, 95348057396, 95348067139, 95348105747, 95348141296, 95348168879, 95348171861, 95348204685, 95348210412 | The final sweep found them too late. |
+| The oracle is wrong: it gives a silent charger one current for now and for after the readings. This one counts at its fallback ceiling of 6 A now, and at its stored step of 0 A then, so its neighbour rightly holds 6/6 A. | 95348015183 | The limits fit the budget in both cases. One seed did not justify a wider oracle. |
+| Not traced. | 95348024903, 95348049682, 95348057396, 95348067139, 95348105747, 95348141296, 95348168879, 95348171861, 95348204685, 95348210412 | The final sweep found them too late. |
 | The oracle is wrong: a preferred vehicle takes the current. It lacks the case of a silent neighbour at its step, and of one that its increase interval holds at 0 A. | 3513002414, 21000350703 | Two seeds did not justify a wider exemption. |
 
 ## The arguments against fixing needless stops

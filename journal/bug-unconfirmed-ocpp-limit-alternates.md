@@ -7,4 +7,4 @@
 - **Test:** `TestUnconfirmedRestoreUndoesNoCutThatAnOCPPChargerHasYetToAnswer` shows the first rise.
 - **Cost:** A cut that is withdrawn within its round trip lasts until the confirmation, like any other.
 - **Later:** The recorded load has the same alternation without a restore, up to 228 times in 2 s. It follows if a metered circuit's worst case has no headroom for the accepted limit (`TestWithdrawnCutWithoutWorstCaseHeadroomStartsNoOscillation`). cd1c64c has the same code. A grant above an unanswered one now always needs headroom.
-- **Open:** The recorded load at 3ef0406 has no alternation. But in its 14 restores, an OCPP charger's step to 0 A was undone four times before the confirmation. The two that were read lasted 0.03 and 0.36 s. The cause is not traced, and no test reproduces it.
+- **Afterwards:** The recorded load at 3ef0406 has no alternation, but [a step that was undone](bug-unconfirmed-step-is-undone.md).

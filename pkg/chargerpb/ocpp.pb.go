@@ -1389,9 +1389,11 @@ type OcppDeviceState struct {
 	// The latest reading without a vehicle showed no more than the accepted limit.
 	ShowsLimitWhileVacant bool `protobuf:"varint,9,opt,name=shows_limit_while_vacant,json=showsLimitWhileVacant,proto3" json:"shows_limit_while_vacant,omitempty"`
 	// A boot or a reading has left it open whether the charger holds the guard.
-	MayLackGuard  bool `protobuf:"varint,15,opt,name=may_lack_guard,json=mayLackGuard,proto3" json:"may_lack_guard,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MayLackGuard bool `protobuf:"varint,15,opt,name=may_lack_guard,json=mayLackGuard,proto3" json:"may_lack_guard,omitempty"`
+	// The charger has accepted 0 A, its state and its readings have contradicted that, and nothing has shown a stop since.
+	ContradictsStop bool `protobuf:"varint,16,opt,name=contradicts_stop,json=contradictsStop,proto3" json:"contradicts_stop,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *OcppDeviceState) Reset() {
@@ -1490,6 +1492,13 @@ func (x *OcppDeviceState) GetShowsLimitWhileVacant() bool {
 func (x *OcppDeviceState) GetMayLackGuard() bool {
 	if x != nil {
 		return x.MayLackGuard
+	}
+	return false
+}
+
+func (x *OcppDeviceState) GetContradictsStop() bool {
+	if x != nil {
+		return x.ContradictsStop
 	}
 	return false
 }
@@ -1699,7 +1708,7 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\tis_vetoed\x18\x06 \x01(\bR\bisVetoed\x12$\n" +
 	"\x0eis_token_bound\x18\a \x01(\bR\fisTokenBound\x12\x1e\n" +
 	"\bstart_wh\x18\b \x01(\x03H\x00R\astartWh\x88\x01\x01B\v\n" +
-	"\t_start_whJ\x04\b\x05\x10\x06\"\x91\x04\n" +
+	"\t_start_whJ\x04\b\x05\x10\x06\"\xbc\x04\n" +
 	"\x0fOcppDeviceState\x12)\n" +
 	"\x10firmware_version\x18\x01 \x01(\tR\x0ffirmwareVersion\x12G\n" +
 	" untrusted_firmware_connection_id\x18\x02 \x01(\x04R\x1duntrustedFirmwareConnectionId\x12'\n" +
@@ -1710,7 +1719,8 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x14may_have_been_set_up\x18\a \x01(\bR\x10mayHaveBeenSetUp\x124\n" +
 	"\x16handover_connection_id\x18\b \x01(\x04R\x14handoverConnectionId\x127\n" +
 	"\x18shows_limit_while_vacant\x18\t \x01(\bR\x15showsLimitWhileVacant\x12$\n" +
-	"\x0emay_lack_guard\x18\x0f \x01(\bR\fmayLackGuard\"\x88\x01\n" +
+	"\x0emay_lack_guard\x18\x0f \x01(\bR\fmayLackGuard\x12)\n" +
+	"\x10contradicts_stop\x18\x10 \x01(\bR\x0fcontradictsStop\"\x88\x01\n" +
 	"\vOcppRefusal\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12%\n" +

@@ -377,6 +377,7 @@ func (m *OcppDeviceState) CloneVT() *OcppDeviceState {
 	r.HandoverConnectionId = m.HandoverConnectionId
 	r.ShowsLimitWhileVacant = m.ShowsLimitWhileVacant
 	r.MayLackGuard = m.MayLackGuard
+	r.ContradictsStop = m.ContradictsStop
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1016,6 +1017,9 @@ func (this *OcppDeviceState) EqualVT(that *OcppDeviceState) bool {
 		return false
 	}
 	if this.MayLackGuard != that.MayLackGuard {
+		return false
+	}
+	if this.ContradictsStop != that.ContradictsStop {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2266,6 +2270,18 @@ func (m *OcppDeviceState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ContradictsStop {
+		i--
+		if m.ContradictsStop {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.MayLackGuard {
 		i--
 		if m.MayLackGuard {
@@ -2900,6 +2916,9 @@ func (m *OcppDeviceState) SizeVT() (n int) {
 	}
 	if m.MayLackGuard {
 		n += 2
+	}
+	if m.ContradictsStop {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6147,6 +6166,26 @@ func (m *OcppDeviceState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayLackGuard = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContradictsStop", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ContradictsStop = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

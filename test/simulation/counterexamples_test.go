@@ -92,11 +92,3 @@ func (pinned pinnedSchedule) expectFailure(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "seed-"+pinned.name, pinned.symptom, failure)
 }
-
-// These schedules exceed a cap, which TestKnownFailures never tolerates.
-func TestKnownFailuresOfCaps(t *testing.T) {
-	t.Parallel()
-	for _, pinned := range readPinnedSchedules(t, "testdata/open_cap_seeds.txt") {
-		t.Run(pinned.name, pinned.expectFailure)
-	}
-}

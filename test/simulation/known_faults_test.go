@@ -31,6 +31,7 @@ var knownFaults = map[string]knownFault{
 	"scheduled cap beside an untrusted clock":   {Features{HasOCPP: true}, (*world).runUntrustedClockBehindStep, PropertyCaps, "the enforced value of rule boundary:"},
 	"scheduled total beside an untrusted clock": {Features{HasOCPP: true, HasTotals: true}, (*world).runUntrustedClockBehindStep, PropertyCaps, "the enforced value of boundary:"},
 	"short step back beside a frozen clock":     {Features{HasMeters: true}, (*world).runShortStepBackBesideFrozenClock, PropertyCaps, "the enforced value of the rating"},
+	"clock correction just after a step":        {Features{HasOCPP: true}, (*world).runCorrectionAfterStep, PropertyAdmission, "before the restore is confirmed"},
 	"retirement before a confirmation":          {Features{HasSecondPath: true}, (*world).runRetirementBeforeConfirmation, PropertyNoStop, "stops its vehicle"},
 	"stopped meter before a confirmation":       {Features{HasMeters: true}, (*world).runStoppedMeterBeforeConfirmation, PropertyNoStop, "stops its vehicle"},
 	"return of OCPP chargers after a restore":   {Features{HasOCPP: true}, (*world).runReturnOfStations, PropertyNoStop, "is sent 0 A"},
@@ -142,5 +143,26 @@ func (w *world) runReturnOfStations() {
 				w.oracle.reportViolation(PropertyNoStop, "%v is sent 0 A, although no rule or demand has changed", s)
 			}
 		}
+	}
+}
+
+// runCorrectionAfterStep sets a station's clock back, as a Heartbeat reply may, just after it has taken a step to 0 A (S15).
+func (w *world) runCorrectionAfterStep() {
+	const notice = 70 * time.Second
+	s, end := w.stations[0], w.now+notice
+	if s.isUncontrolled() || s.charger.GetState().LimitAmps == 0 {
+		return
+	}
+	w.saveBindingCap("boundary", 0, notice)
+	w.runUntil(w.now + 5*time.Second)
+	w.takeBackup()
+	w.restoreBackup()
+	for w.now < end && s.charger.GetState().LimitAmps > 0 && w.oracle.violation == nil {
+		w.runUntil(w.now + 100*time.Millisecond)
+	}
+	wasStopped := s.charger.GetState().LimitAmps == 0
+	s.charger.StepClock(-500 * time.Millisecond)
+	if s.step(); wasStopped && s.charger.GetState().LimitAmps > 0 {
+		w.oracle.reportViolation(PropertyAdmission, "%v rises from 0 A before the restore is confirmed", s)
 	}
 }

@@ -49,7 +49,7 @@ var directedMutations = []directedMutation{
 		{depotFile, "s.raiseForeignRecords(target, raisedIndexes)", ""},
 	}}},
 	{selectSequence("move at the start of an overdraw"), mutation{"S13 drain ends despite a measured current", []edit{
-		{recordFile, "if c.config.Draining && c.showsDraw && c.goal.IsResponsive {", "if false {"},
+		{recordFile, "c.showsDraw && c.goal.IsResponsive ||", "false ||"},
 	}}},
 	{selectEdits("replace"), mutation{"S15 retired device frees the current of a lost replacement", []edit{
 		{replacementFile, "if c.config.MayBeReplaced &&", "if false &&"},

@@ -34,7 +34,9 @@ type Charger struct {
 	// showsDraw is set while the latest measurement of a native charger is above 0 A by more than its error,
 	// or an OCPP charger reports that it charges above its limit.
 	showsDraw bool
-	share     shareState
+	// contradictsStop is the argument of RecordContradictedStop.
+	contradictsStop bool
+	share           shareState
 	// reportedShareAmps is the argument of RecordReportedShare.
 	reportedShareAmps unit.Amps
 	// setupWriteNumber is that of the first write with isConfigured, until the store has it, and otherwise 0.
@@ -58,6 +60,7 @@ func (c *Charger) inheritRecord(now unit.Instant, stored *wire.ChargerRecord, ha
 
 	isLeased := r.ceiling.LimitAmps > r.ceiling.FallbackAmps
 	inherited := ledger.Reservation{Profile: r.ceiling, IsStoredCeiling: true, IsEstimate: r.isEstimate || r.IsResponsive && isLeased}
+	inherited.MayHaveSettled = c.config.OCPP != nil && r.isConfigured && r.IsResponsive
 	inherited.MayBeFromRestore = r.isEstimate && wire.IsRecoveredRevision(uint64(c.authority.epoch))
 	inherited.HeldUntil = min(inherited.HeldUntil, now.Add(c.hold))
 	// The predecessor's clock is unknown, so the steps of scheduled caps release nothing. But its
@@ -77,6 +80,7 @@ func (c *Charger) inheritRecord(now unit.Instant, stored *wire.ChargerRecord, ha
 	c.authority.ledger.Reserve(now, c.index, inherited, r.stepDelay)
 	if c.isOverdrawStored = r.isOverdrawing; r.isOverdrawing {
 		c.RecordOverdraw(now, r.ceiling.FallbackAmps)
+		c.setSuspectedDraw(r.ceiling.LimitAmps)
 	}
 	c.inheritSetup(now)
 }

@@ -68,12 +68,14 @@ func (c *Charger) copyUnstoredEvidence(now unit.Instant, old *Charger) {
 	}
 	if isReset := old.isOverdrawStored && !c.isOverdrawing; old.isOverdrawing && !isReset {
 		c.RecordOverdraw(now, old.account.GetFloor())
+		c.setSuspectedDraw(max(c.account.GetSuspectedDraw(), old.account.GetSuspectedDraw()))
 	}
 }
 
 func (c *Charger) copyKnowledge(now unit.Instant, old *Charger) {
 	c.epoch, c.sequence, c.isFenced, c.goal = old.epoch, old.sequence, old.isFenced, old.goal
 	c.binding.deviceID, c.lacksClock, c.showsDraw, c.held = old.binding.deviceID, old.lacksClock, old.showsDraw, old.held
+	c.contradictsStop = old.contradictsStop
 	if old.share != shareUnknown {
 		c.recordKnownShare()
 	}
@@ -81,6 +83,9 @@ func (c *Charger) copyKnowledge(now unit.Instant, old *Charger) {
 		c.withdrawSetup()
 	}
 	c.authority.ledger.CopyReservations(now, c.index, old.account)
+	if old.isOverdrawing { // The stored ceiling may still have a draw that a later Status has refuted.
+		c.setSuspectedDraw(0)
+	}
 	c.copyUnstoredEvidence(now, old)
 	if old.isFenced {
 		c.holdForReplacement(now, c.usable.LimitAmps)

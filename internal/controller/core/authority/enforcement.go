@@ -149,6 +149,11 @@ func (c *Charger) voidBounds() {
 	a.caps.raised, a.caps.hasVoidedBounds = append(a.caps.raised, c.config.AllCounters...), true
 }
 
+// HasVoidedBounds is TakeVoidedBounds without its effect.
+func (a *Authority) HasVoidedBounds() bool {
+	return a.caps.hasVoidedBounds
+}
+
 // TakeVoidedBounds reports whether a charger has turned out since the last call to draw more than it was granted.
 func (a *Authority) TakeVoidedBounds() (hasVoided bool) {
 	hasVoided, a.caps.hasVoidedBounds = a.caps.hasVoidedBounds, false

@@ -129,6 +129,23 @@ func (c *Charger) RecordExcess(now, sampledAt unit.Instant, amps unit.Amps, wind
 	c.RecordOverdraw(now, drawAmps)
 }
 
+// RecordSuspectedDraw takes the current that an overdrawing native charger shows. Until RecordExcess has proved it, the part above
+// the floor cuts no neighbour, but no cap that it would exceed is reported as enforced. The limit ceiling passes it on to a successor.
+func (c *Charger) RecordSuspectedDraw(now unit.Instant, amps unit.Amps) {
+	if c.setSuspectedDraw(amps) {
+		c.Review(now)
+	}
+}
+
+func (c *Charger) setSuspectedDraw(amps unit.Amps) (hasChanged bool) {
+	if !c.isOverdrawing || c.config.OCPP != nil || amps <= c.account.GetFloor() || !c.isPlausibleDraw(amps) {
+		amps = 0
+	}
+	hasChanged = amps != c.account.GetSuspectedDraw()
+	c.authority.ledger.SetSuspectedDraw(c.index, amps)
+	return hasChanged
+}
+
 // isPlausibleDraw is false for a current that neither the charger nor its fuses could carry, as one in milliamperes.
 func (c *Charger) isPlausibleDraw(amps unit.Amps) bool {
 	isOverloaded := func(circuit int) bool { return amps > c.authority.layout.Circuits[circuit].RatingAmps }
@@ -139,6 +156,15 @@ func (c *Charger) isPlausibleDraw(amps unit.Amps) bool {
 func (c *Charger) RecordDraw(now unit.Instant, showsDraw bool) {
 	if c.showsDraw != showsDraw {
 		c.showsDraw = showsDraw
+		c.Review(now)
+	}
+}
+
+// RecordContradictedStop says whether an OCPP charger may go on drawing under the 0 A that it has accepted.
+// Unlike RecordDraw, that prolongs its drain while it is disconnected too.
+func (c *Charger) RecordContradictedStop(now unit.Instant, contradictsStop bool) {
+	if c.contradictsStop != contradictsStop {
+		c.contradictsStop = contradictsStop
 		c.Review(now)
 	}
 }

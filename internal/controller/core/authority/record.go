@@ -71,9 +71,10 @@ func (c *Charger) SetGoal(now unit.Instant, goal Goal) {
 // buildRecord returns the record that the charger should have, and the lowest
 // limit ceiling that covers its exposure and lets it reach its target.
 func (c *Charger) buildRecord(now unit.Instant) (r record, requiredAmps unit.Amps) {
-	requiredAmps = max(c.account.GetExposure(), c.goal.TargetAmps)
+	requiredAmps = max(c.account.GetExposure(), c.account.GetSuspectedDraw(), c.goal.TargetAmps)
 	// Ceilings of 0 A would end the drain before the measurements have proved or refuted an overdraw (S13).
-	if c.config.Draining && c.showsDraw && c.goal.IsResponsive {
+	// An isolated charger has them already, and must keep them.
+	if c.config.Draining && (c.showsDraw && c.goal.IsResponsive || c.contradictsStop && c.written.ceiling.LimitAmps > 0) {
 		requiredAmps = max(requiredAmps, 1)
 	}
 	r = record{Goal: c.goal, recordFlags: recordFlags{len(c.binding.deviceID) > 0, c.isConfigured, c.isOverdrawing}, isEstimate: c.account.IsEstimate()}

@@ -18,5 +18,5 @@ func (c *Charger) holdForReplacement(now unit.Instant, amps unit.Amps) {
 
 // IsHeldOnlyForReplacement reports whether the drain would have ended without HoldForReplacement.
 func (c *Charger) IsHeldOnlyForReplacement() bool {
-	return c.config.MayBeReplaced && c.account.HasOnlyFloor() && !c.isOverdrawing && !c.showsDraw
+	return c.config.MayBeReplaced && c.account.HasOnlyFloor() && !c.isOverdrawing && !c.showsDraw && !c.contradictsStop
 }

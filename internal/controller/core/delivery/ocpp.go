@@ -147,6 +147,7 @@ func (o *ocpp) HandleStatus(now unit.Instant, route Route, status *chargerpb.Sta
 	o.admission.isSendDue = true
 	isKnownIdle := status.Ocpp.Demand != chargerpb.OcppDemand_OCPP_DEMAND_UNKNOWN && !o.hasTransaction()
 	o.admission.hasBeenIdle = o.admission.hasBeenIdle || isKnownIdle
+	o.updateContradictedStop(now, isKnownIdle)
 	o.drawsNothing = o.hasStopped(isKnownIdle)
 	o.Authority.RecordDraw(now, o.contradictsLimit())
 	var ownSequence uint64
@@ -186,7 +187,7 @@ func (o *ocpp) startConnection(now unit.Instant, status *chargerpb.Status) {
 	o.needsGuard = o.needsGuard || o.hasLostProfiles()
 	o.energyBaseWh = o.Demand.EnergyWh - status.SessionEnergyWh
 	o.limitMismatch = nil
-	o.showsWrongLimit, o.showsStationLimit = false, false
+	o.showsWrongLimit, o.showsStationLimit, o.hasReportedCharging = false, false, false
 	// The last connection may have been dead for long, and an earlier owner have cut the limit since (O5).
 	if !o.isOwn(o.accepted.GetEpoch()) {
 		o.accepted = nil

@@ -31,6 +31,8 @@ type ocppLease struct {
 	renewsGuard bool
 	// firstStep is nil unless the grant has a step before its lease ends.
 	firstStep *chargerpb.Step
+	// steps are those of the grant.
+	steps []*chargerpb.Step
 }
 
 // getLeaseDuration returns the time from its anchor at which a profile goes to the
@@ -211,10 +213,12 @@ func (o *ocpp) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane, 
 	grant.RequiresIdle = a.IsTrusted() && !o.hasUnusableClock() && o.requiresIdle(terms.LimitAmps, lane)
 	grant.Epoch, grant.Sequence = uint64(epoch), uint64(sequence)
 
-	o.lease = ocppLease{terms, from, sequence, now, grant.Ocpp.IsSetup, a.IsTrusted(), o.needsGuard, findStepWithinLease(grant)}
+	o.keepDueSteps(now)
+	o.lease = ocppLease{terms, from, sequence, now, grant.Ocpp.IsSetup, a.IsTrusted(), o.needsGuard, findStepWithinLease(grant), nil}
 	if len(o.inheritedSteps) > 0 {
 		grant.Steps = mergeGrantSteps(o.inheritedSteps.appendTo(grant.Steps), maxOCPPStepCount)
 	}
+	o.lease.steps = grant.Steps
 	o.GrantedAmps, o.needsGrant, o.retryAt, o.unacceptedSince = terms.LimitAmps, false, unit.DistantFuture, min(o.unacceptedSince, now)
 	o.MustStop = false
 	o.admission.recordGrant(terms.LimitAmps)

@@ -1,6 +1,8 @@
 package delivery
 
 import (
+	"math"
+	"slices"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
@@ -16,6 +18,8 @@ const (
 	maxOCPPStepCount = 2
 	// maxStepError is how much earlier than necessary a step may be. Anchors are whole seconds.
 	maxStepError = 2 * clockResolution
+	// dueStepMargin covers the way of a grant to the charger, and the error of its clock.
+	dueStepMargin = 5 * time.Second
 )
 
 func (o *ocpp) offerTerms(now unit.Instant, limitAmps unit.Amps, from anchor) ledger.Profile {
@@ -83,6 +87,18 @@ func (o *ocpp) timeSteps(grant *chargerpb.Grant, steps []ledger.Step, from ancho
 // getStepDelay returns the time from an anchor to a step. The hold of the period before must have ended when the cap starts.
 func (o *ocpp) getStepDelay(step ledger.Step, from anchor) time.Duration {
 	return o.depot.Clock.GetTimeUntil(from.receivedAt, step.From.Nominal)/103*100 - getClockMargin(o.getConfig())
+}
+
+// keepDueSteps precedes a grant. Until a restore is confirmed, that grant and all later ones repeat each step that the charger may have
+// taken by its arrival. Otherwise a renewal with a later step, or the postponement of the cap, would raise the limit again (S15).
+func (o *ocpp) keepDueSteps(now unit.Instant) {
+	if !o.Authority.IsUnconfirmed() {
+		return
+	}
+	offset := time.Duration(max(o.status.Ocpp.ClockOffsetSeconds, 0)) * time.Second
+	dueClock := o.status.Clock + (offset + now.Sub(o.heardAt) + dueStepMargin).Microseconds()
+	steps := slices.DeleteFunc(slices.Concat(o.lease.steps, o.accepted.GetSteps()), func(step *chargerpb.Step) bool { return step.GetClock() > dueClock })
+	o.inheritedSteps = mergeGrantSteps(inheritedSteps(steps).appendTo(o.inheritedSteps), math.MaxInt)
 }
 
 func findStepWithinLease(grant *chargerpb.Grant) *chargerpb.Step {

@@ -53,6 +53,8 @@ type ocppTrust struct {
 	showsWrongLimit bool
 	// hasShownWrongLimit is the same for any connection of this epoch.
 	hasShownWrongLimit bool
+	// hasReportedCharging is set once a Status of this connection has had is_charging.
+	hasReportedCharging bool
 	// showsStationLimit is set if those readings have the sum of the connectors' limits, and not the limit of one.
 	showsStationLimit bool
 	// suspectedLoss is nil unless a transaction's start may yet explain a limitMismatch.
@@ -81,6 +83,7 @@ func (o *ocpp) loadDeviceState(now unit.Instant) {
 		o.storeDeviceState()
 	}
 	o.applyDeviceState(now)
+	o.Authority.RecordContradictedStop(now, o.deviceState.ContradictsStop)
 }
 
 // updateDeviceState keeps what status shows beyond the end of its connection (O9).
@@ -276,7 +279,7 @@ func (o *ocpp) countFailedSetupReading(now unit.Instant) {
 func (o *ocpp) hasStopped(isKnownIdle bool) bool {
 	hasAcceptedStop := o.hasAcceptedLatest() && o.lease.terms.LimitAmps == 0
 	if o.distrust != "" {
-		return isKnownIdle || hasAcceptedStop && !o.contradictsLimit()
+		return isKnownIdle || hasAcceptedStop && !o.deviceState.ContradictsStop
 	}
 	shownAmps, isShown := o.getShownLimit()
 	showsStop := isShown && shownAmps == 0 || !isShown && !o.status.Ocpp.IsCharging
@@ -288,10 +291,35 @@ func (o *ocpp) hasStopped(isKnownIdle bool) bool {
 func (o *ocpp) contradictsLimit() bool {
 	reported := o.status.Ocpp
 	shownAmps, isShown := o.getShownLimit()
-	measuresNothing := reported.MeasuredAmps != nil && *reported.MeasuredAmps == 0
 	// The Status that accepts a limit has no current reading, and so refutes no earlier one.
 	showsHigherLimit := isShown && shownAmps > unit.Amps(o.status.LimitAmps) || !reported.IsReadingCurrent && o.hasShownWrongLimit
-	return o.showsWrongLimit && showsHigherLimit && reported.IsCharging && !measuresNothing
+	return (o.showsWrongLimit || o.hasShownWrongLimit) && showsHigherLimit && reported.IsCharging && !o.measuresNothing()
+}
+
+func (o *ocpp) measuresNothing() bool {
+	amps := o.status.Ocpp.MeasuredAmps
+	return amps != nil && *amps == 0
+}
+
+// updateContradictedStop keeps a contradiction of an accepted 0 A until there is evidence of a stop. A new connection
+// or owner has no readings yet, and a connection may lack the charger's state, so neither of them ends it.
+func (o *ocpp) updateContradictedStop(now unit.Instant, isKnownIdle bool) {
+	status, contradictsStop := o.status, o.deviceState.ContradictsStop
+	o.hasReportedCharging = o.hasReportedCharging || status.Ocpp.IsCharging
+	shownAmps, isShown := o.getShownLimit()
+	switch {
+	case status.Sequence != 0 && status.LimitAmps == 0 && o.contradictsLimit():
+		contradictsStop = true
+	case !status.Ocpp.IsCharging && (o.hasReportedCharging || isKnownIdle), isShown && shownAmps == 0, o.measuresNothing():
+		contradictsStop = false
+	case o.hasAcceptedLatest() && status.LimitAmps > 0:
+		contradictsStop = false
+	}
+	if contradictsStop != o.deviceState.ContradictsStop {
+		o.deviceState.ContradictsStop = contradictsStop
+		o.storeDeviceState()
+	}
+	o.Authority.RecordContradictedStop(now, contradictsStop)
 }
 
 func (o *ocpp) allowsSetup(now unit.Instant) bool {

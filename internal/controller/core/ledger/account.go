@@ -18,6 +18,9 @@ type Reservation struct {
 	IsStoredCeiling bool
 	// IsEstimate is set for a stored ceiling that may be above all that was granted.
 	IsEstimate bool
+	// MayHaveSettled is set for a stored ceiling from before a cut that the charger may have accepted and
+	// followed since. The load is then an estimate, although the ceiling itself was granted.
+	MayHaveSettled bool
 	// MayBeFromRestore is set for an estimate that may be the charger's maximum, which no owner has allowed.
 	MayBeFromRestore bool
 }
@@ -64,8 +67,10 @@ type Account struct {
 	floorAmps unit.Amps
 	// isFloorEstimate is set if floorAmps is for a device that may not exist.
 	isFloorEstimate bool
-	isEstimate      bool
-	// isLoadEstimate is isEstimate, and also set if such a floor is above all reservations.
+	// suspectedAmps is a draw that the charger has shown, and that is neither proven nor refuted. It reserves nothing.
+	suspectedAmps unit.Amps
+	isEstimate    bool
+	// isLoadEstimate is isEstimate, and also set if such a floor is above all reservations, or if one may have settled.
 	isLoadEstimate bool
 	// estimatedAmps is the part of steppedAmps that is such an estimate or a stored ceiling.
 	estimatedAmps      unit.Amps
@@ -122,6 +127,17 @@ func (a *Account) HasOnlyFloor() bool {
 // GetFloor returns the argument of the latest Ledger.SetFloor.
 func (a *Account) GetFloor() unit.Amps {
 	return a.floorAmps
+}
+
+// GetSuspectedDraw returns the argument of the latest Ledger.SetSuspectedDraw.
+func (a *Account) GetSuspectedDraw() unit.Amps {
+	return a.suspectedAmps
+}
+
+// GetSuspectedExcess returns the part of GetSuspectedDraw above the floor. Reservations
+// are not subtracted, because a stored sum ceiling may count less than them.
+func (a *Account) GetSuspectedExcess() unit.Amps {
+	return max(a.suspectedAmps-a.floorAmps, 0)
 }
 
 // GetSteppedExposure returns the exposure less the steps that have passed by the store's clock.

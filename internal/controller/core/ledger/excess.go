@@ -29,6 +29,8 @@ type View struct {
 	// restoreEstimateCount counts the accounts with an estimate from a restore. Peaks may include one until restorePeaksUntil.
 	restoreEstimateCount int
 	restorePeaksUntil    unit.Instant
+	// suspectedCount counts the accounts with a suspected draw.
+	suspectedCount int
 }
 
 // counter has the sums of the accounts on one circuit and phase, or of one account.
@@ -302,6 +304,22 @@ func (v *View) GetBoundWithoutSteps(counter int32) unit.Amps {
 // GetBound returns the most that the chargers on a counter really draw.
 func (v *View) GetBound(counter int32) unit.Amps {
 	return v.counters[counter].boundAmps
+}
+
+// HasSuspectedDraw reports whether any account has one.
+func (v *View) HasSuspectedDraw() bool {
+	return v.suspectedCount > 0
+}
+
+// SumSuspectedExcess adds up Account.GetSuspectedExcess on a counter.
+func (v *View) SumSuspectedExcess(counter int32) (amps unit.Amps) {
+	if !v.HasSuspectedDraw() {
+		return 0
+	}
+	for charger := range v.layout.IterateChargers(counter) {
+		amps += v.accounts[charger].GetSuspectedExcess()
+	}
+	return amps
 }
 
 // GetBaseLoad returns a counter's present base load.

@@ -103,6 +103,17 @@ func (l *Ledger) SetFloor(now unit.Instant, charger int, amps unit.Amps, isEstim
 	l.updateAccount(now, charger)
 }
 
+// SetSuspectedDraw records a draw of amps that is not proven yet, or with 0 that there is none. It changes no exposure.
+func (l *Ledger) SetSuspectedDraw(charger int, amps unit.Amps) {
+	a := &l.accounts[charger]
+	if a.suspectedAmps > 0 {
+		l.suspectedCount--
+	}
+	if a.suspectedAmps = amps; amps > 0 {
+		l.suspectedCount++
+	}
+}
+
 // SetCeiling replaces the highest ceiling that the store may have for the charger.
 func (l *Ledger) SetCeiling(now unit.Instant, charger int, ceiling Profile, isShareStored bool) {
 	a := &l.accounts[charger]
@@ -224,12 +235,13 @@ func (l *Ledger) Advance(now unit.Instant) (lowered []int, expiryCount int) {
 // updateAccount derives the charger's currents and its part of the sums from its reservations.
 func (l *Ledger) updateAccount(now unit.Instant, charger int) {
 	a := &l.accounts[charger]
-	exposureAmps, isEstimate, hasSteps := a.floorAmps, false, len(a.ceiling.Steps) > 0
+	exposureAmps, isEstimate, mayHaveSettled, hasSteps := a.floorAmps, false, false, len(a.ceiling.Steps) > 0
 	a.fallbackAmps, a.standingAmps = a.floorAmps, 0
 	for index := range a.entries {
 		e := &a.entries[index]
 		exposureAmps, a.fallbackAmps = max(exposureAmps, e.LimitAmps), max(a.fallbackAmps, e.FallbackAmps)
 		isEstimate, hasSteps = isEstimate || e.IsEstimate, hasSteps || len(e.Steps) > 0
+		mayHaveSettled = mayHaveSettled || e.MayHaveSettled && e.LimitAmps > a.floorAmps
 		if !e.isSuperseded() {
 			a.standingAmps = max(a.standingAmps, e.LimitAmps)
 		}
@@ -237,7 +249,7 @@ func (l *Ledger) updateAccount(now unit.Instant, charger int) {
 			l.nextRelease = min(l.nextRelease, e.HeldUntil)
 		}
 	}
-	isLoadEstimate := isEstimate || a.isFloorEstimate && !slices.ContainsFunc(a.entries, func(e entry) bool { return e.LimitAmps >= a.floorAmps })
+	isLoadEstimate := isEstimate || mayHaveSettled || a.isFloorEstimate && !slices.ContainsFunc(a.entries, func(e entry) bool { return e.LimitAmps >= a.floorAmps })
 	steppedAmps := exposureAmps
 	if a.hasSteps, a.isShareConstant = hasSteps, hasSteps; hasSteps {
 		steppedAmps = l.scheduleSteps(a)

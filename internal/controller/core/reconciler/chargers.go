@@ -58,6 +58,9 @@ type chargerState struct {
 	settling     settlingLimit
 	// settledClock is when the vehicle has left each limit from before the first sample of sampleBootID.
 	settledClock int64
+	// These are from the newest Status of a native charger.
+	statusBootID uint64
+	statusClock  int64
 }
 
 func (c *chargerState) getDeadline() unit.Instant {
@@ -138,6 +141,7 @@ func (r *Reconciler) HandleStatus(now unit.Instant, handle Handle, route deliver
 	r.pauseUnstoredStop(now, index)
 	r.observeVehicle(now, index)
 	r.readMeasurement(now, index, status)
+	r.readSuspectedDraw(now, index, status)
 	r.observeProgress(index)
 	// A fence or a discard may show that a vehicle runs which the planner took for paused, and so did not protect.
 	r.needsAllocation = r.needsAllocation || r.targets[index] == 0 && r.isRunning(index)

@@ -32,10 +32,12 @@ func (s *Snapshot) GetEnforcement(rule *wire.Rule) *wire.Enforcement {
 	if !s.isClockKnown {
 		return result
 	}
-	m := s.measureRule(active, present)
+	m := s.measureRule(active, newStatusPeriod(0))
 	result.Applied, result.Enforced, result.ExcessAmps = true, m.ChargerAmps == 0, int32(m.ChargerAmps)
 	if result.BaseLoadExcess = s.reportBaseLoadExcess(m); !result.Enforced {
-		result.Blockers = s.findBlockers(s.listExceedingChargers(active, present), func(index int) unit.Amps { return s.chargers[index].excessAmps })
+		result.Blockers = s.findBlockers(s.listExceedingChargers(active, newStatusPeriod(0)), func(index int) unit.Amps {
+			return max(s.chargers[index].excessAmps, 0) + s.ledger.GetAccount(index).GetSuspectedExcess()
+		})
 	} else if !hasStart(active) {
 		s.checkUnreleasedSteps(result, active)
 	} else {
@@ -108,7 +110,7 @@ func (s *Snapshot) checkScheduledCaps(result *wire.Enforcement, rule *wire.Rule)
 	if !isPlanned {
 		return
 	}
-	start := period{from: startsAt, since: unit.DistantFuture}
+	start := newStatusPeriod(startsAt)
 	m := s.measureRule(rule, start)
 	if result.Secured, result.BaseLoadExcess = m.ChargerAmps == 0, s.reportBaseLoadExcess(m); result.Secured {
 		result.UntrustedChargerIds = s.listUntrustedChargers(rule)
@@ -127,8 +129,12 @@ func (s *Snapshot) checkScheduledCaps(result *wire.Enforcement, rule *wire.Rule)
 
 // listUntrustedChargers returns the ids of the chargers whose steps the rule's caps may need although their clocks
 // are not trusted (O4). All chargers count at their maximums, because any limit or step may still rise before the start.
+// A budget counts as 0 A, because any later division may lower it.
 func (s *Snapshot) listUntrustedChargers(rule *wire.Rule) (ids []string) {
 	for counter, capAmps := range s.policy.IterateCaps(rule) {
+		if rule.IsBudget() {
+			capAmps = 0
+		}
 		if _, isCharger := s.layout.FindCounterCharger(counter); !isCharger && capAmps >= s.layout.Circuits[s.layout.GetCircuit(counter)].RatingAmps {
 			continue // No rating relies on such a step.
 		}

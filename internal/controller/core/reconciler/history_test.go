@@ -397,3 +397,21 @@ func TestHistoryHasAnExcessThatConfirmedChargersProveAfterATakeover(t *testing.T
 		})
 	}
 }
+
+func TestCapStaysEnforcedInATakeoverAfterOneOfTwoMetersHasStopped(t *testing.T) {
+	for _, circuitID := range []string{"main", "office"} {
+		for delay := time.Duration(0); delay <= 22*time.Second; delay += time.Second {
+			f := newTwoMeterTotalFixture(t)
+			rule := f.putCap("utility", 90)
+			f.run(3 * time.Second)
+			delete(f.meterAmps, circuitID)
+			f.run(delay)
+			f.setCutOff("a", true)
+			f.takeOver()
+			for range 150 {
+				f.run(100 * time.Millisecond)
+				require.True(t, f.getEnforcement(rule).Enforced, "takeover %v after the meter of %s has stopped", delay, circuitID)
+			}
+		}
+	}
+}

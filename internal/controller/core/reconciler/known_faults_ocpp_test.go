@@ -50,22 +50,3 @@ func TestOCPPChargerStepsDownAtTheStartOfAScheduledCap(t *testing.T) {
 	require.Less(t, leadTime, 90*time.Second)
 	expectFault(t, leadTime > 10*time.Second, "the step is more than 10 s early")
 }
-
-func TestReconnectEndsNoDrainThatTheChargerContradicts(t *testing.T) {
-	f, connectionID := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased}, "a"), uint64(1)
-	f.putCap("operator", 40)
-	f.devices["a"].changeStatus = func(status *chargerpb.Status) {
-		if status.Ocpp != nil {
-			status.BootId, status.Ocpp.IsCharging, status.Ocpp.ScheduledAmps = connectionID, true, new(int32(64))
-		}
-	}
-	f.runStations(2 * time.Minute)
-	f.depot.Circuits = append(f.depot.Circuits, &wire.Circuit{Id: "panel", Parent: "main", RatingAmps: 64})
-	f.depot.Chargers[0].Circuit = "panel"
-	f.putTopology()
-	f.runStations(30 * time.Second)
-	require.True(t, f.getReport("a").Draining)
-	connectionID++
-	f.runStations(30 * time.Second)
-	expectFault(t, !f.getReport("a").Draining, "the drain has ended")
-}

@@ -4,11 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/meter"
-	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
 func TestRatingHoldsWhenTheBaseLoadRisesPastItsMaximum(t *testing.T) {
@@ -51,17 +48,4 @@ func TestMeterThatStopsAsAControllerStartsStopsNoVehicle(t *testing.T) {
 	f.run(15 * time.Second)
 	f.requireLimits(20, 20)
 	expectFault(t, f.hasStopped("a"), "the vehicle stops when the last reading ends")
-}
-
-func TestFirstSampleAboveMaxAmpsWithdrawsEnforced(t *testing.T) {
-	f := newFallbackFreeFixture(t, 64, 0, 32)
-	rule := f.putCap("safety", 40)
-	f.devices["a"].changeStatus = func(status *chargerpb.Status) { status.MeasuredAmps = new(int32(50)) }
-	for startTime := f.now; !f.getRecord(0).IsOverdrawing; f.run(stepDuration) {
-		require.Less(t, f.now.Sub(startTime), time.Minute)
-	}
-	wasEnforced := f.getEnforcement(rule).Enforced
-	f.run(15 * time.Second)
-	require.False(t, f.getEnforcement(rule).Enforced)
-	expectFault(t, wasEnforced, "a cap of 40 A reads enforced at 50 A")
 }

@@ -420,10 +420,6 @@ func TestTakeoverBetweenRemovalAndAdditionEndsNoMinimumPauseWithoutStoppedAt(t *
 	expectFault(t, f.devices["a"].GetLimit().ActiveAmps > 0, "the vehicle restarts within its minimum pause")
 }
 
-func TestHistoryHasNoExcessOfStoredCeilingsIfAllChargersAreAcknowledged(t *testing.T) {
-	expectFault(t, measureExcessAfterSettledCut(t, topology.TrustAcknowledged) > 0, "the history has an excess")
-}
-
 func TestStatusGivesNoStoredCeilingAsTheLimitOfASilentCharger(t *testing.T) {
 	f := newFallbackFreeFixture(t, 20, 0, 32, 32)
 	f.setCutOff("a", true)
@@ -431,17 +427,4 @@ func TestStatusGivesNoStoredCeilingAsTheLimitOfASilentCharger(t *testing.T) {
 	f.run(3 * time.Second)
 	require.EqualValues(t, 10, f.devices["a"].GetLimit().ActiveAmps)
 	expectFault(t, f.getReport("a").LimitAmps > 10, "the limit in the report is above the one in force")
-}
-
-func TestScheduledTotalOverAnAcknowledgedChargerStaysSecuredAtItsNextDivision(t *testing.T) {
-	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustAcknowledged}, "a")
-	f.runStations(time.Minute)
-	total := &wire.Rule{Scope: &wire.Scope{Fleet: true}, TotalMaxAmps: new(int32(64))}
-	f.scheduleRule(total, 2*time.Minute)
-	f.runStations(10 * time.Second)
-	require.Empty(t, f.getEnforcement(total).UntrustedChargerIds)
-	other := &wire.Depot{Id: otherDepotID, TimeZone: "UTC", Circuits: []*wire.Circuit{{Id: "main", RatingAmps: 64, MaxBaseLoadAmps: 10}}}
-	f.saveWrite(&wire.Write{Change: &wire.Write_Topology{Topology: &wire.TopologyChange{PutDepots: []*wire.Depot{other}}}})
-	f.runStations(10 * time.Second)
-	expectFault(t, len(f.getEnforcement(total).UntrustedChargerIds) > 0, "the total is no longer secured")
 }

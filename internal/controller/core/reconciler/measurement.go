@@ -34,9 +34,16 @@ type period struct {
 	// isForHistory counts no more after the readings than the chargers could draw. A stored share that was
 	// never granted keeps a cap from being enforced, because a successor may grant it, but exceeds nothing.
 	isForHistory bool
+	// isForStatus also counts suspected draws, which move no budget and prove no excess.
+	isForStatus bool
 }
 
 var present = period{since: unit.DistantFuture}
+
+// newStatusPeriod takes the start of a scheduled cap, or 0 for now.
+func newStatusPeriod(from unit.StoreTime) period {
+	return period{from: from, since: unit.DistantFuture, isForStatus: true}
+}
 
 func newHistoryPeriod(since unit.Instant) period {
 	return period{since: since, isForHistory: true}
@@ -45,6 +52,9 @@ func newHistoryPeriod(since unit.Instant) period {
 // measureCap returns the excess over one cap. On a metered circuit a cap must hold both beside
 // the reading and after its end, because a charger that is cut off cannot be told of that.
 func (v *depotView) measureCap(counter int32, capAmps unit.Amps, p period) ledger.Excess {
+	if p.isForStatus {
+		capAmps -= v.ledger.SumSuspectedExcess(counter)
+	}
 	constraint := ledger.Constraint{Counter: counter, From: ledger.Breakpoint{Nominal: p.from}, Amps: capAmps}
 	excess := v.ledger.ComputePeakExcess(constraint, p.since)
 	baseLoadAmps := v.ledger.GetBaseLoad(counter)

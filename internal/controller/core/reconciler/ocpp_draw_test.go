@@ -217,13 +217,13 @@ func TestUnconfirmedRestoreUndoesNoCutThatAnOCPPChargerHasYetToAnswer(t *testing
 
 // measureExcessAfterSettledCut saves a cap that holds, after a takeover that finds the ceilings from before a cut.
 // Charger a has the trust acknowledged, and b has otherTrust.
-func measureExcessAfterSettledCut(t *testing.T, otherTrust topology.Trust) int {
+func measureExcessAfterSettledCut(t *testing.T, otherTrust topology.Trust, failureDelay time.Duration) int {
 	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustAcknowledged}, "a", "b")
 	f.depot.Chargers[1].Ocpp.Trust, f.devices["b"].demand.MaxAmps = string(otherTrust), 64
 	f.putTopology()
 	f.runStations(2 * time.Minute)
 	f.putRule(&wire.Rule{Id: "cut", Tier: "utility", Scope: &wire.Scope{Depot: "north"}, MaxAmps: new(int32(30))})
-	f.runStations(3 * time.Second)
+	f.runStations(failureDelay)
 	f.isOwnerDead = true
 	f.run(20 * time.Second)
 	f.isOwnerDead = false
@@ -234,7 +234,23 @@ func measureExcessAfterSettledCut(t *testing.T, otherTrust topology.Trust) int {
 }
 
 func TestStoredCeilingOfAnAcknowledgedChargerProvesNoExcess(t *testing.T) {
-	require.Zero(t, measureExcessAfterSettledCut(t, topology.TrustLeased))
+	require.Zero(t, measureExcessAfterSettledCut(t, topology.TrustLeased, 3*time.Second))
+}
+
+func TestHistoryHasNoExcessOfStoredCeilingsIfAllChargersAreAcknowledged(t *testing.T) {
+	for _, failureDelay := range []time.Duration{400 * time.Millisecond, 3 * time.Second} {
+		require.Zero(t, measureExcessAfterSettledCut(t, topology.TrustAcknowledged, failureDelay), failureDelay)
+	}
+}
+
+func TestHistoryHasAnExcessOfAcknowledgedChargersOnceTheyHaveAnsweredASuccessor(t *testing.T) {
+	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustAcknowledged}, "a")
+	f.runStations(2 * time.Minute)
+	f.takeOver()
+	f.runStations(time.Minute)
+	f.putCap("utility", 40)
+	f.run(30 * time.Second)
+	require.Equal(t, 24, f.getHighestExcess())
 }
 
 func TestWithdrawnCutWithoutWorstCaseHeadroomStartsNoOscillation(t *testing.T) {

@@ -73,7 +73,7 @@ func (r *Reconciler) buildSummary(now unit.Instant) *wire.DepotSummary {
 	}
 	isOverCap := func(counter int32) bool {
 		amps, _ := r.policy.GetCaps(counter)
-		return r.measureCap(counter, amps, present).ChargerAmps > 0
+		return r.measureCap(counter, amps, newStatusPeriod(0)).ChargerAmps > 0
 	}
 	for circuit := range r.layout.Circuits {
 		counters := slices.Collect(r.layout.IterateCounters(circuit))
@@ -107,7 +107,7 @@ func (r *Reconciler) buildSummary(now unit.Instant) *wire.DepotSummary {
 func (r *Reconciler) countUnsecuredHorizons() (count int32) {
 	for _, h := range r.schedule.listHorizons() {
 		for counter, capAmps := range h.Caps {
-			if capAmps != unit.Unlimited && r.measureCap(int32(counter), capAmps, period{from: h.From.Nominal, since: unit.DistantFuture}).ChargerAmps > 0 {
+			if capAmps != unit.Unlimited && r.measureCap(int32(counter), capAmps, newStatusPeriod(h.From.Nominal)).ChargerAmps > 0 {
 				count++
 				break
 			}

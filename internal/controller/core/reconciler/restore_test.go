@@ -1,6 +1,7 @@
 package reconciler_test
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
@@ -194,5 +196,30 @@ func TestSafetyCutAfterARestoreKeepsTheShareThatAChargerReports(t *testing.T) {
 		f.run(time.Second)
 
 		f.requireLimits(expectedAmps)
+	}
+}
+
+func TestNoGrantUndoesADueStepOfAnOCPPChargerBeforeTheConfirmation(t *testing.T) {
+	getStopClock := func(grant *chargerpb.Grant) int64 {
+		if index := slices.IndexFunc(grant.Steps, func(step *chargerpb.Step) bool { return step.MaxAmps == 0 }); index >= 0 {
+			return grant.Steps[index].Clock
+		}
+		return math.MaxInt64
+	}
+	for lead, isKept := range map[time.Duration]bool{-time.Second: true, time.Second: true, 30 * time.Second: false} {
+		f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased}, "a")
+		f.runStations(time.Minute)
+		f.restore()
+		f.runStations(10 * time.Second)
+		f.scheduleCap("stop", 0, 3*time.Minute)
+		f.runStations(10 * time.Second)
+		stopClock := getStopClock(f.getLatestGrant("a"))
+		// Without a Status, the owner sends no grant that takes the step ahead of the charger.
+		f.run(unit.StoreTime(stopClock).Sub(f.readStoreClock()) - lead)
+		require.Equal(t, stopClock, getStopClock(f.getLatestGrant("a")))
+		f.scheduleCap("stop", 0, time.Hour)
+		f.runStations(10 * time.Second)
+		grant := f.getLatestGrant("a")
+		require.Equal(t, isKept, grant.LimitAmps == 0 || getStopClock(grant) <= stopClock, lead)
 	}
 }

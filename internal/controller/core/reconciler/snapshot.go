@@ -31,6 +31,8 @@ type Snapshot struct {
 	frozenCounters []int32
 	// exceededTotalIDs has the totals whose status in the store lacks an excess of this depot.
 	exceededTotalIDs []string
+	// hasUnreportedLoad is set if a charger may draw more than any budget report has counted.
+	hasUnreportedLoad bool
 
 	scheduled    schedule.Rules
 	calendar     schedule.Calendar
@@ -96,6 +98,7 @@ func (r *Reconciler) buildSnapshot(now unit.Instant, summary *wire.DepotSummary)
 		isClockKnown:   r.clock.IsKnown(),
 	}
 	s.exceededTotalIDs = r.totals.listUnsavedExcesses()
+	s.hasUnreportedLoad = r.ledger.HasSuspectedDraw() || r.authority.HasVoidedBounds()
 	for index := range r.chargers {
 		progress, account := r.chargers[index].progress, r.ledger.GetAccount(index)
 		limitAmps, steppedTargetAmps := r.describeSteps(now, index)

@@ -375,6 +375,21 @@ func TestScheduledCapIsNotSecuredByAnUntrustedClock(t *testing.T) {
 	}
 }
 
+func TestScheduledTotalOverAnAcknowledgedChargerIsNotSecuredByABudgetThatMayFall(t *testing.T) {
+	for trust, expectedIDs := range map[topology.Trust][]string{topology.TrustAcknowledged: {"a"}, topology.TrustLeased: nil} {
+		f := newStationFixture(t, topology.OCPPModel{Trust: trust}, "a")
+		f.runStations(time.Minute)
+		total := &wire.Rule{Scope: &wire.Scope{Fleet: true}, TotalMaxAmps: new(int32(64))}
+		f.scheduleRule(total, 2*time.Minute)
+		f.runStations(10 * time.Second)
+		require.Equal(t, expectedIDs, f.getEnforcement(total).UntrustedChargerIds)
+		other := &wire.Depot{Id: otherDepotID, TimeZone: "UTC", Circuits: []*wire.Circuit{{Id: "main", RatingAmps: 64, MaxBaseLoadAmps: 10}}}
+		f.saveWrite(&wire.Write{Change: &wire.Write_Topology{Topology: &wire.TopologyChange{PutDepots: []*wire.Depot{other}}}})
+		f.runStations(10 * time.Second)
+		require.Equal(t, expectedIDs, f.getEnforcement(total).UntrustedChargerIds)
+	}
+}
+
 func TestScheduledTotalReliesOnNoUntrustedClock(t *testing.T) {
 	for _, isCutOff := range []bool{false, true} {
 		f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustAcknowledged}, "a")

@@ -206,6 +206,10 @@ func (s *Snapshot) addBudgetBlockers(result *wire.Enforcement, totalID string) {
 			continue
 		}
 		report := s.GetEnforcement(budget)
+		if s.hasUnreportedLoad {
+			result.Enforced, result.Secured = result.Enforced && (report.Enforced || !report.Applied), result.Secured && (report.Secured || !report.Scheduled)
+			result.ExcessAmps = max(result.ExcessAmps, report.ExcessAmps)
+		}
 		if len(result.Blockers) == 0 {
 			result.Blockers = report.Blockers
 		}

@@ -347,3 +347,27 @@ func TestTakeoverStartsNoPauseForAVehicleThatWasWaiting(t *testing.T) {
 	f.run(20 * time.Second)
 	f.requireLimits(16, 16)
 }
+
+func TestSuccessorCountsAnUnstoredPauseFromTheReportedStop(t *testing.T) {
+	for _, isRestored := range []bool{false, true} {
+		f := newMinimumPauseFixture(t)
+		if isRestored {
+			f.restore()
+			f.run(time.Second)
+		}
+		f.dropsWrites = true
+		f.putCap("utility", 0)
+		f.run(15 * time.Second)
+		if f.dropsWrites = false; isRestored {
+			f.saveWrite(&wire.Write{Change: &wire.Write_ConfirmRecovery{ConfirmRecovery: true}})
+		} else {
+			f.takeOver()
+		}
+		f.run(time.Second)
+		f.deleteRule("cap")
+		f.run(3900 * time.Millisecond)
+		f.requireLimits(0)
+		f.run(time.Second)
+		f.requireLimits(32)
+	}
+}

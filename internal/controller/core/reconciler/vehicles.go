@@ -1,6 +1,7 @@
 package reconciler
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -114,6 +115,7 @@ func (r *Reconciler) pauseReportedStop(now unit.Instant, index int, status *char
 	if minPause == 0 || !c.progress.Authority.IsFenced() || status.LimitAmps != 0 || status.StoppedAt <= 0 || status.StoppedAt > status.Clock {
 		return
 	}
+	c.mayHaveUnstoredStop = false
 	// The two clocks may differ by 2%.
 	if age := time.Duration(status.Clock-status.StoppedAt) * time.Microsecond / 100 * 98; age < minPause {
 		c.vehicle.PausedUntil = max(c.vehicle.PausedUntil, now.Add(minPause-age))
@@ -285,6 +287,24 @@ func (r *Reconciler) readMeasurement(now unit.Instant, index int, status *charge
 	}
 	c.vehicle.RecordUsage(m, c.progress.Demand.GetLowerAmps(r.layout.Chargers[index].MinAmps))
 	r.observeVehicle(now, index)
+}
+
+// readSuspectedDraw follows readMeasurement. The first Status that an owner gets may be of any age, and so refutes nothing.
+func (r *Reconciler) readSuspectedDraw(now unit.Instant, index int, status *chargerpb.Status) {
+	c, account := &r.chargers[index], r.ledger.GetAccount(index)
+	order := cmp.Or(cmp.Compare(status.BootId, c.statusBootID), cmp.Compare(status.Clock, c.statusClock))
+	if order <= 0 || status.Ocpp != nil {
+		return
+	}
+	amps := unit.Amps(status.LimitAmps)
+	if m := (vehicle.Measurement{Amps: unit.Amps(status.GetMeasuredAmps())}); m.Exceeds(max(amps, account.GetFloor())) {
+		amps = m.Amps
+	}
+	if c.statusBootID == 0 && !c.progress.Authority.IsFenced() {
+		amps = max(amps, account.GetSuspectedDraw())
+	}
+	c.statusBootID, c.statusClock = status.BootId, status.Clock
+	c.progress.Authority.RecordSuspectedDraw(now, amps)
 }
 
 // settlingLimit follows a native charger's reported limits by its own clock. The ledger also allows for

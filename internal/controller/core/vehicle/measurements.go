@@ -90,6 +90,11 @@ func exceeds(measuredAmps, limitAmps unit.Amps) bool {
 	return measuredAmps > limitAmps+max(1, limitAmps/10)
 }
 
+// Exceeds reports whether the measurement is above limitAmps by more than its error.
+func (m Measurement) Exceeds(limitAmps unit.Amps) bool {
+	return exceeds(m.Amps, limitAmps)
+}
+
 // ShowsDraw reports whether the measurement would be an overdraw of a limit of 0 A.
 func (m Measurement) ShowsDraw() bool {
 	return exceeds(m.Amps, 0)

@@ -92,6 +92,7 @@ func mergeDeviceStates(stored, lost []byte, hasLostSetup bool) []byte {
 	merged := before.CloneVT()
 	merged.HasLostProfiles, merged.MayLackGuard = before.HasLostProfiles || reported.HasLostProfiles, before.MayLackGuard || reported.MayLackGuard
 	merged.MayHaveBeenSetUp = before.MayHaveBeenSetUp || reported.MayHaveBeenSetUp || hasLostSetup
+	merged.ContradictsStop = before.ContradictsStop || reported.ContradictsStop
 	merged.ConnectorCount = max(before.ConnectorCount, reported.ConnectorCount)
 	// The lease may be the only profile, so the guard must be written first (O6). An owner takes a missing handover for MayHaveDisabled.
 	if reported.Handover.GetIsGuardUnconfirmed() && before.Handover.GetGuardFailure() == "" {

@@ -1,0 +1,126 @@
+package reconciler_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+// suspectedDrawRules each allow 40 A, and return whether status says that this holds.
+var suspectedDrawRules = map[string]func(f *fixture) (isHeld func() bool){
+	"depot cap": func(f *fixture) func() bool {
+		rule := f.putCap("safety", 40)
+		return func() bool { return f.getEnforcement(rule).Enforced }
+	},
+	"charger cap": func(f *fixture) func() bool {
+		rule := &wire.Rule{Id: "cap", Tier: "operator", Scope: &wire.Scope{Charger: "a"}, MaxAmps: new(int32(40))}
+		f.putRule(rule)
+		return func() bool { return f.getEnforcement(rule).Enforced }
+	},
+	"total": func(f *fixture) func() bool {
+		rule := &wire.Rule{Id: "cap", Tier: "utility", Scope: &wire.Scope{Fleet: true}, TotalMaxAmps: new(int32(40))}
+		f.putRule(rule)
+		return func() bool { return f.getEnforcement(rule).Enforced && f.budgetReport.Usages[0].HeldAmps <= 40 }
+	},
+	"scheduled cap": func(f *fixture) func() bool {
+		rule := f.putScheduledCap(40, 10*time.Minute)
+		return func() bool { return f.getEnforcement(rule).Secured }
+	},
+	"rating": func(f *fixture) func() bool {
+		f.depot.Circuits[0].RatingAmps = 40
+		f.putTopology()
+		return func() bool { return f.owner.Summarize(f.now).OverCapCount == 0 }
+	},
+}
+
+// startSuspectedDraw makes charger a, of 32 A, show 50 A, and returns after its first such Status.
+func (f *fixture) startSuspectedDraw(distort func(*chargerpb.Status)) {
+	f.devices["a"].changeStatus = distort
+	for startedAt := f.now; !f.getRecord(0).IsOverdrawing; f.run(stepDuration) {
+		require.Less(f.t, f.now.Sub(startedAt), time.Minute)
+	}
+}
+
+func showMeasuredOverdraw(status *chargerpb.Status) {
+	status.MeasuredAmps = new(int32(50))
+}
+
+func TestFirstSampleAboveMaxAmpsWithdrawsEnforced(t *testing.T) {
+	distortions := map[string]func(*chargerpb.Status){
+		"measurement": showMeasuredOverdraw,
+		"limit":       func(status *chargerpb.Status) { status.LimitAmps = 50 },
+	}
+	events := map[string]func(*fixture){
+		"no event": func(*fixture) {},
+		"takeover": (*fixture).takeOver,
+		"edit":     func(f *fixture) { f.depot.Chargers[0].MaxAmps--; f.putTopology() },
+		"takeover beside a cut-off charger": func(f *fixture) {
+			f.setCutOff("a", true)
+			f.takeOver()
+		},
+	}
+	for ruleName, putRule := range suspectedDrawRules {
+		for distortionName, distort := range distortions {
+			for eventName, event := range events {
+				t.Run(ruleName+", "+distortionName+", "+eventName, func(t *testing.T) {
+					f := newFallbackFreeFixture(t, 64, 0, 32)
+					isHeld := putRule(f)
+					f.run(15 * time.Second)
+					require.True(t, isHeld())
+					f.startSuspectedDraw(distort)
+					for step := range int(40 * time.Second / stepDuration) {
+						require.False(t, isHeld(), "step %d", step)
+						if step == 100 || step == 200 {
+							event(f)
+						}
+						f.run(stepDuration)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestRefutedSampleRestoresEnforced(t *testing.T) {
+	for ruleName, putRule := range suspectedDrawRules {
+		for eventName, event := range map[string]func(*fixture){
+			"next sample": func(*fixture) {},
+			"takeover":    (*fixture).takeOver,
+			"reset of a cut-off charger": func(f *fixture) {
+				f.setCutOff("a", true)
+				f.saveWrite(&wire.Write{Change: &wire.Write_ResetChargerId{ResetChargerId: "a"}})
+			},
+		} {
+			t.Run(ruleName+", "+eventName, func(t *testing.T) {
+				f := newFallbackFreeFixture(t, 64, 0, 32, 6)
+				isHeld := putRule(f)
+				f.run(15 * time.Second)
+				f.clearLogs()
+				f.startSuspectedDraw(showMeasuredOverdraw)
+				f.devices["a"].changeStatus = nil
+				require.False(t, isHeld())
+				event(f)
+				f.run(6 * time.Second)
+				require.True(t, isHeld())
+				require.LessOrEqual(t, f.getRecord(0).LimitCeilingAmps, int32(32))
+				require.False(t, f.hasStopped("b"))
+			})
+		}
+	}
+}
+
+func TestSuspectedDrawNamesItsChargerAsTheBlocker(t *testing.T) {
+	f := newFallbackFreeFixture(t, 64, 0, 32)
+	rule := f.putCap("safety", 40)
+	higherRule := f.putRule(&wire.Rule{Id: "higher", Tier: "utility", Scope: &wire.Scope{Depot: "north"}, MaxAmps: new(int32(50))})
+	f.startSuspectedDraw(showMeasuredOverdraw)
+	require.True(t, f.getEnforcement(higherRule).Enforced)
+	enforcement := f.getEnforcement(rule)
+	require.EqualValues(t, 10, enforcement.ExcessAmps)
+	require.Len(t, enforcement.Blockers, 1)
+	require.Equal(t, "uncontrolled", enforcement.Blockers[0].Reason)
+}

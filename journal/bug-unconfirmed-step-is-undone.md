@@ -1,0 +1,11 @@
+# An OCPP charger's step to 0 A was undone before a restore was confirmed
+
+- **Found by:** the independent test with a recorded load, run by a model.
+- **How it showed:** In 14 restores, a limit rose again from 0 A four times before the confirmation. The two that were read lasted 0.03 and 0.36 s.
+- **Wrong guess:** A restore, takeovers and a scheduled cap alone gave no rise in 1,000 simulated schedules. With a cap that is saved after the restore or postponed, and other rule changes, about 1 in 100 had one. Which of the causes below the recorded load met is not known.
+- **Causes:** Grants repeated only a predecessor's steps. An owner's own step could move to a later time while the charger took it, because a newer reading allowed that or the cap was postponed.
+- **Fix:** Until the confirmation, each grant also repeats the own steps that have passed or are due within 5 s.
+- **Rejected:** Repeating all own steps. A step that is hours away is 3% early, and a deleted cap would stop vehicles.
+- **Test:** `TestNoGrantUndoesADueStepOfAnOCPPChargerBeforeTheConfirmation`
+- **Cost:** A cap that is deleted or postponed within 5 s of the step stops the vehicle until the confirmation.
+- **Open:** 4 of 5,000 such schedules still had a rise. In two, the charger's clock went back just after the step, and it followed the same profile again, which no grant can prevent (`clock correction just after a step` in `TestKnownFaults`). In two, a renewal arrived just after the end of the lease. The ledger counts both currents, so no cap depends on them.
