@@ -52,11 +52,10 @@ func explainUncontrolled(status *client.ChargerStatus) string {
 // limit differs from the target if it does.
 func explainLimit(status *client.ChargerStatus) string {
 	subject := fmt.Sprintf("%s has a limit of %d A", status.ID, status.LimitAmps)
-	if !status.Connected && status.LimitAmps < status.ExposureAmps {
-		// A new owner has had no report from it, so LimitAmps is 0 whatever it draws.
+	if status.LimitIsUpperBound || !status.Connected && status.LimitAmps < status.ExposureAmps {
 		subject = fmt.Sprintf("%s has an unknown limit of at most %d A", status.ID, status.ExposureAmps)
 	}
-	if status.LimitAmps != status.TargetAmps {
+	if status.LimitAmps != status.TargetAmps || status.LimitIsUpperBound {
 		subject += fmt.Sprintf(" and a target of %d A", status.TargetAmps)
 	}
 	return subject + " because " + describeConstraint(status) + describeMetering(status) + describeDelay(status) + "."

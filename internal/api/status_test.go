@@ -142,6 +142,9 @@ func TestExplanationNamesConstraintAndDelay(t *testing.T) {
 		"x has an unknown limit of at most 32 A and a target of 32 A because it is not connected, so it gets no increase.": {
 			ExposureAmps: 32, TargetAmps: 32, Constraint: &wire.Constraint{Kind: "unresponsive"},
 		},
+		"x has an unknown limit of at most 14 A and a target of 14 A because it is not connected, so it gets no increase.": {
+			LimitAmps: 14, LimitIsUpperBound: true, ExposureAmps: 14, TargetAmps: 14, Constraint: &wire.Constraint{Kind: "unresponsive"},
+		},
 		"x has a limit of 6 A because it is not connected, so it gets no increase.": {
 			LimitAmps: 6, ExposureAmps: 6, TargetAmps: 6, Constraint: &wire.Constraint{Kind: "unresponsive"},
 		},

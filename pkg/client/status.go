@@ -150,6 +150,9 @@ type ChargerStatus struct {
 	LimitAmps    int32  `json:"limit_amps"`
 	FallbackAmps int32  `json:"fallback_amps"`
 	RuleVersion  uint64 `json:"rule_version"`
+	// LimitIsUpperBound is set until the charger has answered its controller after a takeover or a restore.
+	// LimitAmps and FallbackAmps are then stored ceilings, and those in force may be lower.
+	LimitIsUpperBound bool `json:"limit_is_upper_bound,omitempty"`
 	// ExposureAmps is the highest current that the charger may draw now or later
 	// under the grants sent so far.
 	ExposureAmps int32 `json:"exposure_amps"`

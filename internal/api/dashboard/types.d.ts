@@ -68,6 +68,7 @@ interface ChargerStatus {
   circuit: string;
   target_amps: number;
   limit_amps: number;
+  limit_is_upper_bound?: boolean;
   fallback_amps: number;
   exposure_amps: number;
   reboot_amps?: number;

@@ -169,9 +169,9 @@ func (r *report) addWarnings(chargers []client.ChargerStatus) {
 	}
 }
 
-// formatLimit gives only a bound for a disconnected charger, whose last report may be old or missing.
+// formatLimit gives only a bound for a charger that is disconnected or has not answered its controller, whose last report may be old or missing.
 func formatLimit(charger *client.ChargerStatus) string {
-	if (!charger.Connected || charger.UncontrolledReason != "") && charger.ExposureAmps > 0 {
+	if (!charger.Connected || charger.LimitIsUpperBound || charger.UncontrolledReason != "") && charger.ExposureAmps > 0 {
 		return "up to " + formatAmps(charger.ExposureAmps)
 	}
 	return formatAmps(charger.LimitAmps)

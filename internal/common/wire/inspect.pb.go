@@ -711,9 +711,11 @@ type ChargerReport struct {
 	// Set if the charger would boot at this current, because it has a step below its fallback.
 	RebootAmps *int32 `protobuf:"varint,42,opt,name=reboot_amps,json=rebootAmps,proto3,oneof" json:"reboot_amps,omitempty"`
 	// The charger has accepted a cut, and counts above its target until its settle time has passed.
-	Settling      bool `protobuf:"varint,43,opt,name=settling,proto3" json:"settling,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Settling bool `protobuf:"varint,43,opt,name=settling,proto3" json:"settling,omitempty"`
+	// The charger has not answered this owner, so limit_amps and fallback_amps are its stored ceilings.
+	LimitIsUpperBound bool `protobuf:"varint,44,opt,name=limit_is_upper_bound,json=limitIsUpperBound,proto3" json:"limit_is_upper_bound,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ChargerReport) Reset() {
@@ -924,6 +926,13 @@ func (x *ChargerReport) GetRebootAmps() int32 {
 func (x *ChargerReport) GetSettling() bool {
 	if x != nil {
 		return x.Settling
+	}
+	return false
+}
+
+func (x *ChargerReport) GetLimitIsUpperBound() bool {
+	if x != nil {
+		return x.LimitIsUpperBound
 	}
 	return false
 }
@@ -1902,7 +1911,7 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\vcap_rule_id\x18\x05 \x01(\tR\tcapRuleId\x12#\n" +
 	"\rexposure_amps\x18\x06 \x01(\x05R\fexposureAmps\x12\x1b\n" +
 	"\tcap_scope\x182 \x01(\tR\bcapScope\x12=\n" +
-	"\tbase_load\x18< \x01(\v2 .ampgrant.wire.v1.BaseLoadReportR\bbaseLoad\"\xdf\a\n" +
+	"\tbase_load\x18< \x01(\v2 .ampgrant.wire.v1.BaseLoadReportR\bbaseLoad\"\x90\b\n" +
 	"\rChargerReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\acircuit\x18\x02 \x01(\tR\acircuit\x12\x19\n" +
@@ -1937,7 +1946,8 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\rmeasured_amps\x18) \x01(\x05H\x01R\fmeasuredAmps\x88\x01\x01\x12$\n" +
 	"\vreboot_amps\x18* \x01(\x05H\x02R\n" +
 	"rebootAmps\x88\x01\x01\x12\x1a\n" +
-	"\bsettling\x18+ \x01(\bR\bsettlingB\x12\n" +
+	"\bsettling\x18+ \x01(\bR\bsettling\x12/\n" +
+	"\x14limit_is_upper_bound\x18, \x01(\bR\x11limitIsUpperBoundB\x12\n" +
 	"\x10_worst_case_ampsB\x10\n" +
 	"\x0e_measured_ampsB\x0e\n" +
 	"\f_reboot_amps\"\xa2\x02\n" +

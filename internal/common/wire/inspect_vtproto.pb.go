@@ -242,6 +242,7 @@ func (m *ChargerReport) CloneVT() *ChargerReport {
 	r.Fault = m.Fault
 	r.Warning = m.Warning
 	r.Settling = m.Settling
+	r.LimitIsUpperBound = m.LimitIsUpperBound
 	if rhs := m.WorstCaseAmps; rhs != nil {
 		tmpVal := *rhs
 		r.WorstCaseAmps = &tmpVal
@@ -973,6 +974,9 @@ func (this *ChargerReport) EqualVT(that *ChargerReport) bool {
 		return false
 	}
 	if this.Settling != that.Settling {
+		return false
+	}
+	if this.LimitIsUpperBound != that.LimitIsUpperBound {
 		return false
 	}
 	if this.Protocol != that.Protocol {
@@ -2128,6 +2132,18 @@ func (m *ChargerReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x92
+	}
+	if m.LimitIsUpperBound {
+		i--
+		if m.LimitIsUpperBound {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Settling {
 		i--
@@ -3460,6 +3476,9 @@ func (m *ChargerReport) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.RebootAmps))
 	}
 	if m.Settling {
+		n += 3
+	}
+	if m.LimitIsUpperBound {
 		n += 3
 	}
 	l = len(m.Protocol)
@@ -5906,6 +5925,26 @@ func (m *ChargerReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Settling = bool(v != 0)
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LimitIsUpperBound", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LimitIsUpperBound = bool(v != 0)
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Protocol", wireType)

@@ -82,7 +82,7 @@ function formatFallback({ connected, rule_version: ruleVersion, fallback_amps: f
 
 /** @param {ChargerStatus} charger @returns {Content} Of a charger that does not answer or is uncontrolled, only a bound is known. */
 function formatLimit(charger) {
-  const isKnown = isControlled(charger) || charger.exposure_amps === 0;
+  const isKnown = (isControlled(charger) && !charger.limit_is_upper_bound) || charger.exposure_amps === 0;
   return isKnown ? charger.limit_amps : `up to ${charger.exposure_amps}`;
 }
 

@@ -419,12 +419,3 @@ func TestTakeoverBetweenRemovalAndAdditionEndsNoMinimumPauseWithoutStoppedAt(t *
 	f.run(3 * time.Second)
 	expectFault(t, f.devices["a"].GetLimit().ActiveAmps > 0, "the vehicle restarts within its minimum pause")
 }
-
-func TestStatusGivesNoStoredCeilingAsTheLimitOfASilentCharger(t *testing.T) {
-	f := newFallbackFreeFixture(t, 20, 0, 32, 32)
-	f.setCutOff("a", true)
-	f.takeOver()
-	f.run(3 * time.Second)
-	require.EqualValues(t, 10, f.devices["a"].GetLimit().ActiveAmps)
-	expectFault(t, f.getReport("a").LimitAmps > 10, "the limit in the report is above the one in force")
-}

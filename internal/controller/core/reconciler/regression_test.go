@@ -419,3 +419,19 @@ func TestCapStaysEnforcedInATakeoverJustAfterItsCut(t *testing.T) {
 		require.True(t, f.getEnforcement(rule).Enforced)
 	}
 }
+
+func TestStatusGivesNoStoredCeilingAsTheLimitOfASilentCharger(t *testing.T) {
+	f := newFallbackFreeFixture(t, 20, 0, 32, 32)
+	f.setCutOff("a", true)
+	f.takeOver()
+	f.run(3 * time.Second)
+	require.EqualValues(t, 10, f.devices["a"].GetLimit().ActiveAmps)
+	require.EqualValues(t, 14, f.getReport("a").LimitAmps)
+	require.True(t, f.getReport("a").LimitIsUpperBound)
+	require.False(t, f.getReport("b").LimitIsUpperBound)
+
+	f.setCutOff("a", false)
+	f.run(5 * time.Second)
+	require.EqualValues(t, 10, f.getReport("a").LimitAmps)
+	require.False(t, f.getReport("a").LimitIsUpperBound)
+}

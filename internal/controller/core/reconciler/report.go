@@ -199,6 +199,7 @@ func (s *Snapshot) reportCharger(index int, explainer *explainer) *wire.ChargerR
 		WorstCaseAmps:      reportIfBelow(c.worstCaseAmps, c.targetAmps),
 		RebootAmps:         reportIfBelow(rebootAmps, c.fallbackAmps),
 		LimitAmps:          int32(c.limitAmps),
+		LimitIsUpperBound:  !c.isFenced && c.limitAmps > 0,
 		FallbackAmps:       int32(c.fallbackAmps),
 		RuleVersion:        uint64(c.ruleVersion),
 		ExposureAmps:       int32(account.GetExposure()),
