@@ -28,7 +28,7 @@ These rows of the known faults stay for these reasons. Fixes were tried only whe
 | Fault | Argument |
 |---|---|
 | `blocked` again just after a takeover | [Fixed unless commits take over 200 ms](bug-takeover-withdraws-enforced.md). |
-| The same after a meter has stopped | It has no test. It did not occur in takeovers at each 0.5 s of those 22 s in two depots, nor in 6,000 meter schedules without the oracle's exemption. Its cause is not known to be fixed. |
+| The same after a meter has stopped | The successor counts the stopped meter's reading as stale seconds before an inherited limit on it ends, and cannot tell when that step was timed (`TestCapStaysEnforcedInATakeoverAsAReadingTurnsStale`). `blocked` is the safe answer. A wrong guess was that the fault had gone: without the oracle's exemption, 8,000 schedules of that race and a sweep of 54,000 passed. But seeds 11976832 and 22079340 did not, so the exemption stays. |
 | The history misses an excess during a commit | [A lower threshold would make each busy moment a gap](bug-history-hides-stalled-commits.md) (`TestHistoryHasAnExcessThatEndsDuringTheCommitOfItsCap`). |
 | `secured` is lost after a jump, [a stall during an election](bug-takeover-withdraws-secured.md) or a restore, or 11 s before a metered start | The evidence is really gone. Keeping the answer would be a false promise. |
 | The history overstates an excess | A successor, and the owner of a draining charger, have only upper bounds. |

@@ -305,6 +305,23 @@ func TestCapStaysEnforcedInATakeoverWhileNoWriteCommits(t *testing.T) {
 	expectFault(t, !f.getEnforcement(rule).Enforced, "the cap reads blocked again")
 }
 
+func TestCapStaysEnforcedInATakeoverAsAReadingTurnsStale(t *testing.T) {
+	f := newTwoMeterTotalFixture(t)
+	rule := f.putCap("utility", 75)
+	f.run(3 * time.Second)
+	delete(f.meterAmps, "main")
+	f.setCutOff("a", true)
+	f.run(9 * time.Second)
+	require.True(t, f.getEnforcement(rule).Enforced)
+	f.takeOver()
+	wasBlocked := false
+	for range 100 {
+		f.run(50 * time.Millisecond)
+		wasBlocked = wasBlocked || !f.getEnforcement(rule).Enforced
+	}
+	expectFault(t, wasBlocked, "the cap reads blocked again")
+}
+
 func TestMeteredCapStaysSecuredUntilItsStart(t *testing.T) {
 	f := newFallbackFreeFixture(t, 64, 40, 32)
 	f.saveReading("main", 35, 35, 35)
