@@ -261,7 +261,8 @@ export class RuleForm {
     const [start, end] = ["daily.start", "daily.end"].map((name) => readTimeOfDay(this.getInput(name)));
     const days = new FormData(this.element).getAll("daily.weekdays").map(String);
     if (days.length === 0) throw new FieldError(this.getInput("daily.weekdays"), "Choose at least one day.");
-    if (days.length < weekdays.length) return { start, end, weekdays: days };
+    // A saved list of all days stays: without it, the rule would read as changed, and its start could not equal its end.
+    if (days.length < weekdays.length || this.initial.daily?.weekdays?.length === weekdays.length) return { start, end, weekdays: days };
     if (start === end) throw new FieldError(this.getInput("daily.end"), "The end must differ from the start.");
     return { start, end };
   }
