@@ -26,6 +26,11 @@ Found by a review of the earlier journal, made by a model. It has not occurred i
 Members report only their latest checksum, so one that is an interval late is never compared. A list of checksums would repair that, but not close the window. On a busy machine,
 one checksum of 60,000 chargers took 56 ms with a rule each, and 265 ms with 720,000 rules. At 5 s that is 1% to 5% of a core on every member.
 
+**Refusing clients without a majority, tried and dropped.** A leader whose checksum a peer contradicted, and no majority confirmed, refused new calls. With one of three members down and one diverged,
+a diverged leader still answered wrongly for 5.3 s after the start, until the first comparison. A correct leader beside a diverged follower also refused every read from then on, and the same check refuses safety cuts.
+That would bound the wrong answers to a minute. But any defect that gave each member another checksum would then stop the whole fleet instead of raising an alert, and could recur after each override.
+A complete version must also end the open sessions, and keep the disputed leader from sending its snapshot to the returning member whose checksum decides.
+
 **Why no complete fix exists.** With one of three members down, the other two look the same whichever of them has diverged, so they can only both serve or both stop.
 With all three up, a member's memory can change after any comparison, so only a client that compares several members' answers is safe. To compare states before each answer would not close that window,
 and one checksum of 600,000 chargers takes 54 ms on an idle machine and 160 ms on a busy one, which allows under 20 answers a second. We built neither.

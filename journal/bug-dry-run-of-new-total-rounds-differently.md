@@ -6,4 +6,4 @@
 - **Fix:** Above the minimums, the depots' ids break those ties, except in an unconfirmed restore.
 - **Test:** `TestRemainderAboveTheMinimumsDoesNotDependOnEarlierBudgets`.
 - **Cost:** With 400 depots of equal rank and five changed demands, a division changes 39 shares instead of 34. Seed 3546005187 no longer reaches [its fault](bug-total-multiplies-draining-charger.md), which is not fixed.
-- **Limit:** Earlier budgets still break ties for a minimum, or each change of demand would move a pause. By the code, a dry run may therefore name a vehicle of another depot; no run has shown that.
+- **Limit:** Earlier budgets still break ties for a minimum, or each change of demand would move a pause. A dry run may therefore name a vehicle of another depot, as runs with [mixed minimums](bug-total-wastes-mixed-minimums.md) have shown.

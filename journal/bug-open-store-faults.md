@@ -7,7 +7,7 @@ Models found each of these. Each has a test in `internal/store/core/state/knownb
 | A rule that ends among dates which a clock repeats loses the later ones | Records are keyed by the store's clock alone. To close and reopen every period at the step would let 400,000 rules displace the retained records; see [the cap history](cap-history.md). No record is right in both histories that give the store the same entries: if the clock was right before the step, the rule was in force on those dates, and if it is right now, it is not. A gap over all repeated dates would be true in both, but one step back by a year would hide a year of evidence. |
 | 1,000,000 chargers with ids and circuit ids of about 128 characters exceed one message of 256 MiB, so `GET` and `PUT /v1/topology` get 429 | A higher limit lets one read take gigabytes of an api node, which its memory budget does not count. We tried 1 GiB: a `GET` of 999,000 such chargers took 4.7 to 8.9 s on a busy machine, and raised the api node from 0.1 to 2.4 GB. Pages would need that memory too, and no limit suffices, since the fleet may have 200 million circuits. We kept the refusal. |
 | A total counts a draining charger twice if it may be wired to another depot | See [its entry](bug-total-multiplies-draining-charger.md). |
-| A leader's wrong clock starts or ends a rule at the wrong time | The entries are the same as if that time had come. Comparing the members' clocks would help only while a majority is right, and was not tried. |
+| A leader's wrong clock starts or ends a rule at the wrong time | The entries are the same as if that time had come. [Comparing the members' clocks](bug-wrong-clock-shifts-rules.md) helps only while a majority is right. |
 | A total adds the most loaded phases of its depots | Two depots need not number their phases alike, and nothing reports how they do. |
 | A total reserves each depot's maximum base load | A grant in another depot would not end with the reading that freed its current (S17). |
 

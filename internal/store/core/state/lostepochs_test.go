@@ -511,6 +511,26 @@ func TestAbandonedRestoreBringsBackNoDrainedCharger(t *testing.T) {
 	}
 }
 
+func TestAbandonedRestoreKeepsADepotThatWasReinstalledAfterBothBackups(t *testing.T) {
+	h := newFleetHarness(t)
+	older := restoreCopy(t, h.state.TakeSnapshot())
+	h.requireSaved(parseChange("-south"))
+	newer := restoreCopy(t, h.state.TakeSnapshot())
+	h.putDepots(newDepot("south", "s1"))
+	require.True(t, h.writeCeilings("south", "s1", 16, 16, "device"))
+	// Its controller ends with the stores, and the charger answers the next one.
+	h.restoreBackup(older, "recovery", 2)
+	require.True(t, h.writeCeilings("south", "s1", 16, 16, "device"))
+	unconfirmed := h.listLostEpochs(2)
+	h.restoreBackup(newer, "recovery", 3)
+
+	h.submitLostEpochs(unconfirmed)
+	h.requireSaved(newConfirmWrite("recovery"))
+
+	require.Equal(t, 2, h.state.GetCounts().DepotCount)
+	assert.Equal(t, []string{"s1"}, h.getDepot("south").listDrainingIDs())
+}
+
 func TestReplacedLogOfVersion3ShowsItsRevokedTokens(t *testing.T) {
 	h, leaked := newFleetHarness(t), newToken("leaked", "safety")
 	leaked.SecretSha256[0] = 1
