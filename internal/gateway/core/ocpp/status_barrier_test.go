@@ -319,3 +319,41 @@ func (h *harness) reportUntriggeredChange() {
 		h.receive(`[2,"change","StatusNotification",{"evseId":2,"connectorId":2,"connectorStatus":%q}]`, status)
 	}
 }
+
+// repeatEnd sends the end of transaction 1 from endedAt in an outage, and reports whether it gets a result.
+func (h *harness) repeatEnd(endedAt time.Time) bool {
+	sentCount := len(h.sent)
+	h.reportEnd(1, "", "Other", endedAt)
+	h.advance(4 * time.Second)
+	return slices.ContainsFunc(h.sent[sentCount:], func(frame ocpp.Frame) bool { return frame.ID == "end" && frame.Type == ocpp.TypeResult })
+}
+
+func TestEndThatBlocksAResumeInAnOutageLeavesTheChargerOnceItIsStored(t *testing.T) {
+	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+		for _, hasNextVehicle := range []bool{false, true} {
+			h := newScriptedHarness(t, version)
+			h.reportStart(1, "DRIVER-A")
+			h.sendGrant(0, 0)
+			h.session.HandleUpstreamState(false)
+			endedAt := h.now
+			require.False(t, h.repeatEnd(endedAt))
+			h.reportStatus("Finishing", "Occupied")
+			require.False(t, h.repeatEnd(endedAt), "no resume is due")
+			h.sendGrant(20, 20)
+			h.advance(3 * time.Second)
+			h.lacksStore = true
+			require.False(t, h.repeatEnd(endedAt), "the store has not confirmed the only copy")
+			require.Zero(t, h.countRemoteStarts())
+			h.lacksStore = false
+			h.advance(time.Second)
+			if hasNextVehicle {
+				h.reportStatus("Available", "Available")
+				h.reportStatus("Finishing", "Occupied")
+			}
+			h.advance(10 * time.Second)
+			require.Equal(t, hasNextVehicle, h.countRemoteStarts() == 0)
+			h.handover = h.storedHandover
+			require.Equal(t, 1, strings.Count(joinPayloads(h.collectAfterReconnect()), `"Other"`))
+		}
+	})
+}
