@@ -5,3 +5,4 @@
 - **Cause:** The gateway sets the retry interval to 1 s, and holds each attempt for `errorDelay`. [That counts as a slow reply](bug-ocpp-resume-behind-unanswered-end.md), so 2 s never pass without one.
 - **Fix:** [The status barrier](bug-ocpp-resume-between-fast-replies.md) fits between two attempts. The vehicle was resumed after 2.6 s.
 - **Test:** The case in `TestFixedBugs`.
+- **Open again:** Its resume relied on a triggered `Finishing`, which [billed a wrong driver](bug-ocpp-second-finishing.md).

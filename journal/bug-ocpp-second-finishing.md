@@ -6,4 +6,4 @@
 - **Fix:** That exception is gone. As on 2.0.1, only a status that nobody has triggered shows that a vacancy would pass the failed message.
 - **Rejected by argument:** The energy register does not tell the vehicles apart, because the second gets no current. Nor does the timestamp of a triggered status, which may be the time of the trigger.
 - **Tests:** `TestTriggeredFinishingInAnOutageResumesNoTransaction`, and the case in `TestFixedBugs`.
-- **Cost:** By itself, this left 1.6 vehicles at 0 A for a whole outage, and `fixes12-repeated-end-prevents-resume` failed again. [Taking the end from the charger](bug-ocpp-failed-end-blocks-resume.md) restores that resume.
+- **Cost:** On 1.6 too, a transaction that ends at 0 A in an outage is usually resumed only after it, so `fixes12-repeated-end-prevents-resume` is [open again](bug-ocpp-failed-end-blocks-resume.md). Status says so.

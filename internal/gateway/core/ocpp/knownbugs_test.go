@@ -353,17 +353,3 @@ func TestStationWhoseStatusesWaitInAnOutageDemandsTheMinimumOfBothVehicles(t *te
 	h.advance(time.Minute)
 	knownbug.ExpectFailure(t, "ocpp-backlog-hides-suspensions", "got 0", compareCount("A", 12, int(h.status.Ocpp.MinAmps)))
 }
-
-func TestTransactionWhoseEndWaitsBehindASampleIsResumedInAnOutage(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version16)
-	h.reportStart(1, "DRIVER-A")
-	h.session.HandleUpstreamState(false)
-	h.sendGrant(0, 0)
-	h.reportStatus("Finishing", "")
-	h.sendGrant(20, 20)
-	for range 15 {
-		h.receive(`[2,"sample","MeterValues",{"connectorId":1,"transactionId":1}]`)
-		h.advance(4 * time.Second)
-	}
-	knownbug.ExpectFailure(t, "ocpp-queued-end-prevents-resume", "got 0", compareCount("remote starts", 1, h.countRemoteStarts()))
-}

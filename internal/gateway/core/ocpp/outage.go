@@ -205,7 +205,7 @@ func (s *Session) answerWithoutUpstream(now time.Time, pending *request) {
 	// The charger may not repeat it, and an error for it would make that of the failed message pass for dropped.
 	pending.isDeferred = pending.isDeferred || pending.isTriggeredSample && isFailing
 	takesOver := pending.isDeferred || pending.isOnlyCopy || pending.isBilling && isFailing && s.needsTransactionID() && p.fitsHandover() ||
-		(p.mayBeOvertaken(pending) || s.blocksResume(now, pending)) && p.fitsOvertaken(pending)
+		p.mayBeOvertaken(pending) && p.fitsOvertaken(pending)
 	mayFail := !takesOver && frame.Action != "Authorize" && isFailing &&
 		(o.keepsFailedCalls() || pending.isCalledInvalid() || pending.errorCode != "" && !pending.isOfTransaction())
 	switch {

@@ -23,15 +23,8 @@ func (p *proxyState) mayBeOvertaken(r *request) bool {
 	if !r.blocksBilling() || r.errorCode == "" || r.isCalledInvalid() || r.failedAt.Sub(r.firstErrorAt) < rejectionDuration {
 		return false
 	}
-	return (r.isEnd() || r.importance == importanceOfSample) && !p.needsTranslation(r)
-}
-
-func (r *request) isEnd() bool {
-	return r.frame.Action == "StopTransaction" || r.frame.Action == "TransactionEvent" && bytes.Contains(r.frame.Payload, []byte(`"Ended"`))
-}
-
-func (p *proxyState) needsTranslation(r *request) bool {
-	return len(p.aliases) > 0 || findTransactionID(r.frame.Payload) == unassignedID
+	isEnd := r.frame.Action == "StopTransaction" || r.frame.Action == "TransactionEvent" && bytes.Contains(r.frame.Payload, []byte(`"Ended"`))
+	return (isEnd || r.importance == importanceOfSample) && len(p.aliases) == 0 && findTransactionID(r.frame.Payload) != unassignedID
 }
 
 func (p *proxyState) fitsOvertaken(added *request) bool {

@@ -83,21 +83,6 @@ func (s *Session) isObservedInBacklog() bool {
 	return s.outage.hasSeparateQueue && s.outage.reportsChanges
 }
 
-// blocksResume reports whether pending is an end behind which the evidence for a due resume may wait for a whole outage.
-// Once the gateway has answered it, the charger empties its queue as it does after the outage.
-func (s *Session) blocksResume(now time.Time, pending *request) bool {
-	p := &s.proxy
-	if p.state != upstreamDown && !p.isUnresponsive || pending != s.outage.failedRequest || pending.errorCode != "" || !pending.isEnd() || p.needsTranslation(pending) {
-		return false
-	}
-	return s.station.countOutlets(func(_ int, o *outlet) bool {
-		t := &o.transaction
-		isDue := o.awaitsResume() && !t.resumeAt.IsZero() && !now.Before(t.resumeAt)
-		isBlocked := !s.isObservedInBacklog() || t.getResumeToken(true) == ""
-		return isDue && isBlocked && t.driver.idToken != "" && (!t.mayBeReplaced || t.isFinishing)
-	}) > 0
-}
-
 // isSilentFor reports whether the charger has been free to send a call for duration, and has sent none.
 func (s *Session) isSilentFor(now time.Time, duration time.Duration) bool {
 	awaitsReply := len(s.admission.heldReplies) > 0 || s.proxy.findRequest(func(r *request) bool { return !r.isAnswered }) != nil
