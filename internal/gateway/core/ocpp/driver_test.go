@@ -338,3 +338,21 @@ func TestStartAndEndBehindTheLastStatusOfASessionLeaveNoDemand(t *testing.T) {
 		require.Equal(t, chargerpb.OcppActivity_OCPP_ACTIVITY_IDLE, h.status.Ocpp.Activity, test)
 	}
 }
+
+func TestSessionOfUnderASecondAtZeroAwaitsNoResume(t *testing.T) {
+	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+		h := newScriptedHarness(t, version)
+		h.sendGrant(0, 0)
+		h.advance(20 * time.Second)
+		h.reportStatus("Preparing", "Occupied")
+		h.reportStatus("Available", "Available")
+		if version == ocpp.Version16 {
+			h.receive(`[2,"start","StartTransaction",{"connectorId":1,"idTag":"DRIVER-A"}]`)
+		} else {
+			h.receive(`[2,"start","TransactionEvent",{"eventType":"Started","evse":{"id":1},"transactionInfo":{"transactionId":"1","chargingState":"SuspendedEVSE"}}]`)
+		}
+		h.replyFromUpstream(`{"transactionId":1}`)
+		h.reportEnd(1, "", "EVDisconnected", h.now)
+		require.Equal(t, chargerpb.OcppDemand_OCPP_DEMAND_NONE, h.status.Ocpp.Demand)
+	})
+}

@@ -287,6 +287,10 @@ func (s *Session) endTransaction(o *outlet, end *report) {
 		t.endedAt = end.occurredAt
 	}
 	t.mayBeReplaced = t.mayBeReplaced && end.isQueued || !s.station.isObservedSince(t.endedAt)
+	// The start of a session of under a second may have passed for that of the next vehicle.
+	if s.config.Proxy != nil && t.endReason == "EVDisconnected" && (o.status == "Available" || o.reportedMask != 0 && o.occupiedMask == 0) {
+		o.isVacant = true
+	}
 	s.judgeEnd(o)
 	if t.state == transactionInterrupted {
 		t.earlierEnergyWh += o.meter.getEnergyWh()
