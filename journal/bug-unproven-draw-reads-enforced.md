@@ -10,4 +10,4 @@
 - **Rejected:** Suspecting chargers that are not yet known to overdraw. Each vehicle that follows a cut a moment after its acknowledgement would delay `enforced` by a Status, or 5 s.
 - **Tests:** `TestFirstSampleAboveMaxAmpsWithdrawsEnforced`, `TestRefutedSampleRestoresEnforced`, `TestSuspectedDrawNamesItsChargerAsTheBlocker`, and the seed.
 - **Cost:** One wrong sample makes a cap read `blocked` until the next Status, or until a reset if the charger goes offline first. A successor reserves the suspected draw until the charger answers its fence, for at most a lease.
-- **Remainder:** The neighbours' cuts and the cap history still wait for the proof.
+- **Remainder:** The neighbours' cuts and the cap history still wait for the proof. An overdraw that begins within 10 s of a cut or a takeover is itself known only from its second sample.

@@ -35,8 +35,10 @@ func newInheritedDraw() inheritedDraw {
 }
 
 // mayProveLimit is false for a limit in watts, because the current of a DC charger is that of its output.
+// A charger without trust counts at its hardware maximum in any case, so the proof only spares its vehicle a stop.
 func (o *ocpp) mayProveLimit() bool {
-	return o.status.Sequence == 0 && o.refusal == nil && o.encoding.MilliwattsPerAmp == 0 && o.Authority.IsTrusted() && !o.Authority.IsUnconfirmed()
+	followsLimits := o.Authority.IsTrusted() || o.sharesCurrent()
+	return o.status.Sequence == 0 && o.refusal == nil && o.encoding.MilliwattsPerAmp == 0 && followsLimits && !o.Authority.IsUnconfirmed()
 }
 
 func (o *ocpp) requestInheritedDraw(now unit.Instant) {

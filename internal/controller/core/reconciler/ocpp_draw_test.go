@@ -300,3 +300,25 @@ func TestMeasuredCurrentOfAnOCPPChargerEndsWithItsSession(t *testing.T) {
 		require.Nil(t, f.getReport("a").MeasuredAmps)
 	}
 }
+
+func TestTakeoverWithNewConnectionsStopsNoUncontrolledChargerThatShowsItsStoredTarget(t *testing.T) {
+	for shownAmps, expectedAmps := range map[int32][]int32{20: {12, 20}, 64: {0, 20}} {
+		f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustUncontrolled}, "a", "b", "c")
+		f.devices["b"].demand.MaxAmps, f.devices["c"].demand.MaxAmps = 64, 64
+		f.putCap("utility", 60)
+		f.runStations(3 * time.Minute)
+		require.EqualValues(t, 20, f.getLatestGrant("a").LimitAmps)
+		f.takeOver()
+		f.clearLogs()
+		connectionID := uint64(f.readStoreClock())
+		for _, d := range f.devices {
+			d.changeStatus = func(status *chargerpb.Status) {
+				if status.BootId = connectionID; status.Ocpp != nil && status.Sequence == 0 {
+					status.Ocpp.ScheduledAmps = &shownAmps
+				}
+			}
+		}
+		f.runStations(3 * time.Minute)
+		require.Equal(t, expectedAmps, f.listGrantedAmps("a"))
+	}
+}

@@ -1,0 +1,9 @@
+# A restart of a controller and a gateway stopped uncontrolled OCPP chargers under a cap
+
+- **Case:** `tools6-restart-stops-uncontrolled-chargers`
+- **Found by:** the independent test of the operator's tools, run by a model.
+- **How it showed:** Three chargers with the default trust drew 20 A each under a cap of 60 A. Their controller and gateway restarted together, as in an upgrade. All were sent 0 A, and waited for their minimum pause of 60 s. cd1c64c does the same.
+- **Cause:** A new owner counts each at its hardware maximum until it has accepted a grant, so no minimum had headroom. Only a trusted charger could prove its minimum by a reading or a sample (O5).
+- **Fix:** So can a charger without trust that seems to follow its limits. The ledger counts it at its hardware maximum in any case, so this frees nothing.
+- **Test:** `TestTakeoverWithNewConnectionsStopsNoUncontrolledChargerThatShowsItsStoredTarget`. The case passed three times on real processes.
+- **Remainder:** As a trusted charger, it is lowered to its minimum until the others have settled, and stopped if its limit is in watts or its reading does not show its stored target.
