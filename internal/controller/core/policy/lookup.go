@@ -15,7 +15,7 @@ func (p *Policy) GetRule(id string) *wire.Rule {
 	if rule, exists := p.rulesByID.Get(id); exists {
 		return rule
 	}
-	return p.wide.findRule(id, func(group *widePhases) []*wire.Rule { return group.active })
+	return p.wide.GetActiveRule(id)
 }
 
 // ListRules returns the active rules in id order.

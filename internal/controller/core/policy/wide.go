@@ -69,6 +69,11 @@ func (w *WideRules) GetStoreTime() unit.StoreTime {
 	return unit.StoreTime(w.updates[len(w.updates)-1].UnixMicros)
 }
 
+// IsReplacement reports whether the latest message has put all rules again, as the first of a session does.
+func (w *WideRules) IsReplacement() bool {
+	return slices.ContainsFunc(w.updates, (*wire.WideRuleUpdate).GetReplaceRules)
+}
+
 // ListLowestPutRules returns a few rules that are exceeded if any of IteratePutRules is.
 func (w *WideRules) ListLowestPutRules() []*wire.Rule {
 	return w.lowestPut.appendRules(nil)
@@ -270,6 +275,11 @@ func (s WideSelection) GetScheduledSafetyVersion() (version uint64) {
 		version = max(version, group.safetyVersion)
 	}
 	return version
+}
+
+// GetActiveRule returns nil unless the rule with this id is active.
+func (s WideSelection) GetActiveRule(id string) *wire.Rule {
+	return s.findRule(id, func(group *widePhases) []*wire.Rule { return group.active })
 }
 
 // GetScheduledRule returns nil unless the rule with this id is scheduled.

@@ -43,6 +43,20 @@ type rulePuts struct {
 	revision uint64
 	own      []*wire.Rule
 	wide     *policy.WideRules
+	// known has the wide rules from before an update that repeats all of them. Its active ones have not just started.
+	known policy.WideSelection
+}
+
+// queueOwnPuts precedes the application of update. The first one of a session repeats the active rules,
+// and a peak from before the cut for one of those would pass for an excess after its start.
+func (r *Reconciler) queueOwnPuts(update *wire.DepotUpdate) {
+	rules := update.PutRules
+	if update.ReplaceRules {
+		rules = slices.DeleteFunc(slices.Clone(rules), func(rule *wire.Rule) bool { return r.policy.GetRule(rule.Id).GetVersion() == rule.Version })
+	}
+	if slices.ContainsFunc(rules, (*wire.Rule).HasCapHistory) {
+		r.history.unchecked.puts = append(r.history.unchecked.puts, rulePuts{revision: uint64(r.shared.Revision), own: rules})
+	}
 }
 
 type openExcess struct {
@@ -90,7 +104,8 @@ func (r *Reconciler) checkPutRules(now unit.Instant) (isComplete bool) {
 			rules = slices.Collect(puts.wide.IteratePutRules(puts.revision, r.labels, r.schedule.timeZone))
 		}
 		for _, rule := range rules {
-			if rule.HasCapHistory() && !r.checkPutRule(now, rule, rule.Version > puts.revision) {
+			isRepeated := puts.known.GetActiveRule(rule.Id).GetVersion() == rule.Version
+			if rule.HasCapHistory() && !isRepeated && !r.checkPutRule(now, rule, rule.Version > puts.revision) {
 				return false
 			}
 		}

@@ -415,3 +415,30 @@ func TestCapStaysEnforcedInATakeoverAfterOneOfTwoMetersHasStopped(t *testing.T) 
 		}
 	}
 }
+
+// reopenSession gives the owner the catch-up update of a new store leader, and a Step before that leader's first confirmation.
+func (f *fixture) reopenSession() {
+	f.owner.HandleStreamReset()
+	f.handleSessionUpdate(f.state.BuildCompleteUpdate(&wire.SessionOpen{Name: f.ownerID.Name, Incarnation: f.ownerID.Incarnation, Revision: f.owner.Summarize(f.now).Revision - 1}))
+	requestedAt, storeTime := f.now, f.readStoreClock()
+	f.dropsConfirmations = true
+	f.run(stepDuration)
+	f.owner.HandleConfirmation(f.now, requestedAt, storeTime)
+	f.dropsConfirmations = false
+}
+
+func TestNewSessionRecordsNoExcessOfACapThatAlreadyHeld(t *testing.T) {
+	for _, usesFleetRules := range []bool{false, true} {
+		f := newFallbackFreeFixture(t, 64, 0, 32, 32)
+		f.usesFleetRules = usesFleetRules
+		f.putCap("utility", 20)
+		f.run(500 * time.Millisecond)
+		f.requireLimits(10, 10)
+		enforcedAt := int64(f.readStoreClock().Add(-100 * time.Millisecond))
+		f.reopenSession()
+		require.Equal(t, 44, f.getHighestExcess())
+		for _, interval := range f.readHistory("cap") {
+			require.False(t, interval.Excess != nil && interval.End > enforcedAt, "fleet scope: %v, %+v", usesFleetRules, interval)
+		}
+	}
+}

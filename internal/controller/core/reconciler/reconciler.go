@@ -182,9 +182,7 @@ func (r *Reconciler) HandleUpdate(now unit.Instant, update *wire.DepotUpdate, wi
 	}
 	// An older update would make rule versions go backwards (S9).
 	if revision := unit.Revision(update.Revision); revision >= r.shared.Revision {
-		if slices.ContainsFunc(update.PutRules, (*wire.Rule).HasCapHistory) {
-			r.history.unchecked.puts = append(r.history.unchecked.puts, rulePuts{revision: uint64(r.shared.Revision), own: update.PutRules})
-		}
+		r.queueOwnPuts(update)
 		r.shared.Revision = revision
 		r.applyRules(now, update, wide)
 	} else if wide != r.wide {

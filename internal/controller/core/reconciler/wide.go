@@ -15,7 +15,7 @@ func (r *Reconciler) applyWideRules(now unit.Instant, wide *policy.WideRules) (h
 	if wide == r.wide {
 		return false
 	}
-	r.replaceWideRules(now, wide)
+	r.replaceWideRules(now, wide, r.selection)
 	previous, selection := r.selection, wide.Select(r.labels, r.schedule.timeZone)
 	if selection.IsEqual(previous) {
 		return false
@@ -36,9 +36,13 @@ func (r *Reconciler) applyWideRules(now unit.Instant, wide *policy.WideRules) (h
 }
 
 // replaceWideRules lets the cap history check the rules that were saved or have started since the previous set.
-func (r *Reconciler) replaceWideRules(now unit.Instant, wide *policy.WideRules) {
+func (r *Reconciler) replaceWideRules(now unit.Instant, wide *policy.WideRules, previous policy.WideSelection) {
 	if isFirstAssignment := r.claim == nil; !isFirstAssignment && wide != r.wide {
-		r.history.unchecked.puts = append(r.history.unchecked.puts, rulePuts{revision: r.wide.GetRevision(), wide: wide})
+		puts := rulePuts{revision: r.wide.GetRevision(), wide: wide}
+		if wide.IsReplacement() {
+			puts.known = previous
+		}
+		r.history.unchecked.puts = append(r.history.unchecked.puts, puts)
 		r.clock.HandleActivation(now, wide.GetStoreTime())
 	}
 	r.wide, r.shared.Revision = wide, max(r.shared.Revision, unit.Revision(wide.GetRevision()))
