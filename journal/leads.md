@@ -133,7 +133,7 @@ Independent tests, each run by a model after 97ad424f, left these without a scri
 | A header of 24,000 bytes is accepted | [Fixed](bug-header-exceeds-limit.md) |
 | The repeat of a keyed `PUT /v1/topology` of fbd6c88 gets 409 after the upgrade | By the code, that release hashed the difference from the topology of that time, which is gone, and not the body. The repeat changes nothing, and the changelog says so. No fix was tried, and it has no test. |
 | A new operator total was exceeded by 3 A for 4 s beside a slow charger | Seen, and not reproduced by itself |
-| Before a restore's confirmation, three limits and a fallback fell and rose again within 0.2 s | The same |
+| Before a restore's confirmation, three limits and a fallback fell and rose again within 0.2 s | [Fixed](bug-unconfirmed-step-is-undone.md) |
 | Scheduled totals lose `secured` without a node's fault | The same |
 | Idle OCPP chargers kept a safety cap `blocked` for 11 s after a confirmation | The same |
 | A first setup rewrites the lease after a rejected guard | The same |

@@ -242,7 +242,8 @@ func (n *native) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane
 		SeenClock:    n.anchors.newest.clock,
 		RequiresIdle: n.requiresIdle(terms.LimitAmps, lane),
 	}
-	grant.ForbidsIncrease = n.forbidsIncrease(terms.LimitAmps) || n.mayUndoUnreportedStop(terms.LimitAmps)
+	// Before a restore is confirmed, no grant may undo a step or an expiry that is not reported yet (S15).
+	grant.ForbidsIncrease = n.forbidsIncrease(terms.LimitAmps) || n.mayUndoUnreportedStop(terms.LimitAmps) || a.IsUnconfirmed()
 	reservation := terms
 	reservation.Steps = n.timeSteps(grant, &terms, stepAnchor)
 	epoch, sequence := a.Issue(now, reservation, from.receivedAt)

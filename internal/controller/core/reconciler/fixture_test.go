@@ -73,6 +73,7 @@ type device struct {
 	linkDelay                  time.Duration
 	dropsDownlink, dropsUplink bool
 	lacksSteps                 bool
+	ignoresForbidsIncrease     bool
 	// changeStatus, unless it is nil, alters each Status before it is sent.
 	changeStatus func(*chargerpb.Status)
 	// limits lists each distinct limit that has been commanded.
@@ -243,7 +244,7 @@ func (f *fixture) deliver(d *device, frame *chargerpb.Downlink) {
 	if d.dropsDownlink {
 		return
 	}
-	if d.lacksSteps && frame.Grant.GetForbidsIncrease() { // Such firmware predates that field too.
+	if (d.lacksSteps || d.ignoresForbidsIncrease) && frame.Grant.GetForbidsIncrease() { // Firmware without steps predates that field too.
 		frame = frame.CloneVT()
 		frame.Grant.ForbidsIncrease = false
 	}

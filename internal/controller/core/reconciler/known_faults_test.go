@@ -85,6 +85,13 @@ func TestOldFirmwareStartsNoVehicleUnderAPendingCapAfterALostIncrease(t *testing
 	expectFault(t, f.devices["b"].GetLimit().ActiveAmps > 0, "b rises from 0 A beside 32 A, under a cap of 20 A")
 }
 
+func TestOldFirmwareUndoesNoStepBeforeTheConfirmation(t *testing.T) {
+	f := newFallbackFreeFixture(t, 64, 0, 32)
+	f.devices["a"].ignoresForbidsIncrease = true
+	f.deleteCapAfterUnconfirmedStep()
+	expectFault(t, f.devices["a"].GetLimit().ActiveAmps > 10, "the limit rises before the confirmation")
+}
+
 // Each of these returns a fixture in which the vehicle of charger b has had room all along.
 var needlessStops = map[string]func(t *testing.T) *fixture{
 	"early step after a stall": func(t *testing.T) *fixture {

@@ -223,3 +223,26 @@ func TestNoGrantUndoesADueStepOfAnOCPPChargerBeforeTheConfirmation(t *testing.T)
 		require.Equal(t, isKept, grant.LimitAmps == 0 || getStopClock(grant) <= stopClock, lead)
 	}
 }
+
+// deleteCapAfterUnconfirmedStep deletes a cap of 10 A after charger a has taken its step, and before the owner knows.
+func (f *fixture) deleteCapAfterUnconfirmedStep() {
+	f.devices["a"].linkDelay = 50 * time.Millisecond
+	f.restore()
+	f.run(2 * time.Second)
+	f.clearLogs()
+	for f.scheduleCap("night", 10, 10*time.Second); f.devices["a"].GetLimit().ActiveAmps == 32; {
+		f.run(stepDuration)
+	}
+	f.deleteRule("night")
+	f.run(5 * time.Second)
+}
+
+func TestNoGrantUndoesAStepOfANativeChargerBeforeTheConfirmation(t *testing.T) {
+	f := newFallbackFreeFixture(t, 64, 0, 32)
+	f.deleteCapAfterUnconfirmedStep()
+	require.Equal(t, []int32{32, 10}, f.devices["a"].limits)
+
+	f.saveWrite(&wire.Write{Change: &wire.Write_ConfirmRecovery{ConfirmRecovery: true}})
+	f.run(2 * time.Second)
+	f.requireLimits(32)
+}
