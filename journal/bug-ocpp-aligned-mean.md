@@ -10,4 +10,7 @@
 - **Found by the independent test of the fix,** run by a model: a new connection has seen no periodic sample, so the mean counted again (`fixes17-reconnect-revives-aligned-mean`).
   An aligned sample above the limit now waits up to 6 s for a triggered one; see `TestAlignedSampleAboveTheLimitWaitsForATriggeredOne`. That costs those 6 s, and one more sample for the CSMS.
   Ignoring each connection's first aligned sample was not chosen: at a model without others, it would hide an overdraw for a whole interval.
+- **Found by the independent test of that fix,** run by a model: a less exact triggered sample was reported first, and the owner then ignored the held one of the same second. 32 A under 16 A went unnoticed (`fixes20-triggered-lower-bound-hides-overdraw`).
+  Such a sample is now discarded, and no sum is reported while one is held; see `TestOwnerGetsNoPartialSumWhileAnAlignedSampleIsHeld`.
+  At two connectors, the idle one's 0 A hid the other's 32 A of the same second, in one order also at cd1c64c (`fixes20-held-sample-of-one-connector-is-ignored`). The owner now reads a higher sum of the same time; see `TestRiseOfAnOCPPSumAtOneSampleTimeCountsAndOutlastsASuspension`.
 - **What remains:** Without periodic or triggered ones it still counts (`TestMeanFromBeforeACutShowsNoOverdrawWithoutPeriodicOrTriggeredSamples`). Other models send a present value under that context, and it is then the only check of a cut.

@@ -8,5 +8,7 @@
 - **Wrong guess:** The first draft forgot the remote start at any rejection. A repetition is rejected exactly when the first call has taken effect.
 - **Tests:** `TestTransactionOfARemoteStartThatFollowsAVacancyIsStopped`, and the case in `TestFixedBugs`.
 - **Cost:** A driver who unplugs within those 6 s of an accepted call that started nothing, and presents the same tag within 2 minutes, is stopped once.
+- **Found by the independent test of the fix,** run by a model: the error `NotSupported` did not count as a rejection, so the driver's own next session was stopped (`fixes20-refused-resume-stops-own-session`, `TestDriverWhoPlugsInAgainAfterAnUnsupportedRemoteStartIsNotStopped`).
+  A model that passes through `Available` as it executes the call is stopped too (`fixes20-transient-available-strands-resumed-vehicle`). That stays open: a queued change of vehicles without timestamps sends the same. No real firmware is known to do it.
 - **What remains:** The call cannot be recalled, so the CSMS still gets a transaction of seconds (`TestStalledLinkDeliversNoRemoteStartToTheNextVehicle`). In an outage of the CSMS its start, or on 1.6 its id, waits in the charger.
   A later connection does not know of the call. The handover could name it, but may be older than the call, and a stop without evidence of a vacancy would end correct sessions.

@@ -1,6 +1,7 @@
 package reconciler_test
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -288,6 +289,8 @@ func TestMeasuredCurrentOfAnOCPPChargerEndsWithItsSession(t *testing.T) {
 		f.devices["a"].changeStatus = func(status *chargerpb.Status) {
 			if status.Ocpp.IsCharging = isCharging; isCharging {
 				sampleClock = status.Clock
+			} else {
+				status.Ocpp.Activity = chargerpb.OcppActivity_OCPP_ACTIVITY_IDLE
 			}
 			if isCharging || keepsSample {
 				status.Ocpp.MeasuredAmps, status.Ocpp.MeasuredAt = new(int32(32)), sampleClock
@@ -321,4 +324,19 @@ func TestTakeoverWithNewConnectionsStopsNoUncontrolledChargerThatShowsItsStoredT
 		f.runStations(3 * time.Minute)
 		require.Equal(t, expectedAmps, f.listGrantedAmps("a"))
 	}
+}
+
+func TestRiseOfAnOCPPSumAtOneSampleTimeCountsAndOutlastsASuspension(t *testing.T) {
+	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased}, "a")
+	f.runStations(time.Minute)
+	measuredAmps, sampleClock := int32(0), int64(0)
+	f.devices["a"].changeStatus = func(status *chargerpb.Status) {
+		sampleClock = cmp.Or(sampleClock, status.Clock)
+		status.Ocpp.IsCharging, status.Ocpp.Activity = false, chargerpb.OcppActivity_OCPP_ACTIVITY_RUNNING
+		status.Ocpp.MeasuredAmps, status.Ocpp.MeasuredAt = new(measuredAmps), sampleClock
+	}
+	f.runStations(30 * time.Second)
+	measuredAmps = 32
+	f.runStations(2 * time.Minute)
+	require.EqualValues(t, 32, f.getReport("a").GetMeasuredAmps())
 }

@@ -222,7 +222,7 @@ func (r *Reconciler) observeVehicle(now unit.Instant, index int) {
 	c.demandLimit, c.demandLimitDeadline = c.vehicle.GetDemandLimit(now), min(c.vehicle.GetDeadline(now), nextStepAt)
 }
 
-// idleSampleLifetime is how long the sample of an OCPP charger that is not charging is reported.
+// idleSampleLifetime is how long the sample of an OCPP charger without a transaction is reported.
 const idleSampleLifetime = time.Minute
 
 // readMeasurement acts on the metered current in a Status, if it has a new one.
@@ -232,7 +232,8 @@ func (r *Reconciler) readMeasurement(now unit.Instant, index int, status *charge
 	if status.Ocpp != nil {
 		amps, sampleClock = status.Ocpp.MeasuredAmps, status.Ocpp.MeasuredAt
 		// Samples end with the transaction, so the last one would be reported for ever.
-		if !status.Ocpp.IsCharging && (amps == nil || time.Duration(status.Clock-sampleClock)*time.Microsecond > idleSampleLifetime) {
+		isOutdated := status.Ocpp.Activity != chargerpb.OcppActivity_OCPP_ACTIVITY_RUNNING && time.Duration(status.Clock-sampleClock)*time.Microsecond > idleSampleLifetime
+		if !status.Ocpp.IsCharging && (amps == nil || isOutdated) {
 			c.measuredAmps = nil
 		}
 		if c.vehicle != nil && lacksSamples(status) {
@@ -244,7 +245,9 @@ func (r *Reconciler) readMeasurement(now unit.Instant, index int, status *charge
 	if amps == nil && status.Ocpp == nil && (status.BootId > c.sampleBootID || status.BootId == c.sampleBootID && sampleClock > c.sampleClock) {
 		r.authority.GetCharger(index).RecordDraw(now, false)
 	}
-	if amps == nil || sampleClock == c.sampleClock || status.Ocpp == nil && status.BootId < c.sampleBootID || status.Ocpp != nil && !isFenced {
+	// The connectors of a station report their samples of one second in turn, so its sum can still rise.
+	hasRisen := status.Ocpp != nil && amps != nil && c.measuredAmps != nil && *amps > *c.measuredAmps
+	if amps == nil || sampleClock == c.sampleClock && !hasRisen || status.Ocpp == nil && status.BootId < c.sampleBootID || status.Ocpp != nil && !isFenced {
 		return
 	}
 	// A charger that answers no fence may overdraw too. But its first Status may be of any age, and from while its vehicle was settling.

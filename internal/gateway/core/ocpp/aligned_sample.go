@@ -1,6 +1,7 @@
 package ocpp
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -28,12 +29,18 @@ func (s *Session) holdAlignedLoad(now time.Time, o *outlet, values *meterValues)
 	case !current.isKnown:
 	case values.isInstantaneous:
 		// Some meters report 0 for what they do not measure.
-		if (!current.isLowerBound || held.load.getAmps(encoding).isLowerBound) && (slices.Max(current.amps[:]) >= 1 || !s.station.isChargingAt(o)) {
+		isPlausible := slices.Max(current.amps[:]) >= 1 || !s.station.isChargingAt(o)
+		isAsExact := func(other *heldLoad) bool {
+			return other.dueAt.IsZero() || isPlausible && (!current.isLowerBound || other.load.getAmps(encoding).isLowerBound)
+		}
+		if isAsExact(held) && isAsExact(&s.station.outlets[0].meter.heldLoad) {
 			*held = heldLoad{}
+		} else {
+			values.load = load{} // The owner would take it for a refutation of the held one.
 		}
 	case s.exceedsLimit(now, o, current):
 		if held.dueAt.IsZero() {
-			held.dueAt = now.Add(nextStatusTimeout)
+			held.dueAt = cmp.Or(s.station.findHeldLoadDeadline(), now.Add(nextStatusTimeout))
 			s.queueTrigger("MeterValues", "")
 		}
 		held.load, held.timestamp, held.receivedAt, values.load = values.load, values.loadTimestamp, now, load{}
@@ -75,4 +82,12 @@ func (s *station) releaseHeldLoads(now time.Time) {
 			held.dueAt = now
 		}
 	}
+}
+
+// findHeldLoadDeadline returns the dueAt that all held samples share, or zero.
+func (s *station) findHeldLoadDeadline() (dueAt time.Time) {
+	for id := range s.outlets {
+		dueAt = cmp.Or(dueAt, s.outlets[id].meter.heldLoad.dueAt)
+	}
+	return dueAt
 }

@@ -356,3 +356,16 @@ func TestSessionOfUnderASecondAtZeroAwaitsNoResume(t *testing.T) {
 		require.Equal(t, chargerpb.OcppDemand_OCPP_DEMAND_NONE, h.status.Ocpp.Demand)
 	})
 }
+
+func TestOldEndBehindAVacancyEndsTheDemandOfItsLateStart(t *testing.T) {
+	h := newScriptedHarness(t, ocpp.Version201)
+	startedAt := h.now
+	h.advance(3 * time.Second)
+	h.reportStatus("", "Available")
+	h.receive(`[2,"start","TransactionEvent",{"eventType":"Started","timestamp":%q,"evse":{"id":1},"transactionInfo":{"transactionId":"1","chargingState":"Charging"}}]`, ocpp.FormatTime(startedAt))
+	h.answerUpstream()
+	h.advance(12 * time.Second)
+	h.reportEnd(1, "", "Local", startedAt.Add(time.Second))
+	h.advance(5 * time.Second)
+	require.Equal(t, chargerpb.OcppDemand_OCPP_DEMAND_NONE, h.status.Ocpp.Demand)
+}

@@ -96,3 +96,13 @@ func TestTransactionOfARemoteStartThatFollowsAVacancyIsStopped(t *testing.T) {
 		})
 	}
 }
+
+func TestDriverWhoPlugsInAgainAfterAnUnsupportedRemoteStartIsNotStopped(t *testing.T) {
+	h := newDelayedResumeHarness(t, ocpp.Version16, "Accepted")
+	h.toCharger = nil
+	h.receive(`[4,%q,"NotSupported","",{}]`, selectCalls(h.sent, "RemoteStartTransaction")[0].ID)
+	h.endStall()
+	h.changeVehicles()
+	h.reportStart(2, "DRIVER-A")
+	require.Zero(t, h.countSent("RemoteStopTransaction"))
+}

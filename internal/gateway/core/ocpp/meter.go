@@ -360,7 +360,8 @@ func (s *Session) fillMeasurement(now time.Time, extension *chargerpb.OcppStatus
 			extension.IsMeasurementLowerBound = extension.IsMeasurementLowerBound || current.isLowerBound
 		}
 	}
-	if !oldest.IsZero() {
+	// The owner reads one sum for each time, so it would ignore a held sample after a partial sum.
+	if !oldest.IsZero() && s.station.findHeldLoadDeadline().IsZero() {
 		extension.MeasuredAmps, extension.MeasuredAt = new(int32(math.Round(slices.Max(sums[:])))), oldest.UnixMicro()
 		extension.IsMeasurementLowerBound = extension.IsMeasurementLowerBound || slices.Max(latestSums[:]) >= slices.Max(sums[:])+1
 	}

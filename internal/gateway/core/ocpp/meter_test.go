@@ -170,6 +170,7 @@ func TestAlignedSampleAboveTheLimitWaitsForATriggeredOne(t *testing.T) {
 		h.advance(time.Second)
 		h.receiveSamples(1, test.sample)
 		h.answerUpstream()
+		require.Contains(t, []int32{0, test.expectedAmps}, h.status.Ocpp.GetMeasuredAmps(), name)
 		h.advance(5 * time.Second)
 		require.Equal(t, test.expectedAmps, h.status.Ocpp.GetMeasuredAmps(), name)
 	}
@@ -196,4 +197,18 @@ func TestOnlyAPeriodicSampleWithoutPowerShowsThatALimitInWattsIsUnchecked(t *tes
 		require.Equal(t, test.expectedAmps, h.status.Ocpp.GetMeasuredAmps(), test.sample)
 		require.Equal(t, test.hasWarning, strings.Contains(strings.Join(h.status.Ocpp.Warnings, ""), "needs Power.Active.Import"), test.sample)
 	}
+}
+
+func TestOwnerGetsNoPartialSumWhileAnAlignedSampleIsHeld(t *testing.T) {
+	h := newSharedLimitHarness(t)
+	h.interceptCall = func(call ocpp.Frame) string {
+		return map[string]string{"TriggerMessage": `{"status":"Accepted"}`}[call.Action]
+	}
+	for index, amps := range []int{32, 6} {
+		h.receiveSamples(index+1, fmt.Sprintf(`{"measurand":"Current.Import","context":"Sample.Clock","value":"%d"}`, amps))
+		h.answerUpstream()
+		require.Nil(t, h.status.Ocpp.MeasuredAmps)
+	}
+	h.advance(6 * time.Second)
+	require.GreaterOrEqual(t, h.status.Ocpp.GetMeasuredAmps(), int32(32))
 }

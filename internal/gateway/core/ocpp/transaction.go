@@ -244,7 +244,12 @@ func (s *Session) observeEnd(now time.Time, end *report) {
 
 // endsWithoutVehicle reports whether transactionID is the outlet's, and its start has arrived behind the last status of its session.
 func (o *outlet) endsWithoutVehicle(transactionID string) bool {
-	return transactionID != "" && transactionID == o.transaction.id && o.transaction.state == transactionRunning && o.reportsNoDemand()
+	return transactionID != "" && transactionID == o.transaction.id && o.transaction.state == transactionRunning &&
+		(o.reportsNoDemand() || o.reportsNoVehicle())
+}
+
+func (o *outlet) reportsNoVehicle() bool {
+	return o.status == "Available" || o.reportedMask != 0 && o.occupiedMask == 0
 }
 
 // reportsNoDemand reports whether the latest status of OCPP 1.6 shows that no vehicle needs current.
@@ -288,7 +293,7 @@ func (s *Session) endTransaction(o *outlet, end *report) {
 	}
 	t.mayBeReplaced = t.mayBeReplaced && end.isQueued || !s.station.isObservedSince(t.endedAt)
 	// The start of a session of under a second may have passed for that of the next vehicle.
-	if s.config.Proxy != nil && t.endReason == "EVDisconnected" && (o.status == "Available" || o.reportedMask != 0 && o.occupiedMask == 0) {
+	if s.config.Proxy != nil && t.endReason == "EVDisconnected" && o.reportsNoVehicle() {
 		o.isVacant = true
 	}
 	s.judgeEnd(o)
@@ -530,7 +535,7 @@ func (s *Session) resumeTransaction(outletID int) {
 			resumed.resumeOutcome = start.action + ": " + reply.GetStatus()
 			resumed.mayHaveResumed = resumed.state == transactionInterrupted && (resumed.mayHaveResumed || reply.GetStatus() != "Rejected")
 		}
-		if reply.GetStatus() == "Rejected" {
+		if reply.GetStatus() == "Rejected" || isUnsupported(reply) {
 			s.station.outlets[outletID].sentResume.recordRejection(start.sentAt)
 		}
 	}

@@ -1,0 +1,54 @@
+"""A restore does not make the CSMS bill a transaction twice.
+
+An OCPP 1.6 charger drops its StartTransaction in an outage of the CSMS, and a backup is taken. The CSMS returns and gets the whole
+transaction. Then the backup is restored while the gateway restarts. With --control the backup is taken after the delivery.
+"""
+
+import time
+
+from ocpp_support import IS_CONTROL, Csms, Station, make_charger, run_check, start_cluster, wait_until
+from recovery_support import restore_dev_backup, run_dev_cli
+
+
+class StationWithTwoAttempts(Station):
+    """It accepts a higher number of attempts, and drops its first billing message after two errors all the same."""
+
+    def get_retry_delay(self):
+        return 2 if self.attempt_count else 0
+
+    def handle_reply(self, call, reply):
+        if reply[0] != 3 and self.attempt_count and not self.dropped_messages:
+            self.attempt_count = 10**6
+        super().handle_reply(call, reply)
+
+
+def check_restore():
+    with start_cluster() as cluster:
+        csms, backup_path = Csms(cluster), cluster.directory / "ampgrant.backup"
+        cluster.add_depot("north", 32, [make_charger("a")])
+        station = StationWithTwoAttempts(cluster, "a", settings={"AllowOfflineTxForUnknownId": "true"})
+        wait_until(lambda: station.profiles and csms.list_payloads("BootNotification"), 60, "the charger's setup")
+        time.sleep(4)
+        csms.is_up = False
+        time.sleep(2)
+        station.plug_vehicle()
+        wait_until(lambda: station.dropped_messages, 40, "a dropped StartTransaction")
+        station.unplug_vehicle()
+        time.sleep(10)
+        run_dev_cli(cluster, "cluster", "backup", backup_path)
+        csms.is_up = True
+        wait_until(lambda: csms.list_payloads("StopTransaction") and not station.billing_queue, 60, "the delivery of the transaction")
+        time.sleep(5)
+        if IS_CONTROL:
+            run_dev_cli(cluster, "cluster", "backup", backup_path)
+        cluster.kill_node(cluster.gateways[0])
+        restore_dev_backup(cluster, backup_path)
+        cluster.restart_node(cluster.gateways[0])
+        run_dev_cli(cluster, "cluster", "confirm", "--confirm-current")
+        time.sleep(20)
+        id_tags = [payload["idTag"] for payload in csms.list_payloads("StartTransaction")]
+        stopped_ids = [payload["transactionId"] for payload in csms.list_payloads("StopTransaction")]
+        return len(id_tags) == 1, f"the CSMS has starts with the id tags {id_tags} (expected one), and stops of the transactions {stopped_ids}"
+
+
+run_check(check_restore)
