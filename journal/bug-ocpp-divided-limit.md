@@ -20,5 +20,14 @@
 | `fixes19-outage-suspends-divided-station` | Current suspensions were ignored in a backlog. | They count once an untriggered status has passed a failed message. | The same |
 | `fixes19-own-suspension-stops-station-mode` | With `limit_mode: station`, the minimum never expired at 0 A. | It expires after 2 minutes there too, so such a station can also pause a neighbour for another attempt. | `TestRaisedMinimumOfAStationLimitExpiresAtZero` |
 
+The next such test found these, and proposed the corrections too:
+
+| Case | Cause | Fix | Test |
+|---|---|---|---|
+| `fixes21-retried-minimum-stops-neighbour` | Each expiry stopped a neighbour for 60 s, every 150 s. | The timeout grows to 8 and 32 minutes. Those rarer stops remain. | `TestMinimumThatIsRaisedAgainLastsLonger` |
+| `fixes21-minimum-expires-in-outage` | It expired while nothing could raise it again. | It expires only while the states are known. | `TestRaisedMinimumOutlastsAnOutageThatHidesTheStates` |
+| `fixes21-triggered-statuses-stop-station-mode`, `fixes21-pause-before-outage-suspends-divided-station` | One mode trusted old statuses in a backlog, and the other ignored them. | Both trigger the statuses 3 s before the minimum is raised. | `TestStatusesAreTriggeredBeforeAMinimumIsRaisedInAnOutage` |
+
+- **Open:** A vehicle whose start waits in a backlog is not counted (`fixes21-arrival-in-outage-suspends-station`). Counting every `SuspendedEVSE` passed that case, but was left out: some models report it after a transaction's end, and would get a wrong minimum.
 - **What remains:** Where the states wait behind the backlog, a station that charges one vehicle and one that suspends both send the same (`TestStationWhoseStatusesWaitInAnOutageDemandsTheMinimumOfBothVehicles`). Raising the minimum was tried, and stopped the former.
   The handover lacks the raised minimum, so a reconnect stops both vehicles for another 15 s (`fixes19-reconnect-ends-divided-minimum`). No fix was tried: it needs a new field, and would carry a wrong minimum too.

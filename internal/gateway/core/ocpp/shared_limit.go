@@ -34,8 +34,12 @@ type sharedLimitState struct {
 	lowLimits []lowLimit
 	// suspendedSince is the time from which no vehicle has charged under a low limit, or zero.
 	suspendedSince time.Time
+	// hasRequestedStatuses is set once statuses have been triggered since suspendedSince.
+	hasRequestedStatuses bool
 	// needsMinimumForAll is set from suspensionTimeout later, until fewer than two transactions run.
 	needsMinimumForAll bool
+	// retryCount is the number of expiries since a vehicle last charged. The first two each quadruple raisedMinimumTimeout.
+	retryCount int
 	// profileAmps is the first limit of the accepted profile, and loweredAt the time at which it last fell.
 	profileAmps int32
 	loweredAt   time.Time
@@ -109,23 +113,32 @@ func (s *Session) isTooLowWith(now time.Time, outletID int, countsPaused bool) b
 func (s *Session) stepSharedLimit(now time.Time) {
 	l, transactionCount := &s.sharedLimit, s.station.countTransactions()
 	l.needsMinimumForAll = l.needsMinimumForAll && transactionCount > 1
-	if l.needsMinimumForAll && s.grants.isPaused(now) && s.isDue(now, s.grants.pauseStart.Add(raisedMinimumTimeout)) {
+	if transactionCount < 2 || s.station.isCharging() && !s.grants.isPaused(now) {
+		l.retryCount = 0
+	}
+	// The report that a vehicle charges waits behind a backlog, unless it is an OCPP 1.6 status that passes the billing queue.
+	isStateKnown := !s.outage.hasBacklog() || s.config.Version == Version16 && s.outage.hasSeparateQueue
+	if l.needsMinimumForAll && isStateKnown && s.grants.isPaused(now) && s.isDue(now, s.grants.pauseStart.Add(raisedMinimumTimeout<<min(2*l.retryCount, 4))) {
 		l.needsMinimumForAll, s.isStatusDue = false, true
+		l.retryCount++
 	}
 	if l.needsMinimumForAll && s.exceedsSharedProfile() {
 		l.needsMinimumForAll, s.isStatusDue = false, true
 	}
-	// The report that a vehicle charges waits behind a backlog, unless it is an OCPP 1.6 status that passes the billing queue.
-	isStateKnown := !s.outage.hasBacklog() || s.config.Version == Version16 && s.outage.hasSeparateQueue
 	// A model that charges one vehicle at a time may be offering the limit to one that has paused.
 	hasPausedVehicle := s.station.countOutlets(func(_ int, o *outlet) bool { return o.demand == demandMinimum }) > 0
 	isTooLow := l.isTooLow(now, 0, transactionCount) || s.isDividedLimitTooLow(now, transactionCount)
 	if !isTooLow || hasPausedVehicle || s.station.isCharging() || !s.station.hasVehicle() || !isStateKnown {
-		l.suspendedSince = time.Time{}
+		l.suspendedSince, l.hasRequestedStatuses = time.Time{}, false
 		return
 	}
 	if l.suspendedSince.IsZero() {
 		l.suspendedSince = now
+	}
+	// Some models let only triggered statuses pass their billing queue.
+	if !l.needsMinimumForAll && !l.hasRequestedStatuses && s.outage.hasBacklog() && !s.outage.reportsChanges && s.isDue(now, l.suspendedSince.Add(suspensionTimeout-backlogGap)) {
+		l.hasRequestedStatuses = true
+		s.requestStatuses()
 	}
 	if !l.needsMinimumForAll && s.isDue(now, l.suspendedSince.Add(suspensionTimeout)) {
 		l.needsMinimumForAll, s.isStatusDue = true, true
@@ -136,10 +149,6 @@ func (s *Session) stepSharedLimit(now time.Time) {
 func (s *Session) isDividedLimitTooLow(now time.Time, vehicleCount int32) bool {
 	encoding := s.grants.encoding
 	if vehicleCount < 2 || s.grants.accepted == nil || encoding.Divisor <= 1 || encoding.MilliwattsPerAmp != 0 || encoding.UsesTransactionDefault {
-		return false
-	}
-	// Some models let only triggered statuses pass their billing queue.
-	if s.outage.hasBacklog() && !s.outage.reportsChanges {
 		return false
 	}
 	servedCount := profileForms[s.setup.formIndex].newProfile(s.grants.accepted).findAmps(now) / encoding.Divisor / topology.DefaultMinAmps

@@ -278,3 +278,47 @@ func TestTriggeredSuspensionsRaiseTheMinimumOfAStationLimitInAnOutage(t *testing
 	h.advance(16 * time.Second)
 	require.EqualValues(t, 12, h.status.Ocpp.MinAmps)
 }
+
+func TestMinimumThatIsRaisedAgainLastsLonger(t *testing.T) {
+	h := newSharedLimitHarness(t)
+	h.reportConnectorStatus(1, "SuspendedEVSE")
+	h.reportConnectorStatus(2, "SuspendedEVSE")
+	for _, timeout := range []time.Duration{2 * time.Minute, 8 * time.Minute, 32 * time.Minute, 32 * time.Minute} {
+		h.sendGrant(10, 10)
+		h.advance(16 * time.Second)
+		h.sendGrant(0, 0)
+		h.advance(timeout - 5*time.Second)
+		require.EqualValues(t, 12, h.status.Ocpp.MinAmps, timeout)
+		h.advance(10 * time.Second)
+		require.Zero(t, h.status.Ocpp.MinAmps, timeout)
+	}
+}
+
+func TestRaisedMinimumOutlastsAnOutageThatHidesTheStates(t *testing.T) {
+	h := newSharedLimitHarness(t)
+	h.sendGrant(10, 10)
+	h.reportConnectorStatus(1, "SuspendedEVSE")
+	h.reportConnectorStatus(2, "SuspendedEVSE")
+	h.advance(16 * time.Second)
+	h.sendGrant(0, 0)
+	h.session.HandleUpstreamState(false)
+	h.receive(`[2,"a","MeterValues",{"connectorId":1,"transactionId":1}]`)
+	h.advance(3 * time.Minute)
+	require.EqualValues(t, 12, h.status.Ocpp.MinAmps)
+}
+
+func TestStatusesAreTriggeredBeforeAMinimumIsRaisedInAnOutage(t *testing.T) {
+	for _, divisor := range []int32{1, 2} {
+		for status, expectedAmps := range map[string]int32{"Charging": 0, "SuspendedEVSE": 12 * divisor} {
+			h := newSuspendedHarness(t, divisor, false)
+			h.reportConnectorStatus(1, "SuspendedEVSE")
+			h.sendGrant(10*divisor, 10*divisor)
+			h.sent = nil
+			h.advance(13 * time.Second)
+			require.Contains(t, joinPayloads(selectCalls(h.sent, "TriggerMessage")), "StatusNotification")
+			h.reportConnectorStatus(1, status)
+			h.advance(3 * time.Second)
+			require.Equal(t, expectedAmps, h.status.Ocpp.MinAmps)
+		}
+	}
+}
