@@ -492,6 +492,8 @@ type OcppStatus struct {
 	UnacceptedFirmwareVersion string `protobuf:"bytes,29,opt,name=unaccepted_firmware_version,json=unacceptedFirmwareVersion,proto3" json:"unaccepted_firmware_version,omitempty"`
 	// The latest state of some outlet is Charging.
 	IsCharging bool `protobuf:"varint,30,opt,name=is_charging,json=isCharging,proto3" json:"is_charging,omitempty"`
+	// Each outlet has reported a suspension or no vehicle on this connection. Without that, the state may be unknown.
+	IsSuspended bool `protobuf:"varint,31,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
 	// For how long after boot_id the charger is known to have used this connection. It
 	// stops growing at the largest difference of two gateways' clocks.
 	ProvenAgeMicros uint64 `protobuf:"varint,40,opt,name=proven_age_micros,json=provenAgeMicros,proto3" json:"proven_age_micros,omitempty"`
@@ -747,6 +749,13 @@ func (x *OcppStatus) GetUnacceptedFirmwareVersion() string {
 func (x *OcppStatus) GetIsCharging() bool {
 	if x != nil {
 		return x.IsCharging
+	}
+	return false
+}
+
+func (x *OcppStatus) GetIsSuspended() bool {
+	if x != nil {
+		return x.IsSuspended
 	}
 	return false
 }
@@ -1605,7 +1614,7 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x0fconnector_count\x18\x05 \x01(\x05R\x0econnectorCount\x12\x1f\n" +
 	"\vphase_count\x18\x06 \x01(\x05R\n" +
 	"phaseCount\x12\x18\n" +
-	"\avoltage\x18\a \x01(\x05R\avoltage\"\xa7\r\n" +
+	"\avoltage\x18\a \x01(\x05R\avoltage\"\xca\r\n" +
 	"\n" +
 	"OcppStatus\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12#\n" +
@@ -1642,7 +1651,8 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\bwarnings\x18\x1b \x03(\tR\bwarnings\x12>\n" +
 	"\x1bunaccepted_firmware_version\x18\x1d \x01(\tR\x19unacceptedFirmwareVersion\x12\x1f\n" +
 	"\vis_charging\x18\x1e \x01(\bR\n" +
-	"isCharging\x12*\n" +
+	"isCharging\x12!\n" +
+	"\fis_suspended\x18\x1f \x01(\bR\visSuspended\x12*\n" +
 	"\x11proven_age_micros\x18( \x01(\x04R\x0fprovenAgeMicros\x12'\n" +
 	"\x0fstorage_request\x18) \x01(\x04R\x0estorageRequest\x12=\n" +
 	"\x1baccepted_milliwatts_per_amp\x18< \x01(\x03R\x18acceptedMilliwattsPerAmp\x12)\n" +

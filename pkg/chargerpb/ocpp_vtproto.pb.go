@@ -119,6 +119,7 @@ func (m *OcppStatus) CloneVT() *OcppStatus {
 	r.Handover = m.Handover.CloneVT()
 	r.UnacceptedFirmwareVersion = m.UnacceptedFirmwareVersion
 	r.IsCharging = m.IsCharging
+	r.IsSuspended = m.IsSuspended
 	r.ProvenAgeMicros = m.ProvenAgeMicros
 	r.StorageRequest = m.StorageRequest
 	r.AcceptedMilliwattsPerAmp = m.AcceptedMilliwattsPerAmp
@@ -623,6 +624,9 @@ func (this *OcppStatus) EqualVT(that *OcppStatus) bool {
 		return false
 	}
 	if this.IsCharging != that.IsCharging {
+		return false
+	}
+	if this.IsSuspended != that.IsSuspended {
 		return false
 	}
 	if this.ProvenAgeMicros != that.ProvenAgeMicros {
@@ -1418,6 +1422,18 @@ func (m *OcppStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.IsSuspended {
+		i--
+		if m.IsSuspended {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.IsCharging {
 		i--
@@ -2626,6 +2642,9 @@ func (m *OcppStatus) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsCharging {
+		n += 3
+	}
+	if m.IsSuspended {
 		n += 3
 	}
 	if m.ProvenAgeMicros != 0 {
@@ -4259,6 +4278,26 @@ func (m *OcppStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsCharging = bool(v != 0)
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSuspended", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSuspended = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ProvenAgeMicros", wireType)

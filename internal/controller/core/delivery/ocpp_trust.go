@@ -310,7 +310,7 @@ func (o *ocpp) updateContradictedStop(now unit.Instant, isKnownIdle bool) {
 	switch {
 	case status.Sequence != 0 && status.LimitAmps == 0 && o.contradictsLimit():
 		contradictsStop = true
-	case !status.Ocpp.IsCharging && (o.hasReportedCharging || isKnownIdle), isShown && shownAmps == 0, o.measuresNothing():
+	case !status.Ocpp.IsCharging && (o.hasReportedCharging || status.Ocpp.IsSuspended || isKnownIdle), isShown && shownAmps == 0, o.measuresNothing():
 		contradictsStop = false
 	case o.hasAcceptedLatest() && status.LimitAmps > 0:
 		contradictsStop = false

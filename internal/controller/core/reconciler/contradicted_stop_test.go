@@ -16,6 +16,7 @@ type contradictingStation struct {
 	*fixture
 	connectionID  uint64
 	isCharging    bool
+	isSuspended   bool
 	lacksReading  bool
 	scheduledAmps int32
 	measuredAmps  *int32
@@ -28,6 +29,7 @@ func newContradictingStation(t *testing.T, trust topology.Trust) *contradictingS
 		if status.Ocpp != nil {
 			status.BootId, status.Ocpp.IsCharging, status.Ocpp.ScheduledAmps = s.connectionID, s.isCharging, new(s.scheduledAmps)
 			status.Ocpp.MeasuredAmps, status.Ocpp.MeasuredAt, status.Ocpp.IsReadingCurrent = s.measuredAmps, status.Clock, !s.lacksReading
+			status.Ocpp.IsSuspended = s.isSuspended
 		}
 	}
 	s.runStations(2 * time.Minute)
@@ -71,6 +73,14 @@ func TestReconnectEndsNoDrainThatTheChargerContradicts(t *testing.T) {
 		"suspension":     func(s *contradictingStation) { s.isCharging = false },
 		"reading of 0 A": func(s *contradictingStation) { s.scheduledAmps = 0 },
 		"sample of 0 A":  func(s *contradictingStation) { s.measuredAmps = new(int32(0)) },
+		"suspension in an outage": func(s *contradictingStation) {
+			s.disconnect(time.Second)
+			s.isCharging, s.isSuspended = false, true
+		},
+		"suspension in a takeover": func(s *contradictingStation) {
+			s.takeOver()
+			s.isCharging, s.isSuspended = false, true
+		},
 		"departure": func(s *contradictingStation) {
 			s.disconnect(time.Second)
 			s.isCharging, s.devices["a"].demand.MaxAmps = false, 0

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/caphistory"
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
@@ -402,6 +403,17 @@ func TestHistoryReliesOnNoStepOfAnUntrustedClock(t *testing.T) {
 	expectFault(t, f.getHighestExcess() == 0, "the history has no excess")
 }
 
+func TestHistoryHasTheExcessOfAnAcknowledgedChargerThatWentOfflineWithItsOwner(t *testing.T) {
+	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustAcknowledged}, "a")
+	f.runStations(time.Minute)
+	f.takeOver()
+	f.run(time.Minute)
+	rule := f.putCap("safety", 10)
+	f.run(time.Minute)
+	require.False(t, f.getEnforcement(rule).Enforced)
+	expectFault(t, f.getHighestExcess() == 0, "the history has no excess")
+}
+
 func TestCapCutsNoChargerBelowItsTargetDuringAnAcknowledgement(t *testing.T) {
 	f := newFallbackFreeFixture(t, 64, 0, 32, 7)
 	f.devices["a"].linkDelay, f.devices["b"].linkDelay = 50*time.Millisecond, 50*time.Millisecond
@@ -413,6 +425,22 @@ func TestCapCutsNoChargerBelowItsTargetDuringAnAcknowledgement(t *testing.T) {
 	f.run(2 * time.Second)
 	f.requireLimits(10, 10)
 	expectFault(t, slices.Min(f.devices["b"].limits) < 10, "b is cut below its target")
+}
+
+func TestCapThatIsSavedWhileTheOwnersClockStandsStillHasNoGap(t *testing.T) {
+	f := newFallbackFreeFixture(t, 64, 0, 32)
+	f.setDemand("a", 10)
+	for range 20 {
+		f.stallDuration += 100 * time.Millisecond
+		f.advance(0)
+	}
+	f.requireLimits(10)
+	f.putCap("utility", 12)
+	f.advance(0)
+	require.Zero(t, f.getHighestExcess())
+	expectFault(t, slices.ContainsFunc(f.readHistory("cap"), func(interval caphistory.Interval) bool {
+		return interval.Gap.GetCause() == wire.CapGap_CAUSE_UNCONFIRMED_LIMITS
+	}), "the history has a gap")
 }
 
 func TestHistoryHasAnExcessThatEndsDuringTheCommitOfItsCap(t *testing.T) {

@@ -551,6 +551,8 @@ func (s *Session) fillDemand(status *chargerpb.Status) {
 	if encoding := s.grants.encoding; extension.Demand != demandMaximum && (encoding == nil || hasUnreportedVehicle || reportedCount < encoding.ConnectorCount) {
 		extension.Demand = demandUnknown
 	}
+	extension.IsSuspended = s.grants.encoding != nil && reportedCount >= s.grants.encoding.ConnectorCount && !extension.IsCharging &&
+		s.station.countOutlets(func(_ int, o *outlet) bool { return !o.isSuspended && o.demand == demandMaximum }) == 0 && !hasUnreportedVehicle
 	if extension.Handover != nil {
 		extension.Handover.MayHaveStopped = s.admission.refusesTransactions || s.station.mayHaveStopped && reportedCount < s.grants.encoding.ConnectorCount
 		s.station.mayHaveDisabled = s.station.mayHaveDisabled && (reportedCount < s.grants.encoding.ConnectorCount || s.station.getAvailabilityWarning() != "")
