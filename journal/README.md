@@ -82,9 +82,11 @@ then; [docs/](../docs) describes it as it is.
 ## Bugs
 
 - [The step of an `acknowledged` charger withheld its current](bug-acknowledged-step-withholds-current.md)
+- [OCPP chargers refuse an added gateway](bug-added-gateway-lacks-hosts.md)
 - [An added OCPP charger was granted current that others held under a secured cap](bug-added-ocpp-charger-exceeds-secured-cap.md)
 - [The densest accepted requests take gigabytes of an api node](bug-api-memory-of-dense-bodies.md)
 - [A limited token's audit trail changed when a charger moved](bug-audit-follows-present-topology.md)
+- [`cluster backup` uses the wrong directory, and does not sync it](bug-backup-directory.md)
 - [A backup drops the only copy of a `StopTransaction` that has an `idTag`](bug-backup-drops-billing.md)
 - [A backup of format version 4 starts with `ampgrant-backup 3`](bug-backup-header-version.md)
 - [`cluster backup` replaces a good backup with an HTML page](bug-backup-replaced-by-html.md)
@@ -102,6 +104,7 @@ then; [docs/](../docs) describes it as it is.
 - [Concurrent lists exhausted the leader's memory](bug-concurrent-lists-exhaust-memory.md)
 - [The confirmation of a restore broke an enforced total](bug-confirm-exceeds-total.md)
 - [An OCPP charger ended its drain with a stop that it contradicted](bug-contradicted-stop-ends-drain.md)
+- [A controller starts with the unit's empty `HOST_ADDRESS`](bug-controller-advertises-no-host.md)
 - [Accepted load delayed safety cuts and expired leases](bug-controller-overload.md)
 - [A corrected clock of an OCPP charger stopped its vehicle ahead of a scheduled cap](bug-corrected-clock-stops-a-vehicle.md)
 - [A store with a corrupt identity never rejoined](bug-corrupt-identity.md)
@@ -118,6 +121,7 @@ then; [docs/](../docs) describes it as it is.
 - [`--daily 4-9pm` is saved as 04:00 to 21:00](bug-daily-range-with-one-suffix.md)
 - [A daily total stopped vehicles for the base load of a depot whose window was closed](bug-daily-total-counts-closed-zone.md)
 - [Controllers read "running" while all stores were down](bug-dashboard-controllers-green.md)
+- [The dashboard drops a list of all weekdays](bug-dashboard-drops-all-weekdays.md)
 - [Editing a rule in the dashboard changed its reason](bug-dashboard-edit-changes-reason.md)
 - [The review of a later cap claimed its effect at that time](bug-dashboard-later-uses-present-rules.md)
 - [The dashboard said that a refused Stop may still take effect](bug-dashboard-refused-retry.md)
@@ -136,7 +140,7 @@ then; [docs/](../docs) describes it as it is.
 - [A distant member did not regain its vote](bug-distant-member-never-votes.md)
 - [The time to a start in the year 2400 is negative](bug-distant-start-overflows.md)
 - [A diverged store serves until its checksum is compared](bug-diverged-leader.md)
-- [A scheduled total over acknowledged chargers loses secured (open)](bug-division-withdraws-secured-total.md)
+- [A scheduled total over acknowledged chargers lost secured](bug-division-withdraws-secured-total.md)
 - [A drain ended although the charger measured current](bug-drain-ends-despite-measured-current.md)
 - [A repeated retirement ended before the report of a loss of trust](bug-drain-precedes-report.md)
 - [A draining charger ignored a loss of trust and added phases](bug-draining-charger-ignores-edit.md)
@@ -166,6 +170,7 @@ then; [docs/](../docs) describes it as it is.
 - [A stream stays open after a failed send](bug-failed-send-leaves-stream-open.md)
 - [Four lasting faults raised no alert](bug-faults-without-alert.md)
 - [A total's first division added the loads of different phases](bug-first-division-adds-phases.md)
+- [A total's first division stopped vehicles beside a metered depot](bug-first-division-ignores-readings.md)
 - [A total's first division trusted any reported minimum](bug-first-division-trusts-minimum.md)
 - [A fleet or label cap read `enforced` while a removed depot's chargers drew current](bug-fleet-cap-omits-removed-depot.md)
 - [One depot's floors stopped vehicles in another](bug-floor-stops-other-depot.md)
@@ -210,6 +215,7 @@ then; [docs/](../docs) describes it as it is.
 - [A moved charger drained with its old `settle_seconds`](bug-moved-charger-keeps-short-settle-time.md)
 - [An OCPP charger whose setup was interrupted left its depot while it still drew current](bug-moved-ocpp-charger-exceeds-cap.md)
 - [A new store leader moved the rest of a controller's share at once](bug-new-leader-drops-balancing.md)
+- [A change of the store's leader recorded an excess of a cap that held](bug-new-session-records-false-excess.md)
 - [A new token inherits the idempotency keys of a revoked one with its id](bug-new-token-inherits-keys.md)
 - [A new token gets 401 directly after an outage of the store](bug-new-token-refused-after-outage.md)
 - [A new token got 401 while unknown tokens flooded the node](bug-new-token-refused-in-flood.md)
@@ -230,6 +236,7 @@ then; [docs/](../docs) describes it as it is.
 - [The CSMS could make a disabled connector operative](bug-ocpp-csms-lifts-stop.md)
 - [Status did not show a CSMS that refuses a charger](bug-ocpp-csms-refusal.md)
 - [A current without a phase hid an overdraw of a three-phase charger](bug-ocpp-current-without-phase.md)
+- [A delayed remote start charged the next vehicle for the previous driver](bug-ocpp-delayed-remote-start.md)
 - [After a reconnect, a station kept the energy of a vehicle that had left](bug-ocpp-departed-energy.md)
 - [A vehicle that came and left in a brief disconnect counted as paused](bug-ocpp-departed-vehicle-counts-as-paused.md)
 - [Messages with many distinct keys took a gigabyte of a gateway's memory](bug-ocpp-distinct-keys-exhaust-memory.md)
@@ -238,6 +245,7 @@ then; [docs/](../docs) describes it as it is.
 - [A session was stopped under the id of the previous vehicle's start](bug-ocpp-earlier-start-supplies-id.md)
 - [The CSMS's profile calls got false answers directly after a reconnect](bug-ocpp-early-profile-call.md)
 - [A foreign default profile survived if its limit equalled the first grant](bug-ocpp-equal-foreign-default.md)
+- [In an outage of the CSMS, the report of an end blocks its own resume](bug-ocpp-failed-end-blocks-resume.md)
 - [One message on which the CSMS failed held up all later bills for 24 hours](bug-ocpp-failing-message-blocks-billing.md)
 - [On 2.0.1, a vehicle without a transaction had the wrong demand](bug-ocpp-finished-vehicle-demand.md)
 - [The setup left foreign profiles that override the limit](bug-ocpp-foreign-profiles.md)
@@ -251,9 +259,11 @@ then; [docs/](../docs) describes it as it is.
 - [A large failed stop displaced the only copy of a sample from the store](bug-ocpp-large-stop-displaces-copy.md)
 - [A large stop was lost in a reconnect, or lost its samples without a warning](bug-ocpp-large-stop.md)
 - [The end at one plug ended the other's transaction](bug-ocpp-late-end-at-second-plug.md)
+- [An empty OCPP 1.6 charger kept a demand after a short session](bug-ocpp-late-start-revives-demand.md)
 - [Leads on OCPP that needed no fix](bug-ocpp-leads.md)
 - [After an edit of limit_mode, a default profile of the CSMS overrode the lease](bug-ocpp-limit-mode-keeps-default.md)
 - [A status from an outage was lost in a reconnect](bug-ocpp-lost-status.md)
+- [`measured_amps` outlasted an OCPP session](bug-ocpp-measurement-outlasts-session.md)
 - [An overdraw that was reported on the neutral conductor was ignored](bug-ocpp-neutral-sample.md)
 - [A station that reports by NotifyEvent kept its share when empty](bug-ocpp-notify-event.md)
 - [A 2.0.1 charger that obeys a stop in an outage is reset, and not resumed](bug-ocpp-obeyed-stop-disables-evse.md)
@@ -272,6 +282,7 @@ then; [docs/](../docs) describes it as it is.
 - [A repeated report of the end prevents the resume in an outage](bug-ocpp-repeated-end-prevents-resume.md)
 - [A repeated billing message reused its message id](bug-ocpp-repeated-message-id.md)
 - [After a restore, a disabled connector stayed inoperative](bug-ocpp-restore-inoperative-connector.md)
+- [A restore makes the CSMS record a transaction twice](bug-ocpp-restore-repeats-billing.md)
 - [A restore that restarted every node stopped OCPP vehicles for a minute](bug-ocpp-restore-stops-vehicles.md)
 - [A slow reply hides a change of vehicles, and the previous driver is billed](bug-ocpp-resume-behind-unanswered-end.md)
 - [Many fast replies hide a change of vehicles](bug-ocpp-resume-between-fast-replies.md)
@@ -280,6 +291,7 @@ then; [docs/](../docs) describes it as it is.
 - [Open: connectors with rotated phases pass for an overdraw](bug-ocpp-rotated-phases.md)
 - [A second boot cancelled the setup for good](bug-ocpp-second-boot.md)
 - [After a reconnect, a vehicle at an EVSE's second connector lost its current](bug-ocpp-second-connector.md)
+- [The `Finishing` of the next driver passed for that of the previous one](bug-ocpp-second-finishing.md)
 - [A second pause in an outage prevented the resume of a transaction](bug-ocpp-second-pause-prevents-resume.md)
 - [Three schedules left an OCPP charger away from its target](bug-ocpp-seeds-below-target.md)
 - [A setup cleared its own lease as a foreign profile](bug-ocpp-setup-clears-own-lease.md)
@@ -290,6 +302,7 @@ then; [docs/](../docs) describes it as it is.
 - [Open: a slow CSMS delays the stop of a 1.6 charger that follows no limit](bug-ocpp-slow-csms-delays-stop.md)
 - [Slow replies to another connector's samples prevent the resume](bug-ocpp-slow-samples-prevent-resume.md)
 - [Samples of different times passed for an overdraw](bug-ocpp-stale-sample.md)
+- [A charger in watts got a false warning that it lacks the power](bug-ocpp-start-sample-without-power.md)
 - [Four wrong drivers and a stranded vehicle at the status barrier](bug-ocpp-status-barrier.md)
 - [In an outage, a charger that follows no limit could not be stopped](bug-ocpp-stop-in-outage.md)
 - [The stop of a dropped start reached the CSMS with the id -1](bug-ocpp-stop-of-dropped-start.md)
@@ -354,6 +367,7 @@ then; [docs/](../docs) describes it as it is.
 - [A member's former machine kept the membership changing](bug-replaced-store-blocks-rejoin.md)
 - [A stuck charger without a meter counted at its lowered `max_amps`](bug-reported-limit-above-derating.md)
 - [A charger's own claim excused its overdraw](bug-reported-limit-hides-overdraw.md)
+- [A restart of a controller and a gateway stopped uncontrolled OCPP chargers under a cap](bug-restart-stops-uncontrolled-chargers.md)
 - [After a restore, one offline charger delayed every cut by a lease](bug-restore-delays-cuts.md)
 - [After a restore, a draining charger counted by its old config only](bug-restore-during-drain-overdraws.md)
 - [An unconfirmed restore erased the steps of a lost cap](bug-restore-erases-secured-steps.md)
@@ -396,7 +410,7 @@ then; [docs/](../docs) describes it as it is.
 - [A stalled HTTP/2 client keeps its token's reads refused](bug-stalled-http2-client.md)
 - [A stated `voltage` of 230 can be changed without a confirmation](bug-stated-default-voltage.md)
 - [One charger's Status stopped its depot and crashed the controller](bug-status-after-reboot-stops-depot.md)
-- [Status gives a silent charger's stored ceiling as its limit (open)](bug-status-gives-ceiling-as-limit.md)
+- [Status gave a silent charger's stored ceiling as its limit](bug-status-gives-ceiling-as-limit.md)
 - [Status missed a step that a charger takes early](bug-status-misses-early-step.md)
 - [A total recorded a false excess when one of two meters stopped](bug-stopped-meter-records-false-total-excess.md)
 - [A takeover just after an increase ended its interval](bug-takeover-ends-increase-interval.md)
@@ -408,6 +422,7 @@ then; [docs/](../docs) describes it as it is.
 - [A takeover just after a cut withdrew `enforced`](bug-takeover-withdraws-enforced.md)
 - [A stall, or a jump that was counted twice, withdrew `secured`](bug-takeover-withdraws-secured.md)
 - [Tests bound ports that they had not reserved](bug-tests-bind-unreserved-ports.md)
+- [The README's test command failed on two cores](bug-tests-fail-on-two-cores.md)
 - [An operator's rule id still blocks `rule apply --tier safety`](bug-tier-flag-hides-rule-id.md)
 - [`topology apply` saved most of a change that exceeds the fleet's limits](bug-topology-parts-exceed-fleet-limit.md)
 - [The repeat of a saved `PUT /v1/topology` gets 409, or reports a removal that did not happen](bug-topology-repeat.md)
@@ -418,16 +433,20 @@ then; [docs/](../docs) describes it as it is.
 - [A total's history took the gaps of depots outside its scope](bug-total-history-takes-outside-gap.md)
 - [A total counted one draining charger in every later depot](bug-total-multiplies-draining-charger.md)
 - [A total omitted the high reading of a renamed depot](bug-total-omits-renamed-high-reading.md)
+- [A total's status goes by a read from before its owners' reports](bug-total-status-lags-report.md)
 - [A total stayed stuck beside inherited steps](bug-total-stuck-beside-inherited-steps.md)
+- [A total pauses vehicles that fit, if a depot's minimums differ (open)](bug-total-wastes-mixed-minimums.md)
 - [An unchanged `PUT /v1/topology` returns the version of another client's edit](bug-unchanged-topology-version.md)
 - [Before a confirmation, an OCPP charger alternated between two limits](bug-unconfirmed-ocpp-limit-alternates.md)
 - [An unconfirmed restore admitted a session that a lost cap had refused](bug-unconfirmed-restore-admits-session.md)
+- [A charger's step was undone before a restore was confirmed](bug-unconfirmed-step-is-undone.md)
 - [A derated uncontrolled charger kept its depot `over_cap`](bug-uncontrolled-charger-always-over-cap.md)
 - [With the default trust, a vehicle got 0 A under a roomy cap](bug-uncontrolled-chargers-get-nothing.md)
 - [A member that computed its checksum late counted no mismatch](bug-uncounted-checksum-mismatch.md)
 - [A store member could be added at an address that no node can dial](bug-undialable-member-address.md)
 - [The undo of a recovery called the archived log complete](bug-undo-claims-complete-log.md)
 - [A charger that answered no fence overdrew unnoticed](bug-unfenced-charger-overdraws-unseen.md)
+- [A cap read `enforced` while a draw above `max_amps` awaited its proof](bug-unproven-draw-reads-enforced.md)
 - [Datagrams to an unreachable depot block the gateways](bug-unreachable-depot-blocks-gateways.md)
 - [An OCPP charger without trust kept current that a meter had freed](bug-untrusted-charger-keeps-metered-current.md)
 - [A scheduled cap read `enforced` by a clock that is not trusted](bug-untrusted-step-reads-enforced.md)
