@@ -28,6 +28,19 @@ Each charger gets a new `Welcome`, at 5,000 a second for each gateway, and can o
 We did not time a storm after a revocation. A gateway that is cut off from the store keeps the earlier salt, so it shares no tickets with the others until it returns.
 A cluster with revoked keys resumes no TLS session while an expected node holds it at version 3.
 
+## Two faults of that fix
+
+The independent test of the fixes, run by a model, found both.
+
+**A series of revocations withheld the second path** (`fixes23-revocations-withhold-second-path`). Salts changed faster than gateways sent new tickets. After a rolling restart, 11 to 23 of 30 chargers had a standby session,
+and a safety cut beside a frozen gateway took 7.2 s. A replaced salt now opens standby tickets for 30 s. A ticket starts with 4 bytes that identify its secret, so a datagram still costs one decryption.
+The cost is that a revoked gateway that knew the salt can forge standby tickets for those 30 s, or until the restart in the documented steps. The unsalted secret and TLS tickets get no such time.
+A gateway knows only the salts that it has received, so a request can still fail and be repeated. Tests: `TestStandbyTicketOutlastsASeriesOfRevocations`, `TestReplacedSaltOpensStandbyTicketsOnlyInItsGracePeriod`.
+
+**A gateway that started during a restore accepted the unsalted secret** for up to 80 ms, until the new seed was committed (`fixes23-restore-revives-revoked-ticket`).
+A restored store now derives the salt from a random seed in its memory until then (`TestRestoredStateHasATicketSaltBeforeItsSeed`).
+We rejected refusing standby tickets while a directory has revoked keys and no salt: that is also the state of a whole rolling upgrade from version 3, which would have had no second path.
+
 ## What remains
 
 **Chargers accept the key.** No complete fix is possible. A charger hears only from gateways, so whoever has its traffic can withhold any list, and OCPP firmware would read none.

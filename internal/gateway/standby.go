@@ -163,7 +163,8 @@ func (s *standbyServer) openDatagram(message *ipv6.Message, frames []standbyFram
 
 func (s *standbyServer) acceptRequest(message *ipv6.Message) error {
 	request, credentials := message.Buffers[0][:message.N], s.gateway.node.Credentials
-	peer, ticketKey, err := openStandbyTicket(s.gateway.getTicketSecret(), standby.GetTicket(request), time.Now())
+	ticket, now := standby.GetTicket(request), time.Now()
+	peer, ticketKey, err := openStandbyTicket(s.gateway.ticketSalt.Load().selectStandbySecret(credentials, ticket, now), ticket, now)
 	if err != nil {
 		return err
 	}

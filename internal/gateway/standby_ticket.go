@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hkdf"
@@ -22,12 +23,24 @@ const (
 
 var errInvalidTicket = errors.New("the standby ticket is forged, expired or of another ticket secret")
 
-// standbyTicketContent is followed by the charger's id. A ticket is a random salt and
-// the sealed content. Its keys follow from that salt and the gateways' shared secret.
+// standbyTicketContent is followed by the charger's id. A ticket is a salt, which is random after its ticketSecretID,
+// and the sealed content. Its keys follow from that salt and the gateways' shared secret.
 type standbyTicketContent struct {
 	DeviceID, CAKeyID pki.KeyID
 	// The times are Unix seconds.
 	IssueTime, CertificateExpiryTime int64
+}
+
+// ticketSecretID starts a ticket, so that a gateway with several secrets tries only one.
+type ticketSecretID [4]byte
+
+func deriveTicketSecretID(secret []byte) ticketSecretID {
+	hash := sha256.Sum256(append([]byte("ampgrant ticket secret id 1 "), secret...))
+	return ticketSecretID(hash[:])
+}
+
+func (id ticketSecretID) isInTicket(ticket []byte) bool {
+	return bytes.HasPrefix(ticket, id[:])
 }
 
 // deriveTicketKeys returns the cipher of one ticket, which therefore needs no
@@ -49,7 +62,8 @@ func deriveTicketKeys(secret, salt []byte) (aead cipher.AEAD, nonce, ticketKey [
 
 func sealStandbyTicket(secret []byte, peer pki.Peer, now time.Time) (ticket, ticketKey []byte, err error) {
 	salt := make([]byte, standbyTicketSaltBytes)
-	rand.Read(salt)
+	secretID := deriveTicketSecretID(secret)
+	rand.Read(salt[copy(salt, secretID[:]):])
 	aead, nonce, ticketKey, err := deriveTicketKeys(secret, salt)
 	if err != nil {
 		return nil, nil, err

@@ -10,6 +10,8 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
+	"github.com/veltra-depots/ampgrant/internal/common/pki/pkitest"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 	"github.com/veltra-depots/ampgrant/pkg/frame"
 )
@@ -41,4 +43,31 @@ func TestStandbyTicketIsValidOnlyWithItsSecretAndWithinItsLifetime(t *testing.T)
 	ticket, _, err = sealStandbyTicket(secret, expected, expected.ExpiryTime)
 	require.NoError(t, err)
 	requireInvalid(secret, ticket, expected.ExpiryTime.Add(time.Second))
+}
+
+func TestReplacedSaltOpensStandbyTicketsOnlyInItsGracePeriod(t *testing.T) {
+	credentials, now := pkitest.New(t).NewCredentials(pki.RoleGateway, "gateway"), time.Unix(1_800_000_000, 0)
+	var salt *ticketSalt
+	sealUnderSalt := func(value string, at time.Time) []byte {
+		salt = salt.applyDirectory(&wire.Directory{TicketSalt: []byte(value)}, credentials, at)
+		ticket, _, err := sealStandbyTicket(salt.deriveSecret(credentials), pki.Peer{DeviceID: make([]byte, 32), ExpiryTime: at.Add(time.Hour)}, at)
+		require.NoError(t, err)
+		return ticket
+	}
+	isAccepted := func(ticket []byte, at time.Time) bool {
+		_, _, err := openStandbyTicket(salt.selectStandbySecret(credentials, ticket, at), ticket, at)
+		return err == nil
+	}
+
+	unsalted, first, second := sealUnderSalt("", now), sealUnderSalt("first", now), sealUnderSalt("second", now)
+	third := sealUnderSalt("third", now.Add(time.Second))
+
+	expiryTime := now.Add(saltGracePeriod)
+	require.False(t, isAccepted(unsalted, now))
+	require.True(t, isAccepted(first, expiryTime.Add(-1)))
+	require.False(t, isAccepted(first, expiryTime), "a later change does not extend the grace period")
+	require.True(t, isAccepted(second, expiryTime))
+	require.True(t, isAccepted(third, now.Add(time.Hour)))
+	sealUnderSalt("fourth", now.Add(time.Hour))
+	require.Len(t, salt.replaced, 1)
 }

@@ -73,6 +73,19 @@ func TestNewSaltReplacesStandbyTickets(t *testing.T) {
 	openStandbySession(t, socket, received.Welcome)
 }
 
+func TestStandbyTicketOutlastsASeriesOfRevocations(t *testing.T) {
+	f := newFixture(t, 0)
+	f.sendRevocation(f.testGateway, "first")
+	f.waitForMetric("streams", "", 1)
+	_, welcome := requestTicket(t, f.authority, f.address)
+
+	for _, salt := range []string{"second", "third", "", "fourth"} {
+		f.sendRevocation(f.testGateway, salt)
+	}
+
+	openStandbySession(t, dialDatagrams(t, netip.MustParseAddrPort(f.address)), welcome)
+}
+
 func TestNewSaltEndsResumedConnections(t *testing.T) {
 	f := newFixture(t, 0)
 	f.waitForMetric("streams", "", 1)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -200,13 +201,16 @@ func readState[T any](m *machine, read func(*state.State) T) T {
 	return read(m.state)
 }
 
+// getProvisionalTicketSeed returns a seed that only this process knows.
+var getProvisionalTicketSeed = sync.OnceValue(func() []byte { return []byte(rand.Text()) })
+
 // getDirectory also returns a channel that is closed when the directory changes.
 func (m *machine) getDirectory(recipient pki.Peer) (*wire.Directory, <-chan struct{}) {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
 	directory := m.state.BuildDirectory(recipient.Role == pki.RoleAPI)
 	if recipient.Role == pki.RoleGateway {
-		directory.TicketSalt = m.state.DeriveTicketSalt(recipient.DeviceID)
+		directory.TicketSalt = m.state.DeriveTicketSalt(recipient.DeviceID, getProvisionalTicketSeed())
 	}
 	return directory, m.directoryChanged
 }

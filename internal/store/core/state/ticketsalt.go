@@ -25,13 +25,18 @@ func (s *State) applyTicketSeed(seed []byte) {
 }
 
 // DeriveTicketSalt returns wire.Directory.TicketSalt for the gateway whose key is keyID. A revoked key
-// gets none, because its stream can still be open when the revocation is applied. It is read-only.
-func (s *State) DeriveTicketSalt(keyID []byte) []byte {
+// gets none, because its stream can still be open when the revocation is applied. provisionalSeed is used
+// from a restore until the next seed, so that no gateway starts with the unsalted secret. It is read-only.
+func (s *State) DeriveTicketSalt(keyID, provisionalSeed []byte) []byte {
+	seed := s.ticketSeed
+	if s.NeedsTicketSeed() && s.recovery != nil {
+		seed = provisionalSeed
+	}
 	_, isRevoked := slices.BinarySearchFunc(s.revokedKeyIDs, keyID, bytes.Compare)
-	if isRevoked || len(s.ticketSeed) == 0 || len(s.revokedKeyIDs) == 0 {
+	if isRevoked || len(seed) == 0 || len(s.revokedKeyIDs) == 0 {
 		return nil
 	}
-	mac := hmac.New(sha256.New, s.ticketSeed)
+	mac := hmac.New(sha256.New, seed)
 	for _, revokedID := range s.revokedKeyIDs {
 		mac.Write(revokedID)
 	}

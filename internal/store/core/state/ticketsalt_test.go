@@ -11,6 +11,8 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
 
+var provisionalSeed = []byte("provisional")
+
 func newSeedEntry(value byte) *wire.Entry {
 	return &wire.Entry{TicketSeed: bytes.Repeat([]byte{value}, state.TicketSeedBytes)}
 }
@@ -21,19 +23,19 @@ func TestRevokedKeyNeverGetsTheCurrentTicketSalt(t *testing.T) {
 	require.False(t, h.state.NeedsTicketSeed())
 	h.requireSaved(newRevokeKeyWrite("admin", device))
 	require.True(t, h.state.NeedsTicketSeed())
-	require.Empty(t, h.state.DeriveTicketSalt(remaining))
+	require.Empty(t, h.state.DeriveTicketSalt(remaining, provisionalSeed))
 	require.True(t, h.applyEntry(newSeedEntry(1)).DirectoryChanged)
-	leakedSalt := h.state.DeriveTicketSalt(leaked)
+	leakedSalt := h.state.DeriveTicketSalt(leaked, provisionalSeed)
 	require.NotEmpty(t, leakedSalt)
 
 	h.requireSaved(newRevokeKeyWrite("admin", leaked))
 
-	salt := h.state.DeriveTicketSalt(remaining)
+	salt := h.state.DeriveTicketSalt(remaining, provisionalSeed)
 	assert.NotEmpty(t, salt)
 	assert.NotEqual(t, leakedSalt, salt)
-	assert.Empty(t, h.state.DeriveTicketSalt(leaked))
+	assert.Empty(t, h.state.DeriveTicketSalt(leaked, provisionalSeed))
 	h.applyEntry(newSeedEntry(2))
-	assert.Equal(t, salt, restoreCopy(t, h.state.TakeSnapshot()).DeriveTicketSalt(remaining), "after a second seed and a snapshot")
+	assert.Equal(t, salt, restoreCopy(t, h.state.TakeSnapshot()).DeriveTicketSalt(remaining, provisionalSeed), "after a second seed and a snapshot")
 }
 
 func TestTicketSaltDependsOnTheSeed(t *testing.T) {
@@ -42,7 +44,7 @@ func TestTicketSaltDependsOnTheSeed(t *testing.T) {
 		h := newHarness(t)
 		h.requireSaved(newRevokeKeyWrite("admin", bytes.Repeat([]byte{1}, 32)))
 		h.applyEntry(newSeedEntry(value))
-		salts = append(salts, h.state.DeriveTicketSalt(nil))
+		salts = append(salts, h.state.DeriveTicketSalt(nil, provisionalSeed))
 	}
 	assert.NotEqual(t, salts[0], salts[1])
 }
@@ -52,4 +54,21 @@ func TestStateOfVersion3NeedsNoTicketSeed(t *testing.T) {
 	h.requireSaved(newRevokeKeyWrite("admin", bytes.Repeat([]byte{1}, 32)))
 	h.downgradeToVersion3(func(*wire.Snapshot) {})
 	assert.False(t, h.state.NeedsTicketSeed())
+}
+
+func TestRestoredStateHasATicketSaltBeforeItsSeed(t *testing.T) {
+	h := newHarness(t)
+	leaked := bytes.Repeat([]byte{1}, 32)
+	h.requireSaved(newRevokeKeyWrite("admin", leaked))
+	h.applyEntry(newSeedEntry(1))
+	backup := h.state.TakeSnapshot()
+	backup.RemoveTicketSeed()
+
+	h.restoreBackup(restoreCopy(t, backup), "recovery", 1)
+
+	salt := h.state.DeriveTicketSalt(nil, provisionalSeed)
+	assert.NotEmpty(t, salt)
+	assert.Empty(t, h.state.DeriveTicketSalt(leaked, provisionalSeed))
+	assert.True(t, h.applyEntry(newSeedEntry(2)).DirectoryChanged)
+	assert.NotEqual(t, salt, h.state.DeriveTicketSalt(nil, provisionalSeed))
 }
