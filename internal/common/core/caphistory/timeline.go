@@ -191,7 +191,7 @@ func (b *timelineBuilder) addWindow(window Interval, startsBySchedule bool) {
 	// An owner without confirmations judges no expiry, so its excess is no evidence.
 	for _, gap := range b.gaps[window.DepotID] {
 		start := gap.Start
-		if mayPrecedeActivation(start) {
+		if mayPrecedeActivation(start) || mayPrecedeCommit(parts, start) {
 			start = min(start, window.Start)
 		}
 		parts = overwrite(parts, start, b.getEnd(gap.End), nil, gap)
@@ -205,6 +205,13 @@ func (b *timelineBuilder) addWindow(window Interval, startsBySchedule bool) {
 			b.intervals = append(b.intervals, part)
 		}
 	}
+}
+
+// mayPrecedeCommit reports whether an observation that ends at end may have been made without the rule of parts.
+// The store dates a change before its commit, and confirms owners meanwhile. An excess proves that the owner had the rule.
+func mayPrecedeCommit(parts []Interval, end int64) bool {
+	return parts[0].Start < end && end-parts[0].Start < MaxConfirmationInterval.Microseconds() &&
+		!slices.ContainsFunc(parts, func(part Interval) bool { return part.Start < end && part.Excess != nil })
 }
 
 // selectVersionPeak returns excess with the highest amount of the versions in period, if it has their amounts.

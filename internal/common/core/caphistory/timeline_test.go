@@ -42,3 +42,21 @@ func TestExcessThatWasMeasuredAfterStalledCommitsDoesNotReplaceTheirGap(t *testi
 		{Start: 60, End: 90, DepotID: "north", Period: period, Excess: excess},
 	}, b.intervals)
 }
+
+func TestReportThatMayPrecedeTheCommitOfARuleIsNoEvidence(t *testing.T) {
+	const start, end = 10_000_000, 20_000_000
+	period := &wire.CapPeriod{Rule: &wire.Rule{Id: "cap"}, Start: start, FirstVersion: 1, LastVersion: 1}
+	getGapStart := func(observedMicros int64, excesses ...*wire.CapExcess) int64 {
+		b := &timelineBuilder{
+			now: end, filter: &wire.CapHistoryFilter{Until: end}, excesses: map[excessKey][]*wire.CapExcess{{"north", "cap"}: excesses},
+			gaps: map[string][]*wire.CapGap{"north": {{Cause: wire.CapGap_CAUSE_NO_OWNER, Start: start + observedMicros}}},
+		}
+		b.addWindow(Interval{Start: start, End: end, DepotID: "north", Period: period}, false)
+		return b.intervals[len(b.intervals)-1].Start - start
+	}
+
+	require.Zero(t, getGapStart(999_999))
+	require.EqualValues(t, 1_000_000, getGapStart(1_000_000))
+	excess := &wire.CapExcess{FirstVersion: 1, Version: 1, Start: start + 100, End: start + 200, StartsWithVersion: new(false)}
+	require.EqualValues(t, 500, getGapStart(500, excess))
+}
