@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -175,6 +176,20 @@ func TestDirectoryHasTokensForAPINodesOnly(t *testing.T) {
 	assert.Len(t, getForAPI().Tokens, 1)
 	defer c.members["store-1"].pauseProxy()()
 	c.waitUntil(func() bool { return !gateway.IsDirectoryFresh() }, "a stale directory")
+}
+
+func TestMemberAtTheAddressOfAnotherIsNotReachable(t *testing.T) {
+	c := newCluster(t, 1)
+	alias := strings.Replace(c.getAddresses()["store-1"], "127.0.0.1", "[::ffff:127.0.0.1]", 1)
+	require.NoError(t, c.api.AddMember(t.Context(), adminCaller, "store-2", alias))
+	c.waitUntil(func() bool { return c.api.GetClusterView().ReachableMemberCount == 2 }, "an answer at both addresses")
+
+	members, err := c.api.ListMembers(t.Context())
+
+	require.NoError(t, err)
+	assert.True(t, members[0].Reachable)
+	assert.False(t, members[1].Reachable)
+	assert.Contains(t, members[1].UnavailableReason, "store-1")
 }
 
 func TestClientFollowsMembershipChanges(t *testing.T) {

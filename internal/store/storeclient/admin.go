@@ -48,8 +48,11 @@ func (c *Client) ListMembers(ctx context.Context) ([]*wire.Member, error) {
 	}
 	statuses := c.tracker.getStatuses()
 	for _, member := range members {
-		member.Reachable = statuses[member.Address] != nil
-		member.UnavailableReason = statuses[member.Address].GetUnavailableReason()
+		answer := statuses[member.Address]
+		member.Reachable, member.UnavailableReason = answer != nil, answer.GetUnavailableReason()
+		if answer != nil && answer.Name != member.Name {
+			member.Reachable, member.UnavailableReason = false, fmt.Sprintf("%s answers at its address %s", answer.Name, member.Address)
+		}
 	}
 	return members, nil
 }
