@@ -7,7 +7,8 @@
 - **Fix:** The latest plausible measurement or reported limit of an overdrawing native charger is a *suspected draw*. It reserves nothing, so it cuts no neighbour and moves no budget. But `enforced`, `secured` and the count of exceeded caps include it, for caps, ratings and totals. A later Status refutes it, except for the first that an unfenced successor gets, which may be of any age.
 - **Takeovers:** The limit ceiling is written at the suspected draw, and a successor takes a limit ceiling above the floor of an overdrawing charger for one. So no format changes.
 - **Same mistake elsewhere:** A total read `enforced` between the Status that proved an overdraw and the owner's next step. It now goes by the depot's own budget until that is reported.
-- **Rejected:** Suspecting chargers that are not yet known to overdraw. Each vehicle that follows a cut a moment after its acknowledgement would delay `enforced` by a Status, or 5 s.
+- **Second case:** Within 10 s of a cut, the overdraw itself needs two samples, so the first above `max_amps` still left a cap `enforced` (`fixes22-sample-after-cut-reads-enforced`, from the independent test of the fixes, run by a model). A sample above `max_amps` and above every limit that the owner has known is now suspected at any charger. Without a proven overdraw it is not stored, and it ends when the charger goes silent, because no reset could end it then (`TestSampleThatNoEarlierLimitExplainsWithdrawsEnforcedJustAfterACut`).
+- **Rejected:** Suspecting every sample above the limit. Each vehicle that follows a cut a moment after its acknowledgement would delay `enforced` by a Status, or 5 s.
 - **Tests:** `TestFirstSampleAboveMaxAmpsWithdrawsEnforced`, `TestRefutedSampleRestoresEnforced`, `TestSuspectedDrawNamesItsChargerAsTheBlocker`, and the seed.
 - **Cost:** One wrong sample makes a cap read `blocked` until the next Status, or until a reset if the charger goes offline first. A successor reserves the suspected draw until the charger answers its fence, for at most a lease.
-- **Remainder:** The neighbours' cuts and the cap history still wait for the proof. An overdraw that begins within 10 s of a cut or a takeover is itself known only from its second sample.
+- **Remainder:** The neighbours' cuts and the cap history still wait for the proof. Within 10 s of a cut or a takeover, an overdraw that an earlier limit may explain is known only from its second sample.

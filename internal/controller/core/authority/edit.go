@@ -85,6 +85,8 @@ func (c *Charger) copyKnowledge(now unit.Instant, old *Charger) {
 	c.authority.ledger.CopyReservations(now, c.index, old.account)
 	if old.isOverdrawing { // The stored ceiling may still have a draw that a later Status has refuted.
 		c.setSuspectedDraw(0)
+	} else if !c.isOverdrawing {
+		c.setSuspectedDraw(old.account.GetSuspectedDraw())
 	}
 	c.copyUnstoredEvidence(now, old)
 	if old.isFenced {

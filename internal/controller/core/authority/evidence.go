@@ -129,16 +129,16 @@ func (c *Charger) RecordExcess(now, sampledAt unit.Instant, amps unit.Amps, wind
 	c.RecordOverdraw(now, drawAmps)
 }
 
-// RecordSuspectedDraw takes the current that an overdrawing native charger shows. Until RecordExcess has proved it, the part above
-// the floor cuts no neighbour, but no cap that it would exceed is reported as enforced. The limit ceiling passes it on to a successor.
+// RecordSuspectedDraw takes a current that a native charger shows, and that no limit explains. Until RecordExcess has proved it, the part above
+// the floor cuts no neighbour, but no cap that it would exceed is reported as enforced. The limit ceiling of an overdrawing one passes it on to a successor.
 func (c *Charger) RecordSuspectedDraw(now unit.Instant, amps unit.Amps) {
-	if c.setSuspectedDraw(amps) {
+	if c.setSuspectedDraw(amps) && c.isOverdrawing {
 		c.Review(now)
 	}
 }
 
 func (c *Charger) setSuspectedDraw(amps unit.Amps) (hasChanged bool) {
-	if !c.isOverdrawing || c.config.OCPP != nil || amps <= c.account.GetFloor() || !c.isPlausibleDraw(amps) {
+	if c.config.OCPP != nil || amps <= c.account.GetFloor() || !c.isPlausibleDraw(amps) {
 		amps = 0
 	}
 	hasChanged = amps != c.account.GetSuspectedDraw()

@@ -64,14 +64,19 @@ func (c *Charger) GetGoal() Goal {
 
 // SetGoal replaces the charger's goal and reviews its record.
 func (c *Charger) SetGoal(now unit.Instant, goal Goal) {
-	c.goal = goal
+	// No reset could end the suspicion of a silent charger that is not known to overdraw.
+	if c.goal = goal; !goal.IsResponsive && !c.isOverdrawing {
+		c.setSuspectedDraw(0)
+	}
 	c.Review(now)
 }
 
 // buildRecord returns the record that the charger should have, and the lowest
 // limit ceiling that covers its exposure and lets it reach its target.
 func (c *Charger) buildRecord(now unit.Instant) (r record, requiredAmps unit.Amps) {
-	requiredAmps = max(c.account.GetExposure(), c.account.GetSuspectedDraw(), c.goal.TargetAmps)
+	if requiredAmps = max(c.account.GetExposure(), c.goal.TargetAmps); c.isOverdrawing {
+		requiredAmps = max(requiredAmps, c.account.GetSuspectedDraw())
+	}
 	// Ceilings of 0 A would end the drain before the measurements have proved or refuted an overdraw (S13).
 	// An isolated charger has them already, and must keep them.
 	if c.config.Draining && (c.showsDraw && c.goal.IsResponsive || c.contradictsStop && c.written.ceiling.LimitAmps > 0) {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -134,10 +135,10 @@ func (a *Account) GetSuspectedDraw() unit.Amps {
 	return a.suspectedAmps
 }
 
-// GetSuspectedExcess returns the part of GetSuspectedDraw above the floor. Reservations
-// are not subtracted, because a stored sum ceiling may count less than them.
+// GetSuspectedExcess returns the part of GetSuspectedDraw above the floor, or without one above the exposure. Beside a floor,
+// a reservation may be the stored draw itself, which a stored sum ceiling does not count.
 func (a *Account) GetSuspectedExcess() unit.Amps {
-	return max(a.suspectedAmps-a.floorAmps, 0)
+	return max(a.suspectedAmps-cmp.Or(a.floorAmps, a.exposureAmps), 0)
 }
 
 // GetSteppedExposure returns the exposure less the steps that have passed by the store's clock.

@@ -61,6 +61,8 @@ type chargerState struct {
 	// These are from the newest Status of a native charger.
 	statusBootID uint64
 	statusClock  int64
+	// highestLimitAmps is the most that its config or any limit has allowed a native charger under this owner.
+	highestLimitAmps unit.Amps
 }
 
 func (c *chargerState) getDeadline() unit.Instant {

@@ -124,3 +124,34 @@ func TestSuspectedDrawNamesItsChargerAsTheBlocker(t *testing.T) {
 	require.Len(t, enforcement.Blockers, 1)
 	require.Equal(t, "uncontrolled", enforcement.Blockers[0].Reason)
 }
+
+func TestSampleThatNoEarlierLimitExplainsWithdrawsEnforcedJustAfterACut(t *testing.T) {
+	for name, test := range map[string]struct {
+		measuredAmps int32
+		event        func(*fixture)
+		isEnforced   bool
+	}{
+		"earlier limit":  {32, func(*fixture) {}, true},
+		"above max_amps": {50, func(*fixture) {}, false},
+		"edit":           {50, (*fixture).putTopology, false},
+		"next sample":    {50, func(f *fixture) { f.run(6 * time.Second) }, true},
+		"silence":        {50, func(f *fixture) { f.setCutOff("a", true); f.run(15 * time.Second) }, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, measuredAmps := newFallbackFreeFixture(t, 64, 0, 32), int32(32)
+			f.devices["a"].changeStatus = func(status *chargerpb.Status) { status.MeasuredAmps = new(measuredAmps) }
+			f.run(15 * time.Second)
+			measuredAmps = test.measuredAmps
+			f.depot.Chargers[0].MaxAmps = 24
+			f.putTopology()
+			rule := f.putCap("safety", 20)
+			f.run(100 * time.Millisecond)
+			f.requireLimits(20)
+			measuredAmps = 20
+			test.event(f)
+			require.False(t, f.getRecord(0).IsOverdrawing)
+			require.LessOrEqual(t, f.getRecord(0).LimitCeilingAmps, int32(32))
+			require.Equal(t, test.isEnforced, f.getEnforcement(rule).Enforced)
+		})
+	}
+}

@@ -300,7 +300,12 @@ func (r *Reconciler) readSuspectedDraw(now unit.Instant, index int, status *char
 		return
 	}
 	amps := unit.Amps(status.LimitAmps)
-	if m := (vehicle.Measurement{Amps: unit.Amps(status.GetMeasuredAmps())}); m.Exceeds(max(amps, account.GetFloor())) {
+	c.highestLimitAmps = max(c.highestLimitAmps, amps, account.GetExposure(), r.layout.Chargers[index].MaxAmps)
+	explainedAmps := max(amps, account.GetFloor())
+	if !c.progress.Authority.IsOverdrawing() { // Its vehicle may still be following any earlier limit.
+		amps, explainedAmps = 0, c.highestLimitAmps
+	}
+	if m := (vehicle.Measurement{Amps: unit.Amps(status.GetMeasuredAmps())}); m.Exceeds(explainedAmps) {
 		amps = m.Amps
 	}
 	if c.statusBootID == 0 && !c.progress.Authority.IsFenced() {
