@@ -8,5 +8,6 @@
 - **Rejected:** Repeating all own steps. A step that is hours away is 3% early, and a deleted cap would stop vehicles.
 - **Test:** `TestNoGrantUndoesADueStepOfAnOCPPChargerBeforeTheConfirmation`
 - **Cost:** A cap that is deleted or postponed within 5 s of the step stops the vehicle until the confirmation.
+- **Regression:** A passed step kept one of a profile's two steps, so a later cap of 0 A moved forward to the next one and stopped the vehicle until the confirmation (`fixes22-due-step-advances-later-stop`, from the independent test of the fixes, run by a model). A grant now leaves out each repeated step that is not below its limit (`TestPassedStepMovesNoLaterStopForwardBeforeTheConfirmation`).
 - **Native chargers:** The sixth independent test of recorded load, run by a model, showed the same for a cap that is deleted just after a native charger's early step (`record6-unconfirmed-restore-undoes-step`). Every grant now has `forbids_increase` until the confirmation (`TestNoGrantUndoesAStepOfANativeChargerBeforeTheConfirmation`). So a renewal that just misses the end of a lease or a reading leaves the lower limit until then, as a later one always did. Firmware that ignores the field still rises (`TestOldFirmwareUndoesNoStepBeforeTheConfirmation` is expected to fail).
 - **Open:** 4 of 5,000 such schedules still had a rise. In two, the charger's clock went back just after the step, and it followed the same profile again, which no grant can prevent (`clock correction just after a step` in `TestKnownFaults`). In two, a renewal arrived just after the end of the lease. The ledger counts both currents, so no cap depends on them.

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"slices"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -216,7 +217,9 @@ func (o *ocpp) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane, 
 	o.keepDueSteps(now)
 	o.lease = ocppLease{terms, from, sequence, now, grant.Ocpp.IsSetup, a.IsTrusted(), o.needsGuard, findStepWithinLease(grant), nil}
 	if len(o.inheritedSteps) > 0 {
-		grant.Steps = mergeGrantSteps(o.inheritedSteps.appendTo(grant.Steps), maxOCPPStepCount)
+		// A step that does not lower the limit would take one of the profile's periods, and so move a later step forward.
+		steps := slices.DeleteFunc(o.inheritedSteps.appendTo(nil), func(step *chargerpb.Step) bool { return step.MaxAmps >= grant.LimitAmps })
+		grant.Steps = mergeGrantSteps(append(steps, grant.Steps...), maxOCPPStepCount)
 	}
 	o.lease.steps = grant.Steps
 	o.GrantedAmps, o.needsGrant, o.retryAt, o.unacceptedSince = terms.LimitAmps, false, unit.DistantFuture, min(o.unacceptedSince, now)

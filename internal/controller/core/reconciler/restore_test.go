@@ -246,3 +246,21 @@ func TestNoGrantUndoesAStepOfANativeChargerBeforeTheConfirmation(t *testing.T) {
 	f.run(2 * time.Second)
 	f.requireLimits(32)
 }
+
+func TestPassedStepMovesNoLaterStopForwardBeforeTheConfirmation(t *testing.T) {
+	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased}, "a")
+	f.runStations(time.Minute)
+	f.restore()
+	f.runStations(10 * time.Second)
+	f.scheduleCap("first", 40, 2*time.Minute)
+	f.runStations(2*time.Minute + 10*time.Second)
+	require.EqualValues(t, 40, f.getLatestGrant("a").LimitAmps)
+	f.scheduleCap("second", 20, 3*time.Minute)
+	f.scheduleCap("stop", 0, 5*time.Minute)
+	f.runStations(70 * time.Second) // A renewal has both steps by then.
+	var stepAmps []int32
+	for _, step := range f.getLatestGrant("a").Steps {
+		stepAmps = append(stepAmps, step.MaxAmps)
+	}
+	require.Equal(t, []int32{20, 0}, stepAmps)
+}
