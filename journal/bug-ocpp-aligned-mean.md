@@ -13,4 +13,6 @@
 - **Found by the independent test of that fix,** run by a model: a less exact triggered sample was reported first, and the owner then ignored the held one of the same second. 32 A under 16 A went unnoticed (`fixes20-triggered-lower-bound-hides-overdraw`).
   Such a sample is now discarded, and no sum is reported while one is held; see `TestOwnerGetsNoPartialSumWhileAnAlignedSampleIsHeld`.
   At two connectors, the idle one's 0 A hid the other's 32 A of the same second, in one order also at cd1c64c (`fixes20-held-sample-of-one-connector-is-ignored`). The owner now reads a higher sum of the same time; see `TestRiseOfAnOCPPSumAtOneSampleTimeCountsAndOutlastsASuspension`.
+- **Found by the next such test,** which also proposed the corrections: that sum could be one connector's mean plus the other's triggered sample, which stopped a conforming station (`fixes24-mean-plus-triggered-sample-passes-for-overdraw`).
+  The other means now wait too; see `TestMeanOfOneConnectorIsNotAddedToTheTriggeredSampleOfAnother`. The owner also forgot the lower sum of a suspended station during the wait, and so missed the rise (`fixes24-held-sample-of-suspended-station-is-ignored`).
 - **What remains:** Without periodic or triggered ones it still counts (`TestMeanFromBeforeACutShowsNoOverdrawWithoutPeriodicOrTriggeredSamples`). Other models send a present value under that context, and it is then the only check of a cut.

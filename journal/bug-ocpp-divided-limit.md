@@ -26,7 +26,7 @@ The next such test found these, and proposed the corrections too:
 |---|---|---|---|
 | `fixes21-retried-minimum-stops-neighbour` | Each expiry stopped a neighbour for 60 s, every 150 s. | The timeout grows to 8 and 32 minutes. Those rarer stops remain. | `TestMinimumThatIsRaisedAgainLastsLonger` |
 | `fixes21-minimum-expires-in-outage` | It expired while nothing could raise it again. | It expires only while the states are known. | `TestRaisedMinimumOutlastsAnOutageThatHidesTheStates` |
-| `fixes21-triggered-statuses-stop-station-mode`, `fixes21-pause-before-outage-suspends-divided-station` | One mode trusted old statuses in a backlog, and the other ignored them. | Both trigger the statuses 3 s before the minimum is raised. | `TestStatusesAreTriggeredBeforeAMinimumIsRaisedInAnOutage` |
+| `fixes21-triggered-statuses-stop-station-mode`, `fixes21-pause-before-outage-suspends-divided-station` | One mode trusted old statuses in a backlog, and the other ignored them. | Both trigger the statuses 9 s before the minimum is raised, which then takes 21 s. With 3 s, they could still wait behind a billing message (`fixes24-late-triggered-status-stops-station`). | `TestStatusesAreTriggeredBeforeAMinimumIsRaisedInAnOutage` |
 
 - **Open:** A vehicle whose start waits in a backlog is not counted (`fixes21-arrival-in-outage-suspends-station`). Counting every `SuspendedEVSE` passed that case, but was left out: some models report it after a transaction's end, and would get a wrong minimum.
 - **What remains:** Where the states wait behind the backlog, a station that charges one vehicle and one that suspends both send the same (`TestStationWhoseStatusesWaitInAnOutageDemandsTheMinimumOfBothVehicles`). Raising the minimum was tried, and stopped the former.

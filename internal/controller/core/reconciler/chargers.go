@@ -54,6 +54,8 @@ type chargerState struct {
 	sampleClock  int64
 	sampleBootID uint64
 	sampledAt    unit.Instant
+	// sampleAmps is the reading at sampleClock, also once measuredAmps is nil.
+	sampleAmps   int32
 	excessWindow authority.ExcessWindow
 	settling     settlingLimit
 	// settledClock is when the vehicle has left each limit from before the first sample of sampleBootID.

@@ -333,9 +333,13 @@ func TestRiseOfAnOCPPSumAtOneSampleTimeCountsAndOutlastsASuspension(t *testing.T
 	f.devices["a"].changeStatus = func(status *chargerpb.Status) {
 		sampleClock = cmp.Or(sampleClock, status.Clock)
 		status.Ocpp.IsCharging, status.Ocpp.Activity = false, chargerpb.OcppActivity_OCPP_ACTIVITY_RUNNING
-		status.Ocpp.MeasuredAmps, status.Ocpp.MeasuredAt = new(measuredAmps), sampleClock
+		if measuredAmps >= 0 {
+			status.Ocpp.MeasuredAmps, status.Ocpp.MeasuredAt = new(measuredAmps), sampleClock
+		}
 	}
 	f.runStations(30 * time.Second)
+	measuredAmps = -1 // The gateway reports no sum while it holds a sample.
+	f.runStations(time.Minute)
 	measuredAmps = 32
 	f.runStations(2 * time.Minute)
 	require.EqualValues(t, 32, f.getReport("a").GetMeasuredAmps())

@@ -246,7 +246,7 @@ func (r *Reconciler) readMeasurement(now unit.Instant, index int, status *charge
 		r.authority.GetCharger(index).RecordDraw(now, false)
 	}
 	// The connectors of a station report their samples of one second in turn, so its sum can still rise.
-	hasRisen := status.Ocpp != nil && amps != nil && c.measuredAmps != nil && *amps > *c.measuredAmps
+	hasRisen := status.Ocpp != nil && amps != nil && *amps > c.sampleAmps
 	if amps == nil || sampleClock == c.sampleClock && !hasRisen || status.Ocpp == nil && status.BootId < c.sampleBootID || status.Ocpp != nil && !isFenced {
 		return
 	}
@@ -265,6 +265,7 @@ func (r *Reconciler) readMeasurement(now unit.Instant, index int, status *charge
 		sampledAt = min(sampledAt, c.sampledAt.Add(elapsed+elapsed.Abs()/40))
 	}
 	c.sampleClock, c.sampleBootID, c.sampledAt, c.measuredAmps = sampleClock, status.BootId, sampledAt, new(max(*amps, 0))
+	c.sampleAmps = *c.measuredAmps
 	if !isDated {
 		c.settling.recordLimit(status, r.layout.Chargers[index].Settle)
 		return

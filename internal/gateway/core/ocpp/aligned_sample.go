@@ -14,6 +14,8 @@ type heldLoad struct {
 	load              load
 	timestamp         lenientString
 	receivedAt, dueAt time.Time
+	// isWithinLimit is set if it waits only because another outlet's sample is held.
+	isWithinLimit bool
 }
 
 // holdAlignedLoad moves the load of values into the outlet's heldLoad, or lets it replace that.
@@ -34,6 +36,9 @@ func (s *Session) holdAlignedLoad(now time.Time, o *outlet, values *meterValues)
 			return other.dueAt.IsZero() || isPlausible && (!current.isLowerBound || other.load.getAmps(encoding).isLowerBound)
 		}
 		if isAsExact(held) && isAsExact(&s.station.outlets[0].meter.heldLoad) {
+			if !held.dueAt.IsZero() {
+				s.station.discardHeldLoadsWithinLimit()
+			}
 			*held = heldLoad{}
 		} else {
 			values.load = load{} // The owner would take it for a refutation of the held one.
@@ -44,6 +49,11 @@ func (s *Session) holdAlignedLoad(now time.Time, o *outlet, values *meterValues)
 			s.queueTrigger("MeterValues", "")
 		}
 		held.load, held.timestamp, held.receivedAt, values.load = values.load, values.loadTimestamp, now, load{}
+		held.isWithinLimit = false
+	case slices.Max(current.amps[:]) >= 1 && held.dueAt.IsZero() && !s.station.findHeldLoadDeadline().IsZero():
+		// This mean would be added to the other outlet's triggered sample of the same second.
+		*held = heldLoad{load: values.load, timestamp: values.loadTimestamp, receivedAt: now, dueAt: s.station.findHeldLoadDeadline(), isWithinLimit: true}
+		values.load = load{}
 	default:
 		*held = heldLoad{}
 	}
@@ -71,6 +81,15 @@ func (s *Session) stepHeldLoads(now time.Time) {
 		if held := o.meter.heldLoad; s.isDue(now, held.dueAt) {
 			o.meter.heldLoad, s.isStatusDue = heldLoad{}, true
 			s.applyMeterValues(held.receivedAt, o, &meterValues{samples: samples{load: held.load}, loadTimestamp: held.timestamp})
+		}
+	}
+}
+
+// discardHeldLoadsWithinLimit follows the replacement of a held sample, because the other means of its interval are outdated too.
+func (s *station) discardHeldLoadsWithinLimit() {
+	for id := range s.outlets {
+		if held := &s.outlets[id].meter.heldLoad; held.isWithinLimit {
+			*held = heldLoad{}
 		}
 	}
 }

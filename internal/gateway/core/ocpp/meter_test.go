@@ -212,3 +212,22 @@ func TestOwnerGetsNoPartialSumWhileAnAlignedSampleIsHeld(t *testing.T) {
 	h.advance(6 * time.Second)
 	require.GreaterOrEqual(t, h.status.Ocpp.GetMeasuredAmps(), int32(32))
 }
+
+func TestMeanOfOneConnectorIsNotAddedToTheTriggeredSampleOfAnother(t *testing.T) {
+	h := newSharedLimitHarness(t)
+	h.interceptCall = func(call ocpp.Frame) string {
+		return map[string]string{"TriggerMessage": `{"status":"Accepted"}`}[call.Action]
+	}
+	receiveCurrent := func(connectorID int, context string, amps int) {
+		h.receiveSamples(connectorID, fmt.Sprintf(`{"measurand":"Current.Import","context":%q,"value":"%d"}`, context, amps))
+		h.answerUpstream()
+		require.LessOrEqual(t, h.status.Ocpp.GetMeasuredAmps(), int32(20))
+	}
+	receiveCurrent(2, "Sample.Clock", 20)
+	h.advance(10 * time.Second)
+	receiveCurrent(1, "Sample.Clock", 13)
+	receiveCurrent(2, "Sample.Clock", 7)
+	receiveCurrent(1, "Trigger", 20)
+	receiveCurrent(2, "Trigger", 0)
+	require.EqualValues(t, 20, h.status.Ocpp.GetMeasuredAmps())
+}

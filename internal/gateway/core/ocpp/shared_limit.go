@@ -140,7 +140,11 @@ func (s *Session) stepSharedLimit(now time.Time) {
 		l.hasRequestedStatuses = true
 		s.requestStatuses()
 	}
-	if !l.needsMinimumForAll && s.isDue(now, l.suspendedSince.Add(suspensionTimeout)) {
+	timeout := suspensionTimeout
+	if l.hasRequestedStatuses {
+		timeout += nextStatusTimeout // They wait for up to errorDelay behind the charger's outstanding call.
+	}
+	if !l.needsMinimumForAll && s.isDue(now, l.suspendedSince.Add(timeout)) {
 		l.needsMinimumForAll, s.isStatusDue = true, true
 	}
 }

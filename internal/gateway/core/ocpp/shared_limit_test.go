@@ -275,7 +275,7 @@ func TestTriggeredSuspensionsRaiseTheMinimumOfAStationLimitInAnOutage(t *testing
 	h := newSuspendedHarness(t, 1, false)
 	h.reportConnectorStatus(1, "SuspendedEVSE")
 	h.sendGrant(10, 10)
-	h.advance(16 * time.Second)
+	h.advance(22 * time.Second)
 	require.EqualValues(t, 12, h.status.Ocpp.MinAmps)
 }
 
@@ -316,8 +316,9 @@ func TestStatusesAreTriggeredBeforeAMinimumIsRaisedInAnOutage(t *testing.T) {
 			h.sent = nil
 			h.advance(13 * time.Second)
 			require.Contains(t, joinPayloads(selectCalls(h.sent, "TriggerMessage")), "StatusNotification")
+			h.advance(4 * time.Second) // The status waits behind a billing message.
 			h.reportConnectorStatus(1, status)
-			h.advance(3 * time.Second)
+			h.advance(5 * time.Second)
 			require.Equal(t, expectedAmps, h.status.Ocpp.MinAmps)
 		}
 	}
