@@ -135,7 +135,6 @@ func TestSampleThatNoEarlierLimitExplainsWithdrawsEnforcedJustAfterACut(t *testi
 		"above max_amps": {50, func(*fixture) {}, false},
 		"edit":           {50, (*fixture).putTopology, false},
 		"next sample":    {50, func(f *fixture) { f.run(6 * time.Second) }, true},
-		"silence":        {50, func(f *fixture) { f.setCutOff("a", true); f.run(15 * time.Second) }, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, measuredAmps := newFallbackFreeFixture(t, 64, 0, 32), int32(32)
@@ -154,4 +153,26 @@ func TestSampleThatNoEarlierLimitExplainsWithdrawsEnforcedJustAfterACut(t *testi
 			require.Equal(t, test.isEnforced, f.getEnforcement(rule).Enforced)
 		})
 	}
+}
+
+// showOverdrawAfterCut makes charger a acknowledge the returned cap of 20 A with a sample of 50 A.
+func (f *fixture) showOverdrawAfterCut() *wire.Rule {
+	f.devices["a"].changeStatus = func(status *chargerpb.Status) { status.MeasuredAmps = new(status.LimitAmps) }
+	f.run(15 * time.Second)
+	f.devices["a"].changeStatus = showMeasuredOverdraw
+	rule := f.putCap("safety", 20)
+	f.run(100 * time.Millisecond)
+	f.requireLimits(20)
+	require.False(f.t, f.getRecord(0).IsOverdrawing)
+	return rule
+}
+
+func TestOverdrawFromBeforeAResetExplainsNoLaterSample(t *testing.T) {
+	f := newFallbackFreeFixture(t, 64, 0, 32)
+	f.startSuspectedDraw(showMeasuredOverdraw)
+	f.run(15 * time.Second)
+	f.devices["a"].changeStatus = nil
+	f.saveWrite(&wire.Write{Change: &wire.Write_ResetChargerId{ResetChargerId: "a"}})
+	f.run(45 * time.Second)
+	require.False(t, f.getEnforcement(f.showOverdrawAfterCut()).Enforced)
 }

@@ -301,7 +301,10 @@ func (r *Reconciler) readSuspectedDraw(now unit.Instant, index int, status *char
 		return
 	}
 	amps := unit.Amps(status.LimitAmps)
-	c.highestLimitAmps = max(c.highestLimitAmps, amps, account.GetExposure(), r.layout.Chargers[index].MaxAmps)
+	c.highestLimitAmps = max(c.highestLimitAmps, amps, r.layout.Chargers[index].MaxAmps)
+	if c.statusBootID == 0 && account.GetFloor() == 0 { // A predecessor's limit may exceed MaxAmps. A proven overdraw is no limit.
+		c.highestLimitAmps = max(c.highestLimitAmps, account.GetExposure())
+	}
 	explainedAmps := max(amps, account.GetFloor())
 	if !c.progress.Authority.IsOverdrawing() { // Its vehicle may still be following any earlier limit.
 		amps, explainedAmps = 0, c.highestLimitAmps
