@@ -57,7 +57,7 @@ type StoreStatus struct {
 	Voter     bool `json:"voter"`
 	Leader    bool `json:"leader"`
 	Reachable bool `json:"reachable"`
-	// UnavailableReason says why a reachable member serves no clients.
+	// UnavailableReason says why a member serves no clients, if that is known.
 	UnavailableReason string `json:"unavailable_reason,omitempty"`
 	Version           uint32 `json:"version,omitempty"`
 	// LastTerm and LastIndex identify the end of the member's log. The best log has

@@ -193,6 +193,8 @@ func (b *timelineBuilder) addWindow(window Interval, startsBySchedule bool) {
 		start := gap.Start
 		if mayPrecedeActivation(start) || mayPrecedeCommit(parts, start) {
 			start = min(start, window.Start)
+		} else if window.Period.IsRun() {
+			start = getGapStartInRun(parts, start)
 		}
 		parts = overwrite(parts, start, b.getEnd(gap.End), nil, gap)
 	}
@@ -212,6 +214,18 @@ func (b *timelineBuilder) addWindow(window Interval, startsBySchedule bool) {
 func mayPrecedeCommit(parts []Interval, end int64) bool {
 	return parts[0].Start < end && end-parts[0].Start < MaxConfirmationInterval.Microseconds() &&
 		!slices.ContainsFunc(parts, func(part Interval) bool { return part.Start < end && part.Excess != nil })
+}
+
+// getGapStartInRun allows for a version that was dated just before gapStart, because a run does not keep its versions' dates.
+// Recorded excesses and earlier gaps stay.
+func getGapStartInRun(parts []Interval, gapStart int64) int64 {
+	start := gapStart - MaxConfirmationInterval.Microseconds()
+	for _, part := range parts {
+		if part.Start < gapStart && (part.Excess != nil || part.Gap != nil) {
+			start = max(start, min(part.End, gapStart))
+		}
+	}
+	return start
 }
 
 // selectVersionPeak returns excess with the highest amount of the versions in period, if it has their amounts.

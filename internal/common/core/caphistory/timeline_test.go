@@ -45,7 +45,7 @@ func TestExcessThatWasMeasuredAfterStalledCommitsDoesNotReplaceTheirGap(t *testi
 
 func TestReportThatMayPrecedeTheCommitOfARuleIsNoEvidence(t *testing.T) {
 	const start, end = 10_000_000, 20_000_000
-	period := &wire.CapPeriod{Rule: &wire.Rule{Id: "cap"}, Start: start, FirstVersion: 1, LastVersion: 1}
+	period := &wire.CapPeriod{Rule: &wire.Rule{Id: "cap", Version: 1}, Start: start, FirstVersion: 1, LastVersion: 1}
 	getGapStart := func(observedMicros int64, excesses ...*wire.CapExcess) int64 {
 		b := &timelineBuilder{
 			now: end, filter: &wire.CapHistoryFilter{Until: end}, excesses: map[excessKey][]*wire.CapExcess{{"north", "cap"}: excesses},
@@ -59,4 +59,21 @@ func TestReportThatMayPrecedeTheCommitOfARuleIsNoEvidence(t *testing.T) {
 	require.EqualValues(t, 1_000_000, getGapStart(1_000_000))
 	excess := &wire.CapExcess{FirstVersion: 1, Version: 1, Start: start + 100, End: start + 200, StartsWithVersion: new(false)}
 	require.EqualValues(t, 500, getGapStart(500, excess))
+}
+
+func TestGapCoversTheLastSecondOfMergedVersions(t *testing.T) {
+	const gapStart, end = 10_000_000, 20_000_000
+	run := &wire.CapPeriod{Rule: &wire.Rule{Id: "cap"}, FirstVersion: 1, LastVersion: 30}
+	getGapStart := func(excesses ...*wire.CapExcess) int64 {
+		b := &timelineBuilder{
+			now: end, filter: &wire.CapHistoryFilter{Until: end}, excesses: map[excessKey][]*wire.CapExcess{{"north", "cap"}: excesses},
+			gaps: map[string][]*wire.CapGap{"north": {{Cause: wire.CapGap_CAUSE_NO_OWNER, Start: gapStart}}},
+		}
+		b.addWindow(Interval{End: end, DepotID: "north", Period: run}, false)
+		return b.intervals[len(b.intervals)-1].Start
+	}
+
+	require.EqualValues(t, 9_000_000, getGapStart())
+	require.EqualValues(t, 9_600_000, getGapStart(&wire.CapExcess{FirstVersion: 20, Version: 20, Start: 8_000_000, End: 9_600_000}))
+	require.EqualValues(t, gapStart, getGapStart(&wire.CapExcess{FirstVersion: 20, Version: 20, Start: 8_000_000, End: 11_000_000}))
 }

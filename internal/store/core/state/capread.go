@@ -186,7 +186,12 @@ func (q *capQuery) addDepotRecords() {
 		q.addExcess(record.DepotId, record.Excess)
 	}
 	for record := range q.scanLogs([]wire.CapRecordClass{gapClass}) {
-		if !q.overlaps(record.Gap.Start, record.Gap.End) {
+		start := record.Gap.Start
+		if q.depotIDs[record.DepotId] {
+			// The timeline extends a depot's gap back to the start of a rule that is up to this much earlier.
+			start -= caphistory.MaxConfirmationInterval.Microseconds()
+		}
+		if !q.overlaps(start, record.Gap.End) {
 			continue
 		}
 		if q.depotIDs[record.DepotId] || record.DepotId == "" && len(q.depotIDs) > 0 {

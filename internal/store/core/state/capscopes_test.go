@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/caphistory"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
@@ -191,4 +192,22 @@ func TestLastGapOfADrainedDepotIsUnreportedIfItHadAnOwner(t *testing.T) {
 
 		assert.Contains(t, h.formatTimeline("admin", filter)[0], expected)
 	}
+}
+
+func TestQueryThatEndsBeforeAGapHasTheTimeThatTheGapCovers(t *testing.T) {
+	h := newFleetHarness(t)
+	start := h.now
+	h.requireSaved(newRuleWrite("utility", "curtail", newRule("utility", northScope)))
+	h.observeFor(500*time.Millisecond, "north")
+	h.connectController("a", 2)
+	observedFrom := h.now.Add(time.Minute).UnixMicro()
+	h.now = h.now.Add(2 * time.Minute)
+	h.reportCaps("north", &wire.CapReport{ObservedFrom: observedFrom})
+
+	filter := &wire.CapHistoryFilter{RuleId: "curtail", Until: start.Add(300 * time.Millisecond).UnixMicro()}
+	result := h.state.TakeView(&wire.Read{TokenId: "viewer", Query: &wire.Read_CapHistory{CapHistory: filter}}).Read(func() bool { return false })
+	intervals, err := caphistory.BuildTimeline(filter, result.CapHistory.Records, h.now.UnixMicro())
+	require.NoError(t, err)
+	require.Len(t, intervals, 1)
+	assert.Equal(t, wire.CapGap_CAUSE_NO_OWNER, intervals[0].Gap.GetCause())
 }
