@@ -33,6 +33,8 @@ type load struct {
 	outlastingAmps unit.Amps
 	// isRunning is set if the charger has a vehicle, and was last granted enough for it.
 	isRunning bool
+	// followsLimits is set for an uncontrolled charger that answers, and that has neither refused nor exceeded its limit.
+	followsLimits bool
 	// lacksHeadroom is that of delivery.Progress.
 	lacksHeadroom bool
 	// needsCuts is set if a circuit above the charger exceeds a cap, now or once a stale reading has ended.
@@ -113,7 +115,8 @@ func (p *planner) allocateBesideSilent(limits *policy.Limits, loads []load, targ
 	p.fixed, p.scratch = p.resize(p.fixed), p.resize(p.scratch)
 	for index, l := range loads {
 		// One that holds nothing must not cost another one its share.
-		if p.fixed[index] = allocator.NotFixed; l.condition == silent && l.exposureAmps < p.getLowerAmps(index) {
+		// In a minimum pause, no exposure reaches getLowerAmps, so an uncontrolled charger would take its hardware maximum from the others.
+		if p.fixed[index] = allocator.NotFixed; l.condition == silent && !l.followsLimits && l.exposureAmps < p.getLowerAmps(index) {
 			p.fixed[index] = l.fixedAmps
 		}
 	}

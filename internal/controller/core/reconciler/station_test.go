@@ -456,3 +456,15 @@ func TestScheduledCapIsNotSecuredIfAnArrivalWouldNeedAnUntrustedStep(t *testing.
 		require.Equal(t, expectedIDs, f.getEnforcement(rule).UntrustedChargerIds)
 	}
 }
+
+func TestPausedUncontrolledChargerStopsNoUncontrolledNeighbour(t *testing.T) {
+	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustUncontrolled}, "a", "b", "c")
+	f.devices["b"].demand.MaxAmps, f.devices["c"].demand.MaxAmps = 64, 64
+	f.runStations(2 * time.Minute)
+	f.putCap("utility", 28)
+	for range 60 {
+		f.runStations(2 * time.Second)
+		limits := []int32{f.getLatestGrant("a").LimitAmps, f.getLatestGrant("b").LimitAmps, f.getLatestGrant("c").LimitAmps}
+		require.ElementsMatch(t, []int32{0, 14, 14}, limits)
+	}
+}

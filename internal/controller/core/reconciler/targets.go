@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/ledger"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
@@ -192,6 +193,7 @@ func (r *Reconciler) appendLoads(loads []load) []load {
 		if c.condition == silent {
 			l.outlastingAmps = min(l.exposureAmps, r.authority.GetStaleSum(r.layout.GetChargerCounter(index)))
 			l.exposureAmps = l.remainingAmps
+			l.followsLimits = c.progress.IsUncontrolled && c.progress.GetState() != delivery.Silent && !c.progress.IsRefusing && !c.progress.Authority.IsOverdrawing()
 			// Current from which a vehicle is settling, or which a slightly late step will end, is certain to become free.
 			standingAmps, _ := account.GetStanding(r.meters.staleHoldEnd)
 			if l.fixedAmps = l.exposureAmps; !c.progress.Authority.IsOverdrawing() && account.GetStepDelay() <= maxAwaitedStepDelay {
