@@ -1,0 +1,37 @@
+"""A cap does not read enforced while the latest sample of a native charger exceeds it and the charger's max_amps (B2, docs/known-faults.md).
+
+A charger of 32 A acknowledges a cap of 20 A, measures 50 A 2 s later, and is then cut off. With --control the cap is 12 s old at that sample.
+"""
+
+import asyncio
+import time
+
+from grants_support import IS_CONTROL
+from recovery_support import set_link
+from testbed import make_depot, run_scenario, wait_until
+
+
+async def check_status(cluster):
+    await cluster.install_depots([make_depot("north", 100, "a", fallback_amps=0)])
+    charger = cluster.chargers["a"]
+    charger.draw_amps = 32
+    charger.set_demand(32)
+    await wait_until(lambda: charger.get_amps() == 32, 10, "the limit is 32 A")
+    await asyncio.sleep(12)
+    await cluster.call_api("PUT", "/v1/rules/cap", {"tier": "safety", "scope": {"depot": "north"}, "max_amps": 20})
+    await asyncio.sleep(12 if IS_CONTROL else 2)
+    charger.draw_amps, charger.ignores_limit = 50, True
+    charger.send_status()
+    await asyncio.sleep(0.5)
+    set_link(charger, False)
+    start_time, states = time.time(), []
+    while time.time() < start_time + 40:
+        state = (await cluster.get_rule_status("cap"))["status"]
+        if not states or states[-1][1] != state:
+            states.append((round(time.time() - start_time, 1), state))
+        await asyncio.sleep(0.1)
+    print(f"expected blocked for 40 s after the sample of 50 A, got {states}")
+    return any(state == "enforced" for _, state in states)
+
+
+run_scenario(check_status)
