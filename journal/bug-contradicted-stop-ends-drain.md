@@ -11,7 +11,7 @@
 - **Remainder:** A charger that ignores limits but has had its maximum has shown nothing wrong yet, so its acceptance still ends the drain. So does one whose wrong readings only an earlier owner has seen. The acceptance of a trusted one also frees its current for its neighbours. These are the known issue of models that follow no limit.
 - **Second case:** One reconnect ended such a drain (`fixes18-reconnect-ends-contradicted-drain`, from the independent test of the fixes, run by a model). A new connection cleared `showsWrongLimit`, a disconnect made the charger silent, and a successor knew of no reading.
 - **Second fix:** A contradicted stop is stored in the device state (`contradicts_stop`), which a restore also takes from the lost epoch. Only evidence ends it: the end of `Charging` on a connection that has reported it, an idle charger, or a reading or sample of 0 A. A wrong reading now counts for the whole epoch, so a reconnect before the stop hides nothing.
-- **Regression:** An obedient charger with a wrong composite schedule still reports `Charging` as it accepts 0 A. If it reported its suspension only on the next connection, or to a successor, it drained until its vehicle left (`fixes22-stop-during-reconnect-never-drains`, from the independent test of the fixes, run by a model). The gateway now says in `is_suspended` that each outlet has reported a suspension or no vehicle, which also ends the contradiction. A 2.0.1 charger that sends no `TransactionEvent` on its new connection still drains until its session ends.
+- **Regression:** An obedient charger with a wrong composite schedule still reports `Charging` as it accepts 0 A. If it reported its suspension only on the next connection, or to a successor, it drained until its vehicle left (`fixes22-stop-during-reconnect-never-drains`, from the independent test of the fixes, run by a model). The gateway now says in `is_suspended` that each outlet has reported a suspension or no vehicle, which also ends the contradiction. A 2.0.1 charger that sends no `TransactionEvent` on its new connection still drains until its session ends (`TestSuspensionWithoutATransactionEventEndsAContradictedDrain` is expected to fail). Its owner gets the same Status as from a charger that still charges.
 - **Rejected:** Storing the contradiction of any limit. A model with a wrong composite schedule that fails during a session would then never drain by its lease (`TestLeaseEndsTheDrainOfAnOfflineChargerWithWrongReadings`).
 - **Tests:** `TestReconnectEndsNoDrainThatTheChargerContradicts`, `TestReconnectBeforeTheStopEndsNoDrainThatTheChargerContradicts`
 - **Cost:** One field in format version 4. A charger that goes offline for good while it contradicts a stop must be isolated.

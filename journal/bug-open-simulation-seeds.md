@@ -29,6 +29,7 @@ A seed that still fails is an expected failure of `TestKnownFailures`. A change 
 | Not traced. | 95348024903, 95348049682, 95348057396, 95348067139, 95348105747, 95348141296, 95348168879, 95348171861, 95348204685, 95348210412 | The final sweep found them too late. |
 | A vehicle takes a step to 0 A that it has held since a restore, 0.1 s after the confirmation. | 138000007746 | It is the first row's cause, which the known faults have as a step that is held during a restore. The seed fails since grants have `forbids_increase` before the confirmation. How that changes its schedule was not traced. |
 | A successor counts a silent charger's steps as 3 s late, in a schedule with stalled controller clocks and changes of the store's leader, so a cap loses `secured`. | 137000001494 | The known faults have that loss after a stall. The seed fails since the fix of a total's first division beside a metered depot, which does not touch step delays. How that changes its schedule was not traced. |
+| Not traced. In each, the charger drops to 0 A by itself while its owner's target is 16 A. The second follows a restore. | 9101828, 71003405 | Sweeps of later fixes found them. |
 | Not traced. They also fail at 4aef58f. | 710003126, 131000019112, 132000014611, 132000016357, 133000003731, 133000003863, 134000001736, 135000003624, 135000015888, 135000016975, 139000000777, 139000001224 | Sweeps of later fixes found them. |
 | The oracle is wrong: a preferred vehicle takes the current. It lacks the case of a silent neighbour at its step, and of one that its increase interval holds at 0 A. | 3513002414, 21000350703 | Two seeds did not justify a wider exemption. |
 

@@ -10,4 +10,4 @@
 - **Cost:** A cut that was stored but not delivered before a takeover also starts an interval.
 - **Later:** The store could still get a target before its increase, which then waited for a ceiling or for headroom, as every one on OCPP does. The stored target of a charger with an interval is now at most its latest grant, and a successor also compares it with the limit that an OCPP charger has accepted (`TestTakeoverJustAfterAnIncreaseEndsNoIncreaseIntervalOnOCPP`).
 - **On a new connection:** An OCPP charger that also reconnects in that takeover reports no limit. Presuming an interval would hold a vehicle that never got the increase at 0 A. But its ceiling has no slack, and so shows the increase. The successor's first grant is at most that ceiling, and starts an interval (the same test). After a recent cut, that bounds the first grant by the limit before the cut (`fixes14-takeover-limits-increase-to-old-ceiling`), unless the reading shows the stored target (`TestTakeoverAfterACutPresumesNoIncreaseIfTheReadingShowsThatCut`).
-- **Still open:** If that grant lacks headroom and is no higher than the stored target, it starts no interval.
+- **Still open:** If that grant lacks headroom and is no higher than the stored target, it starts no interval (`TestReconnectWithoutHeadroomEndsNoIncreaseInterval` is expected to fail).

@@ -9,7 +9,7 @@
 - **Same mistake elsewhere:** A total read `enforced` between the Status that proved an overdraw and the owner's next step. It now goes by the depot's own budget until that is reported.
 - **Second case:** Within 10 s of a cut, the overdraw itself needs two samples, so the first above `max_amps` still left a cap `enforced` (`fixes22-sample-after-cut-reads-enforced`, from the independent test of the fixes, run by a model). A sample above `max_amps` and above every limit that the owner has known is now suspected at any charger. Without a proven overdraw it is not stored, and it ends when the charger goes silent, because no reset could end it then (`TestSampleThatNoEarlierLimitExplainsWithdrawsEnforcedJustAfterACut`).
 - **Third case:** After a reset, the floor of the former overdraw passed for such a limit (`fixes25-reset-hides-first-sample`, from the next such test). The exposure now counts only at an owner's first Status, and only without a floor (`TestOverdrawFromBeforeAResetExplainsNoLaterSample`).
-- **Open:** That silence makes the cap read `enforced` again (`TestCapStaysBlockedIfAChargerGoesSilentAfterOneSampleAboveMaxAmps` is expected to fail). A lasting suspicion would need a stored flag that a reset can clear.
+- **Open:** That silence makes the cap read `enforced` again (`fixes25-silence-restores-enforced`; `TestCapStaysBlockedIfAChargerGoesSilentAfterOneSampleAboveMaxAmps` is expected to fail). A lasting suspicion would need a stored flag that a reset can clear.
 - **Rejected:** Suspecting every sample above the limit. Each vehicle that follows a cut a moment after its acknowledgement would delay `enforced` by a Status, or 5 s.
 - **Tests:** `TestFirstSampleAboveMaxAmpsWithdrawsEnforced`, `TestRefutedSampleRestoresEnforced`, `TestSuspectedDrawNamesItsChargerAsTheBlocker`, and the seed.
 - **Cost:** One wrong sample makes a cap read `blocked` until the next Status, or until a reset if the charger goes offline first. A successor reserves the suspected draw until the charger answers its fence, for at most a lease.
