@@ -15,4 +15,8 @@
   At two connectors, the idle one's 0 A hid the other's 32 A of the same second, in one order also at cd1c64c (`fixes20-held-sample-of-one-connector-is-ignored`). The owner now reads a higher sum of the same time; see `TestRiseOfAnOCPPSumAtOneSampleTimeCountsAndOutlastsASuspension`.
 - **Found by the next such test,** which also proposed the corrections: that sum could be one connector's mean plus the other's triggered sample, which stopped a conforming station (`fixes24-mean-plus-triggered-sample-passes-for-overdraw`).
   The other means now wait too; see `TestMeanOfOneConnectorIsNotAddedToTheTriggeredSampleOfAnother`. The owner also forgot the lower sum of a suspended station during the wait, and so missed the rise (`fixes24-held-sample-of-suspended-station-is-ignored`).
+- **Found by the fourth such test,** which also wrote the corrections: the mean after a departure exceeded the idle limit of 0 A, and many models trigger no sample without a transaction (`fixes27-mean-after-departure-passes-for-overdraw`).
+  That first mean is now discarded; see `TestOnlyTheFirstMeanAfterTheEndOfATransactionIsDiscarded`. At such a model, an overdraw without a transaction is noticed one or two intervals later.
+  Of 60 conforming stations with random departures and caps, cd1c64c declared 28 faulty, 43df515 9, and this fix none.
+  A mean was also compared without the other connector's held one and discarded, so an overdraw was noticed an interval late (`fixes27-discarded-mean-delays-overdraw`); see `TestMeanThatExceedsTheLimitWithAHeldOneOutlastsTheReplacementOfThatOne`.
 - **What remains:** Without periodic or triggered ones it still counts (`TestMeanFromBeforeACutShowsNoOverdrawWithoutPeriodicOrTriggeredSamples`). Other models send a present value under that context, and it is then the only check of a cut.

@@ -16,6 +16,8 @@ type heldLoad struct {
 	receivedAt, dueAt time.Time
 	// isWithinLimit is set if it waits only because another outlet's sample is held.
 	isWithinLimit bool
+	// followsEnd is set if it may be the mean of a transaction that has ended, for which many models trigger no sample.
+	followsEnd bool
 }
 
 // holdAlignedLoad moves the load of values into the outlet's heldLoad, or lets it replace that.
@@ -26,6 +28,11 @@ func (s *Session) holdAlignedLoad(now time.Time, o *outlet, values *meterValues)
 	}
 	if sampledAt := values.load.sampledAt; sampledAt.IsZero() || now.Sub(s.clock.convertTimestamp(now, sampledAt)).Abs() > maxSampleAge {
 		return
+	}
+	hasTransaction := o.transaction.state == transactionRunning || o == &s.station.outlets[0] && s.station.countTransactions() > 0
+	followsEnd := o.hasChargedSinceMean && !hasTransaction
+	if !values.isInstantaneous {
+		o.hasChargedSinceMean = false
 	}
 	switch current := values.load.getAmps(encoding); {
 	case !current.isKnown:
@@ -49,7 +56,7 @@ func (s *Session) holdAlignedLoad(now time.Time, o *outlet, values *meterValues)
 			s.queueTrigger("MeterValues", "")
 		}
 		held.load, held.timestamp, held.receivedAt, values.load = values.load, values.loadTimestamp, now, load{}
-		held.isWithinLimit = false
+		held.isWithinLimit, held.followsEnd = false, followsEnd
 	case slices.Max(current.amps[:]) >= 1 && held.dueAt.IsZero() && !s.station.findHeldLoadDeadline().IsZero():
 		// This mean would be added to the other outlet's triggered sample of the same second.
 		*held = heldLoad{load: values.load, timestamp: values.loadTimestamp, receivedAt: now, dueAt: s.station.findHeldLoadDeadline(), isWithinLimit: true}
@@ -59,14 +66,15 @@ func (s *Session) holdAlignedLoad(now time.Time, o *outlet, values *meterValues)
 	}
 }
 
-// exceedsLimit adds the latest samples of the other outlets to current, which is that of sampled.
+// exceedsLimit adds the latest samples of the other outlets, including held ones, to current, which is that of sampled.
 func (s *Session) exceedsLimit(now time.Time, sampled *outlet, current phaseAmps) bool {
 	if slices.Max(current.amps[:]) < 1 {
 		return false
 	}
 	for id := 1; id < len(s.station.outlets) && sampled != &s.station.outlets[0]; id++ {
 		if other := &s.station.outlets[id]; other != sampled {
-			for phase, amps := range other.meter.load.getAmps(s.grants.encoding).amps {
+			latest := cmp.Or(other.meter.heldLoad.load, other.meter.load)
+			for phase, amps := range latest.getAmps(s.grants.encoding).amps {
 				current.amps[phase] += amps
 			}
 		}
@@ -78,9 +86,12 @@ func (s *Session) exceedsLimit(now time.Time, sampled *outlet, current phaseAmps
 func (s *Session) stepHeldLoads(now time.Time) {
 	for id := range s.station.outlets {
 		o := &s.station.outlets[id]
+		o.hasChargedSinceMean = o.hasChargedSinceMean || s.station.isChargingAt(o)
 		if held := o.meter.heldLoad; s.isDue(now, held.dueAt) {
 			o.meter.heldLoad, s.isStatusDue = heldLoad{}, true
-			s.applyMeterValues(held.receivedAt, o, &meterValues{samples: samples{load: held.load}, loadTimestamp: held.timestamp})
+			if !held.followsEnd {
+				s.applyMeterValues(held.receivedAt, o, &meterValues{samples: samples{load: held.load}, loadTimestamp: held.timestamp})
+			}
 		}
 	}
 }

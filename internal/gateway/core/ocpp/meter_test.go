@@ -231,3 +231,35 @@ func TestMeanOfOneConnectorIsNotAddedToTheTriggeredSampleOfAnother(t *testing.T)
 	receiveCurrent(2, "Trigger", 0)
 	require.EqualValues(t, 20, h.status.Ocpp.GetMeasuredAmps())
 }
+
+func TestOnlyTheFirstMeanAfterTheEndOfATransactionIsDiscarded(t *testing.T) {
+	h := newSharedLimitHarness(t)
+	h.reportConnectorStatus(2, "Available")
+	h.advance(time.Minute)
+	h.sendGrant(0, 0)
+	for _, expectedAmps := range []int32{0, 16} {
+		h.advance(20 * time.Second)
+		h.receiveSamples(2, `{"measurand":"Current.Import","context":"Sample.Clock","value":"16"}`)
+		h.answerUpstream()
+		h.advance(7 * time.Second)
+		require.Equal(t, expectedAmps, h.status.Ocpp.GetMeasuredAmps())
+	}
+}
+
+func TestMeanThatExceedsTheLimitWithAHeldOneOutlastsTheReplacementOfThatOne(t *testing.T) {
+	h := newSharedLimitHarness(t)
+	h.interceptCall = func(call ocpp.Frame) string {
+		return map[string]string{"TriggerMessage": `{"status":"Accepted"}`}[call.Action]
+	}
+	receiveCurrent := func(connectorID int, context string) {
+		h.receiveSamples(connectorID, fmt.Sprintf(`{"measurand":"Current.Import","context":%q,"value":"20"}`, context))
+		h.answerUpstream()
+	}
+	receiveCurrent(2, "Sample.Clock")
+	h.advance(10 * time.Second)
+	receiveCurrent(1, "Sample.Clock")
+	receiveCurrent(2, "Sample.Clock")
+	receiveCurrent(1, "Trigger")
+	h.advance(7 * time.Second)
+	require.EqualValues(t, 40, h.status.Ocpp.GetMeasuredAmps())
+}

@@ -122,6 +122,8 @@ type outlet struct {
 	// hasTriedUnusedShare is set by a remote start under a limit that suffices only if the vehicles that have paused get none of it.
 	hasTriedUnusedShare bool
 	availability
+	// hasChargedSinceMean is set if the next clock-aligned sample may include a time at which the outlet charged.
+	hasChargedSinceMean bool
 	// skipsAlignedLoad is set from a periodic sample until the next clock-aligned one, at alignedLoadSkippedAt.
 	skipsAlignedLoad     bool
 	alignedLoadSkippedAt time.Time
