@@ -190,6 +190,7 @@ then; [docs/](../docs) describes it as it is.
 - [The history omitted an excess between a cap's start and the next reading](bug-history-omits-maximum-before-a-reading.md)
 - [The history ignored that a rule's circuit or charger had gone](bug-history-outlasts-scope.md)
 - [The cap history stated two uncertain loads as excesses](bug-history-states-uncertain-loads.md)
+- [After a slow commit, the history read `enforced` for a new cap that was exceeded](bug-history-trusts-report-before-commit.md)
 - [A controller that returned from a partition took depots before it had gateways](bug-isolated-controller-takes-depots.md)
 - [A jump of the store's clock during a takeover broke a scheduled total](bug-jump-during-takeover.md)
 - [`key revoke FILE` revokes only the first certificate](bug-key-revoke-several-certificates.md)
@@ -211,6 +212,7 @@ then; [docs/](../docs) describes it as it is.
 - [A charger whose setup a restore had lost took an uncontrolled neighbour's current](bug-lost-setup-shares-current.md)
 - [A lost stop cancelled the minimum pause of a later expiry](bug-lost-stop-cancels-min-pause.md)
 - [A lower `max_amps` freed the current of a charger that ignores limits](bug-lower-max-amps-frees-overdrawn-current.md)
+- [A store member at another member's address read as reachable](bug-member-alias-reads-reachable.md)
 - [A store that resumes from a snapshot of its memory can lose writes](bug-memory-snapshot-rollback.md)
 - [A moved charger drained with its old `settle_seconds`](bug-moved-charger-keeps-short-settle-time.md)
 - [An OCPP charger whose setup was interrupted left its depot while it still drew current](bug-moved-ocpp-charger-exceeds-cap.md)
@@ -336,6 +338,7 @@ then; [docs/](../docs) describes it as it is.
 - [`topology apply` exits with 3 after it has saved some parts](bug-partial-change-exit-code.md)
 - [`init charger-password` on a full disk corrupts the file](bug-password-file-full-disk.md)
 - [After one failed read, a removed password keeps working](bug-password-file-not-read-again.md)
+- [One paused uncontrolled charger stopped its uncontrolled neighbours](bug-paused-uncontrolled-charger-stops-neighbours.md)
 - [After an edit, an OCPP charger stepped too early and was restarted within its pause](bug-postponed-step-ends-min-pause.md)
 - [After a power loss, the stores enforced the revoked keys of their snapshots](bug-power-loss-revives-revocation.md)
 - [After a proxy's 408, a saved write is reported as refused](bug-proxy-hides-saved-write.md)
@@ -381,6 +384,7 @@ then; [docs/](../docs) describes it as it is.
 - [A restore reused audit numbers](bug-restore-reuses-audit-numbers.md)
 - [After a restore, an offline depot stops the vehicles of the other depots under a total](bug-restore-stops-depots-under-total.md)
 - [A restore undoes a later revocation](bug-restore-undoes-revocation.md)
+- [An unconfirmed restore stops more vehicles than a restored total needs (open)](bug-restored-total-stops-too-many.md)
 - [After a restore, a retired device freed its replacement's current](bug-retired-device-frees-lost-replacement.md)
 - [A retried removal of an unknown member reads as done](bug-retried-removal-of-unknown-member.md)
 - [A controller at another's address leaves depots without routes](bug-reused-controller-address.md)

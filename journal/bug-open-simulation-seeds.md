@@ -31,6 +31,7 @@ A seed that still fails is an expected failure of `TestKnownFailures`. A change 
 | A successor counts a silent charger's steps as 3 s late, in a schedule with stalled controller clocks and changes of the store's leader, so a cap loses `secured`. | 137000001494 | The known faults have that loss after a stall. The seed fails since the fix of a total's first division beside a metered depot, which does not touch step delays. How that changes its schedule was not traced. |
 | Not traced. In each, the charger drops to 0 A by itself while its owner's target is 16 A. The second follows a restore. | 9101828, 71003405 | Sweeps of later fixes found them. |
 | Not traced. They also fail at 4aef58f. | 710003126, 131000019112, 132000014611, 132000016357, 133000003731, 133000003863, 134000001736, 135000003624, 135000015888, 135000016975, 139000000777, 139000001224 | Sweeps of later fixes found them. |
+| Not traced. In one, a successor after a restore counts a conforming charger as overdrawing. In another, an OCPP vehicle stays at 0 A after the last fault. Both also fail at 4aef58f. | The seeds from 223208000000 and from 213288000000 | The last two sweeps found them. |
 | The oracle is wrong: a preferred vehicle takes the current. It lacks the case of a silent neighbour at its step, and of one that its increase interval holds at 0 A. | 3513002414, 21000350703 | Two seeds did not justify a wider exemption. |
 
 ## The arguments against fixing needless stops

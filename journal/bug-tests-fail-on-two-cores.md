@@ -6,3 +6,4 @@
 - **Fix:** The command has `-p 1`. No test or limit changed. `.ci/run` runs most packages in parallel first, and the README's command then finds them in the test cache.
 - **Failed attempt:** A run at a raised priority, to measure this on a shared machine. Chromium resets its own priority, so the dashboard's tests starved.
 - **Cost:** On a large machine, the README's command takes the sum of the packages' times.
+- **Check:** At 19a1dee, each alone on two cores of a busy machine, the end-to-end tests passed in 1,511 s and the simulation in 1,386 s. The other packages had passed on two cores at 4aef58f, two at a time.

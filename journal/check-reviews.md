@@ -4,6 +4,26 @@ A `Check-change:` trailer marks a commit that changes what a test or checker acc
 release cd1c64c, and of those without a trailer that edit a checker or replace lines of a test. Each review was by a model that wrote none of them.
 It judged by the diff whether a limit, wait, workload, seed, expected value or exemption is looser, whether the old check was wrong, and whether the new one is as strict.
 
+## The commits after 14a6196 up to 9156cf1
+
+The testers of the fixes made these reviews.
+
+| Commit | What it changes | Verdict |
+|---|---|---|
+| 3c0bd8f List the resume in an outage on OCPP 1.6 as open again | A case that had to pass is an expected failure. | Accepted, but a step back. It is the cost of [billing no wrong driver](bug-ocpp-failed-end-blocks-resume.md). |
+| 6e4380f Salt the ticket secret by the revoked keys | A test of resumption waits for a directory. | Sound. A new test checks the time before it. |
+| 551edbe Mark a stored ceiling in status as an upper bound | An expected failure becomes a test of the mark, and `limit_amps` stays too high. | Accepted. A client that ignores the mark gets the old answer. |
+| eb4ff2f Let no OCPP sample of the same second hide an overdraw | A test's ended session is now idle. No trailer. | Sound. A new test covers a running one. |
+| 8c45dda Suspect a draw that no earlier limit explains | A new test required a wrong answer after a silence. | Wrong. 37a56cc makes it an expected failure. |
+| 87fd555 Repeat no step that does not lower an OCPP grant | It pins two seeds that pass at 4aef58f. No trailer. | These are wider exemptions. One has a known cause. The other first fails at 704f8b3, and is not traced. |
+| d4cb5ea Add no connector's mean to the triggered sample of another | Two tests wait 6 s longer. | Looser, and accepted: the documented bound rose from 15 to 21 s, and the margin is still 1 s. |
+| 398e4cb Extend a gap over unseen versions | A fixture's rule gets a version. | Sound. No assertion changed. |
+
+These loosen nothing: 77fbe21, 300414c, 1b89041, b42916d, 165a696, 67956b8, afacc81, 704f8b3, 4514404, 7d20d41, 06f5e8e, a555af0, 2e6eb7c, 6b20a40, 19a1dee, 3431592, e8d0b5b, 022c8a1 and 6a562cd.
+
+The checker of the latest recorded load was written anew, and its review changed its input. It reports a lost rule write, an exceeded rating and an exceeded cap whose status is `enforced`.
+It ignores an acknowledged topology write without an audit entry, and only warns of some false `enforced` intervals in the history.
+
 ## The commits after be465d4 up to bf59732
 
 | Commit | What it loosens | Verdict | Repair |

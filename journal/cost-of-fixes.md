@@ -39,7 +39,7 @@ A later comparison has nearly all fixes. In cd1c64c's slowest run of `peak`, the
 | `flip` | Convergence | 289 to 357 ms | 282 to 305 ms |
 | | Safety cut | 28 to 44 ms | 32 to 36 ms |
 
-The last comparison has all fixes but two for OCPP stations with several connectors, which these workloads lack. Each cell has all three runs, on random seeds.
+In the next comparison, each cell has all three runs, on random seeds.
 
 | Workload | Figure | cd1c64c | 3ef0406 |
 |---|---|---|---|
@@ -57,5 +57,25 @@ The last comparison has all fixes but two for OCPP stations with several connect
 | | KiB per charger | 58.7, 58.0, 58.6 | 63.3, 64.0, 63.6 |
 
 Memory grew by 5% at `peak` and 9% in `outage`, and a storm takes 3% more CPU. `outage` converges sooner. The other ranges overlap, so the faster cuts in a storm did not repeat.
+
+The last comparison has all fixes but one for clock-aligned OCPP samples, which these workloads lack. Every run verified, with no failed write or expired lease.
+The processors waited 9 s in all for the host in three runs, but 64 and 86 s in cd1c64c's second and third, and 39 s in 43df515's second.
+
+| Workload | Figure | cd1c64c | 43df515 |
+|---|---|---|---|
+| `peak`, 10 s | Convergence, ms | 12.9, 20.3, 10.9 | 12.6, 10.4, 10.8 |
+| | Safety cut, ms | 8.4, 15.6, 5.2 | 7.9, 6.2, 6.6 |
+| | Server cores | 6.6, 9.3, 6.4 | 7.0, 6.4, 6.8 |
+| | KiB per charger | 44.0, 45.1, 45.0 | 46.8, 46.4, 46.7 |
+| `flip`, 16 s | Convergence, ms | 268, 289, 255 | 262, 271, 254 |
+| | Safety cut, ms | 31, 28, 26 | 28, 25, 22 |
+| `storm`, 7 s | Recovery, ms | 1,060, 1,083, 1,188 | 1,036, 1,667, 1,067 |
+| | Safety cut, ms | 120, 391, 221 | 251, 200, 242 |
+| | Server cores | 10.7, 10.8, 10.8 | 10.9, 11.2, 11.0 |
+| `outage`, 58 s | Convergence, ms | 556, 436, 460 | 529, 504, 479 |
+| | Safety cut, ms | 483, 364, 411 | 269, 504, 358 |
+| | KiB per charger | 57.0, 59.4, 58.0 | 63.6, 63.4, 63.4 |
+
+Memory grew by 4% at `peak` and 9% in `outage`, and a storm takes 3% more CPU. The other ranges overlap. The recovery of 1,667 ms is in a delayed run, and was not traced.
 
 Saturated controllers now [accept fewer routine changes](bug-controller-overload.md#cost).
