@@ -185,6 +185,7 @@ then; [docs/](../docs) describes it as it is.
 - [A total's history missed the second of two equal rises](bug-history-drops-equal-rise.md)
 - [After a takeover, a certain excess was recorded as a gap](bug-history-gap-hides-certain-excess.md)
 - [While commits stalled, the history read `enforced` for an exceeded cap](bug-history-hides-stalled-commits.md)
+- [After a stall of the stores, the history shows an excess that did not happen](bug-history-invents-excess-after-store-stall.md)
 - [The history understated a charger that an edit had put under a rule](bug-history-misses-joined-charger.md)
 - [The history missed the start of a fleet rule that arrived with an edit](bug-history-misses-start-before-edit.md)
 - [The history omitted an excess between a cap's start and the next reading](bug-history-omits-maximum-before-a-reading.md)

@@ -216,7 +216,9 @@ func (s *Snapshot) addBudgetBlockers(result *wire.Enforcement, totalID string) {
 		if len(result.UnconfirmedChargerIds) == 0 {
 			result.UnconfirmedChargerIds = report.UnconfirmedChargerIds
 		}
-		result.UntrustedChargerIds = mergeIDs(result.UntrustedChargerIds, report.UntrustedChargerIds)
+		if report.Scheduled { // The total may be secured while a lowered budget is not.
+			result.UntrustedChargerIds = mergeIDs(result.UntrustedChargerIds, s.listUntrustedChargers(budget))
+		}
 		if report.Applied && hasStart(budget) { // The store counts every step of a scheduled total.
 			var untrusted wire.Enforcement
 			if s.checkUntrustedSteps(&untrusted, budget); !untrusted.Enforced {
