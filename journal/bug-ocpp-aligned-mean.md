@@ -19,4 +19,7 @@
   That first mean is now discarded; see `TestOnlyTheFirstMeanAfterTheEndOfATransactionIsDiscarded`. At such a model, an overdraw without a transaction is noticed one or two intervals later.
   Of 60 conforming stations with random departures and caps, cd1c64c declared 28 faulty, 43df515 9, and this fix none.
   A mean was also compared without the other connector's held one and discarded, so an overdraw was noticed an interval late (`fixes27-discarded-mean-delays-overdraw`); see `TestMeanThatExceedsTheLimitWithAHeldOneOutlastsTheReplacementOfThatOne`.
+- **Found by the fifth,** with its correction: if a transaction ended while the status stayed `Charging`, every later mean was discarded, which hid 18 of 88 overdraws (`fixes28-ended-transaction-hides-overdraw`).
+  Only a running transaction now marks the next mean. None of the 88 is then noticed more than one sample later than by cd1c64c. No other model has tested that correction.
+- **Open:** `fixes28-unreplaced-mean-passes-for-overdraw`. After a reconnect, or if a trigger is answered for only some connectors, a mean still counts; no fix was tried. Of 72 conforming stations, 4 on OCPP 1.6 and 2 on 2.0.1 were declared faulty, against 47 each by cd1c64c.
 - **What remains:** Without periodic or triggered ones it still counts (`TestMeanFromBeforeACutShowsNoOverdrawWithoutPeriodicOrTriggeredSamples`). Other models send a present value under that context, and it is then the only check of a cut.

@@ -29,8 +29,7 @@ func (s *Session) holdAlignedLoad(now time.Time, o *outlet, values *meterValues)
 	if sampledAt := values.load.sampledAt; sampledAt.IsZero() || now.Sub(s.clock.convertTimestamp(now, sampledAt)).Abs() > maxSampleAge {
 		return
 	}
-	hasTransaction := o.transaction.state == transactionRunning || o == &s.station.outlets[0] && s.station.countTransactions() > 0
-	followsEnd := o.hasChargedSinceMean && !hasTransaction
+	followsEnd := o.hasChargedSinceMean && !s.station.isTransactionRunningAt(o)
 	if !values.isInstantaneous {
 		o.hasChargedSinceMean = false
 	}
@@ -86,7 +85,7 @@ func (s *Session) exceedsLimit(now time.Time, sampled *outlet, current phaseAmps
 func (s *Session) stepHeldLoads(now time.Time) {
 	for id := range s.station.outlets {
 		o := &s.station.outlets[id]
-		o.hasChargedSinceMean = o.hasChargedSinceMean || s.station.isChargingAt(o)
+		o.hasChargedSinceMean = o.hasChargedSinceMean || s.station.isChargingAt(o) && s.station.isTransactionRunningAt(o)
 		if held := o.meter.heldLoad; s.isDue(now, held.dueAt) {
 			o.meter.heldLoad, s.isStatusDue = heldLoad{}, true
 			if !held.followsEnd {
@@ -94,6 +93,11 @@ func (s *Session) stepHeldLoads(now time.Time) {
 			}
 		}
 	}
+}
+
+// isTransactionRunningAt reports whether a transaction runs at o, which may be the whole station.
+func (s *station) isTransactionRunningAt(o *outlet) bool {
+	return o.transaction.state == transactionRunning || o == &s.outlets[0] && s.countTransactions() > 0
 }
 
 // discardHeldLoadsWithinLimit follows the replacement of a held sample, because the other means of its interval are outdated too.

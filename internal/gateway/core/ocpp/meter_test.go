@@ -263,3 +263,16 @@ func TestMeanThatExceedsTheLimitWithAHeldOneOutlastsTheReplacementOfThatOne(t *t
 	h.advance(7 * time.Second)
 	require.EqualValues(t, 40, h.status.Ocpp.GetMeasuredAmps())
 }
+
+func TestSecondMeanAfterTheEndOfATransactionCountsWhileTheStatusStaysCharging(t *testing.T) {
+	h := newSharedLimitHarness(t)
+	h.reportEnd(1, "DRIVER-A", "Local", h.now)
+	h.sendGrant(10, 10)
+	for _, expectedAmps := range []int32{0, 32} {
+		h.advance(20 * time.Second)
+		h.receiveSamples(1, `{"measurand":"Current.Import","context":"Sample.Clock","value":"32"}`)
+		h.answerUpstream()
+		h.advance(7 * time.Second)
+		require.Equal(t, expectedAmps, h.status.Ocpp.GetMeasuredAmps())
+	}
+}
