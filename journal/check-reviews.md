@@ -20,6 +20,7 @@ The testers of the fixes made these reviews.
 | 398e4cb Extend a gap over unseen versions | A fixture's rule gets a version. | Sound. No assertion changed. |
 
 These loosen nothing: 77fbe21, 300414c, 1b89041, b42916d, 165a696, 67956b8, afacc81, 704f8b3, 4514404, 7d20d41, 06f5e8e, a555af0, 2e6eb7c, 6b20a40, 19a1dee, 3431592, e8d0b5b, 022c8a1 and 6a562cd.
+Another model read e08b5b1, which renames a test, and 77de0c3, which extends one. 276c0a3 reverts the code and tests of 4a1939f.
 
 The checker of the latest recorded load was written anew, and its review changed its input. It reports a lost rule write, an exceeded rating and an exceeded cap whose status is `enforced`.
 It ignores an acknowledged topology write without an audit entry, and only warns of some false `enforced` intervals in the history.

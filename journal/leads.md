@@ -152,3 +152,17 @@ Independent tests, each run by a model after 97ad424f, left these without a scri
 | The loss of a controller and a gateway within 0.4 s of a cut stops OCPP vehicles | Seen, also at 97ad424f |
 
 The check of recorded requests also had mismatches of stops, expiries, targets, explanations and alerts, where its model is incomplete. Many are not traced.
+
+## Leads from the last tests
+
+Independent tests after 4aef58f, each run by a model, left these without a script. None is traced.
+
+| Lead | State |
+|---|---|
+| With slow disks at all stores, a new safety cap's history read `enforced` from its start, when the load was 363 A above it | Seen once in a recorded load at 0e095de. It resembles the known fault of a slow commit beside another cut. |
+| A scheduled total over `leased` chargers reads unsecured while depots with base loads are added | Seen in 16 to 19 of about 300 answers |
+| A gap of 8 s in an upgrade, 22 s before a scheduled cap, expired 439 leases | Seen once, probably at OCPP chargers with `lease_seconds: 30` |
+| The restore of a version 1 or 2 backup beside cut-off chargers pauses vehicles under a cap that had held | Seen. A version 3 backup does not. |
+| A session of 0.2 s at 0 A on OCPP 2.0.1, and then an unauthorized vehicle, give a false "must be plugged in again" | Seen |
+| On OCPP 1.6, a driver's stop that coincides with a cut to 0 A keeps a demand | Seen. It ends once the charger has had current. |
+| A Status without `measured_amps` refutes a suspected draw | From the code; not run |
