@@ -22,6 +22,9 @@ The testers of the fixes made these reviews.
 These loosen nothing: 77fbe21, 300414c, 1b89041, b42916d, 165a696, 67956b8, afacc81, 704f8b3, 4514404, 7d20d41, 06f5e8e, a555af0, 2e6eb7c, 6b20a40, 19a1dee, 3431592, e8d0b5b, 022c8a1 and 6a562cd.
 Another model read e08b5b1, which renames a test, and 77de0c3, which extends one. 276c0a3 reverts the code and tests of 4a1939f.
 
+A last review read twelve older commits that this file had not named. Only 55d7991 loosens a check: `TestNoFlagDropsAValue` also exempts `dev`, `sim`, `bench`, `chaos` and `verify`.
+That stays, because their last flag won at cd1c64c and they select no scope. The test now names them, instead of asking the product which commands are exempt.
+
 The checker of the latest recorded load was written anew, and its review changed its input. It reports a lost rule write, an exceeded rating and an exceeded cap whose status is `enforced`.
 It ignores an acknowledged topology write without an audit entry, and only warns of some false `enforced` intervals in the history.
 

@@ -61,7 +61,8 @@ func TestNoFlagDropsAValue(t *testing.T) {
 		{"true", "false"}, {"11", "22"}, {"11s", "22s"}, {"+1h", "+2h"}, {"-1h", "-2h"}, {"key=a", "key=b"}, {"07:00-09:00", "17:00-20:00"}, {"native", "ocpp1.6"},
 	}
 	visitFlags(t, func(command *cobra.Command, flag *pflag.Flag, parse func(...string) (string, string)) {
-		if allowsOverrides(command) || flag.Name == "api-url" || flag.Name == "weekdays" {
+		isOverridable := command.GroupID == nodeGroupTitle || slices.Contains([]string{"dev", "sim", "bench", "chaos", "verify"}, command.Name())
+		if isOverridable || flag.Name == "api-url" || flag.Name == "weekdays" {
 			return
 		}
 		index := slices.IndexFunc(samples, func(values []string) bool {
