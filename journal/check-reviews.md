@@ -10,7 +10,7 @@ The testers of the fixes made these reviews.
 
 | Commit | What it changes | Verdict |
 |---|---|---|
-| 3c0bd8f List the resume in an outage on OCPP 1.6 as open again | A case that had to pass is an expected failure. | Accepted, but a step back. It is the cost of [billing no wrong driver](bug-ocpp-failed-end-blocks-resume.md). |
+| 3c0bd8f List the resume in an outage on OCPP 1.6 as open again | A case that had to pass is an expected failure. | Accepted, but a step back. It is the cost of [billing no wrong driver](bugs/ocpp-failed-end-blocks-resume.md). |
 | 6e4380f Salt the ticket secret by the revoked keys | A test of resumption waits for a directory. | Sound. A new test checks the time before it. |
 | 551edbe Mark a stored ceiling in status as an upper bound | An expected failure becomes a test of the mark, and `limit_amps` stays too high. | Accepted. A client that ignores the mark gets the old answer. |
 | eb4ff2f Let no OCPP sample of the same second hide an overdraw | A test's ended session is now idle. No trailer. | Sound. A new test covers a running one. |
@@ -56,7 +56,7 @@ Its author narrowed it after tracing its alarms. The review checked six records 
 
 | Change | Verdict |
 |---|---|
-| Before a restore's confirmation, a limit may rise within what its vehicle may still draw. | **Hid a real fault:** an OCPP limit rose 210 times in 2.7 s. A new check then found [that alternation](bug-unconfirmed-ocpp-limit-alternates.md) on metered circuits without a restore. With the fix of 3ef0406, a run with 49 faults and 7 restores passes the old check and the new one. |
+| Before a restore's confirmation, a limit may rise within what its vehicle may still draw. | **Hid a real fault:** an OCPP limit rose 210 times in 2.7 s. A new check then found [that alternation](bugs/unconfirmed-ocpp-limit-alternates.md) on metered circuits without a restore. With the fix of 3ef0406, a run with 49 faults and 7 restores passes the old check and the new one. |
 | A repeated key may get another version after a restore. | Sound. The restored backup was older than that key. This and the next change made a failed run pass. |
 | Before the confirmation, a fallback may return to its value at the restore. | Looser than the promise. Its one case was 1 A lower for 26 ms. |
 | Samples that a known bug delayed may be missing. | Needless since 9d2aae0, and undone. |
@@ -110,8 +110,8 @@ These loosen nothing:
 
 | Limit | The documents of cd1c64c | Verdict |
 |---|---|---|
-| Routine writes get 429 while a controller lags | 429 is backpressure, but "no tier's writes make a higher tier's get 429". | **Breaks that promise** by the code: a lag that operators cause can get utility writes refused. Runs on real processes have since shown it. It is [pinned and listed](bug-operator-lag-refuses-utility-write.md). |
-| 10,000 `active_rules` | The status has them, without a limit. | **Lower than the fix needed.** d6ec3d1 gives all up to 4 MiB. [Larger lists](bug-rules-block-depot-status.md) are still cut, and the response says so. |
+| Routine writes get 429 while a controller lags | 429 is backpressure, but "no tier's writes make a higher tier's get 429". | **Breaks that promise** by the code: a lag that operators cause can get utility writes refused. Runs on real processes have since shown it. It is [pinned and listed](bugs/operator-lag-refuses-utility-write.md). |
+| 10,000 `active_rules` | The status has them, without a limit. | **Lower than the fix needed.** d6ec3d1 gives all up to 4 MiB. [Larger lists](bugs/rules-block-depot-status.md) are still cut, and the response says so. |
 | A number or a time has 100 characters | No length. | Sound. No documented form needs that many. The error for a time did not name the limit; 31db68d does. |
 | Each 2 KiB of an aliased text counts as a value | Aliases may add 1,000,000 values. | Not lower. The longest valid text has 1,024 bytes, and so counts once. |
 
@@ -172,7 +172,7 @@ These loosen nothing:
 
 The seven mutations that these commits changed were run, and each is caught within 300 seeds. No seed has left `test/simulation/testdata`.
 The restored scripts need an idle machine. Only `load-topology-rename-depot` was run, at a load average near 500 on 32 cores, and it failed with 2.1 s.
-Their last valid results are [those of 4a07413](bug-controller-overload.md).
+Their last valid results are [those of 4a07413](bugs/controller-overload.md).
 
 ### Promises and limits since cd1c64c
 

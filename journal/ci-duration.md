@@ -39,7 +39,7 @@ They contended for the race detector's shadow memory, which the whole process sh
 The last was a defect of the product: each restore, override and quarantine read every 64 MB segment into memory. It now scans blocks of 64 KiB
 (`TestReleaseOfPreallocatedSpaceKeepsTheContentAndNeedsLittleMemory`). A real store has one state and no race detector, so the rest concerns only the tests.
 
-One failure in those runs was [a wrong answer](bug-retried-removal-of-unknown-member.md). `TestLocalDirectoryHasEveryTokenInBoundedMessages` failed once in 15 serial runs,
+One failure in those runs was [a wrong answer](bugs/retried-removal-of-unknown-member.md). `TestLocalDirectoryHasEveryTokenInBoundedMessages` failed once in 15 serial runs,
 because it did not repeat a call that a member refuses while it applies an entry. The other 14 passed at loads of 60 to 135, ten of them in pairs on 2 cores, and so did 8 concurrent runs on 2 cores.
 
 We had also given `TestConfirmationFollowsEveryAcknowledgedWrite` a longer controller timeout. That was a wrong guess, and is undone: the only controller never expires.

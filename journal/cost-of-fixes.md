@@ -78,4 +78,4 @@ The processors waited 9 s in all for the host in three runs, but 64 and 86 s in 
 
 Memory grew by 4% at `peak` and 9% in `outage`, and a storm takes 3% more CPU. The other ranges overlap. The recovery of 1,667 ms is in a delayed run, and was not traced.
 
-Saturated controllers now [accept fewer routine changes](bug-controller-overload.md#cost).
+Saturated controllers now [accept fewer routine changes](bugs/controller-overload.md#cost).

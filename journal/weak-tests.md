@@ -5,7 +5,7 @@ An independent review of cd1c64c, run by a model, listed twelve weak tests.
 | Gap | State |
 |---|---|
 | The long mixed runs had a loosened cap. | Repeated; see below. |
-| The simulation edits no OCPP charger, and never combines meters, a clock jump and a stalled owner. | The edit schedules and two sequences do. The sequences [found an exceeded rating](bug-stall-and-step-back-prolong-reading.md). |
+| The simulation edits no OCPP charger, and never combines meters, a clock jump and a stalled owner. | The edit schedules and two sequences do. The sequences [found an exceeded rating](bugs/stall-and-step-back-prolong-reading.md). |
 | Three quirk cases may exceed their cap until all faults have ended. | All three are checked before the faults, and two until their quirk begins. |
 | The verifier skips P4 and P8 under a total, and the oracle excuses any stop under a full one. | Unchanged. The history lacks the budgets. |
 | The verifier skips stops near a fault and a change of a cap. | In one mixed run it had judged 269 of 16,480 stops, and now judges all. OCPP neighbours still count at their hardware maximum, so few stops in a mixed depot can fail. Raises near a start and OCPP expiries stay exempt. |
@@ -23,7 +23,7 @@ The other two are the [reviews of changed checks](check-reviews.md) and [tests o
 
 | Seed | Commit | Faults | Result |
 |---|---|---|---|
-| 241 | 2c2feb5 | 17 | [The history counted a lasting excess as brief](bug-gap-splits-excess-into-brief-ones.md). |
+| 241 | 2c2feb5 | 17 | [The history counted a lasting excess as brief](bugs/gap-splits-excess-into-brief-ones.md). |
 | 242 | 2c2feb5 | 20 | Passed |
 | 243 | Between 0fd5b18 and 95bef3e | 23 | P7 took 1,202 ms at a load of 70, as gateways restarted 0.6 s after the controllers. Six changes in two depots took over 0.9 s. That fits the known wait for OCPP neighbours. |
 | 245 | The same | 19 | P7 took 1,109 ms at a load of 99, after the leader had lost all clients. The new leader stood after 0.5 s. Two changes took over 0.9 s. |

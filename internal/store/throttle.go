@@ -6,7 +6,7 @@ import (
 )
 
 // A controller applies its stream in order, so safety rules and confirmations wait behind every routine
-// update that it has not applied. While one lags, the routine lanes admit little. See journal/bug-controller-overload.md.
+// update that it has not applied. While one lags, the routine lanes admit little. See journal/bugs/controller-overload.md.
 const (
 	// maxControllerLag is the age of the oldest confirmation that a controller has not applied, from which it lags.
 	maxControllerLag = 250 * time.Millisecond

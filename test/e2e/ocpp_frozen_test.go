@@ -12,7 +12,7 @@ import (
 	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
-// journal/bug-ocpp-open.md says why this is open. A slow machine only lengthens the delay.
+// journal/bugs/ocpp-open.md says why this is open. A slow machine only lengthens the delay.
 func TestOCPPChargerOfAFrozenGatewayIsCutWithinASecond(t *testing.T) {
 	t.Parallel()
 	depot := newDepot("north", 64, "a")

@@ -12,7 +12,7 @@ import (
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
-// journal/bug-ocpp-open.md says why each of these is open.
+// journal/bugs/ocpp-open.md says why each of these is open.
 
 func TestOfflineUncontrolledChargerLeavesCurrentToItsNeighbour(t *testing.T) {
 	for _, ratingAmps := range []int32{40, 36} {

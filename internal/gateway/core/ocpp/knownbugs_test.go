@@ -14,7 +14,7 @@ import (
 	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
-// journal/bug-ocpp-open.md says why each of these is open.
+// journal/bugs/ocpp-open.md says why each of these is open.
 
 func compareCount(name string, expected, actual int) error {
 	if actual != expected {

@@ -7,7 +7,7 @@ import (
 )
 
 // The leader's wall clock dates the log, so a leader whose clock differs from those of a majority
-// transfers its leadership. The member with the median clock never does. See journal/bug-wrong-clock-shifts-rules.md.
+// transfers its leadership. The member with the median clock never does. See journal/bugs/wrong-clock-shifts-rules.md.
 const (
 	// maxClockDifference is below the step back of 1 s that ends all meter readings, so the
 	// transfer from a leader whose clock drifts ahead ends none.

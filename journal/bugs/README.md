@@ -1,0 +1,461 @@
+# Bugs up to v0.4.0
+
+One file for each bug or group of bugs: the symptom, the cause, and the fixes that were tried. An entry describes the code as it was then,
+and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists what is open now.
+
+| Area | Entries |
+|---|---|
+| [OCPP: billing and the CSMS](#ocpp-billing-and-the-csms) | 26 |
+| [OCPP: stopping and resuming sessions](#ocpp-stopping-and-resuming-sessions) | 25 |
+| [OCPP: samples and demand](#ocpp-samples-and-demand) | 21 |
+| [OCPP: profiles, trust and connections](#ocpp-profiles-trust-and-connections) | 30 |
+| [Backup and restore](#backup-and-restore) | 43 |
+| [Store and failover](#store-and-failover) | 28 |
+| [Topology edits and draining](#topology-edits-and-draining) | 30 |
+| [Totals](#totals) | 20 |
+| [Allocation, status and vehicle timers](#allocation-status-and-vehicle-timers) | 29 |
+| [Clocks and scheduled caps](#clocks-and-scheduled-caps) | 18 |
+| [Cap history and audit trail](#cap-history-and-audit-trail) | 22 |
+| [Credentials](#credentials) | 25 |
+| [API and clients](#api-and-clients) | 18 |
+| [Overload and isolation](#overload-and-isolation) | 17 |
+| [Command line and files](#command-line-and-files) | 19 |
+| [Dashboard](#dashboard) | 9 |
+| [Tests and open faults](#tests-and-open-faults) | 6 |
+
+## OCPP: billing and the CSMS
+
+- [The session of an abandoned connection went on using the CSMS](ocpp-abandoned-connection.md)
+- [A gateway answered a billing message before the store had its copy](ocpp-billing-copy-not-stored.md)
+- [In an outage, the gateway accepted a blocked id tag](ocpp-blocked-tag-in-outage.md)
+- [An interval of 300.0 turned the CSMS's acceptance of a boot into Pending](ocpp-boot-interval.md)
+- [The gateway's close in an outage left MicroOcpp unable to send](ocpp-close-at-authorize-timeout.md)
+- [After a boot, the CSMS could clear the gateway's default profile](ocpp-csms-clears-limit.md)
+- [An error of the CSMS made a charger drop a billing message](ocpp-csms-errors-lose-billing.md)
+- [The CSMS could make a disabled connector operative](ocpp-csms-lifts-stop.md)
+- [Status did not show a CSMS that refuses a charger](ocpp-csms-refusal.md)
+- [The CSMS got a billing message twice after a reconnect](ocpp-duplicate-billing.md)
+- [The CSMS's profile calls got false answers directly after a reconnect](ocpp-early-profile-call.md)
+- [One message on which the CSMS failed held up all later bills for 24 hours](ocpp-failing-message-blocks-billing.md)
+- [A large stop was lost in a reconnect, or lost its samples without a warning](ocpp-large-stop.md)
+- [A large failed stop displaced the only copy of a sample from the store](ocpp-large-stop-displaces-copy.md)
+- [The CSMS's Pending for a replayed boot was ignored](ocpp-pending-boot.md)
+- [A CSMS with an idle timeout dropped every charger between two heartbeats](ocpp-pings-not-forwarded.md)
+- [A reconnect delayed a failed sample by 15 minutes](ocpp-reconnect-delays-sample.md)
+- [A rejected notification blocked all billing messages](ocpp-rejected-notification.md)
+- [A repeated billing message reused its message id](ocpp-repeated-message-id.md)
+- [Retiring a device dropped the billing messages that the store kept for the CSMS](ocpp-retire-loses-billing-copy.md)
+- [A retired device reached the CSMS under its replacement's id](ocpp-retired-device-reaches-csms.md)
+- [Open: a slow CSMS delays the stop of a 1.6 charger that follows no limit](ocpp-slow-csms-delays-stop.md)
+- [The stop of a dropped start reached the CSMS with the id -1](ocpp-stop-of-dropped-start.md)
+- [A triggered sample passed for proof of a dropped billing message](ocpp-triggered-sample.md)
+- [One message without a reply blocked all later ones, unnoticed](ocpp-unanswered-message.md)
+- [A copy in the other OCPP version blocked a charger's billing](ocpp-version-change-blocks-billing.md)
+
+## OCPP: stopping and resuming sessions
+
+- [The availability of one EVSE prevented the resume at all others](ocpp-availability-of-other-evse.md)
+- [A delayed remote start charged the next vehicle for the previous driver](ocpp-delayed-remote-start.md)
+- [A session was stopped under the id of the previous vehicle's start](ocpp-earlier-start-supplies-id.md)
+- [In an outage of the CSMS, the report of an end blocks its own resume](ocpp-failed-end-blocks-resume.md)
+- [The end at one plug ended the other's transaction](ocpp-late-end-at-second-plug.md)
+- [An empty OCPP 1.6 charger kept a demand after a short session](ocpp-late-start-revives-demand.md)
+- [A status from an outage was lost in a reconnect](ocpp-lost-status.md)
+- [A 2.0.1 charger that obeys a stop in an outage is reset, and not resumed](ocpp-obeyed-stop-disables-evse.md)
+- [A queued remote start reaches the next vehicle](ocpp-queued-resume-outlasts-vehicle.md)
+- [A queued status counts as current, and the previous driver gets a transaction](ocpp-queued-status-without-timestamp.md)
+- [A status from a charger's queue stopped its next vehicle](ocpp-queued-vacancy.md)
+- [A repeated report of the end prevents the resume in an outage](ocpp-repeated-end-prevents-resume.md)
+- [A slow reply hides a change of vehicles, and the previous driver is billed](ocpp-resume-behind-unanswered-end.md)
+- [Many fast replies hide a change of vehicles](ocpp-resume-between-fast-replies.md)
+- [The `Finishing` of the next driver passed for that of the previous one](ocpp-second-finishing.md)
+- [A second pause in an outage prevented the resume of a transaction](ocpp-second-pause-prevents-resume.md)
+- [Vehicles stayed at 0 A without a fault after a slow or failed CSMS](ocpp-silent-stranding.md)
+- [Slow replies to another connector's samples prevent the resume](ocpp-slow-samples-prevent-resume.md)
+- [Four wrong drivers and a stranded vehicle at the status barrier](ocpp-status-barrier.md)
+- [In an outage, a charger that follows no limit could not be stopped](ocpp-stop-in-outage.md)
+- [A briefly refused session stayed suspended](ocpp-stop-precedes-start-reply.md)
+- [A transaction that began behind a failed message was not stopped](ocpp-unreported-restart.md)
+- [A restart just after a 1.6 start lost its driver](ocpp-unstored-driver.md)
+- [A session whose stop the store had missed was never resumed](ocpp-unstored-stop.md)
+- [A paused session was resumed under another driver's id tag](ocpp-wrong-driver.md)
+
+## OCPP: samples and demand
+
+- [A clock-aligned mean passed for an overdraw](ocpp-aligned-mean.md)
+- [A current without a phase hid an overdraw of a three-phase charger](ocpp-current-without-phase.md)
+- [After a reconnect, a station kept the energy of a vehicle that had left](ocpp-departed-energy.md)
+- [A vehicle that came and left in a brief disconnect counted as paused](ocpp-departed-vehicle-counts-as-paused.md)
+- [In the default `limit_mode`, a station suspended both vehicles](ocpp-divided-limit.md)
+- [On 2.0.1, a vehicle without a transaction had the wrong demand](ocpp-finished-vehicle-demand.md)
+- [After a reconnect, an idle first EVSE stopped the vehicle at the second](ocpp-idle-first-evse.md)
+- [A sample of an idle connector hid an overdraw for two minutes](ocpp-idle-sample.md)
+- [A sample of the inlet passed for an overdraw](ocpp-inlet-sample.md)
+- [`measured_amps` outlasted an OCPP session](ocpp-measurement-outlasts-session.md)
+- [An overdraw that was reported on the neutral conductor was ignored](ocpp-neutral-sample.md)
+- [A station that reports by NotifyEvent kept its share when empty](ocpp-notify-event.md)
+- [Open: connectors with rotated phases pass for an overdraw](ocpp-rotated-phases.md)
+- [After a reconnect, a vehicle at an EVSE's second connector lost its current](ocpp-second-connector.md)
+- [Two vehicles shared a limit that sufficed for one](ocpp-shared-limit.md)
+- [Samples of different times passed for an overdraw](ocpp-stale-sample.md)
+- [A charger in watts got a false warning that it lacks the power](ocpp-start-sample-without-power.md)
+- [The usage limit of a station's first vehicle kept its second at 0 A](ocpp-usage-limit-blocks-second-vehicle.md)
+- [A vehicle that was lowered for its low draw stayed there in an outage](ocpp-usage-limit-in-outage.md)
+- [A vehicle that paused by itself never got current again](ocpp-vehicle-pause.md)
+- [A lower voltage made a settling DC charger pass for overdrawing](ocpp-voltage-edit-overdraw.md)
+
+## OCPP: profiles, trust and connections
+
+- [The step of an `acknowledged` charger withheld its current](acknowledged-step-withholds-current.md)
+- [A cut, or a second transaction, passed for proof of lost profiles](cut-proves-lost-profiles.md)
+- [Five kinds of OCPP charger kept their trust after losing their profiles](lost-profiles-unnoticed.md)
+- [Messages with many distinct keys took a gigabyte of a gateway's memory](ocpp-distinct-keys-exhaust-memory.md)
+- [A foreign default profile survived if its limit equalled the first grant](ocpp-equal-foreign-default.md)
+- [The setup left foreign profiles that override the limit](ocpp-foreign-profiles.md)
+- [A disconnect made the gateway forget a missing guard](ocpp-forgotten-guard.md)
+- [An OCPP charger stayed at a frozen gateway for minutes](ocpp-frozen-gateway.md)
+- [The clear of level 0 left a charger without trust unlimited on each connection](ocpp-guard-level-clear.md)
+- [The setup of a model that rejects a held profile id repeated every second](ocpp-held-profile-id-loops-setup.md)
+- [Leads on OCPP that needed no fix](ocpp-leads.md)
+- [After an edit of limit_mode, a default profile of the CSMS overrode the lease](ocpp-limit-mode-keeps-default.md)
+- [Bugs of OCPP and the gateways that remain open](ocpp-open.md)
+- [`charger qualify` trusted a version that it had not tested](ocpp-qualify-one-version.md)
+- [Qualification passed a model that charges with an unset clock](ocpp-qualify-unset-clock.md)
+- [Qualification trusted four kinds of model that lift their limit](ocpp-qualify-untested-assumptions.md)
+- [Qualification never tested 0 A](ocpp-qualify-zero-limit.md)
+- [A second boot cancelled the setup for good](ocpp-second-boot.md)
+- [Three schedules left an OCPP charger away from its target](ocpp-seeds-below-target.md)
+- [A setup cleared its own lease as a foreign profile](ocpp-setup-clears-own-lease.md)
+- [The setup deleted its own profiles on older libocpp](ocpp-setup-deletes-guard.md)
+- [The setup lifted the limit of a running transaction](ocpp-setup-lifts-limit.md)
+- [A clock in the year 1 got a profile from the year 0](ocpp-year-zero.md)
+- [One paused uncontrolled charger stopped its uncontrolled neighbours](paused-uncontrolled-charger-stops-neighbours.md)
+- [A restart of a controller and a gateway stopped uncontrolled OCPP chargers under a cap](restart-stops-uncontrolled-chargers.md)
+- [A takeover with new connections stopped all OCPP vehicles that were settling](takeover-stops-settling-ocpp-vehicles.md)
+- [A derated uncontrolled charger kept its depot `over_cap`](uncontrolled-charger-always-over-cap.md)
+- [With the default trust, a vehicle got 0 A under a roomy cap](uncontrolled-chargers-get-nothing.md)
+- [An OCPP charger without trust kept current that a meter had freed](untrusted-charger-keeps-metered-current.md)
+- [A scheduled cap read `enforced` by a clock that is not trusted](untrusted-step-reads-enforced.md)
+
+## Backup and restore
+
+- [`cluster backup` uses the wrong directory, and does not sync it](backup-directory.md)
+- [A backup drops the only copy of a `StopTransaction` that has an `idTag`](backup-drops-billing.md)
+- [A backup of format version 4 starts with `ampgrant-backup 3`](backup-header-version.md)
+- [`cluster backup` replaces a good backup with an HTML page](backup-replaced-by-html.md)
+- [`cluster backup` replaces a symbolic link or a pipe](backup-replaces-link.md)
+- [The confirmation of a restore broke an enforced total](confirm-exceeds-total.md)
+- [A failed override could not be repeated](failed-override-hides-log.md)
+- [A topology write that is held after a restore delays a safety batch](held-drain-delays-safety-batch.md)
+- [A charger whose setup a restore had lost took an uncontrolled neighbour's current](lost-setup-shares-current.md)
+- [A backup held drivers' PINs and id tags](ocpp-backup-driver-tokens.md)
+- [After a restore, OCPP chargers waited a lease for each other](ocpp-chargers-await-each-other.md)
+- [After a restore, a disabled connector stayed inoperative](ocpp-restore-inoperative-connector.md)
+- [A restore makes the CSMS record a transaction twice](ocpp-restore-repeats-billing.md)
+- [A restore that restarted every node stopped OCPP vehicles for a minute](ocpp-restore-stops-vehicles.md)
+- [Old stores took over a recovered cluster](old-majority-takes-over.md)
+- [An override called an incomplete log complete](override-claims-complete-log.md)
+- [An override dated the loss after lost writes](override-understates-loss.md)
+- [A repeated drain ended by a trust that a lost edit had withdrawn](repeated-drain-ends-on-lost-trust.md)
+- [After a restore, one offline charger delayed every cut by a lease](restore-delays-cuts.md)
+- [After a restore, a draining charger counted by its old config only](restore-during-drain-overdraws.md)
+- [An unconfirmed restore erased the steps of a lost cap](restore-erases-secured-steps.md)
+- [A restore forgot that a failed write had deleted the guard](restore-forgets-lost-guard.md)
+- [After a restore, a cut-off charger does not count where its controller reports it](restore-ignores-reported-slot.md)
+- [A restore loses evidence that no admin wrote](restore-loses-evidence.md)
+- [Repeating a longer lease after a restore freed a live lease's current](restore-ocpp-lease-overdraws.md)
+- [A restore raised an OCPP charger's profile by an earlier description](restore-raises-profile-in-watts.md)
+- [A restore raised a worst-case share](restore-raises-worst-case-share.md)
+- [Repeating a device's replacement after a restore overdrew the rating](restore-replaced-device-overdraws.md)
+- [A restore reused audit numbers](restore-reuses-audit-numbers.md)
+- [After a restore, an offline depot stops the vehicles of the other depots under a total](restore-stops-depots-under-total.md)
+- [A restore undoes a later revocation](restore-undoes-revocation.md)
+- [An unconfirmed restore stops more vehicles than a restored total needs (open)](restored-total-stops-too-many.md)
+- [After a restore, a retired device freed its replacement's current](retired-device-frees-lost-replacement.md)
+- [An override called the log of an unconfirmed recovery complete](second-override-claims-complete-log.md)
+- [A repeated restore ignores a report, or takes an old one for current](second-restore-drops-report.md)
+- [A second restore hid the loss of the first](second-restore-hides-loss.md)
+- [A second restore brought back chargers that had drained before its backup](second-restore-undoes-removal.md)
+- [A second restore undoes the repeated revocation of a key](second-restore-undoes-repeated-revocation.md)
+- [A repeated restore undoes a revocation, although the nodes kept running](second-restore-undoes-revocation.md)
+- [Before a confirmation, an OCPP charger alternated between two limits](unconfirmed-ocpp-limit-alternates.md)
+- [An unconfirmed restore admitted a session that a lost cap had refused](unconfirmed-restore-admits-session.md)
+- [A charger's step was undone before a restore was confirmed](unconfirmed-step-is-undone.md)
+- [The undo of a recovery called the archived log complete](undo-claims-complete-log.md)
+
+## Store and failover
+
+- [A cloned device replaced its standby session in a loop](cloned-device-standby-loop.md)
+- [A store with a corrupt identity never rejoined](corrupt-identity.md)
+- [A leader sent its corrupt snapshot without end](corrupt-leader-snapshot.md)
+- [The cluster read healthy while a follower was cut off from its clients](cut-off-follower-reads-healthy.md)
+- [The loss of a disk during another member's rejoin needs an override](disk-loss-during-rejoin.md)
+- [A distant member did not regain its vote](distant-member-never-votes.md)
+- [A diverged store serves until its checksum is compared](diverged-leader.md)
+- [A store that still replays its log keeps the leadership](elected-store-still-replays.md)
+- [After a stall, the election timeout took the whole second of P7](election-timeout-uses-whole-second.md)
+- [A stream stays open after a failed send](failed-send-leaves-stream-open.md)
+- [Four lasting faults raised no alert](faults-without-alert.md)
+- [The cluster read healthy while no write committed](healthy-while-disks-stall.md)
+- [A controller that returned from a partition took depots before it had gateways](isolated-controller-takes-depots.md)
+- [A leader that had lost its clients kept leading](leader-without-clients.md)
+- [A store member at another member's address read as reachable](member-alias-reads-reachable.md)
+- [A store that resumes from a snapshot of its memory can lose writes](memory-snapshot-rollback.md)
+- [A new store leader moved the rest of a controller's share at once](new-leader-drops-balancing.md)
+- [A paced write failed after up to 12.5 s without a majority](paced-write-outlasts-lost-majority.md)
+- [Quarantined state filled a disk of the documented size](quarantine-fills-disk.md)
+- [A refused standby session was not replaced for 6 hours](refused-standby-session.md)
+- [A removal was accepted beside a voter that stored nothing](removal-costs-quorum.md)
+- [A member's former machine kept the membership changing](replaced-store-blocks-rejoin.md)
+- [A retried removal of an unknown member reads as done](retried-removal-of-unknown-member.md)
+- [A controller at another's address leaves depots without routes](reused-controller-address.md)
+- [Cuts wait for seconds after all stores lose power](slow-restart-of-all-stores.md)
+- [A re-elected leader committed fragments of its earlier term](stale-fragments.md)
+- [A member that computed its checksum late counted no mismatch](uncounted-checksum-mismatch.md)
+- [A store member could be added at an address that no node can dial](undialable-member-address.md)
+
+## Topology edits and draining
+
+- [An added OCPP charger was granted current that others held under a secured cap](added-ocpp-charger-exceeds-secured-cap.md)
+- [A charger's rule read `inactive` after its depot was renamed](charger-rule-inactive-after-depot-rename.md)
+- [An OCPP charger ended its drain with a stop that it contradicted](contradicted-stop-ends-drain.md)
+- [A drain ended although the charger measured current](drain-ends-despite-measured-current.md)
+- [A repeated retirement ended before the report of a loss of trust](drain-precedes-report.md)
+- [A draining charger ignored a loss of trust and added phases](draining-charger-ignores-edit.md)
+- [A draining OCPP charger's loss of trust reached neither the renamed depot nor a total](draining-charger-loses-trust-unseen.md)
+- [A draining charger's overdraw reached neither the renamed depot nor a total](draining-charger-overdraws-unseen.md)
+- [An edit made an owner forget a jump of the store's clock](edit-forgets-clock-jump.md)
+- [A shorter `min_pause_seconds` did not release a paused vehicle](edit-keeps-long-timer.md)
+- [An edit onto the wrong circuit or phase needs no confirmation (open)](edit-onto-wrong-circuit.md)
+- [Edits understated what a cut-off charger's grant allows](edit-undercounts-held-grant.md)
+- [A fleet or label cap read `enforced` while a removed depot's chargers drew current](fleet-cap-omits-removed-depot.md)
+- [A lower `max_amps` freed the current of a charger that ignores limits](lower-max-amps-frees-overdrawn-current.md)
+- [A moved charger drained with its old `settle_seconds`](moved-charger-keeps-short-settle-time.md)
+- [An OCPP charger whose setup was interrupted left its depot while it still drew current](moved-ocpp-charger-exceeds-cap.md)
+- [A charger that was removed and added again lost its pause](readded-charger-loses-timers.md)
+- [Removing a depot took a draining charger off circuits on which it counted](removed-depot-forgets-displacement.md)
+- [A depot that drained after a restore was no longer awaited](removed-depot-is-not-unreported.md)
+- [Under a total, a removed depot counted at 230 V and in UTC](removed-depot-loses-voltage-and-zone.md)
+- [A rename discarded a reading above `max_base_load_amps`](rename-drops-high-reading.md)
+- [Renaming a circuit stops its vehicles for a round trip (open)](rename-stops-vehicles.md)
+- [Renaming a circuit stopped its uncontrolled OCPP chargers for good](rename-strands-uncontrolled-charger.md)
+- [An OCPP limit in watts kept a former phase count](rephase-keeps-old-watts.md)
+- [A higher settle time beside a silent charger stopped a neighbour for a lease](settle-edit-stops-neighbour.md)
+- [A stated `voltage` of 230 can be changed without a confirmation](stated-default-voltage.md)
+- [After the upgrade, a draining charger's earlier overdraw reaches neither the renamed depot nor a total](upgrade-keeps-low-foreign-record.md)
+- [After the upgrade, a removed depot whose description was displaced counts in no label cap or new total](upgrade-omits-displaced-removed-depot.md)
+- [After the upgrade, a total omits the base load of a depot that cd1c64c has removed](upgrade-omits-removed-base-load.md)
+- [A lower voltage passed for a loss of profiles, and two such chargers failed their depot](voltage-edit-proves-lost-profiles.md)
+
+## Totals
+
+- [A daily total stopped vehicles for the base load of a depot whose window was closed](daily-total-counts-closed-zone.md)
+- [An enforced total is exceeded when a higher tier saves a rule under its id](displaced-total-loses-budgets.md)
+- [A scheduled total over acknowledged chargers lost secured](division-withdraws-secured-total.md)
+- [A dry run listed changes under an unrelated total](dry-run-lists-unrelated-total.md)
+- [The dry run of a new total rounded differently from the write](dry-run-of-new-total-rounds-differently.md)
+- [A total's first division added the loads of different phases](first-division-adds-phases.md)
+- [A total's first division stopped vehicles beside a metered depot](first-division-ignores-readings.md)
+- [A total's first division trusted any reported minimum](first-division-trusts-minimum.md)
+- [One depot's floors stopped vehicles in another](floor-stops-other-depot.md)
+- [A label edit exceeded the limit of 16 totals, which then blocked all totals of the tier](labels-exceed-total-limit.md)
+- [A new total that does not bind pauses one vehicle to start another](new-total-moves-minimums.md)
+- [A total that was saved after a depot's removal omitted that depot](new-total-omits-removed-depot.md)
+- [A scheduled total stopped vehicles that it had room for](scheduled-total-divided-too-late.md)
+- [A total read `enforced` just after a reading that exceeded it](total-enforced-after-high-reading.md)
+- [A total read `enforced` until its owner's report of an excess was saved](total-enforced-until-report.md)
+- [A total counted one draining charger in every later depot](total-multiplies-draining-charger.md)
+- [A total omitted the high reading of a renamed depot](total-omits-renamed-high-reading.md)
+- [A total's status goes by a read from before its owners' reports](total-status-lags-report.md)
+- [A total stayed stuck beside inherited steps](total-stuck-beside-inherited-steps.md)
+- [A total pauses vehicles that fit, if a depot's minimums differ (open)](total-wastes-mixed-minimums.md)
+
+## Allocation, status and vehicle timers
+
+- [A rise of the base load exceeds a rating until the cut (open)](base-load-rise-exceeds-rating.md)
+- [An owner without the store answered `enforced`](cut-off-owner-answers-enforced.md)
+- [A disconnect stopped the neighbours of a settling charger before a scheduled cap](disconnect-while-settling-stops-neighbours.md)
+- [`explain` named an operator's rule instead of an equal safety rule](explain-hides-safety-rule.md)
+- [A failed depot stayed stopped and answered `enforced`](failed-depot-answers-enforced.md)
+- [A cut-off charger's panel kept a vehicle on another circuit paused](frozen-panel-freezes-depot.md)
+- [Late samples of a settling vehicle passed for an overdraw](late-samples-pass-for-overdraw.md)
+- [Limits outlasted a reading that a clock step or a reset had ended](limits-outlast-discarded-reading.md)
+- [The cut of a lost increase raised a charger under a pending cap](lost-increase-rises-under-pending-cap.md)
+- [A lost stop cancelled the minimum pause of a later expiry](lost-stop-cancels-min-pause.md)
+- [One wrong sample stopped every vehicle on a circuit](one-wrong-sample-stops-depot.md)
+- [An outage shortened the increase interval](outage-shortens-increase-interval.md)
+- [A charger that has recovered counted as slow until its next grant](recovered-charger-stays-slow.md)
+- [Repeated cuts hid the overdraw of a charger with a settle time](repeated-cuts-hide-overdraw.md)
+- [A stuck charger without a meter counted at its lowered `max_amps`](reported-limit-above-derating.md)
+- [A charger's own claim excused its overdraw](reported-limit-hides-overdraw.md)
+- [A slow charger restarted within its minimum pause](slow-charger-restarts-within-min-pause.md)
+- [One charger's Status stopped its depot and crashed the controller](status-after-reboot-stops-depot.md)
+- [Status gave a silent charger's stored ceiling as its limit](status-gives-ceiling-as-limit.md)
+- [A takeover just after an increase ended its interval](takeover-ends-increase-interval.md)
+- [A takeover gave a meter's free current to a slow charger](takeover-favors-slow-charger.md)
+- [A stop that no owner had stored or seen started no minimum pause](takeover-loses-unstored-pause.md)
+- [A takeover started a minimum pause for a vehicle that was only waiting](takeover-pauses-waiting-vehicle.md)
+- [A takeover just after a cut withdrew `enforced`](takeover-withdraws-enforced.md)
+- [A charger that answered no fence overdrew unnoticed](unfenced-charger-overdraws-unseen.md)
+- [A cap read `enforced` while a draw above `max_amps` awaited its proof](unproven-draw-reads-enforced.md)
+- [The usage limit throttled or stopped vehicles that needed more](usage-limit-strands-vehicle.md)
+- [A takeover, a move or a step ended a vehicle's timers](vehicle-timers-end-early.md)
+- [`?wait=enforced` answers 200 for a cap that is blocked](wait-uses-earlier-reports.md)
+
+## Clocks and scheduled caps
+
+- [A ramp of caps overflowed the step ceilings of a record](cap-ramp-overflows-step-ceilings.md)
+- [Three exceeded caps under a wrong clock of the store](caps-under-wrong-clocks.md)
+- [A corrected clock of an OCPP charger stopped its vehicle ahead of a scheduled cap](corrected-clock-stops-a-vehicle.md)
+- [Deleting a cap just before its start ended the minimum pause](deleted-cap-ends-min-pause.md)
+- [A cap that moved to an earlier start stranded OCPP vehicles at their early step](earlier-cap-strands-early-step.md)
+- [An OCPP charger's early step blocked a cap that it fitted](early-step-blocks-new-cap.md)
+- [A vehicle's timers ignored a step that the charger took early](early-step-ignores-timers.md)
+- [A jump of the store's clock during a takeover broke a scheduled total](jump-during-takeover.md)
+- [A long settle time dropped a charger to its fallback before each scheduled cap](long-settle-steps-to-fallback.md)
+- [The steps of a lost grant stopped an OCPP vehicle](lost-grant-steps-count-as-taken.md)
+- [An owner missed a step back of just over a minute](owner-misses-clock-rewind.md)
+- [After an edit, an OCPP charger stepped too early and was restarted within its pause](postponed-step-ends-min-pause.md)
+- [A stalled owner and a step back of the store's clock prolonged a reading](stall-and-step-back-prolong-reading.md)
+- [Status missed a step that a charger takes early](status-misses-early-step.md)
+- [A takeover withdrew `enforced` beside a step that the cap did not need](takeover-withdraws-enforced-beside-a-step.md)
+- [A stall, or a jump that was counted twice, withdrew `secured`](takeover-withdraws-secured.md)
+- [A leader whose clock was ahead deleted acknowledged rules](wrong-clock-deletes-rules.md)
+- [A leader with a wrong clock ended caps early](wrong-clock-shifts-rules.md)
+
+## Cap history and audit trail
+
+- [A limited token's audit trail changed when a charger moved](audit-follows-present-topology.md)
+- [One meter's brief excesses displace those of other rules](brief-excesses-displace-others.md)
+- [A depot's removal gave its total a `no_owner` gap](depot-removal-makes-no-owner-gap.md)
+- [A takeover turned a lasting excess into counted brief ones](gap-splits-excess-into-brief-ones.md)
+- [The cap history confused two versions that were saved within a second](history-confuses-quick-versions.md)
+- [A total's history missed the second of two equal rises](history-drops-equal-rise.md)
+- [After a takeover, a certain excess was recorded as a gap](history-gap-hides-certain-excess.md)
+- [While commits stalled, the history read `enforced` for an exceeded cap](history-hides-stalled-commits.md)
+- [After a stall of the stores, the history shows an excess that did not happen](history-invents-excess-after-store-stall.md)
+- [The history understated a charger that an edit had put under a rule](history-misses-joined-charger.md)
+- [The history missed the start of a fleet rule that arrived with an edit](history-misses-start-before-edit.md)
+- [The history omitted an excess between a cap's start and the next reading](history-omits-maximum-before-a-reading.md)
+- [The history ignored that a rule's circuit or charger had gone](history-outlasts-scope.md)
+- [The cap history stated two uncertain loads as excesses](history-states-uncertain-loads.md)
+- [After a slow commit, the history read `enforced` for a new cap that was exceeded](history-trusts-report-before-commit.md)
+- [A change of the store's leader recorded an excess of a cap that held](new-session-records-false-excess.md)
+- [`shortfalls` omitted a vehicle that must be plugged in again](ocpp-stranded-shortfall.md)
+- [Renaming a depot erased its shortfalls](rename-erases-shortfalls.md)
+- [`shortfalls` omitted a stopped vehicle and listed a satisfied one](shortfalls-misjudge-vehicles.md)
+- [A total recorded a false excess when one of two meters stopped](stopped-meter-records-false-total-excess.md)
+- [A total's history was judged, named and shown by single depots](total-history-per-depot.md)
+- [A total's history took the gaps of depots outside its scope](total-history-takes-outside-gap.md)
+
+## Credentials
+
+- [OCPP chargers refuse an added gateway](added-gateway-lacks-hosts.md)
+- [A charger with a colon in its id cannot log in](colon-in-charger-id.md)
+- [An api node with a gateway's credentials was ready](credentials-of-another-role.md)
+- [An expired certificate for the CSMS made every gateway unready](csms-certificate-fails-readiness.md)
+- [An invalid line in `--csms-passwords` discards a change silently](csms-password-reload.md)
+- [A failed `init node` leaves credentials that no command accepts](failed-init-node.md)
+- [A handshake during a renewal kept the node's old key](handshake-keeps-old-key.md)
+- [`key revoke FILE` revokes only the first certificate](key-revoke-several-certificates.md)
+- [Legal tokens made the directory too large to send](large-token-directory.md)
+- [A new token gets 401 directly after an outage of the store](new-token-refused-after-outage.md)
+- [A new token got 401 while unknown tokens flooded the node](new-token-refused-in-flood.md)
+- [`init charger-password` on a full disk corrupts the file](password-file-full-disk.md)
+- [After one failed read, a removed password keeps working](password-file-not-read-again.md)
+- [After a power loss, the stores enforced the revoked keys of their snapshots](power-loss-revives-revocation.md)
+- [A node that missed a key's reinstatement stayed cut off](reinstated-key-stays-refused.md)
+- [A reload installed partly copied credentials](reload-installs-partial-files.md)
+- [Renewing one gateway disabled every charger's second path for 6 hours](renewal-disables-second-path.md)
+- [A repeated `init renew` names a key that was never in use](repeated-renewal-names-wrong-key.md)
+- [A revoked admin token removes a store member and downloads a backup](revoked-admin-changes-members.md)
+- [Revoking a gateway's key does not end the use of its credentials (open)](revoked-gateway-stays-trusted.md)
+- [A revoked store did not always say why it was not ready](revoked-store-names-no-cause.md)
+- [A revoked token writes with the rights of the new token that has its id](revoked-token-after-rotation.md)
+- [A cut-off api node accepts a revoked token for status queries](revoked-token-on-cut-off-node.md)
+- [A rotation replaced short certificates by ones for 10 years](rotation-extends-validity.md)
+- [The check before the end of a CA rotation missed chargers with passwords](rotation-misses-password-chargers.md)
+
+## API and clients
+
+- [The search for a charger failed without a store majority](charger-search-needs-store.md)
+- [The Go client keeps using a dead HTTP/2 connection](dead-http2-connection.md)
+- [A repeat whose idempotency key was displaced overwrites a newer rule](displaced-key.md)
+- [The owner of a displaced rule lifts the safety cap that took its id](displaced-owner-lifts-cap.md)
+- [Dry runs omitted vehicles that the write stops or resumes](dry-run-misses-stops.md)
+- [A limited token's dry run lists other depots' chargers, and says that their total is lifted](dry-run-of-displaced-rule.md)
+- [A header of 24,000 bytes is accepted](header-exceeds-limit.md)
+- [The late copy of a refused write applies if it has no call time](late-copy-without-call-time.md)
+- [A new token inherits the idempotency keys of a revoked one with its id](new-token-inherits-keys.md)
+- [`null` creates an unlimited token, and drops a schedule](null-fields.md)
+- [After a proxy's 408, a saved write is reported as refused](proxy-hides-saved-write.md)
+- [A proxy's JSON passed for a saved write](proxy-json-passes-for-write.md)
+- [The delayed copy of a refused `PUT /v1/topology` undoes a later edit](refused-topology-copy.md)
+- [A depot write of an earlier release gets 409 when it is repeated after the upgrade](released-depot-write-repeat.md)
+- [The api ignores all but the first value of a query parameter](repeated-query-parameter.md)
+- [The repeat of a saved `PUT /v1/topology` gets 409, or reports a removal that did not happen](topology-repeat.md)
+- [An unchanged `PUT /v1/topology` returns the version of another client's edit](unchanged-topology-version.md)
+- [Times at the end of 9999 make api handlers panic](year-10000.md)
+
+## Overload and isolation
+
+- [The densest accepted requests take gigabytes of an api node](api-memory-of-dense-bodies.md)
+- [A large fleet's claims outlasted a gateway's stream timeout](claims-exceed-stream-timeout.md)
+- [Concurrent lists exhausted the leader's memory](concurrent-lists-exhaust-memory.md)
+- [Accepted load delayed safety cuts and expired leases](controller-overload.md)
+- [One invalid topology exhausts an api node's memory](errors-repeat-long-ids.md)
+- [Handshakes without a token delay a safety client's new connection](handshakes-delay-new-connections.md)
+- [A large complete update ends its own session](large-update-fills-outbox.md)
+- [One region's token used up the label rules of its tier](limited-token-uses-up-quota.md)
+- [Operators' batches get a safety batch refused](operator-batches-refuse-safety-batch.md)
+- [A lag that operators cause gets utility writes refused](operator-lag-refuses-utility-write.md)
+- [An operator's rule blocked a safety cut by using its id](rule-id-blocks-safety-write.md)
+- [An operator's rules make a depot's status answer 429](rules-block-depot-status.md)
+- [Hundreds of thousands of rules that start at once delay safety cuts (open)](rules-start-at-once.md)
+- [A stalled HTTP/2 client keeps its token's reads refused](stalled-http2-client.md)
+- [A large `PUT /v1/topology` can get 503 because its decoding is slow](topology-timeout-includes-decoding.md)
+- [Datagrams to an unreachable depot block the gateways](unreachable-depot-blocks-gateways.md)
+- [One YAML body blocks all tokens' queries on an api node](yaml-alias-of-long-number.md)
+
+## Command line and files
+
+- [A controller starts with the unit's empty `HOST_ADDRESS`](controller-advertises-no-host.md)
+- [Ditto marks in a sheet drop rows and shift columns](csv-ditto-marks.md)
+- [A range of phases with spaces is read as two phases](csv-phase-range.md)
+- [Data rows above a sheet's header are dropped](csv-rows-above-header.md)
+- [`--daily 4-9pm` is saved as 04:00 to 21:00](daily-range-with-one-suffix.md)
+- [The time to a start in the year 2400 is negative](distant-start-overflows.md)
+- [`rule set` of the first release drops a cap in watts](earlier-cli-drops-watts.md)
+- [An empty `--depot` removes all other depots, and an empty `--prefix` prunes the tier](empty-flag.md)
+- [`rule apply` refuses an export that has a rule of a removed charger](export-with-removed-target.md)
+- [A first `dev` run that was killed early left a directory that no run accepts](killed-first-dev-run.md)
+- [A list flag drops all values after a line break](line-break-in-flag.md)
+- [A proxy's `Retry-After` makes the CLI wait for hours](long-retry-after.md)
+- [`--sequence` reads a zero-padded counter as octal](octal-flags.md)
+- [`topology apply` exits with 3 after it has saved some parts](partial-change-exit-code.md)
+- [One `reason` makes `rule export` fail, or is changed by it](reason-breaks-export.md)
+- [`rule set` drops all but the last value of a repeated flag](repeated-flag.md)
+- [An operator's rule id still blocks `rule apply --tier safety`](tier-flag-hides-rule-id.md)
+- [`topology apply` saved most of a change that exceeds the fleet's limits](topology-parts-exceed-fleet-limit.md)
+- [`--wait` exits with 0 for a cap that is not secured in another time zone](wait-ignores-other-time-zones.md)
+
+## Dashboard
+
+- [Controllers read "running" while all stores were down](dashboard-controllers-green.md)
+- [The dashboard drops a list of all weekdays](dashboard-drops-all-weekdays.md)
+- [Editing a rule in the dashboard changed its reason](dashboard-edit-changes-reason.md)
+- [The review of a later cap claimed its effect at that time](dashboard-later-uses-present-rules.md)
+- [The dashboard said that a refused Stop may still take effect](dashboard-refused-retry.md)
+- [Without a preview, the dashboard did not say that an edit lifts a cap](dashboard-review-omits-lift.md)
+- [Pages of shortfalls skipped rows, and ended silently](dashboard-shortfall-pages.md)
+- [The dashboard kept messages that no longer held](dashboard-stale-messages.md)
+- ["Waiting will help" ignored phases](dashboard-waiting-ignores-phases.md)
+
+## Tests and open faults
+
+- [The verifier took the excess of uncontrolled chargers for an invented one](chaos-uncontrolled-excess.md)
+- [Faults of the controller that stay open](open-controller-faults.md)
+- [Failures of random schedules that stay open](open-simulation-seeds.md)
+- [Faults of the store that stay open](open-store-faults.md)
+- [Tests bound ports that they had not reserved](tests-bind-unreserved-ports.md)
+- [The README's test command failed on two cores](tests-fail-on-two-cores.md)
