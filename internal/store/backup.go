@@ -17,12 +17,12 @@ import (
 const (
 	// A backup file is backupHeader, a wire.Snapshot, and the SHA-256 of both.
 	backupMagic      = "ampgrant-backup "
-	backupHeader     = backupMagic + "4\n"
+	backupHeader     = backupMagic + "5\n"
 	backupChunkBytes = 256 << 10
 )
 
 // readableBackupHeaders has the header of every release. The layout is the same in all.
-var readableBackupHeaders = []string{backupMagic + "1\n", backupMagic + "2\n", backupMagic + "3\n", backupHeader}
+var readableBackupHeaders = []string{backupMagic + "1\n", backupMagic + "2\n", backupMagic + "3\n", backupMagic + "4\n", backupHeader}
 
 func (s *server) Backup(request *wire.BackupRequest, stream rpc.Store_BackupServer) error {
 	if _, err := s.authorizeCaller(stream.Context(), request.Caller, (*state.State).AuthorizeBackup); err != nil {

@@ -170,5 +170,5 @@ func TestReleasedClusterResumesAtTheCurrentVersion(t *testing.T) {
 	assertSameConfiguration(t, decodeBackup(t, readReleasedBackup(t, directory)), decodeBackup(t, backup.Bytes()))
 	identity, err := os.ReadFile(filepath.Join(directory, "store-1", "data", "raft", "identity.json"))
 	require.NoError(t, err)
-	assert.Regexp(t, `"format_version": +4`, string(identity), "earlier releases must refuse the directory from now on")
+	assert.Regexp(t, `"format_version": +5`, string(identity), "earlier releases must refuse the directory from now on")
 }

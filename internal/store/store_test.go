@@ -232,7 +232,7 @@ func TestRestoreStartsANewGeneration(t *testing.T) {
 		"checksum":        bytes.NewReader(corrupt),
 		"truncated":       bytes.NewReader(backup.Bytes()[:20]),
 		"not an ampgrant": bytes.NewReader(make([]byte, 100)),
-		"this build":      bytes.NewReader([]byte("ampgrant-backup 5\n")),
+		"this build":      bytes.NewReader([]byte("ampgrant-backup 6\n")),
 	} {
 		_, err := store.RestoreBackup(file, targets)
 		assert.ErrorContains(t, err, expected)

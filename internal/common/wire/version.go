@@ -7,7 +7,8 @@ package wire
 //   - 2: the version exchange, and all that CHANGELOG.md lists for the second release.
 //   - 3: all that CHANGELOG.md lists for the third release.
 //   - 4: all that CHANGELOG.md lists for the fourth release.
-const Version uint32 = 4
+//   - 5: all that CHANGELOG.md lists for the fifth release.
+const Version uint32 = 5
 
 // MinPeerVersion is the lowest Version of a node that this build connects to.
-const MinPeerVersion uint32 = 4
+const MinPeerVersion uint32 = 5

@@ -262,7 +262,7 @@ func (m *model) listExpectedRuleIDs(t *rapid.T, assignment *wire.Assignment) (ac
 
 func TestUnknownFormatVersionIsRefused(t *testing.T) {
 	_, err := state.New(nil).Apply(&wire.Entry{FormatVersion: state.FormatVersion + 1})
-	require.ErrorContains(t, err, "format version 5")
+	require.ErrorContains(t, err, "format version 6")
 	_, err = state.Restore(&wire.Snapshot{})
 	require.ErrorContains(t, err, "format version 0")
 }

@@ -19,6 +19,8 @@ const (
 	Version3 uint32 = 3
 	// Version4 is the behaviour of the fourth release.
 	Version4 uint32 = 4
+	// Version5 is the behaviour of the fifth release.
+	Version5 uint32 = 5
 	// FormatVersion is the highest cluster version that this build supports.
 	FormatVersion = wire.Version
 )

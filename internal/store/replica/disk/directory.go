@@ -32,9 +32,9 @@ import (
 )
 
 const (
-	// formatVersion 4 has the layout of versions 1 to 3. It keeps earlier releases,
+	// formatVersion 5 has the layout of versions 1 to 4. It keeps earlier releases,
 	// which would misread later log entries, from opening the directory.
-	formatVersion = 4
+	formatVersion = 5
 	// recordOverheadBytes covers an entry's framing and a hard state after it.
 	recordOverheadBytes = 64
 

@@ -157,9 +157,9 @@ func TestDamageIsReportedAsCorruption(t *testing.T) {
 func TestNewerFormatIsRefusedAndNotTakenForCorruption(t *testing.T) {
 	d := createDirectory(t)
 	_, err := d.reload(func() {
-		d.editFile(d.getPath(identityName), func([]byte) []byte { return []byte(`{"format_version": 5}`) })
+		d.editFile(d.getPath(identityName), func([]byte) []byte { return []byte(`{"format_version": 6}`) })
 	})
-	assert.ErrorContains(t, err, "format_version 5")
+	assert.ErrorContains(t, err, "format_version 6")
 	assert.NotErrorIs(t, err, ErrCorrupt)
 }
 
