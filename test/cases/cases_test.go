@@ -71,8 +71,8 @@ func readFixedBugs(t *testing.T) map[string][]string {
 	return argumentsByName
 }
 
-func TestEachScriptIsAKnownIssueOrFixed(t *testing.T) {
-	readme, err := os.ReadFile("../../README.md")
+func TestEachScriptIsAKnownFaultOrFixed(t *testing.T) {
+	knownFaults, err := os.ReadFile("../../docs/known-faults.md")
 	require.NoError(t, err)
 	entries, err := os.ReadDir("scripts")
 	require.NoError(t, err)
@@ -86,7 +86,7 @@ func TestEachScriptIsAKnownIssueOrFixed(t *testing.T) {
 	for name := range openBugs {
 		path := "scripts/" + name + ".py"
 		require.FileExists(t, path)
-		require.True(t, strings.Contains(string(readme), "test/cases/"+path), "README.md does not link to %s", path)
+		require.True(t, strings.Contains(string(knownFaults), "test/cases/"+path), "docs/known-faults.md does not link to %s", path)
 	}
 }
 

@@ -1,5 +1,5 @@
 // Package knownbug marks a test as expected to fail. Such a test checks the right
-// behaviour, and its bug is under "Known issues" in the README.
+// behaviour, and its bug has a row in docs/known-faults.md.
 package knownbug
 
 import "strings"
@@ -19,7 +19,7 @@ func ExpectFailure(t Test, bugName, symptom string, failure error) {
 	case symptom == "":
 		t.Fatalf("bug %s has an empty symptom, which would tolerate any failure", bugName)
 	case failure == nil:
-		t.Fatalf("bug %s did not occur; if its cause is fixed, make this an ordinary test and remove the known issue", bugName)
+		t.Fatalf("bug %s did not occur; if its cause is fixed, make this an ordinary test and remove its row from docs/known-faults.md", bugName)
 	case !strings.Contains(failure.Error(), symptom):
 		t.Fatalf("expected bug %s with the symptom %q, got another failure: %v", bugName, symptom, failure)
 	default:
