@@ -70,6 +70,8 @@ type Config struct {
 	AcknowledgementTimeout time.Duration
 	// ResendDelay is the shortest interval at which a frame is resent.
 	ResendDelay time.Duration
+	// GetJitter, unless it is nil, replaces the pseudorandom jitter, so that a test's timing depends on no seed.
+	GetJitter func(spread time.Duration) time.Duration
 }
 
 // Route identifies one connection of a charger.
@@ -125,5 +127,8 @@ type Depot struct {
 
 // GetJitter returns a pseudorandom value below spread. It is the same in every replay.
 func (d *Depot) GetJitter(spread time.Duration) time.Duration {
+	if d.Config.GetJitter != nil {
+		return d.Config.GetJitter(spread)
+	}
 	return time.Duration(d.Random.Uint64() % uint64(spread))
 }

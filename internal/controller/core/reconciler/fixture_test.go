@@ -30,6 +30,8 @@ var (
 type fixture struct {
 	// usesFleetRules gives every rule the fleet as its scope.
 	usesFleetRules bool
+	// jitterPercent is the part of its spread that every jitter has. test/simulation covers pseudorandom jitter.
+	jitterPercent int
 
 	t        *testing.T
 	config   reconciler.Config
@@ -96,7 +98,9 @@ func newFixture(t *testing.T, config reconciler.Config, ratingAmps int32, charge
 }
 
 func newEmptyFixture(t *testing.T, config reconciler.Config, ratingAmps int32) *fixture {
-	return &fixture{t: t, config: config, devices: map[string]*device{}, loadAmps: map[string]int32{}, storeFixture: newStoreFixture(ratingAmps)}
+	f := &fixture{t: t, config: config, jitterPercent: 50, devices: map[string]*device{}, loadAmps: map[string]int32{}, storeFixture: newStoreFixture(ratingAmps)}
+	f.config.Delivery.GetJitter = func(spread time.Duration) time.Duration { return spread / 100 * time.Duration(f.jitterPercent) }
+	return f
 }
 
 func (f *fixture) addCharger(id string) *wire.Charger {

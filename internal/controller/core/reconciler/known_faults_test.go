@@ -377,6 +377,7 @@ func TestHistoryOverstatesNoExcessBesideADrainingCharger(t *testing.T) {
 
 func TestChargerThatRecoversUnannouncedGetsMeteredCurrentWithinASecond(t *testing.T) {
 	f := newFallbackFreeFixture(t, 60, 50, 32)
+	f.jitterPercent = 0 // Renewals are as late as possible.
 	f.devices["a"].changeStatus = func(status *chargerpb.Status) { status.AwaitsEcho = false }
 	f.devices["a"].SetApplyDelay(2 * time.Second)
 	f.run(30 * time.Second)
