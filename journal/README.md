@@ -82,4 +82,5 @@ then; [docs/](../docs) describes it as it is.
 
 ## Bugs
 
+- [Why the fixes stopped converging](fix-convergence.md)
 - [The 386 bug entries up to v0.4.0, by area](bugs/README.md)

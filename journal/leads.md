@@ -2,7 +2,7 @@
 
 The independent tests of cd1c64c left suspicions that they had not shown, and a review listed the faults that the manual omitted. A model went through all the
 suspicions, and the review's rows on the product. An outcome without figures follows from the code and the journal, not from a new run.
-"Listed" means that the README's known issues or the known faults have it.
+"Listed" means that the [known faults](../docs/known-faults.md) of v0.4.0 had it.
 
 ## Store, API and tools
 
