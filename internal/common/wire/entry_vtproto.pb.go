@@ -32,6 +32,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.Fragment = m.Fragment.CloneVT()
 	r.CommitStall = m.CommitStall.CloneVT()
 	r.LostRevocations = m.LostRevocations.CloneVT()
+	r.RecordGroupChange = m.RecordGroupChange.CloneVT()
 	if rhs := m.ZoneOffsets; rhs != nil {
 		tmpContainer := make([]*ZoneOffset, len(rhs))
 		for k, v := range rhs {
@@ -375,6 +376,9 @@ func (this *Entry) EqualVT(that *Entry) bool {
 	if !this.LostRevocations.EqualVT(that.LostRevocations) {
 		return false
 	}
+	if !this.RecordGroupChange.EqualVT(that.RecordGroupChange) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -600,6 +604,18 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RecordGroupChange != nil {
+		size, err := m.RecordGroupChange.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd2
 	}
 	if m.LostRevocations != nil {
 		size, err := m.LostRevocations.MarshalToSizedBufferVT(dAtA[:i])
@@ -1220,6 +1236,10 @@ func (m *Entry) SizeVT() (n int) {
 	}
 	if m.LostRevocations != nil {
 		l = m.LostRevocations.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RecordGroupChange != nil {
+		l = m.RecordGroupChange.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -1873,6 +1893,42 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				m.LostRevocations = &Revocations{}
 			}
 			if err := m.LostRevocations.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 90:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordGroupChange", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RecordGroupChange == nil {
+				m.RecordGroupChange = &RecordGroupChange{}
+			}
+			if err := m.RecordGroupChange.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

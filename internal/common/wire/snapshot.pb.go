@@ -87,7 +87,9 @@ type Snapshot struct {
 	// Pairs in hash order: the hash of a rule id that a refused write found absent, and a revision since which it has not been created.
 	WatchedRuleIds []uint64 `protobuf:"fixed64,36,rep,packed,name=watched_rule_ids,json=watchedRuleIds,proto3" json:"watched_rule_ids,omitempty"`
 	// The secret from which Directory.ticket_salt is derived. A backup has none.
-	TicketSeed    []byte `protobuf:"bytes,37,opt,name=ticket_seed,json=ticketSeed,proto3" json:"ticket_seed,omitempty"`
+	TicketSeed []byte `protobuf:"bytes,37,opt,name=ticket_seed,json=ticketSeed,proto3" json:"ticket_seed,omitempty"`
+	// Absent until a leader has created one.
+	RecordGroup   *RecordGroup `protobuf:"bytes,90,opt,name=record_group,json=recordGroup,proto3" json:"record_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -391,6 +393,13 @@ func (x *Snapshot) GetWatchedRuleIds() []uint64 {
 func (x *Snapshot) GetTicketSeed() []byte {
 	if x != nil {
 		return x.TicketSeed
+	}
+	return nil
+}
+
+func (x *Snapshot) GetRecordGroup() *RecordGroup {
+	if x != nil {
+		return x.RecordGroup
 	}
 	return nil
 }
@@ -941,7 +950,7 @@ var File_ampgrant_wire_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\xa3\x11\n" +
+	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\xe5\x11\n" +
 	"\bSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12+\n" +
@@ -989,7 +998,8 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\x0eforgotten_keys\x18# \x03(\fR\rforgottenKeys\x12(\n" +
 	"\x10watched_rule_ids\x18$ \x03(\x06R\x0ewatchedRuleIds\x12\x1f\n" +
 	"\vticket_seed\x18% \x01(\fR\n" +
-	"ticketSeed\"\xc0\a\n" +
+	"ticketSeed\x12@\n" +
+	"\frecord_group\x18Z \x01(\v2\x1d.ampgrant.wire.v1.RecordGroupR\vrecordGroup\"\xc0\a\n" +
 	"\vStoredDepot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\x06config\x18\x02 \x01(\v2\x17.ampgrant.wire.v1.DepotR\x06config\x12>\n" +
@@ -1073,12 +1083,13 @@ var file_ampgrant_wire_v1_snapshot_proto_goTypes = []any{
 	(*OpenCapPeriod)(nil),    // 20: ampgrant.wire.v1.OpenCapPeriod
 	(*CapRecord)(nil),        // 21: ampgrant.wire.v1.CapRecord
 	(*StoredTotals)(nil),     // 22: ampgrant.wire.v1.StoredTotals
-	(*DrainingCharger)(nil),  // 23: ampgrant.wire.v1.DrainingCharger
-	(*ChargerRecord)(nil),    // 24: ampgrant.wire.v1.ChargerRecord
-	(*Reading)(nil),          // 25: ampgrant.wire.v1.Reading
-	(*DepotDemand)(nil),      // 26: ampgrant.wire.v1.DepotDemand
-	(*WriteResult)(nil),      // 27: ampgrant.wire.v1.WriteResult
-	(*LostEpoch)(nil),        // 28: ampgrant.wire.v1.LostEpoch
+	(*RecordGroup)(nil),      // 23: ampgrant.wire.v1.RecordGroup
+	(*DrainingCharger)(nil),  // 24: ampgrant.wire.v1.DrainingCharger
+	(*ChargerRecord)(nil),    // 25: ampgrant.wire.v1.ChargerRecord
+	(*Reading)(nil),          // 26: ampgrant.wire.v1.Reading
+	(*DepotDemand)(nil),      // 27: ampgrant.wire.v1.DepotDemand
+	(*WriteResult)(nil),      // 28: ampgrant.wire.v1.WriteResult
+	(*LostEpoch)(nil),        // 29: ampgrant.wire.v1.LostEpoch
 }
 var file_ampgrant_wire_v1_snapshot_proto_depIdxs = []int32{
 	7,  // 0: ampgrant.wire.v1.Snapshot.zone_offsets:type_name -> ampgrant.wire.v1.ZoneOffset
@@ -1103,21 +1114,22 @@ var file_ampgrant_wire_v1_snapshot_proto_depIdxs = []int32{
 	21, // 19: ampgrant.wire.v1.Snapshot.cap_records:type_name -> ampgrant.wire.v1.CapRecord
 	22, // 20: ampgrant.wire.v1.Snapshot.totals:type_name -> ampgrant.wire.v1.StoredTotals
 	5,  // 21: ampgrant.wire.v1.Snapshot.lost_epochs:type_name -> ampgrant.wire.v1.StoredLostEpochs
-	18, // 22: ampgrant.wire.v1.StoredDepot.config:type_name -> ampgrant.wire.v1.Depot
-	18, // 23: ampgrant.wire.v1.StoredDepot.removed_config:type_name -> ampgrant.wire.v1.Depot
-	23, // 24: ampgrant.wire.v1.StoredDepot.draining:type_name -> ampgrant.wire.v1.DrainingCharger
-	24, // 25: ampgrant.wire.v1.StoredDepot.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	25, // 26: ampgrant.wire.v1.StoredDepot.readings:type_name -> ampgrant.wire.v1.Reading
-	26, // 27: ampgrant.wire.v1.StoredDepot.demand:type_name -> ampgrant.wire.v1.DepotDemand
-	4,  // 28: ampgrant.wire.v1.StoredClient.results:type_name -> ampgrant.wire.v1.ClientResult
-	27, // 29: ampgrant.wire.v1.ClientResult.result:type_name -> ampgrant.wire.v1.WriteResult
-	6,  // 30: ampgrant.wire.v1.StoredLostEpochs.cursors:type_name -> ampgrant.wire.v1.LostEpochCursor
-	28, // 31: ampgrant.wire.v1.StoredLostEpochs.pending:type_name -> ampgrant.wire.v1.LostEpoch
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	23, // 22: ampgrant.wire.v1.Snapshot.record_group:type_name -> ampgrant.wire.v1.RecordGroup
+	18, // 23: ampgrant.wire.v1.StoredDepot.config:type_name -> ampgrant.wire.v1.Depot
+	18, // 24: ampgrant.wire.v1.StoredDepot.removed_config:type_name -> ampgrant.wire.v1.Depot
+	24, // 25: ampgrant.wire.v1.StoredDepot.draining:type_name -> ampgrant.wire.v1.DrainingCharger
+	25, // 26: ampgrant.wire.v1.StoredDepot.records:type_name -> ampgrant.wire.v1.ChargerRecord
+	26, // 27: ampgrant.wire.v1.StoredDepot.readings:type_name -> ampgrant.wire.v1.Reading
+	27, // 28: ampgrant.wire.v1.StoredDepot.demand:type_name -> ampgrant.wire.v1.DepotDemand
+	4,  // 29: ampgrant.wire.v1.StoredClient.results:type_name -> ampgrant.wire.v1.ClientResult
+	28, // 30: ampgrant.wire.v1.ClientResult.result:type_name -> ampgrant.wire.v1.WriteResult
+	6,  // 31: ampgrant.wire.v1.StoredLostEpochs.cursors:type_name -> ampgrant.wire.v1.LostEpochCursor
+	29, // 32: ampgrant.wire.v1.StoredLostEpochs.pending:type_name -> ampgrant.wire.v1.LostEpoch
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_snapshot_proto_init() }
@@ -1129,6 +1141,7 @@ func file_ampgrant_wire_v1_snapshot_proto_init() {
 	file_ampgrant_wire_v1_entry_proto_init()
 	file_ampgrant_wire_v1_meter_proto_init()
 	file_ampgrant_wire_v1_model_proto_init()
+	file_ampgrant_wire_v1_records_proto_init()
 	file_ampgrant_wire_v1_session_proto_init()
 	file_ampgrant_wire_v1_store_proto_init()
 	file_ampgrant_wire_v1_total_proto_init()

@@ -37,6 +37,7 @@ func (m *Snapshot) CloneVT() *Snapshot {
 	r.ClockJumpSumMicros = m.ClockJumpSumMicros
 	r.ClockJumpUnixMicros = m.ClockJumpUnixMicros
 	r.LostEpochs = m.LostEpochs.CloneVT()
+	r.RecordGroup = m.RecordGroup.CloneVT()
 	if rhs := m.ZoneOffsets; rhs != nil {
 		tmpContainer := make([]*ZoneOffset, len(rhs))
 		for k, v := range rhs {
@@ -822,6 +823,9 @@ func (this *Snapshot) EqualVT(that *Snapshot) bool {
 	if this.ClockJumpUnixMicros != that.ClockJumpUnixMicros {
 		return false
 	}
+	if !this.RecordGroup.EqualVT(that.RecordGroup) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1191,6 +1195,18 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RecordGroup != nil {
+		size, err := m.RecordGroup.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd2
 	}
 	if m.ClockJumpUnixMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockJumpUnixMicros))
@@ -2366,6 +2382,10 @@ func (m *Snapshot) SizeVT() (n int) {
 	}
 	if m.ClockJumpUnixMicros != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClockJumpUnixMicros))
+	}
+	if m.RecordGroup != nil {
+		l = m.RecordGroup.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3884,6 +3904,42 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 90:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordGroup", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RecordGroup == nil {
+				m.RecordGroup = &RecordGroup{}
+			}
+			if err := m.RecordGroup.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -84,7 +84,8 @@ type MemberStatus struct {
 	RecoveredRevision uint64   `protobuf:"varint,73,opt,name=recovered_revision,json=recoveredRevision,proto3" json:"recovered_revision,omitempty"`
 	LaterKeyIds       [][]byte `protobuf:"bytes,74,rep,name=later_key_ids,json=laterKeyIds,proto3" json:"later_key_ids,omitempty"`
 	// Replaces generation while the cluster's recovery is unused; see Recovery.is_used.
-	UnusedGeneration *Generation `protobuf:"bytes,9,opt,name=unused_generation,json=unusedGeneration,proto3" json:"unused_generation,omitempty"`
+	UnusedGeneration *Generation         `protobuf:"bytes,9,opt,name=unused_generation,json=unusedGeneration,proto3" json:"unused_generation,omitempty"`
+	Records          *RecordMemberStatus `protobuf:"bytes,90,opt,name=records,proto3" json:"records,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -213,6 +214,13 @@ func (x *MemberStatus) GetLaterKeyIds() [][]byte {
 func (x *MemberStatus) GetUnusedGeneration() *Generation {
 	if x != nil {
 		return x.UnusedGeneration
+	}
+	return nil
+}
+
+func (x *MemberStatus) GetRecords() *RecordMemberStatus {
+	if x != nil {
+		return x.Records
 	}
 	return nil
 }
@@ -617,8 +625,10 @@ type Member struct {
 	// The highest cluster version that the member supports, or 0 if it is unknown.
 	Version uint32 `protobuf:"varint,9,opt,name=version,proto3" json:"version,omitempty"`
 	// The last entry of the member's log at its last report, or 0.
-	LastTerm      uint64 `protobuf:"varint,10,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	LastIndex     uint64 `protobuf:"varint,11,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	LastTerm  uint64 `protobuf:"varint,10,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex uint64 `protobuf:"varint,11,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// Filled in by the client. Absent if the member is unreachable.
+	Records       *RecordMemberStatus `protobuf:"bytes,90,opt,name=records,proto3" json:"records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -728,6 +738,13 @@ func (x *Member) GetLastIndex() uint64 {
 		return x.LastIndex
 	}
 	return 0
+}
+
+func (x *Member) GetRecords() *RecordMemberStatus {
+	if x != nil {
+		return x.Records
+	}
+	return nil
 }
 
 type WatchDirectoryRequest struct {
@@ -1399,8 +1416,8 @@ var File_ampgrant_wire_v1_store_service_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_store_service_proto_rawDesc = "" +
 	"\n" +
-	"$ampgrant/wire/v1/store_service.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/store.proto\"\x14\n" +
-	"\x12WatchMemberRequest\"\xbe\x05\n" +
+	"$ampgrant/wire/v1/store_service.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1campgrant/wire/v1/store.proto\"\x14\n" +
+	"\x12WatchMemberRequest\"\xfe\x05\n" +
 	"\fMemberStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vleader_term\x18\x02 \x01(\x04R\n" +
@@ -1418,7 +1435,8 @@ const file_ampgrant_wire_v1_store_service_proto_rawDesc = "" +
 	"\x1funconfirmed_generation_revision\x18H \x01(\x04R\x1dunconfirmedGenerationRevision\x12-\n" +
 	"\x12recovered_revision\x18I \x01(\x04R\x11recoveredRevision\x12\"\n" +
 	"\rlater_key_ids\x18J \x03(\fR\vlaterKeyIds\x12I\n" +
-	"\x11unused_generation\x18\t \x01(\v2\x1c.ampgrant.wire.v1.GenerationR\x10unusedGeneration\"G\n" +
+	"\x11unused_generation\x18\t \x01(\v2\x1c.ampgrant.wire.v1.GenerationR\x10unusedGeneration\x12>\n" +
+	"\arecords\x18Z \x01(\v2$.ampgrant.wire.v1.RecordMemberStatusR\arecords\"G\n" +
 	"\n" +
 	"Generation\x12\x1d\n" +
 	"\n" +
@@ -1446,7 +1464,7 @@ const file_ampgrant_wire_v1_store_service_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
 	"\x06caller\x18\x02 \x01(\v2\x18.ampgrant.wire.v1.CallerR\x06caller\"\x14\n" +
 	"\x12ForgetNodeResponse\"\x17\n" +
-	"\x15LocalDirectoryRequest\"\xbe\x02\n" +
+	"\x15LocalDirectoryRequest\"\xfe\x02\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -1461,7 +1479,8 @@ const file_ampgrant_wire_v1_store_service_proto_rawDesc = "" +
 	"\tlast_term\x18\n" +
 	" \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\v \x01(\x04R\tlastIndex\"\x17\n" +
+	"last_index\x18\v \x01(\x04R\tlastIndex\x12>\n" +
+	"\arecords\x18Z \x01(\v2$.ampgrant.wire.v1.RecordMemberStatusR\arecords\"\x17\n" +
 	"\x15WatchDirectoryRequest\"\xb0\x01\n" +
 	"\x0fDirectoryUpdate\x129\n" +
 	"\tdirectory\x18\x01 \x01(\v2\x1b.ampgrant.wire.v1.DirectoryR\tdirectory\x126\n" +
@@ -1536,36 +1555,39 @@ var file_ampgrant_wire_v1_store_service_proto_goTypes = []any{
 	(*RemoveMemberResponse)(nil),  // 21: ampgrant.wire.v1.RemoveMemberResponse
 	(*BackupRequest)(nil),         // 22: ampgrant.wire.v1.BackupRequest
 	(*BackupChunk)(nil),           // 23: ampgrant.wire.v1.BackupChunk
-	(*Revocations)(nil),           // 24: ampgrant.wire.v1.Revocations
-	(*Caller)(nil),                // 25: ampgrant.wire.v1.Caller
-	(*Directory)(nil),             // 26: ampgrant.wire.v1.Directory
-	(*Token)(nil),                 // 27: ampgrant.wire.v1.Token
-	(*Write)(nil),                 // 28: ampgrant.wire.v1.Write
-	(*WriteResult)(nil),           // 29: ampgrant.wire.v1.WriteResult
+	(*RecordMemberStatus)(nil),    // 24: ampgrant.wire.v1.RecordMemberStatus
+	(*Revocations)(nil),           // 25: ampgrant.wire.v1.Revocations
+	(*Caller)(nil),                // 26: ampgrant.wire.v1.Caller
+	(*Directory)(nil),             // 27: ampgrant.wire.v1.Directory
+	(*Token)(nil),                 // 28: ampgrant.wire.v1.Token
+	(*Write)(nil),                 // 29: ampgrant.wire.v1.Write
+	(*WriteResult)(nil),           // 30: ampgrant.wire.v1.WriteResult
 }
 var file_ampgrant_wire_v1_store_service_proto_depIdxs = []int32{
 	9,  // 0: ampgrant.wire.v1.MemberStatus.members:type_name -> ampgrant.wire.v1.Member
 	5,  // 1: ampgrant.wire.v1.MemberStatus.nodes:type_name -> ampgrant.wire.v1.NodeStatus
 	2,  // 2: ampgrant.wire.v1.MemberStatus.generation:type_name -> ampgrant.wire.v1.Generation
 	2,  // 3: ampgrant.wire.v1.MemberStatus.unused_generation:type_name -> ampgrant.wire.v1.Generation
-	2,  // 4: ampgrant.wire.v1.NodeReport.generation:type_name -> ampgrant.wire.v1.Generation
-	24, // 5: ampgrant.wire.v1.NodeReport.lost_revocations:type_name -> ampgrant.wire.v1.Revocations
-	25, // 6: ampgrant.wire.v1.ForgetNodeRequest.caller:type_name -> ampgrant.wire.v1.Caller
-	26, // 7: ampgrant.wire.v1.DirectoryUpdate.directory:type_name -> ampgrant.wire.v1.Directory
-	27, // 8: ampgrant.wire.v1.DirectoryUpdate.put_tokens:type_name -> ampgrant.wire.v1.Token
-	13, // 9: ampgrant.wire.v1.WriteRequests.requests:type_name -> ampgrant.wire.v1.WriteRequest
-	28, // 10: ampgrant.wire.v1.WriteRequest.write:type_name -> ampgrant.wire.v1.Write
-	15, // 11: ampgrant.wire.v1.WriteReplies.replies:type_name -> ampgrant.wire.v1.WriteReply
-	29, // 12: ampgrant.wire.v1.WriteReply.result:type_name -> ampgrant.wire.v1.WriteResult
-	9,  // 13: ampgrant.wire.v1.ListMembersResponse.members:type_name -> ampgrant.wire.v1.Member
-	25, // 14: ampgrant.wire.v1.AddMemberRequest.caller:type_name -> ampgrant.wire.v1.Caller
-	25, // 15: ampgrant.wire.v1.RemoveMemberRequest.caller:type_name -> ampgrant.wire.v1.Caller
-	25, // 16: ampgrant.wire.v1.BackupRequest.caller:type_name -> ampgrant.wire.v1.Caller
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	24, // 4: ampgrant.wire.v1.MemberStatus.records:type_name -> ampgrant.wire.v1.RecordMemberStatus
+	2,  // 5: ampgrant.wire.v1.NodeReport.generation:type_name -> ampgrant.wire.v1.Generation
+	25, // 6: ampgrant.wire.v1.NodeReport.lost_revocations:type_name -> ampgrant.wire.v1.Revocations
+	26, // 7: ampgrant.wire.v1.ForgetNodeRequest.caller:type_name -> ampgrant.wire.v1.Caller
+	24, // 8: ampgrant.wire.v1.Member.records:type_name -> ampgrant.wire.v1.RecordMemberStatus
+	27, // 9: ampgrant.wire.v1.DirectoryUpdate.directory:type_name -> ampgrant.wire.v1.Directory
+	28, // 10: ampgrant.wire.v1.DirectoryUpdate.put_tokens:type_name -> ampgrant.wire.v1.Token
+	13, // 11: ampgrant.wire.v1.WriteRequests.requests:type_name -> ampgrant.wire.v1.WriteRequest
+	29, // 12: ampgrant.wire.v1.WriteRequest.write:type_name -> ampgrant.wire.v1.Write
+	15, // 13: ampgrant.wire.v1.WriteReplies.replies:type_name -> ampgrant.wire.v1.WriteReply
+	30, // 14: ampgrant.wire.v1.WriteReply.result:type_name -> ampgrant.wire.v1.WriteResult
+	9,  // 15: ampgrant.wire.v1.ListMembersResponse.members:type_name -> ampgrant.wire.v1.Member
+	26, // 16: ampgrant.wire.v1.AddMemberRequest.caller:type_name -> ampgrant.wire.v1.Caller
+	26, // 17: ampgrant.wire.v1.RemoveMemberRequest.caller:type_name -> ampgrant.wire.v1.Caller
+	26, // 18: ampgrant.wire.v1.BackupRequest.caller:type_name -> ampgrant.wire.v1.Caller
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_store_service_proto_init() }
@@ -1573,6 +1595,7 @@ func file_ampgrant_wire_v1_store_service_proto_init() {
 	if File_ampgrant_wire_v1_store_service_proto != nil {
 		return
 	}
+	file_ampgrant_wire_v1_records_proto_init()
 	file_ampgrant_wire_v1_store_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

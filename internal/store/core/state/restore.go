@@ -17,6 +17,7 @@ func Restore(snapshot *wire.Snapshot) (*State, error) {
 	s.revision, s.topologyRevision = snapshot.Revision, snapshot.TopologyRevision
 	s.revokedKeyIDs, s.revokedFingerprints = snapshot.RevokedKeyIds, snapshot.RevokedTokenFingerprints
 	s.ticketSeed = snapshot.TicketSeed
+	s.recordGroup = snapshot.RecordGroup
 	s.lostEpochs.restore(snapshot.LostEpochs)
 	s.clock.unixMicros = snapshot.UnixMicros
 	s.clockJumps = clockJumps{snapshot.ClockJumpSumMicros, snapshot.ClockJumpUnixMicros}

@@ -56,6 +56,7 @@ func (s *State) TakeSnapshot() *Snapshot {
 			Tokens:                   getSortedValues(s.tokens),
 			RevokedKeyIds:            s.revokedKeyIDs,
 			TicketSeed:               s.ticketSeed,
+			RecordGroup:              s.recordGroup,
 			Totals:                   s.totals.encode(),
 			Recovery:                 s.recovery,
 			LostEpochs:               s.lostEpochs.encode(),

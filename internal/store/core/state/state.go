@@ -39,6 +39,8 @@ type State struct {
 	revokedKeyIDs [][]byte
 	// ticketSeed is empty until a key is revoked; see ticketsalt.go.
 	ticketSeed []byte
+	// recordGroup is replaced, never modified.
+	recordGroup *wire.RecordGroup
 	// revokedFingerprints is as in a wire.Revocations. It is replaced, never modified.
 	revokedFingerprints []uint64
 	clients             clientTable
@@ -119,6 +121,7 @@ func (s *State) Apply(entry *wire.Entry) (*Effects, error) {
 	s.applyLostEpochs(entry.LostEpochs)
 	s.applyLostRevocations(entry.LostRevocations)
 	s.applyTicketSeed(entry.TicketSeed)
+	s.applyRecordGroupChange(entry.RecordGroupChange)
 	if entry.DepotWork != nil {
 		s.applyDepotWork(entry.DepotWork)
 	}
