@@ -15,7 +15,7 @@ import (
 )
 
 // Commits names the releases, oldest first.
-var Commits = []string{"f5d0639", "fbd6c88", "cd1c64c"}
+var Commits = []string{"f5d0639", "fbd6c88", "cd1c64c", "935a1abd"}
 
 // The entries of an archive, beside those of a directory of "ampgrant dev".
 const (
