@@ -105,7 +105,7 @@ func (c *fakeController) StreamDepot(request *wire.GetDepotRequest, stream rpc.C
 		err = stream.Send(report)
 	}
 	for index := uint32(0); err == nil && index < report.OmittedRuleCount-c.unsentRuleCount.Load(); index += 2 {
-		err = stream.Send(&wire.DepotReport{ActiveRules: []*wire.Rule{{Id: fmt.Sprint("bus-", index)}, {Id: fmt.Sprint("bus-", index+1)}}})
+		err = stream.Send(&wire.DepotReport{ActiveRules: []*wire.Rule{{Id: fmt.Sprint("bus-", index), Tier: "operator"}, {Id: fmt.Sprint("bus-", index+1), Tier: "operator"}}})
 	}
 	return err
 }

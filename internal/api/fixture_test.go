@@ -95,13 +95,13 @@ func (f *fixture) start() {
 	listener, err := listen(f.config)
 	require.NoError(f.t, err)
 	f.address = listener.Addr().String()
-	httpClient := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256}}
-	for _, c := range f.clients {
-		c.BaseURL, c.HTTPClient = "http://"+f.address, httpClient
-	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var server sync.WaitGroup
 	server.Go(func() { assert.NoError(f.t, serve(ctx, f.node, f.store, listener)) })
+	httpClient := &http.Client{Transport: newValidatingTransport(f.t, f.address, &http.Transport{MaxIdleConnsPerHost: 256})}
+	for _, c := range f.clients {
+		c.BaseURL, c.HTTPClient = "http://"+f.address, httpClient
+	}
 	f.stop = func() {
 		httpClient.CloseIdleConnections()
 		cancel()

@@ -45,7 +45,7 @@ type excessKey struct {
 type joinedExcess struct {
 	depotID                  string
 	start, end               int64
-	isOngoing                bool
+	isOngoing, isClipped     bool
 	highestPart, longestPart *caphistory.Interval
 	// totalParts has the parts of a total's excess that name chargers.
 	totalParts []*caphistory.Interval
@@ -76,7 +76,7 @@ func joinExcesses(intervals []caphistory.Interval) []*joinedExcess {
 
 // addPart prefers, among the equal parts of a total's excess, that of a depot whose chargers caused it.
 func (e *joinedExcess) addPart(part *caphistory.Interval) {
-	e.end, e.isOngoing = max(e.end, part.End), e.isOngoing || part.IsOngoing
+	e.end, e.isOngoing, e.isClipped = max(e.end, part.End), e.isOngoing || part.IsOngoing, e.isClipped || part.IsClipped
 	if part.Excess.Total != nil && len(part.Excess.Chargers) > 0 {
 		e.totalParts = append(e.totalParts, part)
 	}
@@ -109,7 +109,7 @@ func getExcessAmount(part *caphistory.Interval) int64 {
 
 func convertJoinedExcess(excess *joinedExcess) client.CapInterval {
 	whole, longest := excess.addOtherDepots(*excess.highestPart), new(excess.addOtherDepots(*excess.longestPart))
-	whole.Start, whole.End, whole.IsOngoing, whole.DepotID = excess.start, excess.end, excess.isOngoing, excess.depotID
+	whole.Start, whole.End, whole.IsOngoing, whole.IsClipped, whole.DepotID = excess.start, excess.end, excess.isOngoing, excess.isClipped, excess.depotID
 	converted := convertCapInterval(whole)
 	// The highest amount is usually that of the first milliseconds, before any charger was cut.
 	if getExcessAmount(longest) != getExcessAmount(&whole) {

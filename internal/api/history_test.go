@@ -238,3 +238,42 @@ func TestHistoryWithTooManyIntervalsIsRefused(t *testing.T) {
 	response := newHistoryFixture(t, h).send(token.RoleViewer, "GET /v1/rules/curtail/history.csv", "")
 	assert.Contains(t, response.decodeProblem(t).Detail, "exceeds 1000000 intervals; choose a shorter period or one depot")
 }
+
+func TestIntervalIsClippedOnlyIfItOutlastsThePeriod(t *testing.T) {
+	t.Parallel()
+	f := newHistoryFixture(t, newCurtailments(1, 1))
+	capEnd := historyStart.Add(90 * time.Minute)
+	for until, expected := range map[time.Time]bool{capEnd: false, capEnd.Add(-time.Second): true} {
+		latest := f.getHistory(client.HistoryFilter{Until: until, Order: client.OrderLatest}).Intervals[0]
+		assert.Equal(t, until, latest.End)
+		assert.Equal(t, expected, latest.Clipped, until)
+	}
+}
+
+func TestCSVCountsTheChargersThatItOmits(t *testing.T) {
+	t.Parallel()
+	h, excess := newCurtailments(1, 1), newCircuitExcess(50)
+	excess.Chargers, excess.OmittedChargerCount = []*wire.ExcessCharger{{Id: "van-1"}}, 24
+	h.addExcess(formatDepotID(0), 1, time.Minute, 2*time.Minute, excess)
+	body := newHistoryFixture(t, h).send(token.RoleViewer, "GET /v1/rules/curtail/history.csv?order=longest&state=exceeded", "").body
+	rows, err := csv.NewReader(strings.NewReader(body)).ReadAll()
+	require.NoError(t, err)
+	assert.Equal(t, "24", rows[1][slices.Index(rows[0], "omitted_charger_count")])
+}
+
+// The fixture validates the response against the OpenAPI document.
+func TestEveryGapCauseHasANameInTheOpenAPIDocument(t *testing.T) {
+	t.Parallel()
+	h := newCurtailments(1, 1)
+	causeCount := len(wire.CapGap_Cause_name) - 1
+	for number := 1; number <= causeCount; number++ {
+		start := time.Hour + time.Duration(number)*time.Minute
+		gap := &wire.CapGap{Cause: wire.CapGap_Cause(number), Start: getHistoryMicros(start), End: getHistoryMicros(start + time.Second)}
+		h.records = append(h.records, &wire.CapRecord{DepotId: formatDepotID(0), Gap: gap})
+	}
+	gaps := newHistoryFixture(t, h).getHistory(client.HistoryFilter{State: client.CapGap}).Intervals
+	require.Len(t, gaps, causeCount)
+	for _, gap := range gaps {
+		assert.NotEmpty(t, gap.GapCause)
+	}
+}

@@ -51,7 +51,7 @@ func getCapState(interval *caphistory.Interval) client.CapState {
 
 func convertCapInterval(interval caphistory.Interval) client.CapInterval {
 	converted := client.CapInterval{
-		Start: time.UnixMicro(interval.Start).UTC(), End: time.UnixMicro(interval.End).UTC(), Ongoing: interval.IsOngoing,
+		Start: time.UnixMicro(interval.Start).UTC(), End: time.UnixMicro(interval.End).UTC(), Ongoing: interval.IsOngoing, Clipped: interval.IsClipped,
 		State: getCapState(&interval), Depot: interval.DepotID, TimeZone: interval.TimeZone, Tier: client.Tier(interval.Gap.GetTier()),
 	}
 	period := interval.Period

@@ -14,7 +14,7 @@ import (
 
 type listShortfallsInput struct {
 	Depot  string `query:"depot" maxLength:"128"`
-	Night  string `query:"night" doc:"The local date on which the night began. The default is yesterday in each depot."`
+	Night  string `query:"night" doc:"The local date on which the night began. The default is the latest night that has begun in each depot."`
 	Paused bool   `query:"paused" doc:"Ranks by the time paused alone"`
 	Limit  int    `query:"limit" default:"20" minimum:"1" maximum:"10000"`
 	Offset int    `query:"offset" minimum:"0" doc:"The number of vehicles to skip"`
@@ -53,10 +53,11 @@ func (s *server) listShortfalls(ctx context.Context, caller *wire.Token, input *
 	return &output[client.ShortfallList]{list}, nil
 }
 
-// findNight takes an empty date for the depot's last night.
+// findNight takes an empty date for the latest night that has begun in the depot.
 func findNight(depot *wire.DepotShortfalls, date string, now time.Time) (client.DepotNight, []*wire.Shortfall) {
 	location := caphistory.LoadLocation(depot.TimeZone)
-	night := client.DepotNight{Depot: depot.DepotId, Night: cmp.Or(date, caphistory.GetLastNight(now.In(location)))}
+	latestDate, _ := caphistory.FindNight(now.In(location))
+	night := client.DepotNight{Depot: depot.DepotId, Night: cmp.Or(date, latestDate)}
 	day, _ := time.Parse(time.DateOnly, night.Night) // The caller has checked it.
 	night.Start = time.Date(day.Year(), day.Month(), day.Day(), caphistory.NightStartHour, 0, 0, 0, location)
 	night.End = clampTime(time.Date(day.Year(), day.Month(), day.Day()+1, caphistory.NightEndHour, 0, 0, 0, location))

@@ -22,3 +22,15 @@ func TestNightSaysThatItsRecordIsTruncated(t *testing.T) {
 		assert.Equal(t, expected, night.IsTruncated, chargerCount)
 	}
 }
+
+func TestDefaultNightIsTheLatestThatHasBegun(t *testing.T) {
+	for localTime, expected := range map[string]string{
+		"2027-01-07T17:59:59+01:00": "2027-01-06", "2027-01-07T21:00:00+01:00": "2027-01-07",
+		"2027-01-08T02:00:00+01:00": "2027-01-07", "2027-01-08T12:00:00+01:00": "2027-01-07",
+	} {
+		now, err := time.Parse(time.RFC3339, localTime)
+		assert.NoError(t, err)
+		night, _ := findNight(&wire.DepotShortfalls{TimeZone: "Europe/Berlin"}, "", now)
+		assert.Equal(t, expected, night.Night, localTime)
+	}
+}

@@ -89,7 +89,9 @@ type CapInterval struct {
 	Start time.Time `json:"start"`
 	End   time.Time `json:"end"`
 	// Ongoing is set if the state had not ended when the history was read.
-	Ongoing bool     `json:"ongoing,omitempty"`
+	Ongoing bool `json:"ongoing,omitempty"`
+	// Clipped is set if the state lasted beyond End, which is then the history's Until.
+	Clipped bool     `json:"clipped,omitempty"`
 	State   CapState `json:"state" enum:"enforced,exceeded,briefly_exceeded,gap"`
 
 	Rule     string `json:"rule,omitempty"`
@@ -105,7 +107,7 @@ type CapInterval struct {
 
 	Excess        *CapExcess     `json:"excess,omitempty"`
 	BriefExcesses *BriefExcesses `json:"brief_excesses,omitempty"`
-	GapCause      string         `json:"gap_cause,omitempty" enum:"no_owner,no_store_majority,unreported,displaced,restored,not_recorded"`
+	GapCause      string         `json:"gap_cause,omitempty" enum:"no_owner,no_store_majority,unconfirmed_limits,unreported,displaced,restored,not_recorded"`
 	// Detail explains any state but CapEnforced in a sentence.
 	Detail string `json:"detail,omitempty"`
 }
@@ -219,7 +221,7 @@ func newHistoryRequest(filter HistoryFilter, pathSuffix string) request {
 type ShortfallFilter struct {
 	Depot string
 	// Night is the local date on which the night began, such as "2027-01-07". The
-	// default is yesterday in each depot.
+	// default is the latest night that has begun in each depot.
 	Night string
 	// PausedOnly ranks by the time paused, and not by the time below demand in all.
 	PausedOnly bool

@@ -19,7 +19,7 @@ const (
 
 var csvHeader = []string{
 	"start_utc", "end_utc", "start_local", "end_local", "duration_seconds", "ongoing", "state", "rule", "version", "tier", "depot", "cap",
-	"circuit", "exceeded_cap", "excess", "unit", "chargers", "gap_cause", "detail", "reason",
+	"circuit", "exceeded_cap", "excess", "unit", "chargers", "gap_cause", "detail", "reason", "omitted_charger_count",
 }
 
 // formulaStart matches where a spreadsheet would begin a formula. One that expects
@@ -74,7 +74,7 @@ func (i *CapInterval) LoadLocation() *time.Location {
 
 func (i *CapInterval) formatCSVRow() []string {
 	location := i.LoadLocation()
-	var version, circuit, exceededCap, amount, unit, reason string
+	var version, circuit, exceededCap, amount, unit, reason, omittedCount string
 	var chargerIDs []string
 	if i.Definition != nil {
 		version, reason = strconv.FormatUint(i.Version, 10), i.Definition.Reason
@@ -82,6 +82,7 @@ func (i *CapInterval) formatCSVRow() []string {
 	if excess := i.Excess; excess != nil {
 		capValue, excessValue, capUnit := excess.GetSize()
 		circuit, exceededCap, amount, unit = excess.Circuit, strconv.FormatInt(capValue, 10), strconv.FormatInt(excessValue, 10), capUnit
+		omittedCount = strconv.Itoa(excess.OmittedChargerCount)
 		for _, charger := range excess.Chargers {
 			chargerIDs = append(chargerIDs, charger.Charger)
 		}
@@ -90,6 +91,6 @@ func (i *CapInterval) formatCSVRow() []string {
 		i.Start.UTC().Format(csvUTCLayout), i.End.UTC().Format(csvUTCLayout), i.Start.In(location).Format(csvLocalLayout), i.End.In(location).Format(csvLocalLayout),
 		strconv.FormatFloat(i.End.Sub(i.Start).Seconds(), 'f', 3, 64), strconv.FormatBool(i.Ongoing), string(i.State),
 		escapeFormula(i.Rule), version, string(i.Tier), escapeFormula(i.Depot), escapeFormula(i.Cap), escapeFormula(circuit), exceededCap, amount, unit,
-		escapeFormula(strings.Join(chargerIDs, " ")), i.GapCause, escapeFormula(i.Detail), escapeFormula(reason),
+		escapeFormula(strings.Join(chargerIDs, " ")), i.GapCause, escapeFormula(i.Detail), escapeFormula(reason), omittedCount,
 	}
 }

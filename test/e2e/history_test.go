@@ -149,7 +149,7 @@ func getZoneAtHour(hour int) string {
 func TestShortfallsFollowEachDepotsNightAndSurviveAFailover(t *testing.T) {
 	t.Parallel()
 	night, day := newDepot("night", 64, "paused", "limited", "full", "empty"), newDepot("day", 64, "daytime")
-	night.TimeZone, day.TimeZone = getZoneAtHour(2), getZoneAtHour(12)
+	night.TimeZone, day.TimeZone = getZoneAtHour(21), getZoneAtHour(12)
 	c := startUnverifiedCluster(t, night, day)
 	c.runCLI("rule set stop --tier operator --charger paused --max-amps 0")
 	c.runCLI("rule set slow --tier operator --charger limited --max-amps 10")
@@ -195,6 +195,9 @@ func TestShortfallsFollowEachDepotsNightAndSurviveAFailover(t *testing.T) {
 	b.evaluate(`location.hash = "#/history?rule=curtail"`)
 	b.waitForText("#intervals", "curtail day 10 A enforced")
 	b.waitForText(getRowSelector("shortfalls", "paused"), "paused night")
+	b.setValue("night", "2020-01-01")
+	b.click("#show-history")
+	b.waitForText("#shortfalls", "below its demand in the night of 2020-01-01.")
 	b.captureDownloads()
 	b.click("#download-history")
 	b.waitForCondition(`window.download?.startsWith("curtail-history.csv\nstart_utc,") && window.download.includes(",enforced,curtail,")`)

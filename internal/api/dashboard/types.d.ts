@@ -308,6 +308,8 @@ interface Write {
 
 /** The history form's content. A text that the user has left out is empty. */
 interface HistoryQuery {
+  /** The date on which the night of the shortfalls began, or empty for the latest. */
+  night: string;
   rule: string;
   depot: string;
   zone: string;
@@ -334,6 +336,7 @@ interface CapInterval {
   start: string;
   end: string;
   ongoing?: boolean;
+  clipped?: boolean;
   state: "enforced" | "exceeded" | "briefly_exceeded" | "gap";
   rule?: string;
   depot?: string;

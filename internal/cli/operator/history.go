@@ -110,7 +110,7 @@ func newShortfallsCommand() *cobra.Command {
 	var filter client.ShortfallFilter
 	command := &cobra.Command{
 		Use:   "shortfalls",
-		Short: "List the vehicles that were paused or below their demand for longest last night",
+		Short: "List the vehicles that were paused or below their demand for longest in a night",
 		Long: `List the vehicles that were paused, or held below their demand, for longest in one night.
 A night lasts from 18:00 to 08:00 in the depot's time zone. A vehicle is known by its charger.`,
 		Example: "  ampgrant shortfalls\n  ampgrant shortfalls --depot north --paused --night 2027-01-07",
@@ -118,7 +118,7 @@ A night lasts from 18:00 to 08:00 in the depot's time zone. A vehicle is known b
 	}
 	flags := command.Flags()
 	flags.StringVar(&filter.Depot, "depot", "", "only the depot with this `id`")
-	flags.StringVar(&filter.Night, "night", "", "the local `date` on which the night began (default yesterday)")
+	flags.StringVar(&filter.Night, "night", "", "the local `date` on which the night began (default the latest night that has begun)")
 	flags.BoolVar(&filter.PausedOnly, "paused", false, "rank by the time paused alone")
 	flags.Uint32Var(&filter.Limit, "limit", 20, "`count` of vehicles, at most 10000")
 	flags.Uint32Var(&filter.Offset, "offset", 0, "`count` of vehicles to skip")

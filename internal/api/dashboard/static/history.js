@@ -1,4 +1,4 @@
-// The history of safety and utility caps, and last night's shortfalls. Both scan the
+// The history of safety and utility caps, and a night's shortfalls. Both scan the
 // store's records, so they load when asked and are not polled.
 
 import { callAPI, describeError, downloadFile } from "./api.js";
@@ -52,7 +52,7 @@ class Section {
 /** @param {HTMLFormElement} form @returns {HistoryQuery | undefined} Undefined after it has shown the error of a field. */
 function readQuery(form) {
   const values = new FormData(form);
-  const [rule, depot, zone, state] = ["rule", "depot", "zone", "state"].map((name) => String(values.get(name) ?? "").trim());
+  const [rule, depot, zone, state, night] = ["rule", "depot", "zone", "state", "night"].map((name) => String(values.get(name) ?? "").trim());
   /** @type {Record<string, string>} */
   const parameters = { ...(state ? { state, order: "longest" } : { order: "latest" }), ...(rule && depot && { depot }) };
   clearFieldError();
@@ -62,12 +62,14 @@ function readQuery(form) {
       const instant = readInstant(getElement(`[name=${name}]`, HTMLInputElement, form), zone);
       if (instant) parameters[name] = instant;
     }
+    const nightInput = getElement("[name=night]", HTMLInputElement, form);
+    if (!nightInput.validity.valid) throw new FieldError(nightInput, "Complete the date, or clear it.");
   } catch (error) {
     if (!(error instanceof FieldError)) throw error;
     return void showFieldError(error.control, error.message);
   }
   const id = rule || depot;
-  return { rule, depot, zone, parameters, path: id && `${rule ? "rules" : "depots"}/${encodeURIComponent(id)}/history` };
+  return { rule, depot, zone, night, parameters, path: id && `${rule ? "rules" : "depots"}/${encodeURIComponent(id)}/history` };
 }
 
 const missingIDText = "Enter a rule, a depot or both. Deleted rules are included.";
@@ -85,12 +87,12 @@ async function loadHistory(section, query) {
   });
 }
 
-/** @param {Section} section @param {string} depot Empty for all. */
-function loadShortfalls(section, depot) {
+/** @param {Section} section @param {HistoryQuery} query */
+function loadShortfalls(section, { depot, night }) {
   /** The ranks change during a night, so all pages come from one response. @type {ShortfallList | undefined} */
   let list;
   return section.loadFirstPage(async (signal, offset, showPage) => {
-    list ??= /** @type {ShortfallList} */ (await callAPI("shortfalls", { query: { ...(depot && { depot }), limit: String(maxShortfallCount) }, signal }));
+    list ??= /** @type {ShortfallList} */ (await callAPI("shortfalls", { query: { ...(depot && { depot }), ...(night && { night }), limit: String(maxShortfallCount) }, signal }));
     return createShortfallReport(list, offset, showPage);
   });
 }
@@ -117,14 +119,14 @@ export async function showHistory(signal) {
   };
   const zones = new Set([browserZone, "UTC", ...Intl.supportedValuesOf("timeZone")]);
   getElement("[name=zone]", HTMLSelectElement, form).append(...[...zones].map((zone) => createElement("option", {}, zone)));
-  const [zone] = ["zone", "rule", "depot", "state"].map((name) => bindParameter(`#history-form [name=${name}]`, clearResults));
+  const [zone] = ["zone", "rule", "depot", "state", "night"].map((name) => bindParameter(`#history-form [name=${name}]`, clearResults));
   // A link with dates names their zone, so that it means the same period in every browser.
   for (const name of ["from", "until"]) bindParameter(`#history-form [name=${name}]`, () => zone.dispatchEvent(new Event("input")));
 
   const loadAll = async () => {
     clearResults();
     const query = readQuery(form);
-    if (query) await Promise.all([loadHistory(intervals, query), loadShortfalls(shortfalls, query.depot)]);
+    if (query) await Promise.all([loadHistory(intervals, query), loadShortfalls(shortfalls, query)]);
   };
   form.addEventListener("submit", (event) => {
     event.preventDefault();

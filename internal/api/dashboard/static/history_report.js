@@ -21,8 +21,8 @@ function formatDuration(seconds) {
   return minutes < 120 ? `${minutes} min` : `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
 }
 
-/** @param {string} defaultZone For the intervals without a depot. @param {string} until The period's end. @returns {Table<CapInterval>} */
-function createIntervalTable(defaultZone, until) {
+/** @param {string} defaultZone For the intervals without a depot. @returns {Table<CapInterval>} */
+function createIntervalTable(defaultZone) {
   /** @type {(interval: CapInterval, field: "start" | "end") => Content[]} */
   const createTime = (interval, field) => {
     const [time, date] = formatPreciseInstant(interval[field], interval.depot ? (interval.time_zone ?? "UTC") : defaultZone);
@@ -34,7 +34,7 @@ function createIntervalTable(defaultZone, until) {
     pageSize: historyPageSize,
     columns: [
       { title: "Start", className: "time", render: (interval) => createTime(interval, "start") },
-      { title: "End", className: "time", render: (interval) => [...createTime(interval, "end"), createNote(interval.ongoing || interval.end === until ? "not ended by then" : "")] },
+      { title: "End", className: "time", render: (interval) => [...createTime(interval, "end"), createNote(interval.ongoing || interval.clipped ? "not ended by then" : "")] },
       { title: "Duration", className: "number", render: ({ start, end }) => formatDuration(Math.max(Date.parse(end) - Date.parse(start), 1) / 1000) },
       { title: "Rule", className: "name", render: ({ rule = "", definition }) => [rule, createNote(definition?.reason ?? "")] },
       { title: "Depot", className: "detail", render: ({ depot = "" }) => depot },
@@ -53,7 +53,7 @@ function getSeverity(summary) {
 
 /** @param {HistoryQuery} query @param {CapHistory} history @param {number} offset @param {(offset: number) => void} showPage @returns {Content[]} */
 export function createHistoryReport({ rule, depot, zone, parameters }, { from, until, summary, intervals, interval_count: totalCount }, offset, showPage) {
-  const table = createIntervalTable(zone, until);
+  const table = createIntervalTable(zone);
   const subject = `${rule ? `Rule ${rule}` : "All rules"}${depot && ` in depot ${depot}`}`;
   const { longest_excesses: longest, lasting_excesses: lasting } = summary;
   const content = [

@@ -19,17 +19,12 @@ const (
 	MaxShortfallCount = 1000
 )
 
-// FindNight returns the date of the night that contains a local time.
-func FindNight(local time.Time) (date string, exists bool) {
+// FindNight returns the date of the latest night that has begun at a local time, and whether that night still lasts.
+func FindNight(local time.Time) (date string, isOngoing bool) {
 	if local.Hour() >= NightStartHour {
 		return local.Format(time.DateOnly), true
 	}
-	return GetLastNight(local), local.Hour() < NightEndHour
-}
-
-// GetLastNight returns the date of the night that began on the day before a local time.
-func GetLastNight(local time.Time) string {
-	return time.Date(local.Year(), local.Month(), local.Day()-1, 0, 0, 0, 0, time.UTC).Format(time.DateOnly)
+	return time.Date(local.Year(), local.Month(), local.Day()-1, 0, 0, 0, 0, time.UTC).Format(time.DateOnly), local.Hour() < NightEndHour
 }
 
 // CompareShortfalls puts the longest time below demand first, paused or not.

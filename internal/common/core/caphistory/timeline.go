@@ -30,6 +30,8 @@ type Interval struct {
 	Start, End int64
 	// IsOngoing is set if the state had not ended when the history was read.
 	IsOngoing bool
+	// IsClipped is set if the state lasted beyond the end of the filter's interval.
+	IsClipped bool
 	// These three are empty for a gap that may hide whole rules.
 	DepotID  string
 	TimeZone string
@@ -108,7 +110,8 @@ func (b *timelineBuilder) addRecord(record *wire.CapRecord) {
 	case hidesExcesses(record.Gap):
 		b.displaced = append(b.displaced, record.Gap)
 	default:
-		b.intervals = append(b.intervals, Interval{Start: max(record.Gap.Start, b.filter.From), End: min(record.Gap.End, b.filter.Until), Gap: record.Gap})
+		gap := record.Gap
+		b.intervals = append(b.intervals, Interval{Start: max(gap.Start, b.filter.From), End: min(gap.End, b.filter.Until), IsClipped: gap.End > b.filter.Until, Gap: gap})
 	}
 }
 
@@ -202,7 +205,7 @@ func (b *timelineBuilder) addWindow(window Interval, startsBySchedule bool) {
 		parts[last-1].IsOngoing, parts = window.End > b.now, parts[:last]
 	}
 	for _, part := range parts {
-		part.IsOngoing = part.IsOngoing || part.End > b.now
+		part.IsOngoing, part.IsClipped = part.IsOngoing || part.End > b.now, part.End > b.filter.Until
 		if part.Start, part.End = max(part.Start, b.filter.From), min(part.End, b.filter.Until); part.Start < part.End {
 			b.intervals = append(b.intervals, part)
 		}
