@@ -1401,8 +1401,10 @@ type OcppDeviceState struct {
 	MayLackGuard bool `protobuf:"varint,15,opt,name=may_lack_guard,json=mayLackGuard,proto3" json:"may_lack_guard,omitempty"`
 	// The charger has accepted 0 A, its state and its readings have contradicted that, and nothing has shown a stop since.
 	ContradictsStop bool `protobuf:"varint,16,opt,name=contradicts_stop,json=contradictsStop,proto3" json:"contradicts_stop,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The charger has charged without usable samples, and has not sent them regularly since.
+	LacksSamples  bool `protobuf:"varint,95,opt,name=lacks_samples,json=lacksSamples,proto3" json:"lacks_samples,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OcppDeviceState) Reset() {
@@ -1508,6 +1510,13 @@ func (x *OcppDeviceState) GetMayLackGuard() bool {
 func (x *OcppDeviceState) GetContradictsStop() bool {
 	if x != nil {
 		return x.ContradictsStop
+	}
+	return false
+}
+
+func (x *OcppDeviceState) GetLacksSamples() bool {
+	if x != nil {
+		return x.LacksSamples
 	}
 	return false
 }
@@ -1718,7 +1727,7 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\tis_vetoed\x18\x06 \x01(\bR\bisVetoed\x12$\n" +
 	"\x0eis_token_bound\x18\a \x01(\bR\fisTokenBound\x12\x1e\n" +
 	"\bstart_wh\x18\b \x01(\x03H\x00R\astartWh\x88\x01\x01B\v\n" +
-	"\t_start_whJ\x04\b\x05\x10\x06\"\xbc\x04\n" +
+	"\t_start_whJ\x04\b\x05\x10\x06\"\xe1\x04\n" +
 	"\x0fOcppDeviceState\x12)\n" +
 	"\x10firmware_version\x18\x01 \x01(\tR\x0ffirmwareVersion\x12G\n" +
 	" untrusted_firmware_connection_id\x18\x02 \x01(\x04R\x1duntrustedFirmwareConnectionId\x12'\n" +
@@ -1730,7 +1739,8 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x16handover_connection_id\x18\b \x01(\x04R\x14handoverConnectionId\x127\n" +
 	"\x18shows_limit_while_vacant\x18\t \x01(\bR\x15showsLimitWhileVacant\x12$\n" +
 	"\x0emay_lack_guard\x18\x0f \x01(\bR\fmayLackGuard\x12)\n" +
-	"\x10contradicts_stop\x18\x10 \x01(\bR\x0fcontradictsStop\"\x88\x01\n" +
+	"\x10contradicts_stop\x18\x10 \x01(\bR\x0fcontradictsStop\x12#\n" +
+	"\rlacks_samples\x18_ \x01(\bR\flacksSamples\"\x88\x01\n" +
 	"\vOcppRefusal\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12%\n" +

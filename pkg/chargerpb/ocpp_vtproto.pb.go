@@ -379,6 +379,7 @@ func (m *OcppDeviceState) CloneVT() *OcppDeviceState {
 	r.ShowsLimitWhileVacant = m.ShowsLimitWhileVacant
 	r.MayLackGuard = m.MayLackGuard
 	r.ContradictsStop = m.ContradictsStop
+	r.LacksSamples = m.LacksSamples
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1024,6 +1025,9 @@ func (this *OcppDeviceState) EqualVT(that *OcppDeviceState) bool {
 		return false
 	}
 	if this.ContradictsStop != that.ContradictsStop {
+		return false
+	}
+	if this.LacksSamples != that.LacksSamples {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2286,6 +2290,18 @@ func (m *OcppDeviceState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LacksSamples {
+		i--
+		if m.LacksSamples {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.ContradictsStop {
 		i--
 		if m.ContradictsStop {
@@ -2937,6 +2953,9 @@ func (m *OcppDeviceState) SizeVT() (n int) {
 		n += 2
 	}
 	if m.ContradictsStop {
+		n += 3
+	}
+	if m.LacksSamples {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -6225,6 +6244,26 @@ func (m *OcppDeviceState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ContradictsStop = bool(v != 0)
+		case 95:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksSamples", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksSamples = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

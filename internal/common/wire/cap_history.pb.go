@@ -169,8 +169,8 @@ func (CapGap_Cause) EnumDescriptor() ([]byte, []int) {
 // CapReport is an owner's account of a depot. It repeats what no committed write has carried.
 type CapReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The owner had confirmations throughout this interval. Every cap was enforced
-	// in it, except as this report or an earlier one says.
+	// The owner had confirmations throughout this interval, and has judged every change that is dated in it
+	// from that date on. Every cap was enforced in it, except as this report or an earlier one says.
 	ObservedFrom  int64 `protobuf:"varint,1,opt,name=observed_from,json=observedFrom,proto3" json:"observed_from,omitempty"`
 	ObservedUntil int64 `protobuf:"varint,2,opt,name=observed_until,json=observedUntil,proto3" json:"observed_until,omitempty"`
 	// Replaces the earlier list.
@@ -390,8 +390,10 @@ type CapExcess struct {
 	// The part of cap_amps + excess_amps that is base load, and its BaseLoadReport.source.
 	BaseLoadAmps   int32  `protobuf:"varint,20,opt,name=base_load_amps,json=baseLoadAmps,proto3" json:"base_load_amps,omitempty"`
 	BaseLoadSource string `protobuf:"bytes,21,opt,name=base_load_source,json=baseLoadSource,proto3" json:"base_load_source,omitempty"`
-	// The amount counts chargers at stored ceilings that they have not confirmed, so the interval is a gap.
+	// The whole amount is a mere upper bound, so the interval is a gap.
 	IsEstimate bool `protobuf:"varint,22,opt,name=is_estimate,json=isEstimate,proto3" json:"is_estimate,omitempty"`
+	// The part of excess_amps that is a mere upper bound: inherited ceilings, draining chargers and suspected draws.
+	UnconfirmedAmps int32 `protobuf:"varint,95,opt,name=unconfirmed_amps,json=unconfirmedAmps,proto3" json:"unconfirmed_amps,omitempty"`
 	// Whether it began when first_version was saved. Records of format version 2 do not say.
 	StartsWithVersion *bool `protobuf:"varint,23,opt,name=starts_with_version,json=startsWithVersion,proto3,oneof" json:"starts_with_version,omitempty"`
 	// The depot's voltage, if the rule has max_watts.
@@ -544,6 +546,13 @@ func (x *CapExcess) GetIsEstimate() bool {
 	return false
 }
 
+func (x *CapExcess) GetUnconfirmedAmps() int32 {
+	if x != nil {
+		return x.UnconfirmedAmps
+	}
+	return 0
+}
+
 func (x *CapExcess) GetStartsWithVersion() bool {
 	if x != nil && x.StartsWithVersion != nil {
 		return *x.StartsWithVersion
@@ -567,17 +576,18 @@ func (x *CapExcess) GetVersionPeaks() []*VersionPeak {
 
 // The highest amount of a CapExcess under some of its versions. The fields are as in that message.
 type VersionPeak struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	FirstVersion   uint64                 `protobuf:"varint,1,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`
-	Version        uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	ExcessAmps     int32                  `protobuf:"varint,3,opt,name=excess_amps,json=excessAmps,proto3" json:"excess_amps,omitempty"`
-	CapAmps        int32                  `protobuf:"varint,4,opt,name=cap_amps,json=capAmps,proto3" json:"cap_amps,omitempty"`
-	CircuitId      string                 `protobuf:"bytes,5,opt,name=circuit_id,json=circuitId,proto3" json:"circuit_id,omitempty"`
-	BaseLoadAmps   int32                  `protobuf:"varint,6,opt,name=base_load_amps,json=baseLoadAmps,proto3" json:"base_load_amps,omitempty"`
-	BaseLoadSource string                 `protobuf:"bytes,7,opt,name=base_load_source,json=baseLoadSource,proto3" json:"base_load_source,omitempty"`
-	Voltage        int32                  `protobuf:"varint,8,opt,name=voltage,proto3" json:"voltage,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	FirstVersion    uint64                 `protobuf:"varint,1,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`
+	Version         uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	ExcessAmps      int32                  `protobuf:"varint,3,opt,name=excess_amps,json=excessAmps,proto3" json:"excess_amps,omitempty"`
+	CapAmps         int32                  `protobuf:"varint,4,opt,name=cap_amps,json=capAmps,proto3" json:"cap_amps,omitempty"`
+	CircuitId       string                 `protobuf:"bytes,5,opt,name=circuit_id,json=circuitId,proto3" json:"circuit_id,omitempty"`
+	BaseLoadAmps    int32                  `protobuf:"varint,6,opt,name=base_load_amps,json=baseLoadAmps,proto3" json:"base_load_amps,omitempty"`
+	BaseLoadSource  string                 `protobuf:"bytes,7,opt,name=base_load_source,json=baseLoadSource,proto3" json:"base_load_source,omitempty"`
+	Voltage         int32                  `protobuf:"varint,8,opt,name=voltage,proto3" json:"voltage,omitempty"`
+	UnconfirmedAmps int32                  `protobuf:"varint,95,opt,name=unconfirmed_amps,json=unconfirmedAmps,proto3" json:"unconfirmed_amps,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *VersionPeak) Reset() {
@@ -662,6 +672,13 @@ func (x *VersionPeak) GetBaseLoadSource() string {
 func (x *VersionPeak) GetVoltage() int32 {
 	if x != nil {
 		return x.Voltage
+	}
+	return 0
+}
+
+func (x *VersionPeak) GetUnconfirmedAmps() int32 {
+	if x != nil {
+		return x.UnconfirmedAmps
 	}
 	return 0
 }
@@ -2023,7 +2040,7 @@ const file_ampgrant_wire_v1_cap_history_proto_rawDesc = "" +
 	"\n" +
 	"added_amps\x18\x04 \x01(\x05R\taddedAmps\x12\x1f\n" +
 	"\vis_estimate\x18\x05 \x01(\bR\n" +
-	"isEstimate\"\xee\x05\n" +
+	"isEstimate\"\x99\x06\n" +
 	"\tCapExcess\x12\x17\n" +
 	"\arule_id\x18\x01 \x01(\tR\x06ruleId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1b\n" +
@@ -2044,11 +2061,12 @@ const file_ampgrant_wire_v1_cap_history_proto_rawDesc = "" +
 	"\x0ebase_load_amps\x18\x14 \x01(\x05R\fbaseLoadAmps\x12(\n" +
 	"\x10base_load_source\x18\x15 \x01(\tR\x0ebaseLoadSource\x12\x1f\n" +
 	"\vis_estimate\x18\x16 \x01(\bR\n" +
-	"isEstimate\x123\n" +
+	"isEstimate\x12)\n" +
+	"\x10unconfirmed_amps\x18_ \x01(\x05R\x0funconfirmedAmps\x123\n" +
 	"\x13starts_with_version\x18\x17 \x01(\bH\x00R\x11startsWithVersion\x88\x01\x01\x12\x18\n" +
 	"\avoltage\x18\x0e \x01(\x05R\avoltage\x12B\n" +
 	"\rversion_peaks\x18\x18 \x03(\v2\x1d.ampgrant.wire.v1.VersionPeakR\fversionPeaksB\x16\n" +
-	"\x14_starts_with_version\"\x91\x02\n" +
+	"\x14_starts_with_version\"\xbc\x02\n" +
 	"\vVersionPeak\x12#\n" +
 	"\rfirst_version\x18\x01 \x01(\x04R\ffirstVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +
@@ -2059,7 +2077,8 @@ const file_ampgrant_wire_v1_cap_history_proto_rawDesc = "" +
 	"circuit_id\x18\x05 \x01(\tR\tcircuitId\x12$\n" +
 	"\x0ebase_load_amps\x18\x06 \x01(\x05R\fbaseLoadAmps\x12(\n" +
 	"\x10base_load_source\x18\a \x01(\tR\x0ebaseLoadSource\x12\x18\n" +
-	"\avoltage\x18\b \x01(\x05R\avoltage\"\x8e\x01\n" +
+	"\avoltage\x18\b \x01(\x05R\avoltage\x12)\n" +
+	"\x10unconfirmed_amps\x18_ \x01(\x05R\x0funconfirmedAmps\"\x8e\x01\n" +
 	"\vTotalExcess\x12\x1e\n" +
 	"\vis_in_watts\x18\x01 \x01(\bR\tisInWatts\x12\x10\n" +
 	"\x03cap\x18\x02 \x01(\x03R\x03cap\x12\x16\n" +

@@ -111,6 +111,7 @@ func (m *CapExcess) CloneVT() *CapExcess {
 	r.BaseLoadAmps = m.BaseLoadAmps
 	r.BaseLoadSource = m.BaseLoadSource
 	r.IsEstimate = m.IsEstimate
+	r.UnconfirmedAmps = m.UnconfirmedAmps
 	r.Voltage = m.Voltage
 	if rhs := m.Chargers; rhs != nil {
 		tmpContainer := make([]*ExcessCharger, len(rhs))
@@ -154,6 +155,7 @@ func (m *VersionPeak) CloneVT() *VersionPeak {
 	r.BaseLoadAmps = m.BaseLoadAmps
 	r.BaseLoadSource = m.BaseLoadSource
 	r.Voltage = m.Voltage
+	r.UnconfirmedAmps = m.UnconfirmedAmps
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -820,6 +822,9 @@ func (this *CapExcess) EqualVT(that *CapExcess) bool {
 			}
 		}
 	}
+	if this.UnconfirmedAmps != that.UnconfirmedAmps {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -858,6 +863,9 @@ func (this *VersionPeak) EqualVT(that *VersionPeak) bool {
 		return false
 	}
 	if this.Voltage != that.Voltage {
+		return false
+	}
+	if this.UnconfirmedAmps != that.UnconfirmedAmps {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1708,6 +1716,13 @@ func (m *CapExcess) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnconfirmedAmps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnconfirmedAmps))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xf8
+	}
 	if len(m.VersionPeaks) > 0 {
 		for iNdEx := len(m.VersionPeaks) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.VersionPeaks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1890,6 +1905,13 @@ func (m *VersionPeak) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnconfirmedAmps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnconfirmedAmps))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.Voltage != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Voltage))
@@ -3262,6 +3284,9 @@ func (m *CapExcess) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.UnconfirmedAmps != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnconfirmedAmps))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3297,6 +3322,9 @@ func (m *VersionPeak) SizeVT() (n int) {
 	}
 	if m.Voltage != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Voltage))
+	}
+	if m.UnconfirmedAmps != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnconfirmedAmps))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4718,6 +4746,25 @@ func (m *CapExcess) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 95:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedAmps", wireType)
+			}
+			m.UnconfirmedAmps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnconfirmedAmps |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4943,6 +4990,25 @@ func (m *VersionPeak) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Voltage |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 95:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedAmps", wireType)
+			}
+			m.UnconfirmedAmps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnconfirmedAmps |= int32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

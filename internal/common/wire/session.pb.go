@@ -222,6 +222,9 @@ type SessionUpdate struct {
 	// Set with confirmation_number. It changes with each term and each jump of the leader's
 	// clock, so a controller can tell a stall of its own clock from a jump.
 	ClockId int64 `protobuf:"varint,81,opt,name=clock_id,json=clockId,proto3" json:"clock_id,omitempty"`
+	// Set with confirmation_number: every change that is dated more than this before the confirmation's time
+	// precedes it in the stream. A later one may be uncommitted, or a scheduled start that is not activated yet.
+	PendingMicros int64 `protobuf:"varint,95,opt,name=pending_micros,json=pendingMicros,proto3" json:"pending_micros,omitempty"`
 	// In a complete update, oldest first. They cover the duration of a reading.
 	RevisionAges []*RevisionAge `protobuf:"bytes,61,rep,name=revision_ages,json=revisionAges,proto3" json:"revision_ages,omitempty"`
 	// In revision order. Each takes effect together with the entries of depots that
@@ -323,6 +326,13 @@ func (x *SessionUpdate) GetClockId() int64 {
 	return 0
 }
 
+func (x *SessionUpdate) GetPendingMicros() int64 {
+	if x != nil {
+		return x.PendingMicros
+	}
+	return 0
+}
+
 func (x *SessionUpdate) GetRevisionAges() []*RevisionAge {
 	if x != nil {
 		return x.RevisionAges
@@ -383,9 +393,11 @@ type DepotUpdate struct {
 	// remove their ids from the other set.
 	ScheduledRules []*Rule `protobuf:"bytes,10,rep,name=scheduled_rules,json=scheduledRules,proto3" json:"scheduled_rules,omitempty"`
 	// Each is the latest of its circuit. They do not change revision.
-	Readings      []*Reading `protobuf:"bytes,60,rep,name=readings,proto3" json:"readings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Readings []*Reading `protobuf:"bytes,60,rep,name=readings,proto3" json:"readings,omitempty"`
+	// The date of the entry that saved the rules or the edit. It is 0 in a complete update and for a new epoch.
+	SavedUnixMicros int64 `protobuf:"varint,95,opt,name=saved_unix_micros,json=savedUnixMicros,proto3" json:"saved_unix_micros,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DepotUpdate) Reset() {
@@ -493,6 +505,13 @@ func (x *DepotUpdate) GetReadings() []*Reading {
 		return x.Readings
 	}
 	return nil
+}
+
+func (x *DepotUpdate) GetSavedUnixMicros() int64 {
+	if x != nil {
+		return x.SavedUnixMicros
+	}
+	return 0
 }
 
 // Assignment is what a new epoch starts from.
@@ -746,7 +765,9 @@ type ChargerRecord struct {
 	// The charger is draining and uncontrolled, so its ceilings never reach 0. It is connected, and
 	// has accepted 0 A or has no transaction. It may then take its new slot at these ceilings.
 	// Or it is a retired device at 0 A, whose ceilings stand for a replacement that a restore may have lost.
-	IsStopped     bool `protobuf:"varint,30,opt,name=is_stopped,json=isStopped,proto3" json:"is_stopped,omitempty"`
+	IsStopped bool `protobuf:"varint,30,opt,name=is_stopped,json=isStopped,proto3" json:"is_stopped,omitempty"`
+	// If not 0, a current that the charger has shown and that no limit explains. Only a lower sample or an admin's reset clears it.
+	SuspectedAmps int32 `protobuf:"varint,95,opt,name=suspected_amps,json=suspectedAmps,proto3" json:"suspected_amps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -926,6 +947,13 @@ func (x *ChargerRecord) GetIsStopped() bool {
 		return x.IsStopped
 	}
 	return false
+}
+
+func (x *ChargerRecord) GetSuspectedAmps() int32 {
+	if x != nil {
+		return x.SuspectedAmps
+	}
+	return 0
 }
 
 type StepCeiling struct {
@@ -1367,7 +1395,7 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x04R\brevision\"\xde\x04\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\"\x85\x05\n" +
 	"\rSessionUpdate\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x125\n" +
@@ -1377,12 +1405,13 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"unixMicros\x12-\n" +
 	"\x12confirmed_revision\x18< \x01(\x04R\x11confirmedRevision\x12,\n" +
 	"\x12recent_jump_micros\x18P \x01(\x03R\x10recentJumpMicros\x12\x19\n" +
-	"\bclock_id\x18Q \x01(\x03R\aclockId\x12B\n" +
+	"\bclock_id\x18Q \x01(\x03R\aclockId\x12%\n" +
+	"\x0epending_micros\x18_ \x01(\x03R\rpendingMicros\x12B\n" +
 	"\rrevision_ages\x18= \x03(\v2\x1d.ampgrant.wire.v1.RevisionAgeR\frevisionAges\x12C\n" +
 	"\fwide_updates\x18\x06 \x03(\v2 .ampgrant.wire.v1.WideRuleUpdateR\vwideUpdates\x12\x1a\n" +
 	"\bfragment\x18\a \x01(\fR\bfragment\x12'\n" +
 	"\x0fremaining_bytes\x18\b \x01(\x04R\x0eremainingBytes\x12F\n" +
-	"\x1funconfirmed_generation_revision\x18F \x01(\x04R\x1dunconfirmedGenerationRevision\"\xe4\x03\n" +
+	"\x1funconfirmed_generation_revision\x18F \x01(\x04R\x1dunconfirmedGenerationRevision\"\x90\x04\n" +
 	"\vDepotUpdate\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -1397,7 +1426,8 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\x16committed_write_number\x18\t \x01(\x04R\x14committedWriteNumber\x12?\n" +
 	"\x0fscheduled_rules\x18\n" +
 	" \x03(\v2\x16.ampgrant.wire.v1.RuleR\x0escheduledRules\x125\n" +
-	"\breadings\x18< \x03(\v2\x19.ampgrant.wire.v1.ReadingR\breadings\"\xc0\x03\n" +
+	"\breadings\x18< \x03(\v2\x19.ampgrant.wire.v1.ReadingR\breadings\x12*\n" +
+	"\x11saved_unix_micros\x18_ \x01(\x03R\x0fsavedUnixMicros\"\xc0\x03\n" +
 	"\n" +
 	"Assignment\x12-\n" +
 	"\x05depot\x18\x01 \x01(\v2\x17.ampgrant.wire.v1.DepotR\x05depot\x12=\n" +
@@ -1417,7 +1447,7 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\n" +
 	"is_foreign\x18\x03 \x01(\bR\tisForeign\x12B\n" +
 	"\fdisplacement\x18\x04 \x01(\v2\x1e.ampgrant.wire.v1.DisplacementR\fdisplacement\x121\n" +
-	"\x15may_repeat_lost_drain\x18\x05 \x01(\bR\x12mayRepeatLostDrain\"\xf2\x06\n" +
+	"\x15may_repeat_lost_drain\x18\x05 \x01(\bR\x12mayRepeatLostDrain\"\x99\a\n" +
 	"\rChargerRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1f\n" +
 	"\vtarget_amps\x18\x02 \x01(\x05R\n" +
@@ -1446,7 +1476,8 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"isEstimate\x125\n" +
 	"\x17paced_until_unix_micros\x18\x12 \x01(\x03R\x14pacedUntilUnixMicros\x12\x1d\n" +
 	"\n" +
-	"is_stopped\x18\x1e \x01(\bR\tisStoppedB\x14\n" +
+	"is_stopped\x18\x1e \x01(\bR\tisStopped\x12%\n" +
+	"\x0esuspected_amps\x18_ \x01(\x05R\rsuspectedAmpsB\x14\n" +
 	"\x12_ocpp_device_state\"y\n" +
 	"\vStepCeiling\x12*\n" +
 	"\x11start_unix_micros\x18\x01 \x01(\x03R\x0fstartUnixMicros\x12\x12\n" +

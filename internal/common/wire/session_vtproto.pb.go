@@ -86,6 +86,7 @@ func (m *SessionUpdate) CloneVT() *SessionUpdate {
 	r.ConfirmedRevision = m.ConfirmedRevision
 	r.RecentJumpMicros = m.RecentJumpMicros
 	r.ClockId = m.ClockId
+	r.PendingMicros = m.PendingMicros
 	r.RemainingBytes = m.RemainingBytes
 	r.UnconfirmedGenerationRevision = m.UnconfirmedGenerationRevision
 	if rhs := m.Depots; rhs != nil {
@@ -137,6 +138,7 @@ func (m *DepotUpdate) CloneVT() *DepotUpdate {
 	r.Assignment = m.Assignment.CloneVT()
 	r.ReplaceRules = m.ReplaceRules
 	r.CommittedWriteNumber = m.CommittedWriteNumber
+	r.SavedUnixMicros = m.SavedUnixMicros
 	if rhs := m.PutRules; rhs != nil {
 		tmpContainer := make([]*Rule, len(rhs))
 		for k, v := range rhs {
@@ -266,6 +268,7 @@ func (m *ChargerRecord) CloneVT() *ChargerRecord {
 	r.IsEstimate = m.IsEstimate
 	r.PacedUntilUnixMicros = m.PacedUntilUnixMicros
 	r.IsStopped = m.IsStopped
+	r.SuspectedAmps = m.SuspectedAmps
 	if rhs := m.DeviceId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -628,6 +631,9 @@ func (this *SessionUpdate) EqualVT(that *SessionUpdate) bool {
 	if this.ClockId != that.ClockId {
 		return false
 	}
+	if this.PendingMicros != that.PendingMicros {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -724,6 +730,9 @@ func (this *DepotUpdate) EqualVT(that *DepotUpdate) bool {
 				return false
 			}
 		}
+	}
+	if this.SavedUnixMicros != that.SavedUnixMicros {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -942,6 +951,9 @@ func (this *ChargerRecord) EqualVT(that *ChargerRecord) bool {
 		return false
 	}
 	if this.IsStopped != that.IsStopped {
+		return false
+	}
+	if this.SuspectedAmps != that.SuspectedAmps {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1373,6 +1385,13 @@ func (m *SessionUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PendingMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PendingMicros))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.ClockId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockId))
 		i--
@@ -1508,6 +1527,13 @@ func (m *DepotUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SavedUnixMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SavedUnixMicros))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xf8
 	}
 	if len(m.Readings) > 0 {
 		for iNdEx := len(m.Readings) - 1; iNdEx >= 0; iNdEx-- {
@@ -1863,6 +1889,13 @@ func (m *ChargerRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SuspectedAmps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SuspectedAmps))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.IsStopped {
 		i--
@@ -2578,6 +2611,9 @@ func (m *SessionUpdate) SizeVT() (n int) {
 	if m.ClockId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClockId))
 	}
+	if m.PendingMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PendingMicros))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2634,6 +2670,9 @@ func (m *DepotUpdate) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.SavedUnixMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SavedUnixMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2797,6 +2836,9 @@ func (m *ChargerRecord) SizeVT() (n int) {
 	}
 	if m.IsStopped {
 		n += 3
+	}
+	if m.SuspectedAmps != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SuspectedAmps))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3689,6 +3731,25 @@ func (m *SessionUpdate) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 95:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingMicros", wireType)
+			}
+			m.PendingMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PendingMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4039,6 +4100,25 @@ func (m *DepotUpdate) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 95:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SavedUnixMicros", wireType)
+			}
+			m.SavedUnixMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SavedUnixMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5132,6 +5212,25 @@ func (m *ChargerRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsStopped = bool(v != 0)
+		case 95:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspectedAmps", wireType)
+			}
+			m.SuspectedAmps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SuspectedAmps |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

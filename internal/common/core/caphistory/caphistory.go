@@ -26,21 +26,10 @@ const (
 	MinLastingPeriod = 15 * time.Minute
 )
 
-// IsSplitDue reports whether an open excess whose size has changed gets a new record. The
-// first record has the time before the cuts were in force. Later ones are longer, so that
-// a size which follows a meter does not fill the log.
-func IsSplitDue(excess *wire.CapExcess, now int64) bool {
-	minDuration := MinLastingExcess
-	if excess.IsContinuation && !excess.GetStartsWithVersion() {
-		minDuration = 20 * time.Second
-	}
-	return now-excess.Start >= minDuration.Microseconds()
-}
-
 // SetExcessAmounts copies all fields of peak to excess, except for the versions.
 func SetExcessAmounts(excess *wire.CapExcess, peak *wire.VersionPeak) {
 	excess.ExcessAmps, excess.CapAmps, excess.CircuitId, excess.Voltage = peak.ExcessAmps, peak.CapAmps, peak.CircuitId, peak.Voltage
-	excess.BaseLoadAmps, excess.BaseLoadSource = peak.BaseLoadAmps, peak.BaseLoadSource
+	excess.BaseLoadAmps, excess.BaseLoadSource, excess.UnconfirmedAmps = peak.BaseLoadAmps, peak.BaseLoadSource, peak.UnconfirmedAmps
 }
 
 // IsInScope reports whether the rule of period applied to a depot during span.

@@ -442,3 +442,29 @@ func TestNewSessionRecordsNoExcessOfACapThatAlreadyHeld(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeFallOfAnExcessEndsItsRecord(t *testing.T) {
+	for name, rule := range map[string]*wire.Rule{
+		"depot cap": {Id: "cap", Tier: "safety", Scope: &wire.Scope{Depot: "north"}, MaxAmps: new(int32(10))},
+		"total":     {Id: "cap", Tier: "safety", Scope: &wire.Scope{Fleet: true}, TotalMaxAmps: new(int32(10))},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFallbackFreeFixture(t, 96, 0, 32, 12, 32)
+			f.devices["a"].dropsDownlink, f.devices["b"].dropsDownlink = true, true
+			f.putRule(rule)
+			f.run(5 * time.Second)
+			for f.devices["a"].dropsDownlink = false; f.devices["a"].GetLimit().ActiveAmps > 0; {
+				f.run(stepDuration)
+			}
+			cutAt := f.readStoreClock()
+			f.run(8 * time.Second)
+
+			intervals := f.readHistory("cap")
+			last := intervals[len(intervals)-1]
+			require.EqualValues(t, 2, max(int64(last.Excess.GetExcessAmps()), last.Excess.GetTotal().GetExcess()))
+			require.Less(t, unit.StoreTime(last.Start).Sub(cutAt), caphistory.MinLastingExcess+100*time.Millisecond)
+			require.Len(t, last.Excess.Chargers, 1)
+			require.Equal(t, "b", last.Excess.Chargers[0].Id)
+		})
+	}
+}

@@ -251,21 +251,21 @@ func TestExcessThatIsFoundWithoutConfirmationsStartsAtTheLatestOne(t *testing.T)
 }
 
 func TestExcessKeepsNamingAChargerThatWasUnreachable(t *testing.T) {
-	f := newFixture(t, reconciler.DefaultConfig, 96, "a", "b", "c")
-	f.devices["a"].dropsDownlink, f.devices["b"].dropsDownlink = true, true
-	// The cut of c starts a second record, which the cut of a is too early to split.
+	f := newFallbackFreeFixture(t, 128, 0, 7, 32, 32, 32)
+	f.devices["a"].dropsDownlink, f.devices["b"].dropsDownlink, f.devices["d"].dropsDownlink = true, true, true
+	// The cut of c starts a second record, which the cut of a is too early and too small to split.
 	f.putCap("safety", 10)
 	f.run(10 * time.Second)
 	f.devices["a"].dropsDownlink = false
 	f.run(8 * time.Second)
 	intervals := f.readHistory("cap")
 	excess := intervals[len(intervals)-1].Excess
-	require.EqualValues(t, 54, excess.GetExcessAmps())
+	require.EqualValues(t, 61, excess.GetExcessAmps())
 	reasons := map[string]string{}
 	for _, charger := range excess.Chargers {
 		reasons[charger.Id] = charger.Reason
 	}
-	require.Equal(t, map[string]string{"a": "unreachable", "b": "unreachable"}, reasons)
+	require.Equal(t, map[string]string{"a": "unreachable", "b": "unreachable", "d": "unreachable"}, reasons)
 }
 
 func TestSecuredCapSurvivesASlowConfirmationWhileAVehicleSettles(t *testing.T) {

@@ -41,7 +41,7 @@ func (s *State) recordTotalExcesses() {
 		case measured == nil:
 			s.endTotalExcess(open)
 		case previous == nil || isEstimate != previous.IsEstimate ||
-			measured.Excess != previous.Total.Excess && caphistory.IsSplitDue(previous, s.clock.unixMicros):
+			s.isTotalSplitDue(previous, measured):
 			s.endTotalExcess(open)
 			open.TotalExcess = newTotalExcess(total, s.clock.unixMicros, measured)
 			open.TotalExcess.IsContinuation, open.TotalExcess.IsEstimate = previous != nil && !previous.IsEstimate, isEstimate
@@ -59,6 +59,12 @@ func (s *State) recordTotalExcesses() {
 		}
 		s.capHistory.saveOpenPeriod(open)
 	}
+}
+
+func (s *State) isTotalSplitDue(open *wire.CapExcess, measured *wire.TotalExcess) bool {
+	recorded, now := open.Total, s.clock.unixMicros
+	isLargeChange := s.IsVersionAtLeast(Version5) && caphistory.IsLargeChange(recorded.Cap+recorded.Excess, measured.Cap+measured.Excess)
+	return measured.Excess != recorded.Excess && caphistory.IsSplitDue(open, isLargeChange, now)
 }
 
 func isUnreported(budget *wire.Budget) bool {

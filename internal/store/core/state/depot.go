@@ -62,7 +62,7 @@ type record struct {
 	sessionEnergyWh                                   int64
 	binding                                           bindingSpan
 	isOverdrawing, isStopped                          bool
-	usageAmps                                         int32
+	usageAmps, suspectedAmps                          int32
 	pausedUntilUnixMicros, pacedUntilUnixMicros       int64
 	holdMillis, stepDelayMillis                       uint32
 	steps                                             stepCeilings
@@ -91,6 +91,7 @@ func decodeRecord(encoded *wire.ChargerRecord) record {
 		isOverdrawing:         encoded.IsOverdrawing,
 		isStopped:             encoded.IsStopped,
 		usageAmps:             encoded.UsageAmps,
+		suspectedAmps:         encoded.SuspectedAmps,
 		pausedUntilUnixMicros: encoded.PausedUntilUnixMicros,
 		pacedUntilUnixMicros:  encoded.PacedUntilUnixMicros,
 		steps:                 decodeStepCeilings(encoded.StepCeilings),
@@ -107,7 +108,7 @@ func (d *depot) encodeRecord(index int, encoded *wire.ChargerRecord) {
 	encoded.IsConfigured, encoded.HoldMs, encoded.StepCeilings = record.isConfigured, record.holdMillis, record.steps.encode()
 	encoded.StepDelayMs, encoded.IsEstimate, encoded.PacedUntilUnixMicros = record.stepDelayMillis, record.isEstimate, record.pacedUntilUnixMicros
 	encoded.IsOverdrawing, encoded.UsageAmps, encoded.PausedUntilUnixMicros = record.isOverdrawing, record.usageAmps, record.pausedUntilUnixMicros
-	encoded.IsStopped = record.isStopped
+	encoded.IsStopped, encoded.SuspectedAmps = record.isStopped, record.suspectedAmps
 }
 
 func (d *depot) encodeRecords() []*wire.ChargerRecord {
@@ -138,7 +139,8 @@ func (r *record) isDrained() bool {
 
 // exceeds reports whether r shows that the charger may draw more than previous allows.
 func (r *record) exceeds(previous *record) bool {
-	return r.limitCeilingAmps > previous.limitCeilingAmps || r.fallbackCeilingAmps > previous.fallbackCeilingAmps || r.isOverdrawing && !previous.isOverdrawing
+	return r.limitCeilingAmps > previous.limitCeilingAmps || r.fallbackCeilingAmps > previous.fallbackCeilingAmps ||
+		r.isOverdrawing && !previous.isOverdrawing || r.suspectedAmps > previous.suspectedAmps
 }
 
 func (d *depot) getWritableRecords() []record {
@@ -199,7 +201,7 @@ func (s *State) applyDepotWrite(write *wire.DepotWrite) {
 		if index := int(written.Index); index >= target.activeCount && !s.waitsForHomeSlot(target.loads.slots[index].isForeign) {
 			if next.exceeds(stored) && s.IsVersionAtLeast(Version4) {
 				raisedIndexes = append(raisedIndexes, index)
-			} else if next.limitCeilingAmps < stored.limitCeilingAmps && !next.isDrained() {
+			} else if (next.limitCeilingAmps < stored.limitCeilingAmps || next.suspectedAmps < stored.suspectedAmps) && !next.isDrained() {
 				loweredIndexes = append(loweredIndexes, index)
 			}
 			endsDrain = endsDrain || next.isDrained() || next.isStopped && !stored.isStopped
@@ -268,7 +270,9 @@ func (s *State) publishEdit(depot *depot, owner *controller) {
 	}
 	depot.revision, depot.latestRuleUpdate = s.revision, nil
 	s.effects.DirectoryChanged = true
-	s.effects.addDepotUpdate(owner, s.buildCatchUpUpdate(depot, 0))
+	update := s.buildCatchUpUpdate(depot, 0)
+	update.SavedUnixMicros = s.clock.unixMicros
+	s.effects.addDepotUpdate(owner, update)
 }
 
 func (s *State) revokeDepot(depot *depot) {

@@ -269,7 +269,7 @@ func (s *State) isolateCharger(write *wire.Write, chargerID string) *wire.WriteR
 	}
 	s.revision++
 	record := &target.depot.getWritableRecords()[index]
-	record.targetAmps, record.limitCeilingAmps, record.fallbackCeilingAmps, record.isOverdrawing = 0, 0, 0, false
+	record.targetAmps, record.limitCeilingAmps, record.fallbackCeilingAmps, record.suspectedAmps, record.isOverdrawing = 0, 0, 0, 0, false
 	target.slots[index].isIsolated = true
 	s.rebuildDepots(newLayoutSet(target))
 	s.recordAudit(write.TokenId, actionIsolateCharger, chargerID)

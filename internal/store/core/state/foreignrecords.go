@@ -34,7 +34,7 @@ func (s *State) lowerForeignRecords(home *depot, indexes []int) {
 		copied.limitCeilingAmps = min(copied.limitCeilingAmps, source.limitCeilingAmps)
 		copied.fallbackCeilingAmps = min(copied.fallbackCeilingAmps, source.fallbackCeilingAmps)
 		if s.IsVersionAtLeast(Version4) {
-			copied.isOverdrawing = source.isOverdrawing
+			copied.isOverdrawing, copied.suspectedAmps = source.isOverdrawing, source.suspectedAmps
 		}
 		return false
 	})
