@@ -251,12 +251,12 @@ func TestExcessThatIsFoundWithoutConfirmationsStartsAtTheLatestOne(t *testing.T)
 }
 
 func TestExcessKeepsNamingAChargerThatWasUnreachable(t *testing.T) {
-	f := newFallbackFreeFixture(t, 128, 0, 7, 32, 32, 32)
+	f := newFallbackFreeFixture(t, 128, 0, 32, 32, 32, 7)
 	f.devices["a"].dropsDownlink, f.devices["b"].dropsDownlink, f.devices["d"].dropsDownlink = true, true, true
-	// The cut of c starts a second record, which the cut of a is too early and too small to split.
+	// The cut of c starts a second record, which the cut of d is too early and too small to split.
 	f.putCap("safety", 10)
 	f.run(10 * time.Second)
-	f.devices["a"].dropsDownlink = false
+	f.devices["d"].dropsDownlink = false
 	f.run(8 * time.Second)
 	intervals := f.readHistory("cap")
 	excess := intervals[len(intervals)-1].Excess
