@@ -20,7 +20,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/node/nodetest"
-	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/internal/testbed/localcluster"
 )
 
@@ -71,7 +71,7 @@ func (p *peer) waitForLimit(amps int) string {
 }
 
 // connectPeer adds a charger that no simulator runs to depot north, and starts it.
-func (c *testCluster) connectPeer(version ocpp.Version) *peer {
+func (c *testCluster) connectPeer(version codec.Version) *peer {
 	depot := newDepot("north", 40, "native", "peer")
 	useOCPP(depot, 1, leased)
 	require.NoError(c.t, c.call(http.MethodPut, "/v1/topology", topology.Fleet{Depots: []topology.Depot{depot}}, nil))
@@ -82,7 +82,7 @@ func (c *testCluster) connectPeer(version ocpp.Version) *peer {
 func TestIndependentChargerAcceptsEveryMessage(t *testing.T) {
 	t.Parallel()
 	requirePeers(t)
-	for _, version := range []ocpp.Version{ocpp.Version16, ocpp.Version201} {
+	for _, version := range []codec.Version{codec.Version16, codec.Version201} {
 		t.Run(string(version), func(t *testing.T) {
 			t.Parallel()
 			c := startUnverifiedCluster(t, newDepot("north", 40, "native"))
@@ -116,7 +116,7 @@ func TestProxyKeepsItsLimitsAndLosesNoBillingMessage(t *testing.T) {
 	c.plug("native")
 
 	// The CSMS's port answers nothing, until the charger has lost a connection over it.
-	charger := c.connectPeer(ocpp.Version16)
+	charger := c.connectPeer(codec.Version16)
 	charger.waitForLimit(20)
 	require.NotContains(t, charger.waitForOutput("failed StartTransaction"), "answered StartTransaction")
 	c.putRule("cap", newDepotCap("north", 24))
@@ -137,14 +137,14 @@ func TestProxyAuthenticatesToACSMSOverTLS(t *testing.T) {
 		if !assert.Equal(t, []string{"/csms/van", "van", password}, []string{r.URL.Path, user, secret}) {
 			return
 		}
-		socket, err := websocket.Accept(w, r, &websocket.AcceptOptions{Subprotocols: []string{string(ocpp.Version16)}})
+		socket, err := websocket.Accept(w, r, &websocket.AcceptOptions{Subprotocols: []string{string(codec.Version16)}})
 		if !assert.NoError(t, err) {
 			return
 		}
 		defer socket.CloseNow() //nolint:errcheck // The gateway may have closed it.
 		for _, message, err := socket.Read(t.Context()); err == nil; _, message, err = socket.Read(t.Context()) {
-			if frame, _ := ocpp.ParseFrame(message); frame.Action == "Authorize" {
-				reply := ocpp.Frame{Type: ocpp.TypeResult, ID: frame.ID, Payload: []byte(`{"idTagInfo":{"status":"Blocked"}}`)}
+			if frame, _ := codec.ParseFrame(message); frame.Action == "Authorize" {
+				reply := codec.Frame{Type: codec.TypeResult, ID: frame.ID, Payload: []byte(`{"idTagInfo":{"status":"Blocked"}}`)}
 				assert.NoError(t, socket.Write(t.Context(), websocket.MessageText, reply.Encode()))
 			}
 		}
@@ -171,7 +171,7 @@ func TestProxyAuthenticatesToACSMSOverTLS(t *testing.T) {
 	for {
 		_, message, err := socket.Read(newWaitContext(t))
 		require.NoError(t, err)
-		if frame, _ := ocpp.ParseFrame(message); frame.Type == ocpp.TypeResult {
+		if frame, _ := codec.ParseFrame(message); frame.Type == codec.TypeResult {
 			// Without the CSMS, the gateway would accept the tag.
 			require.JSONEq(t, `{"idTagInfo":{"status":"Blocked"}}`, string(frame.Payload))
 			return

@@ -11,7 +11,7 @@ import (
 	"github.com/coder/websocket"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
 )
 
@@ -66,7 +66,7 @@ func TestQualifyRunsExperimentsOnAConnectedCharger(t *testing.T) {
 		socket, _ := c.dialOCPPAt(address, "bus", password)
 		require.NotNil(t, socket)
 		charger := ocppcharger.New(ocppcharger.Config{
-			Version: ocpp.Version16, HardwareMaxAmps: 32, ConnectorCount: 1, ReplyTimeout: time.Minute, MeterPeriod: time.Second, FirmwareVersion: "7.1",
+			Version: codec.Version16, HardwareMaxAmps: 32, ConnectorCount: 1, ReplyTimeout: time.Minute, MeterPeriod: time.Second, FirmwareVersion: "7.1",
 		})
 		charger.Fault = fault
 		charger.SetVehicle(0, ocppcharger.Vehicle{MaxAmps: 32})

@@ -14,6 +14,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/internal/testbed/localcluster"
 )
 
@@ -148,7 +149,7 @@ func (c *testCluster) dialOCPPAt(address, chargerID, password string, otherVersi
 	socket, response, err := websocket.Dial(c.t.Context(), "wss://"+address+"/"+chargerID, &websocket.DialOptions{
 		HTTPClient:   &http.Client{Transport: &http.Transport{TLSClientConfig: issuer.OCPPClientConfig()}},
 		HTTPHeader:   request.Header,
-		Subprotocols: append(otherVersions, string(ocpp.Version16)),
+		Subprotocols: append(otherVersions, string(codec.Version16)),
 	})
 	require.NotNil(c.t, response, err)
 	return socket, response.StatusCode
@@ -174,7 +175,7 @@ func TestBadOCPPPeerClosesOnlyItself(t *testing.T) {
 		expectedReason string
 	}{
 		{[]byte(`[2,"1"`), 1, "malformed_frame"},
-		{append(bytes.Repeat([]byte(" "), ocpp.MaxMessageBytes), heartbeat...), 1, "read limited"},
+		{append(bytes.Repeat([]byte(" "), codec.MaxMessageBytes), heartbeat...), 1, "read limited"},
 		{heartbeat, 20 * ocpp.MaxMessagesPerSecond, "rate_limit"},
 	} {
 		socket := c.waitForOCPPConnection("bad", password)

@@ -35,7 +35,7 @@ var ocppMutations = []mutation{
 		{chargerEditsFile, " || e.after.HasShorterLeaseThan(e.before.Charger)", ""},
 	}},
 	{"O4 the CSMS sets the clock", []edit{
-		{sessionBootFile, "reply.Payload = stampTime(now, isBoot, reply.Payload)", "if s.config.Proxy == nil {\nreply.Payload = stampTime(now, isBoot, reply.Payload)\n}"},
+		{sessionBootFile, "reply.Payload = codec.StampTime(now, isBoot, reply.Payload)", "if s.config.Proxy == nil {\nreply.Payload = codec.StampTime(now, isBoot, reply.Payload)\n}"},
 	}},
 	{"O5 ceiling passes for the limit in force", []edit{
 		{ocppGrantsFile, "a.ClampIncrease(limitAmps, max(knownAmps, o.admission.freeAmps, o.getProvenAmps(now)))", "limitAmps"},
@@ -56,10 +56,10 @@ var ocppMutations = []mutation{
 		{bindingFile, "case len(b.deviceID) > 0 && !isSameDevice(b.deviceID):", "case false:"},
 	}},
 	{"O8 the CSMS sets a maximum profile", []edit{
-		{sessionFilterFile, "(profile.Purpose == purposeTransaction || profile.Purpose == purposeTransactionDefault)", "true"},
+		{sessionFilterFile, "(written.Purpose == codec.PurposeTransaction || written.Purpose == codec.PurposeTransactionDefault)", "true"},
 	}},
 	{"O8 the CSMS reuses a profile id", []edit{
-		{sessionFilterFile, "if isOwnProfile(profile.ID) || isOwnProfile(profile.ProfileID) {", "if false {"},
+		{sessionFilterFile, "if isOwnProfile(written.ID) || isOwnProfile(written.ProfileID) {", "if false {"},
 	}},
 	{"O8 the CSMS clears every profile", []edit{
 		{sessionFilterFile, "payloads = fields.narrow(s.config.Version)", "payloads = append(payloads, request.Payload)"},
@@ -83,7 +83,7 @@ var ocppMutations = []mutation{
 		{sessionClockFile, "s.recordReading(now, r, compositeSchedule{})", ""},
 	}},
 	{"O11 a refused lease is tried in no other form, and no session is refused", []edit{
-		{sessionSetupFile, "case u.formIndex+1 < len(profileForms):", "case false:"},
+		{sessionSetupFile, "case u.formIndex+1 < len(profile.Forms):", "case false:"},
 		admitEveryTransaction,
 	}},
 	{"O11 a charger without a guard rises before another has fallen", []edit{

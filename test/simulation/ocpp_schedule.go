@@ -6,7 +6,8 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
-	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/profile"
 	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
@@ -195,13 +196,13 @@ func (w *world) callFromCSMS(time.Duration) {
 	if !w.hasCSMS || s.connection == nil {
 		return
 	}
-	request := ocpp.Frame{Type: ocpp.TypeCall, ID: "csms", Action: "ClearChargingProfile", Payload: []byte("{}")}
+	request := codec.Frame{Type: codec.TypeCall, ID: "csms", Action: "ClearChargingProfile", Payload: []byte("{}")}
 	if w.drawBool(0.7) {
-		profile := ocpp.Profile{
-			ID: drawOne(w.scheduler, 7, ocpp.GuardProfileID, ocpp.LeaseProfileID), Level: 2, Start: startOfDay, Periods: []ocpp.Period{{Amps: 100}},
+		written := profile.Profile{
+			ID: drawOne(w.scheduler, 7, profile.GuardID, profile.LeaseID), Level: 2, Start: startOfDay, Periods: []profile.Period{{Amps: 100}},
 		}
 		encoding := &chargerpb.OcppEncoding{MilliwattsPerAmp: int64(s.charger.Config.WattsPerAmp * 1000), UsesTransactionDefault: w.drawBool(0.5)}
-		request.Action, request.Payload = "SetChargingProfile", profile.Encode(s.charger.Config.Version, encoding)
+		request.Action, request.Payload = "SetChargingProfile", s.charger.Config.Version.NewProfileWrite(written.Convert(s.charger.Config.Version, encoding)).Payload
 	}
 	s.connection.ocpp.sendFromCSMS(request)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/routing"
 	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
@@ -56,7 +57,7 @@ func (w *world) addStation(target *slot, config *wire.Charger, isSpare bool) {
 		device:         &device{world: w, slot: target, key: fmt.Sprintf("%s/o%d", target.id, len(w.stations))},
 		silenceTimeout: drawOne(w.scheduler, 22*time.Second, 22*time.Second, 100*time.Second),
 		charger: ocppcharger.New(ocppcharger.Config{
-			Version:            drawOne(w.scheduler, ocpp.Version16, ocpp.Version201),
+			Version:            drawOne(w.scheduler, codec.Version16, codec.Version201),
 			HardwareMaxAmps:    config.HardwareMaxAmps,
 			ConnectorCount:     1,
 			WattsPerAmp:        float64(model.GetMilliwattsPerAmp(topology.PhaseCount, topology.DefaultVoltage)) / 1000,
@@ -79,7 +80,7 @@ func (w *world) addStation(target *slot, config *wire.Charger, isSpare bool) {
 }
 
 func (s *station) getMaximumPurpose() string {
-	if s.charger.Config.Version == ocpp.Version16 {
+	if s.charger.Config.Version == codec.Version16 {
 		return "ChargePointMaxProfile"
 	}
 	return "ChargingStationMaxProfile"
@@ -299,13 +300,13 @@ func (c *ocppConnection) receive(message []byte) {
 
 // answerAsCSMS plays a CSMS whose clock is a minute behind.
 func (c *ocppConnection) answerAsCSMS(message []byte) {
-	if request, _ := ocpp.ParseFrame(message); request.Type == ocpp.TypeCall {
-		payload := fmt.Appendf(nil, `{"status":"Accepted","interval":20,"currentTime":%q}`, ocpp.FormatTime(c.readClock().Add(-time.Minute)))
-		c.sendFromCSMS(ocpp.NewResult(request.ID, payload))
+	if request, _ := codec.ParseFrame(message); request.Type == codec.TypeCall {
+		payload := fmt.Appendf(nil, `{"status":"Accepted","interval":20,"currentTime":%q}`, codec.FormatTime(c.readClock().Add(-time.Minute)))
+		c.sendFromCSMS(codec.NewResult(request.ID, payload))
 	}
 }
 
-func (c *ocppConnection) sendFromCSMS(frame ocpp.Frame) {
+func (c *ocppConnection) sendFromCSMS(frame codec.Frame) {
 	c.station.schedule(c.station.now+c.station.drawNodeLatency(), &c.gateway.process, func() {
 		c.session.HandleUpstreamMessage(c.readClock(), frame.Encode())
 		c.step()

@@ -7,9 +7,9 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
-
 	"github.com/veltra-depots/ampgrant/internal/controller/core/storeclock"
-	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/profile"
 	"github.com/veltra-depots/ampgrant/internal/store/core/clockjumps"
 	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
 )
@@ -301,7 +301,7 @@ func (w *world) stopAllMeters() {
 // runFailedWriteAfterSetup deletes each lease under an enforced cap (O6). Most setups are followed by a repair or
 // a check of the guard. One after a restore, of a charger that has no guard and has not just booted, is not.
 func (w *world) runFailedWriteAfterSetup() {
-	removal := ocpp.Frame{Type: ocpp.TypeCall, ID: "installer", Action: "ClearChargingProfile", Payload: fmt.Appendf(nil, `{"id":%d,"chargingProfileId":%[1]d}`, ocpp.GuardProfileID)}
+	removal := codec.Frame{Type: codec.TypeCall, ID: "installer", Action: "ClearChargingProfile", Payload: fmt.Appendf(nil, `{"id":%d,"chargingProfileId":%[1]d}`, profile.GuardID)}
 	for _, s := range w.stations {
 		for _, trust := range []string{string(topology.TrustUncontrolled), s.getConfig().Ocpp.Trust} {
 			w.editConfig(s.slot, func(config *wire.Charger) { config.Ocpp.Trust = trust })

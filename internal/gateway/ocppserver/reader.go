@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 )
 
 const (
@@ -36,8 +36,8 @@ func newMessageReader() *messageReader {
 
 // readMessages returns why socket has ended.
 func (r *messageReader) readMessages(socket *websocket.Conn, handle func(message []byte)) error {
-	socket.SetReadLimit(ocpp.MaxMessageBytes)
-	limiter := rate.NewLimiter(bytesPerSecond, 2*ocpp.MaxMessageBytes)
+	socket.SetReadLimit(codec.MaxMessageBytes)
+	limiter := rate.NewLimiter(bytesPerSecond, 2*codec.MaxMessageBytes)
 	for {
 		byteCount, err := r.readMessage(socket, handle)
 		if err != nil {

@@ -7,11 +7,11 @@ import (
 
 	"github.com/coder/websocket"
 
-	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 )
 
 // maxQueuedBytes bounds the memory of a peer that does not read.
-const maxQueuedBytes = 4 * ocpp.MaxMessageBytes
+const maxQueuedBytes = 4 * codec.MaxMessageBytes
 
 // sender writes messages in the order in which they were queued. It has no goroutine:
 // whoever queues the first message flushes.

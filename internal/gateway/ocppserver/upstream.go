@@ -22,6 +22,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/passwordfile"
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 )
 
 const (
@@ -109,7 +110,7 @@ func classifyDialError(err error, response *http.Response, versions []string) er
 }
 
 // runUpstream keeps the charger's connection to the CSMS open until ctx ends. socket is the first one, or nil.
-func (c *Connection) runUpstream(ctx context.Context, version ocpp.Version, socket *websocket.Conn) {
+func (c *Connection) runUpstream(ctx context.Context, version codec.Version, socket *websocket.Conn) {
 	if c.admission != nil {
 		select {
 		case <-c.admission:

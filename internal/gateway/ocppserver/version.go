@@ -12,6 +12,7 @@ import (
 	"github.com/coder/websocket"
 
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 )
 
 // negotiationTimeout is how long a CSMS that is down delays a charger that offers several versions.
@@ -21,12 +22,12 @@ const negotiationTimeout = time.Second
 const anyCharger = ""
 
 // subprotocols is in order of preference.
-var subprotocols = []string{string(ocpp.Version201), string(ocpp.Version16)}
+var subprotocols = []string{string(codec.Version201), string(codec.Version16)}
 
 var errVersionRefused = errors.New("the CSMS speaks none")
 
-func getVersion(socket *websocket.Conn) ocpp.Version {
-	return ocpp.Version(strings.ToLower(socket.Subprotocol()))
+func getVersion(socket *websocket.Conn) codec.Version {
+	return codec.Version(strings.ToLower(socket.Subprotocol()))
 }
 
 // listOfferedVersions returns the supported subprotocols of a request, in its order.
@@ -58,7 +59,7 @@ func (c *Connection) chooseVersions(ctx context.Context) (versions []string, ups
 		}
 	}
 	// Nearly every CSMS speaks 1.6.
-	return []string{string(ocpp.Version16)}, nil
+	return []string{string(codec.Version16)}, nil
 }
 
 // negotiateUpstream offers the CSMS the charger's versions, and remembers its choice.
@@ -73,8 +74,8 @@ func (c *Connection) negotiateUpstream(ctx context.Context) (*websocket.Conn, er
 }
 
 // dialUpstream makes the charger reconnect if the CSMS chooses another version than the session's.
-func (c *Connection) dialUpstream(ctx context.Context, version ocpp.Version) (*websocket.Conn, error) {
-	var otherVersion ocpp.Version
+func (c *Connection) dialUpstream(ctx context.Context, version codec.Version) (*websocket.Conn, error) {
+	var otherVersion codec.Version
 	if c.update(func(time.Time) { otherVersion = c.session.BeginUpstreamDial() }); otherVersion != "" {
 		return c.server.config.Upstream.dial(ctx, c.chargerID, []string{string(otherVersion)})
 	}

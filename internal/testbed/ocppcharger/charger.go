@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 )
 
 // maxIdleTime is the deadline of a charger that has nothing to do.
@@ -18,7 +18,7 @@ const maxIdleTime = time.Hour
 
 // Config describes a model.
 type Config struct {
-	Version         ocpp.Version
+	Version         codec.Version
 	HardwareMaxAmps int32
 	ConnectorCount  int
 	// LimitsEachConnector gives the station's maximum to each connector, as some firmware does.

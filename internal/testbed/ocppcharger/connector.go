@@ -9,7 +9,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 )
 
 // connector is a vehicle and what the server has been told of it.
@@ -111,7 +111,7 @@ func (c *Charger) formatTimestamp(now time.Time) string {
 	if c.HasQuirk(NonstandardSamples) {
 		return c.clock.read(now).UTC().Add(localTimeOffset).Format("2006-01-02T15:04:05")
 	}
-	return ocpp.FormatTime(c.clock.read(now))
+	return codec.FormatTime(c.clock.read(now))
 }
 
 func (c *Charger) reportStatus(index int, timestamp string) {
@@ -134,7 +134,7 @@ func (c *Charger) queueStatus(index int, status, timestamp string) {
 }
 
 // handleStartReply ends a transaction that the server has not authorized.
-func (o *connector) handleStartReply(reply ocpp.Frame) error {
+func (o *connector) handleStartReply(reply codec.Frame) error {
 	type authorization struct {
 		Status string `json:"status"`
 	}
@@ -175,10 +175,10 @@ func (c *Charger) reportTransaction(index int, timestamp string) {
 	}
 	position := len(c.link.queue)
 	switch {
-	case c.Config.Version == ocpp.Version16 && isNew:
+	case c.Config.Version == codec.Version16 && isNew:
 		c.queueCall("StartTransaction", true, `{"connectorId":%d,"idTag":"sim","meterStart":%d,"timestamp":%q}`, index+1, o.startWh+o.endedWh, timestamp)
 		fallthrough
-	case c.Config.Version == ocpp.Version16:
+	case c.Config.Version == codec.Version16:
 		c.queueCall("MeterValues", true, `{"connectorId":%d,"transactionId":%s,"meterValue":[%s]}`, index+1, o.transactionID, values)
 	case isNew:
 		start := fmt.Sprintf(`{"timestamp":%q,"sampledValue":[{"value":%d,"context":"Transaction.Begin"}]},`, timestamp, o.startWh+o.endedWh)
@@ -194,7 +194,7 @@ func (c *Charger) reportTransaction(index int, timestamp string) {
 func (c *Charger) reportEnd(index int, timestamp string) {
 	o := &c.connectors[index]
 	registerWh := o.startWh + o.reported.SessionEnergyWh
-	if c.Config.Version == ocpp.Version16 {
+	if c.Config.Version == codec.Version16 {
 		c.queueCall("StopTransaction", true, `{"transactionId":%s,"meterStop":%d,"timestamp":%q,"reason":%q}`,
 			o.transactionID, registerWh, timestamp, o.getEndReason())
 		return

@@ -11,7 +11,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 )
 
 // request has the fields of all the calls that the charger implements, in both versions.
@@ -42,11 +42,11 @@ type encodedProfile struct {
 
 // HandleMessage processes a message from the server. It fails for one that breaks the protocol.
 func (c *Charger) HandleMessage(now time.Time, message []byte) error {
-	frame, err := ocpp.ParseFrame(message)
+	frame, err := codec.ParseFrame(message)
 	if err != nil {
 		return err
 	}
-	if frame.Type != ocpp.TypeCall {
+	if frame.Type != codec.TypeCall {
 		return c.handleReply(now, frame)
 	}
 	c.readMessageID(frame.ID, false)
@@ -80,13 +80,13 @@ func (c *Charger) readMessageID(id string, isStored bool) {
 	}
 }
 
-func (c *Charger) executeCall(now time.Time, frame ocpp.Frame, fields *request) (ocpp.Frame, error) {
-	newResult := func(template string, arguments ...any) ocpp.Frame {
-		return ocpp.NewResult(frame.ID, fmt.Appendf(nil, template, arguments...))
+func (c *Charger) executeCall(now time.Time, frame codec.Frame, fields *request) (codec.Frame, error) {
+	newResult := func(template string, arguments ...any) codec.Frame {
+		return codec.NewResult(frame.ID, fmt.Appendf(nil, template, arguments...))
 	}
 	isSmartCharging := strings.HasSuffix(frame.Action, "ChargingProfile") || frame.Action == "GetCompositeSchedule"
 	if isSmartCharging && c.Fault == LacksSmartCharging {
-		return ocpp.NewError(frame.ID, "NotSupported", ""), nil
+		return codec.NewError(frame.ID, "NotSupported", ""), nil
 	}
 	switch frame.Action {
 	case "SetChargingProfile":
@@ -97,10 +97,10 @@ func (c *Charger) executeCall(now time.Time, frame ocpp.Frame, fields *request) 
 	case "GetCompositeSchedule":
 		schedule := fmt.Sprintf(`"duration":1,"chargingRateUnit":%q,"chargingSchedulePeriod":[{"startPeriod":0,"limit":%.0f}]`, c.getUnit(), c.findScheduledLimit(now))
 		return newResult(c.choose(`{"status":"Accepted","connectorId":0,"scheduleStart":%q,"chargingSchedule":{%s}}`,
-			`{"status":"Accepted","schedule":{"evseId":0,"scheduleStart":%q,%s}}`), ocpp.FormatTime(c.clock.read(now)), schedule), nil
+			`{"status":"Accepted","schedule":{"evseId":0,"scheduleStart":%q,%s}}`), codec.FormatTime(c.clock.read(now)), schedule), nil
 	case "GetConfiguration", "GetVariables", "ChangeConfiguration", "SetVariables":
 		payload, err := c.executeSettingCall(frame.Action, &fields.settingRequest)
-		return ocpp.NewResult(frame.ID, payload), err
+		return codec.NewResult(frame.ID, payload), err
 	case "RemoteStartTransaction", "RequestStartTransaction":
 		return newResult(`{"status":%q}`, c.startRemotely(cmp.Or(fields.ConnectorID, fields.EVSEID))), nil
 	case "RemoteStopTransaction", "RequestStopTransaction":
@@ -111,7 +111,7 @@ func (c *Charger) executeCall(now time.Time, frame ocpp.Frame, fields *request) 
 	case "TriggerMessage":
 		return newResult(`{"status":%q}`, c.trigger(now, fields.RequestedMessage)), nil
 	}
-	return ocpp.NewError(frame.ID, "NotImplemented", ""), nil
+	return codec.NewError(frame.ID, "NotImplemented", ""), nil
 }
 
 func (c *Charger) setProfile(messageID string, fields *request) (status string, err error) {
@@ -120,7 +120,7 @@ func (c *Charger) setProfile(messageID string, fields *request) (status string, 
 		return "Rejected", fmt.Errorf("SetChargingProfile %s lacks its profile or its connector", messageID)
 	}
 	var schedules [1]schedule
-	if c.Config.Version == ocpp.Version16 {
+	if c.Config.Version == codec.Version16 {
 		err = json.Unmarshal(encoded.Schedule, &schedules[0])
 	} else {
 		err = json.Unmarshal(encoded.Schedule, &schedules)
@@ -191,7 +191,7 @@ func (c *Charger) trigger(now time.Time, requestedMessage string) (status string
 }
 
 func (c *Charger) choose(for16, for201 string) string {
-	if c.Config.Version == ocpp.Version16 {
+	if c.Config.Version == codec.Version16 {
 		return for16
 	}
 	return for201

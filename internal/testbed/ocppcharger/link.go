@@ -8,7 +8,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
-	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 )
 
 const (
@@ -105,7 +105,7 @@ func (c *Charger) sendNextCall(now time.Time) time.Time {
 	}
 	l.callCount++
 	l.sentAt = now
-	next := ocpp.Frame{Type: ocpp.TypeCall, ID: strconv.FormatUint(l.callCount, 10), Action: l.queue[0].action, Payload: []byte(l.queue[0].payload)}
+	next := codec.Frame{Type: codec.TypeCall, ID: strconv.FormatUint(l.callCount, 10), Action: l.queue[0].action, Payload: []byte(l.queue[0].payload)}
 	c.outbox = append(c.outbox, next.Encode())
 	return now.Add(c.Config.ReplyTimeout)
 }
@@ -123,12 +123,12 @@ func (l *link) failCall(now time.Time) {
 }
 
 // handleReply sets the clock to currentTime however late the reply is, as real chargers do.
-func (c *Charger) handleReply(now time.Time, reply ocpp.Frame) error {
+func (c *Charger) handleReply(now time.Time, reply codec.Frame) error {
 	l := &c.link
 	if reply.ID != strconv.FormatUint(l.callCount, 10) || !now.Before(l.sentAt.Add(c.Config.ReplyTimeout)) {
 		return nil
 	}
-	if reply.Type == ocpp.TypeError {
+	if reply.Type == codec.TypeError {
 		l.failCall(now)
 		return nil
 	}
@@ -158,7 +158,7 @@ func (c *Charger) handleReply(now time.Time, reply ocpp.Frame) error {
 		l.heartbeatInterval = time.Duration(max(result.Interval, 1)) * time.Second
 		l.heartbeatAt = now.Add(l.heartbeatInterval)
 		if l.isAccepted && c.HasQuirk(ExtraConnector) {
-			c.queueStatus(len(c.connectors), "Available", ocpp.FormatTime(c.clock.read(now)))
+			c.queueStatus(len(c.connectors), "Available", codec.FormatTime(c.clock.read(now)))
 		}
 	}
 	return nil

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	gatewayprofile "github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/profile"
 )
 
 // highestStackLevel is what the charger reports as its limit.
@@ -112,8 +112,8 @@ func (c *Charger) RestoreMemory(memory Memory, usesTransactionDefault bool) {
 	if c.Config.LimitsEachConnector || usesTransactionDefault {
 		limit /= float64(len(c.connectors))
 	}
-	c.AddForeignProfile(ocpp.GuardProfileID, 0, purpose, 0)
-	c.AddForeignProfile(ocpp.LeaseProfileID, 1, purpose, math.Floor(limit))
+	c.AddForeignProfile(gatewayprofile.GuardID, 0, purpose, 0)
+	c.AddForeignProfile(gatewayprofile.LeaseID, 1, purpose, math.Floor(limit))
 	c.isCommissioned = true
 }
 

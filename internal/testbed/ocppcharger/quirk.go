@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 )
 
 // Quirk is a lasting trait of a model. journal/ocpp-quirks.md says where each was reported.
@@ -79,7 +79,7 @@ func (c *Charger) canStore(added *profile) bool {
 }
 
 // encodeReply returns the message that answers a call of action, or nil.
-func (c *Charger) encodeReply(action string, reply ocpp.Frame) []byte {
+func (c *Charger) encodeReply(action string, reply codec.Frame) []byte {
 	message := reply.Encode()
 	switch {
 	case action == "GetCompositeSchedule" && c.HasQuirk(IgnoresScheduleCall):

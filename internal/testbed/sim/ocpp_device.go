@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
-	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/internal/testbed/history/historypb"
 	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
 	"github.com/veltra-depots/ampgrant/pkg/charger"
@@ -106,7 +106,7 @@ func (d *ocppDevice) installLocked() {
 	model, fleetConfig := d.config.GetOCPPModel(), &d.fleet.config
 	voltage := cmp.Or(fleetConfig.VoltagesByCharger[d.config.ID], topology.DefaultVoltage)
 	config := ocppcharger.Config{
-		Version:             cmp.Or(fleetConfig.OCPPVersion, []ocpp.Version{ocpp.Version16, ocpp.Version201}[d.record.idHash[0]%2]),
+		Version:             cmp.Or(fleetConfig.OCPPVersion, []codec.Version{codec.Version16, codec.Version201}[d.record.idHash[0]%2]),
 		HardwareMaxAmps:     d.config.GetHardwareMaxAmps(),
 		ConnectorCount:      int(model.Connectors),
 		LimitsEachConnector: model.LimitMode == topology.LimitPerConnector,

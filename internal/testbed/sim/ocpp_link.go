@@ -16,7 +16,7 @@ import (
 	"github.com/coder/websocket"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
-	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 )
 
 const (
@@ -123,7 +123,7 @@ func (c *ocppConnector) run(gatewayIndex int) {
 func (c *ocppConnector) useGateway(target ocppGateway) (wasConnected bool, err error) {
 	d := c.device
 	var generation uint32
-	var version ocpp.Version
+	var version codec.Version
 	checkOnline := func(now time.Time) {
 		if now.Before(d.offlineUntil) || generation != d.record.generation {
 			err = errRebooted
@@ -177,7 +177,7 @@ func (c *ocppConnector) readMessages(opened *ocppConnection) error {
 	}
 }
 
-func (c *ocppConnector) connect(target ocppGateway, generation uint32, version ocpp.Version) (*ocppConnection, error) {
+func (c *ocppConnector) connect(target ocppGateway, generation uint32, version codec.Version) (*ocppConnection, error) {
 	d := c.device
 	select {
 	case target.handshakeSlots <- struct{}{}:

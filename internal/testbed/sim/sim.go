@@ -14,7 +14,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
-	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/internal/testbed/history"
 )
 
@@ -30,7 +30,7 @@ type Config struct {
 	// OCPPGatewayAddresses must not be empty if a charger has protocol ocpp.
 	OCPPGatewayAddresses []string
 	// OCPPVersion is empty to give half of the OCPP chargers each version.
-	OCPPVersion ocpp.Version
+	OCPPVersion codec.Version
 	// VoltagesByCharger has the voltage of each charger whose depot sets one.
 	VoltagesByCharger map[string]int32
 	// ListenAddress is the loopback address of the control API.
@@ -95,8 +95,8 @@ func (c *Config) validate() error {
 	if c.AdminToken == "" {
 		return errors.New("admin token is empty")
 	}
-	if !slices.Contains([]ocpp.Version{"", ocpp.Version16, ocpp.Version201}, c.OCPPVersion) {
-		return fmt.Errorf("OCPP version %q is not %s or %s", c.OCPPVersion, ocpp.Version16, ocpp.Version201)
+	if !slices.Contains([]codec.Version{"", codec.Version16, codec.Version201}, c.OCPPVersion) {
+		return fmt.Errorf("OCPP version %q is not %s or %s", c.OCPPVersion, codec.Version16, codec.Version201)
 	}
 	if len(c.GatewayAddresses) == 0 {
 		return errors.New("list of gateway addresses is empty")

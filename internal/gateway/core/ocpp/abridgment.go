@@ -9,6 +9,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
@@ -18,24 +19,24 @@ import (
 const maxExpandedBytes = 256 << 10
 
 // getAbridgedFrame keeps only the first and the last of the samples in r, for a handover that lacks the room for all.
-func (r *request) getAbridgedFrame() Frame {
+func (r *request) getAbridgedFrame() codec.Frame {
 	if r.abridgedPayload == nil {
 		r.abridgedPayload = r.frame.Payload
 		var fields struct {
 			Samples16  jsontext.Value `json:"transactionData"`
 			Samples201 jsontext.Value `json:"meterValue"`
 		}
-		_ = decodeLeniently(r.frame.Payload, &fields) // What cannot be read stays whole.
+		_ = codec.DecodeLeniently(r.frame.Payload, &fields) // What cannot be read stays whole.
 		for _, samples := range []jsontext.Value{fields.Samples16, fields.Samples201} {
 			var first, last jsontext.Value
-			keepEnds := eachElement[jsontext.Value](func(sample *jsontext.Value) {
+			keepEnds := codec.EachElement[jsontext.Value](func(sample *jsontext.Value) {
 				if first == nil {
 					first = *sample
 				} else {
 					last = *sample
 				}
 			})
-			if decodeLeniently(samples, &keepEnds) == nil && last != nil {
+			if codec.DecodeLeniently(samples, &keepEnds) == nil && last != nil {
 				r.abridgedPayload = bytes.Replace(r.abridgedPayload, samples, formatPayload(`[%s,%s]`, first, last), 1)
 			}
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
@@ -31,28 +32,8 @@ type admissionState struct {
 // heldReply is a reply to the charger that waits for the owner.
 type heldReply struct {
 	action string
-	frame  Frame
+	frame  codec.Frame
 	heldAt time.Time
-}
-
-// authorization has the fields of a reply that lets a session start, in both versions.
-type authorization struct {
-	Info16 struct {
-		Status lenientString `json:"status"`
-	} `json:"idTagInfo"`
-	Info201 struct {
-		Status lenientString `json:"status"`
-	} `json:"idTokenInfo"`
-	TransactionID jsontext.Value `json:"transactionId"`
-}
-
-func (a authorization) getStatus() lenientString {
-	return cmp.Or(a.Info16.Status, a.Info201.Status)
-}
-
-func parseAuthorization(reply Frame) (parsed authorization) {
-	_ = decodeLeniently(reply.Payload, &parsed) // What cannot be read authorizes nothing.
-	return parsed
 }
 
 func (s *Session) observeAuthorize(now time.Time, _ *report) {
@@ -60,15 +41,16 @@ func (s *Session) observeAuthorize(now time.Time, _ *report) {
 }
 
 // replyToCharger answers a CALL of the charger, as soon as the owner allows that.
-func (s *Session) replyToCharger(now time.Time, action string, reply Frame) {
+func (s *Session) replyToCharger(now time.Time, action string, reply codec.Frame) {
 	if o := s.station.getStartingOutlet(); o != nil && (action == "StartTransaction" || action == "TransactionEvent" && s.config.Proxy != nil) {
-		t, parsed := &o.transaction, parseAuthorization(reply)
-		t.id = cmp.Or(copyValue(parsed.TransactionID), t.id)
-		o.sentResume.recordAssignedID(copyValue(parsed.TransactionID))
-		if cmp.Or(parsed.getStatus(), "Accepted") != "Accepted" {
+		t := &o.transaction
+		_, assignedID := codec.ParseAuthorization(reply)
+		t.id = cmp.Or(assignedID, t.id)
+		o.sentResume.recordAssignedID(assignedID)
+		if codec.RefusesIDTag(reply) {
 			t.isVetoed, t.vetoingPauseAt = true, time.Time{}
 		}
-		if assignedID := copyValue(parsed.TransactionID); assignedID != "" && t.driver.awaitsID {
+		if assignedID != "" && t.driver.awaitsID {
 			t.driver.transactionID, t.driver.awaitsID = assignedID, false
 			s.isStatusDue = s.isStatusDue || s.config.Proxy != nil // The handover now has the id token.
 		}
@@ -84,7 +66,7 @@ func (s *Session) replyToCharger(now time.Time, action string, reply Frame) {
 
 func (s *Session) mustHold(held *heldReply) bool {
 	switch {
-	case held.action == bootAction:
+	case held.action == codec.ActionBoot:
 		return s.boot.awaitsOwner
 	case !s.admission.refusesTransactions:
 		return false
@@ -95,16 +77,16 @@ func (s *Session) mustHold(held *heldReply) bool {
 	case held.action != "Authorize":
 		return false
 	}
-	return parseAuthorization(held.frame).getStatus() == "Accepted"
+	return isAuthorized(held.frame)
 }
 
 func (s *Session) releaseReplies(now time.Time) {
 	s.admission.heldReplies = slices.DeleteFunc(s.admission.heldReplies, func(held heldReply) bool {
 		switch {
 		case !s.mustHold(&held):
-		case held.action == bootAction && s.isDue(now, held.heldAt.Add(bootHoldTimeout)):
-			held.frame = NewResult(held.frame.ID, s.deferBoot(now))
-		case held.action != bootAction && s.isDue(now, held.heldAt.Add(admissionTimeout)):
+		case held.action == codec.ActionBoot && s.isDue(now, held.heldAt.Add(bootHoldTimeout)):
+			held.frame = codec.NewResult(held.frame.ID, s.deferBoot(now))
+		case held.action != codec.ActionBoot && s.isDue(now, held.heldAt.Add(admissionTimeout)):
 			held.frame.Payload = s.refuseTransaction(now, &held)
 		default:
 			return false
@@ -119,20 +101,14 @@ func (s *Session) releaseReplies(now time.Time) {
 func (s *Session) refuseTransaction(now time.Time, held *heldReply) jsontext.Value {
 	s.admission.requestedAt = time.Time{}
 	s.isStatusDue = true
-	info := s.encodeAuthorization(s.config.Version.choose("Blocked", "NotAtThisTime"), now)
-	if transactionID := copyValue(parseAuthorization(held.frame).TransactionID); transactionID != "" {
+	_, transactionID := codec.ParseAuthorization(held.frame)
+	if transactionID != "" {
 		// The refusal may only suspend the transaction, so a stop must follow before the owner can admit it.
 		if o := s.station.getStartingOutlet(); o != nil && !o.transaction.stopSentAt.IsZero() {
 			o.transaction.stopSentAt = now.Add(-stopRetryDelay)
 		}
-		return formatPayload(`{%s,"transactionId":%s}`, info, transactionID)
 	}
-	return formatPayload(`{%s}`, info)
-}
-
-// encodeAuthorization returns a field of a reply.
-func (s *Session) encodeAuthorization(status string, expiry time.Time) []byte {
-	return formatPayload(s.config.Version.choose(`"idTagInfo":{"status":%q,"expiryDate":%q}`, `"idTokenInfo":{"status":%q,"cacheExpiryDateTime":%q}`), status, FormatTime(expiry))
+	return s.config.Version.EncodeAuthorization(s.config.Version.Choose("Blocked", "NotAtThisTime"), now, transactionID)
 }
 
 // stopTransaction asks for the end of a transaction that the owner has not admitted.
@@ -164,11 +140,10 @@ func (s *Session) stopTransaction(now time.Time, outletID int) {
 	switch {
 	case isRepeated && o.stopCount == maxStopCount:
 		// These calls need no transaction id, which may wait in the charger for a whole outage of the CSMS.
-		payload := formatPayload(version.choose(`{"connectorId":%d}`, `{"type":"Immediate","evseId":%d}`), outletID)
-		s.calls.urgent = append(s.calls.urgent, &call{action: version.choose("UnlockConnector", "Reset"), payload: payload})
-	case t.id == "" && isRepeated && o.stopCount == 2*maxStopCount && version == Version16:
+		s.calls.urgent = append(s.calls.urgent, &call{Call: version.NewForcedStop(int32(outletID))})
+	case t.id == "" && isRepeated && o.stopCount == 2*maxStopCount && version == codec.Version16:
 		// The charger's next attempt at StartTransaction, whose reply would assign an id, may be minutes away.
-		s.calls.urgent = append(s.calls.urgent, &call{action: "Reset", payload: jsontext.Value(`{"type":"Soft"}`)})
+		s.calls.urgent = append(s.calls.urgent, &call{Call: codec.NewSoftReset()})
 	case t.id == "":
 		t.stopAwaitsID = true
 		s.requestTransactions()
@@ -182,10 +157,9 @@ func (s *Session) stopTransaction(now time.Time, outletID int) {
 
 func (s *Session) sendRemoteStop(outletID int) {
 	t := &s.station.outlets[outletID].transaction
-	action := s.config.Version.choose("RemoteStopTransaction", "RequestStopTransaction")
 	t.isStopUnanswered, t.stopAwaitsID = true, false
 	transactionID := t.id
-	s.calls.urgent = append(s.calls.urgent, &call{action: action, payload: formatPayload(`{"transactionId":%s}`, t.id), handleReply: func(now time.Time, reply Frame) {
+	s.calls.urgent = append(s.calls.urgent, &call{Call: s.config.Version.NewRemoteStop(t.id), handleReply: func(now time.Time, reply codec.Frame) {
 		// The charger needs time to carry out a stop that a stalled link has delayed, before the next one.
 		if stopped := &s.station.outlets[outletID].transaction; reply.IsAccepted() && !stopped.stopSentAt.IsZero() {
 			stopped.stopSentAt, stopped.hasAcceptedStop = now, stopped.id == transactionID
@@ -198,7 +172,7 @@ func (s *Session) sendRemoteStop(outletID int) {
 
 // isStartHeldUp reports whether a StartTransaction waits for the end of an outage of the CSMS, perhaps behind another message in the charger.
 func (s *Session) isStartHeldUp() bool {
-	return s.config.Version == Version16 && s.proxy.findRequest(func(r *request) bool {
+	return s.config.Version == codec.Version16 && s.proxy.findRequest(func(r *request) bool {
 		return r.isOfBillingQueue() && !r.isOnlyCopy && (s.proxy.state == upstreamDown || r == s.outage.failedRequest)
 	}) != nil
 }
@@ -230,4 +204,9 @@ func (s *Session) getActivity(now time.Time) chargerpb.OcppActivity {
 		}
 	}
 	return activity
+}
+
+func isAuthorized(reply codec.Frame) bool {
+	status, _ := codec.ParseAuthorization(reply)
+	return status == "Accepted"
 }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 )
 
 // reportStatusInOutage gets its answer from the gateway.
@@ -20,7 +20,7 @@ func (h *harness) setRefusal(refusesTransactions bool) {
 }
 
 func TestStartOfAVehicleThatHasLeftGivesNoIDToTheNext(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version16)
+	h := newScriptedHarness(t, codec.Version16)
 	h.dropStart(1, "EARLIER")
 	h.reportStatusInOutage("Available")
 	h.reportStatusInOutage("Charging")
@@ -34,7 +34,7 @@ func TestStartOfAVehicleThatHasLeftGivesNoIDToTheNext(t *testing.T) {
 }
 
 func TestSessionWhoseStartWaitsBehindAnotherMessageIsCutAtOnce(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version16)
+	h := newScriptedHarness(t, codec.Version16)
 	h.session.HandleUpstreamState(false)
 	h.receive(`[2,"a","StopTransaction",%s]`, formatStop(1))
 	h.advance(4 * time.Second)
@@ -45,7 +45,7 @@ func TestSessionWhoseStartWaitsBehindAnotherMessageIsCutAtOnce(t *testing.T) {
 }
 
 func TestStopFollowsTheReplyThatAssignsItsID(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version16)
+	h := newScriptedHarness(t, codec.Version16)
 	h.setRefusal(true)
 	h.receive(`[2,"start","StartTransaction",{"connectorId":1,"idTag":"A"}]`)
 	h.advance(200 * time.Millisecond)
@@ -56,8 +56,8 @@ func TestStopFollowsTheReplyThatAssignsItsID(t *testing.T) {
 
 // disableInOutage stops a transaction whose end waits in the charger, and admits it again after the outage.
 func disableInOutage(t *testing.T) *harness {
-	h := newScriptedHarness(t, ocpp.Version201)
-	h.interceptCall = func(call ocpp.Frame) string {
+	h := newScriptedHarness(t, codec.Version201)
+	h.interceptCall = func(call codec.Frame) string {
 		const accepted = `{"status":"Accepted"}`
 		return map[string]string{"RequestStopTransaction": accepted, "Reset": accepted, "ChangeAvailability": accepted}[call.Action]
 	}
@@ -90,7 +90,7 @@ func TestStatusNamesAVehicleThatAnInoperativeOutletHasLeftWithoutATransaction(t 
 
 func TestEndWhoseReportWaitsThroughSeveralPausesIsResumed(t *testing.T) {
 	const sample = `[2,"a","TransactionEvent",{"eventType":"Updated","evse":{"id":1},"transactionInfo":{"transactionId":"1"}}]`
-	h := newScriptedHarness(t, ocpp.Version201)
+	h := newScriptedHarness(t, codec.Version201)
 	h.reportStart(1, "DRIVER-A")
 	h.session.HandleUpstreamState(false)
 	h.receive(sample)
@@ -111,9 +111,9 @@ func TestEndWhoseReportWaitsThroughSeveralPausesIsResumed(t *testing.T) {
 
 func TestQueuedStopOfAnEarlierSessionEndsNoStopsOfThePresentOne(t *testing.T) {
 	for _, isStartQueued := range []bool{false, true} {
-		h := newScriptedHarness(t, ocpp.Version16)
+		h := newScriptedHarness(t, codec.Version16)
 		h.dropStart(1, "EARLIER")
-		endedAt := ocpp.FormatTime(h.now)
+		endedAt := codec.FormatTime(h.now)
 		h.reportStatusInOutage("Finishing")
 		h.advance(5 * time.Second)
 		h.reportStatusInOutage("Charging")
@@ -131,7 +131,7 @@ func TestQueuedStopOfAnEarlierSessionEndsNoStopsOfThePresentOne(t *testing.T) {
 }
 
 func TestEndIsResumedAfterASecondPauseBesideASlowCSMS(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version16)
+	h := newScriptedHarness(t, codec.Version16)
 	h.reportStart(1, "DRIVER-A")
 	endedAt := h.now.Add(time.Second)
 	for _, limitAmps := range []int32{0, 20, 0, 20} {

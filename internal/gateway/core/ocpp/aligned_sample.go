@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 )
 
 // A clock-aligned sample may be the mean of an interval that began before a cut. So one that exceeds
@@ -12,7 +14,7 @@ import (
 // heldLoad is such a sample. It is zero if there is none.
 type heldLoad struct {
 	load              load
-	timestamp         lenientString
+	timestamp         codec.Text
 	receivedAt, dueAt time.Time
 	// isWithinLimit is set if it waits only because another outlet's sample is held.
 	isWithinLimit bool
@@ -52,7 +54,7 @@ func (s *Session) holdAlignedLoad(now time.Time, o *outlet, values *meterValues)
 	case s.exceedsLimit(now, o, current):
 		if held.dueAt.IsZero() {
 			held.dueAt = cmp.Or(s.station.findHeldLoadDeadline(), now.Add(nextStatusTimeout))
-			s.queueTrigger("MeterValues", "")
+			s.queueTrigger("MeterValues")
 		}
 		held.load, held.timestamp, held.receivedAt, values.load = values.load, values.loadTimestamp, now, load{}
 		held.isWithinLimit, held.followsEnd = false, followsEnd

@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 )
 
 // An inoperative outlet is the last means against a transaction that does not fit (O11). The
 // gateway and the CSMS share that one switch, so an outlet is operative only if both allow it.
-
-const availabilityAction = "ChangeAvailability"
 
 // availability is an outlet's part in that.
 type availability struct {
@@ -41,15 +41,7 @@ func (s *Session) updateAvailability(now time.Time, outletID int) {
 	}
 	o.availabilityDueAt = now.Add(stopRetryDelay)
 	s.scheduleStep(o.availabilityDueAt)
-	status := "Operative"
-	if isRefused {
-		status = "Inoperative"
-	}
-	payload := formatPayload(s.config.Version.choose(`{"connectorId":%d,"type":%q}`, `{"evse":{"id":%d},"operationalStatus":%q}`), outletID, status)
-	if outletID == 0 && s.config.Version == Version201 {
-		payload = formatPayload(`{"operationalStatus":%q}`, status)
-	}
-	s.calls.urgent = append(s.calls.urgent, &call{action: availabilityAction, payload: payload, handleReply: func(now time.Time, reply Frame) {
+	s.calls.urgent = append(s.calls.urgent, &call{Call: s.config.Version.NewAvailabilityChange(int32(outletID), !isRefused), handleReply: func(now time.Time, reply codec.Frame) {
 		if isTimeout(reply) {
 			return
 		}
@@ -71,7 +63,7 @@ func (s *station) mayBeDisabled(outletID int) bool {
 func (s *station) getAvailabilityWarning() string {
 	for id := range s.outlets {
 		if s.mayBeDisabled(id) {
-			return fmt.Sprintf("has had connector %d Unavailable since its record was restored or created, and may need a %s", id, availabilityAction)
+			return fmt.Sprintf("has had connector %d Unavailable since its record was restored or created, and may need a %s", id, codec.ActionChangeAvailability)
 		}
 	}
 	return ""
@@ -87,13 +79,13 @@ type upstreamTarget struct {
 	isOneConnector bool
 }
 
-func parseUpstreamTarget(request Frame) upstreamTarget {
+func parseUpstreamTarget(request codec.Frame) upstreamTarget {
 	var fields report
-	_ = decodeLeniently(request.Payload, &fields) // A call that names nothing applies to every outlet.
+	_ = codec.DecodeLeniently(request.Payload, &fields) // A call that names nothing applies to every outlet.
 	return upstreamTarget{
-		outletID:       int(cmp.Or(fields.EVSE.ID, fields.EVSEID, fields.ConnectorID).parseID()),
-		transactionID:  copyValue(fields.TransactionID),
-		isOperative:    request.Action == availabilityAction && cmp.Or(fields.OperationalStatus, fields.Type) != "Inoperative",
+		outletID:       int(cmp.Or(fields.EVSE.ID, fields.EVSEID, fields.ConnectorID).ParseID()),
+		transactionID:  codec.CopyValue(fields.TransactionID),
+		isOperative:    request.Action == codec.ActionChangeAvailability && cmp.Or(fields.OperationalStatus, fields.Type) != "Inoperative",
 		isOneConnector: fields.EVSE.ConnectorID != "",
 	}
 }
@@ -107,7 +99,7 @@ func (t upstreamTarget) selectOutlets(s *station) []outlet {
 
 // deferOperative reports whether a ChangeAvailability of the CSMS would enable a disabled outlet.
 // The gateway then carries it out once transactions are admitted.
-func (s *Session) deferOperative(request Frame) bool {
+func (s *Session) deferOperative(request codec.Frame) bool {
 	target := parseUpstreamTarget(request)
 	outlets := target.selectOutlets(&s.station)
 	if !target.isOperative || target.isOneConnector || !s.admission.refusesTransactions || !slices.ContainsFunc(outlets, func(o outlet) bool { return o.isDisabled }) {
@@ -124,14 +116,14 @@ func (s *Session) deferOperative(request Frame) bool {
 }
 
 // recordUpstreamAvailability follows the charger's reply to a ChangeAvailability of the CSMS.
-func (s *Session) recordUpstreamAvailability(request, reply Frame) {
+func (s *Session) recordUpstreamAvailability(request, reply codec.Frame) {
 	if !reply.IsAccepted() && reply.GetStatus() != "Scheduled" {
 		return
 	}
 	target := parseUpstreamTarget(request)
 	outlets := target.selectOutlets(&s.station)
 	// In OCPP 2.0.1, an EVSE keeps its own availability through a change of the station's.
-	isSeparate := target.isOneConnector || s.config.Version == Version201 && target.outletID <= 0
+	isSeparate := target.isOneConnector || s.config.Version == codec.Version201 && target.outletID <= 0
 	for index := range outlets {
 		o := &outlets[index]
 		if o.isInoperative = o.isInoperative && !target.isOperative; !isSeparate || o == &s.station.outlets[0] {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
@@ -15,7 +16,7 @@ import (
 // trackAvailability accepts each ChangeAvailability, and returns the charger's state.
 func (h *harness) trackAvailability() (isOperative *bool) {
 	isOperative = new(true)
-	h.interceptCall = func(call ocpp.Frame) string {
+	h.interceptCall = func(call codec.Frame) string {
 		if call.Action != "ChangeAvailability" {
 			return ""
 		}
@@ -27,7 +28,7 @@ func (h *harness) trackAvailability() (isOperative *bool) {
 
 // newDisabledHarness returns a charger that has restarted by itself until the gateway has made it inoperative.
 func newDisabledHarness(t *testing.T) (h *harness, isOperative *bool) {
-	h = newScriptedHarness(t, ocpp.Version16)
+	h = newScriptedHarness(t, codec.Version16)
 	isOperative, h.refusesTransactions = h.trackAvailability(), true
 	h.sendGrant(20, 6)
 	for transactionID := range 3 {
@@ -63,7 +64,7 @@ func TestConnectorThatHasForgottenItsAvailabilityIsDisabledAgain(t *testing.T) {
 
 func TestUnavailableConnectorOfARestoredRecordIsEnabledOrNamed(t *testing.T) {
 	for _, policy := range []*ocpp.ProxyPolicy{nil, {}} {
-		h := newScriptedHarness(t, ocpp.Version16)
+		h := newScriptedHarness(t, codec.Version16)
 		isOperative := h.trackAvailability()
 		*isOperative, h.config.Proxy, h.handover.MayHaveDisabled = false, policy, true
 		h.connect()
@@ -77,7 +78,7 @@ func TestUnavailableConnectorOfARestoredRecordIsEnabledOrNamed(t *testing.T) {
 }
 
 func TestTransactionWhoseStartWaitsInTheChargerIsEndedByAReset(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version16)
+	h := newScriptedHarness(t, codec.Version16)
 	h.reportStatus("Charging", "")
 	h.refusesTransactions = true
 	h.sendGrant(20, 6)
@@ -87,7 +88,7 @@ func TestTransactionWhoseStartWaitsInTheChargerIsEndedByAReset(t *testing.T) {
 
 func TestAvailabilityOfOneEVSEVetoesOnlyItsOwnResume(t *testing.T) {
 	for evseID, expectedCount := range map[string]int{"1": 0, "2": 1} {
-		h := newScriptedHarness(t, ocpp.Version201)
+		h := newScriptedHarness(t, codec.Version201)
 		h.reportStart(1, "DRIVER-A")
 		h.sendGrant(0, 0)
 		h.reportEnd(1, "", "Other", h.now)
@@ -99,7 +100,7 @@ func TestAvailabilityOfOneEVSEVetoesOnlyItsOwnResume(t *testing.T) {
 }
 
 func TestVehicleThatEndsItsTransactionByAPauseKeepsAnOffer(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version201)
+	h := newScriptedHarness(t, codec.Version201)
 	h.reportStart(1, "")
 	h.reportEnd(1, "", "StoppedByEV", h.now)
 	require.Equal(t, chargerpb.OcppDemand_OCPP_DEMAND_MINIMUM, h.status.Ocpp.Demand)
@@ -108,7 +109,7 @@ func TestVehicleThatEndsItsTransactionByAPauseKeepsAnOffer(t *testing.T) {
 }
 
 func TestAvailabilityStateCountsAsAStatus(t *testing.T) {
-	h := newHarness(t, ocpp.Version201, withQuirks(ocppcharger.LacksTrigger))
+	h := newHarness(t, codec.Version201, withQuirks(ocppcharger.LacksTrigger))
 	h.encoding.ConnectorCount = 2
 	h.sendGrant(20, 6)
 	for state, expectedDemand := range map[string]chargerpb.OcppDemand{"Occupied": chargerpb.OcppDemand_OCPP_DEMAND_MAXIMUM, "Available": chargerpb.OcppDemand_OCPP_DEMAND_NONE} {
@@ -119,7 +120,7 @@ func TestAvailabilityStateCountsAsAStatus(t *testing.T) {
 
 func TestVehicleAtTheSecondConnectorKeepsItsDemandAfterAReconnect(t *testing.T) {
 	const status = `[2,"a","StatusNotification",{"evseId":1,"connectorId":2,"connectorStatus":%q}]`
-	h := newHarness(t, ocpp.Version201)
+	h := newHarness(t, codec.Version201)
 	h.sendGrant(20, 6)
 	h.receive(status, "Occupied")
 	h.connect()
@@ -131,7 +132,7 @@ func TestVehicleAtTheSecondConnectorKeepsItsDemandAfterAReconnect(t *testing.T) 
 }
 
 func TestEVSEIsEnabledAgainWhileTheCSMSHasDisabledItsStation(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version201)
+	h := newScriptedHarness(t, codec.Version201)
 	h.refusesTransactions, h.handover.DisabledOutletIds = true, []int32{1}
 	h.reconnectProxy(20)
 	h.trackAvailability()

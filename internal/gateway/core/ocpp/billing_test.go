@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
 )
 
@@ -21,7 +22,7 @@ const (
 )
 
 // runCSMS reacts to each call for duration, and returns the calls.
-func (h *harness) runCSMS(duration time.Duration, getReaction func(ocpp.Frame) string) (received []ocpp.Frame) {
+func (h *harness) runCSMS(duration time.Duration, getReaction func(codec.Frame) string) (received []codec.Frame) {
 	for end := h.now.Add(duration); h.now.Before(end) && h.failure == nil; {
 		if h.advance(100 * time.Millisecond); len(h.toUpstream) == 0 {
 			continue
@@ -37,22 +38,22 @@ func (h *harness) runCSMS(duration time.Duration, getReaction func(ocpp.Frame) s
 			h.advance(time.Second)
 			h.session.HandleUpstreamState(true)
 		case strings.HasPrefix(reaction, "{"):
-			h.session.HandleUpstreamMessage(h.now, ocpp.NewResult(request.ID, []byte(reaction)).Encode())
+			h.session.HandleUpstreamMessage(h.now, codec.NewResult(request.ID, []byte(reaction)).Encode())
 		default:
-			h.session.HandleUpstreamMessage(h.now, ocpp.NewError(request.ID, reaction, "").Encode())
+			h.session.HandleUpstreamMessage(h.now, codec.NewError(request.ID, reaction, "").Encode())
 		}
 	}
 	h.exchange()
 	return received
 }
 
-func acceptEveryCall(ocpp.Frame) string {
+func acceptEveryCall(codec.Frame) string {
 	return acceptsCall
 }
 
 // failOnText reacts with reaction to each message that contains text, and accepts the others.
-func failOnText(text, reaction string) func(ocpp.Frame) string {
-	return func(request ocpp.Frame) string {
+func failOnText(text, reaction string) func(codec.Frame) string {
+	return func(request codec.Frame) string {
 		if strings.Contains(string(request.Encode()), text) {
 			return reaction
 		}
@@ -60,12 +61,12 @@ func failOnText(text, reaction string) func(ocpp.Frame) string {
 	}
 }
 
-func selectCalls(frames []ocpp.Frame, action string) []ocpp.Frame {
-	return slices.DeleteFunc(slices.Clone(frames), func(frame ocpp.Frame) bool { return frame.Action != action })
+func selectCalls(frames []codec.Frame, action string) []codec.Frame {
+	return slices.DeleteFunc(slices.Clone(frames), func(frame codec.Frame) bool { return frame.Action != action })
 }
 
 func (h *harness) countSentErrors() int {
-	return len(slices.DeleteFunc(slices.Clone(h.sent), func(frame ocpp.Frame) bool { return frame.Type != ocpp.TypeError }))
+	return len(slices.DeleteFunc(slices.Clone(h.sent), func(frame codec.Frame) bool { return frame.Type != codec.TypeError }))
 }
 
 // reconnectInOutage returns once the next connection has its handover.
@@ -78,7 +79,7 @@ func (h *harness) reconnectInOutage() {
 }
 
 func TestErrorsOfTheCSMSArePaced(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version16)
+	h := newScriptedHarness(t, codec.Version16)
 	for end, attemptCount := h.now.Add(time.Minute), 0; h.now.Before(end); {
 		if attemptCount == h.countSentErrors() {
 			attemptCount++
@@ -90,7 +91,7 @@ func TestErrorsOfTheCSMSArePaced(t *testing.T) {
 }
 
 func TestMessageThatAChargerDropsAfterAnErrorOfTheCSMSIsKept(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version16)
+	h := newScriptedHarness(t, codec.Version16)
 	h.receive(`[2,"a","StopTransaction",{"transactionId":1}]`)
 	h.runCSMS(10*time.Second, failOnText("StopTransaction", "InternalError"))
 	require.Len(t, selectCalls(h.runCSMS(2*time.Minute, acceptEveryCall), "StopTransaction"), 1)
@@ -98,7 +99,7 @@ func TestMessageThatAChargerDropsAfterAnErrorOfTheCSMSIsKept(t *testing.T) {
 }
 
 func TestModelWithFixedAttemptsGetsNoErrorOfAFailingCSMS(t *testing.T) {
-	h := newProxyHarness(t, ocpp.Version16, ocppcharger.FixedAttempts)
+	h := newProxyHarness(t, codec.Version16, ocppcharger.FixedAttempts)
 	h.plug()
 	h.runCSMS(10*time.Second, failOnText("StartTransaction", "InternalError"))
 	require.Len(t, selectCalls(h.runCSMS(5*time.Second, acceptEveryCall), "StartTransaction"), 1)
@@ -106,11 +107,11 @@ func TestModelWithFixedAttemptsGetsNoErrorOfAFailingCSMS(t *testing.T) {
 }
 
 func TestRetryIntervalStaysWhileTheAttemptsNeedAReboot(t *testing.T) {
-	h := newHarness(t, ocpp.Version16, func(h *harness, config *ocppcharger.Config) {
+	h := newHarness(t, codec.Version16, func(h *harness, config *ocppcharger.Config) {
 		h.config.Proxy, config.ReportedSettings = &ocpp.ProxyPolicy{}, map[string]string{}
 	})
 	h.openUpstream()
-	h.interceptCall = func(call ocpp.Frame) string {
+	h.interceptCall = func(call codec.Frame) string {
 		if call.Action != "ChangeConfiguration" {
 			return ""
 		}
@@ -124,7 +125,7 @@ func TestRetryIntervalStaysWhileTheAttemptsNeedAReboot(t *testing.T) {
 
 func TestBootThatTheCSMSLeavesPendingIsRepeated(t *testing.T) {
 	for _, isTriggered := range []bool{false, true} {
-		h := newProxyHarness(t, ocpp.Version201)
+		h := newProxyHarness(t, codec.Version201)
 		h.charger.Reboot()
 		h.reconnectInOutage()
 		h.plug()
@@ -144,7 +145,7 @@ func TestBootThatTheCSMSLeavesPendingIsRepeated(t *testing.T) {
 }
 
 func TestStatusAtWhichTheCSMSClosesBlocksNothing(t *testing.T) {
-	h := newProxyHarness(t, ocpp.Version16)
+	h := newProxyHarness(t, codec.Version16)
 	h.receive(`[2,"a","StatusNotification",{"connectorId":0,"errorCode":"DoorOpen","status":"Available"}]`)
 	h.plug()
 	require.Len(t, selectCalls(h.runCSMS(10*time.Second, failOnText("DoorOpen", closesConnection)), "StartTransaction"), 1)
@@ -153,7 +154,7 @@ func TestStatusAtWhichTheCSMSClosesBlocksNothing(t *testing.T) {
 }
 
 func TestStatusOutlastsACSMSThatAnswersNothing(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version16)
+	h := newScriptedHarness(t, codec.Version16)
 	h.receive(`[2,"a","StatusNotification",{"connectorId":1,"status":"Preparing"}]`)
 	h.advance(6 * time.Second)
 	h.receive(`[2,"b","StatusNotification",{"connectorId":1,"status":"Faulted"}]`)
@@ -163,7 +164,7 @@ func TestStatusOutlastsACSMSThatAnswersNothing(t *testing.T) {
 
 func TestBillingMessageWithoutAReplyIsNamed(t *testing.T) {
 	for _, reaction := range []string{closesConnection, ignoresCall} {
-		h := newProxyHarness(t, ocpp.Version16)
+		h := newProxyHarness(t, codec.Version16)
 		h.plug()
 		h.runCSMS(time.Minute, failOnText("MeterValues", reaction))
 		require.NoError(t, h.failure)
@@ -172,7 +173,7 @@ func TestBillingMessageWithoutAReplyIsNamed(t *testing.T) {
 }
 
 func TestLatestAnsweredStatusReachesTheCSMSFromALaterConnection(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version201)
+	h := newScriptedHarness(t, codec.Version201)
 	h.session.HandleUpstreamState(false)
 	for _, connectorID := range []int{2, 3} {
 		h.receive(`[2,"a","StatusNotification",{"evseId":1,"connectorId":%d,"connectorStatus":"Faulted"}]`, connectorID)
@@ -185,10 +186,10 @@ func TestLatestAnsweredStatusReachesTheCSMSFromALaterConnection(t *testing.T) {
 }
 
 func TestRejectedMessageArrivesOnceTheCSMSTakesIt(t *testing.T) {
-	h := newProxyHarness(t, ocpp.Version16, ocppcharger.LacksTrigger)
+	h := newProxyHarness(t, codec.Version16, ocppcharger.LacksTrigger)
 	h.plug()
 	h.charger.SetVehicle(0, ocppcharger.Vehicle{})
-	var received []ocpp.Frame
+	var received []codec.Frame
 	for range 3 {
 		received = append(received, h.runCSMS(9*time.Minute, failOnText("MeterValues", "FormationViolation"))...)
 		h.reconnectInOutage()
@@ -201,7 +202,7 @@ func TestRejectedMessageArrivesOnceTheCSMSTakesIt(t *testing.T) {
 }
 
 func TestDeliveredCopyIsNotSentAgainAfterAReconnect(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version16)
+	h := newScriptedHarness(t, codec.Version16)
 	const start = `[2,"a","StartTransaction",{"connectorId":1,"idTag":"A"}]`
 	h.session.HandleUpstreamState(false)
 	h.receive(start)
@@ -218,7 +219,7 @@ func TestDeliveredCopyIsNotSentAgainAfterAReconnect(t *testing.T) {
 }
 
 func TestChargerThatFollowsNoLimitIsCutWithinASecondInAnOutage(t *testing.T) {
-	h := newProxyHarness(t, ocpp.Version16, ocppcharger.AcceptsNoProfile)
+	h := newProxyHarness(t, codec.Version16, ocppcharger.AcceptsNoProfile)
 	h.session.HandleUpstreamState(false)
 	h.plug()
 	h.advance(5 * time.Second)
@@ -229,7 +230,7 @@ func TestChargerThatFollowsNoLimitIsCutWithinASecondInAnOutage(t *testing.T) {
 }
 
 func TestTransactionThatNeedsAnIDIsStoppedInAnOutageAndBilled(t *testing.T) {
-	h := newProxyHarness(t, ocpp.Version16)
+	h := newProxyHarness(t, codec.Version16)
 	h.session.HandleUpstreamState(false)
 	h.plug()
 	h.refusesTransactions = true
@@ -248,7 +249,7 @@ func TestTransactionThatNeedsAnIDIsStoppedInAnOutageAndBilled(t *testing.T) {
 
 func TestRepeatedNotificationThatTheCSMSRejectsLeavesTheBillingQueue(t *testing.T) {
 	for errorCode, maxAttemptCount := range map[string]int{"NotImplemented": 2, "GenericError": 19} {
-		h := newScriptedHarness(t, ocpp.Version16)
+		h := newScriptedHarness(t, codec.Version16)
 		for attemptCount := 0; attemptCount == h.countSentErrors(); attemptCount++ {
 			require.Less(t, attemptCount, maxAttemptCount)
 			h.receive(`[2,"a","SecurityEventNotification",{"type":"StartupOfTheDevice"}]`)
@@ -260,7 +261,7 @@ func TestRepeatedNotificationThatTheCSMSRejectsLeavesTheBillingQueue(t *testing.
 }
 
 func TestEqualNotificationsHoldUpNoTransaction(t *testing.T) {
-	h := newProxyHarness(t, ocpp.Version16)
+	h := newProxyHarness(t, codec.Version16)
 	for range 2 {
 		h.receive(`[2,"a","FirmwareStatusNotification",{"status":"Idle"}]`)
 		h.runCSMS(5*time.Second, failOnText("Firmware", "InternalError"))
@@ -271,20 +272,20 @@ func TestEqualNotificationsHoldUpNoTransaction(t *testing.T) {
 }
 
 func TestCSMSGetsNoMessageIDTwice(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version16)
+	h := newScriptedHarness(t, codec.Version16)
 	h.receive(`[2,"a","StopTransaction",{"transactionId":1}]`)
 	received := h.runCSMS(10*time.Second, failOnText("StopTransaction", "InternalError"))
 	require.Equal(t, "a", received[0].ID)
 	received = append(received, h.runCSMS(time.Minute, acceptEveryCall)...)
 	require.Greater(t, len(received), 2)
 	for index, call := range received {
-		require.False(t, slices.ContainsFunc(received[:index], func(earlier ocpp.Frame) bool { return earlier.ID == call.ID }), call.ID)
+		require.False(t, slices.ContainsFunc(received[:index], func(earlier codec.Frame) bool { return earlier.ID == call.ID }), call.ID)
 	}
 	require.Empty(t, h.handover.UnrelayedCalls)
 }
 
 func TestCopyFromAnEarlierConnectionLeavesItsMessageIDToTheCharger(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version16)
+	h := newScriptedHarness(t, codec.Version16)
 	h.session.HandleUpstreamState(false)
 	h.receive(`[2,"a","StopTransaction",{"transactionId":1}]`)
 	h.advance(4 * time.Second)
@@ -296,7 +297,7 @@ func TestCopyFromAnEarlierConnectionLeavesItsMessageIDToTheCharger(t *testing.T)
 }
 
 func TestCopyWithADuplicateNameSurvivesAReconnect(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version16)
+	h := newScriptedHarness(t, codec.Version16)
 	h.session.HandleUpstreamState(false)
 	h.receive(`[2,"a","StopTransaction",{"transactionId":1,"reason":"Local","reason":"Local"}]`)
 	h.advance(4 * time.Second)
@@ -306,7 +307,7 @@ func TestCopyWithADuplicateNameSurvivesAReconnect(t *testing.T) {
 
 func TestAnsweredStatusOutlastsErrorsOfTheCSMSUnlessItIsInvalid(t *testing.T) {
 	for errorCode, expectedCount := range map[string]int{"InternalError": 1, "GenericError": 1, "FormationViolation": 0, "NotImplemented": 0} {
-		h := newScriptedHarness(t, ocpp.Version16)
+		h := newScriptedHarness(t, codec.Version16)
 		h.session.HandleUpstreamState(false)
 		h.receive(`[2,"a","StatusNotification",{"connectorId":1,"status":"Faulted"}]`)
 		h.session.HandleUpstreamState(true)
@@ -318,7 +319,7 @@ func TestAnsweredStatusOutlastsErrorsOfTheCSMSUnlessItIsInvalid(t *testing.T) {
 }
 
 func TestCopiesOfAnotherVersionHoldUpNoBillingAndWaitForThatVersion(t *testing.T) {
-	old := newScriptedHarness(t, ocpp.Version16)
+	old := newScriptedHarness(t, codec.Version16)
 	old.session.HandleUpstreamState(false)
 	old.receive(`[2,"a","StatusNotification",{"connectorId":1,"errorCode":"NoError","status":"Faulted"}]`)
 	for transactionID := range 2 { // The charger drops the first after its error.
@@ -326,7 +327,7 @@ func TestCopiesOfAnotherVersionHoldUpNoBillingAndWaitForThatVersion(t *testing.T
 		old.advance(4 * time.Second)
 	}
 
-	h := newProxyHarness(t, ocpp.Version201)
+	h := newProxyHarness(t, codec.Version201)
 	h.handover = old.handover
 	h.reconnectInOutage()
 	h.session.HandleUpstreamState(true)
@@ -344,7 +345,7 @@ func TestCopiesOfAnotherVersionHoldUpNoBillingAndWaitForThatVersion(t *testing.T
 
 func TestConnectionIsClosedWellBeforeAnAuthorizeTimesOut(t *testing.T) {
 	const microOcppTimeout, roundTrip = 20 * time.Second, 2 * time.Second
-	h := newScriptedHarness(t, ocpp.Version16)
+	h := newScriptedHarness(t, codec.Version16)
 	h.charger.Config.ReportedSettings = map[string]string{"AllowOfflineTxForUnknownId": "false"}
 	h.reconnectInOutage()
 	h.receive(`[2,"a","Authorize",{"idTag":"A"}]`)
@@ -354,8 +355,8 @@ func TestConnectionIsClosedWellBeforeAnAuthorizeTimesOut(t *testing.T) {
 
 func TestChargerThatSendsNoRequestedMessageIsNamed(t *testing.T) {
 	for _, triggerStatus := range []string{"Accepted", "Rejected"} {
-		h := newHarness(t, ocpp.Version16)
-		h.interceptCall = func(call ocpp.Frame) string {
+		h := newHarness(t, codec.Version16)
+		h.interceptCall = func(call codec.Frame) string {
 			if call.Action != "TriggerMessage" {
 				return ""
 			}
@@ -369,7 +370,7 @@ func TestChargerThatSendsNoRequestedMessageIsNamed(t *testing.T) {
 }
 
 func TestAbandonedConnectionSendsNoCopy(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version16)
+	h := newScriptedHarness(t, codec.Version16)
 	h.session.HandleUpstreamState(false)
 	h.receive(`[2,"a","StatusNotification",{"connectorId":1,"status":"Preparing"}]`)
 	h.isStalled = true
@@ -382,8 +383,8 @@ func TestAbandonedConnectionSendsNoCopy(t *testing.T) {
 
 func TestTriggeredSampleOutsideTheBillingQueueShowsNoDroppedMessage(t *testing.T) {
 	for _, context := range []string{"", `"context":"Trigger",`} {
-		h := newScriptedHarness(t, ocpp.Version16)
-		h.interceptCall = func(call ocpp.Frame) string {
+		h := newScriptedHarness(t, codec.Version16)
+		h.interceptCall = func(call codec.Frame) string {
 			if call.Action != "TriggerMessage" {
 				return ""
 			}
@@ -410,7 +411,7 @@ func TestTriggeredSampleOutsideTheBillingQueueShowsNoDroppedMessage(t *testing.T
 
 func TestBootIsAcceptedWhateverFormItsIntervalHas(t *testing.T) {
 	for interval, expected := range map[string]string{"300.0": "300", `"300"`: "300", "null": "0", "1e12": "2147483647"} {
-		h := newScriptedHarness(t, ocpp.Version201)
+		h := newScriptedHarness(t, codec.Version201)
 		h.receive(`[2,"a","BootNotification",{}]`)
 		h.replyFromUpstream(`{"status":"Accepted","interval":` + interval + `}`)
 		require.Contains(t, joinPayloads(h.sent), `"interval":`+expected+`,"status":"Accepted"`)

@@ -3,15 +3,14 @@ package ocpp
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"time"
 
-	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 )
 
 const (
-	bootAction               = "BootNotification"
 	maxFirmwareVersionLength = 50
 	// bootReportPeriod is how often a boot is reported until the owner has answered.
 	bootReportPeriod = time.Second
@@ -67,7 +66,7 @@ func (s *Session) stepBoot(now time.Time) {
 // deferBoot returns the payload of a reply that makes the charger repeat its boot.
 func (s *Session) deferBoot(now time.Time) jsontext.Value {
 	s.boot.deferredAt = now
-	return formatPayload(`{"status":"Pending","interval":%d}`, pendingInterval/time.Second)
+	return codec.BootResult{Status: "Pending", IntervalSeconds: int32(pendingInterval / time.Second)}.Encode()
 }
 
 // isBooting reports whether the charger would refuse or ignore a call.
@@ -77,14 +76,14 @@ func (s *Session) isBooting(now time.Time) bool {
 
 // sendReply answers a CALL of the charger. It stamps currentTime itself, because
 // a CSMS could otherwise extend a lease by setting the clock back (O4).
-func (s *Session) sendReply(now time.Time, action string, reply Frame) {
+func (s *Session) sendReply(now time.Time, action string, reply codec.Frame) {
 	s.station.repliedAt = now
-	if action == "Authorize" && parseAuthorization(reply).getStatus() == "Accepted" {
+	if action == "Authorize" && isAuthorized(reply) {
 		s.openOffers(s.station.outlets)
 	}
-	isBoot := action == bootAction
-	if reply.Type == TypeResult && (isBoot || action == "Heartbeat") {
-		reply.Payload = stampTime(now, isBoot, reply.Payload)
+	isBoot := action == codec.ActionBoot
+	if reply.Type == codec.TypeResult && (isBoot || action == "Heartbeat") {
+		reply.Payload = codec.StampTime(now, isBoot, reply.Payload)
 		if isBoot || s.clock.offsetSeconds != 0 {
 			s.clock.readingDueAt = now
 		}
@@ -100,26 +99,4 @@ func (s *Session) sendReply(now time.Time, action string, reply Frame) {
 		}
 	}
 	s.sendToCharger(reply)
-}
-
-// stampTime rebuilds the payload, so that no other spelling of currentTime remains.
-func stampTime(now time.Time, isBoot bool, payload jsontext.Value) jsontext.Value {
-	if !isBoot {
-		return formatPayload(`{"currentTime":%q}`, FormatTime(now))
-	}
-	status, intervalSeconds := parseBootResult(payload)
-	return formatPayload(`{"currentTime":%q,"interval":%d,"status":%q}`, FormatTime(now), intervalSeconds, status)
-}
-
-// parseBootResult takes any status that it cannot read for Pending, and any interval for 0, which lets the charger choose.
-func parseBootResult(payload jsontext.Value) (status string, intervalSeconds int32) {
-	var boot struct {
-		Status   string        `json:"status"`
-		Interval lenientString `json:"interval"`
-	}
-	if json.Unmarshal(payload, &boot) != nil || (boot.Status != "Accepted" && boot.Status != "Rejected") {
-		boot.Status = "Pending"
-	}
-	seconds, _ := boot.Interval.parseNumber()
-	return boot.Status, int32(min(max(seconds, 0), math.MaxInt32))
 }

@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/go-json-experiment/json/jsontext"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 )
 
 const (
@@ -30,9 +30,9 @@ const (
 )
 
 // timeoutReply is what a call's handleReply gets if there is no reply. No real one has an empty id.
-var timeoutReply = NewError("", "no reply", "")
+var timeoutReply = codec.NewError("", "no reply", "")
 
-func isTimeout(reply Frame) bool {
+func isTimeout(reply codec.Frame) bool {
 	return reply.ID == ""
 }
 
@@ -49,13 +49,12 @@ const (
 
 // call is a CALL to the charger.
 type call struct {
-	kind    callKind
-	action  string
-	payload jsontext.Value
+	codec.Call
+	kind callKind
 	// prepare, if not nil, runs directly before the call is sent. If it returns false, the call ends like one without a reply.
 	prepare func(now time.Time) (isNeeded bool)
 	// handleReply is nil if the reply does not matter.
-	handleReply func(now time.Time, reply Frame)
+	handleReply func(now time.Time, reply codec.Frame)
 	// idPrefix starts the message id. It is empty for the connection's own.
 	idPrefix string
 	// isOfSetup is set for a call that resetSetup cancels.
@@ -95,7 +94,7 @@ func (q *callQueue) removeCalls(isSelected func(*call) bool) {
 }
 
 // handleReply reports whether reply answers a call.
-func (s *Session) handleReply(now time.Time, reply Frame) bool {
+func (s *Session) handleReply(now time.Time, reply codec.Frame) bool {
 	answered := s.calls.findUnanswered(reply.ID)
 	if answered == nil {
 		return false
@@ -120,7 +119,7 @@ func (q *callQueue) findUnanswered(id string) *call {
 	return nil
 }
 
-func (s *Session) finishCall(now time.Time, finished *call, reply Frame) {
+func (s *Session) finishCall(now time.Time, finished *call, reply codec.Frame) {
 	s.calls.removeCalls(func(c *call) bool { return c == finished })
 	finished.answeredAt = now
 	if finished.handleReply != nil {
@@ -155,7 +154,7 @@ func (s *Session) expireCalls(now time.Time) {
 		}
 		expired := s.calls.unanswered[index]
 		if expired.kind == profileCall {
-			s.failForTimeout(expired.action, s.getReplyTimeout(expired))
+			s.failForTimeout(expired.Action, s.getReplyTimeout(expired))
 			return
 		}
 		s.finishCall(now, expired, timeoutReply)
@@ -185,13 +184,13 @@ func (s *Session) sendNextCall(now time.Time) {
 	} else if !s.clock.ignoresReadings {
 		next.overtaken = q.latest
 	}
-	if next.action == "TriggerMessage" {
+	if next.Action == "TriggerMessage" {
 		s.station.recordTrigger(now, next)
 	}
 	q.sentCount++
 	next.id, next.sentAt = next.idPrefix+"-"+strconv.FormatUint(q.sentCount, idBase), now
 	q.unanswered, q.latest = append(q.unanswered, next), next
-	s.sendToCharger(Frame{Type: TypeCall, ID: next.id, Action: next.action, Payload: next.payload})
+	s.sendToCharger(codec.Frame{Type: codec.TypeCall, ID: next.id, Action: next.Action, Payload: next.Payload})
 	s.scheduleStep(now.Add(s.getReplyTimeout(next)))
 	// Nothing can overtake next yet, so this only schedules a Step for the call that will.
 	s.sendNextCall(now)
@@ -261,19 +260,23 @@ func (s *Session) queueCall(added *call) {
 	s.calls.background = append(s.calls.background, added)
 }
 
-// queueTrigger asks the charger for a message. target is empty or further fields.
-func (s *Session) queueTrigger(requestedMessage, target string) {
-	payload := formatPayload(`{"requestedMessage":%q%s}`, requestedMessage, target)
-	if !slices.ContainsFunc(s.calls.background, func(c *call) bool { return slices.Equal(c.payload, payload) }) {
+// queueTrigger asks the charger for a message of all its outlets.
+func (s *Session) queueTrigger(requestedMessage string) {
+	s.queueOutletTrigger(requestedMessage, 0, 0)
+}
+
+func (s *Session) queueOutletTrigger(requestedMessage string, evseID, connectorID int32) {
+	trigger := codec.NewTrigger(requestedMessage, evseID, connectorID)
+	if !slices.ContainsFunc(s.calls.background, func(c *call) bool { return slices.Equal(c.Payload, trigger.Payload) }) {
 		recordTime := func(now time.Time) bool {
 			if requestedMessage == "MeterValues" {
 				s.station.sampleTriggeredAt = now
 			}
 			return true
 		}
-		s.queueCall(&call{action: "TriggerMessage", payload: payload, prepare: recordTime, handleReply: func(now time.Time, reply Frame) {
+		s.queueCall(&call{Call: trigger, prepare: recordTime, handleReply: func(now time.Time, reply codec.Frame) {
 			if requestedMessage == "TransactionEvent" {
-				s.station.hasDeniedTransactions = reply.Type == TypeResult && reply.GetStatus() == "Rejected"
+				s.station.hasDeniedTransactions = reply.Type == codec.TypeResult && reply.GetStatus() == "Rejected"
 			}
 			switch {
 			case reply.IsAccepted():

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/profile"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
@@ -31,7 +33,7 @@ const (
 )
 
 // expiredAnchor is so early that every lease from it has ended.
-var expiredAnchor = guardStart.AddDate(0, 1, 0)
+var expiredAnchor = profile.GuardStart.AddDate(0, 1, 0)
 
 // clockState is what the session knows of the charger's clock.
 type clockState struct {
@@ -61,8 +63,6 @@ type clockState struct {
 	timestamps timestampSkew
 }
 
-const readingAction = "GetCompositeSchedule"
-
 // reading is one GetCompositeSchedule, and the probe that may follow it.
 type reading struct {
 	sentAt         time.Time
@@ -77,13 +77,12 @@ func (s *Session) newReadingCall(now time.Time) *call {
 		// A lease at the hardware maximum looks like no profile, except for its fallback.
 		durationSeconds = topology.MaxLeaseSeconds
 	}
-	payload := formatPayload(`{%q:0,"duration":%d}`, s.config.Version.choose("connectorId", "evseId"), durationSeconds)
 	s.clock.readingDueAt = now.Add(s.getNextReadingDelay(now))
 	r := &reading{sentAt: now, acceptedBefore: s.grants.accepted}
 	if s.config.History.readingCrashCount >= maxReadingCrashCount && s.clock.readingCount < skippedReadingCount {
 		return s.newProbeCall(r)
 	}
-	return &call{kind: readingCall, action: readingAction, payload: payload, reading: r, handleReply: func(arrival time.Time, reply Frame) {
+	return &call{kind: readingCall, Call: s.config.Version.NewScheduleQuery(0, durationSeconds, ""), reading: r, handleReply: func(arrival time.Time, reply codec.Frame) {
 		switch {
 		case !isTimeout(reply):
 			s.clock.hasReadingReply, s.clock.ignoresReadings = true, false
@@ -93,7 +92,7 @@ func (s *Session) newReadingCall(now time.Time) *call {
 			s.recordReading(arrival, r, parseCompositeSchedule(reply))
 		case r.isRecorded:
 		case s.clock.hasReadingReply:
-			s.failForTimeout(readingAction, arrival.Sub(now))
+			s.failForTimeout(codec.ActionGetSchedule, arrival.Sub(now))
 		default:
 			s.recordIgnoredReading(arrival, r)
 		}
@@ -108,7 +107,7 @@ func (s *Session) restartReading(now time.Time) {
 		if sent.reading == nil {
 			continue
 		}
-		sent.reading, sent.handleReply = nil, func(_ time.Time, reply Frame) {
+		sent.reading, sent.handleReply = nil, func(_ time.Time, reply codec.Frame) {
 			if latest := s.calls.latest; !isTimeout(reply) && latest != nil && latest.reading != nil && !latest.reading.isRecorded {
 				latest.reading.isRecorded = true
 				s.calls.latest, s.clock.readingDueAt = nil, now
@@ -123,7 +122,7 @@ func (s *Session) restartReading(now time.Time) {
 // newProbeCall returns the call to send after an unanswered reading. A charger that is merely slow answers both in
 // order, so one that answers the probe first has ignored the reading (O10).
 func (s *Session) newProbeCall(r *reading) *call {
-	probe := s.newSettingRead(stackLevelSetting, func(now time.Time, _ string, reply Frame) {
+	probe := s.newSettingRead(codec.SettingStackLevel, func(now time.Time, _ string, reply codec.Frame) {
 		if !isTimeout(reply) && !r.isRecorded {
 			s.clock.hasReadingReply = true
 			s.recordIgnoredReading(now, r)
@@ -203,7 +202,7 @@ func (s *Session) recordReading(now time.Time, r *reading, schedule compositeSch
 			c.offsetSeconds = schedule.start.Unix() - now.Unix()
 		}
 	}
-	if c.lacksClock && now.Add(-c.timestamps.confirmed).Before(guardStart) && c.timestamps.candidate > zoneStep {
+	if c.lacksClock && now.Add(-c.timestamps.confirmed).Before(profile.GuardStart) && c.timestamps.candidate > zoneStep {
 		// Only the timestamps of its messages show that the clock is unset.
 		c.offsetSeconds = -int64(c.timestamps.confirmed / time.Second)
 	} else if c.hasUnsetTimestamp(now) {
@@ -224,7 +223,7 @@ func (s *Session) scheduleUnsetClockCheck(now time.Time) {
 
 // hasUnsetTimestamp reports whether the clock is hidden, and the latest message was dated before the guard's start.
 func (c *clockState) hasUnsetTimestamp(now time.Time) bool {
-	return c.lacksClock && now.Add(-c.timestamps.candidate).Before(guardStart)
+	return c.lacksClock && now.Add(-c.timestamps.candidate).Before(profile.GuardStart)
 }
 
 // followsUTC reports whether the limit in a reading is the one that the accepted profile has by UTC, and not
@@ -234,9 +233,9 @@ func (s *Session) followsUTC(r *reading, schedule compositeSchedule) bool {
 	if r.acceptedBefore == nil || shown == nil || schedule.start.Sub(r.sentAt).Abs() < zoneStep-maxSampleAge {
 		return false
 	}
-	profile := profileForms[s.setup.formIndex].newProfile(r.acceptedBefore)
+	written := profile.Forms[s.setup.formIndex].NewProfile(r.acceptedBefore)
 	matches := func(instant time.Time) bool {
-		return convertLimit(profile.findAmps(instant), s.grants.encoding) == int64(*shown)
+		return profile.ConvertLimit(written.FindAmps(instant), s.grants.encoding) == int64(*shown)
 	}
 	return matches(r.sentAt) && !matches(schedule.start)
 }
@@ -245,13 +244,13 @@ func (s *Session) followsUTC(r *reading, schedule compositeSchedule) bool {
 // Each lease would otherwise be anchored earlier than the one before.
 func (s *Session) showsClock(r *reading, start time.Time) bool {
 	if accepted := r.acceptedBefore; accepted != nil {
-		if backdating := time.Unix(accepted.Ocpp.Anchor, 0).Sub(start); backdating == leaseBackdating || backdating == zoneBackdating {
+		if backdating := time.Unix(accepted.Ocpp.Anchor, 0).Sub(start); backdating == profile.LeaseBackdating || backdating == profile.ZoneBackdating {
 			return false
 		}
 	}
 	c := &s.clock
-	isConstant := start.After(guardStart) && start.Equal(c.schedule.start) && (c.lacksClock || r.sentAt.Sub(start) > maxReplyAge)
-	return !start.IsZero() && !start.Equal(guardStart) && !isConstant
+	isConstant := start.After(profile.GuardStart) && start.Equal(c.schedule.start) && (c.lacksClock || r.sentAt.Sub(start) > maxReplyAge)
+	return !start.IsZero() && !start.Equal(profile.GuardStart) && !isConstant
 }
 
 // correctClock asks for a Heartbeat, whose reply sets the clock. A clock that cannot be read may be wrong too.
@@ -274,7 +273,7 @@ func (s *Session) correctClock(now time.Time) {
 	}
 	if (c.offsetSeconds != 0 || c.lacksClock) && now.Sub(c.correctedAt) >= interval {
 		c.correctedAt, c.isCorrecting = now, c.offsetSeconds != 0
-		s.queueTrigger("Heartbeat", "")
+		s.queueTrigger("Heartbeat")
 	}
 }
 
@@ -285,7 +284,7 @@ func (c *clockState) getWarning() string {
 		return ""
 	}
 	return fmt.Sprintf("does not show its clock in %s and has timestamps that are off by %+.0f s, so its limits and scheduled caps may apply at the wrong time",
-		readingAction, -t.candidate.Seconds())
+		codec.ActionGetSchedule, -t.candidate.Seconds())
 }
 
 // compositeSchedule is the usable part of a reply to a reading.
@@ -300,18 +299,18 @@ func (c compositeSchedule) allowsCurrent() bool {
 	return limit != nil && *limit > 0
 }
 
-func parseCompositeSchedule(reply Frame) (parsed compositeSchedule) {
+func parseCompositeSchedule(reply codec.Frame) (parsed compositeSchedule) {
 	type period struct {
-		Limit lenientString `json:"limit"`
+		Limit codec.Text `json:"limit"`
 	}
 	type schedule struct {
-		Start   lenientString       `json:"scheduleStart"`
-		Unit    lenientString       `json:"chargingRateUnit"`
-		Periods eachElement[period] `json:"chargingSchedulePeriod"`
+		Start   codec.Text                `json:"scheduleStart"`
+		Unit    codec.Text                `json:"chargingRateUnit"`
+		Periods codec.EachElement[period] `json:"chargingSchedulePeriod"`
 	}
 	limit := math.Inf(1)
 	readPeriod := func(p *period) {
-		switch value, isNumber := p.Limit.parseNumber(); {
+		switch value, isNumber := p.Limit.ParseNumber(); {
 		case isNumber && value >= 0:
 			limit = min(limit, value)
 		case isNumber: // MicroOcpp shows -1 if no profile applies.
@@ -319,21 +318,21 @@ func parseCompositeSchedule(reply Frame) (parsed compositeSchedule) {
 		}
 	}
 	result := struct {
-		Status      lenientString `json:"status"`
-		Start       lenientString `json:"scheduleStart"`
-		Schedule16  schedule      `json:"chargingSchedule"`
-		Schedule201 schedule      `json:"schedule"`
+		Status      codec.Text `json:"status"`
+		Start       codec.Text `json:"scheduleStart"`
+		Schedule16  schedule   `json:"chargingSchedule"`
+		Schedule201 schedule   `json:"schedule"`
 	}{Schedule16: schedule{Periods: readPeriod}, Schedule201: schedule{Periods: readPeriod}}
-	if reply.Type != TypeResult || decodeLeniently(reply.Payload, &result) != nil || result.Status != "Accepted" {
+	if reply.Type != codec.TypeResult || codec.DecodeLeniently(reply.Payload, &result) != nil || result.Status != "Accepted" {
 		return parsed
 	}
 	// A time without a zone may be local.
-	start, hasZone := parseTimestamp(cmp.Or(result.Start, result.Schedule201.Start))
+	start, hasZone := cmp.Or(result.Start, result.Schedule201.Start).ParseTimestamp()
 	if hasZone {
 		parsed.start = start
 	}
 	// By an unset clock no profile has begun, so the limit says nothing of them.
-	if !math.IsInf(limit, 1) && (start.IsZero() || !start.Before(guardStart)) {
+	if !math.IsInf(limit, 1) && (start.IsZero() || !start.Before(profile.GuardStart)) {
 		switch rounded := int32(min(limit, math.MaxInt32)); cmp.Or(result.Schedule16.Unit, result.Schedule201.Unit) {
 		case "A":
 			parsed.amps = &rounded

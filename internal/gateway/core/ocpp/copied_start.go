@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
@@ -12,24 +13,24 @@ import (
 
 const unassignedID = "-1"
 
-func parseReport(frame Frame) *report {
+func parseReport(frame codec.Frame) *report {
 	parsed := &report{}
-	_ = decodeLeniently(frame.Payload, parsed) // What cannot be read names no transaction.
+	_ = codec.DecodeLeniently(frame.Payload, parsed) // What cannot be read names no transaction.
 	return parsed
 }
 
-func parseIDTag(message *report) (idTag lenientString) {
-	_ = decodeLeniently(message.IDTag, &idTag) // A missing one is empty.
+func parseIDTag(message *report) (idTag codec.Text) {
+	_ = codec.DecodeLeniently(message.IDTag, &idTag) // A missing one is empty.
 	return idTag
 }
 
 // updateCopiedStarts takes the CSMS's result for a billing message that is still among the requests.
-func (s *Session) updateCopiedStarts(answered *request, result Frame) {
+func (s *Session) updateCopiedStarts(answered *request, result codec.Frame) {
 	p, previousCount := &s.proxy, len(s.proxy.copiedStarts)
 	switch answered.frame.Action {
 	case "StartTransaction":
 		start, upstreamID := parseReport(answered.frame), findTransactionID(result.Payload)
-		connectorID := start.ConnectorID.parseID()
+		connectorID := start.ConnectorID.ParseID()
 		p.copiedStarts = slices.DeleteFunc(p.copiedStarts, func(copied *chargerpb.OcppCopiedStart) bool { return copied.ConnectorId == connectorID })
 		// Once a message has passed another, the order no longer shows to which start an unassignedID belongs.
 		isInOrder := !answered.isDeferred && !p.hasEarlierRequest(answered, func(r *request) bool { return findTransactionID(r.frame.Payload) == unassignedID })
@@ -51,7 +52,7 @@ func (p *proxyState) hasEarlierRequest(later *request, isSelected func(*request)
 }
 
 // buildUpstreamFrame returns the call of r with the transaction id that the CSMS knows.
-func (s *Session) buildUpstreamFrame(r *request) Frame {
+func (s *Session) buildUpstreamFrame(r *request) codec.Frame {
 	p := &s.proxy
 	frame := p.translateForUpstream(r.frame)
 	// A sample outside the billing queue may be of a later transaction, whose start is still in the charger.
@@ -71,7 +72,7 @@ func (s *Session) buildUpstreamFrame(r *request) Frame {
 // belongsToStart needs evidence, because a wrong id would bill another driver. A stop names no connector, and need not name its driver.
 func (s *Session) belongsToStart(message *report, copied *chargerpb.OcppCopiedStart) bool {
 	if message.ConnectorID != "" {
-		return message.ConnectorID.parseID() == copied.ConnectorId
+		return message.ConnectorID.ParseID() == copied.ConnectorId
 	}
 	if idTag := parseIDTag(message); idTag != "" && copied.IdTag != "" {
 		return string(idTag) == copied.IdTag

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 )
 
 // dropStart sends a StartTransaction in an outage, and does not repeat it after the error.
@@ -18,9 +19,11 @@ func (h *harness) dropStart(connectorID int, idTag string) {
 }
 
 // endOutage lets a CSMS that assigns transactionID take every waiting call.
-func (h *harness) endOutage(transactionID int) []ocpp.Frame {
+func (h *harness) endOutage(transactionID int) []codec.Frame {
 	h.session.HandleUpstreamState(true)
-	return h.runCSMS(5*time.Second, func(ocpp.Frame) string { return fmt.Sprintf(`{"status":"Accepted","transactionId":%d}`, transactionID) })
+	return h.runCSMS(5*time.Second, func(codec.Frame) string {
+		return fmt.Sprintf(`{"status":"Accepted","transactionId":%d}`, transactionID)
+	})
 }
 
 // relayBilling returns the payload with which a call reaches the CSMS.
@@ -31,7 +34,7 @@ func (h *harness) relayBilling(action, payload string) string {
 
 func TestMessagesOfADroppedStartGetTheIDThatTheCSMSHasAssigned(t *testing.T) {
 	for _, reconnects := range []bool{false, true} {
-		h := newScriptedHarness(t, ocpp.Version16)
+		h := newScriptedHarness(t, codec.Version16)
 		h.dropStart(1, "A")
 		h.endOutage(77)
 		if reconnects {
@@ -45,7 +48,7 @@ func TestMessagesOfADroppedStartGetTheIDThatTheCSMSHasAssigned(t *testing.T) {
 }
 
 func TestStopOfADroppedStartGetsItsIDAfterTheOutage(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version16)
+	h := newScriptedHarness(t, codec.Version16)
 	h.dropStart(1, "A")
 	h.receive(`[2,"stop","StopTransaction",%s]`, formatStop(-1))
 	require.JSONEq(t, formatStop(77), joinPayloads(selectCalls(h.endOutage(77), "StopTransaction")))
@@ -64,7 +67,7 @@ func TestStopWithoutAnIDIsNotAssignedWithoutEvidence(t *testing.T) {
 		{2, "B", `,"idTag":"A"`, 77},
 		{2, "B", `,"idTag":"B"`, 78},
 	} {
-		h := newScriptedHarness(t, ocpp.Version16)
+		h := newScriptedHarness(t, codec.Version16)
 		h.encoding.ConnectorCount = test.connectorCount
 		h.dropStart(1, "A")
 		h.endOutage(77)
@@ -78,7 +81,7 @@ func TestStopWithoutAnIDIsNotAssignedWithoutEvidence(t *testing.T) {
 }
 
 func TestLaterStartEndsTheAssignmentToADroppedOne(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version16)
+	h := newScriptedHarness(t, codec.Version16)
 	h.dropStart(1, "A")
 	h.endOutage(77)
 	h.relayBilling("StartTransaction", `{"connectorId":1,"idTag":"B"}`)
@@ -87,14 +90,14 @@ func TestLaterStartEndsTheAssignmentToADroppedOne(t *testing.T) {
 
 func TestTriggeredSampleIsNotAssignedToADroppedStart(t *testing.T) {
 	const sample = `{"connectorId":1,"transactionId":-1,"meterValue":[{"sampledValue":[{"context":"Trigger","value":"7"}]}]}`
-	h := newScriptedHarness(t, ocpp.Version16)
+	h := newScriptedHarness(t, codec.Version16)
 	h.dropStart(1, "A")
 	h.endOutage(77)
 	require.JSONEq(t, sample, h.relayBilling("MeterValues", sample))
 }
 
 func TestCopiedStartLosesItsDriverTokenInABackup(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version16)
+	h := newScriptedHarness(t, codec.Version16)
 	h.dropStart(1, "73915804")
 	h.endOutage(77)
 	require.Contains(t, h.handover.String(), "73915804")
@@ -107,14 +110,14 @@ func TestStopWithoutAnIDTagGetsTheIDOfTheOnlyConnectorThatCanHaveSentIt(t *testi
 		otherBefore, otherAfter string
 		expectedID              int
 	}{{"Available", "Available", 77}, {"Charging", "Charging", 77}, {"Charging", "Available", -1}, {"SuspendedEVSE", "SuspendedEVSE", -1}, {"", "Available", -1}} {
-		h := newScriptedHarness(t, ocpp.Version16)
+		h := newScriptedHarness(t, codec.Version16)
 		h.encoding.ConnectorCount = 2
 		h.reportConnectorStatus(2, test.otherBefore)
 		h.reportConnectorStatus(1, "Charging")
 		h.dropStart(1, "A")
 		h.advance(time.Minute)
 		const stop = `{"transactionId":%d,"timestamp":%q}`
-		stoppedAt := ocpp.FormatTime(h.now)
+		stoppedAt := codec.FormatTime(h.now)
 		h.reportConnectorStatus(1, "Finishing")
 		h.reportConnectorStatus(2, test.otherAfter)
 		h.advance(time.Minute)

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 )
 
 // A billing message on which the CSMS keeps failing is deferred: the gateway answers it, so that later
@@ -34,10 +36,10 @@ const (
 
 var descendingImportances = []importance{importanceOfBill, importanceOfSample, importanceOfNotification, importanceOfStatus}
 
-func getImportance(frame Frame) importance {
+func getImportance(frame codec.Frame) importance {
 	contains := func(text string) bool { return bytes.Contains(frame.Payload, []byte(text)) }
 	switch frame.Action {
-	case statusAction:
+	case codec.ActionStatus:
 		return importanceOfStatus
 	case "StartTransaction", "StopTransaction":
 		return importanceOfBill

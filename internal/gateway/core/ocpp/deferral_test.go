@@ -11,18 +11,19 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 )
 
 const invalidError = "FormationViolation"
 
 // sendBilling repeats a call after each error like a charger, for at most maxDuration. It returns the result's payload, or "".
-func (h *harness) sendBilling(action, payload string, maxDuration time.Duration, getReaction func(ocpp.Frame) string) (result string) {
+func (h *harness) sendBilling(action, payload string, maxDuration time.Duration, getReaction func(codec.Frame) string) (result string) {
 	for end := h.now.Add(maxDuration); h.now.Before(end); h.skipTime(5 * time.Minute) {
 		h.sent = nil
 		h.receive(`[2,"billing",%q,%s]`, action, payload)
 		h.runCSMS(4*time.Second, getReaction)
 		for _, frame := range h.sent {
-			if frame.ID == "billing" && frame.Type == ocpp.TypeResult {
+			if frame.ID == "billing" && frame.Type == codec.TypeResult {
 				return string(frame.Payload)
 			}
 		}
@@ -39,7 +40,7 @@ func (h *harness) skipTime(duration time.Duration) {
 }
 
 // collectAfterReconnect returns what a CSMS that accepts everything gets from the handover.
-func (h *harness) collectAfterReconnect() []ocpp.Frame {
+func (h *harness) collectAfterReconnect() []codec.Frame {
 	h.reconnectInOutage()
 	h.session.HandleUpstreamState(true)
 	return h.runCSMS(16*time.Minute, acceptEveryCall)
@@ -50,7 +51,7 @@ func formatStop(transactionID any) string {
 }
 
 func TestRejectedSamplesDisplaceNoStopAndHoldUpLaterMessagesOnlyAtFirst(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version16)
+	h := newScriptedHarness(t, codec.Version16)
 	rejectAll := failOnText("transactionId", invalidError)
 	require.NotEmpty(t, h.sendBilling("StopTransaction", formatStop(1), time.Hour, rejectAll))
 	for index := range 30 {
@@ -64,7 +65,7 @@ func TestRejectedSamplesDisplaceNoStopAndHoldUpLaterMessagesOnlyAtFirst(t *testi
 }
 
 func TestChargerKeepsARejectedStopForWhichTheGatewayHasNoRoom(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version16)
+	h := newScriptedHarness(t, codec.Version16)
 	for index := range 17 {
 		result := h.sendBilling("StopTransaction", formatStop(index), time.Hour, failOnText("transactionId", invalidError))
 		require.Equal(t, index < 16, result != "", index)
@@ -86,7 +87,7 @@ func TestLargeRejectedStopReachesTheCSMS(t *testing.T) {
 
 func TestLargeStopThatHasHadAnErrorArrivesOnceAfterAReconnect(t *testing.T) {
 	for _, isRepeated := range []bool{false, true} {
-		h := newScriptedHarness(t, ocpp.Version16)
+		h := newScriptedHarness(t, codec.Version16)
 		stop := h.formatLargeStop(600)
 		h.session.HandleUpstreamState(false)
 		h.receive(`[2,"a","StopTransaction",%s]`, stop)
@@ -107,14 +108,14 @@ func (h *harness) formatLargeStop(minuteCount int) string {
 	const template = `{"timestamp":%q,"sampledValue":[{"value":"%d","context":"Sample.Periodic","measurand":"Energy.Active.Import.Register","unit":"Wh"}]}`
 	samples := make([]string, minuteCount)
 	for index := range samples {
-		samples[index] = fmt.Sprintf(template, ocpp.FormatTime(h.now.Add(time.Duration(index-minuteCount)*time.Minute)), index*183+index*index%7)
+		samples[index] = fmt.Sprintf(template, codec.FormatTime(h.now.Add(time.Duration(index-minuteCount)*time.Minute)), index*183+index*index%7)
 	}
 	return `{"transactionId":1,"idTag":"73915804","meterStop":5000,"transactionData":[` + strings.Join(samples, ",") + `]}`
 }
 
 // deferLargeStop returns once the gateway has the only copy of such a stop.
 func deferLargeStop(t *testing.T, minuteCount int) (h *harness, stop string) {
-	h = newScriptedHarness(t, ocpp.Version16)
+	h = newScriptedHarness(t, codec.Version16)
 	stop = h.formatLargeStop(minuteCount)
 	require.NotEmpty(t, h.sendBilling("StopTransaction", stop, time.Hour, failOnText("transactionId", invalidError)))
 	require.Less(t, h.handover.SizeVT(), 17<<10)
@@ -136,7 +137,7 @@ func TestLostSamplesOfAnOnlyCopyAreNamed(t *testing.T) {
 }
 
 func TestBillingMessageGetsNoErrorBeforeTheStoreHasItsCopy(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version16)
+	h := newScriptedHarness(t, codec.Version16)
 	h.session.HandleUpstreamState(false)
 	h.lacksStore = true
 	h.receive(`[2,"a","StopTransaction",%s]`, formatStop(1))
@@ -151,7 +152,7 @@ func TestBillingMessageGetsNoErrorBeforeTheStoreHasItsCopy(t *testing.T) {
 func TestRejectedMessageGetsNoResultBeforeTheStoreHasTheOnlyCopy(t *testing.T) {
 	const start = `{"connectorId":1,"idTag":"A"}`
 	for _, isRepeatedFirst := range []bool{false, true} {
-		h := newScriptedHarness(t, ocpp.Version16)
+		h := newScriptedHarness(t, codec.Version16)
 		rejectStart := failOnText("StartTransaction", invalidError)
 		require.Empty(t, h.sendBilling("StartTransaction", start, 11*time.Minute, rejectStart))
 		h.runCSMS(time.Minute, rejectStart)
@@ -165,7 +166,7 @@ func TestRejectedMessageGetsNoResultBeforeTheStoreHasTheOnlyCopy(t *testing.T) {
 		h.lacksStore = false
 		h.reconnectInOutage()
 		h.session.HandleUpstreamState(true)
-		var received []ocpp.Frame
+		var received []codec.Frame
 		if !isRepeatedFirst {
 			received = h.runCSMS(16*time.Minute, acceptEveryCall)
 		}
@@ -183,14 +184,14 @@ func (h *harness) deferStart() string {
 }
 
 func TestStopWaitsForTheIDOfItsDeferredStart(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version16)
+	h := newScriptedHarness(t, codec.Version16)
 	require.NotEmpty(t, h.sendBilling("StopTransaction", formatStop(h.deferStart()), time.Second, acceptEveryCall))
 	require.JSONEq(t, formatStop(77), joinPayloads(selectCalls(h.collectAfterReconnect(), "StopTransaction")))
 }
 
 func TestTransactionIsStoppedOnceTheCSMSRefusesItsDeferredStart(t *testing.T) {
 	for status, expectedCount := range map[string]int{"Accepted": 0, "Invalid": 1} {
-		h := newScriptedHarness(t, ocpp.Version16)
+		h := newScriptedHarness(t, codec.Version16)
 		transactionID := h.deferStart()
 		h.runCSMS(16*time.Minute, failOnText("StartTransaction", fmt.Sprintf(`{"idTagInfo":{"status":%q},"transactionId":77}`, status)))
 		require.Equal(t, expectedCount, strings.Count(joinPayloads(selectCalls(h.sent, "RemoteStopTransaction")), transactionID))
@@ -198,7 +199,7 @@ func TestTransactionIsStoppedOnceTheCSMSRefusesItsDeferredStart(t *testing.T) {
 }
 
 func TestDeliveredCopyIsNotSentAgainAfterAReconnectWithoutAnOwner(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version16)
+	h := newScriptedHarness(t, codec.Version16)
 	h.session.HandleUpstreamState(false)
 	h.receive(`[2,"a","StopTransaction",%s]`, formatStop(1))
 	h.advance(4 * time.Second)
@@ -217,7 +218,7 @@ func TestDeliveredCopyIsNotSentAgainAfterAReconnectWithoutAnOwner(t *testing.T) 
 func TestTriggeredSampleIsRepeatedSoonAfterOneFailure(t *testing.T) {
 	const sample = `{"connectorId":1,"transactionId":1,"meterValue":[{"sampledValue":[{"context":"Trigger","value":"7"}]}]}`
 	for _, reaction := range []string{closesConnection, "InternalError"} {
-		h := newScriptedHarness(t, ocpp.Version16)
+		h := newScriptedHarness(t, codec.Version16)
 		h.receive(`[2,"a","MeterValues",%s]`, sample)
 		h.runCSMS(100*time.Millisecond, failOnText("MeterValues", reaction))
 		require.Equal(t, reaction == closesConnection, len(h.status.Ocpp.Warnings) == 0, h.status.Ocpp.Warnings)
@@ -226,7 +227,7 @@ func TestTriggeredSampleIsRepeatedSoonAfterOneFailure(t *testing.T) {
 }
 
 func TestStopDoesNotOvertakeATriggeredSampleWhoseConnectionHasEnded(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version16)
+	h := newScriptedHarness(t, codec.Version16)
 	h.receive(`[2,"a","MeterValues",{"connectorId":1,"transactionId":1,"meterValue":[{"sampledValue":[{"context":"Trigger"}]}]}]`)
 	h.toUpstream = nil
 	h.session.HandleUpstreamState(false)
@@ -236,7 +237,7 @@ func TestStopDoesNotOvertakeATriggeredSampleWhoseConnectionHasEnded(t *testing.T
 }
 
 func TestTriggeredSampleIsRepeatedSoonAfterAReconnect(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version16)
+	h := newScriptedHarness(t, codec.Version16)
 	h.receive(`[2,"a","MeterValues",{"connectorId":1,"transactionId":1,"meterValue":[{"sampledValue":[{"context":"Trigger","value":"7"}]}]}]`)
 	h.runCSMS(100*time.Millisecond, failOnText("MeterValues", "InternalError"))
 	h.reconnectProxy(20)

@@ -3,6 +3,8 @@ package ocpp
 import (
 	"cmp"
 	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 )
 
 // A remote start bills the driver whose id token it has. This file decides when there is evidence
@@ -42,7 +44,7 @@ func (o *outlet) mayPrecedeVacancy(message *report) bool {
 
 // recordStop takes the charger's report that transactionID has stopped. Drivers cause the reasons
 // Local and EVDisconnected, so these are no evidence even directly after a limit of 0 A.
-func (d *driver) recordStop(transactionID string, reason lenientString) {
+func (d *driver) recordStop(transactionID string, reason codec.Text) {
 	d.isInterrupted = transactionID != "" && transactionID == d.transactionID && reason != "Local" && reason != "EVDisconnected"
 }
 

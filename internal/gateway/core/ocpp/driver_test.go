@@ -9,12 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
 // newScriptedHarness returns a proxy whose simulated charger only answers calls. The test sends its reports.
-func newScriptedHarness(t *testing.T, version ocpp.Version) *harness {
+func newScriptedHarness(t *testing.T, version codec.Version) *harness {
 	h := newProxyHarness(t, version, ocppcharger.LacksTrigger)
 	h.charger.RequestHeartbeat(h.now.AddDate(1, 0, 0))
 	return h
@@ -25,12 +26,12 @@ func (h *harness) replyFromUpstream(payload string) {
 	for ; len(h.toUpstream) > 0; h.exchange() {
 		request := h.toUpstream[0]
 		h.toUpstream = h.toUpstream[1:]
-		h.session.HandleUpstreamMessage(h.now, ocpp.NewResult(request.ID, []byte(payload)).Encode())
+		h.session.HandleUpstreamMessage(h.now, codec.NewResult(request.ID, []byte(payload)).Encode())
 	}
 }
 
 func (h *harness) reportStatus(status16, status201 string) {
-	h.receive(`[2,"status","StatusNotification",{"evseId":1,"connectorId":1,"status":%q,"connectorStatus":%q,"timestamp":%q}]`, status16, status201, ocpp.FormatTime(h.now))
+	h.receive(`[2,"status","StatusNotification",{"evseId":1,"connectorId":1,"status":%q,"connectorStatus":%q,"timestamp":%q}]`, status16, status201, codec.FormatTime(h.now))
 	h.answerUpstream()
 }
 
@@ -42,28 +43,28 @@ func formatIDToken(idTag string) string {
 }
 
 func (h *harness) reportStart(transactionID int, idTag string) {
-	if h.config.Version == ocpp.Version16 {
+	if h.config.Version == codec.Version16 {
 		h.receive(`[2,"start","StartTransaction",{"connectorId":1,"idTag":%q}]`, idTag)
 	} else {
 		h.receive(`[2,"start","TransactionEvent",{"eventType":"Started","evse":{"id":1},"transactionInfo":{"transactionId":"%d","chargingState":"Charging"}%s}]`, transactionID, formatIDToken(idTag))
 	}
-	h.replyFromUpstream(map[ocpp.Version]string{ocpp.Version16: fmt.Sprintf(`{"transactionId":%d}`, transactionID), ocpp.Version201: "{}"}[h.config.Version])
+	h.replyFromUpstream(map[codec.Version]string{codec.Version16: fmt.Sprintf(`{"transactionId":%d}`, transactionID), codec.Version201: "{}"}[h.config.Version])
 	h.reportStatus("Charging", "Occupied")
 }
 
 func (h *harness) reportEnd(transactionID int, idTag, reason string, endedAt time.Time) {
-	if h.config.Version == ocpp.Version16 {
-		h.receive(`[2,"end","StopTransaction",{"transactionId":%d,"idTag":%q,"reason":%q,"timestamp":%q}]`, transactionID, idTag, reason, ocpp.FormatTime(endedAt))
+	if h.config.Version == codec.Version16 {
+		h.receive(`[2,"end","StopTransaction",{"transactionId":%d,"idTag":%q,"reason":%q,"timestamp":%q}]`, transactionID, idTag, reason, codec.FormatTime(endedAt))
 	} else {
 		h.receive(`[2,"end","TransactionEvent",{"eventType":"Ended","evse":{"id":1},"transactionInfo":{"transactionId":"%d","stoppedReason":%q},"timestamp":%q%s}]`,
-			transactionID, reason, ocpp.FormatTime(endedAt), formatIDToken(idTag))
+			transactionID, reason, codec.FormatTime(endedAt), formatIDToken(idTag))
 	}
 	h.answerUpstream()
 }
 
 func (h *harness) reconnectProxy(limitAmps int32) {
 	// The simulated charger would deny the scripted transaction.
-	h.interceptCall = func(call ocpp.Frame) string { return map[string]string{"GetTransactionStatus": "{}"}[call.Action] }
+	h.interceptCall = func(call codec.Frame) string { return map[string]string{"GetTransactionStatus": "{}"}[call.Action] }
 	h.connect()
 	h.openUpstream()
 	h.sendGrant(limitAmps, limitAmps)
@@ -99,7 +100,7 @@ func TestTransactionIsResumedOnlyForItsOwnDriver(t *testing.T) {
 		{"token of an earlier release that the end repeats", "DRIVER-A", func(h *harness) { h.pauseAfterUpgrade("DRIVER-A") }},
 		{"token of an earlier release that the end contradicts", "", func(h *harness) { h.pauseAfterUpgrade("DRIVER-B") }},
 		{"token of an earlier release without its transaction id", "DRIVER-A", func(h *harness) {
-			if h.config.Version == ocpp.Version16 {
+			if h.config.Version == codec.Version16 {
 				h.handover.Running[0].TransactionId = ""
 			}
 			h.pauseAfterUpgrade("DRIVER-A")
@@ -128,7 +129,7 @@ func TestTransactionIsResumedOnlyForItsOwnDriver(t *testing.T) {
 		}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+			forEachVersion(t, func(t *testing.T, version codec.Version) {
 				h := newScriptedHarness(t, version)
 				h.reportStart(1, "DRIVER-A")
 				h.advance(8 * time.Second)
@@ -143,7 +144,7 @@ func TestTransactionIsResumedOnlyForItsOwnDriver(t *testing.T) {
 }
 
 func TestOutageAcceptsATagOnlyIfTheChargerCannotHaveItAsBlocked(t *testing.T) {
-	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		for _, key := range []string{"LocalAuthListEnabled", "AuthorizationCacheEnabled"} {
 			for _, value := range []string{"true", "false"} {
 				h := newScriptedHarness(t, version)
@@ -165,7 +166,7 @@ func TestOutageAcceptsATagOnlyIfTheChargerCannotHaveItAsBlocked(t *testing.T) {
 }
 
 func TestVehicleAtAnotherConnectorIsNotStartedForAPausedDriver(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version201)
+	h := newScriptedHarness(t, codec.Version201)
 	h.reportStart(1, "DRIVER-A")
 	h.sendGrant(0, 0)
 	h.reportEnd(1, "", "Other", h.now)
@@ -177,12 +178,12 @@ func TestVehicleAtAnotherConnectorIsNotStartedForAPausedDriver(t *testing.T) {
 }
 
 func TestOldVacancyEndsTheDemandOnlyIfNoVehicleFollowsIt(t *testing.T) {
-	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		for _, hasNextVehicle := range []bool{false, true} {
 			h := newScriptedHarness(t, version)
 			h.reportStart(1, "DRIVER-A")
 			h.reconnectProxy(20)
-			h.receive(`[2,"old","StatusNotification",{"evseId":1,"connectorId":1,"status":"Available","connectorStatus":"Available","timestamp":%q}]`, ocpp.FormatTime(h.now.Add(-time.Minute)))
+			h.receive(`[2,"old","StatusNotification",{"evseId":1,"connectorId":1,"status":"Available","connectorStatus":"Available","timestamp":%q}]`, codec.FormatTime(h.now.Add(-time.Minute)))
 			h.advance(5 * time.Second)
 			require.Equal(t, chargerpb.OcppDemand_OCPP_DEMAND_UNKNOWN, h.status.Ocpp.Demand)
 			expected := chargerpb.OcppDemand_OCPP_DEMAND_NONE
@@ -197,12 +198,12 @@ func TestOldVacancyEndsTheDemandOnlyIfNoVehicleFollowsIt(t *testing.T) {
 }
 
 func TestVehicleThatCameAndLeftInABriefDisconnectHasNoDemand(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version201)
+	h := newScriptedHarness(t, codec.Version201)
 	h.sendGrant(0, 0)
 	h.advance(20 * time.Second)
 	h.reportStatus("", "Available")
 	h.receive(`[2,"start","TransactionEvent",{"eventType":"Started","timestamp":%q,"evse":{"id":1},"transactionInfo":{"transactionId":"1","chargingState":"SuspendedEVSE"}}]`,
-		ocpp.FormatTime(h.now.Add(-5*time.Second)))
+		codec.FormatTime(h.now.Add(-5*time.Second)))
 	h.answerUpstream()
 	h.reportEnd(1, "", "EVDisconnected", h.now)
 	require.Equal(t, chargerpb.OcppDemand_OCPP_DEMAND_NONE, h.status.Ocpp.Demand)
@@ -214,7 +215,7 @@ func TestEndInAnEarlierPauseIsResumedAlthoughItsStatusHasCausedAnother(t *testin
 		endDelay               time.Duration
 		expectedCount          int
 	}{{"Other", "", 0, 1}, {"Local", "", 0, 0}, {"Other", "", 8 * time.Second, 0}, {"Other", "UnlockConnector", 0, 0}} {
-		h := newScriptedHarness(t, ocpp.Version16)
+		h := newScriptedHarness(t, codec.Version16)
 		h.reportStart(1, "DRIVER-A")
 		endedAt := h.now.Add(test.endDelay)
 		for _, limitAmps := range []int32{0, 20} {
@@ -234,8 +235,8 @@ func TestEndInAnEarlierPauseIsResumedAlthoughItsStatusHasCausedAnother(t *testin
 }
 
 func TestVetoOfAVehicleThatHasLeftPreventsNoResumeOfTheNext(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version201)
-	startedAt := ocpp.FormatTime(h.now)
+	h := newScriptedHarness(t, codec.Version201)
+	startedAt := codec.FormatTime(h.now)
 	h.advance(4 * time.Second)
 	h.reportStatus("", "Available")
 	h.relayBilling("TransactionEvent", fmt.Sprintf(`{"eventType":"Started","timestamp":%q,"evse":{"id":1},"transactionInfo":{"transactionId":"1"}}`, startedAt))
@@ -249,7 +250,7 @@ func TestVetoOfAVehicleThatHasLeftPreventsNoResumeOfTheNext(t *testing.T) {
 }
 
 func TestTransactionThatTheCSMSRefusesBeforeTheFirstGrantIsNotResumed(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version16)
+	h := newScriptedHarness(t, codec.Version16)
 	h.connect()
 	h.openUpstream()
 	h.receive(`[2,"start","StartTransaction",{"connectorId":1,"idTag":"A"}]`)
@@ -264,7 +265,7 @@ func TestTransactionThatTheCSMSRefusesBeforeTheFirstGrantIsNotResumed(t *testing
 }
 
 func TestHeartbeatThatPassesAFailedMessageShowsNoVehicle(t *testing.T) {
-	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		h := newScriptedHarness(t, version)
 		h.reportStart(1, "DRIVER-A")
 		h.sendGrant(0, 0)
@@ -280,7 +281,7 @@ func TestHeartbeatThatPassesAFailedMessageShowsNoVehicle(t *testing.T) {
 
 func TestResumeWaitsForTheLastOfTheQueuedStatuses(t *testing.T) {
 	for lastStatus, expectedCount := range map[string]int{"Finishing": 1, "Available": 0} {
-		h := newScriptedHarness(t, ocpp.Version16)
+		h := newScriptedHarness(t, codec.Version16)
 		h.reportStart(1, "DRIVER-A")
 		h.sendGrant(0, 0)
 		endedAt := h.now
@@ -289,7 +290,7 @@ func TestResumeWaitsForTheLastOfTheQueuedStatuses(t *testing.T) {
 		h.sendGrant(20, 20)
 		for _, status := range []string{"Finishing", "Finishing", lastStatus} {
 			require.Zero(t, h.countSent("RemoteStartTransaction"))
-			h.receive(`[2,"status","StatusNotification",{"connectorId":1,"status":%q,"timestamp":%q}]`, status, ocpp.FormatTime(endedAt))
+			h.receive(`[2,"status","StatusNotification",{"connectorId":1,"status":%q,"timestamp":%q}]`, status, codec.FormatTime(endedAt))
 			h.advance(4 * time.Second)
 			h.answerUpstream()
 		}
@@ -300,7 +301,7 @@ func TestResumeWaitsForTheLastOfTheQueuedStatuses(t *testing.T) {
 
 func TestResumeWaitsForTheStatusesBehindASlowReply(t *testing.T) {
 	for lastStatus, expectedCount := range map[string]int{"Finishing": 1, "Available": 0} {
-		h := newScriptedHarness(t, ocpp.Version16)
+		h := newScriptedHarness(t, codec.Version16)
 		h.reportStart(1, "DRIVER-A")
 		h.sendGrant(0, 0)
 		h.reportEnd(1, "", "Other", h.now)
@@ -322,7 +323,7 @@ func TestStartAndEndBehindTheLastStatusOfASessionLeaveNoDemand(t *testing.T) {
 		status                    string
 		sessionDuration, endDelay time.Duration
 	}{{"Available", 3 * time.Second, 0}, {"Available", 0, 0}, {"Finishing", 3 * time.Second, 0}, {"Available", 0, 15 * time.Second}, {"Available", 3 * time.Second, 15 * time.Second}} {
-		h := newScriptedHarness(t, ocpp.Version16)
+		h := newScriptedHarness(t, codec.Version16)
 		startedAt := h.now
 		h.reportStatus("Charging", "")
 		h.advance(test.sessionDuration)
@@ -340,13 +341,13 @@ func TestStartAndEndBehindTheLastStatusOfASessionLeaveNoDemand(t *testing.T) {
 }
 
 func TestSessionOfUnderASecondAtZeroAwaitsNoResume(t *testing.T) {
-	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		h := newScriptedHarness(t, version)
 		h.sendGrant(0, 0)
 		h.advance(20 * time.Second)
 		h.reportStatus("Preparing", "Occupied")
 		h.reportStatus("Available", "Available")
-		if version == ocpp.Version16 {
+		if version == codec.Version16 {
 			h.receive(`[2,"start","StartTransaction",{"connectorId":1,"idTag":"DRIVER-A"}]`)
 		} else {
 			h.receive(`[2,"start","TransactionEvent",{"eventType":"Started","evse":{"id":1},"transactionInfo":{"transactionId":"1","chargingState":"SuspendedEVSE"}}]`)
@@ -358,11 +359,11 @@ func TestSessionOfUnderASecondAtZeroAwaitsNoResume(t *testing.T) {
 }
 
 func TestOldEndBehindAVacancyEndsTheDemandOfItsLateStart(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version201)
+	h := newScriptedHarness(t, codec.Version201)
 	startedAt := h.now
 	h.advance(3 * time.Second)
 	h.reportStatus("", "Available")
-	h.receive(`[2,"start","TransactionEvent",{"eventType":"Started","timestamp":%q,"evse":{"id":1},"transactionInfo":{"transactionId":"1","chargingState":"Charging"}}]`, ocpp.FormatTime(startedAt))
+	h.receive(`[2,"start","TransactionEvent",{"eventType":"Started","timestamp":%q,"evse":{"id":1},"transactionInfo":{"transactionId":"1","chargingState":"Charging"}}]`, codec.FormatTime(startedAt))
 	h.answerUpstream()
 	h.advance(12 * time.Second)
 	h.reportEnd(1, "", "Local", startedAt.Add(time.Second))

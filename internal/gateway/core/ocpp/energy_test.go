@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
 )
 
@@ -25,7 +25,7 @@ func TestEnergyRegisterProvesOnlyARealOverdrawBesideACurrentWithoutAPhase(t *tes
 		"register of the building":  {20, 20, 20, 3, 2, "Inlet", false},
 		"register in a wrong unit":  {20, 20, 20, 3, 1000, "Outlet", false},
 	} {
-		h := newHarness(t, ocpp.Version16, withQuirks(ocppcharger.LacksTrigger))
+		h := newHarness(t, codec.Version16, withQuirks(ocppcharger.LacksTrigger))
 		h.encoding.PhaseCount = 3
 		registerWh, showsOverdraw := 0.0, false
 		for minute := range 60 {
@@ -37,7 +37,7 @@ func TestEnergyRegisterProvesOnlyARealOverdrawBesideACurrentWithoutAPhase(t *tes
 			h.skipTime(time.Minute)
 			registerWh += amps * whPerAmpMinute * test.whScale
 			h.receive(`[2,"a","MeterValues",{"connectorId":1,"meterValue":[{"timestamp":%q,"sampledValue":[{"measurand":"Current.Import","value":"%f"},{"location":%q,"value":"%f"}]}]}]`,
-				ocpp.FormatTime(h.now), amps*test.factor, test.registerLocation, registerWh)
+				codec.FormatTime(h.now), amps*test.factor, test.registerLocation, registerWh)
 			require.NotNil(t, h.status.Ocpp.MeasuredAmps)
 			showsOverdraw = showsOverdraw || h.status.Ocpp.GetMeasuredAmps() > limitAmps+1
 		}
@@ -47,7 +47,7 @@ func TestEnergyRegisterProvesOnlyARealOverdrawBesideACurrentWithoutAPhase(t *tes
 
 func TestEnergyRegisterProvesNoOverdrawByASettlingVehicleOrAWrongSample(t *testing.T) {
 	for _, isSettling := range []bool{false, true} {
-		h := newHarness(t, ocpp.Version16, withQuirks(ocppcharger.LacksTrigger))
+		h := newHarness(t, codec.Version16, withQuirks(ocppcharger.LacksTrigger))
 		h.encoding.PhaseCount = 3
 		h.sendGrant(20, 20)
 		registerWh := 20_000.0
@@ -62,7 +62,7 @@ func TestEnergyRegisterProvesNoOverdrawByASettlingVehicleOrAWrongSample(t *testi
 				sampledWh = 0
 			}
 			h.receive(`[2,"a","MeterValues",{"connectorId":1,"meterValue":[{"timestamp":%q,"sampledValue":[{"measurand":"Current.Import","value":"%f"},{"value":"%f"}]}]}]`,
-				ocpp.FormatTime(h.now), 3*amps, sampledWh)
+				codec.FormatTime(h.now), 3*amps, sampledWh)
 			require.EqualValues(t, amps, h.status.Ocpp.GetMeasuredAmps(), "isSettling %t, minute %d", isSettling, minute)
 			h.skipTime(time.Minute)
 		}

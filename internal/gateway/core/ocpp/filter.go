@@ -7,8 +7,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/profile"
 )
 
 // ProxyPolicy says what the CSMS may do beyond the calls that cannot lift a limit.
@@ -73,15 +75,9 @@ type criteriaFields struct {
 	EVSEID      *int32 `json:"evseId"`
 }
 
-// decodeStrictly matches names as the most lenient charger would, and so fails for two
-// names that differ only in case.
-func decodeStrictly(payload jsontext.Value, target any) error {
-	return json.Unmarshal(payload, target, json.MatchCaseInsensitiveNames(true))
-}
-
 // unfilteredCall is a CALL of the CSMS.
 type unfilteredCall struct {
-	frame      Frame
+	frame      codec.Frame
 	receivedAt time.Time
 }
 
@@ -93,31 +89,31 @@ func (s *Session) filterUpstreamCalls(now time.Time) {
 		case s.grants.isModelKnown() || !concernsProfiles(next.frame):
 			s.filterUpstreamCall(next.frame)
 		case s.isDue(now, next.receivedAt.Add(ReplyTimeout)):
-			s.sendToUpstream(NewError(next.frame.ID, "InternalError", "the load manager has not limited this charger yet; repeat the call"))
+			s.sendToUpstream(codec.NewError(next.frame.ID, "InternalError", "the load manager has not limited this charger yet; repeat the call"))
 		default:
 			return
 		}
 	}
 }
 
-func concernsProfiles(request Frame) bool {
+func concernsProfiles(request codec.Frame) bool {
 	var fields upstreamFields
-	_ = decodeStrictly(request.Payload, &fields) // The filter refuses what cannot be read.
-	return request.Action == clearProfileAction || request.Action != "GetChargingProfiles" && cmp.Or(fields.Profile, fields.Profile16) != nil
+	_ = codec.DecodeStrictly(request.Payload, &fields) // The filter refuses what cannot be read.
+	return request.Action == codec.ActionClearProfile || request.Action != "GetChargingProfiles" && cmp.Or(fields.Profile, fields.Profile16) != nil
 }
 
 // filterUpstreamCall relays a call of the CSMS, or answers it if it could lift a limit (O8).
-func (s *Session) filterUpstreamCall(request Frame) {
+func (s *Session) filterUpstreamCall(request codec.Frame) {
 	request = s.proxy.translateForCharger(request)
 	if strings.HasSuffix(request.Action, "TriggerMessage") && s.proxy.triggerUnacceptedBoot(request) {
-		s.sendToUpstream(NewResult(request.ID, jsontext.Value(`{"status":"Accepted"}`)))
+		s.sendToUpstream(codec.NewStatusResult(request.ID, "Accepted"))
 		return
 	}
-	if request.Action == availabilityAction && s.deferOperative(request) {
-		s.sendToUpstream(NewResult(request.ID, jsontext.Value(`{"status":"Scheduled"}`)))
+	if request.Action == codec.ActionChangeAvailability && s.deferOperative(request) {
+		s.sendToUpstream(codec.NewStatusResult(request.ID, "Scheduled"))
 		return
 	}
-	if request.Action == clearProfileAction {
+	if request.Action == codec.ActionClearProfile {
 		s.filterClear(request)
 		return
 	}
@@ -125,15 +121,15 @@ func (s *Session) filterUpstreamCall(request Frame) {
 		s.sendToUpstream(refusal)
 		return
 	}
-	if slices.Contains([]string{"RemoteStopTransaction", "RequestStopTransaction", "UnlockConnector", "Reset", availabilityAction}, request.Action) {
+	if slices.Contains([]string{"RemoteStopTransaction", "RequestStopTransaction", "UnlockConnector", "Reset", codec.ActionChangeAvailability}, request.Action) {
 		s.vetoResume(request)
 	}
-	s.relayUpstreamCall(request.Action, request.Payload, func(reply Frame) {
+	s.relayUpstreamCall(request.Action, request.Payload, func(reply codec.Frame) {
 		if request.Action == "ChangeConfiguration" || request.Action == "SetVariables" {
 			s.prepareForOutage()
 			s.limitPingInterval()
 		}
-		if request.Action == availabilityAction {
+		if request.Action == codec.ActionChangeAvailability {
 			s.recordUpstreamAvailability(request, reply)
 		}
 		if request.Action == "RequestStartTransaction" && reply.IsAccepted() {
@@ -148,23 +144,23 @@ func (s *Session) filterUpstreamCall(request Frame) {
 	})
 }
 
-func (s *Session) findRefusal(request Frame) (refusal Frame, isRefused bool) {
-	rejected := NewResult(request.ID, jsontext.Value(`{"status":"Rejected"}`))
+func (s *Session) findRefusal(request codec.Frame) (refusal codec.Frame, isRefused bool) {
+	rejected := codec.NewStatusResult(request.ID, "Rejected")
 	var fields upstreamFields
 	switch request.Action {
-	case setProfileAction, "RemoteStartTransaction", "RequestStartTransaction":
-		return rejected, decodeStrictly(request.Payload, &fields) != nil || !s.isHarmless(fields.Profile) || !s.isHarmless(fields.Profile16)
+	case codec.ActionSetProfile, "RemoteStartTransaction", "RequestStartTransaction":
+		return rejected, codec.DecodeStrictly(request.Payload, &fields) != nil || !s.isHarmless(fields.Profile) || !s.isHarmless(fields.Profile16)
 	case "ChangeConfiguration":
-		return rejected, decodeStrictly(request.Payload, &fields) != nil || !s.isSettingAllowed(fields.Key)
+		return rejected, codec.DecodeStrictly(request.Payload, &fields) != nil || !s.isSettingAllowed(fields.Key)
 	case "SetVariables":
-		isRefused = decodeStrictly(request.Payload, &fields) != nil
+		isRefused = codec.DecodeStrictly(request.Payload, &fields) != nil
 		for _, variable := range fields.Variables {
 			isRefused = isRefused || !s.isSettingAllowed(variable.Component.Name)
 		}
 	default:
 		isRefused = !slices.Contains(harmlessActions, request.Action) && !slices.Contains(s.config.Proxy.AllowedActions, request.Action)
 	}
-	return NewError(request.ID, "SecurityError", fmt.Sprintf("the load manager does not relay this %s, because it could lift a current limit", request.Action)), isRefused
+	return codec.NewError(request.ID, "SecurityError", fmt.Sprintf("the load manager does not relay this %s, because it could lift a current limit", request.Action)), isRefused
 }
 
 func (s *Session) isSettingAllowed(name string) bool {
@@ -180,42 +176,42 @@ func (g *grantState) isModelKnown() bool {
 // some models those profiles take precedence over the lease.
 func (s *Session) mayUseTransactionProfiles() bool {
 	g := &s.grants
-	return g.isModelKnown() && !g.holdsTransactionDefault && !g.encoding.UsesTransactionDefault && !profileForms[s.setup.formIndex].usesTransactionDefault
+	return g.isModelKnown() && !g.holdsTransactionDefault && !g.encoding.UsesTransactionDefault && !profile.Forms[s.setup.formIndex].UsesTransactionDefault
 }
 
 // isHarmless reports whether a profile, which may be nil, can only lower the limit.
-func (s *Session) isHarmless(profile *profileHeader) bool {
-	if profile == nil {
+func (s *Session) isHarmless(written *profileHeader) bool {
+	if written == nil {
 		return true
 	}
 	// A profile replaces the one with its id, whatever the purposes are.
-	if isOwnProfile(profile.ID) || isOwnProfile(profile.ProfileID) {
+	if isOwnProfile(written.ID) || isOwnProfile(written.ProfileID) {
 		return false
 	}
-	return s.mayUseTransactionProfiles() && (profile.Purpose == purposeTransaction || profile.Purpose == purposeTransactionDefault)
+	return s.mayUseTransactionProfiles() && (written.Purpose == codec.PurposeTransaction || written.Purpose == codec.PurposeTransactionDefault)
 }
 
 func isOwnProfile(id *int32) bool {
-	return id != nil && *id >= GuardProfileID && *id <= singleProfileID
+	return id != nil && *id >= profile.GuardID && *id <= profile.SingleID
 }
 
 // filterClear narrows a ClearChargingProfile to the CSMS's own profiles, which takes
 // up to two calls. It builds their payloads itself.
-func (s *Session) filterClear(request Frame) {
+func (s *Session) filterClear(request codec.Frame) {
 	var fields clearCall
 	var payloads []jsontext.Value
-	if decodeStrictly(request.Payload, &fields) == nil && s.mayUseTransactionProfiles() {
+	if codec.DecodeStrictly(request.Payload, &fields) == nil && s.mayUseTransactionProfiles() {
 		payloads = fields.narrow(s.config.Version)
 	}
 	status, remainingCount := "Unknown", len(payloads)
 	replyIfComplete := func() {
 		if remainingCount == 0 {
-			s.sendToUpstream(NewResult(request.ID, formatPayload(`{"status":%q}`, status)))
+			s.sendToUpstream(codec.NewResult(request.ID, formatPayload(`{"status":%q}`, status)))
 		}
 	}
 	replyIfComplete()
 	for _, payload := range payloads {
-		s.relayUpstreamCall(clearProfileAction, payload, func(reply Frame) {
+		s.relayUpstreamCall(codec.ActionClearProfile, payload, func(reply codec.Frame) {
 			remainingCount--
 			if reply.IsAccepted() {
 				status = "Accepted"
@@ -225,22 +221,22 @@ func (s *Session) filterClear(request Frame) {
 	}
 }
 
-func (c *clearCall) narrow(version Version) (payloads []jsontext.Value) {
+func (c *clearCall) narrow(version codec.Version) (payloads []jsontext.Value) {
 	if id := cmp.Or(c.ID, c.ProfileID); id != nil {
 		// Firmware may take 0 or -1 for a missing id, and clear everything.
 		if isOwnProfile(id) || *id <= 0 {
 			return nil
 		}
-		payloads = append(payloads, clearCriteria{id: *id, purpose: purposeTransactionDefault}.encode(version))
-		if version == Version16 {
-			payloads = append(payloads, clearCriteria{id: *id, purpose: purposeTransaction}.encode(version))
+		payloads = append(payloads, version.NewProfileClear(codec.ClearCriteria{ID: *id, Purpose: codec.PurposeTransactionDefault}).Payload)
+		if version == codec.Version16 {
+			payloads = append(payloads, version.NewProfileClear(codec.ClearCriteria{ID: *id, Purpose: codec.PurposeTransaction}).Payload)
 		}
 		return payloads
 	}
 	criteria := cmp.Or(c.Criteria, &c.criteriaFields)
-	for _, purpose := range []string{purposeTransactionDefault, purposeTransaction} {
+	for _, purpose := range []string{codec.PurposeTransactionDefault, codec.PurposeTransaction} {
 		if criteria.Purpose == "" || criteria.Purpose == purpose {
-			payloads = append(payloads, clearCriteria{purpose: purpose, level: criteria.Level, connector: cmp.Or(criteria.ConnectorID, criteria.EVSEID)}.encode(version))
+			payloads = append(payloads, version.NewProfileClear(codec.ClearCriteria{Purpose: purpose, Level: criteria.Level, OutletID: cmp.Or(criteria.ConnectorID, criteria.EVSEID)}).Payload)
 		}
 	}
 	return payloads

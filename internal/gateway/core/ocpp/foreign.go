@@ -5,29 +5,31 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/profile"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
 // This file has the parts of a setup that remove foreign profiles at the risk of removing the gateway's own.
 
 // selectSingleProfile selects it as a default profile. As a maximum profile it has the guard's level, or can only lower the limit.
-func selectSingleProfile() clearCriteria {
-	return clearCriteria{id: singleProfileID, purpose: purposeTransactionDefault, level: new(int32(guardLevel))}
+func selectSingleProfile() codec.ClearCriteria {
+	return codec.ClearCriteria{ID: profile.SingleID, Purpose: codec.PurposeTransactionDefault, Level: new(int32(profile.GuardLevel))}
 }
 
 // mayMatchOwnProfile is true for an id, which some firmware ignores, and for a connector, to which some copies a default profile.
-func (c clearCriteria) mayMatchOwnProfile() bool {
-	return c.id != 0 || c.connector != nil
+func mayMatchOwnProfile(criteria codec.ClearCriteria) bool {
+	return criteria.ID != 0 || criteria.OutletID != nil
 }
 
 // clearAll calls next once the charger holds no profile that matches any of remaining.
-func (s *Session) clearAll(remaining []clearCriteria, next func()) {
+func (s *Session) clearAll(remaining []codec.ClearCriteria, next func()) {
 	if len(remaining) == 0 {
 		next()
 		return
 	}
 	s.queueClear(remaining[0], func(hasRemoved bool) {
-		mayLackOwn := hasRemoved && remaining[0].mayMatchOwnProfile()
+		mayLackOwn := hasRemoved && mayMatchOwnProfile(remaining[0])
 		s.restoreLease(mayLackOwn)
 		if mayLackOwn && s.setup.hasGuard {
 			s.setup.hasGuard = false
@@ -40,9 +42,9 @@ func (s *Session) clearAll(remaining []clearCriteria, next func()) {
 
 // clearAboveSingleProfile removes what would override the only profile of a charger without a guard.
 func (s *Session) clearAboveSingleProfile() {
-	s.queueSetupCall(s.newSettingRead(stackLevelSetting, func(_ time.Time, value string, _ Frame) {
+	s.queueSetupCall(s.newSettingRead(codec.SettingStackLevel, func(_ time.Time, value string, _ codec.Frame) {
 		highestLevel, _ := strconv.Atoi(value) // An unknown level counts as that of the lease.
-		s.clearAll(s.listForeignProfiles(int32(min(max(highestLevel, leaseLevel), maxStackLevel)), leaseLevel, s.grants.holdsTransactionDefault), func() {
+		s.clearAll(s.listForeignProfiles(int32(min(max(highestLevel, profile.LeaseLevel), maxStackLevel)), profile.LeaseLevel, s.grants.holdsTransactionDefault), func() {
 			if s.grants.holdsTransactionDefault {
 				s.clearOverridingDefaults(s.listConnectorDefaults())
 			}
@@ -52,7 +54,7 @@ func (s *Session) clearAboveSingleProfile() {
 
 // clearOverridingDefaults skips each connector that shows the limit of the single
 // profile. libocpp copies that profile to each connector in OCPP 1.6, so the clear would leave it unlimited.
-func (s *Session) clearOverridingDefaults(remaining []clearCriteria) {
+func (s *Session) clearOverridingDefaults(remaining []codec.ClearCriteria) {
 	if len(remaining) == 0 {
 		return
 	}
@@ -61,7 +63,7 @@ func (s *Session) clearOverridingDefaults(remaining []clearCriteria) {
 		s.clearAll(remaining[:1], next)
 		return
 	}
-	s.readConnectorLimit(*remaining[0].connector, func(shownLimit, expectedLimit int64) {
+	s.readConnectorLimit(*remaining[0].OutletID, func(shownLimit, expectedLimit int64) {
 		if shownLimit == expectedLimit {
 			s.setup.skippedDefaults = append(s.setup.skippedDefaults, skippedDefault{remaining[0], shownLimit, shownLimit, shownLimit})
 			next()
@@ -77,26 +79,25 @@ const unknownLimit = -1
 func (s *Session) readConnectorLimit(connectorID int32, next func(shownLimit, expectedLimit int64)) {
 	var accepted *chargerpb.Grant
 	s.queueSetupCall(&call{
-		action:  readingAction,
-		payload: formatPayload(`{%q:%d,"duration":1,"chargingRateUnit":%q}`, s.config.Version.choose("connectorId", "evseId"), connectorID, getRateUnit(s.grants.encoding)),
+		Call: s.config.Version.NewScheduleQuery(connectorID, 1, profile.GetRateUnit(s.grants.encoding)),
 		prepare: func(time.Time) bool {
 			accepted = s.grants.accepted
 			return true
 		},
-		handleReply: func(now time.Time, reply Frame) {
+		handleReply: func(now time.Time, reply codec.Frame) {
 			schedule, shownLimit := parseCompositeSchedule(reply), int64(unknownLimit)
 			if shown := cmp.Or(schedule.amps, schedule.watts); shown != nil {
 				shownLimit = int64(*shown)
 			}
-			expectedAmps := profileForms[s.setup.formIndex].newProfile(accepted).findAmps(cmp.Or(schedule.start, now))
-			next(shownLimit, convertLimit(expectedAmps, accepted.Ocpp.Encoding))
+			expectedAmps := profile.Forms[s.setup.formIndex].NewProfile(accepted).FindAmps(cmp.Or(schedule.start, now))
+			next(shownLimit, profile.ConvertLimit(expectedAmps, accepted.Ocpp.Encoding))
 		},
 	})
 }
 
 // skippedDefault is a connector that has shown the limit of the single profile. A foreign profile may have the same limit.
 type skippedDefault struct {
-	criteria   clearCriteria
+	criteria   codec.ClearCriteria
 	shownLimit int64
 	// These are the limits for which it was last read with and without a transaction.
 	occupiedCheckLimit, vacantCheckLimit int64
@@ -104,17 +105,17 @@ type skippedDefault struct {
 
 // recheckSkippedDefaults reads each connector again once a grant, a step or the end of the lease has changed its limit.
 func (s *Session) recheckSkippedDefaults() {
-	form, accepted := profileForms[s.setup.formIndex], s.grants.accepted
-	if len(s.setup.skippedDefaults) == 0 || !s.grants.holdsTransactionDefault || !form.isSingle {
+	form, accepted := profile.Forms[s.setup.formIndex], s.grants.accepted
+	if len(s.setup.skippedDefaults) == 0 || !s.grants.holdsTransactionDefault || !form.IsSingle {
 		return
 	}
 	currentAmps := accepted.LimitAmps
-	if profile, chargerTime := form.newProfile(accepted), s.clock.schedule.start; !s.clock.lacksClock && chargerTime.After(profile.Start) {
-		currentAmps = profile.findAmps(chargerTime)
+	if written, chargerTime := form.NewProfile(accepted), s.clock.schedule.start; !s.clock.lacksClock && chargerTime.After(written.Start) {
+		currentAmps = written.FindAmps(chargerTime)
 	}
-	limit, waiting := convertLimit(currentAmps, accepted.Ocpp.Encoding), s.setup.skippedDefaults[:0]
+	limit, waiting := profile.ConvertLimit(currentAmps, accepted.Ocpp.Encoding), s.setup.skippedDefaults[:0]
 	for _, skipped := range s.setup.skippedDefaults {
-		switch isOccupied := s.station.hasTransactionAt(*skipped.criteria.connector); {
+		switch isOccupied := s.station.hasTransactionAt(*skipped.criteria.OutletID); {
 		case isOccupied && limit != skipped.occupiedCheckLimit:
 			skipped.occupiedCheckLimit = limit
 			s.recheckDefault(skipped, true)
@@ -133,12 +134,12 @@ func (s *Session) recheckSkippedDefaults() {
 func (s *Session) recheckDefault(skipped skippedDefault, isOccupied bool) {
 	clearIf := func(isForeign bool) {
 		if isForeign {
-			s.clearAll([]clearCriteria{skipped.criteria}, func() {})
+			s.clearAll([]codec.ClearCriteria{skipped.criteria}, func() {})
 		} else {
 			s.setup.skippedDefaults = append(s.setup.skippedDefaults, skipped)
 		}
 	}
-	s.readConnectorLimit(*skipped.criteria.connector, func(shownLimit, expectedLimit int64) {
+	s.readConnectorLimit(*skipped.criteria.OutletID, func(shownLimit, expectedLimit int64) {
 		switch {
 		case shownLimit == expectedLimit && shownLimit != skipped.shownLimit:
 		case shownLimit == expectedLimit || isOccupied || shownLimit != skipped.shownLimit:
@@ -160,9 +161,9 @@ func (s *Session) mayRemoveGuard(now time.Time) bool {
 // clearGuardLevel precedes the guard, because some models keep two profiles at one level. At others it removes
 // the lease too, so it is only for a setup that earns trust, which is not repeated on each connection.
 func (s *Session) clearGuardLevel(next func(isCleared bool)) {
-	removal := s.newClearCall(s.selectLevel(guardLevel))
+	removal := s.newClearCall(s.selectLevel(profile.GuardLevel))
 	removal.prepare = s.mayRemoveGuard
-	removal.handleReply = func(_ time.Time, reply Frame) {
+	removal.handleReply = func(_ time.Time, reply codec.Frame) {
 		s.restoreLease(reply.IsAccepted()) // Some firmware takes level 0 for a missing field.
 		next(isClearDone(reply))
 	}
@@ -171,7 +172,7 @@ func (s *Session) clearGuardLevel(next func(isCleared bool)) {
 
 // hasOwnLeaseLevel reports whether no foreign profile shares the purpose and the level of the lease.
 func (s *Session) hasOwnLeaseLevel() bool {
-	return s.grants.ownLeasePurpose == getPurpose(s.config.Version, s.grants.encoding.UsesTransactionDefault)
+	return s.grants.ownLeasePurpose == profile.GetPurpose(s.config.Version, s.grants.encoding.UsesTransactionDefault)
 }
 
 // restoreLease writes the lease again if a clear may have removed it.
@@ -184,25 +185,25 @@ func (s *Session) restoreLease(mayBeRemoved bool) {
 // clearLeaseLevelUnderCopy first writes the accepted lease under the guard's id and level, so that the limit stays
 // the same throughout. The next accepted lease resumes the setup. If there is no copy, it calls skip instead.
 func (s *Session) clearLeaseLevelUnderCopy(skip func()) {
-	write := &call{kind: profileCall, action: setProfileAction}
+	write := &call{kind: profileCall}
 	write.prepare = func(now time.Time) bool {
-		leaseCopy := profileForm{lacksClock: s.clock.lacksClock}.newProfile(s.grants.accepted)
-		leaseCopy.ID, leaseCopy.Level = GuardProfileID, guardLevel
-		write.payload = leaseCopy.Encode(s.config.Version, s.grants.accepted.Ocpp.Encoding)
+		leaseCopy := profile.Form{LacksClock: s.clock.lacksClock}.NewProfile(s.grants.accepted)
+		leaseCopy.ID, leaseCopy.Level = profile.GuardID, profile.GuardLevel
+		write.Call = s.config.Version.NewProfileWrite(leaseCopy.Convert(s.config.Version, s.grants.accepted.Ocpp.Encoding))
 		return s.mayRemoveGuard(now)
 	}
-	write.handleReply = func(_ time.Time, reply Frame) {
+	write.handleReply = func(_ time.Time, reply codec.Frame) {
 		if !reply.IsAccepted() {
 			skip()
 			return
 		}
 		// A lower lease that preceded this clear would give way to the copy.
-		criteria := s.selectLevel(leaseLevel)
+		criteria := s.selectLevel(profile.LeaseLevel)
 		removal := s.newClearCall(criteria)
 		removal.kind = profileCall
-		removal.handleReply = func(_ time.Time, reply Frame) {
+		removal.handleReply = func(_ time.Time, reply codec.Frame) {
 			if s.grants.ownLeasePurpose, s.grants.profileIDs.acceptedID = "", 0; isClearDone(reply) {
-				s.grants.ownLeasePurpose = criteria.purpose
+				s.grants.ownLeasePurpose = criteria.Purpose
 			}
 			s.restoreLease(true)
 		}
@@ -215,7 +216,7 @@ func (s *Session) clearLeaseLevelUnderCopy(skip func()) {
 // clearLeaseLevelUnderGuard is for a charger that has had no copy of the lease. It leaves the charger at the
 // guard's 0 A for a moment, so under a higher limit it is skipped unless a cap will rely on the charger.
 func (s *Session) clearLeaseLevelUnderGuard() {
-	g, criteria, isSent := &s.grants, s.selectLevel(leaseLevel), false
+	g, criteria, isSent := &s.grants, s.selectLevel(profile.LeaseLevel), false
 	removal := s.newClearCall(criteria)
 	removal.prepare = func(now time.Time) bool {
 		if isSent = !s.hasOwnLeaseLevel() && (g.accepted.LimitAmps == 0 || g.highest.Ocpp.EarnsTrust); isSent {
@@ -227,13 +228,13 @@ func (s *Session) clearLeaseLevelUnderGuard() {
 		}
 		return isSent
 	}
-	removal.handleReply = func(now time.Time, reply Frame) {
+	removal.handleReply = func(now time.Time, reply codec.Frame) {
 		if isSent && !isClearDone(reply) {
 			s.failClear(now, reply)
 			return
 		}
 		if isSent {
-			g.ownLeasePurpose = criteria.purpose
+			g.ownLeasePurpose = criteria.Purpose
 		}
 		s.finishSetup()
 	}

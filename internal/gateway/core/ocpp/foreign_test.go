@@ -9,7 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/profile"
 	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
@@ -21,7 +22,7 @@ func (h *harness) setConnectorDefault(stackLevel string) {
 }
 
 func TestSetupClearsTheLevelOfTheLeaseAgainAfterAnEditOfLimitMode(t *testing.T) {
-	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		for _, reconnects := range []bool{false, true} {
 			h := newHarness(t, version)
 			h.repeatsSetup = true
@@ -41,7 +42,7 @@ func TestSetupClearsTheLevelOfTheLeaseAgainAfterAnEditOfLimitMode(t *testing.T) 
 }
 
 func TestForeignDefaultThatEqualsTheFirstGrantIsCleared(t *testing.T) {
-	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		for _, becomesVacant := range []bool{false, true} {
 			h := newHarness(t, version, withQuirks(ocppcharger.LacksMaximumProfile))
 			h.repeatsSetup = true
@@ -61,7 +62,7 @@ func TestForeignDefaultThatEqualsTheFirstGrantIsCleared(t *testing.T) {
 
 func TestVacantConnectorKeepsTheCopyOfTheOnlyProfile(t *testing.T) {
 	for _, hasVehicleAtSetup := range []bool{false, true} {
-		h := newHarness(t, ocpp.Version16, withQuirks(ocppcharger.LacksMaximumProfile))
+		h := newHarness(t, codec.Version16, withQuirks(ocppcharger.LacksMaximumProfile))
 		h.repeatsSetup = true
 		if hasVehicleAtSetup {
 			h.plug()
@@ -78,7 +79,7 @@ func TestVacantConnectorKeepsTheCopyOfTheOnlyProfile(t *testing.T) {
 }
 
 func TestChargerWithoutTrustKeepsItsLimitAtAModelThatIgnoresLevelZeroInAClear(t *testing.T) {
-	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		h := newHarness(t, version)
 		h.repeatsSetup = true
 		h.plug()
@@ -94,10 +95,10 @@ func TestChargerWithoutTrustKeepsItsLimitAtAModelThatIgnoresLevelZeroInAClear(t 
 
 func TestSetupOfAModelThatRejectsAHeldIDBacksOff(t *testing.T) {
 	for _, earnsTrust := range []bool{false, true} {
-		h := newHarness(t, ocpp.Version16)
+		h := newHarness(t, codec.Version16)
 		h.repeatsSetup = true
 		levelsByID, writeCount := map[int]int{}, 0
-		h.interceptCall = func(call ocpp.Frame) string {
+		h.interceptCall = func(call codec.Frame) string {
 			var fields struct {
 				Level   *int `json:"stackLevel"`
 				ID      int  `json:"id"`
@@ -118,7 +119,7 @@ func TestSetupOfAModelThatRejectsAHeldIDBacksOff(t *testing.T) {
 			}
 			return ""
 		}
-		levelsByID[ocpp.LeaseProfileID] = 1
+		levelsByID[profile.LeaseID] = 1
 		h.sendChangedGrant(func(grant *chargerpb.OcppGrant) { grant.EarnsTrust = earnsTrust })
 		h.advance(2 * time.Minute)
 		writeCount = 0
@@ -128,7 +129,7 @@ func TestSetupOfAModelThatRejectsAHeldIDBacksOff(t *testing.T) {
 }
 
 func TestTransactionWithAnEqualForeignDefaultDropsToItsFallback(t *testing.T) {
-	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		h := newHarness(t, version, withQuirks(ocppcharger.LacksMaximumProfile))
 		h.repeatsSetup = true
 		h.setConnectorDefault("0")
@@ -140,7 +141,7 @@ func TestTransactionWithAnEqualForeignDefaultDropsToItsFallback(t *testing.T) {
 }
 
 func TestTwoGrantsWithTheSameConnectorLimitRuleOutNoForeignDefault(t *testing.T) {
-	h := newHarness(t, ocpp.Version16, withQuirks(ocppcharger.LacksMaximumProfile))
+	h := newHarness(t, codec.Version16, withQuirks(ocppcharger.LacksMaximumProfile))
 	h.repeatsSetup, h.encoding.Divisor = true, 2
 	h.setConnectorDefault("0")
 	h.plug()
@@ -152,9 +153,9 @@ func TestTwoGrantsWithTheSameConnectorLimitRuleOutNoForeignDefault(t *testing.T)
 
 func TestVacantConnectorThatKeepsItsLimitIsClearedUnlessThatMayBeItsMaximum(t *testing.T) {
 	for stationLimit, expectedCount := range map[string]int{"10": 1, "0": 1, "40": 1, "16": 0, "32": 0} {
-		h := newHarness(t, ocpp.Version16, withQuirks(ocppcharger.LacksMaximumProfile))
+		h := newHarness(t, codec.Version16, withQuirks(ocppcharger.LacksMaximumProfile))
 		h.repeatsSetup = true
-		h.interceptCall = func(call ocpp.Frame) string {
+		h.interceptCall = func(call codec.Frame) string {
 			limit := stationLimit
 			if call.Action != "GetCompositeSchedule" {
 				return ""

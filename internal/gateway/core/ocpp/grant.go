@@ -7,12 +7,12 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/profile"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
 const (
-	setProfileAction   = "SetChargingProfile"
-	clearProfileAction = "ClearChargingProfile"
 	// maxIdleGrantDelay is the time that the owner has to replace a grant with requires_idle.
 	maxIdleGrantDelay = 5 * time.Second
 	// maxEarlierPauseCount is small, because a transaction that ends at 0 A does so in its first pause.
@@ -140,8 +140,8 @@ func (s *Session) getGrantDelay(renewalWait time.Duration) time.Duration {
 }
 
 func (s *Session) takeGrantCall(now time.Time) *call {
-	grant, form := s.grants.unsent, profileForms[s.setup.formIndex]
-	form.lacksClock = s.clock.lacksClock
+	grant, form := s.grants.unsent, profile.Forms[s.setup.formIndex]
+	form.LacksClock = s.clock.lacksClock
 	if grant.Ocpp.RequiresGuard && s.grants.mayLackGuard() {
 		return s.newGuardRepairCall(grant)
 	}
@@ -150,7 +150,7 @@ func (s *Session) takeGrantCall(now time.Time) *call {
 		s.vetoEndedTransactions(now)
 	}
 	sent := s.newGrantCall(grant, form)
-	sent.handleReply = func(now time.Time, reply Frame) {
+	sent.handleReply = func(now time.Time, reply codec.Frame) {
 		switch {
 		case reply.IsAccepted(): // Nothing else acknowledges (O2).
 			s.recordAcceptance(now, sent.sentAt, grant, form)
@@ -166,11 +166,10 @@ func (s *Session) takeGrantCall(now time.Time) *call {
 
 // newGrantCall returns a call whose message id names the grant, so that a charger's
 // log can be matched with the controller's.
-func (s *Session) newGrantCall(grant *chargerpb.Grant, form profileForm) *call {
+func (s *Session) newGrantCall(grant *chargerpb.Grant, form profile.Form) *call {
 	return &call{
-		kind:    profileCall,
-		action:  setProfileAction,
-		payload: form.encodeGrant(s.config.Version, grant),
+		kind: profileCall,
+		Call: s.config.Version.NewProfileWrite(form.ConvertGrant(s.config.Version, grant)),
 		idPrefix: strconv.FormatUint(grant.Epoch, idBase) + "." + strconv.FormatUint(grant.Sequence, idBase) + "." +
 			strconv.FormatUint(grant.RuleVersion, idBase),
 	}
@@ -190,17 +189,17 @@ func (s *Session) repeatDroppedGrant(now time.Time) {
 	}
 }
 
-func (s *Session) recordAcceptance(now, sentAt time.Time, grant *chargerpb.Grant, form profileForm) {
+func (s *Session) recordAcceptance(now, sentAt time.Time, grant *chargerpb.Grant, form profile.Form) {
 	g := &s.grants
 	wasPaused := g.isPaused(now)
 	if g.mayBePaused {
-		g.pauseStart = guardStart
+		g.pauseStart = profile.GuardStart
 	}
-	profile := form.newProfile(grant)
-	g.profileIDs.recordAcceptance(profile.ID)
-	s.sharedLimit.recordProfile(now, profile, grant.Ocpp.Encoding)
+	written := form.NewProfile(grant)
+	g.profileIDs.recordAcceptance(written.ID)
+	s.sharedLimit.recordProfile(now, written, grant.Ocpp.Encoding)
 	s.retainLastPause()
-	g.recordPause(now, profile.findPauseStart())
+	g.recordPause(now, written.FindPauseStart())
 	if g.mayBePaused || !wasPaused && g.isPaused(now) {
 		g.pauseRoundTrip = now.Sub(sentAt)
 		s.judgeEndsAgain() // The charger may report an end before it replies.
@@ -210,7 +209,7 @@ func (s *Session) recordAcceptance(now, sentAt time.Time, grant *chargerpb.Grant
 	g.mayBePaused = false
 	g.accepted = grant
 	s.station.recordLimit(grant.LimitAmps)
-	g.holdsTransactionDefault = form.usesTransactionDefault || grant.Ocpp.Encoding.UsesTransactionDefault
+	g.holdsTransactionDefault = form.UsesTransactionDefault || grant.Ocpp.Encoding.UsesTransactionDefault
 	g.refusal = nil
 	s.isStatusDue = true
 	if s.boot.phase == bootRead {
@@ -277,7 +276,7 @@ func (g *grantState) findEndedPause(instant time.Time) pauseInterval {
 	return pauseInterval{}
 }
 
-func (s *Session) recordRefusal(now time.Time, grant *chargerpb.Grant, reply Frame) {
+func (s *Session) recordRefusal(now time.Time, grant *chargerpb.Grant, reply codec.Frame) {
 	if g := &s.grants; g.refusal == nil && !grant.Ocpp.IsSetup && !g.isPaused(now) {
 		// A failed write may have left only the guard.
 		s.retainLastPause()
@@ -292,17 +291,12 @@ func (s *Session) recordRefusal(now time.Time, grant *chargerpb.Grant, reply Fra
 	s.grants.refusal = &chargerpb.OcppRefusal{
 		Epoch:         grant.Epoch,
 		Sequence:      grant.Sequence,
-		IsUnsupported: isUnsupported(reply),
-		Description:   fmt.Sprintf("%s: %s", setProfileAction, reply.GetStatus()),
+		IsUnsupported: reply.IsUnsupported(),
+		Description:   fmt.Sprintf("%s: %s", codec.ActionSetProfile, reply.GetStatus()),
 	}
-}
-
-func isUnsupported(reply Frame) bool {
-	status := reply.GetStatus()
-	return status == "NotSupported" || status == "NotImplemented"
 }
 
 // findAcceptedAmps returns the limit of the accepted grant at now. There must be one.
 func (s *Session) findAcceptedAmps(now time.Time) int32 {
-	return profileForms[s.setup.formIndex].newProfile(s.grants.accepted).findAmps(now)
+	return profile.Forms[s.setup.formIndex].NewProfile(s.grants.accepted).FindAmps(now)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
@@ -33,7 +34,7 @@ func (s *Session) buildHandover(now time.Time) *chargerpb.OcppHandover {
 				handover.VetoedOutletIds = append(handover.VetoedOutletIds, int32(id))
 			}
 			// In OCPP 2.0.1 that list only prevents an offer, which a vehicle that has not finished must not lose.
-			awaitsCurrent := s.config.Version == Version201 && s.station.outlets[id].demand > demandNone && t.offer == (offer{})
+			awaitsCurrent := s.config.Version == codec.Version201 && s.station.outlets[id].demand > demandNone && t.offer == (offer{})
 			if t.isVetoed && (t.hasVehicleLeft || awaitsCurrent) {
 				handover.VacatedOutletIds = append(handover.VacatedOutletIds, int32(id))
 			}
@@ -94,7 +95,7 @@ func (s *Session) applyHandover(now time.Time, handover *chargerpb.OcppHandover)
 		s.inheritTransaction(now, earlier, false)
 	}
 	for id := int32(1); s.station.mayHaveStopped && id <= s.grants.encoding.ConnectorCount; id++ {
-		if o := s.station.getOutlet(id); o.transaction.stopSentAt.IsZero() && s.config.Version == Version16 {
+		if o := s.station.getOutlet(id); o.transaction.stopSentAt.IsZero() && s.config.Version == codec.Version16 {
 			o.transaction.stopSentAt = now.Add(-stopRetryDelay)
 			if o.transaction.isFinishing {
 				s.recordFinishing(now, o)
@@ -160,7 +161,7 @@ func (s *Session) inheritTransaction(now time.Time, earlier *chargerpb.OcppTrans
 		if earlier.StartWh != nil {
 			t.inherited = earlier
 		}
-		if s.config.Version == Version201 && t.id != "" {
+		if s.config.Version == codec.Version201 && t.id != "" {
 			s.confirmTransaction(earlier.OutletId, t.id)
 		}
 	}
@@ -168,11 +169,11 @@ func (s *Session) inheritTransaction(now time.Time, earlier *chargerpb.OcppTrans
 
 // confirmTransaction finds an end that was reported after the last handover. In OCPP 2.0.1 no status shows it.
 func (s *Session) confirmTransaction(outletID int32, transactionID string) {
-	s.queueCall(&call{action: "GetTransactionStatus", payload: formatPayload(`{"transactionId":%s}`, transactionID), handleReply: func(_ time.Time, reply Frame) {
+	s.queueCall(&call{Call: codec.Call{Action: "GetTransactionStatus", Payload: formatPayload(`{"transactionId":%s}`, transactionID)}, handleReply: func(_ time.Time, reply codec.Frame) {
 		var status struct {
-			IsOngoing lenientString `json:"ongoingIndicator"`
+			IsOngoing codec.Text `json:"ongoingIndicator"`
 		}
-		_ = decodeLeniently(reply.Payload, &status) // Without an answer it counts as running.
+		_ = codec.DecodeLeniently(reply.Payload, &status) // Without an answer it counts as running.
 		if t := &s.station.outlets[outletID].transaction; status.IsOngoing == "false" && t.id == transactionID && t.state == transactionRunning {
 			t.state, t.isEndUnseen = transactionEnded, true
 			if !t.stopSentAt.IsZero() {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
@@ -20,8 +21,8 @@ const (
 // selectUnrelayedFrames returns the calls that the charger may not repeat, as far as they fit.
 // The more important ones get the room first, and an only copy is abridged before another call is left out.
 // Any other call is compressed before an only copy is left out.
-func (s *Session) selectUnrelayedFrames() (selected map[*request]Frame, compressedPayloads map[*request][]byte) {
-	selected, compressedPayloads = map[*request]Frame{}, map[*request][]byte{}
+func (s *Session) selectUnrelayedFrames() (selected map[*request]codec.Frame, compressedPayloads map[*request][]byte) {
+	selected, compressedPayloads = map[*request]codec.Frame{}, map[*request][]byte{}
 	byteCount, expandedByteCount := 0, 0
 	addCompressed := func(r *request, abridgedByteCount int) (fits bool) {
 		if expandedByteCount+len(r.frame.Payload) > maxExpandedBytes || byteCount+abridgedByteCount+len(r.getCompressedPayload()) > maxHandoverBytes {
@@ -113,7 +114,7 @@ func (s *Session) inheritOutage(now time.Time, handover *chargerpb.OcppHandover)
 	}
 	states := slices.Clone(handover.GetBillingStates())
 	for _, message := range slices.Backward(handover.GetUnrelayedCalls()) {
-		if frame, err := parseFrame(message, true); err == nil {
+		if frame, isRecovered, err := codec.ParseChargerFrame(s.config.Version, message); err == nil || isRecovered {
 			inherited := newRequest(now, frame)
 			s.expandCopy(inherited, states)
 			s.inheritRequest(inherited, states)
@@ -140,8 +141,8 @@ func (s *Session) inheritRequest(inherited *request, states []*chargerpb.OcppBil
 	case version != s.config.Version:
 		return
 	case inherited.digest == o.firstBillingDigest, inherited.digest == s.config.History.cachedDigest,
-		action == bootAction && s.boot.firmwareVersion != "",
-		action == statusAction && slices.Contains(p.earlyStatusSubjects, inherited.parseSubject()):
+		action == codec.ActionBoot && s.boot.firmwareVersion != "",
+		action == codec.ActionStatus && slices.Contains(p.earlyStatusSubjects, inherited.parseSubject()):
 		return
 	case !inherited.isBilling:
 	case o.firstBillingDigest != 0 || isOnlyCopy:
@@ -153,18 +154,18 @@ func (s *Session) inheritRequest(inherited *request, states []*chargerpb.OcppBil
 }
 
 // findCallVersion returns the only version that has a call like frame, or "" if both may.
-func findCallVersion(frame Frame) Version {
+func findCallVersion(frame codec.Frame) codec.Version {
 	hasField := func(name string) bool { return bytes.Contains(frame.Payload, []byte(`"`+name+`"`)) }
 	switch frame.Action {
 	case "StartTransaction", "StopTransaction":
-		return Version16
+		return codec.Version16
 	case "TransactionEvent":
-		return Version201
-	case bootAction, statusAction, "MeterValues":
+		return codec.Version201
+	case codec.ActionBoot, codec.ActionStatus, "MeterValues":
 		if hasField("evseId") || hasField("chargingStation") {
-			return Version201
+			return codec.Version201
 		} else if hasField("connectorId") || hasField("chargePointVendor") {
-			return Version16
+			return codec.Version16
 		}
 	}
 	return ""
@@ -182,7 +183,7 @@ func (s *Session) inheritBillingState(now time.Time, state *chargerpb.OcppBillin
 	switch r := p.requests[index]; {
 	case len(state.Result) > 0 && r != p.inFlight:
 		if p.removeRequest(r); !r.isAnswered {
-			s.relayReply(now, r, NewResult("", state.Result))
+			s.relayReply(now, r, codec.NewResult("", state.Result))
 		}
 	case state.FirstErrorAt != 0:
 		r.firstErrorAt, r.isDeferred = time.Unix(state.FirstErrorAt, 0), state.IsDeferred || r.isOfOtherVersion

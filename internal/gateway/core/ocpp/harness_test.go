@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
@@ -39,20 +40,20 @@ type harness struct {
 	isStalled bool
 	// stallsAtAction, unless it is empty, sets isStalled at a call whose action ends with it.
 	stallsAtAction  string
-	sent            []ocpp.Frame
-	toUpstream      []ocpp.Frame
+	sent            []codec.Frame
+	toUpstream      []codec.Frame
 	upstreamFailure error
 	// interceptCall, if not nil, may return the payload of a result. The charger then does not get the call.
-	interceptCall func(call ocpp.Frame) string
+	interceptCall func(call codec.Frame) string
 }
 
-func forEachVersion(t *testing.T, test func(t *testing.T, version ocpp.Version)) {
-	for _, version := range []ocpp.Version{ocpp.Version16, ocpp.Version201} {
+func forEachVersion(t *testing.T, test func(t *testing.T, version codec.Version)) {
+	for _, version := range []codec.Version{codec.Version16, codec.Version201} {
 		t.Run(string(version), func(t *testing.T) { test(t, version) })
 	}
 }
 
-func newHarness(t *testing.T, version ocpp.Version, changes ...func(*harness, *ocppcharger.Config)) *harness {
+func newHarness(t *testing.T, version codec.Version, changes ...func(*harness, *ocppcharger.Config)) *harness {
 	h := &harness{
 		t:        t,
 		now:      time.Date(2030, time.March, 1, 12, 0, 0, 0, time.UTC),
@@ -121,9 +122,9 @@ func (h *harness) exchange() {
 // deliverMessages passes toCharger on, and returns the results of interceptCall.
 func (h *harness) deliverMessages() (results [][]byte) {
 	for index, frame := range h.appendFrames(nil, h.toCharger) {
-		if h.interceptCall != nil && frame.Type == ocpp.TypeCall {
+		if h.interceptCall != nil && frame.Type == codec.TypeCall {
 			if payload := h.interceptCall(frame); payload != "" {
-				results = append(results, ocpp.NewResult(frame.ID, []byte(payload)).Encode())
+				results = append(results, codec.NewResult(frame.ID, []byte(payload)).Encode())
 				continue
 			}
 		}
@@ -132,9 +133,9 @@ func (h *harness) deliverMessages() (results [][]byte) {
 	return results
 }
 
-func (h *harness) appendFrames(frames []ocpp.Frame, messages [][]byte) []ocpp.Frame {
+func (h *harness) appendFrames(frames []codec.Frame, messages [][]byte) []codec.Frame {
 	for _, message := range messages {
-		frame, err := ocpp.ParseFrame(message)
+		frame, err := codec.ParseFrame(message)
 		require.NoError(h.t, err)
 		frames = append(frames, frame)
 	}
@@ -182,8 +183,8 @@ func (h *harness) countSent(action string) (count int) {
 	return count
 }
 
-func getMaximumPurpose(version ocpp.Version) string {
-	if version == ocpp.Version16 {
+func getMaximumPurpose(version codec.Version) string {
+	if version == codec.Version16 {
 		return "ChargePointMaxProfile"
 	}
 	return "ChargingStationMaxProfile"

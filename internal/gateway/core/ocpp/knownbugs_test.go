@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 	"github.com/veltra-depots/ampgrant/test/knownbug"
@@ -24,7 +24,7 @@ func compareCount(name string, expected, actual int) error {
 }
 
 func TestEveryRejectedSampleArrivesOnceTheCSMSTakesIt(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version16)
+	h := newScriptedHarness(t, codec.Version16)
 	for index := range 20 {
 		require.NotEmpty(t, h.sendBilling("MeterValues", fmt.Sprintf(`{"transactionId":2,"index":%d}`, index), time.Hour, failOnText("transactionId", invalidError)))
 	}
@@ -33,7 +33,7 @@ func TestEveryRejectedSampleArrivesOnceTheCSMSTakesIt(t *testing.T) {
 }
 
 func TestBillingMessageWhoseReplyIsLostArrivesOnce(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version16)
+	h := newScriptedHarness(t, codec.Version16)
 	h.receive(`[2,"a","StopTransaction",%s]`, formatStop(1))
 	received := h.runCSMS(100*time.Millisecond, failOnText("StopTransaction", closesConnection))
 	stopCount := len(selectCalls(append(received, h.runCSMS(time.Minute, acceptEveryCall)...), "StopTransaction"))
@@ -41,8 +41,8 @@ func TestBillingMessageWhoseReplyIsLostArrivesOnce(t *testing.T) {
 }
 
 func TestCutIsInForceWithinASecondBehindASlowCallOfTheCSMS(t *testing.T) {
-	h := newProxyHarness(t, ocpp.Version16)
-	h.interceptCall = func(call ocpp.Frame) string {
+	h := newProxyHarness(t, codec.Version16)
+	h.interceptCall = func(call codec.Frame) string {
 		// The charger executes one call at a time, and takes seconds for this one.
 		h.isStalled = h.isStalled || call.Action == "UnlockConnector"
 		return ""
@@ -55,7 +55,7 @@ func TestCutIsInForceWithinASecondBehindASlowCallOfTheCSMS(t *testing.T) {
 }
 
 func TestTransactionThatEndedAtZeroIsResumedAfterAReconnect(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version201)
+	h := newScriptedHarness(t, codec.Version201)
 	h.reportStart(1, "DRIVER-A")
 	h.sendGrant(0, 0)
 	h.reportEnd(1, "", "Other", h.now)
@@ -67,7 +67,7 @@ func TestTransactionThatEndedAtZeroIsResumedAfterAReconnect(t *testing.T) {
 }
 
 func TestCurrentWithoutAPhaseShowsAnOverdrawOfThreePhases(t *testing.T) {
-	h := newHarness(t, ocpp.Version16, withQuirks(ocppcharger.LacksTrigger))
+	h := newHarness(t, codec.Version16, withQuirks(ocppcharger.LacksTrigger))
 	h.encoding.PhaseCount = 3
 	h.sendGrant(20, 6)
 	h.receiveSamples(1, formatSample("Current.Import", "Outlet", 30))
@@ -76,7 +76,7 @@ func TestCurrentWithoutAPhaseShowsAnOverdrawOfThreePhases(t *testing.T) {
 }
 
 func TestChargerWithAHiddenClockThatIsAheadGetsItsLimit(t *testing.T) {
-	h := newHarness(t, ocpp.Version16, withQuirks(ocppcharger.ShortScheduleError, ocppcharger.StuckClock))
+	h := newHarness(t, codec.Version16, withQuirks(ocppcharger.ShortScheduleError, ocppcharger.StuckClock))
 	h.charger.StepClock(time.Hour)
 	h.sendGrant(20, 6)
 	h.advance(15 * time.Second)
@@ -85,7 +85,7 @@ func TestChargerWithAHiddenClockThatIsAheadGetsItsLimit(t *testing.T) {
 }
 
 func TestLimitHoldsThroughAForwardStepOfTheClock(t *testing.T) {
-	h := newHarness(t, ocpp.Version16)
+	h := newHarness(t, codec.Version16)
 	h.sendGrant(20, 6)
 	h.charger.StepClock(time.Hour)
 	h.advance(time.Second)
@@ -93,7 +93,7 @@ func TestLimitHoldsThroughAForwardStepOfTheClock(t *testing.T) {
 }
 
 func TestHiddenClockThatIsBehindStopsNoVehicleBeforeAScheduledCap(t *testing.T) {
-	h := newHarness(t, ocpp.Version16, withQuirks(ocppcharger.ShortScheduleError, ocppcharger.StuckClock))
+	h := newHarness(t, codec.Version16, withQuirks(ocppcharger.ShortScheduleError, ocppcharger.StuckClock))
 	h.charger.StepClock(-10 * time.Minute)
 	grant := h.newGrant(20, 6)
 	grant.Steps = []*chargerpb.Step{{Clock: h.now.Add(20 * time.Second).UnixMicro(), MaxAmps: 10}}
@@ -103,7 +103,7 @@ func TestHiddenClockThatIsBehindStopsNoVehicleBeforeAScheduledCap(t *testing.T) 
 }
 
 func TestFailingStartHoldsUpNoLaterMessage(t *testing.T) {
-	h := newProxyHarness(t, ocpp.Version201)
+	h := newProxyHarness(t, codec.Version201)
 	h.plug()
 	h.charger.SetVehicle(0, ocppcharger.Vehicle{})
 	endCount := strings.Count(joinPayloads(h.runCSMS(20*time.Minute, failOnText(`"Started"`, "InternalError"))), `"Ended"`)
@@ -112,7 +112,7 @@ func TestFailingStartHoldsUpNoLaterMessage(t *testing.T) {
 
 // A charger with a single queue sends no Authorize until its billing message has a result.
 func TestBillingMessageLeavesTheChargersQueueInAnOutage(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version16)
+	h := newScriptedHarness(t, codec.Version16)
 	h.session.HandleUpstreamState(false)
 	h.receive(`[2,"a","StopTransaction",%s]`, formatStop(1))
 	h.advance(5 * time.Second)
@@ -120,7 +120,7 @@ func TestBillingMessageLeavesTheChargersQueueInAnOutage(t *testing.T) {
 }
 
 func TestOnlyCopyReachesTheCSMSWhileItsChargerIsSilent(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version16)
+	h := newScriptedHarness(t, codec.Version16)
 	require.NotEmpty(t, h.sendBilling("StopTransaction", formatStop(1), time.Hour, failOnText("transactionId", invalidError)))
 	h.isStalled = true
 	stopCount := len(selectCalls(h.runCSMS(16*time.Minute, acceptEveryCall), "StopTransaction"))
@@ -128,7 +128,7 @@ func TestOnlyCopyReachesTheCSMSWhileItsChargerIsSilent(t *testing.T) {
 }
 
 func TestStopThatNeitherTheStoreNorTheGatewayRemembersIsResumed(t *testing.T) {
-	h := newProxyHarness(t, ocpp.Version16)
+	h := newProxyHarness(t, codec.Version16)
 	h.plug()
 	h.runCSMS(10*time.Second, acceptEveryCall)
 	stored := h.handover
@@ -143,7 +143,7 @@ func TestStopThatNeitherTheStoreNorTheGatewayRemembersIsResumed(t *testing.T) {
 }
 
 func TestSlowChargerWhoseLimitKeepsChangingRenewsItsLeaseInTime(t *testing.T) {
-	h := newHarness(t, ocpp.Version16)
+	h := newHarness(t, codec.Version16)
 	h.sendGrant(20, 6)
 	h.isStalled = true
 	limitAmps, lowestAmps := int32(20), int32(20)
@@ -164,7 +164,7 @@ func TestSlowChargerWhoseLimitKeepsChangingRenewsItsLeaseInTime(t *testing.T) {
 }
 
 func TestPowerCycleEndsTheWarningOfASettingThatNeedsAReboot(t *testing.T) {
-	h := newProxyHarness(t, ocpp.Version16)
+	h := newProxyHarness(t, codec.Version16)
 	h.handover.BillingRisk = "it needs a Reset to apply its new TransactionMessageAttempts"
 	h.charger.Reboot()
 	h.reconnectInOutage()
@@ -179,7 +179,7 @@ func TestStopOfAnySizeKeepsItsSamplesInAReconnect(t *testing.T) {
 }
 
 func TestStopWithoutAnIDTagGetsTheIDOfItsDroppedStartAtTwoConnectors(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version16)
+	h := newScriptedHarness(t, codec.Version16)
 	h.encoding.ConnectorCount = 2
 	h.dropStart(1, "A")
 	h.endOutage(77)
@@ -188,7 +188,7 @@ func TestStopWithoutAnIDTagGetsTheIDOfItsDroppedStartAtTwoConnectors(t *testing.
 }
 
 func TestVacantConnectorWithAnEqualForeignDefaultDropsToItsFallback(t *testing.T) {
-	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		h := newHarness(t, version, withQuirks(ocppcharger.LacksMaximumProfile))
 		h.repeatsSetup = true
 		h.setConnectorDefault("0")
@@ -208,7 +208,7 @@ func TestTransactionThatWasStoppedInAnOutageIsResumed(t *testing.T) {
 }
 
 func TestTransactionFromBeforeTheUpgradeIsResumedAlthoughItsEndNamesNoDriver(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version201)
+	h := newScriptedHarness(t, codec.Version201)
 	h.reportStart(1, "DRIVER-A")
 	h.pauseAfterUpgrade("")
 	h.sendGrant(20, 6)
@@ -217,8 +217,8 @@ func TestTransactionFromBeforeTheUpgradeIsResumedAlthoughItsEndNamesNoDriver(t *
 }
 
 func TestModelWithTwoPeriodsTakesACutBeforeAScheduledCap(t *testing.T) {
-	h := newHarness(t, ocpp.Version16)
-	h.interceptCall = func(call ocpp.Frame) string {
+	h := newHarness(t, codec.Version16)
+	h.interceptCall = func(call codec.Frame) string {
 		if strings.Count(string(call.Payload), "startPeriod") > 2 {
 			return `{"status":"Rejected"}`
 		}
@@ -234,7 +234,7 @@ func TestModelWithTwoPeriodsTakesACutBeforeAScheduledCap(t *testing.T) {
 }
 
 func TestEnergyCountsFromAStartThatNoOwnerHasReceived(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version16)
+	h := newScriptedHarness(t, codec.Version16)
 	stored := h.handover
 	h.reportStart(1, "DRIVER-A")
 	h.handover = stored
@@ -245,7 +245,7 @@ func TestEnergyCountsFromAStartThatNoOwnerHasReceived(t *testing.T) {
 }
 
 func TestSessionWhoseIDWaitsInAnOutageIsStoppedWithoutUnlockingIt(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version16)
+	h := newScriptedHarness(t, codec.Version16)
 	h.dropStart(1, "DRIVER-A")
 	h.setRefusal(true)
 	knownbug.ExpectFailure(t, "ocpp-stop-without-id-ends-session", "got 1", compareCount("unlocks", 0, h.countSent("UnlockConnector")))
@@ -261,7 +261,7 @@ func TestStationThatDividesItsLimitWithAFullVehicleDemandsTheMinimumOfBoth(t *te
 }
 
 func TestLateReportOfAnEndIsResumedAfterAnEarlierReconnect(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version201)
+	h := newScriptedHarness(t, codec.Version201)
 	h.reportStart(1, "DRIVER-A")
 	h.reconnectProxy(20)
 	h.reportStatus("", "Occupied")
@@ -276,14 +276,14 @@ func TestLateReportOfAnEndIsResumedAfterAnEarlierReconnect(t *testing.T) {
 }
 
 func TestStationWhoseQueueNeverEmptiesIsResumed(t *testing.T) {
-	h := newQueueHarness(t, ocpp.Version16, queueModel{sampleInterval: 2 * time.Second, replyDelay: 3 * time.Second})
+	h := newQueueHarness(t, codec.Version16, queueModel{sampleInterval: 2 * time.Second, replyDelay: 3 * time.Second})
 	h.sendGrant(20, 20)
 	h.advanceQueue(time.Minute)
 	knownbug.ExpectFailure(t, "ocpp-busy-station-is-not-resumed", "got 0", compareCount("remote starts", 1, h.countSent("RemoteStartTransaction")))
 }
 
 func TestStalledLinkDeliversNoRemoteStartToTheNextVehicle(t *testing.T) {
-	h := newQueueHarness(t, ocpp.Version16, queueModel{})
+	h := newQueueHarness(t, codec.Version16, queueModel{})
 	h.sendGrant(20, 20)
 	h.advanceQueue(2 * time.Second)
 	h.isStalled = true
@@ -306,7 +306,7 @@ func TestConnectorsWithRotatedPhasesShowNoOverdraw(t *testing.T) {
 }
 
 func TestMeanFromBeforeACutShowsNoOverdrawWithoutPeriodicOrTriggeredSamples(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version16)
+	h := newScriptedHarness(t, codec.Version16)
 	h.reportStart(1, "DRIVER-A")
 	h.sendGrant(10, 10)
 	h.advance(time.Minute)
@@ -315,7 +315,7 @@ func TestMeanFromBeforeACutShowsNoOverdrawWithoutPeriodicOrTriggeredSamples(t *t
 }
 
 func TestRefusedSessionIsStoppedWithin15SecondsBehindASlowCSMS(t *testing.T) {
-	h := &queueHarness{harness: newScriptedHarness(t, ocpp.Version16), queueModel: queueModel{replyDelay: 5 * time.Second}}
+	h := &queueHarness{harness: newScriptedHarness(t, codec.Version16), queueModel: queueModel{replyDelay: 5 * time.Second}}
 	h.setRefusal(true)
 	h.queueStatus("Preparing")
 	h.queueStatus("Charging")
@@ -333,7 +333,7 @@ func TestFinishedVehicleGivesUpItsCurrentWithoutTriggerMessage(t *testing.T) {
 }
 
 func TestBusyStationIsResumedWithoutAnEarlierBurstOrWithAClockThatIsBehind(t *testing.T) {
-	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		for _, clockOffset := range []time.Duration{0, -5 * time.Second} {
 			h := newQueueHarness(t, version, queueModel{sampleInterval: 5 * time.Second, replyDelay: 3300 * time.Millisecond, clockOffset: clockOffset})
 			if clockOffset != 0 {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 )
 
 // OCPP has no conditional start, so a remote start that is delayed in transit can reach the next vehicle.
@@ -32,9 +34,9 @@ type sentResume struct {
 // parseIDToken takes the JSON of an id token of either version.
 func parseIDToken(idToken string) string {
 	var fields struct {
-		IDToken lenientString `json:"idToken"`
+		IDToken codec.Text `json:"idToken"`
 	}
-	_ = decodeLeniently([]byte(idToken), &fields) // In OCPP 1.6 it is a string.
+	_ = codec.DecodeLeniently([]byte(idToken), &fields) // In OCPP 1.6 it is a string.
 	return cmp.Or(string(fields.IDToken), idToken)
 }
 
@@ -99,8 +101,8 @@ func (s *Session) stopLateStart(now time.Time, outletID int) {
 	r.stopCount, r.stopSentAt = r.stopCount+1, now
 	s.scheduleStep(now.Add(stopRetryDelay))
 	transactionID := r.transactionID
-	stop := &call{action: s.config.Version.choose("RemoteStopTransaction", "RequestStopTransaction"), payload: formatPayload(`{"transactionId":%s}`, transactionID)}
-	stop.handleReply = func(_ time.Time, reply Frame) {
+	stop := &call{Call: codec.Call{Action: s.config.Version.Choose("RemoteStopTransaction", "RequestStopTransaction"), Payload: formatPayload(`{"transactionId":%s}`, transactionID)}}
+	stop.handleReply = func(_ time.Time, reply codec.Frame) {
 		if reply.IsAccepted() {
 			s.station.recordResumeEnd(transactionID)
 			s.station.lateStartWarning, s.isStatusDue = fmt.Sprintf("may have started transaction %s at connector %d for the next vehicle under the previous driver's id tag, "+

@@ -7,11 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 )
 
 // newDelayedResumeHarness returns a harness whose remote start for DRIVER-A waits in a stalled link, and gets replyStatus.
-func newDelayedResumeHarness(t *testing.T, version ocpp.Version, replyStatus string) *harness {
+func newDelayedResumeHarness(t *testing.T, version codec.Version, replyStatus string) *harness {
 	h := newQueueHarness(t, version, queueModel{})
 	h.stallsAtAction = "StartTransaction"
 	h.sendGrant(20, 20)
@@ -20,7 +20,7 @@ func newDelayedResumeHarness(t *testing.T, version ocpp.Version, replyStatus str
 	}
 	h.stallsAtAction = ""
 	require.Equal(t, 1, h.countRemoteStarts())
-	h.interceptCall = func(call ocpp.Frame) string {
+	h.interceptCall = func(call codec.Frame) string {
 		switch {
 		case strings.HasSuffix(call.Action, "StartTransaction"):
 			return `{"status":"` + replyStatus + `"}`
@@ -72,7 +72,7 @@ func TestTransactionOfARemoteStartThatFollowsAVacancyIsStopped(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+			forEachVersion(t, func(t *testing.T, version codec.Version) {
 				h := newDelayedResumeHarness(t, version, test.replyStatus)
 				test.run(h)
 				h.advance(6 * time.Second)
@@ -98,7 +98,7 @@ func TestTransactionOfARemoteStartThatFollowsAVacancyIsStopped(t *testing.T) {
 }
 
 func TestDriverWhoPlugsInAgainAfterAnUnsupportedRemoteStartIsNotStopped(t *testing.T) {
-	h := newDelayedResumeHarness(t, ocpp.Version16, "Accepted")
+	h := newDelayedResumeHarness(t, codec.Version16, "Accepted")
 	h.toCharger = nil
 	h.receive(`[4,%q,"NotSupported","",{}]`, selectCalls(h.sent, "RemoteStartTransaction")[0].ID)
 	h.endStall()

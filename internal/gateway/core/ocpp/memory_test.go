@@ -7,13 +7,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 )
 
 // This test is not parallel, so the allocations are its own.
 func TestDistinctKeysCostNoMoreMemoryThanAFewCopiesOfTheirMessage(t *testing.T) {
 	for _, prefix := range []string{`[2,"a","MeterValues",{`, `[2,"a","MeterValues",{"meterValue":[],"x":{`, `[3,"a",{`} {
-		h, message := newHarness(t, ocpp.Version16), []byte(prefix)
+		h, message := newHarness(t, codec.Version16), []byte(prefix)
 		for index := range 95_000 {
 			message = fmt.Appendf(message, `"%x":0,`, index)
 		}

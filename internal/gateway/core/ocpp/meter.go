@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
@@ -418,8 +419,8 @@ func (s *station) getUnsampledDuration(now time.Time, id int) time.Duration {
 // requestInheritedDraw asks for the reports that fillInheritedDraw needs, unless the first grant may still be on its way.
 func (s *Session) requestInheritedDraw(now time.Time) {
 	if s.grants.encoding == nil && now.Sub(s.openedAt) > handoverTimeout {
-		s.queueTrigger(s.config.Version.choose(statusAction, "TransactionEvent"), "")
-		s.queueTrigger("MeterValues", "")
+		s.queueTrigger(s.config.Version.Choose(codec.ActionStatus, "TransactionEvent"))
+		s.queueTrigger("MeterValues")
 	}
 }
 

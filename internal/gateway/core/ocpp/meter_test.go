@@ -8,13 +8,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
 func (h *harness) receiveSamples(connectorID int, samples string) {
-	h.receive(`[2,"a","MeterValues",{"connectorId":%d,"meterValue":[{"timestamp":%q,"sampledValue":[%s]}]}]`, connectorID, ocpp.FormatTime(h.now), samples)
+	h.receive(`[2,"a","MeterValues",{"connectorId":%d,"meterValue":[{"timestamp":%q,"sampledValue":[%s]}]}]`, connectorID, codec.FormatTime(h.now), samples)
 }
 
 func formatSample(measurand, location string, value int) string {
@@ -54,7 +54,7 @@ func TestInletSampleIsNotTakenForTheOutput(t *testing.T) {
 }
 
 func TestLoadOfTheBuildingIsNotThatOfAVacantCharger(t *testing.T) {
-	h := newHarness(t, ocpp.Version16)
+	h := newHarness(t, codec.Version16)
 	h.sendGrant(0, 0)
 	h.receiveSamples(0, formatSample("Current.Import", "Inlet", 50))
 	require.Nil(t, h.status.Ocpp.MeasuredAmps)
@@ -85,7 +85,7 @@ func TestInletOfTheStationCountsOnlyIfNoOutletIsSampled(t *testing.T) {
 }
 
 func TestDrawBeforeTheFirstGrantIsReportedOnRequest(t *testing.T) {
-	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		for _, limitAmps := range []int32{0, 21} {
 			h := newHarness(t, version, func(_ *harness, config *ocppcharger.Config) { config.MeterPeriod = time.Minute })
 			h.plug()
@@ -102,7 +102,7 @@ func TestDrawBeforeTheFirstGrantIsReportedOnRequest(t *testing.T) {
 
 func TestAlignedSampleCountsOnlyWithoutPeriodicOnes(t *testing.T) {
 	const aligned = `{"measurand":"Current.Import","context":"Sample.Clock","value":"%d"}`
-	h := newScriptedHarness(t, ocpp.Version16)
+	h := newScriptedHarness(t, codec.Version16)
 	h.reportStart(1, "DRIVER-A")
 	for _, test := range []struct {
 		sample       string
@@ -126,7 +126,7 @@ func TestAlignedSampleCountsOnlyWithoutPeriodicOnes(t *testing.T) {
 }
 
 func TestWattsAreConvertedByThePreviousVoltageWhileAVehicleMaySettle(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version16)
+	h := newScriptedHarness(t, codec.Version16)
 	h.charger.Config.WattsPerAmp = 1000
 	h.reportStart(1, "DRIVER-A")
 	for _, milliwatts := range []int64{1_000_000, 500_000} {
@@ -155,11 +155,11 @@ func TestAlignedSampleAboveTheLimitWaitsForATriggeredOne(t *testing.T) {
 		"no current":       {fmt.Sprintf(triggered, "Current.Import", 0), 18},
 		"another mean":     {`{"measurand":"Current.Import","context":"Sample.Clock","value":"19"}`, 19},
 	} {
-		h := newScriptedHarness(t, ocpp.Version16)
+		h := newScriptedHarness(t, codec.Version16)
 		h.reportStart(1, "DRIVER-A")
 		h.reconnectProxy(10)
 		h.reportStatus("Charging", "")
-		h.interceptCall = func(call ocpp.Frame) string {
+		h.interceptCall = func(call codec.Frame) string {
 			return map[string]string{"TriggerMessage": `{"status":"Accepted"}`}[call.Action]
 		}
 		h.sent = nil
@@ -178,7 +178,7 @@ func TestAlignedSampleAboveTheLimitWaitsForATriggeredOne(t *testing.T) {
 
 func TestOnlyAPeriodicSampleWithoutPowerShowsThatALimitInWattsIsUnchecked(t *testing.T) {
 	const current = `{"measurand":"Current.Import","context":%q,"value":"16"}`
-	h := newScriptedHarness(t, ocpp.Version16)
+	h := newScriptedHarness(t, codec.Version16)
 	h.reportStart(1, "DRIVER-A")
 	h.encoding.MilliwattsPerAmp = 230_000
 	for _, test := range []struct {
@@ -201,7 +201,7 @@ func TestOnlyAPeriodicSampleWithoutPowerShowsThatALimitInWattsIsUnchecked(t *tes
 
 func TestOwnerGetsNoPartialSumWhileAnAlignedSampleIsHeld(t *testing.T) {
 	h := newSharedLimitHarness(t)
-	h.interceptCall = func(call ocpp.Frame) string {
+	h.interceptCall = func(call codec.Frame) string {
 		return map[string]string{"TriggerMessage": `{"status":"Accepted"}`}[call.Action]
 	}
 	for index, amps := range []int{32, 6} {
@@ -215,7 +215,7 @@ func TestOwnerGetsNoPartialSumWhileAnAlignedSampleIsHeld(t *testing.T) {
 
 func TestMeanOfOneConnectorIsNotAddedToTheTriggeredSampleOfAnother(t *testing.T) {
 	h := newSharedLimitHarness(t)
-	h.interceptCall = func(call ocpp.Frame) string {
+	h.interceptCall = func(call codec.Frame) string {
 		return map[string]string{"TriggerMessage": `{"status":"Accepted"}`}[call.Action]
 	}
 	receiveCurrent := func(connectorID int, context string, amps int) {
@@ -248,7 +248,7 @@ func TestOnlyTheFirstMeanAfterTheEndOfATransactionIsDiscarded(t *testing.T) {
 
 func TestMeanThatExceedsTheLimitWithAHeldOneOutlastsTheReplacementOfThatOne(t *testing.T) {
 	h := newSharedLimitHarness(t)
-	h.interceptCall = func(call ocpp.Frame) string {
+	h.interceptCall = func(call codec.Frame) string {
 		return map[string]string{"TriggerMessage": `{"status":"Accepted"}`}[call.Action]
 	}
 	receiveCurrent := func(connectorID int, context string) {

@@ -6,12 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
 func newFinishedHarness(t *testing.T) *harness {
-	h := newScriptedHarness(t, ocpp.Version201)
+	h := newScriptedHarness(t, codec.Version201)
 	h.reportStart(1, "DRIVER-A")
 	h.reportEnd(1, "", "Local", h.now)
 	h.sendGrant(0, 0)
@@ -27,7 +27,7 @@ func (h *harness) requireDemand(expected chargerpb.OcppDemand) {
 func TestFinishedVehicleGivesUpItsCurrentAfterAReconnect(t *testing.T) {
 	for triggerStatus, expected := range map[string]chargerpb.OcppDemand{"Rejected": chargerpb.OcppDemand_OCPP_DEMAND_NONE, "Accepted": chargerpb.OcppDemand_OCPP_DEMAND_MAXIMUM} {
 		h := newFinishedHarness(t)
-		h.interceptCall = func(call ocpp.Frame) string {
+		h.interceptCall = func(call codec.Frame) string {
 			return map[string]string{"TriggerMessage": `{"status":"` + triggerStatus + `"}`}[call.Action]
 		}
 		h.connect()
@@ -53,7 +53,7 @@ func TestAuthorizationOffersCurrentToAFinishedVehicle(t *testing.T) {
 		h.replyFromUpstream(`{"idTokenInfo":{"status":"Blocked"}}`)
 		h.requireDemand(chargerpb.OcppDemand_OCPP_DEMAND_NONE)
 		if isRemote {
-			h.interceptCall = func(call ocpp.Frame) string {
+			h.interceptCall = func(call codec.Frame) string {
 				return map[string]string{"RequestStartTransaction": `{"status":"Accepted"}`}[call.Action]
 			}
 			h.callFromUpstream("RequestStartTransaction", `{"evseId":1}`)
@@ -69,7 +69,7 @@ func TestAuthorizationOffersCurrentToAFinishedVehicle(t *testing.T) {
 }
 
 func TestLateEndAtOnePlugEndsNoTransactionAtTheOther(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version201)
+	h := newScriptedHarness(t, codec.Version201)
 	h.reportStart(1, "DRIVER-A")
 	h.relayBilling("TransactionEvent", `{"eventType":"Started","evse":{"id":2},"transactionInfo":{"transactionId":"2","chargingState":"SuspendedEVSE"}}`)
 	h.reportStatus("", "Available")
@@ -78,11 +78,11 @@ func TestLateEndAtOnePlugEndsNoTransactionAtTheOther(t *testing.T) {
 }
 
 func TestVehicleThatHasPausedByItselfKeepsItsDemandAfterAReconnect(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version201)
+	h := newScriptedHarness(t, codec.Version201)
 	h.reportStart(1, "DRIVER-A")
 	h.relayBilling("TransactionEvent", `{"eventType":"Ended","transactionInfo":{"transactionId":"1","chargingState":"SuspendedEV","stoppedReason":"StoppedByEV"}}`)
 	h.sendGrant(0, 0)
-	h.interceptCall = func(call ocpp.Frame) string {
+	h.interceptCall = func(call codec.Frame) string {
 		return map[string]string{"TriggerMessage": `{"status":"Rejected"}`}[call.Action]
 	}
 	for range 2 {

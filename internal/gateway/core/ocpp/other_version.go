@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 )
 
 // The only copy of a billing message may be of the other OCPP version, after a change of the charger's. Nothing
@@ -22,12 +24,12 @@ type otherVersionState struct {
 }
 
 // BeginUpstreamDial precedes each dial of the CSMS. It returns the only version to offer, or "" for those of the charger.
-func (s *Session) BeginUpstreamDial() Version {
+func (s *Session) BeginUpstreamDial() codec.Version {
 	v := &s.proxy.otherVersion
 	if v.isInUse, v.isRequested = v.isRequested, false; !v.isInUse {
 		return ""
 	}
-	return Version(s.config.Version.choose(string(Version201), string(Version16)))
+	return codec.Version(s.config.Version.Choose(string(codec.Version201), string(codec.Version16)))
 }
 
 // stepOtherVersion ends an idle connection to the CSMS if the next call needs the version that it lacks.

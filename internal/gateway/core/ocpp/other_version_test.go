@@ -7,13 +7,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 )
 
 // newChangedVersionHarness returns a session of OCPP 2.0.1 that has the only copy of a StopTransaction.
 func newChangedVersionHarness(t *testing.T) *harness {
-	old := newScriptedHarness(t, ocpp.Version16)
+	old := newScriptedHarness(t, codec.Version16)
 	require.NotEmpty(t, old.sendBilling("StopTransaction", formatStop(1), time.Hour, failOnText("transactionId", invalidError)))
-	h := newProxyHarness(t, ocpp.Version201)
+	h := newProxyHarness(t, codec.Version201)
 	h.now, h.handover = old.now, old.handover
 	h.reconnectInOutage()
 	h.session.HandleUpstreamState(true)
@@ -21,18 +22,18 @@ func newChangedVersionHarness(t *testing.T) *harness {
 }
 
 // runDialingCSMS dials again after each failure, like a gateway. If otherReaction is "", the CSMS refuses OCPP 1.6.
-func (h *harness) runDialingCSMS(duration time.Duration, otherReaction string) (callsByVersion map[ocpp.Version][]ocpp.Frame, dialCount int) {
-	callsByVersion = map[ocpp.Version][]ocpp.Frame{}
-	version := ocpp.Version201
+func (h *harness) runDialingCSMS(duration time.Duration, otherReaction string) (callsByVersion map[codec.Version][]codec.Frame, dialCount int) {
+	callsByVersion = map[codec.Version][]codec.Frame{}
+	version := codec.Version201
 	for end := h.now.Add(duration); h.now.Before(end); {
 		require.NoError(h.t, h.failure)
 		if h.upstreamFailure != nil {
-			h.upstreamFailure, h.toUpstream, version = nil, nil, ocpp.Version201
+			h.upstreamFailure, h.toUpstream, version = nil, nil, codec.Version201
 			h.session.HandleUpstreamState(false)
-			if dialCount++; h.session.BeginUpstreamDial() == ocpp.Version16 {
-				version = ocpp.Version16
+			if dialCount++; h.session.BeginUpstreamDial() == codec.Version16 {
+				version = codec.Version16
 			}
-			if version == ocpp.Version16 && otherReaction == "" {
+			if version == codec.Version16 && otherReaction == "" {
 				h.session.HandleVersionMismatch()
 				h.upstreamFailure = ocpp.ErrUpstreamUnavailable
 				h.advance(time.Second)
@@ -47,10 +48,10 @@ func (h *harness) runDialingCSMS(duration time.Duration, otherReaction string) (
 		call := h.toUpstream[0]
 		h.toUpstream, callsByVersion[version] = h.toUpstream[1:], append(callsByVersion[version], call)
 		switch {
-		case version == ocpp.Version201 || otherReaction == acceptsCall:
-			h.session.HandleUpstreamMessage(h.now, ocpp.NewResult(call.ID, []byte(acceptsCall)).Encode())
+		case version == codec.Version201 || otherReaction == acceptsCall:
+			h.session.HandleUpstreamMessage(h.now, codec.NewResult(call.ID, []byte(acceptsCall)).Encode())
 		case otherReaction != ignoresCall:
-			h.session.HandleUpstreamMessage(h.now, ocpp.NewError(call.ID, otherReaction, "").Encode())
+			h.session.HandleUpstreamMessage(h.now, codec.NewError(call.ID, otherReaction, "").Encode())
 		}
 	}
 	return callsByVersion, dialCount
@@ -59,8 +60,8 @@ func (h *harness) runDialingCSMS(duration time.Duration, otherReaction string) (
 func TestOnlyCopyReachesTheCSMSAfterAChangeOfVersion(t *testing.T) {
 	h := newChangedVersionHarness(t)
 	calls, dialCount := h.runDialingCSMS(time.Minute, acceptsCall)
-	require.JSONEq(t, formatStop(1), joinPayloads(calls[ocpp.Version16]))
-	require.Empty(t, selectCalls(calls[ocpp.Version201], "StopTransaction"))
+	require.JSONEq(t, formatStop(1), joinPayloads(calls[codec.Version16]))
+	require.Empty(t, selectCalls(calls[codec.Version201], "StopTransaction"))
 	require.Equal(t, 2, dialCount)
 	require.Empty(t, h.handover.UnrelayedCalls)
 }
@@ -72,7 +73,7 @@ func TestCSMSThatTakesNoCopyOfTheOtherVersionIsInterruptedOnlyOnce(t *testing.T)
 		require.Equal(t, 2, dialCount, reaction)
 		h.plug()
 		calls, _ := h.runDialingCSMS(10*time.Second, reaction)
-		require.NotEmpty(t, selectCalls(calls[ocpp.Version201], "TransactionEvent"), reaction)
+		require.NotEmpty(t, selectCalls(calls[codec.Version201], "TransactionEvent"), reaction)
 		require.Contains(t, h.handover.String(), "StopTransaction", reaction)
 	}
 }
@@ -80,7 +81,7 @@ func TestCSMSThatTakesNoCopyOfTheOtherVersionIsInterruptedOnlyOnce(t *testing.T)
 func TestCallOfTheCSMSInTheOtherVersionDoesNotReachTheCharger(t *testing.T) {
 	h := newChangedVersionHarness(t)
 	h.runCSMS(5*time.Second, acceptEveryCall)
-	require.Equal(t, ocpp.Version16, h.session.BeginUpstreamDial())
+	require.Equal(t, codec.Version16, h.session.BeginUpstreamDial())
 	h.session.HandleUpstreamState(true)
 	h.session.HandleUpstreamMessage(h.now, []byte(`[2,"csms","Reset",{"type":"Hard"}]`))
 	h.exchange()
@@ -92,7 +93,7 @@ func TestOnlyTheTwoDialsOfAVersionSwitchSkipTheBackoff(t *testing.T) {
 	h := newChangedVersionHarness(t)
 	require.False(t, h.session.IsSwitchingVersion())
 	h.runCSMS(5*time.Second, acceptEveryCall)
-	for _, expectedVersion := range []ocpp.Version{ocpp.Version16, ""} {
+	for _, expectedVersion := range []codec.Version{codec.Version16, ""} {
 		require.True(t, h.session.IsSwitchingVersion())
 		require.Equal(t, expectedVersion, h.session.BeginUpstreamDial())
 	}

@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 )
 
 // A gateway stores nothing, so during an outage of the CSMS the billing messages must stay in
@@ -94,18 +96,18 @@ func (s *Session) prepareForOutage() {
 
 // readOfflineAuthorization writes neither setting, because the operator decides who may charge.
 func (s *Session) readOfflineAuthorization() {
-	s.queueCall(s.newSettingRead(offlineStartSetting, func(_ time.Time, startValue string, _ Frame) {
+	s.queueCall(s.newSettingRead(codec.SettingOfflineStart, func(_ time.Time, startValue string, _ codec.Frame) {
 		s.outage.allowsOfflineStart = false
 		if strings.EqualFold(startValue, "true") {
 			s.setAuthorizationWarning("")
 			s.readTagStorage()
 			return
 		}
-		s.queueCall(s.newSettingRead(localAuthorizationSetting, func(_ time.Time, localValue string, _ Frame) {
+		s.queueCall(s.newSettingRead(codec.SettingLocalAuthorization, func(_ time.Time, localValue string, _ codec.Frame) {
 			warning := ""
 			if version := s.config.Version; !strings.EqualFold(localValue, "true") {
 				warning = fmt.Sprintf("may authorize no new driver in an outage of the CSMS, because its %s is %q and its %s is %q",
-					offlineStartSetting.getName(version), startValue, localAuthorizationSetting.getName(version), localValue)
+					codec.SettingOfflineStart.GetName(version), startValue, codec.SettingLocalAuthorization.GetName(version), localValue)
 			}
 			s.setAuthorizationWarning(warning)
 		}))
@@ -115,9 +117,9 @@ func (s *Session) readOfflineAuthorization() {
 // readTagStorage finds out whether every id tag is unknown to the charger. Offline, it would
 // refuse one that its local list or its cache has as blocked, and no call shows their entries.
 func (s *Session) readTagStorage() {
-	s.queueCall(s.newSettingRead(localListSetting, func(_ time.Time, _ string, listReply Frame) {
-		s.queueCall(s.newSettingRead(authorizationCacheSetting, func(_ time.Time, _ string, cacheReply Frame) {
-			s.outage.allowsOfflineStart = localListSetting.isDisabledIn(listReply) && authorizationCacheSetting.isDisabledIn(cacheReply)
+	s.queueCall(s.newSettingRead(codec.SettingLocalList, func(_ time.Time, _ string, listReply codec.Frame) {
+		s.queueCall(s.newSettingRead(codec.SettingAuthorizationCache, func(_ time.Time, _ string, cacheReply codec.Frame) {
+			s.outage.allowsOfflineStart = codec.SettingLocalList.IsDisabledIn(listReply) && codec.SettingAuthorizationCache.IsDisabledIn(cacheReply)
 		}))
 	}))
 }
@@ -130,7 +132,7 @@ func (s *Session) setAuthorizationWarning(warning string) {
 // raiseAttempts reads the setting after each write, because some models accept a value and store
 // a lower one. acceptedCount is that of the write before, or 0 if it was not accepted.
 func (s *Session) raiseAttempts(candidates []int, acceptedCount int) {
-	s.queueCall(s.newSettingRead(attemptsSetting, func(_ time.Time, value string, _ Frame) {
+	s.queueCall(s.newSettingRead(codec.SettingAttempts, func(_ time.Time, value string, _ codec.Frame) {
 		count, err := strconv.Atoi(value)
 		if err != nil {
 			count = acceptedCount
@@ -138,9 +140,9 @@ func (s *Session) raiseAttempts(candidates []int, acceptedCount int) {
 		if retrySeconds := getRetrySeconds(count); retrySeconds <= maxRetrySeconds && (acceptedCount > 0 || len(candidates) == 0 || count >= candidates[0]) {
 			s.setRetryInterval(retrySeconds)
 		} else if len(candidates) == 0 {
-			s.finishPreparation(fmt.Sprintf("its %s of %q cannot be raised", attemptsSetting.getName(s.config.Version), value))
+			s.finishPreparation(fmt.Sprintf("its %s of %q cannot be raised", codec.SettingAttempts.GetName(s.config.Version), value))
 		} else {
-			s.writeOutageSetting(attemptsSetting, candidates[0], func(storedValue int) { s.raiseAttempts(candidates[1:], storedValue) })
+			s.writeOutageSetting(codec.SettingAttempts, candidates[0], func(storedValue int) { s.raiseAttempts(candidates[1:], storedValue) })
 		}
 	}))
 }
@@ -153,17 +155,17 @@ func getRetrySeconds(attemptCount int) int {
 
 // setRetryInterval also shortens the interval. With 60 s, the first message after an outage of a day would be an hour late.
 func (s *Session) setRetryInterval(seconds int) {
-	s.queueCall(s.newSettingRead(retryIntervalSetting, func(_ time.Time, value string, _ Frame) {
+	s.queueCall(s.newSettingRead(codec.SettingRetryInterval, func(_ time.Time, value string, _ codec.Frame) {
 		currentSeconds, _ := strconv.Atoi(value) // An unknown interval counts as 0.
 		// Attempts that are not in force yet would be used up sooner.
 		if currentSeconds == seconds || currentSeconds > seconds && s.outage.observedRisk != "" {
 			s.finishPreparation("")
 			return
 		}
-		s.writeOutageSetting(retryIntervalSetting, seconds, func(storedValue int) {
+		s.writeOutageSetting(codec.SettingRetryInterval, seconds, func(storedValue int) {
 			risk := ""
 			if max(storedValue, currentSeconds) < seconds {
-				risk = fmt.Sprintf("its %s of %q cannot be raised", retryIntervalSetting.getName(s.config.Version), value)
+				risk = fmt.Sprintf("its %s of %q cannot be raised", codec.SettingRetryInterval.GetName(s.config.Version), value)
 			}
 			s.finishPreparation(risk)
 		})
@@ -171,11 +173,11 @@ func (s *Session) setRetryInterval(seconds int) {
 }
 
 // writeOutageSetting calls next with value if the charger has stored it, and otherwise with 0.
-func (s *Session) writeOutageSetting(target setting, value int, next func(storedValue int)) {
-	s.queueCall(s.newSettingWrite(target, value, func(status string) {
+func (s *Session) writeOutageSetting(target codec.Setting, value int, next func(storedValue int)) {
+	s.queueCall(s.newSettingWrite(target, strconv.Itoa(value), func(status string) {
 		switch status {
 		case "RebootRequired":
-			s.outage.observedRisk = fmt.Sprintf("it needs a Reset to apply its new %s", target.getName(s.config.Version))
+			s.outage.observedRisk = fmt.Sprintf("it needs a Reset to apply its new %s", target.GetName(s.config.Version))
 			next(value)
 		case "Accepted":
 			next(value)
@@ -211,16 +213,16 @@ func (s *Session) answerWithoutUpstream(now time.Time, pending *request) {
 	switch {
 	case pending.canAnswerLocally():
 		if p.state == upstreamDown || p.otherVersion.isInUse || p.isUnresponsive || !isRegistered || hasWaited(upstreamReplyTimeout) {
-			s.answerRequest(now, pending, getStandaloneReply(s.config.Version, frame))
+			s.answerRequest(now, pending, s.config.Version.NewStandaloneReply(frame))
 		}
 	case takesOver && s.storeOnlyCopy(now, pending):
 		s.acknowledgeBilling(now, pending)
 	case !hasWaited(errorDelay):
 	case frame.Action == "Authorize" && isFailing && isRegistered && o.allowsOfflineStart:
 		// The charger would decide the same if it knew that it is offline.
-		s.answerRequest(now, pending, NewResult("", formatPayload(`{%s}`, s.encodeAuthorization("Accepted", now.Add(authorizationLifetime)))))
+		s.answerRequest(now, pending, codec.NewResult("", s.config.Version.EncodeAuthorization("Accepted", now.Add(authorizationLifetime), "")))
 	case mayFail && s.storeFailedCall(now, pending):
-		s.answerRequest(now, pending, NewError("", cmp.Or(pending.errorCode, "InternalError"), "the CSMS has not accepted the message"))
+		s.answerRequest(now, pending, codec.NewError("", cmp.Or(pending.errorCode, "InternalError"), "the CSMS has not accepted the message"))
 	case hasWaited(HoldTimeout):
 		s.output.Failure = fmt.Errorf("%w to %s within %v", ErrUpstreamUnavailable, frame.Action, HoldTimeout)
 	default:
@@ -263,7 +265,7 @@ func (s *Session) observeNextCall(added *request) {
 		return
 	}
 	// Some models queue their statuses with the billing messages, but no other calls.
-	if o.failedRequest.isBilling && !added.isOfBillingQueue() && added.frame.Action != statusAction && !bytes.Contains(added.frame.Payload, []byte("AvailabilityState")) {
+	if o.failedRequest.isBilling && !added.isOfBillingQueue() && added.frame.Action != codec.ActionStatus && !bytes.Contains(added.frame.Payload, []byte("AvailabilityState")) {
 		return
 	}
 	s.isStatusDue = s.isStatusDue || o.isBlocked
@@ -284,7 +286,7 @@ func (s *Session) observeNextCall(added *request) {
 }
 
 // relayReply passes the CSMS's reply to a call that the charger still waits for.
-func (s *Session) relayReply(now time.Time, answered *request, reply Frame) {
+func (s *Session) relayReply(now time.Time, answered *request, reply codec.Frame) {
 	o := &s.outage
 	if answered.repeats(o.failedRequest) {
 		o.failedRequest, o.backlogEndsAt = nil, now.Add(backlogGap)

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
@@ -24,9 +25,9 @@ func (h *harness) runUpstream(duration time.Duration) (actions []string) {
 }
 
 func TestOutageOfADayLosesNoMessageAndStrandsNoVehicle(t *testing.T) {
-	for version, expectedActions := range map[ocpp.Version][]string{
-		ocpp.Version16:  {"StopTransaction", "StartTransaction", "MeterValues"},
-		ocpp.Version201: {"TransactionEvent", "TransactionEvent"},
+	for version, expectedActions := range map[codec.Version][]string{
+		codec.Version16:  {"StopTransaction", "StartTransaction", "MeterValues"},
+		codec.Version201: {"TransactionEvent", "TransactionEvent"},
 	} {
 		h := newProxyHarness(t, version)
 		h.plug()
@@ -48,7 +49,7 @@ func TestOutageOfADayLosesNoMessageAndStrandsNoVehicle(t *testing.T) {
 }
 
 func TestAnsweredBootReachesTheCSMSFromALaterConnection(t *testing.T) {
-	h := newProxyHarness(t, ocpp.Version201)
+	h := newProxyHarness(t, codec.Version201)
 	h.charger.Reboot()
 	for range 2 {
 		h.connect()
@@ -62,19 +63,19 @@ func TestAnsweredBootReachesTheCSMSFromALaterConnection(t *testing.T) {
 }
 
 func TestModelWithFixedAttemptsIsNamedAndGetsNoError(t *testing.T) {
-	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		h := newProxyHarness(t, version, ocppcharger.FixedAttempts)
 		require.Regexp(t, `may drop billing messages .*MessageAttempts of "5" cannot be raised`, h.status.Ocpp.Warnings)
 		h.session.HandleUpstreamState(false)
 		h.plug()
 		h.advance(ocpp.HoldTimeout)
 		require.ErrorIs(t, h.failure, ocpp.ErrUpstreamUnavailable)
-		require.False(t, slices.ContainsFunc(h.sent, func(frame ocpp.Frame) bool { return frame.Type == ocpp.TypeError }))
+		require.False(t, slices.ContainsFunc(h.sent, func(frame codec.Frame) bool { return frame.Type == codec.TypeError }))
 	})
 }
 
 func TestModelWithoutOfflineAuthorizationIsNamedBeforeAnOutage(t *testing.T) {
-	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		for _, test := range []struct{ startValue, localValue, expectedWarnings string }{
 			{"true", "false", `^\[]$`},
 			{"false", "True", `^\[]$`},
@@ -95,7 +96,7 @@ func TestModelWithoutOfflineAuthorizationIsNamedBeforeAnOutage(t *testing.T) {
 }
 
 func TestMessageThatAChargerDropsAfterAnErrorIsKept(t *testing.T) {
-	h := newProxyHarness(t, ocpp.Version16)
+	h := newProxyHarness(t, codec.Version16)
 	h.session.HandleUpstreamState(false)
 	h.receive(`[2,"a","StopTransaction",{"transactionId":1}]`)
 	h.advance(4 * time.Second)
@@ -109,14 +110,14 @@ func TestMessageThatAChargerDropsAfterAnErrorIsKept(t *testing.T) {
 }
 
 func TestMessageThatTheCSMSRejectsDoesNotBlockTheQueueForEver(t *testing.T) {
-	h := newProxyHarness(t, ocpp.Version16)
+	h := newProxyHarness(t, codec.Version16)
 	h.plug()
 	var actions []string
 	for range 1000 {
 		for h.advance(time.Second); len(h.toUpstream) > 0; h.exchange() {
 			request := h.toUpstream[0]
 			h.toUpstream, actions = h.toUpstream[1:], append(actions, request.Action)
-			h.session.HandleUpstreamMessage(h.now, ocpp.NewError(request.ID, "FormationViolation", "").Encode())
+			h.session.HandleUpstreamMessage(h.now, codec.NewError(request.ID, "FormationViolation", "").Encode())
 		}
 	}
 	require.Contains(t, actions, "MeterValues")
@@ -124,7 +125,7 @@ func TestMessageThatTheCSMSRejectsDoesNotBlockTheQueueForEver(t *testing.T) {
 }
 
 func TestTransactionWithoutAnIDIsStoppedInAnOutage(t *testing.T) {
-	h := newProxyHarness(t, ocpp.Version16)
+	h := newProxyHarness(t, codec.Version16)
 	h.session.HandleUpstreamState(false)
 	h.plug()
 	h.refusesTransactions = true
@@ -135,7 +136,7 @@ func TestTransactionWithoutAnIDIsStoppedInAnOutage(t *testing.T) {
 
 // Many models send a BootNotification on each connection, and still have their old number of attempts then.
 func TestBootWithoutAReasonEarnsNoErrorsForASettingThatNeedsAReboot(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version16)
+	h := newScriptedHarness(t, codec.Version16)
 	h.handover.BillingRisk = "it needs a Reset to apply its new TransactionMessageAttempts"
 	h.reconnectInOutage()
 	h.receive(`[2,"boot","BootNotification",{"firmwareVersion":"1.0"}]`)

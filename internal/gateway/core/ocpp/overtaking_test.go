@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
 )
 
@@ -17,14 +17,14 @@ func formatIndexedSample(index int) string {
 }
 
 func TestFailingBillingMessageHoldsUpNoLaterOne(t *testing.T) {
-	h := newProxyHarness(t, ocpp.Version16)
+	h := newProxyHarness(t, codec.Version16)
 	h.plug()
 	h.charger.SetVehicle(0, ocppcharger.Vehicle{})
 	require.Len(t, selectCalls(h.runCSMS(20*time.Minute, failOnText("MeterValues", "InternalError")), "StopTransaction"), 1)
 }
 
 func TestOvertakenMessageArrivesOnceTheCSMSTakesIt(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version16)
+	h := newScriptedHarness(t, codec.Version16)
 	failOnStop := failOnText("StopTransaction", "InternalError")
 	require.NotEmpty(t, h.sendBilling("StopTransaction", formatStop(1), 20*time.Minute, failOnStop))
 	for index := range 2 {
@@ -40,12 +40,12 @@ func TestOvertakenMessageArrivesOnceTheCSMSTakesIt(t *testing.T) {
 
 func TestBillingMessagesKeepTheirOrderIfTheCSMSFailsOnAll(t *testing.T) {
 	for _, duration := range []time.Duration{20 * time.Minute, 3 * time.Hour} {
-		h := newScriptedHarness(t, ocpp.Version16)
+		h := newScriptedHarness(t, codec.Version16)
 		var expected, accepted []string
 		repairTime := h.now.Add(duration)
 		for index := range 30 {
 			expected = append(expected, formatIndexedSample(index))
-			require.NotEmpty(t, h.sendBilling("MeterValues", expected[index], 4*time.Hour, func(call ocpp.Frame) string {
+			require.NotEmpty(t, h.sendBilling("MeterValues", expected[index], 4*time.Hour, func(call codec.Frame) string {
 				if h.now.Before(repairTime) {
 					return "InternalError"
 				}
@@ -58,16 +58,16 @@ func TestBillingMessagesKeepTheirOrderIfTheCSMSFailsOnAll(t *testing.T) {
 }
 
 func TestNoMessageOvertakesAFailingStart(t *testing.T) {
-	for version, call := range map[ocpp.Version][2]string{
-		ocpp.Version16:  {"StartTransaction", `{"connectorId":1,"idTag":"A"}`},
-		ocpp.Version201: {"TransactionEvent", `{"eventType":"Started","transactionInfo":{"transactionId":"1"}}`},
+	for version, call := range map[codec.Version][2]string{
+		codec.Version16:  {"StartTransaction", `{"connectorId":1,"idTag":"A"}`},
+		codec.Version201: {"TransactionEvent", `{"eventType":"Started","transactionInfo":{"transactionId":"1"}}`},
 	} {
 		require.Empty(t, newScriptedHarness(t, version).sendBilling(call[0], call[1], time.Hour, failOnText(call[0], "InternalError")))
 	}
 }
 
 func TestLargeFailedStopDisplacesNoOnlyCopyFromTheHandover(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version16)
+	h := newScriptedHarness(t, codec.Version16)
 	sample := fmt.Sprintf(`{"transactionId":1,"padding":%q}`, strings.Repeat("x", 3000))
 	require.NotEmpty(t, h.sendBilling("MeterValues", sample, time.Hour, failOnText("MeterValues", invalidError)))
 	stop := h.formatLargeStop(90)

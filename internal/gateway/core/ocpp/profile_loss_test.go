@@ -7,12 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
 )
 
 func TestGuardRenewalProvesALossAtAChargerThatShowsNoLimit(t *testing.T) {
-	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		for _, losesProfiles := range []bool{false, true} {
 			h := newHarness(t, version, withQuirks(ocppcharger.ShortScheduleError))
 			h.sendGrant(20, 6)
@@ -34,10 +34,10 @@ func TestGuardRenewalProvesALossAtAChargerThatShowsNoLimit(t *testing.T) {
 }
 
 func TestNegativeLimitInAReadingMeansUnlimited(t *testing.T) {
-	h := newHarness(t, ocpp.Version16)
+	h := newHarness(t, codec.Version16)
 	h.sendGrant(20, 6)
 	h.now = h.now.Add(30 * time.Second)
-	reading, err := ocpp.ParseFrame(h.session.Step(h.now).ToCharger[0])
+	reading, err := codec.ParseFrame(h.session.Step(h.now).ToCharger[0])
 	require.NoError(t, err)
 	require.Equal(t, "GetCompositeSchedule", reading.Action)
 	h.receive(`[3,%q,{"status":"Accepted","chargingSchedule":{"chargingRateUnit":"A","chargingSchedulePeriod":[{"startPeriod":0,"limit":-1}]}}]`, reading.ID)

@@ -12,11 +12,11 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
 const (
-	statusAction = "StatusNotification"
 	// upstreamCallTimeout is how long the reply to a call of the CSMS is still relayed.
 	upstreamCallTimeout = 2 * time.Minute
 	// upstreamReplyTimeout is how long a call that the gateway can answer waits for the CSMS.
@@ -30,7 +30,7 @@ const (
 	// status for each connector, and otherwise one call at a time.
 	maxQueuedCalls = 64
 	// maxQueuedBytes admits one call of the largest size, and small ones beside it.
-	maxQueuedBytes = MaxMessageBytes + 64<<10
+	maxQueuedBytes = codec.MaxMessageBytes + 64<<10
 )
 
 type upstreamState int
@@ -87,7 +87,7 @@ type proxyState struct {
 
 // request is a CALL of the charger.
 type request struct {
-	frame Frame
+	frame codec.Frame
 	// replyID and receivedAt are those of its latest repetition.
 	replyID    string
 	receivedAt time.Time
@@ -124,7 +124,7 @@ type request struct {
 // offlineField is the part of a TransactionEvent that a repetition may change.
 var offlineField = regexp.MustCompile(`"offline"\s*:\s*\w+\s*,|,\s*"offline"\s*:\s*\w+`)
 
-func computeDigest(frame Frame) uint64 {
+func computeDigest(frame codec.Frame) uint64 {
 	payload, hash := frame.Payload, fnv.New64a()
 	if bytes.Contains(payload, []byte(`"offline"`)) {
 		payload = offlineField.ReplaceAll(payload, nil)
@@ -134,10 +134,10 @@ func computeDigest(frame Frame) uint64 {
 	return hash.Sum64()
 }
 
-func newRequest(now time.Time, frame Frame) *request {
+func newRequest(now time.Time, frame codec.Frame) *request {
 	added := &request{frame: frame, replyID: frame.ID, receivedAt: now, digest: computeDigest(frame), importance: getImportance(frame)}
 	// Some chargers exceed the length of an id, which the CSMS would reject.
-	if len(frame.ID) > maxIDLength {
+	if len(frame.ID) > codec.MaxIDLength {
 		added.frame.ID, added.needsOwnID = strconv.FormatUint(added.digest, idBase), true
 	}
 	return added
@@ -155,17 +155,17 @@ func (r *request) isOfBillingQueue() bool {
 // canAnswerLocally is true for the calls without which a charger stops working, and
 // of which only the latest matters to the CSMS.
 func (r *request) canAnswerLocally() bool {
-	return slices.Contains([]string{bootAction, "Heartbeat", statusAction}, r.frame.Action)
+	return slices.Contains([]string{codec.ActionBoot, "Heartbeat", codec.ActionStatus}, r.frame.Action)
 }
 
 // subject is the connector of a status. It is zero for a boot and a heartbeat.
 type subject struct {
-	ConnectorID lenientString `json:"connectorId"`
-	EVSEID      lenientString `json:"evseId"`
+	ConnectorID codec.Text `json:"connectorId"`
+	EVSEID      codec.Text `json:"evseId"`
 }
 
 func (r *request) parseSubject() (parsed subject) {
-	_ = decodeLeniently(r.frame.Payload, &parsed) // What cannot be read names no connector.
+	_ = codec.DecodeLeniently(r.frame.Payload, &parsed) // What cannot be read names no connector.
 	return parsed
 }
 
@@ -204,49 +204,49 @@ func (s *Session) HandleUpstreamRefusal(cause string) {
 	if s.proxy.otherVersion.isInUse {
 		return
 	}
-	s.proxy.refusal = fmt.Sprintf("has no connection to the CSMS (%.200s), so nothing is relayed", removeControlCharacters(cause))
+	s.proxy.refusal = fmt.Sprintf("has no connection to the CSMS (%.200s), so nothing is relayed", codec.RemoveControlCharacters(cause))
 	s.isStatusDue = true
 }
 
 // HandleUpstreamMessage processes a message from the CSMS without retaining it.
 func (s *Session) HandleUpstreamMessage(now time.Time, message []byte) {
 	p := &s.proxy
-	frame, err := ParseFrame(message)
+	frame, err := codec.ParseFrame(message)
 	switch {
 	case p.state != upstreamOpen:
 	case err != nil:
 		s.failUpstream(fmt.Errorf("%w: %w", ErrMalformed, err))
-	case frame.Type != TypeCall && p.inFlight != nil && frame.ID == p.sentID:
+	case frame.Type != codec.TypeCall && p.inFlight != nil && frame.ID == p.sentID:
 		s.handleUpstreamReply(now, frame)
 	case !p.rate.admit(now, len(message)) || len(p.calls)+len(p.unfilteredCalls) >= maxQueuedCalls:
 		s.failUpstream(newRateLimitError())
-	case frame.Type == TypeCall && p.otherVersion.isInUse:
-		s.sendToUpstream(NewError(frame.ID, "InternalError", "this connection only delivers billing messages of the charger's previous OCPP version; repeat the call"))
-	case frame.Type == TypeCall:
+	case frame.Type == codec.TypeCall && p.otherVersion.isInUse:
+		s.sendToUpstream(codec.NewError(frame.ID, "InternalError", "this connection only delivers billing messages of the charger's previous OCPP version; repeat the call"))
+	case frame.Type == codec.TypeCall:
 		p.unfilteredCalls = append(p.unfilteredCalls, unfilteredCall{frame, now})
 		s.filterUpstreamCalls(now)
 	}
 }
 
-func (s *Session) handleUpstreamReply(now time.Time, reply Frame) {
+func (s *Session) handleUpstreamReply(now time.Time, reply codec.Frame) {
 	p, answered := &s.proxy, s.proxy.inFlight
-	if action := answered.frame.Action; reply.ErrorCode == "InternalError" && (action == bootAction || action == "Authorize") {
+	if action := answered.frame.Action; reply.ErrorCode == "InternalError" && (action == codec.ActionBoot || action == "Authorize") {
 		// A CSMS whose database is down must not keep chargers from booting or vehicles from starting.
 		s.failUpstream(fmt.Errorf("the CSMS has answered %s with %s", action, reply.ErrorCode))
 		p.isUnresponsive = true
 		return
 	}
 	p.inFlight, p.isUnresponsive, p.repliedAt = nil, false, now
-	if !answered.isBilling && reply.Type == TypeError {
+	if !answered.isBilling && reply.Type == codec.TypeError {
 		s.handleNotificationError(answered, &reply)
 	}
 	switch {
-	case answered.isBilling && reply.Type == TypeError:
+	case answered.isBilling && reply.Type == codec.TypeError:
 		s.recordError(now, answered, reply.ErrorCode)
 		s.deferIfRejected(answered)
 		return
-	case reply.Type == TypeError && answered.isAnswered && answered.canAnswerLocally() && answered.frame.Action != "Heartbeat" && !p.isSuperseded(answered):
-		if s.recordError(now, answered, reply.ErrorCode); !answered.isCalledInvalid() && !isUnsupported(reply) {
+	case reply.Type == codec.TypeError && answered.isAnswered && answered.canAnswerLocally() && answered.frame.Action != "Heartbeat" && !p.isSuperseded(answered):
+		if s.recordError(now, answered, reply.ErrorCode); !answered.isCalledInvalid() && !reply.IsUnsupported() {
 			return
 		}
 		s.warnOfRejection(answered, reply)
@@ -260,7 +260,7 @@ func (s *Session) handleUpstreamReply(now time.Time, reply Frame) {
 		if answered == s.outage.failedRequest || answered.isOnlyCopy && !answered.isOfOtherVersion && s.outage.firstBillingDigest == 0 {
 			p.cachedDigest, p.cachedResult = answered.digest, reply.Payload
 		}
-	case answered.frame.Action == bootAction && answered.isAnswered && reply.Type == TypeResult && !reply.IsAccepted() && !p.isSuperseded(answered):
+	case answered.frame.Action == codec.ActionBoot && answered.isAnswered && reply.Type == codec.TypeResult && !reply.IsAccepted() && !p.isSuperseded(answered):
 		answered.recordUnacceptedBoot(now, reply)
 		s.isStatusDue = true
 		return
@@ -285,7 +285,7 @@ func (p *proxyState) removeRequest(removed *request) {
 	p.requests = slices.DeleteFunc(p.requests, func(r *request) bool { return r == removed })
 }
 
-func (s *Session) answerRequest(now time.Time, pending *request, reply Frame) {
+func (s *Session) answerRequest(now time.Time, pending *request, reply codec.Frame) {
 	pending.isAnswered, reply.ID = true, pending.replyID
 	s.replyToCharger(now, pending.frame.Action, reply)
 }
@@ -297,7 +297,7 @@ func (s *Session) failUpstream(cause error) {
 
 func (s *Session) queueForUpstream(now time.Time, added *request) {
 	p := &s.proxy
-	if added.frame.Action == statusAction && s.grants.encoding == nil && len(p.earlyStatusSubjects) < maxQueuedCalls {
+	if added.frame.Action == codec.ActionStatus && s.grants.encoding == nil && len(p.earlyStatusSubjects) < maxQueuedCalls {
 		if reported := added.parseSubject(); !slices.Contains(p.earlyStatusSubjects, reported) {
 			p.earlyStatusSubjects = append(p.earlyStatusSubjects, reported)
 		}
@@ -317,9 +317,9 @@ func (s *Session) queueForUpstream(now time.Time, added *request) {
 	}
 	if p.cachedResult != nil && added.digest == p.cachedDigest {
 		if added.frame.Action == "StartTransaction" {
-			s.removeAlias(computeTransactionID(added.frame))
+			s.removeAlias(codec.AssignTransactionID(added.frame))
 		}
-		s.relayReply(now, added, NewResult("", p.cachedResult))
+		s.relayReply(now, added, codec.NewResult("", p.cachedResult))
 		return
 	}
 	p.requests = slices.DeleteFunc(p.requests, func(older *request) bool { return older != p.inFlight && added.supersedes(older) })
@@ -378,15 +378,15 @@ func (s *Session) stepProxy(now time.Time) {
 	}
 }
 
-func (s *Session) sendToUpstream(frame Frame) {
+func (s *Session) sendToUpstream(frame codec.Frame) {
 	s.output.ToUpstream = append(s.output.ToUpstream, frame.Encode())
 }
 
 // relayUpstreamCall queues a call of the CSMS under one of the session's own message
 // ids. With the CSMS's id, its late reply could pass for the acceptance of a grant.
-func (s *Session) relayUpstreamCall(action string, payload []byte, handleReply func(Frame)) {
+func (s *Session) relayUpstreamCall(action string, payload []byte, handleReply func(codec.Frame)) {
 	generation := s.proxy.generation
-	s.proxy.calls = append(s.proxy.calls, &call{kind: upstreamCall, action: action, payload: payload, handleReply: func(_ time.Time, reply Frame) {
+	s.proxy.calls = append(s.proxy.calls, &call{kind: upstreamCall, Call: codec.Call{Action: action, Payload: payload}, handleReply: func(_ time.Time, reply codec.Frame) {
 		if generation == s.proxy.generation && !isTimeout(reply) {
 			handleReply(reply)
 		}

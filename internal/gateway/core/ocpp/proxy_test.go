@@ -8,11 +8,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/profile"
 	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
 )
 
 // newProxyHarness returns a charger at 20 A whose calls the CSMS has all answered.
-func newProxyHarness(t *testing.T, version ocpp.Version, quirks ...ocppcharger.Quirk) *harness {
+func newProxyHarness(t *testing.T, version codec.Version, quirks ...ocppcharger.Quirk) *harness {
 	h := newHarness(t, version, withQuirks(quirks...), func(h *harness, _ *ocppcharger.Config) { h.config.Proxy = &ocpp.ProxyPolicy{} })
 	h.openUpstream()
 	h.sendGrant(20, 6)
@@ -31,7 +33,7 @@ func (h *harness) answerUpstream() (actions []string) {
 	for len(h.toUpstream) > 0 {
 		request := h.toUpstream[0]
 		h.toUpstream, actions = h.toUpstream[1:], append(actions, request.Action)
-		reply := ocpp.NewResult(request.ID, []byte(`{"status":"Accepted","interval":5,"currentTime":"2021-01-01T00:00:00Z"}`))
+		reply := codec.NewResult(request.ID, []byte(`{"status":"Accepted","interval":5,"currentTime":"2021-01-01T00:00:00Z"}`))
 		h.session.HandleUpstreamMessage(h.now, reply.Encode())
 		h.exchange()
 	}
@@ -49,22 +51,22 @@ func (h *harness) callFromUpstream(action, payload string) string {
 	return reply.GetStatus()
 }
 
-func formatProfile(version ocpp.Version, id any, purpose string, amps int) string {
+func formatProfile(version codec.Version, id any, purpose string, amps int) string {
 	schedule := fmt.Sprintf(`{"startSchedule":"2021-01-01T00:00:00Z","chargingRateUnit":"A","chargingSchedulePeriod":[{"startPeriod":0,"limit":%d}]}`, amps)
-	if version == ocpp.Version16 {
+	if version == codec.Version16 {
 		return fmt.Sprintf(`{"connectorId":0,"csChargingProfiles":{"chargingProfileId":%v,"stackLevel":2,"chargingProfilePurpose":%q,"chargingSchedule":%s}}`, id, purpose, schedule)
 	}
 	return fmt.Sprintf(`{"evseId":0,"chargingProfile":{"id":%v,"stackLevel":2,"chargingProfilePurpose":%q,"chargingSchedule":[%s]}}`, id, purpose, schedule)
 }
 
 func TestCSMSCannotLiftALimit(t *testing.T) {
-	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		maximum := getMaximumPurpose(version)
 		for _, test := range [][3]string{
 			{"SetChargingProfile", formatProfile(version, 9, "TxDefaultProfile", 32), "Accepted"},
 			{"SetChargingProfile", formatProfile(version, 9, maximum, 32), "Rejected"},
-			{"SetChargingProfile", formatProfile(version, ocpp.LeaseProfileID, "TxDefaultProfile", 32), "Rejected"},
-			{"SetChargingProfile", formatProfile(version, ocpp.LeaseProfileID+1<<32, "TxDefaultProfile", 32), "Rejected"},
+			{"SetChargingProfile", formatProfile(version, profile.LeaseID, "TxDefaultProfile", 32), "Rejected"},
+			{"SetChargingProfile", formatProfile(version, profile.LeaseID+1<<32, "TxDefaultProfile", 32), "Rejected"},
 			{"SetChargingProfile", formatProfile(version, "2.000000001e9", "TxDefaultProfile", 32), "Rejected"},
 			{"SetChargingProfile", `{"chargingProfile":{"id":1,"ID":2000000001,"chargingProfilePurpose":"TxProfile"}}`, "Rejected"},
 			{"RemoteStartTransaction", `{"idTag":"a","chargingProfile":{"chargingProfileId":2000000000,"chargingProfilePurpose":"TxProfile"}}`, "Rejected"},
@@ -88,7 +90,7 @@ func TestCSMSCannotLiftALimit(t *testing.T) {
 }
 
 func TestCSMSLowersALimitAndClearsItsOwnProfile(t *testing.T) {
-	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		h := newProxyHarness(t, version)
 		require.Equal(t, "Accepted", h.callFromUpstream("SetChargingProfile", formatProfile(version, 9, "TxDefaultProfile", 8)))
 		h.requireLimit(8)
@@ -98,14 +100,14 @@ func TestCSMSLowersALimitAndClearsItsOwnProfile(t *testing.T) {
 }
 
 func TestCSMSCannotSetTheClock(t *testing.T) {
-	h := newProxyHarness(t, ocpp.Version16)
+	h := newProxyHarness(t, codec.Version16)
 	h.advance(6 * time.Second)
 	require.Equal(t, []string{"Heartbeat"}, h.answerUpstream())
 	require.Equal(t, h.now, h.charger.ReadClock(h.now))
 }
 
 func TestLateReplyToTheCSMSAcknowledgesNoGrant(t *testing.T) {
-	h := newProxyHarness(t, ocpp.Version16)
+	h := newProxyHarness(t, codec.Version16)
 	h.isStalled = true
 	h.session.HandleUpstreamMessage(h.now, []byte(`[2,"1.2.0-1","Reset",{"type":"Soft"}]`))
 	h.exchange()
@@ -114,14 +116,14 @@ func TestLateReplyToTheCSMSAcknowledgesNoGrant(t *testing.T) {
 	h.advance(time.Second)
 	require.Equal(t, "SetChargingProfile", h.sent[len(h.sent)-1].Action, "the cut still waits for the CSMS's call")
 
-	h.session.HandleMessage(h.now, ocpp.NewResult(relayed.ID, []byte(`{"status":"Accepted"}`)).Encode())
+	h.session.HandleMessage(h.now, codec.NewResult(relayed.ID, []byte(`{"status":"Accepted"}`)).Encode())
 	h.exchange()
 	require.Equal(t, uint64(1), h.status.Sequence)
 	require.Equal(t, "1.2.0-1", h.toUpstream[0].ID)
 }
 
 func TestOutageOfTheCSMSLosesNoBillingMessage(t *testing.T) {
-	h := newProxyHarness(t, ocpp.Version16, ocppcharger.FixedAttempts)
+	h := newProxyHarness(t, codec.Version16, ocppcharger.FixedAttempts)
 	h.session.HandleUpstreamState(false)
 	h.charger.SetVehicle(0, ocppcharger.Vehicle{MaxAmps: 32})
 	h.advance(ocpp.HoldTimeout - time.Second)
@@ -140,7 +142,7 @@ func TestOutageOfTheCSMSLosesNoBillingMessage(t *testing.T) {
 }
 
 func TestMalformedMessageOfTheCSMSKeepsTheCharger(t *testing.T) {
-	h := newProxyHarness(t, ocpp.Version16)
+	h := newProxyHarness(t, codec.Version16)
 	h.session.HandleUpstreamMessage(h.now, []byte(`[2,`))
 	h.sendGrant(10, 6)
 	require.ErrorIs(t, h.upstreamFailure, ocpp.ErrMalformed)
@@ -148,7 +150,7 @@ func TestMalformedMessageOfTheCSMSKeepsTheCharger(t *testing.T) {
 }
 
 func TestProfileCallOfTheCSMSWaitsForTheFirstGrant(t *testing.T) {
-	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		for _, hasOwner := range []bool{false, true} {
 			h := newScriptedHarness(t, version)
 			h.connect()

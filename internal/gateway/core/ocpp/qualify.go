@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/profile"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
@@ -185,31 +187,32 @@ func (q *qualifier) checkLowDraw(start time.Time) error {
 }
 
 func (q *qualifier) testDefaultProfile() error {
-	return q.checkForeignProfile(profileTarget{purpose: purposeTransactionDefault})
+	return q.checkForeignProfile(codec.PurposeTransactionDefault, 0, "")
 }
 
 func (q *qualifier) testTransactionProfile() error {
 	for id, o := range q.session.station.outlets {
 		if id > 0 && o.transaction.state == transactionRunning {
-			return q.checkForeignProfile(profileTarget{purposeTransaction, id, o.transaction.id})
+			return q.checkForeignProfile(codec.PurposeTransaction, int32(id), o.transaction.id)
 		}
 	}
 	return errors.New("the charger has reported no running transaction")
 }
 
 // checkForeignProfile writes a higher limit as a CSMS might, at the highest stack level that the charger accepts.
-func (q *qualifier) checkForeignProfile(target profileTarget) error {
+func (q *qualifier) checkForeignProfile(purpose string, outletID int32, transactionID string) error {
 	if q.encoding.UsesTransactionDefault {
 		return nil // The proxy relays no profile to such a charger (O8).
 	}
 	version := q.session.config.Version
-	for level := leaseLevel + 1; level >= 0; level-- {
-		profile := Profile{ID: foreignProfileID, Level: level, Start: guardStart, Periods: []Period{{0, highAmps}}}
-		if isAccepted, err := q.callCharger(setProfileAction, profile.encodeFor(version, q.encoding, target)); err != nil {
+	for level := profile.LeaseLevel + 1; level >= 0; level-- {
+		written := profile.Profile{ID: foreignProfileID, Level: level, Start: profile.GuardStart, Periods: []profile.Period{{Amps: highAmps}}}.Convert(version, q.encoding)
+		written.Purpose, written.OutletID, written.TransactionID = purpose, outletID, transactionID
+		if isAccepted, err := q.callCharger(codec.ActionSetProfile, version.NewProfileWrite(written).Payload); err != nil {
 			return err
 		} else if isAccepted {
 			failure := q.checkLowDraw(q.link.Now())
-			_, err := q.callCharger(clearProfileAction, clearCriteria{id: foreignProfileID, purpose: target.purpose}.encode(version))
+			_, err := q.callCharger(codec.ActionClearProfile, version.NewProfileClear(codec.ClearCriteria{ID: foreignProfileID, Purpose: purpose}).Payload)
 			return cmp.Or(err, failure)
 		}
 	}
@@ -313,7 +316,7 @@ func (q *qualifier) testGuard() error {
 		return err
 	}
 	q.session.grants.recordPause(q.link.Now(), q.link.Now())
-	if _, err := q.callCharger(clearProfileAction, q.session.selectLevel(leaseLevel).encode(q.session.config.Version)); err != nil {
+	if _, err := q.callCharger(codec.ActionClearProfile, q.session.config.Version.NewProfileClear(q.session.selectLevel(profile.LeaseLevel)).Payload); err != nil {
 		return err
 	}
 	if err := q.checkNoDraw(); err != nil {
@@ -340,7 +343,7 @@ func (q *qualifier) checkNoDraw() error {
 
 func (q *qualifier) testClock() error {
 	if q.status.Ocpp.LacksClock {
-		return newFailure("its reply to %s has no scheduleStart", readingAction)
+		return newFailure("its reply to %s has no scheduleStart", codec.ActionGetSchedule)
 	}
 	return nil
 }
@@ -357,7 +360,7 @@ func (q *qualifier) testExpiry() error {
 func (q *qualifier) testLateReply() error {
 	replyTimeout := time.Duration(q.model.ReplyTimeoutSeconds) * time.Second
 	q.delaysHeartbeat = true
-	q.session.queueTrigger("Heartbeat", "")
+	q.session.queueTrigger("Heartbeat")
 	isMet, err := q.waitUntil(stepTimeout, func() bool { return q.delayedReply != nil })
 	if err == nil && !isMet {
 		return newFailure("it has sent no Heartbeat within %v of a TriggerMessage", stepTimeout)

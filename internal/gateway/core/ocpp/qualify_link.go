@@ -8,6 +8,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
@@ -34,7 +35,7 @@ type Link interface {
 
 // LinkEvent is a message, or a new connection if Version is set.
 type LinkEvent struct {
-	Version Version
+	Version codec.Version
 	Message []byte
 }
 
@@ -85,7 +86,7 @@ func (q *qualifier) waitUntil(timeout time.Duration, isDone func() bool) (isMet 
 			q.session, q.status = NewSession(Config{Version: event.Version, ConnectionID: q.connectionCount}, q.link.Now()), nil
 			return false, errReconnected
 		case event.Message != nil && q.session != nil:
-			if frame, err := ParseFrame(event.Message); err == nil && frame.Action == "Heartbeat" && q.delaysHeartbeat {
+			if frame, err := codec.ParseFrame(event.Message); err == nil && frame.Action == "Heartbeat" && q.delaysHeartbeat {
 				q.heartbeatID, q.delaysHeartbeat = frame.ID, false
 			}
 			q.session.HandleMessage(q.link.Now(), event.Message)
@@ -99,7 +100,7 @@ func (q *qualifier) sendOutput(output Output) {
 		q.status = output.Status
 	}
 	for _, message := range output.ToCharger {
-		if frame, err := ParseFrame(message); err == nil && frame.Type == TypeResult && frame.ID == q.heartbeatID {
+		if frame, err := codec.ParseFrame(message); err == nil && frame.Type == codec.TypeResult && frame.ID == q.heartbeatID {
 			q.delayedReply, q.heartbeatID = message, ""
 		} else {
 			q.link.Send(message)
@@ -179,7 +180,7 @@ func (q *qualifier) sendGrant(limitAmps int32, lease time.Duration, isSetup bool
 func (q *qualifier) callCharger(action string, payload jsontext.Value) (isAccepted bool, err error) {
 	isAnswered := false
 	q.session.calls.background = append(q.session.calls.background,
-		&call{action: action, payload: payload, handleReply: func(_ time.Time, reply Frame) { isAnswered, isAccepted = true, reply.IsAccepted() }})
+		&call{Call: codec.Call{Action: action, Payload: payload}, handleReply: func(_ time.Time, reply codec.Frame) { isAnswered, isAccepted = true, reply.IsAccepted() }})
 	_, err = q.waitUntil(stepTimeout, func() bool { return isAnswered })
 	return isAccepted, err
 }
@@ -188,7 +189,7 @@ func (q *qualifier) callCharger(action string, payload jsontext.Value) (isAccept
 func (q *qualifier) waitForSample(start time.Time, timeout time.Duration, isDone func(amps int32) bool) (isMet bool, err error) {
 	for end := q.link.Now().Add(timeout); err == nil && !isMet && q.link.Now().Before(end); {
 		if len(q.session.calls.background) == 0 {
-			q.session.queueTrigger("MeterValues", "")
+			q.session.queueTrigger("MeterValues")
 		}
 		isMet, err = q.waitUntil(samplePeriod, func() bool {
 			extension := q.status.Ocpp

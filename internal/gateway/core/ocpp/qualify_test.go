@@ -11,6 +11,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
 )
 
@@ -161,7 +162,7 @@ func TestQualifyGivesTheTrustThatAChargerEarns(t *testing.T) {
 		{"ignores profiles", func(l *simulatedLink) { l.charger.Fault = ocppcharger.IgnoresProfiles }, topology.TrustUncontrolled, "still draws", 120},
 		{"no smart charging", func(l *simulatedLink) { l.charger.Fault = ocppcharger.LacksSmartCharging }, topology.TrustUncontrolled, "NotSupported", 15},
 	}
-	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		for _, test := range tests {
 			t.Run(test.name, func(t *testing.T) {
 				link := newSimulatedLink(t, version)
@@ -184,14 +185,14 @@ func TestQualifyGivesTheTrustThatAChargerEarns(t *testing.T) {
 }
 
 func TestQualifyFailsWithoutAVehicle(t *testing.T) {
-	link := newSimulatedLink(t, ocpp.Version16)
+	link := newSimulatedLink(t, codec.Version16)
 	link.vehicle = ocppcharger.Vehicle{}
 	link.connect()
 	_, err := ocpp.Qualify(link, (&topology.Charger{}).GetOCPPModel(), 0, func(string, error) {})
 	require.ErrorContains(t, err, "one vehicle must be charging")
 }
 
-func newSimulatedLink(t *testing.T, version ocpp.Version) *simulatedLink {
+func newSimulatedLink(t *testing.T, version codec.Version) *simulatedLink {
 	return &simulatedLink{
 		t: t, now: time.Date(2030, time.March, 1, 12, 0, 0, 0, time.UTC), vehicle: ocppcharger.Vehicle{MaxAmps: 32},
 		charger: ocppcharger.New(ocppcharger.Config{
@@ -205,7 +206,7 @@ func (l *simulatedLink) SelectOtherVersion() bool {
 		return false
 	}
 	config := l.charger.Config
-	config.Version = ocpp.Version16
+	config.Version = codec.Version16
 	l.charger, l.events = ocppcharger.New(config), nil
 	l.changeOtherVersion(l)
 	l.connect()
@@ -218,7 +219,7 @@ func TestQualifyGivesTheLowerTrustOfTwoOfferedVersions(t *testing.T) {
 		topology.TrustAcknowledged: func(l *simulatedLink) { l.charger.Config.ReplyTimeout = time.Hour },
 		topology.TrustUncontrolled: func(l *simulatedLink) { l.forgetsProfiles = true },
 	} {
-		link := newSimulatedLink(t, ocpp.Version201)
+		link := newSimulatedLink(t, codec.Version201)
 		link.changeOtherVersion = change
 		link.connect()
 		result, err := ocpp.Qualify(link, (&topology.Charger{}).GetOCPPModel(), 0, func(string, error) {})

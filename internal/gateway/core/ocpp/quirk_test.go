@@ -10,13 +10,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/profile"
 	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
 func TestBootIsRepeatedUntilAnOwnerHasItsFirmware(t *testing.T) {
-	h := newHarness(t, ocpp.Version16, func(h *harness, _ *ocppcharger.Config) { h.lacksOwner = true })
+	h := newHarness(t, codec.Version16, func(h *harness, _ *ocppcharger.Config) { h.lacksOwner = true })
 	h.advance(20 * time.Second)
 	require.NotContains(t, joinPayloads(h.sent), "Accepted")
 	require.Equal(t, h.now, h.charger.ReadClock(h.now))
@@ -30,7 +31,7 @@ func TestBootIsRepeatedUntilAnOwnerHasItsFirmware(t *testing.T) {
 }
 
 func TestChargerWithoutASetupIsLimitedAndWrittenOnce(t *testing.T) {
-	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		for quirk, expectedFailure := range map[ocppcharger.Quirk]string{
 			ocppcharger.SingleStackLevel:    "only a single profile at stack level 0",
 			ocppcharger.LacksMaximumProfile: "only a TxDefaultProfile",
@@ -59,7 +60,7 @@ func TestChargerWithoutASetupIsLimitedAndWrittenOnce(t *testing.T) {
 }
 
 func TestMissingClockReadingDelaysNoCut(t *testing.T) {
-	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		for _, quirk := range []ocppcharger.Quirk{ocppcharger.IgnoresScheduleCall, ocppcharger.ShortScheduleError} {
 			h := newHarness(t, version, withQuirks(quirk))
 			h.advance(500 * time.Millisecond)
@@ -76,7 +77,7 @@ func TestMissingClockReadingDelaysNoCut(t *testing.T) {
 }
 
 func TestChargerThatAnswersOnlyProfilesGetsOne(t *testing.T) {
-	h := newHarness(t, ocpp.Version16)
+	h := newHarness(t, codec.Version16)
 	h.isStalled = true
 	h.connect()
 	h.advance(15 * time.Second)
@@ -118,7 +119,7 @@ func TestSamplesOfRealMeters(t *testing.T) {
 		{sample: `"value":"1500"`, expectedWarning: "neither Current.Import"},
 	} {
 		t.Run(test.sample+test.layout, func(t *testing.T) {
-			h := newHarness(t, ocpp.Version16, func(h *harness, _ *ocppcharger.Config) { h.encoding.PhaseCount = max(test.phaseCount, 1) })
+			h := newHarness(t, codec.Version16, func(h *harness, _ *ocppcharger.Config) { h.encoding.PhaseCount = max(test.phaseCount, 1) })
 			h.sendGrant(20, 6)
 			for range 3 {
 				h.advance(30 * time.Second)
@@ -138,7 +139,7 @@ func TestSamplesOfRealMeters(t *testing.T) {
 
 // newChargingHarness returns a session whose charger reports Charging under 20 A, and sends no sample by itself.
 func newChargingHarness(t *testing.T) *harness {
-	h := newHarness(t, ocpp.Version16)
+	h := newHarness(t, codec.Version16)
 	h.sendGrant(20, 20)
 	h.receive(`[2,"a","StatusNotification",{"connectorId":1,"status":"Charging"}]`)
 	return h
@@ -190,7 +191,7 @@ func TestSamplesThatShowNoCurrentWhileChargingAreNamed(t *testing.T) {
 }
 
 func TestHiddenClockThatIsWrong(t *testing.T) {
-	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		for offset, expectedAmps := range map[time.Duration]int32{0: 20, -10 * time.Minute: 20, -12 * time.Hour: 20, -48 * time.Hour: 0, time.Hour: 6} {
 			h := newHarness(t, version, withQuirks(ocppcharger.ShortScheduleError, ocppcharger.StuckClock))
 			h.charger.StepClock(offset)
@@ -210,7 +211,7 @@ func TestHiddenClockThatIsWrong(t *testing.T) {
 }
 
 func TestHiddenClockThatIsBehindMissesNoStep(t *testing.T) {
-	h := newHarness(t, ocpp.Version16, withQuirks(ocppcharger.ShortScheduleError, ocppcharger.StuckClock))
+	h := newHarness(t, codec.Version16, withQuirks(ocppcharger.ShortScheduleError, ocppcharger.StuckClock))
 	h.charger.StepClock(-2 * time.Hour)
 	h.sendGrant(20, 6)
 	grant := h.newGrant(20, 6)
@@ -222,7 +223,7 @@ func TestHiddenClockThatIsBehindMissesNoStep(t *testing.T) {
 
 func TestHiddenUnsetClockIsFoundSoonAfterAVehicleStarts(t *testing.T) {
 	for _, limitAmps := range []int32{0, 20} {
-		h := newHarness(t, ocpp.Version16, withQuirks(ocppcharger.ShortScheduleError, ocppcharger.LacksTrigger))
+		h := newHarness(t, codec.Version16, withQuirks(ocppcharger.ShortScheduleError, ocppcharger.LacksTrigger))
 		h.connect() // This connection has no status from the simulated charger, whose clock is set.
 		h.encoding.ReadingPeriodSeconds = 30
 		h.sendGrant(limitAmps, 0)
@@ -239,7 +240,7 @@ func TestHiddenUnsetClockIsFoundSoonAfterAVehicleStarts(t *testing.T) {
 
 func TestChargerThatNeverReplacesAProfileIsNamed(t *testing.T) {
 	for acceptedCount := range 3 {
-		h := newHarness(t, ocpp.Version16)
+		h := newHarness(t, codec.Version16)
 		for range acceptedCount {
 			h.sendGrant(20, 6)
 		}
@@ -255,7 +256,7 @@ func TestChargerThatNeverReplacesAProfileIsNamed(t *testing.T) {
 }
 
 func TestReportThatIsNotJSONKeepsTheConnection(t *testing.T) {
-	h := newHarness(t, ocpp.Version16)
+	h := newHarness(t, codec.Version16)
 	h.receive(`[2,"a","MeterValues",{"connectorId":1,"meterValue":[{"sampledValue":[,{"value":"1"}]}]}]`)
 	require.NoError(t, h.failure)
 	require.Equal(t, []string{"has sent a malformed MeterValues"}, h.status.Ocpp.Warnings)
@@ -264,9 +265,9 @@ func TestReportThatIsNotJSONKeepsTheConnection(t *testing.T) {
 }
 
 func TestEmptySamplesTakeLittleMemory(t *testing.T) {
-	elements := strings.Repeat("{},", ocpp.MaxMessageBytes/4) + "{}"
+	elements := strings.Repeat("{},", codec.MaxMessageBytes/4) + "{}"
 	for _, template := range []string{`{"meterValue":[%s]}`, `{"meterValue":[{"sampledValue":[%s]}]}`} {
-		h := newHarness(t, ocpp.Version16)
+		h := newHarness(t, codec.Version16)
 		message := fmt.Appendf(nil, `[2,"a","MeterValues",`+template+`]`, elements)
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
@@ -277,7 +278,7 @@ func TestEmptySamplesTakeLittleMemory(t *testing.T) {
 }
 
 func TestTransactionThatEndsAtZeroIsResumed(t *testing.T) {
-	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		h := newHarness(t, version, withQuirks(ocppcharger.EndsAtZero))
 		h.sendGrant(0, 0)
 		h.plug()
@@ -313,7 +314,7 @@ func TestTransactionThatEndsAtZeroIsResumed(t *testing.T) {
 
 func TestTransactionThatADriverEndsIsNotResumed(t *testing.T) {
 	for _, fields := range []string{`"reason":"Local"`, `"reason":"Local","idTag":"sim"`, `"reason":"Remote"`, `"reason":"EmergencyStop"`} {
-		h := newHarness(t, ocpp.Version16)
+		h := newHarness(t, codec.Version16)
 		h.plug()
 		h.sendGrant(0, 0)
 		h.advance(time.Minute)
@@ -327,7 +328,7 @@ func TestTransactionThatADriverEndsIsNotResumed(t *testing.T) {
 }
 
 func TestSessionsThatDoNotFitAreRefusedOrStopped(t *testing.T) {
-	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		h := newHarness(t, version)
 		h.charger.Fault, h.refusesTransactions = ocppcharger.LacksSmartCharging, true
 		h.sendGrant(20, 6)
@@ -347,7 +348,7 @@ func TestSessionsThatDoNotFitAreRefusedOrStopped(t *testing.T) {
 
 func TestCutReachesAChargerThatWasBusyWithACallOfTheCSMS(t *testing.T) {
 	for _, answersWithError := range []bool{false, true} {
-		h := newProxyHarness(t, ocpp.Version16)
+		h := newProxyHarness(t, codec.Version16)
 		h.isStalled = true
 		h.session.HandleUpstreamMessage(h.now, []byte(`[2,"csms","UnlockConnector",{"connectorId":1}]`))
 		h.exchange()
@@ -367,7 +368,7 @@ func TestCutReachesAChargerThatWasBusyWithACallOfTheCSMS(t *testing.T) {
 }
 
 func TestStandbyCurrentIsNotWithdrawnFromAVehicleThatHasJustArrived(t *testing.T) {
-	h := newHarness(t, ocpp.Version16)
+	h := newHarness(t, codec.Version16)
 	h.sendGrant(6, 6)
 	withdrawal := h.newGrant(0, 0)
 	withdrawal.RequiresIdle = true
@@ -385,7 +386,7 @@ func TestMalformedCallWithAnIDAndAnActionIsAnswered(t *testing.T) {
 		`[2,"1","Heartbeat"]`, `[2,1,"Heartbeat",{}]`, `[2,"1","Heartbeat",[]]`, `[2,"1","Heartbeat",{}] x`, `[2,"1","Heartbeat",{},1,2,3]`,
 		`[2,"1","DataTransfer",{"data":` + strings.Repeat("[", 100_000) + `}]`, `[2,"` + strings.Repeat("x", 37) + `","Heartbeat",{}]`,
 	} {
-		h := newHarness(t, ocpp.Version16)
+		h := newHarness(t, codec.Version16)
 		h.session.HandleMessage(h.now, nil)
 		h.session.HandleMessage(h.now, []byte(message))
 		require.Len(t, h.session.Step(h.now).ToCharger, 1, "%.60s", message)
@@ -395,7 +396,7 @@ func TestMalformedCallWithAnIDAndAnActionIsAnswered(t *testing.T) {
 }
 
 func TestChargerThatDisconnectsAtEachReadingGetsALimit(t *testing.T) {
-	h := newHarness(t, ocpp.Version16)
+	h := newHarness(t, codec.Version16)
 	h.isStalled = true
 	for range 2 {
 		h.connect()
@@ -409,7 +410,7 @@ func TestChargerThatDisconnectsAtEachReadingGetsALimit(t *testing.T) {
 }
 
 func TestGatewaysOwnCloseIsNotBlamedOnAReading(t *testing.T) {
-	h := newHarness(t, ocpp.Version16)
+	h := newHarness(t, codec.Version16)
 	h.isStalled = true
 	for range 2 {
 		h.connect()
@@ -422,7 +423,7 @@ func TestGatewaysOwnCloseIsNotBlamedOnAReading(t *testing.T) {
 }
 
 func TestNonstandardStatusKeepsTheDemandOfAPausedVehicle(t *testing.T) {
-	h := newHarness(t, ocpp.Version16)
+	h := newHarness(t, codec.Version16)
 	h.plug()
 	h.sendGrant(0, 0)
 	for _, status := range []string{"Occupied", "Unavailable"} {
@@ -434,7 +435,7 @@ func TestNonstandardStatusKeepsTheDemandOfAPausedVehicle(t *testing.T) {
 }
 
 func TestPauseAfterFinishingIsNotTheCauseOfTheEnd(t *testing.T) {
-	h := newHarness(t, ocpp.Version16)
+	h := newHarness(t, codec.Version16)
 	h.plug()
 	h.sendGrant(20, 6)
 	h.receive(`[2,"a","StatusNotification",{"connectorId":1,"status":"Finishing"}]`)
@@ -444,7 +445,7 @@ func TestPauseAfterFinishingIsNotTheCauseOfTheEnd(t *testing.T) {
 }
 
 func TestTransactionThatBeginsOfflineAtZeroIsResumed(t *testing.T) {
-	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		h := newHarness(t, version, withQuirks(ocppcharger.EndsAtZero))
 		h.sendGrant(0, 0)
 		h.charger.SetVehicle(0, ocppcharger.Vehicle{MaxAmps: 32})
@@ -455,7 +456,7 @@ func TestTransactionThatBeginsOfflineAtZeroIsResumed(t *testing.T) {
 }
 
 func TestTransactionThatAFailedWriteEndsIsResumed(t *testing.T) {
-	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		h := newHarness(t, version, withQuirks(ocppcharger.EndsAtZero))
 		h.sendGrant(20, 6)
 		h.plug()
@@ -467,7 +468,7 @@ func TestTransactionThatAFailedWriteEndsIsResumed(t *testing.T) {
 }
 
 func TestEndThatPrecedesTheAcceptanceOfItsPauseIsResumed(t *testing.T) {
-	h := newHarness(t, ocpp.Version16)
+	h := newHarness(t, codec.Version16)
 	h.plug()
 	h.sendGrant(20, 6)
 	h.isStalled = true
@@ -479,7 +480,7 @@ func TestEndThatPrecedesTheAcceptanceOfItsPauseIsResumed(t *testing.T) {
 }
 
 func TestTransactionWhoseStatusFollowsItsStartIsResumed(t *testing.T) {
-	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		h := newHarness(t, version)
 		h.refusesTransactions = true
 		h.sendGrant(20, 6)
@@ -494,7 +495,7 @@ func TestTransactionWhoseStatusFollowsItsStartIsResumed(t *testing.T) {
 }
 
 func TestRepeatedEndKeepsItsFirstTime(t *testing.T) {
-	h := newHarness(t, ocpp.Version16)
+	h := newHarness(t, codec.Version16)
 	h.plug()
 	h.refusesTransactions = true
 	h.sendGrant(20, 6)
@@ -505,9 +506,9 @@ func TestRepeatedEndKeepsItsFirstTime(t *testing.T) {
 }
 
 func TestRefusedLeaseIsClearedOnlyAfterItsReplacement(t *testing.T) {
-	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		h := newHarness(t, version, withQuirks(ocppcharger.SingleStackLevel))
-		h.charger.AddForeignProfile(ocpp.LeaseProfileID, 1, getMaximumPurpose(version), 0)
+		h.charger.AddForeignProfile(profile.LeaseID, 1, getMaximumPurpose(version), 0)
 		h.isStalled = true
 		h.sendGrant(20, 6)
 		for len(h.toCharger) > 0 {
@@ -522,7 +523,7 @@ func TestRefusedLeaseIsClearedOnlyAfterItsReplacement(t *testing.T) {
 
 func TestHiddenClockIsCorrectedWithinAReadingPeriod(t *testing.T) {
 	for _, quirk := range []ocppcharger.Quirk{ocppcharger.IgnoresScheduleCall, ocppcharger.ShortScheduleError} {
-		h := newHarness(t, ocpp.Version16, withQuirks(quirk))
+		h := newHarness(t, codec.Version16, withQuirks(quirk))
 		h.advance(500 * time.Millisecond)
 		h.sendGrant(20, 6)
 		h.charger.StepClock(time.Hour)
@@ -532,7 +533,7 @@ func TestHiddenClockIsCorrectedWithinAReadingPeriod(t *testing.T) {
 }
 
 func TestStopWithAProvisionalIDIsCorrected(t *testing.T) {
-	h := newHarness(t, ocpp.Version16, withQuirks(ocppcharger.AcceptsNoProfile))
+	h := newHarness(t, codec.Version16, withQuirks(ocppcharger.AcceptsNoProfile))
 	h.plug()
 	h.connect()
 	h.receive(`[2,"a","MeterValues",{"connectorId":1,"transactionId":-1}]`)
@@ -545,7 +546,7 @@ func TestStopWithAProvisionalIDIsCorrected(t *testing.T) {
 
 func TestLeaseIsNotWrittenUntilALostGuardIs(t *testing.T) {
 	for _, reconnects := range []bool{false, true} {
-		h := newHarness(t, ocpp.Version16)
+		h := newHarness(t, codec.Version16)
 		h.sendGrant(20, 6)
 		renewal := h.newGrant(20, 6)
 		renewal.Ocpp.NeedsGuard = true
@@ -569,7 +570,7 @@ func TestLeaseIsNotWrittenUntilALostGuardIs(t *testing.T) {
 }
 
 func TestOneTimestampOfAnUnsetHiddenClockRequestsAnother(t *testing.T) {
-	h := newHarness(t, ocpp.Version16, withQuirks(ocppcharger.ShortScheduleError))
+	h := newHarness(t, codec.Version16, withQuirks(ocppcharger.ShortScheduleError))
 	h.sendGrant(20, 6)
 	h.receive(`[2,"a","StatusNotification",{"connectorId":1,"status":"Charging"}]`)
 	h.receive(`[2,"b","StartTransaction",{"connectorId":1,"timestamp":"1970-01-01T00:10:00Z"}]`)
@@ -579,7 +580,7 @@ func TestOneTimestampOfAnUnsetHiddenClockRequestsAnother(t *testing.T) {
 }
 
 func TestStopThatAStalledLinkDelaysIsStillTheSessionsOwn(t *testing.T) {
-	h := newHarness(t, ocpp.Version16, func(h *harness, _ *ocppcharger.Config) { h.encoding.ReadingPeriodSeconds = 30 })
+	h := newHarness(t, codec.Version16, func(h *harness, _ *ocppcharger.Config) { h.encoding.ReadingPeriodSeconds = 30 })
 	h.plug()
 	h.refusesTransactions = true
 	h.sendGrant(20, 6)
@@ -594,7 +595,7 @@ func TestStopThatAStalledLinkDelaysIsStillTheSessionsOwn(t *testing.T) {
 }
 
 func TestStopThatArrivesAfterItsTimeoutIsStillTheSessionsOwn(t *testing.T) {
-	h := newHarness(t, ocpp.Version16)
+	h := newHarness(t, codec.Version16)
 	h.plug()
 	h.refusesTransactions = true
 	h.sendGrant(20, 6)
@@ -610,8 +611,8 @@ func TestStopThatArrivesAfterItsTimeoutIsStillTheSessionsOwn(t *testing.T) {
 }
 
 func TestClockInTheYearOneGetsNoProfileFromTheYearZero(t *testing.T) {
-	h := newHarness(t, ocpp.Version16)
-	h.interceptCall = func(call ocpp.Frame) string {
+	h := newHarness(t, codec.Version16)
+	h.interceptCall = func(call codec.Frame) string {
 		return map[string]string{"GetCompositeSchedule": `{"status":"Accepted","scheduleStart":"0001-01-01T00:00:05Z"}`}[call.Action]
 	}
 	h.connect()

@@ -7,6 +7,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
@@ -26,7 +27,7 @@ func RemoveDriverTokens(handover *chargerpb.OcppHandover) {
 	calls, states := handover.UnrelayedCalls, handover.BillingStates
 	handover.UnrelayedCalls, handover.BillingStates = nil, nil
 	for _, call := range calls {
-		frame, err := ParseFrame(call)
+		frame, err := codec.ParseFrame(call)
 		if err != nil {
 			continue
 		}
@@ -51,7 +52,7 @@ func RemoveDriverTokens(handover *chargerpb.OcppHandover) {
 
 // redactPayload returns nil if the call is left out. The charger's own copy then names the driver, whereas
 // the end of a transaction needs no driver and may be the only record of its energy.
-func redactPayload(frame Frame, isOnlyCopy bool) jsontext.Value {
+func redactPayload(frame codec.Frame, isOnlyCopy bool) jsontext.Value {
 	var fields map[string]jsontext.Value
 	if json.Unmarshal(frame.Payload, &fields) != nil {
 		return nil

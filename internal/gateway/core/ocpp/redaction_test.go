@@ -7,10 +7,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 )
 
 func TestOnlyCopiesReachTheCSMSWithoutTheirDriverTokens(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version16)
+	h := newScriptedHarness(t, codec.Version16)
 	h.session.HandleUpstreamState(false)
 	for _, call := range []string{
 		`[2,"a","StartTransaction",{"connectorId":1,"idTag":"73915804","meterStart":5}]`,

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
@@ -19,7 +19,7 @@ func (h *harness) connectToNewOwner() {
 
 // receiveEnd ends the transaction for a reason that a limit of 0 A may also have.
 func (h *harness) receiveEnd() {
-	if h.config.Version == ocpp.Version16 {
+	if h.config.Version == codec.Version16 {
 		h.receive(`[2,"end","StopTransaction",{"transactionId":1,"reason":"Other"}]`)
 	} else {
 		h.receive(`[2,"end","TransactionEvent",{"eventType":"Ended","evse":{"id":1},"transactionInfo":{"stoppedReason":"StoppedByEV"}}]`)
@@ -27,7 +27,7 @@ func (h *harness) receiveEnd() {
 }
 
 func TestTakeoverAssumesNoPauseForAChargerThatRejectsProfiles(t *testing.T) {
-	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		for _, endsBeforeGrant := range []bool{false, true} {
 			h := newHarness(t, version, withQuirks(ocppcharger.AcceptsNoProfile, ocppcharger.ShortScheduleError))
 			h.repeatsSetup = true
@@ -47,7 +47,7 @@ func TestTakeoverAssumesNoPauseForAChargerThatRejectsProfiles(t *testing.T) {
 }
 
 func TestTakeoverAssumesNoPauseIfTheReadingShowsCurrent(t *testing.T) {
-	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		h := newHarness(t, version)
 		h.sendGrant(20, 0)
 		h.plug()
@@ -60,7 +60,7 @@ func TestTakeoverAssumesNoPauseIfTheReadingShowsCurrent(t *testing.T) {
 }
 
 func TestVehicleThatArrivesOfflineDuringATakeoverCharges(t *testing.T) {
-	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		for _, quirks := range [][]ocppcharger.Quirk{{ocppcharger.EndsAtZero}, {ocppcharger.EndsAtZero, ocppcharger.ShortScheduleError}} {
 			h := newHarness(t, version, withQuirks(quirks...))
 			h.sendGrant(0, 0)
@@ -77,7 +77,7 @@ func TestVehicleThatArrivesOfflineDuringATakeoverCharges(t *testing.T) {
 }
 
 func TestPauseAfterFinishingIsNotTheCauseOfAnEndOnTheNextConnection(t *testing.T) {
-	h := newHarness(t, ocpp.Version16, withQuirks(ocppcharger.LacksTrigger))
+	h := newHarness(t, codec.Version16, withQuirks(ocppcharger.LacksTrigger))
 	h.plug()
 	h.sendGrant(20, 6)
 	h.receive(`[2,"a","StatusNotification",{"connectorId":1,"status":"Finishing"}]`)
@@ -91,7 +91,7 @@ func TestPauseAfterFinishingIsNotTheCauseOfAnEndOnTheNextConnection(t *testing.T
 }
 
 func TestPauseIsNotTheCauseOfAnEndThatNoOwnerHasSeen(t *testing.T) {
-	h := newHarness(t, ocpp.Version16, withQuirks(ocppcharger.LacksTrigger))
+	h := newHarness(t, codec.Version16, withQuirks(ocppcharger.LacksTrigger))
 	h.plug()
 	h.sendGrant(20, 0)
 	h.connectToNewOwner()
@@ -102,12 +102,12 @@ func TestPauseIsNotTheCauseOfAnEndThatNoOwnerHasSeen(t *testing.T) {
 }
 
 func TestEndIsBlamedOnAPauseWhoseAcceptanceWasDelayed(t *testing.T) {
-	h := newHarness(t, ocpp.Version16)
+	h := newHarness(t, codec.Version16)
 	h.plug()
 	h.sendGrant(20, 6)
 	h.isStalled = true
 	h.sendGrant(0, 0)
-	timestamp := ocpp.FormatTime(h.now)
+	timestamp := codec.FormatTime(h.now)
 	h.advance(6 * time.Second)
 	h.isStalled = false
 	h.exchange()
@@ -116,7 +116,7 @@ func TestEndIsBlamedOnAPauseWhoseAcceptanceWasDelayed(t *testing.T) {
 }
 
 func TestVehicleChargesAgainAfterFailedWrites(t *testing.T) {
-	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		for _, arrivalIndex := range []int{0, 2} {
 			h := newHarness(t, version, withQuirks(ocppcharger.EndsAtZero))
 			h.sendGrant(20, 6)
@@ -139,7 +139,7 @@ func TestVehicleChargesAgainAfterFailedWrites(t *testing.T) {
 
 // The store has the handover from before the second vehicle, which a gateway has stopped since.
 func TestVetoOfADepartedVehicleDoesNotApplyToTheNext(t *testing.T) {
-	h := newHarness(t, ocpp.Version16, withQuirks(ocppcharger.LacksTrigger))
+	h := newHarness(t, codec.Version16, withQuirks(ocppcharger.LacksTrigger))
 	h.plug()
 	h.sendGrant(20, 6)
 	h.charger.SetVehicle(0, ocppcharger.Vehicle{})
@@ -156,7 +156,7 @@ func TestVetoOfADepartedVehicleDoesNotApplyToTheNext(t *testing.T) {
 func TestStopThatNeverReachedTheStoreIsResumed(t *testing.T) {
 	for name, changesGateway := range map[string]bool{"same gateway": false, "end reported to another gateway": true} {
 		t.Run(name, func(t *testing.T) {
-			h := newHarness(t, ocpp.Version16)
+			h := newHarness(t, codec.Version16)
 			h.sendGrant(20, 20)
 			stored := h.handover
 			h.plug()

@@ -11,6 +11,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 )
 
 // maxSampleSpread is the most by which the timestamps of one measurement's phases differ.
@@ -20,16 +21,16 @@ const periodicContext = "Sample.Periodic"
 
 // sample is a sampledValue of either version.
 type sample struct {
-	Value         lenientString `json:"value"`
-	Context       lenientString `json:"context"`
-	Format        lenientString `json:"format"`
-	Location      lenientString `json:"location"`
-	Measurand     lenientString `json:"measurand"`
-	Phase         lenientString `json:"phase"`
-	Unit          lenientString `json:"unit"`
+	Value         codec.Text `json:"value"`
+	Context       codec.Text `json:"context"`
+	Format        codec.Text `json:"format"`
+	Location      codec.Text `json:"location"`
+	Measurand     codec.Text `json:"measurand"`
+	Phase         codec.Text `json:"phase"`
+	Unit          codec.Text `json:"unit"`
 	UnitOfMeasure struct {
-		Unit       lenientString `json:"unit"`
-		Multiplier lenientString `json:"multiplier"`
+		Unit       codec.Text `json:"unit"`
+		Multiplier codec.Text `json:"multiplier"`
 	} `json:"unitOfMeasure"`
 }
 
@@ -40,9 +41,9 @@ var unitFactors = map[string]float64{"": 1, "a": 1, "amp": 1, "ma": 1e-3, "w": 1
 func (s *sample) parseValue() (value float64, isValid bool) {
 	digits := strings.TrimRight(string(s.Value), "AWhkm ")
 	unit := cmp.Or(strings.TrimSpace(string(s.Value[len(digits):])), string(s.Unit), string(s.UnitOfMeasure.Unit))
-	value, isValid = lenientString(digits).parseNumber()
+	value, isValid = codec.Text(digits).ParseNumber()
 	factor, isKnownUnit := unitFactors[strings.ToLower(unit)]
-	exponent, _ := s.UnitOfMeasure.Multiplier.parseNumber()
+	exponent, _ := s.UnitOfMeasure.Multiplier.ParseNumber()
 	value = math.Abs(value) * factor * math.Pow(10, exponent)
 	return value, isValid && isKnownUnit && value < math.MaxInt64
 }
@@ -113,7 +114,7 @@ type samples struct {
 }
 
 func (m *samples) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
-	return new(eachElement[sample](m.addSample)).UnmarshalJSONFrom(decoder)
+	return new(codec.EachElement[sample](m.addSample)).UnmarshalJSONFrom(decoder)
 }
 
 func (m *samples) addSample(s *sample) {
@@ -155,16 +156,16 @@ func (m *samples) addSample(s *sample) {
 type meterValues struct {
 	samples
 	// timestamp is that of the last element, and loadTimestamp that of load.
-	timestamp, loadTimestamp lenientString
+	timestamp, loadTimestamp codec.Text
 }
 
 type meterValue struct {
-	Timestamp lenientString `json:"timestamp"`
-	Samples   samples       `json:"sampledValue"`
+	Timestamp codec.Text `json:"timestamp"`
+	Samples   samples    `json:"sampledValue"`
 }
 
 func (m *meterValues) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
-	return new(eachElement[meterValue](m.addValue)).UnmarshalJSONFrom(decoder)
+	return new(codec.EachElement[meterValue](m.addValue)).UnmarshalJSONFrom(decoder)
 }
 
 func (m *meterValues) addValue(value *meterValue) {
@@ -179,7 +180,7 @@ func (m *meterValues) addValue(value *meterValue) {
 	if added.load == (load{}) {
 		return
 	}
-	added.load.sampledAt, _ = parseTimestamp(value.Timestamp)
+	added.load.sampledAt, _ = value.Timestamp.ParseTimestamp()
 	// Some chargers send an element for each phase.
 	if age := m.load.sampledAt.Sub(added.load.sampledAt); m.load == (load{}) || age < -maxSampleSpread {
 		m.load, m.loadTimestamp, m.isInstantaneous, m.isPeriodic = added.load, value.Timestamp, added.isInstantaneous, added.isPeriodic

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
@@ -22,7 +23,7 @@ const (
 	// MaxMessagesPerSecond and maxBytesPerSecond bound what a peer sends unasked. The old
 	// billing messages of a charger that empties its queue do not count.
 	MaxMessagesPerSecond = 200
-	maxBytesPerSecond    = 2 * MaxMessageBytes
+	maxBytesPerSecond    = 2 * codec.MaxMessageBytes
 	// maxProvenAge puts a connection after every earlier one in wire.GetBootOrder.
 	maxProvenAge = wire.GatewayClockError
 )
@@ -37,7 +38,7 @@ var (
 
 // Config describes one connection.
 type Config struct {
-	Version Version
+	Version codec.Version
 	// ConnectionID is not 0, and differs from that of the charger's other connections.
 	ConnectionID uint64
 	History      DeviceHistory
@@ -128,7 +129,7 @@ func (s *Session) HandleMessage(now time.Time, message []byte) {
 		return
 	}
 	var isExempt bool
-	if frame.Type == TypeCall {
+	if frame.Type == codec.TypeCall {
 		isExempt = s.handleCall(now, frame)
 	} else {
 		isExempt = s.handleReply(now, frame)
@@ -211,7 +212,7 @@ func (s *Session) scheduleStep(deadline time.Time) {
 	}
 }
 
-func (s *Session) sendToCharger(frame Frame) {
+func (s *Session) sendToCharger(frame codec.Frame) {
 	s.output.ToCharger = append(s.output.ToCharger, frame.Encode())
 }
 
@@ -324,4 +325,20 @@ func (w *rateWindow) admit(now time.Time, byteCount int) bool {
 
 func newRateLimitError() error {
 	return fmt.Errorf("%w: more than %d messages or %d bytes in a second", ErrRateLimit, MaxMessagesPerSecond, maxBytesPerSecond)
+}
+
+// parseChargerFrame takes a malformed reply for an error, if it can tell the call.
+func (s *Session) parseChargerFrame(message []byte) (codec.Frame, error) {
+	frame, isRecovered, err := codec.ParseChargerFrame(s.config.Version, message)
+	switch latest := s.calls.latest; {
+	case !isRecovered:
+		return frame, err
+	case frame.Type == codec.TypeCall:
+		s.malformedWarning = fmt.Sprintf("has sent a malformed %s", frame.Action)
+	case frame.ID == "" && latest != nil && latest.kind != profileCall:
+		frame.ID = latest.id
+	case s.calls.findUnanswered(frame.ID) == nil:
+		return codec.Frame{}, err
+	}
+	return frame, nil
 }

@@ -9,12 +9,13 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
 func TestLeaseEndsAtItsFallback(t *testing.T) {
-	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		h := newHarness(t, version)
 		h.requireLimit(32)
 		h.sendGrant(20, 6)
@@ -28,7 +29,7 @@ func TestLeaseEndsAtItsFallback(t *testing.T) {
 }
 
 func TestStepsBeforeAndAfterTheExpiryBecomePeriods(t *testing.T) {
-	h := newHarness(t, ocpp.Version201)
+	h := newHarness(t, codec.Version201)
 	grant := h.newGrant(20, 6)
 	for index, amps := range []int32{10, 8, 0} {
 		grant.Steps = append(grant.Steps, &chargerpb.Step{Clock: h.now.Add(time.Duration(index+1) * 15 * time.Second).UnixMicro(), MaxAmps: amps})
@@ -43,7 +44,7 @@ func TestStepsBeforeAndAfterTheExpiryBecomePeriods(t *testing.T) {
 }
 
 func TestSetupRemovesHigherProfilesAndAFailedWriteLeavesTheGuard(t *testing.T) {
-	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		h := newHarness(t, version)
 		h.charger.AddForeignProfile(5, 3, getMaximumPurpose(version), 30)
 		h.sendGrant(20, 6)
@@ -58,7 +59,7 @@ func TestSetupRemovesHigherProfilesAndAFailedWriteLeavesTheGuard(t *testing.T) {
 }
 
 func TestUnsupportedChargerIsReported(t *testing.T) {
-	h := newHarness(t, ocpp.Version16)
+	h := newHarness(t, codec.Version16)
 	h.charger.Fault = ocppcharger.LacksSmartCharging
 	h.sendGrant(20, 6)
 	h.advance(11 * time.Second)
@@ -68,7 +69,7 @@ func TestUnsupportedChargerIsReported(t *testing.T) {
 }
 
 func TestOnlyTheNewestGrantOfThisConnectionIsSent(t *testing.T) {
-	h := newHarness(t, ocpp.Version16)
+	h := newHarness(t, codec.Version16)
 	h.sendGrant(20, 6)
 	previousCount := h.countSent("SetChargingProfile")
 	h.isStalled = true
@@ -87,7 +88,7 @@ func TestOnlyTheNewestGrantOfThisConnectionIsSent(t *testing.T) {
 }
 
 func TestSilentChargerIsDisconnected(t *testing.T) {
-	h := newHarness(t, ocpp.Version201)
+	h := newHarness(t, codec.Version201)
 	h.isStalled = true
 	h.sendGrant(20, 6)
 	h.advance(ocpp.ReplyTimeout)
@@ -96,7 +97,7 @@ func TestSilentChargerIsDisconnected(t *testing.T) {
 
 func TestAnchorIsTheEarlierOfBothClocks(t *testing.T) {
 	for _, offset := range []time.Duration{-time.Hour, time.Hour} {
-		h := newHarness(t, ocpp.Version16)
+		h := newHarness(t, codec.Version16)
 		h.charger.StepClock(offset)
 		h.now = h.now.Add(10 * time.Second)
 		for _, message := range h.session.Step(h.now).ToCharger {
@@ -115,7 +116,7 @@ func TestAnchorIsTheEarlierOfBothClocks(t *testing.T) {
 }
 
 func TestLimitsInWattsAndForEachConnector(t *testing.T) {
-	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		h := newHarness(t, version, func(h *harness, config *ocppcharger.Config) {
 			config.HardwareMaxAmps, config.ConnectorCount, config.LimitsEachConnector = 200, 2, true
 			config.WattsPerAmp, config.MeterPeriod = 558.9, time.Second
@@ -131,7 +132,7 @@ func TestLimitsInWattsAndForEachConnector(t *testing.T) {
 	})
 }
 
-func joinPayloads(frames []ocpp.Frame) (text string) {
+func joinPayloads(frames []codec.Frame) (text string) {
 	for _, frame := range frames {
 		text += string(frame.Payload)
 	}
@@ -139,7 +140,7 @@ func joinPayloads(frames []ocpp.Frame) (text string) {
 }
 
 func TestTransactionDefaultSetupRemovesTransactionProfiles(t *testing.T) {
-	h := newHarness(t, ocpp.Version16, func(h *harness, _ *ocppcharger.Config) { h.encoding.UsesTransactionDefault = true })
+	h := newHarness(t, codec.Version16, func(h *harness, _ *ocppcharger.Config) { h.encoding.UsesTransactionDefault = true })
 	h.charger.AddForeignProfile(5, 0, "TxProfile", 30)
 	h.sendGrant(20, 6)
 	h.requireLimit(20)
@@ -147,7 +148,7 @@ func TestTransactionDefaultSetupRemovesTransactionProfiles(t *testing.T) {
 }
 
 func TestDemandAndEnergySurviveAReconnect(t *testing.T) {
-	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		h := newHarness(t, version)
 		h.sendGrant(0, 0)
 		require.Equal(t, chargerpb.OcppDemand_OCPP_DEMAND_NONE, h.status.Ocpp.Demand)
@@ -183,7 +184,7 @@ func TestDemandAndEnergySurviveAReconnect(t *testing.T) {
 }
 
 func TestIdleConnectorDoesNotSpeakForASilentOne(t *testing.T) {
-	h := newHarness(t, ocpp.Version16, func(h *harness, _ *ocppcharger.Config) { h.encoding.ConnectorCount = 2 })
+	h := newHarness(t, codec.Version16, func(h *harness, _ *ocppcharger.Config) { h.encoding.ConnectorCount = 2 })
 	h.sendGrant(0, 0)
 	require.Equal(t, chargerpb.OcppDemand_OCPP_DEMAND_UNKNOWN, h.status.Ocpp.Demand)
 }
@@ -191,13 +192,13 @@ func TestIdleConnectorDoesNotSpeakForASilentOne(t *testing.T) {
 func TestBadPeersEndTheirSession(t *testing.T) {
 	for _, message := range []string{
 		`{}`, `[]`, `[2]`, `[2,"1"`, `[5,"1",{}]`, `[2,"","Heartbeat",{}]`, `[3,"1",{"status":"Rejected","status":"Accepted"}]`,
-		`[2,"1","DataTransfer",{"data":"` + strings.Repeat("x", ocpp.MaxMessageBytes) + `"}]`,
+		`[2,"1","DataTransfer",{"data":"` + strings.Repeat("x", codec.MaxMessageBytes) + `"}]`,
 	} {
-		h := newHarness(t, ocpp.Version16)
+		h := newHarness(t, codec.Version16)
 		h.session.HandleMessage(h.now, []byte(message))
 		require.ErrorIs(t, h.session.Step(h.now).Failure, ocpp.ErrMalformed, "%.60s", message)
 	}
-	h := newHarness(t, ocpp.Version16)
+	h := newHarness(t, codec.Version16)
 	for range ocpp.MaxMessagesPerSecond + 1 {
 		h.session.HandleMessage(h.now, []byte(`[3,"unknown",{}]`))
 	}
@@ -217,14 +218,14 @@ func FuzzSession(f *testing.F) {
 		f.Add([]byte(seed), false)
 	}
 	f.Fuzz(func(t *testing.T, message []byte, isVersion16 bool) {
-		if frame, err := ocpp.ParseFrame(message); err == nil {
-			again, err := ocpp.ParseFrame(frame.Encode())
+		if frame, err := codec.ParseFrame(message); err == nil {
+			again, err := codec.ParseFrame(frame.Encode())
 			require.NoError(t, err)
 			require.Equal(t, frame, again)
 		}
-		version := ocpp.Version201
+		version := codec.Version201
 		if isVersion16 {
-			version = ocpp.Version16
+			version = codec.Version16
 		}
 		h := newProxyHarness(t, version)
 		h.session.HandleUpstreamMessage(h.now, message)
@@ -252,7 +253,7 @@ func TestGatewayClockMustAgreeWithAController(t *testing.T) {
 }
 
 func TestStatusFromBeforeTheBootIsIgnored(t *testing.T) {
-	h := newHarness(t, ocpp.Version16)
+	h := newHarness(t, codec.Version16)
 	h.session.HandleMessage(h.now, []byte(`[2,"a","StatusNotification",{"connectorId":1,"status":"Charging","timestamp":"2030-03-01T12:00:00Z"}]`))
 	h.session.HandleMessage(h.now, []byte(`[2,"b","StatusNotification",{"connectorId":1,"status":"Unavailable","timestamp":"1970-01-01T00:00:00Z"}]`))
 	require.Equal(t, chargerpb.OcppDemand_OCPP_DEMAND_MAXIMUM, h.session.Step(h.now).Status.Ocpp.Demand)
@@ -260,14 +261,14 @@ func TestStatusFromBeforeTheBootIsIgnored(t *testing.T) {
 
 func TestFirstCallWaitsForABootNotification(t *testing.T) {
 	now := time.Date(2030, time.March, 1, 12, 0, 0, 0, time.UTC)
-	session := ocpp.NewSession(ocpp.Config{Version: ocpp.Version16, ConnectionID: connectionID}, now)
+	session := ocpp.NewSession(ocpp.Config{Version: codec.Version16, ConnectionID: connectionID}, now)
 	output := session.Step(now)
 	require.Empty(t, output.ToCharger)
 	require.Len(t, session.Step(output.Deadline).ToCharger, 1)
 }
 
 func TestReplyTimeoutFollowsTheLease(t *testing.T) {
-	h := newHarness(t, ocpp.Version16, func(h *harness, _ *ocppcharger.Config) { h.encoding.ReadingPeriodSeconds = 30 })
+	h := newHarness(t, codec.Version16, func(h *harness, _ *ocppcharger.Config) { h.encoding.ReadingPeriodSeconds = 30 })
 	h.isStalled = true
 	h.sendGrant(20, 6)
 	h.advance(29 * time.Second)
@@ -277,7 +278,7 @@ func TestReplyTimeoutFollowsTheLease(t *testing.T) {
 }
 
 func TestFirstReadingMayTakeLongerThanTheShortestLeaseAllows(t *testing.T) {
-	h := newHarness(t, ocpp.Version16)
+	h := newHarness(t, codec.Version16)
 	h.isStalled = true
 	h.connect()
 	h.advance(14 * time.Second)
@@ -288,7 +289,7 @@ func TestFirstReadingMayTakeLongerThanTheShortestLeaseAllows(t *testing.T) {
 }
 
 func TestProbeDoesNotPostponeTheReadingForARenewal(t *testing.T) {
-	h := newHarness(t, ocpp.Version16)
+	h := newHarness(t, codec.Version16)
 	grant := h.newGrant(20, 6)
 	h.session.HandleGrant(h.now, grant)
 	h.advance(7 * time.Second)
@@ -300,7 +301,7 @@ func TestProbeDoesNotPostponeTheReadingForARenewal(t *testing.T) {
 }
 
 func TestGrantFromAnOlderAnchorAdvancesTheReading(t *testing.T) {
-	h := newHarness(t, ocpp.Version16)
+	h := newHarness(t, codec.Version16)
 	constant := h.newGrant(6, 6)
 	h.session.HandleGrant(h.now, constant)
 	h.advance(15 * time.Second)
@@ -316,14 +317,14 @@ func TestGrantFromAnOlderAnchorAdvancesTheReading(t *testing.T) {
 // The abandoned connection is at a gateway whose clock is ahead, and a stalled link delivers its last message late.
 func TestLiveConnectionOvertakesAnAbandonedOneWithAHigherID(t *testing.T) {
 	for _, isBooting := range []bool{false, true} {
-		abandoned := newHarness(t, ocpp.Version16, func(h *harness, _ *ocppcharger.Config) {
+		abandoned := newHarness(t, codec.Version16, func(h *harness, _ *ocppcharger.Config) {
 			h.config.ConnectionID += uint64(time.Second.Microseconds())
 		})
 		abandoned.isStalled = true
 		abandoned.advance(12 * time.Second)
 		abandoned.plug()
 
-		live := newHarness(t, ocpp.Version16, func(h *harness, _ *ocppcharger.Config) { h.lacksOwner = isBooting })
+		live := newHarness(t, codec.Version16, func(h *harness, _ *ocppcharger.Config) { h.lacksOwner = isBooting })
 		require.Less(t, wire.GetBootOrder(live.status), wire.GetBootOrder(abandoned.status))
 		live.advance(4 * time.Second)
 		require.Greater(t, wire.GetBootOrder(live.status), wire.GetBootOrder(abandoned.status))
@@ -331,7 +332,7 @@ func TestLiveConnectionOvertakesAnAbandonedOneWithAHigherID(t *testing.T) {
 }
 
 func TestWithdrawalOnANewConnectionWaitsForTheStateOfTheOutlets(t *testing.T) {
-	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		for _, test := range []struct {
 			quirks       []ocppcharger.Quirk
 			hasVehicle   bool

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/profile"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
@@ -66,7 +68,7 @@ func (s *Session) queueSetupCall(added *call) {
 
 // tryOtherForm reports whether a refused grant gets another attempt (O11). The other forms
 // replace the guard, so they are only for a charger that has accepted no guard in this setup.
-func (s *Session) tryOtherForm(grant *chargerpb.Grant, reply Frame) bool {
+func (s *Session) tryOtherForm(grant *chargerpb.Grant, reply codec.Frame) bool {
 	u := &s.setup
 	if !grant.Ocpp.IsSetup || !s.grants.highest.Ocpp.IsSetup || u.hasGuard {
 		return false
@@ -77,9 +79,9 @@ func (s *Session) tryOtherForm(grant *chargerpb.Grant, reply Frame) bool {
 		u.retryDelay = retryDelay // A model that refuses every second lease would otherwise be retried each second.
 	}
 	switch {
-	case u.formIndex+1 < len(profileForms):
+	case u.formIndex+1 < len(profile.Forms):
 		u.formIndex++
-	case !u.hasClearedLeaseLevel && s.grants.accepted == nil && !isUnsupported(reply) && s.station.isKnownIdle(s.getOutletCount()):
+	case !u.hasClearedLeaseLevel && s.grants.accepted == nil && !reply.IsUnsupported() && s.station.isKnownIdle(s.getOutletCount()):
 		// Some models reject a profile for a level that a foreign one holds. This comes
 		// last, because the profile at that level may be the only limit of a transaction.
 		s.clearLeaseLevel()
@@ -94,13 +96,13 @@ func (s *Session) tryOtherForm(grant *chargerpb.Grant, reply Frame) bool {
 
 func (s *Session) clearLeaseLevel() {
 	s.setup.hasClearedLeaseLevel = true
-	s.calls.urgent = append(s.calls.urgent, s.newClearCall(s.selectLevel(leaseLevel)))
+	s.calls.urgent = append(s.calls.urgent, s.newClearCall(s.selectLevel(profile.LeaseLevel)))
 }
 
 // startSetup queues the first call of a setup, or reports that the accepted form allows none.
-func (s *Session) startSetup(now time.Time, form profileForm) {
+func (s *Session) startSetup(now time.Time, form profile.Form) {
 	switch u := &s.setup; {
-	case !form.isSingle && !u.hasLease:
+	case !form.IsSingle && !u.hasLease:
 		// The rest of clearAboveSingleProfile would remove this lease, and the guard would then replace the only limit.
 		if u.clearedPurpose != "" {
 			u.clearedPurpose = ""
@@ -111,18 +113,18 @@ func (s *Session) startSetup(now time.Time, form profileForm) {
 		u.formIndex = 0
 		u.retryAt = time.Time{}
 		s.readHighestLevel()
-	case !form.isSingle:
+	case !form.IsSingle:
 	case u.hasLease && !u.hasClearedLeaseLevel:
 		// The charger has accepted a lease above its highest level, which may override this profile.
 		u.hasClearedLeaseLevel = true
-		s.queueClear(s.selectLevel(leaseLevel), func(bool) {})
+		s.queueClear(s.selectLevel(profile.LeaseLevel), func(bool) {})
 	case !u.hasLease && u.retryAt.IsZero():
 		if !u.hasClearedLeaseLevel {
 			s.clearLeaseLevel() // An earlier lease or a foreign profile would override this one.
 		}
-		s.failSetup(now, "it accepts only %s, and so has no guard", form.description)
+		s.failSetup(now, "it accepts only %s, and so has no guard", form.Description)
 	}
-	if purpose := getPurpose(s.config.Version, s.grants.holdsTransactionDefault); form.isSingle && s.setup.clearedPurpose != purpose {
+	if purpose := profile.GetPurpose(s.config.Version, s.grants.holdsTransactionDefault); form.IsSingle && s.setup.clearedPurpose != purpose {
 		s.setup.clearedPurpose = purpose
 		s.clearAboveSingleProfile()
 	}
@@ -147,10 +149,10 @@ func (s *Session) stepSetup(now time.Time) {
 		s.readHighestLevel()
 		return
 	}
-	retry := s.newGrantCall(grant, profileForms[0])
-	retry.isOfSetup, retry.handleReply = true, func(now time.Time, reply Frame) {
+	retry := s.newGrantCall(grant, profile.Forms[0])
+	retry.isOfSetup, retry.handleReply = true, func(now time.Time, reply codec.Frame) {
 		if reply.IsAccepted() {
-			s.startSetup(now, profileForms[0])
+			s.startSetup(now, profile.Forms[0])
 		} else {
 			s.failSetup(now, "%s", u.failure)
 		}
@@ -160,22 +162,22 @@ func (s *Session) stepSetup(now time.Time) {
 }
 
 func (s *Session) readHighestLevel() {
-	s.queueSetupCall(s.newSettingRead(stackLevelSetting, func(now time.Time, value string, reply Frame) {
+	s.queueSetupCall(s.newSettingRead(codec.SettingStackLevel, func(now time.Time, value string, reply codec.Frame) {
 		highestLevel, err := strconv.ParseUint(value, 10, 32)
 		clearLevels := func(now time.Time) {
 			if err != nil || highestLevel > maxStackLevel {
-				s.failSetup(now, "its setup cannot find foreign profiles (%s)", s.describeRead(stackLevelSetting, value, reply))
+				s.failSetup(now, "its setup cannot find foreign profiles (%s)", s.describeRead(codec.SettingStackLevel, value, reply))
 			} else {
-				foreign := s.listForeignProfiles(int32(highestLevel), leaseLevel+1, s.grants.encoding.UsesTransactionDefault)
+				foreign := s.listForeignProfiles(int32(highestLevel), profile.LeaseLevel+1, s.grants.encoding.UsesTransactionDefault)
 				if s.grants.encoding.UsesTransactionDefault {
 					foreign = append(foreign, s.listConnectorDefaults()...)
 				}
-				s.clearAll(append([]clearCriteria{selectSingleProfile()}, foreign...), s.clearLeaseLevelUnderGuard)
+				s.clearAll(append([]codec.ClearCriteria{selectSingleProfile()}, foreign...), s.clearLeaseLevelUnderGuard)
 			}
 		}
 		finishLevels := func() { s.writeGuard(true, clearLevels) }
 		switch {
-		case err == nil && highestLevel < leaseLevel:
+		case err == nil && highestLevel < profile.LeaseLevel:
 			s.setup.formIndex = 1
 			s.grants.unsent = s.grants.highest
 			s.isStatusDue = true
@@ -210,7 +212,7 @@ func (s *Session) writeGuard(mayRetry bool, next func(now time.Time)) {
 			s.setup.hasGuard = true
 			next(now)
 		case mayRetry:
-			s.queueClear(s.selectLevel(guardLevel), func(hasRemoved bool) {
+			s.queueClear(s.selectLevel(profile.GuardLevel), func(hasRemoved bool) {
 				s.restoreLease(hasRemoved)
 				s.writeGuard(false, next)
 			})
@@ -233,7 +235,7 @@ func (s *Session) renewGuard() {
 func (s *Session) newGuardCheckCall() *call {
 	check := s.newClearCall(s.selectGuard())
 	check.kind, check.risksGuard, check.prepare = profileCall, true, s.markGuardUnconfirmed
-	check.handleReply = func(_ time.Time, reply Frame) {
+	check.handleReply = func(_ time.Time, reply codec.Frame) {
 		s.grants.hasLostGuard, s.isStatusDue = s.grants.hasLostGuard || reply.GetStatus() == "Unknown", true
 	}
 	return check
@@ -257,7 +259,7 @@ func (s *Session) newGuardRepairCall(grant *chargerpb.Grant) *call {
 		// Some models reject the guard while a profile holds its level. Only before a setup can that be a foreign one.
 		criteria := s.selectGuard()
 		if grant.Ocpp.IsSetup {
-			criteria = s.selectLevel(guardLevel)
+			criteria = s.selectLevel(profile.GuardLevel)
 		}
 		removal := s.newClearCall(criteria)
 		removal.kind = profileCall // The next guard must not overtake it.
@@ -266,11 +268,11 @@ func (s *Session) newGuardRepairCall(grant *chargerpb.Grant) *call {
 }
 
 func (s *Session) newGuardCall(next func(now time.Time)) *call {
-	payload := newGuardProfile().Encode(s.config.Version, s.grants.encoding)
-	return &call{kind: profileCall, action: setProfileAction, payload: payload, risksGuard: true, prepare: s.markGuardUnconfirmed, handleReply: func(now time.Time, reply Frame) {
+	write := s.config.Version.NewProfileWrite(profile.NewGuard().Convert(s.config.Version, s.grants.encoding))
+	return &call{kind: profileCall, Call: write, risksGuard: true, prepare: s.markGuardUnconfirmed, handleReply: func(now time.Time, reply codec.Frame) {
 		failure := ""
 		if !reply.IsAccepted() {
-			failure = fmt.Sprintf("it rejects the guard profile (%s: %s)", setProfileAction, reply.GetStatus())
+			failure = fmt.Sprintf("it rejects the guard profile (%s: %s)", codec.ActionSetProfile, reply.GetStatus())
 		} else {
 			s.grants.guardStorageRequest = 0
 		}
@@ -279,32 +281,32 @@ func (s *Session) newGuardCall(next func(now time.Time)) *call {
 	}}
 }
 
-func (s *Session) selectLevel(level int32) clearCriteria {
-	return clearCriteria{purpose: getPurpose(s.config.Version, s.grants.encoding.UsesTransactionDefault), level: &level}
+func (s *Session) selectLevel(level int32) codec.ClearCriteria {
+	return codec.ClearCriteria{Purpose: profile.GetPurpose(s.config.Version, s.grants.encoding.UsesTransactionDefault), Level: &level}
 }
 
 // selectGuard names its id, because firmware that takes level 0 for a missing field would clear the lease too.
-func (s *Session) selectGuard() clearCriteria {
-	criteria := s.selectLevel(guardLevel)
-	criteria.id = GuardProfileID
+func (s *Session) selectGuard() codec.ClearCriteria {
+	criteria := s.selectLevel(profile.GuardLevel)
+	criteria.ID = profile.GuardID
 	return criteria
 }
 
 // listForeignProfiles selects every profile that would override one of the gateway below lowestLevel.
-func (s *Session) listForeignProfiles(highestLevel, lowestLevel int32, usesTransactionDefault bool) (list []clearCriteria) {
+func (s *Session) listForeignProfiles(highestLevel, lowestLevel int32, usesTransactionDefault bool) (list []codec.ClearCriteria) {
 	for level := lowestLevel; level <= highestLevel; level++ {
-		list = append(list, clearCriteria{purpose: getPurpose(s.config.Version, usesTransactionDefault), level: &level})
+		list = append(list, codec.ClearCriteria{Purpose: profile.GetPurpose(s.config.Version, usesTransactionDefault), Level: &level})
 	}
 	if usesTransactionDefault {
-		list = append(list, clearCriteria{purpose: purposeTransaction})
+		list = append(list, codec.ClearCriteria{Purpose: codec.PurposeTransaction})
 	}
 	return list
 }
 
 // listConnectorDefaults selects the rest: the default profiles of single connectors at the guard's level.
-func (s *Session) listConnectorDefaults() (list []clearCriteria) {
+func (s *Session) listConnectorDefaults() (list []codec.ClearCriteria) {
 	for index := range s.getOutletCount() {
-		list = append(list, clearCriteria{purpose: purposeTransactionDefault, level: new(int32(guardLevel)), connector: new(index + 1)})
+		list = append(list, codec.ClearCriteria{Purpose: codec.PurposeTransactionDefault, Level: new(int32(profile.GuardLevel)), OutletID: new(index + 1)})
 	}
 	return list
 }
@@ -312,27 +314,27 @@ func (s *Session) listConnectorDefaults() (list []clearCriteria) {
 // finishSetup asks for the number of connectors, which a charger without TriggerMessage reports
 // only after a boot. OCPP 2.0.1 has no such setting.
 func (s *Session) finishSetup() {
-	recordDone := func(_ time.Time, value string, _ Frame) {
-		s.station.configuredOutletCount = min(lenientString(value).parseID(), topology.MaxConnectorCount+1)
+	recordDone := func(_ time.Time, value string, _ codec.Frame) {
+		s.station.configuredOutletCount = min(codec.Text(value).ParseID(), topology.MaxConnectorCount+1)
 		s.setup.isDone, s.setup.failure = true, ""
 		s.clock.schedule.amps, s.clock.schedule.watts = nil, nil // That limit may be of a foreign profile.
 		s.isStatusDue = true
 	}
-	if s.config.Version == Version16 {
-		s.queueSetupCall(s.newSettingRead(setting{key: "NumberOfConnectors"}, recordDone))
+	if s.config.Version == codec.Version16 {
+		s.queueSetupCall(s.newSettingRead(codec.SettingConnectorCount, recordDone))
 	} else {
-		recordDone(time.Time{}, "", Frame{})
+		recordDone(time.Time{}, "", codec.Frame{})
 	}
 }
 
-func (s *Session) newClearCall(criteria clearCriteria) *call {
-	return &call{action: clearProfileAction, payload: criteria.encode(s.config.Version)}
+func (s *Session) newClearCall(criteria codec.ClearCriteria) *call {
+	return &call{Call: s.config.Version.NewProfileClear(criteria)}
 }
 
 // queueClear calls next once the charger holds no profile that matches criteria.
-func (s *Session) queueClear(criteria clearCriteria, next func(hasRemoved bool)) {
+func (s *Session) queueClear(criteria codec.ClearCriteria, next func(hasRemoved bool)) {
 	added := s.newClearCall(criteria)
-	added.handleReply = func(now time.Time, reply Frame) {
+	added.handleReply = func(now time.Time, reply codec.Frame) {
 		if isClearDone(reply) {
 			next(reply.IsAccepted())
 		} else {
@@ -342,10 +344,10 @@ func (s *Session) queueClear(criteria clearCriteria, next func(hasRemoved bool))
 	s.queueSetupCall(added)
 }
 
-func isClearDone(reply Frame) bool {
+func isClearDone(reply codec.Frame) bool {
 	return reply.IsAccepted() || reply.GetStatus() == "Unknown"
 }
 
-func (s *Session) failClear(now time.Time, reply Frame) {
-	s.failSetup(now, "its setup cannot remove foreign profiles (%s: %s)", clearProfileAction, reply.GetStatus())
+func (s *Session) failClear(now time.Time, reply codec.Frame) {
+	s.failSetup(now, "its setup cannot remove foreign profiles (%s: %s)", codec.ActionClearProfile, reply.GetStatus())
 }

@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/profile"
 	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
@@ -35,7 +37,7 @@ func (h *harness) requireGuard() {
 }
 
 func TestCSMSCannotClearADefaultProfileOfTheGatewayAfterABoot(t *testing.T) {
-	h := newProxyHarness(t, ocpp.Version16, ocppcharger.LacksMaximumProfile)
+	h := newProxyHarness(t, codec.Version16, ocppcharger.LacksMaximumProfile)
 	h.charger.Fault = ocppcharger.RejectsProfiles
 	h.receive(`[2,"a","BootNotification",{"firmwareVersion":"1.0"}]`)
 	h.answerUpstream()
@@ -44,7 +46,7 @@ func TestCSMSCannotClearADefaultProfileOfTheGatewayAfterABoot(t *testing.T) {
 }
 
 func TestSingleProfileIsNotOverriddenByAForeignOne(t *testing.T) {
-	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		h := newHarness(t, version, withQuirks(ocppcharger.LacksMaximumProfile))
 		h.charger.AddForeignProfile(1, 3, "TxDefaultProfile", 32)
 		h.charger.AddForeignProfile(2, 0, "TxProfile", 32)
@@ -56,7 +58,7 @@ func TestSingleProfileIsNotOverriddenByAForeignOne(t *testing.T) {
 
 func TestClearOfAnUnknownIDLeavesTheGuardAndTheLease(t *testing.T) {
 	for _, ignoredFields := range []string{`,?"id":\d+`, `".*[^}]`} {
-		h := newHarness(t, ocpp.Version16)
+		h := newHarness(t, codec.Version16)
 		h.interceptCall = h.newIDIgnoringClear(ignoredFields)
 		h.sendGrant(20, 6)
 		require.True(t, h.status.Ocpp.IsSetUp)
@@ -66,15 +68,15 @@ func TestClearOfAnUnknownIDLeavesTheGuardAndTheLease(t *testing.T) {
 }
 
 func TestCSMSCannotClearTheLeaseByAnUnknownID(t *testing.T) {
-	h := newProxyHarness(t, ocpp.Version16)
+	h := newProxyHarness(t, codec.Version16)
 	h.interceptCall = h.newIDIgnoringClear(`,?"id":\d+`)
 	h.callFromUpstream("ClearChargingProfile", `{"id":5}`)
 	h.requireLimit(20)
 }
 
 // newIDIgnoringClear executes each ClearChargingProfile with an id as if it lacked the fields that ignoredFields matches.
-func (h *harness) newIDIgnoringClear(ignoredFields string) func(ocpp.Frame) string {
-	return func(call ocpp.Frame) string {
+func (h *harness) newIDIgnoringClear(ignoredFields string) func(codec.Frame) string {
+	return func(call codec.Frame) string {
 		if call.Action != "ClearChargingProfile" || !strings.Contains(string(call.Payload), `"id"`) {
 			return ""
 		}
@@ -86,7 +88,7 @@ func (h *harness) newIDIgnoringClear(ignoredFields string) func(ocpp.Frame) stri
 // recordLimits returns the set of the limits that the charger has at each later call.
 func (h *harness) recordLimits() map[int32]bool {
 	limits, intercept := map[int32]bool{}, h.interceptCall
-	h.interceptCall = func(call ocpp.Frame) string {
+	h.interceptCall = func(call codec.Frame) string {
 		if limits[h.charger.GetState().LimitAmps] = true; intercept == nil {
 			return ""
 		}
@@ -97,7 +99,7 @@ func (h *harness) recordLimits() map[int32]bool {
 
 // copyDefaultsToConnector emulates libocpp on OCPP 1.6, which stores a default profile of the station at each connector.
 func (h *harness) copyDefaultsToConnector() {
-	h.interceptCall = func(call ocpp.Frame) string {
+	h.interceptCall = func(call codec.Frame) string {
 		if call.Action != "ClearChargingProfile" || !strings.Contains(string(call.Payload), `"connectorId":1`) {
 			return ""
 		}
@@ -109,7 +111,7 @@ func (h *harness) copyDefaultsToConnector() {
 func TestSetupNeitherLiftsNorStopsTheLimitOfARunningVehicle(t *testing.T) {
 	for _, usesTransactionDefault := range []bool{false, true} {
 		for _, quirks := range [][]ocppcharger.Quirk{nil, {ocppcharger.LacksMaximumProfile}} {
-			h := newHarness(t, ocpp.Version16, withQuirks(quirks...))
+			h := newHarness(t, codec.Version16, withQuirks(quirks...))
 			h.encoding.UsesTransactionDefault, h.repeatsSetup = usesTransactionDefault, true
 			h.plug()
 			h.sendGrant(20, 6)
@@ -125,7 +127,7 @@ func TestSetupNeitherLiftsNorStopsTheLimitOfARunningVehicle(t *testing.T) {
 
 func TestSetupClearsTheLevelOfTheLeaseWhateverAReadingShows(t *testing.T) {
 	for _, requiresGuard := range []bool{false, true} {
-		h := newHarness(t, ocpp.Version201)
+		h := newHarness(t, codec.Version201)
 		h.sendChangedGrant(func(grant *chargerpb.OcppGrant) { grant.EarnsTrust, grant.RequiresGuard = true, requiresGuard })
 		cleared := joinPayloads(selectCalls(h.sent, "ClearChargingProfile"))
 		require.Equal(t, !requiresGuard, strings.Contains(cleared, `"ChargingStationMaxProfile","stackLevel":0`))
@@ -138,7 +140,7 @@ func TestSetupClearsTheLevelOfTheLeaseWhateverAReadingShows(t *testing.T) {
 
 func TestCutDuringASetupIsNotUndoneByTheCopyOfTheLease(t *testing.T) {
 	for callCount := range 8 {
-		h := newHarness(t, ocpp.Version16)
+		h := newHarness(t, codec.Version16)
 		h.isStalled, h.repeatsSetup = true, true
 		h.sendGrant(20, 6)
 		for range callCount {
@@ -146,7 +148,7 @@ func TestCutDuringASetupIsNotUndoneByTheCopyOfTheLease(t *testing.T) {
 			h.toCharger = h.toCharger[1:]
 			h.exchange()
 		}
-		h.interceptCall = func(ocpp.Frame) string {
+		h.interceptCall = func(codec.Frame) string {
 			if h.status.LimitAmps == 10 {
 				h.requireLimit(10)
 			}
@@ -162,7 +164,7 @@ func TestCutDuringASetupIsNotUndoneByTheCopyOfTheLease(t *testing.T) {
 }
 
 func TestChargerThatRejectsEveryProfileKeepsAForeignLimitUntilItsTransactionEnds(t *testing.T) {
-	h := newHarness(t, ocpp.Version16, withQuirks(ocppcharger.AcceptsNoProfile))
+	h := newHarness(t, codec.Version16, withQuirks(ocppcharger.AcceptsNoProfile))
 	h.charger.AddForeignProfile(1, 1, "ChargePointMaxProfile", 20)
 	h.repeatsSetup = true
 	h.plug()
@@ -176,12 +178,12 @@ func TestChargerThatRejectsEveryProfileKeepsAForeignLimitUntilItsTransactionEnds
 }
 
 func TestGuardWhoseWriteIsUnansweredIsRepairedBeforeTheNextLease(t *testing.T) {
-	h := newHarness(t, ocpp.Version16)
+	h := newHarness(t, codec.Version16)
 	h.sendGrant(20, 6)
 	renewal := h.newGrant(20, 6)
 	renewal.Ocpp.NeedsGuard, h.isStalled = true, true
 	h.session.HandleGrant(h.now, renewal)
-	h.stallAtCall(fmt.Sprint(ocpp.GuardProfileID))
+	h.stallAtCall(fmt.Sprint(profile.GuardID))
 	h.charger.Fault, h.isStalled = ocppcharger.FailsWrites, false
 	require.NoError(t, h.charger.HandleMessage(h.now, h.toCharger[0]))
 	h.connect()
@@ -194,7 +196,7 @@ func TestGuardWhoseWriteIsUnansweredIsRepairedBeforeTheNextLease(t *testing.T) {
 }
 
 func TestSetupIsRepeatedAfterASecondBoot(t *testing.T) {
-	h := newHarness(t, ocpp.Version16)
+	h := newHarness(t, codec.Version16)
 	h.isStalled = true
 	h.sendGrant(0, 0)
 	h.stallAtCall(`"stackLevel":2`)
@@ -204,7 +206,7 @@ func TestSetupIsRepeatedAfterASecondBoot(t *testing.T) {
 }
 
 func (h *harness) ignoreLevelZeroInClears() {
-	h.interceptCall = func(call ocpp.Frame) string {
+	h.interceptCall = func(call codec.Frame) string {
 		if payload := string(call.Payload); call.Action == "ClearChargingProfile" && strings.Contains(payload, `"stackLevel":0`) && !strings.Contains(payload, `"id"`) {
 			h.executeAtCharger(call.Action, strings.ReplaceAll(payload, `,"stackLevel":0`, ""))
 			return `{"status":"Accepted"}`
@@ -214,7 +216,7 @@ func (h *harness) ignoreLevelZeroInClears() {
 }
 
 func TestSetupRestoresTheLeaseAtAModelThatIgnoresLevelZeroInAClear(t *testing.T) {
-	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		for _, earnsTrust := range []bool{false, true} {
 			h := newHarness(t, version)
 			h.ignoreLevelZeroInClears()
@@ -237,11 +239,11 @@ func (h *harness) sendChangedGrant(change func(*chargerpb.OcppGrant)) {
 }
 
 func TestTwoFailedWritesLeaveAProfileAlthoughNoReportReachesTheStore(t *testing.T) {
-	h := newHarness(t, ocpp.Version16)
+	h := newHarness(t, codec.Version16)
 	h.sendGrant(20, 6)
 	stored := h.handover
-	h.interceptCall = func(call ocpp.Frame) string {
-		if strings.Contains(string(call.Payload), fmt.Sprint(ocpp.GuardProfileID)) {
+	h.interceptCall = func(call codec.Frame) string {
+		if strings.Contains(string(call.Payload), fmt.Sprint(profile.GuardID)) {
 			h.charger.Fault = ocppcharger.FailsWrites
 		}
 		return ""
@@ -258,7 +260,7 @@ func TestTwoFailedWritesLeaveAProfileAlthoughNoReportReachesTheStore(t *testing.
 
 func TestGrantWaitsForTheGuardUntilTheStoreKnowsOfItsWrite(t *testing.T) {
 	for _, storeRecovers := range []bool{false, true} {
-		h := newHarness(t, ocpp.Version16)
+		h := newHarness(t, codec.Version16)
 		h.sendGrant(20, 20)
 		h.lacksStore = true
 		h.sendChangedGrant(func(grant *chargerpb.OcppGrant) { grant.NeedsGuard = true })
@@ -276,7 +278,7 @@ func TestGrantWaitsForTheGuardUntilTheStoreKnowsOfItsWrite(t *testing.T) {
 }
 
 func TestRequestedCheckOfTheGuardProvesALoss(t *testing.T) {
-	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		for _, losesProfiles := range []bool{false, true} {
 			h := newHarness(t, version)
 			if h.sendGrant(20, 6); losesProfiles {
@@ -291,7 +293,7 @@ func TestRequestedCheckOfTheGuardProvesALoss(t *testing.T) {
 }
 
 func TestPingIntervalIsAtMostTenSeconds(t *testing.T) {
-	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		for value, expectedWriteCount := range map[string]int{"0": 1, "240": 1, "10": 0, "5": 0} {
 			h := newHarness(t, version)
 			h.charger.Config.ReportedSettings = map[string]string{"WebSocketPingInterval": value}
@@ -305,7 +307,7 @@ func TestPingIntervalIsAtMostTenSeconds(t *testing.T) {
 
 func TestRetriedLeaseIsNotClearedAsAForeignProfile(t *testing.T) {
 	for roundTrip := 100 * time.Millisecond; roundTrip <= time.Second; roundTrip += 100 * time.Millisecond {
-		h := newHarness(t, ocpp.Version16)
+		h := newHarness(t, codec.Version16)
 		h.isStalled, h.charger.Fault = true, ocppcharger.RejectsProfiles
 		h.sendGrant(20, 6)
 		for len(h.toCharger) > 0 {

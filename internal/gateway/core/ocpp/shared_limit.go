@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/profile"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
@@ -45,15 +47,15 @@ type sharedLimitState struct {
 	loweredAt   time.Time
 }
 
-func (l *sharedLimitState) recordProfile(now time.Time, profile Profile, encoding *chargerpb.OcppEncoding) {
+func (l *sharedLimitState) recordProfile(now time.Time, written profile.Profile, encoding *chargerpb.OcppEncoding) {
 	l.lowLimits = slices.DeleteFunc(l.lowLimits, func(low lowLimit) bool { return low.start.After(now) })
-	if profile.Periods[0].Amps < l.profileAmps || l.loweredAt.IsZero() {
+	if written.Periods[0].Amps < l.profileAmps || l.loweredAt.IsZero() {
 		l.loweredAt = now
 	}
-	l.profileAmps = profile.Periods[0].Amps
+	l.profileAmps = written.Periods[0].Amps
 	isShared := encoding.Divisor <= 1 && encoding.MilliwattsPerAmp == 0
-	for _, period := range profile.Periods {
-		start := now.Add(max(profile.Start.Add(time.Duration(period.StartSeconds)*time.Second).Sub(now), 0))
+	for _, period := range written.Periods {
+		start := now.Add(max(written.Start.Add(time.Duration(period.StartSeconds)*time.Second).Sub(now), 0))
 		vehicleCount := period.Amps / topology.DefaultMinAmps
 		isLow := isShared && vehicleCount > 0 && vehicleCount < encoding.ConnectorCount
 		if count := len(l.lowLimits); count > 0 && l.lowLimits[count-1].contains(start, 0) {
@@ -117,7 +119,7 @@ func (s *Session) stepSharedLimit(now time.Time) {
 		l.retryCount = 0
 	}
 	// The report that a vehicle charges waits behind a backlog, unless it is an OCPP 1.6 status that passes the billing queue.
-	isStateKnown := !s.outage.hasBacklog() || s.config.Version == Version16 && s.outage.hasSeparateQueue
+	isStateKnown := !s.outage.hasBacklog() || s.config.Version == codec.Version16 && s.outage.hasSeparateQueue
 	if l.needsMinimumForAll && isStateKnown && s.grants.isPaused(now) && s.isDue(now, s.grants.pauseStart.Add(raisedMinimumTimeout<<min(2*l.retryCount, 4))) {
 		l.needsMinimumForAll, s.isStatusDue = false, true
 		l.retryCount++
@@ -155,7 +157,7 @@ func (s *Session) isDividedLimitTooLow(now time.Time, vehicleCount int32) bool {
 	if vehicleCount < 2 || s.grants.accepted == nil || encoding.Divisor <= 1 || encoding.MilliwattsPerAmp != 0 || encoding.UsesTransactionDefault {
 		return false
 	}
-	servedCount := profileForms[s.setup.formIndex].newProfile(s.grants.accepted).findAmps(now) / encoding.Divisor / topology.DefaultMinAmps
+	servedCount := profile.Forms[s.setup.formIndex].NewProfile(s.grants.accepted).FindAmps(now) / encoding.Divisor / topology.DefaultMinAmps
 	suspendedCount := s.station.countOutlets(func(_ int, o *outlet) bool { return o.transaction.state == transactionRunning && o.isSuspended })
 	return servedCount > 0 && servedCount < vehicleCount && suspendedCount == vehicleCount
 }

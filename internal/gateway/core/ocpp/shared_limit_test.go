@@ -6,17 +6,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
 func (h *harness) reportConnectorStatus(connectorID int, status string) {
-	h.receive(`[2,"status","StatusNotification",{"connectorId":%d,"status":%q,"timestamp":%q}]`, connectorID, status, ocpp.FormatTime(h.now))
+	h.receive(`[2,"status","StatusNotification",{"connectorId":%d,"status":%q,"timestamp":%q}]`, connectorID, status, codec.FormatTime(h.now))
 	h.answerUpstream()
 }
 
 func newSharedLimitHarness(t *testing.T) *harness {
-	h := newScriptedHarness(t, ocpp.Version16)
+	h := newScriptedHarness(t, codec.Version16)
 	h.encoding.ConnectorCount = 2
 	h.reportStart(1, "DRIVER-A")
 	h.reportConnectorStatus(2, "Charging")
@@ -81,7 +81,7 @@ func TestSampleOfAnIdleConnectorHidesNoLaterOneOfAnother(t *testing.T) {
 }
 
 func TestIdleFirstEVSEStopsNoVehicleAtAnUndeclaredSecond(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version201)
+	h := newScriptedHarness(t, codec.Version201)
 	h.relayBilling("TransactionEvent", `{"eventType":"Started","evse":{"id":2},"transactionInfo":{"transactionId":"1","chargingState":"Charging"}}`)
 	h.sent = nil
 	h.reconnectProxy(20)
@@ -138,7 +138,7 @@ func TestStationThatSharesADividedLimitDemandsTheMinimumOfBothVehicles(t *testin
 
 func TestGatewayRemembersAStartThatNoOwnerHasReceived(t *testing.T) {
 	for transactionID, expectedWh := range map[int]int64{1: 5000, 2: 0} {
-		h := newScriptedHarness(t, ocpp.Version16)
+		h := newScriptedHarness(t, codec.Version16)
 		stored := h.handover
 		h.reportStart(1, "DRIVER-A")
 		h.handover, h.config.History = stored, h.session.GetDeviceHistory(h.now)
@@ -151,7 +151,7 @@ func TestGatewayRemembersAStartThatNoOwnerHasReceived(t *testing.T) {
 
 func TestMinimumOfADividedLimitNeedsReportedSuspensionsAndExpiresAtZero(t *testing.T) {
 	for state, expectedAmps := range map[string]int32{"SuspendedEVSE": 24, "EVConnected": 0, "": 0} {
-		h := newScriptedHarness(t, ocpp.Version201)
+		h := newScriptedHarness(t, codec.Version201)
 		h.encoding.ConnectorCount, h.encoding.Divisor = 2, 2
 		h.sendGrant(20, 20)
 		for _, id := range []int{1, 2} {

@@ -13,6 +13,8 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/profile"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
@@ -101,7 +103,7 @@ type outlet struct {
 	// runningAt is the time of the latest status of OCPP 1.6 if that shows a transaction, and otherwise zero.
 	runningAt time.Time
 	// status is the latest one of OCPP 1.6.
-	status lenientString
+	status codec.Text
 	// statusTriggerCount counts the triggered statuses that have not arrived. The latest is from statusTriggeredAt.
 	statusTriggerCount int
 	statusTriggeredAt  time.Time
@@ -172,38 +174,38 @@ func (s *station) isCharging() bool {
 
 // report has the fields of all the calls that the session observes, in both versions.
 type report struct {
-	FirmwareVersion lenientString `json:"firmwareVersion"`
+	FirmwareVersion codec.Text `json:"firmwareVersion"`
 	ChargingStation struct {
-		FirmwareVersion lenientString `json:"firmwareVersion"`
+		FirmwareVersion codec.Text `json:"firmwareVersion"`
 	} `json:"chargingStation"`
 
-	ConnectorID     lenientString `json:"connectorId"`
-	EVSEID          lenientString `json:"evseId"`
-	Status          lenientString `json:"status"`
-	ConnectorStatus lenientString `json:"connectorStatus"`
-	Timestamp       lenientString `json:"timestamp"`
+	ConnectorID     codec.Text `json:"connectorId"`
+	EVSEID          codec.Text `json:"evseId"`
+	Status          codec.Text `json:"status"`
+	ConnectorStatus codec.Text `json:"connectorStatus"`
+	Timestamp       codec.Text `json:"timestamp"`
 
-	Type              lenientString `json:"type"`
-	OperationalStatus lenientString `json:"operationalStatus"`
+	Type              codec.Text `json:"type"`
+	OperationalStatus codec.Text `json:"operationalStatus"`
 
-	MeterStart    lenientString  `json:"meterStart"`
+	MeterStart    codec.Text     `json:"meterStart"`
 	MeterValues   meterValues    `json:"meterValue"`
 	TransactionID jsontext.Value `json:"transactionId"`
 	IDTag         jsontext.Value `json:"idTag"`
-	Reason        lenientString  `json:"reason"`
+	Reason        codec.Text     `json:"reason"`
 
-	EventType     lenientString  `json:"eventType"`
-	TriggerReason lenientString  `json:"triggerReason"`
-	Offline       lenientString  `json:"offline"`
+	EventType     codec.Text     `json:"eventType"`
+	TriggerReason codec.Text     `json:"triggerReason"`
+	Offline       codec.Text     `json:"offline"`
 	IDToken       jsontext.Value `json:"idToken"`
 	EVSE          struct {
-		ID          lenientString `json:"id"`
-		ConnectorID lenientString `json:"connectorId"`
+		ID          codec.Text `json:"id"`
+		ConnectorID codec.Text `json:"connectorId"`
 	} `json:"evse"`
 	TransactionInfo struct {
 		TransactionID jsontext.Value `json:"transactionId"`
-		ChargingState lenientString  `json:"chargingState"`
-		StoppedReason lenientString  `json:"stoppedReason"`
+		ChargingState codec.Text     `json:"chargingState"`
+		StoppedReason codec.Text     `json:"stoppedReason"`
 	} `json:"transactionInfo"`
 
 	Events jsontext.Value `json:"eventData"`
@@ -219,7 +221,7 @@ type report struct {
 }
 
 var observers = map[string]func(*Session, time.Time, *report){
-	bootAction:           (*Session).observeBoot,
+	codec.ActionBoot:     (*Session).observeBoot,
 	"StatusNotification": (*Session).observeStatus,
 	"NotifyEvent":        (*Session).observeEvents,
 	"Authorize":          (*Session).observeAuthorize,
@@ -230,7 +232,7 @@ var observers = map[string]func(*Session, time.Time, *report){
 }
 
 // handleCall processes a CALL of the charger, and reports whether it is a billing message from its queue.
-func (s *Session) handleCall(now time.Time, frame Frame) (isQueuedBilling bool) {
+func (s *Session) handleCall(now time.Time, frame codec.Frame) (isQueuedBilling bool) {
 	added := newRequest(now, frame)
 	s.station.callCount++
 	// No CSMS could read a payload that is not JSON, and an error would make the charger repeat it.
@@ -244,7 +246,7 @@ func (s *Session) handleCall(now time.Time, frame Frame) (isQueuedBilling bool) 
 			observe(s, now, decoded)
 			s.scheduleUnsetClockCheck(now)
 			s.isStatusDue = s.isStatusDue || !isQueuedBilling
-			if isRelayed && frame.Action == statusAction && !s.filterStatus(now, frame, decoded) {
+			if isRelayed && frame.Action == codec.ActionStatus && !s.filterStatus(now, frame, decoded) {
 				isRelayed = false
 				s.observeNextCall(added)
 			}
@@ -259,21 +261,21 @@ func (s *Session) handleCall(now time.Time, frame Frame) (isQueuedBilling bool) 
 	if isRelayed {
 		s.queueForUpstream(now, added)
 	} else {
-		s.replyToCharger(now, frame.Action, getStandaloneReply(s.config.Version, frame))
+		s.replyToCharger(now, frame.Action, s.config.Version.NewStandaloneReply(frame))
 	}
 	return isQueuedBilling
 }
 
 // isTriggeredSample also goes by the time, because not every model gives such a sample the context Trigger.
-func (s *station) isTriggeredSample(now time.Time, frame Frame) bool {
+func (s *station) isTriggeredSample(now time.Time, frame codec.Frame) bool {
 	hasContext := func(prefix string) bool { return bytes.Contains(frame.Payload, []byte(`"`+prefix)) }
 	return frame.Action == "MeterValues" && (hasContext(`Trigger"`) || now.Sub(s.sampleTriggeredAt) <= nextStatusTimeout && !hasContext("Sample."))
 }
 
 // decodeReport returns the fields before the first that cannot be read.
-func (s *Session) decodeReport(now time.Time, frame Frame) *report {
+func (s *Session) decodeReport(now time.Time, frame codec.Frame) *report {
 	decoded := &report{}
-	if err := decodeLeniently(frame.Payload, decoded); err != nil {
+	if err := codec.DecodeLeniently(frame.Payload, decoded); err != nil {
 		s.malformedWarning = fmt.Sprintf("has sent a malformed %s", frame.Action)
 	}
 	s.dateReport(now, decoded)
@@ -282,7 +284,7 @@ func (s *Session) decodeReport(now time.Time, frame Frame) *report {
 
 func (s *Session) dateReport(now time.Time, decoded *report) {
 	decoded.occurredAt = now
-	if timestamp, _ := parseTimestamp(cmp.Or(decoded.Timestamp, decoded.MeterValues.timestamp)); !timestamp.IsZero() {
+	if timestamp, _ := cmp.Or(decoded.Timestamp, decoded.MeterValues.timestamp).ParseTimestamp(); !timestamp.IsZero() {
 		decoded.occurredAt = now.Add(min(s.clock.convertTimestamp(now, timestamp).Sub(now), 0))
 		decoded.isDated, s.station.datedCallAt = true, decoded.occurredAt
 	}
@@ -291,31 +293,31 @@ func (s *Session) dateReport(now time.Time, decoded *report) {
 
 func (s *Session) observeStatus(now time.Time, notification *report) {
 	// MicroOcpp sends a status from before its boot after the current one.
-	if timestamp, _ := parseTimestamp(notification.Timestamp); timestamp.After(guardStart) {
+	if timestamp, _ := notification.Timestamp.ParseTimestamp(); timestamp.After(profile.GuardStart) {
 		s.station.hasSetClock = true
 	} else if !timestamp.IsZero() && s.station.hasSetClock {
 		return
 	}
 	id, status := notification.ConnectorID, notification.Status
-	if s.config.Version == Version201 {
+	if s.config.Version == codec.Version201 {
 		id, status = notification.EVSEID, notification.ConnectorStatus
 	}
-	o := s.station.getOutlet(id.parseID())
+	o := s.station.getOutlet(id.ParseID())
 	if o == nil || status == "" {
 		return
 	}
-	if s.config.Version == Version16 && s.config.Proxy != nil {
+	if s.config.Version == codec.Version16 && s.config.Proxy != nil {
 		s.station.recordStatusChange(o, notification)
 	}
 	if notification.isQueued {
 		s.station.queuedStatusesEndAt = now.Add(nextStatusTimeout)
 	}
-	isRepeated := (status == "Occupied") == (o.occupiedMask&(1<<(notification.ConnectorID.parseID()&31)) != 0)
-	if s.config.Version == Version16 {
+	isRepeated := (status == "Occupied") == (o.occupiedMask&(1<<(notification.ConnectorID.ParseID()&31)) != 0)
+	if s.config.Version == codec.Version16 {
 		isRepeated, o.status = status == o.status, status
 	}
 	if isRepeated {
-		s.recordRepeatedStatus(now, id.parseID(), notification)
+		s.recordRepeatedStatus(now, id.ParseID(), notification)
 	} else if o.demand == demandUnknown {
 		o.statusTriggerCount = max(o.statusTriggerCount-1, 0)
 	} else if failed := s.outage.failedRequest; failed != nil && failed.isBilling && o.statusTriggerCount == 0 {
@@ -326,8 +328,8 @@ func (s *Session) observeStatus(now time.Time, notification *report) {
 		o.runningAt = notification.occurredAt
 	}
 	switch o.reportsUnavailable = status == "Unavailable"; {
-	case s.config.Version == Version201:
-		o.recordConnectorStatus(notification.occurredAt, notification.ConnectorID.parseID(), status)
+	case s.config.Version == codec.Version201:
+		o.recordConnectorStatus(notification.occurredAt, notification.ConnectorID.ParseID(), status)
 		if o.occupiedMask != 0 && o.transaction.state == transactionUnknown && s.outage.failedRequest != nil {
 			o.transaction.assumeRunning(now) // Its Started event would wait in the charger's queue.
 		}
@@ -360,7 +362,7 @@ func (s *Session) stepVacancies(now time.Time) {
 }
 
 // recordConnectorStatus takes a status of OCPP 2.0.1, in which an EVSE may have several connectors.
-func (o *outlet) recordConnectorStatus(occurredAt time.Time, connectorID int32, status lenientString) {
+func (o *outlet) recordConnectorStatus(occurredAt time.Time, connectorID int32, status codec.Text) {
 	if status == "Occupied" {
 		o.occupiedMask &= o.reportedMask
 	}
@@ -386,7 +388,7 @@ func (o *outlet) recordConnectorStatus(occurredAt time.Time, connectorID int32, 
 }
 
 // getDemand takes a status of OCPP 1.6 or a chargingState of 2.0.1. Some firmware keeps the Occupied of OCPP 1.5.
-func getDemand(state lenientString) chargerpb.OcppDemand {
+func getDemand(state codec.Text) chargerpb.OcppDemand {
 	switch state {
 	case "Preparing", "EVConnected", "Charging", "SuspendedEVSE", "Occupied":
 		return demandMaximum
@@ -397,7 +399,7 @@ func getDemand(state lenientString) chargerpb.OcppDemand {
 }
 
 // recordState takes a state in which a vehicle is present.
-func (o *outlet) recordState(now time.Time, state lenientString) {
+func (o *outlet) recordState(now time.Time, state codec.Text) {
 	o.setDemand(getDemand(state))
 	o.setCharging(state == "Charging")
 	o.isSuspended = state == "SuspendedEVSE"
@@ -413,7 +415,7 @@ func (o *outlet) recordState(now time.Time, state lenientString) {
 }
 
 // recordVacancy keeps the transaction through a fault, which may pass with the vehicle still there.
-func (o *outlet) recordVacancy(occurredAt time.Time, status lenientString) {
+func (o *outlet) recordVacancy(occurredAt time.Time, status codec.Text) {
 	o.setDemand(demandNone)
 	o.isVacant, o.hasTriedUnusedShare = true, false
 	o.transaction.mayBeReplaced = true
@@ -438,7 +440,7 @@ func (o *outlet) setDemand(demand chargerpb.OcppDemand) {
 }
 
 func (s *Session) observeMeterValues(now time.Time, values *report) {
-	o := s.station.getOutlet(cmp.Or(values.ConnectorID, values.EVSEID).parseID())
+	o := s.station.getOutlet(cmp.Or(values.ConnectorID, values.EVSEID).ParseID())
 	if o == nil || o.isOutdated(values) {
 		return
 	}
@@ -452,7 +454,7 @@ func (s *Session) observeMeterValues(now time.Time, values *report) {
 	t := &o.transaction
 	mayBeWrong := t.startedAt.IsZero() || !t.stopSentAt.IsZero()
 	if t.state == transactionRunning && (t.id == "" || mayBeWrong && !values.isQueued) {
-		if t.id = cmp.Or(copyValue(values.TransactionID), t.id); t.driver.awaitsID {
+		if t.id = cmp.Or(codec.CopyValue(values.TransactionID), t.id); t.driver.awaitsID {
 			t.driver.transactionID = cmp.Or(t.driver.transactionID, t.id)
 		}
 	}
@@ -469,7 +471,7 @@ func (s *Session) requestStationState(now time.Time) {
 	if s.boot.firmwareVersion != "" {
 		return
 	}
-	if s.config.Version == Version16 {
+	if s.config.Version == codec.Version16 {
 		s.requestStatuses()
 		s.requestTransactions()
 		return
@@ -504,12 +506,12 @@ func (s *station) countReportedOutlets() (count int32) {
 }
 
 func (s *Session) requestTransactions() {
-	s.queueTrigger(s.config.Version.choose("MeterValues", "TransactionEvent"), "")
+	s.queueTrigger(s.config.Version.Choose("MeterValues", "TransactionEvent"))
 }
 
 func (s *Session) requestStatuses() {
-	if s.config.Version == Version16 {
-		s.queueTrigger("StatusNotification", "")
+	if s.config.Version == codec.Version16 {
+		s.queueTrigger("StatusNotification")
 		return
 	}
 	for index := range s.getOutletCount() {
@@ -518,7 +520,7 @@ func (s *Session) requestStatuses() {
 			mask |= s.station.outlets[index+1].occupiedMask
 		}
 		for ; mask != 0; mask &= mask - 1 {
-			s.queueTrigger("StatusNotification", fmt.Sprintf(`,"evse":{"id":%d,"connectorId":%d}`, index+1, bits.TrailingZeros32(mask)))
+			s.queueOutletTrigger("StatusNotification", index+1, int32(bits.TrailingZeros32(mask)))
 		}
 	}
 }
@@ -540,7 +542,7 @@ func (s *Session) fillDemand(status *chargerpb.Status) {
 		extension.IsEnergyPartial = extension.IsEnergyPartial || o.demand != demandNone && !o.meter.hasSessionStart
 	}
 	// In OCPP 2.0.1 only a transaction's event, which waits in the queue, would show that a vehicle resumes.
-	if s.outage.isBlocked || s.outage.failedRequest != nil && s.config.Version == Version201 && extension.Demand == demandMinimum {
+	if s.outage.isBlocked || s.outage.failedRequest != nil && s.config.Version == codec.Version201 && extension.Demand == demandMinimum {
 		// The allocator pauses the vehicles with the most energy first. An assumed vehicle gets the
 		// energy of the previous one, because with 0 Wh it would displace vehicles that certainly exist.
 		extension.Demand, energyWh = demandMaximum, cmp.Or(energyWh, previousEnergyWh)

@@ -6,6 +6,8 @@ import (
 	"math/bits"
 	"regexp"
 	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 )
 
 // A change of vehicles may wait in the charger behind any other call. So a driver's id token is sent only
@@ -123,10 +125,10 @@ func (s *Session) confirmSilence(now time.Time) bool {
 
 func (s *Session) queueBarrierTrigger(outletID int) {
 	b := &s.station.barrier
-	trigger := &call{action: "TriggerMessage", payload: formatPayload(`{"requestedMessage":"StatusNotification","connectorId":%d}`, outletID)}
-	if s.config.Version == Version201 {
+	trigger := &call{Call: codec.Call{Action: "TriggerMessage", Payload: formatPayload(`{"requestedMessage":"StatusNotification","connectorId":%d}`, outletID)}}
+	if s.config.Version == codec.Version201 {
 		connectorID := bits.TrailingZeros32(max(s.station.outlets[outletID].occupiedMask, firstConnectorBit))
-		trigger.payload = formatPayload(`{"requestedMessage":"StatusNotification","evse":{"id":%d,"connectorId":%d}}`, outletID, connectorID)
+		trigger.Payload = formatPayload(`{"requestedMessage":"StatusNotification","evse":{"id":%d,"connectorId":%d}}`, outletID, connectorID)
 	}
 	trigger.prepare = func(now time.Time) bool {
 		isNeeded := b.isQueued && s.mayTriggerBarrier(now)
@@ -136,7 +138,7 @@ func (s *Session) queueBarrierTrigger(outletID int) {
 		}
 		return isNeeded
 	}
-	trigger.handleReply = func(_ time.Time, reply Frame) {
+	trigger.handleReply = func(_ time.Time, reply codec.Frame) {
 		if !isTimeout(reply) && !reply.IsAccepted() && trigger.sentAt.Equal(b.sentAt) {
 			b.awaitsStatus, b.showsNoQueue = false, true
 		}
@@ -147,14 +149,14 @@ func (s *Session) queueBarrierTrigger(outletID int) {
 
 // recordTrigger takes the call for every TriggerMessage, because the status for an earlier one would pass for the barrier's.
 func (s *station) recordTrigger(now time.Time, trigger *call) {
-	if bytes.Contains(trigger.payload, []byte("MeterValues")) || bytes.Contains(trigger.payload, []byte("TransactionEvent")) {
+	if bytes.Contains(trigger.Payload, []byte("MeterValues")) || bytes.Contains(trigger.Payload, []byte("TransactionEvent")) {
 		s.loadTriggeredAt = now
 	}
 	var target report
-	if !bytes.Contains(trigger.payload, []byte(statusAction)) || decodeLeniently(trigger.payload, &target) != nil {
+	if !bytes.Contains(trigger.Payload, []byte(codec.ActionStatus)) || codec.DecodeLeniently(trigger.Payload, &target) != nil {
 		return
 	}
-	targetID := cmp.Or(target.ConnectorID, target.EVSE.ID).parseID()
+	targetID := cmp.Or(target.ConnectorID, target.EVSE.ID).ParseID()
 	for id := range s.outlets {
 		if o := &s.outlets[id]; targetID == 0 || int(targetID) == id {
 			// A status that shows a change is not counted. One from this long ago has an old timestamp.
@@ -173,17 +175,17 @@ var timestampField = regexp.MustCompile(`"timestamp"\s*:\s*"[^"]*"`)
 
 // filterStatus reports whether the CSMS needs frame, which is not so for a repetition that only the session has asked for.
 // Behind a slow CSMS, those would keep the charger's queue from ever becoming empty.
-func (s *Session) filterStatus(now time.Time, frame Frame, notification *report) (isNeeded bool) {
+func (s *Session) filterStatus(now time.Time, frame codec.Frame, notification *report) (isNeeded bool) {
 	id := notification.ConnectorID
-	if s.config.Version == Version201 {
+	if s.config.Version == codec.Version201 {
 		id = notification.EVSEID
 	}
-	if id.parseID() < 0 || int(id.parseID()) >= len(s.station.outlets) {
+	if id.ParseID() < 0 || int(id.ParseID()) >= len(s.station.outlets) {
 		return true
 	}
-	o := &s.station.outlets[id.parseID()]
+	o := &s.station.outlets[id.ParseID()]
 	previousDigest := o.relayedStatusDigest
-	o.relayedStatusDigest = computeDigest(Frame{Payload: timestampField.ReplaceAll(frame.Payload, nil)})
+	o.relayedStatusDigest = computeDigest(codec.Frame{Payload: timestampField.ReplaceAll(frame.Payload, nil)})
 	return !notification.isTriggered || now.Sub(o.statusTriggeredAt) > HoldTimeout || o.relayedStatusDigest != previousDigest
 }
 

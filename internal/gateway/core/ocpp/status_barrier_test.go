@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 )
 
 type triggerMode int
@@ -45,7 +45,7 @@ type queueHarness struct {
 	resumedAt time.Time
 }
 
-func newQueueHarness(t *testing.T, version ocpp.Version, model queueModel) *queueHarness {
+func newQueueHarness(t *testing.T, version codec.Version, model queueModel) *queueHarness {
 	h := &queueHarness{harness: newScriptedHarness(t, version), queueModel: model}
 	h.reportStart(1, "DRIVER-A")
 	// The calls of that connection had no callGap.
@@ -58,7 +58,7 @@ func newQueueHarness(t *testing.T, version ocpp.Version, model queueModel) *queu
 	return h
 }
 
-func (h *queueHarness) answerCall(call ocpp.Frame) string {
+func (h *queueHarness) answerCall(call codec.Frame) string {
 	switch {
 	case strings.HasSuffix(call.Action, "StartTransaction"):
 		if h.resumedAt.IsZero() {
@@ -79,7 +79,7 @@ func (h *queueHarness) formatTimestamp() string {
 	if h.omitsTimestamps {
 		return ""
 	}
-	return ocpp.FormatTime(h.now.Add(h.clockOffset))
+	return codec.FormatTime(h.now.Add(h.clockOffset))
 }
 
 func (h *queueHarness) formatStatus() string {
@@ -139,7 +139,7 @@ func drawQueueModel(random *rand.Rand) queueModel {
 }
 
 func TestResumeNeverFollowsAQueuedChangeOfVehicles(t *testing.T) {
-	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		for seed := range uint64(250) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			h := newQueueHarness(t, version, drawQueueModel(random))
@@ -165,7 +165,7 @@ func TestResumeNeverFollowsAQueuedChangeOfVehicles(t *testing.T) {
 }
 
 func TestResumeFollowsTheEndOfEveryQueue(t *testing.T) {
-	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		for seed := range uint64(200) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			h := newQueueHarness(t, version, drawQueueModel(random))
@@ -178,7 +178,7 @@ func TestResumeFollowsTheEndOfEveryQueue(t *testing.T) {
 }
 
 func TestStationThatIsNeverSilentFor2SecondsIsResumed(t *testing.T) {
-	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		for _, model := range []queueModel{
 			{sampleInterval: 5 * time.Second, replyDelay: 3300 * time.Millisecond},
 			{sampleInterval: time.Second, triggerMode: triggerRejected},
@@ -193,7 +193,7 @@ func TestStationThatIsNeverSilentFor2SecondsIsResumed(t *testing.T) {
 }
 
 func TestStatusNamesAVehicleWhoseResumeWaitsForTheCSMS(t *testing.T) {
-	h := newQueueHarness(t, ocpp.Version16, queueModel{sampleInterval: 2 * time.Second, replyDelay: 3 * time.Second})
+	h := newQueueHarness(t, codec.Version16, queueModel{sampleInterval: 2 * time.Second, replyDelay: 3 * time.Second})
 	h.sendGrant(20, 20)
 	h.advanceQueue(18 * time.Second)
 	require.Contains(t, strings.Join(h.status.Ocpp.Faults, ""), "the vehicle is not resumed")
@@ -204,7 +204,7 @@ func TestStatusNamesAVehicleWhoseResumeWaitsForTheCSMS(t *testing.T) {
 }
 
 func TestQueuedRemoteStartIsCheckedWhenItIsSent(t *testing.T) {
-	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		for name, change := range map[string]func(*queueHarness){
 			"none":            func(*queueHarness) {},
 			"next vehicle":    func(h *queueHarness) { h.queueStatus("Available"); h.queueStatus("Preparing") },
@@ -229,7 +229,7 @@ func TestQueuedRemoteStartIsCheckedWhenItIsSent(t *testing.T) {
 }
 
 func TestStalledLinkDoesNotShowAnEmptyQueue(t *testing.T) {
-	h := newQueueHarness(t, ocpp.Version16, queueModel{})
+	h := newQueueHarness(t, codec.Version16, queueModel{})
 	h.sendGrant(20, 20)
 	h.advanceQueue(time.Second)
 	h.isStalled = true
@@ -238,7 +238,7 @@ func TestStalledLinkDoesNotShowAnEmptyQueue(t *testing.T) {
 }
 
 func TestCSMSGetsARepeatedStatusUnlessOnlyTheGatewayHasAskedForIt(t *testing.T) {
-	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		for change, expectedCount := range map[string]int{"none": 0, "trigger": 1, "errorCode": 1, "boot": 1} {
 			h := newScriptedHarness(t, version)
 			h.reportStart(1, "DRIVER-A")
@@ -255,21 +255,21 @@ func TestCSMSGetsARepeatedStatusUnlessOnlyTheGatewayHasAskedForIt(t *testing.T) 
 				h.receive(`[2,"boot","BootNotification",{"firmwareVersion":"1.0"}]`)
 				h.answerUpstream()
 			}
-			h.receive(`[2,"status","StatusNotification",{"evseId":1,"connectorId":1,"status":"Charging","connectorStatus":"Occupied","timestamp":%q%s}]`, ocpp.FormatTime(h.now), field)
+			h.receive(`[2,"status","StatusNotification",{"evseId":1,"connectorId":1,"status":"Charging","connectorStatus":"Occupied","timestamp":%q%s}]`, codec.FormatTime(h.now), field)
 			require.Len(t, h.answerUpstream(), expectedCount, change)
 		}
 	})
 }
 
 func TestHandoverHasTheDriverOnceTheTransactionHasItsID(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version16)
+	h := newScriptedHarness(t, codec.Version16)
 	h.receive(`[2,"start","StartTransaction",{"connectorId":1,"idTag":"DRIVER-A"}]`)
 	h.replyFromUpstream(`{"transactionId":1}`)
 	require.JSONEq(t, `"DRIVER-A"`, h.handover.Running[0].IdToken)
 }
 
 func TestLinkThatStallsAfterTheTriggerDoesNotShowAnEmptyQueue(t *testing.T) {
-	h := newQueueHarness(t, ocpp.Version16, queueModel{triggerMode: triggerSendsNothing})
+	h := newQueueHarness(t, codec.Version16, queueModel{triggerMode: triggerSendsNothing})
 	h.sendGrant(20, 20)
 	h.advanceQueue(3 * time.Second)
 	h.isStalled = true
@@ -278,7 +278,7 @@ func TestLinkThatStallsAfterTheTriggerDoesNotShowAnEmptyQueue(t *testing.T) {
 }
 
 func TestStationWithFrequentSamplesIsResumedWithoutATimelyStatus(t *testing.T) {
-	h := newQueueHarness(t, ocpp.Version16, queueModel{triggerMode: triggerSendsNothing, sampleInterval: 5 * time.Second})
+	h := newQueueHarness(t, codec.Version16, queueModel{triggerMode: triggerSendsNothing, sampleInterval: 5 * time.Second})
 	h.relayBilling("MeterValues", `{"connectorId":0,"transactionId":2}`)
 	h.sendGrant(20, 20)
 	h.advanceQueue(15 * time.Second)
@@ -286,7 +286,7 @@ func TestStationWithFrequentSamplesIsResumedWithoutATimelyStatus(t *testing.T) {
 }
 
 // countResumesInOutage ends a transaction in an outage, and then reports Finishing or Occupied for the session's trigger.
-func countResumesInOutage(t *testing.T, version ocpp.Version, change func(*harness)) int {
+func countResumesInOutage(t *testing.T, version codec.Version, change func(*harness)) int {
 	h := newScriptedHarness(t, version)
 	h.reportStart(1, "DRIVER-A")
 	h.receive(`[2,"a","StatusNotification",{"evseId":2,"connectorId":2,"status":"Available","connectorStatus":"Available"}]`)
@@ -304,13 +304,13 @@ func countResumesInOutage(t *testing.T, version ocpp.Version, change func(*harne
 }
 
 func TestOnlyAnUntriggeredStatusShowsThatAVacancyWouldPassAFailedMessage(t *testing.T) {
-	require.Zero(t, countResumesInOutage(t, ocpp.Version201, func(*harness) {}))
-	require.NotZero(t, countResumesInOutage(t, ocpp.Version201, (*harness).reportUntriggeredChange))
+	require.Zero(t, countResumesInOutage(t, codec.Version201, func(*harness) {}))
+	require.NotZero(t, countResumesInOutage(t, codec.Version201, (*harness).reportUntriggeredChange))
 }
 
 // The next driver's whole session may wait in the charger, whose triggered status then shows Finishing again.
 func TestTriggeredFinishingInAnOutageResumesNoTransaction(t *testing.T) {
-	require.Zero(t, countResumesInOutage(t, ocpp.Version16, func(*harness) {}))
+	require.Zero(t, countResumesInOutage(t, codec.Version16, func(*harness) {}))
 }
 
 // reportUntriggeredChange has a vehicle come and go at EVSE 2.

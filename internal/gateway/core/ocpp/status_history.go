@@ -1,6 +1,10 @@
 package ocpp
 
-import "time"
+import (
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
+)
 
 // A StopTransaction names no connector. This file rules connectors out by their statuses, all on the charger's own clock.
 
@@ -19,7 +23,7 @@ const (
 	statusRunning
 )
 
-var statusClasses = map[lenientString]statusClass{"Available": statusIdle, "Reserved": statusIdle, "Charging": statusRunning, "SuspendedEV": statusRunning}
+var statusClasses = map[codec.Text]statusClass{"Available": statusIdle, "Reserved": statusIdle, "Charging": statusRunning, "SuspendedEV": statusRunning}
 
 type statusChange struct {
 	timestamp time.Time
@@ -28,7 +32,7 @@ type statusChange struct {
 
 // recordStatusChange takes a StatusNotification of OCPP 1.6 for o.
 func (s *station) recordStatusChange(o *outlet, notification *report) {
-	timestamp, _ := parseTimestamp(notification.Timestamp)
+	timestamp, _ := notification.Timestamp.ParseTimestamp()
 	if timestamp.IsZero() || s.latestStatusTimestamp.Sub(timestamp) > maxClockOffset {
 		for id := range s.outlets {
 			s.outlets[id].statusChanges = nil
@@ -42,7 +46,7 @@ func (s *station) recordStatusChange(o *outlet, notification *report) {
 
 // isOnlyPossibleOutlet reports whether no other of outletCount outlets than outletID can have sent stop.
 func (s *station) isOnlyPossibleOutlet(stop *report, outletID, outletCount int32) bool {
-	timestamp, _ := parseTimestamp(stop.Timestamp)
+	timestamp, _ := stop.Timestamp.ParseTimestamp()
 	for id := int32(1); id <= outletCount; id++ {
 		if s.rulesOutStop(id, timestamp) == (id == outletID) {
 			return false

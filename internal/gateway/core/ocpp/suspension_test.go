@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
@@ -20,7 +20,7 @@ func TestStationIsSuspendedOnlyIfEachConnectorHasReportedThat(t *testing.T) {
 }
 
 func TestOccupiedConnectorIsSuspendedOnlyOnceItsTransactionSaysSo(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version201)
+	h := newScriptedHarness(t, codec.Version201)
 	h.sendGrant(0, 0)
 	require.Equal(t, h.status.Ocpp.Demand == chargerpb.OcppDemand_OCPP_DEMAND_NONE, h.status.Ocpp.IsSuspended)
 	h.reportStatus("", "Occupied")

@@ -1,8 +1,9 @@
 package ocpp
 
 import (
-	"strings"
 	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/profile"
 )
 
 const (
@@ -14,21 +15,6 @@ const (
 	minSkewInterval = 3 * time.Second
 	skewTolerance   = 1500 * time.Millisecond
 )
-
-// parseTimestamp returns the zero time if it cannot read value, and takes one without a zone for UTC.
-func parseTimestamp(value lenientString) (parsed time.Time, hasZone bool) {
-	if value == "" {
-		return time.Time{}, false
-	}
-	normalized := strings.ToUpper(strings.Replace(string(value), " ", "T", 1))
-	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05Z0700", "2006-01-02T15:04:05Z07"} {
-		if parsed, err := time.Parse(layout, normalized); err == nil {
-			return parsed, true
-		}
-	}
-	parsed, _ = time.Parse("2006-01-02T15:04:05", normalized) // It is zero after an error.
-	return parsed, false
-}
 
 // timestampSkew is how far the timestamps of live messages are behind UTC. Many
 // chargers write their local time, with or without a "Z".
@@ -53,7 +39,7 @@ func (c *clockState) convertTimestamp(now, timestamp time.Time) time.Time {
 		switch zoneOffset := skew.Round(zoneStep); {
 		case (skew - zoneOffset).Abs() <= maxSampleAge:
 			t.confirmed = zoneOffset
-		case skew < 0 || timestamp.Before(guardStart):
+		case skew < 0 || timestamp.Before(profile.GuardStart):
 			t.confirmed = skew
 		}
 	}

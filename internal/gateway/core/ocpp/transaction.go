@@ -10,6 +10,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
@@ -65,7 +66,7 @@ type transaction struct {
 
 	// endedID is the transaction id in the report of its end.
 	endedID   string
-	endReason lenientString
+	endReason codec.Text
 	endedAt   time.Time
 	// isVetoed is set once the CSMS has refused or ended it, and if it had ended before a pause began.
 	isVetoed bool
@@ -95,16 +96,6 @@ type transaction struct {
 	resumeOutcome string
 	// mayHaveResumed is set once the charger has had a remote start that it has not rejected.
 	mayHaveResumed bool
-}
-
-// copyValue returns a JSON value that is short enough to keep, or "".
-func copyValue(values ...jsontext.Value) string {
-	for _, value := range values {
-		if len(value) > 0 && len(value) <= maxTextBytes && value.Kind() != 'n' && value.IsValid() {
-			return string(value)
-		}
-	}
-	return ""
 }
 
 // followsOwnStop reports whether an end at endedAt is blamed on the session's own stop.
@@ -137,8 +128,8 @@ func (o *outlet) recordStart(now time.Time, start *report) {
 
 func (s *Session) observeStart(now time.Time, start *report) {
 	s.station.startingOutletID = -1
-	if o := s.station.getOutlet(start.ConnectorID.parseID()); o != nil && !o.isOutdated(start) {
-		registerWh, _ := start.MeterStart.parseNumber()
+	if o := s.station.getOutlet(start.ConnectorID.ParseID()); o != nil && !o.isOutdated(start) {
+		registerWh, _ := start.MeterStart.ParseNumber()
 		o.meter.startSession(registerWh)
 		if o.demand <= demandNone && !start.isQueued {
 			o.setDemand(demandMaximum)
@@ -151,8 +142,8 @@ func (s *Session) observeStart(now time.Time, start *report) {
 		if o.transaction.markRunning(now); start.isQueued {
 			o.transaction.stopDeliveredAt = stopDeliveredAt
 		}
-		o.recordDriver(start, copyValue(start.IDTag), "")
-		s.station.startingOutletID, o.transaction.isReported = start.ConnectorID.parseID(), true
+		o.recordDriver(start, codec.CopyValue(start.IDTag), "")
+		s.station.startingOutletID, o.transaction.isReported = start.ConnectorID.ParseID(), true
 	}
 }
 
@@ -168,13 +159,13 @@ func (s *Session) observeTransactionEvent(now time.Time, event *report) {
 		return
 	}
 	t := &o.transaction
-	transactionID := copyValue(event.TransactionInfo.TransactionID)
+	transactionID := codec.CopyValue(event.TransactionInfo.TransactionID)
 	if event.EventType == "Started" {
 		o.recordStart(now, event)
 		// The end of the previous transaction was ignored if its vehicle had left by then.
 		t.isVetoed = t.isVetoed && (t.id == "" || t.id == transactionID)
 	}
-	o.recordDriver(event, copyValue(event.IDToken), transactionID)
+	o.recordDriver(event, codec.CopyValue(event.IDToken), transactionID)
 	followsOffer := t.offer.isWithdrawn
 	switch state := event.TransactionInfo.ChargingState; {
 	case !t.stopSentAt.IsZero() && (event.TriggerReason == "RemoteStop" || event.TriggerReason == "Deauthorized") && state != "Charging":
@@ -205,10 +196,10 @@ func (o *outlet) recordEventDemand(event *report, demand chargerpb.OcppDemand) {
 
 // findOutletID returns -1 if it is unknown. Only a transaction's first message must name its outlet.
 func (s *Session) findOutletID(message *report) int32 {
-	if id := message.EVSE.ID.parseID(); id != 0 {
+	if id := message.EVSE.ID.ParseID(); id != 0 {
 		return id
 	}
-	transactionID := copyValue(message.TransactionID, message.TransactionInfo.TransactionID)
+	transactionID := codec.CopyValue(message.TransactionID, message.TransactionInfo.TransactionID)
 	id := slices.IndexFunc(s.station.outlets, func(o outlet) bool { return o.transaction.id == transactionID && transactionID != "" })
 	// At a station with several plugs for one output, the running transaction may be that of the next vehicle.
 	isVacated := len(s.station.outlets) > 2 && transactionID != "" && slices.ContainsFunc(s.station.outlets, func(o outlet) bool { return o.vacatedTransactionID == transactionID })
@@ -220,7 +211,7 @@ func (s *Session) findOutletID(message *report) int32 {
 
 func (s *Session) observeEnd(now time.Time, end *report) {
 	s.station.startingOutletID = -1
-	transactionID := copyValue(end.TransactionID, end.TransactionInfo.TransactionID)
+	transactionID := codec.CopyValue(end.TransactionID, end.TransactionInfo.TransactionID)
 	s.station.recordResumeEnd(transactionID)
 	switch o := s.station.getOutlet(s.findOutletID(end)); {
 	case o != nil && end.isQueued && transactionID != o.transaction.id && o.mayPrecedeVacancy(end):
@@ -230,7 +221,7 @@ func (s *Session) observeEnd(now time.Time, end *report) {
 		o.transaction.id, o.transaction.driver, o.transaction.isReported = "", driver{}, false
 	case o != nil && (!o.isOutdated(end) || o.endsWithoutVehicle(transactionID)):
 		o.transaction.isEndUnseen, o.transaction.endedID = false, transactionID
-		o.transaction.driver.bindToken(transactionID, copyValue(end.IDTag, end.IDToken))
+		o.transaction.driver.bindToken(transactionID, codec.CopyValue(end.IDTag, end.IDToken))
 		if o.transaction.driver.recordStop(transactionID, end.getStopReason()); o.isVacant {
 			o.transaction.driver = driver{}
 		}
@@ -284,7 +275,7 @@ func (s *Session) endTransaction(o *outlet, end *report) {
 		return
 	}
 	t.endReason, t.resumeCount = end.getStopReason(), 0
-	if s.config.Version == Version16 {
+	if s.config.Version == codec.Version16 {
 		o.queuedDemand = demandUnknown
 	}
 	// The repeated report of a charger whose clock is ahead would date the end long after the stop that caused it.
@@ -306,7 +297,7 @@ func (s *Session) endTransaction(o *outlet, end *report) {
 		o.setDemand(demandNone)
 	}
 	// After a queued end, an occupied connector may have the next vehicle.
-	if s.config.Version == Version201 && (o.occupiedMask == 0 || !end.isQueued) {
+	if s.config.Version == codec.Version201 && (o.occupiedMask == 0 || !end.isQueued) {
 		o.recordEventDemand(end, o.getDemandAfterEnd(end))
 	}
 }
@@ -366,7 +357,7 @@ func (s *Session) reviewVeto(t *transaction, endedAt time.Time) {
 }
 
 // getStopReason names a driver's badge in OCPP 2.0.1, and fills in the default of both versions.
-func (r *report) getStopReason() lenientString {
+func (r *report) getStopReason() codec.Text {
 	switch {
 	case r.TriggerReason == "StopAuthorized":
 		return r.TriggerReason
@@ -397,7 +388,7 @@ func (s *Session) isEndedByLimit(t *transaction) bool {
 }
 
 // vetoResume prevents the restart of the transactions that a call of the CSMS ends.
-func (s *Session) vetoResume(request Frame) {
+func (s *Session) vetoResume(request codec.Frame) {
 	target := parseUpstreamTarget(request)
 	outlets := target.selectOutlets(&s.station)
 	for index := range outlets {
@@ -437,7 +428,7 @@ func (s *Session) stepTransactions(now time.Time) {
 		case t.state == transactionRunning && s.admission.refusesTransactions:
 			s.stopTransaction(now, id)
 		case !o.awaitsResume():
-		case t.mayHaveResumed && s.config.Version == Version201 && s.outage.failedRequest != nil: // Its Started event would wait in the charger.
+		case t.mayHaveResumed && s.config.Version == codec.Version201 && s.outage.failedRequest != nil: // Its Started event would wait in the charger.
 		case s.admission.refusesTransactions || s.grants.refusal == nil && s.grants.isPaused(now),
 			s.grants.mayHoldOnlyGuard() && t.stopSentAt.IsZero(), s.lacksShare(now, id):
 			t.resumeAt, t.resumeCount = time.Time{}, 0
@@ -503,14 +494,14 @@ func (s *Session) findResumeToken(outletID int) (idToken string) {
 		idToken = o.transaction.getResumeToken(s.outage.hasBacklog())
 	}
 	if s.config.Proxy == nil {
-		return cmp.Or(idToken, s.config.Version.choose(`"ampgrant"`, `{"idToken":"ampgrant","type":"Central"}`))
+		return cmp.Or(idToken, s.config.Version.Choose(`"ampgrant"`, `{"idToken":"ampgrant","type":"Central"}`))
 	}
 	return idToken
 }
 
 // resumeTransaction starts a transaction for the driver of the interrupted one. The CSMS authorizes it like any other.
 func (s *Session) resumeTransaction(outletID int) {
-	start := &call{action: s.config.Version.choose("RemoteStartTransaction", "RequestStartTransaction")}
+	start := &call{Call: codec.Call{Action: s.config.Version.Choose("RemoteStartTransaction", "RequestStartTransaction")}}
 	start.prepare = func(now time.Time) bool {
 		t, idToken := &s.station.outlets[outletID].transaction, s.findResumeToken(outletID)
 		if t.queuedResume != start {
@@ -524,18 +515,18 @@ func (s *Session) resumeTransaction(outletID int) {
 		if s.config.Proxy != nil {
 			s.station.outlets[outletID].sentResume.recordSending(now, idToken)
 		}
-		start.payload = formatPayload(`{"connectorId":%d,"idTag":%s}`, outletID, idToken)
-		if s.config.Version == Version201 {
-			start.payload = formatPayload(`{"evseId":%d,"idToken":%s,"remoteStartId":%d}`, outletID, idToken, remoteStartID)
+		start.Payload = formatPayload(`{"connectorId":%d,"idTag":%s}`, outletID, idToken)
+		if s.config.Version == codec.Version201 {
+			start.Payload = formatPayload(`{"evseId":%d,"idToken":%s,"remoteStartId":%d}`, outletID, idToken, remoteStartID)
 		}
 		return true
 	}
-	start.handleReply = func(_ time.Time, reply Frame) {
+	start.handleReply = func(_ time.Time, reply codec.Frame) {
 		if resumed := &s.station.outlets[outletID].transaction; !start.sentAt.IsZero() {
-			resumed.resumeOutcome = start.action + ": " + reply.GetStatus()
+			resumed.resumeOutcome = start.Action + ": " + reply.GetStatus()
 			resumed.mayHaveResumed = resumed.state == transactionInterrupted && (resumed.mayHaveResumed || reply.GetStatus() != "Rejected")
 		}
-		if reply.GetStatus() == "Rejected" || isUnsupported(reply) {
+		if reply.GetStatus() == "Rejected" || reply.IsUnsupported() {
 			s.station.outlets[outletID].sentResume.recordRejection(start.sentAt)
 		}
 	}

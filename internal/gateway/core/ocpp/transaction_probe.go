@@ -1,6 +1,10 @@
 package ocpp
 
-import "time"
+import (
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
+)
 
 // In OCPP 2.0.1 only a TransactionEvent shows that a stop has worked, and it waits in the charger while the CSMS is down
 // or slow. The reply to a TriggerMessage for that event does not wait, and is Rejected if the EVSE has no transaction.
@@ -33,7 +37,7 @@ func (t *transaction) assumeRunning(now time.Time) {
 func (s *Session) findUnreportedTransaction(now time.Time, outletID int) {
 	o := &s.station.outlets[outletID]
 	switch t := &o.transaction; {
-	case s.config.Version != Version201 || s.outage.failedRequest == nil || !s.admission.refusesTransactions || o.isVacant:
+	case s.config.Version != codec.Version201 || s.outage.failedRequest == nil || !s.admission.refusesTransactions || o.isVacant:
 	case t.state == transactionRunning:
 	case t.mayHaveResumed, o.occupiedMask != 0 && (t.state == transactionUnknown || !s.station.acceptsProbes):
 		t.assumeRunning(now)
@@ -51,7 +55,7 @@ func (s *Session) checkAssumption(now time.Time, outletID int) {
 		return t.state == transactionRunning && t.id == "" && !t.isReported && !s.outage.hasBacklog() && s.outage.keepsFailedCalls()
 	}
 	probe := &s.station.outlets[outletID].transaction.probe
-	if s.config.Version != Version201 || !isUnconfirmed() || probe.isChecking || !s.isDue(now, probe.checkedAt.Add(assumptionCheckInterval)) {
+	if s.config.Version != codec.Version201 || !isUnconfirmed() || probe.isChecking || !s.isDue(now, probe.checkedAt.Add(assumptionCheckInterval)) {
 		return
 	}
 	probe.checkedAt, probe.isChecking = now, true
@@ -62,19 +66,19 @@ func (s *Session) checkAssumption(now time.Time, outletID int) {
 			}
 		}
 	}
-	queueCheck := &call{action: "GetTransactionStatus", payload: emptyPayload, handleReply: func(_ time.Time, reply Frame) {
+	queueCheck := &call{Call: codec.Call{Action: "GetTransactionStatus", Payload: codec.EmptyPayload}, handleReply: func(_ time.Time, reply codec.Frame) {
 		var status struct {
-			HasMessages lenientString `json:"messagesInQueue"`
+			HasMessages codec.Text `json:"messagesInQueue"`
 		}
-		_ = decodeLeniently(reply.Payload, &status) // Without an answer it counts as running.
+		_ = codec.DecodeLeniently(reply.Payload, &status) // Without an answer it counts as running.
 		finishCheck(status.HasMessages == "false")
 	}}
 	payload := formatPayload(`{"requestedMessage":"TransactionEvent","evse":{"id":%d}}`, outletID)
-	s.queueCall(&call{action: "TriggerMessage", payload: payload, handleReply: func(_ time.Time, reply Frame) {
+	s.queueCall(&call{Call: codec.Call{Action: "TriggerMessage", Payload: payload}, handleReply: func(_ time.Time, reply codec.Frame) {
 		switch {
 		case reply.IsAccepted():
 			s.station.hasQueuedTrigger = true // Its event names the transaction, so no further check is needed.
-		case reply.Type == TypeResult && reply.GetStatus() == "Rejected":
+		case reply.Type == codec.TypeResult && reply.GetStatus() == "Rejected":
 			s.queueCall(queueCheck)
 		case isTimeout(reply):
 			finishCheck(false)
@@ -88,7 +92,7 @@ func (s *Session) stepProbe(now time.Time, outletID int) {
 	isStopping := s.admission.refusesTransactions && !t.stopSentAt.IsZero()
 	t.probe.showsEnd = t.probe.showsEnd && isStopping
 	switch {
-	case s.config.Version != Version201 || s.config.Proxy == nil || t.probe.isUnanswered:
+	case s.config.Version != codec.Version201 || s.config.Proxy == nil || t.probe.isUnanswered:
 	case !s.station.acceptsProbes:
 		// Some models reject every trigger, so Rejected counts only after an Accepted.
 		if s.grants.refusal != nil && t.isReported && t.probe.sentAt.IsZero() && !isStopping {
@@ -103,7 +107,7 @@ func (s *Session) sendProbe(now time.Time, outletID int) {
 	t := &s.station.outlets[outletID].transaction
 	t.probe.sentAt, t.probe.isUnanswered, t.probe.followsEnd = now, true, t.state != transactionRunning
 	payload := formatPayload(`{"requestedMessage":"TransactionEvent","evse":{"id":%d}}`, outletID)
-	s.queueCall(&call{action: "TriggerMessage", payload: payload, handleReply: func(repliedAt time.Time, reply Frame) {
+	s.queueCall(&call{Call: codec.Call{Action: "TriggerMessage", Payload: payload}, handleReply: func(repliedAt time.Time, reply codec.Frame) {
 		s.station.acceptsProbes = s.station.acceptsProbes || reply.IsAccepted()
 		s.station.hasQueuedTrigger = s.station.hasQueuedTrigger || reply.IsAccepted()
 		if o := &s.station.outlets[outletID]; o.transaction.probe.sentAt.Equal(now) {
@@ -113,7 +117,7 @@ func (s *Session) sendProbe(now time.Time, outletID int) {
 }
 
 // recordProbeReply postpones the next stop for as long as the outlet has no transaction.
-func (s *Session) recordProbeReply(now time.Time, o *outlet, reply Frame) {
+func (s *Session) recordProbeReply(now time.Time, o *outlet, reply codec.Frame) {
 	t := &o.transaction
 	t.probe.isUnanswered = false
 	if t.state != transactionRunning && reply.IsAccepted() && t.probe.followsEnd {
@@ -122,7 +126,7 @@ func (s *Session) recordProbeReply(now time.Time, o *outlet, reply Frame) {
 	if t.state != transactionRunning || t.stopSentAt.IsZero() || !s.admission.refusesTransactions {
 		return
 	}
-	showsEnd := t.hasAcceptedStop && s.station.acceptsProbes && !s.station.hasQueuedTrigger && reply.Type == TypeResult && reply.GetStatus() == "Rejected"
+	showsEnd := t.hasAcceptedStop && s.station.acceptsProbes && !s.station.hasQueuedTrigger && reply.Type == codec.TypeResult && reply.GetStatus() == "Rejected"
 	switch {
 	case showsEnd:
 		t.stopSentAt = now

@@ -9,15 +9,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 // newProbedHarness returns a charger that follows no limit and has a transaction. It accepts a trigger of its event while *acceptsProbe is set.
 func newProbedHarness(t *testing.T, acceptsProbe *bool, obeysStop bool) *harness {
-	h := newScriptedHarness(t, ocpp.Version201)
-	h.interceptCall = func(call ocpp.Frame) string {
+	h := newScriptedHarness(t, codec.Version201)
+	h.interceptCall = func(call codec.Frame) string {
 		const accepted, rejected = `{"status":"Accepted"}`, `{"status":"Rejected"}`
 		*acceptsProbe = *acceptsProbe && (call.Action != "RequestStopTransaction" || !obeysStop)
 		if *acceptsProbe && strings.Contains(string(call.Payload), `"TransactionEvent"`) {
@@ -82,7 +82,7 @@ func TestStatusNamesAVehicleWhoseOutletWasEnabledInAnOutage(t *testing.T) {
 }
 
 func TestStopFollowsTheLateReplyThatAssignsItsID(t *testing.T) {
-	h := newScriptedHarness(t, ocpp.Version16)
+	h := newScriptedHarness(t, codec.Version16)
 	h.setRefusal(true)
 	h.receive(`[2,"start","StartTransaction",{"connectorId":1,"idTag":"A"}]`)
 	h.advance(2500 * time.Millisecond)
@@ -95,7 +95,7 @@ func TestTransactionThatStartsBehindAFailedMessageIsStopped(t *testing.T) {
 		acceptsProbe := true
 		h := stopInOutage(t, &acceptsProbe, true)
 		interceptOthers := h.interceptCall
-		h.interceptCall = func(call ocpp.Frame) string {
+		h.interceptCall = func(call codec.Frame) string {
 			return cmp.Or(map[string]string{"RequestStartTransaction": `{"status":"Accepted"}`}[call.Action], interceptOthers(call))
 		}
 		h.receive(`[2,"end","TransactionEvent",{"eventType":"Ended","transactionInfo":{"transactionId":"1","stoppedReason":"Remote"}}]`)
@@ -120,7 +120,7 @@ func TestRecentEventsOfAResetTransactionHideNoLostSession(t *testing.T) {
 		h.reportStatusInOutage("Unavailable")
 		h.openUpstream()
 		h.reportStatus("", status)
-		h.relayBilling("TransactionEvent", `{"eventType":"Updated","timestamp":"`+ocpp.FormatTime(endedAt)+`","transactionInfo":{"transactionId":"1"}}`)
+		h.relayBilling("TransactionEvent", `{"eventType":"Updated","timestamp":"`+codec.FormatTime(endedAt)+`","transactionInfo":{"transactionId":"1"}}`)
 		h.reportEnd(1, "", "ImmediateReset", endedAt)
 		h.setRefusal(false)
 		h.advance(6 * time.Second)
@@ -131,7 +131,7 @@ func TestRecentEventsOfAResetTransactionHideNoLostSession(t *testing.T) {
 
 func TestResumeWhoseStartWaitsInTheChargerIsNotCalledFailed(t *testing.T) {
 	h := stopInOutage(t, new(true), true)
-	h.interceptCall = func(call ocpp.Frame) string {
+	h.interceptCall = func(call codec.Frame) string {
 		return map[string]string{"RequestStartTransaction": `{"status":"Accepted"}`}[call.Action]
 	}
 	h.receive(`[2,"end","TransactionEvent",{"eventType":"Ended","transactionInfo":{"transactionId":"1","stoppedReason":"Remote"}}]`)
@@ -150,7 +150,7 @@ func TestRejectedProbeShowsNoEndBehindAQueuedTriggerOrWithoutAnAcceptedStop(t *t
 		h := newProbedHarness(t, &acceptsProbe, false)
 		if !isTriggerQueued {
 			h.relayBilling("TransactionEvent", triggeredEvent)
-			h.interceptCall = func(ocpp.Frame) string { return `{"status":"Rejected"}` }
+			h.interceptCall = func(codec.Frame) string { return `{"status":"Rejected"}` }
 		}
 		acceptsProbe = false
 		h.session.HandleUpstreamState(false)
@@ -184,7 +184,7 @@ func findActivityAfterOutage(t *testing.T, reconnects bool, triggerStatus, queue
 		h.reportStatusInOutage("Occupied")
 	}
 	require.Equal(t, chargerpb.OcppActivity_OCPP_ACTIVITY_RUNNING, h.status.Ocpp.Activity)
-	h.interceptCall = func(call ocpp.Frame) string {
+	h.interceptCall = func(call codec.Frame) string {
 		return map[string]string{"TriggerMessage": fmt.Sprintf(`{"status":%q}`, triggerStatus), "GetTransactionStatus": queueReply}[call.Action]
 	}
 	h.openUpstream()
@@ -217,7 +217,7 @@ func TestAssumedTransactionOutlastsAPauseInTheBacklog(t *testing.T) {
 	h := newProbedHarness(t, new(false), false)
 	answerCall := h.interceptCall
 	// The simulated charger does not know of the scripted backlog.
-	h.interceptCall = func(call ocpp.Frame) string {
+	h.interceptCall = func(call codec.Frame) string {
 		return cmp.Or(answerCall(call), map[string]string{"GetTransactionStatus": `{"messagesInQueue":true}`}[call.Action])
 	}
 	h.advance(time.Minute)

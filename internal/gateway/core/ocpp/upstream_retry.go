@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 )
 
 // This file decides which of the charger's calls goes to the CSMS next, and what becomes of one on which the CSMS fails.
@@ -68,7 +70,7 @@ func (s *Session) selectRequest(now time.Time, isOfOtherVersion bool) (selected 
 		isBlocked := r.isBilling && (isBillingBlocked || p.awaitsEarlierBilling(now, r) || p.awaitsDeferredStart(r)) || !isRegistered && !p.mayPrecedeRegistration(r)
 		switch {
 		case isBlocked || r.isOfOtherVersion != isOfOtherVersion || !r.failedAt.IsZero() && !s.isDue(now, r.failedAt.Add(r.getRetryDelay())):
-		case r.frame.Action == bootAction:
+		case r.frame.Action == codec.ActionBoot:
 			return r
 		case selected != nil && selected.isOfTransaction() && r.isBilling && selected.firstErrorAt.IsZero():
 		case selected == nil || r.failedAt.Before(selected.failedAt):
@@ -98,12 +100,13 @@ func (p *proxyState) findUnacceptedBoot() *request {
 // mayPrecedeRegistration is true for a boot, and for the reports that a CSMS requests before it accepts one.
 func (p *proxyState) mayPrecedeRegistration(r *request) bool {
 	action := r.frame.Action
-	return action == bootAction || !r.isBilling && (action == p.triggeredAction || action != "Authorize" && !r.canAnswerLocally())
+	return action == codec.ActionBoot || !r.isBilling && (action == p.triggeredAction || action != "Authorize" && !r.canAnswerLocally())
 }
 
 // recordUnacceptedBoot repeats the boot in place of the charger, which has been told Accepted.
-func (r *request) recordUnacceptedBoot(now time.Time, reply Frame) {
-	status, intervalSeconds := parseBootResult(reply.Payload)
+func (r *request) recordUnacceptedBoot(now time.Time, reply codec.Frame) {
+	result := codec.ParseBootResult(reply.Payload)
+	status, intervalSeconds := result.Status, result.IntervalSeconds
 	r.upstreamFailures = upstreamFailures{failedAt: now, bootStatus: status, bootInterval: copyRetryDelay}
 	if intervalSeconds > 0 {
 		r.bootInterval = time.Duration(intervalSeconds) * time.Second
@@ -111,18 +114,18 @@ func (r *request) recordUnacceptedBoot(now time.Time, reply Frame) {
 }
 
 // triggerUnacceptedBoot takes a TriggerMessage of the CSMS, and reports whether the gateway carries it out itself.
-func (p *proxyState) triggerUnacceptedBoot(trigger Frame) bool {
+func (p *proxyState) triggerUnacceptedBoot(trigger codec.Frame) bool {
 	var fields struct {
 		RequestedMessage string `json:"requestedMessage"`
 	}
 	boot := p.findUnacceptedBoot()
-	if boot == nil || decodeStrictly(trigger.Payload, &fields) != nil {
+	if boot == nil || codec.DecodeStrictly(trigger.Payload, &fields) != nil {
 		return false
 	}
-	if p.triggeredAction = fields.RequestedMessage; p.triggeredAction == bootAction {
+	if p.triggeredAction = fields.RequestedMessage; p.triggeredAction == codec.ActionBoot {
 		boot.bootInterval = min(boot.bootInterval, time.Second)
 	}
-	return p.triggeredAction == bootAction
+	return p.triggeredAction == codec.ActionBoot
 }
 
 // recordMissingReply follows the end of the connection on which the request in flight was sent.
@@ -138,7 +141,7 @@ func (s *Session) recordMissingReply() {
 	switch action := r.frame.Action; {
 	case p.isSuperseded(r):
 		p.removeRequest(r)
-	case r.blameCount >= maxBlameCount && r.isAnswered && r.canAnswerLocally() && action != bootAction:
+	case r.blameCount >= maxBlameCount && r.isAnswered && r.canAnswerLocally() && action != codec.ActionBoot:
 		p.removeRequest(r)
 		p.lossWarning, s.isStatusDue = fmt.Sprintf("has given up a %s that the CSMS never answers", action), true
 	case r.isBilling:
@@ -156,7 +159,7 @@ func (s *Session) recordError(now time.Time, r *request, errorCode string) {
 	r.failedAt, r.firstErrorAt, r.errorCode = now, cmp.Or(r.firstErrorAt, now), cmp.Or(errorCode, "GenericError")
 }
 
-func (s *Session) warnOfRejection(r *request, reply Frame) {
+func (s *Session) warnOfRejection(r *request, reply codec.Frame) {
 	s.proxy.lossWarning, s.isStatusDue = fmt.Sprintf("has given up a %s that the CSMS answers with %s", r.frame.Action, reply.ErrorCode), true
 }
 
@@ -176,17 +179,17 @@ func (r *request) isOfTransaction() bool {
 
 // handleNotificationError recognizes a notification that the charger repeats after an error. It is in the billing queue, where the
 // raised attempts apply too. So it becomes a billing message, or reply becomes a result if the CSMS lacks its action.
-func (s *Session) handleNotificationError(r *request, reply *Frame) {
+func (s *Session) handleNotificationError(r *request, reply *codec.Frame) {
 	p := &s.proxy
-	if r.canAnswerLocally() || standaloneResults[s.config.Version][r.frame.Action] != "{}" {
+	if r.canAnswerLocally() || !s.config.Version.HasEmptyResult(r.frame.Action) {
 		return
 	}
 	switch {
 	case r.digest != p.rejectedDigest:
 		p.rejectedDigest = r.digest
-	case isUnsupported(*reply):
+	case reply.IsUnsupported():
 		s.warnOfRejection(r, *reply)
-		*reply = NewResult("", emptyPayload)
+		*reply = codec.NewResult("", codec.EmptyPayload)
 	default:
 		r.isBilling = true
 	}
@@ -198,7 +201,7 @@ func (p *proxyState) getFault() string {
 		switch {
 		case p.refusal != "" || r.isDeferred:
 		case r.bootStatus != "":
-			return fmt.Sprintf("has a %s that the CSMS answers with %s, so its other messages wait", bootAction, r.bootStatus)
+			return fmt.Sprintf("has a %s that the CSMS answers with %s, so its other messages wait", codec.ActionBoot, r.bootStatus)
 		case r.errorCode != "" && (!r.isBilling || r.isOvertaken):
 			return fmt.Sprintf("repeats a %s that the CSMS answers with an error", r.frame.Action)
 		case r.errorCode != "":

@@ -1,4 +1,6 @@
-package ocpp
+// Package codec reads and writes the messages of OCPP 1.6J and 2.0.1. Its callers name what they mean, and
+// a Version spells it. What a charger sends is read leniently, and what a CSMS sends strictly.
+package codec
 
 import (
 	"errors"
@@ -25,8 +27,8 @@ const MaxMessageBytes = 1 << 20
 // that takes 15 times the size of a message with many.
 const maxStrictBytes = 32 << 10
 
-// maxIDLength is that of OCPP-J. It also bounds an action and an error code.
-const maxIDLength = 36
+// MaxIDLength is that of OCPP-J. It also bounds an action and an error code.
+const MaxIDLength = 36
 
 // FrameType is the first element of an OCPP-J message.
 type FrameType int
@@ -51,7 +53,8 @@ type Frame struct {
 	Payload jsontext.Value
 }
 
-var emptyPayload = jsontext.Value("{}")
+// EmptyPayload is an object without fields.
+var EmptyPayload = jsontext.Value("{}")
 
 // ParseFrame decodes a message. The result does not refer to message. Duplicate
 // names are an error, since two parsers could pick different values.
@@ -87,7 +90,7 @@ func parseFrame(message []byte, allowsDuplicateNames bool) (Frame, error) {
 	// OCPP-J 1.6 permits null for an empty payload.
 	frame.Payload = elements.values[elements.count-1]
 	if frame.Payload.Kind() == 'n' {
-		frame.Payload = emptyPayload
+		frame.Payload = EmptyPayload
 	}
 	return frame, frame.validate()
 }
@@ -123,7 +126,7 @@ func (e *boundedElements) completeError() {
 		e.values[3] = jsontext.Value(`""`)
 	}
 	if e.values[4].Kind() != '{' {
-		e.values[4] = emptyPayload
+		e.values[4] = EmptyPayload
 	}
 }
 
@@ -144,8 +147,8 @@ func (f *Frame) validate() error {
 	switch {
 	case f.ID == "":
 		return errors.New("message id is empty")
-	case max(len(f.ID), len(f.Action), len(f.ErrorCode)) > maxIDLength:
-		return fmt.Errorf("message id, action or error code is longer than %d bytes", maxIDLength)
+	case max(len(f.ID), len(f.Action), len(f.ErrorCode)) > MaxIDLength:
+		return fmt.Errorf("message id, action or error code is longer than %d bytes", MaxIDLength)
 	case f.Payload.Kind() != '{':
 		return errors.New("payload is not a JSON object")
 	}
@@ -170,7 +173,7 @@ func NewResult(id string, payload jsontext.Value) Frame {
 
 // NewError returns the CALLERROR for the CALL with this id.
 func NewError(id, code, description string) Frame {
-	return Frame{Type: TypeError, ID: id, ErrorCode: code, ErrorDescription: description, Payload: emptyPayload}
+	return Frame{Type: TypeError, ID: id, ErrorCode: code, ErrorDescription: description, Payload: EmptyPayload}
 }
 
 // GetStatus returns the status field of a CALLRESULT, or the code of a CALLERROR.
@@ -181,10 +184,10 @@ func (f Frame) GetStatus() string {
 	var result struct {
 		Status string `json:"status"`
 	}
-	if len(f.Payload) > maxStrictBytes || json.Unmarshal(f.Payload, &result) != nil || result.Status == "" || len(result.Status) > maxIDLength {
+	if len(f.Payload) > maxStrictBytes || json.Unmarshal(f.Payload, &result) != nil || result.Status == "" || len(result.Status) > MaxIDLength {
 		return "no valid status"
 	}
-	return removeControlCharacters(result.Status)
+	return RemoveControlCharacters(result.Status)
 }
 
 // IsAccepted reports whether f is a CALLRESULT with the status Accepted.
@@ -197,16 +200,16 @@ func FormatTime(t time.Time) string {
 	return t.UTC().Format("2006-01-02T15:04:05.000Z")
 }
 
-// formatPayload fills in a JSON template. Its arguments are numbers, JSON values and
-// the package's own constants, which need no escaping.
-func formatPayload(template string, arguments ...any) jsontext.Value {
-	return fmt.Appendf(nil, template, arguments...)
-}
-
-// choose returns the spelling of v.
-func (v Version) choose(for16, for201 string) string {
+// Choose returns the spelling of v.
+func (v Version) Choose(for16, for201 string) string {
 	if v == Version16 {
 		return for16
 	}
 	return for201
+}
+
+// IsUnsupported reports whether f says that its call is not implemented.
+func (f Frame) IsUnsupported() bool {
+	status := f.GetStatus()
+	return status == "NotSupported" || status == "NotImplemented"
 }
