@@ -116,8 +116,10 @@ type Entry struct {
 	// From version 4: random bytes for Snapshot.ticket_seed. Ignored if the state has one.
 	TicketSeed        []byte             `protobuf:"bytes,26,opt,name=ticket_seed,json=ticketSeed,proto3" json:"ticket_seed,omitempty"`
 	RecordGroupChange *RecordGroupChange `protobuf:"bytes,90,opt,name=record_group_change,json=recordGroupChange,proto3" json:"record_group_change,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// From version 5: keys with which nodes have connected, and which the state lacks.
+	PutNodeKeys   []*NodeKey `protobuf:"bytes,72,rep,name=put_node_keys,json=putNodeKeys,proto3" json:"put_node_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -258,6 +260,13 @@ func (x *Entry) GetTicketSeed() []byte {
 func (x *Entry) GetRecordGroupChange() *RecordGroupChange {
 	if x != nil {
 		return x.RecordGroupChange
+	}
+	return nil
+}
+
+func (x *Entry) GetPutNodeKeys() []*NodeKey {
+	if x != nil {
+		return x.PutNodeKeys
 	}
 	return nil
 }
@@ -700,7 +709,7 @@ var File_ampgrant_wire_v1_entry_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/entry.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\"\xa9\a\n" +
+	"\x1campgrant/wire/v1/entry.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\"\xe8\a\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vunix_micros\x18\x02 \x01(\x03R\n" +
@@ -721,7 +730,8 @@ const file_ampgrant_wire_v1_entry_proto_rawDesc = "" +
 	"\x10lost_revocations\x18G \x01(\v2\x1d.ampgrant.wire.v1.RevocationsR\x0flostRevocations\x12\x1f\n" +
 	"\vticket_seed\x18\x1a \x01(\fR\n" +
 	"ticketSeed\x12S\n" +
-	"\x13record_group_change\x18Z \x01(\v2#.ampgrant.wire.v1.RecordGroupChangeR\x11recordGroupChange\"W\n" +
+	"\x13record_group_change\x18Z \x01(\v2#.ampgrant.wire.v1.RecordGroupChangeR\x11recordGroupChange\x12=\n" +
+	"\rput_node_keys\x18H \x03(\v2\x19.ampgrant.wire.v1.NodeKeyR\vputNodeKeys\"W\n" +
 	"\n" +
 	"ZoneOffset\x12\x1b\n" +
 	"\ttime_zone\x18\x01 \x01(\tR\btimeZone\x12,\n" +
@@ -797,8 +807,9 @@ var file_ampgrant_wire_v1_entry_proto_goTypes = []any{
 	(*LostEpoch)(nil),             // 11: ampgrant.wire.v1.LostEpoch
 	(*Revocations)(nil),           // 12: ampgrant.wire.v1.Revocations
 	(*RecordGroupChange)(nil),     // 13: ampgrant.wire.v1.RecordGroupChange
-	(*Write)(nil),                 // 14: ampgrant.wire.v1.Write
-	(*Refusal)(nil),               // 15: ampgrant.wire.v1.Refusal
+	(*NodeKey)(nil),               // 14: ampgrant.wire.v1.NodeKey
+	(*Write)(nil),                 // 15: ampgrant.wire.v1.Write
+	(*Refusal)(nil),               // 16: ampgrant.wire.v1.Refusal
 }
 var file_ampgrant_wire_v1_entry_proto_depIdxs = []int32{
 	2,  // 0: ampgrant.wire.v1.Entry.zone_offsets:type_name -> ampgrant.wire.v1.ZoneOffset
@@ -812,15 +823,16 @@ var file_ampgrant_wire_v1_entry_proto_depIdxs = []int32{
 	11, // 8: ampgrant.wire.v1.Entry.lost_epochs:type_name -> ampgrant.wire.v1.LostEpoch
 	12, // 9: ampgrant.wire.v1.Entry.lost_revocations:type_name -> ampgrant.wire.v1.Revocations
 	13, // 10: ampgrant.wire.v1.Entry.record_group_change:type_name -> ampgrant.wire.v1.RecordGroupChange
-	14, // 11: ampgrant.wire.v1.ClientWrite.write:type_name -> ampgrant.wire.v1.Write
-	15, // 12: ampgrant.wire.v1.ClientWrite.refusal:type_name -> ampgrant.wire.v1.Refusal
-	0,  // 13: ampgrant.wire.v1.ControllerCommand.action:type_name -> ampgrant.wire.v1.ControllerCommand.Action
-	8,  // 14: ampgrant.wire.v1.DepotWork.change_counts:type_name -> ampgrant.wire.v1.DepotWork.ChangeCountsEntry
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	14, // 11: ampgrant.wire.v1.Entry.put_node_keys:type_name -> ampgrant.wire.v1.NodeKey
+	15, // 12: ampgrant.wire.v1.ClientWrite.write:type_name -> ampgrant.wire.v1.Write
+	16, // 13: ampgrant.wire.v1.ClientWrite.refusal:type_name -> ampgrant.wire.v1.Refusal
+	0,  // 14: ampgrant.wire.v1.ControllerCommand.action:type_name -> ampgrant.wire.v1.ControllerCommand.Action
+	8,  // 15: ampgrant.wire.v1.DepotWork.change_counts:type_name -> ampgrant.wire.v1.DepotWork.ChangeCountsEntry
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_entry_proto_init() }
@@ -830,6 +842,7 @@ func file_ampgrant_wire_v1_entry_proto_init() {
 	}
 	file_ampgrant_wire_v1_cap_history_proto_init()
 	file_ampgrant_wire_v1_records_proto_init()
+	file_ampgrant_wire_v1_restore_proto_init()
 	file_ampgrant_wire_v1_session_proto_init()
 	file_ampgrant_wire_v1_store_proto_init()
 	type x struct{}

@@ -85,6 +85,13 @@ func (m *Entry) CloneVT() *Entry {
 		copy(tmpBytes, rhs)
 		r.TicketSeed = tmpBytes
 	}
+	if rhs := m.PutNodeKeys; rhs != nil {
+		tmpContainer := make([]*NodeKey, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.PutNodeKeys = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -376,6 +383,23 @@ func (this *Entry) EqualVT(that *Entry) bool {
 	if !this.LostRevocations.EqualVT(that.LostRevocations) {
 		return false
 	}
+	if len(this.PutNodeKeys) != len(that.PutNodeKeys) {
+		return false
+	}
+	for i, vx := range this.PutNodeKeys {
+		vy := that.PutNodeKeys[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &NodeKey{}
+			}
+			if q == nil {
+				q = &NodeKey{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	if !this.RecordGroupChange.EqualVT(that.RecordGroupChange) {
 		return false
 	}
@@ -616,6 +640,20 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0xd2
+	}
+	if len(m.PutNodeKeys) > 0 {
+		for iNdEx := len(m.PutNodeKeys) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.PutNodeKeys[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0xc2
+		}
 	}
 	if m.LostRevocations != nil {
 		size, err := m.LostRevocations.MarshalToSizedBufferVT(dAtA[:i])
@@ -1237,6 +1275,12 @@ func (m *Entry) SizeVT() (n int) {
 	if m.LostRevocations != nil {
 		l = m.LostRevocations.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.PutNodeKeys) > 0 {
+		for _, e := range m.PutNodeKeys {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.RecordGroupChange != nil {
 		l = m.RecordGroupChange.SizeVT()
@@ -1893,6 +1937,40 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				m.LostRevocations = &Revocations{}
 			}
 			if err := m.LostRevocations.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 72:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PutNodeKeys", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PutNodeKeys = append(m.PutNodeKeys, &NodeKey{})
+			if err := m.PutNodeKeys[len(m.PutNodeKeys)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

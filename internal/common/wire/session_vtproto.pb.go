@@ -186,6 +186,8 @@ func (m *Assignment) CloneVT() *Assignment {
 	r.EditRevision = m.EditRevision
 	r.AreSumCeilingsOutdated = m.AreSumCeilingsOutdated
 	r.ReviewedClockId = m.ReviewedClockId
+	r.MayLackCaps = m.MayLackCaps
+	r.MayLackEvidence = m.MayLackEvidence
 	if rhs := m.Draining; rhs != nil {
 		tmpContainer := make([]*DrainingCharger, len(rhs))
 		for k, v := range rhs {
@@ -815,6 +817,12 @@ func (this *Assignment) EqualVT(that *Assignment) bool {
 		}
 	}
 	if this.ReviewedClockId != that.ReviewedClockId {
+		return false
+	}
+	if this.MayLackCaps != that.MayLackCaps {
+		return false
+	}
+	if this.MayLackEvidence != that.MayLackEvidence {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1666,6 +1674,30 @@ func (m *Assignment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MayLackEvidence {
+		i--
+		if m.MayLackEvidence {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.MayLackCaps {
+		i--
+		if m.MayLackCaps {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.ReviewedClockId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReviewedClockId))
@@ -2725,6 +2757,12 @@ func (m *Assignment) SizeVT() (n int) {
 	}
 	if m.ReviewedClockId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReviewedClockId))
+	}
+	if m.MayLackCaps {
+		n += 3
+	}
+	if m.MayLackEvidence {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4504,6 +4542,46 @@ func (m *Assignment) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayLackCaps", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayLackCaps = bool(v != 0)
+		case 141:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayLackEvidence", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayLackEvidence = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -59,7 +59,7 @@ type Snapshot struct {
 	// In name order.
 	Nodes     []*ExpectedNode `protobuf:"bytes,40,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	DepotWork *DepotWork      `protobuf:"bytes,41,opt,name=depot_work,json=depotWork,proto3" json:"depot_work,omitempty"`
-	// The fragments of incomplete entries, in order. A backup has none.
+	// The fragments of incomplete entries, in order.
 	Fragments []*Fragment `protobuf:"bytes,42,rep,name=fragments,proto3" json:"fragments,omitempty"`
 	// In byte order.
 	RevokedKeyIds [][]byte `protobuf:"bytes,20,rep,name=revoked_key_ids,json=revokedKeyIds,proto3" json:"revoked_key_ids,omitempty"`
@@ -89,7 +89,16 @@ type Snapshot struct {
 	// The secret from which Directory.ticket_salt is derived. A backup has none.
 	TicketSeed []byte `protobuf:"bytes,37,opt,name=ticket_seed,json=ticketSeed,proto3" json:"ticket_seed,omitempty"`
 	// Absent until a leader has created one.
-	RecordGroup   *RecordGroup `protobuf:"bytes,90,opt,name=record_group,json=recordGroup,proto3" json:"record_group,omitempty"`
+	RecordGroup *RecordGroup `protobuf:"bytes,90,opt,name=record_group,json=recordGroup,proto3" json:"record_group,omitempty"`
+	Lineage     *Lineage     `protobuf:"bytes,140,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// In depot id order.
+	RestoreHolds []*RestoreHold `protobuf:"bytes,141,rep,name=restore_holds,json=restoreHolds,proto3" json:"restore_holds,omitempty"`
+	// Oldest first.
+	NodeKeys []*NodeKey `protobuf:"bytes,142,rep,name=node_keys,json=nodeKeys,proto3" json:"node_keys,omitempty"`
+	// In a backup only, from version 5.
+	Manifest *BackupManifest `protobuf:"bytes,143,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	// In a backup only: the export of the record store, in parts.
+	RecordChunks  [][]byte `protobuf:"bytes,144,rep,name=record_chunks,json=recordChunks,proto3" json:"record_chunks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -400,6 +409,41 @@ func (x *Snapshot) GetTicketSeed() []byte {
 func (x *Snapshot) GetRecordGroup() *RecordGroup {
 	if x != nil {
 		return x.RecordGroup
+	}
+	return nil
+}
+
+func (x *Snapshot) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+func (x *Snapshot) GetRestoreHolds() []*RestoreHold {
+	if x != nil {
+		return x.RestoreHolds
+	}
+	return nil
+}
+
+func (x *Snapshot) GetNodeKeys() []*NodeKey {
+	if x != nil {
+		return x.NodeKeys
+	}
+	return nil
+}
+
+func (x *Snapshot) GetManifest() *BackupManifest {
+	if x != nil {
+		return x.Manifest
+	}
+	return nil
+}
+
+func (x *Snapshot) GetRecordChunks() [][]byte {
+	if x != nil {
+		return x.RecordChunks
 	}
 	return nil
 }
@@ -950,7 +994,7 @@ var File_ampgrant_wire_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\xe5\x11\n" +
+	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/archive.proto\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\xfe\x13\n" +
 	"\bSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12+\n" +
@@ -999,7 +1043,12 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\x10watched_rule_ids\x18$ \x03(\x06R\x0ewatchedRuleIds\x12\x1f\n" +
 	"\vticket_seed\x18% \x01(\fR\n" +
 	"ticketSeed\x12@\n" +
-	"\frecord_group\x18Z \x01(\v2\x1d.ampgrant.wire.v1.RecordGroupR\vrecordGroup\"\xc0\a\n" +
+	"\frecord_group\x18Z \x01(\v2\x1d.ampgrant.wire.v1.RecordGroupR\vrecordGroup\x124\n" +
+	"\alineage\x18\x8c\x01 \x01(\v2\x19.ampgrant.wire.v1.LineageR\alineage\x12C\n" +
+	"\rrestore_holds\x18\x8d\x01 \x03(\v2\x1d.ampgrant.wire.v1.RestoreHoldR\frestoreHolds\x127\n" +
+	"\tnode_keys\x18\x8e\x01 \x03(\v2\x19.ampgrant.wire.v1.NodeKeyR\bnodeKeys\x12=\n" +
+	"\bmanifest\x18\x8f\x01 \x01(\v2 .ampgrant.wire.v1.BackupManifestR\bmanifest\x12$\n" +
+	"\rrecord_chunks\x18\x90\x01 \x03(\fR\frecordChunks\"\xc0\a\n" +
 	"\vStoredDepot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\x06config\x18\x02 \x01(\v2\x17.ampgrant.wire.v1.DepotR\x06config\x12>\n" +
@@ -1084,12 +1133,16 @@ var file_ampgrant_wire_v1_snapshot_proto_goTypes = []any{
 	(*CapRecord)(nil),        // 21: ampgrant.wire.v1.CapRecord
 	(*StoredTotals)(nil),     // 22: ampgrant.wire.v1.StoredTotals
 	(*RecordGroup)(nil),      // 23: ampgrant.wire.v1.RecordGroup
-	(*DrainingCharger)(nil),  // 24: ampgrant.wire.v1.DrainingCharger
-	(*ChargerRecord)(nil),    // 25: ampgrant.wire.v1.ChargerRecord
-	(*Reading)(nil),          // 26: ampgrant.wire.v1.Reading
-	(*DepotDemand)(nil),      // 27: ampgrant.wire.v1.DepotDemand
-	(*WriteResult)(nil),      // 28: ampgrant.wire.v1.WriteResult
-	(*LostEpoch)(nil),        // 29: ampgrant.wire.v1.LostEpoch
+	(*Lineage)(nil),          // 24: ampgrant.wire.v1.Lineage
+	(*RestoreHold)(nil),      // 25: ampgrant.wire.v1.RestoreHold
+	(*NodeKey)(nil),          // 26: ampgrant.wire.v1.NodeKey
+	(*BackupManifest)(nil),   // 27: ampgrant.wire.v1.BackupManifest
+	(*DrainingCharger)(nil),  // 28: ampgrant.wire.v1.DrainingCharger
+	(*ChargerRecord)(nil),    // 29: ampgrant.wire.v1.ChargerRecord
+	(*Reading)(nil),          // 30: ampgrant.wire.v1.Reading
+	(*DepotDemand)(nil),      // 31: ampgrant.wire.v1.DepotDemand
+	(*WriteResult)(nil),      // 32: ampgrant.wire.v1.WriteResult
+	(*LostEpoch)(nil),        // 33: ampgrant.wire.v1.LostEpoch
 }
 var file_ampgrant_wire_v1_snapshot_proto_depIdxs = []int32{
 	7,  // 0: ampgrant.wire.v1.Snapshot.zone_offsets:type_name -> ampgrant.wire.v1.ZoneOffset
@@ -1115,21 +1168,25 @@ var file_ampgrant_wire_v1_snapshot_proto_depIdxs = []int32{
 	22, // 20: ampgrant.wire.v1.Snapshot.totals:type_name -> ampgrant.wire.v1.StoredTotals
 	5,  // 21: ampgrant.wire.v1.Snapshot.lost_epochs:type_name -> ampgrant.wire.v1.StoredLostEpochs
 	23, // 22: ampgrant.wire.v1.Snapshot.record_group:type_name -> ampgrant.wire.v1.RecordGroup
-	18, // 23: ampgrant.wire.v1.StoredDepot.config:type_name -> ampgrant.wire.v1.Depot
-	18, // 24: ampgrant.wire.v1.StoredDepot.removed_config:type_name -> ampgrant.wire.v1.Depot
-	24, // 25: ampgrant.wire.v1.StoredDepot.draining:type_name -> ampgrant.wire.v1.DrainingCharger
-	25, // 26: ampgrant.wire.v1.StoredDepot.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	26, // 27: ampgrant.wire.v1.StoredDepot.readings:type_name -> ampgrant.wire.v1.Reading
-	27, // 28: ampgrant.wire.v1.StoredDepot.demand:type_name -> ampgrant.wire.v1.DepotDemand
-	4,  // 29: ampgrant.wire.v1.StoredClient.results:type_name -> ampgrant.wire.v1.ClientResult
-	28, // 30: ampgrant.wire.v1.ClientResult.result:type_name -> ampgrant.wire.v1.WriteResult
-	6,  // 31: ampgrant.wire.v1.StoredLostEpochs.cursors:type_name -> ampgrant.wire.v1.LostEpochCursor
-	29, // 32: ampgrant.wire.v1.StoredLostEpochs.pending:type_name -> ampgrant.wire.v1.LostEpoch
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	24, // 23: ampgrant.wire.v1.Snapshot.lineage:type_name -> ampgrant.wire.v1.Lineage
+	25, // 24: ampgrant.wire.v1.Snapshot.restore_holds:type_name -> ampgrant.wire.v1.RestoreHold
+	26, // 25: ampgrant.wire.v1.Snapshot.node_keys:type_name -> ampgrant.wire.v1.NodeKey
+	27, // 26: ampgrant.wire.v1.Snapshot.manifest:type_name -> ampgrant.wire.v1.BackupManifest
+	18, // 27: ampgrant.wire.v1.StoredDepot.config:type_name -> ampgrant.wire.v1.Depot
+	18, // 28: ampgrant.wire.v1.StoredDepot.removed_config:type_name -> ampgrant.wire.v1.Depot
+	28, // 29: ampgrant.wire.v1.StoredDepot.draining:type_name -> ampgrant.wire.v1.DrainingCharger
+	29, // 30: ampgrant.wire.v1.StoredDepot.records:type_name -> ampgrant.wire.v1.ChargerRecord
+	30, // 31: ampgrant.wire.v1.StoredDepot.readings:type_name -> ampgrant.wire.v1.Reading
+	31, // 32: ampgrant.wire.v1.StoredDepot.demand:type_name -> ampgrant.wire.v1.DepotDemand
+	4,  // 33: ampgrant.wire.v1.StoredClient.results:type_name -> ampgrant.wire.v1.ClientResult
+	32, // 34: ampgrant.wire.v1.ClientResult.result:type_name -> ampgrant.wire.v1.WriteResult
+	6,  // 35: ampgrant.wire.v1.StoredLostEpochs.cursors:type_name -> ampgrant.wire.v1.LostEpochCursor
+	33, // 36: ampgrant.wire.v1.StoredLostEpochs.pending:type_name -> ampgrant.wire.v1.LostEpoch
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_snapshot_proto_init() }
@@ -1137,11 +1194,13 @@ func file_ampgrant_wire_v1_snapshot_proto_init() {
 	if File_ampgrant_wire_v1_snapshot_proto != nil {
 		return
 	}
+	file_ampgrant_wire_v1_archive_proto_init()
 	file_ampgrant_wire_v1_cap_history_proto_init()
 	file_ampgrant_wire_v1_entry_proto_init()
 	file_ampgrant_wire_v1_meter_proto_init()
 	file_ampgrant_wire_v1_model_proto_init()
 	file_ampgrant_wire_v1_records_proto_init()
+	file_ampgrant_wire_v1_restore_proto_init()
 	file_ampgrant_wire_v1_session_proto_init()
 	file_ampgrant_wire_v1_store_proto_init()
 	file_ampgrant_wire_v1_total_proto_init()

@@ -163,6 +163,8 @@ type Write struct {
 	//	*Write_RevokeKeyId
 	//	*Write_ReinstateKeyId
 	//	*Write_Reading
+	//	*Write_EnableTokens
+	//	*Write_AttestDepots
 	Change isWrite_Change `protobuf_oneof:"change"`
 	// Chosen by the api node from the token's role. The first release had a bool
 	// here, so its log reads as PRIORITY_SAFETY.
@@ -171,6 +173,8 @@ type Write struct {
 	AllowKeyInUse bool `protobuf:"varint,22,opt,name=allow_key_in_use,json=allowKeyInUse,proto3" json:"allow_key_in_use,omitempty"`
 	// The sender of rules may be the first release's CLI, which drops the fields that it does not know.
 	MayDropFields bool `protobuf:"varint,12,opt,name=may_drop_fields,json=mayDropFields,proto3" json:"may_drop_fields,omitempty"`
+	// Set by the leader beside confirm_recovery: the keys with which nodes are connected to it.
+	KeyIdsInUse   [][]byte `protobuf:"bytes,142,rep,name=key_ids_in_use,json=keyIdsInUse,proto3" json:"key_ids_in_use,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -346,6 +350,24 @@ func (x *Write) GetReading() *Reading {
 	return nil
 }
 
+func (x *Write) GetEnableTokens() *IdSelection {
+	if x != nil {
+		if x, ok := x.Change.(*Write_EnableTokens); ok {
+			return x.EnableTokens
+		}
+	}
+	return nil
+}
+
+func (x *Write) GetAttestDepots() *IdSelection {
+	if x != nil {
+		if x, ok := x.Change.(*Write_AttestDepots); ok {
+			return x.AttestDepots
+		}
+	}
+	return nil
+}
+
 func (x *Write) GetPriority() Priority {
 	if x != nil {
 		return x.Priority
@@ -365,6 +387,13 @@ func (x *Write) GetMayDropFields() bool {
 		return x.MayDropFields
 	}
 	return false
+}
+
+func (x *Write) GetKeyIdsInUse() [][]byte {
+	if x != nil {
+		return x.KeyIdsInUse
+	}
+	return nil
 }
 
 type isWrite_Change interface {
@@ -420,6 +449,16 @@ type Write_Reading struct {
 	Reading *Reading `protobuf:"bytes,60,opt,name=reading,proto3,oneof"`
 }
 
+type Write_EnableTokens struct {
+	// Vouches for tokens that a restore has disabled.
+	EnableTokens *IdSelection `protobuf:"bytes,140,opt,name=enable_tokens,json=enableTokens,proto3,oneof"`
+}
+
+type Write_AttestDepots struct {
+	// Stands in for the evidence that depots lack after a restore.
+	AttestDepots *IdSelection `protobuf:"bytes,141,opt,name=attest_depots,json=attestDepots,proto3,oneof"`
+}
+
 func (*Write_Rules) isWrite_Change() {}
 
 func (*Write_Topology) isWrite_Change() {}
@@ -441,6 +480,10 @@ func (*Write_RevokeKeyId) isWrite_Change() {}
 func (*Write_ReinstateKeyId) isWrite_Change() {}
 
 func (*Write_Reading) isWrite_Change() {}
+
+func (*Write_EnableTokens) isWrite_Change() {}
+
+func (*Write_AttestDepots) isWrite_Change() {}
 
 type RuleBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -782,8 +825,10 @@ type Token struct {
 	CreatedUnixMicros int64             `protobuf:"varint,6,opt,name=created_unix_micros,json=createdUnixMicros,proto3" json:"created_unix_micros,omitempty"`
 	// 0 for a token that does not expire.
 	ExpiresUnixMicros int64 `protobuf:"varint,7,opt,name=expires_unix_micros,json=expiresUnixMicros,proto3" json:"expires_unix_micros,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// A restore may have lost its revocation, so it is refused until an admin enables it.
+	IsDisabled    bool `protobuf:"varint,140,opt,name=is_disabled,json=isDisabled,proto3" json:"is_disabled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Token) Reset() {
@@ -863,6 +908,13 @@ func (x *Token) GetExpiresUnixMicros() int64 {
 		return x.ExpiresUnixMicros
 	}
 	return 0
+}
+
+func (x *Token) GetIsDisabled() bool {
+	if x != nil {
+		return x.IsDisabled
+	}
+	return false
 }
 
 // Caller identifies the token whose secret an api node has verified.
@@ -1316,6 +1368,7 @@ type Read struct {
 	//	*Read_DryRun
 	//	*Read_Budgets
 	//	*Read_Devices
+	//	*Read_Recovery
 	//	*Read_CapHistory
 	//	*Read_Shortfalls
 	Query         isRead_Query `protobuf_oneof:"query"`
@@ -1446,6 +1499,15 @@ func (x *Read) GetDevices() *DeviceFilter {
 	return nil
 }
 
+func (x *Read) GetRecovery() bool {
+	if x != nil {
+		if x, ok := x.Query.(*Read_Recovery); ok {
+			return x.Recovery
+		}
+	}
+	return false
+}
+
 func (x *Read) GetCapHistory() *CapHistoryFilter {
 	if x != nil {
 		if x, ok := x.Query.(*Read_CapHistory); ok {
@@ -1502,6 +1564,10 @@ type Read_Devices struct {
 	Devices *DeviceFilter `protobuf:"bytes,20,opt,name=devices,proto3,oneof"`
 }
 
+type Read_Recovery struct {
+	Recovery bool `protobuf:"varint,140,opt,name=recovery,proto3,oneof"`
+}
+
 type Read_CapHistory struct {
 	CapHistory *CapHistoryFilter `protobuf:"bytes,70,opt,name=cap_history,json=capHistory,proto3,oneof"`
 }
@@ -1525,6 +1591,8 @@ func (*Read_DryRun) isRead_Query() {}
 func (*Read_Budgets) isRead_Query() {}
 
 func (*Read_Devices) isRead_Query() {}
+
+func (*Read_Recovery) isRead_Query() {}
 
 func (*Read_CapHistory) isRead_Query() {}
 
@@ -1913,7 +1981,8 @@ type ReadResult struct {
 	// For a rule_id query: the depots in which the rule's next start is ahead.
 	ScheduledDepotIds []string `protobuf:"bytes,11,rep,name=scheduled_depot_ids,json=scheduledDepotIds,proto3" json:"scheduled_depot_ids,omitempty"`
 	// For a rule_id query of a rule with a total that has not ended.
-	Total         *TotalStatus `protobuf:"bytes,50,opt,name=total,proto3" json:"total,omitempty"`
+	Total         *TotalStatus    `protobuf:"bytes,50,opt,name=total,proto3" json:"total,omitempty"`
+	Recovery      *RecoveryReview `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2077,6 +2146,13 @@ func (x *ReadResult) GetScheduledDepotIds() []string {
 func (x *ReadResult) GetTotal() *TotalStatus {
 	if x != nil {
 		return x.Total
+	}
+	return nil
+}
+
+func (x *ReadResult) GetRecovery() *RecoveryReview {
+	if x != nil {
+		return x.Recovery
 	}
 	return nil
 }
@@ -2460,9 +2536,11 @@ type DepotEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The owning controller's name, or empty if there is none.
-	Owner         string            `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
-	Epoch         uint64            `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Labels        map[string]string `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Owner  string            `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
+	Epoch  uint64            `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Labels map[string]string `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The depot has a RestoreHold.
+	IsHeld        bool `protobuf:"varint,140,opt,name=is_held,json=isHeld,proto3" json:"is_held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2525,6 +2603,13 @@ func (x *DepotEntry) GetLabels() map[string]string {
 	return nil
 }
 
+func (x *DepotEntry) GetIsHeld() bool {
+	if x != nil {
+		return x.IsHeld
+	}
+	return false
+}
+
 // Recovery is a restore or override that no admin has confirmed yet.
 type Recovery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2548,7 +2633,9 @@ type Recovery struct {
 	// The keys that were revoked after recovered_revision, and still are.
 	LaterKeyIds [][]byte `protobuf:"bytes,41,rep,name=later_key_ids,json=laterKeyIds,proto3" json:"later_key_ids,omitempty"`
 	// A client's write or a controller's command has been applied. Since version 4.
-	IsUsed        bool `protobuf:"varint,20,opt,name=is_used,json=isUsed,proto3" json:"is_used,omitempty"`
+	IsUsed bool `protobuf:"varint,20,opt,name=is_used,json=isUsed,proto3" json:"is_used,omitempty"`
+	// Nothing proves that the recovered state has every acknowledged write. Since version 5.
+	MayLackWrites bool `protobuf:"varint,140,opt,name=may_lack_writes,json=mayLackWrites,proto3" json:"may_lack_writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2660,6 +2747,13 @@ func (x *Recovery) GetIsUsed() bool {
 	return false
 }
 
+func (x *Recovery) GetMayLackWrites() bool {
+	if x != nil {
+		return x.MayLackWrites
+	}
+	return false
+}
+
 // Revocations lists the credentials that were revoked at a revision.
 type Revocations struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2744,7 +2838,7 @@ var File_ampgrant_wire_v1_store_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/store.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1eampgrant/wire/v1/inspect.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1campgrant/wire/v1/total.proto\"\xeb\x06\n" +
+	"\x1campgrant/wire/v1/store.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1eampgrant/wire/v1/inspect.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1campgrant/wire/v1/total.proto\"\x9f\b\n" +
 	"\x05Write\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12+\n" +
 	"\x11token_fingerprint\x18\r \x01(\x06R\x10tokenFingerprint\x12'\n" +
@@ -2761,11 +2855,14 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x10confirm_recovery\x18\x1e \x01(\bH\x00R\x0fconfirmRecovery\x12$\n" +
 	"\rrevoke_key_id\x18\x14 \x01(\fH\x00R\vrevokeKeyId\x12*\n" +
 	"\x10reinstate_key_id\x18\x15 \x01(\fH\x00R\x0ereinstateKeyId\x125\n" +
-	"\areading\x18< \x01(\v2\x19.ampgrant.wire.v1.ReadingH\x00R\areading\x126\n" +
+	"\areading\x18< \x01(\v2\x19.ampgrant.wire.v1.ReadingH\x00R\areading\x12E\n" +
+	"\renable_tokens\x18\x8c\x01 \x01(\v2\x1d.ampgrant.wire.v1.IdSelectionH\x00R\fenableTokens\x12E\n" +
+	"\rattest_depots\x18\x8d\x01 \x01(\v2\x1d.ampgrant.wire.v1.IdSelectionH\x00R\fattestDepots\x126\n" +
 	"\bpriority\x18\n" +
 	" \x01(\x0e2\x1a.ampgrant.wire.v1.PriorityR\bpriority\x12'\n" +
 	"\x10allow_key_in_use\x18\x16 \x01(\bR\rallowKeyInUse\x12&\n" +
-	"\x0fmay_drop_fields\x18\f \x01(\bR\rmayDropFieldsB\b\n" +
+	"\x0fmay_drop_fields\x18\f \x01(\bR\rmayDropFields\x12$\n" +
+	"\x0ekey_ids_in_use\x18\x8e\x01 \x03(\fR\vkeyIdsInUseB\b\n" +
 	"\x06change\"L\n" +
 	"\tRuleBatch\x12?\n" +
 	"\n" +
@@ -2798,7 +2895,7 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x0erequest_sha256\x18\f \x01(\fR\rrequestSha256\x12\x1d\n" +
 	"\n" +
 	"is_refused\x18\r \x01(\bR\tisRefusedB\x0e\n" +
-	"\f_if_revision\"\xc5\x02\n" +
+	"\f_if_revision\"\xe7\x02\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12#\n" +
@@ -2806,7 +2903,9 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\tdepot_ids\x18\x04 \x03(\tR\bdepotIds\x12;\n" +
 	"\x06labels\x18\x05 \x03(\v2#.ampgrant.wire.v1.Token.LabelsEntryR\x06labels\x12.\n" +
 	"\x13created_unix_micros\x18\x06 \x01(\x03R\x11createdUnixMicros\x12.\n" +
-	"\x13expires_unix_micros\x18\a \x01(\x03R\x11expiresUnixMicros\x1a9\n" +
+	"\x13expires_unix_micros\x18\a \x01(\x03R\x11expiresUnixMicros\x12 \n" +
+	"\vis_disabled\x18\x8c\x01 \x01(\bR\n" +
+	"isDisabled\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"P\n" +
@@ -2852,7 +2951,7 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x0eCODE_NOT_FOUND\x10\x04\x12\x19\n" +
 	"\x15CODE_VERSION_MISMATCH\x10\x05\x12\x11\n" +
 	"\rCODE_CONFLICT\x10\x06\x12\x17\n" +
-	"\x13CODE_LIMIT_EXCEEDED\x10\a\"\xf7\x04\n" +
+	"\x13CODE_LIMIT_EXCEEDED\x10\a\"\x96\x05\n" +
 	"\x04Read\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12+\n" +
 	"\x11token_fingerprint\x18\f \x01(\x06R\x10tokenFingerprint\x12\x19\n" +
@@ -2865,7 +2964,8 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\adry_run\x18\n" +
 	" \x01(\v2\x17.ampgrant.wire.v1.WriteH\x00R\x06dryRun\x129\n" +
 	"\abudgets\x18\v \x01(\v2\x1d.ampgrant.wire.v1.BudgetQueryH\x00R\abudgets\x12:\n" +
-	"\adevices\x18\x14 \x01(\v2\x1e.ampgrant.wire.v1.DeviceFilterH\x00R\adevices\x12E\n" +
+	"\adevices\x18\x14 \x01(\v2\x1e.ampgrant.wire.v1.DeviceFilterH\x00R\adevices\x12\x1d\n" +
+	"\brecovery\x18\x8c\x01 \x01(\bH\x00R\brecovery\x12E\n" +
 	"\vcap_history\x18F \x01(\v2\".ampgrant.wire.v1.CapHistoryFilterH\x00R\n" +
 	"capHistory\x12C\n" +
 	"\n" +
@@ -2902,7 +3002,7 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12&\n" +
 	"\fafter_number\x18\x05 \x01(\x04H\x00R\vafterNumber\x88\x01\x01\x12\x12\n" +
 	"\x04tier\x18\x06 \x01(\tR\x04tierB\x0f\n" +
-	"\r_after_number\"\xf1\a\n" +
+	"\r_after_number\"\xb0\b\n" +
 	"\n" +
 	"ReadResult\x123\n" +
 	"\arefusal\x18\x01 \x01(\v2\x19.ampgrant.wire.v1.RefusalR\arefusal\x12\x1a\n" +
@@ -2928,7 +3028,8 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"shortfalls\x18G \x03(\v2!.ampgrant.wire.v1.DepotShortfallsR\n" +
 	"shortfalls\x12.\n" +
 	"\x13scheduled_depot_ids\x18\v \x03(\tR\x11scheduledDepotIds\x123\n" +
-	"\x05total\x182 \x01(\v2\x1d.ampgrant.wire.v1.TotalStatusR\x05total\"\x96\x04\n" +
+	"\x05total\x182 \x01(\v2\x1d.ampgrant.wire.v1.TotalStatusR\x05total\x12=\n" +
+	"\brecovery\x18\x8c\x01 \x01(\v2 .ampgrant.wire.v1.RecoveryReviewR\brecovery\"\x96\x04\n" +
 	"\n" +
 	"AuditEntry\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
@@ -2965,16 +3066,17 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1a\n" +
-	"\bdraining\x18\x04 \x01(\bR\bdraining\"\xc5\x01\n" +
+	"\bdraining\x18\x04 \x01(\bR\bdraining\"\xdf\x01\n" +
 	"\n" +
 	"DepotEntry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12@\n" +
-	"\x06labels\x18\x04 \x03(\v2(.ampgrant.wire.v1.DepotEntry.LabelsEntryR\x06labels\x1a9\n" +
+	"\x06labels\x18\x04 \x03(\v2(.ampgrant.wire.v1.DepotEntry.LabelsEntryR\x06labels\x12\x18\n" +
+	"\ais_held\x18\x8c\x01 \x01(\bR\x06isHeld\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf5\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9e\x04\n" +
 	"\bRecovery\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12&\n" +
 	"\x0flater_token_ids\x18\x02 \x03(\tR\rlaterTokenIds\x12-\n" +
@@ -2986,7 +3088,8 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x11revoked_token_ids\x18\b \x03(\tR\x0frevokedTokenIds\x12F\n" +
 	"\x1funconfirmed_revocation_revision\x18( \x01(\x04R\x1dunconfirmedRevocationRevision\x12\"\n" +
 	"\rlater_key_ids\x18) \x03(\fR\vlaterKeyIds\x12\x17\n" +
-	"\ais_used\x18\x14 \x01(\bR\x06isUsed\"\xd4\x01\n" +
+	"\ais_used\x18\x14 \x01(\bR\x06isUsed\x12'\n" +
+	"\x0fmay_lack_writes\x18\x8c\x01 \x01(\bR\rmayLackWrites\"\xd4\x01\n" +
 	"\vRevocations\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x17\n" +
 	"\akey_ids\x18\x02 \x03(\fR\x06keyIds\x12-\n" +
@@ -3045,76 +3148,81 @@ var file_ampgrant_wire_v1_store_proto_goTypes = []any{
 	nil,                      // 29: ampgrant.wire.v1.Token.LabelsEntry
 	nil,                      // 30: ampgrant.wire.v1.DepotEntry.LabelsEntry
 	(*Reading)(nil),          // 31: ampgrant.wire.v1.Reading
-	(*Rule)(nil),             // 32: ampgrant.wire.v1.Rule
-	(*Depot)(nil),            // 33: ampgrant.wire.v1.Depot
-	(*DepotPreview)(nil),     // 34: ampgrant.wire.v1.DepotPreview
-	(*WideRuleUpdate)(nil),   // 35: ampgrant.wire.v1.WideRuleUpdate
-	(*DemandPreview)(nil),    // 36: ampgrant.wire.v1.DemandPreview
-	(*CapHistoryFilter)(nil), // 37: ampgrant.wire.v1.CapHistoryFilter
-	(*ShortfallFilter)(nil),  // 38: ampgrant.wire.v1.ShortfallFilter
-	(*CapHistoryResult)(nil), // 39: ampgrant.wire.v1.CapHistoryResult
-	(*DepotShortfalls)(nil),  // 40: ampgrant.wire.v1.DepotShortfalls
-	(*TotalStatus)(nil),      // 41: ampgrant.wire.v1.TotalStatus
+	(*IdSelection)(nil),      // 32: ampgrant.wire.v1.IdSelection
+	(*Rule)(nil),             // 33: ampgrant.wire.v1.Rule
+	(*Depot)(nil),            // 34: ampgrant.wire.v1.Depot
+	(*DepotPreview)(nil),     // 35: ampgrant.wire.v1.DepotPreview
+	(*WideRuleUpdate)(nil),   // 36: ampgrant.wire.v1.WideRuleUpdate
+	(*DemandPreview)(nil),    // 37: ampgrant.wire.v1.DemandPreview
+	(*CapHistoryFilter)(nil), // 38: ampgrant.wire.v1.CapHistoryFilter
+	(*ShortfallFilter)(nil),  // 39: ampgrant.wire.v1.ShortfallFilter
+	(*CapHistoryResult)(nil), // 40: ampgrant.wire.v1.CapHistoryResult
+	(*DepotShortfalls)(nil),  // 41: ampgrant.wire.v1.DepotShortfalls
+	(*TotalStatus)(nil),      // 42: ampgrant.wire.v1.TotalStatus
+	(*RecoveryReview)(nil),   // 43: ampgrant.wire.v1.RecoveryReview
 }
 var file_ampgrant_wire_v1_store_proto_depIdxs = []int32{
 	3,  // 0: ampgrant.wire.v1.Write.rules:type_name -> ampgrant.wire.v1.RuleBatch
 	7,  // 1: ampgrant.wire.v1.Write.topology:type_name -> ampgrant.wire.v1.TopologyChange
 	8,  // 2: ampgrant.wire.v1.Write.create_token:type_name -> ampgrant.wire.v1.Token
 	31, // 3: ampgrant.wire.v1.Write.reading:type_name -> ampgrant.wire.v1.Reading
-	0,  // 4: ampgrant.wire.v1.Write.priority:type_name -> ampgrant.wire.v1.Priority
-	4,  // 5: ampgrant.wire.v1.RuleBatch.operations:type_name -> ampgrant.wire.v1.RuleOperation
-	32, // 6: ampgrant.wire.v1.RuleOperation.rule:type_name -> ampgrant.wire.v1.Rule
-	5,  // 7: ampgrant.wire.v1.RuleOperation.precondition:type_name -> ampgrant.wire.v1.Precondition
-	6,  // 8: ampgrant.wire.v1.Precondition.if_match:type_name -> ampgrant.wire.v1.VersionSet
-	6,  // 9: ampgrant.wire.v1.Precondition.if_none_match:type_name -> ampgrant.wire.v1.VersionSet
-	33, // 10: ampgrant.wire.v1.TopologyChange.put_depots:type_name -> ampgrant.wire.v1.Depot
-	5,  // 11: ampgrant.wire.v1.TopologyChange.precondition:type_name -> ampgrant.wire.v1.Precondition
-	29, // 12: ampgrant.wire.v1.Token.labels:type_name -> ampgrant.wire.v1.Token.LabelsEntry
-	14, // 13: ampgrant.wire.v1.WriteResult.refusal:type_name -> ampgrant.wire.v1.Refusal
-	11, // 14: ampgrant.wire.v1.WriteResult.preview:type_name -> ampgrant.wire.v1.Preview
-	11, // 15: ampgrant.wire.v1.WriteResult.immediate_preview:type_name -> ampgrant.wire.v1.Preview
-	13, // 16: ampgrant.wire.v1.WriteResult.schedule_edits:type_name -> ampgrant.wire.v1.ScheduleEdit
-	34, // 17: ampgrant.wire.v1.Preview.depots:type_name -> ampgrant.wire.v1.DepotPreview
-	35, // 18: ampgrant.wire.v1.Preview.wide:type_name -> ampgrant.wire.v1.WideRuleUpdate
-	12, // 19: ampgrant.wire.v1.Preview.budget_query:type_name -> ampgrant.wire.v1.BudgetQuery
-	32, // 20: ampgrant.wire.v1.BudgetQuery.put_totals:type_name -> ampgrant.wire.v1.Rule
-	36, // 21: ampgrant.wire.v1.BudgetQuery.demands:type_name -> ampgrant.wire.v1.DemandPreview
-	32, // 22: ampgrant.wire.v1.ScheduleEdit.old_rule:type_name -> ampgrant.wire.v1.Rule
-	32, // 23: ampgrant.wire.v1.ScheduleEdit.new_rule:type_name -> ampgrant.wire.v1.Rule
-	1,  // 24: ampgrant.wire.v1.Refusal.code:type_name -> ampgrant.wire.v1.Refusal.Code
-	16, // 25: ampgrant.wire.v1.Read.rules:type_name -> ampgrant.wire.v1.RuleFilter
-	17, // 26: ampgrant.wire.v1.Read.topology:type_name -> ampgrant.wire.v1.TopologyFilter
-	20, // 27: ampgrant.wire.v1.Read.audit:type_name -> ampgrant.wire.v1.AuditFilter
-	2,  // 28: ampgrant.wire.v1.Read.dry_run:type_name -> ampgrant.wire.v1.Write
-	12, // 29: ampgrant.wire.v1.Read.budgets:type_name -> ampgrant.wire.v1.BudgetQuery
-	18, // 30: ampgrant.wire.v1.Read.devices:type_name -> ampgrant.wire.v1.DeviceFilter
-	37, // 31: ampgrant.wire.v1.Read.cap_history:type_name -> ampgrant.wire.v1.CapHistoryFilter
-	38, // 32: ampgrant.wire.v1.Read.shortfalls:type_name -> ampgrant.wire.v1.ShortfallFilter
-	14, // 33: ampgrant.wire.v1.ReadResult.refusal:type_name -> ampgrant.wire.v1.Refusal
-	32, // 34: ampgrant.wire.v1.ReadResult.rules:type_name -> ampgrant.wire.v1.Rule
-	33, // 35: ampgrant.wire.v1.ReadResult.depots:type_name -> ampgrant.wire.v1.Depot
-	22, // 36: ampgrant.wire.v1.ReadResult.audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
-	10, // 37: ampgrant.wire.v1.ReadResult.dry_run_result:type_name -> ampgrant.wire.v1.WriteResult
-	34, // 38: ampgrant.wire.v1.ReadResult.budget_previews:type_name -> ampgrant.wire.v1.DepotPreview
-	23, // 39: ampgrant.wire.v1.ReadResult.audit_gaps:type_name -> ampgrant.wire.v1.AuditGap
-	19, // 40: ampgrant.wire.v1.ReadResult.devices:type_name -> ampgrant.wire.v1.DeviceBinding
-	39, // 41: ampgrant.wire.v1.ReadResult.cap_history:type_name -> ampgrant.wire.v1.CapHistoryResult
-	40, // 42: ampgrant.wire.v1.ReadResult.shortfalls:type_name -> ampgrant.wire.v1.DepotShortfalls
-	41, // 43: ampgrant.wire.v1.ReadResult.total:type_name -> ampgrant.wire.v1.TotalStatus
-	32, // 44: ampgrant.wire.v1.AuditEntry.rule:type_name -> ampgrant.wire.v1.Rule
-	32, // 45: ampgrant.wire.v1.AuditEntry.previous_rule:type_name -> ampgrant.wire.v1.Rule
-	33, // 46: ampgrant.wire.v1.AuditEntry.depot:type_name -> ampgrant.wire.v1.Depot
-	33, // 47: ampgrant.wire.v1.AuditEntry.previous_depot:type_name -> ampgrant.wire.v1.Depot
-	25, // 48: ampgrant.wire.v1.Directory.controllers:type_name -> ampgrant.wire.v1.ControllerEntry
-	26, // 49: ampgrant.wire.v1.Directory.depots:type_name -> ampgrant.wire.v1.DepotEntry
-	8,  // 50: ampgrant.wire.v1.Directory.tokens:type_name -> ampgrant.wire.v1.Token
-	27, // 51: ampgrant.wire.v1.Directory.recovery:type_name -> ampgrant.wire.v1.Recovery
-	30, // 52: ampgrant.wire.v1.DepotEntry.labels:type_name -> ampgrant.wire.v1.DepotEntry.LabelsEntry
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	32, // 4: ampgrant.wire.v1.Write.enable_tokens:type_name -> ampgrant.wire.v1.IdSelection
+	32, // 5: ampgrant.wire.v1.Write.attest_depots:type_name -> ampgrant.wire.v1.IdSelection
+	0,  // 6: ampgrant.wire.v1.Write.priority:type_name -> ampgrant.wire.v1.Priority
+	4,  // 7: ampgrant.wire.v1.RuleBatch.operations:type_name -> ampgrant.wire.v1.RuleOperation
+	33, // 8: ampgrant.wire.v1.RuleOperation.rule:type_name -> ampgrant.wire.v1.Rule
+	5,  // 9: ampgrant.wire.v1.RuleOperation.precondition:type_name -> ampgrant.wire.v1.Precondition
+	6,  // 10: ampgrant.wire.v1.Precondition.if_match:type_name -> ampgrant.wire.v1.VersionSet
+	6,  // 11: ampgrant.wire.v1.Precondition.if_none_match:type_name -> ampgrant.wire.v1.VersionSet
+	34, // 12: ampgrant.wire.v1.TopologyChange.put_depots:type_name -> ampgrant.wire.v1.Depot
+	5,  // 13: ampgrant.wire.v1.TopologyChange.precondition:type_name -> ampgrant.wire.v1.Precondition
+	29, // 14: ampgrant.wire.v1.Token.labels:type_name -> ampgrant.wire.v1.Token.LabelsEntry
+	14, // 15: ampgrant.wire.v1.WriteResult.refusal:type_name -> ampgrant.wire.v1.Refusal
+	11, // 16: ampgrant.wire.v1.WriteResult.preview:type_name -> ampgrant.wire.v1.Preview
+	11, // 17: ampgrant.wire.v1.WriteResult.immediate_preview:type_name -> ampgrant.wire.v1.Preview
+	13, // 18: ampgrant.wire.v1.WriteResult.schedule_edits:type_name -> ampgrant.wire.v1.ScheduleEdit
+	35, // 19: ampgrant.wire.v1.Preview.depots:type_name -> ampgrant.wire.v1.DepotPreview
+	36, // 20: ampgrant.wire.v1.Preview.wide:type_name -> ampgrant.wire.v1.WideRuleUpdate
+	12, // 21: ampgrant.wire.v1.Preview.budget_query:type_name -> ampgrant.wire.v1.BudgetQuery
+	33, // 22: ampgrant.wire.v1.BudgetQuery.put_totals:type_name -> ampgrant.wire.v1.Rule
+	37, // 23: ampgrant.wire.v1.BudgetQuery.demands:type_name -> ampgrant.wire.v1.DemandPreview
+	33, // 24: ampgrant.wire.v1.ScheduleEdit.old_rule:type_name -> ampgrant.wire.v1.Rule
+	33, // 25: ampgrant.wire.v1.ScheduleEdit.new_rule:type_name -> ampgrant.wire.v1.Rule
+	1,  // 26: ampgrant.wire.v1.Refusal.code:type_name -> ampgrant.wire.v1.Refusal.Code
+	16, // 27: ampgrant.wire.v1.Read.rules:type_name -> ampgrant.wire.v1.RuleFilter
+	17, // 28: ampgrant.wire.v1.Read.topology:type_name -> ampgrant.wire.v1.TopologyFilter
+	20, // 29: ampgrant.wire.v1.Read.audit:type_name -> ampgrant.wire.v1.AuditFilter
+	2,  // 30: ampgrant.wire.v1.Read.dry_run:type_name -> ampgrant.wire.v1.Write
+	12, // 31: ampgrant.wire.v1.Read.budgets:type_name -> ampgrant.wire.v1.BudgetQuery
+	18, // 32: ampgrant.wire.v1.Read.devices:type_name -> ampgrant.wire.v1.DeviceFilter
+	38, // 33: ampgrant.wire.v1.Read.cap_history:type_name -> ampgrant.wire.v1.CapHistoryFilter
+	39, // 34: ampgrant.wire.v1.Read.shortfalls:type_name -> ampgrant.wire.v1.ShortfallFilter
+	14, // 35: ampgrant.wire.v1.ReadResult.refusal:type_name -> ampgrant.wire.v1.Refusal
+	33, // 36: ampgrant.wire.v1.ReadResult.rules:type_name -> ampgrant.wire.v1.Rule
+	34, // 37: ampgrant.wire.v1.ReadResult.depots:type_name -> ampgrant.wire.v1.Depot
+	22, // 38: ampgrant.wire.v1.ReadResult.audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
+	10, // 39: ampgrant.wire.v1.ReadResult.dry_run_result:type_name -> ampgrant.wire.v1.WriteResult
+	35, // 40: ampgrant.wire.v1.ReadResult.budget_previews:type_name -> ampgrant.wire.v1.DepotPreview
+	23, // 41: ampgrant.wire.v1.ReadResult.audit_gaps:type_name -> ampgrant.wire.v1.AuditGap
+	19, // 42: ampgrant.wire.v1.ReadResult.devices:type_name -> ampgrant.wire.v1.DeviceBinding
+	40, // 43: ampgrant.wire.v1.ReadResult.cap_history:type_name -> ampgrant.wire.v1.CapHistoryResult
+	41, // 44: ampgrant.wire.v1.ReadResult.shortfalls:type_name -> ampgrant.wire.v1.DepotShortfalls
+	42, // 45: ampgrant.wire.v1.ReadResult.total:type_name -> ampgrant.wire.v1.TotalStatus
+	43, // 46: ampgrant.wire.v1.ReadResult.recovery:type_name -> ampgrant.wire.v1.RecoveryReview
+	33, // 47: ampgrant.wire.v1.AuditEntry.rule:type_name -> ampgrant.wire.v1.Rule
+	33, // 48: ampgrant.wire.v1.AuditEntry.previous_rule:type_name -> ampgrant.wire.v1.Rule
+	34, // 49: ampgrant.wire.v1.AuditEntry.depot:type_name -> ampgrant.wire.v1.Depot
+	34, // 50: ampgrant.wire.v1.AuditEntry.previous_depot:type_name -> ampgrant.wire.v1.Depot
+	25, // 51: ampgrant.wire.v1.Directory.controllers:type_name -> ampgrant.wire.v1.ControllerEntry
+	26, // 52: ampgrant.wire.v1.Directory.depots:type_name -> ampgrant.wire.v1.DepotEntry
+	8,  // 53: ampgrant.wire.v1.Directory.tokens:type_name -> ampgrant.wire.v1.Token
+	27, // 54: ampgrant.wire.v1.Directory.recovery:type_name -> ampgrant.wire.v1.Recovery
+	30, // 55: ampgrant.wire.v1.DepotEntry.labels:type_name -> ampgrant.wire.v1.DepotEntry.LabelsEntry
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_store_proto_init() }
@@ -3126,6 +3234,7 @@ func file_ampgrant_wire_v1_store_proto_init() {
 	file_ampgrant_wire_v1_inspect_proto_init()
 	file_ampgrant_wire_v1_meter_proto_init()
 	file_ampgrant_wire_v1_model_proto_init()
+	file_ampgrant_wire_v1_restore_proto_init()
 	file_ampgrant_wire_v1_total_proto_init()
 	file_ampgrant_wire_v1_store_proto_msgTypes[0].OneofWrappers = []any{
 		(*Write_Rules)(nil),
@@ -3139,6 +3248,8 @@ func file_ampgrant_wire_v1_store_proto_init() {
 		(*Write_RevokeKeyId)(nil),
 		(*Write_ReinstateKeyId)(nil),
 		(*Write_Reading)(nil),
+		(*Write_EnableTokens)(nil),
+		(*Write_AttestDepots)(nil),
 	}
 	file_ampgrant_wire_v1_store_proto_msgTypes[2].OneofWrappers = []any{}
 	file_ampgrant_wire_v1_store_proto_msgTypes[5].OneofWrappers = []any{}
@@ -3151,6 +3262,7 @@ func file_ampgrant_wire_v1_store_proto_init() {
 		(*Read_DryRun)(nil),
 		(*Read_Budgets)(nil),
 		(*Read_Devices)(nil),
+		(*Read_Recovery)(nil),
 		(*Read_CapHistory)(nil),
 		(*Read_Shortfalls)(nil),
 	}

@@ -1412,11 +1412,63 @@ func (x *BackupChunk) GetData() []byte {
 	return nil
 }
 
+type ReadLogRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Caller        *Caller                `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
+	Cursor        *LogCursor             `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadLogRequest) Reset() {
+	*x = ReadLogRequest{}
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadLogRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadLogRequest) ProtoMessage() {}
+
+func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadLogRequest.ProtoReflect.Descriptor instead.
+func (*ReadLogRequest) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *ReadLogRequest) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
+func (x *ReadLogRequest) GetCursor() *LogCursor {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
 var File_ampgrant_wire_v1_store_service_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_store_service_proto_rawDesc = "" +
 	"\n" +
-	"$ampgrant/wire/v1/store_service.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1campgrant/wire/v1/store.proto\"\x14\n" +
+	"$ampgrant/wire/v1/store_service.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/archive.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1campgrant/wire/v1/store.proto\"\x14\n" +
 	"\x12WatchMemberRequest\"\xfe\x05\n" +
 	"\fMemberStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
@@ -1515,7 +1567,10 @@ const file_ampgrant_wire_v1_store_service_proto_rawDesc = "" +
 	"\rBackupRequest\x120\n" +
 	"\x06caller\x18\x01 \x01(\v2\x18.ampgrant.wire.v1.CallerR\x06caller\"!\n" +
 	"\vBackupChunk\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04dataB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
+	"\x04data\x18\x01 \x01(\fR\x04data\"w\n" +
+	"\x0eReadLogRequest\x120\n" +
+	"\x06caller\x18\x01 \x01(\v2\x18.ampgrant.wire.v1.CallerR\x06caller\x123\n" +
+	"\x06cursor\x18\x02 \x01(\v2\x1b.ampgrant.wire.v1.LogCursorR\x06cursorB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
 
 var (
 	file_ampgrant_wire_v1_store_service_proto_rawDescOnce sync.Once
@@ -1529,7 +1584,7 @@ func file_ampgrant_wire_v1_store_service_proto_rawDescGZIP() []byte {
 	return file_ampgrant_wire_v1_store_service_proto_rawDescData
 }
 
-var file_ampgrant_wire_v1_store_service_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_ampgrant_wire_v1_store_service_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_ampgrant_wire_v1_store_service_proto_goTypes = []any{
 	(*WatchMemberRequest)(nil),    // 0: ampgrant.wire.v1.WatchMemberRequest
 	(*MemberStatus)(nil),          // 1: ampgrant.wire.v1.MemberStatus
@@ -1555,39 +1610,43 @@ var file_ampgrant_wire_v1_store_service_proto_goTypes = []any{
 	(*RemoveMemberResponse)(nil),  // 21: ampgrant.wire.v1.RemoveMemberResponse
 	(*BackupRequest)(nil),         // 22: ampgrant.wire.v1.BackupRequest
 	(*BackupChunk)(nil),           // 23: ampgrant.wire.v1.BackupChunk
-	(*RecordMemberStatus)(nil),    // 24: ampgrant.wire.v1.RecordMemberStatus
-	(*Revocations)(nil),           // 25: ampgrant.wire.v1.Revocations
-	(*Caller)(nil),                // 26: ampgrant.wire.v1.Caller
-	(*Directory)(nil),             // 27: ampgrant.wire.v1.Directory
-	(*Token)(nil),                 // 28: ampgrant.wire.v1.Token
-	(*Write)(nil),                 // 29: ampgrant.wire.v1.Write
-	(*WriteResult)(nil),           // 30: ampgrant.wire.v1.WriteResult
+	(*ReadLogRequest)(nil),        // 24: ampgrant.wire.v1.ReadLogRequest
+	(*RecordMemberStatus)(nil),    // 25: ampgrant.wire.v1.RecordMemberStatus
+	(*Revocations)(nil),           // 26: ampgrant.wire.v1.Revocations
+	(*Caller)(nil),                // 27: ampgrant.wire.v1.Caller
+	(*Directory)(nil),             // 28: ampgrant.wire.v1.Directory
+	(*Token)(nil),                 // 29: ampgrant.wire.v1.Token
+	(*Write)(nil),                 // 30: ampgrant.wire.v1.Write
+	(*WriteResult)(nil),           // 31: ampgrant.wire.v1.WriteResult
+	(*LogCursor)(nil),             // 32: ampgrant.wire.v1.LogCursor
 }
 var file_ampgrant_wire_v1_store_service_proto_depIdxs = []int32{
 	9,  // 0: ampgrant.wire.v1.MemberStatus.members:type_name -> ampgrant.wire.v1.Member
 	5,  // 1: ampgrant.wire.v1.MemberStatus.nodes:type_name -> ampgrant.wire.v1.NodeStatus
 	2,  // 2: ampgrant.wire.v1.MemberStatus.generation:type_name -> ampgrant.wire.v1.Generation
 	2,  // 3: ampgrant.wire.v1.MemberStatus.unused_generation:type_name -> ampgrant.wire.v1.Generation
-	24, // 4: ampgrant.wire.v1.MemberStatus.records:type_name -> ampgrant.wire.v1.RecordMemberStatus
+	25, // 4: ampgrant.wire.v1.MemberStatus.records:type_name -> ampgrant.wire.v1.RecordMemberStatus
 	2,  // 5: ampgrant.wire.v1.NodeReport.generation:type_name -> ampgrant.wire.v1.Generation
-	25, // 6: ampgrant.wire.v1.NodeReport.lost_revocations:type_name -> ampgrant.wire.v1.Revocations
-	26, // 7: ampgrant.wire.v1.ForgetNodeRequest.caller:type_name -> ampgrant.wire.v1.Caller
-	24, // 8: ampgrant.wire.v1.Member.records:type_name -> ampgrant.wire.v1.RecordMemberStatus
-	27, // 9: ampgrant.wire.v1.DirectoryUpdate.directory:type_name -> ampgrant.wire.v1.Directory
-	28, // 10: ampgrant.wire.v1.DirectoryUpdate.put_tokens:type_name -> ampgrant.wire.v1.Token
+	26, // 6: ampgrant.wire.v1.NodeReport.lost_revocations:type_name -> ampgrant.wire.v1.Revocations
+	27, // 7: ampgrant.wire.v1.ForgetNodeRequest.caller:type_name -> ampgrant.wire.v1.Caller
+	25, // 8: ampgrant.wire.v1.Member.records:type_name -> ampgrant.wire.v1.RecordMemberStatus
+	28, // 9: ampgrant.wire.v1.DirectoryUpdate.directory:type_name -> ampgrant.wire.v1.Directory
+	29, // 10: ampgrant.wire.v1.DirectoryUpdate.put_tokens:type_name -> ampgrant.wire.v1.Token
 	13, // 11: ampgrant.wire.v1.WriteRequests.requests:type_name -> ampgrant.wire.v1.WriteRequest
-	29, // 12: ampgrant.wire.v1.WriteRequest.write:type_name -> ampgrant.wire.v1.Write
+	30, // 12: ampgrant.wire.v1.WriteRequest.write:type_name -> ampgrant.wire.v1.Write
 	15, // 13: ampgrant.wire.v1.WriteReplies.replies:type_name -> ampgrant.wire.v1.WriteReply
-	30, // 14: ampgrant.wire.v1.WriteReply.result:type_name -> ampgrant.wire.v1.WriteResult
+	31, // 14: ampgrant.wire.v1.WriteReply.result:type_name -> ampgrant.wire.v1.WriteResult
 	9,  // 15: ampgrant.wire.v1.ListMembersResponse.members:type_name -> ampgrant.wire.v1.Member
-	26, // 16: ampgrant.wire.v1.AddMemberRequest.caller:type_name -> ampgrant.wire.v1.Caller
-	26, // 17: ampgrant.wire.v1.RemoveMemberRequest.caller:type_name -> ampgrant.wire.v1.Caller
-	26, // 18: ampgrant.wire.v1.BackupRequest.caller:type_name -> ampgrant.wire.v1.Caller
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	27, // 16: ampgrant.wire.v1.AddMemberRequest.caller:type_name -> ampgrant.wire.v1.Caller
+	27, // 17: ampgrant.wire.v1.RemoveMemberRequest.caller:type_name -> ampgrant.wire.v1.Caller
+	27, // 18: ampgrant.wire.v1.BackupRequest.caller:type_name -> ampgrant.wire.v1.Caller
+	27, // 19: ampgrant.wire.v1.ReadLogRequest.caller:type_name -> ampgrant.wire.v1.Caller
+	32, // 20: ampgrant.wire.v1.ReadLogRequest.cursor:type_name -> ampgrant.wire.v1.LogCursor
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_store_service_proto_init() }
@@ -1595,6 +1654,7 @@ func file_ampgrant_wire_v1_store_service_proto_init() {
 	if File_ampgrant_wire_v1_store_service_proto != nil {
 		return
 	}
+	file_ampgrant_wire_v1_archive_proto_init()
 	file_ampgrant_wire_v1_records_proto_init()
 	file_ampgrant_wire_v1_store_proto_init()
 	type x struct{}
@@ -1603,7 +1663,7 @@ func file_ampgrant_wire_v1_store_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_store_service_proto_rawDesc), len(file_ampgrant_wire_v1_store_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

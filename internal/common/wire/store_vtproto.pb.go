@@ -36,6 +36,15 @@ func (m *Write) CloneVT() *Write {
 	if m.Change != nil {
 		r.Change = m.Change.(interface{ CloneVT() isWrite_Change }).CloneVT()
 	}
+	if rhs := m.KeyIdsInUse; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.KeyIdsInUse = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -151,6 +160,24 @@ func (m *Write_Reading) CloneVT() isWrite_Change {
 	}
 	r := new(Write_Reading)
 	r.Reading = m.Reading.CloneVT()
+	return r
+}
+
+func (m *Write_EnableTokens) CloneVT() isWrite_Change {
+	if m == nil {
+		return (*Write_EnableTokens)(nil)
+	}
+	r := new(Write_EnableTokens)
+	r.EnableTokens = m.EnableTokens.CloneVT()
+	return r
+}
+
+func (m *Write_AttestDepots) CloneVT() isWrite_Change {
+	if m == nil {
+		return (*Write_AttestDepots)(nil)
+	}
+	r := new(Write_AttestDepots)
+	r.AttestDepots = m.AttestDepots.CloneVT()
 	return r
 }
 
@@ -290,6 +317,7 @@ func (m *Token) CloneVT() *Token {
 	r.Role = m.Role
 	r.CreatedUnixMicros = m.CreatedUnixMicros
 	r.ExpiresUnixMicros = m.ExpiresUnixMicros
+	r.IsDisabled = m.IsDisabled
 	if rhs := m.SecretSha256; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -564,6 +592,15 @@ func (m *Read_Devices) CloneVT() isRead_Query {
 	return r
 }
 
+func (m *Read_Recovery) CloneVT() isRead_Query {
+	if m == nil {
+		return (*Read_Recovery)(nil)
+	}
+	r := new(Read_Recovery)
+	r.Recovery = m.Recovery
+	return r
+}
+
 func (m *Read_CapHistory) CloneVT() isRead_Query {
 	if m == nil {
 		return (*Read_CapHistory)(nil)
@@ -720,6 +757,7 @@ func (m *ReadResult) CloneVT() *ReadResult {
 	r.LatestAuditNumber = m.LatestAuditNumber
 	r.CapHistory = m.CapHistory.CloneVT()
 	r.Total = m.Total.CloneVT()
+	r.Recovery = m.Recovery.CloneVT()
 	if rhs := m.Rules; rhs != nil {
 		tmpContainer := make([]*Rule, len(rhs))
 		for k, v := range rhs {
@@ -924,6 +962,7 @@ func (m *DepotEntry) CloneVT() *DepotEntry {
 	r.Id = m.Id
 	r.Owner = m.Owner
 	r.Epoch = m.Epoch
+	r.IsHeld = m.IsHeld
 	if rhs := m.Labels; rhs != nil {
 		tmpContainer := make(map[string]string, len(rhs))
 		for k, v := range rhs {
@@ -954,6 +993,7 @@ func (m *Recovery) CloneVT() *Recovery {
 	r.RevocationRevision = m.RevocationRevision
 	r.UnconfirmedRevocationRevision = m.UnconfirmedRevocationRevision
 	r.IsUsed = m.IsUsed
+	r.MayLackWrites = m.MayLackWrites
 	if rhs := m.LaterTokenIds; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1069,6 +1109,15 @@ func (this *Write) EqualVT(that *Write) bool {
 	}
 	if this.AllowKeyInUse != that.AllowKeyInUse {
 		return false
+	}
+	if len(this.KeyIdsInUse) != len(that.KeyIdsInUse) {
+		return false
+	}
+	for i, vx := range this.KeyIdsInUse {
+		vy := that.KeyIdsInUse[i]
+		if string(vx) != string(vy) {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1299,6 +1348,56 @@ func (this *Write_Reading) EqualVT(thatIface isWrite_Change) bool {
 	return true
 }
 
+func (this *Write_EnableTokens) EqualVT(thatIface isWrite_Change) bool {
+	that, ok := thatIface.(*Write_EnableTokens)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.EnableTokens, that.EnableTokens; p != q {
+		if p == nil {
+			p = &IdSelection{}
+		}
+		if q == nil {
+			q = &IdSelection{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Write_AttestDepots) EqualVT(thatIface isWrite_Change) bool {
+	that, ok := thatIface.(*Write_AttestDepots)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.AttestDepots, that.AttestDepots; p != q {
+		if p == nil {
+			p = &IdSelection{}
+		}
+		if q == nil {
+			q = &IdSelection{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *RuleBatch) EqualVT(that *RuleBatch) bool {
 	if this == that {
 		return true
@@ -1510,6 +1609,9 @@ func (this *Token) EqualVT(that *Token) bool {
 		return false
 	}
 	if this.ExpiresUnixMicros != that.ExpiresUnixMicros {
+		return false
+	}
+	if this.IsDisabled != that.IsDisabled {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2027,6 +2129,23 @@ func (this *Read_Shortfalls) EqualVT(thatIface isRead_Query) bool {
 	return true
 }
 
+func (this *Read_Recovery) EqualVT(thatIface isRead_Query) bool {
+	that, ok := thatIface.(*Read_Recovery)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.Recovery != that.Recovery {
+		return false
+	}
+	return true
+}
+
 func (this *RuleFilter) EqualVT(that *RuleFilter) bool {
 	if this == that {
 		return true
@@ -2361,6 +2480,9 @@ func (this *ReadResult) EqualVT(that *ReadResult) bool {
 			}
 		}
 	}
+	if !this.Recovery.EqualVT(that.Recovery) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2591,6 +2713,9 @@ func (this *DepotEntry) EqualVT(that *DepotEntry) bool {
 			return false
 		}
 	}
+	if this.IsHeld != that.IsHeld {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2663,6 +2788,9 @@ func (this *Recovery) EqualVT(that *Recovery) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if this.MayLackWrites != that.MayLackWrites {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2761,6 +2889,17 @@ func (m *Write) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if len(m.KeyIdsInUse) > 0 {
+		for iNdEx := len(m.KeyIdsInUse) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.KeyIdsInUse[iNdEx])
+			copy(dAtA[i:], m.KeyIdsInUse[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.KeyIdsInUse[iNdEx])))
+			i--
+			dAtA[i] = 0x8
+			i--
+			dAtA[i] = 0xf2
+		}
 	}
 	if m.AllowKeyInUse {
 		i--
@@ -3011,6 +3150,48 @@ func (m *Write_Reading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Write_EnableTokens) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Write_EnableTokens) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.EnableTokens != nil {
+		size, err := m.EnableTokens.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Write_AttestDepots) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Write_AttestDepots) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.AttestDepots != nil {
+		size, err := m.AttestDepots.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xea
 	}
 	return len(dAtA) - i, nil
 }
@@ -3372,6 +3553,18 @@ func (m *Token) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDisabled {
+		i--
+		if m.IsDisabled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.ExpiresUnixMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiresUnixMicros))
@@ -4090,6 +4283,25 @@ func (m *Read_Shortfalls) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Read_Recovery) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Read_Recovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.Recovery {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0x8
+	i--
+	dAtA[i] = 0xe0
+	return len(dAtA) - i, nil
+}
 func (m *RuleFilter) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -4427,6 +4639,18 @@ func (m *ReadResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Recovery != nil {
+		size, err := m.Recovery.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe2
 	}
 	if len(m.Shortfalls) > 0 {
 		for iNdEx := len(m.Shortfalls) - 1; iNdEx >= 0; iNdEx-- {
@@ -5004,6 +5228,18 @@ func (m *DepotEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsHeld {
+		i--
+		if m.IsHeld {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.Labels) > 0 {
 		for k := range m.Labels {
 			v := m.Labels[k]
@@ -5074,6 +5310,18 @@ func (m *Recovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MayLackWrites {
+		i--
+		if m.MayLackWrites {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
 	}
 	if len(m.LaterKeyIds) > 0 {
 		for iNdEx := len(m.LaterKeyIds) - 1; iNdEx >= 0; iNdEx-- {
@@ -5267,6 +5515,12 @@ func (m *Write) SizeVT() (n int) {
 	if m.AllowKeyInUse {
 		n += 3
 	}
+	if len(m.KeyIdsInUse) > 0 {
+		for _, b := range m.KeyIdsInUse {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5384,6 +5638,30 @@ func (m *Write_Reading) SizeVT() (n int) {
 	_ = l
 	if m.Reading != nil {
 		l = m.Reading.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Write_EnableTokens) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.EnableTokens != nil {
+		l = m.EnableTokens.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Write_AttestDepots) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.AttestDepots != nil {
+		l = m.AttestDepots.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -5547,6 +5825,9 @@ func (m *Token) SizeVT() (n int) {
 	}
 	if m.ExpiresUnixMicros != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiresUnixMicros))
+	}
+	if m.IsDisabled {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5854,6 +6135,15 @@ func (m *Read_Shortfalls) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Read_Recovery) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 3
+	return n
+}
 func (m *RuleFilter) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -6086,6 +6376,10 @@ func (m *ReadResult) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Recovery != nil {
+		l = m.Recovery.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6262,6 +6556,9 @@ func (m *DepotEntry) SizeVT() (n int) {
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
 	}
+	if m.IsHeld {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6317,6 +6614,9 @@ func (m *Recovery) SizeVT() (n int) {
 			l = len(b)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.MayLackWrites {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6932,6 +7232,120 @@ func (m *Write) UnmarshalVT(dAtA []byte) error {
 				}
 				m.Change = &Write_Reading{Reading: v}
 			}
+			iNdEx = postIndex
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EnableTokens", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Change.(*Write_EnableTokens); ok {
+				if err := oneof.EnableTokens.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &IdSelection{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Change = &Write_EnableTokens{EnableTokens: v}
+			}
+			iNdEx = postIndex
+		case 141:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AttestDepots", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Change.(*Write_AttestDepots); ok {
+				if err := oneof.AttestDepots.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &IdSelection{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Change = &Write_AttestDepots{AttestDepots: v}
+			}
+			iNdEx = postIndex
+		case 142:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyIdsInUse", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KeyIdsInUse = append(m.KeyIdsInUse, make([]byte, postIndex-iNdEx))
+			copy(m.KeyIdsInUse[len(m.KeyIdsInUse)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -8088,6 +8502,26 @@ func (m *Token) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDisabled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDisabled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9629,6 +10063,27 @@ func (m *Read) UnmarshalVT(dAtA []byte) error {
 				m.Query = &Read_Shortfalls{Shortfalls: v}
 			}
 			iNdEx = postIndex
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Recovery", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Query = &Read_Recovery{Recovery: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11147,6 +11602,42 @@ func (m *ReadResult) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Recovery", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Recovery == nil {
+				m.Recovery = &RecoveryReview{}
+			}
+			if err := m.Recovery.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12388,6 +12879,26 @@ func (m *DepotEntry) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Labels[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsHeld", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsHeld = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12714,6 +13225,26 @@ func (m *Recovery) UnmarshalVT(dAtA []byte) error {
 			m.LaterKeyIds = append(m.LaterKeyIds, make([]byte, postIndex-iNdEx))
 			copy(m.LaterKeyIds[len(m.LaterKeyIds)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayLackWrites", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayLackWrites = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -25,7 +25,7 @@ var File_ampgrant_rpc_v1_store_proto protoreflect.FileDescriptor
 
 const file_ampgrant_rpc_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x1bampgrant/rpc/v1/store.proto\x12\x0fampgrant.rpc.v1\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a$ampgrant/wire/v1/store_service.proto2\x89\b\n" +
+	"\x1bampgrant/rpc/v1/store.proto\x12\x0fampgrant.rpc.v1\x1a\x1eampgrant/wire/v1/archive.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a$ampgrant/wire/v1/store_service.proto2\xd2\b\n" +
 	"\x05Store\x12U\n" +
 	"\vWatchMember\x12$.ampgrant.wire.v1.WatchMemberRequest\x1a\x1e.ampgrant.wire.v1.MemberStatus0\x01\x12R\n" +
 	"\n" +
@@ -40,7 +40,8 @@ const file_ampgrant_rpc_v1_store_proto_rawDesc = "" +
 	"\fRemoveMember\x12%.ampgrant.wire.v1.RemoveMemberRequest\x1a&.ampgrant.wire.v1.RemoveMemberResponse\x12W\n" +
 	"\n" +
 	"ForgetNode\x12#.ampgrant.wire.v1.ForgetNodeRequest\x1a$.ampgrant.wire.v1.ForgetNodeResponse\x12J\n" +
-	"\x06Backup\x12\x1f.ampgrant.wire.v1.BackupRequest\x1a\x1d.ampgrant.wire.v1.BackupChunk0\x01B<Z:github.com/veltra-depots/ampgrant/internal/common/wire/rpcb\x06proto3"
+	"\x06Backup\x12\x1f.ampgrant.wire.v1.BackupRequest\x1a\x1d.ampgrant.wire.v1.BackupChunk0\x01\x12G\n" +
+	"\aReadLog\x12 .ampgrant.wire.v1.ReadLogRequest\x1a\x1a.ampgrant.wire.v1.LogBatchB<Z:github.com/veltra-depots/ampgrant/internal/common/wire/rpcb\x06proto3"
 
 var file_ampgrant_rpc_v1_store_proto_goTypes = []any{
 	(*wire.WatchMemberRequest)(nil),    // 0: ampgrant.wire.v1.WatchMemberRequest
@@ -55,17 +56,19 @@ var file_ampgrant_rpc_v1_store_proto_goTypes = []any{
 	(*wire.RemoveMemberRequest)(nil),   // 9: ampgrant.wire.v1.RemoveMemberRequest
 	(*wire.ForgetNodeRequest)(nil),     // 10: ampgrant.wire.v1.ForgetNodeRequest
 	(*wire.BackupRequest)(nil),         // 11: ampgrant.wire.v1.BackupRequest
-	(*wire.MemberStatus)(nil),          // 12: ampgrant.wire.v1.MemberStatus
-	(*wire.ReportNodeResponse)(nil),    // 13: ampgrant.wire.v1.ReportNodeResponse
-	(*wire.DirectoryUpdate)(nil),       // 14: ampgrant.wire.v1.DirectoryUpdate
-	(*wire.SessionUpdate)(nil),         // 15: ampgrant.wire.v1.SessionUpdate
-	(*wire.WriteReplies)(nil),          // 16: ampgrant.wire.v1.WriteReplies
-	(*wire.ReadResult)(nil),            // 17: ampgrant.wire.v1.ReadResult
-	(*wire.ListMembersResponse)(nil),   // 18: ampgrant.wire.v1.ListMembersResponse
-	(*wire.AddMemberResponse)(nil),     // 19: ampgrant.wire.v1.AddMemberResponse
-	(*wire.RemoveMemberResponse)(nil),  // 20: ampgrant.wire.v1.RemoveMemberResponse
-	(*wire.ForgetNodeResponse)(nil),    // 21: ampgrant.wire.v1.ForgetNodeResponse
-	(*wire.BackupChunk)(nil),           // 22: ampgrant.wire.v1.BackupChunk
+	(*wire.ReadLogRequest)(nil),        // 12: ampgrant.wire.v1.ReadLogRequest
+	(*wire.MemberStatus)(nil),          // 13: ampgrant.wire.v1.MemberStatus
+	(*wire.ReportNodeResponse)(nil),    // 14: ampgrant.wire.v1.ReportNodeResponse
+	(*wire.DirectoryUpdate)(nil),       // 15: ampgrant.wire.v1.DirectoryUpdate
+	(*wire.SessionUpdate)(nil),         // 16: ampgrant.wire.v1.SessionUpdate
+	(*wire.WriteReplies)(nil),          // 17: ampgrant.wire.v1.WriteReplies
+	(*wire.ReadResult)(nil),            // 18: ampgrant.wire.v1.ReadResult
+	(*wire.ListMembersResponse)(nil),   // 19: ampgrant.wire.v1.ListMembersResponse
+	(*wire.AddMemberResponse)(nil),     // 20: ampgrant.wire.v1.AddMemberResponse
+	(*wire.RemoveMemberResponse)(nil),  // 21: ampgrant.wire.v1.RemoveMemberResponse
+	(*wire.ForgetNodeResponse)(nil),    // 22: ampgrant.wire.v1.ForgetNodeResponse
+	(*wire.BackupChunk)(nil),           // 23: ampgrant.wire.v1.BackupChunk
+	(*wire.LogBatch)(nil),              // 24: ampgrant.wire.v1.LogBatch
 }
 var file_ampgrant_rpc_v1_store_proto_depIdxs = []int32{
 	0,  // 0: ampgrant.rpc.v1.Store.WatchMember:input_type -> ampgrant.wire.v1.WatchMemberRequest
@@ -80,20 +83,22 @@ var file_ampgrant_rpc_v1_store_proto_depIdxs = []int32{
 	9,  // 9: ampgrant.rpc.v1.Store.RemoveMember:input_type -> ampgrant.wire.v1.RemoveMemberRequest
 	10, // 10: ampgrant.rpc.v1.Store.ForgetNode:input_type -> ampgrant.wire.v1.ForgetNodeRequest
 	11, // 11: ampgrant.rpc.v1.Store.Backup:input_type -> ampgrant.wire.v1.BackupRequest
-	12, // 12: ampgrant.rpc.v1.Store.WatchMember:output_type -> ampgrant.wire.v1.MemberStatus
-	13, // 13: ampgrant.rpc.v1.Store.ReportNode:output_type -> ampgrant.wire.v1.ReportNodeResponse
-	14, // 14: ampgrant.rpc.v1.Store.GetLocalDirectory:output_type -> ampgrant.wire.v1.DirectoryUpdate
-	14, // 15: ampgrant.rpc.v1.Store.WatchDirectory:output_type -> ampgrant.wire.v1.DirectoryUpdate
-	15, // 16: ampgrant.rpc.v1.Store.Session:output_type -> ampgrant.wire.v1.SessionUpdate
-	16, // 17: ampgrant.rpc.v1.Store.Write:output_type -> ampgrant.wire.v1.WriteReplies
-	17, // 18: ampgrant.rpc.v1.Store.Read:output_type -> ampgrant.wire.v1.ReadResult
-	18, // 19: ampgrant.rpc.v1.Store.ListMembers:output_type -> ampgrant.wire.v1.ListMembersResponse
-	19, // 20: ampgrant.rpc.v1.Store.AddMember:output_type -> ampgrant.wire.v1.AddMemberResponse
-	20, // 21: ampgrant.rpc.v1.Store.RemoveMember:output_type -> ampgrant.wire.v1.RemoveMemberResponse
-	21, // 22: ampgrant.rpc.v1.Store.ForgetNode:output_type -> ampgrant.wire.v1.ForgetNodeResponse
-	22, // 23: ampgrant.rpc.v1.Store.Backup:output_type -> ampgrant.wire.v1.BackupChunk
-	12, // [12:24] is the sub-list for method output_type
-	0,  // [0:12] is the sub-list for method input_type
+	12, // 12: ampgrant.rpc.v1.Store.ReadLog:input_type -> ampgrant.wire.v1.ReadLogRequest
+	13, // 13: ampgrant.rpc.v1.Store.WatchMember:output_type -> ampgrant.wire.v1.MemberStatus
+	14, // 14: ampgrant.rpc.v1.Store.ReportNode:output_type -> ampgrant.wire.v1.ReportNodeResponse
+	15, // 15: ampgrant.rpc.v1.Store.GetLocalDirectory:output_type -> ampgrant.wire.v1.DirectoryUpdate
+	15, // 16: ampgrant.rpc.v1.Store.WatchDirectory:output_type -> ampgrant.wire.v1.DirectoryUpdate
+	16, // 17: ampgrant.rpc.v1.Store.Session:output_type -> ampgrant.wire.v1.SessionUpdate
+	17, // 18: ampgrant.rpc.v1.Store.Write:output_type -> ampgrant.wire.v1.WriteReplies
+	18, // 19: ampgrant.rpc.v1.Store.Read:output_type -> ampgrant.wire.v1.ReadResult
+	19, // 20: ampgrant.rpc.v1.Store.ListMembers:output_type -> ampgrant.wire.v1.ListMembersResponse
+	20, // 21: ampgrant.rpc.v1.Store.AddMember:output_type -> ampgrant.wire.v1.AddMemberResponse
+	21, // 22: ampgrant.rpc.v1.Store.RemoveMember:output_type -> ampgrant.wire.v1.RemoveMemberResponse
+	22, // 23: ampgrant.rpc.v1.Store.ForgetNode:output_type -> ampgrant.wire.v1.ForgetNodeResponse
+	23, // 24: ampgrant.rpc.v1.Store.Backup:output_type -> ampgrant.wire.v1.BackupChunk
+	24, // 25: ampgrant.rpc.v1.Store.ReadLog:output_type -> ampgrant.wire.v1.LogBatch
+	13, // [13:26] is the sub-list for method output_type
+	0,  // [0:13] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

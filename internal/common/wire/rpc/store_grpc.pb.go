@@ -32,6 +32,7 @@ const (
 	Store_RemoveMember_FullMethodName      = "/ampgrant.rpc.v1.Store/RemoveMember"
 	Store_ForgetNode_FullMethodName        = "/ampgrant.rpc.v1.Store/ForgetNode"
 	Store_Backup_FullMethodName            = "/ampgrant.rpc.v1.Store/Backup"
+	Store_ReadLog_FullMethodName           = "/ampgrant.rpc.v1.Store/ReadLog"
 )
 
 // StoreClient is the client API for Store service.
@@ -59,6 +60,7 @@ type StoreClient interface {
 	RemoveMember(ctx context.Context, in *wire.RemoveMemberRequest, opts ...grpc.CallOption) (*wire.RemoveMemberResponse, error)
 	ForgetNode(ctx context.Context, in *wire.ForgetNodeRequest, opts ...grpc.CallOption) (*wire.ForgetNodeResponse, error)
 	Backup(ctx context.Context, in *wire.BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[wire.BackupChunk], error)
+	ReadLog(ctx context.Context, in *wire.ReadLogRequest, opts ...grpc.CallOption) (*wire.LogBatch, error)
 }
 
 type storeClient struct {
@@ -234,6 +236,16 @@ func (c *storeClient) Backup(ctx context.Context, in *wire.BackupRequest, opts .
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Store_BackupClient = grpc.ServerStreamingClient[wire.BackupChunk]
 
+func (c *storeClient) ReadLog(ctx context.Context, in *wire.ReadLogRequest, opts ...grpc.CallOption) (*wire.LogBatch, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(wire.LogBatch)
+	err := c.cc.Invoke(ctx, Store_ReadLog_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // StoreServer is the server API for Store service.
 // All implementations must embed UnimplementedStoreServer
 // for forward compatibility.
@@ -259,6 +271,7 @@ type StoreServer interface {
 	RemoveMember(context.Context, *wire.RemoveMemberRequest) (*wire.RemoveMemberResponse, error)
 	ForgetNode(context.Context, *wire.ForgetNodeRequest) (*wire.ForgetNodeResponse, error)
 	Backup(*wire.BackupRequest, grpc.ServerStreamingServer[wire.BackupChunk]) error
+	ReadLog(context.Context, *wire.ReadLogRequest) (*wire.LogBatch, error)
 	mustEmbedUnimplementedStoreServer()
 }
 
@@ -304,6 +317,9 @@ func (UnimplementedStoreServer) ForgetNode(context.Context, *wire.ForgetNodeRequ
 }
 func (UnimplementedStoreServer) Backup(*wire.BackupRequest, grpc.ServerStreamingServer[wire.BackupChunk]) error {
 	return status.Error(codes.Unimplemented, "method Backup not implemented")
+}
+func (UnimplementedStoreServer) ReadLog(context.Context, *wire.ReadLogRequest) (*wire.LogBatch, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadLog not implemented")
 }
 func (UnimplementedStoreServer) mustEmbedUnimplementedStoreServer() {}
 func (UnimplementedStoreServer) testEmbeddedByValue()               {}
@@ -481,6 +497,24 @@ func _Store_Backup_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Store_BackupServer = grpc.ServerStreamingServer[wire.BackupChunk]
 
+func _Store_ReadLog_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.ReadLogRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServer).ReadLog(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Store_ReadLog_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServer).ReadLog(ctx, req.(*wire.ReadLogRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Store_ServiceDesc is the grpc.ServiceDesc for Store service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -507,6 +541,10 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ForgetNode",
 			Handler:    _Store_ForgetNode_Handler,
+		},
+		{
+			MethodName: "ReadLog",
+			Handler:    _Store_ReadLog_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{
