@@ -93,7 +93,7 @@ type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The cluster version at which the leader proposed the entry.
 	FormatVersion uint32 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	// The leader's wall clock.
+	// The store's clock. Up to version 4, that was the leader's wall clock.
 	UnixMicros int64 `protobuf:"varint,2,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"`
 	// The offsets at unix_micros. A zone that is not listed keeps its offset.
 	ZoneOffsets        []*ZoneOffset        `protobuf:"bytes,3,rep,name=zone_offsets,json=zoneOffsets,proto3" json:"zone_offsets,omitempty"`
@@ -117,9 +117,13 @@ type Entry struct {
 	TicketSeed        []byte             `protobuf:"bytes,26,opt,name=ticket_seed,json=ticketSeed,proto3" json:"ticket_seed,omitempty"`
 	RecordGroupChange *RecordGroupChange `protobuf:"bytes,90,opt,name=record_group_change,json=recordGroupChange,proto3" json:"record_group_change,omitempty"`
 	// From version 5: keys with which nodes have connected, and which the state lacks.
-	PutNodeKeys   []*NodeKey `protobuf:"bytes,72,rep,name=put_node_keys,json=putNodeKeys,proto3" json:"put_node_keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PutNodeKeys []*NodeKey `protobuf:"bytes,72,rep,name=put_node_keys,json=putNodeKeys,proto3" json:"put_node_keys,omitempty"`
+	// From version 5. It is applied first, with the date.
+	ClockUpdate *ClockUpdate `protobuf:"bytes,110,opt,name=clock_update,json=clockUpdate,proto3" json:"clock_update,omitempty"`
+	// From version 5: these members have reported another state than the leader's.
+	DivergedMemberNames []string `protobuf:"bytes,111,rep,name=diverged_member_names,json=divergedMemberNames,proto3" json:"diverged_member_names,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -267,6 +271,20 @@ func (x *Entry) GetRecordGroupChange() *RecordGroupChange {
 func (x *Entry) GetPutNodeKeys() []*NodeKey {
 	if x != nil {
 		return x.PutNodeKeys
+	}
+	return nil
+}
+
+func (x *Entry) GetClockUpdate() *ClockUpdate {
+	if x != nil {
+		return x.ClockUpdate
+	}
+	return nil
+}
+
+func (x *Entry) GetDivergedMemberNames() []string {
+	if x != nil {
+		return x.DivergedMemberNames
 	}
 	return nil
 }
@@ -709,7 +727,7 @@ var File_ampgrant_wire_v1_entry_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/entry.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\"\xe8\a\n" +
+	"\x1campgrant/wire/v1/entry.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\"\xde\b\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vunix_micros\x18\x02 \x01(\x03R\n" +
@@ -731,7 +749,9 @@ const file_ampgrant_wire_v1_entry_proto_rawDesc = "" +
 	"\vticket_seed\x18\x1a \x01(\fR\n" +
 	"ticketSeed\x12S\n" +
 	"\x13record_group_change\x18Z \x01(\v2#.ampgrant.wire.v1.RecordGroupChangeR\x11recordGroupChange\x12=\n" +
-	"\rput_node_keys\x18H \x03(\v2\x19.ampgrant.wire.v1.NodeKeyR\vputNodeKeys\"W\n" +
+	"\rput_node_keys\x18H \x03(\v2\x19.ampgrant.wire.v1.NodeKeyR\vputNodeKeys\x12@\n" +
+	"\fclock_update\x18n \x01(\v2\x1d.ampgrant.wire.v1.ClockUpdateR\vclockUpdate\x122\n" +
+	"\x15diverged_member_names\x18o \x03(\tR\x13divergedMemberNames\"W\n" +
 	"\n" +
 	"ZoneOffset\x12\x1b\n" +
 	"\ttime_zone\x18\x01 \x01(\tR\btimeZone\x12,\n" +
@@ -808,8 +828,9 @@ var file_ampgrant_wire_v1_entry_proto_goTypes = []any{
 	(*Revocations)(nil),           // 12: ampgrant.wire.v1.Revocations
 	(*RecordGroupChange)(nil),     // 13: ampgrant.wire.v1.RecordGroupChange
 	(*NodeKey)(nil),               // 14: ampgrant.wire.v1.NodeKey
-	(*Write)(nil),                 // 15: ampgrant.wire.v1.Write
-	(*Refusal)(nil),               // 16: ampgrant.wire.v1.Refusal
+	(*ClockUpdate)(nil),           // 15: ampgrant.wire.v1.ClockUpdate
+	(*Write)(nil),                 // 16: ampgrant.wire.v1.Write
+	(*Refusal)(nil),               // 17: ampgrant.wire.v1.Refusal
 }
 var file_ampgrant_wire_v1_entry_proto_depIdxs = []int32{
 	2,  // 0: ampgrant.wire.v1.Entry.zone_offsets:type_name -> ampgrant.wire.v1.ZoneOffset
@@ -824,15 +845,16 @@ var file_ampgrant_wire_v1_entry_proto_depIdxs = []int32{
 	12, // 9: ampgrant.wire.v1.Entry.lost_revocations:type_name -> ampgrant.wire.v1.Revocations
 	13, // 10: ampgrant.wire.v1.Entry.record_group_change:type_name -> ampgrant.wire.v1.RecordGroupChange
 	14, // 11: ampgrant.wire.v1.Entry.put_node_keys:type_name -> ampgrant.wire.v1.NodeKey
-	15, // 12: ampgrant.wire.v1.ClientWrite.write:type_name -> ampgrant.wire.v1.Write
-	16, // 13: ampgrant.wire.v1.ClientWrite.refusal:type_name -> ampgrant.wire.v1.Refusal
-	0,  // 14: ampgrant.wire.v1.ControllerCommand.action:type_name -> ampgrant.wire.v1.ControllerCommand.Action
-	8,  // 15: ampgrant.wire.v1.DepotWork.change_counts:type_name -> ampgrant.wire.v1.DepotWork.ChangeCountsEntry
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	15, // 12: ampgrant.wire.v1.Entry.clock_update:type_name -> ampgrant.wire.v1.ClockUpdate
+	16, // 13: ampgrant.wire.v1.ClientWrite.write:type_name -> ampgrant.wire.v1.Write
+	17, // 14: ampgrant.wire.v1.ClientWrite.refusal:type_name -> ampgrant.wire.v1.Refusal
+	0,  // 15: ampgrant.wire.v1.ControllerCommand.action:type_name -> ampgrant.wire.v1.ControllerCommand.Action
+	8,  // 16: ampgrant.wire.v1.DepotWork.change_counts:type_name -> ampgrant.wire.v1.DepotWork.ChangeCountsEntry
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_entry_proto_init() }
@@ -841,6 +863,7 @@ func file_ampgrant_wire_v1_entry_proto_init() {
 		return
 	}
 	file_ampgrant_wire_v1_cap_history_proto_init()
+	file_ampgrant_wire_v1_clock_proto_init()
 	file_ampgrant_wire_v1_records_proto_init()
 	file_ampgrant_wire_v1_restore_proto_init()
 	file_ampgrant_wire_v1_session_proto_init()

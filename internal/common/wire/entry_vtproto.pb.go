@@ -33,6 +33,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.CommitStall = m.CommitStall.CloneVT()
 	r.LostRevocations = m.LostRevocations.CloneVT()
 	r.RecordGroupChange = m.RecordGroupChange.CloneVT()
+	r.ClockUpdate = m.ClockUpdate.CloneVT()
 	if rhs := m.ZoneOffsets; rhs != nil {
 		tmpContainer := make([]*ZoneOffset, len(rhs))
 		for k, v := range rhs {
@@ -91,6 +92,11 @@ func (m *Entry) CloneVT() *Entry {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.PutNodeKeys = tmpContainer
+	}
+	if rhs := m.DivergedMemberNames; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.DivergedMemberNames = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -403,6 +409,18 @@ func (this *Entry) EqualVT(that *Entry) bool {
 	if !this.RecordGroupChange.EqualVT(that.RecordGroupChange) {
 		return false
 	}
+	if !this.ClockUpdate.EqualVT(that.ClockUpdate) {
+		return false
+	}
+	if len(this.DivergedMemberNames) != len(that.DivergedMemberNames) {
+		return false
+	}
+	for i, vx := range this.DivergedMemberNames {
+		vy := that.DivergedMemberNames[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -628,6 +646,29 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.DivergedMemberNames) > 0 {
+		for iNdEx := len(m.DivergedMemberNames) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.DivergedMemberNames[iNdEx])
+			copy(dAtA[i:], m.DivergedMemberNames[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DivergedMemberNames[iNdEx])))
+			i--
+			dAtA[i] = 0x6
+			i--
+			dAtA[i] = 0xfa
+		}
+	}
+	if m.ClockUpdate != nil {
+		size, err := m.ClockUpdate.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.RecordGroupChange != nil {
 		size, err := m.RecordGroupChange.MarshalToSizedBufferVT(dAtA[:i])
@@ -1285,6 +1326,16 @@ func (m *Entry) SizeVT() (n int) {
 	if m.RecordGroupChange != nil {
 		l = m.RecordGroupChange.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ClockUpdate != nil {
+		l = m.ClockUpdate.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.DivergedMemberNames) > 0 {
+		for _, s := range m.DivergedMemberNames {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2009,6 +2060,74 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			if err := m.RecordGroupChange.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockUpdate", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ClockUpdate == nil {
+				m.ClockUpdate = &ClockUpdate{}
+			}
+			if err := m.ClockUpdate.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 111:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DivergedMemberNames", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DivergedMemberNames = append(m.DivergedMemberNames, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

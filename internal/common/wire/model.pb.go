@@ -764,8 +764,13 @@ type WideRuleUpdate struct {
 	// not listed has the offset 0.
 	UnixMicros       int64            `protobuf:"varint,5,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"`
 	UtcOffsetSeconds map[string]int32 `protobuf:"bytes,6,rep,name=utc_offset_seconds,json=utcOffsetSeconds,proto3" json:"utc_offset_seconds,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The clock by which the schedules of put_rules are judged.
+	Clock *ClockReading `protobuf:"bytes,110,opt,name=clock,proto3" json:"clock,omitempty"`
+	// While clocks disagree, a rule is active if it is so at any time from lag_micros before that clock until lead_micros after it.
+	LeadMicros    int64 `protobuf:"varint,111,opt,name=lead_micros,json=leadMicros,proto3" json:"lead_micros,omitempty"`
+	LagMicros     int64 `protobuf:"varint,112,opt,name=lag_micros,json=lagMicros,proto3" json:"lag_micros,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WideRuleUpdate) Reset() {
@@ -840,11 +845,32 @@ func (x *WideRuleUpdate) GetUtcOffsetSeconds() map[string]int32 {
 	return nil
 }
 
+func (x *WideRuleUpdate) GetClock() *ClockReading {
+	if x != nil {
+		return x.Clock
+	}
+	return nil
+}
+
+func (x *WideRuleUpdate) GetLeadMicros() int64 {
+	if x != nil {
+		return x.LeadMicros
+	}
+	return 0
+}
+
+func (x *WideRuleUpdate) GetLagMicros() int64 {
+	if x != nil {
+		return x.LagMicros
+	}
+	return 0
+}
+
 var File_ampgrant_wire_v1_model_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_model_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/model.proto\x12\x10ampgrant.wire.v1\"\xdd\x02\n" +
+	"\x1campgrant/wire/v1/model.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/clock.proto\"\xdd\x02\n" +
 	"\x05Depot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1b\n" +
 	"\ttime_zone\x18\x02 \x01(\tR\btimeZone\x12;\n" +
@@ -935,7 +961,7 @@ const file_ampgrant_wire_v1_model_proto_rawDesc = "" +
 	"\vDailyWindow\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\tR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\tR\x03end\x12\x1a\n" +
-	"\bweekdays\x18\x03 \x03(\tR\bweekdays\"\xfc\x02\n" +
+	"\bweekdays\x18\x03 \x03(\tR\bweekdays\"\xf2\x03\n" +
 	"\x0eWideRuleUpdate\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12#\n" +
 	"\rreplace_rules\x18\x02 \x01(\bR\freplaceRules\x123\n" +
@@ -943,7 +969,12 @@ const file_ampgrant_wire_v1_model_proto_rawDesc = "" +
 	"\x10deleted_rule_ids\x18\x04 \x03(\tR\x0edeletedRuleIds\x12\x1f\n" +
 	"\vunix_micros\x18\x05 \x01(\x03R\n" +
 	"unixMicros\x12d\n" +
-	"\x12utc_offset_seconds\x18\x06 \x03(\v26.ampgrant.wire.v1.WideRuleUpdate.UtcOffsetSecondsEntryR\x10utcOffsetSeconds\x1aC\n" +
+	"\x12utc_offset_seconds\x18\x06 \x03(\v26.ampgrant.wire.v1.WideRuleUpdate.UtcOffsetSecondsEntryR\x10utcOffsetSeconds\x124\n" +
+	"\x05clock\x18n \x01(\v2\x1e.ampgrant.wire.v1.ClockReadingR\x05clock\x12\x1f\n" +
+	"\vlead_micros\x18o \x01(\x03R\n" +
+	"leadMicros\x12\x1d\n" +
+	"\n" +
+	"lag_micros\x18p \x01(\x03R\tlagMicros\x1aC\n" +
 	"\x15UtcOffsetSecondsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01B8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
@@ -973,6 +1004,7 @@ var file_ampgrant_wire_v1_model_proto_goTypes = []any{
 	nil,                    // 8: ampgrant.wire.v1.Depot.LabelsEntry
 	nil,                    // 9: ampgrant.wire.v1.Scope.LabelsEntry
 	nil,                    // 10: ampgrant.wire.v1.WideRuleUpdate.UtcOffsetSecondsEntry
+	(*ClockReading)(nil),   // 11: ampgrant.wire.v1.ClockReading
 }
 var file_ampgrant_wire_v1_model_proto_depIdxs = []int32{
 	8,  // 0: ampgrant.wire.v1.Depot.labels:type_name -> ampgrant.wire.v1.Depot.LabelsEntry
@@ -984,11 +1016,12 @@ var file_ampgrant_wire_v1_model_proto_depIdxs = []int32{
 	9,  // 6: ampgrant.wire.v1.Scope.labels:type_name -> ampgrant.wire.v1.Scope.LabelsEntry
 	4,  // 7: ampgrant.wire.v1.WideRuleUpdate.put_rules:type_name -> ampgrant.wire.v1.Rule
 	10, // 8: ampgrant.wire.v1.WideRuleUpdate.utc_offset_seconds:type_name -> ampgrant.wire.v1.WideRuleUpdate.UtcOffsetSecondsEntry
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	11, // 9: ampgrant.wire.v1.WideRuleUpdate.clock:type_name -> ampgrant.wire.v1.ClockReading
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_model_proto_init() }
@@ -996,6 +1029,7 @@ func file_ampgrant_wire_v1_model_proto_init() {
 	if File_ampgrant_wire_v1_model_proto != nil {
 		return
 	}
+	file_ampgrant_wire_v1_clock_proto_init()
 	file_ampgrant_wire_v1_model_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

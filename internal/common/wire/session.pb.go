@@ -236,8 +236,10 @@ type SessionUpdate struct {
 	RemainingBytes uint64 `protobuf:"varint,8,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
 	// In a complete update: Recovery.generation_revision, or 0 if no restore awaits its confirmation.
 	UnconfirmedGenerationRevision uint64 `protobuf:"varint,70,opt,name=unconfirmed_generation_revision,json=unconfirmedGenerationRevision,proto3" json:"unconfirmed_generation_revision,omitempty"`
-	unknownFields                 protoimpl.UnknownFields
-	sizeCache                     protoimpl.SizeCache
+	// Set with confirmation_number: the store's clock, read after that confirmation's request arrived.
+	Clock         *ClockReading `protobuf:"bytes,110,opt,name=clock,proto3" json:"clock,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SessionUpdate) Reset() {
@@ -368,6 +370,13 @@ func (x *SessionUpdate) GetUnconfirmedGenerationRevision() uint64 {
 	return 0
 }
 
+func (x *SessionUpdate) GetClock() *ClockReading {
+	if x != nil {
+		return x.Clock
+	}
+	return nil
+}
+
 type DepotUpdate struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	DepotId string                 `protobuf:"bytes,1,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`
@@ -396,8 +405,10 @@ type DepotUpdate struct {
 	Readings []*Reading `protobuf:"bytes,60,rep,name=readings,proto3" json:"readings,omitempty"`
 	// The date of the entry that saved the rules or the edit. It is 0 in a complete update and for a new epoch.
 	SavedUnixMicros int64 `protobuf:"varint,95,opt,name=saved_unix_micros,json=savedUnixMicros,proto3" json:"saved_unix_micros,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The date of the entry. Set beside an assignment, whose step delays it dates, and if scheduled rules start.
+	Clock         *ClockReading `protobuf:"bytes,110,opt,name=clock,proto3" json:"clock,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DepotUpdate) Reset() {
@@ -512,6 +523,13 @@ func (x *DepotUpdate) GetSavedUnixMicros() int64 {
 		return x.SavedUnixMicros
 	}
 	return 0
+}
+
+func (x *DepotUpdate) GetClock() *ClockReading {
+	if x != nil {
+		return x.Clock
+	}
+	return nil
 }
 
 // Assignment is what a new epoch starts from.
@@ -1063,8 +1081,10 @@ type DepotWrite struct {
 	EndsEpoch bool `protobuf:"varint,40,opt,name=ends_epoch,json=endsEpoch,proto3" json:"ends_epoch,omitempty"`
 	// If not 0, the records' step delays include the jumps up to the one that began this SessionUpdate.clock_id.
 	ReviewedClockId int64 `protobuf:"varint,81,opt,name=reviewed_clock_id,json=reviewedClockId,proto3" json:"reviewed_clock_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The records' step delays are as of this ClockReading.jump_sum_micros. The store adds the later jumps.
+	JumpSumMicros int64 `protobuf:"varint,110,opt,name=jump_sum_micros,json=jumpSumMicros,proto3" json:"jump_sum_micros,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DepotWrite) Reset() {
@@ -1184,6 +1204,13 @@ func (x *DepotWrite) GetEndsEpoch() bool {
 func (x *DepotWrite) GetReviewedClockId() int64 {
 	if x != nil {
 		return x.ReviewedClockId
+	}
+	return 0
+}
+
+func (x *DepotWrite) GetJumpSumMicros() int64 {
+	if x != nil {
+		return x.JumpSumMicros
 	}
 	return 0
 }
@@ -1399,7 +1426,7 @@ var File_ampgrant_wire_v1_session_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\n" +
-	"\x1eampgrant/wire/v1/session.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1campgrant/wire/v1/total.proto\"\xdb\x02\n" +
+	"\x1eampgrant/wire/v1/session.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1campgrant/wire/v1/total.proto\"\xdb\x02\n" +
 	"\x0eSessionRequest\x121\n" +
 	"\x04open\x18\x01 \x01(\v2\x1d.ampgrant.wire.v1.SessionOpenR\x04open\x12/\n" +
 	"\x13confirmation_number\x18\x02 \x01(\x04R\x12confirmationNumber\x124\n" +
@@ -1413,7 +1440,7 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x04R\brevision\"\x85\x05\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\"\xbb\x05\n" +
 	"\rSessionUpdate\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x125\n" +
@@ -1429,7 +1456,8 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\fwide_updates\x18\x06 \x03(\v2 .ampgrant.wire.v1.WideRuleUpdateR\vwideUpdates\x12\x1a\n" +
 	"\bfragment\x18\a \x01(\fR\bfragment\x12'\n" +
 	"\x0fremaining_bytes\x18\b \x01(\x04R\x0eremainingBytes\x12F\n" +
-	"\x1funconfirmed_generation_revision\x18F \x01(\x04R\x1dunconfirmedGenerationRevision\"\x90\x04\n" +
+	"\x1funconfirmed_generation_revision\x18F \x01(\x04R\x1dunconfirmedGenerationRevision\x124\n" +
+	"\x05clock\x18n \x01(\v2\x1e.ampgrant.wire.v1.ClockReadingR\x05clock\"\xc6\x04\n" +
 	"\vDepotUpdate\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -1445,7 +1473,8 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\x0fscheduled_rules\x18\n" +
 	" \x03(\v2\x16.ampgrant.wire.v1.RuleR\x0escheduledRules\x125\n" +
 	"\breadings\x18< \x03(\v2\x19.ampgrant.wire.v1.ReadingR\breadings\x12*\n" +
-	"\x11saved_unix_micros\x18_ \x01(\x03R\x0fsavedUnixMicros\"\x92\x04\n" +
+	"\x11saved_unix_micros\x18_ \x01(\x03R\x0fsavedUnixMicros\x124\n" +
+	"\x05clock\x18n \x01(\v2\x1e.ampgrant.wire.v1.ClockReadingR\x05clock\"\x92\x04\n" +
 	"\n" +
 	"Assignment\x12-\n" +
 	"\x05depot\x18\x01 \x01(\v2\x17.ampgrant.wire.v1.DepotR\x05depot\x12=\n" +
@@ -1502,7 +1531,7 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\vStepCeiling\x12*\n" +
 	"\x11start_unix_micros\x18\x01 \x01(\x03R\x0fstartUnixMicros\x12\x12\n" +
 	"\x04amps\x18\x02 \x01(\x05R\x04amps\x12*\n" +
-	"\x11is_after_readings\x18\x03 \x01(\bR\x0fisAfterReadings\"\xd3\x04\n" +
+	"\x11is_after_readings\x18\x03 \x01(\bR\x0fisAfterReadings\"\xfb\x04\n" +
 	"\n" +
 	"DepotWrite\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
@@ -1519,7 +1548,8 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\rbudget_report\x18\x1e \x01(\v2\x1e.ampgrant.wire.v1.BudgetReportR\fbudgetReport\x12\x1d\n" +
 	"\n" +
 	"ends_epoch\x18( \x01(\bR\tendsEpoch\x12*\n" +
-	"\x11reviewed_clock_id\x18Q \x01(\x03R\x0freviewedClockIdJ\x04\b\x06\x10\a\"k\n" +
+	"\x11reviewed_clock_id\x18Q \x01(\x03R\x0freviewedClockId\x12&\n" +
+	"\x0fjump_sum_micros\x18n \x01(\x03R\rjumpSumMicrosJ\x04\b\x06\x10\a\"k\n" +
 	"\fDisplacement\x12\x1f\n" +
 	"\vcircuit_ids\x18\x01 \x03(\tR\n" +
 	"circuitIds\x12\x1d\n" +
@@ -1565,12 +1595,13 @@ var file_ampgrant_wire_v1_session_proto_goTypes = []any{
 	(*LostCharger)(nil),     // 11: ampgrant.wire.v1.LostCharger
 	(*RevisionAge)(nil),     // 12: ampgrant.wire.v1.RevisionAge
 	(*WideRuleUpdate)(nil),  // 13: ampgrant.wire.v1.WideRuleUpdate
-	(*Rule)(nil),            // 14: ampgrant.wire.v1.Rule
-	(*Reading)(nil),         // 15: ampgrant.wire.v1.Reading
-	(*Depot)(nil),           // 16: ampgrant.wire.v1.Depot
-	(*Charger)(nil),         // 17: ampgrant.wire.v1.Charger
-	(*CapReport)(nil),       // 18: ampgrant.wire.v1.CapReport
-	(*BudgetReport)(nil),    // 19: ampgrant.wire.v1.BudgetReport
+	(*ClockReading)(nil),    // 14: ampgrant.wire.v1.ClockReading
+	(*Rule)(nil),            // 15: ampgrant.wire.v1.Rule
+	(*Reading)(nil),         // 16: ampgrant.wire.v1.Reading
+	(*Depot)(nil),           // 17: ampgrant.wire.v1.Depot
+	(*Charger)(nil),         // 18: ampgrant.wire.v1.Charger
+	(*CapReport)(nil),       // 19: ampgrant.wire.v1.CapReport
+	(*BudgetReport)(nil),    // 20: ampgrant.wire.v1.BudgetReport
 }
 var file_ampgrant_wire_v1_session_proto_depIdxs = []int32{
 	1,  // 0: ampgrant.wire.v1.SessionRequest.open:type_name -> ampgrant.wire.v1.SessionOpen
@@ -1579,29 +1610,31 @@ var file_ampgrant_wire_v1_session_proto_depIdxs = []int32{
 	3,  // 3: ampgrant.wire.v1.SessionUpdate.depots:type_name -> ampgrant.wire.v1.DepotUpdate
 	12, // 4: ampgrant.wire.v1.SessionUpdate.revision_ages:type_name -> ampgrant.wire.v1.RevisionAge
 	13, // 5: ampgrant.wire.v1.SessionUpdate.wide_updates:type_name -> ampgrant.wire.v1.WideRuleUpdate
-	4,  // 6: ampgrant.wire.v1.DepotUpdate.assignment:type_name -> ampgrant.wire.v1.Assignment
-	14, // 7: ampgrant.wire.v1.DepotUpdate.put_rules:type_name -> ampgrant.wire.v1.Rule
-	14, // 8: ampgrant.wire.v1.DepotUpdate.scheduled_rules:type_name -> ampgrant.wire.v1.Rule
-	15, // 9: ampgrant.wire.v1.DepotUpdate.readings:type_name -> ampgrant.wire.v1.Reading
-	16, // 10: ampgrant.wire.v1.Assignment.depot:type_name -> ampgrant.wire.v1.Depot
-	5,  // 11: ampgrant.wire.v1.Assignment.draining:type_name -> ampgrant.wire.v1.DrainingCharger
-	6,  // 12: ampgrant.wire.v1.Assignment.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	17, // 13: ampgrant.wire.v1.DrainingCharger.charger:type_name -> ampgrant.wire.v1.Charger
-	9,  // 14: ampgrant.wire.v1.DrainingCharger.displacement:type_name -> ampgrant.wire.v1.Displacement
-	7,  // 15: ampgrant.wire.v1.ChargerRecord.step_ceilings:type_name -> ampgrant.wire.v1.StepCeiling
-	6,  // 16: ampgrant.wire.v1.DepotWrite.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	18, // 17: ampgrant.wire.v1.DepotWrite.cap_report:type_name -> ampgrant.wire.v1.CapReport
-	19, // 18: ampgrant.wire.v1.DepotWrite.budget_report:type_name -> ampgrant.wire.v1.BudgetReport
-	16, // 19: ampgrant.wire.v1.LostEpoch.depot:type_name -> ampgrant.wire.v1.Depot
-	11, // 20: ampgrant.wire.v1.LostEpoch.chargers:type_name -> ampgrant.wire.v1.LostCharger
-	15, // 21: ampgrant.wire.v1.LostEpoch.readings:type_name -> ampgrant.wire.v1.Reading
-	5,  // 22: ampgrant.wire.v1.LostCharger.slot:type_name -> ampgrant.wire.v1.DrainingCharger
-	6,  // 23: ampgrant.wire.v1.LostCharger.record:type_name -> ampgrant.wire.v1.ChargerRecord
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	14, // 6: ampgrant.wire.v1.SessionUpdate.clock:type_name -> ampgrant.wire.v1.ClockReading
+	4,  // 7: ampgrant.wire.v1.DepotUpdate.assignment:type_name -> ampgrant.wire.v1.Assignment
+	15, // 8: ampgrant.wire.v1.DepotUpdate.put_rules:type_name -> ampgrant.wire.v1.Rule
+	15, // 9: ampgrant.wire.v1.DepotUpdate.scheduled_rules:type_name -> ampgrant.wire.v1.Rule
+	16, // 10: ampgrant.wire.v1.DepotUpdate.readings:type_name -> ampgrant.wire.v1.Reading
+	14, // 11: ampgrant.wire.v1.DepotUpdate.clock:type_name -> ampgrant.wire.v1.ClockReading
+	17, // 12: ampgrant.wire.v1.Assignment.depot:type_name -> ampgrant.wire.v1.Depot
+	5,  // 13: ampgrant.wire.v1.Assignment.draining:type_name -> ampgrant.wire.v1.DrainingCharger
+	6,  // 14: ampgrant.wire.v1.Assignment.records:type_name -> ampgrant.wire.v1.ChargerRecord
+	18, // 15: ampgrant.wire.v1.DrainingCharger.charger:type_name -> ampgrant.wire.v1.Charger
+	9,  // 16: ampgrant.wire.v1.DrainingCharger.displacement:type_name -> ampgrant.wire.v1.Displacement
+	7,  // 17: ampgrant.wire.v1.ChargerRecord.step_ceilings:type_name -> ampgrant.wire.v1.StepCeiling
+	6,  // 18: ampgrant.wire.v1.DepotWrite.records:type_name -> ampgrant.wire.v1.ChargerRecord
+	19, // 19: ampgrant.wire.v1.DepotWrite.cap_report:type_name -> ampgrant.wire.v1.CapReport
+	20, // 20: ampgrant.wire.v1.DepotWrite.budget_report:type_name -> ampgrant.wire.v1.BudgetReport
+	17, // 21: ampgrant.wire.v1.LostEpoch.depot:type_name -> ampgrant.wire.v1.Depot
+	11, // 22: ampgrant.wire.v1.LostEpoch.chargers:type_name -> ampgrant.wire.v1.LostCharger
+	16, // 23: ampgrant.wire.v1.LostEpoch.readings:type_name -> ampgrant.wire.v1.Reading
+	5,  // 24: ampgrant.wire.v1.LostCharger.slot:type_name -> ampgrant.wire.v1.DrainingCharger
+	6,  // 25: ampgrant.wire.v1.LostCharger.record:type_name -> ampgrant.wire.v1.ChargerRecord
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_session_proto_init() }
@@ -1610,6 +1643,7 @@ func file_ampgrant_wire_v1_session_proto_init() {
 		return
 	}
 	file_ampgrant_wire_v1_cap_history_proto_init()
+	file_ampgrant_wire_v1_clock_proto_init()
 	file_ampgrant_wire_v1_meter_proto_init()
 	file_ampgrant_wire_v1_model_proto_init()
 	file_ampgrant_wire_v1_total_proto_init()

@@ -89,6 +89,7 @@ func (m *SessionUpdate) CloneVT() *SessionUpdate {
 	r.PendingMicros = m.PendingMicros
 	r.RemainingBytes = m.RemainingBytes
 	r.UnconfirmedGenerationRevision = m.UnconfirmedGenerationRevision
+	r.Clock = m.Clock.CloneVT()
 	if rhs := m.Depots; rhs != nil {
 		tmpContainer := make([]*DepotUpdate, len(rhs))
 		for k, v := range rhs {
@@ -139,6 +140,7 @@ func (m *DepotUpdate) CloneVT() *DepotUpdate {
 	r.ReplaceRules = m.ReplaceRules
 	r.CommittedWriteNumber = m.CommittedWriteNumber
 	r.SavedUnixMicros = m.SavedUnixMicros
+	r.Clock = m.Clock.CloneVT()
 	if rhs := m.PutRules; rhs != nil {
 		tmpContainer := make([]*Rule, len(rhs))
 		for k, v := range rhs {
@@ -341,6 +343,7 @@ func (m *DepotWrite) CloneVT() *DepotWrite {
 	r.BudgetReport = m.BudgetReport.CloneVT()
 	r.EndsEpoch = m.EndsEpoch
 	r.ReviewedClockId = m.ReviewedClockId
+	r.JumpSumMicros = m.JumpSumMicros
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([]*ChargerRecord, len(rhs))
 		for k, v := range rhs {
@@ -636,6 +639,9 @@ func (this *SessionUpdate) EqualVT(that *SessionUpdate) bool {
 	if this.PendingMicros != that.PendingMicros {
 		return false
 	}
+	if !this.Clock.EqualVT(that.Clock) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -734,6 +740,9 @@ func (this *DepotUpdate) EqualVT(that *DepotUpdate) bool {
 		}
 	}
 	if this.SavedUnixMicros != that.SavedUnixMicros {
+		return false
+	}
+	if !this.Clock.EqualVT(that.Clock) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1076,6 +1085,9 @@ func (this *DepotWrite) EqualVT(that *DepotWrite) bool {
 	if this.ReviewedClockId != that.ReviewedClockId {
 		return false
 	}
+	if this.JumpSumMicros != that.JumpSumMicros {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1393,6 +1405,18 @@ func (m *SessionUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Clock != nil {
+		size, err := m.Clock.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.PendingMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PendingMicros))
 		i--
@@ -1535,6 +1559,18 @@ func (m *DepotUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Clock != nil {
+		size, err := m.Clock.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.SavedUnixMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SavedUnixMicros))
@@ -2172,6 +2208,13 @@ func (m *DepotWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.JumpSumMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.JumpSumMicros))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.ReviewedClockId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReviewedClockId))
 		i--
@@ -2646,6 +2689,10 @@ func (m *SessionUpdate) SizeVT() (n int) {
 	if m.PendingMicros != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PendingMicros))
 	}
+	if m.Clock != nil {
+		l = m.Clock.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2705,6 +2752,10 @@ func (m *DepotUpdate) SizeVT() (n int) {
 	}
 	if m.SavedUnixMicros != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SavedUnixMicros))
+	}
+	if m.Clock != nil {
+		l = m.Clock.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2963,6 +3014,9 @@ func (m *DepotWrite) SizeVT() (n int) {
 	}
 	if m.ReviewedClockId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReviewedClockId))
+	}
+	if m.JumpSumMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.JumpSumMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3788,6 +3842,42 @@ func (m *SessionUpdate) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Clock", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Clock == nil {
+				m.Clock = &ClockReading{}
+			}
+			if err := m.Clock.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4157,6 +4247,42 @@ func (m *DepotUpdate) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Clock", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Clock == nil {
+				m.Clock = &ClockReading{}
+			}
+			if err := m.Clock.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5946,6 +6072,25 @@ func (m *DepotWrite) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReviewedClockId |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JumpSumMicros", wireType)
+			}
+			m.JumpSumMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.JumpSumMicros |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

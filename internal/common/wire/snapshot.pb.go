@@ -98,7 +98,8 @@ type Snapshot struct {
 	// In a backup only, from version 5.
 	Manifest *BackupManifest `protobuf:"bytes,143,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	// In a backup only: the export of the record store, in parts.
-	RecordChunks  [][]byte `protobuf:"bytes,144,rep,name=record_chunks,json=recordChunks,proto3" json:"record_chunks,omitempty"`
+	RecordChunks  [][]byte    `protobuf:"bytes,144,rep,name=record_chunks,json=recordChunks,proto3" json:"record_chunks,omitempty"`
+	Clock         *ClockState `protobuf:"bytes,110,opt,name=clock,proto3" json:"clock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -444,6 +445,13 @@ func (x *Snapshot) GetManifest() *BackupManifest {
 func (x *Snapshot) GetRecordChunks() [][]byte {
 	if x != nil {
 		return x.RecordChunks
+	}
+	return nil
+}
+
+func (x *Snapshot) GetClock() *ClockState {
+	if x != nil {
+		return x.Clock
 	}
 	return nil
 }
@@ -994,7 +1002,7 @@ var File_ampgrant_wire_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/archive.proto\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\xfe\x13\n" +
+	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/archive.proto\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\xb2\x14\n" +
 	"\bSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12+\n" +
@@ -1048,7 +1056,8 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\rrestore_holds\x18\x8d\x01 \x03(\v2\x1d.ampgrant.wire.v1.RestoreHoldR\frestoreHolds\x127\n" +
 	"\tnode_keys\x18\x8e\x01 \x03(\v2\x19.ampgrant.wire.v1.NodeKeyR\bnodeKeys\x12=\n" +
 	"\bmanifest\x18\x8f\x01 \x01(\v2 .ampgrant.wire.v1.BackupManifestR\bmanifest\x12$\n" +
-	"\rrecord_chunks\x18\x90\x01 \x03(\fR\frecordChunks\"\xc0\a\n" +
+	"\rrecord_chunks\x18\x90\x01 \x03(\fR\frecordChunks\x122\n" +
+	"\x05clock\x18n \x01(\v2\x1c.ampgrant.wire.v1.ClockStateR\x05clock\"\xc0\a\n" +
 	"\vStoredDepot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\x06config\x18\x02 \x01(\v2\x17.ampgrant.wire.v1.DepotR\x06config\x12>\n" +
@@ -1137,12 +1146,13 @@ var file_ampgrant_wire_v1_snapshot_proto_goTypes = []any{
 	(*RestoreHold)(nil),      // 25: ampgrant.wire.v1.RestoreHold
 	(*NodeKey)(nil),          // 26: ampgrant.wire.v1.NodeKey
 	(*BackupManifest)(nil),   // 27: ampgrant.wire.v1.BackupManifest
-	(*DrainingCharger)(nil),  // 28: ampgrant.wire.v1.DrainingCharger
-	(*ChargerRecord)(nil),    // 29: ampgrant.wire.v1.ChargerRecord
-	(*Reading)(nil),          // 30: ampgrant.wire.v1.Reading
-	(*DepotDemand)(nil),      // 31: ampgrant.wire.v1.DepotDemand
-	(*WriteResult)(nil),      // 32: ampgrant.wire.v1.WriteResult
-	(*LostEpoch)(nil),        // 33: ampgrant.wire.v1.LostEpoch
+	(*ClockState)(nil),       // 28: ampgrant.wire.v1.ClockState
+	(*DrainingCharger)(nil),  // 29: ampgrant.wire.v1.DrainingCharger
+	(*ChargerRecord)(nil),    // 30: ampgrant.wire.v1.ChargerRecord
+	(*Reading)(nil),          // 31: ampgrant.wire.v1.Reading
+	(*DepotDemand)(nil),      // 32: ampgrant.wire.v1.DepotDemand
+	(*WriteResult)(nil),      // 33: ampgrant.wire.v1.WriteResult
+	(*LostEpoch)(nil),        // 34: ampgrant.wire.v1.LostEpoch
 }
 var file_ampgrant_wire_v1_snapshot_proto_depIdxs = []int32{
 	7,  // 0: ampgrant.wire.v1.Snapshot.zone_offsets:type_name -> ampgrant.wire.v1.ZoneOffset
@@ -1172,21 +1182,22 @@ var file_ampgrant_wire_v1_snapshot_proto_depIdxs = []int32{
 	25, // 24: ampgrant.wire.v1.Snapshot.restore_holds:type_name -> ampgrant.wire.v1.RestoreHold
 	26, // 25: ampgrant.wire.v1.Snapshot.node_keys:type_name -> ampgrant.wire.v1.NodeKey
 	27, // 26: ampgrant.wire.v1.Snapshot.manifest:type_name -> ampgrant.wire.v1.BackupManifest
-	18, // 27: ampgrant.wire.v1.StoredDepot.config:type_name -> ampgrant.wire.v1.Depot
-	18, // 28: ampgrant.wire.v1.StoredDepot.removed_config:type_name -> ampgrant.wire.v1.Depot
-	28, // 29: ampgrant.wire.v1.StoredDepot.draining:type_name -> ampgrant.wire.v1.DrainingCharger
-	29, // 30: ampgrant.wire.v1.StoredDepot.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	30, // 31: ampgrant.wire.v1.StoredDepot.readings:type_name -> ampgrant.wire.v1.Reading
-	31, // 32: ampgrant.wire.v1.StoredDepot.demand:type_name -> ampgrant.wire.v1.DepotDemand
-	4,  // 33: ampgrant.wire.v1.StoredClient.results:type_name -> ampgrant.wire.v1.ClientResult
-	32, // 34: ampgrant.wire.v1.ClientResult.result:type_name -> ampgrant.wire.v1.WriteResult
-	6,  // 35: ampgrant.wire.v1.StoredLostEpochs.cursors:type_name -> ampgrant.wire.v1.LostEpochCursor
-	33, // 36: ampgrant.wire.v1.StoredLostEpochs.pending:type_name -> ampgrant.wire.v1.LostEpoch
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	28, // 27: ampgrant.wire.v1.Snapshot.clock:type_name -> ampgrant.wire.v1.ClockState
+	18, // 28: ampgrant.wire.v1.StoredDepot.config:type_name -> ampgrant.wire.v1.Depot
+	18, // 29: ampgrant.wire.v1.StoredDepot.removed_config:type_name -> ampgrant.wire.v1.Depot
+	29, // 30: ampgrant.wire.v1.StoredDepot.draining:type_name -> ampgrant.wire.v1.DrainingCharger
+	30, // 31: ampgrant.wire.v1.StoredDepot.records:type_name -> ampgrant.wire.v1.ChargerRecord
+	31, // 32: ampgrant.wire.v1.StoredDepot.readings:type_name -> ampgrant.wire.v1.Reading
+	32, // 33: ampgrant.wire.v1.StoredDepot.demand:type_name -> ampgrant.wire.v1.DepotDemand
+	4,  // 34: ampgrant.wire.v1.StoredClient.results:type_name -> ampgrant.wire.v1.ClientResult
+	33, // 35: ampgrant.wire.v1.ClientResult.result:type_name -> ampgrant.wire.v1.WriteResult
+	6,  // 36: ampgrant.wire.v1.StoredLostEpochs.cursors:type_name -> ampgrant.wire.v1.LostEpochCursor
+	34, // 37: ampgrant.wire.v1.StoredLostEpochs.pending:type_name -> ampgrant.wire.v1.LostEpoch
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_snapshot_proto_init() }
@@ -1196,6 +1207,7 @@ func file_ampgrant_wire_v1_snapshot_proto_init() {
 	}
 	file_ampgrant_wire_v1_archive_proto_init()
 	file_ampgrant_wire_v1_cap_history_proto_init()
+	file_ampgrant_wire_v1_clock_proto_init()
 	file_ampgrant_wire_v1_entry_proto_init()
 	file_ampgrant_wire_v1_meter_proto_init()
 	file_ampgrant_wire_v1_model_proto_init()

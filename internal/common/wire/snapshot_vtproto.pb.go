@@ -40,6 +40,7 @@ func (m *Snapshot) CloneVT() *Snapshot {
 	r.RecordGroup = m.RecordGroup.CloneVT()
 	r.Lineage = m.Lineage.CloneVT()
 	r.Manifest = m.Manifest.CloneVT()
+	r.Clock = m.Clock.CloneVT()
 	if rhs := m.ZoneOffsets; rhs != nil {
 		tmpContainer := make([]*ZoneOffset, len(rhs))
 		for k, v := range rhs {
@@ -851,6 +852,9 @@ func (this *Snapshot) EqualVT(that *Snapshot) bool {
 	if !this.RecordGroup.EqualVT(that.RecordGroup) {
 		return false
 	}
+	if !this.Clock.EqualVT(that.Clock) {
+		return false
+	}
 	if !this.Lineage.EqualVT(that.Lineage) {
 		return false
 	}
@@ -1332,6 +1336,18 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0xe2
+	}
+	if m.Clock != nil {
+		size, err := m.Clock.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.RecordGroup != nil {
 		size, err := m.RecordGroup.MarshalToSizedBufferVT(dAtA[:i])
@@ -2522,6 +2538,10 @@ func (m *Snapshot) SizeVT() (n int) {
 	}
 	if m.RecordGroup != nil {
 		l = m.RecordGroup.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Clock != nil {
+		l = m.Clock.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Lineage != nil {
@@ -4100,6 +4120,42 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 				m.RecordGroup = &RecordGroup{}
 			}
 			if err := m.RecordGroup.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Clock", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Clock == nil {
+				m.Clock = &ClockState{}
+			}
+			if err := m.Clock.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

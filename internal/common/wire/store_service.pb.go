@@ -296,8 +296,10 @@ type NodeReport struct {
 	LostRevocations *Revocations `protobuf:"bytes,70,opt,name=lost_revocations,json=lostRevocations,proto3" json:"lost_revocations,omitempty"`
 	// The member's unused recovery, if the node has seen an earlier cluster lead since that started.
 	AbandonedClusterId string `protobuf:"bytes,22,opt,name=abandoned_cluster_id,json=abandonedClusterId,proto3" json:"abandoned_cluster_id,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The node's wall clock.
+	UnixMicros    int64 `protobuf:"varint,110,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -370,6 +372,13 @@ func (x *NodeReport) GetAbandonedClusterId() string {
 		return x.AbandonedClusterId
 	}
 	return ""
+}
+
+func (x *NodeReport) GetUnixMicros() int64 {
+	if x != nil {
+		return x.UnixMicros
+	}
+	return 0
 }
 
 type ReportNodeResponse struct {
@@ -1464,11 +1473,99 @@ func (x *ReadLogRequest) GetCursor() *LogCursor {
 	return nil
 }
 
+type GetClockRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetClockRequest) Reset() {
+	*x = GetClockRequest{}
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetClockRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetClockRequest) ProtoMessage() {}
+
+func (x *GetClockRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetClockRequest.ProtoReflect.Descriptor instead.
+func (*GetClockRequest) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{25}
+}
+
+type CorrectClockRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Source        ClockSource            `protobuf:"varint,1,opt,name=source,proto3,enum=ampgrant.wire.v1.ClockSource" json:"source,omitempty"`
+	Caller        *Caller                `protobuf:"bytes,2,opt,name=caller,proto3" json:"caller,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CorrectClockRequest) Reset() {
+	*x = CorrectClockRequest{}
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CorrectClockRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CorrectClockRequest) ProtoMessage() {}
+
+func (x *CorrectClockRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CorrectClockRequest.ProtoReflect.Descriptor instead.
+func (*CorrectClockRequest) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *CorrectClockRequest) GetSource() ClockSource {
+	if x != nil {
+		return x.Source
+	}
+	return ClockSource_CLOCK_SOURCE_UNSPECIFIED
+}
+
+func (x *CorrectClockRequest) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
 var File_ampgrant_wire_v1_store_service_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_store_service_proto_rawDesc = "" +
 	"\n" +
-	"$ampgrant/wire/v1/store_service.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/archive.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1campgrant/wire/v1/store.proto\"\x14\n" +
+	"$ampgrant/wire/v1/store_service.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/archive.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1campgrant/wire/v1/store.proto\"\x14\n" +
 	"\x12WatchMemberRequest\"\xfe\x05\n" +
 	"\fMemberStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
@@ -1493,7 +1590,7 @@ const file_ampgrant_wire_v1_store_service_proto_rawDesc = "" +
 	"Generation\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision\"\xb9\x02\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"\xda\x02\n" +
 	"\n" +
 	"NodeReport\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12-\n" +
@@ -1503,7 +1600,9 @@ const file_ampgrant_wire_v1_store_service_proto_rawDesc = "" +
 	"generation\x18\x15 \x01(\v2\x1c.ampgrant.wire.v1.GenerationR\n" +
 	"generation\x12H\n" +
 	"\x10lost_revocations\x18F \x01(\v2\x1d.ampgrant.wire.v1.RevocationsR\x0flostRevocations\x120\n" +
-	"\x14abandoned_cluster_id\x18\x16 \x01(\tR\x12abandonedClusterId\"\x14\n" +
+	"\x14abandoned_cluster_id\x18\x16 \x01(\tR\x12abandonedClusterId\x12\x1f\n" +
+	"\vunix_micros\x18n \x01(\x03R\n" +
+	"unixMicros\"\x14\n" +
 	"\x12ReportNodeResponse\"\x9b\x01\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
@@ -1570,7 +1669,11 @@ const file_ampgrant_wire_v1_store_service_proto_rawDesc = "" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"w\n" +
 	"\x0eReadLogRequest\x120\n" +
 	"\x06caller\x18\x01 \x01(\v2\x18.ampgrant.wire.v1.CallerR\x06caller\x123\n" +
-	"\x06cursor\x18\x02 \x01(\v2\x1b.ampgrant.wire.v1.LogCursorR\x06cursorB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
+	"\x06cursor\x18\x02 \x01(\v2\x1b.ampgrant.wire.v1.LogCursorR\x06cursor\"\x11\n" +
+	"\x0fGetClockRequest\"~\n" +
+	"\x13CorrectClockRequest\x125\n" +
+	"\x06source\x18\x01 \x01(\x0e2\x1d.ampgrant.wire.v1.ClockSourceR\x06source\x120\n" +
+	"\x06caller\x18\x02 \x01(\v2\x18.ampgrant.wire.v1.CallerR\x06callerB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
 
 var (
 	file_ampgrant_wire_v1_store_service_proto_rawDescOnce sync.Once
@@ -1584,7 +1687,7 @@ func file_ampgrant_wire_v1_store_service_proto_rawDescGZIP() []byte {
 	return file_ampgrant_wire_v1_store_service_proto_rawDescData
 }
 
-var file_ampgrant_wire_v1_store_service_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_ampgrant_wire_v1_store_service_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_ampgrant_wire_v1_store_service_proto_goTypes = []any{
 	(*WatchMemberRequest)(nil),    // 0: ampgrant.wire.v1.WatchMemberRequest
 	(*MemberStatus)(nil),          // 1: ampgrant.wire.v1.MemberStatus
@@ -1611,42 +1714,47 @@ var file_ampgrant_wire_v1_store_service_proto_goTypes = []any{
 	(*BackupRequest)(nil),         // 22: ampgrant.wire.v1.BackupRequest
 	(*BackupChunk)(nil),           // 23: ampgrant.wire.v1.BackupChunk
 	(*ReadLogRequest)(nil),        // 24: ampgrant.wire.v1.ReadLogRequest
-	(*RecordMemberStatus)(nil),    // 25: ampgrant.wire.v1.RecordMemberStatus
-	(*Revocations)(nil),           // 26: ampgrant.wire.v1.Revocations
-	(*Caller)(nil),                // 27: ampgrant.wire.v1.Caller
-	(*Directory)(nil),             // 28: ampgrant.wire.v1.Directory
-	(*Token)(nil),                 // 29: ampgrant.wire.v1.Token
-	(*Write)(nil),                 // 30: ampgrant.wire.v1.Write
-	(*WriteResult)(nil),           // 31: ampgrant.wire.v1.WriteResult
-	(*LogCursor)(nil),             // 32: ampgrant.wire.v1.LogCursor
+	(*GetClockRequest)(nil),       // 25: ampgrant.wire.v1.GetClockRequest
+	(*CorrectClockRequest)(nil),   // 26: ampgrant.wire.v1.CorrectClockRequest
+	(*RecordMemberStatus)(nil),    // 27: ampgrant.wire.v1.RecordMemberStatus
+	(*Revocations)(nil),           // 28: ampgrant.wire.v1.Revocations
+	(*Caller)(nil),                // 29: ampgrant.wire.v1.Caller
+	(*Directory)(nil),             // 30: ampgrant.wire.v1.Directory
+	(*Token)(nil),                 // 31: ampgrant.wire.v1.Token
+	(*Write)(nil),                 // 32: ampgrant.wire.v1.Write
+	(*WriteResult)(nil),           // 33: ampgrant.wire.v1.WriteResult
+	(*LogCursor)(nil),             // 34: ampgrant.wire.v1.LogCursor
+	(ClockSource)(0),              // 35: ampgrant.wire.v1.ClockSource
 }
 var file_ampgrant_wire_v1_store_service_proto_depIdxs = []int32{
 	9,  // 0: ampgrant.wire.v1.MemberStatus.members:type_name -> ampgrant.wire.v1.Member
 	5,  // 1: ampgrant.wire.v1.MemberStatus.nodes:type_name -> ampgrant.wire.v1.NodeStatus
 	2,  // 2: ampgrant.wire.v1.MemberStatus.generation:type_name -> ampgrant.wire.v1.Generation
 	2,  // 3: ampgrant.wire.v1.MemberStatus.unused_generation:type_name -> ampgrant.wire.v1.Generation
-	25, // 4: ampgrant.wire.v1.MemberStatus.records:type_name -> ampgrant.wire.v1.RecordMemberStatus
+	27, // 4: ampgrant.wire.v1.MemberStatus.records:type_name -> ampgrant.wire.v1.RecordMemberStatus
 	2,  // 5: ampgrant.wire.v1.NodeReport.generation:type_name -> ampgrant.wire.v1.Generation
-	26, // 6: ampgrant.wire.v1.NodeReport.lost_revocations:type_name -> ampgrant.wire.v1.Revocations
-	27, // 7: ampgrant.wire.v1.ForgetNodeRequest.caller:type_name -> ampgrant.wire.v1.Caller
-	25, // 8: ampgrant.wire.v1.Member.records:type_name -> ampgrant.wire.v1.RecordMemberStatus
-	28, // 9: ampgrant.wire.v1.DirectoryUpdate.directory:type_name -> ampgrant.wire.v1.Directory
-	29, // 10: ampgrant.wire.v1.DirectoryUpdate.put_tokens:type_name -> ampgrant.wire.v1.Token
+	28, // 6: ampgrant.wire.v1.NodeReport.lost_revocations:type_name -> ampgrant.wire.v1.Revocations
+	29, // 7: ampgrant.wire.v1.ForgetNodeRequest.caller:type_name -> ampgrant.wire.v1.Caller
+	27, // 8: ampgrant.wire.v1.Member.records:type_name -> ampgrant.wire.v1.RecordMemberStatus
+	30, // 9: ampgrant.wire.v1.DirectoryUpdate.directory:type_name -> ampgrant.wire.v1.Directory
+	31, // 10: ampgrant.wire.v1.DirectoryUpdate.put_tokens:type_name -> ampgrant.wire.v1.Token
 	13, // 11: ampgrant.wire.v1.WriteRequests.requests:type_name -> ampgrant.wire.v1.WriteRequest
-	30, // 12: ampgrant.wire.v1.WriteRequest.write:type_name -> ampgrant.wire.v1.Write
+	32, // 12: ampgrant.wire.v1.WriteRequest.write:type_name -> ampgrant.wire.v1.Write
 	15, // 13: ampgrant.wire.v1.WriteReplies.replies:type_name -> ampgrant.wire.v1.WriteReply
-	31, // 14: ampgrant.wire.v1.WriteReply.result:type_name -> ampgrant.wire.v1.WriteResult
+	33, // 14: ampgrant.wire.v1.WriteReply.result:type_name -> ampgrant.wire.v1.WriteResult
 	9,  // 15: ampgrant.wire.v1.ListMembersResponse.members:type_name -> ampgrant.wire.v1.Member
-	27, // 16: ampgrant.wire.v1.AddMemberRequest.caller:type_name -> ampgrant.wire.v1.Caller
-	27, // 17: ampgrant.wire.v1.RemoveMemberRequest.caller:type_name -> ampgrant.wire.v1.Caller
-	27, // 18: ampgrant.wire.v1.BackupRequest.caller:type_name -> ampgrant.wire.v1.Caller
-	27, // 19: ampgrant.wire.v1.ReadLogRequest.caller:type_name -> ampgrant.wire.v1.Caller
-	32, // 20: ampgrant.wire.v1.ReadLogRequest.cursor:type_name -> ampgrant.wire.v1.LogCursor
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	29, // 16: ampgrant.wire.v1.AddMemberRequest.caller:type_name -> ampgrant.wire.v1.Caller
+	29, // 17: ampgrant.wire.v1.RemoveMemberRequest.caller:type_name -> ampgrant.wire.v1.Caller
+	29, // 18: ampgrant.wire.v1.BackupRequest.caller:type_name -> ampgrant.wire.v1.Caller
+	29, // 19: ampgrant.wire.v1.ReadLogRequest.caller:type_name -> ampgrant.wire.v1.Caller
+	34, // 20: ampgrant.wire.v1.ReadLogRequest.cursor:type_name -> ampgrant.wire.v1.LogCursor
+	35, // 21: ampgrant.wire.v1.CorrectClockRequest.source:type_name -> ampgrant.wire.v1.ClockSource
+	29, // 22: ampgrant.wire.v1.CorrectClockRequest.caller:type_name -> ampgrant.wire.v1.Caller
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_store_service_proto_init() }
@@ -1655,6 +1763,7 @@ func file_ampgrant_wire_v1_store_service_proto_init() {
 		return
 	}
 	file_ampgrant_wire_v1_archive_proto_init()
+	file_ampgrant_wire_v1_clock_proto_init()
 	file_ampgrant_wire_v1_records_proto_init()
 	file_ampgrant_wire_v1_store_proto_init()
 	type x struct{}
@@ -1663,7 +1772,7 @@ func file_ampgrant_wire_v1_store_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_store_service_proto_rawDesc), len(file_ampgrant_wire_v1_store_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

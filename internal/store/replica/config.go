@@ -55,6 +55,8 @@ type Config struct {
 	StateMachine StateMachine
 	// OnLeadership, if set, is called whenever Leadership changes.
 	OnLeadership func(Leadership)
+	// ReadClocks defaults to ReadHostClocks.
+	ReadClocks func() HostClocks
 
 	// HeartbeatInterval defaults to 25 ms.
 	HeartbeatInterval time.Duration

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -20,6 +21,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
+	"github.com/veltra-depots/ampgrant/internal/store/core/clocksync"
 	"github.com/veltra-depots/ampgrant/internal/store/replica/consensus"
 	"github.com/veltra-depots/ampgrant/internal/store/replica/disk"
 )
@@ -59,8 +61,8 @@ type Replica struct {
 	directory  *disk.Directory
 	markFile   *disk.MarkFile
 	metrics    *metrics
-	// startedAt is the origin of the core's monotonic clock.
-	startedAt time.Time
+	// steadyClock is the core's after the latest update.
+	steadyClock atomic.Pointer[clocksync.Steady]
 
 	// Each signal has capacity 1 and wakes one of Run's goroutines.
 	writeSignal    chan struct{}
@@ -98,10 +100,12 @@ func Open(config Config) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
+	if config.ReadClocks == nil {
+		config.ReadClocks = ReadHostClocks
+	}
 	r := &Replica{
 		config:         config,
 		coreConfig:     coreConfig,
-		startedAt:      time.Now(),
 		writeSignal:    make(chan struct{}, 1),
 		taskSignal:     make(chan struct{}, 1),
 		pruneSignal:    make(chan struct{}, 1),
@@ -118,6 +122,7 @@ func Open(config Config) (*Replica, error) {
 	if err := r.loadCore(); err != nil {
 		return nil, errors.Join(err, r.closeFiles())
 	}
+	r.steadyClock.Store(new(r.core.GetSteadyClock()))
 	r.lifetime, r.stop = context.WithCancelCause(context.Background())
 	r.metrics = registerMetrics(config.Node.Registry, r.GetStatus)
 	return r, nil
@@ -228,9 +233,9 @@ func (r *Replica) update(change func()) {
 	if r.lifetime.Err() != nil {
 		return
 	}
-	now := time.Now()
-	r.core.SetClock(now.Sub(r.startedAt), now.UnixMicro())
+	r.core.SetClocks(r.config.ReadClocks())
 	change()
+	r.publishSteadyClock()
 	links = r.queueMessages(r.core.TakeMessages(), links)
 	if r.core.HasWrite() {
 		wait.Notify(r.writeSignal)

@@ -25,7 +25,7 @@ var File_ampgrant_rpc_v1_store_proto protoreflect.FileDescriptor
 
 const file_ampgrant_rpc_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x1bampgrant/rpc/v1/store.proto\x12\x0fampgrant.rpc.v1\x1a\x1eampgrant/wire/v1/archive.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a$ampgrant/wire/v1/store_service.proto2\xd2\b\n" +
+	"\x1bampgrant/rpc/v1/store.proto\x12\x0fampgrant.rpc.v1\x1a\x1eampgrant/wire/v1/archive.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a$ampgrant/wire/v1/store_service.proto2\xf6\t\n" +
 	"\x05Store\x12U\n" +
 	"\vWatchMember\x12$.ampgrant.wire.v1.WatchMemberRequest\x1a\x1e.ampgrant.wire.v1.MemberStatus0\x01\x12R\n" +
 	"\n" +
@@ -37,7 +37,9 @@ const file_ampgrant_rpc_v1_store_proto_rawDesc = "" +
 	"\x04Read\x12\x16.ampgrant.wire.v1.Read\x1a\x1c.ampgrant.wire.v1.ReadResult\x12Z\n" +
 	"\vListMembers\x12$.ampgrant.wire.v1.ListMembersRequest\x1a%.ampgrant.wire.v1.ListMembersResponse\x12T\n" +
 	"\tAddMember\x12\".ampgrant.wire.v1.AddMemberRequest\x1a#.ampgrant.wire.v1.AddMemberResponse\x12]\n" +
-	"\fRemoveMember\x12%.ampgrant.wire.v1.RemoveMemberRequest\x1a&.ampgrant.wire.v1.RemoveMemberResponse\x12W\n" +
+	"\fRemoveMember\x12%.ampgrant.wire.v1.RemoveMemberRequest\x1a&.ampgrant.wire.v1.RemoveMemberResponse\x12L\n" +
+	"\bGetClock\x12!.ampgrant.wire.v1.GetClockRequest\x1a\x1d.ampgrant.wire.v1.ClockStatus\x12T\n" +
+	"\fCorrectClock\x12%.ampgrant.wire.v1.CorrectClockRequest\x1a\x1d.ampgrant.wire.v1.ClockStatus\x12W\n" +
 	"\n" +
 	"ForgetNode\x12#.ampgrant.wire.v1.ForgetNodeRequest\x1a$.ampgrant.wire.v1.ForgetNodeResponse\x12J\n" +
 	"\x06Backup\x12\x1f.ampgrant.wire.v1.BackupRequest\x1a\x1d.ampgrant.wire.v1.BackupChunk0\x01\x12G\n" +
@@ -54,21 +56,24 @@ var file_ampgrant_rpc_v1_store_proto_goTypes = []any{
 	(*wire.ListMembersRequest)(nil),    // 7: ampgrant.wire.v1.ListMembersRequest
 	(*wire.AddMemberRequest)(nil),      // 8: ampgrant.wire.v1.AddMemberRequest
 	(*wire.RemoveMemberRequest)(nil),   // 9: ampgrant.wire.v1.RemoveMemberRequest
-	(*wire.ForgetNodeRequest)(nil),     // 10: ampgrant.wire.v1.ForgetNodeRequest
-	(*wire.BackupRequest)(nil),         // 11: ampgrant.wire.v1.BackupRequest
-	(*wire.ReadLogRequest)(nil),        // 12: ampgrant.wire.v1.ReadLogRequest
-	(*wire.MemberStatus)(nil),          // 13: ampgrant.wire.v1.MemberStatus
-	(*wire.ReportNodeResponse)(nil),    // 14: ampgrant.wire.v1.ReportNodeResponse
-	(*wire.DirectoryUpdate)(nil),       // 15: ampgrant.wire.v1.DirectoryUpdate
-	(*wire.SessionUpdate)(nil),         // 16: ampgrant.wire.v1.SessionUpdate
-	(*wire.WriteReplies)(nil),          // 17: ampgrant.wire.v1.WriteReplies
-	(*wire.ReadResult)(nil),            // 18: ampgrant.wire.v1.ReadResult
-	(*wire.ListMembersResponse)(nil),   // 19: ampgrant.wire.v1.ListMembersResponse
-	(*wire.AddMemberResponse)(nil),     // 20: ampgrant.wire.v1.AddMemberResponse
-	(*wire.RemoveMemberResponse)(nil),  // 21: ampgrant.wire.v1.RemoveMemberResponse
-	(*wire.ForgetNodeResponse)(nil),    // 22: ampgrant.wire.v1.ForgetNodeResponse
-	(*wire.BackupChunk)(nil),           // 23: ampgrant.wire.v1.BackupChunk
-	(*wire.LogBatch)(nil),              // 24: ampgrant.wire.v1.LogBatch
+	(*wire.GetClockRequest)(nil),       // 10: ampgrant.wire.v1.GetClockRequest
+	(*wire.CorrectClockRequest)(nil),   // 11: ampgrant.wire.v1.CorrectClockRequest
+	(*wire.ForgetNodeRequest)(nil),     // 12: ampgrant.wire.v1.ForgetNodeRequest
+	(*wire.BackupRequest)(nil),         // 13: ampgrant.wire.v1.BackupRequest
+	(*wire.ReadLogRequest)(nil),        // 14: ampgrant.wire.v1.ReadLogRequest
+	(*wire.MemberStatus)(nil),          // 15: ampgrant.wire.v1.MemberStatus
+	(*wire.ReportNodeResponse)(nil),    // 16: ampgrant.wire.v1.ReportNodeResponse
+	(*wire.DirectoryUpdate)(nil),       // 17: ampgrant.wire.v1.DirectoryUpdate
+	(*wire.SessionUpdate)(nil),         // 18: ampgrant.wire.v1.SessionUpdate
+	(*wire.WriteReplies)(nil),          // 19: ampgrant.wire.v1.WriteReplies
+	(*wire.ReadResult)(nil),            // 20: ampgrant.wire.v1.ReadResult
+	(*wire.ListMembersResponse)(nil),   // 21: ampgrant.wire.v1.ListMembersResponse
+	(*wire.AddMemberResponse)(nil),     // 22: ampgrant.wire.v1.AddMemberResponse
+	(*wire.RemoveMemberResponse)(nil),  // 23: ampgrant.wire.v1.RemoveMemberResponse
+	(*wire.ClockStatus)(nil),           // 24: ampgrant.wire.v1.ClockStatus
+	(*wire.ForgetNodeResponse)(nil),    // 25: ampgrant.wire.v1.ForgetNodeResponse
+	(*wire.BackupChunk)(nil),           // 26: ampgrant.wire.v1.BackupChunk
+	(*wire.LogBatch)(nil),              // 27: ampgrant.wire.v1.LogBatch
 }
 var file_ampgrant_rpc_v1_store_proto_depIdxs = []int32{
 	0,  // 0: ampgrant.rpc.v1.Store.WatchMember:input_type -> ampgrant.wire.v1.WatchMemberRequest
@@ -81,24 +86,28 @@ var file_ampgrant_rpc_v1_store_proto_depIdxs = []int32{
 	7,  // 7: ampgrant.rpc.v1.Store.ListMembers:input_type -> ampgrant.wire.v1.ListMembersRequest
 	8,  // 8: ampgrant.rpc.v1.Store.AddMember:input_type -> ampgrant.wire.v1.AddMemberRequest
 	9,  // 9: ampgrant.rpc.v1.Store.RemoveMember:input_type -> ampgrant.wire.v1.RemoveMemberRequest
-	10, // 10: ampgrant.rpc.v1.Store.ForgetNode:input_type -> ampgrant.wire.v1.ForgetNodeRequest
-	11, // 11: ampgrant.rpc.v1.Store.Backup:input_type -> ampgrant.wire.v1.BackupRequest
-	12, // 12: ampgrant.rpc.v1.Store.ReadLog:input_type -> ampgrant.wire.v1.ReadLogRequest
-	13, // 13: ampgrant.rpc.v1.Store.WatchMember:output_type -> ampgrant.wire.v1.MemberStatus
-	14, // 14: ampgrant.rpc.v1.Store.ReportNode:output_type -> ampgrant.wire.v1.ReportNodeResponse
-	15, // 15: ampgrant.rpc.v1.Store.GetLocalDirectory:output_type -> ampgrant.wire.v1.DirectoryUpdate
-	15, // 16: ampgrant.rpc.v1.Store.WatchDirectory:output_type -> ampgrant.wire.v1.DirectoryUpdate
-	16, // 17: ampgrant.rpc.v1.Store.Session:output_type -> ampgrant.wire.v1.SessionUpdate
-	17, // 18: ampgrant.rpc.v1.Store.Write:output_type -> ampgrant.wire.v1.WriteReplies
-	18, // 19: ampgrant.rpc.v1.Store.Read:output_type -> ampgrant.wire.v1.ReadResult
-	19, // 20: ampgrant.rpc.v1.Store.ListMembers:output_type -> ampgrant.wire.v1.ListMembersResponse
-	20, // 21: ampgrant.rpc.v1.Store.AddMember:output_type -> ampgrant.wire.v1.AddMemberResponse
-	21, // 22: ampgrant.rpc.v1.Store.RemoveMember:output_type -> ampgrant.wire.v1.RemoveMemberResponse
-	22, // 23: ampgrant.rpc.v1.Store.ForgetNode:output_type -> ampgrant.wire.v1.ForgetNodeResponse
-	23, // 24: ampgrant.rpc.v1.Store.Backup:output_type -> ampgrant.wire.v1.BackupChunk
-	24, // 25: ampgrant.rpc.v1.Store.ReadLog:output_type -> ampgrant.wire.v1.LogBatch
-	13, // [13:26] is the sub-list for method output_type
-	0,  // [0:13] is the sub-list for method input_type
+	10, // 10: ampgrant.rpc.v1.Store.GetClock:input_type -> ampgrant.wire.v1.GetClockRequest
+	11, // 11: ampgrant.rpc.v1.Store.CorrectClock:input_type -> ampgrant.wire.v1.CorrectClockRequest
+	12, // 12: ampgrant.rpc.v1.Store.ForgetNode:input_type -> ampgrant.wire.v1.ForgetNodeRequest
+	13, // 13: ampgrant.rpc.v1.Store.Backup:input_type -> ampgrant.wire.v1.BackupRequest
+	14, // 14: ampgrant.rpc.v1.Store.ReadLog:input_type -> ampgrant.wire.v1.ReadLogRequest
+	15, // 15: ampgrant.rpc.v1.Store.WatchMember:output_type -> ampgrant.wire.v1.MemberStatus
+	16, // 16: ampgrant.rpc.v1.Store.ReportNode:output_type -> ampgrant.wire.v1.ReportNodeResponse
+	17, // 17: ampgrant.rpc.v1.Store.GetLocalDirectory:output_type -> ampgrant.wire.v1.DirectoryUpdate
+	17, // 18: ampgrant.rpc.v1.Store.WatchDirectory:output_type -> ampgrant.wire.v1.DirectoryUpdate
+	18, // 19: ampgrant.rpc.v1.Store.Session:output_type -> ampgrant.wire.v1.SessionUpdate
+	19, // 20: ampgrant.rpc.v1.Store.Write:output_type -> ampgrant.wire.v1.WriteReplies
+	20, // 21: ampgrant.rpc.v1.Store.Read:output_type -> ampgrant.wire.v1.ReadResult
+	21, // 22: ampgrant.rpc.v1.Store.ListMembers:output_type -> ampgrant.wire.v1.ListMembersResponse
+	22, // 23: ampgrant.rpc.v1.Store.AddMember:output_type -> ampgrant.wire.v1.AddMemberResponse
+	23, // 24: ampgrant.rpc.v1.Store.RemoveMember:output_type -> ampgrant.wire.v1.RemoveMemberResponse
+	24, // 25: ampgrant.rpc.v1.Store.GetClock:output_type -> ampgrant.wire.v1.ClockStatus
+	24, // 26: ampgrant.rpc.v1.Store.CorrectClock:output_type -> ampgrant.wire.v1.ClockStatus
+	25, // 27: ampgrant.rpc.v1.Store.ForgetNode:output_type -> ampgrant.wire.v1.ForgetNodeResponse
+	26, // 28: ampgrant.rpc.v1.Store.Backup:output_type -> ampgrant.wire.v1.BackupChunk
+	27, // 29: ampgrant.rpc.v1.Store.ReadLog:output_type -> ampgrant.wire.v1.LogBatch
+	15, // [15:30] is the sub-list for method output_type
+	0,  // [0:15] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

@@ -30,6 +30,8 @@ const (
 	Store_ListMembers_FullMethodName       = "/ampgrant.rpc.v1.Store/ListMembers"
 	Store_AddMember_FullMethodName         = "/ampgrant.rpc.v1.Store/AddMember"
 	Store_RemoveMember_FullMethodName      = "/ampgrant.rpc.v1.Store/RemoveMember"
+	Store_GetClock_FullMethodName          = "/ampgrant.rpc.v1.Store/GetClock"
+	Store_CorrectClock_FullMethodName      = "/ampgrant.rpc.v1.Store/CorrectClock"
 	Store_ForgetNode_FullMethodName        = "/ampgrant.rpc.v1.Store/ForgetNode"
 	Store_Backup_FullMethodName            = "/ampgrant.rpc.v1.Store/Backup"
 	Store_ReadLog_FullMethodName           = "/ampgrant.rpc.v1.Store/ReadLog"
@@ -58,6 +60,8 @@ type StoreClient interface {
 	ListMembers(ctx context.Context, in *wire.ListMembersRequest, opts ...grpc.CallOption) (*wire.ListMembersResponse, error)
 	AddMember(ctx context.Context, in *wire.AddMemberRequest, opts ...grpc.CallOption) (*wire.AddMemberResponse, error)
 	RemoveMember(ctx context.Context, in *wire.RemoveMemberRequest, opts ...grpc.CallOption) (*wire.RemoveMemberResponse, error)
+	GetClock(ctx context.Context, in *wire.GetClockRequest, opts ...grpc.CallOption) (*wire.ClockStatus, error)
+	CorrectClock(ctx context.Context, in *wire.CorrectClockRequest, opts ...grpc.CallOption) (*wire.ClockStatus, error)
 	ForgetNode(ctx context.Context, in *wire.ForgetNodeRequest, opts ...grpc.CallOption) (*wire.ForgetNodeResponse, error)
 	Backup(ctx context.Context, in *wire.BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[wire.BackupChunk], error)
 	ReadLog(ctx context.Context, in *wire.ReadLogRequest, opts ...grpc.CallOption) (*wire.LogBatch, error)
@@ -207,6 +211,26 @@ func (c *storeClient) RemoveMember(ctx context.Context, in *wire.RemoveMemberReq
 	return out, nil
 }
 
+func (c *storeClient) GetClock(ctx context.Context, in *wire.GetClockRequest, opts ...grpc.CallOption) (*wire.ClockStatus, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(wire.ClockStatus)
+	err := c.cc.Invoke(ctx, Store_GetClock_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *storeClient) CorrectClock(ctx context.Context, in *wire.CorrectClockRequest, opts ...grpc.CallOption) (*wire.ClockStatus, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(wire.ClockStatus)
+	err := c.cc.Invoke(ctx, Store_CorrectClock_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *storeClient) ForgetNode(ctx context.Context, in *wire.ForgetNodeRequest, opts ...grpc.CallOption) (*wire.ForgetNodeResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(wire.ForgetNodeResponse)
@@ -269,6 +293,8 @@ type StoreServer interface {
 	ListMembers(context.Context, *wire.ListMembersRequest) (*wire.ListMembersResponse, error)
 	AddMember(context.Context, *wire.AddMemberRequest) (*wire.AddMemberResponse, error)
 	RemoveMember(context.Context, *wire.RemoveMemberRequest) (*wire.RemoveMemberResponse, error)
+	GetClock(context.Context, *wire.GetClockRequest) (*wire.ClockStatus, error)
+	CorrectClock(context.Context, *wire.CorrectClockRequest) (*wire.ClockStatus, error)
 	ForgetNode(context.Context, *wire.ForgetNodeRequest) (*wire.ForgetNodeResponse, error)
 	Backup(*wire.BackupRequest, grpc.ServerStreamingServer[wire.BackupChunk]) error
 	ReadLog(context.Context, *wire.ReadLogRequest) (*wire.LogBatch, error)
@@ -311,6 +337,12 @@ func (UnimplementedStoreServer) AddMember(context.Context, *wire.AddMemberReques
 }
 func (UnimplementedStoreServer) RemoveMember(context.Context, *wire.RemoveMemberRequest) (*wire.RemoveMemberResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RemoveMember not implemented")
+}
+func (UnimplementedStoreServer) GetClock(context.Context, *wire.GetClockRequest) (*wire.ClockStatus, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetClock not implemented")
+}
+func (UnimplementedStoreServer) CorrectClock(context.Context, *wire.CorrectClockRequest) (*wire.ClockStatus, error) {
+	return nil, status.Error(codes.Unimplemented, "method CorrectClock not implemented")
 }
 func (UnimplementedStoreServer) ForgetNode(context.Context, *wire.ForgetNodeRequest) (*wire.ForgetNodeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ForgetNode not implemented")
@@ -468,6 +500,42 @@ func _Store_RemoveMember_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Store_GetClock_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.GetClockRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServer).GetClock(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Store_GetClock_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServer).GetClock(ctx, req.(*wire.GetClockRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Store_CorrectClock_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.CorrectClockRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServer).CorrectClock(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Store_CorrectClock_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServer).CorrectClock(ctx, req.(*wire.CorrectClockRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Store_ForgetNode_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(wire.ForgetNodeRequest)
 	if err := dec(in); err != nil {
@@ -537,6 +605,14 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RemoveMember",
 			Handler:    _Store_RemoveMember_Handler,
+		},
+		{
+			MethodName: "GetClock",
+			Handler:    _Store_GetClock_Handler,
+		},
+		{
+			MethodName: "CorrectClock",
+			Handler:    _Store_CorrectClock_Handler,
 		},
 		{
 			MethodName: "ForgetNode",

@@ -1,103 +1,121 @@
 package consensus
 
 import (
-	"time"
+	"go.etcd.io/raft/v3"
 
+	"github.com/veltra-depots/ampgrant/internal/store/core/clocksync"
 	"github.com/veltra-depots/ampgrant/internal/store/replica/replicapb"
 )
 
-// The leader's wall clock dates the log, so a leader whose clock differs from those of a majority
-// transfers its leadership. The member with the median clock never does. See journal/bugs/wrong-clock-shifts-rules.md.
-const (
-	// maxClockDifference is below the step back of 1 s that ends all meter readings, so the
-	// transfer from a leader whose clock drifts ahead ends none.
-	maxClockDifference = 500 * time.Millisecond
-	// clockBackoffTimeouts is the minimum time, in election timeouts, between two such transfers from one node.
-	clockBackoffTimeouts = 40
-)
+// HostClocks are simultaneous readings of a machine's clocks, in microseconds.
+type HostClocks struct {
+	// BootMicros counts from the machine's boot, also through a suspend. MonotonicMicros stops in a suspend.
+	BootMicros, MonotonicMicros int64
+	// UnixMicros is the wall clock.
+	UnixMicros int64
+}
+
+// MemberClock compares a member's wall clock with this node's boot clock.
+type MemberClock struct {
+	Name    string
+	IsVoter bool
+	// Offset is unknown if the member is silent.
+	Offset clocksync.Offset
+}
 
 type clockState struct {
-	// monotonicMicros and unixMicros are the arguments of the latest SetClock.
-	monotonicMicros, unixMicros int64
-	// nextTransferTime is transferBackoff after the latest transfer.
-	nextTransferTime, transferBackoff time.Duration
+	host   HostClocks
+	steady clocksync.Steady
 }
 
-// clockOffset bounds a peer's wall clock less this node's monotonic clock. A delayed message
-// or a paused process only widens the bounds, and a step of this node's wall clock does not affect them.
-type clockOffset struct {
-	minMicros, maxMicros int64
-	isKnown              bool
+// SetClocks takes readings from after the caller has received the input of the next call.
+func (n *Node) SetClocks(host HostClocks) {
+	n.clock.host = host
 }
 
-// SetClock takes simultaneous readings of a monotonic clock and the wall clock. The caller
-// reads them after it has received the input of the next call.
-func (n *Node) SetClock(monotonicTime time.Duration, unixMicros int64) {
-	n.clock.monotonicMicros, n.clock.unixMicros = monotonicTime.Microseconds(), unixMicros
+// GetSteadyClock returns this node's copy of the steady clock.
+func (n *Node) GetSteadyClock() clocksync.Steady {
+	return n.clock.steady
 }
 
-// measureClockOffset relies on the peer having read its clock between the echoed time and now.
-func (n *Node) measureClockOffset(peerStatus *replicapb.PeerStatus) clockOffset {
-	return clockOffset{
-		minMicros: peerStatus.GetUnixMicros() - n.clock.monotonicMicros,
-		maxMicros: peerStatus.GetUnixMicros() - peerStatus.GetEchoedMonotonicMicros(),
-		isKnown:   peerStatus.GetUnixMicros() != 0 && peerStatus.GetEchoedIncarnation() == n.recovery.incarnation,
+// StartSteadyClock replaces the steady clock by one that reads steadyMicros now, if this node leads in term.
+func (n *Node) StartSteadyClock(term, origin uint64, steadyMicros int64) {
+	if n.leadsIn(term) {
+		n.clock.steady = clocksync.NewSteady(origin, term, n.clock.host.BootMicros, steadyMicros)
 	}
 }
 
-// compareClock returns 1 if this node's wall clock is certainly more than maxClockDifference
-// ahead of the named peer's, -1 if it is as far behind, and otherwise 0.
-func (n *Node) compareClock(name string) int {
-	p, ownMicros := n.peers.find(name), n.clock.unixMicros-n.clock.monotonicMicros
-	switch {
-	case p == nil || !p.clockOffset.isKnown:
-		return 0
-	case ownMicros > p.clockOffset.maxMicros+maxClockDifference.Microseconds():
-		return 1
-	case ownMicros < p.clockOffset.minMicros-maxClockDifference.Microseconds():
-		return -1
-	default:
-		return 0
+// SlewSteadyClock sets the rate of the steady clock, if this node leads in term.
+func (n *Node) SlewSteadyClock(term uint64, slewPPM int64) {
+	if n.leadsIn(term) {
+		n.clock.steady.SetSlew(n.clock.host.BootMicros, slewPPM)
 	}
 }
 
-// compareClockWithMajority returns the result of compareClock for a majority of the voters, or 0 without one.
-func (n *Node) compareClockWithMajority() int {
-	for _, sign := range [...]int{1, -1} {
-		if hasQuorum(n.applier.configuration.GetMembers(), func(voter *replicapb.Member) bool { return n.compareClock(voter.GetName()) == sign }) {
-			return sign
+// ListMemberClocks returns one element for each member, in name order.
+func (n *Node) ListMemberClocks() (clocks []MemberClock) {
+	for _, member := range n.applier.configuration.GetMembers() {
+		clock := MemberClock{Name: member.GetName(), IsVoter: member.GetVoterId() != raft.None}
+		if clock.Name == n.config.Name {
+			clock.Offset = clocksync.NewExactOffset(n.clock.host.UnixMicros - n.clock.host.BootMicros)
+		} else if n.getRecentPeerStatus(clock.Name) != nil {
+			clock.Offset = n.peers.find(clock.Name).wallOffset
 		}
+		clocks = append(clocks, clock)
 	}
-	return 0
+	return clocks
 }
 
-func (n *Node) hasWrongClock() bool {
-	return n.compareClockWithMajority() != 0
+func (n *Node) leadsIn(term uint64) bool {
+	return n.role == raft.StateLeader && term == n.log.hardState.GetTerm()
 }
 
-// transferIfClockIsWrong picks only a successor that has no reason to transfer the leadership back.
-// Without one, and during the backoff, this node keeps serving.
-func (n *Node) transferIfClockIsWrong() (hasTransferred bool) {
-	c, sign := &n.clock, n.compareClockWithMajority()
-	if sign == 0 || n.now < c.nextTransferTime {
-		return false
+// tickClock makes a leader's copy the one that the others follow, and ends the slew of a former leader.
+func (n *Node) tickClock() {
+	if steady := &n.clock.steady; n.role != raft.StateLeader {
+		steady.SetSlew(n.clock.host.BootMicros, 0)
+	} else if steady.IsKnown() {
+		steady.Term = n.log.hardState.GetTerm()
 	}
-	successor := n.findSuccessorAmong(func(candidate *replicapb.PeerStatus) bool {
-		return n.compareClock(n.findName(candidate.GetRaftId())) == sign && !candidate.GetHasWrongClock() && !candidate.GetIsLagging() &&
-			n.getClientDeficit(candidate.GetStableClientCounts()) <= n.getClientDeficit(n.clients.counts.Stable) &&
-			getWriteLatency(candidate) < max(2*n.config.GetTickInterval(), slowDiskRatio*n.getWriteLatency())
-	})
-	if successor == nil {
-		return false
+}
+
+// readSteadyClock returns nil if the clock is unknown.
+func (n *Node) readSteadyClock() *replicapb.SteadyReading {
+	steady, bootMicros := n.clock.steady, n.clock.host.BootMicros
+	if !steady.IsKnown() {
+		return nil
 	}
-	if n.now-c.nextTransferTime < c.transferBackoff {
-		c.transferBackoff *= 2
-	} else {
-		c.transferBackoff = clockBackoffTimeouts * n.config.ElectionTimeout
+	return &replicapb.SteadyReading{Origin: steady.Origin, Term: steady.Term, SteadyMicros: steady.Read(bootMicros), BootMicros: bootMicros}
+}
+
+// resumeSteadyClock carries the clock across a restart of the process. A mark does not outlive a boot.
+func (n *Node) resumeSteadyClock(mark *replicapb.Mark) {
+	if reading := mark.GetSteady(); reading != nil && mark.GetClusterId() == n.clusterID {
+		n.clock.steady = clocksync.NewSteady(reading.GetOrigin(), reading.GetTerm(), reading.GetBootMicros(), reading.GetSteadyMicros())
 	}
-	c.nextTransferTime = n.now + c.transferBackoff
-	n.config.Logger.Errorf("this member's clock differs from that of a majority by more than %v: it reads %v, and its successor's %v",
-		maxClockDifference, time.UnixMicro(c.unixMicros).UTC(), time.UnixMicro(successor.GetUnixMicros()).UTC())
-	n.transferLeadership(successor)
-	return true
+}
+
+// buildClockEcho returns a reading that the peer's boot clock has passed by now. This node's may be 0.2% faster.
+func (n *Node) buildClockEcho(p *peer) int64 {
+	heldMicros := n.clock.host.BootMicros - p.peerStatusBootMicros
+	return p.peerStatus.GetBootMicros() + heldMicros - heldMicros/500
+}
+
+// observePeerClocks relies on the peer having read its clocks between the echoed time and now. A delay or a pause only widens the bounds.
+func (n *Node) observePeerClocks(p *peer) {
+	status, now := p.peerStatus, n.clock.host.BootMicros
+	p.peerStatusBootMicros, p.wallOffset = now, clocksync.Offset{}
+	if status.GetEchoedIncarnation() != n.recovery.incarnation {
+		return
+	}
+	earliest := min(status.GetEchoedBootMicros(), now)
+	p.wallOffset = clocksync.Offset{MinMicros: status.GetUnixMicros() - now, MaxMicros: status.GetUnixMicros() - earliest, IsKnown: true}
+
+	own, reading := &n.clock.steady, status.GetSteady()
+	isFromLeader := status.GetState() == replicapb.PeerStatus_STATE_LEADER && reading.GetTerm() == own.Term
+	if reading != nil && p.clusterID == n.clusterID && (reading.GetTerm() > own.Term || isFromLeader) && (n.role != raft.StateLeader || !own.IsKnown()) {
+		own.Follow(clocksync.Sample{
+			Origin: reading.GetOrigin(), Term: reading.GetTerm(), SteadyMicros: reading.GetSteadyMicros(), EarliestBootMicros: earliest, LatestBootMicros: now,
+		})
+	}
 }

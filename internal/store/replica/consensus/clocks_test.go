@@ -1,146 +1,111 @@
 package consensus
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/veltra-depots/ampgrant/internal/store/core/clocksync"
 )
 
-func TestLeadershipFollowsTheClocksOfTheMajority(t *testing.T) {
-	const hour = time.Hour
-	for name, test := range map[string]struct {
-		// clockErrors has the leader's first.
-		clockErrors           []time.Duration
-		expectedClockError    time.Duration
-		expectedElectionCount uint64
-	}{
-		"leader ahead":          {[]time.Duration{hour, 0, 0}, 0, 1},
-		"leader behind":         {[]time.Duration{-time.Second, 0, 0}, 0, 1},
-		"small difference":      {[]time.Duration{maxClockDifference, 0, 0}, maxClockDifference, 0},
-		"wrong follower":        {[]time.Duration{0, hour, 0}, 0, 0},
-		"leader has the median": {[]time.Duration{0, hour, -hour}, 0, 0},
-		"all clocks differ":     {[]time.Duration{hour, -hour, 0}, 0, 1},
-		"two members":           {[]time.Duration{hour, 0}, hour, 0},
-		"two of four":           {[]time.Duration{hour, hour, 0, 0}, hour, 0},
-		"two of five":           {[]time.Duration{hour, hour, 0, 0, 0}, 0, 1},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newScenario(t, len(test.clockErrors))
-			for index, m := range s.followers {
-				m.clockError = test.clockErrors[1+index]
-			}
-			require.Zero(t, s.countElections(electionTimeout, func() {}))
-			s.leader.clockError = test.clockErrors[0]
-			assert.Equal(t, test.expectedElectionCount, s.countElections(electionTimeout, func() {}))
-			assert.Equal(t, test.expectedClockError, s.findLeader().clockError)
-			assert.Zero(t, s.countElections(25*time.Second, func() {}))
-			s.write()
-		})
+// getSteadyError returns how far the machine's steady clock is ahead of the true time, at which each leader starts it.
+func (c *cluster) getSteadyError(m *machine) time.Duration {
+	return time.Duration(m.process.GetSteadyClock().Read(m.readClocks(c.now).BootMicros))*time.Microsecond - c.now
+}
+
+func TestSteadyClockIgnoresWallClocksAcrossFailovers(t *testing.T) {
+	s := newScenario(t, 3)
+	origin := s.leader.process.GetSteadyClock().Origin
+	for index := range 6 {
+		leader := s.findLeader()
+		for _, m := range s.machines {
+			m.clockError = s.drawDuration(48*time.Hour) - 24*time.Hour
+		}
+		if index%2 == 0 {
+			s.kill(leader)
+		} else {
+			s.cutPower(leader)
+		}
+		s.write()
+		assert.Equal(t, origin, s.findLeader().process.GetSteadyClock().Origin)
+		assert.InDelta(t, 0, s.getSteadyError(s.findLeader()), float64(time.Duration(index+1)*4*time.Millisecond))
+		s.start(leader)
+		s.waitUntilHealthy()
 	}
 }
 
-func TestLeaderProposesNothingAfterAStepOfItsClock(t *testing.T) {
+func TestWrongWallClockCausesNoElection(t *testing.T) {
 	s := newScenario(t, 3)
-	leader := s.leader.process
 	s.leader.clockError = 24 * time.Hour
-	leader.setClock(s.now)
-	require.ErrorIs(t, leader.Propose(leader.leadership.Term, []byte("dated a day ahead")), ErrNotLeader)
-	assert.Less(t, s.measureFailover(), heartbeatInterval)
+	assert.Zero(t, s.countElections(5*time.Second, s.write))
+	assert.Zero(t, s.getSteadyError(s.leader))
 }
 
-// Each member sees its own step one peer status before the others'.
-func TestStepOfAllClocksCausesAtMostOneTransferFromEachMember(t *testing.T) {
-	s := newScenario(t, 3)
-	for _, m := range s.machines {
-		m.clockError = time.Hour
+func TestSteadyClockSurvivesARestartOfAllProcesses(t *testing.T) {
+	for _, memberCount := range []int{1, 3} {
+		s := newScenario(t, memberCount)
+		origin := s.leader.process.GetSteadyClock().Origin
+		s.write()
+		s.kill(s.machines...)
+		s.runFor(time.Minute)
+		s.start(s.machines...)
+		s.write()
+		assert.Equal(t, origin, s.findLeader().process.GetSteadyClock().Origin)
+		assert.InDelta(t, 0, s.getSteadyError(s.findLeader()), float64(4*time.Millisecond))
+
+		s.cutPower(s.machines...)
+		s.start(s.machines...)
+		s.write()
+		assert.NotEqual(t, origin, s.findLeader().process.GetSteadyClock().Origin, "no clock outlives the reboot of all machines")
 	}
-	assert.LessOrEqual(t, s.countElections(electionTimeout, func() {}), uint64(3))
-	assert.Zero(t, s.countElections(25*time.Second, func() {}))
-	s.write()
 }
 
-func TestMemberWithAWrongClockIsNotTheNextLeader(t *testing.T) {
-	for index := range 2 {
-		for _, isGraceful := range []bool{false, true} {
-			s := newScenario(t, 3)
-			s.followers[index].clockError = time.Hour
-			s.runFor(electionTimeout)
-			if isGraceful {
-				s.leader.process.Drain()
-			} else {
-				s.kill(s.leader)
-			}
-			assert.Less(t, s.measureFailover(), 2*electionTimeout)
-			assert.Zero(t, s.findLeader().clockError)
+func TestFollowersCopyASlewInBothDirections(t *testing.T) {
+	for _, sign := range []int64{1, -1} {
+		s := newScenario(t, 3)
+		s.leader.process.SlewSteadyClock(s.leader.process.leadership.Term, sign*1_000_000)
+		s.runFor(40 * time.Second)
+		assert.Equal(t, time.Duration(sign)*20*time.Millisecond, s.getSteadyError(s.leader))
+		for _, m := range s.followers {
+			lag := s.getSteadyError(s.leader) - s.getSteadyError(m)
+			assert.True(t, lag >= -100*time.Microsecond && lag <= 3*time.Millisecond, "%s lags by %v", m.name, lag)
 		}
 	}
 }
 
-func TestLeaderWithAWrongClockServesWithoutASuitableSuccessor(t *testing.T) {
-	for name, injectFault := range map[string]func(*scenario){
-		"earlier release": func(s *scenario) {
-			s.followers[0].omitsClock = true
-			s.followers[0].process.SetClock(0, 0)
-		},
-		"no clients": func(s *scenario) { setClientCounts(s.leader, 2) },
-		"slow disks": func(s *scenario) {
-			s.followers[0].maxWriteLatency, s.followers[1].maxWriteLatency = 4*heartbeatInterval, 4*heartbeatInterval
-		},
-		"stalled state machines": func(s *scenario) {
-			s.followers[0].process.isApplierStalled, s.followers[1].process.isApplierStalled = true, true
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newScenario(t, 3)
-			injectFault(s)
-			require.Zero(t, s.countElections(time.Second, s.write))
-			s.leader.clockError = time.Hour
-			assert.Zero(t, s.countElections(5*time.Second, s.write))
-		})
+func TestMemberClocksBoundTheWallClocksOnASlowNetwork(t *testing.T) {
+	s := newScenario(t, 3)
+	s.network.minDelay = 40 * time.Millisecond
+	s.followers[0].clockError, s.followers[1].clockError = time.Hour, -time.Minute
+	s.runFor(time.Second)
+	host := s.leader.readClocks(s.now)
+	for _, clock := range s.leader.process.ListMemberClocks() {
+		expectedMicros := s.findMachine(clock.Name).clockError.Microseconds()
+		offset := clock.Offset.Subtract(host.UnixMicros - host.BootMicros)
+		assert.True(t, offset.IsKnown && offset.MinMicros <= expectedMicros && expectedMicros <= offset.MaxMicros, "%s: %+v", clock.Name, offset)
+		assert.Less(t, offset.MaxMicros-offset.MinMicros, (100 * time.Millisecond).Microseconds())
 	}
 }
 
-func TestFailedTransfersFromAWrongClockBackOff(t *testing.T) {
-	s := newScenario(t, 3)
-	s.network.isHeld = func(p packet) bool { return p.Raft.GetType() == raftpb.MsgTimeoutNow }
-	s.leader.clockError = time.Hour
-	var transferDuration time.Duration
-	s.runUntil(time.Minute, func() bool {
-		if s.leader.process.election.isTransferring {
-			transferDuration += stepInterval
-		}
-		return false
-	})
-	assert.InDelta(t, 3*electionTimeout, transferDuration, float64(electionTimeout/2), "transfers start at 0, 10 and 30 s")
-	s.write()
-}
-
-func TestDelaysAndPausesMakeNoClockWrong(t *testing.T) {
+// No fault may put a leader's clock ahead, or make a right wall clock seem wrong.
+func TestRandomFaultsNeverAdvanceTheSteadyClock(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount/4; seed++ {
 		s := newSchedule(seed)
-		s.network.isHeld = func(p packet) bool {
-			if p.PeerStatus.GetHasWrongClock() {
-				t.Fatalf("seed %d: %s reports a wrong clock at %v", seed, p.sender.machine.name, s.now)
+		s.checkStep = func() {
+			leader := s.findLeader()
+			if leader == nil || leader.process.isPaused(s.now) {
+				return
 			}
-			return false
+			require.LessOrEqual(t, s.getSteadyError(leader), time.Duration(0), "seed %d at %v", seed, s.now)
+			host := leader.readClocks(s.now)
+			var offsets []clocksync.Offset
+			for _, clock := range leader.process.ListMemberClocks() {
+				offsets = append(offsets, clock.Offset.Subtract(host.UnixMicros-host.BootMicros))
+			}
+			require.Zero(t, clocksync.FindMedian(offsets).GetDeviation(), "seed %d at %v", seed, s.now)
 		}
 		require.NoError(t, s.run(), "seed %d", seed)
-	}
-}
-
-func TestRandomFaultsWithWrongClocksLoseNothing(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+*seedCount/4; seed++ {
-		s := newSchedule(seed)
-		s.drawMachine().clockError, s.drawMachine().clockError = time.Hour, -time.Minute
-		require.NoError(t, s.run(), "seed %d", seed)
-		require.True(t, s.runUntil(healTimeout, func() bool {
-			// Only writes update the latency of a successor whose disk was slow.
-			s.runLoad(electionTimeout)
-			return slices.ContainsFunc(s.machines, func(m *machine) bool { return m.process.leadership.IsLeader && m.clockError == 0 })
-		}), "seed %d: the leader has a wrong clock\n%s", seed, s.describe())
 	}
 }

@@ -37,6 +37,8 @@ type cluster struct {
 	bypassRecovery bool
 	trace          io.Writer
 	proposalCount  int
+	// checkStep, if set, runs after each step.
+	checkStep func()
 }
 
 type network struct {
@@ -68,7 +70,7 @@ func newCluster(seed uint64, memberCount, spareCount int) *cluster {
 	}
 	addresses := map[string]string{}
 	for index := range memberCount + spareCount {
-		m := &machine{name: string(rune('A' + index)), maxWriteLatency: 2 * time.Millisecond}
+		m := &machine{name: string(rune('A' + index)), maxWriteLatency: 2 * time.Millisecond, bootTime: -time.Duration(index) * time.Hour}
 		c.machines = append(c.machines, m)
 		if index < memberCount {
 			addresses[m.name] = m.getAddress()
@@ -115,6 +117,7 @@ func (c *cluster) start(machines ...*machine) {
 			Logger:            &raft.DefaultLogger{Logger: log.New(c.trace, m.name+" ", 0)},
 		}, m.disk.Stored, m.mark)
 		requireSuccess("start node", err)
+		node.SetClocks(m.readClocks(c.now))
 		m.lastNode = node
 		m.process = &process{
 			Node: node, machine: m, startTime: c.now, nextTickTime: c.now + c.drawDuration(heartbeatInterval/ticksPerHeartbeat),
@@ -146,7 +149,7 @@ func (c *cluster) cutPower(machines ...*machine) {
 		if c.random.IntN(2) == 0 {
 			m.disk = m.syncedDisk
 		}
-		m.syncedDisk, m.mark = m.disk, nil
+		m.syncedDisk, m.mark, m.bootTime = m.disk, nil, c.now
 	}
 }
 
@@ -210,7 +213,7 @@ func (c *cluster) step() {
 	c.now += stepInterval
 	for _, m := range c.machines {
 		if m.process != nil {
-			m.process.setClock(c.now)
+			m.process.SetClocks(m.readClocks(c.now))
 		}
 	}
 	packets := c.network.packets
@@ -228,6 +231,9 @@ func (c *cluster) step() {
 		if m.process != nil && !m.process.isPaused(c.now) {
 			m.process.step(c)
 		}
+	}
+	if c.checkStep != nil {
+		c.checkStep()
 	}
 }
 

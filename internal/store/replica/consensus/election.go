@@ -120,7 +120,7 @@ func (n *Node) tickLeader() {
 	}
 	if successor != nil && (e.isDraining || getWriteLatency(successor)*slowDiskRatio < latency) {
 		n.transferLeadership(successor)
-	} else if !n.transferIfUnapplied() && !n.transferIfClockIsWrong() {
+	} else if !n.transferIfUnapplied() {
 		n.transferIfCutOff()
 	}
 }
@@ -161,14 +161,10 @@ func (n *Node) findSuccessor() *replicapb.PeerStatus {
 // findSuccessorAmong returns the peer status of the eligible live voter with the lowest
 // client deficit and then the fastest disk, or nil. Writes wait
 // during a transfer, so a voter that lags, or that has just failed to take over, is the last choice.
-// One with a wrong clock, which would transfer again, is the last but one.
 func (n *Node) findSuccessorAmong(isEligible func(*replicapb.PeerStatus) bool) *replicapb.PeerStatus {
 	estimateDelay := func(peerStatus *replicapb.PeerStatus) time.Duration {
 		if peerStatus.GetIsLagging() || peerStatus.GetRaftId() == n.election.transfereeID {
 			return getWriteLatency(peerStatus) + n.config.ElectionTimeout
-		}
-		if peerStatus.GetHasWrongClock() {
-			return getWriteLatency(peerStatus) + n.config.ElectionTimeout/2
 		}
 		return getWriteLatency(peerStatus)
 	}
@@ -249,16 +245,13 @@ func (n *Node) observeTermChange() {
 }
 
 // scheduleCampaign staggers the voters by name, one heartbeat interval apart, so
-// that the first attempt does not split the vote. One with a wrong clock goes last.
+// that the first attempt does not split the vote.
 func (n *Node) scheduleCampaign(delay time.Duration) {
 	delay += 2 * n.config.GetTickInterval()
 	for _, member := range n.log.getCommittedConfiguration().GetMembers() {
 		if member.GetName() < n.config.Name && member.GetVoterId() != n.leaderID {
 			delay += n.config.HeartbeatInterval
 		}
-	}
-	if n.hasWrongClock() {
-		delay += time.Duration(len(n.log.getCommittedConfiguration().GetMembers())-1) * n.config.HeartbeatInterval
 	}
 	n.election.campaignTime = n.now + delay
 }

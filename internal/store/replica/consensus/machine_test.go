@@ -19,9 +19,8 @@ type machine struct {
 	process         *process
 	// lastNode is the node of the current or last process.
 	lastNode *Node
-	// clockError is the error of the wall clock. omitsClock models a release that reports no clock.
-	clockError time.Duration
-	omitsClock bool
+	// clockError is the error of the wall clock, and bootTime the true time at which the boot clock read 0.
+	clockError, bootTime time.Duration
 }
 
 // diskImage is immutable, so a copy of it is a backup.
@@ -76,10 +75,9 @@ func (p *process) isPaused(now time.Duration) bool {
 	return now < p.resumeTime
 }
 
-func (p *process) setClock(now time.Duration) {
-	if !p.machine.omitsClock {
-		p.SetClock(now-p.startTime, time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC).Add(now+p.machine.clockError).UnixMicro())
-	}
+func (m *machine) readClocks(now time.Duration) HostClocks {
+	bootMicros := (now - m.bootTime).Microseconds()
+	return HostClocks{BootMicros: bootMicros, MonotonicMicros: bootMicros, UnixMicros: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC).Add(now + m.clockError).UnixMicro()}
 }
 
 func (p *process) step(c *cluster) {
@@ -190,6 +188,9 @@ func (p *process) runTask(c *cluster, task Task) {
 		}
 		p.leadership = *task.Leadership
 		c.checker.checkLeadership(p)
+		if p.leadership.IsLeader && !p.GetSteadyClock().IsKnown() {
+			p.StartSteadyClock(p.leadership.Term, p.leadership.Term, c.now.Microseconds())
+		}
 	default:
 		for _, entry := range task.Entries {
 			c.checker.checkEntry(p, entry)

@@ -108,6 +108,7 @@ func New(config Config, stored Stored, mark *replicapb.Mark) (*Node, error) {
 	if stored.Snapshot != nil {
 		n.restoreSnapshot(stored.Snapshot)
 	}
+	n.resumeSteadyClock(mark)
 	n.startRecovery(mark)
 	n.advance()
 	return n, nil
@@ -131,6 +132,7 @@ func (n *Node) GetLog() (snapshotIndex uint64, entries []*raftpb.Entry, err erro
 // Tick advances time by the tick interval.
 func (n *Node) Tick() {
 	n.now += n.config.GetTickInterval()
+	n.tickClock()
 	n.tickPeers()
 	n.continueRecovery()
 	if n.raft == nil {

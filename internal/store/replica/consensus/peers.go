@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/detector"
+	"github.com/veltra-depots/ampgrant/internal/store/core/clocksync"
 	"github.com/veltra-depots/ampgrant/internal/store/replica/replicapb"
 )
 
@@ -32,8 +33,10 @@ type peer struct {
 	nextEmptyAppendTime time.Duration
 	// timeout applies while the peer leads. It follows the delays of its peer statuses.
 	timeout detector.AdaptiveTimeout
-	// clockOffset outlasts peerStatus, so a failed member still counts in the comparison of clocks.
-	clockOffset clockOffset
+	// peerStatusBootMicros is this node's boot clock at the arrival of peerStatus, and
+	// wallOffset how far the peer's wall clock was then ahead of that clock.
+	peerStatusBootMicros int64
+	wallOffset           clocksync.Offset
 }
 
 type peerTable struct {
@@ -79,7 +82,7 @@ func (n *Node) ReceivePeerStatus(from, clusterID string, peerStatus *replicapb.P
 		n.peers.nextPeerStatusTime = n.now
 	}
 	p.clusterID, p.peerStatus, p.peerStatusTime = clusterID, peerStatus, n.now
-	p.clockOffset = n.measureClockOffset(peerStatus)
+	n.observePeerClocks(p)
 }
 
 // GetAddresses returns the address of each node that this one sends to. Besides
@@ -136,7 +139,7 @@ func (n *Node) tickPeers() {
 		peerStatus.IsLagging = isLagging
 		peerStatus.EchoedChallenge = n.peers.getOrAdd(name).peerStatus.GetChallenge()
 		peerStatus.EchoedIncarnation = n.peers.getOrAdd(name).peerStatus.GetIncarnation()
-		peerStatus.EchoedMonotonicMicros = n.peers.getOrAdd(name).peerStatus.GetMonotonicMicros()
+		peerStatus.EchoedBootMicros = n.buildClockEcho(n.peers.getOrAdd(name))
 		n.outbox = append(n.outbox, Message{To: name, PeerStatus: peerStatus})
 	}
 }
@@ -156,9 +159,9 @@ func (n *Node) buildPeerStatus() *replicapb.PeerStatus {
 		Version:            n.config.Version,
 		StateChecksum:      n.checksums.latest,
 		StableClientCounts: n.clients.counts.Stable,
-		UnixMicros:         n.clock.unixMicros,
-		MonotonicMicros:    n.clock.monotonicMicros,
-		HasWrongClock:      n.hasWrongClock(),
+		UnixMicros:         n.clock.host.UnixMicros,
+		BootMicros:         n.clock.host.BootMicros,
+		Steady:             n.readSteadyClock(),
 	}
 }
 

@@ -29,8 +29,7 @@ func (n *Node) Propose(term uint64, data []byte) error {
 		return errors.New("proposal data is empty")
 	}
 	p, entry := &n.proposals, &raftpb.Entry{Data: data}
-	// The caller has dated data by this node's clock, which may have stepped since the latest tick.
-	if !p.isServing || term != n.log.hardState.GetTerm() || n.election.isTransferring || n.transferIfClockIsWrong() {
+	if !p.isServing || term != n.log.hardState.GetTerm() || n.election.isTransferring {
 		return ErrNotLeader
 	}
 	if p.unappliedBytes > 0 && p.unappliedBytes+getEntryBytes(entry) > maxUnappliedBytes {

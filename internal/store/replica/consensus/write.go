@@ -86,6 +86,7 @@ func (n *Node) buildMark() *replicapb.Mark {
 		Term:      n.log.hardState.GetTerm(),
 		Vote:      n.log.hardState.GetVote(),
 		Last:      n.log.getLast(),
+		Steady:    n.readSteadyClock(),
 	}
 }
 

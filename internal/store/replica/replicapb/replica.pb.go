@@ -416,7 +416,8 @@ type Mark struct {
 	Vote      uint64   `protobuf:"varint,6,opt,name=vote,proto3" json:"vote,omitempty"`
 	Last      *EntryID `protobuf:"bytes,7,opt,name=last,proto3" json:"last,omitempty"`
 	// Set while a write overwrites last: a log with this entry is current too.
-	Replacement   *EntryID `protobuf:"bytes,8,opt,name=replacement,proto3" json:"replacement,omitempty"`
+	Replacement   *EntryID       `protobuf:"bytes,8,opt,name=replacement,proto3" json:"replacement,omitempty"`
+	Steady        *SteadyReading `protobuf:"bytes,9,opt,name=steady,proto3" json:"steady,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -507,6 +508,13 @@ func (x *Mark) GetReplacement() *EntryID {
 	return nil
 }
 
+func (x *Mark) GetSteady() *SteadyReading {
+	if x != nil {
+		return x.Steady
+	}
+	return nil
+}
+
 // PeerStatus is the state that each node reports to every other, outside Raft.
 type PeerStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -540,13 +548,13 @@ type PeerStatus struct {
 	StableClientCounts []uint32 `protobuf:"varint,15,rep,packed,name=stable_client_counts,json=stableClientCounts,proto3" json:"stable_client_counts,omitempty"`
 	// The receiver's incarnation, which shows that the sender listens at its member's address.
 	EchoedIncarnation uint64 `protobuf:"varint,16,opt,name=echoed_incarnation,json=echoedIncarnation,proto3" json:"echoed_incarnation,omitempty"`
-	// Simultaneous readings of the node's wall clock and monotonic clock. Releases up to version 3 send 0.
-	UnixMicros      int64 `protobuf:"varint,17,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"`
-	MonotonicMicros int64 `protobuf:"varint,18,opt,name=monotonic_micros,json=monotonicMicros,proto3" json:"monotonic_micros,omitempty"`
-	// The latest monotonic_micros from echoed_incarnation.
-	EchoedMonotonicMicros int64 `protobuf:"varint,19,opt,name=echoed_monotonic_micros,json=echoedMonotonicMicros,proto3" json:"echoed_monotonic_micros,omitempty"`
-	// The node's wall clock differs from those of a majority of the voters.
-	HasWrongClock bool `protobuf:"varint,20,opt,name=has_wrong_clock,json=hasWrongClock,proto3" json:"has_wrong_clock,omitempty"`
+	// Simultaneous readings of the node's wall clock and boot clock.
+	UnixMicros int64 `protobuf:"varint,17,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"`
+	BootMicros int64 `protobuf:"varint,18,opt,name=boot_micros,json=bootMicros,proto3" json:"boot_micros,omitempty"`
+	// A reading that the boot clock of echoed_incarnation had passed by then.
+	EchoedBootMicros int64 `protobuf:"varint,19,opt,name=echoed_boot_micros,json=echoedBootMicros,proto3" json:"echoed_boot_micros,omitempty"`
+	// Unset if the node has no copy of the steady clock.
+	Steady        *SteadyReading `protobuf:"bytes,21,opt,name=steady,proto3" json:"steady,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -700,25 +708,95 @@ func (x *PeerStatus) GetUnixMicros() int64 {
 	return 0
 }
 
-func (x *PeerStatus) GetMonotonicMicros() int64 {
+func (x *PeerStatus) GetBootMicros() int64 {
 	if x != nil {
-		return x.MonotonicMicros
+		return x.BootMicros
 	}
 	return 0
 }
 
-func (x *PeerStatus) GetEchoedMonotonicMicros() int64 {
+func (x *PeerStatus) GetEchoedBootMicros() int64 {
 	if x != nil {
-		return x.EchoedMonotonicMicros
+		return x.EchoedBootMicros
 	}
 	return 0
 }
 
-func (x *PeerStatus) GetHasWrongClock() bool {
+func (x *PeerStatus) GetSteady() *SteadyReading {
 	if x != nil {
-		return x.HasWrongClock
+		return x.Steady
 	}
-	return false
+	return nil
+}
+
+// SteadyReading is a node's copy of the steady clock; see package clocksync.
+type SteadyReading struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Origin       uint64                 `protobuf:"fixed64,1,opt,name=origin,proto3" json:"origin,omitempty"`
+	Term         uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	SteadyMicros int64                  `protobuf:"varint,3,opt,name=steady_micros,json=steadyMicros,proto3" json:"steady_micros,omitempty"`
+	// The node's boot clock at that reading.
+	BootMicros    int64 `protobuf:"varint,4,opt,name=boot_micros,json=bootMicros,proto3" json:"boot_micros,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SteadyReading) Reset() {
+	*x = SteadyReading{}
+	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SteadyReading) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SteadyReading) ProtoMessage() {}
+
+func (x *SteadyReading) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SteadyReading.ProtoReflect.Descriptor instead.
+func (*SteadyReading) Descriptor() ([]byte, []int) {
+	return file_ampgrant_replica_v1_replica_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SteadyReading) GetOrigin() uint64 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
+func (x *SteadyReading) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *SteadyReading) GetSteadyMicros() int64 {
+	if x != nil {
+		return x.SteadyMicros
+	}
+	return 0
+}
+
+func (x *SteadyReading) GetBootMicros() int64 {
+	if x != nil {
+		return x.BootMicros
+	}
+	return 0
 }
 
 // StateChecksum covers the state machine after one proposal.
@@ -732,7 +810,7 @@ type StateChecksum struct {
 
 func (x *StateChecksum) Reset() {
 	*x = StateChecksum{}
-	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[7]
+	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +822,7 @@ func (x *StateChecksum) String() string {
 func (*StateChecksum) ProtoMessage() {}
 
 func (x *StateChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[7]
+	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +835,7 @@ func (x *StateChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateChecksum.ProtoReflect.Descriptor instead.
 func (*StateChecksum) Descriptor() ([]byte, []int) {
-	return file_ampgrant_replica_v1_replica_proto_rawDescGZIP(), []int{7}
+	return file_ampgrant_replica_v1_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StateChecksum) GetProposalId() uint64 {
@@ -788,7 +866,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[8]
+	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +878,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[8]
+	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +891,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_ampgrant_replica_v1_replica_proto_rawDescGZIP(), []int{8}
+	return file_ampgrant_replica_v1_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Envelope) GetClusterId() string {
@@ -849,7 +927,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[9]
+	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +939,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[9]
+	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +952,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_ampgrant_replica_v1_replica_proto_rawDescGZIP(), []int{9}
+	return file_ampgrant_replica_v1_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotChunk) GetEnvelope() *Envelope {
@@ -899,7 +977,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[10]
+	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +989,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[10]
+	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +1002,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_ampgrant_replica_v1_replica_proto_rawDescGZIP(), []int{10}
+	return file_ampgrant_replica_v1_replica_proto_rawDescGZIP(), []int{11}
 }
 
 var File_ampgrant_replica_v1_replica_proto protoreflect.FileDescriptor
@@ -955,7 +1033,7 @@ const file_ampgrant_replica_v1_replica_proto_rawDesc = "" +
 	"\t_checksum\"\x8c\x01\n" +
 	"\x0eSnapshotHeader\x120\n" +
 	"\x04last\x18\x01 \x01(\v2\x1c.ampgrant.replica.v1.EntryIDR\x04last\x12H\n" +
-	"\rconfiguration\x18\x02 \x01(\v2\".ampgrant.replica.v1.ConfigurationR\rconfiguration\"\x98\x02\n" +
+	"\rconfiguration\x18\x02 \x01(\v2\".ampgrant.replica.v1.ConfigurationR\rconfiguration\"\xd4\x02\n" +
 	"\x04Mark\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\tR\x06bootId\x12\x1d\n" +
@@ -965,7 +1043,8 @@ const file_ampgrant_replica_v1_replica_proto_rawDesc = "" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x06 \x01(\x04R\x04vote\x120\n" +
 	"\x04last\x18\a \x01(\v2\x1c.ampgrant.replica.v1.EntryIDR\x04last\x12>\n" +
-	"\vreplacement\x18\b \x01(\v2\x1c.ampgrant.replica.v1.EntryIDR\vreplacement\"\xff\a\n" +
+	"\vreplacement\x18\b \x01(\v2\x1c.ampgrant.replica.v1.EntryIDR\vreplacement\x12:\n" +
+	"\x06steady\x18\t \x01(\v2\".ampgrant.replica.v1.SteadyReadingR\x06steady\"\x85\b\n" +
 	"\n" +
 	"PeerStatus\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12;\n" +
@@ -988,10 +1067,11 @@ const file_ampgrant_replica_v1_replica_proto_rawDesc = "" +
 	"\x14stable_client_counts\x18\x0f \x03(\rR\x12stableClientCounts\x12-\n" +
 	"\x12echoed_incarnation\x18\x10 \x01(\x04R\x11echoedIncarnation\x12\x1f\n" +
 	"\vunix_micros\x18\x11 \x01(\x03R\n" +
-	"unixMicros\x12)\n" +
-	"\x10monotonic_micros\x18\x12 \x01(\x03R\x0fmonotonicMicros\x126\n" +
-	"\x17echoed_monotonic_micros\x18\x13 \x01(\x03R\x15echoedMonotonicMicros\x12&\n" +
-	"\x0fhas_wrong_clock\x18\x14 \x01(\bR\rhasWrongClock\"\x95\x01\n" +
+	"unixMicros\x12\x1f\n" +
+	"\vboot_micros\x18\x12 \x01(\x03R\n" +
+	"bootMicros\x12,\n" +
+	"\x12echoed_boot_micros\x18\x13 \x01(\x03R\x10echoedBootMicros\x12:\n" +
+	"\x06steady\x18\x15 \x01(\v2\".ampgrant.replica.v1.SteadyReadingR\x06steady\"\x95\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10STATE_RECOVERING\x10\x01\x12\x11\n" +
@@ -999,7 +1079,13 @@ const file_ampgrant_replica_v1_replica_proto_rawDesc = "" +
 	"\x0eSTATE_FOLLOWER\x10\x03\x12\x13\n" +
 	"\x0fSTATE_CANDIDATE\x10\x04\x12\x10\n" +
 	"\fSTATE_LEADER\x10\x05\x12\x11\n" +
-	"\rSTATE_REMOVED\x10\x06\"F\n" +
+	"\rSTATE_REMOVED\x10\x06J\x04\b\x14\x10\x15\"\x81\x01\n" +
+	"\rSteadyReading\x12\x16\n" +
+	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12#\n" +
+	"\rsteady_micros\x18\x03 \x01(\x03R\fsteadyMicros\x12\x1f\n" +
+	"\vboot_micros\x18\x04 \x01(\x03R\n" +
+	"bootMicros\"F\n" +
 	"\rStateChecksum\x12\x1f\n" +
 	"\vproposal_id\x18\x01 \x01(\x04R\n" +
 	"proposalId\x12\x14\n" +
@@ -1028,7 +1114,7 @@ func file_ampgrant_replica_v1_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_ampgrant_replica_v1_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ampgrant_replica_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_ampgrant_replica_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_ampgrant_replica_v1_replica_proto_goTypes = []any{
 	(PeerStatus_State)(0),  // 0: ampgrant.replica.v1.PeerStatus.State
 	(*Member)(nil),         // 1: ampgrant.replica.v1.Member
@@ -1038,10 +1124,11 @@ var file_ampgrant_replica_v1_replica_proto_goTypes = []any{
 	(*SnapshotHeader)(nil), // 5: ampgrant.replica.v1.SnapshotHeader
 	(*Mark)(nil),           // 6: ampgrant.replica.v1.Mark
 	(*PeerStatus)(nil),     // 7: ampgrant.replica.v1.PeerStatus
-	(*StateChecksum)(nil),  // 8: ampgrant.replica.v1.StateChecksum
-	(*Envelope)(nil),       // 9: ampgrant.replica.v1.Envelope
-	(*SnapshotChunk)(nil),  // 10: ampgrant.replica.v1.SnapshotChunk
-	(*Receipt)(nil),        // 11: ampgrant.replica.v1.Receipt
+	(*SteadyReading)(nil),  // 8: ampgrant.replica.v1.SteadyReading
+	(*StateChecksum)(nil),  // 9: ampgrant.replica.v1.StateChecksum
+	(*Envelope)(nil),       // 10: ampgrant.replica.v1.Envelope
+	(*SnapshotChunk)(nil),  // 11: ampgrant.replica.v1.SnapshotChunk
+	(*Receipt)(nil),        // 12: ampgrant.replica.v1.Receipt
 }
 var file_ampgrant_replica_v1_replica_proto_depIdxs = []int32{
 	1,  // 0: ampgrant.replica.v1.Configuration.members:type_name -> ampgrant.replica.v1.Member
@@ -1049,17 +1136,19 @@ var file_ampgrant_replica_v1_replica_proto_depIdxs = []int32{
 	2,  // 2: ampgrant.replica.v1.SnapshotHeader.configuration:type_name -> ampgrant.replica.v1.Configuration
 	3,  // 3: ampgrant.replica.v1.Mark.last:type_name -> ampgrant.replica.v1.EntryID
 	3,  // 4: ampgrant.replica.v1.Mark.replacement:type_name -> ampgrant.replica.v1.EntryID
-	0,  // 5: ampgrant.replica.v1.PeerStatus.state:type_name -> ampgrant.replica.v1.PeerStatus.State
-	3,  // 6: ampgrant.replica.v1.PeerStatus.last:type_name -> ampgrant.replica.v1.EntryID
-	2,  // 7: ampgrant.replica.v1.PeerStatus.configurations:type_name -> ampgrant.replica.v1.Configuration
-	8,  // 8: ampgrant.replica.v1.PeerStatus.state_checksum:type_name -> ampgrant.replica.v1.StateChecksum
-	7,  // 9: ampgrant.replica.v1.Envelope.peer_status:type_name -> ampgrant.replica.v1.PeerStatus
-	9,  // 10: ampgrant.replica.v1.SnapshotChunk.envelope:type_name -> ampgrant.replica.v1.Envelope
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	8,  // 5: ampgrant.replica.v1.Mark.steady:type_name -> ampgrant.replica.v1.SteadyReading
+	0,  // 6: ampgrant.replica.v1.PeerStatus.state:type_name -> ampgrant.replica.v1.PeerStatus.State
+	3,  // 7: ampgrant.replica.v1.PeerStatus.last:type_name -> ampgrant.replica.v1.EntryID
+	2,  // 8: ampgrant.replica.v1.PeerStatus.configurations:type_name -> ampgrant.replica.v1.Configuration
+	9,  // 9: ampgrant.replica.v1.PeerStatus.state_checksum:type_name -> ampgrant.replica.v1.StateChecksum
+	8,  // 10: ampgrant.replica.v1.PeerStatus.steady:type_name -> ampgrant.replica.v1.SteadyReading
+	7,  // 11: ampgrant.replica.v1.Envelope.peer_status:type_name -> ampgrant.replica.v1.PeerStatus
+	10, // 12: ampgrant.replica.v1.SnapshotChunk.envelope:type_name -> ampgrant.replica.v1.Envelope
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_replica_v1_replica_proto_init() }
@@ -1074,7 +1163,7 @@ func file_ampgrant_replica_v1_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_replica_v1_replica_proto_rawDesc), len(file_ampgrant_replica_v1_replica_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -138,6 +138,7 @@ func (m *Mark) CloneVT() *Mark {
 	r.Vote = m.Vote
 	r.Last = m.Last.CloneVT()
 	r.Replacement = m.Replacement.CloneVT()
+	r.Steady = m.Steady.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -169,9 +170,9 @@ func (m *PeerStatus) CloneVT() *PeerStatus {
 	r.IsLagging = m.IsLagging
 	r.EchoedIncarnation = m.EchoedIncarnation
 	r.UnixMicros = m.UnixMicros
-	r.MonotonicMicros = m.MonotonicMicros
-	r.EchoedMonotonicMicros = m.EchoedMonotonicMicros
-	r.HasWrongClock = m.HasWrongClock
+	r.BootMicros = m.BootMicros
+	r.EchoedBootMicros = m.EchoedBootMicros
+	r.Steady = m.Steady.CloneVT()
 	if rhs := m.Configurations; rhs != nil {
 		tmpContainer := make([]*Configuration, len(rhs))
 		for k, v := range rhs {
@@ -192,6 +193,26 @@ func (m *PeerStatus) CloneVT() *PeerStatus {
 }
 
 func (m *PeerStatus) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *SteadyReading) CloneVT() *SteadyReading {
+	if m == nil {
+		return (*SteadyReading)(nil)
+	}
+	r := new(SteadyReading)
+	r.Origin = m.Origin
+	r.Term = m.Term
+	r.SteadyMicros = m.SteadyMicros
+	r.BootMicros = m.BootMicros
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *SteadyReading) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -454,6 +475,9 @@ func (this *Mark) EqualVT(that *Mark) bool {
 	if !this.Replacement.EqualVT(that.Replacement) {
 		return false
 	}
+	if !this.Steady.EqualVT(that.Steady) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -541,13 +565,13 @@ func (this *PeerStatus) EqualVT(that *PeerStatus) bool {
 	if this.UnixMicros != that.UnixMicros {
 		return false
 	}
-	if this.MonotonicMicros != that.MonotonicMicros {
+	if this.BootMicros != that.BootMicros {
 		return false
 	}
-	if this.EchoedMonotonicMicros != that.EchoedMonotonicMicros {
+	if this.EchoedBootMicros != that.EchoedBootMicros {
 		return false
 	}
-	if this.HasWrongClock != that.HasWrongClock {
+	if !this.Steady.EqualVT(that.Steady) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -555,6 +579,34 @@ func (this *PeerStatus) EqualVT(that *PeerStatus) bool {
 
 func (this *PeerStatus) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*PeerStatus)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *SteadyReading) EqualVT(that *SteadyReading) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Origin != that.Origin {
+		return false
+	}
+	if this.Term != that.Term {
+		return false
+	}
+	if this.SteadyMicros != that.SteadyMicros {
+		return false
+	}
+	if this.BootMicros != that.BootMicros {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *SteadyReading) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*SteadyReading)
 	if !ok {
 		return false
 	}
@@ -957,6 +1009,16 @@ func (m *Mark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Steady != nil {
+		size, err := m.Steady.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4a
+	}
 	if m.Replacement != nil {
 		size, err := m.Replacement.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1044,27 +1106,27 @@ func (m *PeerStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.HasWrongClock {
-		i--
-		if m.HasWrongClock {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
+	if m.Steady != nil {
+		size, err := m.Steady.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x1
 		i--
-		dAtA[i] = 0xa0
+		dAtA[i] = 0xaa
 	}
-	if m.EchoedMonotonicMicros != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoedMonotonicMicros))
+	if m.EchoedBootMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoedBootMicros))
 		i--
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0x98
 	}
-	if m.MonotonicMicros != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MonotonicMicros))
+	if m.BootMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BootMicros))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -1205,6 +1267,60 @@ func (m *PeerStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Incarnation))
 		i--
 		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *SteadyReading) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *SteadyReading) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SteadyReading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BootMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BootMicros))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.SteadyMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SteadyMicros))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.Term != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Term))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Origin != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Origin))
+		i--
+		dAtA[i] = 0x9
 	}
 	return len(dAtA) - i, nil
 }
@@ -1537,6 +1653,10 @@ func (m *Mark) SizeVT() (n int) {
 		l = m.Replacement.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Steady != nil {
+		l = m.Steady.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1607,14 +1727,37 @@ func (m *PeerStatus) SizeVT() (n int) {
 	if m.UnixMicros != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnixMicros))
 	}
-	if m.MonotonicMicros != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.MonotonicMicros))
+	if m.BootMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BootMicros))
 	}
-	if m.EchoedMonotonicMicros != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.EchoedMonotonicMicros))
+	if m.EchoedBootMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EchoedBootMicros))
 	}
-	if m.HasWrongClock {
-		n += 3
+	if m.Steady != nil {
+		l = m.Steady.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *SteadyReading) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Origin != 0 {
+		n += 9
+	}
+	if m.Term != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Term))
+	}
+	if m.SteadyMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SteadyMicros))
+	}
+	if m.BootMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BootMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2583,6 +2726,42 @@ func (m *Mark) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Steady", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Steady == nil {
+				m.Steady = &SteadyReading{}
+			}
+			if err := m.Steady.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3068,9 +3247,9 @@ func (m *PeerStatus) UnmarshalVT(dAtA []byte) error {
 			}
 		case 18:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MonotonicMicros", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BootMicros", wireType)
 			}
-			m.MonotonicMicros = 0
+			m.BootMicros = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3080,16 +3259,16 @@ func (m *PeerStatus) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.MonotonicMicros |= int64(b&0x7F) << shift
+				m.BootMicros |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 19:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EchoedMonotonicMicros", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoedBootMicros", wireType)
 			}
-			m.EchoedMonotonicMicros = 0
+			m.EchoedBootMicros = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3099,16 +3278,113 @@ func (m *PeerStatus) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.EchoedMonotonicMicros |= int64(b&0x7F) << shift
+				m.EchoedBootMicros |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-		case 20:
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Steady", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Steady == nil {
+				m.Steady = &SteadyReading{}
+			}
+			if err := m.Steady.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *SteadyReading) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: SteadyReading: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: SteadyReading: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Origin", wireType)
+			}
+			m.Origin = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Origin = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasWrongClock", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Term", wireType)
 			}
-			var v int
+			m.Term = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3118,12 +3394,49 @@ func (m *PeerStatus) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Term |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.HasWrongClock = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SteadyMicros", wireType)
+			}
+			m.SteadyMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SteadyMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BootMicros", wireType)
+			}
+			m.BootMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BootMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
