@@ -90,7 +90,7 @@ type BillingChange_Action int32
 
 const (
 	BillingChange_ACTION_UNSPECIFIED BillingChange_Action = 0
-	// Returns rejected messages to their places in the queue.
+	// Returns rejected messages to the queue, in their original order.
 	BillingChange_ACTION_RETRY            BillingChange_Action = 1
 	BillingChange_ACTION_DISCARD_REJECTED BillingChange_Action = 2
 	// Ends the hold that follows a restore.
@@ -151,9 +151,9 @@ const (
 	BillingQuery_KIND_QUEUES   BillingQuery_Kind = 1
 	BillingQuery_KIND_PENDING  BillingQuery_Kind = 2
 	BillingQuery_KIND_REJECTED BillingQuery_Kind = 3
-	// Messages that were delivered, and are possibly duplicated.
+	// Messages that were delivered and are possibly duplicated, in that order and without payloads.
 	BillingQuery_KIND_DUPLICATES BillingQuery_Kind = 4
-	// The audit records after the number after_sequence.
+	// The audit records.
 	BillingQuery_KIND_CHANGES BillingQuery_Kind = 5
 )
 
@@ -1754,7 +1754,7 @@ type BillingQuery struct {
 	Caller *Caller                `protobuf:"bytes,2,opt,name=caller,proto3" json:"caller,omitempty"`
 	// If not empty, selects one charger.
 	ChargerId string `protobuf:"bytes,3,opt,name=charger_id,json=chargerId,proto3" json:"charger_id,omitempty"`
-	// The end of the previous page.
+	// From the previous page.
 	AfterChargerId string `protobuf:"bytes,4,opt,name=after_charger_id,json=afterChargerId,proto3" json:"after_charger_id,omitempty"`
 	AfterSequence  uint64 `protobuf:"varint,5,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
 	Limit          uint32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
@@ -1835,12 +1835,15 @@ func (x *BillingQuery) GetLimit() uint32 {
 }
 
 type BillingPage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Summary       *BillingSummary        `protobuf:"bytes,1,opt,name=summary,proto3" json:"summary,omitempty"`
-	Queues        []*BillingQueue        `protobuf:"bytes,2,rep,name=queues,proto3" json:"queues,omitempty"`
-	Messages      []*BillingMessage      `protobuf:"bytes,3,rep,name=messages,proto3" json:"messages,omitempty"`
-	Changes       []*BillingChangeRecord `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
-	HasMore       bool                   `protobuf:"varint,5,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Summary  *BillingSummary        `protobuf:"bytes,1,opt,name=summary,proto3" json:"summary,omitempty"`
+	Queues   []*BillingQueue        `protobuf:"bytes,2,rep,name=queues,proto3" json:"queues,omitempty"`
+	Messages []*BillingMessage      `protobuf:"bytes,3,rep,name=messages,proto3" json:"messages,omitempty"`
+	Changes  []*BillingChangeRecord `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
+	// If has_more, the next page starts after these.
+	HasMore       bool   `protobuf:"varint,5,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	LastChargerId string `protobuf:"bytes,6,opt,name=last_charger_id,json=lastChargerId,proto3" json:"last_charger_id,omitempty"`
+	LastSequence  uint64 `protobuf:"varint,7,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1908,6 +1911,20 @@ func (x *BillingPage) GetHasMore() bool {
 		return x.HasMore
 	}
 	return false
+}
+
+func (x *BillingPage) GetLastChargerId() string {
+	if x != nil {
+		return x.LastChargerId
+	}
+	return ""
+}
+
+func (x *BillingPage) GetLastSequence() uint64 {
+	if x != nil {
+		return x.LastSequence
+	}
+	return 0
 }
 
 type BillingSummary struct {
@@ -2206,13 +2223,15 @@ const file_ampgrant_wire_v1_billing_proto_rawDesc = "" +
 	"\fKIND_PENDING\x10\x02\x12\x11\n" +
 	"\rKIND_REJECTED\x10\x03\x12\x13\n" +
 	"\x0fKIND_DUPLICATES\x10\x04\x12\x10\n" +
-	"\fKIND_CHANGES\x10\x05\"\x9b\x02\n" +
+	"\fKIND_CHANGES\x10\x05\"\xe8\x02\n" +
 	"\vBillingPage\x12:\n" +
 	"\asummary\x18\x01 \x01(\v2 .ampgrant.wire.v1.BillingSummaryR\asummary\x126\n" +
 	"\x06queues\x18\x02 \x03(\v2\x1e.ampgrant.wire.v1.BillingQueueR\x06queues\x12<\n" +
 	"\bmessages\x18\x03 \x03(\v2 .ampgrant.wire.v1.BillingMessageR\bmessages\x12?\n" +
 	"\achanges\x18\x04 \x03(\v2%.ampgrant.wire.v1.BillingChangeRecordR\achanges\x12\x19\n" +
-	"\bhas_more\x18\x05 \x01(\bR\ahasMore\"\xd8\x01\n" +
+	"\bhas_more\x18\x05 \x01(\bR\ahasMore\x12&\n" +
+	"\x0flast_charger_id\x18\x06 \x01(\tR\rlastChargerId\x12#\n" +
+	"\rlast_sequence\x18\a \x01(\x04R\flastSequence\"\xd8\x01\n" +
 	"\x0eBillingSummary\x127\n" +
 	"\x06totals\x18\x01 \x01(\v2\x1f.ampgrant.wire.v1.BillingTotalsR\x06totals\x12\x1f\n" +
 	"\vquota_bytes\x18\x02 \x01(\x04R\n" +

@@ -538,6 +538,8 @@ func (m *BillingPage) CloneVT() *BillingPage {
 	r := new(BillingPage)
 	r.Summary = m.Summary.CloneVT()
 	r.HasMore = m.HasMore
+	r.LastChargerId = m.LastChargerId
+	r.LastSequence = m.LastSequence
 	if rhs := m.Queues; rhs != nil {
 		tmpContainer := make([]*BillingQueue, len(rhs))
 		for k, v := range rhs {
@@ -1524,6 +1526,12 @@ func (this *BillingPage) EqualVT(that *BillingPage) bool {
 		}
 	}
 	if this.HasMore != that.HasMore {
+		return false
+	}
+	if this.LastChargerId != that.LastChargerId {
+		return false
+	}
+	if this.LastSequence != that.LastSequence {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3080,6 +3088,18 @@ func (m *BillingPage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastSequence))
+		i--
+		dAtA[i] = 0x38
+	}
+	if len(m.LastChargerId) > 0 {
+		i -= len(m.LastChargerId)
+		copy(dAtA[i:], m.LastChargerId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LastChargerId)))
+		i--
+		dAtA[i] = 0x32
+	}
 	if m.HasMore {
 		i--
 		if m.HasMore {
@@ -3901,6 +3921,13 @@ func (m *BillingPage) SizeVT() (n int) {
 	}
 	if m.HasMore {
 		n += 2
+	}
+	l = len(m.LastChargerId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LastSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7793,6 +7820,57 @@ func (m *BillingPage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasMore = bool(v != 0)
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastChargerId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastChargerId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastSequence", wireType)
+			}
+			m.LastSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

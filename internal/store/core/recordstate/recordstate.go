@@ -1,0 +1,84 @@
+// Package recordstate applies the record store's log entries to its collections and its billing outbox.
+package recordstate
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/collection"
+	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
+	"github.com/veltra-depots/ampgrant/internal/store/core/outbox"
+)
+
+// FormatVersion is that of the entries, the keys and the exports.
+const FormatVersion = 1
+
+// CheckVersion refuses data of a later release.
+func CheckVersion(subject string, formatVersion uint32) error {
+	if formatVersion == 0 || formatVersion > FormatVersion {
+		return fmt.Errorf("%s has format_version %d; this program reads up to version %d", subject, formatVersion, FormatVersion)
+	}
+	return nil
+}
+
+// Validate must accept a command before it is proposed.
+func Validate(command *wire.RecordCommand) error {
+	switch {
+	case command.GetBatch() != nil:
+		return collection.Validate(command.GetBatch())
+	case command.GetBilling() != nil:
+		return outbox.Validate(command.GetBilling())
+	}
+	return errors.New("the command is of a kind that this build does not know")
+}
+
+// AddsData reports whether command should be refused while the disk is nearly full.
+func AddsData(command *wire.RecordCommand) bool {
+	for _, mutation := range command.GetBatch().GetMutations() {
+		if len(mutation.Value) > 0 {
+			return true
+		}
+	}
+	return command.GetBilling().GetAppendMessage() != nil || command.GetBilling().GetImportMessages() != nil
+}
+
+// Effects is the output of one entry.
+type Effects struct {
+	// Results has one element for each command.
+	Results []*wire.RecordResult
+	// Billing is for outbox.Index.Update.
+	Billing []outbox.Effects
+}
+
+// Apply applies entry. After an error, store may hold a part of it.
+func Apply(store kv.Writer, entry *wire.RecordEntry) (Effects, error) {
+	effects := Effects{Results: make([]*wire.RecordResult, len(entry.Commands))}
+	if err := CheckVersion("the record entry", entry.FormatVersion); err != nil {
+		return effects, err
+	}
+	environment := outbox.Environment{UnixMicros: entry.UnixMicros, QuotaBytes: entry.BillingQuotaBytes}
+	for index, command := range entry.Commands {
+		var err error
+		if batch := command.GetBatch(); batch != nil {
+			effects.Results[index], err = applyBatch(store, batch)
+		} else if billing := command.GetBilling(); billing != nil {
+			var billingEffects outbox.Effects
+			billingEffects, err = outbox.Apply(store, environment, billing)
+			effects.Results[index], effects.Billing = billingEffects.Result, append(effects.Billing, billingEffects)
+		} else {
+			err = Validate(command)
+		}
+		if err != nil {
+			return effects, fmt.Errorf("commands[%d] of record entry %d: %w", index, entry.Number, err)
+		}
+	}
+	return effects, nil
+}
+
+func applyBatch(store kv.Writer, batch *wire.RecordBatch) (*wire.RecordResult, error) {
+	if isApplied, err := collection.Apply(store, batch); !isApplied {
+		return &wire.RecordResult{Code: wire.RecordResult_CODE_CONDITION_FAILED, Message: "collection " + batch.Collection}, err
+	}
+	return &wire.RecordResult{}, nil
+}
