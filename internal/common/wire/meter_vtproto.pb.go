@@ -39,6 +39,11 @@ func (m *Reading) CloneVT() *Reading {
 		tmpVal := *rhs
 		r.Sequence = &tmpVal
 	}
+	if rhs := m.PeakAmps; rhs != nil {
+		tmpContainer := make([]int32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.PeakAmps = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -59,10 +64,15 @@ func (m *BaseLoadReport) CloneVT() *BaseLoadReport {
 	r.Source = m.Source
 	r.AgeMs = m.AgeMs
 	r.IsAboveMax = m.IsAboveMax
+	r.PeakAmps = m.PeakAmps
 	if rhs := m.Amps; rhs != nil {
 		tmpContainer := make([]int32, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Amps = tmpContainer
+	}
+	if rhs := m.OverloadBoundAmps; rhs != nil {
+		tmpVal := *rhs
+		r.OverloadBoundAmps = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -129,6 +139,15 @@ func (this *Reading) EqualVT(that *Reading) bool {
 	if this.IsStale != that.IsStale {
 		return false
 	}
+	if len(this.PeakAmps) != len(that.PeakAmps) {
+		return false
+	}
+	for i, vx := range this.PeakAmps {
+		vy := that.PeakAmps[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -164,6 +183,12 @@ func (this *BaseLoadReport) EqualVT(that *BaseLoadReport) bool {
 		return false
 	}
 	if this.IsAboveMax != that.IsAboveMax {
+		return false
+	}
+	if this.PeakAmps != that.PeakAmps {
+		return false
+	}
+	if p, q := this.OverloadBoundAmps, that.OverloadBoundAmps; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -228,6 +253,27 @@ func (m *Reading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.PeakAmps) > 0 {
+		var pksize2 int
+		for _, num := range m.PeakAmps {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num1 := range m.PeakAmps {
+			num := uint64(num1)
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x4a
+	}
 	if m.IsStale {
 		i--
 		if m.IsStale {
@@ -259,23 +305,23 @@ func (m *Reading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x20
 	}
 	if len(m.Amps) > 0 {
-		var pksize2 int
+		var pksize4 int
 		for _, num := range m.Amps {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize2
-		j1 := i
+		i -= pksize4
+		j3 := i
 		for _, num1 := range m.Amps {
 			num := uint64(num1)
 			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j1++
+				j3++
 			}
-			dAtA[j1] = uint8(num)
-			j1++
+			dAtA[j3] = uint8(num)
+			j3++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0x1a
 	}
@@ -325,6 +371,16 @@ func (m *BaseLoadReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OverloadBoundAmps != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.OverloadBoundAmps))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.PeakAmps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeakAmps))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.IsAboveMax {
 		i--
@@ -456,6 +512,13 @@ func (m *Reading) SizeVT() (n int) {
 	if m.IsStale {
 		n += 2
 	}
+	if len(m.PeakAmps) > 0 {
+		l = 0
+		for _, e := range m.PeakAmps {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -485,6 +548,12 @@ func (m *BaseLoadReport) SizeVT() (n int) {
 	}
 	if m.IsAboveMax {
 		n += 2
+	}
+	if m.PeakAmps != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PeakAmps))
+	}
+	if m.OverloadBoundAmps != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.OverloadBoundAmps))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -772,6 +841,82 @@ func (m *Reading) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsStale = bool(v != 0)
+		case 9:
+			if wireType == 0 {
+				var v int32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= int32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.PeakAmps = append(m.PeakAmps, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.PeakAmps) == 0 {
+					m.PeakAmps = make([]int32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= int32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.PeakAmps = append(m.PeakAmps, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeakAmps", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -989,6 +1134,45 @@ func (m *BaseLoadReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsAboveMax = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeakAmps", wireType)
+			}
+			m.PeakAmps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeakAmps |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OverloadBoundAmps", wireType)
+			}
+			var v int32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OverloadBoundAmps = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -24,6 +24,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type OcppModel_Output int32
+
+const (
+	OcppModel_OUTPUT_DC OcppModel_Output = 0
+	OcppModel_OUTPUT_AC OcppModel_Output = 1
+	// The topology does not say. The charger is limited like an AC one.
+	OcppModel_OUTPUT_UNSTATED OcppModel_Output = 2
+)
+
+// Enum value maps for OcppModel_Output.
+var (
+	OcppModel_Output_name = map[int32]string{
+		0: "OUTPUT_DC",
+		1: "OUTPUT_AC",
+		2: "OUTPUT_UNSTATED",
+	}
+	OcppModel_Output_value = map[string]int32{
+		"OUTPUT_DC":       0,
+		"OUTPUT_AC":       1,
+		"OUTPUT_UNSTATED": 2,
+	}
+)
+
+func (x OcppModel_Output) Enum() *OcppModel_Output {
+	p := new(OcppModel_Output)
+	*p = x
+	return p
+}
+
+func (x OcppModel_Output) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (OcppModel_Output) Descriptor() protoreflect.EnumDescriptor {
+	return file_ampgrant_wire_v1_model_proto_enumTypes[0].Descriptor()
+}
+
+func (OcppModel_Output) Type() protoreflect.EnumType {
+	return &file_ampgrant_wire_v1_model_proto_enumTypes[0]
+}
+
+func (x OcppModel_Output) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use OcppModel_Output.Descriptor instead.
+func (OcppModel_Output) EnumDescriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_model_proto_rawDescGZIP(), []int{3, 0}
+}
+
 type Depot struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Id             string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -33,9 +83,11 @@ type Depot struct {
 	Circuits       []*Circuit             `protobuf:"bytes,5,rep,name=circuits,proto3" json:"circuits,omitempty"`
 	Chargers       []*Charger             `protobuf:"bytes,6,rep,name=chargers,proto3" json:"chargers,omitempty"`
 	// 0 for the default, so that a depot stored without the field is unchanged.
-	Voltage       int32 `protobuf:"varint,7,opt,name=voltage,proto3" json:"voltage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Voltage int32 `protobuf:"varint,7,opt,name=voltage,proto3" json:"voltage,omitempty"`
+	// Set for a removed depot whose voltage, ratings and base load an earlier release did not keep.
+	IsConfigUnknown bool `protobuf:"varint,8,opt,name=is_config_unknown,json=isConfigUnknown,proto3" json:"is_config_unknown,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Depot) Reset() {
@@ -117,12 +169,21 @@ func (x *Depot) GetVoltage() int32 {
 	return 0
 }
 
+func (x *Depot) GetIsConfigUnknown() bool {
+	if x != nil {
+		return x.IsConfigUnknown
+	}
+	return false
+}
+
 type Circuit struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Id              string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Parent          string                 `protobuf:"bytes,2,opt,name=parent,proto3" json:"parent,omitempty"`
 	RatingAmps      int32                  `protobuf:"varint,3,opt,name=rating_amps,json=ratingAmps,proto3" json:"rating_amps,omitempty"`
 	MaxBaseLoadAmps int32                  `protobuf:"varint,4,opt,name=max_base_load_amps,json=maxBaseLoadAmps,proto3" json:"max_base_load_amps,omitempty"`
+	// Unset for the default.
+	MaxOverloadPercent *int32 `protobuf:"varint,5,opt,name=max_overload_percent,json=maxOverloadPercent,proto3,oneof" json:"max_overload_percent,omitempty"`
 	// In Snapshot.removed_elements only: the last reading's highest phase, if that was above max_base_load_amps.
 	HighReadingAmps int32 `protobuf:"varint,30,opt,name=high_reading_amps,json=highReadingAmps,proto3" json:"high_reading_amps,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -183,6 +244,13 @@ func (x *Circuit) GetRatingAmps() int32 {
 func (x *Circuit) GetMaxBaseLoadAmps() int32 {
 	if x != nil {
 		return x.MaxBaseLoadAmps
+	}
+	return 0
+}
+
+func (x *Circuit) GetMaxOverloadPercent() int32 {
+	if x != nil && x.MaxOverloadPercent != nil {
+		return *x.MaxOverloadPercent
 	}
 	return 0
 }
@@ -340,8 +408,10 @@ type OcppModel struct {
 	Connectors          int32                  `protobuf:"varint,6,opt,name=connectors,proto3" json:"connectors,omitempty"`
 	LimitMode           string                 `protobuf:"bytes,7,opt,name=limit_mode,json=limitMode,proto3" json:"limit_mode,omitempty"`
 	FirmwareVersion     string                 `protobuf:"bytes,8,opt,name=firmware_version,json=firmwareVersion,proto3" json:"firmware_version,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Only a unit of W has another value than the first.
+	Output        OcppModel_Output `protobuf:"varint,9,opt,name=output,proto3,enum=ampgrant.wire.v1.OcppModel_Output" json:"output,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OcppModel) Reset() {
@@ -428,6 +498,13 @@ func (x *OcppModel) GetFirmwareVersion() string {
 		return x.FirmwareVersion
 	}
 	return ""
+}
+
+func (x *OcppModel) GetOutput() OcppModel_Output {
+	if x != nil {
+		return x.Output
+	}
+	return OcppModel_OUTPUT_DC
 }
 
 type Rule struct {
@@ -870,7 +947,7 @@ var File_ampgrant_wire_v1_model_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_model_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/model.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/clock.proto\"\xdd\x02\n" +
+	"\x1campgrant/wire/v1/model.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/clock.proto\"\x89\x03\n" +
 	"\x05Depot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1b\n" +
 	"\ttime_zone\x18\x02 \x01(\tR\btimeZone\x12;\n" +
@@ -878,17 +955,20 @@ const file_ampgrant_wire_v1_model_proto_rawDesc = "" +
 	"\x0freserve_standby\x18\x04 \x01(\bR\x0ereserveStandby\x125\n" +
 	"\bcircuits\x18\x05 \x03(\v2\x19.ampgrant.wire.v1.CircuitR\bcircuits\x125\n" +
 	"\bchargers\x18\x06 \x03(\v2\x19.ampgrant.wire.v1.ChargerR\bchargers\x12\x18\n" +
-	"\avoltage\x18\a \x01(\x05R\avoltage\x1a9\n" +
+	"\avoltage\x18\a \x01(\x05R\avoltage\x12*\n" +
+	"\x11is_config_unknown\x18\b \x01(\bR\x0fisConfigUnknown\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xab\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xfb\x01\n" +
 	"\aCircuit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\tR\x06parent\x12\x1f\n" +
 	"\vrating_amps\x18\x03 \x01(\x05R\n" +
 	"ratingAmps\x12+\n" +
-	"\x12max_base_load_amps\x18\x04 \x01(\x05R\x0fmaxBaseLoadAmps\x12*\n" +
-	"\x11high_reading_amps\x18\x1e \x01(\x05R\x0fhighReadingAmps\"\xbc\x03\n" +
+	"\x12max_base_load_amps\x18\x04 \x01(\x05R\x0fmaxBaseLoadAmps\x125\n" +
+	"\x14max_overload_percent\x18\x05 \x01(\x05H\x00R\x12maxOverloadPercent\x88\x01\x01\x12*\n" +
+	"\x11high_reading_amps\x18\x1e \x01(\x05R\x0fhighReadingAmpsB\x17\n" +
+	"\x15_max_overload_percent\"\xbc\x03\n" +
 	"\aCharger\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\acircuit\x18\x02 \x01(\tR\acircuit\x12\x19\n" +
@@ -903,7 +983,7 @@ const file_ampgrant_wire_v1_model_proto_rawDesc = "" +
 	"\x1dmin_increase_interval_seconds\x18\n" +
 	" \x01(\x05R\x1aminIncreaseIntervalSeconds\x12*\n" +
 	"\x11hardware_max_amps\x18\x14 \x01(\x05R\x0fhardwareMaxAmps\x12/\n" +
-	"\x04ocpp\x18\x15 \x01(\v2\x1b.ampgrant.wire.v1.OcppModelR\x04ocpp\"\xa7\x02\n" +
+	"\x04ocpp\x18\x15 \x01(\v2\x1b.ampgrant.wire.v1.OcppModelR\x04ocpp\"\xa0\x03\n" +
 	"\tOcppModel\x12\x14\n" +
 	"\x05trust\x18\x01 \x01(\tR\x05trust\x12#\n" +
 	"\rlease_seconds\x18\x02 \x01(\x05R\fleaseSeconds\x122\n" +
@@ -915,7 +995,12 @@ const file_ampgrant_wire_v1_model_proto_rawDesc = "" +
 	"connectors\x12\x1d\n" +
 	"\n" +
 	"limit_mode\x18\a \x01(\tR\tlimitMode\x12)\n" +
-	"\x10firmware_version\x18\b \x01(\tR\x0ffirmwareVersion\"\xcb\x06\n" +
+	"\x10firmware_version\x18\b \x01(\tR\x0ffirmwareVersion\x12:\n" +
+	"\x06output\x18\t \x01(\x0e2\".ampgrant.wire.v1.OcppModel.OutputR\x06output\";\n" +
+	"\x06Output\x12\r\n" +
+	"\tOUTPUT_DC\x10\x00\x12\r\n" +
+	"\tOUTPUT_AC\x10\x01\x12\x13\n" +
+	"\x0fOUTPUT_UNSTATED\x10\x02\"\xcb\x06\n" +
 	"\x04Rule\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -991,37 +1076,40 @@ func file_ampgrant_wire_v1_model_proto_rawDescGZIP() []byte {
 	return file_ampgrant_wire_v1_model_proto_rawDescData
 }
 
+var file_ampgrant_wire_v1_model_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_ampgrant_wire_v1_model_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_ampgrant_wire_v1_model_proto_goTypes = []any{
-	(*Depot)(nil),          // 0: ampgrant.wire.v1.Depot
-	(*Circuit)(nil),        // 1: ampgrant.wire.v1.Circuit
-	(*Charger)(nil),        // 2: ampgrant.wire.v1.Charger
-	(*OcppModel)(nil),      // 3: ampgrant.wire.v1.OcppModel
-	(*Rule)(nil),           // 4: ampgrant.wire.v1.Rule
-	(*Scope)(nil),          // 5: ampgrant.wire.v1.Scope
-	(*DailyWindow)(nil),    // 6: ampgrant.wire.v1.DailyWindow
-	(*WideRuleUpdate)(nil), // 7: ampgrant.wire.v1.WideRuleUpdate
-	nil,                    // 8: ampgrant.wire.v1.Depot.LabelsEntry
-	nil,                    // 9: ampgrant.wire.v1.Scope.LabelsEntry
-	nil,                    // 10: ampgrant.wire.v1.WideRuleUpdate.UtcOffsetSecondsEntry
-	(*ClockReading)(nil),   // 11: ampgrant.wire.v1.ClockReading
+	(OcppModel_Output)(0),  // 0: ampgrant.wire.v1.OcppModel.Output
+	(*Depot)(nil),          // 1: ampgrant.wire.v1.Depot
+	(*Circuit)(nil),        // 2: ampgrant.wire.v1.Circuit
+	(*Charger)(nil),        // 3: ampgrant.wire.v1.Charger
+	(*OcppModel)(nil),      // 4: ampgrant.wire.v1.OcppModel
+	(*Rule)(nil),           // 5: ampgrant.wire.v1.Rule
+	(*Scope)(nil),          // 6: ampgrant.wire.v1.Scope
+	(*DailyWindow)(nil),    // 7: ampgrant.wire.v1.DailyWindow
+	(*WideRuleUpdate)(nil), // 8: ampgrant.wire.v1.WideRuleUpdate
+	nil,                    // 9: ampgrant.wire.v1.Depot.LabelsEntry
+	nil,                    // 10: ampgrant.wire.v1.Scope.LabelsEntry
+	nil,                    // 11: ampgrant.wire.v1.WideRuleUpdate.UtcOffsetSecondsEntry
+	(*ClockReading)(nil),   // 12: ampgrant.wire.v1.ClockReading
 }
 var file_ampgrant_wire_v1_model_proto_depIdxs = []int32{
-	8,  // 0: ampgrant.wire.v1.Depot.labels:type_name -> ampgrant.wire.v1.Depot.LabelsEntry
-	1,  // 1: ampgrant.wire.v1.Depot.circuits:type_name -> ampgrant.wire.v1.Circuit
-	2,  // 2: ampgrant.wire.v1.Depot.chargers:type_name -> ampgrant.wire.v1.Charger
-	3,  // 3: ampgrant.wire.v1.Charger.ocpp:type_name -> ampgrant.wire.v1.OcppModel
-	5,  // 4: ampgrant.wire.v1.Rule.scope:type_name -> ampgrant.wire.v1.Scope
-	6,  // 5: ampgrant.wire.v1.Rule.daily:type_name -> ampgrant.wire.v1.DailyWindow
-	9,  // 6: ampgrant.wire.v1.Scope.labels:type_name -> ampgrant.wire.v1.Scope.LabelsEntry
-	4,  // 7: ampgrant.wire.v1.WideRuleUpdate.put_rules:type_name -> ampgrant.wire.v1.Rule
-	10, // 8: ampgrant.wire.v1.WideRuleUpdate.utc_offset_seconds:type_name -> ampgrant.wire.v1.WideRuleUpdate.UtcOffsetSecondsEntry
-	11, // 9: ampgrant.wire.v1.WideRuleUpdate.clock:type_name -> ampgrant.wire.v1.ClockReading
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	9,  // 0: ampgrant.wire.v1.Depot.labels:type_name -> ampgrant.wire.v1.Depot.LabelsEntry
+	2,  // 1: ampgrant.wire.v1.Depot.circuits:type_name -> ampgrant.wire.v1.Circuit
+	3,  // 2: ampgrant.wire.v1.Depot.chargers:type_name -> ampgrant.wire.v1.Charger
+	4,  // 3: ampgrant.wire.v1.Charger.ocpp:type_name -> ampgrant.wire.v1.OcppModel
+	0,  // 4: ampgrant.wire.v1.OcppModel.output:type_name -> ampgrant.wire.v1.OcppModel.Output
+	6,  // 5: ampgrant.wire.v1.Rule.scope:type_name -> ampgrant.wire.v1.Scope
+	7,  // 6: ampgrant.wire.v1.Rule.daily:type_name -> ampgrant.wire.v1.DailyWindow
+	10, // 7: ampgrant.wire.v1.Scope.labels:type_name -> ampgrant.wire.v1.Scope.LabelsEntry
+	5,  // 8: ampgrant.wire.v1.WideRuleUpdate.put_rules:type_name -> ampgrant.wire.v1.Rule
+	11, // 9: ampgrant.wire.v1.WideRuleUpdate.utc_offset_seconds:type_name -> ampgrant.wire.v1.WideRuleUpdate.UtcOffsetSecondsEntry
+	12, // 10: ampgrant.wire.v1.WideRuleUpdate.clock:type_name -> ampgrant.wire.v1.ClockReading
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_model_proto_init() }
@@ -1030,19 +1118,21 @@ func file_ampgrant_wire_v1_model_proto_init() {
 		return
 	}
 	file_ampgrant_wire_v1_clock_proto_init()
+	file_ampgrant_wire_v1_model_proto_msgTypes[1].OneofWrappers = []any{}
 	file_ampgrant_wire_v1_model_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_model_proto_rawDesc), len(file_ampgrant_wire_v1_model_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_ampgrant_wire_v1_model_proto_goTypes,
 		DependencyIndexes: file_ampgrant_wire_v1_model_proto_depIdxs,
+		EnumInfos:         file_ampgrant_wire_v1_model_proto_enumTypes,
 		MessageInfos:      file_ampgrant_wire_v1_model_proto_msgTypes,
 	}.Build()
 	File_ampgrant_wire_v1_model_proto = out.File

@@ -28,6 +28,7 @@ func (m *Depot) CloneVT() *Depot {
 	r.TimeZone = m.TimeZone
 	r.ReserveStandby = m.ReserveStandby
 	r.Voltage = m.Voltage
+	r.IsConfigUnknown = m.IsConfigUnknown
 	if rhs := m.Labels; rhs != nil {
 		tmpContainer := make(map[string]string, len(rhs))
 		for k, v := range rhs {
@@ -70,6 +71,10 @@ func (m *Circuit) CloneVT() *Circuit {
 	r.RatingAmps = m.RatingAmps
 	r.MaxBaseLoadAmps = m.MaxBaseLoadAmps
 	r.HighReadingAmps = m.HighReadingAmps
+	if rhs := m.MaxOverloadPercent; rhs != nil {
+		tmpVal := *rhs
+		r.MaxOverloadPercent = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -122,6 +127,7 @@ func (m *OcppModel) CloneVT() *OcppModel {
 	r.Connectors = m.Connectors
 	r.LimitMode = m.LimitMode
 	r.FirmwareVersion = m.FirmwareVersion
+	r.Output = m.Output
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -352,6 +358,9 @@ func (this *Depot) EqualVT(that *Depot) bool {
 	if this.Voltage != that.Voltage {
 		return false
 	}
+	if this.IsConfigUnknown != that.IsConfigUnknown {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -378,6 +387,9 @@ func (this *Circuit) EqualVT(that *Circuit) bool {
 		return false
 	}
 	if this.MaxBaseLoadAmps != that.MaxBaseLoadAmps {
+		return false
+	}
+	if p, q := this.MaxOverloadPercent, that.MaxOverloadPercent; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	if this.HighReadingAmps != that.HighReadingAmps {
@@ -473,6 +485,9 @@ func (this *OcppModel) EqualVT(that *OcppModel) bool {
 		return false
 	}
 	if this.FirmwareVersion != that.FirmwareVersion {
+		return false
+	}
+	if this.Output != that.Output {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -728,6 +743,16 @@ func (m *Depot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsConfigUnknown {
+		i--
+		if m.IsConfigUnknown {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Voltage != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Voltage))
 		i--
@@ -839,6 +864,11 @@ func (m *Circuit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.MaxOverloadPercent != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.MaxOverloadPercent))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.MaxBaseLoadAmps != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxBaseLoadAmps))
@@ -1004,6 +1034,11 @@ func (m *OcppModel) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Output != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Output))
+		i--
+		dAtA[i] = 0x48
 	}
 	if len(m.FirmwareVersion) > 0 {
 		i -= len(m.FirmwareVersion)
@@ -1502,6 +1537,9 @@ func (m *Depot) SizeVT() (n int) {
 	if m.Voltage != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Voltage))
 	}
+	if m.IsConfigUnknown {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1525,6 +1563,9 @@ func (m *Circuit) SizeVT() (n int) {
 	}
 	if m.MaxBaseLoadAmps != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxBaseLoadAmps))
+	}
+	if m.MaxOverloadPercent != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.MaxOverloadPercent))
 	}
 	if m.HighReadingAmps != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HighReadingAmps))
@@ -1616,6 +1657,9 @@ func (m *OcppModel) SizeVT() (n int) {
 	l = len(m.FirmwareVersion)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Output != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Output))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2123,6 +2167,26 @@ func (m *Depot) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsConfigUnknown", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsConfigUnknown = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2276,6 +2340,26 @@ func (m *Circuit) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxOverloadPercent", wireType)
+			}
+			var v int32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MaxOverloadPercent = &v
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HighReadingAmps", wireType)
@@ -2885,6 +2969,25 @@ func (m *OcppModel) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FirmwareVersion = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Output", wireType)
+			}
+			m.Output = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Output |= OcppModel_Output(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -721,9 +721,11 @@ type TopologyChange struct {
 	// identifies the request, whose repetition may have another difference.
 	RequestSha256 []byte `protobuf:"bytes,12,opt,name=request_sha256,json=requestSha256,proto3" json:"request_sha256,omitempty"`
 	// The api node has refused that request. The store only looks up its key, and records the refusal.
-	IsRefused     bool `protobuf:"varint,13,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRefused bool `protobuf:"varint,13,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
+	// Must have exactly the chargers that the change rewires.
+	ConfirmedRewiredIds []string `protobuf:"bytes,14,rep,name=confirmed_rewired_ids,json=confirmedRewiredIds,proto3" json:"confirmed_rewired_ids,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *TopologyChange) Reset() {
@@ -810,6 +812,13 @@ func (x *TopologyChange) GetIsRefused() bool {
 		return x.IsRefused
 	}
 	return false
+}
+
+func (x *TopologyChange) GetConfirmedRewiredIds() []string {
+	if x != nil {
+		return x.ConfirmedRewiredIds
+	}
+	return nil
 }
 
 type Token struct {
@@ -1275,9 +1284,11 @@ type Refusal struct {
 	// For a rule batch, the index of the refused operation.
 	OperationIndex uint32 `protobuf:"varint,5,opt,name=operation_index,json=operationIndex,proto3" json:"operation_index,omitempty"`
 	// For a topology change, the rules that it would loosen.
-	RuleIds       []string `protobuf:"bytes,30,rep,name=rule_ids,json=ruleIds,proto3" json:"rule_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RuleIds []string `protobuf:"bytes,30,rep,name=rule_ids,json=ruleIds,proto3" json:"rule_ids,omitempty"`
+	// For a topology change that does not confirm exactly these, the chargers that it rewires.
+	RewiredChargerIds []string `protobuf:"bytes,31,rep,name=rewired_charger_ids,json=rewiredChargerIds,proto3" json:"rewired_charger_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Refusal) Reset() {
@@ -1348,6 +1359,13 @@ func (x *Refusal) GetOperationIndex() uint32 {
 func (x *Refusal) GetRuleIds() []string {
 	if x != nil {
 		return x.RuleIds
+	}
+	return nil
+}
+
+func (x *Refusal) GetRewiredChargerIds() []string {
+	if x != nil {
+		return x.RewiredChargerIds
 	}
 	return nil
 }
@@ -2881,7 +2899,7 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"VersionSet\x12\x10\n" +
 	"\x03any\x18\x01 \x01(\bR\x03any\x12\x1a\n" +
-	"\bversions\x18\x02 \x03(\x04R\bversions\"\x91\x03\n" +
+	"\bversions\x18\x02 \x03(\x04R\bversions\"\xc5\x03\n" +
 	"\x0eTopologyChange\x126\n" +
 	"\n" +
 	"put_depots\x18\x01 \x03(\v2\x17.ampgrant.wire.v1.DepotR\tputDepots\x12*\n" +
@@ -2894,7 +2912,8 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x15precondition_depot_id\x18\v \x01(\tR\x13preconditionDepotId\x12%\n" +
 	"\x0erequest_sha256\x18\f \x01(\fR\rrequestSha256\x12\x1d\n" +
 	"\n" +
-	"is_refused\x18\r \x01(\bR\tisRefusedB\x0e\n" +
+	"is_refused\x18\r \x01(\bR\tisRefused\x122\n" +
+	"\x15confirmed_rewired_ids\x18\x0e \x03(\tR\x13confirmedRewiredIdsB\x0e\n" +
 	"\f_if_revision\"\xe7\x02\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
@@ -2935,14 +2954,15 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\arule_id\x18\x01 \x01(\tR\x06ruleId\x12\x1b\n" +
 	"\ttime_zone\x18\x02 \x01(\tR\btimeZone\x121\n" +
 	"\bold_rule\x18\x03 \x01(\v2\x16.ampgrant.wire.v1.RuleR\aoldRule\x121\n" +
-	"\bnew_rule\x18\x04 \x01(\v2\x16.ampgrant.wire.v1.RuleR\anewRule\"\x81\x03\n" +
+	"\bnew_rule\x18\x04 \x01(\v2\x16.ampgrant.wire.v1.RuleR\anewRule\"\xb1\x03\n" +
 	"\aRefusal\x122\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x1e.ampgrant.wire.v1.Refusal.CodeR\x04code\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\tR\x05value\x12\x18\n" +
 	"\amessage\x18\x04 \x01(\tR\amessage\x12'\n" +
 	"\x0foperation_index\x18\x05 \x01(\rR\x0eoperationIndex\x12\x19\n" +
-	"\brule_ids\x18\x1e \x03(\tR\aruleIds\"\xb7\x01\n" +
+	"\brule_ids\x18\x1e \x03(\tR\aruleIds\x12.\n" +
+	"\x13rewired_charger_ids\x18\x1f \x03(\tR\x11rewiredChargerIds\"\xb7\x01\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fCODE_INVALID\x10\x01\x12\x18\n" +

@@ -297,6 +297,11 @@ func (m *TopologyChange) CloneVT() *TopologyChange {
 		copy(tmpBytes, rhs)
 		r.RequestSha256 = tmpBytes
 	}
+	if rhs := m.ConfirmedRewiredIds; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ConfirmedRewiredIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -487,6 +492,11 @@ func (m *Refusal) CloneVT() *Refusal {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.RuleIds = tmpContainer
+	}
+	if rhs := m.RewiredChargerIds; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RewiredChargerIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1559,6 +1569,15 @@ func (this *TopologyChange) EqualVT(that *TopologyChange) bool {
 	if this.IsRefused != that.IsRefused {
 		return false
 	}
+	if len(this.ConfirmedRewiredIds) != len(that.ConfirmedRewiredIds) {
+		return false
+	}
+	for i, vx := range this.ConfirmedRewiredIds {
+		vy := that.ConfirmedRewiredIds[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1849,6 +1868,15 @@ func (this *Refusal) EqualVT(that *Refusal) bool {
 	}
 	for i, vx := range this.RuleIds {
 		vy := that.RuleIds[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.RewiredChargerIds) != len(that.RewiredChargerIds) {
+		return false
+	}
+	for i, vx := range this.RewiredChargerIds {
+		vy := that.RewiredChargerIds[i]
 		if vx != vy {
 			return false
 		}
@@ -3451,6 +3479,15 @@ func (m *TopologyChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ConfirmedRewiredIds) > 0 {
+		for iNdEx := len(m.ConfirmedRewiredIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ConfirmedRewiredIds[iNdEx])
+			copy(dAtA[i:], m.ConfirmedRewiredIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ConfirmedRewiredIds[iNdEx])))
+			i--
+			dAtA[i] = 0x72
+		}
+	}
 	if m.IsRefused {
 		i--
 		if m.IsRefused {
@@ -3996,6 +4033,17 @@ func (m *Refusal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RewiredChargerIds) > 0 {
+		for iNdEx := len(m.RewiredChargerIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RewiredChargerIds[iNdEx])
+			copy(dAtA[i:], m.RewiredChargerIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RewiredChargerIds[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xfa
+		}
 	}
 	if len(m.RuleIds) > 0 {
 		for iNdEx := len(m.RuleIds) - 1; iNdEx >= 0; iNdEx-- {
@@ -5784,6 +5832,12 @@ func (m *TopologyChange) SizeVT() (n int) {
 	if m.IsRefused {
 		n += 2
 	}
+	if len(m.ConfirmedRewiredIds) > 0 {
+		for _, s := range m.ConfirmedRewiredIds {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5991,6 +6045,12 @@ func (m *Refusal) SizeVT() (n int) {
 	}
 	if len(m.RuleIds) > 0 {
 		for _, s := range m.RuleIds {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.RewiredChargerIds) > 0 {
+		for _, s := range m.RewiredChargerIds {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -8156,6 +8216,38 @@ func (m *TopologyChange) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRefused = bool(v != 0)
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedRewiredIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ConfirmedRewiredIds = append(m.ConfirmedRewiredIds, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9577,6 +9669,38 @@ func (m *Refusal) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.RuleIds = append(m.RuleIds, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 31:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RewiredChargerIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RewiredChargerIds = append(m.RewiredChargerIds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
