@@ -70,6 +70,7 @@ then; [docs/](../docs) describes it as it is.
 ## Checks
 
 - [Simulation](simulation.md)
+- [Tests that survive a redesign](test-redesign.md)
 - [Data of earlier releases as a test](released-data.md)
 - [The duration of CI](ci-duration.md)
 - [The verifier](verifier.md)

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"fmt"
 	"os"
 	"strconv"
 	"strings"
@@ -9,15 +8,12 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
-// pinnedSchedule is a line of a file in testdata: a seed, optionally "@" and the test that ran it, and optionally a violation.
+// pinnedSchedule is a line of a file in testdata: a seed, optionally "@" and the test that ran it, and optionally its former violation.
 type pinnedSchedule struct {
 	name    string
 	options Options
-	symptom string
 }
 
 // getTestOptions returns the options of a test, named as by "go test -v".
@@ -36,7 +32,7 @@ func readPinnedSchedules(t *testing.T, path string) (schedules []pinnedSchedule)
 	require.NoError(t, err)
 	for line := range strings.Lines(string(text)) {
 		var pinned pinnedSchedule
-		pinned.name, pinned.symptom, _ = strings.Cut(strings.TrimSpace(line), " ")
+		pinned.name, _, _ = strings.Cut(strings.TrimSpace(line), " ")
 		seed, testName, hasTestName := strings.Cut(pinned.name, "@")
 		if hasTestName {
 			pinned.options = getTestOptions(t, testName)
@@ -68,27 +64,12 @@ func TestCounterexamplesNotKnownToBeFixed(t *testing.T) {
 	checkPinnedSchedulesPass(t, "testdata/unfixed_passing_seeds.txt")
 }
 
-// These schedules show faults of docs/known-faults.md. A seed that passes moves to fixed_seeds.txt
-// if its cause is fixed, and otherwise to unfixed_passing_seeds.txt.
-func TestKnownFailures(t *testing.T) {
+// These schedules have shown faults of docs/known-faults.md, for which TestKnownFaults has sequences. None may violate safety.
+func TestCounterexamplesOfKnownFaultsAreSafe(t *testing.T) {
 	t.Parallel()
-	for _, pinned := range readPinnedSchedules(t, "testdata/open_seeds.txt") {
-		t.Run(pinned.name, func(t *testing.T) {
-			// A schedule ends at its first violation, which would hide a later one of safety.
-			safetyOptions := pinned.options
-			safetyOptions.Properties = safetyProperties
-			_, safetyViolation := Run(safetyOptions)
-			require.Nil(t, safetyViolation)
-
-			pinned.expectFailure(t)
-		})
+	for _, pinned := range readPinnedSchedules(t, "testdata/safe_seeds.txt") {
+		pinned.options.Properties = safetyProperties
+		_, violation := Run(pinned.options)
+		assert.Nil(t, violation, "seed %s", pinned.name)
 	}
-}
-
-func (pinned pinnedSchedule) expectFailure(t *testing.T) {
-	var failure error
-	if _, violation := Run(pinned.options); violation != nil {
-		failure = fmt.Errorf("%s: %s", violation.Property, violation.Message)
-	}
-	knownbug.ExpectFailure(t, "seed-"+pinned.name, pinned.symptom, failure)
 }

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -13,8 +14,8 @@ import (
 	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
-// knownFaultScheduleCount gives each of knownFaults several failures, so that no change of timing removes them all.
-const knownFaultScheduleCount = 200
+// A known fault runs the higher number of schedules only while none has failed, so that no change of timing hides it.
+const minKnownFaultScheduleCount, maxKnownFaultScheduleCount = 200, 2000
 
 // knownFault is a sequence that shows a row of docs/known-faults.md, without the oracle's exemption for it.
 type knownFault struct {
@@ -39,12 +40,14 @@ var knownFaults = map[string]knownFault{
 
 func TestKnownFaults(t *testing.T) {
 	t.Parallel()
-	for name, fault := range knownFaults {
+	faults := maps.Clone(knownFaults)
+	maps.Copy(faults, knownStops)
+	for name, fault := range faults {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			options := Options{Features: fault.features, runSequence: fault.run, Properties: safetyProperties + "," + string(fault.property)}
 			failureCount := 0
-			for options.Seed = range uint64(knownFaultScheduleCount) {
+			for ; options.Seed < minKnownFaultScheduleCount || failureCount == 0 && options.Seed < maxKnownFaultScheduleCount; options.Seed++ {
 				if _, violation := Run(options); violation != nil {
 					require.Equal(t, fault.property, violation.Property, "%v", violation)
 					require.Contains(t, violation.Error(), fault.symptom)
@@ -53,7 +56,7 @@ func TestKnownFaults(t *testing.T) {
 			}
 			var failure error
 			if failureCount > 0 {
-				failure = fmt.Errorf("%s in %d of %d schedules", fault.symptom, failureCount, knownFaultScheduleCount)
+				failure = fmt.Errorf("%s in %d of %d schedules", fault.symptom, failureCount, options.Seed)
 			}
 			knownbug.ExpectFailure(t, name, fault.symptom, failure)
 		})

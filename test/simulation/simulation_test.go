@@ -75,8 +75,8 @@ func completeOptions(options Options, seed uint64) Options {
 	return options
 }
 
-// runSchedules uses all CPUs. Without -keep-going, it starts no further schedule after a violation.
-func runSchedules(count uint64, options Options) summary {
+// runSchedules uses all CPUs. Unless runsAll is set, it starts no further schedule after a violation.
+func runSchedules(count uint64, options Options, runsAll bool) summary {
 	result := summary{Statistics: Statistics{ActionCounts: map[string]int{}}}
 	var mutex sync.Mutex
 	var startedCount atomic.Uint64
@@ -87,7 +87,7 @@ func runSchedules(count uint64, options Options) summary {
 				statistics, violation := Run(completeOptions(options, *firstSeed+offset))
 				mutex.Lock()
 				if result.add(statistics); violation != nil {
-					if result.violations = append(result.violations, violation); !*keepsGoing {
+					if result.violations = append(result.violations, violation); !runsAll {
 						startedCount.Store(count)
 					}
 				}
@@ -110,7 +110,7 @@ func recordTrace(seed uint64, options Options) (string, Statistics) {
 // checkSchedules fails with the trace of the lowest seed that has a violation, or with a list of all.
 func checkSchedules(t *testing.T, count uint64, options Options) summary {
 	t.Parallel()
-	result := runSchedules(count, options)
+	result := runSchedules(count, options, *keepsGoing)
 	t.Logf("%d schedules, %.0f simulated hours: %+v", result.scheduleCount, result.SimulatedTime.Hours(), result.Statistics)
 	if len(result.violations) == 0 {
 		return result

@@ -1,0 +1,49 @@
+package simulation
+
+import (
+	"flag"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// A sweep of 500,000 schedules takes hours of CPU time, so it is off by default.
+// Run it with new seeds before a release, and after a change of the protocol. See journal/test-redesign.md.
+var sweepScheduleCount = flag.Uint64("sweep", 0, "number of schedules of TestSweep")
+
+// maxToleratedViolationsPerMillion bounds the violations of toleratedProperties. docs/known-faults.md has their causes.
+const maxToleratedViolationsPerMillion = 40
+
+// toleratedProperties cost only availability, or give an answer that is too cautious.
+var toleratedProperties = []Property{PropertyConvergence, PropertyNoStop, PropertyStatus}
+
+// sweepPercents is indexed like testOptions.
+var sweepPercents = map[string]uint64{
+	"TestSchedules": 50, "TestEditSchedules": 15, "TestTotalSchedules": 10, "TestMeterSchedules": 10, "TestOCPPSchedules": 10, "TestQuirkSchedules": 5,
+}
+
+func TestSweep(t *testing.T) {
+	if *sweepScheduleCount == 0 {
+		t.Skip("pass -sweep 500000 to run it")
+	}
+	toleratedCount := uint64(0)
+	for _, name := range slices.Sorted(maps.Keys(sweepPercents)) {
+		options := testOptions[name]
+		result := runSchedules(*sweepScheduleCount*sweepPercents[name]/100, options, true)
+		t.Logf("%s: %d violations in %d schedules", name, len(result.violations), result.scheduleCount)
+		for _, violation := range result.violations {
+			t.Logf("%s: %.300s", name, violation.Error())
+			if !assert.Contains(t, toleratedProperties, violation.Property, "%s, seed %d", name, violation.Seed) {
+				continue
+			}
+			toleratedCount++
+			// A schedule ends at its first violation, which would hide a later one of safety.
+			options.Seed, options.Properties = violation.Seed, safetyProperties
+			_, safetyViolation := Run(options)
+			assert.Nil(t, safetyViolation, name)
+		}
+	}
+	assert.LessOrEqual(t, toleratedCount, *sweepScheduleCount*maxToleratedViolationsPerMillion/million, "violations of %v", toleratedProperties)
+}
