@@ -160,7 +160,9 @@ type OcppGrant struct {
 	// With needs_guard: no reading could prove a loss of profiles, so the gateway first asks by clearing the guard.
 	ChecksGuard bool `protobuf:"varint,12,opt,name=checks_guard,json=checksGuard,proto3" json:"checks_guard,omitempty"`
 	// With is_setup: a cap will rely on the charger once the setup is complete.
-	EarnsTrust    bool `protobuf:"varint,13,opt,name=earns_trust,json=earnsTrust,proto3" json:"earns_trust,omitempty"`
+	EarnsTrust bool `protobuf:"varint,13,opt,name=earns_trust,json=earnsTrust,proto3" json:"earns_trust,omitempty"`
+	// The id tag under which the gateway restarts a transaction that a limit has ended, or empty.
+	ResumeIdTag   string `protobuf:"bytes,14,opt,name=resume_id_tag,json=resumeIdTag,proto3" json:"resume_id_tag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -284,6 +286,13 @@ func (x *OcppGrant) GetEarnsTrust() bool {
 		return x.EarnsTrust
 	}
 	return false
+}
+
+func (x *OcppGrant) GetResumeIdTag() string {
+	if x != nil {
+		return x.ResumeIdTag
+	}
+	return ""
 }
 
 // OcppBootAcceptance lets the gateway answer a BootNotification, because the store
@@ -853,8 +862,10 @@ type OcppHandover struct {
 	// Only for the EVSEs at which another connector than the first is occupied.
 	OccupiedConnectors []*OcppConnectors  `protobuf:"bytes,17,rep,name=occupied_connectors,json=occupiedConnectors,proto3" json:"occupied_connectors,omitempty"`
 	CopiedStarts       []*OcppCopiedStart `protobuf:"bytes,18,rep,name=copied_starts,json=copiedStarts,proto3" json:"copied_starts,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// A CSMS authorizes the charger's transactions, and no setting shows that they outlast a limit of 0 A.
+	NeedsResumeIdTag bool `protobuf:"varint,19,opt,name=needs_resume_id_tag,json=needsResumeIdTag,proto3" json:"needs_resume_id_tag,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *OcppHandover) Reset() {
@@ -1011,6 +1022,13 @@ func (x *OcppHandover) GetCopiedStarts() []*OcppCopiedStart {
 		return x.CopiedStarts
 	}
 	return nil
+}
+
+func (x *OcppHandover) GetNeedsResumeIdTag() bool {
+	if x != nil {
+		return x.NeedsResumeIdTag
+	}
+	return false
 }
 
 // OcppCopiedStart is the latest transaction of a connector in OCPP 1.6, if the CSMS has accepted the
@@ -1595,7 +1613,7 @@ var File_ampgrant_charger_v1_ocpp_proto protoreflect.FileDescriptor
 
 const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\n" +
-	"\x1eampgrant/charger/v1/ocpp.proto\x12\x13ampgrant.charger.v1\"\x9d\x04\n" +
+	"\x1eampgrant/charger/v1/ocpp.proto\x12\x13ampgrant.charger.v1\"\xc1\x04\n" +
 	"\tOcppGrant\x12=\n" +
 	"\bencoding\x18\x01 \x01(\v2!.ampgrant.charger.v1.OcppEncodingR\bencoding\x12\x16\n" +
 	"\x06anchor\x18\x02 \x01(\x03R\x06anchor\x12\x19\n" +
@@ -1612,7 +1630,8 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x0fstorage_receipt\x18\v \x01(\x04R\x0estorageReceipt\x12!\n" +
 	"\fchecks_guard\x18\f \x01(\bR\vchecksGuard\x12\x1f\n" +
 	"\vearns_trust\x18\r \x01(\bR\n" +
-	"earnsTrust\"?\n" +
+	"earnsTrust\x12\"\n" +
+	"\rresume_id_tag\x18\x0e \x01(\tR\vresumeIdTag\"?\n" +
 	"\x12OcppBootAcceptance\x12)\n" +
 	"\x10firmware_version\x18\x01 \x01(\tR\x0ffirmwareVersion\"\xaa\x02\n" +
 	"\fOcppEncoding\x12,\n" +
@@ -1672,7 +1691,7 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x14has_stranded_vehicle\x18A \x01(\bR\x12hasStrandedVehicleB\x10\n" +
 	"\x0e_measured_ampsB\x11\n" +
 	"\x0f_scheduled_ampsB\x12\n" +
-	"\x10_scheduled_watts\"\xca\a\n" +
+	"\x10_scheduled_watts\"\xf9\a\n" +
 	"\fOcppHandover\x12>\n" +
 	"\arunning\x18\x01 \x03(\v2$.ampgrant.charger.v1.OcppTransactionR\arunning\x12F\n" +
 	"\vinterrupted\x18\x02 \x03(\v2$.ampgrant.charger.v1.OcppTransactionR\vinterrupted\x12'\n" +
@@ -1694,7 +1713,8 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x14is_guard_unconfirmed\x18\x0f \x01(\bR\x12isGuardUnconfirmed\x12*\n" +
 	"\x11may_have_disabled\x18\x10 \x01(\bR\x0fmayHaveDisabled\x12T\n" +
 	"\x13occupied_connectors\x18\x11 \x03(\v2#.ampgrant.charger.v1.OcppConnectorsR\x12occupiedConnectors\x12I\n" +
-	"\rcopied_starts\x18\x12 \x03(\v2$.ampgrant.charger.v1.OcppCopiedStartR\fcopiedStarts\"l\n" +
+	"\rcopied_starts\x18\x12 \x03(\v2$.ampgrant.charger.v1.OcppCopiedStartR\fcopiedStarts\x12-\n" +
+	"\x13needs_resume_id_tag\x18\x13 \x01(\bR\x10needsResumeIdTag\"l\n" +
 	"\x0fOcppCopiedStart\x12!\n" +
 	"\fconnector_id\x18\x01 \x01(\x05R\vconnectorId\x12\x15\n" +
 	"\x06id_tag\x18\x02 \x01(\tR\x05idTag\x12\x1f\n" +

@@ -38,6 +38,7 @@ func (m *OcppGrant) CloneVT() *OcppGrant {
 	r.StorageReceipt = m.StorageReceipt
 	r.ChecksGuard = m.ChecksGuard
 	r.EarnsTrust = m.EarnsTrust
+	r.ResumeIdTag = m.ResumeIdTag
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -174,6 +175,7 @@ func (m *OcppHandover) CloneVT() *OcppHandover {
 	r.GuardFailure = m.GuardFailure
 	r.IsGuardUnconfirmed = m.IsGuardUnconfirmed
 	r.MayHaveDisabled = m.MayHaveDisabled
+	r.NeedsResumeIdTag = m.NeedsResumeIdTag
 	if rhs := m.Running; rhs != nil {
 		tmpContainer := make([]*OcppTransaction, len(rhs))
 		for k, v := range rhs {
@@ -454,6 +456,9 @@ func (this *OcppGrant) EqualVT(that *OcppGrant) bool {
 		return false
 	}
 	if this.EarnsTrust != that.EarnsTrust {
+		return false
+	}
+	if this.ResumeIdTag != that.ResumeIdTag {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -835,6 +840,9 @@ func (this *OcppHandover) EqualVT(that *OcppHandover) bool {
 			}
 		}
 	}
+	if this.NeedsResumeIdTag != that.NeedsResumeIdTag {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1097,6 +1105,13 @@ func (m *OcppGrant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ResumeIdTag) > 0 {
+		i -= len(m.ResumeIdTag)
+		copy(dAtA[i:], m.ResumeIdTag)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ResumeIdTag)))
+		i--
+		dAtA[i] = 0x72
 	}
 	if m.EarnsTrust {
 		i--
@@ -1720,6 +1735,18 @@ func (m *OcppHandover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NeedsResumeIdTag {
+		i--
+		if m.NeedsResumeIdTag {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
 	}
 	if len(m.CopiedStarts) > 0 {
 		for iNdEx := len(m.CopiedStarts) - 1; iNdEx >= 0; iNdEx-- {
@@ -2506,6 +2533,10 @@ func (m *OcppGrant) SizeVT() (n int) {
 	if m.EarnsTrust {
 		n += 2
 	}
+	l = len(m.ResumeIdTag)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2788,6 +2819,9 @@ func (m *OcppHandover) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.NeedsResumeIdTag {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3302,6 +3336,38 @@ func (m *OcppGrant) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.EarnsTrust = bool(v != 0)
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumeIdTag", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ResumeIdTag = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5188,6 +5254,26 @@ func (m *OcppHandover) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsResumeIdTag", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsResumeIdTag = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

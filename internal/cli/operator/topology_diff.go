@@ -54,7 +54,7 @@ func indexElements(fleet *client.Fleet) map[elementKey]element {
 	for _, depot := range fleet.Depots {
 		elements[elementKey{kind: kindDepot, id: depot.ID}] = element{depot: depot.ID, settings: []attribute{
 			{"time_zone", cmp.Or(depot.TimeZone, "UTC")}, {"labels", quoteLabels(depot.Labels)}, {"reserve_standby", depot.ReserveStandby},
-			{"voltage", formatVoltage(depot.Voltage)},
+			{"voltage", formatVoltage(depot.Voltage)}, {"resume_id_tag", cmp.Or(depot.ResumeIDTag, "(none)")},
 		}}
 		parents := map[string]string{}
 		for _, circuit := range depot.Circuits {
@@ -99,7 +99,7 @@ func formatVoltage(voltage *int32) string {
 
 // formatOCPPModel lists the fields that differ from their defaults, by their names in a file.
 func formatOCPPModel(model topology.OCPPModel) string {
-	text, _ := json.Marshal(cmp.Or(model.OmitDefaults(), &topology.OCPPModel{})) // It has only strings and integers.
+	text, _ := json.Marshal(cmp.Or(model.OmitDefaults(), &topology.OCPPModel{})) // It has only strings, integers and booleans.
 	return string(text)
 }
 

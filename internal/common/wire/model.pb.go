@@ -85,7 +85,8 @@ type Depot struct {
 	// 0 for the default, so that a depot stored without the field is unchanged.
 	Voltage int32 `protobuf:"varint,7,opt,name=voltage,proto3" json:"voltage,omitempty"`
 	// Set for a removed depot whose voltage, ratings and base load an earlier release did not keep.
-	IsConfigUnknown bool `protobuf:"varint,8,opt,name=is_config_unknown,json=isConfigUnknown,proto3" json:"is_config_unknown,omitempty"`
+	IsConfigUnknown bool   `protobuf:"varint,8,opt,name=is_config_unknown,json=isConfigUnknown,proto3" json:"is_config_unknown,omitempty"`
+	ResumeIdTag     string `protobuf:"bytes,9,opt,name=resume_id_tag,json=resumeIdTag,proto3" json:"resume_id_tag,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -174,6 +175,13 @@ func (x *Depot) GetIsConfigUnknown() bool {
 		return x.IsConfigUnknown
 	}
 	return false
+}
+
+func (x *Depot) GetResumeIdTag() string {
+	if x != nil {
+		return x.ResumeIdTag
+	}
+	return ""
 }
 
 type Circuit struct {
@@ -409,9 +417,11 @@ type OcppModel struct {
 	LimitMode           string                 `protobuf:"bytes,7,opt,name=limit_mode,json=limitMode,proto3" json:"limit_mode,omitempty"`
 	FirmwareVersion     string                 `protobuf:"bytes,8,opt,name=firmware_version,json=firmwareVersion,proto3" json:"firmware_version,omitempty"`
 	// Only a unit of W has another value than the first.
-	Output        OcppModel_Output `protobuf:"varint,9,opt,name=output,proto3,enum=ampgrant.wire.v1.OcppModel_Output" json:"output,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Output                 OcppModel_Output `protobuf:"varint,9,opt,name=output,proto3,enum=ampgrant.wire.v1.OcppModel_Output" json:"output,omitempty"`
+	ResumeIdTag            string           `protobuf:"bytes,10,opt,name=resume_id_tag,json=resumeIdTag,proto3" json:"resume_id_tag,omitempty"`
+	KeepsTransactionAtZero bool             `protobuf:"varint,11,opt,name=keeps_transaction_at_zero,json=keepsTransactionAtZero,proto3" json:"keeps_transaction_at_zero,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *OcppModel) Reset() {
@@ -505,6 +515,20 @@ func (x *OcppModel) GetOutput() OcppModel_Output {
 		return x.Output
 	}
 	return OcppModel_OUTPUT_DC
+}
+
+func (x *OcppModel) GetResumeIdTag() string {
+	if x != nil {
+		return x.ResumeIdTag
+	}
+	return ""
+}
+
+func (x *OcppModel) GetKeepsTransactionAtZero() bool {
+	if x != nil {
+		return x.KeepsTransactionAtZero
+	}
+	return false
 }
 
 type Rule struct {
@@ -947,7 +971,7 @@ var File_ampgrant_wire_v1_model_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_model_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/model.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/clock.proto\"\x89\x03\n" +
+	"\x1campgrant/wire/v1/model.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/clock.proto\"\xad\x03\n" +
 	"\x05Depot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1b\n" +
 	"\ttime_zone\x18\x02 \x01(\tR\btimeZone\x12;\n" +
@@ -956,7 +980,8 @@ const file_ampgrant_wire_v1_model_proto_rawDesc = "" +
 	"\bcircuits\x18\x05 \x03(\v2\x19.ampgrant.wire.v1.CircuitR\bcircuits\x125\n" +
 	"\bchargers\x18\x06 \x03(\v2\x19.ampgrant.wire.v1.ChargerR\bchargers\x12\x18\n" +
 	"\avoltage\x18\a \x01(\x05R\avoltage\x12*\n" +
-	"\x11is_config_unknown\x18\b \x01(\bR\x0fisConfigUnknown\x1a9\n" +
+	"\x11is_config_unknown\x18\b \x01(\bR\x0fisConfigUnknown\x12\"\n" +
+	"\rresume_id_tag\x18\t \x01(\tR\vresumeIdTag\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xfb\x01\n" +
@@ -983,7 +1008,7 @@ const file_ampgrant_wire_v1_model_proto_rawDesc = "" +
 	"\x1dmin_increase_interval_seconds\x18\n" +
 	" \x01(\x05R\x1aminIncreaseIntervalSeconds\x12*\n" +
 	"\x11hardware_max_amps\x18\x14 \x01(\x05R\x0fhardwareMaxAmps\x12/\n" +
-	"\x04ocpp\x18\x15 \x01(\v2\x1b.ampgrant.wire.v1.OcppModelR\x04ocpp\"\xa0\x03\n" +
+	"\x04ocpp\x18\x15 \x01(\v2\x1b.ampgrant.wire.v1.OcppModelR\x04ocpp\"\xff\x03\n" +
 	"\tOcppModel\x12\x14\n" +
 	"\x05trust\x18\x01 \x01(\tR\x05trust\x12#\n" +
 	"\rlease_seconds\x18\x02 \x01(\x05R\fleaseSeconds\x122\n" +
@@ -996,7 +1021,10 @@ const file_ampgrant_wire_v1_model_proto_rawDesc = "" +
 	"\n" +
 	"limit_mode\x18\a \x01(\tR\tlimitMode\x12)\n" +
 	"\x10firmware_version\x18\b \x01(\tR\x0ffirmwareVersion\x12:\n" +
-	"\x06output\x18\t \x01(\x0e2\".ampgrant.wire.v1.OcppModel.OutputR\x06output\";\n" +
+	"\x06output\x18\t \x01(\x0e2\".ampgrant.wire.v1.OcppModel.OutputR\x06output\x12\"\n" +
+	"\rresume_id_tag\x18\n" +
+	" \x01(\tR\vresumeIdTag\x129\n" +
+	"\x19keeps_transaction_at_zero\x18\v \x01(\bR\x16keepsTransactionAtZero\";\n" +
 	"\x06Output\x12\r\n" +
 	"\tOUTPUT_DC\x10\x00\x12\r\n" +
 	"\tOUTPUT_AC\x10\x01\x12\x13\n" +

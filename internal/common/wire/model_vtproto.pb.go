@@ -29,6 +29,7 @@ func (m *Depot) CloneVT() *Depot {
 	r.ReserveStandby = m.ReserveStandby
 	r.Voltage = m.Voltage
 	r.IsConfigUnknown = m.IsConfigUnknown
+	r.ResumeIdTag = m.ResumeIdTag
 	if rhs := m.Labels; rhs != nil {
 		tmpContainer := make(map[string]string, len(rhs))
 		for k, v := range rhs {
@@ -128,6 +129,8 @@ func (m *OcppModel) CloneVT() *OcppModel {
 	r.LimitMode = m.LimitMode
 	r.FirmwareVersion = m.FirmwareVersion
 	r.Output = m.Output
+	r.ResumeIdTag = m.ResumeIdTag
+	r.KeepsTransactionAtZero = m.KeepsTransactionAtZero
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -361,6 +364,9 @@ func (this *Depot) EqualVT(that *Depot) bool {
 	if this.IsConfigUnknown != that.IsConfigUnknown {
 		return false
 	}
+	if this.ResumeIdTag != that.ResumeIdTag {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -488,6 +494,12 @@ func (this *OcppModel) EqualVT(that *OcppModel) bool {
 		return false
 	}
 	if this.Output != that.Output {
+		return false
+	}
+	if this.ResumeIdTag != that.ResumeIdTag {
+		return false
+	}
+	if this.KeepsTransactionAtZero != that.KeepsTransactionAtZero {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -742,6 +754,13 @@ func (m *Depot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ResumeIdTag) > 0 {
+		i -= len(m.ResumeIdTag)
+		copy(dAtA[i:], m.ResumeIdTag)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ResumeIdTag)))
+		i--
+		dAtA[i] = 0x4a
 	}
 	if m.IsConfigUnknown {
 		i--
@@ -1034,6 +1053,23 @@ func (m *OcppModel) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeepsTransactionAtZero {
+		i--
+		if m.KeepsTransactionAtZero {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
+	if len(m.ResumeIdTag) > 0 {
+		i -= len(m.ResumeIdTag)
+		copy(dAtA[i:], m.ResumeIdTag)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ResumeIdTag)))
+		i--
+		dAtA[i] = 0x52
 	}
 	if m.Output != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Output))
@@ -1540,6 +1576,10 @@ func (m *Depot) SizeVT() (n int) {
 	if m.IsConfigUnknown {
 		n += 2
 	}
+	l = len(m.ResumeIdTag)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1660,6 +1700,13 @@ func (m *OcppModel) SizeVT() (n int) {
 	}
 	if m.Output != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Output))
+	}
+	l = len(m.ResumeIdTag)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.KeepsTransactionAtZero {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2187,6 +2234,38 @@ func (m *Depot) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsConfigUnknown = bool(v != 0)
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumeIdTag", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ResumeIdTag = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2988,6 +3067,58 @@ func (m *OcppModel) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumeIdTag", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ResumeIdTag = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsTransactionAtZero", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsTransactionAtZero = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

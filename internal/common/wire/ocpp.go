@@ -27,6 +27,9 @@ func encodeOCPPModel(model topology.OCPPModel) *OcppModel {
 		Connectors:          model.Connectors,
 		LimitMode:           string(model.LimitMode),
 		FirmwareVersion:     model.FirmwareVersion,
+		ResumeIdTag:         model.ResumeIDTag,
+
+		KeepsTransactionAtZero: model.KeepsTransactionAtZero,
 	}
 }
 
@@ -44,6 +47,9 @@ func (m *OcppModel) Decode() *topology.OCPPModel {
 		Connectors:          m.Connectors,
 		LimitMode:           topology.LimitMode(m.LimitMode),
 		FirmwareVersion:     m.FirmwareVersion,
+		ResumeIDTag:         m.ResumeIdTag,
+
+		KeepsTransactionAtZero: m.KeepsTransactionAtZero,
 	}
 }
 

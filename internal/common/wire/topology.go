@@ -14,6 +14,7 @@ func EncodeDepot(depot *topology.Depot) *Depot {
 		TimeZone:       depot.TimeZone,
 		Labels:         depot.Labels,
 		ReserveStandby: depot.ReserveStandby,
+		ResumeIdTag:    depot.ResumeIDTag,
 	}
 	if depot.Voltage != nil {
 		encoded.Voltage = *depot.Voltage
@@ -78,7 +79,7 @@ func (d *Depot) Decode() topology.Depot {
 
 // DecodeSettings is Decode without the circuits and chargers.
 func (d *Depot) DecodeSettings() topology.Depot {
-	depot := topology.Depot{ID: d.Id, TimeZone: d.TimeZone, Labels: d.Labels, ReserveStandby: d.ReserveStandby}
+	depot := topology.Depot{ID: d.Id, TimeZone: d.TimeZone, Labels: d.Labels, ReserveStandby: d.ReserveStandby, ResumeIDTag: d.ResumeIdTag}
 	if d.Voltage != 0 {
 		depot.Voltage = new(d.Voltage)
 	}

@@ -64,6 +64,7 @@ func TestEachFieldOfADepotHasADecision(t *testing.T) {
 	}, map[string]string{
 		"id":              "the store compares a depot with each new one that gets its chargers",
 		"labels":          "the store checks the rules that select them",
+		"resume_id_tag":   "it changes no limit",
 		"reserve_standby": "it only orders the allocation",
 		"circuits":        "the store compares each, and checks removed ones",
 		"chargers":        "the store compares each, and removed ones drain",
@@ -105,6 +106,9 @@ func TestEachFieldOfAChargerHasADecision(t *testing.T) {
 		"id":            "another id is another charger",
 		"circuit":       "the store checks that the new circuit is not above the former one",
 		"fallback_amps": "it counts against every rating",
+
+		"ocpp.resume_id_tag":             "it changes no limit",
+		"ocpp.keeps_transaction_at_zero": "it only orders the allocation",
 	})
 }
 

@@ -3,6 +3,7 @@ package topology
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
@@ -72,6 +73,10 @@ type OCPPModel struct {
 	LimitMode         LimitMode `json:"limit_mode,omitempty"`
 	// FirmwareVersion is the version that earned Trust. A charger that reports another is uncontrolled.
 	FirmwareVersion string `json:"firmware_version,omitempty" minLength:"1"`
+	// ResumeIDTag authorizes, and is billed for, a transaction that the gateway restarts after a limit has ended it.
+	ResumeIDTag string `json:"resume_id_tag,omitempty" minLength:"1"`
+	// KeepsTransactionAtZero declares that a limit of 0 A only suspends a transaction.
+	KeepsTransactionAtZero bool `json:"keeps_transaction_at_zero,omitempty"`
 }
 
 var defaultOCPPModel = OCPPModel{
@@ -103,6 +108,9 @@ func (c *Charger) GetOCPPModel() OCPPModel {
 		Connectors:          cmp.Or(c.OCPP.Connectors, defaultOCPPModel.Connectors),
 		LimitMode:           cmp.Or(c.OCPP.LimitMode, defaultOCPPModel.LimitMode),
 		FirmwareVersion:     c.OCPP.FirmwareVersion,
+		ResumeIDTag:         c.OCPP.ResumeIDTag,
+
+		KeepsTransactionAtZero: c.OCPP.KeepsTransactionAtZero,
 	}
 }
 
@@ -120,6 +128,9 @@ func (m *OCPPModel) OmitDefaults() *OCPPModel {
 		Connectors:          omitDefault(m.Connectors, defaultOCPPModel.Connectors),
 		LimitMode:           omitDefault(m.LimitMode, defaultOCPPModel.LimitMode),
 		FirmwareVersion:     m.FirmwareVersion,
+		ResumeIDTag:         m.ResumeIDTag,
+
+		KeepsTransactionAtZero: m.KeepsTransactionAtZero,
 	}
 }
 
@@ -190,6 +201,7 @@ func (m *OCPPModel) validate(settleSeconds int32) error {
 		invalid.CheckRange("reply_timeout_seconds", m.ReplyTimeoutSeconds, 1, MaxReplyTimeoutSeconds),
 		invalid.CheckRange("efficiency_percent", m.EfficiencyPercent, 50, 100),
 		invalid.CheckRange("connectors", m.Connectors, 1, MaxConnectorCount),
+		validateResumeIDTag(m.ResumeIDTag),
 	)
 	switch {
 	case err != nil:
@@ -199,6 +211,16 @@ func (m *OCPPModel) validate(settleSeconds int32) error {
 	case m.LeaseSeconds < 3*settleSeconds:
 		// A profile ends settle_seconds early, and must outlast the renewal after a third of the lease.
 		return invalid.Errorf("lease_seconds", m.LeaseSeconds, "must be at least three times settle_seconds (%d)", settleSeconds)
+	}
+	return nil
+}
+
+// idTagPattern has the length of an id tag in OCPP 1.6, and the characters of one in 2.0.1.
+var idTagPattern = regexp.MustCompile(`^[A-Za-z0-9*_=:+|@.-]{0,20}$`)
+
+func validateResumeIDTag(idTag string) error {
+	if !idTagPattern.MatchString(idTag) {
+		return invalid.Errorf("resume_id_tag", idTag, "must have at most 20 letters, digits or characters of *-_=:+|@.")
 	}
 	return nil
 }

@@ -53,9 +53,11 @@ type Depot struct {
 	// more than their minimum.
 	ReserveStandby bool `json:"reserve_standby,omitempty"`
 	// Voltage is between phase and neutral. It is nil for DefaultVoltage.
-	Voltage  *int32    `json:"voltage,omitempty" round:"up"`
-	Circuits []Circuit `json:"circuits"`
-	Chargers []Charger `json:"chargers,omitempty"`
+	Voltage *int32 `json:"voltage,omitempty" round:"up"`
+	// ResumeIDTag is the default of its chargers' OCPPModel.ResumeIDTag.
+	ResumeIDTag string    `json:"resume_id_tag,omitempty" minLength:"1"`
+	Circuits    []Circuit `json:"circuits"`
+	Chargers    []Charger `json:"chargers,omitempty"`
 }
 
 // GetVoltage returns Voltage or its default.

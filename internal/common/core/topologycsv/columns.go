@@ -35,6 +35,7 @@ var columns = map[string]column{
 	"labels":          {depotColumn, convertLabels},
 	"reserve_standby": {depotColumn, convertBoolean},
 	"voltage":         {depotColumn, newNumberConverter("V")},
+	"resume_id_tag":   {depotColumn, convertID},
 
 	circuitColumn:        {circuitColumn, convertID},
 	"parent":             {circuitColumn, convertID},
@@ -60,6 +61,9 @@ var columns = map[string]column{
 	ocppPrefix + "connectors":            {chargerColumn, newNumberConverter("")},
 	ocppPrefix + "limit_mode":            {chargerColumn, convertKeyword},
 	ocppPrefix + "firmware_version":      {chargerColumn, convertText},
+	ocppPrefix + "resume_id_tag":         {chargerColumn, convertID},
+
+	ocppPrefix + "keeps_transaction_at_zero": {chargerColumn, convertBoolean},
 
 	"notes": {}, "note": {}, "comment": {}, "comments": {}, "remark": {}, "remarks": {}, "description": {},
 }

@@ -24,11 +24,13 @@ type Demand struct {
 	MinAmps  unit.Amps
 	MaxAmps  unit.Amps
 	EnergyWh int64
+	// IsUnresumable is set if a pause may end the session for good. Within its priority, such a vehicle is paused last.
+	IsUnresumable bool
 }
 
 // IsEquivalent reports whether both demands always give the same targets.
 func (d Demand) IsEquivalent(other Demand) bool {
-	return d.MinAmps == other.MinAmps && d.MaxAmps == other.MaxAmps &&
+	return d.MinAmps == other.MinAmps && d.MaxAmps == other.MaxAmps && d.IsUnresumable == other.IsUnresumable &&
 		d.EnergyWh/EnergyStepWh == other.EnergyWh/EnergyStepWh
 }
 

@@ -31,6 +31,8 @@ func TestWorkedCases(t *testing.T) {
 			MinAmps  unit.Amps `json:"demand_min_amps"`
 			MaxAmps  unit.Amps `json:"demand_max_amps"`
 			EnergyWh int64     `json:"session_energy_wh"`
+
+			IsUnresumable bool `json:"is_unresumable"`
 		}
 		ExpectedTargets map[string]unit.Amps `json:"expected_targets"`
 	}

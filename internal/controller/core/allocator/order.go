@@ -7,17 +7,24 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 )
 
-// An admissionKey sorts by priority (highest first), energy step and index.
+// An admissionKey sorts by priority (highest first), IsUnresumable (set first), energy step and index.
 type admissionKey uint64
 
 const (
 	indexBits  = 20
-	energyBits = 36
+	energyBits = 35
+	// resumableBit lies between the priority and the energy step.
+	resumableBit  = 1 << (indexBits + energyBits)
+	priorityShift = indexBits + energyBits + 1
 )
 
-func newAdmissionKey(priority int32, energyWh int64, index int) admissionKey {
-	step := min(energyWh/EnergyStepWh, 1<<energyBits-1)
-	return admissionKey(math.MaxInt8-priority)<<(indexBits+energyBits) | admissionKey(step)<<indexBits | admissionKey(index)
+func newAdmissionKey(priority int32, demand *Demand, index int) admissionKey {
+	step := min(demand.EnergyWh/EnergyStepWh, 1<<energyBits-1)
+	key := admissionKey(math.MaxInt8-priority)<<priorityShift | admissionKey(step)<<indexBits | admissionKey(index)
+	if !demand.IsUnresumable {
+		key |= resumableBit
+	}
+	return key
 }
 
 func (k admissionKey) getIndex() int {
@@ -25,7 +32,7 @@ func (k admissionKey) getIndex() int {
 }
 
 func (k admissionKey) hasSamePriority(other admissionKey) bool {
-	return (k^other)>>(indexBits+energyBits) == 0
+	return (k^other)>>priorityShift == 0
 }
 
 // sortAdmissionOrder starts from the previous order. Few keys change at a time,
@@ -34,7 +41,7 @@ func (a *Allocator) sortAdmissionOrder(limits []policy.Charger, demands []Demand
 	hasChanged := false
 	for position, key := range a.order {
 		index := key.getIndex()
-		a.order[position] = newAdmissionKey(limits[index].Priority, demands[index].EnergyWh, index)
+		a.order[position] = newAdmissionKey(limits[index].Priority, &demands[index], index)
 		hasChanged = hasChanged || a.order[position] != key
 	}
 	if hasChanged {

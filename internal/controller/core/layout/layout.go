@@ -3,6 +3,7 @@
 package layout
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"strings"
@@ -27,6 +28,8 @@ type Layout struct {
 	ReserveStandby bool
 	// Voltage is between phase and neutral.
 	Voltage int32
+	// resumeIDTag is the default of Charger.ResumeIDTag.
+	resumeIDTag string
 	// MaxBaseLoad is the base load without any reading.
 	MaxBaseLoad Counters
 
@@ -68,6 +71,9 @@ type Charger struct {
 	// HardwareMaxAmps and OCPP are set for ProtocolOCPP, with every default filled in.
 	HardwareMaxAmps unit.Amps
 	OCPP            *topology.OCPPModel
+	// These two are not in OCPP, an edit of which makes the owner forget the charger's limit. ResumeIDTag may be the depot's.
+	ResumeIDTag            string
+	KeepsTransactionAtZero bool
 	// Draining chargers get a target of 0 and count where they were (S13).
 	Draining bool
 	// IsForeign is set for a draining charger whose connection goes to another depot's owner.
@@ -90,6 +96,7 @@ func New(depot *wire.Depot, draining []*wire.DrainingCharger) *Layout {
 		Root:               NoCircuit,
 		ReserveStandby:     depot.ReserveStandby,
 		Voltage:            depot.ResolveVoltage(),
+		resumeIDTag:        depot.ResumeIdTag,
 		countersPerCircuit: countCountersPerCircuit(depot, draining),
 		circuitIndexes:     make(map[string]int, len(depot.Circuits)),
 		chargerIndexes:     make(map[string]int, len(depot.Chargers)+len(draining)),
@@ -176,23 +183,29 @@ func (l *Layout) addCharger(config *wire.Charger, path []int, draining bool) {
 			}
 		}
 	}
+	model := config.Ocpp.Decode()
+	if model != nil {
+		model.ResumeIDTag, model.KeepsTransactionAtZero = "", false
+	}
 	l.Chargers = append(l.Chargers, Charger{
-		ID:                  config.Id,
-		CircuitID:           config.Circuit,
-		MaxAmps:             unit.Amps(config.MaxAmps),
-		MinAmps:             unit.Amps(config.MinAmps),
-		FallbackAmps:        unit.Amps(config.FallbackAmps),
-		Protocol:            config.ResolveProtocol(),
-		Settle:              time.Duration(config.SettleSeconds) * time.Second * 101 / 100,
-		MinPause:            time.Duration(config.MinPauseSeconds) * time.Second,
-		MinIncreaseInterval: time.Duration(config.MinIncreaseIntervalSeconds) * time.Second,
-		HardwareMaxAmps:     unit.Amps(config.HardwareMaxAmps),
-		OCPP:                config.Ocpp.Decode(),
-		Draining:            draining,
-		PhaseMask:           config.PhaseMask,
-		RecordIndex:         len(l.Chargers),
-		Path:                path,
-		Counters:            counters,
+		ID:                     config.Id,
+		CircuitID:              config.Circuit,
+		MaxAmps:                unit.Amps(config.MaxAmps),
+		MinAmps:                unit.Amps(config.MinAmps),
+		FallbackAmps:           unit.Amps(config.FallbackAmps),
+		Protocol:               config.ResolveProtocol(),
+		Settle:                 time.Duration(config.SettleSeconds) * time.Second * 101 / 100,
+		MinPause:               time.Duration(config.MinPauseSeconds) * time.Second,
+		MinIncreaseInterval:    time.Duration(config.MinIncreaseIntervalSeconds) * time.Second,
+		HardwareMaxAmps:        unit.Amps(config.HardwareMaxAmps),
+		OCPP:                   model,
+		ResumeIDTag:            cmp.Or(config.Ocpp.GetResumeIdTag(), l.resumeIDTag),
+		KeepsTransactionAtZero: config.Ocpp.GetKeepsTransactionAtZero(),
+		Draining:               draining,
+		PhaseMask:              config.PhaseMask,
+		RecordIndex:            len(l.Chargers),
+		Path:                   path,
+		Counters:               counters,
 	})
 }
 

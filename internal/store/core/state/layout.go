@@ -174,6 +174,7 @@ func (l *depotLayout) buildAssignment() *wire.Assignment {
 			Labels:         config.GetLabels(),
 			ReserveStandby: config.GetReserveStandby(),
 			Voltage:        config.GetVoltage(),
+			ResumeIdTag:    config.GetResumeIdTag(),
 			Circuits:       config.GetCircuits(),
 		},
 		Records:                l.depot.encodeRecords(),
