@@ -113,18 +113,21 @@ func TestEmptyFieldWidensNothing(t *testing.T) {
 	}
 }
 
-func TestDailyWindowWithOnlyOnePeriodIsRefused(t *testing.T) {
+func TestDailyWindowThatIsLongForLackOfAPeriodIsRefused(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	for window, isAmbiguous := range map[string]bool{
 		"4-9pm": true, "4:30-8:30 P.M.": true, "12-6am": true, "9am-5": true, "04:00-09:00 PM": true,
+		"noon-6": true, "9-midnight": true, "Noon-6:30": true, "9-5": true, "10:30-6": true, "9.30-5.30": true,
+		"noon-6pm": false, "6-noon": false, "midnight-6": false, "noon-06:00": false, "22:00-noon": false,
+		"11:00-10:00": false, "9:00-05:00": false, "10h-6h": false, "22-6": false, "6-22": false,
 		"4pm-9pm": false, "16:00-9pm": false, "0:30-6am": false, "noon-5pm": false, "4-9": false, "10pm-6:30": false, "9-5pm": false, "06:00-10pm": false,
 	} {
 		start, end, _ := strings.Cut(window, "-")
 		rule := northCap
 		rule.Daily = &client.DailyWindow{Start: start, End: end}
 		if _, err := f.admin.PutRule(t.Context(), "peak", rule, client.WriteOptions{}); isAmbiguous {
-			assert.ErrorContains(t, err, "only the other time has am or pm", window)
+			assert.ErrorContains(t, err, "is ambiguous without am or pm", window)
 		} else {
 			assert.NoError(t, err, window)
 		}

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -77,6 +78,9 @@ func newTopologyValidateCommand() *cobra.Command {
 		fleet, err := file.readFleet(command, nil, nil)
 		if err != nil {
 			return err
+		}
+		if err := topology.CheckAmbiguousIDs(nil, fleet.Depots); err != nil {
+			return fmt.Errorf("%s: %w", file.path, err)
 		}
 		summary := topologySummary{DepotCount: len(fleet.Depots), Notices: fleet.Notices}
 		var loosenings []topology.Loosening

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 
@@ -58,9 +59,14 @@ func (s *session) planTopology(ctx context.Context, source topologySource) (*top
 		return nil, err
 	}
 	storedSize := measureFleet(stored)
+	var keptDepots []client.Depot
 	if source.isPartial || len(source.depotIDs) > 0 {
 		listed := indexDepots(fleet)
+		keptDepots = slices.DeleteFunc(slices.Clone(stored.Depots), func(depot client.Depot) bool { return listed[depot.ID] != nil })
 		stored.Depots = slices.DeleteFunc(stored.Depots, func(depot client.Depot) bool { return listed[depot.ID] == nil })
+	}
+	if err := topology.CheckAmbiguousIDs(slices.Concat(keptDepots, stored.Depots), slices.Concat(keptDepots, fleet.Depots)); err != nil {
+		return nil, fmt.Errorf("%s: %w", source.path, err)
 	}
 	return &topologyPlan{fleet: fleet, stored: indexDepots(stored), revision: revision, changes: diffTopology(stored, fleet), storedSize: storedSize}, nil
 }

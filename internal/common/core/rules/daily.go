@@ -137,17 +137,39 @@ func matchTimeOfDay(text string) (groups []string) {
 	return timeOfDayPattern.FindStringSubmatch(strings.Join(strings.Fields(strings.ToLower(text)), ""))
 }
 
-// lacksPeriod reports whether other has am or pm, and text has neither although its hour is
-// from 1 to 12. A leading zero that only text has marks the 24-hour clock.
+// clockNotation is what the spelling of a time says about its clock.
+type clockNotation struct {
+	// hasPeriod is set for am, pm, noon and midnight.
+	hasPeriod bool
+	// needsPeriod is set for an hour from 1 to 12 without one, which may be 12 h later or earlier.
+	needsPeriod    bool
+	hasLeadingZero bool
+	// has24HourForm is set for "10:00" and "10h", but not for "10" and "6:00".
+	has24HourForm bool
+}
+
+func getClockNotation(text string) clockNotation {
+	groups := matchTimeOfDay(text)
+	if groups == nil {
+		return clockNotation{hasPeriod: parseMinuteOfDay(text) != invalidMinute}
+	}
+	return clockNotation{
+		hasPeriod:      groups[4] != "",
+		needsPeriod:    groups[4] == "" && convertClockTime(groups[1], "", "p") != invalidMinute,
+		hasLeadingZero: groups[1][0] == '0',
+		has24HourForm:  len(groups[1]) == 2 && groups[2] != "" || strings.Contains(groups[0], "h"),
+	}
+}
+
+// lacksPeriod reports whether text may be a time of the 12-hour clock, in a window whose other end is other.
 func lacksPeriod(text, other string) bool {
-	if !strings.ContainsAny(other, "aApP") {
-		return false
+	own, opposite := getClockNotation(text), getClockNotation(other)
+	if opposite.hasPeriod {
+		// A leading zero that only text has marks the 24-hour clock.
+		return own.needsPeriod && (!own.hasLeadingZero || opposite.hasLeadingZero)
 	}
-	groups, otherGroups := matchTimeOfDay(text), matchTimeOfDay(other)
-	if groups == nil || otherGroups == nil || groups[1][0] == '0' && otherGroups[1][0] != '0' {
-		return false
-	}
-	return groups[4] == "" && convertClockTime(groups[1], "", "p") != invalidMinute
+	uses24HourClock := own.hasLeadingZero || opposite.hasLeadingZero || own.has24HourForm && opposite.has24HourForm
+	return own.needsPeriod && opposite.needsPeriod && !uses24HourClock
 }
 
 // isAmbiguousNumber reports whether text may be either HHMM or a count of minutes.

@@ -132,9 +132,9 @@ func (w *DailyWindow) validate() error {
 	} else if start == end && len(w.Weekdays) == 0 {
 		errs.Add(invalid.Errorf("daily.end", w.End, "must differ from daily.start; omit daily for a rule that is always active"))
 	}
-	const ambiguity = "is ambiguous, because only the other time has am or pm; give both with am or pm, or both as \"HH:MM\""
+	const ambiguity = "is ambiguous without am or pm, because the window would exceed 12 h; give both times with am or pm, or both as \"HH:MM\""
 	// The other reading of a time without am or pm is 12 h away. People mean the shorter window, as in "4-9pm".
-	isLong := (end-start+MinutesPerDay)%MinutesPerDay > MinutesPerDay/2
+	isLong := start != invalidMinute && end != invalidMinute && (end-start+MinutesPerDay)%MinutesPerDay > MinutesPerDay/2
 	if isLong && lacksPeriod(w.Start, w.End) {
 		errs.Add(invalid.Errorf("daily.start", w.Start, ambiguity))
 	} else if isLong && lacksPeriod(w.End, w.Start) {

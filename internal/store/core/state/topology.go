@@ -147,6 +147,11 @@ func (s *State) planTopologyChange(change *wire.TopologyChange) (*topologyPlan, 
 		}
 		plan.highReadings = plan.findHighReadings()
 	}
+	if s.IsVersionAtLeast(Version5) {
+		if refusal := convertToRefusal(s.checkAmbiguousIDs(plan)); refusal != nil {
+			return nil, refusal
+		}
+	}
 	if !change.AllowLoosening {
 		if refusal := s.checkLoosening(plan); refusal != nil {
 			return nil, refusal

@@ -1,0 +1,20 @@
+package operator
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestSheetWithTwoSpellingsOfAnIDIsRefused(t *testing.T) {
+	const header = "depot,circuit,parent,rating_amps\n"
+	responses := map[string]string{"GET /v1/topology": `{"depots": [{"id": "yard", "circuits": [{"id": "main", "rating_amps": 400}]}]}`}
+	for _, command := range []string{"validate", "diff", "apply --partial"} {
+		exitCode, output := runAgainstAPI(t, responses, "topology "+command+" --csv -f -", header+"yard,main,,400\nyard,Panel,main,63\nyard,panel,main,63")
+		assert.Equal(t, ExitRefused, exitCode, command)
+		assert.Contains(t, output, `"panel": is ambiguous, because it differs from circuit Panel of depot yard`, command)
+	}
+	exitCode, output := runAgainstAPI(t, responses, "topology diff --partial --csv -f -", header+"Yard,main,,400")
+	assert.Equal(t, ExitRefused, exitCode)
+	assert.Contains(t, output, `"Yard": is ambiguous, because it differs from depot yard`)
+}
