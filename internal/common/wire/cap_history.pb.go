@@ -24,7 +24,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// CapRecordClass selects a log. A record displaces only those of its class and tier.
+// CapRecordClass and the tier select a stream of facts.
 type CapRecordClass int32
 
 const (
@@ -45,21 +45,24 @@ const (
 	CapRecordClass_CAP_RECORD_CLASS_SPAN CapRecordClass = 8
 	// A brief excess beyond the RiseBucket of its depot.
 	CapRecordClass_CAP_RECORD_CLASS_FREQUENT_EXCESS CapRecordClass = 9
+	// It has no tier.
+	CapRecordClass_CAP_RECORD_CLASS_NIGHT CapRecordClass = 10
 )
 
 // Enum value maps for CapRecordClass.
 var (
 	CapRecordClass_name = map[int32]string{
-		0: "CAP_RECORD_CLASS_UNSPECIFIED",
-		1: "CAP_RECORD_CLASS_LASTING_PERIOD",
-		2: "CAP_RECORD_CLASS_DELETED_PERIOD",
-		3: "CAP_RECORD_CLASS_REPLACED_PERIOD",
-		4: "CAP_RECORD_CLASS_LASTING_EXCESS",
-		5: "CAP_RECORD_CLASS_BRIEF_EXCESS",
-		6: "CAP_RECORD_CLASS_RUN_EXCESS",
-		7: "CAP_RECORD_CLASS_GAP",
-		8: "CAP_RECORD_CLASS_SPAN",
-		9: "CAP_RECORD_CLASS_FREQUENT_EXCESS",
+		0:  "CAP_RECORD_CLASS_UNSPECIFIED",
+		1:  "CAP_RECORD_CLASS_LASTING_PERIOD",
+		2:  "CAP_RECORD_CLASS_DELETED_PERIOD",
+		3:  "CAP_RECORD_CLASS_REPLACED_PERIOD",
+		4:  "CAP_RECORD_CLASS_LASTING_EXCESS",
+		5:  "CAP_RECORD_CLASS_BRIEF_EXCESS",
+		6:  "CAP_RECORD_CLASS_RUN_EXCESS",
+		7:  "CAP_RECORD_CLASS_GAP",
+		8:  "CAP_RECORD_CLASS_SPAN",
+		9:  "CAP_RECORD_CLASS_FREQUENT_EXCESS",
+		10: "CAP_RECORD_CLASS_NIGHT",
 	}
 	CapRecordClass_value = map[string]int32{
 		"CAP_RECORD_CLASS_UNSPECIFIED":     0,
@@ -72,6 +75,7 @@ var (
 		"CAP_RECORD_CLASS_GAP":             7,
 		"CAP_RECORD_CLASS_SPAN":            8,
 		"CAP_RECORD_CLASS_FREQUENT_EXCESS": 9,
+		"CAP_RECORD_CLASS_NIGHT":           10,
 	}
 )
 
@@ -399,7 +403,11 @@ type CapExcess struct {
 	// The depot's voltage, if the rule has max_watts.
 	Voltage int32 `protobuf:"varint,14,opt,name=voltage,proto3" json:"voltage,omitempty"`
 	// Oldest first. It is empty for a single version, and in records from before format version 4.
-	VersionPeaks  []*VersionPeak `protobuf:"bytes,24,rep,name=version_peaks,json=versionPeaks,proto3" json:"version_peaks,omitempty"`
+	VersionPeaks []*VersionPeak `protobuf:"bytes,24,rep,name=version_peaks,json=versionPeaks,proto3" json:"version_peaks,omitempty"`
+	// Set if the record stands for this many brief excesses between start and end, which lasted
+	// merged_micros in all. The amounts are those of the highest.
+	MergedCount   uint64 `protobuf:"varint,40,opt,name=merged_count,json=mergedCount,proto3" json:"merged_count,omitempty"`
+	MergedMicros  int64  `protobuf:"varint,41,opt,name=merged_micros,json=mergedMicros,proto3" json:"merged_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -572,6 +580,20 @@ func (x *CapExcess) GetVersionPeaks() []*VersionPeak {
 		return x.VersionPeaks
 	}
 	return nil
+}
+
+func (x *CapExcess) GetMergedCount() uint64 {
+	if x != nil {
+		return x.MergedCount
+	}
+	return 0
+}
+
+func (x *CapExcess) GetMergedMicros() int64 {
+	if x != nil {
+		return x.MergedMicros
+	}
+	return 0
 }
 
 // The highest amount of a CapExcess under some of its versions. The fields are as in that message.
@@ -923,7 +945,9 @@ type CapPeriod struct {
 	// lasted through moves, and has the depots at its start and at its end.
 	DepotIds []string `protobuf:"bytes,12,rep,name=depot_ids,json=depotIds,proto3" json:"depot_ids,omitempty"`
 	// For a circuit's rule: its depot had no such circuit.
-	LacksCircuit  bool `protobuf:"varint,14,opt,name=lacks_circuit,json=lacksCircuit,proto3" json:"lacks_circuit,omitempty"`
+	LacksCircuit bool `protobuf:"varint,14,opt,name=lacks_circuit,json=lacksCircuit,proto3" json:"lacks_circuit,omitempty"`
+	// Whether any of the versions had a total. It is absent before format version 5.
+	HasTotal      *bool `protobuf:"varint,15,opt,name=has_total,json=hasTotal,proto3,oneof" json:"has_total,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1056,6 +1080,13 @@ func (x *CapPeriod) GetLacksCircuit() bool {
 	return false
 }
 
+func (x *CapPeriod) GetHasTotal() bool {
+	if x != nil && x.HasTotal != nil {
+		return *x.HasTotal
+	}
+	return false
+}
+
 // OpenCapPeriod belongs to a saved rule. Its periods have no rule.
 type OpenCapPeriod struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1066,9 +1097,11 @@ type OpenCapPeriod struct {
 	// A leaky bucket of the rule's changes is empty at this time.
 	DrainedAt int64 `protobuf:"varint,4,opt,name=drained_at,json=drainedAt,proto3" json:"drained_at,omitempty"`
 	// Set while the rule's total is exceeded.
-	TotalExcess   *CapExcess `protobuf:"bytes,5,opt,name=total_excess,json=totalExcess,proto3" json:"total_excess,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TotalExcess *CapExcess `protobuf:"bytes,5,opt,name=total_excess,json=totalExcess,proto3" json:"total_excess,omitempty"`
+	// The end of the latest version that ended during an excess of its total.
+	TotalExcessCutAt int64 `protobuf:"varint,6,opt,name=total_excess_cut_at,json=totalExcessCutAt,proto3" json:"total_excess_cut_at,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *OpenCapPeriod) Reset() {
@@ -1136,6 +1169,13 @@ func (x *OpenCapPeriod) GetTotalExcess() *CapExcess {
 	return nil
 }
 
+func (x *OpenCapPeriod) GetTotalExcessCutAt() int64 {
+	if x != nil {
+		return x.TotalExcessCutAt
+	}
+	return 0
+}
+
 // CapGap is an interval about which nothing is known.
 type CapGap struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1149,7 +1189,13 @@ type CapGap struct {
 	// Set in an answer for the gap of a total, which is that of any of its depots.
 	RuleId string `protobuf:"bytes,6,opt,name=rule_id,json=ruleId,proto3" json:"rule_id,omitempty"`
 	// Set for a depot's gap from format version 4, so that an upgrade changes no earlier history.
-	CoversTotals  bool `protobuf:"varint,7,opt,name=covers_totals,json=coversTotals,proto3" json:"covers_totals,omitempty"`
+	CoversTotals bool `protobuf:"varint,7,opt,name=covers_totals,json=coversTotals,proto3" json:"covers_totals,omitempty"`
+	// Set from format version 5, in which an owner has judged every change that is dated before the gap's start.
+	HasExactStart bool `protobuf:"varint,8,opt,name=has_exact_start,json=hasExactStart,proto3" json:"has_exact_start,omitempty"`
+	// The owner reported on this time too late for it to count as enforced. Its excesses still count.
+	IsLate bool `protobuf:"varint,9,opt,name=is_late,json=isLate,proto3" json:"is_late,omitempty"`
+	// Only in an answer: a report may still cover this time, which is therefore in no interval.
+	IsPending     bool `protobuf:"varint,10,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1233,16 +1279,42 @@ func (x *CapGap) GetCoversTotals() bool {
 	return false
 }
 
+func (x *CapGap) GetHasExactStart() bool {
+	if x != nil {
+		return x.HasExactStart
+	}
+	return false
+}
+
+func (x *CapGap) GetIsLate() bool {
+	if x != nil {
+		return x.IsLate
+	}
+	return false
+}
+
+func (x *CapGap) GetIsPending() bool {
+	if x != nil {
+		return x.IsPending
+	}
+	return false
+}
+
 // DepotSpan is an interval in which a depot existed with these labels and this time zone.
 type DepotSpan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Start int64                  `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
 	// 0 while it lasts.
-	End           int64             `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
-	TimeZone      string            `protobuf:"bytes,3,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
-	Labels        map[string]string `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	End      int64             `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	TimeZone string            `protobuf:"bytes,3,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
+	Labels   map[string]string `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// From format version 5: the span has the changes from start_revision up to, and not including, end_revision.
+	StartRevision uint64 `protobuf:"varint,5,opt,name=start_revision,json=startRevision,proto3" json:"start_revision,omitempty"`
+	EndRevision   uint64 `protobuf:"varint,6,opt,name=end_revision,json=endRevision,proto3" json:"end_revision,omitempty"`
+	// For merged spans: the keys that did not have one value throughout, and are not in labels.
+	VaryingLabelKeys []string `protobuf:"bytes,7,rep,name=varying_label_keys,json=varyingLabelKeys,proto3" json:"varying_label_keys,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DepotSpan) Reset() {
@@ -1303,7 +1375,28 @@ func (x *DepotSpan) GetLabels() map[string]string {
 	return nil
 }
 
-// CapRecord has one of period, excess, gap and span.
+func (x *DepotSpan) GetStartRevision() uint64 {
+	if x != nil {
+		return x.StartRevision
+	}
+	return 0
+}
+
+func (x *DepotSpan) GetEndRevision() uint64 {
+	if x != nil {
+		return x.EndRevision
+	}
+	return 0
+}
+
+func (x *DepotSpan) GetVaryingLabelKeys() []string {
+	if x != nil {
+		return x.VaryingLabelKeys
+	}
+	return nil
+}
+
+// CapRecord has one of period, excess, gap, span and night.
 type CapRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for a period, and for a gap or an excess of all depots.
@@ -1312,10 +1405,15 @@ type CapRecord struct {
 	Excess  *CapExcess `protobuf:"bytes,3,opt,name=excess,proto3" json:"excess,omitempty"`
 	Gap     *CapGap    `protobuf:"bytes,4,opt,name=gap,proto3" json:"gap,omitempty"`
 	Span    *DepotSpan `protobuf:"bytes,5,opt,name=span,proto3" json:"span,omitempty"`
-	// These three are set in a log.
-	AppendedAt    int64          `protobuf:"varint,6,opt,name=appended_at,json=appendedAt,proto3" json:"appended_at,omitempty"`
-	Class         CapRecordClass `protobuf:"varint,7,opt,name=class,proto3,enum=ampgrant.wire.v1.CapRecordClass" json:"class,omitempty"`
-	IsSafety      bool           `protobuf:"varint,8,opt,name=is_safety,json=isSafety,proto3" json:"is_safety,omitempty"`
+	// These three are set in a stream.
+	AppendedAt int64          `protobuf:"varint,6,opt,name=appended_at,json=appendedAt,proto3" json:"appended_at,omitempty"`
+	Class      CapRecordClass `protobuf:"varint,7,opt,name=class,proto3,enum=ampgrant.wire.v1.CapRecordClass" json:"class,omitempty"`
+	IsSafety   bool           `protobuf:"varint,8,opt,name=is_safety,json=isSafety,proto3" json:"is_safety,omitempty"`
+	Night      *NightTotals   `protobuf:"bytes,9,opt,name=night,proto3" json:"night,omitempty"`
+	// The number of the fact, from format version 5.
+	Number uint64 `protobuf:"varint,10,opt,name=number,proto3" json:"number,omitempty"`
+	// How often the store's clock had been set back. The records of different eras may have the same dates.
+	Era           uint32 `protobuf:"varint,11,opt,name=era,proto3" json:"era,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1406,6 +1504,27 @@ func (x *CapRecord) GetIsSafety() bool {
 	return false
 }
 
+func (x *CapRecord) GetNight() *NightTotals {
+	if x != nil {
+		return x.Night
+	}
+	return nil
+}
+
+func (x *CapRecord) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *CapRecord) GetEra() uint32 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
 // NightTotals belongs to the night that starts on a local date.
 type NightTotals struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1416,8 +1535,11 @@ type NightTotals struct {
 	// In the store: the totals of earlier epochs, and the epoch of shortfalls.
 	EarlierShortfalls []byte `protobuf:"bytes,3,opt,name=earlier_shortfalls,json=earlierShortfalls,proto3" json:"earlier_shortfalls,omitempty"`
 	Epoch             uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// In the store, from format version 5: those of the depot at the latest report.
+	TimeZone      string            `protobuf:"bytes,5,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
+	Labels        map[string]string `protobuf:"bytes,6,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NightTotals) Reset() {
@@ -1476,6 +1598,20 @@ func (x *NightTotals) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *NightTotals) GetTimeZone() string {
+	if x != nil {
+		return x.TimeZone
+	}
+	return ""
+}
+
+func (x *NightTotals) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
 }
 
 type ShortfallList struct {
@@ -1597,11 +1733,16 @@ type StoredCapHistory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// When the cluster was upgraded, or 0 if it had no depots before.
 	StartedAt int64 `protobuf:"varint,1,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
-	// One for each log that has dropped records.
+	// Before format version 5: one for each log that has dropped records.
 	Displaced []*CapGap             `protobuf:"bytes,2,rep,name=displaced,proto3" json:"displaced,omitempty"`
 	Depots    []*StoredDepotHistory `protobuf:"bytes,3,rep,name=depots,proto3" json:"depots,omitempty"`
 	// In depot id order.
-	RiseBuckets   []*RiseBucket `protobuf:"bytes,40,rep,name=rise_buckets,json=riseBuckets,proto3" json:"rise_buckets,omitempty"`
+	RiseBuckets []*RiseBucket `protobuf:"bytes,40,rep,name=rise_buckets,json=riseBuckets,proto3" json:"rise_buckets,omitempty"`
+	// Those of the latest CapRecord.
+	LatestNumber uint64 `protobuf:"varint,41,opt,name=latest_number,json=latestNumber,proto3" json:"latest_number,omitempty"`
+	Era          uint32 `protobuf:"varint,42,opt,name=era,proto3" json:"era,omitempty"`
+	// One for each restore. The record store may have records with these numbers, from entries that the restore has lost.
+	VoidRanges    []*NumberRange `protobuf:"bytes,43,rep,name=void_ranges,json=voidRanges,proto3" json:"void_ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1664,6 +1805,79 @@ func (x *StoredCapHistory) GetRiseBuckets() []*RiseBucket {
 	return nil
 }
 
+func (x *StoredCapHistory) GetLatestNumber() uint64 {
+	if x != nil {
+		return x.LatestNumber
+	}
+	return 0
+}
+
+func (x *StoredCapHistory) GetEra() uint32 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *StoredCapHistory) GetVoidRanges() []*NumberRange {
+	if x != nil {
+		return x.VoidRanges
+	}
+	return nil
+}
+
+type NumberRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AfterNumber   uint64                 `protobuf:"varint,1,opt,name=after_number,json=afterNumber,proto3" json:"after_number,omitempty"`
+	ThroughNumber uint64                 `protobuf:"varint,2,opt,name=through_number,json=throughNumber,proto3" json:"through_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NumberRange) Reset() {
+	*x = NumberRange{}
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NumberRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NumberRange) ProtoMessage() {}
+
+func (x *NumberRange) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NumberRange.ProtoReflect.Descriptor instead.
+func (*NumberRange) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *NumberRange) GetAfterNumber() uint64 {
+	if x != nil {
+		return x.AfterNumber
+	}
+	return 0
+}
+
+func (x *NumberRange) GetThroughNumber() uint64 {
+	if x != nil {
+		return x.ThroughNumber
+	}
+	return 0
+}
+
 // RiseBucket is a leaky bucket of the brief excesses that rises of a depot's load have caused.
 type RiseBucket struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1679,7 +1893,7 @@ type RiseBucket struct {
 
 func (x *RiseBucket) Reset() {
 	*x = RiseBucket{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[16]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1691,7 +1905,7 @@ func (x *RiseBucket) String() string {
 func (*RiseBucket) ProtoMessage() {}
 
 func (x *RiseBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[16]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1704,7 +1918,7 @@ func (x *RiseBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RiseBucket.ProtoReflect.Descriptor instead.
 func (*RiseBucket) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{16}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RiseBucket) GetDepotId() string {
@@ -1741,7 +1955,7 @@ type StoredDepotHistory struct {
 
 func (x *StoredDepotHistory) Reset() {
 	*x = StoredDepotHistory{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[17]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1753,7 +1967,7 @@ func (x *StoredDepotHistory) String() string {
 func (*StoredDepotHistory) ProtoMessage() {}
 
 func (x *StoredDepotHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[17]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1766,7 +1980,7 @@ func (x *StoredDepotHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredDepotHistory.ProtoReflect.Descriptor instead.
 func (*StoredDepotHistory) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{17}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StoredDepotHistory) GetDepotId() string {
@@ -1810,7 +2024,7 @@ type CapHistoryFilter struct {
 
 func (x *CapHistoryFilter) Reset() {
 	*x = CapHistoryFilter{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[18]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +2036,7 @@ func (x *CapHistoryFilter) String() string {
 func (*CapHistoryFilter) ProtoMessage() {}
 
 func (x *CapHistoryFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[18]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +2049,7 @@ func (x *CapHistoryFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapHistoryFilter.ProtoReflect.Descriptor instead.
 func (*CapHistoryFilter) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{18}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CapHistoryFilter) GetRuleId() string {
@@ -1877,7 +2091,7 @@ type CapHistoryResult struct {
 
 func (x *CapHistoryResult) Reset() {
 	*x = CapHistoryResult{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[19]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1889,7 +2103,7 @@ func (x *CapHistoryResult) String() string {
 func (*CapHistoryResult) ProtoMessage() {}
 
 func (x *CapHistoryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[19]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1902,7 +2116,7 @@ func (x *CapHistoryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapHistoryResult.ProtoReflect.Descriptor instead.
 func (*CapHistoryResult) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{19}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CapHistoryResult) GetRecords() [][]byte {
@@ -1915,14 +2129,18 @@ func (x *CapHistoryResult) GetRecords() [][]byte {
 type ShortfallFilter struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for all depots.
-	DepotId       string `protobuf:"bytes,1,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`
+	DepotId string `protobuf:"bytes,1,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`
+	// The date of a night. If it is empty, that of the latest night that had begun in each depot at
+	// unix_micros. Without both, all nights.
+	Night         string `protobuf:"bytes,2,opt,name=night,proto3" json:"night,omitempty"`
+	UnixMicros    int64  `protobuf:"varint,3,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShortfallFilter) Reset() {
 	*x = ShortfallFilter{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[20]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1934,7 +2152,7 @@ func (x *ShortfallFilter) String() string {
 func (*ShortfallFilter) ProtoMessage() {}
 
 func (x *ShortfallFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[20]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1947,7 +2165,7 @@ func (x *ShortfallFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShortfallFilter.ProtoReflect.Descriptor instead.
 func (*ShortfallFilter) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{20}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ShortfallFilter) GetDepotId() string {
@@ -1957,18 +2175,33 @@ func (x *ShortfallFilter) GetDepotId() string {
 	return ""
 }
 
+func (x *ShortfallFilter) GetNight() string {
+	if x != nil {
+		return x.Night
+	}
+	return ""
+}
+
+func (x *ShortfallFilter) GetUnixMicros() int64 {
+	if x != nil {
+		return x.UnixMicros
+	}
+	return 0
+}
+
 type DepotShortfalls struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	DepotId       string                 `protobuf:"bytes,1,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`
-	TimeZone      string                 `protobuf:"bytes,2,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
-	Nights        []*NightTotals         `protobuf:"bytes,3,rep,name=nights,proto3" json:"nights,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	DepotId  string                 `protobuf:"bytes,1,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`
+	TimeZone string                 `protobuf:"bytes,2,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
+	// A depot that was removed and added again has several for one date.
+	Nights        []*NightTotals `protobuf:"bytes,3,rep,name=nights,proto3" json:"nights,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DepotShortfalls) Reset() {
 	*x = DepotShortfalls{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[21]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1980,7 +2213,7 @@ func (x *DepotShortfalls) String() string {
 func (*DepotShortfalls) ProtoMessage() {}
 
 func (x *DepotShortfalls) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[21]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1993,7 +2226,7 @@ func (x *DepotShortfalls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepotShortfalls.ProtoReflect.Descriptor instead.
 func (*DepotShortfalls) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{21}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DepotShortfalls) GetDepotId() string {
@@ -2040,7 +2273,7 @@ const file_ampgrant_wire_v1_cap_history_proto_rawDesc = "" +
 	"\n" +
 	"added_amps\x18\x04 \x01(\x05R\taddedAmps\x12\x1f\n" +
 	"\vis_estimate\x18\x05 \x01(\bR\n" +
-	"isEstimate\"\x99\x06\n" +
+	"isEstimate\"\xe1\x06\n" +
 	"\tCapExcess\x12\x17\n" +
 	"\arule_id\x18\x01 \x01(\tR\x06ruleId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1b\n" +
@@ -2065,7 +2298,9 @@ const file_ampgrant_wire_v1_cap_history_proto_rawDesc = "" +
 	"\x10unconfirmed_amps\x18_ \x01(\x05R\x0funconfirmedAmps\x123\n" +
 	"\x13starts_with_version\x18\x17 \x01(\bH\x00R\x11startsWithVersion\x88\x01\x01\x12\x18\n" +
 	"\avoltage\x18\x0e \x01(\x05R\avoltage\x12B\n" +
-	"\rversion_peaks\x18\x18 \x03(\v2\x1d.ampgrant.wire.v1.VersionPeakR\fversionPeaksB\x16\n" +
+	"\rversion_peaks\x18\x18 \x03(\v2\x1d.ampgrant.wire.v1.VersionPeakR\fversionPeaks\x12!\n" +
+	"\fmerged_count\x18( \x01(\x04R\vmergedCount\x12#\n" +
+	"\rmerged_micros\x18) \x01(\x03R\fmergedMicrosB\x16\n" +
 	"\x14_starts_with_version\"\xbc\x02\n" +
 	"\vVersionPeak\x12#\n" +
 	"\rfirst_version\x18\x01 \x01(\x04R\ffirstVersion\x12\x18\n" +
@@ -2096,7 +2331,7 @@ const file_ampgrant_wire_v1_cap_history_proto_rawDesc = "" +
 	"\vexcess_amps\x18\x03 \x01(\x05R\n" +
 	"excessAmps\x12%\n" +
 	"\x0eis_unreachable\x18\x04 \x01(\bR\risUnreachable\x12\x16\n" +
-	"\x06reason\x18\x05 \x01(\tR\x06reason\"\xb5\x04\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\"\xe5\x04\n" +
 	"\tCapPeriod\x12*\n" +
 	"\x04rule\x18\x01 \x01(\v2\x16.ampgrant.wire.v1.RuleR\x04rule\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x10\n" +
@@ -2113,16 +2348,20 @@ const file_ampgrant_wire_v1_cap_history_proto_rawDesc = "" +
 	"\x11brief_excess_amps\x18\v \x01(\x05R\x0fbriefExcessAmps\x12,\n" +
 	"\x12brief_excess_watts\x18\r \x01(\x03R\x10briefExcessWatts\x12\x1b\n" +
 	"\tdepot_ids\x18\f \x03(\tR\bdepotIds\x12#\n" +
-	"\rlacks_circuit\x18\x0e \x01(\bR\flacksCircuitB\x0e\n" +
+	"\rlacks_circuit\x18\x0e \x01(\bR\flacksCircuit\x12 \n" +
+	"\thas_total\x18\x0f \x01(\bH\x02R\bhasTotal\x88\x01\x01B\x0e\n" +
 	"\f_lowest_ampsB\x0f\n" +
-	"\r_highest_amps\"\xed\x01\n" +
+	"\r_highest_ampsB\f\n" +
+	"\n" +
+	"_has_total\"\x9c\x02\n" +
 	"\rOpenCapPeriod\x12\x17\n" +
 	"\arule_id\x18\x01 \x01(\tR\x06ruleId\x125\n" +
 	"\acurrent\x18\x02 \x01(\v2\x1b.ampgrant.wire.v1.CapPeriodR\acurrent\x12-\n" +
 	"\x03run\x18\x03 \x01(\v2\x1b.ampgrant.wire.v1.CapPeriodR\x03run\x12\x1d\n" +
 	"\n" +
 	"drained_at\x18\x04 \x01(\x03R\tdrainedAt\x12>\n" +
-	"\ftotal_excess\x18\x05 \x01(\v2\x1b.ampgrant.wire.v1.CapExcessR\vtotalExcess\"\xc1\x03\n" +
+	"\ftotal_excess\x18\x05 \x01(\v2\x1b.ampgrant.wire.v1.CapExcessR\vtotalExcess\x12-\n" +
+	"\x13total_excess_cut_at\x18\x06 \x01(\x03R\x10totalExcessCutAt\"\xa1\x04\n" +
 	"\x06CapGap\x124\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x1e.ampgrant.wire.v1.CapGap.CauseR\x05cause\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x10\n" +
@@ -2130,7 +2369,12 @@ const file_ampgrant_wire_v1_cap_history_proto_rawDesc = "" +
 	"\x04tier\x18\x04 \x01(\tR\x04tier\x12I\n" +
 	"\x0fdisplaced_class\x18\x05 \x01(\x0e2 .ampgrant.wire.v1.CapRecordClassR\x0edisplacedClass\x12\x17\n" +
 	"\arule_id\x18\x06 \x01(\tR\x06ruleId\x12#\n" +
-	"\rcovers_totals\x18\a \x01(\bR\fcoversTotals\"\xbb\x01\n" +
+	"\rcovers_totals\x18\a \x01(\bR\fcoversTotals\x12&\n" +
+	"\x0fhas_exact_start\x18\b \x01(\bR\rhasExactStart\x12\x17\n" +
+	"\ais_late\x18\t \x01(\bR\x06isLate\x12\x1d\n" +
+	"\n" +
+	"is_pending\x18\n" +
+	" \x01(\bR\tisPending\"\xbb\x01\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eCAUSE_NO_OWNER\x10\x01\x12\x12\n" +
@@ -2139,15 +2383,18 @@ const file_ampgrant_wire_v1_cap_history_proto_rawDesc = "" +
 	"\x12CAUSE_NOT_RECORDED\x10\x04\x12\x14\n" +
 	"\x10CAUSE_UNREPORTED\x10\x05\x12\x12\n" +
 	"\x0eCAUSE_RESTORED\x10\x06\x12\x1c\n" +
-	"\x18CAUSE_UNCONFIRMED_LIMITS\x10\a\"\xcc\x01\n" +
+	"\x18CAUSE_UNCONFIRMED_LIMITS\x10\a\"\xc4\x02\n" +
 	"\tDepotSpan\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x1b\n" +
 	"\ttime_zone\x18\x03 \x01(\tR\btimeZone\x12?\n" +
-	"\x06labels\x18\x04 \x03(\v2'.ampgrant.wire.v1.DepotSpan.LabelsEntryR\x06labels\x1a9\n" +
+	"\x06labels\x18\x04 \x03(\v2'.ampgrant.wire.v1.DepotSpan.LabelsEntryR\x06labels\x12%\n" +
+	"\x0estart_revision\x18\x05 \x01(\x04R\rstartRevision\x12!\n" +
+	"\fend_revision\x18\x06 \x01(\x04R\vendRevision\x12,\n" +
+	"\x12varying_label_keys\x18\a \x03(\tR\x10varyingLabelKeys\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe3\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc2\x03\n" +
 	"\tCapRecord\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x123\n" +
 	"\x06period\x18\x02 \x01(\v2\x1b.ampgrant.wire.v1.CapPeriodR\x06period\x123\n" +
@@ -2157,14 +2404,23 @@ const file_ampgrant_wire_v1_cap_history_proto_rawDesc = "" +
 	"\vappended_at\x18\x06 \x01(\x03R\n" +
 	"appendedAt\x126\n" +
 	"\x05class\x18\a \x01(\x0e2 .ampgrant.wire.v1.CapRecordClassR\x05class\x12\x1b\n" +
-	"\tis_safety\x18\b \x01(\bR\bisSafety\"\x86\x01\n" +
+	"\tis_safety\x18\b \x01(\bR\bisSafety\x123\n" +
+	"\x05night\x18\t \x01(\v2\x1d.ampgrant.wire.v1.NightTotalsR\x05night\x12\x16\n" +
+	"\x06number\x18\n" +
+	" \x01(\x04R\x06number\x12\x10\n" +
+	"\x03era\x18\v \x01(\rR\x03era\"\xa1\x02\n" +
 	"\vNightTotals\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\tR\x04date\x12\x1e\n" +
 	"\n" +
 	"shortfalls\x18\x02 \x01(\fR\n" +
 	"shortfalls\x12-\n" +
 	"\x12earlier_shortfalls\x18\x03 \x01(\fR\x11earlierShortfalls\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"s\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x1b\n" +
+	"\ttime_zone\x18\x05 \x01(\tR\btimeZone\x12A\n" +
+	"\x06labels\x18\x06 \x03(\v2).ampgrant.wire.v1.NightTotals.LabelsEntryR\x06labels\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"s\n" +
 	"\rShortfallList\x127\n" +
 	"\bchargers\x18\x01 \x03(\v2\x1b.ampgrant.wire.v1.ShortfallR\bchargers\x12)\n" +
 	"\x10observed_seconds\x18\x02 \x01(\rR\x0fobservedSeconds\"z\n" +
@@ -2172,13 +2428,20 @@ const file_ampgrant_wire_v1_cap_history_proto_rawDesc = "" +
 	"\n" +
 	"charger_id\x18\x01 \x01(\tR\tchargerId\x12%\n" +
 	"\x0epaused_seconds\x18\x02 \x01(\rR\rpausedSeconds\x12'\n" +
-	"\x0flimited_seconds\x18\x03 \x01(\rR\x0elimitedSeconds\"\xe8\x01\n" +
+	"\x0flimited_seconds\x18\x03 \x01(\rR\x0elimitedSeconds\"\xdf\x02\n" +
 	"\x10StoredCapHistory\x12\x1d\n" +
 	"\n" +
 	"started_at\x18\x01 \x01(\x03R\tstartedAt\x126\n" +
 	"\tdisplaced\x18\x02 \x03(\v2\x18.ampgrant.wire.v1.CapGapR\tdisplaced\x12<\n" +
 	"\x06depots\x18\x03 \x03(\v2$.ampgrant.wire.v1.StoredDepotHistoryR\x06depots\x12?\n" +
-	"\frise_buckets\x18( \x03(\v2\x1c.ampgrant.wire.v1.RiseBucketR\vriseBuckets\"r\n" +
+	"\frise_buckets\x18( \x03(\v2\x1c.ampgrant.wire.v1.RiseBucketR\vriseBuckets\x12#\n" +
+	"\rlatest_number\x18) \x01(\x04R\flatestNumber\x12\x10\n" +
+	"\x03era\x18* \x01(\rR\x03era\x12>\n" +
+	"\vvoid_ranges\x18+ \x03(\v2\x1d.ampgrant.wire.v1.NumberRangeR\n" +
+	"voidRanges\"W\n" +
+	"\vNumberRange\x12!\n" +
+	"\fafter_number\x18\x01 \x01(\x04R\vafterNumber\x12%\n" +
+	"\x0ethrough_number\x18\x02 \x01(\x04R\rthroughNumber\"r\n" +
 	"\n" +
 	"RiseBucket\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x1d\n" +
@@ -2196,13 +2459,16 @@ const file_ampgrant_wire_v1_cap_history_proto_rawDesc = "" +
 	"\x04from\x18\x03 \x01(\x03R\x04from\x12\x14\n" +
 	"\x05until\x18\x04 \x01(\x03R\x05until\",\n" +
 	"\x10CapHistoryResult\x12\x18\n" +
-	"\arecords\x18\x01 \x03(\fR\arecords\",\n" +
+	"\arecords\x18\x01 \x03(\fR\arecords\"c\n" +
 	"\x0fShortfallFilter\x12\x19\n" +
-	"\bdepot_id\x18\x01 \x01(\tR\adepotId\"\x80\x01\n" +
+	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
+	"\x05night\x18\x02 \x01(\tR\x05night\x12\x1f\n" +
+	"\vunix_micros\x18\x03 \x01(\x03R\n" +
+	"unixMicros\"\x80\x01\n" +
 	"\x0fDepotShortfalls\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x1b\n" +
 	"\ttime_zone\x18\x02 \x01(\tR\btimeZone\x125\n" +
-	"\x06nights\x18\x03 \x03(\v2\x1d.ampgrant.wire.v1.NightTotalsR\x06nights*\xe6\x02\n" +
+	"\x06nights\x18\x03 \x03(\v2\x1d.ampgrant.wire.v1.NightTotalsR\x06nights*\x82\x03\n" +
 	"\x0eCapRecordClass\x12 \n" +
 	"\x1cCAP_RECORD_CLASS_UNSPECIFIED\x10\x00\x12#\n" +
 	"\x1fCAP_RECORD_CLASS_LASTING_PERIOD\x10\x01\x12#\n" +
@@ -2213,7 +2479,9 @@ const file_ampgrant_wire_v1_cap_history_proto_rawDesc = "" +
 	"\x1bCAP_RECORD_CLASS_RUN_EXCESS\x10\x06\x12\x18\n" +
 	"\x14CAP_RECORD_CLASS_GAP\x10\a\x12\x19\n" +
 	"\x15CAP_RECORD_CLASS_SPAN\x10\b\x12$\n" +
-	" CAP_RECORD_CLASS_FREQUENT_EXCESS\x10\tB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
+	" CAP_RECORD_CLASS_FREQUENT_EXCESS\x10\t\x12\x1a\n" +
+	"\x16CAP_RECORD_CLASS_NIGHT\x10\n" +
+	"B8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
 
 var (
 	file_ampgrant_wire_v1_cap_history_proto_rawDescOnce sync.Once
@@ -2228,7 +2496,7 @@ func file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP() []byte {
 }
 
 var file_ampgrant_wire_v1_cap_history_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ampgrant_wire_v1_cap_history_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_ampgrant_wire_v1_cap_history_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_ampgrant_wire_v1_cap_history_proto_goTypes = []any{
 	(CapRecordClass)(0),        // 0: ampgrant.wire.v1.CapRecordClass
 	(CapGap_Cause)(0),          // 1: ampgrant.wire.v1.CapGap.Cause
@@ -2248,14 +2516,16 @@ var file_ampgrant_wire_v1_cap_history_proto_goTypes = []any{
 	(*ShortfallList)(nil),      // 15: ampgrant.wire.v1.ShortfallList
 	(*Shortfall)(nil),          // 16: ampgrant.wire.v1.Shortfall
 	(*StoredCapHistory)(nil),   // 17: ampgrant.wire.v1.StoredCapHistory
-	(*RiseBucket)(nil),         // 18: ampgrant.wire.v1.RiseBucket
-	(*StoredDepotHistory)(nil), // 19: ampgrant.wire.v1.StoredDepotHistory
-	(*CapHistoryFilter)(nil),   // 20: ampgrant.wire.v1.CapHistoryFilter
-	(*CapHistoryResult)(nil),   // 21: ampgrant.wire.v1.CapHistoryResult
-	(*ShortfallFilter)(nil),    // 22: ampgrant.wire.v1.ShortfallFilter
-	(*DepotShortfalls)(nil),    // 23: ampgrant.wire.v1.DepotShortfalls
-	nil,                        // 24: ampgrant.wire.v1.DepotSpan.LabelsEntry
-	(*Rule)(nil),               // 25: ampgrant.wire.v1.Rule
+	(*NumberRange)(nil),        // 18: ampgrant.wire.v1.NumberRange
+	(*RiseBucket)(nil),         // 19: ampgrant.wire.v1.RiseBucket
+	(*StoredDepotHistory)(nil), // 20: ampgrant.wire.v1.StoredDepotHistory
+	(*CapHistoryFilter)(nil),   // 21: ampgrant.wire.v1.CapHistoryFilter
+	(*CapHistoryResult)(nil),   // 22: ampgrant.wire.v1.CapHistoryResult
+	(*ShortfallFilter)(nil),    // 23: ampgrant.wire.v1.ShortfallFilter
+	(*DepotShortfalls)(nil),    // 24: ampgrant.wire.v1.DepotShortfalls
+	nil,                        // 25: ampgrant.wire.v1.DepotSpan.LabelsEntry
+	nil,                        // 26: ampgrant.wire.v1.NightTotals.LabelsEntry
+	(*Rule)(nil),               // 27: ampgrant.wire.v1.Rule
 }
 var file_ampgrant_wire_v1_cap_history_proto_depIdxs = []int32{
 	4,  // 0: ampgrant.wire.v1.CapReport.open_excesses:type_name -> ampgrant.wire.v1.CapExcess
@@ -2267,30 +2537,33 @@ var file_ampgrant_wire_v1_cap_history_proto_depIdxs = []int32{
 	6,  // 6: ampgrant.wire.v1.CapExcess.total:type_name -> ampgrant.wire.v1.TotalExcess
 	5,  // 7: ampgrant.wire.v1.CapExcess.version_peaks:type_name -> ampgrant.wire.v1.VersionPeak
 	7,  // 8: ampgrant.wire.v1.TotalExcess.depots:type_name -> ampgrant.wire.v1.ExcessDepot
-	25, // 9: ampgrant.wire.v1.CapPeriod.rule:type_name -> ampgrant.wire.v1.Rule
+	27, // 9: ampgrant.wire.v1.CapPeriod.rule:type_name -> ampgrant.wire.v1.Rule
 	9,  // 10: ampgrant.wire.v1.OpenCapPeriod.current:type_name -> ampgrant.wire.v1.CapPeriod
 	9,  // 11: ampgrant.wire.v1.OpenCapPeriod.run:type_name -> ampgrant.wire.v1.CapPeriod
 	4,  // 12: ampgrant.wire.v1.OpenCapPeriod.total_excess:type_name -> ampgrant.wire.v1.CapExcess
 	1,  // 13: ampgrant.wire.v1.CapGap.cause:type_name -> ampgrant.wire.v1.CapGap.Cause
 	0,  // 14: ampgrant.wire.v1.CapGap.displaced_class:type_name -> ampgrant.wire.v1.CapRecordClass
-	24, // 15: ampgrant.wire.v1.DepotSpan.labels:type_name -> ampgrant.wire.v1.DepotSpan.LabelsEntry
+	25, // 15: ampgrant.wire.v1.DepotSpan.labels:type_name -> ampgrant.wire.v1.DepotSpan.LabelsEntry
 	9,  // 16: ampgrant.wire.v1.CapRecord.period:type_name -> ampgrant.wire.v1.CapPeriod
 	4,  // 17: ampgrant.wire.v1.CapRecord.excess:type_name -> ampgrant.wire.v1.CapExcess
 	11, // 18: ampgrant.wire.v1.CapRecord.gap:type_name -> ampgrant.wire.v1.CapGap
 	12, // 19: ampgrant.wire.v1.CapRecord.span:type_name -> ampgrant.wire.v1.DepotSpan
 	0,  // 20: ampgrant.wire.v1.CapRecord.class:type_name -> ampgrant.wire.v1.CapRecordClass
-	16, // 21: ampgrant.wire.v1.ShortfallList.chargers:type_name -> ampgrant.wire.v1.Shortfall
-	11, // 22: ampgrant.wire.v1.StoredCapHistory.displaced:type_name -> ampgrant.wire.v1.CapGap
-	19, // 23: ampgrant.wire.v1.StoredCapHistory.depots:type_name -> ampgrant.wire.v1.StoredDepotHistory
-	18, // 24: ampgrant.wire.v1.StoredCapHistory.rise_buckets:type_name -> ampgrant.wire.v1.RiseBucket
-	12, // 25: ampgrant.wire.v1.StoredDepotHistory.span:type_name -> ampgrant.wire.v1.DepotSpan
-	2,  // 26: ampgrant.wire.v1.StoredDepotHistory.report:type_name -> ampgrant.wire.v1.CapReport
-	14, // 27: ampgrant.wire.v1.DepotShortfalls.nights:type_name -> ampgrant.wire.v1.NightTotals
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	14, // 21: ampgrant.wire.v1.CapRecord.night:type_name -> ampgrant.wire.v1.NightTotals
+	26, // 22: ampgrant.wire.v1.NightTotals.labels:type_name -> ampgrant.wire.v1.NightTotals.LabelsEntry
+	16, // 23: ampgrant.wire.v1.ShortfallList.chargers:type_name -> ampgrant.wire.v1.Shortfall
+	11, // 24: ampgrant.wire.v1.StoredCapHistory.displaced:type_name -> ampgrant.wire.v1.CapGap
+	20, // 25: ampgrant.wire.v1.StoredCapHistory.depots:type_name -> ampgrant.wire.v1.StoredDepotHistory
+	19, // 26: ampgrant.wire.v1.StoredCapHistory.rise_buckets:type_name -> ampgrant.wire.v1.RiseBucket
+	18, // 27: ampgrant.wire.v1.StoredCapHistory.void_ranges:type_name -> ampgrant.wire.v1.NumberRange
+	12, // 28: ampgrant.wire.v1.StoredDepotHistory.span:type_name -> ampgrant.wire.v1.DepotSpan
+	2,  // 29: ampgrant.wire.v1.StoredDepotHistory.report:type_name -> ampgrant.wire.v1.CapReport
+	14, // 30: ampgrant.wire.v1.DepotShortfalls.nights:type_name -> ampgrant.wire.v1.NightTotals
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_cap_history_proto_init() }
@@ -2307,7 +2580,7 @@ func file_ampgrant_wire_v1_cap_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_cap_history_proto_rawDesc), len(file_ampgrant_wire_v1_cap_history_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -113,6 +113,8 @@ func (m *CapExcess) CloneVT() *CapExcess {
 	r.IsEstimate = m.IsEstimate
 	r.UnconfirmedAmps = m.UnconfirmedAmps
 	r.Voltage = m.Voltage
+	r.MergedCount = m.MergedCount
+	r.MergedMicros = m.MergedMicros
 	if rhs := m.Chargers; rhs != nil {
 		tmpContainer := make([]*ExcessCharger, len(rhs))
 		for k, v := range rhs {
@@ -263,6 +265,10 @@ func (m *CapPeriod) CloneVT() *CapPeriod {
 		copy(tmpContainer, rhs)
 		r.DepotIds = tmpContainer
 	}
+	if rhs := m.HasTotal; rhs != nil {
+		tmpVal := *rhs
+		r.HasTotal = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -284,6 +290,7 @@ func (m *OpenCapPeriod) CloneVT() *OpenCapPeriod {
 	r.Run = m.Run.CloneVT()
 	r.DrainedAt = m.DrainedAt
 	r.TotalExcess = m.TotalExcess.CloneVT()
+	r.TotalExcessCutAt = m.TotalExcessCutAt
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -307,6 +314,9 @@ func (m *CapGap) CloneVT() *CapGap {
 	r.DisplacedClass = m.DisplacedClass
 	r.RuleId = m.RuleId
 	r.CoversTotals = m.CoversTotals
+	r.HasExactStart = m.HasExactStart
+	r.IsLate = m.IsLate
+	r.IsPending = m.IsPending
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -326,12 +336,19 @@ func (m *DepotSpan) CloneVT() *DepotSpan {
 	r.Start = m.Start
 	r.End = m.End
 	r.TimeZone = m.TimeZone
+	r.StartRevision = m.StartRevision
+	r.EndRevision = m.EndRevision
 	if rhs := m.Labels; rhs != nil {
 		tmpContainer := make(map[string]string, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v
 		}
 		r.Labels = tmpContainer
+	}
+	if rhs := m.VaryingLabelKeys; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.VaryingLabelKeys = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -357,6 +374,9 @@ func (m *CapRecord) CloneVT() *CapRecord {
 	r.AppendedAt = m.AppendedAt
 	r.Class = m.Class
 	r.IsSafety = m.IsSafety
+	r.Night = m.Night.CloneVT()
+	r.Number = m.Number
+	r.Era = m.Era
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -375,6 +395,7 @@ func (m *NightTotals) CloneVT() *NightTotals {
 	r := new(NightTotals)
 	r.Date = m.Date
 	r.Epoch = m.Epoch
+	r.TimeZone = m.TimeZone
 	if rhs := m.Shortfalls; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -384,6 +405,13 @@ func (m *NightTotals) CloneVT() *NightTotals {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.EarlierShortfalls = tmpBytes
+	}
+	if rhs := m.Labels; rhs != nil {
+		tmpContainer := make(map[string]string, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v
+		}
+		r.Labels = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -445,6 +473,8 @@ func (m *StoredCapHistory) CloneVT() *StoredCapHistory {
 	}
 	r := new(StoredCapHistory)
 	r.StartedAt = m.StartedAt
+	r.LatestNumber = m.LatestNumber
+	r.Era = m.Era
 	if rhs := m.Displaced; rhs != nil {
 		tmpContainer := make([]*CapGap, len(rhs))
 		for k, v := range rhs {
@@ -466,6 +496,13 @@ func (m *StoredCapHistory) CloneVT() *StoredCapHistory {
 		}
 		r.RiseBuckets = tmpContainer
 	}
+	if rhs := m.VoidRanges; rhs != nil {
+		tmpContainer := make([]*NumberRange, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.VoidRanges = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -474,6 +511,24 @@ func (m *StoredCapHistory) CloneVT() *StoredCapHistory {
 }
 
 func (m *StoredCapHistory) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *NumberRange) CloneVT() *NumberRange {
+	if m == nil {
+		return (*NumberRange)(nil)
+	}
+	r := new(NumberRange)
+	r.AfterNumber = m.AfterNumber
+	r.ThroughNumber = m.ThroughNumber
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *NumberRange) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -567,6 +622,8 @@ func (m *ShortfallFilter) CloneVT() *ShortfallFilter {
 	}
 	r := new(ShortfallFilter)
 	r.DepotId = m.DepotId
+	r.Night = m.Night
+	r.UnixMicros = m.UnixMicros
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -822,6 +879,12 @@ func (this *CapExcess) EqualVT(that *CapExcess) bool {
 			}
 		}
 	}
+	if this.MergedCount != that.MergedCount {
+		return false
+	}
+	if this.MergedMicros != that.MergedMicros {
+		return false
+	}
 	if this.UnconfirmedAmps != that.UnconfirmedAmps {
 		return false
 	}
@@ -1033,6 +1096,9 @@ func (this *CapPeriod) EqualVT(that *CapPeriod) bool {
 	if this.LacksCircuit != that.LacksCircuit {
 		return false
 	}
+	if p, q := this.HasTotal, that.HasTotal; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1062,6 +1128,9 @@ func (this *OpenCapPeriod) EqualVT(that *OpenCapPeriod) bool {
 		return false
 	}
 	if !this.TotalExcess.EqualVT(that.TotalExcess) {
+		return false
+	}
+	if this.TotalExcessCutAt != that.TotalExcessCutAt {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1101,6 +1170,15 @@ func (this *CapGap) EqualVT(that *CapGap) bool {
 	if this.CoversTotals != that.CoversTotals {
 		return false
 	}
+	if this.HasExactStart != that.HasExactStart {
+		return false
+	}
+	if this.IsLate != that.IsLate {
+		return false
+	}
+	if this.IsPending != that.IsPending {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1134,6 +1212,21 @@ func (this *DepotSpan) EqualVT(that *DepotSpan) bool {
 		if !ok {
 			return false
 		}
+		if vx != vy {
+			return false
+		}
+	}
+	if this.StartRevision != that.StartRevision {
+		return false
+	}
+	if this.EndRevision != that.EndRevision {
+		return false
+	}
+	if len(this.VaryingLabelKeys) != len(that.VaryingLabelKeys) {
+		return false
+	}
+	for i, vx := range this.VaryingLabelKeys {
+		vy := that.VaryingLabelKeys[i]
 		if vx != vy {
 			return false
 		}
@@ -1178,6 +1271,15 @@ func (this *CapRecord) EqualVT(that *CapRecord) bool {
 	if this.IsSafety != that.IsSafety {
 		return false
 	}
+	if !this.Night.EqualVT(that.Night) {
+		return false
+	}
+	if this.Number != that.Number {
+		return false
+	}
+	if this.Era != that.Era {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1205,6 +1307,21 @@ func (this *NightTotals) EqualVT(that *NightTotals) bool {
 	}
 	if this.Epoch != that.Epoch {
 		return false
+	}
+	if this.TimeZone != that.TimeZone {
+		return false
+	}
+	if len(this.Labels) != len(that.Labels) {
+		return false
+	}
+	for i, vx := range this.Labels {
+		vy, ok := that.Labels[i]
+		if !ok {
+			return false
+		}
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1337,11 +1454,56 @@ func (this *StoredCapHistory) EqualVT(that *StoredCapHistory) bool {
 			}
 		}
 	}
+	if this.LatestNumber != that.LatestNumber {
+		return false
+	}
+	if this.Era != that.Era {
+		return false
+	}
+	if len(this.VoidRanges) != len(that.VoidRanges) {
+		return false
+	}
+	for i, vx := range this.VoidRanges {
+		vy := that.VoidRanges[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &NumberRange{}
+			}
+			if q == nil {
+				q = &NumberRange{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *StoredCapHistory) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*StoredCapHistory)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *NumberRange) EqualVT(that *NumberRange) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.AfterNumber != that.AfterNumber {
+		return false
+	}
+	if this.ThroughNumber != that.ThroughNumber {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *NumberRange) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*NumberRange)
 	if !ok {
 		return false
 	}
@@ -1460,6 +1622,12 @@ func (this *ShortfallFilter) EqualVT(that *ShortfallFilter) bool {
 		return false
 	}
 	if this.DepotId != that.DepotId {
+		return false
+	}
+	if this.Night != that.Night {
+		return false
+	}
+	if this.UnixMicros != that.UnixMicros {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1722,6 +1890,20 @@ func (m *CapExcess) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0xf8
+	}
+	if m.MergedMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MergedMicros))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.MergedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MergedCount))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.VersionPeaks) > 0 {
 		for iNdEx := len(m.VersionPeaks) - 1; iNdEx >= 0; iNdEx-- {
@@ -2177,6 +2359,16 @@ func (m *CapPeriod) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasTotal != nil {
+		i--
+		if *m.HasTotal {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.LacksCircuit {
 		i--
 		if m.LacksCircuit {
@@ -2294,6 +2486,11 @@ func (m *OpenCapPeriod) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TotalExcessCutAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TotalExcessCutAt))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.TotalExcess != nil {
 		size, err := m.TotalExcess.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2368,6 +2565,36 @@ func (m *CapGap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsPending {
+		i--
+		if m.IsPending {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.IsLate {
+		i--
+		if m.IsLate {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.HasExactStart {
+		i--
+		if m.HasExactStart {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.CoversTotals {
 		i--
@@ -2446,6 +2673,25 @@ func (m *DepotSpan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.VaryingLabelKeys) > 0 {
+		for iNdEx := len(m.VaryingLabelKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.VaryingLabelKeys[iNdEx])
+			copy(dAtA[i:], m.VaryingLabelKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.VaryingLabelKeys[iNdEx])))
+			i--
+			dAtA[i] = 0x3a
+		}
+	}
+	if m.EndRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndRevision))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.StartRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartRevision))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Labels) > 0 {
 		for k := range m.Labels {
 			v := m.Labels[k]
@@ -2514,6 +2760,26 @@ func (m *CapRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Era != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Era))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.Number != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Number))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.Night != nil {
+		size, err := m.Night.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4a
 	}
 	if m.IsSafety {
 		i--
@@ -2614,6 +2880,32 @@ func (m *NightTotals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Labels) > 0 {
+		for k := range m.Labels {
+			v := m.Labels[k]
+			baseI := i
+			i -= len(v)
+			copy(dAtA[i:], v)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(v)))
+			i--
+			dAtA[i] = 0x12
+			i -= len(k)
+			copy(dAtA[i:], k)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(k)))
+			i--
+			dAtA[i] = 0xa
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(baseI-i))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
+	if len(m.TimeZone) > 0 {
+		i -= len(m.TimeZone)
+		copy(dAtA[i:], m.TimeZone)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TimeZone)))
+		i--
+		dAtA[i] = 0x2a
 	}
 	if m.Epoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
@@ -2774,6 +3066,34 @@ func (m *StoredCapHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.VoidRanges) > 0 {
+		for iNdEx := len(m.VoidRanges) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.VoidRanges[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xda
+		}
+	}
+	if m.Era != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Era))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.LatestNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestNumber))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if len(m.RiseBuckets) > 0 {
 		for iNdEx := len(m.RiseBuckets) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.RiseBuckets[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2814,6 +3134,49 @@ func (m *StoredCapHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.StartedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartedAt))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *NumberRange) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *NumberRange) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *NumberRange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ThroughNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ThroughNumber))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.AfterNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterNumber))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -3064,6 +3427,18 @@ func (m *ShortfallFilter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnixMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixMicros))
+		i--
+		dAtA[i] = 0x18
+	}
+	if len(m.Night) > 0 {
+		i -= len(m.Night)
+		copy(dAtA[i:], m.Night)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Night)))
+		i--
+		dAtA[i] = 0x12
+	}
 	if len(m.DepotId) > 0 {
 		i -= len(m.DepotId)
 		copy(dAtA[i:], m.DepotId)
@@ -3284,6 +3659,12 @@ func (m *CapExcess) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.MergedCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MergedCount))
+	}
+	if m.MergedMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MergedMicros))
+	}
 	if m.UnconfirmedAmps != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnconfirmedAmps))
 	}
@@ -3457,6 +3838,9 @@ func (m *CapPeriod) SizeVT() (n int) {
 	if m.LacksCircuit {
 		n += 2
 	}
+	if m.HasTotal != nil {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3485,6 +3869,9 @@ func (m *OpenCapPeriod) SizeVT() (n int) {
 	if m.TotalExcess != nil {
 		l = m.TotalExcess.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TotalExcessCutAt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TotalExcessCutAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3519,6 +3906,15 @@ func (m *CapGap) SizeVT() (n int) {
 	if m.CoversTotals {
 		n += 2
 	}
+	if m.HasExactStart {
+		n += 2
+	}
+	if m.IsLate {
+		n += 2
+	}
+	if m.IsPending {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3545,6 +3941,18 @@ func (m *DepotSpan) SizeVT() (n int) {
 			_ = v
 			mapEntrySize := 1 + len(k) + protohelpers.SizeOfVarint(uint64(len(k))) + 1 + len(v) + protohelpers.SizeOfVarint(uint64(len(v)))
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
+		}
+	}
+	if m.StartRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartRevision))
+	}
+	if m.EndRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndRevision))
+	}
+	if len(m.VaryingLabelKeys) > 0 {
+		for _, s := range m.VaryingLabelKeys {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
 	n += len(m.unknownFields)
@@ -3586,6 +3994,16 @@ func (m *CapRecord) SizeVT() (n int) {
 	if m.IsSafety {
 		n += 2
 	}
+	if m.Night != nil {
+		l = m.Night.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Number != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Number))
+	}
+	if m.Era != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Era))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3610,6 +4028,18 @@ func (m *NightTotals) SizeVT() (n int) {
 	}
 	if m.Epoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
+	}
+	l = len(m.TimeZone)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Labels) > 0 {
+		for k, v := range m.Labels {
+			_ = k
+			_ = v
+			mapEntrySize := 1 + len(k) + protohelpers.SizeOfVarint(uint64(len(k))) + 1 + len(v) + protohelpers.SizeOfVarint(uint64(len(v)))
+			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3680,6 +4110,34 @@ func (m *StoredCapHistory) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.LatestNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LatestNumber))
+	}
+	if m.Era != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Era))
+	}
+	if len(m.VoidRanges) > 0 {
+		for _, e := range m.VoidRanges {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *NumberRange) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.AfterNumber != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AfterNumber))
+	}
+	if m.ThroughNumber != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ThroughNumber))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3779,6 +4237,13 @@ func (m *ShortfallFilter) SizeVT() (n int) {
 	l = len(m.DepotId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Night)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UnixMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnixMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4746,6 +5211,44 @@ func (m *CapExcess) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MergedCount", wireType)
+			}
+			m.MergedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MergedCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MergedMicros", wireType)
+			}
+			m.MergedMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MergedMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 95:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedAmps", wireType)
@@ -5819,6 +6322,27 @@ func (m *CapPeriod) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksCircuit = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasTotal", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.HasTotal = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6029,6 +6553,25 @@ func (m *OpenCapPeriod) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TotalExcessCutAt", wireType)
+			}
+			m.TotalExcessCutAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TotalExcessCutAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6240,6 +6783,66 @@ func (m *CapGap) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CoversTotals = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasExactStart", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasExactStart = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLate = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPending", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPending = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6487,6 +7090,76 @@ func (m *DepotSpan) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Labels[mapkey] = mapvalue
+			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartRevision", wireType)
+			}
+			m.StartRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndRevision", wireType)
+			}
+			m.EndRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EndRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VaryingLabelKeys", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VaryingLabelKeys = append(m.VaryingLabelKeys, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -6773,6 +7446,80 @@ func (m *CapRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSafety = bool(v != 0)
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Night", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Night == nil {
+				m.Night = &NightTotals{}
+			}
+			if err := m.Night.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Number", wireType)
+			}
+			m.Number = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Number |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Era", wireType)
+			}
+			m.Era = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Era |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6943,6 +7690,165 @@ func (m *NightTotals) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeZone", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TimeZone = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Labels", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Labels == nil {
+				m.Labels = make(map[string]string)
+			}
+			var mapkey string
+			var mapvalue string
+			for iNdEx < postIndex {
+				entryPreIndex := iNdEx
+				var wire uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					wire |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				fieldNum := int32(wire >> 3)
+				if fieldNum == 1 {
+					var stringLenmapkey uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						stringLenmapkey |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					intStringLenmapkey := int(stringLenmapkey)
+					if intStringLenmapkey < 0 {
+						return protohelpers.ErrInvalidLength
+					}
+					postStringIndexmapkey := iNdEx + intStringLenmapkey
+					if postStringIndexmapkey < 0 {
+						return protohelpers.ErrInvalidLength
+					}
+					if postStringIndexmapkey > l {
+						return io.ErrUnexpectedEOF
+					}
+					mapkey = string(dAtA[iNdEx:postStringIndexmapkey])
+					iNdEx = postStringIndexmapkey
+				} else if fieldNum == 2 {
+					var stringLenmapvalue uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						stringLenmapvalue |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					intStringLenmapvalue := int(stringLenmapvalue)
+					if intStringLenmapvalue < 0 {
+						return protohelpers.ErrInvalidLength
+					}
+					postStringIndexmapvalue := iNdEx + intStringLenmapvalue
+					if postStringIndexmapvalue < 0 {
+						return protohelpers.ErrInvalidLength
+					}
+					if postStringIndexmapvalue > l {
+						return io.ErrUnexpectedEOF
+					}
+					mapvalue = string(dAtA[iNdEx:postStringIndexmapvalue])
+					iNdEx = postStringIndexmapvalue
+				} else {
+					iNdEx = entryPreIndex
+					skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+					if err != nil {
+						return err
+					}
+					if (skippy < 0) || (iNdEx+skippy) < 0 {
+						return protohelpers.ErrInvalidLength
+					}
+					if (iNdEx + skippy) > postIndex {
+						return io.ErrUnexpectedEOF
+					}
+					iNdEx += skippy
+				}
+			}
+			m.Labels[mapkey] = mapvalue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7340,6 +8246,167 @@ func (m *StoredCapHistory) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestNumber", wireType)
+			}
+			m.LatestNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatestNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Era", wireType)
+			}
+			m.Era = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Era |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 43:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VoidRanges", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VoidRanges = append(m.VoidRanges, &NumberRange{})
+			if err := m.VoidRanges[len(m.VoidRanges)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *NumberRange) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: NumberRange: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: NumberRange: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterNumber", wireType)
+			}
+			m.AfterNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AfterNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ThroughNumber", wireType)
+			}
+			m.ThroughNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ThroughNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7954,6 +9021,57 @@ func (m *ShortfallFilter) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DepotId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Night", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Night = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnixMicros", wireType)
+			}
+			m.UnixMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnixMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

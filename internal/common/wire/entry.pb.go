@@ -114,7 +114,9 @@ type Entry struct {
 	LostEpochs      []*LostEpoch `protobuf:"bytes,70,rep,name=lost_epochs,json=lostEpochs,proto3" json:"lost_epochs,omitempty"`
 	LostRevocations *Revocations `protobuf:"bytes,71,opt,name=lost_revocations,json=lostRevocations,proto3" json:"lost_revocations,omitempty"`
 	// From version 4: random bytes for Snapshot.ticket_seed. Ignored if the state has one.
-	TicketSeed        []byte             `protobuf:"bytes,26,opt,name=ticket_seed,json=ticketSeed,proto3" json:"ticket_seed,omitempty"`
+	TicketSeed []byte `protobuf:"bytes,26,opt,name=ticket_seed,json=ticketSeed,proto3" json:"ticket_seed,omitempty"`
+	// From version 5: the facts that the state may forget.
+	StoredFacts       []*FactPosition    `protobuf:"bytes,130,rep,name=stored_facts,json=storedFacts,proto3" json:"stored_facts,omitempty"`
 	RecordGroupChange *RecordGroupChange `protobuf:"bytes,90,opt,name=record_group_change,json=recordGroupChange,proto3" json:"record_group_change,omitempty"`
 	// From version 5: keys with which nodes have connected, and which the state lacks.
 	PutNodeKeys []*NodeKey `protobuf:"bytes,72,rep,name=put_node_keys,json=putNodeKeys,proto3" json:"put_node_keys,omitempty"`
@@ -257,6 +259,13 @@ func (x *Entry) GetLostRevocations() *Revocations {
 func (x *Entry) GetTicketSeed() []byte {
 	if x != nil {
 		return x.TicketSeed
+	}
+	return nil
+}
+
+func (x *Entry) GetStoredFacts() []*FactPosition {
+	if x != nil {
+		return x.StoredFacts
 	}
 	return nil
 }
@@ -727,7 +736,7 @@ var File_ampgrant_wire_v1_entry_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/entry.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\"\xde\b\n" +
+	"\x1campgrant/wire/v1/entry.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/facts.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\"\xa2\t\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vunix_micros\x18\x02 \x01(\x03R\n" +
@@ -747,7 +756,8 @@ const file_ampgrant_wire_v1_entry_proto_rawDesc = "" +
 	"lostEpochs\x12H\n" +
 	"\x10lost_revocations\x18G \x01(\v2\x1d.ampgrant.wire.v1.RevocationsR\x0flostRevocations\x12\x1f\n" +
 	"\vticket_seed\x18\x1a \x01(\fR\n" +
-	"ticketSeed\x12S\n" +
+	"ticketSeed\x12B\n" +
+	"\fstored_facts\x18\x82\x01 \x03(\v2\x1e.ampgrant.wire.v1.FactPositionR\vstoredFacts\x12S\n" +
 	"\x13record_group_change\x18Z \x01(\v2#.ampgrant.wire.v1.RecordGroupChangeR\x11recordGroupChange\x12=\n" +
 	"\rput_node_keys\x18H \x03(\v2\x19.ampgrant.wire.v1.NodeKeyR\vputNodeKeys\x12@\n" +
 	"\fclock_update\x18n \x01(\v2\x1d.ampgrant.wire.v1.ClockUpdateR\vclockUpdate\x122\n" +
@@ -826,11 +836,12 @@ var file_ampgrant_wire_v1_entry_proto_goTypes = []any{
 	(*CapGap)(nil),                // 10: ampgrant.wire.v1.CapGap
 	(*LostEpoch)(nil),             // 11: ampgrant.wire.v1.LostEpoch
 	(*Revocations)(nil),           // 12: ampgrant.wire.v1.Revocations
-	(*RecordGroupChange)(nil),     // 13: ampgrant.wire.v1.RecordGroupChange
-	(*NodeKey)(nil),               // 14: ampgrant.wire.v1.NodeKey
-	(*ClockUpdate)(nil),           // 15: ampgrant.wire.v1.ClockUpdate
-	(*Write)(nil),                 // 16: ampgrant.wire.v1.Write
-	(*Refusal)(nil),               // 17: ampgrant.wire.v1.Refusal
+	(*FactPosition)(nil),          // 13: ampgrant.wire.v1.FactPosition
+	(*RecordGroupChange)(nil),     // 14: ampgrant.wire.v1.RecordGroupChange
+	(*NodeKey)(nil),               // 15: ampgrant.wire.v1.NodeKey
+	(*ClockUpdate)(nil),           // 16: ampgrant.wire.v1.ClockUpdate
+	(*Write)(nil),                 // 17: ampgrant.wire.v1.Write
+	(*Refusal)(nil),               // 18: ampgrant.wire.v1.Refusal
 }
 var file_ampgrant_wire_v1_entry_proto_depIdxs = []int32{
 	2,  // 0: ampgrant.wire.v1.Entry.zone_offsets:type_name -> ampgrant.wire.v1.ZoneOffset
@@ -843,18 +854,19 @@ var file_ampgrant_wire_v1_entry_proto_depIdxs = []int32{
 	10, // 7: ampgrant.wire.v1.Entry.commit_stall:type_name -> ampgrant.wire.v1.CapGap
 	11, // 8: ampgrant.wire.v1.Entry.lost_epochs:type_name -> ampgrant.wire.v1.LostEpoch
 	12, // 9: ampgrant.wire.v1.Entry.lost_revocations:type_name -> ampgrant.wire.v1.Revocations
-	13, // 10: ampgrant.wire.v1.Entry.record_group_change:type_name -> ampgrant.wire.v1.RecordGroupChange
-	14, // 11: ampgrant.wire.v1.Entry.put_node_keys:type_name -> ampgrant.wire.v1.NodeKey
-	15, // 12: ampgrant.wire.v1.Entry.clock_update:type_name -> ampgrant.wire.v1.ClockUpdate
-	16, // 13: ampgrant.wire.v1.ClientWrite.write:type_name -> ampgrant.wire.v1.Write
-	17, // 14: ampgrant.wire.v1.ClientWrite.refusal:type_name -> ampgrant.wire.v1.Refusal
-	0,  // 15: ampgrant.wire.v1.ControllerCommand.action:type_name -> ampgrant.wire.v1.ControllerCommand.Action
-	8,  // 16: ampgrant.wire.v1.DepotWork.change_counts:type_name -> ampgrant.wire.v1.DepotWork.ChangeCountsEntry
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	13, // 10: ampgrant.wire.v1.Entry.stored_facts:type_name -> ampgrant.wire.v1.FactPosition
+	14, // 11: ampgrant.wire.v1.Entry.record_group_change:type_name -> ampgrant.wire.v1.RecordGroupChange
+	15, // 12: ampgrant.wire.v1.Entry.put_node_keys:type_name -> ampgrant.wire.v1.NodeKey
+	16, // 13: ampgrant.wire.v1.Entry.clock_update:type_name -> ampgrant.wire.v1.ClockUpdate
+	17, // 14: ampgrant.wire.v1.ClientWrite.write:type_name -> ampgrant.wire.v1.Write
+	18, // 15: ampgrant.wire.v1.ClientWrite.refusal:type_name -> ampgrant.wire.v1.Refusal
+	0,  // 16: ampgrant.wire.v1.ControllerCommand.action:type_name -> ampgrant.wire.v1.ControllerCommand.Action
+	8,  // 17: ampgrant.wire.v1.DepotWork.change_counts:type_name -> ampgrant.wire.v1.DepotWork.ChangeCountsEntry
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_entry_proto_init() }
@@ -864,6 +876,7 @@ func file_ampgrant_wire_v1_entry_proto_init() {
 	}
 	file_ampgrant_wire_v1_cap_history_proto_init()
 	file_ampgrant_wire_v1_clock_proto_init()
+	file_ampgrant_wire_v1_facts_proto_init()
 	file_ampgrant_wire_v1_records_proto_init()
 	file_ampgrant_wire_v1_restore_proto_init()
 	file_ampgrant_wire_v1_session_proto_init()

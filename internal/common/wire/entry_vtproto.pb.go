@@ -86,6 +86,13 @@ func (m *Entry) CloneVT() *Entry {
 		copy(tmpBytes, rhs)
 		r.TicketSeed = tmpBytes
 	}
+	if rhs := m.StoredFacts; rhs != nil {
+		tmpContainer := make([]*FactPosition, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.StoredFacts = tmpContainer
+	}
 	if rhs := m.PutNodeKeys; rhs != nil {
 		tmpContainer := make([]*NodeKey, len(rhs))
 		for k, v := range rhs {
@@ -421,6 +428,23 @@ func (this *Entry) EqualVT(that *Entry) bool {
 			return false
 		}
 	}
+	if len(this.StoredFacts) != len(that.StoredFacts) {
+		return false
+	}
+	for i, vx := range this.StoredFacts {
+		vy := that.StoredFacts[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &FactPosition{}
+			}
+			if q == nil {
+				q = &FactPosition{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -646,6 +670,20 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.StoredFacts) > 0 {
+		for iNdEx := len(m.StoredFacts) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.StoredFacts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x8
+			i--
+			dAtA[i] = 0x92
+		}
 	}
 	if len(m.DivergedMemberNames) > 0 {
 		for iNdEx := len(m.DivergedMemberNames) - 1; iNdEx >= 0; iNdEx-- {
@@ -1334,6 +1372,12 @@ func (m *Entry) SizeVT() (n int) {
 	if len(m.DivergedMemberNames) > 0 {
 		for _, s := range m.DivergedMemberNames {
 			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.StoredFacts) > 0 {
+		for _, e := range m.StoredFacts {
+			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -2128,6 +2172,40 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.DivergedMemberNames = append(m.DivergedMemberNames, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 130:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoredFacts", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StoredFacts = append(m.StoredFacts, &FactPosition{})
+			if err := m.StoredFacts[len(m.StoredFacts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

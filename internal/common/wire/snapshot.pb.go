@@ -55,7 +55,10 @@ type Snapshot struct {
 	DisplacedKeys []*DisplacedKeys `protobuf:"bytes,21,rep,name=displaced_keys,json=displacedKeys,proto3" json:"displaced_keys,omitempty"`
 	// The later entries: those of each tier in turn, oldest first.
 	AuditEntries []*AuditEntry `protobuf:"bytes,17,rep,name=audit_entries,json=auditEntries,proto3" json:"audit_entries,omitempty"`
-	AuditGaps    []*AuditGap   `protobuf:"bytes,18,rep,name=audit_gaps,json=auditGaps,proto3" json:"audit_gaps,omitempty"`
+	// Written before version 5.
+	AuditGaps []*AuditGap `protobuf:"bytes,18,rep,name=audit_gaps,json=auditGaps,proto3" json:"audit_gaps,omitempty"`
+	// The queues of audit_entries and cap_records, which from version 5 have only what the record store lacks.
+	FactQueues []*StoredFactQueue `protobuf:"bytes,130,rep,name=fact_queues,json=factQueues,proto3" json:"fact_queues,omitempty"`
 	// In name order.
 	Nodes     []*ExpectedNode `protobuf:"bytes,40,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	DepotWork *DepotWork      `protobuf:"bytes,41,opt,name=depot_work,json=depotWork,proto3" json:"depot_work,omitempty"`
@@ -277,6 +280,13 @@ func (x *Snapshot) GetAuditEntries() []*AuditEntry {
 func (x *Snapshot) GetAuditGaps() []*AuditGap {
 	if x != nil {
 		return x.AuditGaps
+	}
+	return nil
+}
+
+func (x *Snapshot) GetFactQueues() []*StoredFactQueue {
+	if x != nil {
+		return x.FactQueues
 	}
 	return nil
 }
@@ -1002,7 +1012,7 @@ var File_ampgrant_wire_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/archive.proto\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\xb2\x14\n" +
+	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/archive.proto\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/facts.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\xf7\x14\n" +
 	"\bSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12+\n" +
@@ -1027,7 +1037,9 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\x0edisplaced_keys\x18\x15 \x03(\v2\x1f.ampgrant.wire.v1.DisplacedKeysR\rdisplacedKeys\x12A\n" +
 	"\raudit_entries\x18\x11 \x03(\v2\x1c.ampgrant.wire.v1.AuditEntryR\fauditEntries\x129\n" +
 	"\n" +
-	"audit_gaps\x18\x12 \x03(\v2\x1a.ampgrant.wire.v1.AuditGapR\tauditGaps\x124\n" +
+	"audit_gaps\x18\x12 \x03(\v2\x1a.ampgrant.wire.v1.AuditGapR\tauditGaps\x12C\n" +
+	"\vfact_queues\x18\x82\x01 \x03(\v2!.ampgrant.wire.v1.StoredFactQueueR\n" +
+	"factQueues\x124\n" +
 	"\x05nodes\x18( \x03(\v2\x1e.ampgrant.wire.v1.ExpectedNodeR\x05nodes\x12:\n" +
 	"\n" +
 	"depot_work\x18) \x01(\v2\x1b.ampgrant.wire.v1.DepotWorkR\tdepotWork\x128\n" +
@@ -1131,28 +1143,29 @@ var file_ampgrant_wire_v1_snapshot_proto_goTypes = []any{
 	(*ControllerEntry)(nil),  // 10: ampgrant.wire.v1.ControllerEntry
 	(*AuditEntry)(nil),       // 11: ampgrant.wire.v1.AuditEntry
 	(*AuditGap)(nil),         // 12: ampgrant.wire.v1.AuditGap
-	(*ExpectedNode)(nil),     // 13: ampgrant.wire.v1.ExpectedNode
-	(*DepotWork)(nil),        // 14: ampgrant.wire.v1.DepotWork
-	(*Fragment)(nil),         // 15: ampgrant.wire.v1.Fragment
-	(*Recovery)(nil),         // 16: ampgrant.wire.v1.Recovery
-	(*DeviceBinding)(nil),    // 17: ampgrant.wire.v1.DeviceBinding
-	(*Depot)(nil),            // 18: ampgrant.wire.v1.Depot
-	(*StoredCapHistory)(nil), // 19: ampgrant.wire.v1.StoredCapHistory
-	(*OpenCapPeriod)(nil),    // 20: ampgrant.wire.v1.OpenCapPeriod
-	(*CapRecord)(nil),        // 21: ampgrant.wire.v1.CapRecord
-	(*StoredTotals)(nil),     // 22: ampgrant.wire.v1.StoredTotals
-	(*RecordGroup)(nil),      // 23: ampgrant.wire.v1.RecordGroup
-	(*Lineage)(nil),          // 24: ampgrant.wire.v1.Lineage
-	(*RestoreHold)(nil),      // 25: ampgrant.wire.v1.RestoreHold
-	(*NodeKey)(nil),          // 26: ampgrant.wire.v1.NodeKey
-	(*BackupManifest)(nil),   // 27: ampgrant.wire.v1.BackupManifest
-	(*ClockState)(nil),       // 28: ampgrant.wire.v1.ClockState
-	(*DrainingCharger)(nil),  // 29: ampgrant.wire.v1.DrainingCharger
-	(*ChargerRecord)(nil),    // 30: ampgrant.wire.v1.ChargerRecord
-	(*Reading)(nil),          // 31: ampgrant.wire.v1.Reading
-	(*DepotDemand)(nil),      // 32: ampgrant.wire.v1.DepotDemand
-	(*WriteResult)(nil),      // 33: ampgrant.wire.v1.WriteResult
-	(*LostEpoch)(nil),        // 34: ampgrant.wire.v1.LostEpoch
+	(*StoredFactQueue)(nil),  // 13: ampgrant.wire.v1.StoredFactQueue
+	(*ExpectedNode)(nil),     // 14: ampgrant.wire.v1.ExpectedNode
+	(*DepotWork)(nil),        // 15: ampgrant.wire.v1.DepotWork
+	(*Fragment)(nil),         // 16: ampgrant.wire.v1.Fragment
+	(*Recovery)(nil),         // 17: ampgrant.wire.v1.Recovery
+	(*DeviceBinding)(nil),    // 18: ampgrant.wire.v1.DeviceBinding
+	(*Depot)(nil),            // 19: ampgrant.wire.v1.Depot
+	(*StoredCapHistory)(nil), // 20: ampgrant.wire.v1.StoredCapHistory
+	(*OpenCapPeriod)(nil),    // 21: ampgrant.wire.v1.OpenCapPeriod
+	(*CapRecord)(nil),        // 22: ampgrant.wire.v1.CapRecord
+	(*StoredTotals)(nil),     // 23: ampgrant.wire.v1.StoredTotals
+	(*RecordGroup)(nil),      // 24: ampgrant.wire.v1.RecordGroup
+	(*Lineage)(nil),          // 25: ampgrant.wire.v1.Lineage
+	(*RestoreHold)(nil),      // 26: ampgrant.wire.v1.RestoreHold
+	(*NodeKey)(nil),          // 27: ampgrant.wire.v1.NodeKey
+	(*BackupManifest)(nil),   // 28: ampgrant.wire.v1.BackupManifest
+	(*ClockState)(nil),       // 29: ampgrant.wire.v1.ClockState
+	(*DrainingCharger)(nil),  // 30: ampgrant.wire.v1.DrainingCharger
+	(*ChargerRecord)(nil),    // 31: ampgrant.wire.v1.ChargerRecord
+	(*Reading)(nil),          // 32: ampgrant.wire.v1.Reading
+	(*DepotDemand)(nil),      // 33: ampgrant.wire.v1.DepotDemand
+	(*WriteResult)(nil),      // 34: ampgrant.wire.v1.WriteResult
+	(*LostEpoch)(nil),        // 35: ampgrant.wire.v1.LostEpoch
 }
 var file_ampgrant_wire_v1_snapshot_proto_depIdxs = []int32{
 	7,  // 0: ampgrant.wire.v1.Snapshot.zone_offsets:type_name -> ampgrant.wire.v1.ZoneOffset
@@ -1166,38 +1179,39 @@ var file_ampgrant_wire_v1_snapshot_proto_depIdxs = []int32{
 	2,  // 8: ampgrant.wire.v1.Snapshot.displaced_keys:type_name -> ampgrant.wire.v1.DisplacedKeys
 	11, // 9: ampgrant.wire.v1.Snapshot.audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
 	12, // 10: ampgrant.wire.v1.Snapshot.audit_gaps:type_name -> ampgrant.wire.v1.AuditGap
-	13, // 11: ampgrant.wire.v1.Snapshot.nodes:type_name -> ampgrant.wire.v1.ExpectedNode
-	14, // 12: ampgrant.wire.v1.Snapshot.depot_work:type_name -> ampgrant.wire.v1.DepotWork
-	15, // 13: ampgrant.wire.v1.Snapshot.fragments:type_name -> ampgrant.wire.v1.Fragment
-	16, // 14: ampgrant.wire.v1.Snapshot.recovery:type_name -> ampgrant.wire.v1.Recovery
-	17, // 15: ampgrant.wire.v1.Snapshot.removed_bindings:type_name -> ampgrant.wire.v1.DeviceBinding
-	18, // 16: ampgrant.wire.v1.Snapshot.removed_elements:type_name -> ampgrant.wire.v1.Depot
-	19, // 17: ampgrant.wire.v1.Snapshot.cap_history:type_name -> ampgrant.wire.v1.StoredCapHistory
-	20, // 18: ampgrant.wire.v1.Snapshot.open_cap_periods:type_name -> ampgrant.wire.v1.OpenCapPeriod
-	21, // 19: ampgrant.wire.v1.Snapshot.cap_records:type_name -> ampgrant.wire.v1.CapRecord
-	22, // 20: ampgrant.wire.v1.Snapshot.totals:type_name -> ampgrant.wire.v1.StoredTotals
-	5,  // 21: ampgrant.wire.v1.Snapshot.lost_epochs:type_name -> ampgrant.wire.v1.StoredLostEpochs
-	23, // 22: ampgrant.wire.v1.Snapshot.record_group:type_name -> ampgrant.wire.v1.RecordGroup
-	24, // 23: ampgrant.wire.v1.Snapshot.lineage:type_name -> ampgrant.wire.v1.Lineage
-	25, // 24: ampgrant.wire.v1.Snapshot.restore_holds:type_name -> ampgrant.wire.v1.RestoreHold
-	26, // 25: ampgrant.wire.v1.Snapshot.node_keys:type_name -> ampgrant.wire.v1.NodeKey
-	27, // 26: ampgrant.wire.v1.Snapshot.manifest:type_name -> ampgrant.wire.v1.BackupManifest
-	28, // 27: ampgrant.wire.v1.Snapshot.clock:type_name -> ampgrant.wire.v1.ClockState
-	18, // 28: ampgrant.wire.v1.StoredDepot.config:type_name -> ampgrant.wire.v1.Depot
-	18, // 29: ampgrant.wire.v1.StoredDepot.removed_config:type_name -> ampgrant.wire.v1.Depot
-	29, // 30: ampgrant.wire.v1.StoredDepot.draining:type_name -> ampgrant.wire.v1.DrainingCharger
-	30, // 31: ampgrant.wire.v1.StoredDepot.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	31, // 32: ampgrant.wire.v1.StoredDepot.readings:type_name -> ampgrant.wire.v1.Reading
-	32, // 33: ampgrant.wire.v1.StoredDepot.demand:type_name -> ampgrant.wire.v1.DepotDemand
-	4,  // 34: ampgrant.wire.v1.StoredClient.results:type_name -> ampgrant.wire.v1.ClientResult
-	33, // 35: ampgrant.wire.v1.ClientResult.result:type_name -> ampgrant.wire.v1.WriteResult
-	6,  // 36: ampgrant.wire.v1.StoredLostEpochs.cursors:type_name -> ampgrant.wire.v1.LostEpochCursor
-	34, // 37: ampgrant.wire.v1.StoredLostEpochs.pending:type_name -> ampgrant.wire.v1.LostEpoch
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	13, // 11: ampgrant.wire.v1.Snapshot.fact_queues:type_name -> ampgrant.wire.v1.StoredFactQueue
+	14, // 12: ampgrant.wire.v1.Snapshot.nodes:type_name -> ampgrant.wire.v1.ExpectedNode
+	15, // 13: ampgrant.wire.v1.Snapshot.depot_work:type_name -> ampgrant.wire.v1.DepotWork
+	16, // 14: ampgrant.wire.v1.Snapshot.fragments:type_name -> ampgrant.wire.v1.Fragment
+	17, // 15: ampgrant.wire.v1.Snapshot.recovery:type_name -> ampgrant.wire.v1.Recovery
+	18, // 16: ampgrant.wire.v1.Snapshot.removed_bindings:type_name -> ampgrant.wire.v1.DeviceBinding
+	19, // 17: ampgrant.wire.v1.Snapshot.removed_elements:type_name -> ampgrant.wire.v1.Depot
+	20, // 18: ampgrant.wire.v1.Snapshot.cap_history:type_name -> ampgrant.wire.v1.StoredCapHistory
+	21, // 19: ampgrant.wire.v1.Snapshot.open_cap_periods:type_name -> ampgrant.wire.v1.OpenCapPeriod
+	22, // 20: ampgrant.wire.v1.Snapshot.cap_records:type_name -> ampgrant.wire.v1.CapRecord
+	23, // 21: ampgrant.wire.v1.Snapshot.totals:type_name -> ampgrant.wire.v1.StoredTotals
+	5,  // 22: ampgrant.wire.v1.Snapshot.lost_epochs:type_name -> ampgrant.wire.v1.StoredLostEpochs
+	24, // 23: ampgrant.wire.v1.Snapshot.record_group:type_name -> ampgrant.wire.v1.RecordGroup
+	25, // 24: ampgrant.wire.v1.Snapshot.lineage:type_name -> ampgrant.wire.v1.Lineage
+	26, // 25: ampgrant.wire.v1.Snapshot.restore_holds:type_name -> ampgrant.wire.v1.RestoreHold
+	27, // 26: ampgrant.wire.v1.Snapshot.node_keys:type_name -> ampgrant.wire.v1.NodeKey
+	28, // 27: ampgrant.wire.v1.Snapshot.manifest:type_name -> ampgrant.wire.v1.BackupManifest
+	29, // 28: ampgrant.wire.v1.Snapshot.clock:type_name -> ampgrant.wire.v1.ClockState
+	19, // 29: ampgrant.wire.v1.StoredDepot.config:type_name -> ampgrant.wire.v1.Depot
+	19, // 30: ampgrant.wire.v1.StoredDepot.removed_config:type_name -> ampgrant.wire.v1.Depot
+	30, // 31: ampgrant.wire.v1.StoredDepot.draining:type_name -> ampgrant.wire.v1.DrainingCharger
+	31, // 32: ampgrant.wire.v1.StoredDepot.records:type_name -> ampgrant.wire.v1.ChargerRecord
+	32, // 33: ampgrant.wire.v1.StoredDepot.readings:type_name -> ampgrant.wire.v1.Reading
+	33, // 34: ampgrant.wire.v1.StoredDepot.demand:type_name -> ampgrant.wire.v1.DepotDemand
+	4,  // 35: ampgrant.wire.v1.StoredClient.results:type_name -> ampgrant.wire.v1.ClientResult
+	34, // 36: ampgrant.wire.v1.ClientResult.result:type_name -> ampgrant.wire.v1.WriteResult
+	6,  // 37: ampgrant.wire.v1.StoredLostEpochs.cursors:type_name -> ampgrant.wire.v1.LostEpochCursor
+	35, // 38: ampgrant.wire.v1.StoredLostEpochs.pending:type_name -> ampgrant.wire.v1.LostEpoch
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_snapshot_proto_init() }
@@ -1209,6 +1223,7 @@ func file_ampgrant_wire_v1_snapshot_proto_init() {
 	file_ampgrant_wire_v1_cap_history_proto_init()
 	file_ampgrant_wire_v1_clock_proto_init()
 	file_ampgrant_wire_v1_entry_proto_init()
+	file_ampgrant_wire_v1_facts_proto_init()
 	file_ampgrant_wire_v1_meter_proto_init()
 	file_ampgrant_wire_v1_model_proto_init()
 	file_ampgrant_wire_v1_records_proto_init()

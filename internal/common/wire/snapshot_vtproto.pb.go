@@ -147,6 +147,13 @@ func (m *Snapshot) CloneVT() *Snapshot {
 		}
 		r.AuditGaps = tmpContainer
 	}
+	if rhs := m.FactQueues; rhs != nil {
+		tmpContainer := make([]*StoredFactQueue, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.FactQueues = tmpContainer
+	}
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*ExpectedNode, len(rhs))
 		for k, v := range rhs {
@@ -855,6 +862,23 @@ func (this *Snapshot) EqualVT(that *Snapshot) bool {
 	if !this.Clock.EqualVT(that.Clock) {
 		return false
 	}
+	if len(this.FactQueues) != len(that.FactQueues) {
+		return false
+	}
+	for i, vx := range this.FactQueues {
+		vy := that.FactQueues[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &StoredFactQueue{}
+			}
+			if q == nil {
+				q = &StoredFactQueue{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	if !this.Lineage.EqualVT(that.Lineage) {
 		return false
 	}
@@ -1336,6 +1360,20 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0xe2
+	}
+	if len(m.FactQueues) > 0 {
+		for iNdEx := len(m.FactQueues) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.FactQueues[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x8
+			i--
+			dAtA[i] = 0x92
+		}
 	}
 	if m.Clock != nil {
 		size, err := m.Clock.MarshalToSizedBufferVT(dAtA[:i])
@@ -2543,6 +2581,12 @@ func (m *Snapshot) SizeVT() (n int) {
 	if m.Clock != nil {
 		l = m.Clock.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.FactQueues) > 0 {
+		for _, e := range m.FactQueues {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.Lineage != nil {
 		l = m.Lineage.SizeVT()
@@ -4156,6 +4200,40 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 				m.Clock = &ClockState{}
 			}
 			if err := m.Clock.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 130:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FactQueues", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FactQueues = append(m.FactQueues, &StoredFactQueue{})
+			if err := m.FactQueues[len(m.FactQueues)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -1990,12 +1990,14 @@ type ReadResult struct {
 	ChargerDepotId string       `protobuf:"bytes,10,opt,name=charger_depot_id,json=chargerDepotId,proto3" json:"charger_depot_id,omitempty"`
 	DryRunResult   *WriteResult `protobuf:"bytes,15,opt,name=dry_run_result,json=dryRunResult,proto3" json:"dry_run_result,omitempty"`
 	// For a budgets query: the budgets that would change, as rules.
-	BudgetPreviews    []*DepotPreview    `protobuf:"bytes,18,rep,name=budget_previews,json=budgetPreviews,proto3" json:"budget_previews,omitempty"`
-	AuditGaps         []*AuditGap        `protobuf:"bytes,16,rep,name=audit_gaps,json=auditGaps,proto3" json:"audit_gaps,omitempty"`
-	LatestAuditNumber uint64             `protobuf:"varint,17,opt,name=latest_audit_number,json=latestAuditNumber,proto3" json:"latest_audit_number,omitempty"`
-	Devices           []*DeviceBinding   `protobuf:"bytes,20,rep,name=devices,proto3" json:"devices,omitempty"`
-	CapHistory        *CapHistoryResult  `protobuf:"bytes,70,opt,name=cap_history,json=capHistory,proto3" json:"cap_history,omitempty"`
-	Shortfalls        []*DepotShortfalls `protobuf:"bytes,71,rep,name=shortfalls,proto3" json:"shortfalls,omitempty"`
+	BudgetPreviews    []*DepotPreview `protobuf:"bytes,18,rep,name=budget_previews,json=budgetPreviews,proto3" json:"budget_previews,omitempty"`
+	AuditGaps         []*AuditGap     `protobuf:"bytes,16,rep,name=audit_gaps,json=auditGaps,proto3" json:"audit_gaps,omitempty"`
+	LatestAuditNumber uint64          `protobuf:"varint,17,opt,name=latest_audit_number,json=latestAuditNumber,proto3" json:"latest_audit_number,omitempty"`
+	// Where the page after a truncated one begins.
+	LastScannedAuditNumber uint64             `protobuf:"varint,110,opt,name=last_scanned_audit_number,json=lastScannedAuditNumber,proto3" json:"last_scanned_audit_number,omitempty"`
+	Devices                []*DeviceBinding   `protobuf:"bytes,20,rep,name=devices,proto3" json:"devices,omitempty"`
+	CapHistory             *CapHistoryResult  `protobuf:"bytes,70,opt,name=cap_history,json=capHistory,proto3" json:"cap_history,omitempty"`
+	Shortfalls             []*DepotShortfalls `protobuf:"bytes,71,rep,name=shortfalls,proto3" json:"shortfalls,omitempty"`
 	// For a rule_id query: the depots in which the rule's next start is ahead.
 	ScheduledDepotIds []string `protobuf:"bytes,11,rep,name=scheduled_depot_ids,json=scheduledDepotIds,proto3" json:"scheduled_depot_ids,omitempty"`
 	// For a rule_id query of a rule with a total that has not ended.
@@ -2133,6 +2135,13 @@ func (x *ReadResult) GetLatestAuditNumber() uint64 {
 	return 0
 }
 
+func (x *ReadResult) GetLastScannedAuditNumber() uint64 {
+	if x != nil {
+		return x.LastScannedAuditNumber
+	}
+	return 0
+}
+
 func (x *ReadResult) GetDevices() []*DeviceBinding {
 	if x != nil {
 		return x.Devices
@@ -2198,8 +2207,10 @@ type AuditEntry struct {
 	// For rules of a charger, from format version 4: the depot that counted the charger then.
 	RuleDepotId         string `protobuf:"bytes,12,opt,name=rule_depot_id,json=ruleDepotId,proto3" json:"rule_depot_id,omitempty"`
 	PreviousRuleDepotId string `protobuf:"bytes,13,opt,name=previous_rule_depot_id,json=previousRuleDepotId,proto3" json:"previous_rule_depot_id,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// From format version 5: a rule names a charger that no depot counted.
+	HasUnknownCharger bool `protobuf:"varint,14,opt,name=has_unknown_charger,json=hasUnknownCharger,proto3" json:"has_unknown_charger,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *AuditEntry) Reset() {
@@ -2323,9 +2334,17 @@ func (x *AuditEntry) GetPreviousRuleDepotId() string {
 	return ""
 }
 
-// AuditGap is the newest entry of a tier that is no longer kept.
+func (x *AuditEntry) GetHasUnknownCharger() bool {
+	if x != nil {
+		return x.HasUnknownCharger
+	}
+	return false
+}
+
+// AuditGap stands for the entries of a tier above after_number, up to the one with number and unix_micros, which are not kept.
 type AuditGap struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	AfterNumber   uint64                 `protobuf:"varint,4,opt,name=after_number,json=afterNumber,proto3" json:"after_number,omitempty"`
 	Tier          string                 `protobuf:"bytes,1,opt,name=tier,proto3" json:"tier,omitempty"`
 	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	UnixMicros    int64                  `protobuf:"varint,3,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"`
@@ -2361,6 +2380,13 @@ func (x *AuditGap) ProtoReflect() protoreflect.Message {
 // Deprecated: Use AuditGap.ProtoReflect.Descriptor instead.
 func (*AuditGap) Descriptor() ([]byte, []int) {
 	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *AuditGap) GetAfterNumber() uint64 {
+	if x != nil {
+		return x.AfterNumber
+	}
+	return 0
 }
 
 func (x *AuditGap) GetTier() string {
@@ -3022,7 +3048,7 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12&\n" +
 	"\fafter_number\x18\x05 \x01(\x04H\x00R\vafterNumber\x88\x01\x01\x12\x12\n" +
 	"\x04tier\x18\x06 \x01(\tR\x04tierB\x0f\n" +
-	"\r_after_number\"\xb0\b\n" +
+	"\r_after_number\"\xeb\b\n" +
 	"\n" +
 	"ReadResult\x123\n" +
 	"\arefusal\x18\x01 \x01(\v2\x19.ampgrant.wire.v1.RefusalR\arefusal\x12\x1a\n" +
@@ -3041,6 +3067,7 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"audit_gaps\x18\x10 \x03(\v2\x1a.ampgrant.wire.v1.AuditGapR\tauditGaps\x12.\n" +
 	"\x13latest_audit_number\x18\x11 \x01(\x04R\x11latestAuditNumber\x129\n" +
+	"\x19last_scanned_audit_number\x18n \x01(\x04R\x16lastScannedAuditNumber\x129\n" +
 	"\adevices\x18\x14 \x03(\v2\x1f.ampgrant.wire.v1.DeviceBindingR\adevices\x12C\n" +
 	"\vcap_history\x18F \x01(\v2\".ampgrant.wire.v1.CapHistoryResultR\n" +
 	"capHistory\x12A\n" +
@@ -3049,7 +3076,7 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"shortfalls\x12.\n" +
 	"\x13scheduled_depot_ids\x18\v \x03(\tR\x11scheduledDepotIds\x123\n" +
 	"\x05total\x182 \x01(\v2\x1d.ampgrant.wire.v1.TotalStatusR\x05total\x12=\n" +
-	"\brecovery\x18\x8c\x01 \x01(\v2 .ampgrant.wire.v1.RecoveryReviewR\brecovery\"\x96\x04\n" +
+	"\brecovery\x18\x8c\x01 \x01(\v2 .ampgrant.wire.v1.RecoveryReviewR\brecovery\"\xc6\x04\n" +
 	"\n" +
 	"AuditEntry\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
@@ -3067,8 +3094,10 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	" \x01(\v2\x17.ampgrant.wire.v1.DepotR\rpreviousDepot\x122\n" +
 	"\x15omitted_element_count\x18\v \x01(\rR\x13omittedElementCount\x12\"\n" +
 	"\rrule_depot_id\x18\f \x01(\tR\vruleDepotId\x123\n" +
-	"\x16previous_rule_depot_id\x18\r \x01(\tR\x13previousRuleDepotId\"W\n" +
-	"\bAuditGap\x12\x12\n" +
+	"\x16previous_rule_depot_id\x18\r \x01(\tR\x13previousRuleDepotId\x12.\n" +
+	"\x13has_unknown_charger\x18\x0e \x01(\bR\x11hasUnknownCharger\"z\n" +
+	"\bAuditGap\x12!\n" +
+	"\fafter_number\x18\x04 \x01(\x04R\vafterNumber\x12\x12\n" +
 	"\x04tier\x18\x01 \x01(\tR\x04tier\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1f\n" +
 	"\vunix_micros\x18\x03 \x01(\x03R\n" +

@@ -765,6 +765,7 @@ func (m *ReadResult) CloneVT() *ReadResult {
 	r.ChargerDepotId = m.ChargerDepotId
 	r.DryRunResult = m.DryRunResult.CloneVT()
 	r.LatestAuditNumber = m.LatestAuditNumber
+	r.LastScannedAuditNumber = m.LastScannedAuditNumber
 	r.CapHistory = m.CapHistory.CloneVT()
 	r.Total = m.Total.CloneVT()
 	r.Recovery = m.Recovery.CloneVT()
@@ -861,6 +862,7 @@ func (m *AuditEntry) CloneVT() *AuditEntry {
 	r.OmittedElementCount = m.OmittedElementCount
 	r.RuleDepotId = m.RuleDepotId
 	r.PreviousRuleDepotId = m.PreviousRuleDepotId
+	r.HasUnknownCharger = m.HasUnknownCharger
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -877,6 +879,7 @@ func (m *AuditGap) CloneVT() *AuditGap {
 		return (*AuditGap)(nil)
 	}
 	r := new(AuditGap)
+	r.AfterNumber = m.AfterNumber
 	r.Tier = m.Tier
 	r.Number = m.Number
 	r.UnixMicros = m.UnixMicros
@@ -2508,6 +2511,9 @@ func (this *ReadResult) EqualVT(that *ReadResult) bool {
 			}
 		}
 	}
+	if this.LastScannedAuditNumber != that.LastScannedAuditNumber {
+		return false
+	}
 	if !this.Recovery.EqualVT(that.Recovery) {
 		return false
 	}
@@ -2566,6 +2572,9 @@ func (this *AuditEntry) EqualVT(that *AuditEntry) bool {
 	if this.PreviousRuleDepotId != that.PreviousRuleDepotId {
 		return false
 	}
+	if this.HasUnknownCharger != that.HasUnknownCharger {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2589,6 +2598,9 @@ func (this *AuditGap) EqualVT(that *AuditGap) bool {
 		return false
 	}
 	if this.UnixMicros != that.UnixMicros {
+		return false
+	}
+	if this.AfterNumber != that.AfterNumber {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4700,6 +4712,13 @@ func (m *ReadResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if m.LastScannedAuditNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastScannedAuditNumber))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.Shortfalls) > 0 {
 		for iNdEx := len(m.Shortfalls) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Shortfalls[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4930,6 +4949,16 @@ func (m *AuditEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasUnknownCharger {
+		i--
+		if m.HasUnknownCharger {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if len(m.PreviousRuleDepotId) > 0 {
 		i -= len(m.PreviousRuleDepotId)
 		copy(dAtA[i:], m.PreviousRuleDepotId)
@@ -5057,6 +5086,11 @@ func (m *AuditGap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AfterNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterNumber))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.UnixMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixMicros))
@@ -6436,6 +6470,9 @@ func (m *ReadResult) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.LastScannedAuditNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastScannedAuditNumber))
+	}
 	if m.Recovery != nil {
 		l = m.Recovery.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -6498,6 +6535,9 @@ func (m *AuditEntry) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HasUnknownCharger {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6517,6 +6557,9 @@ func (m *AuditGap) SizeVT() (n int) {
 	}
 	if m.UnixMicros != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnixMicros))
+	}
+	if m.AfterNumber != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AfterNumber))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11726,6 +11769,25 @@ func (m *ReadResult) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastScannedAuditNumber", wireType)
+			}
+			m.LastScannedAuditNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastScannedAuditNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 140:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Recovery", wireType)
@@ -12193,6 +12255,26 @@ func (m *AuditEntry) UnmarshalVT(dAtA []byte) error {
 			}
 			m.PreviousRuleDepotId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnknownCharger", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUnknownCharger = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12310,6 +12392,25 @@ func (m *AuditGap) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnixMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterNumber", wireType)
+			}
+			m.AfterNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AfterNumber |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
