@@ -100,7 +100,7 @@ func (s *server) convertError(operationID string, err error) *problem {
 	}
 	if refusal, ok := errors.AsType[refusalError](err); ok && statusByRefusalCode[refusal.Code] != 0 {
 		p := newFieldProblem(statusByRefusalCode[refusal.Code], refusal.Field, refusal.Value, "%s", refusal.Message)
-		p.LoosenedRules = refusal.RuleIds
+		p.LoosenedRules, p.RewiredChargers = refusal.RuleIds, refusal.RewiredChargerIds
 		return p
 	}
 	switch {

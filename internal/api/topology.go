@@ -67,7 +67,8 @@ func (s *server) getDepot(ctx context.Context, caller *wire.Token, input *idInpu
 type TopologyParameters struct {
 	WriteParameters
 	VersionParameters
-	AllowLoosening bool `query:"allow_loosening" doc:"Accepts that the change loosens physical assumptions, or safety or utility rules, instead of refusing it"`
+	AllowLoosening bool     `query:"allow_loosening" doc:"Accepts that the change loosens physical assumptions, or safety or utility rules, instead of refusing it"`
+	ConfirmRewired []string `query:"confirm_rewired" doc:"The ids of exactly the chargers that the change puts on other circuits or phases, separated by commas"`
 }
 
 type patchTopologyInput struct {
@@ -91,7 +92,7 @@ func (s *server) patchTopology(ctx context.Context, caller *wire.Token, input *p
 	if err != nil {
 		return nil, err
 	}
-	change := &wire.TopologyChange{DeletedDepotIds: patch.RemovedDepots}
+	change := &wire.TopologyChange{DeletedDepotIds: patch.RemovedDepots, ConfirmedRewiredIds: patch.ConfirmRewired}
 	for index := range patch.Depots {
 		change.PutDepots = append(change.PutDepots, wire.EncodeDepot(&patch.Depots[index]))
 	}
@@ -149,6 +150,7 @@ func (s *server) changeTopology(ctx context.Context, caller *wire.Token, paramet
 		return nil, err
 	}
 	change.AllowLoosening, change.PreconditionDepotId = parameters.AllowLoosening, depotID
+	change.ConfirmedRewiredIds = append(change.ConfirmedRewiredIds, parameters.ConfirmRewired...)
 	ctx, stop := s.delayDrain(ctx, parameters.WriteParameters)
 	defer stop()
 	return s.applyWrite(ctx, caller, parameters.WriteParameters, &wire.Write{Change: &wire.Write_Topology{Topology: change}})

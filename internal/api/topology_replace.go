@@ -113,6 +113,7 @@ func (s *server) replaceTopology(ctx context.Context, caller *wire.Token, reques
 			"is missing; the body lacks %d of the stored depots, and removing them needs allow_removal=true", len(ids))
 	}
 	change.IfRevision, change.AllowLoosening, change.RequestSha256 = &current.TopologyRevision, request.AllowLoosening, request.bodySHA256
+	change.ConfirmedRewiredIds = request.ConfirmRewired
 	result, err := s.writeReplacement(ctx, caller, request, change)
 	if result.GetIsRepeat() {
 		summary = client.WriteResult{} // The saved write may have had another difference.

@@ -15,7 +15,7 @@ import (
 // applied. Repeating the write with the same WriteOptions.IdempotencyKey is safe.
 var ErrOutcomeUnknown = errors.New("the outcome of the write is unknown")
 
-const maxProblemBytes = 8 << 20
+const maxProblemBytes = 16 << 20
 
 // Problem is an error response, as in RFC 9457.
 type Problem struct {
@@ -33,6 +33,8 @@ type Problem struct {
 	// LoosenedRules has the ids of the first 100 rules that a refused change of the
 	// topology would loosen.
 	LoosenedRules []string `json:"loosened_rules,omitempty"`
+	// RewiredChargers has the ids that a refused change of the topology needs in WriteOptions.ConfirmRewired.
+	RewiredChargers []string `json:"rewired_chargers,omitempty"`
 	// RetryAfter is the value of the Retry-After header, or 0.
 	RetryAfter time.Duration `json:"-"`
 

@@ -52,6 +52,8 @@ type TopologyPatch struct {
 	// Depots are created or replaced.
 	Depots        []Depot  `json:"depots,omitempty"`
 	RemovedDepots []string `json:"removed_depots,omitempty"`
+	// ConfirmRewired is like WriteOptions.ConfirmRewired, for any number of chargers.
+	ConfirmRewired []string `json:"confirm_rewired,omitempty"`
 }
 
 // PatchTopology applies patch atomically, and keeps the depots that it does not name.

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -29,6 +30,9 @@ type WriteOptions struct {
 	AllowRemoval bool
 	// AllowLoosening lets a change of the topology loosen physical assumptions, and safety and utility rules.
 	AllowLoosening bool
+	// ConfirmRewired has the ids of exactly the chargers that a change of the topology puts on other circuits or phases.
+	// It is part of the request's header, which may have 16 KiB. A longer list needs TopologyPatch.ConfirmRewired.
+	ConfirmRewired []string
 	// WaitTimeout, if positive, makes PutRule wait up to that long for the rule
 	// to be enforced. WriteResult.Status says whether it is.
 	WaitTimeout time.Duration
@@ -75,6 +79,9 @@ func newWriteRequest(method, path string, body any, options WriteOptions) reques
 	}
 	if options.AllowLoosening {
 		r.query.Set("allow_loosening", "true")
+	}
+	if len(options.ConfirmRewired) > 0 {
+		r.query.Set("confirm_rewired", strings.Join(options.ConfirmRewired, ","))
 	}
 	if options.AllowRemoval {
 		r.query.Set("allow_removal", "true")

@@ -4,8 +4,10 @@ import (
 	"context"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -28,11 +30,36 @@ func (r *recorder) changeTopology(ctx context.Context, random *rand.Rand) {
 }
 
 func (r *recorder) putTopology(ctx context.Context, next *fleet) bool {
-	result := r.client.write(ctx, &request{Kind: kindTopologyWrite, Role: "admin", Method: http.MethodPut, Path: "/v1/topology?allow_loosening=true", Topology: next})
+	path := "/v1/topology?allow_loosening=true"
+	if ids := listRewiredChargers(r.currentFleet, next); len(ids) > 0 {
+		path += "&confirm_rewired=" + url.QueryEscape(strings.Join(ids, ","))
+	}
+	result := r.client.write(ctx, &request{Kind: kindTopologyWrite, Role: "admin", Method: http.MethodPut, Path: path, Topology: next})
 	if result.isSuccess() {
 		r.currentFleet = next
 	}
 	return result.isSuccess()
+}
+
+// listRewiredChargers returns the chargers of both fleets whose conductors differ. The audit renames nothing. before may be nil.
+func listRewiredChargers(before, after *fleet) (ids []string) {
+	if before == nil {
+		return nil
+	}
+	oldConductors := map[string][]conductor{}
+	for _, d := range before.Depots {
+		for _, c := range d.Chargers {
+			oldConductors[c.ID] = d.listConductors(&c)
+		}
+	}
+	for _, d := range after.Depots {
+		for _, c := range d.Chargers {
+			if old, exists := oldConductors[c.ID]; exists && !slices.Equal(old, d.listConductors(&c)) {
+				ids = append(ids, c.ID)
+			}
+		}
+	}
+	return ids
 }
 
 func (r *recorder) mutateFleet(random *rand.Rand, f *fleet) {

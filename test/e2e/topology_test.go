@@ -74,9 +74,9 @@ func writeTopology(t *testing.T, depots ...topology.Depot) (path string) {
 	return writeFile(t, "topology.json", string(content))
 }
 
-func (c *testCluster) applyTopology(depots ...topology.Depot) (output string) {
+func (c *testCluster) applyTopology(depots ...topology.Depot) {
 	c.t.Helper()
-	return c.runCLI("topology apply --allow-removal -f", writeTopology(c.t, depots...))
+	c.runCLI("topology apply --allow-removal -f", writeTopology(c.t, depots...))
 }
 
 func TestTopologyChangesWhileCharging(t *testing.T) {
@@ -97,17 +97,20 @@ func TestTopologyChangesWhileCharging(t *testing.T) {
 	t.Log("move d to a new circuit")
 	north.Circuits = append(north.Circuits, topology.Circuit{ID: "panel", Parent: "main", RatingAmps: 8})
 	north.Chargers[2].Circuit = "panel"
-	assert.Regexp(t, `move +charger +north +d +yes`, c.applyTopology(north, south))
+	assert.Regexp(t, `(?s)move +charger +north +d +yes.*--confirm-rewired d\n`, c.runCLI("topology diff -f", writeTopology(t, north, south)))
+	assert.Contains(t, c.runRefusedCLI("topology apply --allow-loosening -f", writeTopology(t, north, south)), "--confirm-rewired d")
+	assert.Regexp(t, `move +charger +north +d +yes`, c.runCLI("topology apply --confirm-rewired d -f", writeTopology(t, north, south)))
 	c.waitWithinRating(limits{"a": 16, "b": 16, "d": 8}, circuitLoad{40, []string{"a", "b", "d"}})
 
 	t.Log("move b to south")
 	north.Chargers, south = slices.Delete(north.Chargers, 1, 2), newDepot("south", 20, "b", "c")
-	c.applyTopology(north, south)
+	c.runCLI("topology apply --confirm-rewired b -f", writeTopology(t, north, south))
 	c.waitWithinRating(limits{"a": 32, "d": 8, "b": 10, "c": 10}, circuitLoad{60, []string{"a", "b", "c", "d"}})
 
 	t.Log("put b and c on separate phases")
 	south.Chargers[0].Phases, south.Chargers[1].Phases = []int{1}, []int{2}
-	c.runCLI("topology apply --allow-loosening -f", writeTopology(t, north, south))
+	assert.Regexp(t, "(?s)--confirm-rewired b,c.*--allow-loosening", c.runRefusedCLI("topology apply -f", writeTopology(t, north, south)))
+	c.runCLI("topology apply --allow-loosening --confirm-rewired-file", writeFile(t, "rewired.txt", "c\r\nb\r\n"), "-f", writeTopology(t, north, south))
 	c.waitForLimits(limits{"b": 20, "c": 20})
 
 	t.Log("lower the rating of north, and raise the fallback of a")
@@ -154,7 +157,8 @@ func TestCutOffChargerCountsWhereItWasUntilItHasDrained(t *testing.T) {
 			c.plug("b")
 			c.waitForLimits(limits{"a": 20, "b": 20, "c": 32})
 			c.setLinkLoss("a", 1)
-			c.runCLI(fmt.Sprintf("topology apply --allow-removal --allow-loosening=%t -f", name == "rephase"), writeTopology(t, test.depots...))
+			flags := map[string]string{"move": "--confirm-rewired a", "remove": "--allow-removal", "rephase": "--confirm-rewired a,b --allow-loosening"}[name]
+			c.runCLI("topology apply "+flags+" -f", writeTopology(t, test.depots...))
 			c.waitForOutput("status north", `a +main +draining`)
 			c.watchRating(circuitLoad{40, []string{"a", "b"}})
 			waitUntil(t, func() error {

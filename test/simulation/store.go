@@ -11,6 +11,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 	"github.com/veltra-depots/ampgrant/internal/store/core/clockjumps"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
+	"github.com/veltra-depots/ampgrant/internal/store/core/state/statetest"
 )
 
 const (
@@ -242,6 +243,7 @@ func (s *store) commitWrite(write *wire.Write) uint64 {
 	write.TokenId = s.tokenID
 	prepared, refusal := state.PrepareWrite(write)
 	if refusal == nil {
+		statetest.ConfirmRewiring(s.state, write)
 		result := s.commit(&wire.Entry{Writes: []*wire.ClientWrite{prepared}}).Results[0]
 		if refusal = result.Refusal; refusal == nil {
 			s.logf(s, "saves it as version %d", result.Version)

@@ -35,6 +35,8 @@ type topologyPlan struct {
 	stored   map[string]*client.Depot
 	revision uint64
 	changes  []topologyChange
+	// rewiredIDs is sorted.
+	rewiredIDs []string
 	// storedSize includes the depots that a partial file leaves alone.
 	storedSize fleetSize
 }
@@ -42,11 +44,12 @@ type topologyPlan struct {
 // topologyResult is the JSON output of diff and apply.
 type topologyResult struct {
 	applyResult[topologyChange]
-	Notices []string `json:"notices,omitempty"`
+	Notices         []string `json:"notices,omitempty"`
+	RewiredChargers []string `json:"rewired_chargers,omitempty"`
 }
 
 func (p *topologyPlan) newResult() topologyResult {
-	return topologyResult{applyResult[topologyChange]{Changes: p.changes}, p.fleet.Notices}
+	return topologyResult{applyResult[topologyChange]{Changes: p.changes}, p.fleet.Notices, p.rewiredIDs}
 }
 
 func (s *session) planTopology(ctx context.Context, source topologySource) (*topologyPlan, error) {
@@ -68,7 +71,10 @@ func (s *session) planTopology(ctx context.Context, source topologySource) (*top
 	if err := topology.CheckAmbiguousIDs(slices.Concat(keptDepots, stored.Depots), slices.Concat(keptDepots, fleet.Depots)); err != nil {
 		return nil, fmt.Errorf("%s: %w", source.path, err)
 	}
-	return &topologyPlan{fleet: fleet, stored: indexDepots(stored), revision: revision, changes: diffTopology(stored, fleet), storedSize: storedSize}, nil
+	return &topologyPlan{
+		fleet: fleet, stored: indexDepots(stored), revision: revision, storedSize: storedSize,
+		changes: diffTopology(stored, fleet), rewiredIDs: topology.ListRewiredChargers(stored.Depots, fleet.Depots),
+	}, nil
 }
 
 // selectDepots returns the depots with the ids, or all of them if ids is empty.
@@ -107,6 +113,7 @@ func newTopologyDiffCommand() *cobra.Command {
 		return s.printResult(plan.newResult(), func(r *report) {
 			r.addTopologyNotices(plan.fleet.Notices)
 			r.addTopologyChanges(plan.changes)
+			r.addRewiredChargers(plan.rewiredIDs)
 		})
 	})
 }
@@ -115,6 +122,7 @@ func newTopologyApplyCommand() *cobra.Command {
 	s := &session{rewritesDocuments: true}
 	var source topologySource
 	var options client.WriteOptions
+	var confirmation rewiringConfirmation
 	command := &cobra.Command{
 		Use:   "apply -f FILE",
 		Short: "Replace the whole topology, or some depots",
@@ -124,6 +132,7 @@ The file describes the whole fleet, unless --partial or --depot is set. Nothing 
 if it lacks a depot or a charger and --allow-removal is not set, or if the stored topology
 changes meanwhile. It needs --allow-loosening to loosen a safety or utility rule, or a
 physical assumption such as a rating, a base load, a voltage or a charger's trust.
+It needs --confirm-rewired with exactly the chargers that get other circuits or phases.
 
 The change is atomic, unless the changed depots have more than 80,000 chargers and circuits.
 Such a change is checked as a whole and saved in parts.`,
@@ -136,7 +145,13 @@ Such a change is checked as a whole and saved in parts.`,
 	command.Flags().BoolVar(&options.AllowRemoval, "allow-removal", false,
 		"remove the chargers that the file lacks and, without --partial or --depot, the depots that it lacks")
 	command.Flags().BoolVar(&options.AllowLoosening, "allow-loosening", false, "accept that the change loosens physical assumptions, or safety or utility rules")
-	return s.bindCommand(command, func(ctx context.Context, _ []string) error { return s.applyTopology(ctx, source, options) })
+	confirmation.addFlags(command)
+	return s.bindCommand(command, func(ctx context.Context, _ []string) (err error) {
+		if options.ConfirmRewired, err = confirmation.readChargerIDs(command); err != nil {
+			return err
+		}
+		return s.applyTopology(ctx, source, options)
+	})
 }
 
 func (s *session) applyTopology(ctx context.Context, source topologySource, options client.WriteOptions) error {
@@ -213,6 +228,7 @@ func (s *session) saveTopology(ctx context.Context, plan *topologyPlan, options 
 		return nil, err
 	}
 	sendPatch := func(patch *client.TopologyPatch, isDryRun bool) (*client.WriteResult, error) {
+		patch.ConfirmRewired = topology.SelectChargerIDs(patch.Depots, plan.rewiredIDs)
 		result, err := s.api.PatchTopology(ctx, patch, client.WriteOptions{IfVersion: &revision, DryRun: isDryRun, AllowLoosening: options.AllowLoosening})
 		if problem, ok := errors.AsType[*client.Problem](err); ok {
 			problem.Detail = strings.Replace(problem.Detail, "allow_loosening=true", "--allow-loosening", 1)
@@ -221,8 +237,8 @@ func (s *session) saveTopology(ctx context.Context, plan *topologyPlan, options 
 	}
 	summary := plan.summarizeDepots()
 	// A refusal of a later part must not leave the earlier ones saved.
-	if options.DryRun || len(patches) > 1 {
-		var refusals []error
+	if rewiringErr := plan.checkRewiring(options.ConfirmRewired); rewiringErr != nil || options.DryRun || len(patches) > 1 {
+		refusals := []error{rewiringErr}
 		for _, patch := range patches {
 			// One flag confirms all parts, so the user must see the conflicts of all.
 			if _, err := sendPatch(patch, true); client.HasStatus(err, http.StatusConflict) {
@@ -231,8 +247,8 @@ func (s *session) saveTopology(ctx context.Context, plan *topologyPlan, options 
 				return nil, err
 			}
 		}
-		if len(refusals) > 0 {
-			return nil, errors.Join(refusals...)
+		if err := errors.Join(refusals...); err != nil {
+			return nil, err
 		}
 	}
 	if options.DryRun {

@@ -11,14 +11,18 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/provision"
 	"github.com/veltra-depots/ampgrant/internal/testbed/history"
+	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 
 const (
@@ -149,13 +153,16 @@ func (c *Cluster) saveFleet(ctx context.Context) error {
 	topologyURL := fmt.Sprintf("%s/v1/topology?allow_loosening=%t", c.APIURL, c.config.AllowLoosening)
 	if parts := c.config.Fleet.SplitDepots(); len(parts) > 1 {
 		for _, depots := range parts {
-			if err := c.Request(ctx, http.MethodPatch, topologyURL, map[string]any{"depots": depots}, nil); err != nil {
+			patch := client.TopologyPatch{Depots: depots, ConfirmRewired: topology.SelectChargerIDs(depots, c.config.RewiredChargerIDs)}
+			if err := c.Request(ctx, http.MethodPatch, topologyURL, patch, nil); err != nil {
 				return err
 			}
 		}
 		if !c.isResumed {
 			return nil
 		}
+	} else if ids := c.config.RewiredChargerIDs; len(ids) > 0 {
+		topologyURL += "&confirm_rewired=" + url.QueryEscape(strings.Join(ids, ","))
 	}
 	return c.Request(ctx, http.MethodPut, topologyURL+"&allow_removal=true", c.config.Fleet, nil)
 }

@@ -56,6 +56,8 @@ type Config struct {
 	Fleet *topology.Fleet
 	// AllowLoosening confirms that Fleet loosens physical assumptions or rules of the previous run.
 	AllowLoosening bool
+	// RewiredChargerIDs confirms the chargers that Fleet puts on other circuits or phases than the previous run did.
+	RewiredChargerIDs []string
 	// BasePort is the first api node's port; simulators start 50 above it. If it
 	// is 0, a new cluster reserves a free range and a resumed one keeps its ports.
 	BasePort int

@@ -17,6 +17,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
+	"github.com/veltra-depots/ampgrant/internal/store/core/state/statetest"
 )
 
 // otherDepotID is that of a depot for which the fixture runs no reconciler.
@@ -84,6 +85,7 @@ func (f *fixture) commitWrite(write *wire.Write) *wire.WriteResult {
 	write.TokenId = cmp.Or(write.TokenId, f.tokenID)
 	prepared, refusal := state.PrepareWrite(write.CloneVT())
 	require.Nil(f.t, refusal, refusal.GetMessage())
+	statetest.ConfirmRewiring(f.state, prepared.Write)
 	return f.commit(&wire.Entry{Writes: []*wire.ClientWrite{prepared}}).Results[0]
 }
 

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,6 +13,21 @@ import (
 
 // maxNamedRuleCount bounds the rules that one refusal names.
 const maxNamedRuleCount = 100
+
+// checkConfirmations returns one refusal for all confirmations that change lacks. Neither replaces the other.
+func (s *State) checkConfirmations(plan *topologyPlan, change *wire.TopologyChange) *wire.Refusal {
+	var loosening, rewiring *wire.Refusal
+	if !change.AllowLoosening {
+		loosening = s.checkLoosening(plan)
+	}
+	if s.IsVersionAtLeast(Version5) {
+		rewiring = plan.checkRewiring(change.ConfirmedRewiredIds)
+	}
+	if loosening != nil && rewiring != nil {
+		loosening.Message, loosening.RewiredChargerIds = loosening.Message+"; "+rewiring.Message, rewiring.RewiredChargerIds
+	}
+	return cmp.Or(loosening, rewiring)
+}
 
 // checkLoosening refuses a change of the topology that loosens a rule or a physical
 // assumption. One parameter confirms both, so the refusal names both.

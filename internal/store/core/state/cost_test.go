@@ -67,6 +67,6 @@ func TestChargersOfARenamedDepotShareTheirPossibleCircuits(t *testing.T) {
 	h.applyEntry(&wire.Entry{DepotWrites: []*wire.DepotWrite{write}})
 	depot.Id = "renamed"
 	rename := newTopologyWrite([]string{"hub"}, depot)
-	rename.DryRun = true
+	rename.DryRun, h.omitsRewiringConfirmation = true, true
 	require.Less(t, measureAllocatedBytes(func() { require.Nil(t, h.submitWrite(rename).Refusal) }), 16*count*count)
 }

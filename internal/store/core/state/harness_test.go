@@ -16,6 +16,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
+	"github.com/veltra-depots/ampgrant/internal/store/core/state/statetest"
 )
 
 type testingT interface {
@@ -33,6 +34,8 @@ type harness struct {
 	controllers map[string]*controllerView
 	// handleEntry, if set, sees a copy of each entry before it is applied.
 	handleEntry func(*wire.Entry)
+	// omitsRewiringConfirmation makes submitWrite send a topology write as it is.
+	omitsRewiringConfirmation bool
 }
 
 // controllerView is what a controller knows from its session alone.
@@ -274,6 +277,9 @@ func (h *harness) submitWrite(write *wire.Write) *wire.WriteResult {
 	prepared, refusal := state.PrepareWrite(write.CloneVT())
 	if refusal != nil {
 		return &wire.WriteResult{Refusal: refusal}
+	}
+	if !h.omitsRewiringConfirmation {
+		statetest.ConfirmRewiring(h.state, prepared.Write)
 	}
 	return h.applyEntry(&wire.Entry{Writes: []*wire.ClientWrite{prepared}}).Results[0]
 }

@@ -180,6 +180,9 @@ func validateTopologyChange(change *wire.TopologyChange) error {
 	if err := checkTopologySize(size); err != nil {
 		return err
 	}
+	if err := validateRewiredIDs(change.GetConfirmedRewiredIds()); err != nil {
+		return err
+	}
 	var fleet topology.Fleet
 	seenIDs := map[string]bool{}
 	for _, depot := range change.GetPutDepots() {

@@ -152,10 +152,8 @@ func (s *State) planTopologyChange(change *wire.TopologyChange) (*topologyPlan, 
 			return nil, refusal
 		}
 	}
-	if !change.AllowLoosening {
-		if refusal := s.checkLoosening(plan); refusal != nil {
-			return nil, refusal
-		}
+	if refusal := s.checkConfirmations(plan, change); refusal != nil {
+		return nil, refusal
 	}
 	return plan, s.displaceChargers(plan)
 }

@@ -1,0 +1,66 @@
+package state
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// maxQuotedRewiredCount bounds the chargers of the confirmation that a refusal spells out.
+const maxQuotedRewiredCount = 100
+
+func validateRewiredIDs(ids []string) error {
+	if len(ids) > topology.MaxWriteSize {
+		return invalid.Errorf("confirm_rewired", "", "has %d ids; the limit is %d", len(ids), topology.MaxWriteSize)
+	}
+	for _, id := range ids {
+		if err := topology.ValidateID("confirm_rewired", id); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkRewiring refuses a change unless confirmedIDs are the chargers that it rewires. A change
+// without any difference passes, as the repetition of a confirmed one must.
+func (p *topologyPlan) checkRewiring(confirmedIDs []string) *wire.Refusal {
+	rewiredIDs := p.listRewiredChargers()
+	problem := topology.DescribeUnconfirmedRewiring(rewiredIDs, confirmedIDs)
+	if problem == "" || len(p.edits) == 0 {
+		return nil
+	}
+	advice := "if the wiring is as described, confirm with confirm_rewired=" + strings.Join(rewiredIDs[:min(len(rewiredIDs), maxQuotedRewiredCount)], ",")
+	if len(rewiredIDs) == 0 {
+		advice = "omit confirm_rewired"
+	} else if len(rewiredIDs) > maxQuotedRewiredCount {
+		advice = "if the wiring is as described, send all rewired_chargers of this response as confirm_rewired in the body of PATCH /v1/topology"
+	}
+	return &wire.Refusal{Code: wire.Refusal_CODE_CONFLICT, Field: "confirm_rewired", Message: problem + "; " + advice, RewiredChargerIds: rewiredIDs}
+}
+
+func (p *topologyPlan) listRewiredChargers() []string {
+	if !slices.ContainsFunc(p.edits, p.changesConnections) {
+		return nil
+	}
+	var before, after []topology.Depot
+	for _, edit := range p.edits {
+		if edit.oldConfig != nil {
+			before = append(before, edit.oldConfig.Decode())
+		}
+		if edit.newConfig != nil {
+			after = append(after, edit.newConfig.Decode())
+		}
+	}
+	return topology.ListRewiredChargers(before, after)
+}
+
+// changesConnections reports whether a charger of the old config gets another depot id, path of ids or phases.
+func (p *topologyPlan) changesConnections(edit *depotEdit) bool {
+	return len(edit.movedChargerIDs) > 0 || slices.ContainsFunc(edit.oldConfig.GetChargers(), func(charger *wire.Charger) bool {
+		destination := p.findDestination(edit, charger.Id)
+		return destination != nil && (destination != edit || edit.newChargers[charger.Id].PhaseMask != charger.PhaseMask)
+	})
+}
