@@ -102,8 +102,8 @@ func getRecordedAmps(record *wire.CapExcess) int32 {
 	}
 }
 
-// checkExcessHasEvidence rejects a recorded excess that no limits of that time add up to. The
-// ceilings that an owner has stored count as limits, and those that a restore assumes do not.
+// checkExcessHasEvidence rejects a recorded excess that no limits of that time add up to. Stored ceilings, and a
+// draining charger that counts twice, may explain only its unconfirmed part, which must not be all of it.
 func (o *oracle) checkExcessHasEvidence(interval caphistory.Interval) {
 	// An excess has one amount, its peak, even if the timeline shows it in several intervals.
 	start, end := o.store.getTime(interval.Excess.Start), o.store.getTime(cmp.Or(interval.Excess.End, o.store.readWallClock()))+caphistory.HeartbeatPeriod
@@ -114,33 +114,39 @@ func (o *oracle) checkExcessHasEvidence(interval caphistory.Interval) {
 	for _, circuits := range o.computeHighestBaseLoad(0) {
 		boundAmps = max(boundAmps, slices.Max(circuits[0][:]))
 	}
+	confirmedBoundAmps := boundAmps
 	for _, d := range o.listAllDevices() {
-		var highestAmps int32
+		var limitAmps, ceilingAmps int32
 		oldest := d.findOldestInput(start) - d.slot.settle
-		isRestored := slices.ContainsFunc(o.restoreTimes, func(at time.Duration) bool { return at >= oldest && at <= end })
 		for _, entry := range d.observation.states.listSince(oldest) {
 			if state := &entry.value; entry.since <= end {
-				highestAmps = max(highestAmps, state.exposureAmps, state.fallbackCeilingAmps)
-				if d.logic == nil { // Its exposure omits a lost grant, of which no owner can know.
-					highestAmps = max(highestAmps, state.grantedAmps)
-				}
+				limitAmps, ceilingAmps = max(limitAmps, state.exposureAmps), max(ceilingAmps, state.limitCeilingAmps, state.fallbackCeilingAmps)
+				// The exposure omits a grant that was lost or that a reboot has voided, of which no owner can know.
+				limitAmps = max(limitAmps, state.grantedAmps)
 				// An edit cannot lower what such a charger counts for.
 				if state.uncontrolledAmps > 0 || d.slot.hasOverdrawn {
-					highestAmps = max(highestAmps, d.getHardwareMaxAmps())
-				}
-				if !isRestored || state.limitCeilingAmps < d.slot.maxAmps || entry.since < o.restoreTimes[0] {
-					highestAmps = max(highestAmps, state.limitCeilingAmps)
+					limitAmps = max(limitAmps, d.getHardwareMaxAmps())
 				}
 			}
 		}
+		// An owner also counts its own earlier grants until they expire, if it has no answer to a later one.
+		epoch := d.observation.states.listSince(start)[0].value.epoch
+		for _, entry := range d.observation.states.listSince(oldest - o.getLongestHold(d)) {
+			if entry.since <= end && entry.value.epoch == epoch {
+				limitAmps = max(limitAmps, entry.value.grantedAmps)
+			}
+		}
+		confirmedBoundAmps += limitAmps
 		// After two depots have swapped their ids, one of them may count a draining charger as its own and as the other's.
-		if boundAmps += highestAmps; d.observation.hadState(oldest, func(s *deviceState) bool { return s.isDraining }) {
-			boundAmps += highestAmps
+		if boundAmps += max(limitAmps, ceilingAmps); d.observation.hadState(oldest, func(s *deviceState) bool { return s.isDraining }) {
+			boundAmps += max(limitAmps, ceilingAmps)
 		}
 	}
-	if amps := interval.Excess.CapAmps + interval.Excess.ExcessAmps; amps > boundAmps {
-		o.reportViolation(PropertyHistory, "the history has %d A under rule %s in %s from %v, but all limits and base loads were at most %d A",
-			amps, interval.Period.Rule.Id, interval.DepotID, start, boundAmps)
+	record := interval.Excess
+	amps := record.CapAmps + record.ExcessAmps
+	if amps > boundAmps || amps-record.UnconfirmedAmps > confirmedBoundAmps || record.UnconfirmedAmps >= record.ExcessAmps {
+		o.reportViolation(PropertyHistory, "the history has %d A (%d A unconfirmed) under rule %s in %s from %v, but limits and base loads were at most %d A, or %d A with ceilings",
+			amps, record.UnconfirmedAmps, interval.Period.Rule.Id, interval.DepotID, start, confirmedBoundAmps, boundAmps)
 	}
 }
 

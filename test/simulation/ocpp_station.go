@@ -60,6 +60,7 @@ func (w *world) addStation(target *slot, config *wire.Charger, isSpare bool) {
 			Version:            drawOne(w.scheduler, codec.Version16, codec.Version201),
 			HardwareMaxAmps:    config.HardwareMaxAmps,
 			ConnectorCount:     1,
+			MeterPeriod:        time.Minute,
 			WattsPerAmp:        float64(model.GetMilliwattsPerAmp(topology.PhaseCount, topology.DefaultVoltage)) / 1000,
 			VehicleLag:         drawOne(w.scheduler, 0, target.settle*98/100),
 			ReplyTimeout:       time.Duration(model.ReplyTimeoutSeconds) * time.Second,

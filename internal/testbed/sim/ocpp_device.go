@@ -19,8 +19,9 @@ import (
 const (
 	// vehicleLagPercent of settle_seconds is the time that a vehicle takes to follow a cut.
 	vehicleLagPercent = 80
-	// ocppMeterPeriod applies with churn. A workload's vehicles report only their energy.
-	ocppMeterPeriod = 10 * time.Second
+	// ocppMeterPeriod applies with churn, and ocppWorkloadMeterPeriod without.
+	ocppMeterPeriod         = 10 * time.Second
+	ocppWorkloadMeterPeriod = time.Minute
 	// minRecordedClockStep leaves the corrections by ordinary Heartbeat replies out of the history.
 	minRecordedClockStep = 200 * time.Millisecond
 )
@@ -115,6 +116,7 @@ func (d *ocppDevice) installLocked() {
 		ReplyTimeout:        time.Duration(model.ReplyTimeoutSeconds) * time.Second,
 		FirmwareVersion:     cmp.Or(model.FirmwareVersion, "1.0"),
 		AwaitsFirstProfile:  true,
+		MeterPeriod:         ocppWorkloadMeterPeriod,
 	}
 	if fleetConfig.Churn {
 		config.MeterPeriod = ocppMeterPeriod
@@ -188,6 +190,10 @@ func (d *ocppDevice) setDemandLocked(demand charger.Demand) {
 	connectorCount := d.logic.Config.ConnectorCount
 	for index := range connectorCount {
 		vehicle := ocppcharger.Vehicle{MaxAmps: demand.MaxAmps}
+		// A workload's vehicle draws its whole limit, so that no sample lowers its target.
+		if demand.MaxAmps > 0 && !d.fleet.config.Churn {
+			vehicle.MaxAmps = d.logic.Config.HardwareMaxAmps
+		}
 		if index == 0 {
 			vehicle.SessionEnergyWh = demand.SessionEnergyWh
 		}

@@ -1,4 +1,4 @@
-"""A cap does not read enforced while the latest sample of a native charger exceeds it and the charger's max_amps (B2, docs/known-faults.md).
+"""A cap does not read enforced while the latest sample of a native charger exceeds it and the charger's max_amps.
 
 A charger of 32 A acknowledges a cap of 20 A, measures 50 A 2 s later, and is then cut off. With --control the cap is 12 s old at that sample.
 """

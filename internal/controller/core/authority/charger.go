@@ -31,6 +31,8 @@ type Charger struct {
 	isConfigured bool
 	// isOverdrawing is set once a meter has shown the charger above its exposure.
 	isOverdrawing, isOverdrawStored bool
+	// storedSuspectedAmps is the suspected draw in the latest committed record.
+	storedSuspectedAmps unit.Amps
 	// showsDraw is set while the latest measurement of a native charger is above 0 A by more than its error,
 	// or an OCPP charger reports that it charges above its limit.
 	showsDraw bool
@@ -60,7 +62,6 @@ func (c *Charger) inheritRecord(now unit.Instant, stored *wire.ChargerRecord, ha
 
 	isLeased := r.ceiling.LimitAmps > r.ceiling.FallbackAmps
 	inherited := ledger.Reservation{Profile: r.ceiling, IsStoredCeiling: true, IsEstimate: r.isEstimate || r.IsResponsive && isLeased}
-	inherited.MayHaveSettled = c.config.OCPP != nil && r.isConfigured && r.IsResponsive
 	inherited.MayBeFromRestore = r.isEstimate && wire.IsRecoveredRevision(uint64(c.authority.epoch))
 	inherited.HeldUntil = min(inherited.HeldUntil, now.Add(c.hold))
 	// The predecessor's clock is unknown, so the steps of scheduled caps release nothing. But its
@@ -80,8 +81,10 @@ func (c *Charger) inheritRecord(now unit.Instant, stored *wire.ChargerRecord, ha
 	c.authority.ledger.Reserve(now, c.index, inherited, r.stepDelay)
 	if c.isOverdrawStored = r.isOverdrawing; r.isOverdrawing {
 		c.RecordOverdraw(now, r.ceiling.FallbackAmps)
-		c.setSuspectedDraw(r.ceiling.LimitAmps)
 	}
+	c.storedSuspectedAmps = r.suspectedAmps
+	c.setSuspectedDraw(now, r.suspectedAmps)
+	c.updateClockTrust(now)
 	c.inheritSetup(now)
 }
 

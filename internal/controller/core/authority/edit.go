@@ -68,7 +68,9 @@ func (c *Charger) copyUnstoredEvidence(now unit.Instant, old *Charger) {
 	}
 	if isReset := old.isOverdrawStored && !c.isOverdrawing; old.isOverdrawing && !isReset {
 		c.RecordOverdraw(now, old.account.GetFloor())
-		c.setSuspectedDraw(max(c.account.GetSuspectedDraw(), old.account.GetSuspectedDraw()))
+	}
+	if amps := old.account.GetSuspectedDraw(); amps != old.storedSuspectedAmps {
+		c.setSuspectedDraw(now, amps)
 	}
 }
 
@@ -83,11 +85,7 @@ func (c *Charger) copyKnowledge(now unit.Instant, old *Charger) {
 		c.withdrawSetup()
 	}
 	c.authority.ledger.CopyReservations(now, c.index, old.account)
-	if old.isOverdrawing { // The stored ceiling may still have a draw that a later Status has refuted.
-		c.setSuspectedDraw(0)
-	} else if !c.isOverdrawing {
-		c.setSuspectedDraw(old.account.GetSuspectedDraw())
-	}
+	c.updateClockTrust(now)
 	c.copyUnstoredEvidence(now, old)
 	if old.isFenced {
 		c.holdForReplacement(now, c.usable.LimitAmps)

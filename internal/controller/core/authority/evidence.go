@@ -129,21 +129,23 @@ func (c *Charger) RecordExcess(now, sampledAt unit.Instant, amps unit.Amps, wind
 	c.RecordOverdraw(now, drawAmps)
 }
 
-// RecordSuspectedDraw takes a current that a native charger shows, and that no limit explains. Until RecordExcess has proved it, the part above
-// the floor cuts no neighbour, but no cap that it would exceed is reported as enforced. The limit ceiling of an overdrawing one passes it on to a successor.
+// RecordSuspectedDraw takes a current that a native charger shows and that no limit explains, or 0 if a sample has refuted that. Until
+// RecordExcess has proved it, it cuts no neighbour, but no cap that it would exceed is reported as enforced. The charger's record keeps it.
 func (c *Charger) RecordSuspectedDraw(now unit.Instant, amps unit.Amps) {
-	if c.setSuspectedDraw(amps) && c.isOverdrawing {
+	if amps != c.account.GetSuspectedDraw() && c.isPlausibleDraw(amps) {
+		c.setSuspectedDraw(now, amps)
 		c.Review(now)
 	}
 }
 
-func (c *Charger) setSuspectedDraw(amps unit.Amps) (hasChanged bool) {
-	if c.config.OCPP != nil || amps <= c.account.GetFloor() || !c.isPlausibleDraw(amps) {
-		amps = 0
+func (c *Charger) setSuspectedDraw(now unit.Instant, amps unit.Amps) {
+	a, previousAmps := c.authority, c.account.GetSuspectedDraw()
+	if amps > previousAmps {
+		a.caps.raised = append(a.caps.raised, c.config.AllCounters...)
 	}
-	hasChanged = amps != c.account.GetSuspectedDraw()
-	c.authority.ledger.SetSuspectedDraw(c.index, amps)
-	return hasChanged
+	if amps != previousAmps {
+		a.ledger.SetSuspectedDraw(now, c.index, amps)
+	}
 }
 
 // isPlausibleDraw is false for a current that neither the charger nor its fuses could carry, as one in milliamperes.

@@ -61,7 +61,14 @@ func (c *Charger) KeepsLimit() bool {
 func (c *Charger) SetClockMissing(now unit.Instant, isMissing bool) {
 	if c.lacksClock != isMissing {
 		c.lacksClock = isMissing
+		c.updateClockTrust(now)
 		c.Review(now)
+	}
+}
+
+func (c *Charger) updateClockTrust(now unit.Instant) {
+	if c.config.OCPP != nil {
+		c.authority.ledger.SetClockUntrusted(now, c.index, c.KeepsLimit())
 	}
 }
 

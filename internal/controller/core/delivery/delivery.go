@@ -19,8 +19,8 @@ import (
 type Machine interface {
 	// GetProgress returns the part of the state that all protocols share. The pointer never changes.
 	GetProgress() *Progress
-	// HandleStatus takes a Status that arrived before now, and reports whether Serve is due.
-	HandleStatus(now unit.Instant, route Route, status *chargerpb.Status) (needsService bool)
+	// HandleStatus takes a Status that arrived before now, and returns what it shows of the vehicle.
+	HandleStatus(now unit.Instant, route Route, status *chargerpb.Status) Observation
 	// Advance acts on the timers, and reports whether Serve is due. It is called
 	// from Progress.Deadline on.
 	Advance(now unit.Instant) (needsService bool)

@@ -33,6 +33,7 @@ type native struct {
 	acknowledgedSequence unit.Sequence
 	claim                limitClaim
 	excessWindow         authority.ExcessWindow
+	samples              nativeSamples
 	// needsGrant is set if a grant is due even though the terms are unchanged.
 	needsGrant bool
 	// missingPromptAnswerCount is the number of prompt answers after which the link no longer counts as slow.
@@ -50,10 +51,21 @@ func newNative(progress Progress, now unit.Instant) *native {
 }
 
 // HandleStatus implements Machine.
-func (n *native) HandleStatus(now unit.Instant, route Route, status *chargerpb.Status) (needsService bool) {
+func (n *native) HandleStatus(now unit.Instant, route Route, status *chargerpb.Status) (observation Observation) {
 	if n.speaksOtherProtocol = status.Ocpp != nil; n.speaksOtherProtocol {
-		return false
+		return observation
 	}
+	wasFenced, previousAmps := n.Authority.IsFenced(), n.Authority.GetAccount().GetExposure()
+	observation.NeedsService = n.readLimits(now, route, status)
+	observation.Sample, observation.HasSample = n.readSample(now, status, previousAmps)
+	// The answer to a fence dates a stop that no owner may have seen. The two clocks may differ by 2%.
+	if !wasFenced && n.Authority.IsFenced() && status.LimitAmps == 0 && status.StoppedAt > 0 && status.StoppedAt <= status.Clock {
+		observation.StopAge, observation.HasStopAge = time.Duration(status.Clock-status.StoppedAt)*time.Microsecond/100*98, true
+	}
+	return observation
+}
+
+func (n *native) readLimits(now unit.Instant, route Route, status *chargerpb.Status) (needsService bool) {
 	a := n.Authority
 	received := anchor{status.BootId, status.Clock, now}
 	if received.isBefore(n.anchors.newest) || !isWellFormed(status) {

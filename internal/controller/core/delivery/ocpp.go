@@ -64,11 +64,12 @@ type ocpp struct {
 
 	ocppTrust
 	admission admission
+	samples   ocppSamples
 }
 
 func newOCPP(progress Progress, now unit.Instant) *ocpp {
 	o := &ocpp{Progress: progress, unacceptedSince: unit.DistantFuture, retryAt: unit.DistantFuture, clockMissingAt: unit.DistantPast}
-	o.stopHeldSince, o.readingRequestedAt = unit.DistantFuture, unit.DistantFuture
+	o.stopHeldSince, o.readingRequestedAt, o.samples.startedAt = unit.DistantFuture, unit.DistantFuture, now
 	config := o.getConfig()
 	phaseCount := bits.OnesCount(uint(config.PhaseMask))
 	o.encoding = &chargerpb.OcppEncoding{
@@ -87,20 +88,20 @@ func newOCPP(progress Progress, now unit.Instant) *ocpp {
 }
 
 // HandleStatus implements Machine.
-func (o *ocpp) HandleStatus(now unit.Instant, route Route, status *chargerpb.Status) (needsService bool) {
+func (o *ocpp) HandleStatus(now unit.Instant, route Route, status *chargerpb.Status) Observation {
 	a := o.Authority
 	o.speaksOtherProtocol = status.Ocpp == nil
 	if o.speaksOtherProtocol || !isWellFormed(status) || o.isOutdated(status) {
-		return false
+		return Observation{}
 	}
 	if !a.AcceptEpoch(unit.Epoch(status.Epoch), unit.Sequence(status.Sequence)) {
-		return false
+		return Observation{}
 	}
 	defer o.updateDeadline()
 	o.updateDeviceState(status)
 	if status.Ocpp.AwaitsBootAcceptance {
 		o.handleBoot(now, route, status)
-		return true
+		return Observation{NeedsService: true}
 	}
 	a.SkipFence()
 	previous := o.status
@@ -143,6 +144,7 @@ func (o *ocpp) HandleStatus(now unit.Instant, route Route, status *chargerpb.Sta
 	if o.ReportedUntil = o.acceptedUntil; o.IsRefusing {
 		o.Reported.LimitAmps, o.ReportedUntil = a.GetAccount().GetStandingLimit(), unit.DistantFuture
 	}
+	observation := o.readSample(now, previous)
 	o.updateTrust(now)
 	o.admission.isSendDue = true
 	isKnownIdle := status.Ocpp.Demand != chargerpb.OcppDemand_OCPP_DEMAND_UNKNOWN && !o.hasTransaction()
@@ -155,7 +157,7 @@ func (o *ocpp) HandleStatus(now unit.Instant, route Route, status *chargerpb.Sta
 		ownSequence = status.Sequence
 	}
 	o.needsGrant = o.readDiscard(ownSequence) || o.needsGrant
-	return true
+	return observation
 }
 
 // keepAcceptedEncoding lets no limit mean more than before a restore, until that is confirmed (S15).

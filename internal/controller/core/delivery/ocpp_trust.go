@@ -337,7 +337,6 @@ func (o *ocpp) applyDeviceState(now unit.Instant) {
 		o.encoding, o.needsGrant = o.encoding.CloneVT(), true
 		o.encoding.Divisor = o.deviceState.ConnectorCount
 	}
-	o.LimitDivisor = o.encoding.Divisor
 }
 
 func (o *ocpp) requireSetup(now unit.Instant) {
@@ -358,6 +357,8 @@ func (o *ocpp) findDistrust() string {
 		return fmt.Sprintf("it has more than the %d of ocpp.connectors, and may give its limit to each", model.Connectors)
 	case o.isUntrustedFirmware(o.deviceState.FirmwareVersion):
 		return fmt.Sprintf("it runs firmware %q, and its trust is for %q", o.deviceState.FirmwareVersion, model.FirmwareVersion)
+	case o.deviceState.LacksSamples:
+		return fmt.Sprintf("it has charged for %.0f s without a usable sample, so nothing shows that it follows its limits", sampleTimeout.Seconds())
 	case model.FirmwareVersion != "" && o.deviceState.FirmwareVersion == "" && !isConfigured:
 		return "it must reboot to report its firmware version"
 	}

@@ -59,14 +59,14 @@ type Progress struct {
 	LacksSteps  bool
 	// IsIncreaseWithheld is set if the charger has accepted the latest grant with a lower limit, because of forbids_increase.
 	IsIncreaseWithheld bool
-	// LimitDivisor, unless it is 0, is the number of connectors among which a limit is divided equally.
-	LimitDivisor int32
 	// HasStrandedVehicle is as in the latest OcppStatus.
 	HasStrandedVehicle bool
 	// IsUncontrolled makes the charger a fixed load, whatever its State.
 	IsUncontrolled bool
 	// IsRefusing is set if the charger has answered its latest grant with a refusal.
 	IsRefusing bool
+	// MeasuredAmps is nil or the latest sample. The value is never modified.
+	MeasuredAmps *int32
 	// Deadline is when Machine.Advance is due.
 	Deadline unit.Instant
 

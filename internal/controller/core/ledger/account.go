@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -15,13 +14,10 @@ type Reservation struct {
 	Profile
 	// Sequence is 0 for a reservation that comes from a stored ceiling or a report.
 	Sequence unit.Sequence
-	// IsStoredCeiling is set for one from a record. It proves no excess, because its vehicle may have settled since.
+	// IsStoredCeiling is set for one from a record. It proves no excess, because the charger may have followed a later cut.
 	IsStoredCeiling bool
 	// IsEstimate is set for a stored ceiling that may be above all that was granted.
 	IsEstimate bool
-	// MayHaveSettled is set for a stored ceiling from before a cut that the charger may have accepted and
-	// followed since. The load is then an estimate, although the ceiling itself was granted.
-	MayHaveSettled bool
 	// MayBeFromRestore is set for an estimate that may be the charger's maximum, which no owner has allowed.
 	MayBeFromRestore bool
 }
@@ -70,13 +66,12 @@ type Account struct {
 	isFloorEstimate bool
 	// suspectedAmps is a draw that the charger has shown, and that is neither proven nor refuted. It reserves nothing.
 	suspectedAmps unit.Amps
-	isEstimate    bool
-	// isLoadEstimate is isEstimate, and also set if such a floor is above all reservations, or if one may have settled.
-	isLoadEstimate bool
-	// estimatedAmps is the part of steppedAmps that is such an estimate or a stored ceiling.
-	estimatedAmps      unit.Amps
-	hasRestoreEstimate bool
-	entries            []entry // In the order of their reservation.
+	// hasUntrustedClock is set if the charger may never take its steps.
+	hasUntrustedClock bool
+	isDraining        bool
+	isEstimate        bool
+	uncertainty
+	entries []entry // In the order of their reservation.
 	// replacedSequence is that of the last grant before the latest Replace. No grant up to it supersedes anything.
 	replacedSequence unit.Sequence
 	// ceiling is the highest that a successor may find in the store.
@@ -135,12 +130,6 @@ func (a *Account) GetSuspectedDraw() unit.Amps {
 	return a.suspectedAmps
 }
 
-// GetSuspectedExcess returns the part of GetSuspectedDraw above the floor, or without one above the exposure. Beside a floor,
-// a reservation may be the stored draw itself, which a stored sum ceiling does not count.
-func (a *Account) GetSuspectedExcess() unit.Amps {
-	return max(a.suspectedAmps-cmp.Or(a.floorAmps, a.exposureAmps), 0)
-}
-
 // GetSteppedExposure returns the exposure less the steps that have passed by the store's clock.
 func (a *Account) GetSteppedExposure() unit.Amps {
 	return a.steppedAmps
@@ -151,18 +140,10 @@ func (a *Account) IsEstimate() bool {
 	return a.isEstimate
 }
 
-func (a *Account) hasStoredCeiling() bool {
-	for index := range a.entries {
-		if e := &a.entries[index]; e.IsStoredCeiling && e.LimitAmps > 0 {
-			return true
-		}
-	}
-	return false
-}
-
 // HasRestoreEstimate reports whether the exposure may be one that a restore has assumed.
 func (a *Account) HasRestoreEstimate() bool {
-	return a.hasRestoreEstimate
+	isFloorHighest := !slices.ContainsFunc(a.entries, func(e entry) bool { return e.LimitAmps >= a.floorAmps })
+	return a.isFloorEstimate && (a.isEstimate || isFloorHighest) || slices.ContainsFunc(a.entries, func(e entry) bool { return e.IsEstimate && e.MayBeFromRestore })
 }
 
 // GetCeiling returns the highest ceiling that the store may have.

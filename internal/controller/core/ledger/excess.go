@@ -26,31 +26,27 @@ type View struct {
 	counters []counter
 	// baseLoad applies now, and worstBaseLoad after the readings.
 	baseLoad, worstBaseLoad layout.Counters
-	// restoreEstimateCount counts the accounts with an estimate from a restore. Peaks may include one until restorePeaksUntil.
-	restoreEstimateCount int
-	restorePeaksUntil    unit.Instant
-	// suspectedCount counts the accounts with a suspected draw.
-	suspectedCount int
 }
 
 // counter has the sums of the accounts on one circuit and phase, or of one account.
 type counter struct {
-	reservedAmps, steppedAmps, estimatedAmps unit.Amps
+	reservedAmps, steppedAmps unit.Amps
 	// boundAmps is the most that the chargers really draw. It is below steppedAmps while a
 	// successor counts ceilings that add up to more than the stored ceiling of their sum.
 	boundAmps unit.Amps
 	// stepFreeAmps is such a bound that rests on no unreleased step, or unit.Unlimited.
-	stepFreeAmps  unit.Amps
-	estimateCount int32
+	stepFreeAmps unit.Amps
+	uncertainty
 	// peaks has recent loads from before a decrease, oldest first.
 	peaks []peak
 }
 
 type load struct {
 	chargerAmps, baseLoadAmps unit.Amps
-	// confirmedAmps is the part of chargerAmps that may prove an excess beside estimates.
-	confirmedAmps unit.Amps
-	isEstimate    bool
+	// confirmedAmps is the part of chargerAmps that is no mere upper bound. doubtedAmps may be drawn above chargerAmps.
+	confirmedAmps, doubtedAmps unit.Amps
+	// isUndated is set if the load may have ended before the time in question.
+	isUndated bool
 }
 
 type peak struct {
@@ -67,22 +63,22 @@ type Constraint struct {
 	Amps    unit.Amps
 	// LaterBound, unless it is nil, is the most that the chargers count for at a later breakpoint.
 	LaterBound *unit.Amps
+	// CountsDoubts adds the suspected draws, and the current that only the steps of untrusted clocks have freed.
+	CountsDoubts bool
 }
 
 // Excess says how far a constraint is exceeded. It is the zero value if it holds.
 type Excess struct {
 	// Amps includes BaseLoadAmps. ChargerAmps is the part of Amps that cuts can remove.
 	Amps, ChargerAmps, BaseLoadAmps unit.Amps
-	// IsEstimate is set if any account that it counts is an estimate.
-	IsEstimate bool
-	// IsProven is set if the constraint is also exceeded without those accounts, and no estimate is from a restore.
-	IsProven bool
+	// ConfirmedAmps is the part of Amps that remains without mere upper bounds.
+	ConfirmedAmps unit.Amps
 }
 
 // ComputeExcess is the one test of whether a cap holds. For now it goes by the chargers'
 // exposure. For a later breakpoint it goes by their stored ceilings, which bind every owner.
 func (v *View) ComputeExcess(c Constraint) Excess {
-	return v.computeLoad(c).subtractCap(c.Amps)
+	return v.computeLoad(c).subtractCap(c.Amps, c.CountsDoubts)
 }
 
 func (v *View) computeLoad(c Constraint) load {
@@ -100,21 +96,41 @@ func (v *View) computeLoad(c Constraint) load {
 	earliest := v.clock.GetEarliest(c.From.Nominal)
 	for charger := range v.layout.IterateChargers(c.Counter) {
 		a := &v.accounts[charger]
-		if a.isShareConstant && c.From == ReadingsEnd {
-			later.chargerAmps += a.shareAmps
-		} else {
-			later.chargerAmps += a.getLaterAmps(at, earliest)
+		amps := a.shareAmps
+		if !a.isShareConstant || c.From != ReadingsEnd {
+			amps = a.getLaterAmps(at, earliest)
 		}
+		later.addAccount(a, amps, c.From.Nominal <= v.clock.GetPassedTime())
 		lacksShares = lacksShares || !a.isShareStored && a.ceiling.LimitAmps > a.ceiling.FallbackAmps
 	}
 	// Until the shares of a depot's first reading are stored, the limit ceilings stand in for them.
 	if c.From == ReadingsEnd && lacksShares {
-		later.chargerAmps, later.isEstimate = min(later.chargerAmps, present.chargerAmps), true
+		later.limitChargers(present.chargerAmps, present.doubtedAmps)
+		later.confirmedAmps = 0
 	}
 	if c.LaterBound != nil {
-		later.chargerAmps, later.isEstimate = min(later.chargerAmps, *c.LaterBound), later.isEstimate || present.isEstimate
+		later.limitChargers(*c.LaterBound, present.doubtedAmps)
 	}
 	return later
+}
+
+// addAccount counts an account at amps from a breakpoint on. If that has passed, an untrusted clock may have missed it.
+func (l *load) addAccount(a *Account, amps unit.Amps, hasPassed bool) {
+	confirmedAmps, possibleAmps := amps, max(amps, a.suspectedAmps)
+	if a.unconfirmedAmps > 0 || a.isDraining {
+		confirmedAmps = min(amps, a.steppedAmps-a.unconfirmedAmps)
+	}
+	if a.untrustedStepAmps > 0 && hasPassed {
+		possibleAmps = max(possibleAmps, a.exposureAmps)
+	}
+	l.chargerAmps, l.confirmedAmps, l.doubtedAmps = l.chargerAmps+amps, l.confirmedAmps+confirmedAmps, l.doubtedAmps+possibleAmps-amps
+}
+
+// limitChargers lowers the chargers' part to a bound, above which doubtedAmps may be drawn.
+func (l *load) limitChargers(boundAmps, doubtedAmps unit.Amps) {
+	possibleAmps := min(l.chargerAmps+l.doubtedAmps, boundAmps+doubtedAmps)
+	l.chargerAmps = min(l.chargerAmps, boundAmps)
+	l.confirmedAmps, l.doubtedAmps = min(l.confirmedAmps, boundAmps), possibleAmps-l.chargerAmps
 }
 
 // ComputePeakExcess returns the highest excess that a constraint has had from since on.
@@ -122,20 +138,21 @@ func (v *View) computeLoad(c Constraint) load {
 // For a start that has passed, it counts the chargers' ceilings at that start beside the highest base load.
 func (v *View) ComputePeakExcess(c Constraint, since unit.Instant) Excess {
 	counted := v.computeLoad(c)
-	highest := counted.subtractCap(c.Amps)
+	highest := counted.subtractCap(c.Amps, c.CountsDoubts)
 	for _, p := range slices.Backward(v.counters[c.Counter].peaks) {
 		if p.until < since {
 			break
 		}
 		if c.From != (Breakpoint{}) {
-			p.chargerAmps, p.confirmedAmps = counted.chargerAmps, 0
+			p.chargerAmps, p.confirmedAmps, p.doubtedAmps = counted.chargerAmps, counted.confirmedAmps, counted.doubtedAmps
 		}
-		if v.clock.GetSkewSum()-p.skewSum > maxPeakSkew {
-			p.isEstimate, p.confirmedAmps = true, 0
-		}
-		if excess := p.subtractCap(c.Amps); excess.Amps > highest.Amps {
+		p.isUndated = p.isUndated || v.clock.GetSkewSum()-p.skewSum > maxPeakSkew
+		excess := p.subtractCap(c.Amps, c.CountsDoubts)
+		confirmedAmps := max(highest.ConfirmedAmps, excess.ConfirmedAmps)
+		if excess.Amps > highest.Amps {
 			highest = excess
 		}
+		highest.ConfirmedAmps = confirmedAmps
 	}
 	return highest
 }
@@ -153,36 +170,49 @@ func (v *View) GetPeakBound(counter int32, since unit.Instant) unit.Amps {
 
 func (v *View) getLoad(counter int32) load {
 	c := &v.counters[counter]
-	present := load{chargerAmps: c.boundAmps, baseLoadAmps: v.baseLoad.Get(counter), isEstimate: c.estimateCount > 0}
-	if v.restoreEstimateCount == 0 && v.clock.GetConfirmedAt() >= v.restorePeaksUntil {
-		present.confirmedAmps = min(c.steppedAmps-c.estimatedAmps, c.boundAmps)
+	return load{
+		chargerAmps: c.boundAmps, baseLoadAmps: v.baseLoad.Get(counter),
+		confirmedAmps: min(c.steppedAmps-c.unconfirmedAmps, c.boundAmps), doubtedAmps: v.GetDoubtedAmps(counter),
 	}
-	return present
 }
 
 func (l load) getAmps() unit.Amps {
 	return l.chargerAmps + l.baseLoadAmps
 }
 
-func (l load) subtractCap(capAmps unit.Amps) Excess {
-	if amps := l.getAmps() - capAmps; amps > 0 {
-		isProven := l.confirmedAmps > 0 && l.confirmedAmps+l.baseLoadAmps > capAmps
-		return Excess{amps, min(amps, l.chargerAmps), l.baseLoadAmps, l.isEstimate, isProven}
+func (l load) subtractCap(capAmps unit.Amps, countsDoubts bool) Excess {
+	if countsDoubts {
+		l.chargerAmps += l.doubtedAmps
 	}
-	return Excess{}
+	amps := l.getAmps() - capAmps
+	if amps <= 0 {
+		return Excess{}
+	}
+	excess := Excess{Amps: amps, ChargerAmps: min(amps, l.chargerAmps), BaseLoadAmps: l.baseLoadAmps}
+	if !l.isUndated {
+		excess.ConfirmedAmps = max(l.confirmedAmps+l.baseLoadAmps-capAmps, 0)
+	}
+	return excess
+}
+
+// covers reports whether l exceeds every cap by at least as much as other, even if a late reading raises the base load of both.
+func (l load) covers(other load) bool {
+	return l.getAmps() >= other.getAmps() && l.chargerAmps >= other.chargerAmps && l.confirmedAmps >= other.confirmedAmps &&
+		l.getAmps()+l.doubtedAmps >= other.getAmps()+other.doubtedAmps && (!l.isUndated || other.isUndated)
 }
 
 // recordPeak precedes a decrease of a counter's load. A rule that the owner has not
 // received yet may have been exceeded until now.
 func (l *Ledger) recordPeak(now unit.Instant, counter int32) {
 	added, peaks := peak{l.getLoad(counter), now, l.clock.GetSkewSum()}, l.counters[counter].peaks
+	// Without confirmations the ledger releases nothing, so the chargers may have left this load long ago.
+	added.isUndated = now.Sub(l.advancedAt) > caphistory.MaxConfirmationInterval
 	for ; len(peaks) > 0; peaks = peaks[:len(peaks)-1] {
-		// One with more charger current stays even if its sum is lower, because a late reading may raise its base load.
 		last := peaks[len(peaks)-1]
-		if last.getAmps() <= added.getAmps() && last.chargerAmps <= added.chargerAmps {
+		if added.covers(last.load) {
 			continue
 		}
-		if last.until/peakResolution != now/peakResolution || last.baseLoadAmps != added.baseLoadAmps {
+		if last.until/peakResolution != now/peakResolution || last.baseLoadAmps != added.baseLoadAmps || !last.covers(added.load) {
 			break
 		}
 		added.load, added.skewSum = last.load, last.skewSum
@@ -232,7 +262,7 @@ func (l *Ledger) CopyPeaks(now unit.Instant, old *Ledger) {
 // cut while the edit was on its way. The earlier peaks of that counter lack it.
 func (l *Ledger) recordJoinedPeak(now unit.Instant, old *Ledger, counter int32) {
 	oldCounter, hasOldCounter := old.layout.FindCounter(l.layout, counter)
-	joined, hasCut := peak{load{baseLoadAmps: l.baseLoad.Get(counter), isEstimate: true}, now, l.clock.GetSkewSum()}, false
+	joined, hasCut := peak{load{baseLoadAmps: l.baseLoad.Get(counter), isUndated: true}, now, l.clock.GetSkewSum()}, false
 	for charger := range l.layout.IterateChargers(counter) {
 		own := l.layout.GetChargerCounter(charger)
 		amps := l.GetPeakBound(own, l.clock.GetConfirmedAt())
@@ -284,7 +314,7 @@ func (v *View) ComputeExcessWithoutSteps(counter int32, capAmps unit.Amps) unit.
 		return 0
 	}
 	present, later := load{chargerAmps: v.GetBoundWithoutSteps(counter), baseLoadAmps: v.baseLoad.Get(counter)}, v.computeWorstCaseWithoutSteps(counter)
-	return max(present.subtractCap(capAmps).ChargerAmps, later.subtractCap(capAmps).ChargerAmps)
+	return max(present.subtractCap(capAmps, false).ChargerAmps, later.subtractCap(capAmps, false).ChargerAmps)
 }
 
 func (v *View) computeWorstCaseWithoutSteps(counter int32) load {
@@ -304,22 +334,6 @@ func (v *View) GetBoundWithoutSteps(counter int32) unit.Amps {
 // GetBound returns the most that the chargers on a counter really draw.
 func (v *View) GetBound(counter int32) unit.Amps {
 	return v.counters[counter].boundAmps
-}
-
-// HasSuspectedDraw reports whether any account has one.
-func (v *View) HasSuspectedDraw() bool {
-	return v.suspectedCount > 0
-}
-
-// SumSuspectedExcess adds up Account.GetSuspectedExcess on a counter.
-func (v *View) SumSuspectedExcess(counter int32) (amps unit.Amps) {
-	if !v.HasSuspectedDraw() {
-		return 0
-	}
-	for charger := range v.layout.IterateChargers(counter) {
-		amps += v.accounts[charger].GetSuspectedExcess()
-	}
-	return amps
 }
 
 // GetBaseLoad returns a counter's present base load.

@@ -18,7 +18,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/veltra-depots/ampgrant/internal/common/core/caphistory"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/storeclock"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
@@ -33,6 +32,8 @@ type Ledger struct {
 	nextNominal unit.StoreTime
 	// mayHavePostponedShares is set if any step may be at unreachableBreakpoint.
 	mayHavePostponedShares bool
+	// advancedAt is the confirmation of the latest Advance.
+	advancedAt unit.Instant
 }
 
 // usualListLength has room for the grant in force and one in flight.
@@ -40,14 +41,14 @@ const usualListLength = 2
 
 // New returns a ledger without reservations.
 func New(depot *layout.Layout, clock *storeclock.Clock, baseLoad, worstBaseLoad layout.Counters) *Ledger {
-	l := &Ledger{View: View{
-		layout: depot, clock: clock, baseLoad: baseLoad, worstBaseLoad: worstBaseLoad, restorePeaksUntil: unit.DistantPast,
+	l := &Ledger{advancedAt: clock.GetConfirmedAt(), View: View{
+		layout: depot, clock: clock, baseLoad: baseLoad, worstBaseLoad: worstBaseLoad,
 		accounts: make([]Account, len(depot.Chargers)), counters: make([]counter, depot.GetCounterCount()),
 	}}
 	// Neighbors change together, so their lists start out adjacent in memory.
 	entries, peaks := make([][usualListLength]entry, len(l.accounts)), make([][usualListLength]peak, len(l.counters))
 	for index := range l.accounts {
-		l.accounts[index] = Account{entries: entries[index][:0], settle: depot.Chargers[index].Settle, clock: clock}
+		l.accounts[index] = Account{entries: entries[index][:0], settle: depot.Chargers[index].Settle, isDraining: depot.Chargers[index].Draining, clock: clock}
 	}
 	for index := range l.counters {
 		l.counters[index].peaks, l.counters[index].stepFreeAmps = peaks[index][:0], unit.Unlimited
@@ -101,17 +102,6 @@ func (l *Ledger) ReinstateShares(now, readingsEnd unit.Instant) (changed []int) 
 func (l *Ledger) SetFloor(now unit.Instant, charger int, amps unit.Amps, isEstimate bool) {
 	l.accounts[charger].floorAmps, l.accounts[charger].isFloorEstimate = amps, isEstimate
 	l.updateAccount(now, charger)
-}
-
-// SetSuspectedDraw records a draw of amps that is not proven yet, or with 0 that there is none. It changes no exposure.
-func (l *Ledger) SetSuspectedDraw(charger int, amps unit.Amps) {
-	a := &l.accounts[charger]
-	if a.suspectedAmps > 0 {
-		l.suspectedCount--
-	}
-	if a.suspectedAmps = amps; amps > 0 {
-		l.suspectedCount++
-	}
 }
 
 // SetCeiling replaces the highest ceiling that the store may have for the charger.
@@ -206,6 +196,7 @@ func (l *Ledger) IsAdvanceDue() bool {
 // It does not go by now, because a successor may have renewed a lease since (S6). It returns
 // the chargers whose exposure fell, and how many of them lost a lease.
 func (l *Ledger) Advance(now unit.Instant) (lowered []int, expiryCount int) {
+	defer func() { l.advancedAt = l.clock.GetConfirmedAt() }()
 	if !l.IsAdvanceDue() {
 		return nil, 0
 	}
@@ -235,13 +226,12 @@ func (l *Ledger) Advance(now unit.Instant) (lowered []int, expiryCount int) {
 // updateAccount derives the charger's currents and its part of the sums from its reservations.
 func (l *Ledger) updateAccount(now unit.Instant, charger int) {
 	a := &l.accounts[charger]
-	exposureAmps, isEstimate, mayHaveSettled, hasSteps := a.floorAmps, false, false, len(a.ceiling.Steps) > 0
+	exposureAmps, isEstimate, hasSteps := a.floorAmps, false, len(a.ceiling.Steps) > 0
 	a.fallbackAmps, a.standingAmps = a.floorAmps, 0
 	for index := range a.entries {
 		e := &a.entries[index]
 		exposureAmps, a.fallbackAmps = max(exposureAmps, e.LimitAmps), max(a.fallbackAmps, e.FallbackAmps)
 		isEstimate, hasSteps = isEstimate || e.IsEstimate, hasSteps || len(e.Steps) > 0
-		mayHaveSettled = mayHaveSettled || e.MayHaveSettled && e.LimitAmps > a.floorAmps
 		if !e.isSuperseded() {
 			a.standingAmps = max(a.standingAmps, e.LimitAmps)
 		}
@@ -249,51 +239,27 @@ func (l *Ledger) updateAccount(now unit.Instant, charger int) {
 			l.nextRelease = min(l.nextRelease, e.HeldUntil)
 		}
 	}
-	isLoadEstimate := isEstimate || mayHaveSettled || a.isFloorEstimate && !slices.ContainsFunc(a.entries, func(e entry) bool { return e.LimitAmps >= a.floorAmps })
 	steppedAmps := exposureAmps
 	if a.hasSteps, a.isShareConstant = hasSteps, hasSteps; hasSteps {
 		steppedAmps = l.scheduleSteps(a)
 	}
-	if isLoadEstimate || a.isLoadEstimate || a.estimatedAmps != 0 || a.hasStoredCeiling() {
-		defer l.updateEstimates(now, charger) // The peaks below need the previous values.
-	}
-	if a.isEstimate = isEstimate; exposureAmps == a.exposureAmps && steppedAmps == a.steppedAmps && isLoadEstimate == a.isLoadEstimate {
+	next := a.computeUncertainty(exposureAmps, steppedAmps)
+	if a.isEstimate = isEstimate; exposureAmps == a.exposureAmps && steppedAmps == a.steppedAmps && next == a.uncertainty {
 		return
 	}
 	for _, index := range l.layout.Chargers[charger].AllCounters {
 		c := &l.counters[index]
-		c.reservedAmps += exposureAmps - a.exposureAmps
-		if c.steppedAmps += steppedAmps - a.steppedAmps; c.steppedAmps < c.boundAmps {
+		lowersBound := c.steppedAmps+steppedAmps-a.steppedAmps < c.boundAmps
+		if lowersBound || next.doubtedAmps < a.doubtedAmps {
 			l.recordPeak(now, index)
+		}
+		c.reservedAmps += exposureAmps - a.exposureAmps
+		c.steppedAmps += steppedAmps - a.steppedAmps
+		if c.replacePart(a.uncertainty, next); lowersBound {
 			l.SetBound(index, c.boundAmps)
 		}
-		if isLoadEstimate && !a.isLoadEstimate {
-			c.estimateCount++
-		} else if a.isLoadEstimate && !isLoadEstimate {
-			c.estimateCount--
-		}
 	}
-	a.exposureAmps, a.steppedAmps, a.isLoadEstimate = exposureAmps, steppedAmps, isLoadEstimate
-}
-
-// updateEstimates follows updateAccount for a charger whose load is or was an estimate.
-func (l *Ledger) updateEstimates(now unit.Instant, charger int) {
-	a := &l.accounts[charger]
-	var estimatedAmps unit.Amps
-	if a.isLoadEstimate || a.hasStoredCeiling() {
-		estimatedAmps = a.steppedAmps - a.floorAmps
-	}
-	for _, index := range l.layout.Chargers[charger].AllCounters {
-		l.counters[index].estimatedAmps += estimatedAmps - a.estimatedAmps
-	}
-	isFromRestore := a.isLoadEstimate && (a.isFloorEstimate || slices.ContainsFunc(a.entries, func(e entry) bool { return e.IsEstimate && e.MayBeFromRestore }))
-	if isFromRestore && !a.hasRestoreEstimate {
-		l.restoreEstimateCount++
-	} else if a.hasRestoreEstimate && !isFromRestore {
-		l.restoreEstimateCount--
-		l.restorePeaksUntil = now.Add(2 * caphistory.MaxConfirmationInterval)
-	}
-	a.estimatedAmps, a.hasRestoreEstimate = estimatedAmps, isFromRestore
+	a.exposureAmps, a.steppedAmps, a.uncertainty = exposureAmps, steppedAmps, next
 }
 
 // scheduleSteps makes Advance due at the account's next step, updates its share, and returns its exposure after those that have passed.

@@ -49,22 +49,7 @@ type chargerState struct {
 	// demandLimit and demandLimitDeadline are as of the latest observeVehicle.
 	demandLimit         vehicle.DemandLimit
 	demandLimitDeadline unit.Instant
-	// measuredAmps is nil or the latest reading, and sampleClock its time. That was sampledAt or earlier.
-	measuredAmps *int32
-	sampleClock  int64
-	sampleBootID uint64
-	sampledAt    unit.Instant
-	// sampleAmps is the reading at sampleClock, also once measuredAmps is nil.
-	sampleAmps   int32
-	excessWindow authority.ExcessWindow
-	settling     settlingLimit
-	// settledClock is when the vehicle has left each limit from before the first sample of sampleBootID.
-	settledClock int64
-	// These are from the newest Status of a native charger.
-	statusBootID uint64
-	statusClock  int64
-	// highestLimitAmps is the most that its config or any limit has allowed a native charger under this owner.
-	highestLimitAmps unit.Amps
+	excessWindow        authority.ExcessWindow
 }
 
 func (c *chargerState) getDeadline() unit.Instant {
@@ -132,20 +117,20 @@ func (r *Reconciler) HandleStatus(now unit.Instant, handle Handle, route deliver
 	previousAmps, wasFenced := r.ledger.GetAccount(index).GetExposure(), r.authority.GetCharger(index).IsFenced()
 	grantedAmps := r.chargers[index].progress.GrantedAmps
 	r.authority.GetCharger(index).HoldForReplacement(now)
-	if r.chargers[index].machine.HandleStatus(now, route, status) {
+	observation := r.chargers[index].machine.HandleStatus(now, route, status)
+	if observation.NeedsService {
 		r.dirty.Add(index)
 	}
 	if !wasFenced || status.Ocpp != nil && !r.authority.GetCharger(index).HasIssuedGrant() {
 		r.paceUnstoredIncrease(now, index, grantedAmps)
 	}
 	r.paceReportedIncrease(now, index)
-	if !wasFenced {
-		r.pauseReportedStop(now, index, status)
+	if observation.HasStopAge {
+		r.pauseReportedStop(now, index, observation.StopAge)
 	}
 	r.pauseUnstoredStop(now, index)
 	r.observeVehicle(now, index)
-	r.readMeasurement(now, index, status)
-	r.readSuspectedDraw(now, index, status)
+	r.observeSamples(now, index, &observation)
 	r.observeProgress(index)
 	// A fence or a discard may show that a vehicle runs which the planner took for paused, and so did not protect.
 	r.needsAllocation = r.needsAllocation || r.targets[index] == 0 && r.isRunning(index)
@@ -159,7 +144,7 @@ func (r *Reconciler) HandleStatus(now unit.Instant, handle Handle, route deliver
 // HasChangedChargers reports whether a native charger's Status has left work for Step.
 // A periodic Status leaves none, so the next Step can wait until GetDeadline.
 func (r *Reconciler) HasChangedChargers() bool {
-	return len(r.dirty.Indexes) > 0 || r.needsAllocation
+	return len(r.dirty.Indexes) > 0 || r.needsAllocation || r.authority.HasRaisedCounters()
 }
 
 // observeProgress follows a change in the charger's state machine.

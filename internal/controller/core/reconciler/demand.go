@@ -57,7 +57,7 @@ func (r *Reconciler) newDemandModel() demandModel {
 // getUnreleasableAmps returns the lasting exposure of a silent charger if a total counts that although a lower step has passed, and otherwise 0.
 func (r *Reconciler) getUnreleasableAmps(index int) unit.Amps {
 	account := r.ledger.GetAccount(index)
-	if r.chargers[index].condition != silent || account.GetLastingExposure() <= account.GetSteppedExposure() || !r.hasUnscheduledBudget() {
+	if r.chargers[index].condition != silent || account.GetLastingExposure() <= account.GetSteppedExposure() || !r.hasUnscheduledBudget() && account.GetUntrustedStepAmps() == 0 {
 		return 0
 	}
 	return account.GetLastingExposure()

@@ -36,12 +36,10 @@ func (s *Snapshot) GetEnforcement(rule *wire.Rule) *wire.Enforcement {
 	result.Applied, result.Enforced, result.ExcessAmps = true, m.ChargerAmps == 0, int32(m.ChargerAmps)
 	if result.BaseLoadExcess = s.reportBaseLoadExcess(m); !result.Enforced {
 		result.Blockers = s.findBlockers(s.listExceedingChargers(active, newStatusPeriod(0)), func(index int) unit.Amps {
-			return max(s.chargers[index].excessAmps, 0) + s.ledger.GetAccount(index).GetSuspectedExcess()
+			return max(s.chargers[index].excessAmps, 0) + s.ledger.GetAccount(index).GetDoubtedAmps()
 		})
 	} else if !hasStart(active) {
 		s.checkUnreleasedSteps(result, active)
-	} else {
-		s.checkUntrustedSteps(result, active)
 	}
 	return result
 }
@@ -64,35 +62,6 @@ func (s *Snapshot) checkUnreleasedSteps(result *wire.Enforcement, rule *wire.Rul
 	result.Blockers = s.findBlockers(slices.Compact(chargers), func(index int) unit.Amps {
 		return s.ledger.GetAccount(index).GetExposure() - s.ledger.GetAccount(index).GetSteppedExposure()
 	})
-}
-
-// checkUntrustedSteps withdraws result.Enforced if a scheduled rule holds only by steps of chargers whose
-// clocks are not trusted (O4). Such a charger that is cut off may never have taken its step.
-func (s *Snapshot) checkUntrustedSteps(result *wire.Enforcement, rule *wire.Rule) {
-	getUntrustedAmps := func(index int) unit.Amps {
-		if account := s.ledger.GetAccount(index); s.chargers[index].keepsLimit {
-			return account.GetExposure() - account.GetSteppedExposure()
-		}
-		return 0
-	}
-	var chargers []int
-	for counter, capAmps := range s.policy.IterateCaps(rule) {
-		excessAmps := s.ledger.ComputeExcessWithoutSteps(counter, capAmps)
-		if excessAmps == 0 {
-			continue
-		}
-		var untrustedAmps unit.Amps
-		for index := range s.layout.IterateChargers(counter) {
-			untrustedAmps += getUntrustedAmps(index)
-		}
-		if excessAmps = min(excessAmps, untrustedAmps, s.getHighestLoad(counter, present)+untrustedAmps-capAmps); excessAmps > 0 {
-			chargers = slices.AppendSeq(chargers, s.layout.IterateChargers(counter))
-			result.ExcessAmps = max(result.ExcessAmps, int32(excessAmps))
-		}
-	}
-	slices.Sort(chargers)
-	result.Blockers = s.findBlockers(slices.Compact(chargers), getUntrustedAmps)
-	result.Enforced = result.ExcessAmps == 0
 }
 
 func (s *Snapshot) reportBaseLoadExcess(m measurement) *wire.BaseLoadExcess {

@@ -382,7 +382,7 @@ func TestHistoryHasAnExcessThatConfirmedChargersProveAfterATakeover(t *testing.T
 		"cap of each charger":      {(*fixture).takeOver, nil, new(int32(31)), 2},
 		"two takeovers":            {takeOverTwice, new(int32(31)), nil, 33},
 		"the confirmed one fits":   {(*fixture).takeOver, new(int32(32)), nil, 0},
-		"a restore assumes limits": {(*fixture).restore, new(int32(31)), nil, 0},
+		"a restore assumes limits": {(*fixture).restore, new(int32(31)), nil, 33},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFallbackFreeFixture(t, 64, 0, 32, 32)

@@ -49,11 +49,3 @@ func TestMeterThatStopsAsAControllerStartsStopsNoVehicle(t *testing.T) {
 	f.requireLimits(20, 20)
 	expectFault(t, f.hasStopped("a"), "the vehicle stops when the last reading ends")
 }
-
-func TestCapStaysBlockedIfAChargerGoesSilentAfterOneSampleAboveMaxAmps(t *testing.T) {
-	f := newFallbackFreeFixture(t, 64, 0, 32)
-	rule := f.showOverdrawAfterCut()
-	f.setCutOff("a", true)
-	f.run(15 * time.Second)
-	expectFault(t, f.getEnforcement(rule).Enforced, "the cap reads enforced again")
-}

@@ -80,23 +80,6 @@ func TestTakeoverStartsNoMinimumPauseOfAWaitingOCPPVehicle(t *testing.T) {
 	expectFault(t, measureWaitForCurrent(t, true) >= minPause, "the vehicle waits for its minimum pause")
 }
 
-// measureExcessBesideSilentCharger saves a cap of 20 A that charger b exceeds by itself, just after interrupt.
-func measureExcessBesideSilentCharger(t *testing.T, interrupt func(*fixture)) int {
-	f := newFallbackFreeFixture(t, 64, 0, 32, 32)
-	f.setCutOff("a", true)
-	interrupt(f)
-	f.run(2 * time.Second)
-	f.setCutOff("b", true)
-	f.putCap("safety", 20)
-	f.run(3 * time.Second)
-	return f.getHighestExcess()
-}
-
-func TestHistoryHasAProvenExcessBesideASilentChargerAfterARestore(t *testing.T) {
-	require.Positive(t, measureExcessBesideSilentCharger(t, func(f *fixture) { f.takeOver() }))
-	expectFault(t, measureExcessBesideSilentCharger(t, func(f *fixture) { f.restore() }) == 0, "the history has no excess")
-}
-
 // stopsEarlyAfterLateAnswers reports whether a vehicle is at 0 A, 2 s before a scheduled cap of 0 A.
 func stopsEarlyAfterLateAnswers(t *testing.T, minPauseSeconds int32) bool {
 	f := newFallbackFreeFixture(t, 64, 0, 32)

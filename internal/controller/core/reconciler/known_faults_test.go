@@ -354,27 +354,6 @@ func TestCapStaysSecuredAfterAStallDuringAnElection(t *testing.T) {
 	expectFault(t, !f.getEnforcement(rule).Secured, "the cap is no longer secured")
 }
 
-func TestTotalHasNoExcessWhenAMeterStopsInATakeoverBesideACutOffCharger(t *testing.T) {
-	f := newTwoMeterTotalFixture(t)
-	f.setCutOff("a", true)
-	delete(f.meterAmps, "main")
-	f.takeOver()
-	f.run(15 * time.Second)
-	expectFault(t, f.getHighestExcess() > 0, "the history has an excess")
-}
-
-func TestHistoryOverstatesNoExcessBesideADrainingCharger(t *testing.T) {
-	f := newFallbackFreeFixture(t, 64, 0, 32)
-	f.depot.Circuits = append(f.depot.Circuits, &wire.Circuit{Id: "panel", Parent: "main", RatingAmps: 64})
-	f.putTopology()
-	f.putRule(&wire.Rule{Id: "cap", Tier: "utility", Scope: &wire.Scope{Depot: "north", Circuit: "panel"}, MaxAmps: new(int32(10))})
-	f.setCutOff("a", true)
-	moved := f.depot.Chargers[0].CloneVT() // The device itself stays wired to main.
-	moved.Circuit, f.depot.Chargers[0] = "panel", moved
-	f.putTopology()
-	expectFault(t, f.getHighestExcess() > 0, "the history has an excess")
-}
-
 func TestChargerThatRecoversUnannouncedGetsMeteredCurrentWithinASecond(t *testing.T) {
 	f := newFallbackFreeFixture(t, 60, 50, 32)
 	f.jitterPercent = 0 // Renewals are as late as possible.
@@ -392,27 +371,6 @@ func TestChargerThatRecoversUnannouncedGetsMeteredCurrentWithinASecond(t *testin
 	f.run(12 * time.Second)
 	f.requireLimits(32)
 	expectFault(t, isLate, "the charger keeps its worst-case share until its next renewal")
-}
-
-func TestHistoryReliesOnNoStepOfAnUntrustedClock(t *testing.T) {
-	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustAcknowledged}, "a")
-	f.runStations(time.Minute)
-	rule := f.putScheduledCap(20, 3*time.Minute)
-	f.runStations(time.Minute)
-	f.run(2*time.Minute + 10*time.Second)
-	require.False(t, f.getEnforcement(rule).Enforced)
-	expectFault(t, f.getHighestExcess() == 0, "the history has no excess")
-}
-
-func TestHistoryHasTheExcessOfAnAcknowledgedChargerThatWentOfflineWithItsOwner(t *testing.T) {
-	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustAcknowledged}, "a")
-	f.runStations(time.Minute)
-	f.takeOver()
-	f.run(time.Minute)
-	rule := f.putCap("safety", 10)
-	f.run(time.Minute)
-	require.False(t, f.getEnforcement(rule).Enforced)
-	expectFault(t, f.getHighestExcess() == 0, "the history has no excess")
 }
 
 func TestCapCutsNoChargerBelowItsTargetDuringAnAcknowledgement(t *testing.T) {

@@ -82,7 +82,8 @@ func (r *Reconciler) checkLoadRise() {
 	for counter := range r.layout.IterateCounters(r.layout.Root) {
 		recent := period{since: h.unchecked.since}
 		peakAmps, addedAmps = max(peakAmps, r.getHighestLoad(counter, recent)), max(addedAmps, r.getHighestLoad(counter, present)-countedAmps)
-		rise.IsEstimate = rise.IsEstimate || r.measureCap(counter, countedAmps, recent).IsEstimate
+		excess := r.measureCap(counter, countedAmps, recent)
+		rise.IsEstimate = rise.IsEstimate || excess.ConfirmedAmps < excess.Amps
 	}
 	if peakAmps > countedAmps && addedAmps > 0 {
 		rise.PeakAmps, rise.AddedAmps = int32(peakAmps), int32(addedAmps)
@@ -100,7 +101,7 @@ func (r *Reconciler) checkStartedBudget(budget *wire.Rule) {
 	}
 	m, startsAt := r.measureRecentExcess(budget, h.unchecked.since.Add(-caphistory.MaxConfirmationInterval))
 	heldAmps := int32(m.capAmps + m.Amps)
-	rise := &wire.LoadRise{Start: int64(startsAt), PeakAmps: heldAmps, AddedAmps: heldAmps, IsEstimate: m.IsEstimate}
+	rise := &wire.LoadRise{Start: int64(startsAt), PeakAmps: heldAmps, AddedAmps: heldAmps, IsEstimate: m.ConfirmedAmps < m.Amps}
 	if m.Amps > 0 && startsAt <= r.clock.GetPassedTime() && r.addTotal(rise, budget.Id) {
 		h.rise.add(rise)
 		r.authority.RequestWrite()

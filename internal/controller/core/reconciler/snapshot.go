@@ -98,14 +98,14 @@ func (r *Reconciler) buildSnapshot(now unit.Instant, summary *wire.DepotSummary)
 		isClockKnown:   r.clock.IsKnown(),
 	}
 	s.exceededTotalIDs = r.totals.listUnsavedExcesses()
-	s.hasUnreportedLoad = r.ledger.HasSuspectedDraw() || r.authority.HasVoidedBounds()
+	s.hasUnreportedLoad = r.hasDoubtedLoad() || r.authority.HasVoidedBounds()
 	for index := range r.chargers {
 		progress, account := r.chargers[index].progress, r.ledger.GetAccount(index)
 		limitAmps, steppedTargetAmps := r.describeSteps(now, index)
 		s.chargers[index] = chargerView{
 			demand:            progress.Demand,
 			demandLimit:       r.getDemandLimit(now, index),
-			measuredAmps:      r.chargers[index].measuredAmps,
+			measuredAmps:      progress.MeasuredAmps,
 			targetAmps:        r.targets[index],
 			worstCaseAmps:     r.planner.getWorstCaseTargets()[index],
 			excessAmps:        r.getExcessAmps(index),

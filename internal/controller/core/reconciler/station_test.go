@@ -468,3 +468,43 @@ func TestPausedUncontrolledChargerStopsNoUncontrolledNeighbour(t *testing.T) {
 		require.ElementsMatch(t, []int32{0, 14, 14}, limits)
 	}
 }
+
+func TestTrustedChargerThatChargesWithoutSamplesCountsAtItsHardwareMaximum(t *testing.T) {
+	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased}, "a")
+	sendsSamples := false
+	f.devices["a"].changeStatus = func(status *chargerpb.Status) {
+		if status.Ocpp.IsCharging = true; sendsSamples {
+			status.Ocpp.MeasuredAmps, status.Ocpp.MeasuredAt = new(status.LimitAmps), status.Clock/60e6*60e6
+		}
+	}
+	rule := f.putCap("safety", 20)
+	f.runStations(140 * time.Second)
+	require.True(t, f.getEnforcement(rule).Enforced)
+
+	f.runStations(20 * time.Second)
+	require.False(t, f.getEnforcement(rule).Enforced)
+	require.Contains(t, f.getReport("a").UncontrolledReason, "without a usable sample")
+	f.takeOver()
+	f.runStations(time.Minute)
+	require.EqualValues(t, 64, f.getReport("a").ExposureAmps)
+
+	sendsSamples = true
+	f.runStations(5 * time.Minute)
+	require.True(t, f.getEnforcement(rule).Enforced)
+}
+
+func TestDelayedSampleFromBeforeAPredecessorsCutIsNoOverdraw(t *testing.T) {
+	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased}, "a")
+	f.runStations(time.Minute)
+	sampledAt := int64(f.readStoreClock())
+	f.putCap("safety", 20)
+	f.runStations(time.Minute)
+	sentAt := int64(f.readStoreClock())
+	f.takeOver()
+	f.run(80 * time.Second)
+	f.devices["a"].changeStatus = func(status *chargerpb.Status) {
+		status.Clock, status.Ocpp.MeasuredAmps, status.Ocpp.MeasuredAt = sentAt, new(int32(64)), sampledAt
+	}
+	f.runStations(time.Second)
+	require.False(t, f.getRecord(0).IsOverdrawing)
+}

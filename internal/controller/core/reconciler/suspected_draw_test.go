@@ -49,6 +49,10 @@ func showMeasuredOverdraw(status *chargerpb.Status) {
 	status.MeasuredAmps = new(int32(50))
 }
 
+func showMeasuredLimit(status *chargerpb.Status) {
+	status.MeasuredAmps = new(status.LimitAmps)
+}
+
 func TestFirstSampleAboveMaxAmpsWithdrawsEnforced(t *testing.T) {
 	distortions := map[string]func(*chargerpb.Status){
 		"measurement": showMeasuredOverdraw,
@@ -101,7 +105,7 @@ func TestRefutedSampleRestoresEnforced(t *testing.T) {
 				f.run(15 * time.Second)
 				f.clearLogs()
 				f.startSuspectedDraw(showMeasuredOverdraw)
-				f.devices["a"].changeStatus = nil
+				f.devices["a"].changeStatus = showMeasuredLimit
 				require.False(t, isHeld())
 				event(f)
 				f.run(6 * time.Second)
@@ -165,6 +169,89 @@ func (f *fixture) showOverdrawAfterCut() *wire.Rule {
 	f.requireLimits(20)
 	require.False(f.t, f.getRecord(0).IsOverdrawing)
 	return rule
+}
+
+func TestOnlyALowerSampleOrAResetEndsASuspectedDraw(t *testing.T) {
+	events := map[string]func(*fixture){
+		"silence":        func(f *fixture) { f.setCutOff("a", true) },
+		"no measurement": func(f *fixture) { f.devices["a"].changeStatus = nil },
+		"implausible sample": func(f *fixture) {
+			f.devices["a"].changeStatus = func(status *chargerpb.Status) { status.MeasuredAmps = new(int32(-1)) }
+		},
+		"takeover": func(f *fixture) { f.setCutOff("a", true); f.takeOver() },
+		"edit":     func(f *fixture) { f.setCutOff("a", true); f.putTopology() },
+		"removal":  func(f *fixture) { f.setCutOff("a", true); f.depot.Chargers = nil; f.putTopology() },
+	}
+	for name, event := range events {
+		t.Run(name, func(t *testing.T) {
+			f := newFallbackFreeFixture(t, 64, 0, 32)
+			rule := f.showOverdrawAfterCut()
+			event(f)
+			for second := range 90 {
+				f.run(time.Second)
+				require.False(t, f.getEnforcement(rule).Enforced, "second %d", second)
+			}
+			require.EqualValues(t, 50, f.getRecord(0).SuspectedAmps)
+			f.requireNeverEnforced(0)
+
+			f.saveWrite(&wire.Write{Change: &wire.Write_ResetChargerId{ResetChargerId: "a"}})
+			f.run(time.Second)
+			require.True(t, f.getEnforcement(rule).Enforced)
+		})
+	}
+}
+
+func TestSampleWithdrawsACapOfZeroAmps(t *testing.T) {
+	f := newFallbackFreeFixture(t, 64, 0, 32)
+	f.devices["a"].changeStatus = showMeasuredLimit
+	f.run(15 * time.Second)
+	rule := f.putCap("safety", 0)
+	f.run(time.Second)
+	require.True(t, f.getEnforcement(rule).Enforced)
+	f.devices["a"].changeStatus = showMeasuredOverdraw
+	f.setDemand("a", 31)
+	enforcement := f.getEnforcement(rule)
+	require.False(t, enforcement.Enforced)
+	require.EqualValues(t, 50, enforcement.ExcessAmps)
+}
+
+func TestEarlierLimitExplainsASampleOnlyWhileTheVehicleRamps(t *testing.T) {
+	f := newFallbackFreeFixture(t, 64, 0, 32)
+	f.devices["a"].changeStatus = showMeasuredLimit
+	f.run(15 * time.Second)
+	rule := f.putCap("safety", 20)
+	f.run(4 * time.Second)
+	f.devices["a"].changeStatus = func(status *chargerpb.Status) { status.MeasuredAmps = new(int32(32)) }
+	f.setDemand("a", 31)
+	require.False(t, f.getEnforcement(rule).Enforced)
+}
+
+func TestSuspectedDrawIsAGapInTheHistory(t *testing.T) {
+	for _, name := range []string{"depot cap", "total"} {
+		t.Run(name, func(t *testing.T) {
+			f := newFallbackFreeFixture(t, 64, 0, 32)
+			suspectedDrawRules[name](f)
+			f.run(15 * time.Second)
+			f.startSuspectedDraw(showMeasuredOverdraw)
+			shownAt := f.readStoreClock()
+			f.setCutOff("a", true)
+			f.run(time.Minute)
+			f.requireNeverEnforced(shownAt)
+			require.Zero(t, f.getHighestExcess())
+		})
+	}
+}
+
+func TestSampleUnderALaterEpochCountsOnlyOnceTheOwnerIsConfirmed(t *testing.T) {
+	for _, isDeposed := range []bool{true, false} {
+		f := newFallbackFreeFixture(t, 64, 0, 10)
+		f.devices["a"].changeStatus = showMeasuredLimit
+		f.run(15 * time.Second)
+		f.dropsConfirmations = isDeposed
+		f.devices["a"].changeStatus = func(status *chargerpb.Status) { status.Epoch, status.MeasuredAmps = status.Epoch+1, new(int32(32)) }
+		f.run(15 * time.Second)
+		require.Equal(t, !isDeposed, f.getRecord(0).IsOverdrawing)
+	}
 }
 
 func TestOverdrawFromBeforeAResetExplainsNoLaterSample(t *testing.T) {

@@ -143,11 +143,11 @@ func (r *Reconciler) measureUsage(budgetID string, model demandModel) *wire.Budg
 	usage.HeldAmps = max(*budget.MaxAmps, usage.MaxBaseLoadAmps)
 	for counter := range r.layout.IterateCounters(root) {
 		usage.HeldAmps = max(usage.HeldAmps, int32(r.getHighestLoad(counter, p)))
-		// outlastingLoads has this owner's grants that run past a stale reading, but may lack a predecessor's.
-		if p == present && r.mayInheritMeteredGrants() {
-			usage.HeldAmps = max(usage.HeldAmps, int32(min(r.authority.GetStaleSum(counter), r.ledger.GetBound(counter))+r.policy.BaseLoad.Get(counter)))
+		excess := r.measureCap(counter, unit.Amps(*budget.MaxAmps), p)
+		usage.IsEstimate = usage.IsEstimate || excess.ConfirmedAmps < excess.Amps
+		if amps := int32(r.getPossibleLoad(counter)); p == present && amps > usage.HeldAmps {
+			usage.HeldAmps, usage.IsEstimate = amps, true
 		}
-		usage.IsEstimate = usage.IsEstimate || r.measureCap(counter, unit.Amps(*budget.MaxAmps), p).IsEstimate
 	}
 	if !r.fitsOnlyBySteps(budget) {
 		return usage
@@ -159,6 +159,25 @@ func (r *Reconciler) measureUsage(budgetID string, model demandModel) *wire.Budg
 		usage.HeldAmps = max(usage.HeldAmps, int32(r.ledger.GetReserved(counter)+r.ledger.GetBaseLoad(counter)))
 	}
 	return usage
+}
+
+// getPossibleLoad returns an upper bound of the present load on a root counter that getHighestLoad may lack, or 0.
+func (r *Reconciler) getPossibleLoad(counter int32) (amps unit.Amps) {
+	// outlastingLoads has this owner's grants that run past a stale reading, but may lack a predecessor's.
+	if r.mayInheritMeteredGrants() {
+		amps = min(r.authority.GetStaleSum(counter), r.ledger.GetBound(counter)) + r.policy.BaseLoad.Get(counter)
+	}
+	// A charger that answers gets a grant within a round trip, for which no other depot should be cut.
+	var stepAmps unit.Amps
+	for index := range r.layout.IterateChargers(counter) {
+		if r.chargers[index].condition == silent {
+			stepAmps += r.ledger.GetAccount(index).GetUntrustedStepAmps()
+		}
+	}
+	if stepAmps = min(stepAmps, r.ledger.GetDoubtedAmps(counter)); stepAmps > 0 {
+		amps = max(amps, r.ledger.GetBound(counter)+stepAmps+r.ledger.GetBaseLoad(counter))
+	}
+	return amps
 }
 
 // mayInheritMeteredGrants reports whether a predecessor's grant that rests on a reading may still be in force.
@@ -218,12 +237,6 @@ func (s *Snapshot) addBudgetBlockers(result *wire.Enforcement, totalID string) {
 		}
 		if report.Scheduled { // The total may be secured while a lowered budget is not.
 			result.UntrustedChargerIds = mergeIDs(result.UntrustedChargerIds, s.listUntrustedChargers(budget))
-		}
-		if report.Applied && hasStart(budget) { // The store counts every step of a scheduled total.
-			var untrusted wire.Enforcement
-			if s.checkUntrustedSteps(&untrusted, budget); !untrusted.Enforced {
-				result.Enforced, result.ExcessAmps = false, max(result.ExcessAmps, untrusted.ExcessAmps)
-			}
 		}
 		if result.BaseLoadExcess == nil && report.BaseLoadExcess != nil {
 			result.BaseLoadExcess = report.BaseLoadExcess

@@ -1,0 +1,81 @@
+package delivery
+
+import (
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+const (
+	// sampleTimeout is above twice the usual sample interval of a minute.
+	sampleTimeout = 150 * time.Second
+	// idleSampleLifetime is how long the sample of a charger without a transaction is reported.
+	idleSampleLifetime = time.Minute
+)
+
+// ocppSamples follows the samples of an OCPP charger across its connections. Its times are by the gateways' clocks.
+type ocppSamples struct {
+	// startedAt is when the owner got the charger.
+	startedAt unit.Instant
+	hasStatus bool
+	// These are from the latest sample.
+	clock int64
+	amps  int32
+	// unsampledDuration is how long the charger has charged since.
+	unsampledDuration time.Duration
+}
+
+// readSample follows the acceptance of o.status. previous is the Status before it on its connection, or nil.
+func (o *ocpp) readSample(now unit.Instant, previous *chargerpb.Status) Observation {
+	s, status, reported := &o.samples, o.status, o.status.Ocpp
+	isFirstStatus := !s.hasStatus
+	s.hasStatus = true
+	age := time.Duration(status.Clock-reported.MeasuredAt) * time.Microsecond
+	// Samples end with the transaction, so the last one would be reported for ever.
+	isOutdated := reported.Activity != chargerpb.OcppActivity_OCPP_ACTIVITY_RUNNING && age > idleSampleLifetime
+	if !reported.IsCharging && (reported.MeasuredAmps == nil || isOutdated) {
+		o.MeasuredAmps = nil
+	}
+	// The boot id is the time of the connection.
+	isOverdue := status.Clock-max(reported.MeasuredAt, int64(status.BootId)) > sampleTimeout.Microseconds()
+	observation := Observation{NeedsService: true, LacksSamples: reported.Handover.GetHasBacklog() || isOverdue}
+	// The connectors of a station report their samples of one second in turn, so its sum can still rise.
+	observation.HasSample = reported.MeasuredAmps != nil && (reported.MeasuredAt != s.clock || *reported.MeasuredAmps > s.amps)
+	if o.checkSampleInterval(previous); !observation.HasSample {
+		return observation
+	}
+	sampledAt := now.Add(-max(age, 0))
+	// The first Status that an owner gets may be of any age, and have a sample from before a predecessor's cut.
+	if isFirstStatus {
+		sampledAt = min(sampledAt, s.startedAt)
+	}
+	s.clock, s.amps = reported.MeasuredAt, max(*reported.MeasuredAmps, 0)
+	amps, limitAmps := o.recordSample(s.amps), unit.Amps(status.LimitAmps)
+	observation.Sample = Sample{Amps: amps, HighestAmps: amps, LimitAmps: limitAmps, FollowedAmps: limitAmps, SampledAt: sampledAt, IsDated: true}
+	// One connector may draw all of the measured current, which is rounded, and gets only its part of the limit.
+	if divisor := unit.Amps(o.encoding.Divisor); divisor > 1 {
+		observation.Sample.HighestAmps = (amps+1)*divisor - 1
+	}
+	if reported.IsMeasurementLowerBound {
+		observation.Sample.HighestAmps = max(observation.Sample.HighestAmps, limitAmps)
+	}
+	return observation
+}
+
+// checkSampleInterval withdraws the trust of a charger that charges without samples, because nothing would show that
+// it ignores its limits. Two samples within sampleTimeout restore it. A backlog in the charger delays its samples too.
+func (o *ocpp) checkSampleInterval(previous *chargerpb.Status) {
+	s, reported, lacksSamples := &o.samples, o.status.Ocpp, o.deviceState.LacksSamples
+	switch {
+	case reported.MeasuredAmps != nil && reported.MeasuredAt > s.clock:
+		s.unsampledDuration, lacksSamples = 0, lacksSamples && reported.MeasuredAt-s.clock > sampleTimeout.Microseconds()
+	case reported.IsCharging && previous.GetOcpp().GetIsCharging() && !reported.Handover.GetHasBacklog():
+		s.unsampledDuration += time.Duration(o.status.Clock-previous.Clock) * time.Microsecond
+		lacksSamples = lacksSamples || s.unsampledDuration > sampleTimeout
+	}
+	if lacksSamples != o.deviceState.LacksSamples {
+		o.deviceState.LacksSamples = lacksSamples
+		o.storeDeviceState()
+	}
+}
