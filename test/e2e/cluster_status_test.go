@@ -43,8 +43,8 @@ func TestClusterStatusNamesEveryNodeThatIsDown(t *testing.T) {
 	controllers, gateways := c.GetNodes(localcluster.RoleController), c.GetNodes(localcluster.RoleGateway)
 	status := c.waitForProblems()
 	assert.Len(t, status.Gateways, len(gateways))
-	assert.Equal(t, []client.NodeStatus{{Name: "api-1", Reachable: true, Version: 4}}, status.APIs)
-	assert.EqualValues(t, 4, status.ClusterVersion)
+	assert.Equal(t, []client.NodeStatus{{Name: "api-1", Reachable: true, Version: 5}}, status.APIs)
+	assert.EqualValues(t, 5, status.ClusterVersion)
 	assert.Contains(t, c.runRefusedCLI("cluster forget gateway-1"), "is running")
 	waitUntil(t, func() error {
 		var backup strings.Builder
