@@ -57,6 +57,7 @@ func TestGatewayResumesNoSessionUntilItKnowsTheSalt(t *testing.T) {
 
 func TestNewSaltReplacesStandbyTickets(t *testing.T) {
 	f := newFixture(t, 0)
+	f.waitForMetric("streams", "", 1) // A gateway without a controller ignores every request.
 	connection, unsalted := requestTicket(t, f.authority, f.address)
 	socket := dialDatagrams(t, netip.MustParseAddrPort(f.address))
 
