@@ -94,6 +94,19 @@ func (w *WideRules) IteratePutRules(revision uint64, labels map[string]string, t
 	}
 }
 
+// GetFirstPutTime returns the date of the first of the latest message's updates after revision that has a rule with a cap history, or 0.
+func (w *WideRules) GetFirstPutTime(revision uint64) unit.StoreTime {
+	if w == nil {
+		return 0
+	}
+	for _, update := range w.updates {
+		if update.Revision > revision && slices.ContainsFunc(update.PutRules, (*wire.Rule).HasCapHistory) {
+			return unit.StoreTime(update.UnixMicros)
+		}
+	}
+	return 0
+}
+
 // Apply returns the rules after a message with one update.
 func (w *WideRules) Apply(update *wire.WideRuleUpdate) *WideRules {
 	return w.ApplySession(&wire.SessionUpdate{WideUpdates: []*wire.WideRuleUpdate{update}}, nil)

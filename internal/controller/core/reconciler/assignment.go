@@ -51,6 +51,7 @@ func (r *Reconciler) applyAssignment(now unit.Instant, update *wire.DepotUpdate,
 	r.readings.SetLayout(depot)
 	setBaseLoad(r.policy, r.readings)
 	r.planner, r.meters.horizon, r.history.unchecked.includesAll = newPlanner(depot, r.demands, r.isFast), nil, true
+	r.history.includeChange(unit.StoreTime(update.SavedUnixMicros))
 	epoch := authority.Epoch{Update: update, Layout: depot, Policy: r.policy, Clock: r.clock, BaseLoad: r.readings.SumBaseLoad(meter.Outdated), GetHold: delivery.GetHold}
 	previousIndexes := slices.Repeat([]int{authority.NewCharger}, count)
 	if previous.authority == nil {

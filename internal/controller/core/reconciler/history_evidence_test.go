@@ -180,3 +180,38 @@ func TestHistoryHasAGapForAnAcknowledgedChargerThatWentOfflineWithItsOwner(t *te
 	f.requireNeverEnforced(0)
 	require.Zero(t, f.getHighestExcess())
 }
+
+// commitLate applies change as an entry that the store has dated delay ago.
+func (f *fixture) commitLate(delay time.Duration, change func()) {
+	f.commitDelay = delay
+	change()
+	f.commitDelay = 0
+}
+
+func TestHistoryHasAnExcessThatEndsDuringTheCommitOfItsCause(t *testing.T) {
+	for name, test := range map[string]struct {
+		prepare, change func(*fixture)
+		expectedAmps    int
+	}{
+		"depot cap": {func(*fixture) {}, func(f *fixture) { f.putCap("utility", 20) }, 12},
+		"fleet cap": {func(f *fixture) { f.usesFleetRules = true }, func(f *fixture) { f.putCap("utility", 20) }, 12},
+		"reading":   {func(f *fixture) { f.putCap("utility", 50) }, func(f *fixture) { f.saveReading("main", 25, 25, 25) }, 7},
+	} {
+		// The vehicle's demand falls 400 ms before the commit.
+		for delay, expectedAmps := range map[time.Duration]int{800 * time.Millisecond: test.expectedAmps, 300 * time.Millisecond: 0} {
+			t.Run(name+", "+delay.String(), func(t *testing.T) {
+				f := newFallbackFreeFixture(t, 64, 10, 32)
+				test.prepare(f)
+				f.run(3 * time.Second)
+				f.dropsWrites = true
+				clear(f.meterAmps)
+				f.run(500 * time.Millisecond)
+				f.setDemand("a", 10)
+				f.run(400 * time.Millisecond)
+				f.commitLate(delay, func() { test.change(f) })
+				f.dropsWrites = false
+				require.Equal(t, expectedAmps, f.getHighestExcess())
+			})
+		}
+	}
+}

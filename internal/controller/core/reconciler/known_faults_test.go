@@ -402,19 +402,6 @@ func TestCapThatIsSavedWhileTheOwnersClockStandsStillHasNoGap(t *testing.T) {
 	}), "the history has a gap")
 }
 
-func TestHistoryHasAnExcessThatEndsDuringTheCommitOfItsCap(t *testing.T) {
-	f := newFallbackFreeFixture(t, 64, 0, 32)
-	f.dropsWrites = true
-	f.run(400 * time.Millisecond)
-	f.setDemand("a", 10)
-	f.run(400 * time.Millisecond)
-	f.storeClockError = -800 * time.Millisecond // The entry has the time of its proposal.
-	f.putCap("utility", 10)
-	f.storeClockError, f.dropsWrites = 0, false
-	f.run(5 * time.Second)
-	expectFault(t, f.getHighestExcess() == 0, "the history has no excess")
-}
-
 func TestExpiryWithoutAnOwnerStartsAMinimumPauseWithoutStoppedAt(t *testing.T) {
 	f := newMinimumPauseFixture(t)
 	f.devices["a"].changeStatus = omitStoppedAt

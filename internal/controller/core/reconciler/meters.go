@@ -37,6 +37,7 @@ func (r *Reconciler) HandleReadings(now unit.Instant, readings []meter.Reading) 
 	}
 	for _, reading := range readings {
 		if r.meters.readings.Add(now, reading) {
+			r.history.includeChange(unit.StoreTime(reading.UnixMicros))
 			r.meters.hasNewReading, r.meters.hasUncheckedReading = true, true
 			r.meters.hasNewStaleReading = r.meters.hasNewStaleReading || reading.IsStale
 		}

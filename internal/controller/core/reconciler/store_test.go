@@ -33,7 +33,9 @@ type storeFixture struct {
 	wide  *policy.WideRules
 
 	storeClockError time.Duration
-	timeline        meter.Timeline
+	// commitDelay is how long before its commit an entry is dated.
+	commitDelay time.Duration
+	timeline    meter.Timeline
 	// meterAmps has the reading that each working meter repeats, and savedAt the time of each circuit's latest.
 	meterAmps map[string][]int32
 	savedAt   map[string]unit.Instant
@@ -53,7 +55,7 @@ func (f *fixture) readStoreClock() unit.StoreTime {
 
 // commit applies an entry, and gives the owner its update at once.
 func (f *fixture) commit(entry *wire.Entry) *state.Effects {
-	entry.FormatVersion, entry.UnixMicros = state.FormatVersion, int64(f.readStoreClock())
+	entry.FormatVersion, entry.UnixMicros = state.FormatVersion, int64(f.readStoreClock().Add(-f.commitDelay))
 	effects, err := f.state.Apply(entry)
 	require.NoError(f.t, err)
 	if update := effects.GetSessionUpdate(f.ownerID); update != nil && f.owner != nil {

@@ -43,6 +43,7 @@ func (r *Reconciler) replaceWideRules(now unit.Instant, wide *policy.WideRules, 
 			puts.known = previous
 		}
 		r.history.unchecked.puts = append(r.history.unchecked.puts, puts)
+		r.history.includeChange(wide.GetFirstPutTime(puts.revision))
 		r.clock.HandleActivation(now, wide.GetStoreTime())
 	}
 	r.wide, r.shared.Revision = wide, max(r.shared.Revision, unit.Revision(wide.GetRevision()))
