@@ -35,10 +35,32 @@ func (s *server) describeDryRun(ctx context.Context, caller *wire.Token, dryRun 
 			Rule: edit.RuleId, TimeZone: edit.TimeZone, Old: findActivity(edit.OldRule, now), New: findActivity(edit.NewRule, now),
 		})
 	}
-	if dryRun.ImmediatePreview != nil {
-		result.Immediate, err = s.previewTargets(ctx, caller, dryRun.ImmediatePreview)
+	if dryRun.ImmediatePreview == nil {
+		return result, nil
 	}
-	return result, err
+	if result.Immediate, err = s.previewTargets(ctx, caller, dryRun.ImmediatePreview); err != nil {
+		return client.WriteResult{}, err
+	}
+	result.AtStart = subtractEffect(effect, result.Immediate)
+	return result, nil
+}
+
+// subtractEffect returns the changes from the targets after first to those after second. Both start from the present targets.
+func subtractEffect(second, first *client.Effect) *client.Effect {
+	type chargerKey struct{ depot, charger string }
+	changes := map[chargerKey]client.TargetChange{}
+	for _, change := range first.TargetChanges {
+		change.OldTargetAmps, change.NewTargetAmps = change.NewTargetAmps, change.OldTargetAmps
+		changes[chargerKey{change.Depot, change.Charger}] = change
+	}
+	for _, change := range second.TargetChanges {
+		key := chargerKey{change.Depot, change.Charger}
+		if undone, exists := changes[key]; exists {
+			change.OldTargetAmps = undone.OldTargetAmps
+		}
+		changes[key] = change
+	}
+	return removeFirstPauses(&client.Effect{TargetChanges: slices.AppendSeq([]client.TargetChange{}, maps.Values(changes))})
 }
 
 // removeFirstPauses is for a cap that starts later, since slow chargers step down in time for that.

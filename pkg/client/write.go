@@ -55,6 +55,8 @@ type WriteResult struct {
 	PausedCount   int            `json:"paused_count,omitempty"`
 	// Immediate is set if a saved rule starts later in some depot. It is then what saving does now.
 	Immediate *Effect `json:"immediate,omitempty"`
+	// AtStart is set beside Immediate. It is what the start then changes, from the targets that saving leaves.
+	AtStart *Effect `json:"at_start,omitempty"`
 	// Schedules says, after a dry run, when each rule with a schedule is active before and after the write.
 	Schedules []ScheduleChange `json:"schedules,omitempty"`
 	// Notices has a line for each number of the request that was rounded.

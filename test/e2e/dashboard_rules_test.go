@@ -225,3 +225,22 @@ func TestDashboardKeepsAnUnknownOutcomeAfterASignOut(t *testing.T) {
 	b.waitForText("#notices", "It is not known whether rule stop-a was saved.")
 	assert.Empty(t, c.listRuleVersions())
 }
+
+func TestDashboardAdvisesNoIsolationWhileLeasesUnderATotalRun(t *testing.T) {
+	t.Parallel()
+	b := startBrowser(t)
+	c := startUnverifiedCluster(t, newDepot("north", 40, "a"), newDepot("south", 16, "b", "c"))
+	for _, id := range []string{"a", "b", "c"} {
+		c.plug(id)
+	}
+	c.waitForLimits(limits{"a": 32, "b": 8, "c": 8})
+	b.openDashboard(c, c.APIURL+"/#/depots/north")
+	for _, id := range []string{"a", "b", "c"} {
+		c.patchCharger(id, object{"downlink_loss": 1})
+	}
+
+	// The three fallbacks fit the total, but not every budget that is divided by the leases.
+	c.changeAsOtherUser(http.MethodPut, "rules/feeder", object{"tier": "utility", "scope": object{"fleet": true}, "total_max_amps": 18})
+	b.waitForText(getRowSelector("rules", "feeder"), "Waiting")
+	assert.NotContains(t, b.getText(getRowSelector("rules", "feeder")), "will not help")
+}

@@ -167,9 +167,14 @@ func TestCLIDescribesAndRefusesSchedules(t *testing.T) {
 	c.waitForLimits(limits{"a": 10})
 
 	assert.Regexp(t, `(?s)\(Asia/Tokyo\) is active, and would be lifted at once; it would next apply from Thu 2099-01-01 22:00:00 until Fri 2099-01-02 06:00:00`+
-		`.*Now: .*a +10 A +32 A.*From the start.*a +10 A +8 A`, c.runCLI(setRule+"8 --start-time 2099-01-01T00:00:00Z --daily 22:00-06:00 --dry-run"))
+		`.*Now: .*a +10 A +32 A.*From the start.*a +32 A +8 A`, c.runCLI(setRule+"8 --start-time 2099-01-01T00:00:00Z --daily 22:00-06:00 --dry-run"))
 	assert.Contains(t, c.runRefusedCLI(setRule+"8 --weekdays sat --start-time 2099-01-01T00:00:00Z --end-time 2099-01-02T00:00:00Z"), "would never be active")
 
+	c.runCLI(setRule + "0")
+	c.waitForLimits(limits{"a": 0})
+	assert.Regexp(t, `(?s)Now: .*a +0 A +32 A.*From the start.*would be paused: 1.*a +32 A +0 A`, c.runCLI(setRule+"0 --start-time 2099-01-01T00:00:00Z --dry-run"))
+
+	c.runCLI(setRule + "10")
 	c.runCLI(setRule + "10 --end-time 2020-01-01T00:00:00Z")
 	assert.Contains(t, c.runRefusedCLI(setRule+"0 --end-time 2020-01-01T00:00:00Z --dry-run"), "has passed")
 	exported := writeFile(t, "rules.yaml", c.runCLI("rule export"))

@@ -158,6 +158,8 @@ interface WriteResult extends TargetChanges {
   version?: number;
   /** What saving does now, if the rule starts later in any depot. */
   immediate?: TargetChanges;
+  /** What the start then changes, from the targets that saving leaves. */
+  at_start?: TargetChanges;
   schedules?: ScheduleChange[];
 }
 

@@ -13,13 +13,12 @@ func (r *report) addDryRun(result *client.WriteResult) {
 	for _, change := range result.Schedules {
 		r.addLine("Rule %s (%s) %s.", change.Rule, change.TimeZone, describeScheduleChange(change))
 	}
-	whenActive := &client.Effect{TargetChanges: result.TargetChanges, PausedCount: result.PausedCount}
-	if result.Immediate == nil {
-		r.addEffect("", whenActive)
+	if result.AtStart == nil {
+		r.addEffect("", &client.Effect{TargetChanges: result.TargetChanges, PausedCount: result.PausedCount})
 		return
 	}
 	r.addEffect("Now: ", result.Immediate)
-	r.addEffect("From the start, with today's vehicles and other rules: ", whenActive)
+	r.addEffect("From the start, with today's vehicles and other rules: ", result.AtStart)
 }
 
 func (r *report) addEffect(prefix string, effect *client.Effect) {

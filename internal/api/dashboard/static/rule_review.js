@@ -115,12 +115,12 @@ function describeOtherChanges(changes) {
 
 /** @param {Write} write @param {WriteResult} preview @returns {Content[]} What the write does now, and what happens later. */
 export function createPreview({ rule, method }, preview) {
-  const { immediate, schedules = [] } = preview;
+  const { immediate, at_start: atStart, schedules = [] } = preview;
   const future = describeFuture(rule, schedules);
   if (immediate) future.push("Its effect then is not known, because vehicles and other rules may change. If it were active now:");
   /** @type {Phase[]} */
   const phases = [{ title: "Now", sentences: describePresent(rule, schedules), effect: immediate ?? preview, isLift: method === "PUT" && liftsActiveRule(schedules) }];
-  if (future.length > 0) phases.push({ title: "Later", sentences: future, effect: immediate && preview });
+  if (future.length > 0) phases.push({ title: "Later", sentences: future, effect: atStart });
   // A list between the two summaries would push the second out of view.
   return [...phases.map(createPhaseSummary), ...phases.flatMap(createChangeList)];
 }

@@ -36,6 +36,11 @@ function listLastingBlockers(rule, { blockers = [], excess_amps: excessAmps = 0 
   return blockers.filter((blocker) => !isHealthy(blocker) && blocker.fallback_amps > allowedAmps);
 }
 
+/** @param {RuleBody} rule @returns {boolean} */
+function isTotal(rule) {
+  return rule.total_max_amps !== undefined || rule.total_max_watts !== undefined;
+}
+
 /** Blockers on different phases cannot make up for each other. @param {PendingDepot} depot @returns {boolean} Whether the leases' ends suffice on any wiring. */
 function isReleaseSufficient({ blockers = [], excess_amps: excessAmps = 0 }) {
   return blockers.every((blocker) => isHealthy(blocker) || blocker.exposure_amps - blocker.fallback_amps >= Math.min(blocker.excess_amps, excessAmps));
@@ -55,13 +60,18 @@ function explainBlockers(rule, depots) {
   if (blockers.length === 0) return [`${excess}.`];
   const sentences = [`${excess}. Not yet cut: ${formatList(names, maxNamedCount)}.`];
   const [healthy, failed] = [blockers.filter(isHealthy), blockers.filter((blocker) => !isHealthy(blocker))];
-  const { unreachable, uncontrolled } = Object.groupBy(depots.flatMap((depot) => listLastingBlockers(rule, depot)), (blocker) => blocker.reason);
+  // A total is divided again whenever a lease ends in any depot, so its present budgets do not show which blockers last.
+  const lasting = isTotal(rule) ? [] : depots.flatMap((depot) => listLastingBlockers(rule, depot));
+  const { unreachable, uncontrolled } = Object.groupBy(lasting, (blocker) => blocker.reason);
   if (unreachable) sentences.push(`Waiting will not help, because the offline current is too high. Reconnect ${formatChargers(unreachable)}, or have them isolated.`);
   if (uncontrolled) sentences.push(`Waiting will not help. Connected, but not following limits: ${formatChargers(uncontrolled)}. Have them repaired or isolated.`);
   if (failed.length > 0 && !unreachable && !uncontrolled) {
     const waitSeconds = Math.ceil(failed.reduce((latest, blocker) => Math.max(latest, blocker.lease_remaining_ms), 0) / 1000);
     const leases = `the leases of ${formatChargers(failed)} end within ${waitSeconds} s`;
-    sentences.push(depots.every(isReleaseSufficient) ? `Waiting will help: ${leases}.` : `Waiting may not help: ${leases}, but their offline currents must then fit on each phase.`);
+    const lastingAdvice = `If it is still exceeded once all leases have ended, reconnect or repair ${formatChargers(failed)}, or have them isolated.`;
+    if (depots.every(isReleaseSufficient)) sentences.push(`Waiting will help: ${leases}.`);
+    else if (isTotal(rule)) sentences.push(`Waiting may help: ${waitSeconds > 0 ? `${leases}, and ` : ""}each end of a lease divides the total again. ${lastingAdvice}`);
+    else sentences.push(`Waiting may not help: ${leases}, but their offline currents must then fit on each phase.`);
   }
   if (healthy.length > 0) sentences.push(`No action is needed for ${formatChargers(healthy)}, where the cut is in progress.`);
   return sentences;
