@@ -44,12 +44,14 @@ func (s *server) WatchMember(_ *wire.WatchMemberRequest, stream rpc.Store_WatchM
 func (s *server) produceMemberStatuses(ctx context.Context, role pki.Role, statuses chan<- *wire.MemberStatus) {
 	for ctx.Err() == nil {
 		term, termChanged := s.machine.getTerm()
+		recordTermChanged := s.records.WatchLeadership()
 		select {
 		case statuses <- s.buildMemberStatus(term, role):
 		case <-ctx.Done():
 		}
 		select {
 		case <-termChanged:
+		case <-recordTermChanged:
 		case <-time.After(watchHeartbeatInterval):
 		case <-ctx.Done():
 		}
@@ -57,7 +59,7 @@ func (s *server) produceMemberStatuses(ctx context.Context, role pki.Role, statu
 }
 
 func (s *server) buildMemberStatus(term *leaderTerm, role pki.Role) *wire.MemberStatus {
-	memberStatus := &wire.MemberStatus{Name: s.node.Name, Members: s.listMembers(), Generation: s.getGeneration()}
+	memberStatus := &wire.MemberStatus{Name: s.node.Name, Members: s.listMembers(), Generation: s.getGeneration(), Records: s.records.GetStatus()}
 	if generation := memberStatus.Generation; generation != nil {
 		s.machine.mutex.RLock()
 		generation.Revision, memberStatus.RevokedKeyIds = s.machine.state.GetRevision(), s.machine.state.ListRevokedKeys()
@@ -126,7 +128,7 @@ func (s *server) RemoveMember(ctx context.Context, request *wire.RemoveMemberReq
 	if err != nil {
 		return nil, err
 	}
-	return &wire.RemoveMemberResponse{}, convertMembershipError(s.replica.RemoveMember(ctx, request.Name))
+	return &wire.RemoveMemberResponse{}, convertMembershipError(s.removeMember(ctx, request.Name))
 }
 
 func convertMembershipError(err error) error {

@@ -22,6 +22,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
+	"github.com/veltra-depots/ampgrant/internal/store/records"
 	"github.com/veltra-depots/ampgrant/internal/store/replica"
 )
 
@@ -71,6 +72,7 @@ type server struct {
 	logSummary        atomic.Pointer[logSummary]
 	replica           *replica.Replica
 	machine           *machine
+	records           *records.Store
 	metrics           *metrics
 	queries           queryLimiters
 	goroutines        sync.WaitGroup
@@ -94,14 +96,20 @@ func Run(ctx context.Context, config Config) error {
 	config.Node.Credentials.SetRevokedKeys(revoked.KeyIDs)
 	grpcServer := config.Node.NewGRPCServer(pki.RoleStore, pki.RoleController, pki.RoleGateway, pki.RoleAPI)
 	s.replica.Register(grpcServer)
+	s.records.Register(grpcServer)
 	rpc.RegisterStoreServer(grpcServer, s)
 	config.Node.SetReadinessCheck(s.replica.CheckReady)
 
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return grpcServer.Serve(config.Listener) })
 	group.Go(func() error { s.followRevocations(groupCtx, config.DataDirectory, revoked); return nil })
+	var recordStore sync.WaitGroup
+	recordsCtx, stopRecords := context.WithCancel(groupCtx)
+	recordStore.Go(func() { s.records.Run(recordsCtx) })
 	group.Go(func() error {
 		defer grpcServer.Stop()
+		defer recordStore.Wait()
+		defer stopRecords()
 		defer s.handleLeadership(replica.Leadership{})
 		return s.replica.Run(groupCtx)
 	})
@@ -138,6 +146,9 @@ func newServer(config Config) (*server, error) {
 		StateMachine:      s.machine,
 		OnLeadership:      s.handleLeadership,
 	})
+	if err == nil {
+		s.records = s.newRecordStore(config)
+	}
 	return s, err
 }
 

@@ -35,6 +35,8 @@ const (
 	// An earlier holder of the queue still waits for a reply of the CSMS.
 	RecordResult_CODE_ATTEMPT_IN_PROGRESS RecordResult_Code = 5
 	RecordResult_CODE_DENIED              RecordResult_Code = 6
+	// The leader cannot check the caller's token now.
+	RecordResult_CODE_UNAVAILABLE RecordResult_Code = 7
 )
 
 // Enum value maps for RecordResult_Code.
@@ -47,6 +49,7 @@ var (
 		4: "CODE_FULL",
 		5: "CODE_ATTEMPT_IN_PROGRESS",
 		6: "CODE_DENIED",
+		7: "CODE_UNAVAILABLE",
 	}
 	RecordResult_Code_value = map[string]int32{
 		"CODE_OK":                  0,
@@ -56,6 +59,7 @@ var (
 		"CODE_FULL":                4,
 		"CODE_ATTEMPT_IN_PROGRESS": 5,
 		"CODE_DENIED":              6,
+		"CODE_UNAVAILABLE":         7,
 	}
 )
 
@@ -357,8 +361,10 @@ type RecordEntry struct {
 	Number uint64 `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
 	// The leader's limit for BillingTotals.size_bytes.
 	BillingQuotaBytes uint64 `protobuf:"varint,5,opt,name=billing_quota_bytes,json=billingQuotaBytes,proto3" json:"billing_quota_bytes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The proposer's term. With number, it identifies the proposal.
+	Term          uint64 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecordEntry) Reset() {
@@ -422,6 +428,13 @@ func (x *RecordEntry) GetNumber() uint64 {
 func (x *RecordEntry) GetBillingQuotaBytes() uint64 {
 	if x != nil {
 		return x.BillingQuotaBytes
+	}
+	return 0
+}
+
+func (x *RecordEntry) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
 	}
 	return 0
 }
@@ -558,7 +571,7 @@ func (x *RecordRequests) GetIsClosing() bool {
 	return false
 }
 
-// RecordReplies answers one RecordRequests. Those with commands are answered in order.
+// RecordReplies answers one RecordRequests, in their order.
 type RecordReplies struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Results       []*RecordResult        `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
@@ -1161,18 +1174,19 @@ const file_ampgrant_wire_v1_records_proto_rawDesc = "" +
 	"\rRecordCommand\x125\n" +
 	"\x05batch\x18\x01 \x01(\v2\x1d.ampgrant.wire.v1.RecordBatchH\x00R\x05batch\x12<\n" +
 	"\abilling\x18\x02 \x01(\v2 .ampgrant.wire.v1.BillingCommandH\x00R\abillingB\x06\n" +
-	"\x04kind\"\xda\x01\n" +
+	"\x04kind\"\xee\x01\n" +
 	"\vRecordEntry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vunix_micros\x18\x02 \x01(\x03R\n" +
 	"unixMicros\x12;\n" +
 	"\bcommands\x18\x03 \x03(\v2\x1f.ampgrant.wire.v1.RecordCommandR\bcommands\x12\x16\n" +
 	"\x06number\x18\x04 \x01(\x04R\x06number\x12.\n" +
-	"\x13billing_quota_bytes\x18\x05 \x01(\x04R\x11billingQuotaBytes\"\xae\x02\n" +
+	"\x13billing_quota_bytes\x18\x05 \x01(\x04R\x11billingQuotaBytes\x12\x12\n" +
+	"\x04term\x18\x06 \x01(\x04R\x04term\"\xc4\x02\n" +
 	"\fRecordResult\x127\n" +
 	"\x04code\x18\x01 \x01(\x0e2#.ampgrant.wire.v1.RecordResult.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x129\n" +
-	"\abilling\x18\x03 \x01(\v2\x1f.ampgrant.wire.v1.BillingResultR\abilling\"\x8f\x01\n" +
+	"\abilling\x18\x03 \x01(\v2\x1f.ampgrant.wire.v1.BillingResultR\abilling\"\xa5\x01\n" +
 	"\x04Code\x12\v\n" +
 	"\aCODE_OK\x10\x00\x12\x10\n" +
 	"\fCODE_INVALID\x10\x01\x12\x19\n" +
@@ -1180,7 +1194,8 @@ const file_ampgrant_wire_v1_records_proto_rawDesc = "" +
 	"\vCODE_FENCED\x10\x03\x12\r\n" +
 	"\tCODE_FULL\x10\x04\x12\x1c\n" +
 	"\x18CODE_ATTEMPT_IN_PROGRESS\x10\x05\x12\x0f\n" +
-	"\vCODE_DENIED\x10\x06\"\xae\x01\n" +
+	"\vCODE_DENIED\x10\x06\x12\x14\n" +
+	"\x10CODE_UNAVAILABLE\x10\a\"\xae\x01\n" +
 	"\x0eRecordRequests\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\x06R\bclientId\x12#\n" +
 	"\rstream_number\x18\x02 \x01(\x04R\fstreamNumber\x12;\n" +

@@ -154,6 +154,7 @@ func (m *RecordEntry) CloneVT() *RecordEntry {
 	r.UnixMicros = m.UnixMicros
 	r.Number = m.Number
 	r.BillingQuotaBytes = m.BillingQuotaBytes
+	r.Term = m.Term
 	if rhs := m.Commands; rhs != nil {
 		tmpContainer := make([]*RecordCommand, len(rhs))
 		for k, v := range rhs {
@@ -655,6 +656,9 @@ func (this *RecordEntry) EqualVT(that *RecordEntry) bool {
 		return false
 	}
 	if this.BillingQuotaBytes != that.BillingQuotaBytes {
+		return false
+	}
+	if this.Term != that.Term {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1295,6 +1299,11 @@ func (m *RecordEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Term != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Term))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.BillingQuotaBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BillingQuotaBytes))
@@ -2109,6 +2118,9 @@ func (m *RecordEntry) SizeVT() (n int) {
 	}
 	if m.BillingQuotaBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BillingQuotaBytes))
+	}
+	if m.Term != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Term))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3046,6 +3058,25 @@ func (m *RecordEntry) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BillingQuotaBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Term", wireType)
+			}
+			m.Term = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Term |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -20,6 +20,7 @@ var errorsByCode = map[wire.RecordResult_Code]error{
 	wire.RecordResult_CODE_FULL:                ErrFull,
 	wire.RecordResult_CODE_ATTEMPT_IN_PROGRESS: ErrAttemptInProgress,
 	wire.RecordResult_CODE_DENIED:              ErrDenied,
+	wire.RecordResult_CODE_UNAVAILABLE:         ErrNotSent,
 }
 
 // Transport carries commands to the record store in the order of the calls. Package recordtest has one without I/O.

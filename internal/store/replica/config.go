@@ -53,6 +53,8 @@ type Config struct {
 	// empty data directory.
 	Peers        map[string]string
 	StateMachine StateMachine
+	// Group defaults to that of the control state.
+	Group *Group
 	// OnLeadership, if set, is called whenever Leadership changes.
 	OnLeadership func(Leadership)
 	// ReadClocks defaults to ReadHostClocks.

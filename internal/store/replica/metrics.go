@@ -7,8 +7,6 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 )
 
-const metricPrefix = "ampgrant_store_"
-
 type metrics struct {
 	isLeader        prometheus.Gauge
 	hasLeader       prometheus.Gauge
@@ -20,7 +18,7 @@ type metrics struct {
 	droppedMessages prometheus.Counter
 }
 
-func registerMetrics(registry prometheus.Registerer, getStatus func() Status) *metrics {
+func registerMetrics(registry prometheus.Registerer, metricPrefix string, getStatus func() Status) *metrics {
 	factory := promauto.With(prometheus.WrapRegistererWithPrefix(metricPrefix, registry))
 	addStatusGauge := func(name, help string, getValue func(Status) float64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return getValue(getStatus()) })

@@ -115,7 +115,7 @@ func (r *Replica) updatePeers() {
 }
 
 func (p *peer) startLink() (*peerLink, error) {
-	connection, err := p.replica.config.Node.Dial(p.address, pki.RoleStore)
+	connection, err := p.replica.config.Group.Dial(p.address, pki.RoleStore)
 	if err != nil {
 		return nil, err
 	}
@@ -175,7 +175,7 @@ func (p *peerLink) run() {
 func (p *peerLink) streamMessages() error {
 	ctx, cancel := context.WithCancel(p.lifetime)
 	defer cancel()
-	messages, err := rpc.NewRaftClient(p.connection).SendMessages(ctx)
+	messages, err := p.replica.config.Group.NewClient(p.connection).SendMessages(ctx)
 	if err != nil {
 		return err
 	}
@@ -240,7 +240,7 @@ func (p *peer) streamSnapshot(index uint64, message outgoingMessage) error {
 	defer cancel()
 	stallTimer := time.AfterFunc(snapshotStallTimeout, cancel)
 	defer stallTimer.Stop()
-	chunks, err := rpc.NewRaftClient(p.entryLink.connection).SendSnapshot(ctx)
+	chunks, err := p.replica.config.Group.NewClient(p.entryLink.connection).SendSnapshot(ctx)
 	if err != nil {
 		return err
 	}

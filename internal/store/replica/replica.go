@@ -103,6 +103,9 @@ func Open(config Config) (*Replica, error) {
 	if config.ReadClocks == nil {
 		config.ReadClocks = ReadHostClocks
 	}
+	if config.Group == nil {
+		config.Group = newControlGroup(config.Node)
+	}
 	r := &Replica{
 		config:         config,
 		coreConfig:     coreConfig,
@@ -124,7 +127,7 @@ func Open(config Config) (*Replica, error) {
 	}
 	r.steadyClock.Store(new(r.core.GetSteadyClock()))
 	r.lifetime, r.stop = context.WithCancelCause(context.Background())
-	r.metrics = registerMetrics(config.Node.Registry, r.GetStatus)
+	r.metrics = registerMetrics(config.Node.Registry, config.Group.MetricPrefix, r.GetStatus)
 	return r, nil
 }
 
@@ -151,7 +154,7 @@ func (r *Replica) closeFiles() error {
 
 // Register adds the peer service to server, which must accept pki.RoleStore.
 func (r *Replica) Register(server grpc.ServiceRegistrar) {
-	rpc.RegisterRaftServer(server, &service{replica: r})
+	rpc.RegisterRaftServer(server, r.GetService())
 }
 
 // Run replicates until ctx ends, then transfers leadership and returns nil.

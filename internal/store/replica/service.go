@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -89,8 +90,8 @@ func (r *Replica) receive(from string, envelope *replicapb.Envelope, messages []
 	r.update(func() {
 		err = nil
 		own, other := r.core.GetClusterID(), envelope.GetClusterId()
-		if own != other && own != "" && other != "" {
-			err = status.Errorf(codes.FailedPrecondition, "%s is in cluster %s, but %s is in cluster %s", from, other, r.config.Node.Name, own)
+		if expected := cmp.Or(own, r.config.Group.ID); expected != other && expected != "" && other != "" {
+			err = status.Errorf(codes.FailedPrecondition, "%s is in cluster %s, but %s is in cluster %s", from, other, r.config.Node.Name, expected)
 			return
 		}
 		if peerStatus := envelope.GetPeerStatus(); peerStatus != nil {
@@ -127,6 +128,11 @@ func (r *Replica) receiveSnapshot(from string, stream rpc.Raft_SendSnapshotServe
 	}
 	err = r.directory.ReceiveSnapshot(messages[0].GetSnapshot().GetMetadata().GetIndex(), func(file io.Writer) error {
 		return copyChunks(file, stream)
+	}, func(state io.Reader) error {
+		if prepare := r.config.Group.PrepareSnapshot; prepare != nil {
+			return prepare(stream.Context(), from, state)
+		}
+		return nil
 	})
 	if _, isDiskFailure := errors.AsType[*fs.PathError](err); isDiskFailure {
 		r.stop(r.describeDiskFailure(err))

@@ -114,7 +114,7 @@ func (r *Replica) runTask(task consensus.Task) error {
 
 func (r *Replica) publishLeadership(leadership Leadership) {
 	if leadership.Name != "" && (leadership.Name != r.leadership.Name || leadership.Term != r.leadership.Term) {
-		r.config.Node.Logger.Info("the store has a leader", "leader", leadership.Name, "term", leadership.Term)
+		r.config.Node.Logger.Info("the "+r.config.Group.Name+" has a leader", "leader", leadership.Name, "term", leadership.Term)
 	}
 	r.metrics.observeLeadership(leadership)
 	if r.config.OnLeadership != nil {

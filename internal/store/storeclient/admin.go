@@ -50,6 +50,7 @@ func (c *Client) ListMembers(ctx context.Context) ([]*wire.Member, error) {
 	for _, member := range members {
 		answer := statuses[member.Address]
 		member.Reachable, member.UnavailableReason = answer != nil, answer.GetUnavailableReason()
+		member.Records = answer.GetRecords()
 		if answer != nil && answer.Name != member.Name {
 			member.Reachable, member.UnavailableReason = false, fmt.Sprintf("%s answers at its address %s", answer.Name, member.Address)
 		}

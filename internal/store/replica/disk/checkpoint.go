@@ -65,8 +65,8 @@ func (d *Directory) CopyEntries(index uint64, entries []*raftpb.Entry) error {
 }
 
 // ReceiveSnapshot stores a file from another node's OpenSnapshotFile, which must
-// be the snapshot at index.
-func (d *Directory) ReceiveSnapshot(index uint64, copyFile func(io.Writer) error) error {
+// be the snapshot at index. Once the file is verified, acceptState may refuse it.
+func (d *Directory) ReceiveSnapshot(index uint64, copyFile func(io.Writer) error, acceptState func(io.Reader) error) error {
 	var header *replicapb.SnapshotHeader
 	temporaryPath, err := d.writeTemporaryFile(func(file *os.File) (err error) {
 		if err := copyFile(&syncingWriter{file: file}); err != nil {
@@ -75,7 +75,10 @@ func (d *Directory) ReceiveSnapshot(index uint64, copyFile func(io.Writer) error
 		if header, err = verifySnapshot(file.Name()); err == nil && header.GetLast().GetIndex() != index {
 			err = fmt.Errorf("received the snapshot at index %d, expected index %d", header.GetLast().GetIndex(), index)
 		}
-		return err
+		if err != nil {
+			return err
+		}
+		return readSnapshotState(file.Name(), acceptState)
 	})
 	if err != nil {
 		return err
@@ -96,12 +99,16 @@ func (d *Directory) VerifySnapshot(index uint64) error {
 
 // RestoreSnapshot passes the state in the snapshot at index to restore.
 func (d *Directory) RestoreSnapshot(index uint64, restore func(io.Reader) error) error {
-	file, err := os.Open(d.getSnapshotPath(index))
+	return readSnapshotState(d.getSnapshotPath(index), restore)
+}
+
+func readSnapshotState(path string, read func(io.Reader) error) error {
+	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	return decodeSnapshot(file, func(_ *replicapb.SnapshotHeader, state io.Reader) error { return restore(state) })
+	return decodeSnapshot(file, func(_ *replicapb.SnapshotHeader, state io.Reader) error { return read(state) })
 }
 
 // Prune deletes the checkpoints that precede both the active one and appliedIndex.

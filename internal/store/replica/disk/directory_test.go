@@ -173,7 +173,7 @@ func TestReceivedSnapshotIsVerified(t *testing.T) {
 		return receiver.ReceiveSnapshot(index, func(writer io.Writer) error {
 			_, err := writer.Write(data)
 			return err
-		})
+		}, func(io.Reader) error { return nil })
 	}
 	assert.ErrorContains(t, receive(20, data[:len(data)-1]), "checksum")
 	assert.ErrorContains(t, receive(21, data), "expected index 21")

@@ -1,0 +1,247 @@
+package records
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
+	"github.com/veltra-depots/ampgrant/internal/store/core/recordstate"
+)
+
+const (
+	blockCacheBytes = 64 << 20
+	memTableBytes   = 16 << 20
+	bloomBitsPerKey = 10
+	// maxOpenFileCount leaves the process's descriptors to its connections.
+	maxOpenFileCount = 500
+)
+
+// positionKey has the wire.RecordPosition, which every batch updates.
+var positionKey = []byte("p")
+
+// errCorrupt marks a replica whose data must be discarded and copied from another.
+var errCorrupt = errors.New("the record store's data is corrupt")
+
+// engineConfig is what every Pebble database of a member shares.
+type engineConfig struct {
+	fileSystem vfs.FS
+	logger     *slog.Logger
+	// reportFailure takes the errors of Pebble's background work. It must not block.
+	reportFailure func(error)
+	// stopped is closed after a failure. It ends the wait for a flush, which Pebble would retry for ever.
+	stopped <-chan struct{}
+}
+
+// database is a reference-counted Pebble database. It has no write-ahead log, because the Raft
+// log is one: after a crash it holds a prefix of its batches, at least up to the latest flush.
+type database struct {
+	*pebble.DB
+	path           string
+	stopped        <-chan struct{}
+	referenceCount atomic.Int64
+	// closed is closed after the last release.
+	closed chan struct{}
+}
+
+// openDatabase returns a database with one reference.
+func openDatabase(config engineConfig, path string, isReadOnly bool) (*database, error) {
+	options := &pebble.Options{
+		FS: config.fileSystem, Logger: engineLogger{config}, ReadOnly: isReadOnly, DisableWAL: true,
+		FormatMajorVersion: pebble.FormatColumnarBlocks,
+		CacheSize:          blockCacheBytes, MemTableSize: memTableBytes, MemTableStopWritesThreshold: 4, MaxOpenFiles: maxOpenFileCount,
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) { config.reportFailure(classifyError(err)) },
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				config.reportFailure(fmt.Errorf("%w: %s", errCorrupt, info.Path))
+			},
+		},
+	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+	engine, err := pebble.Open(path, options)
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", path, classifyOpenError(err))
+	}
+	opened := &database{DB: engine, path: path, stopped: config.stopped, closed: make(chan struct{})}
+	opened.referenceCount.Store(1)
+	return opened, nil
+}
+
+// acquire needs a reference that the caller holds or guards.
+func (d *database) acquire() *database {
+	d.referenceCount.Add(1)
+	return d
+}
+
+func (d *database) release() {
+	if d.referenceCount.Add(-1) == 0 {
+		_ = d.Close() // Nothing depends on unflushed data.
+		close(d.closed)
+	}
+}
+
+// flush makes all committed batches durable.
+func (d *database) flush() error {
+	flushed, err := d.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+		return nil
+	case <-d.stopped:
+		return errors.New("the record store stopped during a flush")
+	}
+}
+
+func classifyError(err error) error {
+	if pebble.IsCorruptionError(err) {
+		return fmt.Errorf("%w: %w", errCorrupt, err)
+	}
+	return err
+}
+
+// engineLogger adapts slog to pebble.Logger.
+type engineLogger struct {
+	engineConfig
+}
+
+func (l engineLogger) Infof(format string, values ...any) {
+	l.logger.Debug(fmt.Sprintf(format, values...), "component", "pebble")
+}
+
+func (l engineLogger) Errorf(format string, values ...any) {
+	l.logger.Error(fmt.Sprintf(format, values...), "component", "pebble")
+}
+
+// Fatalf must not return, and must not end the process, which also runs the control state.
+func (l engineLogger) Fatalf(format string, values ...any) {
+	l.reportFailure(fmt.Errorf("the storage engine has stopped until this process restarts: %s", fmt.Sprintf(format, values...)))
+	select {}
+}
+
+// engineReader adapts a database, a snapshot or an indexed batch to kv.Reader.
+type engineReader struct {
+	source pebble.Reader
+}
+
+func (r engineReader) Get(key []byte) ([]byte, error) {
+	value, closer, err := r.source.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, classifyError(err)
+	}
+	return bytes.Clone(value), closer.Close()
+}
+
+func (r engineReader) Scan(keys kv.Range, visit func(key, value []byte) bool) error {
+	if keys.End != nil && bytes.Compare(keys.Start, keys.End) >= 0 {
+		return nil
+	}
+	iterator, err := r.source.NewIter(&pebble.IterOptions{LowerBound: keys.Start, UpperBound: keys.End})
+	if err != nil {
+		return classifyError(err)
+	}
+	seek, advance := iterator.First, iterator.Next
+	if keys.IsReverse {
+		seek, advance = iterator.Last, iterator.Prev
+	}
+	for isValid := seek(); isValid; isValid = advance() {
+		// Close returns a failure to read the value.
+		if value, err := iterator.ValueAndErr(); err != nil || !visit(iterator.Key(), value) {
+			break
+		}
+	}
+	return classifyError(iterator.Close())
+}
+
+// engineWriter adapts an indexed batch to kv.Writer.
+type engineWriter struct {
+	engineReader
+	batch *pebble.Batch
+}
+
+func (w engineWriter) Put(key, value []byte) error {
+	return w.batch.Set(key, value, nil)
+}
+
+func (w engineWriter) Delete(key []byte) error {
+	return w.batch.Delete(key, nil)
+}
+
+func (w engineWriter) DeleteRange(start, end []byte) error {
+	if bytes.Equal(start, end) {
+		return nil
+	}
+	return w.batch.DeleteRange(start, end, nil)
+}
+
+// writeBatch commits the writes of change together with position, or nothing.
+func (d *database) writeBatch(position *wire.RecordPosition, change func(kv.Writer) error) error {
+	batch := d.NewIndexedBatch()
+	defer batch.Close()
+	if err := change(engineWriter{engineReader{batch}, batch}); err != nil {
+		return err
+	}
+	encoded, err := position.MarshalVT()
+	if err == nil {
+		err = batch.Set(positionKey, encoded, nil)
+	}
+	if err != nil {
+		return err
+	}
+	return batch.Commit(pebble.NoSync)
+}
+
+func newPosition(groupID string, entryCount uint64) *wire.RecordPosition {
+	return &wire.RecordPosition{GroupId: groupID, EntryCount: entryCount, FormatVersion: recordstate.FormatVersion}
+}
+
+// readPosition returns the position of an empty database of the group if none is stored.
+func readPosition(source pebble.Reader, groupID string) (*wire.RecordPosition, error) {
+	position := newPosition(groupID, 0)
+	encoded, err := engineReader{source}.Get(positionKey)
+	if err != nil {
+		return nil, err
+	}
+	if err := position.UnmarshalVT(encoded); err != nil || position.GroupId != groupID {
+		return nil, fmt.Errorf("%w: the database is not that of group %s", errCorrupt, groupID)
+	}
+	return position, recordstate.CheckVersion("the record database", position.FormatVersion)
+}
+
+// appliedEntry is the outcome of applyEntry. A skipped entry has only position.
+type appliedEntry struct {
+	recordstate.Effects
+	position *wire.RecordPosition
+	term     uint64
+}
+
+// applyEntry applies an encoded entry at position. It skips an entry that position
+// covers, so a database may be ahead of the log that is replayed onto it.
+func (d *database) applyEntry(position *wire.RecordPosition, data []byte) (applied appliedEntry, err error) {
+	entry := &wire.RecordEntry{}
+	switch err := entry.UnmarshalVT(data); {
+	case err != nil:
+		return applied, fmt.Errorf("%w: decode the entry after number %d: %w", errCorrupt, position.EntryCount, err)
+	case entry.Number <= position.EntryCount:
+		return appliedEntry{position: position}, nil
+	case entry.Number > position.EntryCount+1:
+		return applied, fmt.Errorf("%w: entry %d follows a database that ends at entry %d", errCorrupt, entry.Number, position.EntryCount)
+	}
+	applied = appliedEntry{position: newPosition(position.GroupId, entry.Number), term: entry.Term}
+	err = d.writeBatch(applied.position, func(store kv.Writer) (err error) {
+		applied.Effects, err = recordstate.Apply(store, entry)
+		return err
+	})
+	return applied, err
+}

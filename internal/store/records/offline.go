@@ -1,0 +1,231 @@
+package records
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"iter"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/outbox"
+	"github.com/veltra-depots/ampgrant/internal/store/replica"
+)
+
+// Member is a member of the group that Import creates. Its data directory is on this host.
+type Member struct {
+	Name, Address, DataDirectory string
+}
+
+// newOfflineEngine returns a channel with the first failure of Pebble's background work, which Pebble retries for ever.
+func newOfflineEngine() (engineConfig, <-chan error) {
+	failures := make(chan error, 1)
+	return engineConfig{fileSystem: vfs.Default, logger: slog.New(slog.DiscardHandler), reportFailure: func(err error) {
+		select {
+		case failures <- err:
+		default:
+		}
+	}}, failures
+}
+
+// importDatabase abandons its work after a background failure, such as a full disk.
+func importDatabase(groupPath, groupID string, export io.Reader, entries iter.Seq2[[]byte, error]) (*wire.RecordPosition, error) {
+	engine, failures := newOfflineEngine()
+	var position *wire.RecordPosition
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		position, err = stageDatabase(engine, groupPath, func(staged *database) (*wire.RecordPosition, error) {
+			return staged.loadBackup(groupID, export, entries)
+		})
+		if err == nil {
+			_, err = installDatabase(engine, groupPath, position)
+		}
+		result <- err
+	}()
+	select {
+	case err := <-failures:
+		return nil, err
+	case err := <-result:
+		return position, err
+	}
+}
+
+// Import creates the record group of the new cluster clusterID from an export, and from the entries that follow
+// it, which may be nil and may overlap with it. It holds all pending billing messages. The group has its own
+// directories, and has no effect until the result is given to state.State.SetRecordGroup.
+func Import(clusterID string, members []Member, export io.Reader, entries iter.Seq2[[]byte, error]) (_ *wire.RecordGroup, err error) {
+	groupID, addresses := buildGroupID(clusterID, 0), map[string]string{}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, DeleteImport(clusterID, members))
+		}
+	}()
+	for _, member := range members {
+		addresses[member.Name] = member.Address
+		for _, path := range []string{member.DataDirectory, filepath.Join(member.DataDirectory, rootName), buildGroupPath(member.DataDirectory, groupID)} {
+			if err := replica.CreateDirectoryLike(path, path); err != nil {
+				return nil, err
+			}
+		}
+	}
+	firstPath := buildGroupPath(members[0].DataDirectory, groupID)
+	position, err := importDatabase(firstPath, groupID, export, entries)
+	if err != nil {
+		return nil, err
+	}
+	for index, member := range members {
+		groupPath := buildGroupPath(member.DataDirectory, groupID)
+		if index > 0 {
+			err = copyDatabaseFiles(buildDatabasePath(firstPath, position.EntryCount), buildDatabasePath(groupPath, position.EntryCount))
+		}
+		if err == nil {
+			err = replica.Bootstrap(groupPath, member.Name, groupID, addresses, func(output io.Writer) error { return writeSnapshot(output, position) })
+		}
+		if err := cmp.Or(err, syncDirectory(vfs.Default, member.DataDirectory)); err != nil {
+			return nil, fmt.Errorf("create the record store in %s: %w", groupPath, err)
+		}
+	}
+	return &wire.RecordGroup{Id: groupID, IsEstablished: true}, nil
+}
+
+// DeleteImport deletes what Import has created for a cluster that will not be used.
+func DeleteImport(clusterID string, members []Member) (err error) {
+	for _, member := range members {
+		err = errors.Join(err, deleteGroup(member.DataDirectory, buildGroupID(clusterID, 0)))
+	}
+	return err
+}
+
+func (d *database) loadBackup(groupID string, export io.Reader, entries iter.Seq2[[]byte, error]) (*wire.RecordPosition, error) {
+	position, err := d.loadExport(export)
+	if err != nil {
+		return nil, err
+	}
+	if entries != nil {
+		for data, err := range entries {
+			if err != nil {
+				return nil, err
+			}
+			applied, err := d.applyEntry(position, data)
+			if err != nil {
+				return nil, err
+			}
+			position = applied.position
+		}
+	}
+	// An entry count of 0 would pass for the empty database of a member that joins later.
+	position = newPosition(groupID, position.EntryCount+1)
+	return position, d.writeBatch(position, outbox.HoldMessages)
+}
+
+func copyDatabaseFiles(sourcePath, targetPath string) error {
+	names, err := vfs.Default.List(sourcePath)
+	if err == nil {
+		err = os.Mkdir(targetPath, 0o700)
+	}
+	for _, name := range names {
+		if err == nil {
+			err = vfs.Copy(vfs.Default, filepath.Join(sourcePath, name), filepath.Join(targetPath, name))
+		}
+	}
+	return cmp.Or(err, syncDirectory(vfs.Default, targetPath))
+}
+
+// ErrNoRecords reports a data directory without a usable replica of a record group.
+var ErrNoRecords = errors.New("no usable record store")
+
+// Stopped is the replica of a stopped member. It only reads.
+type Stopped struct {
+	// Position includes the entries of the member's log that are not known to be committed.
+	Position *wire.RecordPosition
+
+	database *database
+	stored   *wire.RecordPosition
+	// entries follow stored.
+	entries [][]byte
+}
+
+// OpenStopped opens the replica of group groupID in a store's data directory. The caller closes it.
+// If the group's log is damaged, the result has what the database holds.
+func OpenStopped(dataDirectory, groupID string) (*Stopped, error) {
+	groupPath := buildGroupPath(dataDirectory, groupID)
+	if _, err := os.Stat(groupPath); groupID == "" || errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w: %s does not exist", ErrNoRecords, groupPath)
+	}
+	paths, err := listDatabasePaths(vfs.Default, groupPath)
+	if err != nil {
+		return nil, err
+	}
+	stopped := &Stopped{}
+	engine, _ := newOfflineEngine() // A database that is only read has no background work.
+	if stopped.database, err = openDatabase(engine, paths[len(paths)-1], true); err == nil {
+		if err = stopped.readLog(groupPath, groupID); err != nil {
+			stopped.Close()
+		}
+	}
+	if errors.Is(err, errCorrupt) {
+		err = fmt.Errorf("%w: %w", ErrNoRecords, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return stopped, nil
+}
+
+func (s *Stopped) readLog(groupPath, groupID string) (err error) {
+	if s.stored, err = readPosition(s.database, groupID); err != nil {
+		return err
+	}
+	s.Position = s.stored
+	if _, err := replica.Replay(groupPath, logReader{s}, nil); err != nil && !errors.Is(err, replica.ErrNoLog) {
+		return err
+	}
+	return nil
+}
+
+// logReader is a replica.StateMachine that collects the entries that continue a stopped database.
+type logReader struct {
+	*Stopped
+}
+
+func (r logReader) Apply(proposals [][]byte) error {
+	for _, data := range proposals {
+		entry := &wire.RecordEntry{}
+		if err := entry.UnmarshalVT(data); err != nil {
+			return err
+		}
+		if entry.Number == r.Position.EntryCount+1 {
+			r.entries, r.Position = append(r.entries, data), newPosition(r.Position.GroupId, entry.Number)
+		}
+	}
+	return nil
+}
+
+func (logReader) Snapshot() func(io.Writer) error { return nil }
+func (logReader) Restore(io.Reader) error         { return nil }
+
+// Export is as for a running Store. It fails if it meets a corrupt block.
+func (s *Stopped) Export(output io.Writer) error {
+	writer := newExportWriter(output)
+	if err := writer.writeState(s.database, s.stored); err != nil {
+		return err
+	}
+	for _, data := range s.entries {
+		if err := writer.writeEntry(data); err != nil {
+			return err
+		}
+	}
+	return writer.writeEnd(s.Position)
+}
+
+// Close releases the directory.
+func (s *Stopped) Close() {
+	s.database.release()
+}
