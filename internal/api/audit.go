@@ -42,7 +42,7 @@ func (s *server) listAuditEntries(ctx context.Context, caller *wire.Token, input
 	}
 	page := client.AuditPage{Entries: convertAll(result.AuditEntries, convertAuditEntry), Gaps: convertAll(result.AuditGaps, convertAuditGap)}
 	if result.Truncated {
-		page.NextBefore = page.Entries[len(page.Entries)-1].Number
+		page.NextBefore = result.LastScannedAuditNumber
 	}
 	return &output[client.AuditPage]{page}, nil
 }
@@ -63,13 +63,13 @@ func (s *server) exportAuditEntries(ctx context.Context, caller *wire.Token, inp
 		NextAfter: result.LatestAuditNumber, HasMore: result.Truncated,
 	}
 	if result.Truncated {
-		page.NextAfter = page.Entries[len(page.Entries)-1].Number
+		page.NextAfter = result.LastScannedAuditNumber
 	}
 	return &output[client.AuditExportPage]{page}, nil
 }
 
 func convertAuditGap(gap *wire.AuditGap) client.AuditGap {
-	return client.AuditGap{Tier: gap.Tier, ThroughNumber: gap.Number, ThroughTime: time.UnixMicro(gap.UnixMicros).UTC()}
+	return client.AuditGap{Tier: gap.Tier, AfterNumber: gap.AfterNumber, ThroughNumber: gap.Number, ThroughTime: time.UnixMicro(gap.UnixMicros).UTC()}
 }
 
 func convertAuditEntry(entry *wire.AuditEntry) client.AuditEntry {

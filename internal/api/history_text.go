@@ -18,7 +18,7 @@ const maxNamedCount = 5
 var gapCauses = map[wire.CapGap_Cause]struct{ name, detail string }{
 	wire.CapGap_CAUSE_NO_OWNER:           {"no_owner", "No controller observed the depot."},
 	wire.CapGap_CAUSE_NO_STORE:           {"no_store_majority", "A controller had no contact with a majority of the store, or that majority saved nothing."},
-	wire.CapGap_CAUSE_UNREPORTED:         {"unreported", "The depot's controller has not reported on this time yet."},
+	wire.CapGap_CAUSE_UNREPORTED:         {"unreported", "The depot's controller did not report on this time within 5 s."},
 	wire.CapGap_CAUSE_DISPLACED:          {"displaced", "More rules were exceeded at once than a controller reports."},
 	wire.CapGap_CAUSE_RESTORED:           {"restored", "The store was restored from a state before this time."},
 	wire.CapGap_CAUSE_UNCONFIRMED_LIMITS: {"unconfirmed_limits", "The chargers' limits were not confirmed, and what was known of them did not show that the cap held."},
@@ -43,7 +43,7 @@ func getCapState(interval *caphistory.Interval) client.CapState {
 		return client.CapGap
 	case interval.Excess != nil:
 		return client.CapExceeded
-	case interval.Period.BriefExcessCount > 0:
+	case interval.Period.BriefExcessCount > 0 || interval.LacksBriefExcesses:
 		return client.CapBrieflyExceeded
 	}
 	return client.CapEnforced
@@ -81,6 +81,9 @@ func convertCapInterval(interval caphistory.Interval) client.CapInterval {
 		}
 		converted.BriefExcesses = &brief
 		converted.Detail = fmt.Sprintf("Enforced, apart from excesses of less than a second: %d, of %.0f ms in all.", brief.Count, brief.TotalMs)
+		if interval.LacksBriefExcesses {
+			converted.Detail = "Enforced, apart from any excesses of less than a second, whose records the store no longer has."
+		}
 	}
 	return converted
 }
@@ -88,7 +91,7 @@ func convertCapInterval(interval caphistory.Interval) client.CapInterval {
 func convertCapExcess(excess *wire.CapExcess, rule *wire.Rule) *client.CapExcess {
 	converted := &client.CapExcess{
 		Circuit: excess.CircuitId, CapAmps: excess.CapAmps, Amps: excess.ExcessAmps, OmittedChargerCount: int(excess.OmittedChargerCount),
-		BaseLoadAmps: excess.BaseLoadAmps, BaseLoadSource: excess.BaseLoadSource, Total: convertTotalExcess(excess.Total),
+		BaseLoadAmps: excess.BaseLoadAmps, BaseLoadSource: excess.BaseLoadSource, UnconfirmedAmps: excess.UnconfirmedAmps, Total: convertTotalExcess(excess.Total),
 		Chargers: convertAll(excess.Chargers, func(charger *wire.ExcessCharger) client.ExcessCharger {
 			return client.ExcessCharger{
 				Charger: charger.Id, ExposureAmps: charger.ExposureAmps, ExcessAmps: charger.ExcessAmps,
@@ -111,6 +114,8 @@ func describeCaps(period *wire.CapPeriod) string {
 		each = " in each depot"
 	}
 	switch {
+	case period.IsRun() && period.VersionCount == 0:
+		return "no longer on record"
 	case period.IsRun() && period.LowestAmps != nil:
 		return fmt.Sprintf("%d to %d A%s (%d versions)", *period.LowestAmps, *period.HighestAmps, each, period.VersionCount)
 	case period.IsRun():
@@ -168,6 +173,9 @@ func describeExcess(excess *client.CapExcess) string {
 		text += " on the charger."
 	default:
 		text = fmt.Sprintf("Up to %d A in all above the chargers' cap of %d A.", excess.Amps, excess.CapAmps)
+	}
+	if excess.UnconfirmedAmps > 0 {
+		text += fmt.Sprintf(" Of that, %d A is an upper bound that chargers have not confirmed.", excess.UnconfirmedAmps)
 	}
 	return text + describeBaseLoadPart(excess) + formatNames(" Not cut: ", excess.OmittedChargerCount, convertAll(excess.Chargers, describeExcessCharger))
 }

@@ -24,11 +24,13 @@ func (s *server) listShortfalls(ctx context.Context, caller *wire.Token, input *
 	if _, err := time.Parse(time.DateOnly, input.Night); err != nil && input.Night != "" {
 		return nil, newFieldProblem(http.StatusUnprocessableEntity, "night", input.Night, "must be a date such as 2027-01-07")
 	}
-	result, err := s.readStore(ctx, caller, &wire.Read{Query: &wire.Read_Shortfalls{Shortfalls: &wire.ShortfallFilter{DepotId: input.Depot}}})
+	now := time.Now()
+	filter := &wire.ShortfallFilter{DepotId: input.Depot, Night: input.Night, UnixMicros: now.UnixMicro()}
+	result, err := s.readStore(ctx, caller, &wire.Read{Query: &wire.Read_Shortfalls{Shortfalls: filter}})
 	if err != nil {
 		return nil, err
 	}
-	list, now := client.ShortfallList{Shortfalls: []client.Shortfall{}, Nights: []client.DepotNight{}}, time.Now()
+	list := client.ShortfallList{Shortfalls: []client.Shortfall{}, Nights: []client.DepotNight{}}
 	for _, depot := range result.Shortfalls {
 		night, totals := findNight(depot, input.Night, now)
 		list.Nights = append(list.Nights, night)
@@ -53,7 +55,7 @@ func (s *server) listShortfalls(ctx context.Context, caller *wire.Token, input *
 	return &output[client.ShortfallList]{list}, nil
 }
 
-// findNight takes an empty date for the latest night that has begun in the depot.
+// findNight takes a depot with only that night's totals, and an empty date for the latest night that has begun in the depot.
 func findNight(depot *wire.DepotShortfalls, date string, now time.Time) (client.DepotNight, []*wire.Shortfall) {
 	location := caphistory.LoadLocation(depot.TimeZone)
 	latestDate, _ := caphistory.FindNight(now.In(location))
@@ -61,12 +63,7 @@ func findNight(depot *wire.DepotShortfalls, date string, now time.Time) (client.
 	day, _ := time.Parse(time.DateOnly, night.Night) // The caller has checked it.
 	night.Start = time.Date(day.Year(), day.Month(), day.Day(), caphistory.NightStartHour, 0, 0, 0, location)
 	night.End = clampTime(time.Date(day.Year(), day.Month(), day.Day()+1, caphistory.NightEndHour, 0, 0, 0, location))
-	var sum *wire.ShortfallList
-	for _, totals := range depot.Nights {
-		if totals.Date == night.Night {
-			sum = caphistory.SumShortfalls(totals)
-		}
-	}
+	sum := caphistory.SumShortfalls(depot.Nights...)
 	elapsed := min(night.End.Sub(night.Start), now.Sub(night.Start))
 	night.MissingSeconds = uint32(max(elapsed.Seconds()-float64(sum.GetObservedSeconds()), 0))
 	night.IsTruncated = len(sum.GetChargers()) >= caphistory.MaxShortfallCount

@@ -42,10 +42,12 @@ type AuditExportPage struct {
 	HasMore   bool   `json:"has_more"`
 }
 
-// AuditGap says that the store no longer has the entries of a tier up to and
-// including ThroughNumber.
+// AuditGap says that the store does not have the entries of a tier above AfterNumber,
+// up to and including ThroughNumber.
 type AuditGap struct {
-	Tier          string    `json:"tier"`
+	Tier string `json:"tier"`
+	// AfterNumber is 0 unless the store has earlier entries of the tier.
+	AfterNumber   uint64    `json:"after_number,omitempty"`
 	ThroughNumber uint64    `json:"through_number"`
 	ThroughTime   time.Time `json:"through_time"`
 }
@@ -92,7 +94,14 @@ func (f *AuditFilter) newQuery(positionName string, position uint64) url.Values 
 
 // ListAuditEntries returns one page of the audit trail, newest first.
 func (c *Client) ListAuditEntries(ctx context.Context, filter AuditFilter) (*AuditPage, error) {
-	return fetchJSON[AuditPage](ctx, c, newGetRequest("/v1/audit", filter.newQuery("before", filter.Before)))
+	for {
+		page, err := fetchJSON[AuditPage](ctx, c, newGetRequest("/v1/audit", filter.newQuery("before", filter.Before)))
+		// The store ends a page early if few entries match.
+		if err != nil || len(page.Entries)+len(page.Gaps) > 0 || page.NextBefore == 0 {
+			return page, err
+		}
+		filter.Before = page.NextBefore
+	}
 }
 
 // AuditExportOptions say where an export starts and ends.
@@ -110,6 +119,7 @@ type AuditExportOptions struct {
 // once. A page lists the gaps that no earlier page has listed. An error of handle
 // ends the export.
 func (c *Client) ExportAuditEntries(ctx context.Context, filter AuditFilter, options AuditExportOptions, handle func(*AuditExportPage) error) error {
+	// A tier's gaps come in the order of their numbers.
 	reportedThrough := map[string]uint64{}
 	for after := options.After; ; {
 		page, err := fetchJSON[AuditExportPage](ctx, c, newGetRequest("/v1/audit:export", filter.newQuery("after", after)))
@@ -121,7 +131,7 @@ func (c *Client) ExportAuditEntries(ctx context.Context, filter AuditFilter, opt
 				options.OnRetry(err)
 			}
 		} else {
-			page.Gaps = slices.DeleteFunc(page.Gaps, func(gap AuditGap) bool { return gap.ThroughNumber == reportedThrough[gap.Tier] })
+			page.Gaps = slices.DeleteFunc(page.Gaps, func(gap AuditGap) bool { return gap.ThroughNumber <= reportedThrough[gap.Tier] })
 			for _, gap := range page.Gaps {
 				reportedThrough[gap.Tier] = gap.ThroughNumber
 			}

@@ -130,6 +130,8 @@ type CapExcess struct {
 	// BaseLoadAmps is the part of CapAmps + Amps that is not chargers. The source is as in BaseLoad.
 	BaseLoadAmps   int32  `json:"base_load_amps,omitempty"`
 	BaseLoadSource string `json:"base_load_source,omitempty"`
+	// UnconfirmedAmps is the part of Amps that is only an upper bound, which chargers have not confirmed.
+	UnconfirmedAmps int32 `json:"unconfirmed_amps,omitempty"`
 	// These two are set as well if the cap that was exceeded is the rule's max_watts.
 	CapWatts int64 `json:"cap_watts,omitempty"`
 	Watts    int64 `json:"watts,omitempty"`

@@ -7,10 +7,22 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/caphistory"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/collection"
+	"github.com/veltra-depots/ampgrant/internal/store/core/facts"
 )
 
 // maxReportAge is the latest time, which no owner need have reported yet.
 const maxReportAge = 5 * time.Second
+
+// factTransferInterval is in commits, so that a history has both stored and queued records.
+const factTransferInterval = 64
+
+// storeFacts copies the state's facts to the record store, and returns what an entry may confirm.
+func (s *store) storeFacts() []*wire.FactPosition {
+	positions, err := s.state.CopyPendingFacts().Flush(&s.records)
+	checkError(err)
+	return positions
+}
 
 // excess is a time in which the devices and the base load exceeded a safety or utility cap by one amount.
 type excess struct {
@@ -41,7 +53,10 @@ func (o *oracle) checkHistory() {
 		return
 	}
 	filter := &wire.CapHistoryFilter{Until: o.store.readWallClock()}
-	result := o.store.state.Read(&wire.Read{TokenId: o.store.tokenID, Query: &wire.Read_CapHistory{CapHistory: filter}}).Decode()
+	view := o.store.state.TakeView(&wire.Read{TokenId: o.store.tokenID, Query: &wire.Read_CapHistory{CapHistory: filter}})
+	view.AdvanceClock(filter.Until + 1) // The store's clock is rounded down.
+	result, err := view.ReadWithRecords(collection.NewReader(&o.store.records, facts.Collection), func() bool { return false })
+	checkError(err)
 	intervals, err := caphistory.BuildTimeline(filter, result.CapHistory.GetRecords(), filter.Until)
 	checkError(err)
 	for _, interval := range intervals {

@@ -10,6 +10,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 	"github.com/veltra-depots/ampgrant/internal/store/core/clockjumps"
+	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state/statetest"
 )
@@ -27,6 +28,8 @@ type store struct {
 	state       *state.State
 	directory   *wire.Directory
 	commitCount int
+	// records is the record store. A restore keeps it, with the facts of the lost entries.
+	records kv.Memory
 	// tokenID is the administrator's token, which each restore replaces.
 	tokenID string
 	// isUnconfirmed is set from a restore until its confirmation.
@@ -259,7 +262,9 @@ func (s *store) commitWrite(write *wire.Write) uint64 {
 
 func (s *store) commit(entry *wire.Entry) *state.Effects {
 	entry.FormatVersion, entry.UnixMicros = state.FormatVersion, s.readWallClock()
-	s.commitCount++
+	if s.commitCount++; s.commitCount%factTransferInterval == 0 {
+		entry.StoredFacts = s.storeFacts()
+	}
 	effects, err := s.state.Apply(entry)
 	checkError(err)
 	for index, stream := range s.sessions {

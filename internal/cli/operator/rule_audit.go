@@ -91,6 +91,9 @@ func (s *session) exportAudit(ctx context.Context, filter client.AuditFilter, op
 }
 
 func describeGap(gap client.AuditGap) string {
+	if gap.AfterNumber != 0 {
+		return fmt.Sprintf("Entries of the %s tier from number %d to %d (%s) are missing.", gap.Tier, gap.AfterNumber+1, gap.ThroughNumber, gap.ThroughTime.Format(time.RFC3339))
+	}
 	return fmt.Sprintf("Entries of the %s tier up to number %d (%s) are no longer kept.", gap.Tier, gap.ThroughNumber, gap.ThroughTime.Format(time.RFC3339))
 }
 

@@ -13,8 +13,6 @@ const (
 	NightStartHour = 18
 	// NightEndHour is on the next day, after the last vehicles have left.
 	NightEndHour = 8
-	// RetainedNightCount lets Monday see the whole weekend.
-	RetainedNightCount = 4
 	// MaxShortfallCount bounds the chargers of one depot and night.
 	MaxShortfallCount = 1000
 )
@@ -44,10 +42,14 @@ func EncodeShortfalls(list *wire.ShortfallList) []byte {
 	return data
 }
 
-// SumShortfalls adds up the epochs of a night. It skips a list that does not decode.
-func SumShortfalls(night *wire.NightTotals) *wire.ShortfallList {
+// SumShortfalls adds up the epochs of nights. It skips a list that does not decode.
+func SumShortfalls(nights ...*wire.NightTotals) *wire.ShortfallList {
+	var lists [][]byte
+	for _, night := range nights {
+		lists = append(lists, night.EarlierShortfalls, night.Shortfalls)
+	}
 	sum, byID := &wire.ShortfallList{}, map[string]*wire.Shortfall{}
-	for _, data := range [][]byte{night.EarlierShortfalls, night.Shortfalls} {
+	for _, data := range lists {
 		var list wire.ShortfallList
 		if list.UnmarshalVT(data) != nil {
 			continue

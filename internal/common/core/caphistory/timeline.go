@@ -16,12 +16,10 @@ const MaxIntervalCount = 1_000_000
 // ErrTooManyIntervals is the error of a timeline above MaxIntervalCount.
 var ErrTooManyIntervals = fmt.Errorf("the history of this period exceeds %d intervals", MaxIntervalCount)
 
-// maxReportDelay is the age of a depot's latest report up to which nothing is wrong.
-const maxReportDelay = 2*HeartbeatPeriod + MaxConfirmationInterval
-
 var (
 	unconfirmedLimitsGap = &wire.CapGap{Cause: wire.CapGap_CAUSE_UNCONFIRMED_LIMITS}
 	unreportedGap        = &wire.CapGap{Cause: wire.CapGap_CAUSE_UNREPORTED}
+	mergedLabelsGap      = &wire.CapGap{Cause: wire.CapGap_CAUSE_DISPLACED, DisplacedClass: wire.CapRecordClass_CAP_RECORD_CLASS_SPAN}
 )
 
 // Interval is a time in which a rule was active in a depot, in one state. It was
@@ -39,12 +37,15 @@ type Interval struct {
 
 	Excess *wire.CapExcess
 	Gap    *wire.CapGap
+	// LacksBriefExcesses is set if the records of the interval's brief excesses have been dropped.
+	LacksBriefExcesses bool
 }
 
 type excessKey struct {
 	depotID, ruleID string
 }
 
+// timelineBuilder has the records of one era.
 type timelineBuilder struct {
 	filter   *wire.CapHistoryFilter
 	now      int64
@@ -52,8 +53,10 @@ type timelineBuilder struct {
 	spans    map[string][]*wire.DepotSpan
 	gaps     map[string][]*wire.CapGap
 	excesses map[excessKey][]*wire.CapExcess
-	// displaced has the gaps of logs that have dropped excesses or gaps.
-	displaced []*wire.CapGap
+	// merged has the records that stand for several brief excesses.
+	merged map[excessKey][]*wire.CapExcess
+	// losses has the gaps of streams that have dropped records.
+	losses []*wire.CapGap
 	// shared has the gaps of all depots: by rule id those of a total, and under "" those of stalled commits.
 	shared    map[string][]*wire.CapGap
 	intervals []Interval
@@ -61,17 +64,42 @@ type timelineBuilder struct {
 
 // BuildTimeline returns the intervals of the store's answer to filter, ordered by start.
 func BuildTimeline(filter *wire.CapHistoryFilter, records [][]byte, now int64) ([]Interval, error) {
-	b := &timelineBuilder{
-		filter: filter, now: now, shared: map[string][]*wire.CapGap{},
-		spans: map[string][]*wire.DepotSpan{}, gaps: map[string][]*wire.CapGap{}, excesses: map[excessKey][]*wire.CapExcess{},
-	}
+	var intervals []Interval
+	var losses []*wire.CapGap
+	builders := map[uint32]*timelineBuilder{}
 	for _, data := range records {
 		var record wire.CapRecord
 		if err := record.UnmarshalVT(data); err != nil {
 			return nil, fmt.Errorf("decode a cap record: %w", err)
 		}
-		b.addRecord(&record)
+		if gap := record.Gap; gap != nil && record.DepotId == "" && gap.RuleId == "" && gap.Cause != wire.CapGap_CAUSE_NO_STORE {
+			if losses = append(losses, gap); !hidesLastingExcesses(gap) {
+				intervals = append(intervals, Interval{Start: max(gap.Start, filter.From), End: min(gap.End, filter.Until), IsClipped: gap.End > filter.Until, Gap: gap})
+			}
+			continue
+		}
+		if builders[record.Era] == nil {
+			builders[record.Era] = &timelineBuilder{
+				filter: filter, now: now, spans: map[string][]*wire.DepotSpan{}, gaps: map[string][]*wire.CapGap{}, shared: map[string][]*wire.CapGap{},
+				excesses: map[excessKey][]*wire.CapExcess{}, merged: map[excessKey][]*wire.CapExcess{},
+			}
+		}
+		builders[record.Era].addRecord(&record)
 	}
+	for _, era := range slices.Sorted(maps.Keys(builders)) {
+		b := builders[era]
+		b.losses, b.intervals = losses, intervals
+		b.addSpans()
+		intervals = b.intervals
+	}
+	if len(intervals) > MaxIntervalCount {
+		return nil, ErrTooManyIntervals
+	}
+	slices.SortStableFunc(intervals, func(a, b Interval) int { return cmp.Compare(a.Start, b.Start) })
+	return intervals, nil
+}
+
+func (b *timelineBuilder) addSpans() {
 	// Starts are rounded down and ends up, so records may overlap. The higher one then counts.
 	for _, excesses := range b.excesses {
 		slices.SortStableFunc(excesses, func(a, b *wire.CapExcess) int {
@@ -87,35 +115,26 @@ func BuildTimeline(filter *wire.CapHistoryFilter, records [][]byte, now int64) (
 			b.addSpan(depotID, span)
 		}
 	}
-	if len(b.intervals) > MaxIntervalCount {
-		return nil, ErrTooManyIntervals
-	}
-	slices.SortStableFunc(b.intervals, func(a, b Interval) int { return cmp.Compare(a.Start, b.Start) })
-	return b.intervals, nil
 }
 
 func (b *timelineBuilder) addRecord(record *wire.CapRecord) {
-	switch {
+	switch key := (excessKey{record.DepotId, record.Excess.GetRuleId()}); {
 	case record.Period != nil:
 		b.periods = append(b.periods, record.Period)
 	case record.Span != nil:
 		b.spans[record.DepotId] = append(b.spans[record.DepotId], record.Span)
+	case record.Excess.GetMergedCount() > 0:
+		b.merged[key] = append(b.merged[key], record.Excess)
 	case record.Excess != nil:
-		key := excessKey{record.DepotId, record.Excess.RuleId}
 		b.excesses[key] = append(b.excesses[key], record.Excess)
 	case record.DepotId != "":
 		b.gaps[record.DepotId] = append(b.gaps[record.DepotId], record.Gap)
-	case record.Gap.RuleId != "" || record.Gap.Cause == wire.CapGap_CAUSE_NO_STORE:
-		b.shared[record.Gap.RuleId] = append(b.shared[record.Gap.RuleId], record.Gap)
-	case hidesExcesses(record.Gap):
-		b.displaced = append(b.displaced, record.Gap)
 	default:
-		gap := record.Gap
-		b.intervals = append(b.intervals, Interval{Start: max(gap.Start, b.filter.From), End: min(gap.End, b.filter.Until), IsClipped: gap.End > b.filter.Until, Gap: gap})
+		b.shared[record.Gap.RuleId] = append(b.shared[record.Gap.RuleId], record.Gap)
 	}
 }
 
-func hidesExcesses(gap *wire.CapGap) bool {
+func hidesLastingExcesses(gap *wire.CapGap) bool {
 	switch gap.DisplacedClass {
 	case wire.CapRecordClass_CAP_RECORD_CLASS_LASTING_EXCESS, wire.CapRecordClass_CAP_RECORD_CLASS_RUN_EXCESS, wire.CapRecordClass_CAP_RECORD_CLASS_GAP:
 		return true
@@ -135,6 +154,10 @@ func (b *timelineBuilder) addSpan(depotID string, span *wire.DepotSpan) {
 		if !IsInScope(period, depotID, span) {
 			continue
 		}
+		var gap *wire.CapGap
+		if slices.ContainsFunc(span.VaryingLabelKeys, func(key string) bool { _, exists := period.Rule.Scope.Labels[key]; return exists }) {
+			gap = mergedLabelsGap
+		}
 		schedule := period.Rule.GetSchedule()
 		// An earlier start lets a window that began just before the filter's keep its first excess.
 		start := max(period.Start, span.Start, b.filter.From-MaxConfirmationInterval.Microseconds())
@@ -146,7 +169,7 @@ func (b *timelineBuilder) addSpan(depotID string, span *wire.DepotSpan) {
 			}
 			if schedule.IsActiveAt(time.UnixMicro(start), location) {
 				startsBySchedule := start > period.Start && !schedule.IsActiveAt(time.UnixMicro(start-1), location)
-				b.addWindow(Interval{Start: start, End: next, DepotID: depotID, TimeZone: span.TimeZone, Period: period}, startsBySchedule)
+				b.addWindow(Interval{Start: start, End: next, DepotID: depotID, TimeZone: span.TimeZone, Period: period, Gap: gap}, startsBySchedule)
 			}
 			start = next
 		}
@@ -156,14 +179,22 @@ func (b *timelineBuilder) addSpan(depotID string, span *wire.DepotSpan) {
 // addWindow divides a time in which the rule was active.
 func (b *timelineBuilder) addWindow(window Interval, startsBySchedule bool) {
 	parts := []Interval{window}
-	for _, ruleID := range []string{"", window.Period.Rule.Id} {
-		for _, gap := range b.shared[ruleID] {
+	// A recorded excess takes precedence over these gaps.
+	for _, gap := range b.gaps[window.DepotID] {
+		if gap.IsLate {
 			parts = overwrite(parts, gap.Start, gap.End, nil, gap)
 		}
 	}
-	for _, gap := range b.displaced {
+	for _, gaps := range [][]*wire.CapGap{b.shared[""], b.shared[window.Period.Rule.Id]} {
+		for _, gap := range gaps {
+			if !gap.IsPending {
+				parts = overwrite(parts, gap.Start, gap.End, nil, gap)
+			}
+		}
+	}
+	for _, gap := range b.losses {
 		isRun := window.Period.IsRun()
-		if (gap.Tier == "" || gap.Tier == window.Period.Rule.Tier) && (isRun || gap.DisplacedClass != wire.CapRecordClass_CAP_RECORD_CLASS_RUN_EXCESS) {
+		if hidesLastingExcesses(gap) && isOfTier(gap, &window) && (isRun || gap.DisplacedClass != wire.CapRecordClass_CAP_RECORD_CLASS_RUN_EXCESS) {
 			parts = overwrite(parts, gap.Start, gap.End, nil, gap)
 		}
 	}
@@ -193,6 +224,9 @@ func (b *timelineBuilder) addWindow(window Interval, startsBySchedule bool) {
 	}
 	// An owner without confirmations judges no expiry, so its excess is no evidence.
 	for _, gap := range b.gaps[window.DepotID] {
+		if gap.IsLate || gap.IsPending {
+			continue
+		}
 		start := gap.Start
 		if mayPrecedeActivation(start) || mayPrecedeCommit(parts, start) {
 			start = min(start, window.Start)
@@ -201,12 +235,78 @@ func (b *timelineBuilder) addWindow(window Interval, startsBySchedule bool) {
 		}
 		parts = overwrite(parts, start, b.getEnd(gap.End), nil, gap)
 	}
-	if last := len(parts) - 1; last > 0 && IsReportPending(parts[last].Gap, b.now) {
-		parts[last-1].IsOngoing, parts = window.End > b.now, parts[:last]
+	b.addParts(b.markBriefExcesses(b.markPendingTime(parts)))
+}
+
+func isOfTier(gap *wire.CapGap, window *Interval) bool {
+	return gap.Tier == "" || gap.Tier == window.Period.Rule.Tier
+}
+
+// markPendingTime marks the time that a report may still cover. Under a total, that of another depot hides only what would be enforced.
+func (b *timelineBuilder) markPendingTime(parts []Interval) []Interval {
+	markGap := func(gap *wire.CapGap, change func(part *Interval)) {
+		parts = changeParts(parts, gap.Start, b.getEnd(gap.End), change)
+		// While the store commits nothing, no report that is on its way reaches this far, and no later one this far back.
+		parts = changeParts(parts, gap.Start+2*MaxReportDelay.Microseconds(), min(b.getEnd(gap.End), b.now-MaxReportDelay.Microseconds()), func(part *Interval) {
+			if part.Gap == gap {
+				part.Gap = &wire.CapGap{Cause: gap.Cause}
+			}
+		})
 	}
+	for _, gap := range b.shared[parts[0].Period.Rule.Id] {
+		if gap.IsPending {
+			markGap(gap, func(part *Interval) {
+				if part.Excess == nil {
+					part.Gap = cmp.Or(part.Gap, gap)
+				}
+			})
+		}
+	}
+	for _, gap := range b.gaps[parts[0].DepotID] {
+		if gap.IsPending {
+			markGap(gap, func(part *Interval) { part.Excess, part.Gap = nil, gap })
+		}
+	}
+	return parts
+}
+
+// markBriefExcesses marks the enforced time whose brief excesses were merged or dropped.
+func (b *timelineBuilder) markBriefExcesses(parts []Interval) []Interval {
+	window := parts[0]
+	for _, depotID := range []string{window.DepotID, ""} {
+		for _, merged := range b.merged[excessKey{depotID, window.Period.Rule.Id}] {
+			if merged.Version < window.Period.FirstVersion || merged.FirstVersion > window.Period.LastVersion {
+				continue
+			}
+			parts = changeParts(parts, merged.Start, merged.End, func(part *Interval) {
+				amps, watts := GetExcessAmounts(merged)
+				period := part.Period.CloneVT()
+				period.BriefExcessCount, period.BriefExcessMicros = period.BriefExcessCount+merged.MergedCount, period.BriefExcessMicros+merged.MergedMicros
+				period.BriefExcessAmps, period.BriefExcessWatts = max(period.BriefExcessAmps, amps), max(period.BriefExcessWatts, watts)
+				part.Period = period
+			})
+		}
+	}
+	for _, gap := range b.losses {
+		class := gap.DisplacedClass
+		if (class == wire.CapRecordClass_CAP_RECORD_CLASS_BRIEF_EXCESS || class == wire.CapRecordClass_CAP_RECORD_CLASS_FREQUENT_EXCESS) && isOfTier(gap, &window) {
+			parts = changeParts(parts, gap.Start, gap.End, func(part *Interval) { part.LacksBriefExcesses = true })
+		}
+	}
+	return parts
+}
+
+// addParts omits the pending time, before which a state of an active rule counts as ongoing.
+func (b *timelineBuilder) addParts(parts []Interval) {
+	last := len(parts) - 1
+	isOngoing := parts[last].End == b.getEnd(0)
+	for last > 0 && parts[last].Gap.GetIsPending() {
+		last--
+	}
+	parts[last].IsOngoing = isOngoing
 	for _, part := range parts {
-		part.IsOngoing, part.IsClipped = part.IsOngoing || part.End > b.now, part.End > b.filter.Until
-		if part.Start, part.End = max(part.Start, b.filter.From), min(part.End, b.filter.Until); part.Start < part.End {
+		part.IsClipped = part.End > b.filter.Until
+		if part.Start, part.End = max(part.Start, b.filter.From), min(part.End, b.filter.Until); part.Start < part.End && !part.Gap.GetIsPending() {
 			b.intervals = append(b.intervals, part)
 		}
 	}
@@ -290,11 +390,6 @@ func (b *timelineBuilder) listExcesses(depotID, ruleID string) []*wire.CapExcess
 	return slices.Concat(excesses, estimates, own)
 }
 
-// IsReportPending reports whether gap is only the time since a healthy depot's last report.
-func IsReportPending(gap *wire.CapGap, now int64) bool {
-	return gap.GetCause() == wire.CapGap_CAUSE_UNREPORTED && now-gap.Start <= maxReportDelay.Microseconds()
-}
-
 // overwrite gives the time from start to end another state. parts are adjacent and in order.
 func overwrite(parts []Interval, start, end int64, excess *wire.CapExcess, gap *wire.CapGap) []Interval {
 	if start, end = max(start, parts[0].Start), min(end, parts[len(parts)-1].End); start >= end {
@@ -308,4 +403,22 @@ func overwrite(parts []Interval, start, end int64, excess *wire.CapExcess, gap *
 	middle.Start, middle.End, middle.Excess, middle.Gap = start, end, excess, gap
 	replacement := slices.DeleteFunc([]Interval{before, middle, after}, func(part Interval) bool { return part.Start == part.End })
 	return slices.Replace(parts, first, last+1, replacement...)
+}
+
+// changeParts splits parts at start and end, and calls change for those in between.
+func changeParts(parts []Interval, start, end int64, change func(part *Interval)) []Interval {
+	for index := 0; index < len(parts) && parts[index].Start < end && start < end; index++ {
+		if part := parts[index]; part.End <= start {
+			continue
+		} else if part.Start < start {
+			parts = slices.Insert(parts, index+1, part)
+			parts[index].End, parts[index+1].Start = start, start
+			continue
+		} else if part.End > end {
+			parts = slices.Insert(parts, index+1, part)
+			parts[index].End, parts[index+1].Start = end, end
+		}
+		change(&parts[index])
+	}
+	return parts
 }

@@ -1,14 +1,17 @@
 package state_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/collection"
+	"github.com/veltra-depots/ampgrant/internal/store/core/facts"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
 
@@ -16,55 +19,99 @@ func readAudit(replica *state.State, tokenID string, filter *wire.AuditFilter) *
 	return replica.TakeView(&wire.Read{TokenId: tokenID, Query: &wire.Read_Audit{Audit: filter}}).Read(func() bool { return false })
 }
 
-// exportAudit returns the numbers of all entries, and the gaps of the first page.
-func exportAudit(replica *state.State) (numbers []uint64, gaps []*wire.AuditGap) {
-	for after := uint64(0); ; after = numbers[len(numbers)-1] {
-		page := readAudit(replica, "viewer", &wire.AuditFilter{AfterNumber: &after, Limit: state.MaxPageSize})
-		if after == 0 {
-			gaps = page.AuditGaps
-		}
+// exportAudit returns the numbers of all entries, and the gaps of all pages.
+func (h *harness) exportAudit() (numbers []uint64, gaps []*wire.AuditGap) {
+	records := collection.NewReader(&h.records, facts.Collection)
+	for after, hasMore := uint64(0), true; hasMore; {
+		read := &wire.Read{TokenId: "viewer", Query: &wire.Read_Audit{Audit: &wire.AuditFilter{AfterNumber: &after, Limit: state.MaxPageSize}}}
+		page, err := h.state.TakeView(read).ReadWithRecords(records, isNeverCanceled)
+		require.NoError(h.t, err)
 		for _, entry := range page.AuditEntries {
 			numbers = append(numbers, entry.Number)
 		}
-		if !page.Truncated {
-			return numbers, gaps
+		for _, gap := range page.AuditGaps {
+			if !slices.ContainsFunc(gaps, gap.EqualVT) {
+				gaps = append(gaps, gap)
+			}
 		}
+		after, hasMore = page.LastScannedAuditNumber, page.Truncated
 	}
+	return numbers, gaps
 }
 
-func TestFloodDisplacesOnlyItsOwnTierAndLeavesAGap(t *testing.T) {
+func (h *harness) readStoredAudit(tokenID string, filter *wire.AuditFilter) *wire.ReadResult {
+	return h.readRecords(&wire.Read{TokenId: tokenID, Query: &wire.Read_Audit{Audit: filter}})
+}
+
+func TestFloodDuringAnOutageOfTheRecordStoreDropsOnlyItsOwnTierAndLeavesAGap(t *testing.T) {
+	const floodCount = 35_000
 	h := newFleetHarness(t)
+	h.requireSaved(newRuleWrite("operator", "stored", newRule("operator", northScope)))
+	h.storeFacts()
 	h.requireSaved(newRuleWrite("safety", "cut", newRule("safety", northScope)))
 	h.requireSaved(newRuleWrite("admin", "cut", newRule("operator", northScope)))
 	h.requireSaved(newRuleWrite("utility", "curtail", newRule("utility", northScope)))
-	beforeFlood := readAudit(h.state, "viewer", nil)
-	assert.Empty(t, beforeFlood.AuditGaps)
+	beforeFlood, gaps := h.exportAudit()
+	assert.Empty(t, gaps)
 	// Long reasons reach the limit in bytes with few entries.
 	verbose := newRule("operator", southScope)
 	verbose.Reason = strings.Repeat("x", 1000)
-	for range 20 {
+	for range floodCount / 1000 {
 		h.requireSaved(newNumberedBatch("operator", "flood", 1000, verbose))
 	}
 
-	restored := restoreCopy(t, h.state.TakeSnapshot())
-	assert.True(t, proto.Equal(decodeSnapshot(t, h.state.TakeSnapshot()), decodeSnapshot(t, restored.TakeSnapshot())))
-	numbers, gaps := exportAudit(restored)
+	queued, queuedGaps := h.exportAudit()
+	h.state = restoreCopy(t, h.state.TakeSnapshot())
+	h.storeFacts()
+	numbers, gaps := h.exportAudit()
+	assert.Equal(t, queued, numbers)
 	require.Len(t, gaps, 1)
+	assert.True(t, gaps[0].EqualVT(queuedGaps[0]))
+	keptCount := len(beforeFlood)
 	assert.Equal(t, "operator", gaps[0].Tier)
-	keptCount := len(beforeFlood.AuditEntries)
-	assert.EqualValues(t, keptCount, numbers[keptCount-1], "all earlier entries are kept")
-	assert.Equal(t, gaps[0].Number+1, numbers[keptCount])
-	assert.Len(t, numbers, keptCount+20_000-(int(gaps[0].Number)-keptCount))
+	assert.Equal(t, beforeFlood, numbers[:keptCount], "all earlier entries are kept")
+	assert.Equal(t, numbers[keptCount-1:keptCount+1], []uint64{gaps[0].AfterNumber, gaps[0].Number + 1})
+	assert.Len(t, numbers, keptCount+floodCount-int(gaps[0].Number-gaps[0].AfterNumber))
 	assert.IsIncreasing(t, numbers)
 
-	assert.Empty(t, readAudit(restored, "viewer", &wire.AuditFilter{AfterNumber: &gaps[0].Number}).AuditGaps, "an export that has the dropped entries")
-	assert.Empty(t, readAudit(restored, "viewer", &wire.AuditFilter{Limit: 1}).AuditGaps, "a page of newer entries")
-	assert.Len(t, readAudit(restored, "viewer", &wire.AuditFilter{RuleId: "flood-000000"}).AuditGaps, 1)
-	safety := readAudit(restored, "viewer", &wire.AuditFilter{Tier: "safety"})
+	assert.Empty(t, h.readStoredAudit("viewer", &wire.AuditFilter{AfterNumber: &gaps[0].Number}).AuditGaps, "an export that has the dropped entries")
+	assert.Empty(t, h.readStoredAudit("viewer", &wire.AuditFilter{Limit: 1}).AuditGaps, "a page of newer entries")
+	assert.Empty(t, h.readStoredAudit("viewer", &wire.AuditFilter{BeforeNumber: gaps[0].AfterNumber}).AuditGaps, "a page of older entries")
+	assert.Len(t, h.readStoredAudit("viewer", &wire.AuditFilter{RuleId: "flood-000000"}).AuditGaps, 1)
+	safety := h.readStoredAudit("viewer", &wire.AuditFilter{Tier: "safety"})
 	assert.Empty(t, safety.AuditGaps)
 	require.Len(t, safety.AuditEntries, 2)
 	assert.Equal(t, []string{"operator", "safety"}, []string{safety.AuditEntries[0].Rule.Tier, safety.AuditEntries[0].PreviousRule.Tier})
-	assert.Equal(t, wire.Refusal_CODE_CONFLICT, readAudit(restored, "viewer", &wire.AuditFilter{AfterNumber: new(uint64(1 << 40))}).Refusal.GetCode())
+	assert.Equal(t, wire.Refusal_CODE_CONFLICT, h.readStoredAudit("viewer", &wire.AuditFilter{AfterNumber: new(uint64(1 << 40))}).Refusal.GetCode())
+}
+
+func TestLimitedTokenSeesAuditEntriesByTheLabelsAndNamesOfTheirTime(t *testing.T) {
+	h := newFleetHarness(t)
+	for _, site := range []string{"north", "south"} {
+		limited := newToken(site, "viewer")
+		limited.Labels = map[string]string{"site": site}
+		h.requireSaved(newTokenWrite(limited))
+	}
+	south := newDepot("south", "s1")
+	south.Labels["feeder"] = "a"
+	h.putDepots(south)
+	for id, scope := range map[string]*wire.Scope{"north": northScope, "south": southScope, "s1": {Charger: "s1"}, "feeder": {Labels: map[string]string{"feeder": "a"}}} {
+		h.requireSaved(newRuleWrite("operator", id, newRule("operator", scope)))
+	}
+
+	// The clock stands still, so only revisions order these changes.
+	south.Labels["site"] = "north"
+	h.requireSaved(allowLoosening(newTopologyWrite([]string{"north"}, south)))
+	h.requireSaved(newRuleWrite("operator", "later", newRule("operator", southScope)))
+
+	require.Equal(t, 1, h.state.GetCounts().DepotCount, "north has drained")
+	for tokenID, expected := range map[string][]string{"north": {"north", "later"}, "south": {"south", "s1", "feeder"}} {
+		var ruleIDs []string
+		for _, entry := range h.readStoredAudit(tokenID, nil).AuditEntries {
+			ruleIDs = append(ruleIDs, entry.SubjectId)
+		}
+		assert.ElementsMatch(t, expected, ruleIDs, tokenID)
+	}
 }
 
 func TestEntriesOfVersion1SurviveLaterFloodsAndShowTheirGap(t *testing.T) {
@@ -85,10 +132,19 @@ func TestEntriesOfVersion1SurviveLaterFloodsAndShowTheirGap(t *testing.T) {
 	require.Len(t, decodeSnapshot(t, replica.TakeSnapshot()).RoutineAuditEntries, 21_000-3*256)
 	applyBatch(state.Version2, "operator", 1_000)
 
-	numbers, gaps := exportAudit(restoreCopy(t, replica.TakeSnapshot()))
+	h.state = restoreCopy(t, replica.TakeSnapshot())
+	numbers, gaps := h.exportAudit()
 	assert.Len(t, numbers, 22_000-3*256)
 	require.Len(t, gaps, 2)
 	assert.Equal(t, []uint64{3 * 256, 3*256 + 1}, []uint64{gaps[0].Number, numbers[0]})
+
+	h.now = time.UnixMicro(0)
+	h.applyEntry(&wire.Entry{})
+	h.storeFacts()
+	require.Empty(t, decodeSnapshot(t, h.state.TakeSnapshot()).AuditEntries)
+	migrated, migratedGaps := h.exportAudit()
+	assert.Equal(t, numbers, migrated)
+	assert.Len(t, migratedGaps, 2)
 }
 
 func TestLimitedTokenDoesNotSeeAPreviousRuleOfAnotherDepot(t *testing.T) {

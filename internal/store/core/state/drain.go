@@ -74,11 +74,11 @@ func (s *State) rebuildDepots(changed *layoutSet) {
 	var remaining []*depotLayout
 	for _, layout := range changed.list {
 		if layout.config == nil && len(layout.slots) == 0 {
-			s.recordLastGap(layout.depot)
+			s.getCapRecorder().EndObservation(layout.depot.id)
 			s.revokeDepot(layout.depot)
 			s.chargers.removeDepot(layout.depot)
 			delete(s.depots, layout.depot.id)
-			s.capHistory.invalidateDepotSpans()
+			s.capChanges.invalidateDepotSpans()
 		} else {
 			remaining = append(remaining, layout)
 		}

@@ -46,6 +46,7 @@ func (s *State) StartGenerationAfter(completeUnixMicros, unixMicros int64, admin
 	lossStart := cmp.Or(s.recovery, &wire.Recovery{RecoveredRevision: s.revision, RecoveredUnixMicros: completeUnixMicros})
 	s.markHeldTotals()
 	s.raiseClusterVersion(FormatVersion)
+	s.skipLostFactNumbers(uint64(unixMicros))
 	s.recovery = &wire.Recovery{
 		TokenId: adminToken.Id, RecoveredRevision: lossStart.RecoveredRevision, RecoveredUnixMicros: lossStart.RecoveredUnixMicros,
 		GenerationRevision: uint64(unixMicros), RevocationRevision: max(lossStart.RecoveredRevision, lossStart.RevocationRevision),
@@ -55,7 +56,6 @@ func (s *State) StartGenerationAfter(completeUnixMicros, unixMicros int64, admin
 	s.tokens[adminToken.Id] = adminToken
 	s.advanceClock(unixMicros, nil)
 	s.revision = uint64(unixMicros)
-	s.audit.latestNumber = max(s.audit.latestNumber, s.revision)
 	clear(s.controllers)
 	s.assumeLostGeneration()
 	for _, depot := range s.sortedDepots {

@@ -15,6 +15,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
+	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state/statetest"
 )
@@ -36,6 +37,9 @@ type harness struct {
 	handleEntry func(*wire.Entry)
 	// omitsRewiringConfirmation makes submitWrite send a topology write as it is.
 	omitsRewiringConfirmation bool
+	// records is the record store, and endedCounts has the ended excesses that each depot has reported.
+	records     kv.Memory
+	endedCounts map[string]uint64
 }
 
 // controllerView is what a controller knows from its session alone.

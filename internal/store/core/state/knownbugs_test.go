@@ -14,22 +14,6 @@ import (
 	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
-func TestHistoryKeepsTheDatesThatAClockRepeats(t *testing.T) {
-	h := newFleetHarness(t)
-	h.requireSaved(newRuleWrite("utility", "curtail", newRule("utility", northScope)))
-	h.now = h.now.Add(time.Hour)
-	h.reportCaps("north", &wire.CapReport{})
-	h.now = h.now.Add(-50 * time.Minute)
-	h.requireSaved(newRuleWrite("utility", "curtail", nil))
-	h.now = h.now.Add(2 * time.Hour)
-
-	var failure error
-	if lines := h.formatTimeline("viewer", &wire.CapHistoryFilter{RuleId: "curtail"}); !slices.Contains(lines, "Jan 7 12:00:00 1h0m0s north enforced") {
-		failure = fmt.Errorf("expected an hour, got %v", lines)
-	}
-	knownbug.ExpectFailure(t, "history-repeated-dates", "10m0s north enforced", failure)
-}
-
 func TestUpgradeRecoversTheVoltageOfARemovedDepotWithoutARecord(t *testing.T) {
 	h := newRemovedDepotHarness(t)
 	h.upgradeFromVersion3(func(snapshot *wire.Snapshot) { snapshot.RemovedElements, snapshot.AuditEntries = nil, nil })

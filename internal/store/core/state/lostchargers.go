@@ -142,7 +142,7 @@ func (m *lostEpochMerge) includeLostDepot(config *wire.Depot) *depotLayout {
 	if isUnknown {
 		layout.removedConfig = config
 		s.configureDepot(layout.depot, nil, nil)
-		s.capHistory.invalidateDepotSpans()
+		s.capChanges.invalidateDepotSpans()
 	}
 	m.markChanged(layout)
 	return layout

@@ -79,11 +79,13 @@ func (s *State) FindAuditedRevocations(backup *State) *wire.Revocations {
 	if backup.IsVersionAtLeast(Version4) {
 		return found
 	}
-	for encoded := range s.audit.listEntries(&wire.AuditFilter{Tier: wire.AuditTierAdmin}) {
-		if !bytes.Contains(encoded, []byte(actionRevokeToken)) {
+	trail := s.audit
+	trail.Migrate()
+	for _, fact := range slices.Backward(trail.GetQueue(wire.AuditTierAdmin).ListFacts()) {
+		if !bytes.Contains(fact.Data, []byte(actionRevokeToken)) {
 			continue
 		}
-		entry := decodeMessage(encoded, &wire.AuditEntry{})
+		entry := decodeMessage(fact.Data, &wire.AuditEntry{})
 		stored := backup.tokens[entry.SubjectId]
 		// An entry without a caller is from a restore, and may repeat the revocation of an earlier token with that id.
 		isLater := entry.Action == actionRevokeToken && entry.TokenId != "" && entry.Version > backup.revision

@@ -55,12 +55,8 @@ func (s *State) Read(read *wire.Read) Answer {
 		result = &wire.ReadResult{Refusal: refusal}
 	case *wire.Read_Devices:
 		result = s.readDevices(caller, query.Devices)
-	case *wire.Read_Audit:
-		result = s.readAudit(caller, query.Audit)
-	case *wire.Read_CapHistory:
-		result = s.readCapHistory(caller, query.CapHistory)
-	case *wire.Read_Shortfalls:
-		result = s.readShortfalls(caller, query.Shortfalls)
+	case *wire.Read_Audit, *wire.Read_CapHistory, *wire.Read_Shortfalls:
+		result = s.readQueuedFacts(caller, read)
 	case *wire.Read_ChargerId:
 		depot, refusal := s.findChargerDepot(caller, query.ChargerId)
 		result = &wire.ReadResult{Refusal: refusal}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/audit"
 )
 
 // A removed depot keeps its circuits, labels, voltage and time zone until it has drained. To its
@@ -108,10 +109,10 @@ func (s *State) recoverRemovedConfigs() {
 	if len(configs) == 0 {
 		return
 	}
-	for data := range s.audit.getLog(wire.AuditTierAdmin).all() {
-		entry := decodeMessage(data, &wire.AuditEntry{})
+	for _, fact := range s.audit.GetQueue(wire.AuditTierAdmin).ListFacts() {
+		entry := decodeMessage(fact.Data, &wire.AuditEntry{})
 		circuitCount := len(entry.PreviousDepot.GetCircuits())
-		if entry.Action == actionDeleteDepot && configs[entry.SubjectId] != nil && circuitCount > 0 && circuitCount < MaxAuditedElementCount {
+		if entry.Action == actionDeleteDepot && configs[entry.SubjectId] != nil && circuitCount > 0 && circuitCount < audit.MaxElementCount {
 			configs[entry.SubjectId] = cloneWithoutChargers(entry.PreviousDepot)
 		}
 	}
@@ -122,8 +123,8 @@ func (s *State) recoverRemovedConfigs() {
 			configs[entry.Id].Labels = labels
 		}
 	}
-	for data := range s.capHistory.getLog(spanClass, false).all() {
-		if record := decodeMessage(data, &wire.CapRecord{}); configs[record.DepotId] != nil {
+	for _, record := range s.capLog.ListLegacySpans() {
+		if configs[record.DepotId] != nil {
 			configs[record.DepotId].Labels, configs[record.DepotId].TimeZone = record.Span.GetLabels(), record.Span.GetTimeZone()
 		}
 	}
@@ -134,6 +135,6 @@ func (s *State) recoverRemovedConfigs() {
 		s.scheduleDepotRules(layout)
 		s.totals.forgetDepotReports(config.Id) // They omit its base load.
 		s.totals.noteTopologyChange()
-		s.capHistory.invalidateDepotSpans()
+		s.capChanges.invalidateDepotSpans()
 	}
 }

@@ -130,8 +130,8 @@ func TestShortfallsOutlastTheRenameOfTheirDepot(t *testing.T) {
 	h.state = restoreCopy(t, h.state.TakeSnapshot())
 
 	assert.Equal(t, []string{"south 2027-01-06"}, listNights())
-	h.setTime("2027-01-12T12:00:00Z")
-	assert.Empty(t, listNights())
+	h.putDepots(newDepot("south"))
+	assert.Equal(t, []string{"south 2027-01-06"}, listNights())
 }
 
 func TestTotalCountsTheBaseLoadOfARemovedDepotUnlessAnotherHasIt(t *testing.T) {

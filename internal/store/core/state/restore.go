@@ -85,8 +85,7 @@ func (s *State) restoreLogs(snapshot *wire.Snapshot) {
 		s.displacedKeys[stored.TokenFingerprint] = displacedKeys{records, stored.MaxCallUnixMicros, stored.MaxAheadCallUnixMicros}
 	}
 	s.forgottenKeys, s.watchedRuleIDs = snapshot.ForgottenKeys, decodeWatchedRuleIDs(snapshot.WatchedRuleIds)
-	s.audit.restore(snapshot)
-	s.capHistory.restore(snapshot)
+	s.restoreFacts(snapshot)
 }
 
 func (t *idempotencyTable) restoreRecords(records, callers []byte) {

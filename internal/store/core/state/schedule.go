@@ -177,7 +177,7 @@ func (s *State) advanceClock(unixMicros int64, offsets []*wire.ZoneOffset) {
 		s.clockJumps.recordStep(previous.unixMicros, s.clock.unixMicros)
 	}
 	if s.clock.unixMicros < previous.unixMicros && s.IsVersionAtLeast(Version3) {
-		s.rewindCapHistory()
+		s.recordStepBack(previous.unixMicros)
 	}
 	dueMicros := s.clock.unixMicros
 	if s.clock.mergeOffsets(offsets, isHeld) {

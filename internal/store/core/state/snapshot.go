@@ -9,6 +9,8 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/audit"
+	"github.com/veltra-depots/ampgrant/internal/store/core/caplog"
 	"github.com/veltra-depots/ampgrant/internal/store/core/packed"
 )
 
@@ -18,11 +20,8 @@ const (
 	depotsField              = 6
 	rulesField               = 7
 	idempotencyField         = 11
-	routineAuditField        = 12
-	criticalAuditField       = 13
 	criticalIdempotencyField = 15
 	utilityIdempotencyField  = 16
-	auditField               = 17
 	readingIdempotencyField  = 19
 	idempotencyCallersField  = 22
 	forgottenKeysField       = 35
@@ -41,8 +40,8 @@ type Snapshot struct {
 	displacedKeys                                        map[uint64]displacedKeys
 	forgottenKeys                                        forgottenKeys
 	watchedRuleIDs                                       watchedRuleIDs
-	audit                                                auditTrail
-	capHistory                                           capHistory
+	audit                                                audit.Trail
+	capLog                                               caplog.Log
 }
 
 // TakeSnapshot copies a header for each depot and for each page of rules. It is not read-only.
@@ -67,7 +66,7 @@ func (s *State) TakeSnapshot() *Snapshot {
 			Nodes:                    s.ListExpectedNodes(),
 			ClockJumpSumMicros:       s.clockJumps.sumMicros,
 			ClockJumpUnixMicros:      s.clockJumps.latestUnixMicros,
-			AuditNumber:              s.audit.latestNumber,
+			AuditNumber:              s.audit.LatestNumber,
 		},
 		depots:                     make([]depot, len(s.sortedDepots)),
 		rules:                      s.rules.byID.Clone(),
@@ -79,7 +78,7 @@ func (s *State) TakeSnapshot() *Snapshot {
 		forgottenKeys:              slices.Clone(s.forgottenKeys),
 		watchedRuleIDs:             maps.Clone(s.watchedRuleIDs),
 		audit:                      s.audit,
-		capHistory:                 s.capHistory.clone(),
+		capLog:                     s.capLog.Clone(),
 	}
 	if s.HasDepotWork() {
 		snapshot.header.DepotWork = &wire.DepotWork{ChangeCounts: s.depotWork}
@@ -128,8 +127,7 @@ func (s *Snapshot) Encode(output io.Writer) error {
 		encoder.writeField(forgottenKeysField, shard)
 	}
 	encoder.writePart(&wire.Snapshot{WatchedRuleIds: s.watchedRuleIDs.encode()})
-	encoder.writeAuditTrail(&s.audit)
-	encoder.writeCapHistory(&s.capHistory)
+	encoder.writeFacts(&s.audit, &s.capLog)
 	return encoder.output.Flush()
 }
 

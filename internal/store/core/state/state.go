@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/audit"
+	"github.com/veltra-depots/ampgrant/internal/store/core/caplog"
 )
 
 // State is the replicated state.
@@ -54,8 +56,9 @@ type State struct {
 	displacedKeys  map[uint64]displacedKeys
 	forgottenKeys  forgottenKeys
 	watchedRuleIDs watchedRuleIDs
-	audit          auditTrail
-	capHistory     capHistory
+	audit          audit.Trail
+	capLog         caplog.Log
+	capChanges     capChanges
 
 	// effects collects the output of the entry that is being applied.
 	effects *Effects
@@ -82,8 +85,8 @@ func New(tokens []*wire.Token) *State {
 		utilityIdempotency:  newIdempotencyTable(RetainedCriticalKeyCount),
 		readingIdempotency:  newIdempotencyTable(RetainedReadingKeyCount),
 		displacedKeys:       map[uint64]displacedKeys{},
-		audit:               newAuditTrail(),
-		capHistory:          newCapHistory(),
+		audit:               audit.NewTrail(),
+		capLog:              caplog.New(),
 	}
 	for _, token := range tokens {
 		state.tokens[token.Id] = token
@@ -105,9 +108,12 @@ func (s *State) Apply(entry *wire.Entry) (*Effects, error) {
 	effects.clockLeadMicros = s.clock.unixMicros - entry.UnixMicros
 	s.startCapHistory()
 	if isRaisedToVersion4 {
-		s.migrateCapScopes()
+		s.getCapRecorder().MigrateScopes()
 	}
-	s.recordCommitStall(entry.CommitStall)
+	if entry.CommitStall != nil {
+		s.getCapRecorder().RecordCommitStall(entry.CommitStall)
+	}
+	s.ConfirmFacts(entry.StoredFacts)
 	s.recordRecoveryUse(entry)
 	for index, write := range entry.Writes {
 		effects.Results[index] = s.applyClientWrite(write)

@@ -41,9 +41,13 @@ func (s *State) IsVersionAtLeast(version uint32) bool {
 // of the stored state belongs here.
 func (s *State) raiseClusterVersion(version uint32) {
 	reachesVersion4 := s.clusterVersion < Version4 && version >= Version4
+	reachesVersion5 := s.clusterVersion < Version5 && version >= Version5
 	if s.clusterVersion = max(s.clusterVersion, version); reachesVersion4 {
 		s.recoverRemovedConfigs()
 		s.recoverForeignSlots()
+	}
+	if reachesVersion5 {
+		s.migrateFacts()
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/caplog"
 )
 
 // View is a copy of the state for one query or dry run. It shares all large
@@ -44,13 +45,14 @@ func (s *State) TakeView(read *wire.Read) *View {
 	copied.tokens, copied.controllers = maps.Clone(s.tokens), maps.Clone(s.controllers)
 	// Sharing costs the State a copy of each page or depot that it writes next, so the
 	// frequent queries share only what they read.
-	isTopologyOrAudit := read.GetTopology() != nil || read.GetAudit() != nil || read.GetShortfalls() != nil
+	// A migration of old records reads the rules.
+	isTopologyOrAudit := read.GetTopology() != nil || s.IsVersionAtLeast(Version5) && (read.GetAudit() != nil || read.GetShortfalls() != nil)
 	isAboutRules := read.GetRuleId() != "" || read.GetRules() != nil || read.GetCapHistory() != nil || read.GetDryRun().GetRules() != nil
 	if copied.rules = (ruleSet{}); !isTopologyOrAudit {
 		copied.rules = s.rules.clone()
 	}
-	if copied.capHistory = (capHistory{}); read.GetCapHistory() != nil || read.GetShortfalls() != nil {
-		copied.capHistory = s.capHistory.clone()
+	if copied.capLog = (caplog.Log{}); NeedsRecords(read) {
+		copied.capLog = s.capLog.Clone()
 	}
 	if copied.removedBindings = nil; !isTopologyOrAudit && !isAboutRules {
 		copied.removedBindings = maps.Clone(s.removedBindings)

@@ -11,22 +11,65 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/caphistory"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/collection"
+	"github.com/veltra-depots/ampgrant/internal/store/core/facts"
+	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
 
-// reportCaps sends report as the depot's owner, which has observed it until now.
-func (h *harness) reportCaps(depotID string, report *wire.CapReport) {
+// buildReportWrite completes report as the depot's owner, which has observed it until now.
+func (h *harness) buildReportWrite(depotID string, report *wire.CapReport) *wire.DepotWrite {
 	view := h.getDepot(depotID)
-	report.ObservedUntil = h.now.UnixMicro()
-	h.applyEntry(&wire.Entry{DepotWrites: []*wire.DepotWrite{{
-		DepotId: depotID, Epoch: view.epoch, LayoutRevision: view.getLayoutRevision(), Number: view.writeNumber + 1, CapReport: report,
-	}}})
+	if h.endedCounts == nil {
+		h.endedCounts = map[string]uint64{}
+	}
+	report.ObservedUntil, h.endedCounts[depotID] = h.now.UnixMicro(), report.EndedCount
+	return &wire.DepotWrite{DepotId: depotID, Epoch: view.epoch, LayoutRevision: view.getLayoutRevision(), Number: view.writeNumber + 1, CapReport: report}
+}
+
+func (h *harness) reportCaps(depotID string, report *wire.CapReport) {
+	h.applyEntry(&wire.Entry{DepotWrites: []*wire.DepotWrite{h.buildReportWrite(depotID, report)}})
+}
+
+// observeFor lets duration pass, and reports it in time as the owner of each depot.
+func (h *harness) observeFor(duration time.Duration, depotIDs ...string) {
+	for ; duration > 0; duration -= caphistory.MaxReportDelay {
+		h.now = h.now.Add(min(duration, caphistory.MaxReportDelay))
+		entry := &wire.Entry{}
+		for _, id := range depotIDs {
+			entry.DepotWrites = append(entry.DepotWrites, h.buildReportWrite(id, &wire.CapReport{EndedCount: h.endedCounts[id]}))
+		}
+		h.applyEntry(entry)
+	}
+}
+
+// storeFacts does what the leader does with the queued facts. It returns a reader of the record store.
+func (h *harness) storeFacts() kv.Reader {
+	positions, err := h.state.CopyPendingFacts().Flush(&h.records)
+	require.NoError(h.t, err)
+	h.state.ConfirmFacts(positions)
+	return collection.NewReader(&h.records, facts.Collection)
+}
+
+// readRecords answers from a restored snapshot, and requires the same answer before and after the queued facts are stored.
+func (h *harness) readRecords(read *wire.Read) *wire.ReadResult {
+	h.t.Helper()
+	readCopy := func(records kv.Reader) *wire.ReadResult {
+		view := restoreCopy(h.t, h.state.TakeSnapshot()).TakeView(read)
+		view.AdvanceClock(h.now.UnixMicro())
+		result, err := view.ReadWithRecords(records, isNeverCanceled)
+		require.NoError(h.t, err)
+		return result
+	}
+	queued := readCopy(collection.NewReader(&h.records, facts.Collection))
+	stored := readCopy(h.storeFacts())
+	require.Equal(h.t, queued.SizeVT(), stored.SizeVT(), "the answer has changed as its records were stored")
+	return stored
 }
 
 func (h *harness) readHistory(tokenID string, filter *wire.CapHistoryFilter) *wire.ReadResult {
 	filter.Until = h.now.UnixMicro()
-	read := &wire.Read{TokenId: tokenID, Query: &wire.Read_CapHistory{CapHistory: filter}}
-	return restoreCopy(h.t, h.state.TakeSnapshot()).TakeView(read).Read(func() bool { return false })
+	return h.readRecords(&wire.Read{TokenId: tokenID, Query: &wire.Read_CapHistory{CapHistory: filter}})
 }
 
 // formatTimeline returns a line for each interval, read from a restored snapshot.
@@ -60,29 +103,28 @@ func (h *harness) newExcess(ruleID string, version uint64, duration time.Duratio
 func TestHistoryCountsARepeatedReportOnceAndEndsAnOpenExcessAtATakeover(t *testing.T) {
 	h := newFleetHarness(t)
 	version := h.requireSaved(newRuleWrite("utility", "curtail", newRule("utility", northScope)))
-	h.now = h.now.Add(10 * time.Second)
+	h.observeFor(10*time.Second, "north")
 	// The owner learned of the rule half a second after it was saved.
 	ended := h.newExcess("curtail", version, 9500*time.Millisecond)
 	h.reportCaps("north", &wire.CapReport{EndedExcesses: []*wire.CapExcess{ended}, EndedCount: 1})
-	h.now = h.now.Add(20 * time.Second)
+	h.observeFor(20*time.Second, "north")
 	open := h.newExcess("curtail", version, 5*time.Second)
 	open.End = 0
 	h.reportCaps("north", &wire.CapReport{EndedExcesses: []*wire.CapExcess{ended}, EndedCount: 1, OpenExcesses: []*wire.CapExcess{open}})
 	h.now = h.now.Add(time.Minute)
-	expected := []string{"Jan 7 12:00:00 10s north 140 A over", "Jan 7 12:00:10 15s north enforced", "Jan 7 12:00:25 5s north 140 A over", "Jan 7 12:00:30 1m0s north UNREPORTED"}
+	expected := []string{"Jan 7 12:00:00 10s north 140 A over", "Jan 7 12:00:10 15s north enforced", "Jan 7 12:00:25 5s north 140 A over", "Jan 7 12:00:30 55s north UNREPORTED"}
 	assert.Equal(t, expected, h.formatTimeline("viewer", &wire.CapHistoryFilter{RuleId: "curtail"}))
 
 	h.connectController("a", 2)
-	observedFrom := h.now.UnixMicro()
-	h.now = h.now.Add(time.Minute)
-	h.reportCaps("north", &wire.CapReport{ObservedFrom: observedFrom})
+	h.reportCaps("north", &wire.CapReport{ObservedFrom: h.now.UnixMicro()})
+	h.observeFor(time.Minute, "north")
 	h.requireSaved(newRuleWrite("utility", "curtail", nil))
 	h.now = h.now.Add(time.Hour)
 	expected = append(expected[:3], "Jan 7 12:00:30 1m0s north NO_OWNER", "Jan 7 12:01:30 1m0s north enforced")
 	assert.Equal(t, expected, h.formatTimeline("viewer", &wire.CapHistoryFilter{DepotId: "north"}))
 	excessCount := 0
-	for _, record := range decodeSnapshot(t, h.state.TakeSnapshot()).CapRecords {
-		if record.Excess != nil {
+	for _, data := range h.readHistory("viewer", &wire.CapHistoryFilter{DepotId: "north"}).CapHistory.Records {
+		if facts.MustDecode(data, &wire.CapRecord{}).Excess != nil {
 			excessCount++
 		}
 	}
@@ -99,13 +141,11 @@ func TestHistoryFollowsADepotsLabelsTimeZoneAndTokens(t *testing.T) {
 	h.requireSaved(newRuleWrite("utility", "evening", rule))
 	assert.Equal(t, wire.Refusal_CODE_NOT_FOUND, h.readHistory("limited", &wire.CapHistoryFilter{RuleId: "evening"}).Refusal.GetCode())
 
-	h.now = h.now.Add(24 * time.Hour)
+	h.observeFor(24*time.Hour, "north", "south")
 	south := newDepot("south", "s1")
 	south.Labels, south.TimeZone = map[string]string{"site": "north"}, "Europe/Berlin"
 	h.putDepots(south)
-	h.now = h.now.Add(24 * time.Hour)
-	h.reportCaps("north", &wire.CapReport{})
-	h.reportCaps("south", &wire.CapReport{})
+	h.observeFor(24*time.Hour, "north", "south")
 	expected := []string{"Jan 7 17:00:00 2h0m0s north enforced", "Jan 8 16:00:00 2h0m0s south enforced", "Jan 8 17:00:00 2h0m0s north enforced"}
 	assert.Equal(t, expected, h.formatTimeline("viewer", &wire.CapHistoryFilter{RuleId: "evening"}))
 	assert.Equal(t, expected[1:2], h.formatTimeline("limited", &wire.CapHistoryFilter{RuleId: "evening"}))
@@ -118,7 +158,8 @@ func TestRuleThatChangesConstantlyAddsNoRecordsAndKeepsALastingVersion(t *testin
 	changeRule := func(count int) {
 		for range count {
 			version := h.requireSaved(newRuleWrite("utility", "churn", newRule("utility", northScope)))
-			h.now, endedCount = h.now.Add(time.Minute), endedCount+1
+			h.observeFor(time.Minute, "north")
+			endedCount++
 			h.reportCaps("north", &wire.CapReport{EndedExcesses: []*wire.CapExcess{h.newExcess("churn", version, 10*time.Millisecond)}, EndedCount: endedCount})
 		}
 	}
@@ -128,76 +169,11 @@ func TestRuleThatChangesConstantlyAddsNoRecordsAndKeepsALastingVersion(t *testin
 	assert.Len(t, decodeSnapshot(t, h.state.TakeSnapshot()).CapRecords, recordCount)
 
 	h.requireSaved(newRuleWrite("utility", "churn", newRule("utility", northScope)))
-	h.now = h.now.Add(2 * time.Hour)
+	h.observeFor(2*time.Hour, "north")
 	changeRule(1)
 	lines := h.formatTimeline("viewer", &wire.CapHistoryFilter{RuleId: "churn"})
 	assert.Contains(t, lines, "Jan 7 12:20:00 18h0m0s north 1081 versions, 1080 brief")
 	assert.Contains(t, lines, "Jan 8 06:20:00 2h0m0s north enforced")
-}
-
-func TestFloodOfRulesDisplacesOnlyItsOwnTierAndClassAndLeavesAGap(t *testing.T) {
-	h := newFleetHarness(t)
-	saveRuleFor := func(tier, id string, duration time.Duration) {
-		h.requireSaved(newRuleWrite(tier, id, newRule(tier, northScope)))
-		h.now = h.now.Add(duration)
-		h.requireSaved(newRuleWrite(tier, id, nil))
-	}
-	saveRuleFor("safety", "brief-safety", time.Minute)
-	saveRuleFor("utility", "lasting", time.Hour)
-	saveRuleFor("utility", "brief", time.Minute)
-	// Long reasons reach the limit in bytes with few records.
-	verbose := newRule("utility", southScope)
-	verbose.Reason = strings.Repeat("x", 1000)
-	for range 6 {
-		h.requireSaved(newNumberedBatch("utility", "flood", 1000, verbose))
-		h.now = h.now.Add(time.Second)
-		h.requireSaved(newNumberedBatch("utility", "flood", 1000, nil))
-	}
-	h.reportCaps("north", &wire.CapReport{})
-	assert.Equal(t, []string{"Jan 7 12:00:00 1m0s north enforced"}, h.formatTimeline("viewer", &wire.CapHistoryFilter{RuleId: "brief-safety"}))
-	assert.Equal(t, []string{"DISPLACED", "Jan 7 12:01:00 1h0m0s north enforced"}, h.formatTimeline("viewer", &wire.CapHistoryFilter{RuleId: "lasting"}))
-	assert.Equal(t, []string{"DISPLACED"}, h.formatTimeline("viewer", &wire.CapHistoryFilter{RuleId: "brief"}))
-}
-
-func TestHistoryKeepsNinetyDaysOfTwoDailyCurtailmentsInFourHundredDepots(t *testing.T) {
-	const depotCount, curtailmentCount = 400, 180
-	h := newHarness(t)
-	owner := h.connectController("a", 1)
-	h.putDepots(newFleet(depotCount, 1)...)
-	owner.isConnected = false
-	for number := range uint64(curtailmentCount) {
-		var puts, deletes []*wire.RuleOperation
-		for depotID := range owner.depots {
-			rule := newRule("utility", &wire.Scope{Depot: depotID})
-			rule.Reason = "Demand response event of the grid operator"
-			id := fmt.Sprintf("curtail-%s-%d", depotID, number)
-			puts, deletes = append(puts, &wire.RuleOperation{Id: id, Rule: rule}), append(deletes, &wire.RuleOperation{Id: id})
-		}
-		version := h.requireSaved(newBatch("utility", puts...))
-		h.now = h.now.Add(20 * time.Millisecond)
-		reports := &wire.Entry{}
-		for _, put := range puts {
-			view := owner.depots[put.Rule.Scope.Depot]
-			excess := h.newExcess(put.Id, version, 10*time.Millisecond)
-			excess.CircuitId, excess.CapAmps = "transformer", 100
-			reports.DepotWrites = append(reports.DepotWrites, &wire.DepotWrite{
-				DepotId: put.Rule.Scope.Depot, Epoch: view.epoch, LayoutRevision: view.getLayoutRevision(), Number: number + 1,
-				CapReport: &wire.CapReport{ObservedUntil: h.now.UnixMicro(), EndedExcesses: []*wire.CapExcess{excess}, EndedCount: number + 1},
-			})
-		}
-		h.applyEntry(reports)
-		h.now = h.now.Add(2 * time.Hour)
-		h.requireSaved(newBatch("utility", deletes...))
-		h.now = h.now.Add(10 * time.Hour)
-	}
-	snapshot := decodeSnapshot(t, h.state.TakeSnapshot())
-	assert.Empty(t, snapshot.CapHistory.Displaced)
-	assert.Len(t, snapshot.CapRecords, 2*depotCount*curtailmentCount)
-	sizeBytes := map[wire.CapRecordClass]int{}
-	for _, record := range snapshot.CapRecords {
-		sizeBytes[record.Class] += record.SizeVT()
-	}
-	t.Log(sizeBytes)
 }
 
 func TestUpgradeStartsTheHistoryAndARestoreLeavesAGap(t *testing.T) {
@@ -220,7 +196,7 @@ func TestBriefEstimateUnderARuleThatChangesConstantlyIsAGap(t *testing.T) {
 	var version uint64
 	for range 100 {
 		version = h.requireSaved(newRuleWrite("utility", "churn", newRule("utility", northScope)))
-		h.now = h.now.Add(time.Minute)
+		h.observeFor(time.Minute, "north")
 	}
 	estimate := h.newExcess("churn", version, 10*time.Millisecond)
 	estimate.IsEstimate = true
@@ -256,13 +232,66 @@ func TestHistoryHasARuleThatWasSavedWhileTheClockWasAhead(t *testing.T) {
 	h.reportCaps("north", &wire.CapReport{})
 	h.now = h.now.Add(-24 * time.Hour)
 	h.applyEntry(&wire.Entry{})
-	h.now = h.now.Add(time.Minute)
-	filter := &wire.CapHistoryFilter{RuleId: "curtail"}
-	assert.Equal(t, []string{"Jan 7 12:00:00 1m0s north UNREPORTED"}, h.formatTimeline("viewer", filter))
-
-	h.reportCaps("north", &wire.CapReport{})
+	h.observeFor(time.Minute, "north")
 	h.requireSaved(newRuleWrite("utility", "curtail", nil))
-	assert.Equal(t, []string{"Jan 7 12:00:00 1m0s north enforced"}, h.formatTimeline("viewer", filter))
+	assert.Equal(t, []string{"Jan 7 12:00:00 1m0s north enforced"}, h.formatTimeline("viewer", &wire.CapHistoryFilter{RuleId: "curtail"}))
+}
+
+func TestHistoryKeepsTheDatesThatAClockRepeats(t *testing.T) {
+	h := newFleetHarness(t)
+	version := h.requireSaved(newRuleWrite("utility", "curtail", newRule("utility", northScope)))
+	h.observeFor(time.Hour, "north")
+	h.now = h.now.Add(-50 * time.Minute)
+	h.applyEntry(&wire.Entry{})
+	h.observeFor(time.Minute, "north")
+	h.reportCaps("north", &wire.CapReport{EndedExcesses: []*wire.CapExcess{h.newExcess("curtail", version, 10*time.Second)}, EndedCount: 1})
+	h.requireSaved(newRuleWrite("utility", "curtail", nil))
+	h.now = h.now.Add(2 * time.Hour)
+
+	expected := []string{"Jan 7 12:00:00 1h0m0s north enforced", "Jan 7 12:10:00 50s north enforced", "Jan 7 12:10:50 10s north 140 A over"}
+	assert.Equal(t, expected, h.formatTimeline("viewer", &wire.CapHistoryFilter{RuleId: "curtail"}))
+}
+
+func TestGapNeverTurnsIntoEnforcedTime(t *testing.T) {
+	for name, hasTakeover := range map[string]bool{"late report": false, "first report of a new owner": true} {
+		t.Run(name, func(t *testing.T) {
+			h, filter := newFleetHarness(t), &wire.CapHistoryFilter{RuleId: "curtail"}
+			h.requireSaved(newRuleWrite("utility", "curtail", newRule("utility", northScope)))
+			assert.Empty(t, h.formatTimeline("viewer", filter), "the first report may still come")
+			h.observeFor(10*time.Second, "north")
+			report, cause := &wire.CapReport{}, "UNREPORTED"
+			if h.now = h.now.Add(18 * time.Second); hasTakeover {
+				h.connectController("a", 2)
+				report.ObservedFrom, cause = h.now.UnixMicro(), "NO_OWNER"
+			}
+			h.now = h.now.Add(2 * time.Second)
+			assert.Equal(t, []string{"Jan 7 12:00:00 10s north enforced", "Jan 7 12:00:10 15s north " + cause}, h.formatTimeline("viewer", filter))
+
+			h.reportCaps("north", report)
+
+			expected := []string{"Jan 7 12:00:10 15s north UNREPORTED", "Jan 7 12:00:25 5s north enforced"}
+			if hasTakeover {
+				expected = []string{"Jan 7 12:00:10 18s north NO_OWNER", "Jan 7 12:00:28 2s north enforced"}
+			}
+			assert.Equal(t, expected, h.formatTimeline("viewer", filter)[1:])
+		})
+	}
+}
+
+func TestRestoreVoidsTheStoredRecordsOfLostEntries(t *testing.T) {
+	h := newFleetHarness(t)
+	h.requireSaved(newRuleWrite("utility", "curtail", newRule("utility", northScope)))
+	h.observeFor(time.Minute, "north")
+	backup := restoreCopy(t, h.state.TakeSnapshot())
+	h.observeFor(time.Minute, "north")
+	h.requireSaved(newRuleWrite("utility", "curtail", nil))
+	h.storeFacts()
+
+	h.state = backup
+	require.NoError(t, h.state.StartGeneration(h.now.UnixMicro(), newToken("recovery", "admin")))
+
+	expected := []string{"Jan 7 12:00:00 1m0s north enforced", "RESTORED", "Jan 7 12:01:00 1m0s north NO_OWNER"}
+	assert.Equal(t, expected, h.formatTimeline("recovery", &wire.CapHistoryFilter{RuleId: "curtail"}))
 }
 
 // Version 16 is the last with a record of its own, 17 and 18 form the run, and 19 is the current one.

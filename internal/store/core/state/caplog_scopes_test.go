@@ -12,14 +12,6 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
-// observeFor lets duration pass, and reports it as the owner of each depot.
-func (h *harness) observeFor(duration time.Duration, depotIDs ...string) {
-	h.now = h.now.Add(duration)
-	for _, id := range depotIDs {
-		h.reportCaps(id, &wire.CapReport{})
-	}
-}
-
 func (h *harness) createLimitedViewer(depotID string) {
 	limited := newToken(depotID, "viewer")
 	limited.DepotIds = []string{depotID}
@@ -54,7 +46,7 @@ func TestHistoryOfAChargersRuleFollowsItsMovesAndOutlastsItsRemoval(t *testing.T
 	version := h.requireSaved(newRuleWrite("safety", "cable", newRule("safety", &wire.Scope{Charger: "n2"})))
 	h.observeFor(time.Minute, "north", "south")
 	h.putDrainedDepots("n2", newDepot("north", "n1"), newDepot("south", "s1", "n2"))
-	h.observeFor(time.Minute, "north")
+	h.observeFor(time.Minute, "north", "south")
 	h.reportCaps("south", &wire.CapReport{EndedExcesses: []*wire.CapExcess{h.newExcess("cable", version, 10*time.Second)}, EndedCount: 1})
 	h.putDrainedDepots("n2", newDepot("south", "s1"))
 	h.observeFor(time.Minute, "north")
@@ -65,7 +57,8 @@ func TestHistoryOfAChargersRuleFollowsItsMovesAndOutlastsItsRemoval(t *testing.T
 func TestStalledCommitsAreAGapExceptForARecordedExcess(t *testing.T) {
 	h := newFleetHarness(t)
 	version := h.requireSaved(newRuleWrite("utility", "curtail", newRule("utility", northScope)))
-	start := h.now.Add(10 * time.Second)
+	h.observeFor(10*time.Second, "north")
+	start := h.now
 	h.now = start.Add(12 * time.Second)
 	h.applyEntry(&wire.Entry{CommitStall: &wire.CapGap{Start: start.UnixMicro(), End: h.now.UnixMicro()}})
 	h.reportCaps("north", &wire.CapReport{EndedExcesses: []*wire.CapExcess{h.newExcess("curtail", version, 2*time.Second)}, EndedCount: 1})
@@ -87,9 +80,9 @@ func TestOneDepotsGapIsAGapOfTheTotalInAllDepots(t *testing.T) {
 		return states
 	}
 	h.observeFor(time.Second, "south")
-	assert.Equal(t, []string{"1s south enforced"}, readStates())
+	assert.Empty(t, readStates(), "north has yet to report")
 	h.observeFor(9*time.Second, "south")
-	assert.Equal(t, []string{"10s south UNREPORTED"}, readStates())
+	assert.Equal(t, []string{"5s south UNREPORTED"}, readStates())
 
 	h.reportCaps("north", &wire.CapReport{ObservedFrom: h.now.UnixMicro(), GapCause: wire.CapGap_CAUSE_NO_STORE})
 	h.observeFor(5*time.Second, "north", "south")
@@ -123,6 +116,7 @@ func TestGapOfADepotOutsideATotalIsNoGapOfThatTotal(t *testing.T) {
 			if setMembership(h, isMember); isMember {
 				h.reportEnforced("north", 0)
 			}
+			h.reportCaps("south", &wire.CapReport{})
 			h.observeFor(10*time.Second, "south")
 		}
 		h.reportCaps("north", &wire.CapReport{ObservedFrom: h.now.UnixMicro()})

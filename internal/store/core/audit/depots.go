@@ -1,24 +1,17 @@
-package state
+package audit
 
 import "github.com/veltra-depots/ampgrant/internal/common/wire"
 
-// MaxAuditedElementCount bounds the circuits, and the chargers, that one audit entry describes.
-const MaxAuditedElementCount = 1_000
+// MaxElementCount bounds the circuits, and the chargers, that one entry describes.
+const MaxElementCount = 1_000
 
-// recordDepotAudit records a change of a depot. A nil config is an absent depot.
-func (s *State) recordDepotAudit(tokenID, depotID string, oldConfig, newConfig *wire.Depot) {
-	entry := &wire.AuditEntry{TokenId: tokenID, Action: actionPutDepot, SubjectId: depotID}
-	if newConfig == nil {
-		entry.Action = actionDeleteDepot
-	}
-	if s.IsVersionAtLeast(Version2) {
-		circuits := diffElements(oldConfig.GetCircuits(), newConfig.GetCircuits())
-		chargers := diffElements(oldConfig.GetChargers(), newConfig.GetChargers())
-		entry.PreviousDepot = replaceElements(oldConfig, circuits.previous, chargers.previous)
-		entry.Depot = replaceElements(newConfig, circuits.current, chargers.current)
-		entry.OmittedElementCount = uint32(circuits.getOmittedCount() + chargers.getOmittedCount())
-	}
-	s.appendAuditEntry(wire.AuditTierAdmin, entry, "", nil)
+// SetDepotChange gives entry both sides of what differs in a depot. A nil config is an absent depot.
+func SetDepotChange(entry *wire.AuditEntry, oldConfig, newConfig *wire.Depot) {
+	circuits := diffElements(oldConfig.GetCircuits(), newConfig.GetCircuits())
+	chargers := diffElements(oldConfig.GetChargers(), newConfig.GetChargers())
+	entry.PreviousDepot = replaceElements(oldConfig, circuits.previous, chargers.previous)
+	entry.Depot = replaceElements(newConfig, circuits.current, chargers.current)
+	entry.OmittedElementCount = uint32(circuits.getOmittedCount() + chargers.getOmittedCount())
 }
 
 // replaceElements returns a copy of config, or nil, with other circuits and chargers.
@@ -64,7 +57,7 @@ func diffElements[E element[E]](previous, current []E) *elementDiff[E] {
 }
 
 func (d *elementDiff[E]) addChange(previous, current E) {
-	if d.changedCount++; d.changedCount > MaxAuditedElementCount {
+	if d.changedCount++; d.changedCount > MaxElementCount {
 		return
 	}
 	var absent E
@@ -77,5 +70,5 @@ func (d *elementDiff[E]) addChange(previous, current E) {
 }
 
 func (d *elementDiff[E]) getOmittedCount() int {
-	return max(0, d.changedCount-MaxAuditedElementCount)
+	return max(0, d.changedCount-MaxElementCount)
 }

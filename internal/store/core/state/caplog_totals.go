@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/veltra-depots/ampgrant/internal/common/core/caphistory"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/caplog"
 )
 
 const (
@@ -18,12 +18,11 @@ const (
 // because budgets move while it does.
 func (s *State) recordTotalExcesses() {
 	for _, total := range s.totals.list {
-		open := s.capHistory.loadOpenPeriod(total.rule.Id)
-		if open == nil {
+		if !s.capLog.HasOpenPeriod(total.rule.Id) {
 			continue
 		}
 		heldAmps := total.listHeldAmps()
-		previous, measured := open.TotalExcess, s.measureTotalExcess(total, heldAmps)
+		measured := s.measureTotalExcess(total, heldAmps)
 		isEstimate := s.IsVersionAtLeast(Version3) && slices.ContainsFunc(total.budgets, func(budget *wire.Budget) bool {
 			return !budget.IsScheduled && budget.IsEstimate || isUnreported(budget)
 		})
@@ -35,36 +34,10 @@ func (s *State) recordTotalExcesses() {
 		if measured == nil && isEstimate && slices.ContainsFunc(total.budgets, isUnreported) {
 			measured = &wire.TotalExcess{}
 		}
-		switch {
-		case previous == nil && measured == nil:
-			continue
-		case measured == nil:
-			s.endTotalExcess(open)
-		case previous == nil || isEstimate != previous.IsEstimate ||
-			s.isTotalSplitDue(previous, measured):
-			s.endTotalExcess(open)
-			open.TotalExcess = newTotalExcess(total, s.clock.unixMicros, measured)
-			open.TotalExcess.IsContinuation, open.TotalExcess.IsEstimate = previous != nil && !previous.IsEstimate, isEstimate
-			if len(total.intervals) > 1 {
-				open.TotalExcess.StartsWithVersion = new(false)
-			}
-		case measured.IsInWatts == previous.Total.IsInWatts && measured.Excess < previous.Total.Excess:
-			// Without further divisions the record would keep its first size for as long as it lasts.
-			if !s.IsVersionAtLeast(Version4) {
-				previous.Total.Depots = measured.Depots
-			}
+		if s.getCapRecorder().RecordTotal(total.rule, caplog.TotalMeasurement{Excess: measured, IsEstimate: isEstimate, FollowsRise: len(total.intervals) > 1}) {
 			s.totals.scheduleDivision()
-		default:
-			previous.Total = measured
 		}
-		s.capHistory.saveOpenPeriod(open)
 	}
-}
-
-func (s *State) isTotalSplitDue(open *wire.CapExcess, measured *wire.TotalExcess) bool {
-	recorded, now := open.Total, s.clock.unixMicros
-	isLargeChange := s.IsVersionAtLeast(Version5) && caphistory.IsLargeChange(recorded.Cap+recorded.Excess, measured.Cap+measured.Excess)
-	return measured.Excess != recorded.Excess && caphistory.IsSplitDue(open, isLargeChange, now)
 }
 
 func isUnreported(budget *wire.Budget) bool {
@@ -112,7 +85,7 @@ func (s *State) recordTotalRise(depotID, ruleID string, isSafety bool, rise *wir
 		s.totals.scheduleDivision()
 	}
 	if rise.Start < gapEnd {
-		s.recordExcess(depotID, &wire.CapExcess{
+		s.getCapRecorder().RecordExcess(depotID, &wire.CapExcess{
 			RuleId: ruleID, Version: s.revision, IsSafety: isSafety, Start: rise.Start, End: gapEnd, IsEstimate: true, StartsWithVersion: new(false),
 		})
 	}
@@ -122,7 +95,7 @@ func (s *State) recordTotalRise(depotID, ruleID string, isSafety bool, rise *wir
 func (s *State) recordTotalPeaks() {
 	for _, total := range s.totals.list {
 		if peak := s.takeTotalPeak(total); peak != nil {
-			s.recordExcess("", peak)
+			s.getCapRecorder().RecordExcess("", peak)
 		}
 	}
 }
@@ -139,7 +112,7 @@ func (s *State) takeTotalPeak(total *total) (peak *wire.CapExcess) {
 		case measured == nil:
 			continue
 		case peak == nil:
-			peak = newTotalExcess(total, start, measured)
+			peak = caplog.NewTotalExcess(total.rule, start, measured)
 			peak.End, peak.StartsWithVersion = s.clock.unixMicros, new(false)
 		case measured.IsInWatts == peak.Total.IsInWatts && measured.Excess > peak.Total.Excess:
 			peak.Total = measured
@@ -147,18 +120,6 @@ func (s *State) takeTotalPeak(total *total) (peak *wire.CapExcess) {
 		peak.IsEstimate = peak.IsEstimate || interval.IsEstimate
 	}
 	return peak
-}
-
-func newTotalExcess(total *total, start int64, measured *wire.TotalExcess) *wire.CapExcess {
-	rule := total.rule
-	return &wire.CapExcess{RuleId: rule.Id, FirstVersion: rule.Version, Version: rule.Version, IsSafety: rule.IsSafety(), Start: start, Total: measured}
-}
-
-func (s *State) endTotalExcess(open *wire.OpenCapPeriod) {
-	if excess := open.TotalExcess; excess != nil {
-		excess.End, open.TotalExcess = max(s.clock.unixMicros, excess.Start+1), nil
-		s.addExcess(open, "", excess)
-	}
 }
 
 // measureTotalExcess returns nil if heldAmps, which is indexed like the budgets, fits the total.

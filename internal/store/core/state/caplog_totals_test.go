@@ -20,8 +20,8 @@ func (h *harness) reportLoadRise(rise *wire.LoadRise) (highestAmps int64) {
 	}}})
 	h.now = h.now.Add(time.Second)
 	h.applyEntry(&wire.Entry{})
-	filter := &wire.CapHistoryFilter{RuleId: "feeder", Until: h.now.UnixMicro()}
-	result := h.state.Read(&wire.Read{TokenId: "admin", Query: &wire.Read_CapHistory{CapHistory: filter}}).Decode()
+	filter := &wire.CapHistoryFilter{RuleId: "feeder"}
+	result := h.readHistory("admin", filter)
 	intervals, err := caphistory.BuildTimeline(filter, result.CapHistory.Records, filter.Until)
 	require.NoError(h.t, err)
 	for _, interval := range intervals {
@@ -80,4 +80,56 @@ func TestExcessOfATotalKeepsTheDepotsOfItsHighestAmount(t *testing.T) {
 	excess := decodeSnapshot(t, h.state.TakeSnapshot()).OpenCapPeriods[0].TotalExcess.Total
 	require.EqualValues(t, 20, excess.Excess)
 	require.EqualValues(t, 50, excess.Depots[0].HeldAmps)
+}
+
+// saveTotalEvery saves the total "feeder" count times, each followed by interval, in which only depotIDs report.
+func (h *harness) saveTotalEvery(interval time.Duration, count int, total *wire.Rule, depotIDs ...string) {
+	for range count {
+		h.requireSaved(newRuleWrite("utility", "feeder", total))
+		h.observeFor(interval, depotIDs...)
+	}
+}
+
+func TestExcessOfATotalThatChangesConstantlyIsNotCountedAsBrief(t *testing.T) {
+	for name, earlierCount := range map[string]int{"merged versions": 20, "across the start of a run": 10} {
+		t.Run(name, func(t *testing.T) {
+			h := newTotalHarness(t)
+			h.settleBudgets(30, 0)
+			h.saveTotalEvery(500*time.Millisecond, earlierCount, newTotal(30), "north", "south")
+			filter := &wire.CapHistoryFilter{RuleId: "feeder", DepotId: "north", From: h.now.UnixMicro()}
+
+			// North goes on holding 30 A.
+			h.saveTotalEvery(500*time.Millisecond, 30, newTotal(20), "north", "south")
+			h.saveTotalEvery(time.Second, 1, newTotal(30), "north", "south")
+
+			intervals, err := caphistory.BuildTimeline(filter, h.readHistory("viewer", filter).CapHistory.Records, h.now.UnixMicro())
+			require.NoError(t, err)
+			var exceededMicros int64
+			for _, interval := range intervals {
+				require.Zero(t, interval.Period.BriefExcessCount)
+				if interval.Excess.GetTotal().GetExcess() == 10 {
+					exceededMicros += interval.End - interval.Start
+				}
+			}
+			require.Equal(t, (15 * time.Second).Microseconds(), exceededMicros)
+		})
+	}
+}
+
+func TestGapOfATotalOutlastsTheMergeOfItsVersion(t *testing.T) {
+	h, total := newTotalHarness(t), newTotal(30)
+	h.createLimitedViewer("south")
+	h.settleBudgets(0, 0)
+	total.MaxAmps = new(int32(150))
+	h.saveTotalEvery(time.Second, 20, total, "north", "south")
+	filter := &wire.CapHistoryFilter{RuleId: "feeder", From: h.now.UnixMicro()}
+	h.observeFor(3*time.Second, "south")
+	h.reportCaps("north", &wire.CapReport{ObservedFrom: h.now.UnixMicro(), GapCause: wire.CapGap_CAUSE_NO_STORE})
+	before := h.formatTimeline("south", filter)
+	require.Len(t, before, 1)
+	require.Contains(t, before[0], "3s south NO_STORE")
+
+	h.requireSaved(newRuleWrite("utility", "feeder", total))
+
+	require.Equal(t, before, h.formatTimeline("south", filter))
 }

@@ -1,0 +1,154 @@
+package audit
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"iter"
+	"math"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/facts"
+	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
+)
+
+const (
+	// maxPageBytes ends a page of large entries early.
+	maxPageBytes = 2 << 20
+	// MaxScannedCount ends a page early if few entries match, so that no query takes longer than about a second.
+	MaxScannedCount = 500_000
+)
+
+// Query asks for one page of entries.
+type Query struct {
+	// Filter may be nil.
+	Filter   *wire.AuditFilter
+	PageSize int
+	// IsVisible is nil for a caller who sees all entries. Any other sees only the rules that it accepts,
+	// with the depot that counted the rule's charger, if there was one.
+	IsVisible  func(entry *wire.AuditEntry, rule *wire.Rule, chargerDepotID string) bool
+	IsCanceled func() bool
+}
+
+// Read takes a snapshot of facts.Collection that is no newer than the trail.
+func (t *Trail) Read(query Query, records kv.Reader) (*wire.ReadResult, error) {
+	filter := cmp.Or(query.Filter, &wire.AuditFilter{})
+	selection := facts.Selection{After: filter.GetAfterNumber(), Terms: []string{filter.RuleId, filter.TokenId}}
+	if filter.AfterNumber == nil {
+		selection.Before, selection.IsReverse = filter.BeforeNumber, true
+	}
+	var logs [tierCount]*facts.Log
+	var scans []iter.Seq[facts.Fact]
+	for index, tier := range wire.AuditTiers {
+		if filter.Tier != "" && filter.Tier != tier {
+			continue
+		}
+		var err error
+		if logs[index], err = facts.OpenLog(&t.Queues[index], records); err != nil {
+			return nil, err
+		}
+		scans = append(scans, logs[index].Scan(selection))
+	}
+	result := &wire.ReadResult{LatestAuditNumber: t.LatestNumber}
+	if err := query.fillPage(result, mergeScans(scans, selection.IsReverse)); err != nil {
+		return nil, err
+	}
+	// The page stands for the entries above this number.
+	lowerBound := selection.After
+	if result.Truncated && selection.IsReverse {
+		lowerBound = result.LastScannedAuditNumber
+	}
+	for index, log := range logs {
+		if log == nil {
+			continue
+		} else if err := log.GetError(); err != nil {
+			return nil, err
+		}
+		for _, loss := range log.ListLosses() {
+			// A later export page reports the losses that are ahead of it.
+			isAhead := loss.AfterNumber >= cmp.Or(selection.Before, math.MaxUint64) || result.Truncated && !selection.IsReverse && loss.AfterNumber >= result.LastScannedAuditNumber
+			if loss.ThroughNumber > lowerBound && !isAhead {
+				gap := &wire.AuditGap{Tier: wire.AuditTiers[index], AfterNumber: loss.AfterNumber, Number: loss.ThroughNumber, UnixMicros: loss.End}
+				result.AuditGaps = append(result.AuditGaps, gap)
+			}
+		}
+	}
+	return result, nil
+}
+
+func (q *Query) fillPage(result *wire.ReadResult, entries iter.Seq[facts.Fact]) error {
+	ruleID, tokenID := []byte(q.Filter.GetRuleId()), []byte(q.Filter.GetTokenId())
+	pageBytes, scannedCount := 0, 0
+	for fact := range entries {
+		if scannedCount++; scannedCount > MaxScannedCount || q.IsCanceled() {
+			result.Truncated = true
+			break
+		}
+		// A search of the bytes spares most entries their decoding.
+		if bytes.Contains(fact.Data, ruleID) && bytes.Contains(fact.Data, tokenID) {
+			entry := &wire.AuditEntry{}
+			if err := entry.UnmarshalVT(fact.Data); err != nil {
+				return fmt.Errorf("decode audit entry %d: %w", fact.Number, err)
+			}
+			if q.selectEntry(entry) {
+				if result.Truncated = len(result.AuditEntries) == q.PageSize || pageBytes >= maxPageBytes; result.Truncated {
+					break
+				}
+				result.AuditEntries, pageBytes = append(result.AuditEntries, entry), pageBytes+len(fact.Data)
+			}
+		}
+		if len(result.AuditEntries) < q.PageSize || fact.Number == result.AuditEntries[q.PageSize-1].Number {
+			result.LastScannedAuditNumber = fact.Number
+		}
+	}
+	return nil
+}
+
+// selectEntry removes the rules that the caller may not see, and reports whether the entry belongs in the page.
+func (q *Query) selectEntry(entry *wire.AuditEntry) bool {
+	switch {
+	case q.Filter.GetRuleId() != "" && q.Filter.RuleId != entry.Rule.GetId():
+		return false
+	case q.Filter.GetTokenId() != "" && q.Filter.TokenId != entry.TokenId:
+		return false
+	case q.IsVisible == nil:
+		return true
+	}
+	if entry.Rule != nil && !q.IsVisible(entry, entry.Rule, entry.RuleDepotId) {
+		entry.Rule = nil
+	}
+	if entry.PreviousRule != nil && !q.IsVisible(entry, entry.PreviousRule, entry.PreviousRuleDepotId) {
+		entry.PreviousRule = nil
+	}
+	return entry.Rule != nil || entry.PreviousRule != nil
+}
+
+// mergeScans yields the facts of all scans in the order of their numbers.
+func mergeScans(scans []iter.Seq[facts.Fact], isReverse bool) iter.Seq[facts.Fact] {
+	type cursor struct {
+		fact    facts.Fact
+		isValid bool
+		next    func() (facts.Fact, bool)
+	}
+	return func(yield func(facts.Fact) bool) {
+		cursors := make([]cursor, len(scans))
+		for index, scan := range scans {
+			next, stop := iter.Pull(scan)
+			defer stop()
+			cursors[index].next = next
+			cursors[index].fact, cursors[index].isValid = next()
+		}
+		for {
+			var first *cursor
+			for index := range cursors {
+				if c := &cursors[index]; c.isValid && (first == nil || (c.fact.Number > first.fact.Number) == isReverse) {
+					first = c
+				}
+			}
+			if first == nil || !yield(first.fact) {
+				return
+			}
+			first.fact, first.isValid = first.next()
+		}
+	}
+}

@@ -1,0 +1,112 @@
+// Package audit numbers the changes of the control state, and answers queries about them.
+// Package facts moves its entries to the record store.
+package audit
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/facts"
+)
+
+const (
+	// Retention is the age at which entries are deleted.
+	Retention = 400 * 24 * time.Hour
+	// OperatorBudgetBytes is the operator tier's part of the record store.
+	OperatorBudgetBytes = 2 << 30
+	// TierBudgetBytes is that of each other tier.
+	TierBudgetBytes = 256 << 20
+	// QueueBytes is what each tier keeps while the record store accepts nothing.
+	QueueBytes = 64 << 20
+)
+
+// The fields of wire.AuditEntry that are copied without the generated code.
+const (
+	RuleField         = 7
+	PreviousRuleField = 8
+)
+
+const tierCount = len(wire.AuditTiers)
+
+// streams is in the order of wire.AuditTiers.
+var streams = [tierCount]*facts.Stream{
+	newStream(0, TierBudgetBytes), newStream(1, TierBudgetBytes), newStream(2, OperatorBudgetBytes), newStream(3, TierBudgetBytes),
+}
+
+func newStream(id byte, budgetBytes uint64) *facts.Stream {
+	return &facts.Stream{ID: id, QueueBytes: QueueBytes, ReservedBytes: budgetBytes, Summarize: summarizeEntry}
+}
+
+func summarizeEntry(data []byte) facts.Summary {
+	entry := facts.MustDecode(data, &wire.AuditEntry{})
+	return facts.Summary{Start: entry.UnixMicros, End: entry.UnixMicros, Terms: []string{entry.Rule.GetId(), entry.TokenId}}
+}
+
+// ListBudgets returns one budget for each tier, so that no tier evicts another's entries.
+func ListBudgets() (budgets []facts.Budget) {
+	for index, tier := range wire.AuditTiers {
+		budgets = append(budgets, facts.Budget{Name: "audit_" + tier, Retention: Retention, Streams: streams[index : index+1]})
+	}
+	return budgets
+}
+
+// Trail is the control state's part of the audit trail. A copy stays readable while the original changes.
+type Trail struct {
+	// LatestNumber counts the entries of all tiers. A restore raises it.
+	LatestNumber uint64
+	// Queues is in the order of wire.AuditTiers.
+	Queues [tierCount]facts.Queue
+	// version1Queues has the two logs of format version 1, until Migrate.
+	version1Queues [2]facts.Queue
+	buffer         []byte
+}
+
+// NewTrail returns an empty trail.
+func NewTrail() Trail {
+	var trail Trail
+	for index, stream := range streams {
+		trail.Queues[index] = facts.NewQueue(stream)
+	}
+	trail.version1Queues = [2]facts.Queue{trail.Queues[0], trail.Queues[0]}
+	return trail
+}
+
+// GetQueue takes one of wire.AuditTiers.
+func (t *Trail) GetQueue(tier string) *facts.Queue {
+	return &t.Queues[slices.Index(wire.AuditTiers[:], tier)]
+}
+
+// Append numbers entry, as the given format version did. It takes the rules apart from entry, because they are encoded already.
+func (t *Trail) Append(formatVersion uint32, tier string, entry *wire.AuditEntry, rule string, previousRule []byte) {
+	t.LatestNumber++
+	entry.Number = t.LatestNumber
+	// A call of facts.AppendMessage would move entry to the heap.
+	data := slices.Grow(t.buffer[:0], entry.SizeVT())[:entry.SizeVT()]
+	_, _ = entry.MarshalToSizedBufferVT(data)
+	if rule != "" {
+		data = protowire.AppendString(protowire.AppendTag(data, RuleField, protowire.BytesType), rule)
+	}
+	if len(previousRule) > 0 {
+		data = protowire.AppendBytes(protowire.AppendTag(data, PreviousRuleField, protowire.BytesType), previousRule)
+	}
+	if t.buffer = data; formatVersion < queueVersion {
+		t.appendLegacy(formatVersion, tier, entry.Number, data)
+	} else {
+		t.GetQueue(tier).Append(entry.Number, data)
+	}
+}
+
+// Restore loads the entries of snapshot. encodeEntry must give an entry the encoding that Append gave it.
+func (t *Trail) Restore(snapshot *wire.Snapshot, encodeEntry func(*wire.AuditEntry) []byte) {
+	t.LatestNumber = snapshot.AuditNumber
+	if snapshot.FormatVersion < queueVersion {
+		t.restoreLegacy(snapshot, encodeEntry)
+		return
+	}
+	for _, entry := range snapshot.AuditEntries {
+		t.GetQueue(entry.GetTier()).Load(entry.Number, encodeEntry(entry))
+	}
+}

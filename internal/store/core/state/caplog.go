@@ -1,0 +1,141 @@
+package state
+
+import (
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/caplog"
+)
+
+// capChanges has what the cap log learns at the end of an entry.
+type capChanges struct {
+	// topologyRevision is the one that the spans of depots were last compared with.
+	topologyRevision uint64
+	// movedRules is empty between entries.
+	movedRules []*wire.Rule
+}
+
+// invalidateDepotSpans follows a change of a depot's lastSummary that leaves the topology's revision unchanged.
+func (c *capChanges) invalidateDepotSpans() {
+	c.topologyRevision = 0
+}
+
+// capFleet is a State as a caplog.Fleet.
+type capFleet State
+
+func (f *capFleet) FindDepot(id string) (ownerEpoch uint64, exists bool) {
+	depot := f.depots[id]
+	if depot == nil || depot.owner == nil {
+		return 0, depot != nil
+	}
+	return depot.epoch, true
+}
+
+func (f *capFleet) FindRule(id string) caplog.Rule {
+	s := (*State)(f)
+	return s.locateRule(s.resolveRule(s.rules.getRule(id)))
+}
+
+// locateRule reads no rule but resolved.
+func (s *State) locateRule(resolved resolvedRule) caplog.Rule {
+	rule := caplog.Rule{Rule: resolved.rule, ChargerDepotID: resolved.getChargerDepotID()}
+	// A depot that is gone lacks no circuit, since its span has ended.
+	if scope := resolved.rule.GetScope(); scope.GetCircuit() != "" && s.IsVersionAtLeast(Version4) {
+		summary := s.getLastSummary(scope.Depot)
+		rule.LacksCircuit = summary != nil && !summary.isInScope(scope)
+	}
+	return rule
+}
+
+func (s *State) getCapRecorder() caplog.Recorder {
+	return caplog.Recorder{Log: &s.capLog, Fleet: (*capFleet)(s), FormatVersion: s.clusterVersion, UnixMicros: s.clock.unixMicros, Revision: s.revision}
+}
+
+// startCapHistory opens the periods of the rules that a cluster had before its upgrade.
+func (s *State) startCapHistory() {
+	if s.capLog.IsStarted() || !s.IsVersionAtLeast(Version2) {
+		return
+	}
+	recorder := s.getCapRecorder()
+	recorder.Start(len(s.depots) > 0)
+	for _, data := range s.rules.byID.Ascend("") {
+		recorder.RecordEdit(caplog.Edit{New: s.locateRule(s.resolveRule(decodeRule(data)))})
+	}
+	s.updateDepotSpans()
+}
+
+// recordCapEdit changes only the cap log, and reads no rule but those in edit.
+func (s *State) recordCapEdit(edit *ruleEdit) {
+	if !edit.oldRule.rule.HasCapHistory() && !edit.newRule.rule.HasCapHistory() {
+		return
+	}
+	recorded := caplog.Edit{Old: s.locateRule(edit.oldRule), New: s.locateRule(edit.newRule)}
+	if edit.isUpdate {
+		recorded.Replaced = edit.replaced
+	}
+	s.getCapRecorder().RecordEdit(recorded)
+}
+
+// applyCapReport follows the acceptance of the depot's write. report may be nil.
+func (s *State) applyCapReport(depot *depot, report *wire.CapReport) {
+	if report == nil {
+		return
+	}
+	if rise := s.getCapRecorder().RecordReport(depot.id, depot.epoch, report); rise != nil {
+		s.recordLoadRise(depot.id, rise)
+	}
+}
+
+// recordRestoreGap says that rules may have come and gone after the backup.
+func (s *State) recordRestoreGap(startMicros int64) {
+	s.getCapRecorder().RecordRestore(startMicros)
+}
+
+// recordStepBack follows a change of the clock to an earlier date than previousMicros.
+func (s *State) recordStepBack(previousMicros int64) {
+	s.getCapRecorder().RecordStepBack(previousMicros)
+	for _, total := range s.totals.list {
+		for _, interval := range total.intervals {
+			interval.StartUnixMicros = min(interval.StartUnixMicros, s.clock.unixMicros)
+		}
+	}
+}
+
+// noteChargerMove follows a change of the depot that counts the charger. From Version4, that ends the periods of its rules.
+func (s *State) noteChargerMove(chargerID string) {
+	if s.IsVersionAtLeast(Version4) {
+		s.capChanges.movedRules = s.rules.appendTargetRules(s.capChanges.movedRules, getChargerTarget(chargerID), classAny)
+	}
+}
+
+// updateCapScopes runs at the end of each entry, before updateDepotSpans.
+func (s *State) updateCapScopes() {
+	c := &s.capChanges
+	if c.topologyRevision != s.topologyRevision && s.IsVersionAtLeast(Version4) {
+		for _, depot := range s.sortedDepots {
+			if depot.hasUncheckedCircuits {
+				depot.hasUncheckedCircuits = false
+				c.movedRules = s.rules.appendTargetRules(c.movedRules, getDepotTarget(depot.id), classAny)
+			}
+		}
+	}
+	for _, moved := range c.movedRules {
+		if moved.HasCapHistory() && (moved.Scope.Charger != "" || moved.Scope.Circuit != "") {
+			s.getCapRecorder().RecordMove(moved.Id)
+		}
+	}
+	c.movedRules = nil
+}
+
+// updateDepotSpans follows a change of the topology.
+func (s *State) updateDepotSpans() {
+	if !s.capLog.IsStarted() || s.capChanges.topologyRevision == s.topologyRevision {
+		return
+	}
+	s.capChanges.topologyRevision = s.topologyRevision
+	depots := make([]caplog.Depot, 0, len(s.sortedDepots))
+	for _, depot := range s.sortedDepots {
+		if summary := depot.lastSummary; summary != nil {
+			depots = append(depots, caplog.Depot{ID: depot.id, TimeZone: summary.timeZone, Labels: summary.labels})
+		}
+	}
+	s.getCapRecorder().RecordDepots(depots, s.topologyRevision)
+}

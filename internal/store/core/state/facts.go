@@ -1,0 +1,120 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/audit"
+	"github.com/veltra-depots/ampgrant/internal/store/core/caplog"
+	"github.com/veltra-depots/ampgrant/internal/store/core/facts"
+)
+
+// The fields of wire.Snapshot that are copied without the generated code.
+const (
+	routineAuditField   = 12
+	criticalAuditField  = 13
+	auditField          = 17
+	openCapPeriodsField = 71
+	capRecordsField     = 72
+)
+
+// factBudgets is the retention of everything that the state emits.
+var factBudgets = slices.Concat(audit.ListBudgets(), caplog.ListBudgets())
+
+// listFactQueues returns the queues of the audit trail and the cap log. That of the operators' audit entries, which may be long, is last.
+func listFactQueues(trail *audit.Trail, log *caplog.Log) []*facts.Queue {
+	var queues []*facts.Queue
+	operatorQueue := trail.GetQueue("operator")
+	for _, list := range [][]facts.Queue{trail.Queues[:], log.ListQueues()} {
+		for index := range list {
+			if &list[index] != operatorQueue {
+				queues = append(queues, &list[index])
+			}
+		}
+	}
+	return append(queues, operatorQueue)
+}
+
+func (s *State) findFactQueue(streamID uint32) *facts.Queue {
+	for _, queue := range listFactQueues(&s.audit, &s.capLog) {
+		if uint32(queue.GetStream().ID) == streamID {
+			return queue
+		}
+	}
+	return nil
+}
+
+// CopyPendingFacts returns what the record store has not confirmed. The copy stays valid while the state changes. It is read-only.
+func (s *State) CopyPendingFacts() *facts.Pending {
+	if !s.IsVersionAtLeast(Version5) {
+		return &facts.Pending{}
+	}
+	// A clock that may be ahead must not expire records, since no correction would bring them back.
+	pending := &facts.Pending{Budgets: factBudgets, UnixMicros: s.clock.unixMicros - max(s.clockJumps.sumMicros, 0)}
+	for _, queue := range listFactQueues(&s.audit, &s.capLog) {
+		pending.Queues = append(pending.Queues, *queue)
+	}
+	return pending
+}
+
+// ConfirmFacts is what an entry's stored_facts does, for a restore that fills the record store offline.
+func (s *State) ConfirmFacts(positions []*wire.FactPosition) {
+	for _, position := range positions {
+		if queue := s.findFactQueue(position.Stream); queue != nil && s.IsVersionAtLeast(Version5) {
+			queue.Confirm(position.Number, s.clock.unixMicros)
+		}
+	}
+}
+
+// skipLostFactNumbers numbers later facts from above number, since the record store may have those of entries that a restore has lost.
+func (s *State) skipLostFactNumbers(number uint64) {
+	s.audit.LatestNumber = max(s.audit.LatestNumber, number)
+	s.capLog.SkipLostNumbers(number)
+}
+
+// migrateFacts converts the logs of Version4 and earlier into queues.
+func (s *State) migrateFacts() {
+	s.audit.Migrate()
+	s.getCapRecorder().Migrate()
+}
+
+func (e *snapshotEncoder) writeFacts(trail *audit.Trail, log *caplog.Log) {
+	routine, critical := trail.ListVersion1Entries()
+	for _, fact := range routine {
+		e.writeField(routineAuditField, fact.Data)
+	}
+	for _, fact := range critical {
+		e.writeField(criticalAuditField, fact.Data)
+	}
+	for index := range trail.Queues {
+		for _, fact := range trail.Queues[index].ListFacts() {
+			e.writeField(auditField, fact.Data)
+		}
+	}
+	for _, part := range log.ListSnapshotParts() {
+		e.writePart(&wire.Snapshot{CapHistory: part})
+	}
+	for _, period := range log.IterateOpenPeriods() {
+		e.writeField(openCapPeriodsField, period)
+	}
+	for _, queue := range log.ListQueues() {
+		for _, fact := range queue.ListFacts() {
+			e.writeField(capRecordsField, fact.Data)
+		}
+	}
+	for _, queue := range listFactQueues(trail, log) {
+		if header := queue.EncodeHeader(); header != nil {
+			e.writePart(&wire.Snapshot{FactQueues: []*wire.StoredFactQueue{header}})
+		}
+	}
+}
+
+func (s *State) restoreFacts(snapshot *wire.Snapshot) {
+	s.audit.Restore(snapshot, encodeAuditEntry)
+	s.capLog.Restore(snapshot)
+	for _, header := range snapshot.FactQueues {
+		if queue := s.findFactQueue(header.Stream); queue != nil {
+			queue.RestoreHeader(header)
+		}
+	}
+}
