@@ -28,6 +28,8 @@ type Layout struct {
 	ReserveStandby bool
 	// Voltage is between phase and neutral.
 	Voltage int32
+	// IsPlaceholder is as for a wire.Depot.
+	IsPlaceholder bool
 	// resumeIDTag is the default of Charger.ResumeIDTag.
 	resumeIDTag string
 	// MaxBaseLoad is the base load without any reading.
@@ -96,6 +98,7 @@ func New(depot *wire.Depot, draining []*wire.DrainingCharger) *Layout {
 		Root:               NoCircuit,
 		ReserveStandby:     depot.ReserveStandby,
 		Voltage:            depot.ResolveVoltage(),
+		IsPlaceholder:      depot.IsPlaceholder(),
 		resumeIDTag:        depot.ResumeIdTag,
 		countersPerCircuit: countCountersPerCircuit(depot, draining),
 		circuitIndexes:     make(map[string]int, len(depot.Circuits)),

@@ -61,7 +61,7 @@ func (p *Policy) IterateCaps(rule *wire.Rule) iter.Seq2[int32, unit.Amps] {
 			if amps == NoCap {
 				break
 			}
-			if !yield(depot.GetChargerCounter(charger), amps) {
+			if !yield(depot.GetChargerCounter(charger), p.getProvenCap(amps)) {
 				return
 			}
 		}
@@ -69,12 +69,23 @@ func (p *Policy) IterateCaps(rule *wire.Rule) iter.Seq2[int32, unit.Amps] {
 			return
 		}
 		amps := GetSumCap(rule, depot.Circuits[coverage.Circuit].RatingAmps, depot.Voltage)
+		if depot.IsPlaceholder && rule.IsTotal() { // A removed depot gets no budget, whose status would name its chargers.
+			amps = 0
+		}
 		for counter := range depot.IterateCounters(coverage.Circuit) {
-			if amps == NoCap || !yield(counter, amps) {
+			if amps == NoCap || !yield(counter, p.getProvenCap(amps)) {
 				return
 			}
 		}
 	}
+}
+
+// getProvenCap returns the most that certainly fits a cap. Without the depot's voltage, ratings and base load, that is 0 A.
+func (p *Policy) getProvenCap(amps unit.Amps) unit.Amps {
+	if p.layout.IsPlaceholder && amps != NoCap {
+		return 0
+	}
+	return amps
 }
 
 // GetCaps returns the least of a counter's rating and caps, and the same for the safety tier

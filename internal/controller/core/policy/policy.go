@@ -159,7 +159,11 @@ func (p *Policy) changeIndex(rule *wire.Rule, change func(scopeIndex int, ruleID
 		return
 	}
 	before := p.index.lowest[scopeIndex]
-	change(scopeIndex, rule.Id, getEffects(rule, p.getScopeRating(scopeIndex), p.layout.Voltage))
+	values := getEffects(rule, p.getScopeRating(scopeIndex), p.layout.Voltage)
+	for kind := range negatedPriority {
+		values[kind] = p.getProvenCap(values[kind])
+	}
+	change(scopeIndex, rule.Id, values)
 	if p.index.lowest[scopeIndex] != before {
 		p.previous = append(p.previous, scopeEffects{scopeIndex, before})
 	}

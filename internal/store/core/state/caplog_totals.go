@@ -24,14 +24,14 @@ func (s *State) recordTotalExcesses() {
 		heldAmps := total.listHeldAmps()
 		measured := s.measureTotalExcess(total, heldAmps)
 		isEstimate := s.IsVersionAtLeast(Version3) && slices.ContainsFunc(total.budgets, func(budget *wire.Budget) bool {
-			return !budget.IsScheduled && budget.IsEstimate || isUnreported(budget)
+			return !budget.IsScheduled && budget.IsEstimate || s.isLoadUnknown(budget)
 		})
 		if s.IsVersionAtLeast(Version3) {
 			kept := total.intervals[max(len(total.intervals)+1-maxIntervalCount, 0):]
 			total.intervals = append(slices.Clip(kept), &wire.DivisionInterval{StartUnixMicros: s.clock.unixMicros, HeldAmps: heldAmps, IsEstimate: isEstimate})
 		}
 		// Until a depot has reported, the store knows neither its base load nor its uncontrolled chargers.
-		if measured == nil && isEstimate && slices.ContainsFunc(total.budgets, isUnreported) {
+		if measured == nil && isEstimate && slices.ContainsFunc(total.budgets, s.isLoadUnknown) {
 			measured = &wire.TotalExcess{}
 		}
 		if s.getCapRecorder().RecordTotal(total.rule, caplog.TotalMeasurement{Excess: measured, IsEstimate: isEstimate, FollowsRise: len(total.intervals) > 1}) {
@@ -40,8 +40,9 @@ func (s *State) recordTotalExcesses() {
 	}
 }
 
-func isUnreported(budget *wire.Budget) bool {
-	return !budget.IsScheduled && budget.ReportedVersion == 0
+// isLoadUnknown reports whether the depot of an active budget has not reported, or cannot know its own voltage and base load.
+func (s *State) isLoadUnknown(budget *wire.Budget) bool {
+	return !budget.IsScheduled && (budget.ReportedVersion == 0 || s.IsVersionAtLeast(Version5) && s.depots[budget.DepotId].loads.isPlaceholder)
 }
 
 // recordUsageRise precedes the application of usage to budget. A wire.LoadRise may date the same rise earlier.

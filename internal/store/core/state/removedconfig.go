@@ -12,8 +12,6 @@ import (
 // A removed depot keeps its circuits, labels, voltage and time zone until it has drained. To its
 // owner and to every rule, it is a depot from which only the chargers were removed.
 
-const unknownRootID = "unknown"
-
 func cloneWithoutChargers(config *wire.Depot) *wire.Depot {
 	clone := config.CloneVT()
 	clone.Chargers = nil
@@ -103,7 +101,7 @@ func (s *State) recoverRemovedConfigs() {
 	configs := map[string]*wire.Depot{}
 	for _, depot := range s.sortedDepots {
 		if depot.summary == nil {
-			configs[depot.id] = &wire.Depot{Id: depot.id, Circuits: []*wire.Circuit{{Id: unknownRootID, RatingAmps: topology.MaxCircuitAmps}}}
+			configs[depot.id] = &wire.Depot{Id: depot.id, Circuits: []*wire.Circuit{{Id: wire.PlaceholderRootID, RatingAmps: topology.MaxCircuitAmps}}}
 		}
 	}
 	if len(configs) == 0 {

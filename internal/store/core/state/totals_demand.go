@@ -19,7 +19,9 @@ type depotLoads struct {
 	// isBaseLoadTaken is set if other depots have gained at least removedBaseLoadAmps together with its chargers.
 	isBaseLoadTaken bool
 	hasForeignSlots bool
-	foreignSlots    []foreignSlot
+	// isPlaceholder is set for a removed depot whose voltage and base load are unknown.
+	isPlaceholder bool
+	foreignSlots  []foreignSlot
 	// slots is parallel to the records.
 	slots []slotLoad
 	// circuits starts with the root, and is empty in a removed depot.
@@ -33,7 +35,7 @@ type slotLoad struct {
 }
 
 func (l *depotLayout) summarizeLoads() depotLoads {
-	loads := depotLoads{voltage: l.getLastConfig().ResolveVoltage(), slots: make([]slotLoad, len(l.slots))}
+	loads := depotLoads{voltage: l.getLastConfig().ResolveVoltage(), slots: make([]slotLoad, len(l.slots)), isPlaceholder: l.removedConfig.IsPlaceholder()}
 	children := groupByParent(l.getLastConfig())
 	for _, root := range children[""] {
 		if amps, worstCaseAmps := sumBaseLoad(root, children); l.config != nil {

@@ -55,8 +55,8 @@ func (s *State) readTotal(caller *wire.Token, ruleID string) *wire.TotalStatus {
 		budget.HeldAmps += s.depots[budget.DepotId].getUnreportedAmps(budget)
 	}
 	status := &wire.TotalStatus{
-		IsEnforced: s.isTotalHeld(total, func(budget *wire.Budget) bool { return !budget.IsScheduled }),
-		IsSecured:  s.isTotalHeld(total, func(*wire.Budget) bool { return true }),
+		IsEnforced: s.isTotalProven(total, func(budget *wire.Budget) bool { return !budget.IsScheduled }),
+		IsSecured:  s.isTotalProven(total, func(*wire.Budget) bool { return true }),
 	}
 	for _, budget := range total.budgets {
 		if s.canAccessDepot(caller, budget.DepotId) {
@@ -72,6 +72,14 @@ func (d *depot) getUnreportedAmps(budget *wire.Budget) int32 {
 		return 0
 	}
 	return max(0, d.sumReadings()-max(budget.BaseLoadAmps, budget.MaxBaseLoadAmps))
+}
+
+// isTotalProven is isTotalHeld, unless a selected budget is that of a depot whose voltage and base load are unknown.
+func (s *State) isTotalProven(total *total, isSelected func(*wire.Budget) bool) bool {
+	isUnknown := func(budget *wire.Budget) bool {
+		return isSelected(budget) && s.depots[budget.DepotId].loads.isPlaceholder
+	}
+	return !slices.ContainsFunc(total.budgets, isUnknown) && s.isTotalHeld(total, isSelected)
 }
 
 // isTotalHeld reports whether the selected budgets are reported and together fit the total.
