@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/store/core/clocksync"
 	"github.com/veltra-depots/ampgrant/internal/store/replica/consensus"
+	"github.com/veltra-depots/ampgrant/internal/store/replica/replicapb"
 )
 
 // maxWallShiftMicros is the change of the wall clock against the monotonic one from which the boot clock is read again.
@@ -80,6 +81,11 @@ func (r *Replica) SlewSteadyClock(term uint64, slewPPM int64) {
 func (r *Replica) ListMemberClocks() (clocks []MemberClock) {
 	r.update(func() { clocks = r.core.ListMemberClocks() })
 	return clocks
+}
+
+func (r *Replica) newEnvelope() *replicapb.Envelope {
+	host, steady := r.ReadClocks()
+	return &replicapb.Envelope{SteadyOrigin: steady.Origin, SteadyMicros: steady.Read(host.BootMicros)}
 }
 
 // publishSteadyClock needs the mutex.

@@ -33,6 +33,8 @@ func registerMetrics(registry prometheus.Registerer, metricPrefix string, getSta
 	addStatusGauge("healthy_members", "Members that are reachable from this node and that vote.", countHealthyMembers)
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "checksum_mismatches_total", Help: "State checksums from which another member's differed."},
 		func() float64 { return float64(getStatus().ChecksumMismatchCount) })
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "time_gaps_total", Help: "Suspends, resumes and long stalls after which this member has rejoined."},
+		func() float64 { return float64(getStatus().GapCount) })
 	return &metrics{
 		isLeader:  factory.NewGauge(prometheus.GaugeOpts{Name: "is_leader", Help: "1 while this node leads the store."}),
 		hasLeader: factory.NewGauge(prometheus.GaugeOpts{Name: "has_leader", Help: "1 while this node knows a leader."}),

@@ -191,7 +191,7 @@ func (p *peerLink) takeEnvelope() (envelope *replicapb.Envelope) {
 		select {
 		case message := <-p.queue:
 			if envelope == nil {
-				envelope = &replicapb.Envelope{}
+				envelope = p.replica.newEnvelope()
 			}
 			sizeBytes += addMessage(envelope, message)
 		default:
@@ -244,7 +244,7 @@ func (p *peer) streamSnapshot(index uint64, message outgoingMessage) error {
 	if err != nil {
 		return err
 	}
-	chunk := &replicapb.SnapshotChunk{Envelope: &replicapb.Envelope{}}
+	chunk := &replicapb.SnapshotChunk{Envelope: p.replica.newEnvelope()}
 	addMessage(chunk.Envelope, message)
 	for {
 		if err := chunks.Send(chunk); err != nil {

@@ -94,6 +94,7 @@ func (r *Replica) receive(from string, envelope *replicapb.Envelope, messages []
 			err = status.Errorf(codes.FailedPrecondition, "%s is in cluster %s, but %s is in cluster %s", from, other, r.config.Node.Name, expected)
 			return
 		}
+		r.core.CheckPeerClock(envelope.GetSteadyOrigin(), envelope.GetSteadyMicros())
 		if peerStatus := envelope.GetPeerStatus(); peerStatus != nil {
 			r.core.ReceivePeerStatus(from, other, peerStatus)
 		}

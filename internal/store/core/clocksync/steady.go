@@ -24,6 +24,11 @@ type Steady struct {
 	Term uint64
 	// offsetMicros is the reading less the boot time at baseBootMicros, from when slewPPM applies.
 	offsetMicros, baseBootMicros, slewPPM int64
+	// uncertaintyMicros is how far the copied clock may have been ahead at baseBootMicros.
+	uncertaintyMicros int64
+	// missedMicros is how far recent samples have raised the copy beyond that. After a gap,
+	// samples that have waited in a queue would otherwise close it a little at a time.
+	missedMicros int64
 }
 
 // Sample is a peer's reading of its Steady, which it took between two boot times of the receiver.
@@ -58,12 +63,32 @@ func (s *Steady) SetSlew(bootMicros, slewPPM int64) {
 // Follow copies a peer's clock. The copy is the highest lower bound that the samples give, so a change of
 // leader is no step forward, and a delayed sample sets nothing back.
 func (s *Steady) Follow(sample Sample) {
-	now, steadyMicros := sample.LatestBootMicros, sample.SteadyMicros
+	now := sample.LatestBootMicros
+	minMicros, maxMicros := sample.SteadyMicros, sample.SteadyMicros+now-sample.EarliestBootMicros
+	var missedMicros int64
 	if sample.Origin == s.Origin {
-		carriedMicros := s.Read(now) - scalePPM(now-s.baseBootMicros, maxDriftPPM)
-		steadyMicros = min(max(carriedMicros, steadyMicros), steadyMicros+now-sample.EarliestBootMicros)
+		carriedMinMicros, carriedMaxMicros := s.getBounds(now)
+		missedMicros = s.getMissedMicros(now) + max(minMicros-carriedMaxMicros, 0)
+		minMicros, maxMicros = min(max(carriedMinMicros, minMicros), maxMicros), max(min(carriedMaxMicros, maxMicros), minMicros)
 	}
-	*s = NewSteady(sample.Origin, sample.Term, now, steadyMicros)
+	*s = NewSteady(sample.Origin, sample.Term, now, minMicros)
+	s.uncertaintyMicros, s.missedMicros = maxMicros-minMicros, missedMicros
+}
+
+// getMissedMicros forgets a gap within ten times its length.
+func (s Steady) getMissedMicros(bootMicros int64) int64 {
+	return max(s.missedMicros-(bootMicros-s.baseBootMicros)/10, 0)
+}
+
+// getBounds allows for the drift since the latest sample.
+func (s Steady) getBounds(bootMicros int64) (minMicros, maxMicros int64) {
+	steadyMicros, driftMicros := s.Read(bootMicros), scalePPM(bootMicros-s.baseBootMicros, maxDriftPPM)
+	return steadyMicros - driftMicros, steadyMicros + driftMicros + s.uncertaintyMicros
+}
+
+// Discard makes the clock unknown.
+func (s *Steady) Discard() {
+	*s = Steady{}
 }
 
 // MeasureLag returns how far this copy is certainly behind a peer's reading of the same origin, beyond what drift explains.
@@ -72,7 +97,8 @@ func (s Steady) MeasureLag(bootMicros int64, origin uint64, steadyMicros int64) 
 	if !s.IsKnown() || origin != s.Origin {
 		return 0
 	}
-	return time.Duration(steadyMicros-s.Read(bootMicros)-scalePPM(bootMicros-s.baseBootMicros, maxDriftPPM)) * time.Microsecond
+	_, maxMicros := s.getBounds(bootMicros)
+	return time.Duration(steadyMicros-maxMicros+s.getMissedMicros(bootMicros)) * time.Microsecond
 }
 
 func scalePPM(micros, ppm int64) int64 {

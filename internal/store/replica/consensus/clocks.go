@@ -26,11 +26,17 @@ type MemberClock struct {
 type clockState struct {
 	host   HostClocks
 	steady clocksync.Steady
+	// hasHost is set once host has readings.
+	hasHost  bool
+	gapCount int
 }
 
 // SetClocks takes readings from after the caller has received the input of the next call.
 func (n *Node) SetClocks(host HostClocks) {
-	n.clock.host = host
+	previous, hasPrevious := n.clock.host, n.clock.hasHost
+	if n.clock.host, n.clock.hasHost = host, true; hasPrevious {
+		n.checkHostClocks(previous, host)
+	}
 }
 
 // GetSteadyClock returns this node's copy of the steady clock.
@@ -114,6 +120,8 @@ func (n *Node) observePeerClocks(p *peer) {
 	own, reading := &n.clock.steady, status.GetSteady()
 	isFromLeader := status.GetState() == replicapb.PeerStatus_STATE_LEADER && reading.GetTerm() == own.Term
 	if reading != nil && p.clusterID == n.clusterID && (reading.GetTerm() > own.Term || isFromLeader) && (n.role != raft.StateLeader || !own.IsKnown()) {
+		// The mark must have the origin, so that the clock shows a peer's gap after a restart too.
+		n.writer.isDirty = n.writer.isDirty || n.raft != nil && reading.GetOrigin() != own.Origin
 		own.Follow(clocksync.Sample{
 			Origin: reading.GetOrigin(), Term: reading.GetTerm(), SteadyMicros: reading.GetSteadyMicros(), EarliestBootMicros: earliest, LatestBootMicros: now,
 		})

@@ -58,6 +58,7 @@ type packet struct {
 	sender      *process
 	clusterID   string
 	stateDigest uint64
+	steady      *replicapb.SteadyReading
 	arrivalTime time.Duration
 }
 
@@ -137,7 +138,7 @@ func (c *cluster) kill(machines ...*machine) {
 		if p.write != nil && !p.isWriteDurable {
 			p.tearWrite(c.random)
 		}
-		p.endTime, p.hasEnded, m.process = c.now, true, nil
+		p.endTime, p.hasEnded, m.process, m.handleResume = c.now, true, nil, nil
 	}
 }
 
@@ -212,7 +213,11 @@ func (c *cluster) runUntil(timeout time.Duration, condition func() bool) bool {
 func (c *cluster) step() {
 	c.now += stepInterval
 	for _, m := range c.machines {
-		if m.process != nil {
+		if m.process != nil && !m.process.isPaused(c.now) {
+			if m.handleResume != nil {
+				m.handleResume()
+				m.handleResume = nil
+			}
 			m.process.SetClocks(m.readClocks(c.now))
 		}
 	}
@@ -239,7 +244,7 @@ func (c *cluster) step() {
 
 func (c *cluster) send(sender *process, message Message) {
 	n := &c.network
-	packet := packet{Message: message, sender: sender, clusterID: sender.GetClusterID()}
+	packet := packet{Message: message, sender: sender, clusterID: sender.GetClusterID(), steady: sender.readSteadyClock()}
 	if message.Raft != nil {
 		packet.Raft = proto.CloneOf(message.Raft)
 		packet.stateDigest = sender.snapshots[message.Raft.GetSnapshot().GetMetadata().GetIndex()]
@@ -260,6 +265,9 @@ func (c *cluster) deliver(packet packet, receiver *process) {
 		!c.network.blocked[[2]string{sender.machine.name, packet.To}] && c.random.Float64() >= c.network.lossRate
 	if packet.Raft.GetType() == raftpb.MsgSnap && !sender.hasEnded {
 		defer sender.ReportSnapshot(packet.Raft, isDelivered)
+	}
+	if isDelivered {
+		receiver.CheckPeerClock(packet.steady.GetOrigin(), packet.steady.GetSteadyMicros())
 	}
 	switch {
 	case !isDelivered:

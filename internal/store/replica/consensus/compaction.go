@@ -56,7 +56,7 @@ func (n *Node) FinishSnapshot(header *replicapb.SnapshotHeader, sizeBytes int) {
 // ReportCorruptSnapshot reports that the stored snapshot at index cannot be read. If that is
 // the current one, the node takes another instead of sending it again.
 func (n *Node) ReportCorruptSnapshot(index uint64) {
-	if index != n.log.snapshot.GetLast().GetIndex() {
+	if n.raft == nil || index != n.log.snapshot.GetLast().GetIndex() {
 		return
 	}
 	n.log.corruptSnapshotIndex, n.log.isSnapshotRequested = index, true

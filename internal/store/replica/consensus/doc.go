@@ -27,6 +27,9 @@
 //     so some current disk reports it. The node moves past the highest reported term. Until its log is
 //     as good as the best reported one, it does not campaign, and votes only for logs that are.
 //
+// A resume from a snapshot of the memory rolls back the mark too. So a node whose clocks show a gap
+// discards the mark, and takes one of the other two ways.
+//
 // # Tests
 //
 // A simulation runs Raft and these decisions on a seeded clock, network and disks, under kills, torn

@@ -27,6 +27,8 @@ type memoryLog struct {
 	// isSnapshotRequested is set when Raft needed a newer snapshot for a follower.
 	isSnapshotRequested  bool
 	corruptSnapshotIndex uint64
+	// appliedConfiguration is the one with which Raft starts, or nil without a snapshot.
+	appliedConfiguration *replicapb.Configuration
 }
 
 func loadLog(stored Stored) (*memoryLog, error) {
@@ -50,6 +52,11 @@ func loadLog(stored Stored) (*memoryLog, error) {
 	}
 	l.setHardState(term, vote, commit)
 	return l, nil
+}
+
+// InitialState implements raft.Storage. After a gap, Raft starts beyond the snapshot.
+func (l *memoryLog) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	return l.hardState, buildConfState(l.appliedConfiguration), nil
 }
 
 // Snapshot implements raft.Storage. A follower refuses a snapshot that does not

@@ -21,6 +21,9 @@ type machine struct {
 	lastNode *Node
 	// clockError is the error of the wall clock, and bootTime the true time at which the boot clock read 0.
 	clockError, bootTime time.Duration
+	// suspendedTime is what only the boot clock has counted. handleResume, if set, runs at the end of a pause.
+	suspendedTime time.Duration
+	handleResume  func()
 }
 
 // diskImage is immutable, so a copy of it is a backup.
@@ -77,7 +80,7 @@ func (p *process) isPaused(now time.Duration) bool {
 
 func (m *machine) readClocks(now time.Duration) HostClocks {
 	bootMicros := (now - m.bootTime).Microseconds()
-	return HostClocks{BootMicros: bootMicros, MonotonicMicros: bootMicros, UnixMicros: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC).Add(now + m.clockError).UnixMicro()}
+	return HostClocks{BootMicros: bootMicros, MonotonicMicros: bootMicros - m.suspendedTime.Microseconds(), UnixMicros: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC).Add(now + m.clockError).UnixMicro()}
 }
 
 func (p *process) step(c *cluster) {

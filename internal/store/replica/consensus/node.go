@@ -122,7 +122,7 @@ func (n *Node) GetClusterID() string {
 // GetLog returns the index of the snapshot and all entries after it, committed or not.
 // Only a recovering node is sure to have them in memory.
 func (n *Node) GetLog() (snapshotIndex uint64, entries []*raftpb.Entry, err error) {
-	if n.raft != nil || n.log.snapshot == nil {
+	if n.raft != nil || n.recovery.isAfterGap || n.log.snapshot == nil {
 		return 0, nil, errors.New("the node has recovered, or has no log")
 	}
 	snapshotIndex = n.log.snapshot.GetLast().GetIndex()
@@ -200,7 +200,9 @@ func (n *Node) ReportSnapshot(message *raftpb.Message, isDelivered bool) {
 	if isDelivered {
 		status = raft.SnapshotFinish
 	}
-	n.raft.ReportSnapshot(message.GetTo(), status)
+	if n.raft != nil {
+		n.raft.ReportSnapshot(message.GetTo(), status)
+	}
 }
 
 // TakeMessages returns the messages to send. The slice is valid until the next
@@ -212,11 +214,13 @@ func (n *Node) TakeMessages() []Message {
 }
 
 func (n *Node) startRaft() {
+	n.log.appliedConfiguration = n.applier.configuration
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:                        n.raftID,
 		HeartbeatTick:             1,
 		ElectionTick:              int(n.config.ElectionTimeout / n.config.HeartbeatInterval),
 		Storage:                   n.log,
+		Applied:                   n.applier.queued.GetIndex(),
 		AsyncStorageWrites:        true,
 		MaxSizePerMsg:             maxAppendBytes,
 		MaxCommittedSizePerReady:  maxApplyingBytes,
@@ -284,6 +288,9 @@ func (n *Node) handleReady(ready raft.Ready) {
 
 // deliver passes on responses that had to wait for a write or for the state machine.
 func (n *Node) deliver(responses []*raftpb.Message) {
+	if n.raft == nil {
+		return
+	}
 	for _, response := range responses {
 		if response.GetTo() == n.raftID {
 			// Raft refuses only this node's own acknowledgement after its removal.

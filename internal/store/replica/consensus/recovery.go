@@ -32,6 +32,8 @@ type recoveryState struct {
 	challenge uint64
 	// floor is the end of the best reported log, until this node's log reaches it.
 	floor *replicapb.EntryID
+	// isAfterGap is set if this process has taken part in Raft before; see rejoinAfterGap.
+	isAfterGap bool
 }
 
 // comparison is the result of comparing the reports of all nodes.
@@ -74,7 +76,7 @@ func (n *Node) isCovering(mark *replicapb.Mark) bool {
 }
 
 func (n *Node) continueRecovery() {
-	if n.recovery.challenge == 0 || n.raft == nil && n.adoptNewID() {
+	if n.recovery.challenge == 0 || n.hasWorkOfEndedRaft() || n.raft == nil && n.adoptNewID() {
 		return
 	}
 	result := n.compareLogs()

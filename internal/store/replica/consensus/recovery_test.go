@@ -9,7 +9,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/veltra-depots/ampgrant/internal/store/replica/replicapb"
-	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 // runOldDiskSchedule commits a write on A and B while C is down, rolls B back,
@@ -50,22 +49,6 @@ func TestOldDiskLosesTheWriteWithoutRecovery(t *testing.T) {
 	s.runOldDiskSchedule(true)
 	s.runFor(healTimeout)
 	assert.ErrorIs(t, s.checker.violation, errWriteLost)
-}
-
-// A second scenario with the same seed supplies the snapshot of a follower's memory and disk.
-func TestMemberThatResumesFromAMemorySnapshotLosesNoWrite(t *testing.T) {
-	s, snapshot := newScenario(t, 3), newScenario(t, 3).followers[0]
-	resumed, lagging := s.followers[0], s.followers[1]
-	s.kill(lagging)
-	s.write()
-	s.kill(s.leader)
-	*resumed, s.network.packets = *snapshot, nil
-	resumed.process.machine = resumed
-	s.start(lagging)
-
-	s.runFor(healTimeout)
-
-	knownbug.ExpectFailure(t, "memory-snapshot-rollback", errWriteLost.Error(), s.checker.violation)
 }
 
 // After all have reported, the only node with the write goes down again. The two

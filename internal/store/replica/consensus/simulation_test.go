@@ -316,9 +316,14 @@ func TestDiskLossDuringARejoinCostsOnlyProgress(t *testing.T) {
 }
 
 func TestDiskLossDuringARejoinNeedsNoOverride(t *testing.T) {
-	s := newSchedule(177)
-	s.ignoresRejoins = true
-	knownbug.ExpectFailure(t, "disk-loss-during-rejoin", errNoProgress.Error(), s.run())
+	s := newScenario(t, 3)
+	rejoining := s.followers[0]
+	s.cutPower(rejoining)
+	s.start(rejoining)
+	s.waitUntil("the old ID has lost its vote", func() bool { return findMember(s.checker.configuration, rejoining.name).GetVoterId() == 0 })
+	s.replaceDisk(s.leader, diskImage{})
+	(&schedule{cluster: s.cluster}).requireProgress()
+	knownbug.ExpectFailure(t, "disk-loss-during-rejoin", errNoProgress.Error(), s.checker.violation)
 }
 
 func TestRandomFaultsLoseWritesWithoutRecovery(t *testing.T) {

@@ -29,6 +29,8 @@ type Status struct {
 	Members    []MemberStatus
 	// ChecksumMismatchCount counts this node's state checksums from which a peer's differed.
 	ChecksumMismatchCount int
+	// GapCount counts the gaps in time after which the node has left Raft to rejoin.
+	GapCount int
 }
 
 // IsRecovering reports whether the node counts toward no quorum because its disk may be old.
@@ -65,6 +67,7 @@ func (n *Node) GetStatus() Status {
 		CommitIndex:           n.log.hardState.GetCommit(),
 		AppliedIndex:          n.applier.appliedIndex,
 		ChecksumMismatchCount: n.checksums.mismatchCount,
+		GapCount:              n.clock.gapCount,
 	}
 	for _, member := range getFirst(n.getNewestConfigurations()).GetMembers() {
 		status.Members = append(status.Members, n.getMemberStatus(member))

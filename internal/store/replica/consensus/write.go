@@ -72,7 +72,9 @@ func (n *Node) TakeWrite() *Write {
 	if n.log.snapshot != nil {
 		write.HardState = n.log.hardState
 	}
-	if n.recovery.floor == nil {
+	if n.raft == nil {
+		write.MarkBefore = &replicapb.Mark{} // It belongs to no cluster, so a restart does not undo the recovery.
+	} else if n.recovery.floor == nil {
 		n.addMarks(write)
 	}
 	*w = writerState{activeResponses: w.responses, isActive: true, startTime: n.now, averageLatency: w.averageLatency, mark: write.Mark}

@@ -859,7 +859,10 @@ type Envelope struct {
 	ClusterId  string      `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	PeerStatus *PeerStatus `protobuf:"bytes,2,opt,name=peer_status,json=peerStatus,proto3" json:"peer_status,omitempty"`
 	// Encoded raftpb.Message values.
-	Messages      [][]byte `protobuf:"bytes,3,rep,name=messages,proto3" json:"messages,omitempty"`
+	Messages [][]byte `protobuf:"bytes,3,rep,name=messages,proto3" json:"messages,omitempty"`
+	// The sender's steady clock, as in a SteadyReading. It shows the receiver any time that its own clocks have missed.
+	SteadyOrigin  uint64 `protobuf:"fixed64,10,opt,name=steady_origin,json=steadyOrigin,proto3" json:"steady_origin,omitempty"`
+	SteadyMicros  int64  `protobuf:"varint,11,opt,name=steady_micros,json=steadyMicros,proto3" json:"steady_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -913,6 +916,20 @@ func (x *Envelope) GetMessages() [][]byte {
 		return x.Messages
 	}
 	return nil
+}
+
+func (x *Envelope) GetSteadyOrigin() uint64 {
+	if x != nil {
+		return x.SteadyOrigin
+	}
+	return 0
+}
+
+func (x *Envelope) GetSteadyMicros() int64 {
+	if x != nil {
+		return x.SteadyMicros
+	}
+	return 0
 }
 
 // SnapshotChunk is a part of a snapshot file.
@@ -1089,13 +1106,16 @@ const file_ampgrant_replica_v1_replica_proto_rawDesc = "" +
 	"\rStateChecksum\x12\x1f\n" +
 	"\vproposal_id\x18\x01 \x01(\x04R\n" +
 	"proposalId\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\x87\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xd1\x01\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12@\n" +
 	"\vpeer_status\x18\x02 \x01(\v2\x1f.ampgrant.replica.v1.PeerStatusR\n" +
 	"peerStatus\x12\x1a\n" +
-	"\bmessages\x18\x03 \x03(\fR\bmessages\"^\n" +
+	"\bmessages\x18\x03 \x03(\fR\bmessages\x12#\n" +
+	"\rsteady_origin\x18\n" +
+	" \x01(\x06R\fsteadyOrigin\x12#\n" +
+	"\rsteady_micros\x18\v \x01(\x03R\fsteadyMicros\"^\n" +
 	"\rSnapshotChunk\x129\n" +
 	"\benvelope\x18\x01 \x01(\v2\x1d.ampgrant.replica.v1.EnvelopeR\benvelope\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"\t\n" +

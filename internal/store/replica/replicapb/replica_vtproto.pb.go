@@ -245,6 +245,8 @@ func (m *Envelope) CloneVT() *Envelope {
 	r := new(Envelope)
 	r.ClusterId = m.ClusterId
 	r.PeerStatus = m.PeerStatus.CloneVT()
+	r.SteadyOrigin = m.SteadyOrigin
+	r.SteadyMicros = m.SteadyMicros
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -654,6 +656,12 @@ func (this *Envelope) EqualVT(that *Envelope) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if this.SteadyOrigin != that.SteadyOrigin {
+		return false
+	}
+	if this.SteadyMicros != that.SteadyMicros {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1400,6 +1408,17 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SteadyMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SteadyMicros))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.SteadyOrigin != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SteadyOrigin))
+		i--
+		dAtA[i] = 0x51
+	}
 	if len(m.Messages) > 0 {
 		for iNdEx := len(m.Messages) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Messages[iNdEx])
@@ -1799,6 +1818,12 @@ func (m *Envelope) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.SteadyOrigin != 0 {
+		n += 9
+	}
+	if m.SteadyMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SteadyMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3692,6 +3717,35 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 			m.Messages = append(m.Messages, make([]byte, postIndex-iNdEx))
 			copy(m.Messages[len(m.Messages)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SteadyOrigin", wireType)
+			}
+			m.SteadyOrigin = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SteadyOrigin = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SteadyMicros", wireType)
+			}
+			m.SteadyMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SteadyMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
