@@ -82,6 +82,22 @@ groups:
           summary: No limit rises until an admin confirms the restore or override.
           runbook: docs/runbook.md#a-recovery-is-unconfirmed
 
+      - alert: AmpgrantClocksDisagree
+        expr: max(ampgrant_store_clock_dispute_seconds) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: The servers' clocks disagree, so rules start early or end late.
+          runbook: docs/runbook.md#clocks-disagree
+
+      - alert: AmpgrantClockWrong
+        expr: min by (name) (abs(ampgrant_store_clock_offset_seconds)) > 0.5
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The wall clock of {{ $labels.name }} differs from the store's clock by over 0.5 s.
+          runbook: docs/runbook.md#clocks-disagree
+
       # The member that differs exits, so its peers' counters are the ones that rise.
       - alert: AmpgrantStoreDiverged
         expr: max(increase(ampgrant_store_checksum_mismatches_total[15m])) > 0

@@ -93,6 +93,8 @@ tests:
       - {series: 'process_start_time_seconds{job="ampgrant", instance="store-3"}', values: 0+15x40}
       - {series: 'ampgrant_store_is_unconfirmed{instance="store-1"}', values: 1x40}
       - {series: 'ampgrant_store_checksum_mismatches_total{instance="store-1"}', values: 0x20 1x19}
+      - {series: 'ampgrant_store_clock_dispute_seconds{instance="store-1"}', values: 3600x40}
+      - {series: 'ampgrant_store_clock_offset_seconds{instance="store-1", role="gateway", name="gateway-1"}', values: -2x40}
       - {series: 'ampgrant_store_node_up{instance="store-1", role="api", name="api-2"}', values: 0x40}
       - {series: ampgrant_store_chargers, values: 60000x40}
       - {series: ampgrant_controller_lease_expiries_total, values: 0x35 1000x4}
@@ -121,6 +123,8 @@ tests:
           - {labels: '{alertname="AmpgrantAssertionFailed", instance="controller-1"}', value: 1}
           - {labels: '{alertname="AmpgrantRecoveryUnconfirmed"}', value: 1}
           - {labels: '{alertname="AmpgrantStoreDiverged"}', value: 1}
+          - {labels: '{alertname="AmpgrantClocksDisagree"}', value: 1}
+          - {labels: '{alertname="AmpgrantClockWrong"}', value: 1}
           - {labels: '{alertname="AmpgrantStoreMemberMissing"}', value: 1}
           - {labels: '{alertname="AmpgrantStoreDiskSlow", instance="store-2"}', value: 1}
           - {labels: '{alertname="AmpgrantNodeRestarting", instance="store-3"}', value: 1}

@@ -145,6 +145,7 @@ func TestStoreRefusesARotatedTokenThatTheDirectoryStillHas(t *testing.T) {
 		"POST /v1/cluster/members":           `{"name": "store-2", "address": "127.0.0.1:2"}`,
 		"DELETE /v1/cluster/members/store-1": "",
 		"DELETE /v1/cluster/nodes/gateway-1": "",
+		"POST /v1/cluster/clock/corrections": `{"source": "stores"}`,
 	} {
 		assert.Equal(t, http.StatusUnauthorized, f.send("leaked", route, body).status, route)
 	}

@@ -22,6 +22,8 @@ func (s *server) getCluster(ctx context.Context, caller *wire.Token, _ *struct{}
 	status := client.ClusterStatus{APINode: s.node.Name, HasQuorum: s.store.IsDirectoryFresh()}
 	var calls sync.WaitGroup
 	calls.Go(func() { status.Stores = s.listStores(ctx) })
+	var clockProblems []string
+	calls.Go(func() { clockProblems = s.listClockProblems(ctx) })
 	responses := fetchSummaries(ctx, d)
 	calls.Wait()
 	if err := s.checkCutOff(responses); err != nil {
@@ -61,7 +63,7 @@ func (s *server) getCluster(ctx context.Context, caller *wire.Token, _ *struct{}
 		}
 		return controller
 	})
-	status.Problems = listProblems(&status, view.CutOffNodeNames)
+	status.Problems = append(listProblems(&status, view.CutOffNodeNames), clockProblems...)
 	addRecovery(&status, d.entries.GetRecovery())
 	status.Healthy = len(status.Problems) == 0
 	return &output[client.ClusterStatus]{status}, nil

@@ -31,6 +31,8 @@ type storeClient interface {
 	RemoveMember(ctx context.Context, caller *wire.Caller, name string) error
 	GetClusterView() storeclient.ClusterView
 	FetchLocalDirectory(context.Context) (*wire.Directory, error)
+	GetClock(context.Context) (*wire.ClockStatus, error)
+	CorrectClock(context.Context, *wire.Caller, wire.ClockSource) error
 	ForgetNode(ctx context.Context, caller *wire.Caller, name string) error
 	Backup(context.Context, *wire.Caller, io.Writer) error
 }

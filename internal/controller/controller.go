@@ -29,7 +29,6 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/meter"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
-	"github.com/veltra-depots/ampgrant/internal/controller/core/storeclock"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 	"github.com/veltra-depots/ampgrant/internal/store/storeclient"
 	"github.com/veltra-depots/ampgrant/internal/testbed/history"
@@ -128,7 +127,7 @@ func Run(ctx context.Context, config Config) (err error) {
 
 func newController(config Config, store sessionOpener) *Controller {
 	c := &Controller{config: config, startTime: time.Now(), depots: map[string]*depot{}, relays: map[*relay]struct{}{}}
-	c.config.Reconciler.CountDepots, c.config.Reconciler.Jumps = c.countDepots, &storeclock.JumpLog{}
+	c.config.Reconciler.CountDepots = c.countDepots
 	config.Node.SetHealthCheck(c.checkHealth)
 	c.wakeTimers, c.queries = make(chan struct{}, 1), newQueryLimiters()
 	c.refusalLog.First, c.refusalLog.Interval = 100, time.Second

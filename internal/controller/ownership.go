@@ -95,7 +95,7 @@ func (c *Controller) applyDepotUpdate(change *wire.DepotUpdate, wide *policy.Wid
 
 // applyConfirmation counts for every depot that the stream has not revoked (S6). With thousands of depots, some confirmations reach
 // only those that have asked for one. For the others that is as if it were lost: the receiver would otherwise do nothing else, and fall behind.
-func (c *Controller) applyConfirmation(startedAt unit.Instant, storeTime unit.StoreTime, clockID int64) {
+func (c *Controller) applyConfirmation(startedAt unit.Instant, reading *wire.ClockReading) {
 	now := c.readInstant()
 	c.unconfirmedMutex.Lock()
 	depots := slices.Clone(c.unconfirmed.depots)
@@ -109,8 +109,7 @@ func (c *Controller) applyConfirmation(startedAt unit.Instant, storeTime unit.St
 	c.stepDepots(slices.DeleteFunc(depots, func(d *depot) bool {
 		needsStep := false
 		isApplied := c.submitEvent(d, false, func(r *reconciler.Reconciler) {
-			r.SetClockID(clockID)
-			needsStep = r.HandleConfirmation(now, startedAt, storeTime)
+			needsStep = r.HandleConfirmation(now, startedAt, reading)
 		})
 		return !isApplied || !needsStep
 	}))

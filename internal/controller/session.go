@@ -232,8 +232,7 @@ func (s *session) receiveUpdates(stream storeclient.SessionStream) error {
 		if startedAt, isKnown := s.resolveConfirmation(update.ConfirmationNumber); isKnown {
 			s.watchdog.Reset(streamTimeout)
 			s.controller.timeline.RecordConfirmation(unit.Instant(startedAt), unit.Revision(update.ConfirmedRevision))
-			s.controller.config.Reconciler.Jumps.RecordConfirmation(s.controller.readInstant(), unit.Instant(startedAt), update)
-			s.controller.applyConfirmation(unit.Instant(startedAt), unit.StoreTime(update.UnixMicros), update.ClockId)
+			s.controller.applyConfirmation(unit.Instant(startedAt), update.Clock)
 		}
 		s.controller.health.updateStartedAt.Store(0)
 		s.flush()

@@ -16,7 +16,6 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
-	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
@@ -60,7 +59,7 @@ func TestOnlyAnOwnerOfThousandsOfDepotsSkipsConfirmations(t *testing.T) {
 		}
 		isAppliedAfter := func(delay time.Duration) bool {
 			time.Sleep(delay)
-			c.applyConfirmation(c.readInstant(), unit.StoreTime(time.Now().UnixMicro()), 0)
+			c.applyConfirmation(c.readInstant(), &wire.ClockReading{UnixMicros: time.Now().UnixMicro()})
 			return c.getDepot("depot-0").reconciler.GetConfirmedAt() == c.readInstant()
 		}
 		addDepots(400)

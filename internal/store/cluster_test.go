@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -44,6 +45,8 @@ type member struct {
 	stop                                  func()
 	registry                              *prometheus.Registry
 	credentials                           *pki.Credentials
+	// These are added to the machine's wall clock and boot clock.
+	wallErrorMicros, suspendedMicros atomic.Int64
 
 	mutex   sync.Mutex
 	backend string
@@ -168,7 +171,7 @@ func (c *cluster) configureMember(started *member) store.Config {
 	config := store.Config{
 		Node: nodetest.New(c.t, c.authority, pki.RoleStore, started.name), Listener: listenOnLoopback(c.t),
 		DataDirectory: started.dataDirectory, RuntimeDirectory: started.runtimeDirectory, Peers: c.getAddresses(),
-		ControllerTimeout: c.controllerTimeout, ChecksumInterval: c.checksumInterval,
+		ControllerTimeout: c.controllerTimeout, ChecksumInterval: c.checksumInterval, ReadClocks: started.readClocks,
 	}
 	started.setBackend(config.Listener.Addr().String())
 	started.registry, started.credentials = config.Node.Registry, config.Node.Credentials

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -9,6 +10,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/detector"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/clocksync"
 )
 
 // nodeReportTimeout is the silence after which a node is shown as down.
@@ -21,6 +23,7 @@ type nodePresence struct {
 	reportedAt time.Time
 	isClosed   bool
 	contact    contactPeriod
+	wallClock  clocksync.ReportFilter
 	// timeout matters for controllers only.
 	timeout detector.AdaptiveTimeout
 }
@@ -86,4 +89,31 @@ func (t *presenceTable) listNodes(expected []*wire.ExpectedNode, now time.Time) 
 		nodes = append(nodes, statuses[name])
 	}
 	return nodes
+}
+
+func (t *presenceTable) recordClock(stream *nodePresence, bootMicros, unixMicros int64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	stream.wallClock.RecordReport(bootMicros, unixMicros)
+}
+
+// nodeClock has the offset of a node's wall clock from this member's boot clock.
+type nodeClock struct {
+	peer   pki.Peer
+	offset clocksync.Offset
+}
+
+// listClocks returns those of the reachable nodes, by role and name.
+func (t *presenceTable) listClocks(now time.Time) (clocks []nodeClock) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, presence := range t.nodes {
+		if presence.isReachable(now) {
+			clocks = append(clocks, nodeClock{presence.peer, presence.wallClock.GetOffset()})
+		}
+	}
+	slices.SortFunc(clocks, func(a, b nodeClock) int {
+		return cmp.Or(cmp.Compare(a.peer.Role, b.peer.Role), cmp.Compare(a.peer.Name, b.peer.Name))
+	})
+	return clocks
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
@@ -69,6 +70,7 @@ type proposer struct {
 	metrics *metrics
 
 	mutex sync.Mutex
+	clock logClock
 	zones zoneOffsets
 	// clusterVersion is the format version of the entries, once it exceeds wire.MinPeerVersion.
 	clusterVersion uint32
@@ -81,8 +83,8 @@ type proposer struct {
 	fragmentInLogCount int
 }
 
-func newProposer(log replicatedLog, term uint64, metrics *metrics) *proposer {
-	return &proposer{log: log, term: term, metrics: metrics, zones: newZoneOffsets(), nextID: rand.Uint64(), inLog: map[uint64]*proposal{}}
+func newProposer(log replicatedLog, term uint64, clock logClock, metrics *metrics) *proposer {
+	return &proposer{log: log, term: term, clock: clock, metrics: metrics, zones: newZoneOffsets(), nextID: rand.Uint64(), inLog: map[uint64]*proposal{}}
 }
 
 // submitProposal does not block. After an error the entry is certainly not in the
@@ -115,8 +117,8 @@ func (p *proposer) submitProposal(submitted *proposal, lane lane) (err error) {
 // proposeLocked stamps the entry and appends it to the log. The time is read under
 // the mutex, so that no entry has a time for which the offsets follow later.
 func (p *proposer) proposeLocked(next *proposal) error {
-	now := time.Now()
-	header := &wire.Entry{FormatVersion: max(p.clusterVersion, wire.MinPeerVersion), UnixMicros: now.UnixMicro(), CommitStall: p.stalls.getStall(now)}
+	now := p.clock.getDate(p.log, next.entry.ClockUpdate)
+	header := &wire.Entry{ClockUpdate: p.clock.start, FormatVersion: max(p.clusterVersion, wire.MinPeerVersion), UnixMicros: now.UnixMicro(), CommitStall: p.stalls.getStall(now)}
 	if p.zones.areDue(now) {
 		header.ZoneOffsets = p.zones.getOffsets(now)
 	}
@@ -132,11 +134,13 @@ func (p *proposer) proposeLocked(next *proposal) error {
 	if err := p.log.Propose(p.term, append(next.data, encodedHeader...)); err != nil {
 		return err
 	}
+	next.entry.ClockUpdate = cmp.Or(next.entry.ClockUpdate, header.ClockUpdate)
+	p.clock.recordProposal(now, next.entry.ClockUpdate)
 	p.zones.markProposed(now)
 	p.stalls.recordProposal(now)
 	next.data = nil
 	p.inLog[p.nextID] = next
-	p.lanes.addToLog(next, now)
+	p.lanes.addToLog(next, time.Now())
 	if next.lane == laneSafety || next.lane == laneBulkSafety {
 		p.log.ExpediteCommit()
 	}
@@ -156,7 +160,7 @@ func (p *proposer) takeProposals(ids ...uint64) []*proposal {
 		}
 		proposals[index] = committed
 		delete(p.inLog, id)
-		p.stalls.recordCommit(time.Now())
+		p.stalls.recordCommit(p.clock.getDate(p.log, nil))
 		if committed.isLeadingFragment() {
 			p.fragmentInLogCount--
 			continue
@@ -245,4 +249,11 @@ func (p *proposer) areOffsetsDue(now time.Time) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.zones.areDue(now)
+}
+
+// readClock returns the date that an entry would get now.
+func (p *proposer) readClock() time.Time {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.clock.getDate(p.log, nil)
 }

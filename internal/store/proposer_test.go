@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/clocksync"
 	"github.com/veltra-depots/ampgrant/internal/store/replica"
 )
 
@@ -37,9 +38,13 @@ func (l *stalledLog) ExpediteCommit() { l.expediteCount++ }
 
 func (l *stalledLog) ReadIndex(context.Context) error { return l.err }
 
+func (l *stalledLog) ReadClocks() (replica.HostClocks, clocksync.Steady) {
+	return replica.HostClocks{BootMicros: time.Now().UnixMicro()}, clocksync.Steady{}
+}
+
 func newTestProposer() (*proposer, *stalledLog) {
 	log := &stalledLog{}
-	return newProposer(log, log.term, newMetrics(prometheus.NewRegistry(), newMachine())), log
+	return newProposer(log, log.term, logClock{}, newMetrics(prometheus.NewRegistry(), newMachine())), log
 }
 
 // getLogEntries is for tests in which the timer that ends a pause appends to the log.

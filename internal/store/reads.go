@@ -60,7 +60,7 @@ func (s *server) Read(ctx context.Context, read *wire.Read) (*wire.ReadResult, e
 	}
 	view := s.machine.takeView(read)
 	if read.GetDryRun() != nil || read.GetBudgets() != nil {
-		view.AdvanceClock(time.Now().UnixMicro())
+		view.AdvanceClock(s.readClock().UnixMicro())
 	}
 	result := view.Read(func() bool { return ctx.Err() != nil })
 	if result == nil {

@@ -115,7 +115,7 @@ func (t *leaderTerm) openSession(transport rpc.Store_SessionServer, open *wire.S
 func (t *leaderTerm) waitForAdmission(ctx context.Context, id state.ControllerID) error {
 	for {
 		t.liveness.recordRequest(id, time.Now())
-		if !t.liveness.isReadmissionDelayed(id, time.Now()) {
+		if !t.liveness.isReadmissionDelayed(id, time.Now()) && t.isClockVerified() {
 			return nil
 		}
 		if wait.Sleep(ctx, timerInterval) != nil {
@@ -232,20 +232,22 @@ func (s *session) confirmRequests() error {
 		if err := s.term.confirmLeadership(s.ctx); err != nil {
 			return err
 		}
-		now := time.Now()
-		unixMicros := max(now.UnixMicro(), readState(s.term.machine, (*state.State).GetUnixMicros))
-		readAt := time.Now()
-		revision := readState(s.term.machine, (*state.State).GetRevision)
-		s.term.revisions.recordRevision(readAt, revision)
-		s.confirmationsMutex.Lock()
-		s.confirmations = append(s.confirmations, queuedConfirmation{number, time.Now()})
-		s.confirmationsMutex.Unlock()
-		s.queueUpdate(&wire.SessionUpdate{
-			ConfirmationNumber: number, UnixMicros: unixMicros, ConfirmedRevision: revision, RecentJumpMicros: s.term.sumRecentJumps(readAt).Microseconds(),
-			ClockId: s.term.clockJumps.IdentifyClock(now.Sub(s.term.startedAt), unixMicros),
-		})
+		s.queueConfirmation(number)
 		s.sender.Flush()
 	}
+}
+
+// queueConfirmation holds the state's lock, so that the reading has its place among the corrections in the stream.
+func (s *session) queueConfirmation(number uint64) {
+	machine := s.term.machine
+	machine.mutex.RLock()
+	defer machine.mutex.RUnlock()
+	now, revision := time.Now(), machine.state.GetRevision()
+	s.term.revisions.recordRevision(now, revision)
+	s.confirmationsMutex.Lock()
+	s.confirmations = append(s.confirmations, queuedConfirmation{number, now})
+	s.confirmationsMutex.Unlock()
+	s.queueUpdate(&wire.SessionUpdate{ConfirmationNumber: number, ConfirmedRevision: revision, Clock: machine.state.ReadClock(readSteadyClock(s.term.log))})
 }
 
 func (s *session) queueUpdate(update *wire.SessionUpdate) {
@@ -281,8 +283,7 @@ func (s *session) takeUpdate() *wire.SessionUpdate {
 	for _, update := range updates {
 		s.sentRevision = max(s.sentRevision, update.Revision)
 		if update.ConfirmationNumber > merged.ConfirmationNumber {
-			merged.ConfirmationNumber, merged.UnixMicros, merged.ConfirmedRevision = update.ConfirmationNumber, update.UnixMicros, update.ConfirmedRevision
-			merged.RecentJumpMicros, merged.ClockId = update.RecentJumpMicros, update.ClockId
+			merged.ConfirmationNumber, merged.Clock, merged.ConfirmedRevision = update.ConfirmationNumber, update.Clock, update.ConfirmedRevision
 		}
 		merged.Depots = append(merged.Depots, update.Depots...)
 		merged.WideUpdates = append(merged.WideUpdates, update.WideUpdates...)

@@ -18,6 +18,7 @@ import (
 
 type testSession struct {
 	t      testing.TB
+	client *storeclient.Client
 	stream storeclient.SessionStream
 	cancel context.CancelFunc
 	// depots holds every DepotUpdate received so far.
@@ -32,7 +33,7 @@ func startSession(t testing.TB, client *storeclient.Client, open *wire.SessionOp
 	require.NoError(t, err)
 	// Recv reports the error of a failed stream.
 	_ = stream.Send(&wire.SessionRequest{Open: open})
-	return &testSession{t: t, stream: stream, cancel: cancel}
+	return &testSession{t: t, client: client, stream: stream, cancel: cancel}
 }
 
 // openSession retries until it has the complete update.

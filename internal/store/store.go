@@ -22,6 +22,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
+	"github.com/veltra-depots/ampgrant/internal/store/core/clocksync"
 	"github.com/veltra-depots/ampgrant/internal/store/records"
 	"github.com/veltra-depots/ampgrant/internal/store/replica"
 )
@@ -52,6 +53,8 @@ type Config struct {
 	HeartbeatInterval, ElectionTimeout time.Duration
 	// ChecksumInterval is how often the members compare their states. It defaults to a minute.
 	ChecksumInterval time.Duration
+	// ReadClocks defaults to replica.ReadHostClocks.
+	ReadClocks func() replica.HostClocks
 }
 
 // replicatedLog is the part of replica.Replica that a leaderTerm uses.
@@ -59,6 +62,7 @@ type replicatedLog interface {
 	Propose(term uint64, data []byte) error
 	ExpediteCommit()
 	ReadIndex(ctx context.Context) error
+	ReadClocks() (replica.HostClocks, clocksync.Steady)
 }
 
 // server implements the Store service.
@@ -68,14 +72,17 @@ type server struct {
 	node              *node.Node
 	controllerTimeout time.Duration
 	checksumInterval  time.Duration
-	presence          presenceTable
-	logSummary        atomic.Pointer[logSummary]
-	replica           *replica.Replica
-	machine           *machine
-	records           *records.Store
-	metrics           *metrics
-	queries           queryLimiters
-	goroutines        sync.WaitGroup
+	readHostClocks    func() replica.HostClocks
+	// latestTerm is machine.term for those that must not wait for machine.mutex.
+	latestTerm atomic.Pointer[leaderTerm]
+	presence   presenceTable
+	logSummary atomic.Pointer[logSummary]
+	replica    *replica.Replica
+	machine    *machine
+	records    *records.Store
+	metrics    *metrics
+	queries    queryLimiters
+	goroutines sync.WaitGroup
 }
 
 // Run serves until ctx ends, then transfers any leadership and returns nil. It
@@ -132,6 +139,9 @@ func newServer(config Config) (*server, error) {
 	if s.controllerTimeout < minControllerTimeout {
 		return nil, fmt.Errorf("controller timeout %v is below the minimum of %v", s.controllerTimeout, minControllerTimeout)
 	}
+	if s.readHostClocks = config.ReadClocks; s.readHostClocks == nil {
+		s.readHostClocks = replica.ReadHostClocks
+	}
 	s.presence.controllerTimeout = s.controllerTimeout
 	s.metrics = newMetrics(config.Node.Registry, s.machine)
 	config.Node.Registry.MustRegister(nodeCollector(s.listNodes))
@@ -145,7 +155,11 @@ func newServer(config Config) (*server, error) {
 		ElectionTimeout:   config.ElectionTimeout,
 		StateMachine:      s.machine,
 		OnLeadership:      s.handleLeadership,
+		ReadClocks:        s.readHostClocks,
 	})
+	if err == nil {
+		config.Node.Registry.MustRegister(clockCollector{s})
+	}
 	if err == nil {
 		s.records = s.newRecordStore(config)
 	}
@@ -163,12 +177,14 @@ func (s *server) handleLeadership(leadership replica.Leadership) {
 	if leadership.IsLeader {
 		next = newLeaderTerm(leadership.Term, termConfig{
 			log: s.replica, machine: s.machine, logger: s.node.Logger, metrics: s.metrics, controllerTimeout: s.controllerTimeout,
-			presence: &s.presence,
+			presence: &s.presence, clock: s.resumeClock(leadership.Term),
 		})
 	}
+	s.latestTerm.Store(next)
 	s.machine.replaceTerm(next)
 	if next != nil {
 		s.goroutines.Go(next.runTimers)
+		s.goroutines.Go(func() { s.superviseClock(next) })
 		s.startPeriodicProposals(next)
 	}
 }

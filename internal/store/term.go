@@ -14,7 +14,6 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/stream"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
-	"github.com/veltra-depots/ampgrant/internal/store/core/clockjumps"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
 
@@ -34,6 +33,7 @@ type termConfig struct {
 	metrics           *metrics
 	controllerTimeout time.Duration
 	presence          *presenceTable
+	clock             logClock
 }
 
 // leaderTerm holds everything that exists only while this member is the leader.
@@ -48,9 +48,8 @@ type leaderTerm struct {
 	proposer  *proposer
 	liveness  *livenessTable
 	revisions revisionLog
-	// startedAt is the origin of the monotonic times in clockJumps.
-	startedAt  time.Time
-	clockJumps clockjumps.Log
+	// clockMutex is held while a wire.ClockUpdate is decided and committed.
+	clockMutex sync.Mutex
 	// isTickPending is set while an entry of proposeTick awaits its commit.
 	isTickPending atomic.Bool
 	// totalIDs is the result of State.ListTotalIDs after the latest write of a total. A write stream
@@ -73,10 +72,9 @@ func newLeaderTerm(number uint64, config termConfig) *leaderTerm {
 	term := &leaderTerm{
 		termConfig:   config,
 		number:       number,
-		startedAt:    time.Now(),
 		ctx:          ctx,
 		cancel:       cancel,
-		proposer:     newProposer(config.log, number, config.metrics),
+		proposer:     newProposer(config.log, number, config.clock, config.metrics),
 		liveness:     newLivenessTable(config.controllerTimeout, time.Now()),
 		sessions:     map[string]*session{},
 		changeCounts: map[string]uint32{},
@@ -84,7 +82,6 @@ func newLeaderTerm(number uint64, config termConfig) *leaderTerm {
 	term.totalIDs.Store(new(readState(config.machine, (*state.State).ListTotalIDs)))
 	term.liveness.setRegistered(readState(config.machine, (*state.State).ListControllers), time.Now())
 	term.resumeBalance()
-	term.sumRecentJumps(term.startedAt)
 	term.liveness.inheritReports(config.presence, time.Now())
 	term.proposer.raiseClusterVersion(readState(config.machine, (*state.State).GetClusterVersion))
 	for _, zone := range readState(config.machine, (*state.State).ListTimeZones) {
@@ -92,15 +89,7 @@ func newLeaderTerm(number uint64, config termConfig) *leaderTerm {
 			config.logger.Error("time zone is unknown on this host; its UTC offset is not updated", "time_zone", zone, "error", err)
 		}
 	}
-	if lag := time.Until(time.UnixMicro(readState(config.machine, (*state.State).GetUnixMicros))); lag > time.Second {
-		config.logger.Warn("this member's clock is behind that of an earlier leader", "lag", lag)
-	}
 	return term
-}
-
-// sumRecentJumps is clockjumps.Log.RecordSample.
-func (t *leaderTerm) sumRecentJumps(now time.Time) time.Duration {
-	return t.clockJumps.RecordSample(now.Sub(t.startedAt), now.UnixMicro())
 }
 
 // bindContext returns a context that ends with requestCtx or with the term. The
@@ -193,7 +182,7 @@ func (t *leaderTerm) runTimers() {
 // proposeTick proposes an empty entry if the time or the UTC offsets that it
 // carries may start or end a rule.
 func (t *leaderTerm) proposeTick() {
-	now := time.Now()
+	now := t.proposer.readClock()
 	isDue := t.proposer.areOffsetsDue(now) ||
 		readState(t.machine, func(s *state.State) bool { return s.IsScheduleDue(now.UnixMicro()) })
 	if !isDue || t.isTickPending.Swap(true) {

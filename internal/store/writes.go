@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -94,7 +93,7 @@ func (s *server) prepareWrite(write *wire.Write, checkTimeZone func(name string)
 	if refusal != nil {
 		return nil, refusal
 	}
-	if refusal := cmp.Or(s.checkCredentialWrite(write), state.CheckRulesOnLeader(write, time.Now(), s.machine.runCheck)); refusal != nil {
+	if refusal := cmp.Or(s.checkCredentialWrite(write), state.CheckRulesOnLeader(write, s.readClock(), s.machine.runCheck)); refusal != nil {
 		if write.DryRun {
 			return nil, refusal
 		}

@@ -276,7 +276,7 @@ func (o *oracle) canReport(c *capacity, depot *ownedDepot) bool {
 	if c.slot != nil {
 		depotID = c.slot.depotID
 	}
-	if depot.layoutRevision < c.minEpoch || depot.claim.DepotId != depotID || o.mayHaveMissedJump(depot) && c.isScheduled() {
+	if depot.layoutRevision < c.minEpoch || depot.claim.DepotId != depotID || o.store.hasUnnoticedJump && c.isScheduled() {
 		return false
 	}
 	return !c.isScheduled() || depot.confirmedAt >= c.phaseStartedAt && o.isStoreInPhase(&c.promise) && (c.isActive || c.nextChangeMicros != rules.Never)

@@ -10,7 +10,6 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/mirror"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
-	"github.com/veltra-depots/ampgrant/internal/controller/core/storeclock"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
@@ -35,7 +34,6 @@ type controller struct {
 	revision uint64
 	wide     *policy.WideRules
 	timeline meter.Timeline
-	jumps    storeclock.JumpLog
 	// confirmationStarts is indexed by confirmation number - 1.
 	confirmationStarts []unit.Instant
 	// confirmationTrueStarts is the same in true time.
@@ -64,7 +62,9 @@ type ownedDepot struct {
 	rootExposureAmps unit.Amps
 	// nextReviewAt is when the oracle next asks again about the caps that were reported.
 	nextReviewAt time.Duration
-	jumpObservation
+	// confirmedAt is the true time at which the latest confirmation was requested, if isConfirmed.
+	confirmedAt time.Duration
+	isConfirmed bool
 }
 
 func (w *world) startController(index int) {
@@ -183,11 +183,9 @@ func (c *controller) handleUpdate(s *session, update *wire.SessionUpdate) {
 	if number := int(update.ConfirmationNumber); number > c.confirmedCount {
 		c.confirmedCount, c.lastProgressAt = number, c.readClock()
 		c.timeline.RecordConfirmation(c.confirmationStarts[number-1], unit.Revision(update.ConfirmedRevision))
-		c.jumps.RecordConfirmation(c.readClock(), c.confirmationStarts[number-1], update)
 		for _, depot := range c.owned {
-			c.oracle.observeClockReading(depot, c.confirmationTrueStarts[number-1])
-			depot.reconciler.SetClockID(update.ClockId)
-			depot.needsStep = depot.reconciler.HandleConfirmation(c.readClock(), c.confirmationStarts[number-1], unit.StoreTime(update.UnixMicros)) || depot.needsStep
+			depot.isConfirmed, depot.confirmedAt = true, c.confirmationTrueStarts[number-1]
+			depot.needsStep = depot.reconciler.HandleConfirmation(c.readClock(), c.confirmationStarts[number-1], update.Clock) || depot.needsStep
 		}
 	}
 	c.stepDepots()
@@ -226,7 +224,6 @@ func (c *controller) applyChange(change *wire.DepotUpdate, wide *policy.WideRule
 		c.removeDepot(depot)
 	}
 	config := c.reconcilerConfig
-	config.Jumps = &c.jumps
 	started := reconciler.New(config, c.readClock(), change, wide)
 	started.HandleReadings(c.readClock(), c.timeline.DateReadings(change.Readings))
 	claim := started.GetClaim()

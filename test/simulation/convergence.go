@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
-	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
 
 const (
@@ -44,9 +43,6 @@ func (w *world) getConvergenceTimeout() time.Duration {
 	timeout := convergenceTimeout
 	if w.hasSlowChargers || w.maxSettle > 0 {
 		timeout += slowAnswerCount * w.getSlowestResponse()
-	}
-	if w.store.hasClockJumped {
-		timeout += state.MaxClockHold
 	}
 	return timeout + w.getFeatureDelay()
 }

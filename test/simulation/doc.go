@@ -77,8 +77,6 @@
 //   - Outside the edit schedules, a restore from a backup that predates a change of the topology or the
 //     binding of a device; with OCPP chargers, a change of any charger's position or device; and with
 //     those or with meters, a change of a circuit's parent or id.
-//   - Outside the sequences, meters and a jump of the store's clock together with a paused or frozen
-//     controller. A short step back is a known fault then.
 //   - With OCPP quirks, every check but P3, panics and the draw under one cap. In the three cases in which
 //     a station follows no limit, that draw is not checked from then until the faults have ended.
 package simulation

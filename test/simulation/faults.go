@@ -237,7 +237,6 @@ func (c *controller) freezeClock(until time.Duration) {
 	}
 	c.clock.freeze(c.now, until)
 	c.hasClockStalled = true
-	c.oracle.allowWithdrawal(until) // It cannot tell that from a jump of the store's clock.
 }
 
 // deposeController expires a running controller. It may be cut off from the store

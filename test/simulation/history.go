@@ -49,7 +49,7 @@ func (o *oracle) observeExcess(open *excess, p *promise, depotID string, loadAmp
 
 // checkHistory ends a schedule.
 func (o *oracle) checkHistory() {
-	if o.store.clockError != 0 || o.violation != nil {
+	if o.store.getClockError() != 0 || o.violation != nil {
 		return
 	}
 	filter := &wire.CapHistoryFilter{Until: o.store.readWallClock()}
@@ -64,8 +64,8 @@ func (o *oracle) checkHistory() {
 			o.store.getTime(interval.Start), o.store.getTime(interval.End), interval.Period.GetRule().GetId(), interval.DepotID, interval.Excess, interval.Gap)
 	}
 	for _, e := range o.excesses {
-		// After a jump that it could not detect, an owner takes steps for passed that are not.
-		followsMissedJump := hasSchedule(e.rule) && o.mayAnyOwnerHaveMissedJump() && e.end > o.store.clockJumps[0].at
+		// After a jump that all clocks have shared, an owner takes steps for passed that are not.
+		followsMissedJump := hasSchedule(e.rule) && o.store.hasUnnoticedJump && e.end > o.store.unnoticedJumpAt
 		if !followsMissedJump && o.store.hasUniqueDates(e.start-maxReportAge, e.end+maxReportAge) {
 			o.checkExcessIsRecorded(e, intervals)
 		}

@@ -27,11 +27,8 @@ type knownFault struct {
 }
 
 var knownFaults = map[string]knownFault{
-	"scheduled cap across a missed jump":        {Features{HasSecondPath: true}, (*world).runUnexcusedJumpPastCap, PropertyCaps, "the enforced value of rule boundary:"},
-	"scheduled total across a missed jump":      {Features{HasTotals: true}, (*world).runUnexcusedJumpPastCap, PropertyCaps, "the enforced value of boundary:"},
 	"scheduled cap beside an untrusted clock":   {Features{HasOCPP: true}, (*world).runUntrustedClockBehindStep, PropertyCaps, "the enforced value of rule boundary:"},
 	"scheduled total beside an untrusted clock": {Features{HasOCPP: true, HasTotals: true}, (*world).runUntrustedClockBehindStep, PropertyCaps, "the enforced value of boundary:"},
-	"short step back beside a frozen clock":     {Features{HasMeters: true}, (*world).runShortStepBackBesideFrozenClock, PropertyCaps, "the enforced value of the rating"},
 	"clock correction just after a step":        {Features{HasOCPP: true}, (*world).runCorrectionAfterStep, PropertyAdmission, "before the restore is confirmed"},
 	"retirement before a confirmation":          {Features{HasSecondPath: true}, (*world).runRetirementBeforeConfirmation, PropertyNoStop, "stops its vehicle"},
 	"stopped meter before a confirmation":       {Features{HasMeters: true}, (*world).runStoppedMeterBeforeConfirmation, PropertyNoStop, "stops its vehicle"},
@@ -63,22 +60,6 @@ func TestKnownFaults(t *testing.T) {
 	}
 }
 
-func (w *world) runUnexcusedJumpPastCap() {
-	const notice = 25 * time.Second
-	end := w.now + notice
-	w.oracle.areJumpsLogged = true
-	w.saveBindingCap("boundary", w.drawBindingAmps(), notice)
-	w.runUntil(w.now + 4*time.Second)
-	w.drawDevice().cutOff(end)
-	for _, c := range w.controllers {
-		c.stop()
-		w.startController(c.getIndex())
-	}
-	w.store.changeLeader()
-	w.store.setClockError(notice)
-	w.runUntil(end)
-}
-
 func (w *world) runUntrustedClockBehindStep() {
 	const notice = 70 * time.Second
 	s, end := w.stations[0], w.now+notice+time.Second
@@ -94,16 +75,6 @@ func (w *world) runUntrustedClockBehindStep() {
 		s.charger.StepClock(-time.Second)
 		s.step()
 	}
-}
-
-func (w *world) runShortStepBackBesideFrozenClock() {
-	w.stopAllMeters()
-	w.runUntil(w.now + 2*time.Second)
-	for _, c := range w.controllers {
-		c.freezeClock(w.now + 3*time.Second)
-	}
-	w.store.setClockError(-time.Second)
-	w.runUntil(w.now + 2*maxReadingAge)
 }
 
 func (w *world) runRetirementBeforeConfirmation() {

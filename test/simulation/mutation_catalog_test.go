@@ -254,7 +254,7 @@ var mutations = []mutation{
 		{ledgerFile, "e.TakeSteps(Breakpoint{}, confirmedAt)", "e.TakeSteps(Breakpoint{Nominal: l.clock.GetPassedTime()}, confirmedAt)"},
 	}},
 	{"S14 step passes although the store's clock has jumped", []edit{
-		{clockFile, "c.jumpSum + jump,", "c.jumpSum + 0*jump,"},
+		{clockFile, "return time.Duration(c.jumpSumMicros-c.firstJumpSumMicros) * time.Microsecond", "return 0"},
 	}},
 	{"S15 limit rises before a restore is confirmed", []edit{
 		{grantFile, "amps <= keptAmps || a.isUnconfirmed", "amps <= keptAmps"},

@@ -3,15 +3,13 @@ package simulation
 import "strings"
 
 const (
-	chargerEditsFile  = "internal/store/core/state/chargeredits.go"
-	highReadingsFile  = "internal/store/core/state/highreadings.go"
-	lostChargersFile  = "internal/store/core/state/lostchargers.go"
-	lostEpochsFile    = "internal/store/core/state/lostepochs.go"
-	storeReadingsFile = "internal/store/core/state/readings.go"
-	totalsDemandFile  = "internal/store/core/state/totals_demand.go"
-	replacementFile   = "internal/controller/core/authority/replacement.go"
-	depotWritesFile   = "internal/controller/core/reconciler/writes.go"
-	ruleStatusFile    = "internal/controller/core/reconciler/enforcement.go"
+	chargerEditsFile = "internal/store/core/state/chargeredits.go"
+	highReadingsFile = "internal/store/core/state/highreadings.go"
+	lostChargersFile = "internal/store/core/state/lostchargers.go"
+	lostEpochsFile   = "internal/store/core/state/lostepochs.go"
+	totalsDemandFile = "internal/store/core/state/totals_demand.go"
+	replacementFile  = "internal/controller/core/authority/replacement.go"
+	ruleStatusFile   = "internal/controller/core/reconciler/enforcement.go"
 )
 
 // directedMutation removes a clause that only an edit schedule or a sequence needs.
@@ -87,12 +85,8 @@ var directedMutations = []directedMutation{
 	{selectSequence("total across a missed jump"), mutation{"S16 total without a schedule relies on a passed step", []edit{
 		{budgetReportFile, "if !r.fitsOnlyBySteps(budget) {", "if true {"},
 	}}},
-	{selectSequence("takeovers after a short clock step back"), mutation{"S17 reading frees current while the store's clock stands still", []edit{
-		{storeReadingsFile, "s.effects.clockLeadMicros > maxReadingClockLead.Microseconds()", "false"},
-		keepReadingsAfterStepBack, // The next entry would end that reading.
-	}}},
 	{selectSequence("clock step beside a frozen clock"), mutation{"S17 readings outlast a step back of the store's clock", []edit{keepReadingsAfterStepBack}}},
-	{selectSequence("takeovers after a short clock step back"), mutation{"S17 reading's end follows the store's wall clock alone", []edit{
+	{selectSequence("takeover after a stall of the store's clock"), mutation{"S17 reading's end follows the store's clock alone", []edit{
 		{readingsFile, "return min(r.EndsAt, r.getStoreEnd(clock))", "return r.getStoreEnd(clock)"},
 	}}},
 	{selectSequence("earlier start of a total"), mutation{"S16 late report frees current", []edit{
@@ -106,9 +100,6 @@ var directedMutations = []directedMutation{
 	}}},
 	{selectSequence("failed write after a setup"), mutation{"O6 no guard", []edit{
 		{sessionSetupFile, "s.writeGuard(true, clearLevels)", "clearLevels(now)"},
-	}}},
-	{selectSequence("jump that only a successor has seen"), mutation{"S14 owner that saw no jump stores its clock id", []edit{
-		{depotWritesFile, "r.reviewedJumpSum > 0 && ", ""},
 	}}},
 }
 

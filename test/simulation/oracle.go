@@ -60,10 +60,6 @@ func (v *Violation) Error() string {
 // oracle checks a schedule by what the devices command, store and are sent. Only
 // checkAdmission takes an exposure from a reconciler.
 type oracle struct {
-	// hasMissedJump is set once mayHaveMissedJump was true for any owner.
-	hasMissedJump bool
-	// areJumpsLogged is set by a sequence in which every controller detects each jump.
-	areJumpsLogged bool
 	// hasSavedSchedule is set once any rule has had a schedule.
 	hasSavedSchedule bool
 	*world

@@ -100,24 +100,6 @@ func (w *world) scheduleNextBoundary() {
 	})
 }
 
-// setStoreClock steps the clock by which rules start, as a leader with another clock does.
-func (w *world) setStoreClock(time.Duration) {
-	// The history is not checked while the clock is wrong, so most schedules with this action go without.
-	if w.options.Seed%4 == 0 {
-		w.store.setClockError(drawOne[time.Duration](w.scheduler, -1, 1) * w.drawLogDuration(100*time.Millisecond, 30*time.Hour))
-	}
-}
-
-func (s *store) setClockError(clockError time.Duration) {
-	s.logf(s, "has a clock error of %v", clockError)
-	s.clockJumps = append(s.clockJumps, clockJump{s.now, (clockError - s.clockError).Abs()})
-	s.hasClockJumped = true
-	s.recordClockError(clockError)
-	s.oracle.observeClockJump()
-	s.scheduleNextBoundary()
-	s.sendOrdered(&s.log, func() { s.commit(&wire.Entry{}) })
-}
-
 // listPromises yields those of all caps and totals.
 func (o *oracle) listPromises(yield func(*promise) bool) {
 	for _, c := range o.caps {
@@ -153,7 +135,7 @@ func (o *oracle) followSchedules() {
 		case nowMicros >= window.endMicros || !p.isActive && p.nextChangeMicros != window.startMicros:
 			p.secured = nil
 		case nowMicros >= window.startMicros && o.now >= window.startsAt:
-			if p.secured = nil; !o.mayAnyOwnerHaveMissedJump() {
+			if p.secured = nil; !o.store.hasUnnoticedJump {
 				p.enforcedAmps = p.savedAmps
 				o.countSecuredStart(p)
 			}

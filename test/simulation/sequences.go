@@ -7,10 +7,8 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
-	"github.com/veltra-depots/ampgrant/internal/controller/core/storeclock"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/profile"
-	"github.com/veltra-depots/ampgrant/internal/store/core/clockjumps"
 	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
 )
 
@@ -21,28 +19,36 @@ type sequence struct {
 }
 
 var sequences = map[string]sequence{
-	"clock step back beside a stopped meter":  {Features{HasMeters: true}, (*world).runStepBackBesideStoppedMeter},
-	"takeovers after a short clock step back": {Features{HasMeters: true}, (*world).runTakeoversAfterShortStepBack},
-	"reset of a reading before a takeover":    {Features{HasMeters: true}, (*world).runResetBeforeTakeover},
-	"restore of a backup without readings":    {Features{HasMeters: true}, (*world).runRestoreWithoutReadings},
-	"scheduled cap across a logged jump":      {Features{HasSecondPath: true}, (*world).runLoggedJump},
-	"scheduled cap across a reported jump":    {Features{HasSecondPath: true}, (*world).runReportedJump},
-	"cap after a missed jump":                 {Features{HasSecondPath: true}, (*world).runCapAfterMissedJump},
-	"total across a missed jump":              {Features{HasTotals: true}, (*world).runTotalAcrossMissedJump},
-	"earlier start of a total":                {Features{HasTotals: true}, (*world).runEarlierStartOfTotal},
-	"restore from before a derating":          {Features{HasMeters: true}, (*world).runRestoreBeforeDerating},
-	"lost cut beside a stale reading":         {Features{HasMeters: true}, (*world).runLostCutBesideStaleReading},
-	"clock step beside a paused owner":        {Features{HasMeters: true}, (*world).runClockStepBesidePausedOwner},
-	"clock step beside a frozen clock":        {Features{HasMeters: true}, (*world).runClockStepBesideFrozenClock},
-	"renamed depot under a total":             {Features{HasMeters: true, HasTotals: true}, (*world).runRenameUnderTotal},
-	"reconnect with a wrong clock":            {Features{HasOCPP: true}, (*world).runReconnectWithWrongClock},
-	"failed write after a setup":              {Features{HasOCPP: true}, (*world).runFailedWriteAfterSetup},
-	"correction after an unstored cut":        {Features{HasOCPP: true}, (*world).runCorrectionAfterUnstoredCut},
-	"jump that only a successor has seen":     {Features{HasSecondPath: true}, (*world).runJumpSeenBySuccessor},
-	"move at the start of an overdraw":        {Features{HasOverdraw: true}, (*world).runMoveAtOverdraw},
+	"clock step back beside a stopped meter":      {Features{HasMeters: true}, (*world).runStepBackBesideStoppedMeter},
+	"takeovers after a short clock step back":     {Features{HasMeters: true}, (*world).runTakeoversAfterShortStepBack},
+	"reset of a reading before a takeover":        {Features{HasMeters: true}, (*world).runResetBeforeTakeover},
+	"restore of a backup without readings":        {Features{HasMeters: true}, (*world).runRestoreWithoutReadings},
+	"scheduled cap across a jump":                 {Features{HasSecondPath: true}, (*world).runJumpDuringTakeover},
+	"scheduled cap across a jump and restarts":    {Features{HasSecondPath: true}, (*world).runJumpDuringRestarts},
+	"scheduled total across a jump and restarts":  {Features{HasTotals: true}, (*world).runJumpDuringRestarts},
+	"short step back beside a frozen clock":       {Features{HasMeters: true}, (*world).runShortStepBackBesideFrozenClock},
+	"start of a cap in a dispute":                 {Features{HasSecondPath: true}, (*world).runStartInDispute},
+	"end of a cap in a dispute":                   {Features{HasSecondPath: true}, (*world).runEndInDispute},
+	"dispute before a secured cap":                {Features{HasSecondPath: true}, (*world).runDisputeBeforeSecuredStart},
+	"dispute before a secured total":              {Features{HasTotals: true}, (*world).runDisputeBeforeSecuredStart},
+	"takeover after a stall of the store's clock": {Features{HasMeters: true}, (*world).runTakeoversAfterStoreStall},
+	"wrong clocks of a minority":                  {Features{HasSecondPath: true}, (*world).runWrongMinority},
+	"cap after a missed jump":                     {Features{HasSecondPath: true}, (*world).runCapAfterMissedJump},
+	"total across a missed jump":                  {Features{HasTotals: true}, (*world).runTotalAcrossMissedJump},
+	"earlier start of a total":                    {Features{HasTotals: true}, (*world).runEarlierStartOfTotal},
+	"restore from before a derating":              {Features{HasMeters: true}, (*world).runRestoreBeforeDerating},
+	"lost cut beside a stale reading":             {Features{HasMeters: true}, (*world).runLostCutBesideStaleReading},
+	"clock step beside a paused owner":            {Features{HasMeters: true}, (*world).runClockStepBesidePausedOwner},
+	"clock step beside a frozen clock":            {Features{HasMeters: true}, (*world).runClockStepBesideFrozenClock},
+	"renamed depot under a total":                 {Features{HasMeters: true, HasTotals: true}, (*world).runRenameUnderTotal},
+	"reconnect with a wrong clock":                {Features{HasOCPP: true}, (*world).runReconnectWithWrongClock},
+	"failed write after a setup":                  {Features{HasOCPP: true}, (*world).runFailedWriteAfterSetup},
+	"correction after an unstored cut":            {Features{HasOCPP: true}, (*world).runCorrectionAfterUnstoredCut},
+	"jump that only a successor has seen":         {Features{HasSecondPath: true}, (*world).runJumpSeenBySuccessor},
+	"move at the start of an overdraw":            {Features{HasOverdraw: true}, (*world).runMoveAtOverdraw},
 }
 
-// runStepBackBesideStoppedMeter makes the state's clock stand still, so that a successor finds equal times in old and new readings (S17).
+// runStepBackBesideStoppedMeter lets a successor find a later date in an old reading than in a new one (S17).
 func (w *world) runStepBackBesideStoppedMeter() {
 	end := w.now + 50*time.Second
 	drawOne(w.scheduler, w.meters...).stoppedUntil = end
@@ -120,7 +126,7 @@ func (w *world) runRestoreWithoutReadings() {
 }
 
 // jumpDuringTakeover moves the store's clock past a start for which cut-off chargers have steps. It returns a time after those steps.
-func (w *world) jumpDuringTakeover(beforeJump func()) (end time.Duration) {
+func (w *world) jumpDuringTakeover(jump func(size time.Duration)) (end time.Duration) {
 	notice := w.drawDuration(15*time.Second, 40*time.Second)
 	end = w.now + notice + 10*time.Second
 	w.scheduleFleetCap("boundary", w.random.Int32N(30), notice)
@@ -131,36 +137,44 @@ func (w *world) jumpDuringTakeover(beforeJump func()) (end time.Duration) {
 		}
 	}
 	w.forceTakeover()
-	beforeJump()
-	w.store.setClockError(notice)
+	jump(notice)
 	w.runUntil(w.now + w.drawDuration(100*time.Millisecond, 3*time.Second))
 	return end
 }
 
-// missJump is jumpDuringTakeover for controllers that have no earlier confirmation, as after their start, and a leader that is new too.
+// missJump is jumpDuringTakeover for an error that all clocks share after a reboot of all stores. Only scheduled caps may then break.
 func (w *world) missJump() (end time.Duration) {
-	return w.jumpDuringTakeover(func() {
-		w.clearJumpLogs()
-		w.store.leaderJumps = clockjumps.Log{}
-	})
+	return w.jumpDuringTakeover(func(size time.Duration) { w.store.rebootWithWallClocks(size, size) })
 }
 
-func (w *world) clearJumpLogs() {
+func (w *world) runJumpDuringTakeover() {
+	w.runUntil(w.jumpDuringTakeover(w.store.setClockError))
+}
+
+// runJumpDuringRestarts leaves no process that has read the clock before the jump.
+func (w *world) runJumpDuringRestarts() {
+	const notice = 25 * time.Second
+	end := w.now + notice
+	w.saveBindingCap("boundary", w.drawBindingAmps(), notice)
+	w.runUntil(w.now + 4*time.Second)
+	w.drawDevice().cutOff(end)
 	for _, c := range w.controllers {
-		c.jumps = storeclock.JumpLog{}
+		c.stop()
+		w.startController(c.getIndex())
 	}
+	w.store.changeLeader()
+	w.store.setClockError(notice)
+	w.runUntil(end)
 }
 
-// runReportedJump is runLoggedJump for controllers that learn of the jump only from the store's leader.
-func (w *world) runReportedJump() {
-	w.oracle.areJumpsLogged = true
-	w.runUntil(w.jumpDuringTakeover(w.clearJumpLogs))
-}
-
-// runLoggedJump has the oracle excuse nothing, because the successor's process has confirmations from before the jump.
-func (w *world) runLoggedJump() {
-	w.oracle.areJumpsLogged = true
-	w.runUntil(w.jumpDuringTakeover(func() {}))
+func (w *world) runShortStepBackBesideFrozenClock() {
+	w.stopAllMeters()
+	w.runUntil(w.now + 2*time.Second)
+	for _, c := range w.controllers {
+		c.freezeClock(w.now + 3*time.Second)
+	}
+	w.store.setClockError(-drawOne(w.scheduler, time.Second, w.drawLogDuration(100*time.Millisecond, 4*time.Second)))
+	w.runUntil(w.now + 2*maxReadingAge)
 }
 
 func (w *world) runCapAfterMissedJump() {
@@ -258,13 +272,12 @@ func (w *world) runClockStepBesideFrozenClock() {
 }
 
 // stepClockBeside combines a fault of a controller, a step of the store's clock and a stopped meter, in any order (S17).
-// A step back that ends before the meter stops is among knownFaults.
 func (w *world) stepClockBeside(injectFault func(until time.Duration)) {
 	end := w.now + 40*time.Second
 	for _, event := range []func(){
 		func() { injectFault(w.now + w.drawLogDuration(100*time.Millisecond, 20*time.Second)) },
 		func() {
-			w.store.setClockError(drawOne[time.Duration](w.scheduler, -1, 1) * w.drawLogDuration(15*time.Second, 5*time.Minute))
+			w.store.setClockError(drawOne[time.Duration](w.scheduler, -1, 1) * w.drawLogDuration(100*time.Millisecond, 5*time.Minute))
 		},
 		func() { w.stopMeter(end) },
 		func() { w.drawDevice().cutOff(end) },
@@ -337,20 +350,15 @@ func (w *world) runCorrectionAfterUnstoredCut() {
 	w.runUntil(end)
 }
 
-// runJumpSeenBySuccessor has a jump that ends before a scheduled start. The controller that misses it stops
-// soon after, and the other must count the jump whatever that one has stored (S14).
+// runJumpSeenBySuccessor has a jump that ends before a scheduled start. The owner stops
+// soon after, and its successor must count the jump whatever that one has stored (S14).
 func (w *world) runJumpSeenBySuccessor() {
 	const notice = 25 * time.Second
 	end, restarted := w.now+notice+5*time.Second, w.drawController()
-	w.oracle.areJumpsLogged = true
 	w.saveBindingCap("boundary", w.drawBindingAmps(), notice)
 	w.runUntil(w.now + 4*time.Second)
-	if slices.ContainsFunc(w.oracle.caps, func(c *capacity) bool { return c.rule != nil && c.secured == nil }) {
-		return // A first report by the controller that misses the jump is among knownFaults.
-	}
 	w.drawDevice().cutOff(end)
 	w.forceTakeover()
-	restarted.jumps = storeclock.JumpLog{}
 	w.store.changeLeader()
 	w.store.setClockError(w.drawDuration(5*time.Second, 10*time.Second))
 	w.runUntil(w.now + w.drawDuration(1500*time.Millisecond, 3*time.Second))

@@ -229,7 +229,7 @@ func (w *world) endFaults() {
 	w.settleMeters()
 	w.maxNodeLatency = min(w.maxNodeLatency, 50*time.Millisecond)
 	w.maxChargerLatency = min(w.maxChargerLatency, 200*time.Millisecond)
-	if w.store.clockError != 0 {
+	if w.store.hasWrongClock() {
 		w.store.setClockError(0)
 	}
 	if w.hasSlowChargers {

@@ -179,18 +179,18 @@ func (p *pauseInputs) mayEndWithLostReading() bool {
 // mayTakeOutdatedStep reports whether a start may be too near to move a secured cap's current to the
 // paused device: it, its vehicle or that vehicle's minimum is new, or the store's clock has jumped towards the start.
 func (p *pauseInputs) mayTakeOutdatedStep() bool {
-	d, jumps := p.paused, p.store.clockJumps
+	d := p.paused
 	if p.isWaiting || !p.hasSavedSchedule {
 		return false
 	}
 	hasArrived := d.observation.hadState(p.start, func(s *deviceState) bool {
 		return min(s.demand.MaxAmps, getLowerAmps(s.demand)) < getLowerAmps(d.demand) || !s.isReachable
 	})
-	return len(jumps) > 0 && jumps[len(jumps)-1].at >= p.start || (p.getRecentStall() > 0 || hasArrived) && p.isNearStart()
+	return p.store.hasClockJumped && p.store.correctedAt >= p.start || (p.getRecentStall() > 0 || hasArrived) && p.isNearStart()
 }
 
 // getRecentStall returns for how long the owner's clock has stood still, or 0 if that ended
-// before p.start. The owner cannot tell that from a forward jump of the store's clock.
+// before p.start. A step that is timed from an anchor before that is early.
 func (p *pauseInputs) getRecentStall() time.Duration {
 	owner := p.paused.slot.owner
 	if owner == nil || owner.frozenAt == 0 || owner.clock.startAt < p.start {
@@ -382,7 +382,7 @@ func (o *oracle) listStartCeilings(record *wire.ChargerRecord) (amounts []int32)
 	for _, step := range record.GetStepCeilings() {
 		amounts = append(amounts, step.Amps)
 	}
-	if record.GetStepDelayMs() > 0 && (o.store.hasClockJumped || o.hasClockStalled) {
+	if record.GetStepDelayMs() > 0 && o.store.hasClockJumped {
 		amounts = append(amounts, record.LimitCeilingAmps)
 	}
 	return amounts

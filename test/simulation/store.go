@@ -9,7 +9,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/token"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
-	"github.com/veltra-depots/ampgrant/internal/store/core/clockjumps"
+	"github.com/veltra-depots/ampgrant/internal/store/core/clocksync"
 	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state/statetest"
@@ -38,16 +38,9 @@ type store struct {
 	sessions      [controllerCount]*session
 	lastRequestAt [controllerCount]time.Duration
 	log           pipe
-	// leaderJumps is the present leader's.
-	leaderJumps clockjumps.Log
 	// writeFault applies to the controllers' depot writes.
 	writeFault impairment
-	// bootUnixMicros is the true wall clock at time 0, and clockError that of the store's.
-	bootUnixMicros int64
-	clockError     time.Duration
-	hasClockJumped bool
-	clockJumps     []clockJump
-	clockErrors    timeline[time.Duration]
+	storeClock
 	// confirmedRevisions has the revisions that the present leader has confirmed.
 	confirmedRevisions timeline[uint64]
 }
@@ -64,6 +57,7 @@ func (w *world) startStore() {
 	s := &store{world: w, tokenID: adminTokenID, state: state.New([]*wire.Token{{Id: adminTokenID, Role: token.RoleAdmin}})}
 	s.log = pipe{process: &s.process}
 	s.bootUnixMicros = startUnixMicros + w.drawDuration(0, 24*time.Hour).Microseconds()
+	s.steady = clocksync.NewSteady(1, 0, 0, s.bootUnixMicros)
 	w.store = s
 	w.schedulePeriodic(w.tickPeriod, &s.process, s.expireControllers)
 	w.schedulePeriodic(w.tickPeriod, &s.process, s.commitDueSchedules)
@@ -73,16 +67,10 @@ func (s *store) String() string {
 	return "store"
 }
 
-func (s *store) readWallClock() int64 {
-	return s.bootUnixMicros + (s.now + s.clockError).Microseconds()
-}
-
-// getTime returns the true time at which the store's clock shows unixMicros, unless it is set before.
-func (s *store) getTime(unixMicros int64) time.Duration {
-	return time.Duration(unixMicros-s.bootUnixMicros)*time.Microsecond - s.clockError
-}
-
 func (s *store) commitDueSchedules() {
+	if s.hasWrongClock() {
+		s.superviseClock()
+	}
 	if s.state.IsScheduleDue(s.readWallClock()) {
 		s.commit(&wire.Entry{})
 	}
@@ -175,10 +163,8 @@ func (s *store) confirm(stream *session, number uint64) {
 	if s.sessions[stream.controller.getIndex()] == stream {
 		s.oracle.observeConfirmation()
 		s.confirmedRevisions = append(s.confirmedRevisions, timelineEntry[uint64]{s.now, s.state.GetRevision()})
-		unixMicros := max(s.readWallClock(), s.state.GetUnixMicros())
 		s.sendUpdate(stream, &wire.SessionUpdate{
-			Revision: s.state.GetRevision(), ConfirmationNumber: number, UnixMicros: unixMicros, ConfirmedRevision: s.state.GetRevision(),
-			RecentJumpMicros: s.leaderJumps.RecordSample(s.now, s.readWallClock()).Microseconds(), ClockId: s.leaderJumps.IdentifyClock(s.now, unixMicros),
+			Revision: s.state.GetRevision(), ConfirmationNumber: number, Clock: s.state.ReadClock(s.steady.Read(s.now.Microseconds())), ConfirmedRevision: s.state.GetRevision(),
 		})
 	}
 }
@@ -196,7 +182,7 @@ func (s *store) closeSession(index int) {
 
 // changeLeader ends all streams and restarts the controllers' timeouts.
 func (s *store) changeLeader() {
-	s.confirmedRevisions, s.leaderJumps = nil, clockjumps.Log{}
+	s.confirmedRevisions, s.supervisor = nil, clocksync.Supervisor{}
 	for index := range s.sessions {
 		s.closeSession(index)
 		s.lastRequestAt[index] = max(s.now, s.pausedUntil)
@@ -261,7 +247,7 @@ func (s *store) commitWrite(write *wire.Write) uint64 {
 }
 
 func (s *store) commit(entry *wire.Entry) *state.Effects {
-	entry.FormatVersion, entry.UnixMicros = state.FormatVersion, s.readWallClock()
+	entry.FormatVersion, entry.UnixMicros = state.FormatVersion, s.readWallClock()+entry.ClockUpdate.GetStepMicros()
 	if s.commitCount++; s.commitCount%factTransferInterval == 0 {
 		entry.StoredFacts = s.storeFacts()
 	}
@@ -323,13 +309,14 @@ func (s *store) loadSnapshot(snapshot *wire.Snapshot) {
 
 // restoreBackup loses every entry after the backup.
 func (s *store) restoreBackup(backup *wire.Snapshot) {
+	hadWrongClock := s.hasWrongClock()
 	s.loadSnapshot(backup)
-	if s.clockError != 0 { // A restore takes its revision from the clock, and the admin checks that first.
-		s.recordClockError(0)
-		s.oracle.observeClockJump()
+	s.setWallErrors(0, 0) // A restore takes its revision from the clock, and the admin checks that first.
+	s.tokenID, s.isUnconfirmed = fmt.Sprintf("recovery-%d", s.readTrueTime()), true
+	checkError(s.state.StartGeneration(s.readTrueTime(), &wire.Token{Id: s.tokenID, Role: token.RoleAdmin}))
+	if s.restartClock(); hadWrongClock {
+		s.observeClockChange()
 	}
-	s.tokenID, s.isUnconfirmed = fmt.Sprintf("recovery-%d", s.readWallClock()), true
-	checkError(s.state.StartGeneration(s.readWallClock(), &wire.Token{Id: s.tokenID, Role: token.RoleAdmin}))
 	s.publishState()
 }
 

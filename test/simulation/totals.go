@@ -121,7 +121,7 @@ func (s *store) readTotal(ruleID string) *wire.TotalStatus {
 // pollTotal takes the store's word, once the store is in the same phase as the oracle.
 func (o *oracle) pollTotal(t *total) {
 	isReported := t.isActive && t.enforcedAmps == t.savedAmps || !t.isActive && t.secured != nil
-	if isReported || t.polledCommitCount == o.store.commitCount || t.isScheduled() && (o.mayAnyOwnerHaveMissedJump() || !o.isStoreInPhase(&t.promise)) {
+	if isReported || t.polledCommitCount == o.store.commitCount || t.isScheduled() && (o.store.hasUnnoticedJump || !o.isStoreInPhase(&t.promise)) {
 		return
 	}
 	// The store knows that no owner has reported since such a start. With meters, a high reading may have outdated the reports too.

@@ -861,9 +861,7 @@ type WideRuleUpdate struct {
 	// A rule is put again whenever it starts or pauses in any time zone.
 	PutRules       []*Rule  `protobuf:"bytes,3,rep,name=put_rules,json=putRules,proto3" json:"put_rules,omitempty"`
 	DeletedRuleIds []string `protobuf:"bytes,4,rep,name=deleted_rule_ids,json=deletedRuleIds,proto3" json:"deleted_rule_ids,omitempty"`
-	// The clock by which the schedules of put_rules are judged. A time zone that is
-	// not listed has the offset 0.
-	UnixMicros       int64            `protobuf:"varint,5,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"`
+	// A time zone that is not listed has the offset 0.
 	UtcOffsetSeconds map[string]int32 `protobuf:"bytes,6,rep,name=utc_offset_seconds,json=utcOffsetSeconds,proto3" json:"utc_offset_seconds,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The clock by which the schedules of put_rules are judged.
 	Clock *ClockReading `protobuf:"bytes,110,opt,name=clock,proto3" json:"clock,omitempty"`
@@ -930,13 +928,6 @@ func (x *WideRuleUpdate) GetDeletedRuleIds() []string {
 		return x.DeletedRuleIds
 	}
 	return nil
-}
-
-func (x *WideRuleUpdate) GetUnixMicros() int64 {
-	if x != nil {
-		return x.UnixMicros
-	}
-	return 0
 }
 
 func (x *WideRuleUpdate) GetUtcOffsetSeconds() map[string]int32 {
@@ -1074,14 +1065,12 @@ const file_ampgrant_wire_v1_model_proto_rawDesc = "" +
 	"\vDailyWindow\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\tR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\tR\x03end\x12\x1a\n" +
-	"\bweekdays\x18\x03 \x03(\tR\bweekdays\"\xf2\x03\n" +
+	"\bweekdays\x18\x03 \x03(\tR\bweekdays\"\xd7\x03\n" +
 	"\x0eWideRuleUpdate\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12#\n" +
 	"\rreplace_rules\x18\x02 \x01(\bR\freplaceRules\x123\n" +
 	"\tput_rules\x18\x03 \x03(\v2\x16.ampgrant.wire.v1.RuleR\bputRules\x12(\n" +
-	"\x10deleted_rule_ids\x18\x04 \x03(\tR\x0edeletedRuleIds\x12\x1f\n" +
-	"\vunix_micros\x18\x05 \x01(\x03R\n" +
-	"unixMicros\x12d\n" +
+	"\x10deleted_rule_ids\x18\x04 \x03(\tR\x0edeletedRuleIds\x12d\n" +
 	"\x12utc_offset_seconds\x18\x06 \x03(\v26.ampgrant.wire.v1.WideRuleUpdate.UtcOffsetSecondsEntryR\x10utcOffsetSeconds\x124\n" +
 	"\x05clock\x18n \x01(\v2\x1e.ampgrant.wire.v1.ClockReadingR\x05clock\x12\x1f\n" +
 	"\vlead_micros\x18o \x01(\x03R\n" +
@@ -1090,7 +1079,7 @@ const file_ampgrant_wire_v1_model_proto_rawDesc = "" +
 	"lag_micros\x18p \x01(\x03R\tlagMicros\x1aC\n" +
 	"\x15UtcOffsetSecondsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01B8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
+	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01J\x04\b\x05\x10\x06B8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
 
 var (
 	file_ampgrant_wire_v1_model_proto_rawDescOnce sync.Once

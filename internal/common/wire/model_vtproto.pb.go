@@ -263,7 +263,6 @@ func (m *WideRuleUpdate) CloneVT() *WideRuleUpdate {
 	r := new(WideRuleUpdate)
 	r.Revision = m.Revision
 	r.ReplaceRules = m.ReplaceRules
-	r.UnixMicros = m.UnixMicros
 	r.Clock = m.Clock.CloneVT()
 	r.LeadMicros = m.LeadMicros
 	r.LagMicros = m.LagMicros
@@ -690,9 +689,6 @@ func (this *WideRuleUpdate) EqualVT(that *WideRuleUpdate) bool {
 		if vx != vy {
 			return false
 		}
-	}
-	if this.UnixMicros != that.UnixMicros {
-		return false
 	}
 	if len(this.UtcOffsetSeconds) != len(that.UtcOffsetSeconds) {
 		return false
@@ -1489,11 +1485,6 @@ func (m *WideRuleUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x32
 		}
 	}
-	if m.UnixMicros != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixMicros))
-		i--
-		dAtA[i] = 0x28
-	}
 	if len(m.DeletedRuleIds) > 0 {
 		for iNdEx := len(m.DeletedRuleIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.DeletedRuleIds[iNdEx])
@@ -1861,9 +1852,6 @@ func (m *WideRuleUpdate) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.UnixMicros != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnixMicros))
 	}
 	if len(m.UtcOffsetSeconds) > 0 {
 		for k, v := range m.UtcOffsetSeconds {
@@ -4193,25 +4181,6 @@ func (m *WideRuleUpdate) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DeletedRuleIds = append(m.DeletedRuleIds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnixMicros", wireType)
-			}
-			m.UnixMicros = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.UnixMicros |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 6:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UtcOffsetSeconds", wireType)

@@ -212,19 +212,8 @@ type SessionUpdate struct {
 	// has completed, and all changes up to its index precede it in the stream or
 	// are in this update.
 	ConfirmationNumber uint64 `protobuf:"varint,4,opt,name=confirmation_number,json=confirmationNumber,proto3" json:"confirmation_number,omitempty"`
-	// Set with confirmation_number: the clock by which the leader starts and ends
-	// rules, read after that confirmation's request arrived.
-	UnixMicros int64 `protobuf:"varint,5,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"`
 	// Set with confirmation_number: the leader's revision, read at the same time.
 	ConfirmedRevision uint64 `protobuf:"varint,60,opt,name=confirmed_revision,json=confirmedRevision,proto3" json:"confirmed_revision,omitempty"`
-	// Set with confirmation_number: the sum of the forward jumps of its wall clock that the leader has detected in the last minute.
-	RecentJumpMicros int64 `protobuf:"varint,80,opt,name=recent_jump_micros,json=recentJumpMicros,proto3" json:"recent_jump_micros,omitempty"`
-	// Set with confirmation_number. It changes with each term and each jump of the leader's
-	// clock, so a controller can tell a stall of its own clock from a jump.
-	ClockId int64 `protobuf:"varint,81,opt,name=clock_id,json=clockId,proto3" json:"clock_id,omitempty"`
-	// Set with confirmation_number: every change that is dated more than this before the confirmation's time
-	// precedes it in the stream. A later one may be uncommitted, or a scheduled start that is not activated yet.
-	PendingMicros int64 `protobuf:"varint,95,opt,name=pending_micros,json=pendingMicros,proto3" json:"pending_micros,omitempty"`
 	// In a complete update, oldest first. They cover the duration of a reading.
 	RevisionAges []*RevisionAge `protobuf:"bytes,61,rep,name=revision_ages,json=revisionAges,proto3" json:"revision_ages,omitempty"`
 	// In revision order. Each takes effect together with the entries of depots that
@@ -300,37 +289,9 @@ func (x *SessionUpdate) GetConfirmationNumber() uint64 {
 	return 0
 }
 
-func (x *SessionUpdate) GetUnixMicros() int64 {
-	if x != nil {
-		return x.UnixMicros
-	}
-	return 0
-}
-
 func (x *SessionUpdate) GetConfirmedRevision() uint64 {
 	if x != nil {
 		return x.ConfirmedRevision
-	}
-	return 0
-}
-
-func (x *SessionUpdate) GetRecentJumpMicros() int64 {
-	if x != nil {
-		return x.RecentJumpMicros
-	}
-	return 0
-}
-
-func (x *SessionUpdate) GetClockId() int64 {
-	if x != nil {
-		return x.ClockId
-	}
-	return 0
-}
-
-func (x *SessionUpdate) GetPendingMicros() int64 {
-	if x != nil {
-		return x.PendingMicros
 	}
 	return 0
 }
@@ -399,7 +360,8 @@ type DepotUpdate struct {
 	CommittedWriteNumber uint64 `protobuf:"varint,9,opt,name=committed_write_number,json=committedWriteNumber,proto3" json:"committed_write_number,omitempty"`
 	// Rules that apply to the depot, are not active now and may still become
 	// active. An id is either active or scheduled, so this list and put_rules each
-	// remove their ids from the other set.
+	// remove their ids from the other set. Only a rule that has started early, because
+	// clocks disagree, is in both.
 	ScheduledRules []*Rule `protobuf:"bytes,10,rep,name=scheduled_rules,json=scheduledRules,proto3" json:"scheduled_rules,omitempty"`
 	// Each is the latest of its circuit. They do not change revision.
 	Readings []*Reading `protobuf:"bytes,60,rep,name=readings,proto3" json:"readings,omitempty"`
@@ -555,8 +517,6 @@ type Assignment struct {
 	AreSumCeilingsOutdated bool `protobuf:"varint,13,opt,name=are_sum_ceilings_outdated,json=areSumCeilingsOutdated,proto3" json:"are_sum_ceilings_outdated,omitempty"`
 	// As in a DepotWrite. It is empty if none are known.
 	StepFreeSumCeilings []int32 `protobuf:"varint,15,rep,packed,name=step_free_sum_ceilings,json=stepFreeSumCeilings,proto3" json:"step_free_sum_ceilings,omitempty"`
-	// As in the latest DepotWrite that had one.
-	ReviewedClockId int64 `protobuf:"varint,81,opt,name=reviewed_clock_id,json=reviewedClockId,proto3" json:"reviewed_clock_id,omitempty"`
 	// Set beside is_unconfirmed: a scheduled cap may be lost, so no grant may outlast what the charger holds.
 	MayLackCaps bool `protobuf:"varint,140,opt,name=may_lack_caps,json=mayLackCaps,proto3" json:"may_lack_caps,omitempty"`
 	// Set beside is_unconfirmed: the depot may have a load of which the store knows nothing, so no cap is proven to hold.
@@ -649,13 +609,6 @@ func (x *Assignment) GetStepFreeSumCeilings() []int32 {
 		return x.StepFreeSumCeilings
 	}
 	return nil
-}
-
-func (x *Assignment) GetReviewedClockId() int64 {
-	if x != nil {
-		return x.ReviewedClockId
-	}
-	return 0
 }
 
 func (x *Assignment) GetMayLackCaps() bool {
@@ -1079,8 +1032,6 @@ type DepotWrite struct {
 	BudgetReport *BudgetReport `protobuf:"bytes,30,opt,name=budget_report,json=budgetReport,proto3" json:"budget_report,omitempty"`
 	// The owner has failed an assertion, and asks for a new epoch. Only depot_id and epoch are set beside it.
 	EndsEpoch bool `protobuf:"varint,40,opt,name=ends_epoch,json=endsEpoch,proto3" json:"ends_epoch,omitempty"`
-	// If not 0, the records' step delays include the jumps up to the one that began this SessionUpdate.clock_id.
-	ReviewedClockId int64 `protobuf:"varint,81,opt,name=reviewed_clock_id,json=reviewedClockId,proto3" json:"reviewed_clock_id,omitempty"`
 	// The records' step delays are as of this ClockReading.jump_sum_micros. The store adds the later jumps.
 	JumpSumMicros int64 `protobuf:"varint,110,opt,name=jump_sum_micros,json=jumpSumMicros,proto3" json:"jump_sum_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1199,13 +1150,6 @@ func (x *DepotWrite) GetEndsEpoch() bool {
 		return x.EndsEpoch
 	}
 	return false
-}
-
-func (x *DepotWrite) GetReviewedClockId() int64 {
-	if x != nil {
-		return x.ReviewedClockId
-	}
-	return 0
 }
 
 func (x *DepotWrite) GetJumpSumMicros() int64 {
@@ -1440,24 +1384,19 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x04R\brevision\"\xbb\x05\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\"\xbc\x04\n" +
 	"\rSessionUpdate\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x125\n" +
 	"\x06depots\x18\x03 \x03(\v2\x1d.ampgrant.wire.v1.DepotUpdateR\x06depots\x12/\n" +
-	"\x13confirmation_number\x18\x04 \x01(\x04R\x12confirmationNumber\x12\x1f\n" +
-	"\vunix_micros\x18\x05 \x01(\x03R\n" +
-	"unixMicros\x12-\n" +
-	"\x12confirmed_revision\x18< \x01(\x04R\x11confirmedRevision\x12,\n" +
-	"\x12recent_jump_micros\x18P \x01(\x03R\x10recentJumpMicros\x12\x19\n" +
-	"\bclock_id\x18Q \x01(\x03R\aclockId\x12%\n" +
-	"\x0epending_micros\x18_ \x01(\x03R\rpendingMicros\x12B\n" +
+	"\x13confirmation_number\x18\x04 \x01(\x04R\x12confirmationNumber\x12-\n" +
+	"\x12confirmed_revision\x18< \x01(\x04R\x11confirmedRevision\x12B\n" +
 	"\rrevision_ages\x18= \x03(\v2\x1d.ampgrant.wire.v1.RevisionAgeR\frevisionAges\x12C\n" +
 	"\fwide_updates\x18\x06 \x03(\v2 .ampgrant.wire.v1.WideRuleUpdateR\vwideUpdates\x12\x1a\n" +
 	"\bfragment\x18\a \x01(\fR\bfragment\x12'\n" +
 	"\x0fremaining_bytes\x18\b \x01(\x04R\x0eremainingBytes\x12F\n" +
 	"\x1funconfirmed_generation_revision\x18F \x01(\x04R\x1dunconfirmedGenerationRevision\x124\n" +
-	"\x05clock\x18n \x01(\v2\x1e.ampgrant.wire.v1.ClockReadingR\x05clock\"\xc6\x04\n" +
+	"\x05clock\x18n \x01(\v2\x1e.ampgrant.wire.v1.ClockReadingR\x05clockJ\x04\b\x05\x10\x06J\x04\bP\x10QJ\x04\bQ\x10R\"\xc6\x04\n" +
 	"\vDepotUpdate\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -1474,7 +1413,7 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	" \x03(\v2\x16.ampgrant.wire.v1.RuleR\x0escheduledRules\x125\n" +
 	"\breadings\x18< \x03(\v2\x19.ampgrant.wire.v1.ReadingR\breadings\x12*\n" +
 	"\x11saved_unix_micros\x18_ \x01(\x03R\x0fsavedUnixMicros\x124\n" +
-	"\x05clock\x18n \x01(\v2\x1e.ampgrant.wire.v1.ClockReadingR\x05clock\"\x92\x04\n" +
+	"\x05clock\x18n \x01(\v2\x1e.ampgrant.wire.v1.ClockReadingR\x05clock\"\xec\x03\n" +
 	"\n" +
 	"Assignment\x12-\n" +
 	"\x05depot\x18\x01 \x01(\v2\x17.ampgrant.wire.v1.DepotR\x05depot\x12=\n" +
@@ -1485,10 +1424,9 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	" \x01(\x04R\feditRevision\x12!\n" +
 	"\fsum_ceilings\x18\f \x03(\x05R\vsumCeilings\x129\n" +
 	"\x19are_sum_ceilings_outdated\x18\r \x01(\bR\x16areSumCeilingsOutdated\x123\n" +
-	"\x16step_free_sum_ceilings\x18\x0f \x03(\x05R\x13stepFreeSumCeilings\x12*\n" +
-	"\x11reviewed_clock_id\x18Q \x01(\x03R\x0freviewedClockId\x12#\n" +
+	"\x16step_free_sum_ceilings\x18\x0f \x03(\x05R\x13stepFreeSumCeilings\x12#\n" +
 	"\rmay_lack_caps\x18\x8c\x01 \x01(\bR\vmayLackCaps\x12+\n" +
-	"\x11may_lack_evidence\x18\x8d\x01 \x01(\bR\x0fmayLackEvidence\"\xfd\x01\n" +
+	"\x11may_lack_evidence\x18\x8d\x01 \x01(\bR\x0fmayLackEvidenceJ\x04\bQ\x10R\"\xfd\x01\n" +
 	"\x0fDrainingCharger\x123\n" +
 	"\acharger\x18\x01 \x01(\v2\x19.ampgrant.wire.v1.ChargerR\acharger\x12\x1f\n" +
 	"\vcircuit_ids\x18\x02 \x03(\tR\n" +
@@ -1531,7 +1469,7 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\vStepCeiling\x12*\n" +
 	"\x11start_unix_micros\x18\x01 \x01(\x03R\x0fstartUnixMicros\x12\x12\n" +
 	"\x04amps\x18\x02 \x01(\x05R\x04amps\x12*\n" +
-	"\x11is_after_readings\x18\x03 \x01(\bR\x0fisAfterReadings\"\xfb\x04\n" +
+	"\x11is_after_readings\x18\x03 \x01(\bR\x0fisAfterReadings\"\xd5\x04\n" +
 	"\n" +
 	"DepotWrite\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
@@ -1547,9 +1485,8 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"cap_report\x18\x0f \x01(\v2\x1b.ampgrant.wire.v1.CapReportR\tcapReport\x12C\n" +
 	"\rbudget_report\x18\x1e \x01(\v2\x1e.ampgrant.wire.v1.BudgetReportR\fbudgetReport\x12\x1d\n" +
 	"\n" +
-	"ends_epoch\x18( \x01(\bR\tendsEpoch\x12*\n" +
-	"\x11reviewed_clock_id\x18Q \x01(\x03R\x0freviewedClockId\x12&\n" +
-	"\x0fjump_sum_micros\x18n \x01(\x03R\rjumpSumMicrosJ\x04\b\x06\x10\a\"k\n" +
+	"ends_epoch\x18( \x01(\bR\tendsEpoch\x12&\n" +
+	"\x0fjump_sum_micros\x18n \x01(\x03R\rjumpSumMicrosJ\x04\b\x06\x10\aJ\x04\bQ\x10R\"k\n" +
 	"\fDisplacement\x12\x1f\n" +
 	"\vcircuit_ids\x18\x01 \x03(\tR\n" +
 	"circuitIds\x12\x1d\n" +

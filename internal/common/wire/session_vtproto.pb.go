@@ -82,11 +82,7 @@ func (m *SessionUpdate) CloneVT() *SessionUpdate {
 	r.Revision = m.Revision
 	r.Complete = m.Complete
 	r.ConfirmationNumber = m.ConfirmationNumber
-	r.UnixMicros = m.UnixMicros
 	r.ConfirmedRevision = m.ConfirmedRevision
-	r.RecentJumpMicros = m.RecentJumpMicros
-	r.ClockId = m.ClockId
-	r.PendingMicros = m.PendingMicros
 	r.RemainingBytes = m.RemainingBytes
 	r.UnconfirmedGenerationRevision = m.UnconfirmedGenerationRevision
 	r.Clock = m.Clock.CloneVT()
@@ -187,7 +183,6 @@ func (m *Assignment) CloneVT() *Assignment {
 	r.IsUnconfirmed = m.IsUnconfirmed
 	r.EditRevision = m.EditRevision
 	r.AreSumCeilingsOutdated = m.AreSumCeilingsOutdated
-	r.ReviewedClockId = m.ReviewedClockId
 	r.MayLackCaps = m.MayLackCaps
 	r.MayLackEvidence = m.MayLackEvidence
 	if rhs := m.Draining; rhs != nil {
@@ -342,7 +337,6 @@ func (m *DepotWrite) CloneVT() *DepotWrite {
 	r.CapReport = m.CapReport.CloneVT()
 	r.BudgetReport = m.BudgetReport.CloneVT()
 	r.EndsEpoch = m.EndsEpoch
-	r.ReviewedClockId = m.ReviewedClockId
 	r.JumpSumMicros = m.JumpSumMicros
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([]*ChargerRecord, len(rhs))
@@ -581,9 +575,6 @@ func (this *SessionUpdate) EqualVT(that *SessionUpdate) bool {
 	if this.ConfirmationNumber != that.ConfirmationNumber {
 		return false
 	}
-	if this.UnixMicros != that.UnixMicros {
-		return false
-	}
 	if len(this.WideUpdates) != len(that.WideUpdates) {
 		return false
 	}
@@ -628,15 +619,6 @@ func (this *SessionUpdate) EqualVT(that *SessionUpdate) bool {
 		}
 	}
 	if this.UnconfirmedGenerationRevision != that.UnconfirmedGenerationRevision {
-		return false
-	}
-	if this.RecentJumpMicros != that.RecentJumpMicros {
-		return false
-	}
-	if this.ClockId != that.ClockId {
-		return false
-	}
-	if this.PendingMicros != that.PendingMicros {
 		return false
 	}
 	if !this.Clock.EqualVT(that.Clock) {
@@ -824,9 +806,6 @@ func (this *Assignment) EqualVT(that *Assignment) bool {
 		if vx != vy {
 			return false
 		}
-	}
-	if this.ReviewedClockId != that.ReviewedClockId {
-		return false
 	}
 	if this.MayLackCaps != that.MayLackCaps {
 		return false
@@ -1081,9 +1060,6 @@ func (this *DepotWrite) EqualVT(that *DepotWrite) bool {
 		if vx != vy {
 			return false
 		}
-	}
-	if this.ReviewedClockId != that.ReviewedClockId {
-		return false
 	}
 	if this.JumpSumMicros != that.JumpSumMicros {
 		return false
@@ -1417,27 +1393,6 @@ func (m *SessionUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
-	if m.PendingMicros != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PendingMicros))
-		i--
-		dAtA[i] = 0x5
-		i--
-		dAtA[i] = 0xf8
-	}
-	if m.ClockId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockId))
-		i--
-		dAtA[i] = 0x5
-		i--
-		dAtA[i] = 0x88
-	}
-	if m.RecentJumpMicros != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecentJumpMicros))
-		i--
-		dAtA[i] = 0x5
-		i--
-		dAtA[i] = 0x80
-	}
 	if m.UnconfirmedGenerationRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnconfirmedGenerationRevision))
 		i--
@@ -1489,11 +1444,6 @@ func (m *SessionUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x32
 		}
-	}
-	if m.UnixMicros != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixMicros))
-		i--
-		dAtA[i] = 0x28
 	}
 	if m.ConfirmationNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmationNumber))
@@ -1734,13 +1684,6 @@ func (m *Assignment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0xe0
-	}
-	if m.ReviewedClockId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReviewedClockId))
-		i--
-		dAtA[i] = 0x5
-		i--
-		dAtA[i] = 0x88
 	}
 	if len(m.StepFreeSumCeilings) > 0 {
 		var pksize2 int
@@ -2215,13 +2158,6 @@ func (m *DepotWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
-	if m.ReviewedClockId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReviewedClockId))
-		i--
-		dAtA[i] = 0x5
-		i--
-		dAtA[i] = 0x88
-	}
 	if len(m.KeptReadingRevisions) > 0 {
 		var pksize2 int
 		for _, num := range m.KeptReadingRevisions {
@@ -2652,9 +2588,6 @@ func (m *SessionUpdate) SizeVT() (n int) {
 	if m.ConfirmationNumber != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfirmationNumber))
 	}
-	if m.UnixMicros != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnixMicros))
-	}
 	if len(m.WideUpdates) > 0 {
 		for _, e := range m.WideUpdates {
 			l = e.SizeVT()
@@ -2679,15 +2612,6 @@ func (m *SessionUpdate) SizeVT() (n int) {
 	}
 	if m.UnconfirmedGenerationRevision != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnconfirmedGenerationRevision))
-	}
-	if m.RecentJumpMicros != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecentJumpMicros))
-	}
-	if m.ClockId != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClockId))
-	}
-	if m.PendingMicros != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.PendingMicros))
 	}
 	if m.Clock != nil {
 		l = m.Clock.SizeVT()
@@ -2805,9 +2729,6 @@ func (m *Assignment) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
-	}
-	if m.ReviewedClockId != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReviewedClockId))
 	}
 	if m.MayLackCaps {
 		n += 3
@@ -3011,9 +2932,6 @@ func (m *DepotWrite) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
-	}
-	if m.ReviewedClockId != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReviewedClockId))
 	}
 	if m.JumpSumMicros != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.JumpSumMicros))
@@ -3607,25 +3525,6 @@ func (m *SessionUpdate) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnixMicros", wireType)
-			}
-			m.UnixMicros = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.UnixMicros |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 6:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WideUpdates", wireType)
@@ -3781,63 +3680,6 @@ func (m *SessionUpdate) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnconfirmedGenerationRevision |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 80:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RecentJumpMicros", wireType)
-			}
-			m.RecentJumpMicros = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RecentJumpMicros |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 81:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClockId", wireType)
-			}
-			m.ClockId = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ClockId |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 95:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PendingMicros", wireType)
-			}
-			m.PendingMicros = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.PendingMicros |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4648,25 +4490,6 @@ func (m *Assignment) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field StepFreeSumCeilings", wireType)
-			}
-		case 81:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReviewedClockId", wireType)
-			}
-			m.ReviewedClockId = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ReviewedClockId |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
 			}
 		case 140:
 			if wireType != 0 {
@@ -6056,25 +5879,6 @@ func (m *DepotWrite) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeptReadingRevisions", wireType)
-			}
-		case 81:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReviewedClockId", wireType)
-			}
-			m.ReviewedClockId = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ReviewedClockId |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
 			}
 		case 110:
 			if wireType != 0 {

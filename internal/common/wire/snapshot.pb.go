@@ -494,8 +494,6 @@ type StoredDepot struct {
 	SumCeilings            []int32 `protobuf:"varint,13,rep,packed,name=sum_ceilings,json=sumCeilings,proto3" json:"sum_ceilings,omitempty"`
 	AreSumCeilingsOutdated bool    `protobuf:"varint,14,opt,name=are_sum_ceilings_outdated,json=areSumCeilingsOutdated,proto3" json:"are_sum_ceilings_outdated,omitempty"`
 	StepFreeSumCeilings    []int32 `protobuf:"varint,71,rep,packed,name=step_free_sum_ceilings,json=stepFreeSumCeilings,proto3" json:"step_free_sum_ceilings,omitempty"`
-	// As in an Assignment.
-	ReviewedClockId int64 `protobuf:"varint,81,opt,name=reviewed_clock_id,json=reviewedClockId,proto3" json:"reviewed_clock_id,omitempty"`
 	// In revision order.
 	Readings []*Reading `protobuf:"bytes,60,rep,name=readings,proto3" json:"readings,omitempty"`
 	// As last reported. Only a depot with budgets has it.
@@ -658,13 +656,6 @@ func (x *StoredDepot) GetStepFreeSumCeilings() []int32 {
 		return x.StepFreeSumCeilings
 	}
 	return nil
-}
-
-func (x *StoredDepot) GetReviewedClockId() int64 {
-	if x != nil {
-		return x.ReviewedClockId
-	}
-	return 0
 }
 
 func (x *StoredDepot) GetReadings() []*Reading {
@@ -1069,7 +1060,7 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\tnode_keys\x18\x8e\x01 \x03(\v2\x19.ampgrant.wire.v1.NodeKeyR\bnodeKeys\x12=\n" +
 	"\bmanifest\x18\x8f\x01 \x01(\v2 .ampgrant.wire.v1.BackupManifestR\bmanifest\x12$\n" +
 	"\rrecord_chunks\x18\x90\x01 \x03(\fR\frecordChunks\x122\n" +
-	"\x05clock\x18n \x01(\v2\x1c.ampgrant.wire.v1.ClockStateR\x05clock\"\xc0\a\n" +
+	"\x05clock\x18n \x01(\v2\x1c.ampgrant.wire.v1.ClockStateR\x05clock\"\x9a\a\n" +
 	"\vStoredDepot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\x06config\x18\x02 \x01(\v2\x17.ampgrant.wire.v1.DepotR\x06config\x12>\n" +
@@ -1089,10 +1080,9 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\redit_revision\x18\v \x01(\x04R\feditRevision\x12!\n" +
 	"\fsum_ceilings\x18\r \x03(\x05R\vsumCeilings\x129\n" +
 	"\x19are_sum_ceilings_outdated\x18\x0e \x01(\bR\x16areSumCeilingsOutdated\x123\n" +
-	"\x16step_free_sum_ceilings\x18G \x03(\x05R\x13stepFreeSumCeilings\x12*\n" +
-	"\x11reviewed_clock_id\x18Q \x01(\x03R\x0freviewedClockId\x125\n" +
+	"\x16step_free_sum_ceilings\x18G \x03(\x05R\x13stepFreeSumCeilings\x125\n" +
 	"\breadings\x18< \x03(\v2\x19.ampgrant.wire.v1.ReadingR\breadings\x125\n" +
-	"\x06demand\x182 \x01(\v2\x1d.ampgrant.wire.v1.DepotDemandR\x06demandJ\x04\b\f\x10\rJ\x04\b\x13\x10\x14\"\xdd\x01\n" +
+	"\x06demand\x182 \x01(\v2\x1d.ampgrant.wire.v1.DepotDemandR\x06demandJ\x04\bQ\x10RJ\x04\b\f\x10\rJ\x04\b\x13\x10\x14\"\xdd\x01\n" +
 	"\rDisplacedKeys\x12+\n" +
 	"\x11token_fingerprint\x18\x01 \x01(\x06R\x10tokenFingerprint\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x12/\n" +

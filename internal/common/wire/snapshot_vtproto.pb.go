@@ -279,7 +279,6 @@ func (m *StoredDepot) CloneVT() *StoredDepot {
 	r.MayHaveChangedSite = m.MayHaveChangedSite
 	r.EditRevision = m.EditRevision
 	r.AreSumCeilingsOutdated = m.AreSumCeilingsOutdated
-	r.ReviewedClockId = m.ReviewedClockId
 	r.Demand = m.Demand.CloneVT()
 	if rhs := m.ActiveIndexes; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
@@ -1076,9 +1075,6 @@ func (this *StoredDepot) EqualVT(that *StoredDepot) bool {
 			return false
 		}
 	}
-	if this.ReviewedClockId != that.ReviewedClockId {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1848,13 +1844,6 @@ func (m *StoredDepot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.ReviewedClockId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReviewedClockId))
-		i--
-		dAtA[i] = 0x5
-		i--
-		dAtA[i] = 0x88
 	}
 	if len(m.StepFreeSumCeilings) > 0 {
 		var pksize2 int
@@ -2715,9 +2704,6 @@ func (m *StoredDepot) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
-	}
-	if m.ReviewedClockId != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReviewedClockId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5160,25 +5146,6 @@ func (m *StoredDepot) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field StepFreeSumCeilings", wireType)
-			}
-		case 81:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReviewedClockId", wireType)
-			}
-			m.ReviewedClockId = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ReviewedClockId |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
 			}
 		default:
 			iNdEx = preIndex

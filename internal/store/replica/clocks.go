@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -67,9 +68,14 @@ func (r *Replica) ReadClocks() (HostClocks, clocksync.Steady) {
 	return r.config.ReadClocks(), *r.steadyClock.Load()
 }
 
-// StartSteadyClock replaces the steady clock by one that reads steadyMicros now, if this node leads in term.
-func (r *Replica) StartSteadyClock(term, origin uint64, steadyMicros int64) {
-	r.update(func() { r.core.StartSteadyClock(term, origin, steadyMicros) })
+// DrawClockOrigin returns the origin of a new steady clock.
+func DrawClockOrigin() uint64 {
+	return rand.Uint64() | 1
+}
+
+// StartSteadyClock replaces the steady clock, if this node leads in term.
+func (r *Replica) StartSteadyClock(term uint64, steady clocksync.Steady) {
+	r.update(func() { r.core.StartSteadyClock(term, steady) })
 }
 
 // SlewSteadyClock sets the rate of the steady clock, if this node leads in term.

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
+	"github.com/veltra-depots/ampgrant/internal/store/core/clocksync"
 	"github.com/veltra-depots/ampgrant/internal/store/replica/consensus"
 	"github.com/veltra-depots/ampgrant/internal/store/replica/replicapb"
 )
@@ -119,6 +120,10 @@ func (r *Replica) publishLeadership(leadership Leadership) {
 	r.metrics.observeLeadership(leadership)
 	if r.config.OnLeadership != nil {
 		r.config.OnLeadership(leadership)
+	}
+	// A group that dates nothing needs a steady clock too, because that shows a member its gaps.
+	if host, steady := r.ReadClocks(); leadership.IsLeader && !steady.IsKnown() {
+		r.StartSteadyClock(leadership.Term, clocksync.NewSteady(DrawClockOrigin(), leadership.Term, host.BootMicros, 0))
 	}
 	r.leadership = leadership
 }

@@ -25,6 +25,7 @@ func (t *leaderTracker) reportNode(ctx context.Context, member *memberWatch) err
 		if problem := t.node.CheckReadiness(); problem != nil {
 			report.UnavailableReason = problem.Error()
 		}
+		report.UnixMicros = time.Now().UnixMicro()
 		if err = stream.Send(report); err == nil {
 			err = wait.Sleep(ctx, interval)
 		}

@@ -86,6 +86,17 @@ func (s Schedule) IsActive(unixMicros int64, utcOffsetSeconds int32) bool {
 	return isInRange && s.window.contains(toLocalMicros(unixMicros, utcOffsetSeconds))
 }
 
+// IsActiveBetween reports whether the rule is active at any instant from earliestMicros up to and including latestMicros.
+func (s Schedule) IsActiveBetween(earliestMicros, latestMicros int64, utcOffsetSeconds int32) bool {
+	// An inactive rule has at most three boundaries before it is active or has ended.
+	for unixMicros := earliestMicros; unixMicros <= latestMicros && unixMicros != Never; unixMicros = s.FindNextBoundary(unixMicros, utcOffsetSeconds) {
+		if s.IsActive(unixMicros, utcOffsetSeconds) {
+			return true
+		}
+	}
+	return false
+}
+
 // FindNextBoundary returns the first instant after unixMicros at which IsActive
 // may change if the UTC offset stays the same, or Never. start_time and end_time
 // are boundaries even if they lie outside the daily window.

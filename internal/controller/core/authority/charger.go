@@ -57,6 +57,7 @@ type Charger struct {
 
 func (c *Charger) inheritRecord(now unit.Instant, stored *wire.ChargerRecord, hasReadings bool) {
 	r := decodeRecord(now, stored)
+	r.jumpSum = c.authority.clock.GetJumpSum()
 	c.written, c.usable, c.deviceState = r, r.ceiling, stored.OcppDeviceState
 	c.isConfigured, c.binding, c.goal = r.isConfigured, binding{stored.DeviceId, stored.RetiredDeviceIds, r.isBound}, r.Goal
 

@@ -32,8 +32,6 @@ func (a *Authority) Edit(now unit.Instant, edit Epoch) (next *Authority, previou
 			c.copyKnowledge(now, old)
 			continue
 		}
-		// The edit may have overtaken the write of a jump of the store's clock.
-		next.ledger.RaiseStepDelay(now, index, old.account.GetStepDelay())
 		if c.hasDeviceOf(old) && !c.config.Draining { // An isolated charger must stay at 0 A.
 			c.copyUnstoredEvidence(now, old)
 		}

@@ -42,7 +42,7 @@ func (a *Authority) SetHorizons(horizons []*Horizon) {
 	for _, added := range horizons {
 		h := horizon{added, added.From, make([]unit.Amps, a.layout.GetCounterCount()), make([]bool, len(a.chargers))}
 		if h.From == ledger.ReadingsEnd {
-			h.at.Nominal = a.clock.GetSteadyTime()
+			h.at.Nominal = a.clock.GetPassedTime()
 		}
 		for index := range a.chargers {
 			amps := h.getCeilingAmps(a.chargers[index].account)

@@ -177,7 +177,7 @@ func (a *Account) GetStandingAt(at Breakpoint) unit.Amps {
 
 // GetExposureAfter returns the exposure less the steps that have passed, and less all that is released by instant.
 func (a *Account) GetExposureAfter(instant unit.Instant) unit.Amps {
-	return a.computeExposure(Breakpoint{Nominal: a.clock.GetSteadyTime()}, max(instant, a.clock.GetConfirmedAt()), true)
+	return a.computeExposure(Breakpoint{Nominal: a.clock.GetPassedTime()}, max(instant, a.clock.GetConfirmedAt()), true)
 }
 
 // GetExposureFrom is GetDelayedExposureAt from the breakpoint or from instant, whichever is later.

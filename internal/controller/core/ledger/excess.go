@@ -92,7 +92,7 @@ func (v *View) computeLoad(c Constraint) load {
 	}
 	// All present readings end before a distant start, so a meter that fails now must not withdraw that cap.
 	at.IsAfterReadings = at.IsAfterReadings || at.Nominal.Sub(v.clock.GetPassedTime()) > wire.ReadingDuration+caphistory.MaxConfirmationInterval
-	at.Nominal = max(at.Nominal, v.clock.GetSteadyTime())
+	at.Nominal = max(at.Nominal, v.clock.GetPassedTime())
 	earliest := v.clock.GetEarliest(c.From.Nominal)
 	for charger := range v.layout.IterateChargers(c.Counter) {
 		a := &v.accounts[charger]

@@ -123,15 +123,6 @@ func (l *Ledger) Reserve(now unit.Instant, charger int, added Reservation, stepD
 	l.updateAccount(now, charger)
 }
 
-// RaiseStepDelay makes the steps of the charger's reservations at least delay late.
-func (l *Ledger) RaiseStepDelay(now unit.Instant, charger int, delay time.Duration) {
-	entries := l.accounts[charger].entries
-	for index := range entries {
-		entries[index].jumpSum = min(entries[index].jumpSum, l.clock.GetJumpSum()-delay)
-	}
-	l.updateAccount(now, charger)
-}
-
 // Replace is Reserve for a report that supersedes all of the charger's reservations, which have at most lastSequence.
 func (l *Ledger) Replace(now unit.Instant, charger int, added Reservation, lastSequence unit.Sequence, stepDelay time.Duration) {
 	account := &l.accounts[charger]
@@ -189,7 +180,7 @@ func (l *Ledger) releaseSettled(now unit.Instant, charger int, until unit.Instan
 
 // IsAdvanceDue reports whether Advance may change anything.
 func (l *Ledger) IsAdvanceDue() bool {
-	return l.clock.GetConfirmedAt() >= l.nextRelease || l.clock.GetSteadyTime() >= l.nextNominal
+	return l.clock.GetConfirmedAt() >= l.nextRelease || l.clock.GetPassedTime() >= l.nextNominal
 }
 
 // Advance shrinks or releases the reservations whose time had come at the latest confirmation.
@@ -264,7 +255,7 @@ func (l *Ledger) updateAccount(now unit.Instant, charger int) {
 
 // scheduleSteps makes Advance due at the account's next step, updates its share, and returns its exposure after those that have passed.
 func (l *Ledger) scheduleSteps(a *Account) unit.Amps {
-	steadyTime, confirmedAt := l.clock.GetSteadyTime(), l.clock.GetConfirmedAt()
+	passedTime, confirmedAt := l.clock.GetPassedTime(), l.clock.GetConfirmedAt()
 	schedule := func(steps []Step, delay time.Duration) {
 		for _, step := range steps {
 			a.isShareConstant = a.isShareConstant && step.From == ReadingsEnd
@@ -273,7 +264,7 @@ func (l *Ledger) scheduleSteps(a *Account) unit.Amps {
 			if step.Latest > confirmedAt || step.isTaken(Breakpoint{}, confirmedAt) {
 				l.nextRelease = min(l.nextRelease, step.Latest)
 			}
-			if step.From.Nominal.Add(delay) > steadyTime {
+			if step.From.Nominal.Add(delay) > passedTime {
 				l.nextNominal = min(l.nextNominal, step.From.Nominal.Add(delay))
 			}
 		}

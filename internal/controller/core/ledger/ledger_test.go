@@ -17,7 +17,7 @@ func newTestLedger() *Ledger {
 	return New(layout.New(&wire.Depot{
 		Circuits: []*wire.Circuit{{Id: "main", RatingAmps: 100}},
 		Chargers: []*wire.Charger{{Id: "a", Circuit: "main", PhaseMask: 0b101}},
-	}, nil), storeclock.New(), nil, nil)
+	}, nil), storeclock.New(nil), nil, nil)
 }
 
 func drawAmps(t *rapid.T, maxAmps unit.Amps, label string) unit.Amps {
@@ -54,7 +54,7 @@ func TestExposureIsTheHighestLimitThatMayBeInForce(t *testing.T) {
 			},
 			"expire": func(t *rapid.T) {
 				confirmedAt += unit.Instant(rapid.IntRange(0, 3).Draw(t, "elapsed"))
-				subject.clock.HandleConfirmation(confirmedAt, confirmedAt, 1)
+				subject.clock.HandleConfirmation(confirmedAt, confirmedAt, &wire.ClockReading{UnixMicros: 1})
 				subject.Advance(confirmedAt)
 			},
 			"": func(t *rapid.T) {
@@ -85,15 +85,15 @@ func TestSettlingEndsBeforeAStartOnlyByALaterConfirmation(t *testing.T) {
 		subject := New(layout.New(&wire.Depot{
 			Circuits: []*wire.Circuit{{Id: "main", RatingAmps: 100}},
 			Chargers: []*wire.Charger{{Id: "a", Circuit: "main", PhaseMask: 1, SettleSeconds: 10}},
-		}, nil), storeclock.New(), nil, nil)
-		subject.clock.HandleConfirmation(0, 0, 0)
+		}, nil), storeclock.New(nil), nil, nil)
+		subject.clock.HandleConfirmation(0, 0, nil)
 		subject.Reserve(0, 0, Reservation{Sequence: 1, Profile: Profile{LimitAmps: 16, HeldUntil: unit.Instant(time.Minute)}}, 0)
 		subject.Reserve(0, 0, Reservation{Sequence: 2}, 0)
 		subject.Supersede(acknowledgedAt, 0, 2)
 		require.EqualValues(t, 16, subject.GetAccount(0).GetExposureAt(start))
 
 		confirmedAt := acknowledgedAt.Add(time.Second)
-		subject.clock.HandleConfirmation(confirmedAt, confirmedAt, unit.StoreTime(0).Add(2*time.Second+stall))
+		subject.clock.HandleConfirmation(confirmedAt, confirmedAt, &wire.ClockReading{UnixMicros: (2*time.Second + stall).Microseconds()})
 		require.Equal(t, expectedAmps, subject.GetAccount(0).GetExposureAt(start), "after a stall of %v", stall)
 	}
 }

@@ -46,7 +46,7 @@ func (a *Account) computeConfirmedAmps() (amps unit.Amps) {
 		if e := &a.entries[index]; e.IsStoredCeiling {
 			hasStoredCeiling = true
 		} else {
-			amps = max(amps, e.GetAmpsAt(Breakpoint{Nominal: a.clock.GetSteadyTime()}, unit.DistantPast))
+			amps = max(amps, e.GetAmpsAt(Breakpoint{Nominal: a.clock.GetPassedTime()}, unit.DistantPast))
 		}
 	}
 	if !hasStoredCeiling && !a.isFloorEstimate {

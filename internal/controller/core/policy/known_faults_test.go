@@ -18,7 +18,7 @@ func TestWideDailyRuleEndsByTheClockOfANewTimeZone(t *testing.T) {
 	now := time.Date(2027, time.January, 8, 12, 0, 0, 0, time.UTC)
 	rule := &wire.Rule{Id: "day", Tier: "utility", Scope: &wire.Scope{Fleet: true}, MaxAmps: new(int32(10)), Daily: &wire.DailyWindow{Start: "08:00", End: "18:00"}}
 	getCapAtLocalEnd := func(offsets map[string]int32) unit.Amps {
-		wide := new(policy.WideRules).Apply(&wire.WideRuleUpdate{ReplaceRules: true, PutRules: []*wire.Rule{rule}, UnixMicros: now.UnixMicro(), UtcOffsetSeconds: offsets})
+		wide := new(policy.WideRules).Apply(&wire.WideRuleUpdate{ReplaceRules: true, PutRules: []*wire.Rule{rule}, Clock: &wire.ClockReading{UnixMicros: now.UnixMicro()}, UtcOffsetSeconds: offsets})
 		limits := newPolicy()
 		limits.SetWideRules(wide.Select(nil, "Europe/Berlin"))
 		amps, _ := limits.CloneAt(unit.StoreTime(now.Add(5*time.Hour).UnixMicro()), nil).GetCaps(0)

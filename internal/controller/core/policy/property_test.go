@@ -131,7 +131,7 @@ func TestSharedWideRulesMatchAScan(t *testing.T) {
 		for range 8 {
 			// It is noon in the depot's time zone, and 10:00 in UTC.
 			update := &wire.WideRuleUpdate{
-				DeletedRuleIds: modelRuleIDs.Draw(t, "deleted"), UnixMicros: (10 * time.Hour).Microseconds(), UtcOffsetSeconds: map[string]int32{"east": 7200},
+				DeletedRuleIds: modelRuleIDs.Draw(t, "deleted"), Clock: &wire.ClockReading{UnixMicros: (10 * time.Hour).Microseconds()}, UtcOffsetSeconds: map[string]int32{"east": 7200},
 			}
 			maps.DeleteFunc(rules, func(id string, _ *wire.Rule) bool { return slices.Contains(update.DeletedRuleIds, id) })
 			for _, id := range modelRuleIDs.Draw(t, "put") {

@@ -64,9 +64,9 @@ func (w *WideRules) GetRevision() uint64 {
 	return w.revision
 }
 
-// GetStoreTime returns the time by which the store has last started and ended wide rules.
-func (w *WideRules) GetStoreTime() unit.StoreTime {
-	return unit.StoreTime(w.updates[len(w.updates)-1].UnixMicros)
+// GetClock returns the reading by which the store has last started and ended wide rules.
+func (w *WideRules) GetClock() *wire.ClockReading {
+	return w.updates[len(w.updates)-1].Clock
 }
 
 // IsReplacement reports whether the latest message has put all rules again, as the first of a session does.
@@ -86,7 +86,7 @@ func (w *WideRules) IteratePutRules(revision uint64, labels map[string]string, t
 		for _, update := range w.updates {
 			for _, rule := range update.PutRules {
 				isSelected := update.Revision > revision && rule.HasCapHistory() && (rule.Scope.Fleet || (&rules.Scope{Labels: rule.Scope.Labels}).MatchesLabels(labels))
-				if isSelected && rule.GetSchedule().IsActive(update.UnixMicros, update.UtcOffsetSeconds[timeZone]) && !yield(rule) {
+				if isSelected && update.IsRuleActive(rule, update.UtcOffsetSeconds[timeZone]) && !yield(rule) {
 					return
 				}
 			}
@@ -101,7 +101,7 @@ func (w *WideRules) GetFirstPutTime(revision uint64) unit.StoreTime {
 	}
 	for _, update := range w.updates {
 		if update.Revision > revision && slices.ContainsFunc(update.PutRules, (*wire.Rule).HasCapHistory) {
-			return unit.StoreTime(update.UnixMicros)
+			return unit.StoreTime(update.Clock.GetUnixMicros())
 		}
 	}
 	return 0
@@ -195,11 +195,15 @@ func newWidePhases(list []*wire.Rule, update *wire.WideRuleUpdate, utcOffsetSeco
 	bySchedule := map[rules.Schedule]*decisiveRules{}
 	for _, rule := range list {
 		schedule := rule.GetSchedule()
-		if schedule.IsActive(update.UnixMicros, utcOffsetSeconds) {
+		if update.IsRuleActive(rule, utcOffsetSeconds) {
 			phases.active = append(phases.active, rule)
+		} else {
+			phases.scheduled = append(phases.scheduled, rule)
+		}
+		// A rule that is active only because clocks disagree keeps its steps for the start by the store's clock (S18).
+		if schedule.IsActive(update.Clock.GetUnixMicros(), utcOffsetSeconds) {
 			continue
 		}
-		phases.scheduled = append(phases.scheduled, rule)
 		if bySchedule[schedule] == nil {
 			bySchedule[schedule] = &decisiveRules{}
 		}
@@ -212,7 +216,7 @@ func newWidePhases(list []*wire.Rule, update *wire.WideRuleUpdate, utcOffsetSeco
 		phases.upcoming = append(phases.upcoming, decisive.appendRules(nil)...)
 	}
 	wire.SortRules(phases.upcoming)
-	phases.lasting = listLastingRules(phases.active, time.UnixMicro(update.UnixMicros).In(time.FixedZone("", int(utcOffsetSeconds))))
+	phases.lasting = listLastingRules(phases.active, time.UnixMicro(update.Clock.GetUnixMicros()).In(time.FixedZone("", int(utcOffsetSeconds))))
 	return phases
 }
 
@@ -249,7 +253,7 @@ func (s WideSelection) IsEqual(other WideSelection) bool {
 // HasSameScheduledRules may report false for equal rules whose scopes have changed otherwise.
 func (s WideSelection) HasSameScheduledRules(other WideSelection) bool {
 	listGroups := func(selection WideSelection) []*widePhases {
-		return slices.DeleteFunc(slices.Clone(selection.groups), func(group *widePhases) bool { return len(group.scheduled) == 0 })
+		return slices.DeleteFunc(slices.Clone(selection.groups), func(group *widePhases) bool { return len(group.scheduled)+len(group.upcoming) == 0 })
 	}
 	return slices.Equal(listGroups(s), listGroups(other))
 }
@@ -348,7 +352,7 @@ func mergeWideUpdates(updates []*wire.WideRuleUpdate) *wire.WideRuleUpdate {
 	if len(updates) == 1 {
 		return last
 	}
-	merged := &wire.WideRuleUpdate{Revision: last.Revision, UnixMicros: last.UnixMicros, UtcOffsetSeconds: last.UtcOffsetSeconds}
+	merged := &wire.WideRuleUpdate{Revision: last.Revision, Clock: last.Clock, LeadMicros: last.LeadMicros, LagMicros: last.LagMicros, UtcOffsetSeconds: last.UtcOffsetSeconds}
 	put := map[string]*wire.Rule{}
 	for _, update := range updates {
 		if update.ReplaceRules {

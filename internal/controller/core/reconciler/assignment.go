@@ -45,7 +45,7 @@ func (r *Reconciler) applyAssignment(now unit.Instant, update *wire.DepotUpdate,
 		waiting:         layout.NewChargerList(count),
 		isCounterHeld:   make([]bool, len(depot.NewCounters())),
 	}
-	r.replaceWideRules(now, wide, previous.selection)
+	r.replaceWideRules(wide, previous.selection)
 	r.policy.SetWideRules(selection)
 	r.totals.addBudgets(update)
 	r.readings.SetLayout(depot)

@@ -20,7 +20,7 @@ func (s *Snapshot) GetEnforcement(rule *wire.Rule) *wire.Enforcement {
 	if rule.IsTotal() {
 		defer s.addBudgetBlockers(result, rule.Id)
 	}
-	if scheduled := s.scheduled.GetRule(rule.GetId()); scheduled != nil && scheduled.Version == rule.Version {
+	if scheduled := s.scheduled.GetRule(rule.GetId()); scheduled != nil && scheduled.Version == rule.Version && s.policy.GetRule(rule.GetId()) == nil {
 		result.Scheduled = true
 		s.checkScheduledCaps(result, scheduled)
 	}

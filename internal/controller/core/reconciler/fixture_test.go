@@ -181,12 +181,7 @@ func (f *fixture) stepServers() {
 			f.commit(&wire.Entry{})
 		}
 		f.timeline.RecordConfirmation(f.now, unit.Revision(f.state.GetRevision()))
-		if f.config.Jumps != nil {
-			update := &wire.SessionUpdate{UnixMicros: int64(f.readStoreClock()), ClockId: 1 + f.storeClockError.Microseconds()}
-			f.config.Jumps.RecordConfirmation(f.now, f.now, update)
-			f.owner.SetClockID(update.ClockId)
-		}
-		f.owner.HandleConfirmation(f.now, f.now, f.readStoreClock())
+		f.owner.HandleConfirmation(f.now, f.now, f.takeClockReading())
 	}
 	f.repeatReadings()
 	output := f.owner.Step(f.now)

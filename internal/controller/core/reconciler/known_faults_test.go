@@ -65,19 +65,6 @@ func (f *fixture) putScheduledCap(amps int32, delay time.Duration) *wire.Rule {
 	return rule
 }
 
-// The fixture's owner has no log of jumps, like one whose controller has just started under a new store leader.
-func TestScheduledCapIsNotEnforcedByAStepThatAMissedJumpHasPassed(t *testing.T) {
-	f := newFixture(t, reconciler.DefaultConfig, 64, "a")
-	rule := f.putScheduledCap(10, 20*time.Second)
-	f.run(time.Second)
-	f.setCutOff("a", true)
-	f.storeClockError = time.Minute
-	f.takeOver()
-	f.run(2 * time.Second)
-	f.requireLimits(32)
-	expectFault(t, f.getEnforcement(rule).Enforced, "a cap of 10 A reads enforced at 32 A")
-}
-
 func TestOldFirmwareStartsNoVehicleUnderAPendingCapAfterALostIncrease(t *testing.T) {
 	f := newFallbackFreeFixture(t, 64, 0, 32, 0)
 	f.devices["b"].lacksSteps = true
@@ -128,16 +115,6 @@ var needlessStops = map[string]func(t *testing.T) *fixture{
 		f.putCap("utility", 16)
 		f.run(5 * time.Second)
 		require.EqualValues(t, 10, f.devices["a"].GetLimit().ActiveAmps)
-		return f
-	},
-	"stall during an election, beside a cut-off charger": func(t *testing.T) *fixture {
-		f := newFallbackFreeFixture(t, 64, 0, 32, 32)
-		f.scheduleCap("night", 16, 15*time.Second)
-		f.run(2 * time.Second)
-		f.setCutOff("a", true)
-		f.stallDuration += 300 * time.Millisecond
-		f.clearLogs()
-		f.run(15 * time.Second)
 		return f
 	},
 	"unreachable draining charger": func(t *testing.T) *fixture {
@@ -339,18 +316,6 @@ func TestMeteredCapStaysSecuredUntilItsStart(t *testing.T) {
 	f.run(time.Second)
 	require.True(t, f.getEnforcement(rule).Secured)
 	f.run(15 * time.Second)
-	expectFault(t, !f.getEnforcement(rule).Secured, "the cap is no longer secured")
-}
-
-// The fixture's confirmations have no clock id, like those of changing store leaders.
-func TestCapStaysSecuredAfterAStallDuringAnElection(t *testing.T) {
-	f := newFallbackFreeFixture(t, 64, 0, 32)
-	rule := f.putScheduledCap(10, 20*time.Second)
-	f.run(time.Second)
-	require.True(t, f.getEnforcement(rule).Secured)
-	f.setCutOff("a", true)
-	f.stallDuration += time.Second
-	f.run(time.Second)
 	expectFault(t, !f.getEnforcement(rule).Secured, "the cap is no longer secured")
 }
 

@@ -32,7 +32,7 @@ func TestStoredSumThatRestsOnAStepEnforcesNoCapWithoutASchedule(t *testing.T) {
 	f.scheduleCap("night", 10, 20*time.Second)
 	f.run(time.Second)
 	f.setCutOff("a", true)
-	f.storeClockError = time.Minute
+	f.sharedClockError = time.Minute
 	f.takeOver()
 	f.run(3 * time.Second)
 	require.EqualValues(t, 10, f.takeSnapshot().Depots[0].SumCeilings[0])

@@ -29,8 +29,6 @@ type Config struct {
 	Delivery  delivery.Config
 	// CountDepots, unless it is nil, returns the number of depots that share the process.
 	CountDepots func() int
-	// Jumps, unless it is nil, is the log of the process. Without it, every jump during a takeover goes unnoticed.
-	Jumps *storeclock.JumpLog
 }
 
 // DefaultConfig is the configuration of a controller without flags.
@@ -81,11 +79,6 @@ type Reconciler struct {
 	scanAt   unit.Instant
 	probedAt unit.Instant
 	history  capHistory
-	// reviewedJumpSum is the clock's sum of jumps at the latest reviewStepDelays, and nextJumpReviewAt when the next may run.
-	reviewedJumpSum  time.Duration
-	nextJumpReviewAt unit.Instant
-	// reviewedClockID is that of the epoch's first assignment.
-	reviewedClockID int64
 	layoutState
 }
 
@@ -131,7 +124,7 @@ type layoutState struct {
 // after the update was received.
 func New(config Config, now unit.Instant, update *wire.DepotUpdate, wide *policy.WideRules) (r *Reconciler) {
 	r = &Reconciler{config: config, depotID: update.DepotId, epoch: unit.Epoch(update.Epoch), startedAt: now, epochRequestedAt: now, probedAt: unit.DistantPast}
-	r.clock, r.nextJumpReviewAt, r.meters.staleHoldEnd = storeclock.New(), now, unit.DistantPast
+	r.clock, r.meters.staleHoldEnd = storeclock.New(update.Clock), unit.DistantPast
 	r.history.interrupt(wire.CapGap_CAUSE_NO_OWNER)
 	r.shared = delivery.Depot{
 		Config: config.Delivery, Clock: r.clock, Revision: unit.Revision(update.Revision), NeedsConfirmation: true,
@@ -139,7 +132,6 @@ func New(config Config, now unit.Instant, update *wire.DepotUpdate, wide *policy
 	}
 	r.scanAt = now.Add(r.shared.GetJitter(scanPeriod))
 	defer r.recoverFailure()
-	r.reviewedClockID = update.Assignment.GetReviewedClockId()
 	r.applyAssignment(now, update, wide)
 	return r
 }
@@ -172,6 +164,7 @@ func (r *Reconciler) HandleUpdate(now unit.Instant, update *wire.DepotUpdate, wi
 	}
 	defer r.recoverFailure()
 	r.checkBeforeUpdate(now, update, wide)
+	r.handleClockReading(update.Clock)
 	if update.Assignment != nil {
 		r.shared.Revision = max(r.shared.Revision, unit.Revision(update.Revision))
 		r.applyAssignment(now, update, wide)
@@ -184,14 +177,14 @@ func (r *Reconciler) HandleUpdate(now unit.Instant, update *wire.DepotUpdate, wi
 	if revision := unit.Revision(update.Revision); revision >= r.shared.Revision {
 		r.queueOwnPuts(update)
 		r.shared.Revision = revision
-		r.applyRules(now, update, wide)
+		r.applyRules(update, wide)
 	} else if wide != r.wide {
-		r.applyRules(now, &wire.DepotUpdate{}, wide)
+		r.applyRules(&wire.DepotUpdate{}, wide)
 	}
 }
 
-func (r *Reconciler) applyRules(now unit.Instant, update *wire.DepotUpdate, wide *policy.WideRules) {
-	haveWideCapsChanged := r.applyWideRules(now, wide)
+func (r *Reconciler) applyRules(update *wire.DepotUpdate, wide *policy.WideRules) {
+	haveWideCapsChanged := r.applyWideRules(wide)
 	deletedIDs := update.DeletedRuleIds
 	if update.ReplaceRules {
 		deletedIDs = r.policy.ListOwnRuleIDs(func(*wire.Rule) bool { return true })
@@ -201,7 +194,7 @@ func (r *Reconciler) applyRules(now unit.Instant, update *wire.DepotUpdate, wide
 			deletedIDs = append(deletedIDs, rule.Id)
 		}
 	}
-	r.updateSchedule(now, update, deletedIDs)
+	r.updateSchedule(update, deletedIDs)
 	r.needsAllocation = r.totals.addBudgets(update) || r.totals.keepsVehicles || r.needsAllocation
 	if !r.policy.Apply(update.PutRules, deletedIDs) && !haveWideCapsChanged {
 		return
@@ -215,24 +208,17 @@ func (r *Reconciler) applyRules(now unit.Instant, update *wire.DepotUpdate, wide
 	}
 }
 
-// SetClockID takes the wire.SessionUpdate.ClockId of the confirmation that follows.
-func (r *Reconciler) SetClockID(id int64) {
-	r.clock.SetNextID(id)
-}
-
 // HandleConfirmation records that a confirmation requested at startedAt has succeeded by now,
 // with the store's clock. Every update that preceded it in the stream must have been
 // applied. Step need not follow unless needsStep is true.
-func (r *Reconciler) HandleConfirmation(now, startedAt unit.Instant, storeTime unit.StoreTime) (needsStep bool) {
+func (r *Reconciler) HandleConfirmation(now, startedAt unit.Instant, reading *wire.ClockReading) (needsStep bool) {
 	if r.failure != nil {
 		return false
 	}
 	defer r.recoverFailure()
 	isFirst, origin := !r.clock.IsKnown(), r.clock.GetOrigin()
-	if r.clock.HandleConfirmation(now, startedAt, storeTime); isFirst {
-		r.clock.InheritJumps(r.config.Jumps, r.startedAt, r.reviewedClockID)
-	}
-	r.reviewStepDelays(now)
+	r.handleClockReading(reading)
+	r.clock.HandleConfirmation(now, startedAt, reading)
 	if isFirst {
 		r.inheritAllTimers()
 	} else if r.schedule.hasHorizons() && r.clock.IsBehind(origin) {
@@ -244,7 +230,7 @@ func (r *Reconciler) HandleConfirmation(now, startedAt unit.Instant, storeTime u
 		r.dirty.Add(index)
 	}
 	r.shared.Unanchored.Clear()
-	isReportDue := r.observeConfirmation(storeTime)
+	isReportDue := r.observeConfirmation(unit.StoreTime(reading.GetUnixMicros()))
 	// Waiting increases and caps may need the current that a step or a settled vehicle has freed.
 	return isFirst || isReportDue || len(r.dirty.Indexes) > 0 || (len(r.waiting.Indexes) > 0 || r.authority.HasPendingCap()) && r.authority.IsAdvanceDue()
 }

@@ -57,7 +57,7 @@ func (s *scheduleState) hasHorizons() bool {
 }
 
 // updateSchedule follows an update that removes deletedIDs from the active rules.
-func (r *Reconciler) updateSchedule(now unit.Instant, update *wire.DepotUpdate, deletedIDs []string) {
+func (r *Reconciler) updateSchedule(update *wire.DepotUpdate, deletedIDs []string) {
 	s := &r.schedule
 	s.hasNewSafetyRule = s.hasNewSafetyRule || slices.ContainsFunc(update.ScheduledRules, (*wire.Rule).IsSafety)
 	if update.ReplaceRules {
@@ -67,7 +67,7 @@ func (r *Reconciler) updateSchedule(now unit.Instant, update *wire.DepotUpdate, 
 	started, hasChanged := s.rules.Apply(update)
 	s.isStale = s.isStale || hasChanged
 	for _, rule := range started {
-		if r.handleRuleStart(now, rule); rule.IsBudget() {
+		if rule.IsBudget() {
 			r.history.unchecked.startedBudgets = append(r.history.unchecked.startedBudgets, rule)
 		}
 	}
@@ -78,22 +78,12 @@ func (r *Reconciler) updateSchedule(now unit.Instant, update *wire.DepotUpdate, 
 	}
 }
 
-// handleRuleStart follows the activation of a scheduled rule by the store.
-func (r *Reconciler) handleRuleStart(now unit.Instant, rule *wire.Rule) {
-	storeTime := r.clock.GetPassedTime()
-	if startsAt, exists := r.schedule.calendar.FindStart(rule, storeTime); exists && startsAt.Sub(storeTime) < time.Minute {
-		r.clock.HandleActivation(now, startsAt)
-	}
-}
-
-// reviewStepDelays stores for a successor how far jumps of the store's clock have delayed the steps.
-// A clock that is being slewed jumps at every confirmation, so this is no more frequent than other writes.
-func (r *Reconciler) reviewStepDelays(now unit.Instant) {
+// handleClockReading serves the chargers whose steps a correction of the store's clock has made late. reading may be nil.
+func (r *Reconciler) handleClockReading(reading *wire.ClockReading) {
 	jumpSum := r.clock.GetJumpSum()
-	if jumpSum == r.reviewedJumpSum || now < r.nextJumpReviewAt {
+	if r.clock.HandleReading(reading); r.clock.GetJumpSum() == jumpSum {
 		return
 	}
-	r.reviewedJumpSum, r.nextJumpReviewAt = jumpSum, now.Add(r.config.Authority.WriteBehindDelay)
 	for index := range r.chargers {
 		if len(r.ledger.GetAccount(index).GetCeiling().Steps) > 0 {
 			r.dirty.Add(index)

@@ -7,14 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
-	"github.com/veltra-depots/ampgrant/internal/controller/core/storeclock"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
-// newJumpLogFixture is newFallbackFreeFixture with confirmations that have a clock id, and a log of jumps that all owners share.
-func newJumpLogFixture(t *testing.T, demands ...int32) *fixture {
+func newSettledFixture(t *testing.T, demands ...int32) *fixture {
 	f := newFallbackFreeFixture(t, 64, 0, demands...)
-	f.config.Jumps = &storeclock.JumpLog{}
 	f.run(time.Second)
 	return f
 }
@@ -31,7 +29,7 @@ func TestOnlyALateStepWithdrawsASecuredCap(t *testing.T) {
 		"jump whose write is not saved": {jump: time.Second, isUnsaved: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newJumpLogFixture(t, 32)
+			f := newSettledFixture(t, 32)
 			rule := f.putScheduledCap(10, 20*time.Second)
 			f.run(time.Second)
 			f.setCutOff("a", !test.isRetimed)
@@ -49,7 +47,7 @@ func TestOnlyALateStepWithdrawsASecuredCap(t *testing.T) {
 }
 
 func TestStallBesideACutOffChargerStopsNoNeighbour(t *testing.T) {
-	f := newJumpLogFixture(t, 32, 32)
+	f := newSettledFixture(t, 32, 32)
 	f.scheduleCap("night", 16, 15*time.Second)
 	f.run(2 * time.Second)
 	f.setCutOff("a", true)
@@ -61,7 +59,7 @@ func TestStallBesideACutOffChargerStopsNoNeighbour(t *testing.T) {
 
 func TestTotalIsWithdrawnBeforeTheReportOfAnOverdrawOrJumpIsSaved(t *testing.T) {
 	for _, isJump := range []bool{false, true} {
-		f := newJumpLogFixture(t, 32)
+		f := newSettledFixture(t, 32)
 		total := &wire.Rule{Id: "total", Tier: "utility", Scope: &wire.Scope{Fleet: true}, TotalMaxAmps: new(int32(10))}
 		if isJump {
 			f.scheduleRule(total, 20*time.Second)
@@ -86,4 +84,33 @@ func TestTotalIsWithdrawnBeforeTheReportOfAnOverdrawOrJumpIsSaved(t *testing.T) 
 		require.EqualValues(t, 32, f.budgetReport.Usages[0].HeldAmps)
 		require.True(t, isHeld(), "the store decides once it has the report")
 	}
+}
+
+// The new owner has no reading from before the jump.
+func TestScheduledCapIsNotEnforcedByAStepThatAMissedJumpHasPassed(t *testing.T) {
+	f := newFixture(t, reconciler.DefaultConfig, 64, "a")
+	rule := f.putScheduledCap(10, 20*time.Second)
+	f.run(time.Second)
+	f.setCutOff("a", true)
+	f.storeClockError = time.Minute
+	f.takeOver()
+	f.run(2 * time.Second)
+	f.requireLimits(32)
+	require.False(t, f.getEnforcement(rule).Enforced)
+	f.run(20 * time.Second)
+	f.requireLimits(10)
+	require.True(t, f.getEnforcement(rule).Enforced)
+}
+
+// A confirmation does not say which leader has sent it.
+func TestCapStaysSecuredAfterAStallDuringAnElection(t *testing.T) {
+	f := newFallbackFreeFixture(t, 64, 0, 32)
+	rule := f.putScheduledCap(10, 20*time.Second)
+	f.run(time.Second)
+	require.True(t, f.getEnforcement(rule).Secured)
+	f.setCutOff("a", true)
+	f.stallDuration += time.Second
+	f.owner.HandleStreamReset()
+	f.run(time.Second)
+	require.True(t, f.getEnforcement(rule).Secured)
 }

@@ -32,7 +32,8 @@ type storeFixture struct {
 	depot *wire.Depot
 	wide  *policy.WideRules
 
-	storeClockError time.Duration
+	// The next entry or confirmation follows a change of storeClockError by a correction. sharedClockError is one that no clock shows.
+	storeClockError, correctedError, sharedClockError time.Duration
 	// commitDelay is how long before its commit an entry is dated.
 	commitDelay time.Duration
 	timeline    meter.Timeline
@@ -50,11 +51,25 @@ func newStoreFixture(ratingAmps int32) storeFixture {
 }
 
 func (f *fixture) readStoreClock() unit.StoreTime {
-	return unit.StoreTime(startTime.UnixMicro() + f.readClock()).Add(f.storeClockError)
+	return unit.StoreTime(startTime.UnixMicro() + f.readClock()).Add(f.storeClockError + f.sharedClockError)
+}
+
+// takeClockReading returns that of a confirmation.
+func (f *fixture) takeClockReading() *wire.ClockReading {
+	f.correctClock()
+	return f.state.ReadClock(int64(f.readStoreClock()) - f.state.GetClockState().GetStepSumMicros())
+}
+
+func (f *fixture) correctClock() {
+	if step := f.storeClockError - f.correctedError; step != 0 {
+		f.correctedError = f.storeClockError
+		f.commit(&wire.Entry{ClockUpdate: &wire.ClockUpdate{StepMicros: step.Microseconds()}})
+	}
 }
 
 // commit applies an entry, and gives the owner its update at once.
 func (f *fixture) commit(entry *wire.Entry) *state.Effects {
+	f.correctClock()
 	entry.FormatVersion, entry.UnixMicros = state.FormatVersion, int64(f.readStoreClock().Add(-f.commitDelay))
 	effects, err := f.state.Apply(entry)
 	require.NoError(f.t, err)

@@ -206,7 +206,7 @@ func (r *Reconciler) appendLoads(loads []load) []load {
 }
 
 func (r *Reconciler) getWorstCaseExposure(index int) unit.Amps {
-	return r.ledger.GetAccount(index).GetExposureAt(ledger.Breakpoint{Nominal: r.clock.GetSteadyTime(), IsAfterReadings: true})
+	return r.ledger.GetAccount(index).GetExposureAt(ledger.Breakpoint{Nominal: r.clock.GetPassedTime(), IsAfterReadings: true})
 }
 
 // isRunning reports whether a target of 0 A would stop a vehicle that P8 protects. A draining charger must stop its vehicle (S13).

@@ -11,11 +11,11 @@ import (
 const sharedPlanIntervalPerRule = planIntervalPerRule / 4
 
 // applyWideRules reports whether the policy changed.
-func (r *Reconciler) applyWideRules(now unit.Instant, wide *policy.WideRules) (hasChanged bool) {
+func (r *Reconciler) applyWideRules(wide *policy.WideRules) (hasChanged bool) {
 	if wide == r.wide {
 		return false
 	}
-	r.replaceWideRules(now, wide, r.selection)
+	r.replaceWideRules(wide, r.selection)
 	previous, selection := r.selection, wide.Select(r.labels, r.schedule.timeZone)
 	if selection.IsEqual(previous) {
 		return false
@@ -36,7 +36,7 @@ func (r *Reconciler) applyWideRules(now unit.Instant, wide *policy.WideRules) (h
 }
 
 // replaceWideRules lets the cap history check the rules that were saved or have started since the previous set.
-func (r *Reconciler) replaceWideRules(now unit.Instant, wide *policy.WideRules, previous policy.WideSelection) {
+func (r *Reconciler) replaceWideRules(wide *policy.WideRules, previous policy.WideSelection) {
 	if isFirstAssignment := r.claim == nil; !isFirstAssignment && wide != r.wide {
 		puts := rulePuts{revision: r.wide.GetRevision(), wide: wide}
 		if wide.IsReplacement() {
@@ -44,7 +44,7 @@ func (r *Reconciler) replaceWideRules(now unit.Instant, wide *policy.WideRules, 
 		}
 		r.history.unchecked.puts = append(r.history.unchecked.puts, puts)
 		r.history.includeChange(wide.GetFirstPutTime(puts.revision))
-		r.clock.HandleActivation(now, wide.GetStoreTime())
+		r.handleClockReading(wide.GetClock())
 	}
 	r.wide, r.shared.Revision = wide, max(r.shared.Revision, unit.Revision(wide.GetRevision()))
 }

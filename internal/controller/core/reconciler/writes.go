@@ -18,10 +18,7 @@ type unsavedChange struct {
 func (r *Reconciler) completeWrite(write *wire.DepotWrite) {
 	write.BudgetReport = r.totals.report
 	r.history.attachReport(write)
-	// A successor would otherwise add those jumps again, also to steps that have been timed since.
-	if r.reviewedJumpSum > 0 && r.reviewedJumpSum == r.clock.GetJumpSum() {
-		write.ReviewedClockId = r.clock.GetID()
-	}
+	write.JumpSumMicros = r.clock.GetStoreJumpSumMicros()
 	if r.meters.expiry.exists {
 		r.readings.AddExpiry(write)
 	}

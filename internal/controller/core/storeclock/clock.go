@@ -1,9 +1,13 @@
-// Package storeclock relates an owner's monotonic clock to the wall clock of the store's leader.
+// Package storeclock relates an owner's monotonic clock to the store's clock.
+//
+// That clock runs steadily between its corrections, and every reading says how far those have moved
+// it forward. Any other advance that the owner's clock has not counted is therefore a stall of the owner's.
 package storeclock
 
 import (
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
@@ -12,32 +16,28 @@ type Clock struct {
 	// confirmedAt is when the latest successful confirmation was requested. No
 	// later epoch had begun by then (S6).
 	confirmedAt unit.Instant
-	// storeTime was read by the store's leader after confirmedAt.
-	storeTime unit.StoreTime
-	// passedTime has passed at the store: it is storeTime, or the start of a rule
-	// that has become active since.
+	// storeTime was read by the store's leader between confirmedAt and receivedAt. It includes the later jumps.
+	storeTime  unit.StoreTime
+	receivedAt unit.Instant
+	// passedTime is the latest reading since the latest correction.
 	passedTime unit.StoreTime
 
-	// receivedAt is after the store's leader read storeTime.
-	receivedAt unit.Instant
-	// jumpSum is at least the sum of the forward jumps of the store's clock that this
-	// owner has detected. A stall of the owner's clock counts as one, unless id excludes a jump. It is then in stallSum.
-	jumpSum, stallSum time.Duration
-	steadyTime        unit.StoreTime
-	// id is the wire.SessionUpdate.ClockId of the latest confirmation, or 0 if that is unknown.
-	id, nextID int64
+	// correctionCount and jumpSumMicros are the highest of any reading, and firstJumpSumMicros that of the epoch's start.
+	correctionCount                   uint64
+	jumpSumMicros, firstJumpSumMicros int64
+	// stallSum is at least the time that the owner's clock has not counted.
+	stallSum time.Duration
 }
 
 // clockResolution is the error that rounding adds to a difference of two store times.
 const clockResolution = 2 * time.Microsecond
 
-// maxHeldStepBack is above the time between two log entries. While the store holds its clock at the latest
-// entry, a confirmation can be that far behind the one before. After a larger step, its daily rules start again.
-const maxHeldStepBack = 4 * time.Second
-
-// New returns a clock without a confirmation.
-func New() *Clock {
-	return &Clock{confirmedAt: unit.DistantPast}
+// New returns a clock without a confirmation, for an epoch that starts at reading.
+func New(reading *wire.ClockReading) *Clock {
+	return &Clock{
+		confirmedAt: unit.DistantPast, passedTime: unit.StoreTime(reading.GetUnixMicros()),
+		correctionCount: reading.GetCorrectionCount(), jumpSumMicros: reading.GetJumpSumMicros(), firstJumpSumMicros: reading.GetJumpSumMicros(),
+	}
 }
 
 // GetConfirmedAt returns when the latest successful confirmation was requested.
@@ -53,12 +53,6 @@ func (c *Clock) IsKnown() bool {
 // GetPassedTime returns a time that the store's clock has reached.
 func (c *Clock) GetPassedTime() unit.StoreTime {
 	return c.passedTime
-}
-
-// GetSteadyTime is GetPassedTime without an activation that only a jump explains. The next
-// confirmation adds that jump to GetJumpSum.
-func (c *Clock) GetSteadyTime() unit.StoreTime {
-	return c.steadyTime
 }
 
 // GetStoreTime returns an upper bound of the store's clock at an instant, if the two clocks run alike.
@@ -105,47 +99,31 @@ func (c *Clock) GetTimeUntil(from unit.Instant, storeTime unit.StoreTime) time.D
 	return elapsed - elapsed/100 + storeTime.Sub(c.storeTime)
 }
 
-// GetJumpSum returns a duration that grows with each forward jump of the store's clock.
+// GetJumpSum returns the sum of the forward corrections of the store's clock in this epoch.
 func (c *Clock) GetJumpSum() time.Duration {
-	return c.jumpSum
+	return time.Duration(c.jumpSumMicros-c.firstJumpSumMicros) * time.Microsecond
+}
+
+// GetStoreJumpSumMicros returns the latest wire.ClockReading.JumpSumMicros.
+func (c *Clock) GetStoreJumpSumMicros() int64 {
+	return c.jumpSumMicros
 }
 
 // GetSkewSum is GetJumpSum with all stalls. A stall makes no step late, but those early that are timed from an anchor before it.
 func (c *Clock) GetSkewSum() time.Duration {
-	return c.jumpSum + c.stallSum
+	return c.GetJumpSum() + c.stallSum
 }
 
-// SetNextID takes the wire.SessionUpdate.ClockId of the confirmation that follows.
-func (c *Clock) SetNextID(id int64) {
-	c.nextID = id
-}
-
-// GetID returns the wire.SessionUpdate.ClockId of the latest confirmation, or 0.
-func (c *Clock) GetID() int64 {
-	return c.id
-}
-
-// hasID reports whether the store's clock has not jumped between a confirmation with id and the latest one.
-func (c *Clock) hasID(id int64) bool {
-	return id != 0 && id == c.id
-}
-
-// isStall reports whether only a stall of the owner's clock explains storeTime. A slew of
-// the store's clock keeps its id too, but makes it less than 10% faster.
-func (c *Clock) isStall(receivedAt unit.Instant, storeTime unit.StoreTime) bool {
-	return c.hasID(c.nextID) && storeTime.Sub(c.storeTime) > c.getMaxAdvance(receivedAt)/10*11
-}
-
-// getMaxAdvance returns the most that the store's clock has advanced since storeTime by now,
-// unless it has jumped or the owner's clock is over 1% slow.
+// getMaxAdvance returns the most that the store's clock has run since storeTime by now,
+// unless the owner's clock is over 1% slow. The store's may be slewed by another 0.05%.
 func (c *Clock) getMaxAdvance(now unit.Instant) time.Duration {
 	elapsed := now.Sub(c.confirmedAt)
-	return elapsed + elapsed/99 + clockResolution
+	return elapsed + elapsed/94 + clockResolution
 }
 
-// measureJump returns an upper bound of the forward jump of the store's clock since the latest
-// confirmation, or 0 if latency and drift can explain its next reading.
-func (c *Clock) measureJump(startedAt, receivedAt unit.Instant, storeTime unit.StoreTime) time.Duration {
+// measureStall returns an upper bound of the stall of the owner's clock since the latest
+// confirmation, or 0 if latency and drift can explain the next reading.
+func (c *Clock) measureStall(startedAt, receivedAt unit.Instant, storeTime unit.StoreTime) time.Duration {
 	advance := storeTime.Sub(c.storeTime)
 	if !c.IsKnown() || advance <= c.getMaxAdvance(receivedAt) {
 		return 0
@@ -156,34 +134,24 @@ func (c *Clock) measureJump(startedAt, receivedAt unit.Instant, storeTime unit.S
 
 // HandleConfirmation records that a confirmation requested at startedAt has succeeded by now.
 // Every update that preceded it in the stream must have been applied.
-func (c *Clock) HandleConfirmation(now, startedAt unit.Instant, storeTime unit.StoreTime) {
+func (c *Clock) HandleConfirmation(now, startedAt unit.Instant, reading *wire.ClockReading) {
 	if startedAt < c.confirmedAt {
 		return
 	}
-	jump, steadyTime := c.measureJump(startedAt, now, storeTime), storeTime
-	stallSum := c.stallSum
-	if jump > 0 && c.isStall(now, storeTime) {
-		jump, stallSum = 0, stallSum+jump
-	}
-	if isSetBack := storeTime < c.storeTime; !isSetBack {
-		steadyTime = max(steadyTime, c.steadyTime)
-	}
-	passedTime := c.passedTime
-	// The reading may be from just before an activation. A larger gap means that the clock was set back.
-	if passedTime < storeTime || passedTime.Sub(storeTime) > time.Minute || c.storeTime.Sub(storeTime) > maxHeldStepBack {
-		passedTime = storeTime
-	}
-	*c = Clock{
-		confirmedAt: startedAt, storeTime: storeTime, passedTime: passedTime,
-		receivedAt: now, jumpSum: c.jumpSum + jump, stallSum: stallSum, steadyTime: steadyTime, id: c.nextID,
-	}
+	c.HandleReading(reading)
+	// A message may hold a confirmation together with the updates that follow it.
+	storeTime := unit.StoreTime(reading.GetUnixMicros() + c.jumpSumMicros - reading.GetJumpSumMicros())
+	c.stallSum += c.measureStall(startedAt, now, storeTime)
+	c.confirmedAt, c.storeTime, c.receivedAt = startedAt, storeTime, now
 }
 
-// HandleActivation records that by now the store has started the rules that were due at startsAt.
-func (c *Clock) HandleActivation(now unit.Instant, startsAt unit.StoreTime) {
-	c.passedTime = max(c.passedTime, startsAt)
-	// An activation that a jump has caused precedes the confirmation that shows the jump.
-	if c.IsKnown() && startsAt <= c.GetLatestStoreTime(now) {
-		c.steadyTime = max(c.steadyTime, startsAt)
+// HandleReading records that the store's clock has reached reading, which may be nil.
+func (c *Clock) HandleReading(reading *wire.ClockReading) {
+	switch count, storeTime := reading.GetCorrectionCount(), unit.StoreTime(reading.GetUnixMicros()); {
+	case count > c.correctionCount:
+		c.storeTime += unit.StoreTime(reading.JumpSumMicros - c.jumpSumMicros)
+		c.correctionCount, c.jumpSumMicros, c.passedTime = count, reading.JumpSumMicros, storeTime
+	case count == c.correctionCount:
+		c.passedTime = max(c.passedTime, storeTime)
 	}
 }

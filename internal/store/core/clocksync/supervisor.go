@@ -32,10 +32,10 @@ type Comparison struct {
 	HasControllerMajority bool
 }
 
-// BuildStart returns the reading with which a leader starts a steady clock, if no member has carried the
-// state's. wallMicros is its best estimate of the time, and latestMicros the date of the latest entry.
-func BuildStart(state *wire.ClockState, wallMicros, latestMicros int64) (steadyMicros int64) {
-	return max(wallMicros, latestMicros) - state.GetStepSumMicros()
+// StartSteady returns the steady clock with which the store's clock reads unixMicros at bootMicros. A leader
+// starts one if no member has carried that of state.
+func StartSteady(origin, term uint64, bootMicros, unixMicros int64, state *wire.ClockState) Steady {
+	return NewSteady(origin, term, bootMicros, unixMicros-state.GetStepSumMicros())
 }
 
 // Supervisor is a leader's. Its zero value is ready for use.

@@ -41,9 +41,7 @@ type depot struct {
 	sumCeilings            []int32
 	areSumCeilingsOutdated bool
 	stepFreeSumCeilings    []int32
-	// reviewedClockID is as in a wire.Assignment.
-	reviewedClockID int64
-	loads           depotLoads
+	loads                  depotLoads
 	// hasBudget is derived from the totals, which the view of a dry run lacks.
 	hasBudget bool
 	// demand is nil unless the owner has reported on a budget. It is replaced, never modified.
@@ -186,9 +184,6 @@ func (s *State) applyDepotWrite(write *wire.DepotWrite) {
 			target.stepFreeSumCeilings = write.StepFreeSumCeilings
 		}
 	}
-	if write.ReviewedClockId != 0 && s.IsVersionAtLeast(Version4) {
-		target.reviewedClockID = write.ReviewedClockId
-	}
 	s.applyBudgetReport(target, write.BudgetReport)
 	target.expireReadings(write)
 	s.applyCapReport(target, write.CapReport)
@@ -198,6 +193,7 @@ func (s *State) applyDepotWrite(write *wire.DepotWrite) {
 	for _, written := range write.Records {
 		stored, next := &records[written.Index], decodeRecord(written)
 		next.binding = stored.binding
+		next.delaySteps(s.clock.replicated.GetJumpSumMicros() - write.JumpSumMicros)
 		if index := int(written.Index); index >= target.activeCount && !s.waitsForHomeSlot(target.loads.slots[index].isForeign) {
 			if next.exceeds(stored) && s.IsVersionAtLeast(Version4) {
 				raisedIndexes = append(raisedIndexes, index)

@@ -54,7 +54,7 @@ func (s *State) StartGenerationAfter(completeUnixMicros, unixMicros int64, admin
 	s.recovery.UnconfirmedRevocationRevision, s.recovery.LaterKeyIds = s.revision, lossStart.LaterKeyIds
 	s.expectLostEpochs()
 	s.tokens[adminToken.Id] = adminToken
-	s.advanceClock(unixMicros, nil)
+	s.advanceClock(unixMicros, nil, nil)
 	s.revision = uint64(unixMicros)
 	clear(s.controllers)
 	s.assumeLostGeneration()

@@ -137,6 +137,10 @@ func (h *harness) applyEntry(entry *wire.Entry) *state.Effects {
 	h.t.Helper()
 	entry = entry.CloneVT()
 	entry.FormatVersion, entry.UnixMicros = state.FormatVersion, h.now.UnixMicro()
+	// A test that sets h.now far back means a correction.
+	if stepMicros := entry.UnixMicros - h.state.GetUnixMicros(); stepMicros < -time.Minute.Microseconds() && entry.ClockUpdate == nil {
+		entry.ClockUpdate = &wire.ClockUpdate{StepMicros: stepMicros}
+	}
 	for _, zone := range h.zones {
 		location, err := time.LoadLocation(zone)
 		require.NoError(h.t, err)
@@ -216,7 +220,9 @@ func (d *depotView) applyUpdate(t testingT, change *wire.DepotUpdate) {
 	for _, rule := range change.ScheduledRules {
 		require.LessOrEqual(t, rule.Version, change.Revision)
 		d.ownScheduledRules[rule.Id] = rule
-		delete(d.ownRules, rule.Id)
+		if !slices.Contains(change.PutRules, rule) {
+			delete(d.ownRules, rule.Id)
+		}
 	}
 	for _, id := range change.DeletedRuleIds {
 		require.NotNil(t, cmp.Or(d.ownRules[id], d.ownScheduledRules[id]), "deleted rule %s is unknown", id)

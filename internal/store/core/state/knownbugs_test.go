@@ -1,12 +1,10 @@
 package state_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/stream"
@@ -61,20 +59,6 @@ func TestTotalCountsTheLeaseOfADrainingChargerOnce(t *testing.T) {
 		failure = fmt.Errorf("one charger of 32 A holds %d A", heldAmps)
 	}
 	knownbug.ExpectFailure(t, "total-multiplies-draining-charger", "holds 128 A", failure)
-}
-
-func TestLeaderWhoseClockIsAheadEndsNoCapEarly(t *testing.T) {
-	h, rule := newFleetHarness(t), newRule("safety", northScope)
-	rule.EndUnixMicros = new(h.now.Add(time.Hour).UnixMicro())
-	h.requireSaved(newRuleWrite("safety", "cap", rule))
-	h.now = h.now.Add(24 * time.Hour)
-	h.applyEntry(&wire.Entry{})
-
-	var failure error
-	if h.getDepot("north").rules["cap"] == nil {
-		failure = errors.New("the cap has ended")
-	}
-	knownbug.ExpectFailure(t, "wrong-clock-shifts-rules", "has ended", failure)
 }
 
 func TestTotalAddsItsDepotsByPhase(t *testing.T) {

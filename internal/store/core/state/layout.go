@@ -182,7 +182,6 @@ func (l *depotLayout) buildAssignment() *wire.Assignment {
 		SumCeilings:            l.depot.sumCeilings,
 		AreSumCeilingsOutdated: l.depot.areSumCeilingsOutdated,
 		StepFreeSumCeilings:    l.depot.stepFreeSumCeilings,
-		ReviewedClockId:        l.depot.reviewedClockID,
 	}
 	for _, slot := range l.slots {
 		if slot.isDraining {

@@ -437,15 +437,6 @@ func TestKeyThatWasRevokedInAnEarlierRestoreIsRevokedOnce(t *testing.T) {
 	assert.False(t, h.state.LacksRevocations(lost))
 }
 
-func TestReadingIsStaleWhileTheClockStandsStill(t *testing.T) {
-	h := newFleetHarness(t)
-	for _, stepBack := range []time.Duration{0, 10 * time.Second} {
-		h.now = h.now.Add(-stepBack)
-		h.requireSaved(newLeftReading("north", 5, 5, 5))
-		assert.Equal(t, stepBack > 0, decodeSnapshot(t, h.state.TakeSnapshot()).Depots[0].Readings[0].IsStale, "stepBack %v", stepBack)
-	}
-}
-
 func TestKeyListOfARestoreBeforeTheBackupRevokesNothing(t *testing.T) {
 	h := newFleetHarness(t)
 	outdated := &wire.Revocations{UnconfirmedRevision: h.state.GetRevision(), UnconfirmedKeyIds: [][]byte{make([]byte, sha256.Size)}}

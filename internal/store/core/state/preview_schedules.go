@@ -35,5 +35,5 @@ func extractSchedule(rule *wire.Rule) *wire.Rule {
 // startsLater reports whether the new rule is neither active in the edit's time zone nor past its end.
 func (c *clock) startsLater(edit *wire.ScheduleEdit) bool {
 	rule := edit.NewRule
-	return rule != nil && !c.hasRuleEnded(rule) && !rule.GetSchedule().IsActive(c.unixMicros, c.offsetSeconds[edit.TimeZone])
+	return rule != nil && !c.hasRuleEnded(rule) && !c.isActive(rule.GetSchedule(), c.offsetSeconds[edit.TimeZone])
 }

@@ -65,13 +65,12 @@ func TestSequenceOrdersReadingsForAMinute(t *testing.T) {
 }
 
 func TestStepBackOfTheClockEndsAllReadings(t *testing.T) {
-	for _, stepBack := range []time.Duration{time.Second, 10 * time.Second, time.Hour} {
+	for _, stepBack := range []time.Duration{-time.Second, 0, time.Millisecond, time.Second, time.Hour} {
 		h := newFleetHarness(t)
 		savedRevision := h.requireSaved(newLeftReading("north", 5, 5, 5))
-		h.now = h.now.Add(-stepBack)
-		h.applyEntry(&wire.Entry{})
+		h.correctClock(-stepBack)
 		stored := decodeSnapshot(t, h.state.TakeSnapshot()).Depots[0].Readings[0]
-		assert.Equal(t, stepBack > time.Second, stored.IsStale && stored.Revision > savedRevision, "stepBack %v", stepBack)
+		assert.Equal(t, stepBack > 0, stored.IsStale && stored.Revision > savedRevision, "stepBack %v", stepBack)
 		assert.Equal(t, []int32{5, 5, 5}, stored.Amps)
 	}
 }

@@ -2,7 +2,6 @@ package state
 
 import (
 	"slices"
-	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
@@ -11,9 +10,6 @@ import (
 )
 
 const actionResetReading = "reset_reading"
-
-// maxReadingClockLead is above the usual difference between the clocks of two leaders.
-const maxReadingClockLead = time.Second
 
 func validateReading(reading *wire.Reading) error {
 	if reading.GetIsStale() && len(reading.Amps) == 0 {
@@ -72,7 +68,7 @@ func (s *State) saveReading(write *wire.Write, caller *wire.Token, reading *wire
 		return &wire.WriteResult{Preview: s.newPreview(&wire.DepotPreview{DepotId: target.id, Reading: saved})}
 	}
 	// Beside readings that all have the same time, a successor could not tell that another meter has stopped (S17).
-	if s.effects.clockLeadMicros > maxReadingClockLead.Microseconds() && s.IsVersionAtLeast(Version4) {
+	if s.endsVersion4Readings(s.effects.clockLeadMicros) {
 		saved.IsStale = true
 		target.markReadingsStale()
 	}

@@ -19,7 +19,7 @@ func Restore(snapshot *wire.Snapshot) (*State, error) {
 	s.ticketSeed = snapshot.TicketSeed
 	s.recordGroup = snapshot.RecordGroup
 	s.lostEpochs.restore(snapshot.LostEpochs)
-	s.clock.unixMicros = snapshot.UnixMicros
+	s.clock.unixMicros, s.clock.replicated = snapshot.UnixMicros, snapshot.Clock
 	s.clockJumps = clockJumps{snapshot.ClockJumpSumMicros, snapshot.ClockJumpUnixMicros}
 	s.clock.mergeOffsets(snapshot.ZoneOffsets, false)
 	for _, entry := range snapshot.Controllers {
@@ -54,7 +54,7 @@ func (s *State) restoreDepot(stored *wire.StoredDepot) {
 	depot.owner = s.controllers[stored.Owner]
 	depot.epoch, depot.revision, depot.writeNumber = stored.Epoch, stored.Revision, stored.WriteNumber
 	depot.editRevision, depot.sumCeilings, depot.areSumCeilingsOutdated = stored.EditRevision, stored.SumCeilings, stored.AreSumCeilingsOutdated
-	depot.stepFreeSumCeilings, depot.reviewedClockID = stored.StepFreeSumCeilings, stored.ReviewedClockId
+	depot.stepFreeSumCeilings = stored.StepFreeSumCeilings
 	depot.demand = stored.Demand
 	depot.readings = stored.Readings
 	layout := newLayout(depot, stored)

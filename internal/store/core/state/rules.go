@@ -133,10 +133,10 @@ func (s *State) applyRuleEdit(edit *ruleEdit) {
 	var oldBuffer, newBuffer [1]*depot
 	newDepots := s.appendInformedDepots(newBuffer[:0], newRule)
 	for _, depot := range subtractDepots(s.appendInformedDepots(oldBuffer[:0], oldRule), newDepots) {
-		addRuleToUpdate(s.recordRuleChange(depot), oldRule.rule, phaseAbsent)
+		s.addRuleToUpdate(s.recordRuleChange(depot), oldRule.rule, phaseAbsent)
 	}
 	for _, depot := range newDepots {
-		addRuleToUpdate(s.recordRuleChange(depot), newRule.rule, s.clock.getRulePhase(newRule.rule, depot))
+		s.addRuleToUpdate(s.recordRuleChange(depot), newRule.rule, s.clock.getRulePhase(newRule.rule, depot))
 	}
 	if edit.isUpdate {
 		s.rules.updateRule(newRule.rule, edit.encoded)

@@ -3,7 +3,6 @@ package state
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/tidwall/btree"
 
@@ -11,32 +10,18 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
-const (
-	// MaxClockHold is how far a leader's clock may be behind the state's without
-	// setting it back. Within it the state waits, so a failover just after a
-	// boundary does not undo that boundary. Beyond it the state follows the leader,
-	// so one leader whose clock was far ahead cannot freeze all schedules.
-	MaxClockHold = time.Minute
-	never        = rules.Never
-)
-
-// clock is the time by which schedules are judged.
-type clock struct {
-	unixMicros int64
-	// offsetSeconds maps time zones to UTC offsets. It is replaced, never modified.
-	offsetSeconds map[string]int32
-}
+const never = rules.Never
 
 func (c *clock) hasRuleStarted(rule *wire.Rule) bool {
-	return rule.StartUnixMicros == nil || *rule.StartUnixMicros <= c.unixMicros
+	return rule.StartUnixMicros == nil || *rule.StartUnixMicros <= c.getLatest()
 }
 
 func (c *clock) hasRuleEnded(rule *wire.Rule) bool {
-	return rule.EndUnixMicros != nil && *rule.EndUnixMicros <= c.unixMicros
+	return rule.EndUnixMicros != nil && *rule.EndUnixMicros <= c.getEarliest()
 }
 
 func (c *clock) isRuleActive(rule *wire.Rule, depot *depot) bool {
-	return !hasSchedule(rule) || rule.GetSchedule().IsActive(c.unixMicros, c.offsetSeconds[depot.lastSummary.timeZone])
+	return !hasSchedule(rule) || c.isActive(rule.GetSchedule(), c.offsetSeconds[depot.lastSummary.timeZone])
 }
 
 // rulePhase is what a depot's owner must know of a rule.
@@ -63,7 +48,7 @@ func (c *clock) getRulePhase(rule *wire.Rule, depot *depot) rulePhase {
 
 // getNextWindowBoundary assumes that the depot's UTC offset does not change.
 func (c *clock) getNextWindowBoundary(rule *wire.Rule, depot *depot) int64 {
-	return rule.GetSchedule().FindNextBoundary(c.unixMicros, c.offsetSeconds[depot.lastSummary.timeZone])
+	return c.findNextBoundary(rule.GetSchedule(), c.offsetSeconds[depot.lastSummary.timeZone])
 }
 
 func hasSchedule(rule *wire.Rule) bool {
@@ -138,9 +123,9 @@ func (s *State) scheduleRule(rule *wire.Rule) {
 	next := never
 	switch {
 	case !s.clock.hasRuleStarted(rule):
-		next = *rule.StartUnixMicros
+		next = s.clock.getStartDate(*rule.StartUnixMicros)
 	case rule.EndUnixMicros != nil && !s.clock.hasRuleEnded(rule):
-		next = *rule.EndUnixMicros
+		next = s.clock.getEndDate(*rule.EndUnixMicros)
 	}
 	if rule.Daily != nil && rule.IsWide() {
 		next = min(next, s.clock.getNextWideBoundary(rule))
@@ -166,12 +151,15 @@ func (s *State) scheduleDepotRules(layout *depotLayout) {
 	}
 }
 
-// advanceClock sets the clock from an entry and switches the scheduled rules.
-func (s *State) advanceClock(unixMicros int64, offsets []*wire.ZoneOffset) {
+// advanceClock sets the clock from an entry and switches the scheduled rules. Only update, which may be nil, can set it back.
+func (s *State) advanceClock(unixMicros int64, offsets []*wire.ZoneOffset, update *wire.ClockUpdate) {
 	previous := s.clock
-	isHeld := unixMicros < previous.unixMicros && previous.unixMicros-unixMicros <= MaxClockHold.Microseconds()
+	isHeld := unixMicros < previous.unixMicros && update.GetStepMicros() >= 0 && !s.isVersion4StepBack(unixMicros)
 	if !isHeld {
 		s.clock.unixMicros = unixMicros
+	}
+	if update != nil {
+		s.applyClockUpdate(update, &previous)
 	}
 	if s.IsVersionAtLeast(Version4) {
 		s.clockJumps.recordStep(previous.unixMicros, s.clock.unixMicros)
@@ -186,7 +174,7 @@ func (s *State) advanceClock(unixMicros int64, offsets []*wire.ZoneOffset) {
 			dueMicros = never
 		}
 	}
-	if s.clock.unixMicros < previous.unixMicros {
+	if s.clock.unixMicros < previous.unixMicros || update != nil {
 		dueMicros = never
 	}
 	activationRevision := s.revision + 1
@@ -199,7 +187,7 @@ func (s *State) advanceClock(unixMicros int64, offsets []*wire.ZoneOffset) {
 		}
 		s.scheduleRule(rule)
 	}
-	if previous.unixMicros-unixMicros > maxReadingClockLead.Microseconds() && s.IsVersionAtLeast(Version4) {
+	if mayUnderstateAges(update, &previous) || s.endsVersion4Readings(previous.unixMicros-unixMicros) {
 		s.endAllReadings()
 	}
 }
@@ -229,8 +217,17 @@ func (s *State) switchRuleInDepots(rule *wire.Rule, previous *clock, activationR
 			continue
 		}
 		s.revision = activationRevision
-		addRuleToUpdate(s.recordRuleChange(depot), rule, phase)
+		s.addRuleToUpdate(s.recordScheduledChange(depot), rule, phase)
 	}
+}
+
+// recordScheduledChange is recordRuleChange for a change by the clock, whose reading the owner gets with it.
+func (s *State) recordScheduledChange(depot *depot) *wire.DepotUpdate {
+	update := s.recordRuleChange(depot)
+	if update.Clock == nil {
+		update.Clock = s.clock.buildReading()
+	}
+	return update
 }
 
 // mergeOffsets reports whether any offset changed. If isHeld, offsets are from

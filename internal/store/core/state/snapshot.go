@@ -64,6 +64,7 @@ func (s *State) TakeSnapshot() *Snapshot {
 			RemovedElements:          s.removed,
 			Controllers:              s.ListControllers(),
 			Nodes:                    s.ListExpectedNodes(),
+			Clock:                    s.clock.replicated,
 			ClockJumpSumMicros:       s.clockJumps.sumMicros,
 			ClockJumpUnixMicros:      s.clockJumps.latestUnixMicros,
 			AuditNumber:              s.audit.LatestNumber,
@@ -186,8 +187,7 @@ func (d *depot) appendStoredDepot(data []byte) []byte {
 	data = appendMessage(data, &wire.StoredDepot{
 		Id: d.id, Owner: d.owner.getName(), Epoch: d.epoch, Revision: d.revision, WriteNumber: d.writeNumber,
 		EditRevision: d.editRevision, SumCeilings: d.sumCeilings, AreSumCeilingsOutdated: d.areSumCeilingsOutdated, StepFreeSumCeilings: d.stepFreeSumCeilings,
-		ReviewedClockId: d.reviewedClockID,
-		Demand:          d.demand, Readings: d.readings,
+		Demand: d.demand, Readings: d.readings,
 	})
 	data = append(data, d.layout...)
 	encoded := &wire.ChargerRecord{}

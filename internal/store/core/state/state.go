@@ -104,7 +104,7 @@ func (s *State) Apply(entry *wire.Entry) (*Effects, error) {
 	s.effects = effects
 	isRaisedToVersion4 := !s.IsVersionAtLeast(Version4) && entry.FormatVersion >= Version4
 	s.raiseClusterVersion(entry.FormatVersion)
-	s.advanceClock(entry.UnixMicros, entry.ZoneOffsets)
+	s.advanceClock(entry.UnixMicros, entry.ZoneOffsets, entry.ClockUpdate)
 	effects.clockLeadMicros = s.clock.unixMicros - entry.UnixMicros
 	s.startCapHistory()
 	if isRaisedToVersion4 {

@@ -151,10 +151,13 @@ func (s *State) buildTotal(rule *wire.Rule, previous *total, depots []*depot) *t
 	built, schedule := &total{rule: rule}, rule.GetSchedule()
 	for _, depot := range depots {
 		old := previous.findBudget(depot.id)
-		isActive := schedule.IsActive(s.clock.unixMicros, s.getUTCOffset(depot))
+		isActive := s.clock.isActive(schedule, s.getUTCOffset(depot))
 		budget := &wire.Budget{DepotId: depot.id}
 		if old != nil && s.continuesBudget(old, isActive, schedule == previous.rule.GetSchedule()) {
 			budget = old.CloneVT()
+			if !old.IsScheduled && !isActive { // Its owner has yet to report on the start.
+				budget.Version, budget.HeldFromUnixMicros = 0, never
+			}
 		}
 		budget.IsScheduled = !isActive
 		if old != nil && rule.Version != previous.rule.Version {
@@ -176,11 +179,13 @@ func (s *State) buildTotal(rule *wire.Rule, previous *total, depots []*depot) *t
 // continuesBudget reports whether what the owner has reported of old is still true.
 func (s *State) continuesBudget(old *wire.Budget, isActive, hasSameSchedule bool) bool {
 	switch {
+	case hasSameSchedule && s.effects != nil && s.effects.hasChangedLead:
+		return true // Chargers may hold steps for the start by the store's clock, which has not moved.
 	case !old.IsScheduled:
 		return isActive
 	case isActive:
 		// A step of the clock or another time zone may start it earlier than the chargers were told.
-		return hasSameSchedule && old.HeldFromUnixMicros <= s.clock.unixMicros
+		return hasSameSchedule && old.HeldFromUnixMicros <= s.clock.getLatest()
 	default:
 		return hasSameSchedule
 	}
@@ -217,7 +222,7 @@ func (s *State) forgetUnusedDemands() {
 func (s *State) sendBudget(revision uint64, total *total, budget *wire.Budget, phase rulePhase) {
 	s.revision = revision
 	if depot := s.depots[budget.DepotId]; depot != nil && depot.summary != nil {
-		addRuleToUpdate(s.recordRuleChange(depot), budget.BuildRule(total.rule), phase)
+		s.addRuleToUpdate(s.recordScheduledChange(depot), budget.BuildRule(total.rule), phase)
 	}
 }
 
@@ -232,7 +237,7 @@ func getBudgetPhase(budget *wire.Budget) rulePhase {
 func (s *State) addBudgetsToUpdate(update *wire.DepotUpdate, depot *depot) {
 	for _, total := range s.totals.list {
 		if budget := total.findBudget(depot.id); budget != nil && depot.summary != nil {
-			addRuleToUpdate(update, budget.BuildRule(total.rule), getBudgetPhase(budget))
+			s.addRuleToUpdate(update, budget.BuildRule(total.rule), getBudgetPhase(budget))
 		}
 	}
 }

@@ -14,7 +14,7 @@ import (
 const (
 	// windowMargin is the gap below which two daily windows count as overlapping. The state knows
 	// only the present UTC offsets, and daylight saving time may move a window by an hour.
-	windowMargin = time.Hour + MaxClockHold
+	windowMargin = time.Hour + time.Minute
 	// maxBoundaryCount exceeds the boundaries of a daily schedule in one week.
 	maxBoundaryCount = 20
 )
@@ -65,7 +65,7 @@ func (s *State) listZoneWindows(total *total) []zoneWindow {
 	for _, budget := range total.budgets {
 		offsetSeconds := s.getUTCOffset(s.depots[budget.DepotId])
 		if _, exists := windows[offsetSeconds]; !exists {
-			startMicros := findPhaseStart(schedule, s.clock.unixMicros, offsetSeconds, true)
+			startMicros := findPhaseStart(schedule, s.clock.getEarliest(), offsetSeconds, true)
 			windows[offsetSeconds] = zoneWindow{offsetSeconds, startMicros, findPhaseStart(schedule, startMicros, offsetSeconds, false)}
 		}
 	}

@@ -20,7 +20,10 @@ func (s *State) isSharedWithControllers(rule *wire.Rule) bool {
 }
 
 func (s *State) newWideUpdate() *wire.WideRuleUpdate {
-	return &wire.WideRuleUpdate{Revision: s.revision, UnixMicros: s.clock.unixMicros, UtcOffsetSeconds: s.clock.offsetSeconds}
+	return &wire.WideRuleUpdate{
+		Revision: s.revision, Clock: s.clock.buildReading(), UtcOffsetSeconds: s.clock.offsetSeconds,
+		LeadMicros: s.clock.getLatest() - s.clock.unixMicros, LagMicros: s.clock.unixMicros - s.clock.getEarliest(),
+	}
 }
 
 // recordWideChange puts or deletes a rule in the update of the current revision.
@@ -86,7 +89,7 @@ func (c *clock) hasWidePhaseChanged(rule *wire.Rule, previous *clock) bool {
 	}
 	schedule := rule.GetSchedule()
 	for zone := range c.iterateZones(rule) {
-		if schedule.IsActive(c.unixMicros, c.offsetSeconds[zone]) != schedule.IsActive(previous.unixMicros, previous.offsetSeconds[zone]) {
+		if c.isActive(schedule, c.offsetSeconds[zone]) != previous.isActive(schedule, previous.offsetSeconds[zone]) {
 			return true
 		}
 	}
@@ -97,7 +100,7 @@ func (c *clock) hasWidePhaseChanged(rule *wire.Rule, previous *clock) bool {
 func (c *clock) getNextWideBoundary(rule *wire.Rule) int64 {
 	next, schedule := never, rule.GetSchedule()
 	for zone := range c.iterateZones(rule) {
-		next = min(next, schedule.FindNextBoundary(c.unixMicros, c.offsetSeconds[zone]))
+		next = min(next, c.findNextBoundary(schedule, c.offsetSeconds[zone]))
 	}
 	return next
 }

@@ -44,10 +44,10 @@ func (n *Node) GetSteadyClock() clocksync.Steady {
 	return n.clock.steady
 }
 
-// StartSteadyClock replaces the steady clock by one that reads steadyMicros now, if this node leads in term.
-func (n *Node) StartSteadyClock(term, origin uint64, steadyMicros int64) {
+// StartSteadyClock replaces the steady clock, if this node leads in term.
+func (n *Node) StartSteadyClock(term uint64, steady clocksync.Steady) {
 	if n.leadsIn(term) {
-		n.clock.steady = clocksync.NewSteady(origin, term, n.clock.host.BootMicros, steadyMicros)
+		n.clock.steady = steady
 	}
 }
 

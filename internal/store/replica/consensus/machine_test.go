@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/store/core/clocksync"
 	"github.com/veltra-depots/ampgrant/internal/store/replica/replicapb"
 )
 
@@ -192,7 +193,7 @@ func (p *process) runTask(c *cluster, task Task) {
 		p.leadership = *task.Leadership
 		c.checker.checkLeadership(p)
 		if p.leadership.IsLeader && !p.GetSteadyClock().IsKnown() {
-			p.StartSteadyClock(p.leadership.Term, p.leadership.Term, c.now.Microseconds())
+			p.StartSteadyClock(p.leadership.Term, clocksync.NewSteady(p.leadership.Term, p.leadership.Term, p.clock.host.BootMicros, c.now.Microseconds()))
 		}
 	default:
 		for _, entry := range task.Entries {

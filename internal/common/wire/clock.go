@@ -1,0 +1,7 @@
+package wire
+
+// IsRuleActive reports whether a rule of the update is active in a time zone with this UTC offset.
+func (u *WideRuleUpdate) IsRuleActive(rule *Rule, utcOffsetSeconds int32) bool {
+	unixMicros := u.Clock.GetUnixMicros()
+	return rule.GetSchedule().IsActiveBetween(unixMicros-u.LagMicros, unixMicros+u.LeadMicros, utcOffsetSeconds)
+}

@@ -1,0 +1,36 @@
+package simulation
+
+const (
+	stateClockFile = "internal/store/core/state/clock.go"
+	supervisorFile = "internal/store/core/clocksync/supervisor.go"
+)
+
+var clockMutations = []directedMutation{
+	{selectSequence("scheduled cap across a jump and restarts"), mutation{"S18 store adds no jump to the stored steps", []edit{
+		{stateClockFile, "s.delaySteps(jumpMicros)", ""},
+	}}},
+	{selectSequence("short step back beside a frozen clock"), mutation{"S18 readings outlast a short step back", []edit{
+		{stateClockFile, "update.GetStepMicros() < 0", "update.GetStepMicros() < -1_000_000"},
+	}}},
+	{selectSequence("end of a cap in a dispute"), mutation{"S18 stores correct the clock without the controllers", []edit{
+		{supervisorFile, " && c.Controllers.IsKnown && !c.Controllers.Subtract(storesMicros).IsBeyondTolerance()", ""},
+	}}},
+	{selectSequence("end of a cap in a dispute"), mutation{"S18 clock starts from the stores alone", []edit{
+		{supervisorFile, "update.StepMicros = roundStep(behindMicros)", ""},
+	}}},
+	{selectSequence("end of a cap in a dispute"), mutation{"S18 cap ends by the earliest clock", []edit{
+		{supervisorFile, "max(update.LagMicros, -deviation)", "0"},
+	}}},
+	{selectSequence("start of a cap in a dispute"), mutation{"S18 cap starts by the latest clock", []edit{
+		{stateClockFile, "return c.unixMicros + c.replicated.GetLeadMicros()", "return c.unixMicros"},
+	}}},
+	{selectSequence("dispute before a secured total"), mutation{"S18 dispute divides a secured total anew", []edit{
+		{totalsFile, "s.effects != nil && s.effects.hasChangedLead", "false"},
+	}}},
+	{selectSequence("dispute before a secured cap"), mutation{"S18 cap that starts early loses its steps", []edit{
+		{"internal/controller/core/policy/wide.go", "schedule.IsActive(update.Clock.GetUnixMicros(), utcOffsetSeconds)", "update.IsRuleActive(rule, utcOffsetSeconds)"},
+	}}},
+	{selectSequence("wrong clocks of a minority"), mutation{"S18 one clock speaks for its source", []edit{
+		{"internal/store/core/clocksync/offset.go", "minimums[len(minimums)-majorityCount], maximums[majorityCount-1]", "minimums[len(minimums)-1], maximums[len(maximums)-1]"},
+	}}},
+}
