@@ -13,6 +13,7 @@ then; [docs/](../docs) describes it as it is.
 - [Where a draining charger counts after an edit](topology-edits.md)
 - [Edits that make a physical assumption less safe](unsafe-edits.md)
 - [Confirming a restore](restore-confirmation.md)
+- [An archive, and a restore that fails closed](restore-archive.md)
 - [Caps across depots](totals.md)
 - [Base load and meters](base-load.md)
 - [Pauses, paced increases and measured current](vehicles.md)

@@ -98,6 +98,24 @@ groups:
           summary: The wall clock of {{ $labels.name }} differs from the store's clock by over 0.5 s.
           runbook: docs/runbook.md#clocks-disagree
 
+      - alert: AmpgrantRecoveryIncomplete
+        expr: |
+          max(ampgrant_store_held_depots + ampgrant_store_disabled_tokens
+            and ampgrant_store_is_unconfirmed == 0 and ampgrant_store_is_leader == 1) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: A confirmed restore still holds depots, or has left tokens disabled.
+          runbook: docs/runbook.md#a-recovery-is-unconfirmed
+
+      - alert: AmpgrantArchiveLagging
+        expr: ampgrant_archive_lag_seconds > 60
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A restore of this archive would lose more than a minute.
+          runbook: docs/runbook.md#the-archive-lags
+
       # The member that differs exits, so its peers' counters are the ones that rise.
       - alert: AmpgrantStoreDiverged
         expr: max(increase(ampgrant_store_checksum_mismatches_total[15m])) > 0

@@ -217,3 +217,18 @@ tests:
         eval_time: 10m
         exp_samples:
           - {labels: '{alertname="AmpgrantStoreLinkDown", instance="store-2"}', value: 1}
+
+  - name: a lagging archive, and a confirmed restore that holds a depot
+    interval: 15s
+    input_series:
+      - {series: 'ampgrant_archive_lag_seconds{instance="archiver"}', values: 0+15x40}
+      - {series: 'ampgrant_store_held_depots{instance="store-1"}', values: 1x40}
+      - {series: 'ampgrant_store_disabled_tokens{instance="store-1"}', values: 0x40}
+      - {series: 'ampgrant_store_is_unconfirmed{instance="store-1"}', values: 0x40}
+      - {series: 'ampgrant_store_is_leader{instance="store-1"}', values: 1x40}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", alertname=~"AmpgrantArchive.*|AmpgrantRecovery.*"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="AmpgrantArchiveLagging"}', value: 1}
+          - {labels: '{alertname="AmpgrantRecoveryIncomplete"}', value: 1}

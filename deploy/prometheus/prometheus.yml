@@ -13,3 +13,4 @@ scrape_configs:
       - targets: [controller-1:7421, controller-2:7421, controller-3:7421]
       - targets: [gateway-1:7431, gateway-2:7431, gateway-3:7431]
       - targets: [api-1:7401, api-2:7401]
+      - targets: [archiver:7441]

@@ -56,6 +56,9 @@ func (a *authenticator) authenticate(ctx context.Context, authorization string) 
 			return nil, newUnknownTokenProblem()
 		}
 	}
+	if current.tokens[id].IsDisabled {
+		return nil, newFieldProblem(http.StatusUnauthorized, "Authorization", "", "the token %s", wire.DisabledTokenMessage)
+	}
 	if current.tokens[id].HasExpired(time.Now().UnixMicro()) {
 		expiryTime := time.UnixMicro(current.tokens[id].ExpiresUnixMicros).UTC()
 		return nil, newFieldProblem(http.StatusUnauthorized, "Authorization", "", "the token expired at %s", expiryTime.Format(time.RFC3339))

@@ -40,7 +40,7 @@ func TestEveryOperationChecksTokenAndRole(t *testing.T) {
 			assert.NotContains(t, response.body, "wrong-secret")
 		}
 		isWrite := !strings.HasPrefix(route, "GET")
-		needsAdmin := isWrite && !strings.Contains(route, "/rules") && route != "PUT /v1/depots/x/circuits/{circuit}/base-load" || strings.Contains(route, "/tokens") || strings.Contains(route, "/revoked-keys") || strings.Contains(route, "/backup")
+		needsAdmin := isWrite && !strings.Contains(route, "/rules") && route != "PUT /v1/depots/x/circuits/{circuit}/base-load" || strings.Contains(route, "/tokens") || strings.Contains(route, "/revoked-keys") || strings.HasPrefix(route, "GET /v1/cluster/")
 		assert.Equal(t, isWrite || needsAdmin, f.send("viewer", route, "{}").status == http.StatusForbidden, route)
 		assert.Equal(t, needsAdmin, f.send("safety", route, "{}").status == http.StatusForbidden, route)
 	}
@@ -141,6 +141,8 @@ func TestStoreRefusesARotatedTokenThatTheDirectoryStillHas(t *testing.T) {
 		"POST /v1/tokens":                    `{"id": "backdoor", "role": "admin"}`,
 		"GET /v1/tokens":                     "",
 		"GET /v1/revoked-keys":               "",
+		"GET /v1/cluster/log":                "",
+		"GET /v1/cluster/recovery":           "",
 		"GET /v1/cluster/backup":             "",
 		"POST /v1/cluster/members":           `{"name": "store-2", "address": "127.0.0.1:2"}`,
 		"DELETE /v1/cluster/members/store-1": "",

@@ -64,7 +64,7 @@ func (s *server) getCluster(ctx context.Context, caller *wire.Token, _ *struct{}
 		return controller
 	})
 	status.Problems = append(listProblems(&status, view.CutOffNodeNames), clockProblems...)
-	addRecovery(&status, d.entries.GetRecovery())
+	d.addRecovery(&status, caller)
 	status.Healthy = len(status.Problems) == 0
 	return &output[client.ClusterStatus]{status}, nil
 }

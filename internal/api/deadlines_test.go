@@ -1,7 +1,6 @@
 package api
 
 import (
-	"context"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -42,18 +41,6 @@ func TestPacedWriteFailsWithin5sWithoutAMajority(t *testing.T) {
 	})
 }
 
-func TestDelayedDrainFailsWithin5sWithoutAMajority(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s, store := newBareServer(t)
-		s.directory.update(&wire.Directory{Recovery: &wire.Recovery{GenerationRevision: 1, UnreportedDepotIds: []string{"north"}}})
-		store.setFaults(storeFaults{noQuorum: true})
-		startTime := time.Now()
-		_, err := s.retireCharger(t.Context(), &wire.Token{Role: token.RoleAdmin}, &actionInput{ID: "n1"})
-		assert.ErrorIs(t, err, storeclient.ErrNotSaved)
-		assert.Equal(t, leaderlessTimeout, time.Since(startTime))
-	})
-}
-
 func TestNewTokenWorksWhileLookupsAreExhausted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, store := newBareServer(t)
@@ -82,19 +69,5 @@ func TestNewTokenGetsNo401BeforeTheNodeNoticesTheEndOfAnOutage(t *testing.T) {
 
 		require.NotNil(t, refusal)
 		assert.Equal(t, http.StatusServiceUnavailable, refusal.Status)
-	})
-}
-
-func TestDelayedDrainHoldsNoDecoder(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s, _ := newBareServer(t)
-		s.directory.update(&wire.Directory{Recovery: &wire.Recovery{GenerationRevision: 1, UnreportedDepotIds: []string{"north"}}})
-		var releaseTime time.Time
-		paced, startTime := &pacedRequest{releaseCodec: func() { releaseTime = time.Now() }}, time.Now()
-
-		_, stop := s.delayDrain(context.WithValue(t.Context(), pacedRequestKey{}, paced), WriteParameters{})
-		stop()
-
-		assert.Equal(t, startTime, releaseTime)
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"sync/atomic"
-	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
@@ -19,8 +18,6 @@ type directory struct {
 	tokens      map[string]*wire.Token
 	depots      map[string]*wire.DepotEntry
 	controllers map[string]rpc.ControllerClient // by name
-	// lostEpochDeadline is wire.LostEpochTimeout after this node first saw the latest restore.
-	lostEpochDeadline time.Time
 	// replaced is closed once there is a newer directory.
 	replaced chan struct{}
 }
@@ -73,11 +70,6 @@ func (c *directoryCache) update(entries *wire.Directory) {
 		depots:      indexByID(entries.Depots),
 		controllers: c.connectControllers(entries.Controllers),
 		replaced:    make(chan struct{}),
-	}
-	previous := c.getLatest()
-	next.lostEpochDeadline = previous.lostEpochDeadline
-	if entries.GetRecovery().GetGenerationRevision() != previous.entries.GetRecovery().GetGenerationRevision() {
-		next.lostEpochDeadline = time.Now().Add(wire.LostEpochTimeout)
 	}
 	close(c.current.Swap(next).replaced)
 }

@@ -185,7 +185,7 @@ func (t *enforcementTracker) collectReports(ctx context.Context, d *directory, r
 	}
 }
 
-// fetchEnforcement returns the owners' reports by depot id. It has none for an owner that does not answer, or that knows only a backup.
+// fetchEnforcement returns the owners' reports by depot id. It has none for an owner that does not answer, or whose depot a restore holds.
 func fetchEnforcement(ctx context.Context, d *directory, rule *wire.Rule, depotIDs []string) map[string]*wire.Enforcement {
 	groups := d.groupByOwner(slices.Values(depotIDs))
 	responses := callControllers(ctx, d, maps.Keys(groups), ownerCallTimeout,
@@ -195,7 +195,7 @@ func fetchEnforcement(ctx context.Context, d *directory, rule *wire.Rule, depotI
 	reports := map[string]*wire.Enforcement{}
 	for _, response := range responses {
 		for _, report := range response.Depots {
-			if !d.awaitsLostEpochs() {
+			if !d.depots[report.DepotId].GetIsHeld() {
 				reports[report.DepotId] = report
 			}
 		}

@@ -2,15 +2,12 @@ package api
 
 import (
 	"net/http"
-	"slices"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 
@@ -134,73 +131,4 @@ func TestWaitNeedsEveryDepotToFitTheCapAtOnce(t *testing.T) {
 	require.Empty(t, results)
 	controller.blockedDepotID.Store("")
 	assert.Equal(t, client.RuleEnforced, (<-results).Status)
-}
-
-// restoreStore starts a generation that the admin's token confirms, and whose depots no controller reports.
-func (f *fixture) restoreStore() (restoredAt time.Time) {
-	tokens := f.store.buildDirectory().Tokens
-	admin := tokens[slices.IndexFunc(tokens, func(entry *wire.Token) bool { return entry.Role == "admin" })]
-	restoredAt = time.Now()
-	f.store.mutex.Lock()
-	require.NoError(f.t, f.store.state.StartGeneration(restoredAt.UnixMicro(), admin))
-	f.store.mutex.Unlock()
-	f.startController("controller-1")
-	return restoredAt
-}
-
-func TestConfirmationWaitsUntilAFormerOwnerHasHadTimeToReport(t *testing.T) {
-	f := newFixture(t)
-	restoredAt := f.restoreStore()
-
-	response := f.send("admin", "POST /v1/cluster/confirm", "")
-
-	assert.Equal(t, http.StatusOK, response.status, response.body)
-	assert.GreaterOrEqual(t, time.Since(restoredAt), wire.LostEpochTimeout)
-}
-
-func TestDrainStartsOnlyAfterAFormerOwnerHasHadTimeToReport(t *testing.T) {
-	f := newFixture(t)
-	restoredAt := f.restoreStore()
-
-	var requests sync.WaitGroup
-	for _, test := range []struct {
-		route, body    string
-		expectedStatus int
-	}{
-		{"PUT /v1/topology", testTopology, http.StatusOK},
-		{"DELETE /v1/depots/unknown", "", http.StatusNotFound},
-		{"POST /v1/chargers/unknown/retire", "", http.StatusNotFound},
-	} {
-		requests.Go(func() {
-			response := f.send("admin", test.route, test.body)
-			assert.Equal(t, test.expectedStatus, response.status, response.body)
-			assert.GreaterOrEqual(t, time.Since(restoredAt), wire.LostEpochTimeout, test.route)
-		})
-	}
-	requests.Wait()
-}
-
-func TestRuleIsNotEnforcedUntilAFormerOwnerHasHadTimeToReport(t *testing.T) {
-	f := newFixture(t)
-	restoredAt := f.restoreStore()
-
-	response := f.send("safety", "PUT /v1/rules/cut?wait=enforced&timeout=1m", northCapJSON)
-
-	assert.Contains(t, response.body, `"status":"enforced"`)
-	assert.GreaterOrEqual(t, time.Since(restoredAt), wire.LostEpochTimeout)
-}
-
-func TestRuleIsNotEnforcedWhileAnotherDepotIsUnreported(t *testing.T) {
-	f := newFixture(t)
-	restoredAt := f.restoreStore()
-	f.store.mutex.Lock()
-	report := &wire.LostEpoch{Epoch: f.store.state.GetRevision(), Depot: &wire.Depot{Id: "north"}}
-	f.store.applyLocked(&wire.Entry{LostEpochs: []*wire.LostEpoch{report}})
-	f.store.mutex.Unlock()
-	require.Equal(t, []string{"south"}, f.store.buildDirectory().Recovery.UnreportedDepotIds)
-
-	response := f.send("safety", "PUT /v1/rules/cut?wait=enforced&timeout=1m", northCapJSON)
-
-	assert.Contains(t, response.body, `"status":"enforced"`)
-	assert.GreaterOrEqual(t, time.Since(restoredAt), wire.LostEpochTimeout, "a charger of south may have moved to north")
 }

@@ -220,3 +220,11 @@ func (s *fakeStore) Backup(_ context.Context, caller *wire.Caller, output io.Wri
 	}
 	return err
 }
+
+func (s *fakeStore) ReadLog(_ context.Context, caller *wire.Caller, cursor *wire.LogCursor) (*wire.LogBatch, error) {
+	batch := &wire.LogBatch{ClusterId: cursor.ClusterId}
+	for _, index := range cursor.Indexes {
+		batch.Ranges = append(batch.Ranges, &wire.LogRange{AfterIndex: index})
+	}
+	return batch, s.authorizeCaller(caller)
+}

@@ -2,77 +2,124 @@ package api
 
 import (
 	"context"
+	"encoding/hex"
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/document"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 
+// maxSelectionBytes has room for the ids of all tokens or depots.
+const maxSelectionBytes = 1 << 20
+
 func (s *server) registerRecoveryOperations(r *router) {
 	register(r, operation{
+		id: "get-recovery", route: "GET /v1/cluster/recovery", summary: "List what waits for evidence or for an admin after a restore or override", access: accessAdmin,
+	}, s.getRecovery)
+	register(r, operation{
 		id: "confirm-recovery", route: "POST /v1/cluster/confirm",
-		summary: "Attest that topology, safety rules and tokens are current after a restore or override", access: accessAdmin,
+		summary: "Attest that the topology, the rules and the running nodes are current after a restore or override", access: accessAdmin,
 	}, s.confirmRecovery)
+	register(r, operation{
+		id: "attest-depots", route: "POST /v1/cluster/attest", summary: "Release depots that wait for evidence after a restore or override",
+		access: accessAdmin, bodyType: reflect.TypeFor[client.Selection](), maxBodyBytes: maxSelectionBytes,
+	}, s.attestDepots)
+	register(r, operation{
+		id: "enable-tokens", route: "POST /v1/tokens:enable", summary: "Vouch for tokens that a restore or override has disabled",
+		access: accessAdmin, bodyType: reflect.TypeFor[client.Selection](), maxBodyBytes: maxSelectionBytes,
+	}, s.enableTokens)
 }
 
-func (s *server) confirmRecovery(ctx context.Context, caller *wire.Token, input *struct{ WriteParameters }) (*output[client.WriteResult], error) {
-	if !input.DryRun {
-		s.waitForLostEpochs(ctx)
+func (s *server) getRecovery(ctx context.Context, caller *wire.Token, _ *struct{}) (*output[client.RecoveryReview], error) {
+	result, err := s.readStore(ctx, caller, &wire.Read{Query: &wire.Read_Recovery{Recovery: true}})
+	if err != nil {
+		return nil, err
 	}
-	response, err := s.applyWrite(ctx, caller, input.WriteParameters, &wire.Write{Change: &wire.Write_ConfirmRecovery{ConfirmRecovery: true}})
-	if err == nil && !input.DryRun {
-		// The caller's next request must not see the restore in a stale directory.
-		s.directory.waitUntil(ctx, func(d *directory) bool { return d.entries.GetRecovery() == nil })
+	return &output[client.RecoveryReview]{client.RecoveryReview{
+		HeldDepots: convertAll(result.Recovery.GetDepots(), func(depot *wire.HeldDepot) client.HeldDepot {
+			return client.HeldDepot{
+				ID: depot.Id, SilentChargers: depot.SilentChargerIds, UnreportedCircuits: depot.UnreportedCircuitIds, UnprovenChargers: depot.UnprovenChargerIds,
+			}
+		}),
+		NodeKeys: convertAll(result.Recovery.GetNodeKeys(), func(key *wire.NodeKey) client.NodeKey {
+			return client.NodeKey{ID: hex.EncodeToString(key.KeyId), Node: key.Name, Role: key.Role, InUse: key.IsInUse}
+		}),
+		DisabledTokens: append([]string{}, result.Recovery.GetDisabledTokenIds()...),
+	}}, nil
+}
+
+// applyRecoveryWrite waits for the directory, so that the caller's next request sees the change.
+func (s *server) applyRecoveryWrite(ctx context.Context, caller *wire.Token, parameters WriteParameters, write *wire.Write) (*output[client.WriteResult], error) {
+	response, err := s.applyWrite(ctx, caller, parameters, write)
+	if err == nil {
+		s.directory.waitUntil(ctx, func(d *directory) bool { return d.entries.GetRevision() >= response.Body.Version })
 	}
 	return response, err
 }
 
-// waitForLostEpochs precedes a confirmation, after which the store drops the former owners' reports.
-func (s *server) waitForLostEpochs(ctx context.Context) {
-	endDecoding(ctx) // A safety batch may need that slot meanwhile.
-	isComplete := func(d *directory) bool { return !d.awaitsLostEpochs() }
-	for ctx.Err() == nil && !isComplete(s.directory.getLatest()) {
-		s.directory.waitUntil(ctx, isComplete)
-	}
+func (s *server) confirmRecovery(ctx context.Context, caller *wire.Token, input *struct{ WriteParameters }) (*output[client.WriteResult], error) {
+	return s.applyRecoveryWrite(ctx, caller, input.WriteParameters, &wire.Write{Change: &wire.Write_ConfirmRecovery{ConfirmRecovery: true}})
 }
 
-// delayDrain precedes a write that can start a drain, which could otherwise end by a trust that a report
-// withdraws. With the returned context, the wait counts toward leaderlessTimeout.
-func (s *server) delayDrain(parent context.Context, parameters WriteParameters) (ctx context.Context, stop func()) {
-	if parameters.DryRun || !s.directory.getLatest().awaitsLostEpochs() {
-		return parent, func() {}
-	}
-	ctx, stop = s.cancelWithoutLeader(parent)
-	s.waitForLostEpochs(ctx)
-	return ctx, stop
+type selectionInput struct {
+	WriteParameters
+	RawBody []byte
 }
 
-// addRecovery reports an unconfirmed restore, which may be nil, as a problem of the cluster.
-func addRecovery(status *client.ClusterStatus, recovery *wire.Recovery) {
-	if recovery == nil {
-		return
+func (i *selectionInput) decodeSelection() (*wire.IdSelection, error) {
+	var selection client.Selection
+	err := document.DecodeJSON(i.RawBody, &selection)
+	return &wire.IdSelection{Ids: selection.IDs, All: selection.All}, err
+}
+
+func (s *server) attestDepots(ctx context.Context, caller *wire.Token, input *selectionInput) (*output[client.WriteResult], error) {
+	selection, err := input.decodeSelection()
+	if err != nil {
+		return nil, err
 	}
-	status.Recovery = &client.Recovery{
-		UnreportedDepots: recovery.UnreportedDepotIds,
-		TokenID:          recovery.TokenId, RecoveredRevision: recovery.RecoveredRevision, RecoveredTime: time.UnixMicro(recovery.RecoveredUnixMicros).UTC(),
+	return s.applyRecoveryWrite(ctx, caller, input.WriteParameters, &wire.Write{Change: &wire.Write_AttestDepots{AttestDepots: selection}})
+}
+
+func (s *server) enableTokens(ctx context.Context, caller *wire.Token, input *selectionInput) (*output[client.WriteResult], error) {
+	selection, err := input.decodeSelection()
+	if err != nil {
+		return nil, err
 	}
-	status.Problems = append(status.Problems, fmt.Sprintf(
-		"The store was restored to its state of %s. No limit rises until 'ampgrant cluster confirm' is run with token %s.",
-		status.Recovery.RecoveredTime.Format(time.RFC3339), recovery.TokenId))
+	return s.applyRecoveryWrite(ctx, caller, input.WriteParameters, &wire.Write{Change: &wire.Write_EnableTokens{EnableTokens: selection}})
+}
+
+// addRecovery reports what is left of a restore as problems of the cluster.
+func (d *directory) addRecovery(status *client.ClusterStatus, caller *wire.Token) {
+	var heldIDs []string
+	for _, depot := range d.entries.GetDepots() {
+		if depot.IsHeld && caller.CanAccessDepot(depot.Id, depot.Labels) {
+			heldIDs = append(heldIDs, depot.Id)
+		}
+	}
+	if recovery := d.entries.GetRecovery(); recovery != nil {
+		status.Recovery = &client.Recovery{
+			TokenID: recovery.TokenId, MayLackWrites: recovery.MayLackWrites, UnreportedDepots: heldIDs,
+			RecoveredRevision: recovery.RecoveredRevision, RecoveredTime: time.UnixMicro(recovery.RecoveredUnixMicros).UTC(),
+		}
+		status.Problems = append(status.Problems, fmt.Sprintf(
+			"The store was restored to its state of %s. No limit rises until 'ampgrant cluster confirm' is run with token %s.",
+			status.Recovery.RecoveredTime.Format(time.RFC3339), recovery.TokenId))
+	} else if len(heldIDs) > 0 {
+		status.Problems = append(status.Problems, fmt.Sprintf("Depots whose limits wait for evidence after a restore: %d. 'ampgrant cluster attest' lists them.", len(heldIDs)))
+	}
+	if slices.ContainsFunc(d.entries.GetTokens(), (*wire.Token).GetIsDisabled) {
+		status.Problems = append(status.Problems, "A restore has disabled tokens. Enable or revoke each that 'ampgrant token list' marks.")
+	}
 }
 
 // markRestored gives a depot the condition of an unconfirmed restore, unless it has a more severe one.
 func (d *directory) markRestored(header *client.DepotHeader) {
 	isMoreSevere := slices.Index(conditionsBySeverity, header.Condition) < slices.Index(conditionsBySeverity, client.ConditionRestored)
-	if d.entries.GetRecovery() != nil && !isMoreSevere {
+	if (d.entries.GetRecovery() != nil || d.depots[header.ID].GetIsHeld()) && !isMoreSevere {
 		header.Condition = client.ConditionRestored
 	}
-}
-
-// awaitsLostEpochs reports whether an owner from before a restore may yet report a load that the backup lacks.
-// That load can be in any depot, because a repeated edit may have moved its charger.
-func (d *directory) awaitsLostEpochs() bool {
-	return len(d.entries.GetRecovery().GetUnreportedDepotIds()) > 0 && time.Now().Before(d.lostEpochDeadline)
 }

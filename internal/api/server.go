@@ -35,6 +35,7 @@ type storeClient interface {
 	CorrectClock(context.Context, *wire.Caller, wire.ClockSource) error
 	ForgetNode(ctx context.Context, caller *wire.Caller, name string) error
 	Backup(context.Context, *wire.Caller, io.Writer) error
+	ReadLog(context.Context, *wire.Caller, *wire.LogCursor) (*wire.LogBatch, error)
 }
 
 // server holds what the handlers share.

@@ -106,6 +106,7 @@ func (s *server) getIdentity(ctx context.Context, caller *wire.Token, _ *struct{
 
 func convertToken(record *wire.Token) client.Token {
 	converted := client.Token{TokenSpec: client.TokenSpec{ID: record.Id, Role: record.Role, Depots: record.DepotIds, Labels: record.Labels}}
+	converted.Disabled = record.IsDisabled
 	if record.CreatedUnixMicros != 0 {
 		converted.CreatedAt = time.UnixMicro(record.CreatedUnixMicros).UTC()
 	}

@@ -151,8 +151,6 @@ func (s *server) changeTopology(ctx context.Context, caller *wire.Token, paramet
 	}
 	change.AllowLoosening, change.PreconditionDepotId = parameters.AllowLoosening, depotID
 	change.ConfirmedRewiredIds = append(change.ConfirmedRewiredIds, parameters.ConfirmRewired...)
-	ctx, stop := s.delayDrain(ctx, parameters.WriteParameters)
-	defer stop()
 	return s.applyWrite(ctx, caller, parameters.WriteParameters, &wire.Write{Change: &wire.Write_Topology{Topology: change}})
 }
 
@@ -163,8 +161,6 @@ type actionInput struct {
 }
 
 func (s *server) retireCharger(ctx context.Context, caller *wire.Token, input *actionInput) (*output[client.WriteResult], error) {
-	ctx, stop := s.delayDrain(ctx, input.WriteParameters)
-	defer stop()
 	return s.applyWrite(ctx, caller, input.WriteParameters, &wire.Write{Change: &wire.Write_RetireChargerId{RetireChargerId: input.ID}})
 }
 

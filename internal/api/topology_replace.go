@@ -41,8 +41,6 @@ func (s *server) putTopology(ctx context.Context, caller *wire.Token, input *put
 			return nil, err
 		}
 	}
-	ctx, stop := s.delayDrain(ctx, input.WriteParameters)
-	defer stop()
 	requestHash := sha256.Sum256(input.RawBody)
 	request := &replacement{input, fleet, precondition, requestHash[:], callBudget{replaceTopologyTimeout}}
 	summary, err := s.replaceTopology(ctx, caller, request)

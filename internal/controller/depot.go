@@ -10,7 +10,6 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
-	"github.com/veltra-depots/ampgrant/internal/controller/core/mirror"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
@@ -39,7 +38,6 @@ type depot struct {
 
 	mutex        sync.Mutex
 	reconciler   *reconciler.Reconciler // nil once the epoch has ended.
-	mirror       mirror.Depot
 	samples      []sample
 	nextSampleAt time.Duration
 	paths        []chargerPaths // By reconciler.Handle.
@@ -187,7 +185,6 @@ func (c *Controller) stepDepotLocked(d *depot) {
 	c.queueDeliveriesLocked(d, output.Deliveries)
 	if output.Write != nil {
 		c.metrics.writes.Inc()
-		d.mirror.ApplyWrite(output.Write)
 		c.session.queueWrite(output.Write)
 	}
 	if output.NeedsConfirmation {

@@ -17,7 +17,6 @@ const confirmationSpacingPerDepot = 10 * time.Microsecond
 // a new safety rule or reading are stepped first, and the others for at most inlineBudget.
 func (c *Controller) applyUpdate(update *wire.SessionUpdate, urgent, routine *depotBatch, inlineBudget time.Duration) {
 	if update.Complete {
-		c.session.collectLostEpochs(update)
 		c.releaseUnlisted(update.Depots)
 	}
 	getBatch := func(put []*wire.Rule) *depotBatch {
@@ -80,7 +79,6 @@ func (c *Controller) applyDepotUpdate(change *wire.DepotUpdate, wide *policy.Wid
 		if isNewStream {
 			r.HandleStreamReset()
 		}
-		d.mirror.ApplyUpdate(change)
 		r.HandleUpdate(c.readInstant(), change, wide)
 		r.HandleReadings(c.readInstant(), readings)
 		if change.Assignment != nil {
@@ -134,10 +132,6 @@ func (c *Controller) startEpoch(change *wire.DepotUpdate, wide *policy.WideRules
 	r := reconciler.New(c.config.Reconciler, c.readInstant(), change, wide)
 	r.HandleReadings(c.readInstant(), c.timeline.DateReadings(change.Readings))
 	d := &depot{id: change.DepotId, epoch: change.Epoch, reconciler: r, claim: r.GetClaim()}
-	d.mirror.ApplyUpdate(change)
-	if !change.Assignment.GetIsUnconfirmed() {
-		c.session.dropLostEpochs()
-	}
 	d.deadline.Store(int64(c.readClock()))
 	d.paths = make([]chargerPaths, len(d.claim.ChargerIds))
 	c.replaceDepot(change.DepotId, d)

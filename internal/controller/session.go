@@ -61,7 +61,6 @@ type session struct {
 	isDraining                bool
 	isHandingOver             bool
 	isIsolated                bool
-	lostEpochs                lostEpochQueue
 	// streamNumber is that of the first confirmation on the current stream, or 0.
 	streamNumber uint64
 }
@@ -174,9 +173,6 @@ func (s *session) takeRequestLocked() *wire.SessionRequest {
 		request.Writes = append(request.Writes, write)
 	}
 	clear(s.writes)
-	if s.isHeartbeatDue {
-		request.LostEpochs = s.lostEpochs.takeReports()
-	}
 	if confirms {
 		s.lastConfirmationNumber++
 		s.isHeartbeatDue, s.needsConfirmation, request.ConfirmationNumber = false, false, s.lastConfirmationNumber

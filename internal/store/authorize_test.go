@@ -30,7 +30,9 @@ func TestLeaderAuthorizesBackupsAndMembershipChanges(t *testing.T) {
 		revoked:                                wire.Refusal_CODE_UNAUTHENTICATED,
 		createToken("panel", token.RoleSafety): wire.Refusal_CODE_FORBIDDEN,
 	} {
+		_, readLogErr := c.api.ReadLog(t.Context(), caller, nil)
 		for operation, err := range map[string]error{
+			"ReadLog":      readLogErr,
 			"Backup":       c.api.Backup(t.Context(), caller, io.Discard),
 			"RemoveMember": c.api.RemoveMember(t.Context(), caller, "store-2"),
 			"AddMember":    c.api.AddMember(t.Context(), caller, "store-4", "no-port"),

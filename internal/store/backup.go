@@ -1,82 +1,128 @@
 package store
 
 import (
-	"bufio"
-	"bytes"
-	"crypto/sha256"
-	"errors"
+	"context"
 	"fmt"
 	"io"
 	"slices"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
+	"github.com/veltra-depots/ampgrant/internal/store/archive"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
 
 const (
-	// A backup file is backupHeader, a wire.Snapshot, and the SHA-256 of both.
-	backupMagic      = "ampgrant-backup "
-	backupHeader     = backupMagic + "5\n"
-	backupChunkBytes = 256 << 10
+	// The indexes of the logs in the positions of a wire.BackupManifest.
+	controlLogIndex, recordLogIndex, logCount = 0, 1, 2
+
+	// maxLogRangeBytes is about a second of the log at the peak load.
+	maxLogRangeBytes = 4 << 20
+	// ticketSeedField is that of wire.Entry.
+	ticketSeedField = 26
 )
 
-// readableBackupHeaders has the header of every release. The layout is the same in all.
-var readableBackupHeaders = []string{backupMagic + "1\n", backupMagic + "2\n", backupMagic + "3\n", backupMagic + "4\n", backupHeader}
-
 func (s *server) Backup(request *wire.BackupRequest, stream rpc.Store_BackupServer) error {
-	if _, err := s.authorizeCaller(stream.Context(), request.Caller, (*state.State).AuthorizeBackup); err != nil {
+	ctx, err := s.authorizeCaller(stream.Context(), request.Caller, (*state.State).AuthorizeBackup)
+	if err != nil {
 		return err
 	}
-	return writeBackup(backupSender{stream}, s.machine.takeSnapshot())
+	var captured capturedState
+	position := s.replica.CaptureState(func() { captured = s.machine.captureState() })
+	manifest := &wire.BackupManifest{
+		ClusterId: s.replica.GetStatus().ClusterID, OriginUnixMicros: readState(s.machine, (*state.State).GetOriginUnixMicros),
+		Positions: []*wire.LogPosition{position},
+	}
+	file := archive.NewBackupWriter(backupSender{ctx, stream})
+	if err := captured.encodeWithoutSecrets(file); err != nil {
+		return err
+	}
+	// The records are exported after the state, so that they have every fact that it has passed on.
+	if err := file.WriteRecords(func(output io.Writer) error { return s.exportRecords(ctx, output, manifest) }); err != nil {
+		return status.Errorf(codes.FailedPrecondition, "export the records: %v", err)
+	}
+	return file.Finish(manifest)
+}
+
+func (s *server) exportRecords(ctx context.Context, output io.Writer, manifest *wire.BackupManifest) (err error) {
+	// Each entry has its own number, so it does no harm that the export may be later than this position.
+	position := &wire.LogPosition{}
+	if recordLog := s.records.GetReplica(); recordLog != nil {
+		position = recordLog.CaptureState(func() {})
+	}
+	manifest.Positions = append(manifest.Positions, position)
+	manifest.RecordPosition, err = s.records.Export(ctx, output)
+	return err
 }
 
 // backupSender sends the file while it is encoded, so that concurrent backups do not
-// each hold a copy of the state.
+// each hold a copy of the state. ctx ends with the caller's authorization.
 type backupSender struct {
+	ctx    context.Context
 	stream rpc.Store_BackupServer
 }
 
 func (s backupSender) Write(data []byte) (int, error) {
+	if err := s.ctx.Err(); err != nil {
+		return 0, err
+	}
 	if err := s.stream.Send(&wire.BackupChunk{Data: data}); err != nil {
 		return 0, err
 	}
 	return len(data), nil
 }
 
-func writeBackup(output io.Writer, snapshot *state.Snapshot) error {
-	snapshot.RemoveDriverTokens()
-	snapshot.RemoveTicketSeed()
-	file, checksum := bufio.NewWriterSize(output, backupChunkBytes), sha256.New()
-	content := io.MultiWriter(file, checksum)
-	// Flush returns the first error of any write.
-	_, _ = io.WriteString(content, backupHeader)
-	if err := snapshot.Encode(content); err != nil {
+func (c capturedState) encodeWithoutSecrets(output io.Writer) error {
+	c.snapshot.RemoveDriverTokens()
+	c.snapshot.RemoveTicketSeed()
+	if err := c.encode(output); err != nil {
 		return fmt.Errorf("encode snapshot: %w", err)
 	}
-	_, _ = file.Write(checksum.Sum(nil))
-	return file.Flush()
+	return nil
 }
 
-func decodeBackup(input io.Reader) (*state.State, error) {
-	header := make([]byte, len(backupHeader))
-	if _, err := io.ReadFull(input, header); err != nil {
-		return nil, fmt.Errorf("read the header of the backup: %w", err)
+// ReadLog copies from the entries that the leader keeps in memory for its followers. It holds no lock
+// while it encodes or sends them, and keeps nothing for a slow archiver, which gets a gap instead.
+func (s *server) ReadLog(ctx context.Context, request *wire.ReadLogRequest) (*wire.LogBatch, error) {
+	if _, err := s.authorizeCaller(ctx, request.Caller, (*state.State).AuthorizeBackup); err != nil {
+		return nil, err
 	}
-	if !bytes.HasPrefix(header, []byte(backupMagic)) {
-		return nil, errors.New("the file is not an ampgrant backup")
+	batch := &wire.LogBatch{ClusterId: s.replica.GetStatus().ClusterID, OriginUnixMicros: readState(s.machine, (*state.State).GetOriginUnixMicros)}
+	var afterIndexes [logCount]uint64
+	if request.Cursor.GetClusterId() == batch.ClusterId {
+		copy(afterIndexes[:], request.Cursor.GetIndexes())
 	}
-	if !slices.Contains(readableBackupHeaders, string(header)) {
-		return nil, fmt.Errorf("the backup has the header %q; this build reads %q", header, readableBackupHeaders)
+	control, isTruncated := s.replica.ReadAppliedEntries(afterIndexes[controlLogIndex], maxLogRangeBytes)
+	for _, entry := range control.Entries {
+		entry.Proposal = removeTicketSeed(entry.Proposal)
 	}
-	file, err := io.ReadAll(io.MultiReader(bytes.NewReader(header), input))
-	if err != nil {
-		return nil, fmt.Errorf("read the backup: %w", err)
+	recordRange, areRecordsTruncated := &wire.LogRange{AfterIndex: afterIndexes[recordLogIndex]}, false
+	if recordLog := s.records.GetReplica(); recordLog != nil {
+		recordRange, areRecordsTruncated = recordLog.ReadAppliedEntries(recordRange.AfterIndex, maxLogRangeBytes)
 	}
-	end := max(len(backupHeader), len(file)-sha256.Size)
-	if checksum := sha256.Sum256(file[:end]); !bytes.Equal(checksum[:], file[end:]) {
-		return nil, errors.New("the backup is truncated or corrupt: its checksum does not match")
+	batch.Ranges, batch.IsTruncated = []*wire.LogRange{control, recordRange}, isTruncated || areRecordsTruncated
+	if node.ReserveResponse(ctx, batch.SizeVT()) != nil {
+		return nil, errTooManyQueries
 	}
-	restored, _, err := decodeSnapshot(file[len(backupHeader):end])
-	return restored, err
+	return batch, nil
+}
+
+// removeTicketSeed returns proposal itself, unless it has that secret. A restored cluster draws another.
+func removeTicketSeed(proposal []byte) []byte {
+	for offset := proposalIDBytes; offset < len(proposal); {
+		field, _, fieldBytes := protowire.ConsumeField(proposal[offset:])
+		if fieldBytes < 0 {
+			break
+		}
+		if field == ticketSeedField {
+			return slices.Concat(proposal[:offset], proposal[offset+fieldBytes:])
+		}
+		offset += fieldBytes
+	}
+	return proposal
 }

@@ -68,6 +68,8 @@ func TestOnlyGatewaysGetATicketSaltAfterARevocation(t *testing.T) {
 	c.waitUntil(func() bool { return getFirst() != nil }, "the first directory")
 	require.Empty(t, getFirst().TicketSalt)
 
+	start, err := c.api.ReadLog(t.Context(), adminCaller, nil)
+	require.NoError(t, err)
 	c.saveWrite(&wire.Write{TokenId: "admin", Change: &wire.Write_RevokeKeyId{RevokeKeyId: bytes.Repeat([]byte{1}, sha256.Size)}})
 
 	c.waitUntil(func() bool { return len(getFirst().GetTicketSalt()) > 0 && len(getSecond().GetTicketSalt()) > 0 }, "the salt")
@@ -86,6 +88,14 @@ func TestOnlyGatewaysGetATicketSaltAfterARevocation(t *testing.T) {
 	require.NoError(t, snapshot.UnmarshalVT(content[:len(content)-sha256.Size]))
 	require.Len(t, snapshot.RevokedKeyIds, 1)
 	require.Empty(t, snapshot.TicketSeed)
+	batch, err := c.api.ReadLog(t.Context(), adminCaller, &wire.LogCursor{ClusterId: start.ClusterId, Indexes: []uint64{start.Ranges[0].AfterIndex}})
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, len(batch.Ranges[0].Entries), 2, "the revocation and the seed")
+	for _, archived := range batch.Ranges[0].Entries {
+		var entry wire.Entry
+		require.NoError(t, entry.UnmarshalVT(archived.Proposal[min(len(archived.Proposal), 8):]))
+		require.Empty(t, entry.TicketSeed)
+	}
 }
 
 func TestLocalDirectoryHasEveryTokenInBoundedMessages(t *testing.T) {

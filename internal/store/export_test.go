@@ -2,8 +2,9 @@ package store
 
 import (
 	"bytes"
+	"errors"
 
-	"github.com/veltra-depots/ampgrant/internal/store/core/state"
+	"github.com/veltra-depots/ampgrant/internal/store/archive"
 	"github.com/veltra-depots/ampgrant/internal/store/replica"
 )
 
@@ -13,20 +14,25 @@ func ReplayToBackup(dataDirectory string) ([]byte, error) {
 	if _, err := replica.Replay(dataDirectory, replayed, nil); err != nil {
 		return nil, err
 	}
-	return encodeBackup(replayed.takeSnapshot())
+	return encodeBackup(replayed)
 }
 
 // RewriteBackup loads a backup file and saves the state again.
 func RewriteBackup(file []byte) ([]byte, error) {
-	loaded, err := decodeBackup(bytes.NewReader(file))
+	backup, err := archive.OpenBackup(bytes.NewReader(file), int64(len(file)))
 	if err != nil {
 		return nil, err
 	}
-	return encodeBackup(loaded.TakeSnapshot())
+	loaded, err := new(RestorePlan).loadBackup(backup)
+	if err != nil {
+		return nil, err
+	}
+	return encodeBackup(loaded)
 }
 
-func encodeBackup(snapshot *state.Snapshot) ([]byte, error) {
+func encodeBackup(encoded *machine) ([]byte, error) {
 	var file bytes.Buffer
-	err := writeBackup(&file, snapshot)
+	writer := archive.NewBackupWriter(&file)
+	err := errors.Join(capturedState{snapshot: encoded.takeSnapshot()}.encodeWithoutSecrets(writer), writer.Finish(nil))
 	return file.Bytes(), err
 }

@@ -40,25 +40,3 @@ func (s *server) checkAbandonment(reporter pki.Peer, abandonedClusterID string) 
 		s.replica.MarkSuperseded(reporter.Name + " has seen the earlier cluster lead before this restore or override was used")
 	}
 }
-
-// submitLostEpochs proposes what a controller knew before a restore. A reported depot may return to the state.
-func (s *session) submitLostEpochs(reports []*wire.LostEpoch) error {
-	if len(reports) == 0 {
-		return nil
-	}
-	for _, report := range reports {
-		// A zone that this host lacks only leaves a removed depot's daily rules at UTC.
-		_ = s.term.proposer.addTimeZone(report.Depot.GetTimeZone())
-	}
-	return s.submitProposal(&proposal{entry: &wire.Entry{LostEpochs: reports}})
-}
-
-// submitLostRevocations proposes what a node knew before a restore. The node repeats it, so a failure needs no handling.
-func (s *server) submitLostRevocations(reporter pki.Peer, lost *wire.Revocations) {
-	if lost == nil || reporter.Role == pki.RoleGateway {
-		return
-	}
-	if term, _ := s.machine.getTerm(); term != nil && readState(s.machine, func(current *state.State) bool { return current.LacksRevocations(lost) }) {
-		_ = term.proposer.submitProposal(&proposal{entry: &wire.Entry{LostRevocations: lost}}, laneControl)
-	}
-}

@@ -26,13 +26,14 @@ func TestMemberOfAReplacedClusterStopsAndKeepsItsData(t *testing.T) {
 	c.stopAllMembers()
 	plan, err := store.PlanOverride([]string{survivor.dataDirectory})
 	require.NoError(t, err)
-	_, err = plan.Execute(plan.DefaultMembers)
+	recovery, err := plan.Execute(plan.DefaultMembers)
 	require.NoError(t, err)
 	c.startMember(survivor)
 	c.findLeader()
 	c.startMember(old)
 	c.waitUntil(func() bool { return c.api.GetClusterView().ReachableMemberCount == 2 }, "an unused recovery supersedes nothing")
 	old.stop()
+	c.enableTokens(recovery)
 	c.saveWrite(newCreateWrite("derating", "safety"))
 
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
@@ -79,7 +80,7 @@ func TestOverrideOfAnArchiveIsNotComplete(t *testing.T) {
 }
 
 func TestOverrideOfAnUnconfirmedRecoveryRepeatsItsLoss(t *testing.T) {
-	members := newCluster(t, 1).stopAllMembers()
+	members := newCluster(t, 3).stopAllMembers()[:1]
 	first, err := store.PlanOverride([]string{members[0].DataDirectory})
 	require.NoError(t, err)
 	_, err = first.Execute(members)

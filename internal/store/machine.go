@@ -35,6 +35,8 @@ type machine struct {
 	// fragments belongs to the goroutine that calls Apply, Snapshot and Restore.
 	fragments    fragmentTable
 	checksumJobs chan checksumJob
+	// keepsStoredFacts is for a restore, whose record store may lack the facts that the log says it has.
+	keepsStoredFacts bool
 }
 
 func newMachine() *machine {
@@ -73,6 +75,9 @@ func (m *machine) Apply(entries [][]byte) error {
 			}
 		}
 		entry := proposals[index].entry
+		if m.keepsStoredFacts {
+			entry.StoredFacts = nil
+		}
 		if entry.Fragment != nil {
 			if err := m.fragments.assembleEntry(ids[index], proposals[index]); err != nil {
 				return err
@@ -126,15 +131,27 @@ func (m *machine) applyGroup(term *leaderTerm, group []*proposal) (err error) {
 }
 
 func (m *machine) Snapshot() func(io.Writer) error {
-	snapshot, incomplete := m.takeSnapshot(), &wire.Snapshot{Fragments: slices.Concat(m.fragments[:]...)}
-	return func(output io.Writer) error {
-		// Concatenated protobuf messages decode as their union.
-		data, err := incomplete.MarshalVT()
-		if err == nil {
-			_, err = output.Write(data)
-		}
-		return errors.Join(err, snapshot.Encode(output))
+	return m.captureState().encode
+}
+
+// capturedState is all that the entries so far have built.
+type capturedState struct {
+	snapshot  *state.Snapshot
+	fragments []*wire.Fragment
+}
+
+// captureState must not run concurrently with Apply or Restore.
+func (m *machine) captureState() capturedState {
+	return capturedState{m.takeSnapshot(), slices.Concat(m.fragments[:]...)}
+}
+
+func (c capturedState) encode(output io.Writer) error {
+	// Concatenated protobuf messages decode as their union.
+	data, err := (&wire.Snapshot{Fragments: c.fragments}).MarshalVT()
+	if err == nil {
+		_, err = output.Write(data)
 	}
+	return errors.Join(err, c.snapshot.Encode(output))
 }
 
 func (m *machine) takeSnapshot() *state.Snapshot {

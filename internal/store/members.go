@@ -63,14 +63,6 @@ func (s *server) buildMemberStatus(term *leaderTerm, role pki.Role) *wire.Member
 	if generation := memberStatus.Generation; generation != nil {
 		s.machine.mutex.RLock()
 		generation.Revision, memberStatus.RevokedKeyIds = s.machine.state.GetRevision(), s.machine.state.ListRevokedKeys()
-		if role != pki.RoleGateway {
-			revocations := s.machine.state.GetRevocations()
-			memberStatus.RevocationRevision, memberStatus.RevokedTokenFingerprints = revocations.Revision, revocations.TokenFingerprints
-			memberStatus.UnconfirmedGenerationRevision = s.machine.state.GetUnconfirmedGenerationRevision()
-			if byOrigin := s.machine.state.GetRevocationsByOrigin(); byOrigin.UnconfirmedRevision != 0 {
-				memberStatus.RecoveredRevision, memberStatus.LaterKeyIds = byOrigin.Revision, byOrigin.UnconfirmedKeyIds
-			}
-		}
 		// An abandoned restore must not displace the cluster that went on instead.
 		if s.machine.state.IsUnusedRecovery() {
 			memberStatus.Generation, memberStatus.UnusedGeneration = nil, generation

@@ -69,6 +69,8 @@ func registerStateGauges(factory promauto.Factory, machine *machine) {
 		}
 		return 0
 	})
+	addGauge("held_depots", "Depots whose limits wait for evidence or an attestation after a restore.", (*state.State).GetHeldDepotCount)
+	addGauge("disabled_tokens", "Tokens that a restore has disabled.", func(s *state.State) int { return len(s.ListDisabledTokenIDs()) })
 	addGauge("depots", "Depots, including removed ones that still drain.", func(s *state.State) int { return s.GetCounts().DepotCount })
 	addGauge("chargers", "Configured chargers.", func(s *state.State) int { return s.GetCounts().ChargerCount })
 	addGauge("rules", "Saved rules.", func(s *state.State) int { return s.GetCounts().RuleCount })

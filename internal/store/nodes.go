@@ -33,7 +33,6 @@ func (s *server) ReportNode(stream rpc.Store_ReportNodeServer) error {
 		}
 		s.checkGeneration(peer, report.Generation)
 		s.checkAbandonment(peer, report.AbandonedClusterId)
-		s.submitLostRevocations(peer, report.LostRevocations)
 		s.presence.recordClock(presence, s.readHostClocks().BootMicros, report.UnixMicros)
 		s.presence.recordReport(presence, report, time.Now())
 	}

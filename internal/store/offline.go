@@ -4,13 +4,14 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/token"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
+	"github.com/veltra-depots/ampgrant/internal/store/records"
 	"github.com/veltra-depots/ampgrant/internal/store/replica"
 )
 
@@ -27,7 +28,7 @@ func Bootstrap(dataDirectory, name string, genesis Genesis) error {
 	return replica.Bootstrap(dataDirectory, name, genesis.ClusterID, genesis.Members, state.New(genesis.Tokens).TakeSnapshot().Encode)
 }
 
-// RecoveredMember is a member of the cluster that RestoreBackup or OverridePlan.Execute
+// RecoveredMember is a member of the cluster that a RestorePlan or an OverridePlan
 // creates. Its data directory is on this host; for a member on another host, copy
 // it there. Alternatively create one member, and add the others once it runs.
 type RecoveredMember struct {
@@ -44,45 +45,70 @@ type Recovery struct {
 	Revision          uint64 `json:"revision"`
 	// Token is a new admin token, the only one that can confirm the recovery.
 	Token string `json:"token"`
-	// TokenIDs lists the recovered tokens, which may include some that were revoked later.
-	TokenIDs []string `json:"token_ids"`
+	// MayLackWrites is set unless this recovery, and each unconfirmed one before it, is proven complete.
+	MayLackWrites bool `json:"may_lack_writes"`
+	// TokenIDs lists the recovered tokens, and DisabledTokenIDs those that may have been revoked later.
+	TokenIDs         []string `json:"token_ids"`
+	DisabledTokenIDs []string `json:"disabled_token_ids,omitempty"`
+	// Warnings says which records were not recovered.
+	Warnings []string `json:"warnings,omitempty"`
 	// ArchiveDirectories hold what was in the data directories before.
 	ArchiveDirectories []string `json:"archive_directories,omitempty"`
 }
 
-// RestoreBackup creates a cluster from a backup file. Every member of the old
-// cluster must be stopped. Writes after the backup are lost, except for the revocations in the
-// members' data directories. See state.State.StartGeneration for how chargers stay within their caps.
-func RestoreBackup(backup io.Reader, members []RecoveredMember) (Recovery, error) {
-	recovered, err := decodeBackup(backup)
-	if err != nil {
-		return Recovery{}, err
-	}
-	return createGeneration(recovered, recovered.GetUnixMicros(), members, readReplacedRevocations(members, recovered)...)
+// recoveredData is what a plan has found.
+type recoveredData struct {
+	state *state.State
+	// state has every write that was acknowledged before completeTime.
+	completeTime     time.Time
+	isProvenComplete bool
+	// The old members' directories and the new members' may have newer records than recordSources.
+	recordSources  []recordSource
+	oldDirectories []string
 }
 
-func createGeneration(recovered *state.State, completeUnixMicros int64, members []RecoveredMember, replaced ...*wire.Revocations) (Recovery, error) {
+func (d recoveredData) createGeneration(members []RecoveredMember) (Recovery, error) {
+	recovered := d.state
 	addresses, err := indexAddresses(members)
 	if err != nil {
 		return Recovery{}, err
 	}
 	recovery := Recovery{ClusterID: rand.Text(), RecoveredRevision: recovered.GetRevision()}
 	bearer, adminToken := token.Generate("recovery-"+strings.ToLower(recovery.ClusterID[:8]), token.RoleAdmin)
-	if err := recovered.StartGenerationAfter(completeUnixMicros, time.Now().UnixMicro(), adminToken); err != nil {
+	if d.isProvenComplete {
+		err = recovered.StartGeneration(time.Now().UnixMicro(), adminToken)
+	} else {
+		err = recovered.StartIncompleteGeneration(d.completeTime.UnixMicro(), time.Now().UnixMicro(), adminToken)
+	}
+	if err != nil {
 		return Recovery{}, err
 	}
-	recovered.RepeatRevocations(replaced)
+	recovery.MayLackWrites, recovery.DisabledTokenIDs = recovered.GetRecovery().MayLackWrites, recovered.ListDisabledTokenIDs()
 	for _, record := range recovered.BuildDirectory(true).Tokens {
 		if record.Id != adminToken.Id {
 			recovery.TokenIDs = append(recovery.TokenIDs, record.Id)
 		}
 	}
 	recovery.Revision, recovery.Token = recovered.GetRevision(), bearer
-	dataDirectories := map[string]string{}
+	dataDirectories, recordDirectories := map[string]string{}, slices.Clone(d.oldDirectories)
+	var recordMembers []records.Member
 	for _, member := range members {
 		dataDirectories[member.Name] = member.DataDirectory
+		recordDirectories, recordMembers = append(recordDirectories, member.DataDirectory), append(recordMembers, records.Member(member))
 	}
+	previousGroup := recovered.GetRecordGroup()
+	group, warnings, err := importRecords(recovery.ClusterID, recordMembers, previousGroup.GetId(), recordDirectories, d.recordSources)
+	if err != nil {
+		return Recovery{}, err
+	}
+	if recovery.Warnings = warnings; group == nil && previousGroup.GetIsEstablished() {
+		recovery.Warnings = append(recovery.Warnings, "no copy of the record store was found, so the undelivered billing messages, the audit trail and the cap history are lost")
+	}
+	recovered.SetRecordGroup(group)
 	recovery.ArchiveDirectories, err = replica.ReplaceCluster(dataDirectories, recovery.ClusterID, addresses, recovered.TakeSnapshot().Encode)
+	if err != nil && len(recovery.ArchiveDirectories) == 0 {
+		_ = records.DeleteImport(recovery.ClusterID, recordMembers) // No state names what remains.
+	}
 	return recovery, err
 }
 

@@ -38,81 +38,97 @@ type OverridePlan struct {
 	// write is in one of them, unless that disk was rolled back. A report does not count: its
 	// sender may have gone on without the member that recorded it.
 	IsComplete bool `json:"is_complete"`
+	// IsProvenComplete means that the log of every voter was given too, so that a minority of old disks hides no write.
+	IsProvenComplete bool `json:"is_proven_complete"`
 	// SkippedDirectories maps each directory without a usable log to the reason.
 	SkippedDirectories map[string]string `json:"skipped_directories,omitempty"`
 	// DefaultMembers are the members whose directories were given.
 	DefaultMembers []RecoveredMember `json:"-"`
 
-	recovered *state.State
+	recovered   *state.State
+	directories []string
 }
 
 // PlanOverride compares the logs in the data directories of stopped members, for when
 // the members that recovery waits for will not return. It changes nothing.
 func PlanOverride(dataDirectories []string) (*OverridePlan, error) {
-	plan := &OverridePlan{SkippedDirectories: map[string]string{}}
-	logs := map[string]MemberLog{}
-	var best replica.StoppedNode
-	isSuperseded := false
+	skipped := map[string]string{}
+	var logs []*oldLog
+	var best *oldLog
 	for _, directory := range dataDirectories {
-		replayed := newMachine()
-		var committedTime time.Time
-		stopped, err := replica.Replay(directory, replayed, func() { committedTime = time.UnixMicro(replayed.state.GetUnixMicros()).UTC() })
+		log, err := readLog(directory)
 		switch {
 		case errors.Is(err, replica.ErrNoLog):
-			plan.SkippedDirectories[directory] = err.Error()
+			skipped[directory] = err.Error()
 			continue
 		case err != nil:
 			return nil, fmt.Errorf("replay %s: %w", directory, err)
-		case stopped.ClusterID != cmp.Or(best.ClusterID, stopped.ClusterID):
-			return nil, fmt.Errorf("%s is of cluster %s, but %s is of cluster %s", directory, stopped.ClusterID, plan.Source.DataDirectory, best.ClusterID)
+		case best != nil && log.ClusterID != best.ClusterID:
+			return nil, fmt.Errorf("%s is of cluster %s, but %s is of cluster %s", directory, log.ClusterID, best.directory, best.ClusterID)
+		case best == nil || log.isBetterThan(best):
+			best = log
 		}
-		isSuperseded = isSuperseded || stopped.IsSuperseded
-		for name, end := range stopped.ReportedEnds {
-			if known := logs[name]; known.DataDirectory == "" && end.Compare(*cmp.Or(known.End, &replica.LogEnd{})) > 0 {
-				logs[name] = MemberLog{Name: name, End: &end}
-			}
-		}
-		logs[stopped.Name] = MemberLog{Name: stopped.Name, End: &stopped.End, DataDirectory: directory}
-		if stopped.End.Compare(best.End) > 0 {
-			best, plan.Source, plan.SourceTime, plan.recovered = stopped, logs[stopped.Name], committedTime, replayed.state
-		}
+		logs = append(logs, log)
 	}
-	if plan.recovered == nil {
-		return nil, fmt.Errorf("no directory holds a usable log; restore a backup: %v", slices.Sorted(maps.Values(plan.SkippedDirectories)))
+	if best == nil {
+		return nil, fmt.Errorf("no directory holds a usable log; restore a backup: %v", slices.Sorted(maps.Values(skipped)))
 	}
-	plan.SourceRevision = plan.recovered.GetRevision()
-	best.IsSuperseded = isSuperseded
-	plan.compareLogs(best, logs)
+	plan := compareLogs(best, logs)
+	plan.SkippedDirectories, plan.directories = skipped, dataDirectories
 	// The writes that an unconfirmed recovery has lost may still be missing.
-	if recovery := plan.recovered.BuildDirectory(true).Recovery; recovery != nil {
+	if recovery := best.state.GetRecovery(); recovery.GetMayLackWrites() || recovery != nil && !best.state.IsVersionAtLeast(state.Version5) {
 		plan.IsComplete, plan.SourceTime = false, time.UnixMicro(recovery.RecoveredUnixMicros).UTC()
 	}
 	return plan, nil
 }
 
-func (p *OverridePlan) compareLogs(source replica.StoppedNode, logs map[string]MemberLog) {
-	bestEnd, unreadCount := *p.Source.End, 0
+// compareLogs says what source may lack. It is the best of logs, which are of one cluster.
+func compareLogs(source *oldLog, logs []*oldLog) *OverridePlan {
+	plan := &OverridePlan{
+		Source:         MemberLog{Name: source.Name, End: &source.End, DataDirectory: source.directory},
+		SourceRevision: source.state.GetRevision(), SourceTime: source.committedTime, recovered: source.state,
+	}
+	byName, bestEnd, unreadCount := indexMemberLogs(logs), source.End, 0
 	for _, member := range source.Members {
-		log := logs[member.Name]
+		log := byName[member.Name]
 		log.Name = member.Name
 		if log.DataDirectory != "" {
-			p.DefaultMembers = append(p.DefaultMembers, RecoveredMember{Name: member.Name, Address: member.Address, DataDirectory: log.DataDirectory})
+			plan.DefaultMembers = append(plan.DefaultMembers, RecoveredMember{Name: member.Name, Address: member.Address, DataDirectory: log.DataDirectory})
 		}
 		if member.RaftID == 0 {
 			continue
 		}
-		p.Logs = append(p.Logs, log)
+		plan.Logs = append(plan.Logs, log)
 		if log.DataDirectory == "" {
 			unreadCount++
 		}
 		if log.End != nil && log.End.Compare(bestEnd) > 0 {
-			bestEnd, p.BetterMember = *log.End, member.Name
+			bestEnd, plan.BetterMember = *log.End, member.Name
 		}
 	}
-	p.IsComplete = p.BetterMember == "" && !source.HasPendingMembers && !source.IsSuperseded && unreadCount <= len(p.Logs)/2
+	isSuperseded := slices.ContainsFunc(logs, func(log *oldLog) bool { return log.IsSuperseded })
+	plan.IsComplete = plan.BetterMember == "" && !source.isDamaged && !source.HasPendingMembers && !isSuperseded && unreadCount <= len(plan.Logs)/2
+	plan.IsProvenComplete = plan.IsComplete && unreadCount == 0
+	return plan
 }
 
-// Execute is RestoreBackup from the plan's source. It keeps all that this log has,
+// indexMemberLogs prefers a member's intact log to its reports.
+func indexMemberLogs(logs []*oldLog) map[string]MemberLog {
+	byName := map[string]MemberLog{}
+	for _, log := range logs {
+		for name, end := range log.ReportedEnds {
+			if known := byName[name]; known.DataDirectory == "" && end.Compare(*cmp.Or(known.End, &replica.LogEnd{})) > 0 {
+				byName[name] = MemberLog{Name: name, End: &end}
+			}
+		}
+		if !log.isDamaged {
+			byName[log.Name] = MemberLog{Name: log.Name, End: &log.End, DataDirectory: log.directory}
+		}
+	}
+	return byName
+}
+
+// Execute is RestorePlan.Execute for the plan's source. It keeps all that this log has,
 // committed or not. A given directory may be one of members'.
 func (p *OverridePlan) Execute(members []RecoveredMember) (Recovery, error) {
 	if _, err := indexAddresses(members); err != nil {
@@ -123,5 +139,5 @@ func (p *OverridePlan) Execute(members []RecoveredMember) (Recovery, error) {
 			return Recovery{}, err
 		}
 	}
-	return createGeneration(p.recovered, p.SourceTime.UnixMicro(), members)
+	return recoveredData{p.recovered, p.SourceTime, p.IsProvenComplete, nil, p.directories}.createGeneration(members)
 }

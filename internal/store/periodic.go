@@ -59,6 +59,7 @@ func (s *server) startPeriodicProposals(term *leaderTerm) {
 	})
 	start(nodeUpdateInterval, func() *wire.Entry { return s.buildNodeUpdate(term) })
 	start(nodeUpdateInterval, s.buildTicketSeedEntry)
+	start(nodeUpdateInterval, s.buildNodeKeyEntry)
 	start(state.WorkInterval, term.buildWorkUpdate)
 }
 

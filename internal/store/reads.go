@@ -66,6 +66,7 @@ func (s *server) Read(ctx context.Context, read *wire.Read) (*wire.ReadResult, e
 	if result == nil {
 		return nil, status.FromContextError(ctx.Err()).Err()
 	}
+	s.markKeysInUse(result.Recovery)
 	// The wait keeps the limiter's slot, so that tokens share the memory as fairly as the processors.
 	if node.ReserveResponse(ctx, result.SizeVT()) != nil {
 		return nil, errTooManyQueries

@@ -47,6 +47,7 @@ func decodeBackup(t *testing.T, file []byte) *wire.Snapshot {
 	_, content, _ := bytes.Cut(file, []byte("\n"))
 	snapshot := &wire.Snapshot{}
 	require.NoError(t, snapshot.UnmarshalVT(content[:len(content)-sha256.Size]))
+	snapshot.Manifest, snapshot.RecordChunks = nil, nil
 	return snapshot
 }
 
@@ -104,8 +105,7 @@ func TestReleasedCeilingsDrainsReadingsAndBudgetsLoadUnchanged(t *testing.T) {
 func TestReleasedBackupRestoresWhole(t *testing.T) {
 	backup := readReleasedBackup(t, extractReleasedCluster(t))
 	member := store.RecoveredMember{Name: "store-1", Address: "127.0.0.1:1", DataDirectory: t.TempDir()}
-	_, err := store.RestoreBackup(bytes.NewReader(backup), []store.RecoveredMember{member})
-	require.NoError(t, err)
+	restore(t, writeBackupFile(t, backup), member)
 	restored, err := store.ReplayToBackup(member.DataDirectory)
 	require.NoError(t, err)
 	assertSameConfiguration(t, decodeBackup(t, backup), decodeBackup(t, restored))

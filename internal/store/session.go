@@ -186,9 +186,6 @@ func (s *session) handleRequest(request *wire.SessionRequest) error {
 			return err
 		}
 	}
-	if err := s.submitLostEpochs(request.LostEpochs); err != nil {
-		return err
-	}
 	// The first request proposes too, since a drain may date from an earlier session.
 	action := wire.ControllerCommand_ACTION_RESUME
 	if request.Drain {
@@ -279,7 +276,6 @@ func (s *session) takeUpdate() *wire.SessionUpdate {
 		updates, s.deferredUpdates = updates[:1], updates[1:]
 	}
 	merged := &wire.SessionUpdate{Complete: updates[0].Complete, RevisionAges: updates[0].RevisionAges}
-	merged.UnconfirmedGenerationRevision = updates[0].UnconfirmedGenerationRevision
 	for _, update := range updates {
 		s.sentRevision = max(s.sentRevision, update.Revision)
 		if update.ConfirmationNumber > merged.ConfirmationNumber {

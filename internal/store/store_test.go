@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"strings"
 	"sync"
@@ -228,22 +227,23 @@ func TestRestoreStartsANewGeneration(t *testing.T) {
 	assert.Equal(t, fmt.Sprintf("ampgrant-backup %d\n", wire.Version), backup.String()[:18])
 	corrupt := bytes.Clone(backup.Bytes())
 	corrupt[len(corrupt)/2]++
-	for expected, file := range map[string]io.Reader{
-		"checksum":        bytes.NewReader(corrupt),
-		"truncated":       bytes.NewReader(backup.Bytes()[:20]),
-		"not an ampgrant": bytes.NewReader(make([]byte, 100)),
-		"this build":      bytes.NewReader([]byte("ampgrant-backup 6\n")),
+	for expected, file := range map[string][]byte{
+		"checksum":        corrupt,
+		"truncated":       backup.Bytes()[:20],
+		"not an ampgrant": make([]byte, 100),
+		"this build":      []byte("ampgrant-backup 6\n"),
 	} {
-		_, err := store.RestoreBackup(file, targets)
+		_, err := store.PlanRestore(writeBackupFile(t, file), nil)
 		assert.ErrorContains(t, err, expected)
 	}
-	recovery, err := store.RestoreBackup(&backup, targets)
+	recovery, err := planRestore(t, writeBackupFile(t, backup.Bytes())).Execute(targets)
 	require.NoError(t, err)
 	assert.Len(t, recovery.ArchiveDirectories, 3)
 	assert.Contains(t, recovery.TokenIDs, "admin")
 	for _, member := range c.members {
 		c.startMember(member)
 	}
+	c.enableTokens(recovery)
 
 	assert.Equal(t, map[string]uint64{"kept": version}, c.readVersions())
 	assert.Greater(t, recovery.Revision, lostVersion)
@@ -263,6 +263,7 @@ func TestOverrideContinuesFromOneMember(t *testing.T) {
 	recovery, err := plan.Execute(targets)
 	require.NoError(t, err)
 	c.startMember(survivor)
+	c.enableTokens(recovery)
 
 	assert.Equal(t, version, recovery.RecoveredRevision)
 	assert.Equal(t, map[string]uint64{"kept": version}, c.readVersions())

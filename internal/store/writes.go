@@ -93,6 +93,7 @@ func (s *server) prepareWrite(write *wire.Write, checkTimeZone func(name string)
 	if refusal != nil {
 		return nil, refusal
 	}
+	s.addKeysInUse(write)
 	if refusal := cmp.Or(s.checkCredentialWrite(write), state.CheckRulesOnLeader(write, s.readClock(), s.machine.runCheck)); refusal != nil {
 		if write.DryRun {
 			return nil, refusal

@@ -10,6 +10,9 @@ import (
 	"io"
 	"mime"
 	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
 )
 
 // A backup file of any version starts with backupMagic, and ends with the SHA-256 of all earlier bytes.
@@ -22,6 +25,37 @@ const (
 // error, output is not a valid backup.
 func (c *Client) DownloadBackup(ctx context.Context, output io.Writer) error {
 	return c.downloadFile(ctx, newGetRequest("/v1/cluster/backup", nil), output, copyBackup)
+}
+
+// LogContentType is that of the result of ReadLog.
+const LogContentType = "application/vnd.ampgrant.log"
+
+// LogCursor is the end of what an archive has. The zero value asks for the present end of the logs.
+type LogCursor struct {
+	ClusterID string
+	// Indexes has that of the last entry of each log.
+	Indexes []uint64
+}
+
+// ReadLog returns the committed entries after cursor, as an encoded LogBatch of docs/data-formats.md.
+func (c *Client) ReadLog(ctx context.Context, cursor LogCursor) ([]byte, error) {
+	query := url.Values{}
+	if cursor.ClusterID != "" && len(cursor.Indexes) > 0 {
+		indexes := make([]string, len(cursor.Indexes))
+		for logIndex, index := range cursor.Indexes {
+			indexes[logIndex] = strconv.FormatUint(index, 10)
+		}
+		query = url.Values{"cluster_id": {cursor.ClusterID}, "indexes": {strings.Join(indexes, ",")}}
+	}
+	response, err := c.send(ctx, newGetRequest("/v1/cluster/log", query))
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if contentType := response.Header.Get("Content-Type"); contentType != LogContentType {
+		return nil, fmt.Errorf("the response has the Content-Type %q, expected %s", contentType, LogContentType)
+	}
+	return io.ReadAll(response.Body)
 }
 
 // downloadFile leaves it to copyBody to detect a proxy's page with status 200.

@@ -23,6 +23,8 @@ type TokenSpec struct {
 type Token struct {
 	TokenSpec
 	CreatedAt time.Time `json:"created_at,omitzero"`
+	// Disabled is set from a restore that may have lost its revocation until EnableTokens.
+	Disabled bool `json:"disabled,omitempty"`
 }
 
 // TokenList has all tokens, in id order.

@@ -111,7 +111,8 @@ func TestStatusAndOverrideAfterAPowerLossWithOneStoreGone(t *testing.T) {
 	if isRoot {
 		require.NoError(t, os.Chown(best.DataDirectory, storeUserID, storeUserID))
 	}
-	assert.Contains(t, c.runCLI("cluster override --confirm-stopped", best.DataDirectory), "may be lost")
+	output := c.runCLI("cluster override --confirm-stopped", best.DataDirectory)
+	assert.Contains(t, output, "may be lost")
 	require.NoError(t, filepath.Walk(best.DataDirectory, func(path string, info fs.FileInfo, err error) error {
 		if err == nil && isRoot {
 			assert.EqualValues(t, storeUserID, info.Sys().(*syscall.Stat_t).Uid, path)
@@ -120,5 +121,6 @@ func TestStatusAndOverrideAfterAPowerLossWithOneStoreGone(t *testing.T) {
 	}))
 	require.NoError(t, best.Start())
 	require.NoError(t, api.WaitUntilReady(newWaitContext(t)))
+	c.runCLI("token enable admin --token-file", writeRecoveryToken(t, output))
 	assert.Equal(t, version, c.listRuleVersions()["only-on-two-disks"])
 }

@@ -91,7 +91,8 @@ func writeRecoveryToken(t *testing.T, commandOutput string) (path string) {
 
 func (c *testCluster) confirmRecovery(tokenFile string) {
 	c.t.Helper()
-	c.waitForOutput("cluster status", "was restored")
+	c.waitForOutput("cluster status --token-file "+tokenFile, "was restored")
+	c.runCLI("token enable --all --token-file", tokenFile)
 	assert.Contains(c.t, c.runCLI("cluster confirm --confirm-current --token-file", tokenFile), "Confirmed")
 }
 
@@ -121,7 +122,10 @@ func TestRestoreOverdrawsNothingAndLocksNoChargerOut(t *testing.T) {
 	oldEpoch := c.getCharger("a").Epoch
 	c.setLinkLoss("b", 1)
 
-	c.confirmRecovery(c.recoverStores("cluster restore", backupFile, c.GetNodes(localcluster.RoleStore)))
+	tokenFile := c.restoreWithoutLogs(backupFile)
+	c.runCLI("token enable admin --token-file", tokenFile)
+	c.confirmWithRunningNodes(tokenFile, 0)
+	c.runCLI("cluster attest north")
 	waitUntil(t, func() error {
 		if epoch := c.getCharger("a").Epoch; epoch <= oldEpoch {
 			return fmt.Errorf("expected an epoch above %d, actual %d", oldEpoch, epoch)

@@ -22,6 +22,8 @@ type backup struct {
 	placements map[*device]placement
 	// editCount is the number of the world's savedEdits that it has.
 	editCount int
+	// commitCount is that of the store.
+	commitCount int
 }
 
 // changeRule puts or deletes a rule. Each id has a fixed scope and effect, so a
@@ -237,9 +239,17 @@ func (w *world) isolateSlot(target *slot) {
 func (w *world) takeOrRestoreBackup() {
 	switch {
 	case w.store.isUnconfirmed && w.drawBool(0.7):
-		w.store.confirmRestore()
+		if w.store.state.IsUnconfirmed() {
+			w.store.confirmTopology()
+		} else {
+			w.store.confirmRestore()
+		}
 	case w.backup != nil:
-		w.restoreBackup()
+		if w.store.commitCount != w.backup.commitCount && w.drawBool(0.6) {
+			w.restoreIncompleteBackup()
+		} else {
+			w.restoreBackup()
+		}
 		w.backup = drawOne(w.scheduler, w.backup, nil)
 	case !slices.ContainsFunc(w.site.slots, func(s *slot) bool { return s.isDraining || s.record != nil && s.boundKey == "" }):
 		w.takeBackup()
@@ -249,22 +259,11 @@ func (w *world) takeOrRestoreBackup() {
 func (w *world) takeBackup() {
 	w.logf(label("admin"), "takes a backup")
 	w.backup = &backup{snapshot: w.store.takeSnapshot(), rules: w.site.rules, placements: map[*device]placement{}, editCount: len(w.savedEdits)}
+	w.backup.commitCount = w.store.commitCount
 	for _, d := range w.listAllDevices() {
 		w.backup.placements[d] = d.observation.placement
 	}
 	for _, m := range w.meters {
 		w.backup.readings = append(w.backup.readings, m.getLatestRun().amps)
 	}
-}
-
-func (w *world) restoreBackup() {
-	w.logf(label("admin"), "restores the backup of revision %d", w.backup.snapshot.Revision)
-	w.store.restoreBackup(w.backup.snapshot)
-	w.site.rules = w.backup.rules
-	w.hasLostHandovers = true
-	for index, m := range w.meters {
-		w.recordStaleReading(m, w.backup.readings[index])
-	}
-	w.oracle.observeRestore(w.store.state.GetRevision())
-	w.scheduleNextBoundary()
 }

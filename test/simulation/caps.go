@@ -237,6 +237,9 @@ func (o *oracle) pollEnforcement(owner *controller, depot *ownedDepot) {
 	if (o.HasOverdraw || o.HasEdits) && depot.confirmedAt < o.reportsOutdatedAt {
 		return // It cannot know that a charger now draws more, whatever it is granted.
 	}
+	if o.store.isHeld(depot.claim.DepotId) {
+		return
+	}
 	isReviewDue := (o.keepsEnforcement || o.now >= depot.nextReviewAt) && o.isCurrent(depot)
 	if isReviewDue {
 		depot.nextReviewAt = o.now + pollPeriod

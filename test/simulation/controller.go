@@ -7,7 +7,6 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/meter"
-	"github.com/veltra-depots/ampgrant/internal/controller/core/mirror"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
@@ -41,16 +40,12 @@ type controller struct {
 	confirmedCount         int
 	needsConfirmation      bool
 	lastProgressAt         unit.Instant
-	// lostEpochs has the reports on the epochs that a restore has ended, of which this stream has carried sentLostEpochCount.
-	lostEpochs         []*wire.LostEpoch
-	sentLostEpochCount int
 }
 
 // ownedDepot is one epoch of a depot.
 type ownedDepot struct {
 	claim      *wire.Claim
 	reconciler *reconciler.Reconciler
-	mirror     mirror.Depot
 	// layoutRevision is that of the epoch or of its latest edit.
 	layoutRevision uint64
 	editedAt       time.Duration
@@ -135,20 +130,7 @@ func (c *controller) sendRequest(request *wire.SessionRequest) {
 func (c *controller) requestConfirmation() {
 	c.needsConfirmation = false
 	c.confirmationStarts, c.confirmationTrueStarts = append(c.confirmationStarts, c.readClock()), append(c.confirmationTrueStarts, c.now)
-	c.sendRequest(&wire.SessionRequest{ConfirmationNumber: uint64(len(c.confirmationStarts)), LostEpochs: c.lostEpochs[c.sentLostEpochCount:]})
-	c.sentLostEpochCount = len(c.lostEpochs)
-}
-
-// collectLostEpochs takes the complete update of a stream, before that ends any epoch.
-func (c *controller) collectLostEpochs(complete *wire.SessionUpdate) {
-	if c.sentLostEpochCount = 0; complete.UnconfirmedGenerationRevision == 0 {
-		c.lostEpochs = nil
-	}
-	for _, depot := range c.owned {
-		if uint64(depot.reconciler.GetEpoch()) < complete.UnconfirmedGenerationRevision {
-			c.lostEpochs = append(c.lostEpochs, depot.mirror.BuildLostEpoch())
-		}
-	}
+	c.sendRequest(&wire.SessionRequest{ConfirmationNumber: uint64(len(c.confirmationStarts))})
 }
 
 func (c *controller) handleSessionEnd(s *session) {
@@ -161,9 +143,6 @@ func (c *controller) handleSessionEnd(s *session) {
 func (c *controller) handleUpdate(s *session, update *wire.SessionUpdate) {
 	if c.session != s {
 		return
-	}
-	if update.Complete {
-		c.collectLostEpochs(update)
 	}
 	for _, depot := range c.owned {
 		isListed := func(change *wire.DepotUpdate) bool { return change.DepotId == depot.claim.DepotId }
@@ -200,7 +179,6 @@ func (c *controller) applyChange(change *wire.DepotUpdate, wide *policy.WideRule
 		if isNewStream {
 			depot.reconciler.HandleStreamReset()
 		}
-		depot.mirror.ApplyUpdate(change)
 		depot.reconciler.HandleUpdate(c.readClock(), change, wide)
 		depot.reconciler.HandleReadings(c.readClock(), c.timeline.DateReadings(change.Readings))
 		if change.Assignment != nil {
@@ -229,9 +207,6 @@ func (c *controller) applyChange(change *wire.DepotUpdate, wide *policy.WideRule
 	claim := started.GetClaim()
 	_, exposureAmps := started.GetRootLoad()
 	depot = &ownedDepot{claim: claim, layoutRevision: claim.Epoch, reconciler: started, needsStep: true, rootExposureAmps: exposureAmps}
-	if depot.mirror.ApplyUpdate(change); !change.Assignment.GetIsUnconfirmed() {
-		c.lostEpochs, c.sentLostEpochCount = nil, 0
-	}
 	c.owned = append(c.owned, depot)
 	c.broadcastClaim(claim)
 }
@@ -273,7 +248,6 @@ func (c *controller) stepDepots() {
 			if c.isTracing() {
 				c.logf(c, "sends %s", formatWrite(output.Write))
 			}
-			depot.mirror.ApplyWrite(output.Write)
 			c.sendRequest(&wire.SessionRequest{Writes: []*wire.DepotWrite{output.Write}})
 		}
 		c.needsConfirmation = c.needsConfirmation || output.NeedsConfirmation

@@ -16,7 +16,7 @@ import (
 type deviceFault struct {
 	// drawAmps is what a native charger draws.
 	drawAmps int32
-	// isStored is set once the store has known of it. A restore does not clear it.
+	// isStored is set once the store has known of it. A restore that loses it clears it, and holds the depot until the device has answered.
 	isStored bool
 	// mayBeUnseen is set if a drain can have ended without any Status that shows the fault.
 	mayBeUnseen bool
@@ -105,7 +105,7 @@ func (w *world) followDrainAfterRestore(d *device) {
 func (o *oracle) isMisdescribed() bool {
 	// A vehicle may still be following a cut that its owner released by the former settle time.
 	isSettling := o.settleRaisedAt != 0 && o.now < o.settleRaisedAt+raisedSettle+time.Second
-	return o.hasLostEdits || isSettling || o.store.awaitsLostEpochs()
+	return o.hasLostEdits || isSettling
 }
 
 // checkTrueLoad is checkSafety for an edit schedule.

@@ -40,6 +40,13 @@ var followUps = []editStep{
 		w.runRandomInterval()
 		w.restoreAndRepeatEdits()
 	}},
+	{"restore with intact logs", func(w *world, _ *slot) {
+		w.takeBackup()
+		w.restoreBackup()
+		w.saveRandomCap(0.3)
+		w.runRandomInterval()
+		w.store.confirmRestore()
+	}},
 }
 
 var editCases = listEditCases()
@@ -219,9 +226,11 @@ func (w *world) expireOwner(target *slot) {
 }
 
 // restoreAndRepeatEdits follows the documented steps: restore, repeat the lost changes of topology and devices, and confirm.
+// The admin may also attest the depots, unless the restore has lost a fact that would make this false.
 func (w *world) restoreAndRepeatEdits() {
 	lostEdits := slices.Clone(w.savedEdits[w.backup.editCount:])
 	w.hasLostEdits = len(lostEdits) > 0
+	stepCount := len(w.steps)
 	for index, m := range w.meters { // The load is still there, whether or not the backup has its reading.
 		amps, maxAmps := m.getLatestRun().amps, w.site.depots[m.depotIndex].Circuits[m.circuitIndex].MaxBaseLoadAmps
 		if amps != w.backup.readings[index] && slices.Max(amps[:]) > maxAmps {
@@ -229,22 +238,21 @@ func (w *world) restoreAndRepeatEdits() {
 		}
 		w.backup.readings[index] = amps
 	}
-	if w.restoreBackup(); w.hasLostEdits && w.hasCorrection {
+	if w.restoreIncompleteBackup(); w.hasLostEdits && w.hasCorrection {
 		w.oracle.withdrawAllReports()
 	}
 	for _, d := range w.listAllDevices() {
 		if d.fault != nil && d.fault.isStored && !d.slot.record.GetIsOverdrawing() {
 			w.recordStep("lost fault")
+			d.fault.isStored = false
 		}
 		if wires, exists := w.backup.placements[d]; exists && wires != d.observation.placement {
 			w.recordStep("lost rewiring")
 		}
 	}
+	hasLostFact := len(w.steps) > stepCount
 	for _, edit := range lostEdits {
 		w.runRandomInterval()
-		if edit.write.GetIsolateChargerId() == "" {
-			w.waitForLostEpochs()
-		}
 		w.logf(label("admin"), "repeats a lost edit")
 		if w.repeatedWiring = &edit.wiring; w.store.commitWrite(edit.write) == 0 && edit.write.GetTopology() != nil {
 			panic("the store refused the repetition of an edit")
@@ -258,13 +266,7 @@ func (w *world) restoreAndRepeatEdits() {
 	}
 	w.saveRandomCap(0.3)
 	w.runRandomInterval()
-	w.waitForLostEpochs()
-	w.store.confirmRestore()
-}
-
-// waitForLostEpochs does what an api node does before an edit, a retirement or a confirmation.
-func (w *world) waitForLostEpochs() {
-	for w.store.awaitsLostEpochs() && w.oracle.violation == nil {
-		w.runUntil(w.now + 100*time.Millisecond)
+	if w.store.confirmTopology(); !hasLostFact && w.drawBool(0.5) {
+		w.store.confirmRestore()
 	}
 }

@@ -144,33 +144,6 @@ func (w *world) recordStaleReading(m *circuitMeter, amps phaseAmps) {
 	m.runs = append(m.runs, timelineEntry[readingRun]{w.now, readingRun{meterState: meterState{amps: amps}, firstRevision: w.store.state.GetRevision()}})
 }
 
-// followReportedReadings records the high readings that a former owner has given a restored store.
-func (w *world) followReportedReadings() {
-	for _, depot := range w.store.takeSnapshot().Depots {
-		for _, reading := range depot.Readings {
-			for _, m := range w.meters {
-				ids, latest := &w.site.ids[m.depotIndex], m.getLatestRun()
-				if !reading.IsStale || latest.isValid || len(reading.Amps) == 0 || depot.Id != ids.depot || reading.CircuitId != ids.circuits[m.circuitIndex] {
-					continue
-				}
-				amps := latest.amps
-				for phase := range amps {
-					amps[phase] = max(amps[phase], reading.Amps[phase])
-					if !slices.ContainsFunc(m.runs, func(run timelineEntry[readingRun]) bool { return run.value.amps[phase] == amps[phase] }) {
-						w.oracle.reportViolation(PropertyConvergence, "the store has a reading of %v A on %s/%s that no meter has sent", reading.Amps, depot.Id, reading.CircuitId)
-					}
-				}
-				if amps != latest.amps {
-					w.recordStaleReading(m, amps)
-					w.oracle.markSitePending(m.depotIndex)
-					w.oracle.allowWithdrawal(w.now)
-					w.oracle.readingRisenAt[m.depotIndex], w.oracle.reportsOutdatedAt = w.now, w.now
-				}
-			}
-		}
-	}
-}
-
 // drawBaseLoadAllowance returns what to add to a cap on a fuse, so that most caps leave the chargers something.
 func (w *world) drawBaseLoadAllowance(depotIndex, circuitIndex int) int32 {
 	if w.HasMeters && w.drawBool(0.8) {

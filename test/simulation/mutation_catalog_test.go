@@ -38,7 +38,7 @@ const (
 	displacementFile  = "internal/store/core/state/displacement.go"
 	foreignFile       = "internal/store/core/state/foreign.go"
 	effectsFile       = "internal/store/core/state/effects.go"
-	lostGrantsFile    = "internal/store/core/state/lostgrants.go"
+	worstCaseFile     = "internal/store/core/state/restore_worstcase.go"
 	totalsFile        = "internal/store/core/state/totals.go"
 	totalsDivideFile  = "internal/store/core/state/totals_divide.go"
 	totalsReadFile    = "internal/store/core/state/totals_read.go"
@@ -132,7 +132,7 @@ var mutations = []mutation{
 		{depotFile, " || write.Number <= d.writeNumber", ""},
 	}},
 	{"S7 restore trusts the ceilings of the backup", []edit{
-		{lostGrantsFile, "max(r.limitCeilingAmps, config.MaxAmps)", "r.limitCeilingAmps"},
+		{worstCaseFile, "max(r.limitCeilingAmps, config.MaxAmps)", "r.limitCeilingAmps"},
 	}},
 	{"S7 lease outlasts the stored hold", []edit{
 		{grantFile, "return heldUntil <=", "return true || heldUntil <="},

@@ -5,8 +5,7 @@ import "strings"
 const (
 	chargerEditsFile = "internal/store/core/state/chargeredits.go"
 	highReadingsFile = "internal/store/core/state/highreadings.go"
-	lostChargersFile = "internal/store/core/state/lostchargers.go"
-	lostEpochsFile   = "internal/store/core/state/lostepochs.go"
+	restoreHoldsFile = "internal/store/core/state/restore_holds.go"
 	totalsDemandFile = "internal/store/core/state/totals_demand.go"
 	replacementFile  = "internal/controller/core/authority/replacement.go"
 	ruleStatusFile   = "internal/controller/core/reconciler/enforcement.go"
@@ -53,7 +52,7 @@ var directedMutations = []directedMutation{
 		{replacementFile, "if c.config.MayBeReplaced &&", "if false &&"},
 	}}},
 	{selectEdits(""), mutation{"S15 repeated edit assumes no lost grants", []edit{
-		{lostGrantsFile, "\tcase moved.mayRepeatLostDrain:\n", "\tcase true:\n\t\treturn false\n\tcase moved.mayRepeatLostDrain:\n"},
+		{worstCaseFile, "\tcase moved.mayRepeatLostDrain:\n", "\tcase true:\n\t\treturn false\n\tcase moved.mayRepeatLostDrain:\n"},
 	}}},
 	{selectSequence("restore from before a derating"), mutation{"S15 worst-case share rises before the confirmation", []edit{
 		{horizonsFile, "h.From == ledger.ReadingsEnd && c.authority.isUnconfirmed", "false"},
@@ -61,14 +60,20 @@ var directedMutations = []directedMutation{
 	{selectEdits("rephase"), mutation{"S15 profile is encoded by the backup's topology", []edit{
 		{ocppMachineFile, "\to.keepAcceptedEncoding()\n", ""},
 	}}},
-	{selectEdits("rename beside a high reading"), mutation{"S15 former owner's high reading is dropped", []edit{
-		{lostEpochsFile, "if !slices.ContainsFunc(layout.getLastConfig().GetCircuits(), isExceeded) {", "if true || isExceeded(nil) {"},
+	{selectEdits("rename beside a high reading"), mutation{"S15 depot is released before its meter has reported", []edit{
+		{restoreHoldsFile, "+len(missing.UnreportedCircuitIds) == 0", " == 0"},
 	}}},
-	{selectEdits("overdraw"), mutation{"S15 former owner's evidence of an overdraw is dropped", []edit{
-		{lostChargersFile, "merged := mergeLostRecord(stored, lost.Record, slot.charger)", "merged := stored"},
+	{selectEdits(""), mutation{"S15 depot is released before its chargers have answered", []edit{
+		{restoreHoldsFile, "return r.isResponsive && !r.isEstimate", "return true"},
 	}}},
-	{selectEdits("replace"), mutation{"S15 confirmation forgets a lost replacement", []edit{
-		{lostChargersFile, "case wasReplaced && m.isFinal:", "case wasReplaced && m.isFinal && !slot.isRetiring:"},
+	{selectEdits("move to another depot"), mutation{"S15 depot is released before a charger that may have moved there has answered", []edit{
+		{restoreHoldsFile, "range hold.ArrivingChargerIds {", "range hold.ArrivingChargerIds[:0] {"},
+	}}},
+	{selectSequence("restore that loses a secured cap"), mutation{"S15 lease is renewed past the start of a lost cap", []edit{
+		{restoreHoldsFile, "= s.recovery.GetMayLackWrites(), s.getHold", "= false, s.getHold"},
+	}}},
+	{selectSequence("restore that loses a secured cap"), mutation{"S15 cut extends a lease past the start of a lost cap", []edit{
+		{grantFile, "if !c.MayLackCaps() || c.KeepsLimit() {", "if true {"},
 	}}},
 	{selectSequence("renamed depot under a total"), mutation{"S16 renamed depot counts without its high reading", []edit{
 		{totalsDemandFile, "if d.getWorstCaseBaseLoad != nil {", "if false {"},

@@ -175,9 +175,10 @@ func (o *oracle) observeGrant(owner *controller, d *device, grant *chargerpb.Gra
 			o.checkRaise(d, grant, owner.getKnownTime(d.slot.depotID))
 		}
 	}
-	if grant.Epoch < o.restoreRevision { // Its owner has not learnt of the restore.
+	// Its owner may not have learnt of the restore. And from a released depot it may move to a held one.
+	if grant.Epoch < o.restoreRevision || !o.store.forbidsIncreases(d.slot.depotID) {
 		seen.allowAfterRestore(grant.LimitAmps, grant.FallbackAmps)
-	} else if o.store.isUnconfirmed && (grant.LimitAmps > seen.restoreLimitAmps || grant.FallbackAmps > seen.restoreFallbackAmps) {
+	} else if grant.LimitAmps > seen.restoreLimitAmps || grant.FallbackAmps > seen.restoreFallbackAmps {
 		o.reportViolation(PropertyCaps, "%v is granted %d/%d A before the restore is confirmed, but had at most %d/%d A",
 			d, grant.LimitAmps, grant.FallbackAmps, seen.restoreLimitAmps, seen.restoreFallbackAmps)
 	}

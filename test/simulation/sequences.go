@@ -36,6 +36,7 @@ var sequences = map[string]sequence{
 	"cap after a missed jump":                     {Features{HasSecondPath: true}, (*world).runCapAfterMissedJump},
 	"total across a missed jump":                  {Features{HasTotals: true}, (*world).runTotalAcrossMissedJump},
 	"earlier start of a total":                    {Features{HasTotals: true}, (*world).runEarlierStartOfTotal},
+	"restore that loses a secured cap":            {Features{HasSecondPath: true}, (*world).runLostScheduledCap},
 	"restore from before a derating":              {Features{HasMeters: true}, (*world).runRestoreBeforeDerating},
 	"lost cut beside a stale reading":             {Features{HasMeters: true}, (*world).runLostCutBesideStaleReading},
 	"clock step beside a paused owner":            {Features{HasMeters: true}, (*world).runClockStepBesidePausedOwner},

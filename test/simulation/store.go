@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 	"time"
 
@@ -32,8 +31,10 @@ type store struct {
 	records kv.Memory
 	// tokenID is the administrator's token, which each restore replaces.
 	tokenID string
-	// isUnconfirmed is set from a restore until its confirmation.
+	// isUnconfirmed is set from a restore until its confirmation, and while it holds any depot.
 	isUnconfirmed bool
+	// leasesResumedAt is 0, or when a restore that may lack writes was last confirmed or replaced.
+	leasesResumedAt time.Duration
 	// sessions holds each controller's stream once it has had its complete update.
 	sessions      [controllerCount]*session
 	lastRequestAt [controllerCount]time.Duration
@@ -110,10 +111,7 @@ func (s *store) handleRequest(stream *session, request *wire.SessionRequest) {
 		s.proposeDepotWrite(c, write)
 	}
 	if number := request.ConfirmationNumber; number != 0 {
-		s.sendOrdered(&s.log, func() {
-			s.commitLostEpochs(c, request.LostEpochs)
-			s.confirm(stream, number)
-		})
+		s.sendOrdered(&s.log, func() { s.confirm(stream, number) })
 	}
 	action := wire.ControllerCommand_ACTION_RESUME
 	if request.Drain {
@@ -123,22 +121,6 @@ func (s *store) handleRequest(stream *session, request *wire.SessionRequest) {
 		stream.proposedAction = action
 		s.sendOrdered(&s.log, func() { s.commitCommand(action, c.getID()) })
 	}
-}
-
-func (s *store) commitLostEpochs(reporter *controller, reports []*wire.LostEpoch) {
-	if len(reports) == 0 {
-		return
-	}
-	entry := &wire.Entry{LostEpochs: reports}
-	s.logf(s, "commits %d lost epochs of %v", len(reports), reporter)
-	if s.commit(entry.CloneVT()); !s.HasEdits { // An edit schedule never lets a restore lower the load.
-		s.followReportedReadings()
-	}
-}
-
-// awaitsLostEpochs reports whether an api node still withholds some depot's status after a restore.
-func (s *store) awaitsLostEpochs() bool {
-	return len(s.directory.GetRecovery().GetUnreportedDepotIds()) > 0 && s.now < slices.Max(s.oracle.restoreTimes)+wire.LostEpochTimeout
 }
 
 func (s *store) registerController(stream *session, open *wire.SessionOpen) {
@@ -271,6 +253,7 @@ func (s *store) commit(entry *wire.Entry) *state.Effects {
 
 func (s *store) publishState() {
 	s.directory = s.state.BuildDirectory(true)
+	s.isUnconfirmed = s.state.IsUnconfirmed() || s.state.GetHeldDepotCount() > 0
 	s.site.recordSnapshot(s.takeSnapshot(), !s.hasLostEdits)
 	for _, entry := range s.directory.Depots {
 		for _, target := range s.site.slots {
@@ -305,27 +288,6 @@ func (s *store) loadSnapshot(snapshot *wire.Snapshot) {
 	checkError(err)
 	s.state = restored
 	s.changeLeader()
-}
-
-// restoreBackup loses every entry after the backup.
-func (s *store) restoreBackup(backup *wire.Snapshot) {
-	hadWrongClock := s.hasWrongClock()
-	s.loadSnapshot(backup)
-	s.setWallErrors(0, 0) // A restore takes its revision from the clock, and the admin checks that first.
-	s.tokenID, s.isUnconfirmed = fmt.Sprintf("recovery-%d", s.readTrueTime()), true
-	checkError(s.state.StartGeneration(s.readTrueTime(), &wire.Token{Id: s.tokenID, Role: token.RoleAdmin}))
-	if s.restartClock(); hadWrongClock {
-		s.observeClockChange()
-	}
-	s.publishState()
-}
-
-// confirmRestore does nothing unless a restore is unconfirmed.
-func (s *store) confirmRestore() {
-	if s.isUnconfirmed {
-		s.logf(label("admin"), "confirms the restore")
-		s.isUnconfirmed = s.commitWrite(&wire.Write{Change: &wire.Write_ConfirmRecovery{ConfirmRecovery: true}}) == 0
-	}
 }
 
 func checkError(err error) {

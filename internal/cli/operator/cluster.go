@@ -19,7 +19,7 @@ const startMemberHint = "Start it with an empty --data-dir; it votes once it has
 func newClusterCommand() *cobra.Command {
 	return newGroupCommand("cluster", "Inspect the cluster, change store members, back up and restore",
 		newClusterStatusCommand(), newClusterAddCommand(), newClusterRemoveCommand(), newClusterReplaceCommand(), newClusterForgetCommand(), newClusterClockCommand(),
-		newClusterBackupCommand(), newClusterRestoreCommand(), newClusterOverrideCommand(), newClusterConfirmCommand())
+		newClusterBackupCommand(), newClusterRestoreCommand(), newClusterOverrideCommand(), newClusterConfirmCommand(), newClusterAttestCommand())
 }
 
 func newClusterStatusCommand() *cobra.Command {

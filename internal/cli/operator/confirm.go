@@ -3,18 +3,16 @@ package operator
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
-	"github.com/veltra-depots/ampgrant/internal/common/wait"
-	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
-
-const lostEpochPollInterval = 100 * time.Millisecond
 
 // confirmation is the state that an admin attests to be current.
 type confirmation struct {
@@ -22,6 +20,8 @@ type confirmation struct {
 	Depots      []confirmedDepot   `json:"depots"`
 	SafetyRules []client.RuleEntry `json:"safety_rules"`
 	Tokens      []client.Token     `json:"tokens"`
+	// Review is from before the confirmation, except for its depots.
+	Review *client.RecoveryReview `json:"review"`
 	// Version is the revision of the confirmation, or 0 if there was none.
 	Version uint64 `json:"version,omitempty"`
 }
@@ -39,15 +39,17 @@ func newClusterConfirmCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "confirm [--confirm-current]",
 		Short: "After a restore or override, review the state and let limits rise again",
-		Long: `Show the depots, safety rules and tokens that a restore or override recovered.
+		Long: `Show the depots, safety rules, tokens and node keys that a restore or override recovered.
 
-First repeat every later change of them: 'topology apply', 'topology retire', 'rule apply',
-'token revoke' and 'key revoke'. Then add --confirm-current. Limits rise again, and the
-listed tokens regain their rights. Only the token that the restore printed can do this.`,
+First repeat every lost change, in order: 'topology apply', 'topology retire', 'rule apply' and
+'key revoke'. Then add --confirm-current. Only the token that the restore printed can do this.
+
+If the restore may lack writes, this revokes the node keys that are not in use, and enables no
+token. Limits then rise in each depot once it has its evidence; see 'cluster attest'.`,
 		Example: "  ampgrant cluster confirm --token-file recovery.token\n  ampgrant cluster confirm --token-file recovery.token --confirm-current",
 		Args:    cobra.NoArgs,
 	}
-	command.Flags().BoolVar(&isAttested, "confirm-current", false, "attest that the topology, the safety rules and the tokens are current")
+	command.Flags().BoolVar(&isAttested, "confirm-current", false, "attest that the topology, the rules and the running nodes are current")
 	return s.bindCommand(command, func(ctx context.Context, _ []string) error {
 		result, err := s.fetchConfirmation(ctx)
 		if err != nil {
@@ -63,6 +65,10 @@ listed tokens regain their rights. Only the token that the restore printed can d
 			return err
 		}
 		result.Version = saved.Version
+		// Without this answer, the earlier list is an upper bound.
+		if review, err := s.api.GetRecoveryReview(ctx); err == nil {
+			result.Review.HeldDepots = review.HeldDepots
+		}
 		return s.printResult(result, result.render)
 	})
 }
@@ -73,7 +79,14 @@ func (s *session) fetchConfirmation(ctx context.Context) (*confirmation, error) 
 	if err != nil {
 		return nil, err
 	}
-	recovery, err := s.waitForReports(ctx)
+	status, err := s.api.GetCluster(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if status.Recovery == nil {
+		return nil, newExitError(ExitRefused, "no restore or override awaits a confirmation")
+	}
+	review, err := s.api.GetRecoveryReview(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -85,7 +98,7 @@ func (s *session) fetchConfirmation(ctx context.Context) (*confirmation, error) 
 	if err != nil {
 		return nil, err
 	}
-	result := &confirmation{Recovery: recovery, SafetyRules: safetyRules, Tokens: tokens.Tokens}
+	result := &confirmation{Recovery: status.Recovery, Review: review, SafetyRules: safetyRules, Tokens: tokens.Tokens}
 	for _, depot := range fleet.Depots {
 		summary := confirmedDepot{ID: depot.ID, CircuitCount: len(depot.Circuits), ChargerCount: len(depot.Chargers)}
 		for _, circuit := range depot.Circuits {
@@ -98,34 +111,15 @@ func (s *session) fetchConfirmation(ctx context.Context) (*confirmation, error) 
 	return result, nil
 }
 
-// waitForReports returns the recovery once no depot is unreported, or after wire.LostEpochTimeout.
-func (s *session) waitForReports(ctx context.Context) (*client.Recovery, error) {
-	for deadline := time.Now().Add(wire.LostEpochTimeout); ; {
-		status, err := s.api.GetCluster(ctx)
-		switch {
-		case err != nil:
-			return nil, err
-		case status.Recovery == nil:
-			return nil, newExitError(ExitRefused, "no restore or override awaits a confirmation")
-		case len(status.Recovery.UnreportedDepots) == 0 || time.Now().After(deadline):
-			return status.Recovery, nil
-		}
-		if err := wait.Sleep(ctx, lostEpochPollInterval); err != nil {
-			return nil, err
-		}
-	}
-}
-
 func (c *confirmation) render(r *report) {
-	r.addLine("The store was restored to revision %d of %s. Later writes are lost unless you have repeated them.",
-		c.Recovery.RecoveredRevision, c.Recovery.RecoveredTime.Format(time.RFC3339))
+	loss := "No acknowledged write is lost."
+	if c.Recovery.MayLackWrites {
+		loss = "Later writes are lost unless you have repeated them."
+	}
+	r.addLine("The store was restored to revision %d of %s. %s", c.Recovery.RecoveredRevision, c.Recovery.RecoveredTime.Format(time.RFC3339), loss)
 	r.startTable("DEPOT", "ROOT RATING", "CIRCUITS", "CHARGERS")
 	for _, depot := range c.Depots {
 		r.addRow(depot.ID, formatAmps(depot.RootRatingAmps), depot.CircuitCount, depot.ChargerCount)
-	}
-	if ids := c.Recovery.UnreportedDepots; len(ids) > 0 {
-		r.addLine("No controller has reported on %s from before the restore. Check there that every meter reports and every charger is connected, "+
-			"that no removed charger still has power, and that none has lost its trust since the backup.", strings.Join(ids, ", "))
 	}
 	if len(c.SafetyRules) == 0 {
 		r.addLine("There are no safety rules.")
@@ -134,9 +128,96 @@ func (c *confirmation) render(r *report) {
 	}
 	r.startTable("TOKEN", "ROLE", "DEPOTS", "LABELS")
 	for _, entry := range c.Tokens {
-		r.addRow(entry.ID, entry.Role, strings.Join(entry.Depots, ","), formatLabels(entry.Labels))
+		r.addRow(entry.ID, formatRole(entry), strings.Join(entry.Depots, ","), formatLabels(entry.Labels))
 	}
+	if len(c.Review.DisabledTokens) > 0 {
+		r.addLine("The confirmation enables no token. Run 'ampgrant token enable ID...' for those that were not revoked.")
+	}
+	r.addNodeKeys(c.Review.NodeKeys)
+	r.addHeldDepots(c.Review.HeldDepots)
 	if c.Version != 0 {
-		r.addLine("Confirmed as revision %d. Limits rise again, and these tokens have their rights. Token %s may now be revoked.", c.Version, c.Recovery.TokenID)
+		r.addLine("Confirmed as revision %d. Limits rise again in each depot that is not held. Token %s may be revoked once another admin token works.",
+			c.Version, c.Recovery.TokenID)
 	}
+}
+
+func (r *report) addNodeKeys(keys []client.NodeKey) {
+	if len(keys) == 0 {
+		return
+	}
+	r.startTable("NODE", "KEY", "CONFIRMATION")
+	for _, key := range keys {
+		effect := "keeps it: the node is running"
+		if !key.InUse {
+			effect = "revokes it: no node is using it"
+		}
+		r.addRow(key.Node, key.ID, effect)
+	}
+	if slices.ContainsFunc(keys, func(key client.NodeKey) bool { return !key.InUse }) {
+		r.addLine("To keep the key of a stopped node, start that node before the confirmation, or run 'ampgrant key reinstate KEY' after it.")
+	}
+}
+
+func (r *report) addHeldDepots(depots []client.HeldDepot) {
+	if len(depots) == 0 {
+		return
+	}
+	r.startTable("HELD DEPOT", "SILENT CHARGERS", "CIRCUITS WITHOUT A READING", "CHARGERS TO CHECK")
+	for _, depot := range depots {
+		r.addRow(depot.ID, formatFirstIDs(depot.SilentChargers), formatFirstIDs(depot.UnreportedCircuits), formatFirstIDs(depot.UnprovenChargers))
+	}
+	r.addLine("No limit rises in a held depot, or under a total with one, until its row is empty or you run 'ampgrant cluster attest DEPOT'.")
+}
+
+// formatFirstIDs leaves the whole list to --json.
+func formatFirstIDs(ids []string) string {
+	const maxCount = 5
+	if len(ids) <= maxCount {
+		return strings.Join(ids, ",")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(ids[:maxCount], ","), len(ids)-maxCount)
+}
+
+func newClusterAttestCommand() *cobra.Command {
+	s := new(session)
+	var selection client.Selection
+	command := &cobra.Command{
+		Use:   "attest [DEPOT... | --all]",
+		Short: "List the depots that a restore holds, or release them without their evidence",
+		Long: `Without arguments, list the depots that wait for evidence after a restore that may lack writes.
+
+Name a depot once you have checked what its row lists, for the time that the restore has lost:
+  silent charger              it did not draw above its limit, and is wired as the topology says
+  circuit without a reading   its other load is within max_base_load_amps
+  charger to check            no other device has had its id, and its firmware has not changed`,
+		Example:           "  ampgrant cluster attest\n  ampgrant cluster attest north south",
+		Args:              cobra.ArbitraryArgs,
+		ValidArgsFunction: s.completeIDs(listDepotIDs),
+	}
+	command.Flags().BoolVar(&selection.All, "all", false, "attest every held depot")
+	return s.bindCommand(command, func(ctx context.Context, arguments []string) error {
+		if selection.IDs = arguments; selection.All && len(arguments) > 0 {
+			return newExitError(ExitUsage, "give either depot ids or --all")
+		}
+		if !selection.All && len(arguments) == 0 {
+			return s.printHeldDepots(ctx)
+		}
+		result, err := s.api.AttestDepots(ctx, selection, client.WriteOptions{})
+		if err != nil {
+			return err
+		}
+		return s.printMessage(result, "Attested %s.", cmp.Or(strings.Join(arguments, ", "), "all depots"))
+	})
+}
+
+func (s *session) printHeldDepots(ctx context.Context) error {
+	review, err := s.api.GetRecoveryReview(ctx)
+	if err != nil {
+		return err
+	}
+	return s.printResult(review, func(r *report) {
+		if r.addHeldDepots(review.HeldDepots); len(review.HeldDepots) == 0 {
+			r.addLine("No depot is held.")
+		}
+	})
 }

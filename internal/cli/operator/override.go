@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -78,14 +77,15 @@ func (r *report) addOverridePlan(plan *store.OverridePlan) {
 			r.addRow(log.Name, fmt.Sprintf("term %d, index %d", log.End.Term, log.End.Index), cmp.Or(log.DataDirectory, "its last report"))
 		}
 	}
-	for _, directory := range slices.Sorted(maps.Keys(plan.SkippedDirectories)) {
-		r.addLine("Skipped %s: %s.", directory, plan.SkippedDirectories[directory])
-	}
+	r.addSkippedDirectories(plan.SkippedDirectories)
 	endTime := plan.SourceTime.Format(time.RFC3339)
 	r.addLine("The best log on this host is that of %s. It ends at revision %d, at %s.", plan.Source.Name, plan.SourceRevision, endTime)
-	if plan.IsComplete {
+	switch {
+	case plan.IsComplete && plan.IsProvenComplete:
+		r.addLine("It holds every acknowledged write.")
+	case plan.IsComplete:
 		r.addLine("It holds every acknowledged write, unless one of the disks above was rolled back or a member was rejoining.")
-	} else {
+	default:
 		r.addLine("Writes that were acknowledged from %s on may be lost: rules, topology changes and token revocations.", endTime)
 	}
 }

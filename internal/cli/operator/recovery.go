@@ -5,12 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
-	"syscall"
+	"time"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"github.com/veltra-depots/ampgrant/internal/store"
@@ -23,100 +24,102 @@ whose previous state is archived. Copy it to the member's host, or create one
 member and add the others once it runs. Empty the directories of all other old
 members before they start again.`
 
-type backupResult struct {
-	Path string `json:"path"`
-}
-
-func newClusterBackupCommand() *cobra.Command {
-	s := new(session)
-	return s.bindCommand(&cobra.Command{
-		Use:     "backup FILE",
-		Short:   "Save all acknowledged writes to a file",
-		Long:    "Save all acknowledged writes to FILE, with mode 0600. FILE is replaced only by a complete backup.",
-		Example: "  ampgrant cluster backup ampgrant.backup",
-		Args:    cobra.ExactArgs(1),
-	}, func(ctx context.Context, arguments []string) error {
-		path := arguments[0]
-		targetPath, err := resolveBackupPath(path)
-		if err != nil {
-			return err
-		}
-		file, err := renameio.NewPendingFile(targetPath, renameio.WithStaticPermissions(0o600), renameio.WithTempDir(filepath.Dir(targetPath)))
-		if err != nil {
-			return err
-		}
-		defer file.Cleanup() //nolint:errcheck // It only removes an incomplete file.
-		if err := s.api.DownloadBackup(ctx, file); err != nil {
-			return err
-		}
-		if err := file.CloseAtomicallyReplace(); err != nil {
-			return err
-		}
-		if err := syncDirectory(filepath.Dir(targetPath)); err != nil {
-			return err
-		}
-		return s.printMessage(backupResult{Path: path}, "Saved the backup as %s.", path)
-	})
-}
-
-// syncDirectory makes a rename in path durable, unless the user cannot read path or its file system has no such call.
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err == nil {
-		defer directory.Close()
-		err = directory.Sync()
-	}
-	if errors.Is(err, os.ErrPermission) || errors.Is(err, errors.ErrUnsupported) || errors.Is(err, syscall.EINVAL) {
-		return nil
-	}
-	return err
-}
-
-// resolveBackupPath returns the file that a backup replaces. A rename would replace a link or a pipe itself.
-func resolveBackupPath(path string) (string, error) {
-	if _, err := os.Lstat(path); errors.Is(err, os.ErrNotExist) {
-		// filepath.Dir would clean LINK/.. to another directory than the kernel resolves.
-		directory, name := filepath.Split(path)
-		directory, err := filepath.EvalSymlinks(cmp.Or(directory, "."))
-		return filepath.Join(directory, name), err
-	}
-	info, err := os.Stat(path)
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return "", err
-	}
-	if err != nil || !info.Mode().IsRegular() {
-		return "", fmt.Errorf("FILE %q exists, and is neither a regular file nor a symbolic link to one", path)
-	}
-	return filepath.EvalSymlinks(path)
+// restoreResult is the JSON output of restore. It has no Recovery after a refusal.
+type restoreResult struct {
+	*store.Recovery
+	Plan *store.RestorePlan `json:"plan"`
 }
 
 func newClusterRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "restore FILE --member NAME=ADDRESS=DIR... --confirm-stopped",
-		Short: "Create a cluster from a backup, offline",
-		Long: `Create a cluster from a backup. Later writes are lost, except for the revocations in each DIR.
+		Use:   "restore FILE|ARCHIVE --member NAME=ADDRESS=DIR... [--confirm-stopped]",
+		Short: "Create a cluster from a backup or an archive, offline",
+		Long: `Create a cluster from a backup file, or from the directory of 'cluster backup --follow'. A log in a DIR or
+an --old-log that continues it is replayed too. Without --confirm-stopped, nothing is changed:
+the command says what it would recover, and what may be lost.
 No limit rises until 'ampgrant cluster confirm' is run with the token that this command prints.` + recoveryHelp,
-		Example: "  ampgrant cluster restore ampgrant.backup --member store-1=10.0.0.1:7410=/var/lib/ampgrant --confirm-stopped",
+		Example: "  ampgrant cluster restore /var/lib/ampgrant-archive --member store-1=10.0.0.1:7410=/var/lib/ampgrant --confirm-stopped",
 		Args:    cobra.ExactArgs(1),
 	}
 	p, flags := new(printer), addRecoveryFlags(command)
 	cobra.CheckErr(command.MarkFlagRequired("member"))
+	var oldDirectories []string
+	var ignoresOldLogs bool
+	command.Flags().StringArrayVar(&oldDirectories, "old-log", nil, "a further old member's data `directory`, or a copy of it; repeat for each")
+	command.Flags().BoolVar(&ignoresOldLogs, "ignore-old-logs", false, "replay no data directory, and so undo the writes after the backup")
 	return p.bindOfflineCommand(command, func(_ context.Context, arguments []string) error {
 		members, err := parseRecoveredMembers(flags.memberTexts)
-		if err := cmp.Or(err, flags.checkConfirmation()); err != nil {
-			return err
-		}
-		file, err := os.Open(arguments[0])
 		if err != nil {
 			return err
 		}
-		defer file.Close()
-		recovery, err := store.RestoreBackup(file, members)
+		logDirectories, err := listLogDirectories(members, oldDirectories, ignoresOldLogs)
 		if err != nil {
 			return err
 		}
-		return p.printResult(recovery, func(r *report) { r.addRecovery(recovery) })
+		plan, err := store.PlanRestore(arguments[0], logDirectories)
+		if err != nil {
+			return errors.Join(flags.checkConfirmation(), err)
+		}
+		defer plan.Close()
+		if refusal := flags.checkConfirmation(); refusal != nil {
+			return cmp.Or(p.printResult(restoreResult{Plan: plan}, func(r *report) { r.addRestorePlan(plan) }), refusal)
+		}
+		recovery, err := plan.Execute(members)
+		if err != nil {
+			return err
+		}
+		return p.printResult(restoreResult{&recovery, plan}, func(r *report) {
+			r.addRestorePlan(plan)
+			r.addRecovery(recovery)
+		})
 	})
+}
+
+func listLogDirectories(members []store.RecoveredMember, oldDirectories []string, ignoresOldLogs bool) (directories []string, err error) {
+	if ignoresOldLogs {
+		if len(oldDirectories) > 0 {
+			return nil, newExitError(ExitUsage, "--old-log and --ignore-old-logs exclude each other")
+		}
+		return nil, nil
+	}
+	for _, directory := range oldDirectories {
+		if _, err := os.Stat(directory); err != nil {
+			return nil, fmt.Errorf("--old-log: %w", err)
+		}
+	}
+	for _, member := range members {
+		directories = append(directories, member.DataDirectory)
+	}
+	return append(directories, oldDirectories...), nil
+}
+
+func (r *report) addRestorePlan(plan *store.RestorePlan) {
+	r.addLine("Backup %s has revision %d. Archived log entries after it: %d.", plan.BackupPath, plan.BackupRevision, plan.ArchivedEntryCount)
+	r.addRestoreWarnings(plan.Warnings)
+	r.addSkippedDirectories(plan.SkippedDirectories)
+	if plan.LogDirectory != "" {
+		r.addLine("The log in %s continues it to revision %d.", plan.LogDirectory, plan.SourceRevision)
+	}
+	if plan.IsProvenComplete {
+		r.addLine("The logs of all members show that no acknowledged write is lost.")
+		return
+	}
+	r.addLine("Writes that were acknowledged from %s on may be lost.", plan.SourceTime.Format(time.RFC3339))
+	if len(plan.UnreadMembers) > 0 {
+		r.addLine("Only the intact logs of %s could rule that out; give each as --old-log.", strings.Join(plan.UnreadMembers, ", "))
+	}
+}
+
+func (r *report) addRestoreWarnings(warnings []string) {
+	for _, warning := range warnings {
+		r.addLine("Warning: %s.", warning)
+	}
+}
+
+func (r *report) addSkippedDirectories(reasons map[string]string) {
+	for _, directory := range slices.Sorted(maps.Keys(reasons)) {
+		r.addLine("Skipped %s: %s.", directory, reasons[directory])
+	}
 }
 
 // recoveryFlags are common to restore and override.
@@ -141,8 +144,16 @@ func (f *recoveryFlags) checkConfirmation() error {
 
 func (r *report) addRecovery(recovery store.Recovery) {
 	r.addLine("Created cluster %s from revision %d. Start all its members.", recovery.ClusterID, recovery.RecoveredRevision)
-	r.addLine("No limit rises until you have repeated the later changes of topology, safety rules and tokens, and run 'ampgrant cluster confirm'.")
-	r.addLine("Until then these tokens can only read and add safety caps: %s.", strings.Join(recovery.TokenIDs, ", "))
+	r.addRestoreWarnings(recovery.Warnings)
+	if recovery.MayLackWrites {
+		r.addLine("Nothing proves that this state has every write. Until you have repeated the later changes of topology, rules and keys, " +
+			"and run 'ampgrant cluster confirm', no limit rises and no lease is renewed.")
+	} else {
+		r.addLine("No limit rises until you run 'ampgrant cluster confirm'. Until then, earlier tokens can only read and add safety caps.")
+	}
+	if len(recovery.DisabledTokenIDs) > 0 {
+		r.addLine("These tokens may have been revoked, and are disabled until 'ampgrant token enable' names them: %s.", strings.Join(recovery.DisabledTokenIDs, ", "))
+	}
 	r.addLine("Use this new admin token, which is shown only once: %s", recovery.Token)
 	for _, directory := range recovery.ArchiveDirectories {
 		r.addLine("Archived the previous state in %s.", directory)

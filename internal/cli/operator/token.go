@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"strings"
 	"time"
@@ -12,7 +13,8 @@ import (
 )
 
 func newTokenCommand() *cobra.Command {
-	return newGroupCommand("token", "Create, list and revoke API tokens", newTokenCreateCommand(), newTokenListCommand(), newTokenRevokeCommand())
+	return newGroupCommand("token", "Create, list, revoke and enable API tokens",
+		newTokenCreateCommand(), newTokenListCommand(), newTokenRevokeCommand(), newTokenEnableCommand())
 }
 
 func newTokenCreateCommand() *cobra.Command {
@@ -69,10 +71,17 @@ func newTokenListCommand() *cobra.Command {
 				if !entry.CreatedAt.IsZero() {
 					creationTime = entry.CreatedAt.UTC().Format(time.RFC3339)
 				}
-				r.addRow(entry.ID, entry.Role, strings.Join(entry.Depots, ","), formatLabels(entry.Labels), creationTime, formatExpiry(entry.ExpiresAt))
+				r.addRow(entry.ID, formatRole(entry), strings.Join(entry.Depots, ","), formatLabels(entry.Labels), creationTime, formatExpiry(entry.ExpiresAt))
 			}
 		})
 	})
+}
+
+func formatRole(entry client.Token) string {
+	if entry.Disabled {
+		return entry.Role + " (disabled)"
+	}
+	return entry.Role
 }
 
 func formatExpiry(expiresAt *time.Time) string {
@@ -100,5 +109,29 @@ func newTokenRevokeCommand() *cobra.Command {
 			return err
 		}
 		return s.printMessage(result, "Revoked token %s.", arguments[0])
+	})
+}
+
+func newTokenEnableCommand() *cobra.Command {
+	s := new(session)
+	var selection client.Selection
+	command := &cobra.Command{
+		Use:               "enable ID... | enable --all",
+		Short:             "Vouch for tokens that a restore has disabled",
+		Long:              "State that no write which a restore has lost revoked these tokens. They get all their rights back at once.",
+		Example:           "  ampgrant token enable fire-panel north-meter --token-file recovery.token",
+		Args:              cobra.ArbitraryArgs,
+		ValidArgsFunction: s.completeIDs(listTokenIDs),
+	}
+	command.Flags().BoolVar(&selection.All, "all", false, "enable every token")
+	return s.bindCommand(command, func(ctx context.Context, arguments []string) error {
+		if selection.IDs = arguments; selection.All == (len(arguments) > 0) {
+			return newExitError(ExitUsage, "give either token ids or --all")
+		}
+		result, err := s.api.EnableTokens(ctx, selection, client.WriteOptions{})
+		if err != nil {
+			return err
+		}
+		return s.printMessage(result, "Enabled %s.", cmp.Or(strings.Join(arguments, ", "), "all tokens"))
 	})
 }

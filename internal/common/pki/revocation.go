@@ -96,6 +96,17 @@ func (c *Credentials) FindConnectedPeer(keyID KeyID) (peer Peer, exists bool) {
 	return Peer{}, false
 }
 
+// ListConnectedNodes returns the nodes among the peers of AfterDistrust, once for each key.
+func (c *Credentials) ListConnectedNodes() []Peer {
+	peers := map[KeyID]Peer{}
+	for _, watch := range c.listWatches() {
+		if slices.Contains(NodeRoles, watch.peer.Role) {
+			peers[KeyID(watch.peer.DeviceID)] = watch.peer
+		}
+	}
+	return slices.Collect(maps.Values(peers))
+}
+
 // ListPreviousCAChargers returns the sorted ids of the connected chargers that the last step of a rotation may
 // lock out. Those withPassword have no certificate, so nothing shows whether they have been updated.
 func (c *Credentials) ListPreviousCAChargers() (withCertificate, withPassword []string) {

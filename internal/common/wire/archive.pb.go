@@ -83,9 +83,11 @@ type BackupManifest struct {
 	// As in a Lineage.
 	OriginUnixMicros int64 `protobuf:"varint,2,opt,name=origin_unix_micros,json=originUnixMicros,proto3" json:"origin_unix_micros,omitempty"`
 	// The last entry that the backup has of each log: that of the control state, then that of the record store.
-	Positions     []*LogPosition `protobuf:"bytes,3,rep,name=positions,proto3" json:"positions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Positions []*LogPosition `protobuf:"bytes,3,rep,name=positions,proto3" json:"positions,omitempty"`
+	// That of the record store's export, which may be later than its entry in positions.
+	RecordPosition *RecordPosition `protobuf:"bytes,4,opt,name=record_position,json=recordPosition,proto3" json:"record_position,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BackupManifest) Reset() {
@@ -135,6 +137,13 @@ func (x *BackupManifest) GetOriginUnixMicros() int64 {
 func (x *BackupManifest) GetPositions() []*LogPosition {
 	if x != nil {
 		return x.Positions
+	}
+	return nil
+}
+
+func (x *BackupManifest) GetRecordPosition() *RecordPosition {
+	if x != nil {
+		return x.RecordPosition
 	}
 	return nil
 }
@@ -376,15 +385,16 @@ var File_ampgrant_wire_v1_archive_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x1eampgrant/wire/v1/archive.proto\x12\x10ampgrant.wire.v1\"7\n" +
+	"\x1eampgrant/wire/v1/archive.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/records.proto\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x9a\x01\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xe5\x01\n" +
 	"\x0eBackupManifest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12,\n" +
 	"\x12origin_unix_micros\x18\x02 \x01(\x03R\x10originUnixMicros\x12;\n" +
-	"\tpositions\x18\x03 \x03(\v2\x1d.ampgrant.wire.v1.LogPositionR\tpositions\"D\n" +
+	"\tpositions\x18\x03 \x03(\v2\x1d.ampgrant.wire.v1.LogPositionR\tpositions\x12I\n" +
+	"\x0frecord_position\x18\x04 \x01(\v2 .ampgrant.wire.v1.RecordPositionR\x0erecordPosition\"D\n" +
 	"\tLogCursor\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -423,16 +433,18 @@ var file_ampgrant_wire_v1_archive_proto_goTypes = []any{
 	(*LogBatch)(nil),       // 3: ampgrant.wire.v1.LogBatch
 	(*LogRange)(nil),       // 4: ampgrant.wire.v1.LogRange
 	(*ArchivedEntry)(nil),  // 5: ampgrant.wire.v1.ArchivedEntry
+	(*RecordPosition)(nil), // 6: ampgrant.wire.v1.RecordPosition
 }
 var file_ampgrant_wire_v1_archive_proto_depIdxs = []int32{
 	0, // 0: ampgrant.wire.v1.BackupManifest.positions:type_name -> ampgrant.wire.v1.LogPosition
-	4, // 1: ampgrant.wire.v1.LogBatch.ranges:type_name -> ampgrant.wire.v1.LogRange
-	5, // 2: ampgrant.wire.v1.LogRange.entries:type_name -> ampgrant.wire.v1.ArchivedEntry
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	6, // 1: ampgrant.wire.v1.BackupManifest.record_position:type_name -> ampgrant.wire.v1.RecordPosition
+	4, // 2: ampgrant.wire.v1.LogBatch.ranges:type_name -> ampgrant.wire.v1.LogRange
+	5, // 3: ampgrant.wire.v1.LogRange.entries:type_name -> ampgrant.wire.v1.ArchivedEntry
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_archive_proto_init() }
@@ -440,6 +452,7 @@ func file_ampgrant_wire_v1_archive_proto_init() {
 	if File_ampgrant_wire_v1_archive_proto != nil {
 		return
 	}
+	file_ampgrant_wire_v1_records_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

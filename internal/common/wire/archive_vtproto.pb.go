@@ -44,6 +44,7 @@ func (m *BackupManifest) CloneVT() *BackupManifest {
 	r := new(BackupManifest)
 	r.ClusterId = m.ClusterId
 	r.OriginUnixMicros = m.OriginUnixMicros
+	r.RecordPosition = m.RecordPosition.CloneVT()
 	if rhs := m.Positions; rhs != nil {
 		tmpContainer := make([]*LogPosition, len(rhs))
 		for k, v := range rhs {
@@ -206,6 +207,9 @@ func (this *BackupManifest) EqualVT(that *BackupManifest) bool {
 				return false
 			}
 		}
+	}
+	if !this.RecordPosition.EqualVT(that.RecordPosition) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -417,6 +421,16 @@ func (m *BackupManifest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RecordPosition != nil {
+		size, err := m.RecordPosition.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x22
 	}
 	if len(m.Positions) > 0 {
 		for iNdEx := len(m.Positions) - 1; iNdEx >= 0; iNdEx-- {
@@ -701,6 +715,10 @@ func (m *BackupManifest) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.RecordPosition != nil {
+		l = m.RecordPosition.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -989,6 +1007,42 @@ func (m *BackupManifest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Positions = append(m.Positions, &LogPosition{})
 			if err := m.Positions[len(m.Positions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordPosition", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RecordPosition == nil {
+				m.RecordPosition = &RecordPosition{}
+			}
+			if err := m.RecordPosition.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -110,7 +110,7 @@ type Entry struct {
 	Fragment         *Fragment `protobuf:"bytes,24,opt,name=fragment,proto3" json:"fragment,omitempty"`
 	// Owners had confirmations in this interval, but not the entries that were dated in it.
 	CommitStall *CapGap `protobuf:"bytes,25,opt,name=commit_stall,json=commitStall,proto3" json:"commit_stall,omitempty"`
-	// Both are ignored unless a restore awaits its confirmation.
+	// These two are of version 4 only.
 	LostEpochs      []*LostEpoch `protobuf:"bytes,70,rep,name=lost_epochs,json=lostEpochs,proto3" json:"lost_epochs,omitempty"`
 	LostRevocations *Revocations `protobuf:"bytes,71,opt,name=lost_revocations,json=lostRevocations,proto3" json:"lost_revocations,omitempty"`
 	// From version 4: random bytes for Snapshot.ticket_seed. Ignored if the state has one.
@@ -736,7 +736,7 @@ var File_ampgrant_wire_v1_entry_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/entry.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/facts.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\"\xa2\t\n" +
+	"\x1campgrant/wire/v1/entry.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/facts.proto\x1a&ampgrant/wire/v1/migrate_restore.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\"\xa2\t\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vunix_micros\x18\x02 \x01(\x03R\n" +
@@ -877,6 +877,7 @@ func file_ampgrant_wire_v1_entry_proto_init() {
 	file_ampgrant_wire_v1_cap_history_proto_init()
 	file_ampgrant_wire_v1_clock_proto_init()
 	file_ampgrant_wire_v1_facts_proto_init()
+	file_ampgrant_wire_v1_migrate_restore_proto_init()
 	file_ampgrant_wire_v1_records_proto_init()
 	file_ampgrant_wire_v1_restore_proto_init()
 	file_ampgrant_wire_v1_session_proto_init()

@@ -2,14 +2,13 @@ package wire
 
 import (
 	"slices"
-	"time"
 )
 
 // Restricts reports whether the token is from before the restore. It may have been
 // revoked in the lost writes, so it can only read and add safety caps. A nil
-// Recovery restricts nothing.
+// Recovery restricts nothing, and neither does one without a token.
 func (r *Recovery) Restricts(tokenID string) bool {
-	return r != nil && tokenID != r.TokenId && !slices.Contains(r.LaterTokenIds, tokenID)
+	return r.GetTokenId() != "" && tokenID != r.TokenId && !slices.Contains(r.LaterTokenIds, tokenID)
 }
 
 // ExplainRestriction returns the message for a request that Restricts forbids.
@@ -18,5 +17,5 @@ func (r *Recovery) ExplainRestriction() string {
 		r.TokenId + ", which the restore printed"
 }
 
-// LostEpochTimeout is how long the controllers may take to reach a restored store and report their depots.
-const LostEpochTimeout = 5 * time.Second
+// DisabledTokenMessage explains the refusal of a token with IsDisabled.
+const DisabledTokenMessage = "is disabled, because a restore may have lost its revocation; an admin can run 'ampgrant token enable'"

@@ -26,7 +26,7 @@ const (
 // Lineage tells whether one state continues another.
 type Lineage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The time of the first entry of format version 5. Restores keep it, so it identifies a cluster and its successors.
+	// The time of the first change, or of the upgrade to format version 5. Restores keep it, so it identifies a cluster and its successors.
 	OriginUnixMicros int64 `protobuf:"varint,1,opt,name=origin_unix_micros,json=originUnixMicros,proto3" json:"origin_unix_micros,omitempty"`
 	// One for each restore or override, oldest first.
 	Gaps          []*RevisionGap `protobuf:"bytes,2,rep,name=gaps,proto3" json:"gaps,omitempty"`
@@ -140,9 +140,12 @@ type RestoreHold struct {
 	// The chargers that were bound to a device after the restore, in id order. Another device may hold current under such an id.
 	ReboundChargerIds []string `protobuf:"bytes,3,rep,name=rebound_charger_ids,json=reboundChargerIds,proto3" json:"rebound_charger_ids,omitempty"`
 	// The depot has all its evidence, or an admin has attested it. It may still wait for a depot with which it shares a total.
-	IsVerified    bool `protobuf:"varint,4,opt,name=is_verified,json=isVerified,proto3" json:"is_verified,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsVerified bool `protobuf:"varint,4,opt,name=is_verified,json=isVerified,proto3" json:"is_verified,omitempty"`
+	// The chargers that were to move here at the restore, or that a repeated edit has added, in id order.
+	// Their lost move may have been completed, so they may be wired here while they count elsewhere.
+	ArrivingChargerIds []string `protobuf:"bytes,5,rep,name=arriving_charger_ids,json=arrivingChargerIds,proto3" json:"arriving_charger_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RestoreHold) Reset() {
@@ -201,6 +204,13 @@ func (x *RestoreHold) GetIsVerified() bool {
 		return x.IsVerified
 	}
 	return false
+}
+
+func (x *RestoreHold) GetArrivingChargerIds() []string {
+	if x != nil {
+		return x.ArrivingChargerIds
+	}
+	return nil
 }
 
 // NodeKey is a key with which a node has connected to the store leader.
@@ -470,13 +480,14 @@ const file_ampgrant_wire_v1_restore_proto_rawDesc = "" +
 	"\x04gaps\x18\x02 \x03(\v2\x1d.ampgrant.wire.v1.RevisionGapR\x04gaps\"m\n" +
 	"\vRevisionGap\x12-\n" +
 	"\x12recovered_revision\x18\x01 \x01(\x04R\x11recoveredRevision\x12/\n" +
-	"\x13generation_revision\x18\x02 \x01(\x04R\x12generationRevision\"\xab\x01\n" +
+	"\x13generation_revision\x18\x02 \x01(\x04R\x12generationRevision\"\xdd\x01\n" +
 	"\vRestoreHold\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x120\n" +
 	"\x14reported_circuit_ids\x18\x02 \x03(\tR\x12reportedCircuitIds\x12.\n" +
 	"\x13rebound_charger_ids\x18\x03 \x03(\tR\x11reboundChargerIds\x12\x1f\n" +
 	"\vis_verified\x18\x04 \x01(\bR\n" +
-	"isVerified\"d\n" +
+	"isVerified\x120\n" +
+	"\x14arriving_charger_ids\x18\x05 \x03(\tR\x12arrivingChargerIds\"d\n" +
 	"\aNodeKey\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\fR\x05keyId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +

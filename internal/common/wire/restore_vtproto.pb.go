@@ -78,6 +78,11 @@ func (m *RestoreHold) CloneVT() *RestoreHold {
 		copy(tmpContainer, rhs)
 		r.ReboundChargerIds = tmpContainer
 	}
+	if rhs := m.ArrivingChargerIds; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ArrivingChargerIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -289,6 +294,15 @@ func (this *RestoreHold) EqualVT(that *RestoreHold) bool {
 	}
 	if this.IsVerified != that.IsVerified {
 		return false
+	}
+	if len(this.ArrivingChargerIds) != len(that.ArrivingChargerIds) {
+		return false
+	}
+	for i, vx := range this.ArrivingChargerIds {
+		vy := that.ArrivingChargerIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -583,6 +597,15 @@ func (m *RestoreHold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ArrivingChargerIds) > 0 {
+		for iNdEx := len(m.ArrivingChargerIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ArrivingChargerIds[iNdEx])
+			copy(dAtA[i:], m.ArrivingChargerIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ArrivingChargerIds[iNdEx])))
+			i--
+			dAtA[i] = 0x2a
+		}
 	}
 	if m.IsVerified {
 		i--
@@ -930,6 +953,12 @@ func (m *RestoreHold) SizeVT() (n int) {
 	}
 	if m.IsVerified {
 		n += 2
+	}
+	if len(m.ArrivingChargerIds) > 0 {
+		for _, s := range m.ArrivingChargerIds {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1377,6 +1406,38 @@ func (m *RestoreHold) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsVerified = bool(v != 0)
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArrivingChargerIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ArrivingChargerIds = append(m.ArrivingChargerIds, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

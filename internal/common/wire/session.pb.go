@@ -41,10 +41,8 @@ type SessionRequest struct {
 	// Set with confirmation_number: the latest that this incarnation has received, after
 	// all updates before it. The store throttles routine writes while it falls behind.
 	AppliedConfirmationNumber uint64 `protobuf:"varint,6,opt,name=applied_confirmation_number,json=appliedConfirmationNumber,proto3" json:"applied_confirmation_number,omitempty"`
-	// Sent after a complete update with unconfirmed_generation_revision.
-	LostEpochs    []*LostEpoch `protobuf:"bytes,70,rep,name=lost_epochs,json=lostEpochs,proto3" json:"lost_epochs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *SessionRequest) Reset() {
@@ -117,13 +115,6 @@ func (x *SessionRequest) GetAppliedConfirmationNumber() uint64 {
 		return x.AppliedConfirmationNumber
 	}
 	return 0
-}
-
-func (x *SessionRequest) GetLostEpochs() []*LostEpoch {
-	if x != nil {
-		return x.LostEpochs
-	}
-	return nil
 }
 
 type SessionOpen struct {
@@ -223,8 +214,6 @@ type SessionUpdate struct {
 	// remaining bytes are one encoded SessionUpdate.
 	Fragment       []byte `protobuf:"bytes,7,opt,name=fragment,proto3" json:"fragment,omitempty"`
 	RemainingBytes uint64 `protobuf:"varint,8,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
-	// In a complete update: Recovery.generation_revision, or 0 if no restore awaits its confirmation.
-	UnconfirmedGenerationRevision uint64 `protobuf:"varint,70,opt,name=unconfirmed_generation_revision,json=unconfirmedGenerationRevision,proto3" json:"unconfirmed_generation_revision,omitempty"`
 	// Set with confirmation_number: the store's clock, read after that confirmation's request arrived.
 	Clock         *ClockReading `protobuf:"bytes,110,opt,name=clock,proto3" json:"clock,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -320,13 +309,6 @@ func (x *SessionUpdate) GetFragment() []byte {
 func (x *SessionUpdate) GetRemainingBytes() uint64 {
 	if x != nil {
 		return x.RemainingBytes
-	}
-	return 0
-}
-
-func (x *SessionUpdate) GetUnconfirmedGenerationRevision() uint64 {
-	if x != nil {
-		return x.UnconfirmedGenerationRevision
 	}
 	return 0
 }
@@ -1223,168 +1205,23 @@ func (x *Displacement) GetDepotIds() []string {
 	return nil
 }
 
-// LostEpoch is what a depot's owner knew when a restore or override ended its epoch.
-type LostEpoch struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// As in an Assignment, without its chargers.
-	Depot    *Depot         `protobuf:"bytes,2,opt,name=depot,proto3" json:"depot,omitempty"`
-	Chargers []*LostCharger `protobuf:"bytes,3,rep,name=chargers,proto3" json:"chargers,omitempty"`
-	// The latest of each circuit.
-	Readings []*Reading `protobuf:"bytes,4,rep,name=readings,proto3" json:"readings,omitempty"`
-	// As in the epoch's Assignment.
-	IsUnconfirmed bool `protobuf:"varint,20,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LostEpoch) Reset() {
-	*x = LostEpoch{}
-	mi := &file_ampgrant_wire_v1_session_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LostEpoch) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LostEpoch) ProtoMessage() {}
-
-func (x *LostEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_session_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LostEpoch.ProtoReflect.Descriptor instead.
-func (*LostEpoch) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_session_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *LostEpoch) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *LostEpoch) GetDepot() *Depot {
-	if x != nil {
-		return x.Depot
-	}
-	return nil
-}
-
-func (x *LostEpoch) GetChargers() []*LostCharger {
-	if x != nil {
-		return x.Chargers
-	}
-	return nil
-}
-
-func (x *LostEpoch) GetReadings() []*Reading {
-	if x != nil {
-		return x.Readings
-	}
-	return nil
-}
-
-func (x *LostEpoch) GetIsUnconfirmed() bool {
-	if x != nil {
-		return x.IsUnconfirmed
-	}
-	return false
-}
-
-type LostCharger struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// That of a charger which was not draining lists only its own circuit.
-	Slot *DrainingCharger `protobuf:"bytes,1,opt,name=slot,proto3" json:"slot,omitempty"`
-	// It has the limit and fallback ceilings, the binding, is_configured and is_overdrawing.
-	Record *ChargerRecord `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
-	// In the store: only the slot is still to be merged.
-	IsRecordMerged bool `protobuf:"varint,20,opt,name=is_record_merged,json=isRecordMerged,proto3" json:"is_record_merged,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *LostCharger) Reset() {
-	*x = LostCharger{}
-	mi := &file_ampgrant_wire_v1_session_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LostCharger) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LostCharger) ProtoMessage() {}
-
-func (x *LostCharger) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_session_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LostCharger.ProtoReflect.Descriptor instead.
-func (*LostCharger) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_session_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *LostCharger) GetSlot() *DrainingCharger {
-	if x != nil {
-		return x.Slot
-	}
-	return nil
-}
-
-func (x *LostCharger) GetRecord() *ChargerRecord {
-	if x != nil {
-		return x.Record
-	}
-	return nil
-}
-
-func (x *LostCharger) GetIsRecordMerged() bool {
-	if x != nil {
-		return x.IsRecordMerged
-	}
-	return false
-}
-
 var File_ampgrant_wire_v1_session_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\n" +
-	"\x1eampgrant/wire/v1/session.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1campgrant/wire/v1/total.proto\"\xdb\x02\n" +
+	"\x1eampgrant/wire/v1/session.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1campgrant/wire/v1/total.proto\"\x9d\x02\n" +
 	"\x0eSessionRequest\x121\n" +
 	"\x04open\x18\x01 \x01(\v2\x1d.ampgrant.wire.v1.SessionOpenR\x04open\x12/\n" +
 	"\x13confirmation_number\x18\x02 \x01(\x04R\x12confirmationNumber\x124\n" +
 	"\x06writes\x18\x03 \x03(\v2\x1c.ampgrant.wire.v1.DepotWriteR\x06writes\x12\x14\n" +
 	"\x05drain\x18\x04 \x01(\bR\x05drain\x12\x1b\n" +
 	"\thand_over\x18\x05 \x01(\bR\bhandOver\x12>\n" +
-	"\x1bapplied_confirmation_number\x18\x06 \x01(\x04R\x19appliedConfirmationNumber\x12<\n" +
-	"\vlost_epochs\x18F \x03(\v2\x1b.ampgrant.wire.v1.LostEpochR\n" +
-	"lostEpochs\"y\n" +
+	"\x1bapplied_confirmation_number\x18\x06 \x01(\x04R\x19appliedConfirmationNumber\"y\n" +
 	"\vSessionOpen\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x04R\brevision\"\xbc\x04\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\"\xf4\x03\n" +
 	"\rSessionUpdate\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x125\n" +
@@ -1394,8 +1231,7 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\rrevision_ages\x18= \x03(\v2\x1d.ampgrant.wire.v1.RevisionAgeR\frevisionAges\x12C\n" +
 	"\fwide_updates\x18\x06 \x03(\v2 .ampgrant.wire.v1.WideRuleUpdateR\vwideUpdates\x12\x1a\n" +
 	"\bfragment\x18\a \x01(\fR\bfragment\x12'\n" +
-	"\x0fremaining_bytes\x18\b \x01(\x04R\x0eremainingBytes\x12F\n" +
-	"\x1funconfirmed_generation_revision\x18F \x01(\x04R\x1dunconfirmedGenerationRevision\x124\n" +
+	"\x0fremaining_bytes\x18\b \x01(\x04R\x0eremainingBytes\x124\n" +
 	"\x05clock\x18n \x01(\v2\x1e.ampgrant.wire.v1.ClockReadingR\x05clockJ\x04\b\x05\x10\x06J\x04\bP\x10QJ\x04\bQ\x10R\"\xc6\x04\n" +
 	"\vDepotUpdate\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
@@ -1492,17 +1328,7 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"circuitIds\x12\x1d\n" +
 	"\n" +
 	"phase_mask\x18\x02 \x01(\rR\tphaseMask\x12\x1b\n" +
-	"\tdepot_ids\x18\x03 \x03(\tR\bdepotIds\"\xe9\x01\n" +
-	"\tLostEpoch\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12-\n" +
-	"\x05depot\x18\x02 \x01(\v2\x17.ampgrant.wire.v1.DepotR\x05depot\x129\n" +
-	"\bchargers\x18\x03 \x03(\v2\x1d.ampgrant.wire.v1.LostChargerR\bchargers\x125\n" +
-	"\breadings\x18\x04 \x03(\v2\x19.ampgrant.wire.v1.ReadingR\breadings\x12%\n" +
-	"\x0eis_unconfirmed\x18\x14 \x01(\bR\risUnconfirmed\"\xa7\x01\n" +
-	"\vLostCharger\x125\n" +
-	"\x04slot\x18\x01 \x01(\v2!.ampgrant.wire.v1.DrainingChargerR\x04slot\x127\n" +
-	"\x06record\x18\x02 \x01(\v2\x1f.ampgrant.wire.v1.ChargerRecordR\x06record\x12(\n" +
-	"\x10is_record_merged\x18\x14 \x01(\bR\x0eisRecordMergedB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
+	"\tdepot_ids\x18\x03 \x03(\tR\bdepotIdsB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
 
 var (
 	file_ampgrant_wire_v1_session_proto_rawDescOnce sync.Once
@@ -1516,7 +1342,7 @@ func file_ampgrant_wire_v1_session_proto_rawDescGZIP() []byte {
 	return file_ampgrant_wire_v1_session_proto_rawDescData
 }
 
-var file_ampgrant_wire_v1_session_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_ampgrant_wire_v1_session_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_ampgrant_wire_v1_session_proto_goTypes = []any{
 	(*SessionRequest)(nil),  // 0: ampgrant.wire.v1.SessionRequest
 	(*SessionOpen)(nil),     // 1: ampgrant.wire.v1.SessionOpen
@@ -1528,50 +1354,42 @@ var file_ampgrant_wire_v1_session_proto_goTypes = []any{
 	(*StepCeiling)(nil),     // 7: ampgrant.wire.v1.StepCeiling
 	(*DepotWrite)(nil),      // 8: ampgrant.wire.v1.DepotWrite
 	(*Displacement)(nil),    // 9: ampgrant.wire.v1.Displacement
-	(*LostEpoch)(nil),       // 10: ampgrant.wire.v1.LostEpoch
-	(*LostCharger)(nil),     // 11: ampgrant.wire.v1.LostCharger
-	(*RevisionAge)(nil),     // 12: ampgrant.wire.v1.RevisionAge
-	(*WideRuleUpdate)(nil),  // 13: ampgrant.wire.v1.WideRuleUpdate
-	(*ClockReading)(nil),    // 14: ampgrant.wire.v1.ClockReading
-	(*Rule)(nil),            // 15: ampgrant.wire.v1.Rule
-	(*Reading)(nil),         // 16: ampgrant.wire.v1.Reading
-	(*Depot)(nil),           // 17: ampgrant.wire.v1.Depot
-	(*Charger)(nil),         // 18: ampgrant.wire.v1.Charger
-	(*CapReport)(nil),       // 19: ampgrant.wire.v1.CapReport
-	(*BudgetReport)(nil),    // 20: ampgrant.wire.v1.BudgetReport
+	(*RevisionAge)(nil),     // 10: ampgrant.wire.v1.RevisionAge
+	(*WideRuleUpdate)(nil),  // 11: ampgrant.wire.v1.WideRuleUpdate
+	(*ClockReading)(nil),    // 12: ampgrant.wire.v1.ClockReading
+	(*Rule)(nil),            // 13: ampgrant.wire.v1.Rule
+	(*Reading)(nil),         // 14: ampgrant.wire.v1.Reading
+	(*Depot)(nil),           // 15: ampgrant.wire.v1.Depot
+	(*Charger)(nil),         // 16: ampgrant.wire.v1.Charger
+	(*CapReport)(nil),       // 17: ampgrant.wire.v1.CapReport
+	(*BudgetReport)(nil),    // 18: ampgrant.wire.v1.BudgetReport
 }
 var file_ampgrant_wire_v1_session_proto_depIdxs = []int32{
 	1,  // 0: ampgrant.wire.v1.SessionRequest.open:type_name -> ampgrant.wire.v1.SessionOpen
 	8,  // 1: ampgrant.wire.v1.SessionRequest.writes:type_name -> ampgrant.wire.v1.DepotWrite
-	10, // 2: ampgrant.wire.v1.SessionRequest.lost_epochs:type_name -> ampgrant.wire.v1.LostEpoch
-	3,  // 3: ampgrant.wire.v1.SessionUpdate.depots:type_name -> ampgrant.wire.v1.DepotUpdate
-	12, // 4: ampgrant.wire.v1.SessionUpdate.revision_ages:type_name -> ampgrant.wire.v1.RevisionAge
-	13, // 5: ampgrant.wire.v1.SessionUpdate.wide_updates:type_name -> ampgrant.wire.v1.WideRuleUpdate
-	14, // 6: ampgrant.wire.v1.SessionUpdate.clock:type_name -> ampgrant.wire.v1.ClockReading
-	4,  // 7: ampgrant.wire.v1.DepotUpdate.assignment:type_name -> ampgrant.wire.v1.Assignment
-	15, // 8: ampgrant.wire.v1.DepotUpdate.put_rules:type_name -> ampgrant.wire.v1.Rule
-	15, // 9: ampgrant.wire.v1.DepotUpdate.scheduled_rules:type_name -> ampgrant.wire.v1.Rule
-	16, // 10: ampgrant.wire.v1.DepotUpdate.readings:type_name -> ampgrant.wire.v1.Reading
-	14, // 11: ampgrant.wire.v1.DepotUpdate.clock:type_name -> ampgrant.wire.v1.ClockReading
-	17, // 12: ampgrant.wire.v1.Assignment.depot:type_name -> ampgrant.wire.v1.Depot
-	5,  // 13: ampgrant.wire.v1.Assignment.draining:type_name -> ampgrant.wire.v1.DrainingCharger
-	6,  // 14: ampgrant.wire.v1.Assignment.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	18, // 15: ampgrant.wire.v1.DrainingCharger.charger:type_name -> ampgrant.wire.v1.Charger
-	9,  // 16: ampgrant.wire.v1.DrainingCharger.displacement:type_name -> ampgrant.wire.v1.Displacement
-	7,  // 17: ampgrant.wire.v1.ChargerRecord.step_ceilings:type_name -> ampgrant.wire.v1.StepCeiling
-	6,  // 18: ampgrant.wire.v1.DepotWrite.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	19, // 19: ampgrant.wire.v1.DepotWrite.cap_report:type_name -> ampgrant.wire.v1.CapReport
-	20, // 20: ampgrant.wire.v1.DepotWrite.budget_report:type_name -> ampgrant.wire.v1.BudgetReport
-	17, // 21: ampgrant.wire.v1.LostEpoch.depot:type_name -> ampgrant.wire.v1.Depot
-	11, // 22: ampgrant.wire.v1.LostEpoch.chargers:type_name -> ampgrant.wire.v1.LostCharger
-	16, // 23: ampgrant.wire.v1.LostEpoch.readings:type_name -> ampgrant.wire.v1.Reading
-	5,  // 24: ampgrant.wire.v1.LostCharger.slot:type_name -> ampgrant.wire.v1.DrainingCharger
-	6,  // 25: ampgrant.wire.v1.LostCharger.record:type_name -> ampgrant.wire.v1.ChargerRecord
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	3,  // 2: ampgrant.wire.v1.SessionUpdate.depots:type_name -> ampgrant.wire.v1.DepotUpdate
+	10, // 3: ampgrant.wire.v1.SessionUpdate.revision_ages:type_name -> ampgrant.wire.v1.RevisionAge
+	11, // 4: ampgrant.wire.v1.SessionUpdate.wide_updates:type_name -> ampgrant.wire.v1.WideRuleUpdate
+	12, // 5: ampgrant.wire.v1.SessionUpdate.clock:type_name -> ampgrant.wire.v1.ClockReading
+	4,  // 6: ampgrant.wire.v1.DepotUpdate.assignment:type_name -> ampgrant.wire.v1.Assignment
+	13, // 7: ampgrant.wire.v1.DepotUpdate.put_rules:type_name -> ampgrant.wire.v1.Rule
+	13, // 8: ampgrant.wire.v1.DepotUpdate.scheduled_rules:type_name -> ampgrant.wire.v1.Rule
+	14, // 9: ampgrant.wire.v1.DepotUpdate.readings:type_name -> ampgrant.wire.v1.Reading
+	12, // 10: ampgrant.wire.v1.DepotUpdate.clock:type_name -> ampgrant.wire.v1.ClockReading
+	15, // 11: ampgrant.wire.v1.Assignment.depot:type_name -> ampgrant.wire.v1.Depot
+	5,  // 12: ampgrant.wire.v1.Assignment.draining:type_name -> ampgrant.wire.v1.DrainingCharger
+	6,  // 13: ampgrant.wire.v1.Assignment.records:type_name -> ampgrant.wire.v1.ChargerRecord
+	16, // 14: ampgrant.wire.v1.DrainingCharger.charger:type_name -> ampgrant.wire.v1.Charger
+	9,  // 15: ampgrant.wire.v1.DrainingCharger.displacement:type_name -> ampgrant.wire.v1.Displacement
+	7,  // 16: ampgrant.wire.v1.ChargerRecord.step_ceilings:type_name -> ampgrant.wire.v1.StepCeiling
+	6,  // 17: ampgrant.wire.v1.DepotWrite.records:type_name -> ampgrant.wire.v1.ChargerRecord
+	17, // 18: ampgrant.wire.v1.DepotWrite.cap_report:type_name -> ampgrant.wire.v1.CapReport
+	18, // 19: ampgrant.wire.v1.DepotWrite.budget_report:type_name -> ampgrant.wire.v1.BudgetReport
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_session_proto_init() }
@@ -1591,7 +1409,7 @@ func file_ampgrant_wire_v1_session_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_session_proto_rawDesc), len(file_ampgrant_wire_v1_session_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -81,10 +81,9 @@ type Snapshot struct {
 	// The signed sum of the clock's recent jumps, and the clock after the latest one.
 	ClockJumpSumMicros  int64 `protobuf:"varint,80,opt,name=clock_jump_sum_micros,json=clockJumpSumMicros,proto3" json:"clock_jump_sum_micros,omitempty"`
 	ClockJumpUnixMicros int64 `protobuf:"varint,81,opt,name=clock_jump_unix_micros,json=clockJumpUnixMicros,proto3" json:"clock_jump_unix_micros,omitempty"`
-	// Set only beside recovery.
-	LostEpochs *StoredLostEpochs `protobuf:"bytes,33,opt,name=lost_epochs,json=lostEpochs,proto3" json:"lost_epochs,omitempty"`
-	// As in Revocations.
-	RevokedTokenFingerprints []uint64 `protobuf:"fixed64,34,rep,packed,name=revoked_token_fingerprints,json=revokedTokenFingerprints,proto3" json:"revoked_token_fingerprints,omitempty"`
+	// These two are of version 4 only.
+	LostEpochs               *StoredLostEpochs `protobuf:"bytes,33,opt,name=lost_epochs,json=lostEpochs,proto3" json:"lost_epochs,omitempty"`
+	RevokedTokenFingerprints []uint64          `protobuf:"fixed64,34,rep,packed,name=revoked_token_fingerprints,json=revokedTokenFingerprints,proto3" json:"revoked_token_fingerprints,omitempty"`
 	// Absent, or one for each shard: 8 bytes for each record that displaced_keys have dropped, oldest first.
 	ForgottenKeys [][]byte `protobuf:"bytes,35,rep,name=forgotten_keys,json=forgottenKeys,proto3" json:"forgotten_keys,omitempty"`
 	// Pairs in hash order: the hash of a rule id that a refused write found absent, and a revision since which it has not been created.
@@ -865,145 +864,11 @@ func (x *ClientResult) GetResult() *WriteResult {
 	return nil
 }
 
-type StoredLostEpochs struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// In depot id order.
-	Cursors []*LostEpochCursor `protobuf:"bytes,1,rep,name=cursors,proto3" json:"cursors,omitempty"`
-	// The parts of reports that are not merged yet, oldest first.
-	Pending       []*LostEpoch `protobuf:"bytes,2,rep,name=pending,proto3" json:"pending,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *StoredLostEpochs) Reset() {
-	*x = StoredLostEpochs{}
-	mi := &file_ampgrant_wire_v1_snapshot_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *StoredLostEpochs) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*StoredLostEpochs) ProtoMessage() {}
-
-func (x *StoredLostEpochs) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_snapshot_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use StoredLostEpochs.ProtoReflect.Descriptor instead.
-func (*StoredLostEpochs) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_snapshot_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *StoredLostEpochs) GetCursors() []*LostEpochCursor {
-	if x != nil {
-		return x.Cursors
-	}
-	return nil
-}
-
-func (x *StoredLostEpochs) GetPending() []*LostEpoch {
-	if x != nil {
-		return x.Pending
-	}
-	return nil
-}
-
-type LostEpochCursor struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	DepotId string                 `protobuf:"bytes,1,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`
-	// A report on an earlier epoch is older than the first backup whose restore is unconfirmed.
-	MinEpoch uint64 `protobuf:"varint,2,opt,name=min_epoch,json=minEpoch,proto3" json:"min_epoch,omitempty"`
-	// An owner has reported an epoch of a confirmed store. That of an unconfirmed one lacks its pending reports.
-	HasConfirmedReport bool `protobuf:"varint,3,opt,name=has_confirmed_report,json=hasConfirmedReport,proto3" json:"has_confirmed_report,omitempty"`
-	// The epochs of the received reports.
-	ReportedEpochs []uint64 `protobuf:"varint,4,rep,packed,name=reported_epochs,json=reportedEpochs,proto3" json:"reported_epochs,omitempty"`
-	// The depot's epoch in the latest backup.
-	BackupEpoch   uint64 `protobuf:"varint,5,opt,name=backup_epoch,json=backupEpoch,proto3" json:"backup_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LostEpochCursor) Reset() {
-	*x = LostEpochCursor{}
-	mi := &file_ampgrant_wire_v1_snapshot_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LostEpochCursor) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LostEpochCursor) ProtoMessage() {}
-
-func (x *LostEpochCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_snapshot_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LostEpochCursor.ProtoReflect.Descriptor instead.
-func (*LostEpochCursor) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_snapshot_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *LostEpochCursor) GetDepotId() string {
-	if x != nil {
-		return x.DepotId
-	}
-	return ""
-}
-
-func (x *LostEpochCursor) GetMinEpoch() uint64 {
-	if x != nil {
-		return x.MinEpoch
-	}
-	return 0
-}
-
-func (x *LostEpochCursor) GetHasConfirmedReport() bool {
-	if x != nil {
-		return x.HasConfirmedReport
-	}
-	return false
-}
-
-func (x *LostEpochCursor) GetReportedEpochs() []uint64 {
-	if x != nil {
-		return x.ReportedEpochs
-	}
-	return nil
-}
-
-func (x *LostEpochCursor) GetBackupEpoch() uint64 {
-	if x != nil {
-		return x.BackupEpoch
-	}
-	return 0
-}
-
 var File_ampgrant_wire_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/archive.proto\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/facts.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\xf7\x14\n" +
+	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/archive.proto\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/facts.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a&ampgrant/wire/v1/migrate_restore.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\xf7\x14\n" +
 	"\bSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12+\n" +
@@ -1095,16 +960,7 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\aresults\x18\x03 \x03(\v2\x1e.ampgrant.wire.v1.ClientResultR\aresults\"a\n" +
 	"\fClientResult\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x125\n" +
-	"\x06result\x18\x02 \x01(\v2\x1d.ampgrant.wire.v1.WriteResultR\x06result\"\x86\x01\n" +
-	"\x10StoredLostEpochs\x12;\n" +
-	"\acursors\x18\x01 \x03(\v2!.ampgrant.wire.v1.LostEpochCursorR\acursors\x125\n" +
-	"\apending\x18\x02 \x03(\v2\x1b.ampgrant.wire.v1.LostEpochR\apending\"\xc7\x01\n" +
-	"\x0fLostEpochCursor\x12\x19\n" +
-	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x1b\n" +
-	"\tmin_epoch\x18\x02 \x01(\x04R\bminEpoch\x120\n" +
-	"\x14has_confirmed_report\x18\x03 \x01(\bR\x12hasConfirmedReport\x12'\n" +
-	"\x0freported_epochs\x18\x04 \x03(\x04R\x0ereportedEpochs\x12!\n" +
-	"\fbackup_epoch\x18\x05 \x01(\x04R\vbackupEpochB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
+	"\x06result\x18\x02 \x01(\v2\x1d.ampgrant.wire.v1.WriteResultR\x06resultB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
 
 var (
 	file_ampgrant_wire_v1_snapshot_proto_rawDescOnce sync.Once
@@ -1118,90 +974,86 @@ func file_ampgrant_wire_v1_snapshot_proto_rawDescGZIP() []byte {
 	return file_ampgrant_wire_v1_snapshot_proto_rawDescData
 }
 
-var file_ampgrant_wire_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_ampgrant_wire_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_ampgrant_wire_v1_snapshot_proto_goTypes = []any{
 	(*Snapshot)(nil),         // 0: ampgrant.wire.v1.Snapshot
 	(*StoredDepot)(nil),      // 1: ampgrant.wire.v1.StoredDepot
 	(*DisplacedKeys)(nil),    // 2: ampgrant.wire.v1.DisplacedKeys
 	(*StoredClient)(nil),     // 3: ampgrant.wire.v1.StoredClient
 	(*ClientResult)(nil),     // 4: ampgrant.wire.v1.ClientResult
-	(*StoredLostEpochs)(nil), // 5: ampgrant.wire.v1.StoredLostEpochs
-	(*LostEpochCursor)(nil),  // 6: ampgrant.wire.v1.LostEpochCursor
-	(*ZoneOffset)(nil),       // 7: ampgrant.wire.v1.ZoneOffset
-	(*Rule)(nil),             // 8: ampgrant.wire.v1.Rule
-	(*Token)(nil),            // 9: ampgrant.wire.v1.Token
-	(*ControllerEntry)(nil),  // 10: ampgrant.wire.v1.ControllerEntry
-	(*AuditEntry)(nil),       // 11: ampgrant.wire.v1.AuditEntry
-	(*AuditGap)(nil),         // 12: ampgrant.wire.v1.AuditGap
-	(*StoredFactQueue)(nil),  // 13: ampgrant.wire.v1.StoredFactQueue
-	(*ExpectedNode)(nil),     // 14: ampgrant.wire.v1.ExpectedNode
-	(*DepotWork)(nil),        // 15: ampgrant.wire.v1.DepotWork
-	(*Fragment)(nil),         // 16: ampgrant.wire.v1.Fragment
-	(*Recovery)(nil),         // 17: ampgrant.wire.v1.Recovery
-	(*DeviceBinding)(nil),    // 18: ampgrant.wire.v1.DeviceBinding
-	(*Depot)(nil),            // 19: ampgrant.wire.v1.Depot
-	(*StoredCapHistory)(nil), // 20: ampgrant.wire.v1.StoredCapHistory
-	(*OpenCapPeriod)(nil),    // 21: ampgrant.wire.v1.OpenCapPeriod
-	(*CapRecord)(nil),        // 22: ampgrant.wire.v1.CapRecord
-	(*StoredTotals)(nil),     // 23: ampgrant.wire.v1.StoredTotals
-	(*RecordGroup)(nil),      // 24: ampgrant.wire.v1.RecordGroup
-	(*Lineage)(nil),          // 25: ampgrant.wire.v1.Lineage
-	(*RestoreHold)(nil),      // 26: ampgrant.wire.v1.RestoreHold
-	(*NodeKey)(nil),          // 27: ampgrant.wire.v1.NodeKey
-	(*BackupManifest)(nil),   // 28: ampgrant.wire.v1.BackupManifest
-	(*ClockState)(nil),       // 29: ampgrant.wire.v1.ClockState
-	(*DrainingCharger)(nil),  // 30: ampgrant.wire.v1.DrainingCharger
-	(*ChargerRecord)(nil),    // 31: ampgrant.wire.v1.ChargerRecord
-	(*Reading)(nil),          // 32: ampgrant.wire.v1.Reading
-	(*DepotDemand)(nil),      // 33: ampgrant.wire.v1.DepotDemand
-	(*WriteResult)(nil),      // 34: ampgrant.wire.v1.WriteResult
-	(*LostEpoch)(nil),        // 35: ampgrant.wire.v1.LostEpoch
+	(*ZoneOffset)(nil),       // 5: ampgrant.wire.v1.ZoneOffset
+	(*Rule)(nil),             // 6: ampgrant.wire.v1.Rule
+	(*Token)(nil),            // 7: ampgrant.wire.v1.Token
+	(*ControllerEntry)(nil),  // 8: ampgrant.wire.v1.ControllerEntry
+	(*AuditEntry)(nil),       // 9: ampgrant.wire.v1.AuditEntry
+	(*AuditGap)(nil),         // 10: ampgrant.wire.v1.AuditGap
+	(*StoredFactQueue)(nil),  // 11: ampgrant.wire.v1.StoredFactQueue
+	(*ExpectedNode)(nil),     // 12: ampgrant.wire.v1.ExpectedNode
+	(*DepotWork)(nil),        // 13: ampgrant.wire.v1.DepotWork
+	(*Fragment)(nil),         // 14: ampgrant.wire.v1.Fragment
+	(*Recovery)(nil),         // 15: ampgrant.wire.v1.Recovery
+	(*DeviceBinding)(nil),    // 16: ampgrant.wire.v1.DeviceBinding
+	(*Depot)(nil),            // 17: ampgrant.wire.v1.Depot
+	(*StoredCapHistory)(nil), // 18: ampgrant.wire.v1.StoredCapHistory
+	(*OpenCapPeriod)(nil),    // 19: ampgrant.wire.v1.OpenCapPeriod
+	(*CapRecord)(nil),        // 20: ampgrant.wire.v1.CapRecord
+	(*StoredTotals)(nil),     // 21: ampgrant.wire.v1.StoredTotals
+	(*StoredLostEpochs)(nil), // 22: ampgrant.wire.v1.StoredLostEpochs
+	(*RecordGroup)(nil),      // 23: ampgrant.wire.v1.RecordGroup
+	(*Lineage)(nil),          // 24: ampgrant.wire.v1.Lineage
+	(*RestoreHold)(nil),      // 25: ampgrant.wire.v1.RestoreHold
+	(*NodeKey)(nil),          // 26: ampgrant.wire.v1.NodeKey
+	(*BackupManifest)(nil),   // 27: ampgrant.wire.v1.BackupManifest
+	(*ClockState)(nil),       // 28: ampgrant.wire.v1.ClockState
+	(*DrainingCharger)(nil),  // 29: ampgrant.wire.v1.DrainingCharger
+	(*ChargerRecord)(nil),    // 30: ampgrant.wire.v1.ChargerRecord
+	(*Reading)(nil),          // 31: ampgrant.wire.v1.Reading
+	(*DepotDemand)(nil),      // 32: ampgrant.wire.v1.DepotDemand
+	(*WriteResult)(nil),      // 33: ampgrant.wire.v1.WriteResult
 }
 var file_ampgrant_wire_v1_snapshot_proto_depIdxs = []int32{
-	7,  // 0: ampgrant.wire.v1.Snapshot.zone_offsets:type_name -> ampgrant.wire.v1.ZoneOffset
+	5,  // 0: ampgrant.wire.v1.Snapshot.zone_offsets:type_name -> ampgrant.wire.v1.ZoneOffset
 	1,  // 1: ampgrant.wire.v1.Snapshot.depots:type_name -> ampgrant.wire.v1.StoredDepot
-	8,  // 2: ampgrant.wire.v1.Snapshot.rules:type_name -> ampgrant.wire.v1.Rule
-	9,  // 3: ampgrant.wire.v1.Snapshot.tokens:type_name -> ampgrant.wire.v1.Token
-	10, // 4: ampgrant.wire.v1.Snapshot.controllers:type_name -> ampgrant.wire.v1.ControllerEntry
+	6,  // 2: ampgrant.wire.v1.Snapshot.rules:type_name -> ampgrant.wire.v1.Rule
+	7,  // 3: ampgrant.wire.v1.Snapshot.tokens:type_name -> ampgrant.wire.v1.Token
+	8,  // 4: ampgrant.wire.v1.Snapshot.controllers:type_name -> ampgrant.wire.v1.ControllerEntry
 	3,  // 5: ampgrant.wire.v1.Snapshot.clients:type_name -> ampgrant.wire.v1.StoredClient
-	11, // 6: ampgrant.wire.v1.Snapshot.routine_audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
-	11, // 7: ampgrant.wire.v1.Snapshot.critical_audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
+	9,  // 6: ampgrant.wire.v1.Snapshot.routine_audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
+	9,  // 7: ampgrant.wire.v1.Snapshot.critical_audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
 	2,  // 8: ampgrant.wire.v1.Snapshot.displaced_keys:type_name -> ampgrant.wire.v1.DisplacedKeys
-	11, // 9: ampgrant.wire.v1.Snapshot.audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
-	12, // 10: ampgrant.wire.v1.Snapshot.audit_gaps:type_name -> ampgrant.wire.v1.AuditGap
-	13, // 11: ampgrant.wire.v1.Snapshot.fact_queues:type_name -> ampgrant.wire.v1.StoredFactQueue
-	14, // 12: ampgrant.wire.v1.Snapshot.nodes:type_name -> ampgrant.wire.v1.ExpectedNode
-	15, // 13: ampgrant.wire.v1.Snapshot.depot_work:type_name -> ampgrant.wire.v1.DepotWork
-	16, // 14: ampgrant.wire.v1.Snapshot.fragments:type_name -> ampgrant.wire.v1.Fragment
-	17, // 15: ampgrant.wire.v1.Snapshot.recovery:type_name -> ampgrant.wire.v1.Recovery
-	18, // 16: ampgrant.wire.v1.Snapshot.removed_bindings:type_name -> ampgrant.wire.v1.DeviceBinding
-	19, // 17: ampgrant.wire.v1.Snapshot.removed_elements:type_name -> ampgrant.wire.v1.Depot
-	20, // 18: ampgrant.wire.v1.Snapshot.cap_history:type_name -> ampgrant.wire.v1.StoredCapHistory
-	21, // 19: ampgrant.wire.v1.Snapshot.open_cap_periods:type_name -> ampgrant.wire.v1.OpenCapPeriod
-	22, // 20: ampgrant.wire.v1.Snapshot.cap_records:type_name -> ampgrant.wire.v1.CapRecord
-	23, // 21: ampgrant.wire.v1.Snapshot.totals:type_name -> ampgrant.wire.v1.StoredTotals
-	5,  // 22: ampgrant.wire.v1.Snapshot.lost_epochs:type_name -> ampgrant.wire.v1.StoredLostEpochs
-	24, // 23: ampgrant.wire.v1.Snapshot.record_group:type_name -> ampgrant.wire.v1.RecordGroup
-	25, // 24: ampgrant.wire.v1.Snapshot.lineage:type_name -> ampgrant.wire.v1.Lineage
-	26, // 25: ampgrant.wire.v1.Snapshot.restore_holds:type_name -> ampgrant.wire.v1.RestoreHold
-	27, // 26: ampgrant.wire.v1.Snapshot.node_keys:type_name -> ampgrant.wire.v1.NodeKey
-	28, // 27: ampgrant.wire.v1.Snapshot.manifest:type_name -> ampgrant.wire.v1.BackupManifest
-	29, // 28: ampgrant.wire.v1.Snapshot.clock:type_name -> ampgrant.wire.v1.ClockState
-	19, // 29: ampgrant.wire.v1.StoredDepot.config:type_name -> ampgrant.wire.v1.Depot
-	19, // 30: ampgrant.wire.v1.StoredDepot.removed_config:type_name -> ampgrant.wire.v1.Depot
-	30, // 31: ampgrant.wire.v1.StoredDepot.draining:type_name -> ampgrant.wire.v1.DrainingCharger
-	31, // 32: ampgrant.wire.v1.StoredDepot.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	32, // 33: ampgrant.wire.v1.StoredDepot.readings:type_name -> ampgrant.wire.v1.Reading
-	33, // 34: ampgrant.wire.v1.StoredDepot.demand:type_name -> ampgrant.wire.v1.DepotDemand
+	9,  // 9: ampgrant.wire.v1.Snapshot.audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
+	10, // 10: ampgrant.wire.v1.Snapshot.audit_gaps:type_name -> ampgrant.wire.v1.AuditGap
+	11, // 11: ampgrant.wire.v1.Snapshot.fact_queues:type_name -> ampgrant.wire.v1.StoredFactQueue
+	12, // 12: ampgrant.wire.v1.Snapshot.nodes:type_name -> ampgrant.wire.v1.ExpectedNode
+	13, // 13: ampgrant.wire.v1.Snapshot.depot_work:type_name -> ampgrant.wire.v1.DepotWork
+	14, // 14: ampgrant.wire.v1.Snapshot.fragments:type_name -> ampgrant.wire.v1.Fragment
+	15, // 15: ampgrant.wire.v1.Snapshot.recovery:type_name -> ampgrant.wire.v1.Recovery
+	16, // 16: ampgrant.wire.v1.Snapshot.removed_bindings:type_name -> ampgrant.wire.v1.DeviceBinding
+	17, // 17: ampgrant.wire.v1.Snapshot.removed_elements:type_name -> ampgrant.wire.v1.Depot
+	18, // 18: ampgrant.wire.v1.Snapshot.cap_history:type_name -> ampgrant.wire.v1.StoredCapHistory
+	19, // 19: ampgrant.wire.v1.Snapshot.open_cap_periods:type_name -> ampgrant.wire.v1.OpenCapPeriod
+	20, // 20: ampgrant.wire.v1.Snapshot.cap_records:type_name -> ampgrant.wire.v1.CapRecord
+	21, // 21: ampgrant.wire.v1.Snapshot.totals:type_name -> ampgrant.wire.v1.StoredTotals
+	22, // 22: ampgrant.wire.v1.Snapshot.lost_epochs:type_name -> ampgrant.wire.v1.StoredLostEpochs
+	23, // 23: ampgrant.wire.v1.Snapshot.record_group:type_name -> ampgrant.wire.v1.RecordGroup
+	24, // 24: ampgrant.wire.v1.Snapshot.lineage:type_name -> ampgrant.wire.v1.Lineage
+	25, // 25: ampgrant.wire.v1.Snapshot.restore_holds:type_name -> ampgrant.wire.v1.RestoreHold
+	26, // 26: ampgrant.wire.v1.Snapshot.node_keys:type_name -> ampgrant.wire.v1.NodeKey
+	27, // 27: ampgrant.wire.v1.Snapshot.manifest:type_name -> ampgrant.wire.v1.BackupManifest
+	28, // 28: ampgrant.wire.v1.Snapshot.clock:type_name -> ampgrant.wire.v1.ClockState
+	17, // 29: ampgrant.wire.v1.StoredDepot.config:type_name -> ampgrant.wire.v1.Depot
+	17, // 30: ampgrant.wire.v1.StoredDepot.removed_config:type_name -> ampgrant.wire.v1.Depot
+	29, // 31: ampgrant.wire.v1.StoredDepot.draining:type_name -> ampgrant.wire.v1.DrainingCharger
+	30, // 32: ampgrant.wire.v1.StoredDepot.records:type_name -> ampgrant.wire.v1.ChargerRecord
+	31, // 33: ampgrant.wire.v1.StoredDepot.readings:type_name -> ampgrant.wire.v1.Reading
+	32, // 34: ampgrant.wire.v1.StoredDepot.demand:type_name -> ampgrant.wire.v1.DepotDemand
 	4,  // 35: ampgrant.wire.v1.StoredClient.results:type_name -> ampgrant.wire.v1.ClientResult
-	34, // 36: ampgrant.wire.v1.ClientResult.result:type_name -> ampgrant.wire.v1.WriteResult
-	6,  // 37: ampgrant.wire.v1.StoredLostEpochs.cursors:type_name -> ampgrant.wire.v1.LostEpochCursor
-	35, // 38: ampgrant.wire.v1.StoredLostEpochs.pending:type_name -> ampgrant.wire.v1.LostEpoch
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	33, // 36: ampgrant.wire.v1.ClientResult.result:type_name -> ampgrant.wire.v1.WriteResult
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_snapshot_proto_init() }
@@ -1215,6 +1067,7 @@ func file_ampgrant_wire_v1_snapshot_proto_init() {
 	file_ampgrant_wire_v1_entry_proto_init()
 	file_ampgrant_wire_v1_facts_proto_init()
 	file_ampgrant_wire_v1_meter_proto_init()
+	file_ampgrant_wire_v1_migrate_restore_proto_init()
 	file_ampgrant_wire_v1_model_proto_init()
 	file_ampgrant_wire_v1_records_proto_init()
 	file_ampgrant_wire_v1_restore_proto_init()
@@ -1227,7 +1080,7 @@ func file_ampgrant_wire_v1_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_snapshot_proto_rawDesc), len(file_ampgrant_wire_v1_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

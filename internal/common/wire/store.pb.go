@@ -432,7 +432,7 @@ type Write_RevokeTokenId struct {
 }
 
 type Write_ConfirmRecovery struct {
-	// Attests that topology, safety rules and tokens are current after a restore.
+	// Attests that the topology, the rules and the running nodes are current after a restore.
 	ConfirmRecovery bool `protobuf:"varint,30,opt,name=confirm_recovery,json=confirmRecovery,proto3,oneof"`
 }
 
@@ -2657,25 +2657,20 @@ func (x *DepotEntry) GetIsHeld() bool {
 // Recovery is a restore or override that no admin has confirmed yet.
 type Recovery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The token that the restore created. No other may confirm.
+	// The token that the restore created. No other may confirm. If it is empty, any admin may, and no token is restricted.
 	TokenId string `protobuf:"bytes,1,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
-	// The tokens that were created since.
+	// The tokens that were created or enabled since.
 	LaterTokenIds []string `protobuf:"bytes,2,rep,name=later_token_ids,json=laterTokenIds,proto3" json:"later_token_ids,omitempty"`
 	// The last change that the recovered state has, and the state's clock then.
 	RecoveredRevision   uint64 `protobuf:"varint,3,opt,name=recovered_revision,json=recoveredRevision,proto3" json:"recovered_revision,omitempty"`
 	RecoveredUnixMicros int64  `protobuf:"varint,4,opt,name=recovered_unix_micros,json=recoveredUnixMicros,proto3" json:"recovered_unix_micros,omitempty"`
 	// The first revision after the latest restore or override.
 	GenerationRevision uint64 `protobuf:"varint,5,opt,name=generation_revision,json=generationRevision,proto3" json:"generation_revision,omitempty"`
-	// The state has every revocation up to this revision.
-	RevocationRevision uint64 `protobuf:"varint,6,opt,name=revocation_revision,json=revocationRevision,proto3" json:"revocation_revision,omitempty"`
-	// In a Directory only: the depots of which no controller has reported a LostEpoch.
-	UnreportedDepotIds []string `protobuf:"bytes,7,rep,name=unreported_depot_ids,json=unreportedDepotIds,proto3" json:"unreported_depot_ids,omitempty"`
-	// The recovered tokens that a node has reported as revoked.
-	RevokedTokenIds []string `protobuf:"bytes,8,rep,name=revoked_token_ids,json=revokedTokenIds,proto3" json:"revoked_token_ids,omitempty"`
-	// As revocation_revision, for Revocations.unconfirmed_revision.
-	UnconfirmedRevocationRevision uint64 `protobuf:"varint,40,opt,name=unconfirmed_revocation_revision,json=unconfirmedRevocationRevision,proto3" json:"unconfirmed_revocation_revision,omitempty"`
-	// The keys that were revoked after recovered_revision, and still are.
-	LaterKeyIds [][]byte `protobuf:"bytes,41,rep,name=later_key_ids,json=laterKeyIds,proto3" json:"later_key_ids,omitempty"`
+	// These four are of version 4 only, and track the merging of Revocations.
+	RevocationRevision            uint64   `protobuf:"varint,6,opt,name=revocation_revision,json=revocationRevision,proto3" json:"revocation_revision,omitempty"`
+	RevokedTokenIds               []string `protobuf:"bytes,8,rep,name=revoked_token_ids,json=revokedTokenIds,proto3" json:"revoked_token_ids,omitempty"`
+	UnconfirmedRevocationRevision uint64   `protobuf:"varint,40,opt,name=unconfirmed_revocation_revision,json=unconfirmedRevocationRevision,proto3" json:"unconfirmed_revocation_revision,omitempty"`
+	LaterKeyIds                   [][]byte `protobuf:"bytes,41,rep,name=later_key_ids,json=laterKeyIds,proto3" json:"later_key_ids,omitempty"`
 	// A client's write or a controller's command has been applied. Since version 4.
 	IsUsed bool `protobuf:"varint,20,opt,name=is_used,json=isUsed,proto3" json:"is_used,omitempty"`
 	// Nothing proves that the recovered state has every acknowledged write. Since version 5.
@@ -2756,13 +2751,6 @@ func (x *Recovery) GetRevocationRevision() uint64 {
 	return 0
 }
 
-func (x *Recovery) GetUnreportedDepotIds() []string {
-	if x != nil {
-		return x.UnreportedDepotIds
-	}
-	return nil
-}
-
 func (x *Recovery) GetRevokedTokenIds() []string {
 	if x != nil {
 		return x.RevokedTokenIds
@@ -2796,86 +2784,6 @@ func (x *Recovery) GetMayLackWrites() bool {
 		return x.MayLackWrites
 	}
 	return false
-}
-
-// Revocations lists the credentials that were revoked at a revision.
-type Revocations struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Revision uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
-	// In byte order.
-	KeyIds [][]byte `protobuf:"bytes,2,rep,name=key_ids,json=keyIds,proto3" json:"key_ids,omitempty"`
-	// Those of the latest revoked tokens, oldest first.
-	TokenFingerprints []uint64 `protobuf:"fixed64,3,rep,packed,name=token_fingerprints,json=tokenFingerprints,proto3" json:"token_fingerprints,omitempty"`
-	// In a NodeReport: the keys revoked during the unconfirmed restores that have ended since revision, and the latest revision of those.
-	UnconfirmedKeyIds   [][]byte `protobuf:"bytes,4,rep,name=unconfirmed_key_ids,json=unconfirmedKeyIds,proto3" json:"unconfirmed_key_ids,omitempty"`
-	UnconfirmedRevision uint64   `protobuf:"varint,5,opt,name=unconfirmed_revision,json=unconfirmedRevision,proto3" json:"unconfirmed_revision,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
-}
-
-func (x *Revocations) Reset() {
-	*x = Revocations{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[26]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Revocations) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Revocations) ProtoMessage() {}
-
-func (x *Revocations) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[26]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
-func (*Revocations) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{26}
-}
-
-func (x *Revocations) GetRevision() uint64 {
-	if x != nil {
-		return x.Revision
-	}
-	return 0
-}
-
-func (x *Revocations) GetKeyIds() [][]byte {
-	if x != nil {
-		return x.KeyIds
-	}
-	return nil
-}
-
-func (x *Revocations) GetTokenFingerprints() []uint64 {
-	if x != nil {
-		return x.TokenFingerprints
-	}
-	return nil
-}
-
-func (x *Revocations) GetUnconfirmedKeyIds() [][]byte {
-	if x != nil {
-		return x.UnconfirmedKeyIds
-	}
-	return nil
-}
-
-func (x *Revocations) GetUnconfirmedRevision() uint64 {
-	if x != nil {
-		return x.UnconfirmedRevision
-	}
-	return 0
 }
 
 var File_ampgrant_wire_v1_store_proto protoreflect.FileDescriptor
@@ -3125,26 +3033,19 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\ais_held\x18\x8c\x01 \x01(\bR\x06isHeld\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9e\x04\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf2\x03\n" +
 	"\bRecovery\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12&\n" +
 	"\x0flater_token_ids\x18\x02 \x03(\tR\rlaterTokenIds\x12-\n" +
 	"\x12recovered_revision\x18\x03 \x01(\x04R\x11recoveredRevision\x122\n" +
 	"\x15recovered_unix_micros\x18\x04 \x01(\x03R\x13recoveredUnixMicros\x12/\n" +
 	"\x13generation_revision\x18\x05 \x01(\x04R\x12generationRevision\x12/\n" +
-	"\x13revocation_revision\x18\x06 \x01(\x04R\x12revocationRevision\x120\n" +
-	"\x14unreported_depot_ids\x18\a \x03(\tR\x12unreportedDepotIds\x12*\n" +
+	"\x13revocation_revision\x18\x06 \x01(\x04R\x12revocationRevision\x12*\n" +
 	"\x11revoked_token_ids\x18\b \x03(\tR\x0frevokedTokenIds\x12F\n" +
 	"\x1funconfirmed_revocation_revision\x18( \x01(\x04R\x1dunconfirmedRevocationRevision\x12\"\n" +
 	"\rlater_key_ids\x18) \x03(\fR\vlaterKeyIds\x12\x17\n" +
 	"\ais_used\x18\x14 \x01(\bR\x06isUsed\x12'\n" +
-	"\x0fmay_lack_writes\x18\x8c\x01 \x01(\bR\rmayLackWrites\"\xd4\x01\n" +
-	"\vRevocations\x12\x1a\n" +
-	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x17\n" +
-	"\akey_ids\x18\x02 \x03(\fR\x06keyIds\x12-\n" +
-	"\x12token_fingerprints\x18\x03 \x03(\x06R\x11tokenFingerprints\x12.\n" +
-	"\x13unconfirmed_key_ids\x18\x04 \x03(\fR\x11unconfirmedKeyIds\x121\n" +
-	"\x14unconfirmed_revision\x18\x05 \x01(\x04R\x13unconfirmedRevision*L\n" +
+	"\x0fmay_lack_writes\x18\x8c\x01 \x01(\bR\rmayLackWritesJ\x04\b\a\x10\b*L\n" +
 	"\bPriority\x12\x15\n" +
 	"\x11PRIORITY_OPERATOR\x10\x00\x12\x13\n" +
 	"\x0fPRIORITY_SAFETY\x10\x01\x12\x14\n" +
@@ -3163,7 +3064,7 @@ func file_ampgrant_wire_v1_store_proto_rawDescGZIP() []byte {
 }
 
 var file_ampgrant_wire_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ampgrant_wire_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_ampgrant_wire_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_ampgrant_wire_v1_store_proto_goTypes = []any{
 	(Priority)(0),            // 0: ampgrant.wire.v1.Priority
 	(Refusal_Code)(0),        // 1: ampgrant.wire.v1.Refusal.Code
@@ -3193,50 +3094,49 @@ var file_ampgrant_wire_v1_store_proto_goTypes = []any{
 	(*ControllerEntry)(nil),  // 25: ampgrant.wire.v1.ControllerEntry
 	(*DepotEntry)(nil),       // 26: ampgrant.wire.v1.DepotEntry
 	(*Recovery)(nil),         // 27: ampgrant.wire.v1.Recovery
-	(*Revocations)(nil),      // 28: ampgrant.wire.v1.Revocations
-	nil,                      // 29: ampgrant.wire.v1.Token.LabelsEntry
-	nil,                      // 30: ampgrant.wire.v1.DepotEntry.LabelsEntry
-	(*Reading)(nil),          // 31: ampgrant.wire.v1.Reading
-	(*IdSelection)(nil),      // 32: ampgrant.wire.v1.IdSelection
-	(*Rule)(nil),             // 33: ampgrant.wire.v1.Rule
-	(*Depot)(nil),            // 34: ampgrant.wire.v1.Depot
-	(*DepotPreview)(nil),     // 35: ampgrant.wire.v1.DepotPreview
-	(*WideRuleUpdate)(nil),   // 36: ampgrant.wire.v1.WideRuleUpdate
-	(*DemandPreview)(nil),    // 37: ampgrant.wire.v1.DemandPreview
-	(*CapHistoryFilter)(nil), // 38: ampgrant.wire.v1.CapHistoryFilter
-	(*ShortfallFilter)(nil),  // 39: ampgrant.wire.v1.ShortfallFilter
-	(*CapHistoryResult)(nil), // 40: ampgrant.wire.v1.CapHistoryResult
-	(*DepotShortfalls)(nil),  // 41: ampgrant.wire.v1.DepotShortfalls
-	(*TotalStatus)(nil),      // 42: ampgrant.wire.v1.TotalStatus
-	(*RecoveryReview)(nil),   // 43: ampgrant.wire.v1.RecoveryReview
+	nil,                      // 28: ampgrant.wire.v1.Token.LabelsEntry
+	nil,                      // 29: ampgrant.wire.v1.DepotEntry.LabelsEntry
+	(*Reading)(nil),          // 30: ampgrant.wire.v1.Reading
+	(*IdSelection)(nil),      // 31: ampgrant.wire.v1.IdSelection
+	(*Rule)(nil),             // 32: ampgrant.wire.v1.Rule
+	(*Depot)(nil),            // 33: ampgrant.wire.v1.Depot
+	(*DepotPreview)(nil),     // 34: ampgrant.wire.v1.DepotPreview
+	(*WideRuleUpdate)(nil),   // 35: ampgrant.wire.v1.WideRuleUpdate
+	(*DemandPreview)(nil),    // 36: ampgrant.wire.v1.DemandPreview
+	(*CapHistoryFilter)(nil), // 37: ampgrant.wire.v1.CapHistoryFilter
+	(*ShortfallFilter)(nil),  // 38: ampgrant.wire.v1.ShortfallFilter
+	(*CapHistoryResult)(nil), // 39: ampgrant.wire.v1.CapHistoryResult
+	(*DepotShortfalls)(nil),  // 40: ampgrant.wire.v1.DepotShortfalls
+	(*TotalStatus)(nil),      // 41: ampgrant.wire.v1.TotalStatus
+	(*RecoveryReview)(nil),   // 42: ampgrant.wire.v1.RecoveryReview
 }
 var file_ampgrant_wire_v1_store_proto_depIdxs = []int32{
 	3,  // 0: ampgrant.wire.v1.Write.rules:type_name -> ampgrant.wire.v1.RuleBatch
 	7,  // 1: ampgrant.wire.v1.Write.topology:type_name -> ampgrant.wire.v1.TopologyChange
 	8,  // 2: ampgrant.wire.v1.Write.create_token:type_name -> ampgrant.wire.v1.Token
-	31, // 3: ampgrant.wire.v1.Write.reading:type_name -> ampgrant.wire.v1.Reading
-	32, // 4: ampgrant.wire.v1.Write.enable_tokens:type_name -> ampgrant.wire.v1.IdSelection
-	32, // 5: ampgrant.wire.v1.Write.attest_depots:type_name -> ampgrant.wire.v1.IdSelection
+	30, // 3: ampgrant.wire.v1.Write.reading:type_name -> ampgrant.wire.v1.Reading
+	31, // 4: ampgrant.wire.v1.Write.enable_tokens:type_name -> ampgrant.wire.v1.IdSelection
+	31, // 5: ampgrant.wire.v1.Write.attest_depots:type_name -> ampgrant.wire.v1.IdSelection
 	0,  // 6: ampgrant.wire.v1.Write.priority:type_name -> ampgrant.wire.v1.Priority
 	4,  // 7: ampgrant.wire.v1.RuleBatch.operations:type_name -> ampgrant.wire.v1.RuleOperation
-	33, // 8: ampgrant.wire.v1.RuleOperation.rule:type_name -> ampgrant.wire.v1.Rule
+	32, // 8: ampgrant.wire.v1.RuleOperation.rule:type_name -> ampgrant.wire.v1.Rule
 	5,  // 9: ampgrant.wire.v1.RuleOperation.precondition:type_name -> ampgrant.wire.v1.Precondition
 	6,  // 10: ampgrant.wire.v1.Precondition.if_match:type_name -> ampgrant.wire.v1.VersionSet
 	6,  // 11: ampgrant.wire.v1.Precondition.if_none_match:type_name -> ampgrant.wire.v1.VersionSet
-	34, // 12: ampgrant.wire.v1.TopologyChange.put_depots:type_name -> ampgrant.wire.v1.Depot
+	33, // 12: ampgrant.wire.v1.TopologyChange.put_depots:type_name -> ampgrant.wire.v1.Depot
 	5,  // 13: ampgrant.wire.v1.TopologyChange.precondition:type_name -> ampgrant.wire.v1.Precondition
-	29, // 14: ampgrant.wire.v1.Token.labels:type_name -> ampgrant.wire.v1.Token.LabelsEntry
+	28, // 14: ampgrant.wire.v1.Token.labels:type_name -> ampgrant.wire.v1.Token.LabelsEntry
 	14, // 15: ampgrant.wire.v1.WriteResult.refusal:type_name -> ampgrant.wire.v1.Refusal
 	11, // 16: ampgrant.wire.v1.WriteResult.preview:type_name -> ampgrant.wire.v1.Preview
 	11, // 17: ampgrant.wire.v1.WriteResult.immediate_preview:type_name -> ampgrant.wire.v1.Preview
 	13, // 18: ampgrant.wire.v1.WriteResult.schedule_edits:type_name -> ampgrant.wire.v1.ScheduleEdit
-	35, // 19: ampgrant.wire.v1.Preview.depots:type_name -> ampgrant.wire.v1.DepotPreview
-	36, // 20: ampgrant.wire.v1.Preview.wide:type_name -> ampgrant.wire.v1.WideRuleUpdate
+	34, // 19: ampgrant.wire.v1.Preview.depots:type_name -> ampgrant.wire.v1.DepotPreview
+	35, // 20: ampgrant.wire.v1.Preview.wide:type_name -> ampgrant.wire.v1.WideRuleUpdate
 	12, // 21: ampgrant.wire.v1.Preview.budget_query:type_name -> ampgrant.wire.v1.BudgetQuery
-	33, // 22: ampgrant.wire.v1.BudgetQuery.put_totals:type_name -> ampgrant.wire.v1.Rule
-	37, // 23: ampgrant.wire.v1.BudgetQuery.demands:type_name -> ampgrant.wire.v1.DemandPreview
-	33, // 24: ampgrant.wire.v1.ScheduleEdit.old_rule:type_name -> ampgrant.wire.v1.Rule
-	33, // 25: ampgrant.wire.v1.ScheduleEdit.new_rule:type_name -> ampgrant.wire.v1.Rule
+	32, // 22: ampgrant.wire.v1.BudgetQuery.put_totals:type_name -> ampgrant.wire.v1.Rule
+	36, // 23: ampgrant.wire.v1.BudgetQuery.demands:type_name -> ampgrant.wire.v1.DemandPreview
+	32, // 24: ampgrant.wire.v1.ScheduleEdit.old_rule:type_name -> ampgrant.wire.v1.Rule
+	32, // 25: ampgrant.wire.v1.ScheduleEdit.new_rule:type_name -> ampgrant.wire.v1.Rule
 	1,  // 26: ampgrant.wire.v1.Refusal.code:type_name -> ampgrant.wire.v1.Refusal.Code
 	16, // 27: ampgrant.wire.v1.Read.rules:type_name -> ampgrant.wire.v1.RuleFilter
 	17, // 28: ampgrant.wire.v1.Read.topology:type_name -> ampgrant.wire.v1.TopologyFilter
@@ -3244,29 +3144,29 @@ var file_ampgrant_wire_v1_store_proto_depIdxs = []int32{
 	2,  // 30: ampgrant.wire.v1.Read.dry_run:type_name -> ampgrant.wire.v1.Write
 	12, // 31: ampgrant.wire.v1.Read.budgets:type_name -> ampgrant.wire.v1.BudgetQuery
 	18, // 32: ampgrant.wire.v1.Read.devices:type_name -> ampgrant.wire.v1.DeviceFilter
-	38, // 33: ampgrant.wire.v1.Read.cap_history:type_name -> ampgrant.wire.v1.CapHistoryFilter
-	39, // 34: ampgrant.wire.v1.Read.shortfalls:type_name -> ampgrant.wire.v1.ShortfallFilter
+	37, // 33: ampgrant.wire.v1.Read.cap_history:type_name -> ampgrant.wire.v1.CapHistoryFilter
+	38, // 34: ampgrant.wire.v1.Read.shortfalls:type_name -> ampgrant.wire.v1.ShortfallFilter
 	14, // 35: ampgrant.wire.v1.ReadResult.refusal:type_name -> ampgrant.wire.v1.Refusal
-	33, // 36: ampgrant.wire.v1.ReadResult.rules:type_name -> ampgrant.wire.v1.Rule
-	34, // 37: ampgrant.wire.v1.ReadResult.depots:type_name -> ampgrant.wire.v1.Depot
+	32, // 36: ampgrant.wire.v1.ReadResult.rules:type_name -> ampgrant.wire.v1.Rule
+	33, // 37: ampgrant.wire.v1.ReadResult.depots:type_name -> ampgrant.wire.v1.Depot
 	22, // 38: ampgrant.wire.v1.ReadResult.audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
 	10, // 39: ampgrant.wire.v1.ReadResult.dry_run_result:type_name -> ampgrant.wire.v1.WriteResult
-	35, // 40: ampgrant.wire.v1.ReadResult.budget_previews:type_name -> ampgrant.wire.v1.DepotPreview
+	34, // 40: ampgrant.wire.v1.ReadResult.budget_previews:type_name -> ampgrant.wire.v1.DepotPreview
 	23, // 41: ampgrant.wire.v1.ReadResult.audit_gaps:type_name -> ampgrant.wire.v1.AuditGap
 	19, // 42: ampgrant.wire.v1.ReadResult.devices:type_name -> ampgrant.wire.v1.DeviceBinding
-	40, // 43: ampgrant.wire.v1.ReadResult.cap_history:type_name -> ampgrant.wire.v1.CapHistoryResult
-	41, // 44: ampgrant.wire.v1.ReadResult.shortfalls:type_name -> ampgrant.wire.v1.DepotShortfalls
-	42, // 45: ampgrant.wire.v1.ReadResult.total:type_name -> ampgrant.wire.v1.TotalStatus
-	43, // 46: ampgrant.wire.v1.ReadResult.recovery:type_name -> ampgrant.wire.v1.RecoveryReview
-	33, // 47: ampgrant.wire.v1.AuditEntry.rule:type_name -> ampgrant.wire.v1.Rule
-	33, // 48: ampgrant.wire.v1.AuditEntry.previous_rule:type_name -> ampgrant.wire.v1.Rule
-	34, // 49: ampgrant.wire.v1.AuditEntry.depot:type_name -> ampgrant.wire.v1.Depot
-	34, // 50: ampgrant.wire.v1.AuditEntry.previous_depot:type_name -> ampgrant.wire.v1.Depot
+	39, // 43: ampgrant.wire.v1.ReadResult.cap_history:type_name -> ampgrant.wire.v1.CapHistoryResult
+	40, // 44: ampgrant.wire.v1.ReadResult.shortfalls:type_name -> ampgrant.wire.v1.DepotShortfalls
+	41, // 45: ampgrant.wire.v1.ReadResult.total:type_name -> ampgrant.wire.v1.TotalStatus
+	42, // 46: ampgrant.wire.v1.ReadResult.recovery:type_name -> ampgrant.wire.v1.RecoveryReview
+	32, // 47: ampgrant.wire.v1.AuditEntry.rule:type_name -> ampgrant.wire.v1.Rule
+	32, // 48: ampgrant.wire.v1.AuditEntry.previous_rule:type_name -> ampgrant.wire.v1.Rule
+	33, // 49: ampgrant.wire.v1.AuditEntry.depot:type_name -> ampgrant.wire.v1.Depot
+	33, // 50: ampgrant.wire.v1.AuditEntry.previous_depot:type_name -> ampgrant.wire.v1.Depot
 	25, // 51: ampgrant.wire.v1.Directory.controllers:type_name -> ampgrant.wire.v1.ControllerEntry
 	26, // 52: ampgrant.wire.v1.Directory.depots:type_name -> ampgrant.wire.v1.DepotEntry
 	8,  // 53: ampgrant.wire.v1.Directory.tokens:type_name -> ampgrant.wire.v1.Token
 	27, // 54: ampgrant.wire.v1.Directory.recovery:type_name -> ampgrant.wire.v1.Recovery
-	30, // 55: ampgrant.wire.v1.DepotEntry.labels:type_name -> ampgrant.wire.v1.DepotEntry.LabelsEntry
+	29, // 55: ampgrant.wire.v1.DepotEntry.labels:type_name -> ampgrant.wire.v1.DepotEntry.LabelsEntry
 	56, // [56:56] is the sub-list for method output_type
 	56, // [56:56] is the sub-list for method input_type
 	56, // [56:56] is the sub-list for extension type_name
@@ -3322,7 +3222,7 @@ func file_ampgrant_wire_v1_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_store_proto_rawDesc), len(file_ampgrant_wire_v1_store_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   29,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -75,14 +75,6 @@ type MemberStatus struct {
 	Generation     *Generation   `protobuf:"bytes,7,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The revoked keys at generation.revision.
 	RevokedKeyIds [][]byte `protobuf:"bytes,8,rep,name=revoked_key_ids,json=revokedKeyIds,proto3" json:"revoked_key_ids,omitempty"`
-	// These three are not sent to gateways. The first two complete revoked_key_ids to a Revocations.
-	RevocationRevision       uint64   `protobuf:"varint,70,opt,name=revocation_revision,json=revocationRevision,proto3" json:"revocation_revision,omitempty"`
-	RevokedTokenFingerprints []uint64 `protobuf:"fixed64,71,rep,packed,name=revoked_token_fingerprints,json=revokedTokenFingerprints,proto3" json:"revoked_token_fingerprints,omitempty"`
-	// As in a SessionUpdate.
-	UnconfirmedGenerationRevision uint64 `protobuf:"varint,72,opt,name=unconfirmed_generation_revision,json=unconfirmedGenerationRevision,proto3" json:"unconfirmed_generation_revision,omitempty"`
-	// As in a Recovery. They are not sent to gateways either.
-	RecoveredRevision uint64   `protobuf:"varint,73,opt,name=recovered_revision,json=recoveredRevision,proto3" json:"recovered_revision,omitempty"`
-	LaterKeyIds       [][]byte `protobuf:"bytes,74,rep,name=later_key_ids,json=laterKeyIds,proto3" json:"later_key_ids,omitempty"`
 	// Replaces generation while the cluster's recovery is unused; see Recovery.is_used.
 	UnusedGeneration *Generation         `protobuf:"bytes,9,opt,name=unused_generation,json=unusedGeneration,proto3" json:"unused_generation,omitempty"`
 	Records          *RecordMemberStatus `protobuf:"bytes,90,opt,name=records,proto3" json:"records,omitempty"`
@@ -176,41 +168,6 @@ func (x *MemberStatus) GetRevokedKeyIds() [][]byte {
 	return nil
 }
 
-func (x *MemberStatus) GetRevocationRevision() uint64 {
-	if x != nil {
-		return x.RevocationRevision
-	}
-	return 0
-}
-
-func (x *MemberStatus) GetRevokedTokenFingerprints() []uint64 {
-	if x != nil {
-		return x.RevokedTokenFingerprints
-	}
-	return nil
-}
-
-func (x *MemberStatus) GetUnconfirmedGenerationRevision() uint64 {
-	if x != nil {
-		return x.UnconfirmedGenerationRevision
-	}
-	return 0
-}
-
-func (x *MemberStatus) GetRecoveredRevision() uint64 {
-	if x != nil {
-		return x.RecoveredRevision
-	}
-	return 0
-}
-
-func (x *MemberStatus) GetLaterKeyIds() [][]byte {
-	if x != nil {
-		return x.LaterKeyIds
-	}
-	return nil
-}
-
 func (x *MemberStatus) GetUnusedGeneration() *Generation {
 	if x != nil {
 		return x.UnusedGeneration
@@ -292,8 +249,6 @@ type NodeReport struct {
 	IsMemberSilent bool `protobuf:"varint,20,opt,name=is_member_silent,json=isMemberSilent,proto3" json:"is_member_silent,omitempty"`
 	// The latest generation that the node has seen.
 	Generation *Generation `protobuf:"bytes,21,opt,name=generation,proto3" json:"generation,omitempty"`
-	// Sent to the leader of an unconfirmed restore: the last that the node saw before that restore.
-	LostRevocations *Revocations `protobuf:"bytes,70,opt,name=lost_revocations,json=lostRevocations,proto3" json:"lost_revocations,omitempty"`
 	// The member's unused recovery, if the node has seen an earlier cluster lead since that started.
 	AbandonedClusterId string `protobuf:"bytes,22,opt,name=abandoned_cluster_id,json=abandonedClusterId,proto3" json:"abandoned_cluster_id,omitempty"`
 	// The node's wall clock.
@@ -356,13 +311,6 @@ func (x *NodeReport) GetIsMemberSilent() bool {
 func (x *NodeReport) GetGeneration() *Generation {
 	if x != nil {
 		return x.Generation
-	}
-	return nil
-}
-
-func (x *NodeReport) GetLostRevocations() *Revocations {
-	if x != nil {
-		return x.LostRevocations
 	}
 	return nil
 }
@@ -1566,7 +1514,7 @@ var File_ampgrant_wire_v1_store_service_proto protoreflect.FileDescriptor
 const file_ampgrant_wire_v1_store_service_proto_rawDesc = "" +
 	"\n" +
 	"$ampgrant/wire/v1/store_service.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/archive.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1campgrant/wire/v1/store.proto\"\x14\n" +
-	"\x12WatchMemberRequest\"\xfe\x05\n" +
+	"\x12WatchMemberRequest\"\xf4\x03\n" +
 	"\fMemberStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vleader_term\x18\x02 \x01(\x04R\n" +
@@ -1578,19 +1526,14 @@ const file_ampgrant_wire_v1_store_service_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\a \x01(\v2\x1c.ampgrant.wire.v1.GenerationR\n" +
 	"generation\x12&\n" +
-	"\x0frevoked_key_ids\x18\b \x03(\fR\rrevokedKeyIds\x12/\n" +
-	"\x13revocation_revision\x18F \x01(\x04R\x12revocationRevision\x12<\n" +
-	"\x1arevoked_token_fingerprints\x18G \x03(\x06R\x18revokedTokenFingerprints\x12F\n" +
-	"\x1funconfirmed_generation_revision\x18H \x01(\x04R\x1dunconfirmedGenerationRevision\x12-\n" +
-	"\x12recovered_revision\x18I \x01(\x04R\x11recoveredRevision\x12\"\n" +
-	"\rlater_key_ids\x18J \x03(\fR\vlaterKeyIds\x12I\n" +
+	"\x0frevoked_key_ids\x18\b \x03(\fR\rrevokedKeyIds\x12I\n" +
 	"\x11unused_generation\x18\t \x01(\v2\x1c.ampgrant.wire.v1.GenerationR\x10unusedGeneration\x12>\n" +
 	"\arecords\x18Z \x01(\v2$.ampgrant.wire.v1.RecordMemberStatusR\arecords\"G\n" +
 	"\n" +
 	"Generation\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision\"\xda\x02\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"\x90\x02\n" +
 	"\n" +
 	"NodeReport\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12-\n" +
@@ -1598,8 +1541,7 @@ const file_ampgrant_wire_v1_store_service_proto_rawDesc = "" +
 	"\x10is_member_silent\x18\x14 \x01(\bR\x0eisMemberSilent\x12<\n" +
 	"\n" +
 	"generation\x18\x15 \x01(\v2\x1c.ampgrant.wire.v1.GenerationR\n" +
-	"generation\x12H\n" +
-	"\x10lost_revocations\x18F \x01(\v2\x1d.ampgrant.wire.v1.RevocationsR\x0flostRevocations\x120\n" +
+	"generation\x120\n" +
 	"\x14abandoned_cluster_id\x18\x16 \x01(\tR\x12abandonedClusterId\x12\x1f\n" +
 	"\vunix_micros\x18n \x01(\x03R\n" +
 	"unixMicros\"\x14\n" +
@@ -1717,14 +1659,13 @@ var file_ampgrant_wire_v1_store_service_proto_goTypes = []any{
 	(*GetClockRequest)(nil),       // 25: ampgrant.wire.v1.GetClockRequest
 	(*CorrectClockRequest)(nil),   // 26: ampgrant.wire.v1.CorrectClockRequest
 	(*RecordMemberStatus)(nil),    // 27: ampgrant.wire.v1.RecordMemberStatus
-	(*Revocations)(nil),           // 28: ampgrant.wire.v1.Revocations
-	(*Caller)(nil),                // 29: ampgrant.wire.v1.Caller
-	(*Directory)(nil),             // 30: ampgrant.wire.v1.Directory
-	(*Token)(nil),                 // 31: ampgrant.wire.v1.Token
-	(*Write)(nil),                 // 32: ampgrant.wire.v1.Write
-	(*WriteResult)(nil),           // 33: ampgrant.wire.v1.WriteResult
-	(*LogCursor)(nil),             // 34: ampgrant.wire.v1.LogCursor
-	(ClockSource)(0),              // 35: ampgrant.wire.v1.ClockSource
+	(*Caller)(nil),                // 28: ampgrant.wire.v1.Caller
+	(*Directory)(nil),             // 29: ampgrant.wire.v1.Directory
+	(*Token)(nil),                 // 30: ampgrant.wire.v1.Token
+	(*Write)(nil),                 // 31: ampgrant.wire.v1.Write
+	(*WriteResult)(nil),           // 32: ampgrant.wire.v1.WriteResult
+	(*LogCursor)(nil),             // 33: ampgrant.wire.v1.LogCursor
+	(ClockSource)(0),              // 34: ampgrant.wire.v1.ClockSource
 }
 var file_ampgrant_wire_v1_store_service_proto_depIdxs = []int32{
 	9,  // 0: ampgrant.wire.v1.MemberStatus.members:type_name -> ampgrant.wire.v1.Member
@@ -1733,28 +1674,27 @@ var file_ampgrant_wire_v1_store_service_proto_depIdxs = []int32{
 	2,  // 3: ampgrant.wire.v1.MemberStatus.unused_generation:type_name -> ampgrant.wire.v1.Generation
 	27, // 4: ampgrant.wire.v1.MemberStatus.records:type_name -> ampgrant.wire.v1.RecordMemberStatus
 	2,  // 5: ampgrant.wire.v1.NodeReport.generation:type_name -> ampgrant.wire.v1.Generation
-	28, // 6: ampgrant.wire.v1.NodeReport.lost_revocations:type_name -> ampgrant.wire.v1.Revocations
-	29, // 7: ampgrant.wire.v1.ForgetNodeRequest.caller:type_name -> ampgrant.wire.v1.Caller
-	27, // 8: ampgrant.wire.v1.Member.records:type_name -> ampgrant.wire.v1.RecordMemberStatus
-	30, // 9: ampgrant.wire.v1.DirectoryUpdate.directory:type_name -> ampgrant.wire.v1.Directory
-	31, // 10: ampgrant.wire.v1.DirectoryUpdate.put_tokens:type_name -> ampgrant.wire.v1.Token
-	13, // 11: ampgrant.wire.v1.WriteRequests.requests:type_name -> ampgrant.wire.v1.WriteRequest
-	32, // 12: ampgrant.wire.v1.WriteRequest.write:type_name -> ampgrant.wire.v1.Write
-	15, // 13: ampgrant.wire.v1.WriteReplies.replies:type_name -> ampgrant.wire.v1.WriteReply
-	33, // 14: ampgrant.wire.v1.WriteReply.result:type_name -> ampgrant.wire.v1.WriteResult
-	9,  // 15: ampgrant.wire.v1.ListMembersResponse.members:type_name -> ampgrant.wire.v1.Member
-	29, // 16: ampgrant.wire.v1.AddMemberRequest.caller:type_name -> ampgrant.wire.v1.Caller
-	29, // 17: ampgrant.wire.v1.RemoveMemberRequest.caller:type_name -> ampgrant.wire.v1.Caller
-	29, // 18: ampgrant.wire.v1.BackupRequest.caller:type_name -> ampgrant.wire.v1.Caller
-	29, // 19: ampgrant.wire.v1.ReadLogRequest.caller:type_name -> ampgrant.wire.v1.Caller
-	34, // 20: ampgrant.wire.v1.ReadLogRequest.cursor:type_name -> ampgrant.wire.v1.LogCursor
-	35, // 21: ampgrant.wire.v1.CorrectClockRequest.source:type_name -> ampgrant.wire.v1.ClockSource
-	29, // 22: ampgrant.wire.v1.CorrectClockRequest.caller:type_name -> ampgrant.wire.v1.Caller
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	28, // 6: ampgrant.wire.v1.ForgetNodeRequest.caller:type_name -> ampgrant.wire.v1.Caller
+	27, // 7: ampgrant.wire.v1.Member.records:type_name -> ampgrant.wire.v1.RecordMemberStatus
+	29, // 8: ampgrant.wire.v1.DirectoryUpdate.directory:type_name -> ampgrant.wire.v1.Directory
+	30, // 9: ampgrant.wire.v1.DirectoryUpdate.put_tokens:type_name -> ampgrant.wire.v1.Token
+	13, // 10: ampgrant.wire.v1.WriteRequests.requests:type_name -> ampgrant.wire.v1.WriteRequest
+	31, // 11: ampgrant.wire.v1.WriteRequest.write:type_name -> ampgrant.wire.v1.Write
+	15, // 12: ampgrant.wire.v1.WriteReplies.replies:type_name -> ampgrant.wire.v1.WriteReply
+	32, // 13: ampgrant.wire.v1.WriteReply.result:type_name -> ampgrant.wire.v1.WriteResult
+	9,  // 14: ampgrant.wire.v1.ListMembersResponse.members:type_name -> ampgrant.wire.v1.Member
+	28, // 15: ampgrant.wire.v1.AddMemberRequest.caller:type_name -> ampgrant.wire.v1.Caller
+	28, // 16: ampgrant.wire.v1.RemoveMemberRequest.caller:type_name -> ampgrant.wire.v1.Caller
+	28, // 17: ampgrant.wire.v1.BackupRequest.caller:type_name -> ampgrant.wire.v1.Caller
+	28, // 18: ampgrant.wire.v1.ReadLogRequest.caller:type_name -> ampgrant.wire.v1.Caller
+	33, // 19: ampgrant.wire.v1.ReadLogRequest.cursor:type_name -> ampgrant.wire.v1.LogCursor
+	34, // 20: ampgrant.wire.v1.CorrectClockRequest.source:type_name -> ampgrant.wire.v1.ClockSource
+	28, // 21: ampgrant.wire.v1.CorrectClockRequest.caller:type_name -> ampgrant.wire.v1.Caller
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_store_service_proto_init() }

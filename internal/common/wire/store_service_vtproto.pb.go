@@ -5,7 +5,6 @@
 package wire
 
 import (
-	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -46,9 +45,6 @@ func (m *MemberStatus) CloneVT() *MemberStatus {
 	r.UnavailableReason = m.UnavailableReason
 	r.ClusterVersion = m.ClusterVersion
 	r.Generation = m.Generation.CloneVT()
-	r.RevocationRevision = m.RevocationRevision
-	r.UnconfirmedGenerationRevision = m.UnconfirmedGenerationRevision
-	r.RecoveredRevision = m.RecoveredRevision
 	r.UnusedGeneration = m.UnusedGeneration.CloneVT()
 	r.Records = m.Records.CloneVT()
 	if rhs := m.Members; rhs != nil {
@@ -73,20 +69,6 @@ func (m *MemberStatus) CloneVT() *MemberStatus {
 			tmpContainer[k] = tmpBytes
 		}
 		r.RevokedKeyIds = tmpContainer
-	}
-	if rhs := m.RevokedTokenFingerprints; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
-		copy(tmpContainer, rhs)
-		r.RevokedTokenFingerprints = tmpContainer
-	}
-	if rhs := m.LaterKeyIds; rhs != nil {
-		tmpContainer := make([][]byte, len(rhs))
-		for k, v := range rhs {
-			tmpBytes := make([]byte, len(v))
-			copy(tmpBytes, v)
-			tmpContainer[k] = tmpBytes
-		}
-		r.LaterKeyIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -126,7 +108,6 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.UnavailableReason = m.UnavailableReason
 	r.IsMemberSilent = m.IsMemberSilent
 	r.Generation = m.Generation.CloneVT()
-	r.LostRevocations = m.LostRevocations.CloneVT()
 	r.AbandonedClusterId = m.AbandonedClusterId
 	r.UnixMicros = m.UnixMicros
 	if len(m.unknownFields) > 0 {
@@ -665,33 +646,6 @@ func (this *MemberStatus) EqualVT(that *MemberStatus) bool {
 	if !this.UnusedGeneration.EqualVT(that.UnusedGeneration) {
 		return false
 	}
-	if this.RevocationRevision != that.RevocationRevision {
-		return false
-	}
-	if len(this.RevokedTokenFingerprints) != len(that.RevokedTokenFingerprints) {
-		return false
-	}
-	for i, vx := range this.RevokedTokenFingerprints {
-		vy := that.RevokedTokenFingerprints[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if this.UnconfirmedGenerationRevision != that.UnconfirmedGenerationRevision {
-		return false
-	}
-	if this.RecoveredRevision != that.RecoveredRevision {
-		return false
-	}
-	if len(this.LaterKeyIds) != len(that.LaterKeyIds) {
-		return false
-	}
-	for i, vx := range this.LaterKeyIds {
-		vy := that.LaterKeyIds[i]
-		if string(vx) != string(vy) {
-			return false
-		}
-	}
 	if !this.Records.EqualVT(that.Records) {
 		return false
 	}
@@ -746,9 +700,6 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 		return false
 	}
 	if this.AbandonedClusterId != that.AbandonedClusterId {
-		return false
-	}
-	if !this.LostRevocations.EqualVT(that.LostRevocations) {
 		return false
 	}
 	if this.UnixMicros != that.UnixMicros {
@@ -1395,49 +1346,6 @@ func (m *MemberStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
-	if len(m.LaterKeyIds) > 0 {
-		for iNdEx := len(m.LaterKeyIds) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.LaterKeyIds[iNdEx])
-			copy(dAtA[i:], m.LaterKeyIds[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LaterKeyIds[iNdEx])))
-			i--
-			dAtA[i] = 0x4
-			i--
-			dAtA[i] = 0xd2
-		}
-	}
-	if m.RecoveredRevision != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveredRevision))
-		i--
-		dAtA[i] = 0x4
-		i--
-		dAtA[i] = 0xc8
-	}
-	if m.UnconfirmedGenerationRevision != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnconfirmedGenerationRevision))
-		i--
-		dAtA[i] = 0x4
-		i--
-		dAtA[i] = 0xc0
-	}
-	if len(m.RevokedTokenFingerprints) > 0 {
-		for iNdEx := len(m.RevokedTokenFingerprints) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RevokedTokenFingerprints[iNdEx]))
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RevokedTokenFingerprints)*8))
-		i--
-		dAtA[i] = 0x4
-		i--
-		dAtA[i] = 0xba
-	}
-	if m.RevocationRevision != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevocationRevision))
-		i--
-		dAtA[i] = 0x4
-		i--
-		dAtA[i] = 0xb0
-	}
 	if m.UnusedGeneration != nil {
 		size, err := m.UnusedGeneration.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1599,18 +1507,6 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xf0
-	}
-	if m.LostRevocations != nil {
-		size, err := m.LostRevocations.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x4
-		i--
-		dAtA[i] = 0xb2
 	}
 	if len(m.AbandonedClusterId) > 0 {
 		i -= len(m.AbandonedClusterId)
@@ -2818,24 +2714,6 @@ func (m *MemberStatus) SizeVT() (n int) {
 		l = m.UnusedGeneration.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.RevocationRevision != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.RevocationRevision))
-	}
-	if len(m.RevokedTokenFingerprints) > 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.RevokedTokenFingerprints)*8)) + len(m.RevokedTokenFingerprints)*8
-	}
-	if m.UnconfirmedGenerationRevision != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnconfirmedGenerationRevision))
-	}
-	if m.RecoveredRevision != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveredRevision))
-	}
-	if len(m.LaterKeyIds) > 0 {
-		for _, b := range m.LaterKeyIds {
-			l = len(b)
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
 	if m.Records != nil {
 		l = m.Records.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2883,10 +2761,6 @@ func (m *NodeReport) SizeVT() (n int) {
 	}
 	l = len(m.AbandonedClusterId)
 	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.LostRevocations != nil {
-		l = m.LostRevocations.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.UnixMicros != 0 {
@@ -3644,147 +3518,6 @@ func (m *MemberStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 70:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RevocationRevision", wireType)
-			}
-			m.RevocationRevision = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RevocationRevision |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 71:
-			if wireType == 1 {
-				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.RevokedTokenFingerprints = append(m.RevokedTokenFingerprints, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.RevokedTokenFingerprints) == 0 {
-					m.RevokedTokenFingerprints = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.RevokedTokenFingerprints = append(m.RevokedTokenFingerprints, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field RevokedTokenFingerprints", wireType)
-			}
-		case 72:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedGenerationRevision", wireType)
-			}
-			m.UnconfirmedGenerationRevision = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.UnconfirmedGenerationRevision |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 73:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RecoveredRevision", wireType)
-			}
-			m.RecoveredRevision = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RecoveredRevision |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 74:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LaterKeyIds", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.LaterKeyIds = append(m.LaterKeyIds, make([]byte, postIndex-iNdEx))
-			copy(m.LaterKeyIds[len(m.LaterKeyIds)-1], dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Records", wireType)
@@ -4112,42 +3845,6 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.AbandonedClusterId = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		case 70:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LostRevocations", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.LostRevocations == nil {
-				m.LostRevocations = &Revocations{}
-			}
-			if err := m.LostRevocations.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
 			iNdEx = postIndex
 		case 110:
 			if wireType != 0 {

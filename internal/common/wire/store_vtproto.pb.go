@@ -1012,11 +1012,6 @@ func (m *Recovery) CloneVT() *Recovery {
 		copy(tmpContainer, rhs)
 		r.LaterTokenIds = tmpContainer
 	}
-	if rhs := m.UnreportedDepotIds; rhs != nil {
-		tmpContainer := make([]string, len(rhs))
-		copy(tmpContainer, rhs)
-		r.UnreportedDepotIds = tmpContainer
-	}
 	if rhs := m.RevokedTokenIds; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1039,47 +1034,6 @@ func (m *Recovery) CloneVT() *Recovery {
 }
 
 func (m *Recovery) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
-func (m *Revocations) CloneVT() *Revocations {
-	if m == nil {
-		return (*Revocations)(nil)
-	}
-	r := new(Revocations)
-	r.Revision = m.Revision
-	r.UnconfirmedRevision = m.UnconfirmedRevision
-	if rhs := m.KeyIds; rhs != nil {
-		tmpContainer := make([][]byte, len(rhs))
-		for k, v := range rhs {
-			tmpBytes := make([]byte, len(v))
-			copy(tmpBytes, v)
-			tmpContainer[k] = tmpBytes
-		}
-		r.KeyIds = tmpContainer
-	}
-	if rhs := m.TokenFingerprints; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
-		copy(tmpContainer, rhs)
-		r.TokenFingerprints = tmpContainer
-	}
-	if rhs := m.UnconfirmedKeyIds; rhs != nil {
-		tmpContainer := make([][]byte, len(rhs))
-		for k, v := range rhs {
-			tmpBytes := make([]byte, len(v))
-			copy(tmpBytes, v)
-			tmpContainer[k] = tmpBytes
-		}
-		r.UnconfirmedKeyIds = tmpContainer
-	}
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *Revocations) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -2796,15 +2750,6 @@ func (this *Recovery) EqualVT(that *Recovery) bool {
 	if this.RevocationRevision != that.RevocationRevision {
 		return false
 	}
-	if len(this.UnreportedDepotIds) != len(that.UnreportedDepotIds) {
-		return false
-	}
-	for i, vx := range this.UnreportedDepotIds {
-		vy := that.UnreportedDepotIds[i]
-		if vx != vy {
-			return false
-		}
-	}
 	if len(this.RevokedTokenIds) != len(that.RevokedTokenIds) {
 		return false
 	}
@@ -2837,55 +2782,6 @@ func (this *Recovery) EqualVT(that *Recovery) bool {
 
 func (this *Recovery) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Recovery)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
-func (this *Revocations) EqualVT(that *Revocations) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Revision != that.Revision {
-		return false
-	}
-	if len(this.KeyIds) != len(that.KeyIds) {
-		return false
-	}
-	for i, vx := range this.KeyIds {
-		vy := that.KeyIds[i]
-		if string(vx) != string(vy) {
-			return false
-		}
-	}
-	if len(this.TokenFingerprints) != len(that.TokenFingerprints) {
-		return false
-	}
-	for i, vx := range this.TokenFingerprints {
-		vy := that.TokenFingerprints[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if len(this.UnconfirmedKeyIds) != len(that.UnconfirmedKeyIds) {
-		return false
-	}
-	for i, vx := range this.UnconfirmedKeyIds {
-		vy := that.UnconfirmedKeyIds[i]
-		if string(vx) != string(vy) {
-			return false
-		}
-	}
-	if this.UnconfirmedRevision != that.UnconfirmedRevision {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *Revocations) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Revocations)
 	if !ok {
 		return false
 	}
@@ -5444,15 +5340,6 @@ func (m *Recovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x42
 		}
 	}
-	if len(m.UnreportedDepotIds) > 0 {
-		for iNdEx := len(m.UnreportedDepotIds) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.UnreportedDepotIds[iNdEx])
-			copy(dAtA[i:], m.UnreportedDepotIds[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnreportedDepotIds[iNdEx])))
-			i--
-			dAtA[i] = 0x3a
-		}
-	}
 	if m.RevocationRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevocationRevision))
 		i--
@@ -5488,76 +5375,6 @@ func (m *Recovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TokenId)))
 		i--
 		dAtA[i] = 0xa
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *Revocations) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *Revocations) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Revocations) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.UnconfirmedRevision != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnconfirmedRevision))
-		i--
-		dAtA[i] = 0x28
-	}
-	if len(m.UnconfirmedKeyIds) > 0 {
-		for iNdEx := len(m.UnconfirmedKeyIds) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.UnconfirmedKeyIds[iNdEx])
-			copy(dAtA[i:], m.UnconfirmedKeyIds[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnconfirmedKeyIds[iNdEx])))
-			i--
-			dAtA[i] = 0x22
-		}
-	}
-	if len(m.TokenFingerprints) > 0 {
-		for iNdEx := len(m.TokenFingerprints) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TokenFingerprints[iNdEx]))
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TokenFingerprints)*8))
-		i--
-		dAtA[i] = 0x1a
-	}
-	if len(m.KeyIds) > 0 {
-		for iNdEx := len(m.KeyIds) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.KeyIds[iNdEx])
-			copy(dAtA[i:], m.KeyIds[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.KeyIds[iNdEx])))
-			i--
-			dAtA[i] = 0x12
-		}
-	}
-	if m.Revision != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Revision))
-		i--
-		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -6694,12 +6511,6 @@ func (m *Recovery) SizeVT() (n int) {
 	if m.RevocationRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RevocationRevision))
 	}
-	if len(m.UnreportedDepotIds) > 0 {
-		for _, s := range m.UnreportedDepotIds {
-			l = len(s)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
 	if len(m.RevokedTokenIds) > 0 {
 		for _, s := range m.RevokedTokenIds {
 			l = len(s)
@@ -6720,37 +6531,6 @@ func (m *Recovery) SizeVT() (n int) {
 	}
 	if m.MayLackWrites {
 		n += 3
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *Revocations) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.Revision != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Revision))
-	}
-	if len(m.KeyIds) > 0 {
-		for _, b := range m.KeyIds {
-			l = len(b)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if len(m.TokenFingerprints) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.TokenFingerprints)*8)) + len(m.TokenFingerprints)*8
-	}
-	if len(m.UnconfirmedKeyIds) > 0 {
-		for _, b := range m.UnconfirmedKeyIds {
-			l = len(b)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if m.UnconfirmedRevision != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnconfirmedRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13315,38 +13095,6 @@ func (m *Recovery) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 7:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnreportedDepotIds", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.UnreportedDepotIds = append(m.UnreportedDepotIds, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
 		case 8:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RevokedTokenIds", wireType)
@@ -13470,211 +13218,6 @@ func (m *Recovery) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayLackWrites = bool(v != 0)
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *Revocations) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: Revocations: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Revocations: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Revision", wireType)
-			}
-			m.Revision = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Revision |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 2:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeyIds", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.KeyIds = append(m.KeyIds, make([]byte, postIndex-iNdEx))
-			copy(m.KeyIds[len(m.KeyIds)-1], dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		case 3:
-			if wireType == 1 {
-				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.TokenFingerprints = append(m.TokenFingerprints, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.TokenFingerprints) == 0 {
-					m.TokenFingerprints = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.TokenFingerprints = append(m.TokenFingerprints, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field TokenFingerprints", wireType)
-			}
-		case 4:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedKeyIds", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.UnconfirmedKeyIds = append(m.UnconfirmedKeyIds, make([]byte, postIndex-iNdEx))
-			copy(m.UnconfirmedKeyIds[len(m.UnconfirmedKeyIds)-1], dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedRevision", wireType)
-			}
-			m.UnconfirmedRevision = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.UnconfirmedRevision |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

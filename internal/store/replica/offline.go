@@ -42,8 +42,12 @@ func Bootstrap(dataDirectory, name, clusterID string, members map[string]string,
 	})
 }
 
-// ErrNoLog reports a data directory that is empty or corrupt.
-var ErrNoLog = errors.New("no usable log")
+var (
+	// ErrNoLog reports a data directory that is empty or corrupt.
+	ErrNoLog = errors.New("no usable log")
+	// ErrEmpty accompanies ErrNoLog for one that is empty.
+	ErrEmpty = errors.New("holds no store")
+)
 
 // StoppedNode describes a data directory.
 type StoppedNode struct {
@@ -73,7 +77,7 @@ func Replay(dataDirectory string, stateMachine StateMachine, onCommitted func())
 		case err != nil:
 			return err
 		case stored.Snapshot == nil:
-			return fmt.Errorf("%w: data directory %s holds no store", ErrNoLog, dataDirectory)
+			return fmt.Errorf("%w: data directory %s %w", ErrNoLog, dataDirectory, ErrEmpty)
 		}
 		last := stored.Snapshot.GetLast()
 		committedCount := max(stored.HardState.GetCommit(), last.GetIndex()) - last.GetIndex()
@@ -90,10 +94,7 @@ func Replay(dataDirectory string, stateMachine StateMachine, onCommitted func())
 		stopped.HasPendingMembers = slices.ContainsFunc(stored.Entries[committedCount:], func(entry *raftpb.Entry) bool {
 			return entry.GetType() == raftpb.EntryConfChange
 		})
-		stopped.End = LogEnd{last.GetTerm(), last.GetIndex()}
-		if count := len(stored.Entries); count > 0 {
-			stopped.End = LogEnd{stored.Entries[count-1].GetTerm(), stored.Entries[count-1].GetIndex()}
-		}
+		stopped.End = getLogEnd(LogEnd{last.GetTerm(), last.GetIndex()}, stored.Entries)
 		config := consensus.Config{Name: stored.Identity.GetName(), Random: newRandom(), Logger: raftLogger{slog.New(slog.DiscardHandler)}}
 		core, err := consensus.New(config, stored, nil)
 		if err != nil {
@@ -107,20 +108,21 @@ func Replay(dataDirectory string, stateMachine StateMachine, onCommitted func())
 	return stopped, err
 }
 
-// ReplayIntactPrefix is Replay up to the first damage in dataDirectory. clusterID is valid despite an error, or empty.
-func ReplayIntactPrefix(dataDirectory string, stateMachine StateMachine) (clusterID string, err error) {
+// ReplayIntactPrefix is Replay up to the first damage in dataDirectory. It sets only End, and ClusterID unless that is damaged too.
+func ReplayIntactPrefix(dataDirectory string, stateMachine StateMachine) (stopped StoppedNode, err error) {
 	if _, err := os.Stat(dataDirectory); err != nil {
-		return "", err
+		return stopped, err
 	}
 	err = withDirectory(dataDirectory, func(directory *disk.Directory) error {
-		clusterID = directory.ReadClusterID()
+		stopped.ClusterID = directory.ReadClusterID()
 		snapshotIndex, entries, err := directory.ReadIntactPrefix()
 		if err != nil {
 			return err
 		}
+		stopped.End = getLogEnd(LogEnd{Index: snapshotIndex}, entries)
 		return replayLog(directory, snapshotIndex, entries, stateMachine)
 	})
-	return clusterID, err
+	return stopped, err
 }
 
 // ReplaceCluster is Bootstrap for several data directories (by member name), which may hold

@@ -78,6 +78,7 @@ type Replica struct {
 	transfers sync.WaitGroup
 	// leadership is the last one published. It belongs to runTasks, and then to Run.
 	leadership Leadership
+	applied    appliedEnd
 
 	mutex      sync.Mutex
 	core       *consensus.Node

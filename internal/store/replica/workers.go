@@ -83,7 +83,7 @@ func (r *Replica) runTasks() error {
 		var tasks []consensus.Task
 		r.update(func() { tasks = r.core.TakeTasks() })
 		for _, task := range tasks {
-			if err := r.runTask(task); err != nil {
+			if err := r.runTrackedTask(task); err != nil {
 				return err
 			}
 			r.update(func() { r.core.FinishTask(task) })

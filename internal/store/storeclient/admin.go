@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -143,7 +144,22 @@ func (c *Client) Backup(ctx context.Context, caller *wire.Caller, output io.Writ
 	if isTransient(err) {
 		return ErrUnavailable
 	}
+	if status.Code(err) == codes.FailedPrecondition {
+		return fmt.Errorf("%w for its records: %s", ErrUnavailable, status.Convert(err).Message())
+	}
 	return cmp.Or(findCallerError(err), err)
+}
+
+// ReadLog returns the committed entries after cursor. It has the errors of Read, and *CallerError.
+func (c *Client) ReadLog(ctx context.Context, caller *wire.Caller, cursor *wire.LogCursor) (batch *wire.LogBatch, err error) {
+	err = c.callWithRetries(ctx, func(ctx context.Context, store rpc.StoreClient) (err error) {
+		batch, err = store.ReadLog(ctx, &wire.ReadLogRequest{Caller: caller, Cursor: cursor})
+		return err
+	})
+	if status.Code(err) == codes.ResourceExhausted {
+		return nil, ErrTooManyQueries
+	}
+	return batch, cmp.Or(findCallerError(err), err)
 }
 
 func receiveBackup(ctx context.Context, store rpc.StoreClient, caller *wire.Caller, output io.Writer) error {

@@ -82,7 +82,6 @@ type leaderTracker struct {
 	generation *wire.Generation
 	// revocationRevision is that of the revoked keys in force.
 	revocationRevision uint64
-	revocations        revocationMemory
 	// changed is closed and replaced when leader changes.
 	changed chan struct{}
 }
@@ -169,7 +168,6 @@ func (t *leaderTracker) setStatus(member *memberWatch, status *wire.MemberStatus
 		member.unreachableSince = time.Now()
 	}
 	member.status = status
-	t.revocations.recordStatus(status)
 	t.updateGenerationLocked(status)
 	for _, listed := range member.status.GetMembers() {
 		if err := t.addMemberLocked(listed.Address); err != nil {

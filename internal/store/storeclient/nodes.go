@@ -37,8 +37,7 @@ func (t *leaderTracker) buildReport(member *memberWatch, interval time.Duration)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return &wire.NodeReport{
-		LostRevocations: t.revocations.getLostRevocations(member.status),
-		Version:         wire.Version, Generation: t.generation, AbandonedClusterId: member.abandonedClusterID,
+		Version: wire.Version, Generation: t.generation, AbandonedClusterId: member.abandonedClusterID,
 		IsMemberSilent: member.status == nil || time.Since(member.heartbeatTime) > 2*interval,
 	}
 }

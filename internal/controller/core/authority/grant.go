@@ -64,6 +64,7 @@ func (c *Charger) ClampIncrease(amps, keptAmps unit.Amps) unit.Amps {
 	if c.config.Draining {
 		return 0
 	}
+	keptAmps = min(keptAmps, c.getRenewableAmps())
 	if amps <= keptAmps || a.isUnconfirmed {
 		return min(amps, keptAmps)
 	}
@@ -79,6 +80,20 @@ func (c *Charger) ClampIncrease(amps, keptAmps unit.Amps) unit.Amps {
 		}
 	}
 	return max(amps, keptAmps)
+}
+
+// MayLackCaps reports whether an unconfirmed restore may have lost a scheduled cap that the charger's grant secures.
+func (c *Charger) MayLackCaps() bool {
+	return c.authority.mayLackCaps
+}
+
+// getRenewableAmps returns the most that a grant may keep beyond the charger's present lease, whose end a lost cap may rely on (S15).
+func (c *Charger) getRenewableAmps() unit.Amps {
+	if !c.MayLackCaps() || c.KeepsLimit() {
+		return unit.Unlimited
+	}
+	_, fallbackAmps := c.account.GetStanding(unit.DistantPast)
+	return fallbackAmps
 }
 
 // Offer returns the terms of a grant of limitAmps, which ClampLimit has allowed, with a lease that
@@ -170,6 +185,8 @@ func (c *Charger) checkGrant(grant *ledger.Profile, anchoredAt unit.Instant) {
 		c.fail("grant of %d/%d A exceeds the ceilings of %d/%d A (S7)", grant.LimitAmps, grant.FallbackAmps, c.usable.LimitAmps, c.usable.FallbackAmps)
 	case c.KeepsLimit() && grant.FallbackAmps < grant.LimitAmps:
 		c.fail("lease of %d/%d A for a charger whose clock is not trusted (O4)", grant.LimitAmps, grant.FallbackAmps)
+	case grant.LimitAmps > c.getRenewableAmps():
+		c.fail("grant of %d A outlasts its lease, although the restore may have lost a scheduled cap (S15)", grant.LimitAmps)
 	case !c.AllowsLease(grant.LimitAmps, grant.HeldUntil):
 		c.fail("lease outlasts the stored hold by %v (S7)", grant.HeldUntil.Sub(c.usable.HeldUntil))
 	}

@@ -26,6 +26,8 @@ type native struct {
 	// fenceAnchor is that of the answer to the fence.
 	fenceAnchor    anchor
 	inheritedSteps inheritedSteps
+	// hasUnlistedSteps is set if that answer did not show the predecessor's steps.
+	hasUnlistedSteps bool
 
 	// heardJumpSum is the clock's sum of jumps at the arrival of the newest Status.
 	heardJumpSum time.Duration
@@ -95,13 +97,13 @@ func (n *native) readLimits(now unit.Instant, route Route, status *chargerpb.Sta
 	switch isFenced := a.IsFenced(); {
 	case !isFenced && hasOwnEpoch:
 		n.acceptFence(now)
-		n.inheritedSteps = readInheritedSteps(a, status)
+		n.inheritedSteps, n.hasUnlistedSteps = readInheritedSteps(a, status), status.SupportsSteps && !status.ListsSteps
 		a.RecordReportedShare(readShare(status))
 	case !isFenced:
 		n.isResendDue = n.isResendDue || !n.IsAwaiting()
 		return needsService || n.isResendDue
 	case hasRebooted:
-		n.inheritedSteps = nil // Its fallback is at most the lowest of them.
+		n.inheritedSteps, n.hasUnlistedSteps = nil, false // Its fallback is at most the lowest of them.
 		n.adoptReport(a.AcceptReboot(now, n.Reported))
 		n.needsGrant = true
 	case hasOwnEpoch && n.awaitsShare() && received.getTimeSince(n.fenceAnchor) > meter.Hold:

@@ -162,7 +162,7 @@ func (o *ocpp) clampLimit(now unit.Instant, limitAmps unit.Amps) unit.Amps {
 	if now.Sub(o.unacceptedSince) > getLeaseDuration(config) {
 		limitAmps = min(limitAmps, a.GetAccount().GetFallbackExposure())
 	}
-	limitAmps = min(limitAmps, a.GetCeiling(), o.admission.maxAmps)
+	limitAmps = min(o.clampForLostCap(limitAmps), a.GetCeiling(), o.admission.maxAmps)
 	// An unanswered cut may be in force, so a return to the accepted limit is an increase (O5, S15).
 	knownAmps := o.getKnownAmps(now)
 	if a.HasIssuedGrant() && !o.hasAcceptedLatest() {

@@ -108,6 +108,55 @@ func TestUnconfirmedRestoreKeepsTheStepsOfALostCap(t *testing.T) {
 	f.requireLimits(32, 32)
 }
 
+func TestIncompleteRestoreKeepsALostCapWhateverTheFirmwareListsAndWheneverItStarts(t *testing.T) {
+	for _, listsSteps := range []bool{true, false} {
+		for _, delay := range []time.Duration{15 * time.Second, 2 * time.Minute} {
+			for _, isCut := range []bool{false, true} {
+				f := newFixture(t, reconciler.DefaultConfig, 64, "a", "b")
+				for _, charger := range f.depot.Chargers {
+					charger.FallbackAmps = map[string]int32{"a": 16, "b": 6}[charger.Id]
+					f.devices[charger.Id].changeStatus = func(status *chargerpb.Status) {
+						if !listsSteps {
+							status.ListsSteps, status.Steps = false, nil
+						}
+					}
+				}
+				f.putTopology()
+				backup := f.takeSnapshot()
+				f.scheduleCap("lost", 20, delay)
+				f.run(time.Second)
+
+				f.restoreIncompleteBackup(backup)
+				f.run(2 * time.Second)
+				f.requireLimits(32, 32)
+				if isCut {
+					f.putCap("safety", 50)
+				}
+				f.run(time.Second)
+				require.True(t, !isCut || f.loadAmps["main"] <= 50, "actual load: %d A", f.loadAmps["main"])
+				f.run(delay - 4*time.Second)
+				for range 40 {
+					require.LessOrEqual(t, f.loadAmps["main"], int32(20), "listsSteps %v, delay %v, isCut %v", listsSteps, delay, isCut)
+					f.run(time.Second)
+				}
+
+				f.saveWrite(&wire.Write{Change: &wire.Write_ConfirmRecovery{ConfirmRecovery: true}})
+				f.run(2 * time.Second)
+				require.GreaterOrEqual(t, f.loadAmps["main"], int32(50))
+			}
+		}
+	}
+}
+
+func (f *fixture) restoreIncompleteBackup(backup *wire.Snapshot) {
+	var err error
+	f.state, err = state.Restore(backup)
+	require.NoError(f.t, err)
+	f.tokenID = "recovery"
+	require.NoError(f.t, f.state.StartIncompleteGeneration(backup.UnixMicros, int64(f.readStoreClock()), &wire.Token{Id: f.tokenID, Role: "admin"}))
+	f.takeOver()
+}
+
 func TestUnconfirmedRestoreKeepsTheStepsOfAnOCPPCharger(t *testing.T) {
 	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased, LeaseSeconds: 60, ReplyTimeoutSeconds: 5}, "a")
 	f.devices["a"].changeStatus = func(status *chargerpb.Status) { status.Steps = f.getLatestGrant("a").GetSteps() }

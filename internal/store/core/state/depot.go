@@ -186,6 +186,7 @@ func (s *State) applyDepotWrite(write *wire.DepotWrite) {
 	}
 	s.applyBudgetReport(target, write.BudgetReport)
 	target.expireReadings(write)
+	s.recordChargerEvidence(target, write.Records)
 	s.applyCapReport(target, write.CapReport)
 	records := target.getWritableRecords()
 	endsDrain := false

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"fmt"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -16,9 +15,8 @@ const (
 	maxRestoreUnixMicros = maxRevision / 2
 )
 
-// StartGeneration prepares a state that may have lost committed entries, after a
-// restore from a backup or an operator's override. Controllers and chargers may
-// then hold epochs and grants of which the state knows nothing, so:
+// StartGeneration prepares a state that a restore or override has recovered, with every acknowledged write.
+// That proof rests on assumptions about disks, so controllers and chargers may still hold unknown epochs and grants:
 //
 //   - The revision jumps to unixMicros, the wall clock. A cluster uses far less than
 //     one revision per microsecond, so that exceeds every lost one. It must not
@@ -27,32 +25,56 @@ const (
 //   - All controllers are unregistered and all epochs end.
 //   - Every charger's limit ceiling rises to its max_amps, and its fallback
 //     ceiling to its configured fallback. A draining charger has two configs, and both count.
-//   - The nodes that are still running report what the state lacks; see lostepochs.go and lostrevocations.go.
 //   - The state is unconfirmed until adminToken, which must be new, confirms it.
 func (s *State) StartGeneration(unixMicros int64, adminToken *wire.Token) error {
-	return s.StartGenerationAfter(s.clock.unixMicros, unixMicros, adminToken)
+	return s.startGeneration(s.clock.unixMicros, unixMicros, adminToken, false)
 }
 
-// StartGenerationAfter is StartGeneration for a state that is known to have every acknowledged write
-// only up to completeUnixMicros. The last entries of an override's log may be later, and uncommitted.
-func (s *State) StartGenerationAfter(completeUnixMicros, unixMicros int64, adminToken *wire.Token) error {
+// StartIncompleteGeneration is StartGeneration for a state that is known to have every acknowledged write only up to
+// completeUnixMicros. The last entries of an override's log may be later, and uncommitted. In addition:
+//
+//   - No lease is extended until the confirmation, so a lost scheduled cap holds.
+//   - Each OCPP charger needs a new setup.
+//   - Each depot is held until it has its evidence; see restore_holds.go.
+//   - The tokens are disabled, and the confirmation revokes the unused node keys; see restore_credentials.go.
+func (s *State) StartIncompleteGeneration(completeUnixMicros, unixMicros int64, adminToken *wire.Token) error {
+	return s.startGeneration(completeUnixMicros, unixMicros, adminToken, true)
+}
+
+// GetRecovery returns nil unless a restore awaits its confirmation. It is read-only, and no later change modifies its result.
+func (s *State) GetRecovery() *wire.Recovery {
+	return s.recovery
+}
+
+func (s *State) startGeneration(completeUnixMicros, unixMicros int64, adminToken *wire.Token, mayLackWrites bool) error {
 	if earliest := max(int64(s.revision)+1, minRestoreUnixMicros); unixMicros < earliest || unixMicros > maxRestoreUnixMicros {
 		return fmt.Errorf("the wall clock shows %d µs since 1970, expected %d to %d; correct the clock",
 			unixMicros, earliest, int64(maxRestoreUnixMicros))
 	}
 	s.effects = &Effects{}
 	defer func() { s.effects = nil }()
-	// The writes that an unconfirmed restore has lost may still be missing.
-	lossStart := cmp.Or(s.recovery, &wire.Recovery{RecoveredRevision: s.revision, RecoveredUnixMicros: completeUnixMicros})
+	recoveredRevision := s.revision
 	s.markHeldTotals()
 	s.raiseClusterVersion(FormatVersion)
 	s.skipLostFactNumbers(uint64(unixMicros))
+	// The writes that an unconfirmed restore has lost may still be missing.
+	lossStart := &wire.Recovery{RecoveredRevision: recoveredRevision, RecoveredUnixMicros: completeUnixMicros, MayLackWrites: mayLackWrites}
+	if s.recovery.GetMayLackWrites() {
+		lossStart = s.recovery
+	}
 	s.recovery = &wire.Recovery{
 		TokenId: adminToken.Id, RecoveredRevision: lossStart.RecoveredRevision, RecoveredUnixMicros: lossStart.RecoveredUnixMicros,
-		GenerationRevision: uint64(unixMicros), RevocationRevision: max(lossStart.RecoveredRevision, lossStart.RevocationRevision),
+		GenerationRevision: uint64(unixMicros), MayLackWrites: lossStart.MayLackWrites,
 	}
-	s.recovery.UnconfirmedRevocationRevision, s.recovery.LaterKeyIds = s.revision, lossStart.LaterKeyIds
-	s.expectLostEpochs()
+	s.startLineage(unixMicros)
+	s.addRevisionGap(recoveredRevision, uint64(unixMicros))
+	// With a list of revoked keys that has gone back, the seed would give a salt that a revoked gateway knows.
+	s.ticketSeed = nil
+	if mayLackWrites {
+		s.disableTokens()
+		s.withdrawOCPPSetups()
+		s.holdAllDepots()
+	}
 	s.tokens[adminToken.Id] = adminToken
 	s.advanceClock(unixMicros, nil, nil)
 	s.revision = uint64(unixMicros)

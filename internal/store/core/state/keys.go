@@ -73,6 +73,7 @@ func (s *State) replaceRevokedKeys(write *wire.Write, keyIDs [][]byte, action st
 	}
 	s.revision++
 	s.revokedKeyIDs = keyIDs
+	s.forgetRevokedNodeKeys()
 	s.setLaterKey(changedID, action == actionRevokeKey)
 	s.effects.DirectoryChanged = true
 	s.recordAudit(write.TokenId, action, hex.EncodeToString(changedID))

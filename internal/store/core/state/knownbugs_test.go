@@ -2,7 +2,6 @@ package state_test
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 
@@ -88,22 +87,4 @@ func TestReadingFreesCurrentForAnotherDepotOfATotal(t *testing.T) {
 		failure = fmt.Errorf("expected 25 A, got %d A", amps)
 	}
 	knownbug.ExpectFailure(t, "total-reserves-maximum-base-load", "got 0 A", failure)
-}
-
-func TestAbandonedRestoreBringsBackNoDrainedDepot(t *testing.T) {
-	h := newFleetHarness(t)
-	older := restoreCopy(t, h.state.TakeSnapshot())
-	h.requireSaved(parseChange("-south"))
-	current, confirmed := h.state, h.listLostEpochs(1)
-	h.restoreBackup(older, "recovery", 2)
-	unconfirmed := h.listLostEpochs(2)
-	h.restoreBackup(current, "recovery", 3)
-	h.submitLostEpochs(slices.Concat(confirmed, unconfirmed))
-	h.requireSaved(newConfirmWrite("recovery"))
-
-	var failure error
-	if count := h.state.GetCounts().DepotCount; count != 1 {
-		failure = fmt.Errorf("expected 1 depot, got %d", count)
-	}
-	knownbug.ExpectFailure(t, "second-restore-undoes-removal", "got 2", failure)
 }

@@ -125,6 +125,10 @@ func checkWrite(write *wire.Write) *wire.Refusal {
 		return convertToRefusal(validateToken(change.CreateToken))
 	case *wire.Write_RevokeKeyId:
 		return convertToRefusal(validateKeyID(change.RevokeKeyId))
+	case *wire.Write_EnableTokens:
+		return convertToRefusal(validateSelection(change.EnableTokens))
+	case *wire.Write_AttestDepots:
+		return convertToRefusal(validateSelection(change.AttestDepots))
 	case nil:
 		return convertToRefusal(errNoChange)
 	default:

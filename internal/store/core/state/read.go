@@ -57,6 +57,8 @@ func (s *State) Read(read *wire.Read) Answer {
 		result = s.readDevices(caller, query.Devices)
 	case *wire.Read_Audit, *wire.Read_CapHistory, *wire.Read_Shortfalls:
 		result = s.readQueuedFacts(caller, read)
+	case *wire.Read_Recovery:
+		result = s.readRecovery(caller)
 	case *wire.Read_ChargerId:
 		depot, refusal := s.findChargerDepot(caller, query.ChargerId)
 		result = &wire.ReadResult{Refusal: refusal}

@@ -74,6 +74,7 @@ func (s *State) saveReading(write *wire.Write, caller *wire.Token, reading *wire
 	}
 	s.revision++
 	target.readings = append(target.listReadingsExcept(isReplaced), saved)
+	s.recordReadingEvidence(target, saved)
 	update := target.newUpdate()
 	update.Readings = []*wire.Reading{saved}
 	s.effects.addDepotUpdate(target.owner, update)

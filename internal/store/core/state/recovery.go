@@ -8,7 +8,8 @@ import (
 
 // After a restore or override the state may lack a derating, a safety rule or the
 // revocation of a token. Until an admin confirms that it is current, owners raise
-// nothing, and the tokens that it contained are restricted.
+// nothing, and the tokens that it contained are restricted. Unless the recovered log is proven
+// complete, the files restore_*.go hold back more.
 
 const actionConfirmRecovery = "confirm_recovery"
 
@@ -34,7 +35,7 @@ func (s *State) checkRecoveryAccess(write *wire.Write, caller *wire.Token) *wire
 	if s.recovery == nil {
 		return nil
 	}
-	if write.GetRevokeTokenId() == s.recovery.TokenId {
+	if id := write.GetRevokeTokenId(); id != "" && id == s.recovery.TokenId {
 		return refuse(wire.Refusal_CODE_CONFLICT, "id", s.recovery.TokenId, "is the only token that can confirm the restore; confirm it first")
 	}
 	// saveReading lets such a token's reading raise the base load only.
@@ -90,7 +91,7 @@ func (s *State) confirmRecovery(write *wire.Write, caller *wire.Token) *wire.Wri
 	switch {
 	case s.recovery == nil:
 		refusal = refuse(wire.Refusal_CODE_CONFLICT, "", "", "no restore or override awaits a confirmation")
-	case caller.Id != s.recovery.TokenId:
+	case s.recovery.TokenId != "" && caller.Id != s.recovery.TokenId:
 		refusal = refuse(wire.Refusal_CODE_FORBIDDEN, "token", caller.Id, "only token %s, which the restore printed, can confirm it", s.recovery.TokenId)
 	}
 	if refusal != nil || write.DryRun {
@@ -98,19 +99,27 @@ func (s *State) confirmRecovery(write *wire.Write, caller *wire.Token) *wire.Wri
 	}
 	s.mergeLostEpochs(true)
 	s.revision++
+	if s.recovery.MayLackWrites {
+		s.revokeUnusedNodeKeys(write)
+	}
 	s.recovery, s.lostEpochs = nil, lostEpochTable{}
-	if len(s.totals.list) > 0 && s.IsVersionAtLeast(Version3) {
-		s.totals.scheduleDivision() // Budgets follow demand again.
-	}
-	if s.IsVersionAtLeast(Version4) {
-		s.withdrawUnusedBudgets()
-	}
+	s.resumeDivision(func(depotID string) bool { return s.getHold(depotID) == nil })
 	s.effects.DirectoryChanged = true
 	for _, depot := range s.sortedDepots {
 		s.startEpoch(depot, depot.owner)
 	}
 	s.recordAudit(write.TokenId, actionConfirmRecovery, "")
 	return &wire.WriteResult{Version: s.revision}
+}
+
+// resumeDivision precedes the new epochs of the depots whose limits may rise from now on.
+func (s *State) resumeDivision(isReleased func(depotID string) bool) {
+	if len(s.totals.list) > 0 && s.IsVersionAtLeast(Version3) {
+		s.totals.scheduleDivision() // Budgets follow demand again.
+	}
+	if s.IsVersionAtLeast(Version4) {
+		s.withdrawUnusedBudgets(isReleased)
+	}
 }
 
 // markHeldTotals precedes the migration of a restored state, which may forget reports, and the raising of its ceilings.
@@ -149,7 +158,7 @@ func getEstimatedAmps(r *record, slot slotLoad) int32 {
 
 // withdrawUnusedBudgets lowers the active budgets of each exceeded total to what their depots are known to use. A budget from
 // the backup may have gone to another depot since, so any increase must wait for that depot's cut (S16).
-func (s *State) withdrawUnusedBudgets() {
+func (s *State) withdrawUnusedBudgets(isReleased func(depotID string) bool) {
 	for _, total := range s.totals.list {
 		if s.isTotalHeld(total, isActiveBudget) {
 			continue
@@ -157,7 +166,7 @@ func (s *State) withdrawUnusedBudgets() {
 		for _, budget := range total.budgets {
 			depot := s.depots[budget.DepotId]
 			usedAmps := max(depot.loads.baseLoadAmps, budget.MaxBaseLoadAmps) + depot.sumRecords(getUsedAmps)
-			if !budget.IsScheduled && usedAmps < budget.Amps {
+			if !budget.IsScheduled && usedAmps < budget.Amps && isReleased(depot.id) {
 				budget.Amps, budget.Version = usedAmps, s.revision
 			}
 		}

@@ -122,19 +122,6 @@ func TestAuditExportResumesAfterAnEntryThatTheRestoreLost(t *testing.T) {
 	assert.Equal(t, []string{"restore", "put_rule", "put_rule", "put_rule"}, actions)
 }
 
-func TestRestoreOfAnUnconfirmedStateKeepsTheStartOfTheLoss(t *testing.T) {
-	h := newRestoredHarness(t)
-	first := h.state.BuildDirectory(true).Recovery
-	h.setTime("2027-01-07T13:00:00Z")
-
-	require.NoError(t, h.state.StartGeneration(h.now.UnixMicro(), newToken("second", "admin")))
-
-	second := h.state.BuildDirectory(true).Recovery
-	assert.Equal(t, "second", second.TokenId)
-	assert.Equal(t, first.RecoveredRevision, second.RecoveredRevision)
-	assert.Equal(t, first.RecoveredUnixMicros, second.RecoveredUnixMicros)
-}
-
 func TestConfirmationWithdrawsABudgetThatAnotherDepotHolds(t *testing.T) {
 	h := newTotalHarness(t)
 	require.NoError(t, h.state.StartGeneration(h.now.UnixMicro(), newToken("recovery", "admin")))

@@ -18,6 +18,7 @@ func Restore(snapshot *wire.Snapshot) (*State, error) {
 	s.revokedKeyIDs, s.revokedFingerprints = snapshot.RevokedKeyIds, snapshot.RevokedTokenFingerprints
 	s.ticketSeed = snapshot.TicketSeed
 	s.recordGroup = snapshot.RecordGroup
+	s.lineage, s.holds, s.nodeKeys = snapshot.Lineage, snapshot.RestoreHolds, snapshot.NodeKeys
 	s.lostEpochs.restore(snapshot.LostEpochs)
 	s.clock.unixMicros, s.clock.replicated = snapshot.UnixMicros, snapshot.Clock
 	s.clockJumps = clockJumps{snapshot.ClockJumpSumMicros, snapshot.ClockJumpUnixMicros}

@@ -26,8 +26,14 @@ type State struct {
 	removedBindings map[string]*wire.DeviceBinding
 	removed         removedElements
 	// recovery is nil unless a restore awaits its confirmation. It is replaced, never modified.
-	recovery   *wire.Recovery
-	lostEpochs lostEpochTable
+	recovery *wire.Recovery
+	// These three are as in a wire.Snapshot. They are replaced, never modified.
+	lineage  *wire.Lineage
+	holds    []*wire.RestoreHold
+	nodeKeys []*wire.NodeKey
+	// lostEpochs and revokedFingerprints are empty except in Version4.
+	lostEpochs          lostEpochTable
+	revokedFingerprints []uint64
 
 	rules       ruleSet
 	timers      ruleTimers
@@ -43,10 +49,8 @@ type State struct {
 	ticketSeed []byte
 	// recordGroup is replaced, never modified.
 	recordGroup *wire.RecordGroup
-	// revokedFingerprints is as in a wire.Revocations. It is replaced, never modified.
-	revokedFingerprints []uint64
-	clients             clientTable
-	idempotency         idempotencyTable
+	clients     clientTable
+	idempotency idempotencyTable
 	// criticalIdempotency repeats the keys of safety and admin tokens.
 	criticalIdempotency idempotencyTable
 	// utilityIdempotency repeats those of utility tokens.
@@ -115,6 +119,7 @@ func (s *State) Apply(entry *wire.Entry) (*Effects, error) {
 	}
 	s.ConfirmFacts(entry.StoredFacts)
 	s.recordRecoveryUse(entry)
+	previousRevision := s.revision
 	for index, write := range entry.Writes {
 		effects.Results[index] = s.applyClientWrite(write)
 	}
@@ -124,8 +129,8 @@ func (s *State) Apply(entry *wire.Entry) (*Effects, error) {
 	for _, command := range entry.ControllerCommands {
 		s.applyControllerCommand(command)
 	}
-	s.applyLostEpochs(entry.LostEpochs)
-	s.applyLostRevocations(entry.LostRevocations)
+	s.applyRestoreReports(entry)
+	s.addNodeKeys(entry.PutNodeKeys)
 	s.applyTicketSeed(entry.TicketSeed)
 	s.applyRecordGroupChange(entry.RecordGroupChange)
 	if entry.DepotWork != nil {
@@ -133,6 +138,10 @@ func (s *State) Apply(entry *wire.Entry) (*Effects, error) {
 	}
 	s.updateExpectedNodes(entry.PutNodes, entry.ForgottenNodeNames)
 	s.deleteEndedRules()
+	s.releaseHolds(previousRevision)
+	if s.revision > 0 {
+		s.startLineage(entry.UnixMicros)
+	}
 	s.updateTotals(entry.UnixMicros)
 	s.updateCapScopes()
 	s.updateDepotSpans()

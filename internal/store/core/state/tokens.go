@@ -27,6 +27,9 @@ func (s *State) authenticate(request credential) (*wire.Token, *wire.Refusal) {
 	if caller == nil || fingerprint != 0 && fingerprint != caller.GetFingerprint() {
 		return nil, refuse(wire.Refusal_CODE_UNAUTHENTICATED, "token", tokenID, "is unknown or revoked")
 	}
+	if caller.IsDisabled {
+		return nil, refuse(wire.Refusal_CODE_UNAUTHENTICATED, "token", tokenID, "%s", wire.DisabledTokenMessage)
+	}
 	if s.IsVersionAtLeast(Version2) && caller.HasExpired(s.clock.unixMicros) {
 		return nil, refuse(wire.Refusal_CODE_UNAUTHENTICATED, "token", tokenID, "has expired")
 	}
@@ -142,7 +145,7 @@ func (s *State) deleteToken(callerID string, revoked *wire.Token) {
 
 func (s *State) hasOtherAdmin(tokenID string) bool {
 	for _, other := range s.tokens {
-		if other.Id != tokenID && isAdmin(other) {
+		if other.Id != tokenID && isAdmin(other) && !other.IsDisabled {
 			return true
 		}
 	}
@@ -152,7 +155,7 @@ func (s *State) hasOtherAdmin(tokenID string) bool {
 // hasOtherPermanentAdmin matters because nothing could create a token once the last admin's has expired.
 func (s *State) hasOtherPermanentAdmin(tokenID string) bool {
 	for _, other := range s.tokens {
-		if other.Id != tokenID && isAdmin(other) && other.ExpiresUnixMicros == 0 {
+		if other.Id != tokenID && isAdmin(other) && !other.IsDisabled && other.ExpiresUnixMicros == 0 {
 			return true
 		}
 	}

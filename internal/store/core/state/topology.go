@@ -52,6 +52,7 @@ func (s *State) changeTopology(write *wire.Write, change *wire.TopologyChange) *
 		s.raiseEditedRecords(plan)
 		s.assumeRepeatedEdits(plan)
 	}
+	s.holdEditedDepots(plan)
 	for _, edit := range plan.edits {
 		for _, charger := range edit.oldConfig.GetChargers() {
 			if edit.newChargers[charger.Id] == nil {

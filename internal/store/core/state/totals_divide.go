@@ -76,7 +76,7 @@ func (s *State) planBudgets(totals []*total) *budgetPlan {
 			}
 			depot.excuseEstimates(claim, budget)
 			if len(claim.Weights) == 0 {
-				claims, claim.AlwaysTakesFixed, claim.CannotRise = append(claims, claim), isVersion3, isVersion3 && s.recovery != nil
+				claims, claim.AlwaysTakesFixed, claim.CannotRise = append(claims, claim), isVersion3, isVersion3 && s.isDepotUnconfirmed(depot.id)
 				claim.KeepsOnlyMinimums = s.IsVersionAtLeast(Version4) && !claim.CannotRise
 				claim.IsFromBackup = claim.CannotRise && budget.ReportedVersion == 0
 			}

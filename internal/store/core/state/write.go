@@ -56,6 +56,10 @@ func (s *State) applyWrite(write *wire.Write, caller *wire.Token) *wire.WriteRes
 		return s.isolateCharger(write, change.IsolateChargerId)
 	case *wire.Write_ConfirmRecovery:
 		return s.confirmRecovery(write, caller)
+	case *wire.Write_AttestDepots:
+		return s.attestDepots(write, change.AttestDepots)
+	case *wire.Write_EnableTokens:
+		return s.enableTokens(write, change.EnableTokens)
 	case *wire.Write_CreateToken:
 		return s.createToken(write, change.CreateToken)
 	case *wire.Write_RevokeKeyId:

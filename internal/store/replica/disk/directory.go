@@ -73,7 +73,7 @@ func Lock(path string) (*Directory, error) {
 	}
 	lock, err := fileutil.TryLockFile(filepath.Join(path, lockName), os.O_WRONLY|os.O_CREATE, 0o600)
 	if errors.Is(err, fileutil.ErrLocked) {
-		return nil, fmt.Errorf("data directory %s is in use by a running store", path)
+		return nil, fmt.Errorf("data directory %s is in use by a running store: %w", path, err)
 	}
 	if err != nil {
 		return nil, err

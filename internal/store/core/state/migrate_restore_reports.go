@@ -7,12 +7,34 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
-// A backup is never taken for what chargers hold. Each controller that outlives a restore reports its
-// last epochs, and the state merges all of a report that raises a load or withdraws trust. A part whose
-// charger or circuit the state lacks waits for the admin to repeat that edit. At the confirmation, the
-// chargers that are still unknown start to drain. The review names the depots without a report.
+// In format version 4, the nodes that outlived a restore reported what its backup lacked, and the state merged
+// those reports. The files migrate_restore_*.go only replay such entries. No node sends a report any more.
 
-// lostEpochTable is empty unless a restore awaits its confirmation.
+// migrateUnconfirmedRestore follows the change to Version5. It ends the merging, and holds the depots instead.
+func (s *State) migrateUnconfirmedRestore() {
+	s.mergeLostEpochs(true)
+	s.lostEpochs, s.revokedFingerprints = lostEpochTable{}, nil
+	if s.recovery == nil {
+		return
+	}
+	s.recovery = s.recovery.CloneVT()
+	s.recovery.MayLackWrites = true
+	s.holdAllDepots()
+	s.revision++
+	for _, depot := range s.sortedDepots {
+		s.startEpoch(depot, depot.owner)
+	}
+}
+
+// applyRestoreReports takes the reports of an entry from before Version5.
+func (s *State) applyRestoreReports(entry *wire.Entry) {
+	if s.recovery != nil && !s.IsVersionAtLeast(Version5) {
+		s.applyLostEpochs(entry.LostEpochs)
+		s.applyLostRevocations(entry.LostRevocations)
+	}
+}
+
+// lostEpochTable is empty unless a restore of Version4 awaits its confirmation.
 type lostEpochTable struct {
 	// cursors is by depot id. Its values are replaced, never modified.
 	cursors map[string]*wire.LostEpochCursor
@@ -27,52 +49,12 @@ func (t *lostEpochTable) setCursor(cursor *wire.LostEpochCursor) {
 	t.cursors[cursor.DepotId] = cursor
 }
 
-// expectLostEpochs precedes the end of the backup's epochs. A report on an earlier one is older than the backup.
-func (s *State) expectLostEpochs() {
-	for _, depot := range s.sortedDepots {
-		cursor := s.copyCursor(depot.id)
-		if cursor.BackupEpoch = depot.epoch; s.lostEpochs.cursors[depot.id] == nil {
-			cursor.MinEpoch = min(cursor.MinEpoch, depot.epoch)
-		}
-		s.lostEpochs.setCursor(cursor)
-	}
-}
-
 // copyCursor also accepts a depot that the backup lacks.
 func (s *State) copyCursor(depotID string) *wire.LostEpochCursor {
 	return cmp.Or(s.lostEpochs.cursors[depotID].CloneVT(), &wire.LostEpochCursor{DepotId: depotID, MinEpoch: s.recovery.RecoveredRevision + 1})
 }
 
-// isReported accepts nil.
-func isReported(cursor *wire.LostEpochCursor) bool {
-	return cursor.GetHasConfirmedReport() && slices.ContainsFunc(cursor.ReportedEpochs, func(epoch uint64) bool { return epoch >= cursor.BackupEpoch })
-}
-
-// describeRecovery returns nil unless a restore awaits its confirmation.
-func (s *State) describeRecovery() *wire.Recovery {
-	if s.recovery == nil {
-		return nil
-	}
-	described := s.recovery.CloneVT()
-	for _, depot := range s.sortedDepots {
-		if !isReported(s.lostEpochs.cursors[depot.id]) {
-			described.UnreportedDepotIds = append(described.UnreportedDepotIds, depot.id)
-		}
-	}
-	// A depot of the backup may have drained since, and its report is then about chargers of other depots.
-	for _, cursor := range getSortedValues(s.lostEpochs.cursors) {
-		if s.depots[cursor.DepotId] == nil && !isReported(cursor) {
-			described.UnreportedDepotIds = append(described.UnreportedDepotIds, cursor.DepotId)
-		}
-	}
-	slices.Sort(described.UnreportedDepotIds)
-	return described
-}
-
 func (s *State) applyLostEpochs(reports []*wire.LostEpoch) {
-	if s.recovery == nil {
-		return
-	}
 	previousCount := len(s.lostEpochs.pending)
 	for _, report := range reports {
 		cursor := s.copyCursor(report.Depot.GetId())

@@ -8,38 +8,18 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
-// A backup is the same with and without a later revocation. So the controllers and api nodes keep the
-// list of revocations that they last saw, and report it to a store whose restore is unconfirmed.
+// This file merges the revocations of a report; see migrate_restore_reports.go.
 
 // rememberRevokedToken keeps the fingerprints of the latest MaxTokenCount revoked tokens.
 func (s *State) rememberRevokedToken(fingerprints ...uint64) {
-	if s.IsVersionAtLeast(Version4) {
+	if s.clusterVersion == Version4 {
 		all := slices.Concat(s.revokedFingerprints, fingerprints)
 		s.revokedFingerprints = all[max(0, len(all)-MaxTokenCount):]
 	}
 }
 
-// GetRevocations is read-only, and no later change modifies its result.
-func (s *State) GetRevocations() *wire.Revocations {
-	return &wire.Revocations{Revision: s.revision, KeyIds: s.revokedKeyIDs, TokenFingerprints: s.revokedFingerprints}
-}
-
-// GetRevocationsByOrigin is GetRevocations, except that the keys of an unconfirmed restore's backup have that backup's revision.
-func (s *State) GetRevocationsByOrigin() *wire.Revocations {
-	listed := s.GetRevocations()
-	if s.recovery != nil && s.IsVersionAtLeast(Version4) {
-		listed.Revision, listed.UnconfirmedRevision, listed.UnconfirmedKeyIds = s.recovery.RecoveredRevision, s.revision, s.recovery.LaterKeyIds
-	}
-	return listed
-}
-
-// GetUnconfirmedGenerationRevision returns the first revision after an unconfirmed restore, or 0. It is read-only.
-func (s *State) GetUnconfirmedGenerationRevision() uint64 {
-	return s.recovery.GetGenerationRevision()
-}
-
-// LacksRevocations reports whether lost, which may be nil, is newer than all that the restored state knows, or names one of its tokens. It is read-only.
-func (s *State) LacksRevocations(lost *wire.Revocations) bool {
+// lacksRevocations reports whether lost, which may be nil, is newer than all that the restored state knows, or names one of its tokens.
+func (s *State) lacksRevocations(lost *wire.Revocations) bool {
 	if lost == nil || max(lost.Revision, lost.UnconfirmedRevision) >= s.recovery.GetGenerationRevision() {
 		return false
 	}
@@ -54,7 +34,7 @@ func (s *State) listRevokedTokens(lost *wire.Revocations) []*wire.Token {
 }
 
 func (s *State) applyLostRevocations(lost *wire.Revocations) {
-	if !s.LacksRevocations(lost) {
+	if !s.lacksRevocations(lost) {
 		return
 	}
 	s.revision++
@@ -72,47 +52,6 @@ func (s *State) applyLostRevocations(lost *wire.Revocations) {
 	}
 }
 
-// FindAuditedRevocations returns the tokens of backup whose later revocation is in the
-// audit trail. One from before Version4 has left no fingerprint. It is read-only.
-func (s *State) FindAuditedRevocations(backup *State) *wire.Revocations {
-	found := &wire.Revocations{}
-	if backup.IsVersionAtLeast(Version4) {
-		return found
-	}
-	trail := s.audit
-	trail.Migrate()
-	for _, fact := range slices.Backward(trail.GetQueue(wire.AuditTierAdmin).ListFacts()) {
-		if !bytes.Contains(fact.Data, []byte(actionRevokeToken)) {
-			continue
-		}
-		entry := decodeMessage(fact.Data, &wire.AuditEntry{})
-		stored := backup.tokens[entry.SubjectId]
-		// An entry without a caller is from a restore, and may repeat the revocation of an earlier token with that id.
-		isLater := entry.Action == actionRevokeToken && entry.TokenId != "" && entry.Version > backup.revision
-		if isLater && stored != nil && !slices.Contains(found.TokenFingerprints, stored.GetFingerprint()) {
-			found.TokenFingerprints = append(found.TokenFingerprints, stored.GetFingerprint())
-		}
-	}
-	return found
-}
-
-// RepeatRevocations directly follows StartGeneration, and takes the lists of the logs that the restore replaces.
-// Such a log may be incomplete or of another cluster, so the nodes' reports count whatever its revision.
-func (s *State) RepeatRevocations(lists []*wire.Revocations) {
-	s.effects = &Effects{}
-	defer func() { s.effects = nil }()
-	s.recovery = s.recovery.CloneVT()
-	for _, lost := range lists {
-		s.revokeLostTokens(lost)
-		if lost.Revision > s.recovery.RevocationRevision {
-			s.revokeLostKeys(lost.KeyIds)
-		}
-		if lost.UnconfirmedRevision > s.recovery.UnconfirmedRevocationRevision {
-			s.revokeLostKeys(lost.UnconfirmedKeyIds)
-		}
-	}
-}
-
 // revokeLostTokens modifies s.recovery, which the caller must have cloned.
 func (s *State) revokeLostTokens(lost *wire.Revocations) {
 	isKnown := newSet(s.revokedFingerprints)
@@ -125,7 +64,7 @@ func (s *State) revokeLostTokens(lost *wire.Revocations) {
 
 // setLaterKey records a revocation or reinstatement during an unconfirmed restore.
 func (s *State) setLaterKey(keyID []byte, isRevoked bool) {
-	if s.recovery == nil || !s.IsVersionAtLeast(Version4) {
+	if s.recovery == nil || s.clusterVersion != Version4 {
 		return
 	}
 	s.recovery = s.recovery.CloneVT()

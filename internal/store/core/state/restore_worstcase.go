@@ -1,11 +1,15 @@
 package state
 
 import (
+	"cmp"
 	"maps"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
+
+// After a restore, each charger counts at the most that it may have been granted, until it has answered.
 
 // assumeLostGrants raises the ceilings of a charger that may hold grants of which
 // the state knows nothing.
@@ -107,4 +111,24 @@ func (s *State) assumeLostGeneration() {
 		}
 	}
 	s.assumeLostDrains(draining, nextConfigs)
+}
+
+// withdrawOCPPSetups makes each OCPP charger count at its hardware maximum until a new setup, because
+// the restore may have lost the evidence against its profiles.
+func (s *State) withdrawOCPPSetups() {
+	for _, depot := range s.sortedDepots {
+		for index, slot := range depot.decodeLayout().slots {
+			if slot.charger.Ocpp == nil || !depot.records[index].isConfigured {
+				continue
+			}
+			deviceState := decodeMessage(depot.getBinding(index).ocppDeviceState, &chargerpb.OcppDeviceState{})
+			// A cap may rely on the lease, and a failed write may have deleted the guard, so that is written first (O6).
+			deviceState.MayHaveBeenSetUp, deviceState.Handover = true, cmp.Or(deviceState.Handover, &chargerpb.OcppHandover{})
+			deviceState.Handover.IsGuardUnconfirmed = true
+			stored := &depot.getWritableRecords()[index]
+			stored.isConfigured, stored.limitCeilingAmps = false, max(stored.limitCeilingAmps, slot.charger.HardwareMaxAmps)
+			stored.fallbackCeilingAmps = stored.limitCeilingAmps
+			depot.writeBinding(&wire.ChargerRecord{Index: uint32(index), OcppDeviceState: appendMessage(nil, deviceState)})
+		}
+	}
 }

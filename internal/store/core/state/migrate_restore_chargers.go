@@ -10,7 +10,7 @@ import (
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
-// This file merges the chargers of a report; see lostepochs.go.
+// This file merges the chargers of a report; see migrate_restore_reports.go.
 
 // mergeCharger reports whether lost needs no further pass.
 func (m *lostEpochMerge) mergeCharger(lost *wire.LostCharger) (isDone bool) {

@@ -1,0 +1,45 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// A cluster id does not identify a history: each restore draws a new one, and the directories
+// that init has written can start any number of clusters with the same.
+
+// startLineage does nothing if the state has one.
+func (s *State) startLineage(unixMicros int64) {
+	if s.lineage == nil && s.IsVersionAtLeast(Version5) {
+		s.lineage = &wire.Lineage{OriginUnixMicros: unixMicros}
+	}
+}
+
+func (s *State) addRevisionGap(recoveredRevision, generationRevision uint64) {
+	s.lineage = s.lineage.CloneVT()
+	s.lineage.Gaps = append(s.lineage.Gaps, &wire.RevisionGap{RecoveredRevision: recoveredRevision, GenerationRevision: generationRevision})
+}
+
+// GetOriginUnixMicros returns 0 before Version5, and before the first change. It is read-only.
+func (s *State) GetOriginUnixMicros() int64 {
+	return s.lineage.GetOriginUnixMicros()
+}
+
+// SharesOrigin reports whether both states are of one cluster or its successors. It is read-only.
+func (s *State) SharesOrigin(earlier *State) bool {
+	if earlier.lineage != nil {
+		return s.GetOriginUnixMicros() == earlier.GetOriginUnixMicros()
+	}
+	// A state from before Version5 has no lineage, so only one that is still the same can be identified.
+	return s.revision == earlier.revision && s.topologyRevision == earlier.topologyRevision &&
+		slices.EqualFunc(getSortedValues(s.tokens), getSortedValues(earlier.tokens), (*wire.Token).EqualVT)
+}
+
+// Continues reports whether the state has every revision of earlier. It is read-only.
+func (s *State) Continues(earlier *State) bool {
+	isSkipped := func(gap *wire.RevisionGap) bool {
+		return gap.RecoveredRevision < earlier.revision && earlier.revision < gap.GenerationRevision
+	}
+	return s.SharesOrigin(earlier) && s.revision >= earlier.revision && !slices.ContainsFunc(s.lineage.GetGaps(), isSkipped)
+}

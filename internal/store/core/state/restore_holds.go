@@ -1,0 +1,289 @@
+package state
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// A restore that may lack writes may lack what no admin can repeat: a meter's high reading, a charger's overdraw,
+// or a device's binding. So each depot is held, and none of its limits rises (S15). After the confirmation, a
+// hold ends once the depot's chargers and meters have reported anew, or an admin has attested the depot.
+
+const actionAttestDepot = "attest_depot"
+
+func (s *State) findHoldIndex(depotID string) (index int, exists bool) {
+	return slices.BinarySearchFunc(s.holds, depotID, func(hold *wire.RestoreHold, id string) int { return strings.Compare(hold.DepotId, id) })
+}
+
+// getHold returns nil unless the depot is held.
+func (s *State) getHold(depotID string) *wire.RestoreHold {
+	if index, exists := s.findHoldIndex(depotID); exists {
+		return s.holds[index]
+	}
+	return nil
+}
+
+func (s *State) putHold(hold *wire.RestoreHold) {
+	s.holds = slices.Clone(s.holds)
+	if index, exists := s.findHoldIndex(hold.DepotId); exists {
+		s.holds[index] = hold
+	} else {
+		s.holds = slices.Insert(s.holds, index, hold)
+	}
+}
+
+// GetHeldDepotCount is read-only.
+func (s *State) GetHeldDepotCount() int {
+	return len(s.holds)
+}
+
+func (s *State) isDepotUnconfirmed(depotID string) bool {
+	return s.recovery != nil || s.getHold(depotID) != nil
+}
+
+func (s *State) markUnconfirmed(assignment *wire.Assignment, depotID string) {
+	assignment.IsUnconfirmed = s.isDepotUnconfirmed(depotID)
+	assignment.MayLackCaps, assignment.MayLackEvidence = s.recovery.GetMayLackWrites(), s.getHold(depotID) != nil
+}
+
+// holdAllDepots discards the evidence of earlier holds, which may be outdated too.
+func (s *State) holdAllDepots() {
+	holds := make([]*wire.RestoreHold, len(s.sortedDepots))
+	for index, depot := range s.sortedDepots {
+		earlier := s.getHold(depot.id)
+		hold := &wire.RestoreHold{DepotId: depot.id, ReboundChargerIds: earlier.GetReboundChargerIds(), ArrivingChargerIds: slices.Clone(earlier.GetArrivingChargerIds())}
+		for _, charger := range depot.decodeLayout().config.GetChargers() {
+			if s.chargers.getCharger(charger.Id).countingDepot != depot {
+				hold.ArrivingChargerIds = insertSorted(hold.ArrivingChargerIds, charger.Id)
+			}
+		}
+		holds[index] = hold
+	}
+	s.holds = holds
+}
+
+// holdEditedDepots precedes a topology change. A depot that it adds may be one that the restore has lost, or a held one under a new id.
+func (s *State) holdEditedDepots(plan *topologyPlan) {
+	if !s.recovery.GetMayLackWrites() && !slices.ContainsFunc(plan.edits, func(edit *depotEdit) bool {
+		return edit.newConfig == nil && s.getHold(edit.id) != nil
+	}) {
+		return
+	}
+	for _, edit := range plan.edits {
+		if s.depots[edit.id] == nil {
+			s.putHold(&wire.RestoreHold{DepotId: edit.id})
+		}
+		hold := s.getHold(edit.id).CloneVT()
+		if hold == nil || hold.IsVerified {
+			continue
+		}
+		for _, charger := range edit.newConfig.GetChargers() {
+			if home := s.chargers.getCharger(charger.Id).countingDepot; home != nil && home.id != edit.id {
+				hold.ArrivingChargerIds = insertSorted(hold.ArrivingChargerIds, charger.Id)
+			}
+		}
+		s.putHold(hold)
+	}
+}
+
+// hasAnswered reports whether the record is from a charger's answer to an owner of this generation.
+func (r *record) hasAnswered() bool {
+	return r.isResponsive && !r.isEstimate
+}
+
+// recordChargerEvidence precedes the storing of written.
+func (s *State) recordChargerEvidence(target *depot, written []*wire.ChargerRecord) {
+	hold := s.getHold(target.id)
+	if hold == nil || hold.IsVerified {
+		return
+	}
+	var reboundIndexes []uint32
+	for _, encoded := range written {
+		if next := decodeRecord(encoded); next.hasAnswered() && !target.records[encoded.Index].hasAnswered() {
+			s.effects.reportedDepotIDs = append(s.effects.reportedDepotIDs, target.id)
+		}
+		if len(encoded.DeviceId) > 0 && len(target.getBinding(int(encoded.Index)).deviceID) == 0 {
+			reboundIndexes = append(reboundIndexes, encoded.Index)
+		}
+	}
+	if len(reboundIndexes) == 0 {
+		return
+	}
+	hold, slots := hold.CloneVT(), target.decodeLayout().slots
+	for _, index := range reboundIndexes {
+		hold.ReboundChargerIds = insertSorted(hold.ReboundChargerIds, slots[index].charger.Id)
+	}
+	s.putHold(hold)
+}
+
+func (s *State) recordReadingEvidence(target *depot, saved *wire.Reading) {
+	hold := s.getHold(target.id)
+	if hold == nil || hold.IsVerified || saved.IsStale || slices.Contains(hold.ReportedCircuitIds, saved.CircuitId) {
+		return
+	}
+	hold = hold.CloneVT()
+	hold.ReportedCircuitIds = insertSorted(hold.ReportedCircuitIds, saved.CircuitId)
+	s.putHold(hold)
+	s.effects.reportedDepotIDs = append(s.effects.reportedDepotIDs, target.id)
+}
+
+func insertSorted(ids []string, id string) []string {
+	if index, exists := slices.BinarySearch(ids, id); !exists {
+		return slices.Insert(ids, index, id)
+	}
+	return ids
+}
+
+func (s *State) findMissingEvidence(d *depot, hold *wire.RestoreHold) *wire.HeldDepot {
+	missing := &wire.HeldDepot{Id: d.id}
+	if hold.IsVerified {
+		return missing
+	}
+	layout := d.decodeLayout()
+	missing.UnprovenChargerIds = slices.Clone(hold.ReboundChargerIds)
+	for index, slot := range layout.slots {
+		if !d.records[index].hasAnswered() {
+			missing.SilentChargerIds = insertSorted(missing.SilentChargerIds, slot.getChargerID())
+		}
+		// A charger reports its firmware only when it boots, and the restore may have lost that boot.
+		if model := slot.charger.Ocpp; model.GetFirmwareVersion() != "" && !isUncontrolled(slot.charger) {
+			missing.UnprovenChargerIds = insertSorted(missing.UnprovenChargerIds, slot.getChargerID())
+		}
+	}
+	for _, id := range hold.ArrivingChargerIds {
+		if home, index, refusal := s.findCharger(id); refusal == nil && (home.slots[index].isDraining || !home.depot.records[index].hasAnswered()) {
+			missing.SilentChargerIds = insertSorted(missing.SilentChargerIds, id)
+		}
+	}
+	for _, circuit := range layout.getLastConfig().GetCircuits() {
+		hasReading := slices.ContainsFunc(d.readings, func(reading *wire.Reading) bool { return reading.CircuitId == circuit.Id })
+		if (circuit.MaxBaseLoadAmps > 0 || hasReading) && !slices.Contains(hold.ReportedCircuitIds, circuit.Id) {
+			missing.UnreportedCircuitIds = append(missing.UnreportedCircuitIds, circuit.Id)
+		}
+	}
+	return missing
+}
+
+func (s *State) hasAllEvidence(d *depot, hold *wire.RestoreHold) bool {
+	if slices.ContainsFunc(d.records, func(stored record) bool { return !stored.hasAnswered() }) {
+		return false // This usual case needs no layout.
+	}
+	missing := s.findMissingEvidence(d, hold)
+	return len(missing.SilentChargerIds)+len(missing.UnprovenChargerIds)+len(missing.UnreportedCircuitIds) == 0
+}
+
+// releaseHolds ends an entry, before which the state had previousRevision.
+func (s *State) releaseHolds(previousRevision uint64) {
+	if len(s.holds) == 0 {
+		return
+	}
+	s.deleteHolds(func(hold *wire.RestoreHold) bool { return s.depots[hold.DepotId] == nil })
+	// Until the confirmation, the topology may lack the chargers and circuits that have yet to report.
+	if s.recovery != nil {
+		return
+	}
+	for _, hold := range s.holds {
+		target := s.depots[hold.DepotId]
+		hasChanged := target.getLayoutRevision() > previousRevision || slices.Contains(s.effects.reportedDepotIDs, target.id)
+		mayHaveArrived := len(hold.ArrivingChargerIds) > 0 && (s.revision > previousRevision || len(s.effects.reportedDepotIDs) > 0)
+		if !hold.IsVerified && (hasChanged || mayHaveArrived) && s.hasAllEvidence(target, hold) {
+			s.putHold(&wire.RestoreHold{DepotId: target.id, IsVerified: true})
+		}
+	}
+	if !slices.ContainsFunc(s.holds, (*wire.RestoreHold).GetIsVerified) {
+		return
+	}
+	isBlocked, releasedIDs := s.findBlockedDepots(), []string(nil)
+	s.deleteHolds(func(hold *wire.RestoreHold) bool {
+		isReleased := hold.IsVerified && !isBlocked[hold.DepotId]
+		if isReleased {
+			releasedIDs = insertSorted(releasedIDs, hold.DepotId)
+		}
+		return isReleased
+	})
+	if len(releasedIDs) == 0 {
+		return
+	}
+	s.revision++
+	s.resumeDivision(func(depotID string) bool { return slices.Contains(releasedIDs, depotID) })
+	for _, id := range releasedIDs {
+		s.startEpoch(s.depots[id], s.depots[id].owner)
+	}
+}
+
+func (s *State) deleteHolds(isDeleted func(*wire.RestoreHold) bool) {
+	if slices.ContainsFunc(s.holds, isDeleted) {
+		s.holds, s.effects.DirectoryChanged = slices.DeleteFunc(slices.Clone(s.holds), isDeleted), true
+	}
+}
+
+// findBlockedDepots returns those that share a total with an unverified depot, whose unknown load counts toward it.
+func (s *State) findBlockedDepots() map[string]bool {
+	isBlocked := map[string]bool{}
+	isUnverified := func(budget *wire.Budget) bool {
+		hold := s.getHold(budget.DepotId)
+		return hold != nil && !hold.IsVerified
+	}
+	for _, total := range s.totals.list {
+		if slices.ContainsFunc(total.budgets, isUnverified) {
+			for _, budget := range total.budgets {
+				isBlocked[budget.DepotId] = true
+			}
+		}
+	}
+	return isBlocked
+}
+
+func validateSelection(selection *wire.IdSelection) error {
+	if selection.GetAll() == (len(selection.GetIds()) > 0) {
+		return invalid.Errorf("ids", len(selection.GetIds()), "must have an element unless all is set, and none if it is")
+	}
+	for _, id := range selection.Ids {
+		if err := topology.ValidateID("ids", id); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// attestDepots succeeds for a depot that is not held, because its evidence may have arrived since the review.
+func (s *State) attestDepots(write *wire.Write, selection *wire.IdSelection) *wire.WriteResult {
+	for _, id := range selection.Ids {
+		if s.depots[id] == nil {
+			return &wire.WriteResult{Refusal: refuse(wire.Refusal_CODE_NOT_FOUND, "ids", id, "no such depot")}
+		}
+	}
+	if write.DryRun {
+		return &wire.WriteResult{}
+	}
+	s.revision++
+	s.effects.DirectoryChanged = true
+	isSelected := newSet(selection.Ids)
+	for _, hold := range s.holds {
+		if !hold.IsVerified && (selection.All || isSelected[hold.DepotId]) {
+			s.putHold(&wire.RestoreHold{DepotId: hold.DepotId, IsVerified: true})
+			s.recordAudit(write.TokenId, actionAttestDepot, hold.DepotId)
+		}
+	}
+	return &wire.WriteResult{Version: s.revision}
+}
+
+func (s *State) readRecovery(caller *wire.Token) *wire.ReadResult {
+	if !isAdmin(caller) {
+		return &wire.ReadResult{Refusal: refuse(wire.Refusal_CODE_FORBIDDEN, "token", caller.Id, "has the role %s; this query needs the role admin", caller.Role)}
+	}
+	review := &wire.RecoveryReview{DisabledTokenIds: s.ListDisabledTokenIDs()}
+	for _, hold := range s.holds {
+		review.Depots = append(review.Depots, s.findMissingEvidence(s.depots[hold.DepotId], hold))
+	}
+	if s.recovery.GetMayLackWrites() {
+		for _, key := range s.nodeKeys {
+			review.NodeKeys = append(review.NodeKeys, key.CloneVT())
+		}
+	}
+	return &wire.ReadResult{Recovery: review}
+}

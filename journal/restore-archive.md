@@ -1,0 +1,41 @@
+# An archive, and a restore that fails closed
+
+A restore used to merge what the surviving nodes remembered: each owner mirrored its depots' records, and each api node the revocations. That took about
+1,000 lines and 31 bug fixes, and three faults remained, because nothing can be merged from a node that has ended too: a lost high reading overdrew a
+rating, a lost scheduled cap did not hold, and a revoked token worked again.
+
+Two changes replace it. An archive makes the loss small, and one rule covers any loss: what is not proven complete is held back until there is evidence.
+
+## The archive
+
+| Option | Result |
+|---|---|
+| A Raft learner as the archiver | Not built. It needs a store's key on the backup host, and the leader keeps entries for a slow learner. |
+| A stream from the leader | Not built. It must be resumed at each failover, and authorized again at each revocation. |
+| Polling a stateless endpoint every 100 ms | Chosen. The client's retries and hedging cover failovers, and each request checks the token. |
+
+The leader serves from the entries that it keeps for its followers, 8 MiB or more. The first plan was to take a base, and then follow the log from its index.
+That cannot catch up if a download outlasts those 8 MiB, so the log is followed during the download.
+
+A cluster id does not identify a history: the directories that `init` writes can start a second cluster with the same id, terms and indexes. After a disaster that is
+a likely mistake, and retention would then delete the only good archive. So the state records the time of its first change, and the revisions that each restore skipped.
+
+## What proves a log complete
+
+A majority of logs has every acknowledged write only if none of them is an old disk. The store itself waits for all voters after a power loss, so the proof does too.
+Even then nothing rises before a confirmation, which costs little and covers a restore from copies of all disks.
+
+## The rule
+
+| Question | Choice | Alternative, and why not |
+|---|---|---|
+| A silent charger | Hold its depot. | Count it at its maximum for ever: that cuts its neighbours, while the present limits are known to be safe. |
+| A lost scheduled cap | Renew no lease until the confirmation. | Repeat the listed steps, as before: a lease that ends before the start has no step, and old firmware lists none. |
+| Tokens | Disabled until named. | Enable them at the confirmation: the usual command would then revive a revoked one. |
+| Node keys | Accepted until the confirmation, which revokes the unused ones. | Refuse them from the start: the stores could not meet, and the admin could not reach them. |
+| OCPP firmware | An attestation. | Forget the version: every such charger would need a reboot. |
+
+An earlier entry rejected the end of renewals, because it puts the fleet at its fallbacks. But a restore by hand takes longer than a lease, so the fleet is there already.
+The cost falls on a rollback of a running cluster: the simulation showed a cut of 1 A that stops a vehicle without a fallback, up to 30 s before its lease would have.
+
+Holding only the depots with silent chargers was not enough. A lost move may have been completed, so the destination waits for that charger too.

@@ -1,0 +1,116 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/token"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// restoreBackup takes the backup for complete. Unless it is, all members' disks were rolled back, and the proof is wrong.
+func (w *world) restoreBackup() {
+	w.logf(label("admin"), "restores the backup of revision %d as a complete one", w.backup.snapshot.Revision)
+	w.startGeneration(false)
+}
+
+// restoreIncompleteBackup is the restore of a backup or an archive without the old logs.
+func (w *world) restoreIncompleteBackup() {
+	w.logf(label("admin"), "restores the backup of revision %d", w.backup.snapshot.Revision)
+	w.startGeneration(true)
+}
+
+func (w *world) startGeneration(mayLackWrites bool) {
+	w.store.startGeneration(w.backup.snapshot, mayLackWrites)
+	w.site.rules = w.backup.rules
+	w.hasLostHandovers = true
+	for index, m := range w.meters {
+		w.recordStaleReading(m, w.backup.readings[index])
+	}
+	w.oracle.observeRestore(w.store.state.GetRevision())
+	w.scheduleNextBoundary()
+}
+
+// startGeneration loses every entry after the backup.
+func (s *store) startGeneration(backup *wire.Snapshot, mayLackWrites bool) {
+	if s.state.GetRecovery().GetMayLackWrites() {
+		s.leasesResumedAt = s.now
+	}
+	hadWrongClock := s.hasWrongClock()
+	s.loadSnapshot(backup)
+	s.setWallErrors(0, 0) // A restore takes its revision from the clock, and the admin checks that first.
+	s.tokenID = fmt.Sprintf("recovery-%d", s.readTrueTime())
+	if adminToken := (&wire.Token{Id: s.tokenID, Role: token.RoleAdmin}); mayLackWrites {
+		checkError(s.state.StartIncompleteGeneration(backup.UnixMicros, s.readTrueTime(), adminToken))
+	} else {
+		checkError(s.state.StartGeneration(s.readTrueTime(), adminToken))
+	}
+	if s.restartClock(); hadWrongClock {
+		s.observeClockChange()
+	}
+	s.publishState()
+}
+
+// confirmRestore also attests all depots. It does nothing unless a restore is unconfirmed or holds one.
+func (s *store) confirmRestore() {
+	s.confirmTopology()
+	if s.isUnconfirmed {
+		s.logf(label("admin"), "attests all depots")
+		s.commitWrite(&wire.Write{Change: &wire.Write_AttestDepots{AttestDepots: &wire.IdSelection{All: true}}})
+	}
+}
+
+// confirmTopology leaves each held depot to its evidence.
+func (s *store) confirmTopology() {
+	if s.state.IsUnconfirmed() {
+		s.logf(label("admin"), "confirms the restore")
+		if s.state.GetRecovery().MayLackWrites {
+			s.leasesResumedAt = s.now
+		}
+		s.commitWrite(&wire.Write{Change: &wire.Write_ConfirmRecovery{ConfirmRecovery: true}})
+	}
+}
+
+// hasWithheldLeasesSince reports whether a restore that may lack a scheduled cap has been unconfirmed since start.
+// As without a store majority, chargers then get no more than their fallbacks (S15).
+func (s *store) hasWithheldLeasesSince(start time.Duration) bool {
+	return s.state.GetRecovery().GetMayLackWrites() || s.leasesResumedAt != 0 && s.leasesResumedAt >= start
+}
+
+// isHeld reports whether an api node withholds the depot's enforcement.
+func (s *store) isHeld(depotID string) bool {
+	return slices.ContainsFunc(s.directory.GetDepots(), func(depot *wire.DepotEntry) bool { return depot.Id == depotID && depot.IsHeld })
+}
+
+// forbidsIncreases reports whether S15 applies to the depot.
+func (s *store) forbidsIncreases(depotID string) bool {
+	return s.state.IsUnconfirmed() || s.isHeld(depotID)
+}
+
+// runLostScheduledCap restores a backup that lacks a secured cap. That must hold from its start, also after a cut (S15).
+func (w *world) runLostScheduledCap() {
+	w.takeBackup()
+	amps, delay := w.drawBindingAmps(), w.drawDuration(10*time.Second, 80*time.Second)
+	start := w.now + delay
+	w.saveBindingCap("lost", amps, delay)
+	w.runUntil(w.now + w.drawDuration(time.Second, 9*time.Second))
+	secured := slices.DeleteFunc(slices.Clone(w.oracle.caps), func(c *capacity) bool { return c.rule.GetId() != "lost" || c.secured == nil })
+	w.restoreIncompleteBackup()
+	if w.drawBool(0.5) {
+		w.runUntil(w.now + w.drawDuration(0, time.Second))
+		cut := w.drawDevice()
+		w.saveRule(&wire.Rule{Id: "cut", Tier: "safety", Scope: &wire.Scope{Charger: cut.slot.id}, MaxAmps: new(max(cut.observation.exposureAmps-1, 0))})
+	}
+	for w.runUntil(start); w.now < start+raceDuration && w.oracle.violation == nil; w.runUntil(w.now + time.Second) {
+		for _, c := range secured {
+			var sums circuitAmps
+			for _, d := range w.devices {
+				sums.add(d.observation.placement, d.observation.exposureAmps)
+			}
+			if loadAmps := slices.Max(sums[c.depotIndex][c.circuitIndex][:]); loadAmps > amps {
+				w.oracle.reportViolation(PropertyCaps, "%s was secured at %d A before the restore, and its chargers may draw %d A", c.name, amps, loadAmps)
+			}
+		}
+	}
+}
