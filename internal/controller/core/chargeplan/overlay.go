@@ -1,0 +1,171 @@
+package chargeplan
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/controller/core/allocator"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+)
+
+// Overlay turns a plan into floors and charger caps for the allocator. It derives them from the
+// ranks for each allocation, so they follow caps, demands and priorities that changed after the plan.
+// It takes linear time, and is not safe for concurrent use.
+type Overlay struct {
+	layout   *layout.Layout
+	planTime unit.StoreTime
+	// directives is indexed by charger. order lists all chargers: those without a rank, and then by rank.
+	directives []directive
+	order      []int
+	hasRanks   bool
+
+	baseline        *allocator.Allocator
+	baselineTargets []unit.Amps
+	limits          policy.Limits
+	headroom        headroom
+	claims          []claim
+}
+
+// directive is the part of a Vehicle that Overlay reads. A rank of 0 means equal sharing.
+type directive struct {
+	rank                                   int
+	usableAmps, protectedAmps, ceilingAmps unit.Amps
+	isShed                                 bool
+}
+
+// NewOverlay returns an overlay without a plan.
+func NewOverlay(depot *layout.Layout) *Overlay {
+	count := len(depot.Chargers)
+	o := &Overlay{
+		layout: depot, directives: make([]directive, count), order: make([]int, count),
+		baseline: allocator.New(depot), baselineTargets: make([]unit.Amps, count), headroom: headroom(depot.NewCounters()),
+	}
+	for index := range o.order {
+		o.order[index] = index
+	}
+	return o
+}
+
+// SetPlan replaces the plan. A nil plan, or one for another layout, means equal sharing.
+func (o *Overlay) SetPlan(plan *Plan) {
+	clear(o.directives)
+	if o.hasRanks = false; plan == nil || plan.layout != o.layout {
+		return
+	}
+	o.planTime = plan.Time
+	for index := range plan.Vehicles {
+		if v := &plan.Vehicles[index]; v.Rank > 0 && !v.sharesEqually {
+			o.directives[v.Charger], o.hasRanks = directive{v.Rank, v.usableAmps, v.protectedAmps, v.CeilingAmps, v.IsShed}, true
+		}
+	}
+	slices.SortFunc(o.order, func(a, b int) int { return cmp.Or(o.directives[a].rank-o.directives[b].rank, a-b) })
+}
+
+// RemoveSession follows an unplugging, so that the charger's next vehicle gets its equal share until the next plan.
+func (o *Overlay) RemoveSession(charger int) {
+	o.directives[charger] = directive{}
+}
+
+// Apply returns the limits to pass to Allocator.Allocate with the same demands and fixedAmps. They differ from
+// limits only in floors and in lower charger caps, and are valid until the next call.
+func (o *Overlay) Apply(now unit.StoreTime, limits *policy.Limits, demands []allocator.Demand, fixedAmps []unit.Amps) *policy.Limits {
+	age := now.Sub(o.planTime).Abs() // The store's clock may have been set back.
+	if !o.hasRanks || age >= Lifetime {
+		return limits
+	}
+	o.listClaims(limits, demands, fixedAmps, age < CeilingLifetime)
+	o.reserveBaseline(limits, demands, fixedAmps)
+	for remaining := o.claims; len(remaining) > 0; {
+		count := countSamePriority(remaining)
+		for index := range remaining[:count] {
+			if c := &remaining[index]; o.directives[c.index].rank > 0 {
+				o.headroom.raiseClaim(c, c.protectedAmps)
+			}
+		}
+		for index := range remaining[:count] {
+			if c := &remaining[index]; o.directives[c.index].rank > 0 {
+				o.headroom.raiseClaim(c, max(o.directives[c.index].usableAmps, c.minAmps))
+			}
+		}
+		for index := range remaining[:count] {
+			if c := &remaining[index]; o.directives[c.index].rank == 0 {
+				o.headroom.raiseClaim(c, c.maxAmps)
+			}
+		}
+		remaining = remaining[count:]
+	}
+
+	chargers := append(o.limits.Chargers[:0], limits.Chargers...)
+	for index := range o.claims {
+		c := &o.claims[index]
+		chargers[c.index].FloorAmps, chargers[c.index].CapAmps = c.amps, c.maxAmps
+		if c.amps == 0 { // Its minimum would displace a protected current that the allocator admits later.
+			chargers[c.index].CapAmps = 0
+		}
+	}
+	o.limits = *limits
+	o.limits.Chargers = chargers
+	return &o.limits
+}
+
+func countSamePriority(claims []claim) int {
+	count := 1
+	for count < len(claims) && claims[count].priority == claims[0].priority {
+		count++
+	}
+	return count
+}
+
+func isFixed(fixedAmps []unit.Amps, charger int) bool {
+	return fixedAmps != nil && fixedAmps[charger] != allocator.NotFixed
+}
+
+// listClaims sorts by the operator's priority, and then by rank.
+func (o *Overlay) listClaims(limits *policy.Limits, demands []allocator.Demand, fixedAmps []unit.Amps, hasCeilings bool) {
+	o.claims = o.claims[:0]
+	for _, index := range o.order {
+		config, limit, d := &o.layout.Chargers[index], &limits.Chargers[index], &o.directives[index]
+		if demands[index].MaxAmps == 0 || config.Draining || isFixed(fixedAmps, index) {
+			continue
+		}
+		c := claim{index: index, counters: config.Counters, priority: limit.Priority, protectedAmps: unit.Unlimited}
+		c.minAmps, c.maxAmps = demands[index].GetLowerAmps(config.MinAmps), min(limit.CapAmps, demands[index].GetUpperAmps(config.MinAmps))
+		if d.rank > 0 {
+			if c.protectedAmps = max(d.protectedAmps, limit.FloorAmps); c.protectedAmps > 0 {
+				c.protectedAmps = max(c.protectedAmps, c.minAmps)
+			}
+			if hasCeilings && limit.Priority <= 0 {
+				c.maxAmps = min(c.maxAmps, max(d.ceilingAmps, c.protectedAmps))
+			}
+		}
+		o.claims = append(o.claims, c)
+	}
+	comparePriorities := func(a, b claim) int { return cmp.Compare(b.priority, a.priority) }
+	if !slices.IsSortedFunc(o.claims, comparePriorities) {
+		slices.SortStableFunc(o.claims, comparePriorities)
+	}
+}
+
+// reserveBaseline gives each claim its protected current as far as it would have that without a plan.
+// Those currents always fit together. It also reserves fixed loads, and standby current if the depot asks for that.
+func (o *Overlay) reserveBaseline(limits *policy.Limits, demands []allocator.Demand, fixedAmps []unit.Amps) {
+	copy(o.headroom, limits.Caps)
+	needsBaseline := o.layout.ReserveStandby || slices.ContainsFunc(o.claims, func(c claim) bool { return c.protectedAmps > 0 })
+	if needsBaseline {
+		o.baseline.Allocate(limits, demands, fixedAmps, o.baselineTargets)
+		for index := range o.claims {
+			c := &o.claims[index]
+			c.amps = min(o.baselineTargets[c.index], c.protectedAmps)
+			o.headroom.takeAmps(c.counters, c.amps)
+		}
+	}
+	for index := range o.layout.Chargers {
+		if isFixed(fixedAmps, index) {
+			o.headroom.takeAmps(o.layout.Chargers[index].Counters, fixedAmps[index])
+		} else if o.layout.ReserveStandby && demands[index].MaxAmps == 0 {
+			o.headroom.takeAmps(o.layout.Chargers[index].Counters, o.baselineTargets[index])
+		}
+	}
+}

@@ -1,0 +1,91 @@
+package chargeplan
+
+import (
+	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+)
+
+// Objective is what a plan minimizes once every vehicle can be charged.
+type Objective string
+
+// Only ObjectiveCost and ObjectivePeak defer charging.
+const (
+	ObjectiveNone Objective = ""
+	ObjectiveCost Objective = "cost"
+	ObjectivePeak Objective = "peak"
+)
+
+// Snapshot is the input of one plan. The planner modifies nothing that it refers to.
+type Snapshot struct {
+	Now    unit.StoreTime
+	Layout *layout.Layout
+	// Limits are in force at Now, without any plan. They carry the ratings, caps and the
+	// depot's budget of a total, less the base load, and the operator's priorities and floors.
+	Limits *policy.Limits
+	// LimitChanges lists the known later limits in ascending order of time.
+	LimitChanges []LimitChange
+	// BaseLoad is the present load other than chargers. Nil means none.
+	BaseLoad layout.Counters
+	// HasSiteNode allows limits below a charger's fallback, since the node resumes charging in an outage.
+	HasSiteNode bool
+	// Sessions has the vehicles that demand current, and those that are expected.
+	Sessions []Session
+	// Completions has the sessions that recently reached their target. They calibrate the declared needs.
+	Completions []Completion
+	Objective   Objective
+	// Prices is in ascending order of time. ObjectiveCost defers nothing to a time without a price.
+	Prices []Price
+	// PeakWatts is the highest 15-minute mean of the billing period so far, base load included.
+	// ObjectivePeak gains nothing by staying below it.
+	PeakWatts int64
+	// Previous is the depot's latest plan, or nil. It provides hysteresis.
+	Previous *Plan
+}
+
+// LimitChange has the limits from Start until the next change.
+type LimitChange struct {
+	Start  unit.StoreTime
+	Limits *policy.Limits
+}
+
+// Price applies from Start until End. Only the ratios of prices matter, so any unit will do.
+type Price struct {
+	Start, End unit.StoreTime
+	Amount     int64
+}
+
+// Completion compares a finished session's declared need with the energy that it took.
+type Completion struct {
+	DeclaredWh, DeliveredWh int64
+}
+
+// Session is one stay of a vehicle at a charger. A zero value means unknown, except for Charger.
+type Session struct {
+	// ID is unique in the snapshot, and the same in successive snapshots.
+	ID string
+	// Charger is an index in Layout.Chargers. At most one plugged session may use it.
+	Charger int
+	// IsExpected is set for a vehicle that is not plugged in yet, and is due at Arrival.
+	IsExpected         bool
+	Arrival, Departure unit.StoreTime
+
+	// NeededWh is the declared energy of the whole session, at the charger's input.
+	NeededWh    int64
+	DeliveredWh int64
+	// BatteryWh and TargetPercent determine the taper. With ChargePercent, which is the
+	// reported state of charge, they also determine the need if NeededWh is unknown.
+	BatteryWh                    int64
+	TargetPercent, ChargePercent int
+
+	// MinAmps and MaxAmps are the vehicle's. If unknown, the charger's apply.
+	MinAmps, MaxAmps unit.Amps
+	// LimitAmps is the limit in force.
+	LimitAmps unit.Amps
+	// MeasuredMilliamps is the draw on the most loaded phase, measured under LimitAmps.
+	MeasuredMilliamps int64
+	// CannotResume is set if the charger may not start again after a limit of 0.
+	CannotResume bool
+	// IsUncontrolled is set if the limit cannot be changed, as for an unreachable charger.
+	IsUncontrolled bool
+}
