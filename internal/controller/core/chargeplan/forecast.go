@@ -1,128 +1,33 @@
 package chargeplan
 
 import (
+	"cmp"
 	"slices"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
-// forecastCharging sets the ranks and ceilings, and then simulates the order with the expected needs.
+// forecastCharging simulates the order with the expected needs.
 func (p *Planner) forecastCharging() {
-	defers := slices.ContainsFunc(p.steps, func(s step) bool { return s.budgetAmps != unlimitedBudget })
-	p.setRanks(defers)
-	if P.X == 1 {
-		return
+	// Later plans correct the budgets, and they defer only while all needs fit. So shortfalls are forecast without deferring.
+	for _, state := range p.simulateSteps(false) {
+		p.setShortfall(state)
 	}
-	// Later plans correct the budgets, and they defer only while all needs fit. So deferring causes no shortfall.
-	states := p.simulateSteps(false)
-	for index := range states {
-		p.setShortfall(&states[index])
-	}
-	if defers {
+	if p.defers {
 		p.simulateSteps(true)
 	}
 }
 
-func (p *Planner) listPlugged() []*progress {
-	states := p.listProgress()
-	plugged := make([]*progress, 0, len(states))
-	for index := range states {
-		if !states[index].session.IsExpected {
-			plugged = append(plugged, &states[index])
-		}
-	}
-	sortByUrgency(plugged, 0)
-	return plugged
-}
-
-func (p *Planner) listPresentClaims(plugged []*progress) []claim {
-	claims := make([]claim, len(plugged))
-	for index, state := range plugged {
-		claims[index] = state.newClaim(&p.steps[0], state.result.usableAmps)
-	}
-	return claims
-}
-
-func (p *Planner) setRanks(defers bool) {
-	plugged := p.listPlugged()
-	for index, state := range plugged {
-		state.result.Rank = index + 1
-	}
-	if !defers {
-		return
-	}
-	claims := p.listPresentClaims(plugged)
-	for _, index := range p.divideStep(&p.steps[0], plugged, claims, true) {
-		plugged[index].result.CeilingAmps = claims[index].amps
-	}
-}
-
-func (s *progress) newClaim(current *step, maxAmps unit.Amps) claim {
-	maxAmps = min(maxAmps, s.result.usableAmps)
-	return claim{
-		counters: s.charger.Counters, minAmps: min(s.minAmps, maxAmps), protectedAmps: s.result.protectedAmps,
-		maxAmps: min(maxAmps, current.limits.Chargers[s.session.Charger].CapAmps),
-	}
-}
-
-// divideStep sets the claims' currents in the order of states. It returns the indexes of those that the objective held back.
-func (p *Planner) divideStep(current *step, states []*progress, claims []claim, defers bool) (deferred []int) {
-	remaining, budgetAmps := headroom(slices.Clone(current.limits.Caps)), int64(unlimitedBudget)
-	if defers {
-		budgetAmps = current.budgetAmps
-	}
-	raiseClaim := func(index int, amps unit.Amps) {
-		previousAmps := claims[index].amps
-		remaining.raiseClaim(&claims[index], amps)
-		budgetAmps -= int64(claims[index].amps-previousAmps) * states[index].getPhaseCount()
-	}
-	for index := range claims {
-		raiseClaim(index, claims[index].protectedAmps)
-	}
-	for index, state := range states {
-		if defers && !state.canWait(current) {
-			raiseClaim(index, unit.Unlimited)
-		}
-	}
-	for index, state := range states {
-		c := &claims[index]
-		amps := c.maxAmps
-		if defers && state.canWait(current) {
-			if current.price > state.maxPrice || budgetAmps <= 0 {
-				amps = c.amps
-			} else if P.FullRateBudget == 0 {
-				amps = max(unit.Amps(min(int64(amps), int64(c.amps)+divideRoundingUp(budgetAmps, state.getPhaseCount()))), c.minAmps)
-			}
-		}
-		raiseClaim(index, amps)
-		if amps < c.maxAmps {
-			deferred = append(deferred, index)
-		}
-	}
-	return deferred
-}
-
-// canWait reports whether the objective may hold the job back in a step.
-func (s *progress) canWait(current *step) bool {
-	laxity := s.departureMinute - current.startMinute - s.getHighMinutes()
-	if s.isCharging {
-		laxity -= P.DeferHysteresis
-	}
-	return s.isFlexible && s.priority <= 0 && laxity > P.UrgentMinutes
-}
-
 // simulateSteps sets the load and each vehicle's start and finish, and returns the jobs' final states.
-func (p *Planner) simulateSteps(defers bool) []progress {
-	states := p.listProgress()
-	pending := make([]*progress, len(states))
-	for index := range states {
-		pending[index] = &states[index]
-		states[index].result.Start, states[index].result.Finish = 0, 0
+func (p *Planner) simulateSteps(defers bool) []*progress {
+	states, division := p.listProgress(), p.newDivision(defers)
+	for _, state := range states {
+		state.result.Start, state.result.Finish = 0, 0
 	}
-	slices.SortStableFunc(pending, func(a, b *progress) int { return int(a.arrivalMinute - b.arrivalMinute) })
-	var active []*progress
-	var claims []claim
-	p.plan.Load = p.plan.Load[:0]
+	slices.SortStableFunc(states, func(a, b *progress) int { return cmp.Compare(a.arrivalMinute, b.arrivalMinute) })
+	pending, active := states, make([]*progress, 0, len(states))
+	p.plan.Load = make([]LoadInterval, len(p.steps))
 	for stepIndex := range p.steps {
 		current := &p.steps[stepIndex]
 		for len(pending) > 0 && pending[0].arrivalMinute < current.endMinute {
@@ -130,19 +35,19 @@ func (p *Planner) simulateSteps(defers bool) []progress {
 		}
 		active = slices.DeleteFunc(active, func(s *progress) bool { return s.result.Finish != 0 || s.departureMinute <= current.startMinute })
 		sortByUrgency(active, current.startMinute)
-		claims = claims[:0]
-		for _, state := range active {
-			claims = append(claims, state.newStepClaim(current))
-		}
-		p.divideStep(current, active, claims, defers)
+		// A job claims its mean current in the step, so that one that finishes or leaves frees the rest.
+		division.divideStep(current, active, func(s *progress) unit.Amps {
+			return roundUpToAmps(divideRoundingUp(s.getStepCharge(current), current.getMinutes()))
+		})
 		wattMinutes := int64(0)
 		for index, state := range active {
-			wattMinutes += p.advanceJob(state, current, &claims[index]) * state.wattsPerAmp / 1000
+			wattMinutes += p.advanceJob(state, current, division.claims[index].amps) * state.wattsPerAmp / 1000
+			state.limitingCircuit = cmp.Or(division.findLimitingCircuit(index), state.limitingCircuit)
 		}
-		p.plan.Load = append(p.plan.Load, LoadInterval{
+		p.plan.Load[stepIndex] = LoadInterval{
 			Start: p.convertToTime(current.startMinute), End: p.convertToTime(current.endMinute), ChargerWatts: wattMinutes / current.getMinutes(),
 			CapacityWatts: p.getRootWatts(current.limits.Caps), BaseLoadWatts: p.getRootWatts(p.snapshot.BaseLoad),
-		})
+		}
 	}
 	return states
 }
@@ -157,12 +62,7 @@ func (p *Planner) getRootWatts(counters []unit.Amps) (watts int64) {
 	for _, amps := range phases {
 		watts += int64(max(amps, 0)) * int64(depot.Voltage)
 	}
-	return watts * 3 / int64(len(phases))
-}
-
-// getPluggedMinutes returns the length of the job's stay within a step.
-func (j *job) getPluggedMinutes(current *step) int64 {
-	return max(min(current.endMinute, j.departureMinute)-max(current.startMinute, j.arrivalMinute), 0)
+	return watts * topology.PhaseCount / int64(len(phases))
 }
 
 // getStepCharge returns the most that the job takes in a step.
@@ -171,14 +71,9 @@ func (s *progress) getStepCharge(current *step) int64 {
 	return min(remaining, s.profile.getRate(remaining)*s.getPluggedMinutes(current))
 }
 
-// newStepClaim asks for the job's mean current in the step, so that one that finishes or leaves frees the rest.
-func (s *progress) newStepClaim(current *step) claim {
-	return s.newClaim(current, max(roundUpToAmps(divideRoundingUp(s.getStepCharge(current), current.getMinutes())), min(s.minAmps, unit.Amps(P.Y))))
-}
-
-// advanceJob returns the charge that the job takes in a step with the current of c.
-func (p *Planner) advanceJob(s *progress, current *step, c *claim) (charge int64) {
-	charge = min(s.getStepCharge(current), convertToRate(c.amps)*current.getMinutes())
+// advanceJob returns the charge that the job takes in a step with a mean current of amps.
+func (p *Planner) advanceJob(s *progress, current *step, amps unit.Amps) (charge int64) {
+	charge = min(s.getStepCharge(current), convertToRate(amps)*current.getMinutes())
 	if s.isCharging = charge > 0; s.isCharging && s.result.Start == 0 {
 		s.result.Start = p.convertToTime(max(current.startMinute, s.arrivalMinute))
 	}
@@ -192,21 +87,24 @@ func (p *Planner) setShortfall(s *progress) {
 	if s.result.Problem != "" {
 		return
 	}
-	missingCharge := s.expectedCharge - s.deliveredCharge
-	if lastMinute := p.steps[len(p.steps)-1].endMinute; s.departureMinute > lastMinute {
-		missingCharge = max(missingCharge-s.profile.getFinalCharge(s.departureMinute-max(lastMinute, s.arrivalMinute)), 0)
-	}
-	s.result.ExpectedWh = s.session.DeliveredWh + s.convertToWh(s.expectedCharge-missingCharge)
-	if s.result.ShortfallWh = s.convertToWh(missingCharge); s.result.ShortfallWh == 0 {
+	// After the horizon the job is assumed to charge at its full rate.
+	laterCharge := s.profile.getFinalCharge(s.departureMinute - max(p.steps[len(p.steps)-1].endMinute, s.arrivalMinute))
+	charge := min(s.deliveredCharge+laterCharge, s.expectedCharge)
+	s.result.ExpectedWh = s.session.getDeliveredWh() + s.convertToWh(charge+s.convertToCharge(1)-1)
+	shortfallWh := s.convertToWh(s.expectedCharge - charge)
+	if shortfallWh == 0 || s.isSatisfied {
 		return
 	}
-	soloCharge := int64(0)
+	soloCharge := laterCharge
 	for index := range p.steps {
 		soloCharge += convertToRate(s.getSoloAmps(p.steps[index].limits)) * s.getPluggedMinutes(&p.steps[index])
 	}
+	s.result.ShortfallWh, s.result.LimitingCircuit = shortfallWh, cmp.Or(s.result.LimitingCircuit, s.limitingCircuit)
 	switch {
 	case s.profile.getFinalCharge(s.departureMinute-s.arrivalMinute) < s.expectedCharge:
 		s.result.ShortfallReason = ShortfallTime
+	case s.session.IsUncontrolled:
+		s.result.ShortfallReason = ShortfallUncontrolled
 	case soloCharge < s.expectedCharge:
 		s.result.ShortfallReason = ShortfallCap
 	default:

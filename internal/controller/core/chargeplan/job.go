@@ -4,22 +4,20 @@ import (
 	"cmp"
 	"fmt"
 	"math/bits"
+	"slices"
 	"time"
 
-	"github.com/veltra-depots/ampgrant/internal/controller/core/allocator"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
 const (
-	// maxEnergyWh and maxStay bound plausible sessions.
-	maxEnergyWh = 5_000_000
-	maxStay     = 31 * 24 * time.Hour
+	// maxStay bounds plausible departures.
+	maxStay = 31 * 24 * time.Hour
 	// An overdue vehicle is expected in lateArrivalMinutes, until it is maxLateness late.
 	lateArrivalMinutes = 15
 	maxLateness        = 4 * time.Hour
-	// defaultNeedWh is assumed for a session with an unknown need, if no other declares one.
-	defaultNeedWh = 50_000
 )
 
 // job is a usable session in the planner's units.
@@ -27,8 +25,8 @@ type job struct {
 	session *Session
 	result  *Vehicle
 	charger *layout.Charger
-	// wattsPerAmp is the voltage times the phase count.
-	wattsPerAmp                    int64
+	// wattsPerAmp is the voltage times phaseCount.
+	phaseCount, wattsPerAmp        int64
 	arrivalMinute, departureMinute int64
 	priority                       int32
 	minAmps, maxAmps               unit.Amps
@@ -37,23 +35,30 @@ type job struct {
 	expectedCharge, highCharge int64
 	deviationWh                int64
 	// isFlexible is set if the data is good enough to defer or shed the vehicle.
-	isFlexible, wasShed bool
+	isFlexible bool
+	// isSatisfied is set for a vehicle that reports its target state of charge, and still demands current.
+	isSatisfied      bool
+	wasShed, isProbe bool
 	// maxPrice is the highest price at which the objective lets the job charge.
 	maxPrice int64
-	// tier precedes the urgency in the order. Lower is earlier.
-	tier int
 }
 
 func (j *job) convertToCharge(energyWh int64) int64 { return energyWh * 60_000 / j.wattsPerAmp }
 
 func (j *job) convertToWh(charge int64) int64 { return charge * j.wattsPerAmp / 60_000 }
 
-func (j *job) getPhaseCount() int64 { return int64(bits.OnesCount32(j.charger.PhaseMask)) }
+// getSoloAmps returns the job's current under limits if no other vehicle charges.
+func (j *job) getSoloAmps(limits *policy.Limits) unit.Amps {
+	amps := min(j.result.usableAmps, limits.Chargers[j.session.Charger].CapAmps, headroom(limits.Caps).getAmps(j.charger.Counters))
+	if amps < j.minAmps {
+		return 0
+	}
+	return amps
+}
 
-func isPlausibleEnergy(energyWh int64) bool { return energyWh > 0 && energyWh <= maxEnergyWh }
-
-func hasBattery(s *Session) bool {
-	return isPlausibleEnergy(s.BatteryWh) && s.TargetPercent > 0 && s.TargetPercent <= 100
+// getPluggedMinutes returns the length of the job's stay within a step.
+func (j *job) getPluggedMinutes(current *step) int64 {
+	return max(min(current.endMinute, j.departureMinute)-max(current.startMinute, j.arrivalMinute), 0)
 }
 
 // listJobs fills p.jobs, and each vehicle's Problem.
@@ -64,25 +69,55 @@ func (p *Planner) listJobs() {
 		for index := range s.Previous.Vehicles {
 			previous[s.Previous.Vehicles[index].SessionID] = &s.Previous.Vehicles[index]
 		}
+		delete(previous, "")
 	}
-	needs, isOccupied := newNeedModel(s), make([]bool, len(s.Layout.Chargers))
+	isOccupied := make([]bool, len(s.Layout.Chargers))
 	p.jobs = p.jobs[:0]
 	for index := range s.Sessions {
 		session, result := &s.Sessions[index], &p.plan.Vehicles[index]
-		if result.Problem = p.checkCharger(session, isOccupied); result.Problem != "" {
+		if result.Problem = p.occupyCharger(session, isOccupied); result.Problem != "" {
 			continue
 		}
 		j := p.newJob(session, result, cmp.Or(previous[session.ID], &Vehicle{}))
-		needs.estimateNeed(&j)
-		if p.setStay(&j) {
-			j.isFlexible = result.Problem == "" && !session.IsUncontrolled
+		if j.setStay(s.Now) {
 			p.jobs = append(p.jobs, j)
+		}
+	}
+	needs := newNeedModel(s, p.jobs)
+	for index := range p.jobs {
+		j := &p.jobs[index]
+		session, result := j.session, j.result
+		remaining, isKnown := needs.estimateNeed(j)
+		if !isKnown {
+			result.Problem = cmp.Or(result.Problem, "the needed energy is unknown or implausible")
+		}
+		j.expectedCharge, j.highCharge = j.convertToCharge(remaining.getExpectedWh()), j.convertToCharge(remaining.getHighWh())
+		j.deviationWh, j.isFlexible = remaining.deviationWh, result.Problem == "" && !session.IsUncontrolled
+		j.isSatisfied = j.isFlexible && session.hasChargePercent() && session.ChargePercent >= session.TargetPercent
+	}
+	if count := P.Probe - needs.sampleCount; count > 0 {
+		var list []*job
+		for index := range p.jobs {
+			if j := &p.jobs[index]; j.isFlexible && !j.session.IsExpected {
+				list = append(list, j)
+			}
+		}
+		key := func(j *job) int64 {
+			m := j.expectedCharge / convertToRate(j.maxAmps)
+			if j.session.LimitAmps > 0 {
+				m /= 2
+			}
+			return m
+		}
+		slices.SortStableFunc(list, func(a, b *job) int { return cmp.Compare(key(a), key(b)) })
+		for _, j := range list[:min(int(count), len(list)/5)] {
+			j.isProbe = true
 		}
 	}
 }
 
-// checkCharger returns why the session cannot be planned on its charger, or "".
-func (p *Planner) checkCharger(session *Session, isOccupied []bool) (problem string) {
+// occupyCharger returns why the session cannot be planned on its charger, or "".
+func (p *Planner) occupyCharger(session *Session, isOccupied []bool) (problem string) {
 	switch chargers := p.snapshot.Layout.Chargers; {
 	case session.Charger < 0 || session.Charger >= len(chargers):
 		return fmt.Sprintf("charger index %d is not in the depot", session.Charger)
@@ -97,23 +132,23 @@ func (p *Planner) checkCharger(session *Session, isOccupied []bool) (problem str
 	return ""
 }
 
+// newJob returns a job with its currents.
 func (p *Planner) newJob(session *Session, result, previous *Vehicle) job {
 	s := p.snapshot
 	charger, limit := &s.Layout.Chargers[session.Charger], s.Limits.Chargers[session.Charger]
 	j := job{session: session, result: result, charger: charger, priority: limit.Priority, wasShed: previous.IsShed, maxPrice: unknownPrice}
-	j.wattsPerAmp = int64(s.Layout.Voltage) * j.getPhaseCount()
-	demand := allocator.Demand{MinAmps: min(session.MinAmps, charger.MaxAmps), MaxAmps: charger.MaxAmps}
+	j.phaseCount = int64(bits.OnesCount32(charger.PhaseMask))
+	j.wattsPerAmp = int64(s.Layout.Voltage) * j.phaseCount
+	j.minAmps, j.maxAmps = max(charger.MinAmps, min(session.MinAmps, charger.MaxAmps), 1), max(charger.MaxAmps, 1)
 	if session.MaxAmps > 0 {
-		demand.MaxAmps = min(session.MaxAmps, charger.MaxAmps)
-	}
-	j.minAmps = max(demand.GetLowerAmps(charger.MinAmps), 1)
-	maxAmps := max(demand.MaxAmps, j.minAmps)
-	j.maxAmps, result.usableAmps = maxAmps, maxAmps
-	if rate := estimateAcceptedRate(session, previous.acceptedRate); rate > 0 && rate < convertToRate(maxAmps) {
-		result.acceptedRate, result.usableAmps = rate, max(unit.Amps(rate/1000+1), j.minAmps)
+		j.maxAmps = min(session.MaxAmps, j.maxAmps)
 	}
 
-	result.protectedAmps = limit.FloorAmps
+	usableRate := convertToRate(j.maxAmps)
+	if accepted := previous.accepted.update(s.Now, session); accepted.rate > 0 && accepted.rate < usableRate {
+		result.accepted, usableRate = accepted, 1000*(accepted.rate/1000+1)
+	}
+	result.usableAmps, result.protectedAmps = max(roundUpToAmps(usableRate), j.minAmps), limit.FloorAmps
 	if !s.HasSiteNode {
 		result.protectedAmps = max(result.protectedAmps, charger.FallbackAmps)
 	}
@@ -121,53 +156,34 @@ func (p *Planner) newJob(session *Session, result, previous *Vehicle) job {
 		result.protectedAmps = max(result.protectedAmps, j.minAmps)
 	}
 	if session.IsUncontrolled {
-		result.protectedAmps = max(min(session.LimitAmps, maxAmps), 0)
-		result.usableAmps = result.protectedAmps
+		result.usableAmps = min(max(session.LimitAmps, 0), charger.MaxAmps)
+		result.protectedAmps = result.usableAmps
 	}
 
-	batteryCharge, targetPercent := int64(0), 0
-	if hasBattery(session) {
-		batteryCharge, targetPercent = j.convertToCharge(session.BatteryWh), session.TargetPercent
+	j.profile = newProfile(0, 0, usableRate, usableRate)
+	if session.hasBattery() {
+		j.profile = newProfile(j.convertToCharge(session.BatteryWh), session.TargetPercent, convertToRate(j.maxAmps), usableRate)
+	} else if P.Target > 0 && isPlausibleEnergy(session.NeededWh) {
+		j.profile = newProfile(j.convertToCharge(session.NeededWh*3/2), int(P.Target), convertToRate(j.maxAmps), usableRate)
 	}
-	maxRate := convertToRate(max(demand.MaxAmps, 1))
-	j.profile = newProfile(batteryCharge, targetPercent, maxRate, max(min(maxRate, convertToRate(result.usableAmps)), 1))
 	return j
 }
 
-// estimateAcceptedRate returns the draw of a vehicle that leaves part of its limit unused, or 0 for one that may take its
-// maximum. The estimate lasts while the limit hides the draw, and ends when the draw reaches the next whole ampere.
-func estimateAcceptedRate(session *Session, previousRate int64) int64 {
-	draw, limit := session.MeasuredMilliamps, convertToRate(session.LimitAmps)
-	switch {
-	case limit <= 0:
-		return previousRate
-	case draw <= 0:
-		return 0
-	case limit-draw >= P.UnusedMilliamps+draw/P.UnusedDivisor:
-		return draw
-	case previousRate == 0 || draw/1000 > previousRate/1000:
-		return 0
-	case limit > previousRate:
-		return draw
-	}
-	return previousRate
-}
-
 // setStay sets the job's arrival and departure. It returns false for an expected session that should be ignored.
-func (p *Planner) setStay(j *job) bool {
-	session, now := j.session, p.snapshot.Now
+func (j *job) setStay(now unit.StoreTime) bool {
+	session := j.session
 	hasDeparture := session.Departure > now && session.Departure <= now.Add(maxStay)
 	if hasDeparture {
 		j.departureMinute = divideRoundingUp(int64(session.Departure.Sub(now)), int64(time.Minute))
 	} else {
-		j.result.Problem = "the departure is unknown, past, or more than 31 days ahead"
-		j.result.sharesEqually = true
+		j.result.Problem, j.result.sharesEqually = "the departure is unknown, past, or more than 31 days ahead", true
 	}
 	if !session.IsExpected {
 		return true
 	}
 	if !hasDeparture || session.Arrival < now.Add(-maxLateness) || session.Arrival >= session.Departure {
 		j.result.Problem = cmp.Or(j.result.Problem, "the arrival is unknown, more than 4 hours overdue, or not before the departure")
+		j.result.WaitReason = WaitNotPlugged
 		return false
 	}
 	if j.arrivalMinute = int64(session.Arrival.Sub(now) / time.Minute); j.arrivalMinute <= 0 {

@@ -1,49 +1,86 @@
 package chargeplan
 
-// needModel treats the ratio of a session's true need to its declared need as normally
-// distributed. A ratio is in thousandths.
+// Ratios and deviations are in thousandths.
+const (
+	// needDeviation is the standard deviation of the ratio of a true need to the declared need.
+	needDeviation = 80
+	// observedDeviation is that of an observed need, relative to the battery.
+	observedDeviation = 15
+	// A high need is highDeviations above the mean, and an observation more than maxDeviations from it is ignored.
+	highDeviations = 2500
+	maxDeviations  = 4000
+
+	// A ratio outside these bounds is an error in one declaration, and says nothing about the others.
+	minRatio, maxRatio = 600, 1600
+	// The calibration starts from priorCount exact declarations, and never goes below minMeanRatio.
+	priorCount        = 10
+	minMeanRatio      = 900
+	calibrationRounds = 30
+
+	// defaultNeedWh is assumed for a session with an unknown need, if no other declares one.
+	defaultNeedWh = 50_000
+	// maxEnergyWh bounds plausible needs and batteries.
+	maxEnergyWh = 5_000_000
+)
+
+func isPlausibleEnergy(energyWh int64) bool { return energyWh > 0 && energyWh <= maxEnergyWh }
+
+func (s *Session) hasBattery() bool {
+	return isPlausibleEnergy(s.BatteryWh) && s.TargetPercent > 0 && s.TargetPercent <= 100
+}
+
+func (s *Session) hasChargePercent() bool {
+	return s.hasBattery() && s.ChargePercent > 0 && s.ChargePercent <= 100
+}
+
+func (s *Session) getDeliveredWh() int64 { return min(max(s.DeliveredWh, 0), maxEnergyWh) }
+
+// needModel treats the ratio of a session's true need to its declared need as normally distributed.
 type needModel struct {
-	meanRatio int64
+	meanRatio, sampleCount int64
 	// typicalWh replaces an unknown need.
 	typicalWh int64
 }
 
-const (
-	// A ratio outside these bounds is an error in one declaration, and says nothing about the others.
-	minRatio, maxRatio = 600, 1600
-	calibrationRounds  = 30
-)
-
 // newNeedModel estimates the mean ratio by expectation maximization. The sessions that finish first are those
 // that need least, so a session that is near its declared need and still charging counts as a censored sample.
-func newNeedModel(s *Snapshot) needModel {
-	var censoredRatios []int64
-	sum, count := 1000*P.PriorCount, P.PriorCount
+func newNeedModel(s *Snapshot, jobs []job) needModel {
+	sum, count := 1000*P.Prior, P.Prior
 	for _, completion := range s.Completions {
 		if ratio, isValid := getRatio(completion.DeliveredWh, completion.DeclaredWh); isValid {
 			sum, count = sum+ratio, count+1
 		}
 	}
-	declaredWh, declaredCount := int64(0), int64(0)
-	for index := range s.Sessions {
-		session := &s.Sessions[index]
+	var censoredRatios []int64
+	var declaredWh, declaredCount int64
+	for index := range jobs {
+		session := jobs[index].session
+		energyWh := session.DeliveredWh
+		if P.Taper > 0 && isPlausibleEnergy(session.NeededWh) {
+			declared := need{meanWh: session.NeededWh - energyWh, deviationWh: session.NeededWh * needDeviation / 1000}
+			observed := jobs[index].observeTaper(declared)
+			energyWh += observed.minWh
+			if ratio, isValid := getRatio(energyWh+observed.meanWh, session.NeededWh); observed.minWh == 0 && observed != declared && isValid {
+				sum, count, energyWh = sum+ratio, count+1, 0
+			}
+		}
 		if isPlausibleEnergy(session.NeededWh) {
 			declaredWh, declaredCount = declaredWh+session.NeededWh, declaredCount+1
 		}
-		if ratio, isValid := getRatio(session.DeliveredWh, session.NeededWh); isValid && ratio > 1000-2*P.Deviation {
+		if ratio, isValid := getRatio(energyWh, session.NeededWh); isValid && ratio > 1000-2*needDeviation {
 			censoredRatios = append(censoredRatios, ratio)
 		}
 	}
-	model := needModel{meanRatio: 1000, typicalWh: defaultNeedWh}
+	model := needModel{sampleCount: count - P.Prior, meanRatio: 1000, typicalWh: defaultNeedWh}
 	if declaredCount > 0 {
 		model.typicalWh = declaredWh / declaredCount
 	}
 	for range calibrationRounds {
 		imputedSum := sum
 		for _, ratio := range censoredRatios {
-			imputedSum += ratio + getMeanExcess(model.meanRatio-ratio, P.Deviation)
+			imputedSum += ratio + getMeanExcess(model.meanRatio-ratio, needDeviation)
 		}
-		model.meanRatio = max(imputedSum/(count+int64(len(censoredRatios))), P.MinMeanRatio)
+		model.meanRatio = max(imputedSum/(count+int64(len(censoredRatios))), P.MinRatio)
 	}
 	return model
 }
@@ -61,47 +98,61 @@ func getMeanExcess(mean, deviation int64) int64 {
 	return max(mean, (80*deviation+50*mean)/100, (75*deviation+20*mean)/100, deviation/3)
 }
 
-// estimateNeed sets the job's remaining charges.
-func (m needModel) estimateNeed(j *job) {
-	session := j.session
-	deliveredWh := min(max(session.DeliveredWh, 0), maxEnergyWh)
-	var meanWh, deviationWh int64
-	switch {
-	case deliveredWh == session.DeliveredWh && isPlausibleEnergy(session.NeededWh) && 1000*deliveredWh <= maxRatio*session.NeededWh:
-		meanWh = session.NeededWh*m.meanRatio/1000 - deliveredWh
-		deviationWh = session.NeededWh * P.Deviation / 1000
-	case hasBattery(session) && session.ChargePercent > 0 && session.ChargePercent <= 100:
-		meanWh = session.BatteryWh * int64(max(session.TargetPercent-session.ChargePercent, 0)) / 100
-		// Charging losses are unknown, and the state of charge is in whole percent.
-		deviationWh = meanWh*P.Deviation/1000 + session.BatteryWh/100
-	default:
-		j.result.Problem = "the needed energy is unknown or implausible"
-		meanWh, deviationWh = m.typicalWh-deliveredWh, m.typicalWh/4
-	}
-	// The need is known to exceed minWh.
-	minWh := int64(0)
-	if observedWh, isExact := observeNeed(j); !isExact {
-		minWh = observedWh * P.TailPercent / 100
-	} else if j.result.Problem == "" && max(observedWh-meanWh, meanWh-observedWh) <= P.Consistent*deviationWh {
-		meanWh, deviationWh = observedWh, min(deviationWh, session.BatteryWh*P.ObservedDeviation/1000)
-	}
-	meanWh, j.deviationWh = meanWh-minWh, deviationWh
-	j.expectedCharge = max(j.convertToCharge(minWh+getMeanExcess(meanWh, deviationWh)), 1)
-	j.highCharge = max(j.convertToCharge(minWh+max(meanWh+deviationWh*P.HighDeviations/100, deviationWh*P.MinHighDeviations/100)), j.expectedCharge)
+// need is the normal distribution of a remaining need, cut off below minWh.
+type need struct {
+	meanWh, deviationWh, minWh int64
 }
 
-// observeNeed returns the remaining need that the vehicle's draw implies: its value if the
-// vehicle is in the taper, and otherwise a lower bound.
-func observeNeed(j *job) (energyWh int64, isExact bool) {
+// estimateNeed returns the job's remaining need. isKnown is false if that is only the depot's typical need.
+func (m needModel) estimateNeed(j *job) (n need, isKnown bool) {
+	session, deliveredWh := j.session, j.session.getDeliveredWh()
+	if session.hasChargePercent() {
+		// The charging losses are unknown, so the deviation grows with the need.
+		n.meanWh = session.BatteryWh * int64(max(session.TargetPercent-session.ChargePercent, 0)) / 100
+		n.deviationWh, isKnown = (n.meanWh*needDeviation+session.BatteryWh*observedDeviation)/1000, true
+	}
+	if deliveredWh == session.DeliveredWh && isPlausibleEnergy(session.NeededWh) && 1000*deliveredWh <= maxRatio*session.NeededWh {
+		if deviationWh := session.NeededWh * needDeviation / 1000; !isKnown || deviationWh < n.deviationWh {
+			return j.observeTaper(need{meanWh: session.NeededWh*m.meanRatio/1000 - deliveredWh, deviationWh: deviationWh}), true
+		}
+	}
+	if !isKnown {
+		n = need{meanWh: m.typicalWh - deliveredWh, deviationWh: m.typicalWh / 4}
+	}
+	return n, isKnown
+}
+
+// observeTaper refines a declared need by the vehicle's draw. At its full current, the whole taper is still
+// ahead. A lower draw gives the position in the taper, unless that contradicts the declaration, as a cold battery would.
+func (j *job) observeTaper(declared need) need {
 	session := j.session
-	if P.InfersTaper == 0 || !hasBattery(session) || session.TargetPercent <= taperStartPercent || session.DeliveredWh <= 0 || session.IsUncontrolled {
-		return 0, false
+	if !session.hasBattery() || session.TargetPercent <= taperStartPercent || session.MaxAmps != j.maxAmps || session.DeliveredWh == 0 || session.IsUncontrolled {
+		return declared
+	}
+	isConsistent := func(energyWh int64) bool {
+		return 1000*max(energyWh-declared.meanWh, declared.meanWh-energyWh) <= maxDeviations*declared.deviationWh
 	}
 	taperWh := session.BatteryWh * int64(session.TargetPercent-taperStartPercent) / 100
-	if j.result.acceptedRate == 0 {
-		return taperWh, false
+	if j.result.accepted.rate == 0 {
+		if isConsistent(taperWh) {
+			declared.minWh = taperWh
+		}
+		return declared
 	}
 	maxRate := convertToRate(j.maxAmps)
-	doneWh := session.BatteryWh * (maxRate - j.result.acceptedRate) * (100 - taperStartPercent) / (maxRate * (100 - taperEndRatePercent))
-	return max(taperWh-doneWh, 0), true
+	doneWh := session.BatteryWh * (maxRate - j.result.accepted.rate) * (100 - taperStartPercent) / (maxRate * (100 - taperEndRatePercent))
+	if observedWh := max(taperWh-doneWh, 0); isConsistent(observedWh) {
+		return need{meanWh: observedWh, deviationWh: min(declared.deviationWh, session.BatteryWh*observedDeviation/1000)}
+	}
+	return declared
+}
+
+// getExpectedWh is positive, since a vehicle that still demands current needs more, whatever was declared.
+func (n need) getExpectedWh() int64 {
+	return max(n.minWh+getMeanExcess(n.meanWh-n.minWh, n.deviationWh), 1)
+}
+
+// getHighWh returns a value that the need rarely exceeds.
+func (n need) getHighWh() int64 {
+	return max(n.meanWh+n.deviationWh*highDeviations/1000, n.minWh+n.deviationWh/2, n.getExpectedWh())
 }

@@ -1,8 +1,10 @@
 package chargeplan
 
 import (
+	"cmp"
 	"slices"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/chargeplan/maxflow"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
@@ -49,21 +51,27 @@ type networkJob struct {
 type margins struct {
 	// chargePermille raises each need.
 	chargePermille int64
-	// A job's deadline precedes its departure by minutes, and by highNeedPercent of the extra time that a high need takes.
-	minutes, highNeedPercent int64
+	// A job's deadline precedes its departure by minutes, and with coversHighNeed also by the extra time that a high need takes.
+	minutes        int64
+	coversHighNeed bool
 }
 
-// listSlots merges steps with equal limits and prices: more of them the later they are.
+// getSlotMinutes returns the longest slot that may start at minute.
+func getSlotMinutes(minute int64) int64 {
+	switch {
+	case minute < 60:
+		return stepMinutes
+	case minute <= 18*60:
+		return 2 * stepMinutes
+	}
+	return 8 * stepMinutes
+}
+
+// listSlots merges steps with equal limits and prices.
 func (p *Planner) listSlots() {
 	p.slots = p.slots[:0]
 	for index, current := range p.steps {
-		slotMinutes := int64(2 * stepMinutes)
-		if current.startMinute < 60 {
-			slotMinutes = stepMinutes
-		} else if current.startMinute > 18*60 {
-			slotMinutes = 8 * stepMinutes
-		}
-		if index > 0 && p.getClockMinute(current.startMinute)%slotMinutes != 0 {
+		if index > 0 && p.getClockMinute(current.startMinute)%getSlotMinutes(current.startMinute) != 0 {
 			if last := &p.slots[len(p.slots)-1]; last.limits == current.limits && last.price == current.price {
 				last.endMinute = current.endMinute
 				continue
@@ -89,7 +97,7 @@ func (p *Planner) buildNetworks() {
 		}
 		p.addCircuits(n, phase)
 		// Arcs are searched in reverse, so the earliest departures come first and take the earliest slots.
-		slices.SortStableFunc(n.jobs, func(a, b networkJob) int { return int(b.departureMinute - a.departureMinute) })
+		slices.SortStableFunc(n.jobs, func(a, b networkJob) int { return cmp.Compare(b.departureMinute, a.departureMinute) })
 		for index := range n.jobs {
 			n.addJob(&n.jobs[index])
 		}
@@ -124,9 +132,6 @@ func (p *Planner) addCircuits(n *network, phase int) {
 		slot := &n.slots[slotIndex]
 		for index, circuit := range circuits {
 			next, head := exit{parent: -1, capacity: convertToRate(max(getCapAmps(slot, circuit), 0)) * slot.getMinutes()}, maxflow.Sink
-			if index == 0 && slot.startMinute > 60 && p.snapshot.BaseLoad != nil {
-				next.capacity += convertToRate(depot.GetPhases(p.snapshot.BaseLoad, circuit)[phase]) * (100 - P.BaseLoadPercent) / 100 * slot.getMinutes()
-			}
 			if index > 0 {
 				next.parent = slotIndex*n.circuitCount + parents[index]
 				head = n.firstNode + maxflow.Node(next.parent)
@@ -179,8 +184,13 @@ func (n *network) resetFlow() {
 
 func (n *network) getRootExit(slot int) *exit { return &n.exits[slot*n.circuitCount] }
 
+// isRootInCut reports whether the root's capacity in a slot limits the maximum flow.
+func (n *network) isRootInCut(slot int) bool {
+	return n.graph.IsOnSourceSide(n.firstNode + maxflow.Node(slot*n.circuitCount))
+}
+
 // setDemands sets the capacities of the jobs' arcs. A job's supply is at most what its own arcs
-// carry, so that only competition leaves a deficit. A shed job has no supply.
+// carry, so that only competition leaves a deficit.
 func (n *network) setDemands(m margins) {
 	for index := range n.jobs {
 		n.setDemand(&n.jobs[index], m)
@@ -189,8 +199,10 @@ func (n *network) setDemands(m margins) {
 
 func (n *network) setDemand(j *networkJob, m margins) {
 	charge := j.expectedCharge * (1000 + m.chargePermille) / 1000
-	minutes := j.profile.getMinutes(j.expectedCharge)
-	marginMinutes := m.minutes + (j.profile.getMinutes(j.highCharge)-minutes)*m.highNeedPercent/100
+	marginMinutes := m.minutes
+	if m.coversHighNeed {
+		marginMinutes += j.profile.getMinutes(j.highCharge) - j.profile.getMinutes(j.expectedCharge)
+	}
 	deadline := min(max(j.departureMinute-marginMinutes, j.arrivalMinute+j.profile.getMinutes(charge)), j.departureMinute)
 	// The taper is at the latest possible time, which bounds the rate of every feasible schedule.
 	laterCharge := j.profile.getFinalCharge(deadline - j.arrivalMinute)
@@ -209,25 +221,21 @@ func (n *network) setDemand(j *networkJob, m margins) {
 	}
 	charge -= laterCharge // It flows after the horizon.
 	j.isHopeless = deliverable < charge-j.expectedCharge*m.chargePermille/1000
-	if j.result.IsShed || j.result.sharesEqually {
+	if j.isSatisfied || j.result.sharesEqually {
 		charge = 0
 	}
 	n.graph.SetCapacity(j.supplyArc, min(charge, deliverable))
 }
 
-// addFlow changes a job's flow in its slot number index, along the whole path.
-func (n *network) addFlow(j *networkJob, index int, amount int64) {
-	n.graph.AddFlow(j.supplyArc, amount)
-	n.graph.AddFlow(j.arcs[index], amount)
-	for exitIndex := (j.firstSlot+index)*n.circuitCount + j.circuit; exitIndex >= 0; exitIndex = n.exits[exitIndex].parent {
-		n.graph.AddFlow(n.exits[exitIndex].arc, amount)
-	}
-}
-
 // removeJob cancels the job's flow and its supply.
 func (n *network) removeJob(j *networkJob) {
 	for index, arc := range j.arcs {
-		n.addFlow(j, index, -n.graph.GetFlow(arc))
+		amount := -n.graph.GetFlow(arc)
+		n.graph.AddFlow(j.supplyArc, amount)
+		n.graph.AddFlow(arc, amount)
+		for exitIndex := (j.firstSlot+index)*n.circuitCount + j.circuit; exitIndex >= 0; exitIndex = n.exits[exitIndex].parent {
+			n.graph.AddFlow(n.exits[exitIndex].arc, amount)
+		}
 	}
 	n.graph.SetCapacity(j.supplyArc, 0)
 }
@@ -255,4 +263,4 @@ func (n *network) getCutCharge(j *networkJob) int64 {
 }
 
 // getPhasesPerNetwork returns 3 if one network stands for all phases, and otherwise 1.
-func (p *Planner) getPhasesPerNetwork() int64 { return int64(3 / len(p.networks)) }
+func (p *Planner) getPhasesPerNetwork() int64 { return int64(topology.PhaseCount / len(p.networks)) }

@@ -1,89 +1,69 @@
 package chargeplan
 
-import (
-	"slices"
+import "slices"
 
-	"github.com/veltra-depots/ampgrant/internal/controller/core/chargeplan/maxflow"
-)
+// deferMargins keep time in reserve for high needs, early departures and unannounced caps.
+var deferMargins = margins{chargePermille: 30, minutes: 40, coversHighNeed: true}
 
-// deferJobs sets the steps' budgets, and the jobs' highest prices.
-func (p *Planner) deferJobs() {
+// priceBandPermille of the mean price is too small a saving to defer or pause a vehicle.
+const priceBandPermille = 25
+
+// setBudgets sets the steps' budgets and the jobs' highest prices. It reports whether they apply.
+func (p *Planner) setBudgets() (defers bool) {
 	switch p.snapshot.Objective {
 	case ObjectiveCost:
 		p.setCostBudgets()
+		return true
 	case ObjectivePeak:
-		p.setPeakBudgets()
-	case ObjectiveNone:
+		return p.setPeakBudgets()
+	default:
+		return false
 	}
 }
 
-// closeRoot removes the flow, and the capacity of the root in all slots.
-func (n *network) closeRoot() {
+// prepareBudgets removes the flow and the root's capacity, and sets the demands.
+func (n *network) prepareBudgets() {
 	n.resetFlow()
+	n.setDemands(deferMargins)
 	for slot := range n.slots {
 		n.graph.SetCapacity(n.getRootExit(slot).arc, 0)
 	}
 }
 
-// groupPrices rounds each known price down to a band, so that a small saving neither defers nor pauses a vehicle.
+// groupPrices rounds each known price down to a band, and returns the distinct results in ascending order. The last is unknownPrice.
 func (p *Planner) groupPrices() (levels []int64) {
 	// The band depends on all given prices, not on the steps, so that it does not change from plan to plan.
 	sum := int64(0)
 	for _, price := range p.snapshot.Prices {
 		sum += max(price.Amount, -price.Amount)
 	}
-	band := max(sum/int64(len(p.snapshot.Prices))*P.PriceBand/1000, 1)
+	band := max(sum/int64(len(p.snapshot.Prices))*priceBandPermille/1000, 1)
+	levels = []int64{unknownPrice}
 	for _, steps := range [][]step{p.steps, p.slots} {
 		for index := range steps {
 			if price := &steps[index].price; *price != unknownPrice {
 				*price -= (*price%band + band) % band
+				levels = append(levels, *price)
 			}
-			levels = append(levels, steps[index].price)
 		}
 	}
 	slices.Sort(levels)
 	return slices.Compact(levels)
 }
 
-// setCostBudgets opens the slots in ascending order of price, and earlier ones first. The increase of the maximum flow
-// is a slot's share in a cheapest schedule. A job that has left the source side needs no dearer slot.
+// setCostBudgets gives each slot its flow in a cheapest schedule. The cheapest slots and the full ones need no budget.
 func (p *Planner) setCostBudgets() {
-	levels, charges := p.groupPrices(), make([]int64, len(p.slots))
-	isFull := make([]bool, len(p.slots))
+	levels, charges, isFull := p.groupPrices(), make([]int64, len(p.slots)), make([]bool, len(p.slots))
 	for index := range p.jobs {
 		p.jobs[index].maxPrice = levels[0]
 	}
 	for phase := range p.networks {
 		n := &p.networks[phase]
-		n.closeRoot()
-		n.setDemands(margins{chargePermille: P.DeferSupply, minutes: P.DeferMinutes, highNeedPercent: P.DeferScale})
-		for levelIndex, level := range levels {
-			if level == n.slots[0].price && P.DeferSlot == 0 {
-				n.graph.SetCapacity(n.getRootExit(0).arc, n.getRootExit(0).capacity)
-				n.graph.Augment()
-			}
-			for slot := range n.slots {
-				if e := n.getRootExit(slot); n.slots[slot].price == level {
-					capacity := e.capacity
-					if n.slots[slot].startMinute > 60 {
-						capacity -= capacity * P.DeferReserve / 100
-					}
-					n.graph.SetCapacity(e.arc, capacity)
-				}
-			}
-			if n.graph.Augment(); n.getDeficit() == 0 {
-				break
-			}
-			for index := range n.jobs {
-				if j := &n.jobs[index]; n.graph.IsOnSourceSide(j.node) {
-					j.maxPrice = max(j.maxPrice, append(levels, unknownPrice)[levelIndex+1])
-				}
-			}
-		}
+		n.minimizeCost(levels)
 		for slot := range n.slots {
-			e := n.getRootExit(slot)
-			charges[slot] += (n.graph.GetFlow(e.arc) + e.reservedCharge) * p.getPhasesPerNetwork()
-			isFull[slot] = isFull[slot] || n.graph.GetFlow(e.arc) >= e.capacity
+			root := n.getRootExit(slot)
+			charges[slot] += (n.graph.GetFlow(root.arc) + root.reservedCharge) * p.getPhasesPerNetwork()
+			isFull[slot] = isFull[slot] || n.graph.GetFlow(root.arc) == root.capacity
 		}
 	}
 	slot := 0
@@ -91,45 +71,67 @@ func (p *Planner) setCostBudgets() {
 		if p.steps[index].startMinute >= p.slots[slot].endMinute {
 			slot++
 		}
-		p.steps[index].budgetAmps = divideRoundingUp(charges[slot], 1000*p.slots[slot].getMinutes())
-		if isFull[slot] || p.steps[index].price == levels[0] || P.DeferSlot == 2 {
-			p.steps[index].budgetAmps = unlimitedBudget - 1
+		if !isFull[slot] && p.steps[index].price != levels[0] {
+			p.steps[index].budgetAmps = divideRoundingUp(charges[slot], 1000*p.slots[slot].getMinutes())
 		}
 	}
 }
 
-// setPeakBudgets sets the least flat budget that loses no flow, or that of the peak so far if that is higher.
-func (p *Planner) setPeakBudgets() {
+// minimizeCost opens the slots in ascending order of price, which is optimal because their flows form a
+// polymatroid. A job that has left the source side of the minimum cut needs no dearer slot.
+func (n *network) minimizeCost(levels []int64) {
+	n.prepareBudgets()
+	for levelIndex, level := range levels {
+		for slot := range n.slots {
+			if root := n.getRootExit(slot); n.slots[slot].price == level {
+				n.graph.SetCapacity(root.arc, root.capacity)
+			}
+		}
+		if n.graph.Augment(); n.getDeficit() == 0 || level == unknownPrice {
+			return
+		}
+		for index := range n.jobs {
+			if j := &n.jobs[index]; n.graph.IsOnSourceSide(j.node) {
+				j.maxPrice = max(j.maxPrice, levels[levelIndex+1])
+			}
+		}
+	}
+}
+
+// setPeakBudgets sets the least flat budget that carries all needs, or that of the peak so far if that is higher.
+// It returns false if no budget does. The budget is a sum over the phases, since separate ones would block three-phase vehicles.
+func (p *Planner) setPeakBudgets() (exists bool) {
 	budgetAmps := int64(0)
 	for phase := range p.networks {
-		n := &p.networks[phase]
-		n.closeRoot()
-		n.setDemands(margins{chargePermille: P.PeakSupply, minutes: P.PeakMinutes, highNeedPercent: P.PeakScale})
-		amps, isLimited := n.findFlatLimit()
-		if !isLimited {
-			return
+		amps, exists := p.networks[phase].minimizePeak()
+		if !exists {
+			return false
 		}
 		budgetAmps += amps * p.getPhasesPerNetwork()
 	}
-	unusedWatts := min(max(p.snapshot.PeakWatts, 0), unlimitedBudget/2) - p.getRootWatts(p.snapshot.BaseLoad)
-	budgetAmps = max(budgetAmps, unusedWatts/int64(p.snapshot.Layout.Voltage))
+	unusedWatts := min(max(p.snapshot.PeakWatts, 0), unlimitedBudget) - p.getRootWatts(p.snapshot.BaseLoad)
 	for index := range p.steps {
-		p.steps[index].budgetAmps = budgetAmps
+		p.steps[index].budgetAmps = max(budgetAmps, unusedWatts/int64(p.snapshot.Layout.Voltage))
 	}
+	return true
 }
 
-// findFlatLimit returns the least current at the root that carries the most flow. It takes
-// Newton's steps on the minimum cut, which never overshoot. isLimited is false if the root's capacity does not suffice.
-func (n *network) findFlatLimit() (amps int64, isLimited bool) {
+// minimizePeak returns the least current at the root that carries all supplies. It takes Newton's steps
+// on the minimum cut, which never overshoot.
+func (n *network) minimizePeak() (amps int64, exists bool) {
+	n.prepareBudgets()
+	for slot := range n.slots {
+		amps = max(amps, n.getRootExit(slot).reservedCharge/(1000*n.slots[slot].getMinutes()))
+	}
 	for {
 		for slot := range n.slots {
-			e := n.getRootExit(slot)
-			n.graph.SetCapacity(e.arc, min(e.capacity, 1000*amps*n.slots[slot].getMinutes()-e.reservedCharge))
+			root := n.getRootExit(slot)
+			n.graph.SetCapacity(root.arc, min(root.capacity, 1000*amps*n.slots[slot].getMinutes()-root.reservedCharge))
 		}
 		n.graph.Augment()
 		cutMinutes := int64(0)
 		for slot := range n.slots {
-			if e := n.getRootExit(slot); n.graph.IsOnSourceSide(n.firstNode+maxflow.Node(slot*n.circuitCount)) && n.graph.GetFlow(e.arc) < e.capacity {
+			if root := n.getRootExit(slot); n.isRootInCut(slot) && n.graph.GetFlow(root.arc) < root.capacity {
 				cutMinutes += n.slots[slot].getMinutes()
 			}
 		}

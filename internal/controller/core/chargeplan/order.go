@@ -3,6 +3,28 @@ package chargeplan
 import (
 	"cmp"
 	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+)
+
+const (
+	// The urgency is the departure less durationPercent of the charging time. At 100 it would be the laxity,
+	// which serves long late jobs at the cost of short early ones.
+	durationPercent = 70
+	// A charging vehicle is more urgent by the lesser of hysteresisMinutes and hysteresisPercent of its remaining stay.
+	hysteresisMinutes = 60
+	hysteresisPercent = 25
+)
+
+// group orders the jobs of one priority, before their urgency does.
+type group int
+
+const (
+	regularGroup group = iota
+	shedGroup
+	satisfiedGroup
+	// equalShareGroup has its equal share as a protected current.
+	equalShareGroup
 )
 
 // progress is a job's state at some time of a forecast.
@@ -11,22 +33,21 @@ type progress struct {
 	index           int
 	deliveredCharge int64
 	isCharging      bool
+	// limitingCircuit is the latest that held the job back.
+	limitingCircuit string
 	// group and urgency are the sort key after the operator's priority. Lower is earlier.
-	group   int
+	group   group
 	urgency int64
 }
 
-const (
-	shedGroup       = 1 << 20
-	equalShareGroup = shedGroup + 1
-)
-
-func (p *Planner) listProgress() []progress {
-	states := make([]progress, len(p.jobs))
+// listProgress returns the present state of each job.
+func (p *Planner) listProgress() []*progress {
+	states, pointers := make([]progress, len(p.jobs)), make([]*progress, len(p.jobs))
 	for index := range p.jobs {
 		states[index] = progress{job: &p.jobs[index], index: index, isCharging: p.jobs[index].session.LimitAmps > 0}
+		pointers[index] = &states[index]
 	}
-	return states
+	return pointers
 }
 
 // getHighMinutes returns the time that the job needs at full rate if its need turns out high.
@@ -36,24 +57,25 @@ func (s *progress) getHighMinutes() int64 {
 
 // updateKey sets the sort key for minute.
 func (s *progress) updateKey(minute int64) {
-	s.group, s.urgency = 0, 100*s.departureMinute-P.DurationPercent*s.getHighMinutes()
-	if s.getPhaseCount() == 1 {
-		s.urgency -= 100 * P.SinglePhaseMinutes
-	}
 	switch {
 	case s.result.sharesEqually:
 		s.group = equalShareGroup
+	case s.isSatisfied:
+		s.group, s.urgency = satisfiedGroup, s.departureMinute
 	case s.result.IsShed: // The one that needs least is the likeliest to finish.
-		s.group, s.urgency = shedGroup, s.convertToWh(s.expectedCharge-s.deliveredCharge)
-		if s.isCharging {
+		if s.group, s.urgency = shedGroup, s.convertToWh(s.expectedCharge-s.deliveredCharge); s.isCharging {
 			s.urgency /= 2
 		}
-		return
-	case minute == 0:
-		s.group = s.tier
-	}
-	if s.isCharging {
-		s.urgency -= min(100*P.HysteresisMinutes, P.HysteresisPercent*(s.departureMinute-minute))
+	default:
+		if s.urgency = 100*s.departureMinute - P.D*s.getHighMinutes() - P.W*(s.getHighMinutes()-(s.highCharge-s.deliveredCharge)/convertToRate(s.maxAmps)); s.isCharging {
+			s.urgency -= min(100*hysteresisMinutes, P.H*(s.departureMinute-minute))
+		}
+		if laxity := s.departureMinute - minute - s.getHighMinutes(); laxity < P.Zero && P.Zero > 0 {
+			s.urgency -= 100 * (P.Zero - max(laxity, 0))
+		}
+		if s.isProbe && minute == 0 {
+			s.urgency -= 100000
+		}
 	}
 }
 
@@ -63,12 +85,29 @@ func sortByUrgency(states []*progress, minute int64) {
 		state.updateKey(minute)
 	}
 	slices.SortFunc(states, func(a, b *progress) int {
-		if a.priority != b.priority {
+		switch {
+		case a.priority != b.priority:
 			return cmp.Compare(b.priority, a.priority)
+		case a.group != b.group:
+			return cmp.Compare(a.group, b.group)
+		case a.urgency != b.urgency:
+			return cmp.Compare(a.urgency, b.urgency)
 		}
-		if a.group != b.group {
-			return a.group - b.group
-		}
-		return cmp.Or(cmp.Compare(a.urgency, b.urgency), a.index-b.index)
+		return a.index - b.index
 	})
+}
+
+// setRanks sets each plugged vehicle's rank, its ceiling, and the circuit that makes it wait.
+func (p *Planner) setRanks() {
+	plugged := slices.DeleteFunc(p.listProgress(), func(s *progress) bool { return s.session.IsExpected })
+	sortByUrgency(plugged, 0)
+	division := p.newDivision(p.defers)
+	division.divideStep(&p.steps[0], plugged, func(s *progress) unit.Amps { return s.result.usableAmps })
+	for index, state := range plugged {
+		if state.result.Rank = index + 1; division.isDeferred[index] {
+			state.result.CeilingAmps = division.claims[index].amps
+		} else if division.claims[index].amps == 0 {
+			state.result.LimitingCircuit = division.findLimitingCircuit(index)
+		}
+	}
 }

@@ -3,6 +3,7 @@ package chargeplan
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/controller/core/allocator"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
@@ -32,7 +33,6 @@ type Overlay struct {
 type directive struct {
 	rank                                   int
 	usableAmps, protectedAmps, ceilingAmps unit.Amps
-	isShed                                 bool
 }
 
 // NewOverlay returns an overlay without a plan.
@@ -57,7 +57,7 @@ func (o *Overlay) SetPlan(plan *Plan) {
 	o.planTime = plan.Time
 	for index := range plan.Vehicles {
 		if v := &plan.Vehicles[index]; v.Rank > 0 && !v.sharesEqually {
-			o.directives[v.Charger], o.hasRanks = directive{v.Rank, v.usableAmps, v.protectedAmps, v.CeilingAmps, v.IsShed}, true
+			o.directives[v.Charger], o.hasRanks = directive{v.Rank, v.usableAmps, v.protectedAmps, v.CeilingAmps}, true
 		}
 	}
 	slices.SortFunc(o.order, func(a, b int) int { return cmp.Or(o.directives[a].rank-o.directives[b].rank, a-b) })
@@ -72,7 +72,7 @@ func (o *Overlay) RemoveSession(charger int) {
 // limits only in floors and in lower charger caps, and are valid until the next call.
 func (o *Overlay) Apply(now unit.StoreTime, limits *policy.Limits, demands []allocator.Demand, fixedAmps []unit.Amps) *policy.Limits {
 	age := now.Sub(o.planTime).Abs() // The store's clock may have been set back.
-	if !o.hasRanks || age >= Lifetime {
+	if !o.hasRanks || age >= Lifetime*time.Duration(P.Life) {
 		return limits
 	}
 	o.listClaims(limits, demands, fixedAmps, age < CeilingLifetime)

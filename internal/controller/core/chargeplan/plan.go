@@ -10,7 +10,7 @@ import (
 const (
 	// Interval is the time after which a plan should be replaced, if no event has replaced it before.
 	Interval = 5 * time.Minute
-	// CeilingLifetime is the age at which a plan stops deferring and shedding.
+	// CeilingLifetime is the age at which a plan stops deferring.
 	CeilingLifetime = 3 * Interval
 	// Lifetime is the age at which a plan's order gives way to equal sharing.
 	Lifetime = time.Hour
@@ -25,7 +25,8 @@ type Plan struct {
 	Load []LoadInterval
 	// IsInfeasible is set if no schedule can meet the expected needs, by more than their uncertainty.
 	IsInfeasible bool
-	// DeficitWh estimates the energy that the best schedule would miss.
+	// DeficitWh estimates the energy that the best schedule would miss because vehicles compete. Neither
+	// field covers a vehicle that would be short on its own; Vehicle.ShortfallWh does.
 	DeficitWh int64
 	// Problem says which part of the snapshot was unusable, apart from single sessions. It is empty if none was.
 	Problem string
@@ -52,7 +53,7 @@ type Vehicle struct {
 	ExpectedWh, ShortfallWh int64
 	// ShortfallReason is empty unless ShortfallWh is positive.
 	ShortfallReason ShortfallReason
-	// LimitingCircuit is the id of the circuit whose capacity most often held back a vehicle that waits or is short.
+	// LimitingCircuit is the id of the circuit that makes the vehicle wait now, or else the last that holds back one that is short.
 	LimitingCircuit string
 	// IsShed is set for a vehicle that is served last, so that more of the others are fully charged.
 	IsShed bool
@@ -62,7 +63,7 @@ type Vehicle struct {
 	// usableAmps is the most that the vehicle would draw, and protectedAmps what the plan may not take from it.
 	usableAmps, protectedAmps unit.Amps
 	sharesEqually             bool
-	acceptedRate              int64
+	accepted                  acceptedRate
 }
 
 // WaitReason says why a vehicle gets no current.
@@ -71,6 +72,8 @@ type WaitReason string
 // These are all reasons to wait.
 const (
 	WaitNotPlugged WaitReason = "not_plugged"
+	// WaitUncontrolled means that the limit is 0 and cannot be changed.
+	WaitUncontrolled WaitReason = "uncontrolled"
 	// WaitCap means that the caps leave less than the vehicle's minimum, even if no other vehicle charges.
 	WaitCap WaitReason = "cap"
 	// WaitOrder means that vehicles with a higher priority or urgency use the capacity.
@@ -89,6 +92,8 @@ const (
 	ShortfallTime ShortfallReason = "time"
 	// ShortfallCap means that the caps leave too little, even if no other vehicle charges.
 	ShortfallCap ShortfallReason = "cap"
+	// ShortfallUncontrolled means that the limit is too low and cannot be changed.
+	ShortfallUncontrolled ShortfallReason = "uncontrolled"
 	// ShortfallCapacity means that the vehicles together need more than a circuit carries.
 	ShortfallCapacity ShortfallReason = "capacity"
 )

@@ -20,7 +20,9 @@ type Planner struct {
 	// slots merges steps into fewer intervals, for the networks.
 	steps, slots []step
 	networks     []network
-	overlay      *Overlay
+	// defers is set if the objective applies.
+	defers  bool
+	overlay *Overlay
 	// demands is indexed by charger.
 	demands []allocator.Demand
 }
@@ -45,7 +47,7 @@ func (p *Planner) computePlan(snapshot *Snapshot, solvesFlows bool) *Plan {
 		plan.Problem = "the depot has no circuits, or the limits are those of another layout"
 		return plan
 	}
-	p.snapshot, p.plan = snapshot, plan
+	p.snapshot, p.plan, p.defers = snapshot, plan, false
 	changes, prices := snapshot.LimitChanges, snapshot.Prices
 	if plan.Problem = checkLimitChanges(snapshot); plan.Problem != "" {
 		changes, solvesFlows = nil, false
@@ -58,12 +60,12 @@ func (p *Planner) computePlan(snapshot *Snapshot, solvesFlows bool) *Plan {
 	p.protectEqualShares()
 	if solvesFlows {
 		p.buildNetworks()
-		p.shedJobs()
-		if !slices.ContainsFunc(p.jobs, func(j job) bool { return j.result.IsShed }) && plan.Problem == "" {
-			p.deferJobs()
+		p.defers = !p.shedJobs() && plan.Problem == "" && p.setBudgets()
+		if !p.defers {
+			p.refineShedding()
 		}
-		p.repairOrder()
 	}
+	p.setRanks()
 	p.forecastCharging()
 	p.setFloors()
 	return plan
@@ -112,7 +114,7 @@ func (p *Planner) protectEqualShares() {
 	clear(p.demands)
 	for index := range p.jobs {
 		if j := &p.jobs[index]; !j.session.IsExpected {
-			p.demands[j.session.Charger] = allocator.Demand{MinAmps: j.minAmps, MaxAmps: j.result.usableAmps, EnergyWh: min(max(j.session.DeliveredWh, 0), maxEnergyWh)}
+			p.demands[j.session.Charger] = allocator.Demand{MinAmps: j.minAmps, MaxAmps: j.result.usableAmps, EnergyWh: j.session.getDeliveredWh()}
 		}
 	}
 	if !slices.ContainsFunc(p.jobs, func(j job) bool { return j.result.sharesEqually }) {
@@ -153,6 +155,9 @@ func (p *Planner) setFloors() {
 		}
 		if j.result.FloorAmps > 0 {
 			j.result.Start = s.Now
+			if j.result.ShortfallWh == 0 {
+				j.result.LimitingCircuit = ""
+			}
 		} else {
 			j.result.WaitReason = p.getWaitReason(j)
 		}
@@ -163,6 +168,8 @@ func (p *Planner) getWaitReason(j *job) WaitReason {
 	switch {
 	case j.session.IsExpected:
 		return WaitNotPlugged
+	case j.session.IsUncontrolled:
+		return WaitUncontrolled
 	case j.getSoloAmps(p.snapshot.Limits) == 0:
 		return WaitCap
 	case j.result.IsShed:
@@ -173,13 +180,4 @@ func (p *Planner) getWaitReason(j *job) WaitReason {
 		return WaitPrice
 	}
 	return WaitPeak
-}
-
-// getSoloAmps returns the job's current under limits if no other vehicle charges.
-func (j *job) getSoloAmps(limits *policy.Limits) unit.Amps {
-	amps := min(j.result.usableAmps, limits.Chargers[j.session.Charger].CapAmps, headroom(limits.Caps).getAmps(j.charger.Counters))
-	if amps < j.minAmps {
-		return 0
-	}
-	return amps
 }

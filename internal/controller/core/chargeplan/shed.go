@@ -4,12 +4,27 @@ import (
 	"cmp"
 	"math"
 	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 )
 
-// solveNetworks raises the demands to m, and returns the deficit of the maximum flows, summed over the phases.
+// shedMargins cover what the order loses against a perfect schedule. Without them it would leave many vehicles slightly short.
+var shedMargins = margins{chargePermille: 30, minutes: 20}
+
+const (
+	// shedBonusPercent makes the same vehicles stay shed from plan to plan.
+	shedBonusPercent = 15
+	// A job is shed only if the deficit that it removes is more than minGainPercent of its charge in the cut.
+	minGainPercent = 10
+	// baseLoadDeviationPercent is the uncertainty of the later base load, of which only the present value is known.
+	baseLoadDeviationPercent = 30
+)
+
+// solveNetworks returns the deficit of the maximum flows under m, summed over the phases.
 func (p *Planner) solveNetworks(m margins) (deficit int64) {
 	for phase := range p.networks {
 		n := &p.networks[phase]
+		n.resetFlow()
 		n.setDemands(m)
 		n.graph.Augment()
 		deficit += n.getDeficit() * p.getPhasesPerNetwork()
@@ -17,76 +32,64 @@ func (p *Planner) solveNetworks(m margins) (deficit int64) {
 	return deficit
 }
 
-// shedJobs measures the deficit, and sheds as few jobs as it can so that the others fit.
-func (p *Planner) shedJobs() {
-	p.resetFlows()
-	if p.solveNetworks(margins{chargePermille: P.ShedTrigger, minutes: P.TriggerMinutes}) == 0 {
-		return
+// shedJobs sheds as few jobs as it can so that the others fit, and reports whether it shed any.
+func (p *Planner) shedJobs() (hasShed bool) {
+	if p.solveNetworks(margins{P.Margin, P.Minutes, P.High > 0}) == 0 {
+		return false
 	}
-	p.resetFlows()
-	p.plan.DeficitWh = p.solveNetworks(margins{}) * int64(p.snapshot.Layout.Voltage) / 60_000
-	isCompeting, variance := make([]bool, len(p.jobs)), int64(0)
+	for p.shedBatch() {
+		hasShed = true
+	}
+	p.measureDeficit()
+	return hasShed
+}
+
+// measureDeficit compares the deficit without margins with the standard deviation of the demand in the minimum cuts.
+func (p *Planner) measureDeficit() {
+	depot := p.snapshot.Layout
+	p.plan.DeficitWh = p.solveNetworks(margins{}) * int64(depot.Voltage) / 60_000
+	isInCut, variance, baseLoadWh := make([]bool, len(p.jobs)), int64(0), int64(0)
 	for phase := range p.networks {
 		n := &p.networks[phase]
 		for index := range n.jobs {
-			if j := &n.jobs[index]; n.graph.IsOnSourceSide(j.node) && !isCompeting[j.index] {
-				isCompeting[j.index], variance = true, variance+j.deviationWh*j.deviationWh
+			if j := &n.jobs[index]; n.graph.IsOnSourceSide(j.node) && !isInCut[j.index] {
+				isInCut[j.index], variance = true, variance+j.deviationWh*j.deviationWh
+			}
+		}
+		for slot := range n.slots {
+			if n.isRootInCut(slot) {
+				baseLoadWh += p.getRootWatts(p.snapshot.BaseLoad) / int64(len(p.networks)) * n.slots[slot].getMinutes() / 60
 			}
 		}
 	}
-	p.plan.IsInfeasible = 100*p.plan.DeficitWh > P.AlertPermille*int64(math.Sqrt(float64(variance)))
-	if P.Sheds == 0 {
-		return
-	}
-	p.resetFlows()
-	p.solveNetworks(margins{chargePermille: P.ShedMargin, minutes: P.ShedMinutes})
-	for p.shedBatch() {
-	}
-}
-
-func (p *Planner) resetFlows() {
-	for phase := range p.networks {
-		p.networks[phase].resetFlow()
-	}
+	baseLoadDeviationWh := min(baseLoadWh*baseLoadDeviationPercent/100, math.MaxInt32)
+	// A square root is correctly rounded, and so the same on every machine.
+	p.plan.IsInfeasible = p.plan.DeficitWh > int64(math.Sqrt(float64(variance+baseLoadDeviationWh*baseLoadDeviationWh)))
 }
 
 // shedCandidate is a job on the source side of a minimum cut.
 type shedCandidate struct {
 	*job
-	// cutCharges is indexed by phase.
-	cutCharges [3]int64
+	cutCharges [topology.PhaseCount]int64
 	score      int64
 }
 
-// shedBatch sheds the jobs that need most from the minimum cuts, until they cover a part of the
-// deficit. The cuts then change, so the rest is left to later batches. It reports whether it shed any.
-func (p *Planner) shedBatch() (hasShed bool) {
-	var deficits, goals [3]int64
+// listShedCandidates sorts by priority, the lowest first, and then by need, the largest first.
+func (p *Planner) listShedCandidates() []shedCandidate {
 	candidates := make([]shedCandidate, len(p.jobs))
 	for phase := range p.networks {
 		n := &p.networks[phase]
-		deficits[phase] = n.getDeficit()
-		goals[phase] = deficits[phase] * (100 - P.ShedBatch) / 100
 		for index := range n.jobs {
 			j := &n.jobs[index]
-			if charge := n.getCutCharge(j); charge > 0 && j.isFlexible && !j.result.IsShed {
-				c := &candidates[j.index]
-				c.job, c.cutCharges[phase] = j.job, charge
-				// A job that is larger than the deficit is no better than one that just covers it.
-				score := charge
-				if P.Sheds == 2 {
-					score = min(charge, 2*deficits[phase]) + charge/100
-				}
-				if P.Sheds == 3 {
-					score = j.expectedCharge
-				}
-				if j.isHopeless {
-					score += score * P.ShedHopeless / 100
+			if charge := n.getCutCharge(j); charge > 0 && j.isFlexible {
+				c, score := &candidates[j.index], j.expectedCharge
+				if j.isHopeless { // It will be short in any case.
+					score *= 2
 				}
 				if j.wasShed {
-					score += score * P.ShedBonus / 100
+					score += score * shedBonusPercent / 100
 				}
-				c.score += score
+				c.job, c.cutCharges[phase], c.score = j.job, charge, c.score+score
 			}
 		}
 	}
@@ -94,18 +97,29 @@ func (p *Planner) shedBatch() (hasShed bool) {
 	slices.SortStableFunc(candidates, func(a, b shedCandidate) int {
 		return cmp.Or(cmp.Compare(a.priority, b.priority), cmp.Compare(b.score, a.score))
 	})
-	for index := range candidates {
-		c := &candidates[index]
+	return candidates
+}
+
+// shedBatch sheds candidates until they cover half of each phase's deficit. The cuts then
+// change, so the rest is left to later batches. It reports whether it shed any.
+func (p *Planner) shedBatch() (hasShed bool) {
+	var deficits [topology.PhaseCount]int64
+	for phase := range p.networks {
+		deficits[phase] = p.networks[phase].getDeficit()
+	}
+	initialDeficits := deficits
+	for _, c := range p.listShedCandidates() {
 		gain, charge, isNeeded := int64(0), int64(0), false
 		for phase, cutCharge := range c.cutCharges {
 			gain, charge = gain+min(cutCharge, max(deficits[phase], 0)), charge+cutCharge
-			isNeeded = isNeeded || cutCharge > 0 && deficits[phase] > goals[phase]
+			isNeeded = isNeeded || cutCharge > 0 && 2*deficits[phase] > initialDeficits[phase]
 		}
-		if isNeeded && 100*gain > P.ShedMin*charge {
-			c.result.IsShed, hasShed = true, true
-			for phase, cutCharge := range c.cutCharges {
-				deficits[phase] -= cutCharge
-			}
+		if !isNeeded || 100*gain <= minGainPercent*charge {
+			continue
+		}
+		c.result.IsShed, hasShed = true, true
+		for phase, cutCharge := range c.cutCharges {
+			deficits[phase] -= cutCharge
 		}
 	}
 	for phase := 0; hasShed && phase < len(p.networks); phase++ {

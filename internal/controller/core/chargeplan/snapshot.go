@@ -73,8 +73,8 @@ type Session struct {
 	// NeededWh is the declared energy of the whole session, at the charger's input.
 	NeededWh    int64
 	DeliveredWh int64
-	// BatteryWh and TargetPercent determine the taper. With ChargePercent, which is the
-	// reported state of charge, they also determine the need if NeededWh is unknown.
+	// BatteryWh and TargetPercent determine the taper. With ChargePercent, which is the reported state of
+	// charge, they also give the need, which replaces NeededWh once it is more precise. A vehicle at its target is served last.
 	BatteryWh                    int64
 	TargetPercent, ChargePercent int
 

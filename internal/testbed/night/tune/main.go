@@ -66,10 +66,8 @@ func main() {
 	}
 	for _, variant := range flag.Args() {
 		chargeplan.P = defaults
-		for _, m := range regexp.MustCompile(`(\w+)=(-?\d+)`).FindAllStringSubmatch(*base+" "+variant, -1) {
-			decoder := json.NewDecoder(strings.NewReader(fmt.Sprintf(`{%q:%s}`, m[1], m[2])))
-			decoder.DisallowUnknownFields()
-			check(decoder.Decode(&chargeplan.P))
+		for _, m := range regexp.MustCompile(`(\w+)=(-?\d+)`).FindAllStringSubmatch(variant, -1) {
+			check(json.Unmarshal([]byte(fmt.Sprintf(`{%q:%s}`, m[1], m[2])), &chargeplan.P))
 		}
 		line := ""
 		for load := range strings.SplitSeq(*loads, ",") {
@@ -87,6 +85,37 @@ func main() {
 					compute := planner.ComputePlan
 					if strings.Contains(variant, "order") {
 						compute = planner.ComputeOrder
+					}
+					has := func(word string) bool { return strings.Contains(variant, word) }
+					if has("stop23") && s.Now.ToTime().Sub(n.StartTime) >= 660*time.Minute {
+						return nil
+					}
+					if has("nocal") {
+						s.Completions = nil
+					}
+					if has("noroster") {
+						s.Sessions = slices.DeleteFunc(s.Sessions, func(x chargeplan.Session) bool { return x.IsExpected })
+					}
+					for k := range s.Sessions {
+						x := &s.Sessions[k]
+						switch {
+						case has("nobattery"):
+							x.BatteryWh = 0
+						case has("small"):
+							x.BatteryWh = x.BatteryWh * 60 / 100
+						case has("large"):
+							x.BatteryWh = x.BatteryWh * 150 / 100
+						case has("nodraw"):
+							x.MeasuredMilliamps = 0
+						case has("wholeamps"):
+							x.MeasuredMilliamps = (x.MeasuredMilliamps + 500) / 1000 * 1000
+						case has("noneed"):
+							x.NeededWh = 0
+						case has("noresume"):
+							x.CannotResume = true
+						case has("halfknown") && x.Charger%2 == 0:
+							x.Departure = 0
+						}
 					}
 					plan := compute(s)
 					mutex.Lock()
@@ -173,7 +202,7 @@ func main() {
 			} else {
 				line += fmt.Sprintf(" kWh %4.0f/%.0f al %.0f/%.0f/%.0f", missing/k, optimumMissing/k, alerted, everCount, k)
 			}
-			if chargeplan.P.X == 0 {
+			if *base == "X=0" {
 				line += fmt.Sprintf(" named %.0f hit %.0f of %.0f p99 %.1f", named, hit, short, times[len(times)*99/100].Seconds()*1000)
 			}
 		}

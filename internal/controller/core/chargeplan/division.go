@@ -1,0 +1,78 @@
+package chargeplan
+
+import (
+	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+)
+
+// urgentLaxityMinutes is the laxity at which a job ignores the objective, whatever the flows found.
+const urgentLaxityMinutes = 30
+
+// division divides the capacity of one step among jobs.
+type division struct {
+	layout *layout.Layout
+	// defers applies the step's budget and the jobs' highest prices.
+	defers     bool
+	headroom   headroom
+	budgetAmps int64
+	// claims and isDeferred are indexed like the latest call's states.
+	claims     []claim
+	isDeferred []bool
+}
+
+func (p *Planner) newDivision(defers bool) *division {
+	return &division{layout: p.snapshot.Layout, defers: defers}
+}
+
+// divideStep serves the protected currents, then the jobs that cannot be deferred, and then the others, each in the order of states.
+func (d *division) divideStep(current *step, states []*progress, getMaxAmps func(*progress) unit.Amps) {
+	d.headroom, d.budgetAmps = append(d.headroom[:0], current.limits.Caps...), current.budgetAmps
+	d.claims, d.isDeferred = d.claims[:0], d.isDeferred[:0]
+	for index, state := range states {
+		maxAmps := min(getMaxAmps(state), state.result.usableAmps)
+		d.claims = append(d.claims, claim{
+			counters: state.charger.Counters, minAmps: min(state.minAmps, maxAmps),
+			maxAmps: min(maxAmps, current.limits.Chargers[state.session.Charger].CapAmps),
+		})
+		d.isDeferred = append(d.isDeferred, d.defers && state.canWait(current))
+		d.raiseClaim(index, state, state.result.protectedAmps)
+	}
+	for index, state := range states {
+		if !d.isDeferred[index] {
+			d.raiseClaim(index, state, unit.Unlimited)
+		}
+	}
+	for index, state := range states {
+		if !d.isDeferred[index] {
+			continue
+		}
+		c, allowedAmps := &d.claims[index], int64(0)
+		if current.price <= state.maxPrice && d.budgetAmps > 0 {
+			allowedAmps = max(int64(c.amps)+divideRoundingUp(d.budgetAmps, state.phaseCount), int64(c.minAmps))
+		}
+		d.raiseClaim(index, state, unit.Amps(min(allowedAmps, int64(c.maxAmps))))
+		d.isDeferred[index] = allowedAmps < int64(c.maxAmps) && c.amps < c.maxAmps
+	}
+}
+
+func (d *division) raiseClaim(index int, state *progress, amps unit.Amps) {
+	previousAmps := d.claims[index].amps
+	d.headroom.raiseClaim(&d.claims[index], amps)
+	d.budgetAmps -= int64(d.claims[index].amps-previousAmps) * state.phaseCount
+}
+
+// canWait reports whether the objective may hold the job back in a step.
+func (s *progress) canWait(current *step) bool {
+	return s.isFlexible && s.priority <= 0 && s.departureMinute-current.startMinute-s.getHighMinutes() > urgentLaxityMinutes
+}
+
+// findLimitingCircuit returns the id of the outermost circuit that keeps a claim below its maximum, or "".
+func (d *division) findLimitingCircuit(index int) (id string) {
+	c := &d.claims[index]
+	for _, counter := range c.counters {
+		if c.amps < c.maxAmps && d.headroom[counter] < max(c.minAmps-c.amps, 1) {
+			id = d.layout.Circuits[d.layout.GetCircuit(counter)].ID
+		}
+	}
+	return id
+}
