@@ -72,10 +72,15 @@ func Generate(seed uint64, loadPercent int) *Night {
 		n.Topology = topology.Fleet{Depots: []topology.Depot{{ID: "depot", Circuits: circuits, Chargers: chargers[:count]}}}
 		n.Sessions = sessions[:sessionCounts[count]]
 	}
-	largestCount := sort.Search(ratingAmps, func(count int) bool {
-		setFleetSize(count + 1)
+	isInfeasible := func(count int) bool {
+		setFleetSize(count)
 		return n.computeMissingKWh() > 0.1
-	})
+	}
+	upperCount := 32
+	for upperCount < ratingAmps && !isInfeasible(upperCount) {
+		upperCount *= 2
+	}
+	largestCount := sort.Search(min(upperCount, ratingAmps), func(count int) bool { return isInfeasible(count + 1) })
 	setFleetSize(max(largestCount*loadPercent/100, 1))
 	n.Optimum = EstimateOptimum(n)
 	return n

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"math/bits"
-	"slices"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
@@ -37,8 +36,8 @@ type job struct {
 	// isFlexible is set if the data is good enough to defer or shed the vehicle.
 	isFlexible bool
 	// isSatisfied is set for a vehicle that reports its target state of charge, and still demands current.
-	isSatisfied      bool
-	wasShed, isProbe bool
+	isSatisfied bool
+	wasShed     bool
 	// maxPrice is the highest price at which the objective lets the job charge.
 	maxPrice int64
 }
@@ -83,37 +82,20 @@ func (p *Planner) listJobs() {
 			p.jobs = append(p.jobs, j)
 		}
 	}
-	needs := newNeedModel(s, p.jobs)
+	needs := newNeedModel(s.Completions, p.jobs)
 	for index := range p.jobs {
-		j := &p.jobs[index]
-		session, result := j.session, j.result
-		remaining, isKnown := needs.estimateNeed(j)
-		if !isKnown {
-			result.Problem = cmp.Or(result.Problem, "the needed energy is unknown or implausible")
-		}
-		j.expectedCharge, j.highCharge = j.convertToCharge(remaining.getExpectedWh()), j.convertToCharge(remaining.getHighWh())
-		j.deviationWh, j.isFlexible = remaining.deviationWh, result.Problem == "" && !session.IsUncontrolled
-		j.isSatisfied = j.isFlexible && session.hasChargePercent() && session.ChargePercent >= session.TargetPercent
+		p.jobs[index].setNeed(needs)
 	}
-	if count := P.Probe - needs.sampleCount; count > 0 {
-		var list []*job
-		for index := range p.jobs {
-			if j := &p.jobs[index]; j.isFlexible && !j.session.IsExpected {
-				list = append(list, j)
-			}
-		}
-		key := func(j *job) int64 {
-			m := j.expectedCharge / convertToRate(j.maxAmps)
-			if j.session.LimitAmps > 0 {
-				m /= 2
-			}
-			return m
-		}
-		slices.SortStableFunc(list, func(a, b *job) int { return cmp.Compare(key(a), key(b)) })
-		for _, j := range list[:min(int(count), len(list)/5)] {
-			j.isProbe = true
-		}
+}
+
+func (j *job) setNeed(needs needModel) {
+	remaining, isKnown := needs.estimateNeed(j)
+	if !isKnown {
+		j.result.Problem = cmp.Or(j.result.Problem, "the needed energy is unknown or implausible")
 	}
+	j.expectedCharge, j.highCharge = j.convertToCharge(remaining.getExpectedWh()), j.convertToCharge(remaining.getHighWh())
+	j.deviationWh, j.isFlexible = remaining.deviationWh, j.result.Problem == "" && !j.session.IsUncontrolled
+	j.isSatisfied = j.isFlexible && j.session.hasChargePercent() && j.session.ChargePercent >= j.session.TargetPercent
 }
 
 // occupyCharger returns why the session cannot be planned on its charger, or "".
@@ -157,14 +139,15 @@ func (p *Planner) newJob(session *Session, result, previous *Vehicle) job {
 	}
 	if session.IsUncontrolled {
 		result.usableAmps = min(max(session.LimitAmps, 0), charger.MaxAmps)
-		result.protectedAmps = result.usableAmps
+		result.protectedAmps = max(result.protectedAmps, result.usableAmps)
 	}
 
 	j.profile = newProfile(0, 0, usableRate, usableRate)
 	if session.hasBattery() {
 		j.profile = newProfile(j.convertToCharge(session.BatteryWh), session.TargetPercent, convertToRate(j.maxAmps), usableRate)
-	} else if P.Target > 0 && isPlausibleEnergy(session.NeededWh) {
-		j.profile = newProfile(j.convertToCharge(session.NeededWh*3/2), int(P.Target), convertToRate(j.maxAmps), usableRate)
+	} else if s.Objective != ObjectiveNone && session.hasDeclaredNeed() {
+		// Deferring must leave time for a taper, so an unknown battery is assumed to be filled from a third.
+		j.profile = newProfile(j.convertToCharge(session.NeededWh*3/2), 100, convertToRate(j.maxAmps), usableRate)
 	}
 	return j
 }

@@ -13,7 +13,7 @@ const (
 	// A ratio outside these bounds is an error in one declaration, and says nothing about the others.
 	minRatio, maxRatio = 600, 1600
 	// The calibration starts from priorCount exact declarations, and never goes below minMeanRatio.
-	priorCount        = 10
+	priorCount        = 4
 	minMeanRatio      = 900
 	calibrationRounds = 30
 
@@ -35,43 +35,50 @@ func (s *Session) hasChargePercent() bool {
 
 func (s *Session) getDeliveredWh() int64 { return min(max(s.DeliveredWh, 0), maxEnergyWh) }
 
+func (s *Session) hasDeclaredNeed() bool {
+	return isPlausibleEnergy(s.NeededWh) && s.DeliveredWh >= 0 && s.DeliveredWh <= min(s.NeededWh*maxRatio/1000, maxEnergyWh)
+}
+
+// getDeclaredNeed returns the remaining need if the true need is ratio times the declared one on average.
+func (s *Session) getDeclaredNeed(ratio int64) need {
+	return need{meanWh: s.NeededWh*ratio/1000 - s.DeliveredWh, deviationWh: s.NeededWh * needDeviation / 1000}
+}
+
 // needModel treats the ratio of a session's true need to its declared need as normally distributed.
 type needModel struct {
-	meanRatio, sampleCount int64
+	meanRatio int64
 	// typicalWh replaces an unknown need.
 	typicalWh int64
 }
 
-// newNeedModel estimates the mean ratio by expectation maximization. The sessions that finish first are those
-// that need least, so a session that is near its declared need and still charging counts as a censored sample.
-func newNeedModel(s *Snapshot, jobs []job) needModel {
-	sum, count := 1000*P.Prior, P.Prior
-	for _, completion := range s.Completions {
-		if ratio, isValid := getRatio(completion.DeliveredWh, completion.DeclaredWh); isValid {
+// newNeedModel estimates the mean ratio by expectation maximization. A finished session is a sample, and so is one in its
+// taper. Those that need least get there first, so one that is near its declared need and has not counts as a censored sample.
+func newNeedModel(completions []Completion, jobs []job) needModel {
+	sum, count := int64(1000*priorCount), int64(priorCount)
+	addSample := func(neededWh, declaredWh int64) {
+		if ratio, isValid := getRatio(neededWh, declaredWh); isValid {
 			sum, count = sum+ratio, count+1
 		}
+	}
+	for _, completion := range completions {
+		addSample(completion.DeliveredWh, completion.DeclaredWh)
 	}
 	var censoredRatios []int64
 	var declaredWh, declaredCount int64
 	for index := range jobs {
 		session := jobs[index].session
-		energyWh := session.DeliveredWh
-		if P.Taper > 0 && isPlausibleEnergy(session.NeededWh) {
-			declared := need{meanWh: session.NeededWh - energyWh, deviationWh: session.NeededWh * needDeviation / 1000}
-			observed := jobs[index].observeTaper(declared)
-			energyWh += observed.minWh
-			if ratio, isValid := getRatio(energyWh+observed.meanWh, session.NeededWh); observed.minWh == 0 && observed != declared && isValid {
-				sum, count, energyWh = sum+ratio, count+1, 0
-			}
+		if !session.hasDeclaredNeed() {
+			continue
 		}
-		if isPlausibleEnergy(session.NeededWh) {
-			declaredWh, declaredCount = declaredWh+session.NeededWh, declaredCount+1
-		}
-		if ratio, isValid := getRatio(energyWh, session.NeededWh); isValid && ratio > 1000-2*needDeviation {
+		declaredWh, declaredCount = declaredWh+session.NeededWh, declaredCount+1
+		observed, isInTaper := jobs[index].observeTaper(session.getDeclaredNeed(1000))
+		if isInTaper {
+			addSample(session.DeliveredWh+observed.meanWh, session.NeededWh)
+		} else if ratio, isValid := getRatio(session.DeliveredWh+observed.minWh, session.NeededWh); isValid && ratio > 1000-2*needDeviation {
 			censoredRatios = append(censoredRatios, ratio)
 		}
 	}
-	model := needModel{sampleCount: count - P.Prior, meanRatio: 1000, typicalWh: defaultNeedWh}
+	model := needModel{meanRatio: 1000, typicalWh: defaultNeedWh}
 	if declaredCount > 0 {
 		model.typicalWh = declaredWh / declaredCount
 	}
@@ -80,16 +87,16 @@ func newNeedModel(s *Snapshot, jobs []job) needModel {
 		for _, ratio := range censoredRatios {
 			imputedSum += ratio + getMeanExcess(model.meanRatio-ratio, needDeviation)
 		}
-		model.meanRatio = max(imputedSum/(count+int64(len(censoredRatios))), P.MinRatio)
+		model.meanRatio = max(imputedSum/(count+int64(len(censoredRatios))), minMeanRatio)
 	}
 	return model
 }
 
-func getRatio(deliveredWh, declaredWh int64) (ratio int64, isValid bool) {
-	if !isPlausibleEnergy(deliveredWh) || !isPlausibleEnergy(declaredWh) {
+func getRatio(neededWh, declaredWh int64) (ratio int64, isValid bool) {
+	if !isPlausibleEnergy(neededWh) || !isPlausibleEnergy(declaredWh) {
 		return 0, false
 	}
-	ratio = 1000 * deliveredWh / declaredWh
+	ratio = 1000 * neededWh / declaredWh
 	return ratio, ratio >= minRatio && ratio <= maxRatio
 }
 
@@ -105,29 +112,30 @@ type need struct {
 
 // estimateNeed returns the job's remaining need. isKnown is false if that is only the depot's typical need.
 func (m needModel) estimateNeed(j *job) (n need, isKnown bool) {
-	session, deliveredWh := j.session, j.session.getDeliveredWh()
+	session := j.session
 	if session.hasChargePercent() {
 		// The charging losses are unknown, so the deviation grows with the need.
 		n.meanWh = session.BatteryWh * int64(max(session.TargetPercent-session.ChargePercent, 0)) / 100
 		n.deviationWh, isKnown = (n.meanWh*needDeviation+session.BatteryWh*observedDeviation)/1000, true
 	}
-	if deliveredWh == session.DeliveredWh && isPlausibleEnergy(session.NeededWh) && 1000*deliveredWh <= maxRatio*session.NeededWh {
-		if deviationWh := session.NeededWh * needDeviation / 1000; !isKnown || deviationWh < n.deviationWh {
-			return j.observeTaper(need{meanWh: session.NeededWh*m.meanRatio/1000 - deliveredWh, deviationWh: deviationWh}), true
+	if session.hasDeclaredNeed() {
+		if declared := session.getDeclaredNeed(m.meanRatio); !isKnown || declared.deviationWh < n.deviationWh {
+			n, _ = j.observeTaper(declared)
+			return n, true
 		}
 	}
 	if !isKnown {
-		n = need{meanWh: m.typicalWh - deliveredWh, deviationWh: m.typicalWh / 4}
+		n = need{meanWh: m.typicalWh - session.getDeliveredWh(), deviationWh: m.typicalWh / 4}
 	}
 	return n, isKnown
 }
 
 // observeTaper refines a declared need by the vehicle's draw. At its full current, the whole taper is still
 // ahead. A lower draw gives the position in the taper, unless that contradicts the declaration, as a cold battery would.
-func (j *job) observeTaper(declared need) need {
+func (j *job) observeTaper(declared need) (observed need, isInTaper bool) {
 	session := j.session
 	if !session.hasBattery() || session.TargetPercent <= taperStartPercent || session.MaxAmps != j.maxAmps || session.DeliveredWh == 0 || session.IsUncontrolled {
-		return declared
+		return declared, false
 	}
 	isConsistent := func(energyWh int64) bool {
 		return 1000*max(energyWh-declared.meanWh, declared.meanWh-energyWh) <= maxDeviations*declared.deviationWh
@@ -137,14 +145,14 @@ func (j *job) observeTaper(declared need) need {
 		if isConsistent(taperWh) {
 			declared.minWh = taperWh
 		}
-		return declared
+		return declared, false
 	}
 	maxRate := convertToRate(j.maxAmps)
 	doneWh := session.BatteryWh * (maxRate - j.result.accepted.rate) * (100 - taperStartPercent) / (maxRate * (100 - taperEndRatePercent))
 	if observedWh := max(taperWh-doneWh, 0); isConsistent(observedWh) {
-		return need{meanWh: observedWh, deviationWh: min(declared.deviationWh, session.BatteryWh*observedDeviation/1000)}
+		return need{meanWh: observedWh, deviationWh: min(declared.deviationWh, session.BatteryWh*observedDeviation/1000)}, true
 	}
-	return declared
+	return declared, false
 }
 
 // getExpectedWh is positive, since a vehicle that still demands current needs more, whatever was declared.

@@ -2,8 +2,12 @@ package chargeplan
 
 import "slices"
 
-// deferMargins keep time in reserve for high needs, early departures and unannounced caps.
-var deferMargins = margins{chargePermille: 30, minutes: 40, coversHighNeed: true}
+// These keep time in reserve for high needs, early departures and unannounced caps. A peak
+// budget needs less, because it leaves capacity unused that later plans can take.
+var (
+	costMargins = margins{chargePermille: 30, minutes: 40, coversHighNeed: true}
+	peakMargins = margins{minutes: 30, coversHighNeed: true}
+)
 
 // priceBandPermille of the mean price is too small a saving to defer or pause a vehicle.
 const priceBandPermille = 25
@@ -22,9 +26,9 @@ func (p *Planner) setBudgets() (defers bool) {
 }
 
 // prepareBudgets removes the flow and the root's capacity, and sets the demands.
-func (n *network) prepareBudgets() {
+func (n *network) prepareBudgets(m margins) {
 	n.resetFlow()
-	n.setDemands(deferMargins)
+	n.setDemands(m)
 	for slot := range n.slots {
 		n.graph.SetCapacity(n.getRootExit(slot).arc, 0)
 	}
@@ -80,7 +84,7 @@ func (p *Planner) setCostBudgets() {
 // minimizeCost opens the slots in ascending order of price, which is optimal because their flows form a
 // polymatroid. A job that has left the source side of the minimum cut needs no dearer slot.
 func (n *network) minimizeCost(levels []int64) {
-	n.prepareBudgets()
+	n.prepareBudgets(costMargins)
 	for levelIndex, level := range levels {
 		for slot := range n.slots {
 			if root := n.getRootExit(slot); n.slots[slot].price == level {
@@ -119,7 +123,7 @@ func (p *Planner) setPeakBudgets() (exists bool) {
 // minimizePeak returns the least current at the root that carries all supplies. It takes Newton's steps
 // on the minimum cut, which never overshoot.
 func (n *network) minimizePeak() (amps int64, exists bool) {
-	n.prepareBudgets()
+	n.prepareBudgets(peakMargins)
 	for slot := range n.slots {
 		amps = max(amps, n.getRootExit(slot).reservedCharge/(1000*n.slots[slot].getMinutes()))
 	}

@@ -67,14 +67,8 @@ func (s *progress) updateKey(minute int64) {
 			s.urgency /= 2
 		}
 	default:
-		if s.urgency = 100*s.departureMinute - P.D*s.getHighMinutes() - P.W*(s.getHighMinutes()-(s.highCharge-s.deliveredCharge)/convertToRate(s.maxAmps)); s.isCharging {
-			s.urgency -= min(100*hysteresisMinutes, P.H*(s.departureMinute-minute))
-		}
-		if laxity := s.departureMinute - minute - s.getHighMinutes(); laxity < P.Zero && P.Zero > 0 {
-			s.urgency -= 100 * (P.Zero - max(laxity, 0))
-		}
-		if s.isProbe && minute == 0 {
-			s.urgency -= 100000
+		if s.urgency = 100*s.departureMinute - durationPercent*s.getHighMinutes(); s.isCharging {
+			s.urgency -= min(100*hysteresisMinutes, hysteresisPercent*(s.departureMinute-minute))
 		}
 	}
 }

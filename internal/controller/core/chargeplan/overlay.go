@@ -3,7 +3,6 @@ package chargeplan
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/controller/core/allocator"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
@@ -72,7 +71,7 @@ func (o *Overlay) RemoveSession(charger int) {
 // limits only in floors and in lower charger caps, and are valid until the next call.
 func (o *Overlay) Apply(now unit.StoreTime, limits *policy.Limits, demands []allocator.Demand, fixedAmps []unit.Amps) *policy.Limits {
 	age := now.Sub(o.planTime).Abs() // The store's clock may have been set back.
-	if !o.hasRanks || age >= Lifetime*time.Duration(P.Life) {
+	if !o.hasRanks || age >= Lifetime {
 		return limits
 	}
 	o.listClaims(limits, demands, fixedAmps, age < CeilingLifetime)
@@ -97,7 +96,8 @@ func (o *Overlay) Apply(now unit.StoreTime, limits *policy.Limits, demands []all
 		remaining = remaining[count:]
 	}
 
-	chargers := append(o.limits.Chargers[:0], limits.Chargers...)
+	chargers := o.limits.Chargers[:0]
+	chargers = append(chargers, limits.Chargers...)
 	for index := range o.claims {
 		c := &o.claims[index]
 		chargers[c.index].FloorAmps, chargers[c.index].CapAmps = c.amps, c.maxAmps

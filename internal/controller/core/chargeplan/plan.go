@@ -13,7 +13,7 @@ const (
 	// CeilingLifetime is the age at which a plan stops deferring.
 	CeilingLifetime = 3 * Interval
 	// Lifetime is the age at which a plan's order gives way to equal sharing.
-	Lifetime = time.Hour
+	Lifetime = 12 * time.Hour
 )
 
 // Plan is the immutable result of one Snapshot.

@@ -61,9 +61,6 @@ func (p *Planner) computePlan(snapshot *Snapshot, solvesFlows bool) *Plan {
 	if solvesFlows {
 		p.buildNetworks()
 		p.defers = !p.shedJobs() && plan.Problem == "" && p.setBudgets()
-		if !p.defers {
-			p.refineShedding()
-		}
 	}
 	p.setRanks()
 	p.forecastCharging()

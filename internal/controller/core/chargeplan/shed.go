@@ -34,7 +34,7 @@ func (p *Planner) solveNetworks(m margins) (deficit int64) {
 
 // shedJobs sheds as few jobs as it can so that the others fit, and reports whether it shed any.
 func (p *Planner) shedJobs() (hasShed bool) {
-	if p.solveNetworks(margins{P.Margin, P.Minutes, P.High > 0}) == 0 {
+	if p.solveNetworks(shedMargins) == 0 {
 		return false
 	}
 	for p.shedBatch() {
