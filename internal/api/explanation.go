@@ -75,6 +75,9 @@ func describeConstraint(status *client.ChargerStatus) string {
 		return fmt.Sprintf("it steps down to %d A ahead of rule %s, which starts in %d s", constraint.Amps, constraint.Rule, (constraint.RemainingMS+999)/1000)
 	case "worst_case":
 		return "it follows a cut too slowly to rely on a meter's reading, and gets its share beside max_base_load_amps"
+	case "overload":
+		return fmt.Sprintf("the chargers on circuit %s share %d A, as more would exceed its max_overload_percent if the base load rose to its maximum",
+			constraint.Circuit, constraint.Amps)
 	case "min_pause":
 		return fmt.Sprintf("a paused vehicle is not restarted for another %d s", (constraint.RemainingMS+999)/1000)
 	case "increase_interval":

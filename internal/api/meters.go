@@ -22,7 +22,7 @@ func (s *server) registerMeterOperations(r *router) {
 	}, s.putBaseLoad)
 	register(r, operation{
 		id: "reset-base-load", route: "DELETE /v1/depots/{id}/circuits/{circuit}/base-load",
-		summary: "Forget the last reading of a meter that has stopped", access: accessAdmin,
+		summary: "Forget the observed maximum of a base load, and the last reading of a meter that has stopped", access: accessAdmin,
 	}, s.resetBaseLoad)
 }
 
@@ -82,7 +82,10 @@ func convertBaseLoad(report *wire.BaseLoadReport) *client.BaseLoad {
 	if report == nil {
 		return nil
 	}
-	return &client.BaseLoad{Amps: report.Amps, MaxAmps: report.MaxAmps, Source: report.Source, AgeMS: report.AgeMs, AboveMax: report.IsAboveMax}
+	return &client.BaseLoad{
+		Amps: report.Amps, MaxAmps: report.MaxAmps, Source: report.Source, AgeMS: report.AgeMs, AboveMax: report.IsAboveMax,
+		ObservedMaxAmps: report.ObservedMaxAmps, OverloadBoundAmps: report.OverloadBoundAmps,
+	}
 }
 
 // describeBaseLoad returns a clause about the constraint's circuit, which may be empty.

@@ -30,9 +30,13 @@ type BaseLoad struct {
 	Source string `json:"source" enum:"reading,stale,maximum"`
 	// AgeMS is that of the latest reading, if there is one.
 	AgeMS int64 `json:"age_ms"`
-	// AboveMax is set if that reading is above MaxAmps on some phase. It keeps counting
-	// there when it is stale, until a new reading or an admin's reset.
+	// AboveMax is set if that reading or ObservedMaxAmps is above MaxAmps on some phase. The reading
+	// keeps counting there when it is stale, until a new reading or an admin's reset.
 	AboveMax bool `json:"above_max,omitempty"`
+	// ObservedMaxAmps is a load above MaxAmps that two successive readings have shown. It replaces MaxAmps until an admin's reset.
+	ObservedMaxAmps int32 `json:"observed_max_amps,omitempty"`
+	// OverloadBoundAmps is set where the circuit's max_overload_percent leaves the chargers less than the readings would. It is what they get.
+	OverloadBoundAmps *int32 `json:"overload_bound_amps,omitempty"`
 }
 
 // PutBaseLoad saves a meter's reading. Of options, only DryRun and IdempotencyKey apply.
@@ -42,8 +46,8 @@ func (c *Client) PutBaseLoad(ctx context.Context, depotID, circuitID string, rea
 	return c.writeBaseLoad(ctx, http.MethodPut, depotID, circuitID, reading, options)
 }
 
-// ResetBaseLoad forgets the last reading of a meter that has stopped, so that max_base_load_amps
-// applies again. Of options, only DryRun and IdempotencyKey apply.
+// ResetBaseLoad forgets a circuit's observed maximum, and the last reading of a meter that has stopped, so that
+// max_base_load_amps applies again. Of options, only DryRun and IdempotencyKey apply.
 func (c *Client) ResetBaseLoad(ctx context.Context, depotID, circuitID string, options WriteOptions) (*WriteResult, error) {
 	return c.writeBaseLoad(ctx, http.MethodDelete, depotID, circuitID, nil, options)
 }

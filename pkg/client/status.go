@@ -130,7 +130,7 @@ type CircuitStatus struct {
 	Parent     string `json:"parent,omitempty"`
 	RatingAmps int32  `json:"rating_amps"`
 	CapAmps    int32  `json:"cap_amps"`
-	// CapRule is the id of the rule that sets CapAmps, or empty for the rating.
+	// CapRule is the id of the rule that sets CapAmps, or empty for the rating and its overload bound.
 	CapRule      string   `json:"cap_rule,omitempty"`
 	CapScope     CapScope `json:"cap_scope,omitempty" enum:"each_depot,total"`
 	ExposureAmps int32    `json:"exposure_amps"`
@@ -191,7 +191,7 @@ type ChargerStatus struct {
 
 // Constraint is what keeps a charger's target from being higher.
 type Constraint struct {
-	Kind    string `json:"kind" enum:"vehicle,charger,charger_rule,circuit,scheduled_cap,worst_case,idle,unresponsive,uncontrolled,draining,min_pause,increase_interval,usage"`
+	Kind    string `json:"kind" enum:"vehicle,charger,charger_rule,circuit,scheduled_cap,worst_case,overload,idle,unresponsive,uncontrolled,draining,min_pause,increase_interval,usage"`
 	Amps    int32  `json:"amps"`
 	Circuit string `json:"circuit,omitempty"`
 	// RemainingMS is the time until a "min_pause" or an "increase_interval" ends, or until a "scheduled_cap" starts.

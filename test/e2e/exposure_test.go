@@ -20,7 +20,7 @@ import (
 // newDepotWithBaseLoad leaves the chargers 24 A without a reading, and gives them no fallbacks.
 func newDepotWithBaseLoad(chargerIDs ...string) topology.Depot {
 	depot := removeFallbacks(newDepot("north", 64, chargerIDs...))
-	depot.Circuits[0].MaxBaseLoadAmps = 40
+	depot.Circuits[0].MaxBaseLoadAmps, depot.Circuits[0].MaxOverloadPercent = 40, new(int32(100))
 	return depot
 }
 

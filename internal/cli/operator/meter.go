@@ -53,7 +53,7 @@ func newMeterResetCommand() *cobra.Command {
 	var options client.WriteOptions
 	command := &cobra.Command{
 		Use:     "reset DEPOT CIRCUIT",
-		Short:   "Forget the last reading of a meter that has stopped above max_base_load_amps",
+		Short:   "Forget a load that was measured above max_base_load_amps",
 		Example: "  ampgrant meter reset north transformer --dry-run",
 		Args:    cobra.ExactArgs(2),
 	}
@@ -94,13 +94,22 @@ func (r *report) addBaseLoads(circuits []client.CircuitStatus) {
 		}
 		r.addRow(circuit.ID, formatAmps(load.Amps[0]), formatAmps(load.Amps[1]), formatAmps(load.Amps[2]), formatAmps(load.MaxAmps), formatReading(load))
 	}
+	for _, circuit := range circuits {
+		if load := circuit.BaseLoad; load != nil && load.ObservedMaxAmps > 0 {
+			r.addLine("The base load on %s has reached %d A. That counts as its maximum until ampgrant meter reset; if it can recur, raise max_base_load_amps.",
+				circuit.ID, load.ObservedMaxAmps)
+		}
+		if load := circuit.BaseLoad; load != nil && load.OverloadBoundAmps != nil {
+			r.addLine("max_overload_percent binds on %s: its chargers get %d A, although the readings leave more.", circuit.ID, *load.OverloadBoundAmps)
+		}
+	}
 }
 
 func formatReading(load *client.BaseLoad) string {
 	switch {
 	case load.Source == "reading":
 		return fmt.Sprintf("%d s old", load.AgeMS/1000)
-	case load.AboveMax:
+	case load.AboveMax && load.ObservedMaxAmps == 0:
 		return fmt.Sprintf("stale, %d s old, and counts until a new one or ampgrant meter reset", load.AgeMS/1000)
 	case load.Source == "stale":
 		return fmt.Sprintf("stale, %d s old", load.AgeMS/1000)

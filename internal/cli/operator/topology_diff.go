@@ -61,6 +61,7 @@ func indexElements(fleet *client.Fleet) map[elementKey]element {
 			parents[circuit.ID] = circuit.Parent
 			elements[elementKey{kindCircuit, depot.ID, circuit.ID}] = element{depot: depot.ID, settings: []attribute{
 				{"parent", cmp.Or(circuit.Parent, "(none)")}, {"rating_amps", circuit.RatingAmps}, {"max_base_load_amps", circuit.MaxBaseLoadAmps},
+				{"max_overload_percent", circuit.GetMaxOverloadPercent()},
 			}}
 		}
 		for _, charger := range depot.Chargers {
@@ -146,7 +147,7 @@ func diffTopology(stored, requested *client.Fleet) []topologyChange {
 
 // unremarkableValues are defaults that the description of an added or removed element omits.
 var unremarkableValues = map[string]any{
-	"voltage": formatVoltage(nil), "max_base_load_amps": int32(0),
+	"voltage": formatVoltage(nil), "max_base_load_amps": int32(0), "max_overload_percent": int32(topology.DefaultMaxOverloadPercent),
 	"protocol": topology.ProtocolNative, "settle_seconds": int32(0), "min_pause_seconds": int32(0),
 	"hardware_max_amps": int32(0), "ocpp": "{}",
 }

@@ -41,9 +41,11 @@ type Reading struct {
 	IsStale bool `protobuf:"varint,8,opt,name=is_stale,json=isStale,proto3" json:"is_stale,omitempty"`
 	// The store sets it, by phase, to the highest load that two successive readings have shown since the last
 	// reset. It is empty unless that is above max_base_load_amps, which it then replaces.
-	PeakAmps      []int32 `protobuf:"varint,9,rep,packed,name=peak_amps,json=peakAmps,proto3" json:"peak_amps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ObservedMaxAmps []int32 `protobuf:"varint,9,rep,packed,name=observed_max_amps,json=observedMaxAmps,proto3" json:"observed_max_amps,omitempty"`
+	// An admin has reset observed_max_amps, so the next reading does not inherit it.
+	ResetsObservedMax bool `protobuf:"varint,10,opt,name=resets_observed_max,json=resetsObservedMax,proto3" json:"resets_observed_max,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Reading) Reset() {
@@ -132,11 +134,18 @@ func (x *Reading) GetIsStale() bool {
 	return false
 }
 
-func (x *Reading) GetPeakAmps() []int32 {
+func (x *Reading) GetObservedMaxAmps() []int32 {
 	if x != nil {
-		return x.PeakAmps
+		return x.ObservedMaxAmps
 	}
 	return nil
+}
+
+func (x *Reading) GetResetsObservedMax() bool {
+	if x != nil {
+		return x.ResetsObservedMax
+	}
+	return false
 }
 
 // BaseLoadReport is the base load of one circuit.
@@ -150,10 +159,10 @@ type BaseLoadReport struct {
 	Source string `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
 	// Of the latest reading, by the store's clock.
 	AgeMs int64 `protobuf:"varint,4,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
-	// The reading is above max_amps on some phase, where it keeps counting when it is stale.
+	// The reading or its observed maximum is above max_amps on some phase, where it keeps counting when it is stale.
 	IsAboveMax bool `protobuf:"varint,5,opt,name=is_above_max,json=isAboveMax,proto3" json:"is_above_max,omitempty"`
-	// The highest phase of the reading's peak_amps, or 0 unless that is above max_base_load_amps.
-	PeakAmps int32 `protobuf:"varint,6,opt,name=peak_amps,json=peakAmps,proto3" json:"peak_amps,omitempty"`
+	// The highest phase of the reading's observed_max_amps, or 0 unless that is above max_amps.
+	ObservedMaxAmps int32 `protobuf:"varint,6,opt,name=observed_max_amps,json=observedMaxAmps,proto3" json:"observed_max_amps,omitempty"`
 	// What max_overload_percent leaves to chargers. It is unset unless that is less than the circuit's caps leave.
 	OverloadBoundAmps *int32 `protobuf:"varint,7,opt,name=overload_bound_amps,json=overloadBoundAmps,proto3,oneof" json:"overload_bound_amps,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -225,9 +234,9 @@ func (x *BaseLoadReport) GetIsAboveMax() bool {
 	return false
 }
 
-func (x *BaseLoadReport) GetPeakAmps() int32 {
+func (x *BaseLoadReport) GetObservedMaxAmps() int32 {
 	if x != nil {
-		return x.PeakAmps
+		return x.ObservedMaxAmps
 	}
 	return 0
 }
@@ -296,7 +305,7 @@ var File_ampgrant_wire_v1_meter_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_meter_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/meter.proto\x12\x10ampgrant.wire.v1\"\xa4\x02\n" +
+	"\x1campgrant/wire/v1/meter.proto\x12\x10ampgrant.wire.v1\"\xe3\x02\n" +
 	"\aReading\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x1d\n" +
 	"\n" +
@@ -307,17 +316,19 @@ const file_ampgrant_wire_v1_meter_proto_rawDesc = "" +
 	"\vunix_micros\x18\x06 \x01(\x03R\n" +
 	"unixMicros\x12(\n" +
 	"\x10call_unix_micros\x18\a \x01(\x03R\x0ecallUnixMicros\x12\x19\n" +
-	"\bis_stale\x18\b \x01(\bR\aisStale\x12\x1b\n" +
-	"\tpeak_amps\x18\t \x03(\x05R\bpeakAmpsB\v\n" +
-	"\t_sequence\"\xfa\x01\n" +
+	"\bis_stale\x18\b \x01(\bR\aisStale\x12*\n" +
+	"\x11observed_max_amps\x18\t \x03(\x05R\x0fobservedMaxAmps\x12.\n" +
+	"\x13resets_observed_max\x18\n" +
+	" \x01(\bR\x11resetsObservedMaxB\v\n" +
+	"\t_sequence\"\x89\x02\n" +
 	"\x0eBaseLoadReport\x12\x12\n" +
 	"\x04amps\x18\x01 \x03(\x05R\x04amps\x12\x19\n" +
 	"\bmax_amps\x18\x02 \x01(\x05R\amaxAmps\x12\x16\n" +
 	"\x06source\x18\x03 \x01(\tR\x06source\x12\x15\n" +
 	"\x06age_ms\x18\x04 \x01(\x03R\x05ageMs\x12 \n" +
 	"\fis_above_max\x18\x05 \x01(\bR\n" +
-	"isAboveMax\x12\x1b\n" +
-	"\tpeak_amps\x18\x06 \x01(\x05R\bpeakAmps\x123\n" +
+	"isAboveMax\x12*\n" +
+	"\x11observed_max_amps\x18\x06 \x01(\x05R\x0fobservedMaxAmps\x123\n" +
 	"\x13overload_bound_amps\x18\a \x01(\x05H\x00R\x11overloadBoundAmps\x88\x01\x01B\x16\n" +
 	"\x14_overload_bound_amps\"H\n" +
 	"\vRevisionAge\x12\x1a\n" +

@@ -30,6 +30,7 @@ func (m *Reading) CloneVT() *Reading {
 	r.UnixMicros = m.UnixMicros
 	r.CallUnixMicros = m.CallUnixMicros
 	r.IsStale = m.IsStale
+	r.ResetsObservedMax = m.ResetsObservedMax
 	if rhs := m.Amps; rhs != nil {
 		tmpContainer := make([]int32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -39,10 +40,10 @@ func (m *Reading) CloneVT() *Reading {
 		tmpVal := *rhs
 		r.Sequence = &tmpVal
 	}
-	if rhs := m.PeakAmps; rhs != nil {
+	if rhs := m.ObservedMaxAmps; rhs != nil {
 		tmpContainer := make([]int32, len(rhs))
 		copy(tmpContainer, rhs)
-		r.PeakAmps = tmpContainer
+		r.ObservedMaxAmps = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -64,7 +65,7 @@ func (m *BaseLoadReport) CloneVT() *BaseLoadReport {
 	r.Source = m.Source
 	r.AgeMs = m.AgeMs
 	r.IsAboveMax = m.IsAboveMax
-	r.PeakAmps = m.PeakAmps
+	r.ObservedMaxAmps = m.ObservedMaxAmps
 	if rhs := m.Amps; rhs != nil {
 		tmpContainer := make([]int32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -139,14 +140,17 @@ func (this *Reading) EqualVT(that *Reading) bool {
 	if this.IsStale != that.IsStale {
 		return false
 	}
-	if len(this.PeakAmps) != len(that.PeakAmps) {
+	if len(this.ObservedMaxAmps) != len(that.ObservedMaxAmps) {
 		return false
 	}
-	for i, vx := range this.PeakAmps {
-		vy := that.PeakAmps[i]
+	for i, vx := range this.ObservedMaxAmps {
+		vy := that.ObservedMaxAmps[i]
 		if vx != vy {
 			return false
 		}
+	}
+	if this.ResetsObservedMax != that.ResetsObservedMax {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -185,7 +189,7 @@ func (this *BaseLoadReport) EqualVT(that *BaseLoadReport) bool {
 	if this.IsAboveMax != that.IsAboveMax {
 		return false
 	}
-	if this.PeakAmps != that.PeakAmps {
+	if this.ObservedMaxAmps != that.ObservedMaxAmps {
 		return false
 	}
 	if p, q := this.OverloadBoundAmps, that.OverloadBoundAmps; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
@@ -253,14 +257,24 @@ func (m *Reading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.PeakAmps) > 0 {
+	if m.ResetsObservedMax {
+		i--
+		if m.ResetsObservedMax {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
+	if len(m.ObservedMaxAmps) > 0 {
 		var pksize2 int
-		for _, num := range m.PeakAmps {
+		for _, num := range m.ObservedMaxAmps {
 			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize2
 		j1 := i
-		for _, num1 := range m.PeakAmps {
+		for _, num1 := range m.ObservedMaxAmps {
 			num := uint64(num1)
 			for num >= 1<<7 {
 				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
@@ -377,8 +391,8 @@ func (m *BaseLoadReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x38
 	}
-	if m.PeakAmps != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeakAmps))
+	if m.ObservedMaxAmps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ObservedMaxAmps))
 		i--
 		dAtA[i] = 0x30
 	}
@@ -512,12 +526,15 @@ func (m *Reading) SizeVT() (n int) {
 	if m.IsStale {
 		n += 2
 	}
-	if len(m.PeakAmps) > 0 {
+	if len(m.ObservedMaxAmps) > 0 {
 		l = 0
-		for _, e := range m.PeakAmps {
+		for _, e := range m.ObservedMaxAmps {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.ResetsObservedMax {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -549,8 +566,8 @@ func (m *BaseLoadReport) SizeVT() (n int) {
 	if m.IsAboveMax {
 		n += 2
 	}
-	if m.PeakAmps != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.PeakAmps))
+	if m.ObservedMaxAmps != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ObservedMaxAmps))
 	}
 	if m.OverloadBoundAmps != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.OverloadBoundAmps))
@@ -858,7 +875,7 @@ func (m *Reading) UnmarshalVT(dAtA []byte) error {
 						break
 					}
 				}
-				m.PeakAmps = append(m.PeakAmps, v)
+				m.ObservedMaxAmps = append(m.ObservedMaxAmps, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -893,8 +910,8 @@ func (m *Reading) UnmarshalVT(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.PeakAmps) == 0 {
-					m.PeakAmps = make([]int32, 0, elementCount)
+				if elementCount != 0 && len(m.ObservedMaxAmps) == 0 {
+					m.ObservedMaxAmps = make([]int32, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v int32
@@ -912,11 +929,31 @@ func (m *Reading) UnmarshalVT(dAtA []byte) error {
 							break
 						}
 					}
-					m.PeakAmps = append(m.PeakAmps, v)
+					m.ObservedMaxAmps = append(m.ObservedMaxAmps, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field PeakAmps", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ObservedMaxAmps", wireType)
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResetsObservedMax", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ResetsObservedMax = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1136,9 +1173,9 @@ func (m *BaseLoadReport) UnmarshalVT(dAtA []byte) error {
 			m.IsAboveMax = bool(v != 0)
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PeakAmps", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ObservedMaxAmps", wireType)
 			}
-			m.PeakAmps = 0
+			m.ObservedMaxAmps = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1148,7 +1185,7 @@ func (m *BaseLoadReport) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.PeakAmps |= int32(b&0x7F) << shift
+				m.ObservedMaxAmps |= int32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -11,5 +11,6 @@ func (d *Depot) IsPlaceholder() bool {
 	if len(d.GetChargers()) > 0 || len(d.GetCircuits()) != 1 {
 		return false
 	}
-	return d.Circuits[0].EqualVT(&Circuit{Id: PlaceholderRootID, RatingAmps: topology.MaxCircuitAmps})
+	root := d.Circuits[0]
+	return root.Id == PlaceholderRootID && root.RatingAmps == topology.MaxCircuitAmps && root.MaxBaseLoadAmps == 0
 }

@@ -83,12 +83,10 @@ type Depot struct {
 	Circuits       []*Circuit             `protobuf:"bytes,5,rep,name=circuits,proto3" json:"circuits,omitempty"`
 	Chargers       []*Charger             `protobuf:"bytes,6,rep,name=chargers,proto3" json:"chargers,omitempty"`
 	// 0 for the default, so that a depot stored without the field is unchanged.
-	Voltage int32 `protobuf:"varint,7,opt,name=voltage,proto3" json:"voltage,omitempty"`
-	// Set for a removed depot whose voltage, ratings and base load an earlier release did not keep.
-	IsConfigUnknown bool   `protobuf:"varint,8,opt,name=is_config_unknown,json=isConfigUnknown,proto3" json:"is_config_unknown,omitempty"`
-	ResumeIdTag     string `protobuf:"bytes,9,opt,name=resume_id_tag,json=resumeIdTag,proto3" json:"resume_id_tag,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	Voltage       int32  `protobuf:"varint,7,opt,name=voltage,proto3" json:"voltage,omitempty"`
+	ResumeIdTag   string `protobuf:"bytes,9,opt,name=resume_id_tag,json=resumeIdTag,proto3" json:"resume_id_tag,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Depot) Reset() {
@@ -168,13 +166,6 @@ func (x *Depot) GetVoltage() int32 {
 		return x.Voltage
 	}
 	return 0
-}
-
-func (x *Depot) GetIsConfigUnknown() bool {
-	if x != nil {
-		return x.IsConfigUnknown
-	}
-	return false
 }
 
 func (x *Depot) GetResumeIdTag() string {
@@ -962,7 +953,7 @@ var File_ampgrant_wire_v1_model_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_model_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/model.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/clock.proto\"\xad\x03\n" +
+	"\x1campgrant/wire/v1/model.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/clock.proto\"\x81\x03\n" +
 	"\x05Depot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1b\n" +
 	"\ttime_zone\x18\x02 \x01(\tR\btimeZone\x12;\n" +
@@ -970,8 +961,7 @@ const file_ampgrant_wire_v1_model_proto_rawDesc = "" +
 	"\x0freserve_standby\x18\x04 \x01(\bR\x0ereserveStandby\x125\n" +
 	"\bcircuits\x18\x05 \x03(\v2\x19.ampgrant.wire.v1.CircuitR\bcircuits\x125\n" +
 	"\bchargers\x18\x06 \x03(\v2\x19.ampgrant.wire.v1.ChargerR\bchargers\x12\x18\n" +
-	"\avoltage\x18\a \x01(\x05R\avoltage\x12*\n" +
-	"\x11is_config_unknown\x18\b \x01(\bR\x0fisConfigUnknown\x12\"\n" +
+	"\avoltage\x18\a \x01(\x05R\avoltage\x12\"\n" +
 	"\rresume_id_tag\x18\t \x01(\tR\vresumeIdTag\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

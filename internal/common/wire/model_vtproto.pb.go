@@ -28,7 +28,6 @@ func (m *Depot) CloneVT() *Depot {
 	r.TimeZone = m.TimeZone
 	r.ReserveStandby = m.ReserveStandby
 	r.Voltage = m.Voltage
-	r.IsConfigUnknown = m.IsConfigUnknown
 	r.ResumeIdTag = m.ResumeIdTag
 	if rhs := m.Labels; rhs != nil {
 		tmpContainer := make(map[string]string, len(rhs))
@@ -358,9 +357,6 @@ func (this *Depot) EqualVT(that *Depot) bool {
 		}
 	}
 	if this.Voltage != that.Voltage {
-		return false
-	}
-	if this.IsConfigUnknown != that.IsConfigUnknown {
 		return false
 	}
 	if this.ResumeIdTag != that.ResumeIdTag {
@@ -757,16 +753,6 @@ func (m *Depot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ResumeIdTag)))
 		i--
 		dAtA[i] = 0x4a
-	}
-	if m.IsConfigUnknown {
-		i--
-		if m.IsConfigUnknown {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x40
 	}
 	if m.Voltage != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Voltage))
@@ -1564,9 +1550,6 @@ func (m *Depot) SizeVT() (n int) {
 	if m.Voltage != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Voltage))
 	}
-	if m.IsConfigUnknown {
-		n += 2
-	}
 	l = len(m.ResumeIdTag)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2202,26 +2185,6 @@ func (m *Depot) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsConfigUnknown", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsConfigUnknown = bool(v != 0)
 		case 9:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ResumeIdTag", wireType)

@@ -20,11 +20,18 @@ func EncodeDepot(depot *topology.Depot) *Depot {
 		encoded.Voltage = *depot.Voltage
 	}
 	for _, circuit := range depot.Circuits {
-		encoded.Circuits = append(encoded.Circuits,
-			&Circuit{Id: circuit.ID, Parent: circuit.Parent, RatingAmps: circuit.RatingAmps, MaxBaseLoadAmps: circuit.MaxBaseLoadAmps})
+		encoded.Circuits = append(encoded.Circuits, encodeCircuit(&circuit))
 	}
 	for index := range depot.Chargers {
 		encoded.Chargers = append(encoded.Chargers, encodeCharger(&depot.Chargers[index]))
+	}
+	return encoded
+}
+
+func encodeCircuit(circuit *topology.Circuit) *Circuit {
+	encoded := &Circuit{Id: circuit.ID, Parent: circuit.Parent, RatingAmps: circuit.RatingAmps, MaxBaseLoadAmps: circuit.MaxBaseLoadAmps}
+	if percent := circuit.GetMaxOverloadPercent(); percent != topology.DefaultMaxOverloadPercent {
+		encoded.MaxOverloadPercent = &percent
 	}
 	return encoded
 }
@@ -88,7 +95,19 @@ func (d *Depot) DecodeSettings() topology.Depot {
 
 // Decode converts the circuit.
 func (c *Circuit) Decode() topology.Circuit {
-	return topology.Circuit{ID: c.Id, Parent: c.Parent, RatingAmps: c.RatingAmps, MaxBaseLoadAmps: c.MaxBaseLoadAmps}
+	circuit := topology.Circuit{ID: c.Id, Parent: c.Parent, RatingAmps: c.RatingAmps, MaxBaseLoadAmps: c.MaxBaseLoadAmps}
+	if c.MaxOverloadPercent != nil {
+		circuit.MaxOverloadPercent = new(*c.MaxOverloadPercent)
+	}
+	return circuit
+}
+
+// ResolveMaxOverloadPercent returns MaxOverloadPercent or its default.
+func (c *Circuit) ResolveMaxOverloadPercent() int32 {
+	if c.MaxOverloadPercent == nil {
+		return topology.DefaultMaxOverloadPercent
+	}
+	return *c.MaxOverloadPercent
 }
 
 // Decode converts the charger and leaves out values that equal their default.

@@ -97,8 +97,8 @@ type allocator struct {
 	demands []demand
 	targets []int32
 	loads   phaseSums
-	// baseLoad is replaced, never modified.
-	baseLoad phaseSums
+	// These are replaced, never modified. allocatedBaseLoad is the one that loads includes.
+	baseLoad, worstBaseLoad, allocatedBaseLoad phaseSums
 	// A charger that isBounded gets at most its worstCaseAmps.
 	isBounded     []bool
 	worstCaseAmps []int32
@@ -112,13 +112,15 @@ func newAllocator(rules *ruleSet) *allocator {
 	return &allocator{
 		depot: d, rules: rules, demands: make([]demand, len(d.chargers)), targets: make([]int32, len(d.chargers)),
 		loads: make(phaseSums, len(d.nodes)), admissionOrder: slices.Clone(d.chargers),
-		baseLoad: d.maxBaseLoad, isBounded: make([]bool, len(d.chargers)), worstCaseAmps: make([]int32, len(d.chargers)),
+		baseLoad: d.maxBaseLoad, worstBaseLoad: d.maxBaseLoad,
+		isBounded: make([]bool, len(d.chargers)), worstCaseAmps: make([]int32, len(d.chargers)),
 	}
 }
 
 func (a *allocator) allocate(baseLoad phaseSums) {
 	clear(a.targets)
 	copy(a.loads, baseLoad)
+	a.allocatedBaseLoad = baseLoad
 	for _, c := range a.depot.chargers {
 		if a.demands[c.index].isFixed {
 			a.assignAmps(c, a.demands[c.index].fixedAmps)
@@ -144,6 +146,9 @@ func (a *allocator) getHeadroom(c *charger) int32 {
 	var headroom int32 = unsetAmount
 	for _, node := range c.path {
 		headroom = min(headroom, a.rules.grossCapAmps[node]-a.loads.getHighestFor(c, node))
+		if a.worstBaseLoad[node] != a.allocatedBaseLoad[node] {
+			headroom = min(headroom, a.getOverloadHeadroom(c, node))
+		}
 	}
 	if a.isBounded[c.index] {
 		headroom = min(headroom, a.worstCaseAmps[c.index]-a.targets[c.index])

@@ -19,13 +19,19 @@ const (
 	readingDuration = int64(10 * time.Second)
 	staleAge        = int64(9 * time.Second)
 	maxWriteDelay   = int64(5 * time.Second)
+
+	defaultOverloadPercent = 30
 )
 
 // addMaxBaseLoads sets the worst-case base load of each circuit: its max_base_load_amps,
 // or the sum over its children if that is more.
 func (d *depot) addMaxBaseLoads(circuits []circuitJSON) {
 	for _, circuit := range circuits {
-		d.nodes[d.circuitNodes[circuit.ID]].ownBaseLoadAmps = circuit.MaxBaseLoadAmps
+		n := &d.nodes[d.circuitNodes[circuit.ID]]
+		n.ownBaseLoadAmps, n.overloadAmps = circuit.MaxBaseLoadAmps, circuit.RatingAmps*defaultOverloadPercent/100
+		if circuit.MaxOverloadPercent != nil {
+			n.overloadAmps = circuit.RatingAmps * *circuit.MaxOverloadPercent / 100
+		}
 		d.circuitsChildrenFirst = append(d.circuitsChildrenFirst, d.circuitNodes[circuit.ID])
 	}
 	slices.SortStableFunc(d.circuitsChildrenFirst, func(a, b int) int { return len(d.nodes[b].path) - len(d.nodes[a].path) })
@@ -49,6 +55,8 @@ type reading struct {
 	depot *depot
 	node  int
 	amps  [phaseCount]int32
+	// worstAmps is set for the reference. It is amps, or the most that two successive readings have shown.
+	worstAmps [phaseCount]int32
 	// isKnown is set by status 200.
 	isKnown bool
 }
@@ -128,6 +136,8 @@ func (d *depot) sumBaseLoad(getReading func(node int, assumed [phaseCount]int32)
 type baseLoadChange struct {
 	time     int64
 	baseLoad phaseSums
+	// worstBaseLoad is set for the reference. It applies if no further reading arrives.
+	worstBaseLoad phaseSums
 	// reading is nil if the cause is the end of one.
 	reading *reading
 }
@@ -183,23 +193,46 @@ func (c *depotChecker) listReferenceBaseLoads() []baseLoadChange {
 			changes = append(changes, baseLoadChange{time: r.replied, reading: r}, baseLoadChange{time: r.replied + staleAge})
 		}
 	}
-	knownByNode := map[int][]reading{}
-	for _, r := range c.readings {
-		if r.isKnown {
-			knownByNode[r.node] = append(knownByNode[r.node], r)
-		}
-	}
-	return c.listBaseLoadChanges(changes, func(_ []reading, node int, now int64, assumed [phaseCount]int32) *[phaseCount]int32 {
-		known := knownByNode[node]
-		for _, r := range slices.Backward(known[:countReadingsSentBy(known, now)]) {
-			if now >= r.replied+staleAge {
-				return &[...]int32{max(assumed[0], r.amps[0]), max(assumed[1], r.amps[1]), max(assumed[2], r.amps[2])}
-			} else if now >= r.replied {
-				return &r.amps
+	knownByNode := c.groupKnownReadings()
+	sumAt := func(now int64, mayBeValid bool) phaseSums {
+		return c.depot.sumBaseLoad(func(node int, assumed [phaseCount]int32) *[phaseCount]int32 {
+			known := knownByNode[node]
+			for _, r := range slices.Backward(known[:countReadingsSentBy(known, now)]) {
+				if now >= r.replied && now < r.replied+staleAge && mayBeValid {
+					return &r.amps
+				} else if now >= r.replied {
+					return &[...]int32{max(assumed[0], r.worstAmps[0]), max(assumed[1], r.worstAmps[1]), max(assumed[2], r.worstAmps[2])}
+				}
 			}
-		}
-		return nil
+			return nil
+		})
+	}
+	slices.SortStableFunc(changes, func(a, b baseLoadChange) int { return cmp.Compare(a.time, b.time) })
+	for i := range changes {
+		changes[i].baseLoad, changes[i].worstBaseLoad = sumAt(changes[i].time, true), sumAt(changes[i].time, false)
+	}
+	return slices.CompactFunc(changes, func(a, b baseLoadChange) bool {
+		return slices.Equal(a.baseLoad, b.baseLoad) && slices.Equal(a.worstBaseLoad, b.worstBaseLoad)
 	})
+}
+
+// groupKnownReadings returns the acknowledged readings by node, with their worstAmps.
+func (c *depotChecker) groupKnownReadings() map[int][]reading {
+	knownByNode, observedByNode := map[int][]reading{}, map[int][phaseCount]int32{}
+	for _, r := range c.readings {
+		if !r.isKnown {
+			continue
+		}
+		known, observed := knownByNode[r.node], observedByNode[r.node]
+		for phase, amps := range r.amps {
+			if len(known) > 0 {
+				observed[phase] = max(observed[phase], min(amps, known[len(known)-1].amps[phase]))
+			}
+			r.worstAmps[phase] = max(amps, observed[phase])
+		}
+		knownByNode[r.node], observedByNode[r.node] = append(known, r), observed
+	}
+	return knownByNode
 }
 
 func countReadingsSentBy(readings []reading, now int64) int {
@@ -275,7 +308,7 @@ func (r *referenceReplay) applyBaseLoads(until int64) {
 		for history := range r.cutTracker.pending {
 			r.cutTracker.endCuts(history, next.time)
 		}
-		r.allocator.baseLoad = next.baseLoad
+		r.allocator.baseLoad, r.allocator.worstBaseLoad = next.baseLoad, next.worstBaseLoad
 		r.updateTargets(next.time, cause)
 	}
 }
@@ -285,7 +318,7 @@ func (r *referenceReplay) applyBaseLoads(until int64) {
 func (a *allocator) computeTargets() {
 	clear(a.isBounded)
 	if d := a.depot; slices.ContainsFunc(d.chargers, (*charger).followsSlowly) && a.exceedsWorstCase() {
-		a.allocate(d.maxBaseLoad)
+		a.allocate(a.worstBaseLoad)
 		copy(a.worstCaseAmps, a.targets)
 		for _, c := range d.chargers {
 			a.isBounded[c.index] = c.followsSlowly()
@@ -298,9 +331,21 @@ func (c *charger) followsSlowly() bool { return c.ocpp != nil || c.settle > 0 }
 
 func (a *allocator) exceedsWorstCase() bool {
 	for _, node := range a.depot.circuitsChildrenFirst {
-		if a.rules.grossCapAmps[node]-slices.Min(a.baseLoad[node][:]) > a.rules.capAmps[node] {
-			return true
+		for phase, amps := range a.baseLoad[node] {
+			if amps < min(a.worstBaseLoad[node][phase], a.rules.grossCapAmps[node]) {
+				return true
+			}
 		}
 	}
 	return false
+}
+
+// getOverloadHeadroom returns what the charger may add before a circuit would exceed its max_overload_percent in the worst case.
+func (a *allocator) getOverloadHeadroom(c *charger, node int) int32 {
+	n, headroom := &a.depot.nodes[node], int32(unsetAmount)
+	for _, phase := range c.phases {
+		chargerAmps := a.loads[node][phase] - a.allocatedBaseLoad[node][phase]
+		headroom = min(headroom, n.ratingAmps+n.overloadAmps-a.worstBaseLoad[node][phase]-chargerAmps)
+	}
+	return headroom
 }

@@ -33,7 +33,8 @@ type circuitJSON struct {
 	Parent     string `json:"parent"`
 	RatingAmps int32  `json:"rating_amps"`
 
-	MaxBaseLoadAmps int32 `json:"max_base_load_amps"`
+	MaxBaseLoadAmps    int32  `json:"max_base_load_amps"`
+	MaxOverloadPercent *int32 `json:"max_overload_percent"`
 }
 
 type chargerJSON struct {
@@ -83,6 +84,8 @@ type node struct {
 	ratingAmps int32
 	// maxBaseLoadAmps includes the circuits below the node, and ownBaseLoadAmps is as configured.
 	maxBaseLoadAmps, ownBaseLoadAmps int32
+	// overloadAmps is how far a circuit may exceed its rating beside its worst-case base load.
+	overloadAmps int32
 	// path lists the node itself and then its ancestors.
 	path []int
 	// chargers lists the chargers at or below the node.

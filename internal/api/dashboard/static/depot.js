@@ -52,11 +52,17 @@ function listCircuitColumns(context) {
 /** @param {CircuitStatus} circuit @returns {Content | Content[]} */
 function formatBaseLoad({ base_load: load }) {
   if (!load) return "";
-  if (load.source === "stale") {
-    const note = load.above_max ? `The last reading was above the maximum of ${load.max_amps} A. It counts until a new reading or an admin's reset.` : "";
-    return [`${load.amps.join(" / ")} assumed, `, createBadge(load.above_max ? "critical" : "warning", "stale reading"), createNote(note)];
+  const notes = [];
+  if (load.observed_max_amps) {
+    notes.push(`The load has reached ${load.observed_max_amps} A, above the maximum of ${load.max_amps} A. That counts as its maximum until an admin's reset.`);
+  } else if (load.source === "stale" && load.above_max) {
+    notes.push(`The last reading was above the maximum of ${load.max_amps} A. It counts until a new reading or an admin's reset.`);
   }
-  return `${load.amps.join(" / ")} ${load.source === "reading" ? "measured" : "assumed"}`;
+  if (load.overload_bound_amps !== undefined) notes.push(`max_overload_percent leaves the chargers ${load.overload_bound_amps} A, although the readings leave more.`);
+  const amps = load.amps.join(" / ");
+  const note = createNote(notes.join(" "));
+  if (load.source === "stale") return [`${amps} assumed, `, createBadge(load.above_max ? "critical" : "warning", "stale reading"), note];
+  return [`${amps} ${load.source === "reading" ? "measured" : "assumed"}`, note];
 }
 
 /** @param {DepotContext} context @returns {Column<ChargerStatus>[]} */

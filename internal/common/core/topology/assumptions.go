@@ -114,6 +114,9 @@ func CompareCircuits(depotID string, before, after *Circuit) []Loosening {
 		c.addLoosening("max_base_load_amps", before.MaxBaseLoadAmps, after.MaxBaseLoadAmps, after.MaxBaseLoadAmps == 0,
 			"chargers would get the current that other loads draw")
 	}
+	if oldPercent, newPercent := before.GetMaxOverloadPercent(), after.GetMaxOverloadPercent(); newPercent > oldPercent {
+		c.addLoosening("max_overload_percent", oldPercent, newPercent, after.MaxOverloadPercent == nil, "its fuse must carry that overload for up to 30 s")
+	}
 	return c.loosenings
 }
 

@@ -76,8 +76,9 @@ func TestEachFieldOfACircuitHasADecision(t *testing.T) {
 		return topology.CompareCircuits("north", before, after)
 	}
 	checkDecisions(t, `{}`, compare, map[string][]string{
-		"rating_amps":        {"250 ! 251", "250 > 200"},
-		"max_base_load_amps": {"150 ! null", "150 ! 149", "150 > 200"},
+		"rating_amps":          {"250 ! 251", "250 > 200"},
+		"max_base_load_amps":   {"150 ! null", "150 ! 149", "150 > 200"},
+		"max_overload_percent": {"10 ! null", "null ! 31", "0 ! 1", "null > 30", "null > 0", "100 > null"},
 	}, map[string]string{
 		"id":     "the store finds the successor of a renamed circuit",
 		"parent": "the store checks that the load still counts on the former parent",

@@ -11,6 +11,9 @@ const DefaultMinAmps = 6
 // configuration says otherwise.
 const DefaultVoltage = 230
 
+// DefaultMaxOverloadPercent is the lowest conventional tripping current of the usual breakers and fuses, above their rating.
+const DefaultMaxOverloadPercent = 30
+
 // Protocol is what a charger speaks.
 type Protocol string
 
@@ -73,6 +76,14 @@ type Circuit struct {
 	RatingAmps int32  `json:"rating_amps" round:"down"`
 	// MaxBaseLoadAmps is the most that loads other than chargers draw on each phase.
 	MaxBaseLoadAmps int32 `json:"max_base_load_amps,omitempty" round:"up"`
+	// MaxOverloadPercent bounds what a meter's readings may free: if the base load rises to its maximum before
+	// the chargers are cut, the rating is exceeded by at most this. It is nil for DefaultMaxOverloadPercent.
+	MaxOverloadPercent *int32 `json:"max_overload_percent,omitempty" round:"down"`
+}
+
+// GetMaxOverloadPercent returns MaxOverloadPercent or its default.
+func (c *Circuit) GetMaxOverloadPercent() int32 {
+	return getOrDefault(c.MaxOverloadPercent, DefaultMaxOverloadPercent)
 }
 
 // Charger is a charge point. Its ID is unique in the fleet.

@@ -104,7 +104,7 @@ func (c *Circuit) validate() error {
 	if err == nil {
 		err = invalid.CheckRange("max_base_load_amps", c.MaxBaseLoadAmps, 0, c.RatingAmps)
 	}
-	return invalid.Join(ValidateID("id", c.ID), err)
+	return invalid.Join(ValidateID("id", c.ID), err, invalid.CheckRange("max_overload_percent", c.GetMaxOverloadPercent(), 0, 100))
 }
 
 // resolveParents returns the index of each circuit's parent.

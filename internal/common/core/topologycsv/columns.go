@@ -37,10 +37,11 @@ var columns = map[string]column{
 	"voltage":         {depotColumn, newNumberConverter("V")},
 	"resume_id_tag":   {depotColumn, convertID},
 
-	circuitColumn:        {circuitColumn, convertID},
-	"parent":             {circuitColumn, convertID},
-	"rating_amps":        {circuitColumn, newNumberConverter("A")},
-	"max_base_load_amps": {circuitColumn, newNumberConverter("A")},
+	circuitColumn:          {circuitColumn, convertID},
+	"parent":               {circuitColumn, convertID},
+	"rating_amps":          {circuitColumn, newNumberConverter("A")},
+	"max_base_load_amps":   {circuitColumn, newNumberConverter("A")},
+	"max_overload_percent": {circuitColumn, newNumberConverter("%")},
 
 	chargerColumn:                   {chargerColumn, convertID},
 	"max_amps":                      {chargerColumn, newNumberConverter("A")},

@@ -176,10 +176,10 @@ func (s *Readings) Find(circuit int) *Reading {
 	return &s.byCircuit[circuit]
 }
 
-// IsAboveMax reports whether the circuit's latest reading is above its maximum on any phase.
+// IsAboveMax reports whether the circuit's latest reading, or its observed maximum, is above max_base_load_amps on any phase.
 func (s *Readings) IsAboveMax(circuit int) bool {
 	r := s.Find(circuit)
-	return r != nil && circuit < len(s.layout.Circuits) && unit.Amps(slices.Max(r.Amps)) > s.layout.Circuits[circuit].MaxBaseLoadAmps
+	return r != nil && circuit < len(s.layout.Circuits) && unit.Amps(slices.Max(r.ListWorstAmps())) > s.layout.Circuits[circuit].MaxBaseLoadAmps
 }
 
 // IsEmpty reports whether the depot has no reading.
@@ -201,8 +201,16 @@ func (s *Readings) SumBaseLoad(excluded State) layout.Counters {
 	}
 	return s.layout.SumBaseLoad(func(circuit int) ([]int32, bool) {
 		r := &s.byCircuit[circuit]
-		return r.GetAmps(), r.Reading != nil && r.State < excluded
+		return r.getCountedAmps(r.Reading != nil && r.State < excluded)
 	})
+}
+
+// getCountedAmps returns the results that layout.Layout.SumBaseLoad needs for the reading.
+func (r *Reading) getCountedAmps(isValid bool) ([]int32, bool) {
+	if isValid {
+		return r.Amps, true
+	}
+	return r.ListWorstAmps(), false
 }
 
 // SumPeakBaseLoad returns the highest base load that the readings since the latest Advance have shown, or nil if none was a rise.
@@ -228,7 +236,7 @@ type Rise struct {
 func (s *Readings) listRises(clock *storeclock.Clock, firstEnd, lastEnd unit.Instant) []Rise {
 	untilLast := s.layout.SumBaseLoad(func(circuit int) ([]int32, bool) {
 		r := &s.byCircuit[circuit]
-		return r.GetAmps(), r.Reading != nil && (r.State == Valid || r.State == Stale && r.getEnd(clock) >= lastEnd)
+		return r.getCountedAmps(r.Reading != nil && (r.State == Valid || r.State == Stale && r.getEnd(clock) >= lastEnd))
 	})
 	return []Rise{{firstEnd, untilLast}, {lastEnd, s.SumBaseLoad(Stale)}}
 }

@@ -15,7 +15,7 @@ import (
 
 // Limits is what an allocation must respect.
 type Limits struct {
-	// Caps is the least of each circuit's rating and caps, less its base load.
+	// Caps is the least of each circuit's rating and caps, less its base load, and at most its overload bound.
 	Caps layout.Counters
 	// WorstCaseCaps is like Caps, after the readings. SafetyCaps is like Caps, for the safety tier alone.
 	WorstCaseCaps, SafetyCaps layout.Counters
@@ -220,7 +220,9 @@ func (p *Policy) updateCircuit(circuit int) (changed bool) {
 
 func (p *Policy) updateCounter(counter int32) {
 	capAmps, safetyCapAmps := p.GetCaps(counter)
-	p.Caps[counter], p.SafetyCaps[counter] = SubtractBaseLoad(capAmps, p.BaseLoad[counter]), SubtractBaseLoad(safetyCapAmps, p.BaseLoad[counter])
+	boundAmps := p.getOverloadBound(counter)
+	p.Caps[counter] = min(SubtractBaseLoad(capAmps, p.BaseLoad[counter]), boundAmps)
+	p.SafetyCaps[counter] = min(SubtractBaseLoad(safetyCapAmps, p.BaseLoad[counter]), boundAmps)
 	p.WorstCaseCaps[counter] = SubtractBaseLoad(capAmps, p.WorstBaseLoad[counter])
 	p.changedCounters = append(p.changedCounters, counter)
 }

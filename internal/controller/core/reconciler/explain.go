@@ -164,6 +164,9 @@ func (e *explainer) explainCircuit(index int) *wire.Constraint {
 // explainCap names the cap on counter, unless a higher tier has one that leaves the charger no more. Lifting
 // the named rule alone would not help then, or while one of fullCounters has a rule, so those are listed too.
 func (e *explainer) explainCap(index int, counter int32, fullCounters []int32) *wire.Constraint {
+	if e.policy.IsOverloadBinding(counter) {
+		return &wire.Constraint{Kind: "overload", Amps: int32(e.policy.Caps[counter]), CircuitId: e.layout.Circuits[e.layout.GetCircuit(counter)].ID}
+	}
 	config := &e.layout.Chargers[index]
 	equalAmps := max(e.getCap(counter), e.chargers[index].demand.GetLowerAmps(config.MinAmps)-1)
 	equalCounters := slices.DeleteFunc(slices.Clone(config.AllCounters), func(other int32) bool {

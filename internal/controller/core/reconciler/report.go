@@ -78,7 +78,7 @@ func (r *Reconciler) buildSummary(now unit.Instant) *wire.DepotSummary {
 	for circuit := range r.layout.Circuits {
 		counters := slices.Collect(r.layout.IterateCounters(circuit))
 		countIf(&summary.OverCapCount, slices.ContainsFunc(counters, isOverCap) || slices.ContainsFunc(counters, r.ledger.RatingDependsOnSteps))
-		countIf(&summary.StaleHighReadingCount, r.isReadingAboveMax(circuit) && r.readings.Find(circuit).State != meter.Valid)
+		countIf(&summary.StaleHighReadingCount, r.getObservedMaxAmps(circuit) > 0 || r.isReadingAboveMax(circuit) && r.readings.Find(circuit).State != meter.Valid)
 	}
 	for index := range r.chargers {
 		progress := r.chargers[index].progress
@@ -129,6 +129,10 @@ func (s *Snapshot) Report(chargerID string) *wire.DepotReport {
 			ruleID, capScope = s.describeCapRule(id)
 		}
 		capAmps, exposureAmps := s.getTightestPhase(index)
+		baseLoad := s.reportBaseLoad(index)
+		if baseLoad != nil && baseLoad.OverloadBoundAmps != nil && *baseLoad.OverloadBoundAmps == int32(capAmps) {
+			ruleID, capScope = "", ""
+		}
 		result.Circuits = append(result.Circuits, &wire.CircuitReport{
 			Id:           circuit.ID,
 			Parent:       circuit.ParentID,
@@ -137,7 +141,7 @@ func (s *Snapshot) Report(chargerID string) *wire.DepotReport {
 			CapRuleId:    ruleID,
 			CapScope:     capScope,
 			ExposureAmps: int32(exposureAmps),
-			BaseLoad:     s.reportBaseLoad(index),
+			BaseLoad:     baseLoad,
 		})
 	}
 	explainer := s.newExplainer(result.Circuits)
@@ -155,16 +159,37 @@ func (s *Snapshot) Report(chargerID string) *wire.DepotReport {
 // isReadingAboveMax goes by the maximum that status shows, which includes those of the circuit's children.
 func (v *depotView) isReadingAboveMax(circuit int) bool {
 	reading := v.readings.Find(circuit)
-	return reading != nil && unit.Amps(slices.Max(reading.Amps)) > v.layout.GetHighestPhase(v.layout.MaxBaseLoad, circuit)
+	return reading != nil && unit.Amps(slices.Max(reading.ListWorstAmps())) > v.layout.GetHighestPhase(v.layout.MaxBaseLoad, circuit)
+}
+
+// getObservedMaxAmps returns 0 unless the circuit has an observed maximum above the one that status shows.
+func (v *depotView) getObservedMaxAmps(circuit int) int32 {
+	if reading := v.readings.Find(circuit); reading != nil && len(reading.ObservedMaxAmps) > 0 {
+		if amps := slices.Max(reading.ObservedMaxAmps); unit.Amps(amps) > v.layout.GetHighestPhase(v.layout.MaxBaseLoad, circuit) {
+			return amps
+		}
+	}
+	return 0
+}
+
+// findOverloadBound returns the lowest overload bound that binds on a phase of the circuit, or nil.
+func (v *depotView) findOverloadBound(circuit int) (lowestAmps *int32) {
+	for counter := range v.layout.IterateCounters(circuit) {
+		if amps := int32(v.policy.Caps[counter]); v.policy.IsOverloadBinding(counter) && (lowestAmps == nil || amps < *lowestAmps) {
+			lowestAmps = &amps
+		}
+	}
+	return lowestAmps
 }
 
 // reportBaseLoad returns nil for a circuit with neither a base load nor a meter.
 func (s *Snapshot) reportBaseLoad(circuit int) *wire.BaseLoadReport {
 	phases, reading := s.layout.GetPhases(s.policy.BaseLoad, circuit), s.readings.Find(circuit)
 	report := &wire.BaseLoadReport{MaxAmps: int32(s.layout.GetHighestPhase(s.layout.MaxBaseLoad, circuit)), Source: "maximum", IsAboveMax: s.isReadingAboveMax(circuit)}
-	if reading == nil && report.MaxAmps == 0 && slices.Max(phases) == 0 {
+	if reading == nil && report.MaxAmps == 0 && slices.Max(phases) == 0 && s.findOverloadBound(circuit) == nil {
 		return nil
 	}
+	report.ObservedMaxAmps, report.OverloadBoundAmps = s.getObservedMaxAmps(circuit), s.findOverloadBound(circuit)
 	for phase := range topology.PhaseCount {
 		report.Amps = append(report.Amps, int32(phases[phase%len(phases)]))
 	}

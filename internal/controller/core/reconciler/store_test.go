@@ -117,8 +117,12 @@ func (f *fixture) read(read *wire.Read) *wire.ReadResult {
 	return f.state.Read(read).Decode()
 }
 
-// putTopology saves f.depot, with a new label so that it is always an edit.
+// putTopology saves f.depot, with a new label so that it is always an edit. Unless a circuit states
+// max_overload_percent, readings free all of its base load, which tests the most of S17.
 func (f *fixture) putTopology() {
+	for _, circuit := range f.depot.Circuits {
+		circuit.MaxOverloadPercent = cmp.Or(circuit.MaxOverloadPercent, new(int32(100)))
+	}
 	f.depot.Labels = map[string]string{"edit": strconv.FormatUint(f.state.GetRevision(), 10)}
 	f.saveWrite(&wire.Write{Change: &wire.Write_Topology{Topology: &wire.TopologyChange{PutDepots: []*wire.Depot{f.depot}, AllowLoosening: true}}})
 }

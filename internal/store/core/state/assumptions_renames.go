@@ -28,6 +28,10 @@ func (c *assumptionCheck) checkRemovedCircuits(edit *depotEdit, removed []*wire.
 				"the circuit is removed, and its chargers share no other with at most that rating"))
 		} else if !slices.ContainsFunc(candidates, func(candidate *wire.Circuit) bool { return candidate.MaxBaseLoadAmps >= circuit.MaxBaseLoadAmps }) {
 			c.loosenings = append(c.loosenings, newLostBaseLoad(edit.id, circuit))
+		} else if percent := circuit.ResolveMaxOverloadPercent(); !slices.ContainsFunc(candidates, func(candidate *wire.Circuit) bool {
+			return candidate.ResolveMaxOverloadPercent() <= percent
+		}) {
+			c.loosenings = append(c.loosenings, newRemoval(edit.id, circuit, "max_overload_percent", percent, "the circuit is removed, and its successor allows more"))
 		}
 	}
 	for _, circuit := range vacated {

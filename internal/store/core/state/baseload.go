@@ -30,7 +30,7 @@ func appendCircuitLoads(loads []circuitLoad, circuit *wire.Circuit, parentIndex 
 func (d *depot) sumReadings() int32 {
 	readings := make(map[uint64][]int32, len(d.readings))
 	for _, reading := range d.readings {
-		readings[maphash.String(bucketSeed, reading.CircuitId)] = reading.Amps
+		readings[maphash.String(bucketSeed, reading.CircuitId)] = reading.ListWorstAmps()
 	}
 	sums := make([][topology.PhaseCount]int32, len(d.loads.circuits))
 	for index, circuit := range slices.Backward(d.loads.circuits) {

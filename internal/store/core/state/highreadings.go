@@ -8,7 +8,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
-// highReading is a reading above max_base_load_amps, of a circuit that an edit removes or may have renamed.
+// highReading is a reading or an observed maximum above max_base_load_amps, of a circuit that an edit removes or may have renamed.
 // It counts until the next reading or a reset, so no edit may drop it without a confirmation.
 type highReading struct {
 	reading *wire.Reading
@@ -32,7 +32,7 @@ func (p *topologyPlan) findHighReadings() (found []*highReading) {
 		before, commonAncestors, groups := newConfigView(edit.oldConfig, edit.oldPaths), p.findCommonAncestors(edit), p.followChargers(edit)
 		for _, reading := range edit.layout.depot.readings {
 			circuit := before.getCircuit(reading.CircuitId)
-			if circuit == nil || len(reading.Amps) == 0 || slices.Max(reading.Amps) <= circuit.MaxBaseLoadAmps {
+			if circuit == nil || len(reading.Amps) == 0 || slices.Max(reading.ListWorstAmps()) <= circuit.MaxBaseLoadAmps {
 				continue
 			}
 			group, isKept := groups[circuit.Id], edit.getNewView().getCircuit(circuit.Id) != nil
@@ -124,7 +124,7 @@ func (g *chargerGroup) findSuccessor(circuit *wire.Circuit, newAncestors []*wire
 func (p *topologyPlan) listLostReadings() (loosenings []topology.Loosening) {
 	for _, high := range p.highReadings {
 		if high.successor == nil && !high.isDepotGone {
-			loosenings = append(loosenings, newLostReading(high.source.id, high.circuit.Id, slices.Max(high.reading.Amps)))
+			loosenings = append(loosenings, newLostReading(high.source.id, high.circuit.Id, slices.Max(high.reading.ListWorstAmps())))
 		}
 	}
 	return loosenings
@@ -143,7 +143,7 @@ func (p *topologyPlan) describeLostReadings() map[*wire.Circuit]*wire.Circuit {
 	for _, high := range p.highReadings {
 		if high.successor == nil {
 			descriptions[high.circuit] = high.circuit.CloneVT()
-			descriptions[high.circuit].HighReadingAmps = slices.Max(high.reading.Amps)
+			descriptions[high.circuit].HighReadingAmps = slices.Max(high.reading.ListWorstAmps())
 		}
 	}
 	return descriptions
@@ -155,7 +155,10 @@ func (s *State) copyHighReadings(plan *topologyPlan) {
 		if high.successor == nil {
 			continue
 		}
-		copied := &wire.Reading{CircuitId: high.successor.Id, Amps: high.reading.Amps, Revision: s.revision, UnixMicros: high.reading.UnixMicros, IsStale: true}
+		copied := &wire.Reading{
+			CircuitId: high.successor.Id, Amps: high.reading.Amps, ObservedMaxAmps: high.reading.ObservedMaxAmps, ResetsObservedMax: high.reading.ResetsObservedMax,
+			Revision: s.revision, UnixMicros: high.reading.UnixMicros, IsStale: true,
+		}
 		target := high.destination.layout.depot
 		target.readings = append(target.listReadingsExcept(func(stored *wire.Reading) bool { return stored.CircuitId == copied.CircuitId }), copied)
 	}

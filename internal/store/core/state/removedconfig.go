@@ -23,7 +23,7 @@ func (d *depot) buildRemovedConfig(config *wire.Depot) *wire.Depot {
 	removed, highestAmps := cloneWithoutChargers(config), map[string]int32{}
 	for _, reading := range d.readings {
 		if len(reading.Amps) > 0 {
-			highestAmps[reading.CircuitId] = slices.Max(reading.Amps)
+			highestAmps[reading.CircuitId] = slices.Max(reading.ListWorstAmps())
 		}
 	}
 	for _, circuit := range removed.Circuits {
