@@ -500,11 +500,9 @@ type Assignment struct {
 	// As in a DepotWrite. It is empty if none are known.
 	StepFreeSumCeilings []int32 `protobuf:"varint,15,rep,packed,name=step_free_sum_ceilings,json=stepFreeSumCeilings,proto3" json:"step_free_sum_ceilings,omitempty"`
 	// Set beside is_unconfirmed: a scheduled cap may be lost, so no grant may outlast what the charger holds.
-	MayLackCaps bool `protobuf:"varint,140,opt,name=may_lack_caps,json=mayLackCaps,proto3" json:"may_lack_caps,omitempty"`
-	// Set beside is_unconfirmed: the depot may have a load of which the store knows nothing, so no cap is proven to hold.
-	MayLackEvidence bool `protobuf:"varint,141,opt,name=may_lack_evidence,json=mayLackEvidence,proto3" json:"may_lack_evidence,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	MayLackCaps   bool `protobuf:"varint,140,opt,name=may_lack_caps,json=mayLackCaps,proto3" json:"may_lack_caps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
@@ -596,13 +594,6 @@ func (x *Assignment) GetStepFreeSumCeilings() []int32 {
 func (x *Assignment) GetMayLackCaps() bool {
 	if x != nil {
 		return x.MayLackCaps
-	}
-	return false
-}
-
-func (x *Assignment) GetMayLackEvidence() bool {
-	if x != nil {
-		return x.MayLackEvidence
 	}
 	return false
 }
@@ -1249,7 +1240,7 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	" \x03(\v2\x16.ampgrant.wire.v1.RuleR\x0escheduledRules\x125\n" +
 	"\breadings\x18< \x03(\v2\x19.ampgrant.wire.v1.ReadingR\breadings\x12*\n" +
 	"\x11saved_unix_micros\x18_ \x01(\x03R\x0fsavedUnixMicros\x124\n" +
-	"\x05clock\x18n \x01(\v2\x1e.ampgrant.wire.v1.ClockReadingR\x05clock\"\xec\x03\n" +
+	"\x05clock\x18n \x01(\v2\x1e.ampgrant.wire.v1.ClockReadingR\x05clock\"\xbf\x03\n" +
 	"\n" +
 	"Assignment\x12-\n" +
 	"\x05depot\x18\x01 \x01(\v2\x17.ampgrant.wire.v1.DepotR\x05depot\x12=\n" +
@@ -1261,8 +1252,7 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\fsum_ceilings\x18\f \x03(\x05R\vsumCeilings\x129\n" +
 	"\x19are_sum_ceilings_outdated\x18\r \x01(\bR\x16areSumCeilingsOutdated\x123\n" +
 	"\x16step_free_sum_ceilings\x18\x0f \x03(\x05R\x13stepFreeSumCeilings\x12#\n" +
-	"\rmay_lack_caps\x18\x8c\x01 \x01(\bR\vmayLackCaps\x12+\n" +
-	"\x11may_lack_evidence\x18\x8d\x01 \x01(\bR\x0fmayLackEvidenceJ\x04\bQ\x10R\"\xfd\x01\n" +
+	"\rmay_lack_caps\x18\x8c\x01 \x01(\bR\vmayLackCapsJ\x04\bQ\x10R\"\xfd\x01\n" +
 	"\x0fDrainingCharger\x123\n" +
 	"\acharger\x18\x01 \x01(\v2\x19.ampgrant.wire.v1.ChargerR\acharger\x12\x1f\n" +
 	"\vcircuit_ids\x18\x02 \x03(\tR\n" +

@@ -176,7 +176,6 @@ func (m *Assignment) CloneVT() *Assignment {
 	r.EditRevision = m.EditRevision
 	r.AreSumCeilingsOutdated = m.AreSumCeilingsOutdated
 	r.MayLackCaps = m.MayLackCaps
-	r.MayLackEvidence = m.MayLackEvidence
 	if rhs := m.Draining; rhs != nil {
 		tmpContainer := make([]*DrainingCharger, len(rhs))
 		for k, v := range rhs {
@@ -728,9 +727,6 @@ func (this *Assignment) EqualVT(that *Assignment) bool {
 		}
 	}
 	if this.MayLackCaps != that.MayLackCaps {
-		return false
-	}
-	if this.MayLackEvidence != that.MayLackEvidence {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1475,18 +1471,6 @@ func (m *Assignment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.MayLackEvidence {
-		i--
-		if m.MayLackEvidence {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x8
-		i--
-		dAtA[i] = 0xe8
 	}
 	if m.MayLackCaps {
 		i--
@@ -2388,9 +2372,6 @@ func (m *Assignment) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	if m.MayLackCaps {
-		n += 3
-	}
-	if m.MayLackEvidence {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -4062,26 +4043,6 @@ func (m *Assignment) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayLackCaps = bool(v != 0)
-		case 141:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MayLackEvidence", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.MayLackEvidence = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

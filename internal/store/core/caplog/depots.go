@@ -44,6 +44,23 @@ func (r Recorder) RecordReport(depotID string, epoch uint64, report *wire.CapRep
 	return report.LoadRise
 }
 
+// RecordHeldReport replaces RecordReport while a restore holds the depot. Its owner may lack a cap or a load,
+// so the report proves its excesses but no enforced time.
+func (r Recorder) RecordHeldReport(depotID string, epoch uint64, report *wire.CapReport) *wire.LoadRise {
+	report, observedUntil := report.CloneVT(), r.depots[depotID].GetReport().GetObservedUntil()
+	report.ObservedFrom, report.ObservedUntil = observedUntil, observedUntil
+	return r.RecordReport(depotID, epoch, report)
+}
+
+// EndHold records the time for which a restore has held the depot as one gap.
+func (r Recorder) EndHold(depotID string) {
+	if stored := r.depots[depotID].CloneVT(); stored != nil {
+		r.appendGap(depotID, &wire.CapGap{Cause: wire.CapGap_CAUSE_RESTORED, Start: stored.Report.ObservedUntil, End: r.UnixMicros, IsLate: true})
+		stored.Report.ObservedUntil = max(stored.Report.ObservedUntil, r.UnixMicros)
+		r.depots[depotID] = stored
+	}
+}
+
 // recordGap records the time from the depot's latest report until end, if there is any.
 func (r Recorder) recordGap(stored *wire.StoredDepotHistory, end int64, cause wire.CapGap_Cause) {
 	r.appendGap(stored.DepotId, &wire.CapGap{Cause: cause, Start: stored.Report.ObservedUntil, End: end})

@@ -79,7 +79,11 @@ func (s *State) applyCapReport(depot *depot, report *wire.CapReport) {
 	if report == nil {
 		return
 	}
-	if rise := s.getCapRecorder().RecordReport(depot.id, depot.epoch, report); rise != nil {
+	recordReport := caplog.Recorder.RecordReport
+	if s.getHold(depot.id) != nil {
+		recordReport = caplog.Recorder.RecordHeldReport
+	}
+	if rise := recordReport(s.getCapRecorder(), depot.id, depot.epoch, report); rise != nil {
 		s.recordLoadRise(depot.id, rise)
 	}
 }

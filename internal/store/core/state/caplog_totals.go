@@ -40,9 +40,9 @@ func (s *State) recordTotalExcesses() {
 	}
 }
 
-// isLoadUnknown reports whether the depot of an active budget has not reported, or cannot know its own voltage and base load.
+// isLoadUnknown reports whether the depot of an active budget has not reported, is held, or cannot know its own voltage and base load.
 func (s *State) isLoadUnknown(budget *wire.Budget) bool {
-	return !budget.IsScheduled && (budget.ReportedVersion == 0 || s.IsVersionAtLeast(Version5) && s.depots[budget.DepotId].loads.isPlaceholder)
+	return !budget.IsScheduled && (budget.ReportedVersion == 0 || s.getHold(budget.DepotId) != nil || s.IsVersionAtLeast(Version5) && s.depots[budget.DepotId].loads.isPlaceholder)
 }
 
 // recordUsageRise precedes the application of usage to budget. A wire.LoadRise may date the same rise earlier.

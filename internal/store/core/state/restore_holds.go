@@ -47,7 +47,7 @@ func (s *State) isDepotUnconfirmed(depotID string) bool {
 
 func (s *State) markUnconfirmed(assignment *wire.Assignment, depotID string) {
 	assignment.IsUnconfirmed = s.isDepotUnconfirmed(depotID)
-	assignment.MayLackCaps, assignment.MayLackEvidence = s.recovery.GetMayLackWrites(), s.getHold(depotID) != nil
+	assignment.MayLackCaps = s.recovery.GetMayLackWrites()
 }
 
 // holdAllDepots discards the evidence of earlier holds, which may be outdated too.
@@ -211,6 +211,7 @@ func (s *State) releaseHolds(previousRevision uint64) {
 	s.revision++
 	s.resumeDivision(func(depotID string) bool { return slices.Contains(releasedIDs, depotID) })
 	for _, id := range releasedIDs {
+		s.getCapRecorder().EndHold(id)
 		s.startEpoch(s.depots[id], s.depots[id].owner)
 	}
 }

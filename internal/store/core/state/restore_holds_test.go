@@ -61,8 +61,7 @@ func (h *harness) answerChargers(depotID string, chargerIDs ...string) {
 // listUnconfirmedDepots returns those whose owner may raise no limit.
 func (h *harness) listUnconfirmedDepots() (ids []string) {
 	for _, entry := range h.state.BuildDirectory(true).Depots {
-		assignment := h.getDepot(entry.Id).assignment
-		if require.Equal(h.t, entry.IsHeld, assignment.MayLackEvidence, entry.Id); assignment.IsUnconfirmed {
+		if h.getDepot(entry.Id).assignment.IsUnconfirmed {
 			ids = append(ids, entry.Id)
 		}
 	}
@@ -91,6 +90,25 @@ func TestDepotIsReleasedOnceItIsConfirmedAndAllItsChargersHaveAnswered(t *testin
 	h.state = restoreCopy(t, h.state.TakeSnapshot())
 	h.answerChargers("north", "n2")
 	assert.Empty(t, h.listUnconfirmedDepots())
+}
+
+func TestHeldDepotHasExcessesButNoEnforcedTime(t *testing.T) {
+	h, filter := newFleetHarness(t), &wire.CapHistoryFilter{RuleId: "curtail"}
+	version := h.requireSaved(newRuleWrite("utility", "curtail", newRule("utility", northScope)))
+	h.observeFor(time.Minute, "north")
+	h.restoreAfter(func() {})
+	h.observeFor(time.Minute, "north")
+	h.reportCaps("north", &wire.CapReport{EndedExcesses: []*wire.CapExcess{h.newExcess("curtail", version, 10*time.Second)}, EndedCount: 1})
+	earlier := []string{"Jan 7 12:00:00 1m0s north enforced", "RESTORED"}
+	assert.Equal(t, append(earlier, "Jan 7 12:01:00 2m55s north UNREPORTED"), h.formatTimeline("recovery", filter))
+
+	h.requireSaved(newConfirmWrite("recovery"))
+	h.requireSaved(newAttestWrite())
+	h.endedCounts["north"] = 0
+	h.observeFor(time.Minute, "north")
+
+	later := []string{"Jan 7 12:01:00 2m50s north RESTORED", "Jan 7 12:03:50 10s north 140 A over", "Jan 7 12:04:00 1m0s north enforced"}
+	assert.Equal(t, slices.Concat(earlier, later), h.formatTimeline("recovery", filter))
 }
 
 func TestRestoreThatLosesAHighReadingHoldsTheDepotUntilTheMeterReports(t *testing.T) {
