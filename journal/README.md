@@ -20,6 +20,7 @@ then; [docs/](../docs) describes it as it is.
 - [OCPP behind the same grant authority](ocpp.md)
 - [OCPP chargers that break the specification, and outages of the CSMS](ocpp-quirks.md)
 - [Allocation: the whole depot, or only what a change affects](allocation.md)
+- [Charging to a departure time](charge-planning.md)
 
 ## The store
 
