@@ -168,6 +168,15 @@ groups:
           summary: The {{ $labels.certificate }} certificate of this node has expired, and its new connections fail.
           runbook: docs/runbook.md#a-certificate-expires
 
+      # Without a control leader, AmpgrantNoQuorum names the cause.
+      - alert: AmpgrantRecordStoreDown
+        expr: max(ampgrant_records_is_serving) == 0 and on () ampgrant_store_is_leader == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: The record store has no leader. Billing messages wait in the chargers, and no history is saved.
+          runbook: docs/runbook.md#the-record-store-is-down-or-behind
+
   - name: ampgrant-warning
     rules:
       - alert: AmpgrantScheduledCapUnsecured
@@ -211,6 +220,55 @@ groups:
         annotations:
           summary: "{{ $value }} store members are down, cut off or without a vote."
           runbook: docs/runbook.md#a-store-is-down-or-cut-off
+
+      # A member with an empty disk needs minutes to copy the records.
+      - alert: AmpgrantRecordMemberNotReady
+        expr: >-
+          ampgrant_records_is_ready == 0 and on (job, instance) ampgrant_node_ready == 1
+          and on () ampgrant_records_is_serving == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: This store has no current copy of the record store.
+          runbook: docs/runbook.md#the-record-store-is-down-or-behind
+
+      - alert: AmpgrantStoreDiskLow
+        expr: ampgrant_records_disk_free_bytes < 2 * 1024 ^ 3
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: This store's disk has {{ $value | humanize1024 }}B free. Below 1 GiB, the record store accepts nothing new.
+          runbook: docs/runbook.md#the-record-store-is-down-or-behind
+
+      # Only the record store's leader exports the billing metrics. The aggregations keep an alert through a change of leader.
+      - alert: AmpgrantBillingDelayed
+        expr: max(ampgrant_billing_oldest_pending_seconds) > 15 * 60
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: A billing message has waited {{ $value | humanizeDuration }} for the CSMS.
+          runbook: docs/runbook.md#billing-messages-wait-or-were-rejected
+
+      - alert: AmpgrantBillingOutboxFull
+        expr: max(ampgrant_billing_bytes / ampgrant_billing_quota_bytes) > 0.8
+        labels: {severity: warning}
+        annotations:
+          summary: The billing outbox is at {{ $value | humanizePercentage }} of its quota. Once it is full, messages stay in the chargers.
+          runbook: docs/runbook.md#billing-messages-wait-or-were-rejected
+
+      - alert: AmpgrantBillingRejected
+        expr: max(ampgrant_billing_rejected_messages) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The CSMS has rejected {{ $value }} billing messages, which wait for an admin.
+          runbook: docs/runbook.md#billing-messages-wait-or-were-rejected
+
+      - alert: AmpgrantBillingHeld
+        expr: max(ampgrant_billing_held_messages) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} billing messages are held since a restore."
+          runbook: docs/runbook.md#billing-messages-wait-or-were-rejected
 
       # Such a member votes, so the leader counts it as healthy.
       - alert: AmpgrantStoreLinkDown

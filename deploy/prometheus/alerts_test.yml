@@ -202,6 +202,65 @@ tests:
         exp_samples:
           - {labels: '{alertname="AmpgrantTotalNotEnforced", rule="feeder"}', value: 1}
 
+  - name: a failover and a catch-up of the record store, and a short outage of the CSMS, fire nothing
+    interval: 15s
+    input_series:
+      - *gateway
+      - *api
+      - *leader
+      - *ready
+      - {series: 'ampgrant_records_is_serving{instance="store-1"}', values: 0x4 1x35}
+      - {series: 'ampgrant_records_is_ready{instance="store-1"}', values: 0x30 1x9}
+      - {series: 'ampgrant_records_disk_free_bytes{instance="store-1"}', values: 5e9x40}
+      - {series: ampgrant_billing_oldest_pending_seconds, values: 0+15x40}
+      - {series: ampgrant_billing_bytes, values: 0+1x40}
+      - {series: ampgrant_billing_quota_bytes, values: 100x40}
+      - {series: ampgrant_billing_rejected_messages, values: 0x40}
+      - {series: ampgrant_billing_held_messages, values: 0x40}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[10m])', eval_time: 10m, exp_samples: []}
+
+  - name: the record store has lost its leader over full disks
+    interval: 15s
+    input_series:
+      - *gateway
+      - *api
+      - *leader
+      - *ready
+      - {series: 'ampgrant_records_is_serving{instance="store-1"}', values: 0x40}
+      - {series: 'ampgrant_records_is_ready{instance="store-1"}', values: 0x40}
+      - {series: 'ampgrant_records_disk_free_bytes{instance="store-1"}', values: 2e8x40}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="AmpgrantRecordStoreDown"}', value: 1}
+          - {labels: '{alertname="AmpgrantStoreDiskLow", instance="store-1"}', value: 1}
+
+  - name: one member has no records, and billing messages need an admin
+    interval: 1m
+    input_series:
+      - *gateway
+      - *api
+      - *leader
+      - *ready
+      - {series: 'ampgrant_records_is_serving{instance="store-2"}', values: 1x40}
+      - {series: 'ampgrant_records_is_ready{instance="store-1"}', values: 0x40}
+      - {series: ampgrant_billing_oldest_pending_seconds, values: 0+60x40}
+      - {series: ampgrant_billing_bytes, values: 81x40}
+      - {series: ampgrant_billing_quota_bytes, values: 100x40}
+      - {series: ampgrant_billing_rejected_messages, values: 1x40}
+      - {series: ampgrant_billing_held_messages, values: 1x40}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="AmpgrantRecordMemberNotReady", instance="store-1"}', value: 1}
+          - {labels: '{alertname="AmpgrantBillingDelayed"}', value: 1}
+          - {labels: '{alertname="AmpgrantBillingOutboxFull"}', value: 1}
+          - {labels: '{alertname="AmpgrantBillingRejected"}', value: 1}
+          - {labels: '{alertname="AmpgrantBillingHeld"}', value: 1}
+
   - name: a firewall cuts a follower off from a controller
     interval: 15s
     input_series:

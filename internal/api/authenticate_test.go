@@ -40,7 +40,7 @@ func TestEveryOperationChecksTokenAndRole(t *testing.T) {
 			assert.NotContains(t, response.body, "wrong-secret")
 		}
 		isWrite := !strings.HasPrefix(route, "GET")
-		needsAdmin := isWrite && !strings.Contains(route, "/rules") && route != "PUT /v1/depots/x/circuits/{circuit}/base-load" || strings.Contains(route, "/tokens") || strings.Contains(route, "/revoked-keys") || strings.HasPrefix(route, "GET /v1/cluster/")
+		needsAdmin := isWrite && !strings.Contains(route, "/rules") && route != "PUT /v1/depots/x/circuits/{circuit}/base-load" || strings.Contains(route, "/tokens") || strings.Contains(route, "/revoked-keys") || strings.Contains(route, "/billing") || strings.HasPrefix(route, "GET /v1/cluster/") && route != "GET /v1/cluster/clock"
 		assert.Equal(t, isWrite || needsAdmin, f.send("viewer", route, "{}").status == http.StatusForbidden, route)
 		assert.Equal(t, needsAdmin, f.send("safety", route, "{}").status == http.StatusForbidden, route)
 	}

@@ -91,8 +91,16 @@ func (s *server) listStores(ctx context.Context) []client.StoreStatus {
 			Version:           member.Version,
 			LastTerm:          member.LastTerm,
 			LastIndex:         member.LastIndex,
+			Records:           convertRecordStatus(member.Records),
 		}
 	})
+}
+
+func convertRecordStatus(status *wire.RecordMemberStatus) *client.RecordStoreStatus {
+	if status == nil {
+		return nil
+	}
+	return &client.RecordStoreStatus{State: status.State, UnavailableReason: status.UnavailableReason, DiskBytes: status.DiskBytes}
 }
 
 func selectNodes(nodes []*wire.NodeStatus, role pki.Role) []client.NodeStatus {
@@ -123,6 +131,10 @@ func listProblems(status *client.ClusterStatus, cutOffNodeNames map[string][]str
 	addProblem(!hasStore, "No store node answers, so the state of the gateways and api nodes is unknown.")
 	for _, store := range status.Stores {
 		checkNode(pki.RoleStore, store.Name, store.Reachable, store.UnavailableReason)
+		if store.Records != nil && store.UnavailableReason == "" {
+			reason := store.Records.UnavailableReason
+			addProblem(reason != "", "The record store on %s is not ready: %s.", store.Name, reason)
+		}
 		names := cutOffNodeNames[store.Name]
 		addProblem(len(names) > 0, "The store node %s receives no heartbeats from %s.", store.Name, strings.Join(names, ", "))
 	}

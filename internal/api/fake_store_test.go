@@ -40,6 +40,8 @@ type storeFaults struct {
 type fakeStore struct {
 	t                testing.TB
 	directoryChanged chan struct{}
+	// billingStore is nil unless a test sets it.
+	billingStore
 
 	mutex   sync.Mutex
 	state   *state.State

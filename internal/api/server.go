@@ -22,6 +22,7 @@ import (
 
 // storeClient is the part of *storeclient.Client that the server uses.
 type storeClient interface {
+	billingStore
 	Write(context.Context, *wire.Write) (*wire.WriteResult, error)
 	Read(context.Context, *wire.Read) (*wire.ReadResult, error)
 	WatchDirectory(context.Context, func(*wire.Directory))
@@ -95,6 +96,7 @@ func (s *server) newHandler() http.Handler {
 	s.registerStatusOperations(router)
 	s.registerTokenOperations(router)
 	s.registerKeyOperations(router)
+	s.registerBillingOperations(router)
 	s.registerClusterOperations(router)
 	registerFallbacks(mux)
 	dashboard.Register(mux)

@@ -64,6 +64,16 @@ type StoreStatus struct {
 	// the highest term, and then the highest index.
 	LastTerm  uint64 `json:"last_term,omitempty"`
 	LastIndex uint64 `json:"last_index,omitempty"`
+	// Records is absent if the member is unreachable.
+	Records *RecordStoreStatus `json:"records,omitempty"`
+}
+
+// RecordStoreStatus is a store node's part in the record store, which holds the billing outbox and the history.
+type RecordStoreStatus struct {
+	State string `json:"state" enum:"leader,follower,candidate,learner,recovering,removed,stopped"`
+	// UnavailableReason is empty if the member votes, knows the record store's leader and has caught up.
+	UnavailableReason string `json:"unavailable_reason,omitempty"`
+	DiskBytes         uint64 `json:"disk_bytes"`
 }
 
 // ControllerStatus is the state of a controller. It is listed like a NodeStatus,

@@ -60,6 +60,14 @@ It resumes where it has ended. 'ampgrant cluster restore DIR' then loses only it
 }
 
 func (s *session) saveBackup(ctx context.Context, path string) error {
+	if err := replacePrivateFile(path, func(file io.Writer) error { return s.newBackupSource().DownloadBackup(ctx, file) }); err != nil {
+		return err
+	}
+	return s.printMessage(backupResult{Path: path}, "Saved the backup as %s.", path)
+}
+
+// replacePrivateFile durably replaces path by the complete output of write, with mode 0600.
+func replacePrivateFile(path string, write func(io.Writer) error) error {
 	targetPath, err := resolveBackupPath(path)
 	if err != nil {
 		return err
@@ -69,16 +77,13 @@ func (s *session) saveBackup(ctx context.Context, path string) error {
 		return err
 	}
 	defer file.Cleanup() //nolint:errcheck // It only removes an incomplete file.
-	if err := s.newBackupSource().DownloadBackup(ctx, file); err != nil {
+	if err := write(file); err != nil {
 		return err
 	}
 	if err := file.CloseAtomicallyReplace(); err != nil {
 		return err
 	}
-	if err := archive.SyncDirectory(filepath.Dir(targetPath)); err != nil {
-		return err
-	}
-	return s.printMessage(backupResult{Path: path}, "Saved the backup as %s.", path)
+	return archive.SyncDirectory(filepath.Dir(targetPath))
 }
 
 func (s *session) followLog(ctx context.Context, directory string, flags *followFlags) error {

@@ -58,12 +58,24 @@ func (r *report) addClusterStatus(status *client.ClusterStatus) {
 		}
 		r.addRow(store.Name, store.Address, role, formatBool(store.Reachable), store.UnavailableReason)
 	}
+	r.addRecordStoreTable(status.Stores)
 	r.startTable("CONTROLLER", "ADDRESS", "DEPOTS", "REACHABLE", "DRAINING")
 	for _, controller := range status.Controllers {
 		r.addRow(controller.Name, controller.Address, controller.DepotCount, formatBool(controller.Reachable), formatBool(controller.Draining))
 	}
 	r.addNodeTable("GATEWAY", status.Gateways)
 	r.addNodeTable("API", status.APIs)
+}
+
+// addRecordStoreTable leaves out the members that are unreachable.
+func (r *report) addRecordStoreTable(stores []client.StoreStatus) {
+	stores = slices.DeleteFunc(slices.Clone(stores), func(store client.StoreStatus) bool { return store.Records == nil })
+	if len(stores) > 0 {
+		r.startTable("RECORD STORE", "ROLE", "DISK", "PROBLEM")
+	}
+	for _, store := range stores {
+		r.addRow(store.Name, store.Records.State, fmt.Sprintf("%d MiB", store.Records.DiskBytes>>20), store.Records.UnavailableReason)
+	}
 }
 
 func (r *report) addNodeTable(role string, nodes []client.NodeStatus) {

@@ -24,7 +24,7 @@ const (
 func NewCommands() []*cobra.Command {
 	return []*cobra.Command{
 		newStatusCommand(), newExplainCommand(), newRuleCommand(), newTopologyCommand(), newTokenCommand(), newClusterCommand(),
-		newDeviceCommand(), newKeyCommand(), newMeterCommand(), newShortfallsCommand(),
+		newDeviceCommand(), newKeyCommand(), newMeterCommand(), newShortfallsCommand(), newBillingCommand(),
 	}
 }
 

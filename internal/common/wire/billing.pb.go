@@ -1368,6 +1368,8 @@ type BillingChange struct {
 	FirstSequence uint64  `protobuf:"varint,2,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
 	LastSequence  uint64  `protobuf:"varint,3,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
 	Caller        *Caller `protobuf:"bytes,4,opt,name=caller,proto3" json:"caller,omitempty"`
+	// If not empty, only these are changed. They ascend, and are at most 1,000.
+	Sequences     []uint64 `protobuf:"varint,5,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1426,6 +1428,13 @@ func (x *BillingChange) GetLastSequence() uint64 {
 func (x *BillingChange) GetCaller() *Caller {
 	if x != nil {
 		return x.Caller
+	}
+	return nil
+}
+
+func (x *BillingChange) GetSequences() []uint64 {
+	if x != nil {
+		return x.Sequences
 	}
 	return nil
 }
@@ -2164,12 +2173,13 @@ const file_ampgrant_wire_v1_billing_proto_rawDesc = "" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\"\x8f\x01\n" +
 	"\x15ImportBillingMessages\x128\n" +
 	"\aaliases\x18\x01 \x03(\v2\x1e.ampgrant.wire.v1.BillingAliasR\aaliases\x12<\n" +
-	"\bmessages\x18\x02 \x03(\v2 .ampgrant.wire.v1.BillingMessageR\bmessages\"\xcb\x02\n" +
+	"\bmessages\x18\x02 \x03(\v2 .ampgrant.wire.v1.BillingMessageR\bmessages\"\xe9\x02\n" +
 	"\rBillingChange\x12>\n" +
 	"\x06action\x18\x01 \x01(\x0e2&.ampgrant.wire.v1.BillingChange.ActionR\x06action\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12#\n" +
 	"\rlast_sequence\x18\x03 \x01(\x04R\flastSequence\x120\n" +
-	"\x06caller\x18\x04 \x01(\v2\x18.ampgrant.wire.v1.CallerR\x06caller\"|\n" +
+	"\x06caller\x18\x04 \x01(\v2\x18.ampgrant.wire.v1.CallerR\x06caller\x12\x1c\n" +
+	"\tsequences\x18\x05 \x03(\x04R\tsequences\"|\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fACTION_RETRY\x10\x01\x12\x1b\n" +

@@ -499,7 +499,7 @@ func (x *RecordResult) GetBilling() *BillingResult {
 	return nil
 }
 
-// RecordRequests is a batch from one client. An empty one is a heartbeat, which renews the client's lease.
+// RecordRequests is a batch from one client. Each renews the client's lease. An empty one is a heartbeat, and gets no reply.
 type RecordRequests struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only in the first message, whose reply the client awaits. It ends the client's
@@ -573,8 +573,10 @@ func (x *RecordRequests) GetIsClosing() bool {
 
 // RecordReplies answers one RecordRequests, in their order.
 type RecordReplies struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Results       []*RecordResult        `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Results []*RecordResult        `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	// Answers nothing. It shows that a slow leader is running, so the client does not send its commands again.
+	IsHeartbeat   bool `protobuf:"varint,2,opt,name=is_heartbeat,json=isHeartbeat,proto3" json:"is_heartbeat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -614,6 +616,13 @@ func (x *RecordReplies) GetResults() []*RecordResult {
 		return x.Results
 	}
 	return nil
+}
+
+func (x *RecordReplies) GetIsHeartbeat() bool {
+	if x != nil {
+		return x.IsHeartbeat
+	}
+	return false
 }
 
 type ListOrphansRequest struct {
@@ -1201,9 +1210,10 @@ const file_ampgrant_wire_v1_records_proto_rawDesc = "" +
 	"\rstream_number\x18\x02 \x01(\x04R\fstreamNumber\x12;\n" +
 	"\bcommands\x18\x03 \x03(\v2\x1f.ampgrant.wire.v1.RecordCommandR\bcommands\x12\x1d\n" +
 	"\n" +
-	"is_closing\x18\x04 \x01(\bR\tisClosing\"I\n" +
+	"is_closing\x18\x04 \x01(\bR\tisClosing\"l\n" +
 	"\rRecordReplies\x128\n" +
-	"\aresults\x18\x01 \x03(\v2\x1e.ampgrant.wire.v1.RecordResultR\aresults\"G\n" +
+	"\aresults\x18\x01 \x03(\v2\x1e.ampgrant.wire.v1.RecordResultR\aresults\x12!\n" +
+	"\fis_heartbeat\x18\x02 \x01(\bR\visHeartbeat\"G\n" +
 	"\x12ListOrphansRequest\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\x06R\bclientId\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"N\n" +

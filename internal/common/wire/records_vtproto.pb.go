@@ -223,6 +223,7 @@ func (m *RecordReplies) CloneVT() *RecordReplies {
 		return (*RecordReplies)(nil)
 	}
 	r := new(RecordReplies)
+	r.IsHeartbeat = m.IsHeartbeat
 	if rhs := m.Results; rhs != nil {
 		tmpContainer := make([]*RecordResult, len(rhs))
 		for k, v := range rhs {
@@ -760,6 +761,9 @@ func (this *RecordReplies) EqualVT(that *RecordReplies) bool {
 				return false
 			}
 		}
+	}
+	if this.IsHeartbeat != that.IsHeartbeat {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1491,6 +1495,16 @@ func (m *RecordReplies) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsHeartbeat {
+		i--
+		if m.IsHeartbeat {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.Results) > 0 {
 		for iNdEx := len(m.Results) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Results[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2183,6 +2197,9 @@ func (m *RecordReplies) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsHeartbeat {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3438,6 +3455,26 @@ func (m *RecordReplies) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsHeartbeat", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsHeartbeat = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -35,7 +35,7 @@ type session struct {
 	leader rpc.RecordsClient
 	stream rpc.Records_ExecuteClient
 
-	// sentBatches await their replies, in order. A heartbeat has no calls.
+	// sentBatches await their replies, in order.
 	sentBatches   [][]*call
 	repliedAt     time.Time
 	isClosingSent bool
@@ -83,8 +83,10 @@ func (s *session) openStream(streamNumber uint64) (err error) {
 	if err := s.stream.Send(&wire.RecordRequests{ClientId: s.clientID, StreamNumber: streamNumber}); err != nil {
 		return err
 	}
-	if _, err := s.stream.Recv(); err != nil {
-		return err
+	for replies := (&wire.RecordReplies{IsHeartbeat: true}); replies.IsHeartbeat; {
+		if replies, err = s.stream.Recv(); err != nil {
+			return err
+		}
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -158,10 +160,11 @@ func (s *session) takeBatch(isHeartbeatDue bool) *wire.RecordRequests {
 		calls, requests.Commands = append(calls, next), append(requests.Commands, next.command)
 	}
 	s.isClosingSent = s.isClosing && s.queue.Len() == 0
-	if requests.IsClosing = s.isClosingSent; len(calls) == 0 && !isHeartbeatDue && !requests.IsClosing {
+	if requests.IsClosing = s.isClosingSent; len(calls) > 0 || requests.IsClosing {
+		s.sentBatches = append(s.sentBatches, calls)
+	} else if !isHeartbeatDue {
 		return nil
 	}
-	s.sentBatches = append(s.sentBatches, calls)
 	return requests
 }
 
@@ -169,7 +172,7 @@ func (s *session) receiveReplies() error {
 	for {
 		replies, err := s.stream.Recv()
 		if err == nil {
-			err = s.deliverResults(replies.Results)
+			err = s.deliverResults(replies)
 		}
 		if err != nil {
 			return err
@@ -177,16 +180,20 @@ func (s *session) receiveReplies() error {
 	}
 }
 
-func (s *session) deliverResults(results []*wire.RecordResult) error {
+func (s *session) deliverResults(replies *wire.RecordReplies) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.repliedAt = time.Now(); replies.IsHeartbeat {
+		return nil
+	}
+	results := replies.Results
 	if len(s.sentBatches) == 0 || len(s.sentBatches[0]) != len(results) {
 		return fmt.Errorf("a reply with %d results matches no request", len(results))
 	}
 	for index, answered := range s.sentBatches[0] {
 		answered.result <- results[index]
 	}
-	s.sentBatches, s.repliedAt = slices.Delete(s.sentBatches, 0, 1), time.Now()
+	s.sentBatches = slices.Delete(s.sentBatches, 0, 1)
 	if s.isClosingSent && len(s.sentBatches) == 0 {
 		return errClosed
 	}

@@ -4,12 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"log/slog"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
@@ -30,16 +28,6 @@ var positionKey = []byte("p")
 // errCorrupt marks a replica whose data must be discarded and copied from another.
 var errCorrupt = errors.New("the record store's data is corrupt")
 
-// engineConfig is what every Pebble database of a member shares.
-type engineConfig struct {
-	fileSystem vfs.FS
-	logger     *slog.Logger
-	// reportFailure takes the errors of Pebble's background work. It must not block.
-	reportFailure func(error)
-	// stopped is closed after a failure. It ends the wait for a flush, which Pebble would retry for ever.
-	stopped <-chan struct{}
-}
-
 // database is a reference-counted Pebble database. It has no write-ahead log, because the Raft
 // log is one: after a crash it holds a prefix of its batches, at least up to the latest flush.
 type database struct {
@@ -54,7 +42,7 @@ type database struct {
 // openDatabase returns a database with one reference.
 func openDatabase(config engineConfig, path string, isReadOnly bool) (*database, error) {
 	options := &pebble.Options{
-		FS: config.fileSystem, Logger: engineLogger{config}, ReadOnly: isReadOnly, DisableWAL: true,
+		FS: engineFileSystem{config.fileSystem, engineLogger{config}}, Logger: engineLogger{config}, ReadOnly: isReadOnly, DisableWAL: true,
 		FormatMajorVersion: pebble.FormatColumnarBlocks,
 		CacheSize:          blockCacheBytes, MemTableSize: memTableBytes, MemTableStopWritesThreshold: 4, MaxOpenFiles: maxOpenFileCount,
 		EventListener: &pebble.EventListener{
@@ -106,25 +94,6 @@ func classifyError(err error) error {
 		return fmt.Errorf("%w: %w", errCorrupt, err)
 	}
 	return err
-}
-
-// engineLogger adapts slog to pebble.Logger.
-type engineLogger struct {
-	engineConfig
-}
-
-func (l engineLogger) Infof(format string, values ...any) {
-	l.logger.Debug(fmt.Sprintf(format, values...), "component", "pebble")
-}
-
-func (l engineLogger) Errorf(format string, values ...any) {
-	l.logger.Error(fmt.Sprintf(format, values...), "component", "pebble")
-}
-
-// Fatalf must not return, and must not end the process, which also runs the control state.
-func (l engineLogger) Fatalf(format string, values ...any) {
-	l.reportFailure(fmt.Errorf("the storage engine has stopped until this process restarts: %s", fmt.Sprintf(format, values...)))
-	select {}
 }
 
 // engineReader adapts a database, a snapshot or an indexed batch to kv.Reader.

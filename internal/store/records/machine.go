@@ -6,6 +6,8 @@ import (
 	"io"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -13,6 +15,9 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/store/core/outbox"
 	"github.com/veltra-depots/ampgrant/internal/store/recordclient"
 )
+
+// applyTimeout is how long one entry may take. Raft hands over only when the log's disk stalls.
+const applyTimeout = time.Minute
 
 // machine is the record group's replica.StateMachine. Its state is on disk, so its snapshot is only a
 // position that the database has durably reached. The database may be ahead of any snapshot.
@@ -23,6 +28,8 @@ type machine struct {
 	handleEntry func(appliedEntry)
 	// deletions counts the goroutines that delete a replaced database.
 	deletions sync.WaitGroup
+	// applyStartedAt is nil unless an entry is being applied.
+	applyStartedAt atomic.Pointer[time.Time]
 
 	// writeMutex orders Apply, the replacement of the database and the changes of spools. It precedes mutex.
 	writeMutex sync.Mutex
@@ -187,6 +194,8 @@ func (m *machine) Apply(proposals [][]byte) (err error) {
 func (m *machine) applyEntry(data []byte) error {
 	m.writeMutex.Lock()
 	defer m.writeMutex.Unlock()
+	m.applyStartedAt.Store(new(time.Now()))
+	defer m.applyStartedAt.Store(nil)
 	applied, err := m.database.applyEntry(m.position, data)
 	if err != nil || applied.position == m.position {
 		return err
@@ -201,6 +210,13 @@ func (m *machine) applyEntry(data []byte) error {
 		open.appendEntry(data, applied.position)
 	}
 	m.handleEntry(applied)
+	return nil
+}
+
+func (m *machine) checkProgress() error {
+	if startedAt := m.applyStartedAt.Load(); startedAt != nil && time.Since(*startedAt) > applyTimeout {
+		return fmt.Errorf("the record database has not applied an entry within %v", applyTimeout)
+	}
 	return nil
 }
 

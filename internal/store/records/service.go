@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/grpc/codes"
@@ -19,6 +20,7 @@ import (
 )
 
 const (
+	heartbeatInterval = 500 * time.Millisecond
 	// maxUnansweredBatchCount is well above a client's window.
 	maxUnansweredBatchCount = 16
 	// maxRequestBytes leaves room for the largest command after a nearly full batch.
@@ -111,10 +113,10 @@ func (s service) receiveBatches(ctx context.Context, term *leaderTerm, stream rp
 		if identity.clientID == 0 {
 			identity = clientStream{requests.ClientId, requests.StreamNumber}
 		}
-		batch, isTooLarge := unansweredBatch{}, requests.SizeVT() > maxRequestBytes
+		batch, sizeBytes := unansweredBatch{}, requests.SizeVT()
 		accepted := slices.DeleteFunc(requests.Commands, func(command *wire.RecordCommand) bool {
 			refusal := s.checkCommand(ctx, caller.Role, identity.clientID, command)
-			if refusal == nil && isTooLarge {
+			if refusal == nil && sizeBytes > maxRequestBytes {
 				refusal = &wire.RecordResult{Code: wire.RecordResult_CODE_FULL, Message: fmt.Sprintf("the request exceeds %d bytes", maxRequestBytes)}
 			}
 			batch.refusals = append(batch.refusals, refusal)
@@ -122,6 +124,9 @@ func (s service) receiveBatches(ctx context.Context, term *leaderTerm, stream rp
 		})
 		if batch.results, err = term.submitCommands(identity, accepted, requests.IsClosing); err != nil {
 			return err
+		}
+		if isHeartbeat := sizeBytes == 0; isHeartbeat {
+			continue
 		}
 		select {
 		case batches <- batch:
@@ -131,30 +136,35 @@ func (s service) receiveBatches(ctx context.Context, term *leaderTerm, stream rp
 	}
 }
 
-func sendReplies(ctx context.Context, stream rpc.Records_ExecuteServer, batches <-chan unansweredBatch) error {
-	for {
-		var batch unansweredBatch
-		var results []*wire.RecordResult
+func sendReplies(ctx context.Context, stream rpc.Records_ExecuteServer, batches <-chan unansweredBatch) (err error) {
+	heartbeats := time.Tick(heartbeatInterval)
+	// One of nextBatch and batch.results is nil.
+	nextBatch, batch := batches, unansweredBatch{}
+	for err == nil {
 		select {
-		case batch = <-batches:
+		case batch = <-nextBatch:
+			nextBatch = nil
+		case results := <-batch.results:
+			err = stream.Send(batch.buildReplies(results))
+			nextBatch, batch = batches, unansweredBatch{}
+		case <-heartbeats:
+			err = stream.Send(&wire.RecordReplies{IsHeartbeat: true})
 		case <-ctx.Done():
-			return ctx.Err()
-		}
-		select {
-		case results = <-batch.results:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-		replies := &wire.RecordReplies{Results: batch.refusals}
-		for index, refusal := range replies.Results {
-			if refusal == nil {
-				replies.Results[index], results = results[0], results[1:]
-			}
-		}
-		if err := stream.Send(replies); err != nil {
-			return err
+			err = ctx.Err()
 		}
 	}
+	return err
+}
+
+// buildReplies takes the results of the accepted commands.
+func (b unansweredBatch) buildReplies(results []*wire.RecordResult) *wire.RecordReplies {
+	replies := &wire.RecordReplies{Results: b.refusals}
+	for index, refusal := range replies.Results {
+		if refusal == nil {
+			replies.Results[index], results = results[0], results[1:]
+		}
+	}
+	return replies
 }
 
 // getRequiredRole returns the only role that may send command.

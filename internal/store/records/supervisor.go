@@ -123,7 +123,7 @@ func (v *supervisor) superviseGroup(expected *wire.RecordGroup) {
 	if g := v.running; g != nil {
 		if g.id != expected.GetId() {
 			g.fail(nil)
-		} else if err := v.disk.checkReserve(); err != nil {
+		} else if err := v.checkHealth(); err != nil {
 			g.fail(err)
 		} else if expected.IsEstablished && !g.isEstablished.Swap(true) {
 			v.announceChange()
@@ -135,6 +135,13 @@ func (v *supervisor) superviseGroup(expected *wire.RecordGroup) {
 	if expected != nil && v.canStart() {
 		v.startGroup(expected)
 	}
+}
+
+func (v *supervisor) checkHealth() error {
+	if g := v.group.Load(); g != nil {
+		return errors.Join(v.disk.checkReserve(), g.machine.checkProgress())
+	}
+	return nil
 }
 
 func (v *supervisor) canStart() bool {

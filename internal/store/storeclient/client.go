@@ -19,6 +19,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
+	"github.com/veltra-depots/ampgrant/internal/store/recordclient"
 )
 
 const (
@@ -53,6 +54,8 @@ type Client struct {
 	lanes   map[wire.WriteLane]*writeLane
 	// directoryReceivedAt is nil until the first DirectoryUpdate.
 	directoryReceivedAt atomic.Pointer[time.Time]
+	recordsOnce         sync.Once
+	records             *recordclient.Client
 }
 
 // New returns a client of the store that has a member at one or more of

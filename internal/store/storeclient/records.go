@@ -1,10 +1,34 @@
 package storeclient
 
-import "github.com/veltra-depots/ampgrant/internal/store/recordclient"
+import (
+	"context"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/recordclient"
+)
 
 // NewRecordClient returns a client of the record store of the same cluster. The caller closes it before c.
 func (c *Client) NewRecordClient() *recordclient.Client {
 	return recordclient.New(c.tracker.node, c.tracker.findRecordLeader)
+}
+
+// getRecordClient connects at its first call, so a node that never uses the record store keeps no stream to it.
+func (c *Client) getRecordClient() *recordclient.Client {
+	c.recordsOnce.Do(func() {
+		c.records = c.NewRecordClient()
+		context.AfterFunc(c.ctx, c.records.Close)
+	})
+	return c.records
+}
+
+// QueryBilling is as for a recordclient.Client.
+func (c *Client) QueryBilling(ctx context.Context, query *wire.BillingQuery) (*wire.BillingPage, error) {
+	return c.getRecordClient().QueryBilling(ctx, query)
+}
+
+// ChangeBilling is as for a recordclient.Client.
+func (c *Client) ChangeBilling(ctx context.Context, chargerID string, change *wire.BillingChange) (*wire.BillingResult, error) {
+	return c.getRecordClient().ChangeBilling(ctx, chargerID, change)
 }
 
 // findRecordLeader returns the address of the member that leads the record group in the highest term, or "".

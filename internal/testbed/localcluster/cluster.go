@@ -137,6 +137,9 @@ func (c *Cluster) launch(ctx context.Context) error {
 	if err := c.waitForChargers(ctx); err != nil {
 		return err
 	}
+	if err := c.WaitForRecordStore(ctx); err != nil {
+		return err
+	}
 	return writeJSON(c.GetManifestPath(), c.GetManifest())
 }
 

@@ -103,9 +103,30 @@ func waitUntilReady(ctx context.Context, nodes []*Node) error {
 // FindStoreLeader waits until exactly one of the running, unpaused stores reports
 // that it is the leader, and returns it.
 func (c *Cluster) FindStoreLeader(ctx context.Context) (*Node, error) {
+	return c.findOnlyStore(ctx, leaderSample)
+}
+
+// FindRecordLeader is FindStoreLeader for the record store.
+func (c *Cluster) FindRecordLeader(ctx context.Context) (*Node, error) {
+	return c.findOnlyStore(ctx, "\nampgrant_records_is_serving 1\n")
+}
+
+// WaitForRecordStore waits until every store votes in the record store and has caught up.
+func (c *Cluster) WaitForRecordStore(ctx context.Context) error {
+	return pollUntilSuccess(ctx, pollInterval, func() error {
+		for _, store := range c.GetNodes(RoleStore) {
+			if !store.exportsSample(ctx, "\nampgrant_records_is_ready 1\n") {
+				return fmt.Errorf("the record store on %s is not ready; see %s", store.Name, store.LogFile)
+			}
+		}
+		return nil
+	})
+}
+
+func (c *Cluster) findOnlyStore(ctx context.Context, sample string) (*Node, error) {
 	var leaders []*Node
 	err := pollUntilSuccess(ctx, pollInterval, func() error {
-		leaders = slices.DeleteFunc(c.GetNodes(RoleStore), func(store *Node) bool { return !store.isLeader(ctx) })
+		leaders = slices.DeleteFunc(c.GetNodes(RoleStore), func(store *Node) bool { return !store.exportsSample(ctx, sample) })
 		if len(leaders) != 1 {
 			return fmt.Errorf("%d stores report that they are the leader", len(leaders))
 		}
@@ -117,10 +138,10 @@ func (c *Cluster) FindStoreLeader(ctx context.Context) (*Node, error) {
 	return leaders[0], nil
 }
 
-func (n *Node) isLeader(ctx context.Context) bool {
+func (n *Node) exportsSample(ctx context.Context, sample string) bool {
 	if !n.IsRunning() || n.IsPaused() {
 		return false
 	}
 	metrics, err := probeEndpoint(ctx, n.MetricsURL)
-	return err == nil && bytes.Contains(metrics, []byte(leaderSample))
+	return err == nil && bytes.Contains(metrics, []byte(sample))
 }

@@ -44,7 +44,7 @@ func (t *transaction) selectMessages(change *wire.BillingChange) (messages []*wi
 		return nil
 	}
 	sizeBytes := 0
-	scanValues(&t.view, source.buildRange(t.queue.ChargerId, change.FirstSequence), func(_ []byte, message *wire.BillingMessage) bool {
+	addMessage := func(_ []byte, message *wire.BillingMessage) bool {
 		if message.Sequence > lastSequence {
 			return false
 		}
@@ -54,7 +54,16 @@ func (t *transaction) selectMessages(change *wire.BillingChange) (messages []*wi
 		}
 		messages, sizeBytes = append(messages, message), sizeBytes+len(message.Payload)
 		return true
-	})
+	}
+	if len(change.Sequences) == 0 {
+		scanValues(&t.view, source.buildRange(t.queue.ChargerId, change.FirstSequence), addMessage)
+	}
+	for _, sequence := range change.Sequences {
+		key, message := source.buildNumberKey(t.queue.ChargerId, sequence), &wire.BillingMessage{}
+		if sequence >= change.FirstSequence && t.readValue(key, message) && !addMessage(key, message) {
+			break
+		}
+	}
 	return messages
 }
 

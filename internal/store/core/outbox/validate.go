@@ -38,8 +38,18 @@ func Validate(command *wire.BillingCommand) error {
 	case *wire.BillingCommand_ImportMessages:
 		return validateImport(operation.ImportMessages)
 	case *wire.BillingCommand_Change:
-		if action := operation.Change.GetAction(); action == 0 || wire.BillingChange_Action_name[int32(action)] == "" {
-			return fmt.Errorf("action %d is not known", action)
+		return validateChange(operation.Change)
+	}
+	return nil
+}
+
+func validateChange(change *wire.BillingChange) error {
+	if action := change.GetAction(); action == 0 || wire.BillingChange_Action_name[int32(action)] == "" {
+		return fmt.Errorf("action %d is not known", action)
+	}
+	for index, sequence := range change.Sequences {
+		if index >= MaxChangeCount || index > 0 && sequence <= change.Sequences[index-1] {
+			return fmt.Errorf("sequences must ascend, and have at most %d elements", MaxChangeCount)
 		}
 	}
 	return nil
