@@ -16,6 +16,7 @@ then; [docs/](../docs) describes it as it is.
 - [An archive, and a restore that fails closed](restore-archive.md)
 - [Caps across depots](totals.md)
 - [Base load and meters](base-load.md)
+- [How much a meter may free](overload-bound.md)
 - [Pauses, paced increases and measured current](vehicles.md)
 - [OCPP behind the same grant authority](ocpp.md)
 - [OCPP chargers that break the specification, and outages of the CSMS](ocpp-quirks.md)

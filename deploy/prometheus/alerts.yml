@@ -61,8 +61,8 @@ groups:
         expr: max by (depot) (ampgrant_controller_depot_stale_high_readings) > 0
         labels: {severity: warning}
         annotations:
-          summary: A meter in depot {{ $labels.depot }} stopped above max_base_load_amps.
-          runbook: docs/runbook.md#a-meter-stopped-at-a-high-reading
+          summary: An earlier reading above max_base_load_amps still limits the chargers of depot {{ $labels.depot }}.
+          runbook: docs/runbook.md#a-base-load-was-above-its-maximum
 
       # A leader keeps leading while its followers' disks hang, but they are not ready.
       - alert: AmpgrantNoQuorum

@@ -87,7 +87,7 @@ var depotProblems = []struct {
 }{
 	{"depot_over_cap_seconds", "Whole seconds for which one cap has been exceeded.", func(s *wire.DepotSummary) int64 { return s.OverCapMs / 1000 }},
 	{"depot_unsecured_rules", "Scheduled caps that a charger has not confirmed.", func(s *wire.DepotSummary) int64 { return int64(s.UnsecuredRuleCount) }},
-	{"depot_stale_high_readings", "Circuits whose stale reading is above max_base_load_amps.", func(s *wire.DepotSummary) int64 { return int64(s.StaleHighReadingCount) }},
+	{"depot_stale_high_readings", "Circuits whose stale reading or observed maximum is above max_base_load_amps.", func(s *wire.DepotSummary) int64 { return int64(s.StaleHighReadingCount) }},
 	{"depot_overdrawing_chargers", "Chargers that were measured above their limit.", func(s *wire.DepotSummary) int64 { return int64(s.OverdrawingCount) }},
 	{"depot_offline", "1 if no charger answers.", func(s *wire.DepotSummary) int64 { return node.ConvertBool[int64](isOffline(s)) }},
 	{"depot_assertion_failed", "1 if a failed check has stopped the grants.", func(s *wire.DepotSummary) int64 { return node.ConvertBool[int64](s.AssertionFailure != "") }},

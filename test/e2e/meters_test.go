@@ -164,6 +164,34 @@ func TestFrozenAPINodeDoesNotRestoreAnEarlierReading(t *testing.T) {
 	c.holdLimits(limits{"van": 10}, time.Second)
 }
 
+func TestMeterFreesOnlyWhatTheOverloadAndTheObservedMaximumAllow(t *testing.T) {
+	t.Parallel()
+	depot := removeFallbacks(newDepot("north", 40, "a", "b"))
+	depot.Circuits[0].MaxBaseLoadAmps = 22
+	c := startUnverifiedCluster(t, depot)
+	c.plug("a", "b")
+	stopMeter := c.startMeter(0)
+	c.waitForLimits(limits{"a": 15, "b": 15})
+	c.waitForOutput("status north", "max_overload_percent binds on main: its chargers get 30 A")
+	c.waitForOutput("explain a", "share 30 A, as more would exceed its max_overload_percent")
+
+	stopMeter()
+	for range 2 {
+		c.runCLI("meter report north main 28 28 28")
+	}
+	c.startMeter(0)
+	c.waitForLimits(limits{"a": 12, "b": 12})
+	c.waitForOutput("status north", "The base load on main has reached 28 A")
+	c.runCLI("meter reset north main")
+	c.waitForLimits(limits{"a": 15, "b": 15})
+
+	sheet := writeFile(t, "north.csv", "depot,circuit,max_overload_percent\nnorth,main,50 %")
+	assert.Contains(t, c.runRefusedCLI("topology apply -f", sheet), "max_overload_percent of circuit main of depot north changes from 30 to 50")
+	assert.Contains(t, c.runCLI("topology apply --allow-loosening -f", sheet), "max_overload_percent 30 -> 50")
+	c.waitForLimits(limits{"a": 19, "b": 19})
+	assert.Contains(t, c.runCLI("topology export"), "max_overload_percent: 50")
+}
+
 func TestDashboardShowsTheBaseLoad(t *testing.T) {
 	t.Parallel()
 	b := startBrowser(t)

@@ -26,11 +26,20 @@ type readingRun struct {
 	meterState
 	firstRevision uint64
 	lastSavedAt   time.Duration
+	observedMax
+}
+
+// getEndedState returns the run's state once its last reading has ended.
+func (r *readingRun) getEndedState() meterState {
+	return meterState{amps: raisePhases(r.amps, r.observedAmps)}
 }
 
 // getState returns the run's state while no later one exists.
 func (r *readingRun) getState(now time.Duration) meterState {
-	return meterState{r.amps, r.isValid && now-r.lastSavedAt < maxReadingAge}
+	if r.isValid && now-r.lastSavedAt < maxReadingAge {
+		return r.meterState
+	}
+	return r.getEndedState()
 }
 
 func (m *circuitMeter) getLatestRun() *readingRun {
@@ -104,16 +113,14 @@ func (w *world) computeMaxBaseLoad() *circuitAmps {
 
 // computeWorstCaseBaseLoad returns the base load if no further reading is saved.
 func (w *world) computeWorstCaseBaseLoad() *circuitAmps {
-	return w.computeBaseLoad(func(m *circuitMeter) meterState { return meterState{amps: m.getLatestRun().amps} })
+	return w.computeBaseLoad(func(m *circuitMeter) meterState { return m.getLatestRun().getEndedState() })
 }
 
 // computeHighestBaseLoad returns the highest worst case since start.
 func (w *world) computeHighestBaseLoad(start time.Duration) *circuitAmps {
 	return w.computeBaseLoad(func(m *circuitMeter) (highest meterState) {
 		for _, run := range m.runs.listSince(start) {
-			for phase, amps := range run.value.amps {
-				highest.amps[phase] = max(highest.amps[phase], amps)
-			}
+			highest.amps = raisePhases(highest.amps, run.value.getEndedState().amps)
 		}
 		return highest
 	})
@@ -147,7 +154,7 @@ func (w *world) listBaseLoadChoices(start time.Duration, mayBeStale bool) iter.S
 				choices[index] = appendDistinct(choices[index], state)
 			}
 			if mayBeStale || !run.value.isValid || end-run.value.lastSavedAt >= minStaleAge {
-				choices[index] = appendDistinct(choices[index], meterState{amps: run.value.amps})
+				choices[index] = appendDistinct(choices[index], run.value.getEndedState())
 			}
 			end = run.since
 		}

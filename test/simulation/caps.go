@@ -145,6 +145,7 @@ func (o *oracle) checkCap(c *capacity, sums, baseLoad *circuitAmps) {
 		}
 		return
 	}
+	o.checkOverload(c, sums)
 	var loadAmps int32
 	for phase, amps := range sums[c.depotIndex][c.circuitIndex] {
 		baseLoadAmps := baseLoad[c.depotIndex][c.circuitIndex][phase]

@@ -35,6 +35,7 @@ func (w *world) addMeters() {
 				continue
 			}
 			circuit.MaxBaseLoadAmps = 4 + w.random.Int32N(28)
+			circuit.MaxOverloadPercent = overloadPercents[int(circuit.MaxBaseLoadAmps)%len(overloadPercents)]
 			m := &circuitMeter{depotIndex: depotIndex, circuitIndex: circuitIndex}
 			w.meters = append(w.meters, m)
 			w.recordStaleReading(m, phaseAmps{})
@@ -102,20 +103,21 @@ func (w *world) sendReading(m *circuitMeter) {
 	reading := &wire.Reading{DepotId: ids.depot, CircuitId: ids.circuits[m.circuitIndex], Amps: slices.Clone(m.amps[:])}
 	w.logf(label("meter"), "reports %v A on %s/%s", m.amps, reading.DepotId, reading.CircuitId)
 	revision := w.store.commitWrite(&wire.Write{Change: &wire.Write_Reading{Reading: reading}})
+	observed := w.computeObservedMax(m)
 	switch latest, state := m.getLatestRun(), (meterState{m.amps, true}); {
 	case revision == 0:
 		if assumed := w.computeWorstCaseBaseLoad()[m.depotIndex][m.circuitIndex]; slices.Max(m.amps[:]) > slices.Max(assumed[:]) {
 			w.oracle.reportViolation(PropertyCaps, "the store refuses a reading of %v A, above the assumed %v A", m.amps, assumed)
 		}
-	case latest.meterState == state && w.now-latest.lastSavedAt < 2*meterPeriod:
-		latest.lastSavedAt = w.now
+	case latest.meterState == state && w.now-latest.lastSavedAt < 2*meterPeriod && !latest.isReset:
+		latest.lastSavedAt, latest.observedMax = w.now, observed
 	default:
 		for phase, amps := range m.amps {
 			if amps > latest.amps[phase] {
 				w.oracle.readingRisenAt[m.depotIndex] = w.now
 			}
 		}
-		m.runs = append(m.runs, timelineEntry[readingRun]{w.now, readingRun{state, revision, w.now}})
+		m.runs = append(m.runs, timelineEntry[readingRun]{w.now, readingRun{state, revision, w.now, observed}})
 		if w.oracle.markSitePending(m.depotIndex); slices.Max(m.amps[:]) > w.computeMaxBaseLoad()[m.depotIndex][m.circuitIndex][0] {
 			w.oracle.allowWithdrawal(w.now)
 			w.oracle.reportsOutdatedAt = w.now
@@ -127,11 +129,15 @@ func (w *world) resetReading() {
 	w.resetMeter(drawOne(w.scheduler, w.meters...))
 }
 
-// resetMeter is refused unless the meter has stopped.
+// resetMeter is refused unless the meter has stopped or has an observed maximum.
 func (w *world) resetMeter(m *circuitMeter) {
 	reset := &wire.Reading{DepotId: depotIDs[m.depotIndex], CircuitId: circuitIDs[m.circuitIndex], IsStale: true}
 	w.logf(label("admin"), "resets the reading of %s/%s", reset.DepotId, reset.CircuitId)
-	if w.store.commitWrite(&wire.Write{Change: &wire.Write_Reading{Reading: reset}}) != 0 {
+	switch {
+	case w.store.commitWrite(&wire.Write{Change: &wire.Write_Reading{Reading: reset}}) == 0:
+	case w.findStoredReading(m).GetResetsObservedMax():
+		m.getLatestRun().isReset = true
+	default:
 		w.recordStaleReading(m, phaseAmps{})
 	}
 }
@@ -142,6 +148,7 @@ func (w *world) recordStaleReading(m *circuitMeter, amps phaseAmps) {
 		amps[phase] = max(amps[phase], w.site.depots[m.depotIndex].Circuits[m.circuitIndex].MaxBaseLoadAmps)
 	}
 	m.runs = append(m.runs, timelineEntry[readingRun]{w.now, readingRun{meterState: meterState{amps: amps}, firstRevision: w.store.state.GetRevision()}})
+	w.adoptObservedMax(m)
 }
 
 // drawBaseLoadAllowance returns what to add to a cap on a fuse, so that most caps leave the chargers something.

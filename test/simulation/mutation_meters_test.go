@@ -23,6 +23,12 @@ var meterMutations = []mutation{
 	{"S17 cap is enforced although it would not hold without the reading", []edit{
 		{measurementFile, "if isStale || excess.ChargerAmps == 0 &&", "if isStale || false &&"},
 	}},
+	{"S17 readings free more than max_overload_percent", []edit{
+		{"internal/controller/core/policy/policy.go", "boundAmps := p.getOverloadBound(counter)", "boundAmps := unit.Amps(NoCap)"},
+	}},
+	{"S17 next reading lowers the observed maximum", []edit{
+		{"internal/store/core/state/observed_max.go", "if !latest.ResetsObservedMax {", "if false {"},
+	}},
 	{"S17 stale reading above the maximum is forgotten", []edit{
 		{readingsFile, "&& !s.IsAboveMax(circuit)", ""},
 		{readingsFile, "retention = time.Minute", "retention = 0"},

@@ -82,7 +82,7 @@ func (o *oracle) lacksHeadroom(d *device) bool {
 		reserved.add(other.slot.placement, amps)
 	}
 	for installed, activeRules := range p.listRuleChoices {
-		if allowed := o.site.computeLimits(installed, activeRules, &reserved); allowed.headroom.getLowest(d.slot.placement) < 0 {
+		if allowed := o.site.computeLimits(installed, activeRules, &reserved, &reserved); allowed.headroom.getLowest(d.slot.placement) < 0 {
 			return true
 		}
 	}

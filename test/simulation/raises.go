@@ -62,6 +62,9 @@ func (o *oracle) checkRaise(d *device, grant *chargerpb.Grant, knownAt time.Dura
 				amps = max(amps, sums[c.depotIndex][circuit][phase]+baseLoad[c.depotIndex][circuit][phase])
 			}
 		}
+		if c.rule == nil && c.depotIndex == wires.depotIndex && o.HasMeters {
+			o.checkRaisedOverload(c, d, grant, &sums)
+		}
 		if amps > c.savedAmps {
 			o.reportViolation(PropertyAdmission, "grant %d.%d with rule version %d raises %v to %d A and the load under %s to %d A, above its %d A:%s",
 				grant.Epoch, grant.Sequence, grant.RuleVersion, d, d.observation.exposureAmps, c.name, amps, c.savedAmps, o.formatExposures())

@@ -56,7 +56,7 @@ type load struct {
 	fixedAmps int32
 }
 
-func (s *site) computeLimits(installed *wiring, activeRules []*wire.Rule, baseLoad *circuitAmps) (result limits) {
+func (s *site) computeLimits(installed *wiring, activeRules []*wire.Rule, baseLoad, worstBaseLoad *circuitAmps) (result limits) {
 	var capAmps [maxDepotCount][circuitCount]int32
 	for depotIndex, depot := range installed.depots {
 		result.reservesStandby[depotIndex] = depot.ReserveStandby
@@ -84,6 +84,10 @@ func (s *site) computeLimits(installed *wiring, activeRules []*wire.Rule, baseLo
 		for index, amps := range capAmps[depotIndex] {
 			for phase, baseLoadAmps := range baseLoad[depotIndex][index] {
 				result.headroom[depotIndex][index][phase] = amps - baseLoadAmps
+				if worstAmps := worstBaseLoad[depotIndex][index][phase]; worstAmps > baseLoadAmps && !installed.ids[depotIndex].isOmitted[index] {
+					fuse := installed.depots[depotIndex].Circuits[index]
+					result.headroom[depotIndex][index][phase] = min(amps-baseLoadAmps, addOverload(fuse, fuse.RatingAmps)-worstAmps)
+				}
 			}
 		}
 	}
@@ -213,7 +217,7 @@ func (w *world) computeReference(baseLoad *circuitAmps, fixedAmps map[*device]in
 }
 
 func (w *world) computeReferenceUnder(activeRules []*wire.Rule, baseLoad *circuitAmps, fixedAmps map[*device]int32) map[*device]int32 {
-	allowed := w.site.computeLimits(&w.site.wiring, activeRules, baseLoad)
+	allowed := w.site.computeLimits(&w.site.wiring, activeRules, baseLoad, w.computeWorstCaseBaseLoad())
 	amps, targets := computeTargets(&allowed, w.listLoads(fixedAmps)), map[*device]int32{}
 	for index, d := range w.listAllDevices() {
 		targets[d] = amps[index]

@@ -240,7 +240,7 @@ func (p *pauseInputs) lacksRoom() bool {
 	isTried := map[limits]bool{}
 	for installed, activeRules := range p.listRuleChoices {
 		for baseLoad := range p.listBaseLoadChoices(p.start, !p.isPromptSince(p.start)) {
-			allowed := p.site.computeLimits(installed, activeRules, baseLoad)
+			allowed := p.site.computeLimits(installed, activeRules, baseLoad, highestBaseLoad)
 			if mayExhaustTotal(installed, activeRules, &allowed, highestBaseLoad, choices, depotIndex) {
 				return true
 			}

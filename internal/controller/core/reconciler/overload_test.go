@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -78,6 +79,33 @@ func TestLowerOverloadPercentCutsTheChargers(t *testing.T) {
 	f.putTopology()
 	f.run(2 * time.Second)
 	f.requireLimits(6, 6)
+}
+
+func TestLoadAboveTheMaximumReplacesItUntilAReset(t *testing.T) {
+	f := newOverloadFixture(t, 10)
+	f.requireLimits(30, 30)
+	f.runWithReading(48, 3*time.Second)
+	f.runWithReading(0, 3*time.Second)
+	f.requireLimits(15, 15)
+	report := f.reportDepot()
+	assert.EqualValues(t, 48, report.Circuits[0].BaseLoad.ObservedMaxAmps)
+	assert.EqualValues(t, 1, report.Summary.StaleHighReadingCount)
+
+	t.Log("the meter stops for longer than the store keeps an ordinary reading")
+	delete(f.meterAmps, "main")
+	f.run(90 * time.Second)
+	f.takeOver()
+	f.run(15 * time.Second)
+	f.requireLimits(6, 6)
+	f.runWithReading(0, 3*time.Second)
+	f.requireLimits(15, 15)
+
+	f.clearLogs()
+	f.saveWrite(&wire.Write{Change: &wire.Write_Reading{Reading: &wire.Reading{DepotId: "north", CircuitId: "main", IsStale: true}}})
+	f.run(3 * time.Second)
+	f.requireLimits(30, 30)
+	require.Equal(t, []int32{15, 30}, f.devices["a"].limits, "the reset of a working meter cuts no charger")
+	assert.Zero(t, f.reportDepot().Circuits[0].BaseLoad.ObservedMaxAmps)
 }
 
 func TestSingleHighReadingHoldsOnlyUntilTheNext(t *testing.T) {

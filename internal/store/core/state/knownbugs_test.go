@@ -11,17 +11,6 @@ import (
 	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
-func TestUpgradeRecoversTheVoltageOfARemovedDepotWithoutARecord(t *testing.T) {
-	h := newRemovedDepotHarness(t)
-	h.upgradeFromVersion3(func(snapshot *wire.Snapshot) { snapshot.RemovedElements, snapshot.AuditEntries = nil, nil })
-
-	var failure error
-	if voltage := h.getDepot("south").assignment.Depot.ResolveVoltage(); voltage != 277 {
-		failure = fmt.Errorf("expected 277 V, got %d V", voltage)
-	}
-	knownbug.ExpectFailure(t, "upgrade-omits-displaced-removed-depot", "got 230 V", failure)
-}
-
 func TestLargestTopologyFitsOneMessage(t *testing.T) {
 	const maxChargerCount = 1_000_000
 	longID := strings.Repeat("x", topology.MaxIDLength)

@@ -61,8 +61,14 @@ func (s *State) saveReading(write *wire.Write, caller *wire.Token, reading *wire
 	if index := slices.IndexFunc(target.readings, isReplaced); index >= 0 {
 		latest = target.readings[index]
 	}
+	if len(saved.Amps) == 0 && len(latest.GetObservedMaxAmps()) > 0 && s.isReadingRecent(latest) {
+		return s.resetObservedMax(write, target, latest)
+	}
 	if result := s.checkReplacement(caller, saved, latest); result != nil {
 		return result
+	}
+	if s.IsVersionAtLeast(Version5) {
+		saved.ObservedMaxAmps = target.computeObservedMax(latest, reading.Amps)
 	}
 	if write.DryRun {
 		return &wire.WriteResult{Preview: s.newPreview(&wire.DepotPreview{DepotId: target.id, Reading: saved})}
@@ -89,7 +95,7 @@ func (s *State) checkReplacement(caller *wire.Token, saved, latest *wire.Reading
 	switch isReset := len(saved.Amps) == 0; {
 	case isReset && len(latest.GetAmps()) == 0:
 		return &wire.WriteResult{Refusal: refuse(wire.Refusal_CODE_CONFLICT, "circuit", saved.CircuitId, "has no reading, so there is nothing to reset")}
-	case isReset && s.clock.unixMicros-latest.UnixMicros < wire.ReadingDuration.Microseconds() && s.clock.unixMicros >= latest.UnixMicros:
+	case isReset && s.isReadingRecent(latest):
 		return &wire.WriteResult{Refusal: refuse(wire.Refusal_CODE_CONFLICT, "circuit", saved.CircuitId,
 			"has a reading from the last %v; only that of a meter that has stopped can be reset", wire.ReadingDuration)}
 	case isReset, len(latest.GetAmps()) == 0:
@@ -104,6 +110,11 @@ func (s *State) checkReplacement(caller *wire.Token, saved, latest *wire.Reading
 	}
 	saved.Amps = highest
 	return nil
+}
+
+// isReadingRecent reports whether limits may still rest on the reading.
+func (s *State) isReadingRecent(latest *wire.Reading) bool {
+	return s.clock.unixMicros-latest.UnixMicros < wire.ReadingDuration.Microseconds() && s.clock.unixMicros >= latest.UnixMicros
 }
 
 // listHighestAmps returns the higher of two readings on each phase.
