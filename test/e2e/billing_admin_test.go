@@ -25,15 +25,12 @@ import (
 func (c *testCluster) addBills(chargerID string, outcome wire.FinishBillingAttempt_Outcome, ids ...string) {
 	c.t.Helper()
 	name := "writer-" + ids[0]
-	c.runInit("node gateway " + name)
-	localNode, err := node.Start(node.Options{Name: name, CredentialsDirectory: c.GetFiles().GetCredentialsPath(name), LogLevel: "error"})
+	credentialsPath, err := c.IssueCredentials(localcluster.RoleGateway, name)
+	require.NoError(c.t, err)
+	localNode, err := node.Start(node.Options{Name: name, CredentialsDirectory: credentialsPath, LogLevel: "error"})
 	require.NoError(c.t, err)
 	defer localNode.Close()
-	var addresses []string
-	for _, store := range c.GetNodes(localcluster.RoleStore) {
-		addresses = append(addresses, store.Address)
-	}
-	store, err := storeclient.New(localNode, addresses)
+	store, err := storeclient.New(localNode, c.ListAddresses(localcluster.RoleStore))
 	require.NoError(c.t, err)
 	defer store.Close()
 	outbox, ctx := store.NewRecordClient(), c.t.Context()

@@ -46,6 +46,7 @@ func (c *Cluster) getRoleArguments(node *Node) []string {
 		return appendFlag(append(stores, "--advertise", node.Address), "--history-dir", c.config.HistoryDirectory)
 	case RoleGateway:
 		// Each node stands for a machine.
+		stores = appendFlag(stores, "--csms", c.config.CSMSURL)
 		return append(stores, "--failure-domain", node.Name, "--ocpp-listen", node.OCPPAddress, "--ocpp-passwords", c.files.GetOCPPPasswordsPath())
 	case RoleAPI:
 		return append(stores, c.getHTTPSArguments()...)
@@ -82,11 +83,15 @@ func (c *Cluster) getSimulatorArguments(node *Node) []string {
 }
 
 func (c *Cluster) joinAddresses(role Role) string {
-	var addresses []string
+	return strings.Join(c.ListAddresses(role), ",")
+}
+
+// ListAddresses returns what other nodes dial for the nodes of a role.
+func (c *Cluster) ListAddresses(role Role) (addresses []string) {
 	for _, node := range c.GetNodes(role) {
 		addresses = append(addresses, node.Address)
 	}
-	return strings.Join(addresses, ",")
+	return addresses
 }
 
 // appendFlag omits a flag whose value is empty.

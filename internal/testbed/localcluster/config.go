@@ -68,6 +68,8 @@ type Config struct {
 	StoreCount, ControllerCount, GatewayCount, APICount, SimulatorCount int
 	// UsesHTTPS makes the api nodes serve TLS, with a new self-signed certificate.
 	UsesHTTPS bool
+	// CSMSURL, if set, is the gateways' --csms.
+	CSMSURL string
 
 	// Protocol is a value of --protocol. It selects the version of Fleet's OCPP chargers.
 	Protocol string

@@ -190,3 +190,8 @@ func (c *Cluster) prepareNode(node *Node) error {
 	}
 	return provision.AddNode(c.files, pki.Role(node.Role), node.Name, certificateOptions)
 }
+
+// IssueCredentials returns the credentials directory of a further node, which the caller runs.
+func (c *Cluster) IssueCredentials(role Role, name string) (path string, err error) {
+	return c.files.GetCredentialsPath(name), provision.AddNode(c.files, pki.Role(role), name, certificateOptions)
+}
