@@ -44,14 +44,14 @@ func (a *AccessHistory) loadSpans(unixMicros int64) {
 
 // hasChange goes by dates for a span from before format version 5. The first spans of an upgraded cluster stand for all earlier time.
 func (a *AccessHistory) hasChange(span *wire.DepotSpan, change *wire.AuditEntry) bool {
-	hasStarted, hasEnded := span.Start <= change.UnixMicros || span.Start == a.reader.Log.startedAt, span.End != 0 && span.End <= change.UnixMicros
+	hasStarted, hasEnded := span.Start <= change.UnixMicros, span.End != 0 && span.End <= change.UnixMicros
 	if span.StartRevision != 0 {
 		hasStarted = span.StartRevision <= change.Version
 	}
 	if span.EndRevision != 0 {
 		hasEnded = span.EndRevision <= change.Version
 	}
-	return hasStarted && !hasEnded
+	return (hasStarted || span.Start == a.reader.Log.startedAt) && !hasEnded
 }
 
 // CouldAccessDepot reports whether the token's limits included a depot at change.
