@@ -58,12 +58,10 @@ func (s *server) Read(ctx context.Context, read *wire.Read) (*wire.ReadResult, e
 			return &wire.ReadResult{DryRunResult: &wire.WriteResult{Refusal: refusal}}, nil
 		}
 	}
-	view := s.machine.takeView(read)
-	if read.GetDryRun() != nil || read.GetBudgets() != nil {
-		view.AdvanceClock(s.readClock().UnixMicro())
-	}
-	result := view.Read(func() bool { return ctx.Err() != nil })
-	if result == nil {
+	result, err := s.readView(ctx, read)
+	if err != nil {
+		return nil, err
+	} else if result == nil {
 		return nil, status.FromContextError(ctx.Err()).Err()
 	}
 	s.markKeysInUse(result.Recovery)
@@ -72,6 +70,18 @@ func (s *server) Read(ctx context.Context, read *wire.Read) (*wire.ReadResult, e
 		return nil, errTooManyQueries
 	}
 	return result, nil
+}
+
+// readView returns nil if ctx has ended.
+func (s *server) readView(ctx context.Context, read *wire.Read) (*wire.ReadResult, error) {
+	if state.NeedsRecords(read) {
+		return s.readRecords(ctx, read)
+	}
+	view := s.machine.takeView(read)
+	if read.GetDryRun() != nil || read.GetBudgets() != nil {
+		view.AdvanceClock(s.readClock().UnixMicro())
+	}
+	return view.Read(func() bool { return ctx.Err() != nil }), nil
 }
 
 func checkTimeZone(name string) error {

@@ -122,6 +122,7 @@ func Run(ctx context.Context, config Config) error {
 	})
 	group.Go(func() error { return s.computeChecksums(groupCtx) })
 	s.goroutines.Go(func() { s.summarizeLog(groupCtx) })
+	s.goroutines.Go(func() { s.transferFacts(groupCtx) })
 	s.goroutines.Go(func() { s.publishClientCounts(groupCtx) })
 	err = group.Wait()
 	s.goroutines.Wait()
@@ -162,6 +163,7 @@ func newServer(config Config) (*server, error) {
 	}
 	if err == nil {
 		s.records = s.newRecordStore(config)
+		config.Node.Registry.MustRegister(factCollector{s})
 	}
 	return s, err
 }
@@ -186,5 +188,6 @@ func (s *server) handleLeadership(leadership replica.Leadership) {
 		s.goroutines.Go(next.runTimers)
 		s.goroutines.Go(func() { s.superviseClock(next) })
 		s.startPeriodicProposals(next)
+		s.startFactUpkeep(next)
 	}
 }

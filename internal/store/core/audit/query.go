@@ -44,7 +44,7 @@ func (t *Trail) Read(query Query, records kv.Reader) (*wire.ReadResult, error) {
 			continue
 		}
 		var err error
-		if logs[index], err = facts.OpenLog(&t.Queues[index], records); err != nil {
+		if logs[index], err = facts.OpenLog(&t.Queues[index], records, selection.After); err != nil {
 			return nil, err
 		}
 		scans = append(scans, logs[index].Scan(selection))

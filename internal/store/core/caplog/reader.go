@@ -35,7 +35,7 @@ func (r *Reader) GetError() error {
 
 // openLog returns nil after an error.
 func (r *Reader) openLog(streamIndex int) *facts.Log {
-	log, err := facts.OpenLog(&r.Log.queues[streamIndex], r.Records)
+	log, err := facts.OpenLog(&r.Log.queues[streamIndex], r.Records, 0)
 	r.err = cmp.Or(r.err, err)
 	return log
 }

@@ -22,14 +22,18 @@ type Log struct {
 	err    error
 }
 
-// OpenLog takes a snapshot of the Collection that is no newer than queue.
-func OpenLog(queue *Queue, records kv.Reader) (*Log, error) {
+// OpenLog takes a snapshot of the Collection that is no newer than queue. The caller reads only the
+// facts above afterNumber, for which the queue may suffice while the record store is unavailable.
+func OpenLog(queue *Queue, records kv.Reader, afterNumber uint64) (*Log, error) {
 	stored, err := openStoredStream(records, queue.stream.ID)
 	if err != nil {
 		return nil, err
 	}
 	if stored.cursor.ThroughNumber < queue.confirmedNumber {
-		return nil, ErrStale
+		if afterNumber < queue.confirmedNumber {
+			return nil, ErrStale
+		}
+		stored.cursor.ThroughNumber = queue.confirmedNumber
 	}
 	return &Log{queue: queue, stored: stored}, nil
 }
