@@ -1399,7 +1399,7 @@ func (x *DepotSpan) GetVaryingLabelKeys() []string {
 // CapRecord has one of period, excess, gap, span and night.
 type CapRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Empty for a period, and for a gap or an excess of all depots.
+	// Empty for a record of several depots, and for a period in an answer or from before format version 5.
 	DepotId string     `protobuf:"bytes,1,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`
 	Period  *CapPeriod `protobuf:"bytes,2,opt,name=period,proto3" json:"period,omitempty"`
 	Excess  *CapExcess `protobuf:"bytes,3,opt,name=excess,proto3" json:"excess,omitempty"`

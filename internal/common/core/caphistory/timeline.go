@@ -224,7 +224,7 @@ func (b *timelineBuilder) addWindow(window Interval, startsBySchedule bool) {
 	}
 	// An owner without confirmations judges no expiry, so its excess is no evidence.
 	for _, gap := range b.gaps[window.DepotID] {
-		if gap.IsLate || gap.IsPending {
+		if gap.IsLate {
 			continue
 		}
 		start := gap.Start
@@ -242,30 +242,25 @@ func isOfTier(gap *wire.CapGap, window *Interval) bool {
 	return gap.Tier == "" || gap.Tier == window.Period.Rule.Tier
 }
 
-// markPendingTime marks the time that a report may still cover. Under a total, that of another depot hides only what would be enforced.
+// markPendingTime marks the time of a total on which another depot may still report, unless its state is known.
+// It then turns into a gap the pending time that no report can cover, because the store has committed nothing for long.
 func (b *timelineBuilder) markPendingTime(parts []Interval) []Interval {
-	markGap := func(gap *wire.CapGap, change func(part *Interval)) {
-		parts = changeParts(parts, gap.Start, b.getEnd(gap.End), change)
-		// While the store commits nothing, no report that is on its way reaches this far, and no later one this far back.
+	window := parts[0]
+	for _, gap := range slices.Concat(b.shared[window.Period.Rule.Id], b.gaps[window.DepotID]) {
+		if !gap.IsPending {
+			continue
+		}
+		parts = changeParts(parts, gap.Start, b.getEnd(gap.End), func(part *Interval) {
+			if part.Excess == nil {
+				part.Gap = cmp.Or(part.Gap, gap)
+			}
+		})
+		// No report that is on its way reaches this far, and no later one this far back.
 		parts = changeParts(parts, gap.Start+2*MaxReportDelay.Microseconds(), min(b.getEnd(gap.End), b.now-MaxReportDelay.Microseconds()), func(part *Interval) {
 			if part.Gap == gap {
 				part.Gap = &wire.CapGap{Cause: gap.Cause}
 			}
 		})
-	}
-	for _, gap := range b.shared[parts[0].Period.Rule.Id] {
-		if gap.IsPending {
-			markGap(gap, func(part *Interval) {
-				if part.Excess == nil {
-					part.Gap = cmp.Or(part.Gap, gap)
-				}
-			})
-		}
-	}
-	for _, gap := range b.gaps[parts[0].DepotID] {
-		if gap.IsPending {
-			markGap(gap, func(part *Interval) { part.Excess, part.Gap = nil, gap })
-		}
 	}
 	return parts
 }

@@ -70,7 +70,7 @@ func (r *Reader) ReadShortfalls(filter *wire.ShortfallFilter) ([]*wire.DepotShor
 		// A night has its record only after it has begun.
 		selection.From = filter.GetUnixMicros() - (2 * 24 * time.Hour).Microseconds()
 	}
-	for record := range r.scanRecords(selection, nightClass) {
+	for record := range r.scanDepotRecords(selection, filter.GetDepotId(), nightClass) {
 		addNight(record.DepotId, record.Night)
 	}
 	for _, id := range slices.Sorted(maps.Keys(r.Log.depots)) {

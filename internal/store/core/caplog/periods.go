@@ -109,6 +109,9 @@ func (r Recorder) endPeriod(open *wire.OpenCapPeriod, edit Edit) {
 func (r Recorder) appendPeriods(open *wire.OpenCapPeriod, ended Rule, briefClass wire.CapRecordClass) {
 	for _, period := range completePeriods(open, ended) {
 		record := &wire.CapRecord{Period: period, Class: briefClass, IsSafety: ended.IsSafety()}
+		if r.FormatVersion >= version5 {
+			record.DepotId = cmp.Or(ended.Scope.Depot, getOnlyElement(period.DepotIds))
+		}
 		if isLasting(period) {
 			record.Class = lastingPeriod
 		}
@@ -118,6 +121,13 @@ func (r Recorder) appendPeriods(open *wire.OpenCapPeriod, ended Rule, briefClass
 		}
 	}
 	open.Run = nil
+}
+
+func getOnlyElement(list []string) string {
+	if len(list) != 1 {
+		return ""
+	}
+	return list[0]
 }
 
 // RecordMove starts a new period if a charger's rule has moved to another depot, or

@@ -91,7 +91,7 @@ func (q *query) addRecord(record *wire.CapRecord) {
 
 func (q *query) addPeriods(searched facts.Selection) {
 	searched.Terms = []string{q.filter.RuleId}
-	for record := range q.scanRecords(searched, lastingPeriod, deletedPeriod, replacedPeriod) {
+	for record := range q.scanDepotRecords(searched, q.filter.DepotId, lastingPeriod, deletedPeriod, replacedPeriod) {
 		if q.addPeriod(record.Period, record.Era); q.IsTooLarge {
 			return
 		}
@@ -148,7 +148,7 @@ func (q *query) addPeriod(period *wire.CapPeriod, era uint32) {
 
 func (q *query) addExcesses() {
 	selection := facts.Selection{From: q.filter.From, Until: q.filter.Until, Terms: []string{q.filter.RuleId}}
-	for record := range q.scanRecords(selection, briefExcess, frequentExcess, lastingExcess, runExcess) {
+	for record := range q.scanDepotRecords(selection, q.filter.DepotId, briefExcess, frequentExcess, lastingExcess, runExcess) {
 		if q.hasLostPeriods && (record.Class == lastingExcess || record.Class == runExcess) {
 			q.addLostPeriod(record)
 		}

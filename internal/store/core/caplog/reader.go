@@ -7,6 +7,8 @@ import (
 	"iter"
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/facts"
 	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
@@ -44,12 +46,34 @@ func (r *Reader) isStopped() bool {
 	return r.err != nil || r.IsCanceled != nil && r.IsCanceled()
 }
 
+// selection is a facts.Selection that may also skip the records of all depots but one.
+type selection struct {
+	facts.Selection
+	depotID string
+}
+
+// mayNeed spares most records their decoding.
+func (s *selection) mayNeed(data []byte) bool {
+	// The depot id is the first field of a record that has one.
+	if field, _, tagBytes := protowire.ConsumeTag(data); field == 1 && s.depotID != "" {
+		if depotID, _ := protowire.ConsumeBytes(data[tagBytes:]); string(depotID) != s.depotID {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(s.Terms, func(term string) bool { return !bytes.Contains(data, []byte(term)) })
+}
+
 // scanRecords yields the records of classes that selection needs, and perhaps others.
 func (r *Reader) scanRecords(selection facts.Selection, classes ...wire.CapRecordClass) iter.Seq[*wire.CapRecord] {
+	return r.scanDepotRecords(selection, "", classes...)
+}
+
+// scanDepotRecords skips the records of other depots, unless depotID is empty.
+func (r *Reader) scanDepotRecords(selected facts.Selection, depotID string, classes ...wire.CapRecordClass) iter.Seq[*wire.CapRecord] {
 	return func(yield func(*wire.CapRecord) bool) {
 		for _, class := range classes {
 			for index := range slices.Backward(streams[:]) {
-				if streams[index].class == class && !r.scanStream(index, selection, yield) {
+				if streams[index].class == class && !r.scanStream(index, &selection{selected, depotID}, yield) {
 					return
 				}
 			}
@@ -57,14 +81,13 @@ func (r *Reader) scanRecords(selection facts.Selection, classes ...wire.CapRecor
 	}
 }
 
-func (r *Reader) scanStream(streamIndex int, selection facts.Selection, yield func(*wire.CapRecord) bool) (isComplete bool) {
+func (r *Reader) scanStream(streamIndex int, selection *selection, yield func(*wire.CapRecord) bool) (isComplete bool) {
 	log := r.openLog(streamIndex)
 	if log == nil {
 		return false
 	}
-	for fact := range log.Scan(selection) {
-		// A search of the bytes spares most records their decoding.
-		if slices.ContainsFunc(selection.Terms, func(term string) bool { return !bytes.Contains(fact.Data, []byte(term)) }) || r.Log.isVoid(fact.Number) {
+	for fact := range log.Scan(selection.Selection) {
+		if !selection.mayNeed(fact.Data) || r.Log.isVoid(fact.Number) {
 			continue
 		}
 		record := &wire.CapRecord{}

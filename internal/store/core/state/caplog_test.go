@@ -311,6 +311,7 @@ func TestBriefExcessAcrossABoundaryOfARunAppearsInEachPeriod(t *testing.T) {
 				}
 			}
 			h.reportCaps("north", &wire.CapReport{EndedExcesses: []*wire.CapExcess{excess}, EndedCount: 1})
+			h.observeFor(time.Second, "north")
 
 			filter := &wire.CapHistoryFilter{RuleId: "churn"}
 			intervals, err := caphistory.BuildTimeline(filter, h.readHistory("viewer", filter).CapHistory.Records, h.now.UnixMicro())
