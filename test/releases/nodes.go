@@ -83,6 +83,8 @@ func StartNodes(binary, directory string, log io.Writer) (*Nodes, error) {
 	} {
 		command := exec.Command(binary, append(arguments, "--log-level", "error", "--credentials", "nodes/"+arguments[0]+"-1/credentials")...)
 		command.Dir, command.Stderr = directory, log
+		// The ports are fixed, so a node that outlived a killed test would fail every later run.
+		command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 		if err := command.Start(); err != nil {
 			return nil, errors.Join(err, nodes.Kill())
 		}
