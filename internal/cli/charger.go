@@ -14,7 +14,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/passwordfile"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
-	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/qualify"
 	"github.com/veltra-depots/ampgrant/internal/gateway/ocppserver"
 )
 
@@ -83,7 +83,7 @@ func (o *qualifyOptions) run(command *cobra.Command, chargerID string) error {
 		o.model.Unit = topology.UnitWatts
 	}
 	milliwattsPerAmp := o.model.GetMilliwattsPerAmp(topology.PhaseCount, topology.DefaultVoltage)
-	result, err := ocpp.Qualify(ocppserver.ServeLink(ctx, listener, config), o.model, milliwattsPerAmp, func(experiment string, failure error) {
+	result, err := qualify.Run(ocppserver.ServeLink(ctx, listener, config), o.model, milliwattsPerAmp, func(experiment string, failure error) {
 		if failure == nil {
 			command.PrintErrf("passed  %s\n", experiment)
 		} else {
@@ -96,7 +96,7 @@ func (o *qualifyOptions) run(command *cobra.Command, chargerID string) error {
 	return printQualification(command.OutOrStdout(), result)
 }
 
-func printQualification(output io.Writer, result ocpp.Qualification) error {
+func printQualification(output io.Writer, result qualify.Result) error {
 	model := result.Model
 	_, err := fmt.Fprintf(output, `# The evidence is the charger's own meter and one vehicle. Not tested: a second
 # connector and the clock's drift.
@@ -110,7 +110,8 @@ ocpp:
   unit: %s
   connectors: %d
   limit_mode: %s
+  keeps_transaction_at_zero: %t
 `, result.SettleSeconds, model.Trust, model.FirmwareVersion, max(model.LeaseSeconds, 3*result.SettleSeconds),
-		model.ReplyTimeoutSeconds, model.Unit, model.Connectors, model.LimitMode)
+		model.ReplyTimeoutSeconds, model.Unit, model.Connectors, model.LimitMode, model.KeepsTransactionAtZero)
 	return err
 }

@@ -58,6 +58,11 @@ func runGateway(ctx context.Context, options gatewayOptions) error {
 	if err != nil {
 		return err
 	}
+	if ocppConfig != nil && ocppConfig.Server.Upstream != nil {
+		outbox := store.NewRecordClient()
+		defer outbox.Close()
+		ocppConfig.Server.Upstream.Outbox = outbox
+	}
 	listener, err := gateway.Listen(ctx, options.listenAddress)
 	if err != nil {
 		return err

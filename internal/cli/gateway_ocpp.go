@@ -17,7 +17,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/provision"
 	"github.com/veltra-depots/ampgrant/internal/gateway"
-	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/csms"
 	"github.com/veltra-depots/ampgrant/internal/gateway/ocppserver"
 )
 
@@ -29,7 +29,7 @@ type ocppOptions struct {
 
 type upstreamOptions struct {
 	url, passwordsPath, caPath, certificatePath, keyPath string
-	policy                                               ocpp.ProxyPolicy
+	policy                                               csms.Policy
 }
 
 func (o *ocppOptions) addFlags(command *cobra.Command) {

@@ -25,6 +25,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/gateway"
 	"github.com/veltra-depots/ampgrant/internal/gateway/ocppserver"
+	"github.com/veltra-depots/ampgrant/internal/store/recordclient/recordtest"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
@@ -73,6 +74,7 @@ func startOCPPGateway(t *testing.T, chargerID string, devices ...*wire.ClaimedDe
 	require.NoError(t, err)
 	config.Server.Upstream, err = ocppserver.NewUpstream("ws://"+csms.Listener.Addr().String(), nil)
 	require.NoError(t, err)
+	config.Server.Upstream.Outbox = recordtest.NewStore().NewClient()
 	config.Server.Upstream.Passwords, err = passwordfile.OpenPlain(g.csmsPasswordsPath)
 	require.NoError(t, err)
 

@@ -78,7 +78,6 @@ func (s backupSender) Write(data []byte) (int, error) {
 }
 
 func (c capturedState) encodeWithoutSecrets(output io.Writer) error {
-	c.snapshot.RemoveDriverTokens()
 	c.snapshot.RemoveTicketSeed()
 	if err := c.encode(output); err != nil {
 		return fmt.Errorf("encode snapshot: %w", err)

@@ -832,11 +832,9 @@ type OcppHandover struct {
 	Running []*OcppTransaction     `protobuf:"bytes,1,rep,name=running,proto3" json:"running,omitempty"`
 	// The transactions that a limit has ended, whose vehicles are still plugged in.
 	Interrupted []*OcppTransaction `protobuf:"bytes,2,rep,name=interrupted,proto3" json:"interrupted,omitempty"`
-	// The calls that the CSMS has not received, and that the charger may not repeat.
-	UnrelayedCalls [][]byte `protobuf:"bytes,3,rep,name=unrelayed_calls,json=unrelayedCalls,proto3" json:"unrelayed_calls,omitempty"`
-	// Why the charger may drop billing messages whatever its settings say, until its next boot.
+	// Why the charger may drop a billing message after an error, whatever its settings say, until its next boot.
 	BillingRisk string `protobuf:"bytes,4,opt,name=billing_risk,json=billingRisk,proto3" json:"billing_risk,omitempty"`
-	// The charger has a call that waits for the CSMS.
+	// A billing message waits in the charger, because neither the CSMS nor the outbox has taken it.
 	HasBacklog bool `protobuf:"varint,5,opt,name=has_backlog,json=hasBacklog,proto3" json:"has_backlog,omitempty"`
 	// When the accepted profile reaches 0 A, in Unix seconds, or 0. The store does not get it.
 	PauseStart int64 `protobuf:"varint,6,opt,name=pause_start,json=pauseStart,proto3" json:"pause_start,omitempty"`
@@ -848,22 +846,21 @@ type OcppHandover struct {
 	// unanswered grant. The store does not get it.
 	MayBePaused bool `protobuf:"varint,9,opt,name=may_be_paused,json=mayBePaused,proto3" json:"may_be_paused,omitempty"`
 	// The outlets whose transaction has ended and must not be resumed. Its end may still be in the charger's queue.
-	VetoedOutletIds []int32 `protobuf:"varint,10,rep,packed,name=vetoed_outlet_ids,json=vetoedOutletIds,proto3" json:"vetoed_outlet_ids,omitempty"`
+	ClosedOutletIds []int32 `protobuf:"varint,10,rep,packed,name=closed_outlet_ids,json=closedOutletIds,proto3" json:"closed_outlet_ids,omitempty"`
 	// Why the latest write of the guard has failed, which may have deleted it, or empty.
 	GuardFailure string `protobuf:"bytes,11,opt,name=guard_failure,json=guardFailure,proto3" json:"guard_failure,omitempty"`
-	// Those of vetoed_outlet_ids whose vehicle has left. The veto does not apply to the next one.
-	VacatedOutletIds   []int32                 `protobuf:"varint,12,rep,packed,name=vacated_outlet_ids,json=vacatedOutletIds,proto3" json:"vacated_outlet_ids,omitempty"`
-	BillingStates      []*OcppBillingState     `protobuf:"bytes,13,rep,name=billing_states,json=billingStates,proto3" json:"billing_states,omitempty"`
-	TransactionAliases []*OcppTransactionAlias `protobuf:"bytes,14,rep,name=transaction_aliases,json=transactionAliases,proto3" json:"transaction_aliases,omitempty"`
+	// Those of closed_outlet_ids whose vehicle has left. The next one is not affected.
+	VacatedOutletIds []int32 `protobuf:"varint,12,rep,packed,name=vacated_outlet_ids,json=vacatedOutletIds,proto3" json:"vacated_outlet_ids,omitempty"`
 	// A call that may delete the guard has been sent, and no guard has been accepted since.
 	IsGuardUnconfirmed bool `protobuf:"varint,15,opt,name=is_guard_unconfirmed,json=isGuardUnconfirmed,proto3" json:"is_guard_unconfirmed,omitempty"`
 	// The record is new or from a backup, so disabled_outlet_ids may lack an outlet.
 	MayHaveDisabled bool `protobuf:"varint,16,opt,name=may_have_disabled,json=mayHaveDisabled,proto3" json:"may_have_disabled,omitempty"`
 	// Only for the EVSEs at which another connector than the first is occupied.
-	OccupiedConnectors []*OcppConnectors  `protobuf:"bytes,17,rep,name=occupied_connectors,json=occupiedConnectors,proto3" json:"occupied_connectors,omitempty"`
-	CopiedStarts       []*OcppCopiedStart `protobuf:"bytes,18,rep,name=copied_starts,json=copiedStarts,proto3" json:"copied_starts,omitempty"`
+	OccupiedConnectors []*OcppConnectors `protobuf:"bytes,17,rep,name=occupied_connectors,json=occupiedConnectors,proto3" json:"occupied_connectors,omitempty"`
 	// A CSMS authorizes the charger's transactions, and no setting shows that they outlast a limit of 0 A.
 	NeedsResumeIdTag bool `protobuf:"varint,19,opt,name=needs_resume_id_tag,json=needsResumeIdTag,proto3" json:"needs_resume_id_tag,omitempty"`
+	// The latest boot and statuses that the gateway has answered, and the CSMS has not received.
+	UnrelayedReports [][]byte `protobuf:"bytes,20,rep,name=unrelayed_reports,json=unrelayedReports,proto3" json:"unrelayed_reports,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -912,13 +909,6 @@ func (x *OcppHandover) GetInterrupted() []*OcppTransaction {
 	return nil
 }
 
-func (x *OcppHandover) GetUnrelayedCalls() [][]byte {
-	if x != nil {
-		return x.UnrelayedCalls
-	}
-	return nil
-}
-
 func (x *OcppHandover) GetBillingRisk() string {
 	if x != nil {
 		return x.BillingRisk
@@ -961,9 +951,9 @@ func (x *OcppHandover) GetMayBePaused() bool {
 	return false
 }
 
-func (x *OcppHandover) GetVetoedOutletIds() []int32 {
+func (x *OcppHandover) GetClosedOutletIds() []int32 {
 	if x != nil {
-		return x.VetoedOutletIds
+		return x.ClosedOutletIds
 	}
 	return nil
 }
@@ -978,20 +968,6 @@ func (x *OcppHandover) GetGuardFailure() string {
 func (x *OcppHandover) GetVacatedOutletIds() []int32 {
 	if x != nil {
 		return x.VacatedOutletIds
-	}
-	return nil
-}
-
-func (x *OcppHandover) GetBillingStates() []*OcppBillingState {
-	if x != nil {
-		return x.BillingStates
-	}
-	return nil
-}
-
-func (x *OcppHandover) GetTransactionAliases() []*OcppTransactionAlias {
-	if x != nil {
-		return x.TransactionAliases
 	}
 	return nil
 }
@@ -1017,13 +993,6 @@ func (x *OcppHandover) GetOccupiedConnectors() []*OcppConnectors {
 	return nil
 }
 
-func (x *OcppHandover) GetCopiedStarts() []*OcppCopiedStart {
-	if x != nil {
-		return x.CopiedStarts
-	}
-	return nil
-}
-
 func (x *OcppHandover) GetNeedsResumeIdTag() bool {
 	if x != nil {
 		return x.NeedsResumeIdTag
@@ -1031,67 +1000,11 @@ func (x *OcppHandover) GetNeedsResumeIdTag() bool {
 	return false
 }
 
-// OcppCopiedStart is the latest transaction of a connector in OCPP 1.6, if the CSMS has accepted the
-// gateway's copy of its start. A charger that has dropped that start names it by the id -1.
-type OcppCopiedStart struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	ConnectorId int32                  `protobuf:"varint,1,opt,name=connector_id,json=connectorId,proto3" json:"connector_id,omitempty"`
-	IdTag       string                 `protobuf:"bytes,2,opt,name=id_tag,json=idTag,proto3" json:"id_tag,omitempty"`
-	// The id that the CSMS has assigned, as JSON.
-	UpstreamId    string `protobuf:"bytes,3,opt,name=upstream_id,json=upstreamId,proto3" json:"upstream_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *OcppCopiedStart) Reset() {
-	*x = OcppCopiedStart{}
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *OcppCopiedStart) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*OcppCopiedStart) ProtoMessage() {}
-
-func (x *OcppCopiedStart) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[5]
+func (x *OcppHandover) GetUnrelayedReports() [][]byte {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
+		return x.UnrelayedReports
 	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use OcppCopiedStart.ProtoReflect.Descriptor instead.
-func (*OcppCopiedStart) Descriptor() ([]byte, []int) {
-	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *OcppCopiedStart) GetConnectorId() int32 {
-	if x != nil {
-		return x.ConnectorId
-	}
-	return 0
-}
-
-func (x *OcppCopiedStart) GetIdTag() string {
-	if x != nil {
-		return x.IdTag
-	}
-	return ""
-}
-
-func (x *OcppCopiedStart) GetUpstreamId() string {
-	if x != nil {
-		return x.UpstreamId
-	}
-	return ""
+	return nil
 }
 
 type OcppConnectors struct {
@@ -1105,7 +1018,7 @@ type OcppConnectors struct {
 
 func (x *OcppConnectors) Reset() {
 	*x = OcppConnectors{}
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[6]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1030,7 @@ func (x *OcppConnectors) String() string {
 func (*OcppConnectors) ProtoMessage() {}
 
 func (x *OcppConnectors) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[6]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1043,7 @@ func (x *OcppConnectors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OcppConnectors.ProtoReflect.Descriptor instead.
 func (*OcppConnectors) Descriptor() ([]byte, []int) {
-	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{6}
+	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *OcppConnectors) GetOutletId() int32 {
@@ -1147,171 +1060,15 @@ func (x *OcppConnectors) GetMask() uint32 {
 	return 0
 }
 
-// OcppBillingState is what has become of one billing message.
-type OcppBillingState struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The hash of its action and payload.
-	Digest uint64 `protobuf:"fixed64,1,opt,name=digest,proto3" json:"digest,omitempty"`
-	// When the CSMS first failed on it, in Unix seconds, or 0.
-	FirstErrorAt int64 `protobuf:"varint,2,opt,name=first_error_at,json=firstErrorAt,proto3" json:"first_error_at,omitempty"`
-	// The charger will not repeat it.
-	IsOnlyCopy bool `protobuf:"varint,3,opt,name=is_only_copy,json=isOnlyCopy,proto3" json:"is_only_copy,omitempty"`
-	// It no longer holds up later messages.
-	IsDeferred bool `protobuf:"varint,4,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`
-	// The payload of the CSMS's result, which the charger may not have received, or empty.
-	Result []byte `protobuf:"bytes,5,opt,name=result,proto3" json:"result,omitempty"`
-	// The copy has only the first and the last of its samples.
-	IsAbridged bool `protobuf:"varint,6,opt,name=is_abridged,json=isAbridged,proto3" json:"is_abridged,omitempty"`
-	// The whole payload of such a copy in the DEFLATE format, or empty if that does not fit either.
-	CompressedPayload []byte `protobuf:"bytes,7,opt,name=compressed_payload,json=compressedPayload,proto3" json:"compressed_payload,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
-}
-
-func (x *OcppBillingState) Reset() {
-	*x = OcppBillingState{}
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *OcppBillingState) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*OcppBillingState) ProtoMessage() {}
-
-func (x *OcppBillingState) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use OcppBillingState.ProtoReflect.Descriptor instead.
-func (*OcppBillingState) Descriptor() ([]byte, []int) {
-	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *OcppBillingState) GetDigest() uint64 {
-	if x != nil {
-		return x.Digest
-	}
-	return 0
-}
-
-func (x *OcppBillingState) GetFirstErrorAt() int64 {
-	if x != nil {
-		return x.FirstErrorAt
-	}
-	return 0
-}
-
-func (x *OcppBillingState) GetIsOnlyCopy() bool {
-	if x != nil {
-		return x.IsOnlyCopy
-	}
-	return false
-}
-
-func (x *OcppBillingState) GetIsDeferred() bool {
-	if x != nil {
-		return x.IsDeferred
-	}
-	return false
-}
-
-func (x *OcppBillingState) GetResult() []byte {
-	if x != nil {
-		return x.Result
-	}
-	return nil
-}
-
-func (x *OcppBillingState) GetIsAbridged() bool {
-	if x != nil {
-		return x.IsAbridged
-	}
-	return false
-}
-
-func (x *OcppBillingState) GetCompressedPayload() []byte {
-	if x != nil {
-		return x.CompressedPayload
-	}
-	return nil
-}
-
-// OcppTransactionAlias is a transaction of OCPP 1.6 whose id the gateway has assigned. Both ids are JSON.
-type OcppTransactionAlias struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	LocalId       string                 `protobuf:"bytes,1,opt,name=local_id,json=localId,proto3" json:"local_id,omitempty"`
-	UpstreamId    string                 `protobuf:"bytes,2,opt,name=upstream_id,json=upstreamId,proto3" json:"upstream_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *OcppTransactionAlias) Reset() {
-	*x = OcppTransactionAlias{}
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *OcppTransactionAlias) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*OcppTransactionAlias) ProtoMessage() {}
-
-func (x *OcppTransactionAlias) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use OcppTransactionAlias.ProtoReflect.Descriptor instead.
-func (*OcppTransactionAlias) Descriptor() ([]byte, []int) {
-	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *OcppTransactionAlias) GetLocalId() string {
-	if x != nil {
-		return x.LocalId
-	}
-	return ""
-}
-
-func (x *OcppTransactionAlias) GetUpstreamId() string {
-	if x != nil {
-		return x.UpstreamId
-	}
-	return ""
-}
-
 type OcppTransaction struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	OutletId int32                  `protobuf:"varint,1,opt,name=outlet_id,json=outletId,proto3" json:"outlet_id,omitempty"`
-	// Each is JSON as the charger or the CSMS wrote it, or empty if it is unknown.
+	// JSON as the charger or the CSMS wrote it, or empty if it is unknown.
 	TransactionId string `protobuf:"bytes,2,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
-	IdToken       string `protobuf:"bytes,3,opt,name=id_token,json=idToken,proto3" json:"id_token,omitempty"`
 	// The gateway has asked for its end.
 	IsStopping bool `protobuf:"varint,4,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
 	// The CSMS has refused or ended it.
-	IsVetoed bool `protobuf:"varint,6,opt,name=is_vetoed,json=isVetoed,proto3" json:"is_vetoed,omitempty"`
-	// id_token has authorized this transaction. Earlier releases stored the outlet's latest one, which may be another driver's.
-	IsTokenBound bool `protobuf:"varint,7,opt,name=is_token_bound,json=isTokenBound,proto3" json:"is_token_bound,omitempty"`
+	IsClosed bool `protobuf:"varint,6,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
 	// The energy register less the vehicle's energy. The owner has only the sum of a station's vehicles.
 	StartWh       *int64 `protobuf:"varint,8,opt,name=start_wh,json=startWh,proto3,oneof" json:"start_wh,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1320,7 +1077,7 @@ type OcppTransaction struct {
 
 func (x *OcppTransaction) Reset() {
 	*x = OcppTransaction{}
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[9]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1089,7 @@ func (x *OcppTransaction) String() string {
 func (*OcppTransaction) ProtoMessage() {}
 
 func (x *OcppTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[9]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1102,7 @@ func (x *OcppTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OcppTransaction.ProtoReflect.Descriptor instead.
 func (*OcppTransaction) Descriptor() ([]byte, []int) {
-	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{9}
+	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *OcppTransaction) GetOutletId() int32 {
@@ -1362,13 +1119,6 @@ func (x *OcppTransaction) GetTransactionId() string {
 	return ""
 }
 
-func (x *OcppTransaction) GetIdToken() string {
-	if x != nil {
-		return x.IdToken
-	}
-	return ""
-}
-
 func (x *OcppTransaction) GetIsStopping() bool {
 	if x != nil {
 		return x.IsStopping
@@ -1376,16 +1126,9 @@ func (x *OcppTransaction) GetIsStopping() bool {
 	return false
 }
 
-func (x *OcppTransaction) GetIsVetoed() bool {
+func (x *OcppTransaction) GetIsClosed() bool {
 	if x != nil {
-		return x.IsVetoed
-	}
-	return false
-}
-
-func (x *OcppTransaction) GetIsTokenBound() bool {
-	if x != nil {
-		return x.IsTokenBound
+		return x.IsClosed
 	}
 	return false
 }
@@ -1427,7 +1170,7 @@ type OcppDeviceState struct {
 
 func (x *OcppDeviceState) Reset() {
 	*x = OcppDeviceState{}
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[10]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1182,7 @@ func (x *OcppDeviceState) String() string {
 func (*OcppDeviceState) ProtoMessage() {}
 
 func (x *OcppDeviceState) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[10]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1195,7 @@ func (x *OcppDeviceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OcppDeviceState.ProtoReflect.Descriptor instead.
 func (*OcppDeviceState) Descriptor() ([]byte, []int) {
-	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{10}
+	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OcppDeviceState) GetFirmwareVersion() string {
@@ -1553,7 +1296,7 @@ type OcppRefusal struct {
 
 func (x *OcppRefusal) Reset() {
 	*x = OcppRefusal{}
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[11]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1308,7 @@ func (x *OcppRefusal) String() string {
 func (*OcppRefusal) ProtoMessage() {}
 
 func (x *OcppRefusal) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[11]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1321,7 @@ func (x *OcppRefusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OcppRefusal.ProtoReflect.Descriptor instead.
 func (*OcppRefusal) Descriptor() ([]byte, []int) {
-	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{11}
+	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OcppRefusal) GetEpoch() uint64 {
@@ -1691,11 +1434,10 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x14has_stranded_vehicle\x18A \x01(\bR\x12hasStrandedVehicleB\x10\n" +
 	"\x0e_measured_ampsB\x11\n" +
 	"\x0f_scheduled_ampsB\x12\n" +
-	"\x10_scheduled_watts\"\xf9\a\n" +
+	"\x10_scheduled_watts\"\xa0\x06\n" +
 	"\fOcppHandover\x12>\n" +
 	"\arunning\x18\x01 \x03(\v2$.ampgrant.charger.v1.OcppTransactionR\arunning\x12F\n" +
-	"\vinterrupted\x18\x02 \x03(\v2$.ampgrant.charger.v1.OcppTransactionR\vinterrupted\x12'\n" +
-	"\x0funrelayed_calls\x18\x03 \x03(\fR\x0eunrelayedCalls\x12!\n" +
+	"\vinterrupted\x18\x02 \x03(\v2$.ampgrant.charger.v1.OcppTransactionR\vinterrupted\x12!\n" +
 	"\fbilling_risk\x18\x04 \x01(\tR\vbillingRisk\x12\x1f\n" +
 	"\vhas_backlog\x18\x05 \x01(\bR\n" +
 	"hasBacklog\x12\x1f\n" +
@@ -1704,50 +1446,26 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x13disabled_outlet_ids\x18\a \x03(\x05R\x11disabledOutletIds\x12(\n" +
 	"\x10may_have_stopped\x18\b \x01(\bR\x0emayHaveStopped\x12\"\n" +
 	"\rmay_be_paused\x18\t \x01(\bR\vmayBePaused\x12*\n" +
-	"\x11vetoed_outlet_ids\x18\n" +
-	" \x03(\x05R\x0fvetoedOutletIds\x12#\n" +
+	"\x11closed_outlet_ids\x18\n" +
+	" \x03(\x05R\x0fclosedOutletIds\x12#\n" +
 	"\rguard_failure\x18\v \x01(\tR\fguardFailure\x12,\n" +
-	"\x12vacated_outlet_ids\x18\f \x03(\x05R\x10vacatedOutletIds\x12L\n" +
-	"\x0ebilling_states\x18\r \x03(\v2%.ampgrant.charger.v1.OcppBillingStateR\rbillingStates\x12Z\n" +
-	"\x13transaction_aliases\x18\x0e \x03(\v2).ampgrant.charger.v1.OcppTransactionAliasR\x12transactionAliases\x120\n" +
+	"\x12vacated_outlet_ids\x18\f \x03(\x05R\x10vacatedOutletIds\x120\n" +
 	"\x14is_guard_unconfirmed\x18\x0f \x01(\bR\x12isGuardUnconfirmed\x12*\n" +
 	"\x11may_have_disabled\x18\x10 \x01(\bR\x0fmayHaveDisabled\x12T\n" +
-	"\x13occupied_connectors\x18\x11 \x03(\v2#.ampgrant.charger.v1.OcppConnectorsR\x12occupiedConnectors\x12I\n" +
-	"\rcopied_starts\x18\x12 \x03(\v2$.ampgrant.charger.v1.OcppCopiedStartR\fcopiedStarts\x12-\n" +
-	"\x13needs_resume_id_tag\x18\x13 \x01(\bR\x10needsResumeIdTag\"l\n" +
-	"\x0fOcppCopiedStart\x12!\n" +
-	"\fconnector_id\x18\x01 \x01(\x05R\vconnectorId\x12\x15\n" +
-	"\x06id_tag\x18\x02 \x01(\tR\x05idTag\x12\x1f\n" +
-	"\vupstream_id\x18\x03 \x01(\tR\n" +
-	"upstreamId\"A\n" +
+	"\x13occupied_connectors\x18\x11 \x03(\v2#.ampgrant.charger.v1.OcppConnectorsR\x12occupiedConnectors\x12-\n" +
+	"\x13needs_resume_id_tag\x18\x13 \x01(\bR\x10needsResumeIdTag\x12+\n" +
+	"\x11unrelayed_reports\x18\x14 \x03(\fR\x10unrelayedReportsJ\x04\b\x03\x10\x04J\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0fJ\x04\b\x12\x10\x13\"A\n" +
 	"\x0eOcppConnectors\x12\x1b\n" +
 	"\toutlet_id\x18\x01 \x01(\x05R\boutletId\x12\x12\n" +
-	"\x04mask\x18\x02 \x01(\rR\x04mask\"\xfb\x01\n" +
-	"\x10OcppBillingState\x12\x16\n" +
-	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12$\n" +
-	"\x0efirst_error_at\x18\x02 \x01(\x03R\ffirstErrorAt\x12 \n" +
-	"\fis_only_copy\x18\x03 \x01(\bR\n" +
-	"isOnlyCopy\x12\x1f\n" +
-	"\vis_deferred\x18\x04 \x01(\bR\n" +
-	"isDeferred\x12\x16\n" +
-	"\x06result\x18\x05 \x01(\fR\x06result\x12\x1f\n" +
-	"\vis_abridged\x18\x06 \x01(\bR\n" +
-	"isAbridged\x12-\n" +
-	"\x12compressed_payload\x18\a \x01(\fR\x11compressedPayload\"R\n" +
-	"\x14OcppTransactionAlias\x12\x19\n" +
-	"\blocal_id\x18\x01 \x01(\tR\alocalId\x12\x1f\n" +
-	"\vupstream_id\x18\x02 \x01(\tR\n" +
-	"upstreamId\"\x87\x02\n" +
+	"\x04mask\x18\x02 \x01(\rR\x04mask\"\xd2\x01\n" +
 	"\x0fOcppTransaction\x12\x1b\n" +
 	"\toutlet_id\x18\x01 \x01(\x05R\boutletId\x12%\n" +
-	"\x0etransaction_id\x18\x02 \x01(\tR\rtransactionId\x12\x19\n" +
-	"\bid_token\x18\x03 \x01(\tR\aidToken\x12\x1f\n" +
+	"\x0etransaction_id\x18\x02 \x01(\tR\rtransactionId\x12\x1f\n" +
 	"\vis_stopping\x18\x04 \x01(\bR\n" +
 	"isStopping\x12\x1b\n" +
-	"\tis_vetoed\x18\x06 \x01(\bR\bisVetoed\x12$\n" +
-	"\x0eis_token_bound\x18\a \x01(\bR\fisTokenBound\x12\x1e\n" +
+	"\tis_closed\x18\x06 \x01(\bR\bisClosed\x12\x1e\n" +
 	"\bstart_wh\x18\b \x01(\x03H\x00R\astartWh\x88\x01\x01B\v\n" +
-	"\t_start_whJ\x04\b\x05\x10\x06\"\xe1\x04\n" +
+	"\t_start_whJ\x04\b\x03\x10\x04J\x04\b\x05\x10\x06J\x04\b\a\x10\b\"\xe1\x04\n" +
 	"\x0fOcppDeviceState\x12)\n" +
 	"\x10firmware_version\x18\x01 \x01(\tR\x0ffirmwareVersion\x12G\n" +
 	" untrusted_firmware_connection_id\x18\x02 \x01(\x04R\x1duntrustedFirmwareConnectionId\x12'\n" +
@@ -1790,42 +1508,36 @@ func file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP() []byte {
 }
 
 var file_ampgrant_charger_v1_ocpp_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ampgrant_charger_v1_ocpp_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_ampgrant_charger_v1_ocpp_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_ampgrant_charger_v1_ocpp_proto_goTypes = []any{
-	(OcppActivity)(0),            // 0: ampgrant.charger.v1.OcppActivity
-	(OcppDemand)(0),              // 1: ampgrant.charger.v1.OcppDemand
-	(*OcppGrant)(nil),            // 2: ampgrant.charger.v1.OcppGrant
-	(*OcppBootAcceptance)(nil),   // 3: ampgrant.charger.v1.OcppBootAcceptance
-	(*OcppEncoding)(nil),         // 4: ampgrant.charger.v1.OcppEncoding
-	(*OcppStatus)(nil),           // 5: ampgrant.charger.v1.OcppStatus
-	(*OcppHandover)(nil),         // 6: ampgrant.charger.v1.OcppHandover
-	(*OcppCopiedStart)(nil),      // 7: ampgrant.charger.v1.OcppCopiedStart
-	(*OcppConnectors)(nil),       // 8: ampgrant.charger.v1.OcppConnectors
-	(*OcppBillingState)(nil),     // 9: ampgrant.charger.v1.OcppBillingState
-	(*OcppTransactionAlias)(nil), // 10: ampgrant.charger.v1.OcppTransactionAlias
-	(*OcppTransaction)(nil),      // 11: ampgrant.charger.v1.OcppTransaction
-	(*OcppDeviceState)(nil),      // 12: ampgrant.charger.v1.OcppDeviceState
-	(*OcppRefusal)(nil),          // 13: ampgrant.charger.v1.OcppRefusal
+	(OcppActivity)(0),          // 0: ampgrant.charger.v1.OcppActivity
+	(OcppDemand)(0),            // 1: ampgrant.charger.v1.OcppDemand
+	(*OcppGrant)(nil),          // 2: ampgrant.charger.v1.OcppGrant
+	(*OcppBootAcceptance)(nil), // 3: ampgrant.charger.v1.OcppBootAcceptance
+	(*OcppEncoding)(nil),       // 4: ampgrant.charger.v1.OcppEncoding
+	(*OcppStatus)(nil),         // 5: ampgrant.charger.v1.OcppStatus
+	(*OcppHandover)(nil),       // 6: ampgrant.charger.v1.OcppHandover
+	(*OcppConnectors)(nil),     // 7: ampgrant.charger.v1.OcppConnectors
+	(*OcppTransaction)(nil),    // 8: ampgrant.charger.v1.OcppTransaction
+	(*OcppDeviceState)(nil),    // 9: ampgrant.charger.v1.OcppDeviceState
+	(*OcppRefusal)(nil),        // 10: ampgrant.charger.v1.OcppRefusal
 }
 var file_ampgrant_charger_v1_ocpp_proto_depIdxs = []int32{
 	4,  // 0: ampgrant.charger.v1.OcppGrant.encoding:type_name -> ampgrant.charger.v1.OcppEncoding
 	6,  // 1: ampgrant.charger.v1.OcppGrant.handover:type_name -> ampgrant.charger.v1.OcppHandover
 	1,  // 2: ampgrant.charger.v1.OcppStatus.demand:type_name -> ampgrant.charger.v1.OcppDemand
-	13, // 3: ampgrant.charger.v1.OcppStatus.refusal:type_name -> ampgrant.charger.v1.OcppRefusal
+	10, // 3: ampgrant.charger.v1.OcppStatus.refusal:type_name -> ampgrant.charger.v1.OcppRefusal
 	0,  // 4: ampgrant.charger.v1.OcppStatus.activity:type_name -> ampgrant.charger.v1.OcppActivity
 	6,  // 5: ampgrant.charger.v1.OcppStatus.handover:type_name -> ampgrant.charger.v1.OcppHandover
-	11, // 6: ampgrant.charger.v1.OcppHandover.running:type_name -> ampgrant.charger.v1.OcppTransaction
-	11, // 7: ampgrant.charger.v1.OcppHandover.interrupted:type_name -> ampgrant.charger.v1.OcppTransaction
-	9,  // 8: ampgrant.charger.v1.OcppHandover.billing_states:type_name -> ampgrant.charger.v1.OcppBillingState
-	10, // 9: ampgrant.charger.v1.OcppHandover.transaction_aliases:type_name -> ampgrant.charger.v1.OcppTransactionAlias
-	8,  // 10: ampgrant.charger.v1.OcppHandover.occupied_connectors:type_name -> ampgrant.charger.v1.OcppConnectors
-	7,  // 11: ampgrant.charger.v1.OcppHandover.copied_starts:type_name -> ampgrant.charger.v1.OcppCopiedStart
-	6,  // 12: ampgrant.charger.v1.OcppDeviceState.handover:type_name -> ampgrant.charger.v1.OcppHandover
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	8,  // 6: ampgrant.charger.v1.OcppHandover.running:type_name -> ampgrant.charger.v1.OcppTransaction
+	8,  // 7: ampgrant.charger.v1.OcppHandover.interrupted:type_name -> ampgrant.charger.v1.OcppTransaction
+	7,  // 8: ampgrant.charger.v1.OcppHandover.occupied_connectors:type_name -> ampgrant.charger.v1.OcppConnectors
+	6,  // 9: ampgrant.charger.v1.OcppDeviceState.handover:type_name -> ampgrant.charger.v1.OcppHandover
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_charger_v1_ocpp_proto_init() }
@@ -1834,14 +1546,14 @@ func file_ampgrant_charger_v1_ocpp_proto_init() {
 		return
 	}
 	file_ampgrant_charger_v1_ocpp_proto_msgTypes[3].OneofWrappers = []any{}
-	file_ampgrant_charger_v1_ocpp_proto_msgTypes[9].OneofWrappers = []any{}
+	file_ampgrant_charger_v1_ocpp_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_charger_v1_ocpp_proto_rawDesc), len(file_ampgrant_charger_v1_ocpp_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   12,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

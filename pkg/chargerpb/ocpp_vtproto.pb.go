@@ -5,7 +5,6 @@
 package chargerpb
 
 import (
-	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -190,43 +189,20 @@ func (m *OcppHandover) CloneVT() *OcppHandover {
 		}
 		r.Interrupted = tmpContainer
 	}
-	if rhs := m.UnrelayedCalls; rhs != nil {
-		tmpContainer := make([][]byte, len(rhs))
-		for k, v := range rhs {
-			tmpBytes := make([]byte, len(v))
-			copy(tmpBytes, v)
-			tmpContainer[k] = tmpBytes
-		}
-		r.UnrelayedCalls = tmpContainer
-	}
 	if rhs := m.DisabledOutletIds; rhs != nil {
 		tmpContainer := make([]int32, len(rhs))
 		copy(tmpContainer, rhs)
 		r.DisabledOutletIds = tmpContainer
 	}
-	if rhs := m.VetoedOutletIds; rhs != nil {
+	if rhs := m.ClosedOutletIds; rhs != nil {
 		tmpContainer := make([]int32, len(rhs))
 		copy(tmpContainer, rhs)
-		r.VetoedOutletIds = tmpContainer
+		r.ClosedOutletIds = tmpContainer
 	}
 	if rhs := m.VacatedOutletIds; rhs != nil {
 		tmpContainer := make([]int32, len(rhs))
 		copy(tmpContainer, rhs)
 		r.VacatedOutletIds = tmpContainer
-	}
-	if rhs := m.BillingStates; rhs != nil {
-		tmpContainer := make([]*OcppBillingState, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.BillingStates = tmpContainer
-	}
-	if rhs := m.TransactionAliases; rhs != nil {
-		tmpContainer := make([]*OcppTransactionAlias, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.TransactionAliases = tmpContainer
 	}
 	if rhs := m.OccupiedConnectors; rhs != nil {
 		tmpContainer := make([]*OcppConnectors, len(rhs))
@@ -235,12 +211,14 @@ func (m *OcppHandover) CloneVT() *OcppHandover {
 		}
 		r.OccupiedConnectors = tmpContainer
 	}
-	if rhs := m.CopiedStarts; rhs != nil {
-		tmpContainer := make([]*OcppCopiedStart, len(rhs))
+	if rhs := m.UnrelayedReports; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
 		}
-		r.CopiedStarts = tmpContainer
+		r.UnrelayedReports = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -250,25 +228,6 @@ func (m *OcppHandover) CloneVT() *OcppHandover {
 }
 
 func (m *OcppHandover) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
-func (m *OcppCopiedStart) CloneVT() *OcppCopiedStart {
-	if m == nil {
-		return (*OcppCopiedStart)(nil)
-	}
-	r := new(OcppCopiedStart)
-	r.ConnectorId = m.ConnectorId
-	r.IdTag = m.IdTag
-	r.UpstreamId = m.UpstreamId
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *OcppCopiedStart) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -290,55 +249,6 @@ func (m *OcppConnectors) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *OcppBillingState) CloneVT() *OcppBillingState {
-	if m == nil {
-		return (*OcppBillingState)(nil)
-	}
-	r := new(OcppBillingState)
-	r.Digest = m.Digest
-	r.FirstErrorAt = m.FirstErrorAt
-	r.IsOnlyCopy = m.IsOnlyCopy
-	r.IsDeferred = m.IsDeferred
-	r.IsAbridged = m.IsAbridged
-	if rhs := m.Result; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.Result = tmpBytes
-	}
-	if rhs := m.CompressedPayload; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.CompressedPayload = tmpBytes
-	}
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *OcppBillingState) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
-func (m *OcppTransactionAlias) CloneVT() *OcppTransactionAlias {
-	if m == nil {
-		return (*OcppTransactionAlias)(nil)
-	}
-	r := new(OcppTransactionAlias)
-	r.LocalId = m.LocalId
-	r.UpstreamId = m.UpstreamId
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *OcppTransactionAlias) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
 func (m *OcppTransaction) CloneVT() *OcppTransaction {
 	if m == nil {
 		return (*OcppTransaction)(nil)
@@ -346,10 +256,8 @@ func (m *OcppTransaction) CloneVT() *OcppTransaction {
 	r := new(OcppTransaction)
 	r.OutletId = m.OutletId
 	r.TransactionId = m.TransactionId
-	r.IdToken = m.IdToken
 	r.IsStopping = m.IsStopping
-	r.IsVetoed = m.IsVetoed
-	r.IsTokenBound = m.IsTokenBound
+	r.IsClosed = m.IsClosed
 	if rhs := m.StartWh; rhs != nil {
 		tmpVal := *rhs
 		r.StartWh = &tmpVal
@@ -712,15 +620,6 @@ func (this *OcppHandover) EqualVT(that *OcppHandover) bool {
 			}
 		}
 	}
-	if len(this.UnrelayedCalls) != len(that.UnrelayedCalls) {
-		return false
-	}
-	for i, vx := range this.UnrelayedCalls {
-		vy := that.UnrelayedCalls[i]
-		if string(vx) != string(vy) {
-			return false
-		}
-	}
 	if this.BillingRisk != that.BillingRisk {
 		return false
 	}
@@ -745,11 +644,11 @@ func (this *OcppHandover) EqualVT(that *OcppHandover) bool {
 	if this.MayBePaused != that.MayBePaused {
 		return false
 	}
-	if len(this.VetoedOutletIds) != len(that.VetoedOutletIds) {
+	if len(this.ClosedOutletIds) != len(that.ClosedOutletIds) {
 		return false
 	}
-	for i, vx := range this.VetoedOutletIds {
-		vy := that.VetoedOutletIds[i]
+	for i, vx := range this.ClosedOutletIds {
+		vy := that.ClosedOutletIds[i]
 		if vx != vy {
 			return false
 		}
@@ -764,40 +663,6 @@ func (this *OcppHandover) EqualVT(that *OcppHandover) bool {
 		vy := that.VacatedOutletIds[i]
 		if vx != vy {
 			return false
-		}
-	}
-	if len(this.BillingStates) != len(that.BillingStates) {
-		return false
-	}
-	for i, vx := range this.BillingStates {
-		vy := that.BillingStates[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &OcppBillingState{}
-			}
-			if q == nil {
-				q = &OcppBillingState{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	if len(this.TransactionAliases) != len(that.TransactionAliases) {
-		return false
-	}
-	for i, vx := range this.TransactionAliases {
-		vy := that.TransactionAliases[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &OcppTransactionAlias{}
-			}
-			if q == nil {
-				q = &OcppTransactionAlias{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
 		}
 	}
 	if this.IsGuardUnconfirmed != that.IsGuardUnconfirmed {
@@ -823,56 +688,23 @@ func (this *OcppHandover) EqualVT(that *OcppHandover) bool {
 			}
 		}
 	}
-	if len(this.CopiedStarts) != len(that.CopiedStarts) {
-		return false
-	}
-	for i, vx := range this.CopiedStarts {
-		vy := that.CopiedStarts[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &OcppCopiedStart{}
-			}
-			if q == nil {
-				q = &OcppCopiedStart{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
 	if this.NeedsResumeIdTag != that.NeedsResumeIdTag {
 		return false
+	}
+	if len(this.UnrelayedReports) != len(that.UnrelayedReports) {
+		return false
+	}
+	for i, vx := range this.UnrelayedReports {
+		vy := that.UnrelayedReports[i]
+		if string(vx) != string(vy) {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *OcppHandover) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*OcppHandover)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
-func (this *OcppCopiedStart) EqualVT(that *OcppCopiedStart) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.ConnectorId != that.ConnectorId {
-		return false
-	}
-	if this.IdTag != that.IdTag {
-		return false
-	}
-	if this.UpstreamId != that.UpstreamId {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *OcppCopiedStart) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*OcppCopiedStart)
 	if !ok {
 		return false
 	}
@@ -900,65 +732,6 @@ func (this *OcppConnectors) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *OcppBillingState) EqualVT(that *OcppBillingState) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Digest != that.Digest {
-		return false
-	}
-	if this.FirstErrorAt != that.FirstErrorAt {
-		return false
-	}
-	if this.IsOnlyCopy != that.IsOnlyCopy {
-		return false
-	}
-	if this.IsDeferred != that.IsDeferred {
-		return false
-	}
-	if string(this.Result) != string(that.Result) {
-		return false
-	}
-	if this.IsAbridged != that.IsAbridged {
-		return false
-	}
-	if string(this.CompressedPayload) != string(that.CompressedPayload) {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *OcppBillingState) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*OcppBillingState)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
-func (this *OcppTransactionAlias) EqualVT(that *OcppTransactionAlias) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.LocalId != that.LocalId {
-		return false
-	}
-	if this.UpstreamId != that.UpstreamId {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *OcppTransactionAlias) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*OcppTransactionAlias)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
 func (this *OcppTransaction) EqualVT(that *OcppTransaction) bool {
 	if this == that {
 		return true
@@ -971,16 +744,10 @@ func (this *OcppTransaction) EqualVT(that *OcppTransaction) bool {
 	if this.TransactionId != that.TransactionId {
 		return false
 	}
-	if this.IdToken != that.IdToken {
-		return false
-	}
 	if this.IsStopping != that.IsStopping {
 		return false
 	}
-	if this.IsVetoed != that.IsVetoed {
-		return false
-	}
-	if this.IsTokenBound != that.IsTokenBound {
+	if this.IsClosed != that.IsClosed {
 		return false
 	}
 	if p, q := this.StartWh, that.StartWh; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
@@ -1736,6 +1503,17 @@ func (m *OcppHandover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnrelayedReports) > 0 {
+		for iNdEx := len(m.UnrelayedReports) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnrelayedReports[iNdEx])
+			copy(dAtA[i:], m.UnrelayedReports[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnrelayedReports[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
 	if m.NeedsResumeIdTag {
 		i--
 		if m.NeedsResumeIdTag {
@@ -1747,20 +1525,6 @@ func (m *OcppHandover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0x98
-	}
-	if len(m.CopiedStarts) > 0 {
-		for iNdEx := len(m.CopiedStarts) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.CopiedStarts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x1
-			i--
-			dAtA[i] = 0x92
-		}
 	}
 	if len(m.OccupiedConnectors) > 0 {
 		for iNdEx := len(m.OccupiedConnectors) - 1; iNdEx >= 0; iNdEx-- {
@@ -1798,30 +1562,6 @@ func (m *OcppHandover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
-	if len(m.TransactionAliases) > 0 {
-		for iNdEx := len(m.TransactionAliases) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.TransactionAliases[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x72
-		}
-	}
-	if len(m.BillingStates) > 0 {
-		for iNdEx := len(m.BillingStates) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.BillingStates[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x6a
-		}
-	}
 	if len(m.VacatedOutletIds) > 0 {
 		var pksize2 int
 		for _, num := range m.VacatedOutletIds {
@@ -1850,14 +1590,14 @@ func (m *OcppHandover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x5a
 	}
-	if len(m.VetoedOutletIds) > 0 {
+	if len(m.ClosedOutletIds) > 0 {
 		var pksize4 int
-		for _, num := range m.VetoedOutletIds {
+		for _, num := range m.ClosedOutletIds {
 			pksize4 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize4
 		j3 := i
-		for _, num1 := range m.VetoedOutletIds {
+		for _, num1 := range m.ClosedOutletIds {
 			num := uint64(num1)
 			for num >= 1<<7 {
 				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
@@ -1934,15 +1674,6 @@ func (m *OcppHandover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x22
 	}
-	if len(m.UnrelayedCalls) > 0 {
-		for iNdEx := len(m.UnrelayedCalls) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.UnrelayedCalls[iNdEx])
-			copy(dAtA[i:], m.UnrelayedCalls[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnrelayedCalls[iNdEx])))
-			i--
-			dAtA[i] = 0x1a
-		}
-	}
 	if len(m.Interrupted) > 0 {
 		for iNdEx := len(m.Interrupted) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Interrupted[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1966,58 +1697,6 @@ func (m *OcppHandover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xa
 		}
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *OcppCopiedStart) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *OcppCopiedStart) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *OcppCopiedStart) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.UpstreamId) > 0 {
-		i -= len(m.UpstreamId)
-		copy(dAtA[i:], m.UpstreamId)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UpstreamId)))
-		i--
-		dAtA[i] = 0x1a
-	}
-	if len(m.IdTag) > 0 {
-		i -= len(m.IdTag)
-		copy(dAtA[i:], m.IdTag)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IdTag)))
-		i--
-		dAtA[i] = 0x12
-	}
-	if m.ConnectorId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConnectorId))
-		i--
-		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -2065,141 +1744,6 @@ func (m *OcppConnectors) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *OcppBillingState) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *OcppBillingState) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *OcppBillingState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.CompressedPayload) > 0 {
-		i -= len(m.CompressedPayload)
-		copy(dAtA[i:], m.CompressedPayload)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CompressedPayload)))
-		i--
-		dAtA[i] = 0x3a
-	}
-	if m.IsAbridged {
-		i--
-		if m.IsAbridged {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x30
-	}
-	if len(m.Result) > 0 {
-		i -= len(m.Result)
-		copy(dAtA[i:], m.Result)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Result)))
-		i--
-		dAtA[i] = 0x2a
-	}
-	if m.IsDeferred {
-		i--
-		if m.IsDeferred {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x20
-	}
-	if m.IsOnlyCopy {
-		i--
-		if m.IsOnlyCopy {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x18
-	}
-	if m.FirstErrorAt != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstErrorAt))
-		i--
-		dAtA[i] = 0x10
-	}
-	if m.Digest != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Digest))
-		i--
-		dAtA[i] = 0x9
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *OcppTransactionAlias) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *OcppTransactionAlias) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *OcppTransactionAlias) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.UpstreamId) > 0 {
-		i -= len(m.UpstreamId)
-		copy(dAtA[i:], m.UpstreamId)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UpstreamId)))
-		i--
-		dAtA[i] = 0x12
-	}
-	if len(m.LocalId) > 0 {
-		i -= len(m.LocalId)
-		copy(dAtA[i:], m.LocalId)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LocalId)))
-		i--
-		dAtA[i] = 0xa
-	}
-	return len(dAtA) - i, nil
-}
-
 func (m *OcppTransaction) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2235,19 +1779,9 @@ func (m *OcppTransaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x40
 	}
-	if m.IsTokenBound {
+	if m.IsClosed {
 		i--
-		if m.IsTokenBound {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x38
-	}
-	if m.IsVetoed {
-		i--
-		if m.IsVetoed {
+		if m.IsClosed {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2264,13 +1798,6 @@ func (m *OcppTransaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x20
-	}
-	if len(m.IdToken) > 0 {
-		i -= len(m.IdToken)
-		copy(dAtA[i:], m.IdToken)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IdToken)))
-		i--
-		dAtA[i] = 0x1a
 	}
 	if len(m.TransactionId) > 0 {
 		i -= len(m.TransactionId)
@@ -2743,12 +2270,6 @@ func (m *OcppHandover) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.UnrelayedCalls) > 0 {
-		for _, b := range m.UnrelayedCalls {
-			l = len(b)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
 	l = len(m.BillingRisk)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2772,9 +2293,9 @@ func (m *OcppHandover) SizeVT() (n int) {
 	if m.MayBePaused {
 		n += 2
 	}
-	if len(m.VetoedOutletIds) > 0 {
+	if len(m.ClosedOutletIds) > 0 {
 		l = 0
-		for _, e := range m.VetoedOutletIds {
+		for _, e := range m.ClosedOutletIds {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
@@ -2790,18 +2311,6 @@ func (m *OcppHandover) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
-	if len(m.BillingStates) > 0 {
-		for _, e := range m.BillingStates {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if len(m.TransactionAliases) > 0 {
-		for _, e := range m.TransactionAliases {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
 	if m.IsGuardUnconfirmed {
 		n += 2
 	}
@@ -2814,35 +2323,14 @@ func (m *OcppHandover) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.CopiedStarts) > 0 {
-		for _, e := range m.CopiedStarts {
-			l = e.SizeVT()
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
 	if m.NeedsResumeIdTag {
 		n += 3
 	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *OcppCopiedStart) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.ConnectorId != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConnectorId))
-	}
-	l = len(m.IdTag)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	l = len(m.UpstreamId)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	if len(m.UnrelayedReports) > 0 {
+		for _, b := range m.UnrelayedReports {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2864,57 +2352,6 @@ func (m *OcppConnectors) SizeVT() (n int) {
 	return n
 }
 
-func (m *OcppBillingState) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.Digest != 0 {
-		n += 9
-	}
-	if m.FirstErrorAt != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstErrorAt))
-	}
-	if m.IsOnlyCopy {
-		n += 2
-	}
-	if m.IsDeferred {
-		n += 2
-	}
-	l = len(m.Result)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.IsAbridged {
-		n += 2
-	}
-	l = len(m.CompressedPayload)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *OcppTransactionAlias) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	l = len(m.LocalId)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	l = len(m.UpstreamId)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
 func (m *OcppTransaction) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2928,17 +2365,10 @@ func (m *OcppTransaction) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	l = len(m.IdToken)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	if m.IsStopping {
 		n += 2
 	}
-	if m.IsVetoed {
-		n += 2
-	}
-	if m.IsTokenBound {
+	if m.IsClosed {
 		n += 2
 	}
 	if m.StartWh != nil {
@@ -4675,38 +4105,6 @@ func (m *OcppHandover) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnrelayedCalls", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.UnrelayedCalls = append(m.UnrelayedCalls, make([]byte, postIndex-iNdEx))
-			copy(m.UnrelayedCalls[len(m.UnrelayedCalls)-1], dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
 		case 4:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BillingRisk", wireType)
@@ -4911,7 +4309,7 @@ func (m *OcppHandover) UnmarshalVT(dAtA []byte) error {
 						break
 					}
 				}
-				m.VetoedOutletIds = append(m.VetoedOutletIds, v)
+				m.ClosedOutletIds = append(m.ClosedOutletIds, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -4946,8 +4344,8 @@ func (m *OcppHandover) UnmarshalVT(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.VetoedOutletIds) == 0 {
-					m.VetoedOutletIds = make([]int32, 0, elementCount)
+				if elementCount != 0 && len(m.ClosedOutletIds) == 0 {
+					m.ClosedOutletIds = make([]int32, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v int32
@@ -4965,10 +4363,10 @@ func (m *OcppHandover) UnmarshalVT(dAtA []byte) error {
 							break
 						}
 					}
-					m.VetoedOutletIds = append(m.VetoedOutletIds, v)
+					m.ClosedOutletIds = append(m.ClosedOutletIds, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field VetoedOutletIds", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ClosedOutletIds", wireType)
 			}
 		case 11:
 			if wireType != 2 {
@@ -5078,74 +4476,6 @@ func (m *OcppHandover) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field VacatedOutletIds", wireType)
 			}
-		case 13:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BillingStates", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.BillingStates = append(m.BillingStates, &OcppBillingState{})
-			if err := m.BillingStates[len(m.BillingStates)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 14:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TransactionAliases", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.TransactionAliases = append(m.TransactionAliases, &OcppTransactionAlias{})
-			if err := m.TransactionAliases[len(m.TransactionAliases)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsGuardUnconfirmed", wireType)
@@ -5220,40 +4550,6 @@ func (m *OcppHandover) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 18:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CopiedStarts", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.CopiedStarts = append(m.CopiedStarts, &OcppCopiedStart{})
-			if err := m.CopiedStarts[len(m.CopiedStarts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 19:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NeedsResumeIdTag", wireType)
@@ -5274,81 +4570,11 @@ func (m *OcppHandover) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsResumeIdTag = bool(v != 0)
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *OcppCopiedStart) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: OcppCopiedStart: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: OcppCopiedStart: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ConnectorId", wireType)
-			}
-			m.ConnectorId = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ConnectorId |= int32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 2:
+		case 20:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IdTag", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field UnrelayedReports", wireType)
 			}
-			var stringLen uint64
+			var byteLen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5358,55 +4584,23 @@ func (m *OcppCopiedStart) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
+				byteLen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
+			if byteLen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + intStringLen
+			postIndex := iNdEx + byteLen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.IdTag = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UpstreamId", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.UpstreamId = string(dAtA[iNdEx:postIndex])
+			m.UnrelayedReports = append(m.UnrelayedReports, make([]byte, postIndex-iNdEx))
+			copy(m.UnrelayedReports[len(m.UnrelayedReports)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -5519,329 +4713,6 @@ func (m *OcppConnectors) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *OcppBillingState) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: OcppBillingState: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: OcppBillingState: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Digest", wireType)
-			}
-			m.Digest = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Digest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FirstErrorAt", wireType)
-			}
-			m.FirstErrorAt = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.FirstErrorAt |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsOnlyCopy", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsOnlyCopy = bool(v != 0)
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsDeferred", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsDeferred = bool(v != 0)
-		case 5:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Result", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Result = append(m.Result[:0], dAtA[iNdEx:postIndex]...)
-			if m.Result == nil {
-				m.Result = []byte{}
-			}
-			iNdEx = postIndex
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsAbridged", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsAbridged = bool(v != 0)
-		case 7:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CompressedPayload", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.CompressedPayload = append(m.CompressedPayload[:0], dAtA[iNdEx:postIndex]...)
-			if m.CompressedPayload == nil {
-				m.CompressedPayload = []byte{}
-			}
-			iNdEx = postIndex
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *OcppTransactionAlias) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: OcppTransactionAlias: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: OcppTransactionAlias: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LocalId", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.LocalId = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		case 2:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UpstreamId", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.UpstreamId = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
 func (m *OcppTransaction) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
@@ -5922,38 +4793,6 @@ func (m *OcppTransaction) UnmarshalVT(dAtA []byte) error {
 			}
 			m.TransactionId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IdToken", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.IdToken = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
 		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsStopping", wireType)
@@ -5976,7 +4815,7 @@ func (m *OcppTransaction) UnmarshalVT(dAtA []byte) error {
 			m.IsStopping = bool(v != 0)
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsVetoed", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsClosed", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -5993,27 +4832,7 @@ func (m *OcppTransaction) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsVetoed = bool(v != 0)
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsTokenBound", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsTokenBound = bool(v != 0)
+			m.IsClosed = bool(v != 0)
 		case 8:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StartWh", wireType)

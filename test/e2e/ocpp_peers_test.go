@@ -30,6 +30,7 @@ const peersDirectory = "../ocpp-rpc"
 type peer struct {
 	t          *testing.T
 	outputPath string
+	process    *os.Process
 }
 
 func requirePeers(t *testing.T) {
@@ -46,7 +47,7 @@ func startPeer(t *testing.T, script string, arguments ...string) *peer {
 	command.Stdout, command.Stderr = output, output
 	require.NoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() }) // The end of the test has killed it.
-	return &peer{t, output.Name()}
+	return &peer{t, output.Name(), command.Process}
 }
 
 // waitForOutput fails as soon as the peer has seen an invalid message.
@@ -68,6 +69,16 @@ func (p *peer) waitForOutput(pattern string) (output string) {
 func (p *peer) waitForLimit(amps int) string {
 	p.t.Helper()
 	return p.waitForOutput(fmt.Sprintf(`limit %d\n([^l].*\n)*$`, amps))
+}
+
+// useCSMS restarts every gateway with that URL.
+func (c *testCluster) useCSMS(url string) {
+	for _, gateway := range c.GetNodes(localcluster.RoleGateway) {
+		require.NoError(c.t, gateway.Terminate())
+		gateway.Command = append(gateway.Command, "--csms", url)
+		require.NoError(c.t, gateway.Start())
+		require.NoError(c.t, gateway.WaitUntilReady(newWaitContext(c.t)))
+	}
 }
 
 // connectPeer adds a charger that no simulator runs to depot north, and starts it.
@@ -103,30 +114,49 @@ func TestIndependentChargerAcceptsEveryMessage(t *testing.T) {
 	}
 }
 
-func TestProxyKeepsItsLimitsAndLosesNoBillingMessage(t *testing.T) {
-	t.Parallel()
+// connectPeerInOutage returns once a charger has had results for a whole transaction. The CSMS's port answers nothing until startCSMS.
+func connectPeerInOutage(t *testing.T) (c *testCluster, charger *peer, startCSMS func(arguments ...string) *peer) {
 	requirePeers(t)
 	listener, err := net.Listen("tcp", nodetest.ReserveAddress(t).String())
 	require.NoError(t, err)
-	c := startUnverifiedCluster(t, newDepot("north", 40, "native"))
-	gateway := c.GetNodes(localcluster.RoleGateway)[0]
-	require.NoError(t, gateway.Terminate())
-	gateway.Command = append(gateway.Command, "--csms", "ws://"+listener.Addr().String())
-	require.NoError(t, gateway.Start())
+	c = startUnverifiedCluster(t, newDepot("north", 40, "native"))
+	c.useCSMS("ws://" + listener.Addr().String())
 	c.plug("native")
-
-	// The CSMS's port answers nothing, until the charger has lost a connection over it.
-	charger := c.connectPeer(codec.Version16)
+	charger = c.connectPeer(codec.Version16)
 	charger.waitForLimit(20)
-	require.NotContains(t, charger.waitForOutput("failed StartTransaction"), "answered StartTransaction")
+	require.NotContains(t, charger.waitForOutput("answered StopTransaction"), "failed")
+	return c, charger, func(arguments ...string) *peer {
+		require.NoError(t, listener.Close())
+		return startPeer(t, "csms.js", append([]string{strconv.Itoa(listener.Addr().(*net.TCPAddr).Port)}, arguments...)...)
+	}
+}
+
+func TestProxyKeepsItsLimitsAndLosesNoBillingMessage(t *testing.T) {
+	t.Parallel()
+	c, charger, startCSMS := connectPeerInOutage(t)
 	c.putRule("cap", newDepotCap("north", 24))
 	charger.waitForLimit(12)
 
-	require.NoError(t, listener.Close())
-	csms := startPeer(t, "csms.js", strconv.Itoa(listener.Addr().(*net.TCPAddr).Port))
-	csms.waitForOutput(`(?s)received StartTransaction from peer.*MeterValues.*StopTransaction.*` +
-		`maximum Rejected\nreused-id Rejected\nclear-all Unknown\nlower Accepted`)
+	csms := startCSMS()
+	csms.waitForOutput(`(?s)received StartTransaction from peer.*MeterValues from peer 77.*StopTransaction from peer 77`)
+	csms.waitForOutput(`(?s)maximum Rejected\n.*reused-id Rejected\n.*clear-all Unknown\n.*lower Accepted`)
 	require.Regexp(t, `limit 12\n([^l].*\n)*limit 8\n`, charger.waitForLimit(8))
+}
+
+func TestBillingOfARemovedChargerOutlastsItsGatewayAndARejection(t *testing.T) {
+	t.Parallel()
+	c, charger, startCSMS := connectPeerInOutage(t)
+	gateway := c.GetNodes(localcluster.RoleGateway)[0]
+	require.NoError(t, gateway.Kill())
+	require.NoError(t, charger.process.Kill())
+	c.applyTopology(newDepot("north", 40, "native"))
+
+	// Another gateway delivers them.
+	csms := startCSMS("MeterValues")
+	csms.waitForOutput(`^received StartTransaction from peer \nrejected MeterValues\nreceived StopTransaction from peer 77\n$`)
+	c.waitForOutput("billing list --rejected", `peer .*MeterValues .*ProtocolError`)
+	c.runCLI("billing retry peer")
+	csms.waitForOutput(`StopTransaction from peer 77\nreceived MeterValues from peer 77\n$`)
 }
 
 func TestProxyAuthenticatesToACSMSOverTLS(t *testing.T) {

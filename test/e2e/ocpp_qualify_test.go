@@ -43,7 +43,7 @@ func runCharger(t *testing.T, charger *ocppcharger.Charger, socket *websocket.Co
 	}
 }
 
-// The experiments from the power cut on take minutes, so the tests of package ocpp run
+// The experiments from the power cut on take minutes, so the tests of package qualify run
 // those on a simulated clock.
 func TestQualifyRunsExperimentsOnAConnectedCharger(t *testing.T) {
 	t.Parallel()
@@ -57,7 +57,7 @@ func TestQualifyRunsExperimentsOnAConnectedCharger(t *testing.T) {
 			"--ocpp-passwords", c.GetFiles().GetOCPPPasswordsPath())
 		command.Stdout, command.Stderr = output, output
 		require.NoError(t, command.Start())
-		process := &peer{t, output.Name()}
+		process := &peer{t, output.Name(), command.Process}
 		const addressPattern = `wss://(\S+)/bus\n`
 		address := regexp.MustCompile(addressPattern).FindStringSubmatch(process.waitForOutput(addressPattern))[1]
 

@@ -80,11 +80,11 @@ const calls = isVersion16 ? [
   ['BootNotification', { chargePointVendor: 'test', chargePointModel: 'test' }],
   ['StatusNotification', { connectorId: 1, errorCode: 'NoError', status: 'Preparing' }],
   ['StartTransaction', { connectorId: 1, idTag: 'tag', meterStart: 0, timestamp: getTimestamp() }],
-  ['MeterValues', { connectorId: 1, meterValue: [{ timestamp: getTimestamp(), sampledValue: [{ value: '10' }] }] }],
+  ['MeterValues', { connectorId: 1, transactionId: 0, meterValue: [{ timestamp: getTimestamp(), sampledValue: [{ value: '10' }] }] }],
+  ['StopTransaction', { transactionId: 0, meterStop: 10, timestamp: getTimestamp() }],
   ['Authorize', { idTag: 'tag' }],
   ['DataTransfer', { vendorId: 'test' }],
   ['SignCertificate', { csr: 'request' }],
-  ['StopTransaction', { transactionId: 1, meterStop: 10, timestamp: getTimestamp() }],
   ['Heartbeat', {}],
 ] : [
   ['BootNotification', { reason: 'PowerUp', chargingStation: { vendorName: 'test', model: 'test' } }],
@@ -102,10 +102,14 @@ const calls = isVersion16 ? [
 ];
 
 await client.connect();
-for (const [action, payload] of calls) {
+let transactionId;
+for (const [action, template] of calls) {
+  const payload = 'transactionId' in template ? { ...template, transactionId } : template;
+  let result;
   // Like a real charger, it repeats a call that a closed connection has left unanswered.
-  while (!await client.call(action, payload).catch((error) => console.log(`failed ${action}: ${error.message}`))) {
+  while (!(result = await client.call(action, payload).catch((error) => console.log(`failed ${action}: ${error.message}`)))) {
     await new Promise((resolve) => setTimeout(resolve, 100));
   }
+  transactionId = result.transactionId ?? transactionId;
   console.log(`answered ${action}`);
 }

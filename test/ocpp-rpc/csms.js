@@ -1,10 +1,12 @@
 // A CSMS that tries to lift each charger's limit. It prints one line for each event,
 // and exits with code 1 at the first message that breaks the schemas.
 //
-// Usage: node csms.js PORT
-import { RPCServer } from 'ocpp-rpc';
+// Usage: node csms.js PORT [ACTION]
+// It rejects the first call of ACTION.
+import { createRPCError, RPCServer } from 'ocpp-rpc';
 
 const server = new RPCServer({ protocols: ['ocpp1.6'], strictMode: true });
+let rejectedAction = process.argv[3];
 const leaseProfileId = 2000000001;
 const staleTime = '2021-01-01T00:00:00Z';
 const results = {
@@ -13,7 +15,7 @@ const results = {
   DataTransfer: { status: 'Accepted' },
   Heartbeat: { currentTime: staleTime },
   SignCertificate: { status: 'Rejected' },
-  StartTransaction: { idTagInfo: { status: 'Accepted' }, transactionId: 1 },
+  StartTransaction: { idTagInfo: { status: 'Accepted' }, transactionId: 77 },
 };
 
 function createProfile(chargingProfileId, chargingProfilePurpose, limit) {
@@ -39,9 +41,14 @@ server.on('client', (client) => {
       process.exit(1);
     });
   }
-  client.handle(({ method }) => {
-    console.log(`received ${method} from ${client.identity}`);
-    if (method === 'Heartbeat') {
+  client.handle(({ method, params }) => {
+    if (method === rejectedAction) {
+      rejectedAction = undefined;
+      console.log(`rejected ${method}`);
+      throw createRPCError('ProtocolError', 'a field is missing');
+    }
+    console.log(`received ${method} from ${client.identity} ${params.transactionId ?? ''}`);
+    if (method === 'SignCertificate') {
       changeLimits(client);
     }
     return results[method] ?? {};

@@ -12,7 +12,7 @@ const (
 	sessionGrantFile  = "internal/gateway/core/ocpp/grant.go"
 	sessionClockFile  = "internal/gateway/core/ocpp/clock.go"
 	sessionSetupFile  = "internal/gateway/core/ocpp/setup.go"
-	sessionFilterFile = "internal/gateway/core/ocpp/filter.go"
+	sessionFilterFile = "internal/gateway/core/ocpp/csms/policy.go"
 )
 
 // ocppMutations remove the rules of docs/ocpp.md. They run on schedules with OCPP chargers.
@@ -62,7 +62,7 @@ var ocppMutations = []mutation{
 		{sessionFilterFile, "if isOwnProfile(written.ID) || isOwnProfile(written.ProfileID) {", "if false {"},
 	}},
 	{"O8 the CSMS clears every profile", []edit{
-		{sessionFilterFile, "payloads = fields.narrow(s.config.Version)", "payloads = append(payloads, request.Payload)"},
+		{sessionFilterFile, "return fields.narrow(version)", "return []codec.Call{{Action: request.Action, Payload: request.Payload}}"},
 	}},
 	{"O9 the store gets nothing of what a device has shown", []edit{
 		{ocppTrustFile, "o.Authority.SetDeviceState(encoded)", "_ = encoded"},

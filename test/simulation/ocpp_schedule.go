@@ -83,6 +83,9 @@ func (w *world) drawOCPPCharger(target *slot) *wire.Charger {
 	if model := depot.Chargers[0].OCPP; w.HasQuirks {
 		model.Trust, model.FirmwareVersion = w.drawTrust(), "1.0"
 	}
+	if w.hasCSMS {
+		depot.Chargers[0].OCPP.ResumeIDTag = "depot"
+	}
 	target.lastConfig = wire.EncodeDepot(&depot).Chargers[0]
 	if w.HasEdits {
 		w.prepareStation(target.lastConfig)

@@ -1,17 +1,21 @@
 package simulation
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
+	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/gateway/billingqueue"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/csms"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/routing"
+	"github.com/veltra-depots/ampgrant/internal/store/recordclient/recordtest"
 	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
@@ -23,15 +27,15 @@ var startOfDay = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 // impairments, the connection and the observation.
 type station struct {
 	*device
-	// hasReconnected is set if its vehicle has been there since before this connection.
-	hasReconnected bool
-	isSwitchedOff  bool
-	charger        *ocppcharger.Charger
+	isSwitchedOff bool
+	charger       *ocppcharger.Charger
 	// silenceTimeout is when it gives up a connection that brings nothing.
 	silenceTimeout time.Duration
 	lastMessageAt  time.Duration
 	// stop is nil unless a gateway has ended the session of its vehicle.
 	stop *sessionStop
+	// outbox is nil until the first command of any of its connections.
+	outbox *recordtest.Store
 }
 
 // ocppConnection is the gateway's end of a station's connection.
@@ -40,8 +44,10 @@ type ocppConnection struct {
 	station      *station
 	session      *ocpp.Session
 	connectionID uint64
-	isClosed     bool
-	timerAt      time.Duration
+	// queue is nil until the session's first command to the outbox.
+	queue    *billingqueue.Queue
+	isClosed bool
+	timerAt  time.Duration
 	// These are the arrivals of the latest messages. As in TCP, none is lost or overtaken.
 	toGatewayAt, toStationAt time.Duration
 }
@@ -93,7 +99,6 @@ func (s *station) changeDemand() {
 
 func (s *station) setDemand(amps int32) {
 	s.demand.MaxAmps = amps
-	s.hasReconnected = s.hasReconnected && amps > 0
 	s.logf(s, "demands %d A", s.demand.MaxAmps)
 	s.charger.SetVehicle(0, ocppcharger.Vehicle{MaxAmps: s.demand.MaxAmps})
 	if s.step(); len(s.observation.states) > 0 {
@@ -151,11 +156,12 @@ func (s *station) connect() {
 	c.connectionID = uint64(c.readClock().UnixMicro())
 	config := ocpp.Config{Version: s.charger.Config.Version, ConnectionID: c.connectionID}
 	if s.hasCSMS {
-		config.Proxy = &ocpp.ProxyPolicy{}
+		config.Proxy = &csms.Policy{}
 	}
 	c.session, s.connection = ocpp.NewSession(config, c.readClock()), c.connection
-	c.session.HandleUpstreamState(true)
-	s.hasReconnected = s.demand.MaxAmps > 0
+	if s.hasCSMS {
+		c.session.GetProxy().HandleLinkOpen(config.Version)
+	}
 	s.charger.Connect()
 	g.register(c.connection)
 	c.step()
@@ -233,7 +239,9 @@ func (c *ocppConnection) close(reason routing.CloseReason) {
 }
 
 func (c *ocppConnection) notifyClose(message *chargerpb.Close) {
-	c.isClosed = true
+	if c.isClosed = true; c.queue != nil {
+		c.queue.Release()
+	}
 	c.sendToStation(func() {
 		c.station.logf(c.station, "connection closed: %s", message.Reason)
 		if message.Refused {
@@ -261,9 +269,12 @@ func (c *ocppConnection) step() {
 	}
 	if output.UpstreamFailure != nil { // A gateway then dials the CSMS again.
 		s.schedule(s.now+time.Second, &c.gateway.process, func() {
-			c.session.HandleUpstreamState(true)
+			c.session.GetProxy().HandleLinkOpen(s.charger.Config.Version)
 			c.step()
 		})
+	}
+	if output.OutboxCommand != nil {
+		c.executeOutboxCommand(output.OutboxCommand)
 	}
 	for _, message := range output.ToUpstream {
 		c.answerAsCSMS(message)
@@ -282,9 +293,6 @@ func (c *ocppConnection) step() {
 			s.logf(c.gateway, "reports %s of %v", encoded, s)
 		}
 		c.gateway.handleStatus(c.connection, output.Status)
-		if s.hasReconnected && strings.Contains(strings.Join(output.Status.Ocpp.Faults, ""), "its driver is not certain") {
-			s.schedule(s.now, nil, s.replugIfStopped) // The status asks for that.
-		}
 	}
 }
 
@@ -303,8 +311,29 @@ func (c *ocppConnection) receive(message []byte) {
 func (c *ocppConnection) answerAsCSMS(message []byte) {
 	if request, _ := codec.ParseFrame(message); request.Type == codec.TypeCall {
 		payload := fmt.Appendf(nil, `{"status":"Accepted","interval":20,"currentTime":%q}`, codec.FormatTime(c.readClock().Add(-time.Minute)))
+		if request.Action == codec.ActionStartTransaction {
+			payload = fmt.Appendf(nil, `{"transactionId":%d}`, c.station.now.Microseconds()%math.MaxInt32)
+		}
 		c.sendFromCSMS(codec.NewResult(request.ID, payload))
 	}
+}
+
+// executeOutboxCommand takes no random latency, so that billing leaves the draws of a schedule as they are.
+func (c *ocppConnection) executeOutboxCommand(command *wire.BillingCommand) {
+	s := c.station
+	if s.outbox == nil {
+		s.outbox = recordtest.NewStore()
+	}
+	if c.queue == nil {
+		c.queue = billingqueue.New(s.outbox.NewClient(), s.slot.id)
+	}
+	s.schedule(s.now+minLatency, &c.gateway.process, func() {
+		result, err := c.queue.Execute(context.Background(), command)
+		c.session.GetProxy().HandleCommandResult(c.readClock(), result, err)
+		if c.step(); c.isClosed {
+			c.queue.Release()
+		}
+	})
 }
 
 func (c *ocppConnection) sendFromCSMS(frame codec.Frame) {

@@ -5,13 +5,14 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
 
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/csms"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/routing"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
@@ -19,7 +20,7 @@ import (
 // maxCloseReasonBytes is that of a WebSocket close frame.
 const maxCloseReasonBytes = 123
 
-// Connection is one charger's WebSocket and its session.
+// Connection is one charger's WebSocket and its session. With a CSMS it has a relay, which outlasts both.
 type Connection struct {
 	server    *Server
 	chargerID string
@@ -33,8 +34,8 @@ type Connection struct {
 	admission chan struct{}
 	// arrivals has an element after a message or a pong of the charger.
 	arrivals chan struct{}
-	// upstreamPinger is nil unless a connection to the CSMS is open.
-	upstreamPinger atomic.Pointer[pinger]
+	// relay is nil without a CSMS.
+	relay *relay
 	// id is set before the first update.
 	id routing.ConnectionID
 
@@ -43,10 +44,7 @@ type Connection struct {
 	mutex   sync.Mutex
 	session *ocpp.Session
 	charger *sender
-	// upstream is nil unless a connection to the CSMS is open.
-	upstream     *sender
-	stopUpstream context.CancelFunc
-	timer        *time.Timer
+	timer   *time.Timer
 	// timerDeadline is when timer fires. It is never postponed, which saves a reset
 	// for nearly every message.
 	timerDeadline time.Time
@@ -64,11 +62,11 @@ func (c *Connection) run(peer pki.Peer, socket, upstreamSocket *websocket.Conn) 
 	c.charger = &sender{socket: socket}
 	if upstream != nil {
 		config.Proxy = &upstream.Policy
-		var ctx context.Context
-		ctx, c.stopUpstream = context.WithCancel(context.Background())
-		go c.runUpstream(ctx, config.Version, upstreamSocket)
 	}
-	c.session = ocpp.NewSession(config, now)
+	if c.session = ocpp.NewSession(config, now); upstream != nil {
+		c.relay = c.server.newAttachedRelay(c, config.Version)
+		go c.relay.run(upstreamSocket)
+	}
 	c.timer = time.AfterFunc(ocpp.ReplyTimeout, func() { c.update(func(time.Time) {}) })
 	c.id = c.server.router.Attach(peer, c)
 	c.mutex.Unlock()
@@ -133,22 +131,26 @@ func (c *Connection) step(change func(now time.Time)) (toCharger, toUpstream *se
 	}
 	now := time.Now()
 	change(now)
+	return c.stepLocked(now)
+}
+
+func (c *Connection) stepLocked(now time.Time) (toCharger, toUpstream *sender) {
 	output := c.session.Step(now)
+	if c.relay != nil {
+		toUpstream = c.relay.applyOutputLocked(output.ToUpstream, output.OutboxCommand, output.UpstreamFailure)
+	}
 	if err := cmp.Or(output.Failure, c.server.checkClock(now)); err != nil {
 		c.failLocked(err)
-		return nil, nil
+		return nil, toUpstream
 	}
 	if output.Status != nil {
 		c.server.router.HandleStatus(c.id, output.Status)
-	}
-	if output.UpstreamFailure != nil {
-		c.dropUpstreamLocked(output.UpstreamFailure)
 	}
 	if output.Deadline.Before(c.timerDeadline) || !c.timerDeadline.After(now) {
 		c.timerDeadline = output.Deadline
 		c.timer.Reset(output.Deadline.Sub(now))
 	}
-	return c.charger.enqueue(output.ToCharger), c.upstream.enqueue(output.ToUpstream)
+	return c.charger.enqueue(output.ToCharger), toUpstream
 }
 
 func (c *Connection) failLocked(cause error) {
@@ -161,15 +163,15 @@ func (c *Connection) failLocked(cause error) {
 
 func getCloseReason(cause error) routing.CloseReason {
 	switch {
-	case errors.Is(cause, ocpp.ErrMalformed), errors.Is(cause, websocket.ErrMessageTooBig):
+	case errors.Is(cause, codec.ErrMalformed), errors.Is(cause, websocket.ErrMessageTooBig):
 		return routing.ReasonMalformedFrame
-	case errors.Is(cause, ocpp.ErrRateLimit):
+	case errors.Is(cause, ocpp.ErrRateLimit), errors.Is(cause, csms.ErrOverflow):
 		return routing.ReasonRateLimit
 	case errors.Is(cause, ocpp.ErrReplyTimeout):
 		return routing.ReasonReplyTimeout
 	case errors.Is(cause, ocpp.ErrClockMismatch):
 		return routing.ReasonClockMismatch
-	case errors.Is(cause, ocpp.ErrUpstreamUnavailable):
+	case errors.Is(cause, csms.ErrUnavailable):
 		return routing.ReasonUpstreamUnavailable
 	}
 	return routing.ReasonDisconnected
@@ -179,11 +181,42 @@ func getCloseReason(cause error) routing.CloseReason {
 func (c *Connection) Close() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.isClosed {
+		return
+	}
 	c.isClosed = true
 	c.server.storeHistory(c.deviceID, c.session.GetDeviceHistory(time.Now()))
 	c.timer.Stop()
-	if c.stopUpstream != nil {
-		c.stopUpstream()
+	if c.relay != nil {
+		c.relay.detachLocked()
 	}
 	go c.charger.close(c.closeReason)
+}
+
+// waitForCharger returns false if ctx ends before the charger has answered a ping or sent a message. If the
+// charger has abandoned this connection, another dial would displace its next one at the CSMS.
+func (c *Connection) waitForCharger(ctx context.Context) bool {
+	select {
+	case <-c.arrivals:
+	default:
+	}
+	go func() {
+		// The end of this context would close the socket during the write, so an arrival does not end it.
+		pingCtx, cancel := context.WithTimeout(context.Background(), ocpp.InitialReplyTimeout)
+		defer cancel()
+		_ = c.charger.socket.Ping(pingCtx) // The pong is an arrival.
+	}()
+	select {
+	case <-c.arrivals:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (c *Connection) signalArrival() {
+	select {
+	case c.arrivals <- struct{}{}:
+	default:
+	}
 }

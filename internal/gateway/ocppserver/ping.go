@@ -8,7 +8,7 @@ import (
 	"github.com/coder/websocket"
 )
 
-// upstreamPongTimeout exceeds ocpp.HoldTimeout, so that a slow CSMS is judged by its replies.
+// upstreamPongTimeout exceeds csms.HoldTimeout, so that a slow CSMS is judged by its replies.
 const upstreamPongTimeout = 30 * time.Second
 
 // pinger forwards a charger's pings to the CSMS, which may close a connection that is idle between two heartbeats.

@@ -16,6 +16,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/passwordfile"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/qualify"
 )
 
 // LinkConfig configures a Link.
@@ -29,10 +30,10 @@ type LinkConfig struct {
 	Prompts   io.Writer
 }
 
-// Link implements ocpp.Link for one charger, which authenticates as at a gateway.
+// Link implements qualify.Link for one charger, which authenticates as at a gateway.
 type Link struct {
 	config LinkConfig
-	ctx    context.Context //nolint:containedctx // ocpp.Link has no contexts.
+	ctx    context.Context //nolint:containedctx // qualify.Link has no contexts.
 	events chan socketEvent
 	// socket is the newest connection that Receive has reported.
 	socket *websocket.Conn
@@ -43,7 +44,7 @@ type Link struct {
 }
 
 type socketEvent struct {
-	ocpp.LinkEvent
+	qualify.Event
 	socket *websocket.Conn
 }
 
@@ -94,9 +95,9 @@ func (l *Link) upgrade(writer http.ResponseWriter, request *http.Request) {
 		l.config.Logger.Warn("no supported subprotocol", "supported", versions)
 		return
 	}
-	l.queueEvent(socketEvent{ocpp.LinkEvent{Version: getVersion(socket)}, socket})
+	l.queueEvent(socketEvent{qualify.Event{Version: getVersion(socket)}, socket})
 	// The session notices a closed connection by its reply timeout.
-	_ = newMessageReader().readMessages(socket, func(message []byte) { l.queueEvent(socketEvent{ocpp.LinkEvent{Message: message}, socket}) })
+	_ = newMessageReader().readMessages(socket, func(message []byte) { l.queueEvent(socketEvent{qualify.Event{Message: message}, socket}) })
 }
 
 func (l *Link) queueEvent(event socketEvent) {
@@ -106,24 +107,24 @@ func (l *Link) queueEvent(event socketEvent) {
 	}
 }
 
-// Now implements ocpp.Link.
+// Now implements qualify.Link.
 func (*Link) Now() time.Time {
 	return time.Now()
 }
 
-// Send implements ocpp.Link.
+// Send implements qualify.Link.
 func (l *Link) Send(message []byte) {
 	ctx, cancel := context.WithTimeout(l.ctx, ocpp.ReplyTimeout)
 	defer cancel()
 	_ = l.socket.Write(ctx, websocket.MessageText, message) // A failure closes the socket.
 }
 
-// RequestPowerCycle implements ocpp.Link.
+// RequestPowerCycle implements qualify.Link.
 func (l *Link) RequestPowerCycle() {
 	fmt.Fprintln(l.config.Prompts, "Now switch the charger's supply off and on, and leave the vehicle plugged in. Start it again if it has not resumed one minute after the boot. The charger gets no reply for about six minutes.")
 }
 
-// Disconnect implements ocpp.Link.
+// Disconnect implements qualify.Link.
 func (l *Link) Disconnect(offlineDuration time.Duration) {
 	if offlineDuration > 0 {
 		fmt.Fprintf(l.config.Prompts, "The charger is now kept offline for %v.\n", offlineDuration.Round(time.Second))
@@ -133,7 +134,7 @@ func (l *Link) Disconnect(offlineDuration time.Duration) {
 	_ = l.socket.CloseNow() // It may be closed already.
 }
 
-// SelectOtherVersion implements ocpp.Link.
+// SelectOtherVersion implements qualify.Link.
 func (l *Link) SelectOtherVersion() bool {
 	if !l.hasOfferedBoth.Load() || l.isTestingOther.Swap(true) {
 		return false
@@ -143,20 +144,20 @@ func (l *Link) SelectOtherVersion() bool {
 	return true
 }
 
-// Receive implements ocpp.Link.
-func (l *Link) Receive(deadline time.Time) (ocpp.LinkEvent, error) {
+// Receive implements qualify.Link.
+func (l *Link) Receive(deadline time.Time) (qualify.Event, error) {
 	for timeout := time.After(time.Until(deadline)); ; {
 		select {
 		case <-l.ctx.Done():
-			return ocpp.LinkEvent{}, context.Cause(l.ctx)
+			return qualify.Event{}, context.Cause(l.ctx)
 		case <-timeout:
-			return ocpp.LinkEvent{}, nil
+			return qualify.Event{}, nil
 		case event := <-l.events:
 			if event.Version != "" {
 				l.socket = event.socket
 			}
 			if event.socket == l.socket {
-				return event.LinkEvent, nil
+				return event.Event, nil
 			}
 		}
 	}

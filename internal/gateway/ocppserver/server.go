@@ -70,6 +70,9 @@ type Server struct {
 	histories sync.Map
 	// refusedDeviceIDs is the set of devices that were refused, and have not been admitted since.
 	refusedDeviceIDs sync.Map
+	// relays maps a charger id to its newest relay, until that has released its claim.
+	relays         sync.Map
+	forwarderCount atomic.Int64
 }
 
 // New returns a server. Serve starts it.
@@ -112,6 +115,11 @@ func (s *Server) Serve(ctx context.Context) {
 		ErrorLog:       s.node.NewHTTPErrorLog(),
 	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
+	if s.config.Upstream != nil {
+		var forwarding sync.WaitGroup
+		defer forwarding.Wait()
+		forwarding.Go(func() { s.forwardOrphans(ctx) })
+	}
 	_ = server.Serve(s.listener) // The listener fails only once it is closed.
 }
 
@@ -152,7 +160,9 @@ func (s *Server) upgrade(writer http.ResponseWriter, request *http.Request) {
 		InsecureSkipVerify: true,
 		OnPingReceived: func(context.Context, []byte) bool {
 			countControlFrame()
-			c.upstreamPinger.Load().forwardPing()
+			if c.relay != nil {
+				c.relay.pinger.Load().forwardPing()
+			}
 			return true
 		},
 		OnPongReceived: func(context.Context, []byte) { c.signalArrival(); countControlFrame() },

@@ -1,7 +1,6 @@
 package ocppserver
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/base64"
@@ -15,14 +14,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cenkalti/backoff/v5"
 	"github.com/coder/websocket"
 	"golang.org/x/time/rate"
 
 	"github.com/veltra-depots/ampgrant/internal/common/passwordfile"
-	"github.com/veltra-depots/ampgrant/internal/common/wait"
-	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
-	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/csms"
+	"github.com/veltra-depots/ampgrant/internal/store/recordclient"
 )
 
 const (
@@ -33,7 +30,9 @@ const (
 
 // Upstream is the fleet's CSMS. Each charger has its own connection to it, under its own id.
 type Upstream struct {
-	Policy ocpp.ProxyPolicy
+	Policy csms.Policy
+	// Outbox takes the billing messages that the CSMS does not.
+	Outbox recordclient.Outbox
 	// Passwords, if not nil, holds the chargers' passwords at the CSMS. They differ from
 	// those at the gateway, or the CSMS could acknowledge cuts in a charger's name.
 	Passwords *passwordfile.File
@@ -107,97 +106,4 @@ func classifyDialError(err error, response *http.Response, versions []string) er
 		return refusalError{fmt.Errorf("the CSMS answers the upgrade with HTTP status %d", response.StatusCode)}
 	}
 	return err
-}
-
-// runUpstream keeps the charger's connection to the CSMS open until ctx ends. socket is the first one, or nil.
-func (c *Connection) runUpstream(ctx context.Context, version codec.Version, socket *websocket.Conn) {
-	if c.admission != nil {
-		select {
-		case <-c.admission:
-		case <-ctx.Done():
-			return
-		}
-	}
-	delays := backoff.NewExponentialBackOff()
-	delays.MaxInterval = maxUpstreamBackoff
-	for delay := time.Duration(0); wait.Sleep(ctx, delay) == nil && (delay == 0 || c.waitForCharger(ctx)); delay = delays.NextBackOff() {
-		startedAt := time.Now()
-		var err error
-		if socket == nil {
-			socket, err = c.dialUpstream(ctx, version)
-		}
-		if err == nil {
-			err, socket = c.useUpstream(ctx, socket), nil
-		}
-		var isSwitchingVersion bool
-		c.update(func(time.Time) {
-			isSwitchingVersion = c.session.IsSwitchingVersion()
-			c.dropUpstreamLocked(err)
-			c.session.HandleUpstreamState(false)
-			if errors.Is(err, errVersionRefused) {
-				c.session.HandleVersionMismatch()
-			} else if errors.As(err, &refusalError{}) {
-				c.session.HandleUpstreamRefusal(err.Error())
-			}
-		})
-		if isSwitchingVersion || time.Since(startedAt) > maxUpstreamBackoff {
-			delays.Reset()
-		}
-	}
-}
-
-// waitForCharger returns false if ctx ends before the charger has answered a ping or sent a message. If the
-// charger has abandoned this connection, another dial would displace its next one at the CSMS.
-func (c *Connection) waitForCharger(ctx context.Context) bool {
-	select {
-	case <-c.arrivals:
-	default:
-	}
-	go func() {
-		// The end of this context would close the socket during the write, so an arrival does not end it.
-		pingCtx, cancel := context.WithTimeout(context.Background(), ocpp.InitialReplyTimeout)
-		defer cancel()
-		_ = c.charger.socket.Ping(pingCtx) // The pong is an arrival.
-	}()
-	select {
-	case <-c.arrivals:
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
-func (c *Connection) signalArrival() {
-	select {
-	case c.arrivals <- struct{}{}:
-	default:
-	}
-}
-
-// useUpstream returns why one connection to the CSMS has ended.
-func (c *Connection) useUpstream(ctx context.Context, socket *websocket.Conn) error {
-	defer socket.CloseNow() //nolint:errcheck // It has usually been closed already.
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	defer context.AfterFunc(ctx, func() { _ = socket.CloseNow() })()
-	c.upstreamPinger.Store(&pinger{socket: socket, handleFailure: cancel, pongTimeout: upstreamPongTimeout})
-	defer c.upstreamPinger.Store(nil)
-	c.update(func(time.Time) {
-		c.upstream = &sender{socket: socket}
-		c.session.HandleUpstreamState(true)
-	})
-	err := c.server.upstreamReader.readMessages(socket, func(message []byte) {
-		c.update(func(now time.Time) { c.session.HandleUpstreamMessage(now, message) })
-	})
-	return cmp.Or(context.Cause(ctx), err)
-}
-
-func (c *Connection) dropUpstreamLocked(cause error) {
-	c.server.config.Upstream.logLimiter.Do(func() {
-		c.server.node.Logger.Warn("connection to the CSMS failed", "charger", c.chargerID, "error", cause)
-	})
-	if c.upstream != nil {
-		go c.upstream.close("")
-		c.upstream = nil
-	}
 }

@@ -11,8 +11,8 @@ import (
 
 	"github.com/coder/websocket"
 
-	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/csms"
 )
 
 // negotiationTimeout is how long a CSMS that is down delays a charger that offers several versions.
@@ -51,7 +51,7 @@ func (c *Connection) chooseVersions(ctx context.Context) (versions []string, ups
 	if c.admission == nil {
 		ctx, cancel := context.WithTimeout(ctx, negotiationTimeout)
 		defer cancel()
-		upstreamSocket, _ = c.negotiateUpstream(ctx) // runUpstream tries again, and logs the error.
+		upstreamSocket, _ = c.negotiateUpstream(ctx) // The relay tries again, and logs the error.
 	}
 	for _, key := range []string{c.chargerID, anyCharger} {
 		if version, exists := upstream.versionsByCharger.Load(key); exists {
@@ -75,18 +75,16 @@ func (c *Connection) negotiateUpstream(ctx context.Context) (*websocket.Conn, er
 
 // dialUpstream makes the charger reconnect if the CSMS chooses another version than the session's.
 func (c *Connection) dialUpstream(ctx context.Context, version codec.Version) (*websocket.Conn, error) {
-	var otherVersion codec.Version
-	if c.update(func(time.Time) { otherVersion = c.session.BeginUpstreamDial() }); otherVersion != "" {
-		return c.server.config.Upstream.dial(ctx, c.chargerID, []string{string(otherVersion)})
-	}
 	socket, err := c.negotiateUpstream(ctx)
 	if err != nil || getVersion(socket) == version {
 		return socket, err
 	}
 	_ = socket.CloseNow()
-	err = fmt.Errorf("%w in %s, and has chosen %s", ocpp.ErrUpstreamUnavailable, version, getVersion(socket))
+	err = fmt.Errorf("%w in %s, and has chosen %s", csms.ErrUnavailable, version, getVersion(socket))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.failLocked(err)
+	if !c.isClosed {
+		c.failLocked(err)
+	}
 	return nil, err
 }

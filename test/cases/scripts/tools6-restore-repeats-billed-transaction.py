@@ -1,6 +1,6 @@
 """A restore does not make the CSMS bill a transaction twice.
 
-An OCPP 1.6 charger drops its StartTransaction in an outage of the CSMS, and a backup is taken. The CSMS returns and gets the whole
+The outbox takes a transaction of OCPP 1.6 in an outage of the CSMS, and a backup is taken. The CSMS returns and gets the whole
 transaction. Then the backup is restored while the gateway restarts. With --control the backup is taken after the delivery.
 """
 
@@ -10,29 +10,17 @@ from ocpp_support import IS_CONTROL, Csms, Station, make_charger, run_check, sta
 from recovery_support import restore_dev_backup, run_dev_cli
 
 
-class StationWithTwoAttempts(Station):
-    """It accepts a higher number of attempts, and drops its first billing message after two errors all the same."""
-
-    def get_retry_delay(self):
-        return 2 if self.attempt_count else 0
-
-    def handle_reply(self, call, reply):
-        if reply[0] != 3 and self.attempt_count and not self.dropped_messages:
-            self.attempt_count = 10**6
-        super().handle_reply(call, reply)
-
-
 def check_restore():
     with start_cluster() as cluster:
         csms, backup_path = Csms(cluster), cluster.directory / "ampgrant.backup"
         cluster.add_depot("north", 32, [make_charger("a")])
-        station = StationWithTwoAttempts(cluster, "a", settings={"AllowOfflineTxForUnknownId": "true"})
+        station = Station(cluster, "a", settings={"AllowOfflineTxForUnknownId": "true"})
         wait_until(lambda: station.profiles and csms.list_payloads("BootNotification"), 60, "the charger's setup")
         time.sleep(4)
         csms.is_up = False
         time.sleep(2)
         station.plug_vehicle()
-        wait_until(lambda: station.dropped_messages, 40, "a dropped StartTransaction")
+        wait_until(lambda: station.connectors[1].transaction and not station.billing_queue, 40, "an answered StartTransaction")
         station.unplug_vehicle()
         time.sleep(10)
         run_dev_cli(cluster, "cluster", "backup", backup_path)

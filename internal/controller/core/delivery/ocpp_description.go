@@ -70,5 +70,9 @@ func (o *ocpp) listWarnings() (warnings []string) {
 	if o.showsWrongLimit {
 		warnings = append(warnings, "shows a higher limit in GetCompositeSchedule than it has accepted")
 	}
+	if o.isUnresumable() {
+		warnings = append(warnings, "is paused last, because 0 A may end its transaction and the topology has no resume_id_tag to restart it; "+
+			"set that, or ocpp.keeps_transaction_at_zero if the model only suspends it")
+	}
 	return append(warnings, reported.GetWarnings()...)
 }

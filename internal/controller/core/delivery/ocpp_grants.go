@@ -105,6 +105,9 @@ func (o *ocpp) isGrantDue(now unit.Instant, offered *ledger.Profile) bool {
 		return false
 	}
 	needsSetup := o.allowsSetup(now) && !o.lease.isSetup
+	if o.hasOutdatedResumeIDTag() {
+		return true
+	}
 	releasesHardwareMax := o.Authority.IsTrusted() && !o.lease.isTrusted
 	return !offered.IsEqual(&granted) || needsSetup || releasesHardwareMax
 }
@@ -265,6 +268,7 @@ func (o *ocpp) buildGrant(now unit.Instant, terms ledger.Profile, from anchor) (
 			ChecksGuard:         o.limitMismatch != nil && o.limitMismatch.wasConfigured && o.mayBeExplainedByStart(o.limitMismatch),
 			EarnsTrust:          o.distrust == "",
 			StorageReceipt:      o.storageReceipt,
+			ResumeIdTag:         config.ResumeIDTag,
 		},
 	}
 	if o.status.Ocpp.Handover == nil {

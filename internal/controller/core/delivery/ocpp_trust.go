@@ -121,6 +121,8 @@ func (o *ocpp) readHandover(status *chargerpb.Status) (hasChanged bool) {
 	}
 	stored := reported.Handover.CloneVT()
 	stored.PauseStart, stored.MayBePaused = 0, false
+	// Those are the billing messages of format version 4, until the store has moved them to the outbox.
+	stored.ProtoReflect().SetUnknown(m.Handover.ProtoReflect().GetUnknown())
 	if hasChanged = !stored.EqualVT(m.Handover); hasChanged {
 		o.handover, m.Handover, m.HandoverConnectionId = stored, stored, status.BootId
 	}

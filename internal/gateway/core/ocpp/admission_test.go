@@ -19,23 +19,9 @@ func (h *harness) setRefusal(refusesTransactions bool) {
 	h.sendGrant(20, 20)
 }
 
-func TestStartOfAVehicleThatHasLeftGivesNoIDToTheNext(t *testing.T) {
-	h := newScriptedHarness(t, codec.Version16)
-	h.dropStart(1, "EARLIER")
-	h.reportStatusInOutage("Available")
-	h.reportStatusInOutage("Charging")
-	h.setRefusal(true)
-	h.advance(12 * time.Second)
-	h.dropStart(1, "EARLIER")
-	require.Contains(t, joinPayloads(h.sent), "transactionId")
-	h.advance(20 * time.Second)
-	require.Zero(t, h.countSent("RemoteStopTransaction"))
-	require.Equal(t, 1, h.countSent("Reset"))
-}
-
 func TestSessionWhoseStartWaitsBehindAnotherMessageIsCutAtOnce(t *testing.T) {
 	h := newScriptedHarness(t, codec.Version16)
-	h.session.HandleUpstreamState(false)
+	h.blockBilling()
 	h.receive(`[2,"a","StopTransaction",%s]`, formatStop(1))
 	h.advance(4 * time.Second)
 	h.reportStatusInOutage("Charging")
@@ -54,45 +40,11 @@ func TestStopFollowsTheReplyThatAssignsItsID(t *testing.T) {
 	require.Regexp(t, `(?s)Blocked.*{"transactionId":77}`, joinPayloads(h.sent))
 }
 
-// disableInOutage stops a transaction whose end waits in the charger, and admits it again after the outage.
-func disableInOutage(t *testing.T) *harness {
-	h := newScriptedHarness(t, codec.Version201)
-	h.interceptCall = func(call codec.Frame) string {
-		const accepted = `{"status":"Accepted"}`
-		return map[string]string{"RequestStopTransaction": accepted, "Reset": accepted, "ChangeAvailability": accepted}[call.Action]
-	}
-	h.reportStart(1, "DRIVER-A")
-	h.session.HandleUpstreamState(false)
-	h.setRefusal(true)
-	h.advance(15 * time.Second)
-	h.reportStatusInOutage("Unavailable")
-	h.openUpstream()
-	h.setRefusal(false)
-	h.advance(6 * time.Second)
-	h.reportStatus("", "Occupied")
-	return h
-}
-
-func TestStatusNamesAVehicleThatAnInoperativeOutletHasLeftWithoutATransaction(t *testing.T) {
-	for _, startsAgain := range []bool{false, true} {
-		h := disableInOutage(t)
-		require.Regexp(t, "must be plugged in again", h.status.Ocpp.Faults)
-		if startsAgain {
-			h.reportStart(2, "DRIVER-A")
-			h.reportEnd(2, "", "Local", h.now)
-		} else {
-			h.reportStatus("", "Available")
-			h.reportStatus("", "Occupied")
-		}
-		require.Empty(t, h.status.Ocpp.Faults)
-	}
-}
-
 func TestEndWhoseReportWaitsThroughSeveralPausesIsResumed(t *testing.T) {
 	const sample = `[2,"a","TransactionEvent",{"eventType":"Updated","evse":{"id":1},"transactionInfo":{"transactionId":"1"}}]`
 	h := newScriptedHarness(t, codec.Version201)
 	h.reportStart(1, "DRIVER-A")
-	h.session.HandleUpstreamState(false)
+	h.setUpstream(false)
 	h.receive(sample)
 	h.advance(4 * time.Second)
 	h.reportStatusInOutage("Occupied")
@@ -107,27 +59,6 @@ func TestEndWhoseReportWaitsThroughSeveralPausesIsResumed(t *testing.T) {
 	h.reportEnd(1, "", "Other", endedAt)
 	h.advance(3 * time.Second)
 	require.Equal(t, 1, h.countSent("RequestStartTransaction"))
-}
-
-func TestQueuedStopOfAnEarlierSessionEndsNoStopsOfThePresentOne(t *testing.T) {
-	for _, isStartQueued := range []bool{false, true} {
-		h := newScriptedHarness(t, codec.Version16)
-		h.dropStart(1, "EARLIER")
-		endedAt := codec.FormatTime(h.now)
-		h.reportStatusInOutage("Finishing")
-		h.advance(5 * time.Second)
-		h.reportStatusInOutage("Charging")
-		h.setRefusal(true)
-		h.advance(2 * time.Second)
-		h.dropStart(1, "EARLIER")
-		if isStartQueued {
-			h.receive(`[2,"b","StartTransaction",{"connectorId":1,"timestamp":%q}]`, endedAt)
-			h.advance(time.Second)
-		}
-		h.receive(`[2,"c","StopTransaction",{"transactionId":1,"timestamp":%q}]`, endedAt)
-		h.advance(20 * time.Second)
-		require.Equal(t, 1, h.countSent("Reset"), "isStartQueued %t", isStartQueued)
-	}
 }
 
 func TestEndIsResumedAfterASecondPauseBesideASlowCSMS(t *testing.T) {

@@ -7,10 +7,11 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/connector"
 )
 
-// An inoperative outlet is the last means against a transaction that does not fit (O11). The
-// gateway and the CSMS share that one switch, so an outlet is operative only if both allow it.
+// An inoperative outlet is the last means against a transaction that does not fit (O11), and keeps vehicles away while a
+// clear may leave it without a limit. The gateway and the CSMS share that one switch, so an outlet is operative only if both allow it.
 
 // availability is an outlet's part in that.
 type availability struct {
@@ -19,52 +20,62 @@ type availability struct {
 	isDisabled, isInoperative bool
 	availabilityDueAt         time.Time
 	isDisabledByUpstream      bool
-	// reportsUnavailable is set if that is its latest status.
-	reportsUnavailable bool
-	// hasLostSession is set if that status, which hides a change of vehicles, has ended a stopped session. The next start or vacancy resets it.
-	hasLostSession bool
+	// isDisabledForClear is set if clearVacantDefault has made that decision.
+	isDisabledForClear bool
 }
 
-// updateAvailability keeps a disabled outlet inoperative for as long as transactions are refused.
-func (s *Session) updateAvailability(now time.Time, outletID int) {
-	o, isRefused := &s.station.outlets[outletID], s.admission.refusesTransactions
-	if !isRefused {
-		o.stopCount, o.isDisabled = 0, o.isDisabled && !o.isDisabledByUpstream
+// disableOutlet lets the store learn of it first, so that a later connection can undo it.
+func (s *Session) disableOutlet(now time.Time, o *outlet) {
+	if !o.isDisabled {
+		o.isDisabled, o.availabilityDueAt = true, now.Add(admissionTimeout)
+		s.isStatusDue = true
+		s.timer.Schedule(o.availabilityDueAt)
 	}
+}
+
+// updateAvailability keeps a disabled outlet inoperative for as long as transactions are refused, or its clear lasts.
+func (s *Session) updateAvailability(now time.Time, o *outlet) {
+	isRefused := s.admission.refusesTransactions
+	staysDisabled := o.isDisabledForClear && s.setup.isClearing(o.ID) || isRefused && (!o.isDisabledForClear || o.stopCount >= maxStopCount)
+	if !isRefused {
+		o.stopCount = 0
+	}
+	o.isDisabled = o.isDisabled && (staysDisabled || !o.isDisabledByUpstream)
+	o.isDisabledForClear = o.isDisabledForClear && o.isDisabled
 	// Without a CSMS, no other server can have disabled it.
-	if isRefused && s.config.Proxy == nil && s.station.mayBeDisabled(outletID) {
+	if isRefused && s.proxy == nil && s.mayBeDisabled(o) {
 		o.isDisabled, o.isInoperative, o.availabilityDueAt = true, true, now
 		s.isStatusDue = true
 	}
-	if !o.isDisabled || isRefused && o.isInoperative || !s.isDue(now, o.availabilityDueAt) {
+	if !o.isDisabled || staysDisabled && o.isInoperative || !s.isDue(now, o.availabilityDueAt) {
 		return
 	}
 	o.availabilityDueAt = now.Add(stopRetryDelay)
-	s.scheduleStep(o.availabilityDueAt)
-	s.calls.urgent = append(s.calls.urgent, &call{Call: s.config.Version.NewAvailabilityChange(int32(outletID), !isRefused), handleReply: func(now time.Time, reply codec.Frame) {
+	s.timer.Schedule(o.availabilityDueAt)
+	s.calls.urgent = append(s.calls.urgent, &call{Call: s.config.Version.NewAvailabilityChange(o.ID, !staysDisabled), handleReply: func(now time.Time, reply codec.Frame) {
 		if isTimeout(reply) {
 			return
 		}
-		changed := &s.station.outlets[outletID]
-		changed.isDisabled, changed.isInoperative = isRefused, isRefused
-		changed.reportsUnavailable = changed.reportsUnavailable && isRefused
-		// The admission must last until the vehicle has started again.
-		s.admission.requestedAt = now
-		s.isStatusDue = true
+		o.isDisabled, o.isInoperative, s.isStatusDue = staysDisabled, staysDisabled, true
+		if !staysDisabled && o.Status == connector.StateUnavailable {
+			o.Status = connector.StateUnreported // Its next status follows.
+		}
+		if o.isDisabledForClear {
+			o.availabilityDueAt = now
+		} else {
+			s.admission.requestedAt = now // The admission must last until the vehicle has started again.
+		}
 	}})
 }
 
 // mayBeDisabled reports whether a gateway may have made the outlet inoperative without the handover showing that.
-func (s *station) mayBeDisabled(outletID int) bool {
-	o := &s.outlets[outletID]
-	return s.mayHaveDisabled && outletID > 0 && o.reportsUnavailable && !o.isDisabled && !o.isDisabledByUpstream
+func (s *Session) mayBeDisabled(o *outlet) bool {
+	return s.mayHaveDisabled && o.ID > 0 && o.Status == connector.StateUnavailable && !o.isDisabled && !o.isDisabledByUpstream
 }
 
-func (s *station) getAvailabilityWarning() string {
-	for id := range s.outlets {
-		if s.mayBeDisabled(id) {
-			return fmt.Sprintf("has had connector %d Unavailable since its record was restored or created, and may need a %s", id, codec.ActionChangeAvailability)
-		}
+func (s *Session) getAvailabilityWarning() string {
+	if index := slices.IndexFunc(s.listOutlets(), s.mayBeDisabled); index >= 0 {
+		return fmt.Sprintf("has had connector %d Unavailable since its record was restored or created, and may need a %s", index, codec.ActionChangeAvailability)
 	}
 	return ""
 }
@@ -80,33 +91,32 @@ type upstreamTarget struct {
 }
 
 func parseUpstreamTarget(request codec.Frame) upstreamTarget {
-	var fields report
-	_ = codec.DecodeLeniently(request.Payload, &fields) // A call that names nothing applies to every outlet.
+	fields, _ := codec.ParseReport(request) // A call that names nothing applies to every outlet.
 	return upstreamTarget{
 		outletID:       int(cmp.Or(fields.EVSE.ID, fields.EVSEID, fields.ConnectorID).ParseID()),
-		transactionID:  codec.CopyValue(fields.TransactionID),
+		transactionID:  fields.GetTransactionID(),
 		isOperative:    request.Action == codec.ActionChangeAvailability && cmp.Or(fields.OperationalStatus, fields.Type) != "Inoperative",
 		isOneConnector: fields.EVSE.ConnectorID != "",
 	}
 }
 
-func (t upstreamTarget) selectOutlets(s *station) []outlet {
-	if t.outletID <= 0 {
-		return s.outlets
+func (s *Session) selectOutlets(target upstreamTarget) []*outlet {
+	outlets := s.listOutlets()
+	if target.outletID <= 0 {
+		return outlets
 	}
-	return s.outlets[min(t.outletID, len(s.outlets)):min(t.outletID+1, len(s.outlets))]
+	return outlets[min(target.outletID, len(outlets)):min(target.outletID+1, len(outlets))]
 }
 
 // deferOperative reports whether a ChangeAvailability of the CSMS would enable a disabled outlet.
 // The gateway then carries it out once transactions are admitted.
 func (s *Session) deferOperative(request codec.Frame) bool {
 	target := parseUpstreamTarget(request)
-	outlets := target.selectOutlets(&s.station)
-	if !target.isOperative || target.isOneConnector || !s.admission.refusesTransactions || !slices.ContainsFunc(outlets, func(o outlet) bool { return o.isDisabled }) {
+	outlets := s.selectOutlets(target)
+	if !target.isOperative || target.isOneConnector || !s.admission.refusesTransactions || !slices.ContainsFunc(outlets, func(o *outlet) bool { return o.isDisabled }) {
 		return false
 	}
-	for index := range outlets {
-		o := &outlets[index]
+	for _, o := range outlets {
 		if o.isDisabledByUpstream = false; !o.isDisabled {
 			o.isDisabled, o.isInoperative, o.availabilityDueAt = true, true, s.openedAt
 		}
@@ -121,12 +131,10 @@ func (s *Session) recordUpstreamAvailability(request, reply codec.Frame) {
 		return
 	}
 	target := parseUpstreamTarget(request)
-	outlets := target.selectOutlets(&s.station)
 	// In OCPP 2.0.1, an EVSE keeps its own availability through a change of the station's.
 	isSeparate := target.isOneConnector || s.config.Version == codec.Version201 && target.outletID <= 0
-	for index := range outlets {
-		o := &outlets[index]
-		if o.isInoperative = o.isInoperative && !target.isOperative; !isSeparate || o == &s.station.outlets[0] {
+	for _, o := range s.selectOutlets(target) {
+		if o.isInoperative = o.isInoperative && !target.isOperative; !isSeparate || o.ID == 0 {
 			o.isDisabledByUpstream = !target.isOperative
 		}
 	}

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/csms"
 	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
@@ -63,7 +63,7 @@ func TestConnectorThatHasForgottenItsAvailabilityIsDisabledAgain(t *testing.T) {
 }
 
 func TestUnavailableConnectorOfARestoredRecordIsEnabledOrNamed(t *testing.T) {
-	for _, policy := range []*ocpp.ProxyPolicy{nil, {}} {
+	for _, policy := range []*csms.Policy{nil, {}} {
 		h := newScriptedHarness(t, codec.Version16)
 		isOperative := h.trackAvailability()
 		*isOperative, h.config.Proxy, h.handover.MayHaveDisabled = false, policy, true
@@ -86,7 +86,7 @@ func TestTransactionWhoseStartWaitsInTheChargerIsEndedByAReset(t *testing.T) {
 	require.Equal(t, 1, h.countSent("Reset"))
 }
 
-func TestAvailabilityOfOneEVSEVetoesOnlyItsOwnResume(t *testing.T) {
+func TestAvailabilityOfOneEVSEPreventsOnlyItsOwnResume(t *testing.T) {
 	for evseID, expectedCount := range map[string]int{"1": 0, "2": 1} {
 		h := newScriptedHarness(t, codec.Version201)
 		h.reportStart(1, "DRIVER-A")

@@ -42,24 +42,24 @@ type bootState struct {
 	deferredAt time.Time
 }
 
-func (s *Session) observeBoot(now time.Time, boot *report) {
+func (s *Session) observeBoot(now time.Time, boot *codec.Report) {
 	version := fmt.Sprintf("%.*s", maxFirmwareVersionLength, cmp.Or(boot.FirmwareVersion, boot.ChargingStation.FirmwareVersion, "unknown"))
 	s.recordAlive(s.boot.deferredAt) // A booting charger answers no call, but repeats its boot after Pending.
 	s.boot = bootState{firmwareVersion: version, awaitsOwner: s.boot.awaitsOwner || version != s.boot.firmwareVersion, reportAt: now}
 	if boot.Reason != "" && boot.Reason != "Triggered" && boot.Reason != "Unknown" {
-		s.outage.recordRestart()
+		s.retries.recordRestart()
 	}
 	if s.resetSetup(); s.grants.highest.GetOcpp().GetIsSetup() {
 		s.grants.unsent = s.grants.highest // The owner sends no further grant for a limit that needs no renewal.
 	}
-	s.station.recordUnobserved(now)
+	s.meters.RecordGap(now)
 }
 
 func (s *Session) stepBoot(now time.Time) {
 	if b := &s.boot; b.awaitsOwner && s.isDue(now, b.reportAt) {
 		b.reportAt = now.Add(bootReportPeriod)
 		s.isStatusDue = true
-		s.scheduleStep(b.reportAt)
+		s.timer.Schedule(b.reportAt)
 	}
 }
 
@@ -77,9 +77,8 @@ func (s *Session) isBooting(now time.Time) bool {
 // sendReply answers a CALL of the charger. It stamps currentTime itself, because
 // a CSMS could otherwise extend a lease by setting the clock back (O4).
 func (s *Session) sendReply(now time.Time, action string, reply codec.Frame) {
-	s.station.repliedAt = now
 	if action == "Authorize" && isAuthorized(reply) {
-		s.openOffers(s.station.outlets)
+		s.openOffers(upstreamTarget{})
 	}
 	isBoot := action == codec.ActionBoot
 	if reply.Type == codec.TypeResult && (isBoot || action == "Heartbeat") {
@@ -91,11 +90,9 @@ func (s *Session) sendReply(now time.Time, action string, reply codec.Frame) {
 	if isBoot && reply.IsAccepted() {
 		s.restartReading(now)
 		s.boot.phase = bootAccepted
-		for id := range s.station.outlets {
-			s.station.outlets[id].relayedStatusDigest = 0
-		}
 		if s.grants.encoding != nil {
 			s.prepareForOutage()
+			s.keepTransactionsAtZero(true)
 		}
 	}
 	s.sendToCharger(reply)

@@ -1,6 +1,7 @@
 package ocpp
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strconv"
@@ -104,7 +105,7 @@ func (s *Session) handleReply(now time.Time, reply codec.Frame) bool {
 	}
 	s.calls.hasReplied = true
 	s.recordAlive(answered.sentAt)
-	s.station.recordDeliveredStops(now, answered.sentAt)
+	s.station.RecordDeliveredStops(now, answered.sentAt)
 	if answered.kind != upstreamCall && answered.overtaken == nil {
 		s.calls.roundTrip = now.Sub(answered.sentAt)
 	}
@@ -184,14 +185,14 @@ func (s *Session) sendNextCall(now time.Time) {
 	} else if !s.clock.ignoresReadings {
 		next.overtaken = q.latest
 	}
-	if next.Action == "TriggerMessage" {
-		s.station.recordTrigger(now, next)
+	if next.Action == codec.ActionTrigger && (bytes.Contains(next.Payload, []byte(codec.ActionMeterValues)) || bytes.Contains(next.Payload, []byte(codec.ActionTransactionEvent))) {
+		s.meters.RecordTrigger(now)
 	}
 	q.sentCount++
 	next.id, next.sentAt = next.idPrefix+"-"+strconv.FormatUint(q.sentCount, idBase), now
 	q.unanswered, q.latest = append(q.unanswered, next), next
 	s.sendToCharger(codec.Frame{Type: codec.TypeCall, ID: next.id, Action: next.Action, Payload: next.Payload})
-	s.scheduleStep(now.Add(s.getReplyTimeout(next)))
+	s.timer.Schedule(now.Add(s.getReplyTimeout(next)))
 	// Nothing can overtake next yet, so this only schedules a Step for the call that will.
 	s.sendNextCall(now)
 }
@@ -220,8 +221,8 @@ func (s *Session) takeNextCall(now time.Time) *call {
 		return s.newReadingCall(now)
 	case slices.ContainsFunc(q.background, isAllowed) && hasWaited(wait):
 		return takeFirst(&q.background, isAllowed)
-	case len(s.proxy.calls) > 0 && hasWaited(ReplyTimeout):
-		return takeFirst(&s.proxy.calls, isAllowed)
+	case len(s.upstream.calls) > 0 && hasWaited(ReplyTimeout):
+		return takeFirst(&s.upstream.calls, isAllowed)
 	}
 	return nil
 }
@@ -270,22 +271,21 @@ func (s *Session) queueOutletTrigger(requestedMessage string, evseID, connectorI
 	if !slices.ContainsFunc(s.calls.background, func(c *call) bool { return slices.Equal(c.Payload, trigger.Payload) }) {
 		recordTime := func(now time.Time) bool {
 			if requestedMessage == "MeterValues" {
-				s.station.sampleTriggeredAt = now
+				s.observation.sampleTriggeredAt = now
 			}
 			return true
 		}
 		s.queueCall(&call{Call: trigger, prepare: recordTime, handleReply: func(now time.Time, reply codec.Frame) {
 			if requestedMessage == "TransactionEvent" {
-				s.station.hasDeniedTransactions = reply.Type == codec.TypeResult && reply.GetStatus() == "Rejected"
+				s.station.HasDeniedTransactions = reply.Type == codec.TypeResult && reply.GetStatus() == "Rejected"
 			}
 			switch {
 			case reply.IsAccepted():
-				s.station.hasQueuedTrigger = s.station.hasQueuedTrigger || requestedMessage == "TransactionEvent"
 			case requestedMessage == "StatusNotification":
-				s.station.stateDueAt = time.Time{}
+				s.observation.stateDueAt = time.Time{}
 			case requestedMessage == "MeterValues":
-				s.station.sampleTriggeredAt = time.Time{}
-				s.station.releaseHeldLoads(now)
+				s.observation.sampleTriggeredAt = time.Time{}
+				s.meters.RecordTriggerRefusal(now)
 			}
 		}})
 	}

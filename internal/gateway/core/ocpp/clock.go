@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/metering"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/profile"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
@@ -216,7 +217,7 @@ func (s *Session) recordReading(now time.Time, r *reading, schedule compositeSch
 // profile limits it then (A3), and it takes several readings to show that the clock cannot be set.
 func (s *Session) scheduleUnsetClockCheck(now time.Time) {
 	c, dueAt := &s.clock, now.Add(correctionTimeout)
-	if c.hasUnsetTimestamp(now) && !c.isStuck && s.station.isCharging() && dueAt.Before(c.readingDueAt) {
+	if c.hasUnsetTimestamp(now) && !c.isStuck && s.isCharging() && dueAt.Before(c.readingDueAt) {
 		c.readingDueAt = dueAt
 	}
 }
@@ -230,7 +231,7 @@ func (c *clockState) hasUnsetTimestamp(now time.Time) bool {
 // the one that it has at the reading's time. Some models print their local time with a "Z".
 func (s *Session) followsUTC(r *reading, schedule compositeSchedule) bool {
 	shown := cmp.Or(schedule.amps, schedule.watts)
-	if r.acceptedBefore == nil || shown == nil || schedule.start.Sub(r.sentAt).Abs() < zoneStep-maxSampleAge {
+	if r.acceptedBefore == nil || shown == nil || schedule.start.Sub(r.sentAt).Abs() < zoneStep-metering.MaxSampleAge {
 		return false
 	}
 	written := profile.Forms[s.setup.formIndex].NewProfile(r.acceptedBefore)
@@ -260,7 +261,7 @@ func (s *Session) correctClock(now time.Time) {
 	// Only a reading under a lease can show that the profiles run by that clock. A hidden one has no such
 	// reading, so it counts as soon as a vehicle charges.
 	isUnderLease := c.acceptedBefore.GetLimitAmps() > c.acceptedBefore.GetFallbackAmps()
-	affectsLimit := isUnderLease || c.lacksClock && s.station.isCharging()
+	affectsLimit := isUnderLease || c.lacksClock && s.isCharging()
 	c.isStuck = c.isCorrecting && (c.isStuck || affectsLimit && c.readAt.Sub(c.correctedAt) >= correctionTimeout)
 	interval := minCorrectionInterval
 	switch {
@@ -280,7 +281,7 @@ func (s *Session) correctClock(now time.Time) {
 // getWarning names a hidden clock that the timestamps show to be wrong although each reading sets it, or returns "".
 func (c *clockState) getWarning() string {
 	t := &c.timestamps
-	if !c.lacksClock || c.printsOtherTime || c.offsetSeconds != 0 || !t.isCandidateSteady || t.candidate.Abs() <= maxSampleAge {
+	if !c.lacksClock || c.printsOtherTime || c.offsetSeconds != 0 || !t.isCandidateSteady || t.candidate.Abs() <= metering.MaxSampleAge {
 		return ""
 	}
 	return fmt.Sprintf("does not show its clock in %s and has timestamps that are off by %+.0f s, so its limits and scheduled caps may apply at the wrong time",

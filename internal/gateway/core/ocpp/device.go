@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/connector"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/csms"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
@@ -38,9 +40,9 @@ type DeviceHistory struct {
 	// closeWarning says why the gateway closed the connection, if a message was the cause.
 	closeWarning string
 	profileIDs   profileIDHistory
-	// These two are those of proxyState. Without an owner, no handover has them.
-	cachedDigest uint64
-	cachedResult string
+	proxy        csms.History
+	// clearedDefaultMask is that of the Session.
+	clearedDefaultMask uint32
 	// These two are those of grantState.
 	holdsTransactionDefault bool
 	ownLeasePurpose         string
@@ -73,16 +75,16 @@ func (s *Session) GetDeviceHistory(now time.Time) DeviceHistory {
 	history := s.config.History
 	history.refusesTransactions, history.closeWarning = s.admission.refusesTransactions, s.closeWarning
 	history.profileIDs = s.grants.profileIDs
-	if slices.ContainsFunc(s.station.outlets, func(o outlet) bool { return o.transaction.isStoppedByGateway() }) {
+	if s.station.Count(func(c *connector.Connector) bool { return c.Transaction.IsStoppedByGateway() }) > 0 {
 		history.stoppedAt = now
-	} else if s.station.countReportedOutlets() > 0 && s.grants.encoding != nil {
+	} else if s.countReportedOutlets() > 0 && s.grants.encoding != nil {
 		history.stoppedAt = time.Time{}
 	}
-	if s.grants.encoding != nil || s.station.countTransactions() > 0 {
-		history.starts = s.station.buildStartHistory(now)
+	if s.grants.encoding != nil || s.countTransactions() > 0 {
+		history.starts = s.buildStartHistory(now)
 	}
-	if history.cachedDigest, history.cachedResult = 0, ""; len(s.proxy.cachedResult) <= maxHandoverBytes {
-		history.cachedDigest, history.cachedResult = s.proxy.cachedDigest, string(s.proxy.cachedResult)
+	if history.clearedDefaultMask = s.clearedDefaultMask; s.proxy != nil {
+		history.proxy = s.proxy.GetHistory()
 	}
 	history.holdsTransactionDefault, history.ownLeasePurpose = s.grants.holdsTransactionDefault, s.grants.ownLeasePurpose
 	if count := s.getConnectorCount(); count > 1 {
@@ -113,11 +115,11 @@ type startHistory struct {
 	closedAt     time.Time
 }
 
-func (s *station) buildStartHistory(now time.Time) *startHistory {
+func (s *Session) buildStartHistory(now time.Time) *startHistory {
 	var starts []*chargerpb.OcppTransaction
-	for id := range s.outlets {
-		if o := &s.outlets[id]; o.transaction.state == transactionRunning && o.transaction.id != "" && o.getStartWh() != nil {
-			starts = append(starts, &chargerpb.OcppTransaction{OutletId: int32(id), TransactionId: o.transaction.id, StartWh: o.getStartWh()})
+	for c := range s.station.All() {
+		if startWh := s.meters.GetStartWh(c.ID); c.IsRunning() && c.Transaction.ID != "" && startWh != nil {
+			starts = append(starts, &chargerpb.OcppTransaction{OutletId: c.ID, TransactionId: c.Transaction.ID, StartWh: startWh})
 		}
 	}
 	if starts == nil {
@@ -136,7 +138,7 @@ func (h *DeviceHistory) getRecentStarts(now time.Time) []*chargerpb.OcppTransact
 
 // getConnectorCount returns the highest connector that the device has reported.
 func (s *Session) getConnectorCount() int32 {
-	return max(s.config.History.connectorCount, s.station.configuredOutletCount, int32(len(s.station.outlets)-1))
+	return max(s.config.History.connectorCount, s.observation.configuredOutletCount, s.station.GetHighestID())
 }
 
 // getOutletCount exceeds ocpp.connectors at a station whose outlets cannot all charge at once.

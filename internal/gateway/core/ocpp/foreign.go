@@ -2,10 +2,12 @@ package ocpp
 
 import (
 	"cmp"
+	"slices"
 	"strconv"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/connector"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/profile"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
@@ -59,13 +61,17 @@ func (s *Session) clearOverridingDefaults(remaining []codec.ClearCriteria) {
 		return
 	}
 	next := func() { s.clearOverridingDefaults(remaining[1:]) }
+	if s.clearedDefaultMask&(1<<*remaining[0].OutletID) != 0 {
+		next()
+		return
+	}
 	if s.clock.schedule.start.IsZero() {
 		s.clearAll(remaining[:1], next)
 		return
 	}
 	s.readConnectorLimit(*remaining[0].OutletID, func(shownLimit, expectedLimit int64) {
 		if shownLimit == expectedLimit {
-			s.setup.skippedDefaults = append(s.setup.skippedDefaults, skippedDefault{remaining[0], shownLimit, shownLimit, shownLimit})
+			s.setup.skippedDefaults = append(s.setup.skippedDefaults, &skippedDefault{criteria: remaining[0], checkedLimit: shownLimit})
 			next()
 		} else {
 			s.clearAll(remaining[:1], next)
@@ -97,14 +103,22 @@ func (s *Session) readConnectorLimit(connectorID int32, next func(shownLimit, ex
 
 // skippedDefault is a connector that has shown the limit of the single profile. A foreign profile may have the same limit.
 type skippedDefault struct {
-	criteria   codec.ClearCriteria
-	shownLimit int64
-	// These are the limits for which it was last read with and without a transaction.
-	occupiedCheckLimit, vacantCheckLimit int64
+	criteria codec.ClearCriteria
+	// checkedLimit is the one for which it was last read.
+	checkedLimit int64
+	// isDisabling is set once the outlet is being made inoperative, and isClearing once the clear is queued.
+	isDisabling, isClearing bool
 }
 
-// recheckSkippedDefaults reads each connector again once a grant, a step or the end of the lease has changed its limit.
-func (s *Session) recheckSkippedDefaults() {
+// isClearing reports whether an outlet must stay inoperative for its clear.
+func (u *setupState) isClearing(outletID int32) bool {
+	return slices.ContainsFunc(u.skippedDefaults, func(skipped *skippedDefault) bool {
+		return skipped.isDisabling && *skipped.criteria.OutletID == outletID
+	})
+}
+
+// stepSkippedDefaults clears each connector once it is vacant, or a reading under another limit proves a foreign profile.
+func (s *Session) stepSkippedDefaults(now time.Time) {
 	form, accepted := profile.Forms[s.setup.formIndex], s.grants.accepted
 	if len(s.setup.skippedDefaults) == 0 || !s.grants.holdsTransactionDefault || !form.IsSingle {
 		return
@@ -113,44 +127,50 @@ func (s *Session) recheckSkippedDefaults() {
 	if written, chargerTime := form.NewProfile(accepted), s.clock.schedule.start; !s.clock.lacksClock && chargerTime.After(written.Start) {
 		currentAmps = written.FindAmps(chargerTime)
 	}
-	limit, waiting := profile.ConvertLimit(currentAmps, accepted.Ocpp.Encoding), s.setup.skippedDefaults[:0]
+	limit := profile.ConvertLimit(currentAmps, accepted.Ocpp.Encoding)
 	for _, skipped := range s.setup.skippedDefaults {
-		switch isOccupied := s.station.hasTransactionAt(*skipped.criteria.OutletID); {
-		case isOccupied && limit != skipped.occupiedCheckLimit:
-			skipped.occupiedCheckLimit = limit
-			s.recheckDefault(skipped, true)
-		case !isOccupied && limit != skipped.vacantCheckLimit:
-			skipped.vacantCheckLimit = limit
-			s.recheckDefault(skipped, false)
+		switch id := *skipped.criteria.OutletID; {
+		case skipped.isClearing || id > s.station.GetHighestID():
+		case !s.getOutlet(id).IsRunning():
+			s.clearVacantDefault(now, skipped)
+		case limit != skipped.checkedLimit:
+			skipped.checkedLimit, skipped.isDisabling = limit, false
+			s.readConnectorLimit(id, func(shownLimit, expectedLimit int64) {
+				if shownLimit != expectedLimit && !skipped.isClearing {
+					s.clearSkippedDefault(skipped)
+				}
+			})
 		default:
-			waiting = append(waiting, skipped)
+			skipped.isDisabling = false
 		}
 	}
-	s.setup.skippedDefaults = waiting
 }
 
-// recheckDefault clears the connector, skips it again, or forgets it because it has followed two limits.
-// Without a transaction, a model need not show a default profile, and may show its maximum instead.
-func (s *Session) recheckDefault(skipped skippedDefault, isOccupied bool) {
-	clearIf := func(isForeign bool) {
-		if isForeign {
-			s.clearAll([]codec.ClearCriteria{skipped.criteria}, func() {})
-		} else {
-			s.setup.skippedDefaults = append(s.setup.skippedDefaults, skipped)
-		}
+// clearVacantDefault makes the connector inoperative first, because the clear may remove its copy of the only profile.
+func (s *Session) clearVacantDefault(now time.Time, skipped *skippedDefault) {
+	switch o := s.getOutlet(*skipped.criteria.OutletID); {
+	case o.isInoperative || o.State == connector.StateUnavailable && !skipped.isDisabling:
+		s.clearSkippedDefault(skipped)
+	case o.State == connector.StateAvailable && !o.isDisabled:
+		skipped.isDisabling, o.isDisabledForClear = true, true
+		s.disableOutlet(now, o)
 	}
-	s.readConnectorLimit(*skipped.criteria.OutletID, func(shownLimit, expectedLimit int64) {
-		switch {
-		case shownLimit == expectedLimit && shownLimit != skipped.shownLimit:
-		case shownLimit == expectedLimit || isOccupied || shownLimit != skipped.shownLimit:
-			clearIf(shownLimit != expectedLimit && isOccupied)
-		default:
-			// Such a model shows that maximum for the whole station too, or its sum over the connectors.
-			s.readConnectorLimit(0, func(stationLimit, _ int64) {
-				clearIf(stationLimit != unknownLimit && shownLimit > 0 && (stationLimit == 0 || stationLimit%shownLimit != 0))
-			})
+}
+
+// clearSkippedDefault ends with a reading, which is sent only after the single profile has been written again.
+func (s *Session) clearSkippedDefault(skipped *skippedDefault) {
+	skipped.isClearing = true
+	removal := s.newClearCall(skipped.criteria)
+	removal.handleReply = func(_ time.Time, reply codec.Frame) {
+		s.restoreLease(reply.GetStatus() != "Unknown")
+		if isClearDone(reply) {
+			s.clearedDefaultMask |= 1 << *skipped.criteria.OutletID
 		}
-	})
+		s.readConnectorLimit(*skipped.criteria.OutletID, func(_, _ int64) {
+			s.setup.skippedDefaults = slices.DeleteFunc(s.setup.skippedDefaults, func(other *skippedDefault) bool { return other == skipped })
+		})
+	}
+	s.queueSetupCall(removal)
 }
 
 // mayRemoveGuard is false if the guard may be the charger's only profile, or if a cap may rely on it.
@@ -220,10 +240,10 @@ func (s *Session) clearLeaseLevelUnderGuard() {
 	removal := s.newClearCall(criteria)
 	removal.prepare = func(now time.Time) bool {
 		if isSent = !s.hasOwnLeaseLevel() && (g.accepted.LimitAmps == 0 || g.highest.Ocpp.EarnsTrust); isSent {
-			if !g.isPaused(now) {
-				s.vetoEndedTransactions(now)
+			if !g.pauses.IsPaused(now) {
+				s.station.RecordPauseSending(now)
 			}
-			g.recordPause(now, now)
+			g.pauses.RecordProfile(now, now)
 			g.unsent = g.highest
 		}
 		return isSent

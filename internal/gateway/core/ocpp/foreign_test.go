@@ -60,7 +60,7 @@ func TestForeignDefaultThatEqualsTheFirstGrantIsCleared(t *testing.T) {
 	})
 }
 
-func TestVacantConnectorKeepsTheCopyOfTheOnlyProfile(t *testing.T) {
+func TestConnectorIsInoperativeWhileAClearMayRemoveItsCopyOfTheOnlyProfile(t *testing.T) {
 	for _, hasVehicleAtSetup := range []bool{false, true} {
 		h := newHarness(t, codec.Version16, withQuirks(ocppcharger.LacksMaximumProfile))
 		h.repeatsSetup = true
@@ -69,13 +69,38 @@ func TestVacantConnectorKeepsTheCopyOfTheOnlyProfile(t *testing.T) {
 		}
 		h.copyDefaultsToConnector()
 		h.sendGrant(20, 6)
+		require.NotContains(t, joinPayloads(selectCalls(h.sent, "ClearChargingProfile")), `"connectorId":1`)
+		h.sent = nil
 		h.charger.SetVehicle(0, ocppcharger.Vehicle{})
-		h.advance(time.Second)
+		h.advance(2 * time.Second)
+		require.Regexp(t, `"Inoperative".*"stackLevel":0,"connectorId":1}.*csChargingProfiles.*"Operative"`, joinPayloads(h.sent))
+		require.Empty(t, h.handover.DisabledOutletIds)
 		h.sendGrant(10, 6)
 		h.plug()
 		h.requireDraw(10)
-		require.NotContains(t, joinPayloads(selectCalls(h.sent, "ClearChargingProfile")), `"connectorId":1`, "hasVehicleAtSetup %t", hasVehicleAtSetup)
+
+		h.charger.SetVehicle(0, ocppcharger.Vehicle{})
+		h.config.History, h.sent = h.session.GetDeviceHistory(h.now), nil
+		h.connect()
+		h.sendGrant(10, 6)
+		h.advance(2 * time.Second)
+		require.Zero(t, h.countSent("ChangeAvailability"), "the next connection must not repeat it")
 	}
+}
+
+func TestConnectorThatWasDisabledForAClearIsEnabledByTheNextConnection(t *testing.T) {
+	h := newHarness(t, codec.Version16, withQuirks(ocppcharger.LacksMaximumProfile))
+	isOperative := h.trackAvailability()
+	h.repeatsSetup = true
+	h.sendGrant(20, 6)
+	h.stallsAtAction = "ClearChargingProfile"
+	h.advance(2 * time.Second)
+	require.False(t, *isOperative)
+	h.stallsAtAction, h.isStalled = "", false
+	h.connect()
+	h.sendGrant(20, 6)
+	h.advance(10 * time.Second)
+	require.True(t, *isOperative)
 }
 
 func TestChargerWithoutTrustKeepsItsLimitAtAModelThatIgnoresLevelZeroInAClear(t *testing.T) {
@@ -151,21 +176,16 @@ func TestTwoGrantsWithTheSameConnectorLimitRuleOutNoForeignDefault(t *testing.T)
 	h.requireDraw(10)
 }
 
-func TestVacantConnectorThatKeepsItsLimitIsClearedUnlessThatMayBeItsMaximum(t *testing.T) {
-	for stationLimit, expectedCount := range map[string]int{"10": 1, "0": 1, "40": 1, "16": 0, "32": 0} {
-		h := newHarness(t, codec.Version16, withQuirks(ocppcharger.LacksMaximumProfile))
+func TestVacantConnectorWithAnEqualForeignDefaultDropsToItsFallback(t *testing.T) {
+	forEachVersion(t, func(t *testing.T, version codec.Version) {
+		h := newHarness(t, version, withQuirks(ocppcharger.LacksMaximumProfile))
 		h.repeatsSetup = true
-		h.interceptCall = func(call codec.Frame) string {
-			limit := stationLimit
-			if call.Action != "GetCompositeSchedule" {
-				return ""
-			} else if strings.Contains(string(call.Payload), `"connectorId":1`) {
-				limit = "16"
-			}
-			return `{"status":"Accepted","chargingSchedule":{"chargingRateUnit":"A","chargingSchedulePeriod":[{"limit":` + limit + `}]}}`
-		}
-		h.sendGrant(16, 6)
-		h.sendGrant(10, 6)
-		require.Equal(t, expectedCount, strings.Count(joinPayloads(selectCalls(h.sent, "ClearChargingProfile")), `"connectorId":1`), stationLimit)
-	}
+		h.setConnectorDefault("0")
+		h.plug()
+		h.sendGrant(32, 6)
+		h.charger.SetVehicle(0, ocppcharger.Vehicle{})
+		h.advance(30 * time.Second)
+		require.False(t, h.status.Ocpp.IsSetUp, "the charger must count at its hardware maximum")
+		require.Equal(t, 6, int(h.charger.GetState().LimitAmps))
+	})
 }

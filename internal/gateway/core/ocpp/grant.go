@@ -3,7 +3,6 @@ package ocpp
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"strconv"
 	"time"
 
@@ -15,10 +14,6 @@ import (
 const (
 	// maxIdleGrantDelay is the time that the owner has to replace a grant with requires_idle.
 	maxIdleGrantDelay = 5 * time.Second
-	// maxEarlierPauseCount is small, because a transaction that ends at 0 A does so in its first pause.
-	maxEarlierPauseCount = 16
-	// recentPauseCount covers a report that waits for a slow CSMS.
-	recentPauseCount = 4
 )
 
 // grantState follows the grants on one connection.
@@ -46,21 +41,10 @@ type grantState struct {
 	ownLeasePurpose string
 	// blockingCall is a call during which the charger has refused to take a grant, or nil.
 	blockingCall *call
-	// pauseStart is when the accepted profile reaches 0 A, or zero if it never does.
-	pauseStart time.Time
-	// pauseRoundTrip is that of the latest call that began a pause. The charger may have applied it so much earlier.
-	pauseRoundTrip time.Duration
+	pauses       profile.Pauses
 	// mayBePaused is that of the handover, until the charger has shown whether it accepts profiles.
 	// If it does, its limit counts as 0 A for all the time before.
 	mayBePaused bool
-	// The latest pause that has ended ran from lastPauseStart to lastPauseEnd.
-	lastPauseStart, lastPauseEnd time.Time
-	// earlierPauses has the recent ones and the first of an outage of the CSMS, whose effects may still be in the charger's queue.
-	earlierPauses []pauseInterval
-}
-
-type pauseInterval struct {
-	start, end time.Time
 }
 
 // HandleGrant queues a grant from the depot's owner, and retains it. It replaces an
@@ -84,13 +68,19 @@ func (s *Session) HandleGrant(now time.Time, grant *chargerpb.Grant) {
 	if order <= 0 {
 		return
 	}
+	if g.highest != nil && grant.Ocpp.ResumeIdTag != g.highest.Ocpp.ResumeIdTag {
+		s.reviveStranded(now)
+	}
 	previous := g.encoding
 	g.highest = grant
 	g.unsent = grant
 	g.encoding = grant.Ocpp.Encoding
 	g.receivedAt = now
 	if milliwatts := g.encoding.MilliwattsPerAmp; milliwatts != previous.GetMilliwattsPerAmp() {
-		s.station.recordNewConversion(now, previous, milliwatts)
+		s.meters.RecordNewConversion(now, previous, milliwatts)
+	}
+	if s.mayUseTransactionProfiles() {
+		s.clearedDefaultMask = 0 // The CSMS may set default profiles again.
 	}
 	if !s.hasOwnLeaseLevel() {
 		g.ownLeasePurpose = "" // The CSMS may set profiles of a purpose that the lease does not have.
@@ -105,14 +95,13 @@ func (s *Session) HandleGrant(now time.Time, grant *chargerpb.Grant) {
 	if previous == nil {
 		s.applyHandover(now, grant.Ocpp.Handover)
 		s.requestStationState(now)
-		s.prepareForOutage()
-		s.limitPingInterval()
+		s.checkSettings()
 	}
 }
 
 func (s *Session) isGrantDue(now time.Time) bool {
 	// The owner withdrew this current before it knew of the vehicle, and decides again once it does (P8).
-	if s.grants.unsent.GetRequiresIdle() && (s.station.hasVehicle() || s.awaitsStationState(now)) && !s.isDue(now, s.grants.receivedAt.Add(maxIdleGrantDelay)) {
+	if s.grants.unsent.GetRequiresIdle() && (s.hasVehicle() || s.awaitsStationState(now)) && !s.isDue(now, s.grants.receivedAt.Add(maxIdleGrantDelay)) {
 		return false
 	}
 	if s.awaitsGuardStorage(now) {
@@ -146,8 +135,8 @@ func (s *Session) takeGrantCall(now time.Time) *call {
 		return s.newGuardRepairCall(grant)
 	}
 	s.grants.unsent, s.grants.blockingCall = nil, nil
-	if grant.LimitAmps == 0 && !s.grants.mayBePaused && !s.grants.isPaused(now) {
-		s.vetoEndedTransactions(now)
+	if grant.LimitAmps == 0 && !s.grants.mayBePaused && !s.grants.pauses.IsPaused(now) {
+		s.station.RecordPauseSending(now)
 	}
 	sent := s.newGrantCall(grant, form)
 	sent.handleReply = func(now time.Time, reply codec.Frame) {
@@ -191,24 +180,23 @@ func (s *Session) repeatDroppedGrant(now time.Time) {
 
 func (s *Session) recordAcceptance(now, sentAt time.Time, grant *chargerpb.Grant, form profile.Form) {
 	g := &s.grants
-	wasPaused := g.isPaused(now)
+	wasPaused := g.pauses.IsPaused(now)
 	if g.mayBePaused {
-		g.pauseStart = profile.GuardStart
+		g.pauses.Start = profile.GuardStart
 	}
 	written := form.NewProfile(grant)
 	g.profileIDs.recordAcceptance(written.ID)
 	s.sharedLimit.recordProfile(now, written, grant.Ocpp.Encoding)
-	s.retainLastPause()
-	g.recordPause(now, written.FindPauseStart())
-	if g.mayBePaused || !wasPaused && g.isPaused(now) {
-		g.pauseRoundTrip = now.Sub(sentAt)
-		s.judgeEndsAgain() // The charger may report an end before it replies.
+	g.pauses.RecordProfile(now, written.FindPauseStart())
+	if g.mayBePaused || !wasPaused && g.pauses.IsPaused(now) {
+		g.pauses.RoundTrip = now.Sub(sentAt)
+		s.station.ReclassifyEnds(now) // The charger may report an end before it replies.
 	} else if !wasPaused {
-		g.pauseRoundTrip = 0 // The next pause may come from the end of a lease.
+		g.pauses.RoundTrip = 0 // The next pause may come from the end of a lease.
 	}
 	g.mayBePaused = false
 	g.accepted = grant
-	s.station.recordLimit(grant.LimitAmps)
+	s.meters.RecordLimit(grant.LimitAmps)
 	g.holdsTransactionDefault = form.UsesTransactionDefault || grant.Ocpp.Encoding.UsesTransactionDefault
 	g.refusal = nil
 	s.isStatusDue = true
@@ -226,62 +214,11 @@ func (s *Session) recordAcceptance(now, sentAt time.Time, grant *chargerpb.Grant
 	}
 }
 
-// retainLastPause precedes a change that may replace it.
-func (s *Session) retainLastPause() {
-	g := &s.grants
-	if !s.outage.hasBacklog() {
-		g.earlierPauses = slices.Delete(g.earlierPauses, 0, max(len(g.earlierPauses)-recentPauseCount, 0))
-	}
-	last := pauseInterval{g.lastPauseStart, g.lastPauseEnd}
-	if !last.end.IsZero() && len(g.earlierPauses) < maxEarlierPauseCount && !slices.Contains(g.earlierPauses, last) {
-		g.earlierPauses = append(g.earlierPauses, last)
-	}
-}
-
-// recordPause updates the times at 0 A for an accepted profile. It reaches 0 A at start, or never if that is zero.
-func (g *grantState) recordPause(now, start time.Time) {
-	switch isPaused := !start.IsZero() && !start.After(now); {
-	case isPaused && !g.isPaused(now):
-		g.pauseStart = now
-	case isPaused:
-	case g.isPaused(now):
-		g.lastPauseStart = g.pauseStart
-		g.lastPauseEnd = now
-		g.pauseStart = start
-	default:
-		g.pauseStart = start
-	}
-}
-
-func (g *grantState) isPaused(now time.Time) bool {
-	return !g.pauseStart.IsZero() && !now.Before(g.pauseStart)
-}
-
-// findPauseStart returns the start of the pause that lasted until about instant, or the zero time.
-func (g *grantState) findPauseStart(instant time.Time) time.Time {
-	if g.isPaused(instant.Add(maxClockOffset + g.pauseRoundTrip)) {
-		return g.pauseStart
-	}
-	return g.findEndedPause(instant).start
-}
-
-// findEndedPause is findPauseStart without the pause of the accepted profile.
-func (g *grantState) findEndedPause(instant time.Time) pauseInterval {
-	latest := instant.Add(maxClockOffset + g.pauseRoundTrip)
-	for _, pause := range slices.Backward(append(slices.Clip(g.earlierPauses), pauseInterval{g.lastPauseStart, g.lastPauseEnd})) {
-		if !latest.Before(pause.start) && instant.Sub(pause.end) <= maxClockOffset {
-			return pause
-		}
-	}
-	return pauseInterval{}
-}
-
 func (s *Session) recordRefusal(now time.Time, grant *chargerpb.Grant, reply codec.Frame) {
-	if g := &s.grants; g.refusal == nil && !grant.Ocpp.IsSetup && !g.isPaused(now) {
+	if g := &s.grants; g.refusal == nil && !grant.Ocpp.IsSetup && !g.pauses.IsPaused(now) {
 		// A failed write may have left only the guard.
-		s.retainLastPause()
-		g.lastPauseStart, g.lastPauseEnd = now, now
-		s.judgeEndsAgain()
+		g.pauses.RecordInstant(now)
+		s.station.ReclassifyEnds(now)
 	}
 	if grant.Ocpp.IsSetup {
 		s.grants.mayBePaused = false // The charger may never have held a profile.

@@ -9,8 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltra-depots/ampgrant/internal/gateway/billingqueue"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
+	"github.com/veltra-depots/ampgrant/internal/store/recordclient/recordtest"
 	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
@@ -43,6 +45,10 @@ type harness struct {
 	sent            []codec.Frame
 	toUpstream      []codec.Frame
 	upstreamFailure error
+	// store has the outbox, in which each connection has its queue.
+	store       *recordtest.Store
+	queue       *billingqueue.Queue
+	resumeIDTag string
 	// interceptCall, if not nil, may return the payload of a result. The charger then does not get the call.
 	interceptCall func(call codec.Frame) string
 }
@@ -55,10 +61,12 @@ func forEachVersion(t *testing.T, test func(t *testing.T, version codec.Version)
 
 func newHarness(t *testing.T, version codec.Version, changes ...func(*harness, *ocppcharger.Config)) *harness {
 	h := &harness{
-		t:        t,
-		now:      time.Date(2030, time.March, 1, 12, 0, 0, 0, time.UTC),
-		config:   ocpp.Config{Version: version, ConnectionID: connectionID},
-		encoding: &chargerpb.OcppEncoding{Divisor: 1, ConnectorCount: 1, ReadingPeriodSeconds: 10, PhaseCount: 1, Voltage: 230},
+		t:           t,
+		store:       recordtest.NewStore(),
+		resumeIDTag: "DEPOT",
+		now:         time.Date(2030, time.March, 1, 12, 0, 0, 0, time.UTC),
+		config:      ocpp.Config{Version: version, ConnectionID: connectionID},
+		encoding:    &chargerpb.OcppEncoding{Divisor: 1, ConnectorCount: 1, ReadingPeriodSeconds: 10, PhaseCount: 1, Voltage: 230},
 	}
 	config := ocppcharger.Config{Version: version, HardwareMaxAmps: 32, ConnectorCount: 1, ReplyTimeout: time.Minute, FirmwareVersion: "1.0"}
 	for _, change := range changes {
@@ -72,6 +80,10 @@ func newHarness(t *testing.T, version codec.Version, changes ...func(*harness, *
 
 func (h *harness) connect() {
 	h.session, h.status, h.failure, h.toCharger = ocpp.NewSession(h.config, h.now), nil, nil, nil
+	if h.queue != nil {
+		h.queue.Release()
+	}
+	h.queue = billingqueue.New(h.store.NewClient(), "charger")
 	h.charger.Connect()
 	if h.exchange(); h.status == nil {
 		h.advance(500 * time.Millisecond)
@@ -96,6 +108,10 @@ func (h *harness) exchange() {
 			// Its sequence is outdated, so only the receipt counts.
 			h.session.HandleGrant(h.now, &chargerpb.Grant{BootId: connectionID, Ocpp: &chargerpb.OcppGrant{Encoding: h.encoding, StorageReceipt: output.Status.Ocpp.StorageRequest}})
 		}
+		if output.OutboxCommand != nil {
+			result, err := h.queue.Execute(h.t.Context(), output.OutboxCommand)
+			h.session.GetProxy().HandleCommandResult(h.now, result, err)
+		}
 		if output.UpstreamFailure != nil {
 			h.upstreamFailure = output.UpstreamFailure
 		}
@@ -110,7 +126,7 @@ func (h *harness) exchange() {
 			h.toCharger = nil
 		}
 		messages, _ := h.charger.Step(h.now)
-		if messages = append(results, messages...); len(messages) == 0 && !acceptsBoot && !sendsReceipt {
+		if messages = append(results, messages...); len(messages) == 0 && !acceptsBoot && !sendsReceipt && output.OutboxCommand == nil {
 			return
 		}
 		for _, message := range messages {
@@ -160,6 +176,7 @@ func (h *harness) newGrant(limitAmps, fallbackAmps int32) *chargerpb.Grant {
 		ExpiresAt: time.Unix(anchor+27, 0).UnixMicro(),
 		Ocpp: &chargerpb.OcppGrant{
 			Encoding: h.encoding, Anchor: anchor, IsSetup: isSetup, RequiresGuard: !isSetup, Handover: h.handover, RefusesTransactions: h.refusesTransactions,
+			ResumeIdTag: h.resumeIDTag,
 		},
 	}
 }
@@ -209,4 +226,11 @@ func (h *harness) requireDraw(expectedAmps int32) {
 	h.t.Helper()
 	require.NoError(h.t, h.failure)
 	require.Equal(h.t, expectedAmps, h.charger.GetDrawAmps())
+}
+
+// skipTime is advance without the steps in between.
+func (h *harness) skipTime(duration time.Duration) {
+	h.now = h.now.Add(duration)
+	h.exchange()
+	require.NoError(h.t, h.failure)
 }

@@ -276,3 +276,26 @@ func TestSecondMeanAfterTheEndOfATransactionCountsWhileTheStatusStaysCharging(t 
 		require.Equal(t, expectedAmps, h.status.Ocpp.GetMeasuredAmps())
 	}
 }
+
+func TestCurrentWithoutAPhaseIsNamedAndCountsAsALowerBound(t *testing.T) {
+	h := newHarness(t, codec.Version16, withQuirks(ocppcharger.LacksTrigger))
+	h.encoding.PhaseCount = 3
+	h.sendGrant(20, 6)
+	h.receiveSamples(1, formatSample("Current.Import", "Outlet", 30))
+	require.Contains(t, strings.Join(h.status.Ocpp.Warnings, ""), "they have no phase")
+	require.EqualValues(t, 10, h.status.Ocpp.GetMeasuredAmps())
+	require.True(t, h.status.Ocpp.IsMeasurementLowerBound)
+}
+
+func TestHiddenClockThatIsAheadIsNamedAndRaisesNoLimit(t *testing.T) {
+	h := newHarness(t, codec.Version16, withQuirks(ocppcharger.ShortScheduleError, ocppcharger.StuckClock), func(_ *harness, config *ocppcharger.Config) {
+		config.MeterPeriod = 5 * time.Second
+	})
+	h.charger.StepClock(time.Hour)
+	h.sendGrant(20, 6)
+	h.plug()
+	h.advance(15 * time.Second)
+	h.sendGrant(20, 6)
+	h.requireLimit(6)
+	require.Regexp(t, "has timestamps that are off by", h.status.Ocpp.Warnings)
+}

@@ -9,13 +9,15 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/csms"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/profile"
+	"github.com/veltra-depots/ampgrant/internal/store/recordclient/recordtest"
 	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
 )
 
 // newProxyHarness returns a charger at 20 A whose calls the CSMS has all answered.
 func newProxyHarness(t *testing.T, version codec.Version, quirks ...ocppcharger.Quirk) *harness {
-	h := newHarness(t, version, withQuirks(quirks...), func(h *harness, _ *ocppcharger.Config) { h.config.Proxy = &ocpp.ProxyPolicy{} })
+	h := newHarness(t, version, withQuirks(quirks...), func(h *harness, _ *ocppcharger.Config) { h.config.Proxy = &csms.Policy{} })
 	h.openUpstream()
 	h.sendGrant(20, 6)
 	h.answerUpstream()
@@ -23,7 +25,7 @@ func newProxyHarness(t *testing.T, version codec.Version, quirks ...ocppcharger.
 }
 
 func (h *harness) openUpstream() []string {
-	h.session.HandleUpstreamState(true)
+	h.setUpstream(true)
 	h.exchange()
 	return h.answerUpstream()
 }
@@ -122,30 +124,11 @@ func TestLateReplyToTheCSMSAcknowledgesNoGrant(t *testing.T) {
 	require.Equal(t, "1.2.0-1", h.toUpstream[0].ID)
 }
 
-func TestOutageOfTheCSMSLosesNoBillingMessage(t *testing.T) {
-	h := newProxyHarness(t, codec.Version16, ocppcharger.FixedAttempts)
-	h.session.HandleUpstreamState(false)
-	h.charger.SetVehicle(0, ocppcharger.Vehicle{MaxAmps: 32})
-	h.advance(ocpp.HoldTimeout - time.Second)
-	h.sendGrant(16, 6)
-	h.requireLimit(16)
-	h.advance(2 * time.Second)
-	require.ErrorIs(t, h.failure, ocpp.ErrUpstreamUnavailable)
-
-	h.charger.Reboot()
-	h.connect()
-	h.session.HandleUpstreamState(false)
-	h.exchange()
-	h.sendGrant(12, 6)
-	h.requireLimit(12)
-	require.Equal(t, []string{"BootNotification", "StartTransaction", "MeterValues", "StatusNotification"}, h.openUpstream())
-}
-
 func TestMalformedMessageOfTheCSMSKeepsTheCharger(t *testing.T) {
 	h := newProxyHarness(t, codec.Version16)
 	h.session.HandleUpstreamMessage(h.now, []byte(`[2,`))
 	h.sendGrant(10, 6)
-	require.ErrorIs(t, h.upstreamFailure, ocpp.ErrMalformed)
+	require.ErrorIs(t, h.upstreamFailure, codec.ErrMalformed)
 	h.requireLimit(10)
 }
 
@@ -168,4 +151,38 @@ func TestProfileCallOfTheCSMSWaitsForTheFirstGrant(t *testing.T) {
 			h.requireLimit(16)
 		}
 	})
+}
+
+// setUpstream opens or ends the connection to the CSMS.
+func (h *harness) setUpstream(isOpen bool) {
+	if proxy := h.session.GetProxy(); proxy == nil {
+		return
+	} else if proxy.HandleLinkDown(h.now); isOpen {
+		proxy.HandleLinkOpen(h.config.Version)
+	} else {
+		h.toUpstream = nil
+	}
+}
+
+// blockBilling makes both the CSMS and the outbox unreachable.
+func (h *harness) blockBilling() {
+	h.store.SetFault(recordtest.Unreachable)
+	h.setUpstream(false)
+}
+
+// holdStart sends a StartTransaction that neither of them can take, which the charger does not repeat by itself.
+func (h *harness) holdStart(connectorID int, idTag string) {
+	h.blockBilling()
+	h.receive(`[2,"start","StartTransaction",{"connectorId":%d,"idTag":%q}]`, connectorID, idTag)
+	h.advance(4 * time.Second)
+}
+
+// relayBilling returns the payload with which a call reaches the CSMS.
+func (h *harness) relayBilling(action, payload string) string {
+	h.receive(`[2,"billing",%q,%s]`, action, payload)
+	return joinPayloads(selectCalls(h.runCSMS(5*time.Second, acceptEveryCall), action))
+}
+
+func formatStop(transactionID any) string {
+	return fmt.Sprintf(`{"transactionId":%v,"meterStop":5000}`, transactionID)
 }

@@ -138,14 +138,14 @@ func TestVehicleChargesAgainAfterFailedWrites(t *testing.T) {
 }
 
 // The store has the handover from before the second vehicle, which a gateway has stopped since.
-func TestVetoOfADepartedVehicleDoesNotApplyToTheNext(t *testing.T) {
+func TestClosedTransactionOfADepartedVehicleDoesNotApplyToTheNext(t *testing.T) {
 	h := newHarness(t, codec.Version16, withQuirks(ocppcharger.LacksTrigger))
 	h.plug()
 	h.sendGrant(20, 6)
 	h.charger.SetVehicle(0, ocppcharger.Vehicle{})
 	h.exchange()
 	h.sendGrant(0, 0)
-	require.NotEmpty(t, h.handover.VetoedOutletIds)
+	require.NotEmpty(t, h.handover.ClosedOutletIds)
 	h.handover.MayHaveStopped = true
 	h.connectToNewOwner()
 	h.sendGrant(0, 0)
@@ -178,4 +178,31 @@ func TestStopThatNeverReachedTheStoreIsResumed(t *testing.T) {
 			h.requireDraw(20)
 		})
 	}
+}
+
+func TestTransactionThatEndedAtZeroIsResumedAfterAReconnect(t *testing.T) {
+	h := newScriptedHarness(t, codec.Version201)
+	h.reportStart(1, "DRIVER-A")
+	h.sendGrant(0, 0)
+	h.reportEnd(1, "", "Other", h.now)
+	h.reconnectProxy(0)
+	h.reportStatus("", "Occupied")
+	h.sendGrant(20, 6)
+	h.advance(3 * time.Second)
+	require.Equal(t, 1, h.countSent("RequestStartTransaction"))
+}
+
+func TestLateReportOfAnEndIsResumedAfterAnEarlierReconnect(t *testing.T) {
+	h := newScriptedHarness(t, codec.Version201)
+	h.reportStart(1, "DRIVER-A")
+	h.reconnectProxy(20)
+	h.reportStatus("", "Occupied")
+	h.advance(10 * time.Second)
+	h.sendGrant(0, 0)
+	endedAt := h.now
+	h.advance(20 * time.Second)
+	h.reportEnd(1, "", "Other", endedAt)
+	h.sendGrant(20, 20)
+	h.advance(10 * time.Second)
+	require.Equal(t, 1, min(h.countSent("RequestStartTransaction"), 1))
 }

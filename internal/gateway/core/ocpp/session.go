@@ -1,7 +1,10 @@
 // Package ocpp holds a gateway's decisions for one OCPP 1.6J or 2.0.1 connection.
 // A Session writes each Grant as a charging profile, and reports what the charger
-// has accepted as a Status. It answers the charger's other calls itself, or relays
-// them to a CSMS whose calls it filters. docs/ocpp.md has the rules O1 to O11.
+// has accepted as a Status. docs/ocpp.md has the rules O1 to O11.
+//
+// The session orders the calls to the charger, and joins the packages below it: codec spells the
+// messages, profile turns grants into profiles, connector follows the vehicles, metering reads their
+// samples, and csms relays the charger's calls. Package qualify tests a model through a Session.
 //
 // The package does no I/O and reads no clock. The caller passes in events, calls
 // Step after each and at Output.Deadline, and carries out the Output in order. Times
@@ -16,6 +19,10 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/connector"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/csms"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/metering"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/timer"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
@@ -26,14 +33,14 @@ const (
 	maxBytesPerSecond    = 2 * codec.MaxMessageBytes
 	// maxProvenAge puts a connection after every earlier one in wire.GetBootOrder.
 	maxProvenAge = wire.GatewayClockError
+	// firstGrantTimeout is the time within which an owner normally sends a connection its first grant.
+	firstGrantTimeout = 2 * time.Second
 )
 
-// The errors that Output.Failure wraps.
+// The errors that Output.Failure wraps, beside codec.codec.ErrMalformed and those of package csms.
 var (
-	ErrMalformed           = errors.New("malformed message")
-	ErrRateLimit           = errors.New("rate limit exceeded")
-	ErrReplyTimeout        = errors.New("the charger has not replied")
-	ErrUpstreamUnavailable = errors.New("the CSMS has not replied")
+	ErrRateLimit    = errors.New("rate limit exceeded")
+	ErrReplyTimeout = errors.New("the charger has not replied")
 )
 
 // Config describes one connection.
@@ -43,13 +50,15 @@ type Config struct {
 	ConnectionID uint64
 	History      DeviceHistory
 	// Proxy is nil if the gateway answers the charger's calls itself.
-	Proxy *ProxyPolicy
+	Proxy *csms.Policy
 }
 
 // Output is what the caller must do after a Step. It may keep the slices.
 type Output struct {
 	ToCharger  [][]byte
 	ToUpstream [][]byte
+	// OutboxCommand is as csms.Output.Command.
+	OutboxCommand *wire.BillingCommand
 	// Status, if not nil, goes to the depot's owner.
 	Status *chargerpb.Status
 	// Failure, if not nil, ends the session. The caller closes the connection.
@@ -63,6 +72,7 @@ type Output struct {
 type Session struct {
 	config Config
 	output Output
+	timer  timer.Timer
 
 	calls     callQueue
 	rate      rateWindow
@@ -70,13 +80,26 @@ type Session struct {
 	grants    grantState
 	setup     setupState
 	clock     clockState
-	station   station
 	admission admissionState
-	proxy     proxyState
-	outage    outageState
+	retries   retryState
+	backlog   backlogState
+	upstream  upstreamState
 	storage   storageState
 
 	sharedLimit sharedLimitState
+	observation observation
+
+	station *connector.Station
+	meters  *metering.Station
+	// outlets may lack the newest of the station's connectors, so it is read through listOutlets.
+	outlets []*outlet
+	// proxy is nil without a CSMS.
+	proxy *csms.Proxy
+
+	// mayHaveDisabled and needsResumeIDTag are those of the handover.
+	mayHaveDisabled, needsResumeIDTag bool
+	// clearedDefaultMask has a bit for each outlet that clearSkippedDefault has rid of its foreign profiles.
+	clearedDefaultMask uint32
 
 	// malformedWarning names the latest call whose payload could not be read.
 	malformedWarning string
@@ -102,7 +125,6 @@ func NewSession(config Config, now time.Time) *Session {
 		openedAt:   now,
 		aliveAt:    now,
 		proofDueAt: now.Add(maxProvenAge),
-		station:    station{observedSince: now, rememberedStarts: config.History.getRecentStarts(now)},
 		admission:  admissionState{refusesTransactions: config.History.refusesTransactions},
 		grants: grantState{
 			profileIDs:              config.History.profileIDs,
@@ -111,8 +133,10 @@ func NewSession(config Config, now time.Time) *Session {
 		},
 		clock: clockState{readingDueAt: now.Add(firstReadingDelay)},
 	}
-	if history := config.History; history.cachedResult != "" {
-		s.proxy.cachedDigest, s.proxy.cachedResult = history.cachedDigest, []byte(history.cachedResult)
+	s.clearedDefaultMask = config.History.clearedDefaultMask
+	s.meters, s.station = metering.NewStation(connector.Config{Version: config.Version, HasCSMS: config.Proxy != nil, OpenedAt: now}, limitView{s}, limitView{s})
+	if config.Proxy != nil {
+		s.proxy = csms.NewProxy(csms.Config{Version: config.Version, ConnectionID: config.ConnectionID, History: config.History.proxy})
 	}
 	return s
 }
@@ -125,7 +149,7 @@ func (s *Session) HandleMessage(now time.Time, message []byte) {
 	s.receivedAt = now
 	frame, err := s.parseChargerFrame(message)
 	if err != nil {
-		s.output.Failure = fmt.Errorf("%w: %w", ErrMalformed, err)
+		s.output.Failure = fmt.Errorf("%w: %w", codec.ErrMalformed, err)
 		return
 	}
 	var isExempt bool
@@ -166,50 +190,41 @@ func (s *Session) Step(now time.Time) Output {
 	if s.output.Failure == nil {
 		s.expireCalls(now)
 		s.stepBoot(now)
+		s.stepHeldStart(now)
 		s.stepProxy(now)
 		s.stepBacklog(now)
-		s.stepVacancies(now)
-		s.stepHeldLoads(now)
+		s.stepStation(now)
 		s.releaseReplies(now)
+		s.stepSkippedDefaults(now)
 		s.stepTransactions(now)
 		s.stepSharedLimit(now)
 		s.stepSetup(now)
-		s.recheckSkippedDefaults()
 		s.stepProof(now)
 		s.sendNextCall(now)
 		s.stepStorage(now)
 	}
 	if s.output.Failure != nil {
-		if errors.Is(s.output.Failure, ErrMalformed) || errors.Is(s.output.Failure, ErrRateLimit) {
+		if errors.Is(s.output.Failure, codec.ErrMalformed) || errors.Is(s.output.Failure, ErrRateLimit) || errors.Is(s.output.Failure, csms.ErrOverflow) {
 			s.closeWarning = fmt.Sprintf("had its last connection closed (%.120q)", s.output.Failure)
 		}
-		return Output{Failure: s.output.Failure}
+		// The proxy outlasts the connection, and awaits the answers to these.
+		output := Output{Failure: s.output.Failure, ToUpstream: s.output.ToUpstream, OutboxCommand: s.output.OutboxCommand, UpstreamFailure: s.output.UpstreamFailure}
+		s.output = Output{Failure: output.Failure}
+		return output
 	}
 	// Without an anchor the owner could grant nothing.
 	if s.isStatusDue && (s.clock.readingCount > 0 || s.boot.awaitsOwner) {
 		s.output.Status = s.buildStatus(now)
 		s.isStatusDue = false
 	}
-	s.scheduleStep(now.Add(InitialReplyTimeout))
+	s.timer.Schedule(now.Add(InitialReplyTimeout))
 	output := s.output
-	s.output = Output{}
+	s.output, output.Deadline = Output{}, s.timer.TakeDeadline()
 	return output
 }
 
-// isDue reports whether deadline has passed, and otherwise schedules a Step for it.
-// The zero time is never due.
 func (s *Session) isDue(now, deadline time.Time) bool {
-	if now.Before(deadline) {
-		s.scheduleStep(deadline)
-		return false
-	}
-	return !deadline.IsZero()
-}
-
-func (s *Session) scheduleStep(deadline time.Time) {
-	if s.output.Deadline.IsZero() || deadline.Before(s.output.Deadline) {
-		s.output.Deadline = deadline
-	}
+	return s.timer.IsDue(now, deadline)
 }
 
 func (s *Session) sendToCharger(frame codec.Frame) {
@@ -245,7 +260,7 @@ func (s *Session) buildStatus(now time.Time) *chargerpb.Status {
 			limitAmps, fallbackAmps = min(limitAmps, step.MaxAmps), min(fallbackAmps, step.MaxAmps)
 		}
 	}
-	resumeFault, overdueFault := s.station.findResumeFault(s.outage.hasBacklog()), s.station.findOverdueResumeFault()
+	resumeFault := s.findResumeFault()
 	status := &chargerpb.Status{
 		BootId:       s.config.ConnectionID,
 		Clock:        s.statusClock,
@@ -280,9 +295,9 @@ func (s *Session) buildStatus(now time.Time) *chargerpb.Status {
 
 			AcceptedMilliwattsPerAmp: accepted.GetOcpp().GetEncoding().GetMilliwattsPerAmp(),
 			AcceptedDivisor:          accepted.GetOcpp().GetEncoding().GetDivisor(),
-			HasStrandedVehicle:       resumeFault != "" || overdueFault != "",
+			HasStrandedVehicle:       resumeFault != "",
 			StorageRequest:           s.getStorageRequest(),
-			Faults:                   slices.DeleteFunc([]string{s.proxy.getFault(), resumeFault, overdueFault, s.station.findSilenceFault(now)}, isEmpty),
+			Faults:                   slices.DeleteFunc([]string{s.station.GetFault(), s.upstream.description.fault, resumeFault, s.observation.findSilenceFault(now)}, isEmpty),
 			Warnings:                 s.listWarnings(),
 		},
 	}
@@ -290,16 +305,15 @@ func (s *Session) buildStatus(now time.Time) *chargerpb.Status {
 		status.Ocpp.UnacceptedFirmwareVersion = s.config.History.unacceptedFirmwareVersion
 	}
 	s.fillDemand(status)
-	s.fillMeasurement(now, status.Ocpp)
+	s.meters.FillMeasurement(now, status.Ocpp)
 	s.fillSharedLimit(status)
 	return status
 }
 
 func (s *Session) listWarnings() []string {
 	return slices.DeleteFunc([]string{
-		s.outage.getWarning(), s.outage.authorizationWarning, s.clock.getWarning(), s.grants.profileIDs.getWarning(),
-		s.proxy.getDeferralWarning(), s.proxy.lossWarning, s.station.getAvailabilityWarning(), s.malformedWarning, s.config.History.closeWarning,
-		s.station.lateStartWarning,
+		s.retries.authorizationWarning, s.clock.getWarning(), s.grants.profileIDs.getWarning(),
+		s.upstream.description.warning, s.getAvailabilityWarning(), s.malformedWarning, s.config.History.closeWarning,
 	}, isEmpty)
 }
 
@@ -341,4 +355,12 @@ func (s *Session) parseChargerFrame(message []byte) (codec.Frame, error) {
 		return codec.Frame{}, err
 	}
 	return frame, nil
+}
+
+// requestInheritedDraw asks for the reports from which the meters derive the inherited draw, unless the first grant may still be on its way.
+func (s *Session) requestInheritedDraw(now time.Time) {
+	if s.grants.encoding == nil && now.Sub(s.openedAt) > firstGrantTimeout {
+		s.queueTrigger(s.config.Version.Choose(codec.ActionStatus, "TransactionEvent"))
+		s.queueTrigger("MeterValues")
+	}
 }

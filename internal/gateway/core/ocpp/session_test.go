@@ -196,7 +196,7 @@ func TestBadPeersEndTheirSession(t *testing.T) {
 	} {
 		h := newHarness(t, codec.Version16)
 		h.session.HandleMessage(h.now, []byte(message))
-		require.ErrorIs(t, h.session.Step(h.now).Failure, ocpp.ErrMalformed, "%.60s", message)
+		require.ErrorIs(t, h.session.Step(h.now).Failure, codec.ErrMalformed, "%.60s", message)
 	}
 	h := newHarness(t, codec.Version16)
 	for range ocpp.MaxMessagesPerSecond + 1 {

@@ -39,3 +39,10 @@ func (s *Session) limitPingInterval() {
 		}
 	}))
 }
+
+// checkSettings reads the settings on which the gateway relies, and writes those that fall short.
+func (s *Session) checkSettings() {
+	s.prepareForOutage()
+	s.limitPingInterval()
+	s.keepTransactionsAtZero(true)
+}

@@ -38,7 +38,7 @@ type setupState struct {
 	// clearedPurpose is that of the latest clearAboveSingleProfile.
 	clearedPurpose string
 	// skippedDefaults are the connectors that clearOverridingDefaults has not cleared yet.
-	skippedDefaults []skippedDefault
+	skippedDefaults []*skippedDefault
 
 	failure    string
 	retryAt    time.Time
@@ -81,7 +81,7 @@ func (s *Session) tryOtherForm(grant *chargerpb.Grant, reply codec.Frame) bool {
 	switch {
 	case u.formIndex+1 < len(profile.Forms):
 		u.formIndex++
-	case !u.hasClearedLeaseLevel && s.grants.accepted == nil && !reply.IsUnsupported() && s.station.isKnownIdle(s.getOutletCount()):
+	case !u.hasClearedLeaseLevel && s.grants.accepted == nil && !reply.IsUnsupported() && s.isKnownIdle():
 		// Some models reject a profile for a level that a foreign one holds. This comes
 		// last, because the profile at that level may be the only limit of a transaction.
 		s.clearLeaseLevel()
@@ -315,7 +315,7 @@ func (s *Session) listConnectorDefaults() (list []codec.ClearCriteria) {
 // only after a boot. OCPP 2.0.1 has no such setting.
 func (s *Session) finishSetup() {
 	recordDone := func(_ time.Time, value string, _ codec.Frame) {
-		s.station.configuredOutletCount = min(codec.Text(value).ParseID(), topology.MaxConnectorCount+1)
+		s.observation.configuredOutletCount = min(codec.Text(value).ParseID(), topology.MaxConnectorCount+1)
 		s.setup.isDone, s.setup.failure = true, ""
 		s.clock.schedule.amps, s.clock.schedule.watts = nil, nil // That limit may be of a foreign profile.
 		s.isStatusDue = true

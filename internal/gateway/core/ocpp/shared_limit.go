@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
-	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/connector"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/profile"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
@@ -36,8 +36,6 @@ type sharedLimitState struct {
 	lowLimits []lowLimit
 	// suspendedSince is the time from which no vehicle has charged under a low limit, or zero.
 	suspendedSince time.Time
-	// hasRequestedStatuses is set once statuses have been triggered since suspendedSince.
-	hasRequestedStatuses bool
 	// needsMinimumForAll is set from suspensionTimeout later, until fewer than two transactions run.
 	needsMinimumForAll bool
 	// retryCount is the number of expiries since a vehicle last charged. The first two each quadruple raisedMinimumTimeout.
@@ -80,47 +78,32 @@ func (l *sharedLimitState) isTooLow(instant time.Time, margin time.Duration, veh
 	return slices.ContainsFunc(l.lowLimits, func(low lowLimit) bool { return low.vehicleCount < vehicleCount && low.contains(instant, margin) })
 }
 
-func (s *station) countOutlets(isSelected func(id int, o *outlet) bool) (count int32) {
-	for id := 1; id < len(s.outlets); id++ {
-		if isSelected(id, &s.outlets[id]) {
-			count++
-		}
-	}
-	return count
-}
-
-func (s *station) countTransactions() int32 {
-	return s.countOutlets(func(_ int, o *outlet) bool { return o.transaction.state == transactionRunning })
-}
-
 // mayHaveLackedShare reports whether the limit at instant was too low for the vehicles that were plugged in then.
 func (s *Session) mayHaveLackedShare(instant time.Time) bool {
-	return s.sharedLimit.isTooLow(instant, maxClockOffset, s.station.countOutlets(func(_ int, o *outlet) bool { return !o.isVacant || o.vacantAt.After(instant) }))
+	return s.sharedLimit.isTooLow(instant, maxClockOffset, s.station.Count(func(o *connector.Connector) bool { return o.MayHaveHadVehicle(instant) }))
 }
 
-// lacksShare reports whether a restart at outletID would leave a vehicle below its minimum. Lower ids go first.
-func (s *Session) lacksShare(now time.Time, outletID int) bool {
-	o := &s.station.outlets[outletID]
+// lacksShare reports whether a restart at o would leave a vehicle below its minimum. Lower ids go first.
+func (s *Session) lacksShare(now time.Time, o *outlet) bool {
 	// A model that divides its limit among paused vehicles too would end each new transaction at once.
-	o.hasTriedUnusedShare = o.hasTriedUnusedShare && s.isTooLowWith(now, outletID, true)
-	return o.hasTriedUnusedShare || s.isTooLowWith(now, outletID, false)
+	o.hasTriedUnusedShare = o.hasTriedUnusedShare && s.isTooLowWith(now, o, true)
+	return o.hasTriedUnusedShare || s.isTooLowWith(now, o, false)
 }
 
-func (s *Session) isTooLowWith(now time.Time, outletID int, countsPaused bool) bool {
-	return s.sharedLimit.isTooLow(now, 0, s.station.countOutlets(func(id int, o *outlet) bool {
-		return o.transaction.state == transactionRunning && (countsPaused || o.demand != demandMinimum) || id <= outletID && o.awaitsResume()
+func (s *Session) isTooLowWith(now time.Time, restarted *outlet, countsPaused bool) bool {
+	return s.sharedLimit.isTooLow(now, 0, s.station.Count(func(o *connector.Connector) bool {
+		return o.IsRunning() && (countsPaused || o.GetDemand() != connector.DemandMinimum) || o.ID <= restarted.ID && o.AwaitsResume()
 	}))
 }
 
 func (s *Session) stepSharedLimit(now time.Time) {
-	l, transactionCount := &s.sharedLimit, s.station.countTransactions()
+	l, transactionCount := &s.sharedLimit, s.countTransactions()
 	l.needsMinimumForAll = l.needsMinimumForAll && transactionCount > 1
-	if transactionCount < 2 || s.station.isCharging() && !s.grants.isPaused(now) {
+	if transactionCount < 2 || s.isCharging() && !s.grants.pauses.IsPaused(now) {
 		l.retryCount = 0
 	}
-	// The report that a vehicle charges waits behind a backlog, unless it is an OCPP 1.6 status that passes the billing queue.
-	isStateKnown := !s.outage.hasBacklog() || s.config.Version == codec.Version16 && s.outage.hasSeparateQueue
-	if l.needsMinimumForAll && isStateKnown && s.grants.isPaused(now) && s.isDue(now, s.grants.pauseStart.Add(raisedMinimumTimeout<<min(2*l.retryCount, 4))) {
+	isStateKnown := !s.backlog.exists() // The report that a vehicle charges may wait in it.
+	if l.needsMinimumForAll && isStateKnown && s.grants.pauses.IsPaused(now) && s.isDue(now, s.grants.pauses.Start.Add(raisedMinimumTimeout<<min(2*l.retryCount, 4))) {
 		l.needsMinimumForAll, s.isStatusDue = false, true
 		l.retryCount++
 	}
@@ -128,25 +111,16 @@ func (s *Session) stepSharedLimit(now time.Time) {
 		l.needsMinimumForAll, s.isStatusDue = false, true
 	}
 	// A model that charges one vehicle at a time may be offering the limit to one that has paused.
-	hasPausedVehicle := s.station.countOutlets(func(_ int, o *outlet) bool { return o.demand == demandMinimum }) > 0
+	hasPausedVehicle := s.station.Count(func(o *connector.Connector) bool { return o.GetDemand() == connector.DemandMinimum }) > 0
 	isTooLow := l.isTooLow(now, 0, transactionCount) || s.isDividedLimitTooLow(now, transactionCount)
-	if !isTooLow || hasPausedVehicle || s.station.isCharging() || !s.station.hasVehicle() || !isStateKnown {
-		l.suspendedSince, l.hasRequestedStatuses = time.Time{}, false
+	if !isTooLow || hasPausedVehicle || s.isCharging() || !s.hasVehicle() || !isStateKnown {
+		l.suspendedSince = time.Time{}
 		return
 	}
 	if l.suspendedSince.IsZero() {
 		l.suspendedSince = now
 	}
-	// Some models let only triggered statuses pass their billing queue.
-	if !l.needsMinimumForAll && !l.hasRequestedStatuses && s.outage.hasBacklog() && !s.outage.reportsChanges && s.isDue(now, l.suspendedSince.Add(suspensionTimeout-backlogGap)) {
-		l.hasRequestedStatuses = true
-		s.requestStatuses()
-	}
-	timeout := suspensionTimeout
-	if l.hasRequestedStatuses {
-		timeout += nextStatusTimeout // They wait for up to errorDelay behind the charger's outstanding call.
-	}
-	if !l.needsMinimumForAll && s.isDue(now, l.suspendedSince.Add(timeout)) {
+	if !l.needsMinimumForAll && s.isDue(now, l.suspendedSince.Add(suspensionTimeout)) {
 		l.needsMinimumForAll, s.isStatusDue = true, true
 	}
 }
@@ -158,7 +132,9 @@ func (s *Session) isDividedLimitTooLow(now time.Time, vehicleCount int32) bool {
 		return false
 	}
 	servedCount := profile.Forms[s.setup.formIndex].NewProfile(s.grants.accepted).FindAmps(now) / encoding.Divisor / topology.DefaultMinAmps
-	suspendedCount := s.station.countOutlets(func(_ int, o *outlet) bool { return o.transaction.state == transactionRunning && o.isSuspended })
+	suspendedCount := s.station.Count(func(o *connector.Connector) bool {
+		return o.IsRunning() && o.State == connector.StateSuspendedByStation
+	})
 	return servedCount > 0 && servedCount < vehicleCount && suspendedCount == vehicleCount
 }
 
@@ -169,17 +145,17 @@ func (s *Session) exceedsSharedProfile() bool {
 		return false
 	}
 	halfAmps := float64(s.grants.accepted.LimitAmps/encoding.Divisor) / 2
-	return halfAmps >= topology.DefaultMinAmps && s.station.countOutlets(func(_ int, o *outlet) bool {
-		current := o.meter.load.getAmps(encoding)
-		isCurrent := o.meter.load.sampledAt.Sub(s.sharedLimit.loweredAt) >= suspensionTimeout
-		return o.isCharging && isCurrent && slices.Max(current.amps[:]) > halfAmps+maxPartErrorAmps
+	return halfAmps >= topology.DefaultMinAmps && s.station.Count(func(o *connector.Connector) bool {
+		amps, sampledAt := s.meters.GetLatestAmps(o.ID)
+		isCurrent := sampledAt.Sub(s.sharedLimit.loweredAt) >= suspensionTimeout
+		return o.IsCharging() && isCurrent && slices.Max(amps[:]) > halfAmps+maxPartErrorAmps
 	}) > 1
 }
 
-// fillSharedLimit follows fillMeasurement.
+// fillSharedLimit follows FillMeasurement.
 func (s *Session) fillSharedLimit(status *chargerpb.Status) {
 	if s.sharedLimit.needsMinimumForAll {
-		status.Ocpp.MinAmps = s.station.countTransactions() * topology.DefaultMinAmps * max(s.grants.encoding.GetDivisor(), 1)
+		status.Ocpp.MinAmps = s.countTransactions() * topology.DefaultMinAmps * max(s.grants.encoding.GetDivisor(), 1)
 	}
 	// The owner would otherwise keep the limit at what the other vehicles draw.
 	if s.holdsBackVehicle() {
@@ -189,15 +165,15 @@ func (s *Session) fillSharedLimit(status *chargerpb.Status) {
 
 // holdsBackVehicle reports whether one of several vehicles gets nothing of a shared limit, or draws just an equal part of it.
 func (s *Session) holdsBackVehicle() bool {
-	hasSession := func(_ int, o *outlet) bool { return o.transaction.state == transactionRunning || o.awaitsResume() }
-	sessionCount := s.station.countOutlets(hasSession)
+	hasSession := func(o *connector.Connector) bool { return o.IsRunning() || o.AwaitsResume() }
+	sessionCount := s.station.Count(hasSession)
 	if sessionCount < 2 || s.grants.accepted == nil {
 		return false
 	}
 	partAmps := float64(s.grants.accepted.LimitAmps) / float64(sessionCount*max(s.grants.encoding.Divisor, 1))
-	return s.station.countOutlets(func(id int, o *outlet) bool {
-		current := o.meter.load.getAmps(s.grants.encoding)
-		isLimited := !o.isCharging || math.Abs(slices.Max(current.amps[:])-partAmps) <= maxPartErrorAmps
-		return o.awaitsResume() || hasSession(id, o) && o.demand == demandMaximum && isLimited
+	return s.station.Count(func(o *connector.Connector) bool {
+		amps, _ := s.meters.GetLatestAmps(o.ID)
+		isLimited := !o.IsCharging() || math.Abs(slices.Max(amps[:])-partAmps) <= maxPartErrorAmps
+		return o.AwaitsResume() || hasSession(o) && o.GetDemand() == connector.DemandMaximum && isLimited
 	}) > 0
 }

@@ -175,7 +175,7 @@ func TestSuspensionsFromBeforeABacklogRaiseNoMinimumOfADividedLimit(t *testing.T
 	h.sendGrant(0, 0)
 	h.reportConnectorStatus(1, "SuspendedEVSE")
 	h.reportConnectorStatus(2, "SuspendedEVSE")
-	h.session.HandleUpstreamState(false)
+	h.blockBilling()
 	h.receive(`[2,"a","MeterValues",{"connectorId":1,"transactionId":1,"meterValue":[{"sampledValue":[{"value":"5000"}]}]}]`)
 	h.advance(10 * time.Second)
 	h.sendGrant(20, 20)
@@ -222,41 +222,6 @@ func TestSamplesFromBeforeACutEndNoMinimumOfADividedLimit(t *testing.T) {
 	require.EqualValues(t, 24, h.status.Ocpp.MinAmps)
 }
 
-// newSuspendedHarness returns a station at 0 A in an outage. It has reported its suspensions behind a failed message if passesBacklog is set.
-func newSuspendedHarness(t *testing.T, divisor int32, passesBacklog bool) *harness {
-	h := newSharedLimitHarness(t)
-	h.encoding.Divisor = divisor
-	h.sendGrant(0, 0)
-	reportSuspensions := func() {
-		h.reportConnectorStatus(1, "SuspendedEVSE")
-		h.reportConnectorStatus(2, "SuspendedEVSE")
-	}
-	if !passesBacklog {
-		reportSuspensions()
-	}
-	h.session.HandleUpstreamState(false)
-	h.receive(`[2,"a","MeterValues",{"connectorId":1,"transactionId":1,"meterValue":[{"sampledValue":[{"value":"5000"}]}]}]`)
-	h.advance(10 * time.Second)
-	if passesBacklog {
-		h.reportConnectorStatus(1, "Charging") // These two answer the session's trigger.
-		h.reportConnectorStatus(2, "Charging")
-		reportSuspensions()
-	}
-	return h
-}
-
-func TestOnlySuspensionsThatPassABacklogRaiseTheMinimum(t *testing.T) {
-	for _, test := range []struct {
-		divisor, expectedAmps int32
-		passesBacklog         bool
-	}{{1, 0, false}, {1, 12, true}, {2, 24, true}} {
-		h := newSuspendedHarness(t, test.divisor, test.passesBacklog)
-		h.sendGrant(10*test.divisor, 10*test.divisor)
-		h.advance(16 * time.Second)
-		require.Equal(t, test.expectedAmps, h.status.Ocpp.MinAmps, test)
-	}
-}
-
 func TestRaisedMinimumOfAStationLimitExpiresAtZero(t *testing.T) {
 	h := newSharedLimitHarness(t)
 	h.sendGrant(10, 10)
@@ -269,14 +234,6 @@ func TestRaisedMinimumOfAStationLimitExpiresAtZero(t *testing.T) {
 		h.advance(61 * time.Second)
 	}
 	require.Zero(t, h.status.Ocpp.MinAmps)
-}
-
-func TestTriggeredSuspensionsRaiseTheMinimumOfAStationLimitInAnOutage(t *testing.T) {
-	h := newSuspendedHarness(t, 1, false)
-	h.reportConnectorStatus(1, "SuspendedEVSE")
-	h.sendGrant(10, 10)
-	h.advance(22 * time.Second)
-	require.EqualValues(t, 12, h.status.Ocpp.MinAmps)
 }
 
 func TestMinimumThatIsRaisedAgainLastsLonger(t *testing.T) {
@@ -301,24 +258,25 @@ func TestRaisedMinimumOutlastsAnOutageThatHidesTheStates(t *testing.T) {
 	h.reportConnectorStatus(2, "SuspendedEVSE")
 	h.advance(16 * time.Second)
 	h.sendGrant(0, 0)
-	h.session.HandleUpstreamState(false)
+	h.blockBilling()
 	h.receive(`[2,"a","MeterValues",{"connectorId":1,"transactionId":1}]`)
 	h.advance(3 * time.Minute)
 	require.EqualValues(t, 12, h.status.Ocpp.MinAmps)
 }
 
-func TestStatusesAreTriggeredBeforeAMinimumIsRaisedInAnOutage(t *testing.T) {
+func TestSuspensionsRaiseTheMinimumInAnOutageOfTheCSMS(t *testing.T) {
 	for _, divisor := range []int32{1, 2} {
 		for status, expectedAmps := range map[string]int32{"Charging": 0, "SuspendedEVSE": 12 * divisor} {
-			h := newSuspendedHarness(t, divisor, false)
-			h.reportConnectorStatus(1, "SuspendedEVSE")
+			h := newSharedLimitHarness(t)
+			h.encoding.Divisor = divisor
+			h.sendGrant(0, 0)
+			h.setUpstream(false)
+			h.receive(`[2,"a","MeterValues",{"connectorId":1,"transactionId":1,"meterValue":[{"sampledValue":[{"value":"5000"}]}]}]`)
+			h.reportConnectorStatus(2, "SuspendedEVSE")
+			h.advance(10 * time.Second)
 			h.sendGrant(10*divisor, 10*divisor)
-			h.sent = nil
-			h.advance(13 * time.Second)
-			require.Contains(t, joinPayloads(selectCalls(h.sent, "TriggerMessage")), "StatusNotification")
-			h.advance(4 * time.Second) // The status waits behind a billing message.
 			h.reportConnectorStatus(1, status)
-			h.advance(5 * time.Second)
+			h.advance(16 * time.Second)
 			require.Equal(t, expectedAmps, h.status.Ocpp.MinAmps)
 		}
 	}

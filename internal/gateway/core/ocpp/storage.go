@@ -30,7 +30,7 @@ func (s *Session) awaitStorage(now time.Time, request *uint64) (isStored bool) {
 func (s *Session) stepStorage(now time.Time) {
 	if s.getStorageRequest() != 0 && s.isDue(now, s.storage.reportAt) {
 		s.storage.reportAt, s.isStatusDue = now.Add(storageReportPeriod), true
-		s.scheduleStep(s.storage.reportAt)
+		s.timer.Schedule(s.storage.reportAt)
 	}
 }
 

@@ -3,12 +3,11 @@ package ocpp
 import (
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/metering"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/profile"
 )
 
 const (
-	// maxSampleAge excludes the messages that a charger has queued while it was offline.
-	maxSampleAge = 10 * time.Second
 	// zoneStep divides the offset of every time zone.
 	zoneStep = 15 * time.Minute
 	// Two messages that arrive minSkewInterval apart are live if they are equally old, within skewTolerance.
@@ -37,14 +36,14 @@ func (c *clockState) convertTimestamp(now, timestamp time.Time) time.Time {
 		t.isCandidateSteady = true
 		// A queue that lags by a constant time looks the same, so only these causes count.
 		switch zoneOffset := skew.Round(zoneStep); {
-		case (skew - zoneOffset).Abs() <= maxSampleAge:
+		case (skew - zoneOffset).Abs() <= metering.MaxSampleAge:
 			t.confirmed = zoneOffset
 		case skew < 0 || timestamp.Before(profile.GuardStart):
 			t.confirmed = skew
 		}
 	}
 	for _, correction := range []time.Duration{0, t.confirmed, -time.Duration(c.offsetSeconds) * time.Second} {
-		if (skew - correction).Abs() <= maxSampleAge {
+		if (skew - correction).Abs() <= metering.MaxSampleAge {
 			return timestamp.Add(correction)
 		}
 	}

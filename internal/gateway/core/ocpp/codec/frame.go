@@ -30,6 +30,9 @@ const maxStrictBytes = 32 << 10
 // MaxIDLength is that of OCPP-J. It also bounds an action and an error code.
 const MaxIDLength = 36
 
+// ErrMalformed wraps the reason why a peer's message is not OCPP.
+var ErrMalformed = errors.New("malformed message")
+
 // FrameType is the first element of an OCPP-J message.
 type FrameType int
 

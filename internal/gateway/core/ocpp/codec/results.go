@@ -3,7 +3,9 @@ package codec
 import (
 	"cmp"
 	"hash/crc32"
+	"maps"
 	"math"
+	"slices"
 	"strconv"
 	"time"
 
@@ -71,6 +73,11 @@ func (v Version) NewStandaloneReply(request Frame) Frame {
 		return NewResult(request.ID, jsontext.Value(result))
 	}
 	return NewError(request.ID, "NotImplemented", "the action is unknown")
+}
+
+// ListChargerActions returns the calls of a charger that have a fixed answer without a CSMS.
+func (v Version) ListChargerActions() []string {
+	return slices.Sorted(maps.Keys(standaloneResults[v]))
 }
 
 // HasEmptyResult reports whether a charger needs no more than an acknowledgement for action.

@@ -1,0 +1,27 @@
+package wire
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"regexp"
+	"time"
+)
+
+// billingDigestBytes leaves room for a suffix in the 36 characters of an OCPP message id.
+const billingDigestBytes = 12
+
+// offlineField is the part of a TransactionEvent that a repetition may change.
+var offlineField = regexp.MustCompile(`"offline"\s*:\s*\w+\s*,|,\s*"offline"\s*:\s*\w+`)
+
+// NewBillingMessage gives each repetition of a call the same digest and message id, on whichever gateway.
+// A salt that is not empty distinguishes calls whose payloads may be equal.
+func NewBillingMessage(ocppVersion, action string, payload []byte, salt string, receivedAt time.Time) *BillingMessage {
+	hash := sha256.New()
+	hash.Write([]byte(action + "\x00" + salt + "\x00"))
+	hash.Write(offlineField.ReplaceAll(payload, nil))
+	digest := hash.Sum(nil)[:billingDigestBytes]
+	return &BillingMessage{
+		OcppVersion: ocppVersion, Action: action, Payload: payload, ReceivedUnixMicros: receivedAt.UnixMicro(),
+		Digest: digest, MessageId: hex.EncodeToString(digest),
+	}
+}

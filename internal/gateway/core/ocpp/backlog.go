@@ -1,0 +1,55 @@
+package ocpp
+
+import "time"
+
+// backlogGap is the silence after which a charger's queue counts as empty, and the time that a requested status has to arrive.
+const backlogGap = 3 * time.Second
+
+// backlogState says whether the charger's reports may wait behind older messages. They do after it has been
+// offline, and while it keeps a billing message that neither the CSMS nor the outbox can take.
+type backlogState struct {
+	// heldSince is the time from which it has kept such a message, or zero.
+	heldSince time.Time
+	// isInherited is set if it did so on its last connection, until its first call. libocpp sends none until that message has timed out.
+	isInherited bool
+	// endsAt is when its queue counts as empty, or zero.
+	endsAt time.Time
+	// hasPassedStatus is set once a status has arrived since heldSince.
+	hasPassedStatus bool
+	// hidesVehicles is set while it may be unable to report an arrival.
+	hidesVehicles bool
+}
+
+func (b *backlogState) isBlocked() bool {
+	return !b.heldSince.IsZero()
+}
+
+func (b *backlogState) exists() bool {
+	return b.isBlocked() || !b.endsAt.IsZero()
+}
+
+func (b *backlogState) recordCall(now time.Time, isQueuedBilling bool) {
+	if b.isInherited = false; isQueuedBilling {
+		b.endsAt = now.Add(backlogGap)
+	}
+}
+
+func (s *Session) stepBacklog(now time.Time) {
+	b := &s.backlog
+	wasBlocked, hidVehicles := b.isBlocked(), b.hidesVehicles
+	switch isBlocked := b.isInherited || s.proxy != nil && s.proxy.IsHoldingBilling(); {
+	case isBlocked && !wasBlocked:
+		b.heldSince, b.hasPassedStatus = now, false
+		s.requestStatuses()
+	case !isBlocked && wasBlocked:
+		b.heldSince, b.endsAt = time.Time{}, now.Add(backlogGap)
+	}
+	if s.isDue(now, b.endsAt) {
+		b.endsAt, s.isStatusDue = time.Time{}, true
+	}
+	hasTimedOut := b.isInherited || b.isBlocked() && s.isDue(now, b.heldSince.Add(backlogGap))
+	if b.hidesVehicles = b.exists() && !b.hasPassedStatus && (hidVehicles || hasTimedOut); b.isBlocked() {
+		s.meters.RecordGap(now)
+	}
+	s.isStatusDue = s.isStatusDue || wasBlocked != b.isBlocked() || hidVehicles != b.hidesVehicles
+}

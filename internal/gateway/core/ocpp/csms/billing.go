@@ -1,0 +1,286 @@
+package csms
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
+)
+
+// This file follows a billing message until the CSMS or the outbox has it. Only then does the charger get a result.
+
+const (
+	// relayTimeout is how long a billing message waits for the CSMS before it goes to the outbox.
+	relayTimeout = 2 * time.Second
+	// urgentRelayTimeout replaces it, and reportTimeout, while a stop may wait for the charger's next call.
+	urgentRelayTimeout = 250 * time.Millisecond
+	// maxResultBytes bounds the result that is kept for a repetition.
+	maxResultBytes = 4 << 10
+	// maxTriggeredCount bounds the gateway's own samples that wait in memory.
+	maxTriggeredCount = 8
+)
+
+type entryState int
+
+const (
+	// entryAwaited has a call for which the charger waits.
+	entryAwaited entryState = iota
+	// entryFailed has had an error, after which the charger repeats it.
+	entryFailed
+	// entryDropped is one that the charger will not repeat, although it has had no result.
+	entryDropped
+	// entryAnswered needs nothing more for the charger.
+	entryAnswered
+)
+
+// entry is a billing message that is not known to be in the outbox.
+type entry struct {
+	message *wire.BillingMessage
+	state   entryState
+	// replyID and receivedAt are those of its latest repetition.
+	replyID    string
+	receivedAt time.Time
+	// isTriggered is set for a sample that only the gateway has asked for, and that the charger may not repeat.
+	isTriggered bool
+	needsOutbox bool
+	// appendCount counts the appends that may have taken effect. After one, the entry stays until one has certainly done so.
+	appendCount int
+	// sent is its latest transmission, or nil. After a failure it is not sent again before retryAt.
+	sent    *transmission
+	retryAt time.Time
+	// errorCount counts the CSMS's errors.
+	errorCount uint32
+}
+
+func (e *entry) mayBeStored() bool {
+	return e.appendCount > 0
+}
+
+type billingQueue struct {
+	// entries is in the order of arrival.
+	entries []*entry
+	// These two are as in History.
+	lastDigest, lastResult string
+	// isHolding is set from the time at which a billing message has to stay in the charger until one gets a result.
+	isHolding bool
+	// hasDropped is set once the charger has given up a message after an error, whatever its settings say.
+	hasDropped bool
+}
+
+// IsTransactional reports whether frame belongs to a transaction, so that the charger keeps it in its billing queue.
+func IsTransactional(frame codec.Frame) bool {
+	switch frame.Action {
+	case codec.ActionStartTransaction, codec.ActionStopTransaction, codec.ActionTransactionEvent:
+		return true
+	}
+	return frame.Action == codec.ActionMeterValues && bytes.Contains(frame.Payload, []byte(`"transactionId"`))
+}
+
+// isNotification is true for a call that informs the CSMS of something, which no later one replaces.
+func (p *Proxy) isNotification(frame codec.Frame) bool {
+	return p.config.Version.HasEmptyResult(frame.Action) && !isReport(frame.Action)
+}
+
+func (p *Proxy) newMessage(now time.Time, frame codec.Frame, isTransactional bool) *wire.BillingMessage {
+	salt := ""
+	// Without a timestamp, a notification may equal an earlier one without being a repetition.
+	if !isTransactional && !bytes.Contains(frame.Payload, []byte(`"timestamp"`)) {
+		salt = p.newMessageID()
+	}
+	message := wire.NewBillingMessage(string(p.config.Version), frame.Action, frame.Payload, salt, now)
+	message.TransactionId, message.EndsTransaction = codec.ParseTransaction(frame)
+	if assignedID := codec.AssignTransactionID(frame); assignedID != "" && p.config.Version == codec.Version16 {
+		message.TransactionId, message.AssignsTransactionId = assignedID, true
+	}
+	return message
+}
+
+func (p *Proxy) repeatsFailedEntry(frame codec.Frame) bool {
+	return slices.ContainsFunc(p.billing.entries, func(e *entry) bool { return e.isRepeatedBy(frame) })
+}
+
+func (e *entry) isRepeatedBy(frame codec.Frame) bool {
+	return e.state == entryFailed && e.message.Action == frame.Action && bytes.Equal(e.message.Payload, frame.Payload)
+}
+
+func (p *Proxy) addEntry(now time.Time, frame codec.Frame, isTransactional, isTriggered bool) {
+	q, message := &p.billing, p.newMessage(now, frame, isTransactional)
+	if q.lastDigest == string(message.Digest) {
+		p.reply(frame.Action, codec.NewResult(frame.ID, jsontext.Value(q.lastResult)))
+		q.isHolding = false
+		return
+	}
+	for _, e := range q.entries {
+		if e.state != entryAnswered && (bytes.Equal(e.message.Digest, message.Digest) || e.isRepeatedBy(frame)) {
+			e.state, e.replyID, e.receivedAt = entryAwaited, frame.ID, now
+			return
+		}
+	}
+	for _, e := range q.entries {
+		if e.state == entryFailed && isTransactional && !isTriggered {
+			e.state, q.hasDropped = entryDropped, q.hasDropped || IsTransactional(getFrame(e.message))
+		}
+	}
+	q.entries = append(q.entries, &entry{message: message, replyID: frame.ID, receivedAt: now, isTriggered: isTriggered})
+}
+
+// IsRepetition reports whether frame is a billing message that the charger has sent before, as far as this gateway knows.
+func (p *Proxy) IsRepetition(frame codec.Frame) bool {
+	return p.repeatsFailedEntry(frame) || p.billing.isHolding && IsTransactional(frame) &&
+		p.billing.lastDigest == string(wire.NewBillingMessage("", frame.Action, frame.Payload, "", time.Time{}).Digest)
+}
+
+func getFrame(message *wire.BillingMessage) codec.Frame {
+	return codec.Frame{Type: codec.TypeCall, ID: message.MessageId, Action: message.Action, Payload: message.Payload}
+}
+
+func (p *Proxy) getRelayTimeout(timeout time.Duration) time.Duration {
+	if p.conditions.IsUrgent {
+		return urgentRelayTimeout
+	}
+	return timeout
+}
+
+// isBillingSlow reports whether the CSMS is still working on a message that has timed out as a direct relay.
+func (p *Proxy) isBillingSlow() bool {
+	a := p.delivery.attempt
+	return a != nil && a.sent != nil && a.sent.isSlow && a.sent.outcome == nil
+}
+
+// stepEntries decides which entries need the outbox, and keeps those in the charger that it cannot take.
+func (p *Proxy) stepEntries(now time.Time) {
+	q := &p.billing
+	for _, e := range q.entries {
+		hasWaited := func(delay time.Duration) bool { return p.timer.IsDue(now, e.receivedAt.Add(delay)) }
+		if e.state == entryAnswered && !e.isTriggered {
+			continue
+		}
+		if !e.needsOutbox && (p.isFailing() || !p.isRegistered() || p.outbox.queue != nil && !p.outbox.allowsRelay(e.message) || hasWaited(p.getRelayTimeout(relayTimeout))) {
+			if e.needsOutbox = true; e.sent != nil {
+				e.sent.isSlow = true
+			}
+		}
+		if e.state != entryAwaited || !hasWaited(errorDelay) {
+			continue
+		}
+		isInFlight := e.sent != nil && e.sent.outcome == nil
+		switch q.isHolding = q.isHolding || !e.isTriggered; {
+		case e.isTriggered:
+			e.state = entryAnswered
+			p.reply(e.message.Action, codec.NewResult(e.replyID, codec.EmptyPayload))
+		case p.conditions.RepeatsAfterErrors && !q.hasDropped && (!isInFlight || hasWaited(HoldTimeout)):
+			e.state = entryFailed
+			p.reply(e.message.Action, codec.NewError(e.replyID, "InternalError", "neither the CSMS nor the outbox has taken the message"))
+		case hasWaited(HoldTimeout):
+			p.output.Failure = fmt.Errorf("%w to %s within %v, and the outbox has not taken it", ErrUnavailable, e.message.Action, HoldTimeout)
+		}
+	}
+	triggeredCount := 0
+	q.entries = slices.DeleteFunc(q.entries, func(e *entry) bool {
+		if e.isTriggered && e.state == entryAnswered {
+			triggeredCount++
+			return triggeredCount > maxTriggeredCount && !e.mayBeStored() && e.sent == nil
+		}
+		return false
+	})
+}
+
+// selectEntry returns the entry to relay directly, or nil. Nothing may be queued ahead of it.
+func (p *Proxy) selectEntry(now time.Time) *entry {
+	index := slices.IndexFunc(p.billing.entries, func(e *entry) bool { return !e.sent.isDelivered() })
+	if index < 0 || p.role != roleAttached || !p.isRegistered() {
+		return nil
+	}
+	e := p.billing.entries[index]
+	isBeingAppended := p.outbox.command.GetAppendMessage() != nil && index == 0
+	// An entry that needs the outbox is sent only if that has failed.
+	if codec.Version(e.message.OcppVersion) != p.link.version || p.outbox.queue == nil || !p.outbox.allowsRelay(e.message) || isBeingAppended ||
+		e.needsOutbox && p.outbox.failure == nil || !e.retryAt.IsZero() && !p.timer.IsDue(now, e.retryAt) {
+		return nil
+	}
+	return e
+}
+
+func (p *Proxy) sendEntry(now time.Time, e *entry) {
+	e.message.IsPossiblyDuplicated = e.message.IsPossiblyDuplicated || e.sent != nil && e.sent.outcome.Outcome == outcomeNoReply
+	message := e.message.CloneVT()
+	message.FailureCount, message.Alias = e.errorCount, p.outbox.findAlias(message.TransactionId)
+	e.sent = p.transmit(now, message, func(now time.Time, sent *transmission, reply *codec.Frame) {
+		if slices.Contains(p.billing.entries, e) {
+			p.finishEntry(now, e, reply)
+		} else {
+			p.finishStored(now, sent, reply)
+		}
+	})
+}
+
+// finishEntry takes the CSMS's reply to a direct relay, or nil.
+func (p *Proxy) finishEntry(now time.Time, e *entry, reply *codec.Frame) {
+	if !e.sent.isDelivered() {
+		if e.needsOutbox, e.retryAt = true, now.Add(errorDelay); reply != nil {
+			e.errorCount++
+		}
+		return
+	}
+	if reply.Type == codec.TypeError {
+		p.answerEntry(e, codec.EmptyPayload)
+	} else {
+		p.answerEntry(e, reply.Payload)
+	}
+	if !e.mayBeStored() {
+		p.removeEntry(e)
+		p.outbox.endAlias(e.message)
+	}
+}
+
+func (p *Proxy) removeEntry(removed *entry) {
+	p.billing.entries = slices.DeleteFunc(p.billing.entries, func(e *entry) bool { return e == removed })
+}
+
+// answerEntry gives the charger result now, or at its next repetition.
+func (p *Proxy) answerEntry(e *entry, result jsontext.Value) {
+	q := &p.billing
+	if e.state == entryAwaited {
+		p.reply(e.message.Action, codec.NewResult(e.replyID, result))
+		q.isHolding = q.isHolding && e.isTriggered
+	}
+	if (e.state == entryAwaited && !e.isTriggered || e.state == entryFailed) && len(result) <= maxResultBytes {
+		q.lastDigest, q.lastResult = string(e.message.Digest), string(result)
+	}
+	e.state, e.isTriggered = entryAnswered, false
+}
+
+// finishAppend answers in place of the CSMS, because the outbox has the first entry under receipt.
+func (p *Proxy) finishAppend(now time.Time, e *entry, receipt *wire.BillingReceipt) {
+	result := codec.EmptyPayload
+	if frame := getFrame(e.message); codec.NeedsAuthorization(frame) {
+		// The expiry keeps the unchecked id tag out of the charger's authorization cache.
+		result = codec.Version(e.message.OcppVersion).EncodeAuthorization("Accepted", now, receipt.GetTransactionId())
+	}
+	p.answerEntry(e, result)
+	if p.removeEntry(e); e.sent != nil {
+		p.delivery.early = append(p.delivery.early, e.sent)
+	}
+}
+
+// IsHoldingBilling reports whether a billing message stays in the charger, where it may block the charger's other calls.
+func (p *Proxy) IsHoldingBilling() bool {
+	return p.billing.isHolding
+}
+
+// HasDroppedMessage reports whether the charger has given up a billing message after an error on this connection.
+func (p *Proxy) HasDroppedMessage() bool {
+	return p.billing.hasDropped
+}
+
+func (p *Proxy) getHoldFault() string {
+	if !p.billing.isHolding || p.outbox.failure == nil || !slices.ContainsFunc(p.billing.entries, func(e *entry) bool { return e.state != entryAnswered }) {
+		return ""
+	}
+	return fmt.Sprintf("keeps its billing messages, because they reach neither the CSMS nor the outbox (%.200s)", p.outbox.failure)
+}

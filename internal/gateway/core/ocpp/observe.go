@@ -1,0 +1,234 @@
+package ocpp
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/connector"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/csms"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/metering"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/profile"
+)
+
+// This file passes the charger's calls to the parts that observe them, and then to whoever answers them.
+
+const (
+	// maxCallSilence is above the time for which a charger awaits the reply to a call of its last connection.
+	maxCallSilence = 2 * time.Minute
+	// startStorageTimeout bounds the wait of a start for the store, which may be unreachable.
+	startStorageTimeout = time.Second
+)
+
+// observation is what the session notes of the charger's calls by itself.
+type observation struct {
+	callCount uint64
+	// configuredOutletCount is the charger's NumberOfConnectors, or 0.
+	configuredOutletCount int32
+	// stateDueAt is when the outlets should have reported their states. It is zero if the charger has refused that.
+	stateDueAt time.Time
+	// sampleTriggeredAt is when the session last sent a TriggerMessage for MeterValues.
+	sampleTriggeredAt time.Time
+	// hasSetClock is set by a StatusNotification with a plausible timestamp.
+	hasSetClock bool
+	// heldStart is nil unless a start waits for the store.
+	heldStart *heldStart
+}
+
+// heldStart is a message with the register at the start of a session. Until the store has that register, the message stays
+// unanswered, so that the charger would repeat it to the next gateway.
+type heldStart struct {
+	frame          codec.Frame
+	receivedAt     time.Time
+	storageRequest uint64
+}
+
+// handleCall processes a CALL of the charger, and reports whether it is a billing message from its queue.
+func (s *Session) handleCall(now time.Time, frame codec.Frame) (isQueuedBilling bool) {
+	s.observation.callCount++
+	s.releaseStart(now)
+	message, values := s.decodeMessage(now, frame)
+	isQueuedBilling = csms.IsTransactional(frame) && message.IsQueued
+	isTriggered := !message.IsQueued && s.isTriggeredSample(now, frame)
+	s.backlog.recordCall(now, isQueuedBilling)
+	if s.proxy == nil || !s.proxy.IsRepetition(frame) {
+		started := s.observeCall(now, frame.Action, message, values)
+		s.scheduleUnsetClockCheck(now)
+		s.isStatusDue = s.isStatusDue || !isQueuedBilling && isObserved(frame.Action)
+		if started != nil && s.grants.encoding != nil && s.meters.GetStartWh(started.ID) != nil {
+			s.observation.heldStart = &heldStart{frame: frame, receivedAt: now}
+			return isQueuedBilling
+		}
+	}
+	s.dispatchCall(now, frame, isTriggered)
+	return isQueuedBilling
+}
+
+func (s *Session) dispatchCall(now time.Time, frame codec.Frame, isTriggered bool) {
+	// No CSMS could read a payload that is not JSON, and an error would make the charger repeat it.
+	if s.proxy != nil && frame.Payload != nil {
+		s.proxy.HandleCall(now, frame, isTriggered)
+	} else {
+		s.replyToCharger(now, frame.Action, s.config.Version.NewStandaloneReply(frame))
+	}
+}
+
+func (s *Session) stepHeldStart(now time.Time) {
+	if held := s.observation.heldStart; held != nil && (s.awaitStorage(now, &held.storageRequest) || s.isDue(now, held.receivedAt.Add(startStorageTimeout))) {
+		s.releaseStart(now)
+	}
+}
+
+func (s *Session) releaseStart(now time.Time) {
+	if held := s.observation.heldStart; held != nil {
+		s.observation.heldStart = nil
+		s.dispatchCall(now, held.frame, false)
+	}
+}
+
+func isObserved(action string) bool {
+	switch action {
+	case codec.ActionBoot, codec.ActionStatus, "NotifyEvent", codec.ActionAuthorize,
+		codec.ActionStartTransaction, codec.ActionStopTransaction, codec.ActionMeterValues, codec.ActionTransactionEvent:
+		return true
+	}
+	return false
+}
+
+// decodeMessage returns the fields before the first that cannot be read.
+func (s *Session) decodeMessage(now time.Time, frame codec.Frame) (connector.Message, *metering.Values) {
+	if !isObserved(frame.Action) {
+		return connector.Message{Report: &codec.Report{}}, &metering.Values{}
+	}
+	report, reportErr := codec.ParseReport(frame)
+	values, valuesErr := metering.ParseValues(report.MeterValues)
+	if reportErr != nil || valuesErr != nil {
+		s.malformedWarning = fmt.Sprintf("has sent a malformed %s", frame.Action)
+	}
+	return s.dateMessage(now, report, cmp.Or(report.Timestamp, values.Timestamp)), values
+}
+
+func (s *Session) dateMessage(now time.Time, report *codec.Report, timestamp codec.Text) connector.Message {
+	message := connector.Message{Report: report, OccurredAt: now}
+	if parsed, _ := timestamp.ParseTimestamp(); !parsed.IsZero() {
+		message.OccurredAt = now.Add(min(s.clock.convertTimestamp(now, parsed).Sub(now), 0))
+	}
+	message.IsQueued = report.Offline == "true" || now.Sub(message.OccurredAt) > metering.MaxSampleAge
+	return message
+}
+
+// observeCall returns the connector at which the call starts a transaction, or nil.
+func (s *Session) observeCall(now time.Time, action string, message connector.Message, values *metering.Values) (started *connector.Connector) {
+	var sampled *connector.Connector
+	switch action {
+	case codec.ActionBoot:
+		s.observeBoot(now, message.Report)
+	case codec.ActionAuthorize:
+		s.admission.requestedAt = now
+	case codec.ActionStatus:
+		s.observeStatus(now, message)
+	case "NotifyEvent":
+		message.VisitStatusEvents(func(status *codec.Report) { s.observeStatus(now, s.dateMessage(now, status, status.Timestamp)) })
+	case codec.ActionStartTransaction:
+		if started = s.station.HandleStart(now, message); started != nil {
+			startWh, _ := message.MeterStart.ParseNumber()
+			s.meters.StartSession(started.ID, startWh)
+		}
+	case codec.ActionStopTransaction:
+		s.station.HandleEnd(now, message)
+	case codec.ActionMeterValues:
+		sampled = s.station.HandleSamples(now, message)
+	case codec.ActionTransactionEvent:
+		if sampled = s.station.HandleEvent(now, message); message.EventType == "Started" {
+			started = sampled
+		}
+	}
+	if sampled != nil {
+		s.meters.RecordValues(now, sampled.ID, values)
+	}
+	return started
+}
+
+func (s *Session) observeStatus(now time.Time, notification connector.Message) {
+	// MicroOcpp sends a status from before its boot after the current one.
+	if timestamp, _ := notification.Timestamp.ParseTimestamp(); timestamp.After(profile.GuardStart) {
+		s.observation.hasSetClock = true
+	} else if !timestamp.IsZero() && s.observation.hasSetClock {
+		return
+	}
+	s.backlog.hasPassedStatus = true
+	if s.station.HandleStatus(now, notification) && s.grants.encoding != nil {
+		s.requestStatuses()
+	}
+}
+
+// isTriggeredSample also goes by the time, because not every model gives such a sample the context Trigger.
+func (s *Session) isTriggeredSample(now time.Time, frame codec.Frame) bool {
+	hasContext := func(prefix string) bool { return bytes.Contains(frame.Payload, []byte(`"`+prefix)) }
+	return frame.Action == codec.ActionMeterValues && (hasContext(`Trigger"`) || now.Sub(s.observation.sampleTriggeredAt) <= connector.NextReportTimeout && !hasContext("Sample."))
+}
+
+// stepStation acts on the timers of the connectors and their meters.
+func (s *Session) stepStation(now time.Time) {
+	hasChangedDemand := s.station.Step(now, connector.Conditions{
+		HasBacklog: s.backlog.exists(), IsQueueBlocked: s.backlog.isBlocked(),
+		HasCurrent: s.grants.accepted != nil && !s.grants.pauses.IsPaused(now), RefusesTransactions: s.admission.refusesTransactions,
+	}, &s.timer)
+	hasChangedMeasurement, needsSample := s.meters.Step(now, &s.timer)
+	if s.isStatusDue = s.isStatusDue || hasChangedDemand || hasChangedMeasurement; needsSample {
+		s.queueTrigger(codec.ActionMeterValues)
+	}
+}
+
+// requestStationState asks for what a charger reports by itself only after a boot.
+func (s *Session) requestStationState(now time.Time) {
+	s.observation.stateDueAt = now.Add(maxIdleGrantDelay)
+	if s.boot.firmwareVersion != "" {
+		return
+	}
+	if s.config.Version == codec.Version16 {
+		s.requestStatuses()
+		s.requestTransactions()
+		return
+	}
+	// The transactions come first, or a full vehicle would demand the maximum for a moment.
+	s.requestTransactions()
+	s.requestStatuses()
+}
+
+// awaitsStationState reports whether an outlet is about to send its first state on this connection.
+// Its vehicle may have arrived while no owner could be told.
+func (s *Session) awaitsStationState(now time.Time) bool {
+	dueAt := s.observation.stateDueAt
+	return s.countReportedOutlets() < s.getOutletCount() && !dueAt.IsZero() && !s.isDue(now, dueAt)
+}
+
+// findSilenceFault names a charger whose queue of calls is stuck, or returns "".
+func (o *observation) findSilenceFault(now time.Time) string {
+	if o.callCount > 0 || o.stateDueAt.IsZero() || now.Sub(o.stateDueAt) < maxCallSilence {
+		return ""
+	}
+	return "accepts TriggerMessage but sends no message, so it reports neither vehicles nor billing; restart it"
+}
+
+func (s *Session) requestTransactions() {
+	s.queueTrigger(s.config.Version.Choose(codec.ActionMeterValues, codec.ActionTransactionEvent))
+}
+
+func (s *Session) requestStatuses() {
+	if s.config.Version == codec.Version16 {
+		s.queueTrigger(codec.ActionStatus)
+		return
+	}
+	for id := int32(1); id <= s.getOutletCount(); id++ {
+		plugIDs := []int32{1}
+		if id <= s.station.GetHighestID() {
+			plugIDs = s.station.GetConnector(id).ListPlugIDs()
+		}
+		for _, plugID := range plugIDs {
+			s.queueOutletTrigger(codec.ActionStatus, id, plugID)
+		}
+	}
+}

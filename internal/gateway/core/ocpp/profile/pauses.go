@@ -1,0 +1,71 @@
+package profile
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// maxEndedPauseCount covers the report of an end that waits in the charger for an hour.
+	maxEndedPauseCount = 64
+	// maxClockError is that of the timestamps that are compared with a pause.
+	maxClockError = 2 * time.Second
+)
+
+// Pauses has the times at which a charger's limit is or was 0 A. The zero value has none.
+type Pauses struct {
+	// Start is when the accepted profile reaches 0 A, or zero if it never does.
+	Start time.Time
+	// RoundTrip is that of the latest call that began a pause. The charger may have applied it so much earlier.
+	RoundTrip time.Duration
+	ended     []interval
+}
+
+type interval struct {
+	start, end time.Time
+}
+
+// IsPaused reports whether the accepted profile has reached 0 A.
+func (p *Pauses) IsPaused(now time.Time) bool {
+	return !p.Start.IsZero() && !now.Before(p.Start)
+}
+
+// RecordProfile follows an accepted profile that reaches 0 A at start, or never if that is zero.
+func (p *Pauses) RecordProfile(now, start time.Time) {
+	switch isPaused := !start.IsZero() && !start.After(now); {
+	case isPaused && !p.IsPaused(now):
+		p.Start = now
+	case isPaused:
+	case p.IsPaused(now):
+		p.addEnded(interval{p.Start, now})
+		p.Start = start
+	default:
+		p.Start = start
+	}
+}
+
+// RecordInstant follows a moment at which the limit may have been 0 A.
+func (p *Pauses) RecordInstant(now time.Time) {
+	p.addEnded(interval{now, now})
+}
+
+func (p *Pauses) addEnded(pause interval) {
+	p.ended = append(p.ended[max(len(p.ended)+1-maxEndedPauseCount, 0):], pause)
+}
+
+// FindStart returns the start of the pause that lasted until about instant, or the zero time.
+// Unless before is zero, only a pause that began before it counts.
+func (p *Pauses) FindStart(instant, before time.Time) time.Time {
+	hasBegun := func(start time.Time) bool {
+		return !start.After(instant.Add(maxClockError+p.RoundTrip)) && (before.IsZero() || start.Before(before))
+	}
+	if !p.Start.IsZero() && hasBegun(p.Start) {
+		return p.Start
+	}
+	for _, pause := range slices.Backward(p.ended) {
+		if hasBegun(pause.start) && instant.Sub(pause.end) <= maxClockError {
+			return pause.start
+		}
+	}
+	return time.Time{}
+}
