@@ -105,9 +105,13 @@ func (d *directory) addRecovery(status *client.ClusterStatus, caller *wire.Token
 			TokenID: recovery.TokenId, MayLackWrites: recovery.MayLackWrites, UnreportedDepots: heldIDs,
 			RecoveredRevision: recovery.RecoveredRevision, RecoveredTime: time.UnixMicro(recovery.RecoveredUnixMicros).UTC(),
 		}
-		status.Problems = append(status.Problems, fmt.Sprintf(
-			"The store was restored to its state of %s. No limit rises until 'ampgrant cluster confirm' is run with token %s.",
-			status.Recovery.RecoveredTime.Format(time.RFC3339), recovery.TokenId))
+		problem := fmt.Sprintf("The store was restored to its state of %s. No limit rises until 'ampgrant cluster confirm' is run with token %s.",
+			status.Recovery.RecoveredTime.Format(time.RFC3339), recovery.TokenId)
+		if status.Recovery.HasDiverged = recovery.TokenId == ""; status.Recovery.HasDiverged {
+			problem = fmt.Sprintf("The stores had different states at %s. No limit rises until an admin runs 'ampgrant cluster confirm'.",
+				status.Recovery.RecoveredTime.Format(time.RFC3339))
+		}
+		status.Problems = append(status.Problems, problem)
 	} else if len(heldIDs) > 0 {
 		status.Problems = append(status.Problems, fmt.Sprintf("Depots whose limits wait for evidence after a restore: %d. 'ampgrant cluster attest' lists them.", len(heldIDs)))
 	}

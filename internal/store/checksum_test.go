@@ -3,7 +3,6 @@ package store_test
 import (
 	"context"
 	"crypto/sha256"
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -15,10 +14,9 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store"
 	"github.com/veltra-depots/ampgrant/internal/store/replica"
-	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
-func (m *member) getMetric(t *testing.T, name string) float64 {
+func (m *member) getMetric(t testing.TB, name string) float64 {
 	families, err := m.registry.Gather()
 	require.NoError(t, err)
 	for _, family := range families {
@@ -31,12 +29,14 @@ func (m *member) getMetric(t *testing.T, name string) float64 {
 
 // corruptState puts the log of a stopped member on top of another initial state, in which the admin is a viewer.
 func (c *cluster) corruptState(diverged *member) {
+	c.replaceInitialState(diverged, &wire.Token{Id: "admin", Role: "viewer", SecretSha256: make([]byte, sha256.Size)})
+}
+
+func (c *cluster) replaceInitialState(stopped *member, tokens ...*wire.Token) {
 	other := c.t.TempDir()
-	require.NoError(c.t, store.Bootstrap(other, diverged.name, store.Genesis{ClusterID: "test", Members: c.getAddresses(), Tokens: []*wire.Token{
-		{Id: "admin", Role: "viewer", SecretSha256: make([]byte, sha256.Size)},
-	}}))
+	require.NoError(c.t, store.Bootstrap(other, stopped.name, store.Genesis{ClusterID: "test", Members: c.getAddresses(), Tokens: tokens}))
 	const snapshotPath = "raft/00000000000000000001/snapshot"
-	require.NoError(c.t, os.Rename(filepath.Join(other, snapshotPath), filepath.Join(diverged.dataDirectory, snapshotPath)))
+	require.NoError(c.t, os.Rename(filepath.Join(other, snapshotPath), filepath.Join(stopped.dataDirectory, snapshotPath)))
 }
 
 func TestDivergedMemberStopsAndRejoinsWithTheStateOfTheMajority(t *testing.T) {
@@ -56,6 +56,10 @@ func TestDivergedMemberStopsAndRejoinsWithTheStateOfTheMajority(t *testing.T) {
 	c.waitUntil(func() bool { return diverged.getMetric(t, "checksums_total") >= 3 }, "three checksums after the rejoin")
 	assert.Zero(t, diverged.getMetric(t, "checksum_mismatches_total"))
 	assert.Len(t, c.readVersions(), 1)
+
+	c.waitForHold(witness)
+	c.saveWrite(&wire.Write{TokenId: "admin", Change: &wire.Write_ConfirmRecovery{ConfirmRecovery: true}})
+	assert.False(t, c.openNewSession("controller-1").depots[0].Assignment.IsUnconfirmed)
 }
 
 func TestStatesAreComparedSoonAfterAnElection(t *testing.T) {
@@ -72,40 +76,81 @@ func TestStatesAreComparedSoonAfterAnElection(t *testing.T) {
 	require.ErrorIs(t, store.Run(ctx, c.configureMember(diverged)), replica.ErrDiverged)
 }
 
-// checkRuleIsKept reads the acknowledged rule "kept" from the leader.
-func (c *cluster) checkRuleIsKept() error {
-	if c.readVersions()["kept"] == 0 {
-		return errors.New("the acknowledged rule is missing")
-	}
-	return nil
+// waitForHold waits until the cluster holds all limits.
+func (c *cluster) waitForHold(witness *member) {
+	c.waitUntil(func() bool { return witness.getMetric(c.t, "is_unconfirmed") == 1 }, "the hold of all limits")
 }
 
+// The third member is down at first, so nothing shows which of the other two is wrong.
 func TestDivergedLeaderGivesNoWrongAnswer(t *testing.T) {
 	c := newCluster(t, 3)
 	c.saveWrite(newCreateWrite("kept", "safety"))
 	c.stopAllMembers()
-	c.corruptState(c.members["store-2"])
+	diverged := c.members["store-2"]
+	c.corruptState(diverged)
 	c.startMember(c.members["store-1"])
-	c.startMember(c.members["store-2"])
-	// On a busy machine, an election can replace the diverged leader before the read.
-	var failure error
-	for deadline := time.Now().Add(testTimeout); failure == nil && time.Now().Before(deadline); {
-		c.handOverToSecondMember()
-		failure = c.checkRuleIsKept()
-	}
-	knownbug.ExpectFailure(t, "diverged-leader", "is missing", failure)
+	exit := make(chan error, 1)
+	config := c.configureMember(diverged)
+	go func() { exit <- store.Run(t.Context(), config) }()
+
+	c.handOverToSecondMember()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	result, err := c.api.Read(ctx, &wire.Read{TokenId: "admin", Query: &wire.Read_Rules{Rules: &wire.RuleFilter{Limit: 10}}})
+	require.Error(t, err, "answered %v", result)
+	c.waitForHold(c.members["store-1"])
+
+	c.startMember(c.members["store-3"])
+	require.ErrorIs(t, <-exit, replica.ErrDiverged)
+	assert.Contains(t, c.readVersions(), "kept")
 }
 
-func TestCorruptSnapshotsOfAMajorityLoseNoWrite(t *testing.T) {
+func TestDisputedLeaderAllowsOnlyCutsAndRenewals(t *testing.T) {
+	c := newCluster(t, 3)
+	c.findLeader()
+	c.stopAllMembers()
+	// This state differs in an unused token only, so either member can lead.
+	c.replaceInitialState(c.members["store-2"], &wire.Token{Id: "admin", Role: "admin", SecretSha256: make([]byte, sha256.Size)},
+		&wire.Token{Id: "other", Role: "viewer", SecretSha256: make([]byte, sha256.Size)})
+	c.startMember(c.members["store-1"])
+	c.startMember(c.members["store-2"])
+
+	session := c.openNewSession("controller-1")
+	require.True(t, session.depots[0].Assignment.IsUnconfirmed)
+	version := c.saveWrite(newCreateWrite("cut", "safety"))
+	session.waitForUpdate(func(update *wire.DepotUpdate) bool { return update.Revision == version && len(update.PutRules) == 1 })
+	deletion := &wire.Write{TokenId: "admin", Change: &wire.Write_Rules{Rules: &wire.RuleBatch{Operations: []*wire.RuleOperation{{Id: "cut"}}}}}
+	for _, write := range []*wire.Write{deletion, newCreateWrite("routine", "operator"), {TokenId: "admin", Change: &wire.Write_ConfirmRecovery{ConfirmRecovery: true}}} {
+		var result *wire.WriteResult
+		c.waitUntil(func() bool {
+			result, _ = c.api.Write(t.Context(), write)
+			return result != nil
+		}, "an answer to the write")
+		assert.Equal(t, wire.Refusal_CODE_CONFLICT, result.Refusal.GetCode(), "%v", write)
+	}
+}
+
+// P2 assumes that no majority is wrong in the same way. Its state prevails, but nothing rises by it.
+func TestCorruptSnapshotsOfAMajorityHoldAllLimitsAndKeepTheEvidence(t *testing.T) {
 	c := newCluster(t, 3)
 	c.saveWrite(newCreateWrite("kept", "safety"))
+	c.findLeader()
 	c.stopAllMembers()
 	for _, name := range []string{"store-1", "store-2"} {
 		c.corruptState(c.members[name])
 		c.startMember(c.members[name])
 	}
+	intact := c.members["store-3"]
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
-	_ = store.Run(ctx, c.configureMember(c.members["store-3"]))
-	knownbug.ExpectFailure(t, "snapshot-of-joined-fragments", "is missing", c.checkRuleIsKept())
+	require.ErrorIs(t, store.Run(ctx, c.configureMember(intact)), replica.ErrDiverged)
+	c.waitForHold(c.members["store-1"])
+
+	c.startMember(intact)
+	c.findLeader()
+	discarded, err := store.ReadDiscardedState(intact.dataDirectory)
+	require.NoError(t, err)
+	require.Len(t, discarded.Rules, 1)
+	assert.Equal(t, "kept", discarded.Rules[0].Id)
+	assert.Len(t, discarded.Depots, 2)
 }

@@ -33,8 +33,8 @@ type machine struct {
 	termChanged, directoryChanged chan struct{}
 
 	// fragments belongs to the goroutine that calls Apply, Snapshot and Restore.
-	fragments    fragmentTable
-	checksumJobs chan checksumJob
+	fragments  fragmentTable
+	comparison comparison
 	// keepsStoredFacts is for a restore, whose record store may lack the facts that the log says it has.
 	keepsStoredFacts bool
 }
@@ -42,7 +42,7 @@ type machine struct {
 func newMachine() *machine {
 	return &machine{
 		state: state.New(nil), termChanged: make(chan struct{}), directoryChanged: make(chan struct{}),
-		checksumJobs: make(chan checksumJob, 1),
+		comparison: comparison{jobs: make(chan checksumJob, 1)},
 	}
 }
 
@@ -93,19 +93,18 @@ func (m *machine) Apply(entries [][]byte) error {
 		if term != nil {
 			term.sendEffects()
 		}
-		if entry.RequestsChecksum {
-			m.queueChecksum(ids[index])
-		}
+		m.compareAfter(ids[index], entry)
 		clear(proposals[groupStart : index+1])
 		groupStart, groupBytes = index+1, 0
 	}
+	m.comparison.recordEffects()
 	return nil
 }
 
 // endsGroup reports whether something must see the state just after entry, as a new
 // session's complete update and a checksum must, or whether entry may be large.
 func endsGroup(entry *wire.Entry) bool {
-	return len(entry.ControllerCommands) > 0 || entry.RequestsChecksum || entry.Fragment != nil
+	return len(entry.ControllerCommands) > 0 || entry.RequestsChecksum || len(entry.DivergedMemberNames) > 0 || entry.Fragment != nil
 }
 
 // applyGroup publishes the effects only after the last entry, so that each stream
@@ -118,6 +117,7 @@ func (m *machine) applyGroup(term *leaderTerm, group []*proposal) (err error) {
 		if effects[index], err = m.state.Apply(applied.entry); err != nil {
 			return err
 		}
+		m.comparison.addEffects(m.state.GetRevision(), effects[index])
 	}
 	for index, applied := range group {
 		if term != nil {
@@ -176,6 +176,7 @@ func (m *machine) Restore(input io.Reader) error {
 		}
 		m.fragments[fragment.Lane] = append(m.fragments[fragment.Lane], fragment)
 	}
+	m.comparison.forgetState()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.state = restored

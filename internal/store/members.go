@@ -101,7 +101,7 @@ func (s *server) listMembers() []*wire.Member {
 }
 
 func (s *server) ListMembers(ctx context.Context, _ *wire.ListMembersRequest) (*wire.ListMembersResponse, error) {
-	if err := s.requireCurrentState(ctx); err != nil {
+	if _, err := s.requireCurrentLeader(ctx); err != nil {
 		return nil, err
 	}
 	return &wire.ListMembersResponse{Members: s.listMembers()}, nil

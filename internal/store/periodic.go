@@ -50,13 +50,7 @@ func (s *server) startPeriodicProposals(term *leaderTerm) {
 	start := func(interval time.Duration, buildEntry func() *wire.Entry) {
 		s.goroutines.Go(func() { term.proposePeriodically(interval, buildEntry) })
 	}
-	buildChecksumRequest := func() *wire.Entry { return &wire.Entry{RequestsChecksum: true} }
-	start(s.checksumInterval, buildChecksumRequest)
-	s.goroutines.Go(func() {
-		if s.checksumInterval > firstChecksumDelay && wait.Sleep(term.ctx, firstChecksumDelay) == nil {
-			_ = term.commitEntry(term.ctx, buildChecksumRequest())
-		}
-	})
+	s.goroutines.Go(func() { s.requestChecksums(term) })
 	start(nodeUpdateInterval, func() *wire.Entry { return s.buildNodeUpdate(term) })
 	start(nodeUpdateInterval, s.buildTicketSeedEntry)
 	start(nodeUpdateInterval, s.buildNodeKeyEntry)

@@ -42,6 +42,8 @@ func (l *stalledLog) ReadClocks() (replica.HostClocks, clocksync.Steady) {
 	return replica.HostClocks{BootMicros: time.Now().UnixMicro()}, clocksync.Steady{}
 }
 
+func (l *stalledLog) GetProof() replica.Proof { return replica.ProofVerified }
+
 func newTestProposer() (*proposer, *stalledLog) {
 	log := &stalledLog{}
 	return newProposer(log, log.term, logClock{}, newMetrics(prometheus.NewRegistry(), newMachine())), log

@@ -30,14 +30,27 @@ func (s *server) requireLeader(ctx context.Context, allowed ...pki.Role) (*leade
 	return term, nil
 }
 
+// requireCurrentLeader returns once an api node's request about the cluster's nodes may be answered.
+func (s *server) requireCurrentLeader(ctx context.Context) (*leaderTerm, error) {
+	term, err := s.requireLeader(ctx, pki.RoleAPI)
+	if err != nil {
+		return nil, err
+	}
+	return term, term.confirmLeadership(ctx)
+}
+
 // requireCurrentState returns once an api node's request may be answered from the
 // local state.
 func (s *server) requireCurrentState(ctx context.Context) error {
-	term, err := s.requireLeader(ctx, pki.RoleAPI)
+	term, err := s.requireCurrentLeader(ctx)
 	if err != nil {
 		return err
 	}
-	return term.confirmLeadership(ctx)
+	isDisputed, err := term.waitForProof(ctx)
+	if isDisputed {
+		return errDisputed
+	}
+	return err
 }
 
 // runStream runs the loops of a stream and returns when ctx ends, which the first
@@ -71,6 +84,10 @@ func (s *server) WatchDirectory(_ *wire.WatchDirectoryRequest, stream rpc.Store_
 		return err
 	}
 	ctx, _ := term.bindContext(stream.Context())
+	// Gateways need the directory for cuts and renewals, so a dispute does not withhold it.
+	if _, err := term.waitForProof(ctx); err != nil {
+		return err
+	}
 	var changed <-chan struct{}
 	var encoder directoryEncoder
 	for {

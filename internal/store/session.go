@@ -115,7 +115,7 @@ func (t *leaderTerm) openSession(transport rpc.Store_SessionServer, open *wire.S
 func (t *leaderTerm) waitForAdmission(ctx context.Context, id state.ControllerID) error {
 	for {
 		t.liveness.recordRequest(id, time.Now())
-		if !t.liveness.isReadmissionDelayed(id, time.Now()) && t.isClockVerified() {
+		if !t.liveness.isReadmissionDelayed(id, time.Now()) && t.isClockVerified() && t.canAssignDepots() {
 			return nil
 		}
 		if wait.Sleep(ctx, timerInterval) != nil {

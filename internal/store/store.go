@@ -62,6 +62,7 @@ type replicatedLog interface {
 	Propose(term uint64, data []byte) error
 	ExpediteCommit()
 	ReadIndex(ctx context.Context) error
+	GetProof() replica.Proof
 	ReadClocks() (replica.HostClocks, clocksync.Steady)
 }
 
@@ -155,10 +156,12 @@ func newServer(config Config) (*server, error) {
 		HeartbeatInterval: config.HeartbeatInterval,
 		ElectionTimeout:   config.ElectionTimeout,
 		StateMachine:      s.machine,
+		ComparesStates:    true,
 		OnLeadership:      s.handleLeadership,
 		ReadClocks:        s.readHostClocks,
 	})
 	if err == nil {
+		s.machine.comparison.replica = s.replica
 		config.Node.Registry.MustRegister(clockCollector{s})
 	}
 	if err == nil {

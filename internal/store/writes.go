@@ -39,6 +39,9 @@ func (s *server) Write(transport rpc.Store_WriteServer) error {
 	if err != nil {
 		return err
 	}
+	if _, err := term.waitForProof(transport.Context()); err != nil {
+		return err
+	}
 	ctx, cancel := term.bindContext(transport.Context())
 	writes := &writeStream{server: s, term: term, cancel: cancel, replies: newOutbox[*wire.WriteReply](ctx, cancel, maxUnsentReplyCount)}
 	writes.sender = stream.NewSender(transport, writes.takeReplies)
@@ -94,7 +97,7 @@ func (s *server) prepareWrite(write *wire.Write, checkTimeZone func(name string)
 		return nil, refusal
 	}
 	s.addKeysInUse(write)
-	if refusal := cmp.Or(s.checkCredentialWrite(write), state.CheckRulesOnLeader(write, s.readClock(), s.machine.runCheck)); refusal != nil {
+	if refusal := cmp.Or(s.checkDispute(write), s.checkCredentialWrite(write), state.CheckRulesOnLeader(write, s.readClock(), s.machine.runCheck)); refusal != nil {
 		if write.DryRun {
 			return nil, refusal
 		}

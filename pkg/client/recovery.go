@@ -11,6 +11,8 @@ import (
 type Recovery struct {
 	// TokenID names the token that the restore printed. No other can confirm it.
 	TokenID string `json:"token_id"`
+	// HasDiverged is set if there was no restore, but the stores had different states at RecoveredTime. Any admin may then confirm.
+	HasDiverged bool `json:"has_diverged,omitempty"`
 	// MayLackWrites is set unless the recovered log is proven complete. Writes after
 	// RecoveredRevision and RecoveredTime are then lost.
 	MayLackWrites     bool      `json:"may_lack_writes,omitempty"`

@@ -16,10 +16,11 @@ import (
 
 // confirmation is the state that an admin attests to be current.
 type confirmation struct {
-	Recovery    *client.Recovery   `json:"recovery"`
-	Depots      []confirmedDepot   `json:"depots"`
-	SafetyRules []client.RuleEntry `json:"safety_rules"`
-	Tokens      []client.Token     `json:"tokens"`
+	Recovery    *client.Recovery     `json:"recovery"`
+	Discarded   *discardedDifference `json:"discarded,omitempty"`
+	Depots      []confirmedDepot     `json:"depots"`
+	SafetyRules []client.RuleEntry   `json:"safety_rules"`
+	Tokens      []client.Token       `json:"tokens"`
 	// Review is from before the confirmation, except for its depots.
 	Review *client.RecoveryReview `json:"review"`
 	// Version is the revision of the confirmation, or 0 if there was none.
@@ -36,22 +37,30 @@ type confirmedDepot struct {
 func newClusterConfirmCommand() *cobra.Command {
 	s := new(session)
 	var isAttested bool
+	var discardedDirectory string
 	command := &cobra.Command{
 		Use:   "confirm [--confirm-current]",
-		Short: "After a restore or override, review the state and let limits rise again",
+		Short: "After a restore, override or divergence, review the state and let limits rise again",
 		Long: `Show the depots, safety rules, tokens and node keys that a restore or override recovered.
 
 First repeat every lost change, in order: 'topology apply', 'topology retire', 'rule apply' and
 'key revoke'. Then add --confirm-current. Only the token that the restore printed can do this.
 
 If the restore may lack writes, this revokes the node keys that are not in use, and enables no
-token. Limits then rise in each depot once it has its evidence; see 'cluster attest'.`,
+token. Limits then rise in each depot once it has its evidence; see 'cluster attest'.
+
+After a divergence of the stores, any admin may confirm. On the machine of the member that has
+exited, --compare shows how the state that it has discarded differs from the cluster's.`,
 		Example: "  ampgrant cluster confirm --token-file recovery.token\n  ampgrant cluster confirm --token-file recovery.token --confirm-current",
 		Args:    cobra.NoArgs,
 	}
 	command.Flags().BoolVar(&isAttested, "confirm-current", false, "attest that the topology, the rules and the running nodes are current")
+	command.Flags().StringVar(&discardedDirectory, "compare", "", "data `directory` of a member that has discarded its state as diverged")
 	return s.bindCommand(command, func(ctx context.Context, _ []string) error {
 		result, err := s.fetchConfirmation(ctx)
+		if err == nil && discardedDirectory != "" {
+			result.Discarded, err = s.compareDiscardedState(ctx, discardedDirectory, result.Tokens)
+		}
 		if err != nil {
 			return err
 		}
@@ -116,7 +125,11 @@ func (c *confirmation) render(r *report) {
 	if c.Recovery.MayLackWrites {
 		loss = "Later writes are lost unless you have repeated them."
 	}
-	r.addLine("The store was restored to revision %d of %s. %s", c.Recovery.RecoveredRevision, c.Recovery.RecoveredTime.Format(time.RFC3339), loss)
+	if recoveredTime := c.Recovery.RecoveredTime.Format(time.RFC3339); c.Recovery.HasDiverged {
+		r.addLine("The stores had different states at revision %d of %s. This is that of the majority.", c.Recovery.RecoveredRevision, recoveredTime)
+	} else {
+		r.addLine("The store was restored to revision %d of %s. %s", c.Recovery.RecoveredRevision, recoveredTime, loss)
+	}
 	r.startTable("DEPOT", "ROOT RATING", "CIRCUITS", "CHARGERS")
 	for _, depot := range c.Depots {
 		r.addRow(depot.ID, formatAmps(depot.RootRatingAmps), depot.CircuitCount, depot.ChargerCount)
@@ -135,7 +148,12 @@ func (c *confirmation) render(r *report) {
 	}
 	r.addNodeKeys(c.Review.NodeKeys)
 	r.addHeldDepots(c.Review.HeldDepots)
-	if c.Version != 0 {
+	if c.Discarded != nil {
+		c.Discarded.render(r)
+	}
+	if c.Version != 0 && c.Recovery.HasDiverged {
+		r.addLine("Confirmed as revision %d. Limits rise again.", c.Version)
+	} else if c.Version != 0 {
 		r.addLine("Confirmed as revision %d. Limits rise again in each depot that is not held. Token %s may be revoked once another admin token works.",
 			c.Version, c.Recovery.TokenID)
 	}

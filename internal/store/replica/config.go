@@ -57,6 +57,8 @@ type Config struct {
 	Group *Group
 	// OnLeadership, if set, is called whenever Leadership changes.
 	OnLeadership func(Leadership)
+	// ComparesStates is set if the state machine records checksums and effects. The replica is then not ready without a Proof.
+	ComparesStates bool
 	// ReadClocks defaults to ReadHostClocks.
 	ReadClocks func() HostClocks
 
@@ -77,6 +79,7 @@ func (c Config) buildCoreConfig() (consensus.Config, error) {
 		HeartbeatInterval: cmp.Or(c.HeartbeatInterval, DefaultHeartbeatInterval),
 		ElectionTimeout:   cmp.Or(c.ElectionTimeout, DefaultElectionTimeout),
 		SnapshotLogBytes:  cmp.Or(c.SnapshotLogBytes, defaultSnapshotLogBytes),
+		ComparesStates:    c.ComparesStates,
 		Random:            newRandom(),
 		Logger:            raftLogger{c.Node.Logger},
 	}

@@ -61,8 +61,9 @@ type Replica struct {
 	directory  *disk.Directory
 	markFile   *disk.MarkFile
 	metrics    *metrics
-	// steadyClock is the core's after the latest update.
+	// steadyClock and proof are the core's after the latest update.
 	steadyClock atomic.Pointer[clocksync.Steady]
+	proof       atomic.Int32
 
 	// Each signal has capacity 1 and wakes one of Run's goroutines.
 	writeSignal    chan struct{}
@@ -240,6 +241,7 @@ func (r *Replica) update(change func()) {
 	r.core.SetClocks(r.config.ReadClocks())
 	change()
 	r.publishSteadyClock()
+	r.proof.Store(int32(r.core.GetProof()))
 	links = r.queueMessages(r.core.TakeMessages(), links)
 	if r.core.HasWrite() {
 		wait.Notify(r.writeSignal)

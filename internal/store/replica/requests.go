@@ -7,7 +7,6 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/store/replica/consensus"
-	"github.com/veltra-depots/ampgrant/internal/store/replica/replicapb"
 )
 
 // Propose queues data for the log without blocking and takes ownership of it.
@@ -64,12 +63,6 @@ func (r *Replica) GetStatus() Status {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.core.GetStatus()
-}
-
-// RecordChecksum takes the checksum of the state machine after the proposal with this
-// id. If a majority reports another one, Run discards the data and returns ErrDiverged.
-func (r *Replica) RecordChecksum(proposalID uint64, checksum []byte) {
-	r.update(func() { r.core.RecordChecksum(&replicapb.StateChecksum{ProposalId: proposalID, Value: checksum}) })
 }
 
 // SetClientCounts takes ownership of counts. A leader hands over to a member that reaches

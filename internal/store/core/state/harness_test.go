@@ -34,7 +34,8 @@ type harness struct {
 	zones       []string
 	controllers map[string]*controllerView
 	// handleEntry, if set, sees a copy of each entry before it is applied.
-	handleEntry func(*wire.Entry)
+	handleEntry   func(*wire.Entry)
+	handleEffects func(*state.Effects)
 	// omitsRewiringConfirmation makes submitWrite send a topology write as it is.
 	omitsRewiringConfirmation bool
 	// records is the record store, and endedCounts has the ended excesses that each depot has reported.
@@ -152,6 +153,9 @@ func (h *harness) applyEntry(entry *wire.Entry) *state.Effects {
 	}
 	effects, err := h.state.Apply(entry)
 	require.NoError(h.t, err)
+	if h.handleEffects != nil {
+		h.handleEffects(effects)
+	}
 	for _, view := range h.controllers {
 		if update := effects.GetSessionUpdate(view.id); update != nil && view.isConnected {
 			view.applyUpdate(h.t, update)

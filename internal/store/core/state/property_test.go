@@ -48,8 +48,10 @@ func TestRandomHistories(t *testing.T) {
 		m := &model{harness: newHarness(t), locations: map[string]chargerLocation{}}
 		m.restoreReplica(t)
 		m.handleEntry = func(entry *wire.Entry) {
-			_, err := m.replica.Apply(entry)
+			expected, err := m.replica.Apply(entry)
 			require.NoError(t, err)
+			// Another hash would stop every increase in the cluster.
+			m.handleEffects = func(effects *state.Effects) { require.Equal(t, expected.ExtendHash(0, 0), effects.ExtendHash(0, 0)) }
 		}
 		m.connectController("a", 1)
 		m.changeTopology(t)

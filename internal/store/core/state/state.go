@@ -119,6 +119,7 @@ func (s *State) Apply(entry *wire.Entry) (*Effects, error) {
 	}
 	s.ConfirmFacts(entry.StoredFacts)
 	s.recordRecoveryUse(entry)
+	s.applyDivergence(entry.DivergedMemberNames)
 	previousRevision := s.revision
 	for index, write := range entry.Writes {
 		effects.Results[index] = s.applyClientWrite(write)

@@ -40,6 +40,8 @@ type Config struct {
 	HeartbeatInterval time.Duration
 	ElectionTimeout   time.Duration
 	SnapshotLogBytes  int
+	// ComparesStates is set if the caller records checksums. The node is then not ready without a Proof.
+	ComparesStates bool
 	// Random is the only source of randomness. It must be seeded differently for
 	// each process, because it draws Raft IDs.
 	Random *rand.Rand

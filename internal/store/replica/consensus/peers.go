@@ -158,6 +158,8 @@ func (n *Node) buildPeerStatus() *replicapb.PeerStatus {
 		IsDraining:         n.election.isDraining,
 		Version:            n.config.Version,
 		StateChecksum:      n.checksums.latest,
+		EffectHash:         n.checksums.effects,
+		LacksProof:         n.GetProof() != ProofVerified,
 		StableClientCounts: n.clients.counts.Stable,
 		UnixMicros:         n.clock.host.UnixMicros,
 		BootMicros:         n.clock.host.BootMicros,

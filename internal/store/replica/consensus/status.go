@@ -27,7 +27,7 @@ type Status struct {
 	// WaitingFor names the nodes whose return would let recovery finish.
 	WaitingFor []string
 	Members    []MemberStatus
-	// ChecksumMismatchCount counts this node's state checksums from which a peer's differed.
+	// ChecksumMismatchCount counts this node's state checksums and effect hashes from which a peer's differed.
 	ChecksumMismatchCount int
 	// GapCount counts the gaps in time after which the node has left Raft to rejoin.
 	GapCount int
@@ -124,6 +124,10 @@ func (n *Node) describeProblem(members []MemberStatus) (problem string, waitingF
 		return "catching up from the leader", nil
 	case !n.hasCaughtUp():
 		return fmt.Sprintf("catching up: the log has been applied up to index %d", n.applier.appliedIndex), nil
+	case n.GetProof() == ProofPending:
+		return "catching up: waiting for a majority to confirm the checksum of the state", nil
+	case n.GetProof() == ProofDisputed:
+		return "its state differs from another member's, and no majority has confirmed it", nil
 	default:
 		return "", nil
 	}

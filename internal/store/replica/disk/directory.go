@@ -13,6 +13,7 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -50,8 +51,10 @@ var ErrCorrupt = errors.New("corrupt data")
 // Directory is a locked data directory. Write must be called from one goroutine;
 // the snapshot methods and Prune may run concurrently with it.
 type Directory struct {
-	path string
-	lock *fileutil.LockedFile
+	// stateName is empty, or the subdirectory that is read instead of the current state.
+	stateName string
+	path      string
+	lock      *fileutil.LockedFile
 
 	// active and hardState belong to the goroutine that calls Write.
 	active    *checkpoint
@@ -112,6 +115,11 @@ func (d *Directory) Quarantine() (string, error) {
 	}
 	_ = releasePreallocatedSpace(target) // An unreadable file must not prevent the rejoin.
 	return target, nil
+}
+
+// OpenQuarantine returns the quarantined state in the data directory at path, for Read and RestoreSnapshot. It takes no lock.
+func OpenQuarantine(path string) *Directory {
+	return &Directory{path: path, stateName: corruptName}
 }
 
 func (d *Directory) moveRaftState(target string) error {
@@ -236,7 +244,7 @@ func (d *Directory) writeTemporaryFile(fill func(*os.File) error) (string, error
 }
 
 func (d *Directory) getPath(elements ...string) string {
-	return filepath.Join(append([]string{d.path, raftName}, elements...)...)
+	return filepath.Join(append([]string{d.path, cmp.Or(d.stateName, raftName)}, elements...)...)
 }
 
 func syncDirectory(path string) error {

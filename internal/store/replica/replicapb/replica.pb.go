@@ -554,7 +554,10 @@ type PeerStatus struct {
 	// A reading that the boot clock of echoed_incarnation had passed by then.
 	EchoedBootMicros int64 `protobuf:"varint,19,opt,name=echoed_boot_micros,json=echoedBootMicros,proto3" json:"echoed_boot_micros,omitempty"`
 	// Unset if the node has no copy of the steady clock.
-	Steady        *SteadyReading `protobuf:"bytes,21,opt,name=steady,proto3" json:"steady,omitempty"`
+	Steady *SteadyReading `protobuf:"bytes,21,opt,name=steady,proto3" json:"steady,omitempty"`
+	// No majority has confirmed the node's state machine.
+	LacksProof    bool        `protobuf:"varint,22,opt,name=lacks_proof,json=lacksProof,proto3" json:"lacks_proof,omitempty"`
+	EffectHash    *EffectHash `protobuf:"bytes,23,opt,name=effect_hash,json=effectHash,proto3" json:"effect_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -729,6 +732,81 @@ func (x *PeerStatus) GetSteady() *SteadyReading {
 	return nil
 }
 
+func (x *PeerStatus) GetLacksProof() bool {
+	if x != nil {
+		return x.LacksProof
+	}
+	return false
+}
+
+func (x *PeerStatus) GetEffectHash() *EffectHash {
+	if x != nil {
+		return x.EffectHash
+	}
+	return nil
+}
+
+// EffectHash covers the effects of the entries after the proposal of a StateChecksum.
+type EffectHash struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ProposalId    uint64                 `protobuf:"varint,1,opt,name=proposal_id,json=proposalId,proto3" json:"proposal_id,omitempty"`
+	EntryCount    uint64                 `protobuf:"varint,2,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
+	Value         uint64                 `protobuf:"fixed64,3,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EffectHash) Reset() {
+	*x = EffectHash{}
+	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EffectHash) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EffectHash) ProtoMessage() {}
+
+func (x *EffectHash) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EffectHash.ProtoReflect.Descriptor instead.
+func (*EffectHash) Descriptor() ([]byte, []int) {
+	return file_ampgrant_replica_v1_replica_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *EffectHash) GetProposalId() uint64 {
+	if x != nil {
+		return x.ProposalId
+	}
+	return 0
+}
+
+func (x *EffectHash) GetEntryCount() uint64 {
+	if x != nil {
+		return x.EntryCount
+	}
+	return 0
+}
+
+func (x *EffectHash) GetValue() uint64 {
+	if x != nil {
+		return x.Value
+	}
+	return 0
+}
+
 // SteadyReading is a node's copy of the steady clock; see package clocksync.
 type SteadyReading struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -743,7 +821,7 @@ type SteadyReading struct {
 
 func (x *SteadyReading) Reset() {
 	*x = SteadyReading{}
-	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[7]
+	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +833,7 @@ func (x *SteadyReading) String() string {
 func (*SteadyReading) ProtoMessage() {}
 
 func (x *SteadyReading) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[7]
+	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -768,7 +846,7 @@ func (x *SteadyReading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteadyReading.ProtoReflect.Descriptor instead.
 func (*SteadyReading) Descriptor() ([]byte, []int) {
-	return file_ampgrant_replica_v1_replica_proto_rawDescGZIP(), []int{7}
+	return file_ampgrant_replica_v1_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SteadyReading) GetOrigin() uint64 {
@@ -810,7 +888,7 @@ type StateChecksum struct {
 
 func (x *StateChecksum) Reset() {
 	*x = StateChecksum{}
-	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[8]
+	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +900,7 @@ func (x *StateChecksum) String() string {
 func (*StateChecksum) ProtoMessage() {}
 
 func (x *StateChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[8]
+	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +913,7 @@ func (x *StateChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateChecksum.ProtoReflect.Descriptor instead.
 func (*StateChecksum) Descriptor() ([]byte, []int) {
-	return file_ampgrant_replica_v1_replica_proto_rawDescGZIP(), []int{8}
+	return file_ampgrant_replica_v1_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StateChecksum) GetProposalId() uint64 {
@@ -869,7 +947,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[9]
+	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +959,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[9]
+	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +972,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_ampgrant_replica_v1_replica_proto_rawDescGZIP(), []int{9}
+	return file_ampgrant_replica_v1_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Envelope) GetClusterId() string {
@@ -944,7 +1022,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[10]
+	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1034,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[10]
+	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1047,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_ampgrant_replica_v1_replica_proto_rawDescGZIP(), []int{10}
+	return file_ampgrant_replica_v1_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotChunk) GetEnvelope() *Envelope {
@@ -994,7 +1072,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[11]
+	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1084,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[11]
+	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +1097,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_ampgrant_replica_v1_replica_proto_rawDescGZIP(), []int{11}
+	return file_ampgrant_replica_v1_replica_proto_rawDescGZIP(), []int{12}
 }
 
 var File_ampgrant_replica_v1_replica_proto protoreflect.FileDescriptor
@@ -1061,7 +1139,7 @@ const file_ampgrant_replica_v1_replica_proto_rawDesc = "" +
 	"\x04vote\x18\x06 \x01(\x04R\x04vote\x120\n" +
 	"\x04last\x18\a \x01(\v2\x1c.ampgrant.replica.v1.EntryIDR\x04last\x12>\n" +
 	"\vreplacement\x18\b \x01(\v2\x1c.ampgrant.replica.v1.EntryIDR\vreplacement\x12:\n" +
-	"\x06steady\x18\t \x01(\v2\".ampgrant.replica.v1.SteadyReadingR\x06steady\"\x85\b\n" +
+	"\x06steady\x18\t \x01(\v2\".ampgrant.replica.v1.SteadyReadingR\x06steady\"\xe8\b\n" +
 	"\n" +
 	"PeerStatus\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12;\n" +
@@ -1088,7 +1166,11 @@ const file_ampgrant_replica_v1_replica_proto_rawDesc = "" +
 	"\vboot_micros\x18\x12 \x01(\x03R\n" +
 	"bootMicros\x12,\n" +
 	"\x12echoed_boot_micros\x18\x13 \x01(\x03R\x10echoedBootMicros\x12:\n" +
-	"\x06steady\x18\x15 \x01(\v2\".ampgrant.replica.v1.SteadyReadingR\x06steady\"\x95\x01\n" +
+	"\x06steady\x18\x15 \x01(\v2\".ampgrant.replica.v1.SteadyReadingR\x06steady\x12\x1f\n" +
+	"\vlacks_proof\x18\x16 \x01(\bR\n" +
+	"lacksProof\x12@\n" +
+	"\veffect_hash\x18\x17 \x01(\v2\x1f.ampgrant.replica.v1.EffectHashR\n" +
+	"effectHash\"\x95\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10STATE_RECOVERING\x10\x01\x12\x11\n" +
@@ -1096,7 +1178,14 @@ const file_ampgrant_replica_v1_replica_proto_rawDesc = "" +
 	"\x0eSTATE_FOLLOWER\x10\x03\x12\x13\n" +
 	"\x0fSTATE_CANDIDATE\x10\x04\x12\x10\n" +
 	"\fSTATE_LEADER\x10\x05\x12\x11\n" +
-	"\rSTATE_REMOVED\x10\x06J\x04\b\x14\x10\x15\"\x81\x01\n" +
+	"\rSTATE_REMOVED\x10\x06J\x04\b\x14\x10\x15\"d\n" +
+	"\n" +
+	"EffectHash\x12\x1f\n" +
+	"\vproposal_id\x18\x01 \x01(\x04R\n" +
+	"proposalId\x12\x1f\n" +
+	"\ventry_count\x18\x02 \x01(\x04R\n" +
+	"entryCount\x12\x14\n" +
+	"\x05value\x18\x03 \x01(\x06R\x05value\"\x81\x01\n" +
 	"\rSteadyReading\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12#\n" +
@@ -1134,7 +1223,7 @@ func file_ampgrant_replica_v1_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_ampgrant_replica_v1_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ampgrant_replica_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_ampgrant_replica_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_ampgrant_replica_v1_replica_proto_goTypes = []any{
 	(PeerStatus_State)(0),  // 0: ampgrant.replica.v1.PeerStatus.State
 	(*Member)(nil),         // 1: ampgrant.replica.v1.Member
@@ -1144,11 +1233,12 @@ var file_ampgrant_replica_v1_replica_proto_goTypes = []any{
 	(*SnapshotHeader)(nil), // 5: ampgrant.replica.v1.SnapshotHeader
 	(*Mark)(nil),           // 6: ampgrant.replica.v1.Mark
 	(*PeerStatus)(nil),     // 7: ampgrant.replica.v1.PeerStatus
-	(*SteadyReading)(nil),  // 8: ampgrant.replica.v1.SteadyReading
-	(*StateChecksum)(nil),  // 9: ampgrant.replica.v1.StateChecksum
-	(*Envelope)(nil),       // 10: ampgrant.replica.v1.Envelope
-	(*SnapshotChunk)(nil),  // 11: ampgrant.replica.v1.SnapshotChunk
-	(*Receipt)(nil),        // 12: ampgrant.replica.v1.Receipt
+	(*EffectHash)(nil),     // 8: ampgrant.replica.v1.EffectHash
+	(*SteadyReading)(nil),  // 9: ampgrant.replica.v1.SteadyReading
+	(*StateChecksum)(nil),  // 10: ampgrant.replica.v1.StateChecksum
+	(*Envelope)(nil),       // 11: ampgrant.replica.v1.Envelope
+	(*SnapshotChunk)(nil),  // 12: ampgrant.replica.v1.SnapshotChunk
+	(*Receipt)(nil),        // 13: ampgrant.replica.v1.Receipt
 }
 var file_ampgrant_replica_v1_replica_proto_depIdxs = []int32{
 	1,  // 0: ampgrant.replica.v1.Configuration.members:type_name -> ampgrant.replica.v1.Member
@@ -1156,19 +1246,20 @@ var file_ampgrant_replica_v1_replica_proto_depIdxs = []int32{
 	2,  // 2: ampgrant.replica.v1.SnapshotHeader.configuration:type_name -> ampgrant.replica.v1.Configuration
 	3,  // 3: ampgrant.replica.v1.Mark.last:type_name -> ampgrant.replica.v1.EntryID
 	3,  // 4: ampgrant.replica.v1.Mark.replacement:type_name -> ampgrant.replica.v1.EntryID
-	8,  // 5: ampgrant.replica.v1.Mark.steady:type_name -> ampgrant.replica.v1.SteadyReading
+	9,  // 5: ampgrant.replica.v1.Mark.steady:type_name -> ampgrant.replica.v1.SteadyReading
 	0,  // 6: ampgrant.replica.v1.PeerStatus.state:type_name -> ampgrant.replica.v1.PeerStatus.State
 	3,  // 7: ampgrant.replica.v1.PeerStatus.last:type_name -> ampgrant.replica.v1.EntryID
 	2,  // 8: ampgrant.replica.v1.PeerStatus.configurations:type_name -> ampgrant.replica.v1.Configuration
-	9,  // 9: ampgrant.replica.v1.PeerStatus.state_checksum:type_name -> ampgrant.replica.v1.StateChecksum
-	8,  // 10: ampgrant.replica.v1.PeerStatus.steady:type_name -> ampgrant.replica.v1.SteadyReading
-	7,  // 11: ampgrant.replica.v1.Envelope.peer_status:type_name -> ampgrant.replica.v1.PeerStatus
-	10, // 12: ampgrant.replica.v1.SnapshotChunk.envelope:type_name -> ampgrant.replica.v1.Envelope
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	10, // 9: ampgrant.replica.v1.PeerStatus.state_checksum:type_name -> ampgrant.replica.v1.StateChecksum
+	9,  // 10: ampgrant.replica.v1.PeerStatus.steady:type_name -> ampgrant.replica.v1.SteadyReading
+	8,  // 11: ampgrant.replica.v1.PeerStatus.effect_hash:type_name -> ampgrant.replica.v1.EffectHash
+	7,  // 12: ampgrant.replica.v1.Envelope.peer_status:type_name -> ampgrant.replica.v1.PeerStatus
+	11, // 13: ampgrant.replica.v1.SnapshotChunk.envelope:type_name -> ampgrant.replica.v1.Envelope
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_replica_v1_replica_proto_init() }
@@ -1183,7 +1274,7 @@ func file_ampgrant_replica_v1_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_replica_v1_replica_proto_rawDesc), len(file_ampgrant_replica_v1_replica_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
