@@ -165,6 +165,9 @@ func (s *State) withdrawUnusedBudgets(isReleased func(depotID string) bool) {
 		}
 		for _, budget := range total.budgets {
 			depot := s.depots[budget.DepotId]
+			if depot == nil {
+				continue
+			}
 			usedAmps := max(depot.loads.baseLoadAmps, budget.MaxBaseLoadAmps) + depot.sumRecords(getUsedAmps)
 			if !budget.IsScheduled && usedAmps < budget.Amps && isReleased(depot.id) {
 				budget.Amps, budget.Version = usedAmps, s.revision

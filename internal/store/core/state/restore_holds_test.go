@@ -193,6 +193,31 @@ func TestDepotWaitsForThoseUnderTheSameTotal(t *testing.T) {
 	assert.Empty(t, h.listUnconfirmedDepots())
 }
 
+func TestTotalOverAHeldDepotIsNotEnforced(t *testing.T) {
+	h := newTotalHarness(t)
+	h.restoreAfter(func() {})
+	h.requireSaved(newEnableWrite("recovery"))
+	h.requireSaved(newConfirmWrite("recovery"))
+	h.settleBudgets(30, 0)
+	assert.False(t, h.readTotal().IsEnforced)
+
+	h.requireSaved(newAttestWrite())
+	h.settleBudgets(30, 0)
+	assert.True(t, h.readTotal().IsEnforced)
+}
+
+func TestRemovedDepotDrainsInTheEntryThatReleasesAnother(t *testing.T) {
+	h := newTotalHarness(t)
+	h.restoreAfter(func() {})
+	h.requireSaved(newConfirmWrite("recovery"))
+	h.requireSaved(newAttestWrite("north"))
+	h.requireSaved(withRecoveryToken(allowLoosening(newTopologyWrite([]string{"south"}))))
+
+	h.writeRecord("south", "s1", &wire.ChargerRecord{Responsive: true})
+
+	assert.Empty(t, h.listUnconfirmedDepots())
+}
+
 func TestAddedDepotIsHeldIfItMayBeALostOrAHeldOne(t *testing.T) {
 	h := newFleetHarness(t)
 	h.restoreAfter(func() {})

@@ -74,10 +74,10 @@ func (d *depot) getUnreportedAmps(budget *wire.Budget) int32 {
 	return max(0, d.sumReadings()-max(budget.BaseLoadAmps, budget.MaxBaseLoadAmps))
 }
 
-// isTotalProven is isTotalHeld, unless a selected budget is that of a depot whose voltage and base load are unknown.
+// isTotalProven is isTotalHeld, unless a selected budget is that of a depot whose voltage or base load is unknown.
 func (s *State) isTotalProven(total *total, isSelected func(*wire.Budget) bool) bool {
 	isUnknown := func(budget *wire.Budget) bool {
-		return isSelected(budget) && s.depots[budget.DepotId].loads.isPlaceholder
+		return isSelected(budget) && (s.depots[budget.DepotId].loads.isPlaceholder || s.getHold(budget.DepotId) != nil)
 	}
 	return !slices.ContainsFunc(total.budgets, isUnknown) && s.isTotalHeld(total, isSelected)
 }
@@ -87,7 +87,8 @@ func (s *State) isTotalHeld(total *total, isSelected func(*wire.Budget) bool) bo
 	limits := s.newTotalLimits(total)
 	free := limits.appendLimits(nil)
 	for _, budget := range total.budgets {
-		if !isSelected(budget) {
+		// A depot that has drained keeps its budget until the end of the entry.
+		if !isSelected(budget) || s.depots[budget.DepotId] == nil {
 			continue
 		}
 		if !budget.HasCurrentReport() {
