@@ -30,6 +30,23 @@ Two consequences that I missed at first:
 
 Chargers check no list, so a leaked gateway key passes with them until the CAs are rotated.
 
+## Tokens on a cut-off api node
+
+An api node that is cut off together with the controllers receives the same messages as in a loss of the quorum. So it either trusts its list of tokens without end, or ends status in every long outage.
+
+| Option | Why not |
+|---|---|
+| Ask the controllers whether the store has a majority (v0.4.0) | It fails if they are on the same side of the partition, for as long as that lasts |
+| Count 30 s from the leader's latest message | A paused node reads old messages when it resumes |
+| Read the tokens from a majority of the logs | It helps after a power loss, but not with two of three stores down |
+| A lease that starts when the node sends its request (chosen) | After 30 s without a quorum, status needs another credential |
+
+That credential is a bearer token that an api node's key signs. A client certificate would not pass a balancer, plain HTTP on loopback, or a browser.
+A cut-off node cannot learn of that key's revocation either, but the key can query the cut-off controllers anyway. Gateways' keys are the likeliest to leak, and sign nothing.
+Writes need no lease, since the store checks their tokens, so the first cut after an outage waits for none.
+
+The leader keeps the leases in memory. A new one assumes a full lease for each expected api node until that node has renewed, and grants none to a node before it is expected.
+
 ## Rotation
 
 My first plan was to cross-sign the new CA with the old one, which needs no change on chargers. The released CAs have a path

@@ -40,11 +40,18 @@ func newAuthenticator(store storeClient, directory *directoryCache, isOutageShar
 	return &authenticator{store, directory, rate.NewLimiter(tokenLookupsPerSecond, tokenLookupsPerSecond), isOutageShared}
 }
 
+// parseBearer returns "" unless authorization has the scheme Bearer.
+func parseBearer(authorization string) string {
+	if scheme, bearer, _ := strings.Cut(authorization, " "); strings.EqualFold(scheme, "Bearer") {
+		return strings.TrimSpace(bearer)
+	}
+	return ""
+}
+
 // authenticate never repeats any part of authorization in its problem.
 func (a *authenticator) authenticate(ctx context.Context, authorization string) (*wire.Token, *problem) {
-	scheme, bearer, _ := strings.Cut(authorization, " ")
-	id, secret, ok := token.Split(strings.TrimSpace(bearer))
-	if !ok || !strings.EqualFold(scheme, "Bearer") || len(id) > topology.MaxIDLength {
+	id, secret, ok := token.Split(parseBearer(authorization))
+	if !ok || len(id) > topology.MaxIDLength {
 		return nil, newFieldProblem(http.StatusUnauthorized, "Authorization", "", "must be \"Bearer\" followed by a token")
 	}
 	current := a.directory.getLatest()

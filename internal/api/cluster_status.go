@@ -18,7 +18,7 @@ import (
 const listMembersTimeout = time.Second
 
 func (s *server) getCluster(ctx context.Context, caller *wire.Token, _ *struct{}) (*output[client.ClusterStatus], error) {
-	d := s.getStatusAuthenticator(true).directory.getLatest()
+	d := s.getClusterDirectory()
 	status := client.ClusterStatus{APINode: s.node.Name, HasQuorum: s.store.IsDirectoryFresh()}
 	var calls sync.WaitGroup
 	calls.Go(func() { status.Stores = s.listStores(ctx) })

@@ -34,6 +34,9 @@ type storeFaults struct {
 	afterRead func()
 	// readResult replaces the result of every read.
 	readResult *wire.ReadResult
+	// minLeaseRevision and otherLeases go into each wire.TokenLeaseGrant.
+	minLeaseRevision uint64
+	otherLeases      []*wire.TokenLease
 }
 
 // fakeStore is the real state machine without replication, plus faults.
@@ -158,6 +161,16 @@ func (s *fakeStore) IsDirectoryFresh() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return !s.faults.noQuorum
+}
+
+func (s *fakeStore) RenewTokenLease(_ context.Context, revision uint64) (*wire.TokenLeaseGrant, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.faults.noQuorum {
+		return nil, storeclient.ErrUnavailable
+	}
+	own := &wire.TokenLease{NodeName: "api-1", Revision: revision, RemainingMicros: wire.TokenLeaseDuration.Microseconds()}
+	return &wire.TokenLeaseGrant{MinRevision: s.faults.minLeaseRevision, Leases: append([]*wire.TokenLease{own}, s.faults.otherLeases...)}, nil
 }
 
 func (s *fakeStore) ListMembers(context.Context) ([]*wire.Member, error) {

@@ -60,15 +60,6 @@ func TestListedTotalThatIsBlockedNamesACharger(t *testing.T) {
 	knownbug.ExpectFailure(t, "total-status-lags-report", "blocked without a blocker", failure)
 }
 
-// The node cannot tell whether the token was revoked while it was cut off.
-func TestNodeThatIsCutOffWithItsControllersAcceptsNoRevokedToken(t *testing.T) {
-	f := newFixture(t)
-	f.startController("controller-1").confirmationAgeMs.Store(5_000)
-	f.store.setFaults(storeFaults{noQuorum: true})
-
-	knownbug.ExpectFailure(t, "revoked-token-on-cut-off-node", "got status 200", checkRefusal(f.send("viewer", "GET /v1/cluster", "").status))
-}
-
 func TestDensestBatchesOfAllRolesExceedTheNodesMemoryByOneRequestAtMost(t *testing.T) {
 	const batchBytes = 768 << 20
 	budget := newMemoryBudget()

@@ -15,6 +15,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
+	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/token"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/pkg/client"
@@ -41,6 +42,16 @@ const (
 	accessAdmin
 )
 
+// outageAccess says when an operation accepts a status token, which works without a store majority.
+type outageAccess int
+
+const (
+	outageAccessNone outageAccess = iota
+	// outageAccessAfterLeader needs a directory from a leader, however old.
+	outageAccessAfterLeader
+	outageAccessAlways
+)
+
 // operation describes an endpoint.
 type operation struct {
 	id string
@@ -60,9 +71,8 @@ type operation struct {
 	// streamedType documents a JSON response that the handler encodes itself.
 	streamedType reflect.Type
 	// fileType documents the content type of a response that is not JSON.
-	fileType string
-	// worksWithoutQuorum also accepts the tokens of quorumlessState.
-	worksWithoutQuorum bool
+	fileType     string
+	outageAccess outageAccess
 	// isConditional is set by register if the input embeds VersionParameters.
 	isConditional bool
 }
@@ -208,9 +218,23 @@ func (s *server) admitRequest(request *http.Request, op *operation) (*wire.Token
 	return caller, memory, refusal
 }
 
+func (s *server) identifyCaller(request *http.Request, op *operation) (*wire.Token, *problem) {
+	authorization := request.Header.Get("Authorization")
+	bearer := parseBearer(authorization)
+	if pki.IsStatusToken(bearer) {
+		return s.authenticateStatusToken(bearer, op)
+	}
+	if isRead(request) && bearer != "" {
+		if refusal := s.lease.requireLease(request.Context()); refusal != nil {
+			return nil, refusal
+		}
+	}
+	return s.authenticator.authenticate(request.Context(), authorization)
+}
+
 // authorize returns the caller if its role may attempt op.
 func (s *server) authorize(request *http.Request, op *operation) (*wire.Token, *problem) {
-	caller, refusal := s.getAuthenticator(op).authenticate(request.Context(), request.Header.Get("Authorization"))
+	caller, refusal := s.identifyCaller(request, op)
 	switch {
 	case refusal != nil:
 		return nil, refusal

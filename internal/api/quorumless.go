@@ -2,28 +2,35 @@ package api
 
 import (
 	"context"
+	"net/http"
+	"strings"
 	"sync/atomic"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/token"
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
-const quorumCheckInterval = 500 * time.Millisecond
+const (
+	quorumCheckInterval = 500 * time.Millisecond
+	// signerIDPrefix is followed by the name of a status token's signer. No stored token can have such an id.
+	signerIDPrefix = "signed by "
+)
 
-// quorumlessState keeps GET /v1/cluster reachable while the store has no quorum, which is
+// quorumlessState keeps status reachable while the store has no quorum, which is
 // when an operator needs it most.
 type quorumlessState struct {
 	// isOutageShared means that no node that this one reaches has a store leader. To take
 	// this node out of a balancer would then gain nothing, and take all others out too.
 	isOutageShared *atomic.Bool
-	// authenticator has the directory of the member with the best log, until this node has
-	// had a leader's. That log may lack a revocation, so it admits only to the cluster's status.
-	authenticator *authenticator
+	// localDirectory is that of the member with the best log, until this node has had a leader's.
+	localDirectory *directoryCache
 }
 
 // watchQuorum updates s.quorumless until ctx ends.
 func (s *server) watchQuorum(ctx context.Context) {
-	localDirectory := s.quorumless.authenticator.directory
+	localDirectory := s.quorumless.localDirectory
 	defer localDirectory.close()
 	for wait.Sleep(ctx, quorumCheckInterval) == nil {
 		isShared := !s.store.GetClusterView().HasLeader
@@ -32,14 +39,14 @@ func (s *server) watchQuorum(ctx context.Context) {
 		} else if isShared {
 			s.fetchLocalDirectory(ctx)
 		}
-		current := s.getStatusAuthenticator(true).directory.getLatest()
+		current := s.getClusterDirectory()
 		s.quorumless.isOutageShared.Store(isShared && current.entries != nil && s.doControllersShareOutage(ctx, current))
 	}
 }
 
 func (s *server) fetchLocalDirectory(ctx context.Context) {
 	if entries, err := s.store.FetchLocalDirectory(ctx); err == nil {
-		s.quorumless.authenticator.directory.update(entries)
+		s.quorumless.localDirectory.update(entries)
 	}
 }
 
@@ -50,13 +57,32 @@ func (s *server) doControllersShareOutage(ctx context.Context, d *directory) boo
 	return s.checkCutOff(responses) == nil && (len(responses) > 0 || s.store.GetClusterView().ReachableMemberCount > 0)
 }
 
-func (s *server) getStatusAuthenticator(isOutageShared bool) *authenticator {
-	if isOutageShared && s.directory.getLatest().entries == nil {
-		return s.quorumless.authenticator
+// getClusterDirectory returns a directory that may lack committed changes.
+func (s *server) getClusterDirectory() *directory {
+	if current := s.directory.getLatest(); current.entries != nil {
+		return current
 	}
-	return s.authenticator
+	return s.quorumless.localDirectory.getLatest()
 }
 
-func (s *server) getAuthenticator(op *operation) *authenticator {
-	return s.getStatusAuthenticator(op.worksWithoutQuorum && s.quorumless.isOutageShared.Load())
+// authenticateStatusToken needs no store. The caller is a viewer of all depots.
+func (s *server) authenticateStatusToken(bearer string, op *operation) (*wire.Token, *problem) {
+	signer, expiryTime, err := s.node.Credentials.VerifyStatusToken(bearer, time.Now())
+	switch {
+	case err != nil:
+		return nil, newFieldProblem(http.StatusUnauthorized, "Authorization", "", "the status token is invalid: %v", err)
+	case op.outageAccess == outageAccessNone:
+		return nil, newStatusTokenProblem()
+	case op.outageAccess == outageAccessAfterLeader && s.directory.getLatest().entries == nil:
+		return nil, newProblem(http.StatusServiceUnavailable, "the node has not yet reached a store leader, so it has only the cluster's status")
+	}
+	return &wire.Token{Id: signerIDPrefix + signer.Name, Role: token.RoleViewer, ExpiresUnixMicros: expiryTime.UnixMicro()}, nil
+}
+
+func hasStatusToken(caller *wire.Token) bool {
+	return strings.HasPrefix(caller.Id, signerIDPrefix)
+}
+
+func newStatusTokenProblem() *problem {
+	return newFieldProblem(http.StatusForbidden, "Authorization", "", "a status token reads only the status of the cluster, and of the depots and chargers that a controller has")
 }

@@ -103,6 +103,7 @@ func serve(ctx context.Context, localNode *node.Node, store storeClient, listene
 	defer goroutines.Wait()
 	defer stopWatch()
 	goroutines.Go(func() { store.WatchDirectory(watchCtx, s.updateDirectory) })
+	goroutines.Go(func() { s.lease.runRenewals(watchCtx) })
 	goroutines.Go(func() { s.watchQuorum(watchCtx) })
 	goroutines.Go(func() { backlog.receiveProbes(watchCtx) })
 	goroutines.Go(func() { s.pauses.run(watchCtx) })

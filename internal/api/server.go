@@ -27,6 +27,7 @@ type storeClient interface {
 	Read(context.Context, *wire.Read) (*wire.ReadResult, error)
 	WatchDirectory(context.Context, func(*wire.Directory))
 	IsDirectoryFresh() bool
+	RenewTokenLease(ctx context.Context, revision uint64) (*wire.TokenLeaseGrant, error)
 	ListMembers(context.Context) ([]*wire.Member, error)
 	AddMember(ctx context.Context, caller *wire.Caller, name, address string) error
 	RemoveMember(ctx context.Context, caller *wire.Caller, name string) error
@@ -45,6 +46,7 @@ type server struct {
 	store         storeClient
 	directory     *directoryCache
 	authenticator *authenticator
+	lease         *tokenLease
 	quorumless    quorumlessState
 	admission     *admission
 	memory        *memoryBudget
@@ -67,7 +69,8 @@ func newServer(localNode *node.Node, store storeClient, backlog *backlog, draini
 		store:         store,
 		directory:     directory,
 		authenticator: newAuthenticator(store, directory, isOutageShared),
-		quorumless:    quorumlessState{isOutageShared, newAuthenticator(store, newDirectoryCache(localNode), isOutageShared)},
+		lease:         &tokenLease{store: store, directory: directory},
+		quorumless:    quorumlessState{isOutageShared, newDirectoryCache(localNode)},
 		admission:     admission,
 		memory:        memory,
 		pacer:         newPacer(),

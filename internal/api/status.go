@@ -33,11 +33,16 @@ const (
 var errCutOff = errors.New("the store has a majority, but this api node cannot reach it to check tokens; use another api node")
 
 func (s *server) registerStatusOperations(r *router) {
-	register(r, operation{id: "list-depots", route: "GET /v1/depots", summary: "Summarize all depots, the most severe condition first"}, s.listDepots)
+	register(r, operation{
+		id: "list-depots", route: "GET /v1/depots", summary: "Summarize all depots, the most severe condition first", outageAccess: outageAccessAfterLeader,
+	}, s.listDepots)
 	register(r, operation{
 		id: "get-depot-status", route: "GET /v1/depots/{id}/status", summary: "Get a depot's live state", streamedType: reflect.TypeFor[client.DepotStatus](),
+		outageAccess: outageAccessAfterLeader,
 	}, s.getDepotStatus)
-	register(r, operation{id: "explain-charger", route: "GET /v1/chargers/{id}/explanation", summary: "Explain a charger's limit"}, s.explainCharger)
+	register(r, operation{
+		id: "explain-charger", route: "GET /v1/chargers/{id}/explanation", summary: "Explain a charger's limit", outageAccess: outageAccessAfterLeader,
+	}, s.explainCharger)
 	register(r, operation{id: "list-rule-statuses", route: "GET /v1/rules:status", summary: "Get whether each of several rules is enforced"}, s.listRuleStatuses)
 }
 
@@ -49,8 +54,7 @@ func fetchSummaries(ctx context.Context, d *directory) map[string]*wire.ListDepo
 }
 
 // isCutOff reports whether the summary's owner reaches the store while this node
-// does not. The node may then have missed a token's revocation. Without a store
-// majority no token can be revoked, so status queries are still answered.
+// does not. The node's directory may then be out of date, and another node has a better answer.
 func (s *server) isCutOff(summary *wire.DepotSummary) bool {
 	return summary.GetConfirmationAgeMs() < liveConfirmationAge.Milliseconds() && !s.store.IsDirectoryFresh()
 }
@@ -87,7 +91,7 @@ func (s *server) selectDepots(ctx context.Context, caller *wire.Token, d *direct
 
 // findChargerDepot falls back on the controllers without a store majority. Only the store can show that no depot has the charger.
 func (s *server) findChargerDepot(ctx context.Context, caller *wire.Token, chargerID string) (depotID string, err error) {
-	if !s.store.IsDirectoryFresh() {
+	if !s.store.IsDirectoryFresh() || hasStatusToken(caller) {
 		if depotID = s.findChargerAtOwners(ctx, caller, chargerID); depotID != "" {
 			return depotID, nil
 		}

@@ -108,6 +108,9 @@ func (s *server) applyWrite(ctx context.Context, caller *wire.Token, parameters 
 
 // readStore runs read on behalf of caller. A refusal is a refusalError.
 func (s *server) readStore(ctx context.Context, caller *wire.Token, read *wire.Read) (*wire.ReadResult, error) {
+	if hasStatusToken(caller) {
+		return nil, newStatusTokenProblem()
+	}
 	endDecoding(ctx)
 	read.TokenId, read.TokenFingerprint = caller.Id, caller.GetFingerprint()
 	result, err := s.store.Read(ctx, read)

@@ -23,7 +23,7 @@ func (s *server) registerTokenOperations(r *router) {
 	}, s.createToken)
 	register(r, operation{id: "list-tokens", route: "GET /v1/tokens", summary: "List tokens, without secrets", access: accessAdmin}, s.listTokens)
 	register(r, operation{id: "revoke-token", route: "DELETE /v1/tokens/{id}", summary: "Revoke a token", access: accessAdmin}, s.revokeToken)
-	register(r, operation{id: "get-identity", route: "GET /v1/identity", summary: "Describe the caller's token", isLookup: true}, s.getIdentity)
+	register(r, operation{id: "get-identity", route: "GET /v1/identity", summary: "Describe the caller's token", isLookup: true, outageAccess: outageAccessAlways}, s.getIdentity)
 }
 
 // bodyInput is the input of an operation that has only a body.
@@ -80,7 +80,7 @@ func validateTokenExpiry(expiresAt *time.Time) error {
 func (s *server) revokeToken(ctx context.Context, caller *wire.Token, input *actionInput) (*output[client.WriteResult], error) {
 	response, err := s.applyWrite(ctx, caller, input.WriteParameters, &wire.Write{Change: &wire.Write_RevokeTokenId{RevokeTokenId: input.ID}})
 	if err == nil && !input.DryRun {
-		s.directory.waitUntil(ctx, func(d *directory) bool { return d.tokens[input.ID] == nil })
+		s.lease.completeRevocation(ctx, &response.Body)
 	}
 	return response, err
 }

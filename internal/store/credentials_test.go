@@ -4,16 +4,13 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
-	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltra-depots/ampgrant/internal/common/node/nodetest"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
-	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
 )
 
 func TestMemberThatMissedTheReinstatementOfItsLeaderRejoins(t *testing.T) {
@@ -96,37 +93,4 @@ func TestOnlyGatewaysGetATicketSaltAfterARevocation(t *testing.T) {
 		require.NoError(t, entry.UnmarshalVT(archived.Proposal[min(len(archived.Proposal), 8):]))
 		require.Empty(t, entry.TicketSeed)
 	}
-}
-
-func TestLocalDirectoryHasEveryTokenInBoundedMessages(t *testing.T) {
-	c := newCluster(t, 1)
-	const tokenCount = 20
-	var depotIDs []string
-	for index := range 1000 {
-		depotIDs = append(depotIDs, fmt.Sprint(strings.Repeat("d", 120), index))
-	}
-	for index := range tokenCount {
-		created := &wire.Token{Id: fmt.Sprint("viewer-", index), Role: "viewer", SecretSha256: make([]byte, sha256.Size), DepotIds: depotIDs}
-		c.saveWrite(&wire.Write{TokenId: "admin", Change: &wire.Write_CreateToken{CreateToken: created}})
-	}
-	var directory *wire.Directory
-	c.waitUntil(func() bool {
-		directory, _ = c.api.FetchLocalDirectory(t.Context())
-		return directory != nil
-	}, "the local directory")
-	require.Len(t, directory.Tokens, tokenCount+1)
-	require.Len(t, directory.Depots, 2)
-
-	connection, err := nodetest.New(t, c.authority, pki.RoleAPI, "api-2").Dial(c.getAddresses()["store-1"], pki.RoleStore)
-	require.NoError(t, err)
-	defer connection.Close()
-	var first *wire.DirectoryUpdate
-	// A member refuses the call while it applies an entry.
-	c.waitUntil(func() bool {
-		if stream, err := rpc.NewStoreClient(connection).GetLocalDirectory(t.Context(), &wire.LocalDirectoryRequest{}); err == nil {
-			first, _ = stream.Recv()
-		}
-		return first != nil
-	}, "the first message")
-	require.Less(t, first.SizeVT(), directory.SizeVT()*2/3, "the size of one message")
 }

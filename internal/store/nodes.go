@@ -99,22 +99,18 @@ func (s *server) summarizeLog(ctx context.Context) {
 	}
 }
 
-func (s *server) GetLocalDirectory(_ *wire.LocalDirectoryRequest, stream rpc.Store_GetLocalDirectoryServer) error {
-	if err := node.RequireRole(stream.Context(), pki.RoleAPI); err != nil {
-		return err
+func (s *server) GetLocalDirectory(ctx context.Context, _ *wire.LocalDirectoryRequest) (*wire.Directory, error) {
+	if err := node.RequireRole(ctx, pki.RoleAPI); err != nil {
+		return nil, err
 	}
 	var directory *wire.Directory
 	if summary := s.logSummary.Load(); summary != nil {
 		directory = summary.directory.CloneVT()
 	} else if current := s.replica.GetStatus(); current.IsRecovering() || current.AppliedIndex < current.CommitIndex {
-		return status.Error(codes.Unavailable, "this store member has not yet read its log")
+		return nil, status.Error(codes.Unavailable, "this store member has not yet read its log")
 	} else {
 		directory, _ = s.machine.getDirectory(pki.Peer{Role: pki.RoleAPI})
 	}
-	for _, update := range new(directoryEncoder).buildUpdates(directory) {
-		if err := stream.Send(update); err != nil {
-			return err
-		}
-	}
-	return nil
+	directory.Tokens = nil
+	return directory, nil
 }

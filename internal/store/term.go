@@ -45,9 +45,12 @@ type leaderTerm struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 
-	proposer  *proposer
-	liveness  *livenessTable
-	revisions revisionLog
+	proposer    *proposer
+	liveness    *livenessTable
+	tokenLeases *tokenLeaseTable
+	revisions   revisionLog
+	// directoryRevision is the revision from which a directory has all changes.
+	directoryRevision atomic.Uint64
 	// clockMutex is held while a wire.ClockUpdate is decided and committed.
 	clockMutex sync.Mutex
 	// isTickPending is set while an entry of proposeTick awaits its commit.
@@ -76,10 +79,12 @@ func newLeaderTerm(number uint64, config termConfig) *leaderTerm {
 		cancel:       cancel,
 		proposer:     newProposer(config.log, number, config.clock, config.metrics),
 		liveness:     newLivenessTable(config.controllerTimeout, time.Now()),
+		tokenLeases:  newTokenLeaseTable(readState(config.machine, (*state.State).ListExpectedNodes), time.Now()),
 		sessions:     map[string]*session{},
 		changeCounts: map[string]uint32{},
 	}
 	term.totalIDs.Store(new(readState(config.machine, (*state.State).ListTotalIDs)))
+	term.directoryRevision.Store(readState(config.machine, (*state.State).GetRevision))
 	term.liveness.setRegistered(readState(config.machine, (*state.State).ListControllers), time.Now())
 	term.resumeBalance()
 	term.liveness.inheritReports(config.presence, time.Now())
@@ -118,6 +123,9 @@ func (t *leaderTerm) publishEffectsLocked(applied *proposal, effects *state.Effe
 		if update := effects.GetSessionUpdate(session.id); update != nil {
 			session.queueUpdate(update)
 		}
+	}
+	if effects.DirectoryChanged {
+		t.directoryRevision.Store(t.machine.state.GetRevision())
 	}
 	t.countWorkLocked(applied.entry)
 	if len(applied.entry.ControllerCommands) > 0 {

@@ -55,7 +55,7 @@ func (c *Client) GetOwnToken(ctx context.Context) (*Token, error) {
 	return fetchJSON[Token](ctx, c, newGetRequest("/v1/identity", nil))
 }
 
-// RevokeToken deletes a token.
+// RevokeToken deletes a token. No api node accepts it after the result's CompletesInSeconds.
 func (c *Client) RevokeToken(ctx context.Context, id string, options WriteOptions) (*WriteResult, error) {
 	return fetchJSON[WriteResult](ctx, c, newWriteRequest(http.MethodDelete, "/v1/tokens/"+url.PathEscape(id), nil, options))
 }

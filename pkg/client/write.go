@@ -67,6 +67,10 @@ type WriteResult struct {
 	AddedDepots   []string `json:"added_depots,omitempty"`
 	ChangedDepots []string `json:"changed_depots,omitempty"`
 	RemovedDepots []string `json:"removed_depots,omitempty"`
+	// CompletesInSeconds is set after a token's revocation, and is at most 30. Until it has passed, the token
+	// may read status on an api node that is cut off from the store. PendingAPINodes names those, if they are known.
+	CompletesInSeconds *int     `json:"completes_in_seconds,omitempty"`
+	PendingAPINodes    []string `json:"pending_api_nodes,omitempty"`
 }
 
 func newWriteRequest(method, path string, body any, options WriteOptions) request {

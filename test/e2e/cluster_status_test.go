@@ -87,10 +87,15 @@ func TestStatusAndOverrideAfterAPowerLossWithOneStoreGone(t *testing.T) {
 	}
 	require.NoError(t, api.Start())
 
-	status := c.waitForProblems("The store node store-3 is down.")
-	assert.False(t, status.HasQuorum)
-	assert.NoError(t, c.Request(t.Context(), http.MethodGet, c.APIURL+"/readyz", nil, nil))
-	assert.Error(t, c.Request(t.Context(), http.MethodGet, c.APIURL+"/v1/identity", nil, nil), "only the status works")
+	signer := client.New(c.APIURL, c.signStatusToken())
+	waitUntil(t, func() error {
+		status, err := signer.GetCluster(t.Context())
+		if err == nil && (status.HasQuorum || !slices.Contains(status.Problems, "The store node store-3 is down.")) {
+			return fmt.Errorf("expected no quorum and store-3 down, actual %+v", status)
+		}
+		return errors.Join(err, c.Request(t.Context(), http.MethodGet, c.APIURL+"/readyz", nil, nil))
+	})
+	assert.Error(t, c.Request(t.Context(), http.MethodGet, c.APIURL+"/v1/cluster", nil, nil), "only a status token works")
 	waitUntil(t, func() error {
 		if _, err := client.New(c.APIURL, c.Tokens[token.RoleViewer]).GetCluster(t.Context()); err == nil {
 			return fmt.Errorf("the token that %s knows to be revoked is accepted", best.Name)

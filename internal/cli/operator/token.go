@@ -8,13 +8,15 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/token"
+	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 
 func newTokenCommand() *cobra.Command {
-	return newGroupCommand("token", "Create, list, revoke and enable API tokens",
-		newTokenCreateCommand(), newTokenListCommand(), newTokenRevokeCommand(), newTokenEnableCommand())
+	return newGroupCommand("token", "Create, list, revoke, enable and sign API tokens",
+		newTokenCreateCommand(), newTokenListCommand(), newTokenRevokeCommand(), newTokenEnableCommand(), newTokenSignCommand())
 }
 
 func newTokenCreateCommand() *cobra.Command {
@@ -97,18 +99,60 @@ func formatExpiry(expiresAt *time.Time) string {
 
 func newTokenRevokeCommand() *cobra.Command {
 	s := new(session)
-	return s.bindCommand(&cobra.Command{
+	command := &cobra.Command{
 		Use:               "revoke ID",
 		Short:             "Revoke a token",
+		Long:              "Revoke a token, and wait until no api node accepts it. That takes up to 30 s if one is cut off from the store.",
 		Example:           "  ampgrant token revoke north-ops",
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: s.completeIDs(listTokenIDs),
-	}, func(ctx context.Context, arguments []string) error {
+	}
+	return s.bindCommand(command, func(ctx context.Context, arguments []string) error {
 		result, err := s.api.RevokeToken(ctx, arguments[0], client.WriteOptions{})
 		if err != nil {
 			return err
 		}
+		if seconds := result.CompletesInSeconds; seconds != nil && *seconds > 0 {
+			nodeNames := cmp.Or(strings.Join(result.PendingAPINodes, ", "), "the other api nodes")
+			command.PrintErrf("Saved. The token may still read status on %s for %d s; waiting.\n", EscapeText(nodeNames), *seconds)
+			if err := wait.Sleep(ctx, time.Duration(*seconds)*time.Second); err != nil {
+				return err
+			}
+			result.CompletesInSeconds, result.PendingAPINodes = new(0), nil
+		}
 		return s.printMessage(result, "Revoked token %s.", arguments[0])
+	})
+}
+
+func newTokenSignCommand() *cobra.Command {
+	s := new(session)
+	var directory string
+	var validity time.Duration
+	command := &cobra.Command{
+		Use:   "sign --credentials DIR",
+		Short: "Print a token that reads status while the store has no quorum",
+		Long: `Sign a status token with the key of an api node. It reads the status of the cluster, of depots
+and of chargers on every api node, and nothing else. The command needs no running node.`,
+		Example: "  AMPGRANT_TOKEN=$(ampgrant token sign --credentials cluster/api-1/credentials) ampgrant cluster status",
+		Args:    cobra.NoArgs,
+	}
+	command.Flags().StringVar(&directory, "credentials", "", "credentials `directory` of any api node")
+	command.Flags().DurationVar(&validity, "valid-for", time.Hour, "`duration` after which the token expires, at most 24h")
+	cobra.CheckErr(command.MarkFlagRequired("credentials"))
+	return s.bindOfflineCommand(command, func(context.Context, []string) error {
+		if validity <= 0 || validity > pki.MaxStatusTokenValidity {
+			return newExitError(ExitUsage, "--valid-for %v must be positive, and at most 24h", validity)
+		}
+		credentials, err := pki.Load(directory)
+		if err != nil {
+			return &exitError{code: ExitUsage, cause: err}
+		}
+		expiryTime := time.Now().Add(validity).UTC().Truncate(time.Second)
+		bearer, err := credentials.SignStatusToken(expiryTime)
+		if err != nil {
+			return newExitError(ExitUsage, "--credentials %s: %v", directory, err)
+		}
+		return s.printMessage(map[string]any{"token": bearer, "expires_at": expiryTime}, "%s", bearer)
 	})
 }
 

@@ -61,6 +61,15 @@ func (c *Client) receiveDirectories(ctx context.Context, store rpc.StoreClient, 
 	}
 }
 
+// RenewTokenLease takes the revision of the caller's directory.
+func (c *Client) RenewTokenLease(ctx context.Context, revision uint64) (grant *wire.TokenLeaseGrant, err error) {
+	err = c.callWithRetries(ctx, func(ctx context.Context, store rpc.StoreClient) (err error) {
+		grant, err = store.RenewTokenLease(ctx, &wire.TokenLeaseRequest{Revision: revision})
+		return err
+	})
+	return grant, err
+}
+
 // IsDirectoryFresh reports whether WatchDirectory has had a leader's message in the
 // last 2 s.
 func (c *Client) IsDirectoryFresh() bool {

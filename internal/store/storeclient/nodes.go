@@ -100,32 +100,15 @@ func (c *Client) ForgetNode(ctx context.Context, caller *wire.Caller, name strin
 }
 
 // FetchLocalDirectory returns the directory of the reachable member with the best log.
-// It needs no quorum, so the result may lack committed changes. It fails once the member is silent for 2 s.
+// It needs no quorum, so the result may lack committed changes. It has no tokens.
 func (c *Client) FetchLocalDirectory(ctx context.Context) (*wire.Directory, error) {
 	store := c.tracker.findBestLog()
 	if store == nil {
 		return nil, ErrUnavailable
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithTimeout(ctx, silenceTimeout)
 	defer cancel()
-	silence := time.AfterFunc(silenceTimeout, cancel)
-	defer silence.Stop()
-	stream, err := store.GetLocalDirectory(ctx, &wire.LocalDirectoryRequest{})
-	if err != nil {
-		return nil, err
-	}
-	var tokens []*wire.Token
-	for {
-		update, err := stream.Recv()
-		if err != nil {
-			return nil, err
-		}
-		silence.Reset(silenceTimeout)
-		if tokens = append(tokens, update.PutTokens...); update.Directory != nil {
-			update.Directory.Tokens = tokens
-			return update.Directory, nil
-		}
-	}
+	return store.GetLocalDirectory(ctx, &wire.LocalDirectoryRequest{})
 }
 
 // findBestLog returns nil if no reachable member has a log.

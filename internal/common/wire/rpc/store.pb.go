@@ -25,16 +25,18 @@ var File_ampgrant_rpc_v1_store_proto protoreflect.FileDescriptor
 
 const file_ampgrant_rpc_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x1bampgrant/rpc/v1/store.proto\x12\x0fampgrant.rpc.v1\x1a\x1eampgrant/wire/v1/archive.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a$ampgrant/wire/v1/store_service.proto2\xf6\t\n" +
+	"\x1bampgrant/rpc/v1/store.proto\x12\x0fampgrant.rpc.v1\x1a\x1eampgrant/wire/v1/archive.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a$ampgrant/wire/v1/store_service.proto\x1a\"ampgrant/wire/v1/token_lease.proto2\xc9\n" +
+	"\n" +
 	"\x05Store\x12U\n" +
 	"\vWatchMember\x12$.ampgrant.wire.v1.WatchMemberRequest\x1a\x1e.ampgrant.wire.v1.MemberStatus0\x01\x12R\n" +
 	"\n" +
-	"ReportNode\x12\x1c.ampgrant.wire.v1.NodeReport\x1a$.ampgrant.wire.v1.ReportNodeResponse(\x01\x12a\n" +
-	"\x11GetLocalDirectory\x12'.ampgrant.wire.v1.LocalDirectoryRequest\x1a!.ampgrant.wire.v1.DirectoryUpdate0\x01\x12^\n" +
+	"ReportNode\x12\x1c.ampgrant.wire.v1.NodeReport\x1a$.ampgrant.wire.v1.ReportNodeResponse(\x01\x12Y\n" +
+	"\x11GetLocalDirectory\x12'.ampgrant.wire.v1.LocalDirectoryRequest\x1a\x1b.ampgrant.wire.v1.Directory\x12^\n" +
 	"\x0eWatchDirectory\x12'.ampgrant.wire.v1.WatchDirectoryRequest\x1a!.ampgrant.wire.v1.DirectoryUpdate0\x01\x12P\n" +
 	"\aSession\x12 .ampgrant.wire.v1.SessionRequest\x1a\x1f.ampgrant.wire.v1.SessionUpdate(\x010\x01\x12L\n" +
 	"\x05Write\x12\x1f.ampgrant.wire.v1.WriteRequests\x1a\x1e.ampgrant.wire.v1.WriteReplies(\x010\x01\x12<\n" +
-	"\x04Read\x12\x16.ampgrant.wire.v1.Read\x1a\x1c.ampgrant.wire.v1.ReadResult\x12Z\n" +
+	"\x04Read\x12\x16.ampgrant.wire.v1.Read\x1a\x1c.ampgrant.wire.v1.ReadResult\x12Y\n" +
+	"\x0fRenewTokenLease\x12#.ampgrant.wire.v1.TokenLeaseRequest\x1a!.ampgrant.wire.v1.TokenLeaseGrant\x12Z\n" +
 	"\vListMembers\x12$.ampgrant.wire.v1.ListMembersRequest\x1a%.ampgrant.wire.v1.ListMembersResponse\x12T\n" +
 	"\tAddMember\x12\".ampgrant.wire.v1.AddMemberRequest\x1a#.ampgrant.wire.v1.AddMemberResponse\x12]\n" +
 	"\fRemoveMember\x12%.ampgrant.wire.v1.RemoveMemberRequest\x1a&.ampgrant.wire.v1.RemoveMemberResponse\x12L\n" +
@@ -53,27 +55,30 @@ var file_ampgrant_rpc_v1_store_proto_goTypes = []any{
 	(*wire.SessionRequest)(nil),        // 4: ampgrant.wire.v1.SessionRequest
 	(*wire.WriteRequests)(nil),         // 5: ampgrant.wire.v1.WriteRequests
 	(*wire.Read)(nil),                  // 6: ampgrant.wire.v1.Read
-	(*wire.ListMembersRequest)(nil),    // 7: ampgrant.wire.v1.ListMembersRequest
-	(*wire.AddMemberRequest)(nil),      // 8: ampgrant.wire.v1.AddMemberRequest
-	(*wire.RemoveMemberRequest)(nil),   // 9: ampgrant.wire.v1.RemoveMemberRequest
-	(*wire.GetClockRequest)(nil),       // 10: ampgrant.wire.v1.GetClockRequest
-	(*wire.CorrectClockRequest)(nil),   // 11: ampgrant.wire.v1.CorrectClockRequest
-	(*wire.ForgetNodeRequest)(nil),     // 12: ampgrant.wire.v1.ForgetNodeRequest
-	(*wire.BackupRequest)(nil),         // 13: ampgrant.wire.v1.BackupRequest
-	(*wire.ReadLogRequest)(nil),        // 14: ampgrant.wire.v1.ReadLogRequest
-	(*wire.MemberStatus)(nil),          // 15: ampgrant.wire.v1.MemberStatus
-	(*wire.ReportNodeResponse)(nil),    // 16: ampgrant.wire.v1.ReportNodeResponse
-	(*wire.DirectoryUpdate)(nil),       // 17: ampgrant.wire.v1.DirectoryUpdate
-	(*wire.SessionUpdate)(nil),         // 18: ampgrant.wire.v1.SessionUpdate
-	(*wire.WriteReplies)(nil),          // 19: ampgrant.wire.v1.WriteReplies
-	(*wire.ReadResult)(nil),            // 20: ampgrant.wire.v1.ReadResult
-	(*wire.ListMembersResponse)(nil),   // 21: ampgrant.wire.v1.ListMembersResponse
-	(*wire.AddMemberResponse)(nil),     // 22: ampgrant.wire.v1.AddMemberResponse
-	(*wire.RemoveMemberResponse)(nil),  // 23: ampgrant.wire.v1.RemoveMemberResponse
-	(*wire.ClockStatus)(nil),           // 24: ampgrant.wire.v1.ClockStatus
-	(*wire.ForgetNodeResponse)(nil),    // 25: ampgrant.wire.v1.ForgetNodeResponse
-	(*wire.BackupChunk)(nil),           // 26: ampgrant.wire.v1.BackupChunk
-	(*wire.LogBatch)(nil),              // 27: ampgrant.wire.v1.LogBatch
+	(*wire.TokenLeaseRequest)(nil),     // 7: ampgrant.wire.v1.TokenLeaseRequest
+	(*wire.ListMembersRequest)(nil),    // 8: ampgrant.wire.v1.ListMembersRequest
+	(*wire.AddMemberRequest)(nil),      // 9: ampgrant.wire.v1.AddMemberRequest
+	(*wire.RemoveMemberRequest)(nil),   // 10: ampgrant.wire.v1.RemoveMemberRequest
+	(*wire.GetClockRequest)(nil),       // 11: ampgrant.wire.v1.GetClockRequest
+	(*wire.CorrectClockRequest)(nil),   // 12: ampgrant.wire.v1.CorrectClockRequest
+	(*wire.ForgetNodeRequest)(nil),     // 13: ampgrant.wire.v1.ForgetNodeRequest
+	(*wire.BackupRequest)(nil),         // 14: ampgrant.wire.v1.BackupRequest
+	(*wire.ReadLogRequest)(nil),        // 15: ampgrant.wire.v1.ReadLogRequest
+	(*wire.MemberStatus)(nil),          // 16: ampgrant.wire.v1.MemberStatus
+	(*wire.ReportNodeResponse)(nil),    // 17: ampgrant.wire.v1.ReportNodeResponse
+	(*wire.Directory)(nil),             // 18: ampgrant.wire.v1.Directory
+	(*wire.DirectoryUpdate)(nil),       // 19: ampgrant.wire.v1.DirectoryUpdate
+	(*wire.SessionUpdate)(nil),         // 20: ampgrant.wire.v1.SessionUpdate
+	(*wire.WriteReplies)(nil),          // 21: ampgrant.wire.v1.WriteReplies
+	(*wire.ReadResult)(nil),            // 22: ampgrant.wire.v1.ReadResult
+	(*wire.TokenLeaseGrant)(nil),       // 23: ampgrant.wire.v1.TokenLeaseGrant
+	(*wire.ListMembersResponse)(nil),   // 24: ampgrant.wire.v1.ListMembersResponse
+	(*wire.AddMemberResponse)(nil),     // 25: ampgrant.wire.v1.AddMemberResponse
+	(*wire.RemoveMemberResponse)(nil),  // 26: ampgrant.wire.v1.RemoveMemberResponse
+	(*wire.ClockStatus)(nil),           // 27: ampgrant.wire.v1.ClockStatus
+	(*wire.ForgetNodeResponse)(nil),    // 28: ampgrant.wire.v1.ForgetNodeResponse
+	(*wire.BackupChunk)(nil),           // 29: ampgrant.wire.v1.BackupChunk
+	(*wire.LogBatch)(nil),              // 30: ampgrant.wire.v1.LogBatch
 }
 var file_ampgrant_rpc_v1_store_proto_depIdxs = []int32{
 	0,  // 0: ampgrant.rpc.v1.Store.WatchMember:input_type -> ampgrant.wire.v1.WatchMemberRequest
@@ -83,31 +88,33 @@ var file_ampgrant_rpc_v1_store_proto_depIdxs = []int32{
 	4,  // 4: ampgrant.rpc.v1.Store.Session:input_type -> ampgrant.wire.v1.SessionRequest
 	5,  // 5: ampgrant.rpc.v1.Store.Write:input_type -> ampgrant.wire.v1.WriteRequests
 	6,  // 6: ampgrant.rpc.v1.Store.Read:input_type -> ampgrant.wire.v1.Read
-	7,  // 7: ampgrant.rpc.v1.Store.ListMembers:input_type -> ampgrant.wire.v1.ListMembersRequest
-	8,  // 8: ampgrant.rpc.v1.Store.AddMember:input_type -> ampgrant.wire.v1.AddMemberRequest
-	9,  // 9: ampgrant.rpc.v1.Store.RemoveMember:input_type -> ampgrant.wire.v1.RemoveMemberRequest
-	10, // 10: ampgrant.rpc.v1.Store.GetClock:input_type -> ampgrant.wire.v1.GetClockRequest
-	11, // 11: ampgrant.rpc.v1.Store.CorrectClock:input_type -> ampgrant.wire.v1.CorrectClockRequest
-	12, // 12: ampgrant.rpc.v1.Store.ForgetNode:input_type -> ampgrant.wire.v1.ForgetNodeRequest
-	13, // 13: ampgrant.rpc.v1.Store.Backup:input_type -> ampgrant.wire.v1.BackupRequest
-	14, // 14: ampgrant.rpc.v1.Store.ReadLog:input_type -> ampgrant.wire.v1.ReadLogRequest
-	15, // 15: ampgrant.rpc.v1.Store.WatchMember:output_type -> ampgrant.wire.v1.MemberStatus
-	16, // 16: ampgrant.rpc.v1.Store.ReportNode:output_type -> ampgrant.wire.v1.ReportNodeResponse
-	17, // 17: ampgrant.rpc.v1.Store.GetLocalDirectory:output_type -> ampgrant.wire.v1.DirectoryUpdate
-	17, // 18: ampgrant.rpc.v1.Store.WatchDirectory:output_type -> ampgrant.wire.v1.DirectoryUpdate
-	18, // 19: ampgrant.rpc.v1.Store.Session:output_type -> ampgrant.wire.v1.SessionUpdate
-	19, // 20: ampgrant.rpc.v1.Store.Write:output_type -> ampgrant.wire.v1.WriteReplies
-	20, // 21: ampgrant.rpc.v1.Store.Read:output_type -> ampgrant.wire.v1.ReadResult
-	21, // 22: ampgrant.rpc.v1.Store.ListMembers:output_type -> ampgrant.wire.v1.ListMembersResponse
-	22, // 23: ampgrant.rpc.v1.Store.AddMember:output_type -> ampgrant.wire.v1.AddMemberResponse
-	23, // 24: ampgrant.rpc.v1.Store.RemoveMember:output_type -> ampgrant.wire.v1.RemoveMemberResponse
-	24, // 25: ampgrant.rpc.v1.Store.GetClock:output_type -> ampgrant.wire.v1.ClockStatus
-	24, // 26: ampgrant.rpc.v1.Store.CorrectClock:output_type -> ampgrant.wire.v1.ClockStatus
-	25, // 27: ampgrant.rpc.v1.Store.ForgetNode:output_type -> ampgrant.wire.v1.ForgetNodeResponse
-	26, // 28: ampgrant.rpc.v1.Store.Backup:output_type -> ampgrant.wire.v1.BackupChunk
-	27, // 29: ampgrant.rpc.v1.Store.ReadLog:output_type -> ampgrant.wire.v1.LogBatch
-	15, // [15:30] is the sub-list for method output_type
-	0,  // [0:15] is the sub-list for method input_type
+	7,  // 7: ampgrant.rpc.v1.Store.RenewTokenLease:input_type -> ampgrant.wire.v1.TokenLeaseRequest
+	8,  // 8: ampgrant.rpc.v1.Store.ListMembers:input_type -> ampgrant.wire.v1.ListMembersRequest
+	9,  // 9: ampgrant.rpc.v1.Store.AddMember:input_type -> ampgrant.wire.v1.AddMemberRequest
+	10, // 10: ampgrant.rpc.v1.Store.RemoveMember:input_type -> ampgrant.wire.v1.RemoveMemberRequest
+	11, // 11: ampgrant.rpc.v1.Store.GetClock:input_type -> ampgrant.wire.v1.GetClockRequest
+	12, // 12: ampgrant.rpc.v1.Store.CorrectClock:input_type -> ampgrant.wire.v1.CorrectClockRequest
+	13, // 13: ampgrant.rpc.v1.Store.ForgetNode:input_type -> ampgrant.wire.v1.ForgetNodeRequest
+	14, // 14: ampgrant.rpc.v1.Store.Backup:input_type -> ampgrant.wire.v1.BackupRequest
+	15, // 15: ampgrant.rpc.v1.Store.ReadLog:input_type -> ampgrant.wire.v1.ReadLogRequest
+	16, // 16: ampgrant.rpc.v1.Store.WatchMember:output_type -> ampgrant.wire.v1.MemberStatus
+	17, // 17: ampgrant.rpc.v1.Store.ReportNode:output_type -> ampgrant.wire.v1.ReportNodeResponse
+	18, // 18: ampgrant.rpc.v1.Store.GetLocalDirectory:output_type -> ampgrant.wire.v1.Directory
+	19, // 19: ampgrant.rpc.v1.Store.WatchDirectory:output_type -> ampgrant.wire.v1.DirectoryUpdate
+	20, // 20: ampgrant.rpc.v1.Store.Session:output_type -> ampgrant.wire.v1.SessionUpdate
+	21, // 21: ampgrant.rpc.v1.Store.Write:output_type -> ampgrant.wire.v1.WriteReplies
+	22, // 22: ampgrant.rpc.v1.Store.Read:output_type -> ampgrant.wire.v1.ReadResult
+	23, // 23: ampgrant.rpc.v1.Store.RenewTokenLease:output_type -> ampgrant.wire.v1.TokenLeaseGrant
+	24, // 24: ampgrant.rpc.v1.Store.ListMembers:output_type -> ampgrant.wire.v1.ListMembersResponse
+	25, // 25: ampgrant.rpc.v1.Store.AddMember:output_type -> ampgrant.wire.v1.AddMemberResponse
+	26, // 26: ampgrant.rpc.v1.Store.RemoveMember:output_type -> ampgrant.wire.v1.RemoveMemberResponse
+	27, // 27: ampgrant.rpc.v1.Store.GetClock:output_type -> ampgrant.wire.v1.ClockStatus
+	27, // 28: ampgrant.rpc.v1.Store.CorrectClock:output_type -> ampgrant.wire.v1.ClockStatus
+	28, // 29: ampgrant.rpc.v1.Store.ForgetNode:output_type -> ampgrant.wire.v1.ForgetNodeResponse
+	29, // 30: ampgrant.rpc.v1.Store.Backup:output_type -> ampgrant.wire.v1.BackupChunk
+	30, // 31: ampgrant.rpc.v1.Store.ReadLog:output_type -> ampgrant.wire.v1.LogBatch
+	16, // [16:32] is the sub-list for method output_type
+	0,  // [0:16] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

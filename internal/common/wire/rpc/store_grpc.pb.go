@@ -27,6 +27,7 @@ const (
 	Store_Session_FullMethodName           = "/ampgrant.rpc.v1.Store/Session"
 	Store_Write_FullMethodName             = "/ampgrant.rpc.v1.Store/Write"
 	Store_Read_FullMethodName              = "/ampgrant.rpc.v1.Store/Read"
+	Store_RenewTokenLease_FullMethodName   = "/ampgrant.rpc.v1.Store/RenewTokenLease"
 	Store_ListMembers_FullMethodName       = "/ampgrant.rpc.v1.Store/ListMembers"
 	Store_AddMember_FullMethodName         = "/ampgrant.rpc.v1.Store/AddMember"
 	Store_RemoveMember_FullMethodName      = "/ampgrant.rpc.v1.Store/RemoveMember"
@@ -48,8 +49,8 @@ type StoreClient interface {
 	// For all roles.
 	WatchMember(ctx context.Context, in *wire.WatchMemberRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[wire.MemberStatus], error)
 	ReportNode(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[wire.NodeReport, wire.ReportNodeResponse], error)
-	// For api nodes: the directory according to this member's log, which may be out of date.
-	GetLocalDirectory(ctx context.Context, in *wire.LocalDirectoryRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[wire.DirectoryUpdate], error)
+	// For api nodes: the directory according to this member's log, which may be out of date. It has no tokens.
+	GetLocalDirectory(ctx context.Context, in *wire.LocalDirectoryRequest, opts ...grpc.CallOption) (*wire.Directory, error)
 	// For api nodes and gateways.
 	WatchDirectory(ctx context.Context, in *wire.WatchDirectoryRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[wire.DirectoryUpdate], error)
 	// For controllers.
@@ -57,6 +58,7 @@ type StoreClient interface {
 	// The rest are for api nodes.
 	Write(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[wire.WriteRequests, wire.WriteReplies], error)
 	Read(ctx context.Context, in *wire.Read, opts ...grpc.CallOption) (*wire.ReadResult, error)
+	RenewTokenLease(ctx context.Context, in *wire.TokenLeaseRequest, opts ...grpc.CallOption) (*wire.TokenLeaseGrant, error)
 	ListMembers(ctx context.Context, in *wire.ListMembersRequest, opts ...grpc.CallOption) (*wire.ListMembersResponse, error)
 	AddMember(ctx context.Context, in *wire.AddMemberRequest, opts ...grpc.CallOption) (*wire.AddMemberResponse, error)
 	RemoveMember(ctx context.Context, in *wire.RemoveMemberRequest, opts ...grpc.CallOption) (*wire.RemoveMemberResponse, error)
@@ -107,28 +109,19 @@ func (c *storeClient) ReportNode(ctx context.Context, opts ...grpc.CallOption) (
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Store_ReportNodeClient = grpc.ClientStreamingClient[wire.NodeReport, wire.ReportNodeResponse]
 
-func (c *storeClient) GetLocalDirectory(ctx context.Context, in *wire.LocalDirectoryRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[wire.DirectoryUpdate], error) {
+func (c *storeClient) GetLocalDirectory(ctx context.Context, in *wire.LocalDirectoryRequest, opts ...grpc.CallOption) (*wire.Directory, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[2], Store_GetLocalDirectory_FullMethodName, cOpts...)
+	out := new(wire.Directory)
+	err := c.cc.Invoke(ctx, Store_GetLocalDirectory_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	x := &grpc.GenericClientStream[wire.LocalDirectoryRequest, wire.DirectoryUpdate]{ClientStream: stream}
-	if err := x.ClientStream.SendMsg(in); err != nil {
-		return nil, err
-	}
-	if err := x.ClientStream.CloseSend(); err != nil {
-		return nil, err
-	}
-	return x, nil
+	return out, nil
 }
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Store_GetLocalDirectoryClient = grpc.ServerStreamingClient[wire.DirectoryUpdate]
 
 func (c *storeClient) WatchDirectory(ctx context.Context, in *wire.WatchDirectoryRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[wire.DirectoryUpdate], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[3], Store_WatchDirectory_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[2], Store_WatchDirectory_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -147,7 +140,7 @@ type Store_WatchDirectoryClient = grpc.ServerStreamingClient[wire.DirectoryUpdat
 
 func (c *storeClient) Session(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[wire.SessionRequest, wire.SessionUpdate], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[4], Store_Session_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[3], Store_Session_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -160,7 +153,7 @@ type Store_SessionClient = grpc.BidiStreamingClient[wire.SessionRequest, wire.Se
 
 func (c *storeClient) Write(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[wire.WriteRequests, wire.WriteReplies], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[5], Store_Write_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[4], Store_Write_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -175,6 +168,16 @@ func (c *storeClient) Read(ctx context.Context, in *wire.Read, opts ...grpc.Call
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(wire.ReadResult)
 	err := c.cc.Invoke(ctx, Store_Read_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *storeClient) RenewTokenLease(ctx context.Context, in *wire.TokenLeaseRequest, opts ...grpc.CallOption) (*wire.TokenLeaseGrant, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(wire.TokenLeaseGrant)
+	err := c.cc.Invoke(ctx, Store_RenewTokenLease_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -243,7 +246,7 @@ func (c *storeClient) ForgetNode(ctx context.Context, in *wire.ForgetNodeRequest
 
 func (c *storeClient) Backup(ctx context.Context, in *wire.BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[wire.BackupChunk], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[6], Store_Backup_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[5], Store_Backup_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -281,8 +284,8 @@ type StoreServer interface {
 	// For all roles.
 	WatchMember(*wire.WatchMemberRequest, grpc.ServerStreamingServer[wire.MemberStatus]) error
 	ReportNode(grpc.ClientStreamingServer[wire.NodeReport, wire.ReportNodeResponse]) error
-	// For api nodes: the directory according to this member's log, which may be out of date.
-	GetLocalDirectory(*wire.LocalDirectoryRequest, grpc.ServerStreamingServer[wire.DirectoryUpdate]) error
+	// For api nodes: the directory according to this member's log, which may be out of date. It has no tokens.
+	GetLocalDirectory(context.Context, *wire.LocalDirectoryRequest) (*wire.Directory, error)
 	// For api nodes and gateways.
 	WatchDirectory(*wire.WatchDirectoryRequest, grpc.ServerStreamingServer[wire.DirectoryUpdate]) error
 	// For controllers.
@@ -290,6 +293,7 @@ type StoreServer interface {
 	// The rest are for api nodes.
 	Write(grpc.BidiStreamingServer[wire.WriteRequests, wire.WriteReplies]) error
 	Read(context.Context, *wire.Read) (*wire.ReadResult, error)
+	RenewTokenLease(context.Context, *wire.TokenLeaseRequest) (*wire.TokenLeaseGrant, error)
 	ListMembers(context.Context, *wire.ListMembersRequest) (*wire.ListMembersResponse, error)
 	AddMember(context.Context, *wire.AddMemberRequest) (*wire.AddMemberResponse, error)
 	RemoveMember(context.Context, *wire.RemoveMemberRequest) (*wire.RemoveMemberResponse, error)
@@ -314,8 +318,8 @@ func (UnimplementedStoreServer) WatchMember(*wire.WatchMemberRequest, grpc.Serve
 func (UnimplementedStoreServer) ReportNode(grpc.ClientStreamingServer[wire.NodeReport, wire.ReportNodeResponse]) error {
 	return status.Error(codes.Unimplemented, "method ReportNode not implemented")
 }
-func (UnimplementedStoreServer) GetLocalDirectory(*wire.LocalDirectoryRequest, grpc.ServerStreamingServer[wire.DirectoryUpdate]) error {
-	return status.Error(codes.Unimplemented, "method GetLocalDirectory not implemented")
+func (UnimplementedStoreServer) GetLocalDirectory(context.Context, *wire.LocalDirectoryRequest) (*wire.Directory, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetLocalDirectory not implemented")
 }
 func (UnimplementedStoreServer) WatchDirectory(*wire.WatchDirectoryRequest, grpc.ServerStreamingServer[wire.DirectoryUpdate]) error {
 	return status.Error(codes.Unimplemented, "method WatchDirectory not implemented")
@@ -328,6 +332,9 @@ func (UnimplementedStoreServer) Write(grpc.BidiStreamingServer[wire.WriteRequest
 }
 func (UnimplementedStoreServer) Read(context.Context, *wire.Read) (*wire.ReadResult, error) {
 	return nil, status.Error(codes.Unimplemented, "method Read not implemented")
+}
+func (UnimplementedStoreServer) RenewTokenLease(context.Context, *wire.TokenLeaseRequest) (*wire.TokenLeaseGrant, error) {
+	return nil, status.Error(codes.Unimplemented, "method RenewTokenLease not implemented")
 }
 func (UnimplementedStoreServer) ListMembers(context.Context, *wire.ListMembersRequest) (*wire.ListMembersResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListMembers not implemented")
@@ -392,16 +399,23 @@ func _Store_ReportNode_Handler(srv interface{}, stream grpc.ServerStream) error 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Store_ReportNodeServer = grpc.ClientStreamingServer[wire.NodeReport, wire.ReportNodeResponse]
 
-func _Store_GetLocalDirectory_Handler(srv interface{}, stream grpc.ServerStream) error {
-	m := new(wire.LocalDirectoryRequest)
-	if err := stream.RecvMsg(m); err != nil {
-		return err
+func _Store_GetLocalDirectory_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.LocalDirectoryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
 	}
-	return srv.(StoreServer).GetLocalDirectory(m, &grpc.GenericServerStream[wire.LocalDirectoryRequest, wire.DirectoryUpdate]{ServerStream: stream})
+	if interceptor == nil {
+		return srv.(StoreServer).GetLocalDirectory(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Store_GetLocalDirectory_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServer).GetLocalDirectory(ctx, req.(*wire.LocalDirectoryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
 }
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Store_GetLocalDirectoryServer = grpc.ServerStreamingServer[wire.DirectoryUpdate]
 
 func _Store_WatchDirectory_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(wire.WatchDirectoryRequest)
@@ -442,6 +456,24 @@ func _Store_Read_Handler(srv interface{}, ctx context.Context, dec func(interfac
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(StoreServer).Read(ctx, req.(*wire.Read))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Store_RenewTokenLease_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.TokenLeaseRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServer).RenewTokenLease(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Store_RenewTokenLease_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServer).RenewTokenLease(ctx, req.(*wire.TokenLeaseRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -591,8 +623,16 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 	HandlerType: (*StoreServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{
+			MethodName: "GetLocalDirectory",
+			Handler:    _Store_GetLocalDirectory_Handler,
+		},
+		{
 			MethodName: "Read",
 			Handler:    _Store_Read_Handler,
+		},
+		{
+			MethodName: "RenewTokenLease",
+			Handler:    _Store_RenewTokenLease_Handler,
 		},
 		{
 			MethodName: "ListMembers",
@@ -633,11 +673,6 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 			StreamName:    "ReportNode",
 			Handler:       _Store_ReportNode_Handler,
 			ClientStreams: true,
-		},
-		{
-			StreamName:    "GetLocalDirectory",
-			Handler:       _Store_GetLocalDirectory_Handler,
-			ServerStreams: true,
 		},
 		{
 			StreamName:    "WatchDirectory",
