@@ -177,6 +177,9 @@ func (r *relay) attach(request *wire.Attachment) {
 			r.outbox.sender.Flush()
 			return
 		}
+		if !request.IsStandby {
+			depot.HandleHello(charger, request.Capabilities)
+		}
 		for len(d.paths) <= int(charger) {
 			d.paths = append(d.paths, chargerPaths{})
 		}

@@ -1,9 +1,23 @@
 package charger
 
-import "time"
+import (
+	"time"
+
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
 
 // ProtocolVersion is the value of Hello.protocol_version.
 const ProtocolVersion = 1
+
+// NewHello returns the first frame of a connection for firmware that uses Charger. It declares all that Charger follows.
+func NewHello(chargerID string, requestsStandby bool) *chargerpb.Hello {
+	return &chargerpb.Hello{
+		ProtocolVersion: ProtocolVersion, ChargerId: chargerID, RequestsStandby: requestsStandby,
+		Capabilities: []chargerpb.Capability{
+			chargerpb.Capability_CAPABILITY_REQUIRES_IDLE, chargerpb.Capability_CAPABILITY_FORBIDS_INCREASE, chargerpb.Capability_CAPABILITY_STOPPED_AT,
+		},
+	}
+}
 
 const (
 	// LeaseDuration is the longest time for which a grant holds, counted from

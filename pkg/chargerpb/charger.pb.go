@@ -27,6 +27,62 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Capability is an optional part of the protocol that firmware follows. Status declares steps, by supports_steps and lists_steps.
+type Capability int32
+
+const (
+	Capability_CAPABILITY_UNSPECIFIED Capability = 0
+	// It discards a Grant with requires_idle if it has a vehicle.
+	Capability_CAPABILITY_REQUIRES_IDLE Capability = 1
+	// It raises no limit for a Grant with forbids_increase.
+	Capability_CAPABILITY_FORBIDS_INCREASE Capability = 2
+	// It sets Status.stopped_at, so a limit of 0 A without that field has stopped no vehicle since the boot.
+	Capability_CAPABILITY_STOPPED_AT Capability = 3
+)
+
+// Enum value maps for Capability.
+var (
+	Capability_name = map[int32]string{
+		0: "CAPABILITY_UNSPECIFIED",
+		1: "CAPABILITY_REQUIRES_IDLE",
+		2: "CAPABILITY_FORBIDS_INCREASE",
+		3: "CAPABILITY_STOPPED_AT",
+	}
+	Capability_value = map[string]int32{
+		"CAPABILITY_UNSPECIFIED":      0,
+		"CAPABILITY_REQUIRES_IDLE":    1,
+		"CAPABILITY_FORBIDS_INCREASE": 2,
+		"CAPABILITY_STOPPED_AT":       3,
+	}
+)
+
+func (x Capability) Enum() *Capability {
+	p := new(Capability)
+	*p = x
+	return p
+}
+
+func (x Capability) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Capability) Descriptor() protoreflect.EnumDescriptor {
+	return file_ampgrant_charger_v1_charger_proto_enumTypes[0].Descriptor()
+}
+
+func (Capability) Type() protoreflect.EnumType {
+	return &file_ampgrant_charger_v1_charger_proto_enumTypes[0]
+}
+
+func (x Capability) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Capability.Descriptor instead.
+func (Capability) EnumDescriptor() ([]byte, []int) {
+	return file_ampgrant_charger_v1_charger_proto_rawDescGZIP(), []int{0}
+}
+
 // Uplink is a frame from the charger. Exactly one field is set.
 type Uplink struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -183,8 +239,10 @@ type Hello struct {
 	// Asks for a Welcome, and ends the gateway's periodic heartbeats: the charger
 	// sends a Probe instead. The charger repeats the Hello to get a new ticket.
 	RequestsStandby bool `protobuf:"varint,10,opt,name=requests_standby,json=requestsStandby,proto3" json:"requests_standby,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The owner assumes that the firmware has no capability that the connection's first Hello omits.
+	Capabilities  []Capability `protobuf:"varint,11,rep,packed,name=capabilities,proto3,enum=ampgrant.charger.v1.Capability" json:"capabilities,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -236,6 +294,13 @@ func (x *Hello) GetRequestsStandby() bool {
 		return x.RequestsStandby
 	}
 	return false
+}
+
+func (x *Hello) GetCapabilities() []Capability {
+	if x != nil {
+		return x.Capabilities
+	}
+	return nil
 }
 
 // Welcome answers a Hello that requests a standby session. It is also the first
@@ -889,13 +954,14 @@ const file_ampgrant_charger_v1_charger_proto_rawDesc = "" +
 	"\theartbeat\x18\x03 \x01(\v2\x1e.ampgrant.charger.v1.HeartbeatR\theartbeat\x120\n" +
 	"\x05close\x18\x04 \x01(\v2\x1a.ampgrant.charger.v1.CloseR\x05close\x126\n" +
 	"\awelcome\x18\x05 \x01(\v2\x1c.ampgrant.charger.v1.WelcomeR\awelcome\x12Y\n" +
-	"\x14ocpp_boot_acceptance\x18\x1e \x01(\v2'.ampgrant.charger.v1.OcppBootAcceptanceR\x12ocppBootAcceptance\"|\n" +
+	"\x14ocpp_boot_acceptance\x18\x1e \x01(\v2'.ampgrant.charger.v1.OcppBootAcceptanceR\x12ocppBootAcceptance\"\xc1\x01\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
 	"charger_id\x18\x02 \x01(\tR\tchargerId\x12)\n" +
 	"\x10requests_standby\x18\n" +
-	" \x01(\bR\x0frequestsStandby\"g\n" +
+	" \x01(\bR\x0frequestsStandby\x12C\n" +
+	"\fcapabilities\x18\v \x03(\x0e2\x1f.ampgrant.charger.v1.CapabilityR\fcapabilities\"g\n" +
 	"\aWelcome\x12%\n" +
 	"\x0efailure_domain\x18\x01 \x01(\x06R\rfailureDomain\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\fR\x06ticket\x12\x1d\n" +
@@ -952,7 +1018,13 @@ const file_ampgrant_charger_v1_charger_proto_rawDesc = "" +
 	"\x0frequests_probes\x18\x01 \x01(\bR\x0erequestsProbes\"9\n" +
 	"\x05Close\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
-	"\arefused\x18\x02 \x01(\bR\arefusedB1Z/github.com/veltra-depots/ampgrant/pkg/chargerpbb\x06proto3"
+	"\arefused\x18\x02 \x01(\bR\arefused*\x82\x01\n" +
+	"\n" +
+	"Capability\x12\x1a\n" +
+	"\x16CAPABILITY_UNSPECIFIED\x10\x00\x12\x1c\n" +
+	"\x18CAPABILITY_REQUIRES_IDLE\x10\x01\x12\x1f\n" +
+	"\x1bCAPABILITY_FORBIDS_INCREASE\x10\x02\x12\x19\n" +
+	"\x15CAPABILITY_STOPPED_AT\x10\x03B1Z/github.com/veltra-depots/ampgrant/pkg/chargerpbb\x06proto3"
 
 var (
 	file_ampgrant_charger_v1_charger_proto_rawDescOnce sync.Once
@@ -966,42 +1038,45 @@ func file_ampgrant_charger_v1_charger_proto_rawDescGZIP() []byte {
 	return file_ampgrant_charger_v1_charger_proto_rawDescData
 }
 
+var file_ampgrant_charger_v1_charger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_ampgrant_charger_v1_charger_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_ampgrant_charger_v1_charger_proto_goTypes = []any{
-	(*Uplink)(nil),             // 0: ampgrant.charger.v1.Uplink
-	(*Downlink)(nil),           // 1: ampgrant.charger.v1.Downlink
-	(*Hello)(nil),              // 2: ampgrant.charger.v1.Hello
-	(*Welcome)(nil),            // 3: ampgrant.charger.v1.Welcome
-	(*Probe)(nil),              // 4: ampgrant.charger.v1.Probe
-	(*Status)(nil),             // 5: ampgrant.charger.v1.Status
-	(*Grant)(nil),              // 6: ampgrant.charger.v1.Grant
-	(*Step)(nil),               // 7: ampgrant.charger.v1.Step
-	(*Fence)(nil),              // 8: ampgrant.charger.v1.Fence
-	(*Heartbeat)(nil),          // 9: ampgrant.charger.v1.Heartbeat
-	(*Close)(nil),              // 10: ampgrant.charger.v1.Close
-	(*OcppBootAcceptance)(nil), // 11: ampgrant.charger.v1.OcppBootAcceptance
-	(*OcppStatus)(nil),         // 12: ampgrant.charger.v1.OcppStatus
-	(*OcppGrant)(nil),          // 13: ampgrant.charger.v1.OcppGrant
+	(Capability)(0),            // 0: ampgrant.charger.v1.Capability
+	(*Uplink)(nil),             // 1: ampgrant.charger.v1.Uplink
+	(*Downlink)(nil),           // 2: ampgrant.charger.v1.Downlink
+	(*Hello)(nil),              // 3: ampgrant.charger.v1.Hello
+	(*Welcome)(nil),            // 4: ampgrant.charger.v1.Welcome
+	(*Probe)(nil),              // 5: ampgrant.charger.v1.Probe
+	(*Status)(nil),             // 6: ampgrant.charger.v1.Status
+	(*Grant)(nil),              // 7: ampgrant.charger.v1.Grant
+	(*Step)(nil),               // 8: ampgrant.charger.v1.Step
+	(*Fence)(nil),              // 9: ampgrant.charger.v1.Fence
+	(*Heartbeat)(nil),          // 10: ampgrant.charger.v1.Heartbeat
+	(*Close)(nil),              // 11: ampgrant.charger.v1.Close
+	(*OcppBootAcceptance)(nil), // 12: ampgrant.charger.v1.OcppBootAcceptance
+	(*OcppStatus)(nil),         // 13: ampgrant.charger.v1.OcppStatus
+	(*OcppGrant)(nil),          // 14: ampgrant.charger.v1.OcppGrant
 }
 var file_ampgrant_charger_v1_charger_proto_depIdxs = []int32{
-	2,  // 0: ampgrant.charger.v1.Uplink.hello:type_name -> ampgrant.charger.v1.Hello
-	5,  // 1: ampgrant.charger.v1.Uplink.status:type_name -> ampgrant.charger.v1.Status
-	4,  // 2: ampgrant.charger.v1.Uplink.probe:type_name -> ampgrant.charger.v1.Probe
-	6,  // 3: ampgrant.charger.v1.Downlink.grant:type_name -> ampgrant.charger.v1.Grant
-	8,  // 4: ampgrant.charger.v1.Downlink.fence:type_name -> ampgrant.charger.v1.Fence
-	9,  // 5: ampgrant.charger.v1.Downlink.heartbeat:type_name -> ampgrant.charger.v1.Heartbeat
-	10, // 6: ampgrant.charger.v1.Downlink.close:type_name -> ampgrant.charger.v1.Close
-	3,  // 7: ampgrant.charger.v1.Downlink.welcome:type_name -> ampgrant.charger.v1.Welcome
-	11, // 8: ampgrant.charger.v1.Downlink.ocpp_boot_acceptance:type_name -> ampgrant.charger.v1.OcppBootAcceptance
-	7,  // 9: ampgrant.charger.v1.Status.steps:type_name -> ampgrant.charger.v1.Step
-	12, // 10: ampgrant.charger.v1.Status.ocpp:type_name -> ampgrant.charger.v1.OcppStatus
-	7,  // 11: ampgrant.charger.v1.Grant.steps:type_name -> ampgrant.charger.v1.Step
-	13, // 12: ampgrant.charger.v1.Grant.ocpp:type_name -> ampgrant.charger.v1.OcppGrant
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	3,  // 0: ampgrant.charger.v1.Uplink.hello:type_name -> ampgrant.charger.v1.Hello
+	6,  // 1: ampgrant.charger.v1.Uplink.status:type_name -> ampgrant.charger.v1.Status
+	5,  // 2: ampgrant.charger.v1.Uplink.probe:type_name -> ampgrant.charger.v1.Probe
+	7,  // 3: ampgrant.charger.v1.Downlink.grant:type_name -> ampgrant.charger.v1.Grant
+	9,  // 4: ampgrant.charger.v1.Downlink.fence:type_name -> ampgrant.charger.v1.Fence
+	10, // 5: ampgrant.charger.v1.Downlink.heartbeat:type_name -> ampgrant.charger.v1.Heartbeat
+	11, // 6: ampgrant.charger.v1.Downlink.close:type_name -> ampgrant.charger.v1.Close
+	4,  // 7: ampgrant.charger.v1.Downlink.welcome:type_name -> ampgrant.charger.v1.Welcome
+	12, // 8: ampgrant.charger.v1.Downlink.ocpp_boot_acceptance:type_name -> ampgrant.charger.v1.OcppBootAcceptance
+	0,  // 9: ampgrant.charger.v1.Hello.capabilities:type_name -> ampgrant.charger.v1.Capability
+	8,  // 10: ampgrant.charger.v1.Status.steps:type_name -> ampgrant.charger.v1.Step
+	13, // 11: ampgrant.charger.v1.Status.ocpp:type_name -> ampgrant.charger.v1.OcppStatus
+	8,  // 12: ampgrant.charger.v1.Grant.steps:type_name -> ampgrant.charger.v1.Step
+	14, // 13: ampgrant.charger.v1.Grant.ocpp:type_name -> ampgrant.charger.v1.OcppGrant
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_charger_v1_charger_proto_init() }
@@ -1016,13 +1091,14 @@ func file_ampgrant_charger_v1_charger_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_charger_v1_charger_proto_rawDesc), len(file_ampgrant_charger_v1_charger_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_ampgrant_charger_v1_charger_proto_goTypes,
 		DependencyIndexes: file_ampgrant_charger_v1_charger_proto_depIdxs,
+		EnumInfos:         file_ampgrant_charger_v1_charger_proto_enumTypes,
 		MessageInfos:      file_ampgrant_charger_v1_charger_proto_msgTypes,
 	}.Build()
 	File_ampgrant_charger_v1_charger_proto = out.File

@@ -100,6 +100,9 @@ func (c *controller) attach(r *relay, request *wire.Attachment) {
 		c.deliver(paths.Transmission[*relay]{Path: r.getPath(request.ConnectionId), Lane: wire.Lane_LANE_ROUTINE, Frame: refusal})
 		return
 	}
+	if !request.IsStandby {
+		depot.reconciler.HandleHello(handle, request.Capabilities)
+	}
 	for len(depot.paths) <= int(handle) {
 		depot.paths = append(depot.paths, chargerPaths{})
 	}

@@ -339,11 +339,24 @@ func (d *device) handleFrame(frame *chargerpb.Downlink) {
 	}
 }
 
+// newHello declares nothing for old firmware, nor for every fourth device, which follows the whole protocol all the same.
+func (d *device) newHello(requestsStandby bool) *chargerpb.Hello {
+	hello := charger.NewHello(d.slot.id, requestsStandby)
+	if !d.declaresCapabilities() {
+		hello.Capabilities = nil
+	}
+	return hello
+}
+
+func (d *device) declaresCapabilities() bool {
+	return !d.lacksSteps && slices.Index(d.devices, d)%4 != 1
+}
+
 // decodeGrant drops the fields that old firmware does not know.
 func (d *device) decodeGrant(grant *chargerpb.Grant) *chargerpb.Grant {
 	if d.lacksSteps {
 		grant = grant.CloneVT()
-		grant.Steps, grant.RequiresIdle = nil, false
+		grant.Steps, grant.RequiresIdle, grant.ForbidsIncrease = nil, false, false
 	}
 	return grant
 }

@@ -111,7 +111,7 @@ func (g *gateway) register(c *connection) {
 	g.logf(d, "connects to %v", g)
 	c.id = g.router.Connect(d.slot.id, []byte(d.key))
 	g.connections = append(g.connections, c)
-	g.router.HandleFrame(c.id, &chargerpb.Uplink{Hello: &chargerpb.Hello{ProtocolVersion: charger.ProtocolVersion, ChargerId: d.slot.id, RequestsStandby: d.paths != nil}})
+	g.router.HandleFrame(c.id, &chargerpb.Uplink{Hello: d.newHello(d.paths != nil)})
 	g.flush()
 }
 

@@ -57,7 +57,7 @@ func (o *oracle) observeCommand(d *device, previousAmps int32) {
 		return
 	}
 	if seen.hadState(sentAt, (*deviceState).isUnreachable) || seen.hadState(d.findOldestInput(o.now), explainsLimit) ||
-		o.mayPause(d, o.now, false) || (d.lacksSteps || o.wasPendingSince(&o.safetyPendingAt, d.slot.placement, sentAt)) && o.observeStopOnArrival(d) {
+		o.mayPause(d, o.now, false) || (!d.declaresCapabilities() || o.wasPendingSince(&o.safetyPendingAt, d.slot.placement, sentAt)) && o.observeStopOnArrival(d) {
 		return
 	}
 	o.reportViolation(PropertyNoStop, "%v stops its vehicle, although there is room for its minimum of %d A:%s", d, lowerAmps, o.formatExposures())

@@ -158,7 +158,9 @@ type Attachment struct {
 	ChargerId    string `protobuf:"bytes,4,opt,name=charger_id,json=chargerId,proto3" json:"charger_id,omitempty"`
 	DeviceId     []byte `protobuf:"bytes,5,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
 	// The connection is a standby session, beside a connection to another gateway.
-	IsStandby     bool `protobuf:"varint,6,opt,name=is_standby,json=isStandby,proto3" json:"is_standby,omitempty"`
+	IsStandby bool `protobuf:"varint,6,opt,name=is_standby,json=isStandby,proto3" json:"is_standby,omitempty"`
+	// From the connection's Hello. A standby session has none.
+	Capabilities  []chargerpb.Capability `protobuf:"varint,7,rep,packed,name=capabilities,proto3,enum=ampgrant.charger.v1.Capability" json:"capabilities,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -233,6 +235,13 @@ func (x *Attachment) GetIsStandby() bool {
 		return x.IsStandby
 	}
 	return false
+}
+
+func (x *Attachment) GetCapabilities() []chargerpb.Capability {
+	if x != nil {
+		return x.Capabilities
+	}
+	return nil
 }
 
 type RelayedStatus struct {
@@ -583,7 +592,7 @@ const file_ampgrant_wire_v1_relay_proto_rawDesc = "" +
 	"\bstatuses\x18\x02 \x03(\v2\x1f.ampgrant.wire.v1.RelayedStatusR\bstatuses\x126\n" +
 	"\x17detached_connection_ids\x18\x03 \x03(\x04R\x15detachedConnectionIds\x12\x1f\n" +
 	"\vping_number\x18\x04 \x01(\x04R\n" +
-	"pingNumber\"\xbd\x01\n" +
+	"pingNumber\"\x82\x02\n" +
 	"\n" +
 	"Attachment\x12#\n" +
 	"\rconnection_id\x18\x01 \x01(\x04R\fconnectionId\x12\x19\n" +
@@ -593,7 +602,8 @@ const file_ampgrant_wire_v1_relay_proto_rawDesc = "" +
 	"charger_id\x18\x04 \x01(\tR\tchargerId\x12\x1b\n" +
 	"\tdevice_id\x18\x05 \x01(\fR\bdeviceId\x12\x1d\n" +
 	"\n" +
-	"is_standby\x18\x06 \x01(\bR\tisStandby\"i\n" +
+	"is_standby\x18\x06 \x01(\bR\tisStandby\x12C\n" +
+	"\fcapabilities\x18\a \x03(\x0e2\x1f.ampgrant.charger.v1.CapabilityR\fcapabilities\"i\n" +
 	"\rRelayedStatus\x12#\n" +
 	"\rconnection_id\x18\x01 \x01(\x04R\fconnectionId\x123\n" +
 	"\x06status\x18\x02 \x01(\v2\x1b.ampgrant.charger.v1.StatusR\x06status\"\xee\x01\n" +
@@ -651,23 +661,25 @@ var file_ampgrant_wire_v1_relay_proto_goTypes = []any{
 	(*Claim)(nil),              // 5: ampgrant.wire.v1.Claim
 	(*ClaimedDevices)(nil),     // 6: ampgrant.wire.v1.ClaimedDevices
 	(*Delivery)(nil),           // 7: ampgrant.wire.v1.Delivery
-	(*chargerpb.Status)(nil),   // 8: ampgrant.charger.v1.Status
-	(*chargerpb.Downlink)(nil), // 9: ampgrant.charger.v1.Downlink
+	(chargerpb.Capability)(0),  // 8: ampgrant.charger.v1.Capability
+	(*chargerpb.Status)(nil),   // 9: ampgrant.charger.v1.Status
+	(*chargerpb.Downlink)(nil), // 10: ampgrant.charger.v1.Downlink
 }
 var file_ampgrant_wire_v1_relay_proto_depIdxs = []int32{
-	2, // 0: ampgrant.wire.v1.RelayUplink.attachments:type_name -> ampgrant.wire.v1.Attachment
-	3, // 1: ampgrant.wire.v1.RelayUplink.statuses:type_name -> ampgrant.wire.v1.RelayedStatus
-	8, // 2: ampgrant.wire.v1.RelayedStatus.status:type_name -> ampgrant.charger.v1.Status
-	5, // 3: ampgrant.wire.v1.RelayDownlink.claims:type_name -> ampgrant.wire.v1.Claim
-	7, // 4: ampgrant.wire.v1.RelayDownlink.deliveries:type_name -> ampgrant.wire.v1.Delivery
-	6, // 5: ampgrant.wire.v1.Claim.devices:type_name -> ampgrant.wire.v1.ClaimedDevices
-	0, // 6: ampgrant.wire.v1.Delivery.lane:type_name -> ampgrant.wire.v1.Lane
-	9, // 7: ampgrant.wire.v1.Delivery.frame:type_name -> ampgrant.charger.v1.Downlink
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	2,  // 0: ampgrant.wire.v1.RelayUplink.attachments:type_name -> ampgrant.wire.v1.Attachment
+	3,  // 1: ampgrant.wire.v1.RelayUplink.statuses:type_name -> ampgrant.wire.v1.RelayedStatus
+	8,  // 2: ampgrant.wire.v1.Attachment.capabilities:type_name -> ampgrant.charger.v1.Capability
+	9,  // 3: ampgrant.wire.v1.RelayedStatus.status:type_name -> ampgrant.charger.v1.Status
+	5,  // 4: ampgrant.wire.v1.RelayDownlink.claims:type_name -> ampgrant.wire.v1.Claim
+	7,  // 5: ampgrant.wire.v1.RelayDownlink.deliveries:type_name -> ampgrant.wire.v1.Delivery
+	6,  // 6: ampgrant.wire.v1.Claim.devices:type_name -> ampgrant.wire.v1.ClaimedDevices
+	0,  // 7: ampgrant.wire.v1.Delivery.lane:type_name -> ampgrant.wire.v1.Lane
+	10, // 8: ampgrant.wire.v1.Delivery.frame:type_name -> ampgrant.charger.v1.Downlink
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_relay_proto_init() }

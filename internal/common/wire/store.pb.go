@@ -1817,8 +1817,11 @@ type DeviceBinding struct {
 	RetiredDeviceIds [][]byte `protobuf:"bytes,4,rep,name=retired_device_ids,json=retiredDeviceIds,proto3" json:"retired_device_ids,omitempty"`
 	// Only in a snapshot, from version 4: the billing messages of a removed charger that the CSMS lacks.
 	OcppDeviceState []byte `protobuf:"bytes,5,opt,name=ocpp_device_state,json=ocppDeviceState,proto3" json:"ocpp_device_state,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Only in a snapshot, from version 5: the running timers of a removed charger, as in its ChargerRecord.
+	PausedUntilUnixMicros int64 `protobuf:"varint,95,opt,name=paused_until_unix_micros,json=pausedUntilUnixMicros,proto3" json:"paused_until_unix_micros,omitempty"`
+	PacedUntilUnixMicros  int64 `protobuf:"varint,96,opt,name=paced_until_unix_micros,json=pacedUntilUnixMicros,proto3" json:"paced_until_unix_micros,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *DeviceBinding) Reset() {
@@ -1884,6 +1887,20 @@ func (x *DeviceBinding) GetOcppDeviceState() []byte {
 		return x.OcppDeviceState
 	}
 	return nil
+}
+
+func (x *DeviceBinding) GetPausedUntilUnixMicros() int64 {
+	if x != nil {
+		return x.PausedUntilUnixMicros
+	}
+	return 0
+}
+
+func (x *DeviceBinding) GetPacedUntilUnixMicros() int64 {
+	if x != nil {
+		return x.PacedUntilUnixMicros
+	}
+	return 0
 }
 
 type AuditFilter struct {
@@ -2941,14 +2958,16 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x1d\n" +
 	"\n" +
 	"charger_id\x18\x02 \x01(\tR\tchargerId\x12$\n" +
-	"\x0eafter_depot_id\x18\x03 \x01(\tR\fafterDepotId\"\xc0\x01\n" +
+	"\x0eafter_depot_id\x18\x03 \x01(\tR\fafterDepotId\"\xb0\x02\n" +
 	"\rDeviceBinding\x12\x1d\n" +
 	"\n" +
 	"charger_id\x18\x01 \x01(\tR\tchargerId\x12\x19\n" +
 	"\bdepot_id\x18\x02 \x01(\tR\adepotId\x12\x1b\n" +
 	"\tdevice_id\x18\x03 \x01(\fR\bdeviceId\x12,\n" +
 	"\x12retired_device_ids\x18\x04 \x03(\fR\x10retiredDeviceIds\x12*\n" +
-	"\x11ocpp_device_state\x18\x05 \x01(\fR\x0focppDeviceState\"\xc9\x01\n" +
+	"\x11ocpp_device_state\x18\x05 \x01(\fR\x0focppDeviceState\x127\n" +
+	"\x18paused_until_unix_micros\x18_ \x01(\x03R\x15pausedUntilUnixMicros\x125\n" +
+	"\x17paced_until_unix_micros\x18` \x01(\x03R\x14pacedUntilUnixMicros\"\xc9\x01\n" +
 	"\vAuditFilter\x12\x17\n" +
 	"\arule_id\x18\x01 \x01(\tR\x06ruleId\x12\x19\n" +
 	"\btoken_id\x18\x02 \x01(\tR\atokenId\x12#\n" +

@@ -698,6 +698,8 @@ func (m *DeviceBinding) CloneVT() *DeviceBinding {
 	r := new(DeviceBinding)
 	r.ChargerId = m.ChargerId
 	r.DepotId = m.DepotId
+	r.PausedUntilUnixMicros = m.PausedUntilUnixMicros
+	r.PacedUntilUnixMicros = m.PacedUntilUnixMicros
 	if rhs := m.DeviceId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2240,6 +2242,12 @@ func (this *DeviceBinding) EqualVT(that *DeviceBinding) bool {
 		}
 	}
 	if string(this.OcppDeviceState) != string(that.OcppDeviceState) {
+		return false
+	}
+	if this.PausedUntilUnixMicros != that.PausedUntilUnixMicros {
+		return false
+	}
+	if this.PacedUntilUnixMicros != that.PacedUntilUnixMicros {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4457,6 +4465,20 @@ func (m *DeviceBinding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PacedUntilUnixMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PacedUntilUnixMicros))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.PausedUntilUnixMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PausedUntilUnixMicros))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xf8
+	}
 	if len(m.OcppDeviceState) > 0 {
 		i -= len(m.OcppDeviceState)
 		copy(dAtA[i:], m.OcppDeviceState)
@@ -6153,6 +6175,12 @@ func (m *DeviceBinding) SizeVT() (n int) {
 	l = len(m.OcppDeviceState)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.PausedUntilUnixMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PausedUntilUnixMicros))
+	}
+	if m.PacedUntilUnixMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PacedUntilUnixMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10706,6 +10734,44 @@ func (m *DeviceBinding) UnmarshalVT(dAtA []byte) error {
 				m.OcppDeviceState = []byte{}
 			}
 			iNdEx = postIndex
+		case 95:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PausedUntilUnixMicros", wireType)
+			}
+			m.PausedUntilUnixMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PausedUntilUnixMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 96:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PacedUntilUnixMicros", wireType)
+			}
+			m.PacedUntilUnixMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PacedUntilUnixMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -148,7 +148,7 @@ func (d *device) advancePathsLocked(now time.Time) {
 }
 
 func (d *device) newHello() *chargerpb.Uplink {
-	return &chargerpb.Uplink{Hello: &chargerpb.Hello{ProtocolVersion: charger.ProtocolVersion, ChargerId: d.id, RequestsStandby: !d.fleet.config.IsSinglePath}}
+	return &chargerpb.Uplink{Hello: charger.NewHello(d.id, !d.fleet.config.IsSinglePath)}
 }
 
 // isConnectedLocked is false from the loss of the connection until the standby session

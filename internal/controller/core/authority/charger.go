@@ -43,6 +43,8 @@ type Charger struct {
 	reportedShareAmps unit.Amps
 	// setupWriteNumber is that of the first write with isConfigured, until the store has it, and otherwise 0.
 	setupWriteNumber uint64
+	// increaseWriteNumber is the same for the first write with PendingIncrease.
+	increaseWriteNumber uint64
 	ocppState
 	// hold is the longest time for which one lease keeps current reserved.
 	hold    time.Duration

@@ -73,6 +73,9 @@ func (c *Charger) copyUnstoredEvidence(now unit.Instant, old *Charger) {
 }
 
 func (c *Charger) copyKnowledge(now unit.Instant, old *Charger) {
+	if old.goal.PacedUntil == PendingIncrease && c.goal.PacedUntil != PendingIncrease { // The edit has overtaken that write.
+		c.increaseWriteNumber = c.authority.writer.lastNumber + 1
+	}
 	c.epoch, c.sequence, c.isFenced, c.goal = old.epoch, old.sequence, old.isFenced, old.goal
 	c.binding.deviceID, c.lacksClock, c.showsDraw, c.held = old.binding.deviceID, old.lacksClock, old.showsDraw, old.held
 	c.contradictsStop = old.contradictsStop

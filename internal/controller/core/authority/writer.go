@@ -265,7 +265,10 @@ func (a *Authority) ResolveWrite(now unit.Instant, number uint64, unblocked *lay
 			unblocked.Add(entry.index)
 		}
 		c.usable, c.binding.isStored, c.isOverdrawStored = entry.ceiling, c.binding.isStored || entry.isBound, entry.isOverdrawing
-		c.storedSuspectedAmps = entry.suspectedAmps
+		if c.storedSuspectedAmps = entry.suspectedAmps; c.increaseWriteNumber != 0 && number >= c.increaseWriteNumber {
+			c.increaseWriteNumber = 0
+			unblocked.Add(entry.index)
+		}
 		c.resolveSetup(number, unblocked)
 		if hasShare(&entry.ceiling) {
 			c.share = shareStored

@@ -33,9 +33,11 @@ type native struct {
 	heardJumpSum time.Duration
 
 	acknowledgedSequence unit.Sequence
-	claim                limitClaim
-	excessWindow         authority.ExcessWindow
-	samples              nativeSamples
+	// acknowledgedGrant is nil unless the grant with that sequence was the latest at its acknowledgement.
+	acknowledgedGrant *chargerpb.Grant
+	claim             limitClaim
+	excessWindow      authority.ExcessWindow
+	samples           nativeSamples
 	// needsGrant is set if a grant is due even though the terms are unchanged.
 	needsGrant bool
 	// missingPromptAnswerCount is the number of prompt answers after which the link no longer counts as slow.
@@ -60,11 +62,23 @@ func (n *native) HandleStatus(now unit.Instant, route Route, status *chargerpb.S
 	wasFenced, previousAmps := n.Authority.IsFenced(), n.Authority.GetAccount().GetExposure()
 	observation.NeedsService = n.readLimits(now, route, status)
 	observation.Sample, observation.HasSample = n.readSample(now, status, previousAmps)
-	// The answer to a fence dates a stop that no owner may have seen. The two clocks may differ by 2%.
-	if !wasFenced && n.Authority.IsFenced() && status.LimitAmps == 0 && status.StoppedAt > 0 && status.StoppedAt <= status.Clock {
-		observation.StopAge, observation.HasStopAge = time.Duration(status.Clock-status.StoppedAt)*time.Microsecond/100*98, true
+	if !wasFenced && n.Authority.IsFenced() {
+		observation.Stop = n.readStop(status)
 	}
 	return observation
+}
+
+// readStop takes the answer to a fence.
+func (n *native) readStop(status *chargerpb.Status) Stop {
+	switch {
+	case status.LimitAmps > 0:
+		return Stop{}
+	case status.StoppedAt > 0 && status.StoppedAt <= status.Clock: // The two clocks may differ by 2%.
+		return Stop{Kind: DatedStop, Age: time.Duration(status.Clock-status.StoppedAt) * time.Microsecond / 100 * 98}
+	case status.DemandMaxAmps == 0, n.reportsStops && status.RuleVersion != 0: // That version is 0 after a boot.
+		return Stop{}
+	}
+	return Stop{Kind: PossibleStop}
 }
 
 func (n *native) readLimits(now unit.Instant, route Route, status *chargerpb.Status) (needsService bool) {
@@ -159,6 +173,9 @@ func (n *native) acceptAcknowledgement(now unit.Instant, sequence unit.Sequence,
 	a := n.Authority
 	if sequence > n.acknowledgedSequence {
 		n.acknowledgedSequence, needsService = sequence, true
+		if n.acknowledgedGrant = nil; sequence == n.lease.sequence {
+			n.acknowledgedGrant = n.frame.GetGrant()
+		}
 		a.Acknowledge(now, sequence)
 		n.confirmFirstStep()
 		if sequence == n.lease.sequence && n.hasWithheldIncrease(limitAmps) {

@@ -72,18 +72,30 @@ func (n *native) serveGrant(now unit.Instant, allowedAmps unit.Amps) {
 		n.lease.isHeldBack = true
 		return
 	}
+	// Without forbids_increase, only a grant of the proven limit can replace an increase that may be lost.
+	forbidsRepetition := !n.followsForbidsIncrease && n.mayRepeatForbiddenIncrease()
+	if n.needsGrant = n.needsGrant || forbidsRepetition; forbidsRepetition && limitAmps == 0 && allowedAmps > 0 && n.mayAnswerStart(now) {
+		n.lease.isHeldBack = true
+		n.serveFence(now) // Its answer shows that the charger is not silent.
+		return
+	}
 	terms := n.offerTerms(now, limitAmps, n.lease.anchor)
-	n.lease.isHeldBack = hasAnchor && n.wouldStopNeedlessly(now, limitAmps, &terms, n.getImminentTime(now))
+	n.lease.isHeldBack = hasAnchor && !forbidsRepetition && n.wouldStopNeedlessly(now, limitAmps, &terms, n.getImminentTime(now))
 	lane := n.chooseLane(terms.LimitAmps, n.lease.anchor != anchor{} && n.anchors.getAge(now, n.lease.anchor) > promotionAge)
 	needsGrant := n.needsGrant || n.needsNewTerms(now, &terms) || n.isResendDue && (!n.isLive(now, n.lease.anchor) || n.mayRepeatForbiddenIncrease())
 	if needsGrant && !n.lease.isHeldBack && n.sendGrant(now, limitAmps, lane) {
 		return
 	}
 	isPromoted := n.IsAwaiting() && !n.isProbe && lane > n.lane
-	if n.frame != nil && (n.isResendDue || isPromoted) {
+	if n.frame != nil && !forbidsRepetition && (n.isResendDue || isPromoted) {
 		n.awaitSequence(n.lease.sequence)
 		n.repeat(now, lane)
 	}
+}
+
+// mayAnswerStart reports whether the answer to the latest grant is worth the wait, because 0 A could stop the vehicle that it has started (P8).
+func (n *native) mayAnswerStart(now unit.Instant) bool {
+	return n.state != Silent && !n.Authority.ExceedsSafetyCap() && now.Sub(n.lease.issuedAt) < n.depot.Config.AcknowledgementTimeout+2*n.answerTime
 }
 
 // forbidsIncrease reports whether a pending cap allows limitAmps only if the charger has that much already (S5).
@@ -100,7 +112,7 @@ func (n *native) mayUndoUnreportedStop(limitAmps unit.Amps) bool {
 func (n *native) mayRepeatForbiddenIncrease() bool {
 	limitAmps := n.lease.terms.LimitAmps
 	isUnansweredIncrease := n.lease.sequence > n.acknowledgedSequence && limitAmps > n.Reported.LimitAmps
-	return isUnansweredIncrease && !n.frame.GetGrant().GetForbidsIncrease() && n.forbidsIncrease(limitAmps)
+	return isUnansweredIncrease && (!n.followsForbidsIncrease || !n.frame.GetGrant().GetForbidsIncrease()) && n.forbidsIncrease(limitAmps)
 }
 
 // chooseLimit returns the highest limit up to amps that a grant can have now, and whether an anchor can carry amps.
@@ -140,6 +152,9 @@ func (n *native) mayLoseLeaseByDiscard(now unit.Instant) bool {
 // counts more for a while after a step or an expiry. On a circuit that exceeds its cap, a grant of that
 // reserved current would be no increase to the ledger, and yet raise what the charger draws (S5).
 func (n *native) getKnownAmps(now unit.Instant) unit.Amps {
+	if !n.followsForbidsIncrease && n.Authority.IsUnderPendingCap() {
+		return n.getProvenAmps(now)
+	}
 	if n.lease.sequence <= n.acknowledgedSequence {
 		return n.Reported.LimitAmps // The usual case, without a cache miss for the frame.
 	}
@@ -156,6 +171,22 @@ func (n *native) getKnownAmps(now unit.Instant) unit.Amps {
 	// The Status with the vehicle may have been on its way for 20 s, in which the charger has taken a step.
 	if from := n.lease.anchor; n.unconditionalGrant.GetBootId() == from.bootID && from.bootID == n.anchors.newest.bootID {
 		amps = applyPassedSteps(amps, n.unconditionalGrant, from.clock+n.anchors.getAge(now, from).Microseconds())
+	}
+	return amps
+}
+
+// getProvenAmps returns the least limit that the charger may have, whichever of the unanswered grants have arrived.
+func (n *native) getProvenAmps(now unit.Instant) unit.Amps {
+	newest, amps := n.anchors.newest, n.Reported.LimitAmps
+	clock := newest.clock + now.Sub(newest.receivedAt).Microseconds()
+	for _, grant := range [...]*chargerpb.Grant{n.acknowledgedGrant, n.frame.GetGrant()} {
+		if grant.GetBootId() != newest.bootID {
+			continue
+		}
+		if grant.ExpiresAt <= clock {
+			amps = min(amps, unit.Amps(grant.FallbackAmps))
+		}
+		amps = applyPassedSteps(min(amps, unit.Amps(grant.LimitAmps)), grant, clock)
 	}
 	return amps
 }

@@ -58,6 +58,7 @@ func (n *native) readSample(now unit.Instant, status *chargerpb.Status, previous
 		s.settledClock = status.Clock + (config.Settle + config.Settle/100).Microseconds()
 	}
 	s.hasSample, s.sampleClock, s.sampledAt = true, status.Clock, sample.SampledAt
+	sample.TakenAfter = sample.SampledAt
 	// A charger that answers no fence may overdraw too. But its first Status may be from while its vehicle was settling.
 	if sample.IsDated = a.IsFenced() || status.Clock > s.settledClock; sample.IsDated {
 		a.RecordDraw(now, vehicle.Measurement{Amps: sample.Amps}.ShowsDraw())

@@ -16,10 +16,27 @@ type Observation struct {
 	HasSample bool
 	// LacksSamples is set if no sample would soon show that the vehicle needs more current.
 	LacksSamples bool
-	// StopAge is at most the time since the present limit of 0 A has stopped the vehicle. It is valid if HasStopAge is set.
-	StopAge    time.Duration
-	HasStopAge bool
+	Stop         Stop
 }
+
+// Stop is what a charger shows, before its first grant from this owner, of a stop that no owner may have seen.
+type Stop struct {
+	Kind StopKind
+	// Age is at most the time since a DatedStop.
+	Age time.Duration
+}
+
+// StopKind says what is known of a Stop.
+type StopKind uint8
+
+const (
+	// NoStop is for a charger that is not known to hold a vehicle at 0 A, or that is known not to have stopped it.
+	NoStop StopKind = iota
+	// PossibleStop is for a vehicle at 0 A that may have charged until just now.
+	PossibleStop
+	// DatedStop has an Age.
+	DatedStop
+)
 
 // Sample is a new reading of the charger's meter, on its most loaded phase.
 type Sample struct {
@@ -31,6 +48,8 @@ type Sample struct {
 	// SampledAt is the latest instant at which it may have been taken. Unless IsDated is set, it may be of any age.
 	SampledAt unit.Instant
 	IsDated   bool
+	// TakenAfter is SampledAt, or earlier if the sample may be from before a cut that this owner has not seen.
+	TakenAfter unit.Instant
 }
 
 // recordSample returns amps within the range in which sums cannot overflow.

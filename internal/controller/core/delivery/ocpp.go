@@ -70,6 +70,7 @@ type ocpp struct {
 func newOCPP(progress Progress, now unit.Instant) *ocpp {
 	o := &ocpp{Progress: progress, unacceptedSince: unit.DistantFuture, retryAt: unit.DistantFuture, clockMissingAt: unit.DistantPast}
 	o.stopHeldSince, o.readingRequestedAt, o.samples.startedAt = unit.DistantFuture, unit.DistantFuture, now
+	o.followsRequiresIdle = true // Its gateway does.
 	config := o.getConfig()
 	phaseCount := bits.OnesCount(uint(config.PhaseMask))
 	o.encoding = &chargerpb.OcppEncoding{
@@ -145,6 +146,7 @@ func (o *ocpp) HandleStatus(now unit.Instant, route Route, status *chargerpb.Sta
 		o.Reported.LimitAmps, o.ReportedUntil = a.GetAccount().GetStandingLimit(), unit.DistantFuture
 	}
 	observation := o.readSample(now, previous)
+	observation.Stop = o.readStop()
 	o.updateTrust(now)
 	o.admission.isSendDue = true
 	isKnownIdle := status.Ocpp.Demand != chargerpb.OcppDemand_OCPP_DEMAND_UNKNOWN && !o.hasTransaction()
@@ -158,6 +160,15 @@ func (o *ocpp) HandleStatus(now unit.Instant, route Route, status *chargerpb.Sta
 	}
 	o.needsGrant = o.readDiscard(ownSequence) || o.needsGrant
 	return observation
+}
+
+// readStop goes by the charger's state on a new connection, which shows no limit.
+func (o *ocpp) readStop() Stop {
+	isStopped := o.Reported.LimitAmps == 0 && !o.IsLimitUnknown || o.accepted == nil && o.status.Ocpp.IsSuspended
+	if isStopped && o.status.Ocpp.Demand == chargerpb.OcppDemand_OCPP_DEMAND_MAXIMUM && !o.Authority.HasIssuedGrant() {
+		return Stop{Kind: PossibleStop}
+	}
+	return Stop{}
 }
 
 // keepAcceptedEncoding lets no limit mean more than before a restore, until that is confirmed (S15).

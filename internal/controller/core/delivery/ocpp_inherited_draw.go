@@ -63,7 +63,7 @@ func (o *ocpp) readInheritedDraw(now unit.Instant) {
 	}
 	sampledAt := now.Add(-time.Duration(max(status.Clock-status.Ocpp.InheritedDrawAt, 0)) * time.Microsecond)
 	d.validUntil, d.targetShownUntil = unit.DistantPast, unit.DistantPast
-	if o.ShowsStoredTarget = o.showsStoredTarget(now); o.ShowsStoredTarget {
+	if o.showsStoredTarget(now) {
 		d.targetShownUntil = now.Add(maxDrawAge)
 	}
 	// An earlier owner may have given the current to others since an earlier sample.

@@ -18,7 +18,8 @@ const (
 type ocppSamples struct {
 	// startedAt is when the owner got the charger.
 	startedAt unit.Instant
-	hasStatus bool
+	// settledClock is when the vehicle has followed the last cut that a predecessor may have made.
+	settledClock int64
 	// These are from the latest sample.
 	clock int64
 	amps  int32
@@ -29,8 +30,10 @@ type ocppSamples struct {
 // readSample follows the acceptance of o.status. previous is the Status before it on its connection, or nil.
 func (o *ocpp) readSample(now unit.Instant, previous *chargerpb.Status) Observation {
 	s, status, reported := &o.samples, o.status, o.status.Ocpp
-	isFirstStatus := !s.hasStatus
-	s.hasStatus = true
+	isNewGrant := previous == nil || status.Epoch != previous.Epoch || status.Sequence != previous.Sequence
+	if isNewGrant && (s.settledClock == 0 || !o.isOwn(status.Epoch) && !o.isOwn(o.accepted.GetEpoch())) {
+		s.settledClock = max(s.settledClock, status.Clock+o.getConfig().Settle.Microseconds())
+	}
 	age := time.Duration(status.Clock-reported.MeasuredAt) * time.Microsecond
 	// Samples end with the transaction, so the last one would be reported for ever.
 	isOutdated := reported.Activity != chargerpb.OcppActivity_OCPP_ACTIVITY_RUNNING && age > idleSampleLifetime
@@ -45,14 +48,13 @@ func (o *ocpp) readSample(now unit.Instant, previous *chargerpb.Status) Observat
 	if o.checkSampleInterval(previous); !observation.HasSample {
 		return observation
 	}
-	sampledAt := now.Add(-max(age, 0))
-	// The first Status that an owner gets may be of any age, and have a sample from before a predecessor's cut.
-	if isFirstStatus {
-		sampledAt = min(sampledAt, s.startedAt)
-	}
 	s.clock, s.amps = reported.MeasuredAt, max(*reported.MeasuredAmps, 0)
 	amps, limitAmps := o.recordSample(s.amps), unit.Amps(status.LimitAmps)
-	observation.Sample = Sample{Amps: amps, HighestAmps: amps, LimitAmps: limitAmps, FollowedAmps: limitAmps, SampledAt: sampledAt, IsDated: true}
+	observation.Sample = Sample{Amps: amps, HighestAmps: amps, LimitAmps: limitAmps, FollowedAmps: limitAmps, SampledAt: now.Add(-max(age, 0)), IsDated: true}
+	// The Status may have been delayed for long, so only the gateway's clock shows that the sample is from after that cut.
+	if observation.Sample.TakenAfter = observation.Sample.SampledAt; s.clock <= s.settledClock {
+		observation.Sample.TakenAfter = min(observation.Sample.SampledAt, s.startedAt)
+	}
 	// One connector may draw all of the measured current, which is rounded, and gets only its part of the limit.
 	if divisor := unit.Amps(o.encoding.Divisor); divisor > 1 {
 		observation.Sample.HighestAmps = (amps+1)*divisor - 1

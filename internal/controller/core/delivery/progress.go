@@ -76,8 +76,6 @@ type Progress struct {
 	route Route
 	// speaksOtherProtocol is set if the latest Status was ignored for that reason.
 	speaksOtherProtocol bool
-	// ShowsStoredTarget is the latest result of ocpp.showsStoredTarget.
-	ShowsStoredTarget bool
 	// drawsNothing is the result of ocpp.hasStopped for the latest Status.
 	drawsNothing bool
 	// unconditionalGrant is the latest grant that does not require an idle charger.
@@ -95,6 +93,7 @@ type Progress struct {
 	// repliedAt is the arrival of the latest Status that was not periodic. A charger with a dead downlink still sends those that are.
 	repliedAt unit.Instant
 	early     earlySteps
+	capabilities
 	outstanding
 }
 
@@ -377,9 +376,9 @@ func (p *Progress) requiresIdle(limitAmps unit.Amps, lane wire.Lane) bool {
 	return p.Demand.MaxAmps == 0 && limitAmps <= p.GrantedAmps && limitAmps < p.Authority.GetAccount().GetStandingLimit() && lane != wire.Lane_LANE_SAFETY
 }
 
-// discardsIdleGrants reports whether the charger has a vehicle, and firmware that knows requires_idle.
+// discardsIdleGrants reports whether the charger has a vehicle, and is known to follow requires_idle.
 func (p *Progress) discardsIdleGrants() bool {
-	return p.Demand.MaxAmps > 0 && !p.LacksSteps
+	return p.Demand.MaxAmps > 0 && p.followsRequiresIdle
 }
 
 // readDiscard follows a Status with this sequence, and reports whether it shows a vehicle that voids the latest grant.

@@ -72,7 +72,6 @@ func (r *Reconciler) applyAssignment(now unit.Instant, update *wire.DepotUpdate,
 		}
 	}
 	r.assignChargers(now, &previous, previousIndexes)
-	r.updateRemovedPauses(now, &previous)
 }
 
 func (r *Reconciler) assignChargers(now unit.Instant, previous *layoutState, previousIndexes []int) {

@@ -42,10 +42,8 @@ type chargerState struct {
 	vehicle *vehicle.Vehicle
 	// hadZeroTarget is from the record that vehicle started with. A Step replaces that target before the store's clock is known.
 	hadZeroTarget bool
-	// mayHaveUnstoredStop is set if that record had a running vehicle, until its limit is known.
+	// mayHaveUnstoredStop is set if the ceiling in that record was above 0 A, until a stop is observed.
 	mayHaveUnstoredStop bool
-	// unstoredIncreaseAmps is the result of getUnstoredIncrease for that record.
-	unstoredIncreaseAmps unit.Amps
 	// demandLimit and demandLimitDeadline are as of the latest observeVehicle.
 	demandLimit         vehicle.DemandLimit
 	demandLimitDeadline unit.Instant
@@ -73,6 +71,13 @@ func (r *Reconciler) Attach(chargerID string, deviceID []byte) (Handle, error) {
 	}
 	r.dirty.Add(index)
 	return r.chargers[index].handle, nil
+}
+
+// HandleHello follows the Attach of a connection, with the capabilities that its firmware has declared.
+func (r *Reconciler) HandleHello(handle Handle, capabilities []chargerpb.Capability) {
+	if index := r.handles[handle]; r.layout.Chargers[index].OCPP == nil {
+		r.chargers[index].progress.DeclareCapabilities(capabilities)
+	}
 }
 
 // GetChargerID returns the id of a charger whose handle is valid.
@@ -115,20 +120,13 @@ func (r *Reconciler) HandleStatus(now unit.Instant, handle Handle, route deliver
 	}
 	defer r.recoverFailure()
 	previousAmps, wasFenced := r.ledger.GetAccount(index).GetExposure(), r.authority.GetCharger(index).IsFenced()
-	grantedAmps := r.chargers[index].progress.GrantedAmps
 	r.authority.GetCharger(index).HoldForReplacement(now)
 	observation := r.chargers[index].machine.HandleStatus(now, route, status)
 	if observation.NeedsService {
 		r.dirty.Add(index)
 	}
-	if !wasFenced || status.Ocpp != nil && !r.authority.GetCharger(index).HasIssuedGrant() {
-		r.paceUnstoredIncrease(now, index, grantedAmps)
-	}
 	r.paceReportedIncrease(now, index)
-	if observation.HasStopAge {
-		r.pauseReportedStop(now, index, observation.StopAge)
-	}
-	r.pauseUnstoredStop(now, index)
+	r.observeStop(now, index, observation.Stop)
 	r.observeVehicle(now, index)
 	r.observeSamples(now, index, &observation)
 	r.observeProgress(index)

@@ -76,6 +76,7 @@ type device struct {
 	dropsDownlink, dropsUplink bool
 	lacksSteps                 bool
 	ignoresForbidsIncrease     bool
+	declaresNothing            bool
 	// changeStatus, unless it is nil, alters each Status before it is sent.
 	changeStatus func(*chargerpb.Status)
 	// limits lists each distinct limit that has been commanded.
@@ -125,8 +126,17 @@ func (f *fixture) attachDevices() {
 		d := f.devices[id]
 		d.handle, err = f.owner.Attach(id, []byte(id))
 		require.NoError(f.t, err)
+		f.sendHello(d)
 		f.perform(d, d.HandleConnect(f.readClock()))
 	}
+}
+
+func (f *fixture) sendHello(d *device) {
+	hello := charger.NewHello(d.config.Id, false)
+	if d.lacksSteps || d.ignoresForbidsIncrease || d.declaresNothing {
+		hello.Capabilities = nil
+	}
+	f.owner.HandleHello(d.handle, hello.Capabilities)
 }
 
 func (f *fixture) setDemand(id string, maxAmps int32) {

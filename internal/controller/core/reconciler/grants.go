@@ -12,7 +12,7 @@ func (r *Reconciler) serveDirty(now unit.Instant) {
 		c := &r.chargers[index]
 		c.progress.Authority.SetGoal(now, authority.Goal{
 			TargetAmps: r.targets[index], Demand: c.progress.Demand, IsResponsive: c.condition != silent, VehicleState: r.getVehicleState(now, index),
-			IsStopped: c.progress.IsStoppedForDrain() || c.progress.Authority.IsHeldOnlyForReplacement(), UngrantedAmps: r.getUngrantedAmps(index),
+			IsStopped: c.progress.IsStoppedForDrain() || c.progress.Authority.IsHeldOnlyForReplacement(),
 		})
 		if r.ledger.GetAccount(index).HasUnconfirmedSettling() {
 			r.shared.Unanchored.Add(index) // Its step ceilings may fall then.
@@ -74,7 +74,14 @@ func (r *Reconciler) serveCharger(now unit.Instant, index int, headroomAmps unit
 	}
 	previousAmps, previousFallbackAmps := account.GetExposure(), account.GetFallbackExposure()
 	grantedAmps, remainingAmps := c.progress.GrantedAmps, r.getRemainingLimit(index)
-	c.machine.Serve(now, r.chooseLimit(now, index, headroomAmps))
+	limitAmps := r.chooseLimit(index, headroomAmps)
+	// A successor must know that an interval may have started, so a paced increase waits for that write.
+	if keptAmps := r.getStandingGrant(index); limitAmps > keptAmps && r.layout.Chargers[index].MinIncreaseInterval > 0 && !c.progress.Authority.HasStoredPendingIncrease() {
+		if limitAmps = c.progress.Authority.RoundToMinimum(keptAmps); limitAmps < keptAmps && c.progress.Authority.IsFenced() {
+			return // The vehicle's minimum has risen above that limit, and a stop would start its minimum pause.
+		}
+	}
+	c.machine.Serve(now, limitAmps)
 	if c.vehicle != nil {
 		r.recordGrant(now, index, grantedAmps, remainingAmps)
 	}
@@ -86,8 +93,8 @@ func (r *Reconciler) serveCharger(now unit.Instant, index int, headroomAmps unit
 }
 
 // chooseLimit returns the limit nearest to the target that can be granted now.
-func (r *Reconciler) chooseLimit(now unit.Instant, index int, headroomAmps unit.Amps) unit.Amps {
-	progress, targetAmps := r.chargers[index].progress, r.getGrantableTarget(now, index)
+func (r *Reconciler) chooseLimit(index int, headroomAmps unit.Amps) unit.Amps {
+	progress, targetAmps := r.chargers[index].progress, r.targets[index]
 	limitAmps := progress.Authority.ClampLimit(min(targetAmps, r.ledger.GetAccount(index).GetExposure()+headroomAmps), progress.GrantedAmps)
 	isPaced := r.layout.Chargers[index].MinIncreaseInterval > 0
 	// An increase is partial too if the worst-case share, which bounds the grant, is still rising to the target.

@@ -114,24 +114,3 @@ func TestSuspensionWithoutATransactionEventEndsAContradictedDrain(t *testing.T) 
 	require.False(t, keepsDrainingAfterUnreportedSuspension(t, true))
 	expectFault(t, keepsDrainingAfterUnreportedSuspension(t, false), "the charger keeps draining")
 }
-
-// The store has the ceiling of a's increase from 20 to 30 A, but neither its interval nor the lower ceiling of b.
-func TestReconnectWithoutHeadroomEndsNoIncreaseInterval(t *testing.T) {
-	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased}, "a", "b")
-	f.devices["b"].demand.MaxAmps = 64
-	f.putCap("utility", 60)
-	f.putRule(&wire.Rule{Id: "a", Tier: "utility", Scope: &wire.Scope{Charger: "a"}, MaxAmps: new(int32(20))})
-	f.runStations(3 * time.Minute)
-	f.deleteRule("a")
-	for deadline := f.now.Add(time.Minute); f.getLatestGrant("a").LimitAmps == 20; f.dropsWrites = f.getRecord(0).LimitCeilingAmps == 30 {
-		require.Less(t, f.now, deadline)
-		f.runStations(200 * time.Millisecond)
-	}
-	f.dropsWrites = false
-	f.takeOverWithNewConnections()
-	f.runStations(25 * time.Second) // The interval is 30 s.
-	earlyLimits := f.listGrantedAmps("a")
-	f.runStations(time.Minute)
-	require.EqualValues(t, 30, f.getLatestGrant("a").LimitAmps)
-	expectFault(t, slices.Equal(earlyLimits, []int32{20, 30}), "the limit rises again within the interval")
-}

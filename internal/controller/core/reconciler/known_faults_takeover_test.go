@@ -35,21 +35,6 @@ func TestReconnectUnderAPendingCapStopsNoVehicleWhoseReadingShowsNoLimit(t *test
 	expectFault(t, slices.Contains(f.listGrantedAmps("a"), 0), "the vehicle stops")
 }
 
-func TestReconnectAfterACutDelaysNoIncreaseIfTheReadingShowsNoLimit(t *testing.T) {
-	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased}, "a")
-	f.putCap("utility", 30)
-	f.runStations(2 * time.Minute)
-	f.putCap("utility", 20)
-	f.runStations(3 * time.Second)
-	f.takeOverWithNewConnections()
-	f.deleteRule("cap")
-	f.runStations(5 * time.Second)
-	earlyAmps := f.getLatestGrant("a").LimitAmps
-	f.runStations(time.Minute)
-	require.EqualValues(t, 64, f.getLatestGrant("a").LimitAmps)
-	expectFault(t, earlyAmps == 30, "the limit rises only to the one before the cut")
-}
-
 // measureWaitForCurrent returns how long an OCPP vehicle without an increase interval waits for its neighbour's cut.
 func measureWaitForCurrent(t *testing.T, hasTakeover bool) time.Duration {
 	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased}, "a", "b")

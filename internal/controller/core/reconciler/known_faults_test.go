@@ -65,17 +65,9 @@ func (f *fixture) putScheduledCap(amps int32, delay time.Duration) *wire.Rule {
 	return rule
 }
 
-func TestOldFirmwareStartsNoVehicleUnderAPendingCapAfterALostIncrease(t *testing.T) {
-	f := newFallbackFreeFixture(t, 64, 0, 32, 0)
-	f.devices["b"].lacksSteps = true
-	f.loseIncreaseBeforeCap(0)
-	require.LessOrEqual(t, f.devices["b"].GetLimit().ActiveAmps, int32(6))
-	expectFault(t, f.devices["b"].GetLimit().ActiveAmps > 0, "b rises from 0 A beside 32 A, under a cap of 20 A")
-}
-
 func TestOldFirmwareUndoesNoStepBeforeTheConfirmation(t *testing.T) {
 	f := newFallbackFreeFixture(t, 64, 0, 32)
-	f.devices["a"].ignoresForbidsIncrease = true
+	f.ignoreForbidsIncrease("a")
 	f.deleteCapAfterUnconfirmedStep()
 	expectFault(t, f.devices["a"].GetLimit().ActiveAmps > 10, "the limit rises before the confirmation")
 }
@@ -365,20 +357,4 @@ func TestCapThatIsSavedWhileTheOwnersClockStandsStillHasNoGap(t *testing.T) {
 	expectFault(t, slices.ContainsFunc(f.readHistory("cap"), func(interval caphistory.Interval) bool {
 		return interval.Gap.GetCause() == wire.CapGap_CAUSE_UNCONFIRMED_LIMITS
 	}), "the history has a gap")
-}
-
-func TestExpiryWithoutAnOwnerStartsAMinimumPauseWithoutStoppedAt(t *testing.T) {
-	f := newMinimumPauseFixture(t)
-	f.devices["a"].changeStatus = omitStoppedAt
-	f.expireWithoutOwner(0)
-	f.run(3 * time.Second)
-	expectFault(t, f.devices["a"].GetLimit().ActiveAmps > 0, "the vehicle restarts within its minimum pause")
-}
-
-func TestTakeoverBetweenRemovalAndAdditionEndsNoMinimumPauseWithoutStoppedAt(t *testing.T) {
-	f := newMinimumPauseFixture(t)
-	f.devices["a"].changeStatus = omitStoppedAt
-	f.removeAndAddChargers(true)
-	f.run(3 * time.Second)
-	expectFault(t, f.devices["a"].GetLimit().ActiveAmps > 0, "the vehicle restarts within its minimum pause")
 }

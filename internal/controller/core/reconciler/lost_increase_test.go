@@ -62,7 +62,14 @@ func TestNoVehicleStartsUnderAPendingCapAfterALostIncrease(t *testing.T) {
 }
 
 func TestLostAcknowledgementOfAStartStopsNoVehicleUnderAPendingCap(t *testing.T) {
+	t.Run("declared capabilities", func(t *testing.T) { checkLostAcknowledgementOfAStart(t, false) })
+	t.Run("none", func(t *testing.T) { checkLostAcknowledgementOfAStart(t, true) })
+}
+
+func checkLostAcknowledgementOfAStart(t *testing.T, declaresNothing bool) {
 	f := newFallbackFreeFixture(t, 64, 0, 32, 0)
+	f.devices["b"].declaresNothing = declaresNothing
+	f.sendHello(f.devices["b"])
 	f.devices["a"].SetApplyDelay(500 * time.Millisecond)
 	f.setDemand("b", 32)
 	f.devices["b"].dropsUplink = true
@@ -86,5 +93,60 @@ func TestWithheldStartUsesUpNoIncreaseInterval(t *testing.T) {
 	f.requireLimits(32, 0)
 	f.devices["a"].dropsDownlink = false
 	f.run(2 * time.Second)
+	f.requireLimits(10, 10)
+}
+
+// ignoreForbidsIncrease gives a charger firmware that declares no capability, and ignores that field.
+func (f *fixture) ignoreForbidsIncrease(id string) {
+	f.devices[id].ignoresForbidsIncrease = true
+	f.sendHello(f.devices[id])
+}
+
+func TestOldFirmwareStartsNoVehicleUnderAPendingCapAfterALostIncrease(t *testing.T) {
+	for _, demandAmps := range []int32{32, 6} {
+		f := newFallbackFreeFixture(t, 64, 0, 32, 0)
+		f.ignoreForbidsIncrease("b")
+		f.devices["a"].dropsDownlink, f.devices["b"].dropsDownlink = true, true
+		f.setDemand("b", demandAmps)
+		f.run(50 * time.Millisecond)
+		f.putCap("utility", 20)
+		f.devices["b"].dropsDownlink = false
+		f.run(2 * time.Second)
+		require.Equal(t, []int32{0}, f.devices["b"].limits, "demandAmps %d", demandAmps)
+
+		f.devices["a"].dropsDownlink = false
+		f.run(5 * time.Second)
+		f.requireLimits(20-min(demandAmps, 10), min(demandAmps, 10))
+	}
+}
+
+func TestOldFirmwareRevivesNoExpiredLeaseUnderAPendingCap(t *testing.T) {
+	f := newFallbackFreeFixture(t, 64, 0, 32, 32)
+	f.depot.Chargers[0].SettleSeconds = 15
+	f.putTopology()
+	f.ignoreForbidsIncrease("b")
+	f.run(time.Second)
+	f.clearLogs()
+	for f.devices["b"].dropsDownlink = true; !f.hasStopped("b"); {
+		f.run(stepDuration)
+	}
+	f.devices["b"].dropsUplink = true // The owner does not learn of the expiry.
+	f.putCap("utility", 20)
+	f.devices["b"].dropsDownlink = false
+	f.run(5 * time.Second)
+	require.Equal(t, []int32{32, 0}, f.devices["b"].limits)
+}
+
+func TestFirmwareThatDeclaresNothingKeepsChargingUnderANewCap(t *testing.T) {
+	f := newFallbackFreeFixture(t, 64, 0, 32, 32)
+	f.depot.Chargers[0].SettleSeconds = 45
+	f.putTopology()
+	f.devices["b"].declaresNothing = true
+	f.sendHello(f.devices["b"])
+	f.run(time.Second)
+	f.clearLogs()
+	f.putCap("utility", 20)
+	f.run(time.Minute)
+	require.False(t, f.hasStopped("b"))
 	f.requireLimits(10, 10)
 }

@@ -147,8 +147,21 @@ func risesAgainAfterTakeover(t *testing.T, amps int32, storedStepCount int) bool
 	return hasRisen
 }
 
+func TestPacedIncreaseWaitsUntilASuccessorWouldKnowOfIt(t *testing.T) {
+	f := newFallbackFreeFixture(t, 64, 0, 16)
+	f.depot.Chargers[0].MinIncreaseIntervalSeconds = 15
+	f.putTopology()
+	f.run(20 * time.Second)
+	f.dropsWrites = true
+	f.setDemand("a", 18) // This is within the stored ceiling.
+	f.run(500 * time.Millisecond)
+	f.requireLimits(16)
+	f.dropsWrites = false
+	f.run(time.Second)
+	f.requireLimits(18)
+}
+
 func TestTakeoverJustAfterAnIncreaseEndsNoIncreaseInterval(t *testing.T) {
-	require.False(t, risesAgainAfterTakeover(t, 18, 0))
 	require.False(t, risesAgainAfterTakeover(t, 18, 1))
 	require.False(t, risesAgainAfterTakeover(t, 28, 1), "the increase waits for the write of its ceiling")
 }

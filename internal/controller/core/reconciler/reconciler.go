@@ -60,8 +60,6 @@ type Reconciler struct {
 	depotID   string
 	epoch     unit.Epoch
 	startedAt unit.Instant
-	// removedPauses has, by id, the end of the minimum pause of each charger that has left the layout.
-	removedPauses map[string]unit.Instant
 	// shared has the layout, the clock and the revision.
 	shared delivery.Depot
 	clock  *storeclock.Clock

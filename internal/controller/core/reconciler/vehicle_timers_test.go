@@ -1,6 +1,7 @@
 package reconciler_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -313,6 +314,10 @@ func TestMinimumPauseRunsFromAStopThatNoRecordHas(t *testing.T) {
 			f.devices["a"].changeStatus = omitStoppedAt
 			f.removeAndAddChargers(false)
 		},
+		"removal and a takeover without stopped_at": func(f *fixture) {
+			f.devices["a"].changeStatus = omitStoppedAt
+			f.removeAndAddChargers(true)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newMinimumPauseFixture(t)
@@ -370,4 +375,80 @@ func TestSuccessorCountsAnUnstoredPauseFromTheReportedStop(t *testing.T) {
 		f.run(time.Second)
 		f.requireLimits(32)
 	}
+}
+
+// The store has the ceiling of a's increase from 20 to 30 A, but neither its interval nor the lower ceiling of b.
+func TestReconnectWithoutHeadroomEndsNoIncreaseInterval(t *testing.T) {
+	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased}, "a", "b")
+	f.devices["b"].demand.MaxAmps = 64
+	f.putCap("utility", 60)
+	f.putRule(&wire.Rule{Id: "a", Tier: "utility", Scope: &wire.Scope{Charger: "a"}, MaxAmps: new(int32(20))})
+	f.runStations(3 * time.Minute)
+	f.deleteRule("a")
+	for deadline := f.now.Add(time.Minute); f.getLatestGrant("a").LimitAmps == 20; f.dropsWrites = f.getRecord(0).LimitCeilingAmps == 30 {
+		require.Less(t, f.now, deadline)
+		f.runStations(200 * time.Millisecond)
+	}
+	f.dropsWrites = false
+	f.takeOverWithNewConnections()
+	f.runStations(25 * time.Second) // The interval is 30 s.
+	earlyLimits := f.listGrantedAmps("a")
+	f.runStations(time.Minute)
+	require.EqualValues(t, 30, f.getLatestGrant("a").LimitAmps)
+	require.NotEqual(t, []int32{20, 30}, earlyLimits)
+	require.Len(t, slices.Compact(earlyLimits), 1)
+}
+
+func TestReconnectAfterACutDelaysNoIncreaseIfTheReadingShowsNoLimit(t *testing.T) {
+	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased}, "a")
+	f.putCap("utility", 30)
+	f.runStations(2 * time.Minute)
+	f.putCap("utility", 20)
+	f.runStations(3 * time.Second)
+	f.takeOverWithNewConnections()
+	f.deleteRule("cap")
+	f.runStations(5 * time.Second)
+	earlyAmps := f.getLatestGrant("a").LimitAmps
+	f.runStations(time.Minute)
+	require.EqualValues(t, 64, f.getLatestGrant("a").LimitAmps)
+	require.EqualValues(t, 64, earlyAmps)
+}
+
+func TestUndatedStopStartsAMinimumPauseAtTheTakeover(t *testing.T) {
+	for name, hideDate := range map[string]func(*fixture){
+		"firmware without stopped_at": func(f *fixture) { f.devices["a"].changeStatus, f.devices["a"].declaresNothing = omitStoppedAt, true },
+		"reboot":                      func(f *fixture) { f.reboot("a") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newMinimumPauseFixture(t)
+			for f.isOwnerDead = true; !f.hasStopped("a"); {
+				f.run(stepDuration)
+			}
+			hideDate(f)
+			f.isOwnerDead = false
+			f.takeOver()
+			f.run(19900 * time.Millisecond)
+			f.requireLimits(0)
+			f.run(600 * time.Millisecond)
+			f.requireLimits(32)
+		})
+	}
+}
+
+func TestSuspendedOCPPVehicleOnANewConnectionWaitsForItsMinimumPause(t *testing.T) {
+	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased}, "a")
+	f.runStations(time.Minute)
+	f.isOwnerDead = true
+	f.run(2 * time.Minute)
+	f.isOwnerDead = false
+	f.takeOver()
+	f.clearLogs()
+	connectionID := uint64(f.readStoreClock())
+	f.devices["a"].changeStatus = func(status *chargerpb.Status) {
+		status.BootId, status.Ocpp.IsSuspended = connectionID, status.LimitAmps == 0
+	}
+	f.runStations(55 * time.Second)
+	require.Zero(t, slices.Max(f.listGrantedAmps("a")))
+	f.runStations(10 * time.Second)
+	require.EqualValues(t, 64, f.getLatestGrant("a").LimitAmps)
 }

@@ -60,6 +60,16 @@ func (v *Vehicle) RecordGrant(now unit.Instant, config *layout.Charger, demand a
 	v.GrantedAmps, v.isStopGranted = amps, v.isStopGranted || amps == 0
 }
 
+// AssumeIncrease is for an increase to amps that a predecessor may have granted. Its interval starts again with the first report.
+func (v *Vehicle) AssumeIncrease(now unit.Instant, config *layout.Charger, amps unit.Amps) {
+	v.PacedUntil, v.GrantedAmps, v.hasUnreportedIncrease = now.Add(config.MinIncreaseInterval), amps, true
+}
+
+// HasUnreportedIncrease reports whether the interval may still start again with a report.
+func (v *Vehicle) HasUnreportedIncrease() bool {
+	return v.hasUnreportedIncrease
+}
+
 // RecordReport follows a Status with limitAmps in force. The interval of an increase starts again
 // with its report, because an outage may have delayed the grant. It ends if the charger has withheld that increase.
 func (v *Vehicle) RecordReport(now unit.Instant, config *layout.Charger, limitAmps unit.Amps, isAwaiting, isWithheld bool) {

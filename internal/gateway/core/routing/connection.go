@@ -30,6 +30,8 @@ type connection struct {
 	deviceID  []byte
 	hasHello  bool
 	isStandby bool
+	// capabilities is from the first Hello, and is never modified.
+	capabilities []chargerpb.Capability
 	// sendsProbes is set if the charger asks for its heartbeats.
 	sendsProbes bool
 	// isSolePath is set from the owner's notice that the charger has lost its other path.
@@ -157,7 +159,7 @@ func (r *Router) handleHello(c *connection, hello *chargerpb.Hello) {
 	case hello.ChargerId != c.chargerID:
 		r.Close(c.id, ReasonHelloMismatch, fmt.Sprintf("charger_id must be %q, as in the certificate", c.chargerID))
 	case !c.hasHello:
-		c.hasHello, c.sendsProbes = true, hello.RequestsStandby
+		c.hasHello, c.sendsProbes, c.capabilities = true, hello.RequestsStandby, hello.Capabilities
 		r.attach(c)
 	}
 }

@@ -158,6 +158,7 @@ func appendChanges(message *wire.RelayUplink, stream *Stream, c *connection, rel
 		stream.sentClaims[id] = owner
 		message.Attachments = append(message.Attachments, &wire.Attachment{
 			ConnectionId: id,
+			Capabilities: c.capabilities,
 			DepotId:      owner.depotID,
 			Epoch:        owner.epoch,
 			ChargerId:    c.chargerID,

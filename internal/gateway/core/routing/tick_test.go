@@ -236,3 +236,13 @@ func TestDrainAwaitsNoCutOfAnEarlierOwner(t *testing.T) {
 	h.advanceTime(routing.MinDrainDuration / 3)
 	h.requireUplink(stream, "detach 1")
 }
+
+func TestAttachmentHasTheCapabilitiesOfTheFirstHello(t *testing.T) {
+	h := newHarness(t)
+	stream, hello := h.openStream(), charger.NewHello("a", false)
+	id := h.Connect("a", []byte("device"))
+	h.HandleFrame(id, &chargerpb.Uplink{Hello: hello})
+	h.HandleFrame(id, newHello("a"))
+	h.sendClaim(stream, "north", 5, "a")
+	require.Equal(t, hello.Capabilities, h.PopUplink(stream).Attachments[0].Capabilities)
+}

@@ -2,6 +2,8 @@ package state
 
 import (
 	"bytes"
+	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -113,4 +115,28 @@ func (s *State) takeRetiredDevices(chargerID string) binding {
 	removed := s.removedBindings[chargerID]
 	delete(s.removedBindings, chargerID)
 	return binding{retiredDeviceIDs: slices.Clip(removed.GetRetiredDeviceIds()), ocppDeviceState: removed.GetOcppDeviceState()}
+}
+
+// keepTimers follows keepRetiredDevices. Otherwise removing a charger and adding it again would end its minimum pause.
+func (s *State) keepTimers(chargerID string, removed *record) (isKept bool) {
+	if max(removed.pausedUntilUnixMicros, removed.pacedUntilUnixMicros) <= s.clock.unixMicros || !s.IsVersionAtLeast(Version5) {
+		return false
+	}
+	kept := cmp.Or(s.removedBindings[chargerID].CloneVT(), &wire.DeviceBinding{ChargerId: chargerID})
+	kept.PausedUntilUnixMicros, kept.PacedUntilUnixMicros = removed.pausedUntilUnixMicros, removed.pacedUntilUnixMicros
+	s.removedBindings[chargerID] = kept
+	return true
+}
+
+// deleteEndedTimers deletes the entries of removed chargers that have nothing else.
+func (s *State) deleteEndedTimers() {
+	maps.DeleteFunc(s.removedBindings, func(_ string, kept *wire.DeviceBinding) bool {
+		return len(kept.RetiredDeviceIds)+len(kept.OcppDeviceState) == 0 && max(kept.PausedUntilUnixMicros, kept.PacedUntilUnixMicros) <= s.clock.unixMicros
+	})
+}
+
+// restoreTimers precedes takeRetiredDevices.
+func (s *State) restoreTimers(chargerID string, added *record) {
+	kept := s.removedBindings[chargerID]
+	added.pausedUntilUnixMicros, added.pacedUntilUnixMicros = kept.GetPausedUntilUnixMicros(), kept.GetPacedUntilUnixMicros()
 }

@@ -128,6 +128,7 @@ func indexChargers(config *wire.Depot) map[string]*wire.Charger {
 func (s *State) releaseSlots(source *depotLayout, movable map[string]movableRecord, changed *layoutSet) depotRebuild {
 	rebuild := depotRebuild{layout: source, staying: make(map[string]movableRecord, len(source.slots))}
 	configured := indexChargers(source.config)
+	hasKeptTimers := false
 	for index, slot := range source.slots {
 		chargerID, record := slot.charger.Id, source.depot.records[index]
 		bound := boundRecord{record, source.depot.getBinding(index)}
@@ -156,12 +157,16 @@ func (s *State) releaseSlots(source *depotLayout, movable map[string]movableReco
 			changed.includeDepot(destination)
 		} else {
 			s.keepRetiredDevices(chargerID, bound.binding)
+			hasKeptTimers = s.keepTimers(chargerID, &bound.record) || hasKeptTimers
 		}
 		for _, depotID := range slot.displacement.GetDepotIds() {
 			if other := s.depots[depotID]; other != nil {
 				changed.includeDepot(other)
 			}
 		}
+	}
+	if hasKeptTimers {
+		s.deleteEndedTimers()
 	}
 	return rebuild
 }
@@ -195,6 +200,7 @@ func (s *State) fillSlots(rebuild depotRebuild, movable map[string]movableRecord
 			s.noteChargerMove(charger.Id)
 		}
 		if !isKnown {
+			s.restoreTimers(charger.Id, &moved.record)
 			moved.binding = s.takeRetiredDevices(charger.Id)
 		} else {
 			moved.record.followOCPPModel(charger, moved.previousConfig)
