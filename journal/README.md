@@ -31,6 +31,7 @@ then; [docs/](../docs) describes it as it is.
 - [Versions and state checksums](versions-and-checksums.md)
 - [Keeping the audit trail](audit-trail.md)
 - [A record of when caps held](cap-history.md)
+- [Moving the audit trail and the cap history to the record store](history-records.md)
 - [One account of exposure](exposure-account.md)
 - [Reading a history of 400 depots](history-export.md)
 

@@ -174,7 +174,7 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: The record store has no leader. Billing messages wait in the chargers, and no history is saved.
+          summary: The record store has no leader. Billing messages wait in the chargers, and the history in the stores' memory.
           runbook: docs/runbook.md#the-record-store-is-down-or-behind
 
   - name: ampgrant-warning
@@ -230,6 +230,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: This store has no current copy of the record store.
+          runbook: docs/runbook.md#the-record-store-is-down-or-behind
+
+      - alert: AmpgrantHistoryNotStored
+        expr: max(ampgrant_store_history_queue_fill_ratio) > 0.25
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Audit entries or cap records wait for the record store, and their queue is {{ $value | humanizePercentage }} full. A full one drops its oldest.
           runbook: docs/runbook.md#the-record-store-is-down-or-behind
 
       - alert: AmpgrantStoreDiskLow

@@ -211,6 +211,7 @@ tests:
       - *ready
       - {series: 'ampgrant_records_is_serving{instance="store-1"}', values: 0x4 1x35}
       - {series: 'ampgrant_records_is_ready{instance="store-1"}', values: 0x30 1x9}
+      - {series: 'ampgrant_store_history_queue_fill_ratio{instance="store-1"}', values: 0x2 0.5x1 0.02x35}
       - {series: 'ampgrant_records_disk_free_bytes{instance="store-1"}', values: 5e9x40}
       - {series: ampgrant_billing_oldest_pending_seconds, values: 0+15x40}
       - {series: ampgrant_billing_bytes, values: 0+1x40}
@@ -245,6 +246,7 @@ tests:
       - *leader
       - *ready
       - {series: 'ampgrant_records_is_serving{instance="store-2"}', values: 1x40}
+      - {series: 'ampgrant_store_history_queue_fill_ratio{instance="store-2"}', values: 0.5x40}
       - {series: 'ampgrant_records_is_ready{instance="store-1"}', values: 0x40}
       - {series: ampgrant_billing_oldest_pending_seconds, values: 0+60x40}
       - {series: ampgrant_billing_bytes, values: 81x40}
@@ -256,6 +258,7 @@ tests:
         eval_time: 20m
         exp_samples:
           - {labels: '{alertname="AmpgrantRecordMemberNotReady", instance="store-1"}', value: 1}
+          - {labels: '{alertname="AmpgrantHistoryNotStored"}', value: 1}
           - {labels: '{alertname="AmpgrantBillingDelayed"}', value: 1}
           - {labels: '{alertname="AmpgrantBillingOutboxFull"}', value: 1}
           - {labels: '{alertname="AmpgrantBillingRejected"}', value: 1}

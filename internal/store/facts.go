@@ -20,8 +20,8 @@ import (
 const (
 	// factTransferInterval is the leader's pause between transfers. Readers do not wait for them.
 	factTransferInterval = 250 * time.Millisecond
-	// factBackstopInterval is the age from which a follower transfers facts, as when the leader's replica of the record store is catching up.
-	factBackstopInterval = 3 * time.Second
+	// factFailoverInterval is the age from which a follower transfers facts, as when the leader's replica of the record store is catching up.
+	factFailoverInterval = 3 * time.Second
 	// factConfirmationInterval is how long a position waits for its entry, so that every member's replica is likely to have reached it.
 	factConfirmationInterval = time.Second
 	// staleRecordsTimeout is how long a query waits for this member's replica of the record store.
@@ -58,7 +58,7 @@ func (s *server) transferFacts(ctx context.Context) {
 	var isFailing bool
 	for wait.Sleep(ctx, factTransferInterval) == nil {
 		term, _ := s.machine.getTerm()
-		if term == nil && (time.Since(copiedAt) < factBackstopInterval || s.replica.CheckReady() != nil) {
+		if term == nil && (time.Since(copiedAt) < factFailoverInterval || s.replica.CheckReady() != nil) {
 			continue
 		}
 		pending := readState(s.machine, (*state.State).CopyPendingFacts)
@@ -76,8 +76,8 @@ func (s *server) transferFacts(ctx context.Context) {
 	}
 }
 
-// startFactUpkeep starts the leader's part of the transfer.
-func (s *server) startFactUpkeep(term *leaderTerm) {
+// startFactMaintenance starts the leader's part of the transfer.
+func (s *server) startFactMaintenance(term *leaderTerm) {
 	s.goroutines.Go(func() { s.confirmFacts(term) })
 	s.goroutines.Go(func() { s.compactFacts(term) })
 }

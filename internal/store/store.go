@@ -191,6 +191,6 @@ func (s *server) handleLeadership(leadership replica.Leadership) {
 		s.goroutines.Go(next.runTimers)
 		s.goroutines.Go(func() { s.superviseClock(next) })
 		s.startPeriodicProposals(next)
-		s.startFactUpkeep(next)
+		s.startFactMaintenance(next)
 	}
 }

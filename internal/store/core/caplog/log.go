@@ -23,7 +23,7 @@ type Fleet interface {
 	FindRule(id string) Rule
 }
 
-// Rule is a rule with the place where it applies. Its zero value is an absent rule.
+// Rule is a rule with its resolved target. Its zero value is an absent rule.
 type Rule struct {
 	*wire.Rule
 	// ChargerDepotID is the depot that counts the rule's charger, if there is one.

@@ -95,8 +95,8 @@ func findExceededPeriods(records kv.Reader, window []*wire.CapRecord, isSafety b
 // mergeVersions merges consecutive versions that differ only in their effects.
 func mergeVersions(earlier, later *wire.CapPeriod) bool {
 	rule := buildRunRule(earlier.Rule)
-	isSamePlace := earlier.LacksCircuit == later.LacksCircuit && slices.Equal(earlier.DepotIds, later.DepotIds)
-	if earlier.End != later.Start || !isSamePlace || !rule.EqualVT(buildRunRule(later.Rule)) {
+	hasSameTarget := earlier.LacksCircuit == later.LacksCircuit && slices.Equal(earlier.DepotIds, later.DepotIds)
+	if earlier.End != later.Start || !hasSameTarget || !rule.EqualVT(buildRunRule(later.Rule)) {
 		return false
 	}
 	for _, period := range []*wire.CapPeriod{earlier, later} {

@@ -70,9 +70,9 @@ func (r Recorder) isTotalSplitDue(previous *wire.CapExcess, rule *wire.Rule, mea
 
 // cutTotalExcess follows the end of a version. If the total is still exceeded under the next one, that is the same excess, whose parts must not
 // count as brief. So its record goes on while the versions merge, and otherwise the next division, which is in this entry, marks a continuation.
-func (r Recorder) cutTotalExcess(open *wire.OpenCapPeriod, mayGoOn bool) {
+func (r Recorder) cutTotalExcess(open *wire.OpenCapPeriod, isCarriedOver bool) {
 	if open.TotalExcess != nil && r.FormatVersion >= version5 {
-		if mayGoOn {
+		if isCarriedOver {
 			return
 		} else if !open.TotalExcess.IsEstimate {
 			open.TotalExcessCutAt = r.UnixMicros

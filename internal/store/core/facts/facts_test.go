@@ -53,9 +53,9 @@ func listNumbers(t require.TestingT, log *facts.Log, selection facts.Selection) 
 // Batches are built from old copies of both sides, as by a deposed leader with a stale replica, and arrive late, twice or never.
 func TestEachFactIsReadOnceOrIsInALoss(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		isAmple := rapid.Bool().Draw(t, "isAmple")
+		isUnbounded := rapid.Bool().Draw(t, "isUnbounded")
 		stream := newStream(1, 1500<<10, 2<<20)
-		if isAmple {
+		if isUnbounded {
 			stream = newStream(1, 1<<40, 1<<40)
 		}
 		queue, store := facts.NewQueue(stream), &kv.Memory{}
@@ -108,7 +108,7 @@ func TestEachFactIsReadOnceOrIsInALoss(t *testing.T) {
 				log, err := facts.OpenLog(&queue, newReader(store), 0)
 				require.NoError(t, err)
 				numbers, losses := listNumbers(t, log, facts.Selection{}), log.ListLosses()
-				require.False(t, isAmple && len(losses) > 0, "%v", losses)
+				require.False(t, isUnbounded && len(losses) > 0, "%v", losses)
 				require.Equal(t, numbers, slices.DeleteFunc(append([]uint64(nil), appended...), func(number uint64) bool {
 					return slices.ContainsFunc(losses, func(loss *wire.FactLoss) bool {
 						return loss.AfterNumber < number && number <= loss.ThroughNumber && loss.Start <= int64(number) && int64(number) <= loss.End

@@ -103,8 +103,8 @@ func (s *State) recordStepBack(previousMicros int64) {
 	}
 }
 
-// noteChargerMove follows a change of the depot that counts the charger. From Version4, that ends the periods of its rules.
-func (s *State) noteChargerMove(chargerID string) {
+// queueChargerMove follows a change of the depot that counts the charger. From Version4, that ends the periods of its rules.
+func (s *State) queueChargerMove(chargerID string) {
 	if s.IsVersionAtLeast(Version4) {
 		s.capChanges.movedRules = s.rules.appendTargetRules(s.capChanges.movedRules, getChargerTarget(chargerID), classAny)
 	}

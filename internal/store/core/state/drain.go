@@ -152,7 +152,7 @@ func (s *State) releaseSlots(source *depotLayout, movable map[string]movableReco
 		}
 		movable[chargerID] = movableRecord{bound, slot.charger, slot.mayRepeatLostDrain && (slot.isRetiring || slot.isIsolated)}
 		s.chargers.removeCounting(chargerID)
-		s.noteChargerMove(chargerID)
+		s.queueChargerMove(chargerID)
 		if destination := s.chargers.getCharger(chargerID).configuredDepot; destination != nil {
 			changed.includeDepot(destination)
 		} else {
@@ -197,7 +197,7 @@ func (s *State) fillSlots(rebuild depotRebuild, movable map[string]movableRecord
 			}
 			moved, isKnown = movable[charger.Id]
 			s.chargers.addCounting(charger.Id, target.depot)
-			s.noteChargerMove(charger.Id)
+			s.queueChargerMove(charger.Id)
 		}
 		if !isKnown {
 			s.restoreTimers(charger.Id, &moved.record)
