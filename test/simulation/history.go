@@ -24,6 +24,47 @@ func (s *store) storeFacts() []*wire.FactPosition {
 	return positions
 }
 
+func (s *store) readHistory() []caphistory.Interval {
+	filter := &wire.CapHistoryFilter{Until: s.readWallClock()}
+	view := s.state.TakeView(&wire.Read{TokenId: s.tokenID, Query: &wire.Read_CapHistory{CapHistory: filter}})
+	view.AdvanceClock(filter.Until + 1) // The store's clock is rounded down.
+	result, err := view.ReadWithRecords(collection.NewReader(&s.records, facts.Collection), func() bool { return false })
+	checkError(err)
+	intervals, err := caphistory.BuildTimeline(filter, result.CapHistory.GetRecords(), filter.Until)
+	checkError(err)
+	return intervals
+}
+
+// historySample is what a reader has seen during a schedule.
+type historySample struct {
+	restoreCount int
+	gaps         []caphistory.Interval
+}
+
+// sampleHistory reads the history, and requires that no gap of the previous sample has turned into enforced time.
+// A restore may lose records, and a clock that jumps may repeat dates.
+func (o *oracle) sampleHistory() {
+	if o.store.hasClockJumped || o.violation != nil {
+		return
+	}
+	previous := o.historySample
+	o.historySample = historySample{restoreCount: len(o.restoreTimes)}
+	for _, interval := range o.store.readHistory() {
+		if interval.Gap != nil && interval.Period != nil {
+			o.historySample.gaps = append(o.historySample.gaps, interval)
+		}
+		if interval.Gap != nil || interval.Excess != nil || previous.restoreCount != len(o.restoreTimes) {
+			continue
+		}
+		for _, gap := range previous.gaps {
+			// The earlier query's clock was rounded up.
+			if start := max(gap.Start, interval.Start); start+1 < min(gap.End, interval.End) && gap.DepotID == interval.DepotID && gap.Period.Rule.Id == interval.Period.Rule.Id {
+				o.reportViolation(PropertyHistory, "rule %s in %s had the gap {%v} from %v, which has turned into enforced time", gap.Period.Rule.Id, gap.DepotID, gap.Gap, o.store.getTime(start))
+			}
+		}
+	}
+}
+
 // excess is a time in which the devices and the base load exceeded a safety or utility cap by one amount.
 type excess struct {
 	rule       *wire.Rule
@@ -52,13 +93,8 @@ func (o *oracle) checkHistory() {
 	if o.store.getClockError() != 0 || o.violation != nil {
 		return
 	}
-	filter := &wire.CapHistoryFilter{Until: o.store.readWallClock()}
-	view := o.store.state.TakeView(&wire.Read{TokenId: o.store.tokenID, Query: &wire.Read_CapHistory{CapHistory: filter}})
-	view.AdvanceClock(filter.Until + 1) // The store's clock is rounded down.
-	result, err := view.ReadWithRecords(collection.NewReader(&o.store.records, facts.Collection), func() bool { return false })
-	checkError(err)
-	intervals, err := caphistory.BuildTimeline(filter, result.CapHistory.GetRecords(), filter.Until)
-	checkError(err)
+	o.sampleHistory()
+	intervals := o.store.readHistory()
 	for _, interval := range intervals {
 		o.logf(label("history"), "%v to %v: %s in %s, excess {%v}, gap {%v}",
 			o.store.getTime(interval.Start), o.store.getTime(interval.End), interval.Period.GetRule().GetId(), interval.DepotID, interval.Excess, interval.Gap)

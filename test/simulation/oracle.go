@@ -83,6 +83,7 @@ type oracle struct {
 	// Every owner has had time to report since reportsRenewedAt.
 	reportsOutdatedAt, reportsRenewedAt time.Duration
 	excesses                            []*excess
+	historySample                       historySample
 	violation                           *Violation
 }
 

@@ -232,6 +232,7 @@ func (s *store) commit(entry *wire.Entry) *state.Effects {
 	entry.FormatVersion, entry.UnixMicros = state.FormatVersion, s.readWallClock()+entry.ClockUpdate.GetStepMicros()
 	if s.commitCount++; s.commitCount%factTransferInterval == 0 {
 		entry.StoredFacts = s.storeFacts()
+		s.oracle.sampleHistory()
 	}
 	effects, err := s.state.Apply(entry)
 	checkError(err)
