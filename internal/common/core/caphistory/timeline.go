@@ -180,11 +180,6 @@ func (b *timelineBuilder) addSpan(depotID string, span *wire.DepotSpan) {
 func (b *timelineBuilder) addWindow(window Interval, startsBySchedule bool) {
 	parts := []Interval{window}
 	// A recorded excess takes precedence over these gaps.
-	for _, gap := range b.gaps[window.DepotID] {
-		if gap.IsLate {
-			parts = overwrite(parts, gap.Start, gap.End, nil, gap)
-		}
-	}
 	for _, gaps := range [][]*wire.CapGap{b.shared[""], b.shared[window.Period.Rule.Id]} {
 		for _, gap := range gaps {
 			if !gap.IsPending {
@@ -224,16 +219,17 @@ func (b *timelineBuilder) addWindow(window Interval, startsBySchedule bool) {
 	}
 	// An owner without confirmations judges no expiry, so its excess is no evidence.
 	for _, gap := range b.gaps[window.DepotID] {
-		if gap.IsLate {
-			continue
-		}
 		start := gap.Start
 		if mayPrecedeActivation(start) || mayPrecedeCommit(parts, start) {
 			start = min(start, window.Start)
 		} else if window.Period.IsRun() {
 			start = getGapStartInRun(parts, start)
 		}
-		parts = overwrite(parts, start, b.getEnd(gap.End), nil, gap)
+		if gap.IsLate {
+			parts = fillEnforced(parts, start, gap.End, gap)
+		} else {
+			parts = overwrite(parts, start, b.getEnd(gap.End), nil, gap)
+		}
 	}
 	b.addParts(b.markBriefExcesses(b.markPendingTime(parts)))
 }
@@ -250,11 +246,7 @@ func (b *timelineBuilder) markPendingTime(parts []Interval) []Interval {
 		if !gap.IsPending {
 			continue
 		}
-		parts = changeParts(parts, gap.Start, b.getEnd(gap.End), func(part *Interval) {
-			if part.Excess == nil {
-				part.Gap = cmp.Or(part.Gap, gap)
-			}
-		})
+		parts = fillEnforced(parts, gap.Start, b.getEnd(gap.End), gap)
 		// No report that is on its way reaches this far, and no later one this far back.
 		parts = changeParts(parts, gap.Start+2*MaxReportDelay.Microseconds(), min(b.getEnd(gap.End), b.now-MaxReportDelay.Microseconds()), func(part *Interval) {
 			if part.Gap == gap {
@@ -398,6 +390,16 @@ func overwrite(parts []Interval, start, end int64, excess *wire.CapExcess, gap *
 	middle.Start, middle.End, middle.Excess, middle.Gap = start, end, excess, gap
 	replacement := slices.DeleteFunc([]Interval{before, middle, after}, func(part Interval) bool { return part.Start == part.End })
 	return slices.Replace(parts, first, last+1, replacement...)
+}
+
+// fillEnforced is overwrite for the time that has neither an excess nor a gap.
+func fillEnforced(parts []Interval, start, end int64, gap *wire.CapGap) []Interval {
+	for _, part := range slices.Clone(parts) {
+		if part.Excess == nil && part.Gap == nil {
+			parts = overwrite(parts, max(start, part.Start), min(end, part.End), nil, gap)
+		}
+	}
+	return parts
 }
 
 // changeParts splits parts at start and end, and calls change for those in between.
