@@ -147,8 +147,9 @@ func diffTopology(current []*wire.Depot, fleet *topology.Fleet) (*wire.TopologyC
 	var change wire.TopologyChange
 	var summary client.WriteResult
 	unmatched := indexByID(current)
+	storedOCPPChargers := indexOCPPChargers(current)
 	for index := range fleet.Depots {
-		depot := wire.EncodeDepot(&fleet.Depots[index])
+		depot := wire.EncodeDepot(&fleet.Depots[index]).InheritOutputs(func(id string) *wire.Charger { return storedOCPPChargers[id] })
 		stored := unmatched[depot.Id]
 		delete(unmatched, depot.Id)
 		switch {
@@ -164,4 +165,16 @@ func diffTopology(current []*wire.Depot, fleet *topology.Fleet) (*wire.TopologyC
 	change.DeletedDepotIds = slices.Sorted(maps.Keys(unmatched))
 	summary.RemovedDepots = change.DeletedDepotIds
 	return &change, summary
+}
+
+func indexOCPPChargers(depots []*wire.Depot) map[string]*wire.Charger {
+	chargers := map[string]*wire.Charger{}
+	for _, depot := range depots {
+		for _, charger := range depot.Chargers {
+			if charger.Ocpp != nil {
+				chargers[charger.Id] = charger
+			}
+		}
+	}
+	return chargers
 }

@@ -33,7 +33,7 @@ func TestOCPPAndNativeChargersShareACircuitThroughFailures(t *testing.T) {
 	t.Parallel()
 	depot := newDepot("north", 72, "native", "van", "bus", "twin")
 	useOCPP(depot, 1, leased).SettleSeconds = new(int32(1))
-	useOCPP(depot, 2, topology.OCPPModel{Trust: topology.TrustLeased, Unit: topology.UnitWatts})
+	useOCPP(depot, 2, topology.OCPPModel{Trust: topology.TrustLeased, Unit: topology.UnitWatts, Output: topology.OutputDC})
 	twin := useOCPP(depot, 3, topology.OCPPModel{Trust: topology.TrustAcknowledged, Connectors: 2})
 	twin.MinAmps, twin.FallbackAmps = new(int32(12)), 12
 	c := startCluster(t, depot)

@@ -81,6 +81,9 @@ func (w *world) prepareStation(config *wire.Charger) {
 	config.MaxAmps, config.PhaseMask = drawOne(w.scheduler, 8, ocppMaxAmps, ocppMaxAmps), drawOne[uint32](w.scheduler, allPhases, allPhases, 0b001)
 	if prepare := w.editCase.kind.prepare; prepare != nil {
 		prepare(config.Ocpp)
+		if config.Ocpp.Unit == string(topology.UnitWatts) && config.MaxAmps < ocppMaxAmps {
+			config.Ocpp.Output = wire.OcppModel_OUTPUT_AC
+		}
 	}
 }
 

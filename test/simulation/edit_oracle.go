@@ -59,7 +59,11 @@ func (w *world) correctStations(isSaved bool, target *slot, correct func(*statio
 func (s *station) followSupply() {
 	wires := cmp.Or(s.observation.placement, s.slot.placement)
 	model, voltage := s.getConfig().Ocpp.Decode(), s.site.depots[wires.depotIndex].ResolveVoltage()
-	wattsPerAmp := float64(model.GetMilliwattsPerAmp(cmp.Or(bits.OnesCount32(wires.phaseMask), topology.PhaseCount), voltage)) / 1000
+	phaseCount := cmp.Or(bits.OnesCount32(wires.phaseMask), topology.PhaseCount)
+	if model.Output == topology.OutputAC { // Its vehicle draws all watts from one phase, which may be any.
+		phaseCount = 1
+	}
+	wattsPerAmp := float64(model.GetMilliwattsPerAmp(phaseCount, voltage)) / 1000
 	if s.charger.Config.WattsPerAmp != wattsPerAmp {
 		s.charger.Config.WattsPerAmp = wattsPerAmp
 		s.step()

@@ -27,6 +27,9 @@ func selectSequence(name string) []string {
 }
 
 var directedMutations = []directedMutation{
+	{selectEdits("correct voltage"), mutation{"S13 AC charger gets the watts of all its phases", []edit{
+		{"internal/common/core/topology/ocpp.go", "if m.Output != OutputDC {\n\t\tphaseCount = 1", "if false {\n\t\tphaseCount = 1"},
+	}}},
 	{selectEdits("correct voltage"), mutation{"S13 edit does not convert a held grant", []edit{
 		{chargerEditsFile, "if !e.isOfOCPP() || amps == 0 {", "if true {"},
 	}}},

@@ -61,6 +61,7 @@ func (s *session) planTopology(ctx context.Context, source topologySource) (*top
 	if err != nil {
 		return nil, err
 	}
+	normalizeOutputs(stored, fleet)
 	storedSize := measureFleet(stored)
 	var keptDepots []client.Depot
 	if source.isPartial || len(source.depotIDs) > 0 {
@@ -75,6 +76,27 @@ func (s *session) planTopology(ctx context.Context, source topologySource) (*top
 		fleet: fleet, stored: indexDepots(stored), revision: revision, storedSize: storedSize,
 		changes: diffTopology(stored, fleet), rewiredIDs: topology.ListRewiredChargers(stored.Depots, fleet.Depots),
 	}, nil
+}
+
+// normalizeOutputs gives each charger of fleet the ocpp.output that the store would keep, so that no other shows as a change.
+func normalizeOutputs(stored, fleet *client.Fleet) {
+	storedOutputs := map[string]topology.Output{}
+	for _, depot := range stored.Depots {
+		for _, charger := range depot.Chargers {
+			if charger.OCPP != nil {
+				storedOutputs[charger.ID] = charger.OCPP.Output
+			}
+		}
+	}
+	for _, depot := range fleet.Depots {
+		for _, charger := range depot.Chargers {
+			if charger.OCPP.LacksOutput() {
+				charger.OCPP.Output = storedOutputs[charger.ID]
+			} else if charger.OCPP != nil && charger.OCPP.Unit != topology.UnitWatts {
+				charger.OCPP.Output = ""
+			}
+		}
+	}
 }
 
 // selectDepots returns the depots with the ids, or all of them if ids is empty.

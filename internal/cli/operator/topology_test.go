@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -17,4 +18,14 @@ func TestSheetWithTwoSpellingsOfAnIDIsRefused(t *testing.T) {
 	exitCode, output := runAgainstAPI(t, responses, "topology diff --partial --csv -f -", header+"Yard,main,,400")
 	assert.Equal(t, ExitRefused, exitCode)
 	assert.Contains(t, output, `"Yard": is ambiguous, because it differs from depot yard`)
+}
+
+func TestFileWithoutAnOutputChangesNoStoredDCCharger(t *testing.T) {
+	const fleet = `{"depots": [{"id": "yard", "circuits": [{"id": "main", "rating_amps": 63}],
+		"chargers": [{"id": "bus", "circuit": "main", "max_amps": 32, "protocol": "ocpp", "ocpp": {"unit": "W"%s}}]}]}`
+	responses := map[string]string{"GET /v1/topology": fmt.Sprintf(fleet, `, "output": "dc"`)}
+	_, output := runAgainstAPI(t, responses, "topology diff -f -", fmt.Sprintf(fleet, ""))
+	assert.Regexp(t, "(?s)without ocpp.output.*No changes", output)
+	_, output = runAgainstAPI(t, responses, "topology diff -f -", fmt.Sprintf(fleet, `, "output": "ac"`))
+	assert.Regexp(t, `"output":"dc"} -> .*"output":"ac"`, output)
 }

@@ -127,7 +127,7 @@ func CompareChargers(before, after *Charger) []Loosening {
 	if len(newPhases) < len(oldPhases) {
 		c.addLoosening("phases", oldPhases, newPhases, false, "its current would count on fewer phases")
 	}
-	if len(newPhases) > len(oldPhases) && isLimitedInWatts(*after) {
+	if len(newPhases) > len(oldPhases) && after.GetOCPPModel().Output == OutputDC {
 		c.addLoosening("phases", oldPhases, newPhases, after.Phases == nil, "its limit in watts grows with its phases")
 	}
 	if before.Protocol == ProtocolOCPP && after.Protocol != ProtocolOCPP {
@@ -171,6 +171,9 @@ func (c *comparison) compareOCPPSettings(before, after *Charger) {
 	c.checkDecrease("ocpp.connectors", oldModel.Connectors, newModel.Connectors, given.Connectors == 0, "each connector would get a larger part of the limit")
 	if oldModel.Unit == UnitWatts && newModel.Unit != UnitWatts {
 		c.addLoosening("ocpp.unit", oldModel.Unit, newModel.Unit, true, "a DC charger may take amperes for its output current")
+	}
+	if oldModel.Unit == UnitWatts && oldModel.Output != OutputDC && newModel.Output == OutputDC {
+		c.addLoosening("ocpp.output", cmp.Or(oldModel.Output, "none"), newModel.Output, false, "at an AC charger, a vehicle could draw the watts of all phases from one")
 	}
 	if newModel.EfficiencyPercent > oldModel.EfficiencyPercent {
 		c.addLoosening("ocpp.efficiency_percent", oldModel.EfficiencyPercent, newModel.EfficiencyPercent, given.EfficiencyPercent == 0,

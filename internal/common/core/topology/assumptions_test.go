@@ -86,7 +86,7 @@ func TestEachFieldOfACircuitHasADecision(t *testing.T) {
 }
 
 func TestEachFieldOfAChargerHasADecision(t *testing.T) {
-	checkDecisions(t, `{"protocol": "ocpp", "max_amps": 32, "ocpp": {"unit": "W"}}`, topology.CompareChargers, map[string][]string{
+	checkDecisions(t, `{"protocol": "ocpp", "max_amps": 32, "ocpp": {"unit": "W", "output": "dc"}}`, topology.CompareChargers, map[string][]string{
 		"max_amps":                      {"32 ! 16", "16 > 32"},
 		"hardware_max_amps":             {"100 ! null", "100 ! 99", "null > 100"},
 		"min_amps":                      {"12 ! null", "6 > 12"},
@@ -100,6 +100,7 @@ func TestEachFieldOfAChargerHasADecision(t *testing.T) {
 		"ocpp.lease_seconds":            {"3600 ! null", "null > 3600"},
 		"ocpp.reply_timeout_seconds":    {"120 ! null", "30 > null"},
 		"ocpp.unit":                     {`"W" ! ""`, `"A" > "W"`},
+		"ocpp.output":                   {`"ac" ! "dc"`, `"" ! "dc"`, `"dc" > "ac"`, `"" > "ac"`},
 		"ocpp.efficiency_percent":       {"80 ! null", "95 > null"},
 		"ocpp.connectors":               {"2 ! null", "1 > 2"},
 		"ocpp.limit_mode":               {`null ! "station"`, `null ! "transaction_default"`, `"transaction_default" ! null`, `"station" > null`},

@@ -34,6 +34,17 @@ const (
 	UnitWatts RateUnit = "W"
 )
 
+// Output is the current that a charger with UnitWatts gives its vehicles.
+type Output string
+
+// The outputs. A charger whose output is not stated is limited like an AC one, unless it is stored with another.
+const (
+	// OutputAC leaves the phases to the vehicle, which may draw all the watts from one.
+	OutputAC Output = "ac"
+	// OutputDC loads all phases of the charger equally.
+	OutputDC Output = "dc"
+)
+
 // LimitMode is how a model applies a profile to its connectors.
 type LimitMode string
 
@@ -67,6 +78,7 @@ type OCPPModel struct {
 	// the most by which a late Heartbeat reply sets its clock back.
 	ReplyTimeoutSeconds int32    `json:"reply_timeout_seconds,omitempty"`
 	Unit                RateUnit `json:"unit,omitempty"`
+	Output              Output   `json:"output,omitempty"`
 	// EfficiencyPercent, for UnitWatts, is the lowest product of efficiency and power factor.
 	EfficiencyPercent int32     `json:"efficiency_percent,omitempty"`
 	Connectors        int32     `json:"connectors,omitempty"`
@@ -104,6 +116,7 @@ func (c *Charger) GetOCPPModel() OCPPModel {
 		LeaseSeconds:        cmp.Or(c.OCPP.LeaseSeconds, defaultOCPPModel.LeaseSeconds),
 		ReplyTimeoutSeconds: cmp.Or(c.OCPP.ReplyTimeoutSeconds, defaultOCPPModel.ReplyTimeoutSeconds),
 		Unit:                cmp.Or(c.OCPP.Unit, defaultOCPPModel.Unit),
+		Output:              c.OCPP.Output,
 		EfficiencyPercent:   cmp.Or(c.OCPP.EfficiencyPercent, defaultOCPPModel.EfficiencyPercent),
 		Connectors:          cmp.Or(c.OCPP.Connectors, defaultOCPPModel.Connectors),
 		LimitMode:           cmp.Or(c.OCPP.LimitMode, defaultOCPPModel.LimitMode),
@@ -124,6 +137,7 @@ func (m *OCPPModel) OmitDefaults() *OCPPModel {
 		LeaseSeconds:        omitDefault(m.LeaseSeconds, defaultOCPPModel.LeaseSeconds),
 		ReplyTimeoutSeconds: omitDefault(m.ReplyTimeoutSeconds, defaultOCPPModel.ReplyTimeoutSeconds),
 		Unit:                omitDefault(m.Unit, defaultOCPPModel.Unit),
+		Output:              m.Output,
 		EfficiencyPercent:   omitDefault(m.EfficiencyPercent, defaultOCPPModel.EfficiencyPercent),
 		Connectors:          omitDefault(m.Connectors, defaultOCPPModel.Connectors),
 		LimitMode:           omitDefault(m.LimitMode, defaultOCPPModel.LimitMode),
@@ -196,6 +210,7 @@ func (m *OCPPModel) validate(settleSeconds int32) error {
 	err := cmp.Or(
 		checkOneOf("trust", m.Trust, trustLevels...),
 		checkOneOf("unit", m.Unit, UnitAmps, UnitWatts),
+		checkOneOf("output", cmp.Or(m.Output, OutputAC), OutputAC, OutputDC),
 		checkOneOf("limit_mode", m.LimitMode, LimitPerConnector, LimitStation, LimitTransactionDefault),
 		invalid.CheckRange("lease_seconds", m.LeaseSeconds, MinLeaseSeconds, MaxLeaseSeconds),
 		invalid.CheckRange("reply_timeout_seconds", m.ReplyTimeoutSeconds, 1, MaxReplyTimeoutSeconds),
@@ -206,6 +221,8 @@ func (m *OCPPModel) validate(settleSeconds int32) error {
 	switch {
 	case err != nil:
 		return err
+	case m.Output == OutputDC && m.Unit != UnitWatts:
+		return invalid.Errorf("output", m.Output, "needs unit %s, because a DC charger may take amperes for its output current", UnitWatts)
 	case len(m.FirmwareVersion) > maxFirmwareVersionLength:
 		return invalid.Errorf("firmware_version", m.FirmwareVersion, "is longer than %d bytes", maxFirmwareVersionLength)
 	case m.LeaseSeconds < 3*settleSeconds:
@@ -235,12 +252,30 @@ func checkOneOf[T ~string](field string, value T, allowed ...T) error {
 // lowestVoltagePercent is the tolerance of a public supply (EN 50160).
 const lowestVoltagePercent = 90
 
-// GetMilliwattsPerAmp returns the least output for each ampere of input, or 0 for UnitAmps.
+// GetMilliwattsPerAmp returns the least output for each ampere on the most loaded of the charger's phases, or 0 for UnitAmps.
 func (m *OCPPModel) GetMilliwattsPerAmp(phaseCount int, voltage int32) int64 {
 	if m.Unit != UnitWatts {
 		return 0
 	}
+	if m.Output != OutputDC {
+		phaseCount = 1
+	}
 	return int64(phaseCount) * int64(voltage) * lowestVoltagePercent * int64(m.EfficiencyPercent) / 10
+}
+
+// GetLeastChargingAmps returns the lowest limit whose watts give DefaultMinAmps to a vehicle that uses all phases
+// of an AC charger. It is 0 for any other charger, whose min_amps suffices.
+func (m *OCPPModel) GetLeastChargingAmps(phaseCount int) int32 {
+	if m.Unit != UnitWatts || m.Output == OutputDC {
+		return 0
+	}
+	neededAmps, usablePermyriad := DefaultMinAmps*int32(phaseCount)*m.GetDivisor(), lowestVoltagePercent*m.EfficiencyPercent
+	return (neededAmps*10_000 + usablePermyriad - 1) / usablePermyriad
+}
+
+// LacksOutput reports whether the charger is limited in watts, and does not say whether it is AC or DC. It accepts nil.
+func (m *OCPPModel) LacksOutput() bool {
+	return m != nil && m.Unit == UnitWatts && m.Output == ""
 }
 
 // GetReadingPeriodSeconds returns how often a gateway reads the charger's clock. It

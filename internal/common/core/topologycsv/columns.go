@@ -58,6 +58,7 @@ var columns = map[string]column{
 	ocppPrefix + "lease_seconds":         {chargerColumn, newNumberConverter("s")},
 	ocppPrefix + "reply_timeout_seconds": {chargerColumn, newNumberConverter("s")},
 	ocppPrefix + "unit":                  {chargerColumn, convertText},
+	ocppPrefix + "output":                {chargerColumn, convertKeyword},
 	ocppPrefix + "efficiency_percent":    {chargerColumn, newNumberConverter("%")},
 	ocppPrefix + "connectors":            {chargerColumn, newNumberConverter("")},
 	ocppPrefix + "limit_mode":            {chargerColumn, convertKeyword},

@@ -115,6 +115,9 @@ func (s *storedValues) completeOCPPSettings(charger, stored *topology.Charger) {
 	if staysOCPP && stored.OCPP != nil {
 		charger.OCPP = cmp.Or(charger.OCPP, &topology.OCPPModel{})
 		s.completeModel(charger.OCPP, stored.OCPP)
+		if charger.OCPP.Unit != topology.UnitWatts && !slices.Contains(s.header, ocppPrefix+"output") {
+			charger.OCPP.Output = ""
+		}
 	}
 	switch {
 	case slices.Contains(s.header, "hardware_max_amps"):

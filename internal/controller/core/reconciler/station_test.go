@@ -74,7 +74,7 @@ func TestVehicleThatUsesItsConnectorsPartKeepsTheStationsLimit(t *testing.T) {
 func TestLimitInWattsFollowsAChangeOfPhases(t *testing.T) {
 	for _, previousMask := range []uint32{7, 2} {
 		t.Run(fmt.Sprint(previousMask), func(t *testing.T) {
-			f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased, Unit: topology.UnitWatts}, "a")
+			f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased, Unit: topology.UnitWatts, Output: topology.OutputDC}, "a")
 			f.depot.Chargers[0].PhaseMask = previousMask
 			f.putTopology()
 			f.takeOver()
@@ -100,7 +100,7 @@ func TestLossOfProfilesIsProvenInEveryFormOfAReading(t *testing.T) {
 	}{
 		"of one connector":  {topology.OCPPModel{Connectors: 2}, showAmps(2)},
 		"of the station":    {topology.OCPPModel{Connectors: 2}, showAmps(1)},
-		"amperes for watts": {topology.OCPPModel{Unit: topology.UnitWatts}, showAmps(1)},
+		"amperes for watts": {topology.OCPPModel{Unit: topology.UnitWatts, Output: topology.OutputDC}, showAmps(1)},
 		"watts for amperes": {topology.OCPPModel{}, func(status *chargerpb.OcppStatus, amps int32) { status.ScheduledWatts = new(amps * 690) }},
 		"none":              {topology.OCPPModel{}, func(status *chargerpb.OcppStatus, amps int32) { status.HasLostGuard = amps == 64 }},
 		"before a transaction": {topology.OCPPModel{}, func(status *chargerpb.OcppStatus, amps int32) {
@@ -167,7 +167,7 @@ func TestUnconfirmedRestoreRaisesNoProfileByAnEarlierDescription(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased, Unit: topology.UnitWatts}, "a")
+			f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased, Unit: topology.UnitWatts, Output: topology.OutputDC}, "a")
 			getScale := func() [2]int64 {
 				f.runStations(3 * time.Minute)
 				grant := f.getLatestGrant("a")
@@ -207,7 +207,7 @@ func TestUncontrolledChargerIsOverCapOnlyUnderARule(t *testing.T) {
 }
 
 func TestLowerVoltageProvesNoLossOfProfiles(t *testing.T) {
-	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased, Unit: topology.UnitWatts}, "a")
+	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased, Unit: topology.UnitWatts, Output: topology.OutputDC}, "a")
 	f.putCap("operator", 40)
 	f.devices["a"].changeStatus = func(status *chargerpb.Status) {
 		status.Ocpp.ScheduledWatts = new(int32(int64(status.LimitAmps) * status.Ocpp.AcceptedMilliwattsPerAmp / 1000))

@@ -14,7 +14,7 @@ func newStationHarness(t *testing.T) (*harness, *wire.Depot) {
 	h, north := newHarness(t), newDepot("north", "n1", "n2")
 	north.Voltage, north.Chargers[0] = 400, wire.EncodeDepot(&topology.Depot{Chargers: []topology.Charger{{
 		ID: "n1", Circuit: "left", MaxAmps: 60, MinAmps: new(int32(12)), Protocol: topology.ProtocolOCPP,
-		OCPP: &topology.OCPPModel{Trust: topology.TrustLeased, Unit: topology.UnitWatts},
+		OCPP: &topology.OCPPModel{Trust: topology.TrustLeased, Unit: topology.UnitWatts, Output: topology.OutputDC},
 	}}}).Chargers[0]
 	h.connectController("a", 1)
 	h.requireSaved(allowLoosening(newTopologyWrite(nil, north.CloneVT(), newDepot("south", "s1"))))
@@ -33,6 +33,7 @@ func TestEditRaisesCeilingsToWhatTheHeldProfileAllows(t *testing.T) {
 		expectedAmps [2]int32
 	}{
 		"connectors":     {func(_ *wire.Depot, c *wire.Charger) { c.Ocpp.Connectors = 2 }, [2]int32{32, 0}},
+		"AC":             {func(_ *wire.Depot, c *wire.Charger) { c.Ocpp.Output = wire.OcppModel_OUTPUT_AC }, [2]int32{48, 0}},
 		"efficiency":     {func(_ *wire.Depot, c *wire.Charger) { c.Ocpp.EfficiencyPercent = 70 }, [2]int32{21, 0}},
 		"phases":         {func(_ *wire.Depot, c *wire.Charger) { c.PhaseMask = 1 }, [2]int32{48, 0}},
 		"unit":           {func(_ *wire.Depot, c *wire.Charger) { c.Ocpp.Unit = "A" }, [2]int32{60, 0}},
