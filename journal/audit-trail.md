@@ -1,5 +1,7 @@
 # Keeping the audit trail
 
+The logs described here are now the queues of the [record store](history-records.md).
+
 ## Problem
 
 The first release had two logs of 20,000 entries. Utility and operator rules shared one, so one operator batch erased
