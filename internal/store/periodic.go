@@ -55,6 +55,7 @@ func (s *server) startPeriodicProposals(term *leaderTerm) {
 	start(nodeUpdateInterval, s.buildTicketSeedEntry)
 	start(nodeUpdateInterval, s.buildNodeKeyEntry)
 	start(state.WorkInterval, term.buildWorkUpdate)
+	s.goroutines.Go(func() { s.importVersion4Billing(term) })
 }
 
 // buildTicketSeedEntry returns nil unless the state needs a ticket seed.

@@ -1309,9 +1309,11 @@ func (x *EndBillingTransaction) GetTransactionId() string {
 
 // ImportBillingMessages appends what an earlier release kept in the control state.
 type ImportBillingMessages struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Aliases       []*BillingAlias        `protobuf:"bytes,1,rep,name=aliases,proto3" json:"aliases,omitempty"`
-	Messages      []*BillingMessage      `protobuf:"bytes,2,rep,name=messages,proto3" json:"messages,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Aliases  []*BillingAlias        `protobuf:"bytes,1,rep,name=aliases,proto3" json:"aliases,omitempty"`
+	Messages []*BillingMessage      `protobuf:"bytes,2,rep,name=messages,proto3" json:"messages,omitempty"`
+	// The messages come from a backup, so the queue is held like a restored one.
+	IsRestored    bool `protobuf:"varint,3,opt,name=is_restored,json=isRestored,proto3" json:"is_restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1358,6 +1360,13 @@ func (x *ImportBillingMessages) GetMessages() []*BillingMessage {
 		return x.Messages
 	}
 	return nil
+}
+
+func (x *ImportBillingMessages) GetIsRestored() bool {
+	if x != nil {
+		return x.IsRestored
+	}
+	return false
 }
 
 // BillingChange is an admin's change of the messages of BillingCommand.charger_id.
@@ -2170,10 +2179,12 @@ const file_ampgrant_wire_v1_billing_proto_rawDesc = "" +
 	"\x10OUTCOME_NO_REPLY\x10\x04\x12\x14\n" +
 	"\x10OUTCOME_NOT_SENT\x10\x05\">\n" +
 	"\x15EndBillingTransaction\x12%\n" +
-	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\"\x8f\x01\n" +
+	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\"\xb0\x01\n" +
 	"\x15ImportBillingMessages\x128\n" +
 	"\aaliases\x18\x01 \x03(\v2\x1e.ampgrant.wire.v1.BillingAliasR\aaliases\x12<\n" +
-	"\bmessages\x18\x02 \x03(\v2 .ampgrant.wire.v1.BillingMessageR\bmessages\"\xe9\x02\n" +
+	"\bmessages\x18\x02 \x03(\v2 .ampgrant.wire.v1.BillingMessageR\bmessages\x12\x1f\n" +
+	"\vis_restored\x18\x03 \x01(\bR\n" +
+	"isRestored\"\xe9\x02\n" +
 	"\rBillingChange\x12>\n" +
 	"\x06action\x18\x01 \x01(\x0e2&.ampgrant.wire.v1.BillingChange.ActionR\x06action\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12#\n" +

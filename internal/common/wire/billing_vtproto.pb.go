@@ -391,6 +391,7 @@ func (m *ImportBillingMessages) CloneVT() *ImportBillingMessages {
 		return (*ImportBillingMessages)(nil)
 	}
 	r := new(ImportBillingMessages)
+	r.IsRestored = m.IsRestored
 	if rhs := m.Aliases; rhs != nil {
 		tmpContainer := make([]*BillingAlias, len(rhs))
 		for k, v := range rhs {
@@ -1274,6 +1275,9 @@ func (this *ImportBillingMessages) EqualVT(that *ImportBillingMessages) bool {
 				return false
 			}
 		}
+	}
+	if this.IsRestored != that.IsRestored {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2667,6 +2671,16 @@ func (m *ImportBillingMessages) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRestored {
+		i--
+		if m.IsRestored {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Messages) > 0 {
 		for iNdEx := len(m.Messages) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Messages[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3756,6 +3770,9 @@ func (m *ImportBillingMessages) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsRestored {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6594,6 +6611,26 @@ func (m *ImportBillingMessages) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRestored", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRestored = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -124,8 +124,10 @@ type Entry struct {
 	ClockUpdate *ClockUpdate `protobuf:"bytes,110,opt,name=clock_update,json=clockUpdate,proto3" json:"clock_update,omitempty"`
 	// From version 5: these members have reported another state than the leader's.
 	DivergedMemberNames []string `protobuf:"bytes,111,rep,name=diverged_member_names,json=divergedMemberNames,proto3" json:"diverged_member_names,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The outbox has all of Snapshot.version4_billing.
+	HasImportedBilling bool `protobuf:"varint,150,opt,name=has_imported_billing,json=hasImportedBilling,proto3" json:"has_imported_billing,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -296,6 +298,13 @@ func (x *Entry) GetDivergedMemberNames() []string {
 		return x.DivergedMemberNames
 	}
 	return nil
+}
+
+func (x *Entry) GetHasImportedBilling() bool {
+	if x != nil {
+		return x.HasImportedBilling
+	}
+	return false
 }
 
 type ZoneOffset struct {
@@ -736,7 +745,7 @@ var File_ampgrant_wire_v1_entry_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/entry.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/facts.proto\x1a&ampgrant/wire/v1/migrate_restore.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\"\xa2\t\n" +
+	"\x1campgrant/wire/v1/entry.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/facts.proto\x1a&ampgrant/wire/v1/migrate_restore.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\"\xd5\t\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vunix_micros\x18\x02 \x01(\x03R\n" +
@@ -761,7 +770,8 @@ const file_ampgrant_wire_v1_entry_proto_rawDesc = "" +
 	"\x13record_group_change\x18Z \x01(\v2#.ampgrant.wire.v1.RecordGroupChangeR\x11recordGroupChange\x12=\n" +
 	"\rput_node_keys\x18H \x03(\v2\x19.ampgrant.wire.v1.NodeKeyR\vputNodeKeys\x12@\n" +
 	"\fclock_update\x18n \x01(\v2\x1d.ampgrant.wire.v1.ClockUpdateR\vclockUpdate\x122\n" +
-	"\x15diverged_member_names\x18o \x03(\tR\x13divergedMemberNames\"W\n" +
+	"\x15diverged_member_names\x18o \x03(\tR\x13divergedMemberNames\x121\n" +
+	"\x14has_imported_billing\x18\x96\x01 \x01(\bR\x12hasImportedBilling\"W\n" +
 	"\n" +
 	"ZoneOffset\x12\x1b\n" +
 	"\ttime_zone\x18\x01 \x01(\tR\btimeZone\x12,\n" +

@@ -34,6 +34,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.LostRevocations = m.LostRevocations.CloneVT()
 	r.RecordGroupChange = m.RecordGroupChange.CloneVT()
 	r.ClockUpdate = m.ClockUpdate.CloneVT()
+	r.HasImportedBilling = m.HasImportedBilling
 	if rhs := m.ZoneOffsets; rhs != nil {
 		tmpContainer := make([]*ZoneOffset, len(rhs))
 		for k, v := range rhs {
@@ -445,6 +446,9 @@ func (this *Entry) EqualVT(that *Entry) bool {
 			}
 		}
 	}
+	if this.HasImportedBilling != that.HasImportedBilling {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -670,6 +674,18 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasImportedBilling {
+		i--
+		if m.HasImportedBilling {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
 	}
 	if len(m.StoredFacts) > 0 {
 		for iNdEx := len(m.StoredFacts) - 1; iNdEx >= 0; iNdEx-- {
@@ -1380,6 +1396,9 @@ func (m *Entry) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HasImportedBilling {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2207,6 +2226,26 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasImportedBilling", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasImportedBilling = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -100,10 +100,11 @@ type Snapshot struct {
 	// In a backup only, from version 5.
 	Manifest *BackupManifest `protobuf:"bytes,143,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	// In a backup only: the export of the record store, in parts.
-	RecordChunks  [][]byte    `protobuf:"bytes,144,rep,name=record_chunks,json=recordChunks,proto3" json:"record_chunks,omitempty"`
-	Clock         *ClockState `protobuf:"bytes,110,opt,name=clock,proto3" json:"clock,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RecordChunks    [][]byte           `protobuf:"bytes,144,rep,name=record_chunks,json=recordChunks,proto3" json:"record_chunks,omitempty"`
+	Clock           *ClockState        `protobuf:"bytes,110,opt,name=clock,proto3" json:"clock,omitempty"`
+	Version4Billing []*Version4Billing `protobuf:"bytes,150,rep,name=version4_billing,json=version4Billing,proto3" json:"version4_billing,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -461,6 +462,13 @@ func (x *Snapshot) GetRecordChunks() [][]byte {
 func (x *Snapshot) GetClock() *ClockState {
 	if x != nil {
 		return x.Clock
+	}
+	return nil
+}
+
+func (x *Snapshot) GetVersion4Billing() []*Version4Billing {
+	if x != nil {
+		return x.Version4Billing
 	}
 	return nil
 }
@@ -868,7 +876,7 @@ var File_ampgrant_wire_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/archive.proto\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/facts.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a&ampgrant/wire/v1/migrate_restore.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\xf7\x14\n" +
+	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/archive.proto\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/facts.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a&ampgrant/wire/v1/migrate_billing.proto\x1a&ampgrant/wire/v1/migrate_restore.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\xc6\x15\n" +
 	"\bSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12+\n" +
@@ -925,7 +933,8 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\tnode_keys\x18\x8e\x01 \x03(\v2\x19.ampgrant.wire.v1.NodeKeyR\bnodeKeys\x12=\n" +
 	"\bmanifest\x18\x8f\x01 \x01(\v2 .ampgrant.wire.v1.BackupManifestR\bmanifest\x12$\n" +
 	"\rrecord_chunks\x18\x90\x01 \x03(\fR\frecordChunks\x122\n" +
-	"\x05clock\x18n \x01(\v2\x1c.ampgrant.wire.v1.ClockStateR\x05clock\"\x9a\a\n" +
+	"\x05clock\x18n \x01(\v2\x1c.ampgrant.wire.v1.ClockStateR\x05clock\x12M\n" +
+	"\x10version4_billing\x18\x96\x01 \x03(\v2!.ampgrant.wire.v1.Version4BillingR\x0fversion4Billing\"\x9a\a\n" +
 	"\vStoredDepot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\x06config\x18\x02 \x01(\v2\x17.ampgrant.wire.v1.DepotR\x06config\x12>\n" +
@@ -1005,11 +1014,12 @@ var file_ampgrant_wire_v1_snapshot_proto_goTypes = []any{
 	(*NodeKey)(nil),          // 26: ampgrant.wire.v1.NodeKey
 	(*BackupManifest)(nil),   // 27: ampgrant.wire.v1.BackupManifest
 	(*ClockState)(nil),       // 28: ampgrant.wire.v1.ClockState
-	(*DrainingCharger)(nil),  // 29: ampgrant.wire.v1.DrainingCharger
-	(*ChargerRecord)(nil),    // 30: ampgrant.wire.v1.ChargerRecord
-	(*Reading)(nil),          // 31: ampgrant.wire.v1.Reading
-	(*DepotDemand)(nil),      // 32: ampgrant.wire.v1.DepotDemand
-	(*WriteResult)(nil),      // 33: ampgrant.wire.v1.WriteResult
+	(*Version4Billing)(nil),  // 29: ampgrant.wire.v1.Version4Billing
+	(*DrainingCharger)(nil),  // 30: ampgrant.wire.v1.DrainingCharger
+	(*ChargerRecord)(nil),    // 31: ampgrant.wire.v1.ChargerRecord
+	(*Reading)(nil),          // 32: ampgrant.wire.v1.Reading
+	(*DepotDemand)(nil),      // 33: ampgrant.wire.v1.DepotDemand
+	(*WriteResult)(nil),      // 34: ampgrant.wire.v1.WriteResult
 }
 var file_ampgrant_wire_v1_snapshot_proto_depIdxs = []int32{
 	5,  // 0: ampgrant.wire.v1.Snapshot.zone_offsets:type_name -> ampgrant.wire.v1.ZoneOffset
@@ -1041,19 +1051,20 @@ var file_ampgrant_wire_v1_snapshot_proto_depIdxs = []int32{
 	26, // 26: ampgrant.wire.v1.Snapshot.node_keys:type_name -> ampgrant.wire.v1.NodeKey
 	27, // 27: ampgrant.wire.v1.Snapshot.manifest:type_name -> ampgrant.wire.v1.BackupManifest
 	28, // 28: ampgrant.wire.v1.Snapshot.clock:type_name -> ampgrant.wire.v1.ClockState
-	17, // 29: ampgrant.wire.v1.StoredDepot.config:type_name -> ampgrant.wire.v1.Depot
-	17, // 30: ampgrant.wire.v1.StoredDepot.removed_config:type_name -> ampgrant.wire.v1.Depot
-	29, // 31: ampgrant.wire.v1.StoredDepot.draining:type_name -> ampgrant.wire.v1.DrainingCharger
-	30, // 32: ampgrant.wire.v1.StoredDepot.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	31, // 33: ampgrant.wire.v1.StoredDepot.readings:type_name -> ampgrant.wire.v1.Reading
-	32, // 34: ampgrant.wire.v1.StoredDepot.demand:type_name -> ampgrant.wire.v1.DepotDemand
-	4,  // 35: ampgrant.wire.v1.StoredClient.results:type_name -> ampgrant.wire.v1.ClientResult
-	33, // 36: ampgrant.wire.v1.ClientResult.result:type_name -> ampgrant.wire.v1.WriteResult
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	29, // 29: ampgrant.wire.v1.Snapshot.version4_billing:type_name -> ampgrant.wire.v1.Version4Billing
+	17, // 30: ampgrant.wire.v1.StoredDepot.config:type_name -> ampgrant.wire.v1.Depot
+	17, // 31: ampgrant.wire.v1.StoredDepot.removed_config:type_name -> ampgrant.wire.v1.Depot
+	30, // 32: ampgrant.wire.v1.StoredDepot.draining:type_name -> ampgrant.wire.v1.DrainingCharger
+	31, // 33: ampgrant.wire.v1.StoredDepot.records:type_name -> ampgrant.wire.v1.ChargerRecord
+	32, // 34: ampgrant.wire.v1.StoredDepot.readings:type_name -> ampgrant.wire.v1.Reading
+	33, // 35: ampgrant.wire.v1.StoredDepot.demand:type_name -> ampgrant.wire.v1.DepotDemand
+	4,  // 36: ampgrant.wire.v1.StoredClient.results:type_name -> ampgrant.wire.v1.ClientResult
+	34, // 37: ampgrant.wire.v1.ClientResult.result:type_name -> ampgrant.wire.v1.WriteResult
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_snapshot_proto_init() }
@@ -1067,6 +1078,7 @@ func file_ampgrant_wire_v1_snapshot_proto_init() {
 	file_ampgrant_wire_v1_entry_proto_init()
 	file_ampgrant_wire_v1_facts_proto_init()
 	file_ampgrant_wire_v1_meter_proto_init()
+	file_ampgrant_wire_v1_migrate_billing_proto_init()
 	file_ampgrant_wire_v1_migrate_restore_proto_init()
 	file_ampgrant_wire_v1_model_proto_init()
 	file_ampgrant_wire_v1_records_proto_init()

@@ -252,6 +252,13 @@ func (m *Snapshot) CloneVT() *Snapshot {
 		}
 		r.RecordChunks = tmpContainer
 	}
+	if rhs := m.Version4Billing; rhs != nil {
+		tmpContainer := make([]*Version4Billing, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Version4Billing = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -872,6 +879,23 @@ func (this *Snapshot) EqualVT(that *Snapshot) bool {
 			return false
 		}
 	}
+	if len(this.Version4Billing) != len(that.Version4Billing) {
+		return false
+	}
+	for i, vx := range this.Version4Billing {
+		vy := that.Version4Billing[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Version4Billing{}
+			}
+			if q == nil {
+				q = &Version4Billing{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1151,6 +1175,20 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Version4Billing) > 0 {
+		for iNdEx := len(m.Version4Billing) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Version4Billing[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x9
+			i--
+			dAtA[i] = 0xb2
+		}
 	}
 	if len(m.RecordChunks) > 0 {
 		for iNdEx := len(m.RecordChunks) - 1; iNdEx >= 0; iNdEx-- {
@@ -2321,6 +2359,12 @@ func (m *Snapshot) SizeVT() (n int) {
 	if len(m.RecordChunks) > 0 {
 		for _, b := range m.RecordChunks {
 			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Version4Billing) > 0 {
+		for _, e := range m.Version4Billing {
+			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -4063,6 +4107,40 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RecordChunks = append(m.RecordChunks, make([]byte, postIndex-iNdEx))
 			copy(m.RecordChunks[len(m.RecordChunks)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 150:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Version4Billing", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Version4Billing = append(m.Version4Billing, &Version4Billing{})
+			if err := m.Version4Billing[len(m.Version4Billing)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

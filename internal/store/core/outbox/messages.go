@@ -31,6 +31,9 @@ func (t *transaction) importMessages(request *wire.ImportBillingMessages) {
 		if !t.findRepetition(message) {
 			t.appendMessage(message, false)
 			t.queue.HasUnannouncedMessages = true
+			if request.IsRestored {
+				t.queue.IsHeld, t.totals.RestoredSequence = true, t.totals.LastSequence
+			}
 		}
 	}
 	t.result.Billing = &wire.BillingResult{}

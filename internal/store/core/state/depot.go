@@ -204,7 +204,7 @@ func (s *State) applyDepotWrite(write *wire.DepotWrite) {
 			endsDrain = endsDrain || next.isDrained() || next.isStopped && !stored.isStopped
 		}
 		*stored = next
-		target.writeBinding(written)
+		target.writeBinding(s.removeVersion4Billing(written))
 	}
 	update := target.newUpdate()
 	update.CommittedWriteNumber = write.Number

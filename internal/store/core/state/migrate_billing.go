@@ -1,15 +1,71 @@
 package state
 
-import "github.com/veltra-depots/ampgrant/internal/store/core/migrate"
+import (
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
+)
 
-// keepBillingCopies returns what an entry of version 4 leaves of a device that is retired or removed, or nil.
+// Up to Version4, a charger's device state held copies of its billing messages. The raise to Version5 moves
+// them to State.version4Billing, where no edit of a charger reaches them, until the leader has imported them into the outbox.
+
+// keepBillingCopies returns what an entry of Version4 leaves of a device that is retired or removed, or nil.
 func (s *State) keepBillingCopies(deviceState []byte) []byte {
-	if !s.IsVersionAtLeast(Version4) {
+	if s.clusterVersion != Version4 {
 		return nil
 	}
-	return extractBillingCopies(deviceState)
+	return migrate.ExtractBillingCopies(deviceState)
 }
 
-func extractBillingCopies(deviceState []byte) []byte {
-	return migrate.ExtractBillingCopies(deviceState)
+func (s *State) migrateBilling() {
+	moveBilling := func(chargerID string, deviceState []byte) {
+		if handover := migrate.ReadBilling(deviceState); handover != nil {
+			s.version4Billing = append(s.version4Billing, &wire.Version4Billing{ChargerId: chargerID, Handover: handover})
+		}
+	}
+	for _, removed := range getSortedValues(s.removedBindings) {
+		moveBilling(removed.ChargerId, removed.OcppDeviceState)
+		if delete(s.removedBindings, removed.ChargerId); len(removed.RetiredDeviceIds) > 0 {
+			s.removedBindings[removed.ChargerId] = &wire.DeviceBinding{ChargerId: removed.ChargerId, RetiredDeviceIds: removed.RetiredDeviceIds}
+		}
+	}
+	for _, depot := range s.sortedDepots {
+		var layout *depotLayout
+		for index := range depot.records {
+			stored := depot.getBinding(index).ocppDeviceState
+			remaining := migrate.RemoveBilling(stored)
+			if len(remaining) == len(stored) {
+				continue
+			}
+			if layout == nil {
+				layout = depot.decodeLayout()
+				depot.getWritableRecords()
+			}
+			moveBilling(layout.slots[index].charger.Id, stored)
+			depot.writeBinding(&wire.ChargerRecord{Index: uint32(index), OcppDeviceState: remaining})
+		}
+	}
+}
+
+// removeVersion4Billing edits written, whose owner may have read the device state before the raise.
+func (s *State) removeVersion4Billing(written *wire.ChargerRecord) *wire.ChargerRecord {
+	if s.IsVersionAtLeast(Version5) {
+		written.OcppDeviceState = migrate.RemoveBilling(written.OcppDeviceState)
+	}
+	return written
+}
+
+// ListVersion4Billing returns what the outbox has yet to import, and whether that comes from a restore. It is read-only.
+func (s *State) ListVersion4Billing() (billing []*wire.Version4Billing, isRestored bool) {
+	return s.version4Billing, s.recovery != nil
+}
+
+// HasMigratedBilling reports whether the outbox has all that earlier versions have stored. It is read-only.
+func (s *State) HasMigratedBilling() bool {
+	return s.IsVersionAtLeast(Version5) && len(s.version4Billing) == 0
+}
+
+func (s *State) applyBillingImport(isComplete bool) {
+	if isComplete {
+		s.version4Billing = nil
+	}
 }

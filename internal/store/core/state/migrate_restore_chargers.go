@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
@@ -65,7 +66,7 @@ func mergeLostRecord(stored boundRecord, lost *wire.ChargerRecord, config *wire.
 		}
 		// Nothing rises before the confirmation, so the stored device has gained nothing under this id since the restore.
 		r.assumeLostGrants(config)
-		r.isConfigured, r.isResponsive, b.ocppDeviceState = lost.IsConfigured, false, extractBillingCopies(b.ocppDeviceState)
+		r.isConfigured, r.isResponsive, b.ocppDeviceState = lost.IsConfigured, false, migrate.ExtractBillingCopies(b.ocppDeviceState)
 	}
 	b.deviceID, b.ocppDeviceState = reported.deviceID, mergeDeviceStates(b.ocppDeviceState, reported.ocppDeviceState, lost.IsConfigured && !r.isConfigured)
 	retired := slices.Concat(b.retiredDeviceIDs, slices.DeleteFunc(slices.Clone(reported.retiredDeviceIDs), b.hasRetired))

@@ -17,7 +17,7 @@ func Restore(snapshot *wire.Snapshot) (*State, error) {
 	s.revision, s.topologyRevision = snapshot.Revision, snapshot.TopologyRevision
 	s.revokedKeyIDs, s.revokedFingerprints = snapshot.RevokedKeyIds, snapshot.RevokedTokenFingerprints
 	s.ticketSeed = snapshot.TicketSeed
-	s.recordGroup = snapshot.RecordGroup
+	s.recordGroup, s.version4Billing = snapshot.RecordGroup, snapshot.Version4Billing
 	s.lineage, s.holds, s.nodeKeys = snapshot.Lineage, snapshot.RestoreHolds, snapshot.NodeKeys
 	s.lostEpochs.restore(snapshot.LostEpochs)
 	s.clock.unixMicros, s.clock.replicated = snapshot.UnixMicros, snapshot.Clock

@@ -64,6 +64,7 @@ func (s *State) TakeSnapshot() *Snapshot {
 			LostEpochs:               s.lostEpochs.encode(),
 			RevokedTokenFingerprints: s.revokedFingerprints,
 			RemovedBindings:          getSortedValues(s.removedBindings),
+			Version4Billing:          s.version4Billing,
 			RemovedElements:          s.removed,
 			Controllers:              s.ListControllers(),
 			Nodes:                    s.ListExpectedNodes(),

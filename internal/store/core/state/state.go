@@ -49,8 +49,10 @@ type State struct {
 	ticketSeed []byte
 	// recordGroup is replaced, never modified.
 	recordGroup *wire.RecordGroup
-	clients     clientTable
-	idempotency idempotencyTable
+	// version4Billing is replaced, never modified; see migrate_billing.go.
+	version4Billing []*wire.Version4Billing
+	clients         clientTable
+	idempotency     idempotencyTable
 	// criticalIdempotency repeats the keys of safety and admin tokens.
 	criticalIdempotency idempotencyTable
 	// utilityIdempotency repeats those of utility tokens.
@@ -134,6 +136,7 @@ func (s *State) Apply(entry *wire.Entry) (*Effects, error) {
 	s.addNodeKeys(entry.PutNodeKeys)
 	s.applyTicketSeed(entry.TicketSeed)
 	s.applyRecordGroupChange(entry.RecordGroupChange)
+	s.applyBillingImport(entry.HasImportedBilling)
 	if entry.DepotWork != nil {
 		s.applyDepotWork(entry.DepotWork)
 	}

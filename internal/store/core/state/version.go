@@ -48,6 +48,7 @@ func (s *State) raiseClusterVersion(version uint32) {
 	}
 	if reachesVersion5 {
 		s.migrateFacts()
+		s.migrateBilling()
 		s.migrateUnconfirmedRestore()
 	}
 }
