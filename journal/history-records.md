@@ -36,6 +36,16 @@ entry can cover. The time in between is in no interval. Under a total, that is t
 
 On a shared 32-core machine with a load above 100, so the times are upper bounds.
 
+`BenchmarkAuditTrail` saved 13.5 million charger caps in batches of 1,000, on one store with 6 processors:
+
+| | |
+|---|---|
+| An entry with its previous rule, key and index | 205 bytes, so 2 GiB hold 35 minutes of the peak instead of 20 s |
+| The record store's directory with that budget full | 770 MiB |
+| Entries saved and transferred | 71,600 a second |
+| The latest 100 entries; the oldest 10,000 | 1.9 ms; 72 ms |
+| A rule with one entry; the latest 100 of a rule that is in one block of 60 | 175 ms; 239 ms |
+
 `BenchmarkRetention`, with 399 days of a utility cap in each of 400 depots, in a record store in memory:
 
 | The caps change every | Size | Days with each version | Days dropped |

@@ -144,6 +144,9 @@ func (s *server) readHistory(ctx context.Context, caller *wire.Token, parameters
 	page := &historyPage{head: client.CapHistory{
 		From: time.UnixMicro(filter.From).UTC(), Until: time.UnixMicro(filter.Until).UTC(), Summary: summarizeHistory(intervals), Intervals: []client.CapInterval{},
 	}}
+	if summary := &page.head.Summary; summary.RuleCount == 0 && now.Sub(until) < caphistory.MaxReportDelay {
+		summary.Text = append(summary.Text, "A cap that has started in the last seconds appears once its controller has reported.")
+	}
 	page.intervals, page.head.IntervalCount = parameters.selectPage(intervals)
 	return page, reserveMemory(ctx, cap(page.intervals)*int(reflect.TypeFor[caphistory.Interval]().Size()))
 }

@@ -277,3 +277,10 @@ func TestEveryGapCauseHasANameInTheOpenAPIDocument(t *testing.T) {
 		assert.NotEmpty(t, gap.GapCause)
 	}
 }
+
+func TestEmptyHistorySaysThatTheLastSecondsAreNotOnRecord(t *testing.T) {
+	t.Parallel()
+	f := newHistoryFixture(t, &storedHistory{})
+	assert.Contains(t, f.getHistory(client.HistoryFilter{}).Summary.Text[1], "once its controller has reported")
+	assert.Len(t, f.getHistory(client.HistoryFilter{Until: historyStart}).Summary.Text, 1)
+}

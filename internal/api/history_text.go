@@ -18,7 +18,7 @@ const maxNamedCount = 5
 var gapCauses = map[wire.CapGap_Cause]struct{ name, detail string }{
 	wire.CapGap_CAUSE_NO_OWNER:           {"no_owner", "No controller observed the depot."},
 	wire.CapGap_CAUSE_NO_STORE:           {"no_store_majority", "A controller had no contact with a majority of the store, or that majority saved nothing."},
-	wire.CapGap_CAUSE_UNREPORTED:         {"unreported", "The depot's controller did not report on this time within 5 s."},
+	wire.CapGap_CAUSE_UNREPORTED:         {"unreported", "The depot's controller did not report on this time, or did so too late."},
 	wire.CapGap_CAUSE_DISPLACED:          {"displaced", "More rules were exceeded at once than a controller reports."},
 	wire.CapGap_CAUSE_RESTORED:           {"restored", "The store was restored from a state before this time, or that restore still held the depot."},
 	wire.CapGap_CAUSE_UNCONFIRMED_LIMITS: {"unconfirmed_limits", "The chargers' limits were not confirmed, and what was known of them did not show that the cap held."},
