@@ -75,5 +75,8 @@ func (t *presenceTable) countClients(now time.Time) replica.ClientCounts {
 func (s *server) publishClientCounts(ctx context.Context) {
 	for wait.Sleep(ctx, clientCountInterval) == nil {
 		s.replica.SetClientCounts(s.presence.countClients(time.Now()))
+		if recordReplica := s.records.GetReplica(); recordReplica != nil {
+			recordReplica.SetClientCounts(s.presence.countClients(time.Now()))
+		}
 	}
 }

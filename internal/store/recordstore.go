@@ -23,7 +23,7 @@ const (
 func (s *server) newRecordStore(config Config) *records.Store {
 	return records.New(records.Config{
 		Node: config.Node, Control: recordControl{s}, DataDirectory: config.DataDirectory, RuntimeDirectory: config.RuntimeDirectory,
-		HeartbeatInterval: config.HeartbeatInterval, ElectionTimeout: config.ElectionTimeout,
+		HeartbeatInterval: config.HeartbeatInterval, ElectionTimeout: config.ElectionTimeout, ReadClocks: config.ReadClocks,
 	})
 }
 

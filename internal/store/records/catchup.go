@@ -10,12 +10,12 @@ import (
 	"os"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/time/rate"
 
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
+	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
 )
 
 // A member that the leader's log no longer reaches is offered a snapshot, which is only a position. It then copies
@@ -235,7 +235,7 @@ func copySpooledEntries(writer *exportWriter, section io.Reader) error {
 
 // writeState writes the start and the records of an export, and returns their position.
 func (m *machine) writeState(writer *exportWriter) (position *wire.RecordPosition, err error) {
-	err = m.readSnapshot(func(snapshot *pebble.Snapshot) error {
+	err = m.readSnapshot(func(snapshot kv.Reader) error {
 		if position, err = readPosition(snapshot, m.getPosition().GroupId); err != nil {
 			return err
 		}

@@ -2,6 +2,7 @@ package records
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -60,6 +61,8 @@ type member struct {
 	freeBytes        atomic.Uint64
 	// failsWrites makes the database's files unwritable.
 	failsWrites atomic.Bool
+	// frozenClocks, if set, replaces the machine's.
+	frozenClocks atomic.Pointer[replica.HostClocks]
 }
 
 func newStoppedCluster(t *testing.T, memberCount int) *cluster {
@@ -152,6 +155,7 @@ func (m *member) start() {
 	store := New(Config{
 		Node: localNode, Control: m, DataDirectory: m.DataDirectory, RuntimeDirectory: m.runtimeDirectory,
 		CheckpointLogBytes: testCheckpointLogBytes, FileSystem: memberFileSystem{failing, m},
+		ReadClocks: func() replica.HostClocks { return *cmp.Or(m.frozenClocks.Load(), new(replica.ReadHostClocks())) },
 	})
 	server := localNode.NewGRPCServer(pki.RoleStore, pki.RoleGateway, pki.RoleAPI)
 	store.Register(server)

@@ -12,6 +12,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
 	"github.com/veltra-depots/ampgrant/internal/store/core/recordstate"
+	"github.com/veltra-depots/ampgrant/internal/store/recordclient"
 )
 
 const (
@@ -53,6 +54,7 @@ func openDatabase(config engineConfig, path string, isReadOnly bool) (*database,
 		},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionBalanced })
 	engine, err := pebble.Open(path, options)
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", path, classifyOpenError(err))
@@ -99,6 +101,8 @@ func classifyError(err error) error {
 // engineReader adapts a database, a snapshot or an indexed batch to kv.Reader.
 type engineReader struct {
 	source pebble.Reader
+	// stopped may be nil.
+	stopped <-chan struct{}
 }
 
 func (r engineReader) Get(key []byte) ([]byte, error) {
@@ -125,6 +129,11 @@ func (r engineReader) Scan(keys kv.Range, visit func(key, value []byte) bool) er
 		seek, advance = iterator.Last, iterator.Prev
 	}
 	for isValid := seek(); isValid; isValid = advance() {
+		select {
+		case <-r.stopped:
+			return errors.Join(recordclient.ErrUnavailable, iterator.Close())
+		default:
+		}
 		// Close returns a failure to read the value.
 		if value, err := iterator.ValueAndErr(); err != nil || !visit(iterator.Key(), value) {
 			break
@@ -158,7 +167,7 @@ func (w engineWriter) DeleteRange(start, end []byte) error {
 func (d *database) writeBatch(position *wire.RecordPosition, change func(kv.Writer) error) error {
 	batch := d.NewIndexedBatch()
 	defer batch.Close()
-	if err := change(engineWriter{engineReader{batch}, batch}); err != nil {
+	if err := change(engineWriter{engineReader{source: batch}, batch}); err != nil {
 		return err
 	}
 	encoded, err := position.MarshalVT()
@@ -176,9 +185,9 @@ func newPosition(groupID string, entryCount uint64) *wire.RecordPosition {
 }
 
 // readPosition returns the position of an empty database of the group if none is stored.
-func readPosition(source pebble.Reader, groupID string) (*wire.RecordPosition, error) {
+func readPosition(source kv.Reader, groupID string) (*wire.RecordPosition, error) {
 	position := newPosition(groupID, 0)
-	encoded, err := engineReader{source}.Get(positionKey)
+	encoded, err := source.Get(positionKey)
 	if err != nil {
 		return nil, err
 	}

@@ -64,9 +64,9 @@ func (w *exportWriter) flushPending(minBytes int) error {
 }
 
 // writeState writes the start and the records of source, which is at position.
-func (w *exportWriter) writeState(source pebble.Reader, position *wire.RecordPosition) error {
+func (w *exportWriter) writeState(source kv.Reader, position *wire.RecordPosition) error {
 	writeErr := w.writeFrame(&wire.RecordFrame{Start: position})
-	readErr := engineReader{source}.Scan(kv.Range{}, func(key, value []byte) bool {
+	readErr := source.Scan(kv.Range{}, func(key, value []byte) bool {
 		if writeErr == nil {
 			w.pending.Records = append(w.pending.Records, &wire.RecordMutation{Key: bytes.Clone(key), Value: bytes.Clone(value)})
 			w.pendingBytes += len(key) + len(value)

@@ -17,6 +17,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
+	"github.com/veltra-depots/ampgrant/internal/store/core/clocksync"
 	"github.com/veltra-depots/ampgrant/internal/store/core/outbox"
 	"github.com/veltra-depots/ampgrant/internal/store/replica"
 )
@@ -102,6 +103,7 @@ func (g *group) buildReplicaConfig(groupPath string) replica.Config {
 		RuntimeDirectory:  filepath.Join(g.config.RuntimeDirectory, rootName),
 		Peers:             peers,
 		StateMachine:      g.machine,
+		ReadClocks:        g.config.ReadClocks,
 		OnLeadership:      g.handleLeadership,
 		HeartbeatInterval: timingFactor * cmp.Or(g.config.HeartbeatInterval, replica.DefaultHeartbeatInterval),
 		ElectionTimeout:   g.getElectionTimeout(),
@@ -129,6 +131,10 @@ func (g *group) handleLeadership(leadership replica.Leadership) {
 	var next *leaderTerm
 	if leadership.IsLeader {
 		next = newLeaderTerm(g, leadership.Term)
+		// The group dates nothing by its steady clock, but a member detects its resume from a memory snapshot by it.
+		if host, steady := g.replica.ReadClocks(); !steady.IsKnown() {
+			g.replica.StartSteadyClock(leadership.Term, clocksync.NewSteady(replica.DrawClockOrigin(), leadership.Term, host.BootMicros, host.UnixMicros))
+		}
 	}
 	g.term.Store(next)
 	g.announceChange()

@@ -9,9 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
 	"github.com/veltra-depots/ampgrant/internal/store/core/outbox"
 	"github.com/veltra-depots/ampgrant/internal/store/recordclient"
 )
@@ -77,10 +76,10 @@ func (m *machine) installStaged(position *wire.RecordPosition) error {
 
 // replaceDatabase takes the reference to next. It needs writeMutex, once the machine is shared.
 func (m *machine) replaceDatabase(next *database) error {
-	position, err := readPosition(next, m.position.GroupId)
+	position, err := readPosition(engineReader{source: next}, m.position.GroupId)
 	var index *outbox.Index
 	if err == nil {
-		index, err = outbox.LoadIndex(engineReader{next})
+		index, err = outbox.LoadIndex(engineReader{source: next})
 	}
 	if err != nil {
 		next.release()
@@ -164,11 +163,12 @@ func (m *machine) useDatabase(use func(*database) error) error {
 	return use(current)
 }
 
-func (m *machine) readSnapshot(read func(*pebble.Snapshot) error) error {
+// readSnapshot passes a reader whose scans fail once the group stops, so that no export or query delays that.
+func (m *machine) readSnapshot(read func(kv.Reader) error) error {
 	return m.useDatabase(func(current *database) error {
 		snapshot := current.NewSnapshot()
 		defer snapshot.Close()
-		return read(snapshot)
+		return read(engineReader{source: snapshot, stopped: m.engine.stopped})
 	})
 }
 

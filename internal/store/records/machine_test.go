@@ -10,7 +10,6 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
@@ -100,8 +99,8 @@ func listRecords(t *testing.T, reader kv.Reader) map[string]string {
 
 func requireState(t *testing.T, expected kv.Reader, actual *machine) {
 	t.Helper()
-	require.NoError(t, actual.readSnapshot(func(snapshot *pebble.Snapshot) error {
-		require.Equal(t, listRecords(t, expected), listRecords(t, engineReader{snapshot}))
+	require.NoError(t, actual.readSnapshot(func(snapshot kv.Reader) error {
+		require.Equal(t, listRecords(t, expected), listRecords(t, snapshot))
 		return nil
 	}))
 }

@@ -180,7 +180,7 @@ func OpenStopped(dataDirectory, groupID string) (*Stopped, error) {
 }
 
 func (s *Stopped) readLog(groupPath, groupID string) (err error) {
-	if s.stored, err = readPosition(s.database, groupID); err != nil {
+	if s.stored, err = readPosition(engineReader{source: s.database}, groupID); err != nil {
 		return err
 	}
 	s.Position = s.stored
@@ -214,7 +214,7 @@ func (logReader) Restore(io.Reader) error         { return nil }
 // Export is as for a running Store. It fails if it meets a corrupt block.
 func (s *Stopped) Export(output io.Writer) error {
 	writer := newExportWriter(output)
-	if err := writer.writeState(s.database, s.stored); err != nil {
+	if err := writer.writeState(engineReader{source: s.database}, s.stored); err != nil {
 		return err
 	}
 	for _, data := range s.entries {

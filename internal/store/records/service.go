@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -15,6 +14,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
+	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
 	"github.com/veltra-depots/ampgrant/internal/store/core/outbox"
 	"github.com/veltra-depots/ampgrant/internal/store/core/recordstate"
 )
@@ -228,8 +228,8 @@ func (s service) QueryBilling(ctx context.Context, query *wire.BillingQuery) (pa
 	} else if err != nil {
 		return nil, status.Error(codes.PermissionDenied, err.Error())
 	}
-	err = g.machine.readSnapshot(func(snapshot *pebble.Snapshot) (err error) {
-		page, err = outbox.ReadPage(engineReader{snapshot}, query)
+	err = g.machine.readSnapshot(func(snapshot kv.Reader) (err error) {
+		page, err = outbox.ReadPage(snapshot, query)
 		return err
 	})
 	if err != nil {

@@ -15,7 +15,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc"
 
@@ -51,9 +50,10 @@ type Control interface {
 type Config struct {
 	Node    *node.Node
 	Control Control
-	// These four are those of the control group.
+	// These five are those of the control group.
 	DataDirectory, RuntimeDirectory    string
 	HeartbeatInterval, ElectionTimeout time.Duration
+	ReadClocks                         func() replica.HostClocks
 
 	// BillingQuotaBytes applies while this member leads. It defaults to outbox.DefaultQuotaBytes.
 	BillingQuotaBytes uint64
@@ -185,8 +185,8 @@ func (s *Store) ReadCollection(name string, read func(kv.Reader) error) error {
 	if g == nil || !g.isEstablished.Load() {
 		return recordclient.ErrUnavailable
 	}
-	return g.machine.readSnapshot(func(snapshot *pebble.Snapshot) error {
-		return read(collection.NewReader(engineReader{snapshot}, name))
+	return g.machine.readSnapshot(func(snapshot kv.Reader) error {
+		return read(collection.NewReader(snapshot, name))
 	})
 }
 

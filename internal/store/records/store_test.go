@@ -16,6 +16,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
 	"github.com/veltra-depots/ampgrant/internal/store/recordclient"
+	"github.com/veltra-depots/ampgrant/internal/store/replica"
 )
 
 func TestAcknowledgedAppendsSurviveTheLossOfEachLeader(t *testing.T) {
@@ -85,6 +86,21 @@ func TestMemberWithDamagedFilesCopiesTheDatabaseUnderLoad(t *testing.T) {
 			}, "the deletion of the quarantine")
 		})
 	}
+}
+
+func TestMemberWhoseClocksMissedTimeRejoinsUnderANewID(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	resumed := c.findFollower()
+	own := resumed.store.Load().GetReplica()
+	getRaftID := func() uint64 { return findMember(own.GetStatus(), resumed.Name).RaftID }
+	c.waitUntil(func() bool { _, steady := own.ReadClocks(); return steady.IsKnown() }, "the group's steady clock")
+	earlierID := getRaftID()
+
+	resumed.frozenClocks.Store(new(replica.ReadHostClocks()))
+	c.waitUntil(func() bool { return getRaftID() != earlierID }, "the end of the earlier Raft ID")
+	resumed.frozenClocks.Store(nil)
+	c.waitUntilReady()
 }
 
 func TestLeaderWhoseDatabaseFailsStepsDownAndReturns(t *testing.T) {

@@ -21,9 +21,10 @@ const (
 	superviseInterval = 50 * time.Millisecond
 	// establishTimeout is how long the creator waits for all healthy members, instead of a majority, to vote.
 	establishTimeout = 5 * time.Second
-	// shutdownTimeout bounds the wait for a replica whose disk hangs.
-	shutdownTimeout = 10 * time.Second
-	maxRestartDelay = 10 * time.Second
+	// shutdownTimeout bounds the wait for a replica whose disk hangs. One that has failed before is not waited for as long.
+	shutdownTimeout       = 10 * time.Second
+	failedShutdownTimeout = time.Second
+	maxRestartDelay       = 10 * time.Second
 )
 
 var errNoGroup = errors.New("waiting for the control state to name the record group")
@@ -54,12 +55,16 @@ func (s *Store) Run(ctx context.Context) {
 			break
 		}
 	}
-	if v.running != nil {
-		v.running.fail(nil)
+	if g := v.running; g != nil {
+		timeout := shutdownTimeout
+		if g.getFailure() != nil {
+			timeout = failedShutdownTimeout
+		}
+		g.fail(nil)
 		select {
-		case <-v.running.done:
-		case <-time.After(shutdownTimeout):
-			s.logger.Error("the record store has not stopped in time", "timeout", shutdownTimeout)
+		case <-g.done:
+		case <-time.After(timeout):
+			s.logger.Error("the record store has not stopped in time", "timeout", timeout.String())
 		}
 	}
 }
@@ -71,7 +76,7 @@ func (v *supervisor) supervise(ctx context.Context) {
 	if !isGroupOf(control.ClusterID, current.GetId()) {
 		current = nil
 	}
-	v.superviseGroup(current)
+	v.superviseGroup(ctx, current)
 	if v.running != nil && current.GetIsEstablished() {
 		v.cleanUp(control.ClusterID, current.Id)
 	}
@@ -119,7 +124,7 @@ func (v *supervisor) canEstablish(control replica.Status, groupID string) bool {
 }
 
 // superviseGroup takes one step toward running expected, which may be nil.
-func (v *supervisor) superviseGroup(expected *wire.RecordGroup) {
+func (v *supervisor) superviseGroup(ctx context.Context, expected *wire.RecordGroup) {
 	if g := v.running; g != nil {
 		if g.id != expected.GetId() {
 			g.fail(nil)
@@ -128,7 +133,7 @@ func (v *supervisor) superviseGroup(expected *wire.RecordGroup) {
 		} else if expected.IsEstablished && !g.isEstablished.Swap(true) {
 			v.announceChange()
 		}
-		if g.ctx.Err() == nil || !v.finishStop(g) {
+		if g.ctx.Err() == nil || !v.finishStop(ctx, g) {
 			return
 		}
 	}
@@ -165,13 +170,15 @@ func (v *supervisor) startGroup(expected *wire.RecordGroup) {
 }
 
 // finishStop reports whether g has released its directory.
-func (v *supervisor) finishStop(g *group) bool {
+func (v *supervisor) finishStop(ctx context.Context, g *group) bool {
 	err := g.getFailure()
 	if err != nil {
 		v.stopReason.Store(new(err.Error()))
 	}
 	select {
 	case <-g.done:
+	case <-ctx.Done():
+		return false
 	case <-time.After(g.getDrainTimeout()):
 		if v.group.Swap(nil) != nil {
 			v.logger.Error("the record store is stopping slowly", "error", err)
