@@ -62,7 +62,7 @@ in a workload without faults. The logs and the history of such a run are kept.`,
 		command.MarkFlagsMutuallyExclusive("cluster", name)
 		command.MarkFlagsMutuallyExclusive("token-file", name)
 	}
-	command.AddCommand(newBenchReportCommand(), newBenchMarkCommand())
+	command.AddCommand(newBenchReportCommand(), newBenchMarkCommand(), newBenchBillingCommand())
 	return command
 }
 

@@ -20,21 +20,27 @@ import (
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 
-// addBills writes to the outbox with the credentials of a gateway, since the cluster has no CSMS.
-// Each message ends with outcome, and has its id as its id tag.
-func (c *testCluster) addBills(chargerID string, outcome wire.FinishBillingAttempt_Outcome, ids ...string) {
+// openOutbox connects to the outbox as a further gateway with this name.
+func (c *testCluster) openOutbox(name string) *recordclient.Client {
 	c.t.Helper()
-	name := "writer-" + ids[0]
 	credentialsPath, err := c.IssueCredentials(localcluster.RoleGateway, name)
 	require.NoError(c.t, err)
 	localNode, err := node.Start(node.Options{Name: name, CredentialsDirectory: credentialsPath, LogLevel: "error"})
 	require.NoError(c.t, err)
-	defer localNode.Close()
+	c.t.Cleanup(localNode.Close)
 	store, err := storeclient.New(localNode, c.ListAddresses(localcluster.RoleStore))
 	require.NoError(c.t, err)
-	defer store.Close()
-	outbox, ctx := store.NewRecordClient(), c.t.Context()
-	defer outbox.Close()
+	c.t.Cleanup(store.Close)
+	outbox := store.NewRecordClient()
+	c.t.Cleanup(outbox.Close)
+	return outbox
+}
+
+// addBills writes straight to the outbox, since the cluster has no CSMS. Each message's
+// attempt ends with outcome, and it has its id as its id tag.
+func (c *testCluster) addBills(chargerID string, outcome wire.FinishBillingAttempt_Outcome, ids ...string) {
+	c.t.Helper()
+	outbox, ctx := c.openOutbox("writer-"+ids[0]), c.t.Context()
 	var claimed recordclient.ClaimedQueue
 	waitUntil(c.t, func() (err error) { claimed, err = outbox.Attach(ctx, chargerID); return err })
 	for _, id := range ids {
