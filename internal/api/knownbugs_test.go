@@ -17,32 +17,6 @@ import (
 	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
-func checkRefusal(status int) error {
-	if status < http.StatusBadRequest {
-		return fmt.Errorf("expected a refusal, got status %d", status)
-	}
-	return nil
-}
-
-func TestEarlierClientWithItsOwnUserAgentDropsNoCapInWatts(t *testing.T) {
-	f, inWatts := newFixture(t), northCap
-	inWatts.MaxWatts = new(int32(11_000))
-
-	response := f.send("safety", "PUT /v1/rules/cut", northCapJSON, "User-Agent: dispatcher/1.0", "Idempotency-Key: set", "If-Match: "+formatETag(f.putRule("cut", inWatts)))
-
-	knownbug.ExpectFailure(t, "earlier-cli-drops-watts", "got status 200", checkRefusal(response.status))
-}
-
-func TestEarlierClientWithoutAVersionDropsNoCapInWatts(t *testing.T) {
-	f, inWatts := newFixture(t), northCap
-	inWatts.MaxWatts = new(int32(11_000))
-	f.putRule("cut", inWatts)
-
-	response := f.send("safety", "PUT /v1/rules/cut", northCapJSON, earlierClientKey)
-
-	knownbug.ExpectFailure(t, "earlier-cli-drops-watts", "got status 200", checkRefusal(response.status))
-}
-
 func TestListedTotalThatIsBlockedNamesACharger(t *testing.T) {
 	response := startDelayedReport(t, newTotalRead(64), newTotalRead(40)).send("viewer", "GET /v1/rules:status?ids=feeder", "")
 	var list client.RuleStatusList

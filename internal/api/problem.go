@@ -70,6 +70,8 @@ var statusByRefusalCode = map[wire.Refusal_Code]int{
 	wire.Refusal_CODE_VERSION_MISMATCH: http.StatusPreconditionFailed,
 	wire.Refusal_CODE_CONFLICT:         http.StatusConflict,
 	wire.Refusal_CODE_LIMIT_EXCEEDED:   http.StatusUnprocessableEntity,
+
+	wire.Refusal_CODE_PRECONDITION_REQUIRED: http.StatusPreconditionRequired,
 }
 
 // refusalError is a refusal of the store. A handler may adjust its field path.

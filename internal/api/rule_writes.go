@@ -7,13 +7,13 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/document"
 	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
+	"github.com/veltra-depots/ampgrant/internal/common/core/schema"
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/pkg/client"
@@ -40,7 +40,7 @@ type ruleWriteOutput struct {
 }
 
 func (s *server) putRule(ctx context.Context, caller *wire.Token, input *putRuleInput) (*ruleWriteOutput, error) {
-	operation, notices, err := input.decodeOperation()
+	write, notices, err := input.decodeWrite()
 	if err != nil {
 		return nil, err
 	}
@@ -48,8 +48,6 @@ func (s *server) putRule(ctx context.Context, caller *wire.Token, input *putRule
 	if err != nil {
 		return nil, err
 	}
-	write := newRuleWrite(operation)
-	write.MayDropFields = input.mayDropFields()
 	response, err := s.writeRules(ctx, caller, input.WriteParameters, write, notices)
 	if err != nil || input.DryRun || input.Wait == "" {
 		return response, err
@@ -62,16 +60,21 @@ func (s *server) putRule(ctx context.Context, caller *wire.Token, input *putRule
 	return response, nil
 }
 
-func (input *putRuleInput) decodeOperation() (operation *wire.RuleOperation, notices []string, err error) {
-	var body ruleBody
+func (input *putRuleInput) decodeWrite() (write *wire.Write, notices []string, err error) {
+	var body struct {
+		ruleBody
+		schema.Evidence
+	}
 	notices, err = document.ParseJSON(input.RawBody, &body, func() error {
 		return invalid.Join(validatePathID(input.ID, body.ID), body.Validate())
 	})
 	if err != nil {
 		return nil, nil, err
 	}
-	operation, err = input.newRuleOperation(input.ID, wire.EncodeRule(input.ID, &body.Rule))
-	return operation, notices, err
+	operation, err := input.newRuleOperation(input.ID, wire.EncodeRule(input.ID, &body.Rule))
+	write = newRuleWrite(operation)
+	write.ClientSchema = input.resolveClientSchema(&body.Evidence, input.CallTime, input.AllowLoosening)
+	return write, notices, err
 }
 
 // newRuleOperation takes a nil rule for a deletion.
@@ -110,20 +113,8 @@ func (s *server) deleteRule(ctx context.Context, caller *wire.Token, input *dele
 // RuleWriteParameters are the parameters of a write that may replace rules.
 type RuleWriteParameters struct {
 	WriteParameters
-	UserAgent      string `header:"User-Agent" hidden:"true"`
-	AllowLoosening bool   `query:"allow_loosening" doc:"Lets an earlier Go client remove max_watts, a total or daily.weekdays from a rule"`
-}
-
-// generatedKeyPattern matches rand.Text, with which earlier Go clients generate a key.
-var generatedKeyPattern = regexp.MustCompile(`^[A-Z2-7]{26}$`)
-
-// mayDropFields reports whether the request may be from an earlier Go client. Those always send a key, but no
-// call time. A program can replace their User-Agent or their keys, and is recognized unless it replaces both.
-func (p *RuleWriteParameters) mayDropFields() bool {
-	if p.IdempotencyKey == "" || p.CallTime != 0 || p.AllowLoosening {
-		return false
-	}
-	return strings.HasPrefix(p.UserAgent, "Go-http-client/") || generatedKeyPattern.MatchString(p.IdempotencyKey)
+	SchemaParameters
+	AllowLoosening bool `query:"allow_loosening" doc:"Without Ampgrant-Schema, declares schema 2, so that the write removes max_watts, a total or daily.weekdays if it omits them"`
 }
 
 type ruleBatchInput struct {
@@ -132,17 +123,21 @@ type ruleBatchInput struct {
 }
 
 func (s *server) applyRuleBatch(ctx context.Context, caller *wire.Token, input *ruleBatchInput) (*ruleWriteOutput, error) {
-	var batch client.RuleBatch
-	notices, err := document.ParseJSON(input.RawBody, &batch, func() error { return validateBatch(&batch) })
+	var body struct {
+		client.RuleBatch
+		schema.Evidence
+	}
+	batch := &body.RuleBatch
+	notices, err := document.ParseJSON(input.RawBody, &body, func() error { return validateBatch(batch) })
 	if err != nil {
 		return nil, err
 	}
-	operations, err := encodeBatch(&batch)
+	operations, err := encodeBatch(batch)
 	if err != nil {
 		return nil, err
 	}
 	write := newRuleWrite(operations...)
-	write.MayDropFields = input.mayDropFields()
+	write.ClientSchema = input.resolveClientSchema(&body.Evidence, input.CallTime, input.AllowLoosening)
 	response, err := s.writeRules(ctx, caller, input.WriteParameters, write, notices)
 	if refusal, ok := errors.AsType[refusalError](err); ok {
 		locateInBatch(refusal.Refusal, operations, len(batch.Put))
@@ -208,6 +203,7 @@ func (s *server) writeRules(ctx context.Context, caller *wire.Token, parameters 
 	if err != nil {
 		return nil, err
 	}
+	notices = append(notices, describeOmittedFields(result.OmittedFields)...)
 	if !parameters.DryRun {
 		return &ruleWriteOutput{Status: http.StatusOK, ETag: formatETag(result.Version), Body: client.WriteResult{Version: result.Version, Notices: notices}}, nil
 	}

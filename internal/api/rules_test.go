@@ -1,7 +1,6 @@
 package api
 
 import (
-	"crypto/rand"
 	"fmt"
 	"io"
 	"net/http"
@@ -179,59 +178,4 @@ func BenchmarkPutRule(b *testing.B) {
 			b.Fatal(recorder.Body)
 		}
 	}
-}
-
-func TestBatchOfAnEarlierGoClientDropsNoFieldUnlessConfirmed(t *testing.T) {
-	f := newFixture(t)
-	const known = `"id": "cap", "tier": "safety", "scope": {"fleet": true}, "max_amps": 40`
-	const daily = `, "daily": {"start": "06:00", "end": "22:00"`
-	for field, later := range map[string]string{
-		"max_watts": daily + `}, "max_watts": 9000`, "total_max_amps": daily + `}, "total_max_amps": 50`,
-		"total_max_watts": daily + `}, "total_max_watts": 9000`, "daily.weekdays": daily + `, "weekdays": ["sat"]}`,
-	} {
-		sendBatch := func(query, fields string, headers ...string) rawResponse {
-			version := strings.Trim(f.send("admin", "PUT /v1/rules/cap", "{"+known+later+"}").header.Get("ETag"), `"`)
-			body := `{"put": [{` + known + fields + `}], "if_versions": {"cap": ` + version + `}}`
-			return f.send("admin", "POST /v1/rules:batch"+query, body, append(headers, "Idempotency-Key: "+version)...)
-		}
-		assert.Contains(t, sendBatch("", daily+"}").decodeProblem(t).Detail, "would lose its "+field)
-		assert.Equal(t, http.StatusOK, sendBatch("", later).status)
-		assert.Equal(t, http.StatusOK, sendBatch("?allow_loosening=true", daily+"}").status)
-		assert.Equal(t, http.StatusOK, sendBatch("", daily+"}", "Ampgrant-Call-Time: 1").status)
-		assert.Equal(t, http.StatusOK, sendBatch("", daily+"}", "User-Agent: curl/8").status)
-	}
-}
-
-func TestPutOfAnEarlierGoClientDropsNoCapInWatts(t *testing.T) {
-	f := newFixture(t)
-	inWatts := northCap
-	inWatts.MaxWatts = new(int32(11_000))
-	headers := []string{"User-Agent: Go-http-client/1.1", "Idempotency-Key: set", "If-Match: " + formatETag(f.putRule("cut", inWatts))}
-	assert.Contains(t, f.send("safety", "PUT /v1/rules/cut", northCapJSON, headers...).decodeProblem(t).Detail, "would lose its max_watts")
-	assert.Equal(t, http.StatusOK, f.send("safety", "PUT /v1/rules/cut?allow_loosening=true", northCapJSON, headers...).status)
-}
-
-// earlierClientKey has the form of the keys that earlier Go clients generate.
-const earlierClientKey = "Idempotency-Key: N5XW6ZDFMFRGGZDFMZTWQ2LKNM"
-
-// A guard against dropped fields must not refuse either of these writes, which an earlier Go client can send.
-func TestUnconditionalPutReplacesACapInWattsAndCanBeRepeated(t *testing.T) {
-	f, inWatts := newFixture(t), northCap
-	inWatts.MaxAmps, inWatts.MaxWatts = nil, new(int32(11_000))
-	first := f.send("safety", "PUT /v1/rules/cut", northCapJSON, earlierClientKey)
-	require.Equal(t, http.StatusOK, first.status)
-	f.putRule("cut", inWatts)
-
-	repeated := f.send("safety", "PUT /v1/rules/cut", northCapJSON, earlierClientKey)
-	stop := f.send("safety", "PUT /v1/rules/cut", `{"tier": "safety", "scope": {"depot": "north"}, "max_amps": 0}`, "Idempotency-Key: "+rand.Text())
-
-	assert.Equal(t, first.body, repeated.body)
-	assert.Equal(t, http.StatusOK, stop.status, stop.body)
-}
-
-func TestEarlierGoClientWithItsOwnUserAgentIsRecognizedByItsKey(t *testing.T) {
-	f, inWatts := newFixture(t), northCap
-	inWatts.MaxWatts = new(int32(11_000))
-	headers := []string{"User-Agent: dispatcher/1.0", earlierClientKey, "If-Match: " + formatETag(f.putRule("cut", inWatts))}
-	assert.Equal(t, http.StatusConflict, f.send("safety", "PUT /v1/rules/cut", northCapJSON, headers...).status)
 }

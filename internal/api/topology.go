@@ -6,6 +6,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/document"
 	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
+	"github.com/veltra-depots/ampgrant/internal/common/core/schema"
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/pkg/client"
@@ -67,6 +68,7 @@ func (s *server) getDepot(ctx context.Context, caller *wire.Token, input *idInpu
 type TopologyParameters struct {
 	WriteParameters
 	VersionParameters
+	SchemaParameters
 	AllowLoosening bool     `query:"allow_loosening" doc:"Accepts that the change loosens physical assumptions, or safety or utility rules, instead of refusing it"`
 	ConfirmRewired []string `query:"confirm_rewired" doc:"The ids of exactly the chargers that the change puts on other circuits or phases, separated by commas"`
 }
@@ -77,7 +79,10 @@ type patchTopologyInput struct {
 }
 
 func (s *server) patchTopology(ctx context.Context, caller *wire.Token, input *patchTopologyInput) (*output[client.WriteResult], error) {
-	var patch client.TopologyPatch
+	var patch struct {
+		client.TopologyPatch
+		schema.Evidence
+	}
 	notices, err := document.Parse(input.RawBody, &patch, func() error {
 		var errs invalid.List
 		errs.Add((&topology.Fleet{Depots: patch.Depots}).ValidateOnHost())
@@ -96,9 +101,9 @@ func (s *server) patchTopology(ctx context.Context, caller *wire.Token, input *p
 	for index := range patch.Depots {
 		change.PutDepots = append(change.PutDepots, wire.EncodeDepot(&patch.Depots[index]))
 	}
-	response, err := s.changeTopology(ctx, caller, input.TopologyParameters, "", change)
+	response, err := s.changeTopology(ctx, caller, input.TopologyParameters, "", change, &patch.Evidence)
 	if err == nil {
-		response.Body.Notices, response.Body.Warnings = notices, (&topology.Fleet{Depots: patch.Depots}).ListWarnings()
+		response.Body.Notices, response.Body.Warnings = append(notices, response.Body.Notices...), (&topology.Fleet{Depots: patch.Depots}).ListWarnings()
 	}
 	return response, err
 }
@@ -116,7 +121,10 @@ type putDepotInput struct {
 }
 
 func (s *server) putDepot(ctx context.Context, caller *wire.Token, input *putDepotInput) (*output[client.WriteResult], error) {
-	var body depotBody
+	var body struct {
+		depotBody
+		schema.Evidence
+	}
 	notices, err := document.Parse(input.RawBody, &body, func() error {
 		body.Depot.ID = input.ID
 		return invalid.Join(validatePathID(input.ID, body.ID), body.Validate(), body.CheckTimeZone())
@@ -125,9 +133,9 @@ func (s *server) putDepot(ctx context.Context, caller *wire.Token, input *putDep
 		return nil, err
 	}
 	change := &wire.TopologyChange{PutDepots: []*wire.Depot{wire.EncodeDepot(&body.Depot)}}
-	response, err := s.changeTopology(ctx, caller, input.TopologyParameters, input.ID, change)
+	response, err := s.changeTopology(ctx, caller, input.TopologyParameters, input.ID, change, &body.Evidence)
 	if err == nil {
-		response.Body.Notices, response.Body.Warnings = notices, (&topology.Fleet{Depots: []topology.Depot{body.Depot}}).ListWarnings()
+		response.Body.Notices, response.Body.Warnings = append(notices, response.Body.Notices...), (&topology.Fleet{Depots: []topology.Depot{body.Depot}}).ListWarnings()
 	}
 	return response, err
 }
@@ -141,17 +149,24 @@ func (s *server) deleteDepot(ctx context.Context, caller *wire.Token, input *del
 	if err := topology.ValidateID("id", input.ID); err != nil {
 		return nil, err
 	}
-	return s.changeTopology(ctx, caller, input.TopologyParameters, input.ID, &wire.TopologyChange{DeletedDepotIds: []string{input.ID}})
+	return s.changeTopology(ctx, caller, input.TopologyParameters, input.ID, &wire.TopologyChange{DeletedDepotIds: []string{input.ID}}, new(schema.Evidence))
 }
 
-func (s *server) changeTopology(ctx context.Context, caller *wire.Token, parameters TopologyParameters, depotID string, change *wire.TopologyChange) (*output[client.WriteResult], error) {
+func (s *server) changeTopology(ctx context.Context, caller *wire.Token, parameters TopologyParameters, depotID string, change *wire.TopologyChange, body *schema.Evidence) (*output[client.WriteResult], error) {
 	var err error
 	if change.Precondition, err = parameters.getPrecondition(); err != nil {
 		return nil, err
 	}
 	change.AllowLoosening, change.PreconditionDepotId = parameters.AllowLoosening, depotID
 	change.ConfirmedRewiredIds = append(change.ConfirmedRewiredIds, parameters.ConfirmRewired...)
-	return s.applyWrite(ctx, caller, parameters.WriteParameters, &wire.Write{Change: &wire.Write_Topology{Topology: change}})
+	result, err := s.writeStore(ctx, caller, parameters.WriteParameters, &wire.Write{
+		Change:       &wire.Write_Topology{Topology: change},
+		ClientSchema: parameters.resolveClientSchema(body, parameters.CallTime, parameters.AllowLoosening),
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &output[client.WriteResult]{client.WriteResult{Version: result.Version, DryRun: parameters.DryRun, Notices: describeOmittedFields(result.OmittedFields)}}, nil
 }
 
 // actionInput is the input of a write that consists of an id.

@@ -9,7 +9,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/document"
 	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
+	"github.com/veltra-depots/ampgrant/internal/common/core/schema"
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/core/topologycsv"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -35,14 +37,18 @@ func (s *server) putTopology(ctx context.Context, caller *wire.Token, input *put
 	if err != nil {
 		return nil, err
 	}
-	var fleet *topology.Fleet
+	requestHash := sha256.Sum256(input.RawBody)
+	request := &replacement{putTopologyInput: input, precondition: precondition, bodySHA256: requestHash[:], storeCalls: callBudget{replaceTopologyTimeout}}
 	if !isCSV(input.ContentType) {
-		if fleet, err = topology.Parse(input.RawBody); err != nil {
+		var body struct {
+			topology.Fleet
+			schema.Evidence
+		}
+		if body.Notices, err = document.Parse(input.RawBody, &body, body.ValidateOnHost); err != nil {
 			return nil, err
 		}
+		request.fleet, request.clientSchema = &body.Fleet, input.resolveClientSchema(&body.Evidence, input.CallTime, input.AllowLoosening)
 	}
-	requestHash := sha256.Sum256(input.RawBody)
-	request := &replacement{input, fleet, precondition, requestHash[:], callBudget{replaceTopologyTimeout}}
 	summary, err := s.replaceTopology(ctx, caller, request)
 	for attempt := 1; attempt < maxReplaceAttempts && hasRefusalCode(err, wire.Refusal_CODE_VERSION_MISMATCH); attempt++ {
 		summary, err = s.replaceTopology(ctx, caller, request)
@@ -57,7 +63,9 @@ func (s *server) putTopology(ctx context.Context, caller *wire.Token, input *put
 type replacement struct {
 	*putTopologyInput
 	// fleet is nil for a CSV body, which takes the values of absent columns from the stored topology.
-	fleet        *topology.Fleet
+	fleet *topology.Fleet
+	// clientSchema is as in a wire.Write. The columns of a CSV body declare its fields, so it has 0.
+	clientSchema uint32
 	precondition *wire.Precondition
 	bodySHA256   []byte
 	storeCalls   callBudget
@@ -99,7 +107,9 @@ func (s *server) replaceTopology(ctx context.Context, caller *wire.Token, reques
 			return summary, err
 		}
 	}
-	change, summary := diffTopology(current.Depots, fleet)
+	requested, merger := convertAll(fleet.Depots, func(depot topology.Depot) *wire.Depot { return wire.EncodeDepot(&depot) }), schema.Merger{ClientSchema: request.clientSchema}
+	merger.MergeDepots(current.Depots, requested)
+	change, summary := diffTopology(current.Depots, requested)
 	// A request without a difference succeeds whatever its If-Match, as its retry must. It is sent to the
 	// store all the same, which records its key, or a delayed copy of it would undo the next change.
 	hasDifference := len(change.PutDepots)+len(change.DeletedDepotIds) > 0
@@ -115,8 +125,10 @@ func (s *server) replaceTopology(ctx context.Context, caller *wire.Token, reques
 	result, err := s.writeReplacement(ctx, caller, request, change)
 	if result.GetIsRepeat() {
 		summary = client.WriteResult{} // The saved write may have had another difference.
+		merger.Omitted = nil
 	}
-	summary.Version, summary.DryRun, summary.Notices, summary.Warnings = result.GetVersion(), request.DryRun, fleet.Notices, fleet.ListWarnings()
+	summary.Version, summary.DryRun, summary.Warnings = result.GetVersion(), request.DryRun, fleet.ListWarnings()
+	summary.Notices = slices.Concat(fleet.Notices, describeOmittedFields(merger.Omitted))
 	return summary, err
 }
 
@@ -143,13 +155,11 @@ func (s *server) commitRefusal(ctx context.Context, caller *wire.Token, request 
 	return client.WriteResult{Version: result.GetVersion()}, err
 }
 
-func diffTopology(current []*wire.Depot, fleet *topology.Fleet) (*wire.TopologyChange, client.WriteResult) {
+func diffTopology(current, requested []*wire.Depot) (*wire.TopologyChange, client.WriteResult) {
 	var change wire.TopologyChange
 	var summary client.WriteResult
 	unmatched := indexByID(current)
-	storedOCPPChargers := indexOCPPChargers(current)
-	for index := range fleet.Depots {
-		depot := wire.EncodeDepot(&fleet.Depots[index]).InheritOutputs(func(id string) *wire.Charger { return storedOCPPChargers[id] })
+	for _, depot := range requested {
 		stored := unmatched[depot.Id]
 		delete(unmatched, depot.Id)
 		switch {
@@ -165,16 +175,4 @@ func diffTopology(current []*wire.Depot, fleet *topology.Fleet) (*wire.TopologyC
 	change.DeletedDepotIds = slices.Sorted(maps.Keys(unmatched))
 	summary.RemovedDepots = change.DeletedDepotIds
 	return &change, summary
-}
-
-func indexOCPPChargers(depots []*wire.Depot) map[string]*wire.Charger {
-	chargers := map[string]*wire.Charger{}
-	for _, depot := range depots {
-		for _, charger := range depot.Chargers {
-			if charger.Ocpp != nil {
-				chargers[charger.Id] = charger
-			}
-		}
-	}
-	return chargers
 }

@@ -22,3 +22,5 @@ condition on the version. That refused the lossy write, and broke two promises, 
 - The repeat of a saved write got 409 instead of its version, once the rule had gained `max_watts`.
 
 The attempt was dropped, since a refused safety cut is worse. `TestEarlierClientWithoutAVersionDropsNoCapInWatts` is expected to fail.
+
+v0.5.0 replaced the guess: see [client schemas](../client-schemas.md).

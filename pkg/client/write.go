@@ -59,7 +59,8 @@ type WriteResult struct {
 	AtStart *Effect `json:"at_start,omitempty"`
 	// Schedules says, after a dry run, when each rule with a schedule is active before and after the write.
 	Schedules []ScheduleChange `json:"schedules,omitempty"`
-	// Notices has a line for each number of the request that was rounded.
+	// Notices has a line for each number of the request that was rounded, and for each stored field
+	// that the request omits and its client may not know; see SchemaHeader.
 	Notices []string `json:"notices,omitempty"`
 	// Warnings describes what is valid in a topology, but probably not intended.
 	Warnings []string `json:"warnings,omitempty"`
@@ -77,6 +78,7 @@ func newWriteRequest(method, path string, body any, options WriteOptions) reques
 	r := request{method: method, path: path, body: body, query: newWaitQuery(options.WaitTimeout), header: http.Header{}}
 	r.header.Set("Idempotency-Key", cmp.Or(options.IdempotencyKey, rand.Text()))
 	r.header.Set(callTimeHeader, strconv.FormatInt(time.Now().UnixMicro(), 10))
+	r.header.Set(SchemaHeader, strconv.Itoa(Schema))
 	if options.IfVersion != nil {
 		r.header.Set("If-Match", `"`+strconv.FormatUint(*options.IfVersion, 10)+`"`)
 	}

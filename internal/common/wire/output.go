@@ -1,10 +1,6 @@
 package wire
 
-import (
-	"slices"
-
-	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
-)
+import "github.com/veltra-depots/ampgrant/internal/common/core/topology"
 
 func encodeOutput(model *topology.OCPPModel) OcppModel_Output {
 	switch {
@@ -24,23 +20,4 @@ func (m *OcppModel) decodeOutput() topology.Output {
 		return topology.OutputAC
 	}
 	return topology.OutputDC
-}
-
-// InheritOutputs returns d, or a copy in which each charger without a stated output has that of its stored config, if
-// that is limited in watts. A file from before the field existed thus changes no charger. findStored may return nil.
-func (d *Depot) InheritOutputs(findStored func(chargerID string) *Charger) *Depot {
-	lacksOutput := func(charger *Charger) bool { return charger.Ocpp.GetOutput() == OcppModel_OUTPUT_UNSTATED }
-	if !slices.ContainsFunc(d.Chargers, lacksOutput) {
-		return d
-	}
-	completed := d.CloneVT()
-	for _, charger := range completed.Chargers {
-		if !lacksOutput(charger) {
-			continue
-		}
-		if stored := findStored(charger.Id).GetOcpp(); topology.RateUnit(stored.GetUnit()) == topology.UnitWatts {
-			charger.Ocpp.Output = stored.Output
-		}
-	}
-	return completed
 }

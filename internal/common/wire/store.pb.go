@@ -76,37 +76,40 @@ func (Priority) EnumDescriptor() ([]byte, []int) {
 type Refusal_Code int32
 
 const (
-	Refusal_CODE_UNSPECIFIED      Refusal_Code = 0
-	Refusal_CODE_INVALID          Refusal_Code = 1
-	Refusal_CODE_UNAUTHENTICATED  Refusal_Code = 2
-	Refusal_CODE_FORBIDDEN        Refusal_Code = 3
-	Refusal_CODE_NOT_FOUND        Refusal_Code = 4
-	Refusal_CODE_VERSION_MISMATCH Refusal_Code = 5
-	Refusal_CODE_CONFLICT         Refusal_Code = 6
-	Refusal_CODE_LIMIT_EXCEEDED   Refusal_Code = 7
+	Refusal_CODE_UNSPECIFIED           Refusal_Code = 0
+	Refusal_CODE_INVALID               Refusal_Code = 1
+	Refusal_CODE_UNAUTHENTICATED       Refusal_Code = 2
+	Refusal_CODE_FORBIDDEN             Refusal_Code = 3
+	Refusal_CODE_NOT_FOUND             Refusal_Code = 4
+	Refusal_CODE_VERSION_MISMATCH      Refusal_Code = 5
+	Refusal_CODE_CONFLICT              Refusal_Code = 6
+	Refusal_CODE_LIMIT_EXCEEDED        Refusal_Code = 7
+	Refusal_CODE_PRECONDITION_REQUIRED Refusal_Code = 150
 )
 
 // Enum value maps for Refusal_Code.
 var (
 	Refusal_Code_name = map[int32]string{
-		0: "CODE_UNSPECIFIED",
-		1: "CODE_INVALID",
-		2: "CODE_UNAUTHENTICATED",
-		3: "CODE_FORBIDDEN",
-		4: "CODE_NOT_FOUND",
-		5: "CODE_VERSION_MISMATCH",
-		6: "CODE_CONFLICT",
-		7: "CODE_LIMIT_EXCEEDED",
+		0:   "CODE_UNSPECIFIED",
+		1:   "CODE_INVALID",
+		2:   "CODE_UNAUTHENTICATED",
+		3:   "CODE_FORBIDDEN",
+		4:   "CODE_NOT_FOUND",
+		5:   "CODE_VERSION_MISMATCH",
+		6:   "CODE_CONFLICT",
+		7:   "CODE_LIMIT_EXCEEDED",
+		150: "CODE_PRECONDITION_REQUIRED",
 	}
 	Refusal_Code_value = map[string]int32{
-		"CODE_UNSPECIFIED":      0,
-		"CODE_INVALID":          1,
-		"CODE_UNAUTHENTICATED":  2,
-		"CODE_FORBIDDEN":        3,
-		"CODE_NOT_FOUND":        4,
-		"CODE_VERSION_MISMATCH": 5,
-		"CODE_CONFLICT":         6,
-		"CODE_LIMIT_EXCEEDED":   7,
+		"CODE_UNSPECIFIED":           0,
+		"CODE_INVALID":               1,
+		"CODE_UNAUTHENTICATED":       2,
+		"CODE_FORBIDDEN":             3,
+		"CODE_NOT_FOUND":             4,
+		"CODE_VERSION_MISMATCH":      5,
+		"CODE_CONFLICT":              6,
+		"CODE_LIMIT_EXCEEDED":        7,
+		"CODE_PRECONDITION_REQUIRED": 150,
 	}
 )
 
@@ -134,7 +137,7 @@ func (x Refusal_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Code.Descriptor instead.
 func (Refusal_Code) EnumDescriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{12, 0}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{13, 0}
 }
 
 // Write is one atomic change on behalf of a token. The state machine
@@ -171,8 +174,9 @@ type Write struct {
 	Priority Priority `protobuf:"varint,10,opt,name=priority,proto3,enum=ampgrant.wire.v1.Priority" json:"priority,omitempty"`
 	// Lets revoke_key_id name a key with which a node is connected to the leader.
 	AllowKeyInUse bool `protobuf:"varint,22,opt,name=allow_key_in_use,json=allowKeyInUse,proto3" json:"allow_key_in_use,omitempty"`
-	// The sender of rules may be the first release's CLI, which drops the fields that it does not know.
-	MayDropFields bool `protobuf:"varint,12,opt,name=may_drop_fields,json=mayDropFields,proto3" json:"may_drop_fields,omitempty"`
+	// The newest schema whose fields the caller is known to know. Stored fields of later schemas
+	// are not replaced. With 0, the change replaces all fields.
+	ClientSchema uint32 `protobuf:"varint,150,opt,name=client_schema,json=clientSchema,proto3" json:"client_schema,omitempty"`
 	// Set by the leader beside confirm_recovery: the keys with which nodes are connected to it.
 	KeyIdsInUse   [][]byte `protobuf:"bytes,142,rep,name=key_ids_in_use,json=keyIdsInUse,proto3" json:"key_ids_in_use,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -382,11 +386,11 @@ func (x *Write) GetAllowKeyInUse() bool {
 	return false
 }
 
-func (x *Write) GetMayDropFields() bool {
+func (x *Write) GetClientSchema() uint32 {
 	if x != nil {
-		return x.MayDropFields
+		return x.ClientSchema
 	}
-	return false
+	return 0
 }
 
 func (x *Write) GetKeyIdsInUse() [][]byte {
@@ -994,7 +998,9 @@ type WriteResult struct {
 	// The time by which a dry run has judged schedules.
 	UnixMicros int64 `protobuf:"varint,14,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"`
 	// For a change with request_sha256: version is that of an earlier write with the same key.
-	IsRepeat      bool `protobuf:"varint,15,opt,name=is_repeat,json=isRepeat,proto3" json:"is_repeat,omitempty"`
+	IsRepeat bool `protobuf:"varint,15,opt,name=is_repeat,json=isRepeat,proto3" json:"is_repeat,omitempty"`
+	// The stored fields of schemas after Write.client_schema that the change has left out.
+	OmittedFields []*OmittedField `protobuf:"bytes,150,rep,name=omitted_fields,json=omittedFields,proto3" json:"omitted_fields,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1078,6 +1084,85 @@ func (x *WriteResult) GetIsRepeat() bool {
 	return false
 }
 
+func (x *WriteResult) GetOmittedFields() []*OmittedField {
+	if x != nil {
+		return x.OmittedFields
+	}
+	return nil
+}
+
+// OmittedField stands for all rules, depots, circuits or chargers of a write that omit one stored field.
+type OmittedField struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For example "ocpp.resume_id_tag".
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The first of them, for example "charger north-001".
+	FirstSubject string `protobuf:"bytes,2,opt,name=first_subject,json=firstSubject,proto3" json:"first_subject,omitempty"`
+	SubjectCount uint32 `protobuf:"varint,3,opt,name=subject_count,json=subjectCount,proto3" json:"subject_count,omitempty"`
+	// Otherwise the field was removed.
+	IsKept        bool `protobuf:"varint,4,opt,name=is_kept,json=isKept,proto3" json:"is_kept,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OmittedField) Reset() {
+	*x = OmittedField{}
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OmittedField) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OmittedField) ProtoMessage() {}
+
+func (x *OmittedField) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OmittedField.ProtoReflect.Descriptor instead.
+func (*OmittedField) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *OmittedField) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *OmittedField) GetFirstSubject() string {
+	if x != nil {
+		return x.FirstSubject
+	}
+	return ""
+}
+
+func (x *OmittedField) GetSubjectCount() uint32 {
+	if x != nil {
+		return x.SubjectCount
+	}
+	return 0
+}
+
+func (x *OmittedField) GetIsKept() bool {
+	if x != nil {
+		return x.IsKept
+	}
+	return false
+}
+
 // Preview is a hypothetical change of the depots' active rules or readings.
 type Preview struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1092,7 +1177,7 @@ type Preview struct {
 
 func (x *Preview) Reset() {
 	*x = Preview{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[9]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1189,7 @@ func (x *Preview) String() string {
 func (*Preview) ProtoMessage() {}
 
 func (x *Preview) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[9]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1202,7 @@ func (x *Preview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preview.ProtoReflect.Descriptor instead.
 func (*Preview) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{9}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Preview) GetDepots() []*DepotPreview {
@@ -1155,7 +1240,7 @@ type BudgetQuery struct {
 
 func (x *BudgetQuery) Reset() {
 	*x = BudgetQuery{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[10]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1252,7 @@ func (x *BudgetQuery) String() string {
 func (*BudgetQuery) ProtoMessage() {}
 
 func (x *BudgetQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[10]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1265,7 @@ func (x *BudgetQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BudgetQuery.ProtoReflect.Descriptor instead.
 func (*BudgetQuery) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{10}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BudgetQuery) GetPutTotals() []*Rule {
@@ -1218,7 +1303,7 @@ type ScheduleEdit struct {
 
 func (x *ScheduleEdit) Reset() {
 	*x = ScheduleEdit{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[11]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1315,7 @@ func (x *ScheduleEdit) String() string {
 func (*ScheduleEdit) ProtoMessage() {}
 
 func (x *ScheduleEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[11]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1328,7 @@ func (x *ScheduleEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleEdit.ProtoReflect.Descriptor instead.
 func (*ScheduleEdit) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{11}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ScheduleEdit) GetRuleId() string {
@@ -1293,7 +1378,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[12]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1390,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[12]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1403,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{12}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Refusal) GetCode() Refusal_Code {
@@ -1396,7 +1481,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[13]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1493,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[13]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1421,7 +1506,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{13}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Read) GetTokenId() string {
@@ -1632,7 +1717,7 @@ type RuleFilter struct {
 
 func (x *RuleFilter) Reset() {
 	*x = RuleFilter{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[14]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1729,7 @@ func (x *RuleFilter) String() string {
 func (*RuleFilter) ProtoMessage() {}
 
 func (x *RuleFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[14]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1742,7 @@ func (x *RuleFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleFilter.ProtoReflect.Descriptor instead.
 func (*RuleFilter) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{14}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RuleFilter) GetTier() string {
@@ -1712,7 +1797,7 @@ type TopologyFilter struct {
 
 func (x *TopologyFilter) Reset() {
 	*x = TopologyFilter{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[15]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +1809,7 @@ func (x *TopologyFilter) String() string {
 func (*TopologyFilter) ProtoMessage() {}
 
 func (x *TopologyFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[15]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1737,7 +1822,7 @@ func (x *TopologyFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyFilter.ProtoReflect.Descriptor instead.
 func (*TopologyFilter) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{15}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TopologyFilter) GetDepotIds() []string {
@@ -1759,7 +1844,7 @@ type DeviceFilter struct {
 
 func (x *DeviceFilter) Reset() {
 	*x = DeviceFilter{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[16]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1771,7 +1856,7 @@ func (x *DeviceFilter) String() string {
 func (*DeviceFilter) ProtoMessage() {}
 
 func (x *DeviceFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[16]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1784,7 +1869,7 @@ func (x *DeviceFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceFilter.ProtoReflect.Descriptor instead.
 func (*DeviceFilter) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{16}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DeviceFilter) GetDepotId() string {
@@ -1826,7 +1911,7 @@ type DeviceBinding struct {
 
 func (x *DeviceBinding) Reset() {
 	*x = DeviceBinding{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[17]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +1923,7 @@ func (x *DeviceBinding) String() string {
 func (*DeviceBinding) ProtoMessage() {}
 
 func (x *DeviceBinding) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[17]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +1936,7 @@ func (x *DeviceBinding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceBinding.ProtoReflect.Descriptor instead.
 func (*DeviceBinding) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{17}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DeviceBinding) GetChargerId() string {
@@ -1920,7 +2005,7 @@ type AuditFilter struct {
 
 func (x *AuditFilter) Reset() {
 	*x = AuditFilter{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[18]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1932,7 +2017,7 @@ func (x *AuditFilter) String() string {
 func (*AuditFilter) ProtoMessage() {}
 
 func (x *AuditFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[18]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1945,7 +2030,7 @@ func (x *AuditFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditFilter.ProtoReflect.Descriptor instead.
 func (*AuditFilter) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{18}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AuditFilter) GetRuleId() string {
@@ -2026,7 +2111,7 @@ type ReadResult struct {
 
 func (x *ReadResult) Reset() {
 	*x = ReadResult{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[19]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2038,7 +2123,7 @@ func (x *ReadResult) String() string {
 func (*ReadResult) ProtoMessage() {}
 
 func (x *ReadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[19]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2051,7 +2136,7 @@ func (x *ReadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResult.ProtoReflect.Descriptor instead.
 func (*ReadResult) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{19}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReadResult) GetRefusal() *Refusal {
@@ -2232,7 +2317,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[20]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2244,7 +2329,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[20]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2257,7 +2342,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{20}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AuditEntry) GetNumber() uint64 {
@@ -2371,7 +2456,7 @@ type AuditGap struct {
 
 func (x *AuditGap) Reset() {
 	*x = AuditGap{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[21]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2383,7 +2468,7 @@ func (x *AuditGap) String() string {
 func (*AuditGap) ProtoMessage() {}
 
 func (x *AuditGap) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[21]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2396,7 +2481,7 @@ func (x *AuditGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditGap.ProtoReflect.Descriptor instead.
 func (*AuditGap) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{21}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AuditGap) GetAfterNumber() uint64 {
@@ -2448,7 +2533,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[22]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2460,7 +2545,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[22]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2473,7 +2558,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{22}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Directory) GetRevision() uint64 {
@@ -2537,7 +2622,7 @@ type ControllerEntry struct {
 
 func (x *ControllerEntry) Reset() {
 	*x = ControllerEntry{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[23]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2549,7 +2634,7 @@ func (x *ControllerEntry) String() string {
 func (*ControllerEntry) ProtoMessage() {}
 
 func (x *ControllerEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[23]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2562,7 +2647,7 @@ func (x *ControllerEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerEntry.ProtoReflect.Descriptor instead.
 func (*ControllerEntry) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{23}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ControllerEntry) GetName() string {
@@ -2608,7 +2693,7 @@ type DepotEntry struct {
 
 func (x *DepotEntry) Reset() {
 	*x = DepotEntry{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[24]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2620,7 +2705,7 @@ func (x *DepotEntry) String() string {
 func (*DepotEntry) ProtoMessage() {}
 
 func (x *DepotEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[24]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2633,7 +2718,7 @@ func (x *DepotEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepotEntry.ProtoReflect.Descriptor instead.
 func (*DepotEntry) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{24}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DepotEntry) GetId() string {
@@ -2698,7 +2783,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[25]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2710,7 +2795,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[25]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2723,7 +2808,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{25}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Recovery) GetTokenId() string {
@@ -2807,7 +2892,7 @@ var File_ampgrant_wire_v1_store_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/store.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1eampgrant/wire/v1/inspect.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1campgrant/wire/v1/total.proto\"\x9f\b\n" +
+	"\x1campgrant/wire/v1/store.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1eampgrant/wire/v1/inspect.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1campgrant/wire/v1/total.proto\"\xa3\b\n" +
 	"\x05Write\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12+\n" +
 	"\x11token_fingerprint\x18\r \x01(\x06R\x10tokenFingerprint\x12'\n" +
@@ -2829,10 +2914,10 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\rattest_depots\x18\x8d\x01 \x01(\v2\x1d.ampgrant.wire.v1.IdSelectionH\x00R\fattestDepots\x126\n" +
 	"\bpriority\x18\n" +
 	" \x01(\x0e2\x1a.ampgrant.wire.v1.PriorityR\bpriority\x12'\n" +
-	"\x10allow_key_in_use\x18\x16 \x01(\bR\rallowKeyInUse\x12&\n" +
-	"\x0fmay_drop_fields\x18\f \x01(\bR\rmayDropFields\x12$\n" +
+	"\x10allow_key_in_use\x18\x16 \x01(\bR\rallowKeyInUse\x12$\n" +
+	"\rclient_schema\x18\x96\x01 \x01(\rR\fclientSchema\x12$\n" +
 	"\x0ekey_ids_in_use\x18\x8e\x01 \x03(\fR\vkeyIdsInUseB\b\n" +
-	"\x06change\"L\n" +
+	"\x06changeJ\x04\b\f\x10\r\"L\n" +
 	"\tRuleBatch\x12?\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x1f.ampgrant.wire.v1.RuleOperationR\n" +
@@ -2881,7 +2966,7 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"P\n" +
 	"\x06Caller\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12+\n" +
-	"\x11token_fingerprint\x18\x02 \x01(\x06R\x10tokenFingerprint\"\xea\x02\n" +
+	"\x11token_fingerprint\x18\x02 \x01(\x06R\x10tokenFingerprint\"\xb2\x03\n" +
 	"\vWriteResult\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
 	"\arefusal\x18\x02 \x01(\v2\x19.ampgrant.wire.v1.RefusalR\arefusal\x123\n" +
@@ -2890,8 +2975,14 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x0eschedule_edits\x18\r \x03(\v2\x1e.ampgrant.wire.v1.ScheduleEditR\rscheduleEdits\x12\x1f\n" +
 	"\vunix_micros\x18\x0e \x01(\x03R\n" +
 	"unixMicros\x12\x1b\n" +
-	"\tis_repeat\x18\x0f \x01(\bR\bisRepeatJ\x04\b\x03\x10\x04J\x04\b\n" +
-	"\x10\v\"\xb9\x01\n" +
+	"\tis_repeat\x18\x0f \x01(\bR\bisRepeat\x12F\n" +
+	"\x0eomitted_fields\x18\x96\x01 \x03(\v2\x1e.ampgrant.wire.v1.OmittedFieldR\romittedFieldsJ\x04\b\x03\x10\x04J\x04\b\n" +
+	"\x10\v\"\x85\x01\n" +
+	"\fOmittedField\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
+	"\rfirst_subject\x18\x02 \x01(\tR\ffirstSubject\x12#\n" +
+	"\rsubject_count\x18\x03 \x01(\rR\fsubjectCount\x12\x17\n" +
+	"\ais_kept\x18\x04 \x01(\bR\x06isKept\"\xb9\x01\n" +
 	"\aPreview\x126\n" +
 	"\x06depots\x18\x01 \x03(\v2\x1e.ampgrant.wire.v1.DepotPreviewR\x06depots\x124\n" +
 	"\x04wide\x18\x02 \x01(\v2 .ampgrant.wire.v1.WideRuleUpdateR\x04wide\x12@\n" +
@@ -2905,7 +2996,7 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\arule_id\x18\x01 \x01(\tR\x06ruleId\x12\x1b\n" +
 	"\ttime_zone\x18\x02 \x01(\tR\btimeZone\x121\n" +
 	"\bold_rule\x18\x03 \x01(\v2\x16.ampgrant.wire.v1.RuleR\aoldRule\x121\n" +
-	"\bnew_rule\x18\x04 \x01(\v2\x16.ampgrant.wire.v1.RuleR\anewRule\"\xb1\x03\n" +
+	"\bnew_rule\x18\x04 \x01(\v2\x16.ampgrant.wire.v1.RuleR\anewRule\"\xd2\x03\n" +
 	"\aRefusal\x122\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x1e.ampgrant.wire.v1.Refusal.CodeR\x04code\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x12\x14\n" +
@@ -2913,7 +3004,7 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\amessage\x18\x04 \x01(\tR\amessage\x12'\n" +
 	"\x0foperation_index\x18\x05 \x01(\rR\x0eoperationIndex\x12\x19\n" +
 	"\brule_ids\x18\x1e \x03(\tR\aruleIds\x12.\n" +
-	"\x13rewired_charger_ids\x18\x1f \x03(\tR\x11rewiredChargerIds\"\xb7\x01\n" +
+	"\x13rewired_charger_ids\x18\x1f \x03(\tR\x11rewiredChargerIds\"\xd8\x01\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fCODE_INVALID\x10\x01\x12\x18\n" +
@@ -2922,7 +3013,8 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x0eCODE_NOT_FOUND\x10\x04\x12\x19\n" +
 	"\x15CODE_VERSION_MISMATCH\x10\x05\x12\x11\n" +
 	"\rCODE_CONFLICT\x10\x06\x12\x17\n" +
-	"\x13CODE_LIMIT_EXCEEDED\x10\a\"\x96\x05\n" +
+	"\x13CODE_LIMIT_EXCEEDED\x10\a\x12\x1f\n" +
+	"\x1aCODE_PRECONDITION_REQUIRED\x10\x96\x01\"\x96\x05\n" +
 	"\x04Read\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12+\n" +
 	"\x11token_fingerprint\x18\f \x01(\x06R\x10tokenFingerprint\x12\x19\n" +
@@ -3083,7 +3175,7 @@ func file_ampgrant_wire_v1_store_proto_rawDescGZIP() []byte {
 }
 
 var file_ampgrant_wire_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ampgrant_wire_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_ampgrant_wire_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_ampgrant_wire_v1_store_proto_goTypes = []any{
 	(Priority)(0),            // 0: ampgrant.wire.v1.Priority
 	(Refusal_Code)(0),        // 1: ampgrant.wire.v1.Refusal.Code
@@ -3096,101 +3188,103 @@ var file_ampgrant_wire_v1_store_proto_goTypes = []any{
 	(*Token)(nil),            // 8: ampgrant.wire.v1.Token
 	(*Caller)(nil),           // 9: ampgrant.wire.v1.Caller
 	(*WriteResult)(nil),      // 10: ampgrant.wire.v1.WriteResult
-	(*Preview)(nil),          // 11: ampgrant.wire.v1.Preview
-	(*BudgetQuery)(nil),      // 12: ampgrant.wire.v1.BudgetQuery
-	(*ScheduleEdit)(nil),     // 13: ampgrant.wire.v1.ScheduleEdit
-	(*Refusal)(nil),          // 14: ampgrant.wire.v1.Refusal
-	(*Read)(nil),             // 15: ampgrant.wire.v1.Read
-	(*RuleFilter)(nil),       // 16: ampgrant.wire.v1.RuleFilter
-	(*TopologyFilter)(nil),   // 17: ampgrant.wire.v1.TopologyFilter
-	(*DeviceFilter)(nil),     // 18: ampgrant.wire.v1.DeviceFilter
-	(*DeviceBinding)(nil),    // 19: ampgrant.wire.v1.DeviceBinding
-	(*AuditFilter)(nil),      // 20: ampgrant.wire.v1.AuditFilter
-	(*ReadResult)(nil),       // 21: ampgrant.wire.v1.ReadResult
-	(*AuditEntry)(nil),       // 22: ampgrant.wire.v1.AuditEntry
-	(*AuditGap)(nil),         // 23: ampgrant.wire.v1.AuditGap
-	(*Directory)(nil),        // 24: ampgrant.wire.v1.Directory
-	(*ControllerEntry)(nil),  // 25: ampgrant.wire.v1.ControllerEntry
-	(*DepotEntry)(nil),       // 26: ampgrant.wire.v1.DepotEntry
-	(*Recovery)(nil),         // 27: ampgrant.wire.v1.Recovery
-	nil,                      // 28: ampgrant.wire.v1.Token.LabelsEntry
-	nil,                      // 29: ampgrant.wire.v1.DepotEntry.LabelsEntry
-	(*Reading)(nil),          // 30: ampgrant.wire.v1.Reading
-	(*IdSelection)(nil),      // 31: ampgrant.wire.v1.IdSelection
-	(*Rule)(nil),             // 32: ampgrant.wire.v1.Rule
-	(*Depot)(nil),            // 33: ampgrant.wire.v1.Depot
-	(*DepotPreview)(nil),     // 34: ampgrant.wire.v1.DepotPreview
-	(*WideRuleUpdate)(nil),   // 35: ampgrant.wire.v1.WideRuleUpdate
-	(*DemandPreview)(nil),    // 36: ampgrant.wire.v1.DemandPreview
-	(*CapHistoryFilter)(nil), // 37: ampgrant.wire.v1.CapHistoryFilter
-	(*ShortfallFilter)(nil),  // 38: ampgrant.wire.v1.ShortfallFilter
-	(*CapHistoryResult)(nil), // 39: ampgrant.wire.v1.CapHistoryResult
-	(*DepotShortfalls)(nil),  // 40: ampgrant.wire.v1.DepotShortfalls
-	(*TotalStatus)(nil),      // 41: ampgrant.wire.v1.TotalStatus
-	(*RecoveryReview)(nil),   // 42: ampgrant.wire.v1.RecoveryReview
+	(*OmittedField)(nil),     // 11: ampgrant.wire.v1.OmittedField
+	(*Preview)(nil),          // 12: ampgrant.wire.v1.Preview
+	(*BudgetQuery)(nil),      // 13: ampgrant.wire.v1.BudgetQuery
+	(*ScheduleEdit)(nil),     // 14: ampgrant.wire.v1.ScheduleEdit
+	(*Refusal)(nil),          // 15: ampgrant.wire.v1.Refusal
+	(*Read)(nil),             // 16: ampgrant.wire.v1.Read
+	(*RuleFilter)(nil),       // 17: ampgrant.wire.v1.RuleFilter
+	(*TopologyFilter)(nil),   // 18: ampgrant.wire.v1.TopologyFilter
+	(*DeviceFilter)(nil),     // 19: ampgrant.wire.v1.DeviceFilter
+	(*DeviceBinding)(nil),    // 20: ampgrant.wire.v1.DeviceBinding
+	(*AuditFilter)(nil),      // 21: ampgrant.wire.v1.AuditFilter
+	(*ReadResult)(nil),       // 22: ampgrant.wire.v1.ReadResult
+	(*AuditEntry)(nil),       // 23: ampgrant.wire.v1.AuditEntry
+	(*AuditGap)(nil),         // 24: ampgrant.wire.v1.AuditGap
+	(*Directory)(nil),        // 25: ampgrant.wire.v1.Directory
+	(*ControllerEntry)(nil),  // 26: ampgrant.wire.v1.ControllerEntry
+	(*DepotEntry)(nil),       // 27: ampgrant.wire.v1.DepotEntry
+	(*Recovery)(nil),         // 28: ampgrant.wire.v1.Recovery
+	nil,                      // 29: ampgrant.wire.v1.Token.LabelsEntry
+	nil,                      // 30: ampgrant.wire.v1.DepotEntry.LabelsEntry
+	(*Reading)(nil),          // 31: ampgrant.wire.v1.Reading
+	(*IdSelection)(nil),      // 32: ampgrant.wire.v1.IdSelection
+	(*Rule)(nil),             // 33: ampgrant.wire.v1.Rule
+	(*Depot)(nil),            // 34: ampgrant.wire.v1.Depot
+	(*DepotPreview)(nil),     // 35: ampgrant.wire.v1.DepotPreview
+	(*WideRuleUpdate)(nil),   // 36: ampgrant.wire.v1.WideRuleUpdate
+	(*DemandPreview)(nil),    // 37: ampgrant.wire.v1.DemandPreview
+	(*CapHistoryFilter)(nil), // 38: ampgrant.wire.v1.CapHistoryFilter
+	(*ShortfallFilter)(nil),  // 39: ampgrant.wire.v1.ShortfallFilter
+	(*CapHistoryResult)(nil), // 40: ampgrant.wire.v1.CapHistoryResult
+	(*DepotShortfalls)(nil),  // 41: ampgrant.wire.v1.DepotShortfalls
+	(*TotalStatus)(nil),      // 42: ampgrant.wire.v1.TotalStatus
+	(*RecoveryReview)(nil),   // 43: ampgrant.wire.v1.RecoveryReview
 }
 var file_ampgrant_wire_v1_store_proto_depIdxs = []int32{
 	3,  // 0: ampgrant.wire.v1.Write.rules:type_name -> ampgrant.wire.v1.RuleBatch
 	7,  // 1: ampgrant.wire.v1.Write.topology:type_name -> ampgrant.wire.v1.TopologyChange
 	8,  // 2: ampgrant.wire.v1.Write.create_token:type_name -> ampgrant.wire.v1.Token
-	30, // 3: ampgrant.wire.v1.Write.reading:type_name -> ampgrant.wire.v1.Reading
-	31, // 4: ampgrant.wire.v1.Write.enable_tokens:type_name -> ampgrant.wire.v1.IdSelection
-	31, // 5: ampgrant.wire.v1.Write.attest_depots:type_name -> ampgrant.wire.v1.IdSelection
+	31, // 3: ampgrant.wire.v1.Write.reading:type_name -> ampgrant.wire.v1.Reading
+	32, // 4: ampgrant.wire.v1.Write.enable_tokens:type_name -> ampgrant.wire.v1.IdSelection
+	32, // 5: ampgrant.wire.v1.Write.attest_depots:type_name -> ampgrant.wire.v1.IdSelection
 	0,  // 6: ampgrant.wire.v1.Write.priority:type_name -> ampgrant.wire.v1.Priority
 	4,  // 7: ampgrant.wire.v1.RuleBatch.operations:type_name -> ampgrant.wire.v1.RuleOperation
-	32, // 8: ampgrant.wire.v1.RuleOperation.rule:type_name -> ampgrant.wire.v1.Rule
+	33, // 8: ampgrant.wire.v1.RuleOperation.rule:type_name -> ampgrant.wire.v1.Rule
 	5,  // 9: ampgrant.wire.v1.RuleOperation.precondition:type_name -> ampgrant.wire.v1.Precondition
 	6,  // 10: ampgrant.wire.v1.Precondition.if_match:type_name -> ampgrant.wire.v1.VersionSet
 	6,  // 11: ampgrant.wire.v1.Precondition.if_none_match:type_name -> ampgrant.wire.v1.VersionSet
-	33, // 12: ampgrant.wire.v1.TopologyChange.put_depots:type_name -> ampgrant.wire.v1.Depot
+	34, // 12: ampgrant.wire.v1.TopologyChange.put_depots:type_name -> ampgrant.wire.v1.Depot
 	5,  // 13: ampgrant.wire.v1.TopologyChange.precondition:type_name -> ampgrant.wire.v1.Precondition
-	28, // 14: ampgrant.wire.v1.Token.labels:type_name -> ampgrant.wire.v1.Token.LabelsEntry
-	14, // 15: ampgrant.wire.v1.WriteResult.refusal:type_name -> ampgrant.wire.v1.Refusal
-	11, // 16: ampgrant.wire.v1.WriteResult.preview:type_name -> ampgrant.wire.v1.Preview
-	11, // 17: ampgrant.wire.v1.WriteResult.immediate_preview:type_name -> ampgrant.wire.v1.Preview
-	13, // 18: ampgrant.wire.v1.WriteResult.schedule_edits:type_name -> ampgrant.wire.v1.ScheduleEdit
-	34, // 19: ampgrant.wire.v1.Preview.depots:type_name -> ampgrant.wire.v1.DepotPreview
-	35, // 20: ampgrant.wire.v1.Preview.wide:type_name -> ampgrant.wire.v1.WideRuleUpdate
-	12, // 21: ampgrant.wire.v1.Preview.budget_query:type_name -> ampgrant.wire.v1.BudgetQuery
-	32, // 22: ampgrant.wire.v1.BudgetQuery.put_totals:type_name -> ampgrant.wire.v1.Rule
-	36, // 23: ampgrant.wire.v1.BudgetQuery.demands:type_name -> ampgrant.wire.v1.DemandPreview
-	32, // 24: ampgrant.wire.v1.ScheduleEdit.old_rule:type_name -> ampgrant.wire.v1.Rule
-	32, // 25: ampgrant.wire.v1.ScheduleEdit.new_rule:type_name -> ampgrant.wire.v1.Rule
-	1,  // 26: ampgrant.wire.v1.Refusal.code:type_name -> ampgrant.wire.v1.Refusal.Code
-	16, // 27: ampgrant.wire.v1.Read.rules:type_name -> ampgrant.wire.v1.RuleFilter
-	17, // 28: ampgrant.wire.v1.Read.topology:type_name -> ampgrant.wire.v1.TopologyFilter
-	20, // 29: ampgrant.wire.v1.Read.audit:type_name -> ampgrant.wire.v1.AuditFilter
-	2,  // 30: ampgrant.wire.v1.Read.dry_run:type_name -> ampgrant.wire.v1.Write
-	12, // 31: ampgrant.wire.v1.Read.budgets:type_name -> ampgrant.wire.v1.BudgetQuery
-	18, // 32: ampgrant.wire.v1.Read.devices:type_name -> ampgrant.wire.v1.DeviceFilter
-	37, // 33: ampgrant.wire.v1.Read.cap_history:type_name -> ampgrant.wire.v1.CapHistoryFilter
-	38, // 34: ampgrant.wire.v1.Read.shortfalls:type_name -> ampgrant.wire.v1.ShortfallFilter
-	14, // 35: ampgrant.wire.v1.ReadResult.refusal:type_name -> ampgrant.wire.v1.Refusal
-	32, // 36: ampgrant.wire.v1.ReadResult.rules:type_name -> ampgrant.wire.v1.Rule
-	33, // 37: ampgrant.wire.v1.ReadResult.depots:type_name -> ampgrant.wire.v1.Depot
-	22, // 38: ampgrant.wire.v1.ReadResult.audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
-	10, // 39: ampgrant.wire.v1.ReadResult.dry_run_result:type_name -> ampgrant.wire.v1.WriteResult
-	34, // 40: ampgrant.wire.v1.ReadResult.budget_previews:type_name -> ampgrant.wire.v1.DepotPreview
-	23, // 41: ampgrant.wire.v1.ReadResult.audit_gaps:type_name -> ampgrant.wire.v1.AuditGap
-	19, // 42: ampgrant.wire.v1.ReadResult.devices:type_name -> ampgrant.wire.v1.DeviceBinding
-	39, // 43: ampgrant.wire.v1.ReadResult.cap_history:type_name -> ampgrant.wire.v1.CapHistoryResult
-	40, // 44: ampgrant.wire.v1.ReadResult.shortfalls:type_name -> ampgrant.wire.v1.DepotShortfalls
-	41, // 45: ampgrant.wire.v1.ReadResult.total:type_name -> ampgrant.wire.v1.TotalStatus
-	42, // 46: ampgrant.wire.v1.ReadResult.recovery:type_name -> ampgrant.wire.v1.RecoveryReview
-	32, // 47: ampgrant.wire.v1.AuditEntry.rule:type_name -> ampgrant.wire.v1.Rule
-	32, // 48: ampgrant.wire.v1.AuditEntry.previous_rule:type_name -> ampgrant.wire.v1.Rule
-	33, // 49: ampgrant.wire.v1.AuditEntry.depot:type_name -> ampgrant.wire.v1.Depot
-	33, // 50: ampgrant.wire.v1.AuditEntry.previous_depot:type_name -> ampgrant.wire.v1.Depot
-	25, // 51: ampgrant.wire.v1.Directory.controllers:type_name -> ampgrant.wire.v1.ControllerEntry
-	26, // 52: ampgrant.wire.v1.Directory.depots:type_name -> ampgrant.wire.v1.DepotEntry
-	8,  // 53: ampgrant.wire.v1.Directory.tokens:type_name -> ampgrant.wire.v1.Token
-	27, // 54: ampgrant.wire.v1.Directory.recovery:type_name -> ampgrant.wire.v1.Recovery
-	29, // 55: ampgrant.wire.v1.DepotEntry.labels:type_name -> ampgrant.wire.v1.DepotEntry.LabelsEntry
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	29, // 14: ampgrant.wire.v1.Token.labels:type_name -> ampgrant.wire.v1.Token.LabelsEntry
+	15, // 15: ampgrant.wire.v1.WriteResult.refusal:type_name -> ampgrant.wire.v1.Refusal
+	12, // 16: ampgrant.wire.v1.WriteResult.preview:type_name -> ampgrant.wire.v1.Preview
+	12, // 17: ampgrant.wire.v1.WriteResult.immediate_preview:type_name -> ampgrant.wire.v1.Preview
+	14, // 18: ampgrant.wire.v1.WriteResult.schedule_edits:type_name -> ampgrant.wire.v1.ScheduleEdit
+	11, // 19: ampgrant.wire.v1.WriteResult.omitted_fields:type_name -> ampgrant.wire.v1.OmittedField
+	35, // 20: ampgrant.wire.v1.Preview.depots:type_name -> ampgrant.wire.v1.DepotPreview
+	36, // 21: ampgrant.wire.v1.Preview.wide:type_name -> ampgrant.wire.v1.WideRuleUpdate
+	13, // 22: ampgrant.wire.v1.Preview.budget_query:type_name -> ampgrant.wire.v1.BudgetQuery
+	33, // 23: ampgrant.wire.v1.BudgetQuery.put_totals:type_name -> ampgrant.wire.v1.Rule
+	37, // 24: ampgrant.wire.v1.BudgetQuery.demands:type_name -> ampgrant.wire.v1.DemandPreview
+	33, // 25: ampgrant.wire.v1.ScheduleEdit.old_rule:type_name -> ampgrant.wire.v1.Rule
+	33, // 26: ampgrant.wire.v1.ScheduleEdit.new_rule:type_name -> ampgrant.wire.v1.Rule
+	1,  // 27: ampgrant.wire.v1.Refusal.code:type_name -> ampgrant.wire.v1.Refusal.Code
+	17, // 28: ampgrant.wire.v1.Read.rules:type_name -> ampgrant.wire.v1.RuleFilter
+	18, // 29: ampgrant.wire.v1.Read.topology:type_name -> ampgrant.wire.v1.TopologyFilter
+	21, // 30: ampgrant.wire.v1.Read.audit:type_name -> ampgrant.wire.v1.AuditFilter
+	2,  // 31: ampgrant.wire.v1.Read.dry_run:type_name -> ampgrant.wire.v1.Write
+	13, // 32: ampgrant.wire.v1.Read.budgets:type_name -> ampgrant.wire.v1.BudgetQuery
+	19, // 33: ampgrant.wire.v1.Read.devices:type_name -> ampgrant.wire.v1.DeviceFilter
+	38, // 34: ampgrant.wire.v1.Read.cap_history:type_name -> ampgrant.wire.v1.CapHistoryFilter
+	39, // 35: ampgrant.wire.v1.Read.shortfalls:type_name -> ampgrant.wire.v1.ShortfallFilter
+	15, // 36: ampgrant.wire.v1.ReadResult.refusal:type_name -> ampgrant.wire.v1.Refusal
+	33, // 37: ampgrant.wire.v1.ReadResult.rules:type_name -> ampgrant.wire.v1.Rule
+	34, // 38: ampgrant.wire.v1.ReadResult.depots:type_name -> ampgrant.wire.v1.Depot
+	23, // 39: ampgrant.wire.v1.ReadResult.audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
+	10, // 40: ampgrant.wire.v1.ReadResult.dry_run_result:type_name -> ampgrant.wire.v1.WriteResult
+	35, // 41: ampgrant.wire.v1.ReadResult.budget_previews:type_name -> ampgrant.wire.v1.DepotPreview
+	24, // 42: ampgrant.wire.v1.ReadResult.audit_gaps:type_name -> ampgrant.wire.v1.AuditGap
+	20, // 43: ampgrant.wire.v1.ReadResult.devices:type_name -> ampgrant.wire.v1.DeviceBinding
+	40, // 44: ampgrant.wire.v1.ReadResult.cap_history:type_name -> ampgrant.wire.v1.CapHistoryResult
+	41, // 45: ampgrant.wire.v1.ReadResult.shortfalls:type_name -> ampgrant.wire.v1.DepotShortfalls
+	42, // 46: ampgrant.wire.v1.ReadResult.total:type_name -> ampgrant.wire.v1.TotalStatus
+	43, // 47: ampgrant.wire.v1.ReadResult.recovery:type_name -> ampgrant.wire.v1.RecoveryReview
+	33, // 48: ampgrant.wire.v1.AuditEntry.rule:type_name -> ampgrant.wire.v1.Rule
+	33, // 49: ampgrant.wire.v1.AuditEntry.previous_rule:type_name -> ampgrant.wire.v1.Rule
+	34, // 50: ampgrant.wire.v1.AuditEntry.depot:type_name -> ampgrant.wire.v1.Depot
+	34, // 51: ampgrant.wire.v1.AuditEntry.previous_depot:type_name -> ampgrant.wire.v1.Depot
+	26, // 52: ampgrant.wire.v1.Directory.controllers:type_name -> ampgrant.wire.v1.ControllerEntry
+	27, // 53: ampgrant.wire.v1.Directory.depots:type_name -> ampgrant.wire.v1.DepotEntry
+	8,  // 54: ampgrant.wire.v1.Directory.tokens:type_name -> ampgrant.wire.v1.Token
+	28, // 55: ampgrant.wire.v1.Directory.recovery:type_name -> ampgrant.wire.v1.Recovery
+	30, // 56: ampgrant.wire.v1.DepotEntry.labels:type_name -> ampgrant.wire.v1.DepotEntry.LabelsEntry
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_store_proto_init() }
@@ -3221,7 +3315,7 @@ func file_ampgrant_wire_v1_store_proto_init() {
 	}
 	file_ampgrant_wire_v1_store_proto_msgTypes[2].OneofWrappers = []any{}
 	file_ampgrant_wire_v1_store_proto_msgTypes[5].OneofWrappers = []any{}
-	file_ampgrant_wire_v1_store_proto_msgTypes[13].OneofWrappers = []any{
+	file_ampgrant_wire_v1_store_proto_msgTypes[14].OneofWrappers = []any{
 		(*Read_RuleId)(nil),
 		(*Read_Rules)(nil),
 		(*Read_Topology)(nil),
@@ -3234,14 +3328,14 @@ func file_ampgrant_wire_v1_store_proto_init() {
 		(*Read_CapHistory)(nil),
 		(*Read_Shortfalls)(nil),
 	}
-	file_ampgrant_wire_v1_store_proto_msgTypes[18].OneofWrappers = []any{}
+	file_ampgrant_wire_v1_store_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_store_proto_rawDesc), len(file_ampgrant_wire_v1_store_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -32,7 +32,7 @@ func (m *Write) CloneVT() *Write {
 	r.DryRun = m.DryRun
 	r.Priority = m.Priority
 	r.AllowKeyInUse = m.AllowKeyInUse
-	r.MayDropFields = m.MayDropFields
+	r.ClientSchema = m.ClientSchema
 	if m.Change != nil {
 		r.Change = m.Change.(interface{ CloneVT() isWrite_Change }).CloneVT()
 	}
@@ -387,6 +387,13 @@ func (m *WriteResult) CloneVT() *WriteResult {
 		}
 		r.ScheduleEdits = tmpContainer
 	}
+	if rhs := m.OmittedFields; rhs != nil {
+		tmpContainer := make([]*OmittedField, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.OmittedFields = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -395,6 +402,26 @@ func (m *WriteResult) CloneVT() *WriteResult {
 }
 
 func (m *WriteResult) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *OmittedField) CloneVT() *OmittedField {
+	if m == nil {
+		return (*OmittedField)(nil)
+	}
+	r := new(OmittedField)
+	r.Name = m.Name
+	r.FirstSubject = m.FirstSubject
+	r.SubjectCount = m.SubjectCount
+	r.IsKept = m.IsKept
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *OmittedField) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1070,9 +1097,6 @@ func (this *Write) EqualVT(that *Write) bool {
 	if this.CallUnixMicros != that.CallUnixMicros {
 		return false
 	}
-	if this.MayDropFields != that.MayDropFields {
-		return false
-	}
 	if this.TokenFingerprint != that.TokenFingerprint {
 		return false
 	}
@@ -1087,6 +1111,9 @@ func (this *Write) EqualVT(that *Write) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if this.ClientSchema != that.ClientSchema {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1665,11 +1692,56 @@ func (this *WriteResult) EqualVT(that *WriteResult) bool {
 	if this.IsRepeat != that.IsRepeat {
 		return false
 	}
+	if len(this.OmittedFields) != len(that.OmittedFields) {
+		return false
+	}
+	for i, vx := range this.OmittedFields {
+		vy := that.OmittedFields[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &OmittedField{}
+			}
+			if q == nil {
+				q = &OmittedField{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *WriteResult) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*WriteResult)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *OmittedField) EqualVT(that *OmittedField) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Name != that.Name {
+		return false
+	}
+	if this.FirstSubject != that.FirstSubject {
+		return false
+	}
+	if this.SubjectCount != that.SubjectCount {
+		return false
+	}
+	if this.IsKept != that.IsKept {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *OmittedField) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*OmittedField)
 	if !ok {
 		return false
 	}
@@ -2834,6 +2906,13 @@ func (m *Write) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.ClientSchema != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClientSchema))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.KeyIdsInUse) > 0 {
 		for iNdEx := len(m.KeyIdsInUse) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.KeyIdsInUse[iNdEx])
@@ -2862,16 +2941,6 @@ func (m *Write) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TokenFingerprint))
 		i--
 		dAtA[i] = 0x69
-	}
-	if m.MayDropFields {
-		i--
-		if m.MayDropFields {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x60
 	}
 	if m.CallUnixMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CallUnixMicros))
@@ -3657,6 +3726,20 @@ func (m *WriteResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.OmittedFields) > 0 {
+		for iNdEx := len(m.OmittedFields) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.OmittedFields[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x9
+			i--
+			dAtA[i] = 0xb2
+		}
+	}
 	if m.IsRepeat {
 		i--
 		if m.IsRepeat {
@@ -3718,6 +3801,68 @@ func (m *WriteResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
 		i--
 		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *OmittedField) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *OmittedField) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *OmittedField) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsKept {
+		i--
+		if m.IsKept {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.SubjectCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SubjectCount))
+		i--
+		dAtA[i] = 0x18
+	}
+	if len(m.FirstSubject) > 0 {
+		i -= len(m.FirstSubject)
+		copy(dAtA[i:], m.FirstSubject)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FirstSubject)))
+		i--
+		dAtA[i] = 0x12
+	}
+	if len(m.Name) > 0 {
+		i -= len(m.Name)
+		copy(dAtA[i:], m.Name)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Name)))
+		i--
+		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -5427,9 +5572,6 @@ func (m *Write) SizeVT() (n int) {
 	if m.CallUnixMicros != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CallUnixMicros))
 	}
-	if m.MayDropFields {
-		n += 2
-	}
 	if m.TokenFingerprint != 0 {
 		n += 9
 	}
@@ -5441,6 +5583,9 @@ func (m *Write) SizeVT() (n int) {
 			l = len(b)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ClientSchema != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClientSchema))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5808,6 +5953,36 @@ func (m *WriteResult) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnixMicros))
 	}
 	if m.IsRepeat {
+		n += 2
+	}
+	if len(m.OmittedFields) > 0 {
+		for _, e := range m.OmittedFields {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *OmittedField) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.Name)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.FirstSubject)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SubjectCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SubjectCount))
+	}
+	if m.IsKept {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -6934,26 +7109,6 @@ func (m *Write) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 12:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MayDropFields", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.MayDropFields = bool(v != 0)
 		case 13:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TokenFingerprint", wireType)
@@ -7258,6 +7413,25 @@ func (m *Write) UnmarshalVT(dAtA []byte) error {
 			m.KeyIdsInUse = append(m.KeyIdsInUse, make([]byte, postIndex-iNdEx))
 			copy(m.KeyIdsInUse[len(m.KeyIdsInUse)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClientSchema", wireType)
+			}
+			m.ClientSchema = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClientSchema |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8809,6 +8983,194 @@ func (m *WriteResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRepeat = bool(v != 0)
+		case 150:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmittedFields", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OmittedFields = append(m.OmittedFields, &OmittedField{})
+			if err := m.OmittedFields[len(m.OmittedFields)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *OmittedField) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: OmittedField: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: OmittedField: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Name", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Name = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstSubject", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FirstSubject = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SubjectCount", wireType)
+			}
+			m.SubjectCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SubjectCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsKept", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsKept = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

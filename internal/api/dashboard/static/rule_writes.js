@@ -22,6 +22,9 @@ const retryTimeoutMs = 5 * 60_000;
  * @property {RuleStatus | null} [status] Null if the rule does not exist, and undefined if that is not known.
  */
 
+/** The schema whose fields the rule form knows. */
+const schema = "3";
+
 /** By rule id. @type {Map<string, Notice>} */
 const notices = new Map();
 /** Aborted when the user signs out. The next token must not repeat an earlier user's write. */
@@ -42,7 +45,7 @@ async function sendWrite({ rule: { id, version, ...body }, method, idempotencyKe
     ...options,
     method,
     body: method === "PUT" ? body : undefined,
-    headers: { ...options.headers, ...precondition, "Idempotency-Key": idempotencyKey },
+    headers: { ...options.headers, ...precondition, "Idempotency-Key": idempotencyKey, "Ampgrant-Schema": schema },
   });
   if (!result.version && !result.dry_run) throw new NoAnswer("The server does not answer; a proxy in front of it sent something else.");
   return result;

@@ -21,6 +21,8 @@ type decoder struct {
 	path    []pathStep
 	errors  invalid.List
 	notices invalid.List
+	// observer may be nil.
+	observer KeyObserver
 }
 
 // pathStep is the key of a mapping, or else the index of a list.
@@ -115,6 +117,9 @@ func (d *decoder) decodeStruct(node *Node, target reflect.Value) error {
 			d.record(&d.errors, newKeyError(entry, "unknown field; the fields here are %s", listNames(fields)))
 		case presentMask&(1<<index) == 0:
 			presentMask |= 1 << index
+			if d.observer != nil {
+				d.observer.ObserveKey(fields[index].name)
+			}
 			return d.decodeField(entry, &fields[index], target)
 		case !merged:
 			d.record(&d.errors, newKeyError(entry, "duplicate key"))

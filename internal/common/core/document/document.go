@@ -38,6 +38,12 @@ const (
 	maxPooledBytes = 256 << 10
 )
 
+// KeyObserver is a target that is told each key that the document gives to a struct field, at any depth.
+// The decoded value does not show a key that has its zero value.
+type KeyObserver interface {
+	ObserveKey(key string)
+}
+
 // Parse decodes a YAML or JSON file into the struct that target points to and
 // then calls validate, also if some values could not be decoded. The file is UTF-8,
 // or UTF-16 with a byte order mark. notices has a line for each rounded number.
@@ -101,6 +107,7 @@ func DecodeJSON(data []byte, target any) error {
 
 func decodeTree(root *Node, target any, maxValueCount int, validate func() error) (notices []string, err error) {
 	d := decoder{remainingValues: maxValueCount}
+	d.observer, _ = target.(KeyObserver)
 	switch err := d.decodeValue(root, reflect.ValueOf(target).Elem(), RoundNever); {
 	case errors.Is(err, errTooManyErrors):
 		return nil, d.errors.Err()

@@ -18,8 +18,9 @@ func (s *State) applyKeyedWrite(prepared *wire.ClientWrite) *wire.WriteResult {
 	if refusal != nil {
 		return &wire.WriteResult{Refusal: refusal}
 	}
+	omitted := s.mergeOmittedFields(prepared, caller)
 	if len(prepared.KeyHash) != keyHashBytes {
-		return s.applyPreparedWrite(prepared, caller)
+		return s.applyPreparedWrite(prepared, caller, omitted)
 	}
 	key, tables := keyHash(prepared.KeyHash), s.selectKeyTables(write, caller)
 	tables.displaced = s.displacedKeys[caller.GetFingerprint()]
@@ -36,7 +37,7 @@ func (s *State) applyKeyedWrite(prepared *wire.ClientWrite) *wire.WriteResult {
 	if refusal := s.checkForgottenCall(prepared, caller, tables.displaced); refusal != nil {
 		return &wire.WriteResult{Refusal: refusal}
 	}
-	result := s.applyPreparedWrite(prepared, caller)
+	result := s.applyPreparedWrite(prepared, caller, omitted)
 	switch {
 	case result.Refusal == nil:
 		s.recordKey(tables, write, caller, idempotencyRecord{key: key, bodyHash: prepared.BodyHash, version: result.Version})
@@ -79,11 +80,15 @@ func (k keyHash) deriveRefusalKey(prepared *wire.ClientWrite) keyHash {
 	return k
 }
 
-func (s *State) applyPreparedWrite(prepared *wire.ClientWrite, caller *wire.Token) *wire.WriteResult {
+func (s *State) applyPreparedWrite(prepared *wire.ClientWrite, caller *wire.Token, omitted []*wire.OmittedField) *wire.WriteResult {
 	if prepared.Refusal != nil {
 		return &wire.WriteResult{Refusal: prepared.Refusal}
 	}
-	return s.applyWrite(prepared.Write, caller)
+	result := s.applyWrite(prepared.Write, caller)
+	if result.Refusal == nil {
+		result.OmittedFields = omitted
+	}
+	return result
 }
 
 // endsCall reports whether all later transmissions of a refused write are refused too.
@@ -135,7 +140,7 @@ func isRemovalWithoutTarget(write *wire.Write, refusal *wire.Refusal) bool {
 // The caller may get this answer first, so it has the original reason while that holds.
 func (s *State) repeatRefusal(prepared *wire.ClientWrite, caller *wire.Token) *wire.Refusal {
 	prepared.Write.DryRun = true
-	if refusal := s.applyPreparedWrite(prepared, caller).Refusal; refusal != nil {
+	if refusal := s.applyPreparedWrite(prepared, caller, nil).Refusal; refusal != nil {
 		return refusal
 	}
 	if prepared.Write.CallUnixMicros == 0 {

@@ -10,27 +10,23 @@ import (
 type OperationCheck func(*State) *wire.Refusal
 
 // CheckRulesOnLeader runs the checks of a prepared write that a replay of the log must not repeat: they
-// depend on the host's clock and time zone data, or on a guess about the sender. It leaves all other
+// depend on the host's clock and time zone data. It leaves all other
 // refusals to Apply. runLocked is called once for each check, and most writes need none.
 func CheckRulesOnLeader(write *wire.Write, now time.Time, runLocked func(OperationCheck) *wire.Refusal) *wire.Refusal {
 	wideCount := 0
 	for index, operation := range write.GetRules().GetOperations() {
 		rule := operation.Rule
-		var refusal *wire.Refusal
-		if write.MayDropFields && mayLackStoredFields(operation) {
-			refusal = runLocked(func(s *State) *wire.Refusal { return s.checkDroppedFields(write, operation) })
+		if !hasSchedule(rule) || rule.GetSchedule().OccursInEveryZone(now) {
+			continue
 		}
-		if refusal == nil && hasSchedule(rule) && !rule.GetSchedule().OccursInEveryZone(now) {
-			if rule.IsWide() && *rule.EndUnixMicros > now.UnixMicro() {
-				wideCount++
-			}
-			// Each such check may visit every depot, and Apply refuses this batch anyway.
-			if wideCount > maxSavedWideRuleCount {
-				return nil
-			}
-			refusal = runLocked(func(s *State) *wire.Refusal { return s.checkOccurrence(write, rule, now) })
+		if rule.IsWide() && *rule.EndUnixMicros > now.UnixMicro() {
+			wideCount++
 		}
-		if refusal != nil {
+		// Each such check may visit every depot, and Apply refuses this batch anyway.
+		if wideCount > maxSavedWideRuleCount {
+			return nil
+		}
+		if refusal := runLocked(func(s *State) *wire.Refusal { return s.checkOccurrence(write, rule, now) }); refusal != nil {
 			refusal.OperationIndex = uint32(index)
 			return refusal
 		}

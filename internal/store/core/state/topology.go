@@ -124,9 +124,7 @@ func (s *State) planTopologyChange(change *wire.TopologyChange) (*topologyPlan, 
 		}
 	}
 	plan := &topologyPlan{arrivals: map[string]*depotEdit{}, layouts: newLayoutSet()}
-	findStoredCharger := s.newChargerFinder()
 	for _, config := range change.PutDepots {
-		config = config.InheritOutputs(findStoredCharger)
 		layout := cmp.Or(s.depots[config.Id], &depot{id: config.Id}).decodeLayout()
 		if !config.EqualVT(layout.config) {
 			plan.addEdit(layout, config)
@@ -159,18 +157,6 @@ func (s *State) planTopologyChange(change *wire.TopologyChange) (*topologyPlan, 
 		return nil, refusal
 	}
 	return plan, s.displaceChargers(plan)
-}
-
-// newChargerFinder returns a function that looks up a charger's config, or nil. It decodes each depot at most once.
-func (s *State) newChargerFinder() func(chargerID string) *wire.Charger {
-	chargersByDepot := map[*depot]map[string]*wire.Charger{}
-	return func(chargerID string) *wire.Charger {
-		home := s.chargers.getCharger(chargerID).configuredDepot
-		if home != nil && chargersByDepot[home] == nil {
-			chargersByDepot[home] = indexChargers(home.layout.decode().Config)
-		}
-		return chargersByDepot[home][chargerID]
-	}
 }
 
 func (p *topologyPlan) addEdit(layout *depotLayout, config *wire.Depot) {
