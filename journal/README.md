@@ -12,12 +12,14 @@ then; [docs/](../docs) describes it as it is.
 - [Scheduled caps as steps](scheduled-caps.md)
 - [Where a draining charger counts after an edit](topology-edits.md)
 - [Edits that make a physical assumption less safe](unsafe-edits.md)
+- [Confirming a rewiring](rewiring.md)
 - [Confirming a restore](restore-confirmation.md)
 - [An archive, and a restore that fails closed](restore-archive.md)
 - [Caps across depots](totals.md)
 - [Base load and meters](base-load.md)
 - [How much a meter may free](overload-bound.md)
 - [Pauses, paced increases and measured current](vehicles.md)
+- [Limits in watts at AC chargers](watts-at-ac-chargers.md)
 - [OCPP behind the same grant authority](ocpp.md)
 - [OCPP chargers that break the specification, and outages of the CSMS](ocpp-quirks.md)
 - [Allocation: the whole depot, or only what a change affects](allocation.md)

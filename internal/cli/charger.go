@@ -80,7 +80,7 @@ func (o *qualifyOptions) run(command *cobra.Command, chargerID string) error {
 	command.PrintErrf("Waiting for a boot at wss://%s/%s\n", listener.Addr(), chargerID)
 
 	if o.usesWatts {
-		o.model.Unit = topology.UnitWatts
+		o.model.Unit, o.model.Output = topology.UnitWatts, topology.OutputDC
 	}
 	milliwattsPerAmp := o.model.GetMilliwattsPerAmp(topology.PhaseCount, topology.DefaultVoltage)
 	result, err := qualify.Run(ocppserver.ServeLink(ctx, listener, config), o.model, milliwattsPerAmp, func(experiment string, failure error) {
@@ -113,5 +113,8 @@ ocpp:
   keeps_transaction_at_zero: %t
 `, result.SettleSeconds, model.Trust, model.FirmwareVersion, max(model.LeaseSeconds, 3*result.SettleSeconds),
 		model.ReplyTimeoutSeconds, model.Unit, model.Connectors, model.LimitMode, model.KeepsTransactionAtZero)
+	if err == nil && model.Output != "" {
+		_, err = fmt.Fprintf(output, "  output: %s\n", model.Output)
+	}
 	return err
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/coder/websocket"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
@@ -54,6 +55,22 @@ func TestOCPPAndNativeChargersShareACircuitThroughFailures(t *testing.T) {
 	c.rebootCharger("van", time.Second)
 	c.patchCharger("bus", object{"demand_max_amps": 0})
 	c.waitForLimits(limits{"native": 24, "van": 24, "bus": 0, "twin": 24})
+}
+
+func TestChargerInWattsIsLimitedLikeACUntilItIsDescribedAsDC(t *testing.T) {
+	t.Parallel()
+	depot := newDepot("north", 32, "van", "native")
+	model := useOCPP(depot, 0, topology.OCPPModel{Trust: topology.TrustLeased, Unit: topology.UnitWatts}).OCPP
+	c := startUnverifiedCluster(t, depot)
+	c.plug("van", "native")
+	c.waitForLimits(limits{"van": 23, "native": 9})
+	c.waitForOutput("explain van", "without ocpp.output, so it gets only the watts of one phase")
+
+	model.Output = topology.OutputDC
+	assert.Contains(t, c.runRefusedCLI("topology apply -f", writeTopology(t, depot)), "ocpp.output of charger van changes from none to dc")
+	model.Output = topology.OutputAC
+	c.applyTopology(depot)
+	assert.Contains(t, c.runCLI("topology export"), "output: ac")
 }
 
 func TestOnlyALeasedChargerReleasesCurrentWhileItIsCutOff(t *testing.T) {

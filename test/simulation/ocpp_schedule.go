@@ -80,6 +80,9 @@ func (w *world) drawOCPPCharger(target *slot) *wire.Charger {
 			Unit:                drawOne(w.scheduler, topology.UnitAmps, topology.UnitWatts),
 		},
 	}}}
+	if model := depot.Chargers[0].OCPP; model.Unit == topology.UnitWatts {
+		model.Output = topology.OutputDC
+	}
 	if model := depot.Chargers[0].OCPP; w.HasQuirks {
 		model.Trust, model.FirmwareVersion = w.drawTrust(), "1.0"
 	}

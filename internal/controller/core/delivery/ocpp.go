@@ -263,7 +263,7 @@ func (o *ocpp) readDemand() {
 	}
 	switch o.status.Ocpp.Demand {
 	case chargerpb.OcppDemand_OCPP_DEMAND_MAXIMUM:
-		o.Demand = allocator.Demand{MinAmps: unit.Amps(max(o.status.Ocpp.MinAmps, 0)), MaxAmps: config.MaxAmps, EnergyWh: energyWh}
+		o.Demand = allocator.Demand{MinAmps: unit.Amps(max(o.status.Ocpp.MinAmps, config.OCPP.GetLeastChargingAmps(int(o.encoding.PhaseCount)))), MaxAmps: config.MaxAmps, EnergyWh: energyWh}
 	case chargerpb.OcppDemand_OCPP_DEMAND_MINIMUM:
 		o.Demand = allocator.Demand{MaxAmps: max(config.MinAmps, 1), EnergyWh: energyWh}
 	case chargerpb.OcppDemand_OCPP_DEMAND_NONE:

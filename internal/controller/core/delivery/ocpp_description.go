@@ -67,6 +67,9 @@ func (o *ocpp) listWarnings() (warnings []string) {
 	if amps, isShown := o.getShownLimit(); isShown && amps == 0 && o.status.LimitAmps > 0 && reported.ExpiresAt > o.status.Clock {
 		warnings = append(warnings, "shows 0 A in GetCompositeSchedule under a higher limit, so its clock or another profile may stop the vehicle")
 	}
+	if o.getConfig().OCPP.LacksOutput() {
+		warnings = append(warnings, "has ocpp.unit W without ocpp.output, so it gets only the watts of one phase, as an AC charger must; state ac or dc")
+	}
 	if o.showsWrongLimit {
 		warnings = append(warnings, "shows a higher limit in GetCompositeSchedule than it has accepted")
 	}

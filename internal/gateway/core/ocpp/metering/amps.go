@@ -43,7 +43,11 @@ func (l *locationValues) getAmps(encoding *chargerpb.OcppEncoding) (result phase
 	switch {
 	case encoding.MilliwattsPerAmp != 0 && hasWatts:
 		watts := max(l.watts.values[noPhase], l.watts.values[0]+l.watts.values[1]+l.watts.values[2])
-		result.amps[0] = watts * 1000 / float64(encoding.MilliwattsPerAmp)
+		// A vehicle at an AC charger may draw the watts of all phases from one.
+		if l.isAlternating(watts, encoding.Voltage) {
+			result.amps = [topology.PhaseCount]float64(l.amps.values[:noPhase])
+		}
+		result.amps[0] = max(result.amps[0], watts*1000/float64(encoding.MilliwattsPerAmp))
 	case encoding.MilliwattsPerAmp != 0 && l.amps != phaseValues{}:
 		// A DC charger's Current.Import is its output current.
 		return phaseAmps{problem: missingPowerProblem}
@@ -61,6 +65,13 @@ func (l *locationValues) getAmps(encoding *chargerpb.OcppEncoding) (result phase
 	}
 	result.isKnown = true
 	return result
+}
+
+// isAlternating reports whether the phase currents explain watts at the supply's voltage. The output
+// current of a DC charger may have a phase too, but flows at the higher voltage of a battery.
+func (l *locationValues) isAlternating(watts float64, voltage int32) bool {
+	voltAmperes := (l.amps.values[0] + l.amps.values[1] + l.amps.values[2]) * float64(voltage)
+	return voltAmperes*minOutputFactor <= watts && watts <= voltAmperes*highestVoltageFactor
 }
 
 // estimateAmps uses the power, and a current without a phase. That is the sum of the phases in
