@@ -93,7 +93,7 @@ func (c *Controller) applyDepotUpdate(change *wire.DepotUpdate, wide *policy.Wid
 
 // applyConfirmation counts for every depot that the stream has not revoked (S6). With thousands of depots, some confirmations reach
 // only those that have asked for one. For the others that is as if it were lost: the receiver would otherwise do nothing else, and fall behind.
-func (c *Controller) applyConfirmation(startedAt unit.Instant, reading *wire.ClockReading) {
+func (c *Controller) applyConfirmation(startedAt unit.Instant, reading *wire.ClockReading, pending time.Duration) {
 	now := c.readInstant()
 	c.unconfirmedMutex.Lock()
 	depots := slices.Clone(c.unconfirmed.depots)
@@ -107,7 +107,7 @@ func (c *Controller) applyConfirmation(startedAt unit.Instant, reading *wire.Clo
 	c.stepDepots(slices.DeleteFunc(depots, func(d *depot) bool {
 		needsStep := false
 		isApplied := c.submitEvent(d, false, func(r *reconciler.Reconciler) {
-			needsStep = r.HandleConfirmation(now, startedAt, reading)
+			needsStep = r.HandleConfirmation(now, startedAt, reading, pending)
 		})
 		return !isApplied || !needsStep
 	}))

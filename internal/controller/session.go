@@ -228,7 +228,7 @@ func (s *session) receiveUpdates(stream storeclient.SessionStream) error {
 		if startedAt, isKnown := s.resolveConfirmation(update.ConfirmationNumber); isKnown {
 			s.watchdog.Reset(streamTimeout)
 			s.controller.timeline.RecordConfirmation(unit.Instant(startedAt), unit.Revision(update.ConfirmedRevision))
-			s.controller.applyConfirmation(unit.Instant(startedAt), update.Clock)
+			s.controller.applyConfirmation(unit.Instant(startedAt), update.Clock, time.Duration(update.PendingMicros)*time.Microsecond)
 		}
 		s.controller.health.updateStartedAt.Store(0)
 		s.flush()

@@ -91,6 +91,7 @@ func (m *machine) Apply(entries [][]byte) error {
 			return err
 		}
 		if term != nil {
+			term.proposer.recordApplied(ids[groupStart : index+1])
 			term.sendEffects()
 		}
 		m.compareAfter(ids[index], entry)

@@ -78,7 +78,8 @@ type proposer struct {
 	nextID uint64
 	inLog  map[uint64]*proposal
 	lanes  laneSet
-	stalls stallTracker
+	// unapplied is in log order.
+	unapplied []unappliedEntry
 	// fragmentInLogCount counts the leading fragments in inLog.
 	fragmentInLogCount int
 }
@@ -118,7 +119,7 @@ func (p *proposer) submitProposal(submitted *proposal, lane lane) (err error) {
 // the mutex, so that no entry has a time for which the offsets follow later.
 func (p *proposer) proposeLocked(next *proposal) error {
 	now := p.clock.getDate(p.log, next.entry.ClockUpdate)
-	header := &wire.Entry{ClockUpdate: p.clock.start, FormatVersion: max(p.clusterVersion, wire.MinPeerVersion), UnixMicros: now.UnixMicro(), CommitStall: p.stalls.getStall(now)}
+	header := &wire.Entry{ClockUpdate: p.clock.start, FormatVersion: max(p.clusterVersion, wire.MinPeerVersion), UnixMicros: now.UnixMicro()}
 	if p.zones.areDue(now) {
 		header.ZoneOffsets = p.zones.getOffsets(now)
 	}
@@ -128,16 +129,15 @@ func (p *proposer) proposeLocked(next *proposal) error {
 		return fmt.Errorf("encode entry header: %w", err)
 	}
 	next.entry.FormatVersion, next.entry.UnixMicros, next.entry.ZoneOffsets = header.FormatVersion, header.UnixMicros, header.ZoneOffsets
-	next.entry.CommitStall = header.CommitStall
-	p.nextID++
-	binary.BigEndian.PutUint64(next.data, p.nextID)
+	binary.BigEndian.PutUint64(next.data, p.nextID+1)
 	if err := p.log.Propose(p.term, append(next.data, encodedHeader...)); err != nil {
 		return err
 	}
+	p.nextID++
 	next.entry.ClockUpdate = cmp.Or(next.entry.ClockUpdate, header.ClockUpdate)
 	p.clock.recordProposal(now, next.entry.ClockUpdate)
 	p.zones.markProposed(now)
-	p.stalls.recordProposal(now)
+	p.unapplied = append(p.unapplied, unappliedEntry{p.nextID, header.UnixMicros})
 	next.data = nil
 	p.inLog[p.nextID] = next
 	p.lanes.addToLog(next, time.Now())
@@ -160,7 +160,6 @@ func (p *proposer) takeProposals(ids ...uint64) []*proposal {
 		}
 		proposals[index] = committed
 		delete(p.inLog, id)
-		p.stalls.recordCommit(p.clock.getDate(p.log, nil))
 		if committed.isLeadingFragment() {
 			p.fragmentInLogCount--
 			continue

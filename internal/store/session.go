@@ -244,7 +244,10 @@ func (s *session) queueConfirmation(number uint64) {
 	s.confirmationsMutex.Lock()
 	s.confirmations = append(s.confirmations, queuedConfirmation{number, now})
 	s.confirmationsMutex.Unlock()
-	s.queueUpdate(&wire.SessionUpdate{ConfirmationNumber: number, ConfirmedRevision: revision, Clock: machine.state.ReadClock(readSteadyClock(s.term.log))})
+	// An entry that is dated before the reading is unapplied or published by the time of the second call.
+	reading := machine.state.ReadClock(readSteadyClock(s.term.log))
+	pendingMicros := machine.state.MeasurePendingMicros(reading, s.term.proposer.getOldestUnappliedDate())
+	s.queueUpdate(&wire.SessionUpdate{ConfirmationNumber: number, ConfirmedRevision: revision, Clock: reading, PendingMicros: pendingMicros})
 }
 
 func (s *session) queueUpdate(update *wire.SessionUpdate) {
@@ -280,6 +283,7 @@ func (s *session) takeUpdate() *wire.SessionUpdate {
 		s.sentRevision = max(s.sentRevision, update.Revision)
 		if update.ConfirmationNumber > merged.ConfirmationNumber {
 			merged.ConfirmationNumber, merged.Clock, merged.ConfirmedRevision = update.ConfirmationNumber, update.Clock, update.ConfirmedRevision
+			merged.PendingMicros = update.PendingMicros
 		}
 		merged.Depots = append(merged.Depots, update.Depots...)
 		merged.WideUpdates = append(merged.WideUpdates, update.WideUpdates...)

@@ -164,7 +164,7 @@ func (c *controller) handleUpdate(s *session, update *wire.SessionUpdate) {
 		c.timeline.RecordConfirmation(c.confirmationStarts[number-1], unit.Revision(update.ConfirmedRevision))
 		for _, depot := range c.owned {
 			depot.isConfirmed, depot.confirmedAt = true, c.confirmationTrueStarts[number-1]
-			depot.needsStep = depot.reconciler.HandleConfirmation(c.readClock(), c.confirmationStarts[number-1], update.Clock) || depot.needsStep
+			depot.needsStep = depot.reconciler.HandleConfirmation(c.readClock(), c.confirmationStarts[number-1], update.Clock, time.Duration(update.PendingMicros)*time.Microsecond) || depot.needsStep
 		}
 	}
 	c.stepDepots()

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -39,6 +40,8 @@ type store struct {
 	sessions      [controllerCount]*session
 	lastRequestAt [controllerCount]time.Duration
 	log           pipe
+	// slowEntryMicros, unless it is 0, is the date of an entry that is slow to commit. No entry before it has a later one.
+	slowEntryMicros int64
 	// writeFault applies to the controllers' depot writes.
 	writeFault impairment
 	storeClock
@@ -145,8 +148,10 @@ func (s *store) confirm(stream *session, number uint64) {
 	if s.sessions[stream.controller.getIndex()] == stream {
 		s.oracle.observeConfirmation()
 		s.confirmedRevisions = append(s.confirmedRevisions, timelineEntry[uint64]{s.now, s.state.GetRevision()})
+		reading := s.state.ReadClock(s.steady.Read(s.now.Microseconds()))
 		s.sendUpdate(stream, &wire.SessionUpdate{
-			Revision: s.state.GetRevision(), ConfirmationNumber: number, Clock: s.state.ReadClock(s.steady.Read(s.now.Microseconds())), ConfirmedRevision: s.state.GetRevision(),
+			Revision: s.state.GetRevision(), ConfirmationNumber: number, Clock: reading, ConfirmedRevision: s.state.GetRevision(),
+			PendingMicros: s.state.MeasurePendingMicros(reading, cmp.Or(s.slowEntryMicros, reading.UnixMicros)),
 		})
 	}
 }
@@ -229,7 +234,7 @@ func (s *store) commitWrite(write *wire.Write) uint64 {
 }
 
 func (s *store) commit(entry *wire.Entry) *state.Effects {
-	entry.FormatVersion, entry.UnixMicros = state.FormatVersion, s.readWallClock()+entry.ClockUpdate.GetStepMicros()
+	entry.FormatVersion, entry.UnixMicros = state.FormatVersion, cmp.Or(s.slowEntryMicros, s.readWallClock())+entry.ClockUpdate.GetStepMicros()
 	if s.commitCount++; s.commitCount%factTransferInterval == 0 {
 		entry.StoredFacts = s.storeFacts()
 		s.oracle.sampleHistory()

@@ -205,6 +205,9 @@ type SessionUpdate struct {
 	ConfirmationNumber uint64 `protobuf:"varint,4,opt,name=confirmation_number,json=confirmationNumber,proto3" json:"confirmation_number,omitempty"`
 	// Set with confirmation_number: the leader's revision, read at the same time.
 	ConfirmedRevision uint64 `protobuf:"varint,60,opt,name=confirmed_revision,json=confirmedRevision,proto3" json:"confirmed_revision,omitempty"`
+	// Set with confirmation_number: every change that is dated more than this before clock precedes the
+	// confirmation in the stream. A later one may be uncommitted, or a scheduled start that is not activated yet.
+	PendingMicros int64 `protobuf:"varint,95,opt,name=pending_micros,json=pendingMicros,proto3" json:"pending_micros,omitempty"`
 	// In a complete update, oldest first. They cover the duration of a reading.
 	RevisionAges []*RevisionAge `protobuf:"bytes,61,rep,name=revision_ages,json=revisionAges,proto3" json:"revision_ages,omitempty"`
 	// In revision order. Each takes effect together with the entries of depots that
@@ -281,6 +284,13 @@ func (x *SessionUpdate) GetConfirmationNumber() uint64 {
 func (x *SessionUpdate) GetConfirmedRevision() uint64 {
 	if x != nil {
 		return x.ConfirmedRevision
+	}
+	return 0
+}
+
+func (x *SessionUpdate) GetPendingMicros() int64 {
+	if x != nil {
+		return x.PendingMicros
 	}
 	return 0
 }
@@ -722,7 +732,8 @@ type ChargerRecord struct {
 	StepDelayMs uint32 `protobuf:"varint,16,opt,name=step_delay_ms,json=stepDelayMs,proto3" json:"step_delay_ms,omitempty"`
 	// The ceilings come from a restore or a takeover, and the charger has not answered since.
 	IsEstimate bool `protobuf:"varint,17,opt,name=is_estimate,json=isEstimate,proto3" json:"is_estimate,omitempty"`
-	// When the limit may rise again after min_increase_interval_seconds, by the store leader's clock.
+	// When the limit may rise again after min_increase_interval_seconds, by the store's clock. It is -1 from before
+	// an increase until the charger has reported it.
 	PacedUntilUnixMicros int64 `protobuf:"varint,18,opt,name=paced_until_unix_micros,json=pacedUntilUnixMicros,proto3" json:"paced_until_unix_micros,omitempty"`
 	// The charger is draining and uncontrolled, so its ceilings never reach 0. It is connected, and
 	// has accepted 0 A or has no transaction. It may then take its new slot at these ceilings.
@@ -1212,13 +1223,14 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x04R\brevision\"\xf4\x03\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\"\x9b\x04\n" +
 	"\rSessionUpdate\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x125\n" +
 	"\x06depots\x18\x03 \x03(\v2\x1d.ampgrant.wire.v1.DepotUpdateR\x06depots\x12/\n" +
 	"\x13confirmation_number\x18\x04 \x01(\x04R\x12confirmationNumber\x12-\n" +
-	"\x12confirmed_revision\x18< \x01(\x04R\x11confirmedRevision\x12B\n" +
+	"\x12confirmed_revision\x18< \x01(\x04R\x11confirmedRevision\x12%\n" +
+	"\x0epending_micros\x18_ \x01(\x03R\rpendingMicros\x12B\n" +
 	"\rrevision_ages\x18= \x03(\v2\x1d.ampgrant.wire.v1.RevisionAgeR\frevisionAges\x12C\n" +
 	"\fwide_updates\x18\x06 \x03(\v2 .ampgrant.wire.v1.WideRuleUpdateR\vwideUpdates\x12\x1a\n" +
 	"\bfragment\x18\a \x01(\fR\bfragment\x12'\n" +

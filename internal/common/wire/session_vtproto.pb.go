@@ -76,6 +76,7 @@ func (m *SessionUpdate) CloneVT() *SessionUpdate {
 	r.Complete = m.Complete
 	r.ConfirmationNumber = m.ConfirmationNumber
 	r.ConfirmedRevision = m.ConfirmedRevision
+	r.PendingMicros = m.PendingMicros
 	r.RemainingBytes = m.RemainingBytes
 	r.Clock = m.Clock.CloneVT()
 	if rhs := m.Depots; rhs != nil {
@@ -539,6 +540,9 @@ func (this *SessionUpdate) EqualVT(that *SessionUpdate) bool {
 				return false
 			}
 		}
+	}
+	if this.PendingMicros != that.PendingMicros {
+		return false
 	}
 	if !this.Clock.EqualVT(that.Clock) {
 		return false
@@ -1210,6 +1214,13 @@ func (m *SessionUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.PendingMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PendingMicros))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xf8
 	}
 	if len(m.RevisionAges) > 0 {
 		for iNdEx := len(m.RevisionAges) - 1; iNdEx >= 0; iNdEx-- {
@@ -2254,6 +2265,9 @@ func (m *SessionUpdate) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.PendingMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PendingMicros))
+	}
 	if m.Clock != nil {
 		l = m.Clock.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3216,6 +3230,25 @@ func (m *SessionUpdate) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 95:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingMicros", wireType)
+			}
+			m.PendingMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PendingMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 110:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Clock", wireType)

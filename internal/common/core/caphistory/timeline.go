@@ -220,9 +220,10 @@ func (b *timelineBuilder) addWindow(window Interval, startsBySchedule bool) {
 	// An owner without confirmations judges no expiry, so its excess is no evidence.
 	for _, gap := range b.gaps[window.DepotID] {
 		start := gap.Start
-		if mayPrecedeActivation(start) || mayPrecedeCommit(parts, start) {
+		// Before format version 5, an owner reported on a time whose changes it might not have yet.
+		if !gap.HasExactStart && (mayPrecedeActivation(start) || mayPrecedeCommit(parts, start)) {
 			start = min(start, window.Start)
-		} else if window.Period.IsRun() {
+		} else if !gap.HasExactStart && window.Period.IsRun() {
 			start = getGapStartInRun(parts, start)
 		}
 		if gap.IsLate {

@@ -59,7 +59,7 @@ func (n *native) HandleStatus(now unit.Instant, route Route, status *chargerpb.S
 	if n.speaksOtherProtocol = status.Ocpp != nil; n.speaksOtherProtocol {
 		return observation
 	}
-	wasFenced, previousAmps := n.Authority.IsFenced(), n.Authority.GetAccount().GetExposure()
+	wasFenced, previousAmps := n.Authority.IsFenced(), n.Authority.GetAccount().GetStandingLimit()
 	observation.NeedsService = n.readLimits(now, route, status)
 	observation.Sample, observation.HasSample = n.readSample(now, status, previousAmps)
 	if !wasFenced && n.Authority.IsFenced() {

@@ -31,7 +31,7 @@ type nativeSamples struct {
 	laterEpochAt unit.Instant
 }
 
-// readSample follows readLimits. previousAmps is the exposure from before that.
+// readSample follows readLimits. previousAmps is the highest limit that the charger may have had before that.
 func (n *native) readSample(now unit.Instant, status *chargerpb.Status, previousAmps unit.Amps) (sample Sample, exists bool) {
 	s, a, config := &n.samples, n.Authority, n.getConfig()
 	if cmp.Or(cmp.Compare(status.BootId, s.bootID), cmp.Compare(status.Clock, s.clock)) <= 0 || n.mayFollowSuccessor(now, status) {
@@ -83,7 +83,7 @@ func (n *native) mayFollowSuccessor(now unit.Instant, status *chargerpb.Status) 
 func (n *native) updateSuspectedDraw(now unit.Instant, status *chargerpb.Status, explainedAmps unit.Amps, mayBeOld bool) {
 	a, limitAmps := n.Authority, unit.Amps(status.LimitAmps)
 	floorAmps, amps := a.GetAccount().GetFloor(), a.GetAccount().GetSuspectedDraw()
-	if a.IsOverdrawing() { // It follows no limit, and its exposure may be the draw itself.
+	if explainedAmps = max(explainedAmps, a.GetAccount().GetExposure()); a.IsOverdrawing() { // It follows no limit, and its exposure may be the draw itself.
 		explainedAmps = limitAmps
 	}
 	switch m := (vehicle.Measurement{Amps: unit.Amps(status.GetMeasuredAmps())}); {

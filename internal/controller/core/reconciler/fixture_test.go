@@ -49,8 +49,10 @@ type fixture struct {
 	isOwnerDead        bool
 	dropsConfirmations bool
 	dropsWrites        bool
-	writeCount         int
-	deliveries         []delivery.Delivery
+	// droppedReport is the latest dropped write with a report.
+	droppedReport *wire.DepotWrite
+	writeCount    int
+	deliveries    []delivery.Delivery
 
 	// These are the latest that were committed.
 	capReport    *wire.CapReport
@@ -191,7 +193,9 @@ func (f *fixture) stepServers() {
 			f.commit(&wire.Entry{})
 		}
 		f.timeline.RecordConfirmation(f.now, unit.Revision(f.state.GetRevision()))
-		f.owner.HandleConfirmation(f.now, f.now, f.takeClockReading())
+		reading := f.takeClockReading()
+		pendingMicros := f.state.MeasurePendingMicros(reading, cmp.Or(int64(f.unappliedDate), reading.UnixMicros))
+		f.owner.HandleConfirmation(f.now, f.now, reading, time.Duration(pendingMicros)*time.Microsecond)
 	}
 	f.repeatReadings()
 	output := f.owner.Step(f.now)
@@ -204,6 +208,8 @@ func (f *fixture) stepServers() {
 	}
 	if output.Write != nil && !f.dropsWrites {
 		f.commitDepotWrite(output.Write)
+	} else if output.Write.GetCapReport() != nil {
+		f.droppedReport = output.Write
 	}
 }
 

@@ -29,6 +29,8 @@ type capHistory struct {
 	observedFrom, observedUntil unit.StoreTime
 	gapCause, interruption      wire.CapGap_Cause
 	isHeartbeatDue              bool
+	// judgedUntil is at most observedUntil. The owner has every change that is dated up to it, and reports no further.
+	judgedUntil unit.StoreTime
 
 	unchecked uncheckedChanges
 	// open has the excesses whose end is not dated yet, and latest the newest of each rule among them.
@@ -51,20 +53,20 @@ type capHistory struct {
 
 // observeConfirmation reports whether a Step is due. All depots have their heartbeats at
 // the same multiples of the store's clock, so they share log entries.
-func (r *Reconciler) observeConfirmation(storeTime unit.StoreTime) (needsStep bool) {
+func (r *Reconciler) observeConfirmation(storeTime unit.StoreTime, pending time.Duration) (needsStep bool) {
 	h := &r.history
-	// This includes a backlog of confirmations without a Step, for which the ledger has no peaks.
-	if storeTime.Sub(h.unchecked.storeTime).Abs() > caphistory.MaxConfirmationInterval {
+	// The ledger has no older peaks, whether for a slow commit or for a backlog of confirmations without a Step.
+	if max(storeTime.Sub(h.unchecked.storeTime).Abs(), pending) > caphistory.MaxConfirmationInterval {
 		h.interrupt(wire.CapGap_CAUSE_NO_STORE)
 	}
 	if h.interruption != wire.CapGap_CAUSE_UNSPECIFIED {
 		h.observedFrom, h.observedUntil, h.gapCause, h.interruption = storeTime, storeTime, h.interruption, wire.CapGap_CAUSE_UNSPECIFIED
 		h.unchecked = uncheckedChanges{storeTime: storeTime, since: r.clock.GetConfirmedAt(), includesAll: true}
-		h.rise.reportedAmps = 0
+		h.rise.reportedAmps, h.judgedUntil = 0, storeTime
 	}
 	heartbeatPeriod := unit.StoreTime(caphistory.HeartbeatPeriod.Microseconds())
 	h.isHeartbeatDue = h.isHeartbeatDue || storeTime/heartbeatPeriod > h.observedUntil/heartbeatPeriod
-	h.observedUntil = max(h.observedUntil, storeTime)
+	h.observedUntil, h.judgedUntil = max(h.observedUntil, storeTime), max(h.judgedUntil, storeTime.Add(-pending))
 	if u := &h.unchecked; u.includesAll || len(u.puts)+len(u.startedBudgets) > 0 || r.meters.isAdvanceDue(storeTime) || r.authority.HasRaisedCounters() {
 		return true
 	}
@@ -151,7 +153,7 @@ func (h *capHistory) attachReport(write *wire.DepotWrite) {
 		return
 	}
 	write.CapReport = &wire.CapReport{
-		ObservedFrom: int64(h.observedFrom), ObservedUntil: int64(h.observedUntil), GapCause: h.gapCause,
+		ObservedFrom: int64(h.observedFrom), ObservedUntil: int64(max(h.judgedUntil, h.observedFrom)), GapCause: h.gapCause,
 		EndedExcesses: slices.Clone(h.ended), EndedCount: h.endedCount,
 		Nights: h.shortfalls.buildTotals(h.observedUntil, write.Number),
 	}

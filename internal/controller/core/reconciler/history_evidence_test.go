@@ -215,3 +215,32 @@ func TestHistoryHasAnExcessThatEndsDuringTheCommitOfItsCause(t *testing.T) {
 		}
 	}
 }
+
+// The owner's report is proposed after the rule, and is committed with it. The owner fails before it has the rule.
+func TestReportCoversNoTimeOfAChangeThatItsOwnerLacks(t *testing.T) {
+	for name, change := range map[string]func(*fixture){
+		"cap":     func(f *fixture) { f.putCap("utility", 20) },
+		"reading": func(f *fixture) { f.saveReading("main", 25, 25, 25) },
+	} {
+		for _, delay := range []time.Duration{800 * time.Millisecond, 2800 * time.Millisecond} {
+			t.Run(name+", "+delay.String(), func(t *testing.T) {
+				f := newFallbackFreeFixture(t, 64, 10, 32)
+				f.putCap("utility", 50)
+				f.run(3500 * time.Millisecond)
+				clear(f.meterAmps)
+				f.unappliedDate, f.dropsWrites = f.readStoreClock(), true
+				f.run(delay)
+				require.Greater(t, f.droppedReport.GetCapReport().GetObservedUntil(), int64(f.unappliedDate.Add(-time.Second)))
+
+				f.owner = nil
+				f.commitLate(delay, func() { change(f) })
+				f.commitDepotWrite(f.droppedReport)
+				changedAt := f.unappliedDate
+				f.unappliedDate, f.dropsWrites = 0, false
+				f.setCutOff("a", true)
+				f.takeOver()
+				f.requireNeverEnforced(changedAt)
+			})
+		}
+	}
+}

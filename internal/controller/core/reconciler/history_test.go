@@ -136,7 +136,7 @@ func TestConfirmationEndsAReadingWhileTheOwnersClockStandsStill(t *testing.T) {
 	f.saveReading("main", 2, 2, 2)
 	for f.sharedClockError < wire.ReadingDuration-900*time.Millisecond {
 		f.sharedClockError += 50 * time.Millisecond
-		if f.owner.HandleConfirmation(f.now, f.now, f.takeClockReading()) {
+		if f.owner.HandleConfirmation(f.now, f.now, f.takeClockReading(), 0) {
 			f.owner.Step(f.now)
 		}
 	}
@@ -239,7 +239,7 @@ func TestHistoryDatesAFleetRuleFromItsStartIfItArrivesWithAnEdit(t *testing.T) {
 	f.scheduleRule(&wire.Rule{Scope: &wire.Scope{Fleet: true}, MaxAmps: new(int32(10))}, time.Second)
 	f.run(time.Second - stepDuration)
 	f.now = f.now.Add(50 * time.Millisecond)
-	f.owner.HandleConfirmation(f.now, f.now, f.takeClockReading()) // The store has not activated the rule yet.
+	f.owner.HandleConfirmation(f.now, f.now, f.takeClockReading(), 0) // The store has not activated the rule yet.
 	f.putTopology()
 	require.Equal(t, 22, f.getHighestExcess())
 	for _, interval := range f.readHistory("cap") {
@@ -423,7 +423,7 @@ func (f *fixture) reopenSession() {
 	requestedAt, storeTime := f.now, f.readStoreClock()
 	f.dropsConfirmations = true
 	f.run(stepDuration)
-	f.owner.HandleConfirmation(f.now, requestedAt, &wire.ClockReading{UnixMicros: int64(storeTime)})
+	f.owner.HandleConfirmation(f.now, requestedAt, &wire.ClockReading{UnixMicros: int64(storeTime)}, 0)
 	f.dropsConfirmations = false
 }
 

@@ -207,9 +207,9 @@ func (r *Reconciler) applyRules(update *wire.DepotUpdate, wide *policy.WideRules
 }
 
 // HandleConfirmation records that a confirmation requested at startedAt has succeeded by now,
-// with the store's clock. Every update that preceded it in the stream must have been
-// applied. Step need not follow unless needsStep is true.
-func (r *Reconciler) HandleConfirmation(now, startedAt unit.Instant, reading *wire.ClockReading) (needsStep bool) {
+// with the store's clock and wire.SessionUpdate.PendingMicros. Every update that preceded it in the stream
+// must have been applied. Step need not follow unless needsStep is true.
+func (r *Reconciler) HandleConfirmation(now, startedAt unit.Instant, reading *wire.ClockReading, pending time.Duration) (needsStep bool) {
 	if r.failure != nil {
 		return false
 	}
@@ -228,7 +228,7 @@ func (r *Reconciler) HandleConfirmation(now, startedAt unit.Instant, reading *wi
 		r.dirty.Add(index)
 	}
 	r.shared.Unanchored.Clear()
-	isReportDue := r.observeConfirmation(unit.StoreTime(reading.GetUnixMicros()))
+	isReportDue := r.observeConfirmation(unit.StoreTime(reading.GetUnixMicros()), pending)
 	// Waiting increases and caps may need the current that a step or a settled vehicle has freed.
 	return isFirst || isReportDue || len(r.dirty.Indexes) > 0 || (len(r.waiting.Indexes) > 0 || r.authority.HasPendingCap()) && r.authority.IsAdvanceDue()
 }

@@ -196,7 +196,7 @@ func TestSmallerExcessAfterAGapDoesNotOverlapItsEarlierPart(t *testing.T) {
 	f.run(caphistory.MinLastingExcess)
 
 	f.now = f.now.Add(2 * caphistory.MaxConfirmationInterval)
-	f.owner.HandleConfirmation(f.now, f.now, f.takeClockReading())
+	f.owner.HandleConfirmation(f.now, f.now, f.takeClockReading(), 0)
 	f.now = f.now.Add(100 * time.Millisecond)
 	expectedStart := f.readStoreClock()
 	saveCap(20)
@@ -289,7 +289,7 @@ func TestSecuredCapSurvivesASlowConfirmationWhileAVehicleSettles(t *testing.T) {
 	f.dropsConfirmations = true
 	requestedAt := f.now
 	f.run(500 * time.Millisecond)
-	f.owner.HandleConfirmation(f.now, requestedAt, f.takeClockReading())
+	f.owner.HandleConfirmation(f.now, requestedAt, f.takeClockReading(), 0)
 	f.dropsWrites = false
 	f.run(2 * time.Second)
 	require.True(t, f.owner.Snapshot(f.now).GetEnforcement(later).Secured)
@@ -300,7 +300,7 @@ func TestStepFromASlowConfirmationIsTimedAgain(t *testing.T) {
 	f.dropsConfirmations = true
 	requestedAt := f.now
 	f.run(5 * time.Second)
-	f.owner.HandleConfirmation(f.now, requestedAt, f.takeClockReading())
+	f.owner.HandleConfirmation(f.now, requestedAt, f.takeClockReading(), 0)
 	f.putRule(&wire.Rule{
 		Id: "night", Tier: "utility", Scope: &wire.Scope{Fleet: true}, MaxAmps: new(int32(0)),
 		StartUnixMicros: new(int64(f.readStoreClock().Add(7 * time.Second))),

@@ -36,7 +36,9 @@ type storeFixture struct {
 	storeClockError, correctedError, sharedClockError time.Duration
 	// commitDelay is how long before its commit an entry is dated.
 	commitDelay time.Duration
-	timeline    meter.Timeline
+	// unappliedDate, unless it is 0, is that of an entry on its way through the log.
+	unappliedDate unit.StoreTime
+	timeline      meter.Timeline
 	// meterAmps has the reading that each working meter repeats, and savedAt the time of each circuit's latest.
 	meterAmps map[string][]int32
 	savedAt   map[string]unit.Instant
