@@ -3,6 +3,7 @@ package state
 import (
 	"slices"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/audit"
 	"github.com/veltra-depots/ampgrant/internal/store/core/caplog"
@@ -21,18 +22,13 @@ const (
 // factBudgets is the retention of everything that the state emits.
 var factBudgets = slices.Concat(audit.ListBudgets(), caplog.ListBudgets())
 
-// listFactQueues returns the queues of the audit trail and the cap log. That of the operators' audit entries, which may be long, is last.
+// listFactQueues returns the queues in the order of their transfer, in which no tier delays a higher one.
 func listFactQueues(trail *audit.Trail, log *caplog.Log) []*facts.Queue {
-	var queues []*facts.Queue
-	operatorQueue := trail.GetQueue("operator")
-	for _, list := range [][]facts.Queue{trail.Queues[:], log.ListQueues()} {
-		for index := range list {
-			if &list[index] != operatorQueue {
-				queues = append(queues, &list[index])
-			}
-		}
+	queues, capQueues := []*facts.Queue{trail.GetQueue(string(rules.TierSafety)), trail.GetQueue(wire.AuditTierAdmin)}, log.ListQueues()
+	for index := range capQueues {
+		queues = append(queues, &capQueues[index])
 	}
-	return append(queues, operatorQueue)
+	return append(queues, trail.GetQueue(string(rules.TierUtility)), trail.GetQueue(string(rules.TierOperator)))
 }
 
 func (s *State) findFactQueue(streamID uint32) *facts.Queue {
