@@ -1192,7 +1192,7 @@ type CapGap struct {
 	CoversTotals bool `protobuf:"varint,7,opt,name=covers_totals,json=coversTotals,proto3" json:"covers_totals,omitempty"`
 	// Set from format version 5, in which an owner has judged every change that is dated before the gap's start.
 	HasExactStart bool `protobuf:"varint,8,opt,name=has_exact_start,json=hasExactStart,proto3" json:"has_exact_start,omitempty"`
-	// The owner reported on this time too late for it to count as enforced. Its excesses still count.
+	// The owner's report on this time came too late, or during a restore's hold, to show that it was enforced. Its excesses still count.
 	IsLate bool `protobuf:"varint,9,opt,name=is_late,json=isLate,proto3" json:"is_late,omitempty"`
 	// Only in an answer: a report may still cover this time, which is therefore in no interval.
 	IsPending     bool `protobuf:"varint,10,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
@@ -1948,7 +1948,9 @@ type StoredDepotHistory struct {
 	Span    *DepotSpan             `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
 	Epoch   uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Without ended_excesses.
-	Report        *CapReport `protobuf:"bytes,4,opt,name=report,proto3" json:"report,omitempty"`
+	Report *CapReport `protobuf:"bytes,4,opt,name=report,proto3" json:"report,omitempty"`
+	// Unless it is 0, the reports from this time on were made while a restore held the depot.
+	HeldSince     int64 `protobuf:"varint,5,opt,name=held_since,json=heldSince,proto3" json:"held_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2009,6 +2011,13 @@ func (x *StoredDepotHistory) GetReport() *CapReport {
 		return x.Report
 	}
 	return nil
+}
+
+func (x *StoredDepotHistory) GetHeldSince() int64 {
+	if x != nil {
+		return x.HeldSince
+	}
+	return 0
 }
 
 type CapHistoryFilter struct {
@@ -2447,12 +2456,14 @@ const file_ampgrant_wire_v1_cap_history_proto_rawDesc = "" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x1d\n" +
 	"\n" +
 	"drained_at\x18\x02 \x01(\x03R\tdrainedAt\x12*\n" +
-	"\x11first_overflow_at\x18\x03 \x01(\x03R\x0ffirstOverflowAt\"\xab\x01\n" +
+	"\x11first_overflow_at\x18\x03 \x01(\x03R\x0ffirstOverflowAt\"\xca\x01\n" +
 	"\x12StoredDepotHistory\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12/\n" +
 	"\x04span\x18\x02 \x01(\v2\x1b.ampgrant.wire.v1.DepotSpanR\x04span\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x123\n" +
-	"\x06report\x18\x04 \x01(\v2\x1b.ampgrant.wire.v1.CapReportR\x06report\"p\n" +
+	"\x06report\x18\x04 \x01(\v2\x1b.ampgrant.wire.v1.CapReportR\x06report\x12\x1d\n" +
+	"\n" +
+	"held_since\x18\x05 \x01(\x03R\theldSince\"p\n" +
 	"\x10CapHistoryFilter\x12\x17\n" +
 	"\arule_id\x18\x01 \x01(\tR\x06ruleId\x12\x19\n" +
 	"\bdepot_id\x18\x02 \x01(\tR\adepotId\x12\x12\n" +

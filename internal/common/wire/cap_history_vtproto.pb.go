@@ -560,6 +560,7 @@ func (m *StoredDepotHistory) CloneVT() *StoredDepotHistory {
 	r.Span = m.Span.CloneVT()
 	r.Epoch = m.Epoch
 	r.Report = m.Report.CloneVT()
+	r.HeldSince = m.HeldSince
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1550,6 +1551,9 @@ func (this *StoredDepotHistory) EqualVT(that *StoredDepotHistory) bool {
 		return false
 	}
 	if !this.Report.EqualVT(that.Report) {
+		return false
+	}
+	if this.HeldSince != that.HeldSince {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3263,6 +3267,11 @@ func (m *StoredDepotHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HeldSince != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldSince))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Report != nil {
 		size, err := m.Report.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4183,6 +4192,9 @@ func (m *StoredDepotHistory) SizeVT() (n int) {
 	if m.Report != nil {
 		l = m.Report.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HeldSince != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeldSince))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8702,6 +8714,25 @@ func (m *StoredDepotHistory) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldSince", wireType)
+			}
+			m.HeldSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeldSince |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

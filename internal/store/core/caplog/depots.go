@@ -10,7 +10,7 @@ import (
 )
 
 // RecordReport follows the acceptance of a depot's write. It returns the report's rise if that is new, and otherwise nil.
-func (r Recorder) RecordReport(depotID string, epoch uint64, report *wire.CapReport) *wire.LoadRise {
+func (r Recorder) RecordReport(depotID string, epoch uint64, report *wire.CapReport, isHeld bool) *wire.LoadRise {
 	stored := r.depots[depotID]
 	if stored == nil || r.isOfEarlierEra(report) {
 		return nil
@@ -20,6 +20,12 @@ func (r Recorder) RecordReport(depotID string, epoch uint64, report *wire.CapRep
 	if stored.Epoch != epoch {
 		r.endOpenExcesses(stored)
 		newCount, cause = report.EndedCount, wire.CapGap_CAUSE_NO_OWNER
+	}
+	var heldSince int64
+	if isHeld {
+		heldSince = cmp.Or(stored.HeldSince, previous.ObservedUntil)
+	} else {
+		r.appendGap(depotID, getHoldGap(stored))
 	}
 	r.recordGap(stored, report.ObservedFrom, cause)
 	r.recordLateness(stored, report)
@@ -37,28 +43,20 @@ func (r Recorder) RecordReport(depotID string, epoch uint64, report *wire.CapRep
 	for _, night := range report.Nights {
 		next.Nights = r.replaceNight(stored, next.Nights, night, epoch)
 	}
-	r.depots[depotID] = &wire.StoredDepotHistory{DepotId: depotID, Span: stored.Span, Epoch: epoch, Report: next}
+	r.depots[depotID] = &wire.StoredDepotHistory{DepotId: depotID, Span: stored.Span, Epoch: epoch, Report: next, HeldSince: heldSince}
 	if report.LoadRise.EqualVT(previous.LoadRise) {
 		return nil
 	}
 	return report.LoadRise
 }
 
-// RecordHeldReport replaces RecordReport while a restore holds the depot. Its owner may lack a cap or a load,
-// so the report proves its excesses but no enforced time.
-func (r Recorder) RecordHeldReport(depotID string, epoch uint64, report *wire.CapReport) *wire.LoadRise {
-	report, observedUntil := report.CloneVT(), r.depots[depotID].GetReport().GetObservedUntil()
-	report.ObservedFrom, report.ObservedUntil = observedUntil, observedUntil
-	return r.RecordReport(depotID, epoch, report)
-}
-
-// EndHold records the time for which a restore has held the depot as one gap.
-func (r Recorder) EndHold(depotID string) {
-	if stored := r.depots[depotID].CloneVT(); stored != nil {
-		r.appendGap(depotID, &wire.CapGap{Cause: wire.CapGap_CAUSE_RESTORED, Start: stored.Report.ObservedUntil, End: r.UnixMicros, IsLate: true})
-		stored.Report.ObservedUntil = max(stored.Report.ObservedUntil, r.UnixMicros)
-		r.depots[depotID] = stored
+// getHoldGap returns the reported time for which a restore has held the depot, or nil. The
+// owner may have lacked a cap or a load, so its reports prove their excesses but no enforced time.
+func getHoldGap(stored *wire.StoredDepotHistory) *wire.CapGap {
+	if stored.HeldSince == 0 {
+		return nil
 	}
+	return &wire.CapGap{Cause: wire.CapGap_CAUSE_RESTORED, Start: stored.HeldSince, End: stored.Report.ObservedUntil, IsLate: true, CoversTotals: true, HasExactStart: true}
 }
 
 // recordGap records the time from the depot's latest report until end, if there is any.
@@ -74,9 +72,9 @@ func (r Recorder) recordLateness(stored *wire.StoredDepotHistory, report *wire.C
 	}
 }
 
-// appendGap ignores an empty gap.
+// appendGap ignores a nil or empty gap.
 func (r Recorder) appendGap(depotID string, gap *wire.CapGap) {
-	if gap.Start < gap.End {
+	if gap.GetStart() < gap.GetEnd() {
 		gap.CoversTotals, gap.HasExactStart = r.FormatVersion >= version4, r.FormatVersion >= version5
 		r.appendRecord(&wire.CapRecord{DepotId: depotID, Class: gapClass, Gap: gap})
 	}
@@ -105,8 +103,9 @@ func (r Recorder) EndObservation(depotID string) {
 		return
 	}
 	r.endOpenExcesses(stored)
+	r.appendGap(depotID, getHoldGap(stored))
 	r.recordGap(stored, r.UnixMicros, getUnreportedCause(r.Fleet, stored))
-	stored.Report.OpenExcesses, stored.Report.ObservedUntil = nil, r.UnixMicros
+	stored.Report.OpenExcesses, stored.Report.ObservedUntil, stored.HeldSince = nil, r.UnixMicros, 0
 	r.depots[depotID] = stored
 }
 
@@ -139,6 +138,7 @@ func (r Recorder) RecordDepots(depots []Depot, topologyRevision uint64) {
 	}
 	for _, stored := range removed {
 		r.endOpenExcesses(stored)
+		r.appendGap(stored.DepotId, getHoldGap(stored))
 		r.recordGap(stored, r.UnixMicros, wire.CapGap_CAUSE_NO_OWNER)
 		r.endSpan(stored, r.Revision+1)
 		r.endNights(stored)
@@ -157,7 +157,7 @@ func (r Recorder) RecordDepots(depots []Depot, topologyRevision uint64) {
 			span.StartRevision = topologyRevision
 		}
 		report := cmp.Or(stored.GetReport(), &wire.CapReport{ObservedUntil: r.UnixMicros, Nights: r.takeRemovedNights(depot.ID)})
-		r.depots[depot.ID] = &wire.StoredDepotHistory{DepotId: depot.ID, Span: span, Epoch: stored.GetEpoch(), Report: report}
+		r.depots[depot.ID] = &wire.StoredDepotHistory{DepotId: depot.ID, Span: span, Epoch: stored.GetEpoch(), Report: report, HeldSince: stored.GetHeldSince()}
 	}
 }
 

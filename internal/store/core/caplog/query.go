@@ -221,7 +221,11 @@ func (q *query) addGaps() {
 		addGap(record)
 	}
 	for _, stored := range getSortedValues(q.Log.depots) {
-		for _, gap := range q.listOpenGaps(stored) {
+		gaps := q.listOpenGaps(stored)
+		if held := getHoldGap(stored); held.GetStart() < held.GetEnd() {
+			gaps = append(gaps, held)
+		}
+		for _, gap := range gaps {
 			addGap(&wire.CapRecord{DepotId: stored.DepotId, Gap: gap, Era: q.Log.era})
 		}
 	}

@@ -79,11 +79,7 @@ func (s *State) applyCapReport(depot *depot, report *wire.CapReport) {
 	if report == nil {
 		return
 	}
-	recordReport := caplog.Recorder.RecordReport
-	if s.getHold(depot.id) != nil {
-		recordReport = caplog.Recorder.RecordHeldReport
-	}
-	if rise := recordReport(s.getCapRecorder(), depot.id, depot.epoch, report); rise != nil {
+	if rise := s.getCapRecorder().RecordReport(depot.id, depot.epoch, report, s.getHold(depot.id) != nil); rise != nil {
 		s.recordLoadRise(depot.id, rise)
 	}
 }

@@ -211,7 +211,6 @@ func (s *State) releaseHolds(previousRevision uint64) {
 	s.revision++
 	s.resumeDivision(func(depotID string) bool { return slices.Contains(releasedIDs, depotID) })
 	for _, id := range releasedIDs {
-		s.getCapRecorder().EndHold(id)
 		s.startEpoch(s.depots[id], s.depots[id].owner)
 	}
 }

@@ -99,16 +99,35 @@ func TestHeldDepotHasExcessesButNoEnforcedTime(t *testing.T) {
 	h.restoreAfter(func() {})
 	h.observeFor(time.Minute, "north")
 	h.reportCaps("north", &wire.CapReport{EndedExcesses: []*wire.CapExcess{h.newExcess("curtail", version, 10*time.Second)}, EndedCount: 1})
-	earlier := []string{"Jan 7 12:00:00 1m0s north enforced", "RESTORED"}
-	assert.Equal(t, append(earlier, "Jan 7 12:01:00 2m55s north UNREPORTED"), h.formatTimeline("recovery", filter))
+	held := []string{
+		"Jan 7 12:00:00 1m0s north enforced", "RESTORED", "Jan 7 12:01:00 2m0s north UNREPORTED", "Jan 7 12:03:00 50s north RESTORED", "Jan 7 12:03:50 10s north 140 A over",
+	}
+	assert.Equal(t, held, h.formatTimeline("recovery", filter))
 
 	h.requireSaved(newConfirmWrite("recovery"))
 	h.requireSaved(newAttestWrite())
 	h.endedCounts["north"] = 0
 	h.observeFor(time.Minute, "north")
 
-	later := []string{"Jan 7 12:01:00 2m50s north RESTORED", "Jan 7 12:03:50 10s north 140 A over", "Jan 7 12:04:00 1m0s north enforced"}
-	assert.Equal(t, slices.Concat(earlier, later), h.formatTimeline("recovery", filter))
+	assert.Equal(t, append(held, "Jan 7 12:04:00 1m0s north enforced"), h.formatTimeline("recovery", filter))
+}
+
+func TestExcessOfAHeldDepotEndsWithItsOwnersLastReport(t *testing.T) {
+	h := newFleetHarness(t)
+	version := h.requireSaved(newRuleWrite("utility", "curtail", newRule("utility", northScope)))
+	h.restoreAfter(func() {})
+	filter := &wire.CapHistoryFilter{RuleId: "curtail", From: h.now.UnixMicro()}
+	h.observeFor(10*time.Second, "north")
+	open := h.newExcess("curtail", version, 10*time.Second)
+	open.End = 0
+	h.reportCaps("north", &wire.CapReport{OpenExcesses: []*wire.CapExcess{open}})
+	h.now = h.now.Add(time.Minute)
+
+	h.requireSaved(newConfirmWrite("recovery"))
+	h.requireSaved(newAttestWrite())
+	h.reportCaps("north", &wire.CapReport{ObservedFrom: h.now.UnixMicro()})
+
+	assert.Equal(t, []string{"Jan 7 12:02:00 10s north 140 A over", "Jan 7 12:02:10 1m0s north NO_OWNER"}, h.formatTimeline("recovery", filter))
 }
 
 func TestRestoreThatLosesAHighReadingHoldsTheDepotUntilTheMeterReports(t *testing.T) {
