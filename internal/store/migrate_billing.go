@@ -46,7 +46,7 @@ func (s *server) importVersion4Billing(term *leaderTerm) {
 }
 
 func (s *server) importChargerBilling(ctx context.Context, billing *wire.Version4Billing, isRestored bool) error {
-	converted := migrate.ConvertBilling(billing.Handover, time.Now())
+	converted := migrate.ConvertBilling(billing, time.Now())
 	// Each message has a command of its own, so that an invalid one costs no other.
 	commands := []*wire.ImportBillingMessages{{Aliases: converted.Aliases}}
 	for _, message := range converted.Messages {

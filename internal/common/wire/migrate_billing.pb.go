@@ -357,11 +357,13 @@ func (x *Version4CopiedStart) GetUpstreamId() string {
 
 // Version4Billing is what the control state keeps of one charger's copies until the outbox has them.
 type Version4Billing struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ChargerId     string                 `protobuf:"bytes,1,opt,name=charger_id,json=chargerId,proto3" json:"charger_id,omitempty"`
-	Handover      *Version4Handover      `protobuf:"bytes,2,opt,name=handover,proto3" json:"handover,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ChargerId string                 `protobuf:"bytes,1,opt,name=charger_id,json=chargerId,proto3" json:"charger_id,omitempty"`
+	Handover  *Version4Handover      `protobuf:"bytes,2,opt,name=handover,proto3" json:"handover,omitempty"`
+	// The topology and the device agree on that.
+	HasOneConnector bool `protobuf:"varint,3,opt,name=has_one_connector,json=hasOneConnector,proto3" json:"has_one_connector,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Version4Billing) Reset() {
@@ -408,6 +410,13 @@ func (x *Version4Billing) GetHandover() *Version4Handover {
 	return nil
 }
 
+func (x *Version4Billing) GetHasOneConnector() bool {
+	if x != nil {
+		return x.HasOneConnector
+	}
+	return false
+}
+
 var File_ampgrant_wire_v1_migrate_billing_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_migrate_billing_proto_rawDesc = "" +
@@ -440,11 +449,12 @@ const file_ampgrant_wire_v1_migrate_billing_proto_rawDesc = "" +
 	"\fconnector_id\x18\x01 \x01(\x05R\vconnectorId\x12\x15\n" +
 	"\x06id_tag\x18\x02 \x01(\tR\x05idTag\x12\x1f\n" +
 	"\vupstream_id\x18\x03 \x01(\tR\n" +
-	"upstreamId\"p\n" +
+	"upstreamId\"\x9c\x01\n" +
 	"\x0fVersion4Billing\x12\x1d\n" +
 	"\n" +
 	"charger_id\x18\x01 \x01(\tR\tchargerId\x12>\n" +
-	"\bhandover\x18\x02 \x01(\v2\".ampgrant.wire.v1.Version4HandoverR\bhandoverB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
+	"\bhandover\x18\x02 \x01(\v2\".ampgrant.wire.v1.Version4HandoverR\bhandover\x12*\n" +
+	"\x11has_one_connector\x18\x03 \x01(\bR\x0fhasOneConnectorB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
 
 var (
 	file_ampgrant_wire_v1_migrate_billing_proto_rawDescOnce sync.Once

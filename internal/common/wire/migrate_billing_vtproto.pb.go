@@ -159,6 +159,7 @@ func (m *Version4Billing) CloneVT() *Version4Billing {
 	r := new(Version4Billing)
 	r.ChargerId = m.ChargerId
 	r.Handover = m.Handover.CloneVT()
+	r.HasOneConnector = m.HasOneConnector
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -362,6 +363,9 @@ func (this *Version4Billing) EqualVT(that *Version4Billing) bool {
 		return false
 	}
 	if !this.Handover.EqualVT(that.Handover) {
+		return false
+	}
+	if this.HasOneConnector != that.HasOneConnector {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -726,6 +730,16 @@ func (m *Version4Billing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasOneConnector {
+		i--
+		if m.HasOneConnector {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Handover != nil {
 		size, err := m.Handover.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -882,6 +896,9 @@ func (m *Version4Billing) SizeVT() (n int) {
 	if m.Handover != nil {
 		l = m.Handover.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasOneConnector {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1733,6 +1750,26 @@ func (m *Version4Billing) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasOneConnector", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasOneConnector = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -49,6 +49,8 @@ type cluster struct {
 	group         *wire.RecordGroup
 	controlLeader *member
 	controlTerm   uint64
+
+	isMigratingBilling atomic.Bool
 }
 
 // member implements Control.
@@ -124,6 +126,10 @@ func (m *member) CommitGroupChange(_ context.Context, leaderTerm uint64, change 
 
 func (*member) AuthorizeAdmin(context.Context, *wire.Caller) error {
 	return nil
+}
+
+func (m *member) HasMigratedBilling() bool {
+	return !m.cluster.isMigratingBilling.Load()
 }
 
 func (m *member) getGroupPath() string {

@@ -193,6 +193,10 @@ func (s service) checkCommand(ctx context.Context, role pki.Role, clientID uint6
 	if claim := command.GetBilling().GetClaim(); claim != nil && claim.ClientId != clientID {
 		return refuse(wire.RecordResult_CODE_DENIED, fmt.Errorf("claim.client_id %x is not that of the stream", claim.ClientId))
 	}
+	// A gateway would otherwise relay a new message before those, or one of them twice.
+	if command.GetBilling().GetClaimQueue() != nil && !s.store.config.Control.HasMigratedBilling() {
+		return refuse(wire.RecordResult_CODE_UNAVAILABLE, errors.New("the billing messages of an earlier release are not imported yet"))
+	}
 	if change := command.GetBilling().GetChange(); change != nil {
 		if err := s.store.config.Control.AuthorizeAdmin(ctx, change.Caller); errors.Is(err, ErrControlUnavailable) {
 			return refuse(wire.RecordResult_CODE_UNAVAILABLE, err)

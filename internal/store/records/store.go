@@ -44,6 +44,8 @@ type Control interface {
 	CommitGroupChange(ctx context.Context, leaderTerm uint64, change *wire.RecordGroupChange) error
 	// AuthorizeAdmin returns nil if caller may read and change the billing outbox.
 	AuthorizeAdmin(ctx context.Context, caller *wire.Caller) error
+	// HasMigratedBilling reports whether the outbox has all messages that an earlier release kept in the control state.
+	HasMigratedBilling() bool
 }
 
 // Config configures a member of the record store.

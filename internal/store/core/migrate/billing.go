@@ -135,9 +135,9 @@ type copiedPayload struct {
 	} `json:"transactionInfo"`
 }
 
-// ConvertBilling returns the outbox's form of old. Version 4 did not record which messages the CSMS may have had.
-func ConvertBilling(old *wire.Version4Handover, now time.Time) *wire.ImportBillingMessages {
-	imported := &wire.ImportBillingMessages{}
+// ConvertBilling returns the outbox's form of billing. Version 4 did not record which messages the CSMS may have had.
+func ConvertBilling(billing *wire.Version4Billing, now time.Time) *wire.ImportBillingMessages {
+	old, imported := billing.Handover, &wire.ImportBillingMessages{}
 	for _, alias := range old.TransactionAliases {
 		imported.Aliases = append(imported.Aliases, &wire.BillingAlias{TransactionId: alias.LocalId, UpstreamTransactionId: alias.UpstreamId})
 	}
@@ -157,7 +157,7 @@ func ConvertBilling(old *wire.Version4Handover, now time.Time) *wire.ImportBilli
 			message.TransactionId, message.AssignsTransactionId = strconv.Itoa(int(crc32.ChecksumIEEE(payload)%math.MaxInt32+1)), true
 			starts = slices.DeleteFunc(starts, func(start *wire.Version4CopiedStart) bool { return start.ConnectorId == fields.ConnectorID })
 			starts = append(starts, &wire.Version4CopiedStart{ConnectorId: fields.ConnectorID, IdTag: fields.IDTag, UpstreamId: message.TransactionId})
-		} else if startID := findDroppedStart(starts, &fields); message.TransactionId == unassignedID && startID != "" {
+		} else if startID := findDroppedStart(starts, &fields, billing.HasOneConnector); message.TransactionId == unassignedID && startID != "" {
 			message.TransactionId, message.Payload = startID, unassignedField.ReplaceAllLiteral(payload, []byte(`"transactionId":`+startID))
 		}
 		imported.Messages = append(imported.Messages, message)
@@ -198,10 +198,16 @@ func findVersion(action string, fields *copiedPayload, old *wire.Version4Handove
 	return "ocpp1.6"
 }
 
-// findDroppedStart returns the id of the only start that a message's connector or id tag names, or "".
-func findDroppedStart(starts []*wire.Version4CopiedStart, fields *copiedPayload) string {
+// findDroppedStart returns the id of the only start to which a message can belong, or "".
+func findDroppedStart(starts []*wire.Version4CopiedStart, fields *copiedPayload, hasOneConnector bool) string {
 	matches := slices.DeleteFunc(slices.Clone(starts), func(start *wire.Version4CopiedStart) bool {
-		return start.ConnectorId != fields.ConnectorID && (fields.ConnectorID != 0 || fields.IDTag == "" || start.IdTag != fields.IDTag)
+		switch {
+		case fields.ConnectorID != 0:
+			return start.ConnectorId != fields.ConnectorID
+		case fields.IDTag != "" && start.IdTag != "":
+			return start.IdTag != fields.IDTag
+		}
+		return !hasOneConnector
 	})
 	if len(matches) != 1 {
 		return ""

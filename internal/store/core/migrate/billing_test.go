@@ -34,14 +34,14 @@ func TestConversionKeepsEachUnansweredMessageWhole(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, writer.Close())
 
-	imported := migrate.ConvertBilling(&wire.Version4Handover{
+	imported := migrate.ConvertBilling(&wire.Version4Billing{Handover: &wire.Version4Handover{
 		UnrelayedCalls: [][]byte{formatCall("MeterValues", answered), formatCall("StopTransaction", abridged)},
 		BillingStates: []*wire.Version4BillingState{
 			{Digest: getVersion4Digest("MeterValues", answered), Result: []byte("{}")},
 			{Digest: getVersion4Digest("StopTransaction", abridged), IsAbridged: true, CompressedPayload: compressed.Bytes()},
 		},
 		TransactionAliases: []*wire.Version4Alias{{LocalId: "5", UpstreamId: "9"}},
-	}, time.Unix(1, 0))
+	}}, time.Unix(1, 0))
 
 	expected := wire.NewBillingMessage("ocpp1.6", "StopTransaction", []byte(whole), "", time.Unix(1, 0))
 	expected.TransactionId, expected.EndsTransaction, expected.IsPossiblyDuplicated = "5", true, true
@@ -50,7 +50,7 @@ func TestConversionKeepsEachUnansweredMessageWhole(t *testing.T) {
 }
 
 func TestConversionGivesTheMessagesOfADroppedStartItsID(t *testing.T) {
-	imported := migrate.ConvertBilling(&wire.Version4Handover{
+	imported := migrate.ConvertBilling(&wire.Version4Billing{Handover: &wire.Version4Handover{
 		CopiedStarts: []*wire.Version4CopiedStart{{ConnectorId: 2, IdTag: "B", UpstreamId: "8"}},
 		UnrelayedCalls: [][]byte{
 			formatCall("StartTransaction", `{"connectorId":1,"idTag":"A"}`),
@@ -58,7 +58,7 @@ func TestConversionGivesTheMessagesOfADroppedStartItsID(t *testing.T) {
 			formatCall("StopTransaction", `{"idTag":"B","transactionId":-1}`),
 			formatCall("StopTransaction", `{"transactionId":-1}`),
 		},
-	}, time.Unix(1, 0))
+	}}, time.Unix(1, 0))
 	start := imported.Messages[0]
 	require.True(t, start.AssignsTransactionId)
 	for index, expectedID := range []string{start.TransactionId, "8", "-1"} {
@@ -69,11 +69,11 @@ func TestConversionGivesTheMessagesOfADroppedStartItsID(t *testing.T) {
 }
 
 func TestConversionFindsTheOCPPVersionOfEachMessage(t *testing.T) {
-	imported := migrate.ConvertBilling(&wire.Version4Handover{UnrelayedCalls: [][]byte{
+	imported := migrate.ConvertBilling(&wire.Version4Billing{Handover: &wire.Version4Handover{UnrelayedCalls: [][]byte{
 		formatCall("StopTransaction", `{"transactionId":5}`),
 		formatCall("TransactionEvent", `{"eventType":"Ended","transactionInfo":{"transactionId":"x"}}`),
 		formatCall("SecurityEventNotification", `{}`),
-	}}, time.Unix(1, 0))
+	}}}, time.Unix(1, 0))
 	var actual []string
 	for _, message := range imported.Messages {
 		actual = append(actual, fmt.Sprint(message.OcppVersion, " ", message.TransactionId, " ", message.EndsTransaction))

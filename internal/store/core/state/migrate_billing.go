@@ -3,6 +3,7 @@ package state
 import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
 // Up to Version4, a charger's device state held copies of its billing messages. The raise to Version5 moves
@@ -17,13 +18,15 @@ func (s *State) keepBillingCopies(deviceState []byte) []byte {
 }
 
 func (s *State) migrateBilling() {
-	moveBilling := func(chargerID string, deviceState []byte) {
+	moveBilling := func(chargerID string, deviceState []byte, isConfiguredWithOneConnector bool) {
 		if handover := migrate.ReadBilling(deviceState); handover != nil {
-			s.version4Billing = append(s.version4Billing, &wire.Version4Billing{ChargerId: chargerID, Handover: handover})
+			var device chargerpb.OcppDeviceState
+			hasOneConnector := isConfiguredWithOneConnector && device.UnmarshalVT(deviceState) == nil && device.ConnectorCount <= 1
+			s.version4Billing = append(s.version4Billing, &wire.Version4Billing{ChargerId: chargerID, Handover: handover, HasOneConnector: hasOneConnector})
 		}
 	}
 	for _, removed := range getSortedValues(s.removedBindings) {
-		moveBilling(removed.ChargerId, removed.OcppDeviceState)
+		moveBilling(removed.ChargerId, removed.OcppDeviceState, false)
 		if delete(s.removedBindings, removed.ChargerId); len(removed.RetiredDeviceIds) > 0 {
 			s.removedBindings[removed.ChargerId] = &wire.DeviceBinding{ChargerId: removed.ChargerId, RetiredDeviceIds: removed.RetiredDeviceIds}
 		}
@@ -40,7 +43,8 @@ func (s *State) migrateBilling() {
 				layout = depot.decodeLayout()
 				depot.getWritableRecords()
 			}
-			moveBilling(layout.slots[index].charger.Id, stored)
+			config := layout.slots[index].charger
+			moveBilling(config.Id, stored, config.Ocpp.GetConnectors() <= 1)
 			depot.writeBinding(&wire.ChargerRecord{Index: uint32(index), OcppDeviceState: remaining})
 		}
 	}
