@@ -46,8 +46,7 @@ def check_driver():
         start_wh = connector.energy_wh
         time.sleep(20)
         id_tag = (connector.transaction or {}).get("id_tag")
-        return (id_tag == "DRIVER-A") == IS_CONTROL, (f"the vehicle has had {connector.energy_wh - start_wh:.0f} Wh, and draws {station.get_amps()} A under the id tag {id_tag}; "
-                                                      f"warning: {cluster.get_explanation('a').get('warning')}")
+        return id_tag == ("DEPOT" if IS_CONTROL else None), f"the vehicle has had {connector.energy_wh - start_wh:.0f} Wh, and draws {station.get_amps()} A under the id tag {id_tag}"
 
 
 run_check(check_driver)

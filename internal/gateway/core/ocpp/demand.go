@@ -17,6 +17,8 @@ type outlet struct {
 	stopCount int
 	// hasTriedUnusedShare is set by a remote start under a limit that suffices only if the vehicles that have paused get none of it.
 	hasTriedUnusedShare bool
+	// openResume is nil unless a remote start may still take effect.
+	openResume *openResume
 	availability
 }
 

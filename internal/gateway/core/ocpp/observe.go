@@ -135,6 +135,7 @@ func (s *Session) observeCall(now time.Time, action string, message connector.Me
 		if started = s.station.HandleStart(now, message); started != nil {
 			startWh, _ := message.MeterStart.ParseNumber()
 			s.meters.StartSession(started.ID, startWh)
+			s.matchResume(started, message)
 		}
 	case codec.ActionStopTransaction:
 		s.station.HandleEnd(now, message)
@@ -143,6 +144,9 @@ func (s *Session) observeCall(now time.Time, action string, message connector.Me
 	case codec.ActionTransactionEvent:
 		if sampled = s.station.HandleEvent(now, message); message.EventType == "Started" {
 			started = sampled
+		}
+		if sampled != nil {
+			s.matchResume(sampled, message)
 		}
 	}
 	if sampled != nil {

@@ -11,18 +11,27 @@ import (
 )
 
 // Some chargers end a transaction at 0 A. OCPP has no conditional start, so a remote start may reach the next vehicle.
-// It therefore never has a driver's id tag, only the one that the topology names for it.
+// It therefore never has a driver's id tag, only the one that the topology names for it, and such a transaction is stopped.
 
 const (
 	// An interrupted transaction has firstResumeDelay to restart by itself once it has current.
 	// The delay doubles after each of maxResumeCount remote starts.
 	firstResumeDelay = 2 * time.Second
 	maxResumeCount   = 5
+	// minVehicleChangeDuration excludes models that report Available for a moment while they execute a remote start.
+	minVehicleChangeDuration = 3 * time.Second
 	// standaloneIDTag applies without a CSMS, unless the topology names another.
 	standaloneIDTag = "ampgrant"
 	// energyTransferPoint is the member of TxStopPoint that ends a transaction at 0 A.
 	energyTransferPoint = "EnergyTransfer"
 )
+
+// openResume is a remote start that no transaction has followed yet.
+type openResume struct {
+	idTag string
+	// departedAt is that of the vehicle before the one for which it was sent.
+	departedAt time.Time
+}
 
 // getResumeIDTag returns "" if no remote start may be sent.
 func (s *Session) getResumeIDTag() string {
@@ -37,9 +46,12 @@ func (s *Session) stepTransactions(now time.Time) {
 	for _, o := range s.listOutlets()[1:] {
 		hasOutlastedShare := o.hasTriedUnusedShare && o.IsCharging() && o.IsRunning() && s.isDue(now, o.Transaction.StartedAt.Add(connector.MaxEndDelay))
 		o.hasTriedUnusedShare = o.hasTriedUnusedShare && !hasOutlastedShare && !o.State.IsVacant()
-		if o.IsRunning() && s.admission.refusesTransactions {
+		switch {
+		case o.IsRunning() && s.admission.refusesTransactions:
 			s.stopTransaction(now, o)
-		} else if s.isResumeDue(now, o) && !o.Transaction.Resume.IsQueued {
+		case o.Transaction.Resume.IsMisdirected && o.Transaction.ID != "" && !s.holdsStartReply(o):
+			s.terminateTransaction(now, o.Connector)
+		case s.isResumeDue(now, o) && !o.Transaction.Resume.IsQueued:
 			s.resumeTransaction(now, o)
 		}
 	}
@@ -87,6 +99,7 @@ func (s *Session) newResumeCall(o *outlet, idTag string) *call {
 		isNeeded := resume.IsQueued && s.isResumeDue(now, o)
 		if resume.IsQueued = false; isNeeded {
 			o.hasTriedUnusedShare = s.isTooLowWith(now, o, true)
+			o.openResume = &openResume{idTag, o.GetDepartureTime()}
 			resume.Count++
 			resume.DueAt = now.Add(firstResumeDelay << resume.Count)
 			s.timer.Schedule(resume.DueAt)
@@ -99,6 +112,27 @@ func (s *Session) newResumeCall(o *outlet, idTag string) *call {
 		}
 	}
 	return start
+}
+
+// matchResume takes a message of the transaction at c, which may be the effect of a remote start.
+func (s *Session) matchResume(c *connector.Connector, message connector.Message) {
+	o := s.getOutlet(c.ID)
+	if o.openResume == nil || message.GetIDTag() == "" {
+		return
+	}
+	departedAt := c.GetDepartureTime()
+	hasChangedVehicle := !departedAt.Equal(o.openResume.departedAt) && message.OccurredAt.Sub(departedAt) >= minVehicleChangeDuration
+	c.Transaction.Resume.IsMisdirected = s.proxy != nil && hasChangedVehicle && strings.EqualFold(message.GetIDTag(), o.openResume.idTag)
+	o.openResume = nil
+}
+
+// terminateTransaction stops the transaction at c for good, because its id tag may not pay for it.
+func (s *Session) terminateTransaction(now time.Time, c *connector.Connector) {
+	if c.IsRunning() && c.Transaction.Phase != connector.PhaseTerminating {
+		s.station.Terminate(now, c)
+		s.calls.urgent = append(s.calls.urgent, &call{Call: s.config.Version.NewRemoteStop(c.Transaction.ID)})
+		s.isStatusDue = true
+	}
 }
 
 // reviveStranded follows a new id tag, which may succeed where the previous one has failed.

@@ -71,6 +71,35 @@ func TestResumeHasTheTagOfTheTopologyAndNeverADrivers(t *testing.T) {
 	}
 }
 
+func TestRemoteStartThatReachesTheNextVehicleIsStopped(t *testing.T) {
+	for name, test := range map[string]struct {
+		vacancy           time.Duration
+		idTag             string
+		expectedStopCount int
+	}{
+		"next vehicle":                     {10 * time.Second, "DEPOT", 1},
+		"next vehicle with its own id tag": {10 * time.Second, "DRIVER-B", 0},
+		"Available for a moment":           {time.Second, "DEPOT", 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			forEachVersion(t, func(t *testing.T, version codec.Version) {
+				h := newScriptedHarness(t, version)
+				h.reportStart(1, "DRIVER-A")
+				h.interrupt()
+				h.sendGrant(20, 6)
+				h.advance(3 * time.Second)
+				require.Contains(t, h.listRemoteStarts(), `"DEPOT"`)
+				h.reportStatus("Available", "Available")
+				h.advance(test.vacancy)
+				h.reportStatus("Preparing", "Occupied")
+				h.reportStart(2, test.idTag)
+				h.advance(10 * time.Second)
+				require.Equal(t, test.expectedStopCount, h.countSent(version.Choose("RemoteStopTransaction", "RequestStopTransaction")))
+			})
+		})
+	}
+}
+
 func TestVehicleWithoutAResumeTagIsNamedAndResumedOnceThereIsOne(t *testing.T) {
 	forEachVersion(t, func(t *testing.T, version codec.Version) {
 		h := newScriptedHarness(t, version)

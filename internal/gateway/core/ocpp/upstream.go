@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
-	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/connector"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/csms"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/profile"
 )
@@ -82,10 +81,8 @@ func (s *Session) stepProxy(now time.Time) {
 		s.replyToCharger(now, reply.Action, reply.Frame)
 	}
 	for _, transactionID := range output.RefusedTransactionIDs {
-		if c := s.station.FindTransaction(transactionID); c != nil && c.IsRunning() && c.Transaction.Phase != connector.PhaseTerminating {
-			s.station.Terminate(now, c)
-			s.calls.urgent = append(s.calls.urgent, &call{Call: s.config.Version.NewRemoteStop(transactionID)})
-			s.isStatusDue = true
+		if c := s.station.FindTransaction(transactionID); c != nil {
+			s.terminateTransaction(now, c)
 		}
 	}
 	if s.proxy.HasDroppedMessage() && s.retries.observedRisk == "" {

@@ -27,6 +27,8 @@ type Report struct {
 	OperationalStatus Text `json:"operationalStatus"`
 	RequestedMessage  Text `json:"requestedMessage"`
 
+	IDTag         Text           `json:"idTag"`
+	IDToken       jsontext.Value `json:"idToken"`
 	MeterStart    Text           `json:"meterStart"`
 	MeterValues   jsontext.Value `json:"meterValue"`
 	TransactionID jsontext.Value `json:"transactionId"`
@@ -57,6 +59,15 @@ func ParseReport(frame Frame) (*Report, error) {
 // GetTransactionID returns JSON, or "".
 func (r *Report) GetTransactionID() string {
 	return CopyValue(r.TransactionID, r.TransactionInfo.TransactionID)
+}
+
+// GetIDTag returns "" if the call has none.
+func (r *Report) GetIDTag() string {
+	var token struct {
+		IDToken Text `json:"idToken"`
+	}
+	_ = DecodeLeniently(r.IDToken, &token) // A token that cannot be read counts as none.
+	return string(cmp.Or(r.IDTag, token.IDToken))
 }
 
 // GetStopReason names a driver's badge in OCPP 2.0.1, and fills in the default of both versions.

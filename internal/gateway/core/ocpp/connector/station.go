@@ -179,6 +179,11 @@ func (c *Connector) AwaitsResume() bool {
 	return c.Transaction.Phase == PhaseInterrupted && !c.State.IsVacant()
 }
 
+// GetDepartureTime returns when the latest vehicle has left, or the zero time.
+func (c *Connector) GetDepartureTime() time.Time {
+	return c.departedAt
+}
+
 // MayHaveHadVehicle reports whether a vehicle may have been plugged in at instant.
 func (c *Connector) MayHaveHadVehicle(instant time.Time) bool {
 	return !c.State.IsVacant() || c.departedAt.After(instant)

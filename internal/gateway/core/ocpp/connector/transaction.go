@@ -57,6 +57,8 @@ type Resume struct {
 	IsQueued bool
 	// Outcome says why the latest has not worked, or is empty.
 	Outcome string
+	// IsMisdirected is set if one for an earlier vehicle has started this transaction.
+	IsMisdirected bool
 }
 
 // explainsEnd reports whether an end at endedAt is attributed to the stop.
