@@ -1,10 +1,12 @@
 package reconciler_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
@@ -30,6 +32,37 @@ func TestEditOfTheResumeTagReachesTheGatewayAndLowersNoLimit(t *testing.T) {
 		grant = f.deliveries[0].Frame.GetGrant()
 		require.Equal(t, test.expectedTag, grant.GetOcpp().GetResumeIdTag())
 		require.EqualValues(t, 32, grant.LimitAmps)
+	}
+}
+
+func TestChargerThatCannotBeResumedIsPausedLastAndNamed(t *testing.T) {
+	for name, test := range map[string]struct {
+		model        *wire.OcppModel
+		isPausedLast bool
+	}{
+		"neither setting":           {&wire.OcppModel{}, true},
+		"resume_id_tag":             {&wire.OcppModel{ResumeIdTag: "DEPOT"}, false},
+		"keeps_transaction_at_zero": {&wire.OcppModel{KeepsTransactionAtZero: true}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			status := &chargerpb.OcppStatus{Demand: chargerpb.OcppDemand_OCPP_DEMAND_MAXIMUM, Handover: &chargerpb.OcppHandover{NeedsResumeIdTag: true}}
+			f := newOCPPFixture(t, &wire.ChargerRecord{}, status)
+			f.dropsWrites = false
+			proto.Merge(f.depot.Chargers[0].Ocpp, test.model)
+			f.addCharger("b").FallbackAmps = 0
+			f.putTopology()
+			f.takeOver()
+			f.setDemand("b", 32)
+			f.putCap("safety", 10)
+			// The vehicle with more energy is otherwise paused first.
+			d := f.devices["a"]
+			f.owner.HandleStatus(f.now, d.handle, d.route, &chargerpb.Status{BootId: 1, Clock: startTime.UnixMicro(), SessionEnergyWh: 90_000, Ocpp: status})
+			f.run(time.Second)
+
+			require.Equal(t, test.isPausedLast, f.getReport("a").TargetAmps == 10)
+			require.Equal(t, test.isPausedLast, f.getReport("b").TargetAmps == 0)
+			require.Equal(t, test.isPausedLast, strings.Contains(f.getReport("a").String(), "resume_id_tag"))
+		})
 	}
 }
 
