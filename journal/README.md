@@ -22,6 +22,8 @@ then; [docs/](../docs) describes it as it is.
 - [Limits in watts at AC chargers](watts-at-ac-chargers.md)
 - [OCPP behind the same grant authority](ocpp.md)
 - [OCPP chargers that break the specification, and outages of the CSMS](ocpp-quirks.md)
+- [OCPP billing through an outbox](ocpp-billing.md)
+- [Resuming a transaction that has ended at 0 A](ocpp-resume.md)
 - [Allocation: the whole depot, or only what a change affects](allocation.md)
 - [Charging to a departure time](charge-planning.md)
 
