@@ -28,7 +28,24 @@ Two consequences that I missed at first:
 - A gateway's directory holds the ticket secret. With it, anybody can forge a ticket for any charger's public certificate,
   whatever is revoked. Renewing a gateway therefore replaces the secret on all gateways.
 
-Chargers check no list, so a leaked gateway key passes with them until the CAs are rotated.
+## A leaked gateway key and the chargers
+
+Up to v0.4.0 chargers checked no list, so the key passed with them until the CAs were rotated, which takes a visit to each.
+
+| Option | Why not |
+|---|---|
+| Certificates of a day or two from the store | The CAs have a path length of 0, so it takes a rotation first. The stores would then hold a key that passes as any gateway, and the window is over 24 h, since they must outlast an outage. It is still the only option for OCPP |
+| The store's list in a frame | It is unsigned, so the leaked key could make a charger refuse every honest gateway for good. The store also never sees a gateway's P-256 key |
+| A CRL in a frame | The released CAs lack the key usage for it, and a frame has 512 bytes |
+| One generation for all gateways | A charger would refuse each gateway that still waits for its files |
+| A generation for each name, in every gateway's certificate (chosen) | A charger must reach an honest gateway once, and its firmware must read the list |
+
+The CA signs the list, the handshake delivers it, and one entry covers all earlier keys of that gateway. It is a URI among the alternative names, which needs no OID.
+It is behind `--leaked`, because a routine renewal that is installed late, or never, would otherwise cut that gateway off from its chargers.
+
+The leaked ticket secret may have opened connections as any charger, and they look like honest resumed ones. So each connection records the revocations that its gateway knew before it opened the ticket,
+and is closed if there has been another. It gets no new standby ticket meanwhile. The state knows each node key's role, so a device's revocation closes nothing.
+The rate of 500 a second is an estimate of what leaves the processors to grants. We did not time it with 60,000 chargers.
 
 ## Tokens on a cut-off api node
 

@@ -77,16 +77,21 @@ It writes OUTPUT_DIRECTORY/ID.crt, and nothing if any file is invalid or two hav
 
 func newInitRenewCommand(directory *string) *cobra.Command {
 	var options pki.LeafOptions
+	var isLeaked bool
 	command := &cobra.Command{
 		Use:   "renew NODE...",
 		Short: "Give nodes new keys and certificates",
 		Long: `Replace the credentials of nodes in --output-dir, which must have the authority.
-The old keys stay valid until they expire or are revoked.`,
+The old keys stay valid until they expire or are revoked. Chargers do not learn of "key revoke",
+so add --leaked if a gateway's credentials may be in other hands.`,
 		Example: "  ampgrant init renew gateway-1",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, names []string) error {
-			files := provision.Directory(*directory)
-			renewal, err := provision.Renew(files, names, options)
+			files, renew := provision.Directory(*directory), provision.Renew
+			if isLeaked {
+				renew = provision.RenewLeaked
+			}
+			renewal, err := renew(files, names, options)
 			if err != nil {
 				return err
 			}
@@ -96,9 +101,16 @@ The old keys stay valid until they expire or are revoked.`,
 					lines = append(lines, fmt.Sprintf("  ampgrant key revoke %s  # %s", keyID, name))
 				}
 			}
+			if renewal.IncludesGateway && isLeaked {
+				lines = append(lines, "Install the renewed gateways first: native chargers refuse their old certificates once any gateway has its files.",
+					`OCPP chargers and earlier native firmware accept those until "ampgrant init rotate" has replaced the CAs.`)
+			} else if renewal.IncludesGateway {
+				lines = append(lines, "Chargers still accept a gateway's old key. If it has leaked, repeat this command with --leaked.")
+			}
 			return printRenewal(command.OutOrStdout(), files, renewal, strings.Join(lines, "\n"))
 		},
 	}
+	command.Flags().BoolVar(&isLeaked, "leaked", false, "make native chargers refuse all earlier certificates of these gateways, which reconnects each of them once")
 	addValidityFlag(command, &options)
 	addGatewayHostsFlag(command, &options)
 	return command

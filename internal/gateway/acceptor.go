@@ -63,7 +63,7 @@ type acceptor struct {
 	allowsResumption atomic.Bool
 	admission        *admission
 	// takeOver runs the handshake. If it succeeds, the connection keeps its share of socketPermits.
-	takeOver func(*net.TCPConn) error
+	takeOver func(*net.TCPConn, trustEpoch) error
 }
 
 func newAcceptor(g *gateway) *acceptor {
@@ -88,8 +88,9 @@ func (a *acceptor) run(ctx context.Context, listener *net.TCPListener) {
 		tcpConnection, err := listener.AcceptTCP()
 		switch {
 		case err == nil && a.gateway.socketPermits.TryAcquire(1):
+			epoch := a.gateway.getTrustEpoch()
 			a.updateTicketKeys()
-			handshakes.Go(func() { a.serve(ctx, tcpConnection) })
+			handshakes.Go(func() { a.serve(ctx, tcpConnection, epoch) })
 		case err == nil:
 			// Closing sends the charger to another gateway sooner than a full backlog would.
 			tcpConnection.Close()
@@ -115,9 +116,9 @@ func (a *acceptor) openTicket(ticket []byte, state tls.ConnectionState) (session
 	return session, err
 }
 
-func (a *acceptor) serve(ctx context.Context, tcpConnection *net.TCPConn) {
+func (a *acceptor) serve(ctx context.Context, tcpConnection *net.TCPConn, epoch trustEpoch) {
 	defer context.AfterFunc(ctx, func() { tcpConnection.Close() })()
-	if err := a.takeOver(tcpConnection); err != nil {
+	if err := a.takeOver(tcpConnection, epoch); err != nil {
 		tcpConnection.Close()
 		a.gateway.socketPermits.Release(1)
 		a.gateway.metrics.failedHandshakes.Inc()
@@ -126,7 +127,7 @@ func (a *acceptor) serve(ctx context.Context, tcpConnection *net.TCPConn) {
 }
 
 // authenticate runs the handshake and, if it succeeds, passes the connection to the gateway.
-func (a *acceptor) authenticate(tcpConnection *net.TCPConn) error {
+func (a *acceptor) authenticate(tcpConnection *net.TCPConn, epoch trustEpoch) error {
 	if err := tcpConnection.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return err
 	}
@@ -149,6 +150,7 @@ func (a *acceptor) authenticate(tcpConnection *net.TCPConn) error {
 		return err
 	}
 	a.countHandshake(state)
+	c.authentication = authentication{epoch: epoch, isByTicket: state.DidResume, isNative: true}
 	a.gateway.addTLSConnection(c, peer)
 	return nil
 }

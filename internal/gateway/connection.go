@@ -23,6 +23,8 @@ type connection struct {
 	id routing.ConnectionID
 	// stopTrustWatch is set before the connection is in connectionsByID.
 	stopTrustWatch func()
+	// authentication is set before that too. It is zero for an OCPP session, whose socket has it.
+	authentication authentication
 
 	// mutex guards the fields below. It is never held with the gateway's mutex.
 	mutex     sync.Mutex
@@ -36,6 +38,7 @@ func (g *gateway) addConnectionLocked(added *connection, peer pki.Peer, connect 
 	added.id = connect(peer.Name, peer.DeviceID)
 	// The goroutine is needed because the call may come at once, under the mutex.
 	added.stopTrustWatch = g.node.Credentials.AfterDistrust(peer, func(cause error) { go g.closeDistrusted(added.id, cause) })
+	g.noteAuthenticationLocked(added.authentication)
 	g.connectionsByID[added.id] = added
 }
 

@@ -86,7 +86,11 @@ type gateway struct {
 	// connectionsByDescriptor those of them that the poller watches.
 	connectionsByID         map[routing.ConnectionID]*connection
 	connectionsByDescriptor map[int]*tlsConnection
-	streams                 []*relayStream
+	// resumedOCPPSockets holds those that a ticket has authenticated, from the handshake on.
+	resumedOCPPSockets map[*permittedConnection]struct{}
+	// hasLateAuthentication makes runReauthentication check all connections again.
+	hasLateAuthentication bool
+	streams               []*relayStream
 	// frameCount numbers the frames in the order in which the router returned them.
 	frameCount uint64
 }
@@ -123,6 +127,7 @@ func Run(ctx context.Context, config Config) error {
 	workers.Go(func() { g.runTicker(relayCtx) })
 	workers.Go(func() { g.runLinks(relayCtx) })
 	workers.Go(func() { g.runTicketRenewal(relayCtx) })
+	workers.Go(func() { g.runReauthentication(relayCtx) })
 	// During a push, the reader occupies a processor too.
 	for range getWorkerCount(2) {
 		workers.Go(func() { g.runWriter(relayCtx) })
@@ -165,6 +170,7 @@ func newGateway(config Config, connectionLimit int64) (*gateway, error) {
 		router:                  routing.New(),
 		connectionsByID:         make(map[routing.ConnectionID]*connection),
 		connectionsByDescriptor: make(map[int]*tlsConnection),
+		resumedOCPPSockets:      make(map[*permittedConnection]struct{}),
 	}
 	if config.OCPP != nil {
 		g.ocppServer = ocppserver.New(config.OCPP.Server, g.node, ocppRouter{g})

@@ -16,6 +16,7 @@ type metrics struct {
 	brokenStreams       prometheus.Counter
 	uplinkBatches       prometheus.Counter
 	ignoredDatagrams    prometheus.Counter
+	reauthentications   prometheus.Counter
 }
 
 func registerMetrics(registry prometheus.Registerer, g *gateway) *metrics {
@@ -32,6 +33,7 @@ func registerMetrics(registry prometheus.Registerer, g *gateway) *metrics {
 		rejectedConnections: newCounter("rejected_connections_total", "Connections closed before the handshake because of --max-connections."),
 		brokenStreams:       newCounter("broken_streams_total", "Streams to controllers that failed or timed out."),
 		ignoredDatagrams:    newCounter("ignored_datagrams_total", "Datagrams that were invalid, repeated, of no session, or requests that were not accepted."),
+		reauthentications:   newCounter("reauthentications_total", "Connections and standby sessions that were closed after the revocation of a gateway."),
 		uplinkBatches:       newCounter("uplink_batches_total", "Messages sent to controllers."),
 	}
 }

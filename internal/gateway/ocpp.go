@@ -30,8 +30,8 @@ func (g *gateway) runOCPPAcceptor(ctx context.Context, config *OCPPConfig, hands
 	serving.Go(func() { g.ocppServer.Serve(ctx) })
 
 	a := &acceptor{gateway: g, tlsConfig: config.TLSConfig, ticketKeys: ticketKeyRotator{tlsConfig: config.TLSConfig}, admission: handshakes}
-	a.takeOver = func(tcpConnection *net.TCPConn) error {
-		connection, err := a.runOCPPHandshake(tcpConnection)
+	a.takeOver = func(tcpConnection *net.TCPConn, epoch trustEpoch) error {
+		connection, err := a.runOCPPHandshake(tcpConnection, epoch)
 		if err == nil {
 			g.ocppServer.AddConnection(connection)
 		}
@@ -41,7 +41,7 @@ func (g *gateway) runOCPPAcceptor(ctx context.Context, config *OCPPConfig, hands
 }
 
 // runOCPPHandshake returns a connection that releases its share of socketPermits when it is closed.
-func (a *acceptor) runOCPPHandshake(tcpConnection *net.TCPConn) (*tls.Conn, error) {
+func (a *acceptor) runOCPPHandshake(tcpConnection *net.TCPConn, epoch trustEpoch) (*tls.Conn, error) {
 	if err := tcpConnection.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return nil, err
 	}
@@ -52,18 +52,32 @@ func (a *acceptor) runOCPPHandshake(tcpConnection *net.TCPConn) (*tls.Conn, erro
 	if err := connection.Handshake(); err != nil {
 		return nil, err
 	}
-	transport.Conn, transport.releasePermit = tcpConnection, sync.OnceFunc(func() { a.gateway.socketPermits.Release(1) })
-	a.countHandshake(connection.ConnectionState())
+	g, state := a.gateway, connection.ConnectionState()
+	transport.Conn, transport.release = tcpConnection, sync.OnceFunc(func() {
+		g.mutex.Lock()
+		delete(g.resumedOCPPSockets, transport)
+		g.mutex.Unlock()
+		g.socketPermits.Release(1)
+	})
+	if state.DidResume && len(state.PeerCertificates) > 0 {
+		transport.authentication = authentication{epoch: epoch, isByTicket: true}
+		g.mutex.Lock()
+		g.noteAuthenticationLocked(transport.authentication)
+		g.resumedOCPPSockets[transport] = struct{}{}
+		g.mutex.Unlock()
+	}
+	a.countHandshake(state)
 	return connection, nil
 }
 
 type permittedConnection struct {
 	net.Conn
-	releasePermit func()
+	authentication authentication
+	release        func()
 }
 
 func (c *permittedConnection) Close() error {
-	defer c.releasePermit()
+	defer c.release()
 	return c.Conn.Close()
 }
 

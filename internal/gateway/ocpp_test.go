@@ -41,6 +41,7 @@ type ocppGateway struct {
 	handlePing                       func(context.Context, []byte) bool
 	// csmsOffers is the set of the subprotocol headers that the CSMS has received.
 	csmsOffers sync.Map
+	authority  *pkitest.Authority
 	// serveCSMS, if set, answers each request to the CSMS.
 	serveCSMS atomic.Pointer[http.HandlerFunc]
 }
@@ -50,6 +51,7 @@ func startOCPPGateway(t *testing.T, chargerID string, devices ...*wire.ClaimedDe
 	claim := &wire.Claim{DepotId: "north", Epoch: 1, ChargerIds: []string{chargerID}, Devices: devices}
 	g := &ocppGateway{
 		testGateway: &testGateway{t: t, node: nodetest.New(t, authority, pki.RoleGateway, "gateway"), address: listener.Addr().String(), directory: make(fakeDirectory)},
+		authority:   authority,
 		controller:  startController(t, authority, claim, func(context.Context, *wire.RelayUplink) {}),
 		client:      &http.Client{Transport: &http.Transport{TLSClientConfig: authority.GetChargerIssuer().OCPPClientConfig()}},
 		chargerID:   chargerID, passwordsPath: filepath.Join(t.TempDir(), "ocpp"), csmsPasswordsPath: filepath.Join(t.TempDir(), "csms"),

@@ -163,7 +163,7 @@ func (s *standbyServer) openDatagram(message *ipv6.Message, frames []standbyFram
 
 func (s *standbyServer) acceptRequest(message *ipv6.Message) error {
 	request, credentials := message.Buffers[0][:message.N], s.gateway.node.Credentials
-	ticket, now := standby.GetTicket(request), time.Now()
+	ticket, now, epoch := standby.GetTicket(request), time.Now(), s.gateway.getTrustEpoch()
 	peer, ticketKey, err := openStandbyTicket(s.gateway.ticketSalt.Load().selectStandbySecret(credentials, ticket, now), ticket, now)
 	if err != nil {
 		return err
@@ -172,6 +172,7 @@ func (s *standbyServer) acceptRequest(message *ipv6.Message) error {
 		return err
 	}
 	session := &standbySession{server: s, peer: peer}
+	session.authentication = authentication{epoch: epoch, isByTicket: true}
 	var answer []byte
 	session.keys, answer, err = standby.AcceptRequest(request, ticketKey, &chargerpb.Downlink{Welcome: &chargerpb.Welcome{FailureDomain: s.failureDomain}})
 	if err != nil {

@@ -26,6 +26,8 @@ type ticketSalt struct {
 	isCurrent bool
 	// replaced has the earlier values, oldest first. It omits the empty one, whose secret is in every gateway's credentials.
 	replaced []replacedSalt
+	// gatewayRevocationRevision is that of the directory from which value is.
+	gatewayRevocationRevision uint64
 }
 
 type replacedSalt struct {
@@ -62,11 +64,17 @@ func (s *ticketSalt) selectStandbySecret(credentials *pki.Credentials, ticket []
 // applyDirectory returns s if directory changes nothing. s may be nil.
 func (s *ticketSalt) applyDirectory(directory *wire.Directory, credentials *pki.Credentials, now time.Time) *ticketSalt {
 	next := &ticketSalt{value: directory.TicketSalt, isCurrent: len(directory.TicketSalt) > 0 || len(directory.RevokedKeyIds) == 0}
+	if next.isCurrent {
+		next.gatewayRevocationRevision = directory.GatewayRevocationRevision
+	}
 	if s == nil {
 		return next
 	}
 	if !next.isCurrent {
-		next.value = s.value
+		next.value, next.gatewayRevocationRevision = s.value, s.gatewayRevocationRevision
+	}
+	if next.gatewayRevocationRevision != s.gatewayRevocationRevision {
+		return next // The revoked gateway knows the earlier salts.
 	}
 	isSameValue := bytes.Equal(s.value, next.value)
 	if isSameValue && s.isCurrent == next.isCurrent {

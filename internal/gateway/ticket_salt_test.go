@@ -3,7 +3,6 @@ package gateway_test
 import (
 	"bytes"
 	"crypto/tls"
-	"errors"
 	"net/netip"
 	"testing"
 
@@ -11,7 +10,6 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/pkg/standby"
-	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 // sendRevocation returns once the gateway has applied a directory with one revoked key and salt, which may be empty.
@@ -85,21 +83,4 @@ func TestStandbyTicketOutlastsASeriesOfRevocations(t *testing.T) {
 	}
 
 	openStandbySession(t, dialDatagrams(t, netip.MustParseAddrPort(f.address)), welcome)
-}
-
-func TestNewSaltEndsResumedConnections(t *testing.T) {
-	f := newFixture(t, 0)
-	f.waitForMetric("streams", "", 1)
-	config := f.authority.NewChargerConfig("a")
-	f.dialForTicket(config)
-	resumed := f.dialForTicket(config)
-	require.True(t, resumed.ConnectionState().DidResume)
-
-	f.sendRevocation(f.testGateway, "salt")
-
-	var failure error
-	if received, err := resumed.readFrame(); err == nil && received.Welcome != nil {
-		failure = errors.New("the connection gets a ticket under the new salt")
-	}
-	knownbug.ExpectFailure(t, "revoked-gateway-stays-trusted", "gets a ticket", failure)
 }

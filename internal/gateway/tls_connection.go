@@ -84,7 +84,13 @@ func (g *gateway) watchConnection(c *tlsConnection) error {
 // sendWelcome bypasses the router's queue, where the next Grant would replace the frame.
 func (g *gateway) sendWelcome(c *tlsConnection) {
 	c.mutex.Lock()
-	c.ticketSecret = g.getTicketSecret()
+	secret := g.getTicketSecret()
+	// A ticket under the new secret would outlast the connection, which is about to be closed.
+	if c.authentication.mayBeForged(g.getTrustEpoch()) {
+		c.mutex.Unlock()
+		return
+	}
+	c.ticketSecret = secret
 	welcome, err := g.standby.newWelcome(c.ticketSecret, c.peer)
 	if err == nil {
 		err = c.writeFrame(&chargerpb.Downlink{Welcome: welcome}, nil)

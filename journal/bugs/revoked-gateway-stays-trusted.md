@@ -49,4 +49,4 @@ A list for native firmware would protect only the chargers that another gateway 
 **A connection that a forged ticket opened before the revocation stays,** and gets a standby ticket under the new salt. A gateway cannot tell it from an honest resumed one, and after a failover most of the fleet has those.
 To close them all would make each revocation of a device a reconnect storm, and OCPP chargers have no second path. We did not build that.
 
-The [documented steps](../../docs/credentials.md#revoke-a-key) replace the CAs. `TestChargerRefusesARevokedGateway` and `TestNewSaltEndsResumedConnections` are expected to fail.
+[Both were fixed later](../revocation.md#a-leaked-gateway-key-and-the-chargers), except that OCPP chargers still accept the key.

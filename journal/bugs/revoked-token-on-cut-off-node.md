@@ -9,4 +9,4 @@
 
 A node whose controllers are cut off too cannot tell that from a lost quorum, in which status must still answer. No revocation of a token or key can reach it. It can change nothing meanwhile.
 So no fix is possible for that case: the node receives the same messages in both, and a refusal would end status in every loss of the quorum.
-`TestNodeThatIsCutOffWithItsControllersAcceptsNoRevokedToken` is expected to fail.
+That was wrong: [a lease and a signed token](../revocation.md#tokens-on-a-cut-off-api-node) fixed it later.

@@ -60,13 +60,19 @@ func fetchMonitorPage(t *testing.T, node *localcluster.Node, path string) string
 func (c *testCluster) sumMetric(role localcluster.Role, name string) (sum float64) {
 	c.t.Helper()
 	for _, node := range c.GetNodes(role) {
-		parser := expfmt.NewTextParser(model.UTF8Validation)
-		families, err := parser.TextToMetricFamilies(strings.NewReader(fetchMonitorPage(c.t, node, "/metrics")))
-		require.NoError(c.t, err)
-		require.Contains(c.t, families, name)
-		for _, metric := range families[name].Metric {
-			sum += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
-		}
+		sum += sumNodeMetric(c.t, node, name)
+	}
+	return sum
+}
+
+func sumNodeMetric(t *testing.T, node *localcluster.Node, name string) (sum float64) {
+	t.Helper()
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	families, err := parser.TextToMetricFamilies(strings.NewReader(fetchMonitorPage(t, node, "/metrics")))
+	require.NoError(t, err)
+	require.Contains(t, families, name)
+	for _, metric := range families[name].Metric {
+		sum += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
 	}
 	return sum
 }

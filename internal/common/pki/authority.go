@@ -142,7 +142,9 @@ func (a *Authority) buildNodeFiles(role Role, name string, key crypto.Signer, op
 	if !slices.Contains(NodeRoles, role) {
 		return nil, fmt.Errorf("role %q is not one of %v", role, NodeRoles)
 	}
-	if role != RoleGateway {
+	if role == RoleGateway {
+		options.generations = a.rotation.GatewayGenerations
+	} else {
 		options.Hosts = nil
 	}
 	pair, err := a.getIssuingSet().node.issueKeyPair(role, name, key, options)

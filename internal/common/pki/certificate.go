@@ -12,7 +12,10 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/url"
 	"time"
+
+	"github.com/veltra-depots/ampgrant/pkg/charger"
 )
 
 const (
@@ -33,6 +36,8 @@ type LeafOptions struct {
 	// Hosts are the DNS names and IP addresses under which chargers that verify a
 	// host name reach a gateway. Other roles ignore them.
 	Hosts []string
+	// generations is set for gateways only.
+	generations charger.Generations
 }
 
 // keyPair is a certificate with its private key.
@@ -91,6 +96,13 @@ func (p *keyPair) signLeaf(role Role, name string, publicKey crypto.PublicKey, o
 	}
 	if options.Validity > 0 {
 		template.NotAfter = time.Now().Add(options.Validity)
+	}
+	for _, text := range options.generations.ListURIs() {
+		uri, err := url.Parse(text)
+		if err != nil {
+			return nil, err
+		}
+		template.URIs = append(template.URIs, uri)
 	}
 	template.KeyUsage = x509.KeyUsageDigitalSignature
 	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}

@@ -44,6 +44,8 @@ type parsedCredentials struct {
 	// isPreviousCA has an entry for each trusted CA.
 	isPreviousCA map[KeyID]bool
 	ticketSecret []byte
+	// gatewayRevocationCount is the lowest among the certificates for chargers, which differ while the files are being copied.
+	gatewayRevocationCount uint64
 }
 
 // Load reads the credentials that Save wrote, and verifies that the certificate
@@ -112,6 +114,10 @@ func (p *parsedCredentials) parseGatewayFiles(parser *fileParser) {
 	if pair := parser.parseOptionalKeyPair(gatewayFile); pair != nil {
 		p.p256 = new(pair.getTLSCertificate())
 		p.required = append(p.required, pair.certificate)
+	}
+	p.gatewayRevocationCount = sumGenerations(p.forChargers.Leaf)
+	if p.p256 != nil {
+		p.gatewayRevocationCount = min(p.gatewayRevocationCount, sumGenerations(p.p256.Leaf))
 	}
 	for _, ca := range parser.parseOptionalCertificates(previousChargerCAFile) {
 		if _, exists := p.isPreviousCA[getKeyID(ca)]; exists {

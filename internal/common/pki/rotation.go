@@ -11,6 +11,8 @@ import (
 	"slices"
 
 	"github.com/google/renameio/v2"
+
+	"github.com/veltra-depots/ampgrant/pkg/charger"
 )
 
 // RotationStep is a step of the replacement of all CAs. Nodes whose credentials are
@@ -39,6 +41,8 @@ type rotationState struct {
 	FormatVersion int          `json:"format_version"`
 	Generation    int          `json:"generation"`
 	Step          RotationStep `json:"step"`
+	// GatewayGenerations outlasts a rotation, as it does in the chargers.
+	GatewayGenerations charger.Generations `json:"gateway_generations,omitempty"`
 }
 
 var initialRotationState = rotationState{FormatVersion: rotationFormatVersion, Generation: 1, Step: StepFinish}

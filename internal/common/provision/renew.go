@@ -24,11 +24,22 @@ type Renewal struct {
 	ChangedNodes []string
 	// IsIssuerChanged is set if the charger issuer was written too.
 	IsIssuerChanged bool
+	// IncludesGateway is set if a node that Renew was given is one.
+	IncludesGateway bool
 }
 
 // Renew gives the named nodes new keys and certificates. If one is a gateway, the other
 // gateways get the new ticket secret.
 func Renew(directory Directory, names []string, options pki.LeafOptions) (*Renewal, error) {
+	return renewNodes(directory, names, options, false)
+}
+
+// RenewLeaked is Renew, and also makes native chargers refuse the earlier certificates of the named gateways.
+func RenewLeaked(directory Directory, names []string, options pki.LeafOptions) (*Renewal, error) {
+	return renewNodes(directory, names, options, true)
+}
+
+func renewNodes(directory Directory, names []string, options pki.LeafOptions, isLeaked bool) (*Renewal, error) {
 	authority, nodes, err := loadAuthorityAndNodes(directory)
 	if err != nil {
 		return nil, err
@@ -39,9 +50,16 @@ func Renew(directory Directory, names []string, options pki.LeafOptions) (*Renew
 		if index < 0 {
 			return nil, fmt.Errorf(`node %q has no certificate in %q; issue one with "ampgrant init node"`, name, directory.GetCredentialsPath(name))
 		}
-		includesGateway = includesGateway || nodes[index].Role == pki.RoleGateway
+		if nodes[index].Role != pki.RoleGateway {
+			continue
+		}
+		if includesGateway = true; isLeaked {
+			if err := authority.RevokeGateway(name); err != nil {
+				return nil, err
+			}
+		}
 	}
-	renewal := &Renewal{ReplacedKeys: map[string][]pki.KeyID{}}
+	renewal := &Renewal{ReplacedKeys: map[string][]pki.KeyID{}, IncludesGateway: includesGateway}
 	if includesGateway {
 		if err := authority.PrepareGatewayRenewal(); err != nil {
 			return nil, err

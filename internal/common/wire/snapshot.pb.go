@@ -100,11 +100,13 @@ type Snapshot struct {
 	// In a backup only, from version 5.
 	Manifest *BackupManifest `protobuf:"bytes,143,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	// In a backup only: the export of the record store, in parts.
-	RecordChunks    [][]byte           `protobuf:"bytes,144,rep,name=record_chunks,json=recordChunks,proto3" json:"record_chunks,omitempty"`
-	Clock           *ClockState        `protobuf:"bytes,110,opt,name=clock,proto3" json:"clock,omitempty"`
-	Version4Billing []*Version4Billing `protobuf:"bytes,150,rep,name=version4_billing,json=version4Billing,proto3" json:"version4_billing,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	RecordChunks [][]byte `protobuf:"bytes,144,rep,name=record_chunks,json=recordChunks,proto3" json:"record_chunks,omitempty"`
+	// As in a Directory.
+	GatewayRevocationRevision uint64             `protobuf:"varint,145,opt,name=gateway_revocation_revision,json=gatewayRevocationRevision,proto3" json:"gateway_revocation_revision,omitempty"`
+	Clock                     *ClockState        `protobuf:"bytes,110,opt,name=clock,proto3" json:"clock,omitempty"`
+	Version4Billing           []*Version4Billing `protobuf:"bytes,150,rep,name=version4_billing,json=version4Billing,proto3" json:"version4_billing,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -457,6 +459,13 @@ func (x *Snapshot) GetRecordChunks() [][]byte {
 		return x.RecordChunks
 	}
 	return nil
+}
+
+func (x *Snapshot) GetGatewayRevocationRevision() uint64 {
+	if x != nil {
+		return x.GatewayRevocationRevision
+	}
+	return 0
 }
 
 func (x *Snapshot) GetClock() *ClockState {
@@ -876,7 +885,7 @@ var File_ampgrant_wire_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/archive.proto\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/facts.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a&ampgrant/wire/v1/migrate_billing.proto\x1a&ampgrant/wire/v1/migrate_restore.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\xc6\x15\n" +
+	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/archive.proto\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/facts.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a&ampgrant/wire/v1/migrate_billing.proto\x1a&ampgrant/wire/v1/migrate_restore.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\x87\x16\n" +
 	"\bSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12+\n" +
@@ -932,7 +941,8 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\rrestore_holds\x18\x8d\x01 \x03(\v2\x1d.ampgrant.wire.v1.RestoreHoldR\frestoreHolds\x127\n" +
 	"\tnode_keys\x18\x8e\x01 \x03(\v2\x19.ampgrant.wire.v1.NodeKeyR\bnodeKeys\x12=\n" +
 	"\bmanifest\x18\x8f\x01 \x01(\v2 .ampgrant.wire.v1.BackupManifestR\bmanifest\x12$\n" +
-	"\rrecord_chunks\x18\x90\x01 \x03(\fR\frecordChunks\x122\n" +
+	"\rrecord_chunks\x18\x90\x01 \x03(\fR\frecordChunks\x12?\n" +
+	"\x1bgateway_revocation_revision\x18\x91\x01 \x01(\x04R\x19gatewayRevocationRevision\x122\n" +
 	"\x05clock\x18n \x01(\v2\x1c.ampgrant.wire.v1.ClockStateR\x05clock\x12M\n" +
 	"\x10version4_billing\x18\x96\x01 \x03(\v2!.ampgrant.wire.v1.Version4BillingR\x0fversion4Billing\"\x9a\a\n" +
 	"\vStoredDepot\x12\x0e\n" +

@@ -40,6 +40,7 @@ func (m *Snapshot) CloneVT() *Snapshot {
 	r.RecordGroup = m.RecordGroup.CloneVT()
 	r.Lineage = m.Lineage.CloneVT()
 	r.Manifest = m.Manifest.CloneVT()
+	r.GatewayRevocationRevision = m.GatewayRevocationRevision
 	r.Clock = m.Clock.CloneVT()
 	if rhs := m.ZoneOffsets; rhs != nil {
 		tmpContainer := make([]*ZoneOffset, len(rhs))
@@ -879,6 +880,9 @@ func (this *Snapshot) EqualVT(that *Snapshot) bool {
 			return false
 		}
 	}
+	if this.GatewayRevocationRevision != that.GatewayRevocationRevision {
+		return false
+	}
 	if len(this.Version4Billing) != len(that.Version4Billing) {
 		return false
 	}
@@ -1189,6 +1193,13 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xb2
 		}
+	}
+	if m.GatewayRevocationRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GatewayRevocationRevision))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0x88
 	}
 	if len(m.RecordChunks) > 0 {
 		for iNdEx := len(m.RecordChunks) - 1; iNdEx >= 0; iNdEx-- {
@@ -2361,6 +2372,9 @@ func (m *Snapshot) SizeVT() (n int) {
 			l = len(b)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.GatewayRevocationRevision != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GatewayRevocationRevision))
 	}
 	if len(m.Version4Billing) > 0 {
 		for _, e := range m.Version4Billing {
@@ -4108,6 +4122,25 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 			m.RecordChunks = append(m.RecordChunks, make([]byte, postIndex-iNdEx))
 			copy(m.RecordChunks[len(m.RecordChunks)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 145:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GatewayRevocationRevision", wireType)
+			}
+			m.GatewayRevocationRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GatewayRevocationRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 150:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Version4Billing", wireType)

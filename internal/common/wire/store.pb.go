@@ -2526,9 +2526,11 @@ type Directory struct {
 	Recovery *Recovery `protobuf:"bytes,30,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	// Sent only to gateways that are not in revoked_key_ids, and changes with that list. Gateways mix it
 	// into their ticket secret. It is empty if that list is, and until the state has a ticket seed.
-	TicketSalt    []byte `protobuf:"bytes,21,opt,name=ticket_salt,json=ticketSalt,proto3" json:"ticket_salt,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TicketSalt []byte `protobuf:"bytes,21,opt,name=ticket_salt,json=ticketSalt,proto3" json:"ticket_salt,omitempty"`
+	// The revision of the latest revocation of a key with which a gateway has connected, or 0.
+	GatewayRevocationRevision uint64 `protobuf:"varint,141,opt,name=gateway_revocation_revision,json=gatewayRevocationRevision,proto3" json:"gateway_revocation_revision,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
@@ -2608,6 +2610,13 @@ func (x *Directory) GetTicketSalt() []byte {
 		return x.TicketSalt
 	}
 	return nil
+}
+
+func (x *Directory) GetGatewayRevocationRevision() uint64 {
+	if x != nil {
+		return x.GatewayRevocationRevision
+	}
+	return 0
 }
 
 type ControllerEntry struct {
@@ -3120,7 +3129,7 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x04tier\x18\x01 \x01(\tR\x04tier\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1f\n" +
 	"\vunix_micros\x18\x03 \x01(\x03R\n" +
-	"unixMicros\"\xd4\x02\n" +
+	"unixMicros\"\x95\x03\n" +
 	"\tDirectory\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12C\n" +
 	"\vcontrollers\x18\x02 \x03(\v2!.ampgrant.wire.v1.ControllerEntryR\vcontrollers\x124\n" +
@@ -3129,7 +3138,8 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x0frevoked_key_ids\x18\x14 \x03(\fR\rrevokedKeyIds\x126\n" +
 	"\brecovery\x18\x1e \x01(\v2\x1a.ampgrant.wire.v1.RecoveryR\brecovery\x12\x1f\n" +
 	"\vticket_salt\x18\x15 \x01(\fR\n" +
-	"ticketSalt\"}\n" +
+	"ticketSalt\x12?\n" +
+	"\x1bgateway_revocation_revision\x18\x8d\x01 \x01(\x04R\x19gatewayRevocationRevision\"}\n" +
 	"\x0fControllerEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +

@@ -930,6 +930,7 @@ func (m *Directory) CloneVT() *Directory {
 	r := new(Directory)
 	r.Revision = m.Revision
 	r.Recovery = m.Recovery.CloneVT()
+	r.GatewayRevocationRevision = m.GatewayRevocationRevision
 	if rhs := m.Controllers; rhs != nil {
 		tmpContainer := make([]*ControllerEntry, len(rhs))
 		for k, v := range rhs {
@@ -2720,6 +2721,9 @@ func (this *Directory) EqualVT(that *Directory) bool {
 		return false
 	}
 	if !this.Recovery.EqualVT(that.Recovery) {
+		return false
+	}
+	if this.GatewayRevocationRevision != that.GatewayRevocationRevision {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5205,6 +5209,13 @@ func (m *Directory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.GatewayRevocationRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GatewayRevocationRevision))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.Recovery != nil {
 		size, err := m.Recovery.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -6625,6 +6636,9 @@ func (m *Directory) SizeVT() (n int) {
 	if m.Recovery != nil {
 		l = m.Recovery.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.GatewayRevocationRevision != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GatewayRevocationRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12897,6 +12911,25 @@ func (m *Directory) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 141:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GatewayRevocationRevision", wireType)
+			}
+			m.GatewayRevocationRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GatewayRevocationRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

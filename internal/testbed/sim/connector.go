@@ -10,8 +10,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/socket"
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
+	"github.com/veltra-depots/ampgrant/pkg/charger"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 	"github.com/veltra-depots/ampgrant/pkg/frame"
 )
 
@@ -232,7 +235,15 @@ func (c *connector) loadTLSConfig(generation uint32) error {
 		return fmt.Errorf("issue certificate for charger %q: %w", c.device.id, err)
 	}
 	c.tlsConfig, c.tlsGeneration = issuer.ClientConfig(certificate), generation
+	pki.RefuseRevokedGateways(c.tlsConfig, c.discardStandby)
 	return nil
+}
+
+// discardStandby has the effect of a gateway's refusal.
+func (c *connector) discardStandby() {
+	c.device.update(func(now time.Time) {
+		c.device.deliverLocked(now, charger.PathStandby, &chargerpb.Downlink{Close: &chargerpb.Close{Refused: true}})
+	})
 }
 
 func (c *connector) sendHello(ctx context.Context, connection *tls.Conn) error {

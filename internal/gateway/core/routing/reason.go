@@ -22,6 +22,7 @@ const (
 	ReasonReplyTimeout
 	ReasonUpstreamUnavailable
 	ReasonClockMismatch
+	ReasonReauthenticate
 	CloseReasonCount
 )
 
@@ -44,6 +45,7 @@ var reasons = [CloseReasonCount]struct {
 	ReasonClosedByOwner:       {"closed_by_owner", false},
 	ReasonDraining:            {"draining", false},
 	ReasonRevoked:             {"revoked", true},
+	ReasonReauthenticate:      {"reauthenticate", false},
 	ReasonReplyTimeout:        {"reply_timeout", false},
 	ReasonClockMismatch:       {"clock_mismatch", false},
 	ReasonUpstreamUnavailable: {"csms_unavailable", false},

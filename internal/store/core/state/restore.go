@@ -19,6 +19,7 @@ func Restore(snapshot *wire.Snapshot) (*State, error) {
 	s.ticketSeed = snapshot.TicketSeed
 	s.recordGroup, s.version4Billing = snapshot.RecordGroup, snapshot.Version4Billing
 	s.lineage, s.holds, s.nodeKeys = snapshot.Lineage, snapshot.RestoreHolds, snapshot.NodeKeys
+	s.gatewayRevocationRevision = snapshot.GatewayRevocationRevision
 	s.lostEpochs.restore(snapshot.LostEpochs)
 	s.clock.unixMicros, s.clock.replicated = snapshot.UnixMicros, snapshot.Clock
 	s.clockJumps = clockJumps{snapshot.ClockJumpSumMicros, snapshot.ClockJumpUnixMicros}

@@ -82,7 +82,13 @@ func (s *State) addNodeKeys(keys []*wire.NodeKey) {
 	}
 }
 
+// gatewayRole is wire.NodeKey.Role of a gateway.
+const gatewayRole = "gateway"
+
 func (s *State) forgetRevokedNodeKeys() {
+	if slices.ContainsFunc(s.nodeKeys, func(key *wire.NodeKey) bool { return key.Role == gatewayRole && s.isKeyRevoked(key.KeyId) }) {
+		s.gatewayRevocationRevision = s.revision
+	}
 	s.nodeKeys = slices.DeleteFunc(slices.Clone(s.nodeKeys), func(key *wire.NodeKey) bool { return s.isKeyRevoked(key.KeyId) })
 }
 

@@ -31,6 +31,8 @@ type State struct {
 	lineage  *wire.Lineage
 	holds    []*wire.RestoreHold
 	nodeKeys []*wire.NodeKey
+	// gatewayRevocationRevision is as in a wire.Directory.
+	gatewayRevocationRevision uint64
 	// lostEpochs and revokedFingerprints are empty except in Version4.
 	lostEpochs          lostEpochTable
 	revokedFingerprints []uint64

@@ -38,6 +38,18 @@ func TestRevokedKeyNeverGetsTheCurrentTicketSalt(t *testing.T) {
 	assert.Equal(t, salt, restoreCopy(t, h.state.TakeSnapshot()).DeriveTicketSalt(remaining, provisionalSeed), "after a second seed and a snapshot")
 }
 
+func TestDirectoryDatesOnlyTheRevocationOfAGateway(t *testing.T) {
+	h := newFleetHarness(t)
+	device, api, gateway := bytes.Repeat([]byte{1}, 32), bytes.Repeat([]byte{2}, 32), bytes.Repeat([]byte{3}, 32)
+	h.applyEntry(&wire.Entry{PutNodeKeys: []*wire.NodeKey{{KeyId: api, Role: "api"}, {KeyId: gateway, Role: "gateway"}}})
+
+	version := h.requireSaved(newRevokeKeyWrite("admin", gateway))
+	h.requireSaved(newRevokeKeyWrite("admin", device))
+	h.requireSaved(newRevokeKeyWrite("admin", api))
+
+	assert.Equal(t, version, restoreCopy(t, h.state.TakeSnapshot()).BuildDirectory(false).GatewayRevocationRevision)
+}
+
 func TestTicketSaltDependsOnTheSeed(t *testing.T) {
 	var salts [][]byte
 	for value := range byte(2) {
