@@ -36,12 +36,51 @@ linters:
           files: ["**/test/audit/**", "!$test"]
           deny:
             - {pkg: github.com/veltra-depots/ampgrant/internal, desc: the audit shares no code with the product}
-        roles-import-no-tools:
-          files: ["**/internal/{api,store,controller,gateway,common}/**", "!$test"]
-          deny:
-            - {pkg: github.com/veltra-depots/ampgrant/internal/testbed, desc: a tool around the product}
-          allow: [github.com/veltra-depots/ampgrant/internal/testbed/history]
+        api-imports:
+          files: ["**/internal/api/**", "!$test"]
           list-mode: lax
+          deny:
+            - {pkg: github.com/veltra-depots/ampgrant/internal, desc: a role imports only common and the clients of other roles}
+          allow:
+            - github.com/veltra-depots/ampgrant/internal/common
+            - github.com/veltra-depots/ampgrant/internal/api
+            - github.com/veltra-depots/ampgrant/internal/store/storeclient
+            - github.com/veltra-depots/ampgrant/internal/store/recordclient
+        controller-imports:
+          files: ["**/internal/controller/**", "!$test"]
+          list-mode: lax
+          deny:
+            - {pkg: github.com/veltra-depots/ampgrant/internal, desc: a role imports only common and the clients of other roles}
+          allow:
+            - github.com/veltra-depots/ampgrant/internal/common
+            - github.com/veltra-depots/ampgrant/internal/controller
+            - github.com/veltra-depots/ampgrant/internal/store/storeclient
+            - github.com/veltra-depots/ampgrant/internal/store/recordclient
+        gateway-imports:
+          files: ["**/internal/gateway/**", "!$test"]
+          list-mode: lax
+          deny:
+            - {pkg: github.com/veltra-depots/ampgrant/internal, desc: a role imports only common and the clients of other roles}
+          allow:
+            - github.com/veltra-depots/ampgrant/internal/common
+            - github.com/veltra-depots/ampgrant/internal/gateway
+            - github.com/veltra-depots/ampgrant/internal/store/storeclient
+            - github.com/veltra-depots/ampgrant/internal/store/recordclient
+        store-imports:
+          files: ["**/internal/store/**", "!$test"]
+          list-mode: lax
+          deny:
+            - {pkg: github.com/veltra-depots/ampgrant/internal, desc: a role imports only common and the clients of other roles}
+          allow:
+            - github.com/veltra-depots/ampgrant/internal/common
+            - github.com/veltra-depots/ampgrant/internal/store
+        common-imports:
+          files: ["**/internal/common/**", "!$test", "!**/internal/common/provision/**", "!**/internal/common/wire/rpc/**"]
+          list-mode: lax
+          deny:
+            - {pkg: github.com/veltra-depots/ampgrant/internal, desc: common imports no role}
+          allow:
+            - github.com/veltra-depots/ampgrant/internal/common
   exclusions:
     presets: [std-error-handling]
 formatters:

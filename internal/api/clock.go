@@ -9,7 +9,6 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/document"
 	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
-	"github.com/veltra-depots/ampgrant/internal/store/core/clocksync"
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 
@@ -86,7 +85,7 @@ func (s *server) listClockProblems(ctx context.Context) (problems []string) {
 			roundToSeconds(state.LeadMicros), roundToSeconds(state.LagMicros)))
 	}
 	for _, node := range clock.Nodes {
-		if clocksync.NewExactOffset(node.OffsetMicros).IsBeyondTolerance() {
+		if max(node.OffsetMicros, -node.OffsetMicros) > wire.ClockTolerance.Microseconds() {
 			problems = append(problems, fmt.Sprintf("The clock of %s differs from the store's by %+g s.", node.Name, roundToSeconds(node.OffsetMicros)))
 		}
 	}

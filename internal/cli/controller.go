@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"net"
 
@@ -10,10 +11,12 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/controller"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
+	"github.com/veltra-depots/ampgrant/internal/testbed/history"
 )
 
 func newControllerCommand() *cobra.Command {
 	var options node.Options
+	var historyDirectory string
 	config := controller.Config{Reconciler: reconciler.DefaultConfig}
 	command := &cobra.Command{
 		Use:   "controller",
@@ -34,7 +37,15 @@ func newControllerCommand() *cobra.Command {
 				return err
 			}
 			defer config.Node.Close()
-			return controller.Run(command.Context(), config)
+			if historyDirectory == "" {
+				return controller.Run(command.Context(), config)
+			}
+			writer, err := history.Create(historyDirectory, config.Node.Name)
+			if err != nil {
+				return err
+			}
+			config.Recorder = writer
+			return errors.Join(controller.Run(command.Context(), config), writer.Close())
 		},
 	}
 	flags := command.Flags()
@@ -42,7 +53,7 @@ func newControllerCommand() *cobra.Command {
 	flags.StringVar(&config.ListenAddress, "listen", "", "`address` to which gateways and api nodes connect")
 	flags.StringVar(&config.AdvertisedAddress, "advertise", "", "`address` at which other nodes reach --listen (default: the same)")
 	addStoresFlag(command, &config.StoreAddresses)
-	flags.StringVar(&config.HistoryDirectory, "history-dir", "", "`directory` in which to record a history for \"ampgrant verify\"")
+	flags.StringVar(&historyDirectory, "history-dir", "", "`directory` in which to record a history for \"ampgrant verify\"")
 	flags.DurationVar(&config.Reconciler.Delivery.AcknowledgementTimeout, "acknowledgement-timeout", config.Reconciler.Delivery.AcknowledgementTimeout,
 		"time after which neighbours are lowered to cover for a charger whose limit is not in force")
 	requireFlags(command, "listen")

@@ -10,7 +10,6 @@ package controller
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"net"
@@ -31,7 +30,6 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 	"github.com/veltra-depots/ampgrant/internal/store/storeclient"
-	"github.com/veltra-depots/ampgrant/internal/testbed/history"
 )
 
 const (
@@ -55,9 +53,9 @@ type Config struct {
 	// ListenAddress.
 	AdvertisedAddress string
 	StoreAddresses    []string
-	// HistoryDirectory, if set, receives a record of every grant.
-	HistoryDirectory string
-	Reconciler       reconciler.Config
+	// Recorder may be nil.
+	Recorder   Recorder
+	Reconciler reconciler.Config
 }
 
 // Controller is the state of a running controller.
@@ -70,7 +68,6 @@ type Controller struct {
 
 	config      Config
 	startTime   time.Time
-	history     *history.Writer
 	metrics     *metrics
 	pathMetrics pathMetrics
 	refusalLog  rate.Sometimes
@@ -92,7 +89,7 @@ type Controller struct {
 }
 
 // Run serves until ctx ends, then hands its depots over and returns nil.
-func Run(ctx context.Context, config Config) (err error) {
+func Run(ctx context.Context, config Config) error {
 	listener, err := net.Listen("tcp", config.ListenAddress)
 	if err != nil {
 		return err
@@ -110,12 +107,6 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	defer store.Close()
 	c := newController(config, store)
-	if config.HistoryDirectory != "" {
-		if c.history, err = history.Create(config.HistoryDirectory, config.Node.Name); err != nil {
-			return err
-		}
-		defer func() { err = errors.Join(err, c.history.Close()) }()
-	}
 	// The session has all else that a controller needs, but not the revoked keys.
 	watchContext, stopWatch := context.WithCancel(context.WithoutCancel(ctx))
 	var watcher sync.WaitGroup

@@ -19,10 +19,10 @@ import (
 func TestOnlyAStatusThatReleasesHeadroomIsRecorded(t *testing.T) {
 	c := newController(Config{Node: nodetest.New(t, pkitest.New(t), pki.RoleController, "controller-1"), Reconciler: reconciler.DefaultConfig}, nil)
 	directory := t.TempDir()
-	var err error
-	c.history, err = history.Create(directory, "controller-1")
+	writer, err := history.Create(directory, "controller-1")
 	require.NoError(t, err)
-	defer c.history.Close()
+	defer writer.Close()
+	c.config.Recorder = writer
 	c.startEpoch(newAssignment("north", 6), nil)
 	releasing := &chargerpb.Status{BootId: 3, Clock: 200, Epoch: 6, LimitAmps: 10}
 	c.addRelay("gateway-1", discardingStream{}).applyBatch(&wire.RelayUplink{

@@ -14,7 +14,6 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/paths"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
-	"github.com/veltra-depots/ampgrant/internal/testbed/history/historypb"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
@@ -41,7 +40,6 @@ type relay struct {
 	touched     depotBatch
 	sweptAt     time.Duration
 	pingNumber  uint64
-	receipt     historypb.StatusReceipt // Scratch space of recordReceipt.
 }
 
 type attachment struct {
@@ -135,7 +133,7 @@ func (r *relay) applyBatch(batch *wire.RelayUplink) {
 			target.depot.useReconciler(func(depot *reconciler.Reconciler) {
 				target.depot.paths[target.charger].HandleStatus(r.getPath(relayed.ConnectionId), target.isStandby, relayed.Status)
 				if depot.HandleStatus(unit.Instant(now), target.charger, target.depot.getRouteLocked(target.charger), relayed.Status) {
-					r.recordReceipt(depot.GetChargerID(target.charger), relayed.Status)
+					r.controller.recordReceipt(depot.GetChargerID(target.charger), relayed.Status)
 				}
 				if relayed.Status.Ocpp != nil || depot.HasChangedChargers() {
 					r.touched.add(target.depot)

@@ -9,7 +9,7 @@ import (
 
 const (
 	// Tolerance is the largest difference at which two clocks agree. A slew removes it in 17 minutes.
-	Tolerance = 500 * time.Millisecond
+	Tolerance = wire.ClockTolerance
 	// SettlingTime is how long a finding must last before it changes the state. A late report or the
 	// step of one clock after another passes within it.
 	SettlingTime = time.Second

@@ -1,0 +1,24 @@
+package history
+
+import (
+	"sync"
+
+	"github.com/veltra-depots/ampgrant/internal/testbed/history/historypb"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+// receipts spares an allocation for each status.
+var receipts = sync.Pool{New: func() any { return new(historypb.StatusReceipt) }}
+
+// RecordGrant records that a controller is about to send grant.
+func (w *Writer) RecordGrant(chargerID string, grant *chargerpb.Grant) {
+	w.Record(&historypb.Event{ChargerId: chargerID, GrantSent: grant})
+}
+
+// RecordReceipt records that a controller has received status.
+func (w *Writer) RecordReceipt(chargerID string, status *chargerpb.Status) {
+	receipt := receipts.Get().(*historypb.StatusReceipt)
+	defer receipts.Put(receipt)
+	receipt.BootId, receipt.Clock = status.BootId, status.Clock
+	w.Record(&historypb.Event{ChargerId: chargerID, StatusReceived: receipt})
+}
