@@ -21,12 +21,12 @@ import (
 //	records/GROUP/raft/      the group's log, as package disk lays it out
 //	records/GROUP/db-N/      the Pebble database, which was copied or created at entry count N
 //	records/GROUP/staging/   a copy in progress
-//	records/corrupt/         a group's directory that failed a check, until the member has caught up
+//	records/GROUP.corrupt/   the group's directory after a failed check, until the member has caught up
 const (
 	rootName       = "records"
 	databasePrefix = "db-"
 	stagingName    = "staging"
-	corruptName    = "corrupt"
+	corruptSuffix  = ".corrupt"
 )
 
 // buildGroupID is unique, since a term has one leader. A restore or override uses term 0.
@@ -41,6 +41,14 @@ func isGroupOf(clusterID, groupID string) bool {
 
 func buildGroupPath(dataDirectory, groupID string) string {
 	return filepath.Join(dataDirectory, rootName, groupID)
+}
+
+// createGroupDirectory precedes Pebble, which would create it readable for all users.
+func createGroupDirectory(dataDirectory, groupID string) error {
+	if err := os.MkdirAll(buildGroupPath(dataDirectory, groupID), 0o700); err != nil {
+		return err
+	}
+	return errors.Join(syncDirectory(vfs.Default, filepath.Join(dataDirectory, rootName)), syncDirectory(vfs.Default, dataDirectory))
 }
 
 // buildDatabasePath pads entryCount, so that names sort by it.
@@ -99,19 +107,19 @@ func syncDirectory(fileSystem vfs.FS, path string) error {
 
 // quarantineGroup moves a group's directory aside, in place of any earlier such one.
 func quarantineGroup(dataDirectory, groupID string) (path string, err error) {
-	path = buildGroupPath(dataDirectory, corruptName)
+	path = buildGroupPath(dataDirectory, groupID+corruptSuffix)
 	if err := os.RemoveAll(path); err != nil {
 		return path, err
 	}
 	return path, os.Rename(buildGroupPath(dataDirectory, groupID), path)
 }
 
-// deleteUnusedGroups deletes the quarantine, and the cluster's groups that were never established. The
-// groups of other clusters stay, because a restore may have left bills in them.
+// deleteUnusedGroups deletes the established group's quarantine, and the cluster's groups that were never established.
+// Those of other clusters stay, because a restore may have left bills in them.
 func deleteUnusedGroups(dataDirectory, clusterID, establishedID string) error {
 	entries, err := os.ReadDir(filepath.Join(dataDirectory, rootName))
 	for _, entry := range entries {
-		if name := entry.Name(); name == corruptName || name != establishedID && isGroupOf(clusterID, name) {
+		if name := entry.Name(); name == establishedID+corruptSuffix || name != establishedID && isGroupOf(clusterID, name) {
 			err = errors.Join(err, deleteGroup(dataDirectory, name))
 		}
 	}

@@ -67,7 +67,11 @@ func createGroup(config Config, groupID, address string) error {
 func (g *group) run(onOpen func()) {
 	defer close(g.done)
 	groupPath := buildGroupPath(g.config.DataDirectory, g.id)
-	var err error
+	err := createGroupDirectory(g.config.DataDirectory, g.id)
+	if err != nil {
+		g.fail(err)
+		return
+	}
 	engine := engineConfig{fileSystem: g.config.FileSystem, logger: g.logger, reportFailure: g.fail, stopped: g.ctx.Done()}
 	if g.machine, err = openMachine(engine, groupPath, g.id, g.deliverResults); err != nil {
 		g.fail(err)

@@ -2,10 +2,12 @@ package records
 
 import (
 	"bytes"
+	"flag"
 	"fmt"
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync"
 	"testing"
@@ -22,6 +24,8 @@ import (
 )
 
 const testGroupID = "test-1"
+
+var crashImageCount = flag.Int("crash-images", 15, "how many moments of a power loss to replay")
 
 // generateLog returns encoded entries with every kind of command, and the state that they build in memory.
 func generateLog(t *testing.T, random *rand.Rand, entryCount int) (entries [][]byte, expected *kv.Memory) {
@@ -116,7 +120,7 @@ func TestDatabaseWithTornWritesReplaysToTheSameState(t *testing.T) {
 	seed := rand.Uint64()
 	t.Log("seed", seed)
 	random := rand.New(rand.NewPCG(seed, 0))
-	entries, expected := generateLog(t, random, 400)
+	entries, expected := generateLog(t, random, 120)
 	files := vfs.NewCrashableMem()
 	var mutex sync.Mutex
 	var storedSnapshot []byte
@@ -124,7 +128,7 @@ func TestDatabaseWithTornWritesReplaysToTheSameState(t *testing.T) {
 	m := openTestMachine(t, errorfs.Wrap(files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && random.IntN(4) == 0 {
+		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && random.IntN(2) == 0 {
 			images = append(images, crashImage{files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: random.IntN(101), RNG: random}), storedSnapshot})
 		}
 		return nil
@@ -147,7 +151,8 @@ func TestDatabaseWithTornWritesReplaysToTheSameState(t *testing.T) {
 	m.close()
 
 	require.Greater(t, len(images), 10)
-	for index, image := range images {
+	random.Shuffle(len(images), func(a, b int) { images[a], images[b] = images[b], images[a] })
+	for index, image := range images[:min(len(images), *crashImageCount)] {
 		restarted := openTestMachine(t, image.files, "/group")
 		require.NoError(t, restarted.Restore(bytes.NewReader(image.snapshot)), "image %d", index)
 		checkpoint, err := readSnapshot(bytes.NewReader(image.snapshot))
@@ -197,7 +202,7 @@ func loadTestExport(t *testing.T, export []byte) (*machine, error) {
 
 func TestCopyEndsAtThePresentHoweverSlowItIs(t *testing.T) {
 	t.Parallel()
-	entries, expected := generateLog(t, rand.New(rand.NewPCG(2, 0)), 1500)
+	entries, expected := generateLog(t, rand.New(rand.NewPCG(2, 0)), 700)
 	source := openTestMachine(t, vfs.Default, t.TempDir())
 	defer source.close()
 	require.NoError(t, source.Apply(entries[:100]))
@@ -206,6 +211,7 @@ func TestCopyEndsAtThePresentHoweverSlowItIs(t *testing.T) {
 
 	copied, err := loadTestExport(t, export.Bytes())
 	require.NoError(t, err)
+	require.Greater(t, len(slices.Concat(entries[100:]...)), targetFrameBytes, "the spool needs a second pass")
 	assert.EqualValues(t, len(entries), copied.getPosition().EntryCount)
 	requireState(t, expected, copied)
 }

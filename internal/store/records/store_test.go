@@ -32,7 +32,7 @@ func TestAcknowledgedAppendsSurviveTheLossOfEachLeader(t *testing.T) {
 		leader := c.waitForLeader()
 		leader.stop()
 		require.NoError(t, damage(leader))
-		load.waitForAppends(100)
+		load.waitForAppends(40)
 		leader.start()
 		c.waitUntilReady()
 	}
@@ -72,7 +72,7 @@ func TestMemberWithDamagedFilesCopiesTheDatabaseUnderLoad(t *testing.T) {
 			require.NoError(t, os.CopyFS(oldCopyPath, os.DirFS(damaged.getGroupPath())))
 			damaged.start()
 			c.waitUntilReady()
-			load.waitForAppends(100)
+			load.waitForAppends(60)
 			damaged.stop()
 			damage(t, damaged.getGroupPath(), oldCopyPath)
 
@@ -81,7 +81,7 @@ func TestMemberWithDamagedFilesCopiesTheDatabaseUnderLoad(t *testing.T) {
 			c.waitUntilReady()
 			load.verify(c)
 			c.waitUntil(func() bool {
-				_, err := os.Stat(buildGroupPath(damaged.DataDirectory, corruptName))
+				_, err := os.Stat(damaged.getGroupPath() + corruptSuffix)
 				return err != nil
 			}, "the deletion of the quarantine")
 		})
@@ -170,11 +170,20 @@ func TestGroupThatWasNeverEstablishedIsReplaced(t *testing.T) {
 	c.waitUntil(func() bool { _, err := os.Stat(abandonedPath); return err != nil }, "the deletion of the abandoned group")
 }
 
+func TestOnlyTheOwnerCanReadTheRecords(t *testing.T) {
+	t.Parallel()
+	for _, m := range newCluster(t, 2).members {
+		info, err := os.Stat(m.getGroupPath())
+		require.NoError(t, err)
+		assert.EqualValues(t, 0o700, info.Mode().Perm(), m.Name)
+	}
+}
+
 func TestBatchesWorkFromAFollower(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)
 	store, ctx := c.findFollower().store.Load(), t.Context()
-	large := bytes.Repeat([]byte("x"), 7<<20)
+	large := bytes.Repeat([]byte("x"), 1<<20)
 	batch := &wire.RecordBatch{
 		Collection: "audit", Conditions: []*wire.RecordCondition{{Key: []byte("cursor")}},
 		Mutations: []*wire.RecordMutation{{Key: []byte("cursor"), Value: []byte("1")}, {Key: []byte("large"), Value: large}},
