@@ -2,6 +2,7 @@ package billing
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"strconv"
@@ -28,9 +29,15 @@ type backlog struct {
 	store        *storeclient.Client
 	outbox       *recordclient.Client
 	payloadBytes int
-	// messageCounts has the acknowledged messages by charger id.
-	messageCounts map[string]int
-	totalCount    int
+	queues       []backlogQueue
+	totalCount   int
+}
+
+type backlogQueue struct {
+	chargerID string
+	// claimed has no Queue before the first claim, and after its loss.
+	claimed      recordclient.ClaimedQueue
+	messageCount int
 }
 
 func openBacklog(cluster *localcluster.Cluster, config Config) (_ *backlog, err error) {
@@ -39,7 +46,10 @@ func openBacklog(cluster *localcluster.Cluster, config Config) (_ *backlog, err 
 	if err != nil {
 		return nil, err
 	}
-	b := &backlog{payloadBytes: config.PayloadBytes, messageCounts: map[string]int{}}
+	b := &backlog{payloadBytes: config.PayloadBytes}
+	for index := range (config.BacklogCount + backlogQueueLength - 1) / backlogQueueLength {
+		b.queues = append(b.queues, backlogQueue{chargerID: fmt.Sprintf("removed-%d", index)})
+	}
 	if b.node, err = node.Start(node.Options{Name: name, CredentialsDirectory: credentialsPath, LogLevel: "error"}); err != nil {
 		return nil, err
 	}
@@ -51,47 +61,67 @@ func openBacklog(cluster *localcluster.Cluster, config Config) (_ *backlog, err 
 	return b, nil
 }
 
+// endLease makes the queues orphans.
+func (b *backlog) endLease() {
+	b.outbox.Close()
+}
+
 func (b *backlog) close() {
 	b.outbox.Close()
 	b.store.Close()
 	b.node.Close()
 }
 
-// fill adds queues until the backlog has had totalCount messages.
+// fill appends to all queues in turn, as an outage would, until the backlog has had totalCount messages.
 func (b *backlog) fill(ctx context.Context, totalCount int) error {
 	writers, ctx := errgroup.WithContext(ctx)
-	writers.SetLimit(backlogWriterCount)
-	for b.totalCount < totalCount && ctx.Err() == nil {
-		chargerID, count := fmt.Sprintf("removed-%d", len(b.messageCounts)), min(backlogQueueLength, totalCount-b.totalCount)
-		b.messageCounts[chargerID], b.totalCount = count, b.totalCount+count
-		writers.Go(func() error { return b.writeQueue(ctx, chargerID, count) })
-	}
-	return writers.Wait()
-}
-
-func (b *backlog) writeQueue(ctx context.Context, chargerID string, count int) error {
-	var claimed recordclient.ClaimedQueue
-	defer func() { b.outbox.Release(claimed.Claim) }()
-	for number := range count {
-		id := strconv.Itoa(number)
-		message := &wire.BillingMessage{
-			OcppVersion: ocppVersion, Action: "MeterValues", MessageId: id, Digest: []byte(id),
-			Payload: []byte(buildBacklogPayload(number, b.payloadBytes)), ReceivedUnixMicros: time.Now().UnixMicro(),
-		}
-		err := pollUntilSuccess(ctx, func() (err error) {
-			if claimed.Queue == nil {
-				if claimed, err = b.outbox.Attach(ctx, chargerID); err != nil {
-					return err
+	writerCount := min(backlogWriterCount, len(b.queues))
+	for writerIndex := range writerCount {
+		writers.Go(func() error {
+			for number := b.totalCount; number < totalCount; number++ {
+				if queueIndex := number % len(b.queues); queueIndex%writerCount == writerIndex {
+					if err := b.appendMessage(ctx, &b.queues[queueIndex]); err != nil {
+						return err
+					}
 				}
 			}
-			if _, err = b.outbox.Append(ctx, claimed.Claim, message, false); errors.Is(err, recordclient.ErrFenced) {
-				claimed.Queue = nil
-			}
-			return err
+			return nil
 		})
-		if err != nil {
-			return fmt.Errorf("append message %d of charger %s: %w", number, chargerID, err)
-		}
 	}
+	err := writers.Wait()
+	b.totalCount = totalCount
+	return err
+}
+
+func (b *backlog) appendMessage(ctx context.Context, queue *backlogQueue) error {
+	id := strconv.Itoa(queue.messageCount)
+	digest := sha256.Sum256([]byte(queue.chargerID + id))
+	message := &wire.BillingMessage{
+		OcppVersion: ocppVersion, Action: "MeterValues", MessageId: id, Digest: digest[:16],
+		Payload: []byte(buildBacklogPayload(queue.messageCount, b.payloadBytes)), ReceivedUnixMicros: time.Now().UnixMicro(),
+	}
+	err := pollUntilSuccess(ctx, func() (err error) {
+		if queue.claimed.Queue == nil {
+			if queue.claimed, err = b.outbox.Attach(ctx, queue.chargerID); err != nil {
+				return err
+			}
+		}
+		if _, err = b.outbox.Append(ctx, queue.claimed.Claim, message, false); errors.Is(err, recordclient.ErrFenced) {
+			queue.claimed.Queue = nil
+		}
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("append message %s of charger %s: %w", id, queue.chargerID, err)
+	}
+	queue.messageCount++
 	return nil
+}
+
+func (b *backlog) countMessages() map[string]int {
+	counts := map[string]int{}
+	for _, queue := range b.queues {
+		counts[queue.chargerID] = queue.messageCount
+	}
+	return counts
 }

@@ -129,7 +129,7 @@ func (r *run) listPhases() []phase {
 		}})
 	}
 	return append(phases,
-		phase{"full backlog", r.waitForPhase},
+		phase{"full backlog", func(ctx context.Context) error { r.backlog.endLease(); return r.waitForPhase(ctx) }},
 		phase{"store killed", func(ctx context.Context) error { return r.failRecordLeader(ctx, false) }},
 		phase{"store with an empty disk", func(ctx context.Context) error { return r.failRecordLeader(ctx, true) }},
 		phase{"gateway killed", func(ctx context.Context) error { return r.failGateway(ctx, 0) }},

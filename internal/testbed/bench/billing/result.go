@@ -3,7 +3,6 @@ package billing
 import (
 	"context"
 	"fmt"
-	"maps"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -70,7 +69,7 @@ func (r *run) buildResult(ctx context.Context) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	sentCounts, wasResent := maps.Clone(r.backlog.messageCounts), map[messageKey]bool{}
+	sentCounts, wasResent := r.backlog.countMessages(), map[messageKey]bool{}
 	for _, c := range r.chargers {
 		sentCounts[c.id] = int(c.answeredCount.Load())
 		for number := range c.resentNumbers {
