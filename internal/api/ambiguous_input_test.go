@@ -84,7 +84,7 @@ func listNullBodies(schema *openAPISchema, schemas map[string]*openAPISchema) ma
 	return bodies
 }
 
-func TestEveryFieldRefusesNull(t *testing.T) {
+func TestEveryFieldButParentAndReasonRefusesNull(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	operations, schemas := f.readOpenAPI()
@@ -92,7 +92,10 @@ func TestEveryFieldRefusesNull(t *testing.T) {
 	for route, operation := range operations {
 		for field, body := range listNullBodies(operation.RequestBody.Content["application/json"].Schema, schemas) {
 			fields = append(fields, field[1:])
-			assert.Contains(t, f.send("admin", route, body).decodeProblem(t).Detail, field[1:]+` "null"`, route)
+			// For these two, null can only mean the empty value.
+			isNullable := strings.HasSuffix(field, "].parent") || strings.HasSuffix(field, ".reason") && strings.Contains(route, "/v1/rules")
+			detail := f.send("admin", route, body).decodeProblem(t).Detail
+			assert.Equal(t, !isNullable, strings.Contains(detail, field[1:]+` "null"`), "%s: %s", route, detail)
 		}
 	}
 	assert.Subset(t, fields, []string{"expires_at", "if_versions", "put[0].daily.weekdays", "depots[0].chargers[0].ocpp.trust"})

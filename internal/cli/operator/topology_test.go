@@ -15,6 +15,8 @@ func TestSheetWithTwoSpellingsOfAnIDIsRefused(t *testing.T) {
 		assert.Equal(t, ExitRefused, exitCode, command)
 		assert.Contains(t, output, `"panel": is ambiguous, because it differs from circuit Panel of depot yard`, command)
 	}
+	_, output := runAgainstAPI(t, responses, "topology validate --csv -f -", header+"yard,main,,400\nyard.,panel,main,63")
+	assert.Contains(t, output, `"yard.": is ambiguous, because it differs from depot yard`)
 	exitCode, output := runAgainstAPI(t, responses, "topology diff --partial --csv -f -", header+"Yard,main,,400")
 	assert.Equal(t, ExitRefused, exitCode)
 	assert.Contains(t, output, `"Yard": is ambiguous, because it differs from depot yard`)

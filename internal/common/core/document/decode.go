@@ -138,11 +138,25 @@ func (d *decoder) decodeStruct(node *Node, target reflect.Value) error {
 }
 
 func (d *decoder) decodeField(node *Node, f *field, parent reflect.Value) error {
-	if f.nonEmpty && node.isScalar() && node.Value == "" {
+	target := parent.FieldByIndex(f.index)
+	switch {
+	case node.Kind == kindNull && f.nullable:
+		return nil
+	case node.Kind == kindNull && f.required:
+		d.record(&d.errors, invalid.PrefixField(f.name, newError(node, "needs a value")))
+		return nil
+	case node.Kind == kindNull:
+		d.record(&d.errors, invalid.PrefixField(f.name, newError(node, "needs a value; to leave it unset, omit the key")))
+		return nil
+	case f.nonEmpty && node.isScalar() && node.Value == "":
 		d.record(&d.errors, invalid.PrefixField(f.name, newError(node, "must not be empty")))
 		return nil
 	}
-	return d.decodeChild(pathStep{f.name, noIndex}, node, parent.FieldByIndex(f.index), f.rounding)
+	err := d.decodeChild(pathStep{f.name, noIndex}, node, target, f.rounding)
+	if f.convertCase != nil {
+		target.SetString(f.convertCase(target.String()))
+	}
+	return err
 }
 
 func (d *decoder) decodeList(node *Node, target reflect.Value, rounding Rounding) error {
@@ -216,20 +230,12 @@ func (d *decoder) visitEntries(node *Node, depth int, visit func(entry *Node, me
 	return nil
 }
 
-// getLiteral returns the text of a scalar that is not a string.
-func getLiteral(node *Node) string {
-	if node.Kind == kindString {
-		return ""
-	}
-	return node.Value
-}
-
 func (d *decoder) decodeInteger(node *Node, target reflect.Value, rounding Rounding) error {
 	parse := ParseInteger
 	if node.Kind == kindJSONLiteral {
 		parse = parseJSONInteger
 	}
-	number, notice, err := parse(getLiteral(node), target.Type().Bits(), rounding)
+	number, notice, err := parse(node.Value, target.Type().Bits(), rounding)
 	if err != nil {
 		return newError(node, "%v", err)
 	}
@@ -241,10 +247,13 @@ func (d *decoder) decodeInteger(node *Node, target reflect.Value, rounding Round
 }
 
 func decodeScalar(node *Node, target reflect.Value) error {
-	literal := getLiteral(node)
+	literal := node.Value
 	switch {
 	case target.Kind() == reflect.String:
-		if !node.isScalar() || node.Kind == kindNull {
+		if node.Kind == kindNull {
+			return newError(node, "needs a value; text such as null or ~ needs quotes")
+		}
+		if !node.isScalar() {
 			return newError(node, "must be text")
 		}
 		target.SetString(node.Value)
@@ -256,7 +265,7 @@ func decodeScalar(node *Node, target reflect.Value) error {
 	case target.CanUint():
 		number, err := strconv.ParseUint(strings.TrimSuffix(literal, ".0"), 10, target.Type().Bits())
 		if err != nil {
-			return newError(node, "must be a non-negative integer, without quotes")
+			return newError(node, "must be a non-negative integer")
 		}
 		target.SetUint(number)
 	default:

@@ -4,9 +4,10 @@
 //
 // Keys are the names in `json` tags and are case-sensitive. Unknown and
 // duplicate keys are refused. A field without omitempty is required. No value
-// is null, and a string tagged `minLength:"1"` is never
-// empty. A string field takes any scalar as written, so the id 007 stays
-// "007". An integer may be written 16.0, and may have a fraction if its field has a
+// is null, except that of a string tagged `nullable:"true"`, which is then empty. A string tagged
+// `minLength:"1"` is never empty. A string field takes any scalar as written, so the id 007 stays
+// "007"; only one tagged `letterCase:"lower"` or "upper" is converted. A number or a boolean may have
+// quotes. An integer may be written 16.0, and may have a fraction if its field has a
 // `round` tag. The error is an *invalid.Error that lists every fault with its path
 // and line.
 package document
@@ -56,6 +57,14 @@ func Parse(data []byte, target any, validate func() error) (notices []string, er
 	if isJSON(text) {
 		return ParseJSON(text, target, validate)
 	}
+	if err := checkJSONComment(text); err != nil {
+		return nil, err
+	}
+	notices, err = parseYAML(text, target, validate)
+	return notices, explainWhitespace(text, err)
+}
+
+func parseYAML(text []byte, target any, validate func() error) (notices []string, err error) {
 	source, err := readYAML(text)
 	if err != nil {
 		return nil, err

@@ -30,7 +30,18 @@ func TestParseRefusesMalformedDocuments(t *testing.T) {
 		line                int
 	}{
 		{"empty", "# nothing\n", "empty", 1},
-		{"tab indentation", "name: a\nnumbers:\n\t- 1\n", `the line starts with "\t- 1"`, 3},
+		{"tab indentation", "name: a\nnumbers:\n\t- 1\n", "has a tab", 3},
+		{"tab after spaces", "names:\n  - a\n  \t- b\n", "has a tab", 3},
+		{"unknown field in braces with tabs", "{\n\tname: a,\n\tx: 1}", "unknown field", 3},
+		{"indentation with no-break spaces", "name: a\nnames:\n\u00a0\u00a0- b\n", "has a no-break space", 3},
+		{"no-break space after a dash", "names:\n  -\u00a0b\n", "has a no-break space", 2},
+		{"no-break space after a colon", "names: []\nname:\u00a0a\n", "has a no-break space", 2},
+		{"no-break space after a number", "name: a\u00a0b\nnumbers: [[[1\u00a0]]]\n", "has a no-break space", 2},
+		{"comment in JSON", "{\n\"name\": \"http://a\", // b\n\"names\": []}", "JSON has no comments", 2},
+		{"comment after a number in JSON", "{\"numbers\": [[[\n1 /* A */]]]}", "JSON has no comments", 2},
+		{"comment above JSON", "// north\n{}", "JSON has no comments", 1},
+		{"comment below JSON", "{}\n\n// north\n", "JSON has no comments", 3},
+		{"blank value", "name:\n", "omit the key", 1},
 		{"error on the first line", "name: a: b\n", "syntax error", 1},
 		{"unknown alias", "name: a\n\nnumbers: *x\n", "syntax error", 3},
 		{"wrong indentation", "name: a\nnumbers:\n  - []\n  - []\n x: 1\n", "syntax error", 5},
@@ -39,7 +50,7 @@ func TestParseRefusesMalformedDocuments(t *testing.T) {
 		{"two documents", "name: a\n---\nname: b\n", "second one", 2},
 		{"list at the top", "- name", "must be a mapping", 1},
 		{"duplicate JSON key", "{\n\"name\": \"a\",\n\"name\": \"b\"}", "duplicate key", 3},
-		{"quoted number", `{"numbers": [[["1"]]]}`, "without quotes", 1},
+		{"quoted number with a unit", `{"numbers": [[["1 A"]]]}`, "without a unit", 1},
 		{"alias bomb", aliasBomb, "aliases add more than", 1},
 		{"long number", "numbers: [[[32." + strings.Repeat("0", 100) + "]]]", "longer than 100", 1},
 		{"aliases of a long text", "names: [&a " + strings.Repeat("a", 1<<20) + strings.Repeat(",*a", 2_000) + "]", "aliases add more than", 1},
@@ -54,6 +65,18 @@ func TestParseRefusesMalformedDocuments(t *testing.T) {
 			assert.Contains(t, actual.Message, test.message)
 			assert.Equal(t, test.line, actual.Line, actual.Message)
 		})
+	}
+}
+
+func TestTextKeepsWhatElsewhereIsAnError(t *testing.T) {
+	actual, err := parseSample("name: Bus\u00a07 // A\tB /* C */\nnames: [NULL-1, \"null\", '032', SAFETY]\nnumbers: [[['032', \"16.0\"]]]")
+	require.NoError(t, err)
+	assert.Equal(t, sample{"Bus\u00a07 // A\tB /* C */", []string{"NULL-1", "null", "032", "SAFETY"}, [][][]int{{{32, 16}}}}, actual)
+}
+
+func TestParseJSONNamesAComment(t *testing.T) {
+	for _, comment := range []string{"// a", "/* a */", "# a"} {
+		assert.ErrorContains(t, document.DecodeJSON([]byte("{\n"+comment+"\n}"), new(sample)), "line 2: syntax error: JSON has no comments")
 	}
 }
 

@@ -19,8 +19,13 @@ type field struct {
 	index    []int
 	required bool
 	nonEmpty bool
+	nullable bool
 	rounding Rounding
+	// convertCase is nil unless the field is a keyword.
+	convertCase func(string) string
 }
+
+var caseConverters = map[string]func(string) string{"lower": strings.ToLower, "upper": strings.ToUpper}
 
 // fieldsByType caches getFields. It maps reflect.Type to []field.
 var fieldsByType sync.Map
@@ -37,11 +42,13 @@ func getFields(structType reflect.Type) []field {
 			continue
 		}
 		f := field{
-			name:     name,
-			index:    structField.Index,
-			required: options == "",
-			nonEmpty: structField.Tag.Get("minLength") == "1",
-			rounding: Rounding(structField.Tag.Get("round")),
+			name:        name,
+			index:       structField.Index,
+			required:    options == "",
+			nonEmpty:    structField.Tag.Get("minLength") == "1",
+			nullable:    structField.Tag.Get("nullable") == "true",
+			convertCase: caseConverters[structField.Tag.Get("letterCase")],
+			rounding:    Rounding(structField.Tag.Get("round")),
 		}
 		fields = append(fields, f)
 	}

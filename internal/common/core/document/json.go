@@ -127,7 +127,9 @@ func (r *jsonReader) convertError(err error) error {
 		return &invalid.Error{Line: 1, Message: "the document is empty"}
 	}
 	if syntaxError, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
-		r.advanceLine(syntaxError.ByteOffset)
+		if r.advanceLine(syntaxError.ByteOffset); startsComment(r.text, syntaxError.ByteOffset) {
+			return &invalid.Error{Line: r.line, Message: commentMessage}
+		}
 	}
-	return &invalid.Error{Line: r.line, Message: "syntax error: " + strings.TrimPrefix(err.Error(), "jsontext: ")}
+	return &invalid.Error{Line: r.line, Message: syntaxErrorPrefix + strings.TrimPrefix(err.Error(), "jsontext: ")}
 }

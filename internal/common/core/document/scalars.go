@@ -37,7 +37,7 @@ var (
 	timePattern = regexp.MustCompile(`^(\d{4}-\d\d-\d\d)[T ](\d\d?:\d\d)(:\d\d(?:[.,]\d+)?)? ?(?:Z|UTC|([+-](?:[01]\d|2[0-3]))(?::?([0-5]\d))?)$`)
 
 	errScalarTooLong = fmt.Errorf("is longer than %d characters", MaxScalarBytes)
-	errNotInteger    = errors.New("must be a decimal integer, without quotes or a unit")
+	errNotInteger    = errors.New("must be a decimal integer, without a unit")
 	errNotTime       = errors.New("must be an RFC 3339 time with an offset from -23:59 to +23:59, such as 2027-03-01T22:00:00+01:00")
 )
 

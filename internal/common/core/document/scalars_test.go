@@ -60,8 +60,8 @@ func TestParseListsEveryErrorOnce(t *testing.T) {
 	_, err := document.Parse([]byte("rating: x\nloads: [1, y, 3]\nlaods: 1\ncount: 7"), new(currents), func() error {
 		return invalid.Join(invalid.Errorf("rating", 0, "is too low"), invalid.Errorf("count", 7, "is too high"))
 	})
-	assert.EqualError(t, err, `line 1: rating "x": must be a decimal integer, without quotes or a unit
-line 2: loads[1] "y": must be a decimal integer, without quotes or a unit
+	assert.EqualError(t, err, `line 1: rating "x": must be a decimal integer, without a unit
+line 2: loads[1] "y": must be a decimal integer, without a unit
 line 3: laods "1": unknown field; the fields here are rating, loads, count
 line 4: count "7": is too high`)
 }

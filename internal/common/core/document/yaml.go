@@ -43,12 +43,12 @@ func readYAML(text []byte) (*yaml.Node, error) {
 func convertYAMLError(err error, text []byte) error {
 	loadError, ok := errors.AsType[*yaml.LoadError](err)
 	if !ok {
-		return &invalid.Error{Message: "syntax error: " + err.Error()}
+		return &invalid.Error{Message: syntaxErrorPrefix + err.Error()}
 	}
-	syntaxError := &invalid.Error{Line: loadError.Mark.Line, Message: "syntax error: " + loadError.Message}
+	syntaxError := &invalid.Error{Line: loadError.Mark.Line, Message: syntaxErrorPrefix + loadError.Message}
 	if syntaxError.Line == 0 {
 		// An encoding error has only a byte offset.
-		syntaxError.Line = 1 + bytes.Count(text[:min(loadError.Mark.Index, len(text))], []byte{'\n'})
+		syntaxError.Line = findLineNumber(text, loadError.Mark.Index)
 	}
 	if start := loadError.ContextMark.Line; start != 0 && start != syntaxError.Line {
 		syntaxError.Message += fmt.Sprintf(" (%s that starts on line %d)", loadError.ContextMsg, start)

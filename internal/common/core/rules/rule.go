@@ -16,7 +16,7 @@ const (
 // Rule has a scope, one or more effects and an optional schedule. A nil effect
 // is unset; 0 A is a value.
 type Rule struct {
-	Tier  Tier  `json:"tier" enum:"safety,utility,operator"`
+	Tier  Tier  `json:"tier" enum:"safety,utility,operator" letterCase:"lower"`
 	Scope Scope `json:"scope"`
 
 	// MaxAmps caps the sum in the scope; for fleet and label scopes, in each depot.
@@ -41,7 +41,7 @@ type Rule struct {
 	Daily     *DailyWindow `json:"daily,omitempty"`
 
 	// Reason is free text for the audit trail.
-	Reason string `json:"reason,omitempty"`
+	Reason string `json:"reason,omitempty" nullable:"true"`
 }
 
 // Scope selects chargers by exactly one of: Fleet, Labels, Depot, Depot with

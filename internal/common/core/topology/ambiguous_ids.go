@@ -19,7 +19,7 @@ func CheckAmbiguousIDs(before, after []Depot) error {
 	for index := range after {
 		depot, stored := &after[index], storedDepots[after[index].ID]
 		if otherID := depotIDs.findConflict(depot.ID, stored == nil); otherID != "" {
-			errs.Add(newAmbiguityError("depots.id", depot.ID, "depot "+otherID))
+			errs.Add(newAmbiguityError("depots.id", depot.ID, "depot "+invalid.Shorten(otherID)))
 		}
 		errs.Add(checkAmbiguousCircuitIDs(stored, depot))
 	}
@@ -38,7 +38,7 @@ func checkAmbiguousCircuitIDs(before, after *Depot) error {
 	circuitIDs := spellings{}
 	for _, circuit := range after.Circuits {
 		if otherID := circuitIDs.findConflict(circuit.ID, !isStored[circuit.ID]); otherID != "" {
-			errs.Add(newAmbiguityError("circuits.id", circuit.ID, NameCircuit(after.ID, otherID)))
+			errs.Add(newAmbiguityError("circuits.id", circuit.ID, NameCircuit(invalid.Shorten(after.ID), invalid.Shorten(otherID))))
 		}
 	}
 	return errs.Err()
@@ -63,7 +63,7 @@ func (s spellings) findConflict(id string, isNew bool) (otherID string) {
 	first, exists := s[key]
 	if !exists {
 		s[key] = spelling{id, isNew}
-	} else if isNew || first.isNew {
+	} else if first.id != id && (isNew || first.isNew) {
 		return first.id
 	}
 	return ""

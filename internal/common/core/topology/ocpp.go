@@ -71,18 +71,18 @@ const (
 // OCPPModel holds what is known of a charger's model and firmware. A field with
 // its zero value has the default of defaultOCPPModel.
 type OCPPModel struct {
-	Trust Trust `json:"trust,omitempty"`
+	Trust Trust `json:"trust,omitempty" letterCase:"lower"`
 	// LeaseSeconds is three times the interval at which a renewal is written to the charger's flash.
 	LeaseSeconds int32 `json:"lease_seconds,omitempty"`
 	// ReplyTimeoutSeconds is the age from which the charger ignores a reply, and so
 	// the most by which a late Heartbeat reply sets its clock back.
 	ReplyTimeoutSeconds int32    `json:"reply_timeout_seconds,omitempty"`
-	Unit                RateUnit `json:"unit,omitempty"`
-	Output              Output   `json:"output,omitempty"`
+	Unit                RateUnit `json:"unit,omitempty" letterCase:"upper"`
+	Output              Output   `json:"output,omitempty" letterCase:"lower"`
 	// EfficiencyPercent, for UnitWatts, is the lowest product of efficiency and power factor.
 	EfficiencyPercent int32     `json:"efficiency_percent,omitempty"`
 	Connectors        int32     `json:"connectors,omitempty"`
-	LimitMode         LimitMode `json:"limit_mode,omitempty"`
+	LimitMode         LimitMode `json:"limit_mode,omitempty" letterCase:"lower"`
 	// FirmwareVersion is the version that earned Trust. A charger that reports another is uncontrolled.
 	FirmwareVersion string `json:"firmware_version,omitempty" minLength:"1"`
 	// ResumeIDTag authorizes, and is billed for, a transaction that the gateway restarts after a limit has ended it.

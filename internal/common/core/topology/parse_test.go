@@ -70,14 +70,14 @@ func TestParseNamesFieldValueAndLine(t *testing.T) {
 		message                string
 	}{
 		{"missing rating", ", rating_amps: 0100", "", "circuits[0].rating_amps", "", 7, "is required"},
-		{"null rating", "0100", "null", "circuits[0].rating_amps", "null", 7, "integer"},
+		{"null rating", "0100", "null", "circuits[0].rating_amps", "null", 7, "needs a value"},
 		{"rating with a thousands point", "0100", "2.000", "circuits[0].rating_amps", "2.000", 7, "ambiguous"},
 		{"overflowing rating", "0100", "4294967396", "circuits[0].rating_amps", "4294967396", 7, "32-bit"},
 		{"negative rating", "0100", "-1", "circuits[0].rating_amps", "-1", 7, "from 0 to 100000"},
 		{"oversized charger", "max_amps: 32", "max_amps: 1001", "chargers[0].max_amps", "1001", 10, "from 0 to 1000"},
 		{"missing maximum", "max_amps: 32, ", "", "chargers[0].max_amps", "", 10, "is required"},
 		{"maximum below minimum", "max_amps: 32", "max_amps: 5", "chargers[0].max_amps", "5", 10, "below min_amps"},
-		{"null fallback", "fallback_amps: 6}", "fallback_amps: ~}", "chargers[0].fallback_amps", "~", 10, "integer"},
+		{"null fallback", "fallback_amps: 6}", "fallback_amps: ~}", "chargers[0].fallback_amps", "~", 10, "omit the key"},
 		{"fallback below minimum", "fallback_amps: 6}", "fallback_amps: 5}", "chargers[0].fallback_amps", "5", 10, "min_amps (6)"},
 		{"fallback above maximum", "fallback_amps: 6}", "fallback_amps: 33}", "chargers[0].fallback_amps", "33", 10, "max_amps (32)"},
 		{"fallbacks above rating", "rating_amps: 12", "rating_amps: 11", "circuits[1].rating_amps", "11", 8, "12 A on phase 2"},

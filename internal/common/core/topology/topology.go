@@ -72,7 +72,7 @@ func (d *Depot) GetVoltage() int32 {
 type Circuit struct {
 	ID string `json:"id"`
 	// Parent is empty for the root.
-	Parent     string `json:"parent,omitempty"`
+	Parent     string `json:"parent,omitempty" nullable:"true"`
 	RatingAmps int32  `json:"rating_amps" round:"down"`
 	// MaxBaseLoadAmps is the most that loads other than chargers draw on each phase.
 	MaxBaseLoadAmps int32 `json:"max_base_load_amps,omitempty" round:"up"`
@@ -98,7 +98,7 @@ type Charger struct {
 	// Phases lists the phases, 1 to 3, that the charger draws from. Nil means all.
 	Phases []int `json:"phases,omitzero"`
 	// Protocol is empty for ProtocolNative.
-	Protocol Protocol `json:"protocol,omitempty" minLength:"1"`
+	Protocol Protocol `json:"protocol,omitempty" minLength:"1" letterCase:"lower"`
 	// SettleSeconds is the time from an accepted decrease until the vehicle has
 	// followed it. It is nil for the protocol's default.
 	SettleSeconds *int32 `json:"settle_seconds,omitempty" round:"up"`

@@ -49,19 +49,19 @@ var columns = map[string]column{
 	"fallback_amps":                 {chargerColumn, newNumberConverter("A")},
 	"hardware_max_amps":             {chargerColumn, newNumberConverter("A")},
 	"phases":                        {chargerColumn, convertPhases},
-	"protocol":                      {chargerColumn, convertKeyword},
+	"protocol":                      {chargerColumn, convertText},
 	"settle_seconds":                {chargerColumn, newNumberConverter("s")},
 	"min_pause_seconds":             {chargerColumn, newNumberConverter("s")},
 	"min_increase_interval_seconds": {chargerColumn, newNumberConverter("s")},
 
-	ocppPrefix + "trust":                 {chargerColumn, convertKeyword},
+	ocppPrefix + "trust":                 {chargerColumn, convertText},
 	ocppPrefix + "lease_seconds":         {chargerColumn, newNumberConverter("s")},
 	ocppPrefix + "reply_timeout_seconds": {chargerColumn, newNumberConverter("s")},
 	ocppPrefix + "unit":                  {chargerColumn, convertText},
-	ocppPrefix + "output":                {chargerColumn, convertKeyword},
+	ocppPrefix + "output":                {chargerColumn, convertText},
 	ocppPrefix + "efficiency_percent":    {chargerColumn, newNumberConverter("%")},
 	ocppPrefix + "connectors":            {chargerColumn, newNumberConverter("")},
-	ocppPrefix + "limit_mode":            {chargerColumn, convertKeyword},
+	ocppPrefix + "limit_mode":            {chargerColumn, convertText},
 	ocppPrefix + "firmware_version":      {chargerColumn, convertText},
 	ocppPrefix + "resume_id_tag":         {chargerColumn, convertID},
 
@@ -91,10 +91,6 @@ func convertText(cell string) (document.Node, error) {
 		return document.Node{}, errors.New("is not UTF-8; save the sheet as CSV UTF-8")
 	}
 	return document.Node{Value: cell}, nil
-}
-
-func convertKeyword(cell string) (document.Node, error) {
-	return convertText(strings.ToLower(cell))
 }
 
 func convertID(cell string) (document.Node, error) {

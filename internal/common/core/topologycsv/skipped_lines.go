@@ -11,6 +11,9 @@ import (
 
 var (
 	quotedText = regexp.MustCompile(`"[^"]*"`)
+	// unitCell matches a unit without a number.
+	unitCell     = regexp.MustCompile(`(?i)^[(\[]?(in )?(k?[AVW]|kVA|s|sec|%|amps?|amp[eè]res?|volts?|seconds?|percent)[)\]]?$`)
+	numberColumn = regexp.MustCompile(`(_amps|_seconds|_percent|^voltage)$`)
 	// depotValue matches a label, a time zone, a voltage or a boolean, but not the words of a title.
 	depotValue = regexp.MustCompile(`(?i)=|^\pL+/\pL|^(UTC|\d{3} ?V?|true|false|yes|no)$`)
 )
@@ -58,6 +61,18 @@ func (t *table) checkDittoMarks(cells []string, line int) error {
 		}
 	}
 	return nil
+}
+
+// isUnitRow reports whether a row has no digit, and a unit alone in a column of numbers.
+func (t *table) isUnitRow(cells []string) bool {
+	hasUnit := false
+	for index, cell := range cells[:min(len(cells), len(t.header))] {
+		if strings.ContainsAny(cell, "0123456789") {
+			return false
+		}
+		hasUnit = hasUnit || numberColumn.MatchString(t.header[index]) && unitCell.MatchString(cell)
+	}
+	return hasUnit
 }
 
 // isDataRow reports whether a line has the id of a circuit or depot, and a further field, in their columns.

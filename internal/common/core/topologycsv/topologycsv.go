@@ -52,7 +52,8 @@ func ParseUpdate(data []byte, stored []topology.Depot) (*topology.Fleet, error) 
 		return fleet.ValidateOnHost()
 	})
 	if err != nil {
-		return nil, err
+		// A second spelling of an id starts an element that lacks the fields of the first.
+		return nil, invalid.Join(topology.CheckAmbiguousIDs(stored, fleet.Depots), err)
 	}
 	return fleet, nil
 }
@@ -135,6 +136,10 @@ func (b *builder) addRows() error {
 		if err != nil {
 			b.errors.Add(err)
 			break
+		}
+		if b.table.isUnitRow(cells) {
+			b.errors.Add(&invalid.Error{Line: line, Message: "this row has units instead of values; delete it, or put each unit into the header, as in rating_amps (A)"})
+			continue
 		}
 		b.addRow(line, b.convertRow(line, cells))
 		if len(b.depots) > topology.MaxDepotCount || b.chargerCount > topology.MaxChargerCount {
