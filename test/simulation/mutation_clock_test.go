@@ -10,7 +10,7 @@ var clockMutations = []directedMutation{
 		{stateClockFile, "s.delaySteps(jumpMicros)", ""},
 	}}},
 	{selectSequence("short step back beside a frozen clock"), mutation{"S18 readings outlast a short step back", []edit{
-		{stateClockFile, "update.GetStepMicros() < 0", "update.GetStepMicros() < -1_000_000"},
+		{stateClockFile, "next.BackSumMicros += max(-update.StepMicros, 0)", ""},
 	}}},
 	{selectSequence("end of a cap in a dispute"), mutation{"S18 stores correct the clock without the controllers", []edit{
 		{supervisorFile, " && c.Controllers.IsKnown && !c.Controllers.Subtract(storesMicros).IsBeyondTolerance()", ""},

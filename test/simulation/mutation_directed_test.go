@@ -73,7 +73,7 @@ var directedMutations = []directedMutation{
 		{restoreHoldsFile, "range hold.ArrivingChargerIds {", "range hold.ArrivingChargerIds[:0] {"},
 	}}},
 	{selectSequence("restore that loses a secured cap"), mutation{"S15 lease is renewed past the start of a lost cap", []edit{
-		{restoreHoldsFile, "= s.recovery.GetMayLackWrites(), s.getHold", "= false, s.getHold"},
+		{restoreHoldsFile, "MayLackCaps = s.recovery.GetMayLackWrites()", "MayLackCaps = false"},
 	}}},
 	{selectSequence("restore that loses a secured cap"), mutation{"S15 cut extends a lease past the start of a lost cap", []edit{
 		{grantFile, "if !c.MayLackCaps() || c.KeepsLimit() {", "if true {"},
@@ -93,7 +93,7 @@ var directedMutations = []directedMutation{
 	{selectSequence("total across a missed jump"), mutation{"S16 total without a schedule relies on a passed step", []edit{
 		{budgetReportFile, "if !r.fitsOnlyBySteps(budget) {", "if true {"},
 	}}},
-	{selectSequence("clock step beside a frozen clock"), mutation{"S17 readings outlast a step back of the store's clock", []edit{keepReadingsAfterStepBack}}},
+	{selectSequence("start behind a frozen clock"), mutation{"S17 readings outlast a start of the store's clock that is behind", []edit{keepReadingsAfterStart}}},
 	{selectSequence("takeover after a stall of the store's clock"), mutation{"S17 reading's end follows the store's clock alone", []edit{
 		{readingsFile, "return min(r.EndsAt, r.getStoreEnd(clock))", "return r.getStoreEnd(clock)"},
 	}}},
@@ -111,4 +111,4 @@ var directedMutations = []directedMutation{
 	}}},
 }
 
-var keepReadingsAfterStepBack = edit{"internal/store/core/state/schedule.go", "s.endAllReadings()", ""}
+var keepReadingsAfterStart = edit{"internal/store/core/state/schedule.go", "s.endAllReadings()", ""}

@@ -309,3 +309,17 @@ func (w *world) runTakeoversAfterStoreStall() {
 	w.schedule(w.now+w.drawLogDuration(time.Millisecond, 2*time.Second), nil, w.forceTakeover)
 	w.runUntil(end)
 }
+
+// runStartBehindFrozenClock reboots the stores with clocks that are behind, so that no clock counts their outage (S17).
+func (w *world) runStartBehindFrozenClock() {
+	s, end := w.store, w.now+40*time.Second
+	w.stopAllMeters()
+	w.runUntil(w.now + w.drawDuration(0, 2*time.Second))
+	s.pause(w.now + w.drawDuration(time.Second, 6*time.Second))
+	for _, c := range w.controllers {
+		c.freezeClock(s.pausedUntil)
+	}
+	w.runUntil(s.pausedUntil - time.Microsecond)
+	s.rebootWithWallClocks(-time.Hour, 0)
+	w.runUntil(end)
+}

@@ -80,6 +80,7 @@ type ClockReading struct {
 	// As in a ClockState. Between two readings with the same correction_count, the clock has run steadily.
 	CorrectionCount uint64 `protobuf:"varint,2,opt,name=correction_count,json=correctionCount,proto3" json:"correction_count,omitempty"`
 	JumpSumMicros   int64  `protobuf:"varint,3,opt,name=jump_sum_micros,json=jumpSumMicros,proto3" json:"jump_sum_micros,omitempty"`
+	BackSumMicros   int64  `protobuf:"varint,4,opt,name=back_sum_micros,json=backSumMicros,proto3" json:"back_sum_micros,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -135,6 +136,13 @@ func (x *ClockReading) GetJumpSumMicros() int64 {
 	return 0
 }
 
+func (x *ClockReading) GetBackSumMicros() int64 {
+	if x != nil {
+		return x.BackSumMicros
+	}
+	return 0
+}
+
 // ClockState is the replicated part of the store's clock.
 type ClockState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -145,6 +153,8 @@ type ClockState struct {
 	CorrectionCount uint64 `protobuf:"varint,3,opt,name=correction_count,json=correctionCount,proto3" json:"correction_count,omitempty"`
 	// The sum of the forward corrections. Each makes the steps that chargers hold that much later.
 	JumpSumMicros int64 `protobuf:"varint,4,opt,name=jump_sum_micros,json=jumpSumMicros,proto3" json:"jump_sum_micros,omitempty"`
+	// The sum of the corrections backwards, as a positive duration. Added to a date, it gives a time that never falls.
+	BackSumMicros int64 `protobuf:"varint,11,opt,name=back_sum_micros,json=backSumMicros,proto3" json:"back_sum_micros,omitempty"`
 	// While clocks disagree, rules start lead_micros early and end lag_micros late.
 	LeadMicros int64 `protobuf:"varint,5,opt,name=lead_micros,json=leadMicros,proto3" json:"lead_micros,omitempty"`
 	LagMicros  int64 `protobuf:"varint,6,opt,name=lag_micros,json=lagMicros,proto3" json:"lag_micros,omitempty"`
@@ -214,6 +224,13 @@ func (x *ClockState) GetCorrectionCount() uint64 {
 func (x *ClockState) GetJumpSumMicros() int64 {
 	if x != nil {
 		return x.JumpSumMicros
+	}
+	return 0
+}
+
+func (x *ClockState) GetBackSumMicros() int64 {
+	if x != nil {
+		return x.BackSumMicros
 	}
 	return 0
 }
@@ -492,18 +509,20 @@ var File_ampgrant_wire_v1_clock_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_clock_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/clock.proto\x12\x10ampgrant.wire.v1\"\x82\x01\n" +
+	"\x1campgrant/wire/v1/clock.proto\x12\x10ampgrant.wire.v1\"\xaa\x01\n" +
 	"\fClockReading\x12\x1f\n" +
 	"\vunix_micros\x18\x01 \x01(\x03R\n" +
 	"unixMicros\x12)\n" +
 	"\x10correction_count\x18\x02 \x01(\x04R\x0fcorrectionCount\x12&\n" +
-	"\x0fjump_sum_micros\x18\x03 \x01(\x03R\rjumpSumMicros\"\xb5\x03\n" +
+	"\x0fjump_sum_micros\x18\x03 \x01(\x03R\rjumpSumMicros\x12&\n" +
+	"\x0fback_sum_micros\x18\x04 \x01(\x03R\rbackSumMicros\"\xdd\x03\n" +
 	"\n" +
 	"ClockState\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12&\n" +
 	"\x0fstep_sum_micros\x18\x02 \x01(\x03R\rstepSumMicros\x12)\n" +
 	"\x10correction_count\x18\x03 \x01(\x04R\x0fcorrectionCount\x12&\n" +
-	"\x0fjump_sum_micros\x18\x04 \x01(\x03R\rjumpSumMicros\x12\x1f\n" +
+	"\x0fjump_sum_micros\x18\x04 \x01(\x03R\rjumpSumMicros\x12&\n" +
+	"\x0fback_sum_micros\x18\v \x01(\x03R\rbackSumMicros\x12\x1f\n" +
 	"\vlead_micros\x18\x05 \x01(\x03R\n" +
 	"leadMicros\x12\x1d\n" +
 	"\n" +

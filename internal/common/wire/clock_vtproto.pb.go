@@ -28,6 +28,7 @@ func (m *ClockReading) CloneVT() *ClockReading {
 	r.UnixMicros = m.UnixMicros
 	r.CorrectionCount = m.CorrectionCount
 	r.JumpSumMicros = m.JumpSumMicros
+	r.BackSumMicros = m.BackSumMicros
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -48,6 +49,7 @@ func (m *ClockState) CloneVT() *ClockState {
 	r.StepSumMicros = m.StepSumMicros
 	r.CorrectionCount = m.CorrectionCount
 	r.JumpSumMicros = m.JumpSumMicros
+	r.BackSumMicros = m.BackSumMicros
 	r.LeadMicros = m.LeadMicros
 	r.LagMicros = m.LagMicros
 	r.EndedUntilUnixMicros = m.EndedUntilUnixMicros
@@ -154,6 +156,9 @@ func (this *ClockReading) EqualVT(that *ClockReading) bool {
 	if this.JumpSumMicros != that.JumpSumMicros {
 		return false
 	}
+	if this.BackSumMicros != that.BackSumMicros {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -198,6 +203,9 @@ func (this *ClockState) EqualVT(that *ClockState) bool {
 		return false
 	}
 	if this.OverruledSource != that.OverruledSource {
+		return false
+	}
+	if this.BackSumMicros != that.BackSumMicros {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -344,6 +352,11 @@ func (m *ClockReading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BackSumMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackSumMicros))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.JumpSumMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.JumpSumMicros))
 		i--
@@ -391,6 +404,11 @@ func (m *ClockState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BackSumMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackSumMicros))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.OverruledSource != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OverruledSource))
@@ -654,6 +672,9 @@ func (m *ClockReading) SizeVT() (n int) {
 	if m.JumpSumMicros != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.JumpSumMicros))
 	}
+	if m.BackSumMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BackSumMicros))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -693,6 +714,9 @@ func (m *ClockState) SizeVT() (n int) {
 	}
 	if m.OverruledSource != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OverruledSource))
+	}
+	if m.BackSumMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BackSumMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -859,6 +883,25 @@ func (m *ClockReading) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.JumpSumMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackSumMicros", wireType)
+			}
+			m.BackSumMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BackSumMicros |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1092,6 +1135,25 @@ func (m *ClockState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OverruledSource |= ClockSource(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackSumMicros", wireType)
+			}
+			m.BackSumMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BackSumMicros |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -31,6 +31,7 @@ func (m *Reading) CloneVT() *Reading {
 	r.CallUnixMicros = m.CallUnixMicros
 	r.IsStale = m.IsStale
 	r.ResetsObservedMax = m.ResetsObservedMax
+	r.BackSumMicros = m.BackSumMicros
 	if rhs := m.Amps; rhs != nil {
 		tmpContainer := make([]int32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -152,6 +153,9 @@ func (this *Reading) EqualVT(that *Reading) bool {
 	if this.ResetsObservedMax != that.ResetsObservedMax {
 		return false
 	}
+	if this.BackSumMicros != that.BackSumMicros {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -256,6 +260,13 @@ func (m *Reading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BackSumMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackSumMicros))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.ResetsObservedMax {
 		i--
@@ -535,6 +546,9 @@ func (m *Reading) SizeVT() (n int) {
 	}
 	if m.ResetsObservedMax {
 		n += 2
+	}
+	if m.BackSumMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackSumMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -954,6 +968,25 @@ func (m *Reading) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ResetsObservedMax = bool(v != 0)
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackSumMicros", wireType)
+			}
+			m.BackSumMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BackSumMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

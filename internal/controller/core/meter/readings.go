@@ -58,8 +58,8 @@ type Reading struct {
 	replacedAmps [3]int32
 }
 
-func (r *Reading) getSaveTime() unit.StoreTime {
-	return unit.StoreTime(r.GetUnixMicros())
+func (r *Reading) getSaveTime(clock *storeclock.Clock) unit.StoreTime {
+	return clock.ConvertDate(r.GetUnixMicros(), r.GetBackSumMicros())
 }
 
 func (r *Reading) hasKnownAge() bool {
@@ -70,10 +70,10 @@ func (r *Reading) getStoreEnd(clock *storeclock.Clock) unit.Instant {
 	if !clock.IsKnown() {
 		return unit.DistantFuture
 	}
-	return clock.GetEarliest(r.getSaveTime().Add(wire.ReadingDuration))
+	return clock.GetEarliest(r.getSaveTime(clock).Add(wire.ReadingDuration))
 }
 
-// getEnd lets the store's wall clock shorten a reading, and never extend it. That covers a
+// getEnd lets the store's clock shorten a reading, and never extend it. That covers a
 // suspend of the owner, in which its own clock stops.
 func (r *Reading) getEnd(clock *storeclock.Clock) unit.Instant {
 	return min(r.EndsAt, r.getStoreEnd(clock))
@@ -274,7 +274,7 @@ func (s *Readings) Advance(now unit.Instant, clock *storeclock.Clock, fitsCaps f
 		}
 		clear(r.replacedAmps[:])
 		end := r.getEnd(clock)
-		staleAt, staleTime, holdEnd := s.getStaleInstant(r, end, clock), s.getStaleTime(r), r.receivedAt.Add(Hold)
+		staleAt, staleTime, holdEnd := s.getStaleInstant(r, end, clock), s.getStaleTime(r, clock), r.receivedAt.Add(Hold)
 		switch {
 		case r.State == Valid && now >= staleAt:
 			r.State, p.HasChanged = Stale, true
@@ -315,15 +315,15 @@ func (s *Readings) Advance(now unit.Instant, clock *storeclock.Clock, fitsCaps f
 	return p
 }
 
-// getLag returns how long before the depot's latest reading the store saved r. If its clock
-// was set back in between, r has the later timestamp, and is still the older of the two.
+// getLag returns how long before the depot's latest reading the store saved r. If an earlier release
+// has set its clock back in between, r has the later timestamp, and is still the older of the two.
 func (s *Readings) getLag(r *Reading) time.Duration {
-	return unit.StoreTime(s.latest.GetUnixMicros()).Sub(r.getSaveTime()).Abs()
+	return unit.StoreTime(s.latest.GetUnixMicros() + s.latest.GetBackSumMicros()).Sub(unit.StoreTime(r.GetUnixMicros() + r.GetBackSumMicros())).Abs()
 }
 
 // getStaleTime returns the store's time from which every owner takes a reading for stale.
-func (s *Readings) getStaleTime(r *Reading) unit.StoreTime {
-	return r.getSaveTime().Add(wire.ReadingDuration - getStaleLead(s.getLag(r)))
+func (s *Readings) getStaleTime(r *Reading, clock *storeclock.Clock) unit.StoreTime {
+	return r.getSaveTime(clock).Add(wire.ReadingDuration - getStaleLead(s.getLag(r)))
 }
 
 // getStaleInstant returns when this owner takes a reading that lasts until end for stale.
@@ -335,7 +335,7 @@ func (s *Readings) getStaleInstant(r *Reading, end unit.Instant, clock *storeclo
 	if !clock.IsKnown() {
 		return staleAt
 	}
-	return min(staleAt, clock.GetEarliest(s.getStaleTime(r)))
+	return min(staleAt, clock.GetEarliest(s.getStaleTime(r, clock)))
 }
 
 // getStaleLead returns how long before its end a reading is stale, if the depot's newest one is later by lag.

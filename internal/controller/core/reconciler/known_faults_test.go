@@ -183,13 +183,6 @@ var needlessStops = map[string]func(t *testing.T) *fixture{
 		f.run(10 * time.Second)
 		return f
 	},
-	"clock that is set back beside a meter": func(t *testing.T) *fixture {
-		f := newFallbackFreeFixture(t, 40, 38, 0, 32)
-		f.clearLogs()
-		f.storeClockError = -30 * time.Second
-		f.run(15 * time.Second)
-		return f
-	},
 	"settle time beside a meter": func(t *testing.T) *fixture {
 		f := newFallbackFreeFixture(t, 40, 38, 0, 32)
 		f.clearLogs()

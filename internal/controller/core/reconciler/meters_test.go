@@ -90,7 +90,7 @@ func TestNoLimitMovesFromAResetReadingToAnotherBeforeTheCapsHold(t *testing.T) {
 			f.run(3 * time.Second)
 			f.requireLimits(32, 32)
 
-			f.storeClockError = -2 * time.Minute // The store now allows the reset.
+			f.storeClockError = 2 * time.Minute // The store now allows the reset.
 			f.devices["a"].dropsUplink, f.devices["a"].dropsDownlink = true, true
 			f.saveReading("panel", 0, 0, 0)
 			f.saveWrite(&wire.Write{Change: &wire.Write_Reading{Reading: &wire.Reading{DepotId: "north", CircuitId: "main", IsStale: true}}})

@@ -114,3 +114,18 @@ func TestCapStaysSecuredAfterAStallDuringAnElection(t *testing.T) {
 	f.run(time.Second)
 	require.True(t, f.getEnforcement(rule).Secured)
 }
+
+func TestStepBackOfTheClockChangesNoReadingsAge(t *testing.T) {
+	f := newFallbackFreeFixture(t, 40, 38, 0, 32)
+	f.clearLogs()
+	f.storeClockError = -30 * time.Second
+	f.run(15 * time.Second)
+	require.False(t, f.hasStopped("b"))
+
+	// The owner's own clock misses most of the reading's duration.
+	clear(f.meterAmps)
+	f.storeClockError -= 5 * time.Second
+	f.stallDuration += 9500 * time.Millisecond
+	f.run(time.Second)
+	require.True(t, f.hasStopped("b"))
+}

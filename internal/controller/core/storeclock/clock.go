@@ -16,15 +16,15 @@ type Clock struct {
 	// confirmedAt is when the latest successful confirmation was requested. No
 	// later epoch had begun by then (S6).
 	confirmedAt unit.Instant
-	// storeTime was read by the store's leader between confirmedAt and receivedAt. It includes the later jumps.
+	// storeTime was read by the store's leader between confirmedAt and receivedAt. It includes the later corrections.
 	storeTime  unit.StoreTime
 	receivedAt unit.Instant
 	// passedTime is the latest reading since the latest correction.
 	passedTime unit.StoreTime
 
-	// correctionCount and jumpSumMicros are the highest of any reading, and firstJumpSumMicros that of the epoch's start.
-	correctionCount                   uint64
-	jumpSumMicros, firstJumpSumMicros int64
+	// correctionCount and the two sums are the highest of any reading, and firstJumpSumMicros that of the epoch's start.
+	correctionCount                                  uint64
+	jumpSumMicros, firstJumpSumMicros, backSumMicros int64
 	// stallSum is at least the time that the owner's clock has not counted.
 	stallSum time.Duration
 }
@@ -37,6 +37,7 @@ func New(reading *wire.ClockReading) *Clock {
 	return &Clock{
 		confirmedAt: unit.DistantPast, passedTime: unit.StoreTime(reading.GetUnixMicros()),
 		correctionCount: reading.GetCorrectionCount(), jumpSumMicros: reading.GetJumpSumMicros(), firstJumpSumMicros: reading.GetJumpSumMicros(),
+		backSumMicros: reading.GetBackSumMicros(),
 	}
 }
 
@@ -109,6 +110,12 @@ func (c *Clock) GetStoreJumpSumMicros() int64 {
 	return c.jumpSumMicros
 }
 
+// ConvertDate returns what the store's clock would have shown at a date with this wire.ClockReading.BackSumMicros, had
+// it then had the steps back that this owner knows, and no others.
+func (c *Clock) ConvertDate(unixMicros, backSumMicros int64) unit.StoreTime {
+	return unit.StoreTime(unixMicros + backSumMicros - c.backSumMicros)
+}
+
 // GetSkewSum is GetJumpSum with all stalls. A stall makes no step late, but those early that are timed from an anchor before it.
 func (c *Clock) GetSkewSum() time.Duration {
 	return c.GetJumpSum() + c.stallSum
@@ -140,7 +147,7 @@ func (c *Clock) HandleConfirmation(now, startedAt unit.Instant, reading *wire.Cl
 	}
 	c.HandleReading(reading)
 	// A message may hold a confirmation together with the updates that follow it.
-	storeTime := unit.StoreTime(reading.GetUnixMicros() + c.jumpSumMicros - reading.GetJumpSumMicros())
+	storeTime := c.ConvertDate(reading.GetUnixMicros(), reading.GetBackSumMicros()) + unit.StoreTime(c.jumpSumMicros-reading.GetJumpSumMicros())
 	c.stallSum += c.measureStall(startedAt, now, storeTime)
 	c.confirmedAt, c.storeTime, c.receivedAt = startedAt, storeTime, now
 }
@@ -149,8 +156,8 @@ func (c *Clock) HandleConfirmation(now, startedAt unit.Instant, reading *wire.Cl
 func (c *Clock) HandleReading(reading *wire.ClockReading) {
 	switch count, storeTime := reading.GetCorrectionCount(), unit.StoreTime(reading.GetUnixMicros()); {
 	case count > c.correctionCount:
-		c.storeTime += unit.StoreTime(reading.JumpSumMicros - c.jumpSumMicros)
-		c.correctionCount, c.jumpSumMicros, c.passedTime = count, reading.JumpSumMicros, storeTime
+		c.storeTime += unit.StoreTime(reading.JumpSumMicros - c.jumpSumMicros - (reading.BackSumMicros - c.backSumMicros))
+		c.correctionCount, c.jumpSumMicros, c.backSumMicros, c.passedTime = count, reading.JumpSumMicros, reading.BackSumMicros, storeTime
 	case count == c.correctionCount:
 		c.passedTime = max(c.passedTime, storeTime)
 	}

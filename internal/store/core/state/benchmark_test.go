@@ -30,7 +30,7 @@ func newFullHarness(t testingT) (*harness, *wire.Write) {
 	return h, batch
 }
 
-func newEntry(b *testing.B, write *wire.Write) *wire.Entry {
+func newEntry(b testing.TB, write *wire.Write) *wire.Entry {
 	prepared, refusal := state.PrepareWrite(write.CloneVT())
 	require.Nil(b, refusal)
 	return &wire.Entry{FormatVersion: state.FormatVersion, Writes: []*wire.ClientWrite{prepared}}

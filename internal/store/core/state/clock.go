@@ -57,7 +57,10 @@ func (c *clock) getEndDate(unixMicros int64) int64 {
 }
 
 func (c *clock) buildReading() *wire.ClockReading {
-	return &wire.ClockReading{UnixMicros: c.unixMicros, CorrectionCount: c.replicated.GetCorrectionCount(), JumpSumMicros: c.replicated.GetJumpSumMicros()}
+	return &wire.ClockReading{
+		UnixMicros: c.unixMicros, CorrectionCount: c.replicated.GetCorrectionCount(),
+		JumpSumMicros: c.replicated.GetJumpSumMicros(), BackSumMicros: c.replicated.GetBackSumMicros(),
+	}
 }
 
 // GetClockState returns a message that the caller must not modify, or nil. It is read-only.
@@ -78,7 +81,7 @@ func (s *State) applyClockUpdate(update *wire.ClockUpdate, previous *clock) {
 		Origin: previous.replicated.GetOrigin(), StepSumMicros: previous.replicated.GetStepSumMicros() + update.StepMicros,
 		CorrectionCount: previous.replicated.GetCorrectionCount(), JumpSumMicros: previous.replicated.GetJumpSumMicros(),
 		LeadMicros: update.LeadMicros, LagMicros: update.LagMicros, OverruledSource: update.OverruledSource,
-		EndedUntilUnixMicros: min(previous.getEarliest(), s.clock.unixMicros),
+		BackSumMicros: previous.replicated.GetBackSumMicros(), EndedUntilUnixMicros: min(previous.getEarliest(), s.clock.unixMicros),
 	}
 	var jumpMicros int64
 	switch wasUnverified := previous.replicated.GetIsUnverified(); {
@@ -91,6 +94,7 @@ func (s *State) applyClockUpdate(update *wire.ClockUpdate, previous *clock) {
 		jumpMicros = previous.replicated.GetLeadMicros()
 	case !wasUnverified: // No owner has read an unverified clock.
 		jumpMicros = max(update.StepMicros, 0)
+		next.BackSumMicros += max(-update.StepMicros, 0)
 	}
 	if update.StepMicros != 0 || jumpMicros > 0 {
 		next.CorrectionCount++
@@ -106,9 +110,9 @@ func (s *State) applyClockUpdate(update *wire.ClockUpdate, previous *clock) {
 	}
 }
 
-// mayUnderstateAges reports whether an update leaves the clock behind the time that has passed since a reading was saved.
+// mayUnderstateAges reports whether a started clock has turned out wrong, so that the dates of readings may say too little of their ages.
 func mayUnderstateAges(update *wire.ClockUpdate, previous *clock) bool {
-	return update.GetStepMicros() < 0 || previous.replicated.GetIsUnverified() && update.GetLeadMicros() > 0
+	return previous.replicated.GetIsUnverified() && (update.GetStepMicros() < 0 || update.GetLeadMicros() > 0)
 }
 
 // delaySteps follows a jump forward. Chargers take their steps by their own clocks, and so that much later by the store's.

@@ -64,13 +64,24 @@ func TestSequenceOrdersReadingsForAMinute(t *testing.T) {
 	h.requireSaved(newSequencedWrite(300, 1, 2))
 }
 
-func TestStepBackOfTheClockEndsAllReadings(t *testing.T) {
-	for _, stepBack := range []time.Duration{-time.Second, 0, time.Millisecond, time.Second, time.Hour} {
+func TestOnlyAWrongStartOfTheClockEndsAllReadings(t *testing.T) {
+	start := &wire.ClockUpdate{StartedOrigin: 1}
+	for name, test := range map[string]struct {
+		updates  []*wire.ClockUpdate
+		expected bool
+	}{
+		"step back":    {[]*wire.ClockUpdate{{StepMicros: -1_000_000}}, false},
+		"agreed start": {[]*wire.ClockUpdate{start, {}}, false},
+		"start ahead":  {[]*wire.ClockUpdate{start, {StepMicros: -1_000_000}}, true},
+		"start behind": {[]*wire.ClockUpdate{start, {LeadMicros: 1_000_000}}, true},
+	} {
 		h := newFleetHarness(t)
 		savedRevision := h.requireSaved(newLeftReading("north", 5, 5, 5))
-		h.correctClock(-stepBack)
+		for _, update := range test.updates {
+			h.applyEntry(&wire.Entry{ClockUpdate: update})
+		}
 		stored := decodeSnapshot(t, h.state.TakeSnapshot()).Depots[0].Readings[0]
-		assert.Equal(t, stepBack > 0, stored.IsStale && stored.Revision > savedRevision, "stepBack %v", stepBack)
+		assert.Equal(t, test.expected, stored.IsStale && stored.Revision > savedRevision, name)
 		assert.Equal(t, []int32{5, 5, 5}, stored.Amps)
 	}
 }

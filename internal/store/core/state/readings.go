@@ -53,7 +53,7 @@ func (s *State) saveReading(write *wire.Write, caller *wire.Token, reading *wire
 	isReplaced := func(stored *wire.Reading) bool { return stored.CircuitId == reading.CircuitId }
 	saved := &wire.Reading{
 		CircuitId: reading.CircuitId, Amps: reading.Amps, Sequence: reading.Sequence,
-		Revision: s.revision + 1, UnixMicros: s.clock.unixMicros, CallUnixMicros: write.CallUnixMicros,
+		Revision: s.revision + 1, UnixMicros: s.clock.unixMicros, CallUnixMicros: write.CallUnixMicros, BackSumMicros: s.clock.replicated.GetBackSumMicros(),
 		// A token from before a restore may have been revoked since, so its readings free nothing.
 		IsStale: reading.IsStale || s.recovery.Restricts(caller.Id),
 	}
@@ -114,7 +114,8 @@ func (s *State) checkReplacement(caller *wire.Token, saved, latest *wire.Reading
 
 // isReadingRecent reports whether limits may still rest on the reading.
 func (s *State) isReadingRecent(latest *wire.Reading) bool {
-	return s.clock.unixMicros-latest.UnixMicros < wire.ReadingDuration.Microseconds() && s.clock.unixMicros >= latest.UnixMicros
+	ageMicros := s.clock.unixMicros + s.clock.replicated.GetBackSumMicros() - latest.UnixMicros - latest.BackSumMicros
+	return 0 <= ageMicros && ageMicros < wire.ReadingDuration.Microseconds()
 }
 
 // listHighestAmps returns the higher of two readings on each phase.
@@ -155,7 +156,7 @@ func (d *depot) markReadingsStale() {
 	}
 }
 
-// endAllReadings follows a step back of the clock. An owner whose own clock stalls could no longer tell their ages (S17).
+// endAllReadings follows a clock whose dates no longer show their ages. An owner whose own clock stalls could not tell them (S17).
 func (s *State) endAllReadings() {
 	for _, target := range s.sortedDepots {
 		for _, reading := range target.readings {
