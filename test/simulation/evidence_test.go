@@ -17,7 +17,11 @@ func TestEvidenceSequences(t *testing.T) {
 	t.Parallel()
 	for name, s := range evidenceSequences {
 		t.Run(name, func(t *testing.T) {
-			options := Options{Features: s.features, runSequence: s.run, Properties: safetyProperties + "," + string(PropertyHistory) + "," + string(PropertyStatus)}
+			run := func(w *world) {
+				s.run(w)
+				w.oracle.checkHistory()
+			}
+			options := Options{Features: s.features, runSequence: run, Properties: safetyProperties + "," + string(PropertyHistory) + "," + string(PropertyStatus)}
 			checkSchedules(t, (*scheduleCount+4)/5, options)
 		})
 	}

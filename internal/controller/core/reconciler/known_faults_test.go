@@ -131,6 +131,20 @@ var needlessStops = map[string]func(t *testing.T) *fixture{
 		f.run(3 * time.Second)
 		return f
 	},
+	"unacknowledged start of firmware that declares nothing": func(t *testing.T) *fixture {
+		f := newFallbackFreeFixture(t, 64, 0, 32, 0)
+		f.ignoreForbidsIncrease("b")
+		f.devices["a"].SetApplyDelay(5 * time.Second)
+		f.setDemand("b", 32)
+		f.devices["b"].dropsUplink = true
+		f.run(50 * time.Millisecond)
+		f.clearLogs()
+		f.putCap("utility", 20)
+		f.run(1500 * time.Millisecond)
+		f.devices["b"].dropsUplink = false
+		f.run(2 * time.Second)
+		return f
+	},
 	"stop that was sent during an outage": func(t *testing.T) *fixture {
 		f := newFallbackFreeFixture(t, 64, 0, 32, 32)
 		f.setCutOff("a", true)
