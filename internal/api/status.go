@@ -160,7 +160,7 @@ func (s *server) listDepots(ctx context.Context, caller *wire.Token, input *list
 
 var conditionsBySeverity = []client.Condition{
 	client.ConditionNoOwner, client.ConditionStopped, client.ConditionUnconfirmed, client.ConditionOverCap, client.ConditionRestored,
-	client.ConditionUnresponsive, client.ConditionDraining, client.ConditionPaused, client.ConditionOK,
+	client.ConditionUnresponsive, client.ConditionFaulty, client.ConditionDraining, client.ConditionPaused, client.ConditionOK,
 }
 
 func compareSeverity(a, b client.DepotSummary) int {
@@ -183,6 +183,8 @@ func classifyDepot(summary *wire.DepotSummary) client.Condition {
 		return client.ConditionOverCap
 	case summary.UnresponsiveCount > 0 || summary.ConnectedCount < summary.ChargerCount:
 		return client.ConditionUnresponsive
+	case summary.FaultyCount > 0:
+		return client.ConditionFaulty
 	case summary.DrainingCount > 0:
 		return client.ConditionDraining
 	case summary.PausedCount > 0:

@@ -31,6 +31,10 @@ func TestDepotWithAFailedAssertionIsStopped(t *testing.T) {
 	assert.Equal(t, client.ConditionStopped, classifyDepot(&wire.DepotSummary{AssertionFailure: "exposure exceeds the rating"}))
 }
 
+func TestDepotWithAFaultyChargerIsNotOK(t *testing.T) {
+	assert.Equal(t, client.ConditionFaulty, classifyDepot(&wire.DepotSummary{FaultyCount: 1}))
+}
+
 func TestDepotWithoutOwnerHasNoFigures(t *testing.T) {
 	f := newFixture(t)
 	body := f.send("viewer", "GET /v1/depots?charger=s1", "").body

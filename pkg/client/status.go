@@ -25,6 +25,8 @@ const (
 	ConditionRestored Condition = "restored"
 	// ConditionUnresponsive means that chargers are disconnected or silent.
 	ConditionUnresponsive Condition = "unresponsive"
+	// ConditionFaulty means that chargers have a Fault.
+	ConditionFaulty Condition = "faulty"
 	// ConditionDraining means that removed or moved chargers still hold current.
 	ConditionDraining Condition = "draining"
 	// ConditionPaused means that plugged vehicles get no current.
@@ -65,7 +67,7 @@ func (s *DepotSummary) HasFigures() bool {
 type DepotHeader struct {
 	ID        string            `json:"id"`
 	Labels    map[string]string `json:"labels,omitempty"`
-	Condition Condition         `json:"condition" enum:"no_owner,stopped,unconfirmed,over_cap,restored,unresponsive,draining,paused,ok"`
+	Condition Condition         `json:"condition" enum:"no_owner,stopped,unconfirmed,over_cap,restored,unresponsive,faulty,draining,paused,ok"`
 	// Owner is the name of the controller.
 	Owner string `json:"owner,omitempty"`
 	Epoch uint64 `json:"epoch"`

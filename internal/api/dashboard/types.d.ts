@@ -4,7 +4,7 @@
 interface DepotHeader {
   id: string;
   labels?: Record<string, string>;
-  condition: "no_owner" | "stopped" | "unconfirmed" | "over_cap" | "restored" | "unresponsive" | "draining" | "paused" | "ok";
+  condition: "no_owner" | "stopped" | "unconfirmed" | "over_cap" | "restored" | "unresponsive" | "faulty" | "draining" | "paused" | "ok";
   owner?: string;
 }
 

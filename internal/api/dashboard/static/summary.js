@@ -21,6 +21,7 @@ export const conditions = {
     explanation: "The store was restored from an older state, so recent rules and ratings may be missing. No limit rises until an admin runs “ampgrant cluster confirm”.",
   },
   unresponsive: { severity: "warning", name: "chargers unresponsive", explanation: "" },
+  faulty: { severity: "warning", name: "chargers faulty", explanation: "" },
   draining: { severity: "warning", name: "chargers draining", explanation: "" },
   paused: { severity: "warning", name: "vehicles paused", explanation: "" },
   ok: { severity: "ok", name: "ok", explanation: "" },
