@@ -33,6 +33,8 @@ then; [docs/](../docs) describes it as it is.
 - [The store's state machine and its write path](state-machine.md)
 - [Recovering a store node whose disk may be old](store-recovery.md)
 - [Versions and state checksums](versions-and-checksums.md)
+- [A store proves its state before it serves](state-proof.md)
+- [One monotonic store clock](store-clock.md)
 - [Keeping the audit trail](audit-trail.md)
 - [A record of when caps held](cap-history.md)
 - [Moving the audit trail and the cap history to the record store](history-records.md)

@@ -79,7 +79,7 @@ groups:
         expr: max(ampgrant_store_is_unconfirmed and ampgrant_store_is_leader == 1) == 1
         labels: {severity: critical}
         annotations:
-          summary: No limit rises until an admin confirms the restore or override.
+          summary: No limit rises until an admin confirms the state after a restore, override or divergence.
           runbook: docs/runbook.md#a-recovery-is-unconfirmed
 
       - alert: AmpgrantClocksDisagree
@@ -121,7 +121,7 @@ groups:
         expr: max(increase(ampgrant_store_checksum_mismatches_total[15m])) > 0
         labels: {severity: critical}
         annotations:
-          summary: Store members had different states in the last 15 minutes, so one may have given wrong answers.
+          summary: Store members had different states in the last 15 minutes, so no limit rises until an admin confirms.
           runbook: docs/runbook.md#a-store-has-diverged
 
       # A controller that is cut off from the store still lists its depots, but renews no lease.

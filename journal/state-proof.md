@@ -1,0 +1,54 @@
+# A store proves its state before it serves
+
+## A resume from a memory snapshot
+
+A virtual machine that resumes from a snapshot forgets votes and acknowledgements, and its high-water mark forgets them too. With a lagging member it
+formed a majority, and an acknowledged write was lost. The [earlier entry](bugs/memory-snapshot-rollback.md) argued that this cannot be told from a pause, and that a paused member beside
+a failed leader must go on. But that is two failures, and P7 covers one. So a member with a gap in time now rejoins as after a reboot.
+
+| How the machine resumes | Evidence | Threshold |
+|---|---|---|
+| Its clocks stand still | Each envelope carries the sender's [steady clock](store-clock.md), which is checked before its messages. | 1 s |
+| As from a suspend | The boot clock gains on the monotonic one. | 1 s |
+| Its clocks are set forward | No input for that long, which a stalled process has too | 10 s |
+
+| Rejected | Why |
+|---|---|
+| The wall clock as evidence | A step by NTP would make healthy members leave. The peers' steady clocks show the same gap, and sooner. |
+| 1 s for stalls too | With one member down for maintenance, a swap storm on another would stop the store until the first returns. |
+| The clock in the peer status only | A vote or an append can overtake it. |
+| Exiting, as after a disproved mark | A frozen store would need a restart, and a replay of its log. The core now leaves Raft and starts it again at the applied index. |
+
+Two of my expectations were wrong. Statuses that had waited in a queue closed the gap 50 ms at a time, so the copy now remembers what it has
+gained. And a follower that had not written since it copied the clock had none in its mark, and so was no witness after a restart.
+
+**Cost.** A member that has stalled for over 10 s, while another is down, waits for that one. On real processes, a leader that had been stopped for 16 s was healthy again 0.6 s after it resumed.
+
+## Divergence
+
+Checksums were compared every minute and 5 s after an election. A diverged leader answered until then, and for ever if only one other member ran.
+
+| Option | Result |
+|---|---|
+| A checksum at the start of each term | Rejected. It takes 125 to 129 ms for 600,000 chargers, and every failover would wait for it. |
+| A checksum after each load of a snapshot | Chosen. The proof lasts across terms, and a member is not ready without it. |
+| Wait for a majority's effects before each answer | Rejected. It adds a follower's apply and a round trip to every write. |
+| A rolling hash of effects in each peer status | Chosen. A divergence in a running process shows within about 50 ms of its first effect. |
+
+The hash restarts at each checksum request, so members that loaded different snapshots can compare it. A mismatch only opens a dispute and requests a checksum, and
+the existing majority rule then decides who exits. Lists are summed, not chained: a false mismatch from the order of a map would stop every increase in the fleet.
+
+A majority can be wrong in the same way, as after the [joined fragments](../docs/upgrading.md#from-v030) of v0.3.0, and a leader may have lifted a cap before it was found. So any divergence holds all limits
+until an admin confirms. That stops increases for a fault of one follower's memory, which is rare enough to be worth a look.
+
+**Cost,** on a busy 32-core machine with 6 threads, old and new alternately:
+
+| Benchmark | Before | After |
+|---|---|---|
+| `BenchmarkHashEffectsOfOneRule`, beside 7.5 to 8.1 µs for `BenchmarkApplyOneRule` | | 54 to 58 ns |
+| `BenchmarkSafetyWriteBesideBatches/batch=1000`, 3 runs: 60,000 rules | 213 to 290 ms | 218 to 282 ms |
+| The same: a safety write's median | 2.67 to 2.69 ms | 2.63 to 2.95 ms |
+| `BenchmarkCommitLatency/7000x150B` with the clocks and gaps, 5 runs: median | 2.30 to 2.61 ms | 2.31 to 2.63 ms |
+| The same: p99 | 7.8 to 11.5 ms | 7.4 to 17.6 ms |
+
+Three earlier, shorter runs of the last had a p99 of 3.9 to 10.3 ms before and 3.5 to 24 ms after, with other jobs on the same disk.
