@@ -154,8 +154,8 @@ func TestBillingOfARemovedChargerOutlastsItsGatewayAndARejection(t *testing.T) {
 	// Another gateway delivers them.
 	csms := startCSMS("MeterValues")
 	csms.waitForOutput(`^received StartTransaction from peer \nrejected MeterValues\nreceived StopTransaction from peer 77\n$`)
-	c.waitForOutput("billing list --rejected", `peer .*MeterValues .*ProtocolError`)
-	c.runCLI("billing retry peer")
+	c.waitForOutput("billing list", `peer .*MeterValues .*ProtocolError`)
+	c.runCLI("billing retry --charger peer")
 	csms.waitForOutput(`StopTransaction from peer 77\nreceived MeterValues from peer 77\n$`)
 }
 

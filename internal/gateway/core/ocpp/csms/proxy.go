@@ -220,7 +220,7 @@ func (p *Proxy) GetFault() string {
 // GetWarning names the calls that the CSMS will not get by themselves, or returns "".
 func (p *Proxy) GetWarning() string {
 	if count := p.outbox.queue.GetRejectedCount(); count > 0 {
-		return fmt.Sprintf("has billing messages that the CSMS has rejected (%d); see 'ampgrant billing'", count)
+		return fmt.Sprintf("has billing messages that the CSMS has rejected (%d); see 'ampgrant billing list'", count)
 	}
 	return p.lossWarning
 }
