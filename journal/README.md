@@ -13,6 +13,7 @@ then; [docs/](../docs) describes it as it is.
 - [Where a draining charger counts after an edit](topology-edits.md)
 - [Edits that make a physical assumption less safe](unsafe-edits.md)
 - [Confirming a rewiring](rewiring.md)
+- [Clients declare the fields that they know](client-schemas.md)
 - [Confirming a restore](restore-confirmation.md)
 - [An archive, and a restore that fails closed](restore-archive.md)
 - [Caps across depots](totals.md)
@@ -32,6 +33,7 @@ then; [docs/](../docs) describes it as it is.
 - [The store: the Raft library with our own node around it](store-choice.md)
 - [The store's state machine and its write path](state-machine.md)
 - [Recovering a store node whose disk may be old](store-recovery.md)
+- [Idempotency keys: a table for each tier, and a watermark for each token](key-watermarks.md)
 - [Versions and state checksums](versions-and-checksums.md)
 - [A store proves its state before it serves](state-proof.md)
 - [One monotonic store clock](store-clock.md)

@@ -122,6 +122,9 @@ func (s *server) replaceTopology(ctx context.Context, caller *wire.Token, reques
 	}
 	change.IfRevision, change.AllowLoosening, change.RequestSha256 = &current.TopologyRevision, request.AllowLoosening, request.bodySHA256
 	change.ConfirmedRewiredIds = request.ConfirmRewired
+	if hasDifference {
+		change.Precondition = request.precondition // It shows the store that the write is no late copy.
+	}
 	result, err := s.writeReplacement(ctx, caller, request, change)
 	if result.GetIsRepeat() {
 		summary = client.WriteResult{} // The saved write may have had another difference.

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 
@@ -18,6 +19,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store"
+	"github.com/veltra-depots/ampgrant/internal/store/core/idempotency"
 	"github.com/veltra-depots/ampgrant/internal/store/storeclient"
 	"github.com/veltra-depots/ampgrant/test/releases"
 )
@@ -113,7 +115,7 @@ func TestReleasedBackupRestoresWhole(t *testing.T) {
 
 func assertSameConfiguration(t *testing.T, expected, actual *wire.Snapshot) {
 	formatConfiguration := func(snapshot *wire.Snapshot) string {
-		configuration := &wire.Snapshot{Rules: snapshot.Rules, IdempotencyRecords: snapshot.IdempotencyRecords}
+		configuration := &wire.Snapshot{Rules: snapshot.Rules}
 		for _, depot := range snapshot.Depots {
 			configuration.Depots = append(configuration.Depots, &wire.StoredDepot{Id: depot.Id, Config: depot.Config, RetiringChargerIds: depot.RetiringChargerIds})
 			for _, draining := range depot.Draining {
@@ -123,9 +125,24 @@ func assertSameConfiguration(t *testing.T, expected, actual *wire.Snapshot) {
 		return prototext.Format(configuration)
 	}
 	assert.Equal(t, formatConfiguration(expected), formatConfiguration(actual))
+	assert.NotEmpty(t, listKeyResults(expected))
+	assert.Equal(t, listKeyResults(expected), listKeyResults(actual))
 	for _, token := range expected.Tokens {
 		assert.Contains(t, prototext.Format(&wire.Snapshot{Tokens: actual.Tokens}), `"`+token.Id+`"`)
 	}
+}
+
+// listKeyResults returns the key, body hash and version of each idempotency record in a snapshot of any version, sorted.
+func listKeyResults(snapshot *wire.Snapshot) [][]byte {
+	const resultBytes = 32
+	results := slices.Collect(slices.Chunk(snapshot.IdempotencyRecords, resultBytes))
+	for _, table := range snapshot.KeyTables {
+		for record := range slices.Chunk(table.Records, idempotency.RecordBytes) {
+			results = append(results, record[:resultBytes])
+		}
+	}
+	slices.SortFunc(results, bytes.Compare)
+	return results
 }
 
 // waitForListener waits because another run of this test may hold the address.

@@ -24,3 +24,5 @@ What remains: a repeat after those, which is 15 minutes at 5,000 keyed writes/s.
 call time once its token has forgotten any key would lock out every client that omits the header. A Bloom filter that never forgets does the same once it is full.
 `TestForgottenRepeatWithoutItsCallTimeIsRefusedAfterAnyTraffic` is expected to fail.
 Records from before version 4 name no token, and are dropped as before.
+
+v0.5.0 replaced these tables: see [key watermarks](../key-watermarks.md).

@@ -36,7 +36,9 @@ type Snapshot struct {
 	Controllers      []*ControllerEntry     `protobuf:"bytes,9,rep,name=controllers,proto3" json:"controllers,omitempty"`
 	// Least recently used first.
 	Clients []*StoredClient `protobuf:"bytes,10,rep,name=clients,proto3" json:"clients,omitempty"`
-	// Oldest first, 32 bytes each: key hash, body hash and version.
+	// From version 5, one for each tier, in the order of idempotency.Tier.
+	KeyTables []*StoredKeyTable `protobuf:"bytes,160,rep,name=key_tables,json=keyTables,proto3" json:"key_tables,omitempty"`
+	// Up to version 4, like all other fields of idempotency keys. Oldest first, 32 bytes each: key hash, body hash and version.
 	IdempotencyRecords []byte `protobuf:"bytes,11,opt,name=idempotency_records,json=idempotencyRecords,proto3" json:"idempotency_records,omitempty"`
 	// The entries from cluster version 1, oldest first.
 	RoutineAuditEntries  []*AuditEntry `protobuf:"bytes,12,rep,name=routine_audit_entries,json=routineAuditEntries,proto3" json:"routine_audit_entries,omitempty"`
@@ -205,6 +207,13 @@ func (x *Snapshot) GetControllers() []*ControllerEntry {
 func (x *Snapshot) GetClients() []*StoredClient {
 	if x != nil {
 		return x.Clients
+	}
+	return nil
+}
+
+func (x *Snapshot) GetKeyTables() []*StoredKeyTable {
+	if x != nil {
+		return x.KeyTables
 	}
 	return nil
 }
@@ -885,7 +894,7 @@ var File_ampgrant_wire_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/archive.proto\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/facts.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a&ampgrant/wire/v1/migrate_billing.proto\x1a&ampgrant/wire/v1/migrate_restore.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\x87\x16\n" +
+	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/archive.proto\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/facts.proto\x1a\"ampgrant/wire/v1/idempotency.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a&ampgrant/wire/v1/migrate_billing.proto\x1a&ampgrant/wire/v1/migrate_restore.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\xc9\x16\n" +
 	"\bSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12+\n" +
@@ -898,7 +907,9 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\x06tokens\x18\b \x03(\v2\x17.ampgrant.wire.v1.TokenR\x06tokens\x12C\n" +
 	"\vcontrollers\x18\t \x03(\v2!.ampgrant.wire.v1.ControllerEntryR\vcontrollers\x128\n" +
 	"\aclients\x18\n" +
-	" \x03(\v2\x1e.ampgrant.wire.v1.StoredClientR\aclients\x12/\n" +
+	" \x03(\v2\x1e.ampgrant.wire.v1.StoredClientR\aclients\x12@\n" +
+	"\n" +
+	"key_tables\x18\xa0\x01 \x03(\v2 .ampgrant.wire.v1.StoredKeyTableR\tkeyTables\x12/\n" +
 	"\x13idempotency_records\x18\v \x01(\fR\x12idempotencyRecords\x12P\n" +
 	"\x15routine_audit_entries\x18\f \x03(\v2\x1c.ampgrant.wire.v1.AuditEntryR\x13routineAuditEntries\x12R\n" +
 	"\x16critical_audit_entries\x18\r \x03(\v2\x1c.ampgrant.wire.v1.AuditEntryR\x14criticalAuditEntries\x12!\n" +
@@ -1004,32 +1015,33 @@ var file_ampgrant_wire_v1_snapshot_proto_goTypes = []any{
 	(*Rule)(nil),             // 6: ampgrant.wire.v1.Rule
 	(*Token)(nil),            // 7: ampgrant.wire.v1.Token
 	(*ControllerEntry)(nil),  // 8: ampgrant.wire.v1.ControllerEntry
-	(*AuditEntry)(nil),       // 9: ampgrant.wire.v1.AuditEntry
-	(*AuditGap)(nil),         // 10: ampgrant.wire.v1.AuditGap
-	(*StoredFactQueue)(nil),  // 11: ampgrant.wire.v1.StoredFactQueue
-	(*ExpectedNode)(nil),     // 12: ampgrant.wire.v1.ExpectedNode
-	(*DepotWork)(nil),        // 13: ampgrant.wire.v1.DepotWork
-	(*Fragment)(nil),         // 14: ampgrant.wire.v1.Fragment
-	(*Recovery)(nil),         // 15: ampgrant.wire.v1.Recovery
-	(*DeviceBinding)(nil),    // 16: ampgrant.wire.v1.DeviceBinding
-	(*Depot)(nil),            // 17: ampgrant.wire.v1.Depot
-	(*StoredCapHistory)(nil), // 18: ampgrant.wire.v1.StoredCapHistory
-	(*OpenCapPeriod)(nil),    // 19: ampgrant.wire.v1.OpenCapPeriod
-	(*CapRecord)(nil),        // 20: ampgrant.wire.v1.CapRecord
-	(*StoredTotals)(nil),     // 21: ampgrant.wire.v1.StoredTotals
-	(*StoredLostEpochs)(nil), // 22: ampgrant.wire.v1.StoredLostEpochs
-	(*RecordGroup)(nil),      // 23: ampgrant.wire.v1.RecordGroup
-	(*Lineage)(nil),          // 24: ampgrant.wire.v1.Lineage
-	(*RestoreHold)(nil),      // 25: ampgrant.wire.v1.RestoreHold
-	(*NodeKey)(nil),          // 26: ampgrant.wire.v1.NodeKey
-	(*BackupManifest)(nil),   // 27: ampgrant.wire.v1.BackupManifest
-	(*ClockState)(nil),       // 28: ampgrant.wire.v1.ClockState
-	(*Version4Billing)(nil),  // 29: ampgrant.wire.v1.Version4Billing
-	(*DrainingCharger)(nil),  // 30: ampgrant.wire.v1.DrainingCharger
-	(*ChargerRecord)(nil),    // 31: ampgrant.wire.v1.ChargerRecord
-	(*Reading)(nil),          // 32: ampgrant.wire.v1.Reading
-	(*DepotDemand)(nil),      // 33: ampgrant.wire.v1.DepotDemand
-	(*WriteResult)(nil),      // 34: ampgrant.wire.v1.WriteResult
+	(*StoredKeyTable)(nil),   // 9: ampgrant.wire.v1.StoredKeyTable
+	(*AuditEntry)(nil),       // 10: ampgrant.wire.v1.AuditEntry
+	(*AuditGap)(nil),         // 11: ampgrant.wire.v1.AuditGap
+	(*StoredFactQueue)(nil),  // 12: ampgrant.wire.v1.StoredFactQueue
+	(*ExpectedNode)(nil),     // 13: ampgrant.wire.v1.ExpectedNode
+	(*DepotWork)(nil),        // 14: ampgrant.wire.v1.DepotWork
+	(*Fragment)(nil),         // 15: ampgrant.wire.v1.Fragment
+	(*Recovery)(nil),         // 16: ampgrant.wire.v1.Recovery
+	(*DeviceBinding)(nil),    // 17: ampgrant.wire.v1.DeviceBinding
+	(*Depot)(nil),            // 18: ampgrant.wire.v1.Depot
+	(*StoredCapHistory)(nil), // 19: ampgrant.wire.v1.StoredCapHistory
+	(*OpenCapPeriod)(nil),    // 20: ampgrant.wire.v1.OpenCapPeriod
+	(*CapRecord)(nil),        // 21: ampgrant.wire.v1.CapRecord
+	(*StoredTotals)(nil),     // 22: ampgrant.wire.v1.StoredTotals
+	(*StoredLostEpochs)(nil), // 23: ampgrant.wire.v1.StoredLostEpochs
+	(*RecordGroup)(nil),      // 24: ampgrant.wire.v1.RecordGroup
+	(*Lineage)(nil),          // 25: ampgrant.wire.v1.Lineage
+	(*RestoreHold)(nil),      // 26: ampgrant.wire.v1.RestoreHold
+	(*NodeKey)(nil),          // 27: ampgrant.wire.v1.NodeKey
+	(*BackupManifest)(nil),   // 28: ampgrant.wire.v1.BackupManifest
+	(*ClockState)(nil),       // 29: ampgrant.wire.v1.ClockState
+	(*Version4Billing)(nil),  // 30: ampgrant.wire.v1.Version4Billing
+	(*DrainingCharger)(nil),  // 31: ampgrant.wire.v1.DrainingCharger
+	(*ChargerRecord)(nil),    // 32: ampgrant.wire.v1.ChargerRecord
+	(*Reading)(nil),          // 33: ampgrant.wire.v1.Reading
+	(*DepotDemand)(nil),      // 34: ampgrant.wire.v1.DepotDemand
+	(*WriteResult)(nil),      // 35: ampgrant.wire.v1.WriteResult
 }
 var file_ampgrant_wire_v1_snapshot_proto_depIdxs = []int32{
 	5,  // 0: ampgrant.wire.v1.Snapshot.zone_offsets:type_name -> ampgrant.wire.v1.ZoneOffset
@@ -1038,43 +1050,44 @@ var file_ampgrant_wire_v1_snapshot_proto_depIdxs = []int32{
 	7,  // 3: ampgrant.wire.v1.Snapshot.tokens:type_name -> ampgrant.wire.v1.Token
 	8,  // 4: ampgrant.wire.v1.Snapshot.controllers:type_name -> ampgrant.wire.v1.ControllerEntry
 	3,  // 5: ampgrant.wire.v1.Snapshot.clients:type_name -> ampgrant.wire.v1.StoredClient
-	9,  // 6: ampgrant.wire.v1.Snapshot.routine_audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
-	9,  // 7: ampgrant.wire.v1.Snapshot.critical_audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
-	2,  // 8: ampgrant.wire.v1.Snapshot.displaced_keys:type_name -> ampgrant.wire.v1.DisplacedKeys
-	9,  // 9: ampgrant.wire.v1.Snapshot.audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
-	10, // 10: ampgrant.wire.v1.Snapshot.audit_gaps:type_name -> ampgrant.wire.v1.AuditGap
-	11, // 11: ampgrant.wire.v1.Snapshot.fact_queues:type_name -> ampgrant.wire.v1.StoredFactQueue
-	12, // 12: ampgrant.wire.v1.Snapshot.nodes:type_name -> ampgrant.wire.v1.ExpectedNode
-	13, // 13: ampgrant.wire.v1.Snapshot.depot_work:type_name -> ampgrant.wire.v1.DepotWork
-	14, // 14: ampgrant.wire.v1.Snapshot.fragments:type_name -> ampgrant.wire.v1.Fragment
-	15, // 15: ampgrant.wire.v1.Snapshot.recovery:type_name -> ampgrant.wire.v1.Recovery
-	16, // 16: ampgrant.wire.v1.Snapshot.removed_bindings:type_name -> ampgrant.wire.v1.DeviceBinding
-	17, // 17: ampgrant.wire.v1.Snapshot.removed_elements:type_name -> ampgrant.wire.v1.Depot
-	18, // 18: ampgrant.wire.v1.Snapshot.cap_history:type_name -> ampgrant.wire.v1.StoredCapHistory
-	19, // 19: ampgrant.wire.v1.Snapshot.open_cap_periods:type_name -> ampgrant.wire.v1.OpenCapPeriod
-	20, // 20: ampgrant.wire.v1.Snapshot.cap_records:type_name -> ampgrant.wire.v1.CapRecord
-	21, // 21: ampgrant.wire.v1.Snapshot.totals:type_name -> ampgrant.wire.v1.StoredTotals
-	22, // 22: ampgrant.wire.v1.Snapshot.lost_epochs:type_name -> ampgrant.wire.v1.StoredLostEpochs
-	23, // 23: ampgrant.wire.v1.Snapshot.record_group:type_name -> ampgrant.wire.v1.RecordGroup
-	24, // 24: ampgrant.wire.v1.Snapshot.lineage:type_name -> ampgrant.wire.v1.Lineage
-	25, // 25: ampgrant.wire.v1.Snapshot.restore_holds:type_name -> ampgrant.wire.v1.RestoreHold
-	26, // 26: ampgrant.wire.v1.Snapshot.node_keys:type_name -> ampgrant.wire.v1.NodeKey
-	27, // 27: ampgrant.wire.v1.Snapshot.manifest:type_name -> ampgrant.wire.v1.BackupManifest
-	28, // 28: ampgrant.wire.v1.Snapshot.clock:type_name -> ampgrant.wire.v1.ClockState
-	29, // 29: ampgrant.wire.v1.Snapshot.version4_billing:type_name -> ampgrant.wire.v1.Version4Billing
-	17, // 30: ampgrant.wire.v1.StoredDepot.config:type_name -> ampgrant.wire.v1.Depot
-	17, // 31: ampgrant.wire.v1.StoredDepot.removed_config:type_name -> ampgrant.wire.v1.Depot
-	30, // 32: ampgrant.wire.v1.StoredDepot.draining:type_name -> ampgrant.wire.v1.DrainingCharger
-	31, // 33: ampgrant.wire.v1.StoredDepot.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	32, // 34: ampgrant.wire.v1.StoredDepot.readings:type_name -> ampgrant.wire.v1.Reading
-	33, // 35: ampgrant.wire.v1.StoredDepot.demand:type_name -> ampgrant.wire.v1.DepotDemand
-	4,  // 36: ampgrant.wire.v1.StoredClient.results:type_name -> ampgrant.wire.v1.ClientResult
-	34, // 37: ampgrant.wire.v1.ClientResult.result:type_name -> ampgrant.wire.v1.WriteResult
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	9,  // 6: ampgrant.wire.v1.Snapshot.key_tables:type_name -> ampgrant.wire.v1.StoredKeyTable
+	10, // 7: ampgrant.wire.v1.Snapshot.routine_audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
+	10, // 8: ampgrant.wire.v1.Snapshot.critical_audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
+	2,  // 9: ampgrant.wire.v1.Snapshot.displaced_keys:type_name -> ampgrant.wire.v1.DisplacedKeys
+	10, // 10: ampgrant.wire.v1.Snapshot.audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
+	11, // 11: ampgrant.wire.v1.Snapshot.audit_gaps:type_name -> ampgrant.wire.v1.AuditGap
+	12, // 12: ampgrant.wire.v1.Snapshot.fact_queues:type_name -> ampgrant.wire.v1.StoredFactQueue
+	13, // 13: ampgrant.wire.v1.Snapshot.nodes:type_name -> ampgrant.wire.v1.ExpectedNode
+	14, // 14: ampgrant.wire.v1.Snapshot.depot_work:type_name -> ampgrant.wire.v1.DepotWork
+	15, // 15: ampgrant.wire.v1.Snapshot.fragments:type_name -> ampgrant.wire.v1.Fragment
+	16, // 16: ampgrant.wire.v1.Snapshot.recovery:type_name -> ampgrant.wire.v1.Recovery
+	17, // 17: ampgrant.wire.v1.Snapshot.removed_bindings:type_name -> ampgrant.wire.v1.DeviceBinding
+	18, // 18: ampgrant.wire.v1.Snapshot.removed_elements:type_name -> ampgrant.wire.v1.Depot
+	19, // 19: ampgrant.wire.v1.Snapshot.cap_history:type_name -> ampgrant.wire.v1.StoredCapHistory
+	20, // 20: ampgrant.wire.v1.Snapshot.open_cap_periods:type_name -> ampgrant.wire.v1.OpenCapPeriod
+	21, // 21: ampgrant.wire.v1.Snapshot.cap_records:type_name -> ampgrant.wire.v1.CapRecord
+	22, // 22: ampgrant.wire.v1.Snapshot.totals:type_name -> ampgrant.wire.v1.StoredTotals
+	23, // 23: ampgrant.wire.v1.Snapshot.lost_epochs:type_name -> ampgrant.wire.v1.StoredLostEpochs
+	24, // 24: ampgrant.wire.v1.Snapshot.record_group:type_name -> ampgrant.wire.v1.RecordGroup
+	25, // 25: ampgrant.wire.v1.Snapshot.lineage:type_name -> ampgrant.wire.v1.Lineage
+	26, // 26: ampgrant.wire.v1.Snapshot.restore_holds:type_name -> ampgrant.wire.v1.RestoreHold
+	27, // 27: ampgrant.wire.v1.Snapshot.node_keys:type_name -> ampgrant.wire.v1.NodeKey
+	28, // 28: ampgrant.wire.v1.Snapshot.manifest:type_name -> ampgrant.wire.v1.BackupManifest
+	29, // 29: ampgrant.wire.v1.Snapshot.clock:type_name -> ampgrant.wire.v1.ClockState
+	30, // 30: ampgrant.wire.v1.Snapshot.version4_billing:type_name -> ampgrant.wire.v1.Version4Billing
+	18, // 31: ampgrant.wire.v1.StoredDepot.config:type_name -> ampgrant.wire.v1.Depot
+	18, // 32: ampgrant.wire.v1.StoredDepot.removed_config:type_name -> ampgrant.wire.v1.Depot
+	31, // 33: ampgrant.wire.v1.StoredDepot.draining:type_name -> ampgrant.wire.v1.DrainingCharger
+	32, // 34: ampgrant.wire.v1.StoredDepot.records:type_name -> ampgrant.wire.v1.ChargerRecord
+	33, // 35: ampgrant.wire.v1.StoredDepot.readings:type_name -> ampgrant.wire.v1.Reading
+	34, // 36: ampgrant.wire.v1.StoredDepot.demand:type_name -> ampgrant.wire.v1.DepotDemand
+	4,  // 37: ampgrant.wire.v1.StoredClient.results:type_name -> ampgrant.wire.v1.ClientResult
+	35, // 38: ampgrant.wire.v1.ClientResult.result:type_name -> ampgrant.wire.v1.WriteResult
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_snapshot_proto_init() }
@@ -1087,6 +1100,7 @@ func file_ampgrant_wire_v1_snapshot_proto_init() {
 	file_ampgrant_wire_v1_clock_proto_init()
 	file_ampgrant_wire_v1_entry_proto_init()
 	file_ampgrant_wire_v1_facts_proto_init()
+	file_ampgrant_wire_v1_idempotency_proto_init()
 	file_ampgrant_wire_v1_meter_proto_init()
 	file_ampgrant_wire_v1_migrate_billing_proto_init()
 	file_ampgrant_wire_v1_migrate_restore_proto_init()

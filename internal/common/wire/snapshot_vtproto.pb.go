@@ -84,6 +84,13 @@ func (m *Snapshot) CloneVT() *Snapshot {
 		}
 		r.Clients = tmpContainer
 	}
+	if rhs := m.KeyTables; rhs != nil {
+		tmpContainer := make([]*StoredKeyTable, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.KeyTables = tmpContainer
+	}
 	if rhs := m.IdempotencyRecords; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -900,6 +907,23 @@ func (this *Snapshot) EqualVT(that *Snapshot) bool {
 			}
 		}
 	}
+	if len(this.KeyTables) != len(that.KeyTables) {
+		return false
+	}
+	for i, vx := range this.KeyTables {
+		vy := that.KeyTables[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &StoredKeyTable{}
+			}
+			if q == nil {
+				q = &StoredKeyTable{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1179,6 +1203,20 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.KeyTables) > 0 {
+		for iNdEx := len(m.KeyTables) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.KeyTables[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xa
+			i--
+			dAtA[i] = 0x82
+		}
 	}
 	if len(m.Version4Billing) > 0 {
 		for iNdEx := len(m.Version4Billing) - 1; iNdEx >= 0; iNdEx-- {
@@ -2378,6 +2416,12 @@ func (m *Snapshot) SizeVT() (n int) {
 	}
 	if len(m.Version4Billing) > 0 {
 		for _, e := range m.Version4Billing {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.KeyTables) > 0 {
+		for _, e := range m.KeyTables {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -4172,6 +4216,40 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Version4Billing = append(m.Version4Billing, &Version4Billing{})
 			if err := m.Version4Billing[len(m.Version4Billing)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 160:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyTables", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KeyTables = append(m.KeyTables, &StoredKeyTable{})
+			if err := m.KeyTables[len(m.KeyTables)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

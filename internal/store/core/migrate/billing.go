@@ -1,4 +1,3 @@
-// Package migrate converts the data of earlier format versions. Its functions are deterministic.
 package migrate
 
 import (

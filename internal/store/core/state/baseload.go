@@ -8,6 +8,9 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
+// circuitSeed differs between processes, so no stored value may depend on it.
+var circuitSeed = maphash.MakeSeed()
+
 // circuitLoad lets a total's status add up readings without decoding a layout. It has no pointers.
 type circuitLoad struct {
 	idHash uint64
@@ -18,7 +21,7 @@ type circuitLoad struct {
 // appendCircuitLoads appends circuit and all below it.
 func appendCircuitLoads(loads []circuitLoad, circuit *wire.Circuit, parentIndex int, children map[string][]*wire.Circuit) []circuitLoad {
 	index := len(loads)
-	loads = append(loads, circuitLoad{maphash.String(bucketSeed, circuit.Id), int32(parentIndex), circuit.MaxBaseLoadAmps})
+	loads = append(loads, circuitLoad{maphash.String(circuitSeed, circuit.Id), int32(parentIndex), circuit.MaxBaseLoadAmps})
 	for _, child := range children[circuit.Id] {
 		loads = appendCircuitLoads(loads, child, index, children)
 	}
@@ -30,7 +33,7 @@ func appendCircuitLoads(loads []circuitLoad, circuit *wire.Circuit, parentIndex 
 func (d *depot) sumReadings() int32 {
 	readings := make(map[uint64][]int32, len(d.readings))
 	for _, reading := range d.readings {
-		readings[maphash.String(bucketSeed, reading.CircuitId)] = reading.ListWorstAmps()
+		readings[maphash.String(circuitSeed, reading.CircuitId)] = reading.ListWorstAmps()
 	}
 	sums := make([][topology.PhaseCount]int32, len(d.loads.circuits))
 	for index, circuit := range slices.Backward(d.loads.circuits) {

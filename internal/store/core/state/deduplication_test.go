@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/idempotency"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
 
@@ -43,12 +44,11 @@ func TestIdempotencyKeyAppliesAtMostOnce(t *testing.T) {
 	before := decodeSnapshot(t, h.state.TakeSnapshot())
 	h.submitWrite(newKeyedWrite("utility", &wire.Scope{Depot: "west"}))
 	after := decodeSnapshot(t, h.state.TakeSnapshot())
-	const recordBytes = 32
-	require.Len(t, after.IdempotencyRecords, recordBytes)
-	require.Equal(t, after.IdempotencyRecords, after.UtilityIdempotencyRecords)
-	require.Len(t, after.DisplacedKeys, 1)
-	require.True(t, after.DisplacedKeys[0].EqualVT(&wire.DisplacedKeys{TokenFingerprint: after.DisplacedKeys[0].TokenFingerprint}))
-	after.IdempotencyRecords, after.UtilityIdempotencyRecords, after.IdempotencyCallers, after.DisplacedKeys = nil, nil, before.IdempotencyCallers, nil
+	table := after.KeyTables[idempotency.TierUtility]
+	require.Len(t, table.Records, idempotency.RecordBytes)
+	require.Len(t, table.Watermarks, 1)
+	require.True(t, table.Watermarks[0].EqualVT(&wire.KeyWatermark{TokenFingerprint: table.Watermarks[0].TokenFingerprint}))
+	table.Records, table.Watermarks = nil, nil
 	require.Equal(t, []uint64{after.Revision}, after.WatchedRuleIds[1:])
 	after.WatchedRuleIds = nil
 	require.True(t, before.EqualVT(after), "a refusal records only its key and its absent rule")
@@ -99,6 +99,7 @@ func TestRetentionOfKeysAndClientsIsBounded(t *testing.T) {
 			Write: newRuleWrite(tier, tier, newRule(tier, fleetScope)), ClientId: clientID,
 			KeyHash: binary.BigEndian.AppendUint64(make([]byte, 8, 16), number),
 		}
+		write.Write.CallUnixMicros = int64(number)
 		write.Write.GetRules().Operations[0].Rule.Id = tier
 		effects, err := replica.Apply(&wire.Entry{FormatVersion: state.FormatVersion, Writes: []*wire.ClientWrite{write}})
 		if err != nil {
@@ -109,7 +110,7 @@ func TestRetentionOfKeysAndClientsIsBounded(t *testing.T) {
 	safetyVersion := send(safetyNumber, 0)
 	require.NotZero(t, safetyVersion)
 	const excessCount = 1500
-	for number := uint64(1); number <= state.RetainedKeyCount+excessCount; number++ {
+	for number := uint64(1); number <= idempotency.OtherKeyCount+excessCount; number++ {
 		if number <= excessCount {
 			send(number, number)
 		} else {
@@ -121,7 +122,7 @@ func TestRetentionOfKeysAndClientsIsBounded(t *testing.T) {
 	assert.Equal(t, safetyVersion+excessCount+1, send(excessCount+1, 0), "the oldest key within the retention")
 	assert.Zero(t, send(1, 0), "the repeat of a forgotten key is refused")
 	snapshot := decodeSnapshot(t, replica.TakeSnapshot())
-	assert.Less(t, len(snapshot.IdempotencyRecords), 32*(state.RetainedKeyCount+excessCount/2))
+	assert.Less(t, len(snapshot.KeyTables[idempotency.TierUtility].Records), idempotency.RecordBytes*(idempotency.OtherKeyCount+excessCount/2))
 	assert.Len(t, snapshot.Clients, 1024)
 }
 

@@ -31,7 +31,7 @@ func (d *depot) computeObservedMax(latest *wire.Reading, amps []int32) []int32 {
 
 // getMaxBaseLoadAmps requires a circuit of the depot's config.
 func (d *depot) getMaxBaseLoadAmps(circuitID string) int32 {
-	idHash := maphash.String(bucketSeed, circuitID)
+	idHash := maphash.String(circuitSeed, circuitID)
 	return d.loads.circuits[slices.IndexFunc(d.loads.circuits, func(circuit circuitLoad) bool { return circuit.idHash == idHash })].maxBaseLoadAmps
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/token"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/idempotency"
 )
 
 // Limits on one write.
@@ -37,7 +38,7 @@ func PrepareWrite(write *wire.Write) (*wire.ClientWrite, *wire.Refusal) {
 		return prepared, nil
 	}
 	key := sha256.Sum256([]byte(write.TokenId + "\x00" + write.IdempotencyKey))
-	prepared.KeyHash = key[:keyHashBytes]
+	prepared.KeyHash = key[:idempotency.KeyBytes]
 	var err error
 	if prepared.BodyHash, err = hashChange(write); err != nil {
 		return nil, convertToRefusal(err)

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/idempotency"
 )
 
 func newReadingWrite(callUnixMicros int64, amps ...int32) *wire.Write {
@@ -29,8 +30,9 @@ func TestKeyOfAReadingSurvivesASnapshotAndDisplacesNoOtherKey(t *testing.T) {
 	assert.Equal(t, version, h.requireSaved(first))
 	assert.Equal(t, []int32{30, 30, 30}, h.getStoredAmps())
 	snapshot := decodeSnapshot(t, h.state.TakeSnapshot())
-	assert.Empty(t, snapshot.IdempotencyRecords)
-	assert.Empty(t, snapshot.CriticalIdempotencyRecords)
+	for tier, table := range snapshot.KeyTables {
+		assert.Equal(t, idempotency.Tier(tier) == idempotency.TierReading, len(table.Records) > 0, tier)
+	}
 }
 
 func TestOvertakenReadingOnlyRaisesTheBaseLoad(t *testing.T) {

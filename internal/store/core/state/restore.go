@@ -1,9 +1,9 @@
 package state
 
 import (
-	"slices"
-
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/idempotency"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 // Restore returns the state that Snapshot.Encode encoded, and takes ownership of
@@ -76,22 +76,6 @@ func (s *State) restoreLogs(snapshot *wire.Snapshot) {
 	for _, stored := range snapshot.Clients {
 		s.clients.touchClient(stored.Id, stored.OldestPendingSequence).results = stored.Results
 	}
-	var callers [4][]byte
-	copy(callers[:], snapshot.IdempotencyCallers)
-	s.idempotency.restoreRecords(snapshot.IdempotencyRecords, callers[0])
-	s.criticalIdempotency.restoreRecords(snapshot.CriticalIdempotencyRecords, callers[1])
-	s.utilityIdempotency.restoreRecords(snapshot.UtilityIdempotencyRecords, callers[2])
-	s.readingIdempotency.restoreRecords(snapshot.ReadingIdempotencyRecords, callers[3])
-	for _, stored := range snapshot.DisplacedKeys {
-		records := slices.Collect(decodeIdempotencyRecords(stored.Records, stored.Callers))
-		s.displacedKeys[stored.TokenFingerprint] = displacedKeys{records, stored.MaxCallUnixMicros, stored.MaxAheadCallUnixMicros}
-	}
-	s.forgottenKeys, s.watchedRuleIDs = snapshot.ForgottenKeys, decodeWatchedRuleIDs(snapshot.WatchedRuleIds)
+	s.keys, s.absentRules = migrate.RestoreKeys(snapshot), idempotency.DecodeAbsentRules(snapshot.WatchedRuleIds)
 	s.restoreFacts(snapshot)
-}
-
-func (t *idempotencyTable) restoreRecords(records, callers []byte) {
-	for record := range decodeIdempotencyRecords(records, callers) {
-		t.addRecord(record)
-	}
 }

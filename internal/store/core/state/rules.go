@@ -153,7 +153,7 @@ func (s *State) reindexRule(edit *ruleEdit) {
 	}
 	if edit.newRule.rule != nil {
 		s.rules.addRule(edit.newRule.rule, edit.encoded)
-		s.watchedRuleIDs.recordCreation(edit.newRule.rule.Id, s.revision)
+		s.absentRules.RecordCreation(edit.newRule.rule.Id, s.revision)
 	}
 }
 

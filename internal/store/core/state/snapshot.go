@@ -11,37 +11,29 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/audit"
 	"github.com/veltra-depots/ampgrant/internal/store/core/caplog"
+	"github.com/veltra-depots/ampgrant/internal/store/core/idempotency"
 	"github.com/veltra-depots/ampgrant/internal/store/core/packed"
 )
 
 // The fields of wire.Snapshot, and one of wire.StoredDepot, that Encode writes
 // without the generated code.
 const (
-	depotsField              = 6
-	rulesField               = 7
-	idempotencyField         = 11
-	criticalIdempotencyField = 15
-	utilityIdempotencyField  = 16
-	readingIdempotencyField  = 19
-	idempotencyCallersField  = 22
-	forgottenKeysField       = 35
-	depotRecordsField        = 10
+	depotsField       = 6
+	rulesField        = 7
+	depotRecordsField = 10
 )
 
 // Snapshot is the state at one point of the log. It shares all large structures
 // with the State, which copies them before it next writes to them.
 type Snapshot struct {
 	// header has the fields that are small enough to encode at once.
-	header                                               *wire.Snapshot
-	depots                                               []depot
-	rules                                                packed.Map
-	idempotencyRecords, criticalIdempotencyRecords       boundedLog[idempotencyRecord]
-	utilityIdempotencyRecords, readingIdempotencyRecords boundedLog[idempotencyRecord]
-	displacedKeys                                        map[uint64]displacedKeys
-	forgottenKeys                                        forgottenKeys
-	watchedRuleIDs                                       watchedRuleIDs
-	audit                                                audit.Trail
-	capLog                                               caplog.Log
+	header      *wire.Snapshot
+	depots      []depot
+	rules       packed.Map
+	keys        idempotency.Snapshot
+	absentRules idempotency.AbsentRules
+	audit       audit.Trail
+	capLog      caplog.Log
 }
 
 // TakeSnapshot copies a header for each depot and for each page of rules. It is not read-only.
@@ -74,17 +66,12 @@ func (s *State) TakeSnapshot() *Snapshot {
 			ClockJumpUnixMicros:       s.clockJumps.latestUnixMicros,
 			AuditNumber:               s.audit.LatestNumber,
 		},
-		depots:                     make([]depot, len(s.sortedDepots)),
-		rules:                      s.rules.byID.Clone(),
-		idempotencyRecords:         s.idempotency.records.clone(),
-		criticalIdempotencyRecords: s.criticalIdempotency.records.clone(),
-		utilityIdempotencyRecords:  s.utilityIdempotency.records.clone(),
-		readingIdempotencyRecords:  s.readingIdempotency.records.clone(),
-		displacedKeys:              maps.Clone(s.displacedKeys),
-		forgottenKeys:              slices.Clone(s.forgottenKeys),
-		watchedRuleIDs:             maps.Clone(s.watchedRuleIDs),
-		audit:                      s.audit,
-		capLog:                     s.capLog.Clone(),
+		depots:      make([]depot, len(s.sortedDepots)),
+		rules:       s.rules.byID.Clone(),
+		keys:        s.keys.TakeSnapshot(),
+		absentRules: maps.Clone(s.absentRules),
+		audit:       s.audit,
+		capLog:      s.capLog.Clone(),
 	}
 	if s.HasDepotWork() {
 		snapshot.header.DepotWork = &wire.DepotWork{ChangeCounts: s.depotWork}
@@ -117,22 +104,8 @@ func (s *Snapshot) Encode(output io.Writer) error {
 	for _, rule := range s.rules.Ascend("") {
 		encoder.writeField(rulesField, rule)
 	}
-	encoder.writeIdempotencyRecords(idempotencyField, &s.idempotencyRecords)
-	encoder.writeIdempotencyRecords(criticalIdempotencyField, &s.criticalIdempotencyRecords)
-	if s.utilityIdempotencyRecords.getLength() > 0 {
-		encoder.writeIdempotencyRecords(utilityIdempotencyField, &s.utilityIdempotencyRecords)
-	}
-	if s.readingIdempotencyRecords.getLength() > 0 {
-		encoder.writeIdempotencyRecords(readingIdempotencyField, &s.readingIdempotencyRecords)
-	}
-	if s.header.FormatVersion >= Version4 {
-		encoder.writeIdempotencyCallers(&s.idempotencyRecords, &s.criticalIdempotencyRecords, &s.utilityIdempotencyRecords, &s.readingIdempotencyRecords)
-		encoder.writeDisplacedKeys(s.displacedKeys)
-	}
-	for _, shard := range s.forgottenKeys {
-		encoder.writeField(forgottenKeysField, shard)
-	}
-	encoder.writePart(&wire.Snapshot{WatchedRuleIds: s.watchedRuleIDs.encode()})
+	s.keys.Encode(encoder.output)
+	encoder.writePart(&wire.Snapshot{WatchedRuleIds: s.absentRules.Encode()})
 	encoder.writeFacts(&s.audit, &s.capLog)
 	return encoder.output.Flush()
 }
@@ -156,35 +129,6 @@ func (e *snapshotEncoder) writePart(part *wire.Snapshot) {
 func (e *snapshotEncoder) writeField(field protowire.Number, content []byte) {
 	e.writeBytes(appendFieldHeader(e.output.AvailableBuffer(), field, len(content)))
 	e.writeBytes(content)
-}
-
-func (e *snapshotEncoder) writeIdempotencyRecords(field protowire.Number, records *boundedLog[idempotencyRecord]) {
-	e.writeBytes(appendFieldHeader(e.output.AvailableBuffer(), field, records.getLength()*idempotencyRecordBytes))
-	for record := range records.all() {
-		e.writeBytes(record.appendRecord(e.output.AvailableBuffer()))
-	}
-}
-
-func (e *snapshotEncoder) writeIdempotencyCallers(tables ...*boundedLog[idempotencyRecord]) {
-	for _, records := range tables {
-		e.writeBytes(appendFieldHeader(e.output.AvailableBuffer(), idempotencyCallersField, records.getLength()*idempotencyCallerBytes))
-		for record := range records.all() {
-			e.writeBytes(record.appendCaller(e.output.AvailableBuffer()))
-		}
-	}
-}
-
-func (e *snapshotEncoder) writeDisplacedKeys(byFingerprint map[uint64]displacedKeys) {
-	for _, fingerprint := range slices.Sorted(maps.Keys(byFingerprint)) {
-		displaced := byFingerprint[fingerprint]
-		stored := &wire.DisplacedKeys{
-			TokenFingerprint: fingerprint, MaxCallUnixMicros: displaced.maxCallUnixMicros, MaxAheadCallUnixMicros: displaced.maxAheadCallUnixMicros,
-		}
-		for _, record := range displaced.records {
-			stored.Records, stored.Callers = record.appendRecord(stored.Records), record.appendCaller(stored.Callers)
-		}
-		e.writePart(&wire.Snapshot{DisplacedKeys: []*wire.DisplacedKeys{stored}})
-	}
 }
 
 // appendStoredDepot appends the fields of a wire.StoredDepot.

@@ -7,6 +7,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/audit"
 	"github.com/veltra-depots/ampgrant/internal/store/core/caplog"
+	"github.com/veltra-depots/ampgrant/internal/store/core/idempotency"
 )
 
 // State is the replicated state.
@@ -54,19 +55,12 @@ type State struct {
 	// version4Billing is replaced, never modified; see migrate_billing.go.
 	version4Billing []*wire.Version4Billing
 	clients         clientTable
-	idempotency     idempotencyTable
-	// criticalIdempotency repeats the keys of safety and admin tokens.
-	criticalIdempotency idempotencyTable
-	// utilityIdempotency repeats those of utility tokens.
-	utilityIdempotency idempotencyTable
-	readingIdempotency idempotencyTable
-	// displacedKeys has, by fingerprint, the tokens that have used a key.
-	displacedKeys  map[uint64]displacedKeys
-	forgottenKeys  forgottenKeys
-	watchedRuleIDs watchedRuleIDs
-	audit          audit.Trail
-	capLog         caplog.Log
-	capChanges     capChanges
+	// keys has the idempotency keys.
+	keys        idempotency.Store
+	absentRules idempotency.AbsentRules
+	audit       audit.Trail
+	capLog      caplog.Log
+	capChanges  capChanges
 
 	// effects collects the output of the entry that is being applied.
 	effects *Effects
@@ -79,22 +73,18 @@ type State struct {
 // New returns the state of a new cluster, which has tokens and nothing else.
 func New(tokens []*wire.Token) *State {
 	state := &State{
-		clusterVersion:      FormatVersion,
-		depots:              map[string]*depot{},
-		chargers:            newChargerTable(),
-		removedBindings:     map[string]*wire.DeviceBinding{},
-		timers:              newRuleTimers(),
-		controllers:         map[string]*controller{},
-		expectedNodes:       map[string]*wire.ExpectedNode{},
-		tokens:              map[string]*wire.Token{},
-		clients:             clientTable{clients: map[uint64]*client{}},
-		idempotency:         newIdempotencyTable(RetainedKeyCount),
-		criticalIdempotency: newIdempotencyTable(RetainedCriticalKeyCount),
-		utilityIdempotency:  newIdempotencyTable(RetainedCriticalKeyCount),
-		readingIdempotency:  newIdempotencyTable(RetainedReadingKeyCount),
-		displacedKeys:       map[uint64]displacedKeys{},
-		audit:               audit.NewTrail(),
-		capLog:              caplog.New(),
+		clusterVersion:  FormatVersion,
+		depots:          map[string]*depot{},
+		chargers:        newChargerTable(),
+		removedBindings: map[string]*wire.DeviceBinding{},
+		timers:          newRuleTimers(),
+		controllers:     map[string]*controller{},
+		expectedNodes:   map[string]*wire.ExpectedNode{},
+		tokens:          map[string]*wire.Token{},
+		clients:         clientTable{clients: map[uint64]*client{}},
+		keys:            idempotency.NewTables(),
+		audit:           audit.NewTrail(),
+		capLog:          caplog.New(),
 	}
 	for _, token := range tokens {
 		state.tokens[token.Id] = token

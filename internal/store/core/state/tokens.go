@@ -137,7 +137,7 @@ func (s *State) revokeToken(write *wire.Write, id string) *wire.WriteResult {
 }
 
 func (s *State) deleteToken(callerID string, revoked *wire.Token) {
-	delete(s.displacedKeys, revoked.GetFingerprint())
+	s.keys.ForgetToken(revoked.GetFingerprint())
 	delete(s.tokens, revoked.Id)
 	s.effects.DirectoryChanged = true
 	s.recordAudit(callerID, actionRevokeToken, revoked.Id)

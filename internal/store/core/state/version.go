@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 // Cluster versions. Each entry carries, as its format version, the cluster version
@@ -46,6 +47,7 @@ func (s *State) raiseClusterVersion(version uint32) {
 		s.recoverRemovedConfigs()
 		s.recoverForeignSlots()
 	}
+	s.keys = migrate.ConvertKeys(s.keys, s.clusterVersion, s.tokens)
 	if reachesVersion5 {
 		s.migrateFacts()
 		s.migrateBilling()

@@ -41,7 +41,9 @@ type Request struct {
 	Body           []byte
 	Token          string
 	IdempotencyKey string
-	Scheduled      time.Time
+	// CallTime is the Ampgrant-Call-Time of a request with a key.
+	CallTime  string
+	Scheduled time.Time
 	// Deadline is the time after which no attempt starts, but see resolveTimeout.
 	Deadline time.Time
 
@@ -202,6 +204,9 @@ func (c *connection) exchange(request *Request, deadline time.Time) (statusCode 
 	header.Set("Authorization", "Bearer "+request.Token)
 	if request.IdempotencyKey != "" {
 		header.Set("Idempotency-Key", request.IdempotencyKey)
+	}
+	if request.CallTime != "" {
+		header.Set("Ampgrant-Call-Time", request.CallTime)
 	}
 	if request.Body != nil {
 		header.SetContentType("application/json")

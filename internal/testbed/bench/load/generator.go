@@ -169,6 +169,7 @@ func (g *Generator) newRuleRequest(event *workload.Event, scheduled time.Time) *
 		request.Token = tierToken
 	}
 	request.IdempotencyKey = g.keyPrefix + strconv.FormatUint(g.keyCount.Add(1), 36)
+	request.CallTime = strconv.FormatInt(time.Now().UnixMicro(), 10)
 	return request
 }
 

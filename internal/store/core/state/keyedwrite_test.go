@@ -2,8 +2,6 @@ package state
 
 import (
 	"bytes"
-	"errors"
-	"math/rand/v2"
 	"strconv"
 	"testing"
 	"time"
@@ -13,11 +11,17 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/token"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
-	"github.com/veltra-depots/ampgrant/test/knownbug"
+	"github.com/veltra-depots/ampgrant/internal/store/core/idempotency"
 )
 
-// displacingWriteCount exceeds the capacity of a keyFixture's tables and RetainedDisplacedKeyCount.
-const displacingWriteCount = 5 * logChunkLength
+const (
+	testKeyCount = 2 * idempotency.ChunkLength
+	// displacingWriteCount makes a keyFixture's table evict all earlier keys of the same token.
+	displacingWriteCount = 5 * idempotency.ChunkLength
+)
+
+// noTime stands for an absent call time.
+var noTime = time.UnixMicro(0)
 
 // keyFixture is a state with small tables of keys, whose clock advances by 1 s with each write.
 type keyFixture struct {
@@ -33,8 +37,9 @@ func runKeyTest(t *testing.T, test func(*testing.T, *keyFixture)) {
 		t.Run(tier, func(t *testing.T) {
 			_, dispatcher := token.Generate("dispatcher", tier)
 			_, scheduler := token.Generate("scheduler", tier)
-			s := New([]*wire.Token{dispatcher, scheduler})
-			s.idempotency, s.criticalIdempotency = newIdempotencyTable(2*logChunkLength), newIdempotencyTable(logChunkLength)
+			_, admin := token.Generate("admin", token.RoleAdmin)
+			s := New([]*wire.Token{dispatcher, scheduler, admin})
+			s.keys = idempotency.NewTablesWithCapacity(testKeyCount, testKeyCount)
 			test(t, &keyFixture{t, s, tier, time.Unix(1_800_000_000, 0), 10})
 		})
 	}
@@ -46,10 +51,16 @@ func (f *keyFixture) writeRule(tokenID, key string, callTime time.Time, isDeleti
 	if !isDeletion {
 		operation.Rule = &wire.Rule{Tier: f.tier, Scope: &wire.Scope{Fleet: true}, MaxAmps: new(f.maxAmps)}
 	}
-	prepared, refusal := PrepareWrite(&wire.Write{
-		TokenId: tokenID, IdempotencyKey: key, CallUnixMicros: callTime.UnixMicro(),
-		Change: &wire.Write_Rules{Rules: &wire.RuleBatch{Operations: []*wire.RuleOperation{operation}}},
-	})
+	return f.submitWrite(tokenID, key, callTime, newOperationWrite(operation))
+}
+
+func newOperationWrite(operations ...*wire.RuleOperation) *wire.Write {
+	return &wire.Write{Change: &wire.Write_Rules{Rules: &wire.RuleBatch{Operations: operations}}}
+}
+
+func (f *keyFixture) submitWrite(tokenID, key string, callTime time.Time, write *wire.Write) *wire.WriteResult {
+	write.TokenId, write.IdempotencyKey, write.CallUnixMicros = tokenID, key, callTime.UnixMicro()
+	prepared, refusal := PrepareWrite(write)
 	require.Nil(f.t, refusal)
 	f.now = f.now.Add(time.Second)
 	effects, err := f.state.Apply(&wire.Entry{FormatVersion: FormatVersion, UnixMicros: f.now.UnixMicro(), Writes: []*wire.ClientWrite{prepared}})
@@ -108,9 +119,8 @@ func TestSafetyCutFromASlowClockIsSaved(t *testing.T) {
 	})
 }
 
-func TestForgottenRepeatWithoutItsCallTimeIsRefused(t *testing.T) {
+func TestForgottenRepeatWithoutItsCallTimeIsRefusedAfterAnyTraffic(t *testing.T) {
 	runKeyTest(t, func(t *testing.T, f *keyFixture) {
-		noTime := time.UnixMicro(0)
 		require.NotNil(t, f.writeRule("dispatcher", "refused", noTime, true).Refusal)
 		require.Nil(t, f.writeRule("dispatcher", "untimed", noTime, false).Refusal)
 		require.Nil(t, f.writeRule("dispatcher", "timed", f.now, false).Refusal)
@@ -118,36 +128,72 @@ func TestForgottenRepeatWithoutItsCallTimeIsRefused(t *testing.T) {
 		f.displaceKeys("dispatcher", 0)
 		f.maxAmps = 10
 
-		assert.Contains(t, f.writeRule("dispatcher", "refused", noTime, true).Refusal.GetMessage(), "has forgotten the result")
-		assert.Contains(t, f.writeRule("dispatcher", "untimed", noTime, false).Refusal.GetMessage(), "has forgotten the result")
-		assert.Contains(t, f.writeRule("dispatcher", "timed", f.now, false).Refusal.GetMessage(), "has forgotten the result")
-		assert.Nil(t, f.writeRule("dispatcher", "new", noTime, false).Refusal)
-		f.maxAmps = 12
-		assert.Nil(t, f.writeRule("dispatcher", "untimed", noTime, false).Refusal, "another request is no repeat")
+		for key, isDeletion := range map[string]bool{"refused": true, "untimed": false, "timed": false, "new": false} {
+			refusal := f.writeRule("dispatcher", key, noTime, isDeletion).Refusal
+			assert.Equal(t, wire.Refusal_CODE_PRECONDITION_REQUIRED, refusal.GetCode(), key)
+			assert.Contains(t, refusal.GetMessage(), "send the header Ampgrant-Call-Time", key)
+		}
+		assert.EqualValues(t, 8, f.state.rules.getRule("cap").GetMaxAmps())
+		assert.Nil(t, f.writeRule("dispatcher", "new", f.now, false).Refusal, "the refusal does not use up the key")
+		assert.Nil(t, f.writeRule("dispatcher", "", noTime, false).Refusal, "a write without a key is not refused")
+		assert.Nil(t, f.writeRule("scheduler", "new", noTime, false).Refusal, "another token is not refused")
+		f.maxAmps = 0
+		assert.Equal(t, f.tier == token.RoleSafety, f.writeRule("dispatcher", "cut", noTime, false).Refusal == nil)
 	})
 }
 
-func TestForgottenRepeatWithoutItsCallTimeIsRefusedAfterAnyTraffic(t *testing.T) {
-	var forgotten forgottenKeys
-	newRecord := func(number uint64) *idempotencyRecord {
-		return &idempotencyRecord{bodyHash: rand.NewPCG(number, 0).Uint64()}
-	}
-	for number := range uint64(forgottenShardLength + 1) {
-		forgotten.addRecord(newRecord(number))
-	}
-	require.Len(t, forgotten[0], forgottenShardLength*callHashBytes)
-	require.True(t, forgotten.hasRecord(newRecord(1)))
+func TestRuleWriteWithVersionsNeedsNoCallTime(t *testing.T) {
+	runKeyTest(t, func(t *testing.T, f *keyFixture) {
+		f.displaceKeys("dispatcher", 0)
+		version := f.state.GetRevision()
+		send := func(operations ...*wire.RuleOperation) wire.Refusal_Code {
+			return f.submitWrite("dispatcher", "key", noTime, newOperationWrite(operations...)).Refusal.GetCode()
+		}
+		const required = wire.Refusal_CODE_PRECONDITION_REQUIRED
+		assert.Equal(t, required, send(&wire.RuleOperation{Id: "cap", Precondition: &wire.Precondition{IfMatch: &wire.VersionSet{Any: true}}}))
+		assert.Equal(t, required, send(&wire.RuleOperation{Id: "absent", IfVersion: new(uint64(0))}))
+		assert.Equal(t, required, send(&wire.RuleOperation{Id: "cap", IfVersion: &version}, &wire.RuleOperation{Id: "other"}))
+		assert.Zero(t, send(&wire.RuleOperation{Id: "cap", IfVersion: &version}))
+	})
+}
 
-	var failure error
-	if !forgotten.hasRecord(newRecord(0)) {
-		failure = errors.New("the oldest call counts as new")
-	}
-	knownbug.ExpectFailure(t, "displaced-key", "counts as new", failure)
+func newDepotWrite(ratingAmps int32, precondition *wire.Precondition) *wire.Write {
+	depot := &wire.Depot{Id: "north", Circuits: []*wire.Circuit{{Id: "main", RatingAmps: ratingAmps, MaxBaseLoadAmps: 50}}}
+	return &wire.Write{Change: &wire.Write_Topology{Topology: &wire.TopologyChange{PutDepots: []*wire.Depot{depot}, Precondition: precondition}}}
+}
+
+func TestTopologyWriteWithAVersionNeedsNoCallTime(t *testing.T) {
+	runKeyTest(t, func(t *testing.T, f *keyFixture) {
+		version := f.submitWrite("admin", "first", noTime, newDepotWrite(100, nil)).Version
+		f.displaceKeys("admin", 0)
+
+		assert.Equal(t, wire.Refusal_CODE_PRECONDITION_REQUIRED, f.submitWrite("admin", "key", noTime, newDepotWrite(90, nil)).Refusal.GetCode())
+		assert.Nil(t, f.submitWrite("admin", "key", noTime, newDepotWrite(90, &wire.Precondition{IfMatch: &wire.VersionSet{Versions: []uint64{version}}})).Refusal)
+	})
+}
+
+func TestLateCopyOfAnEvictedReadingLowersNoBaseLoad(t *testing.T) {
+	runKeyTest(t, func(t *testing.T, f *keyFixture) {
+		require.Nil(t, f.submitWrite("admin", "", noTime, newDepotWrite(100, nil)).Refusal)
+		send := func(key string, callTime time.Time, sequence *uint64, amps ...int32) wire.Refusal_Code {
+			reading := &wire.Reading{DepotId: "north", CircuitId: "main", Amps: amps, Sequence: sequence}
+			return f.submitWrite("admin", key, callTime, &wire.Write{Change: &wire.Write_Reading{Reading: reading}}).Refusal.GetCode()
+		}
+		require.Zero(t, send("low", noTime, nil, 5, 5, 5))
+		for index := range displacingWriteCount {
+			require.Zero(t, send(strconv.Itoa(index), f.now, nil, 30, 30, 30))
+		}
+
+		assert.Equal(t, wire.Refusal_CODE_PRECONDITION_REQUIRED, send("low", noTime, nil, 5, 5, 5))
+		assert.Equal(t, wire.Refusal_CODE_PRECONDITION_REQUIRED, send("mixed", noTime, nil, 40, 5, 30))
+		assert.Zero(t, send("higher", noTime, nil, 40, 30, 30))
+		assert.Zero(t, send("numbered", noTime, new(uint64(1)), 5, 5, 5))
+		assert.Nil(t, f.writeRule("admin", "rule", noTime, false).Refusal, "readings evict no other key")
+	})
 }
 
 func TestLateCopyOfARefusedDeletionIsRefusedWithoutACallTime(t *testing.T) {
 	runKeyTest(t, func(t *testing.T, f *keyFixture) {
-		noTime := time.UnixMicro(0)
 		require.Equal(t, wire.Refusal_CODE_NOT_FOUND, f.writeRule("dispatcher", "key", noTime, true).Refusal.GetCode())
 		require.Nil(t, f.writeRule("scheduler", "create", noTime, false).Refusal)
 
@@ -175,24 +221,5 @@ func TestNewTokenDoesNotInheritTheKeysOfItsID(t *testing.T) {
 		saved := f.writeRule("dispatcher", "reused", f.now, false)
 		assert.Equal(t, f.state.GetRevision(), saved.Version)
 		assert.Equal(t, saved.Version, f.writeRule("dispatcher", "reused", f.now, false).Version)
-	})
-}
-
-func TestOverflowOfWatchedRuleIDsHidesNoCreation(t *testing.T) {
-	runKeyTest(t, func(t *testing.T, f *keyFixture) {
-		operations := []*wire.RuleOperation{{Id: "cap"}}
-		f.state.watchAbsentRules(operations)
-		refusedVersion := f.state.getTargetVersion("cap")
-		for hash := range uint64(maxWatchedRuleIDCount) {
-			f.state.watchedRuleIDs[hash] = 0
-		}
-		f.state.watchAbsentRules(nil)
-		require.Empty(t, f.state.watchedRuleIDs)
-		require.Nil(t, f.writeRule("scheduler", "create", f.now, false).Refusal)
-		require.Nil(t, f.writeRule("scheduler", "delete", f.now, true).Refusal)
-
-		assert.NotEqual(t, refusedVersion, f.state.getTargetVersion("cap"))
-		f.state.watchAbsentRules(operations)
-		assert.NotEqual(t, refusedVersion, f.state.getTargetVersion("cap"), "after another refusal")
 	})
 }

@@ -1,0 +1,66 @@
+package idempotency
+
+import (
+	"bufio"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// The fields of wire.Snapshot and of wire.StoredKeyTable that Encode writes without the generated code.
+const (
+	keyTablesField = 160
+	recordsField   = 1
+)
+
+type tablesSnapshot Tables
+
+// TakeSnapshot implements Store.
+func (t *Tables) TakeSnapshot() Snapshot {
+	snapshot := new(tablesSnapshot)
+	for tier := range t {
+		snapshot[tier] = Table{queue: t[tier].queue.Clone(), watermarks: maps.Clone(t[tier].watermarks)}
+	}
+	return snapshot
+}
+
+func (s *tablesSnapshot) Encode(output *bufio.Writer) {
+	for tier := range s {
+		table, stored := &s[tier], new(wire.StoredKeyTable)
+		for _, fingerprint := range slices.Sorted(maps.Keys(table.watermarks)) {
+			watermark := table.watermarks[fingerprint]
+			stored.Watermarks = append(stored.Watermarks, &wire.KeyWatermark{
+				TokenFingerprint: fingerprint, HasEvictions: watermark.HasEvictions,
+				MaxCallUnixMicros: watermark.MaxCallUnixMicros, MaxAheadCallUnixMicros: watermark.MaxAheadCallUnixMicros,
+			})
+		}
+		prefix, _ := stored.MarshalVT() // It fails only for required fields, and the message has none.
+		recordBytes := table.queue.GetLength() * RecordBytes
+		prefix = AppendFieldHeader(prefix, recordsField, recordBytes)
+		_, _ = output.Write(AppendFieldHeader(output.AvailableBuffer(), keyTablesField, len(prefix)+recordBytes))
+		_, _ = output.Write(prefix)
+		for record := range table.queue.All() {
+			_, _ = output.Write(record.AppendEncoding(output.AvailableBuffer()))
+		}
+	}
+}
+
+// AppendFieldHeader appends the tag and the length of a protobuf field whose content follows.
+func AppendFieldHeader(data []byte, field protowire.Number, contentBytes int) []byte {
+	return protowire.AppendVarint(protowire.AppendTag(data, field, protowire.BytesType), uint64(contentBytes))
+}
+
+// Restore fills empty tables.
+func (t *Tables) Restore(tables []*wire.StoredKeyTable) {
+	for tier, stored := range tables[:min(len(tables), len(t))] {
+		for _, watermark := range stored.Watermarks {
+			t[tier].SetWatermark(watermark.TokenFingerprint, Watermark{watermark.HasEvictions, watermark.MaxCallUnixMicros, watermark.MaxAheadCallUnixMicros})
+		}
+		for encoded := range slices.Chunk(stored.Records, RecordBytes) {
+			t[tier].AddRecord(DecodeRecord(encoded))
+		}
+	}
+}

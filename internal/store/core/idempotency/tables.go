@@ -1,0 +1,160 @@
+package idempotency
+
+import (
+	"bufio"
+
+	"github.com/veltra-depots/ampgrant/internal/common/token"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// Store is what the state machine needs of Tables. Package migrate has another implementation, which replays old logs.
+type Store interface {
+	// FindRecord returns nil for an unknown key.
+	FindRecord(call Call, key Key) *Record
+	// AddRecord takes a record without a token fingerprint and a call time, which come from call.
+	AddRecord(call Call, record Record)
+	// CheckUnknownKey refuses a call without a record if that may have been evicted.
+	CheckUnknownKey(call Call) *wire.Refusal
+	// ForgetToken follows a revocation. The token's records stay until their turn, since a new token with its id may repeat its calls.
+	ForgetToken(fingerprint uint64)
+	// TakeSnapshot shares the records. The result may be used while the Store changes.
+	TakeSnapshot() Snapshot
+}
+
+// Snapshot is the content of a Store at one point of the log.
+type Snapshot interface {
+	// Encode writes fields of a wire.Snapshot. It leaves an error to output's Flush.
+	Encode(output *bufio.Writer)
+}
+
+// Tier selects a table, so that no writer evicts the keys of another tier.
+type Tier uint8
+
+// The tiers. Snapshots have their tables in this order.
+const (
+	TierOperator Tier = iota
+	TierUtility
+	TierSafety
+	TierAdmin
+	// TierReading has the readings of all roles, because each meter sends one every second.
+	TierReading
+	tierCount
+)
+
+// Retention is by count and not by age, so that memory is bounded at any write rate and no leader's clock can shorten it.
+const (
+	// OperatorKeyCount is two minutes of the peak of 5,000 writes/s.
+	OperatorKeyCount = 600_000
+	// OtherKeyCount is the capacity of each other table.
+	OtherKeyCount = 200_000
+)
+
+// GetRoleTier returns the tier of a role's writes other than readings.
+func GetRoleTier(role string) Tier {
+	switch role {
+	case token.RoleAdmin:
+		return TierAdmin
+	case token.RoleSafety:
+		return TierSafety
+	case token.RoleUtility:
+		return TierUtility
+	}
+	return TierOperator
+}
+
+func (c Call) getTier() Tier {
+	if c.IsReading() {
+		return TierReading
+	}
+	return GetRoleTier(c.Token.Role)
+}
+
+// Table has the keys of one tier. It evicts the oldest record, unless that one's token has no more than its
+// share: half the capacity, divided equally among the tokens. So only a token's own writes get it a watermark.
+type Table struct {
+	queue Queue
+	// recordCounts is by token fingerprint.
+	recordCounts map[uint64]int
+	// watermarks has, by fingerprint, the valid tokens that have used the table.
+	watermarks map[uint64]Watermark
+}
+
+// SetWatermark also entitles the token to its share.
+func (t *Table) SetWatermark(fingerprint uint64, watermark Watermark) {
+	t.watermarks[fingerprint] = watermark
+}
+
+// AddRecord takes a complete record.
+func (t *Table) AddRecord(record Record) {
+	t.recordCounts[record.TokenFingerprint]++
+	// Newer records come first, so that none is hidden by an older one with its key.
+	for pending := append([]Record(nil), t.queue.AddRecord(record)...); len(pending) > 0; {
+		record, pending = pending[len(pending)-1], pending[:len(pending)-1]
+		fingerprint := record.TokenFingerprint
+		watermark, isValid := t.watermarks[fingerprint]
+		isNeeded := isValid && t.queue.FindRecord(record.Key) == nil
+		if isNeeded && t.recordCounts[fingerprint] <= t.queue.Capacity/(2*len(t.watermarks)) {
+			pending = append(pending, t.queue.AddRecord(record)...)
+			continue
+		}
+		if t.recordCounts[fingerprint]--; t.recordCounts[fingerprint] == 0 {
+			delete(t.recordCounts, fingerprint)
+		}
+		if isNeeded {
+			watermark.RecordEviction(record.CallTime)
+			t.watermarks[fingerprint] = watermark
+		}
+	}
+}
+
+// Tables has a table for each tier.
+type Tables [tierCount]Table
+
+// NewTables returns empty tables.
+func NewTables() *Tables {
+	return NewTablesWithCapacity(OperatorKeyCount, OtherKeyCount)
+}
+
+// NewTablesWithCapacity lets a test reach an eviction with few writes.
+func NewTablesWithCapacity(operatorKeyCount, otherKeyCount int) *Tables {
+	tables := new(Tables)
+	for tier := range tables {
+		tables[tier] = Table{Queue{Capacity: otherKeyCount}, map[uint64]int{}, map[uint64]Watermark{}}
+	}
+	tables[TierOperator].queue.Capacity = operatorKeyCount
+	return tables
+}
+
+// FindRecord also searches the tables of other roles, since a revoked token with the same id may have had one of those.
+func (t *Tables) FindRecord(call Call, key Key) *Record {
+	ownTier := call.getTier()
+	record := t[ownTier].queue.FindRecord(key)
+	for tier := TierOperator; record == nil && ownTier != TierReading && tier < TierReading; tier++ {
+		if tier != ownTier {
+			record = t[tier].queue.FindRecord(key)
+		}
+	}
+	return record
+}
+
+// AddRecord implements Store.
+func (t *Tables) AddRecord(call Call, record Record) {
+	table := &t[call.getTier()]
+	record.TokenFingerprint, record.CallTime = call.Token.GetFingerprint(), call.GetCallTime()
+	if _, exists := table.watermarks[record.TokenFingerprint]; !exists {
+		table.SetWatermark(record.TokenFingerprint, Watermark{})
+	}
+	table.AddRecord(record)
+}
+
+// CheckUnknownKey implements Store.
+func (t *Tables) CheckUnknownKey(call Call) *wire.Refusal {
+	return t[call.getTier()].watermarks[call.Token.GetFingerprint()].checkCall(call)
+}
+
+// ForgetToken implements Store.
+func (t *Tables) ForgetToken(fingerprint uint64) {
+	for tier := range t {
+		delete(t[tier].watermarks, fingerprint)
+	}
+}
