@@ -331,3 +331,49 @@ func TestRestoredMessagesWaitForAnAdmin(t *testing.T) {
 	require.Empty(t, w.received)
 	require.Contains(t, g.GetFault(), "billing release")
 }
+
+func TestSampleThatTheOutboxHasDeliveredIsNotRelayedAtItsRepetition(t *testing.T) {
+	w := newWorld(t)
+	w.isDown = true
+	g := w.connect(codec.Version16)
+	w.sample(g, "5", 0)
+	w.isDown = false
+	w.advance(5 * time.Second)
+	g.kill()
+	w.sample(w.connect(codec.Version16), "5", 0)
+	require.Len(t, w.received, 1)
+}
+
+func TestSlowRelayOfAKilledGatewayIsMarkedAsPossiblyDuplicated(t *testing.T) {
+	w := newWorld(t)
+	w.replyDelay = 10 * time.Second
+	g := w.connect(codec.Version16)
+	g.commandDelay = tick
+	w.sample(g, "5", 0)
+	g.kill()
+	w.replyDelay = 0
+	w.forward()
+	w.advance(time.Minute)
+	require.Len(t, w.received, 2)
+	require.Equal(t, w.received[0].ID, w.received[1].ID)
+	require.Equal(t, 1, w.countMessages(duplicates))
+}
+
+func TestAcceptedProbeRejectsNoLaterMessageAtItsFirstError(t *testing.T) {
+	w := newWorld(t)
+	w.isDown = true
+	g := w.connect(codec.Version16)
+	for index := range 3 {
+		w.sample(g, "5", index)
+	}
+	hasFailed := false
+	w.isDown, w.react = false, func(call codec.Frame) string {
+		if strings.Contains(string(call.Payload), `"index":2`) && !hasFailed {
+			hasFailed = true
+			return "InternalError"
+		}
+		return failOnText(`"index":0`, "InternalError")(call)
+	}
+	w.advance(3 * time.Minute)
+	require.Equal(t, []string{`{"transactionId":5,"index":1}`, `{"transactionId":5,"index":2}`}, listPayloads(w.accepted))
+}
