@@ -49,6 +49,8 @@ type fixture struct {
 	isOwnerDead        bool
 	dropsConfirmations bool
 	dropsWrites        bool
+	// writtenDeviceState is the latest that the owner has written, before the store edits it.
+	writtenDeviceState []byte
 	// droppedReport is the latest dropped write with a report.
 	droppedReport *wire.DepotWrite
 	writeCount    int
@@ -279,6 +281,11 @@ func (f *fixture) commitDepotWrite(write *wire.DepotWrite) {
 	}
 	if isHeartbeat := write.CapReport != nil && len(write.Records) == 0; !isHeartbeat {
 		f.writeCount++
+	}
+	for _, record := range write.Records {
+		if record.OcppDeviceState != nil {
+			f.writtenDeviceState = record.OcppDeviceState
+		}
 	}
 	f.commit(&wire.Entry{DepotWrites: []*wire.DepotWrite{write}})
 }

@@ -66,7 +66,7 @@ func TestChargerThatCannotBeResumedIsPausedLastAndNamed(t *testing.T) {
 	}
 }
 
-// The store moves them to the outbox once every node has been upgraded.
+// The store needs them until every node has been upgraded. This one is past that and removes them, so the test reads the owner's write.
 func TestBillingMessagesOfVersion4OutlastANewHandover(t *testing.T) {
 	stored, err := (&wire.Version4DeviceState{Handover: &wire.Version4Handover{UnrelayedCalls: [][]byte{[]byte("the only copy")}}}).MarshalVT()
 	require.NoError(t, err)
@@ -74,5 +74,5 @@ func TestBillingMessagesOfVersion4OutlastANewHandover(t *testing.T) {
 	f := newOCPPFixture(t, &wire.ChargerRecord{OcppDeviceState: stored}, status)
 	f.dropsWrites = false
 	f.reportOnConnection(1, startTime, status)
-	require.Regexp(t, "(?s)new.*the only copy", string(f.getRecord(0).OcppDeviceState))
+	require.Regexp(t, "(?s)new.*the only copy", string(f.writtenDeviceState))
 }
