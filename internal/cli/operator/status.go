@@ -125,7 +125,7 @@ func (r *report) addDepots(depots []client.DepotSummary) {
 		}
 	}
 	if slices.ContainsFunc(depots, func(depot client.DepotSummary) bool { return depot.Condition == client.ConditionRestored }) {
-		r.addLine("The store was restored. No limit rises until 'ampgrant cluster confirm' is run.")
+		r.addLine("The store was restored. No limit rises until 'ampgrant cluster confirm' is run, nor in a depot that 'ampgrant cluster attest' lists.")
 	}
 }
 

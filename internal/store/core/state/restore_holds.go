@@ -95,6 +95,11 @@ func (r *record) hasAnswered() bool {
 	return r.isResponsive && !r.isEstimate
 }
 
+// lacksAnswer is false for an uncontrolled charger, which counts at its hardware maximum whatever the restore has lost.
+func (d *depot) lacksAnswer(index int) bool {
+	return !d.records[index].hasAnswered() && !d.loads.slots[index].isUncontrolled
+}
+
 // recordChargerEvidence precedes the storing of written.
 func (s *State) recordChargerEvidence(target *depot, written []*wire.ChargerRecord) {
 	hold := s.getHold(target.id)
@@ -146,7 +151,7 @@ func (s *State) findMissingEvidence(d *depot, hold *wire.RestoreHold) *wire.Held
 	layout := d.decodeLayout()
 	missing.UnprovenChargerIds = slices.Clone(hold.ReboundChargerIds)
 	for index, slot := range layout.slots {
-		if !d.records[index].hasAnswered() {
+		if d.lacksAnswer(index) {
 			missing.SilentChargerIds = insertSorted(missing.SilentChargerIds, slot.getChargerID())
 		}
 		// A charger reports its firmware only when it boots, and the restore may have lost that boot.
@@ -169,8 +174,10 @@ func (s *State) findMissingEvidence(d *depot, hold *wire.RestoreHold) *wire.Held
 }
 
 func (s *State) hasAllEvidence(d *depot, hold *wire.RestoreHold) bool {
-	if slices.ContainsFunc(d.records, func(stored record) bool { return !stored.hasAnswered() }) {
-		return false // This usual case needs no layout.
+	for index := range d.records {
+		if d.lacksAnswer(index) {
+			return false // This usual case needs no layout.
+		}
 	}
 	missing := s.findMissingEvidence(d, hold)
 	return len(missing.SilentChargerIds)+len(missing.UnprovenChargerIds)+len(missing.UnreportedCircuitIds) == 0

@@ -92,6 +92,18 @@ func TestDepotIsReleasedOnceItIsConfirmedAndAllItsChargersHaveAnswered(t *testin
 	assert.Empty(t, h.listUnconfirmedDepots())
 }
 
+func TestUncontrolledChargerHoldsNoDepot(t *testing.T) {
+	h, south := newFleetHarness(t), newDepot("south", "s1", "s2")
+	south.Chargers[1].Protocol, south.Chargers[1].Ocpp = "ocpp", &wire.OcppModel{Trust: "uncontrolled"}
+	h.putDepots(south)
+	h.restoreAfter(func() {})
+	h.answerChargers("south", "s1")
+
+	h.requireSaved(newConfirmWrite("recovery"))
+
+	assert.Equal(t, []string{"north"}, h.listUnconfirmedDepots())
+}
+
 func TestHeldDepotHasExcessesButNoEnforcedTime(t *testing.T) {
 	h, filter := newFleetHarness(t), &wire.CapHistoryFilter{RuleId: "curtail"}
 	version := h.requireSaved(newRuleWrite("utility", "curtail", newRule("utility", northScope)))

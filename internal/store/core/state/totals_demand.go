@@ -29,9 +29,9 @@ type depotLoads struct {
 }
 
 type slotLoad struct {
-	phaseMask             uint8
-	isForeign             bool
-	minAmps, fallbackAmps int16
+	phaseMask                 uint8
+	isForeign, isUncontrolled bool
+	minAmps, fallbackAmps     int16
 }
 
 func (l *depotLayout) summarizeLoads() depotLoads {
@@ -47,7 +47,7 @@ func (l *depotLayout) summarizeLoads() depotLoads {
 	}
 	for index, slot := range l.slots {
 		phaseMask := slot.charger.PhaseMask | slot.displacement.GetPhaseMask()
-		loads.slots[index] = slotLoad{uint8(phaseMask), slot.isForeign, int16(slot.charger.MinAmps), int16(slot.charger.FallbackAmps)}
+		loads.slots[index] = slotLoad{uint8(phaseMask), slot.isForeign, isUncontrolled(slot.charger), int16(slot.charger.MinAmps), int16(slot.charger.FallbackAmps)}
 		loads.hasForeignSlots = loads.hasForeignSlots || slot.isForeign
 		if slot.isForeign {
 			loads.foreignSlots = append(loads.foreignSlots, foreignSlot{slot.charger.Id, index})
