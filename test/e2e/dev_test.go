@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/token"
 	"github.com/veltra-depots/ampgrant/internal/testbed/localcluster"
 	"github.com/veltra-depots/ampgrant/internal/testbed/sim"
@@ -197,6 +198,21 @@ func TestDevResumesWithAllData(t *testing.T) {
 	assert.NoError(t, second.call(http.MethodGet, "/v1/depots/south", nil, nil))
 	second.callSimulator(http.MethodPatch, "/v1/chargers/a", object{"demand_max_amps": 32}, nil)
 	second.waitForActiveAmps(17)
+}
+
+func TestDevRewiresAChargerOfThePreviousRunOnlyWithAConfirmation(t *testing.T) {
+	t.Parallel()
+	directory, depot := newDevDirectory(t), newDepot("north", 40, "a")
+	depot.Chargers[0].Phases = []int{1}
+	require.NoError(t, directory.start("--idle", "--stores", "1", "--topology", writeTopology(t, depot)).stop(syscall.SIGTERM))
+
+	depot.Chargers[0].Phases = []int{2}
+	output, err := directory.newCommand("--idle", "--topology", writeTopology(t, depot)).CombinedOutput()
+	require.Error(t, err)
+	assert.Contains(t, string(output), "confirm_rewired=a")
+	var stored topology.Depot
+	require.NoError(t, directory.start("--idle", "--confirm-rewired", "a", "--topology", writeTopology(t, depot)).call(http.MethodGet, "/v1/depots/north", nil, &stored))
+	assert.Equal(t, []int{2}, stored.Chargers[0].Phases)
 }
 
 func TestDevNodeRestartsWithItsCommandAndNodesDieWithDev(t *testing.T) {

@@ -35,12 +35,27 @@ func (s *scenario) raiseNorthUntil(end time.Duration) {
 	s.advance(2 * time.Second)
 }
 
+// holdNorthBesideReadings ends the history with these limits of a and b, after a reading of each amount.
+func (s *scenario) holdNorthBesideReadings(aAmps, bAmps int32, readings ...string) {
+	for _, amps := range readings {
+		s.putReading("north", amps, http.StatusOK)
+	}
+	s.setLimit("a", aAmps)
+	s.setLimit("b", bAmps)
+	s.advance(6 * time.Second)
+}
+
 func TestBaseLoads(t *testing.T) {
 	runPromiseCases(t, []promiseCase{
 		{name: "limits follow a reading and its end", record: func(s *scenario) {
 			s.putReading("north", "4, 3.5, 0", http.StatusOK)
 			s.raiseNorthUntil(9 * time.Second)
 		}},
+		{name: "limits stop at the overload bound", record: func(s *scenario) { s.holdNorthBesideReadings(30, 29, "0, 0, 0") }},
+		{name: "limits exceed the overload bound", record: func(s *scenario) { s.holdNorthBesideReadings(32, 32, "0, 0, 0") },
+			expectedChecks: []string{"changes_converge", "final_limits"}, expectedMessage: "holds 32 A instead of 29 A"},
+		{name: "limits forget a single high reading", record: func(s *scenario) { s.holdNorthBesideReadings(30, 29, "0, 0, 0", "41, 0, 0", "0, 0, 0") }},
+		{name: "limits follow an observed maximum", record: func(s *scenario) { s.holdNorthBesideReadings(21, 21, "41, 0, 0", "41, 0, 0", "0, 0, 0") }},
 		{name: "limits outlast the reading", record: func(s *scenario) {
 			s.putReading("north", "4, 4, 4", http.StatusOK)
 			s.raiseNorthUntil(10500 * time.Millisecond)
