@@ -5,6 +5,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/audit"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 // The values of AuditEntry.action.
@@ -32,7 +33,7 @@ func (s *State) recordDepotAudit(tokenID, depotID string, oldConfig, newConfig *
 	if newConfig == nil {
 		entry.Action = actionDeleteDepot
 	}
-	if s.IsVersionAtLeast(Version2) {
+	if !s.isReplaying(migrate.AuditWithoutPreviousValues) {
 		audit.SetDepotChange(entry, oldConfig, newConfig)
 	}
 	s.appendAuditEntry(wire.AuditTierAdmin, entry, "", nil)
@@ -50,16 +51,16 @@ func (s *State) recordRuleAudit(tokenID, action string, edit *ruleEdit) {
 	case newRule == nil:
 		entry.SubjectId = oldRule.Id
 		rule, _ = encodeRule(oldRule)
-	case oldRule != nil && s.IsVersionAtLeast(Version2):
+	case oldRule != nil && !s.isReplaying(migrate.AuditWithoutPreviousValues):
 		previous = edit.replaced
 	}
-	if s.IsVersionAtLeast(Version4) {
+	if !s.isReplaying(migrate.ChargerRulesWithoutDepot) {
 		entry.RuleDepotId = edit.oldRule.getChargerDepotID()
 		if newRule != nil {
 			entry.RuleDepotId, entry.PreviousRuleDepotId = edit.newRule.getChargerDepotID(), entry.RuleDepotId
 		}
 	}
-	entry.HasUnknownCharger = s.IsVersionAtLeast(Version5) && (edit.oldRule.hasUnknownCharger() || edit.newRule.hasUnknownCharger())
+	entry.HasUnknownCharger = !s.isReplaying(migrate.HistoryInState) && (edit.oldRule.hasUnknownCharger() || edit.newRule.hasUnknownCharger())
 	s.appendAuditEntry(wire.GetAuditTier(oldRule, newRule), &entry, rule, previous)
 }
 

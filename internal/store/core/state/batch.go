@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 // Every safety write waits while a batch is applied, so the independent parts of a large
@@ -76,7 +77,7 @@ func (s *State) completeBatch(token *wire.Token, edits []ruleEdit, operationRefu
 	if operationRefusal != nil {
 		return nil, operationRefusal
 	}
-	if s.IsVersionAtLeast(Version4) {
+	if !s.isReplaying(migrate.NoRuleDisplacement) {
 		if refusal := s.checkFormerOwner(token, edits); refusal != nil {
 			return nil, refusal
 		}

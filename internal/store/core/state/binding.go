@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 // MaxRetiredDeviceCount is how many retired devices a charger remembers.
@@ -105,7 +106,7 @@ func (d *depot) compactBindings() {
 // topology. Otherwise removing its id and adding it again would admit a stolen one.
 func (s *State) keepRetiredDevices(chargerID string, removed binding) {
 	billingCopies := s.keepBillingCopies(removed.ocppDeviceState)
-	if (len(removed.retiredDeviceIDs) > 0 || billingCopies != nil) && s.IsVersionAtLeast(Version2) {
+	if (len(removed.retiredDeviceIDs) > 0 || billingCopies != nil) && !s.isReplaying(migrate.NoRetiredDevicesAfterRemoval) {
 		s.removedBindings[chargerID] = &wire.DeviceBinding{ChargerId: chargerID, RetiredDeviceIds: removed.retiredDeviceIDs, OcppDeviceState: billingCopies}
 	}
 }
@@ -119,7 +120,7 @@ func (s *State) takeRetiredDevices(chargerID string) binding {
 
 // keepTimers follows keepRetiredDevices. Otherwise removing a charger and adding it again would end its minimum pause.
 func (s *State) keepTimers(chargerID string, removed *record) (isKept bool) {
-	if max(removed.pausedUntilUnixMicros, removed.pacedUntilUnixMicros) <= s.clock.unixMicros || !s.IsVersionAtLeast(Version5) {
+	if max(removed.pausedUntilUnixMicros, removed.pacedUntilUnixMicros) <= s.clock.unixMicros || s.isReplaying(migrate.NoTimersAfterRemoval) {
 		return false
 	}
 	kept := cmp.Or(s.removedBindings[chargerID].CloneVT(), &wire.DeviceBinding{ChargerId: chargerID})

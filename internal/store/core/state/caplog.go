@@ -3,6 +3,7 @@ package state
 import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/caplog"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 // capChanges has what the cap log learns at the end of an entry.
@@ -38,7 +39,7 @@ func (f *capFleet) FindRule(id string) caplog.Rule {
 func (s *State) locateRule(resolved resolvedRule) caplog.Rule {
 	rule := caplog.Rule{Rule: resolved.rule, ChargerDepotID: resolved.getChargerDepotID()}
 	// A depot that is gone lacks no circuit, since its span has ended.
-	if scope := resolved.rule.GetScope(); scope.GetCircuit() != "" && s.IsVersionAtLeast(Version4) {
+	if scope := resolved.rule.GetScope(); scope.GetCircuit() != "" && !s.isReplaying(migrate.ChargerRulesWithoutDepot) {
 		summary := s.getLastSummary(scope.Depot)
 		rule.LacksCircuit = summary != nil && !summary.isInScope(scope)
 	}
@@ -51,7 +52,7 @@ func (s *State) getCapRecorder() caplog.Recorder {
 
 // startCapHistory opens the periods of the rules that a cluster had before its upgrade.
 func (s *State) startCapHistory() {
-	if s.capLog.IsStarted() || !s.IsVersionAtLeast(Version2) {
+	if s.capLog.IsStarted() || s.isReplaying(migrate.NoCapHistory) {
 		return
 	}
 	recorder := s.getCapRecorder()
@@ -101,7 +102,7 @@ func (s *State) recordStepBack(previousMicros int64) {
 
 // queueChargerMove follows a change of the depot that counts the charger. From Version4, that ends the periods of its rules.
 func (s *State) queueChargerMove(chargerID string) {
-	if s.IsVersionAtLeast(Version4) {
+	if !s.isReplaying(migrate.ChargerRulesWithoutDepot) {
 		s.capChanges.movedRules = s.rules.appendTargetRules(s.capChanges.movedRules, getChargerTarget(chargerID), classAny)
 	}
 }
@@ -109,7 +110,7 @@ func (s *State) queueChargerMove(chargerID string) {
 // updateCapScopes runs at the end of each entry, before updateDepotSpans.
 func (s *State) updateCapScopes() {
 	c := &s.capChanges
-	if c.topologyRevision != s.topologyRevision && s.IsVersionAtLeast(Version4) {
+	if c.topologyRevision != s.topologyRevision && !s.isReplaying(migrate.ChargerRulesWithoutDepot) {
 		for _, depot := range s.sortedDepots {
 			if depot.hasUncheckedCircuits {
 				depot.hasUncheckedCircuits = false

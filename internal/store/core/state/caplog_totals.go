@@ -6,6 +6,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/caplog"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 const (
@@ -23,10 +24,10 @@ func (s *State) recordTotalExcesses() {
 		}
 		heldAmps := total.listHeldAmps()
 		measured := s.measureTotalExcess(total, heldAmps)
-		isEstimate := s.IsVersionAtLeast(Version3) && slices.ContainsFunc(total.budgets, func(budget *wire.Budget) bool {
+		isEstimate := !s.isReplaying(migrate.TotalHistoryWithoutIntervals) && slices.ContainsFunc(total.budgets, func(budget *wire.Budget) bool {
 			return !budget.IsScheduled && budget.IsEstimate || s.isLoadUnknown(budget)
 		})
-		if s.IsVersionAtLeast(Version3) {
+		if !s.isReplaying(migrate.TotalHistoryWithoutIntervals) {
 			kept := total.intervals[max(len(total.intervals)+1-maxIntervalCount, 0):]
 			total.intervals = append(slices.Clip(kept), &wire.DivisionInterval{StartUnixMicros: s.clock.unixMicros, HeldAmps: heldAmps, IsEstimate: isEstimate})
 		}
@@ -42,7 +43,7 @@ func (s *State) recordTotalExcesses() {
 
 // isLoadUnknown reports whether the depot of an active budget has not reported, is held, or cannot know its own voltage and base load.
 func (s *State) isLoadUnknown(budget *wire.Budget) bool {
-	return !budget.IsScheduled && (budget.ReportedVersion == 0 || s.getHold(budget.DepotId) != nil || s.IsVersionAtLeast(Version5) && s.depots[budget.DepotId].loads.isPlaceholder)
+	return !budget.IsScheduled && (budget.ReportedVersion == 0 || s.getHold(budget.DepotId) != nil || !s.isReplaying(migrate.HistoryInState) && s.depots[budget.DepotId].loads.isPlaceholder)
 }
 
 // recordUsageRise precedes the application of usage to budget. A wire.LoadRise may date the same rise earlier.
@@ -69,7 +70,7 @@ func (s *State) recordLoadRise(depotID string, rise *wire.LoadRise) {
 // recordTotalRise raises what the depot held in the intervals since the rise, for the next division to record.
 // Before a total's first interval the other depots' loads are no longer known, so that time becomes a gap.
 func (s *State) recordTotalRise(depotID, ruleID string, isSafety bool, rise *wire.LoadRise) {
-	if !s.IsVersionAtLeast(Version3) {
+	if s.isReplaying(migrate.TotalHistoryWithoutIntervals) {
 		return
 	}
 	total, gapEnd := s.totals.findTotal(ruleID), s.clock.unixMicros
@@ -136,7 +137,7 @@ func (s *State) measureTotalExcess(total *total, heldAmps []int32) *wire.TotalEx
 		free.Take(depot.listWeights(total.rule, 0), budget.SubtractDuplicates(heldAmps[index]))
 		if heldAmps[index] > budget.Amps {
 			named := &wire.ExcessDepot{Id: budget.DepotId, HeldAmps: heldAmps[index], BudgetAmps: budget.Amps}
-			if s.IsVersionAtLeast(Version3) {
+			if !s.isReplaying(migrate.TotalHistoryWithoutIntervals) {
 				named.BaseLoadAmps = min(budget.MaxBaseLoadAmps, named.HeldAmps)
 			}
 			exceeding = append(exceeding, named)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 // maxNamedRuleCount bounds the rules that one refusal names.
@@ -20,7 +21,7 @@ func (s *State) checkConfirmations(plan *topologyPlan, change *wire.TopologyChan
 	if !change.AllowLoosening {
 		loosening = s.checkLoosening(plan)
 	}
-	if s.IsVersionAtLeast(Version5) {
+	if !s.isReplaying(migrate.UnconfirmedRewiring) {
 		rewiring = plan.checkRewiring(change.ConfirmedRewiredIds)
 	}
 	if loosening != nil && rewiring != nil {
@@ -34,7 +35,7 @@ func (s *State) checkConfirmations(plan *topologyPlan, change *wire.TopologyChan
 func (s *State) checkLoosening(plan *topologyPlan) *wire.Refusal {
 	refusal := &wire.Refusal{Code: wire.Refusal_CODE_CONFLICT}
 	var clauses []string
-	if loosenings := findLoosenedAssumptions(plan, s.removed); len(loosenings) > 0 && s.IsVersionAtLeast(Version3) {
+	if loosenings := findLoosenedAssumptions(plan, s.removed); len(loosenings) > 0 && !s.isReplaying(migrate.UnconfirmedAssumptions) {
 		refusal.Field, refusal.Value = loosenings[0].Field, loosenings[0].NewValue
 		clauses = append(clauses, "the change would make physical assumptions less safe: "+topology.DescribeLoosenings(loosenings)+"; correct the values")
 	}

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 // ControllerID identifies one process of a controller.
@@ -214,7 +215,7 @@ func (p *assignmentPlan) releaseDepots(source *controller, maxChargerCount int) 
 func (p *assignmentPlan) balanceLoads(maxChargerCount int) (movedDepotCount int) {
 	// Depots with adjacent ids are often alike. In id order, one controller would get all
 	// the busy ones before any work has been measured.
-	if p.state.IsVersionAtLeast(Version2) {
+	if !p.state.isReplaying(migrate.BalancingInIDOrder) {
 		for _, load := range p.loads {
 			slices.SortStableFunc(load.depots, compareIDHashes)
 		}

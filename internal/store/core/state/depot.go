@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 type depot struct {
@@ -180,7 +181,7 @@ func (s *State) applyDepotWrite(write *wire.DepotWrite) {
 	}
 	if target.writeNumber = write.Number; len(write.SumCeilings) > 0 {
 		target.sumCeilings, target.areSumCeilingsOutdated = write.SumCeilings, false
-		if s.IsVersionAtLeast(Version4) {
+		if !s.isReplaying(migrate.NoStepFreeCeilings) {
 			target.stepFreeSumCeilings = write.StepFreeSumCeilings
 		}
 	}
@@ -196,7 +197,7 @@ func (s *State) applyDepotWrite(write *wire.DepotWrite) {
 		next.binding = stored.binding
 		next.delaySteps(s.clock.replicated.GetJumpSumMicros() - write.JumpSumMicros)
 		if index := int(written.Index); index >= target.activeCount && !s.waitsForHomeSlot(target.loads.slots[index].isForeign) {
-			if next.exceeds(stored) && s.IsVersionAtLeast(Version4) {
+			if next.exceeds(stored) && !s.isReplaying(migrate.UnraisedForeignRecords) {
 				raisedIndexes = append(raisedIndexes, index)
 			} else if (next.limitCeilingAmps < stored.limitCeilingAmps || next.suspectedAmps < stored.suspectedAmps) && !next.isDrained() {
 				loweredIndexes = append(loweredIndexes, index)
@@ -209,7 +210,7 @@ func (s *State) applyDepotWrite(write *wire.DepotWrite) {
 	update := target.newUpdate()
 	update.CommittedWriteNumber = write.Number
 	s.effects.addDepotUpdate(target.owner, update)
-	if len(loweredIndexes) > 0 && s.IsVersionAtLeast(Version3) {
+	if len(loweredIndexes) > 0 && !s.isReplaying(migrate.UnloweredForeignRecords) {
 		s.lowerForeignRecords(target, loweredIndexes)
 	}
 	if len(raisedIndexes) > 0 {
@@ -256,7 +257,7 @@ func (d *depot) getLayoutRevision() uint64 {
 // publishEdit gives an edited depot to owner. The present owner keeps its epoch, and with
 // it all that it knows of the chargers.
 func (s *State) publishEdit(depot *depot, owner *controller) {
-	if !s.IsVersionAtLeast(Version2) {
+	if s.isReplaying(migrate.NewEpochForEachEdit) {
 		s.startEpoch(depot, owner)
 		return
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 // This file decides on which circuits a draining charger counts (S13).
@@ -143,7 +144,7 @@ func (l *depotLayout) addAncestors(set map[string]bool, circuitIDs ...string) {
 func (d *displacer) displaceWithinDepot(edit *depotEdit) *wire.Refusal {
 	layout := edit.layout
 	// The depot's id may now denote another site, as when two depots swap their ids.
-	hasLostAllChargers := d.isUnidentified(edit) && len(edit.oldChargers) > 0 && d.state.IsVersionAtLeast(Version3)
+	hasLostAllChargers := d.isUnidentified(edit) && len(edit.oldChargers) > 0 && !d.state.isReplaying(migrate.DepotIDDenotesOneSite)
 	for index := range layout.slots {
 		slot := &layout.slots[index]
 		chargerID := slot.getChargerID()
@@ -152,7 +153,7 @@ func (d *displacer) displaceWithinDepot(edit *depotEdit) *wire.Refusal {
 			continue
 		}
 		// A removed depot keeps its circuits, and its chargers stay on those that they count on.
-		if edit.newConfig != nil || !d.state.IsVersionAtLeast(Version4) {
+		if edit.newConfig != nil || d.state.isReplaying(migrate.NoRemovedConfigs) {
 			d.displaceSlot(edit, slot, d.findPossibleCircuits(edit, chargerID))
 		}
 		// An edit that undoes a removal ends the drain, unless the wire is in doubt.

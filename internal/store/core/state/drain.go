@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 // layoutSet holds decoded layouts in the order of their first use, so that one
@@ -137,7 +138,7 @@ func (s *State) releaseSlots(source *depotLayout, movable map[string]movableReco
 			rebuild.staying[chargerID] = movableRecord{boundRecord: bound, previousConfig: slot.charger}
 			continue
 		}
-		slot.mayRepeatLostDrain = slot.mayRepeatLostDrain || s.recovery != nil && s.IsVersionAtLeast(Version4)
+		slot.mayRepeatLostDrain = slot.mayRepeatLostDrain || s.recovery != nil && !s.isReplaying(migrate.RestoreIgnoresLostEdits)
 		if !s.canReleaseSlot(&slot, &record) {
 			slot.isDraining = true
 			rebuild.drainingSlots = append(rebuild.drainingSlots, slot)
@@ -227,7 +228,7 @@ func (s *State) fillSlots(rebuild depotRebuild, movable map[string]movableRecord
 	hasAddedCurrent, previousBaseLoadAmps := target.moveSumCeilings(records, s.clock.unixMicros), target.depot.loads.baseLoadAmps
 	target.saveLayout()
 	target.depot.setRecords(records)
-	if (hasAddedCurrent || target.depot.loads.baseLoadAmps > previousBaseLoadAmps) && s.IsVersionAtLeast(Version3) {
+	if (hasAddedCurrent || target.depot.loads.baseLoadAmps > previousBaseLoadAmps) && !s.isReplaying(migrate.FirstDivision) {
 		s.totals.forgetDepotReports(target.depot.id)
 	}
 }
@@ -248,7 +249,7 @@ func refuseUnknownCharger(chargerID string) *wire.Refusal {
 
 func (s *State) retireCharger(write *wire.Write, chargerID string) *wire.WriteResult {
 	target, index, refusal := s.findCharger(chargerID)
-	if refusal == nil && len(target.depot.getBinding(index).deviceID) == 0 && s.IsVersionAtLeast(Version2) {
+	if refusal == nil && len(target.depot.getBinding(index).deviceID) == 0 && !s.isReplaying(migrate.RetirementWithoutDevice) {
 		refusal = refuse(wire.Refusal_CODE_CONFLICT, "charger_id", chargerID,
 			"has no bound device, so retiring would lock nothing out; to refuse a device that has never connected, revoke its key")
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 const (
@@ -42,7 +43,7 @@ func (s *State) deleteEndedRules() {
 	if s.findExcessEndedRule() != nil {
 		s.revision++
 	}
-	for count := 0; count < maxExpiryCount || !s.IsVersionAtLeast(Version2); count++ {
+	for count := 0; count < maxExpiryCount || s.isReplaying(migrate.SharedRuleLimits); count++ {
 		oldest := s.findExcessEndedRule()
 		if oldest == nil {
 			return
@@ -59,7 +60,7 @@ func (s *State) findExcessEndedRule() *wire.Rule {
 	var oldest ruleTimer
 	for tierIndex, ended := range s.timers.ended {
 		count := ended.Len()
-		if !s.IsVersionAtLeast(Version2) {
+		if s.isReplaying(migrate.SharedRuleLimits) {
 			count = s.timers.endedCounts.getSum().all
 		}
 		first, exists := ended.Min()

@@ -8,6 +8,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/store/core/audit"
 	"github.com/veltra-depots/ampgrant/internal/store/core/caplog"
 	"github.com/veltra-depots/ampgrant/internal/store/core/facts"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 // The fields of wire.Snapshot that are copied without the generated code.
@@ -42,7 +43,7 @@ func (s *State) findFactQueue(streamID uint32) *facts.Queue {
 
 // CopyPendingFacts returns what the record store has not confirmed. The copy stays valid while the state changes. It is read-only.
 func (s *State) CopyPendingFacts() *facts.Pending {
-	if !s.IsVersionAtLeast(Version5) {
+	if s.isReplaying(migrate.HistoryInState) {
 		return &facts.Pending{}
 	}
 	// A clock that may be ahead must not expire records, since no correction would bring them back.
@@ -56,7 +57,7 @@ func (s *State) CopyPendingFacts() *facts.Pending {
 // ConfirmFacts is what an entry's stored_facts does, for a restore that fills the record store offline.
 func (s *State) ConfirmFacts(positions []*wire.FactPosition) {
 	for _, position := range positions {
-		if queue := s.findFactQueue(position.Stream); queue != nil && s.IsVersionAtLeast(Version5) {
+		if queue := s.findFactQueue(position.Stream); queue != nil && !s.isReplaying(migrate.HistoryInState) {
 			queue.Confirm(position.Number, s.clock.unixMicros)
 		}
 	}
@@ -66,12 +67,6 @@ func (s *State) ConfirmFacts(positions []*wire.FactPosition) {
 func (s *State) skipLostFactNumbers(number uint64) {
 	s.audit.LatestNumber = max(s.audit.LatestNumber, number)
 	s.capLog.SkipLostNumbers(number)
-}
-
-// migrateFacts converts the logs of Version4 and earlier into queues.
-func (s *State) migrateFacts() {
-	s.audit.Migrate()
-	s.getCapRecorder().Migrate()
 }
 
 func (e *snapshotEncoder) writeFacts(trail *audit.Trail, log *caplog.Log) {

@@ -5,6 +5,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/store/core/audit"
 	"github.com/veltra-depots/ampgrant/internal/store/core/caplog"
 	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 // NeedsRecords reports whether read is about the audit trail, the cap history or the shortfalls.
@@ -45,7 +46,7 @@ func (s *State) readQueuedFacts(caller *wire.Token, read *wire.Read) *wire.ReadR
 
 func (s *State) readFacts(caller *wire.Token, read *wire.Read, records kv.Reader) (*wire.ReadResult, error) {
 	// The cluster version rises only once every node has been upgraded.
-	if !s.IsVersionAtLeast(Version5) {
+	if s.isReplaying(migrate.HistoryInState) {
 		migrated := *s
 		migrated.capLog = s.capLog.Clone()
 		migrated.migrateFacts()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 // Depots are renamed, split and merged too, so a draining charger may be wired to
@@ -186,7 +187,7 @@ func (f *drainFinder) addForeignSlot(edit *depotEdit, chargerID string) {
 		homeSlot.displacement = &wire.Displacement{}
 	}
 	// If it is wired to the other site, its current adds to a total even beside a more loaded phase at home.
-	if f.state.IsVersionAtLeast(Version3) && len(f.state.totals.list) > 0 {
+	if !f.state.isReplaying(migrate.DepotIDDenotesOneSite) && len(f.state.totals.list) > 0 {
 		homeSlot.displacement.PhaseMask = uint32(topology.AllPhases) &^ homeSlot.charger.PhaseMask
 	}
 	if !slices.Contains(homeSlot.displacement.DepotIds, edit.id) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/idempotency"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 // applyKeyedWrite applies a write unless one with its idempotency key has been applied,
@@ -42,7 +43,7 @@ func (s *State) applyKeyedWrite(prepared *wire.ClientWrite) *wire.WriteResult {
 		s.keys.AddRecord(call, idempotency.Record{Key: key, BodyHash: prepared.BodyHash, Version: result.Version})
 	case s.endsCall(write, result.Refusal):
 		s.keys.AddRecord(call, idempotency.Record{Key: refusalKey})
-	case refused == nil && s.IsVersionAtLeast(Version4) && (write.GetRules() != nil || write.GetTopology() != nil) && !isOutdatedDifference(write, result.Refusal):
+	case refused == nil && !s.isReplaying(migrate.UnrecordedRefusals) && (write.GetRules() != nil || write.GetTopology() != nil) && !isOutdatedDifference(write, result.Refusal):
 		s.watchAbsentRules(write.GetRules().GetOperations())
 		s.keys.AddRecord(call, idempotency.Record{Key: refusalKey, Version: s.hashTargetVersions(write)})
 	}
@@ -61,7 +62,7 @@ func (s *State) answerRepeat(prepared *wire.ClientWrite, caller *wire.Token, ear
 	isSameCall := write.CallUnixMicros != 0 && earlier.CallTime.GetUnixMicros() == write.CallUnixMicros
 	switch {
 	case isSameBody && (isSameToken || isSameCall):
-		return &wire.WriteResult{Version: earlier.Version, IsRepeat: s.IsVersionAtLeast(Version4) && len(write.GetTopology().GetRequestSha256()) > 0}
+		return &wire.WriteResult{Version: earlier.Version, IsRepeat: !s.isReplaying(migrate.UnrecordedRefusals) && len(write.GetTopology().GetRequestSha256()) > 0}
 	case isSameToken:
 		return &wire.WriteResult{Refusal: refuse(wire.Refusal_CODE_CONFLICT, "Idempotency-Key", write.IdempotencyKey,
 			"was used for a different request, which has version %d", earlier.Version)}
@@ -96,7 +97,7 @@ func (s *State) applyPreparedWrite(prepared *wire.ClientWrite, caller *wire.Toke
 // endsCall reports whether all later transmissions of a refused write are refused too.
 func (s *State) endsCall(write *wire.Write, refusal *wire.Refusal) bool {
 	if write.CallUnixMicros == 0 {
-		return s.IsVersionAtLeast(Version4) && isRemovalWithoutTarget(write, refusal)
+		return !s.isReplaying(migrate.UnrecordedRefusals) && isRemovalWithoutTarget(write, refusal)
 	}
 	return !isOutdatedDifference(write, refusal)
 }

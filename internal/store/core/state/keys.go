@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 const (
@@ -39,7 +40,7 @@ func validateKeyID(keyID []byte) error {
 
 // revokeKey succeeds for a key that is revoked already, so that a runbook's step can be repeated.
 func (s *State) revokeKey(write *wire.Write, keyID []byte) *wire.WriteResult {
-	if !s.IsVersionAtLeast(Version2) {
+	if s.isReplaying(migrate.NoKeyRevocation) {
 		return &wire.WriteResult{Refusal: newRefusal(wire.Refusal_CODE_INVALID, errNoChange)}
 	}
 	index, isRevoked := slices.BinarySearchFunc(s.revokedKeyIDs, keyID, bytes.Compare)
@@ -57,7 +58,7 @@ func (s *State) revokeKey(write *wire.Write, keyID []byte) *wire.WriteResult {
 }
 
 func (s *State) reinstateKey(write *wire.Write, keyID []byte) *wire.WriteResult {
-	if !s.IsVersionAtLeast(Version2) {
+	if s.isReplaying(migrate.NoKeyRevocation) {
 		return &wire.WriteResult{Refusal: newRefusal(wire.Refusal_CODE_INVALID, errNoChange)}
 	}
 	index, isRevoked := slices.BinarySearchFunc(s.revokedKeyIDs, keyID, bytes.Compare)

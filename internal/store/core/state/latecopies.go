@@ -4,12 +4,13 @@ import (
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 // isHarmlessAsLateCopy reports whether write may be applied although its record may have been evicted: it
 // can undo no newer write, or it is a cut, and to repeat a cut is safer than to refuse one.
 func (s *State) isHarmlessAsLateCopy(caller *wire.Token, write *wire.Write) bool {
-	if !s.IsVersionAtLeast(Version5) {
+	if s.isReplaying(migrate.RefusedConditionalLateCopies) {
 		return s.hasOnlySafetyCuts(caller, write)
 	}
 	switch change := write.Change.(type) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 // A cluster id does not identify a history: each restore draws a new one, and the directories
@@ -11,7 +12,7 @@ import (
 
 // startLineage does nothing if the state has one.
 func (s *State) startLineage(unixMicros int64) {
-	if s.lineage == nil && s.IsVersionAtLeast(Version5) {
+	if s.lineage == nil && !s.isReplaying(migrate.MergingRestore) {
 		s.lineage = &wire.Lineage{OriginUnixMicros: unixMicros}
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/token"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/idempotency"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 // Limits on one write.
@@ -43,7 +44,7 @@ func PrepareWrite(write *wire.Write) (*wire.ClientWrite, *wire.Refusal) {
 	if prepared.BodyHash, err = hashChange(write); err != nil {
 		return nil, convertToRefusal(err)
 	}
-	for _, released := range listReleasedChanges(write.GetTopology()) {
+	for _, released := range migrate.ListReleasedChanges(write.GetTopology()) {
 		hash, err := hashChange(&wire.Write{Change: &wire.Write_Topology{Topology: released}})
 		if err != nil {
 			return nil, convertToRefusal(err)
@@ -57,33 +58,6 @@ func hashChange(write *wire.Write) (uint64, error) {
 	body, err := encodeChange(write)
 	hash := sha256.Sum256(body)
 	return binary.BigEndian.Uint64(hash[:]), err
-}
-
-// listReleasedChanges returns the other forms in which earlier releases encoded the request of change, which may be nil.
-func listReleasedChanges(change *wire.TopologyChange) (released []*wire.TopologyChange) {
-	if change == nil || len(change.RequestSha256) > 0 {
-		return nil
-	}
-	// fbd6c88 and cd1c64c encoded a stated default voltage as unset.
-	isDefault := func(depot *wire.Depot) bool { return depot.Voltage == topology.DefaultVoltage }
-	if slices.ContainsFunc(change.PutDepots, isDefault) {
-		unset := change.CloneVT()
-		for _, depot := range unset.PutDepots {
-			if isDefault(depot) {
-				depot.Voltage = 0
-			}
-		}
-		released = append(released, unset)
-	}
-	// f5d0639 encoded a depot's If-Match as if_revision.
-	if change.PreconditionDepotId != "" {
-		first := &wire.TopologyChange{PutDepots: change.PutDepots, DeletedDepotIds: change.DeletedDepotIds}
-		if versions := change.Precondition.GetIfMatch().GetVersions(); len(versions) == 1 {
-			first.IfRevision = &versions[0]
-		}
-		released = append(released, first)
-	}
-	return released
 }
 
 // encodeChange returns the same bytes for equal changes. The generated encoder is

@@ -3,6 +3,7 @@ package state
 import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 // Limits on the rules of one tier that have not ended. The safety tier may exceed
@@ -58,7 +59,7 @@ func (c *tierCounts) getSum() (sum ruleCount) {
 
 // checkRuleCounts never refuses a batch that does not raise a count.
 func (s *State) checkRuleCounts(caller *wire.Token, edits []ruleEdit) *wire.Refusal {
-	if !s.IsVersionAtLeast(Version2) {
+	if s.isReplaying(migrate.SharedRuleLimits) {
 		return s.checkSharedRuleCounts(edits)
 	}
 	var added tierCounts
@@ -79,20 +80,6 @@ func (s *State) checkRuleCounts(caller *wire.Token, edits []ruleEdit) *wire.Refu
 		}
 	}
 	return nil
-}
-
-// checkSharedRuleCounts is the check of Version1, in which all tiers and ended rules
-// share one limit.
-func (s *State) checkSharedRuleCounts(edits []ruleEdit) *wire.Refusal {
-	var added tierCounts
-	putsOnlySafetyRules := true
-	for index := range edits {
-		newRule := edits[index].newRule.rule
-		added.addRule(edits[index].oldRule.rule, -1)
-		added.addRule(newRule, 1)
-		putsOnlySafetyRules = putsOnlySafetyRules && (newRule == nil || newRule.IsSafety())
-	}
-	return checkRuleCount(s.rules.counts.getSum(), added.getSum(), putsOnlySafetyRules, "rules")
 }
 
 func getRuleLimit(isSafety bool) ruleCount {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 // sequenceRetention is how long a lower sequence is refused. A meter that restarts counts from 0 again.
@@ -25,7 +26,7 @@ func (s *State) orderReading(reading, latest *wire.Reading) *wire.WriteResult {
 		return nil
 	case latest.Sequence == nil || *reading.Sequence > *latest.Sequence:
 		return nil
-	case latestAge > sequenceRetention && s.IsVersionAtLeast(Version3):
+	case latestAge > sequenceRetention && !s.isReplaying(migrate.PermanentReadingSequence):
 		return nil
 	case *reading.Sequence == *latest.Sequence && slices.Equal(reading.Amps, latest.Amps):
 		// A repetition succeeds, and does not extend the reading.

@@ -7,6 +7,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/token"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 const actionResetReading = "reset_reading"
@@ -34,7 +35,7 @@ func (s *State) checkReading(caller *wire.Token, reading *wire.Reading) *wire.Re
 		return refuse(wire.Refusal_CODE_FORBIDDEN, "token", caller.Id, "has the role %s; resetting a reading needs the role admin", caller.Role)
 	case !s.canAccessDepot(caller, reading.DepotId):
 		return refuse(wire.Refusal_CODE_FORBIDDEN, "id", reading.DepotId, "is outside the depots to which token %s is limited", caller.Id)
-	case !s.IsVersionAtLeast(Version2):
+	case s.isReplaying(migrate.NoWattsTotalsOrReadings):
 		return refuse(wire.Refusal_CODE_CONFLICT, "circuit", reading.CircuitId, "can have readings only once every node has been upgraded")
 	case summary == nil:
 		return refuse(wire.Refusal_CODE_NOT_FOUND, "id", reading.DepotId, "no such depot")
@@ -67,7 +68,7 @@ func (s *State) saveReading(write *wire.Write, caller *wire.Token, reading *wire
 	if result := s.checkReplacement(caller, saved, latest); result != nil {
 		return result
 	}
-	if s.IsVersionAtLeast(Version5) {
+	if !s.isReplaying(migrate.NoObservedMaximum) {
 		saved.ObservedMaxAmps = target.computeObservedMax(latest, reading.Amps)
 	}
 	if write.DryRun {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 // After a restore or override the state may lack a derating, a safety rule or the
@@ -24,7 +25,7 @@ func (s *State) IsUnusedRecovery() bool {
 }
 
 func (s *State) recordRecoveryUse(entry *wire.Entry) {
-	if s.IsUnusedRecovery() && len(entry.Writes)+len(entry.ControllerCommands) > 0 && s.IsVersionAtLeast(Version4) {
+	if s.IsUnusedRecovery() && len(entry.Writes)+len(entry.ControllerCommands) > 0 && !s.isReplaying(migrate.RestoreIgnoresLostEdits) {
 		s.recovery = s.recovery.CloneVT()
 		s.recovery.IsUsed = true
 	}
@@ -39,7 +40,7 @@ func (s *State) checkRecoveryAccess(write *wire.Write, caller *wire.Token) *wire
 		return refuse(wire.Refusal_CODE_CONFLICT, "id", s.recovery.TokenId, "is the only token that can confirm the restore; confirm it first")
 	}
 	// saveReading lets such a token's reading raise the base load only.
-	if reading := write.GetReading(); !s.recovery.Restricts(caller.Id) || reading != nil && !reading.IsStale && s.IsVersionAtLeast(Version3) {
+	if reading := write.GetReading(); !s.recovery.Restricts(caller.Id) || reading != nil && !reading.IsStale && !s.isReplaying(migrate.NoReadingsInRecovery) {
 		return nil
 	}
 	operations := write.GetRules().GetOperations()
@@ -114,10 +115,10 @@ func (s *State) confirmRecovery(write *wire.Write, caller *wire.Token) *wire.Wri
 
 // resumeDivision precedes the new epochs of the depots whose limits may rise from now on.
 func (s *State) resumeDivision(isReleased func(depotID string) bool) {
-	if len(s.totals.list) > 0 && s.IsVersionAtLeast(Version3) {
+	if len(s.totals.list) > 0 && !s.isReplaying(migrate.FirstDivision) {
 		s.totals.scheduleDivision() // Budgets follow demand again.
 	}
-	if s.IsVersionAtLeast(Version4) {
+	if !s.isReplaying(migrate.RestoreIgnoresLostEdits) {
 		s.withdrawUnusedBudgets(isReleased)
 	}
 }

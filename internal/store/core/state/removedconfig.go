@@ -4,9 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
-	"github.com/veltra-depots/ampgrant/internal/store/core/audit"
 )
 
 // A removed depot keeps its circuits, labels, voltage and time zone until it has drained. To its
@@ -93,46 +91,4 @@ func (s *State) getRemovedBaseLoadAmps(removed *depot) int32 {
 		}
 	}
 	return removed.loads.removedWorstCaseAmps
-}
-
-// recoverRemovedConfigs migrates the depots that were removed before Version4 and have not drained. Their labels are in the
-// cap history, and their other fields in the removed elements or else in the audit trail. Without either, they get one unlimited circuit.
-func (s *State) recoverRemovedConfigs() {
-	configs := map[string]*wire.Depot{}
-	for _, depot := range s.sortedDepots {
-		if depot.summary == nil {
-			configs[depot.id] = &wire.Depot{Id: depot.id, Circuits: []*wire.Circuit{{Id: wire.PlaceholderRootID, RatingAmps: topology.MaxCircuitAmps}}}
-		}
-	}
-	if len(configs) == 0 {
-		return
-	}
-	for _, fact := range s.audit.GetQueue(wire.AuditTierAdmin).ListFacts() {
-		entry := decodeMessage(fact.Data, &wire.AuditEntry{})
-		circuitCount := len(entry.PreviousDepot.GetCircuits())
-		if entry.Action == actionDeleteDepot && configs[entry.SubjectId] != nil && circuitCount > 0 && circuitCount < audit.MaxElementCount {
-			configs[entry.SubjectId] = cloneWithoutChargers(entry.PreviousDepot)
-		}
-	}
-	for _, entry := range s.removed {
-		if configs[entry.Id] != nil {
-			labels := configs[entry.Id].Labels
-			configs[entry.Id] = cloneWithoutChargers(entry)
-			configs[entry.Id].Labels = labels
-		}
-	}
-	for _, record := range s.capLog.ListLegacySpans() {
-		if configs[record.DepotId] != nil {
-			configs[record.DepotId].Labels, configs[record.DepotId].TimeZone = record.Span.GetLabels(), record.Span.GetTimeZone()
-		}
-	}
-	for _, config := range getSortedValues(configs) {
-		layout := s.depots[config.Id].decodeLayout()
-		layout.removedConfig, layout.takenBaseLoadAmps = config, math.MaxInt32 // Nothing has recorded what its successors had before.
-		layout.saveLayout()
-		s.scheduleDepotRules(layout)
-		s.totals.forgetDepotReports(config.Id) // They omit its base load.
-		s.totals.noteTopologyChange()
-		s.capChanges.invalidateDepotSpans()
-	}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 // A backup is the same with and without a later revocation. So a restore that may lack writes disables every token
@@ -66,7 +67,7 @@ func (s *State) enableTokens(write *wire.Write, selection *wire.IdSelection) *wi
 // LacksNodeKey reports whether the leader must propose the key of a connected node. It is read-only.
 func (s *State) LacksNodeKey(keyID []byte) bool {
 	isRecorded := slices.ContainsFunc(s.nodeKeys, func(key *wire.NodeKey) bool { return bytes.Equal(key.KeyId, keyID) })
-	return s.IsVersionAtLeast(Version5) && !isRecorded && !s.isKeyRevoked(keyID)
+	return !s.isReplaying(migrate.MergingRestore) && !isRecorded && !s.isKeyRevoked(keyID)
 }
 
 func (s *State) isKeyRevoked(keyID []byte) bool {

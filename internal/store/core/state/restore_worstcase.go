@@ -6,6 +6,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
@@ -46,7 +47,7 @@ func (s *State) mayHoldLostGrants(config *wire.Charger, moved *movableRecord) bo
 	}
 	// The ceilings of a silent charger have fallen by the lease, trust and settle time of previous.
 	isSilent := !moved.record.isResponsive || moved.record.isEstimate
-	return isSilent && !config.EqualVT(previous) && s.IsVersionAtLeast(Version4)
+	return isSilent && !config.EqualVT(previous) && !s.isReplaying(migrate.RestoreIgnoresLostEdits)
 }
 
 // assumeLostDrains raises each draining record, foreign copies included, whose charger

@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 // All tiers and depots share one namespace of ids, and none may block a more important rule by using its id first.
@@ -23,7 +24,7 @@ const (
 // It does so from a lower tier, and a safety rule also does so from a safety rule of other depots.
 func (s *State) mustDisplaceRule(caller *wire.Token, stored, requested *wire.Rule) bool {
 	switch {
-	case stored == nil || requested == nil || !s.IsVersionAtLeast(Version4):
+	case stored == nil || requested == nil || s.isReplaying(migrate.NoRuleDisplacement):
 		return false
 	case !isAdmin(caller) && (getTierIndex(requested) < getTierIndex(stored) || requested.IsSafety() && !s.canSeeRule(caller, stored)):
 		return true

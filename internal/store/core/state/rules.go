@@ -86,14 +86,6 @@ func (s *State) checkRuleOperation(token *wire.Token, operation *wire.RuleOperat
 	return nil
 }
 
-// checkEffectVersion refuses a cap that a node of Version1 would ignore.
-func (s *State) checkEffectVersion(rule *wire.Rule) *wire.Refusal {
-	if s.IsVersionAtLeast(Version2) || rule.MaxWatts == nil && rule.TotalMaxAmps == nil && rule.TotalMaxWatts == nil {
-		return nil
-	}
-	return refuse(wire.Refusal_CODE_CONFLICT, "id", rule.Id, "caps in watts and totals need cluster version %d; upgrade all nodes first", Version2)
-}
-
 func (s *State) checkScopeTarget(scope *wire.Scope, charger chargerLocation) *wire.Refusal {
 	const code = wire.Refusal_CODE_INVALID
 	switch {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 const never = rules.Never
@@ -161,10 +162,10 @@ func (s *State) advanceClock(unixMicros int64, offsets []*wire.ZoneOffset, updat
 	if update != nil {
 		s.applyClockUpdate(update, &previous)
 	}
-	if s.IsVersionAtLeast(Version4) {
+	if !s.isReplaying(migrate.UnsummedClockJumps) {
 		s.clockJumps.recordStep(previous.unixMicros, s.clock.unixMicros)
 	}
-	if s.clock.unixMicros < previous.unixMicros && s.IsVersionAtLeast(Version3) {
+	if s.clock.unixMicros < previous.unixMicros && !s.isReplaying(migrate.UnrecordedClockSteps) {
 		s.recordStepBack(previous.unixMicros)
 	}
 	dueMicros := s.clock.unixMicros
@@ -213,7 +214,7 @@ func (s *State) switchRuleInDepots(rule *wire.Rule, previous *clock, activationR
 		if phase == previousPhase {
 			continue
 		}
-		if !s.IsVersionAtLeast(Version2) && phase != phaseActive && previousPhase != phaseActive {
+		if s.isReplaying(migrate.ActiveRulesInEachDepot) && phase != phaseActive && previousPhase != phaseActive {
 			continue
 		}
 		s.revision = activationRevision

@@ -5,6 +5,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 // resolvedRule is a rule with the charger that it names. Its zero value is an absent rule.
@@ -73,17 +74,10 @@ func (s *State) appendTargetDepots(depots []*depot, resolved resolvedRule) []*de
 	return depots
 }
 
-// appendActiveDepots is appendTargetDepots for the depots in which the rule is active now.
-func (s *State) appendActiveDepots(depots []*depot, resolved resolvedRule) []*depot {
-	return slices.DeleteFunc(s.appendTargetDepots(depots, resolved), func(depot *depot) bool {
-		return !s.clock.isRuleActive(resolved.rule, depot)
-	})
-}
-
 // appendInformedDepots appends the depots whose own updates carry the rule: it is
 // active or scheduled, and not wide. In Version1 they carry all active rules.
 func (s *State) appendInformedDepots(depots []*depot, resolved resolvedRule) []*depot {
-	if !s.IsVersionAtLeast(Version2) {
+	if s.isReplaying(migrate.ActiveRulesInEachDepot) {
 		return s.appendActiveDepots(depots, resolved)
 	}
 	if resolved.rule == nil || resolved.rule.IsWide() || s.clock.hasRuleEnded(resolved.rule) {

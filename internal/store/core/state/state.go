@@ -100,14 +100,12 @@ func (s *State) Apply(entry *wire.Entry) (*Effects, error) {
 	}
 	effects := &Effects{Results: make([]*wire.WriteResult, len(entry.Writes))}
 	s.effects = effects
-	isRaisedToVersion4 := !s.IsVersionAtLeast(Version4) && entry.FormatVersion >= Version4
+	previousVersion := s.clusterVersion
 	s.raiseClusterVersion(entry.FormatVersion)
 	s.advanceClock(entry.UnixMicros, entry.ZoneOffsets, entry.ClockUpdate)
 	effects.clockLeadMicros = s.clock.unixMicros - entry.UnixMicros
 	s.startCapHistory()
-	if isRaisedToVersion4 {
-		s.getCapRecorder().MigrateScopes()
-	}
+	s.migrateCapScopes(previousVersion)
 	if entry.CommitStall != nil {
 		s.getCapRecorder().RecordCommitStall(entry.CommitStall)
 	}

@@ -5,6 +5,8 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 // A gateway's credentials hold the ticket secret of all gateways, with which anybody can forge a charger's ticket.
@@ -15,7 +17,7 @@ const TicketSeedBytes = sha256.Size
 
 // NeedsTicketSeed reports whether the leader must propose a seed. It is read-only.
 func (s *State) NeedsTicketSeed() bool {
-	return len(s.ticketSeed) == 0 && len(s.revokedKeyIDs) > 0 && s.IsVersionAtLeast(Version4)
+	return len(s.ticketSeed) == 0 && len(s.revokedKeyIDs) > 0 && !s.isReplaying(migrate.NoTicketSeed)
 }
 
 func (s *State) applyTicketSeed(seed []byte) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 // A token that is limited to some depots may use up the limits of its tier. Each other
@@ -35,7 +36,7 @@ func (s *State) newTokenReserve(caller *wire.Token, tier string) *tokenReserve {
 			reserve.tokenLabels.addSelector(other.Labels)
 		}
 	}
-	if !isShared || !s.IsVersionAtLeast(Version4) {
+	if !isShared || s.isReplaying(migrate.NoTokenReserves) {
 		return nil
 	}
 	return reserve

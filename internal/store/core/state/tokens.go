@@ -30,7 +30,7 @@ func (s *State) authenticate(request credential) (*wire.Token, *wire.Refusal) {
 	if caller.IsDisabled {
 		return nil, refuse(wire.Refusal_CODE_UNAUTHENTICATED, "token", tokenID, "%s", wire.DisabledTokenMessage)
 	}
-	if s.IsVersionAtLeast(Version2) && caller.HasExpired(s.clock.unixMicros) {
+	if caller.HasExpired(s.clock.unixMicros) {
 		return nil, refuse(wire.Refusal_CODE_UNAUTHENTICATED, "token", tokenID, "has expired")
 	}
 	return caller, nil
@@ -124,7 +124,7 @@ func (s *State) revokeToken(write *wire.Write, id string) *wire.WriteResult {
 		refusal = refuse(wire.Refusal_CODE_NOT_FOUND, "id", id, "no such token")
 	case !s.hasOtherAdmin(id):
 		refusal = refuse(wire.Refusal_CODE_CONFLICT, "id", id, "is the last admin token; create another one first")
-	case s.IsVersionAtLeast(Version2) && !s.hasOtherPermanentAdmin(id):
+	case !s.hasOtherPermanentAdmin(id):
 		refusal = refuse(wire.Refusal_CODE_CONFLICT, "id", id, "is the last admin token that does not expire; create another one first")
 	}
 	if refusal != nil || write.DryRun {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 // depotEdit is a change of one depot's config. A nil config is an absent depot.
@@ -45,10 +46,10 @@ func (s *State) changeTopology(write *wire.Write, change *wire.TopologyChange) *
 	}
 	s.revision++
 	s.topologyRevision = s.revision
-	if s.IsVersionAtLeast(Version3) {
+	if !s.isReplaying(migrate.UnconfirmedAssumptions) {
 		s.removed = s.removed.appendRemovals(plan)
 	}
-	if s.IsVersionAtLeast(Version4) {
+	if !s.isReplaying(migrate.EditsKeepCeilings) {
 		s.raiseEditedRecords(plan)
 		s.assumeRepeatedEdits(plan)
 	}
@@ -61,13 +62,13 @@ func (s *State) changeTopology(write *wire.Write, change *wire.TopologyChange) *
 		}
 	}
 	for _, edit := range plan.edits {
-		if edit.newConfig == nil && s.IsVersionAtLeast(Version4) {
+		if edit.newConfig == nil && !s.isReplaying(migrate.NoRemovedConfigs) {
 			edit.layout.removedConfig = edit.layout.depot.buildRemovedConfig(edit.oldConfig)
 		}
 		s.configureDepot(edit.layout.depot, edit.newConfig, edit.oldChargers)
 		s.recordDepotAudit(write.TokenId, edit.id, edit.oldConfig, edit.newConfig)
 	}
-	if s.IsVersionAtLeast(Version4) {
+	if !s.isReplaying(migrate.NoRemovedConfigs) {
 		s.recordTakenBaseLoads(plan)
 	}
 	s.copyHighReadings(plan)
@@ -118,7 +119,7 @@ func (s *State) planTopologyChange(change *wire.TopologyChange) (*topologyPlan, 
 		return nil, refuse(wire.Refusal_CODE_VERSION_MISMATCH, "If-Match", *change.IfRevision,
 			"the topology has revision %d", s.topologyRevision)
 	}
-	if s.IsVersionAtLeast(Version2) {
+	if !s.isReplaying(migrate.UncheckedTopologyWrites) {
 		if refusal := convertToRefusal(checkTopologySize(s.measureTopologyChange(change))); refusal != nil {
 			return nil, refusal
 		}
@@ -139,16 +140,16 @@ func (s *State) planTopologyChange(change *wire.TopologyChange) (*topologyPlan, 
 	if refusal := s.checkFleet(plan.edits); refusal != nil {
 		return nil, refusal
 	}
-	if !s.IsVersionAtLeast(Version2) {
+	if s.isReplaying(migrate.UncheckedTopologyWrites) {
 		return plan, s.checkSafetyTargets(plan)
 	}
-	if s.IsVersionAtLeast(Version4) {
+	if !s.isReplaying(migrate.UncheckedTotalsAndHighReadings) {
 		if refusal := s.checkDepotTotalCounts(plan.edits); refusal != nil {
 			return nil, refusal
 		}
 		plan.highReadings = plan.findHighReadings()
 	}
-	if s.IsVersionAtLeast(Version5) {
+	if !s.isReplaying(migrate.UnconfirmedRewiring) {
 		if refusal := convertToRefusal(s.checkAmbiguousIDs(plan)); refusal != nil {
 			return nil, refusal
 		}
@@ -221,38 +222,6 @@ func (s *State) checkFleet(edits []*depotEdit) *wire.Refusal {
 		}
 	}
 	return nil
-}
-
-// checkSafetyTargets is what Version1 has in place of checkLoosening.
-func (s *State) checkSafetyTargets(plan *topologyPlan) *wire.Refusal {
-	for _, edit := range plan.edits {
-		if edit.oldConfig == nil {
-			continue
-		}
-		for _, rule := range s.listRulesLosingTarget(plan, edit) {
-			if rule.IsSafety() && !s.clock.hasRuleEnded(rule) {
-				return refuse(wire.Refusal_CODE_CONFLICT, "rule_id", rule.Id,
-					"the change of depot %s would lift safety rule %s; change or delete that rule first", edit.id, rule.Id)
-			}
-		}
-	}
-	return nil
-}
-
-// listRulesLosingTarget returns, in id order, the rules whose depot, circuit or
-// charger the edit removes, or whose label scope the depot leaves.
-func (s *State) listRulesLosingTarget(plan *topologyPlan, edit *depotEdit) []*wire.Rule {
-	after := summarizeConfig(edit.newConfig)
-	losing := slices.DeleteFunc(s.listSharedRules(s.indexGuardedRules(), s.getSummary(edit.id)), func(rule *wire.Rule) bool {
-		// A removed depot drains, so a wide rule loses nothing.
-		return after.isInScope(rule.Scope) || after == nil && rule.IsWide()
-	})
-	for _, charger := range edit.oldConfig.Chargers {
-		if plan.findDestination(edit, charger.Id) == nil {
-			losing = s.rules.appendTargetRules(losing, getChargerTarget(charger.Id), classGuarded)
-		}
-	}
-	return wire.SortRules(losing)
 }
 
 // measureTopologyChange counts each depot at the greater of its stored and its new

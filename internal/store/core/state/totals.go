@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 // A total caps the sum over several depots (S16). The store gives each depot a budget,
@@ -165,7 +166,7 @@ func (s *State) buildTotal(rule *wire.Rule, previous *total, depots []*depot) *t
 		}
 		built.budgets = append(built.budgets, budget)
 	}
-	if s.IsVersionAtLeast(Version4) && s.setDuplicateAmps(built, depots) {
+	if !s.isReplaying(migrate.SecondDivision) && s.setDuplicateAmps(built, depots) {
 		return built
 	}
 	if previous != nil && rule.Version == previous.rule.Version && slices.EqualFunc(built.budgets, previous.budgets, func(a, b *wire.Budget) bool {
@@ -268,7 +269,7 @@ func (s *State) applyBudgetReport(depot *depot, report *wire.BudgetReport) {
 		s.totals.scheduleDivision() // A removed depot counts at its ceilings.
 	}
 	// An owner that cannot measure its budgets yet reports only its demand.
-	hasBudget := report != nil && len(report.Usages) == 0 && s.IsVersionAtLeast(Version3)
+	hasBudget := report != nil && len(report.Usages) == 0 && !s.isReplaying(migrate.FirstDivision)
 	for _, usage := range report.GetUsages() {
 		budget := s.totals.findTotal(usage.RuleId).findBudget(depot.id)
 		if budget == nil {
@@ -289,7 +290,7 @@ func (s *State) applyBudgetUsage(depot *depot, budget *wire.Budget, usage *wire.
 	if budget.IsScheduled != (usage.HeldFromUnixMicros != 0) {
 		return false
 	}
-	hasRisen := !budget.IsScheduled && usage.HeldAmps > budget.HeldAmps && s.IsVersionAtLeast(Version3)
+	hasRisen := !budget.IsScheduled && usage.HeldAmps > budget.HeldAmps && !s.isReplaying(migrate.FirstDivision)
 	if hasRisen {
 		budget.HeldAmps = usage.HeldAmps
 	}
@@ -299,29 +300,18 @@ func (s *State) applyBudgetUsage(depot *depot, budget *wire.Budget, usage *wire.
 		return hasRisen
 	}
 	heldAmps := max(usage.HeldAmps, budget.Amps)
-	if !s.IsVersionAtLeast(Version3) {
+	if s.isReplaying(migrate.FirstDivision) {
 		heldAmps = s.limitVersion2Report(depot, budget, usage, heldAmps)
 	}
 	isEstimate := usage.IsEstimate && heldAmps > budget.Amps
 	// Divisions go by the depot's present demand only from its first report after a scheduled start.
-	followsStart := usage.HeldFromUnixMicros != budget.HeldFromUnixMicros && s.IsVersionAtLeast(Version3)
+	followsStart := usage.HeldFromUnixMicros != budget.HeldFromUnixMicros && !s.isReplaying(migrate.FirstDivision)
 	hasChanged = hasRisen || followsStart || budget.ReportedVersion < budget.RaisedVersion ||
 		heldAmps != budget.HeldAmps || usage.FixedAmps != budget.FixedAmps || isEstimate != budget.IsEstimate
 	budget.IsEstimate = isEstimate
 	budget.HeldAmps, budget.HeldFromUnixMicros, budget.FixedAmps = heldAmps, usage.HeldFromUnixMicros, usage.FixedAmps
 	budget.ReportedVersion, budget.BaseLoadAmps, budget.MaxBaseLoadAmps = usage.Version, usage.BaseLoadAmps, usage.MaxBaseLoadAmps
 	return hasChanged
-}
-
-// limitVersion2Report returns what a reported heldAmps counts for in an entry of format version 2. A new owner
-// then reported its inherited ceilings, although the grants below them had fitted the budget.
-func (s *State) limitVersion2Report(depot *depot, budget *wire.Budget, usage *wire.BudgetUsage, heldAmps int32) int32 {
-	hasDelayedSteps := slices.ContainsFunc(depot.records, func(r record) bool { return r.stepDelayMillis > 0 })
-	if budget.IsScheduled || budget.ReportedVersion == 0 || s.recovery != nil || depot.loads.hasForeignSlots || hasDelayedSteps {
-		return heldAmps
-	}
-	addedAmps := max(usage.BaseLoadAmps-budget.BaseLoadAmps, usage.MaxBaseLoadAmps-budget.MaxBaseLoadAmps, 0)
-	return min(heldAmps, budget.HeldAmps+addedAmps)
 }
 
 // encode returns nil for an empty table.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/division"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 // depotLoads is the part of a layout that turns records into the load of the root
@@ -132,8 +133,8 @@ func getSilentFallbackAmps(r *record, slot slotLoad) int32 {
 // depotEstimate has the sums over a depot's records, each computed once for all its budgets.
 type depotEstimate struct {
 	*depot
-	// isVersion3 is as in a budgetEntry.
-	isVersion3 bool
+	// isFirstDivision is as in a budgetEntry.
+	isFirstDivision bool
 	// removedAmps is the base load of a removed depot.
 	removedAmps                                          int32
 	getCeilingAmps, getSilentAmps, getSilentFallbackAmps func() int32
@@ -146,7 +147,7 @@ type depotEstimate struct {
 
 func (s *State) newDepotEstimate(d *depot) *depotEstimate {
 	estimate := &depotEstimate{
-		isVersion3:            s.IsVersionAtLeast(Version3),
+		isFirstDivision:       s.isReplaying(migrate.FirstDivision),
 		removedAmps:           s.getRemovedBaseLoadAmps(d),
 		depot:                 d,
 		getCeilingAmps:        sync.OnceValue(func() int32 { return d.sumRecords(getCeilingAmps) }),
@@ -154,7 +155,7 @@ func (s *State) newDepotEstimate(d *depot) *depotEstimate {
 		getSilentFallbackAmps: sync.OnceValue(func() int32 { return d.sumRecords(getSilentFallbackAmps) }),
 		getDemand:             sync.OnceValue(func() *wire.DepotDemand { return s.estimateDemand(d) }),
 	}
-	if s.IsVersionAtLeast(Version4) {
+	if !s.isReplaying(migrate.SecondDivision) {
 		estimate.getWorstCaseBaseLoad = sync.OnceValue(d.computeWorstCaseBaseLoad)
 		estimate.getLowestAmps = sync.OnceValue(func() int32 { return d.sumRecords(getLowestAmps) })
 	}
@@ -173,12 +174,12 @@ func (d *depotEstimate) estimateBudget(budget *wire.Budget) {
 		}
 		budget.Amps, budget.HeldAmps, budget.FixedAmps = min(budget.Amps, heldAmps), heldAmps, heldAmps
 		budget.ReportedVersion, budget.HeldFromUnixMicros = max(budget.Version, 1), 0
-		if d.isVersion3 { // The others are about to stop, so no vehicle elsewhere is paused for them.
+		if !d.isFirstDivision { // The others are about to stop, so no vehicle elsewhere is paused for them.
 			budget.FixedAmps = min(heldAmps, d.removedAmps+d.getSilentAmps())
 		}
 	case budget.ReportedVersion == 0:
 		baseLoadAmps := d.loads.rootBaseLoadAmps
-		if d.isVersion3 { // After a restore, the backup's report still includes a reading above the maximum.
+		if !d.isFirstDivision { // After a restore, the backup's report still includes a reading above the maximum.
 			baseLoadAmps = max(d.loads.baseLoadAmps, budget.MaxBaseLoadAmps)
 		}
 		if d.getWorstCaseBaseLoad != nil { // A renamed depot has its high readings, but no report.
@@ -186,7 +187,7 @@ func (d *depotEstimate) estimateBudget(budget *wire.Budget) {
 		}
 		// An owner learns that a later ceiling is stored only after it has received the present budget, so an earlier and
 		// higher budget holds nothing. A report on a scheduled start goes on counting, because it may have secured the total.
-		if d.isVersion3 && budget.HeldFromUnixMicros == 0 {
+		if !d.isFirstDivision && budget.HeldFromUnixMicros == 0 {
 			budget.HeldAmps = budget.Amps
 		}
 		budget.HeldAmps = max(budget.HeldAmps, baseLoadAmps+d.getCeilingAmps())
@@ -211,7 +212,7 @@ func (s *State) estimateDemand(d *depot) *wire.DepotDemand {
 			return 0
 		}
 		amps := max(r.demandMinAmps, int32(slot.minAmps))
-		if s.IsVersionAtLeast(Version4) { // A charger may report any minimum, and one that ignores its limits keeps a target.
+		if !s.isReplaying(migrate.SecondDivision) { // A charger may report any minimum, and one that ignores its limits keeps a target.
 			amps = min(amps, r.targetAmps)
 		}
 		demand.AddVehicle(amps, r.sessionEnergyWh)
@@ -265,7 +266,7 @@ func (d *depotEstimate) newClaim(budget *wire.Budget, followsDemand bool) *divis
 	claim.StageAmps[division.StageMinimum] = fixedAmps + minimumAmps
 	claim.StageAmps[division.StageWorstCaseMinimum] = fixedAmps + minimumAmps
 	// These are about the time of their report, so they say nothing of a budget that starts later.
-	if d.isVersion3 && demand.FixedAmps != nil && !budget.IsScheduled && budget.HeldFromUnixMicros == 0 {
+	if !d.isFirstDivision && demand.FixedAmps != nil && !budget.IsScheduled && budget.HeldFromUnixMicros == 0 {
 		claim.StageAmps[division.StageFixed], claim.StageAmps[division.StageMinimum] = *demand.FixedAmps, demand.LowestBudgetAmps
 		claim.StageAmps[division.StageWorstCaseMinimum] = fixedAmps + max(demand.MinimumAmps, demand.LaggingMinimumAmps)
 	}

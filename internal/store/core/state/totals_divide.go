@@ -7,6 +7,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/division"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 const (
@@ -38,12 +39,12 @@ type budgetEntry struct {
 	goalAmps int32
 	// isJoining is set for the first budget of a depot whose current no other depot counts.
 	isJoining bool
-	// isVersion3 is unset while entries of format version 2 are replayed, which must give the same budgets as then.
-	isVersion3 bool
+	// isFirstDivision is set while migrate.FirstDivision is replayed.
+	isFirstDivision bool
 }
 
 func (s *State) planBudgets(totals []*total) *budgetPlan {
-	plan, isVersion3 := &budgetPlan{nextMicros: never}, s.IsVersionAtLeast(Version3)
+	plan, isFirstDivision := &budgetPlan{nextMicros: never}, s.isReplaying(migrate.FirstDivision)
 	var claims []*division.Claim
 	hasPreviousAmps := map[*division.Claim]bool{}
 	activeClaims, estimates := map[string]*division.Claim{}, map[string]*depotEstimate{}
@@ -63,28 +64,28 @@ func (s *State) planBudgets(totals []*total) *budgetPlan {
 			case budget.IsScheduled:
 				startMicros := schedule.FindNextBoundary(s.clock.unixMicros, s.getUTCOffset(depot.depot))
 				// Only the owner knows of a change of the UTC offset before the start.
-				if budget.HeldFromUnixMicros > s.clock.unixMicros-divisionLead.Microseconds() && s.IsVersionAtLeast(Version4) {
+				if budget.HeldFromUnixMicros > s.clock.unixMicros-divisionLead.Microseconds() && !s.isReplaying(migrate.SecondDivision) {
 					startMicros = min(startMicros, budget.HeldFromUnixMicros)
 				}
 				claim = depot.newClaim(budget, plan.checkNearStart(s.clock.unixMicros, startMicros-demandLead.Microseconds()))
 			case claim == nil:
 				claim = depot.newClaim(budget, true)
 				activeClaims[depot.id] = claim
-			case budget.HeldFromUnixMicros != 0 && isVersion3:
+			case budget.HeldFromUnixMicros != 0 && !isFirstDivision:
 				// The budget has just started. The reports on the others still count silent chargers without their steps.
 				claim.StageAmps = depot.newClaim(budget, true).StageAmps
 			}
 			depot.excuseEstimates(claim, budget)
 			if len(claim.Weights) == 0 {
-				claims, claim.AlwaysTakesFixed, claim.CannotRise = append(claims, claim), isVersion3, isVersion3 && s.isDepotUnconfirmed(depot.id)
-				claim.KeepsOnlyMinimums = s.IsVersionAtLeast(Version4) && !claim.CannotRise
+				claims, claim.AlwaysTakesFixed, claim.CannotRise = append(claims, claim), !isFirstDivision, !isFirstDivision && s.isDepotUnconfirmed(depot.id)
+				claim.KeepsOnlyMinimums = !s.isReplaying(migrate.SecondDivision) && !claim.CannotRise
 				claim.IsFromBackup = claim.CannotRise && budget.ReportedVersion == 0
 			}
 			weights := limits.listWeights(depot.depot, firstLimit)
 			claim.Weights = append(claim.Weights, weights...)
 			plan.limits.Take(weights, -min(budget.DuplicateAmps, budget.HeldAmps))
 			// A new total's budget of 0 A says nothing about which vehicles run.
-			switch isNew := budget.RaisedVersion == 0 && s.IsVersionAtLeast(Version4); {
+			switch isNew := budget.RaisedVersion == 0 && !s.isReplaying(migrate.SecondDivision); {
 			case isNew:
 			case hasPreviousAmps[claim]:
 				claim.PreviousAmps = min(claim.PreviousAmps, budget.Amps)
@@ -92,7 +93,7 @@ func (s *State) planBudgets(totals []*total) *budgetPlan {
 				claim.PreviousAmps, hasPreviousAmps[claim] = budget.Amps, true
 			}
 			isJoining := budget.RaisedVersion == 0 && !depot.loads.hasForeignSlots
-			plan.entries = append(plan.entries, budgetEntry{total: total, budget: budget, weights: weights, claim: claim, isJoining: isJoining, isVersion3: isVersion3})
+			plan.entries = append(plan.entries, budgetEntry{total: total, budget: budget, weights: weights, claim: claim, isJoining: isJoining, isFirstDivision: isFirstDivision})
 		}
 	}
 	spare := append(division.Free(nil), plan.limits...)
@@ -185,7 +186,7 @@ func (s *State) divideTotals() {
 		fitsMinimums, availableAmps := entry.describeMinimums()
 		isExceeded := free.GetHeadroom(entry.weights) < 0
 		// Once the total holds, the rest of a depot's cut only serves other depots, and must stop no vehicle to be sooner (P8).
-		losesUrgency := entry.isVersion3 && budget.IsEnforcing && !isExceeded && budget.HeldAmps > budget.Amps
+		losesUrgency := !entry.isFirstDivision && budget.IsEnforcing && !isExceeded && budget.HeldAmps > budget.Amps
 		isUnchanged := budget.Amps == previousAmps[index] && budget.FitsMinimums == fitsMinimums && budget.AvailableAmps == availableAmps
 		if isUnchanged && budget.Version != 0 && !losesUrgency {
 			continue
@@ -194,7 +195,7 @@ func (s *State) divideTotals() {
 		if budget.Amps > previousAmps[index] || budget.RaisedVersion == 0 {
 			budget.RaisedVersion = revision
 		}
-		if entry.isVersion3 && budget.Amps < previousAmps[index] && budget.ReportedVersion == 0 {
+		if !entry.isFirstDivision && budget.Amps < previousAmps[index] && budget.ReportedVersion == 0 {
 			s.totals.scheduleDivision() // The next estimate releases current without a report.
 		}
 		budget.Version, budget.IsEnforcing = revision, isExceeded
@@ -209,7 +210,7 @@ func (e *budgetEntry) describeMinimums() (fitsMinimums bool, availableAmps int32
 	// Beside fixed currents that exceed the total, the budget may never reach its goal.
 	isServed := e.goalAmps >= e.claim.StageAmps[division.StageMinimum] && !e.claim.IsOverloaded
 	switch {
-	case !e.isVersion3:
+	case e.isFirstDivision:
 		return false, 0
 	case isProvisional || isServed || e.claim.FitsMinimums():
 		return true, 0
@@ -231,7 +232,7 @@ func (e *budgetEntry) raiseBudget(free division.Free, amps int32) {
 	headroomAmps := free.GetHeadroom(e.weights)
 	if headroomAmps < 0 && !e.isJoining {
 		amps = min(amps, free.GetHeadroomWithout(e.weights, budget.HeldAmps))
-		if amps <= budget.Amps || !e.isVersion3 {
+		if amps <= budget.Amps || e.isFirstDivision {
 			return
 		}
 	}

@@ -5,12 +5,13 @@ import (
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 // moveTotals precedes the application of edits. It gives the budgets of each total that loses its id to a total of the
 // same tier and scope with a new id. A total without budgets lets each depot use its stored ceilings, which may exceed it.
 func (s *State) moveTotals(edits []ruleEdit) {
-	if len(s.totals.list) == 0 || !s.IsVersionAtLeast(Version4) {
+	if len(s.totals.list) == 0 || s.isReplaying(migrate.SecondDivision) {
 		return
 	}
 	type totalKey struct{ tier, labels string }

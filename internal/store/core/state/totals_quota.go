@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 // MaxTotalsPerDepot limits the totals of one tier that cover a depot and have not ended.
@@ -28,7 +29,7 @@ func (s *State) checkTotalCounts(caller *wire.Token, edits []ruleEdit) *wire.Ref
 		savedCounts, counts, ownCounts := s.countTotals(savedTotals[tierIndex]), s.countTotals(totals), s.countTotals(reserve.listOwnRules(totals))
 		for _, depot := range s.sortedDepots {
 			count := counts[depot.summary]
-			isRaised := count > savedCounts[depot.summary] || !s.IsVersionAtLeast(Version4)
+			isRaised := count > savedCounts[depot.summary] || s.isReplaying(migrate.NoTokenReserves)
 			if count > MaxTotalsPerDepot && isRaised && (reserve == nil || ownCounts[depot.summary] > TokenTotalReserve) {
 				return refuseTotalCount("rules", count, tierIndex, depot.id)
 			}
@@ -44,7 +45,7 @@ func (s *State) mayAddTotal(edit ruleEdit) bool {
 		return false
 	}
 	saved, _ := s.rules.wide.Get(rule.Id)
-	return !edit.isUpdate || !saved.IsTotal() || !s.IsVersionAtLeast(Version4)
+	return !edit.isUpdate || !saved.IsTotal() || s.isReplaying(migrate.NoTokenReserves)
 }
 
 // checkDepotTotalCounts refuses a change whose labels raise a depot's count above the limit.

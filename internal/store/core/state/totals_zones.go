@@ -9,6 +9,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/division"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 const (
@@ -37,7 +38,7 @@ type zoneWindow struct {
 
 func (s *State) newTotalLimits(total *total) *totalLimits {
 	limits := &totalLimits{state: s, rule: total.rule, groupCount: 1}
-	if total.rule.Daily == nil || !s.IsVersionAtLeast(Version4) {
+	if total.rule.Daily == nil || s.isReplaying(migrate.SecondDivision) {
 		return limits
 	}
 	limits.groupsByOffset = map[int32][]int{}

@@ -13,15 +13,15 @@ import (
 // the state's. A snapshot's format version is the state's cluster version.
 const (
 	// Version1 is the behaviour of the first release.
-	Version1 uint32 = 1
+	Version1 = migrate.Version1
 	// Version2 is the behaviour of the second release.
-	Version2 uint32 = 2
+	Version2 = migrate.Version2
 	// Version3 is the behaviour of the third release.
-	Version3 uint32 = 3
+	Version3 = migrate.Version3
 	// Version4 is the behaviour of the fourth release.
-	Version4 uint32 = 4
+	Version4 = migrate.Version4
 	// Version5 is the behaviour of the fifth release.
-	Version5 uint32 = 5
+	Version5 = migrate.Version5
 	// FormatVersion is the highest cluster version that this build supports.
 	FormatVersion = wire.Version
 )
@@ -31,28 +31,9 @@ func (s *State) GetClusterVersion() uint32 {
 	return s.clusterVersion
 }
 
-// IsVersionAtLeast gates every behaviour that gives an entry another result, or
-// stores anything else, than an earlier version did. Without the gate, a member that
-// replays an old entry would diverge from one that has it in its snapshot. It is read-only.
+// IsVersionAtLeast is for conversions. A change of what an entry does needs a migrate.Behavior instead. It is read-only.
 func (s *State) IsVersionAtLeast(version uint32) bool {
 	return s.clusterVersion >= version
-}
-
-// raiseClusterVersion runs before anything else of an entry is applied. A migration
-// of the stored state belongs here.
-func (s *State) raiseClusterVersion(version uint32) {
-	reachesVersion4 := s.clusterVersion < Version4 && version >= Version4
-	reachesVersion5 := s.clusterVersion < Version5 && version >= Version5
-	if s.clusterVersion = max(s.clusterVersion, version); reachesVersion4 {
-		s.recoverRemovedConfigs()
-		s.recoverForeignSlots()
-	}
-	s.keys = migrate.ConvertKeys(s.keys, s.clusterVersion, s.tokens)
-	if reachesVersion5 {
-		s.migrateFacts()
-		s.migrateBilling()
-		s.migrateUnconfirmedRestore()
-	}
 }
 
 func checkVersion(subject string, version uint32) error {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/caplog"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 // View is a copy of the state for one query or dry run. It shares all large
@@ -46,7 +47,7 @@ func (s *State) TakeView(read *wire.Read) *View {
 	// Sharing costs the State a copy of each page or depot that it writes next, so the
 	// frequent queries share only what they read.
 	// A migration of old records reads the rules.
-	isTopologyOrAudit := read.GetTopology() != nil || s.IsVersionAtLeast(Version5) && (read.GetAudit() != nil || read.GetShortfalls() != nil)
+	isTopologyOrAudit := read.GetTopology() != nil || !s.isReplaying(migrate.HistoryInState) && (read.GetAudit() != nil || read.GetShortfalls() != nil)
 	isAboutRules := read.GetRuleId() != "" || read.GetRules() != nil || read.GetCapHistory() != nil || read.GetDryRun().GetRules() != nil
 	if copied.rules = (ruleSet{}); !isTopologyOrAudit {
 		copied.rules = s.rules.clone()

@@ -5,13 +5,14 @@ import (
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 // isKeptOnce reports whether the rule reaches the controllers in a WideRuleUpdate,
 // at a cost that does not depend on the number of depots. Version1 changes the
 // revision of each depot instead.
 func (s *State) isKeptOnce(rule *wire.Rule) bool {
-	return rule.IsWide() && s.IsVersionAtLeast(Version2)
+	return rule.IsWide() && !s.isReplaying(migrate.ActiveRulesInEachDepot)
 }
 
 // isSharedWithControllers reports whether the controllers' wide rules include rule.

@@ -1,0 +1,103 @@
+package migrate
+
+// Behavior is a way in which an earlier release applied log entries, and this one does not. A member that replayed such
+// an entry with the present behaviour would diverge from one that has it in its snapshot. The value is the last format
+// version with the behaviour. Once the cluster has reached the present version, none of them applies.
+type Behavior uint32
+
+// AppliesTo reports whether a state of formatVersion has the behaviour.
+func (b Behavior) AppliesTo(formatVersion uint32) bool {
+	return formatVersion <= uint32(b)
+}
+
+// The behaviours that end with v0.1.0.
+const (
+	// NoWattsTotalsOrReadings refuses caps in watts, totals and readings, which its nodes would ignore.
+	NoWattsTotalsOrReadings = Behavior(Version1)
+	// NoKeyRevocation refuses to revoke or reinstate a key.
+	NoKeyRevocation = Behavior(Version1)
+	// AuditWithoutPreviousValues records neither the replaced rule nor the changes of a depot.
+	AuditWithoutPreviousValues = Behavior(Version1)
+	// NoCapHistory keeps no cap history.
+	NoCapHistory = Behavior(Version1)
+	// NoRetiredDevicesAfterRemoval forgets the retired devices of a removed charger.
+	NoRetiredDevicesAfterRemoval = Behavior(Version1)
+	// RetirementWithoutDevice retires a charger to which no device is bound.
+	RetirementWithoutDevice = Behavior(Version1)
+	// BalancingInIDOrder moves depots between controllers in id order.
+	BalancingInIDOrder = Behavior(Version1)
+	// NewEpochForEachEdit starts an epoch at each edit of a depot.
+	NewEpochForEachEdit = Behavior(Version1)
+	// SharedRuleLimits has one limit for the rules of all tiers, and deletes any number of ended rules in one entry.
+	SharedRuleLimits = Behavior(Version1)
+	// ActiveRulesInEachDepot sends an owner only active rules, and a fleet or label rule once for each depot.
+	ActiveRulesInEachDepot = Behavior(Version1)
+	// UncheckedTopologyWrites accepts a topology write of any size, and refuses one only if a safety rule loses its target.
+	UncheckedTopologyWrites = Behavior(Version1)
+)
+
+// The behaviours that end with v0.2.0.
+const (
+	// UnconfirmedAssumptions needs no confirmation to loosen a physical assumption, and keeps no removed circuits and chargers.
+	UnconfirmedAssumptions = Behavior(Version2)
+	// TotalHistoryWithoutIntervals records the excess of a total without estimates, base loads and rises between divisions.
+	TotalHistoryWithoutIntervals = Behavior(Version2)
+	// UnloweredForeignRecords leaves the copy of a draining charger as it was made, steps included.
+	UnloweredForeignRecords = Behavior(Version2)
+	// DepotIDDenotesOneSite assumes that a depot which loses all its chargers is the same site, and keeps their phases under a total.
+	DepotIDDenotesOneSite = Behavior(Version2)
+	// FirstDivision divides totals as the second release did, and trusts reports that an edit has outdated.
+	FirstDivision = Behavior(Version2)
+	// PermanentReadingSequence never accepts a lower sequence of a meter.
+	PermanentReadingSequence = Behavior(Version2)
+	// NoReadingsInRecovery refuses all readings of a token from before an unconfirmed restore.
+	NoReadingsInRecovery = Behavior(Version2)
+	// UnrecordedClockSteps records no step back of the clock.
+	UnrecordedClockSteps = Behavior(Version2)
+)
+
+// The behaviours that end with v0.3.0.
+const (
+	// ChargerRulesWithoutDepot records no depot for the rule of a charger, and no move of a charger or circuit.
+	ChargerRulesWithoutDepot = Behavior(Version3)
+	// NoRuleDisplacement does not let a higher tier take the id of a rule.
+	NoRuleDisplacement = Behavior(Version3)
+	// NoStepFreeCeilings stores no sum ceilings without steps.
+	NoStepFreeCeilings = Behavior(Version3)
+	// UnraisedForeignRecords ends the copy of a draining charger at 0 A, and lets it follow no rise at home.
+	UnraisedForeignRecords = Behavior(Version3)
+	// NoRemovedConfigs keeps neither the config nor the base load of a removed depot.
+	NoRemovedConfigs = Behavior(Version3)
+	// EditsKeepCeilings raises no ceiling for what an edited charger may still hold.
+	EditsKeepCeilings = Behavior(Version3)
+	// UncheckedTotalsAndHighReadings lets a topology write exceed the limit of totals, and drop a reading above the maximum base load.
+	UncheckedTotalsAndHighReadings = Behavior(Version3)
+	// RestoreIgnoresLostEdits does not assume that a change after a restore repeats a lost one, and releases no unused budgets.
+	RestoreIgnoresLostEdits = Behavior(Version3)
+	// UnrecordedRefusals records a refusal only if it has a call time, and marks no repeat of a topology write.
+	UnrecordedRefusals = Behavior(Version3)
+	// UnsummedClockJumps keeps no sum of the jumps of the clock.
+	UnsummedClockJumps = Behavior(Version3)
+	// NoTicketSeed has no seed for the salt of session tickets.
+	NoTicketSeed = Behavior(Version3)
+	// NoTokenReserves reserves no rules for limited tokens, and counts totals in every depot at each write.
+	NoTokenReserves = Behavior(Version3)
+	// SecondDivision divides totals as the third release did: without duplicates, time zones, renamed totals and worst-case base loads.
+	SecondDivision = Behavior(Version3)
+)
+
+// The behaviours that end with v0.4.0.
+const (
+	// HistoryInState keeps the audit trail and the cap history in the state, without unknown chargers and loads.
+	HistoryInState = Behavior(Version4)
+	// NoTimersAfterRemoval forgets the pause and increase timers of a removed charger.
+	NoTimersAfterRemoval = Behavior(Version4)
+	// UnconfirmedRewiring needs no confirmation to rewire a charger, and accepts ambiguous ids.
+	UnconfirmedRewiring = Behavior(Version4)
+	// NoObservedMaximum does not keep a reading above the maximum base load as the maximum.
+	NoObservedMaximum = Behavior(Version4)
+	// MergingRestore merges what nodes report after a restore, and records no lineage and no node keys.
+	MergingRestore = Behavior(Version4)
+	// RefusedConditionalLateCopies exempts only safety cuts from the check for evicted idempotency keys.
+	RefusedConditionalLateCopies = Behavior(Version4)
+)
