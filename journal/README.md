@@ -34,6 +34,7 @@ then; [docs/](../docs) describes it as it is.
 - [The store's state machine and its write path](state-machine.md)
 - [Recovering a store node whose disk may be old](store-recovery.md)
 - [Idempotency keys: a table for each tier, and a watermark for each token](key-watermarks.md)
+- [Keeping the data of earlier releases away from the present code](old-data.md)
 - [Versions and state checksums](versions-and-checksums.md)
 - [A store proves its state before it serves](state-proof.md)
 - [One monotonic store clock](store-clock.md)

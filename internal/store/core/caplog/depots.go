@@ -7,6 +7,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/caphistory"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 // RecordReport follows the acceptance of a depot's write. It returns the report's rise if that is new, and otherwise nil.
@@ -66,7 +67,7 @@ func (r Recorder) recordGap(stored *wire.StoredDepotHistory, end int64, cause wi
 
 // recordLateness keeps the gap that a query may have shown before report arrived, so that no gap turns into enforced time.
 func (r Recorder) recordLateness(stored *wire.StoredDepotHistory, report *wire.CapReport) {
-	if r.FormatVersion >= version5 {
+	if !r.isReplaying(migrate.HistoryInState) {
 		start, end := max(stored.Report.ObservedUntil, report.ObservedFrom), min(report.ObservedUntil, r.UnixMicros-caphistory.MaxReportDelay.Microseconds())
 		r.appendGap(stored.DepotId, &wire.CapGap{Cause: wire.CapGap_CAUSE_UNREPORTED, Start: start, End: end, IsLate: true})
 	}
@@ -75,14 +76,14 @@ func (r Recorder) recordLateness(stored *wire.StoredDepotHistory, report *wire.C
 // appendGap ignores a nil or empty gap.
 func (r Recorder) appendGap(depotID string, gap *wire.CapGap) {
 	if gap.GetStart() < gap.GetEnd() {
-		gap.CoversTotals, gap.HasExactStart = r.FormatVersion >= version4, r.FormatVersion >= version5
+		gap.CoversTotals, gap.HasExactStart = !r.isReplaying(migrate.IncompleteGaps), !r.isReplaying(migrate.HistoryInState)
 		r.appendRecord(&wire.CapRecord{DepotId: depotID, Class: gapClass, Gap: gap})
 	}
 }
 
 // RecordCommitStall records a gap of all depots. Their owners have reported on that time without the rules and readings that were dated in it.
 func (r Recorder) RecordCommitStall(stall *wire.CapGap) {
-	if r.FormatVersion >= version4 {
+	if !r.isReplaying(migrate.IncompleteGaps) {
 		r.appendRecord(&wire.CapRecord{Class: gapClass, Gap: &wire.CapGap{Cause: wire.CapGap_CAUSE_NO_STORE, Start: stall.Start, End: stall.End}})
 	}
 }
@@ -99,7 +100,7 @@ func getUnreportedCause(fleet Fleet, stored *wire.StoredDepotHistory) wire.CapGa
 // the deletion of a drained depot, after which it is unknown whether that had an owner.
 func (r Recorder) EndObservation(depotID string) {
 	stored := r.depots[depotID].CloneVT()
-	if stored == nil || r.FormatVersion < version4 {
+	if stored == nil || r.isReplaying(migrate.IncompleteGaps) {
 		return
 	}
 	r.endOpenExcesses(stored)
@@ -153,7 +154,7 @@ func (r Recorder) RecordDepots(depots []Depot, topologyRevision uint64) {
 			r.endSpan(stored, topologyRevision)
 		}
 		span := &wire.DepotSpan{Start: r.UnixMicros, TimeZone: depot.TimeZone, Labels: depot.Labels}
-		if r.FormatVersion >= version5 {
+		if !r.isReplaying(migrate.HistoryInState) {
 			span.StartRevision = topologyRevision
 		}
 		report := cmp.Or(stored.GetReport(), &wire.CapReport{ObservedUntil: r.UnixMicros, Nights: r.takeRemovedNights(depot.ID)})
@@ -163,7 +164,7 @@ func (r Recorder) RecordDepots(depots []Depot, topologyRevision uint64) {
 
 func (r Recorder) endSpan(stored *wire.StoredDepotHistory, endRevision uint64) {
 	ended := stored.Span.CloneVT()
-	if ended.End = r.UnixMicros; r.FormatVersion >= version5 {
+	if ended.End = r.UnixMicros; !r.isReplaying(migrate.HistoryInState) {
 		ended.EndRevision = endRevision
 	}
 	r.appendRecord(&wire.CapRecord{DepotId: stored.DepotId, Class: spanClass, Span: ended})

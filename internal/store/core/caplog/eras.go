@@ -3,12 +3,13 @@ package caplog
 import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/caphistory"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 // RecordStepBack follows a correction that has set the store's clock back from previousMicros. The dates in
 // between occur twice. So all that is open ends at the old date, and starts again in a new era, with records of its own.
 func (r Recorder) RecordStepBack(previousMicros int64) {
-	if r.FormatVersion < version5 {
+	if r.isReplaying(migrate.HistoryInState) {
 		r.rewindLegacyDates()
 		return
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/caphistory"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 // A load that crosses a cap again and again would evict the brief excesses of all other depots. So each depot has
@@ -30,7 +31,7 @@ func (r Recorder) RecordExcess(depotID string, excess *wire.CapExcess) {
 
 // recordExcessBesideGap never only counts an excess as brief, because most of it may be in the gap.
 func (r Recorder) recordExcessBesideGap(depotID string, excess *wire.CapExcess) {
-	if _, isBudget := wire.ParseBudgetID(excess.RuleId); !isBudget && isBriefExcess(excess) && r.FormatVersion >= version4 {
+	if _, isBudget := wire.ParseBudgetID(excess.RuleId); !isBudget && isBriefExcess(excess) && !r.isReplaying(migrate.UnclassifiedBriefExcesses) {
 		r.addExcess(nil, depotID, excess)
 	} else {
 		r.RecordExcess(depotID, excess)
@@ -49,7 +50,7 @@ func (r Recorder) addExcess(open *wire.OpenCapPeriod, depotID string, excess *wi
 	isBrief := isBriefExcess(excess)
 	// A brief excess goes on through later versions. Format version 2 counts it for the last one only.
 	firstVersion := excess.Version
-	if r.FormatVersion >= version3 {
+	if !r.isReplaying(migrate.BriefExcessOfLastVersion) {
 		firstVersion = excess.FirstVersion
 	}
 	// A count cannot express an estimate, which is shown as a gap, or change the records of the versions before the run.
@@ -66,7 +67,7 @@ func (r Recorder) addExcess(open *wire.OpenCapPeriod, depotID string, excess *wi
 			start = min(max(start, run.End), excess.End)
 			run.BriefExcessMicros += start - excess.Start
 			run.BriefExcessCount = max(run.BriefExcessCount, 1)
-			r.raiseBriefAmounts(run, excess, r.FormatVersion >= version5)
+			r.raiseBriefAmounts(run, excess, !r.isReplaying(migrate.HistoryInState))
 		}
 		r.countBriefExcess(open.Current, excess, excess.End-start)
 		return true
@@ -82,7 +83,7 @@ func (r Recorder) addExcess(open *wire.OpenCapPeriod, depotID string, excess *wi
 func (r Recorder) countBriefExcess(period *wire.CapPeriod, excess *wire.CapExcess, durationMicros int64) {
 	period.BriefExcessCount++
 	period.BriefExcessMicros += durationMicros
-	r.raiseBriefAmounts(period, excess, r.FormatVersion >= version3)
+	r.raiseBriefAmounts(period, excess, !r.isReplaying(migrate.BriefExcessOfLastVersion))
 }
 
 func (Recorder) raiseBriefAmounts(period *wire.CapPeriod, excess *wire.CapExcess, countsTotal bool) {
@@ -96,7 +97,7 @@ func (Recorder) raiseBriefAmounts(period *wire.CapPeriod, excess *wire.CapExcess
 // selectBriefClass counts excess in its depot's bucket.
 func (r Recorder) selectBriefClass(depotID string, excess *wire.CapExcess) wire.CapRecordClass {
 	followsRise := excess.StartsWithVersion != nil && !*excess.StartsWithVersion && (excess.BaseLoadAmps > 0 || excess.Total != nil)
-	if !followsRise || r.FormatVersion < version4 {
+	if !followsRise || r.isReplaying(migrate.UnclassifiedBriefExcesses) {
 		return briefExcess
 	}
 	now, interval := r.UnixMicros, sustainedRiseInterval.Microseconds()

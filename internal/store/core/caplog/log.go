@@ -12,6 +12,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/facts"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 	"github.com/veltra-depots/ampgrant/internal/store/core/packed"
 )
 
@@ -98,7 +99,7 @@ func (r Recorder) Start(isUpgrade bool) {
 
 func (r Recorder) appendRecord(record *wire.CapRecord) {
 	record.AppendedAt = r.UnixMicros
-	if r.FormatVersion < version5 {
+	if r.isReplaying(migrate.HistoryInState) {
 		r.appendLegacyRecord(record)
 		return
 	}
@@ -166,7 +167,7 @@ func (l *Log) Restore(snapshot *wire.Snapshot) {
 	for _, period := range snapshot.OpenCapPeriods {
 		l.saveOpenPeriod(period)
 	}
-	if snapshot.FormatVersion < version5 {
+	if migrate.HistoryInState.AppliesTo(snapshot.FormatVersion) {
 		l.restoreLegacyRecords(snapshot)
 		return
 	}

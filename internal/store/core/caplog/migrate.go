@@ -9,15 +9,13 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/facts"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
-// An entry of an earlier format version must record what that version did, or the members' states would differ.
-const (
-	version3 = 3
-	version4 = 4
-	// version5 is the first whose records go to the record store.
-	version5 = 5
-)
+// isReplaying reports whether the entry is of a release with behavior, and must record what that did.
+func (r Recorder) isReplaying(behavior migrate.Behavior) bool {
+	return behavior.AppliesTo(r.FormatVersion)
+}
 
 // legacyNightCount is how many nights a depot kept before version 5.
 const legacyNightCount = 4
@@ -68,7 +66,7 @@ func (r Recorder) MigrateScopes() {
 
 // Migrate converts a log from before version 5. It drops nothing, and modifies no clone of the log.
 func (r Recorder) Migrate() {
-	if r.FormatVersion = version5; !r.isStarted {
+	if r.FormatVersion = migrate.Version5; !r.isStarted {
 		return
 	}
 	r.latestNumber = 1 // That of the losses.
@@ -114,7 +112,7 @@ func mayHaveHadTotal(period *wire.CapPeriod) bool {
 
 // retainRemovedNights is endNights before version 5.
 func (r Recorder) retainRemovedNights(stored *wire.StoredDepotHistory) {
-	if nights := stored.Report.Nights; len(nights) > 0 && r.FormatVersion >= version4 {
+	if nights := stored.Report.Nights; len(nights) > 0 && !r.isReplaying(migrate.IncompleteGaps) {
 		span := &wire.DepotSpan{TimeZone: stored.Span.TimeZone, End: r.UnixMicros}
 		r.removedDepots[stored.DepotId] = &wire.StoredDepotHistory{DepotId: stored.DepotId, Span: span, Report: &wire.CapReport{Nights: nights}}
 	}

@@ -9,18 +9,19 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/caphistory"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/facts"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 // replaceNight returns a copy of a depot's open nights with an epoch's new totals. A new night ends the others.
 func (r Recorder) replaceNight(stored *wire.StoredDepotHistory, nights []*wire.NightTotals, reported *wire.NightTotals, epoch uint64) []*wire.NightTotals {
 	next := &wire.NightTotals{Date: reported.Date, Shortfalls: reported.Shortfalls, Epoch: epoch}
-	if r.FormatVersion >= version5 {
+	if !r.isReplaying(migrate.HistoryInState) {
 		next.TimeZone, next.Labels = stored.Span.TimeZone, stored.Span.Labels
 	}
 	nights = slices.Clone(nights)
 	index := slices.IndexFunc(nights, func(night *wire.NightTotals) bool { return night.Date == reported.Date })
 	switch {
-	case index < 0 && r.FormatVersion < version5:
+	case index < 0 && r.isReplaying(migrate.HistoryInState):
 		return append(nights[max(len(nights)+1-legacyNightCount, 0):], next)
 	case index < 0:
 		r.appendNights(stored.DepotId, nights)
@@ -41,7 +42,7 @@ func (r Recorder) appendNights(depotID string, nights []*wire.NightTotals) {
 
 // endNights keeps the shortfalls of a depot that is gone, as after a rename.
 func (r Recorder) endNights(stored *wire.StoredDepotHistory) {
-	if r.FormatVersion < version5 {
+	if r.isReplaying(migrate.HistoryInState) {
 		r.retainRemovedNights(stored)
 	} else {
 		r.appendNights(stored.DepotId, stored.Report.Nights)

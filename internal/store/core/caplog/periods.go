@@ -8,6 +8,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/caphistory"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/facts"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 // A rule's versions have records of their own while it changes at most once in
@@ -44,7 +45,7 @@ func (r Recorder) newPeriod(rule Rule) *wire.CapPeriod {
 		Start: r.UnixMicros, FirstVersion: rule.Version, LastVersion: rule.Version, VersionCount: 1,
 		LowestAmps: rule.MaxAmps, HighestAmps: rule.MaxAmps, DepotIds: appendChargerDepot(nil, rule), LacksCircuit: rule.LacksCircuit,
 	}
-	if r.FormatVersion >= version5 {
+	if !r.isReplaying(migrate.HistoryInState) {
 		period.HasTotal = new(rule.IsTotal())
 	}
 	return period
@@ -109,7 +110,7 @@ func (r Recorder) endPeriod(open *wire.OpenCapPeriod, edit Edit) {
 func (r Recorder) appendPeriods(open *wire.OpenCapPeriod, ended Rule, briefClass wire.CapRecordClass) {
 	for _, period := range completePeriods(open, ended) {
 		record := &wire.CapRecord{Period: period, Class: briefClass, IsSafety: ended.IsSafety()}
-		if r.FormatVersion >= version5 {
+		if !r.isReplaying(migrate.HistoryInState) {
 			record.DepotId = cmp.Or(ended.Scope.Depot, getOnlyElement(period.DepotIds))
 		}
 		if isLasting(period) {

@@ -3,6 +3,7 @@ package caplog
 import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/caphistory"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 // TotalMeasurement is what one division has found.
@@ -43,13 +44,13 @@ func (r Recorder) RecordTotal(rule *wire.Rule, measurement TotalMeasurement) (is
 			next.StartsWithVersion = new(false)
 		}
 	case measured.IsInWatts == previous.Total.IsInWatts && measured.Excess < previous.Total.Excess:
-		if isOverstated = true; r.FormatVersion < version4 {
+		if isOverstated = true; r.isReplaying(migrate.TotalExcessNamesLatestDepots) {
 			previous.Total.Depots = measured.Depots
 		}
 	default:
 		previous.Total = measured
 	}
-	if open.TotalExcess != nil && r.FormatVersion >= version5 {
+	if open.TotalExcess != nil && !r.isReplaying(migrate.HistoryInState) {
 		open.TotalExcess.Version = rule.Version
 	}
 	r.saveOpenPeriod(open)
@@ -61,17 +62,17 @@ func (r Recorder) isTotalSplitDue(previous *wire.CapExcess, rule *wire.Rule, mea
 	switch {
 	case measurement.IsEstimate != previous.IsEstimate:
 		return true
-	case r.FormatVersion >= version5 && previous.Version != rule.Version:
+	case !r.isReplaying(migrate.HistoryInState) && previous.Version != rule.Version:
 		return measured.IsInWatts != recorded.IsInWatts || r.UnixMicros-previous.Start >= caphistory.MinLastingExcess.Microseconds()
 	}
-	isLargeChange := r.FormatVersion >= version5 && caphistory.IsLargeChange(recorded.Cap+recorded.Excess, measured.Cap+measured.Excess)
+	isLargeChange := !r.isReplaying(migrate.HistoryInState) && caphistory.IsLargeChange(recorded.Cap+recorded.Excess, measured.Cap+measured.Excess)
 	return measured.Excess != recorded.Excess && caphistory.IsSplitDue(previous, isLargeChange, r.UnixMicros)
 }
 
 // cutTotalExcess follows the end of a version. If the total is still exceeded under the next one, that is the same excess, whose parts must not
 // count as brief. So its record goes on while the versions merge, and otherwise the next division, which is in this entry, marks a continuation.
 func (r Recorder) cutTotalExcess(open *wire.OpenCapPeriod, isCarriedOver bool) {
-	if open.TotalExcess != nil && r.FormatVersion >= version5 {
+	if open.TotalExcess != nil && !r.isReplaying(migrate.HistoryInState) {
 		if isCarriedOver {
 			return
 		} else if !open.TotalExcess.IsEstimate {

@@ -42,6 +42,8 @@ const (
 	UnconfirmedAssumptions = Behavior(Version2)
 	// TotalHistoryWithoutIntervals records the excess of a total without estimates, base loads and rises between divisions.
 	TotalHistoryWithoutIntervals = Behavior(Version2)
+	// BriefExcessOfLastVersion counts a brief excess for the last version of its rule only, and without the amount of a total.
+	BriefExcessOfLastVersion = Behavior(Version2)
 	// UnloweredForeignRecords leaves the copy of a draining charger as it was made, steps included.
 	UnloweredForeignRecords = Behavior(Version2)
 	// DepotIDDenotesOneSite assumes that a depot which loses all its chargers is the same site, and keeps their phases under a total.
@@ -60,6 +62,12 @@ const (
 const (
 	// ChargerRulesWithoutDepot records no depot for the rule of a charger, and no move of a charger or circuit.
 	ChargerRulesWithoutDepot = Behavior(Version3)
+	// IncompleteGaps records no gap for totals, for a stall of the commits, and for the last moments of a drained depot, whose nights it drops.
+	IncompleteGaps = Behavior(Version3)
+	// UnclassifiedBriefExcesses treats a brief excess beside a gap, or after a rise of the load, like any other.
+	UnclassifiedBriefExcesses = Behavior(Version3)
+	// TotalExcessNamesLatestDepots replaces the depots of a total's excess even by those of a smaller one.
+	TotalExcessNamesLatestDepots = Behavior(Version3)
 	// NoRuleDisplacement does not let a higher tier take the id of a rule.
 	NoRuleDisplacement = Behavior(Version3)
 	// NoStepFreeCeilings stores no sum ceilings without steps.
@@ -88,7 +96,8 @@ const (
 
 // The behaviours that end with v0.4.0.
 const (
-	// HistoryInState keeps the audit trail and the cap history in the state, without unknown chargers and loads.
+	// HistoryInState keeps the audit trail and the cap history in the state. Their records have no eras and exact bounds,
+	// and lack the labels, depots and unknown loads of their own time.
 	HistoryInState = Behavior(Version4)
 	// NoTimersAfterRemoval forgets the pause and increase timers of a removed charger.
 	NoTimersAfterRemoval = Behavior(Version4)
