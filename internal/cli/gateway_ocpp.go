@@ -15,10 +15,10 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/passwordfile"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
-	"github.com/veltra-depots/ampgrant/internal/common/provision"
 	"github.com/veltra-depots/ampgrant/internal/gateway"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/csms"
 	"github.com/veltra-depots/ampgrant/internal/gateway/ocppserver"
+	"github.com/veltra-depots/ampgrant/internal/provision"
 )
 
 // ocppOptions holds the gateway's flags for OCPP.

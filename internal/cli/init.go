@@ -11,7 +11,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/cli/operator"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
-	"github.com/veltra-depots/ampgrant/internal/common/provision"
+	"github.com/veltra-depots/ampgrant/internal/provision"
 )
 
 const defaultInitDirectory = "ampgrant-cluster"

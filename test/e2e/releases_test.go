@@ -16,8 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
-	"github.com/veltra-depots/ampgrant/internal/common/provision"
 	"github.com/veltra-depots/ampgrant/internal/common/token"
+	"github.com/veltra-depots/ampgrant/internal/provision"
 	"github.com/veltra-depots/ampgrant/pkg/client"
 	"github.com/veltra-depots/ampgrant/test/releases"
 )

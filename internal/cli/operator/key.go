@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
-	"github.com/veltra-depots/ampgrant/internal/common/provision"
+	"github.com/veltra-depots/ampgrant/internal/provision"
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 

@@ -9,7 +9,7 @@ import (
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
-	"github.com/veltra-depots/ampgrant/internal/common/provision"
+	"github.com/veltra-depots/ampgrant/internal/provision"
 	"github.com/veltra-depots/ampgrant/internal/testbed/sim"
 )
 

@@ -1,6 +1,6 @@
 package localcluster
 
-import "github.com/veltra-depots/ampgrant/internal/common/provision"
+import "github.com/veltra-depots/ampgrant/internal/provision"
 
 // Manifest is the content of ManifestFileName.
 type Manifest struct {

@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
-	"github.com/veltra-depots/ampgrant/internal/common/provision"
+	"github.com/veltra-depots/ampgrant/internal/provision"
 )
 
 // ocppPortOffset is the distance of the first gateway's OCPP listener from the base port.
