@@ -18,6 +18,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/report"
 )
 
 // reportWaitTimeout is below the time after which an api node takes the owner for dead.
@@ -253,7 +254,7 @@ func (c *Controller) Preview(ctx context.Context, request *wire.PreviewRequest) 
 
 // takeSnapshot steps the depot first, so that its targets match its rules. It calls
 // readLocked, unless that is nil, while it holds the depot's lock.
-func (c *Controller) takeSnapshot(id string, readLocked func(*depot)) (snapshot *reconciler.Snapshot, err error) {
+func (c *Controller) takeSnapshot(id string, readLocked func(*depot)) (snapshot *report.Snapshot, err error) {
 	if d := c.getDepot(id); d != nil {
 		d.useReconciler(func(r *reconciler.Reconciler) {
 			c.stepDepotLocked(d)

@@ -7,7 +7,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
-	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/report"
 )
 
 // promise is what has been reported of a rating, a cap or a total. A higher value holds as soon
@@ -234,7 +234,7 @@ func (o *oracle) observeRestore(revision uint64) {
 // pollEnforcement accepts the report of every owner, deposed ones included, because an api
 // node cannot know that an owner has been deposed.
 func (o *oracle) pollEnforcement(owner *controller, depot *ownedDepot) {
-	getSnapshot := sync.OnceValue(func() *reconciler.Snapshot { return depot.reconciler.Snapshot(owner.readClock()) })
+	getSnapshot := sync.OnceValue(func() *report.Snapshot { return depot.reconciler.Snapshot(owner.readClock()) })
 	if (o.HasOverdraw || o.HasEdits) && depot.confirmedAt < o.reportsOutdatedAt {
 		return // It cannot know that a charger now draws more, whatever it is granted.
 	}
@@ -286,7 +286,7 @@ func (o *oracle) canReport(c *capacity, depot *ownedDepot) bool {
 	return !c.isScheduled() || depot.confirmedAt >= c.phaseStartedAt && o.isStoreInPhase(&c.promise) && (c.isActive || c.nextChangeMicros != rules.Never)
 }
 
-func (o *oracle) isEnforcedIn(c *capacity, depot *ownedDepot, snapshot *reconciler.Snapshot) bool {
+func (o *oracle) isEnforcedIn(c *capacity, depot *ownedDepot, snapshot *report.Snapshot) bool {
 	if c.rule != nil {
 		enforcement := snapshot.GetEnforcement(c.rule)
 		o.checkBlockers(depot, enforcement)

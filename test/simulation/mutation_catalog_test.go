@@ -7,9 +7,9 @@ const (
 	nativeStepsFile   = "internal/controller/core/delivery/native_steps.go"
 	scheduledCapsFile = "internal/controller/core/schedule/caps.go"
 	chargersFile      = "internal/controller/core/reconciler/chargers.go"
-	plannerFile       = "internal/controller/core/reconciler/planner.go"
-	historyFile       = "internal/controller/core/reconciler/excess.go"
-	measurementFile   = "internal/controller/core/reconciler/measurement.go"
+	plannerFile       = "internal/controller/core/allocation/planner.go"
+	historyFile       = "internal/controller/core/report/excess.go"
+	measurementFile   = "internal/controller/core/report/measurement.go"
 	sumCeilingsFile   = "internal/store/core/state/sumceilings.go"
 	chargerFile       = "pkg/charger/charger.go"
 	protocolFile      = "pkg/charger/protocol.go"
@@ -277,13 +277,13 @@ var mutations = []mutation{
 		{targetsFile, "if r.ledger.GetReserved(counter) > allowed.Caps[counter] {", "if false {"},
 	}},
 	{"P8 vehicle stops to cover for a lagging charger", []edit{
-		{plannerFile, "amps = max(amps, p.getLowerAmps(index))", ""},
+		{plannerFile, "amps = max(amps, p.GetLowerAmps(index))", ""},
 	}},
 	{"history ends an excess at an earlier confirmation", []edit{
 		{historyFile, "case e.changedAt < confirmedAt && (", "case ("},
 	}},
 	{"history omits what ended before the rule arrived", []edit{
-		{historyFile, "r.measureRule(rule, newHistoryPeriod(u.since)), u.storeTime, true", "r.measureRule(rule, present), u.storeTime, true"},
+		{historyFile, "d.measureRule(rule, newHistoryPeriod(u.since)), u.storeTime, true", "d.measureRule(rule, PresentPeriod), u.storeTime, true"},
 	}},
 	{"P8 withdrawal of standby current stops an arriving vehicle", []edit{
 		{chargerFile, "grant.RequiresIdle &&", "false &&"},
@@ -296,10 +296,10 @@ var mutations = []mutation{
 			"entry.budget.Amps = min(entry.budget.Amps, entry.goalAmps); entry.budget.HeldAmps = entry.budget.Amps"},
 	}},
 	{"S16 owner reports a budget that it has only applied", []edit{
-		{budgetReportFile, "usage.HeldAmps = max(usage.HeldAmps, int32(r.getHighestLoad(counter, p)))", "if p.from != 0 { usage.HeldAmps = max(usage.HeldAmps, int32(r.getHighestLoad(counter, p))) }"},
+		{budgetReportFile, "usage.HeldAmps = max(usage.HeldAmps, int32(r.getDepot().GetHighestLoad(counter, p)))", "if p.From != 0 { usage.HeldAmps = max(usage.HeldAmps, int32(r.getDepot().GetHighestLoad(counter, p))) }"},
 	}},
 	{"S16 scheduled budget is free before its steps are confirmed", []edit{
-		{budgetReportFile, "usage.HeldAmps = max(usage.HeldAmps, int32(r.getHighestLoad(counter, p)))", "if p.from == 0 { usage.HeldAmps = max(usage.HeldAmps, int32(r.getHighestLoad(counter, p))) }"},
+		{budgetReportFile, "usage.HeldAmps = max(usage.HeldAmps, int32(r.getDepot().GetHighestLoad(counter, p)))", "if p.From == 0 { usage.HeldAmps = max(usage.HeldAmps, int32(r.getDepot().GetHighestLoad(counter, p))) }"},
 	}},
 	{"S16 total is enforced before every owner has reported", []edit{
 		{totalsReadFile, "if !budget.HasCurrentReport() {", "if false {"},

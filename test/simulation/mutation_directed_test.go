@@ -8,7 +8,7 @@ const (
 	restoreHoldsFile = "internal/store/core/state/restore_holds.go"
 	totalsDemandFile = "internal/store/core/state/totals_demand.go"
 	replacementFile  = "internal/controller/core/authority/replacement.go"
-	ruleStatusFile   = "internal/controller/core/reconciler/enforcement.go"
+	ruleStatusFile   = "internal/controller/core/report/enforcement.go"
 )
 
 // directedMutation removes a clause that only an edit schedule or a sequence needs.
@@ -88,7 +88,7 @@ var directedMutations = []directedMutation{
 		{chargerEditsFile, "step.IsAfterReadings && e.getAddedDelay() > 0", "false"},
 	}}},
 	{selectSequence("cap after a missed jump"), mutation{"S14 cap without a schedule relies on a passed step", []edit{
-		{ruleStatusFile, "} else if !hasStart(active) {", "} else if false {"},
+		{ruleStatusFile, "} else if !HasStart(active) {", "} else if false {"},
 	}}},
 	{selectSequence("total across a missed jump"), mutation{"S16 total without a schedule relies on a passed step", []edit{
 		{budgetReportFile, "if !r.fitsOnlyBySteps(budget) {", "if true {"},

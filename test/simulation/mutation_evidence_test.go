@@ -5,8 +5,8 @@ import "strings"
 const (
 	uncertaintyFile   = "internal/controller/core/ledger/uncertainty.go"
 	nativeSamplesFile = "internal/controller/core/delivery/native_samples.go"
-	ownerHistoryFile  = "internal/controller/core/reconciler/history.go"
-	ownerExcessFile   = "internal/controller/core/reconciler/excess.go"
+	ownerHistoryFile  = "internal/controller/core/report/history.go"
+	ownerChangesFile  = "internal/controller/core/report/changes.go"
 	ownerRecordFile   = "internal/controller/core/authority/record.go"
 )
 
@@ -17,7 +17,7 @@ func selectEvidence(name string) []string {
 // evidenceMutations let status or the cap history claim more than the owner knows.
 var evidenceMutations = []directedMutation{
 	{selectEvidence("cut during a slow commit"), mutation{"history judges a change from its arrival", []edit{
-		{ownerExcessFile, "date != 0 && age > 0 {", "date != 0 && age > 0 && false {"},
+		{ownerChangesFile, "date != 0 && age > 0 {", "date != 0 && age > 0 && false {"},
 	}}},
 	{selectEvidence("cut during a slow commit"), mutation{"history report covers pending changes", []edit{
 		{ownerHistoryFile, "storeTime.Add(-pending)", "storeTime"},

@@ -330,3 +330,13 @@ func (c Counters) Add(charger *Charger, amps unit.Amps) {
 		c[counter] += amps
 	}
 }
+
+// ContainsIndex reports whether isSelected holds for any index below count.
+func ContainsIndex(count int, isSelected func(index int) bool) bool {
+	for index := range count {
+		if isSelected(index) {
+			return true
+		}
+	}
+	return false
+}

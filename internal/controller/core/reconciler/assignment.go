@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/allocation"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/allocator"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
@@ -30,7 +31,9 @@ func (r *Reconciler) applyAssignment(now unit.Instant, update *wire.DepotUpdate,
 	selection := wide.Select(assignment.Depot.Labels, assignment.Depot.TimeZone)
 	r.layoutState = layoutState{
 		labels:          assignment.Depot.Labels,
-		depotView:       depotView{layout: depot, policy: policy.New(depot, update.PutRules), readings: &r.meters.readings},
+		layout:          depot,
+		policy:          policy.New(depot, update.PutRules),
+		readings:        &r.meters.readings,
 		selection:       selection,
 		schedule:        newScheduleState(assignment.Depot.TimeZone, schedule.NewRules(update.ScheduledRules, selection)),
 		chargers:        make([]chargerState, count),
@@ -49,9 +52,9 @@ func (r *Reconciler) applyAssignment(now unit.Instant, update *wire.DepotUpdate,
 	r.policy.SetWideRules(selection)
 	r.totals.addBudgets(update)
 	r.readings.SetLayout(depot)
-	setBaseLoad(r.policy, r.readings)
-	r.planner, r.meters.horizon, r.history.unchecked.includesAll = newPlanner(depot, r.demands, r.isFast), nil, true
-	r.history.includeChange(unit.StoreTime(update.SavedUnixMicros))
+	r.policy.SetBaseLoad(r.readings.SumBaseLoad(meter.Stale), r.readings.SumBaseLoad(meter.Valid))
+	r.planner, r.meters.horizon = allocation.NewPlanner(depot, r.demands, r.isFast), nil
+	r.history.QueueEdit(unit.StoreTime(update.SavedUnixMicros))
 	epoch := authority.Epoch{Update: update, Layout: depot, Policy: r.policy, Clock: r.clock, BaseLoad: r.readings.SumBaseLoad(meter.Outdated), GetHold: delivery.GetHold}
 	previousIndexes := slices.Repeat([]int{authority.NewCharger}, count)
 	if previous.authority == nil {
@@ -85,7 +88,7 @@ func (r *Reconciler) assignChargers(now unit.Instant, previous *layoutState, pre
 			r.handles = append(r.handles, index)
 		} else {
 			*c = previous.chargers[previousIndex]
-			c.condition, c.lacksSteps = prompt, false
+			c.condition, c.lacksSteps = allocation.Prompt, false
 			r.handles[c.handle] = index
 		}
 		c.progress = c.machine.GetProgress()

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/controller/core/allocation"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
@@ -33,7 +34,7 @@ type chargerState struct {
 	progress *delivery.Progress
 	handle   Handle
 	// These three are as of the latest observeProgress.
-	condition                 condition
+	condition                 allocation.Condition
 	lacksSteps, lacksHeadroom bool
 	// needsService is set from a change of the charger until serveCharger.
 	needsService bool
@@ -170,25 +171,25 @@ func (r *Reconciler) observeProgress(index int) {
 	if next == c.condition {
 		return
 	}
-	switch prompt {
+	switch allocation.Prompt {
 	case c.condition:
 		r.exceptionCount++
 	case next:
 		r.exceptionCount--
 	}
-	r.schedule.needsTargets = r.schedule.needsTargets || next == silent || c.condition == silent
+	r.schedule.needsTargets = r.schedule.needsTargets || next == allocation.Silent || c.condition == allocation.Silent
 	c.condition, r.needsAllocation = next, true
 	r.dirty.Add(index)
 }
 
-func (r *Reconciler) getCondition(index int) condition {
+func (r *Reconciler) getCondition(index int) allocation.Condition {
 	switch progress := r.chargers[index].progress; {
 	case progress.GetState() == delivery.Silent || progress.IsUncontrolled || r.authority.GetCharger(index).IsOverdrawing():
-		return silent
+		return allocation.Silent
 	case progress.GetState() == delivery.Late || progress.IsSlow() || progress.LacksHeadroom || r.layout.Chargers[index].Settle > 0:
-		return lagging
+		return allocation.Lagging
 	default:
-		return prompt
+		return allocation.Prompt
 	}
 }
 
@@ -196,11 +197,11 @@ func (r *Reconciler) handleExposureChange(index int) {
 	r.dirty.Add(index)
 	r.needsAllocation = r.needsAllocation || r.isFrozen || r.totals.keepsVehicles
 	switch r.chargers[index].condition {
-	case silent:
+	case allocation.Silent:
 		r.needsAllocation, r.schedule.needsTargets = true, true
-	case lagging:
+	case allocation.Lagging:
 		r.needsAllocation = r.needsAllocation || r.dependsOnExposure
-	case prompt:
+	case allocation.Prompt:
 	}
 }
 

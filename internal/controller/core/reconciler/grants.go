@@ -1,6 +1,7 @@
 package reconciler
 
 import (
+	"github.com/veltra-depots/ampgrant/internal/controller/core/allocation"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/ledger"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
@@ -11,7 +12,7 @@ func (r *Reconciler) serveDirty(now unit.Instant) {
 	for _, index := range r.dirty.Indexes {
 		c := &r.chargers[index]
 		c.progress.Authority.SetGoal(now, authority.Goal{
-			TargetAmps: r.targets[index], Demand: c.progress.Demand, IsResponsive: c.condition != silent, VehicleState: r.getVehicleState(now, index),
+			TargetAmps: r.targets[index], Demand: c.progress.Demand, IsResponsive: c.condition != allocation.Silent, VehicleState: r.getVehicleState(now, index),
 			IsStopped: c.progress.IsStoppedForDrain() || c.progress.Authority.IsHeldOnlyForReplacement(),
 		})
 		if r.ledger.GetAccount(index).HasUnconfirmedSettling() {

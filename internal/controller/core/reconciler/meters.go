@@ -5,9 +5,11 @@ import (
 	"sync"
 
 	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/ledger"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/meter"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/report"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
@@ -23,7 +25,7 @@ type meters struct {
 	hasNewReading, hasUncheckedReading bool
 	// hasNewStaleReading is set if a new one has ended a reading that the policy's base load still has.
 	hasNewStaleReading bool
-	expiry             unsavedChange
+	expiry             report.UnsavedChange
 }
 
 // HandleReadings takes the readings of an update, after New or HandleUpdate has taken the rest of it.
@@ -32,12 +34,12 @@ func (r *Reconciler) HandleReadings(now unit.Instant, readings []meter.Reading) 
 		return
 	}
 	defer r.recoverFailure()
-	if len(readings) > 0 {
-		r.checkBeforeReadings(now)
+	if len(readings) > 0 && !r.meters.hasNewReading {
+		r.history.CheckBeforeReadings(r.getDepot(), now)
 	}
 	for _, reading := range readings {
 		if r.meters.readings.Add(now, reading) {
-			r.history.includeChange(unit.StoreTime(reading.UnixMicros))
+			r.history.IncludeChange(unit.StoreTime(reading.UnixMicros))
 			r.meters.hasNewReading, r.meters.hasUncheckedReading = true, true
 			r.meters.hasNewStaleReading = r.meters.hasNewStaleReading || reading.IsStale
 		}
@@ -57,7 +59,7 @@ func (m *meters) isAdvanceDue(storeTime unit.StoreTime) bool {
 }
 
 func (r *Reconciler) fitsCapsBeside(baseLoad []unit.Amps) bool {
-	return !containsIndex(len(baseLoad), func(counter int) bool {
+	return !layout.ContainsIndex(len(baseLoad), func(counter int) bool {
 		capAmps, _ := r.policy.GetCaps(int32(counter))
 		return r.ledger.GetBound(int32(counter)) > policy.SubtractBaseLoad(capAmps, baseLoad[counter])
 	})
@@ -81,7 +83,7 @@ func (r *Reconciler) advanceReadings(now unit.Instant) (hasNewHorizons bool) {
 		r.applyBaseLoad(now)
 	}
 	if progress.HasExpired {
-		m.expiry = unsavedChange{exists: true}
+		m.expiry = report.UnsavedChange{Exists: true}
 		r.authority.RequestWrite()
 	}
 	r.shared.NeedsConfirmation = r.shared.NeedsConfirmation || progress.NeedsConfirmation
@@ -135,7 +137,7 @@ func (r *Reconciler) addReadingsToOutlastingLoads() {
 
 func (r *Reconciler) applyBaseLoad(now unit.Instant) {
 	previous, previousWorst := r.policy.BaseLoad, r.policy.WorstBaseLoad
-	r.needsAllocation = setBaseLoad(r.policy, &r.meters.readings) || r.needsAllocation
+	r.needsAllocation = r.policy.SetBaseLoad(r.meters.readings.SumBaseLoad(meter.Stale), r.meters.readings.SumBaseLoad(meter.Valid)) || r.needsAllocation
 	r.schedule.needsTargets = r.schedule.needsTargets || !slices.Equal(previousWorst, r.policy.WorstBaseLoad)
 	r.authority.SetBaseLoad(now, r.meters.readings.SumBaseLoad(meter.Outdated))
 	for counter, amps := range r.policy.BaseLoad {
@@ -147,8 +149,4 @@ func (r *Reconciler) applyBaseLoad(now unit.Instant) {
 			r.hasNewSafetyRule, r.shared.IsSafetyRuleLocal = true, true
 		}
 	}
-}
-
-func setBaseLoad(limits *policy.Policy, readings *meter.Readings) (changed bool) {
-	return limits.SetBaseLoad(readings.SumBaseLoad(meter.Stale), readings.SumBaseLoad(meter.Valid))
 }

@@ -14,11 +14,15 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/allocation"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/allocator"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/ledger"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/meter"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/report"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/storeclock"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
@@ -76,18 +80,26 @@ type Reconciler struct {
 	// scanAt is when the chargers' timers are next checked.
 	scanAt   unit.Instant
 	probedAt unit.Instant
-	history  capHistory
+	history  report.History
+	// depot is the result of getDepot, kept here so that no Step allocates one.
+	depot report.Depot
 	layoutState
 }
 
 // layoutState is what an edit of the depot rebuilds.
 type layoutState struct {
-	labels map[string]string
-	depotView
+	labels   map[string]string
+	layout   *layout.Layout
+	policy   *policy.Policy
+	ledger   *ledger.View
+	readings *meter.Readings
+	// outlastingLoads and staleRises are as in report.View.
+	outlastingLoads layout.Counters
+	staleRises      []meter.Rise
 	// selection is the part of Reconciler.wide that covers the depot.
 	selection policy.WideSelection
 	authority *authority.Authority
-	planner   *planner
+	planner   *allocation.Planner
 	schedule  scheduleState
 	totals    totals
 
@@ -97,7 +109,7 @@ type layoutState struct {
 	isFast    []bool
 	targets   []unit.Amps
 	deadlines []unit.Instant
-	loads     []load // Scratch space of allocatePresent.
+	loads     []allocation.Load // Scratch space of allocatePresent.
 
 	needsAllocation  bool
 	hasNewSafetyRule bool
@@ -123,7 +135,7 @@ type layoutState struct {
 func New(config Config, now unit.Instant, update *wire.DepotUpdate, wide *policy.WideRules) (r *Reconciler) {
 	r = &Reconciler{config: config, depotID: update.DepotId, epoch: unit.Epoch(update.Epoch), startedAt: now, epochRequestedAt: now, probedAt: unit.DistantPast}
 	r.clock, r.meters.staleHoldEnd = storeclock.New(update.Clock), unit.DistantPast
-	r.history.interrupt(wire.CapGap_CAUSE_NO_OWNER)
+	r.history.Interrupt(wire.CapGap_CAUSE_NO_OWNER)
 	r.shared = delivery.Depot{
 		Config: config.Delivery, Clock: r.clock, Revision: unit.Revision(update.Revision), NeedsConfirmation: true,
 		Random: rand.NewPCG(update.Epoch, uint64(crc32.ChecksumIEEE([]byte(update.DepotId)))),
@@ -173,7 +185,7 @@ func (r *Reconciler) HandleUpdate(now unit.Instant, update *wire.DepotUpdate, wi
 	}
 	// An older update would make rule versions go backwards (S9).
 	if revision := unit.Revision(update.Revision); revision >= r.shared.Revision {
-		r.queueOwnPuts(update)
+		r.history.QueueOwnPuts(r.policy, r.shared.Revision, update)
 		r.shared.Revision = revision
 		r.applyRules(update, wide)
 	} else if wide != r.wide {
@@ -228,7 +240,8 @@ func (r *Reconciler) HandleConfirmation(now, startedAt unit.Instant, reading *wi
 		r.dirty.Add(index)
 	}
 	r.shared.Unanchored.Clear()
-	isReportDue := r.observeConfirmation(unit.StoreTime(reading.GetUnixMicros()), pending)
+	storeTime := unit.StoreTime(reading.GetUnixMicros())
+	isReportDue := r.history.ObserveConfirmation(r.getDepot(), storeTime, pending, r.meters.isAdvanceDue(storeTime) || r.authority.HasRaisedCounters())
 	// Waiting increases and caps may need the current that a step or a settled vehicle has freed.
 	return isFirst || isReportDue || len(r.dirty.Indexes) > 0 || (len(r.waiting.Indexes) > 0 || r.authority.HasPendingCap()) && r.authority.IsAdvanceDue()
 }
@@ -239,70 +252,6 @@ func (r *Reconciler) HandleStreamReset() {
 		return
 	}
 	defer r.recoverFailure()
-	r.history.interrupt(wire.CapGap_CAUSE_NO_STORE)
+	r.history.Interrupt(wire.CapGap_CAUSE_NO_STORE)
 	r.authority.HandleStreamReset()
-}
-
-// GetDeadline returns when Step is due if no event arrives.
-func (r *Reconciler) GetDeadline() unit.Instant {
-	return r.scanAt
-}
-
-// Step acts on the events since the last call, and on the timers.
-func (r *Reconciler) Step(now unit.Instant) (output Output) {
-	if r.failure == nil {
-		output = r.step(now)
-	}
-	if r.failure != nil {
-		return r.stepFailed(now)
-	}
-	return output
-}
-
-func (r *Reconciler) step(now unit.Instant) (output Output) {
-	defer r.recoverFailure()
-	clear(r.shared.Deliveries)
-	r.shared.Deliveries = r.shared.Deliveries[:0]
-
-	hasNewHorizons := r.advanceReadings(now)
-	presumedSums := r.authority.PresumesSums()
-	lowered, expiryCount := r.authority.Advance(now)
-	// A cap that was only presumed to hold may now need cuts, although no exposure has changed.
-	r.needsAllocation = r.needsAllocation || presumedSums != r.authority.PresumesSums()
-	for _, index := range lowered {
-		r.observeVehicle(now, index)
-		r.observeProgress(index)
-		r.handleExposureChange(index)
-	}
-	hasRisen := r.authority.HasRaisedCounters()
-	r.updateHistory(now)
-	if now >= r.scanAt {
-		r.scanTimers(now)
-	}
-	if hasNewHorizons = r.updatePlan(now) || hasNewHorizons; hasNewHorizons {
-		r.setHorizons()
-	}
-	isPassDue := now >= r.nextPassAt || r.hasNewSafetyRule || hasNewHorizons
-	if isPassDue && r.needsAllocation {
-		r.reallocate()
-		r.nextPassAt = now.Add(r.passInterval)
-	}
-	r.serveDirty(now)
-	if isPassDue && len(r.waiting.Indexes) > 0 {
-		r.serveWaiting(now)
-		r.nextPassAt = now.Add(r.passInterval)
-	}
-	r.scheduleStep(now, isPassDue)
-	r.reportBudgets(now, hasRisen)
-
-	output = Output{Deliveries: r.shared.Deliveries, NeedsConfirmation: r.shared.NeedsConfirmation, ExpiryCount: expiryCount}
-	r.shared.NeedsConfirmation = false
-	// Until the horizons are known, a write would drop the stored step ceilings.
-	if r.schedule.plan != nil {
-		output.Write = r.authority.BuildWrite(now)
-	}
-	if output.Write != nil {
-		r.completeWrite(output.Write)
-	}
-	return output
 }

@@ -5,9 +5,11 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/allocation"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/allocator"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/schedule"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
@@ -25,7 +27,7 @@ type scheduleState struct {
 	// plan is nil until the store's clock is known.
 	plan *schedule.Plan
 	// planner is for the near horizons, and is created with the first.
-	planner      *planner
+	planner      *allocation.Planner
 	isStale      bool
 	nextPlanAt   unit.Instant
 	needsTargets bool
@@ -68,7 +70,7 @@ func (r *Reconciler) updateSchedule(update *wire.DepotUpdate, deletedIDs []strin
 	s.isStale = s.isStale || hasChanged
 	for _, rule := range started {
 		if rule.IsBudget() {
-			r.history.unchecked.startedBudgets = append(r.history.unchecked.startedBudgets, rule)
+			r.history.QueueStartedBudget(rule)
 		}
 	}
 	if s.hasHorizons() && s.plan.IsNear() {
@@ -149,32 +151,32 @@ func (r *Reconciler) updateStepTargets() {
 		return
 	}
 	s.needsTargets = false
-	loads, targets := make([]load, len(r.chargers)), make([]unit.Amps, len(r.chargers))
+	loads, targets := make([]allocation.Load, len(r.chargers)), make([]unit.Amps, len(r.chargers))
 	previous := slices.Repeat([]unit.Amps{unit.Unlimited}, len(r.chargers))
 	for _, h := range s.plan.Horizons {
 		for index := range loads {
-			loads[index] = load{condition: r.chargers[index].condition, isRunning: r.isRunning(index)}
-			if l, account := &loads[index], r.ledger.GetAccount(index); l.condition == silent {
-				l.exposureAmps, l.worstCaseAmps = account.GetDelayedExposureAt(h.From), account.GetDelayedExposureAt(h.AfterReadings.From)
+			loads[index] = allocation.Load{Condition: r.chargers[index].condition, IsRunning: r.isRunning(index)}
+			if l, account := &loads[index], r.ledger.GetAccount(index); l.Condition == allocation.Silent {
+				l.ExposureAmps, l.WorstCaseAmps = account.GetDelayedExposureAt(h.From), account.GetDelayedExposureAt(h.AfterReadings.From)
 				// As in appendLoads, a disconnect takes from no neighbor the current from which a vehicle is settling.
-				if l.fixedAmps = account.GetStandingAt(h.From); r.isFrozen && account.IsEstimate() {
-					l.fixedAmps = min(l.fixedAmps, r.getKeptLimit(index))
+				if l.FixedAmps = account.GetStandingAt(h.From); r.isFrozen && account.IsEstimate() {
+					l.FixedAmps = min(l.FixedAmps, r.getKeptLimit(index))
 				}
 			}
 		}
 		if h.IsNear {
 			if s.planner == nil {
-				s.planner = newPlanner(r.layout, r.demands, r.isFast)
+				s.planner = allocation.NewPlanner(r.layout, r.demands, r.isFast)
 			}
 			h.Policy.SetBaseLoad(r.policy.BaseLoad, r.policy.WorstBaseLoad)
-			s.planner.allocate(r.getStepLimits(h), loads)
-			r.keepVehiclesUntilDivision(s.planner, h.Policy, func(p *planner, relaxed *policy.Policy) {
-				p.allocate(s.plan.GetLimits(h, relaxed), loads)
+			s.planner.Allocate(r.getStepLimits(h), loads)
+			r.keepVehiclesUntilDivision(s.planner, h.Policy, func(p *allocation.Planner, relaxed *policy.Policy) {
+				p.Allocate(s.plan.GetLimits(h, relaxed), loads)
 				r.stopVehiclesOnReadings(p, h)
 			})
 			r.lowerStepsForLateChargers(h, loads)
-			r.setStepTargets(&h.Horizon, s.planner.targets, previous)
-			r.setStepTargets(&h.AfterReadings, s.planner.getWorstCaseTargets(), previous)
+			r.setStepTargets(&h.Horizon, s.planner.Targets, previous)
+			r.setStepTargets(&h.AfterReadings, s.planner.GetWorstCaseTargets(), previous)
 		} else {
 			s.plan.DivideFallbacks(h, r.policy.WorstBaseLoad, r.listFixedFallbacks(loads, previous), previous, targets)
 			r.setStepTargets(&h.Horizon, targets, previous)
@@ -186,11 +188,11 @@ func (r *Reconciler) updateStepTargets() {
 
 // lowerStepsForLateChargers is lowerPromptChargers for the planner's targets at a start. If a late charger
 // still holds the step ceiling that a vehicle needs, the others make room for that vehicle.
-func (r *Reconciler) lowerStepsForLateChargers(h *schedule.Horizon, loads []load) {
+func (r *Reconciler) lowerStepsForLateChargers(h *schedule.Horizon, loads []allocation.Load) {
 	isLate := func(index int) bool {
-		return loads[index].condition == lagging && r.chargers[index].progress.GetState() == delivery.Late
+		return loads[index].Condition == allocation.Lagging && r.chargers[index].progress.GetState() == delivery.Late
 	}
-	if !containsIndex(len(loads), isLate) {
+	if !layout.ContainsIndex(len(loads), isLate) {
 		return
 	}
 	p, startLoads := r.schedule.planner, slices.Clone(loads)
@@ -198,17 +200,17 @@ func (r *Reconciler) lowerStepsForLateChargers(h *schedule.Horizon, loads []load
 		ceiling := r.ledger.GetAccount(index).GetCeiling()
 		switch amps := ceiling.GetAmpsAt(h.From, unit.DistantPast); {
 		case isLate(index):
-			startLoads[index].exposureAmps = amps
-		case l.condition != silent:
-			startLoads[index] = load{isRunning: r.demands[index].MaxAmps > 0 && amps >= p.getLowerAmps(index)}
+			startLoads[index].ExposureAmps = amps
+		case l.Condition != allocation.Silent:
+			startLoads[index] = allocation.Load{IsRunning: r.demands[index].MaxAmps > 0 && amps >= p.GetLowerAmps(index)}
 		}
 	}
-	lowered := slices.Clone(p.targets)
-	p.lowerPromptChargers(r.getStepLimits(h), startLoads, lowered)
+	lowered := slices.Clone(p.Targets)
+	p.LowerPromptChargers(r.getStepLimits(h), startLoads, lowered)
 	for index, amps := range lowered {
 		// A vehicle for which there is no room yet keeps its target, since the late charger may still answer.
 		if amps > 0 || r.demands[index].MaxAmps == 0 {
-			p.targets[index] = amps
+			p.Targets[index] = amps
 		}
 	}
 }
@@ -219,7 +221,7 @@ func (r *Reconciler) getStepLimits(h *schedule.Horizon) *policy.Limits {
 	limits := r.schedule.plan.GetLimits(h, h.Policy)
 	for _, counter := range r.frozenCounters {
 		if limits.Caps[counter] == r.policy.Caps[counter] {
-			freezeCounter(r.layout, limits, counter, r.getKeptLimit)
+			allocation.FreezeCounter(r.layout, limits, counter, r.getKeptLimit)
 		}
 	}
 	return limits
@@ -227,11 +229,11 @@ func (r *Reconciler) getStepLimits(h *schedule.Horizon) *policy.Limits {
 
 // listFixedFallbacks returns what the chargers that cannot be told of a distant start keep at it.
 // Firmware without steps keeps its fallback until the start is near.
-func (r *Reconciler) listFixedFallbacks(loads []load, previous []unit.Amps) []unit.Amps {
+func (r *Reconciler) listFixedFallbacks(loads []allocation.Load, previous []unit.Amps) []unit.Amps {
 	fixed := slices.Repeat([]unit.Amps{allocator.NotFixed}, len(loads))
 	for index, l := range loads {
-		if l.condition == silent {
-			fixed[index] = l.worstCaseAmps
+		if l.Condition == allocation.Silent {
+			fixed[index] = l.WorstCaseAmps
 		} else if r.chargers[index].lacksSteps {
 			fixed[index] = min(r.layout.Chargers[index].FallbackAmps, previous[index])
 		}

@@ -2,133 +2,78 @@ package reconciler
 
 import (
 	"slices"
-	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
-	"github.com/veltra-depots/ampgrant/internal/controller/core/allocator"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/allocation"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/report"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/schedule"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
-	"github.com/veltra-depots/ampgrant/internal/controller/core/vehicle"
 )
 
-// Snapshot is a copy of what queries need, so that they run without the reconciler.
-// Taking one costs time in proportion to the depot's chargers, whatever its rules.
-// Its methods may run concurrently, except that calls of Preview and PreviewDemand must not overlap.
-type Snapshot struct {
-	depotView
-	summary       *wire.DepotSummary
-	timeZone      string
-	isUnconfirmed bool
-
-	chargers       []chargerView
-	demands        []allocator.Demand
-	isFast         []bool
-	loads          []load
-	demandModel    demandModel
-	budgetIDs      []string
-	frozenCounters []int32
-	// exceededTotalIDs has the totals whose status in the store lacks an excess of this depot.
-	exceededTotalIDs []string
-	// hasUnreportedLoad is set if a charger may draw more than any budget report has counted.
-	hasUnreportedLoad bool
-
-	scheduled    schedule.Rules
-	calendar     schedule.Calendar
-	storeTime    unit.StoreTime
-	isClockKnown bool
-	horizons     []*schedule.Horizon
-}
-
-type chargerView struct {
-	// demand is the vehicle's own. Snapshot.demands has what demandLimit leaves of it.
-	demand       allocator.Demand
-	demandLimit  vehicle.DemandLimit
-	measuredAmps *int32
-	// worstCaseAmps is the target after the readings, and excessAmps the result of getExcessAmps.
-	targetAmps, worstCaseAmps, excessAmps unit.Amps
-	// steppedTargetAmps is the target less the steps that the charger takes early.
-	steppedTargetAmps unit.Amps
-	// keptAmps is the result of getKeptLimit.
-	keptAmps unit.Amps
-	// limitAmps and fallbackAmps are in force.
-	limitAmps, fallbackAmps unit.Amps
-	ruleVersion             unit.Revision
-	holdRemaining           time.Duration
-	description             delivery.Description
-	blockerReason           string
-
-	isConnected, isResponsive, isRefusing, isFenced, isSlow, lacksSteps, keepsLimit, isWaitingForStore bool
-}
-
 // Snapshot returns the state after the latest Step.
-func (r *Reconciler) Snapshot(now unit.Instant) (s *Snapshot) {
+func (r *Reconciler) Snapshot(now unit.Instant) (s *report.Snapshot) {
 	if summary := r.Summarize(now); r.failure == nil {
 		s = r.buildSnapshot(now, summary)
 	}
 	if r.failure != nil {
-		return &Snapshot{summary: r.summarizeFailure()}
+		return &report.Snapshot{Summary: r.summarizeFailure()}
 	}
 	return s
 }
 
-// HasFailed reports whether the snapshot follows a Failure. It then has only a summary, and allows no preview.
-func (s *Snapshot) HasFailed() bool {
-	return s.summary.AssertionFailure != ""
-}
-
-func (r *Reconciler) buildSnapshot(now unit.Instant, summary *wire.DepotSummary) *Snapshot {
+func (r *Reconciler) buildSnapshot(now unit.Instant, summary *wire.DepotSummary) *report.Snapshot {
 	defer r.recoverFailure()
-	s := &Snapshot{
-		summary:        summary,
-		depotView:      depotView{r.layout, r.policy.Clone(), r.ledger.Clone(), r.readings.Clone(), r.outlastingLoads, r.staleRises},
-		timeZone:       r.schedule.timeZone,
-		isUnconfirmed:  r.authority.IsUnconfirmed(),
-		chargers:       make([]chargerView, len(r.chargers)),
-		demands:        slices.Clone(r.demands),
-		isFast:         slices.Clone(r.isFast),
-		loads:          r.appendLoads(make([]load, 0, len(r.chargers))),
-		demandModel:    r.newDemandModel(),
-		budgetIDs:      slices.Clone(r.totals.budgetIDs),
-		frozenCounters: slices.Clone(r.frozenCounters),
-		scheduled:      r.schedule.rules.Clone(),
-		calendar:       r.schedule.calendar,
-		storeTime:      r.clock.GetPassedTime(),
-		isClockKnown:   r.clock.IsKnown(),
+	s := &report.Snapshot{
+		Summary:        summary,
+		View:           r.getDepot().Clone(),
+		TimeZone:       r.schedule.timeZone,
+		IsUnconfirmed:  r.authority.IsUnconfirmed(),
+		Chargers:       make([]report.Charger, len(r.chargers)),
+		Demands:        slices.Clone(r.demands),
+		IsFast:         slices.Clone(r.isFast),
+		Loads:          r.appendLoads(make([]allocation.Load, 0, len(r.chargers))),
+		DemandModel:    r.newDemandModel(),
+		BudgetIDs:      slices.Clone(r.totals.budgetIDs),
+		FrozenCounters: slices.Clone(r.frozenCounters),
+		Scheduled:      r.schedule.rules.Clone(),
+		Calendar:       r.schedule.calendar,
+		StoreTime:      r.clock.GetPassedTime(),
+		IsClockKnown:   r.clock.IsKnown(),
 	}
-	s.exceededTotalIDs = r.totals.listUnsavedExcesses()
-	s.hasUnreportedLoad = r.hasDoubtedLoad() || r.authority.HasVoidedBounds()
+	s.ExceededTotalIDs = r.totals.listUnsavedExcesses()
+	s.HasUnreportedLoad = r.getDepot().HasDoubtedLoad() || r.authority.HasVoidedBounds()
 	for index := range r.chargers {
 		progress, account := r.chargers[index].progress, r.ledger.GetAccount(index)
 		limitAmps, steppedTargetAmps := r.describeSteps(now, index)
-		s.chargers[index] = chargerView{
-			demand:            progress.Demand,
-			demandLimit:       r.getDemandLimit(now, index),
-			measuredAmps:      progress.MeasuredAmps,
-			targetAmps:        r.targets[index],
-			worstCaseAmps:     r.planner.getWorstCaseTargets()[index],
-			excessAmps:        r.getExcessAmps(index),
-			keptAmps:          r.getKeptLimit(index),
-			steppedTargetAmps: steppedTargetAmps,
-			limitAmps:         limitAmps,
-			fallbackAmps:      r.getFallbackInForce(index),
-			ruleVersion:       progress.RuleVersion,
-			holdRemaining:     max(account.GetHoldEnd(account.GetFallbackExposure()).Sub(now), 0),
-			description:       r.describeCharger(index),
-			blockerReason:     r.getBlockerReason(now, index),
-			isResponsive:      progress.GetState() != delivery.Silent,
-			isRefusing:        progress.IsConnected && progress.IsRefusing,
-			isConnected:       progress.IsConnected,
-			isFenced:          progress.Authority.IsFenced(),
-			isSlow:            progress.IsSlow(),
-			lacksSteps:        progress.LacksSteps,
-			keepsLimit:        progress.Authority.KeepsLimit(),
-			isWaitingForStore: progress.Authority.GetCeiling() < r.targets[index] || r.shared.Unanchored.Contains(index),
+		s.Chargers[index] = report.Charger{
+			Demand:            progress.Demand,
+			DemandLimit:       r.getDemandLimit(now, index),
+			MeasuredAmps:      progress.MeasuredAmps,
+			TargetAmps:        r.targets[index],
+			WorstCaseAmps:     r.planner.GetWorstCaseTargets()[index],
+			ExcessAmps:        r.getExcessAmps(index),
+			KeptAmps:          r.getKeptLimit(index),
+			SteppedTargetAmps: steppedTargetAmps,
+			LimitAmps:         limitAmps,
+			FallbackAmps:      r.getFallbackInForce(index),
+			RuleVersion:       progress.RuleVersion,
+			HoldRemaining:     max(account.GetHoldEnd(account.GetFallbackExposure()).Sub(now), 0),
+			Description:       r.describeCharger(index),
+			BlockerReason:     r.getBlockerReason(now, index),
+			IsResponsive:      progress.GetState() != delivery.Silent,
+			IsRefusing:        progress.IsConnected && progress.IsRefusing,
+			IsConnected:       progress.IsConnected,
+			IsFenced:          progress.Authority.IsFenced(),
+			IsSlow:            progress.IsSlow(),
+			LacksSteps:        progress.LacksSteps,
+			KeepsLimit:        progress.Authority.KeepsLimit(),
+			IsWaitingForStore: progress.Authority.GetCeiling() < r.targets[index] || r.shared.Unanchored.Contains(index),
 		}
 	}
 	for _, h := range r.schedule.listHorizons() {
-		s.horizons = append(s.horizons, &schedule.Horizon{Horizon: authority.Horizon{From: h.From, Caps: h.Caps, Targets: slices.Clone(h.Targets)}})
+		s.Horizons = append(s.Horizons, &schedule.Horizon{Horizon: authority.Horizon{From: h.From, Caps: h.Caps, Targets: slices.Clone(h.Targets)}})
 	}
 	return s
 }
@@ -160,4 +105,30 @@ func (r *Reconciler) getFallbackInForce(index int) unit.Amps {
 		return min(amps, progress.Reported.FallbackAmps)
 	}
 	return amps
+}
+
+// getExcessAmps returns how much the charger may draw above its target, now or after the readings.
+func (r *Reconciler) getExcessAmps(index int) unit.Amps {
+	amps := r.ledger.GetAccount(index).GetSteppedExposure() - r.targets[index]
+	if h := r.meters.horizon; h != nil && amps <= 0 {
+		return r.getWorstCaseExposure(index) - h.Targets[index]
+	}
+	return amps
+}
+
+// getBlockerReason returns the wire.Blocker.Reason of a charger whose exposure is above its target.
+func (r *Reconciler) getBlockerReason(now unit.Instant, index int) string {
+	c := &r.chargers[index]
+	switch {
+	case c.progress.IsConnected && (c.progress.IsRefusing || c.progress.Authority.IsOverdrawing()):
+		return "uncontrolled"
+	case c.progress.IsUnreachable(now):
+		return "unreachable"
+	case c.progress.IsUncontrolled || c.condition == allocation.Silent && c.progress.IsConnected && !c.progress.IsAwaiting():
+		return "uncontrolled"
+	case r.layout.Chargers[index].Settle > 0 && r.ledger.GetAccount(index).GetStandingLimit() <= r.targets[index]:
+		return "settling"
+	default:
+		return "unacknowledged"
+	}
 }

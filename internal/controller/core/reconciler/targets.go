@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/controller/core/allocation"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
@@ -23,7 +24,7 @@ func (r *Reconciler) reallocate() {
 	r.frozenCounters = nil
 	r.allocatePresent(p, r.policy)
 	r.keepVehiclesUntilDivision(p, r.policy, r.allocatePresent)
-	for index, amps := range p.targets {
+	for index, amps := range p.Targets {
 		// A new safety rule may promote a cut that is still in a lower lane.
 		if amps != r.targets[index] || r.hasNewSafetyRule && amps < r.ledger.GetAccount(index).GetExposure() {
 			r.targets[index] = amps
@@ -31,7 +32,7 @@ func (r *Reconciler) reallocate() {
 		}
 	}
 	if h := r.meters.horizon; h != nil {
-		r.setStepTargets(h, p.getWorstCaseTargets(), nil)
+		r.setStepTargets(h, p.GetWorstCaseTargets(), nil)
 	}
 	r.updateStepTargets()
 	r.totals.demand = nil
@@ -39,59 +40,59 @@ func (r *Reconciler) reallocate() {
 }
 
 // allocatePresent sets the targets for now. It never stops a running vehicle for an increase that the authority would refuse (P8).
-func (r *Reconciler) allocatePresent(p *planner, rules *policy.Policy) {
+func (r *Reconciler) allocatePresent(p *allocation.Planner, rules *policy.Policy) {
 	allowed := &rules.Limits
 	if r.exceptionCount == 0 && !r.authority.IsUnconfirmed() {
-		p.allocate(allowed, nil)
+		p.Allocate(allowed, nil)
 		return
 	}
 	r.loads = r.appendLoads(r.loads[:0])
 	grantable, frozen := r.findGrantableLimits(p, allowed)
-	limits := p.allocate(grantable, r.loads)
+	limits := p.Allocate(grantable, r.loads)
 	if frozen != nil {
 		limits = r.allocateFrozen(p, grantable, frozen)
 	}
-	r.dependsOnExposure = p.lowerForForeignChargers(limits, r.loads) || r.dependsOnExposure
-	r.dependsOnExposure = p.lowerPromptChargers(limits, r.loads, p.targets) || r.dependsOnExposure
-	r.dependsOnExposure = p.lowerPromptShares(limits, r.loads) || r.dependsOnExposure
-	r.dependsOnExposure = p.lowerForUnknownLimits(grantable, r.loads) || r.dependsOnExposure
+	r.dependsOnExposure = p.LowerForForeignChargers(limits, r.loads) || r.dependsOnExposure
+	r.dependsOnExposure = p.LowerPromptChargers(limits, r.loads, p.Targets) || r.dependsOnExposure
+	r.dependsOnExposure = p.LowerPromptShares(limits, r.loads) || r.dependsOnExposure
+	r.dependsOnExposure = p.LowerForUnknownLimits(grantable, r.loads) || r.dependsOnExposure
 	r.isFrozen = frozen != nil || r.isFrozen
 	r.keepSilentVehicles(p, limits)
 }
 
 // allocateFrozen follows an allocation within grantable, and returns the limits that it has chosen. Beside current that is
 // reserved but not drawn, all chargers keep what they have. They are lowered only if that admits a vehicle and stops none.
-func (r *Reconciler) allocateFrozen(p *planner, grantable, frozen *policy.Limits) *policy.Limits {
-	grantableTargets, isUnconfirmed := slices.Clone(p.targets), r.authority.IsUnconfirmed()
-	limits := p.allocate(frozen, r.loads)
+func (r *Reconciler) allocateFrozen(p *allocation.Planner, grantable, frozen *policy.Limits) *policy.Limits {
+	grantableTargets, isUnconfirmed := slices.Clone(p.Targets), r.authority.IsUnconfirmed()
+	limits := p.Allocate(frozen, r.loads)
 	var admitsVehicle, stopsVehicle bool
 	for index, amps := range grantableTargets {
 		l := &r.loads[index]
-		admitsVehicle = admitsVehicle || !l.isRunning && l.condition != silent && r.demands[index].MaxAmps > 0 && amps > 0
-		stopsVehicle = stopsVehicle || l.isRunning && amps == 0 && p.targets[index] > 0
+		admitsVehicle = admitsVehicle || !l.IsRunning && l.Condition != allocation.Silent && r.demands[index].MaxAmps > 0 && amps > 0
+		stopsVehicle = stopsVehicle || l.IsRunning && amps == 0 && p.Targets[index] > 0
 		// A target above the limit is never granted, but lets explain say that the increase waits for an admin.
-		if isUnconfirmed && p.targets[index] == frozen.Chargers[index].CapAmps {
-			p.targets[index] = max(p.targets[index], amps)
+		if isUnconfirmed && p.Targets[index] == frozen.Chargers[index].CapAmps {
+			p.Targets[index] = max(p.Targets[index], amps)
 		}
 	}
 	// A total counts the reserved current, and would otherwise stay exceeded.
-	holdsTotal := containsIndex(len(r.chargers), func(index int) bool { return r.getUnreleasableAmps(index) > 0 }) && !r.awaitsRelease()
+	holdsTotal := layout.ContainsIndex(len(r.chargers), func(index int) bool { return r.getUnreleasableAmps(index) > 0 }) && !r.awaitsRelease()
 	if (admitsVehicle || holdsTotal) && !stopsVehicle && !isUnconfirmed {
-		return p.allocate(grantable, r.loads)
+		return p.Allocate(grantable, r.loads)
 	}
 	return limits
 }
 
 // keepSilentVehicles leaves a silent charger its minimum until it stops by itself with a stale reading.
 // The others' targets count on that stop, but the charger may answer before it and then needs none.
-func (r *Reconciler) keepSilentVehicles(p *planner, limits *policy.Limits) {
+func (r *Reconciler) keepSilentVehicles(p *allocation.Planner, limits *policy.Limits) {
 	for index, l := range r.loads {
-		if l.condition != silent || !l.isRunning || r.authority.GetCharger(index).IsUnderPendingCap() {
+		if l.Condition != allocation.Silent || !l.IsRunning || r.authority.GetCharger(index).IsUnderPendingCap() {
 			continue
 		}
 		presentAmps := min(r.ledger.GetAccount(index).GetSteppedExposure(), limits.Chargers[index].CapAmps)
-		if amps := p.getLowerAmps(index); l.remainingAmps < amps && amps <= presentAmps {
-			p.targets[index] = amps
+		if amps := p.GetLowerAmps(index); l.RemainingAmps < amps && amps <= presentAmps {
+			p.Targets[index] = amps
 		}
 	}
 }
@@ -99,20 +100,20 @@ func (r *Reconciler) keepSilentVehicles(p *planner, limits *policy.Limits) {
 // findGrantableLimits returns the limits within which the authority grants every increase once the
 // cuts are in force. frozen is nil unless it grants none on some circuit whose cap holds. It then has
 // no cap for those circuits, and the present limits as the caps of their chargers.
-func (r *Reconciler) findGrantableLimits(p *planner, allowed *policy.Limits) (grantable, frozen *policy.Limits) {
+func (r *Reconciler) findGrantableLimits(p *allocation.Planner, allowed *policy.Limits) (grantable, frozen *policy.Limits) {
 	a := r.authority
 	grantable = allowed
 	var frozenCounters, loweredCounters []int32
 	// After a restore, an allocation without the chargers that have yet to answer may pause a vehicle that the full one keeps.
-	awaitsAnswers := a.IsUnconfirmed() && containsIndex(len(r.loads), func(index int) bool {
-		return r.loads[index].condition != silent && !a.GetCharger(index).IsFenced()
+	awaitsAnswers := a.IsUnconfirmed() && layout.ContainsIndex(len(r.loads), func(index int) bool {
+		return r.loads[index].Condition != allocation.Silent && !a.GetCharger(index).IsFenced()
 	})
 	for index, l := range r.loads {
-		if l.condition != silent && !awaitsAnswers {
+		if l.Condition != allocation.Silent && !awaitsAnswers {
 			continue
 		}
 		// A step that has passed is released only later, and never if it was inherited.
-		unreleasedAmps := r.ledger.GetAccount(index).GetExposure() - l.exposureAmps
+		unreleasedAmps := r.ledger.GetAccount(index).GetExposure() - l.ExposureAmps
 		if unreleasedAmps > 0 && grantable == allowed {
 			grantable = grantable.Clone()
 		}
@@ -131,7 +132,7 @@ func (r *Reconciler) findGrantableLimits(p *planner, allowed *policy.Limits) (gr
 	}
 	// Current that is reserved but no longer drawn must not let a floor or an arrival displace a running vehicle.
 	// A stop on a counter that is frozen anyway does not happen, and must not freeze the others.
-	if len(loweredCounters) > 0 && p.stopsFurtherVehicle(r.freezeCounters(allowed, frozenCounters), r.freezeCounters(grantable, frozenCounters), r.loads) {
+	if len(loweredCounters) > 0 && p.StopsFurtherVehicle(r.freezeCounters(allowed, frozenCounters), r.freezeCounters(grantable, frozenCounters), r.loads) {
 		frozenCounters = append(frozenCounters, loweredCounters...)
 	}
 	if len(frozenCounters) == 0 && !a.IsUnconfirmed() {
@@ -152,17 +153,9 @@ func (r *Reconciler) findGrantableLimits(p *planner, allowed *policy.Limits) (gr
 func (r *Reconciler) freezeCounters(limits *policy.Limits, counters []int32) *policy.Limits {
 	frozen := limits.Clone()
 	for _, counter := range slices.Compact(slices.Sorted(slices.Values(counters))) {
-		freezeCounter(r.layout, frozen, counter, r.getKeptLimit)
+		allocation.FreezeCounter(r.layout, frozen, counter, r.getKeptLimit)
 	}
 	return frozen
-}
-
-// freezeCounter replaces the cap on a counter with the present limits of its chargers.
-func freezeCounter(depot *layout.Layout, limits *policy.Limits, counter int32, getKeptLimit func(index int) unit.Amps) {
-	limits.RemoveCap(counter)
-	for index := range depot.IterateChargers(counter) {
-		limits.LowerChargerCap(index, getKeptLimit(index))
-	}
 }
 
 // getKeptLimit returns the limit that the charger has as far as this owner knows. For one that has
@@ -176,28 +169,28 @@ func (r *Reconciler) getKeptLimit(index int) unit.Amps {
 }
 
 // appendLoads looks ahead to the end of the stale readings, because the policy has dropped those already.
-func (r *Reconciler) appendLoads(loads []load) []load {
+func (r *Reconciler) appendLoads(loads []allocation.Load) []allocation.Load {
 	needsCuts := func(counter int32) bool { return r.authority.NeedsCuts(counter, r.policy.Caps[counter]) }
 	for index := range r.chargers {
 		c, account := &r.chargers[index], r.ledger.GetAccount(index)
-		l := load{condition: c.condition, exposureAmps: account.GetSteppedExposure(), isRunning: r.isRunning(index), lacksHeadroom: c.lacksHeadroom}
-		if l.needsCuts = slices.ContainsFunc(r.layout.Chargers[index].Counters, needsCuts); l.needsCuts {
-			l.isUnderPendingSafetyCap = c.progress.Authority.IsUnderPendingSafetyCap()
+		l := allocation.Load{Condition: c.condition, ExposureAmps: account.GetSteppedExposure(), IsRunning: r.isRunning(index), LacksHeadroom: c.lacksHeadroom}
+		if l.NeedsCuts = slices.ContainsFunc(r.layout.Chargers[index].Counters, needsCuts); l.NeedsCuts {
+			l.IsUnderPendingSafetyCap = c.progress.Authority.IsUnderPendingSafetyCap()
 		}
-		if r.meters.horizon != nil || c.condition == silent {
-			l.worstCaseAmps = r.getWorstCaseExposure(index)
+		if r.meters.horizon != nil || c.condition == allocation.Silent {
+			l.WorstCaseAmps = r.getWorstCaseExposure(index)
 		}
-		if c.condition != prompt {
-			l.remainingAmps = account.GetExposureAfter(r.meters.staleHoldEnd)
+		if c.condition != allocation.Prompt {
+			l.RemainingAmps = account.GetExposureAfter(r.meters.staleHoldEnd)
 		}
-		if c.condition == silent {
-			l.outlastingAmps = min(l.exposureAmps, r.authority.GetStaleSum(r.layout.GetChargerCounter(index)))
-			l.exposureAmps = l.remainingAmps
-			l.followsLimits = c.progress.IsUncontrolled && c.progress.GetState() != delivery.Silent && !c.progress.IsRefusing && !c.progress.Authority.IsOverdrawing()
+		if c.condition == allocation.Silent {
+			l.OutlastingAmps = min(l.ExposureAmps, r.authority.GetStaleSum(r.layout.GetChargerCounter(index)))
+			l.ExposureAmps = l.RemainingAmps
+			l.FollowsLimits = c.progress.IsUncontrolled && c.progress.GetState() != delivery.Silent && !c.progress.IsRefusing && !c.progress.Authority.IsOverdrawing()
 			// Current from which a vehicle is settling, or which a slightly late step will end, is certain to become free.
 			standingAmps, _ := account.GetStanding(r.meters.staleHoldEnd)
-			if l.fixedAmps = l.exposureAmps; !c.progress.Authority.IsOverdrawing() && account.GetStepDelay() <= maxAwaitedStepDelay {
-				l.fixedAmps = min(l.fixedAmps, standingAmps)
+			if l.FixedAmps = l.ExposureAmps; !c.progress.Authority.IsOverdrawing() && account.GetStepDelay() <= maxAwaitedStepDelay {
+				l.FixedAmps = min(l.FixedAmps, standingAmps)
 			}
 		}
 		loads = append(loads, l)

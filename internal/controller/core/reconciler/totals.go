@@ -7,9 +7,11 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/allocation"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/ledger"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/meter"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/report"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
@@ -34,7 +36,7 @@ type totals struct {
 	reportedJumpSum time.Duration
 	// exceededTotalIDs has the totals whose budgets a jump or an overdraw has exceeded, until the store has that report. It is replaced, never modified.
 	exceededTotalIDs []string
-	excess           unsavedChange
+	excess           report.UnsavedChange
 }
 
 func (t *totals) addBudgets(update *wire.DepotUpdate) (hasBudget bool) {
@@ -74,78 +76,78 @@ func (r *Reconciler) reportBudgets(now unit.Instant, hasRisen bool) {
 	}
 	model := r.newDemandModel()
 	if t.demand == nil || t.demandRevision != r.shared.Revision {
-		t.demand, t.demandRevision = model.computeDemand(r.planner.allocator, r.policy, t.budgetIDs), r.shared.Revision
+		t.demand, t.demandRevision = model.ComputeDemand(r.planner.Allocator, r.policy, t.budgetIDs), r.shared.Revision
 		t.demand.EstimatedAmps = int32(r.sumEstimatedAmps(model))
 	}
-	report := &wire.BudgetReport{Demand: t.demand}
+	latest := &wire.BudgetReport{Demand: t.demand}
 	for _, id := range t.budgetIDs {
 		if usage := r.measureUsage(id, model); usage != nil {
 			usage.RuleId, _ = wire.ParseBudgetID(id)
-			report.Usages = append(report.Usages, usage)
+			latest.Usages = append(latest.Usages, usage)
 		}
 	}
 	if t.reportedJumpSum = r.clock.GetJumpSum(); r.authority.TakeVoidedBounds() || hasJumped {
-		r.recordExceededTotals(report)
+		r.recordExceededTotals(latest)
 	}
-	if !t.report.EqualVT(report) {
-		t.report = report
-		r.history.rise.setReported(report)
+	if !t.report.EqualVT(latest) {
+		t.report = latest
+		r.history.SetBudgetReport(latest)
 		r.authority.RequestWrite()
 	}
 }
 
-// recordExceededTotals notes the budgets that report has as exceeded by more than the one before it.
-func (r *Reconciler) recordExceededTotals(report *wire.BudgetReport) {
+// recordExceededTotals notes the budgets that latest has as exceeded by more than the one before it.
+func (r *Reconciler) recordExceededTotals(latest *wire.BudgetReport) {
 	t, previousAmps := &r.totals, map[string]int32{}
 	for _, usage := range t.report.GetUsages() {
 		previousAmps[usage.RuleId] = usage.HeldAmps
 	}
 	var ids []string
-	for _, usage := range report.Usages {
+	for _, usage := range latest.Usages {
 		budgetID := wire.GetBudgetID(usage.RuleId)
 		if budget := cmp.Or(r.policy.GetRule(budgetID), r.schedule.rules.GetRule(budgetID)); usage.HeldAmps > max(*budget.MaxAmps, previousAmps[usage.RuleId]) {
 			ids = append(ids, usage.RuleId)
 		}
 	}
 	if len(ids) > 0 {
-		t.exceededTotalIDs, t.excess = mergeIDs(t.listUnsavedExcesses(), ids), unsavedChange{exists: true}
+		t.exceededTotalIDs, t.excess = report.MergeIDs(t.listUnsavedExcesses(), ids), report.UnsavedChange{Exists: true}
 	}
 }
 
 func (t *totals) listUnsavedExcesses() (totalIDs []string) {
-	if !t.excess.exists {
+	if !t.excess.Exists {
 		return nil
 	}
 	return t.exceededTotalIDs
 }
 
 // measureUsage returns nil if the store must keep the previous report, as for a scheduled budget that the horizons do not reflect yet.
-func (r *Reconciler) measureUsage(budgetID string, model demandModel) *wire.BudgetUsage {
-	root, p := r.layout.Root, present
+func (r *Reconciler) measureUsage(budgetID string, model allocation.DemandModel) *wire.BudgetUsage {
+	root, p := r.layout.Root, report.PresentPeriod
 	budget := r.policy.GetRule(budgetID)
 	if budget == nil {
 		budget = r.schedule.rules.GetRule(budgetID)
-		startsAt, _, isPlanned := r.findHorizon(budget, r.schedule.listHorizons(), r.schedule.calendar, r.clock.GetPassedTime())
+		startsAt, _, isPlanned := r.getDepot().FindHorizon(budget, r.schedule.listHorizons(), r.schedule.calendar, r.clock.GetPassedTime())
 		switch {
 		case startsAt == 0:
 			return &wire.BudgetUsage{Version: budget.Version, HeldAmps: *budget.MaxAmps, HeldFromUnixMicros: rules.Never}
 		case !isPlanned:
 			return nil
 		}
-		p.from = startsAt
-		model.fixed = r.listSilentAmps(func(a *ledger.Account) unit.Amps { return a.GetDelayedExposureAt(ledger.Breakpoint{Nominal: startsAt}) })
+		p.From = startsAt
+		model.Fixed = r.listSilentAmps(func(a *ledger.Account) unit.Amps { return a.GetDelayedExposureAt(ledger.Breakpoint{Nominal: startsAt}) })
 	}
 	usage := &wire.BudgetUsage{
-		Version: budget.Version, HeldFromUnixMicros: int64(p.from), FixedAmps: int32(model.sumFixed(r.policy.WorstBaseLoad)),
+		Version: budget.Version, HeldFromUnixMicros: int64(p.From), FixedAmps: int32(model.SumFixed(r.policy.WorstBaseLoad)),
 		BaseLoadAmps: int32(r.layout.GetHighestPhase(r.policy.BaseLoad, root)), MaxBaseLoadAmps: int32(r.layout.GetHighestPhase(r.policy.WorstBaseLoad, root)),
 	}
 	// No other depot may get what a reading frees, because its grants would not end with that reading.
 	usage.HeldAmps = max(*budget.MaxAmps, usage.MaxBaseLoadAmps)
 	for counter := range r.layout.IterateCounters(root) {
-		usage.HeldAmps = max(usage.HeldAmps, int32(r.getHighestLoad(counter, p)))
-		excess := r.measureCap(counter, unit.Amps(*budget.MaxAmps), p)
+		usage.HeldAmps = max(usage.HeldAmps, int32(r.getDepot().GetHighestLoad(counter, p)))
+		excess := r.getDepot().MeasureCap(counter, unit.Amps(*budget.MaxAmps), p)
 		usage.IsEstimate = usage.IsEstimate || excess.ConfirmedAmps < excess.Amps
-		if amps := int32(r.getPossibleLoad(counter)); p == present && amps > usage.HeldAmps {
+		if amps := int32(r.getPossibleLoad(counter)); p == report.PresentPeriod && amps > usage.HeldAmps {
 			usage.HeldAmps, usage.IsEstimate = amps, true
 		}
 	}
@@ -170,7 +172,7 @@ func (r *Reconciler) getPossibleLoad(counter int32) (amps unit.Amps) {
 	// A charger that answers gets a grant within a round trip, for which no other depot should be cut.
 	var stepAmps unit.Amps
 	for index := range r.layout.IterateChargers(counter) {
-		if r.chargers[index].condition == silent {
+		if r.chargers[index].condition == allocation.Silent {
 			stepAmps += r.ledger.GetAccount(index).GetUntrustedStepAmps()
 		}
 	}
@@ -183,7 +185,7 @@ func (r *Reconciler) getPossibleLoad(counter int32) (amps unit.Amps) {
 // mayInheritMeteredGrants reports whether a predecessor's grant that rests on a reading may still be in force.
 func (r *Reconciler) mayInheritMeteredGrants() bool {
 	return r.clock.GetConfirmedAt().Sub(r.startedAt) < meter.Hold &&
-		containsIndex(len(r.chargers), func(index int) bool { return r.ledger.GetAccount(index).HasInheritedCurrent() })
+		layout.ContainsIndex(len(r.chargers), func(index int) bool { return r.ledger.GetAccount(index).HasInheritedCurrent() })
 }
 
 // fitsOnlyBySteps reports whether a budget without a schedule holds only if the store's clock is right.
@@ -191,7 +193,7 @@ func (r *Reconciler) mayInheritMeteredGrants() bool {
 func (r *Reconciler) fitsOnlyBySteps(budget *wire.Rule) bool {
 	for counter := range r.layout.IterateCounters(r.layout.Root) {
 		if r.ledger.HasUnreleasedSteps(counter) && r.ledger.GetBoundWithoutSteps(counter)+r.ledger.GetBaseLoad(counter) > unit.Amps(*budget.MaxAmps) {
-			return !hasStart(budget)
+			return !report.HasStart(budget)
 		}
 	}
 	return false
@@ -199,7 +201,7 @@ func (r *Reconciler) fitsOnlyBySteps(budget *wire.Rule) bool {
 
 // awaitsRelease reports whether a lease has yet to end whose steps have passed. An inherited step is never released, so a fallback above it stays reserved.
 func (r *Reconciler) awaitsRelease() bool {
-	return containsIndex(len(r.chargers), func(index int) bool {
+	return layout.ContainsIndex(len(r.chargers), func(index int) bool {
 		account := r.ledger.GetAccount(index)
 		return account.GetExposure() > max(account.GetSteppedExposure(), account.GetLastingExposure())
 	})
@@ -209,51 +211,6 @@ func (r *Reconciler) awaitsRelease() bool {
 func (r *Reconciler) hasUnscheduledBudget() bool {
 	return slices.ContainsFunc(r.totals.budgetIDs, func(id string) bool {
 		budget := r.policy.GetRule(id)
-		return budget != nil && !hasStart(budget)
+		return budget != nil && !report.HasStart(budget)
 	})
-}
-
-// addBudgetBlockers names the chargers or the base load that exceed the depot's budget of a total. Only
-// the store knows whether the total holds, since budgets move while it does.
-func (s *Snapshot) addBudgetBlockers(result *wire.Enforcement, totalID string) {
-	if slices.Contains(s.exceededTotalIDs, totalID) {
-		result.Enforced, result.Secured = false, false
-	}
-	budgetID := wire.GetBudgetID(totalID)
-	for _, budget := range []*wire.Rule{s.policy.GetRule(budgetID), s.scheduled.GetRule(budgetID)} {
-		if budget == nil {
-			continue
-		}
-		report := s.GetEnforcement(budget)
-		if s.hasUnreportedLoad {
-			result.Enforced, result.Secured = result.Enforced && (report.Enforced || !report.Applied), result.Secured && (report.Secured || !report.Scheduled)
-			result.ExcessAmps = max(result.ExcessAmps, report.ExcessAmps)
-		}
-		if len(result.Blockers) == 0 {
-			result.Blockers = report.Blockers
-		}
-		if len(result.UnconfirmedChargerIds) == 0 {
-			result.UnconfirmedChargerIds = report.UnconfirmedChargerIds
-		}
-		if report.Scheduled { // The total may be secured while a lowered budget is not.
-			result.UntrustedChargerIds = mergeIDs(result.UntrustedChargerIds, s.listUntrustedChargers(budget))
-		}
-		if result.BaseLoadExcess == nil && report.BaseLoadExcess != nil {
-			result.BaseLoadExcess = report.BaseLoadExcess
-			result.BaseLoadExcess.IsBudget = true
-		}
-	}
-}
-
-// describeCapRule returns the rule that users know for the id of a cap, and its wire.CircuitReport.CapScope.
-func (s *Snapshot) describeCapRule(id string) (ruleID, capScope string) {
-	ruleID, isBudget := wire.ParseBudgetID(id)
-	switch {
-	case isBudget:
-		return ruleID, "total"
-	case s.policy.GetRule(id).IsWide():
-		return id, "each_depot"
-	default:
-		return id, ""
-	}
 }

@@ -3,6 +3,8 @@ package reconciler
 import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/allocation"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/schedule"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
@@ -14,31 +16,31 @@ import (
 // store still counts that current as held (S16).
 
 // keepVehiclesUntilDivision undoes the stops in p that no division has meant. allocate is what has set p's targets.
-func (r *Reconciler) keepVehiclesUntilDivision(p *planner, budgeted *policy.Policy, allocate func(*planner, *policy.Policy)) {
+func (r *Reconciler) keepVehiclesUntilDivision(p *allocation.Planner, budgeted *policy.Policy, allocate func(*allocation.Planner, *policy.Policy)) {
 	if len(r.totals.budgetIDs) == 0 {
 		return
 	}
 	// findKept returns the minimums that the vehicles keep if getCap replaces the budgets, or nil if that undoes no selected charger's stop.
-	findKept := func(isSelected func(index int) bool, getCap func(*wire.Rule) int32) *planner {
-		isStopped := func(index int) bool { return p.targets[index] == 0 && r.isRunning(index) && isSelected(index) }
-		if !containsIndex(len(r.chargers), isStopped) {
+	findKept := func(isSelected func(index int) bool, getCap func(*wire.Rule) int32) *allocation.Planner {
+		isStopped := func(index int) bool { return p.Targets[index] == 0 && r.isRunning(index) && isSelected(index) }
+		if !layout.ContainsIndex(len(r.chargers), isStopped) {
 			return nil
 		}
 		kept := r.allocateMinimums(budgeted, getCap, allocate)
-		if kept == nil || !containsIndex(len(r.chargers), func(index int) bool { return isStopped(index) && kept.targets[index] > 0 }) {
+		if kept == nil || !layout.ContainsIndex(len(r.chargers), func(index int) bool { return isStopped(index) && kept.Targets[index] > 0 }) {
 			return nil
 		}
 		// After a restore, a kept vehicle may be running on a lost reading. It must not displace one whose share fits the budget.
-		isDisplaced := func(index int) bool { return kept.targets[index] == 0 && p.targets[index] > 0 && r.isRunning(index) }
-		if r.authority.IsUnconfirmed() && r.meters.horizon != nil && containsIndex(len(r.chargers), isDisplaced) {
+		isDisplaced := func(index int) bool { return kept.Targets[index] == 0 && p.Targets[index] > 0 && r.isRunning(index) }
+		if r.authority.IsUnconfirmed() && r.meters.horizon != nil && layout.ContainsIndex(len(r.chargers), isDisplaced) {
 			return nil
 		}
 		r.totals.keepsVehicles = true
 		return kept
 	}
-	isSilent := func(index int) bool { return r.chargers[index].condition == silent }
+	isSilent := func(index int) bool { return r.chargers[index].condition == allocation.Silent }
 	if kept := findKept(func(index int) bool { return !isSilent(index) }, r.getCapForMinimums); kept != nil {
-		p.targets, p.worstCaseTargets = kept.targets, kept.worstCaseTargets
+		p.Targets, p.WorstCaseTargets = kept.Targets, kept.WorstCaseTargets
 	}
 	// A grant of 0 A would wait for a silent charger, and stop its vehicle when it is reachable again.
 	kept := findKept(isSilent, func(budget *wire.Rule) int32 { return max(budget.AvailableAmps, r.getCapForMinimums(budget)) })
@@ -46,9 +48,9 @@ func (r *Reconciler) keepVehiclesUntilDivision(p *planner, budgeted *policy.Poli
 		return
 	}
 	for index := range r.chargers {
-		if isSilent(index) && p.targets[index] == 0 {
-			p.getWorstCaseTargets()[index] = kept.getWorstCaseTargets()[index]
-			p.targets[index] = kept.targets[index]
+		if isSilent(index) && p.Targets[index] == 0 {
+			p.GetWorstCaseTargets()[index] = kept.GetWorstCaseTargets()[index]
+			p.Targets[index] = kept.Targets[index]
 		}
 	}
 }
@@ -67,13 +69,13 @@ func (r *Reconciler) hasNeedFallen(budget *wire.Rule) bool {
 	if budget.AvailableAmps == 0 || r.policy.GetRule(budget.Id) == nil {
 		return false
 	}
-	demand := r.newDemandModel().computeDemand(r.planner.allocator, r.policy, r.totals.budgetIDs)
+	demand := r.newDemandModel().ComputeDemand(r.planner.Allocator, r.policy, r.totals.budgetIDs)
 	return max(*demand.FixedAmps, demand.LowestBudgetAmps) <= budget.AvailableAmps
 }
 
 // allocateMinimums allocates with getCap in place of each budget, and then leaves only the minimums
 // of the running vehicles. It returns nil if getCap raises no budget.
-func (r *Reconciler) allocateMinimums(budgeted *policy.Policy, getCap func(*wire.Rule) int32, allocate func(*planner, *policy.Policy)) *planner {
+func (r *Reconciler) allocateMinimums(budgeted *policy.Policy, getCap func(*wire.Rule) int32, allocate func(*allocation.Planner, *policy.Policy)) *allocation.Planner {
 	var raised []*wire.Rule
 	for _, id := range r.totals.budgetIDs {
 		budget := budgeted.GetRule(id)
@@ -88,12 +90,12 @@ func (r *Reconciler) allocateMinimums(budgeted *policy.Policy, getCap func(*wire
 	if len(raised) == 0 {
 		return nil
 	}
-	relaxed, p := budgeted.Clone(), newPlanner(r.layout, r.demands, r.isFast)
+	relaxed, p := budgeted.Clone(), allocation.NewPlanner(r.layout, r.demands, r.isFast)
 	relaxed.Apply(raised, nil)
 	allocate(p, relaxed)
-	for _, targets := range [...][]unit.Amps{p.targets, p.worstCaseTargets} {
+	for _, targets := range [...][]unit.Amps{p.Targets, p.WorstCaseTargets} {
 		for index, amps := range targets {
-			if targets[index] = min(amps, p.getLowerAmps(index)); !r.isRunning(index) {
+			if targets[index] = min(amps, p.GetLowerAmps(index)); !r.isRunning(index) {
 				targets[index] = 0
 			}
 		}
@@ -104,20 +106,11 @@ func (r *Reconciler) allocateMinimums(budgeted *policy.Policy, getCap func(*wire
 // stopVehiclesOnReadings sets the targets of the vehicles to 0 A that only a reading lets charge beyond the horizon. The store does
 // not count their current as held once the reading ends, so keeping them above a budget could break a secured total. It follows
 // the allocation, or a neighbour that a cap stops in favor of such a vehicle would pass for one that the budget stops.
-func (r *Reconciler) stopVehiclesOnReadings(p *planner, h *schedule.Horizon) {
+func (r *Reconciler) stopVehiclesOnReadings(p *allocation.Planner, h *schedule.Horizon) {
 	for index := range r.chargers {
 		ceiling := r.ledger.GetAccount(index).GetCeiling()
-		if r.meters.horizon != nil && ceiling.GetAmpsAt(h.AfterReadings.From, unit.DistantPast) < p.getLowerAmps(index) {
-			p.targets[index], p.getWorstCaseTargets()[index] = 0, 0
+		if r.meters.horizon != nil && ceiling.GetAmpsAt(h.AfterReadings.From, unit.DistantPast) < p.GetLowerAmps(index) {
+			p.Targets[index], p.GetWorstCaseTargets()[index] = 0, 0
 		}
 	}
-}
-
-func containsIndex(count int, isSelected func(index int) bool) bool {
-	for index := range count {
-		if isSelected(index) {
-			return true
-		}
-	}
-	return false
 }

@@ -38,12 +38,7 @@ func (r *Reconciler) applyWideRules(wide *policy.WideRules) (hasChanged bool) {
 // replaceWideRules lets the cap history check the rules that were saved or have started since the previous set.
 func (r *Reconciler) replaceWideRules(wide *policy.WideRules, previous policy.WideSelection) {
 	if isFirstAssignment := r.claim == nil; !isFirstAssignment && wide != r.wide {
-		puts := rulePuts{revision: r.wide.GetRevision(), wide: wide}
-		if wide.IsReplacement() {
-			puts.known = previous
-		}
-		r.history.unchecked.puts = append(r.history.unchecked.puts, puts)
-		r.history.includeChange(wide.GetFirstPutTime(puts.revision))
+		r.history.QueueWidePuts(r.wide.GetRevision(), wide, previous)
 		r.handleClockReading(wide.GetClock())
 	}
 	r.wide, r.shared.Revision = wide, max(r.shared.Revision, unit.Revision(wide.GetRevision()))

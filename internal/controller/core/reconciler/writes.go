@@ -1,42 +1,27 @@
 package reconciler
 
 import (
-	"cmp"
-
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
-// unsavedChange is a fact that every write repeats until one with it is committed.
-type unsavedChange struct {
-	exists bool
-	// firstNumber is that of the first write with it, or 0.
-	firstNumber uint64
-}
-
 // completeWrite adds the reconciler's reports to the authority's write.
 func (r *Reconciler) completeWrite(write *wire.DepotWrite) {
 	write.BudgetReport = r.totals.report
-	r.history.attachReport(write)
+	r.history.AttachReport(write)
 	write.JumpSumMicros = r.clock.GetStoreJumpSumMicros()
-	if r.meters.expiry.exists {
+	if r.meters.expiry.Exists {
 		r.readings.AddExpiry(write)
 	}
-	for _, change := range r.listUnsavedChanges() {
-		change.firstNumber = cmp.Or(change.firstNumber, write.Number)
-	}
+	r.meters.expiry.AttachTo(write)
+	r.totals.excess.AttachTo(write)
 }
 
 func (r *Reconciler) resolveWrite(now unit.Instant, number uint64) {
 	r.authority.ResolveWrite(now, number, &r.dirty)
-	r.history.resolveWrite(number)
-	for _, change := range r.listUnsavedChanges() {
-		change.exists = change.exists && (change.firstNumber == 0 || number < change.firstNumber)
-	}
-}
-
-func (r *Reconciler) listUnsavedChanges() [4]*unsavedChange {
-	return [...]*unsavedChange{&r.meters.expiry, &r.history.rise.unsavedChange, &r.history.rise.budgetReport, &r.totals.excess}
+	r.history.ResolveWrite(number)
+	r.meters.expiry.ResolveWrite(number)
+	r.totals.excess.ResolveWrite(number)
 }
 
 // StoreEnforcement hastens the write of the ceilings that show a successor that an enforced rule holds. A Step must follow.

@@ -1,4 +1,4 @@
-package reconciler
+package report
 
 import (
 	"cmp"
@@ -12,10 +12,17 @@ import (
 // shortfallReportInterval is the most that a takeover loses of a night's totals.
 const shortfallReportInterval = 10 * time.Second
 
+// Supply says whether a charger's vehicle gets less than it needs.
+type Supply struct {
+	// Handle is a small number that identifies the charger throughout the epoch.
+	Handle              int
+	IsPaused, IsLimited bool
+}
+
 // shortfallCounter has this epoch's totals of the latest night.
 type shortfallCounter struct {
 	date string
-	// chargers is by Handle, so it outlasts edits.
+	// chargers is by Supply.Handle, so it outlasts edits.
 	chargers  []shortfall
 	observed  time.Duration
 	sampledAt unit.StoreTime
@@ -33,39 +40,28 @@ type shortfall struct {
 }
 
 // sampleShortfalls counts each vehicle's present state for the time since the last sample.
-func (r *Reconciler) sampleShortfalls() {
-	h, c := &r.history, &r.history.shortfalls
+func (h *History) sampleShortfalls(d *Depot) {
+	c := &h.shortfalls
 	elapsed := h.observedUntil.Sub(max(c.sampledAt, h.observedFrom))
 	c.sampledAt = h.observedUntil
-	date, isNight := caphistory.FindNight(h.observedUntil.ToTime().In(cmp.Or(r.schedule.calendar.Location, time.UTC)))
+	date, isNight := caphistory.FindNight(h.observedUntil.ToTime().In(cmp.Or(d.Calendar.Location, time.UTC)))
 	if !isNight || elapsed <= 0 {
 		return
 	}
 	if date != c.date {
 		c.date, c.chargers, c.observed = date, nil, 0
 	}
-	c.chargers = append(c.chargers, make([]shortfall, len(r.handles)-len(c.chargers))...)
 	c.observed, c.isUnsaved, c.writeNumber = c.observed+elapsed, true, 0
-	for index := range r.chargers {
-		progress := r.chargers[index].progress
-		demand := progress.Demand
-		config, total := &r.layout.Chargers[index], &c.chargers[r.chargers[index].handle]
-		if demand.MaxAmps == 0 && !progress.HasStrandedVehicle || config.Draining {
+	for index := range d.Layout.Chargers {
+		s := d.Chargers.GetSupply(index)
+		if !s.IsPaused && !s.IsLimited {
 			continue
 		}
-		limitAmps, _ := r.describeSteps(r.clock.GetConfirmedAt(), index)
-		neededAmps := min(demand.MaxAmps, config.MaxAmps)
-		// The ledger counts on the end of a lease only for a trusted clock, but every OCPP charger has one.
-		if r.clock.GetConfirmedAt() >= progress.ReportedUntil {
-			limitAmps = min(limitAmps, progress.Reported.FallbackAmps)
-		}
-		if v := r.chargers[index].vehicle; v != nil {
-			neededAmps = v.GetNeededAmps(neededAmps)
-		}
-		total.chargerID = config.ID
-		if limitAmps < max(demand.MinAmps, 1) || progress.HasStrandedVehicle {
+		c.chargers = append(c.chargers, make([]shortfall, max(s.Handle+1-len(c.chargers), 0))...)
+		total := &c.chargers[s.Handle]
+		if total.chargerID = d.Layout.Chargers[index].ID; s.IsPaused {
 			total.paused += elapsed
-		} else if limitAmps < neededAmps {
+		} else {
 			total.limited += elapsed
 		}
 	}

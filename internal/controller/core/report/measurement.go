@@ -1,4 +1,4 @@
-package reconciler
+package report
 
 import (
 	"slices"
@@ -11,24 +11,24 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
-// depotView is what status, summaries, budget reports and the cap history all judge caps by.
+// View is what status, summaries, budget reports and the cap history all judge caps by.
 // The reconciler's is live, and a Snapshot has a copy.
-type depotView struct {
-	layout   *layout.Layout
-	policy   *policy.Policy
-	ledger   *ledger.View
-	readings *meter.Readings
-	// outlastingLoads has the most that chargers and base load may draw from the end of a stale reading until that
+type View struct {
+	Layout   *layout.Layout
+	Policy   *policy.Policy
+	Ledger   *ledger.View
+	Readings *meter.Readings
+	// OutlastingLoads has the most that chargers and base load may draw from the end of a stale reading until that
 	// of another meter's. It is nil without a stale reading, and is replaced, never modified.
-	outlastingLoads layout.Counters
-	// staleRises is as in meter.Progress.Rises.
-	staleRises []meter.Rise
+	OutlastingLoads layout.Counters
+	// StaleRises is as in meter.Progress.Rises.
+	StaleRises []meter.Rise
 }
 
-// period is the time about which a measurement is.
-type period struct {
-	// from is the start of a scheduled cap, or 0 for now.
-	from unit.StoreTime
+// Period is the time about which a measurement is.
+type Period struct {
+	// From is the start of a scheduled cap, or 0 for now.
+	From unit.StoreTime
 	// since, unless it is unit.DistantFuture, extends now, or a start that has passed, into the recent past.
 	since unit.Instant
 	// isForHistory counts no more after the readings than the chargers could draw. A stored share that was
@@ -38,37 +38,38 @@ type period struct {
 	countsDoubts bool
 }
 
-var present = period{since: unit.DistantFuture}
+// PresentPeriod is now, without doubts.
+var PresentPeriod = Period{since: unit.DistantFuture}
 
-// newStatusPeriod takes the start of a scheduled cap, or 0 for now.
-func newStatusPeriod(from unit.StoreTime) period {
-	return period{from: from, since: unit.DistantFuture, countsDoubts: true}
+// NewStatusPeriod takes the start of a scheduled cap, or 0 for now.
+func NewStatusPeriod(from unit.StoreTime) Period {
+	return Period{From: from, since: unit.DistantFuture, countsDoubts: true}
 }
 
-func newHistoryPeriod(since unit.Instant) period {
-	return period{since: since, isForHistory: true, countsDoubts: true}
+func newHistoryPeriod(since unit.Instant) Period {
+	return Period{since: since, isForHistory: true, countsDoubts: true}
 }
 
-// measureCap returns the excess over one cap. On a metered circuit a cap must hold both beside
+// MeasureCap returns the excess over one cap. On a metered circuit a cap must hold both beside
 // the reading and after its end, because a charger that is cut off cannot be told of that.
-func (v *depotView) measureCap(counter int32, capAmps unit.Amps, p period) ledger.Excess {
-	constraint := ledger.Constraint{Counter: counter, From: ledger.Breakpoint{Nominal: p.from}, Amps: capAmps, CountsDoubts: p.countsDoubts}
-	excess := v.ledger.ComputePeakExcess(constraint, p.since)
-	baseLoadAmps := v.ledger.GetBaseLoad(counter)
+func (v *View) MeasureCap(counter int32, capAmps unit.Amps, p Period) ledger.Excess {
+	constraint := ledger.Constraint{Counter: counter, From: ledger.Breakpoint{Nominal: p.From}, Amps: capAmps, CountsDoubts: p.countsDoubts}
+	excess := v.Ledger.ComputePeakExcess(constraint, p.since)
+	baseLoadAmps := v.Ledger.GetBaseLoad(counter)
 	// While the reading is valid, the excess beside it is the one that is really possible.
-	isStale := baseLoadAmps < v.policy.BaseLoad.Get(counter)
+	isStale := baseLoadAmps < v.Policy.BaseLoad.Get(counter)
 	if isStale {
 		excess = getHigherExcess(excess, v.measureAfterStaleReading(constraint, p))
 	}
-	if isStale || excess.ChargerAmps == 0 && baseLoadAmps < v.policy.WorstBaseLoad.Get(counter) {
+	if isStale || excess.ChargerAmps == 0 && baseLoadAmps < v.Policy.WorstBaseLoad.Get(counter) {
 		constraint.From.IsAfterReadings = true
 		switch {
 		case p.isForHistory && isStale: // The reading may have ended before a recent cut.
-			constraint.LaterBound = new(v.ledger.GetPeakBound(counter, p.since))
+			constraint.LaterBound = new(v.Ledger.GetPeakBound(counter, p.since))
 		case p.isForHistory:
-			constraint.LaterBound = new(v.ledger.GetBound(counter))
+			constraint.LaterBound = new(v.Ledger.GetBound(counter))
 		}
-		if later := v.ledger.ComputeExcess(constraint); isStale || later.ChargerAmps > 0 {
+		if later := v.Ledger.ComputeExcess(constraint); isStale || later.ChargerAmps > 0 {
 			excess = getHigherExcess(excess, later)
 		}
 	}
@@ -88,45 +89,45 @@ func getHigherExcess(first, second ledger.Excess) ledger.Excess {
 
 // measureAfterStaleReading returns the excess from the end of a stale reading until that of another meter's.
 // Limits that fitted the earlier caps without the stale reading no longer end with it, and may exceed a new cap then.
-func (v *depotView) measureAfterStaleReading(c ledger.Constraint, p period) ledger.Excess {
+func (v *View) measureAfterStaleReading(c ledger.Constraint, p Period) ledger.Excess {
 	var doubtedAmps unit.Amps
 	if c.CountsDoubts {
-		doubtedAmps = v.ledger.GetDoubtedAmps(c.Counter)
+		doubtedAmps = v.Ledger.GetDoubtedAmps(c.Counter)
 	}
 	measure := func(chargerAmps, baseLoadAmps unit.Amps) ledger.Excess {
-		amps := min(chargerAmps+baseLoadAmps, v.outlastingLoads.Get(c.Counter)) + doubtedAmps - c.Amps
+		amps := min(chargerAmps+baseLoadAmps, v.OutlastingLoads.Get(c.Counter)) + doubtedAmps - c.Amps
 		if amps <= 0 {
 			return ledger.Excess{}
 		}
 		lowered := c
-		lowered.Amps -= baseLoadAmps - v.ledger.GetBaseLoad(c.Counter)
-		bound := v.ledger.ComputeExcess(lowered)
+		lowered.Amps -= baseLoadAmps - v.Ledger.GetBaseLoad(c.Counter)
+		bound := v.Ledger.ComputeExcess(lowered)
 		return ledger.Excess{
 			Amps: min(amps, bound.Amps), ChargerAmps: min(amps, chargerAmps+doubtedAmps, bound.ChargerAmps), BaseLoadAmps: baseLoadAmps,
 			ConfirmedAmps: max(min(amps-doubtedAmps, bound.ConfirmedAmps), 0),
 		}
 	}
-	excess := measure(v.outlastingLoads.Get(c.Counter), v.policy.BaseLoad.Get(c.Counter))
-	if isBeforeStart := p.from != 0 && p.since == unit.DistantFuture; !isBeforeStart || excess.Amps == 0 || v.staleRises == nil {
+	excess := measure(v.OutlastingLoads.Get(c.Counter), v.Policy.BaseLoad.Get(c.Counter))
+	if isBeforeStart := p.From != 0 && p.since == unit.DistantFuture; !isBeforeStart || excess.Amps == 0 || v.StaleRises == nil {
 		return excess
 	}
 	// A limit outlasts a reading only with steps that fit the scheduled caps without it. Those of
 	// earlier grants end with the reading, so they must not withdraw a cap that is secured.
 	excess = ledger.Excess{}
-	for _, rise := range v.staleRises {
+	for _, rise := range v.StaleRises {
 		var amps unit.Amps
-		for index := range v.layout.IterateChargers(c.Counter) {
-			amps += v.ledger.GetAccount(index).GetExposureFrom(c.From, rise.From)
+		for index := range v.Layout.IterateChargers(c.Counter) {
+			amps += v.Ledger.GetAccount(index).GetExposureFrom(c.From, rise.From)
 		}
 		excess = getHigherExcess(excess, measure(amps, rise.BaseLoad.Get(c.Counter)))
 	}
 	return excess
 }
 
-// getHighestLoad returns the lowest cap on a counter for which measureCap finds no excess.
-func (v *depotView) getHighestLoad(counter int32, p period) unit.Amps {
-	amps := v.measureCap(counter, 0, p).Amps
-	return amps + v.measureCap(counter, amps, p).Amps
+// GetHighestLoad returns the lowest cap on a counter for which MeasureCap finds no excess.
+func (v *View) GetHighestLoad(counter int32, p Period) unit.Amps {
+	amps := v.MeasureCap(counter, 0, p).Amps
+	return amps + v.MeasureCap(counter, amps, p).Amps
 }
 
 // measurement is how far a rule is exceeded.
@@ -142,17 +143,17 @@ func (m measurement) isEstimate() bool {
 	return m.Amps > 0 && m.ConfirmedAmps == 0
 }
 
-func (v *depotView) measureRule(rule *wire.Rule, p period) measurement {
+func (v *View) measureRule(rule *wire.Rule, p Period) measurement {
 	m := measurement{circuit: layout.NoCircuit}
 	// The counters of the chargers come first.
-	for counter, capAmps := range v.policy.IterateCaps(rule) {
-		excess := v.measureCap(counter, capAmps, p)
+	for counter, capAmps := range v.Policy.IterateCaps(rule) {
+		excess := v.MeasureCap(counter, capAmps, p)
 		chargerAmps, confirmedAmps := max(m.ChargerAmps, excess.ChargerAmps), max(m.ConfirmedAmps, excess.ConfirmedAmps)
-		if _, isCharger := v.layout.FindCounterCharger(counter); isCharger && excess.Amps > 0 {
+		if _, isCharger := v.Layout.FindCounterCharger(counter); isCharger && excess.Amps > 0 {
 			chargerAmps, confirmedAmps = m.Amps+excess.Amps, m.ConfirmedAmps+excess.ConfirmedAmps
 			m.Amps, m.capAmps = chargerAmps, capAmps
 		} else if excess.Amps > m.Amps {
-			m = measurement{excess, capAmps, v.layout.GetCircuit(counter)}
+			m = measurement{excess, capAmps, v.Layout.GetCircuit(counter)}
 		}
 		m.ChargerAmps, m.ConfirmedAmps = chargerAmps, confirmedAmps
 	}
@@ -161,25 +162,25 @@ func (v *depotView) measureRule(rule *wire.Rule, p period) measurement {
 
 // measureHistory is measureRule for the history from since on. The store judges a total, but knows
 // of no doubts, so the owner records a gap while they let its depot exceed the budget.
-func (v *depotView) measureHistory(rule *wire.Rule, since unit.Instant) measurement {
+func (v *View) measureHistory(rule *wire.Rule, since unit.Instant) measurement {
 	m := v.measureRule(rule, newHistoryPeriod(since))
-	if m.Amps > 0 || !rule.IsTotal() || !v.hasDoubtedLoad() {
+	if m.Amps > 0 || !rule.IsTotal() || !v.HasDoubtedLoad() {
 		return m
 	}
-	if budget := v.policy.GetRule(wire.GetBudgetID(rule.Id)); budget != nil {
+	if budget := v.Policy.GetRule(wire.GetBudgetID(rule.Id)); budget != nil {
 		m = v.measureRule(budget, newHistoryPeriod(since))
 		m.ConfirmedAmps = 0
 	}
 	return m
 }
 
-// hasDoubtedLoad reports whether the depot may draw more than its budget reports count.
-func (v *depotView) hasDoubtedLoad() bool {
-	if v.layout.Root == layout.NoCircuit {
+// HasDoubtedLoad reports whether the depot may draw more than its budget reports count.
+func (v *View) HasDoubtedLoad() bool {
+	if v.Layout.Root == layout.NoCircuit {
 		return false
 	}
-	for counter := range v.layout.IterateCounters(v.layout.Root) {
-		if v.ledger.GetDoubtedAmps(counter) > 0 {
+	for counter := range v.Layout.IterateCounters(v.Layout.Root) {
+		if v.Ledger.GetDoubtedAmps(counter) > 0 {
 			return true
 		}
 	}
@@ -187,10 +188,10 @@ func (v *depotView) hasDoubtedLoad() bool {
 }
 
 // listExceedingChargers returns the chargers on the counters where the rule is exceeded.
-func (v *depotView) listExceedingChargers(rule *wire.Rule, p period) (chargers []int) {
-	for counter, capAmps := range v.policy.IterateCaps(rule) {
-		if v.measureCap(counter, capAmps, p).ChargerAmps > 0 {
-			chargers = slices.AppendSeq(chargers, v.layout.IterateChargers(counter))
+func (v *View) listExceedingChargers(rule *wire.Rule, p Period) (chargers []int) {
+	for counter, capAmps := range v.Policy.IterateCaps(rule) {
+		if v.MeasureCap(counter, capAmps, p).ChargerAmps > 0 {
+			chargers = slices.AppendSeq(chargers, v.Layout.IterateChargers(counter))
 		}
 	}
 	slices.Sort(chargers)
@@ -198,16 +199,21 @@ func (v *depotView) listExceedingChargers(rule *wire.Rule, p period) (chargers [
 }
 
 // getBaseLoadSource returns the wire.BaseLoadReport.Source of a base load of amps on a circuit.
-func (v *depotView) getBaseLoadSource(circuit int, amps unit.Amps) string {
-	reading := v.readings.Find(circuit)
+func (v *View) getBaseLoadSource(circuit int, amps unit.Amps) string {
+	reading := v.Readings.Find(circuit)
 	isOwnReading := reading != nil && slices.Contains(reading.Amps, int32(amps))
 	switch {
 	case isOwnReading && reading.State == meter.Valid:
 		return "reading"
-	case amps == v.layout.GetHighestPhase(v.layout.MaxBaseLoad, circuit):
+	case amps == v.Layout.GetHighestPhase(v.Layout.MaxBaseLoad, circuit):
 		return "maximum"
 	case isOwnReading || reading != nil && slices.Contains(reading.ObservedMaxAmps, int32(amps)):
 		return "stale"
 	}
 	return "reading" // Of the circuits below.
+}
+
+// Clone returns a copy that later changes of the depot do not affect.
+func (v *View) Clone() View {
+	return View{v.Layout, v.Policy.Clone(), v.Ledger.Clone(), v.Readings.Clone(), v.OutlastingLoads, v.StaleRises}
 }

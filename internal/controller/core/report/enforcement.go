@@ -1,4 +1,4 @@
-package reconciler
+package report
 
 import (
 	"cmp"
@@ -6,6 +6,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/allocation"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/schedule"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
@@ -13,38 +14,39 @@ import (
 // GetEnforcement reports whether this version of the rule is applied and the chargers
 // are within its caps, or whether it is scheduled and secured.
 func (s *Snapshot) GetEnforcement(rule *wire.Rule) *wire.Enforcement {
-	result := &wire.Enforcement{DepotId: s.summary.DepotId}
+	result := &wire.Enforcement{DepotId: s.Summary.DepotId}
 	if s.HasFailed() {
 		return result
 	}
 	if rule.IsTotal() {
 		defer s.addBudgetBlockers(result, rule.Id)
 	}
-	if scheduled := s.scheduled.GetRule(rule.GetId()); scheduled != nil && scheduled.Version == rule.Version && s.policy.GetRule(rule.GetId()) == nil {
+	if scheduled := s.Scheduled.GetRule(rule.GetId()); scheduled != nil && scheduled.Version == rule.Version && s.Policy.GetRule(rule.GetId()) == nil {
 		result.Scheduled = true
 		s.checkScheduledCaps(result, scheduled)
 	}
-	active := s.policy.GetRule(rule.GetId())
+	active := s.Policy.GetRule(rule.GetId())
 	if active == nil || active.Version != rule.Version {
 		return result
 	}
 	// Until its first confirmation, a new owner cannot tell which steps have passed, nor whether a stored sum ceiling rests on one.
-	if !s.isClockKnown {
+	if !s.IsClockKnown {
 		return result
 	}
-	m := s.measureRule(active, newStatusPeriod(0))
+	m := s.measureRule(active, NewStatusPeriod(0))
 	result.Applied, result.Enforced, result.ExcessAmps = true, m.ChargerAmps == 0, int32(m.ChargerAmps)
 	if result.BaseLoadExcess = s.reportBaseLoadExcess(m); !result.Enforced {
-		result.Blockers = s.findBlockers(s.listExceedingChargers(active, newStatusPeriod(0)), func(index int) unit.Amps {
-			return max(s.chargers[index].excessAmps, 0) + s.ledger.GetAccount(index).GetDoubtedAmps()
+		result.Blockers = s.findBlockers(s.listExceedingChargers(active, NewStatusPeriod(0)), func(index int) unit.Amps {
+			return max(s.Chargers[index].ExcessAmps, 0) + s.Ledger.GetAccount(index).GetDoubtedAmps()
 		})
-	} else if !hasStart(active) {
+	} else if !HasStart(active) {
 		s.checkUnreleasedSteps(result, active)
 	}
 	return result
 }
 
-func hasStart(rule *wire.Rule) bool {
+// HasStart reports whether the rule has a start or a daily window.
+func HasStart(rule *wire.Rule) bool {
 	return rule.StartUnixMicros != nil || rule.Daily != nil
 }
 
@@ -52,15 +54,15 @@ func hasStart(rule *wire.Rule) bool {
 // That clock may have jumped during a takeover, which may break a scheduled cap but no other.
 func (s *Snapshot) checkUnreleasedSteps(result *wire.Enforcement, rule *wire.Rule) {
 	var chargers []int
-	for counter, capAmps := range s.policy.IterateCaps(rule) {
-		if excessAmps := s.ledger.ComputeExcessWithoutSteps(counter, capAmps); excessAmps > 0 {
+	for counter, capAmps := range s.Policy.IterateCaps(rule) {
+		if excessAmps := s.Ledger.ComputeExcessWithoutSteps(counter, capAmps); excessAmps > 0 {
 			result.Enforced, result.ExcessAmps = false, max(result.ExcessAmps, int32(excessAmps))
-			chargers = slices.AppendSeq(chargers, s.layout.IterateChargers(counter))
+			chargers = slices.AppendSeq(chargers, s.Layout.IterateChargers(counter))
 		}
 	}
 	slices.Sort(chargers)
 	result.Blockers = s.findBlockers(slices.Compact(chargers), func(index int) unit.Amps {
-		return s.ledger.GetAccount(index).GetExposure() - s.ledger.GetAccount(index).GetSteppedExposure()
+		return s.Ledger.GetAccount(index).GetExposure() - s.Ledger.GetAccount(index).GetSteppedExposure()
 	})
 }
 
@@ -69,17 +71,17 @@ func (s *Snapshot) reportBaseLoadExcess(m measurement) *wire.BaseLoadExcess {
 		return nil
 	}
 	return &wire.BaseLoadExcess{
-		CircuitId: s.layout.Circuits[m.circuit].ID, CapAmps: int32(m.capAmps),
+		CircuitId: s.Layout.Circuits[m.circuit].ID, CapAmps: int32(m.capAmps),
 		BaseLoadAmps: int32(m.BaseLoadAmps), Source: s.getBaseLoadSource(m.circuit, m.BaseLoadAmps),
 	}
 }
 
 func (s *Snapshot) checkScheduledCaps(result *wire.Enforcement, rule *wire.Rule) {
-	startsAt, h, isPlanned := s.findHorizon(rule, s.horizons, s.calendar, s.storeTime)
+	startsAt, h, isPlanned := s.FindHorizon(rule, s.Horizons, s.Calendar, s.StoreTime)
 	if !isPlanned {
 		return
 	}
-	start := newStatusPeriod(startsAt)
+	start := NewStatusPeriod(startsAt)
 	m := s.measureRule(rule, start)
 	if result.Secured, result.BaseLoadExcess = m.ChargerAmps == 0, s.reportBaseLoadExcess(m); result.Secured {
 		result.UntrustedChargerIds = s.listUntrustedChargers(rule)
@@ -87,11 +89,11 @@ func (s *Snapshot) checkScheduledCaps(result *wire.Enforcement, rule *wire.Rule)
 	}
 	for _, index := range s.listExceedingChargers(rule, start) {
 		allowedAmps := h.Targets[index]
-		if s.loads[index].condition == silent || s.chargers[index].lacksSteps {
+		if s.Loads[index].Condition == allocation.Silent || s.Chargers[index].LacksSteps {
 			allowedAmps = 0
 		}
-		if s.measureCap(s.layout.GetChargerCounter(index), allowedAmps, start).Amps > 0 {
-			result.UnconfirmedChargerIds = append(result.UnconfirmedChargerIds, s.layout.Chargers[index].ID)
+		if s.MeasureCap(s.Layout.GetChargerCounter(index), allowedAmps, start).Amps > 0 {
+			result.UnconfirmedChargerIds = append(result.UnconfirmedChargerIds, s.Layout.Chargers[index].ID)
 		}
 	}
 }
@@ -100,18 +102,18 @@ func (s *Snapshot) checkScheduledCaps(result *wire.Enforcement, rule *wire.Rule)
 // are not trusted (O4). All chargers count at their maximums, because any limit or step may still rise before the start.
 // A budget counts as 0 A, because any later division may lower it.
 func (s *Snapshot) listUntrustedChargers(rule *wire.Rule) (ids []string) {
-	for counter, capAmps := range s.policy.IterateCaps(rule) {
+	for counter, capAmps := range s.Policy.IterateCaps(rule) {
 		if rule.IsBudget() {
 			capAmps = 0
 		}
-		if _, isCharger := s.layout.FindCounterCharger(counter); !isCharger && capAmps >= s.layout.Circuits[s.layout.GetCircuit(counter)].RatingAmps {
+		if _, isCharger := s.Layout.FindCounterCharger(counter); !isCharger && capAmps >= s.Layout.Circuits[s.Layout.GetCircuit(counter)].RatingAmps {
 			continue // No rating relies on such a step.
 		}
-		sumAmps, previousCount := s.policy.WorstBaseLoad.Get(counter), len(ids)
-		for index := range s.layout.IterateChargers(counter) {
-			config := &s.layout.Chargers[index]
-			sumAmps += max(config.MaxAmps, s.ledger.GetAccount(index).GetExposure())
-			if s.chargers[index].keepsLimit && config.OCPP.Trust != topology.TrustUncontrolled {
+		sumAmps, previousCount := s.Policy.WorstBaseLoad.Get(counter), len(ids)
+		for index := range s.Layout.IterateChargers(counter) {
+			config := &s.Layout.Chargers[index]
+			sumAmps += max(config.MaxAmps, s.Ledger.GetAccount(index).GetExposure())
+			if s.Chargers[index].KeepsLimit && config.OCPP.Trust != topology.TrustUncontrolled {
 				ids = append(ids, config.ID)
 			}
 		}
@@ -119,12 +121,12 @@ func (s *Snapshot) listUntrustedChargers(rule *wire.Rule) (ids []string) {
 			ids = ids[:previousCount]
 		}
 	}
-	return mergeIDs(ids, nil)
+	return MergeIDs(ids, nil)
 }
 
-// findHorizon returns a scheduled rule's start and the latest horizon up to it. Only if that has
+// FindHorizon returns a scheduled rule's start and the latest horizon up to it. Only if that has
 // the rule's caps or lower ones does it keep the step ceilings from rising above them.
-func (v *depotView) findHorizon(rule *wire.Rule, horizons []*schedule.Horizon, calendar schedule.Calendar, storeTime unit.StoreTime) (startsAt unit.StoreTime, latest *schedule.Horizon, isPlanned bool) {
+func (v *View) FindHorizon(rule *wire.Rule, horizons []*schedule.Horizon, calendar schedule.Calendar, storeTime unit.StoreTime) (startsAt unit.StoreTime, latest *schedule.Horizon, isPlanned bool) {
 	startsAt, exists := calendar.FindStart(rule, storeTime)
 	if !exists || startsAt.Sub(storeTime) > schedule.Lookahead {
 		return 0, nil, false
@@ -134,7 +136,7 @@ func (v *depotView) findHorizon(rule *wire.Rule, horizons []*schedule.Horizon, c
 			latest = h
 		}
 	}
-	for counter, capAmps := range v.policy.IterateCaps(rule) {
+	for counter, capAmps := range v.Policy.IterateCaps(rule) {
 		if latest == nil || latest.Caps[counter] > capAmps {
 			return startsAt, nil, false
 		}
@@ -142,47 +144,53 @@ func (v *depotView) findHorizon(rule *wire.Rule, horizons []*schedule.Horizon, c
 	return startsAt, latest, true
 }
 
-// getExcessAmps returns how much the charger may draw above its target, now or after the readings.
-func (r *Reconciler) getExcessAmps(index int) unit.Amps {
-	amps := r.ledger.GetAccount(index).GetSteppedExposure() - r.targets[index]
-	if h := r.meters.horizon; h != nil && amps <= 0 {
-		return r.getWorstCaseExposure(index) - h.Targets[index]
-	}
-	return amps
-}
-
-// getBlockerReason returns the wire.Blocker.Reason of a charger whose exposure is above its target.
-func (r *Reconciler) getBlockerReason(now unit.Instant, index int) string {
-	c := &r.chargers[index]
-	switch {
-	case c.progress.IsConnected && (c.progress.IsRefusing || c.progress.Authority.IsOverdrawing()):
-		return "uncontrolled"
-	case c.progress.IsUnreachable(now):
-		return "unreachable"
-	case c.progress.IsUncontrolled || c.condition == silent && c.progress.IsConnected && !c.progress.IsAwaiting():
-		return "uncontrolled"
-	case r.layout.Chargers[index].Settle > 0 && r.ledger.GetAccount(index).GetStandingLimit() <= r.targets[index]:
-		return "settling"
-	default:
-		return "unacknowledged"
-	}
-}
-
 // findBlockers returns those of the chargers that have an excess, the one with the latest expiry first.
 func (s *Snapshot) findBlockers(chargers []int, getExcess func(index int) unit.Amps) []*wire.Blocker {
 	var blockers []*wire.Blocker
 	for _, index := range chargers {
-		if account, excessAmps := s.ledger.GetAccount(index), getExcess(index); excessAmps > 0 {
+		if account, excessAmps := s.Ledger.GetAccount(index), getExcess(index); excessAmps > 0 {
 			blockers = append(blockers, &wire.Blocker{
-				ChargerId:        s.layout.Chargers[index].ID,
+				ChargerId:        s.Layout.Chargers[index].ID,
 				ExposureAmps:     int32(account.GetExposure()),
 				ExcessAmps:       int32(excessAmps),
-				LeaseRemainingMs: s.chargers[index].holdRemaining.Milliseconds(),
+				LeaseRemainingMs: s.Chargers[index].HoldRemaining.Milliseconds(),
 				FallbackAmps:     int32(account.GetFallbackExposure()),
-				Reason:           s.chargers[index].blockerReason,
+				Reason:           s.Chargers[index].BlockerReason,
 			})
 		}
 	}
 	slices.SortStableFunc(blockers, func(a, b *wire.Blocker) int { return cmp.Compare(b.LeaseRemainingMs, a.LeaseRemainingMs) })
 	return blockers
+}
+
+// addBudgetBlockers names the chargers or the base load that exceed the depot's budget of a total. Only
+// the store knows whether the total holds, since budgets move while it does.
+func (s *Snapshot) addBudgetBlockers(result *wire.Enforcement, totalID string) {
+	if slices.Contains(s.ExceededTotalIDs, totalID) {
+		result.Enforced, result.Secured = false, false
+	}
+	budgetID := wire.GetBudgetID(totalID)
+	for _, budget := range []*wire.Rule{s.Policy.GetRule(budgetID), s.Scheduled.GetRule(budgetID)} {
+		if budget == nil {
+			continue
+		}
+		report := s.GetEnforcement(budget)
+		if s.HasUnreportedLoad {
+			result.Enforced, result.Secured = result.Enforced && (report.Enforced || !report.Applied), result.Secured && (report.Secured || !report.Scheduled)
+			result.ExcessAmps = max(result.ExcessAmps, report.ExcessAmps)
+		}
+		if len(result.Blockers) == 0 {
+			result.Blockers = report.Blockers
+		}
+		if len(result.UnconfirmedChargerIds) == 0 {
+			result.UnconfirmedChargerIds = report.UnconfirmedChargerIds
+		}
+		if report.Scheduled { // The total may be secured while a lowered budget is not.
+			result.UntrustedChargerIds = MergeIDs(result.UntrustedChargerIds, s.listUntrustedChargers(budget))
+		}
+		if result.BaseLoadExcess == nil && report.BaseLoadExcess != nil {
+			result.BaseLoadExcess = report.BaseLoadExcess
+			result.BaseLoadExcess.IsBudget = true
+		}
+	}
 }

@@ -1,4 +1,4 @@
-package reconciler
+package report
 
 import (
 	"cmp"
@@ -6,6 +6,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/allocation"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
@@ -30,17 +31,17 @@ type explainer struct {
 }
 
 func (s *Snapshot) newExplainer(circuits []*wire.CircuitReport) *explainer {
-	spare, admissionSpare := slices.Clone(s.policy.Caps), slices.Clone(s.policy.Caps)
-	for index, l := range s.loads {
-		config, amps := &s.layout.Chargers[index], s.chargers[index].targetAmps
-		if l.condition != prompt {
-			amps = max(amps, l.exposureAmps)
-		} else if s.demands[index].MaxAmps == 0 && !s.layout.ReserveStandby {
+	spare, admissionSpare := slices.Clone(s.Policy.Caps), slices.Clone(s.Policy.Caps)
+	for index, l := range s.Loads {
+		config, amps := &s.Layout.Chargers[index], s.Chargers[index].TargetAmps
+		if l.Condition != allocation.Prompt {
+			amps = max(amps, l.ExposureAmps)
+		} else if s.Demands[index].MaxAmps == 0 && !s.Layout.ReserveStandby {
 			continue
 		}
 		spare.Add(config, -amps)
-		if l.condition != silent {
-			amps = min(s.chargers[index].targetAmps, s.demands[index].GetLowerAmps(config.MinAmps))
+		if l.Condition != allocation.Silent {
+			amps = min(s.Chargers[index].TargetAmps, s.Demands[index].GetLowerAmps(config.MinAmps))
 		}
 		admissionSpare.Add(config, -amps)
 	}
@@ -48,64 +49,64 @@ func (s *Snapshot) newExplainer(circuits []*wire.CircuitReport) *explainer {
 }
 
 func (e *explainer) findConstraint(index int) *wire.Constraint {
-	config, demand, targetAmps := &e.layout.Chargers[index], &e.chargers[index].demand, e.chargers[index].targetAmps
-	capAmps, vehicleAmps := e.policy.Chargers[index].CapAmps, demand.GetUpperAmps(config.MinAmps)
-	upperAmps, demandLimit := min(capAmps, vehicleAmps), e.chargers[index].demandLimit
+	config, demand, targetAmps := &e.Layout.Chargers[index], &e.Chargers[index].Demand, e.Chargers[index].TargetAmps
+	capAmps, vehicleAmps := e.Policy.Chargers[index].CapAmps, demand.GetUpperAmps(config.MinAmps)
+	upperAmps, demandLimit := min(capAmps, vehicleAmps), e.Chargers[index].DemandLimit
 	switch {
 	case config.Draining:
 		return &wire.Constraint{Kind: "draining"}
-	case e.loads[index].condition == silent && !e.chargers[index].isResponsive && !e.chargers[index].isRefusing:
-		return &wire.Constraint{Kind: "unresponsive", Amps: int32(e.loads[index].exposureAmps)}
-	case e.loads[index].condition == silent && demand.MaxAmps > 0:
-		return &wire.Constraint{Kind: "uncontrolled", Amps: int32(e.loads[index].exposureAmps)}
+	case e.Loads[index].Condition == allocation.Silent && !e.Chargers[index].IsResponsive && !e.Chargers[index].IsRefusing:
+		return &wire.Constraint{Kind: "unresponsive", Amps: int32(e.Loads[index].ExposureAmps)}
+	case e.Loads[index].Condition == allocation.Silent && demand.MaxAmps > 0:
+		return &wire.Constraint{Kind: "uncontrolled", Amps: int32(e.Loads[index].ExposureAmps)}
 	case demandLimit.Kind != "" && targetAmps >= demandLimit.Amps && demandLimit.Amps < min(upperAmps, demand.MaxAmps) && e.findStoppingRule(index) == "":
 		return &wire.Constraint{Kind: demandLimit.Kind, Amps: int32(demandLimit.Amps), RemainingMs: demandLimit.Remaining.Milliseconds()}
 	case demand.MaxAmps == 0:
 		return &wire.Constraint{Kind: "idle", Amps: int32(config.FallbackAmps), RuleId: e.findStoppingRule(index)}
-	case e.chargers[index].steppedTargetAmps < targetAmps:
+	case e.Chargers[index].SteppedTargetAmps < targetAmps:
 		return e.explainStep(index)
 	case targetAmps < upperAmps && upperAmps >= demand.GetLowerAmps(config.MinAmps):
 		return e.explainCircuit(index)
 	case vehicleAmps < capAmps:
 		return &wire.Constraint{Kind: "vehicle", Amps: int32(demand.MaxAmps)}
 	case capAmps < config.MaxAmps:
-		return e.explainCap(index, e.layout.GetChargerCounter(index), nil)
+		return e.explainCap(index, e.Layout.GetChargerCounter(index), nil)
 	default:
 		return &wire.Constraint{Kind: "charger", Amps: int32(capAmps)}
 	}
 }
 
 func (e *explainer) findPendingIncrease(index int) *wire.PendingIncrease {
-	switch c := &e.chargers[index]; {
-	case c.steppedTargetAmps <= e.ledger.GetAccount(index).GetStandingLimit():
+	switch c := &e.Chargers[index]; {
+	case c.SteppedTargetAmps <= e.Ledger.GetAccount(index).GetStandingLimit():
 		return nil
-	case e.isUnconfirmed:
+	case e.IsUnconfirmed:
 		return &wire.PendingIncrease{WaitingFor: "admin"}
-	case !c.isFenced || !c.isConnected:
+	case !c.IsFenced || !c.IsConnected:
 		return &wire.PendingIncrease{WaitingFor: "charger"}
-	case c.isWaitingForStore:
+	case c.IsWaitingForStore:
 		return &wire.PendingIncrease{WaitingFor: "store"}
 	}
-	circuit := e.layout.GetCircuit(e.findTightestCounter(index, func(counter int32) unit.Amps { return e.policy.Caps[counter] - e.ledger.GetReserved(counter) }))
+	circuit := e.Layout.GetCircuit(e.findTightestCounter(index, func(counter int32) unit.Amps { return e.Policy.Caps[counter] - e.Ledger.GetReserved(counter) }))
 	blockers, isKnown := e.blockers[circuit]
 	if !isKnown {
-		blockers = e.findBlockers(e.layout.Circuits[circuit].Chargers, func(other int) unit.Amps {
-			exposureAmps := e.ledger.GetAccount(other).GetExposure()
-			if l := &e.loads[other]; l.condition == silent {
-				return exposureAmps - l.fixedAmps // The targets already leave room for that.
+		blockers = e.findBlockers(e.Layout.Circuits[circuit].Chargers, func(other int) unit.Amps {
+			exposureAmps := e.Ledger.GetAccount(other).GetExposure()
+			if l := &e.Loads[other]; l.Condition == allocation.Silent {
+				return exposureAmps - l.FixedAmps // The targets already leave room for that.
 			}
-			return exposureAmps - e.chargers[other].targetAmps
+			return exposureAmps - e.Chargers[other].TargetAmps
 		})
 		blockers = blockers[:min(len(blockers), maxBlockersPerCharger)]
 		e.blockers[circuit] = blockers
 	}
-	return &wire.PendingIncrease{WaitingFor: "cuts", CircuitId: e.layout.Circuits[circuit].ID, Blockers: blockers}
+	return &wire.PendingIncrease{WaitingFor: "cuts", CircuitId: e.Layout.Circuits[circuit].ID, Blockers: blockers}
 }
 
 // findStoppingRule returns the id of a rule whose cap is below the charger's minimum, or "". A budget follows demand, and so is none.
 func (e *explainer) findStoppingRule(index int) string {
-	config := &e.layout.Chargers[index]
-	lowerAmps := max(e.chargers[index].demand.GetLowerAmps(config.MinAmps), 1)
+	config := &e.Layout.Chargers[index]
+	lowerAmps := max(e.Chargers[index].Demand.GetLowerAmps(config.MinAmps), 1)
 	counters := slices.DeleteFunc(slices.Clone(config.AllCounters), func(counter int32) bool { return e.getCap(counter) >= lowerAmps })
 	for _, id := range e.listBindingRules(counters) {
 		if _, isBudget := wire.ParseBudgetID(id); !isBudget {
@@ -116,14 +117,14 @@ func (e *explainer) findStoppingRule(index int) string {
 }
 
 func (e *explainer) getCap(counter int32) unit.Amps {
-	capAmps, _ := e.policy.GetCaps(counter)
+	capAmps, _ := e.Policy.GetCaps(counter)
 	return capAmps
 }
 
 // listBindingRules returns the rules that set the counters' caps, each once, by tier and then in the order of counters.
 func (e *explainer) listBindingRules(counters []int32) (ids []string) {
 	for _, counter := range counters {
-		for _, id := range e.policy.ListBindingRules(counter, 1+maxEqualRuleCount) {
+		for _, id := range e.Policy.ListBindingRules(counter, 1+maxEqualRuleCount) {
 			if !slices.Contains(ids, id) {
 				ids = append(ids, id)
 			}
@@ -135,7 +136,7 @@ func (e *explainer) listBindingRules(counters []int32) (ids []string) {
 
 // getTierRank is lowest for the highest tier.
 func (e *explainer) getTierRank(ruleID string) int {
-	switch rule := e.policy.GetRule(ruleID); {
+	switch rule := e.Policy.GetRule(ruleID); {
 	case rule.IsSafety():
 		return 0
 	case rule.GetTier() == string(rules.TierUtility):
@@ -147,50 +148,50 @@ func (e *explainer) getTierRank(ruleID string) int {
 // explainCircuit returns the constraint of a charger whose circuits leave it less than it could take.
 func (e *explainer) explainCircuit(index int) *wire.Constraint {
 	// Vehicles are admitted before the rest is shared, so a circuit that is full only of those shares pauses none.
-	if c, config := &e.chargers[index], &e.layout.Chargers[index]; c.targetAmps == 0 {
-		admits := func(counter int32) bool { return e.admissionSpare[counter] >= c.demand.GetLowerAmps(config.MinAmps) }
+	if c, config := &e.Chargers[index], &e.Layout.Chargers[index]; c.TargetAmps == 0 {
+		admits := func(counter int32) bool { return e.admissionSpare[counter] >= c.Demand.GetLowerAmps(config.MinAmps) }
 		if counter := e.findTightestCounter(index, e.admissionSpare.Get); !admits(counter) {
 			return e.explainCap(index, counter, slices.DeleteFunc(slices.Clone(config.Counters), admits))
 		}
 	}
 	counter := e.findTightestCounter(index, e.spare.Get)
-	if c := &e.chargers[index]; !e.isFast[index] && c.targetAmps == c.worstCaseAmps && e.spare[counter] > 0 && e.policy.ExceedsWorstCase() {
-		return &wire.Constraint{Kind: "worst_case", Amps: int32(c.worstCaseAmps)}
+	if c := &e.Chargers[index]; !e.IsFast[index] && c.TargetAmps == c.WorstCaseAmps && e.spare[counter] > 0 && e.Policy.ExceedsWorstCase() {
+		return &wire.Constraint{Kind: "worst_case", Amps: int32(c.WorstCaseAmps)}
 	}
 	isLooser := func(other int32) bool { return e.spare[other] > max(e.spare[counter], 0) }
-	return e.explainCap(index, counter, slices.DeleteFunc(slices.Clone(e.layout.Chargers[index].Counters), isLooser))
+	return e.explainCap(index, counter, slices.DeleteFunc(slices.Clone(e.Layout.Chargers[index].Counters), isLooser))
 }
 
 // explainCap names the cap on counter, unless a higher tier has one that leaves the charger no more. Lifting
 // the named rule alone would not help then, or while one of fullCounters has a rule, so those are listed too.
 func (e *explainer) explainCap(index int, counter int32, fullCounters []int32) *wire.Constraint {
-	if e.policy.IsOverloadBinding(counter) {
-		return &wire.Constraint{Kind: "overload", Amps: int32(e.policy.Caps[counter]), CircuitId: e.layout.Circuits[e.layout.GetCircuit(counter)].ID}
+	if e.Policy.IsOverloadBinding(counter) {
+		return &wire.Constraint{Kind: "overload", Amps: int32(e.Policy.Caps[counter]), CircuitId: e.Layout.Circuits[e.Layout.GetCircuit(counter)].ID}
 	}
-	config := &e.layout.Chargers[index]
-	equalAmps := max(e.getCap(counter), e.chargers[index].demand.GetLowerAmps(config.MinAmps)-1)
+	config := &e.Layout.Chargers[index]
+	equalAmps := max(e.getCap(counter), e.Chargers[index].Demand.GetLowerAmps(config.MinAmps)-1)
 	equalCounters := slices.DeleteFunc(slices.Clone(config.AllCounters), func(other int32) bool {
-		if _, isCharger := e.layout.FindCounterCharger(other); isCharger {
-			return other != counter && e.getCap(other) > e.chargers[index].targetAmps
+		if _, isCharger := e.Layout.FindCounterCharger(other); isCharger {
+			return other != counter && e.getCap(other) > e.Chargers[index].TargetAmps
 		}
 		// A circuit below the binding one may have a lower cap and yet not be full.
 		return e.getCap(other) > equalAmps || fullCounters != nil && !slices.Contains(fullCounters, other)
 	})
-	if own := e.policy.ListBindingRules(counter, 1); len(own) > 0 {
+	if own := e.Policy.ListBindingRules(counter, 1); len(own) > 0 {
 		rank := e.getTierRank(own[0])
 		for _, other := range equalCounters {
-			if ids := e.policy.ListBindingRules(other, 1); len(ids) > 0 && e.getTierRank(ids[0]) < rank {
+			if ids := e.Policy.ListBindingRules(other, 1); len(ids) > 0 && e.getTierRank(ids[0]) < rank {
 				counter, rank = other, e.getTierRank(ids[0])
 			}
 		}
 	}
 	constraint := &wire.Constraint{Kind: "charger_rule", Amps: int32(e.getCap(counter))}
-	if counter == e.layout.GetChargerCounter(index) {
-		constraint.RuleId = e.policy.ListBindingRules(counter, 1)[0]
+	if counter == e.Layout.GetChargerCounter(index) {
+		constraint.RuleId = e.Policy.ListBindingRules(counter, 1)[0]
 	} else {
-		circuit := e.circuits[e.layout.GetCircuit(counter)]
+		circuit := e.circuits[e.Layout.GetCircuit(counter)]
 		constraint.Kind, constraint.CircuitId, constraint.RuleId, constraint.CapScope = "circuit", circuit.Id, circuit.CapRuleId, circuit.CapScope
-		constraint.BaseLoadAmps, constraint.BaseLoadSource = int32(e.policy.BaseLoad[counter]), circuit.BaseLoad.GetSource()
+		constraint.BaseLoadAmps, constraint.BaseLoadSource = int32(e.Policy.BaseLoad[counter]), circuit.BaseLoad.GetSource()
 	}
 	for _, id := range e.listBindingRules(slices.Concat(equalCounters, fullCounters)) {
 		if id, _ = wire.ParseBudgetID(id); id != constraint.RuleId && len(constraint.EqualRuleIds) < maxEqualRuleCount {
@@ -202,5 +203,5 @@ func (e *explainer) explainCap(index int, counter int32, fullCounters []int32) *
 
 // findTightestCounter returns the counter above the charger with the least free current, and the innermost of those.
 func (e *explainer) findTightestCounter(index int, getFreeAmps func(counter int32) unit.Amps) int32 {
-	return slices.MinFunc(e.layout.Chargers[index].Counters, func(a, b int32) int { return cmp.Compare(getFreeAmps(a), getFreeAmps(b)) })
+	return slices.MinFunc(e.Layout.Chargers[index].Counters, func(a, b int32) int { return cmp.Compare(getFreeAmps(a), getFreeAmps(b)) })
 }

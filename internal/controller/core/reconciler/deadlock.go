@@ -5,49 +5,20 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/controller/core/allocation"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
-	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
 // deadlockTimeout leaves the chargers that can yield to an unknown limit the time to get their lower grants.
 const deadlockTimeout = 5 * time.Second
 
-// lowerForUnknownLimits makes room for the OCPP chargers that cannot be granted their minimum. Two that hold 8 A each
-// may count as 16 A each after a takeover, until they accept a grant. Under a cap of 22 A, only 0 A would then fit
-// beside a third charger's standby current. All others yield what they can without a pause, because one
-// accepted grant frees the room for the next (P8).
-func (p *planner) lowerForUnknownLimits(limits *policy.Limits, loads []load) (dependsOnExposure bool) {
-	if !slices.ContainsFunc(loads, func(l load) bool { return l.lacksHeadroom && l.condition != silent }) {
-		return false
-	}
-	present, worstCase := make([]load, len(loads)), make([]load, len(loads))
-	for index, l := range loads {
-		switch {
-		case l.condition == silent:
-		case l.lacksHeadroom:
-			l.condition = lagging
-		default:
-			l.condition = prompt
-		}
-		l.needsCuts, l.isUnderPendingSafetyCap = true, false
-		present[index] = l
-		l.exposureAmps, l.fixedAmps = l.worstCaseAmps, l.getWorstCaseFixed()
-		worstCase[index] = l
-	}
-	p.lowerPromptChargers(limits, present, p.targets)
-	if len(p.worstCaseTargets) > 0 {
-		p.lowerPromptChargers(getWorstCaseLimits(limits), worstCase, p.worstCaseTargets)
-	}
-	return true
-}
-
 // breakHeadroomDeadlock stops OCPP chargers that each wait for current which only another's accepted grant frees. After a restore,
 // two that hold 12 A under a cap of 24 A count as 32 A each. It stops only as many as let one of them have its minimum.
 func (r *Reconciler) breakHeadroomDeadlock(now unit.Instant) {
 	var waiting []int
 	for index := range r.chargers {
-		if c := &r.chargers[index]; c.lacksHeadroom && c.condition != silent && !c.progress.MustStop {
+		if c := &r.chargers[index]; c.lacksHeadroom && c.condition != allocation.Silent && !c.progress.MustStop {
 			waiting = append(waiting, index)
 		}
 	}
@@ -66,7 +37,7 @@ func (r *Reconciler) breakHeadroomDeadlock(now unit.Instant) {
 		amps := r.ledger.GetAccount(index).GetExposure()
 		if c := &r.chargers[index]; c.progress.MustStop {
 			amps = 0
-		} else if c.condition != silent && !c.lacksHeadroom {
+		} else if c.condition != allocation.Silent && !c.lacksHeadroom {
 			amps = r.getRemainingLimit(index) // The rest is free once its vehicle has settled.
 		}
 		freeAmps.Add(&r.layout.Chargers[index], -amps)
@@ -81,7 +52,7 @@ func (r *Reconciler) breakHeadroomDeadlock(now unit.Instant) {
 // nil if one will have that anyway, or if no stops suffice. freeAmps is what will be left of each cap, and is modified.
 func (r *Reconciler) listStopsForHeadroom(waiting []int, freeAmps layout.Counters) (stopped []int) {
 	isShort := func(index int, counter int32) bool {
-		return freeAmps[counter]+r.ledger.GetAccount(index).GetExposure() < r.planner.getLowerAmps(index)
+		return freeAmps[counter]+r.ledger.GetAccount(index).GetExposure() < r.planner.GetLowerAmps(index)
 	}
 	fits := func(index int) bool {
 		return !slices.ContainsFunc(r.layout.Chargers[index].Counters, func(counter int32) bool { return isShort(index, counter) })

@@ -1,4 +1,4 @@
-package reconciler
+package report
 
 import (
 	"cmp"
@@ -30,24 +30,24 @@ type ruleStart struct {
 
 func (s *Snapshot) newStepExplainer() *stepExplainer {
 	e := &stepExplainer{firstStarts: map[counterCap]ruleStart{}}
-	for _, h := range s.horizons {
+	for _, h := range s.Horizons {
 		spare := layout.Counters(slices.Clone(h.Caps))
-		for counter, amps := range s.policy.WorstBaseLoad {
+		for counter, amps := range s.Policy.WorstBaseLoad {
 			spare[counter] -= amps
 		}
 		for index, amps := range h.Targets {
-			for _, counter := range s.layout.Chargers[index].AllCounters {
+			for _, counter := range s.Layout.Chargers[index].AllCounters {
 				spare[counter] -= amps
 			}
 		}
 		e.spare = append(e.spare, spare)
 	}
-	for rule := range s.scheduled.Iterate() {
-		startsAt, exists := s.calendar.FindStart(rule, s.storeTime)
+	for rule := range s.Scheduled.Iterate() {
+		startsAt, exists := s.Calendar.FindStart(rule, s.StoreTime)
 		if !exists {
 			continue
 		}
-		for counter, amps := range s.policy.IterateCaps(rule) {
+		for counter, amps := range s.Policy.IterateCaps(rule) {
 			if first, isKnown := e.firstStarts[counterCap{counter, amps}]; !isKnown || startsAt < first.startsAt {
 				e.firstStarts[counterCap{counter, amps}] = ruleStart{rule.Id, startsAt}
 			}
@@ -58,9 +58,9 @@ func (s *Snapshot) newStepExplainer() *stepExplainer {
 
 // explainStep returns the constraint of a charger whose step is below its target.
 func (e *explainer) explainStep(index int) *wire.Constraint {
-	amps := e.chargers[index].steppedTargetAmps
+	amps := e.Chargers[index].SteppedTargetAmps
 	constraint := &wire.Constraint{Kind: "scheduled_cap", Amps: int32(amps)}
-	position := slices.IndexFunc(e.horizons, func(h *schedule.Horizon) bool { return h.Targets[index] <= amps })
+	position := slices.IndexFunc(e.Horizons, func(h *schedule.Horizon) bool { return h.Targets[index] <= amps })
 	if position < 0 {
 		return constraint
 	}
@@ -68,9 +68,9 @@ func (e *explainer) explainStep(index int) *wire.Constraint {
 		e.steps = e.newStepExplainer()
 	}
 	spare := e.steps.spare[position]
-	counter := slices.MinFunc(e.layout.Chargers[index].AllCounters, func(a, b int32) int { return cmp.Compare(spare[a], spare[b]) })
-	first := e.steps.firstStarts[counterCap{counter, e.horizons[position].Caps[counter]}]
+	counter := slices.MinFunc(e.Layout.Chargers[index].AllCounters, func(a, b int32) int { return cmp.Compare(spare[a], spare[b]) })
+	first := e.steps.firstStarts[counterCap{counter, e.Horizons[position].Caps[counter]}]
 	constraint.RuleId, _ = wire.ParseBudgetID(first.ruleID)
-	constraint.RemainingMs = max(first.startsAt.Sub(e.storeTime).Milliseconds(), 0)
+	constraint.RemainingMs = max(first.startsAt.Sub(e.StoreTime).Milliseconds(), 0)
 	return constraint
 }

@@ -1,4 +1,4 @@
-package reconciler
+package report
 
 import (
 	"slices"
@@ -12,13 +12,13 @@ import (
 // loadRise is the owner's part of the totals' history. The store sums the depots' budget reports, but
 // those do not say when a load rose, and a cut may undo the rise before any of them is committed.
 type loadRise struct {
-	unsavedChange
+	UnsavedChange
 	// record is replaced, never modified.
 	record *wire.LoadRise
 	// reportedAmps is the lowest held_amps of an active budget in the latest budget report, or 0.
 	reportedAmps unit.Amps
 	// budgetReport exists until the store has that report.
-	budgetReport unsavedChange
+	budgetReport UnsavedChange
 	// earlierAmps is the result of getStoredAmps before that report.
 	earlierAmps unit.Amps
 	// sameStartCount is the number of rises that were added with latestStart.
@@ -27,15 +27,17 @@ type loadRise struct {
 
 // getStoredAmps returns the least that the store counts for the depot. The latest report may be lost, or arrive late.
 func (l *loadRise) getStoredAmps() unit.Amps {
-	if l.budgetReport.exists {
+	if l.budgetReport.Exists {
 		return min(l.earlierAmps, l.reportedAmps)
 	}
 	return l.reportedAmps
 }
 
-func (l *loadRise) setReported(report *wire.BudgetReport) {
+// SetBudgetReport takes each budget report that differs from the one before, when it is queued for the store.
+func (h *History) SetBudgetReport(report *wire.BudgetReport) {
+	l := &h.rise
 	l.earlierAmps = l.getStoredAmps()
-	l.reportedAmps, l.budgetReport = unit.Unlimited, unsavedChange{exists: true}
+	l.reportedAmps, l.budgetReport = unit.Unlimited, UnsavedChange{Exists: true}
 	for _, usage := range report.Usages {
 		if usage.HeldFromUnixMicros == 0 {
 			l.reportedAmps = min(l.reportedAmps, unit.Amps(usage.HeldAmps))
@@ -54,64 +56,66 @@ func (l *loadRise) add(rise *wire.LoadRise) {
 	}
 	rise.Start -= l.sameStartCount
 	l.sameStartCount++
-	if earlier := l.record; l.exists {
-		rise.SafetyTotalIds, rise.UtilityTotalIds = mergeIDs(rise.SafetyTotalIds, earlier.SafetyTotalIds), mergeIDs(rise.UtilityTotalIds, earlier.UtilityTotalIds)
+	if earlier := l.record; l.Exists {
+		rise.SafetyTotalIds, rise.UtilityTotalIds = MergeIDs(rise.SafetyTotalIds, earlier.SafetyTotalIds), MergeIDs(rise.UtilityTotalIds, earlier.UtilityTotalIds)
 		rise.Start, rise.PeakAmps = min(rise.Start, earlier.Start-1), max(rise.PeakAmps, earlier.PeakAmps)
 		rise.AddedAmps, rise.IsEstimate = min(rise.AddedAmps+earlier.AddedAmps, rise.PeakAmps), rise.IsEstimate || earlier.IsEstimate
 	}
-	l.record, l.unsavedChange = rise, unsavedChange{exists: true}
+	l.record, l.UnsavedChange = rise, UnsavedChange{Exists: true}
 }
 
-func mergeIDs(first, second []string) []string {
+// MergeIDs returns the sorted union in a new slice.
+func MergeIDs(first, second []string) []string {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(first, second))))
 }
 
 // checkLoadRise reports it if the unchecked changes have taken the depot above what the store counts for it.
-func (r *Reconciler) checkLoadRise() {
-	if len(r.totals.budgetIDs) == 0 || r.layout.Root == layout.NoCircuit {
-		return
+func (h *History) checkLoadRise(d *Depot) (hasRisen bool) {
+	if len(d.BudgetIDs) == 0 || d.Layout.Root == layout.NoCircuit {
+		return false
 	}
-	h, budgetAmps := &r.history, unit.Unlimited
+	budgetAmps := unit.Unlimited
 	rise := &wire.LoadRise{Start: int64(h.unchecked.storeTime)}
-	for _, id := range r.totals.budgetIDs {
-		if budget := r.policy.GetRule(id); budget != nil && r.addTotal(rise, id) {
+	for _, id := range d.BudgetIDs {
+		if budget := d.Policy.GetRule(id); budget != nil && d.addTotal(rise, id) {
 			budgetAmps = min(budgetAmps, unit.Amps(*budget.MaxAmps))
 		}
 	}
 	countedAmps, peakAmps, addedAmps := max(budgetAmps, h.rise.getStoredAmps()), unit.Amps(0), h.unchecked.addedBaseLoadAmps
-	for counter := range r.layout.IterateCounters(r.layout.Root) {
-		recent := period{since: h.unchecked.since}
-		peakAmps, addedAmps = max(peakAmps, r.getHighestLoad(counter, recent)), max(addedAmps, r.getHighestLoad(counter, present)-countedAmps)
-		excess := r.measureCap(counter, countedAmps, recent)
+	for counter := range d.Layout.IterateCounters(d.Layout.Root) {
+		recent := Period{since: h.unchecked.since}
+		peakAmps, addedAmps = max(peakAmps, d.GetHighestLoad(counter, recent)), max(addedAmps, d.GetHighestLoad(counter, PresentPeriod)-countedAmps)
+		excess := d.MeasureCap(counter, countedAmps, recent)
 		rise.IsEstimate = rise.IsEstimate || excess.ConfirmedAmps < excess.Amps
 	}
 	if peakAmps > countedAmps && addedAmps > 0 {
 		rise.PeakAmps, rise.AddedAmps = int32(peakAmps), int32(addedAmps)
 		h.rise.add(rise)
-		r.authority.RequestWrite()
+		return true
 	}
+	return false
 }
 
 // checkStartedBudget reports what the depot held at a budget's start, if the store may have an outdated report on it.
 // That report is replaced after the chargers' cuts, so the store would never learn of a higher load at the start.
-func (r *Reconciler) checkStartedBudget(budget *wire.Rule) {
-	h := &r.history
-	if !h.rise.budgetReport.exists {
-		return
+func (h *History) checkStartedBudget(d *Depot, budget *wire.Rule) (hasRisen bool) {
+	if !h.rise.budgetReport.Exists {
+		return false
 	}
-	m, startsAt := r.measureRecentExcess(budget, h.unchecked.since.Add(-caphistory.MaxConfirmationInterval))
+	m, startsAt := d.measureRecentExcess(budget, h.unchecked.since.Add(-caphistory.MaxConfirmationInterval))
 	heldAmps := int32(m.capAmps + m.Amps)
 	rise := &wire.LoadRise{Start: int64(startsAt), PeakAmps: heldAmps, AddedAmps: heldAmps, IsEstimate: m.ConfirmedAmps < m.Amps}
-	if m.Amps > 0 && startsAt <= r.clock.GetPassedTime() && r.addTotal(rise, budget.Id) {
+	if m.Amps > 0 && startsAt <= d.Clock.GetPassedTime() && d.addTotal(rise, budget.Id) {
 		h.rise.add(rise)
-		r.authority.RequestWrite()
+		return true
 	}
+	return false
 }
 
 // addTotal names a budget's total in rise, and reports whether that total has a history.
-func (r *Reconciler) addTotal(rise *wire.LoadRise, budgetID string) (hasHistory bool) {
+func (d *Depot) addTotal(rise *wire.LoadRise, budgetID string) (hasHistory bool) {
 	totalID, _ := wire.ParseBudgetID(budgetID)
-	switch total := r.policy.GetRule(totalID); {
+	switch total := d.Policy.GetRule(totalID); {
 	case !total.HasCapHistory():
 		return false
 	case total.IsSafety():

@@ -1,4 +1,4 @@
-package reconciler
+package report
 
 import (
 	"cmp"
@@ -9,7 +9,6 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/caphistory"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
-	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
@@ -24,51 +23,6 @@ const (
 	maxVersionPeakCount = 18
 )
 
-// uncheckedChanges has what may have begun an excess. No grant does, so only a new rule, an edit,
-// a rise of the base load or the distrust of a charger makes the owner look for one.
-type uncheckedChanges struct {
-	// They all followed the confirmation with storeTime, which was requested at since.
-	storeTime   unit.StoreTime
-	since       unit.Instant
-	puts        []rulePuts
-	includesAll bool
-	// startedBudgets has the scheduled budgets that the store has activated.
-	startedBudgets []*wire.Rule
-	// addedBaseLoadAmps is the most by which new readings have raised the base load of any counter.
-	addedBaseLoadAmps unit.Amps
-}
-
-// rulePuts has the rules that one update saved or started. Those with a version up to revision have started.
-type rulePuts struct {
-	revision uint64
-	own      []*wire.Rule
-	wide     *policy.WideRules
-	// known has the wide rules from before an update that repeats all of them. Its active ones have not just started.
-	known policy.WideSelection
-}
-
-// includeChange makes the unchecked changes begin by date, which is 0 if unknown. The store dates a change before
-// it commits it, and confirms the owner meanwhile. Whatever is older than the ledger's peaks lies in a gap.
-func (h *capHistory) includeChange(date unit.StoreTime) {
-	u := &h.unchecked
-	if age := u.storeTime.Sub(max(date, h.observedFrom, h.observedUntil.Add(-caphistory.MaxConfirmationInterval))); date != 0 && age > 0 {
-		u.storeTime, u.since = u.storeTime.Add(-age), u.since.Add(-age-age/100) // The owner's clock may be 1% fast.
-	}
-}
-
-// queueOwnPuts precedes the application of update. The first one of a session repeats the active rules,
-// and a peak from before the cut for one of those would pass for an excess after its start.
-func (r *Reconciler) queueOwnPuts(update *wire.DepotUpdate) {
-	rules := update.PutRules
-	if update.ReplaceRules {
-		rules = slices.DeleteFunc(slices.Clone(rules), func(rule *wire.Rule) bool { return r.policy.GetRule(rule.Id).GetVersion() == rule.Version })
-	}
-	if slices.ContainsFunc(rules, (*wire.Rule).HasCapHistory) {
-		r.history.unchecked.puts = append(r.history.unchecked.puts, rulePuts{revision: uint64(r.shared.Revision), own: rules})
-		r.history.includeChange(unit.StoreTime(update.SavedUnixMicros))
-	}
-}
-
 type openExcess struct {
 	record *wire.CapExcess
 	rule   *wire.Rule
@@ -79,14 +33,14 @@ type openExcess struct {
 }
 
 // checkChanges opens the excesses that have begun, and reports whether all of them fit into a report.
-func (r *Reconciler) checkChanges(now unit.Instant, raised []int32) (isComplete bool) {
-	if !r.checkPutRules(now) || !r.checkDoubtedTotals(now) {
+func (h *History) checkChanges(d *Depot, now unit.Instant, raised []int32) (isComplete bool) {
+	if !h.checkPutRules(d, now) || !h.checkDoubtedTotals(d, now) {
 		return false
 	}
-	u := &r.history.unchecked
+	u := &h.unchecked
 	recent := newHistoryPeriod(u.since)
 	if u.includesAll {
-		raised = make([]int32, r.layout.GetCounterCount())
+		raised = make([]int32, d.Layout.GetCounterCount())
 		for counter := range raised {
 			raised[counter] = int32(counter)
 		}
@@ -94,8 +48,8 @@ func (r *Reconciler) checkChanges(now unit.Instant, raised []int32) (isComplete 
 	if len(raised) == 0 {
 		return true
 	}
-	for rule := range r.policy.IterateExceededRules(raised, func(counter int32) unit.Amps { return r.getHighestLoad(counter, recent) }) {
-		if m, _ := r.measureRecentExcess(rule, u.since); !r.observeExcess(now, rule, m, u.storeTime, false) {
+	for rule := range d.Policy.IterateExceededRules(raised, func(counter int32) unit.Amps { return d.GetHighestLoad(counter, recent) }) {
+		if m, _ := d.measureRecentExcess(rule, u.since); !h.observeExcess(d, now, rule, m, u.storeTime, false) {
 			return false
 		}
 	}
@@ -103,14 +57,14 @@ func (r *Reconciler) checkChanges(now unit.Instant, raised []int32) (isComplete 
 }
 
 // checkDoubtedTotals is checkChanges for the totals whose budgets a doubted load may exceed.
-func (r *Reconciler) checkDoubtedTotals(now unit.Instant) (isComplete bool) {
-	if len(r.totals.budgetIDs) == 0 || !r.hasDoubtedLoad() {
+func (h *History) checkDoubtedTotals(d *Depot, now unit.Instant) (isComplete bool) {
+	if len(d.BudgetIDs) == 0 || !d.HasDoubtedLoad() {
 		return true
 	}
-	for _, budgetID := range r.totals.budgetIDs {
+	for _, budgetID := range d.BudgetIDs {
 		totalID, _ := wire.ParseBudgetID(budgetID)
-		total := r.policy.GetRule(totalID)
-		if total.HasCapHistory() && !r.observeExcess(now, total, r.measureHistory(total, unit.DistantFuture), r.history.unchecked.storeTime, false) {
+		total := d.Policy.GetRule(totalID)
+		if total.HasCapHistory() && !h.observeExcess(d, now, total, d.measureHistory(total, unit.DistantFuture), h.unchecked.storeTime, false) {
 			return false
 		}
 	}
@@ -118,19 +72,19 @@ func (r *Reconciler) checkDoubtedTotals(now unit.Instant) (isComplete bool) {
 }
 
 // checkPutRules is checkChanges for the rules that were saved or have started.
-func (r *Reconciler) checkPutRules(now unit.Instant) (isComplete bool) {
-	u := &r.history.unchecked
+func (h *History) checkPutRules(d *Depot, now unit.Instant) (isComplete bool) {
+	u := &h.unchecked
 	isExceeded := func(rule *wire.Rule) bool {
-		return r.measureRule(rule, newHistoryPeriod(u.since.Add(-caphistory.MaxConfirmationInterval))).Amps > 0
+		return d.measureRule(rule, newHistoryPeriod(u.since.Add(-caphistory.MaxConfirmationInterval))).Amps > 0
 	}
 	for _, puts := range u.puts {
 		rules := puts.own
 		if puts.wide != nil && slices.ContainsFunc(puts.wide.ListLowestPutRules(), isExceeded) {
-			rules = slices.Collect(puts.wide.IteratePutRules(puts.revision, r.labels, r.schedule.timeZone))
+			rules = slices.Collect(puts.wide.IteratePutRules(puts.revision, d.Labels, d.TimeZone))
 		}
 		for _, rule := range rules {
 			isRepeated := puts.known.GetActiveRule(rule.Id).GetVersion() == rule.Version
-			if rule.HasCapHistory() && !isRepeated && !r.checkPutRule(now, rule, rule.Version > puts.revision) {
+			if rule.HasCapHistory() && !isRepeated && !h.checkPutRule(d, now, rule, rule.Version > puts.revision) {
 				return false
 			}
 		}
@@ -139,30 +93,30 @@ func (r *Reconciler) checkPutRules(now unit.Instant) (isComplete bool) {
 }
 
 // checkPutRule counts from before the rule's arrival, because the chargers may have been cut while it was on its way.
-func (r *Reconciler) checkPutRule(now unit.Instant, rule *wire.Rule, isNewVersion bool) (fits bool) {
-	u := &r.history.unchecked
+func (h *History) checkPutRule(d *Depot, now unit.Instant, rule *wire.Rule, isNewVersion bool) (fits bool) {
+	u := &h.unchecked
 	if isNewVersion {
-		return r.observeExcess(now, rule, r.measureRule(rule, newHistoryPeriod(u.since)), u.storeTime, true)
+		return h.observeExcess(d, now, rule, d.measureRule(rule, newHistoryPeriod(u.since)), u.storeTime, true)
 	}
 	// The store may confirm the owner after a start and before it activates the rule.
-	m, startsAt := r.measureRecentExcess(rule, u.since.Add(-caphistory.MaxConfirmationInterval))
-	return r.observeExcess(now, rule, m, min(u.storeTime, startsAt), false)
+	m, startsAt := d.measureRecentExcess(rule, u.since.Add(-caphistory.MaxConfirmationInterval))
+	return h.observeExcess(d, now, rule, m, min(u.storeTime, startsAt), false)
 }
 
 // measureRecentExcess returns the rule's peak from since on, and its start if that has only just passed.
 // The step ceilings then tell a peak after the start from one that a step ended in time.
-func (r *Reconciler) measureRecentExcess(rule *wire.Rule, since unit.Instant) (m measurement, startsAt unit.StoreTime) {
-	if m = r.measureRule(rule, newHistoryPeriod(since)); m.Amps == 0 || !hasStart(rule) {
+func (d *Depot) measureRecentExcess(rule *wire.Rule, since unit.Instant) (m measurement, startsAt unit.StoreTime) {
+	if m = d.measureRule(rule, newHistoryPeriod(since)); m.Amps == 0 || !HasStart(rule) {
 		return m, math.MaxInt64
 	}
-	startsAt, exists := r.schedule.calendar.FindStart(rule, r.clock.GetPassedTime())
-	if !exists || startsAt > r.clock.GetPassedTime() {
+	startsAt, exists := d.Calendar.FindStart(rule, d.Clock.GetPassedTime())
+	if !exists || startsAt > d.Clock.GetPassedTime() {
 		return m, math.MaxInt64
 	}
-	fromStart := period{from: startsAt, since: r.clock.GetEarliest(startsAt)}
-	confirmedAmps := min(m.ConfirmedAmps, r.measureRule(rule, fromStart).Amps)
+	fromStart := Period{From: startsAt, since: d.Clock.GetEarliest(startsAt)}
+	confirmedAmps := min(m.ConfirmedAmps, d.measureRule(rule, fromStart).Amps)
 	fromStart.countsDoubts = true
-	if bound := r.measureRule(rule, fromStart); bound.Amps < m.Amps {
+	if bound := d.measureRule(rule, fromStart); bound.Amps < m.Amps {
 		m = bound
 	}
 	m.ConfirmedAmps = confirmedAmps
@@ -170,8 +124,7 @@ func (r *Reconciler) measureRecentExcess(rule *wire.Rule, since unit.Instant) (m
 }
 
 // observeExcess records that a rule may have been exceeded by m at some time from start on.
-func (r *Reconciler) observeExcess(now unit.Instant, rule *wire.Rule, m measurement, start unit.StoreTime, startsWithVersion bool) (fits bool) {
-	h := &r.history
+func (h *History) observeExcess(d *Depot, now unit.Instant, rule *wire.Rule, m measurement, start unit.StoreTime, startsWithVersion bool) (fits bool) {
 	if m.Amps == 0 {
 		return true
 	}
@@ -181,16 +134,16 @@ func (r *Reconciler) observeExcess(now unit.Instant, rule *wire.Rule, m measurem
 			e.addVersionPeak(rule.Version)
 		}
 		if e.rule, e.record.Version = rule, rule.Version; m.Amps > e.peak.Amps {
-			r.setPeak(e, m)
+			d.setPeak(e, m)
 		}
 		e.setCurrent(now, m)
-		r.raiseVersionPeak(e, m)
+		d.raiseVersionPeak(e, m)
 		return true
 	}
 	if len(h.open) == maxOpenExcessCount {
 		return false
 	}
-	added := r.openExcess(rule, m, start)
+	added := h.openExcess(d, rule, m, start)
 	added.changedAt, *added.record.StartsWithVersion = now, startsWithVersion
 	if e != nil {
 		added.record.IsContinuation = e.current.Amps > 0 && e.isLasting(start)
@@ -234,22 +187,21 @@ func (e *openExcess) setCurrent(now unit.Instant, m measurement) {
 	e.current = m // An edit may have changed the circuit's index alone.
 }
 
-func (r *Reconciler) openExcess(rule *wire.Rule, m measurement, start unit.StoreTime) *openExcess {
-	h := &r.history
+func (h *History) openExcess(d *Depot, rule *wire.Rule, m measurement, start unit.StoreTime) *openExcess {
 	e := &openExcess{rule: rule, current: m, changedAt: unit.DistantPast, record: &wire.CapExcess{
 		RuleId: rule.Id, FirstVersion: rule.Version, Version: rule.Version, IsSafety: rule.IsSafety(), Start: int64(start), StartsWithVersion: new(false),
 	}}
-	if r.setPeak(e, m); h.latest == nil {
+	if d.setPeak(e, m); h.latest == nil {
 		h.latest = map[string]*openExcess{}
 	}
 	h.open, h.latest[rule.Id] = append(h.open, e), e
 	return e
 }
 
-func (r *Reconciler) setPeak(e *openExcess, m measurement) {
+func (d *Depot) setPeak(e *openExcess, m measurement) {
 	e.peak, e.record.IsEstimate = m, e.record.IsEstimate || m.isEstimate()
 	var peak wire.VersionPeak
-	r.setPeakAmounts(&peak, e.rule, m)
+	d.setPeakAmounts(&peak, e.rule, m)
 	caphistory.SetExcessAmounts(e.record, &peak)
 }
 
@@ -273,55 +225,54 @@ func (e *openExcess) addVersionPeak(version uint64) {
 	record.VersionPeaks = peaks
 }
 
-func (r *Reconciler) raiseVersionPeak(e *openExcess, m measurement) {
+func (d *Depot) raiseVersionPeak(e *openExcess, m measurement) {
 	if peaks := e.record.VersionPeaks; len(peaks) > 0 && int32(m.Amps) > peaks[len(peaks)-1].ExcessAmps {
-		r.setPeakAmounts(peaks[len(peaks)-1], e.rule, m)
+		d.setPeakAmounts(peaks[len(peaks)-1], e.rule, m)
 		e.record.IsEstimate = e.record.IsEstimate || m.isEstimate()
 	}
 }
 
-func (r *Reconciler) setPeakAmounts(record *wire.VersionPeak, rule *wire.Rule, m measurement) {
+func (d *Depot) setPeakAmounts(record *wire.VersionPeak, rule *wire.Rule, m measurement) {
 	record.ExcessAmps, record.CapAmps, record.BaseLoadAmps = int32(m.Amps), int32(m.capAmps), int32(m.BaseLoadAmps)
 	record.UnconfirmedAmps = int32(m.Amps - m.ConfirmedAmps)
 	if record.CircuitId, record.BaseLoadSource = "", ""; m.circuit != layout.NoCircuit {
-		record.CircuitId = r.layout.Circuits[m.circuit].ID
+		record.CircuitId = d.Layout.Circuits[m.circuit].ID
 	}
 	if rule.MaxWatts != nil {
-		record.Voltage = r.layout.Voltage
+		record.Voltage = d.Layout.Voltage
 	}
 	if m.BaseLoadAmps > 0 {
-		record.BaseLoadSource = r.getBaseLoadSource(m.circuit, m.BaseLoadAmps)
+		record.BaseLoadSource = d.getBaseLoadSource(m.circuit, m.BaseLoadAmps)
 	}
 }
 
-func (r *Reconciler) measureOpenExcesses(now unit.Instant) {
-	h := &r.history
+func (h *History) measureOpenExcesses(d *Depot, now unit.Instant) (dueAt unit.Instant) {
 	if len(h.open) > 0 && now < h.nextMeasurementAt && !h.unchecked.includesAll {
-		r.scanAt = min(r.scanAt, h.nextMeasurementAt)
-		return
+		return h.nextMeasurementAt
 	}
 	capCount := 0
 	for _, e := range h.open {
 		var m measurement
-		if h.latest[e.rule.Id] == e && r.policy.GetRule(e.rule.Id).GetVersion() == e.rule.Version {
-			m = r.measureHistory(e.rule, unit.DistantFuture)
+		if h.latest[e.rule.Id] == e && d.Policy.GetRule(e.rule.Id).GetVersion() == e.rule.Version {
+			m = d.measureHistory(e.rule, unit.DistantFuture)
 		}
 		if e.setCurrent(now, m); m.Amps > e.peak.Amps {
-			r.setPeak(e, m)
+			d.setPeak(e, m)
 		}
-		r.raiseVersionPeak(e, m)
-		if capCount++; e.rule.ChargerMaxAmps != nil || !r.readings.IsEmpty() {
-			capCount += len(r.chargers)
+		d.raiseVersionPeak(e, m)
+		if capCount++; e.rule.ChargerMaxAmps != nil || !d.Readings.IsEmpty() {
+			capCount += len(d.Layout.Chargers)
 		}
 	}
 	// Below a millisecond the pause would cost more timers than it saves measurements.
 	h.nextMeasurementAt = now.Add((time.Duration(capCount) * measurementIntervalPerCap).Truncate(time.Millisecond))
+	return unit.DistantFuture
 }
 
 // dateExcesses ends or splits each excess that changed before the latest confirmation was
 // requested. All changes up to that confirmation must have been checked.
-func (r *Reconciler) dateExcesses() {
-	h, storeTime, confirmedAt := &r.history, r.history.observedUntil, r.clock.GetConfirmedAt()
+func (h *History) dateExcesses(d *Depot) {
+	storeTime, confirmedAt := h.observedUntil, d.Clock.GetConfirmedAt()
 	clear(h.unchecked.puts)
 	h.unchecked = uncheckedChanges{storeTime: storeTime, since: confirmedAt, puts: h.unchecked.puts[:0]}
 	for _, e := range h.open {
@@ -333,13 +284,13 @@ func (r *Reconciler) dateExcesses() {
 				delete(h.latest, e.rule.Id)
 			}
 			if e.current.Amps > 0 {
-				next := r.openExcess(e.rule, e.current, storeTime)
+				next := h.openExcess(d, e.rule, e.current, storeTime)
 				if next.record.IsContinuation = !e.record.IsEstimate; next.record.IsContinuation {
-					r.nameChargers(next)
+					d.nameChargers(next)
 				}
 			}
 		case e.current.ChargerAmps > 0 && storeTime.Sub(start) >= minNamingDuration && (!e.isNamed || h.isHeartbeatDue):
-			r.nameChargers(e)
+			d.nameChargers(e)
 		}
 	}
 	h.open = slices.DeleteFunc(h.open, func(e *openExcess) bool { return e.record.End != 0 })
@@ -349,16 +300,17 @@ func (r *Reconciler) dateExcesses() {
 }
 
 // nameChargers lists the chargers that may draw more than the rules leave for them.
-func (r *Reconciler) nameChargers(e *openExcess) {
+func (d *Depot) nameChargers(e *openExcess) {
 	var named []*wire.ExcessCharger
-	for _, index := range r.listExceedingChargers(e.rule, newHistoryPeriod(unit.DistantFuture)) {
-		exposureAmps, excessAmps := r.ledger.GetAccount(index).GetSteppedExposure(), r.getExcessAmps(index)
+	for _, index := range d.listExceedingChargers(e.rule, newHistoryPeriod(unit.DistantFuture)) {
+		exposureAmps := d.Ledger.GetAccount(index).GetSteppedExposure()
+		excessAmps, reason := d.Chargers.GetExcess(index)
 		if e.current.circuit == layout.NoCircuit {
 			excessAmps = exposureAmps - e.current.capAmps
 		}
-		if reason := r.getBlockerReason(r.clock.GetConfirmedAt(), index); excessAmps > 0 {
+		if excessAmps > 0 {
 			named = append(named, &wire.ExcessCharger{
-				Id: r.layout.Chargers[index].ID, ExposureAmps: int32(exposureAmps), ExcessAmps: int32(excessAmps), Reason: reason, IsUnreachable: reason == "unreachable",
+				Id: d.Layout.Chargers[index].ID, ExposureAmps: int32(exposureAmps), ExcessAmps: int32(excessAmps), Reason: reason, IsUnreachable: reason == "unreachable",
 			})
 		}
 	}
