@@ -282,6 +282,9 @@ var mutations = []mutation{
 	{"history ends an excess at an earlier confirmation", []edit{
 		{historyFile, "case e.changedAt < confirmedAt && (", "case ("},
 	}},
+	{"history turns a gap into enforced time after a late report", []edit{
+		{"internal/store/core/caplog/depots.go", "\tr.recordLateness(stored, report)\n", ""},
+	}},
 	{"history omits what ended before the rule arrived", []edit{
 		{historyFile, "d.measureRule(rule, newHistoryPeriod(u.since)), u.storeTime, true", "d.measureRule(rule, PresentPeriod), u.storeTime, true"},
 	}},

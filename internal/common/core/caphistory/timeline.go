@@ -107,7 +107,12 @@ func (b *timelineBuilder) addSpans() {
 				return cmp.Compare(a.ExcessAmps, b.ExcessAmps)
 			}
 			// The versions of a total may have different units. Each one's records end exactly with it, so the earlier counts.
-			return cmp.Or(cmp.Compare(b.Version, a.Version), cmp.Compare(a.Total.Excess, b.Total.Excess))
+			order := cmp.Or(cmp.Compare(b.Version, a.Version), cmp.Compare(a.Total.Excess, b.Total.Excess))
+			if a.IsEstimate || b.IsEstimate {
+				return cmp.Or(compareBools(a.IsEstimate, b.IsEstimate), order)
+			}
+			// Of equal amounts the later counts, so that the end of the other changes no interval.
+			return cmp.Or(order, cmp.Compare(a.Start, b.Start))
 		})
 	}
 	for _, depotID := range slices.Sorted(maps.Keys(b.spans)) {
@@ -115,6 +120,17 @@ func (b *timelineBuilder) addSpans() {
 			b.addSpan(depotID, span)
 		}
 	}
+}
+
+// compareBools puts false first.
+func compareBools(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case b:
+		return -1
+	}
+	return 1
 }
 
 func (b *timelineBuilder) addRecord(record *wire.CapRecord) {
@@ -220,11 +236,8 @@ func (b *timelineBuilder) addWindow(window Interval, startsBySchedule bool) {
 	// An owner without confirmations judges no expiry, so its excess is no evidence.
 	for _, gap := range b.gaps[window.DepotID] {
 		start := gap.Start
-		// Before format version 5, an owner reported on a time whose changes it might not have yet.
-		if !gap.HasExactStart && (mayPrecedeActivation(start) || mayPrecedeCommit(parts, start)) {
-			start = min(start, window.Start)
-		} else if !gap.HasExactStart && window.Period.IsRun() {
-			start = getGapStartInRun(parts, start)
+		if !gap.HasExactStart {
+			start = getLegacyGapStart(parts, start, mayPrecedeActivation(start))
 		}
 		if gap.IsLate {
 			parts = fillEnforced(parts, start, gap.End, gap)
@@ -300,25 +313,6 @@ func (b *timelineBuilder) addParts(parts []Interval) {
 	}
 }
 
-// mayPrecedeCommit reports whether an observation that ends at end may have been made without the rule of parts.
-// The store dates a change before its commit, and confirms owners meanwhile. An excess proves that the owner had the rule.
-func mayPrecedeCommit(parts []Interval, end int64) bool {
-	return parts[0].Start < end && end-parts[0].Start < MaxConfirmationInterval.Microseconds() &&
-		!slices.ContainsFunc(parts, func(part Interval) bool { return part.Start < end && part.Excess != nil })
-}
-
-// getGapStartInRun allows for a version that was dated just before gapStart, because a run does not keep its versions' dates.
-// Recorded excesses and earlier gaps stay.
-func getGapStartInRun(parts []Interval, gapStart int64) int64 {
-	start := gapStart - MaxConfirmationInterval.Microseconds()
-	for _, part := range parts {
-		if part.Start < gapStart && (part.Excess != nil || part.Gap != nil) {
-			start = max(start, min(part.End, gapStart))
-		}
-	}
-	return start
-}
-
 // selectVersionPeak returns excess with the highest amount of the versions in period, if it has their amounts.
 func selectVersionPeak(excess *wire.CapExcess, period *wire.CapPeriod) *wire.CapExcess {
 	var highest *wire.VersionPeak
@@ -376,47 +370,4 @@ func (b *timelineBuilder) listExcesses(depotID, ruleID string) []*wire.CapExcess
 	}
 	// The gaps of a total come last and so take precedence, because their amounts are unknown.
 	return slices.Concat(excesses, estimates, own)
-}
-
-// overwrite gives the time from start to end another state. parts are adjacent and in order.
-func overwrite(parts []Interval, start, end int64, excess *wire.CapExcess, gap *wire.CapGap) []Interval {
-	if start, end = max(start, parts[0].Start), min(end, parts[len(parts)-1].End); start >= end {
-		return parts
-	}
-	compareEnd := func(part Interval, instant int64) int { return cmp.Compare(part.End, instant) }
-	first, _ := slices.BinarySearchFunc(parts, start+1, compareEnd)
-	last, _ := slices.BinarySearchFunc(parts, end, compareEnd)
-	before, middle, after := parts[first], parts[first], parts[last]
-	before.End, after.Start = start, end
-	middle.Start, middle.End, middle.Excess, middle.Gap = start, end, excess, gap
-	replacement := slices.DeleteFunc([]Interval{before, middle, after}, func(part Interval) bool { return part.Start == part.End })
-	return slices.Replace(parts, first, last+1, replacement...)
-}
-
-// fillEnforced is overwrite for the time that has neither an excess nor a gap.
-func fillEnforced(parts []Interval, start, end int64, gap *wire.CapGap) []Interval {
-	for _, part := range slices.Clone(parts) {
-		if part.Excess == nil && part.Gap == nil {
-			parts = overwrite(parts, max(start, part.Start), min(end, part.End), nil, gap)
-		}
-	}
-	return parts
-}
-
-// changeParts splits parts at start and end, and calls change for those in between.
-func changeParts(parts []Interval, start, end int64, change func(part *Interval)) []Interval {
-	for index := 0; index < len(parts) && parts[index].Start < end && start < end; index++ {
-		if part := parts[index]; part.End <= start {
-			continue
-		} else if part.Start < start {
-			parts = slices.Insert(parts, index+1, part)
-			parts[index].End, parts[index+1].Start = start, start
-			continue
-		} else if part.End > end {
-			parts = slices.Insert(parts, index+1, part)
-			parts[index].End, parts[index+1].Start = end, end
-		}
-		change(&parts[index])
-	}
-	return parts
 }
