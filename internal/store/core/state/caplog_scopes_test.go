@@ -10,6 +10,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/caphistory"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
 
 func (h *harness) createLimitedViewer(depotID string) {
@@ -188,7 +189,7 @@ func TestLastGapOfADrainedDepotIsUnreportedIfItHadAnOwner(t *testing.T) {
 	}
 }
 
-func TestQueryThatEndsBeforeAGapHasTheTimeThatTheGapCovers(t *testing.T) {
+func TestQueryThatEndsBeforeAGapOfVersion4HasTheTimeThatTheGapCovers(t *testing.T) {
 	h := newFleetHarness(t)
 	start := h.now
 	h.requireSaved(newRuleWrite("utility", "curtail", newRule("utility", northScope)))
@@ -197,6 +198,13 @@ func TestQueryThatEndsBeforeAGapHasTheTimeThatTheGapCovers(t *testing.T) {
 	observedFrom := h.now.Add(time.Minute).UnixMicro()
 	h.now = h.now.Add(2 * time.Minute)
 	h.reportCaps("north", &wire.CapReport{ObservedFrom: observedFrom})
+	snapshot := decodeSnapshot(t, h.state.TakeSnapshot())
+	for _, record := range snapshot.CapRecords {
+		record.Gap.HasExactStart = false
+	}
+	var err error
+	h.state, err = state.Restore(snapshot)
+	require.NoError(t, err)
 
 	filter := &wire.CapHistoryFilter{RuleId: "curtail", Until: start.Add(300 * time.Millisecond).UnixMicro()}
 	result := h.state.TakeView(&wire.Read{TokenId: "viewer", Query: &wire.Read_CapHistory{CapHistory: filter}}).Read(func() bool { return false })
