@@ -77,10 +77,12 @@ func (c *Client) GetPosition(ctx context.Context) (*wire.RecordPosition, error) 
 	})
 }
 
-// call is a command on its way. The transport's mutex guards all fields but command and result.
+// call is a command on its way. The transport's mutex guards its last three fields.
 type call struct {
 	command   *wire.RecordCommand
 	sizeBytes int
+	// isBackground marks work that no charger waits for. It yields to all other commands.
+	isBackground bool
 	// result has capacity 1.
 	result chan *wire.RecordResult
 	// element is nil unless the call is in the queue.
@@ -97,10 +99,11 @@ type networkTransport struct {
 	done       chan struct{}
 	sendSignal chan struct{}
 
-	mutex       sync.Mutex
-	queue       list.List
-	queuedBytes int
-	isClosing   bool
+	mutex sync.Mutex
+	// Each queue has calls in the order of their arrival.
+	foregroundQueue, backgroundQueue list.List
+	queuedBytes                      int
+	isClosing                        bool
 	// session is nil while no leader has accepted a stream. sessionStarted is closed and replaced when one does.
 	session        *session
 	sessionStarted chan struct{}
@@ -111,7 +114,19 @@ func (t *networkTransport) GetClientID() uint64 {
 }
 
 func newCall(command *wire.RecordCommand) *call {
-	return &call{command: command, sizeBytes: command.SizeVT(), result: make(chan *wire.RecordResult, 1)}
+	billing := command.GetBilling()
+	return &call{
+		command: command, sizeBytes: command.SizeVT(), result: make(chan *wire.RecordResult, 1),
+		// The end of an attempt is not background work, since a crash before it causes a duplicate.
+		isBackground: billing.GetBeginAttempt() != nil || billing.GetClaimQueue().GetIsConditional(),
+	}
+}
+
+func (t *networkTransport) getQueue(queued *call) *list.List {
+	if queued.isBackground {
+		return &t.backgroundQueue
+	}
+	return &t.foregroundQueue
 }
 
 func (t *networkTransport) enqueueCall(queued *call, isBounded bool) (isAccepted bool) {
@@ -120,14 +135,14 @@ func (t *networkTransport) enqueueCall(queued *call, isBounded bool) (isAccepted
 	if isBounded && t.queuedBytes > maxQueuedBytes {
 		return false
 	}
-	queued.element = t.queue.PushBack(queued)
+	queued.element = t.getQueue(queued).PushBack(queued)
 	t.queuedBytes += queued.sizeBytes
 	wait.Notify(t.sendSignal)
 	return true
 }
 
 func (t *networkTransport) dequeueCallLocked(queued *call) {
-	t.queue.Remove(queued.element)
+	t.getQueue(queued).Remove(queued.element)
 	t.queuedBytes -= queued.sizeBytes
 	queued.element = nil
 }
@@ -142,12 +157,19 @@ func (t *networkTransport) Execute(ctx context.Context, command *wire.RecordComm
 	if ctx.Err() != nil || !t.enqueueCall(pending, true) {
 		return nil, ErrNotSent
 	}
-	select {
-	case result := <-pending.result:
-		return result, nil
-	case <-ctx.Done():
-	case <-t.ctx.Done():
-	case <-time.After(requestTimeout):
+	for isWaiting := true; isWaiting; {
+		isWaiting = false
+		select {
+		case result := <-pending.result:
+			return result, nil
+		case <-ctx.Done():
+		case <-t.ctx.Done():
+		case <-time.After(requestTimeout):
+			// A slow leader may need longer for a large batch. Its retry would only queue behind it, and time out too.
+			t.mutex.Lock()
+			isWaiting = command.GetBatch() != nil && t.session != nil
+			t.mutex.Unlock()
+		}
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -23,7 +23,7 @@ var errorsByCode = map[wire.RecordResult_Code]error{
 	wire.RecordResult_CODE_UNAVAILABLE:         ErrNotSent,
 }
 
-// Transport carries commands to the record store in the order of the calls. Package recordtest has one without I/O.
+// Transport carries commands to the record store. Package recordtest has one without I/O.
 type Transport interface {
 	// GetClientID returns the random id under which the leader keeps the lease.
 	GetClientID() uint64

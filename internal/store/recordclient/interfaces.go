@@ -42,8 +42,8 @@ type ClaimedQueue struct {
 // Outbox is the billing outbox as a gateway uses it. It is safe for concurrent use.
 //
 // A method returns once its command is committed on a majority. It retries across leader changes
-// until ctx ends or for 4.5 s, and then returns ErrUnavailable. Commands take effect in the
-// order of the calls. The client renews the lease of all its claims in the background.
+// until ctx ends or for 4.5 s, and then returns ErrUnavailable. A command never takes effect after
+// a later call's, except that others overtake BeginAttempt and ClaimOrphans. The client renews the lease of all its claims in the background.
 type Outbox interface {
 	// Attach claims the queue of a charger that has connected to this gateway, and fences any other
 	// holder. While the latest returned queue has a PendingCount of 0, the gateway may relay directly.
@@ -74,7 +74,7 @@ type Outbox interface {
 
 // Collections is the record store as a store node uses it. It is safe for concurrent use.
 type Collections interface {
-	// WriteBatch works on any member, and retries like the methods of Outbox. A retry may find the batch
+	// WriteBatch works on any member, and retries like the methods of Outbox, but waits for as long as a leader is connected. A retry may find the batch
 	// applied, so after ErrConditionFailed as after ErrUnavailable, call Synchronize and read the cursor.
 	WriteBatch(ctx context.Context, batch *wire.RecordBatch) error
 	// Synchronize returns once the local replica has every batch that was committed before the call.

@@ -1,6 +1,7 @@
 package recordclient
 
 import (
+	"container/list"
 	"context"
 	"errors"
 	"fmt"
@@ -22,8 +23,11 @@ const (
 	silenceTimeout = 3 * heartbeatInterval
 	// maxSentBatchCount makes commands accumulate, so batches grow with the load.
 	maxSentBatchCount = 4
-	// maxBatchBytes ends a batch; a single command may be larger.
-	maxBatchBytes = 512 << 10
+	// maxBatchBytes ends a batch, and maxSentBytes the window. A single command may be larger.
+	maxBatchBytes, maxSentBytes = 512 << 10, 1 << 20
+	// Background commands get a part of the window, and only small batches. The leader applies all
+	// clients' commands in one order, so these bound how long a charger waits while a backlog drains.
+	maxBackgroundBatchCount, maxBackgroundCommandCount = 2, 128
 )
 
 var errClosed = errors.New("the client has closed")
@@ -103,7 +107,7 @@ func (s *session) end() {
 	s.session = nil
 	for _, unanswered := range slices.Backward(slices.Concat(s.sentBatches...)) {
 		if !unanswered.isAbandoned {
-			unanswered.element = s.queue.PushFront(unanswered)
+			unanswered.element = s.getQueue(unanswered).PushFront(unanswered)
 			s.queuedBytes += unanswered.sizeBytes
 		}
 	}
@@ -151,21 +155,46 @@ func (s *session) takeBatch(isHeartbeatDue bool) *wire.RecordRequests {
 	if s.isClosingSent {
 		return nil
 	}
-	requests := &wire.RecordRequests{}
-	var calls []*call
-	for sizeBytes := 0; s.queue.Len() > 0 && sizeBytes < maxBatchBytes && len(s.sentBatches) < maxSentBatchCount; {
-		next := s.queue.Front().Value.(*call)
-		s.dequeueCallLocked(next)
-		next.wasSent, sizeBytes = true, sizeBytes+next.sizeBytes
-		calls, requests.Commands = append(calls, next), append(requests.Commands, next.command)
+	calls, requests := s.takeCallsLocked(), &wire.RecordRequests{}
+	for _, taken := range calls {
+		requests.Commands = append(requests.Commands, taken.command)
 	}
-	s.isClosingSent = s.isClosing && s.queue.Len() == 0
+	s.isClosingSent = s.isClosing && s.foregroundQueue.Len() == 0
 	if requests.IsClosing = s.isClosingSent; len(calls) > 0 || requests.IsClosing {
 		s.sentBatches = append(s.sentBatches, calls)
 	} else if !isHeartbeatDue {
 		return nil
 	}
 	return requests
+}
+
+// takeCallsLocked removes as many calls from the queues as the window allows.
+func (s *session) takeCallsLocked() (calls []*call) {
+	sentBytes, backgroundBatchCount := 0, 0
+	for _, batch := range s.sentBatches {
+		for _, sent := range batch {
+			sentBytes += sent.sizeBytes
+		}
+		if len(batch) > 0 && batch[len(batch)-1].isBackground {
+			backgroundBatchCount++
+		}
+	}
+	if len(s.sentBatches) >= maxSentBatchCount || sentBytes >= maxSentBytes {
+		return nil
+	}
+	sizeBytes := 0
+	takeFrom := func(queue *list.List, maxCount int) {
+		for ; maxCount > 0 && queue.Len() > 0 && sizeBytes < maxBatchBytes; maxCount-- {
+			next := queue.Front().Value.(*call)
+			s.dequeueCallLocked(next)
+			next.wasSent, sizeBytes, calls = true, sizeBytes+next.sizeBytes, append(calls, next)
+		}
+	}
+	takeFrom(&s.foregroundQueue, s.foregroundQueue.Len())
+	if backgroundBatchCount < maxBackgroundBatchCount {
+		takeFrom(&s.backgroundQueue, maxBackgroundCommandCount)
+	}
+	return calls
 }
 
 func (s *session) receiveReplies() error {

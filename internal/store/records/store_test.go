@@ -183,7 +183,7 @@ func TestBatchesWorkFromAFollower(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)
 	store, ctx := c.findFollower().store.Load(), t.Context()
-	large := bytes.Repeat([]byte("x"), 1<<20)
+	large := bytes.Repeat([]byte("x"), 7<<20)
 	batch := &wire.RecordBatch{
 		Collection: "audit", Conditions: []*wire.RecordCondition{{Key: []byte("cursor")}},
 		Mutations: []*wire.RecordMutation{{Key: []byte("cursor"), Value: []byte("1")}, {Key: []byte("large"), Value: large}},

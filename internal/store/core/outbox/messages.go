@@ -117,8 +117,10 @@ func (t *transaction) findPending(afterSequence uint64) (found *wire.BillingMess
 	if t.queue.PendingCount == 0 || afterSequence >= t.totals.LastSequence {
 		return nil
 	}
-	keys := pendingTable.buildRange(t.queue.ChargerId, max(afterSequence+1, t.queue.FirstSequence))
-	scanValues(&t.view, keys, func(_ []byte, message *wire.BillingMessage) bool {
+	if first := new(wire.BillingMessage); afterSequence < t.queue.FirstSequence && t.readValue(pendingTable.buildNumberKey(t.queue.ChargerId, t.queue.FirstSequence), first) {
+		return first
+	}
+	scanValues(&t.view, pendingTable.buildRange(t.queue.ChargerId, afterSequence+1), func(_ []byte, message *wire.BillingMessage) bool {
 		found = message
 		return false
 	})
