@@ -28,7 +28,8 @@ const (
 	// snapshotWaitTimeout is below the sender's stall timeout. The leader then offers a snapshot again.
 	snapshotWaitTimeout = 20 * time.Second
 	// copyRetryDelay keeps a failing copy from loading the leader.
-	copyRetryDelay = time.Second
+	copyRetryDelay   = time.Second
+	copyStallTimeout = time.Minute
 )
 
 // databaseCopy is one run of copyDatabase. err is valid once done is closed.
@@ -139,21 +140,33 @@ func (r *chunkReader) Read(buffer []byte) (int, error) {
 	return count, nil
 }
 
-// chunkWriter fails once ctx has ended.
-type chunkWriter struct {
-	ctx     context.Context
-	chunks  rpc.Records_ExportServer
-	limiter *rate.Limiter
+// serveCopy gives up on a receiver that takes nothing, which would otherwise keep the database open and the spool growing.
+func (g *group) serveCopy(chunks rpc.Records_ExportServer) error {
+	writer := &chunkWriter{chunks, rate.NewLimiter(copyBytesPerSecond, maxFrameBytes+frameHeaderBytes), time.NewTimer(copyStallTimeout)}
+	// Only the handler's return unblocks a Send.
+	result := make(chan error, 1)
+	go func() { result <- g.machine.exportWithEntries(writer) }()
+	select {
+	case err := <-result:
+		return err
+	case <-writer.stallTimer.C:
+		return fmt.Errorf("no part of the record database was sent for %v", copyStallTimeout)
+	case <-g.ctx.Done():
+		return errStopped
+	}
 }
 
-func newChunkWriter(ctx context.Context, chunks rpc.Records_ExportServer) *chunkWriter {
-	return &chunkWriter{ctx, chunks, rate.NewLimiter(copyBytesPerSecond, maxFrameBytes+frameHeaderBytes)}
+type chunkWriter struct {
+	chunks     rpc.Records_ExportServer
+	limiter    *rate.Limiter
+	stallTimer *time.Timer
 }
 
 func (w *chunkWriter) Write(data []byte) (int, error) {
-	if err := w.limiter.WaitN(w.ctx, len(data)); err != nil {
+	if err := w.limiter.WaitN(w.chunks.Context(), len(data)); err != nil {
 		return 0, err
 	}
+	w.stallTimer.Reset(copyStallTimeout)
 	return len(data), w.chunks.Send(&wire.RecordChunk{Data: data})
 }
 

@@ -261,5 +261,5 @@ func (s service) Export(request *wire.ExportRecordsRequest, stream rpc.Records_E
 	if g == nil || g.id != request.GroupId {
 		return errStopped
 	}
-	return g.machine.exportWithEntries(newChunkWriter(g.ctx, stream))
+	return g.serveCopy(stream)
 }
