@@ -861,8 +861,10 @@ type OcppHandover struct {
 	NeedsResumeIdTag bool `protobuf:"varint,19,opt,name=needs_resume_id_tag,json=needsResumeIdTag,proto3" json:"needs_resume_id_tag,omitempty"`
 	// The latest boot and statuses that the gateway has answered, and the CSMS has not received.
 	UnrelayedReports [][]byte `protobuf:"bytes,20,rep,name=unrelayed_reports,json=unrelayedReports,proto3" json:"unrelayed_reports,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A restore may have lost that a failed write has deleted the lease, so the guard may be the only profile too.
+	MayLackLease  bool `protobuf:"varint,21,opt,name=may_lack_lease,json=mayLackLease,proto3" json:"may_lack_lease,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OcppHandover) Reset() {
@@ -1005,6 +1007,13 @@ func (x *OcppHandover) GetUnrelayedReports() [][]byte {
 		return x.UnrelayedReports
 	}
 	return nil
+}
+
+func (x *OcppHandover) GetMayLackLease() bool {
+	if x != nil {
+		return x.MayLackLease
+	}
+	return false
 }
 
 type OcppConnectors struct {
@@ -1434,7 +1443,7 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x14has_stranded_vehicle\x18A \x01(\bR\x12hasStrandedVehicleB\x10\n" +
 	"\x0e_measured_ampsB\x11\n" +
 	"\x0f_scheduled_ampsB\x12\n" +
-	"\x10_scheduled_watts\"\xa0\x06\n" +
+	"\x10_scheduled_watts\"\xc6\x06\n" +
 	"\fOcppHandover\x12>\n" +
 	"\arunning\x18\x01 \x03(\v2$.ampgrant.charger.v1.OcppTransactionR\arunning\x12F\n" +
 	"\vinterrupted\x18\x02 \x03(\v2$.ampgrant.charger.v1.OcppTransactionR\vinterrupted\x12!\n" +
@@ -1454,7 +1463,8 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x11may_have_disabled\x18\x10 \x01(\bR\x0fmayHaveDisabled\x12T\n" +
 	"\x13occupied_connectors\x18\x11 \x03(\v2#.ampgrant.charger.v1.OcppConnectorsR\x12occupiedConnectors\x12-\n" +
 	"\x13needs_resume_id_tag\x18\x13 \x01(\bR\x10needsResumeIdTag\x12+\n" +
-	"\x11unrelayed_reports\x18\x14 \x03(\fR\x10unrelayedReportsJ\x04\b\x03\x10\x04J\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0fJ\x04\b\x12\x10\x13\"A\n" +
+	"\x11unrelayed_reports\x18\x14 \x03(\fR\x10unrelayedReports\x12$\n" +
+	"\x0emay_lack_lease\x18\x15 \x01(\bR\fmayLackLeaseJ\x04\b\x03\x10\x04J\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0fJ\x04\b\x12\x10\x13\"A\n" +
 	"\x0eOcppConnectors\x12\x1b\n" +
 	"\toutlet_id\x18\x01 \x01(\x05R\boutletId\x12\x12\n" +
 	"\x04mask\x18\x02 \x01(\rR\x04mask\"\xd2\x01\n" +

@@ -175,6 +175,7 @@ func (m *OcppHandover) CloneVT() *OcppHandover {
 	r.IsGuardUnconfirmed = m.IsGuardUnconfirmed
 	r.MayHaveDisabled = m.MayHaveDisabled
 	r.NeedsResumeIdTag = m.NeedsResumeIdTag
+	r.MayLackLease = m.MayLackLease
 	if rhs := m.Running; rhs != nil {
 		tmpContainer := make([]*OcppTransaction, len(rhs))
 		for k, v := range rhs {
@@ -699,6 +700,9 @@ func (this *OcppHandover) EqualVT(that *OcppHandover) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if this.MayLackLease != that.MayLackLease {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1502,6 +1506,18 @@ func (m *OcppHandover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MayLackLease {
+		i--
+		if m.MayLackLease {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if len(m.UnrelayedReports) > 0 {
 		for iNdEx := len(m.UnrelayedReports) - 1; iNdEx >= 0; iNdEx-- {
@@ -2331,6 +2347,9 @@ func (m *OcppHandover) SizeVT() (n int) {
 			l = len(b)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.MayLackLease {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4602,6 +4621,26 @@ func (m *OcppHandover) UnmarshalVT(dAtA []byte) error {
 			m.UnrelayedReports = append(m.UnrelayedReports, make([]byte, postIndex-iNdEx))
 			copy(m.UnrelayedReports[len(m.UnrelayedReports)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayLackLease", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayLackLease = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -45,6 +45,7 @@ var sequences = map[string]sequence{
 	"renamed depot under a total":                 {Features{HasMeters: true, HasTotals: true}, (*world).runRenameUnderTotal},
 	"reconnect with a wrong clock":                {Features{HasOCPP: true}, (*world).runReconnectWithWrongClock},
 	"failed write after a setup":                  {Features{HasOCPP: true}, (*world).runFailedWriteAfterSetup},
+	"failed writes around a restore":              {Features{HasOCPP: true}, (*world).runFailedWritesAroundRestore},
 	"correction after an unstored cut":            {Features{HasOCPP: true}, (*world).runCorrectionAfterUnstoredCut},
 	"jump that only a successor has seen":         {Features{HasSecondPath: true}, (*world).runJumpSeenBySuccessor},
 	"move at the start of an overdraw":            {Features{HasOverdraw: true}, (*world).runMoveAtOverdraw},
@@ -336,6 +337,26 @@ func (w *world) runFailedWriteAfterSetup() {
 		if s.slot.record.GetIsConfigured() {
 			s.charger.Fault = ocppcharger.FailsWrites
 		}
+	}
+	w.runUntil(w.now + maxLease/2)
+}
+
+// runFailedWritesAroundRestore deletes each lease under an enforced cap, and restores a backup from before that.
+// The next connection must not write the guard, which is then the only profile (O6).
+func (w *world) runFailedWritesAroundRestore() {
+	w.saveBindingCap("binding", ocppMaxAmps/2+w.random.Int32N(ocppMaxAmps), 0)
+	w.runUntil(w.now + w.drawDuration(10*time.Second, 20*time.Second))
+	w.takeBackup()
+	for _, s := range w.stations {
+		if s.slot.record.GetIsConfigured() {
+			s.charger.Fault = ocppcharger.FailsWrites
+		}
+	}
+	w.runUntil(w.now + maxLease/2)
+	w.restoreIncompleteBackup()
+	for _, s := range w.stations {
+		s.disconnect(0)
+		s.step()
 	}
 	w.runUntil(w.now + maxLease/2)
 }

@@ -33,6 +33,8 @@ type grantState struct {
 	// guardStorageRequest stores that mark from guardMarkedAt on. It is 0 again once a guard is accepted.
 	guardStorageRequest uint64
 	guardMarkedAt       time.Time
+	// mayLackLease is that of the handover. hasTemporaryGuardLevel is set once the charger has reported that level.
+	mayLackLease, hasTemporaryGuardLevel bool
 	// hasLostGuard is as in an OcppStatus.
 	hasLostGuard bool
 	// holdsTransactionDefault is set if that is the purpose of the latest accepted profile.
@@ -131,6 +133,9 @@ func (s *Session) getGrantDelay(renewalWait time.Duration) time.Duration {
 func (s *Session) takeGrantCall(now time.Time) *call {
 	grant, form := s.grants.unsent, profile.Forms[s.setup.formIndex]
 	form.LacksClock = s.clock.lacksClock
+	if s.grants.mayLackLease = s.grants.mayLackLease && grant.Ocpp.RequiresGuard; s.grants.mayLackLease {
+		return s.newTemporaryGuardCall(grant)
+	}
 	if grant.Ocpp.RequiresGuard && s.grants.mayLackGuard() {
 		return s.newGuardRepairCall(grant)
 	}

@@ -19,7 +19,7 @@ func (s *Session) buildHandover(now time.Time) *chargerpb.OcppHandover {
 	s.mayHaveDisabled = s.mayHaveDisabled && (isIncomplete || s.getAvailabilityWarning() != "")
 	handover := &chargerpb.OcppHandover{
 		BillingRisk: s.retries.observedRisk, HasBacklog: s.backlog.isBlocked(), UnrelayedReports: s.upstream.description.unrelayedReports,
-		MayBePaused: g.mayBePaused, GuardFailure: g.guardFailure, IsGuardUnconfirmed: g.isGuardUnconfirmed, NeedsResumeIdTag: s.needsResumeIDTag,
+		MayBePaused: g.mayBePaused, GuardFailure: g.guardFailure, IsGuardUnconfirmed: g.isGuardUnconfirmed, MayLackLease: g.mayLackLease, NeedsResumeIdTag: s.needsResumeIDTag,
 		MayHaveStopped: s.admission.refusesTransactions || s.station.MayHaveStopped && isIncomplete, MayHaveDisabled: s.mayHaveDisabled,
 	}
 	if !g.pauses.Start.IsZero() {
@@ -41,6 +41,8 @@ func (s *Session) buildHandover(now time.Time) *chargerpb.OcppHandover {
 func (s *Session) applyHandover(now time.Time, handover *chargerpb.OcppHandover) {
 	g := &s.grants
 	g.guardFailure, g.isGuardUnconfirmed = handover.GetGuardFailure(), handover.GetIsGuardUnconfirmed()
+	// The guard allows no current, so a reading with some shows another profile.
+	g.mayLackLease = handover.GetMayLackLease() && !s.clock.schedule.allowsCurrent()
 	if handover.GetPauseStart() != 0 {
 		g.pauses.Start = time.Unix(handover.PauseStart, 0)
 	}

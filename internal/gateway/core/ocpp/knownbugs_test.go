@@ -130,6 +130,18 @@ func TestStationWhoseStatusesWaitBehindBillingDemandsTheMinimumOfBothVehicles(t 
 	knownbug.ExpectFailure(t, "ocpp-backlog-hides-suspensions", "got 0", compareCount("A", 12, int(h.status.Ocpp.MinAmps)))
 }
 
+func TestFailedWritesAroundARestoreLeaveAProfileAtAModelWithTwoStackLevels(t *testing.T) {
+	h := newHarness(t, codec.Version16)
+	h.charger.Config.ReportedSettings = map[string]string{"ChargeProfileMaxStackLevel": "1"}
+	h.sendGrant(0, 0)
+	h.charger.Fault = ocppcharger.FailsWrites
+	h.sendGrant(0, 0)
+	h.handover = &chargerpb.OcppHandover{IsGuardUnconfirmed: true, MayLackLease: true}
+	h.connect()
+	h.sendGrant(0, 0)
+	knownbug.ExpectFailure(t, "ocpp-restore-rewrites-only-profile", "got 32", compareCount("A", 0, int(h.charger.GetState().LimitAmps)))
+}
+
 func TestConnectorsWithRotatedPhasesShowNoOverdraw(t *testing.T) {
 	h := newSharedLimitHarness(t)
 	h.encoding.PhaseCount = 3

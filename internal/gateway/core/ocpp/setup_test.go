@@ -258,6 +258,40 @@ func TestTwoFailedWritesLeaveAProfileAlthoughNoReportReachesTheStore(t *testing.
 	h.requireLimit(0)
 }
 
+func TestFailedWritesAroundARestoreLeaveAProfileWhicheverIsMissing(t *testing.T) {
+	for _, missingID := range []int{profile.GuardID, profile.LeaseID} {
+		// The writes fail from the one with this index on.
+		for firstFailureIndex := range 3 {
+			h := newHarness(t, codec.Version16)
+			h.sendGrant(0, 0)
+			h.executeAtCharger("ClearChargingProfile", fmt.Sprintf(`{"id":%d}`, missingID))
+			h.handover = &chargerpb.OcppHandover{IsGuardUnconfirmed: true, MayLackLease: true}
+			writeCount := 0
+			h.interceptCall = func(call codec.Frame) string {
+				if call.Action == codec.ActionSetProfile {
+					if writeCount++; writeCount > firstFailureIndex {
+						h.charger.Fault = ocppcharger.FailsWrites
+					}
+				}
+				return ""
+			}
+			for range 2 {
+				h.connect()
+				h.sendGrant(20, 6)
+				h.advance(3 * time.Second)
+				require.NotNil(t, h.status.Ocpp.Refusal)
+				h.requireLimit(0)
+			}
+
+			h.interceptCall, h.charger.Fault = nil, ocppcharger.NoFault
+			h.sendChangedGrant(func(grant *chargerpb.OcppGrant) { grant.IsSetup = true })
+			h.advance(3 * time.Second)
+			h.requireLimit(20)
+			h.requireGuard()
+		}
+	}
+}
+
 func TestGrantWaitsForTheGuardUntilTheStoreKnowsOfItsWrite(t *testing.T) {
 	for _, storeRecovers := range []bool{false, true} {
 		h := newHarness(t, codec.Version16)

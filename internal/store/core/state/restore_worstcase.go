@@ -123,9 +123,9 @@ func (s *State) withdrawOCPPSetups() {
 				continue
 			}
 			deviceState := decodeMessage(depot.getBinding(index).ocppDeviceState, &chargerpb.OcppDeviceState{})
-			// A cap may rely on the lease, and a failed write may have deleted the guard, so that is written first (O6).
+			// A cap may rely on its profiles, and a failed write may have deleted either of them (O6).
 			deviceState.MayHaveBeenSetUp, deviceState.Handover = true, cmp.Or(deviceState.Handover, &chargerpb.OcppHandover{})
-			deviceState.Handover.IsGuardUnconfirmed = true
+			deviceState.Handover.IsGuardUnconfirmed, deviceState.Handover.MayLackLease = true, true
 			stored := &depot.getWritableRecords()[index]
 			stored.isConfigured, stored.limitCeilingAmps = false, max(stored.limitCeilingAmps, slot.charger.HardwareMaxAmps)
 			stored.fallbackCeilingAmps = stored.limitCeilingAmps

@@ -117,7 +117,7 @@ func isHarmless(written *profileHeader, allowsProfiles bool) bool {
 }
 
 func isOwnProfile(id *int32) bool {
-	return id != nil && *id >= profile.GuardID && *id <= profile.SingleID
+	return id != nil && *id >= profile.GuardID && *id <= profile.TemporaryGuardID
 }
 
 func (c *clearCall) narrow(version codec.Version) (calls []codec.Call) {

@@ -15,9 +15,12 @@ const (
 	LeaseID = 2_000_000_001
 	// SingleID is for a charger that refuses those two. With one of their ids, a failed write could delete that one.
 	SingleID = 2_000_000_002
+	// TemporaryGuardID is the highest of the gateway's ids.
+	TemporaryGuardID = 2_000_000_003
 
-	GuardLevel = 0
-	LeaseLevel = 1
+	GuardLevel          = 0
+	LeaseLevel          = 1
+	TemporaryGuardLevel = 2
 )
 
 // A lease begins this long before its anchor.
@@ -50,6 +53,11 @@ type Period struct {
 // It would otherwise be trusted, and reject every lease.
 func NewGuard() Profile {
 	return Profile{ID: GuardID, Level: GuardLevel, Start: GuardStart, Periods: []Period{{0, 0}, {1, 0}}}
+}
+
+// NewTemporaryGuard replaces neither the guard nor the lease, so a failed write of it deletes nothing.
+func NewTemporaryGuard() Profile {
+	return Profile{ID: TemporaryGuardID, Level: TemporaryGuardLevel, Start: GuardStart, Periods: []Period{{0, 0}}}
 }
 
 // Form is a way to write a grant.
