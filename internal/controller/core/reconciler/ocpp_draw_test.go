@@ -15,7 +15,11 @@ import (
 
 // listGrantsAfterRestore returns the limits that charger a is sent within duration, if it reports drawAmps on a new connection.
 func listGrantsAfterRestore(t *testing.T, rateUnit topology.RateUnit, drawAmps int32, sampleAge, duration time.Duration) []int32 {
-	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased, Unit: rateUnit}, "a", "b")
+	model := topology.OCPPModel{Trust: topology.TrustLeased, Unit: rateUnit}
+	if rateUnit == topology.UnitWatts {
+		model.Output = topology.OutputDC
+	}
+	f := newStationFixture(t, model, "a", "b")
 	f.devices["b"].demand.MaxAmps = 64
 	f.putCap("safety", 30)
 	f.runStations(2 * time.Minute)

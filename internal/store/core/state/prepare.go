@@ -67,6 +67,9 @@ func encodeChange(write *wire.Write) ([]byte, error) {
 		return requestHash, nil
 	}
 	change := &wire.Write{Change: write.Change}
+	if edit := write.GetTopology(); edit != nil {
+		change.Change = &wire.Write_Topology{Topology: migrate.ConvertToHashedForm(edit)}
+	}
 	hasLabelScope := func(operation *wire.RuleOperation) bool { return len(operation.Rule.GetScope().GetLabels()) > 0 }
 	if batch := write.GetRules(); batch != nil && !slices.ContainsFunc(batch.Operations, hasLabelScope) {
 		return change.MarshalVT()
