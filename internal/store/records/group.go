@@ -84,6 +84,7 @@ func (g *group) run(onOpen func()) {
 	}
 	onOpen()
 	g.goroutines.Go(g.followMembership)
+	g.goroutines.Go(g.scrubPeriodically)
 	g.fail(g.replica.Run(g.ctx))
 	g.goroutines.Wait()
 }

@@ -2,6 +2,8 @@ package records
 
 import (
 	"bytes"
+	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"os"
 	"path/filepath"
@@ -86,6 +88,34 @@ func TestMemberWithDamagedFilesCopiesTheDatabaseUnderLoad(t *testing.T) {
 			}, "the deletion of the quarantine")
 		})
 	}
+}
+
+func TestCorruptBlockThatNothingReadsIsFound(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	damaged := c.findFollower()
+	store, ctx := damaged.store.Load(), t.Context()
+	batch := &wire.RecordBatch{Collection: "audit"}
+	for index := range 5000 {
+		batch.Mutations = append(batch.Mutations, &wire.RecordMutation{Key: binary.BigEndian.AppendUint16(nil, uint16(index)), Value: []byte(rand.Text())})
+	}
+	c.waitUntil(func() bool {
+		return store.WriteBatch(ctx, batch) == nil && store.Synchronize(ctx) == nil && store.group.Load().machine.flush() == nil
+	}, "a table with the batch")
+	damaged.stop()
+	paths, _ := filepath.Glob(filepath.Join(damaged.getGroupPath(), databasePrefix+"*", "*.sst"))
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		content[len(content)/2] ^= 1
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+	}
+
+	damaged.start()
+	c.waitUntil(damaged.hasCopiedDatabase, "a copy of the database")
+	c.waitUntilReady()
+	assert.True(t, bytes.Equal(c.waitForLeader().export(), damaged.export()))
 }
 
 func TestMemberWhoseClocksMissedTimeRejoinsUnderANewID(t *testing.T) {
