@@ -25,7 +25,10 @@ func (i *injection) wipeDisk(ctx context.Context) error {
 }
 
 func (i *injection) corruptDisk(ctx context.Context) error {
-	return i.damageDisk(ctx, i.corruptFile)
+	return i.damageDisk(ctx, func(store *node) error {
+		recordsPath := filepath.Join(store.DataDirectory, "records")
+		return errors.Join(i.corruptFile(store, store.DataDirectory, recordsPath), i.corruptFile(store, recordsPath, ""))
+	})
 }
 
 func (i *injection) damageDisk(ctx context.Context, damage func(store *node) error) error {
@@ -52,11 +55,14 @@ func (i *injection) startOnDamagedDisk(store *node) error {
 	return i.apply("start", (*node).Start, store)
 }
 
-// corruptFile truncates a random file or inverts some of its bytes, within the
-// part that is not preallocated zeros.
-func (i *injection) corruptFile(store *node) error {
+// corruptFile truncates a random file in directory and outside skippedPath, or inverts some
+// of its bytes, within the part that is not preallocated zeros.
+func (i *injection) corruptFile(store *node, directory, skippedPath string) error {
 	var paths []string
-	err := filepath.WalkDir(store.DataDirectory, func(path string, entry fs.DirEntry, err error) error {
+	err := filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if path == skippedPath {
+			return filepath.SkipDir
+		}
 		if err == nil && entry.Type().IsRegular() {
 			paths = append(paths, path)
 		}
@@ -85,7 +91,7 @@ func (i *injection) corruptFile(store *node) error {
 		}
 		return os.WriteFile(paths[index], data, 0o600)
 	}
-	return fmt.Errorf("directory %q has no file with data", store.DataDirectory)
+	return fmt.Errorf("directory %q has no file with data", directory)
 }
 
 func (i *injection) rollBackDisk(ctx context.Context) error {

@@ -146,5 +146,9 @@ func (i *injection) waitForRecovery(ctx context.Context) error {
 	if err := wait.Sleep(ctx, max(time.Until(i.earliestRecoveryTime), 0)); err != nil {
 		return err
 	}
-	return i.generator.WaitForConvergence(ctx, recoveryTimeout)
+	if err := i.generator.WaitForConvergence(ctx, recoveryTimeout); err != nil {
+		return err
+	}
+	// This comes last, so that it gives no other recovery more time.
+	return i.cluster.WaitForRecordStore(ctx)
 }
