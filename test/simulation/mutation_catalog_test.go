@@ -131,9 +131,6 @@ var mutations = []mutation{
 	{"S7 store accepts a lower write number", []edit{
 		{depotFile, " || write.Number <= d.writeNumber", ""},
 	}},
-	{"S7 restore trusts the ceilings of the backup", []edit{
-		{worstCaseFile, "max(r.limitCeilingAmps, config.MaxAmps)", "r.limitCeilingAmps"},
-	}},
 	{"S7 lease outlasts the stored hold", []edit{
 		{grantFile, "return heldUntil <=", "return true || heldUntil <="},
 	}},

@@ -54,7 +54,10 @@ var directedMutations = []directedMutation{
 	{selectEdits("replace"), mutation{"S15 retired device frees the current of a lost replacement", []edit{
 		{replacementFile, "if c.config.MayBeReplaced &&", "if false &&"},
 	}}},
-	{selectEdits(""), mutation{"S15 repeated edit assumes no lost grants", []edit{
+	{selectSequence("restore that loses an increase"), mutation{"S7 restore trusts the ceilings of the backup", []edit{
+		{worstCaseFile, "max(r.limitCeilingAmps, config.MaxAmps)", "r.limitCeilingAmps"},
+	}}},
+	{selectSequence("restore that loses a higher maximum"), mutation{"S15 repeated edit assumes no lost grants", []edit{
 		{worstCaseFile, "\tcase moved.mayRepeatLostDrain:\n", "\tcase true:\n\t\treturn false\n\tcase moved.mayRepeatLostDrain:\n"},
 	}}},
 	{selectSequence("restore from before a derating"), mutation{"S15 worst-case share rises before the confirmation", []edit{
@@ -71,6 +74,8 @@ var directedMutations = []directedMutation{
 	}}},
 	{selectEdits("move to another depot"), mutation{"S15 depot is released before a charger that may have moved there has answered", []edit{
 		{restoreHoldsFile, "range hold.ArrivingChargerIds {", "range hold.ArrivingChargerIds[:0] {"},
+		// The destination's foreign slot for that charger holds it too.
+		{restoreHoldsFile, "!d.loads.slots[index].isUncontrolled", "!d.loads.slots[index].isUncontrolled && !d.loads.slots[index].isForeign"},
 	}}},
 	{selectSequence("restore that loses a secured cap"), mutation{"S15 lease is renewed past the start of a lost cap", []edit{
 		{restoreHoldsFile, "MayLackCaps = s.recovery.GetMayLackWrites()", "MayLackCaps = false"},

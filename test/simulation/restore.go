@@ -38,6 +38,7 @@ func (s *store) startGeneration(backup *wire.Snapshot, mayLackWrites bool) {
 		s.leasesResumedAt = s.now
 	}
 	hadWrongClock := s.hasWrongClock()
+	s.directory, s.isAttested = nil, !mayLackWrites
 	s.loadSnapshot(backup)
 	s.setWallErrors(0, 0) // A restore takes its revision from the clock, and the admin checks that first.
 	s.tokenID = fmt.Sprintf("recovery-%d", s.readTrueTime())
@@ -57,6 +58,7 @@ func (s *store) confirmRestore() {
 	s.confirmTopology()
 	if s.isUnconfirmed {
 		s.logf(label("admin"), "attests all depots")
+		s.isAttested = true
 		s.commitWrite(&wire.Write{Change: &wire.Write_AttestDepots{AttestDepots: &wire.IdSelection{All: true}}})
 	}
 }
@@ -113,4 +115,65 @@ func (w *world) runLostScheduledCap() {
 			}
 		}
 	}
+}
+
+// runLostIncrease restores a backup from before a charger got its current, while that charger is cut off (S7, S15).
+// With raisesMaximum, the backup also lacks the edit that allowed that current.
+func (w *world) runLostIncrease(raisesMaximum bool) {
+	raised := w.drawDevice()
+	maxAmps := raised.slot.lastConfig.MaxAmps
+	setMaximum := func(amps int32) {
+		w.editConfig(raised.slot, func(config *wire.Charger) { config.MaxAmps, config.FallbackAmps = amps, 0 })
+	}
+	if raised.setPlugged(raisesMaximum); raisesMaximum {
+		setMaximum(raised.slot.lastConfig.MinAmps)
+	}
+	w.runUntil(w.now + 40*time.Second)
+	w.takeBackup()
+	if raised.setPlugged(true); raisesMaximum {
+		setMaximum(maxAmps)
+	}
+	w.runUntil(w.now + 10*time.Second)
+	raised.cutOff(w.now + time.Hour)
+	w.restoreAndRepeatEdits()
+	w.runUntil(w.now + raceDuration)
+}
+
+// runLostMoveAndRemoval leaves a charger that is cut off in a depot which neither the backup nor the present topology gives it (S15).
+func (w *world) runLostMoveAndRemoval() {
+	moved := w.drawDevice()
+	w.takeBackup()
+	w.moveChargerToOtherDepot(moved.slot)
+	w.runUntil(w.now + 15*time.Second)
+	moved.cutOff(w.now + time.Hour)
+	w.removeCharger(moved.slot)
+	w.restoreAndRepeatEdits()
+	w.runUntil(w.now + raceDuration)
+}
+
+// checkReleases requires that the owner of a depot has heard each of its native chargers since the restore,
+// if the depot is released without an attestation (S15). previous is the directory before the latest entry.
+func (s *store) checkReleases(previous *wire.Directory) {
+	if s.isAttested || len(s.oracle.restoreTimes) == 0 {
+		return
+	}
+	restoredAt := s.oracle.restoreTimes[len(s.oracle.restoreTimes)-1]
+	for _, entry := range previous.GetDepots() {
+		isListed := slices.ContainsFunc(s.directory.Depots, func(current *wire.DepotEntry) bool { return current.Id == entry.Id })
+		if !entry.IsHeld || !isListed || s.isHeld(entry.Id) {
+			continue
+		}
+		for _, d := range s.devices {
+			isHeard := func(other *device) bool { return other.slot == d.slot && other.observation.heardAt >= restoredAt }
+			if d.slot.record != nil && s.isListedIn(d.slot, entry.Id) && !slices.ContainsFunc(s.devices, isHeard) {
+				s.oracle.reportViolation(PropertyCaps, "depot %s is released, although %v has not answered since the restore", entry.Id, d)
+			}
+		}
+	}
+}
+
+func (s *store) isListedIn(target *slot, depotID string) bool {
+	return slices.ContainsFunc(s.site.depots, func(depot *wire.Depot) bool {
+		return depot.GetId() == depotID && slices.ContainsFunc(depot.Chargers, func(config *wire.Charger) bool { return config.Id == target.id })
+	})
 }

@@ -34,6 +34,8 @@ type store struct {
 	tokenID string
 	// isUnconfirmed is set from a restore until its confirmation, and while it holds any depot.
 	isUnconfirmed bool
+	// isAttested is unset from a restore that may lack writes until an attestation.
+	isAttested bool
 	// leasesResumedAt is 0, or when a restore that may lack writes was last confirmed or replaced.
 	leasesResumedAt time.Duration
 	// sessions holds each controller's stream once it has had its complete update.
@@ -258,9 +260,11 @@ func (s *store) commit(entry *wire.Entry) *state.Effects {
 }
 
 func (s *store) publishState() {
+	previous := s.directory
 	s.directory = s.state.BuildDirectory(true)
 	s.isUnconfirmed = s.state.IsUnconfirmed() || s.state.GetHeldDepotCount() > 0
 	s.site.recordSnapshot(s.takeSnapshot(), !s.hasLostEdits)
+	s.checkReleases(previous)
 	for _, entry := range s.directory.Depots {
 		for _, target := range s.site.slots {
 			if target.depotID == entry.Id {
