@@ -34,8 +34,8 @@
 //   - P1 (every event): On each circuit and phase, exposure and base load are within the rating. A
 //     lowered rating, cap or total counts from when any owner, even a deposed one, reports it as enforced,
 //     and a secured one from its start. Once the store knows that a charger ignores its limits, only later
-//     reports count, and they must include its maximum. Nothing rises after a restore. A jump of the
-//     store's clock that an owner may have missed leaves only the ratings. After any other, a secured
+//     reports count, and they must include its maximum. Nothing rises after a restore. An error that all clocks
+//     share after a reboot of all stores leaves only the ratings and the caps without a schedule. After a correction, a secured
 //     cap or total holds from its start by the slower of the two clocks.
 //   - P3 (every event): A device's rule version never decreases, across reboots too.
 //   - P5 (every event): 30 s after its last delivered Status or the store's last confirmation, a device

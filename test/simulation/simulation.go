@@ -29,6 +29,8 @@ type Options struct {
 	EditKind string
 	// runSequence, unless it is nil, is like Sequence for one that is not in sequences.
 	runSequence func(*world)
+	// hasFollower checks PropertyAgreement. It does not affect the schedule.
+	hasFollower bool
 }
 
 // Features are the optional parts of an installation. A schedule may have any combination.

@@ -47,6 +47,7 @@ type store struct {
 	// writeFault applies to the controllers' depot writes.
 	writeFault impairment
 	storeClock
+	follower follower
 	// confirmedRevisions has the revisions that the present leader has confirmed.
 	confirmedRevisions timeline[uint64]
 }
@@ -241,8 +242,7 @@ func (s *store) commit(entry *wire.Entry) *state.Effects {
 		entry.StoredFacts = s.storeFacts()
 		s.oracle.sampleHistory()
 	}
-	effects, err := s.state.Apply(entry)
-	checkError(err)
+	effects := s.applyEntry(entry)
 	for index, stream := range s.sessions {
 		if stream == nil {
 			continue

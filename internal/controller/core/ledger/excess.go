@@ -292,7 +292,7 @@ func (v *View) HasUnreleasedSteps(counter int32) bool {
 	if c.steppedAmps < c.reservedAmps || c.boundAmps == c.reservedAmps {
 		return c.steppedAmps < c.reservedAmps
 	}
-	// The bound is a stored sum ceiling. A predecessor that missed a jump may have based it on a step that this owner knows to be late.
+	// The bound is a stored sum ceiling. A predecessor may have based it on a step that a later jump has made late.
 	for charger := range v.layout.IterateChargers(counter) {
 		if a := &v.accounts[charger]; a.GetStepDelay() > 0 && a.GetExposureAt(Breakpoint{Nominal: v.clock.GetPassedTime()}) < a.exposureAmps {
 			return true

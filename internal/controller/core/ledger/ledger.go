@@ -283,7 +283,7 @@ func (l *Ledger) scheduleSteps(a *Account) unit.Amps {
 func (l *Ledger) SetBound(counter int32, amps unit.Amps) {
 	c := &l.counters[counter]
 	c.boundAmps = min(c.reservedAmps, amps)
-	// A jump of the store's clock between two owners is undetectable. It must not make a lowered rating pass for enforced.
+	// A jump that all clocks share after a reboot of all stores is undetectable. It must not make a lowered rating pass for enforced.
 	if c.steppedAmps < c.boundAmps && !l.exceedsRating(counter) {
 		c.boundAmps = c.steppedAmps
 	}

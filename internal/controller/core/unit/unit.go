@@ -48,7 +48,7 @@ func (i Instant) Sub(earlier Instant) time.Duration {
 	return time.Duration(i - earlier)
 }
 
-// StoreTime is a reading of the store leader's wall clock, in Unix microseconds.
+// StoreTime is a reading of the store's clock, in Unix microseconds.
 // It times scheduled rules, and never releases current.
 type StoreTime int64
 
