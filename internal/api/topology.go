@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"reflect"
+	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/document"
 	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
@@ -103,9 +104,14 @@ func (s *server) patchTopology(ctx context.Context, caller *wire.Token, input *p
 	}
 	response, err := s.changeTopology(ctx, caller, input.TopologyParameters, "", change, &patch.Evidence)
 	if err == nil {
-		response.Body.Notices, response.Body.Warnings = append(notices, response.Body.Notices...), (&topology.Fleet{Depots: patch.Depots}).ListWarnings()
+		describeFleet(&response.Body, &topology.Fleet{Depots: patch.Depots, Notices: notices})
 	}
 	return response, err
+}
+
+// describeFleet adds the notices and warnings of a request's depots to its result.
+func describeFleet(result *client.WriteResult, requested *topology.Fleet) {
+	result.Notices, result.Warnings = slices.Concat(requested.Notices, requested.ListOmissions(), result.Notices), requested.ListWarnings()
 }
 
 // depotBody makes the id optional, because the path has it.
@@ -135,7 +141,7 @@ func (s *server) putDepot(ctx context.Context, caller *wire.Token, input *putDep
 	change := &wire.TopologyChange{PutDepots: []*wire.Depot{wire.EncodeDepot(&body.Depot)}}
 	response, err := s.changeTopology(ctx, caller, input.TopologyParameters, input.ID, change, &body.Evidence)
 	if err == nil {
-		response.Body.Notices, response.Body.Warnings = append(notices, response.Body.Notices...), (&topology.Fleet{Depots: []topology.Depot{body.Depot}}).ListWarnings()
+		describeFleet(&response.Body, &topology.Fleet{Depots: []topology.Depot{body.Depot}, Notices: notices})
 	}
 	return response, err
 }

@@ -130,8 +130,8 @@ func (s *server) replaceTopology(ctx context.Context, caller *wire.Token, reques
 		summary = client.WriteResult{} // The saved write may have had another difference.
 		merger.Omitted = nil
 	}
-	summary.Version, summary.DryRun, summary.Warnings = result.GetVersion(), request.DryRun, fleet.ListWarnings()
-	summary.Notices = slices.Concat(fleet.Notices, describeOmittedFields(merger.Omitted))
+	summary.Version, summary.DryRun, summary.Notices = result.GetVersion(), request.DryRun, describeOmittedFields(merger.Omitted)
+	describeFleet(&summary, fleet)
 	return summary, err
 }
 

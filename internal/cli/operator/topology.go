@@ -44,7 +44,7 @@ func (f *topologyFile) readFleet(command *cobra.Command, depotIDs []string, stor
 	if fleet.Depots, err = selectDepots(fleet.Depots, depotIDs, f.path); err != nil {
 		return nil, err
 	}
-	for _, warning := range fleet.ListWarnings() {
+	for _, warning := range append(fleet.ListWarnings(), fleet.ListOmissions()...) {
 		command.PrintErrln("Warning: " + warning)
 	}
 	return fleet, nil

@@ -18,14 +18,20 @@ func (f *Fleet) ListWarnings() (warnings []string) {
 	if subject := f.nameDepots(func(depot *Depot) bool { return isLineVoltage(depot.GetVoltage()) }); subject != "" {
 		warnings = append(warnings, "the voltage of "+subject+" is usual between phases, but counts as that between phase and neutral")
 	}
-	if subject := f.nameDepots(func(depot *Depot) bool { return slices.ContainsFunc(depot.Chargers, lacksOutput) }); subject != "" {
-		warnings = append(warnings, "a charger of "+subject+" has ocpp.unit W without ocpp.output; a stored one keeps its output, "+
-			"and a new one is limited like an AC charger, to the watts of one phase; state ac or dc")
-	}
 	if subject := f.nameDepots(func(depot *Depot) bool { return slices.ContainsFunc(depot.Chargers, hasTooFewWatts) }); subject != "" {
 		warnings = append(warnings, "an AC charger of "+subject+" has too few watts at its max_amps for a vehicle that uses all its phases; use ocpp.unit A if its model can")
 	}
 	return warnings
+}
+
+// ListOmissions describes how the store completes a fleet that omits a field without a default.
+func (f *Fleet) ListOmissions() []string {
+	subject := f.nameDepots(func(depot *Depot) bool { return slices.ContainsFunc(depot.Chargers, lacksOutput) })
+	if subject == "" {
+		return nil
+	}
+	return []string{"a charger of " + subject + " has ocpp.unit W without ocpp.output; a stored one keeps its output, " +
+		"and a new one is limited like an AC charger, to the watts of one phase; state ac or dc"}
 }
 
 func lacksOutput(charger Charger) bool {
