@@ -59,7 +59,7 @@ type BillingMessage struct {
 	State       BillingState `json:"state" enum:"pending,rejected,possibly_duplicated"`
 	OCPPVersion string       `json:"ocpp_version"`
 	Action      string       `json:"action"`
-	MessageID   string       `json:"message_id" doc:"The charger's OCPP message id"`
+	MessageID   string       `json:"message_id" doc:"The OCPP message id under which the CSMS gets it. After an error or a retry, that has a suffix"`
 	Payload     string       `json:"payload,omitempty" doc:"The JSON text that the charger sent. It may hold a driver's id tag"`
 	Received    time.Time    `json:"received"`
 	Finished    time.Time    `json:"finished,omitzero" doc:"When the message was rejected or delivered"`

@@ -137,8 +137,9 @@ func TestRestoreHoldsBillsUntilAnAdminDecides(t *testing.T) {
 
 func TestBillingBenchmarkLosesNothing(t *testing.T) {
 	t.Parallel()
-	result := runForJSON[billing.Result](t, "bench", "billing", "--backlog", "1000", "--chargers", "10", "--rate", "100", "--phase-duration", "600ms")
+	result := runForJSON[billing.Result](t, "bench", "billing", "--backlog", "1000", "--chargers", "50", "--rate", "100", "--phase-duration", "600ms")
 	assert.Greater(t, result.MessageCount, 1000)
 	assert.Zero(t, result.LostCount)
+	assert.Positive(t, result.DuplicateCount)
 	assert.True(t, slices.ContainsFunc(result.Phases, func(phase billing.PhaseResult) bool { return phase.PendingCount > 1000 }))
 }

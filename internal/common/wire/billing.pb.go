@@ -210,7 +210,7 @@ type BillingMessage struct {
 	// The gateway sets the fields up to is_possibly_duplicated.
 	OcppVersion string `protobuf:"bytes,1,opt,name=ocpp_version,json=ocppVersion,proto3" json:"ocpp_version,omitempty"`
 	Action      string `protobuf:"bytes,2,opt,name=action,proto3" json:"action,omitempty"`
-	// The charger's OCPP message id.
+	// The OCPP message id for the CSMS, which is the same in each repetition.
 	MessageId          string `protobuf:"bytes,3,opt,name=message_id,json=messageId,proto3" json:"message_id,omitempty"`
 	Payload            []byte `protobuf:"bytes,4,opt,name=payload,proto3" json:"payload,omitempty"`
 	ReceivedUnixMicros int64  `protobuf:"varint,5,opt,name=received_unix_micros,json=receivedUnixMicros,proto3" json:"received_unix_micros,omitempty"`

@@ -2,10 +2,8 @@ package billing
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"strconv"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -94,12 +92,7 @@ func (b *backlog) fill(ctx context.Context, totalCount int) error {
 }
 
 func (b *backlog) appendMessage(ctx context.Context, queue *backlogQueue) error {
-	id := strconv.Itoa(queue.messageCount)
-	digest := sha256.Sum256([]byte(queue.chargerID + id))
-	message := &wire.BillingMessage{
-		OcppVersion: ocppVersion, Action: "MeterValues", MessageId: id, Digest: digest[:16],
-		Payload: []byte(buildBacklogPayload(queue.messageCount, b.payloadBytes)), ReceivedUnixMicros: time.Now().UnixMicro(),
-	}
+	message := wire.NewBillingMessage(ocppVersion, "MeterValues", []byte(buildBacklogPayload(queue.messageCount, b.payloadBytes)), "", time.Now())
 	err := pollUntilSuccess(ctx, func() (err error) {
 		if queue.claimed.Queue == nil {
 			if queue.claimed, err = b.outbox.Attach(ctx, queue.chargerID); err != nil {
@@ -112,7 +105,7 @@ func (b *backlog) appendMessage(ctx context.Context, queue *backlogQueue) error 
 		return err
 	})
 	if err != nil {
-		return fmt.Errorf("append message %s of charger %s: %w", id, queue.chargerID, err)
+		return fmt.Errorf("append message %d of charger %s: %w", queue.messageCount, queue.chargerID, err)
 	}
 	queue.messageCount++
 	return nil

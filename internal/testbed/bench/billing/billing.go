@@ -121,7 +121,7 @@ func (r *run) listPhases() []phase {
 	phases := []phase{
 		{"connecting", r.waitForChargers},
 		{"CSMS up", r.waitForPhase},
-		{"CSMS down", func(ctx context.Context) error { r.csms.setAvailable(false); return r.waitForPhase(ctx) }},
+		{"CSMS down", func(ctx context.Context) error { return errors.Join(r.csms.startOutage(ctx), r.waitForPhase(ctx)) }},
 	}
 	for step := 1; step <= backlogStepCount; step++ {
 		phases = append(phases, phase{fmt.Sprintf("backlog to %d%%", 100*step/backlogStepCount), func(ctx context.Context) error {

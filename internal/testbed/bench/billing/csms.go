@@ -3,6 +3,7 @@ package billing
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -27,7 +28,10 @@ type csms struct {
 	// uptime is nil while the CSMS is down. Its end closes all connections.
 	uptime    context.Context
 	endUptime context.CancelFunc
-	chargers  map[string]*arrivals
+	// isSilent is set before an outage. The CSMS then takes billing messages and answers none, and counts them.
+	isSilent        bool
+	unansweredCount int
+	chargers        map[string]*arrivals
 	// lostReplyTimes are those of the faults that can lose a reply. The loss of a store is none.
 	lostReplyTimes []time.Time
 	duplicates     []duplicate
@@ -38,11 +42,13 @@ type csms struct {
 type arrivals struct {
 	count    int
 	latestAt time.Time
+	latestID string
 }
 
 type duplicate struct {
 	chargerID string
 	number    int
+	messageID string
 	// earlierAt is the message's previous arrival.
 	earlierAt time.Time
 }
@@ -72,7 +78,21 @@ func (c *csms) setAvailable(isAvailable bool) {
 		return
 	}
 	c.endUptime()
-	c.uptime, c.lostReplyTimes = nil, append(c.lostReplyTimes, time.Now())
+	c.uptime, c.isSilent, c.lostReplyTimes = nil, false, append(c.lostReplyTimes, time.Now())
+}
+
+// startOutage first loses the reply to at least one message, so that every run has a duplicate to check.
+func (c *csms) startOutage(ctx context.Context) error {
+	c.recordLostReplies()
+	defer c.setAvailable(false)
+	return pollUntilSuccess(ctx, func() error {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if c.isSilent = true; c.unansweredCount == 0 {
+			return errors.New("no billing message reaches the CSMS")
+		}
+		return nil
+	})
 }
 
 func (c *csms) recordLostReplies() {
@@ -101,8 +121,11 @@ func (c *csms) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer socket.CloseNow() //nolint:errcheck // The gateway may have closed it.
 	socket.SetReadLimit(2 * maxPayloadBytes)
 	for received, err := readFrame(uptime, socket); err == nil; received, err = readFrame(uptime, socket) {
-		if received.kind == typeCall {
-			_ = writeResult(uptime, socket, received.id, c.answerCall(path.Base(r.URL.Path), received)) // The next read meets the same failure.
+		if received.kind != typeCall {
+			continue
+		}
+		if result := c.answerCall(path.Base(r.URL.Path), received); result != "" {
+			_ = writeResult(uptime, socket, received.id, result) // The next read meets the same failure.
 		}
 	}
 }
@@ -128,6 +151,7 @@ func (p *billingPayload) getNumber() int {
 	return -1
 }
 
+// answerCall returns "" for a call that gets no reply.
 func (c *csms) answerCall(chargerID string, call frame) string {
 	switch call.action {
 	case "BootNotification", "Heartbeat":
@@ -135,7 +159,9 @@ func (c *csms) answerCall(chargerID string, call frame) string {
 	case "StartTransaction", "MeterValues", "StopTransaction":
 		var payload billingPayload
 		_ = json.Unmarshal(call.payload, &payload) // Such a payload has no number, which is a violation.
-		c.recordArrival(chargerID, &payload)
+		if !c.recordArrival(chargerID, call.id, &payload) {
+			return ""
+		}
 		if call.action == "StartTransaction" {
 			return fmt.Sprintf(`{"transactionId":%d,"idTagInfo":{"status":"Accepted"}}`, firstTransactionID+payload.getNumber())
 		}
@@ -143,7 +169,7 @@ func (c *csms) answerCall(chargerID string, call frame) string {
 	return `{}`
 }
 
-func (c *csms) recordArrival(chargerID string, payload *billingPayload) {
+func (c *csms) recordArrival(chargerID, messageID string, payload *billingPayload) (isAnswered bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.chargers[chargerID] == nil {
@@ -154,13 +180,20 @@ func (c *csms) recordArrival(chargerID string, payload *billingPayload) {
 	case number == arrived.count:
 		arrived.count++
 	case number >= 0 && number == arrived.count-1:
-		c.duplicates = append(c.duplicates, duplicate{chargerID, number, arrived.latestAt})
+		c.duplicates = append(c.duplicates, duplicate{chargerID, number, messageID, arrived.latestAt})
+		if messageID != arrived.latestID {
+			c.violations.add("message %d of charger %s arrived as %q and again as %q", number, chargerID, arrived.latestID, messageID)
+		}
 	default:
 		c.violations.add("message %d of charger %s arrived where message %d was expected", number, chargerID, arrived.count)
 		arrived.count = max(arrived.count, number+1)
 	}
-	arrived.latestAt = time.Now()
+	arrived.latestAt, arrived.latestID = time.Now(), messageID
 	if expectedID := firstTransactionID + number - number%transactionLength; payload.TransactionID != nil && *payload.TransactionID != expectedID {
 		c.violations.add("message %d of charger %s has transactionId %d, expected %d", number, chargerID, *payload.TransactionID, expectedID)
 	}
+	if c.isSilent {
+		c.unansweredCount++
+	}
+	return !c.isSilent
 }

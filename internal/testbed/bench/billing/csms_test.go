@@ -2,6 +2,7 @@ package billing
 
 import (
 	"encoding/json"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -10,13 +11,14 @@ import (
 
 func TestCheckerFindsEachKindOfViolation(t *testing.T) {
 	for name, test := range map[string]struct {
-		numbers            []int
-		transactionOffset  int
-		hasFault, isListed bool
-		expectedViolation  string
+		numbers                       []int
+		transactionOffset             int
+		hasFault, isListed, changesID bool
+		expectedViolation             string
 	}{
 		"in order":              {numbers: []int{0, 1, 2}},
 		"explained duplicate":   {numbers: []int{0, 1, 1, 2}, hasFault: true, isListed: true},
+		"duplicate, new id":     {numbers: []int{0, 1, 1, 2}, hasFault: true, isListed: true, changesID: true, expectedViolation: "and again as"},
 		"lost at the end":       {numbers: []int{0, 1}, expectedViolation: "2 of the 3 messages"},
 		"lost in between":       {numbers: []int{0, 2}, expectedViolation: "where message 1 was expected"},
 		"reordered":             {numbers: []int{0, 2, 1}, expectedViolation: "where message 1 was expected"},
@@ -26,14 +28,14 @@ func TestCheckerFindsEachKindOfViolation(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := &csms{chargers: map[string]*arrivals{}}
-			for _, number := range test.numbers {
+			for index, number := range test.numbers {
 				action, payload := buildMessage(number, firstTransactionID+test.transactionOffset, 500)
-				c.answerCall("van", frame{action: action, payload: json.RawMessage(payload)})
+				c.answerCall("van", frame{id: strconv.FormatBool(test.changesID && index%2 == 0), action: action, payload: json.RawMessage(payload)})
 			}
 			if test.hasFault {
 				c.recordLostReplies()
 			}
-			err := c.checkArrivals(map[string]int{"van": 3}, func(messageKey) bool { return test.isListed }).CheckValidity()
+			err := c.checkArrivals(map[string]int{"van": 3}, func(duplicate) bool { return test.isListed }).CheckValidity()
 			if test.expectedViolation == "" {
 				require.NoError(t, err)
 			} else {

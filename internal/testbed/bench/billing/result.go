@@ -3,7 +3,6 @@ package billing
 import (
 	"context"
 	"fmt"
-	"strconv"
 	"strings"
 	"text/tabwriter"
 
@@ -52,6 +51,7 @@ func (v *violationList) add(format string, values ...any) {
 	}
 }
 
+// messageKey has the message id that the CSMS sees, which a gateway chooses.
 type messageKey struct {
 	chargerID, messageID string
 }
@@ -69,14 +69,13 @@ func (r *run) buildResult(ctx context.Context) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	sentCounts, wasResent := r.backlog.countMessages(), map[messageKey]bool{}
+	sentCounts, resentNumbers := r.backlog.countMessages(), map[string]map[int]bool{}
 	for _, c := range r.chargers {
-		sentCounts[c.id] = int(c.answeredCount.Load())
-		for number := range c.resentNumbers {
-			wasResent[messageKey{c.id, strconv.Itoa(number)}] = true
-		}
+		sentCounts[c.id], resentNumbers[c.id] = int(c.answeredCount.Load()), c.resentNumbers
 	}
-	result := r.csms.checkArrivals(sentCounts, func(key messageKey) bool { return isListed[key] || wasResent[key] })
+	result := r.csms.checkArrivals(sentCounts, func(repeated duplicate) bool {
+		return isListed[messageKey{repeated.chargerID, repeated.messageID}] || resentNumbers[repeated.chargerID][repeated.number]
+	})
 	result.Phases, result.ListedDuplicateCount = r.recorder.phases, len(isListed)
 	if status.RejectedCount > 0 {
 		result.add("%d messages were rejected, although the CSMS accepts all", status.RejectedCount)
@@ -100,7 +99,7 @@ func (r *run) fetchListedDuplicates(ctx context.Context) (map[messageKey]bool, e
 }
 
 // checkArrivals takes the acknowledged messages by charger. isExplained reports whether the outbox has marked a message or its charger has repeated it.
-func (c *csms) checkArrivals(sentCounts map[string]int, isExplained func(messageKey) bool) *Result {
+func (c *csms) checkArrivals(sentCounts map[string]int, isExplained func(duplicate) bool) *Result {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	result := &Result{violationList: c.violations, DuplicateCount: len(c.duplicates)}
@@ -118,7 +117,7 @@ func (c *csms) checkArrivals(sentCounts map[string]int, isExplained func(message
 		if !c.followsLostReply(repeated) {
 			result.add("message %d of charger %s arrived at %s and again, without a fault that could lose its reply",
 				repeated.number, repeated.chargerID, repeated.earlierAt.Format("15:04:05.000"))
-		} else if !isExplained(messageKey{repeated.chargerID, strconv.Itoa(repeated.number)}) {
+		} else if !isExplained(repeated) {
 			result.add("message %d of charger %s arrived twice, and is not listed as possibly duplicated", repeated.number, repeated.chargerID)
 		}
 	}
