@@ -50,12 +50,13 @@ On a shared 32-core machine with a load above 100, so the times are upper bounds
 
 | The caps change every | Size | Days with each version | Days dropped |
 |---|---|---|---|
-| 6 hours | 122 MiB | 399 | 0 |
-| 15 minutes | 510 MiB | 62 | 0 |
-| 5 minutes | 510 MiB | 0.05 | 0 |
+| 6 hours | 128 MiB | 399 | 0 |
+| 15 minutes | 510 MiB | 56 | 0 |
+| 5 minutes | 510 MiB | 0.02 | 0 |
 
 At 5 minutes the merged versions alone exceed their reserve, so each window is merged as soon as it is full, while the brief excesses use the rest of the budget.
-A query for one depot over all 399 days took 3.2 s at 15 minutes, against a timeout of 4.5 s.
+A query for one depot over all 399 days first took 3.2 s at 15 minutes, against a timeout of 4.5 s. With the depot's id as a record's first field, the others
+are skipped without decoding, and it takes 0.5 s. That field cost 6 of 62 days with each version.
 
 ## What went wrong
 
@@ -63,6 +64,8 @@ A query for one depot over all 399 days took 3.2 s at 15 minutes, against a time
   `enforced` could turn into a gap. An end-to-end test caught that. The opposite, a late report's gap without that extension, was found by the
   simulation's new check in 1 of 3,000 schedules.
 - Spans from the upgrade of v0.1.0 had revisions, and so began after every old entry. A limited token lost its label rules. The recorded answers of that release caught it.
-- Two attempts to order a total's overlapping records changed what released data answers. The difference that they chased came from the nodes of another
-  test run on the same ports, and both were withdrawn.
+- Two overlapping records of a total with equal amounts were shown in the order of their streams, so an interval changed when the longer one ended. Ordering
+  all of them by start changed the gaps in the answers of v0.4.0. Only proven excesses are ordered so now.
+- The reports of a depot that a restore holds first lost their dates. An open excess then covered time that nobody had observed, with too low an amount,
+  in 3 of 10,000 schedules. They are ordinary reports now, and the hold is a gap beneath their excesses.
 - A merge of spans keeps only the labels that all of its spans have. One rare change of a label therefore costs its rules the whole window. That begins only above 64 MiB of label changes.
