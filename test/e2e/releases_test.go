@@ -75,13 +75,6 @@ func readExchanges(t *testing.T, commit, fileName string) (exchanges []releases.
 			}
 			status["rating_amps"], status["circuits"] = ratingAmps, []any{object{"rating_amps": ratingAmps}}
 		}
-		// Each request with a warning on the voltage also has a charger in watts, and now gets one on its missing ocpp.output.
-		if body, _ := exchange.Response.Body.(object); body["warnings"] != nil {
-			depotID := strings.Fields(strings.TrimPrefix(body["warnings"].([]any)[0].(string), "the voltage of depot "))[0]
-			charger := topology.Charger{OCPP: &topology.OCPPModel{Unit: topology.UnitWatts}, FallbackAmps: 6}
-			fleet := topology.Fleet{Depots: []topology.Depot{{ID: depotID, Chargers: []topology.Charger{charger}}}}
-			body["warnings"] = append(body["warnings"].([]any), fleet.ListWarnings()[0])
-		}
 		// The summary of a total now names the chargers of all its depots, after those of the one that cd1c64c named.
 		if commit == "cd1c64c" && strings.Contains(exchange.Request.Route, "/a-total/history?") {
 			for _, longest := range exchange.Response.Body.(object)["summary"].(object)["longest_excesses"].([]any)[:2] {
