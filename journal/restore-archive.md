@@ -14,6 +14,9 @@ Two changes replace it. An archive makes the loss small, and one rule covers any
 | A stream from the leader | Not built. It must be resumed at each failover, and authorized again at each revocation. |
 | Polling a stateless endpoint every 100 ms | Chosen. The client's retries and hedging cover failovers, and each request checks the token. |
 
+With 12,000 chargers and 5,000 changes a second, on 8 cores of a busy machine, the lag had a median of 60 ms and a maximum of 129 ms in 277 samples. The log grew by 2 MB a second.
+Safety cuts had a p99 of 11.6 ms, and 12.9 ms in a run without the archiver.
+
 The leader serves from the entries that it keeps for its followers, 8 MiB or more. The first plan was to take a base, and then follow the log from its index.
 That cannot catch up if a download outlasts those 8 MiB, so the log is followed during the download.
 
@@ -39,3 +42,6 @@ An earlier entry rejected the end of renewals, because it puts the fleet at its 
 The cost falls on a rollback of a running cluster: the simulation showed a cut of 1 A that stops a vehicle without a fallback, up to 30 s before its lease would have.
 
 Holding only the depots with silent chargers was not enough. A lost move may have been completed, so the destination waits for that charger too.
+
+One case is worse than with the merging. If the restore has no later log, and loses both the addition and the removal of a charger that is cut off, no evidence can name that charger.
+A running owner used to report it. Now the admin must repeat both edits, which is a [known fault](../docs/known-faults.md#restores).

@@ -45,7 +45,8 @@ It is behind `--leaked`, because a routine renewal that is installed late, or ne
 
 The leaked ticket secret may have opened connections as any charger, and they look like honest resumed ones. So each connection records the revocations that its gateway knew before it opened the ticket,
 and is closed if there has been another. It gets no new standby ticket meanwhile. The state knows each node key's role, so a device's revocation closes nothing.
-The rate of 500 a second is an estimate of what leaves the processors to grants. We did not time it with 60,000 chargers.
+We tried no other rate than 500 a second. In `bench --scale 0.2` on 8 cores of a busy machine, two gateways closed 6,000 connections and 6,000 standby sessions each within 33 s.
+No lease expired, the run verified, and the slowest of 333 safety cuts took 13 ms. We did not time it with 60,000 chargers.
 
 ## Tokens on a cut-off api node
 

@@ -172,8 +172,12 @@ func (s *store) checkReleases(previous *wire.Directory) {
 	}
 }
 
+// isListedIn takes the id that the latest topology gives the depot.
 func (s *store) isListedIn(target *slot, depotID string) bool {
-	return slices.ContainsFunc(s.site.depots, func(depot *wire.Depot) bool {
-		return depot.GetId() == depotID && slices.ContainsFunc(depot.Chargers, func(config *wire.Charger) bool { return config.Id == target.id })
-	})
+	for index, depot := range s.site.depots {
+		if s.site.listedIDs[index].depot == depotID {
+			return slices.ContainsFunc(depot.Chargers, func(config *wire.Charger) bool { return config.Id == target.id })
+		}
+	}
+	return false
 }
