@@ -50,7 +50,7 @@ func (s *Server) startForwarder(ctx context.Context, orphan recordclient.Claimed
 	s.forwarderCount.Add(1)
 	go func() {
 		defer s.forwarderCount.Add(-1)
-		defer context.AfterFunc(ctx, r.giveWay)()
+		defer context.AfterFunc(ctx, r.stopForSuccessor)()
 		r.update(func(time.Time) {})
 		r.run(nil)
 	}()

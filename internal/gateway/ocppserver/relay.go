@@ -85,7 +85,7 @@ func (r *relay) run(socket *websocket.Conn) {
 		return
 	}
 	if stored, exists := r.server.relays.Swap(r.chargerID, r); exists {
-		stored.(*relay).giveWay()
+		stored.(*relay).stopForSuccessor()
 	}
 	r.keepConnected(socket)
 	<-r.ctx.Done()
@@ -96,8 +96,8 @@ func (r *relay) run(socket *websocket.Conn) {
 	r.server.relays.CompareAndDelete(r.chargerID, r)
 }
 
-// giveWay ends a forwarder, and waits briefly for the reply to the last message of any relay without a charger.
-func (r *relay) giveWay() {
+// stopForSuccessor ends a forwarder, and waits briefly for the reply to the last message of any relay without a charger.
+func (r *relay) stopForSuccessor() {
 	r.mutex.Lock()
 	if r.connection == nil {
 		r.detachLocked()

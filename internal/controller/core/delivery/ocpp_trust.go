@@ -208,7 +208,7 @@ func withMayHaveStopped(handover *chargerpb.OcppHandover) *chargerpb.OcppHandove
 func (o *ocpp) handleBoot(now unit.Instant, route Route, status *chargerpb.Status) {
 	o.HandleDetach(o.route)
 	o.uncheckedBootID = status.BootId
-	o.storeGuardDoubt()
+	o.persistGuardUnverified()
 	o.bootAcceptance, o.bootRoute = &chargerpb.OcppBootAcceptance{FirmwareVersion: status.Ocpp.FirmwareVersion}, route
 	o.applyDeviceState(now)
 }
@@ -238,7 +238,7 @@ func (o *ocpp) updateTrust(now unit.Instant) {
 	if reported.HasRebooted && o.status.BootId == o.uncheckedBootID || o.needsGuard && o.status.BootId > o.uncheckedBootID {
 		o.uncheckedBootID = 0
 	}
-	o.storeGuardDoubt()
+	o.persistGuardUnverified()
 	// No profile has begun by an unset clock, so nothing limits this vehicle (A3). Some models
 	// report Charging at 0 A, so it counts only if no reading shows the charger's state.
 	if reported.IsCharging && reported.LacksClock && o.hasUnsetClock() && !a.IsOverdrawing() {
@@ -246,8 +246,8 @@ func (o *ocpp) updateTrust(now unit.Instant) {
 	}
 }
 
-// storeGuardDoubt makes the next owner renew a guard that this one has not. Once the gateway has sent it, the handover follows it.
-func (o *ocpp) storeGuardDoubt() {
+// persistGuardUnverified makes the next owner renew a guard that this one has not. Once the gateway has sent it, the handover follows it.
+func (o *ocpp) persistGuardUnverified() {
 	if mayLackGuard := o.needsGuard || o.uncheckedBootID != 0; mayLackGuard != o.deviceState.MayLackGuard {
 		o.deviceState.MayLackGuard = mayLackGuard
 		o.storeDeviceState()

@@ -71,7 +71,7 @@ func (s *Session) HandleGrant(now time.Time, grant *chargerpb.Grant) {
 		return
 	}
 	if g.highest != nil && grant.Ocpp.ResumeIdTag != g.highest.Ocpp.ResumeIdTag {
-		s.reviveStranded(now)
+		s.retryFailedResumes(now)
 	}
 	previous := g.encoding
 	g.highest = grant

@@ -135,8 +135,8 @@ func (s *Session) terminateTransaction(now time.Time, c *connector.Connector) {
 	}
 }
 
-// reviveStranded follows a new id tag, which may succeed where the previous one has failed.
-func (s *Session) reviveStranded(now time.Time) {
+// retryFailedResumes follows a new id tag, which may succeed where the previous one has failed.
+func (s *Session) retryFailedResumes(now time.Time) {
 	for c := range s.station.All() {
 		s.station.RetryResume(now, c)
 	}
@@ -145,7 +145,7 @@ func (s *Session) reviveStranded(now time.Time) {
 // findResumeFault names a vehicle that could not be resumed, or returns "".
 func (s *Session) findResumeFault() string {
 	for c := range s.station.All() {
-		if t := &c.Transaction; t.Phase == connector.PhaseStranded {
+		if t := &c.Transaction; t.Phase == connector.PhaseResumeFailed {
 			return fmt.Sprintf("has ended the transaction at connector %d for lack of current and does not restart it (%s), so the vehicle must be plugged in again", c.ID, t.Resume.Outcome)
 		}
 	}

@@ -37,7 +37,7 @@ const (
 	firstGrantTimeout = 2 * time.Second
 )
 
-// The errors that Output.Failure wraps, beside codec.codec.ErrMalformed and those of package csms.
+// The errors that Output.Failure wraps, beside codec.ErrMalformed and those of package csms.
 var (
 	ErrRateLimit    = errors.New("rate limit exceeded")
 	ErrReplyTimeout = errors.New("the charger has not replied")

@@ -24,7 +24,7 @@ func (s *Station) FillHandover(now time.Time, handover *chargerpb.OcppHandover, 
 		switch {
 		case t.Phase.IsRunning():
 			handover.Running = append(handover.Running, known)
-		case t.Phase == PhaseInterrupted || t.Phase == PhaseStranded:
+		case t.Phase == PhaseInterrupted || t.Phase == PhaseResumeFailed:
 			known.IsClosed = false
 			handover.Interrupted = append(handover.Interrupted, known)
 		case isClosed:

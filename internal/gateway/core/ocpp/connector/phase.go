@@ -21,8 +21,8 @@ const (
 	PhaseEnded
 	// PhaseInterrupted was ended by a limit or by the gateway, and is resumed once it has current.
 	PhaseInterrupted
-	// PhaseStranded was interrupted, and could not be resumed.
-	PhaseStranded
+	// PhaseResumeFailed was interrupted, and could not be resumed.
+	PhaseResumeFailed
 	// PhaseClosed has ended for good.
 	PhaseClosed
 	// PhaseDeparted has lost its vehicle. A late report of its end says nothing of the next one.
@@ -78,10 +78,10 @@ var transitions = [phaseCount]map[event]Phase{
 	},
 	PhaseInterrupted: {
 		eventStart: PhaseRunning, eventActivity: PhaseRunning, eventOtherEnd: PhaseEnded,
-		eventTermination: PhaseClosed, eventDeparture: PhaseDeparted, eventResumeFailure: PhaseStranded, eventHiddenQueue: PhaseAssumed,
+		eventTermination: PhaseClosed, eventDeparture: PhaseDeparted, eventResumeFailure: PhaseResumeFailed, eventHiddenQueue: PhaseAssumed,
 		eventInheritedDeparture: PhaseDeparted,
 	},
-	PhaseStranded: {
+	PhaseResumeFailed: {
 		eventStart: PhaseRunning, eventActivity: PhaseRunning, eventOtherEnd: PhaseEnded, eventNewIDTag: PhaseInterrupted,
 		eventTermination: PhaseClosed, eventDeparture: PhaseDeparted, eventHiddenQueue: PhaseAssumed,
 	},

@@ -16,7 +16,7 @@ func TestEachPhaseCanStartAnotherTransaction(t *testing.T) {
 func TestNoEventLeadsFromAFinalPhaseToAResume(t *testing.T) {
 	for _, phase := range []Phase{PhaseTerminating, PhaseClosed, PhaseDeparted} {
 		for cause, next := range transitions[phase] {
-			require.NotContains(t, []Phase{PhaseEnded, PhaseInterrupted, PhaseStranded}, next, "phase %d, event %d", phase, cause)
+			require.NotContains(t, []Phase{PhaseEnded, PhaseInterrupted, PhaseResumeFailed}, next, "phase %d, event %d", phase, cause)
 		}
 	}
 	for phase := PhaseAssumed; phase < PhaseDeparted; phase++ {

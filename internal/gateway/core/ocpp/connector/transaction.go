@@ -148,7 +148,7 @@ func (s *Station) HandleEvent(now time.Time, message Message) *Connector {
 		}
 	case isStart:
 		s.recordStart(now, c, message)
-	case t.Phase != PhaseInterrupted && t.Phase != PhaseStranded || state == StateCharging:
+	case t.Phase != PhaseInterrupted && t.Phase != PhaseResumeFailed || state == StateCharging:
 		s.apply(now, c, eventActivity)
 	}
 	s.starting, t.ID, t.isReported = c, transactionID, true
