@@ -114,6 +114,9 @@ var directedMutations = []directedMutation{
 	{selectSequence("failed write after a setup"), mutation{"O6 no guard", []edit{
 		{sessionSetupFile, "s.writeGuard(true, clearLevels)", "clearLevels(now)"},
 	}}},
+	{selectSequence("failed writes around a restore"), mutation{"O6 no temporary guard after a restore", []edit{
+		{sessionGrantFile, "s.grants.mayLackLease && grant.Ocpp.RequiresGuard", "false"},
+	}}},
 }
 
 var keepReadingsAfterStart = edit{"internal/store/core/state/schedule.go", "s.endAllReadings()", ""}
