@@ -17,7 +17,7 @@ func (a *Authority) RevokeGateway(name string) error {
 	if generations[name]++; len(generations) > charger.MaxRevokedGatewayCount {
 		return fmt.Errorf("chargers keep the revocations of %d gateways at most; rotate the CAs instead", charger.MaxRevokedGatewayCount)
 	}
-	a.rotation.GatewayGenerations = generations
+	a.rotation.GatewayGenerations, a.rotation.FormatVersion = generations, generationsFormatVersion
 	return nil
 }
 

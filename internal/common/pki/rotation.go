@@ -34,6 +34,8 @@ var nextSteps = map[RotationStep]RotationStep{StepFinish: StepTrust, StepTrust: 
 const (
 	rotationFile          = "rotation.json"
 	rotationFormatVersion = 1
+	// generationsFormatVersion keeps an earlier build from issuing gateway certificates that chargers refuse.
+	generationsFormatVersion = 2
 )
 
 // rotationState is the content of rotationFile, whose replacement commits a step.
@@ -111,8 +113,8 @@ func readRotationState(directory string) (state rotationState, err error) {
 	if err := json.Unmarshal(content, &state); err != nil {
 		return state, fmt.Errorf("%s: %w", rotationFile, err)
 	}
-	if state.FormatVersion != rotationFormatVersion {
-		return state, fmt.Errorf("%s has format version %d; this build reads version %d", rotationFile, state.FormatVersion, rotationFormatVersion)
+	if state.FormatVersion != rotationFormatVersion && state.FormatVersion != generationsFormatVersion {
+		return state, fmt.Errorf("%s has format version %d; this build reads versions 1 to %d", rotationFile, state.FormatVersion, generationsFormatVersion)
 	}
 	return state, nil
 }
