@@ -190,6 +190,10 @@ func TestDashboardDoesNotCountVehiclesAtZeroFallbackAsCharging(t *testing.T) {
 	}
 	b.waitForText("#cluster-health", "no quorum")
 	b.waitForText("#title", "store unreachable")
+	b.waitForText("body", "ampgrant token sign")
+	b.click("#sign-out")
+	b.signIn(c.signStatusToken())
+	b.waitForText("#title", "store unreachable")
 	b.waitForText("#totals", "Vehicles charging 1 of 2")
 	assert.NotContains(t, b.getText(getRowSelector("chargers", "b")), "charging")
 }

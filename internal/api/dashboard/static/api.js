@@ -111,6 +111,12 @@ const messagesByStatus = {
   504: "The store, which keeps the rules, did not answer in time.",
 };
 
+/** @param {unknown} error @returns {string} Empty unless the api node's lease of the tokens has ended. */
+export function describeEndedLease(error) {
+  const hasEnded = hasStatus(error, 503) && error.message.includes("ampgrant token sign");
+  return hasEnded ? "This api node cannot check your token without the store. Use another node, or sign in with a token from “ampgrant token sign”." : "";
+}
+
 /** @param {unknown} error @returns {string} One sentence. */
 export function describeError(error) {
   if (error instanceof Problem) return messagesByStatus[error.status] ?? error.message;

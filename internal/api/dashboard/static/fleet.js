@@ -88,7 +88,7 @@ export function showFleet(signal) {
     name: "depots",
     load: async () => /** @type {{depots: DepotHeader[]}} */ (await callAPI("depots", { signal })).depots,
     render: (depots) => firstRender.resolve(renderDepots(depots)),
-    describeError: (error) => (hasStatus(error, 503) ? "This api node is cut off from the store. Use another one, or a token from 'ampgrant token sign'." : ""),
+    describeError: (error) => (hasStatus(error, 503) ? "This api node is cut off from the store. Use another one." : ""),
   });
   return firstRender.promise;
 }

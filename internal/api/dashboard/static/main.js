@@ -32,7 +32,7 @@ async function signIn(input) {
   try {
     await callAPI("identity", { headers: { Authorization: `Bearer ${token}` } });
   } catch (error) {
-    return showFieldError(input, hasStatus(error, 503) ? "The server cannot check tokens until it reaches the store. Use one from 'ampgrant token sign'." : describeError(error));
+    return showFieldError(input, hasStatus(error, 503) ? "The server cannot check tokens until it reaches the store. Use one from “ampgrant token sign”." : describeError(error));
   }
   saveToken(token);
   startSession();

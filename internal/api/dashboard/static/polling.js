@@ -1,6 +1,6 @@
 // Keeps the parts of the page current, and marks those that are not.
 
-import { describeError, hasStatus } from "./api.js";
+import { describeEndedLease, describeError, hasStatus } from "./api.js";
 import { createBadge, createElement, getElement, renderContent } from "./dom.js";
 import { formatTimeOfDay } from "./time.js";
 
@@ -50,7 +50,7 @@ class Poller {
     } catch (error) {
       if (signal.aborted) return;
       if (hasStatus(error, 401)) return void sessionEvents.dispatchEvent(new Event("unauthorized"));
-      this.errorText = this.source.describeError?.(error) || describeError(error);
+      this.errorText = describeEndedLease(error) || this.source.describeError?.(error) || describeError(error);
     }
     this.renderValue();
     renderFreshness();
