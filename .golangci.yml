@@ -75,7 +75,7 @@ linters:
             - github.com/veltra-depots/ampgrant/internal/common
             - github.com/veltra-depots/ampgrant/internal/store
         common-imports:
-          files: ["**/internal/common/**", "!$test", "!**/internal/common/wire/rpc/**"]
+          files: ["**/internal/common/**", "!$test"]
           list-mode: lax
           deny:
             - {pkg: github.com/veltra-depots/ampgrant/internal, desc: common imports no role}

@@ -16,10 +16,10 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
-	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
 	"github.com/veltra-depots/ampgrant/internal/store/core/clocksync"
 	"github.com/veltra-depots/ampgrant/internal/store/core/outbox"
 	"github.com/veltra-depots/ampgrant/internal/store/replica"
+	"github.com/veltra-depots/ampgrant/internal/store/replica/raftrpc"
 )
 
 const (
@@ -114,11 +114,13 @@ func (g *group) buildReplicaConfig(groupPath string) replica.Config {
 		ElectionTimeout:   g.getElectionTimeout(),
 		SnapshotLogBytes:  cmp.Or(g.config.CheckpointLogBytes, defaultCheckpointLogBytes),
 		Group: &replica.Group{
-			ID:              g.id,
-			Name:            "record store",
-			MetricPrefix:    metricPrefix,
-			Dial:            g.config.Node.Dial,
-			NewClient:       func(connection grpc.ClientConnInterface) rpc.RaftClient { return rpc.NewRecordRaftClient(connection) },
+			ID:           g.id,
+			Name:         "record store",
+			MetricPrefix: metricPrefix,
+			Dial:         g.config.Node.Dial,
+			NewClient: func(connection grpc.ClientConnInterface) raftrpc.RaftClient {
+				return raftrpc.NewRecordRaftClient(connection)
+			},
 			PrepareSnapshot: g.prepareSnapshot,
 		},
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
 	"github.com/veltra-depots/ampgrant/internal/store/core/outbox"
 	"github.com/veltra-depots/ampgrant/internal/store/core/recordstate"
+	"github.com/veltra-depots/ampgrant/internal/store/replica/raftrpc"
 )
 
 const (
@@ -31,18 +32,18 @@ var errStopped = status.Error(codes.Unavailable, "this member's record store is 
 
 // raftService passes the peers' calls to the group that is running.
 type raftService struct {
-	rpc.UnimplementedRecordRaftServer
+	raftrpc.UnimplementedRecordRaftServer
 	store *Store
 }
 
-func (s raftService) SendMessages(stream rpc.RecordRaft_SendMessagesServer) error {
+func (s raftService) SendMessages(stream raftrpc.RecordRaft_SendMessagesServer) error {
 	if g := s.store.group.Load(); g != nil {
 		return g.replica.GetService().SendMessages(stream)
 	}
 	return errStopped
 }
 
-func (s raftService) SendSnapshot(stream rpc.RecordRaft_SendSnapshotServer) error {
+func (s raftService) SendSnapshot(stream raftrpc.RecordRaft_SendSnapshotServer) error {
 	if g := s.store.group.Load(); g != nil {
 		return g.replica.GetService().SendSnapshot(stream)
 	}

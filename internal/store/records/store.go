@@ -26,6 +26,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/store/core/outbox"
 	"github.com/veltra-depots/ampgrant/internal/store/recordclient"
 	"github.com/veltra-depots/ampgrant/internal/store/replica"
+	"github.com/veltra-depots/ampgrant/internal/store/replica/raftrpc"
 )
 
 // synchronizeTimeout bounds the wait of Synchronize for the local replica.
@@ -98,7 +99,7 @@ func New(config Config) *Store {
 // Register adds the record store's services to server.
 func (s *Store) Register(server grpc.ServiceRegistrar) {
 	rpc.RegisterRecordsServer(server, service{store: s})
-	rpc.RegisterRecordRaftServer(server, raftService{store: s})
+	raftrpc.RegisterRecordRaftServer(server, raftService{store: s})
 }
 
 // GetReplica returns nil unless the group's replica is open. After a failure it returns another one.

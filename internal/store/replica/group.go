@@ -8,7 +8,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
-	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
+	"github.com/veltra-depots/ampgrant/internal/store/replica/raftrpc"
 )
 
 // Group has what differs between the Raft groups of one process.
@@ -20,17 +20,17 @@ type Group struct {
 	MetricPrefix string
 	Dial         func(address string, server pki.Role) (*node.Client, error)
 	// NewClient calls the service that passes its calls to GetService at the peer.
-	NewClient func(grpc.ClientConnInterface) rpc.RaftClient
+	NewClient func(grpc.ClientConnInterface) raftrpc.RaftClient
 	// PrepareSnapshot, if set, gets the state in each snapshot from a peer before that is stored, on any goroutine. An
 	// error refuses the snapshot. A state machine that keeps its state on disk fetches it here, and must return within 30 s.
 	PrepareSnapshot func(ctx context.Context, sender string, state io.Reader) error
 }
 
 func newControlGroup(localNode *node.Node) *Group {
-	return &Group{Name: "store", MetricPrefix: "ampgrant_store_", Dial: localNode.Dial, NewClient: rpc.NewRaftClient}
+	return &Group{Name: "store", MetricPrefix: "ampgrant_store_", Dial: localNode.Dial, NewClient: raftrpc.NewRaftClient}
 }
 
 // GetService returns the peer service, for a group that cannot use Register because its replica is replaced at run time.
-func (r *Replica) GetService() rpc.RaftServer {
+func (r *Replica) GetService() raftrpc.RaftServer {
 	return &service{replica: r}
 }

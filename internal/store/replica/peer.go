@@ -15,8 +15,8 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/stream"
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
-	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
 	"github.com/veltra-depots/ampgrant/internal/store/replica/consensus"
+	"github.com/veltra-depots/ampgrant/internal/store/replica/raftrpc"
 	"github.com/veltra-depots/ampgrant/internal/store/replica/replicapb"
 )
 
@@ -265,7 +265,7 @@ func (p *peer) streamSnapshot(index uint64, message outgoingMessage) error {
 }
 
 // getStreamError returns the receiver's reason for a failed Send, if it gave one.
-func getStreamError(chunks rpc.Raft_SendSnapshotClient, sendErr error) error {
+func getStreamError(chunks raftrpc.Raft_SendSnapshotClient, sendErr error) error {
 	if errors.Is(sendErr, io.EOF) {
 		if _, err := chunks.CloseAndRecv(); err != nil {
 			return err

@@ -20,10 +20,10 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
-	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
 	"github.com/veltra-depots/ampgrant/internal/store/core/clocksync"
 	"github.com/veltra-depots/ampgrant/internal/store/replica/consensus"
 	"github.com/veltra-depots/ampgrant/internal/store/replica/disk"
+	"github.com/veltra-depots/ampgrant/internal/store/replica/raftrpc"
 )
 
 // drainTimeouts limits a graceful shutdown, in election timeouts.
@@ -156,7 +156,7 @@ func (r *Replica) closeFiles() error {
 
 // Register adds the peer service to server, which must accept pki.RoleStore.
 func (r *Replica) Register(server grpc.ServiceRegistrar) {
-	rpc.RegisterRaftServer(server, r.GetService())
+	raftrpc.RegisterRaftServer(server, r.GetService())
 }
 
 // Run replicates until ctx ends, then transfers leadership and returns nil.

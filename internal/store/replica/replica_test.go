@@ -14,7 +14,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/node/nodetest"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
-	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
+	"github.com/veltra-depots/ampgrant/internal/store/replica/raftrpc"
 	"github.com/veltra-depots/ampgrant/internal/store/replica/replicapb"
 )
 
@@ -135,7 +135,7 @@ func TestPeerServiceRefusesOtherRolesAndClusters(t *testing.T) {
 			defer connection.Close()
 			ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 			defer cancel()
-			stream, err := rpc.NewRaftClient(connection).SendMessages(ctx)
+			stream, err := raftrpc.NewRaftClient(connection).SendMessages(ctx)
 			require.NoError(t, err)
 			_ = stream.Send(test.envelope) // The refusal may come first.
 			_, err = stream.CloseAndRecv()

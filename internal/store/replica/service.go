@@ -14,7 +14,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
-	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
+	"github.com/veltra-depots/ampgrant/internal/store/replica/raftrpc"
 	"github.com/veltra-depots/ampgrant/internal/store/replica/replicapb"
 )
 
@@ -22,11 +22,11 @@ var errStopped = status.Error(codes.Unavailable, "the store node is stopping")
 
 // service receives from peers. A peer's name comes from its certificate.
 type service struct {
-	rpc.UnimplementedRaftServer
+	raftrpc.UnimplementedRaftServer
 	replica *Replica
 }
 
-func (s *service) SendMessages(stream rpc.Raft_SendMessagesServer) error {
+func (s *service) SendMessages(stream raftrpc.Raft_SendMessagesServer) error {
 	r := s.replica
 	return s.serve(stream.Context(), func(from string) error {
 		defer r.update(func() { r.core.ReportDisconnect(from) })
@@ -51,7 +51,7 @@ func (s *service) SendMessages(stream rpc.Raft_SendMessagesServer) error {
 	})
 }
 
-func (s *service) SendSnapshot(stream rpc.Raft_SendSnapshotServer) error {
+func (s *service) SendSnapshot(stream raftrpc.Raft_SendSnapshotServer) error {
 	err := s.serve(stream.Context(), func(from string) error { return s.replica.receiveSnapshot(from, stream) })
 	if err != nil {
 		return err
@@ -111,7 +111,7 @@ func (r *Replica) receive(from string, envelope *replicapb.Envelope, messages []
 	return err
 }
 
-func (r *Replica) receiveSnapshot(from string, stream rpc.Raft_SendSnapshotServer) error {
+func (r *Replica) receiveSnapshot(from string, stream raftrpc.Raft_SendSnapshotServer) error {
 	first, err := stream.Recv()
 	if err != nil {
 		return err
@@ -144,7 +144,7 @@ func (r *Replica) receiveSnapshot(from string, stream rpc.Raft_SendSnapshotServe
 	return r.receive(from, envelope, messages)
 }
 
-func copyChunks(file io.Writer, stream rpc.Raft_SendSnapshotServer) error {
+func copyChunks(file io.Writer, stream raftrpc.Raft_SendSnapshotServer) error {
 	for {
 		chunk, err := stream.Recv()
 		if errors.Is(err, io.EOF) {

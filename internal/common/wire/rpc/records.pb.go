@@ -8,7 +8,6 @@ package rpc
 
 import (
 	wire "github.com/veltra-depots/ampgrant/internal/common/wire"
-	replicapb "github.com/veltra-depots/ampgrant/internal/store/replica/replicapb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -26,17 +25,13 @@ var File_ampgrant_rpc_v1_records_proto protoreflect.FileDescriptor
 
 const file_ampgrant_rpc_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"\x1dampgrant/rpc/v1/records.proto\x12\x0fampgrant.rpc.v1\x1a!ampgrant/replica/v1/replica.proto\x1a\x1eampgrant/wire/v1/billing.proto\x1a\x1eampgrant/wire/v1/records.proto2\xb6\x03\n" +
+	"\x1dampgrant/rpc/v1/records.proto\x12\x0fampgrant.rpc.v1\x1a\x1eampgrant/wire/v1/billing.proto\x1a\x1eampgrant/wire/v1/records.proto2\xb6\x03\n" +
 	"\aRecords\x12P\n" +
 	"\aExecute\x12 .ampgrant.wire.v1.RecordRequests\x1a\x1f.ampgrant.wire.v1.RecordReplies(\x010\x01\x12Z\n" +
 	"\vListOrphans\x12$.ampgrant.wire.v1.ListOrphansRequest\x1a%.ampgrant.wire.v1.ListOrphansResponse\x12M\n" +
 	"\fQueryBilling\x12\x1e.ampgrant.wire.v1.BillingQuery\x1a\x1d.ampgrant.wire.v1.BillingPage\x12[\n" +
 	"\vGetPosition\x12*.ampgrant.wire.v1.GetRecordPositionRequest\x1a .ampgrant.wire.v1.RecordPosition\x12Q\n" +
-	"\x06Export\x12&.ampgrant.wire.v1.ExportRecordsRequest\x1a\x1d.ampgrant.wire.v1.RecordChunk0\x012\xaf\x01\n" +
-	"\n" +
-	"RecordRaft\x12M\n" +
-	"\fSendMessages\x12\x1d.ampgrant.replica.v1.Envelope\x1a\x1c.ampgrant.replica.v1.Receipt(\x01\x12R\n" +
-	"\fSendSnapshot\x12\".ampgrant.replica.v1.SnapshotChunk\x1a\x1c.ampgrant.replica.v1.Receipt(\x01B<Z:github.com/veltra-depots/ampgrant/internal/common/wire/rpcb\x06proto3"
+	"\x06Export\x12&.ampgrant.wire.v1.ExportRecordsRequest\x1a\x1d.ampgrant.wire.v1.RecordChunk0\x01B<Z:github.com/veltra-depots/ampgrant/internal/common/wire/rpcb\x06proto3"
 
 var file_ampgrant_rpc_v1_records_proto_goTypes = []any{
 	(*wire.RecordRequests)(nil),           // 0: ampgrant.wire.v1.RecordRequests
@@ -44,35 +39,28 @@ var file_ampgrant_rpc_v1_records_proto_goTypes = []any{
 	(*wire.BillingQuery)(nil),             // 2: ampgrant.wire.v1.BillingQuery
 	(*wire.GetRecordPositionRequest)(nil), // 3: ampgrant.wire.v1.GetRecordPositionRequest
 	(*wire.ExportRecordsRequest)(nil),     // 4: ampgrant.wire.v1.ExportRecordsRequest
-	(*replicapb.Envelope)(nil),            // 5: ampgrant.replica.v1.Envelope
-	(*replicapb.SnapshotChunk)(nil),       // 6: ampgrant.replica.v1.SnapshotChunk
-	(*wire.RecordReplies)(nil),            // 7: ampgrant.wire.v1.RecordReplies
-	(*wire.ListOrphansResponse)(nil),      // 8: ampgrant.wire.v1.ListOrphansResponse
-	(*wire.BillingPage)(nil),              // 9: ampgrant.wire.v1.BillingPage
-	(*wire.RecordPosition)(nil),           // 10: ampgrant.wire.v1.RecordPosition
-	(*wire.RecordChunk)(nil),              // 11: ampgrant.wire.v1.RecordChunk
-	(*replicapb.Receipt)(nil),             // 12: ampgrant.replica.v1.Receipt
+	(*wire.RecordReplies)(nil),            // 5: ampgrant.wire.v1.RecordReplies
+	(*wire.ListOrphansResponse)(nil),      // 6: ampgrant.wire.v1.ListOrphansResponse
+	(*wire.BillingPage)(nil),              // 7: ampgrant.wire.v1.BillingPage
+	(*wire.RecordPosition)(nil),           // 8: ampgrant.wire.v1.RecordPosition
+	(*wire.RecordChunk)(nil),              // 9: ampgrant.wire.v1.RecordChunk
 }
 var file_ampgrant_rpc_v1_records_proto_depIdxs = []int32{
-	0,  // 0: ampgrant.rpc.v1.Records.Execute:input_type -> ampgrant.wire.v1.RecordRequests
-	1,  // 1: ampgrant.rpc.v1.Records.ListOrphans:input_type -> ampgrant.wire.v1.ListOrphansRequest
-	2,  // 2: ampgrant.rpc.v1.Records.QueryBilling:input_type -> ampgrant.wire.v1.BillingQuery
-	3,  // 3: ampgrant.rpc.v1.Records.GetPosition:input_type -> ampgrant.wire.v1.GetRecordPositionRequest
-	4,  // 4: ampgrant.rpc.v1.Records.Export:input_type -> ampgrant.wire.v1.ExportRecordsRequest
-	5,  // 5: ampgrant.rpc.v1.RecordRaft.SendMessages:input_type -> ampgrant.replica.v1.Envelope
-	6,  // 6: ampgrant.rpc.v1.RecordRaft.SendSnapshot:input_type -> ampgrant.replica.v1.SnapshotChunk
-	7,  // 7: ampgrant.rpc.v1.Records.Execute:output_type -> ampgrant.wire.v1.RecordReplies
-	8,  // 8: ampgrant.rpc.v1.Records.ListOrphans:output_type -> ampgrant.wire.v1.ListOrphansResponse
-	9,  // 9: ampgrant.rpc.v1.Records.QueryBilling:output_type -> ampgrant.wire.v1.BillingPage
-	10, // 10: ampgrant.rpc.v1.Records.GetPosition:output_type -> ampgrant.wire.v1.RecordPosition
-	11, // 11: ampgrant.rpc.v1.Records.Export:output_type -> ampgrant.wire.v1.RecordChunk
-	12, // 12: ampgrant.rpc.v1.RecordRaft.SendMessages:output_type -> ampgrant.replica.v1.Receipt
-	12, // 13: ampgrant.rpc.v1.RecordRaft.SendSnapshot:output_type -> ampgrant.replica.v1.Receipt
-	7,  // [7:14] is the sub-list for method output_type
-	0,  // [0:7] is the sub-list for method input_type
-	0,  // [0:0] is the sub-list for extension type_name
-	0,  // [0:0] is the sub-list for extension extendee
-	0,  // [0:0] is the sub-list for field type_name
+	0, // 0: ampgrant.rpc.v1.Records.Execute:input_type -> ampgrant.wire.v1.RecordRequests
+	1, // 1: ampgrant.rpc.v1.Records.ListOrphans:input_type -> ampgrant.wire.v1.ListOrphansRequest
+	2, // 2: ampgrant.rpc.v1.Records.QueryBilling:input_type -> ampgrant.wire.v1.BillingQuery
+	3, // 3: ampgrant.rpc.v1.Records.GetPosition:input_type -> ampgrant.wire.v1.GetRecordPositionRequest
+	4, // 4: ampgrant.rpc.v1.Records.Export:input_type -> ampgrant.wire.v1.ExportRecordsRequest
+	5, // 5: ampgrant.rpc.v1.Records.Execute:output_type -> ampgrant.wire.v1.RecordReplies
+	6, // 6: ampgrant.rpc.v1.Records.ListOrphans:output_type -> ampgrant.wire.v1.ListOrphansResponse
+	7, // 7: ampgrant.rpc.v1.Records.QueryBilling:output_type -> ampgrant.wire.v1.BillingPage
+	8, // 8: ampgrant.rpc.v1.Records.GetPosition:output_type -> ampgrant.wire.v1.RecordPosition
+	9, // 9: ampgrant.rpc.v1.Records.Export:output_type -> ampgrant.wire.v1.RecordChunk
+	5, // [5:10] is the sub-list for method output_type
+	0, // [0:5] is the sub-list for method input_type
+	0, // [0:0] is the sub-list for extension type_name
+	0, // [0:0] is the sub-list for extension extendee
+	0, // [0:0] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_rpc_v1_records_proto_init() }
@@ -88,7 +76,7 @@ func file_ampgrant_rpc_v1_records_proto_init() {
 			NumEnums:      0,
 			NumMessages:   0,
 			NumExtensions: 0,
-			NumServices:   2,
+			NumServices:   1,
 		},
 		GoTypes:           file_ampgrant_rpc_v1_records_proto_goTypes,
 		DependencyIndexes: file_ampgrant_rpc_v1_records_proto_depIdxs,
