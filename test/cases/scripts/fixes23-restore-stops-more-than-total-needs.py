@@ -1,4 +1,4 @@
-"""During an unconfirmed restore, a total of 40 A over eight vehicles stops four of them, although six minimums fit.
+"""During an unconfirmed restore, a total of 40 A over eight vehicles stops most of them, although six minimums fit.
 
 The total was deleted after the backup. South's chargers are offline during the restore, and return one by one.
 With --control the restore is confirmed before they return.
@@ -30,7 +30,7 @@ async def check_vehicles(cluster):
         cluster.chargers[charger_id].set_demand(32)
     await asyncio.sleep(4)
     await set_south_links(cluster, False)
-    await restore_backup(cluster, backup_path)
+    await restore_backup(cluster, backup_path, "--ignore-old-logs")
     await asyncio.sleep(5)
     if IS_CONTROL:
         await run_cli(cluster, "cluster", "confirm", "--confirm-current")

@@ -29,7 +29,7 @@ async def check_restore(cluster):
 
     print("currents after a reboot, before the restore:", get_boot_amps())
     restore_time = time.time()
-    await restore_backup(cluster, backup_path)
+    await restore_backup(cluster, backup_path, "--ignore-old-logs")
     await asyncio.sleep(cap_start_time + 20 - time.time())
     print("currents after a reboot, after the restore:", get_boot_amps())
     cluster.print_timeline(restore_time, cap_start_time)
