@@ -75,6 +75,12 @@ func (q *Queue) Execute(ctx context.Context, command *wire.BillingCommand) (*wir
 	return nil, fmt.Errorf("%w: %w", csms.ErrNotApplied, err)
 }
 
+// Expedite says that the charger waits for the end of the running Execute. It does not block.
+func (q *Queue) Expedite() {
+	claim, _ := q.GetClaim()
+	q.outbox.Expedite(claim)
+}
+
 // Release gives up the claim, if there is one. It does not block.
 func (q *Queue) Release() {
 	claim, _ := q.GetClaim()

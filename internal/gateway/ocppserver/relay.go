@@ -160,6 +160,9 @@ func (r *relay) applyOutputLocked(messages [][]byte, command *wire.BillingComman
 	if command != nil {
 		go r.execute(command)
 	}
+	if r.proxy.IsAppendBlocked() {
+		r.queue.Expedite()
+	}
 	if linkFailure != nil {
 		r.dropUpstreamLocked(linkFailure)
 	}

@@ -38,7 +38,7 @@ type Client struct {
 func New(localNode *node.Node, findLeader func() string) *Client {
 	t := &networkTransport{
 		node: localNode, findLeader: findLeader, clientID: rand.Uint64() | 1,
-		sendSignal: make(chan struct{}, 1), sessionStarted: make(chan struct{}), done: make(chan struct{}),
+		backgroundCalls: map[uint64]*call{}, sendSignal: make(chan struct{}, 1), sessionStarted: make(chan struct{}), done: make(chan struct{}),
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	go t.run()
@@ -77,7 +77,7 @@ func (c *Client) GetPosition(ctx context.Context) (*wire.RecordPosition, error) 
 	})
 }
 
-// call is a command on its way. The transport's mutex guards its last three fields.
+// call is a command on its way. The transport's mutex guards all fields but command, sizeBytes and result.
 type call struct {
 	command   *wire.RecordCommand
 	sizeBytes int
@@ -102,8 +102,10 @@ type networkTransport struct {
 	mutex sync.Mutex
 	// Each queue has calls in the order of their arrival.
 	foregroundQueue, backgroundQueue list.List
-	queuedBytes                      int
-	isClosing                        bool
+	// backgroundCalls indexes backgroundQueue by the number of the claim.
+	backgroundCalls map[uint64]*call
+	queuedBytes     int
+	isClosing       bool
 	// session is nil while no leader has accepted a stream. sessionStarted is closed and replaced when one does.
 	session        *session
 	sessionStarted chan struct{}
@@ -135,16 +137,40 @@ func (t *networkTransport) enqueueCall(queued *call, isBounded bool) (isAccepted
 	if isBounded && t.queuedBytes > maxQueuedBytes {
 		return false
 	}
-	queued.element = t.getQueue(queued).PushBack(queued)
-	t.queuedBytes += queued.sizeBytes
-	wait.Notify(t.sendSignal)
+	t.insertCallLocked(queued, (*list.List).PushBack)
 	return true
+}
+
+func (t *networkTransport) insertCallLocked(queued *call, push func(*list.List, any) *list.Element) {
+	queued.element = push(t.getQueue(queued), queued)
+	t.queuedBytes += queued.sizeBytes
+	if queued.isBackground {
+		t.backgroundCalls[queued.getClaimNumber()] = queued
+	}
+	wait.Notify(t.sendSignal)
+}
+
+func (c *call) getClaimNumber() uint64 {
+	return c.command.GetBilling().GetClaim().GetNumber()
+}
+
+func (t *networkTransport) Expedite(claimNumber uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if queued := t.backgroundCalls[claimNumber]; queued != nil {
+		t.dequeueCallLocked(queued)
+		queued.isBackground = false
+		t.insertCallLocked(queued, (*list.List).PushBack)
+	}
 }
 
 func (t *networkTransport) dequeueCallLocked(queued *call) {
 	t.getQueue(queued).Remove(queued.element)
 	t.queuedBytes -= queued.sizeBytes
 	queued.element = nil
+	if t.backgroundCalls[queued.getClaimNumber()] == queued {
+		delete(t.backgroundCalls, queued.getClaimNumber())
+	}
 }
 
 func (t *networkTransport) Enqueue(command *wire.RecordCommand) {

@@ -79,19 +79,25 @@ func (l *fakeLeader) receiveBatch(t *testing.T) []*wire.RecordCommand {
 	}
 }
 
-func TestAppendOvertakesADrainingBacklog(t *testing.T) {
+func TestChargersCommandOvertakesADrainingBacklog(t *testing.T) {
 	t.Parallel()
-	leader, client := startFakeLeader(t)
-	for range 5000 {
-		client.transport.Enqueue(wrapBilling(&wire.BillingCommand{Operation: &wire.BillingCommand_BeginAttempt{BeginAttempt: &wire.BeginBillingAttempt{}}}))
-	}
-	client.transport.Enqueue(wrapBilling(&wire.BillingCommand{Operation: &wire.BillingCommand_AppendMessage{AppendMessage: &wire.AppendBillingMessage{}}}))
+	const waitingNumber = 5000
+	for name, addCommand := range map[string]func(*Client){
+		"foreground": func(client *Client) { client.Release(Claim{Number: waitingNumber}) },
+		"expedited":  func(client *Client) { client.Expedite(Claim{Number: waitingNumber}) },
+	} {
+		leader, client := startFakeLeader(t)
+		for number := range uint64(waitingNumber + 1) {
+			client.transport.Enqueue(client.addClaim(Claim{Number: number}, &wire.BillingCommand{Operation: &wire.BillingCommand_BeginAttempt{BeginAttempt: &wire.BeginBillingAttempt{}}}))
+		}
+		addCommand(client)
 
-	earlierCount := 0
-	for batch := leader.receiveBatch(t); batch[0].GetBilling().GetAppendMessage() == nil; batch = leader.receiveBatch(t) {
-		earlierCount += len(batch)
+		earlierCount := 0
+		for batch := leader.receiveBatch(t); batch[0].GetBilling().Claim.Number != waitingNumber; batch = leader.receiveBatch(t) {
+			earlierCount += len(batch)
+		}
+		assert.LessOrEqual(t, earlierCount, maxBackgroundBatchCount*maxBackgroundCommandCount, name)
 	}
-	assert.LessOrEqual(t, earlierCount, maxBackgroundBatchCount*maxBackgroundCommandCount)
 }
 
 func TestSlowLeaderGetsALargeBatchOnce(t *testing.T) {

@@ -31,6 +31,8 @@ type Transport interface {
 	Execute(ctx context.Context, command *wire.RecordCommand) (*wire.RecordResult, error)
 	// Enqueue returns at once, and repeats command until it is committed.
 	Enqueue(command *wire.RecordCommand)
+	// Expedite is as in Outbox.
+	Expedite(claimNumber uint64)
 	ListOrphans(ctx context.Context, limit int) ([]*wire.OrphanedQueue, error)
 }
 
@@ -144,6 +146,11 @@ func (c *Commands) Append(ctx context.Context, claim Claim, message *wire.Billin
 func (c *Commands) BeginAttempt(ctx context.Context, claim Claim, afterSequence uint64) (*wire.BillingResult, error) {
 	request := &wire.BeginBillingAttempt{AfterSequence: afterSequence}
 	return c.execute(ctx, c.addClaim(claim, &wire.BillingCommand{Operation: &wire.BillingCommand_BeginAttempt{BeginAttempt: request}}))
+}
+
+// Expedite implements Outbox.
+func (c *Commands) Expedite(claim Claim) {
+	c.transport.Expedite(claim.Number)
 }
 
 // FinishAttempt implements Outbox.

@@ -65,6 +65,9 @@ type Outbox interface {
 	// result has no Message if there is none or the queue is held. While the claim has an open attempt, it
 	// returns that one again. After ErrAttemptInProgress, retry: the other attempt ends or its lease expires.
 	BeginAttempt(ctx context.Context, claim Claim, afterSequence uint64) (*wire.BillingResult, error)
+	// Expedite lets the claim's BeginAttempt overtake those of others, if it has yet to be sent. It is for
+	// a charger that waits for that call to end, and does not block.
+	Expedite(claim Claim)
 	// FinishAttempt records the outcome of the claim's open attempt, if it has one. It does so even if it returns
 	// ErrFenced, unless the lease has expired. Repeat it after ErrUnavailable, or the message is sent twice.
 	FinishAttempt(ctx context.Context, claim Claim, outcome *wire.FinishBillingAttempt) (*wire.BillingQueue, error)

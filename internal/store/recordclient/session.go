@@ -107,8 +107,7 @@ func (s *session) end() {
 	s.session = nil
 	for _, unanswered := range slices.Backward(slices.Concat(s.sentBatches...)) {
 		if !unanswered.isAbandoned {
-			unanswered.element = s.getQueue(unanswered).PushFront(unanswered)
-			s.queuedBytes += unanswered.sizeBytes
+			s.insertCallLocked(unanswered, (*list.List).PushFront)
 		}
 	}
 }

@@ -197,6 +197,9 @@ func (t *transport) Enqueue(command *wire.RecordCommand) {
 	}
 }
 
+// Expedite has nothing to do, since no call waits.
+func (*transport) Expedite(uint64) {}
+
 func (t *transport) ListOrphans(ctx context.Context, limit int) (orphans []*wire.OrphanedQueue, err error) {
 	err = t.runCall(ctx, func(s *Store) { orphans = s.index.ListOrphans(t.clientID, limit, s.leases, leaseTime) })
 	return orphans, err

@@ -92,6 +92,11 @@ func (p *Proxy) HandleQueueChange() {
 	p.outbox.needsClaim = true
 }
 
+// IsAppendBlocked reports whether a message of the charger waits for the start of an attempt, which has a low priority while a backlog drains.
+func (p *Proxy) IsAppendBlocked() bool {
+	return p.outbox.command.GetBeginAttempt() != nil && len(p.billing.entries) > 0 && p.billing.entries[0].needsOutbox
+}
+
 // sendNextCommand finishes an attempt first, because the CSMS would get its message again after a crash.
 func (p *Proxy) sendNextCommand(now time.Time) {
 	o, a := &p.outbox, p.delivery.attempt
