@@ -86,6 +86,16 @@ func readExchanges(t *testing.T, commit, fileName string) (exchanges []releases.
 			deleteChargerAmountsOfTotals(exchange.Response.Body.(object))
 		}
 	}
+	// Of two overlapping records of a total with equal amounts, cd1c64c showed both while the longer was open, and one after its restore
+	// had ended that. The end of a record now changes no interval, so a restore gives the histories that cd1c64c gave before it.
+	if commit == "cd1c64c" && fileName == releases.RestoredFile {
+		resumed := readExchanges(t, commit, releases.ResumedFile)
+		for index, restored := range exchanges {
+			if route := restored.Request.Route; strings.Contains(route, "/history?") {
+				exchanges[index].Response = resumed[slices.IndexFunc(resumed, func(other releases.Exchange) bool { return other.Request.Route == route })].Response
+			}
+		}
+	}
 	return exchanges
 }
 
