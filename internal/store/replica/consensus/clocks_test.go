@@ -109,3 +109,11 @@ func TestRandomFaultsNeverAdvanceTheSteadyClock(t *testing.T) {
 		require.NoError(t, s.run(), "seed %d", seed)
 	}
 }
+
+func TestRandomFaultsWithWrongClocksLoseNothing(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount/4; seed++ {
+		s := newSchedule(seed)
+		s.drawMachine().clockError, s.drawMachine().clockError = time.Hour, -time.Minute
+		require.NoError(t, s.run(), "seed %d", seed)
+	}
+}
