@@ -239,7 +239,7 @@ func (w *world) isolateSlot(target *slot) {
 func (w *world) takeOrRestoreBackup() {
 	switch {
 	case w.store.isUnconfirmed && w.drawBool(0.7):
-		if w.store.state.IsUnconfirmed() {
+		if w.store.awaitsConfirmation {
 			w.store.confirmTopology()
 		} else {
 			w.store.confirmRestore()

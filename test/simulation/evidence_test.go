@@ -90,7 +90,7 @@ func (w *world) runSilenceAfterFirstSample() {
 	for ; w.now < end; w.runUntil(min(w.now+pollPeriod, end)) {
 		for _, c := range w.controllers {
 			if depot := c.findDepot(d.slot.depotID); depot != nil && depot.reconciler.Snapshot(c.readClock()).GetEnforcement(rule).Enforced {
-				w.oracle.reportViolation(PropertyStatus, "%v reports 0 A as enforced, although the latest sample of %v is %d A", c, d, d.slot.maxAmps)
+				w.oracle.reportViolation(PropertyCaps, "%v reports 0 A as enforced, although the latest sample of %v is %d A", c, d, d.slot.maxAmps)
 				return
 			}
 		}

@@ -10,13 +10,14 @@ import (
 // knownStops has a sequence for each cause of a needless stop that a sweep has found.
 var knownStops = map[string]knownFault{
 	"step of a cap that a restore has lost":        {Features{HasSecondPath: true}, (*world).runStepOfLostCap, PropertyNoStop, "stops its vehicle"},
+	"leases after a restore that may lack writes":  {Features{HasSecondPath: true}, (*world).runUnconfirmedIncompleteRestore, PropertyNoStop, "has expired"},
 	"step of a total after demand has moved":       {Features{HasTotals: true}, (*world).runDemandMoveBeforeConfirmation, PropertyNoStop, "stops its vehicle"},
-	"silent charger at its ceiling under a cap":    {Features{HasSecondPath: true}, (*world).runSilentChargerAtCeiling, PropertyNoStop, "vehicle"},
-	"silent charger at its ceiling under a total":  {Features{HasTotals: true}, (*world).runSilentChargerAtCeiling, PropertyNoStop, "vehicle"},
+	"silent charger at its ceiling under a cap":    {Features{HasSecondPath: true}, (*world).runSilentChargerAtCeiling, PropertyNoStop, "the story leaves room"},
+	"silent charger at its ceiling under a total":  {Features{HasTotals: true}, (*world).runSilentChargerAtCeiling, PropertyNoStop, "the story leaves room"},
 	"slow charger that discards its renewals":      {Features{HasSecondPath: true}, (*world).runArrivalAtSlowCharger, PropertyNoStop, "has expired"},
 	"slow charger whose step rises late":           {Features{HasSecondPath: true}, (*world).runDepartureBesideSlowCharger, PropertyNoStop, "stops its vehicle"},
-	"frozen clock beside a silent charger":         {Features{HasTotals: true}, (*world).runFrozenClockBesideSilentCharger, PropertyNoStop, "vehicle"},
-	"lowered maximum of an overdrawing charger":    {Features{HasOverdraw: true}, (*world).runLowerMaximumOfOverdrawingCharger, PropertyNoStop, "vehicle"},
+	"frozen clock beside a silent charger":         {Features{HasTotals: true}, (*world).runFrozenClockBesideSilentCharger, PropertyNoStop, "an ended lease"},
+	"lowered maximum of an overdrawing charger":    {Features{HasOverdraw: true}, (*world).runLowerMaximumOfOverdrawingCharger, PropertyNoStop, "has been paused"},
 	"OCPP session that ends on a later connection": {Features{HasOCPP: true}, (*world).runSessionEndOnLaterConnection, PropertyConvergence, "is not resumed"},
 }
 
@@ -39,6 +40,19 @@ func (w *world) runStepOfLostCap() {
 	w.runUntil(w.now + 5*time.Second)
 	w.restoreBackup()
 	w.runUntil(w.now + raceDuration)
+}
+
+// runUnconfirmedIncompleteRestore withdraws the exemption of hasWithheldLeasesSince. The restore loses no cap, but cannot prove that (S15).
+func (w *world) runUnconfirmedIncompleteRestore() {
+	if w.hasSlowChargers {
+		return
+	}
+	w.takeBackup()
+	w.restoreIncompleteBackup()
+	for _, d := range w.devices {
+		d.observation.mustKeepLease = true
+	}
+	w.runUntil(w.now + 2*maxLease)
 }
 
 // runDemandMoveBeforeConfirmation frees the current of a scheduled total, for which no step may rise (S15).

@@ -97,7 +97,7 @@ func (w *world) runOverdraw() {
 		return // It has since been granted about what it draws.
 	}
 	if !d.slot.record.GetIsOverdrawing() {
-		w.oracle.reportViolation(PropertyStatus, "%v has ignored its limit for %v unnoticed", d, 2*timeout)
+		w.oracle.reportViolation(PropertyCaps, "%v has ignored its limit for %v unnoticed", d, 2*timeout)
 	} else if mismatch := w.findDeviceMismatch(nil); mismatch != "" {
 		w.oracle.reportViolation(PropertyConvergence, "%v ignores its limit, and %s", d, mismatch)
 	}

@@ -37,6 +37,7 @@ func (s *store) startGeneration(backup *wire.Snapshot, mayLackWrites bool) {
 	if s.state.GetRecovery().GetMayLackWrites() {
 		s.leasesResumedAt = s.now
 	}
+	s.awaitsConfirmation = true
 	hadWrongClock := s.hasWrongClock()
 	s.directory, s.isAttested = nil, !mayLackWrites
 	s.loadSnapshot(backup)
@@ -65,7 +66,8 @@ func (s *store) confirmRestore() {
 
 // confirmTopology leaves each held depot to its evidence.
 func (s *store) confirmTopology() {
-	if s.state.IsUnconfirmed() {
+	if s.awaitsConfirmation {
+		s.awaitsConfirmation = false
 		s.logf(label("admin"), "confirms the restore")
 		if s.state.GetRecovery().MayLackWrites {
 			s.leasesResumedAt = s.now
@@ -87,7 +89,7 @@ func (s *store) isHeld(depotID string) bool {
 
 // forbidsIncreases reports whether S15 applies to the depot.
 func (s *store) forbidsIncreases(depotID string) bool {
-	return s.state.IsUnconfirmed() || s.isHeld(depotID)
+	return s.awaitsConfirmation || s.isHeld(depotID)
 }
 
 // runLostScheduledCap restores a backup that lacks a secured cap. That must hold from its start, also after a cut (S15).

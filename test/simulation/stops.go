@@ -75,7 +75,7 @@ func (o *oracle) observeStopOnArrival(d *device) bool {
 func (o *oracle) checkPause(d *device) {
 	seen := &d.observation
 	// An OCPP charger also pauses by itself, while its clock is unset.
-	if state := seen.getState(); !state.isPaused() || !state.isReachable || state.isUnreported || o.store.isUnconfirmed || d.logic == nil && !seen.isStoppedOnArrival {
+	if state := seen.getState(); !state.isPaused() || !state.isReachable || state.isUnreported || o.store.forbidsIncreases(d.slot.depotID) || d.logic == nil && !seen.isStoppedOnArrival {
 		seen.pauseCheckedAt = o.now
 		return
 	}

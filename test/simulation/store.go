@@ -34,6 +34,8 @@ type store struct {
 	tokenID string
 	// isUnconfirmed is set from a restore until its confirmation, and while it holds any depot.
 	isUnconfirmed bool
+	// awaitsConfirmation is set from a restore until the admin's confirmation. The checks of S15 must not take it from the state.
+	awaitsConfirmation bool
 	// isAttested is unset from a restore that may lack writes until an attestation.
 	isAttested bool
 	// leasesResumedAt is 0, or when a restore that may lack writes was last confirmed or replaced.
@@ -262,7 +264,7 @@ func (s *store) commit(entry *wire.Entry) *state.Effects {
 func (s *store) publishState() {
 	previous := s.directory
 	s.directory = s.state.BuildDirectory(true)
-	s.isUnconfirmed = s.state.IsUnconfirmed() || s.state.GetHeldDepotCount() > 0
+	s.isUnconfirmed = s.awaitsConfirmation || s.state.GetHeldDepotCount() > 0
 	s.site.recordSnapshot(s.takeSnapshot(), !s.hasLostEdits)
 	s.checkReleases(previous)
 	for _, entry := range s.directory.Depots {
