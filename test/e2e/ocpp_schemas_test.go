@@ -36,7 +36,7 @@ func TestEachMessageOfTheCodecIsValidByTheOfficialSchemas(t *testing.T) {
 		if version == codec.Version16 {
 			calls = append(calls, codec.NewSoftReset())
 		} else {
-			calls = append(calls, codec.NewTrigger(codec.ActionStatus, 1, 2), codec.NewTransactionQuery(transactionID))
+			calls = append(calls, codec.NewTrigger(codec.ActionStatus, 1, 2), codec.NewTransactionQuery(transactionID), codec.NewQueueQuery())
 		}
 		for _, call := range calls {
 			lines = append(lines, fmt.Sprintf("%s %s req %s", version, call.Action, call.Payload))

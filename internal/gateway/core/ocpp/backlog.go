@@ -1,9 +1,16 @@
 package ocpp
 
-import "time"
+import (
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
+)
 
 // backlogGap is the silence after which a charger's queue counts as empty, and the time that a requested status has to arrive.
 const backlogGap = 3 * time.Second
+
+// confirmationInterval separates two checks of a transaction that no message has named.
+const confirmationInterval = 10 * time.Second
 
 // backlogState says whether the charger's reports may wait behind older messages. They do after it has been
 // offline, and while it keeps a billing message that neither the CSMS nor the outbox can take.
@@ -52,4 +59,27 @@ func (s *Session) stepBacklog(now time.Time) {
 		s.meters.RecordGap(now)
 	}
 	s.isStatusDue = s.isStatusDue || wasBlocked != b.isBlocked() || hidVehicles != b.hidesVehicles
+}
+
+// checkUnconfirmed ends an assumed transaction of OCPP 2.0.1 once the charger triggers no event
+// for it, and then has none queued. Silence would not show that, and its start may have been dropped.
+func (s *Session) checkUnconfirmed(now time.Time, o *outlet) {
+	if s.config.Version != codec.Version201 || s.proxy == nil || !o.IsUnconfirmed() || s.backlog.exists() || o.isConfirming || !s.isDue(now, o.checkedAt.Add(confirmationInterval)) {
+		return
+	}
+	finishCheck := func(now time.Time) { o.isConfirming, o.checkedAt = false, now }
+	query := &call{Call: codec.NewQueueQuery(), handleReply: func(now time.Time, reply codec.Frame) {
+		if finishCheck(now); codec.ShowsEmptyQueue(reply) && !s.backlog.exists() {
+			s.station.RecordEmptyQueue(now, o.Connector)
+			s.isStatusDue = true
+		}
+	}}
+	o.isConfirming = true
+	s.queueCall(&call{Call: codec.NewTrigger(codec.ActionTransactionEvent, o.ID, 0), handleReply: func(now time.Time, reply codec.Frame) {
+		if reply.IsAccepted() || isTimeout(reply) {
+			finishCheck(now)
+		} else {
+			s.queueCall(query)
+		}
+	}})
 }

@@ -19,6 +19,9 @@ type outlet struct {
 	hasTriedUnusedShare bool
 	// openResume is nil unless a remote start may still take effect.
 	openResume *openResume
+	// checkedAt is when the latest checkUnconfirmed has ended, and isConfirming is set while one lasts.
+	checkedAt    time.Time
+	isConfirming bool
 	availability
 }
 

@@ -142,6 +142,31 @@ func TestFailedWritesAroundARestoreLeaveAProfileAtAModelWithTwoStackLevels(t *te
 	knownbug.ExpectFailure(t, "ocpp-restore-rewrites-only-profile", "got 32", compareCount("A", 0, int(h.charger.GetState().LimitAmps)))
 }
 
+func TestStopThatIsObeyedWhileBillingIsBlockedIsNotFollowedByAReset(t *testing.T) {
+	h := newScriptedHarness(t, codec.Version201)
+	h.reportStart(1, "DRIVER-A")
+	h.interceptCall = func(call codec.Frame) string {
+		return map[string]string{"RequestStopTransaction": `{"status":"Accepted"}`, "TriggerMessage": `{"status":"Rejected"}`}[call.Action]
+	}
+	h.blockBilling()
+	h.setRefusal(true)
+	h.advance(time.Minute)
+	knownbug.ExpectFailure(t, "ocpp-blocked-billing-resets-evse", "got 1", compareCount("resets", 0, h.countSent("Reset")))
+}
+
+// The simulated charger ignores UnlockConnector, ChangeAvailability and Reset.
+func TestSessionWhoseStartWaitsInTheChargerIsStoppedWithoutAnUnlock(t *testing.T) {
+	h := newProxyHarness(t, codec.Version16, ocppcharger.AcceptsNoProfile)
+	h.blockBilling()
+	h.plug()
+	h.advance(5 * time.Second)
+	h.refusesTransactions = true
+	h.sendGrant(0, 0)
+	h.advance(time.Second)
+	require.Equal(t, 1, h.countSent("UnlockConnector"))
+	knownbug.ExpectFailure(t, "ocpp-blocked-start-has-no-id", "got 32", compareCount("A", 0, int(h.charger.GetDrawAmps())))
+}
+
 func TestConnectorsWithRotatedPhasesShowNoOverdraw(t *testing.T) {
 	h := newSharedLimitHarness(t)
 	h.encoding.PhaseCount = 3

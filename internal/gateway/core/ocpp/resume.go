@@ -46,6 +46,7 @@ func (s *Session) stepTransactions(now time.Time) {
 	for _, o := range s.listOutlets()[1:] {
 		hasOutlastedShare := o.hasTriedUnusedShare && o.IsCharging() && o.IsRunning() && s.isDue(now, o.Transaction.StartedAt.Add(connector.MaxEndDelay))
 		o.hasTriedUnusedShare = o.hasTriedUnusedShare && !hasOutlastedShare && !o.State.IsVacant()
+		s.checkUnconfirmed(now, o)
 		switch {
 		case o.IsRunning() && s.admission.refusesTransactions:
 			s.stopTransaction(now, o)

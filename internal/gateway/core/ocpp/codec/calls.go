@@ -167,6 +167,20 @@ func DeniesTransaction(reply Frame) bool {
 	return status.IsOngoing == "false"
 }
 
+// NewQueueQuery asks whether any message of a transaction waits in the charger.
+func NewQueueQuery() Call {
+	return newCall("GetTransactionStatus", struct{}{})
+}
+
+// ShowsEmptyQueue reads the reply to NewQueueQuery. It is false if that has no answer.
+func ShowsEmptyQueue(reply Frame) bool {
+	var status struct {
+		HasMessages Text `json:"messagesInQueue"`
+	}
+	_ = DecodeLeniently(reply.Payload, &status)
+	return status.HasMessages == "false"
+}
+
 // NewScheduleQuery reads the limit of an outlet, or of the station for outletID 0. rateUnit may be empty.
 func (v Version) NewScheduleQuery(outletID int32, durationSeconds int, rateUnit string) Call {
 	return newCall(ActionGetSchedule, struct {

@@ -48,7 +48,7 @@ const (
 	eventResumeFailure
 	// eventNewIDTag gives a resume another chance.
 	eventNewIDTag
-	// eventHiddenQueue and eventEmptyQueue begin and end a time in which a start could not be reported.
+	// eventHiddenQueue begins a time in which a start could not be reported. eventEmptyQueue shows that none was made.
 	eventHiddenQueue
 	eventEmptyQueue
 	// These two are what the handover says of an earlier connection.
@@ -68,6 +68,7 @@ var transitions = [phaseCount]map[event]Phase{
 	},
 	PhaseRunning: {
 		eventEndByLimit: PhaseInterrupted, eventOtherEnd: PhaseEnded, eventTermination: PhaseTerminating, eventDeparture: PhaseDeparted,
+		eventEmptyQueue: PhaseNone,
 	},
 	PhaseTerminating: {
 		eventStart: PhaseRunning, eventEndByLimit: PhaseClosed, eventOtherEnd: PhaseClosed, eventDeparture: PhaseDeparted,

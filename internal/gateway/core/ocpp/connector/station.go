@@ -79,6 +79,8 @@ type Station struct {
 	starting *Connector
 	// earlyEnds holds the ends of transactions that began on an earlier connection, until the handover.
 	earlyEnds []Message
+	// isQueueBlocked is that of the latest Step.
+	isQueueBlocked bool
 	// MayHaveStopped is set while a gateway may have stopped a transaction of which the handover shows nothing.
 	MayHaveStopped bool
 	// HasDeniedTransactions is set if the latest trigger of a TransactionEvent for all EVSEs was rejected.
@@ -101,6 +103,8 @@ type Connector struct {
 	// occupiedMask has a bit for each occupied connector of an EVSE. Those that reportedMask lacks are from the handover.
 	occupiedMask, reportedMask, faultedMask uint32
 	errorCode                               codec.Text
+	// runningAt is the time of the latest status that only a running transaction causes.
+	runningAt time.Time
 	// departedAt and departedID are those of the latest vehicle that has left.
 	departedAt time.Time
 	departedID string
@@ -256,6 +260,7 @@ func (s *Station) HandleStatus(now time.Time, notification Message) (needsStatus
 	default:
 		// Some chargers report SuspendedEVSE after the limit has ended the transaction.
 		if s.setState(c, c.Status); c.Status == StateCharging || c.Status == StateSuspendedByVehicle {
+			c.runningAt = notification.OccurredAt
 			s.apply(now, c, eventActivity)
 		}
 	}
@@ -329,15 +334,14 @@ type Conditions struct {
 
 // Step acts on the timers, and reports whether a demand or a phase has changed.
 func (s *Station) Step(now time.Time, conditions Conditions, deadlines *timer.Timer) (hasChanged bool) {
+	s.isQueueBlocked = conditions.IsQueueBlocked
 	for c := range s.All() {
 		demand, phase := c.GetDemand(), c.Transaction.Phase
 		if deadlines.IsDue(now, c.heldUntil) {
 			c.heldUntil = time.Time{}
 		}
-		if !conditions.HasBacklog {
-			if s.apply(now, c, eventEmptyQueue); c.queuedState != StateUnreported {
-				s.setState(c, c.queuedState)
-			}
+		if !conditions.HasBacklog && c.queuedState != StateUnreported {
+			s.setState(c, c.queuedState)
 		}
 		// In OCPP 2.0.1 no status shows a transaction, and one that does not fit must be stopped all the same.
 		if conditions.IsQueueBlocked && c.occupiedMask != 0 && (conditions.RefusesTransactions || phase == PhaseNone || phase == PhaseDeparted) {

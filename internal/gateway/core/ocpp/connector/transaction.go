@@ -218,6 +218,11 @@ func (s *Station) HandleEnd(now time.Time, end Message) {
 		}
 		return
 	}
+	// A later transaction runs, whose start may wait in the charger for the whole outage.
+	if s.isQueueBlocked && c.IsRunning() && c.runningAt.Sub(end.OccurredAt) > maxClockError {
+		c.Transaction.ID, c.Transaction.isReported = "", false
+		return
+	}
 	// Its start may have arrived behind the last status of its session.
 	endsWithoutVehicle := transactionID != "" && transactionID == c.Transaction.ID && c.IsRunning() && (c.reportsNoDemand(s.config.Version) || c.reportsNoVehicle())
 	if end.IsQueued && transactionID != c.Transaction.ID && c.mayPrecedeDeparture(end) || c.IsOutdated(end) && !endsWithoutVehicle {
@@ -364,6 +369,18 @@ func (s *Station) RecordDenial(now time.Time, c *Connector) {
 		s.apply(now, c, eventOtherEnd)
 	} else {
 		s.apply(now, c, eventEndByLimit)
+	}
+}
+
+// IsUnconfirmed reports whether c counts as running although no message has named its transaction.
+func (c *Connector) IsUnconfirmed() bool {
+	return c.IsRunning() && c.Transaction.ID == "" && !c.Transaction.isReported
+}
+
+// RecordEmptyQueue follows the charger's answer that no message waits, which refutes an unconfirmed transaction at c.
+func (s *Station) RecordEmptyQueue(now time.Time, c *Connector) {
+	if c.IsUnconfirmed() {
+		s.apply(now, c, eventEmptyQueue)
 	}
 }
 
