@@ -40,6 +40,7 @@ then; [docs/](../docs) describes it as it is.
 - [One monotonic store clock](store-clock.md)
 - [Keeping the audit trail](audit-trail.md)
 - [A record of when caps held](cap-history.md)
+- [A record store beside the control state](record-store.md)
 - [Moving the audit trail and the cap history to the record store](history-records.md)
 - [One account of exposure](exposure-account.md)
 - [Evidence for enforced, and for an excess](evidence.md)

@@ -32,8 +32,22 @@ bills had 16 KiB, and the operators' audit trail held half a minute of the peak.
 | Replacing a store's only member stopped the record group for good, at once and then in 2 of 10 runs | The check before a removal passed whenever the control leader saw no record leader, and so did the wait after it. Both now need evidence that the remaining members vote. |
 | A power loss left Pebble without its manifest, in 1 of 6 runs of the test with torn writes | Pebble creates a manifest and its marker with no directory sync between them. A wrapper of its file system adds that. 25 further runs passed. |
 | A batch of 7 MiB was never answered under the race detector | First guess: the client took a slow leader for dead and sent it again. Heartbeats fixed that, and it failed again. The batch outlasted the call's 4.5 s, and each retry queued behind the last, in a window that counted batches. The window now counts bytes, and a batch waits while a leader runs. |
-| While 4 million messages drained, a charger waited 2.9 s at the median and up to 6.5 s | Thousands of attempts stood before each append, in one order. A client now sends at most 256 starts of attempts at a time, after all other commands. |
+| While 4 million messages drained, a charger waited 2.9 s at the median and up to 6.5 s | Thousands of attempts stood before each append, in one order. A client now sends at most 256 starts of attempts at a time, after all other commands, unless a charger waits for one. |
+| The benchmark reported unmarked duplicates | They were marked. It had looked them up by the charger's message id, which a gateway replaces. |
 | The first benchmark filled one queue after another | That is the cheapest order for the database. It now interleaves all queues, as an outage does. |
 
 ## Figures
 
+All are from `bench billing` at 1,000 messages a second, on 8 cores that other work shared at a higher priority, and from one run each.
+[The manual](../docs/billing.md#benchmark) has the last run's table.
+
+| Change | Before | After |
+|---|---|---|
+| Attempts yield to other commands | Answers while draining: p50 2.9 s, longest 6.5 s, 357 a second | 1.7 s, 3.9 s, 772 a second |
+| A waiting charger expedites its queue's attempt | Those | 0.6 s, 3.7 s, 976 a second |
+
+The first change gained less than expected, because a gateway sends one command at a time for each charger: the append now waited for its own demoted attempt.
+What remains is two round trips through an applier that the drain saturates. A smaller share for attempts should shorten them, and was not measured.
+
+The applier took about 10,000 appends a second, and drained 2,000 to 4,600 messages a second depending on the other work. Over half of its time in a drain is Pebble's seeks.
+A member copied 4 to 4.5 million messages in 34 to 39 s, under load. Its memory was 395 MiB at 1 million and 419 MiB at 4 million, and up to 627 MiB while a member restarted.
