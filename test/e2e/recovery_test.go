@@ -201,7 +201,7 @@ func TestRestoreCountsAnAcknowledgedOCPPChargerAtItsMaximum(t *testing.T) {
 	c.plug("ocpp")
 	c.waitForLimits(limits{"ocpp": 32})
 
-	c.recoverStores("cluster restore", backupFile, c.GetNodes(localcluster.RoleStore))
+	c.runCLI("token enable admin --token-file", c.restoreWithoutLogs(backupFile))
 	c.waitForOutput("status", `north +restored`)
 	c.runCLI("rule set hot --tier safety --depot north --max-amps 20")
 	c.waitForLimits(limits{"ocpp": 20})

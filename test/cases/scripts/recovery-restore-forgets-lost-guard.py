@@ -41,7 +41,7 @@ def check_restore():
         time.sleep(2)
         station.is_online = False
         if not IS_CONTROL:
-            restore_dev_backup(cluster, backup_path)
+            restore_dev_backup(cluster, backup_path, "--ignore-old-logs")
         time.sleep(5)
         connection_count, station.is_online = station.connection_count, True
         wait_until(lambda: station.connection_count > connection_count, 10, "a new connection")

@@ -30,7 +30,7 @@ def check_restore():
         if IS_CONTROL:
             run_dev_cli(cluster, "cluster", "backup", backup_path)
         cluster.kill_node(cluster.gateways[0])
-        restore_dev_backup(cluster, backup_path)
+        restore_dev_backup(cluster, backup_path, "--ignore-old-logs")
         cluster.restart_node(cluster.gateways[0])
         run_dev_cli(cluster, "cluster", "confirm", "--confirm-current")
         time.sleep(20)
