@@ -4,6 +4,54 @@ A `Check-change:` trailer marks a commit that changes what a test or checker acc
 release cd1c64c, and of those without a trailer that edit a checker or replace lines of a test. Each review was by a model that wrote none of them.
 It judged by the diff whether a limit, wait, workload, seed, expected value or exemption is looser, whether the old check was wrong, and whether the new one is as strict.
 
+## The commits after 935a1abd up to fb6cbe57
+
+An independent review read the changes of the three checkers, the mutations, the scripts and the seed lists, every replaced line of the other tests except the rewritten
+OCPP tests of billing and drivers, and the names of all deleted tests. It did not run the mutations or a sweep.
+
+### Loosened without need, and repaired
+
+| Commit | What it loosened | Repair |
+|---|---|---|
+| b0f304c6 Send OCPP billing through the outbox | It deleted the tests of O11 in an outage, whose subject remains while the CSMS and the outbox are both down. Run again, they showed four regressions. An earlier session's queued stop ended the stops of the present one. An assumed transaction ended on silence. An obeyed stop was followed by a `Reset`. A 1.6 start without an answer got no remote stop. | 2ba07014 restores four tests. 3a1635e8 fixes the first two regressions, and lists the others as known faults. |
+| e640d91f Archive the log, and make a restore fail closed | A restore now replays the old logs, so five tests no longer lost the write whose loss they check. | 1fe755b9 and fb6cbe57 let them lose the logs. |
+| e640d91f | The checks of S15 took the unconfirmed restore from the state under test. One held depot excused paused vehicles in all depots. | 71533bc2. The narrower checks pass 12,000 schedules of each of the default, edit and total kinds. |
+| e640d91f | P8 is exempt until an incomplete restore is confirmed. "Lifts no cap" needs that, but it had no known fault and no failing test. | 71533bc2 adds a sequence. It fails in 174 of 200 schedules, and in 0 of 300 after a complete restore. |
+| 6b4b70ff Replace the failing seeds | The sweep tolerated an unnoticed overdraw as a cautious status. Four sequences accepted any message with "vehicle". | 71533bc2 |
+| cc5ee15c Carry a steady clock | It deleted the random faults with wrong wall clocks together with the transfer. | 2ba07014 |
+
+`TestRestoreRaisesNothingAndTrustsNoTokenUntilItIsConfirmed` no longer loses its derating either. It stays as the test of a complete restore's tokens;
+the simulation loses a derating, and `TestRestoreWithoutLogsRaisesNoLimitAndRevivesNoCredential` a reading and a revocation.
+
+### Looser, and required by the design
+
+| Commit | What it loosens | Verdict |
+|---|---|---|
+| 6b4b70ff | 125 seeds need not fail, and a sweep tolerates 20 violations in 500,000. | Accepted. All 125 are still checked for safety. Five sequences were run without their stated cause, in eight variants, and none failed in 600 schedules; the author did so for five. The limit of 20 is looser than it reads: the base was 11, and 60% of the restores that lose writes now fall under the exemption above. |
+| ab533e4e | The scenarios use one fixed jitter, so chargers renew together. | Accepted. Every line is still compared, and the simulation draws its jitter. |
+| 4b9dcd3b Let firmware declare its capabilities | Eight seeds need not pass. A stop on arrival is exempt for every fourth device. | Accepted. All eight had passed by timing alone, and four fail again with their recorded symptoms. The causes of 3515003871 and 3536034057 have no directed test; two attempts at the second failed in 0 of 600 schedules. The exemption is a known fault. |
+| e640d91f | The tests of merged reports, three mutations and `recovery-removed-depot-is-not-unreported` are deleted. | Accepted. The tests and mutations of held depots cover lost readings, overdraws, replacements, moves and revocations. A lost addition with its removal is no longer covered, and is a known fault of P1. |
+| 7f982dd1 Require evidence | The ceilings of a restore may explain the unconfirmed part of an excess, and a lost grant counts as a limit. | Accepted, and stricter overall: no ceiling proves an excess now. |
+| fca24882, 5ea57a20 Overload bound and observed maximum | Fixtures state 100%, and both references model the bound. No trailer. | Sound. The old limits stay under test, and new tests and two mutations cover the default. The verifier checks the bound only by convergence, and after a restore the simulation takes the observed maximum from the store. |
+| 13566b01 Confirm rewiring | Harnesses confirm by themselves. No trailer. | Sound. The audit computes its own list, and other tests require the refusal. |
+| b0f304c6 | The tests of copies, barriers and drivers' tags are deleted, and the scripts' chargers get a `resume_id_tag`. Backups hold id tags. | Accepted. Package `csms` checks loss, order and duplicates, and `resume_tag_test.go` that no driver's tag is sent. |
+| 182ec510, b57b27d1, fca24882, b0f304c6 | Expected failures become assumptions: a corrupt majority, a memory snapshot of under 1 to 10 s, a load past its maximum, and firmware that hides its state. | Accepted. Each has a test of its safe default. |
+| 1205616e, d1ade666, 75959f1e, 7d992f16 | An evicted key with a new call time is a new call. Omitted fields are kept instead of refused. Status without a quorum needs a signed token. | Accepted |
+| 9628d5c2 | `parent` and `reason` accept null. No trailer. | Sound. Every other field still refuses it. |
+| e0872c2c | The restored histories of cd1c64c are compared with its answers before the restore. | Accepted. They are still that release's answers, compared exactly. |
+| 1d612c66 | New tests of the record store run fewer entries and crash images. No trailer. | Accepted. They are this round's, and a flag raises the number of images. |
+
+These loosen nothing:
+
+- **Stricter:** c21a34a5 (it removes three exemptions, and both deleted mutations were of deleted code), 9739f51e, ed4e894b, ffa6f17c, 3b2d8da7, 7f78ca70, 8d70e57e, 98436dbf and 133f5da0.
+- **Follow changed code, or correct a wrong check:** 038b8de3, 55d2198b, 68c2411a, 302b9c77, f5d48812, 86ee6816, 7404ad75, 94812107, 1c20fe14 and 59103971. So does 14e2f4c1, whose test of a reset still fails without its guard.
+- 4c1b1984 reverts 6d8c8d51.
+
+### Promises
+
+Three narrowings were neither an assumption nor a known fault, and now have a row: the leases and held depots after an incomplete restore,
+the hold after any divergence, and a vehicle without a `resume_id_tag`. The changes of `docs/limits.md` are retention limits and sizes.
+
 ## The commits after 14a6196 up to 9156cf1
 
 The testers of the fixes made these reviews.
