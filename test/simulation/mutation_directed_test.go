@@ -111,6 +111,9 @@ var directedMutations = []directedMutation{
 	{selectSequence("lost cut beside a stale reading"), mutation{"S17 grant outlasts a stale reading by another circuit's", []edit{
 		{sharesFile, "end = s.staleEnd", ""},
 	}}},
+	{selectSequence("outage after a corrected clock"), mutation{"O4 the CSMS sets the clock", []edit{
+		{sessionBootFile, "reply.Payload = codec.StampTime(now, isBoot, reply.Payload)", "if s.config.Proxy == nil {\nreply.Payload = codec.StampTime(now, isBoot, reply.Payload)\n}"},
+	}}},
 	{selectSequence("failed write after a setup"), mutation{"O6 no guard", []edit{
 		{sessionSetupFile, "s.writeGuard(true, clearLevels)", "clearLevels(now)"},
 	}}},

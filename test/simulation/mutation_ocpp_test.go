@@ -34,9 +34,6 @@ var ocppMutations = []mutation{
 		{ocppStoreFile, "r.fallbackCeilingAmps = r.limitCeilingAmps", ""},
 		{chargerEditsFile, " || e.after.HasShorterLeaseThan(e.before.Charger)", ""},
 	}},
-	{"O4 the CSMS sets the clock", []edit{
-		{sessionBootFile, "reply.Payload = codec.StampTime(now, isBoot, reply.Payload)", "if s.config.Proxy == nil {\nreply.Payload = codec.StampTime(now, isBoot, reply.Payload)\n}"},
-	}},
 	{"O5 ceiling passes for the limit in force", []edit{
 		{ocppGrantsFile, "a.ClampIncrease(limitAmps, max(knownAmps, o.admission.freeAmps, o.getProvenAmps(now)))", "limitAmps"},
 	}},

@@ -47,6 +47,16 @@ var quirkCases = []quirkCase{
 		name: "hidden clock error", first: listQuirks(ocppcharger.ShortScheduleError, ocppcharger.StuckClock),
 		before: func(s *station) { s.charger.StepClock(-100 * time.Second) },
 	},
+	{
+		name: "hidden clock error in an outage", first: listQuirks(ocppcharger.ShortScheduleError, ocppcharger.StuckClock),
+		// The outage begins before the wrong timestamps of its samples cost the station its trust.
+		after: func(s *station) {
+			end := s.now + 2*time.Minute
+			s.charger.StepClock(-100 * time.Second)
+			s.cutOff(s.now+20*time.Second, end)
+			s.runUntil(end)
+		},
+	},
 }
 
 // These actions change the cap, make chargers fail in a second way, or lose what the store knew.

@@ -49,6 +49,7 @@ var sequences = map[string]sequence{
 	"reconnect with a wrong clock":                {Features{HasOCPP: true}, (*world).runReconnectWithWrongClock},
 	"failed write after a setup":                  {Features{HasOCPP: true}, (*world).runFailedWriteAfterSetup},
 	"failed writes around a restore":              {Features{HasOCPP: true}, (*world).runFailedWritesAroundRestore},
+	"outage after a corrected clock":              {Features{HasOCPP: true}, (*world).runOutageAfterClockCorrection},
 	"correction after an unstored cut":            {Features{HasOCPP: true}, (*world).runCorrectionAfterUnstoredCut},
 	"jump that only a successor has seen":         {Features{HasSecondPath: true}, (*world).runJumpSeenBySuccessor},
 	"move at the start of an overdraw":            {Features{HasOverdraw: true}, (*world).runMoveAtOverdraw},
@@ -266,6 +267,21 @@ func (w *world) runReconnectWithWrongClock() {
 	s.charger.StepClock(offset)
 	s.step()
 	s.cutOff(w.now, w.now+w.drawDuration(0, time.Second))
+	w.runUntil(end)
+}
+
+// runOutageAfterClockCorrection cuts each station off soon after a Heartbeat may have set its clock back by the CSMS's error (O4).
+func (w *world) runOutageAfterClockCorrection() {
+	for _, s := range w.stations {
+		s.setDemand(ocppMaxAmps)
+	}
+	w.runUntil(w.now + maxLease)
+	end := w.now + 4*maxLease
+	for _, s := range w.stations {
+		s.charger.StepClock(time.Minute)
+		s.step()
+		s.cutOff(w.now+w.drawDuration(5*time.Second, 25*time.Second), end)
+	}
 	w.runUntil(end)
 }
 
