@@ -143,3 +143,9 @@ the hardware maximum at once, but the setup does not wait until the neighbours h
 
 In the first of those P7 misses, the store took 0.97 s to time the controller out. In seed 9203, `restart-all` followed `abuse`, the stores took 8.5 s from their start to a leader, and
 104 of the expired leases were native. The load may explain all four, but that is not shown, and a slow replay of the `abuse` entries is not ruled out. No run has been repeated on an idle machine.
+
+## Which profile to write first after a restore
+
+A failed write deletes the profile that it replaces, and a restore can lose which one that was. The lease first is unsafe if the guard is gone, and the guard first if the lease is gone.
+A reading of 0 A does not tell the two apart. So a temporary guard at stack level 2, which replaces neither, comes first.
+With the guard first, 283 of 500 directed schedules exceeded an enforced cap. With the temporary guard, none of 3,000 did. A model with only two levels has no such order.
