@@ -231,7 +231,11 @@ func (w *world) isolateSlot(target *slot) {
 		s.isSwitchedOff = true
 		s.reboot(time.Hour)
 	}
-	w.store.commitWrite(&wire.Write{Change: &wire.Write_IsolateChargerId{IsolateChargerId: target.id}})
+	previousIsolatedAt := target.isolatedAt
+	target.isolatedAt = w.now // The checks run within the commit.
+	if w.store.commitWrite(&wire.Write{Change: &wire.Write_IsolateChargerId{IsolateChargerId: target.id}}) == 0 {
+		target.isolatedAt = previousIsolatedAt
+	}
 }
 
 // takeOrRestoreBackup restores only a backup that describes the present wiring and

@@ -154,7 +154,7 @@ func (w *world) runLostMoveAndRemoval() {
 }
 
 // checkReleases requires that the owner of a depot has heard each of its native chargers since the restore,
-// if the depot is released without an attestation (S15). previous is the directory before the latest entry.
+// if neither the depot nor that charger's isolation is attested (S15). previous is the directory before the latest entry.
 func (s *store) checkReleases(previous *wire.Directory) {
 	if s.isAttested || len(s.oracle.restoreTimes) == 0 {
 		return
@@ -167,7 +167,7 @@ func (s *store) checkReleases(previous *wire.Directory) {
 		}
 		for _, d := range s.devices {
 			isHeard := func(other *device) bool { return other.slot == d.slot && other.observation.heardAt >= restoredAt }
-			if d.slot.record != nil && s.isListedIn(d.slot, entry.Id) && !slices.ContainsFunc(s.devices, isHeard) {
+			if d.slot.record != nil && d.slot.isolatedAt < restoredAt && s.isListedIn(d.slot, entry.Id) && !slices.ContainsFunc(s.devices, isHeard) {
 				s.oracle.reportViolation(PropertyCaps, "depot %s is released, although %v has not answered since the restore", entry.Id, d)
 			}
 		}

@@ -50,6 +50,8 @@ type slot struct {
 	// hasOverdrawn is set once any of its devices has ignored its limits.
 	hasOverdrawn bool
 	storedCharger
+	// isolatedAt is when the store last accepted an isolation.
+	isolatedAt time.Duration
 }
 
 // storedCharger is what the store holds for a slot.
