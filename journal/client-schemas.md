@@ -32,8 +32,11 @@ The decoder now reports the keys that it reads.
 Fields of the topology from schema 2 are not kept. A client of schema 1 drops all of them, and that already needs `allow_loosening`, which it cannot send.
 Keeping them would also need a validation of the merged depot in the state machine, whose result a later release could change. A future row must likewise leave a valid depot valid.
 
+`ocpp.output` has no default to return to, so its row keeps it for every client. That replaced a separate inheritance in the api and in the state machine.
+
 ## Cost
 
+- The CLI and Go client of v0.3.0 and v0.4.0 refuse to edit a topology that has a field of schema 3, as their manual says. The merge serves their writes without a read, and other clients.
 - A hand-written `PUT` that replaces a rule's only field of schema 2 with `max_amps` now keeps both caps. The response says so, and names the header.
 - The response to a repeat has the first version, but not the notices.
 - A renamed depot or circuit is a new one, so it keeps nothing. Chargers are followed by their id.
