@@ -47,7 +47,9 @@ All are from `bench billing` at 1,000 messages a second, on 8 cores that other w
 | A waiting charger expedites its queue's attempt | Those | 0.6 s, 3.7 s, 976 a second |
 
 The first change gained less than expected, because a gateway sends one command at a time for each charger: the append now waited for its own demoted attempt.
+Over the whole drain the median was 0.45 s and the longest 6.6 s, while the machine's load was up to 340.
 What remains is two round trips through an applier that the drain saturates. A smaller share for attempts should shorten them, and was not measured.
 
 The applier took about 10,000 appends a second, and drained 2,000 to 4,600 messages a second depending on the other work. Over half of its time in a drain is Pebble's seeks.
+The last run delivered all 5,250,759 messages in order, with 229 duplicates that followed lost replies.
 A member copied 4 to 4.5 million messages in 34 to 39 s, under load. Its memory was 395 MiB at 1 million and 419 MiB at 4 million, and up to 627 MiB while a member restarted.
