@@ -103,10 +103,13 @@ func (a *Account) GetLastingExposure() unit.Amps {
 	return amps
 }
 
-// HasReservationBelow reports whether any reservation above 0 A has a lower limit or fallback than ceiling.
+// HasReservationBelow reports whether any reservation above 0 A has a lower limit, fallback or step than ceiling.
 func (a *Account) HasReservationBelow(ceiling *Profile) bool {
+	isBelow := func(step Step) bool {
+		return step.Amps > 0 && step.Amps < ceiling.GetAmpsAt(step.From, unit.DistantPast)
+	}
 	return slices.ContainsFunc(a.entries, func(e entry) bool {
-		return e.LimitAmps > 0 && (e.LimitAmps < ceiling.LimitAmps || e.FallbackAmps < ceiling.FallbackAmps)
+		return e.LimitAmps > 0 && (e.LimitAmps < ceiling.LimitAmps || e.FallbackAmps < ceiling.FallbackAmps || slices.ContainsFunc(e.Steps, isBelow))
 	})
 }
 

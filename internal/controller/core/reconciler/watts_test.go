@@ -30,3 +30,18 @@ func TestLimitInWattsAtAnACChargerHoldsOnOnePhaseAndChargesOnThree(t *testing.T)
 		assert.Equal(t, output == "", len(warning) > 0, warning)
 	}
 }
+
+func TestCorrectedPhasesRaiseTheStepOfACutOffChargerInWatts(t *testing.T) {
+	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased, Unit: topology.UnitWatts, Output: topology.OutputDC}, "a")
+	f.runStations(2 * time.Minute)
+	rule := f.putScheduledCap(20, 100*time.Second)
+	f.runStations(5 * time.Second)
+	require.True(t, f.getEnforcement(rule).Secured)
+	require.EqualValues(t, 20, f.getRecord(0).StepCeilings[0].Amps)
+
+	// The watts of the step to 20 A on three phases allow 30 A on two. The limit is at the hardware maximum, so its ceiling cannot rise.
+	f.depot.Chargers[0].PhaseMask = 3
+	f.putTopology()
+	f.run(time.Second)
+	require.False(t, f.getEnforcement(rule).Secured)
+}
