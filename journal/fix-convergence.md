@@ -88,3 +88,21 @@ Where one is missing, it assumes the highest possible current.
 | Go on fixing case by case | The last phase found as many bugs as the second, and v0.4.0 was worse than v0.3.0 in at least five cases, such as that resume. |
 | Document the faults as assumptions | It fits few. Of the 50 listed faults on lost data, exceeded caps and wrong answers, a model's triage found 3 physical assumptions and 8 conservative answers. It judged 27 fixable and 12 to need a redesign. |
 | Store or require each missing fact, assume the worst without it, and delete the inference | Chosen. Those 50 faults fall into 12 groups by cause. The price is availability: without evidence, more vehicles wait and more answers are "unknown". |
+
+## What the redesigns changed
+
+| Missing fact | Now | Deleted | Entry |
+|---|---|---|---|
+| Whether the CSMS has a billing message | An outbox on disk has it, or the charger does | Copies, barriers and deferrals | [Billing](ocpp-billing.md) |
+| Who is plugged in | No driver's id tag is replayed | The status barrier and its vetoes | [Resume](ocpp-resume.md) |
+| Whether a clock has jumped or stalled | One monotonic clock, with logged corrections | The guessing in each owner | [Clock](store-clock.md) |
+| What a restore has lost | The archive, or else one conservative rule | The merging of what nodes remember | [Archive](restore-archive.md) |
+| What a client knows | A schema header | The guessing by `User-Agent` | [Fields](client-schemas.md) |
+
+The tables of lost data and exceeded caps in the known faults had 25 rows in v0.4.0's README alone, and under 10 after these changes.
+
+The code did not shrink. The gateway's core went from 10,000 to 10,900 lines, the store's from 13,000 to 18,500 with the record store, and the controller's from 15,900 to 18,500 with the planner.
+Logs of earlier releases must still replay, so 113 of the 124 version checks remain, under the names of 42 old behaviours.
+
+The redesigns had regressions of their own. An independent review of the changed checks found three in OCPP that deleted tests had covered, and a sweep found that
+a new temporary guard profile could keep a vehicle at 0 A. Whether the fixes now converge is not known until they have had a full round of tests.
