@@ -149,3 +149,5 @@ In the first of those P7 misses, the store took 0.97 s to time the controller ou
 A failed write deletes the profile that it replaces, and a restore can lose which one that was. The lease first is unsafe if the guard is gone, and the guard first if the lease is gone.
 A reading of 0 A does not tell the two apart. So a temporary guard at stack level 2, which replaces neither, comes first.
 With the guard first, 283 of 500 directed schedules exceeded an enforced cap. With the temporary guard, none of 3,000 did. A model with only two levels has no such order.
+At first only the setup removed it. A second restore, of a complete backup, needs no setup, and so left a charger at 0 A indefinitely.
+A mark in the handover would be lost in the same restore. So each connection without evidence against a temporary guard sends one clear after its first lease above 0 A.

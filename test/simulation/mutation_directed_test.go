@@ -120,6 +120,9 @@ var directedMutations = []directedMutation{
 	{selectSequence("failed writes around a restore"), mutation{"O6 no temporary guard after a restore", []edit{
 		{sessionGrantFile, "s.grants.mayLackLease && grant.Ocpp.RequiresGuard", "false"},
 	}}},
+	{[]string{"-run", "^TestTemporaryGuardStrandsNoVehicle$"}, mutation{"O6 only a setup removes the temporary guard", []edit{
+		{"internal/gateway/core/ocpp/session.go", "s.stepTemporaryGuard(now)", ""},
+	}}},
 }
 
 var keepReadingsAfterStart = edit{"internal/store/core/state/schedule.go", "s.endAllReadings()", ""}

@@ -49,6 +49,7 @@ var sequences = map[string]sequence{
 	"reconnect with a wrong clock":                {Features{HasOCPP: true}, (*world).runReconnectWithWrongClock},
 	"failed write after a setup":                  {Features{HasOCPP: true}, (*world).runFailedWriteAfterSetup},
 	"failed writes around a restore":              {Features{HasOCPP: true}, (*world).runFailedWritesAroundRestore},
+	"second restore after a temporary guard":      {Features{HasOCPP: true}, (*world).runRestoreAfterTemporaryGuard},
 	"outage after a corrected clock":              {Features{HasOCPP: true}, (*world).runOutageAfterClockCorrection},
 	"correction after an unstored cut":            {Features{HasOCPP: true}, (*world).runCorrectionAfterUnstoredCut},
 	"jump that only a successor has seen":         {Features{HasSecondPath: true}, (*world).runJumpSeenBySuccessor},
@@ -378,6 +379,31 @@ func (w *world) runFailedWritesAroundRestore() {
 		s.step()
 	}
 	w.runUntil(w.now + maxLease/2)
+}
+
+// runRestoreAfterTemporaryGuard interrupts the setups that follow an incomplete restore with a complete one, which needs no setup.
+// The stations must not keep their temporary guards (P4).
+func (w *world) runRestoreAfterTemporaryGuard() {
+	w.saveBindingCap("binding", 0, 0)
+	w.runUntil(w.now + 15*time.Second)
+	w.takeBackup()
+	w.restoreIncompleteBackup()
+	for _, s := range w.stations {
+		s.disconnect(0)
+		s.step()
+	}
+	w.runUntil(w.now + w.drawDuration(500*time.Millisecond, 3*time.Second))
+	w.restoreBackup()
+	for _, s := range w.stations {
+		if w.random.IntN(2) == 0 {
+			s.disconnect(0)
+			s.step()
+		}
+	}
+	w.runUntil(w.now + 5*time.Second)
+	w.saveBindingCap("binding", 1000, 0)
+	w.endFaults()
+	w.checkConvergence(w.getConvergenceTimeout(), 0)
 }
 
 // runCorrectionAfterUnstoredCut moves a station, and doubles what its profile allows, before the owner has written

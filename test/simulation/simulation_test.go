@@ -185,6 +185,12 @@ func TestCorrectedClockStopsNoVehicle(t *testing.T) {
 	checkSchedules(t, (*scheduleCount+4)/5, options)
 }
 
+func TestTemporaryGuardStrandsNoVehicle(t *testing.T) {
+	options := getSequenceOptions("second restore after a temporary guard")
+	options.Properties = "P4"
+	checkSchedules(t, (*scheduleCount+9)/10, options)
+}
+
 func TestSeedReplaysExactly(t *testing.T) {
 	t.Parallel()
 	previousTrace := ""

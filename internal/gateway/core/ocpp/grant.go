@@ -35,6 +35,10 @@ type grantState struct {
 	guardMarkedAt       time.Time
 	// mayLackLease is that of the handover. hasTemporaryGuardLevel is set once the charger has reported that level.
 	mayLackLease, hasTemporaryGuardLevel bool
+	// mayHoldTemporaryGuard is set until there is evidence against one. isClearingTemporaryGuard is set while its clear is queued or unanswered.
+	mayHoldTemporaryGuard, isClearingTemporaryGuard bool
+	// temporaryGuardRetryAt is zero unless that clear has failed.
+	temporaryGuardRetryAt time.Time
 	// hasLostGuard is as in an OcppStatus.
 	hasLostGuard bool
 	// holdsTransactionDefault is set if that is the purpose of the latest accepted profile.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/connector"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/profile"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
@@ -43,6 +44,8 @@ func (s *Session) applyHandover(now time.Time, handover *chargerpb.OcppHandover)
 	g.guardFailure, g.isGuardUnconfirmed = handover.GetGuardFailure(), handover.GetIsGuardUnconfirmed()
 	// The guard allows no current, so a reading with some shows another profile.
 	g.mayLackLease = handover.GetMayLackLease() && !s.clock.schedule.allowsCurrent()
+	// By a clock before its start, the temporary guard is not in force.
+	g.mayHoldTemporaryGuard = !s.clock.schedule.allowsCurrent() || s.clock.schedule.start.Before(profile.GuardStart)
 	if handover.GetPauseStart() != 0 {
 		g.pauses.Start = time.Unix(handover.PauseStart, 0)
 	}

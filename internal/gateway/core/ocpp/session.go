@@ -199,6 +199,7 @@ func (s *Session) Step(now time.Time) Output {
 		s.stepTransactions(now)
 		s.stepSharedLimit(now)
 		s.stepSetup(now)
+		s.stepTemporaryGuard(now)
 		s.stepProof(now)
 		s.sendNextCall(now)
 		s.stepStorage(now)

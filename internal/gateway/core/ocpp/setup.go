@@ -246,31 +246,6 @@ func (s *Session) markGuardUnconfirmed(time.Time) bool {
 	return true
 }
 
-// newTemporaryGuardCall precedes grant at a charger that may hold only its guard, or only its lease. A failed
-// write of either could then leave it unlimited (O6). The setup removes the temporary guard with the other profiles above the lease.
-func (s *Session) newTemporaryGuardCall(grant *chargerpb.Grant) *call {
-	g := &s.grants
-	if !g.hasTemporaryGuardLevel {
-		read := s.newSettingRead(codec.SettingStackLevel, func(_ time.Time, value string, _ codec.Frame) {
-			highestLevel, _ := strconv.Atoi(value) // An unknown level counts as too low.
-			g.hasTemporaryGuardLevel = highestLevel >= profile.TemporaryGuardLevel
-			g.mayLackLease = g.hasTemporaryGuardLevel
-		})
-		read.kind = profileCall // The grant must not overtake it.
-		return read
-	}
-	write := s.config.Version.NewProfileWrite(profile.NewTemporaryGuard().Convert(s.config.Version, g.encoding))
-	return &call{kind: profileCall, Call: write, handleReply: func(now time.Time, reply codec.Frame) {
-		if reply.IsAccepted() {
-			// The store must know that before the guard is written, or another connection could rewrite the only profile.
-			g.mayLackLease, g.guardStorageRequest, s.isStatusDue = false, 0, true
-		} else if g.unsent == grant {
-			g.unsent = nil
-			s.recordRefusal(now, grant, reply)
-		}
-	}}
-}
-
 // newGuardRepairCall precedes grant at a charger whose lease may be its only profile. A failed
 // write would delete that one too, so grant is refused unless the guard is accepted first (O6).
 func (s *Session) newGuardRepairCall(grant *chargerpb.Grant) *call {
@@ -342,6 +317,7 @@ func (s *Session) finishSetup() {
 	recordDone := func(_ time.Time, value string, _ codec.Frame) {
 		s.observation.configuredOutletCount = min(codec.Text(value).ParseID(), topology.MaxConnectorCount+1)
 		s.setup.isDone, s.setup.failure = true, ""
+		s.grants.mayHoldTemporaryGuard = false
 		s.clock.schedule.amps, s.clock.schedule.watts = nil, nil // That limit may be of a foreign profile.
 		s.isStatusDue = true
 	}

@@ -1,0 +1,75 @@
+package ocpp
+
+import (
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/profile"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+// The temporary guard overrides the lease with 0 A. No handover records it, because a restore could lose that record.
+// Each connection assumes that the charger holds it, until the first reading, a setup or a clear shows otherwise.
+
+// newTemporaryGuardCall precedes grant at a charger that may hold only its guard, or only its lease. A failed
+// write of either could then leave it unlimited (O6).
+func (s *Session) newTemporaryGuardCall(grant *chargerpb.Grant) *call {
+	g := &s.grants
+	if !g.hasTemporaryGuardLevel {
+		read := s.newSettingRead(codec.SettingStackLevel, func(_ time.Time, value string, _ codec.Frame) {
+			highestLevel, _ := strconv.Atoi(value) // An unknown level counts as too low.
+			g.hasTemporaryGuardLevel = highestLevel >= profile.TemporaryGuardLevel
+			g.mayLackLease = g.hasTemporaryGuardLevel
+		})
+		read.kind = profileCall // The grant must not overtake it.
+		return read
+	}
+	g.mayHoldTemporaryGuard = true
+	write := s.config.Version.NewProfileWrite(profile.NewTemporaryGuard().Convert(s.config.Version, g.encoding))
+	return &call{kind: profileCall, Call: write, handleReply: func(now time.Time, reply codec.Frame) {
+		if reply.IsAccepted() {
+			// The store must know that before the guard is written, or another connection could rewrite the only profile.
+			g.mayLackLease, g.guardStorageRequest, s.isStatusDue = false, 0, true
+		} else if g.unsent == grant {
+			g.unsent = nil
+			s.recordRefusal(now, grant, reply)
+		}
+	}}
+}
+
+// allowsTemporaryGuardRemoval reports whether the charger holds a lease above 0 A, and the guard if a cap may rely on it.
+// A setup removes the temporary guard with the other profiles above the lease.
+func (g *grantState) allowsTemporaryGuardRemoval() bool {
+	holdsLease := g.accepted.GetLimitAmps() > 0 && g.accepted == g.highest && g.refusal == nil
+	return holdsLease && !g.accepted.Ocpp.IsSetup && (!g.accepted.Ocpp.RequiresGuard || !g.mayLackGuard())
+}
+
+// stepTemporaryGuard clears the temporary guard, and repeats a failed clear after the reading period.
+func (s *Session) stepTemporaryGuard(now time.Time) {
+	g := &s.grants
+	if !g.mayHoldTemporaryGuard || g.isClearingTemporaryGuard || !g.allowsTemporaryGuardRemoval() {
+		return
+	}
+	if !g.temporaryGuardRetryAt.IsZero() && !s.isDue(now, g.temporaryGuardRetryAt) {
+		return
+	}
+	// A clear by id has no other criteria in OCPP 2.0.1, so firmware that ignores ids would clear every profile.
+	removal, isSent := s.newClearCall(s.selectLevel(profile.TemporaryGuardLevel)), false
+	removal.prepare = func(time.Time) bool {
+		isSent = g.allowsTemporaryGuardRemoval()
+		return isSent
+	}
+	removal.handleReply = func(now time.Time, reply codec.Frame) {
+		g.isClearingTemporaryGuard = false
+		if isClearDone(reply) {
+			g.mayHoldTemporaryGuard = false
+		} else if isSent {
+			g.temporaryGuardRetryAt = now.Add(s.getReadingPeriod())
+			s.timer.Schedule(g.temporaryGuardRetryAt)
+		}
+	}
+	g.isClearingTemporaryGuard = true
+	s.calls.background = slices.Insert(s.calls.background, 0, removal)
+}
