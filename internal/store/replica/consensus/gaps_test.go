@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 // resumeKinds has the ways in which a machine's clocks pass a gap.
@@ -137,4 +139,20 @@ func TestRandomFaultsWithGapsLoseNothing(t *testing.T) {
 		}
 	}
 	assert.Positive(t, gapCount)
+}
+
+// A second scenario with the same seed supplies the snapshot of a follower's memory and disk.
+func TestMemberThatResumesAtOnceFromAMemorySnapshotLosesNoWrite(t *testing.T) {
+	s, snapshot := newScenario(t, 3), newScenario(t, 3).followers[0]
+	resumed, lagging := s.followers[0], s.followers[1]
+	s.kill(lagging)
+	s.write()
+	s.kill(s.leader)
+	*resumed, s.network.packets = *snapshot, nil
+	resumed.process.machine = resumed
+	s.start(lagging)
+
+	s.runFor(healTimeout)
+
+	knownbug.ExpectFailure(t, "memory-snapshot-rollback", errWriteLost.Error(), s.checker.violation)
 }
