@@ -198,8 +198,9 @@ func (a *Authority) updatePendingCaps(now unit.Instant) {
 		return a.exceedsCap(counter, capAmps) && (!isCharger || a.chargers[index].IsEnforceable(capAmps))
 	}
 	s.pending = slices.DeleteFunc(s.pending, func(p pendingCap) bool {
-		s.isPending[p.counter] = isExceeded(p.counter)
-		a.writer.hasNewEnforcement = a.writer.hasNewEnforcement || !s.isPending[p.counter]
+		if s.isPending[p.counter] = isExceeded(p.counter); !s.isPending[p.counter] {
+			a.scheduleEnforcementWrite(p.counter)
+		}
 		return !s.isPending[p.counter]
 	})
 	for _, counters := range [...][]int32{a.policy.TakeChangedCounters(), s.raised[s.checkedCount:]} {

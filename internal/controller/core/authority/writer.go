@@ -88,8 +88,22 @@ func (a *Authority) isWriteDue(now unit.Instant) bool {
 		return true
 	}
 	// Every write carries the changed sum ceilings, so a busy depot needs none for them alone.
-	areSumsDue := w.hasNewEnforcement && idleTime >= a.config.WriteBehindDelay/4 || w.hasNewSums && idleTime >= a.config.WriteBehindDelay
+	areSumsDue := w.hasNewEnforcement && idleTime >= a.getEnforcementWriteDelay() || w.hasNewSums && idleTime >= a.config.WriteBehindDelay
 	return len(w.urgent.Indexes) > 0 || now >= w.flushAt || w.isRequested || areSumsDue
+}
+
+// getEnforcementWriteDelay returns the time from the latest write until one that shows that a cap now holds.
+func (a *Authority) getEnforcementWriteDelay() time.Duration {
+	return a.config.WriteBehindDelay / 4
+}
+
+// scheduleEnforcementWrite follows the end of a pending cap. A charger's own counter has no sum ceiling, so the write needs its record.
+func (a *Authority) scheduleEnforcementWrite(counter int32) {
+	w := &a.writer
+	w.hasNewEnforcement = true
+	if index, isCharger := a.layout.FindCounterCharger(counter); isCharger && a.chargers[index].written.ceiling.LimitAmps > a.policy.Chargers[index].CapAmps {
+		w.deferWrite(index, w.lastSentAt.Add(a.getEnforcementWriteDelay()))
+	}
 }
 
 // RequestWrite makes a write due even if no record has changed.
