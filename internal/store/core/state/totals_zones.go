@@ -64,7 +64,11 @@ func (s *State) newTotalLimits(total *total) *totalLimits {
 func (s *State) listZoneWindows(total *total) []zoneWindow {
 	schedule, windows := total.rule.GetSchedule(), map[int32]zoneWindow{}
 	for _, budget := range total.budgets {
-		offsetSeconds := s.getUTCOffset(s.depots[budget.DepotId])
+		depot := s.depots[budget.DepotId]
+		if depot == nil {
+			continue // A depot that has drained keeps its budget until the end of the entry.
+		}
+		offsetSeconds := s.getUTCOffset(depot)
 		if _, exists := windows[offsetSeconds]; !exists {
 			startMicros := findPhaseStart(schedule, s.clock.getEarliest(), offsetSeconds, true)
 			windows[offsetSeconds] = zoneWindow{offsetSeconds, startMicros, findPhaseStart(schedule, startMicros, offsetSeconds, false)}
