@@ -68,6 +68,9 @@ func (s *State) holdAllDepots() {
 
 // holdEditedDepots precedes a topology change. A depot that it adds may be one that the restore has lost, or a held one under a new id.
 func (s *State) holdEditedDepots(plan *topologyPlan) {
+	for _, edit := range plan.edits {
+		s.withdrawVerification(edit)
+	}
 	if !s.recovery.GetMayLackWrites() && !slices.ContainsFunc(plan.edits, func(edit *depotEdit) bool {
 		return edit.newConfig == nil && s.getHold(edit.id) != nil
 	}) {
@@ -86,6 +89,27 @@ func (s *State) holdEditedDepots(plan *topologyPlan) {
 				hold.ArrivingChargerIds = insertSorted(hold.ArrivingChargerIds, charger.Id)
 			}
 		}
+		s.putHold(hold)
+	}
+}
+
+// withdrawVerification applies to a depot that is verified but still held. Its evidence
+// and its attestation do not cover a silent charger that edit moves there from an unverified depot.
+func (s *State) withdrawVerification(edit *depotEdit) {
+	if !s.getHold(edit.id).GetIsVerified() {
+		return
+	}
+	hold := &wire.RestoreHold{DepotId: edit.id}
+	for _, charger := range edit.newConfig.GetChargers() {
+		home, index, refusal := s.findCharger(charger.Id)
+		if refusal != nil || edit.oldChargers[charger.Id] != nil {
+			continue
+		}
+		if homeHold := s.getHold(home.depot.id); homeHold != nil && !homeHold.IsVerified && home.depot.lacksAnswer(index) {
+			hold.ArrivingChargerIds = insertSorted(hold.ArrivingChargerIds, charger.Id)
+		}
+	}
+	if len(hold.ArrivingChargerIds) > 0 {
 		s.putHold(hold)
 	}
 }

@@ -361,3 +361,33 @@ func TestStateContinuesOnlyTheBackupsOfItsOwnHistory(t *testing.T) {
 	assert.False(t, h.state.Continues(newer))
 	assert.False(t, other.SharesOrigin(older))
 }
+
+func TestRemovedDepotUnderADailyTotalDrainsInTheEntryThatReleasesAnother(t *testing.T) {
+	h, total := newFleetHarness(t), newTotal(30)
+	total.Daily = &wire.DailyWindow{Start: "11:00", End: "17:00"}
+	h.requireSaved(newRuleWrite("utility", "feeder", total))
+	h.restoreAfter(func() {})
+	h.requireSaved(newConfirmWrite("recovery"))
+	h.requireSaved(newAttestWrite("north"))
+	h.requireSaved(withRecoveryToken(allowLoosening(newTopologyWrite([]string{"south"}))))
+
+	h.writeRecord("south", "s1", &wire.ChargerRecord{Responsive: true})
+
+	assert.Empty(t, h.listUnconfirmedDepots())
+}
+
+func TestVerifiedDepotWaitsForASilentChargerThatMovesThereBeforeItsRelease(t *testing.T) {
+	h := newTotalHarness(t)
+	h.restoreAfter(func() {})
+	h.requireSaved(newConfirmWrite("recovery"))
+	h.answerChargers("north", "n1", "n2")
+	h.requireSaved(withRecoveryToken(allowLoosening(newTopologyWrite(nil, newDepot("north", "n1", "n2", "s1"), newDepot("south")))))
+
+	h.requireSaved(withRecoveryToken(newRuleWrite("recovery", "feeder", nil)))
+	h.applyEntry(&wire.Entry{})
+
+	assert.Equal(t, []string{"north", "south"}, h.listUnconfirmedDepots())
+	assert.Equal(t, []string{"s1"}, h.readReview().Depots[0].SilentChargerIds)
+	h.requireSaved(newAttestWrite("north"))
+	assert.Equal(t, []string{"south"}, h.listUnconfirmedDepots())
+}
