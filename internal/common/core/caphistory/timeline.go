@@ -184,16 +184,26 @@ func (b *timelineBuilder) addSpan(depotID string, span *wire.DepotSpan) {
 				next = min(end, change.UnixMicro())
 			}
 			if schedule.IsActiveAt(time.UnixMicro(start), location) {
-				startsBySchedule := start > period.Start && !schedule.IsActiveAt(time.UnixMicro(start-1), location)
-				b.addWindow(Interval{Start: start, End: next, DepotID: depotID, TimeZone: span.TimeZone, Period: period, Gap: gap}, startsBySchedule)
+				b.addWindow(Interval{Start: start, End: next, DepotID: depotID, TimeZone: span.TimeZone, Period: period, Gap: gap}, findActivationDeadline(period, start, location))
 			}
 			start = next
 		}
 	}
 }
 
+// findActivationDeadline returns the time by which the store has activated a rule that is active at start, or 0 if
+// its schedule has not just started it. The scheduled start may precede start, because a change of a depot's labels divides a window.
+func findActivationDeadline(period *wire.CapPeriod, start int64, location *time.Location) int64 {
+	schedule, earliest := period.Rule.GetSchedule(), time.UnixMicro(max(period.Start, start-MaxConfirmationInterval.Microseconds()))
+	if schedule.IsActiveAt(earliest, location) {
+		return 0
+	}
+	scheduledStart, _ := schedule.FindNextChange(earliest, location)
+	return scheduledStart.Add(MaxConfirmationInterval).UnixMicro()
+}
+
 // addWindow divides a time in which the rule was active.
-func (b *timelineBuilder) addWindow(window Interval, startsBySchedule bool) {
+func (b *timelineBuilder) addWindow(window Interval, activationDeadline int64) {
 	parts := []Interval{window}
 	// A recorded excess takes precedence over these gaps.
 	for _, gaps := range [][]*wire.CapGap{b.shared[""], b.shared[window.Period.Rule.Id]} {
@@ -228,7 +238,7 @@ func (b *timelineBuilder) addWindow(window Interval, startsBySchedule bool) {
 	// Owners judge a scheduled rule only once the store has activated it, which may be a second after its start.
 	// A window or an observation that ends sooner is no evidence that the cap held.
 	mayPrecedeActivation := func(end int64) bool {
-		return startsBySchedule && parts[0].Excess == nil && end-window.Start < MaxConfirmationInterval.Microseconds()
+		return parts[0].Excess == nil && end < activationDeadline
 	}
 	if window.End <= b.now && mayPrecedeActivation(window.End) {
 		parts[0].Gap = cmp.Or(parts[0].Gap, unreportedGap)
