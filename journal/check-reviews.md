@@ -4,7 +4,7 @@ A `Check-change:` trailer marks a commit that changes what a test or checker acc
 release cd1c64c, and of those without a trailer that edit a checker or replace lines of a test. Each review was by a model that wrote none of them.
 It judged by the diff whether a limit, wait, workload, seed, expected value or exemption is looser, whether the old check was wrong, and whether the new one is as strict.
 
-## The commits after 935a1abd up to fb6cbe57
+## The commits after 935a1abd up to fc8ad5e2
 
 An independent review read the changes of the three checkers, the mutations, the scripts and the seed lists, every replaced line of the other tests except the rewritten
 OCPP tests of billing and drivers, and the names of all deleted tests. It did not run the mutations or a sweep.
@@ -18,6 +18,7 @@ OCPP tests of billing and drivers, and the names of all deleted tests. It did no
 | e640d91f | The checks of S15 took the unconfirmed restore from the state under test. One held depot excused paused vehicles in all depots. | 71533bc2. The narrower checks pass 12,000 schedules of each of the default, edit and total kinds. |
 | e640d91f | P8 is exempt until an incomplete restore is confirmed. "Lifts no cap" needs that, but it had no known fault and no failing test. | 71533bc2 adds a sequence. It fails in 174 of 200 schedules, and in 0 of 300 after a complete restore. |
 | 6b4b70ff Replace the failing seeds | The sweep tolerated an unnoticed overdraw as a cautious status. Four sequences accepted any message with "vehicle". | 71533bc2 |
+| b57b27d1 Rejoin after a gap | The expected failure of a memory snapshot became a passing test with a longer gap, of 1.1 or 11 s. The original case still loses a write. | fc8ad5e2 keeps that case as an expected failure. |
 | cc5ee15c Carry a steady clock | It deleted the random faults with wrong wall clocks together with the transfer. | 2ba07014 |
 
 `TestRestoreRaisesNothingAndTrustsNoTokenUntilItIsConfirmed` no longer loses its derating either. It stays as the test of a complete restore's tokens;
@@ -35,22 +36,24 @@ the simulation loses a derating, and `TestRestoreWithoutLogsRaisesNoLimitAndRevi
 | fca24882, 5ea57a20 Overload bound and observed maximum | Fixtures state 100%, and both references model the bound. No trailer. | Sound. The old limits stay under test, and new tests and two mutations cover the default. The verifier checks the bound only by convergence, and after a restore the simulation takes the observed maximum from the store. |
 | 13566b01 Confirm rewiring | Harnesses confirm by themselves. No trailer. | Sound. The audit computes its own list, and other tests require the refusal. |
 | b0f304c6 | The tests of copies, barriers and drivers' tags are deleted, and the scripts' chargers get a `resume_id_tag`. Backups hold id tags. | Accepted. Package `csms` checks loss, order and duplicates, and `resume_tag_test.go` that no driver's tag is sent. |
-| 182ec510, b57b27d1, fca24882, b0f304c6 | Expected failures become assumptions: a corrupt majority, a memory snapshot of under 1 to 10 s, a load past its maximum, and firmware that hides its state. | Accepted. Each has a test of its safe default. |
+| 182ec510, fca24882, b0f304c6 | Expected failures become assumptions: a corrupt majority, a load past its maximum, and firmware that hides its state. | Accepted. Each has a test of its safe default. |
 | 1205616e, d1ade666, 75959f1e, 7d992f16 | An evicted key with a new call time is a new call. Omitted fields are kept instead of refused. Status without a quorum needs a signed token. | Accepted |
 | 9628d5c2 | `parent` and `reason` accept null. No trailer. | Sound. Every other field still refuses it. |
 | e0872c2c | The restored histories of cd1c64c are compared with its answers before the restore. | Accepted. They are still that release's answers, compared exactly. |
+| 397c0863 Count an isolation as evidence | An isolated charger need not answer before its depot is released. | Sound. Only an isolation that the store accepted after the restore counts, and the sums are still checked. |
+| 9a8c1c91, e5a17f58 | Thirteen earlier scripts join the project, twelve with changed setups. | Sound. A comparison with the originals shows no changed pass condition. |
 | 1d612c66 | New tests of the record store run fewer entries and crash images. No trailer. | Accepted. They are this round's, and a flag raises the number of images. |
 
 These loosen nothing:
 
-- **Stricter:** c21a34a5 (it removes three exemptions, and both deleted mutations were of deleted code), 9739f51e, ed4e894b, ffa6f17c, 3b2d8da7, 7f78ca70, 8d70e57e, 98436dbf and 133f5da0.
+- **Stricter:** c21a34a5 (it removes three exemptions, and both deleted mutations were of deleted code), 9739f51e, ed4e894b, ffa6f17c, 3b2d8da7, 7f78ca70, 8d70e57e, 98436dbf, 133f5da0, 34bdc222, 57d25c3e and 5baefd5e.
 - **Follow changed code, or correct a wrong check:** 038b8de3, 55d2198b, 68c2411a, 302b9c77, f5d48812, 86ee6816, 7404ad75, 94812107, 1c20fe14 and 59103971. So does 14e2f4c1, whose test of a reset still fails without its guard.
 - 4c1b1984 reverts 6d8c8d51.
 
 ### Promises
 
-Three narrowings were neither an assumption nor a known fault, and now have a row: the leases and held depots after an incomplete restore,
-the hold after any divergence, and a vehicle without a `resume_id_tag`. The changes of `docs/limits.md` are retention limits and sizes.
+Six narrowings were no accepted cost and no known fault, and now have a row: the leases and held depots after an incomplete restore, a quick resume from
+a memory snapshot, the hold after any divergence, a diverged leader's answers, a dispute of the clocks, and a vehicle without a `resume_id_tag`. The changes of `docs/limits.md` are retention limits and sizes.
 
 ## The commits after 14a6196 up to 9156cf1
 
