@@ -4,7 +4,7 @@ A `Check-change:` trailer marks a commit that changes what a test or checker acc
 release cd1c64c, and of those without a trailer that edit a checker or replace lines of a test. Each review was by a model that wrote none of them.
 It judged by the diff whether a limit, wait, workload, seed, expected value or exemption is looser, whether the old check was wrong, and whether the new one is as strict.
 
-## The commits after 935a1abd up to fc8ad5e2
+## The commits after 935a1abd up to 2aa31629
 
 An independent review read the changes of the three checkers, the mutations, the scripts and the seed lists, every replaced line of the other tests except the rewritten
 OCPP tests of billing and drivers, and the names of all deleted tests. It did not run the mutations or a sweep.
@@ -46,7 +46,7 @@ the simulation loses a derating, and `TestRestoreWithoutLogsRaisesNoLimitAndRevi
 
 These loosen nothing:
 
-- **Stricter:** c21a34a5 (it removes three exemptions, and both deleted mutations were of deleted code), 9739f51e, ed4e894b, ffa6f17c, 3b2d8da7, 7f78ca70, 8d70e57e, 98436dbf, 133f5da0, 34bdc222, 57d25c3e and 5baefd5e.
+- **Stricter:** c21a34a5 (it removes three exemptions, and both deleted mutations were of deleted code), 9739f51e, ed4e894b, ffa6f17c, 3b2d8da7, 7f78ca70, 8d70e57e, 98436dbf, 133f5da0, 34bdc222, 57d25c3e, 5baefd5e, 24eca97a, 1ac24566 and 2aa31629.
 - **Follow changed code, or correct a wrong check:** 038b8de3, 55d2198b, 68c2411a, 302b9c77, f5d48812, 86ee6816, 7404ad75, 94812107, 1c20fe14 and 59103971. So does 14e2f4c1, whose test of a reset still fails without its guard.
 - 4c1b1984 reverts 6d8c8d51.
 
