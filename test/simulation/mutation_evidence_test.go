@@ -28,13 +28,13 @@ var evidenceMutations = []directedMutation{
 	{[]string{"-run", "^TestSchedules$"}, mutation{"history takes a stored ceiling for a confirmed limit", []edit{
 		{uncertaintyFile, "if !hasStoredCeiling && !a.isFloorEstimate {", "if hasStoredCeiling || true {"},
 	}}},
-	{selectEvidence("silence after a first sample"), mutation{"status takes silence for a refutation", []edit{
+	{selectEvidence("silence after a first sample"), mutation{"P1 status takes silence for a refutation", []edit{
 		{ownerRecordFile, "\tc.goal = goal\n", "\tif c.goal = goal; !goal.IsResponsive { c.setSuspectedDraw(now, 0) }\n"},
 	}}},
-	{selectEvidence("silence after a first sample"), mutation{"status loses a suspected draw in a takeover", []edit{
+	{selectEvidence("silence after a first sample"), mutation{"P1 status loses a suspected draw in a takeover", []edit{
 		{ownerRecordFile, ", unit.Amps(stored.SuspectedAmps)}", ", 0}"},
 	}}},
-	{selectEvidence("silence after a first sample"), mutation{"status lets any earlier limit explain a sample", []edit{
+	{selectEvidence("silence after a first sample"), mutation{"P1 status lets any earlier limit explain a sample", []edit{
 		{nativeSamplesFile, "const rampDuration = 3 * time.Second", "const rampDuration = time.Hour"},
 	}}},
 }
