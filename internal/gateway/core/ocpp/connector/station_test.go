@@ -113,3 +113,17 @@ func TestFaultedConnectorIsNamedUntilItsNextStatus(t *testing.T) {
 	f.HandleStatus(f.now, connector.Message{Report: &codec.Report{ConnectorID: "0", Status: "Faulted", ErrorCode: "GroundFailure"}})
 	require.Equal(t, "reports the whole station as Faulted (GroundFailure)", f.GetFault())
 }
+
+func TestStopWhoseReportWaitsBehindARepeatedEventIsResumed(t *testing.T) {
+	for isQueued, expected := range map[bool]connector.Phase{true: connector.PhaseInterrupted, false: connector.PhaseEnded} {
+		f := newFixture(codec.Version201)
+		event := connector.Message{Report: &codec.Report{EventType: "Updated"}, OccurredAt: f.now, IsQueued: isQueued}
+		f.run("Occupied start refuse")
+		if f.now = f.now.Add(time.Minute); !isQueued {
+			event.OccurredAt = f.now
+		}
+		f.HandleEvent(f.now, event)
+		f.run("stop:Remote")
+		require.Equal(t, expected, f.GetConnector(1).Transaction.Phase, "IsQueued %t", isQueued)
+	}
+}

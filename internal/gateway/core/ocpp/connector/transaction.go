@@ -143,13 +143,15 @@ func (s *Station) HandleEvent(now time.Time, message Message) *Connector {
 		t.Stop = Stop{}
 	case isStart && t.Phase.IsRunning() && (t.ID == "" || t.ID == transactionID):
 		// A status, the handover or an assumption has announced it, and a stop may be on its way.
-		if s.apply(now, c, eventActivity); message.IsQueued && !t.Stop.SentAt.IsZero() {
-			t.Stop.DeliveredAt = now
-		}
+		s.apply(now, c, eventActivity)
 	case isStart:
 		s.recordStart(now, c, message)
 	case t.Phase != PhaseInterrupted && t.Phase != PhaseResumeFailed || state == StateCharging:
 		s.apply(now, c, eventActivity)
+	}
+	// The report of a stop has waited in the charger behind this event.
+	if message.IsQueued && !t.Stop.SentAt.IsZero() && (isStart || message.OccurredAt.Before(t.Stop.SentAt)) {
+		t.Stop.DeliveredAt = now
 	}
 	s.starting, t.ID, t.isReported = c, transactionID, true
 	switch isOfDeparted := c.State.IsVacant() && (isStart && !message.IsQueued && !s.showsVehicle(c, message) || !isStart && c.mayPrecedeDeparture(message)); {
