@@ -50,6 +50,7 @@ var sequences = map[string]sequence{
 	"failed write after a setup":                  {Features{HasOCPP: true}, (*world).runFailedWriteAfterSetup},
 	"failed writes around a restore":              {Features{HasOCPP: true}, (*world).runFailedWritesAroundRestore},
 	"second restore after a temporary guard":      {Features{HasOCPP: true}, (*world).runRestoreAfterTemporaryGuard},
+	"start of a vehicle before a long outage":     {Features{HasSecondPath: true}, (*world).runStartBeforeLongOutage},
 	"outage after a corrected clock":              {Features{HasOCPP: true}, (*world).runOutageAfterClockCorrection},
 	"correction after an unstored cut":            {Features{HasOCPP: true}, (*world).runCorrectionAfterUnstoredCut},
 	"jump that only a successor has seen":         {Features{HasSecondPath: true}, (*world).runJumpSeenBySuccessor},
@@ -404,6 +405,29 @@ func (w *world) runRestoreAfterTemporaryGuard() {
 	w.saveBindingCap("binding", 1000, 0)
 	w.endFaults()
 	w.checkConvergence(w.getConvergenceTimeout(), 0)
+}
+
+// runStartBeforeLongOutage loses the grant that would start a vehicle, and has the owner's clock miss its expiry.
+// The charger discards that grant after the outage, so the owner must replace it (P8).
+func (w *world) runStartBeforeLongOutage() {
+	w.runUntil(w.now + 15*time.Second)
+	end, d := w.now+90*time.Second, w.drawDevice()
+	if d.getFallbackAmps() > 0 {
+		return
+	}
+	w.saveBindingCap("boundary", 8, w.drawDuration(45*time.Second, 60*time.Second))
+	w.runUntil(w.now + 200*time.Millisecond)
+	if d.slot.owner == nil {
+		return
+	}
+	d.slot.owner.freezeClock(end)
+	w.runUntil(w.now + time.Second)
+	d.setPlugged(false)
+	w.runUntil(w.now + w.drawLogDuration(time.Millisecond, 300*time.Millisecond))
+	d.setPlugged(true)
+	w.runUntil(w.now + w.drawLogDuration(time.Millisecond, 100*time.Millisecond))
+	d.goOffline(end - w.now)
+	w.runUntil(end + 2*maxLease)
 }
 
 // runCorrectionAfterUnstoredCut moves a station, and doubles what its profile allows, before the owner has written

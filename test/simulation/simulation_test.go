@@ -191,6 +191,12 @@ func TestTemporaryGuardStrandsNoVehicle(t *testing.T) {
 	checkSchedules(t, (*scheduleCount+9)/10, options)
 }
 
+func TestExpiredGrantProlongsNoPause(t *testing.T) {
+	options := getSequenceOptions("start of a vehicle before a long outage")
+	options.Properties = "P8"
+	checkSchedules(t, (*scheduleCount+4)/5, options)
+}
+
 func TestSeedReplaysExactly(t *testing.T) {
 	t.Parallel()
 	previousTrace := ""

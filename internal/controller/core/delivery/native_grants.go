@@ -80,7 +80,7 @@ func (n *native) serveGrant(now unit.Instant, allowedAmps unit.Amps) {
 		return
 	}
 	terms := n.offerTerms(now, limitAmps, n.lease.anchor)
-	n.lease.isHeldBack = hasAnchor && !forbidsRepetition && n.wouldStopNeedlessly(now, limitAmps, &terms, n.getImminentTime(now))
+	n.lease.isHeldBack = hasAnchor && !forbidsRepetition && !n.isStoppedAfterExpiry() && n.wouldStopNeedlessly(now, limitAmps, &terms, n.getImminentTime(now))
 	lane := n.chooseLane(terms.LimitAmps, n.lease.anchor != anchor{} && n.anchors.getAge(now, n.lease.anchor) > promotionAge)
 	needsGrant := n.needsGrant || n.needsNewTerms(now, &terms) || n.isResendDue && (!n.isLive(now, n.lease.anchor) || n.mayRepeatForbiddenIncrease())
 	if needsGrant && !n.lease.isHeldBack && n.sendGrant(now, limitAmps, lane) {
@@ -91,6 +91,13 @@ func (n *native) serveGrant(now unit.Instant, allowedAmps unit.Amps) {
 		n.awaitSequence(n.lease.sequence)
 		n.repeat(now, lane)
 	}
+}
+
+// isStoppedAfterExpiry reports whether the charger has 0 A, and discards the latest grant as expired. A grant of 0 A
+// then stops no vehicle, and only its answer frees the current that the expired one holds.
+func (n *native) isStoppedAfterExpiry() bool {
+	grant, newest := n.frame.GetGrant(), n.anchors.newest
+	return n.Reported.LimitAmps == 0 && n.lease.sequence > n.acknowledgedSequence && grant.GetBootId() == newest.bootID && grant.GetExpiresAt() <= newest.clock
 }
 
 // mayAnswerStart reports whether the answer to the latest grant is worth the wait, because 0 A could stop the vehicle that it has started (P8).
