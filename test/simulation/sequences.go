@@ -325,6 +325,7 @@ func (w *world) runRenameUnderTotal() {
 	w.saveBindingCap("binding", getRootLoad(0, &noBaseLoad, baseLoad)+getRootLoad(1, &noBaseLoad, baseLoad)+w.random.Int32N(12), 0)
 	w.runUntil(w.now + 5*time.Second)
 	w.store.writeFault = impairment{until: w.now + 15*time.Second, lossProbability: 0.6}
+	w.keepsHighReadings = true
 	w.renameDepot(target)
 	w.runUntil(w.store.writeFault.until)
 }

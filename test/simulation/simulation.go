@@ -117,6 +117,8 @@ type world struct {
 	allDevices []*device
 	meters     []*circuitMeter
 	relayCount uint64
+	// keepsHighReadings makes the administrator decline an edit that would lose one, as in an edit schedule.
+	keepsHighReadings bool
 }
 
 // Run executes one schedule, and returns its first violation or nil.

@@ -180,7 +180,7 @@ func (w *world) putTopology(edited wiring) bool {
 	if w.isTracing() {
 		w.logf(label("admin"), "puts topology %s, deleting %v; the wires are%s", formatDepots(change.PutDepots), change.DeletedDepotIds, formatDepots(edited.depots))
 	}
-	if w.HasEdits && w.store.losesHighReading(change) {
+	if (w.HasEdits || w.keepsHighReadings) && w.store.losesHighReading(change) {
 		return false
 	}
 	w.site.wiring = edited
