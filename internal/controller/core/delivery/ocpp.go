@@ -194,7 +194,7 @@ func (o *ocpp) startConnection(now unit.Instant, status *chargerpb.Status) {
 	if grant := o.frame.GetGrant(); grant != nil && grant.ExpiresAt <= grant.SeenClock && !o.hasAcceptedLatest() {
 		o.early.steps = nil
 	}
-	o.inheritedDraw = newInheritedDraw()
+	o.inheritedDraw, o.samples.previousConnectionClock = newInheritedDraw(), o.status.GetClock()
 	// Only the connection of a boot checks whether the profiles have survived it.
 	o.needsGuard = o.needsGuard || o.uncheckedBootID != 0 && o.uncheckedBootID != status.BootId
 	o.needsGuard = o.needsGuard || o.hasLostProfiles()

@@ -3,6 +3,7 @@ package delivery
 import (
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
@@ -20,6 +21,8 @@ type ocppSamples struct {
 	startedAt unit.Instant
 	// settledClock is when the vehicle has followed the last cut that a predecessor may have made.
 	settledClock int64
+	// previousConnectionClock is that of the latest Status of the connection that the owner used before this one.
+	previousConnectionClock int64
 	// These are from the latest sample.
 	clock int64
 	amps  int32
@@ -45,6 +48,10 @@ func (o *ocpp) readSample(now unit.Instant, previous *chargerpb.Status) Observat
 	observation := Observation{NeedsService: true, LacksSamples: reported.Handover.GetHasBacklog() || isOverdue}
 	// The connectors of a station report their samples of one second in turn, so its sum can still rise.
 	observation.HasSample = reported.MeasuredAmps != nil && (reported.MeasuredAt != s.clock || *reported.MeasuredAmps > s.amps)
+	// A Status of an abandoned connection may arrive long after a later one, so now does not date its sample.
+	if status.Clock+wire.GatewayClockError.Microseconds() < s.previousConnectionClock && !o.hasAcceptedLatest() {
+		observation.HasSample = false
+	}
 	if o.checkSampleInterval(previous); !observation.HasSample {
 		return observation
 	}

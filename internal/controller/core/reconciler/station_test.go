@@ -493,6 +493,23 @@ func TestTrustedChargerThatChargesWithoutSamplesCountsAtItsHardwareMaximum(t *te
 	require.True(t, f.getEnforcement(rule).Enforced)
 }
 
+func TestDelayedSampleFromAnEarlierConnectionIsNoOverdraw(t *testing.T) {
+	for delay, isOverdrawing := range map[time.Duration]bool{0: true, 50 * time.Second: false} {
+		f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased}, "a")
+		d := f.devices["a"]
+		f.putCap("safety", 20)
+		d.changeStatus = func(status *chargerpb.Status) { status.BootId = 2 }
+		f.runStations(2 * time.Minute)
+		f.owner.HandleDetach(d.handle, d.route)
+		sentAt := int64(f.readStoreClock()) - delay.Microseconds()
+		f.owner.HandleStatus(f.now, d.handle, d.route, &chargerpb.Status{
+			BootId: 1, Clock: sentAt, Ocpp: &chargerpb.OcppStatus{MeasuredAmps: new(int32(64)), MeasuredAt: sentAt},
+		})
+		f.run(time.Second)
+		require.Equal(t, isOverdrawing, f.getRecord(0).IsOverdrawing, "delay of %v", delay)
+	}
+}
+
 func TestDelayedSampleFromBeforeAPredecessorsCutIsNoOverdraw(t *testing.T) {
 	f := newStationFixture(t, topology.OCPPModel{Trust: topology.TrustLeased}, "a")
 	f.runStations(time.Minute)
