@@ -4,7 +4,7 @@ A `Check-change:` trailer marks a commit that changes what a test or checker acc
 release cd1c64c, and of those without a trailer that edit a checker or replace lines of a test. Each review was by a model that wrote none of them.
 It judged by the diff whether a limit, wait, workload, seed, expected value or exemption is looser, whether the old check was wrong, and whether the new one is as strict.
 
-## The commits after 935a1abd up to 2aa31629
+## The commits after 935a1abd up to d0925c94
 
 An independent review read the changes of the three checkers, the mutations, the scripts and the seed lists, every replaced line of the other tests except the rewritten
 OCPP tests of billing and drivers, and the names of all deleted tests. It did not run the mutations or a sweep.
@@ -41,13 +41,17 @@ the simulation loses a derating, and `TestRestoreWithoutLogsRaisesNoLimitAndRevi
 | 9628d5c2 | `parent` and `reason` accept null. No trailer. | Sound. Every other field still refuses it. |
 | e0872c2c | The restored histories of cd1c64c are compared with its answers before the restore. | Accepted. They are still that release's answers, compared exactly. |
 | 397c0863 Count an isolation as evidence | An isolated charger need not answer before its depot is released. | Sound. Only an isolation that the store accepted after the restore counts, and the sums are still checked. |
-| 9a8c1c91, e5a17f58 | Thirteen earlier scripts join the project, twelve with changed setups. | Sound. A comparison with the originals shows no changed pass condition. |
+| 9a8c1c91, e5a17f58 | Thirteen earlier scripts join the project, twelve with changed setups. | Sound. A comparison with the originals shows no changed pass condition. Five now use DC chargers and two state an overload bound of 100%, so they do not cover those defaults. |
 | 1d612c66 | New tests of the record store run fewer entries and crash images. No trailer. | Accepted. They are this round's, and a flag raises the number of images. |
+| d389e216 Confirm no loss of a high reading | In one sequence, the simulated admin declines a rename that loses a high reading. It had shown P1 in 2 of 3,000 schedules. | Sound. The store cannot match a circuit without chargers to its new id, and refuses the edit unless it is confirmed. The admin confirmed it, and the oracle still counted the reading. Only that refusal is declined, so a silent loss still fails. No schedule checks the state after a confirmed loss. |
+| d0925c94 | Three new seeds in `safe_seeds.txt` need only keep P1, P3 and P5, without a panic. No trailer. | Accepted as open faults: none left a stricter list, and `known-faults.md` has all three. Only 731001037 has a directed expected failure. 5400004665 and 5400003651 still need one, since no test now shows their faults, and the second is not traced. |
 
 These loosen nothing:
 
 - **Stricter:** c21a34a5 (it removes three exemptions, and both deleted mutations were of deleted code), 9739f51e, ed4e894b, ffa6f17c, 3b2d8da7, 7f78ca70, 8d70e57e, 98436dbf, 133f5da0, 34bdc222, 57d25c3e, 5baefd5e, 24eca97a, 1ac24566 and 2aa31629.
 - **Follow changed code, or correct a wrong check:** 038b8de3, 55d2198b, 68c2411a, 302b9c77, f5d48812, 86ee6816, 7404ad75, 94812107, 1c20fe14 and 59103971. So does 14e2f4c1, whose test of a reset still fails without its guard.
+- da2bdfda expects P1 from three mutations, which is the property that their sequence reports. Their edits are unchanged.
+- **Only add tests, seeds or an expected failure:** 29298d5f, d748c0b2, 5570c733, 941729ae and 6431d5b9.
 - 4c1b1984 reverts 6d8c8d51.
 
 ### Promises
