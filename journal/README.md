@@ -74,6 +74,7 @@ then; [docs/](../docs) describes it as it is.
 - [Ten times the fleet](scale-out.md)
 - [Memory and disk over 30 minutes](soak.md)
 - [What the bug fixes since cd1c64c cost in speed](cost-of-fixes.md)
+- [What the redesigns since 935a1abd cost in speed](cost-of-redesigns.md)
 
 ## Operation
 
