@@ -64,7 +64,7 @@ func TestCounterexamplesNotKnownToBeFixed(t *testing.T) {
 	checkPinnedSchedulesPass(t, "testdata/unfixed_passing_seeds.txt")
 }
 
-// These schedules have shown faults of docs/known-faults.md, for which TestKnownFaults has sequences. None may violate safety.
+// These schedules have shown faults of docs/known-faults.md, most of which have a directed test. None may violate safety.
 func TestCounterexamplesOfKnownFaultsAreSafe(t *testing.T) {
 	t.Parallel()
 	for _, pinned := range readPinnedSchedules(t, "testdata/safe_seeds.txt") {
