@@ -154,8 +154,13 @@ type DepotSummary struct {
 	OverdrawingCount int32 `protobuf:"varint,34,opt,name=overdrawing_count,json=overdrawingCount,proto3" json:"overdrawing_count,omitempty"`
 	// Circuits whose stale reading counts in place of a lower max_base_load_amps.
 	StaleHighReadingCount int32 `protobuf:"varint,35,opt,name=stale_high_reading_count,json=staleHighReadingCount,proto3" json:"stale_high_reading_count,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// These are as in a DepotReadiness.
+	PlannedVehicleCount int32 `protobuf:"varint,70,opt,name=planned_vehicle_count,json=plannedVehicleCount,proto3" json:"planned_vehicle_count,omitempty"`
+	ShortVehicleCount   int32 `protobuf:"varint,71,opt,name=short_vehicle_count,json=shortVehicleCount,proto3" json:"short_vehicle_count,omitempty"`
+	ShortfallWh         int64 `protobuf:"varint,72,opt,name=shortfall_wh,json=shortfallWh,proto3" json:"shortfall_wh,omitempty"`
+	IsPlanInfeasible    bool  `protobuf:"varint,73,opt,name=is_plan_infeasible,json=isPlanInfeasible,proto3" json:"is_plan_infeasible,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *DepotSummary) Reset() {
@@ -368,6 +373,34 @@ func (x *DepotSummary) GetStaleHighReadingCount() int32 {
 		return x.StaleHighReadingCount
 	}
 	return 0
+}
+
+func (x *DepotSummary) GetPlannedVehicleCount() int32 {
+	if x != nil {
+		return x.PlannedVehicleCount
+	}
+	return 0
+}
+
+func (x *DepotSummary) GetShortVehicleCount() int32 {
+	if x != nil {
+		return x.ShortVehicleCount
+	}
+	return 0
+}
+
+func (x *DepotSummary) GetShortfallWh() int64 {
+	if x != nil {
+		return x.ShortfallWh
+	}
+	return 0
+}
+
+func (x *DepotSummary) GetIsPlanInfeasible() bool {
+	if x != nil {
+		return x.IsPlanInfeasible
+	}
+	return false
 }
 
 // Fails with NOT_FOUND if the controller does not own the depot.
@@ -714,8 +747,10 @@ type ChargerReport struct {
 	Settling bool `protobuf:"varint,43,opt,name=settling,proto3" json:"settling,omitempty"`
 	// The charger has not answered this owner, so limit_amps and fallback_amps are its stored ceilings.
 	LimitIsUpperBound bool `protobuf:"varint,44,opt,name=limit_is_upper_bound,json=limitIsUpperBound,proto3" json:"limit_is_upper_bound,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The plan's forecast for the plugged vehicles.
+	Vehicles      []*VehicleReadiness `protobuf:"bytes,70,rep,name=vehicles,proto3" json:"vehicles,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChargerReport) Reset() {
@@ -937,11 +972,18 @@ func (x *ChargerReport) GetLimitIsUpperBound() bool {
 	return false
 }
 
+func (x *ChargerReport) GetVehicles() []*VehicleReadiness {
+	if x != nil {
+		return x.Vehicles
+	}
+	return nil
+}
+
 // Constraint is what keeps a charger's target from being higher.
 type Constraint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One of "vehicle", "charger", "charger_rule", "circuit", "worst_case", "idle",
-	// "scheduled_cap", "unresponsive" and "draining".
+	// "scheduled_cap", "plan", "unresponsive" and "draining".
 	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	// The value of the limit.
 	Amps      int32  `protobuf:"varint,2,opt,name=amps,proto3" json:"amps,omitempty"`
@@ -956,9 +998,13 @@ type Constraint struct {
 	// For "min_pause" and "increase_interval": the time until the limit may rise. For "scheduled_cap": that until its start.
 	RemainingMs int64 `protobuf:"varint,20,opt,name=remaining_ms,json=remainingMs,proto3" json:"remaining_ms,omitempty"`
 	// Further rules that leave the charger no more than rule_id does.
-	EqualRuleIds  []string `protobuf:"bytes,21,rep,name=equal_rule_ids,json=equalRuleIds,proto3" json:"equal_rule_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EqualRuleIds []string `protobuf:"bytes,21,rep,name=equal_rule_ids,json=equalRuleIds,proto3" json:"equal_rule_ids,omitempty"`
+	// For "plan": "order", "shed", "price" or "peak", as VehicleReadiness.wait_reason.
+	PlanReason string `protobuf:"bytes,70,opt,name=plan_reason,json=planReason,proto3" json:"plan_reason,omitempty"`
+	// For "plan" with a target of 0: when the vehicle is forecast to start, or 0 for not before its departure.
+	StartUnixMicros int64 `protobuf:"varint,71,opt,name=start_unix_micros,json=startUnixMicros,proto3" json:"start_unix_micros,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Constraint) Reset() {
@@ -1052,6 +1098,20 @@ func (x *Constraint) GetEqualRuleIds() []string {
 		return x.EqualRuleIds
 	}
 	return nil
+}
+
+func (x *Constraint) GetPlanReason() string {
+	if x != nil {
+		return x.PlanReason
+	}
+	return ""
+}
+
+func (x *Constraint) GetStartUnixMicros() int64 {
+	if x != nil {
+		return x.StartUnixMicros
+	}
+	return 0
 }
 
 type PendingIncrease struct {
@@ -1848,12 +1908,13 @@ var File_ampgrant_wire_v1_inspect_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\n" +
-	"\x1eampgrant/wire/v1/inspect.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1campgrant/wire/v1/total.proto\"2\n" +
+	"\x1eampgrant/wire/v1/inspect.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a ampgrant/wire/v1/readiness.proto\x1a\x1campgrant/wire/v1/total.proto\"2\n" +
 	"\x11ListDepotsRequest\x12\x1d\n" +
 	"\n" +
 	"charger_id\x18\x01 \x01(\tR\tchargerId\"L\n" +
 	"\x12ListDepotsResponse\x126\n" +
-	"\x06depots\x18\x01 \x03(\v2\x1e.ampgrant.wire.v1.DepotSummaryR\x06depots\"\xcd\b\n" +
+	"\x06depots\x18\x01 \x03(\v2\x1e.ampgrant.wire.v1.DepotSummaryR\x06depots\"\x82\n" +
+	"\n" +
 	"\fDepotSummary\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -1883,7 +1944,11 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\x12uncontrolled_count\x182 \x01(\x05R\x11uncontrolledCount\x12!\n" +
 	"\ffaulty_count\x183 \x01(\x05R\vfaultyCount\x12+\n" +
 	"\x11overdrawing_count\x18\" \x01(\x05R\x10overdrawingCount\x127\n" +
-	"\x18stale_high_reading_count\x18# \x01(\x05R\x15staleHighReadingCount\x1a9\n" +
+	"\x18stale_high_reading_count\x18# \x01(\x05R\x15staleHighReadingCount\x122\n" +
+	"\x15planned_vehicle_count\x18F \x01(\x05R\x13plannedVehicleCount\x12.\n" +
+	"\x13short_vehicle_count\x18G \x01(\x05R\x11shortVehicleCount\x12!\n" +
+	"\fshortfall_wh\x18H \x01(\x03R\vshortfallWh\x12,\n" +
+	"\x12is_plan_infeasible\x18I \x01(\bR\x10isPlanInfeasible\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"K\n" +
@@ -1911,7 +1976,7 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\vcap_rule_id\x18\x05 \x01(\tR\tcapRuleId\x12#\n" +
 	"\rexposure_amps\x18\x06 \x01(\x05R\fexposureAmps\x12\x1b\n" +
 	"\tcap_scope\x182 \x01(\tR\bcapScope\x12=\n" +
-	"\tbase_load\x18< \x01(\v2 .ampgrant.wire.v1.BaseLoadReportR\bbaseLoad\"\x90\b\n" +
+	"\tbase_load\x18< \x01(\v2 .ampgrant.wire.v1.BaseLoadReportR\bbaseLoad\"\xd0\b\n" +
 	"\rChargerReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\acircuit\x18\x02 \x01(\tR\acircuit\x12\x19\n" +
@@ -1947,10 +2012,11 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\vreboot_amps\x18* \x01(\x05H\x02R\n" +
 	"rebootAmps\x88\x01\x01\x12\x1a\n" +
 	"\bsettling\x18+ \x01(\bR\bsettling\x12/\n" +
-	"\x14limit_is_upper_bound\x18, \x01(\bR\x11limitIsUpperBoundB\x12\n" +
+	"\x14limit_is_upper_bound\x18, \x01(\bR\x11limitIsUpperBound\x12>\n" +
+	"\bvehicles\x18F \x03(\v2\".ampgrant.wire.v1.VehicleReadinessR\bvehiclesB\x12\n" +
 	"\x10_worst_case_ampsB\x10\n" +
 	"\x0e_measured_ampsB\x0e\n" +
-	"\f_reboot_amps\"\xa2\x02\n" +
+	"\f_reboot_amps\"\xef\x02\n" +
 	"\n" +
 	"Constraint\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
@@ -1962,7 +2028,10 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\x0ebase_load_amps\x18< \x01(\x05R\fbaseLoadAmps\x12(\n" +
 	"\x10base_load_source\x18= \x01(\tR\x0ebaseLoadSource\x12!\n" +
 	"\fremaining_ms\x18\x14 \x01(\x03R\vremainingMs\x12$\n" +
-	"\x0eequal_rule_ids\x18\x15 \x03(\tR\fequalRuleIds\"\x88\x01\n" +
+	"\x0eequal_rule_ids\x18\x15 \x03(\tR\fequalRuleIds\x12\x1f\n" +
+	"\vplan_reason\x18F \x01(\tR\n" +
+	"planReason\x12*\n" +
+	"\x11start_unix_micros\x18G \x01(\x03R\x0fstartUnixMicros\"\x88\x01\n" +
 	"\x0fPendingIncrease\x12\x1f\n" +
 	"\vwaiting_for\x18\x01 \x01(\tR\n" +
 	"waitingFor\x12\x1d\n" +
@@ -2066,9 +2135,10 @@ var file_ampgrant_wire_v1_inspect_proto_goTypes = []any{
 	nil,                            // 20: ampgrant.wire.v1.DepotSummary.LabelsEntry
 	(*Rule)(nil),                   // 21: ampgrant.wire.v1.Rule
 	(*BaseLoadReport)(nil),         // 22: ampgrant.wire.v1.BaseLoadReport
-	(*WideRuleUpdate)(nil),         // 23: ampgrant.wire.v1.WideRuleUpdate
-	(*Reading)(nil),                // 24: ampgrant.wire.v1.Reading
-	(*DepotDemand)(nil),            // 25: ampgrant.wire.v1.DepotDemand
+	(*VehicleReadiness)(nil),       // 23: ampgrant.wire.v1.VehicleReadiness
+	(*WideRuleUpdate)(nil),         // 24: ampgrant.wire.v1.WideRuleUpdate
+	(*Reading)(nil),                // 25: ampgrant.wire.v1.Reading
+	(*DepotDemand)(nil),            // 26: ampgrant.wire.v1.DepotDemand
 }
 var file_ampgrant_wire_v1_inspect_proto_depIdxs = []int32{
 	2,  // 0: ampgrant.wire.v1.ListDepotsResponse.depots:type_name -> ampgrant.wire.v1.DepotSummary
@@ -2081,23 +2151,24 @@ var file_ampgrant_wire_v1_inspect_proto_depIdxs = []int32{
 	22, // 7: ampgrant.wire.v1.CircuitReport.base_load:type_name -> ampgrant.wire.v1.BaseLoadReport
 	8,  // 8: ampgrant.wire.v1.ChargerReport.constraint:type_name -> ampgrant.wire.v1.Constraint
 	9,  // 9: ampgrant.wire.v1.ChargerReport.pending_increase:type_name -> ampgrant.wire.v1.PendingIncrease
-	10, // 10: ampgrant.wire.v1.PendingIncrease.blockers:type_name -> ampgrant.wire.v1.Blocker
-	21, // 11: ampgrant.wire.v1.GetEnforcementRequest.rule:type_name -> ampgrant.wire.v1.Rule
-	13, // 12: ampgrant.wire.v1.GetEnforcementResponse.depots:type_name -> ampgrant.wire.v1.Enforcement
-	10, // 13: ampgrant.wire.v1.Enforcement.blockers:type_name -> ampgrant.wire.v1.Blocker
-	14, // 14: ampgrant.wire.v1.Enforcement.base_load_excess:type_name -> ampgrant.wire.v1.BaseLoadExcess
-	16, // 15: ampgrant.wire.v1.PreviewRequest.depots:type_name -> ampgrant.wire.v1.DepotPreview
-	23, // 16: ampgrant.wire.v1.PreviewRequest.wide:type_name -> ampgrant.wire.v1.WideRuleUpdate
-	21, // 17: ampgrant.wire.v1.DepotPreview.put_rules:type_name -> ampgrant.wire.v1.Rule
-	24, // 18: ampgrant.wire.v1.DepotPreview.reading:type_name -> ampgrant.wire.v1.Reading
-	19, // 19: ampgrant.wire.v1.PreviewResponse.changes:type_name -> ampgrant.wire.v1.TargetChange
-	18, // 20: ampgrant.wire.v1.PreviewResponse.demands:type_name -> ampgrant.wire.v1.DemandPreview
-	25, // 21: ampgrant.wire.v1.DemandPreview.demand:type_name -> ampgrant.wire.v1.DepotDemand
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	23, // 10: ampgrant.wire.v1.ChargerReport.vehicles:type_name -> ampgrant.wire.v1.VehicleReadiness
+	10, // 11: ampgrant.wire.v1.PendingIncrease.blockers:type_name -> ampgrant.wire.v1.Blocker
+	21, // 12: ampgrant.wire.v1.GetEnforcementRequest.rule:type_name -> ampgrant.wire.v1.Rule
+	13, // 13: ampgrant.wire.v1.GetEnforcementResponse.depots:type_name -> ampgrant.wire.v1.Enforcement
+	10, // 14: ampgrant.wire.v1.Enforcement.blockers:type_name -> ampgrant.wire.v1.Blocker
+	14, // 15: ampgrant.wire.v1.Enforcement.base_load_excess:type_name -> ampgrant.wire.v1.BaseLoadExcess
+	16, // 16: ampgrant.wire.v1.PreviewRequest.depots:type_name -> ampgrant.wire.v1.DepotPreview
+	24, // 17: ampgrant.wire.v1.PreviewRequest.wide:type_name -> ampgrant.wire.v1.WideRuleUpdate
+	21, // 18: ampgrant.wire.v1.DepotPreview.put_rules:type_name -> ampgrant.wire.v1.Rule
+	25, // 19: ampgrant.wire.v1.DepotPreview.reading:type_name -> ampgrant.wire.v1.Reading
+	19, // 20: ampgrant.wire.v1.PreviewResponse.changes:type_name -> ampgrant.wire.v1.TargetChange
+	18, // 21: ampgrant.wire.v1.PreviewResponse.demands:type_name -> ampgrant.wire.v1.DemandPreview
+	26, // 22: ampgrant.wire.v1.DemandPreview.demand:type_name -> ampgrant.wire.v1.DepotDemand
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_inspect_proto_init() }
@@ -2107,6 +2178,7 @@ func file_ampgrant_wire_v1_inspect_proto_init() {
 	}
 	file_ampgrant_wire_v1_meter_proto_init()
 	file_ampgrant_wire_v1_model_proto_init()
+	file_ampgrant_wire_v1_readiness_proto_init()
 	file_ampgrant_wire_v1_total_proto_init()
 	file_ampgrant_wire_v1_inspect_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}

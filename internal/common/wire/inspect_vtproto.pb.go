@@ -89,6 +89,10 @@ func (m *DepotSummary) CloneVT() *DepotSummary {
 	r.FaultyCount = m.FaultyCount
 	r.OverdrawingCount = m.OverdrawingCount
 	r.StaleHighReadingCount = m.StaleHighReadingCount
+	r.PlannedVehicleCount = m.PlannedVehicleCount
+	r.ShortVehicleCount = m.ShortVehicleCount
+	r.ShortfallWh = m.ShortfallWh
+	r.IsPlanInfeasible = m.IsPlanInfeasible
 	if rhs := m.Labels; rhs != nil {
 		tmpContainer := make(map[string]string, len(rhs))
 		for k, v := range rhs {
@@ -255,6 +259,13 @@ func (m *ChargerReport) CloneVT() *ChargerReport {
 		tmpVal := *rhs
 		r.RebootAmps = &tmpVal
 	}
+	if rhs := m.Vehicles; rhs != nil {
+		tmpContainer := make([]*VehicleReadiness, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Vehicles = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -279,6 +290,8 @@ func (m *Constraint) CloneVT() *Constraint {
 	r.BaseLoadAmps = m.BaseLoadAmps
 	r.BaseLoadSource = m.BaseLoadSource
 	r.RemainingMs = m.RemainingMs
+	r.PlanReason = m.PlanReason
+	r.StartUnixMicros = m.StartUnixMicros
 	if rhs := m.EqualRuleIds; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -720,6 +733,18 @@ func (this *DepotSummary) EqualVT(that *DepotSummary) bool {
 	if this.FaultyCount != that.FaultyCount {
 		return false
 	}
+	if this.PlannedVehicleCount != that.PlannedVehicleCount {
+		return false
+	}
+	if this.ShortVehicleCount != that.ShortVehicleCount {
+		return false
+	}
+	if this.ShortfallWh != that.ShortfallWh {
+		return false
+	}
+	if this.IsPlanInfeasible != that.IsPlanInfeasible {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -994,6 +1019,23 @@ func (this *ChargerReport) EqualVT(that *ChargerReport) bool {
 	if p, q := this.WorstCaseAmps, that.WorstCaseAmps; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if len(this.Vehicles) != len(that.Vehicles) {
+		return false
+	}
+	for i, vx := range this.Vehicles {
+		vy := that.Vehicles[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &VehicleReadiness{}
+			}
+			if q == nil {
+				q = &VehicleReadiness{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1041,6 +1083,12 @@ func (this *Constraint) EqualVT(that *Constraint) bool {
 		return false
 	}
 	if this.BaseLoadSource != that.BaseLoadSource {
+		return false
+	}
+	if this.PlanReason != that.PlanReason {
+		return false
+	}
+	if this.StartUnixMicros != that.StartUnixMicros {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1604,6 +1652,39 @@ func (m *DepotSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsPlanInfeasible {
+		i--
+		if m.IsPlanInfeasible {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.ShortfallWh != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShortfallWh))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.ShortVehicleCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShortVehicleCount))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.PlannedVehicleCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PlannedVehicleCount))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.FaultyCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FaultyCount))
 		i--
@@ -2090,6 +2171,20 @@ func (m *ChargerReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Vehicles) > 0 {
+		for iNdEx := len(m.Vehicles) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Vehicles[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0xb2
+		}
+	}
 	if m.WorstCaseAmps != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.WorstCaseAmps))
 		i--
@@ -2333,6 +2428,22 @@ func (m *Constraint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StartUnixMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartUnixMicros))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
+	if len(m.PlanReason) > 0 {
+		i -= len(m.PlanReason)
+		copy(dAtA[i:], m.PlanReason)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PlanReason)))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
 	}
 	if len(m.BaseLoadSource) > 0 {
 		i -= len(m.BaseLoadSource)
@@ -3284,6 +3395,18 @@ func (m *DepotSummary) SizeVT() (n int) {
 	if m.FaultyCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FaultyCount))
 	}
+	if m.PlannedVehicleCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PlannedVehicleCount))
+	}
+	if m.ShortVehicleCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShortVehicleCount))
+	}
+	if m.ShortfallWh != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShortfallWh))
+	}
+	if m.IsPlanInfeasible {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3500,6 +3623,12 @@ func (m *ChargerReport) SizeVT() (n int) {
 	if m.WorstCaseAmps != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.WorstCaseAmps))
 	}
+	if len(m.Vehicles) > 0 {
+		for _, e := range m.Vehicles {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3544,6 +3673,13 @@ func (m *Constraint) SizeVT() (n int) {
 	l = len(m.BaseLoadSource)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.PlanReason)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.StartUnixMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StartUnixMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4671,6 +4807,83 @@ func (m *DepotSummary) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PlannedVehicleCount", wireType)
+			}
+			m.PlannedVehicleCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PlannedVehicleCount |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShortVehicleCount", wireType)
+			}
+			m.ShortVehicleCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShortVehicleCount |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShortfallWh", wireType)
+			}
+			m.ShortfallWh = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShortfallWh |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 73:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPlanInfeasible", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPlanInfeasible = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6093,6 +6306,40 @@ func (m *ChargerReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WorstCaseAmps = &v
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Vehicles", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Vehicles = append(m.Vehicles, &VehicleReadiness{})
+			if err := m.Vehicles[len(m.Vehicles)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6393,6 +6640,57 @@ func (m *Constraint) UnmarshalVT(dAtA []byte) error {
 			}
 			m.BaseLoadSource = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PlanReason", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PlanReason = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartUnixMicros", wireType)
+			}
+			m.StartUnixMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartUnixMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -25,7 +25,7 @@ var File_ampgrant_rpc_v1_controller_proto protoreflect.FileDescriptor
 
 const file_ampgrant_rpc_v1_controller_proto_rawDesc = "" +
 	"\n" +
-	" ampgrant/rpc/v1/controller.proto\x12\x0fampgrant.rpc.v1\x1a\x1eampgrant/wire/v1/inspect.proto\x1a\x1campgrant/wire/v1/relay.proto2\x88\x04\n" +
+	" ampgrant/rpc/v1/controller.proto\x12\x0fampgrant.rpc.v1\x1a\x1eampgrant/wire/v1/inspect.proto\x1a ampgrant/wire/v1/readiness.proto\x1a\x1campgrant/wire/v1/relay.proto2\xe7\x04\n" +
 	"\n" +
 	"Controller\x12K\n" +
 	"\x05Relay\x12\x1d.ampgrant.wire.v1.RelayUplink\x1a\x1f.ampgrant.wire.v1.RelayDownlink(\x010\x01\x12W\n" +
@@ -34,7 +34,8 @@ const file_ampgrant_rpc_v1_controller_proto_rawDesc = "" +
 	"\bGetDepot\x12!.ampgrant.wire.v1.GetDepotRequest\x1a\x1d.ampgrant.wire.v1.DepotReport\x12Q\n" +
 	"\vStreamDepot\x12!.ampgrant.wire.v1.GetDepotRequest\x1a\x1d.ampgrant.wire.v1.DepotReport0\x01\x12c\n" +
 	"\x0eGetEnforcement\x12'.ampgrant.wire.v1.GetEnforcementRequest\x1a(.ampgrant.wire.v1.GetEnforcementResponse\x12N\n" +
-	"\aPreview\x12 .ampgrant.wire.v1.PreviewRequest\x1a!.ampgrant.wire.v1.PreviewResponseB<Z:github.com/veltra-depots/ampgrant/internal/common/wire/rpcb\x06proto3"
+	"\aPreview\x12 .ampgrant.wire.v1.PreviewRequest\x1a!.ampgrant.wire.v1.PreviewResponse\x12]\n" +
+	"\fGetReadiness\x12%.ampgrant.wire.v1.GetReadinessRequest\x1a&.ampgrant.wire.v1.GetReadinessResponseB<Z:github.com/veltra-depots/ampgrant/internal/common/wire/rpcb\x06proto3"
 
 var file_ampgrant_rpc_v1_controller_proto_goTypes = []any{
 	(*wire.RelayUplink)(nil),            // 0: ampgrant.wire.v1.RelayUplink
@@ -42,30 +43,34 @@ var file_ampgrant_rpc_v1_controller_proto_goTypes = []any{
 	(*wire.GetDepotRequest)(nil),        // 2: ampgrant.wire.v1.GetDepotRequest
 	(*wire.GetEnforcementRequest)(nil),  // 3: ampgrant.wire.v1.GetEnforcementRequest
 	(*wire.PreviewRequest)(nil),         // 4: ampgrant.wire.v1.PreviewRequest
-	(*wire.RelayDownlink)(nil),          // 5: ampgrant.wire.v1.RelayDownlink
-	(*wire.ListDepotsResponse)(nil),     // 6: ampgrant.wire.v1.ListDepotsResponse
-	(*wire.DepotReport)(nil),            // 7: ampgrant.wire.v1.DepotReport
-	(*wire.GetEnforcementResponse)(nil), // 8: ampgrant.wire.v1.GetEnforcementResponse
-	(*wire.PreviewResponse)(nil),        // 9: ampgrant.wire.v1.PreviewResponse
+	(*wire.GetReadinessRequest)(nil),    // 5: ampgrant.wire.v1.GetReadinessRequest
+	(*wire.RelayDownlink)(nil),          // 6: ampgrant.wire.v1.RelayDownlink
+	(*wire.ListDepotsResponse)(nil),     // 7: ampgrant.wire.v1.ListDepotsResponse
+	(*wire.DepotReport)(nil),            // 8: ampgrant.wire.v1.DepotReport
+	(*wire.GetEnforcementResponse)(nil), // 9: ampgrant.wire.v1.GetEnforcementResponse
+	(*wire.PreviewResponse)(nil),        // 10: ampgrant.wire.v1.PreviewResponse
+	(*wire.GetReadinessResponse)(nil),   // 11: ampgrant.wire.v1.GetReadinessResponse
 }
 var file_ampgrant_rpc_v1_controller_proto_depIdxs = []int32{
-	0, // 0: ampgrant.rpc.v1.Controller.Relay:input_type -> ampgrant.wire.v1.RelayUplink
-	1, // 1: ampgrant.rpc.v1.Controller.ListDepots:input_type -> ampgrant.wire.v1.ListDepotsRequest
-	2, // 2: ampgrant.rpc.v1.Controller.GetDepot:input_type -> ampgrant.wire.v1.GetDepotRequest
-	2, // 3: ampgrant.rpc.v1.Controller.StreamDepot:input_type -> ampgrant.wire.v1.GetDepotRequest
-	3, // 4: ampgrant.rpc.v1.Controller.GetEnforcement:input_type -> ampgrant.wire.v1.GetEnforcementRequest
-	4, // 5: ampgrant.rpc.v1.Controller.Preview:input_type -> ampgrant.wire.v1.PreviewRequest
-	5, // 6: ampgrant.rpc.v1.Controller.Relay:output_type -> ampgrant.wire.v1.RelayDownlink
-	6, // 7: ampgrant.rpc.v1.Controller.ListDepots:output_type -> ampgrant.wire.v1.ListDepotsResponse
-	7, // 8: ampgrant.rpc.v1.Controller.GetDepot:output_type -> ampgrant.wire.v1.DepotReport
-	7, // 9: ampgrant.rpc.v1.Controller.StreamDepot:output_type -> ampgrant.wire.v1.DepotReport
-	8, // 10: ampgrant.rpc.v1.Controller.GetEnforcement:output_type -> ampgrant.wire.v1.GetEnforcementResponse
-	9, // 11: ampgrant.rpc.v1.Controller.Preview:output_type -> ampgrant.wire.v1.PreviewResponse
-	6, // [6:12] is the sub-list for method output_type
-	0, // [0:6] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	0,  // 0: ampgrant.rpc.v1.Controller.Relay:input_type -> ampgrant.wire.v1.RelayUplink
+	1,  // 1: ampgrant.rpc.v1.Controller.ListDepots:input_type -> ampgrant.wire.v1.ListDepotsRequest
+	2,  // 2: ampgrant.rpc.v1.Controller.GetDepot:input_type -> ampgrant.wire.v1.GetDepotRequest
+	2,  // 3: ampgrant.rpc.v1.Controller.StreamDepot:input_type -> ampgrant.wire.v1.GetDepotRequest
+	3,  // 4: ampgrant.rpc.v1.Controller.GetEnforcement:input_type -> ampgrant.wire.v1.GetEnforcementRequest
+	4,  // 5: ampgrant.rpc.v1.Controller.Preview:input_type -> ampgrant.wire.v1.PreviewRequest
+	5,  // 6: ampgrant.rpc.v1.Controller.GetReadiness:input_type -> ampgrant.wire.v1.GetReadinessRequest
+	6,  // 7: ampgrant.rpc.v1.Controller.Relay:output_type -> ampgrant.wire.v1.RelayDownlink
+	7,  // 8: ampgrant.rpc.v1.Controller.ListDepots:output_type -> ampgrant.wire.v1.ListDepotsResponse
+	8,  // 9: ampgrant.rpc.v1.Controller.GetDepot:output_type -> ampgrant.wire.v1.DepotReport
+	8,  // 10: ampgrant.rpc.v1.Controller.StreamDepot:output_type -> ampgrant.wire.v1.DepotReport
+	9,  // 11: ampgrant.rpc.v1.Controller.GetEnforcement:output_type -> ampgrant.wire.v1.GetEnforcementResponse
+	10, // 12: ampgrant.rpc.v1.Controller.Preview:output_type -> ampgrant.wire.v1.PreviewResponse
+	11, // 13: ampgrant.rpc.v1.Controller.GetReadiness:output_type -> ampgrant.wire.v1.GetReadinessResponse
+	7,  // [7:14] is the sub-list for method output_type
+	0,  // [0:7] is the sub-list for method input_type
+	0,  // [0:0] is the sub-list for extension type_name
+	0,  // [0:0] is the sub-list for extension extendee
+	0,  // [0:0] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_rpc_v1_controller_proto_init() }

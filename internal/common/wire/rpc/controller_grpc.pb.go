@@ -26,6 +26,7 @@ const (
 	Controller_StreamDepot_FullMethodName    = "/ampgrant.rpc.v1.Controller/StreamDepot"
 	Controller_GetEnforcement_FullMethodName = "/ampgrant.rpc.v1.Controller/GetEnforcement"
 	Controller_Preview_FullMethodName        = "/ampgrant.rpc.v1.Controller/Preview"
+	Controller_GetReadiness_FullMethodName   = "/ampgrant.rpc.v1.Controller/GetReadiness"
 )
 
 // ControllerClient is the client API for Controller service.
@@ -41,6 +42,7 @@ type ControllerClient interface {
 	StreamDepot(ctx context.Context, in *wire.GetDepotRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[wire.DepotReport], error)
 	GetEnforcement(ctx context.Context, in *wire.GetEnforcementRequest, opts ...grpc.CallOption) (*wire.GetEnforcementResponse, error)
 	Preview(ctx context.Context, in *wire.PreviewRequest, opts ...grpc.CallOption) (*wire.PreviewResponse, error)
+	GetReadiness(ctx context.Context, in *wire.GetReadinessRequest, opts ...grpc.CallOption) (*wire.GetReadinessResponse, error)
 }
 
 type controllerClient struct {
@@ -123,6 +125,16 @@ func (c *controllerClient) Preview(ctx context.Context, in *wire.PreviewRequest,
 	return out, nil
 }
 
+func (c *controllerClient) GetReadiness(ctx context.Context, in *wire.GetReadinessRequest, opts ...grpc.CallOption) (*wire.GetReadinessResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(wire.GetReadinessResponse)
+	err := c.cc.Invoke(ctx, Controller_GetReadiness_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ControllerServer is the server API for Controller service.
 // All implementations must embed UnimplementedControllerServer
 // for forward compatibility.
@@ -136,6 +148,7 @@ type ControllerServer interface {
 	StreamDepot(*wire.GetDepotRequest, grpc.ServerStreamingServer[wire.DepotReport]) error
 	GetEnforcement(context.Context, *wire.GetEnforcementRequest) (*wire.GetEnforcementResponse, error)
 	Preview(context.Context, *wire.PreviewRequest) (*wire.PreviewResponse, error)
+	GetReadiness(context.Context, *wire.GetReadinessRequest) (*wire.GetReadinessResponse, error)
 	mustEmbedUnimplementedControllerServer()
 }
 
@@ -163,6 +176,9 @@ func (UnimplementedControllerServer) GetEnforcement(context.Context, *wire.GetEn
 }
 func (UnimplementedControllerServer) Preview(context.Context, *wire.PreviewRequest) (*wire.PreviewResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Preview not implemented")
+}
+func (UnimplementedControllerServer) GetReadiness(context.Context, *wire.GetReadinessRequest) (*wire.GetReadinessResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetReadiness not implemented")
 }
 func (UnimplementedControllerServer) mustEmbedUnimplementedControllerServer() {}
 func (UnimplementedControllerServer) testEmbeddedByValue()                    {}
@@ -275,6 +291,24 @@ func _Controller_Preview_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Controller_GetReadiness_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.GetReadinessRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControllerServer).GetReadiness(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Controller_GetReadiness_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControllerServer).GetReadiness(ctx, req.(*wire.GetReadinessRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Controller_ServiceDesc is the grpc.ServiceDesc for Controller service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -297,6 +331,10 @@ var Controller_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Preview",
 			Handler:    _Controller_Preview_Handler,
+		},
+		{
+			MethodName: "GetReadiness",
+			Handler:    _Controller_GetReadiness_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{
