@@ -2,8 +2,6 @@ package reconciler
 
 import (
 	"errors"
-	"sync"
-	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/controller/core/allocation"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
@@ -11,15 +9,6 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/vehicle"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
-)
-
-const (
-	// scanPeriod is the resolution of all timers but resends and the timeouts under a pending cap.
-	scanPeriod = 100 * time.Millisecond
-	// minProbeInterval bounds the frames that probes of a whole depot add.
-	minProbeInterval = time.Second
-	// minCongestedCount keeps a small depot from counting as congested.
-	minCongestedCount = 8
 )
 
 // ErrUnknownCharger is an error of Attach, beside those of authority.Bind.
@@ -150,12 +139,7 @@ func (r *Reconciler) HasChangedChargers() bool {
 func (r *Reconciler) observeProgress(index int) {
 	c := &r.chargers[index]
 	r.deadlines[index] = c.getDeadline()
-	demand := c.demandLimit.Apply(&r.layout.Chargers[index], c.progress.Demand)
-	if !demand.IsEquivalent(r.demands[index]) {
-		r.needsAllocation = true
-		r.dirty.Add(index)
-	}
-	r.demands[index] = demand
+	r.updateDemand(index)
 	if c.lacksSteps != c.progress.LacksSteps {
 		c.lacksSteps = c.progress.LacksSteps
 		r.schedule.needsTargets, r.needsAllocation = true, r.needsAllocation || r.schedule.hasHorizons()
@@ -202,69 +186,5 @@ func (r *Reconciler) handleExposureChange(index int) {
 	case allocation.Lagging:
 		r.needsAllocation = r.needsAllocation || r.dependsOnExposure
 	case allocation.Prompt:
-	}
-}
-
-// scanTimers advances the state machines whose deadlines have passed.
-func (r *Reconciler) scanTimers(now unit.Instant) {
-	r.scanAt = now.Add(scanPeriod)
-	r.shared.IsCongested = sync.OnceValue(r.isCongested)
-	for index, deadline := range r.deadlines {
-		if deadline > r.scanAt {
-			continue
-		}
-		c := &r.chargers[index]
-		if now >= deadline {
-			if c.machine.Advance(now) {
-				r.dirty.Add(index)
-			}
-			r.observeVehicle(now, index)
-			r.observeProgress(index)
-		}
-		r.scheduleScan(now, index)
-	}
-	if r.shared.NeedsProbes && now.Sub(r.probedAt) >= minProbeInterval {
-		r.probedAt = now
-		for index := range r.chargers {
-			if r.ledger.GetAccount(index).GetExposure() > 0 && r.authority.GetCharger(index).IsUnderPendingCap() && r.chargers[index].progress.RequestProbe() {
-				r.dirty.Add(index)
-			}
-		}
-	}
-	r.shared.NeedsProbes = false
-	if r.exceptionCount > 1 || r.deadlockedChargers != nil {
-		r.breakHeadroomDeadlock(now)
-	}
-	if r.shared.NeedsAdmissionControl {
-		r.shared.ControlAdmission(now, r.authority, r.policy, func(index int) delivery.Machine { return r.chargers[index].machine }, &r.dirty)
-	}
-}
-
-func (r *Reconciler) isCongested() bool {
-	awaitingCount := 0
-	for index := range r.chargers {
-		if progress := r.chargers[index].progress; progress.IsAwaiting() && (progress.IsConnected || progress.GetState() != delivery.Silent) {
-			awaitingCount++
-		}
-	}
-	return awaitingCount >= max(len(r.chargers)/8, minCongestedCount)
-}
-
-// scheduleScan brings the next scan forward for the charger's unanswered frame.
-func (r *Reconciler) scheduleScan(now unit.Instant, index int) {
-	progress := r.chargers[index].progress
-	r.scanAt = min(r.scanAt, progress.GetResendTime())
-	if progress.IsAwaiting() && progress.GetState() != delivery.Silent && r.authority.HasPendingCap() {
-		r.scanAt = min(r.scanAt, max(now.Add(delivery.UrgentCheckPeriod), progress.GetEarliestTimeout()))
-	}
-}
-
-// scheduleStep brings the next Step forward for the work that this one has left.
-func (r *Reconciler) scheduleStep(now unit.Instant, wasPassDue bool) {
-	if !wasPassDue && (r.needsAllocation || len(r.waiting.Indexes) > 0) {
-		r.scanAt = min(r.scanAt, r.nextPassAt)
-	}
-	if r.schedule.isStale && r.schedule.plan != nil {
-		r.scanAt = min(r.scanAt, max(r.schedule.nextPlanAt, now))
 	}
 }

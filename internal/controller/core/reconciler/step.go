@@ -22,6 +22,12 @@ func (r *Reconciler) Step(now unit.Instant) (output Output) {
 }
 
 // step is a pipeline. Each stage marks the chargers that the later ones must serve.
+//
+//  1. Observe: readings, exposures and the cap history (meters.go, chargers.go, history.go).
+//  2. Demand: what each vehicle asks for (demand.go, vehicles.go, timers.go).
+//  3. Allocate: the targets for now and for each horizon (targets.go, schedule.go).
+//  4. Authorize: the limit nearest to each target that package authority allows (grants.go).
+//  5. Deliver: the frames of package delivery, and the write to the store (writes.go, totals.go).
 func (r *Reconciler) step(now unit.Instant) (output Output) {
 	defer r.recoverFailure()
 	clear(r.shared.Deliveries)
@@ -31,14 +37,15 @@ func (r *Reconciler) step(now unit.Instant) (output Output) {
 	output.ExpiryCount = r.observeExposures(now)
 	hasRisen := r.authority.HasRaisedCounters()
 	r.updateHistory(now)
-	if now >= r.scanAt {
-		r.scanTimers(now)
-	}
+
+	r.updateDemands(now)
+
 	isPassDue := r.updateTargets(now, hasNewHorizons)
+
 	r.serveChargers(now, isPassDue)
 	r.scheduleStep(now, isPassDue)
-	r.reportBudgets(now, hasRisen)
 
+	r.reportBudgets(now, hasRisen)
 	output.Deliveries, output.NeedsConfirmation, r.shared.NeedsConfirmation = r.shared.Deliveries, r.shared.NeedsConfirmation, false
 	output.Write = r.buildWrite(now)
 	return output
