@@ -439,6 +439,8 @@ type Status struct {
 	// The clock at which the limit fell to 0 A and so stopped a vehicle. It is set only beside
 	// lists_steps, while the limit is still 0 A. A new owner counts min_pause_seconds from it.
 	StoppedAt int64 `protobuf:"varint,15,opt,name=stopped_at,json=stoppedAt,proto3" json:"stopped_at,omitempty"`
+	// Optional. A connector that is omitted keeps its last report.
+	Connectors []*Connector `protobuf:"bytes,16,rep,name=connectors,proto3" json:"connectors,omitempty"`
 	// Set by a gateway for an OCPP charger. Firmware never sets it.
 	Ocpp          *OcppStatus `protobuf:"bytes,30,opt,name=ocpp,proto3" json:"ocpp,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -585,6 +587,13 @@ func (x *Status) GetStoppedAt() int64 {
 		return x.StoppedAt
 	}
 	return 0
+}
+
+func (x *Status) GetConnectors() []*Connector {
+	if x != nil {
+		return x.Connectors
+	}
+	return nil
 }
 
 func (x *Status) GetOcpp() *OcppStatus {
@@ -943,7 +952,7 @@ var File_ampgrant_charger_v1_charger_proto protoreflect.FileDescriptor
 
 const file_ampgrant_charger_v1_charger_proto_rawDesc = "" +
 	"\n" +
-	"!ampgrant/charger/v1/charger.proto\x12\x13ampgrant.charger.v1\x1a\x1eampgrant/charger/v1/ocpp.proto\"\xa1\x01\n" +
+	"!ampgrant/charger/v1/charger.proto\x12\x13ampgrant.charger.v1\x1a#ampgrant/charger/v1/connector.proto\x1a\x1eampgrant/charger/v1/ocpp.proto\"\xa1\x01\n" +
 	"\x06Uplink\x120\n" +
 	"\x05hello\x18\x01 \x01(\v2\x1a.ampgrant.charger.v1.HelloR\x05hello\x123\n" +
 	"\x06status\x18\x02 \x01(\v2\x1b.ampgrant.charger.v1.StatusR\x06status\x120\n" +
@@ -967,7 +976,7 @@ const file_ampgrant_charger_v1_charger_proto_rawDesc = "" +
 	"\x06ticket\x18\x02 \x01(\fR\x06ticket\x12\x1d\n" +
 	"\n" +
 	"ticket_key\x18\x03 \x01(\fR\tticketKey\"\a\n" +
-	"\x05Probe\"\xf6\x04\n" +
+	"\x05Probe\"\xb6\x05\n" +
 	"\x06Status\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x04R\x06bootId\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12\x14\n" +
@@ -989,7 +998,10 @@ const file_ampgrant_charger_v1_charger_proto_rawDesc = "" +
 	"\vlists_steps\x18\x0e \x01(\bR\n" +
 	"listsSteps\x12\x1d\n" +
 	"\n" +
-	"stopped_at\x18\x0f \x01(\x03R\tstoppedAt\x123\n" +
+	"stopped_at\x18\x0f \x01(\x03R\tstoppedAt\x12>\n" +
+	"\n" +
+	"connectors\x18\x10 \x03(\v2\x1e.ampgrant.charger.v1.ConnectorR\n" +
+	"connectors\x123\n" +
 	"\x04ocpp\x18\x1e \x01(\v2\x1f.ampgrant.charger.v1.OcppStatusR\x04ocppB\x10\n" +
 	"\x0e_measured_amps\"\xac\x03\n" +
 	"\x05Grant\x12\x14\n" +
@@ -1054,8 +1066,9 @@ var file_ampgrant_charger_v1_charger_proto_goTypes = []any{
 	(*Heartbeat)(nil),          // 10: ampgrant.charger.v1.Heartbeat
 	(*Close)(nil),              // 11: ampgrant.charger.v1.Close
 	(*OcppBootAcceptance)(nil), // 12: ampgrant.charger.v1.OcppBootAcceptance
-	(*OcppStatus)(nil),         // 13: ampgrant.charger.v1.OcppStatus
-	(*OcppGrant)(nil),          // 14: ampgrant.charger.v1.OcppGrant
+	(*Connector)(nil),          // 13: ampgrant.charger.v1.Connector
+	(*OcppStatus)(nil),         // 14: ampgrant.charger.v1.OcppStatus
+	(*OcppGrant)(nil),          // 15: ampgrant.charger.v1.OcppGrant
 }
 var file_ampgrant_charger_v1_charger_proto_depIdxs = []int32{
 	3,  // 0: ampgrant.charger.v1.Uplink.hello:type_name -> ampgrant.charger.v1.Hello
@@ -1069,14 +1082,15 @@ var file_ampgrant_charger_v1_charger_proto_depIdxs = []int32{
 	12, // 8: ampgrant.charger.v1.Downlink.ocpp_boot_acceptance:type_name -> ampgrant.charger.v1.OcppBootAcceptance
 	0,  // 9: ampgrant.charger.v1.Hello.capabilities:type_name -> ampgrant.charger.v1.Capability
 	8,  // 10: ampgrant.charger.v1.Status.steps:type_name -> ampgrant.charger.v1.Step
-	13, // 11: ampgrant.charger.v1.Status.ocpp:type_name -> ampgrant.charger.v1.OcppStatus
-	8,  // 12: ampgrant.charger.v1.Grant.steps:type_name -> ampgrant.charger.v1.Step
-	14, // 13: ampgrant.charger.v1.Grant.ocpp:type_name -> ampgrant.charger.v1.OcppGrant
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	13, // 11: ampgrant.charger.v1.Status.connectors:type_name -> ampgrant.charger.v1.Connector
+	14, // 12: ampgrant.charger.v1.Status.ocpp:type_name -> ampgrant.charger.v1.OcppStatus
+	8,  // 13: ampgrant.charger.v1.Grant.steps:type_name -> ampgrant.charger.v1.Step
+	15, // 14: ampgrant.charger.v1.Grant.ocpp:type_name -> ampgrant.charger.v1.OcppGrant
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_charger_v1_charger_proto_init() }
@@ -1084,6 +1098,7 @@ func file_ampgrant_charger_v1_charger_proto_init() {
 	if File_ampgrant_charger_v1_charger_proto != nil {
 		return
 	}
+	file_ampgrant_charger_v1_connector_proto_init()
 	file_ampgrant_charger_v1_ocpp_proto_init()
 	file_ampgrant_charger_v1_charger_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}

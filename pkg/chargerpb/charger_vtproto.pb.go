@@ -159,6 +159,13 @@ func (m *Status) CloneVT() *Status {
 		}
 		r.Steps = tmpContainer
 	}
+	if rhs := m.Connectors; rhs != nil {
+		tmpContainer := make([]*Connector, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Connectors = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -472,6 +479,23 @@ func (this *Status) EqualVT(that *Status) bool {
 	}
 	if this.StoppedAt != that.StoppedAt {
 		return false
+	}
+	if len(this.Connectors) != len(that.Connectors) {
+		return false
+	}
+	for i, vx := range this.Connectors {
+		vy := that.Connectors[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Connector{}
+			}
+			if q == nil {
+				q = &Connector{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	if this.AwaitsEcho != that.AwaitsEcho {
 		return false
@@ -1010,6 +1034,20 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if len(m.Connectors) > 0 {
+		for iNdEx := len(m.Connectors) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Connectors[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0x82
+		}
 	}
 	if m.StoppedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoppedAt))
@@ -1564,6 +1602,12 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.StoppedAt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StoppedAt))
+	}
+	if len(m.Connectors) > 0 {
+		for _, e := range m.Connectors {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.AwaitsEcho {
 		n += 3
@@ -2814,6 +2858,40 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Connectors", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Connectors = append(m.Connectors, &Connector{})
+			if err := m.Connectors[len(m.Connectors)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsEcho", wireType)

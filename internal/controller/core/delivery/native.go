@@ -101,6 +101,7 @@ func (n *native) readLimits(now unit.Instant, route Route, status *chargerpb.Sta
 	if !n.anchors.newest.isBefore(received) {
 		return needsService
 	}
+	n.Connectors.Record(now, status)
 	hasRebooted := status.BootId != n.anchors.newest.bootID
 	n.anchors.add(received, n.depot.Clock.GetConfirmedAt())
 	n.recordStatus(now)

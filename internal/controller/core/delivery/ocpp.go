@@ -133,6 +133,7 @@ func (o *ocpp) HandleStatus(now unit.Instant, route Route, status *chargerpb.Sta
 		}
 	}
 	o.readDemand()
+	o.Connectors.Record(now, status)
 	o.readInheritedDraw(now)
 	o.readAcceptance(now)
 	o.readRefusal(now)

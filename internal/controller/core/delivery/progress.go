@@ -7,6 +7,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/allocator"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/connectors"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/ledger"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
@@ -67,6 +68,7 @@ type Progress struct {
 	IsRefusing bool
 	// MeasuredAmps is nil or the latest sample. The value is never modified.
 	MeasuredAmps *int32
+	Connectors   connectors.Reports
 	// Deadline is when Machine.Advance is due.
 	Deadline unit.Instant
 

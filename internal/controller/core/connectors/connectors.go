@@ -1,0 +1,61 @@
+// Package connectors keeps what a charger has last reported of its connectors and their vehicles.
+// No safety rule reads it, so a wrong report can cost only charging time.
+package connectors
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+// maxClockDistance bounds the distance of a reported time from its Status, so that no sum overflows.
+const maxClockDistance = 10 * 365 * 24 * time.Hour
+
+// Report is the latest report of one connector. The message is never modified.
+type Report struct {
+	*chargerpb.Connector
+	// ReceivedAt is the arrival of its Status, and clock the Status.clock of that.
+	ReceivedAt unit.Instant
+	clock      int64
+}
+
+// ConvertTime returns the instant of a time in the report. It is late by the transit time of the Status.
+func (r Report) ConvertTime(clock int64) (instant unit.Instant, isKnown bool) {
+	offsetMicros := float64(clock) - float64(r.clock)
+	if limit := float64(maxClockDistance.Microseconds()); clock == 0 || offsetMicros < -limit || offsetMicros > limit {
+		return 0, false
+	}
+	return r.ReceivedAt.Add(time.Duration(clock-r.clock) * time.Microsecond), true
+}
+
+// Reports has a charger's connectors in the order of their ids. It is empty for firmware that reports none.
+// Record changes it in place, so a reader that outlasts the depot's lock needs slices.Clone.
+type Reports []Report
+
+// Record takes the connectors of a Status that is newer than all earlier ones, and retains them.
+func (r *Reports) Record(now unit.Instant, status *chargerpb.Status) {
+	for _, reported := range status.Connectors {
+		if reported.GetId() < 1 || reported.Id > topology.MaxConnectorCount {
+			continue
+		}
+		index, exists := slices.BinarySearchFunc(*r, reported.Id, func(known Report, id int32) int { return cmp.Compare(known.Id, id) })
+		if !exists {
+			*r = slices.Insert(*r, index, Report{})
+		}
+		(*r)[index] = Report{reported, now, status.Clock}
+	}
+}
+
+// CountVehicles returns the number of connectors with a vehicle.
+func (r Reports) CountVehicles() (count int) {
+	for _, report := range r {
+		if report.HasVehicle() {
+			count++
+		}
+	}
+	return count
+}
