@@ -853,6 +853,8 @@ type Heartbeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The owner has lost the charger's other path. The charger probes that one, and its session.
 	RequestsProbes bool `protobuf:"varint,1,opt,name=requests_probes,json=requestsProbes,proto3" json:"requests_probes,omitempty"`
+	// On a reserve session: the owner has lost both other paths. The charger makes this session its standby session.
+	RequestsStatus bool `protobuf:"varint,2,opt,name=requests_status,json=requestsStatus,proto3" json:"requests_status,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -894,12 +896,21 @@ func (x *Heartbeat) GetRequestsProbes() bool {
 	return false
 }
 
+func (x *Heartbeat) GetRequestsStatus() bool {
+	if x != nil {
+		return x.RequestsStatus
+	}
+	return false
+}
+
 // Close tells the charger why the gateway closes the connection.
 type Close struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Reason string                 `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Set if an immediate reconnect would be refused too.
-	Refused       bool `protobuf:"varint,2,opt,name=refused,proto3" json:"refused,omitempty"`
+	Refused bool `protobuf:"varint,2,opt,name=refused,proto3" json:"refused,omitempty"`
+	// The charger waits this long before it connects to this gateway again, or with refused to any.
+	RetryDelayMs  uint32 `protobuf:"varint,3,opt,name=retry_delay_ms,json=retryDelayMs,proto3" json:"retry_delay_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -946,6 +957,13 @@ func (x *Close) GetRefused() bool {
 		return x.Refused
 	}
 	return false
+}
+
+func (x *Close) GetRetryDelayMs() uint32 {
+	if x != nil {
+		return x.RetryDelayMs
+	}
+	return 0
 }
 
 var File_ampgrant_charger_v1_charger_proto protoreflect.FileDescriptor
@@ -1025,12 +1043,14 @@ const file_ampgrant_charger_v1_charger_proto_rawDesc = "" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x19\n" +
 	"\bmax_amps\x18\x02 \x01(\x05R\amaxAmps\"\x1d\n" +
 	"\x05Fence\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"4\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"]\n" +
 	"\tHeartbeat\x12'\n" +
-	"\x0frequests_probes\x18\x01 \x01(\bR\x0erequestsProbes\"9\n" +
+	"\x0frequests_probes\x18\x01 \x01(\bR\x0erequestsProbes\x12'\n" +
+	"\x0frequests_status\x18\x02 \x01(\bR\x0erequestsStatus\"_\n" +
 	"\x05Close\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
-	"\arefused\x18\x02 \x01(\bR\arefused*\x82\x01\n" +
+	"\arefused\x18\x02 \x01(\bR\arefused\x12$\n" +
+	"\x0eretry_delay_ms\x18\x03 \x01(\rR\fretryDelayMs*\x82\x01\n" +
 	"\n" +
 	"Capability\x12\x1a\n" +
 	"\x16CAPABILITY_UNSPECIFIED\x10\x00\x12\x1c\n" +

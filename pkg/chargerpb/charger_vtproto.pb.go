@@ -252,6 +252,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	}
 	r := new(Heartbeat)
 	r.RequestsProbes = m.RequestsProbes
+	r.RequestsStatus = m.RequestsStatus
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -270,6 +271,7 @@ func (m *Close) CloneVT() *Close {
 	r := new(Close)
 	r.Reason = m.Reason
 	r.Refused = m.Refused
+	r.RetryDelayMs = m.RetryDelayMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -629,6 +631,9 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 	if this.RequestsProbes != that.RequestsProbes {
 		return false
 	}
+	if this.RequestsStatus != that.RequestsStatus {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -649,6 +654,9 @@ func (this *Close) EqualVT(that *Close) bool {
 		return false
 	}
 	if this.Refused != that.Refused {
+		return false
+	}
+	if this.RetryDelayMs != that.RetryDelayMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1372,6 +1380,16 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RequestsStatus {
+		i--
+		if m.RequestsStatus {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.RequestsProbes {
 		i--
 		if m.RequestsProbes {
@@ -1414,6 +1432,11 @@ func (m *Close) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RetryDelayMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetryDelayMs))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Refused {
 		i--
@@ -1708,6 +1731,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	if m.RequestsProbes {
 		n += 2
 	}
+	if m.RequestsStatus {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1724,6 +1750,9 @@ func (m *Close) SizeVT() (n int) {
 	}
 	if m.Refused {
 		n += 2
+	}
+	if m.RetryDelayMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetryDelayMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3491,6 +3520,26 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RequestsProbes = bool(v != 0)
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestsStatus", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequestsStatus = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3594,6 +3643,25 @@ func (m *Close) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Refused = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetryDelayMs", wireType)
+			}
+			m.RetryDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetryDelayMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

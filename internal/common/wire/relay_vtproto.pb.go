@@ -118,6 +118,7 @@ func (m *RelayDownlink) CloneVT() *RelayDownlink {
 	}
 	r := new(RelayDownlink)
 	r.PingNumber = m.PingNumber
+	r.RoundTripMicros = m.RoundTripMicros
 	r.UnixMicros = m.UnixMicros
 	if rhs := m.Claims; rhs != nil {
 		tmpContainer := make([]*Claim, len(rhs))
@@ -137,6 +138,11 @@ func (m *RelayDownlink) CloneVT() *RelayDownlink {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.SoleConnectionIds = tmpContainer
+	}
+	if rhs := m.UnreachableChargerIds; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnreachableChargerIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -418,6 +424,18 @@ func (this *RelayDownlink) EqualVT(that *RelayDownlink) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if len(this.UnreachableChargerIds) != len(that.UnreachableChargerIds) {
+		return false
+	}
+	for i, vx := range this.UnreachableChargerIds {
+		vy := that.UnreachableChargerIds[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.RoundTripMicros != that.RoundTripMicros {
+		return false
 	}
 	if this.UnixMicros != that.UnixMicros {
 		return false
@@ -818,6 +836,20 @@ func (m *RelayDownlink) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.RoundTripMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoundTripMicros))
+		i--
+		dAtA[i] = 0x30
+	}
+	if len(m.UnreachableChargerIds) > 0 {
+		for iNdEx := len(m.UnreachableChargerIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnreachableChargerIds[iNdEx])
+			copy(dAtA[i:], m.UnreachableChargerIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnreachableChargerIds[iNdEx])))
+			i--
+			dAtA[i] = 0x2a
+		}
 	}
 	if len(m.SoleConnectionIds) > 0 {
 		var pksize2 int
@@ -1220,6 +1252,15 @@ func (m *RelayDownlink) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.UnreachableChargerIds) > 0 {
+		for _, s := range m.UnreachableChargerIds {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.RoundTripMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RoundTripMicros))
 	}
 	if m.UnixMicros != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnixMicros))
@@ -2119,6 +2160,57 @@ func (m *RelayDownlink) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SoleConnectionIds", wireType)
+			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreachableChargerIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnreachableChargerIds = append(m.UnreachableChargerIds, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoundTripMicros", wireType)
+			}
+			m.RoundTripMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RoundTripMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 20:
 			if wireType != 0 {

@@ -748,6 +748,8 @@ type DirectoryUpdate struct {
 	// Changes of the tokens, which take effect with the next directory.
 	PutTokens       []*Token `protobuf:"bytes,2,rep,name=put_tokens,json=putTokens,proto3" json:"put_tokens,omitempty"`
 	DeletedTokenIds []string `protobuf:"bytes,3,rep,name=deleted_token_ids,json=deletedTokenIds,proto3" json:"deleted_token_ids,omitempty"`
+	// The names of the controllers from which the leader has current requests. Each update has all of them.
+	LiveControllers []string `protobuf:"bytes,4,rep,name=live_controllers,json=liveControllers,proto3" json:"live_controllers,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -799,6 +801,13 @@ func (x *DirectoryUpdate) GetPutTokens() []*Token {
 func (x *DirectoryUpdate) GetDeletedTokenIds() []string {
 	if x != nil {
 		return x.DeletedTokenIds
+	}
+	return nil
+}
+
+func (x *DirectoryUpdate) GetLiveControllers() []string {
+	if x != nil {
+		return x.LiveControllers
 	}
 	return nil
 }
@@ -1574,12 +1583,13 @@ const file_ampgrant_wire_v1_store_service_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\v \x01(\x04R\tlastIndex\x12>\n" +
 	"\arecords\x18Z \x01(\v2$.ampgrant.wire.v1.RecordMemberStatusR\arecords\"\x17\n" +
-	"\x15WatchDirectoryRequest\"\xb0\x01\n" +
+	"\x15WatchDirectoryRequest\"\xdb\x01\n" +
 	"\x0fDirectoryUpdate\x129\n" +
 	"\tdirectory\x18\x01 \x01(\v2\x1b.ampgrant.wire.v1.DirectoryR\tdirectory\x126\n" +
 	"\n" +
 	"put_tokens\x18\x02 \x03(\v2\x17.ampgrant.wire.v1.TokenR\tputTokens\x12*\n" +
-	"\x11deleted_token_ids\x18\x03 \x03(\tR\x0fdeletedTokenIds\"\xa0\x01\n" +
+	"\x11deleted_token_ids\x18\x03 \x03(\tR\x0fdeletedTokenIds\x12)\n" +
+	"\x10live_controllers\x18\x04 \x03(\tR\x0fliveControllers\"\xa0\x01\n" +
 	"\rWriteRequests\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\x04R\bclientId\x126\n" +
 	"\x17oldest_pending_sequence\x18\x02 \x01(\x04R\x15oldestPendingSequence\x12:\n" +

@@ -270,6 +270,11 @@ func (m *DirectoryUpdate) CloneVT() *DirectoryUpdate {
 		copy(tmpContainer, rhs)
 		r.DeletedTokenIds = tmpContainer
 	}
+	if rhs := m.LiveControllers; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.LiveControllers = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -915,6 +920,15 @@ func (this *DirectoryUpdate) EqualVT(that *DirectoryUpdate) bool {
 	}
 	for i, vx := range this.DeletedTokenIds {
 		vy := that.DeletedTokenIds[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.LiveControllers) != len(that.LiveControllers) {
+		return false
+	}
+	for i, vx := range this.LiveControllers {
+		vy := that.LiveControllers[i]
 		if vx != vy {
 			return false
 		}
@@ -1960,6 +1974,15 @@ func (m *DirectoryUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.LiveControllers) > 0 {
+		for iNdEx := len(m.LiveControllers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.LiveControllers[iNdEx])
+			copy(dAtA[i:], m.LiveControllers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LiveControllers[iNdEx])))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
 	if len(m.DeletedTokenIds) > 0 {
 		for iNdEx := len(m.DeletedTokenIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.DeletedTokenIds[iNdEx])
@@ -2925,6 +2948,12 @@ func (m *DirectoryUpdate) SizeVT() (n int) {
 	}
 	if len(m.DeletedTokenIds) > 0 {
 		for _, s := range m.DeletedTokenIds {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.LiveControllers) > 0 {
+		for _, s := range m.LiveControllers {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -4877,6 +4906,38 @@ func (m *DirectoryUpdate) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.DeletedTokenIds = append(m.DeletedTokenIds, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LiveControllers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LiveControllers = append(m.LiveControllers, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
