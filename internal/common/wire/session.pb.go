@@ -360,7 +360,9 @@ type DepotUpdate struct {
 	// The date of the entry that saved the rules or the edit. It is 0 in a complete update and for a new epoch.
 	SavedUnixMicros int64 `protobuf:"varint,95,opt,name=saved_unix_micros,json=savedUnixMicros,proto3" json:"saved_unix_micros,omitempty"`
 	// The date of the entry. Set beside an assignment, whose step delays it dates, and if scheduled rules start.
-	Clock         *ClockReading `protobuf:"bytes,110,opt,name=clock,proto3" json:"clock,omitempty"`
+	Clock *ClockReading `protobuf:"bytes,110,opt,name=clock,proto3" json:"clock,omitempty"`
+	// Absent if nothing has changed, which for a new epoch means that the depot has no items. It does not change revision.
+	Planning      *PlanningUpdate `protobuf:"bytes,170,opt,name=planning,proto3" json:"planning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -482,6 +484,13 @@ func (x *DepotUpdate) GetSavedUnixMicros() int64 {
 func (x *DepotUpdate) GetClock() *ClockReading {
 	if x != nil {
 		return x.Clock
+	}
+	return nil
+}
+
+func (x *DepotUpdate) GetPlanning() *PlanningUpdate {
+	if x != nil {
+		return x.Planning
 	}
 	return nil
 }
@@ -1211,7 +1220,7 @@ var File_ampgrant_wire_v1_session_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\n" +
-	"\x1eampgrant/wire/v1/session.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1campgrant/wire/v1/total.proto\"\x9d\x02\n" +
+	"\x1eampgrant/wire/v1/session.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1fampgrant/wire/v1/planning.proto\x1a\x1campgrant/wire/v1/total.proto\"\x9d\x02\n" +
 	"\x0eSessionRequest\x121\n" +
 	"\x04open\x18\x01 \x01(\v2\x1d.ampgrant.wire.v1.SessionOpenR\x04open\x12/\n" +
 	"\x13confirmation_number\x18\x02 \x01(\x04R\x12confirmationNumber\x124\n" +
@@ -1235,7 +1244,7 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\fwide_updates\x18\x06 \x03(\v2 .ampgrant.wire.v1.WideRuleUpdateR\vwideUpdates\x12\x1a\n" +
 	"\bfragment\x18\a \x01(\fR\bfragment\x12'\n" +
 	"\x0fremaining_bytes\x18\b \x01(\x04R\x0eremainingBytes\x124\n" +
-	"\x05clock\x18n \x01(\v2\x1e.ampgrant.wire.v1.ClockReadingR\x05clockJ\x04\b\x05\x10\x06J\x04\bP\x10QJ\x04\bQ\x10R\"\xc6\x04\n" +
+	"\x05clock\x18n \x01(\v2\x1e.ampgrant.wire.v1.ClockReadingR\x05clockJ\x04\b\x05\x10\x06J\x04\bP\x10QJ\x04\bQ\x10R\"\x85\x05\n" +
 	"\vDepotUpdate\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -1252,7 +1261,8 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	" \x03(\v2\x16.ampgrant.wire.v1.RuleR\x0escheduledRules\x125\n" +
 	"\breadings\x18< \x03(\v2\x19.ampgrant.wire.v1.ReadingR\breadings\x12*\n" +
 	"\x11saved_unix_micros\x18_ \x01(\x03R\x0fsavedUnixMicros\x124\n" +
-	"\x05clock\x18n \x01(\v2\x1e.ampgrant.wire.v1.ClockReadingR\x05clock\"\xbf\x03\n" +
+	"\x05clock\x18n \x01(\v2\x1e.ampgrant.wire.v1.ClockReadingR\x05clock\x12=\n" +
+	"\bplanning\x18\xaa\x01 \x01(\v2 .ampgrant.wire.v1.PlanningUpdateR\bplanning\"\xbf\x03\n" +
 	"\n" +
 	"Assignment\x12-\n" +
 	"\x05depot\x18\x01 \x01(\v2\x17.ampgrant.wire.v1.DepotR\x05depot\x12=\n" +
@@ -1361,10 +1371,11 @@ var file_ampgrant_wire_v1_session_proto_goTypes = []any{
 	(*ClockReading)(nil),    // 12: ampgrant.wire.v1.ClockReading
 	(*Rule)(nil),            // 13: ampgrant.wire.v1.Rule
 	(*Reading)(nil),         // 14: ampgrant.wire.v1.Reading
-	(*Depot)(nil),           // 15: ampgrant.wire.v1.Depot
-	(*Charger)(nil),         // 16: ampgrant.wire.v1.Charger
-	(*CapReport)(nil),       // 17: ampgrant.wire.v1.CapReport
-	(*BudgetReport)(nil),    // 18: ampgrant.wire.v1.BudgetReport
+	(*PlanningUpdate)(nil),  // 15: ampgrant.wire.v1.PlanningUpdate
+	(*Depot)(nil),           // 16: ampgrant.wire.v1.Depot
+	(*Charger)(nil),         // 17: ampgrant.wire.v1.Charger
+	(*CapReport)(nil),       // 18: ampgrant.wire.v1.CapReport
+	(*BudgetReport)(nil),    // 19: ampgrant.wire.v1.BudgetReport
 }
 var file_ampgrant_wire_v1_session_proto_depIdxs = []int32{
 	1,  // 0: ampgrant.wire.v1.SessionRequest.open:type_name -> ampgrant.wire.v1.SessionOpen
@@ -1378,20 +1389,21 @@ var file_ampgrant_wire_v1_session_proto_depIdxs = []int32{
 	13, // 8: ampgrant.wire.v1.DepotUpdate.scheduled_rules:type_name -> ampgrant.wire.v1.Rule
 	14, // 9: ampgrant.wire.v1.DepotUpdate.readings:type_name -> ampgrant.wire.v1.Reading
 	12, // 10: ampgrant.wire.v1.DepotUpdate.clock:type_name -> ampgrant.wire.v1.ClockReading
-	15, // 11: ampgrant.wire.v1.Assignment.depot:type_name -> ampgrant.wire.v1.Depot
-	5,  // 12: ampgrant.wire.v1.Assignment.draining:type_name -> ampgrant.wire.v1.DrainingCharger
-	6,  // 13: ampgrant.wire.v1.Assignment.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	16, // 14: ampgrant.wire.v1.DrainingCharger.charger:type_name -> ampgrant.wire.v1.Charger
-	9,  // 15: ampgrant.wire.v1.DrainingCharger.displacement:type_name -> ampgrant.wire.v1.Displacement
-	7,  // 16: ampgrant.wire.v1.ChargerRecord.step_ceilings:type_name -> ampgrant.wire.v1.StepCeiling
-	6,  // 17: ampgrant.wire.v1.DepotWrite.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	17, // 18: ampgrant.wire.v1.DepotWrite.cap_report:type_name -> ampgrant.wire.v1.CapReport
-	18, // 19: ampgrant.wire.v1.DepotWrite.budget_report:type_name -> ampgrant.wire.v1.BudgetReport
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	15, // 11: ampgrant.wire.v1.DepotUpdate.planning:type_name -> ampgrant.wire.v1.PlanningUpdate
+	16, // 12: ampgrant.wire.v1.Assignment.depot:type_name -> ampgrant.wire.v1.Depot
+	5,  // 13: ampgrant.wire.v1.Assignment.draining:type_name -> ampgrant.wire.v1.DrainingCharger
+	6,  // 14: ampgrant.wire.v1.Assignment.records:type_name -> ampgrant.wire.v1.ChargerRecord
+	17, // 15: ampgrant.wire.v1.DrainingCharger.charger:type_name -> ampgrant.wire.v1.Charger
+	9,  // 16: ampgrant.wire.v1.DrainingCharger.displacement:type_name -> ampgrant.wire.v1.Displacement
+	7,  // 17: ampgrant.wire.v1.ChargerRecord.step_ceilings:type_name -> ampgrant.wire.v1.StepCeiling
+	6,  // 18: ampgrant.wire.v1.DepotWrite.records:type_name -> ampgrant.wire.v1.ChargerRecord
+	18, // 19: ampgrant.wire.v1.DepotWrite.cap_report:type_name -> ampgrant.wire.v1.CapReport
+	19, // 20: ampgrant.wire.v1.DepotWrite.budget_report:type_name -> ampgrant.wire.v1.BudgetReport
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_session_proto_init() }
@@ -1403,6 +1415,7 @@ func file_ampgrant_wire_v1_session_proto_init() {
 	file_ampgrant_wire_v1_clock_proto_init()
 	file_ampgrant_wire_v1_meter_proto_init()
 	file_ampgrant_wire_v1_model_proto_init()
+	file_ampgrant_wire_v1_planning_proto_init()
 	file_ampgrant_wire_v1_total_proto_init()
 	file_ampgrant_wire_v1_session_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}

@@ -130,6 +130,7 @@ func (m *DepotUpdate) CloneVT() *DepotUpdate {
 	r.CommittedWriteNumber = m.CommittedWriteNumber
 	r.SavedUnixMicros = m.SavedUnixMicros
 	r.Clock = m.Clock.CloneVT()
+	r.Planning = m.Planning.CloneVT()
 	if rhs := m.PutRules; rhs != nil {
 		tmpContainer := make([]*Rule, len(rhs))
 		for k, v := range rhs {
@@ -648,6 +649,9 @@ func (this *DepotUpdate) EqualVT(that *DepotUpdate) bool {
 		return false
 	}
 	if !this.Clock.EqualVT(that.Clock) {
+		return false
+	}
+	if !this.Planning.EqualVT(that.Planning) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1331,6 +1335,18 @@ func (m *DepotUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Planning != nil {
+		size, err := m.Planning.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd2
 	}
 	if m.Clock != nil {
 		size, err := m.Clock.MarshalToSizedBufferVT(dAtA[:i])
@@ -2334,6 +2350,10 @@ func (m *DepotUpdate) SizeVT() (n int) {
 	}
 	if m.Clock != nil {
 		l = m.Clock.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Planning != nil {
+		l = m.Planning.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -3687,6 +3707,42 @@ func (m *DepotUpdate) UnmarshalVT(dAtA []byte) error {
 				m.Clock = &ClockReading{}
 			}
 			if err := m.Clock.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 170:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Planning", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Planning == nil {
+				m.Planning = &PlanningUpdate{}
+			}
+			if err := m.Planning.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -107,8 +107,14 @@ type Snapshot struct {
 	GatewayRevocationRevision uint64             `protobuf:"varint,145,opt,name=gateway_revocation_revision,json=gatewayRevocationRevision,proto3" json:"gateway_revocation_revision,omitempty"`
 	Clock                     *ClockState        `protobuf:"bytes,110,opt,name=clock,proto3" json:"clock,omitempty"`
 	Version4Billing           []*Version4Billing `protobuf:"bytes,150,rep,name=version4_billing,json=version4Billing,proto3" json:"version4_billing,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// In the order of kind and id.
+	PlanningItems []*PlanningItem `protobuf:"bytes,170,rep,name=planning_items,json=planningItems,proto3" json:"planning_items,omitempty"`
+	// The key of planning.HashTag. Backups have it, since the tags' hashes are useless without it.
+	TagKey []byte `protobuf:"bytes,171,opt,name=tag_key,json=tagKey,proto3" json:"tag_key,omitempty"`
+	// The revision of each depot's latest change of its planning items, in depot id order.
+	PlanningRevisions []*PlanningRevision `protobuf:"bytes,172,rep,name=planning_revisions,json=planningRevisions,proto3" json:"planning_revisions,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -487,6 +493,27 @@ func (x *Snapshot) GetClock() *ClockState {
 func (x *Snapshot) GetVersion4Billing() []*Version4Billing {
 	if x != nil {
 		return x.Version4Billing
+	}
+	return nil
+}
+
+func (x *Snapshot) GetPlanningItems() []*PlanningItem {
+	if x != nil {
+		return x.PlanningItems
+	}
+	return nil
+}
+
+func (x *Snapshot) GetTagKey() []byte {
+	if x != nil {
+		return x.TagKey
+	}
+	return nil
+}
+
+func (x *Snapshot) GetPlanningRevisions() []*PlanningRevision {
+	if x != nil {
+		return x.PlanningRevisions
 	}
 	return nil
 }
@@ -890,11 +917,63 @@ func (x *ClientResult) GetResult() *WriteResult {
 	return nil
 }
 
+type PlanningRevision struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DepotId       string                 `protobuf:"bytes,1,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`
+	Revision      uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlanningRevision) Reset() {
+	*x = PlanningRevision{}
+	mi := &file_ampgrant_wire_v1_snapshot_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanningRevision) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanningRevision) ProtoMessage() {}
+
+func (x *PlanningRevision) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_snapshot_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanningRevision.ProtoReflect.Descriptor instead.
+func (*PlanningRevision) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_snapshot_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *PlanningRevision) GetDepotId() string {
+	if x != nil {
+		return x.DepotId
+	}
+	return ""
+}
+
+func (x *PlanningRevision) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 var File_ampgrant_wire_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/archive.proto\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/facts.proto\x1a\"ampgrant/wire/v1/idempotency.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a&ampgrant/wire/v1/migrate_billing.proto\x1a&ampgrant/wire/v1/migrate_restore.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\xc9\x16\n" +
+	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/archive.proto\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/facts.proto\x1a\"ampgrant/wire/v1/idempotency.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a&ampgrant/wire/v1/migrate_billing.proto\x1a&ampgrant/wire/v1/migrate_restore.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1fampgrant/wire/v1/planning.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\xff\x17\n" +
 	"\bSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12+\n" +
@@ -955,7 +1034,10 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\rrecord_chunks\x18\x90\x01 \x03(\fR\frecordChunks\x12?\n" +
 	"\x1bgateway_revocation_revision\x18\x91\x01 \x01(\x04R\x19gatewayRevocationRevision\x122\n" +
 	"\x05clock\x18n \x01(\v2\x1c.ampgrant.wire.v1.ClockStateR\x05clock\x12M\n" +
-	"\x10version4_billing\x18\x96\x01 \x03(\v2!.ampgrant.wire.v1.Version4BillingR\x0fversion4Billing\"\x9a\a\n" +
+	"\x10version4_billing\x18\x96\x01 \x03(\v2!.ampgrant.wire.v1.Version4BillingR\x0fversion4Billing\x12F\n" +
+	"\x0eplanning_items\x18\xaa\x01 \x03(\v2\x1e.ampgrant.wire.v1.PlanningItemR\rplanningItems\x12\x18\n" +
+	"\atag_key\x18\xab\x01 \x01(\fR\x06tagKey\x12R\n" +
+	"\x12planning_revisions\x18\xac\x01 \x03(\v2\".ampgrant.wire.v1.PlanningRevisionR\x11planningRevisions\"\x9a\a\n" +
 	"\vStoredDepot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\x06config\x18\x02 \x01(\v2\x17.ampgrant.wire.v1.DepotR\x06config\x12>\n" +
@@ -990,7 +1072,10 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\aresults\x18\x03 \x03(\v2\x1e.ampgrant.wire.v1.ClientResultR\aresults\"a\n" +
 	"\fClientResult\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x125\n" +
-	"\x06result\x18\x02 \x01(\v2\x1d.ampgrant.wire.v1.WriteResultR\x06resultB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
+	"\x06result\x18\x02 \x01(\v2\x1d.ampgrant.wire.v1.WriteResultR\x06result\"I\n" +
+	"\x10PlanningRevision\x12\x19\n" +
+	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevisionB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
 
 var (
 	file_ampgrant_wire_v1_snapshot_proto_rawDescOnce sync.Once
@@ -1004,90 +1089,94 @@ func file_ampgrant_wire_v1_snapshot_proto_rawDescGZIP() []byte {
 	return file_ampgrant_wire_v1_snapshot_proto_rawDescData
 }
 
-var file_ampgrant_wire_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_ampgrant_wire_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_ampgrant_wire_v1_snapshot_proto_goTypes = []any{
 	(*Snapshot)(nil),         // 0: ampgrant.wire.v1.Snapshot
 	(*StoredDepot)(nil),      // 1: ampgrant.wire.v1.StoredDepot
 	(*DisplacedKeys)(nil),    // 2: ampgrant.wire.v1.DisplacedKeys
 	(*StoredClient)(nil),     // 3: ampgrant.wire.v1.StoredClient
 	(*ClientResult)(nil),     // 4: ampgrant.wire.v1.ClientResult
-	(*ZoneOffset)(nil),       // 5: ampgrant.wire.v1.ZoneOffset
-	(*Rule)(nil),             // 6: ampgrant.wire.v1.Rule
-	(*Token)(nil),            // 7: ampgrant.wire.v1.Token
-	(*ControllerEntry)(nil),  // 8: ampgrant.wire.v1.ControllerEntry
-	(*StoredKeyTable)(nil),   // 9: ampgrant.wire.v1.StoredKeyTable
-	(*AuditEntry)(nil),       // 10: ampgrant.wire.v1.AuditEntry
-	(*AuditGap)(nil),         // 11: ampgrant.wire.v1.AuditGap
-	(*StoredFactQueue)(nil),  // 12: ampgrant.wire.v1.StoredFactQueue
-	(*ExpectedNode)(nil),     // 13: ampgrant.wire.v1.ExpectedNode
-	(*DepotWork)(nil),        // 14: ampgrant.wire.v1.DepotWork
-	(*Fragment)(nil),         // 15: ampgrant.wire.v1.Fragment
-	(*Recovery)(nil),         // 16: ampgrant.wire.v1.Recovery
-	(*DeviceBinding)(nil),    // 17: ampgrant.wire.v1.DeviceBinding
-	(*Depot)(nil),            // 18: ampgrant.wire.v1.Depot
-	(*StoredCapHistory)(nil), // 19: ampgrant.wire.v1.StoredCapHistory
-	(*OpenCapPeriod)(nil),    // 20: ampgrant.wire.v1.OpenCapPeriod
-	(*CapRecord)(nil),        // 21: ampgrant.wire.v1.CapRecord
-	(*StoredTotals)(nil),     // 22: ampgrant.wire.v1.StoredTotals
-	(*StoredLostEpochs)(nil), // 23: ampgrant.wire.v1.StoredLostEpochs
-	(*RecordGroup)(nil),      // 24: ampgrant.wire.v1.RecordGroup
-	(*Lineage)(nil),          // 25: ampgrant.wire.v1.Lineage
-	(*RestoreHold)(nil),      // 26: ampgrant.wire.v1.RestoreHold
-	(*NodeKey)(nil),          // 27: ampgrant.wire.v1.NodeKey
-	(*BackupManifest)(nil),   // 28: ampgrant.wire.v1.BackupManifest
-	(*ClockState)(nil),       // 29: ampgrant.wire.v1.ClockState
-	(*Version4Billing)(nil),  // 30: ampgrant.wire.v1.Version4Billing
-	(*DrainingCharger)(nil),  // 31: ampgrant.wire.v1.DrainingCharger
-	(*ChargerRecord)(nil),    // 32: ampgrant.wire.v1.ChargerRecord
-	(*Reading)(nil),          // 33: ampgrant.wire.v1.Reading
-	(*DepotDemand)(nil),      // 34: ampgrant.wire.v1.DepotDemand
-	(*WriteResult)(nil),      // 35: ampgrant.wire.v1.WriteResult
+	(*PlanningRevision)(nil), // 5: ampgrant.wire.v1.PlanningRevision
+	(*ZoneOffset)(nil),       // 6: ampgrant.wire.v1.ZoneOffset
+	(*Rule)(nil),             // 7: ampgrant.wire.v1.Rule
+	(*Token)(nil),            // 8: ampgrant.wire.v1.Token
+	(*ControllerEntry)(nil),  // 9: ampgrant.wire.v1.ControllerEntry
+	(*StoredKeyTable)(nil),   // 10: ampgrant.wire.v1.StoredKeyTable
+	(*AuditEntry)(nil),       // 11: ampgrant.wire.v1.AuditEntry
+	(*AuditGap)(nil),         // 12: ampgrant.wire.v1.AuditGap
+	(*StoredFactQueue)(nil),  // 13: ampgrant.wire.v1.StoredFactQueue
+	(*ExpectedNode)(nil),     // 14: ampgrant.wire.v1.ExpectedNode
+	(*DepotWork)(nil),        // 15: ampgrant.wire.v1.DepotWork
+	(*Fragment)(nil),         // 16: ampgrant.wire.v1.Fragment
+	(*Recovery)(nil),         // 17: ampgrant.wire.v1.Recovery
+	(*DeviceBinding)(nil),    // 18: ampgrant.wire.v1.DeviceBinding
+	(*Depot)(nil),            // 19: ampgrant.wire.v1.Depot
+	(*StoredCapHistory)(nil), // 20: ampgrant.wire.v1.StoredCapHistory
+	(*OpenCapPeriod)(nil),    // 21: ampgrant.wire.v1.OpenCapPeriod
+	(*CapRecord)(nil),        // 22: ampgrant.wire.v1.CapRecord
+	(*StoredTotals)(nil),     // 23: ampgrant.wire.v1.StoredTotals
+	(*StoredLostEpochs)(nil), // 24: ampgrant.wire.v1.StoredLostEpochs
+	(*RecordGroup)(nil),      // 25: ampgrant.wire.v1.RecordGroup
+	(*Lineage)(nil),          // 26: ampgrant.wire.v1.Lineage
+	(*RestoreHold)(nil),      // 27: ampgrant.wire.v1.RestoreHold
+	(*NodeKey)(nil),          // 28: ampgrant.wire.v1.NodeKey
+	(*BackupManifest)(nil),   // 29: ampgrant.wire.v1.BackupManifest
+	(*ClockState)(nil),       // 30: ampgrant.wire.v1.ClockState
+	(*Version4Billing)(nil),  // 31: ampgrant.wire.v1.Version4Billing
+	(*PlanningItem)(nil),     // 32: ampgrant.wire.v1.PlanningItem
+	(*DrainingCharger)(nil),  // 33: ampgrant.wire.v1.DrainingCharger
+	(*ChargerRecord)(nil),    // 34: ampgrant.wire.v1.ChargerRecord
+	(*Reading)(nil),          // 35: ampgrant.wire.v1.Reading
+	(*DepotDemand)(nil),      // 36: ampgrant.wire.v1.DepotDemand
+	(*WriteResult)(nil),      // 37: ampgrant.wire.v1.WriteResult
 }
 var file_ampgrant_wire_v1_snapshot_proto_depIdxs = []int32{
-	5,  // 0: ampgrant.wire.v1.Snapshot.zone_offsets:type_name -> ampgrant.wire.v1.ZoneOffset
+	6,  // 0: ampgrant.wire.v1.Snapshot.zone_offsets:type_name -> ampgrant.wire.v1.ZoneOffset
 	1,  // 1: ampgrant.wire.v1.Snapshot.depots:type_name -> ampgrant.wire.v1.StoredDepot
-	6,  // 2: ampgrant.wire.v1.Snapshot.rules:type_name -> ampgrant.wire.v1.Rule
-	7,  // 3: ampgrant.wire.v1.Snapshot.tokens:type_name -> ampgrant.wire.v1.Token
-	8,  // 4: ampgrant.wire.v1.Snapshot.controllers:type_name -> ampgrant.wire.v1.ControllerEntry
+	7,  // 2: ampgrant.wire.v1.Snapshot.rules:type_name -> ampgrant.wire.v1.Rule
+	8,  // 3: ampgrant.wire.v1.Snapshot.tokens:type_name -> ampgrant.wire.v1.Token
+	9,  // 4: ampgrant.wire.v1.Snapshot.controllers:type_name -> ampgrant.wire.v1.ControllerEntry
 	3,  // 5: ampgrant.wire.v1.Snapshot.clients:type_name -> ampgrant.wire.v1.StoredClient
-	9,  // 6: ampgrant.wire.v1.Snapshot.key_tables:type_name -> ampgrant.wire.v1.StoredKeyTable
-	10, // 7: ampgrant.wire.v1.Snapshot.routine_audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
-	10, // 8: ampgrant.wire.v1.Snapshot.critical_audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
+	10, // 6: ampgrant.wire.v1.Snapshot.key_tables:type_name -> ampgrant.wire.v1.StoredKeyTable
+	11, // 7: ampgrant.wire.v1.Snapshot.routine_audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
+	11, // 8: ampgrant.wire.v1.Snapshot.critical_audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
 	2,  // 9: ampgrant.wire.v1.Snapshot.displaced_keys:type_name -> ampgrant.wire.v1.DisplacedKeys
-	10, // 10: ampgrant.wire.v1.Snapshot.audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
-	11, // 11: ampgrant.wire.v1.Snapshot.audit_gaps:type_name -> ampgrant.wire.v1.AuditGap
-	12, // 12: ampgrant.wire.v1.Snapshot.fact_queues:type_name -> ampgrant.wire.v1.StoredFactQueue
-	13, // 13: ampgrant.wire.v1.Snapshot.nodes:type_name -> ampgrant.wire.v1.ExpectedNode
-	14, // 14: ampgrant.wire.v1.Snapshot.depot_work:type_name -> ampgrant.wire.v1.DepotWork
-	15, // 15: ampgrant.wire.v1.Snapshot.fragments:type_name -> ampgrant.wire.v1.Fragment
-	16, // 16: ampgrant.wire.v1.Snapshot.recovery:type_name -> ampgrant.wire.v1.Recovery
-	17, // 17: ampgrant.wire.v1.Snapshot.removed_bindings:type_name -> ampgrant.wire.v1.DeviceBinding
-	18, // 18: ampgrant.wire.v1.Snapshot.removed_elements:type_name -> ampgrant.wire.v1.Depot
-	19, // 19: ampgrant.wire.v1.Snapshot.cap_history:type_name -> ampgrant.wire.v1.StoredCapHistory
-	20, // 20: ampgrant.wire.v1.Snapshot.open_cap_periods:type_name -> ampgrant.wire.v1.OpenCapPeriod
-	21, // 21: ampgrant.wire.v1.Snapshot.cap_records:type_name -> ampgrant.wire.v1.CapRecord
-	22, // 22: ampgrant.wire.v1.Snapshot.totals:type_name -> ampgrant.wire.v1.StoredTotals
-	23, // 23: ampgrant.wire.v1.Snapshot.lost_epochs:type_name -> ampgrant.wire.v1.StoredLostEpochs
-	24, // 24: ampgrant.wire.v1.Snapshot.record_group:type_name -> ampgrant.wire.v1.RecordGroup
-	25, // 25: ampgrant.wire.v1.Snapshot.lineage:type_name -> ampgrant.wire.v1.Lineage
-	26, // 26: ampgrant.wire.v1.Snapshot.restore_holds:type_name -> ampgrant.wire.v1.RestoreHold
-	27, // 27: ampgrant.wire.v1.Snapshot.node_keys:type_name -> ampgrant.wire.v1.NodeKey
-	28, // 28: ampgrant.wire.v1.Snapshot.manifest:type_name -> ampgrant.wire.v1.BackupManifest
-	29, // 29: ampgrant.wire.v1.Snapshot.clock:type_name -> ampgrant.wire.v1.ClockState
-	30, // 30: ampgrant.wire.v1.Snapshot.version4_billing:type_name -> ampgrant.wire.v1.Version4Billing
-	18, // 31: ampgrant.wire.v1.StoredDepot.config:type_name -> ampgrant.wire.v1.Depot
-	18, // 32: ampgrant.wire.v1.StoredDepot.removed_config:type_name -> ampgrant.wire.v1.Depot
-	31, // 33: ampgrant.wire.v1.StoredDepot.draining:type_name -> ampgrant.wire.v1.DrainingCharger
-	32, // 34: ampgrant.wire.v1.StoredDepot.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	33, // 35: ampgrant.wire.v1.StoredDepot.readings:type_name -> ampgrant.wire.v1.Reading
-	34, // 36: ampgrant.wire.v1.StoredDepot.demand:type_name -> ampgrant.wire.v1.DepotDemand
-	4,  // 37: ampgrant.wire.v1.StoredClient.results:type_name -> ampgrant.wire.v1.ClientResult
-	35, // 38: ampgrant.wire.v1.ClientResult.result:type_name -> ampgrant.wire.v1.WriteResult
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	11, // 10: ampgrant.wire.v1.Snapshot.audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
+	12, // 11: ampgrant.wire.v1.Snapshot.audit_gaps:type_name -> ampgrant.wire.v1.AuditGap
+	13, // 12: ampgrant.wire.v1.Snapshot.fact_queues:type_name -> ampgrant.wire.v1.StoredFactQueue
+	14, // 13: ampgrant.wire.v1.Snapshot.nodes:type_name -> ampgrant.wire.v1.ExpectedNode
+	15, // 14: ampgrant.wire.v1.Snapshot.depot_work:type_name -> ampgrant.wire.v1.DepotWork
+	16, // 15: ampgrant.wire.v1.Snapshot.fragments:type_name -> ampgrant.wire.v1.Fragment
+	17, // 16: ampgrant.wire.v1.Snapshot.recovery:type_name -> ampgrant.wire.v1.Recovery
+	18, // 17: ampgrant.wire.v1.Snapshot.removed_bindings:type_name -> ampgrant.wire.v1.DeviceBinding
+	19, // 18: ampgrant.wire.v1.Snapshot.removed_elements:type_name -> ampgrant.wire.v1.Depot
+	20, // 19: ampgrant.wire.v1.Snapshot.cap_history:type_name -> ampgrant.wire.v1.StoredCapHistory
+	21, // 20: ampgrant.wire.v1.Snapshot.open_cap_periods:type_name -> ampgrant.wire.v1.OpenCapPeriod
+	22, // 21: ampgrant.wire.v1.Snapshot.cap_records:type_name -> ampgrant.wire.v1.CapRecord
+	23, // 22: ampgrant.wire.v1.Snapshot.totals:type_name -> ampgrant.wire.v1.StoredTotals
+	24, // 23: ampgrant.wire.v1.Snapshot.lost_epochs:type_name -> ampgrant.wire.v1.StoredLostEpochs
+	25, // 24: ampgrant.wire.v1.Snapshot.record_group:type_name -> ampgrant.wire.v1.RecordGroup
+	26, // 25: ampgrant.wire.v1.Snapshot.lineage:type_name -> ampgrant.wire.v1.Lineage
+	27, // 26: ampgrant.wire.v1.Snapshot.restore_holds:type_name -> ampgrant.wire.v1.RestoreHold
+	28, // 27: ampgrant.wire.v1.Snapshot.node_keys:type_name -> ampgrant.wire.v1.NodeKey
+	29, // 28: ampgrant.wire.v1.Snapshot.manifest:type_name -> ampgrant.wire.v1.BackupManifest
+	30, // 29: ampgrant.wire.v1.Snapshot.clock:type_name -> ampgrant.wire.v1.ClockState
+	31, // 30: ampgrant.wire.v1.Snapshot.version4_billing:type_name -> ampgrant.wire.v1.Version4Billing
+	32, // 31: ampgrant.wire.v1.Snapshot.planning_items:type_name -> ampgrant.wire.v1.PlanningItem
+	5,  // 32: ampgrant.wire.v1.Snapshot.planning_revisions:type_name -> ampgrant.wire.v1.PlanningRevision
+	19, // 33: ampgrant.wire.v1.StoredDepot.config:type_name -> ampgrant.wire.v1.Depot
+	19, // 34: ampgrant.wire.v1.StoredDepot.removed_config:type_name -> ampgrant.wire.v1.Depot
+	33, // 35: ampgrant.wire.v1.StoredDepot.draining:type_name -> ampgrant.wire.v1.DrainingCharger
+	34, // 36: ampgrant.wire.v1.StoredDepot.records:type_name -> ampgrant.wire.v1.ChargerRecord
+	35, // 37: ampgrant.wire.v1.StoredDepot.readings:type_name -> ampgrant.wire.v1.Reading
+	36, // 38: ampgrant.wire.v1.StoredDepot.demand:type_name -> ampgrant.wire.v1.DepotDemand
+	4,  // 39: ampgrant.wire.v1.StoredClient.results:type_name -> ampgrant.wire.v1.ClientResult
+	37, // 40: ampgrant.wire.v1.ClientResult.result:type_name -> ampgrant.wire.v1.WriteResult
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_snapshot_proto_init() }
@@ -1105,6 +1194,7 @@ func file_ampgrant_wire_v1_snapshot_proto_init() {
 	file_ampgrant_wire_v1_migrate_billing_proto_init()
 	file_ampgrant_wire_v1_migrate_restore_proto_init()
 	file_ampgrant_wire_v1_model_proto_init()
+	file_ampgrant_wire_v1_planning_proto_init()
 	file_ampgrant_wire_v1_records_proto_init()
 	file_ampgrant_wire_v1_restore_proto_init()
 	file_ampgrant_wire_v1_session_proto_init()
@@ -1116,7 +1206,7 @@ func file_ampgrant_wire_v1_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_snapshot_proto_rawDesc), len(file_ampgrant_wire_v1_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -137,7 +137,7 @@ func (x Refusal_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Code.Descriptor instead.
 func (Refusal_Code) EnumDescriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{13, 0}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{15, 0}
 }
 
 // Write is one atomic change on behalf of a token. The state machine
@@ -168,6 +168,7 @@ type Write struct {
 	//	*Write_Reading
 	//	*Write_EnableTokens
 	//	*Write_AttestDepots
+	//	*Write_Planning
 	Change isWrite_Change `protobuf_oneof:"change"`
 	// Chosen by the api node from the token's role. The first release had a bool
 	// here, so its log reads as PRIORITY_SAFETY.
@@ -372,6 +373,15 @@ func (x *Write) GetAttestDepots() *IdSelection {
 	return nil
 }
 
+func (x *Write) GetPlanning() *PlanningBatch {
+	if x != nil {
+		if x, ok := x.Change.(*Write_Planning); ok {
+			return x.Planning
+		}
+	}
+	return nil
+}
+
 func (x *Write) GetPriority() Priority {
 	if x != nil {
 		return x.Priority
@@ -463,6 +473,10 @@ type Write_AttestDepots struct {
 	AttestDepots *IdSelection `protobuf:"bytes,141,opt,name=attest_depots,json=attestDepots,proto3,oneof"`
 }
 
+type Write_Planning struct {
+	Planning *PlanningBatch `protobuf:"bytes,170,opt,name=planning,proto3,oneof"`
+}
+
 func (*Write_Rules) isWrite_Change() {}
 
 func (*Write_Topology) isWrite_Change() {}
@@ -488,6 +502,8 @@ func (*Write_Reading) isWrite_Change() {}
 func (*Write_EnableTokens) isWrite_Change() {}
 
 func (*Write_AttestDepots) isWrite_Change() {}
+
+func (*Write_Planning) isWrite_Change() {}
 
 type RuleBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -604,6 +620,138 @@ func (x *RuleOperation) GetPrecondition() *Precondition {
 	return nil
 }
 
+type PlanningBatch struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Operations []*PlanningOperation   `protobuf:"bytes,1,rep,name=operations,proto3" json:"operations,omitempty"`
+	// The key under which the vehicles' tags were hashed. A state without a key adopts it, and
+	// one with another key refuses tags. A batch that has it needs no operations.
+	TagKey        []byte `protobuf:"bytes,2,opt,name=tag_key,json=tagKey,proto3" json:"tag_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlanningBatch) Reset() {
+	*x = PlanningBatch{}
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanningBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanningBatch) ProtoMessage() {}
+
+func (x *PlanningBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanningBatch.ProtoReflect.Descriptor instead.
+func (*PlanningBatch) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PlanningBatch) GetOperations() []*PlanningOperation {
+	if x != nil {
+		return x.Operations
+	}
+	return nil
+}
+
+func (x *PlanningBatch) GetTagKey() []byte {
+	if x != nil {
+		return x.TagKey
+	}
+	return nil
+}
+
+type PlanningOperation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  PlanningKind           `protobuf:"varint,1,opt,name=kind,proto3,enum=ampgrant.wire.v1.PlanningKind" json:"kind,omitempty"`
+	Id    string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// The new value, or absent to delete the item.
+	Item         *PlanningItem `protobuf:"bytes,3,opt,name=item,proto3" json:"item,omitempty"`
+	Precondition *Precondition `protobuf:"bytes,4,opt,name=precondition,proto3" json:"precondition,omitempty"`
+	// The vehicle keeps its stored tags.
+	KeepsTags     bool `protobuf:"varint,5,opt,name=keeps_tags,json=keepsTags,proto3" json:"keeps_tags,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlanningOperation) Reset() {
+	*x = PlanningOperation{}
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanningOperation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanningOperation) ProtoMessage() {}
+
+func (x *PlanningOperation) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanningOperation.ProtoReflect.Descriptor instead.
+func (*PlanningOperation) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PlanningOperation) GetKind() PlanningKind {
+	if x != nil {
+		return x.Kind
+	}
+	return PlanningKind_PLANNING_KIND_UNSPECIFIED
+}
+
+func (x *PlanningOperation) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *PlanningOperation) GetItem() *PlanningItem {
+	if x != nil {
+		return x.Item
+	}
+	return nil
+}
+
+func (x *PlanningOperation) GetPrecondition() *Precondition {
+	if x != nil {
+		return x.Precondition
+	}
+	return nil
+}
+
+func (x *PlanningOperation) GetKeepsTags() bool {
+	if x != nil {
+		return x.KeepsTags
+	}
+	return false
+}
+
 // Precondition has the If-Match and If-None-Match of RFC 9110.
 type Precondition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -615,7 +763,7 @@ type Precondition struct {
 
 func (x *Precondition) Reset() {
 	*x = Precondition{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[3]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +775,7 @@ func (x *Precondition) String() string {
 func (*Precondition) ProtoMessage() {}
 
 func (x *Precondition) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[3]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +788,7 @@ func (x *Precondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Precondition.ProtoReflect.Descriptor instead.
 func (*Precondition) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{3}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Precondition) GetIfMatch() *VersionSet {
@@ -668,7 +816,7 @@ type VersionSet struct {
 
 func (x *VersionSet) Reset() {
 	*x = VersionSet{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[4]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +828,7 @@ func (x *VersionSet) String() string {
 func (*VersionSet) ProtoMessage() {}
 
 func (x *VersionSet) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[4]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +841,7 @@ func (x *VersionSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionSet.ProtoReflect.Descriptor instead.
 func (*VersionSet) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{4}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *VersionSet) GetAny() bool {
@@ -734,7 +882,7 @@ type TopologyChange struct {
 
 func (x *TopologyChange) Reset() {
 	*x = TopologyChange{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[5]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +894,7 @@ func (x *TopologyChange) String() string {
 func (*TopologyChange) ProtoMessage() {}
 
 func (x *TopologyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[5]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +907,7 @@ func (x *TopologyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyChange.ProtoReflect.Descriptor instead.
 func (*TopologyChange) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{5}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TopologyChange) GetPutDepots() []*Depot {
@@ -846,7 +994,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[6]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +1006,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[6]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +1019,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{6}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Token) GetId() string {
@@ -942,7 +1090,7 @@ type Caller struct {
 
 func (x *Caller) Reset() {
 	*x = Caller{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[7]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1102,7 @@ func (x *Caller) String() string {
 func (*Caller) ProtoMessage() {}
 
 func (x *Caller) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[7]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1115,7 @@ func (x *Caller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Caller.ProtoReflect.Descriptor instead.
 func (*Caller) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{7}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Caller) GetTokenId() string {
@@ -1007,7 +1155,7 @@ type WriteResult struct {
 
 func (x *WriteResult) Reset() {
 	*x = WriteResult{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[8]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1167,7 @@ func (x *WriteResult) String() string {
 func (*WriteResult) ProtoMessage() {}
 
 func (x *WriteResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[8]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1180,7 @@ func (x *WriteResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResult.ProtoReflect.Descriptor instead.
 func (*WriteResult) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{8}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WriteResult) GetVersion() uint64 {
@@ -1107,7 +1255,7 @@ type OmittedField struct {
 
 func (x *OmittedField) Reset() {
 	*x = OmittedField{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[9]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1267,7 @@ func (x *OmittedField) String() string {
 func (*OmittedField) ProtoMessage() {}
 
 func (x *OmittedField) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[9]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1280,7 @@ func (x *OmittedField) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OmittedField.ProtoReflect.Descriptor instead.
 func (*OmittedField) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{9}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *OmittedField) GetName() string {
@@ -1177,7 +1325,7 @@ type Preview struct {
 
 func (x *Preview) Reset() {
 	*x = Preview{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[10]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1337,7 @@ func (x *Preview) String() string {
 func (*Preview) ProtoMessage() {}
 
 func (x *Preview) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[10]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1350,7 @@ func (x *Preview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preview.ProtoReflect.Descriptor instead.
 func (*Preview) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{10}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Preview) GetDepots() []*DepotPreview {
@@ -1240,7 +1388,7 @@ type BudgetQuery struct {
 
 func (x *BudgetQuery) Reset() {
 	*x = BudgetQuery{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[11]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1400,7 @@ func (x *BudgetQuery) String() string {
 func (*BudgetQuery) ProtoMessage() {}
 
 func (x *BudgetQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[11]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1413,7 @@ func (x *BudgetQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BudgetQuery.ProtoReflect.Descriptor instead.
 func (*BudgetQuery) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{11}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BudgetQuery) GetPutTotals() []*Rule {
@@ -1303,7 +1451,7 @@ type ScheduleEdit struct {
 
 func (x *ScheduleEdit) Reset() {
 	*x = ScheduleEdit{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[12]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1463,7 @@ func (x *ScheduleEdit) String() string {
 func (*ScheduleEdit) ProtoMessage() {}
 
 func (x *ScheduleEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[12]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1476,7 @@ func (x *ScheduleEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleEdit.ProtoReflect.Descriptor instead.
 func (*ScheduleEdit) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{12}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ScheduleEdit) GetRuleId() string {
@@ -1378,7 +1526,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[13]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1538,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[13]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1551,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{13}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Refusal) GetCode() Refusal_Code {
@@ -1474,6 +1622,8 @@ type Read struct {
 	//	*Read_Recovery
 	//	*Read_CapHistory
 	//	*Read_Shortfalls
+	//	*Read_Planning
+	//	*Read_TagKey
 	Query         isRead_Query `protobuf_oneof:"query"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1481,7 +1631,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[14]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1643,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[14]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1656,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{14}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Read) GetTokenId() string {
@@ -1629,6 +1779,24 @@ func (x *Read) GetShortfalls() *ShortfallFilter {
 	return nil
 }
 
+func (x *Read) GetPlanning() *PlanningFilter {
+	if x != nil {
+		if x, ok := x.Query.(*Read_Planning); ok {
+			return x.Planning
+		}
+	}
+	return nil
+}
+
+func (x *Read) GetTagKey() bool {
+	if x != nil {
+		if x, ok := x.Query.(*Read_TagKey); ok {
+			return x.TagKey
+		}
+	}
+	return false
+}
+
 type isRead_Query interface {
 	isRead_Query()
 }
@@ -1679,6 +1847,15 @@ type Read_Shortfalls struct {
 	Shortfalls *ShortfallFilter `protobuf:"bytes,71,opt,name=shortfalls,proto3,oneof"`
 }
 
+type Read_Planning struct {
+	Planning *PlanningFilter `protobuf:"bytes,170,opt,name=planning,proto3,oneof"`
+}
+
+type Read_TagKey struct {
+	// The key of planning.HashTag, which api nodes never disclose.
+	TagKey bool `protobuf:"varint,171,opt,name=tag_key,json=tagKey,proto3,oneof"`
+}
+
 func (*Read_RuleId) isRead_Query() {}
 
 func (*Read_Rules) isRead_Query() {}
@@ -1701,6 +1878,113 @@ func (*Read_CapHistory) isRead_Query() {}
 
 func (*Read_Shortfalls) isRead_Query() {}
 
+func (*Read_Planning) isRead_Query() {}
+
+func (*Read_TagKey) isRead_Query() {}
+
+type PlanningFilter struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  PlanningKind           `protobuf:"varint,1,opt,name=kind,proto3,enum=ampgrant.wire.v1.PlanningKind" json:"kind,omitempty"`
+	// If set, the result is that item or a refusal.
+	Id      string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	DepotId string `protobuf:"bytes,3,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`
+	// These three select departures.
+	VehicleId string `protobuf:"bytes,4,opt,name=vehicle_id,json=vehicleId,proto3" json:"vehicle_id,omitempty"`
+	ChargerId string `protobuf:"bytes,5,opt,name=charger_id,json=chargerId,proto3" json:"charger_id,omitempty"`
+	Roster    string `protobuf:"bytes,6,opt,name=roster,proto3" json:"roster,omitempty"`
+	// Items are returned in id order, starting after this id.
+	AfterId       string `protobuf:"bytes,7,opt,name=after_id,json=afterId,proto3" json:"after_id,omitempty"`
+	Limit         uint32 `protobuf:"varint,8,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlanningFilter) Reset() {
+	*x = PlanningFilter{}
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanningFilter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanningFilter) ProtoMessage() {}
+
+func (x *PlanningFilter) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanningFilter.ProtoReflect.Descriptor instead.
+func (*PlanningFilter) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *PlanningFilter) GetKind() PlanningKind {
+	if x != nil {
+		return x.Kind
+	}
+	return PlanningKind_PLANNING_KIND_UNSPECIFIED
+}
+
+func (x *PlanningFilter) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *PlanningFilter) GetDepotId() string {
+	if x != nil {
+		return x.DepotId
+	}
+	return ""
+}
+
+func (x *PlanningFilter) GetVehicleId() string {
+	if x != nil {
+		return x.VehicleId
+	}
+	return ""
+}
+
+func (x *PlanningFilter) GetChargerId() string {
+	if x != nil {
+		return x.ChargerId
+	}
+	return ""
+}
+
+func (x *PlanningFilter) GetRoster() string {
+	if x != nil {
+		return x.Roster
+	}
+	return ""
+}
+
+func (x *PlanningFilter) GetAfterId() string {
+	if x != nil {
+		return x.AfterId
+	}
+	return ""
+}
+
+func (x *PlanningFilter) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
 type RuleFilter struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Tier  string                 `protobuf:"bytes,1,opt,name=tier,proto3" json:"tier,omitempty"`
@@ -1717,7 +2001,7 @@ type RuleFilter struct {
 
 func (x *RuleFilter) Reset() {
 	*x = RuleFilter{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[15]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1729,7 +2013,7 @@ func (x *RuleFilter) String() string {
 func (*RuleFilter) ProtoMessage() {}
 
 func (x *RuleFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[15]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1742,7 +2026,7 @@ func (x *RuleFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleFilter.ProtoReflect.Descriptor instead.
 func (*RuleFilter) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{15}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RuleFilter) GetTier() string {
@@ -1797,7 +2081,7 @@ type TopologyFilter struct {
 
 func (x *TopologyFilter) Reset() {
 	*x = TopologyFilter{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[16]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1809,7 +2093,7 @@ func (x *TopologyFilter) String() string {
 func (*TopologyFilter) ProtoMessage() {}
 
 func (x *TopologyFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[16]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1822,7 +2106,7 @@ func (x *TopologyFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyFilter.ProtoReflect.Descriptor instead.
 func (*TopologyFilter) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{16}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TopologyFilter) GetDepotIds() []string {
@@ -1844,7 +2128,7 @@ type DeviceFilter struct {
 
 func (x *DeviceFilter) Reset() {
 	*x = DeviceFilter{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[17]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1856,7 +2140,7 @@ func (x *DeviceFilter) String() string {
 func (*DeviceFilter) ProtoMessage() {}
 
 func (x *DeviceFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[17]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1869,7 +2153,7 @@ func (x *DeviceFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceFilter.ProtoReflect.Descriptor instead.
 func (*DeviceFilter) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{17}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DeviceFilter) GetDepotId() string {
@@ -1911,7 +2195,7 @@ type DeviceBinding struct {
 
 func (x *DeviceBinding) Reset() {
 	*x = DeviceBinding{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[18]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1923,7 +2207,7 @@ func (x *DeviceBinding) String() string {
 func (*DeviceBinding) ProtoMessage() {}
 
 func (x *DeviceBinding) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[18]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1936,7 +2220,7 @@ func (x *DeviceBinding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceBinding.ProtoReflect.Descriptor instead.
 func (*DeviceBinding) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{18}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DeviceBinding) GetChargerId() string {
@@ -2005,7 +2289,7 @@ type AuditFilter struct {
 
 func (x *AuditFilter) Reset() {
 	*x = AuditFilter{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[19]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +2301,7 @@ func (x *AuditFilter) String() string {
 func (*AuditFilter) ProtoMessage() {}
 
 func (x *AuditFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[19]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +2314,7 @@ func (x *AuditFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditFilter.ProtoReflect.Descriptor instead.
 func (*AuditFilter) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{19}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AuditFilter) GetRuleId() string {
@@ -2105,13 +2389,16 @@ type ReadResult struct {
 	// For a rule_id query of a rule with a total that has not ended.
 	Total         *TotalStatus    `protobuf:"bytes,50,opt,name=total,proto3" json:"total,omitempty"`
 	Recovery      *RecoveryReview `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	PlanningItems []*PlanningItem `protobuf:"bytes,170,rep,name=planning_items,json=planningItems,proto3" json:"planning_items,omitempty"`
+	// Empty until the first vehicle with a tag is saved.
+	TagKey        []byte `protobuf:"bytes,171,opt,name=tag_key,json=tagKey,proto3" json:"tag_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadResult) Reset() {
 	*x = ReadResult{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[20]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +2410,7 @@ func (x *ReadResult) String() string {
 func (*ReadResult) ProtoMessage() {}
 
 func (x *ReadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[20]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,7 +2423,7 @@ func (x *ReadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResult.ProtoReflect.Descriptor instead.
 func (*ReadResult) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{20}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReadResult) GetRefusal() *Refusal {
@@ -2286,6 +2573,20 @@ func (x *ReadResult) GetRecovery() *RecoveryReview {
 	return nil
 }
 
+func (x *ReadResult) GetPlanningItems() []*PlanningItem {
+	if x != nil {
+		return x.PlanningItems
+	}
+	return nil
+}
+
+func (x *ReadResult) GetTagKey() []byte {
+	if x != nil {
+		return x.TagKey
+	}
+	return nil
+}
+
 type AuditEntry struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Number     uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -2311,13 +2612,16 @@ type AuditEntry struct {
 	PreviousRuleDepotId string `protobuf:"bytes,13,opt,name=previous_rule_depot_id,json=previousRuleDepotId,proto3" json:"previous_rule_depot_id,omitempty"`
 	// From format version 5: a rule names a charger that no depot counted.
 	HasUnknownCharger bool `protobuf:"varint,14,opt,name=has_unknown_charger,json=hasUnknownCharger,proto3" json:"has_unknown_charger,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// As rule and previous_rule. A tariff has no dated prices.
+	PlanningItem         *PlanningItem `protobuf:"bytes,170,opt,name=planning_item,json=planningItem,proto3" json:"planning_item,omitempty"`
+	PreviousPlanningItem *PlanningItem `protobuf:"bytes,171,opt,name=previous_planning_item,json=previousPlanningItem,proto3" json:"previous_planning_item,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[21]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2329,7 +2633,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[21]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2342,7 +2646,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{21}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AuditEntry) GetNumber() uint64 {
@@ -2443,6 +2747,20 @@ func (x *AuditEntry) GetHasUnknownCharger() bool {
 	return false
 }
 
+func (x *AuditEntry) GetPlanningItem() *PlanningItem {
+	if x != nil {
+		return x.PlanningItem
+	}
+	return nil
+}
+
+func (x *AuditEntry) GetPreviousPlanningItem() *PlanningItem {
+	if x != nil {
+		return x.PreviousPlanningItem
+	}
+	return nil
+}
+
 // AuditGap stands for the entries of a tier above after_number, up to the one with number and unix_micros, which are not kept.
 type AuditGap struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2456,7 +2774,7 @@ type AuditGap struct {
 
 func (x *AuditGap) Reset() {
 	*x = AuditGap{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[22]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2468,7 +2786,7 @@ func (x *AuditGap) String() string {
 func (*AuditGap) ProtoMessage() {}
 
 func (x *AuditGap) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[22]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2481,7 +2799,7 @@ func (x *AuditGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditGap.ProtoReflect.Descriptor instead.
 func (*AuditGap) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{22}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AuditGap) GetAfterNumber() uint64 {
@@ -2535,7 +2853,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[23]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2547,7 +2865,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[23]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2560,7 +2878,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{23}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Directory) GetRevision() uint64 {
@@ -2631,7 +2949,7 @@ type ControllerEntry struct {
 
 func (x *ControllerEntry) Reset() {
 	*x = ControllerEntry{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[24]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2643,7 +2961,7 @@ func (x *ControllerEntry) String() string {
 func (*ControllerEntry) ProtoMessage() {}
 
 func (x *ControllerEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[24]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2656,7 +2974,7 @@ func (x *ControllerEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerEntry.ProtoReflect.Descriptor instead.
 func (*ControllerEntry) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{24}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ControllerEntry) GetName() string {
@@ -2702,7 +3020,7 @@ type DepotEntry struct {
 
 func (x *DepotEntry) Reset() {
 	*x = DepotEntry{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[25]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2714,7 +3032,7 @@ func (x *DepotEntry) String() string {
 func (*DepotEntry) ProtoMessage() {}
 
 func (x *DepotEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[25]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2727,7 +3045,7 @@ func (x *DepotEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepotEntry.ProtoReflect.Descriptor instead.
 func (*DepotEntry) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{25}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DepotEntry) GetId() string {
@@ -2792,7 +3110,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[26]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2804,7 +3122,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[26]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2817,7 +3135,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{26}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Recovery) GetTokenId() string {
@@ -2901,7 +3219,7 @@ var File_ampgrant_wire_v1_store_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/store.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1eampgrant/wire/v1/inspect.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1campgrant/wire/v1/total.proto\"\xa3\b\n" +
+	"\x1campgrant/wire/v1/store.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1eampgrant/wire/v1/inspect.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1fampgrant/wire/v1/planning.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1campgrant/wire/v1/total.proto\"\xe3\b\n" +
 	"\x05Write\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12+\n" +
 	"\x11token_fingerprint\x18\r \x01(\x06R\x10tokenFingerprint\x12'\n" +
@@ -2920,7 +3238,8 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x10reinstate_key_id\x18\x15 \x01(\fH\x00R\x0ereinstateKeyId\x125\n" +
 	"\areading\x18< \x01(\v2\x19.ampgrant.wire.v1.ReadingH\x00R\areading\x12E\n" +
 	"\renable_tokens\x18\x8c\x01 \x01(\v2\x1d.ampgrant.wire.v1.IdSelectionH\x00R\fenableTokens\x12E\n" +
-	"\rattest_depots\x18\x8d\x01 \x01(\v2\x1d.ampgrant.wire.v1.IdSelectionH\x00R\fattestDepots\x126\n" +
+	"\rattest_depots\x18\x8d\x01 \x01(\v2\x1d.ampgrant.wire.v1.IdSelectionH\x00R\fattestDepots\x12>\n" +
+	"\bplanning\x18\xaa\x01 \x01(\v2\x1f.ampgrant.wire.v1.PlanningBatchH\x00R\bplanning\x126\n" +
 	"\bpriority\x18\n" +
 	" \x01(\x0e2\x1a.ampgrant.wire.v1.PriorityR\bpriority\x12'\n" +
 	"\x10allow_key_in_use\x18\x16 \x01(\bR\rallowKeyInUse\x12$\n" +
@@ -2937,7 +3256,19 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"if_version\x18\x03 \x01(\x04H\x00R\tifVersion\x88\x01\x01\x12B\n" +
 	"\fprecondition\x18\x04 \x01(\v2\x1e.ampgrant.wire.v1.PreconditionR\fpreconditionB\r\n" +
-	"\v_if_version\"\x89\x01\n" +
+	"\v_if_version\"m\n" +
+	"\rPlanningBatch\x12C\n" +
+	"\n" +
+	"operations\x18\x01 \x03(\v2#.ampgrant.wire.v1.PlanningOperationR\n" +
+	"operations\x12\x17\n" +
+	"\atag_key\x18\x02 \x01(\fR\x06tagKey\"\xee\x01\n" +
+	"\x11PlanningOperation\x122\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x1e.ampgrant.wire.v1.PlanningKindR\x04kind\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x122\n" +
+	"\x04item\x18\x03 \x01(\v2\x1e.ampgrant.wire.v1.PlanningItemR\x04item\x12B\n" +
+	"\fprecondition\x18\x04 \x01(\v2\x1e.ampgrant.wire.v1.PreconditionR\fprecondition\x12\x1d\n" +
+	"\n" +
+	"keeps_tags\x18\x05 \x01(\bR\tkeepsTags\"\x89\x01\n" +
 	"\fPrecondition\x127\n" +
 	"\bif_match\x18\x01 \x01(\v2\x1c.ampgrant.wire.v1.VersionSetR\aifMatch\x12@\n" +
 	"\rif_none_match\x18\x02 \x01(\v2\x1c.ampgrant.wire.v1.VersionSetR\vifNoneMatch\":\n" +
@@ -3023,7 +3354,7 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x15CODE_VERSION_MISMATCH\x10\x05\x12\x11\n" +
 	"\rCODE_CONFLICT\x10\x06\x12\x17\n" +
 	"\x13CODE_LIMIT_EXCEEDED\x10\a\x12\x1f\n" +
-	"\x1aCODE_PRECONDITION_REQUIRED\x10\x96\x01\"\x96\x05\n" +
+	"\x1aCODE_PRECONDITION_REQUIRED\x10\x96\x01\"\xf3\x05\n" +
 	"\x04Read\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12+\n" +
 	"\x11token_fingerprint\x18\f \x01(\x06R\x10tokenFingerprint\x12\x19\n" +
@@ -3042,8 +3373,21 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"capHistory\x12C\n" +
 	"\n" +
 	"shortfalls\x18G \x01(\v2!.ampgrant.wire.v1.ShortfallFilterH\x00R\n" +
-	"shortfallsB\a\n" +
-	"\x05query\"\xa8\x01\n" +
+	"shortfalls\x12?\n" +
+	"\bplanning\x18\xaa\x01 \x01(\v2 .ampgrant.wire.v1.PlanningFilterH\x00R\bplanning\x12\x1a\n" +
+	"\atag_key\x18\xab\x01 \x01(\bH\x00R\x06tagKeyB\a\n" +
+	"\x05query\"\xf6\x01\n" +
+	"\x0ePlanningFilter\x122\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x1e.ampgrant.wire.v1.PlanningKindR\x04kind\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x19\n" +
+	"\bdepot_id\x18\x03 \x01(\tR\adepotId\x12\x1d\n" +
+	"\n" +
+	"vehicle_id\x18\x04 \x01(\tR\tvehicleId\x12\x1d\n" +
+	"\n" +
+	"charger_id\x18\x05 \x01(\tR\tchargerId\x12\x16\n" +
+	"\x06roster\x18\x06 \x01(\tR\x06roster\x12\x19\n" +
+	"\bafter_id\x18\a \x01(\tR\aafterId\x12\x14\n" +
+	"\x05limit\x18\b \x01(\rR\x05limit\"\xa8\x01\n" +
 	"\n" +
 	"RuleFilter\x12\x12\n" +
 	"\x04tier\x18\x01 \x01(\tR\x04tier\x12\x19\n" +
@@ -3076,7 +3420,7 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12&\n" +
 	"\fafter_number\x18\x05 \x01(\x04H\x00R\vafterNumber\x88\x01\x01\x12\x12\n" +
 	"\x04tier\x18\x06 \x01(\tR\x04tierB\x0f\n" +
-	"\r_after_number\"\xeb\b\n" +
+	"\r_after_number\"\xcd\t\n" +
 	"\n" +
 	"ReadResult\x123\n" +
 	"\arefusal\x18\x01 \x01(\v2\x19.ampgrant.wire.v1.RefusalR\arefusal\x12\x1a\n" +
@@ -3104,7 +3448,9 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"shortfalls\x12.\n" +
 	"\x13scheduled_depot_ids\x18\v \x03(\tR\x11scheduledDepotIds\x123\n" +
 	"\x05total\x182 \x01(\v2\x1d.ampgrant.wire.v1.TotalStatusR\x05total\x12=\n" +
-	"\brecovery\x18\x8c\x01 \x01(\v2 .ampgrant.wire.v1.RecoveryReviewR\brecovery\"\xc6\x04\n" +
+	"\brecovery\x18\x8c\x01 \x01(\v2 .ampgrant.wire.v1.RecoveryReviewR\brecovery\x12F\n" +
+	"\x0eplanning_items\x18\xaa\x01 \x03(\v2\x1e.ampgrant.wire.v1.PlanningItemR\rplanningItems\x12\x18\n" +
+	"\atag_key\x18\xab\x01 \x01(\fR\x06tagKey\"\xe3\x05\n" +
 	"\n" +
 	"AuditEntry\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
@@ -3123,7 +3469,9 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x15omitted_element_count\x18\v \x01(\rR\x13omittedElementCount\x12\"\n" +
 	"\rrule_depot_id\x18\f \x01(\tR\vruleDepotId\x123\n" +
 	"\x16previous_rule_depot_id\x18\r \x01(\tR\x13previousRuleDepotId\x12.\n" +
-	"\x13has_unknown_charger\x18\x0e \x01(\bR\x11hasUnknownCharger\"z\n" +
+	"\x13has_unknown_charger\x18\x0e \x01(\bR\x11hasUnknownCharger\x12D\n" +
+	"\rplanning_item\x18\xaa\x01 \x01(\v2\x1e.ampgrant.wire.v1.PlanningItemR\fplanningItem\x12U\n" +
+	"\x16previous_planning_item\x18\xab\x01 \x01(\v2\x1e.ampgrant.wire.v1.PlanningItemR\x14previousPlanningItem\"z\n" +
 	"\bAuditGap\x12!\n" +
 	"\fafter_number\x18\x04 \x01(\x04R\vafterNumber\x12\x12\n" +
 	"\x04tier\x18\x01 \x01(\tR\x04tier\x12\x16\n" +
@@ -3185,116 +3533,131 @@ func file_ampgrant_wire_v1_store_proto_rawDescGZIP() []byte {
 }
 
 var file_ampgrant_wire_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ampgrant_wire_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_ampgrant_wire_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_ampgrant_wire_v1_store_proto_goTypes = []any{
-	(Priority)(0),            // 0: ampgrant.wire.v1.Priority
-	(Refusal_Code)(0),        // 1: ampgrant.wire.v1.Refusal.Code
-	(*Write)(nil),            // 2: ampgrant.wire.v1.Write
-	(*RuleBatch)(nil),        // 3: ampgrant.wire.v1.RuleBatch
-	(*RuleOperation)(nil),    // 4: ampgrant.wire.v1.RuleOperation
-	(*Precondition)(nil),     // 5: ampgrant.wire.v1.Precondition
-	(*VersionSet)(nil),       // 6: ampgrant.wire.v1.VersionSet
-	(*TopologyChange)(nil),   // 7: ampgrant.wire.v1.TopologyChange
-	(*Token)(nil),            // 8: ampgrant.wire.v1.Token
-	(*Caller)(nil),           // 9: ampgrant.wire.v1.Caller
-	(*WriteResult)(nil),      // 10: ampgrant.wire.v1.WriteResult
-	(*OmittedField)(nil),     // 11: ampgrant.wire.v1.OmittedField
-	(*Preview)(nil),          // 12: ampgrant.wire.v1.Preview
-	(*BudgetQuery)(nil),      // 13: ampgrant.wire.v1.BudgetQuery
-	(*ScheduleEdit)(nil),     // 14: ampgrant.wire.v1.ScheduleEdit
-	(*Refusal)(nil),          // 15: ampgrant.wire.v1.Refusal
-	(*Read)(nil),             // 16: ampgrant.wire.v1.Read
-	(*RuleFilter)(nil),       // 17: ampgrant.wire.v1.RuleFilter
-	(*TopologyFilter)(nil),   // 18: ampgrant.wire.v1.TopologyFilter
-	(*DeviceFilter)(nil),     // 19: ampgrant.wire.v1.DeviceFilter
-	(*DeviceBinding)(nil),    // 20: ampgrant.wire.v1.DeviceBinding
-	(*AuditFilter)(nil),      // 21: ampgrant.wire.v1.AuditFilter
-	(*ReadResult)(nil),       // 22: ampgrant.wire.v1.ReadResult
-	(*AuditEntry)(nil),       // 23: ampgrant.wire.v1.AuditEntry
-	(*AuditGap)(nil),         // 24: ampgrant.wire.v1.AuditGap
-	(*Directory)(nil),        // 25: ampgrant.wire.v1.Directory
-	(*ControllerEntry)(nil),  // 26: ampgrant.wire.v1.ControllerEntry
-	(*DepotEntry)(nil),       // 27: ampgrant.wire.v1.DepotEntry
-	(*Recovery)(nil),         // 28: ampgrant.wire.v1.Recovery
-	nil,                      // 29: ampgrant.wire.v1.Token.LabelsEntry
-	nil,                      // 30: ampgrant.wire.v1.DepotEntry.LabelsEntry
-	(*Reading)(nil),          // 31: ampgrant.wire.v1.Reading
-	(*IdSelection)(nil),      // 32: ampgrant.wire.v1.IdSelection
-	(*Rule)(nil),             // 33: ampgrant.wire.v1.Rule
-	(*Depot)(nil),            // 34: ampgrant.wire.v1.Depot
-	(*DepotPreview)(nil),     // 35: ampgrant.wire.v1.DepotPreview
-	(*WideRuleUpdate)(nil),   // 36: ampgrant.wire.v1.WideRuleUpdate
-	(*DemandPreview)(nil),    // 37: ampgrant.wire.v1.DemandPreview
-	(*CapHistoryFilter)(nil), // 38: ampgrant.wire.v1.CapHistoryFilter
-	(*ShortfallFilter)(nil),  // 39: ampgrant.wire.v1.ShortfallFilter
-	(*CapHistoryResult)(nil), // 40: ampgrant.wire.v1.CapHistoryResult
-	(*DepotShortfalls)(nil),  // 41: ampgrant.wire.v1.DepotShortfalls
-	(*TotalStatus)(nil),      // 42: ampgrant.wire.v1.TotalStatus
-	(*RecoveryReview)(nil),   // 43: ampgrant.wire.v1.RecoveryReview
+	(Priority)(0),             // 0: ampgrant.wire.v1.Priority
+	(Refusal_Code)(0),         // 1: ampgrant.wire.v1.Refusal.Code
+	(*Write)(nil),             // 2: ampgrant.wire.v1.Write
+	(*RuleBatch)(nil),         // 3: ampgrant.wire.v1.RuleBatch
+	(*RuleOperation)(nil),     // 4: ampgrant.wire.v1.RuleOperation
+	(*PlanningBatch)(nil),     // 5: ampgrant.wire.v1.PlanningBatch
+	(*PlanningOperation)(nil), // 6: ampgrant.wire.v1.PlanningOperation
+	(*Precondition)(nil),      // 7: ampgrant.wire.v1.Precondition
+	(*VersionSet)(nil),        // 8: ampgrant.wire.v1.VersionSet
+	(*TopologyChange)(nil),    // 9: ampgrant.wire.v1.TopologyChange
+	(*Token)(nil),             // 10: ampgrant.wire.v1.Token
+	(*Caller)(nil),            // 11: ampgrant.wire.v1.Caller
+	(*WriteResult)(nil),       // 12: ampgrant.wire.v1.WriteResult
+	(*OmittedField)(nil),      // 13: ampgrant.wire.v1.OmittedField
+	(*Preview)(nil),           // 14: ampgrant.wire.v1.Preview
+	(*BudgetQuery)(nil),       // 15: ampgrant.wire.v1.BudgetQuery
+	(*ScheduleEdit)(nil),      // 16: ampgrant.wire.v1.ScheduleEdit
+	(*Refusal)(nil),           // 17: ampgrant.wire.v1.Refusal
+	(*Read)(nil),              // 18: ampgrant.wire.v1.Read
+	(*PlanningFilter)(nil),    // 19: ampgrant.wire.v1.PlanningFilter
+	(*RuleFilter)(nil),        // 20: ampgrant.wire.v1.RuleFilter
+	(*TopologyFilter)(nil),    // 21: ampgrant.wire.v1.TopologyFilter
+	(*DeviceFilter)(nil),      // 22: ampgrant.wire.v1.DeviceFilter
+	(*DeviceBinding)(nil),     // 23: ampgrant.wire.v1.DeviceBinding
+	(*AuditFilter)(nil),       // 24: ampgrant.wire.v1.AuditFilter
+	(*ReadResult)(nil),        // 25: ampgrant.wire.v1.ReadResult
+	(*AuditEntry)(nil),        // 26: ampgrant.wire.v1.AuditEntry
+	(*AuditGap)(nil),          // 27: ampgrant.wire.v1.AuditGap
+	(*Directory)(nil),         // 28: ampgrant.wire.v1.Directory
+	(*ControllerEntry)(nil),   // 29: ampgrant.wire.v1.ControllerEntry
+	(*DepotEntry)(nil),        // 30: ampgrant.wire.v1.DepotEntry
+	(*Recovery)(nil),          // 31: ampgrant.wire.v1.Recovery
+	nil,                       // 32: ampgrant.wire.v1.Token.LabelsEntry
+	nil,                       // 33: ampgrant.wire.v1.DepotEntry.LabelsEntry
+	(*Reading)(nil),           // 34: ampgrant.wire.v1.Reading
+	(*IdSelection)(nil),       // 35: ampgrant.wire.v1.IdSelection
+	(*Rule)(nil),              // 36: ampgrant.wire.v1.Rule
+	(PlanningKind)(0),         // 37: ampgrant.wire.v1.PlanningKind
+	(*PlanningItem)(nil),      // 38: ampgrant.wire.v1.PlanningItem
+	(*Depot)(nil),             // 39: ampgrant.wire.v1.Depot
+	(*DepotPreview)(nil),      // 40: ampgrant.wire.v1.DepotPreview
+	(*WideRuleUpdate)(nil),    // 41: ampgrant.wire.v1.WideRuleUpdate
+	(*DemandPreview)(nil),     // 42: ampgrant.wire.v1.DemandPreview
+	(*CapHistoryFilter)(nil),  // 43: ampgrant.wire.v1.CapHistoryFilter
+	(*ShortfallFilter)(nil),   // 44: ampgrant.wire.v1.ShortfallFilter
+	(*CapHistoryResult)(nil),  // 45: ampgrant.wire.v1.CapHistoryResult
+	(*DepotShortfalls)(nil),   // 46: ampgrant.wire.v1.DepotShortfalls
+	(*TotalStatus)(nil),       // 47: ampgrant.wire.v1.TotalStatus
+	(*RecoveryReview)(nil),    // 48: ampgrant.wire.v1.RecoveryReview
 }
 var file_ampgrant_wire_v1_store_proto_depIdxs = []int32{
 	3,  // 0: ampgrant.wire.v1.Write.rules:type_name -> ampgrant.wire.v1.RuleBatch
-	7,  // 1: ampgrant.wire.v1.Write.topology:type_name -> ampgrant.wire.v1.TopologyChange
-	8,  // 2: ampgrant.wire.v1.Write.create_token:type_name -> ampgrant.wire.v1.Token
-	31, // 3: ampgrant.wire.v1.Write.reading:type_name -> ampgrant.wire.v1.Reading
-	32, // 4: ampgrant.wire.v1.Write.enable_tokens:type_name -> ampgrant.wire.v1.IdSelection
-	32, // 5: ampgrant.wire.v1.Write.attest_depots:type_name -> ampgrant.wire.v1.IdSelection
-	0,  // 6: ampgrant.wire.v1.Write.priority:type_name -> ampgrant.wire.v1.Priority
-	4,  // 7: ampgrant.wire.v1.RuleBatch.operations:type_name -> ampgrant.wire.v1.RuleOperation
-	33, // 8: ampgrant.wire.v1.RuleOperation.rule:type_name -> ampgrant.wire.v1.Rule
-	5,  // 9: ampgrant.wire.v1.RuleOperation.precondition:type_name -> ampgrant.wire.v1.Precondition
-	6,  // 10: ampgrant.wire.v1.Precondition.if_match:type_name -> ampgrant.wire.v1.VersionSet
-	6,  // 11: ampgrant.wire.v1.Precondition.if_none_match:type_name -> ampgrant.wire.v1.VersionSet
-	34, // 12: ampgrant.wire.v1.TopologyChange.put_depots:type_name -> ampgrant.wire.v1.Depot
-	5,  // 13: ampgrant.wire.v1.TopologyChange.precondition:type_name -> ampgrant.wire.v1.Precondition
-	29, // 14: ampgrant.wire.v1.Token.labels:type_name -> ampgrant.wire.v1.Token.LabelsEntry
-	15, // 15: ampgrant.wire.v1.WriteResult.refusal:type_name -> ampgrant.wire.v1.Refusal
-	12, // 16: ampgrant.wire.v1.WriteResult.preview:type_name -> ampgrant.wire.v1.Preview
-	12, // 17: ampgrant.wire.v1.WriteResult.immediate_preview:type_name -> ampgrant.wire.v1.Preview
-	14, // 18: ampgrant.wire.v1.WriteResult.schedule_edits:type_name -> ampgrant.wire.v1.ScheduleEdit
-	11, // 19: ampgrant.wire.v1.WriteResult.omitted_fields:type_name -> ampgrant.wire.v1.OmittedField
-	35, // 20: ampgrant.wire.v1.Preview.depots:type_name -> ampgrant.wire.v1.DepotPreview
-	36, // 21: ampgrant.wire.v1.Preview.wide:type_name -> ampgrant.wire.v1.WideRuleUpdate
-	13, // 22: ampgrant.wire.v1.Preview.budget_query:type_name -> ampgrant.wire.v1.BudgetQuery
-	33, // 23: ampgrant.wire.v1.BudgetQuery.put_totals:type_name -> ampgrant.wire.v1.Rule
-	37, // 24: ampgrant.wire.v1.BudgetQuery.demands:type_name -> ampgrant.wire.v1.DemandPreview
-	33, // 25: ampgrant.wire.v1.ScheduleEdit.old_rule:type_name -> ampgrant.wire.v1.Rule
-	33, // 26: ampgrant.wire.v1.ScheduleEdit.new_rule:type_name -> ampgrant.wire.v1.Rule
-	1,  // 27: ampgrant.wire.v1.Refusal.code:type_name -> ampgrant.wire.v1.Refusal.Code
-	17, // 28: ampgrant.wire.v1.Read.rules:type_name -> ampgrant.wire.v1.RuleFilter
-	18, // 29: ampgrant.wire.v1.Read.topology:type_name -> ampgrant.wire.v1.TopologyFilter
-	21, // 30: ampgrant.wire.v1.Read.audit:type_name -> ampgrant.wire.v1.AuditFilter
-	2,  // 31: ampgrant.wire.v1.Read.dry_run:type_name -> ampgrant.wire.v1.Write
-	13, // 32: ampgrant.wire.v1.Read.budgets:type_name -> ampgrant.wire.v1.BudgetQuery
-	19, // 33: ampgrant.wire.v1.Read.devices:type_name -> ampgrant.wire.v1.DeviceFilter
-	38, // 34: ampgrant.wire.v1.Read.cap_history:type_name -> ampgrant.wire.v1.CapHistoryFilter
-	39, // 35: ampgrant.wire.v1.Read.shortfalls:type_name -> ampgrant.wire.v1.ShortfallFilter
-	15, // 36: ampgrant.wire.v1.ReadResult.refusal:type_name -> ampgrant.wire.v1.Refusal
-	33, // 37: ampgrant.wire.v1.ReadResult.rules:type_name -> ampgrant.wire.v1.Rule
-	34, // 38: ampgrant.wire.v1.ReadResult.depots:type_name -> ampgrant.wire.v1.Depot
-	23, // 39: ampgrant.wire.v1.ReadResult.audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
-	10, // 40: ampgrant.wire.v1.ReadResult.dry_run_result:type_name -> ampgrant.wire.v1.WriteResult
-	35, // 41: ampgrant.wire.v1.ReadResult.budget_previews:type_name -> ampgrant.wire.v1.DepotPreview
-	24, // 42: ampgrant.wire.v1.ReadResult.audit_gaps:type_name -> ampgrant.wire.v1.AuditGap
-	20, // 43: ampgrant.wire.v1.ReadResult.devices:type_name -> ampgrant.wire.v1.DeviceBinding
-	40, // 44: ampgrant.wire.v1.ReadResult.cap_history:type_name -> ampgrant.wire.v1.CapHistoryResult
-	41, // 45: ampgrant.wire.v1.ReadResult.shortfalls:type_name -> ampgrant.wire.v1.DepotShortfalls
-	42, // 46: ampgrant.wire.v1.ReadResult.total:type_name -> ampgrant.wire.v1.TotalStatus
-	43, // 47: ampgrant.wire.v1.ReadResult.recovery:type_name -> ampgrant.wire.v1.RecoveryReview
-	33, // 48: ampgrant.wire.v1.AuditEntry.rule:type_name -> ampgrant.wire.v1.Rule
-	33, // 49: ampgrant.wire.v1.AuditEntry.previous_rule:type_name -> ampgrant.wire.v1.Rule
-	34, // 50: ampgrant.wire.v1.AuditEntry.depot:type_name -> ampgrant.wire.v1.Depot
-	34, // 51: ampgrant.wire.v1.AuditEntry.previous_depot:type_name -> ampgrant.wire.v1.Depot
-	26, // 52: ampgrant.wire.v1.Directory.controllers:type_name -> ampgrant.wire.v1.ControllerEntry
-	27, // 53: ampgrant.wire.v1.Directory.depots:type_name -> ampgrant.wire.v1.DepotEntry
-	8,  // 54: ampgrant.wire.v1.Directory.tokens:type_name -> ampgrant.wire.v1.Token
-	28, // 55: ampgrant.wire.v1.Directory.recovery:type_name -> ampgrant.wire.v1.Recovery
-	30, // 56: ampgrant.wire.v1.DepotEntry.labels:type_name -> ampgrant.wire.v1.DepotEntry.LabelsEntry
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	9,  // 1: ampgrant.wire.v1.Write.topology:type_name -> ampgrant.wire.v1.TopologyChange
+	10, // 2: ampgrant.wire.v1.Write.create_token:type_name -> ampgrant.wire.v1.Token
+	34, // 3: ampgrant.wire.v1.Write.reading:type_name -> ampgrant.wire.v1.Reading
+	35, // 4: ampgrant.wire.v1.Write.enable_tokens:type_name -> ampgrant.wire.v1.IdSelection
+	35, // 5: ampgrant.wire.v1.Write.attest_depots:type_name -> ampgrant.wire.v1.IdSelection
+	5,  // 6: ampgrant.wire.v1.Write.planning:type_name -> ampgrant.wire.v1.PlanningBatch
+	0,  // 7: ampgrant.wire.v1.Write.priority:type_name -> ampgrant.wire.v1.Priority
+	4,  // 8: ampgrant.wire.v1.RuleBatch.operations:type_name -> ampgrant.wire.v1.RuleOperation
+	36, // 9: ampgrant.wire.v1.RuleOperation.rule:type_name -> ampgrant.wire.v1.Rule
+	7,  // 10: ampgrant.wire.v1.RuleOperation.precondition:type_name -> ampgrant.wire.v1.Precondition
+	6,  // 11: ampgrant.wire.v1.PlanningBatch.operations:type_name -> ampgrant.wire.v1.PlanningOperation
+	37, // 12: ampgrant.wire.v1.PlanningOperation.kind:type_name -> ampgrant.wire.v1.PlanningKind
+	38, // 13: ampgrant.wire.v1.PlanningOperation.item:type_name -> ampgrant.wire.v1.PlanningItem
+	7,  // 14: ampgrant.wire.v1.PlanningOperation.precondition:type_name -> ampgrant.wire.v1.Precondition
+	8,  // 15: ampgrant.wire.v1.Precondition.if_match:type_name -> ampgrant.wire.v1.VersionSet
+	8,  // 16: ampgrant.wire.v1.Precondition.if_none_match:type_name -> ampgrant.wire.v1.VersionSet
+	39, // 17: ampgrant.wire.v1.TopologyChange.put_depots:type_name -> ampgrant.wire.v1.Depot
+	7,  // 18: ampgrant.wire.v1.TopologyChange.precondition:type_name -> ampgrant.wire.v1.Precondition
+	32, // 19: ampgrant.wire.v1.Token.labels:type_name -> ampgrant.wire.v1.Token.LabelsEntry
+	17, // 20: ampgrant.wire.v1.WriteResult.refusal:type_name -> ampgrant.wire.v1.Refusal
+	14, // 21: ampgrant.wire.v1.WriteResult.preview:type_name -> ampgrant.wire.v1.Preview
+	14, // 22: ampgrant.wire.v1.WriteResult.immediate_preview:type_name -> ampgrant.wire.v1.Preview
+	16, // 23: ampgrant.wire.v1.WriteResult.schedule_edits:type_name -> ampgrant.wire.v1.ScheduleEdit
+	13, // 24: ampgrant.wire.v1.WriteResult.omitted_fields:type_name -> ampgrant.wire.v1.OmittedField
+	40, // 25: ampgrant.wire.v1.Preview.depots:type_name -> ampgrant.wire.v1.DepotPreview
+	41, // 26: ampgrant.wire.v1.Preview.wide:type_name -> ampgrant.wire.v1.WideRuleUpdate
+	15, // 27: ampgrant.wire.v1.Preview.budget_query:type_name -> ampgrant.wire.v1.BudgetQuery
+	36, // 28: ampgrant.wire.v1.BudgetQuery.put_totals:type_name -> ampgrant.wire.v1.Rule
+	42, // 29: ampgrant.wire.v1.BudgetQuery.demands:type_name -> ampgrant.wire.v1.DemandPreview
+	36, // 30: ampgrant.wire.v1.ScheduleEdit.old_rule:type_name -> ampgrant.wire.v1.Rule
+	36, // 31: ampgrant.wire.v1.ScheduleEdit.new_rule:type_name -> ampgrant.wire.v1.Rule
+	1,  // 32: ampgrant.wire.v1.Refusal.code:type_name -> ampgrant.wire.v1.Refusal.Code
+	20, // 33: ampgrant.wire.v1.Read.rules:type_name -> ampgrant.wire.v1.RuleFilter
+	21, // 34: ampgrant.wire.v1.Read.topology:type_name -> ampgrant.wire.v1.TopologyFilter
+	24, // 35: ampgrant.wire.v1.Read.audit:type_name -> ampgrant.wire.v1.AuditFilter
+	2,  // 36: ampgrant.wire.v1.Read.dry_run:type_name -> ampgrant.wire.v1.Write
+	15, // 37: ampgrant.wire.v1.Read.budgets:type_name -> ampgrant.wire.v1.BudgetQuery
+	22, // 38: ampgrant.wire.v1.Read.devices:type_name -> ampgrant.wire.v1.DeviceFilter
+	43, // 39: ampgrant.wire.v1.Read.cap_history:type_name -> ampgrant.wire.v1.CapHistoryFilter
+	44, // 40: ampgrant.wire.v1.Read.shortfalls:type_name -> ampgrant.wire.v1.ShortfallFilter
+	19, // 41: ampgrant.wire.v1.Read.planning:type_name -> ampgrant.wire.v1.PlanningFilter
+	37, // 42: ampgrant.wire.v1.PlanningFilter.kind:type_name -> ampgrant.wire.v1.PlanningKind
+	17, // 43: ampgrant.wire.v1.ReadResult.refusal:type_name -> ampgrant.wire.v1.Refusal
+	36, // 44: ampgrant.wire.v1.ReadResult.rules:type_name -> ampgrant.wire.v1.Rule
+	39, // 45: ampgrant.wire.v1.ReadResult.depots:type_name -> ampgrant.wire.v1.Depot
+	26, // 46: ampgrant.wire.v1.ReadResult.audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
+	12, // 47: ampgrant.wire.v1.ReadResult.dry_run_result:type_name -> ampgrant.wire.v1.WriteResult
+	40, // 48: ampgrant.wire.v1.ReadResult.budget_previews:type_name -> ampgrant.wire.v1.DepotPreview
+	27, // 49: ampgrant.wire.v1.ReadResult.audit_gaps:type_name -> ampgrant.wire.v1.AuditGap
+	23, // 50: ampgrant.wire.v1.ReadResult.devices:type_name -> ampgrant.wire.v1.DeviceBinding
+	45, // 51: ampgrant.wire.v1.ReadResult.cap_history:type_name -> ampgrant.wire.v1.CapHistoryResult
+	46, // 52: ampgrant.wire.v1.ReadResult.shortfalls:type_name -> ampgrant.wire.v1.DepotShortfalls
+	47, // 53: ampgrant.wire.v1.ReadResult.total:type_name -> ampgrant.wire.v1.TotalStatus
+	48, // 54: ampgrant.wire.v1.ReadResult.recovery:type_name -> ampgrant.wire.v1.RecoveryReview
+	38, // 55: ampgrant.wire.v1.ReadResult.planning_items:type_name -> ampgrant.wire.v1.PlanningItem
+	36, // 56: ampgrant.wire.v1.AuditEntry.rule:type_name -> ampgrant.wire.v1.Rule
+	36, // 57: ampgrant.wire.v1.AuditEntry.previous_rule:type_name -> ampgrant.wire.v1.Rule
+	39, // 58: ampgrant.wire.v1.AuditEntry.depot:type_name -> ampgrant.wire.v1.Depot
+	39, // 59: ampgrant.wire.v1.AuditEntry.previous_depot:type_name -> ampgrant.wire.v1.Depot
+	38, // 60: ampgrant.wire.v1.AuditEntry.planning_item:type_name -> ampgrant.wire.v1.PlanningItem
+	38, // 61: ampgrant.wire.v1.AuditEntry.previous_planning_item:type_name -> ampgrant.wire.v1.PlanningItem
+	29, // 62: ampgrant.wire.v1.Directory.controllers:type_name -> ampgrant.wire.v1.ControllerEntry
+	30, // 63: ampgrant.wire.v1.Directory.depots:type_name -> ampgrant.wire.v1.DepotEntry
+	10, // 64: ampgrant.wire.v1.Directory.tokens:type_name -> ampgrant.wire.v1.Token
+	31, // 65: ampgrant.wire.v1.Directory.recovery:type_name -> ampgrant.wire.v1.Recovery
+	33, // 66: ampgrant.wire.v1.DepotEntry.labels:type_name -> ampgrant.wire.v1.DepotEntry.LabelsEntry
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_store_proto_init() }
@@ -3306,6 +3669,7 @@ func file_ampgrant_wire_v1_store_proto_init() {
 	file_ampgrant_wire_v1_inspect_proto_init()
 	file_ampgrant_wire_v1_meter_proto_init()
 	file_ampgrant_wire_v1_model_proto_init()
+	file_ampgrant_wire_v1_planning_proto_init()
 	file_ampgrant_wire_v1_restore_proto_init()
 	file_ampgrant_wire_v1_total_proto_init()
 	file_ampgrant_wire_v1_store_proto_msgTypes[0].OneofWrappers = []any{
@@ -3322,10 +3686,11 @@ func file_ampgrant_wire_v1_store_proto_init() {
 		(*Write_Reading)(nil),
 		(*Write_EnableTokens)(nil),
 		(*Write_AttestDepots)(nil),
+		(*Write_Planning)(nil),
 	}
 	file_ampgrant_wire_v1_store_proto_msgTypes[2].OneofWrappers = []any{}
-	file_ampgrant_wire_v1_store_proto_msgTypes[5].OneofWrappers = []any{}
-	file_ampgrant_wire_v1_store_proto_msgTypes[14].OneofWrappers = []any{
+	file_ampgrant_wire_v1_store_proto_msgTypes[7].OneofWrappers = []any{}
+	file_ampgrant_wire_v1_store_proto_msgTypes[16].OneofWrappers = []any{
 		(*Read_RuleId)(nil),
 		(*Read_Rules)(nil),
 		(*Read_Topology)(nil),
@@ -3337,15 +3702,17 @@ func file_ampgrant_wire_v1_store_proto_init() {
 		(*Read_Recovery)(nil),
 		(*Read_CapHistory)(nil),
 		(*Read_Shortfalls)(nil),
+		(*Read_Planning)(nil),
+		(*Read_TagKey)(nil),
 	}
-	file_ampgrant_wire_v1_store_proto_msgTypes[19].OneofWrappers = []any{}
+	file_ampgrant_wire_v1_store_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_store_proto_rawDesc), len(file_ampgrant_wire_v1_store_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   29,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,33 @@
+package planning
+
+import "github.com/veltra-depots/ampgrant/internal/common/wire"
+
+// The kinds of items.
+const (
+	KindDeparture = wire.PlanningKind_PLANNING_KIND_DEPARTURE
+	KindVehicle   = wire.PlanningKind_PLANNING_KIND_VEHICLE
+	KindSettings  = wire.PlanningKind_PLANNING_KIND_SETTINGS
+	KindTariff    = wire.PlanningKind_PLANNING_KIND_TARIFF
+)
+
+// Header has what all kinds of items have.
+type Header struct {
+	Kind        wire.PlanningKind
+	ID, DepotID string
+	Version     uint64
+}
+
+// GetHeader returns the zero value for a nil or empty item.
+func GetHeader(item *wire.PlanningItem) Header {
+	switch {
+	case item.GetDeparture() != nil:
+		return Header{KindDeparture, item.Departure.Id, item.Departure.DepotId, item.Departure.Version}
+	case item.GetVehicle() != nil:
+		return Header{KindVehicle, item.Vehicle.Id, item.Vehicle.DepotId, item.Vehicle.Version}
+	case item.GetSettings() != nil:
+		return Header{KindSettings, item.Settings.DepotId, item.Settings.DepotId, item.Settings.Version}
+	case item.GetTariff() != nil:
+		return Header{KindTariff, item.Tariff.DepotId, item.Tariff.DepotId, item.Tariff.Version}
+	}
+	return Header{}
+}
