@@ -51,6 +51,7 @@ in a workload without faults. The logs and the history of such a run are kept.`,
 	flags.StringVar(&options.newTopologyDirectory, "write-topology", "", "write only topology.json to this `directory`, and exit")
 	flags.BoolVar(&options.isRunSkipped, "no-run", false, "exit after --write-trace")
 	flags.IntVar(&options.run.ConnectionCount, "connections", 0, "`count` of connections for routine writes (default: by rate and fleet)")
+	flags.IntVar(&options.cluster.ServerCPUCount, "server-cpus", 0, "pin all servers together to this `count` of CPUs, and the simulators and the generator to the others")
 	flags.BoolVar(&options.isVerificationSkipped, "no-verify", false, "leave the figures to a later \"bench report\"")
 	addLocalClusterFlags(flags, &options.cluster, &options.run.HistoryDirectory)
 	options.existing.addFlags(flags)
@@ -58,7 +59,7 @@ in a workload without faults. The logs and the history of such a run are kept.`,
 	for _, name := range []string{"seed", "scale", "rate", "duration", "warm-up", "short-lived-rules", "meters"} {
 		command.MarkFlagsMutuallyExclusive("trace", name)
 	}
-	for _, name := range []string{"network", "data-dir", "base-port", "stores", "controllers", "gateways", "apis", "sims"} {
+	for _, name := range []string{"network", "data-dir", "base-port", "stores", "controllers", "gateways", "apis", "sims", "server-cpus"} {
 		command.MarkFlagsMutuallyExclusive("cluster", name)
 		command.MarkFlagsMutuallyExclusive("token-file", name)
 	}

@@ -76,6 +76,11 @@ func RunOnNewCluster(ctx context.Context, config Config, clusterConfig localclus
 		return err
 	}
 	defer func() { err = errors.Join(err, cluster.Stop()) }()
+	unpin, err := cluster.PinLoad()
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, unpin()) }()
 	injector := &faultInjector{cluster: cluster, network: network, progress: config.Progress, faultCounts: map[localcluster.Role]int{}}
 	return runLoad(ctx, config, testbed{
 		target:      GetTarget(cluster),
@@ -99,7 +104,12 @@ func StartCluster(ctx context.Context, config Config, clusterConfig localcluster
 	clusterConfig.Fleet, clusterConfig.Seed = config.Workload.Fleet, config.Workload.Seed
 	clusterConfig.HistoryDirectory = config.HistoryDirectory
 	config.Progress.Printf("starting a cluster for %d chargers in %d depots", config.Workload.CountChargers(), len(config.Workload.Fleet.Depots))
-	return localcluster.Start(ctx, clusterConfig)
+	startTime := time.Now()
+	cluster, err := localcluster.Start(ctx, clusterConfig)
+	if err == nil {
+		config.Progress.Printf("all chargers are connected, %.1f s after the start", time.Since(startTime).Seconds())
+	}
+	return cluster, err
 }
 
 // GetTarget returns the URLs and tokens of a local cluster.

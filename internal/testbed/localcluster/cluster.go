@@ -51,8 +51,10 @@ type Cluster struct {
 	directoryLock    *os.File
 	runtimeDirectory string
 	ports            *portAllocator
-	stopOnce         sync.Once
-	stopErr          error
+	// serverCPUs and loadCPUs are nil without Config.ServerCPUCount.
+	serverCPUs, loadCPUs []int
+	stopOnce             sync.Once
+	stopErr              error
 
 	mutex sync.Mutex
 	nodes []*Node
@@ -93,6 +95,11 @@ func (c *Cluster) prepare() error {
 	}
 	if err := c.config.applyDefaults(previous); err != nil {
 		return err
+	}
+	if c.config.ServerCPUCount != 0 {
+		if c.serverCPUs, c.loadCPUs, err = divideCPUs(c.config.ServerCPUCount); err != nil {
+			return err
+		}
 	}
 	c.isResumed = previous.Version != 0
 	c.simulatorIndexes = assignSimulators(c.config.Fleet, c.config.SimulatorCount)

@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -29,8 +30,11 @@ func (c *Cluster) setCommand(node *Node) {
 	command = appendFlag(command, "--source-address", node.SourceAddress)
 	node.Command = slices.Concat(command, c.getRoleArguments(node))
 
+	if node.cpus = c.serverCPUs; node.Role == RoleSimulator {
+		node.cpus = c.loadCPUs
+	}
 	// The last value of a variable wins.
-	node.environment = append([]string{fmt.Sprintf("GOMAXPROCS=%d", min(threadCount, runtime.NumCPU()))}, os.Environ()...)
+	node.environment = append([]string{fmt.Sprintf("GOMAXPROCS=%d", min(threadCount, cmp.Or(len(node.cpus), runtime.NumCPU())))}, os.Environ()...)
 }
 
 func (c *Cluster) getRoleArguments(node *Node) []string {

@@ -66,6 +66,8 @@ type Config struct {
 	// enough gateways and simulators for Fleet, with capacity to lose one
 	// gateway. A resumed cluster keeps its stores and simulators.
 	StoreCount, ControllerCount, GatewayCount, APICount, SimulatorCount int
+	// ServerCPUCount, unless it is 0, pins all servers together to that many CPUs, and the simulators to the others.
+	ServerCPUCount int
 	// UsesHTTPS makes the api nodes serve TLS, with a new self-signed certificate.
 	UsesHTTPS bool
 	// CSMSURL, if set, is the gateways' --csms.

@@ -42,6 +42,8 @@ type Node struct {
 	port, monitorPort int
 	environment       []string
 	onUnexpectedExit  func(*Node, error)
+	// cpus is nil if the node may use all that this process may.
+	cpus []int
 
 	mutex   sync.Mutex
 	process *process
@@ -104,11 +106,17 @@ func (n *Node) Start() error {
 }
 
 // runProcess holds its thread for the life of the child, because Linux sends
-// Pdeathsig when the parent thread exits, not the parent process.
+// Pdeathsig when the parent thread exits, not the parent process. The thread
+// then ends, since the child has inherited its CPUs from it.
 func (n *Node) runProcess(p *process, started chan<- error) {
 	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	err := p.command.Start()
+	var err error
+	if n.cpus != nil {
+		err = pinThread(0, n.cpus)
+	}
+	if err == nil {
+		err = p.command.Start()
+	}
 	started <- err
 	if err != nil {
 		return
