@@ -49,6 +49,8 @@ const (
 	// frameEnd is a side's last frame, with a byte for the status code and then its message.
 	frameEnd
 	framePing
+	// frameCompressed replaces frameMessage on a distant connection.
+	frameCompressed
 )
 
 var (
@@ -75,10 +77,12 @@ type connection struct {
 
 	sendMutex  sync.Mutex
 	sendBuffer []byte
+	compressor compressor
 
 	receiveMutex  sync.Mutex
 	reader        *bufio.Reader
 	receiveBuffer []byte
+	decompressor  decompressor
 }
 
 // newConnection takes ownership of secure, which is the TLS connection over socket.
@@ -143,9 +147,11 @@ func (c *connection) writeFrameLocked(kind frameKind, content payload) error {
 	sizeBytes := content.SizeVT()
 	frame := slices.Grow(c.sendBuffer, headerBytes+sizeBytes)[:headerBytes+sizeBytes]
 	c.sendBuffer = recycleBuffer(frame)
-	frame[0] = byte(kind)
-	binary.BigEndian.PutUint32(frame[1:], uint32(sizeBytes))
+	putHeader(frame, kind)
 	_, err := content.MarshalToSizedBufferVT(frame[headerBytes:])
+	if err == nil && kind == frameMessage && sizeBytes >= minCompressedBytes && c.socket.isDistant() {
+		frame, err = c.compressor.buildFrame(frame[headerBytes:])
+	}
 	if err == nil {
 		_, err = c.secure.Write(frame)
 	}
@@ -154,6 +160,11 @@ func (c *connection) writeFrameLocked(kind frameKind, content payload) error {
 		return io.EOF
 	}
 	return nil
+}
+
+func putHeader(frame []byte, kind frameKind) {
+	frame[0] = byte(kind)
+	binary.BigEndian.PutUint32(frame[1:], uint32(len(frame)-headerBytes))
 }
 
 func recycleBuffer(buffer []byte) []byte {
@@ -227,9 +238,8 @@ func (c *connection) receiveMessage(target message) error {
 		switch {
 		case err != nil:
 			return err
-		case kind == frameMessage:
-			// UnmarshalVT copies strings and bytes, so the buffer may be reused.
-			if err = target.UnmarshalVT(content); err == nil {
+		case kind == frameMessage || kind == frameCompressed:
+			if err = c.decodeMessageLocked(kind, content, target); err == nil {
 				return nil
 			}
 			c.cancel(status.Errorf(codes.Internal, "decode a message: %v", err))
@@ -243,6 +253,16 @@ func (c *connection) receiveMessage(target message) error {
 		}
 	}
 	return c.getError()
+}
+
+func (c *connection) decodeMessageLocked(kind frameKind, content []byte, target message) (err error) {
+	if kind == frameCompressed {
+		if content, err = c.decompressor.extractMessage(content); err != nil {
+			return err
+		}
+	}
+	// UnmarshalVT copies strings and bytes, so the buffer may be reused.
+	return target.UnmarshalVT(content)
 }
 
 // SendMsg implements grpc.ClientStream and grpc.ServerStream.

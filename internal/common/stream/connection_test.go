@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -13,11 +14,18 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	sockets "github.com/veltra-depots/ampgrant/internal/common/socket"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
 // connectToPeer returns a connection without TLS. Package node tests whole calls.
 func connectToPeer(t *testing.T) (local *connection, peer net.Conn) {
+	t.Helper()
+	return connectToDistantPeer(t, 0)
+}
+
+// connectToDistantPeer adds roundTripMicros to what the kernel measures, and delays nothing.
+func connectToDistantPeer(t *testing.T, roundTripMicros uint32) (local *connection, peer net.Conn) {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -29,6 +37,13 @@ func connectToPeer(t *testing.T) (local *connection, peer net.Conn) {
 	require.NoError(t, err)
 	socket, err := NewSocket(accepted)
 	require.NoError(t, err)
+	socket.getTCPInfo = func(raw syscall.RawConn) (*unix.TCPInfo, error) {
+		info, err := sockets.GetTCPInfo(raw)
+		if err == nil {
+			info.Min_rtt += roundTripMicros
+		}
+		return info, err
+	}
 	return newConnection(t.Context(), socket, socket), peer
 }
 

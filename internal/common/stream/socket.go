@@ -3,6 +3,7 @@ package stream
 import (
 	"errors"
 	"io"
+	"math"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -22,13 +23,17 @@ const (
 	// after a partition it may be deep in retransmission backoff.
 	acknowledgementTimeout       = 5 * time.Second
 	acknowledgementCheckInterval = 500 * time.Millisecond
+	// minDistantRoundTrip is where 1% loss limits a connection to 9 MB/s, six times the store's log at its peak.
+	// A nearer peer is worth no CPU for compression.
+	minDistantRoundTrip = 2 * time.Millisecond
 )
 
 // Socket is the net.Conn under TLS. Once it belongs to a stream, Write only buffers,
 // because crypto/tls cannot resume a write that would block.
 type Socket struct {
 	net.Conn
-	raw syscall.RawConn
+	raw        syscall.RawConn
+	getTCPInfo func(syscall.RawConn) (*unix.TCPInfo, error)
 	// direct does a stream's reads. gRPC's few messages gain nothing from it.
 	direct      net.Conn
 	isBuffering bool
@@ -36,6 +41,8 @@ type Socket struct {
 	silentIntervalCount atomic.Int32
 	// unansweredTime belongs to the caller of isPeerUnreachable.
 	unansweredTime time.Duration
+	// roundTripMicros is the kernel's minimum of the last minutes, which no busy process or queue affects.
+	roundTripMicros atomic.Uint32
 
 	mutex  sync.Mutex
 	unsent []byte
@@ -48,11 +55,29 @@ func NewSocket(plain net.Conn) (*Socket, error) {
 		return nil, err
 	}
 	direct, err := socket.Wrap(plain)
-	return &Socket{Conn: plain, raw: raw, direct: direct}, errors.Join(err, socket.SetOption(raw, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes))
+	return &Socket{Conn: plain, raw: raw, direct: direct, getTCPInfo: socket.GetTCPInfo}, errors.Join(err, socket.SetOption(raw, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes))
 }
 
 func (s *Socket) startBuffering() {
 	s.isBuffering = true
+	_, _ = s.readInfo() // The receiver reports a closed socket.
+}
+
+func (s *Socket) readInfo() (*unix.TCPInfo, error) {
+	info, err := s.getTCPInfo(s.raw)
+	// The kernel reports the largest value until it has a sample.
+	if err == nil && info.Min_rtt != math.MaxUint32 {
+		s.roundTripMicros.Store(info.Min_rtt)
+	}
+	return info, err
+}
+
+func (s *Socket) getRoundTrip() time.Duration {
+	return time.Duration(s.roundTripMicros.Load()) * time.Microsecond
+}
+
+func (s *Socket) isDistant() bool {
+	return s.getRoundTrip() >= minDistantRoundTrip
 }
 
 func (s *Socket) Read(buffer []byte) (int, error) {
@@ -78,7 +103,7 @@ func (s *Socket) countSilentInterval() int32 {
 // would also end a connection whose peer is reachable and only does not read, such as a
 // follower that writes a snapshot to a slow disk.
 func (s *Socket) isPeerUnreachable() bool {
-	info, err := socket.GetTCPInfo(s.raw)
+	info, err := s.readInfo()
 	if err != nil {
 		return false // The socket is closed, which the receiver reports.
 	}
