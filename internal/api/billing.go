@@ -74,7 +74,7 @@ func (s *server) queryBilling(ctx context.Context, caller *wire.Token, kind wire
 	}
 	page, err := s.store.QueryBilling(ctx, query)
 	if err != nil {
-		return nil, "", convertBillingError(err, http.StatusServiceUnavailable)
+		return nil, "", convertRecordError(err, http.StatusServiceUnavailable)
 	}
 	nextAfter := ""
 	if page.HasMore {
@@ -83,8 +83,8 @@ func (s *server) queryBilling(ctx context.Context, caller *wire.Token, kind wire
 	return page, nextAfter, reserveAnswer(ctx, page)
 }
 
-// convertBillingError uses unansweredStatus for a call that may have reached the record store.
-func convertBillingError(err error, unansweredStatus int) error {
+// convertRecordError uses unansweredStatus for a call that may have reached the record store.
+func convertRecordError(err error, unansweredStatus int) error {
 	switch {
 	case errors.Is(err, recordclient.ErrInvalid):
 		return newProblem(http.StatusUnprocessableEntity, err.Error())
@@ -177,7 +177,7 @@ func (s *server) changeBilling(ctx context.Context, caller *wire.Token, input *b
 	change.Caller = caller.NewCaller()
 	result, err := s.store.ChangeBilling(ctx, request.Charger, change)
 	if err != nil {
-		return nil, convertBillingError(err, http.StatusGatewayTimeout)
+		return nil, convertRecordError(err, http.StatusGatewayTimeout)
 	}
 	return &output[client.BillingChangeResult]{client.BillingChangeResult{ChangedCount: result.ChangedCount, NextSequence: result.NextSequence}}, nil
 }

@@ -45,6 +45,7 @@ type fakeStore struct {
 	directoryChanged chan struct{}
 	// billingStore is nil unless a test sets it.
 	billingStore
+	fakeEnergyStore
 
 	mutex   sync.Mutex
 	state   *state.State

@@ -34,8 +34,7 @@ func (p *historyPage) convertIntervals(yield func(client.CapInterval) bool) {
 }
 
 func writeHistoryCSV(response huma.Context, page *historyPage) error {
-	response.SetHeader("Content-Type", csvContentType+"; charset=utf-8")
-	response.SetStatus(http.StatusOK)
+	startCSVResponse(response)
 	return client.WriteIntervalsCSV(response.BodyWriter(), page.convertIntervals)
 }
 

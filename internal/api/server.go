@@ -23,6 +23,7 @@ import (
 // storeClient is the part of *storeclient.Client that the server uses.
 type storeClient interface {
 	billingStore
+	energyStore
 	Write(context.Context, *wire.Write) (*wire.WriteResult, error)
 	Read(context.Context, *wire.Read) (*wire.ReadResult, error)
 	WatchDirectory(context.Context, func(*wire.Directory))
@@ -94,6 +95,7 @@ func (s *server) newHandler() http.Handler {
 	s.registerRuleOperations(router)
 	s.registerAuditOperations(router)
 	s.registerHistoryOperations(router)
+	s.registerEnergyOperations(router)
 	s.registerTopologyOperations(router)
 	s.registerMeterOperations(router)
 	s.registerStatusOperations(router)

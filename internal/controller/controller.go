@@ -86,6 +86,8 @@ type Controller struct {
 	mutex  sync.RWMutex
 	depots map[string]*depot
 	relays map[*relay]struct{}
+	// endedEpochs wait for their last energy report.
+	endedEpochs []endedEpoch
 }
 
 // Run serves until ctx ends, then hands its depots over and returns nil.
@@ -113,6 +115,8 @@ func Run(ctx context.Context, config Config) error {
 	defer watcher.Wait()
 	defer stopWatch()
 	watcher.Go(func() { store.WatchDirectory(watchContext, func(*wire.Directory) {}) })
+	// The last report follows the hand-over of the depots.
+	watcher.Go(func() { (&energyReporter{controller: c, store: store}).run(watchContext) })
 	return c.serve(ctx, listener)
 }
 

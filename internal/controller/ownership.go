@@ -160,9 +160,10 @@ func (c *Controller) replaceClaim(d *depot, claim *wire.Claim) {
 // be nil, and tells the gateways.
 func (c *Controller) replaceDepot(id string, next *depot) {
 	var claim *wire.Claim
+	var ended []endedEpoch
 	if previous := c.getDepot(id); previous != nil {
 		previous.mutex.Lock()
-		previous.reconciler = nil
+		ended, previous.reconciler = []endedEpoch{{previous, previous.reconciler}}, nil
 		if next != nil {
 			next.samples, next.nextSampleAt = previous.samples, previous.nextSampleAt
 		}
@@ -171,6 +172,7 @@ func (c *Controller) replaceDepot(id string, next *depot) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.endedEpochs = append(c.endedEpochs, ended...)
 	if next != nil {
 		c.depots[id], claim = next, next.claim
 	} else {

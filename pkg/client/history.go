@@ -211,12 +211,7 @@ func newHistoryRequest(filter HistoryFilter, pathSuffix string) request {
 		path, texts["depot"] = getRulePath(filter.Rule), filter.Depot
 	}
 	query := newQuery(texts, map[string]uint64{"offset": uint64(filter.Offset), "limit": uint64(filter.Limit)})
-	for name, instant := range map[string]time.Time{"from": filter.From, "until": filter.Until} {
-		if !instant.IsZero() {
-			query.Set(name, instant.Format(time.RFC3339Nano))
-		}
-	}
-	return newGetRequest(path+pathSuffix, query)
+	return newGetRequest(path+pathSuffix, Period{filter.From, filter.Until}.addTo(query))
 }
 
 // ShortfallFilter selects a night's vehicles. A zero field has its default.

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"encoding/csv"
 	"io"
 	"iter"
 	"regexp"
@@ -34,11 +33,7 @@ func (h *CapHistory) WriteCSV(output io.Writer) error {
 
 // WriteIntervalsCSV is CapHistory.WriteCSV for intervals that are not all in memory.
 func WriteIntervalsCSV(output io.Writer, intervals iter.Seq[CapInterval]) error {
-	writer := csv.NewWriter(output)
-	writer.UseCRLF = true
-	if err := writer.Write(csvHeader); err != nil {
-		return err
-	}
+	writer := newCSVWriter(output, csvHeader)
 	for interval := range intervals {
 		if err := writer.Write(interval.formatCSVRow()); err != nil {
 			return err
@@ -61,14 +56,19 @@ var locations sync.Map
 
 // LoadLocation returns the depot's time zone, or UTC if this host does not know it.
 func (i *CapInterval) LoadLocation() *time.Location {
-	if location, exists := locations.Load(i.TimeZone); exists {
+	return LoadLocation(i.TimeZone)
+}
+
+// LoadLocation returns the named time zone, or UTC if this host does not know it.
+func LoadLocation(timeZone string) *time.Location {
+	if location, exists := locations.Load(timeZone); exists {
 		return location.(*time.Location)
 	}
-	location, err := time.LoadLocation(i.TimeZone)
+	location, err := time.LoadLocation(timeZone)
 	if err != nil {
 		return time.UTC
 	}
-	locations.Store(i.TimeZone, location)
+	locations.Store(timeZone, location)
 	return location
 }
 

@@ -274,6 +274,7 @@ type RecordCommand struct {
 	//
 	//	*RecordCommand_Batch
 	//	*RecordCommand_Billing
+	//	*RecordCommand_Energy
 	Kind          isRecordCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -334,6 +335,15 @@ func (x *RecordCommand) GetBilling() *BillingCommand {
 	return nil
 }
 
+func (x *RecordCommand) GetEnergy() *EnergyReport {
+	if x != nil {
+		if x, ok := x.Kind.(*RecordCommand_Energy); ok {
+			return x.Energy
+		}
+	}
+	return nil
+}
+
 type isRecordCommand_Kind interface {
 	isRecordCommand_Kind()
 }
@@ -346,9 +356,15 @@ type RecordCommand_Billing struct {
 	Billing *BillingCommand `protobuf:"bytes,2,opt,name=billing,proto3,oneof"`
 }
 
+type RecordCommand_Energy struct {
+	Energy *EnergyReport `protobuf:"bytes,3,opt,name=energy,proto3,oneof"`
+}
+
 func (*RecordCommand_Batch) isRecordCommand_Kind() {}
 
 func (*RecordCommand_Billing) isRecordCommand_Kind() {}
+
+func (*RecordCommand_Energy) isRecordCommand_Kind() {}
 
 // RecordEntry is one proposal of the record group.
 type RecordEntry struct {
@@ -1164,7 +1180,7 @@ var File_ampgrant_wire_v1_records_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"\x1eampgrant/wire/v1/records.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/billing.proto\"\xb0\x01\n" +
+	"\x1eampgrant/wire/v1/records.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/billing.proto\x1a\x1dampgrant/wire/v1/energy.proto\"\xb0\x01\n" +
 	"\vRecordBatch\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -1179,10 +1195,11 @@ const file_ampgrant_wire_v1_records_proto_rawDesc = "" +
 	"\x0eRecordMutation\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x17\n" +
-	"\aend_key\x18\x03 \x01(\fR\x06endKey\"\x8c\x01\n" +
+	"\aend_key\x18\x03 \x01(\fR\x06endKey\"\xc6\x01\n" +
 	"\rRecordCommand\x125\n" +
 	"\x05batch\x18\x01 \x01(\v2\x1d.ampgrant.wire.v1.RecordBatchH\x00R\x05batch\x12<\n" +
-	"\abilling\x18\x02 \x01(\v2 .ampgrant.wire.v1.BillingCommandH\x00R\abillingB\x06\n" +
+	"\abilling\x18\x02 \x01(\v2 .ampgrant.wire.v1.BillingCommandH\x00R\abilling\x128\n" +
+	"\x06energy\x18\x03 \x01(\v2\x1e.ampgrant.wire.v1.EnergyReportH\x00R\x06energyB\x06\n" +
 	"\x04kind\"\xee\x01\n" +
 	"\vRecordEntry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
@@ -1283,30 +1300,32 @@ var file_ampgrant_wire_v1_records_proto_goTypes = []any{
 	(*RecordGroup)(nil),              // 17: ampgrant.wire.v1.RecordGroup
 	(*RecordGroupChange)(nil),        // 18: ampgrant.wire.v1.RecordGroupChange
 	(*BillingCommand)(nil),           // 19: ampgrant.wire.v1.BillingCommand
-	(*BillingResult)(nil),            // 20: ampgrant.wire.v1.BillingResult
-	(*OrphanedQueue)(nil),            // 21: ampgrant.wire.v1.OrphanedQueue
+	(*EnergyReport)(nil),             // 20: ampgrant.wire.v1.EnergyReport
+	(*BillingResult)(nil),            // 21: ampgrant.wire.v1.BillingResult
+	(*OrphanedQueue)(nil),            // 22: ampgrant.wire.v1.OrphanedQueue
 }
 var file_ampgrant_wire_v1_records_proto_depIdxs = []int32{
 	2,  // 0: ampgrant.wire.v1.RecordBatch.conditions:type_name -> ampgrant.wire.v1.RecordCondition
 	3,  // 1: ampgrant.wire.v1.RecordBatch.mutations:type_name -> ampgrant.wire.v1.RecordMutation
 	1,  // 2: ampgrant.wire.v1.RecordCommand.batch:type_name -> ampgrant.wire.v1.RecordBatch
 	19, // 3: ampgrant.wire.v1.RecordCommand.billing:type_name -> ampgrant.wire.v1.BillingCommand
-	4,  // 4: ampgrant.wire.v1.RecordEntry.commands:type_name -> ampgrant.wire.v1.RecordCommand
-	0,  // 5: ampgrant.wire.v1.RecordResult.code:type_name -> ampgrant.wire.v1.RecordResult.Code
-	20, // 6: ampgrant.wire.v1.RecordResult.billing:type_name -> ampgrant.wire.v1.BillingResult
-	4,  // 7: ampgrant.wire.v1.RecordRequests.commands:type_name -> ampgrant.wire.v1.RecordCommand
-	6,  // 8: ampgrant.wire.v1.RecordReplies.results:type_name -> ampgrant.wire.v1.RecordResult
-	21, // 9: ampgrant.wire.v1.ListOrphansResponse.queues:type_name -> ampgrant.wire.v1.OrphanedQueue
-	12, // 10: ampgrant.wire.v1.RecordFrame.start:type_name -> ampgrant.wire.v1.RecordPosition
-	3,  // 11: ampgrant.wire.v1.RecordFrame.records:type_name -> ampgrant.wire.v1.RecordMutation
-	12, // 12: ampgrant.wire.v1.RecordFrame.end:type_name -> ampgrant.wire.v1.RecordPosition
-	17, // 13: ampgrant.wire.v1.RecordGroupChange.previous:type_name -> ampgrant.wire.v1.RecordGroup
-	17, // 14: ampgrant.wire.v1.RecordGroupChange.next:type_name -> ampgrant.wire.v1.RecordGroup
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	20, // 4: ampgrant.wire.v1.RecordCommand.energy:type_name -> ampgrant.wire.v1.EnergyReport
+	4,  // 5: ampgrant.wire.v1.RecordEntry.commands:type_name -> ampgrant.wire.v1.RecordCommand
+	0,  // 6: ampgrant.wire.v1.RecordResult.code:type_name -> ampgrant.wire.v1.RecordResult.Code
+	21, // 7: ampgrant.wire.v1.RecordResult.billing:type_name -> ampgrant.wire.v1.BillingResult
+	4,  // 8: ampgrant.wire.v1.RecordRequests.commands:type_name -> ampgrant.wire.v1.RecordCommand
+	6,  // 9: ampgrant.wire.v1.RecordReplies.results:type_name -> ampgrant.wire.v1.RecordResult
+	22, // 10: ampgrant.wire.v1.ListOrphansResponse.queues:type_name -> ampgrant.wire.v1.OrphanedQueue
+	12, // 11: ampgrant.wire.v1.RecordFrame.start:type_name -> ampgrant.wire.v1.RecordPosition
+	3,  // 12: ampgrant.wire.v1.RecordFrame.records:type_name -> ampgrant.wire.v1.RecordMutation
+	12, // 13: ampgrant.wire.v1.RecordFrame.end:type_name -> ampgrant.wire.v1.RecordPosition
+	17, // 14: ampgrant.wire.v1.RecordGroupChange.previous:type_name -> ampgrant.wire.v1.RecordGroup
+	17, // 15: ampgrant.wire.v1.RecordGroupChange.next:type_name -> ampgrant.wire.v1.RecordGroup
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_records_proto_init() }
@@ -1315,9 +1334,11 @@ func file_ampgrant_wire_v1_records_proto_init() {
 		return
 	}
 	file_ampgrant_wire_v1_billing_proto_init()
+	file_ampgrant_wire_v1_energy_proto_init()
 	file_ampgrant_wire_v1_records_proto_msgTypes[3].OneofWrappers = []any{
 		(*RecordCommand_Batch)(nil),
 		(*RecordCommand_Billing)(nil),
+		(*RecordCommand_Energy)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

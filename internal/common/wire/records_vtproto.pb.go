@@ -145,6 +145,15 @@ func (m *RecordCommand_Billing) CloneVT() isRecordCommand_Kind {
 	return r
 }
 
+func (m *RecordCommand_Energy) CloneVT() isRecordCommand_Kind {
+	if m == nil {
+		return (*RecordCommand_Energy)(nil)
+	}
+	r := new(RecordCommand_Energy)
+	r.Energy = m.Energy.CloneVT()
+	return r
+}
+
 func (m *RecordEntry) CloneVT() *RecordEntry {
 	if m == nil {
 		return (*RecordEntry)(nil)
@@ -616,6 +625,31 @@ func (this *RecordCommand_Billing) EqualVT(thatIface isRecordCommand_Kind) bool 
 		}
 		if q == nil {
 			q = &BillingCommand{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *RecordCommand_Energy) EqualVT(thatIface isRecordCommand_Kind) bool {
+	that, ok := thatIface.(*RecordCommand_Energy)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Energy, that.Energy; p != q {
+		if p == nil {
+			p = &EnergyReport{}
+		}
+		if q == nil {
+			q = &EnergyReport{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -1271,6 +1305,25 @@ func (m *RecordCommand_Billing) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x12
+	}
+	return len(dAtA) - i, nil
+}
+func (m *RecordCommand_Energy) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *RecordCommand_Energy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Energy != nil {
+		size, err := m.Energy.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1a
 	}
 	return len(dAtA) - i, nil
 }
@@ -2109,6 +2162,18 @@ func (m *RecordCommand_Billing) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *RecordCommand_Energy) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Energy != nil {
+		l = m.Energy.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *RecordEntry) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2916,6 +2981,47 @@ func (m *RecordCommand) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Kind = &RecordCommand_Billing{Billing: v}
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Energy", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*RecordCommand_Energy); ok {
+				if err := oneof.Energy.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &EnergyReport{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &RecordCommand_Energy{Energy: v}
 			}
 			iNdEx = postIndex
 		default:

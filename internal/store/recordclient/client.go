@@ -70,6 +70,13 @@ func (c *Client) QueryBilling(ctx context.Context, query *wire.BillingQuery) (*w
 	})
 }
 
+// QueryEnergy runs a linearizable query. It is for api nodes and controllers.
+func (c *Client) QueryEnergy(ctx context.Context, query *wire.EnergyQuery) (*wire.EnergyPage, error) {
+	return callLeader(ctx, c.transport, func(ctx context.Context, leader rpc.RecordsClient) (*wire.EnergyPage, error) {
+		return leader.QueryEnergy(ctx, query)
+	})
+}
+
 // GetPosition returns a position that covers every command that was answered before the call. It is for store nodes.
 func (c *Client) GetPosition(ctx context.Context) (*wire.RecordPosition, error) {
 	return callLeader(ctx, c.transport, func(ctx context.Context, leader rpc.RecordsClient) (*wire.RecordPosition, error) {
@@ -120,7 +127,7 @@ func newCall(command *wire.RecordCommand) *call {
 	return &call{
 		command: command, sizeBytes: command.SizeVT(), result: make(chan *wire.RecordResult, 1),
 		// The end of an attempt is not background work, since a crash before it causes a duplicate.
-		isBackground: billing.GetBeginAttempt() != nil || billing.GetClaimQueue().GetIsConditional(),
+		isBackground: billing.GetBeginAttempt() != nil || billing.GetClaimQueue().GetIsConditional() || command.GetEnergy() != nil,
 	}
 }
 

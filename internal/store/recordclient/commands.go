@@ -177,6 +177,12 @@ func (c *Commands) ImportBilling(ctx context.Context, chargerID string, imported
 	return err
 }
 
+// ReportEnergy may be repeated after any error. It is for controllers.
+func (c *Commands) ReportEnergy(ctx context.Context, report *wire.EnergyReport) error {
+	_, err := c.execute(ctx, &wire.RecordCommand{Kind: &wire.RecordCommand_Energy{Energy: report}})
+	return err
+}
+
 // WriteBatch is as in Collections. It is for store nodes.
 func (c *Commands) WriteBatch(ctx context.Context, batch *wire.RecordBatch) error {
 	_, err := c.execute(ctx, &wire.RecordCommand{Kind: &wire.RecordCommand_Batch{Batch: batch}})

@@ -14,6 +14,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
+	"github.com/veltra-depots/ampgrant/internal/store/core/energy"
 	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
 	"github.com/veltra-depots/ampgrant/internal/store/core/outbox"
 	"github.com/veltra-depots/ampgrant/internal/store/core/recordstate"
@@ -67,8 +68,8 @@ func (s service) requireLeader(ctx context.Context, allowed ...pki.Role) (*leade
 }
 
 // requireCurrentState returns once a query may be answered from the local database.
-func (s service) requireCurrentState(ctx context.Context, allowed pki.Role) (*group, error) {
-	term, err := s.requireLeader(ctx, allowed)
+func (s service) requireCurrentState(ctx context.Context, allowed ...pki.Role) (*group, error) {
+	term, err := s.requireLeader(ctx, allowed...)
 	if err != nil {
 		return nil, err
 	}
@@ -86,7 +87,7 @@ type unansweredBatch struct {
 }
 
 func (s service) Execute(stream rpc.Records_ExecuteServer) error {
-	term, err := s.requireLeader(stream.Context(), pki.RoleGateway, pki.RoleAPI, pki.RoleStore)
+	term, err := s.requireLeader(stream.Context(), pki.RoleGateway, pki.RoleAPI, pki.RoleController, pki.RoleStore)
 	if err != nil {
 		return err
 	}
@@ -175,6 +176,8 @@ func getRequiredRole(command *wire.RecordCommand) pki.Role {
 		return pki.RoleGateway
 	case billing.GetChange() != nil:
 		return pki.RoleAPI
+	case command.GetEnergy() != nil:
+		return pki.RoleController
 	default:
 		return pki.RoleStore
 	}
@@ -242,6 +245,24 @@ func (s service) QueryBilling(ctx context.Context, query *wire.BillingQuery) (pa
 	}
 	if query.Kind == wire.BillingQuery_KIND_QUEUES {
 		page.Summary = g.summarizeBilling()
+	}
+	return page, node.ReserveResponse(ctx, page.SizeVT())
+}
+
+func (s service) QueryEnergy(ctx context.Context, query *wire.EnergyQuery) (page *wire.EnergyPage, err error) {
+	g, err := s.requireCurrentState(ctx, pki.RoleAPI, pki.RoleController)
+	if err != nil {
+		return nil, err
+	}
+	if err := energy.ValidateQuery(query); err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	err = g.machine.readSnapshot(func(snapshot kv.Reader) (err error) {
+		page, err = energy.ReadPage(snapshot, query)
+		return err
+	})
+	if err != nil {
+		return nil, status.Error(codes.Unavailable, err.Error())
 	}
 	return page, node.ReserveResponse(ctx, page.SizeVT())
 }

@@ -31,6 +31,16 @@ func (c *Client) ChangeBilling(ctx context.Context, chargerID string, change *wi
 	return c.getRecordClient().ChangeBilling(ctx, chargerID, change)
 }
 
+// QueryEnergy is as for a recordclient.Client.
+func (c *Client) QueryEnergy(ctx context.Context, query *wire.EnergyQuery) (*wire.EnergyPage, error) {
+	return c.getRecordClient().QueryEnergy(ctx, query)
+}
+
+// ReportEnergy is as for a recordclient.Client.
+func (c *Client) ReportEnergy(ctx context.Context, report *wire.EnergyReport) error {
+	return c.getRecordClient().ReportEnergy(ctx, report)
+}
+
 // findRecordLeader returns the address of the member that leads the record group in the highest term, or "".
 func (t *leaderTracker) findRecordLeader() (address string) {
 	t.mutex.Lock()

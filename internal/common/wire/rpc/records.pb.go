@@ -25,11 +25,12 @@ var File_ampgrant_rpc_v1_records_proto protoreflect.FileDescriptor
 
 const file_ampgrant_rpc_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"\x1dampgrant/rpc/v1/records.proto\x12\x0fampgrant.rpc.v1\x1a\x1eampgrant/wire/v1/billing.proto\x1a\x1eampgrant/wire/v1/records.proto2\xb6\x03\n" +
+	"\x1dampgrant/rpc/v1/records.proto\x12\x0fampgrant.rpc.v1\x1a\x1eampgrant/wire/v1/billing.proto\x1a\x1dampgrant/wire/v1/energy.proto\x1a\x1eampgrant/wire/v1/records.proto2\x82\x04\n" +
 	"\aRecords\x12P\n" +
 	"\aExecute\x12 .ampgrant.wire.v1.RecordRequests\x1a\x1f.ampgrant.wire.v1.RecordReplies(\x010\x01\x12Z\n" +
 	"\vListOrphans\x12$.ampgrant.wire.v1.ListOrphansRequest\x1a%.ampgrant.wire.v1.ListOrphansResponse\x12M\n" +
-	"\fQueryBilling\x12\x1e.ampgrant.wire.v1.BillingQuery\x1a\x1d.ampgrant.wire.v1.BillingPage\x12[\n" +
+	"\fQueryBilling\x12\x1e.ampgrant.wire.v1.BillingQuery\x1a\x1d.ampgrant.wire.v1.BillingPage\x12J\n" +
+	"\vQueryEnergy\x12\x1d.ampgrant.wire.v1.EnergyQuery\x1a\x1c.ampgrant.wire.v1.EnergyPage\x12[\n" +
 	"\vGetPosition\x12*.ampgrant.wire.v1.GetRecordPositionRequest\x1a .ampgrant.wire.v1.RecordPosition\x12Q\n" +
 	"\x06Export\x12&.ampgrant.wire.v1.ExportRecordsRequest\x1a\x1d.ampgrant.wire.v1.RecordChunk0\x01B<Z:github.com/veltra-depots/ampgrant/internal/common/wire/rpcb\x06proto3"
 
@@ -37,30 +38,34 @@ var file_ampgrant_rpc_v1_records_proto_goTypes = []any{
 	(*wire.RecordRequests)(nil),           // 0: ampgrant.wire.v1.RecordRequests
 	(*wire.ListOrphansRequest)(nil),       // 1: ampgrant.wire.v1.ListOrphansRequest
 	(*wire.BillingQuery)(nil),             // 2: ampgrant.wire.v1.BillingQuery
-	(*wire.GetRecordPositionRequest)(nil), // 3: ampgrant.wire.v1.GetRecordPositionRequest
-	(*wire.ExportRecordsRequest)(nil),     // 4: ampgrant.wire.v1.ExportRecordsRequest
-	(*wire.RecordReplies)(nil),            // 5: ampgrant.wire.v1.RecordReplies
-	(*wire.ListOrphansResponse)(nil),      // 6: ampgrant.wire.v1.ListOrphansResponse
-	(*wire.BillingPage)(nil),              // 7: ampgrant.wire.v1.BillingPage
-	(*wire.RecordPosition)(nil),           // 8: ampgrant.wire.v1.RecordPosition
-	(*wire.RecordChunk)(nil),              // 9: ampgrant.wire.v1.RecordChunk
+	(*wire.EnergyQuery)(nil),              // 3: ampgrant.wire.v1.EnergyQuery
+	(*wire.GetRecordPositionRequest)(nil), // 4: ampgrant.wire.v1.GetRecordPositionRequest
+	(*wire.ExportRecordsRequest)(nil),     // 5: ampgrant.wire.v1.ExportRecordsRequest
+	(*wire.RecordReplies)(nil),            // 6: ampgrant.wire.v1.RecordReplies
+	(*wire.ListOrphansResponse)(nil),      // 7: ampgrant.wire.v1.ListOrphansResponse
+	(*wire.BillingPage)(nil),              // 8: ampgrant.wire.v1.BillingPage
+	(*wire.EnergyPage)(nil),               // 9: ampgrant.wire.v1.EnergyPage
+	(*wire.RecordPosition)(nil),           // 10: ampgrant.wire.v1.RecordPosition
+	(*wire.RecordChunk)(nil),              // 11: ampgrant.wire.v1.RecordChunk
 }
 var file_ampgrant_rpc_v1_records_proto_depIdxs = []int32{
-	0, // 0: ampgrant.rpc.v1.Records.Execute:input_type -> ampgrant.wire.v1.RecordRequests
-	1, // 1: ampgrant.rpc.v1.Records.ListOrphans:input_type -> ampgrant.wire.v1.ListOrphansRequest
-	2, // 2: ampgrant.rpc.v1.Records.QueryBilling:input_type -> ampgrant.wire.v1.BillingQuery
-	3, // 3: ampgrant.rpc.v1.Records.GetPosition:input_type -> ampgrant.wire.v1.GetRecordPositionRequest
-	4, // 4: ampgrant.rpc.v1.Records.Export:input_type -> ampgrant.wire.v1.ExportRecordsRequest
-	5, // 5: ampgrant.rpc.v1.Records.Execute:output_type -> ampgrant.wire.v1.RecordReplies
-	6, // 6: ampgrant.rpc.v1.Records.ListOrphans:output_type -> ampgrant.wire.v1.ListOrphansResponse
-	7, // 7: ampgrant.rpc.v1.Records.QueryBilling:output_type -> ampgrant.wire.v1.BillingPage
-	8, // 8: ampgrant.rpc.v1.Records.GetPosition:output_type -> ampgrant.wire.v1.RecordPosition
-	9, // 9: ampgrant.rpc.v1.Records.Export:output_type -> ampgrant.wire.v1.RecordChunk
-	5, // [5:10] is the sub-list for method output_type
-	0, // [0:5] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	0,  // 0: ampgrant.rpc.v1.Records.Execute:input_type -> ampgrant.wire.v1.RecordRequests
+	1,  // 1: ampgrant.rpc.v1.Records.ListOrphans:input_type -> ampgrant.wire.v1.ListOrphansRequest
+	2,  // 2: ampgrant.rpc.v1.Records.QueryBilling:input_type -> ampgrant.wire.v1.BillingQuery
+	3,  // 3: ampgrant.rpc.v1.Records.QueryEnergy:input_type -> ampgrant.wire.v1.EnergyQuery
+	4,  // 4: ampgrant.rpc.v1.Records.GetPosition:input_type -> ampgrant.wire.v1.GetRecordPositionRequest
+	5,  // 5: ampgrant.rpc.v1.Records.Export:input_type -> ampgrant.wire.v1.ExportRecordsRequest
+	6,  // 6: ampgrant.rpc.v1.Records.Execute:output_type -> ampgrant.wire.v1.RecordReplies
+	7,  // 7: ampgrant.rpc.v1.Records.ListOrphans:output_type -> ampgrant.wire.v1.ListOrphansResponse
+	8,  // 8: ampgrant.rpc.v1.Records.QueryBilling:output_type -> ampgrant.wire.v1.BillingPage
+	9,  // 9: ampgrant.rpc.v1.Records.QueryEnergy:output_type -> ampgrant.wire.v1.EnergyPage
+	10, // 10: ampgrant.rpc.v1.Records.GetPosition:output_type -> ampgrant.wire.v1.RecordPosition
+	11, // 11: ampgrant.rpc.v1.Records.Export:output_type -> ampgrant.wire.v1.RecordChunk
+	6,  // [6:12] is the sub-list for method output_type
+	0,  // [0:6] is the sub-list for method input_type
+	0,  // [0:0] is the sub-list for extension type_name
+	0,  // [0:0] is the sub-list for extension extendee
+	0,  // [0:0] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_rpc_v1_records_proto_init() }

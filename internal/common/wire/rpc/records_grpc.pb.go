@@ -23,6 +23,7 @@ const (
 	Records_Execute_FullMethodName      = "/ampgrant.rpc.v1.Records/Execute"
 	Records_ListOrphans_FullMethodName  = "/ampgrant.rpc.v1.Records/ListOrphans"
 	Records_QueryBilling_FullMethodName = "/ampgrant.rpc.v1.Records/QueryBilling"
+	Records_QueryEnergy_FullMethodName  = "/ampgrant.rpc.v1.Records/QueryEnergy"
 	Records_GetPosition_FullMethodName  = "/ampgrant.rpc.v1.Records/GetPosition"
 	Records_Export_FullMethodName       = "/ampgrant.rpc.v1.Records/Export"
 )
@@ -34,12 +35,14 @@ const (
 // Records serves the record store. All methods but Export fail with UNAVAILABLE
 // unless the member leads the record group.
 type RecordsClient interface {
-	// Gateways send the billing commands with a claim, api nodes BillingChange, and store nodes the rest.
+	// Gateways send the billing commands with a claim, api nodes BillingChange, controllers EnergyReport, and store nodes the rest.
 	Execute(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[wire.RecordRequests, wire.RecordReplies], error)
 	// For gateways.
 	ListOrphans(ctx context.Context, in *wire.ListOrphansRequest, opts ...grpc.CallOption) (*wire.ListOrphansResponse, error)
 	// For api nodes.
 	QueryBilling(ctx context.Context, in *wire.BillingQuery, opts ...grpc.CallOption) (*wire.BillingPage, error)
+	// For api nodes and controllers.
+	QueryEnergy(ctx context.Context, in *wire.EnergyQuery, opts ...grpc.CallOption) (*wire.EnergyPage, error)
 	// For store nodes. GetPosition covers every command that was answered before the call.
 	GetPosition(ctx context.Context, in *wire.GetRecordPositionRequest, opts ...grpc.CallOption) (*wire.RecordPosition, error)
 	Export(ctx context.Context, in *wire.ExportRecordsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[wire.RecordChunk], error)
@@ -86,6 +89,16 @@ func (c *recordsClient) QueryBilling(ctx context.Context, in *wire.BillingQuery,
 	return out, nil
 }
 
+func (c *recordsClient) QueryEnergy(ctx context.Context, in *wire.EnergyQuery, opts ...grpc.CallOption) (*wire.EnergyPage, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(wire.EnergyPage)
+	err := c.cc.Invoke(ctx, Records_QueryEnergy_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *recordsClient) GetPosition(ctx context.Context, in *wire.GetRecordPositionRequest, opts ...grpc.CallOption) (*wire.RecordPosition, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(wire.RecordPosition)
@@ -122,12 +135,14 @@ type Records_ExportClient = grpc.ServerStreamingClient[wire.RecordChunk]
 // Records serves the record store. All methods but Export fail with UNAVAILABLE
 // unless the member leads the record group.
 type RecordsServer interface {
-	// Gateways send the billing commands with a claim, api nodes BillingChange, and store nodes the rest.
+	// Gateways send the billing commands with a claim, api nodes BillingChange, controllers EnergyReport, and store nodes the rest.
 	Execute(grpc.BidiStreamingServer[wire.RecordRequests, wire.RecordReplies]) error
 	// For gateways.
 	ListOrphans(context.Context, *wire.ListOrphansRequest) (*wire.ListOrphansResponse, error)
 	// For api nodes.
 	QueryBilling(context.Context, *wire.BillingQuery) (*wire.BillingPage, error)
+	// For api nodes and controllers.
+	QueryEnergy(context.Context, *wire.EnergyQuery) (*wire.EnergyPage, error)
 	// For store nodes. GetPosition covers every command that was answered before the call.
 	GetPosition(context.Context, *wire.GetRecordPositionRequest) (*wire.RecordPosition, error)
 	Export(*wire.ExportRecordsRequest, grpc.ServerStreamingServer[wire.RecordChunk]) error
@@ -149,6 +164,9 @@ func (UnimplementedRecordsServer) ListOrphans(context.Context, *wire.ListOrphans
 }
 func (UnimplementedRecordsServer) QueryBilling(context.Context, *wire.BillingQuery) (*wire.BillingPage, error) {
 	return nil, status.Error(codes.Unimplemented, "method QueryBilling not implemented")
+}
+func (UnimplementedRecordsServer) QueryEnergy(context.Context, *wire.EnergyQuery) (*wire.EnergyPage, error) {
+	return nil, status.Error(codes.Unimplemented, "method QueryEnergy not implemented")
 }
 func (UnimplementedRecordsServer) GetPosition(context.Context, *wire.GetRecordPositionRequest) (*wire.RecordPosition, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetPosition not implemented")
@@ -220,6 +238,24 @@ func _Records_QueryBilling_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Records_QueryEnergy_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.EnergyQuery)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecordsServer).QueryEnergy(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Records_QueryEnergy_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecordsServer).QueryEnergy(ctx, req.(*wire.EnergyQuery))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Records_GetPosition_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(wire.GetRecordPositionRequest)
 	if err := dec(in); err != nil {
@@ -263,6 +299,10 @@ var Records_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "QueryBilling",
 			Handler:    _Records_QueryBilling_Handler,
+		},
+		{
+			MethodName: "QueryEnergy",
+			Handler:    _Records_QueryEnergy_Handler,
 		},
 		{
 			MethodName: "GetPosition",

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/accounting"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/allocation"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/allocator"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
@@ -81,6 +82,7 @@ type Reconciler struct {
 	scanAt   unit.Instant
 	probedAt unit.Instant
 	history  report.History
+	energy   accounting.Collector
 	// depot is the result of getDepot, kept here so that no Step allocates one.
 	depot report.Depot
 	layoutState

@@ -1,4 +1,4 @@
-// Package recordstate applies the record store's log entries to its collections and its billing outbox.
+// Package recordstate applies the record store's log entries to its collections, its billing outbox and its energy records.
 package recordstate
 
 import (
@@ -7,6 +7,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/collection"
+	"github.com/veltra-depots/ampgrant/internal/store/core/energy"
 	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
 	"github.com/veltra-depots/ampgrant/internal/store/core/outbox"
 )
@@ -29,6 +30,8 @@ func Validate(command *wire.RecordCommand) error {
 		return collection.Validate(command.GetBatch())
 	case command.GetBilling() != nil:
 		return outbox.Validate(command.GetBilling())
+	case command.GetEnergy() != nil:
+		return energy.Validate(command.GetEnergy())
 	}
 	return errors.New("the command is of a kind that this build does not know")
 }
@@ -40,7 +43,7 @@ func AddsData(command *wire.RecordCommand) bool {
 			return true
 		}
 	}
-	return command.GetBilling().GetAppendMessage() != nil || command.GetBilling().GetImportMessages() != nil
+	return command.GetBilling().GetAppendMessage() != nil || command.GetBilling().GetImportMessages() != nil || command.GetEnergy() != nil
 }
 
 // Effects is the output of one entry.
@@ -66,6 +69,8 @@ func Apply(store kv.Writer, entry *wire.RecordEntry) (Effects, error) {
 			var billingEffects outbox.Effects
 			billingEffects, err = outbox.Apply(store, environment, billing)
 			effects.Results[index], effects.Billing = billingEffects.Result, append(effects.Billing, billingEffects)
+		} else if report := command.GetEnergy(); report != nil {
+			effects.Results[index], err = &wire.RecordResult{}, energy.Apply(store, energy.DefaultRetention, report)
 		} else {
 			err = Validate(command)
 		}

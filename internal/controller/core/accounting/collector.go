@@ -1,0 +1,133 @@
+// Package accounting collects the energy readings of a depot's chargers, and turns them into reports for the
+// record store. It keeps no sum: the store counts each rise once, so a new owner needs nothing from the previous one.
+package accounting
+
+import (
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+const (
+	maxConnectorCount = 64
+	// maxAgeMicros bounds the times that a charger reports, before its Status.
+	maxAgeMicros = int64(10 * 365 * 24 * time.Hour / time.Microsecond)
+)
+
+// Collector belongs to one epoch. Its zero value is ready.
+type Collector struct {
+	// chargers is indexed by Charger.Handle.
+	chargers []charger
+	// origin is the store's time at the instant 0, as of the latest call of Collect.
+	origin unit.StoreTime
+	// hasBoundary is set while the start or end of a session has not been reported.
+	hasBoundary bool
+	// hasBacklog is set if the latest report was full.
+	hasBacklog bool
+
+	reportCount uint64
+	reportedAt  unit.Instant
+	baseLoads   []*wire.BaseLoadSum
+	sampledAt   unit.Instant
+}
+
+// Charger identifies the sender of a Status.
+type Charger struct {
+	// Handle is a small number that refers to no other device in this epoch.
+	Handle   int
+	ID       string
+	MaxWatts uint32
+}
+
+type charger struct {
+	id       string
+	maxWatts uint32
+	// identifiesSessions is set once a Status has had connectors.
+	identifiesSessions bool
+	// bootID and clock are those of the newest Status.
+	bootID     uint64
+	clock      int64
+	connectors []connector
+}
+
+// RecordStatus takes a Status that was received at now. findVehicle returns the id for a Session.VehicleKey, or "".
+func (c *Collector) RecordStatus(now unit.Instant, source Charger, status *chargerpb.Status, findVehicle func(key []byte) string) {
+	for len(c.chargers) <= source.Handle {
+		c.chargers = append(c.chargers, charger{})
+	}
+	sender := &c.chargers[source.Handle]
+	isOutdated := status.BootId < sender.bootID || status.BootId == sender.bootID && status.Clock <= sender.clock
+	sender.id, sender.maxWatts = source.ID, max(source.MaxWatts, 1)
+	if !isOutdated {
+		sender.bootID, sender.clock = status.BootId, status.Clock
+	}
+	// The boot id and clock of an OCPP charger are those of its connection, and its sessions need no order.
+	if isOutdated && status.Ocpp == nil {
+		return
+	}
+	if sender.identifiesSessions = sender.identifiesSessions || len(status.Connectors) > 0 || status.Ocpp != nil; !sender.identifiesSessions {
+		c.addReading(sender.getConnector(1), reading{start: unit.DistantPast, takenAt: now, energyWh: status.SessionEnergyWh, hasEnded: status.DemandMaxAmps == 0})
+	}
+	for _, reported := range status.Connectors {
+		if reported.Id >= 1 && reported.Id <= maxConnectorCount {
+			c.recordConnector(statusTime{now, status.Clock}, sender.getConnector(uint32(reported.Id)), reported, findVehicle)
+		}
+	}
+}
+
+func (c *charger) getConnector(id uint32) *connector {
+	for index := range c.connectors {
+		if c.connectors[index].id == id {
+			return &c.connectors[index]
+		}
+	}
+	c.connectors = append(c.connectors, connector{id: id})
+	return &c.connectors[len(c.connectors)-1]
+}
+
+// statusTime relates a charger's clock to the owner's.
+type statusTime struct {
+	receivedAt unit.Instant
+	clock      int64
+}
+
+// convert returns defaultInstant for a time that is unknown or implausible.
+func (t statusTime) convert(clock int64, defaultInstant unit.Instant) unit.Instant {
+	ageMicros := t.clock - min(clock, t.clock)
+	if clock == 0 || ageMicros < 0 || ageMicros > maxAgeMicros {
+		return defaultInstant
+	}
+	return t.receivedAt.Add(-time.Duration(ageMicros) * time.Microsecond)
+}
+
+func (c *Collector) recordConnector(at statusTime, target *connector, reported *chargerpb.Connector, findVehicle func(key []byte) string) {
+	newReading := func(session *chargerpb.Session, takenAt int64) reading {
+		return reading{
+			sessionID: session.Id, start: at.convert(session.StartedAt, unit.DistantPast), takenAt: at.convert(takenAt, at.receivedAt),
+			energyWh: session.EnergyWh, vehicleID: findVehicle(session.VehicleKey),
+		}
+	}
+	ended := reported.EndedSessions[max(len(reported.EndedSessions)-wire.MaxRepeatedSessionCount+1, 0):]
+	for index, session := range ended {
+		if session.Id == target.endedID && session.EnergyWh <= target.endedWh {
+			ended = ended[index+1:]
+			break
+		}
+	}
+	for _, session := range ended {
+		if session.Id != 0 {
+			end := newReading(session, session.EndedAt)
+			end.hasEnded, target.endedID, target.endedWh = true, session.Id, session.EnergyWh
+			c.addReading(target, end)
+		}
+	}
+	if session := reported.Session; session.GetId() != 0 && session.Id != target.endedID {
+		next := newReading(session, session.SampledAt)
+		if next.hasRegister = reported.RegisterWh != nil && reported.RegisterSampledAt == session.SampledAt; next.hasRegister {
+			next.startRegisterWh = *reported.RegisterWh - session.EnergyWh
+		}
+		c.addReading(target, next)
+	}
+}

@@ -1,0 +1,123 @@
+package accounting
+
+import (
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+)
+
+const (
+	// CollectionPeriod is how often the caller should call Collect. The start or end of a session is reported by the next call.
+	CollectionPeriod = 2 * time.Second
+	// reportPeriod is the age that a running session's energy may have in the store.
+	reportPeriod = time.Minute
+	// maxReadingCount keeps a report far below the record store's limit.
+	maxReadingCount = 4096
+	// maxBaseLoadCount is a week of intervals.
+	maxBaseLoadCount = 7 * 96
+)
+
+// Mode says whether Collect may return a report.
+type Mode int
+
+const (
+	// Deferred is for a caller whose previous report has not been saved yet.
+	Deferred Mode = iota
+	// Periodic returns a report if one is due.
+	Periodic
+	// Final returns all that is left, at the end of the epoch.
+	Final
+)
+
+// Sample is the depot at a call of Collect.
+type Sample struct {
+	Now       unit.Instant
+	StoreTime unit.StoreTime
+	// BaseLoadWatts is valid if HasBaseLoad is set.
+	BaseLoadWatts int64
+	HasBaseLoad   bool
+}
+
+func (c *Collector) convertInstant(instant unit.Instant) int64 {
+	return int64(c.origin.Add(time.Duration(instant)))
+}
+
+// Collect returns nil, or a report that still lacks the depot's id, epoch, context and prices.
+func (c *Collector) Collect(sample Sample, mode Mode) *wire.EnergyReport {
+	now := sample.Now
+	c.origin = sample.StoreTime.Add(-time.Duration(now))
+	c.addBaseLoad(sample)
+	isDue := c.reportCount == 0 || c.hasBoundary || c.hasBacklog || now.Sub(c.reportedAt) >= reportPeriod
+	if mode == Deferred || mode == Periodic && !isDue {
+		return nil
+	}
+	c.reportCount++
+	report := &wire.EnergyReport{Number: c.reportCount, UnixMicros: int64(sample.StoreTime)}
+	for _, sum := range c.baseLoads {
+		if sum.IntervalStart <= report.UnixMicros { // The store's clock may have been set back.
+			report.BaseLoads = append(report.BaseLoads, sum)
+		}
+	}
+	isPeriodic := mode == Final || c.reportCount == 1 || now.Sub(c.reportedAt) >= reportPeriod
+	if isPeriodic {
+		c.reportedAt = now
+	}
+	c.baseLoads, c.hasBoundary, c.hasBacklog = nil, false, false
+	c.takeReadings(report, isPeriodic)
+	return report
+}
+
+// takeReadings takes the queued readings, and with includesLatest also the newest of each running session.
+func (c *Collector) takeReadings(report *wire.EnergyReport, includesLatest bool) {
+	readingCount := 0
+	for chargerIndex := range c.chargers {
+		source := &c.chargers[chargerIndex]
+		for index := range source.connectors {
+			target := &source.connectors[index]
+			if includesLatest {
+				target.queueLatest()
+			}
+			if len(target.queued) == 0 {
+				continue
+			}
+			if readingCount += len(target.queued); readingCount > maxReadingCount {
+				c.hasBacklog = true
+				continue
+			}
+			readings := &wire.ConnectorReadings{ChargerId: source.id, ConnectorId: target.id, MaxWatts: source.maxWatts}
+			for _, queued := range target.queued {
+				readings.Readings = append(readings.Readings, c.encodeReading(queued, report.UnixMicros))
+			}
+			report.Connectors, target.queued = append(report.Connectors, readings), nil
+		}
+	}
+}
+
+func (c *Collector) encodeReading(source reading, maxUnixMicros int64) *wire.SessionReading {
+	encoded := &wire.SessionReading{
+		SessionId: source.sessionID, UnixMicros: max(min(c.convertInstant(source.takenAt), maxUnixMicros), 0),
+		EnergyWh: source.energyWh, HasEnded: source.hasEnded, VehicleId: source.vehicleID,
+	}
+	if source.start != unit.DistantPast {
+		encoded.Start = max(min(c.convertInstant(source.start), encoded.UnixMicros), 0)
+	}
+	if source.hasRegister {
+		encoded.StartRegisterWh = new(source.startRegisterWh)
+	}
+	return encoded
+}
+
+// addBaseLoad counts the sample for the time since the previous one, unless the owner has stalled meanwhile.
+func (c *Collector) addBaseLoad(sample Sample) {
+	seconds := int64(min(sample.Now.Sub(c.sampledAt), 2*CollectionPeriod).Round(time.Second) / time.Second)
+	if c.sampledAt = sample.Now; !sample.HasBaseLoad || seconds <= 0 {
+		return
+	}
+	if start, count := c.getIntervalStart(sample.Now), len(c.baseLoads); count == 0 || c.baseLoads[count-1].IntervalStart != start {
+		c.baseLoads = append(c.baseLoads[max(count+1-maxBaseLoadCount, 0):], &wire.BaseLoadSum{IntervalStart: start})
+	}
+	sum := c.baseLoads[len(c.baseLoads)-1]
+	sum.WattSeconds += sample.BaseLoadWatts * seconds
+	sum.DurationSeconds += uint32(seconds)
+}

@@ -1,0 +1,39 @@
+package reconciler
+
+import (
+	"cmp"
+	"math/bits"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/accounting"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/meter"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+func (r *Reconciler) recordEnergy(now unit.Instant, index int, status *chargerpb.Status) {
+	config := &r.layout.Chargers[index]
+	maxWatts := uint32(max(config.MaxAmps, config.HardwareMaxAmps)) * uint32(r.layout.Voltage) * uint32(bits.OnesCount32(config.PhaseMask))
+	r.energy.RecordStatus(now, accounting.Charger{Handle: int(r.chargers[index].handle), ID: config.ID, MaxWatts: maxWatts}, status, func([]byte) string { return "" })
+}
+
+// CollectEnergy returns a report for the record store, or nil. The caller calls it in each accounting.CollectionPeriod.
+func (r *Reconciler) CollectEnergy(now unit.Instant, mode accounting.Mode) *wire.EnergyReport {
+	if r.layout == nil || !r.clock.IsKnown() {
+		return nil
+	}
+	defer r.recoverFailure()
+	sample := accounting.Sample{Now: now, StoreTime: r.clock.GetStoreTime(now)}
+	if reading := r.meters.readings.Find(r.layout.Root); reading != nil && reading.State == meter.Valid {
+		sample.HasBaseLoad = true
+		for _, amps := range reading.Amps {
+			sample.BaseLoadWatts += int64(amps) * int64(r.layout.Voltage)
+		}
+	}
+	report := r.energy.Collect(sample, mode)
+	if report != nil {
+		report.DepotId, report.Epoch = r.depotID, r.GetClaim().Epoch
+		report.Context = &wire.DepotContext{TimeZone: cmp.Or(r.schedule.timeZone, "UTC"), Labels: r.labels}
+	}
+	return report
+}

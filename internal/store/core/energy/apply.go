@@ -1,0 +1,92 @@
+package energy
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
+)
+
+// application is the state of one call of Apply.
+type application struct {
+	store               kv.Writer
+	report              *wire.EnergyReport
+	sessions, intervals table
+	// additions has what the report adds to each interval, by its start.
+	additions map[int64]*wire.EnergyInterval
+}
+
+// Apply applies a valid report. After an error, store may hold a part of it.
+func Apply(store kv.Writer, retention Retention, report *wire.EnergyReport) error {
+	a := &application{
+		store: store, report: report, additions: map[int64]*wire.EnergyInterval{},
+		sessions: table{store: store, prefix: sessionPrefix}, intervals: table{store: store, prefix: intervalPrefix},
+	}
+	isRepeated, err := a.updateDepot()
+	if err != nil || isRepeated {
+		return err
+	}
+	for _, opened := range []*table{&a.sessions, &a.intervals} {
+		if opened.usage, err = readUsage(store, opened.prefix); err != nil {
+			return err
+		}
+	}
+	for _, connector := range report.Connectors {
+		if err := a.applyConnector(connector); err != nil {
+			return err
+		}
+	}
+	if err := a.writeIntervals(); err != nil {
+		return err
+	}
+	presentDay := getDay(report.UnixMicros)
+	if err := a.sessions.commit(presentDay, retention.DayCount, retention.SessionBytes); err != nil {
+		return err
+	}
+	return a.intervals.commit(presentDay, retention.DayCount, retention.IntervalBytes)
+}
+
+// updateDepot saves the report's position and context, unless a later owner has reported.
+func (a *application) updateDepot() (isRepeated bool, err error) {
+	key, latest := []byte(depotPrefix+a.report.DepotId), &wire.DepotAccount{}
+	if _, err := readMessage(a.store, key, latest); err != nil || a.report.Epoch < latest.Epoch {
+		return false, err
+	}
+	if a.report.Epoch == latest.Epoch && a.report.Number <= latest.Number {
+		return true, nil
+	}
+	if _, err := writeMessage(a.store, key, &wire.DepotAccount{Epoch: a.report.Epoch, Number: a.report.Number}); err != nil {
+		return false, err
+	}
+	return false, saveContext(a.store, a.report)
+}
+
+func (a *application) getAddition(start int64) *wire.EnergyInterval {
+	if a.additions[start] == nil {
+		a.additions[start] = &wire.EnergyInterval{Amount: &wire.EnergyAmount{}}
+	}
+	return a.additions[start]
+}
+
+// writeIntervals writes the report's own interval even without energy, which tells an idle depot from one without reports.
+func (a *application) writeIntervals() error {
+	a.getAddition(wire.GetEnergyIntervalStart(a.report.UnixMicros))
+	for _, sum := range a.report.BaseLoads {
+		addition := a.getAddition(sum.IntervalStart)
+		addition.BaseLoadWattSeconds += sum.WattSeconds
+		addition.BaseLoadSeconds += sum.DurationSeconds
+	}
+	for _, start := range slices.Sorted(maps.Keys(a.additions)) {
+		addition, interval := a.additions[start], &wire.EnergyInterval{Amount: &wire.EnergyAmount{}}
+		err := a.intervals.updateRecord(getDay(start), buildStartKey(intervalPrefix, getDay(start), a.report.DepotId, start), interval, func() {
+			addAmount(interval.Amount, addition.Amount)
+			interval.BaseLoadWattSeconds += addition.BaseLoadWattSeconds
+			interval.BaseLoadSeconds += addition.BaseLoadSeconds
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
