@@ -22,6 +22,8 @@ Sessions and each depot's quarters of an hour must survive takeovers without a l
 
 The first run on real processes found a third, for firmware without session ids. The owner was killed before it had reported a new session's 0 Wh, so the store took 4,000 Wh after an end at 2,500 Wh for a vehicle that had resumed. A rise of over a minute's energy after an end is now another session.
 
+A fourth doubled energy. A former owner's report was repeated after the next owner had reported the depot but not yet the connector, and so revived a session that the store had forgotten. Each connector now remembers the number of its latest report too.
+
 With these fixed, all quarters are exact in 50 schedules with outages of the record store, and the sum equals the register in 300 with takeovers and a charger that is cut off.
 
 ## Smaller decisions

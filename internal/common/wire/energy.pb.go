@@ -812,8 +812,9 @@ func (x *EnergyInterval) GetBaseLoadSeconds() uint32 {
 // ConnectorAccount is what the record store has counted of a connector's latest sessions.
 type ConnectorAccount struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The highest EnergyReport.epoch.
+	// Those of the latest EnergyReport with this connector.
 	Epoch        uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	ReportNumber uint64 `protobuf:"varint,4,opt,name=report_number,json=reportNumber,proto3" json:"report_number,omitempty"`
 	SessionCount uint64 `protobuf:"varint,2,opt,name=session_count,json=sessionCount,proto3" json:"session_count,omitempty"`
 	// Oldest first.
 	Sessions      []*SessionAccount `protobuf:"bytes,3,rep,name=sessions,proto3" json:"sessions,omitempty"`
@@ -854,6 +855,13 @@ func (*ConnectorAccount) Descriptor() ([]byte, []int) {
 func (x *ConnectorAccount) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ConnectorAccount) GetReportNumber() uint64 {
+	if x != nil {
+		return x.ReportNumber
 	}
 	return 0
 }
@@ -1359,9 +1367,10 @@ const file_ampgrant_wire_v1_energy_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x126\n" +
 	"\x06amount\x18\x02 \x01(\v2\x1e.ampgrant.wire.v1.EnergyAmountR\x06amount\x123\n" +
 	"\x16base_load_watt_seconds\x18\x03 \x01(\x03R\x13baseLoadWattSeconds\x12*\n" +
-	"\x11base_load_seconds\x18\x04 \x01(\rR\x0fbaseLoadSeconds\"\x8b\x01\n" +
+	"\x11base_load_seconds\x18\x04 \x01(\rR\x0fbaseLoadSeconds\"\xb0\x01\n" +
 	"\x10ConnectorAccount\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
+	"\rreport_number\x18\x04 \x01(\x04R\freportNumber\x12#\n" +
 	"\rsession_count\x18\x02 \x01(\x04R\fsessionCount\x12<\n" +
 	"\bsessions\x18\x03 \x03(\v2 .ampgrant.wire.v1.SessionAccountR\bsessions\"\xb9\x01\n" +
 	"\x0eSessionAccount\x12:\n" +

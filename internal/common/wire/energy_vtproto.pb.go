@@ -252,6 +252,7 @@ func (m *ConnectorAccount) CloneVT() *ConnectorAccount {
 	}
 	r := new(ConnectorAccount)
 	r.Epoch = m.Epoch
+	r.ReportNumber = m.ReportNumber
 	r.SessionCount = m.SessionCount
 	if rhs := m.Sessions; rhs != nil {
 		tmpContainer := make([]*SessionAccount, len(rhs))
@@ -797,6 +798,9 @@ func (this *ConnectorAccount) EqualVT(that *ConnectorAccount) bool {
 				return false
 			}
 		}
+	}
+	if this.ReportNumber != that.ReportNumber {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1686,6 +1690,11 @@ func (m *ConnectorAccount) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReportNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReportNumber))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Sessions) > 0 {
 		for iNdEx := len(m.Sessions) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Sessions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2389,6 +2398,9 @@ func (m *ConnectorAccount) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ReportNumber != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReportNumber))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4355,6 +4367,25 @@ func (m *ConnectorAccount) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportNumber", wireType)
+			}
+			m.ReportNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReportNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -13,7 +13,7 @@ type connectorUpdate struct {
 	*application
 	connector *wire.ConnectorReadings
 	account   *wire.ConnectorAccount
-	// isOvertaken is set if a later owner has reported the connector.
+	// isOvertaken is set if this report or a later one has already had the connector.
 	isOvertaken bool
 }
 
@@ -22,7 +22,9 @@ func (a *application) applyConnector(connector *wire.ConnectorReadings) error {
 	if _, err := readMessage(a.store, key, u.account); err != nil {
 		return err
 	}
-	u.isOvertaken, u.account.Epoch = a.report.Epoch < u.account.Epoch, max(a.report.Epoch, u.account.Epoch)
+	if u.isOvertaken = cmp.Or(cmp.Compare(a.report.Epoch, u.account.Epoch), cmp.Compare(a.report.Number, u.account.ReportNumber)) <= 0; !u.isOvertaken {
+		u.account.Epoch, u.account.ReportNumber = a.report.Epoch, a.report.Number
+	}
 	for _, reading := range connector.Readings {
 		apply := u.applyIdentifiedReading
 		if reading.SessionId == 0 {
