@@ -22,6 +22,7 @@ type Demand struct {
 type reporter struct {
 	demand       Demand
 	measuredAmps *int32
+	connectors   []*chargerpb.Connector
 	isConnected  bool
 	// isDue asks for a Status regardless of the timer.
 	isDue bool
@@ -113,5 +114,8 @@ func (r *reporter) takeStatus(now int64, bootID uint64, inForce terms) *chargerp
 		r.vehicleClock = r.status.Clock
 	}
 	r.status.AwaitsEcho = r.resendInterval != 0
+	if len(r.connectors) > 0 {
+		addConnectors(&r.status, r.connectors)
+	}
 	return &r.status
 }

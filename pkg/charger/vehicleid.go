@@ -17,7 +17,7 @@ var macSeparatorRemover = strings.NewReplacer(":", "", "-", "")
 // HashVehicleID returns the vehicle_key of a session for an id tag or a vehicle's id, or nil for an empty id.
 // It ignores case, as OCPP does for id tags, and the spelling of a MAC address.
 //
-// A short id can be found from its key by trial, so a key must not be logged or stored.
+// A short id can be found from its key by trial, so a key must not be logged or shown.
 func HashVehicleID(id string) []byte {
 	id = strings.ToUpper(strings.TrimSpace(id))
 	if id == "" {

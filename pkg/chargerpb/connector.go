@@ -3,5 +3,9 @@ package chargerpb
 
 // HasVehicle reports whether a vehicle is plugged in, as far as the connector shows.
 func (x *Connector) HasVehicle() bool {
-	return x.GetSession() != nil || x.GetState() >= ConnectorState_CONNECTOR_STATE_PREPARING && x.GetState() <= ConnectorState_CONNECTOR_STATE_FINISHED
+	state := x.GetState()
+	if state == ConnectorState_CONNECTOR_STATE_AVAILABLE || state == ConnectorState_CONNECTOR_STATE_RESERVED {
+		return false // Its session waits only for the final energy.
+	}
+	return x.GetSession() != nil || state >= ConnectorState_CONNECTOR_STATE_PREPARING && state <= ConnectorState_CONNECTOR_STATE_FINISHED
 }

@@ -518,8 +518,10 @@ type OcppStatus struct {
 	InheritedDrawAt   int64 `protobuf:"varint,64,opt,name=inherited_draw_at,json=inheritedDrawAt,proto3" json:"inherited_draw_at,omitempty"`
 	// One of faults says that a vehicle must be plugged in again. It has no demand, although it needs energy.
 	HasStrandedVehicle bool `protobuf:"varint,65,opt,name=has_stranded_vehicle,json=hasStrandedVehicle,proto3" json:"has_stranded_vehicle,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// No outlet with a demand is likely to draw current: it has finished, or has begun no transaction although it could.
+	IsDemandDoubtful bool `protobuf:"varint,66,opt,name=is_demand_doubtful,json=isDemandDoubtful,proto3" json:"is_demand_doubtful,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *OcppStatus) Reset() {
@@ -825,6 +827,13 @@ func (x *OcppStatus) GetHasStrandedVehicle() bool {
 	return false
 }
 
+func (x *OcppStatus) GetIsDemandDoubtful() bool {
+	if x != nil {
+		return x.IsDemandDoubtful
+	}
+	return false
+}
+
 // OcppHandover is what one connection has learned and the next one needs. A gateway
 // stores nothing, so the depot's owner keeps it in between.
 type OcppHandover struct {
@@ -862,7 +871,8 @@ type OcppHandover struct {
 	// The latest boot and statuses that the gateway has answered, and the CSMS has not received.
 	UnrelayedReports [][]byte `protobuf:"bytes,20,rep,name=unrelayed_reports,json=unrelayedReports,proto3" json:"unrelayed_reports,omitempty"`
 	// A restore may have lost that a failed write has deleted the lease, so the guard may be the only profile too.
-	MayLackLease  bool `protobuf:"varint,21,opt,name=may_lack_lease,json=mayLackLease,proto3" json:"may_lack_lease,omitempty"`
+	MayLackLease  bool                 `protobuf:"varint,21,opt,name=may_lack_lease,json=mayLackLease,proto3" json:"may_lack_lease,omitempty"`
+	Sessions      []*OcppSessionRecord `protobuf:"bytes,22,rep,name=sessions,proto3" json:"sessions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1016,6 +1026,133 @@ func (x *OcppHandover) GetMayLackLease() bool {
 	return false
 }
 
+func (x *OcppHandover) GetSessions() []*OcppSessionRecord {
+	if x != nil {
+		return x.Sessions
+	}
+	return nil
+}
+
+// OcppSessionRecord lets a Session outlast its connection. Times are Unix microseconds.
+type OcppSessionRecord struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	OutletId int32                  `protobuf:"varint,1,opt,name=outlet_id,json=outletId,proto3" json:"outlet_id,omitempty"`
+	// While its transaction runs, this is as of the start of that.
+	Session      *Session `protobuf:"bytes,2,opt,name=session,proto3" json:"session,omitempty"`
+	EndedSession *Session `protobuf:"bytes,3,opt,name=ended_session,json=endedSession,proto3" json:"ended_session,omitempty"`
+	// The other fields are of the latest transaction.
+	TransactionId        string `protobuf:"bytes,4,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	StartDigest          uint64 `protobuf:"fixed64,5,opt,name=start_digest,json=startDigest,proto3" json:"start_digest,omitempty"`
+	StartWh              *int64 `protobuf:"varint,6,opt,name=start_wh,json=startWh,proto3,oneof" json:"start_wh,omitempty"`
+	TransactionStartedAt int64  `protobuf:"varint,7,opt,name=transaction_started_at,json=transactionStartedAt,proto3" json:"transaction_started_at,omitempty"`
+	// 0 while it runs.
+	TransactionEndedAt int64 `protobuf:"varint,8,opt,name=transaction_ended_at,json=transactionEndedAt,proto3" json:"transaction_ended_at,omitempty"`
+	IsUnplugged        bool  `protobuf:"varint,9,opt,name=is_unplugged,json=isUnplugged,proto3" json:"is_unplugged,omitempty"`
+	IsInterrupted      bool  `protobuf:"varint,10,opt,name=is_interrupted,json=isInterrupted,proto3" json:"is_interrupted,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *OcppSessionRecord) Reset() {
+	*x = OcppSessionRecord{}
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OcppSessionRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OcppSessionRecord) ProtoMessage() {}
+
+func (x *OcppSessionRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OcppSessionRecord.ProtoReflect.Descriptor instead.
+func (*OcppSessionRecord) Descriptor() ([]byte, []int) {
+	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *OcppSessionRecord) GetOutletId() int32 {
+	if x != nil {
+		return x.OutletId
+	}
+	return 0
+}
+
+func (x *OcppSessionRecord) GetSession() *Session {
+	if x != nil {
+		return x.Session
+	}
+	return nil
+}
+
+func (x *OcppSessionRecord) GetEndedSession() *Session {
+	if x != nil {
+		return x.EndedSession
+	}
+	return nil
+}
+
+func (x *OcppSessionRecord) GetTransactionId() string {
+	if x != nil {
+		return x.TransactionId
+	}
+	return ""
+}
+
+func (x *OcppSessionRecord) GetStartDigest() uint64 {
+	if x != nil {
+		return x.StartDigest
+	}
+	return 0
+}
+
+func (x *OcppSessionRecord) GetStartWh() int64 {
+	if x != nil && x.StartWh != nil {
+		return *x.StartWh
+	}
+	return 0
+}
+
+func (x *OcppSessionRecord) GetTransactionStartedAt() int64 {
+	if x != nil {
+		return x.TransactionStartedAt
+	}
+	return 0
+}
+
+func (x *OcppSessionRecord) GetTransactionEndedAt() int64 {
+	if x != nil {
+		return x.TransactionEndedAt
+	}
+	return 0
+}
+
+func (x *OcppSessionRecord) GetIsUnplugged() bool {
+	if x != nil {
+		return x.IsUnplugged
+	}
+	return false
+}
+
+func (x *OcppSessionRecord) GetIsInterrupted() bool {
+	if x != nil {
+		return x.IsInterrupted
+	}
+	return false
+}
+
 type OcppConnectors struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	OutletId int32                  `protobuf:"varint,1,opt,name=outlet_id,json=outletId,proto3" json:"outlet_id,omitempty"`
@@ -1027,7 +1164,7 @@ type OcppConnectors struct {
 
 func (x *OcppConnectors) Reset() {
 	*x = OcppConnectors{}
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[5]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1176,7 @@ func (x *OcppConnectors) String() string {
 func (*OcppConnectors) ProtoMessage() {}
 
 func (x *OcppConnectors) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[5]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1189,7 @@ func (x *OcppConnectors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OcppConnectors.ProtoReflect.Descriptor instead.
 func (*OcppConnectors) Descriptor() ([]byte, []int) {
-	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{5}
+	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *OcppConnectors) GetOutletId() int32 {
@@ -1086,7 +1223,7 @@ type OcppTransaction struct {
 
 func (x *OcppTransaction) Reset() {
 	*x = OcppTransaction{}
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[6]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1235,7 @@ func (x *OcppTransaction) String() string {
 func (*OcppTransaction) ProtoMessage() {}
 
 func (x *OcppTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[6]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1248,7 @@ func (x *OcppTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OcppTransaction.ProtoReflect.Descriptor instead.
 func (*OcppTransaction) Descriptor() ([]byte, []int) {
-	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{6}
+	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OcppTransaction) GetOutletId() int32 {
@@ -1179,7 +1316,7 @@ type OcppDeviceState struct {
 
 func (x *OcppDeviceState) Reset() {
 	*x = OcppDeviceState{}
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[7]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1328,7 @@ func (x *OcppDeviceState) String() string {
 func (*OcppDeviceState) ProtoMessage() {}
 
 func (x *OcppDeviceState) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[7]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1341,7 @@ func (x *OcppDeviceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OcppDeviceState.ProtoReflect.Descriptor instead.
 func (*OcppDeviceState) Descriptor() ([]byte, []int) {
-	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{7}
+	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OcppDeviceState) GetFirmwareVersion() string {
@@ -1305,7 +1442,7 @@ type OcppRefusal struct {
 
 func (x *OcppRefusal) Reset() {
 	*x = OcppRefusal{}
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[8]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1454,7 @@ func (x *OcppRefusal) String() string {
 func (*OcppRefusal) ProtoMessage() {}
 
 func (x *OcppRefusal) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[8]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1467,7 @@ func (x *OcppRefusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OcppRefusal.ProtoReflect.Descriptor instead.
 func (*OcppRefusal) Descriptor() ([]byte, []int) {
-	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{8}
+	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *OcppRefusal) GetEpoch() uint64 {
@@ -1365,7 +1502,7 @@ var File_ampgrant_charger_v1_ocpp_proto protoreflect.FileDescriptor
 
 const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\n" +
-	"\x1eampgrant/charger/v1/ocpp.proto\x12\x13ampgrant.charger.v1\"\xc1\x04\n" +
+	"\x1eampgrant/charger/v1/ocpp.proto\x12\x13ampgrant.charger.v1\x1a#ampgrant/charger/v1/connector.proto\"\xc1\x04\n" +
 	"\tOcppGrant\x12=\n" +
 	"\bencoding\x18\x01 \x01(\v2!.ampgrant.charger.v1.OcppEncodingR\bencoding\x12\x16\n" +
 	"\x06anchor\x18\x02 \x01(\x03R\x06anchor\x12\x19\n" +
@@ -1394,7 +1531,7 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x0fconnector_count\x18\x05 \x01(\x05R\x0econnectorCount\x12\x1f\n" +
 	"\vphase_count\x18\x06 \x01(\x05R\n" +
 	"phaseCount\x12\x18\n" +
-	"\avoltage\x18\a \x01(\x05R\avoltage\"\xca\r\n" +
+	"\avoltage\x18\a \x01(\x05R\avoltage\"\xf8\r\n" +
 	"\n" +
 	"OcppStatus\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12#\n" +
@@ -1440,10 +1577,11 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\bmin_amps\x18> \x01(\x05R\aminAmps\x12.\n" +
 	"\x13inherited_draw_amps\x18? \x01(\x05R\x11inheritedDrawAmps\x12*\n" +
 	"\x11inherited_draw_at\x18@ \x01(\x03R\x0finheritedDrawAt\x120\n" +
-	"\x14has_stranded_vehicle\x18A \x01(\bR\x12hasStrandedVehicleB\x10\n" +
+	"\x14has_stranded_vehicle\x18A \x01(\bR\x12hasStrandedVehicle\x12,\n" +
+	"\x12is_demand_doubtful\x18B \x01(\bR\x10isDemandDoubtfulB\x10\n" +
 	"\x0e_measured_ampsB\x11\n" +
 	"\x0f_scheduled_ampsB\x12\n" +
-	"\x10_scheduled_watts\"\xc6\x06\n" +
+	"\x10_scheduled_watts\"\x8a\a\n" +
 	"\fOcppHandover\x12>\n" +
 	"\arunning\x18\x01 \x03(\v2$.ampgrant.charger.v1.OcppTransactionR\arunning\x12F\n" +
 	"\vinterrupted\x18\x02 \x03(\v2$.ampgrant.charger.v1.OcppTransactionR\vinterrupted\x12!\n" +
@@ -1464,7 +1602,21 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x13occupied_connectors\x18\x11 \x03(\v2#.ampgrant.charger.v1.OcppConnectorsR\x12occupiedConnectors\x12-\n" +
 	"\x13needs_resume_id_tag\x18\x13 \x01(\bR\x10needsResumeIdTag\x12+\n" +
 	"\x11unrelayed_reports\x18\x14 \x03(\fR\x10unrelayedReports\x12$\n" +
-	"\x0emay_lack_lease\x18\x15 \x01(\bR\fmayLackLeaseJ\x04\b\x03\x10\x04J\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0fJ\x04\b\x12\x10\x13\"A\n" +
+	"\x0emay_lack_lease\x18\x15 \x01(\bR\fmayLackLease\x12B\n" +
+	"\bsessions\x18\x16 \x03(\v2&.ampgrant.charger.v1.OcppSessionRecordR\bsessionsJ\x04\b\x03\x10\x04J\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0fJ\x04\b\x12\x10\x13\"\xd4\x03\n" +
+	"\x11OcppSessionRecord\x12\x1b\n" +
+	"\toutlet_id\x18\x01 \x01(\x05R\boutletId\x126\n" +
+	"\asession\x18\x02 \x01(\v2\x1c.ampgrant.charger.v1.SessionR\asession\x12A\n" +
+	"\rended_session\x18\x03 \x01(\v2\x1c.ampgrant.charger.v1.SessionR\fendedSession\x12%\n" +
+	"\x0etransaction_id\x18\x04 \x01(\tR\rtransactionId\x12!\n" +
+	"\fstart_digest\x18\x05 \x01(\x06R\vstartDigest\x12\x1e\n" +
+	"\bstart_wh\x18\x06 \x01(\x03H\x00R\astartWh\x88\x01\x01\x124\n" +
+	"\x16transaction_started_at\x18\a \x01(\x03R\x14transactionStartedAt\x120\n" +
+	"\x14transaction_ended_at\x18\b \x01(\x03R\x12transactionEndedAt\x12!\n" +
+	"\fis_unplugged\x18\t \x01(\bR\visUnplugged\x12%\n" +
+	"\x0eis_interrupted\x18\n" +
+	" \x01(\bR\risInterruptedB\v\n" +
+	"\t_start_wh\"A\n" +
 	"\x0eOcppConnectors\x12\x1b\n" +
 	"\toutlet_id\x18\x01 \x01(\x05R\boutletId\x12\x12\n" +
 	"\x04mask\x18\x02 \x01(\rR\x04mask\"\xd2\x01\n" +
@@ -1518,7 +1670,7 @@ func file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP() []byte {
 }
 
 var file_ampgrant_charger_v1_ocpp_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ampgrant_charger_v1_ocpp_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_ampgrant_charger_v1_ocpp_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_ampgrant_charger_v1_ocpp_proto_goTypes = []any{
 	(OcppActivity)(0),          // 0: ampgrant.charger.v1.OcppActivity
 	(OcppDemand)(0),            // 1: ampgrant.charger.v1.OcppDemand
@@ -1527,27 +1679,32 @@ var file_ampgrant_charger_v1_ocpp_proto_goTypes = []any{
 	(*OcppEncoding)(nil),       // 4: ampgrant.charger.v1.OcppEncoding
 	(*OcppStatus)(nil),         // 5: ampgrant.charger.v1.OcppStatus
 	(*OcppHandover)(nil),       // 6: ampgrant.charger.v1.OcppHandover
-	(*OcppConnectors)(nil),     // 7: ampgrant.charger.v1.OcppConnectors
-	(*OcppTransaction)(nil),    // 8: ampgrant.charger.v1.OcppTransaction
-	(*OcppDeviceState)(nil),    // 9: ampgrant.charger.v1.OcppDeviceState
-	(*OcppRefusal)(nil),        // 10: ampgrant.charger.v1.OcppRefusal
+	(*OcppSessionRecord)(nil),  // 7: ampgrant.charger.v1.OcppSessionRecord
+	(*OcppConnectors)(nil),     // 8: ampgrant.charger.v1.OcppConnectors
+	(*OcppTransaction)(nil),    // 9: ampgrant.charger.v1.OcppTransaction
+	(*OcppDeviceState)(nil),    // 10: ampgrant.charger.v1.OcppDeviceState
+	(*OcppRefusal)(nil),        // 11: ampgrant.charger.v1.OcppRefusal
+	(*Session)(nil),            // 12: ampgrant.charger.v1.Session
 }
 var file_ampgrant_charger_v1_ocpp_proto_depIdxs = []int32{
 	4,  // 0: ampgrant.charger.v1.OcppGrant.encoding:type_name -> ampgrant.charger.v1.OcppEncoding
 	6,  // 1: ampgrant.charger.v1.OcppGrant.handover:type_name -> ampgrant.charger.v1.OcppHandover
 	1,  // 2: ampgrant.charger.v1.OcppStatus.demand:type_name -> ampgrant.charger.v1.OcppDemand
-	10, // 3: ampgrant.charger.v1.OcppStatus.refusal:type_name -> ampgrant.charger.v1.OcppRefusal
+	11, // 3: ampgrant.charger.v1.OcppStatus.refusal:type_name -> ampgrant.charger.v1.OcppRefusal
 	0,  // 4: ampgrant.charger.v1.OcppStatus.activity:type_name -> ampgrant.charger.v1.OcppActivity
 	6,  // 5: ampgrant.charger.v1.OcppStatus.handover:type_name -> ampgrant.charger.v1.OcppHandover
-	8,  // 6: ampgrant.charger.v1.OcppHandover.running:type_name -> ampgrant.charger.v1.OcppTransaction
-	8,  // 7: ampgrant.charger.v1.OcppHandover.interrupted:type_name -> ampgrant.charger.v1.OcppTransaction
-	7,  // 8: ampgrant.charger.v1.OcppHandover.occupied_connectors:type_name -> ampgrant.charger.v1.OcppConnectors
-	6,  // 9: ampgrant.charger.v1.OcppDeviceState.handover:type_name -> ampgrant.charger.v1.OcppHandover
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	9,  // 6: ampgrant.charger.v1.OcppHandover.running:type_name -> ampgrant.charger.v1.OcppTransaction
+	9,  // 7: ampgrant.charger.v1.OcppHandover.interrupted:type_name -> ampgrant.charger.v1.OcppTransaction
+	8,  // 8: ampgrant.charger.v1.OcppHandover.occupied_connectors:type_name -> ampgrant.charger.v1.OcppConnectors
+	7,  // 9: ampgrant.charger.v1.OcppHandover.sessions:type_name -> ampgrant.charger.v1.OcppSessionRecord
+	12, // 10: ampgrant.charger.v1.OcppSessionRecord.session:type_name -> ampgrant.charger.v1.Session
+	12, // 11: ampgrant.charger.v1.OcppSessionRecord.ended_session:type_name -> ampgrant.charger.v1.Session
+	6,  // 12: ampgrant.charger.v1.OcppDeviceState.handover:type_name -> ampgrant.charger.v1.OcppHandover
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_charger_v1_ocpp_proto_init() }
@@ -1555,15 +1712,17 @@ func file_ampgrant_charger_v1_ocpp_proto_init() {
 	if File_ampgrant_charger_v1_ocpp_proto != nil {
 		return
 	}
+	file_ampgrant_charger_v1_connector_proto_init()
 	file_ampgrant_charger_v1_ocpp_proto_msgTypes[3].OneofWrappers = []any{}
-	file_ampgrant_charger_v1_ocpp_proto_msgTypes[6].OneofWrappers = []any{}
+	file_ampgrant_charger_v1_ocpp_proto_msgTypes[5].OneofWrappers = []any{}
+	file_ampgrant_charger_v1_ocpp_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_charger_v1_ocpp_proto_rawDesc), len(file_ampgrant_charger_v1_ocpp_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

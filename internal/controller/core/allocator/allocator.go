@@ -26,12 +26,14 @@ type Demand struct {
 	EnergyWh int64
 	// IsUnresumable is set if a pause may end the session for good. Within its priority, such a vehicle is paused last.
 	IsUnresumable bool
+	// IsDoubtful is set if the charger will probably draw nothing. Within its priority, it is admitted last.
+	IsDoubtful bool
 }
 
 // IsEquivalent reports whether both demands always give the same targets.
 func (d Demand) IsEquivalent(other Demand) bool {
 	return d.MinAmps == other.MinAmps && d.MaxAmps == other.MaxAmps && d.IsUnresumable == other.IsUnresumable &&
-		d.EnergyWh/EnergyStepWh == other.EnergyWh/EnergyStepWh
+		d.IsDoubtful == other.IsDoubtful && d.EnergyWh/EnergyStepWh == other.EnergyWh/EnergyStepWh
 }
 
 // GetLowerAmps returns the least current at which the vehicle charges on a charger with this minimum.

@@ -33,6 +33,7 @@ func TestWorkedCases(t *testing.T) {
 			EnergyWh int64     `json:"session_energy_wh"`
 
 			IsUnresumable bool `json:"is_unresumable"`
+			IsDoubtful    bool `json:"is_doubtful"`
 		}
 		ExpectedTargets map[string]unit.Amps `json:"expected_targets"`
 	}

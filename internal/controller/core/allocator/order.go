@@ -19,7 +19,10 @@ const (
 )
 
 func newAdmissionKey(priority int32, demand *Demand, index int) admissionKey {
-	step := min(demand.EnergyWh/EnergyStepWh, 1<<energyBits-1)
+	step := min(demand.EnergyWh/EnergyStepWh, 1<<energyBits-2)
+	if demand.IsDoubtful {
+		step = 1<<energyBits - 1
+	}
 	key := admissionKey(math.MaxInt8-priority)<<priorityShift | admissionKey(step)<<indexBits | admissionKey(index)
 	if !demand.IsUnresumable {
 		key |= resumableBit

@@ -28,3 +28,15 @@ func TestUnresumableVehicleIsPausedLastWithinItsPriority(t *testing.T) {
 	require.Equal(t, []unit.Amps{10, 0}, allocate(10, 1))
 	require.Equal(t, []unit.Amps{10, 10}, allocate(20, 0))
 }
+
+func TestDoubtfulDemandGetsOnlySpareCurrent(t *testing.T) {
+	for ratingAmps, expected := range map[int32][]unit.Amps{10: {0, 10}, 20: {6, 14}} {
+		depot := layout.New(wire.EncodeDepot(&topology.Depot{
+			Circuits: []topology.Circuit{{ID: "main", RatingAmps: ratingAmps}},
+			Chargers: []topology.Charger{{ID: "a", Circuit: "main", MaxAmps: 32}, {ID: "b", Circuit: "main", MaxAmps: 32}},
+		}), nil)
+		targets := make([]unit.Amps, 2)
+		allocator.New(depot).Allocate(&policy.New(depot, nil).Limits, []allocator.Demand{{MaxAmps: 6, IsDoubtful: true}, {MaxAmps: 32, EnergyWh: 90_000}}, nil, targets)
+		require.Equal(t, expected, targets)
+	}
+}

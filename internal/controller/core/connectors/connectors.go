@@ -46,8 +46,24 @@ func (r *Reports) Record(now unit.Instant, status *chargerpb.Status) {
 		if !exists {
 			*r = slices.Insert(*r, index, Report{})
 		}
-		(*r)[index] = Report{reported, now, status.Clock}
+		(*r)[index] = Report{keepSamples(reported, (*r)[index].Connector), now, status.Clock}
 	}
+}
+
+// keepSamples bridges the time until the first sample of an OCPP charger's new connection.
+func keepSamples(reported, previous *chargerpb.Connector) *chargerpb.Connector {
+	known := previous.GetSession()
+	if known == nil || reported.Session == nil || known.Id != reported.Session.GetId() || known.EnergyWh <= reported.Session.GetEnergyWh() && (known.StateOfChargePercent == nil || reported.Session.StateOfChargePercent != nil) {
+		return reported
+	}
+	merged := reported.CloneVT()
+	if session := merged.Session; session.EnergyWh < known.EnergyWh {
+		session.EnergyWh, session.SampledAt = known.EnergyWh, known.SampledAt
+	}
+	if session := merged.Session; session.StateOfChargePercent == nil {
+		session.StateOfChargePercent, session.StateOfChargeEnergyWh = known.StateOfChargePercent, known.StateOfChargeEnergyWh
+	}
+	return merged
 }
 
 // CountVehicles returns the number of connectors with a vehicle.

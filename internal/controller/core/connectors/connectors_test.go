@@ -33,3 +33,14 @@ func TestConvertTime(t *testing.T) {
 		assert.False(t, isKnown, "clock %d", clock)
 	}
 }
+
+func TestSessionKeepsItsSamplesThroughAReconnect(t *testing.T) {
+	var reports Reports
+	for _, session := range []*chargerpb.Session{{Id: 7, EnergyWh: 9000, SampledAt: 5, StateOfChargePercent: new(int32(40))}, {Id: 7, SampledAt: 1}} {
+		reports.Record(0, &chargerpb.Status{Connectors: []*chargerpb.Connector{{Id: 1, Session: session}}})
+		assert.EqualValues(t, 9000, reports[0].Session.EnergyWh)
+		assert.EqualValues(t, 40, reports[0].Session.GetStateOfChargePercent())
+	}
+	reports.Record(0, &chargerpb.Status{Connectors: []*chargerpb.Connector{{Id: 1, Session: &chargerpb.Session{Id: 8}}}})
+	assert.Zero(t, reports[0].Session.EnergyWh)
+}

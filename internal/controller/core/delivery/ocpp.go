@@ -271,7 +271,8 @@ func (o *ocpp) readDemand() {
 		o.Demand, o.energyBaseWh = allocator.Demand{}, 0
 	case chargerpb.OcppDemand_OCPP_DEMAND_UNKNOWN:
 	}
-	o.Demand.IsUnresumable = o.Demand.MaxAmps > 0 && o.isUnresumable()
+	o.Demand.IsDoubtful = o.Demand.MaxAmps > 0 && (o.Demand.IsDoubtful || o.status.Ocpp.IsDemandDoubtful)
+	o.Demand.IsUnresumable = o.Demand.MaxAmps > 0 && !o.Demand.IsDoubtful && o.isUnresumable()
 	// The charger draws its fallback whatever it is granted, so the rest of its share goes to others.
 	if o.hasUnusableClock() {
 		o.Demand.MaxAmps = min(o.Demand.MaxAmps, config.FallbackAmps)

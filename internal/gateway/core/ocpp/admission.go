@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/connector"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/sessionlog"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
@@ -41,6 +42,9 @@ func (s *Session) replyToCharger(now time.Time, action string, reply codec.Frame
 	if startsTransaction(action) && reply.Type == codec.TypeResult {
 		_, assignedID := codec.ParseAuthorization(reply)
 		s.station.HandleStartReply(now, assignedID, codec.RefusesIDTag(reply))
+		if assignedID != "" {
+			s.sessions.HandleEvent(now, sessionlog.Event{Kind: sessionlog.EventStartReply, TransactionID: assignedID})
+		}
 		s.isStatusDue = s.isStatusDue || assignedID != "" || codec.RefusesIDTag(reply) // The handover has changed.
 	}
 	held := heldReply{action, reply, now}

@@ -85,6 +85,10 @@ func (s *Session) fillDemand(status *chargerpb.Status) {
 	}
 	extension.IsCharging, extension.IsEnergyPartial = s.isCharging(), energy.IsPartial
 	extension.ConnectorCount, status.SessionEnergyWh = s.getConnectorCount(), int64(min(energy.SessionWh, math.MaxInt32))
+	extension.IsDemandDoubtful = !s.backlog.exists() && s.station.Count((*connector.Connector).IsDemandDoubtful) > 0 &&
+		s.station.Count(func(c *connector.Connector) bool {
+			return c.GetDemand() > connector.DemandNone && !c.IsDemandDoubtful() || c.AwaitsResume()
+		}) == 0
 	// The idle connector that reports first must not pause the other's vehicle.
 	hasUnreportedVehicle := s.station.Count(func(c *connector.Connector) bool { return !c.IsReported() && c.IsRunning() }) > 0
 	isComplete := s.grants.encoding != nil && s.countReportedOutlets() >= s.grants.encoding.ConnectorCount && !hasUnreportedVehicle

@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/profile"
+	"github.com/veltra-depots/ampgrant/pkg/charger"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
@@ -77,8 +78,11 @@ func (s *Session) HandleGrant(now time.Time, grant *chargerpb.Grant) {
 	if g.highest != nil && grant.Ocpp.ResumeIdTag != g.highest.Ocpp.ResumeIdTag {
 		s.retryFailedResumes(now)
 	}
-	previous := g.encoding
+	previous, previousIDTag := g.encoding, s.getResumeIDTag()
 	g.highest = grant
+	if idTag := s.getResumeIDTag(); idTag != "" && (previous == nil || idTag != previousIDTag) {
+		s.sessions.SetResumeKey(charger.HashVehicleID(idTag))
+	}
 	g.unsent = grant
 	g.encoding = grant.Ocpp.Encoding
 	g.receivedAt = now

@@ -22,6 +22,7 @@ func (s *Session) buildHandover(now time.Time) *chargerpb.OcppHandover {
 		BillingRisk: s.retries.observedRisk, HasBacklog: s.backlog.isBlocked(), UnrelayedReports: s.upstream.description.unrelayedReports,
 		MayBePaused: g.mayBePaused, GuardFailure: g.guardFailure, IsGuardUnconfirmed: g.isGuardUnconfirmed, MayLackLease: g.mayLackLease, NeedsResumeIdTag: s.needsResumeIDTag,
 		MayHaveStopped: s.admission.refusesTransactions || s.station.MayHaveStopped && isIncomplete, MayHaveDisabled: s.mayHaveDisabled,
+		Sessions: s.sessions.BuildHandover(),
 	}
 	if !g.pauses.Start.IsZero() {
 		handover.PauseStart = g.pauses.Start.Unix()
@@ -63,6 +64,7 @@ func (s *Session) applyHandover(now time.Time, handover *chargerpb.OcppHandover)
 	for _, c := range s.station.ApplyHandover(now, now.Add(-stopRetryDelay), handover) {
 		s.confirmTransaction(c)
 	}
+	s.sessions.ApplyHandover(now, handover.GetSessions())
 	if s.proxy != nil {
 		if !s.retries.hasRestarted {
 			s.retries.observedRisk = handover.GetBillingRisk()

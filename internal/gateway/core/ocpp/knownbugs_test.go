@@ -185,11 +185,3 @@ func TestMeanFromBeforeACutShowsNoOverdrawWithoutPeriodicOrTriggeredSamples(t *t
 	h.receiveSamples(1, `{"measurand":"Current.Import","context":"Sample.Clock","value":"18"}`)
 	knownbug.ExpectFailure(t, "ocpp-aligned-mean", "got 18", compareCount("A", 10, max(int(h.status.Ocpp.GetMeasuredAmps()), 10)))
 }
-
-func TestFinishedVehicleGivesUpItsCurrentWithoutTriggerMessage(t *testing.T) {
-	h := newFinishedHarness(t)
-	h.reconnectProxy(20)
-	h.reportStatus("", "Occupied")
-	h.advance(time.Minute)
-	knownbug.ExpectFailure(t, "ocpp-finished-vehicle-keeps-demand", "got 3", compareCount("as the demand", int(chargerpb.OcppDemand_OCPP_DEMAND_NONE), int(h.status.Ocpp.Demand)))
-}

@@ -90,7 +90,7 @@ func (s *Session) releaseStart(now time.Time) {
 
 func isObserved(action string) bool {
 	switch action {
-	case codec.ActionBoot, codec.ActionStatus, "NotifyEvent", codec.ActionAuthorize,
+	case codec.ActionBoot, codec.ActionStatus, "NotifyEvent", codec.ActionAuthorize, codec.ActionChargingNeeds,
 		codec.ActionStartTransaction, codec.ActionStopTransaction, codec.ActionMeterValues, codec.ActionTransactionEvent:
 		return true
 	}
@@ -130,7 +130,7 @@ func (s *Session) observeCall(now time.Time, action string, message connector.Me
 	case codec.ActionStatus:
 		s.observeStatus(now, message)
 	case "NotifyEvent":
-		message.VisitStatusEvents(func(status *codec.Report) { s.observeStatus(now, s.dateMessage(now, status, status.Timestamp)) })
+		message.VisitEvents(func(status *codec.Report) { s.observeStatus(now, s.dateMessage(now, status, status.Timestamp)) }, s.station.HandleProblem)
 	case codec.ActionStartTransaction:
 		if started = s.station.HandleStart(now, message); started != nil {
 			startWh, _ := message.MeterStart.ParseNumber()
@@ -152,6 +152,7 @@ func (s *Session) observeCall(now time.Time, action string, message connector.Me
 	if sampled != nil {
 		s.meters.RecordValues(now, sampled.ID, values)
 	}
+	s.logSession(now, action, message, values)
 	return started
 }
 
@@ -181,7 +182,8 @@ func (s *Session) stepStation(now time.Time) {
 		HasCurrent: s.grants.accepted != nil && !s.grants.pauses.IsPaused(now), RefusesTransactions: s.admission.refusesTransactions,
 	}, &s.timer)
 	hasChangedMeasurement, needsSample := s.meters.Step(now, &s.timer)
-	if s.isStatusDue = s.isStatusDue || hasChangedDemand || hasChangedMeasurement; needsSample {
+	hasEndedSession := s.sessions.Step(now, s.backlog.exists(), &s.timer)
+	if s.isStatusDue = s.isStatusDue || hasChangedDemand || hasChangedMeasurement || hasEndedSession; needsSample {
 		s.queueTrigger(codec.ActionMeterValues)
 	}
 }

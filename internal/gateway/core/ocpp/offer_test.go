@@ -90,7 +90,9 @@ func TestVehicleThatHasPausedByItselfKeepsItsDemandAfterAReconnect(t *testing.T)
 		h.openUpstream()
 		h.sendGrant(20, 20)
 		h.reportStatus("", "Occupied")
-		h.advance(time.Minute)
+		h.advance(59 * time.Second)
 		h.requireDemand(chargerpb.OcppDemand_OCPP_DEMAND_MAXIMUM)
+		h.advance(10 * time.Minute)
+		h.requireDemand(chargerpb.OcppDemand_OCPP_DEMAND_MINIMUM)
 	}
 }

@@ -109,7 +109,7 @@ func (s *Session) newResumeCall(o *outlet, idTag string) *call {
 	}
 	start.handleReply = func(_ time.Time, reply codec.Frame) {
 		if !start.sentAt.IsZero() {
-			resume.Outcome = fmt.Sprintf("%s under id tag %s: %s", start.Action, idTag, reply.GetStatus())
+			resume.Outcome = fmt.Sprintf("%s under the resume_id_tag: %s", start.Action, reply.GetStatus())
 		}
 	}
 	return start

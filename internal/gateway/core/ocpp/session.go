@@ -4,7 +4,7 @@
 //
 // The session orders the calls to the charger, and joins the packages below it: codec spells the
 // messages, profile turns grants into profiles, connector follows the vehicles, metering reads their
-// samples, and csms relays the charger's calls. Package qualify tests a model through a Session.
+// samples, sessionlog counts their energy, and csms relays the charger's calls. Package qualify tests a model through a Session.
 //
 // The package does no I/O and reads no clock. The caller passes in events, calls
 // Step after each and at Output.Deadline, and carries out the Output in order. Times
@@ -22,6 +22,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/connector"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/csms"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/metering"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/sessionlog"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/timer"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
@@ -89,8 +90,9 @@ type Session struct {
 	sharedLimit sharedLimitState
 	observation observation
 
-	station *connector.Station
-	meters  *metering.Station
+	station  *connector.Station
+	meters   *metering.Station
+	sessions *sessionlog.Log
 	// outlets may lack the newest of the station's connectors, so it is read through listOutlets.
 	outlets []*outlet
 	// proxy is nil without a CSMS.
@@ -135,6 +137,7 @@ func NewSession(config Config, now time.Time) *Session {
 	}
 	s.clearedDefaultMask = config.History.clearedDefaultMask
 	s.meters, s.station = metering.NewStation(connector.Config{Version: config.Version, HasCSMS: config.Proxy != nil, OpenedAt: now}, limitView{s}, limitView{s})
+	s.sessions = sessionlog.New(s.station)
 	if config.Proxy != nil {
 		s.proxy = csms.NewProxy(csms.Config{Version: config.Version, ConnectionID: config.ConnectionID, History: config.History.proxy})
 	}
@@ -271,6 +274,7 @@ func (s *Session) buildStatus(now time.Time) *chargerpb.Status {
 		LimitAmps:    limitAmps,
 		FallbackAmps: fallbackAmps,
 		Steps:        accepted.GetSteps(),
+		Connectors:   s.listConnectors(now),
 		Ocpp: &chargerpb.OcppStatus{
 			Version:              string(s.config.Version),
 			ProvenAgeMicros:      uint64(s.getProvenAge().Microseconds()),

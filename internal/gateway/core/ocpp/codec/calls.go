@@ -13,6 +13,7 @@ import (
 const (
 	ActionAuthorize        = "Authorize"
 	ActionBoot             = "BootNotification"
+	ActionChargingNeeds    = "NotifyEVChargingNeeds"
 	ActionHeartbeat        = "Heartbeat"
 	ActionMeterValues      = "MeterValues"
 	ActionStartTransaction = "StartTransaction"

@@ -21,6 +21,8 @@ type Report struct {
 	Status          Text `json:"status"`
 	ConnectorStatus Text `json:"connectorStatus"`
 	ErrorCode       Text `json:"errorCode"`
+	VendorErrorCode Text `json:"vendorErrorCode"`
+	Info            Text `json:"info"`
 	Timestamp       Text `json:"timestamp"`
 
 	Type              Text `json:"type"`
@@ -30,6 +32,7 @@ type Report struct {
 	IDTag         Text           `json:"idTag"`
 	IDToken       jsontext.Value `json:"idToken"`
 	MeterStart    Text           `json:"meterStart"`
+	MeterStop     Text           `json:"meterStop"`
 	MeterValues   jsontext.Value `json:"meterValue"`
 	TransactionID jsontext.Value `json:"transactionId"`
 	Reason        Text           `json:"reason"`
@@ -47,7 +50,8 @@ type Report struct {
 		StoppedReason Text           `json:"stoppedReason"`
 	} `json:"transactionInfo"`
 
-	Events jsontext.Value `json:"eventData"`
+	Events        jsontext.Value `json:"eventData"`
+	ChargingNeeds jsontext.Value `json:"chargingNeeds"`
 }
 
 // ParseReport returns the fields before the first that cannot be read, even with an error.
@@ -63,11 +67,41 @@ func (r *Report) GetTransactionID() string {
 
 // GetIDTag returns "" if the call has none.
 func (r *Report) GetIDTag() string {
+	idTag, _ := r.GetIDToken()
+	return idTag
+}
+
+// GetIDToken also returns the type that OCPP 2.0.1 gives the tag.
+func (r *Report) GetIDToken() (idTag, tokenType string) {
+	if r.IDToken == nil {
+		return string(r.IDTag), ""
+	}
 	var token struct {
 		IDToken Text `json:"idToken"`
+		Type    Text `json:"type"`
 	}
 	_ = DecodeLeniently(r.IDToken, &token) // A token that cannot be read counts as none.
-	return string(cmp.Or(r.IDTag, token.IDToken))
+	return string(cmp.Or(r.IDTag, token.IDToken)), string(token.Type)
+}
+
+// ChargingNeeds is what a vehicle has told a station of OCPP 2.0.1.
+type ChargingNeeds struct {
+	DepartureTime Text `json:"departureTime"`
+	AC            struct {
+		EnergyWh Text `json:"energyAmount"`
+	} `json:"acChargingParameters"`
+	DC struct {
+		EnergyWh             Text `json:"energyAmount"`
+		StateOfChargePercent Text `json:"stateOfCharge"`
+		CapacityWh           Text `json:"evEnergyCapacity"`
+		FullPercent          Text `json:"fullSoC"`
+	} `json:"dcChargingParameters"`
+}
+
+// ParseChargingNeeds reads a NotifyEVChargingNeeds.
+func (r *Report) ParseChargingNeeds() (needs ChargingNeeds) {
+	_ = DecodeLeniently(r.ChargingNeeds, &needs) // The fields before an error count.
+	return needs
 }
 
 // GetStopReason names a driver's badge in OCPP 2.0.1, and fills in the default of both versions.
@@ -83,9 +117,12 @@ func (r *Report) GetStopReason() Text {
 
 // componentEvent is an element of a NotifyEvent.
 type componentEvent struct {
-	Timestamp Text `json:"timestamp"`
-	Value     Text `json:"actualValue"`
-	Component struct {
+	Timestamp  Text `json:"timestamp"`
+	Value      Text `json:"actualValue"`
+	VendorCode Text `json:"techCode"`
+	VendorText Text `json:"techInfo"`
+	IsCleared  Text `json:"cleared"`
+	Component  struct {
 		Name Text `json:"name"`
 		EVSE struct {
 			ID          Text `json:"id"`
@@ -97,12 +134,27 @@ type componentEvent struct {
 	} `json:"variable"`
 }
 
-// VisitStatusEvents passes visit each AvailabilityState in a NotifyEvent, as the StatusNotification that it replaces at some stations.
-func (r *Report) VisitStatusEvents(visit func(status *Report)) {
+// Problem is the beginning or the end of a component's defect.
+type Problem struct {
+	// EVSEID is empty for the whole station.
+	EVSEID Text
+	// Code joins the component and the variable, as in RCD.Tripped.
+	Code, VendorCode, VendorText Text
+	IsActive                     bool
+}
+
+// problemVariables are the standardized boolean variables that show a defect.
+var problemVariables = []string{"problem", "tripped", "overload", "operated"}
+
+// VisitEvents reads a NotifyEvent. It passes visitStatus each AvailabilityState, as the StatusNotification that it replaces at some stations.
+func (r *Report) VisitEvents(visitStatus func(status *Report), visitProblem func(Problem)) {
 	visitEvent := EachElement[componentEvent](func(event *componentEvent) {
-		if strings.EqualFold(string(event.Component.Name), "Connector") && strings.EqualFold(string(event.Variable.Name), "AvailabilityState") {
-			evse := event.Component.EVSE
-			visit(&Report{EVSEID: evse.ID, ConnectorID: evse.ConnectorID, ConnectorStatus: event.Value, Timestamp: event.Timestamp})
+		component, variable, evse := event.Component.Name, strings.ToLower(string(event.Variable.Name)), event.Component.EVSE
+		if strings.EqualFold(string(component), "Connector") && variable == "availabilitystate" {
+			visitStatus(&Report{EVSEID: evse.ID, ConnectorID: evse.ConnectorID, ConnectorStatus: event.Value, Timestamp: event.Timestamp})
+		} else if slices.Contains(problemVariables, variable) {
+			isActive := strings.EqualFold(string(event.Value), "true") && event.IsCleared != "true"
+			visitProblem(Problem{evse.ID, component + "." + event.Variable.Name, event.VendorCode, event.VendorText, isActive})
 		}
 	})
 	_ = DecodeLeniently(r.Events, &visitEvent) // The events before an error count.

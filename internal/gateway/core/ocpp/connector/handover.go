@@ -82,7 +82,7 @@ func (s *Station) inheritClosed(now time.Time, c *Connector, hasDeparted bool) {
 		s.apply(now, c, eventInheritedDeparture)
 	default:
 		s.apply(now, c, eventTermination)
-		t.offer.state = offerPending
+		t.offer = offer{state: offerPending, followsEnd: true}
 	}
 }
 

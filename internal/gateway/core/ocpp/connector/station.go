@@ -7,7 +7,6 @@ package connector
 
 import (
 	"cmp"
-	"fmt"
 	"iter"
 	"math/bits"
 	"slices"
@@ -102,7 +101,7 @@ type Connector struct {
 	heldUntil  time.Time
 	// occupiedMask has a bit for each occupied connector of an EVSE. Those that reportedMask lacks are from the handover.
 	occupiedMask, reportedMask, faultedMask uint32
-	errorCode                               codec.Text
+	fault                                   fault
 	// runningAt is the time of the latest status that only a running transaction causes.
 	runningAt time.Time
 	// departedAt and departedID are those of the latest vehicle that has left.
@@ -159,6 +158,9 @@ func (s *Station) FindTransaction(transactionID string) *Connector {
 func (c *Connector) GetDemand() chargerpb.OcppDemand {
 	if !c.heldUntil.IsZero() {
 		return c.heldDemand
+	}
+	if c.State == StatePlugged && c.Transaction.offer.isUnused {
+		return DemandMinimum
 	}
 	return c.State.getDemand()
 }
@@ -245,9 +247,7 @@ func (s *Station) HandleStatus(now time.Time, notification Message) (needsStatus
 		bit = 1 << (notification.ConnectorID.ParseID() & 31)
 	}
 	c.Status = parseState(name)
-	if c.faultedMask &^= bit; c.Status == StateFaulted {
-		c.faultedMask, c.errorCode = c.faultedMask|bit, notification.ErrorCode
-	}
+	s.recordFault(c, bit, notification.Report)
 	switch {
 	case s.config.Version == codec.Version201:
 		s.recordPlugStatus(now, c, bit, notification.OccurredAt)
@@ -305,24 +305,6 @@ func (s *Station) recordVacancy(now time.Time, c *Connector, state State, occurr
 	}
 }
 
-// GetFault names a connector that reports Faulted, or returns "".
-func (s *Station) GetFault() string {
-	for _, c := range s.connectors {
-		if c.faultedMask == 0 {
-			continue
-		}
-		subject, cause := fmt.Sprintf("connector %d", c.ID), ""
-		if c.ID == 0 {
-			subject = "the whole station"
-		}
-		if c.errorCode != "" && c.errorCode != "NoError" {
-			cause = fmt.Sprintf(" (%.50s)", c.errorCode)
-		}
-		return fmt.Sprintf("reports %s as Faulted%s", subject, cause)
-	}
-	return ""
-}
-
 // Conditions is what the session knows at a Step.
 type Conditions struct {
 	// HasBacklog is set while the charger's messages may wait behind earlier ones, and IsQueueBlocked while those do not move.
@@ -336,7 +318,7 @@ type Conditions struct {
 func (s *Station) Step(now time.Time, conditions Conditions, deadlines *timer.Timer) (hasChanged bool) {
 	s.isQueueBlocked = conditions.IsQueueBlocked
 	for c := range s.All() {
-		demand, phase := c.GetDemand(), c.Transaction.Phase
+		demand, phase, isDoubtful := c.GetDemand(), c.Transaction.Phase, c.IsDemandDoubtful()
 		if deadlines.IsDue(now, c.heldUntil) {
 			c.heldUntil = time.Time{}
 		}
@@ -348,7 +330,7 @@ func (s *Station) Step(now time.Time, conditions Conditions, deadlines *timer.Ti
 			s.apply(now, c, eventHiddenQueue)
 		}
 		s.stepOffer(now, c, conditions, deadlines)
-		hasChanged = hasChanged || demand != c.GetDemand() || phase != c.Transaction.Phase
+		hasChanged = hasChanged || demand != c.GetDemand() || phase != c.Transaction.Phase || isDoubtful != c.IsDemandDoubtful()
 	}
 	return hasChanged
 }

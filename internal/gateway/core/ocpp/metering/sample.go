@@ -121,6 +121,8 @@ type samples struct {
 	registers, startRegisters phaseValues
 	// isRegisterInexact is set if the register may be the building's, or is a sum of phases that may each repeat the total.
 	isRegisterInexact bool
+	// stateOfChargePercent is 0 without one.
+	stateOfChargePercent int32
 	// problem describes a sample of the current or the power that cannot be read.
 	problem string
 }
@@ -139,6 +141,11 @@ func (m *samples) addSample(s *sample) {
 	}
 	switch phaseIndex := s.getPhaseIndex(); {
 	case s.Format == "SignedData":
+	case isMeasurand("SoC"):
+		// The list at the end of a transaction may repeat the value from its start.
+		if percent, isNumber := codec.Text(strings.TrimRight(string(s.Value), "% ")).ParseNumber(); isNumber && (s.Context != "Transaction.Begin" || m.stateOfChargePercent == 0) {
+			m.stateOfChargePercent = ConvertPercent(percent)
+		}
 	case s.Phase == "N":
 		if isValid && isCurrent {
 			location.neutralAmps = max(location.neutralAmps, value)
@@ -192,6 +199,7 @@ func ParseValues(list jsontext.Value) (*Values, error) {
 func (m *Values) addValue(value *meterValue) {
 	added := &value.Samples
 	m.Timestamp, m.problem = value.Timestamp, cmp.Or(added.problem, m.problem)
+	m.stateOfChargePercent = cmp.Or(added.stateOfChargePercent, m.stateOfChargePercent)
 	if startWh, exists := added.startRegisters.getTotal(); exists {
 		m.startWh, m.hasStart = startWh, true
 	}

@@ -1,0 +1,351 @@
+// Package sessionlog derives the charging sessions of one OCPP charger from its transaction messages.
+//
+// Those messages arrive in the order in which they happened, also after a time offline, so the log counts each
+// transaction's energy even if its vehicle has long left. Package connector follows the present instead,
+// and tells the log only when a vehicle has left. Nothing here affects a limit.
+package sessionlog
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/fnv"
+	"slices"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/connector"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/metering"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/timer"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+const (
+	// MaxEndedCount bounds the ended sessions of a connector in a Status.
+	MaxEndedCount = 7
+	// maxEarlyEventCount bounds the events that wait for the handover. Successive samples of a transaction count once.
+	maxEarlyEventCount = 256
+	// endTimeout is how long after its vehicle has left a session waits for the end of its transaction.
+	endTimeout = 2 * time.Minute
+	// endedRetention is how long a session stays in the reports once a later one has ended.
+	endedRetention = 10 * time.Minute
+	// maxClockError separates a transaction from the departure of the vehicle before it.
+	maxClockError = 2 * time.Second
+)
+
+// EventKind says what a message does to a transaction.
+type EventKind int
+
+// The kinds.
+const (
+	// EventSamples has the samples of a connector, with or without a transaction.
+	EventSamples EventKind = iota
+	EventStart
+	// EventStartReply has the id that the reply to the latest start has assigned.
+	EventStartReply
+	EventEnd
+	EventNeeds
+)
+
+// Event is the part of a message that the log uses.
+type Event struct {
+	Kind EventKind
+	// ConnectorID is 0 if the message does not name it.
+	ConnectorID int32
+	// TransactionID is JSON, or empty. IsIDExact is false in OCPP 1.6, where a charger may use a provisional one.
+	TransactionID string
+	IsIDExact     bool
+	OccurredAt    time.Time
+	IsQueued      bool
+	// Digest is the same for each repetition of the message.
+	Digest uint64
+	// VehicleKey is nil without a tag. NamesVehicle is set if it is the vehicle's own id, which replaces a driver's tag.
+	VehicleKey   []byte
+	NamesVehicle bool
+	// IsUnplugged is set for an end with the reason EVDisconnected.
+	IsUnplugged bool
+	Reading     metering.Reading
+	// Needs has the energy that remains at the time of the event.
+	Needs *chargerpb.ChargingNeeds
+}
+
+// Log has the sessions of a charger's connectors. It is not safe for concurrent use.
+type Log struct {
+	station *connector.Station
+	// records is indexed by the connector's id.
+	records []*record
+	// earlyEvents waits for the handover, without which a running transaction would pass for a new session.
+	earlyEvents []Event
+	hasHandover bool
+	// resumeKey is that of the tag under which the gateway restarts transactions. It names no vehicle.
+	resumeKey []byte
+	// starting is the record of the latest start, or nil.
+	starting *record
+	// unassignedStart is the latest start of OCPP 2.0.1 that did not name its EVSE, or nil.
+	unassignedStart *Event
+}
+
+// record has the sessions of one connector.
+type record struct {
+	// session is nil without a vehicle. Its energy includes that of the transaction.
+	session *chargerpb.Session
+	// transaction is the latest one, which may be of an ended session.
+	transaction transaction
+	// pendingNeeds has arrived before its session.
+	pendingNeeds *Event
+	ended        []*chargerpb.Session
+	// closedAt is when the last of ended was added, and vacantSince when the vehicle of a running transaction was first missed.
+	closedAt, vacantSince time.Time
+	registerWh            *int64
+	registerSampledAt     time.Time
+}
+
+type transaction struct {
+	id     string
+	digest uint64
+	// earlierEnergyWh is what the session had before it.
+	earlierEnergyWh int64
+	register        metering.Register
+	// endedAt is zero while it runs.
+	startedAt, endedAt time.Time
+	// isUnplugged is set if the vehicle is taken to have left at endedAt, and isInterrupted if a limit has caused that end.
+	isUnplugged, isInterrupted bool
+}
+
+// New returns the log of a connection that has just been opened.
+func New(station *connector.Station) *Log {
+	return &Log{station: station}
+}
+
+// SetResumeKey takes the hash of the tag under which the gateway restarts transactions.
+func (l *Log) SetResumeKey(key []byte) {
+	l.resumeKey = key
+}
+
+// getRecord returns nil for an id that no connector has.
+func (l *Log) getRecord(id int32) *record {
+	if id < 1 || id > topology.MaxConnectorCount {
+		return nil
+	}
+	for len(l.records) <= int(id) {
+		l.records = append(l.records, &record{})
+	}
+	return l.records[id]
+}
+
+func (r *record) isRunning() bool {
+	return r.session != nil && r.transaction.endedAt.IsZero()
+}
+
+// HandleEvent takes the events in the order of their messages.
+func (l *Log) HandleEvent(now time.Time, event Event) {
+	if !l.hasHandover {
+		l.deferEvent(event)
+		return
+	}
+	if bytes.Equal(event.VehicleKey, l.resumeKey) {
+		event.VehicleKey = nil
+	}
+	if event.Kind == EventStartReply {
+		if l.starting != nil && event.TransactionID != "" {
+			l.starting.transaction.id = event.TransactionID
+		}
+		return
+	}
+	id := l.findConnectorID(&event)
+	r := l.getRecord(id)
+	if r == nil {
+		if event.Kind == EventStart {
+			l.starting, l.unassignedStart = nil, &event
+		} else if start := l.unassignedStart; start != nil && start.TransactionID == event.TransactionID && start.VehicleKey == nil {
+			start.VehicleKey = event.VehicleKey
+		}
+		return
+	}
+	if start := l.unassignedStart; start != nil && start.TransactionID != "" && start.TransactionID == event.TransactionID {
+		l.unassignedStart = nil
+		r.startTransaction(now, start)
+		r.recordVehicle(start)
+	}
+	isOfOther := event.IsIDExact && event.TransactionID != "" && event.TransactionID != r.transaction.id
+	switch {
+	case event.Kind == EventStart:
+		l.starting = r
+		r.startTransaction(now, &event)
+	case event.Kind == EventNeeds && r.session == nil:
+		r.pendingNeeds = &event
+	case isOfOther, !r.isRunning() && event.Kind == EventSamples && event.TransactionID != "" && event.TransactionID != r.transaction.id && l.station.GetConnector(id).IsRunning():
+		// Its start has reached no owner, so its energy counts from here.
+		r.closeSession(now, event.OccurredAt)
+		r.startTransaction(now, &event)
+		r.session.StartedAt = 0
+	}
+	r.recordRegister(&event)
+	if r.isRunning() || r.session != nil && event.Kind == EventNeeds {
+		r.recordVehicle(&event)
+	}
+	if event.Kind == EventEnd && r.isRunning() {
+		r.transaction.endedAt, r.transaction.isUnplugged = event.OccurredAt, event.IsUnplugged
+	}
+}
+
+func (l *Log) deferEvent(event Event) {
+	// The first of several samples stays, because a session without a start counts from it.
+	isSimilar := func(other Event) bool {
+		return other.Kind == EventSamples && other.ConnectorID == event.ConnectorID && other.TransactionID == event.TransactionID && bytes.Equal(other.VehicleKey, event.VehicleKey)
+	}
+	if count := len(l.earlyEvents); event.Kind == EventSamples && event.Reading.RegisterWh != nil && count >= 2 && isSimilar(l.earlyEvents[count-1]) && isSimilar(l.earlyEvents[count-2]) {
+		l.earlyEvents = l.earlyEvents[:count-1]
+	}
+	// Samples leave room for the starts and ends, which have all the energy.
+	if count := len(l.earlyEvents); count < maxEarlyEventCount/2 || count < maxEarlyEventCount && event.Kind != EventSamples {
+		l.earlyEvents = append(l.earlyEvents, event)
+	}
+}
+
+// findConnectorID returns 0 if it is unknown. Only a transaction's first message must name its connector.
+func (l *Log) findConnectorID(event *Event) int32 {
+	if event.ConnectorID != 0 || event.TransactionID == "" {
+		return event.ConnectorID
+	}
+	if id := slices.IndexFunc(l.records, func(r *record) bool { return r.transaction.id == event.TransactionID }); id > 0 || event.IsIDExact {
+		return int32(max(id, 0))
+	}
+	// The reply to its start may have been lost with an earlier connection.
+	var found, candidateCount int32
+	for id, r := range l.records {
+		if r.isRunning() && (r.transaction.id == "" || l.station.GetHighestID() <= 1) {
+			found, candidateCount = int32(id), candidateCount+1
+		}
+	}
+	if candidateCount != 1 {
+		return 0
+	}
+	return found
+}
+
+// startTransaction continues the session if its vehicle has stayed, and otherwise begins the next.
+func (r *record) startTransaction(now time.Time, start *Event) {
+	t := &r.transaction
+	if r.isRunning() && (t.digest == start.Digest || start.IsIDExact && t.id == start.TransactionID) {
+		return // The charger repeats a message whose reply it has not received.
+	}
+	isSameVehicle := r.session != nil && !r.isRunning() && (start.VehicleKey == nil || bytes.Equal(start.VehicleKey, r.session.VehicleKey))
+	if !isSameVehicle || !t.isInterrupted && (t.isUnplugged || start.IsQueued) {
+		r.closeSession(now, start.OccurredAt)
+		r.session = &chargerpb.Session{Id: r.deriveSessionID(start.Digest), StartedAt: start.OccurredAt.UnixMicro(), SampledAt: start.OccurredAt.UnixMicro()}
+	}
+	*t = transaction{id: start.TransactionID, digest: start.Digest, earlierEnergyWh: r.session.EnergyWh, startedAt: start.OccurredAt}
+	if r.vacantSince = (time.Time{}); r.pendingNeeds != nil {
+		r.recordVehicle(r.pendingNeeds)
+		r.pendingNeeds = nil
+	}
+}
+
+// deriveSessionID gives each gateway the same id. The previous one separates the equal starts of a charger without a clock and a meter.
+func (r *record) deriveSessionID(digest uint64) uint64 {
+	hash := fnv.New64a()
+	hash.Write(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, digest), r.getLastEnded().GetId()))
+	return max(hash.Sum64(), 1)
+}
+
+func (r *record) getLastEnded() *chargerpb.Session {
+	if len(r.ended) == 0 {
+		return nil
+	}
+	return r.ended[len(r.ended)-1]
+}
+
+func (r *record) recordRegister(event *Event) {
+	t, reading := &r.transaction, event.Reading
+	registerWh := reading.RegisterWh
+	if registerWh == nil && event.Kind == EventStart {
+		registerWh = reading.StartWh
+	}
+	if r.isRunning() {
+		t.register.Record(reading)
+		if registerWh != nil {
+			r.session.EnergyWh = max(r.session.EnergyWh, t.earlierEnergyWh+int64(t.register.GetEnergyWh()))
+			r.session.SampledAt = max(r.session.SampledAt, event.OccurredAt.UnixMicro())
+			registerWh = new(t.register.GetCumulativeWh())
+		}
+	}
+	if registerWh != nil {
+		r.registerWh, r.registerSampledAt = new(int64(*registerWh)), event.OccurredAt
+	}
+}
+
+func (r *record) recordVehicle(event *Event) {
+	session := r.session
+	// The tag at the end may be that of whoever has stopped the transaction.
+	if event.VehicleKey != nil && event.Kind != EventEnd && (session.VehicleKey == nil || event.NamesVehicle) {
+		session.VehicleKey = event.VehicleKey
+	}
+	if percent := event.Reading.StateOfChargePercent; percent != nil {
+		session.StateOfChargePercent, session.StateOfChargeEnergyWh = percent, session.EnergyWh
+	}
+	if event.Needs != nil {
+		if session.Needs = event.Needs.CloneVT(); session.Needs.EnergyWh > 0 {
+			session.Needs.EnergyWh += session.EnergyWh
+		}
+	}
+}
+
+// closeSession ends the session, if there is one. Its vehicle has left by leftAt.
+func (r *record) closeSession(now, leftAt time.Time) {
+	session, t := r.session, &r.transaction
+	if session == nil {
+		return
+	}
+	if t.isUnplugged && !t.isInterrupted || !t.endedAt.IsZero() && leftAt.Before(t.endedAt) {
+		leftAt = t.endedAt
+	}
+	session.EndedAt, session.Needs = max(leftAt.UnixMicro(), session.SampledAt, session.StartedAt), nil
+	r.ended = append(r.ended[max(len(r.ended)+1-MaxEndedCount, 0):], session)
+	r.session, r.closedAt, r.vacantSince = nil, now, time.Time{}
+}
+
+// Step ends the sessions whose vehicles have left, and reports whether there was one. With hasBacklog, the end of a transaction may still arrive.
+func (l *Log) Step(now time.Time, hasBacklog bool, deadlines *timer.Timer) (hasChanged bool) {
+	for id := 1; id < len(l.records); id++ {
+		r, c := l.records[id], l.station.GetConnector(int32(id))
+		if len(r.ended) > 1 && now.Sub(r.closedAt) > endedRetention {
+			r.ended = []*chargerpb.Session{r.getLastEnded()}
+		}
+		isVacant := c.State == connector.StateAvailable || c.State == connector.StateReserved
+		if isVacant {
+			r.pendingNeeds = nil
+		}
+		t, departedAt := &r.transaction, c.GetDepartureTime()
+		switch {
+		case r.session == nil:
+		case !r.isRunning():
+			t.isInterrupted = t.isInterrupted || c.Transaction.Phase == connector.PhaseInterrupted
+			// A start in the charger's queue may continue the session, and dates its end better than a triggered status.
+			if (isVacant || departedAt.Sub(t.startedAt) > maxClockError) && (!hasBacklog || t.isUnplugged && !t.isInterrupted) {
+				r.closeSession(now, departedAt)
+				hasChanged = true
+			}
+		case !isVacant || hasBacklog:
+			r.vacantSince = time.Time{}
+		case r.vacantSince.IsZero():
+			r.vacantSince = now
+			deadlines.Schedule(now.Add(endTimeout))
+		case deadlines.IsDue(now, r.vacantSince.Add(endTimeout)):
+			r.closeSession(now, departedAt)
+			hasChanged = true
+		}
+	}
+	return hasChanged
+}
+
+// FillConnector adds the sessions and the register. It reports false before the handover, when they are unknown.
+func (l *Log) FillConnector(report *chargerpb.Connector) (isKnown bool) {
+	if r := l.getRecord(report.Id); r != nil {
+		report.Session, report.EndedSessions = r.session.CloneVT(), slices.Clone(r.ended)
+		if report.RegisterWh = r.registerWh; r.registerWh != nil {
+			report.RegisterSampledAt = r.registerSampledAt.UnixMicro()
+		}
+		return l.hasHandover
+	}
+	return false
+}
