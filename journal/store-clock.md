@@ -36,6 +36,20 @@ The earlier entry rejected the median because its bounds were 50 ms wide. The pe
 - **Ending all readings at a step back is cheap.** It was safe, but stopped a vehicle in 2 of 12,000 metered schedules. A reading now stores the sum of
   the steps back, so its age does not change. Only a start that turns out wrong still ends readings.
 
+- **Every disagreement is a dispute.** One source that was a day ahead then started tomorrow's cap of 0 A, although all other clocks agreed. See below.
+
+## Outvoting a source
+
+| Option | Result |
+|---|---|
+| Two of the three clocks win | Rejected. The store's clock follows the stores' machines through a pause, so those two are one vote. With that rule as a mutation, the simulation starts a cap late. |
+| Bound the lead, say to a minute | Rejected. It is the same late start for any longer pause, and still early for a wrong source. |
+| Store the vote, like an admin's | Rejected. The source would stay ignored after the other nodes had joined it. |
+| The api nodes and gateways break the tie | Chosen. They report their clocks already. The vote is taken anew at each comparison, and never steps the clock. |
+
+A dispute remains if two groups differ from the store's clock. Take two executions. In one, the stores' machines were paused for a day. In the other, the time service of all other
+nodes jumps a day ahead. The stores read the same clocks and get the same reports in both, and tomorrow's cap must start in the first. So it starts in both.
+
 ## Results
 
 Of the 23 pinned seeds in which a cap lost `secured`, 16 still failed just before this change, and 14 of those pass with it. The other two have a meter and no clock fault.

@@ -96,16 +96,19 @@ func (s *server) compareClocks() (clocksync.Comparison, *wire.ClockStatus) {
 	for _, member := range members {
 		addNode(member.Name, pki.RoleStore, member.Offset)
 	}
-	var controllers []clocksync.Offset
+	var controllers, others []clocksync.Offset
 	for _, report := range reports {
 		if addNode(report.peer.Name, report.peer.Role, report.offset); report.peer.Role == pki.RoleController {
 			controllers = append(controllers, report.offset)
+		} else if report.peer.Role != pki.RoleStore {
+			others = append(others, report.offset)
 		}
 	}
 	expected = slices.DeleteFunc(expected, func(node *wire.ExpectedNode) bool { return node.Role != string(pki.RoleController) })
 	comparison := clocksync.Comparison{
 		UnixMicros: result.UnixMicros, HasControllerMajority: 2*len(controllers) > len(expected),
 		Stores: findVoterMedian(members).Subtract(referenceMicros), Controllers: clocksync.FindMedian(controllers).Subtract(referenceMicros),
+		Others: clocksync.FindMedian(others).Subtract(referenceMicros),
 	}
 	if comparison.Stores.IsKnown {
 		result.StoresOffsetMicros = new(comparison.Stores.GetDeviation())

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/clocksync"
 	"github.com/veltra-depots/ampgrant/internal/store/replica"
 )
 
@@ -67,6 +68,10 @@ func (c *cluster) listActiveRuleIDs(session *testSession) (ids []string) {
 
 func hasLead(clock *wire.ClockStatus) bool { return clock.State.LeadMicros > 0 }
 
+func areStoresAhead(clock *wire.ClockStatus) bool {
+	return clock.GetStoresOffsetMicros() > day.Microseconds()/2
+}
+
 func TestLeaderWhoseClockIsAheadEndsNoCapEarly(t *testing.T) {
 	for _, memberCount := range []int{1, 3} {
 		c := newCluster(t, memberCount)
@@ -75,21 +80,35 @@ func TestLeaderWhoseClockIsAheadEndsNoCapEarly(t *testing.T) {
 		c.saveScheduledCap("later", 2*time.Hour, 3*time.Hour)
 
 		c.setWallError(day)
-		clock, clockError := c.waitForClock("a dispute", hasLead)
+		c.waitForClock("the offset", areStoresAhead)
+		time.Sleep(clocksync.SettlingTime * 3 / 2)
+		_, clockError := c.waitForClock("no dispute", func(clock *wire.ClockStatus) bool { return !hasLead(clock) })
 		assert.InDelta(t, 0, clockError, float64(testTimeout))
-		assert.InDelta(t, day.Microseconds(), clock.State.LeadMicros, 1e6)
-		assert.Equal(t, []string{"later", "present"}, c.listActiveRuleIDs(session))
-		assert.Positive(t, c.findLeader().getMetric(t, "clock_dispute_seconds"))
+		assert.Equal(t, []string{"present"}, c.listActiveRuleIDs(session))
 
 		c.rebootAllMembers()
-		assert.Equal(t, []string{"later", "present"}, c.listActiveRuleIDs(session), "after a start from the wrong clocks")
+		assert.Contains(t, c.listActiveRuleIDs(session), "present", "after a start from the wrong clocks")
+		c.waitForClock("no dispute", func(clock *wire.ClockStatus) bool { return !hasLead(clock) })
+		assert.Equal(t, []string{"present"}, c.listActiveRuleIDs(session))
 
 		c.setWallError(0)
-		_, clockError = c.waitForClock("agreement", func(clock *wire.ClockStatus) bool { return !hasLead(clock) })
+		_, clockError = c.waitForClock("agreement", func(clock *wire.ClockStatus) bool { return !hasLead(clock) && !areStoresAhead(clock) })
 		assert.InDelta(t, 0, clockError, float64(testTimeout))
 		assert.Equal(t, []string{"present"}, c.listActiveRuleIDs(session))
 		c.stopAllMembers()
 	}
+}
+
+func TestStoresThatNoControllerOutvotesOpenADispute(t *testing.T) {
+	c := newCluster(t, 1)
+	c.openNewSession("controller-1").client.Close()
+	c.setWallError(day)
+
+	clock, clockError := c.waitForClock("a dispute", hasLead)
+
+	assert.InDelta(t, 0, clockError, float64(testTimeout))
+	assert.InDelta(t, day.Microseconds(), clock.State.LeadMicros, 1e6)
+	assert.Positive(t, c.findLeader().getMetric(t, "clock_dispute_seconds"))
 }
 
 func TestClockOutlastsFailoversAndRestartsBesideWrongWallClocks(t *testing.T) {
@@ -120,7 +139,7 @@ func TestAdminDecidesADisputeAndOwnersSeeTheJump(t *testing.T) {
 	session := c.openNewSession("controller-1")
 	c.saveScheduledCap("present", -time.Hour, time.Hour)
 	c.setWallError(day)
-	c.waitForClock("a dispute", hasLead)
+	c.waitForClock("the offset", areStoresAhead)
 
 	caller := &wire.Caller{TokenId: "admin"}
 	for range 2 {

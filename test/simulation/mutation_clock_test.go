@@ -24,6 +24,9 @@ var clockMutations = []directedMutation{
 	{selectSequence("start of a cap in a dispute"), mutation{"S18 cap starts by the latest clock", []edit{
 		{stateClockFile, "return c.unixMicros + c.replicated.GetLeadMicros()", "return c.unixMicros"},
 	}}},
+	{selectSequence("start of a cap in a dispute"), mutation{"S18 store's clock outvotes a source without the other nodes", []edit{
+		{supervisorFile, " && agrees(c.Others)", ""},
+	}}},
 	{selectSequence("dispute before a secured total"), mutation{"S18 dispute divides a secured total anew", []edit{
 		{totalsFile, "s.effects != nil && s.effects.hasChangedLead", "false"},
 	}}},

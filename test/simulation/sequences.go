@@ -33,6 +33,7 @@ var sequences = map[string]sequence{
 	"dispute before a secured total":              {Features{HasTotals: true}, (*world).runDisputeBeforeSecuredStart},
 	"takeover after a stall of the store's clock": {Features{HasMeters: true}, (*world).runTakeoversAfterStoreStall},
 	"start behind a frozen clock":                 {Features{HasMeters: true}, (*world).runStartBehindFrozenClock},
+	"outvoted source of time":                     {Features{HasSecondPath: true}, (*world).runOutvotedSource},
 	"wrong clocks of a minority":                  {Features{HasSecondPath: true}, (*world).runWrongMinority},
 	"cap after a missed jump":                     {Features{HasSecondPath: true}, (*world).runCapAfterMissedJump},
 	"total across a missed jump":                  {Features{HasTotals: true}, (*world).runTotalAcrossMissedJump},

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -24,6 +25,8 @@ type storeClock struct {
 	bootUnixMicros   int64
 	voterErrors      [voterCount]time.Duration
 	controllerErrors [controllerCount]time.Duration
+	// otherError is that of the api nodes and gateways.
+	otherError time.Duration
 	// clockErrors has the errors of the store's clock.
 	clockErrors timeline[time.Duration]
 	// hasClockJumped is set once the clock was corrected or disputed, and correctedAt is the time of the latest such change.
@@ -63,7 +66,9 @@ func (s *store) setWallClocks(voterError, controllerError time.Duration) {
 	s.sendOrdered(&s.log, s.settleClock)
 }
 
+// setWallErrors gives the other nodes the error of a source that has one, so that it is not outvoted.
 func (s *store) setWallErrors(voterError, controllerError time.Duration) {
+	s.otherError = cmp.Or(voterError, controllerError).Truncate(time.Millisecond)
 	s.logf(s, "has wall clocks with an error of %v, and the controllers of %v", voterError, controllerError)
 	for index := range s.voterErrors {
 		s.voterErrors[index] = voterError.Truncate(time.Millisecond)
@@ -90,6 +95,7 @@ func (s *store) compareClocks() clocksync.Comparison {
 	}
 	return clocksync.Comparison{
 		UnixMicros: s.readWallClock(), Stores: findMedian(s.voterErrors[:]), Controllers: findMedian(s.controllerErrors[:]), HasControllerMajority: true,
+		Others: findMedian([]time.Duration{s.otherError}),
 	}
 }
 
@@ -268,6 +274,23 @@ func (w *world) runEndInDispute() {
 		w.store.rebootWithWallClocks(voterError, controllerError)
 	}
 	w.requireStop(maxLease, 40*time.Second)
+}
+
+// runOutvotedSource has one source a day ahead, which must start no cap and end none (S18).
+func (w *world) runOutvotedSource() {
+	isActive := w.drawBool(0.5)
+	if isActive {
+		w.saveStop(0, time.Hour)
+	} else {
+		w.saveStop(time.Hour, 48*time.Hour)
+	}
+	w.store.setWallClocks(w.drawDispute(24 * time.Hour))
+	w.store.otherError = 0
+	if isActive {
+		w.requireStop(maxLease+5*time.Second, 5*time.Second)
+	} else if w.runUntil(w.now + 5*time.Second); w.store.state.GetClockState().GetLeadMicros() > 0 {
+		w.oracle.reportViolation(PropertyNoStop, "a cap of 0 A starts an hour early by one source of time, against all other clocks")
+	}
 }
 
 // runWrongMinority lets a voter whose clock is a day ahead lead, beside a controller with the same error (S18).

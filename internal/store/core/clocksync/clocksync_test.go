@@ -72,6 +72,7 @@ func TestSupervisorDecides(t *testing.T) {
 	for name, test := range map[string]struct {
 		state               *wire.ClockState
 		stores, controllers Offset
+		others              Offset
 		isMinority          bool
 		expected            *wire.ClockUpdate
 	}{
@@ -81,6 +82,13 @@ func TestSupervisorDecides(t *testing.T) {
 		"stores ahead":                  {stores: exact(hour), controllers: exact(0), expected: &wire.ClockUpdate{LeadMicros: hour}},
 		"stores ahead, no controller":   {stores: exact(hour), expected: &wire.ClockUpdate{LeadMicros: hour}},
 		"controllers behind":            {stores: exact(0), controllers: exact(-hour), expected: &wire.ClockUpdate{LagMicros: hour}},
+		"outvoted stores":               {stores: exact(hour), controllers: exact(0), others: exact(0)},
+		"outvoted controllers":          {stores: exact(0), controllers: exact(hour), others: exact(0)},
+		"vote ends a dispute":           {state: &wire.ClockState{LagMicros: hour}, stores: exact(-hour), controllers: exact(0), others: exact(0), expected: &wire.ClockUpdate{}},
+		"no vote without a controller":  {stores: exact(hour), others: exact(0), expected: &wire.ClockUpdate{LeadMicros: hour}},
+		"stores have stood still":       {stores: exact(0), controllers: exact(hour), others: exact(hour), expected: &wire.ClockUpdate{LeadMicros: hour}},
+		"others alone":                  {stores: exact(0), controllers: exact(0), others: exact(hour)},
+		"start with outvoted stores":    {state: started, stores: exact(0), controllers: exact(-24 * hour), others: exact(-24 * hour), expected: &wire.ClockUpdate{StepMicros: -24 * hour}},
 		"opposite errors":               {stores: exact(hour), controllers: exact(-second), expected: &wire.ClockUpdate{LeadMicros: hour, LagMicros: second}},
 		"minority of the controllers":   {stores: exact(0), controllers: exact(hour), isMinority: true},
 		"no majority of the stores":     {stores: unknown, controllers: exact(hour)},
@@ -98,7 +106,7 @@ func TestSupervisorDecides(t *testing.T) {
 		"start after a clock that was ahead": {state: started, stores: exact(-30 * hour), controllers: exact(-30 * hour), expected: &wire.ClockUpdate{StepMicros: -30 * hour}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			update, delay := settle(test.state, Comparison{now, test.stores, test.controllers, !test.isMinority})
+			update, delay := settle(test.state, Comparison{now, test.stores, test.controllers, !test.isMinority, test.others})
 			require.True(t, test.expected.EqualVT(update), "got %v", update)
 			assert.True(t, update == nil || delay == SettlingTime, "after %v", delay)
 		})
@@ -133,6 +141,8 @@ func TestSlewRemovesASmallErrorButFollowsNoDisputedClock(t *testing.T) {
 
 	slewPPM, _ := supervisor.Compare(0, nil, Comparison{Stores: NewExactOffset(hour)})
 	assert.Zero(t, slewPPM)
+	slewPPM, _ = supervisor.Compare(0, nil, Comparison{Stores: NewExactOffset(hour), Controllers: NewExactOffset(1000), Others: NewExactOffset(0)})
+	assert.Positive(t, slewPPM, "the controllers replace outvoted stores")
 }
 
 func TestCorrectionOverrulesTheOtherSource(t *testing.T) {

@@ -30,6 +30,19 @@ type Comparison struct {
 	Stores, Controllers Offset
 	// HasControllerMajority is set if most of the expected controllers report.
 	HasControllerMajority bool
+	// Others is over the api nodes and gateways that report. It only breaks a tie between the two sources.
+	Others Offset
+}
+
+// isOutvoted reports whether source differs from the store's clock after a step of stepMicros, while the other source and Others agree with it.
+// The store's clock alone is no independent vote, since it follows the stores' clocks through a drift or a pause of their machines.
+func (c Comparison) isOutvoted(source wire.ClockSource, stepMicros int64) bool {
+	own, other := c.Stores, c.Controllers
+	if source == wire.ClockSource_CLOCK_SOURCE_CONTROLLERS {
+		own, other = other, own
+	}
+	agrees := func(offset Offset) bool { return offset.IsKnown && !offset.Subtract(stepMicros).IsBeyondTolerance() }
+	return !agrees(own) && agrees(other) && agrees(c.Others)
 }
 
 // StartSteady returns the steady clock with which the store's clock reads unixMicros at bootMicros. A leader
@@ -49,7 +62,7 @@ type Supervisor struct {
 // commits that update before its next call.
 func (s *Supervisor) Compare(bootMicros int64, state *wire.ClockState, c Comparison) (slewPPM int64, update *wire.ClockUpdate) {
 	reference := c.Stores
-	if state.GetOverruledSource() == wire.ClockSource_CLOCK_SOURCE_STORES {
+	if state.GetOverruledSource() == wire.ClockSource_CLOCK_SOURCE_STORES || c.isOutvoted(wire.ClockSource_CLOCK_SOURCE_STORES, 0) {
 		reference = c.Controllers
 	}
 	if !reference.IsBeyondTolerance() {
@@ -94,7 +107,7 @@ func decideUpdate(state *wire.ClockState, c Comparison) *wire.ClockUpdate {
 			if !offset.IsKnown || isBeyondTolerance(deviation) {
 				update.OverruledSource = source
 			}
-		case isBeyondTolerance(deviation):
+		case isBeyondTolerance(deviation) && !c.isOutvoted(source, update.StepMicros):
 			update.LeadMicros, update.LagMicros = max(update.LeadMicros, deviation), max(update.LagMicros, -deviation)
 		}
 	}
