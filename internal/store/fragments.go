@@ -34,21 +34,20 @@ func (p *proposal) splitEntry() (err error) {
 	return err
 }
 
-// proposeFragmentsLocked fills the window with leading fragments of the first proposal
-// of each lane, highest tier first.
-func (p *proposer) proposeFragmentsLocked() {
-	for l := range laneCount {
-		for p.fragmentInLogCount < fragmentWindowCount && len(p.lanes.queues[l]) > 0 && len(p.lanes.queues[l][0].leadingFragments) > 0 {
-			whole := p.lanes.queues[l][0]
-			if err := p.proposeFragmentLocked(whole.leadingFragments[0]); err != nil {
-				// Without its last fragment in the log, it will never be applied.
-				p.lanes.dequeueProposal(l).handleFailure(err)
-				continue
-			}
-			whole.leadingFragments = whole.leadingFragments[1:]
-			p.fragmentInLogCount++
-		}
+// advanceFragmentsLocked proposes the next leading fragment of the first proposal of a lane, unless it must wait.
+func (p *proposer) advanceFragmentsLocked(l lane) (hasAdvanced bool) {
+	whole := p.lanes.queues[l][0]
+	if len(whole.leadingFragments) == 0 || p.fragmentInLogCount >= fragmentWindowCount || p.lanes.gate.isClosed(whole) {
+		return false
 	}
+	if err := p.proposeFragmentLocked(whole.leadingFragments[0]); err != nil {
+		// Without its last fragment in the log, it will never be applied.
+		p.lanes.dequeueProposal(l).handleFailure(err)
+		return true
+	}
+	whole.leadingFragments = whole.leadingFragments[1:]
+	p.fragmentInLogCount++
+	return true
 }
 
 func (p *proposer) proposeFragmentLocked(fragment *wire.Fragment) (err error) {
@@ -57,6 +56,10 @@ func (p *proposer) proposeFragmentLocked(fragment *wire.Fragment) (err error) {
 		return err
 	}
 	return p.proposeLocked(next)
+}
+
+func (p *proposal) hasProposedFragments() bool {
+	return p.entry.Fragment != nil && len(p.leadingFragments) < int(p.entry.Fragment.Index)
 }
 
 func (p *proposal) isLeadingFragment() bool {

@@ -119,6 +119,7 @@ type laneSet struct {
 	pauseCount     int
 	latestBulkLane lane
 	throttle       throttle
+	gate           linkGate
 }
 
 func (s *laneSet) isFull(l lane) bool {
@@ -127,12 +128,15 @@ func (s *laneSet) isFull(l lane) bool {
 
 // mustWait keeps the order within a lane.
 func (s *laneSet) mustWait(submitted *proposal, now time.Time) bool {
+	if submitted.lane == laneControl && !submitted.isFromController {
+		return false
+	}
 	return len(s.queues[submitted.lane]) > 0 || !s.isWindowOpen(submitted, now)
 }
 
 func (s *laneSet) isWindowOpen(next *proposal, now time.Time) bool {
 	switch {
-	case len(next.leadingFragments) > 0 || s.throttle.isClosed(next.lane, now):
+	case len(next.leadingFragments) > 0 || s.gate.isClosed(next) || s.throttle.isClosed(next.lane, now):
 		return false
 	case next.lane == laneControl || next.lane == laneSafety:
 		return true
@@ -154,19 +158,12 @@ func (s *laneSet) enqueueProposal(submitted *proposal) {
 	s.queuedBytes[submitted.lane] += submitted.sizeBytes
 }
 
-// takeAdmitted dequeues the proposal of the highest tier whose window is open, or
-// returns nil. The two lower bulk lanes take turns, so that neither starves the other.
-func (s *laneSet) takeAdmitted(now time.Time) *proposal {
-	order := [...]lane{laneReading, laneUtility, laneOperator, laneBulkSafety, laneBulkUtility, laneBulkOperator}
+// getAdmissionOrder puts the higher tiers first. The two lower bulk lanes take turns, so that neither starves the other.
+func (s *laneSet) getAdmissionOrder() [laneCount - 1]lane {
 	if s.latestBulkLane == laneBulkUtility {
-		slices.Reverse(order[len(order)-2:])
+		return [...]lane{laneControl, laneReading, laneBulkSafety, laneUtility, laneBulkOperator, laneBulkUtility, laneOperator}
 	}
-	for _, l := range order {
-		if queue := s.queues[l]; len(queue) > 0 && s.isWindowOpen(queue[0], now) {
-			return s.dequeueMerged(l)
-		}
-	}
-	return nil
+	return [...]lane{laneControl, laneReading, laneBulkSafety, laneUtility, laneBulkUtility, laneBulkOperator, laneOperator}
 }
 
 func (s *laneSet) dequeueMerged(l lane) *proposal {

@@ -16,6 +16,7 @@ type metrics struct {
 	refusedWrites                    prometheus.Counter
 	depotWrites                      prometheus.Counter
 	controllerExpiries               prometheus.Counter
+	congestedWrites                  prometheus.Counter
 	lagReports                       prometheus.Counter
 	streamOverflows                  prometheus.Counter
 	checksums                        prometheus.Counter
@@ -36,6 +37,7 @@ func newMetrics(registry prometheus.Registerer, machine *machine) *metrics {
 		refusedWrites:      newCounter("refused_writes_total", "Writes that were invalid, forbidden or in conflict."),
 		depotWrites:        newCounter("depot_writes_total", "Writes of targets and ceilings that controllers have sent."),
 		controllerExpiries: newCounter("controller_expiries_total", "Controllers that lost their depots by a timeout."),
+		congestedWrites:    newCounter("congested_writes_total", "Routine writes refused because the links to a majority of the stores were too slow."),
 		lagReports:         newCounter("controller_lag_reports_total", "Heartbeats of controllers that were over 250 ms behind their streams. Each throttles routine writes."),
 		streamOverflows:    newCounter("stream_overflows_total", "Streams closed because their client read too slowly."),
 		checksums:          newCounter("checksums_total", "State checksums that this member has computed for comparison."),

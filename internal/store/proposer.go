@@ -28,6 +28,8 @@ type proposal struct {
 	handleFailure func(error)
 	// changesTotals is as for a wire.Write.
 	changesTotals bool
+	// isFromController marks the proposals of laneControl that may wait. They keep their order.
+	isFromController bool
 
 	lane lane
 	// data is the encoded entry, until it is proposed.
@@ -61,9 +63,9 @@ func (p *proposal) appendWrites(other *proposal) {
 	p.handleFailure = func(err error) { first.handleFailure(err); other.handleFailure(err) }
 }
 
-// proposer orders one term's proposals. Small safety writes and control proposals
-// enter the log at once. The others wait in their lane's queue while its window is
-// full, so that those overtake them. The log's group commit does the batching.
+// proposer orders one term's proposals. Small safety writes and the leader's own entries
+// enter the log at once. The others wait in their lane's queue while its window or the
+// linkGate is closed, so that those overtake them. The log's group commit does the batching.
 type proposer struct {
 	log     replicatedLog
 	term    uint64
@@ -85,7 +87,7 @@ type proposer struct {
 }
 
 func newProposer(log replicatedLog, term uint64, clock logClock, metrics *metrics) *proposer {
-	return &proposer{log: log, term: term, clock: clock, metrics: metrics, zones: newZoneOffsets(), nextID: rand.Uint64(), inLog: map[uint64]*proposal{}}
+	return &proposer{log: log, term: term, clock: clock, metrics: metrics, zones: newZoneOffsets(), nextID: rand.Uint64(), inLog: map[uint64]*proposal{}, lanes: laneSet{gate: newLinkGate()}}
 }
 
 // submitProposal does not block. After an error the entry is certainly not in the
@@ -109,7 +111,9 @@ func (p *proposer) submitProposal(submitted *proposal, lane lane) (err error) {
 		return replica.ErrOverloaded
 	case p.lanes.mustWait(submitted, time.Now()):
 		p.lanes.enqueueProposal(submitted)
-		p.proposeFragmentsLocked()
+		if len(submitted.leadingFragments) > 0 {
+			p.refillWindowsLocked()
+		}
 		return nil
 	}
 	return p.proposeLocked(submitted)
@@ -134,6 +138,7 @@ func (p *proposer) proposeLocked(next *proposal) error {
 		return err
 	}
 	p.nextID++
+	p.lanes.gate.chargeBytes(len(next.data))
 	next.entry.ClockUpdate = cmp.Or(next.entry.ClockUpdate, header.ClockUpdate)
 	p.clock.recordProposal(now, next.entry.ClockUpdate)
 	p.zones.markProposed(now)
@@ -191,16 +196,27 @@ func (p *proposer) changeLanes(change func()) {
 }
 
 func (p *proposer) refillWindowsLocked() {
-	for {
-		p.proposeFragmentsLocked()
-		next := p.lanes.takeAdmitted(time.Now())
-		if next == nil {
-			return
-		}
-		if err := p.proposeLocked(next); err != nil {
-			next.handleFailure(err)
+	for p.admitNextLocked() {
+		continue
+	}
+}
+
+// admitNextLocked serves the first lane that may add a fragment or a proposal to the log, and reports whether there was one.
+func (p *proposer) admitNextLocked() bool {
+	for _, l := range p.lanes.getAdmissionOrder() {
+		switch queue := p.lanes.queues[l]; {
+		case len(queue) == 0:
+		case p.advanceFragmentsLocked(l):
+			return true
+		case p.lanes.isWindowOpen(queue[0], time.Now()):
+			next := p.lanes.dequeueMerged(l)
+			if err := p.proposeLocked(next); err != nil {
+				next.handleFailure(err)
+			}
+			return true
 		}
 	}
+	return false
 }
 
 // recordLag throttles the routine lanes.

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"encoding/binary"
+	"math"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltra-depots/ampgrant/internal/common/stream"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/clocksync"
 	"github.com/veltra-depots/ampgrant/internal/store/replica"
@@ -22,6 +24,8 @@ type stalledLog struct {
 	entries       [][]byte
 	err           error
 	expediteCount int
+	// backlog is nil for near followers.
+	backlog *stream.Backlog
 }
 
 func (l *stalledLog) Propose(term uint64, data []byte) error {
@@ -35,6 +39,13 @@ func (l *stalledLog) Propose(term uint64, data []byte) error {
 }
 
 func (l *stalledLog) ExpediteCommit() { l.expediteCount++ }
+
+func (l *stalledLog) MeasureRoom(delay time.Duration) int {
+	if l.backlog == nil {
+		return math.MaxInt
+	}
+	return l.backlog.GetRoomBytes(delay)
+}
 
 func (l *stalledLog) ReadIndex(context.Context) error { return l.err }
 

@@ -155,6 +155,8 @@ func (t *leaderTerm) detachSession(closed *session, isBroken bool) {
 // submitProposal's error ends the stream, from which the controller concludes that
 // the outcome of its pending writes is unknown.
 func (s *session) submitProposal(submitted *proposal) error {
+	submitted.isFromController = true
+	submitted.handleFailure = func(err error) { s.cancel(status.Errorf(codes.Unavailable, "propose: %v", err)) }
 	if err := s.term.proposer.submitProposal(submitted, laneControl); err != nil {
 		return status.Errorf(codes.Unavailable, "propose: %v", err)
 	}

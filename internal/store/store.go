@@ -61,6 +61,7 @@ type Config struct {
 type replicatedLog interface {
 	Propose(term uint64, data []byte) error
 	ExpediteCommit()
+	MeasureRoom(delay time.Duration) int
 	ReadIndex(ctx context.Context) error
 	GetProof() replica.Proof
 	ReadClocks() (replica.HostClocks, clocksync.Steady)

@@ -178,6 +178,7 @@ func (t *leaderTerm) runTimers() {
 		t.proposeTick()
 		t.expireControllers()
 		t.proposeBalanceStep()
+		t.proposer.measureLinks()
 		t.proposer.releaseThrottled()
 		select {
 		case <-ticker.C:

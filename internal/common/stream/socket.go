@@ -46,6 +46,8 @@ type Socket struct {
 
 	mutex  sync.Mutex
 	unsent []byte
+	// unsentBytes is the length of unsent, for readers that must not wait for a flush.
+	unsentBytes atomic.Int64
 }
 
 // NewSocket wraps a *net.TCPConn before its TLS handshake.
@@ -128,6 +130,7 @@ func (s *Socket) Write(data []byte) (int, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.unsent = append(s.unsent, data...)
+	s.unsentBytes.Store(int64(len(s.unsent)))
 	return len(data), nil
 }
 
@@ -142,6 +145,7 @@ func (s *Socket) flush(mayBlock bool) (isEmpty bool, err error) {
 			var sentBytes int
 			sentBytes, err = socket.Write(int(descriptor), rest)
 			rest = rest[sentBytes:]
+			s.unsentBytes.Store(int64(len(rest)))
 		}
 		return !mayBlock || !errors.Is(err, syscall.EAGAIN)
 	})

@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 )
 
 // maxUnappliedBytes bounds proposals that are accepted and not yet applied. A
@@ -90,4 +91,22 @@ func (n *Node) observeApplied(entries []*raftpb.Entry) {
 			n.proposals.unappliedBytes -= getEntryBytes(entry)
 		}
 	}
+}
+
+// ListReplicatingVoters returns the other voters to which a leader streams its entries, and how many of them a commit needs.
+func (n *Node) ListReplicatingVoters() (names []string, requiredCount int) {
+	if n.role != raft.StateLeader {
+		return nil, 0
+	}
+	voterCount := 0
+	for _, member := range n.applier.configuration.GetMembers() {
+		if member.GetVoterId() == raft.None {
+			continue
+		}
+		voterCount++
+		if member.GetVoterId() != n.raftID && n.getProgress(member.GetVoterId()).State == tracker.StateReplicate {
+			names = append(names, member.GetName())
+		}
+	}
+	return names, voterCount / 2
 }

@@ -1,0 +1,32 @@
+package stream
+
+import "time"
+
+// Backlog is what the network has yet to take of a distant connection, after compression.
+type Backlog struct {
+	UnsentBytes int
+	// BytesPerSecond is what the congestion window allows now.
+	BytesPerSecond float64
+}
+
+// GetRoomBytes returns what may be added so that a further message waits for at most delay. It is negative beyond that.
+func (b Backlog) GetRoomBytes(delay time.Duration) int {
+	return int(b.BytesPerSecond*delay.Seconds()) - b.UnsentBytes
+}
+
+// MeasureBacklog reports false for a near peer, whose backlog comes from its CPU or disk and not from the network.
+func (s *Sender[T]) MeasureBacklog() (backlog Backlog, isDistant bool) {
+	if s.connection == nil || !s.connection.socket.isDistant() {
+		return Backlog{}, false
+	}
+	socket := s.connection.socket
+	info, err := socket.readInfo()
+	if err != nil {
+		return Backlog{}, true // A closed socket takes nothing.
+	}
+	roundTrip := time.Duration(max(info.Rtt, info.Min_rtt)) * time.Microsecond
+	return Backlog{
+		UnsentBytes:    int(info.Notsent_bytes) + int(socket.unsentBytes.Load()),
+		BytesPerSecond: float64(info.Snd_cwnd) * float64(info.Snd_mss) / roundTrip.Seconds(),
+	}, true
+}
