@@ -25,6 +25,8 @@ type Config struct {
 	LimitsEachConnector bool
 	// WattsPerAmp is the output for each ampere of input. It is 0 for an AC charger.
 	WattsPerAmp float64
+	// OutputWattsPerAmp gives the power that an AC charger samples for a vehicle with an IDTag. It is 0 for no such sample.
+	OutputWattsPerAmp float64
 	// VehicleLag is the time that a vehicle takes to follow a lower limit.
 	VehicleLag time.Duration
 	// ReplyTimeout is the age from which a reply is ignored.
@@ -60,6 +62,12 @@ type Vehicle struct {
 	// IsFull is set for a vehicle that stays plugged in and draws nothing.
 	IsFull          bool
 	SessionEnergyWh int64
+	// IDTag is empty for a tag that all vehicles share. StateOfChargePercent is 0 if the vehicle does not tell it.
+	IDTag                string
+	StateOfChargePercent int32
+	// Unless DepartureAt is zero, the vehicle tells it and the session's NeededWh in OCPP 2.0.1.
+	DepartureAt time.Time
+	NeededWh    int64
 }
 
 // State is the limit that the vehicles follow.
@@ -176,7 +184,7 @@ func (c *Charger) GetDrawAmps() (amps int32) {
 // getConnectorAmps shares the limit equally.
 func (c *Charger) getConnectorAmps(index int) int32 {
 	vehicle := c.connectors[index].vehicle
-	if vehicle.IsFull || c.connectors[index].stopReason != "" {
+	if vehicle.IsFull || c.connectors[index].stopReason != "" || c.connectors[index].errorCode != "" {
 		return 0
 	}
 	return min(vehicle.MaxAmps, c.inForce.LimitAmps/int32(len(c.connectors)))

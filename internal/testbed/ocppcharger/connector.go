@@ -23,6 +23,8 @@ type connector struct {
 	reportedStatus string
 	// stopReason is set if the transaction has ended with the vehicle plugged in. It then draws nothing.
 	stopReason string
+	// errorCode is set while the connector is faulted. Its transaction goes on, without current.
+	errorCode string
 	// startWh is the meter's register at the vehicle's arrival, and endedWh the energy of its ended transactions.
 	startWh, endedWh int64
 	// transactionID is JSON.
@@ -44,6 +46,15 @@ func (c *Charger) SetVehicle(index int, vehicle Vehicle) {
 			o.startWh, o.endedWh = o.startWh+o.endedWh, 0
 		}
 	}
+}
+
+// SetConnectorFault takes an error code of OCPP 1.6, or "" for the end of a fault.
+func (c *Charger) SetConnectorFault(index int, errorCode string) {
+	c.connectors[index].errorCode = errorCode
+}
+
+func (v Vehicle) getIDTag() string {
+	return cmp.Or(v.IDTag, "sim")
 }
 
 // IsStopped reports whether the vehicle at a connector waits for a new transaction.
@@ -117,9 +128,12 @@ func (c *Charger) formatTimestamp(now time.Time) string {
 func (c *Charger) reportStatus(index int, timestamp string) {
 	o := &c.connectors[index]
 	status := "Available"
-	if o.stopReason != "" {
+	switch {
+	case o.errorCode != "":
+		status = "Faulted"
+	case o.stopReason != "":
 		status = c.choose("Finishing", "Occupied")
-	} else if o.vehicle.isPlugged() {
+	case o.vehicle.isPlugged():
 		status = c.choose(o.vehicle.getChargingState(), "Occupied")
 	}
 	if status != o.reportedStatus {
@@ -129,8 +143,19 @@ func (c *Charger) reportStatus(index int, timestamp string) {
 }
 
 func (c *Charger) queueStatus(index int, status, timestamp string) {
-	c.queueCall("StatusNotification", false, c.choose(`{"connectorId":%d,"errorCode":"NoError","status":%q,"timestamp":%q}`,
-		`{"evseId":%d,"connectorId":1,"connectorStatus":%q,"timestamp":%q}`), index+1, status, timestamp)
+	errorCode := "NoError"
+	if status == "Faulted" {
+		errorCode = c.connectors[index].errorCode
+	}
+	if c.Config.Version == codec.Version16 {
+		c.queueCall("StatusNotification", false, `{"connectorId":%d,"errorCode":%q,"status":%q,"timestamp":%q}`, index+1, errorCode, status, timestamp)
+		return
+	}
+	if status == "Faulted" {
+		c.queueCall("NotifyEvent", false, `{"generatedAt":%[1]q,"seqNo":0,"eventData":[{"eventId":1,"timestamp":%[1]q,"trigger":"Delta","actualValue":"true","techCode":%[2]q,`+
+			`"eventNotificationType":"HardWiredNotification","component":{"name":"Connector","evse":{"id":%[3]d,"connectorId":1}},"variable":{"name":"Problem"}}]}`, timestamp, errorCode, index+1)
+	}
+	c.queueCall("StatusNotification", false, `{"evseId":%d,"connectorId":1,"connectorStatus":%q,"timestamp":%q}`, index+1, status, timestamp)
 }
 
 // handleStartReply ends a transaction that the server has not authorized.
@@ -176,13 +201,17 @@ func (c *Charger) reportTransaction(index int, timestamp string) {
 	position := len(c.link.queue)
 	switch {
 	case c.Config.Version == codec.Version16 && isNew:
-		c.queueCall("StartTransaction", true, `{"connectorId":%d,"idTag":"sim","meterStart":%d,"timestamp":%q}`, index+1, o.startWh+o.endedWh, timestamp)
+		c.queueCall("StartTransaction", true, `{"connectorId":%d,"idTag":%q,"meterStart":%d,"timestamp":%q}`, index+1, o.vehicle.getIDTag(), o.startWh+o.endedWh, timestamp)
 		fallthrough
 	case c.Config.Version == codec.Version16:
 		c.queueCall("MeterValues", true, `{"connectorId":%d,"transactionId":%s,"meterValue":[%s]}`, index+1, o.transactionID, values)
 	case isNew:
 		start := fmt.Sprintf(`{"timestamp":%q,"sampledValue":[{"value":%d,"context":"Transaction.Begin"}]},`, timestamp, o.startWh+o.endedWh)
 		c.queueEvent(index, timestamp, "Started", "CablePluggedIn", o.vehicle.getChargingState(), start+values)
+		if v := &o.vehicle; !v.DepartureAt.IsZero() {
+			c.queueCall("NotifyEVChargingNeeds", false, `{"evseId":%d,"chargingNeeds":{"requestedEnergyTransfer":"AC_three_phase","departureTime":%q,`+
+				`"acChargingParameters":{"energyAmount":%d,"evMinCurrent":6,"evMaxCurrent":%d,"evMaxVoltage":400}}}`, index+1, codec.FormatTime(v.DepartureAt), v.NeededWh-v.SessionEnergyWh, v.MaxAmps)
+		}
 	default:
 		c.queueEvent(index, timestamp, "Updated", "MeterValuePeriodic", o.vehicle.getChargingState(), values)
 	}
@@ -214,13 +243,13 @@ func (o *connector) getEndReason() string {
 func (c *Charger) queueEvent(index int, timestamp, eventType, reason, state, values string) {
 	o := &c.connectors[index]
 	o.eventCount++
-	stoppedReason := ""
+	stoppedReason, tagged := "", o.vehicle
 	if eventType == "Ended" {
-		stoppedReason = fmt.Sprintf(`,"stoppedReason":%q`, o.getEndReason())
+		stoppedReason, tagged = fmt.Sprintf(`,"stoppedReason":%q`, o.getEndReason()), o.reported
 	}
 	c.queueCall("TransactionEvent", true, `{"eventType":%q,"timestamp":%q,"triggerReason":%q,"seqNo":%d,"evse":{"id":%d},`+
-		`"idToken":{"idToken":"sim","type":"ISO14443"},"transactionInfo":{"transactionId":%s,"chargingState":%q%s},"meterValue":[%s]}`,
-		eventType, timestamp, reason, o.eventCount, index+1, o.transactionID, state, stoppedReason, values)
+		`"idToken":{"idToken":%q,"type":"ISO14443"},"transactionInfo":{"transactionId":%s,"chargingState":%q%s},"meterValue":[%s]}`,
+		eventType, timestamp, reason, o.eventCount, index+1, tagged.getIDTag(), o.transactionID, state, stoppedReason, values)
 }
 
 func (c *Charger) formatSamples(index int) string {
@@ -236,6 +265,12 @@ func (c *Charger) formatSamples(index int) string {
 		samples += fmt.Sprintf(`,{"value":" %.1f","measurand":"Current.Import"}`, amps)
 	default:
 		samples += fmt.Sprintf(","+value+`,"measurand":"Current.Import","phase":"L1"}`, amps)
+	}
+	if o.vehicle.IDTag != "" && c.Config.WattsPerAmp == 0 && c.Config.OutputWattsPerAmp != 0 && c.Config.MeterPeriod != 0 {
+		samples += fmt.Sprintf(","+value+`,"measurand":"Power.Active.Import"}`, amps*c.Config.OutputWattsPerAmp)
+	}
+	if percent := o.vehicle.StateOfChargePercent; percent > 0 {
+		samples += fmt.Sprintf(","+value+`,"measurand":"SoC"}`, float64(percent))
 	}
 	return samples
 }

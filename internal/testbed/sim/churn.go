@@ -22,10 +22,14 @@ const (
 	maxBatteryWh         = 90_000
 	voltsPerPhase        = 230
 	vehicleMinAmps       = 6
+	arrivalPercent       = 20
+	maxIDTagLength       = 20
 )
 
 // churn generates the vehicles of one charger.
 type churn struct {
+	// vehicleID is that of each vehicle, which returns to the same charger.
+	vehicleID  string
 	maxAmps    int32
 	phaseCount int
 	isOccupied bool
@@ -33,12 +37,13 @@ type churn struct {
 	changeAt  time.Time
 	batteryWh int64
 	demand    charger.Demand
+	vehicle   vehicle
 	// deadline is when step is to be called.
 	deadline time.Time
 }
 
 func newChurn(config topology.Charger) *churn {
-	return &churn{maxAmps: config.MaxAmps, phaseCount: len(config.GetPhaseMask().List())}
+	return &churn{vehicleID: "van-" + config.ID[max(len(config.ID)-maxIDTagLength+len("van-"), 0):], maxAmps: config.MaxAmps, phaseCount: len(config.GetPhaseMask().List())}
 }
 
 // step returns the demand at now, after charging at activeAmps for one interval.
@@ -65,9 +70,11 @@ func (c *churn) setOccupied(now time.Time, isOccupied bool, random *rand.Rand) {
 	if isOccupied {
 		c.demand = charger.Demand{MinAmps: min(vehicleMinAmps, c.maxAmps), MaxAmps: c.maxAmps}
 		c.batteryWh = minBatteryWh + random.Int64N(maxBatteryWh-minBatteryWh)
+		capacityWh := c.batteryWh * 100 / (100 - arrivalPercent)
+		c.vehicle = vehicle{id: c.vehicleID, capacityWh: capacityWh, arrivalWh: capacityWh - c.batteryWh}
 		c.changeAt = now.Add(drawDuration(random, minVisit, maxVisit))
 	} else {
-		c.demand = charger.Demand{}
+		c.demand, c.vehicle = charger.Demand{}, vehicle{}
 		c.changeAt = now.Add(drawDuration(random, minUnpluggedDuration, maxUnpluggedDuration))
 	}
 }

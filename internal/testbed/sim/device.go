@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,6 +47,10 @@ type device struct {
 	applyDelay    time.Duration
 	demand        charger.Demand
 	churn         *churn // nil if the demand changes through the control API only
+	vehicle       vehicle
+	connector     nativeConnector
+	// reportedWatts is the power in the latest report of connector.
+	wattsPerAmp, reportedWatts float64
 
 	// connection is nil while the charger is disconnected.
 	connection *connection
@@ -88,8 +93,9 @@ func newDevice(f *fleet, config topology.Charger, r *reader) *device {
 	}
 	d.ctx, d.cancel = context.WithCancel(f.ctx)
 	if f.config.Churn {
-		d.churn = newChurn(config)
+		d.churn, d.connector.isEnabled = newChurn(config), true
 	}
+	d.wattsPerAmp = float64(len(config.GetPhaseMask().List())) * float64(cmp.Or(f.config.VoltagesByCharger[config.ID], topology.DefaultVoltage))
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.timer = time.AfterFunc(maxTimerDelay, func() { d.update(func(time.Time) {}) })
@@ -143,10 +149,15 @@ func (d *device) processDueEventsLocked(now time.Time) {
 	reading := d.clock.getReading(now)
 	d.drainDownlinkLocked(now)
 	if d.churn != nil && !now.Before(d.churn.deadline) {
-		d.setDemandLocked(now, d.churn.step(now, d.logic.GetLimit().ActiveAmps, d.random))
+		demand := d.churn.step(now, d.logic.GetLimit().ActiveAmps, d.random)
+		d.vehicle = d.churn.vehicle
+		d.setDemandLocked(now, demand)
 	}
 	if reading >= d.logicDeadline {
 		d.performActionsLocked(now, d.logic.Advance(reading))
+	}
+	if d.vehicle.isChargeDue(now) || d.connector.isEnabled && d.getDrawWattsLocked() != d.reportedWatts {
+		d.setDemandLocked(now, d.vehicle.charge(now, d.reportedWatts, d.demand))
 	}
 	d.drainUplinkLocked(now)
 	d.advancePathsLocked(now)
@@ -155,7 +166,7 @@ func (d *device) processDueEventsLocked(now time.Time) {
 
 func (d *device) scheduleTimerLocked(now time.Time, reading int64) {
 	deadline := d.clock.getTime(min(d.logicDeadline, d.pathsDeadline, reading+maxTimerDelay.Microseconds()))
-	deadline = d.uplink.limitDeadline(d.downlink.limitDeadline(deadline))
+	deadline = d.vehicle.limitDeadline(d.uplink.limitDeadline(d.downlink.limitDeadline(deadline)))
 	if d.churn != nil && d.churn.deadline.Before(deadline) {
 		deadline = d.churn.deadline
 	}
@@ -183,6 +194,10 @@ func (d *device) performActionsLocked(now time.Time, actions charger.Actions) {
 
 func (d *device) setDemandLocked(now time.Time, demand charger.Demand) {
 	d.demand = demand
+	d.reportConnectorLocked(now)
+	if d.connector.fault != "" {
+		demand.MinAmps, demand.MaxAmps = 0, 0
+	}
 	d.performActionsLocked(now, d.logic.HandleDemand(d.clock.getReading(now), demand))
 }
 
@@ -220,7 +235,7 @@ func (d *device) replace() {
 // decommission stops the charger at 0 A, which is also where it would boot.
 func (d *device) decommission() {
 	d.update(func(now time.Time) {
-		d.record.FallbackAmps, d.demand = 0, charger.Demand{}
+		d.record.FallbackAmps, d.demand, d.vehicle = 0, charger.Demand{}, vehicle{}
 		d.bootLocked(now)
 		d.stopLocked()
 	})

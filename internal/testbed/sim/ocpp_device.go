@@ -41,7 +41,10 @@ type ocppDevice struct {
 	logic     *ocppcharger.Charger
 	demand    charger.Demand
 	churn     *churn // nil if the demand changes through the control API only
-	driftPPM  int32
+	vehicle   vehicle
+	// wattsPerAmp is what a vehicle gets for each ampere of the supply.
+	wattsPerAmp float64
+	driftPPM    int32
 	// applyDelay passes before the charger processes a message.
 	applyDelay time.Duration
 
@@ -121,7 +124,8 @@ func (d *ocppDevice) installLocked() {
 	if fleetConfig.Churn {
 		config.MeterPeriod = ocppMeterPeriod
 	}
-	d.logic = ocppcharger.New(config)
+	d.logic, d.wattsPerAmp = ocppcharger.New(config), cmp.Or(config.WattsPerAmp, float64(len(d.config.GetPhaseMask().List()))*float64(voltage))
+	d.logic.Config.OutputWattsPerAmp = d.wattsPerAmp
 	d.logic.RestoreMemory(ocppcharger.Memory{IsCommissioned: d.record.BootID > 0, FallbackAmps: d.record.FallbackAmps},
 		model.LimitMode == topology.LimitTransactionDefault)
 	d.setDemandLocked(d.demand)
@@ -138,9 +142,14 @@ func (d *ocppDevice) update(change func(now time.Time)) {
 	now := time.Now()
 	change(now)
 	if d.churn != nil && !now.Before(d.churn.deadline) {
-		d.setDemandLocked(d.churn.step(now, d.recorded.LimitAmps, d.random))
+		demand := d.churn.step(now, d.recorded.LimitAmps, d.random)
+		d.vehicle = d.churn.vehicle
+		d.setDemandLocked(demand)
 	}
-	deadline := d.exchangeMessagesLocked(now)
+	if d.vehicle.isChargeDue(now) {
+		d.setDemandLocked(d.vehicle.charge(now, float64(d.logic.GetDrawAmps())*d.wattsPerAmp/float64(d.logic.Config.ConnectorCount), d.demand))
+	}
+	deadline := d.vehicle.limitDeadline(d.exchangeMessagesLocked(now))
 	if d.churn != nil {
 		deadline = getEarlier(deadline, d.churn.deadline)
 	}
@@ -184,19 +193,24 @@ func (d *ocppDevice) getSilenceDeadline() time.Time {
 	return d.connection.lastMessageAt.Add(time.Duration(model.GetReadingPeriodSeconds())*time.Second + ocppSilenceMargin + d.applyDelay)
 }
 
-// setDemandLocked puts an equal vehicle at each connector. One that wants nothing leaves.
+// setDemandLocked puts an equal vehicle at each connector. One without a demand leaves, unless its battery is full.
 func (d *ocppDevice) setDemandLocked(demand charger.Demand) {
 	d.demand = demand
 	connectorCount := d.logic.Config.ConnectorCount
 	for index := range connectorCount {
 		vehicle := ocppcharger.Vehicle{MaxAmps: demand.MaxAmps}
 		// A workload's vehicle draws its whole limit, so that no sample lowers its target.
-		if demand.MaxAmps > 0 && !d.fleet.config.Churn {
+		if demand.MaxAmps > 0 && !d.fleet.config.Churn && d.vehicle.capacityWh == 0 {
 			vehicle.MaxAmps = d.logic.Config.HardwareMaxAmps
 		}
-		if index == 0 {
+		if index == 0 || d.vehicle.capacityWh > 0 {
 			vehicle.SessionEnergyWh = demand.SessionEnergyWh
 		}
+		if vehicle.IDTag = d.vehicle.id; index > 0 && vehicle.IDTag != "" {
+			vehicle.IDTag = fmt.Sprintf("%.17s-%d", vehicle.IDTag, index+1)
+		}
+		vehicle.IsFull, vehicle.StateOfChargePercent = d.vehicle.isFull(demand.SessionEnergyWh), d.vehicle.getPercent(demand.SessionEnergyWh)
+		vehicle.DepartureAt, vehicle.NeededWh = d.vehicle.departureAt, d.vehicle.getMissingWh()
 		d.logic.SetVehicle(index, vehicle)
 	}
 }
@@ -306,6 +320,15 @@ func (d *ocppDevice) applyPatch(patch *ChargerPatch) {
 		patchDuration(&step, patch.ClockStepMs)
 		d.logic.StepClock(step)
 		demand, isChanged := patch.applyToDemand(d.demand)
+		if patch.applyToVehicle(now, &d.vehicle, &demand) {
+			for index := range d.logic.Config.ConnectorCount {
+				d.logic.SetVehicle(index, ocppcharger.Vehicle{})
+			}
+			isChanged = true
+		}
+		if patch.ConnectorFault != nil {
+			d.logic.SetConnectorFault(0, *patch.ConnectorFault)
+		}
 		if d.setDemandLocked(demand); isChanged {
 			d.churn = nil
 		}
@@ -329,7 +352,7 @@ func (d *ocppDevice) replace() {
 
 func (d *ocppDevice) decommission() {
 	d.update(func(time.Time) {
-		d.demand = charger.Demand{}
+		d.demand, d.vehicle = charger.Demand{}, vehicle{}
 		d.eraseLocked()
 	})
 	d.stop()

@@ -23,6 +23,15 @@ type ChargerPatch struct {
 	// MeasuredAmps makes a native charger report this reading, whatever its limit.
 	MeasuredAmps *int32 `json:"measured_amps,omitempty" minimum:"0" maximum:"100000"`
 
+	// A patch with one of the first two plugs in another vehicle, which the next three describe. It needs a demand.
+	VehicleID            *string  `json:"vehicle_id,omitempty" pattern:"^[!-~]{1,20}$"`
+	BatteryWh            *int64   `json:"battery_wh,omitempty" minimum:"1" maximum:"1000000000"`
+	StateOfChargePercent *float64 `json:"state_of_charge_percent,omitempty" minimum:"0" maximum:"100"`
+	EnergySpeedup        *float64 `json:"energy_speedup,omitempty" exclusiveMinimum:"0" maximum:"100000"`
+	DepartureInSeconds   *float64 `json:"departure_in_seconds,omitempty" minimum:"0" maximum:"10000000"`
+	// ConnectorFault is the error code of the first connector, or empty to repair it.
+	ConnectorFault *string `json:"connector_fault,omitempty" pattern:"^[A-Za-z]{0,30}$"`
+
 	// Only OCPP chargers use these.
 	ProfileFault    *ocppcharger.ProfileFault `json:"profile_fault,omitempty" enum:"none,ignore,reject,fail_write,unsupported"`
 	ClockStepMs     *float64                  `json:"clock_step_ms,omitempty" minimum:"-86400000" maximum:"86400000"`
@@ -42,9 +51,15 @@ func (d *device) applyPatch(patch *ChargerPatch) {
 			d.clock.setDrift(now, *patch.ClockDriftPPM)
 		}
 		demand, isChanged := patch.applyToDemand(d.demand)
+		if patch.applyToVehicle(now, &d.vehicle, &demand) {
+			d.connector.endSession(now)
+			d.connector.isEnabled, isChanged = true, true
+		}
 		if isChanged {
 			d.churn = nil
 		}
+		patchValue(&d.connector.fault, patch.ConnectorFault)
+		d.connector.isEnabled = d.connector.isEnabled || patch.ConnectorFault != nil
 		d.setDemandLocked(now, demand)
 	})
 }

@@ -91,7 +91,7 @@ func (s *Station) FillConnector(c *Connector, report *chargerpb.Connector) {
 	switch {
 	case c.Transaction.Phase == PhaseInterrupted && state != StateFaulted:
 		state = StateSuspendedByStation
-	case (c.faultedMask != 0 || station.faultedMask != 0) && (state == StateUnreported || state.IsVacant()):
+	case c.faultedMask != 0 && c.occupiedMask == 0, station.faultedMask != 0 && (state == StateUnreported || state.IsVacant()):
 		state = StateFaulted
 	case state == StatePlugged && c.Transaction.offer.followsEnd:
 		state = StateIdle
