@@ -134,7 +134,8 @@ func formatWestDepot(ratingAmps int, depotFields, circuitFields, modelFields str
 
 func TestTopologyWriteOfSchema2KeepsTheFieldsOfSchema3(t *testing.T) {
 	complete := func(ratingAmps int) string {
-		return formatWestDepot(ratingAmps, `"resume_id_tag": "DEPOT",`, `"max_overload_percent": 10,`, `"resume_id_tag": "VAN", "keeps_transaction_at_zero": true,`)
+		return formatWestDepot(ratingAmps, `"resume_id_tag": "DEPOT", "offline_percent": 50,`, `"max_overload_percent": 10, "offline_amps": 40,`,
+			`"resume_id_tag": "VAN", "keeps_transaction_at_zero": true,`)
 	}
 	for route, format := range map[string]string{
 		"PUT /v1/depots/west?allow_loosening=true": "%s", "PATCH /v1/topology": `{"depots": [%s]}`, "PUT /v1/topology?allow_removal=true": `{"depots": [%s]}`,
@@ -146,7 +147,7 @@ func TestTopologyWriteOfSchema2KeepsTheFieldsOfSchema3(t *testing.T) {
 		require.Empty(t, send(complete(100)))
 
 		notices := send(formatWestDepot(90, "", "", ""))
-		for _, kept := range []string{"resume_id_tag of depot west", "max_overload_percent of circuit west/main", "ocpp.resume_id_tag of charger w1", "ocpp.keeps_transaction_at_zero of charger w1"} {
+		for _, kept := range []string{"offline_percent of depot west", "offline_amps of circuit west/main", "resume_id_tag of depot west", "max_overload_percent of circuit west/main", "ocpp.resume_id_tag of charger w1", "ocpp.keeps_transaction_at_zero of charger w1"} {
 			assert.Contains(t, notices, "kept the stored "+kept, route)
 		}
 		assert.JSONEq(t, complete(90), f.readBody("/v1/depots/west"), route)

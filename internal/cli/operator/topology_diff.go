@@ -54,14 +54,14 @@ func indexElements(fleet *client.Fleet) map[elementKey]element {
 	for _, depot := range fleet.Depots {
 		elements[elementKey{kind: kindDepot, id: depot.ID}] = element{depot: depot.ID, settings: []attribute{
 			{"time_zone", cmp.Or(depot.TimeZone, "UTC")}, {"labels", quoteLabels(depot.Labels)}, {"reserve_standby", depot.ReserveStandby},
-			{"voltage", formatVoltage(depot.Voltage)}, {"resume_id_tag", cmp.Or(depot.ResumeIDTag, "(none)")},
+			{"voltage", formatVoltage(depot.Voltage)}, {"resume_id_tag", cmp.Or(depot.ResumeIDTag, "(none)")}, {"offline_percent", formatOfflineLimit(depot.OfflinePercent)},
 		}}
 		parents := map[string]string{}
 		for _, circuit := range depot.Circuits {
 			parents[circuit.ID] = circuit.Parent
 			elements[elementKey{kindCircuit, depot.ID, circuit.ID}] = element{depot: depot.ID, settings: []attribute{
 				{"parent", cmp.Or(circuit.Parent, "(none)")}, {"rating_amps", circuit.RatingAmps}, {"max_base_load_amps", circuit.MaxBaseLoadAmps},
-				{"max_overload_percent", circuit.GetMaxOverloadPercent()},
+				{"max_overload_percent", circuit.GetMaxOverloadPercent()}, {"offline_amps", formatOfflineLimit(circuit.OfflineAmps)},
 			}}
 		}
 		for _, charger := range depot.Chargers {
@@ -96,6 +96,13 @@ func formatVoltage(voltage *int32) string {
 		return fmt.Sprint(topology.DefaultVoltage, " (default)")
 	}
 	return strconv.Itoa(int(*voltage))
+}
+
+func formatOfflineLimit(value *int32) string {
+	if value == nil {
+		return "(none)"
+	}
+	return strconv.Itoa(int(*value))
 }
 
 // formatOCPPModel lists the fields that differ from their defaults, by their names in a file.
@@ -149,7 +156,7 @@ func diffTopology(stored, requested *client.Fleet) []topologyChange {
 var unremarkableValues = map[string]any{
 	"voltage": formatVoltage(nil), "max_base_load_amps": int32(0), "max_overload_percent": int32(topology.DefaultMaxOverloadPercent),
 	"protocol": topology.ProtocolNative, "settle_seconds": int32(0), "min_pause_seconds": int32(0),
-	"hardware_max_amps": int32(0), "ocpp": "{}",
+	"hardware_max_amps": int32(0), "ocpp": "{}", "offline_percent": formatOfflineLimit(nil), "offline_amps": formatOfflineLimit(nil),
 }
 
 func formatAttributes(e element) string {

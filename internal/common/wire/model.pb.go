@@ -83,10 +83,12 @@ type Depot struct {
 	Circuits       []*Circuit             `protobuf:"bytes,5,rep,name=circuits,proto3" json:"circuits,omitempty"`
 	Chargers       []*Charger             `protobuf:"bytes,6,rep,name=chargers,proto3" json:"chargers,omitempty"`
 	// 0 for the default, so that a depot stored without the field is unchanged.
-	Voltage       int32  `protobuf:"varint,7,opt,name=voltage,proto3" json:"voltage,omitempty"`
-	ResumeIdTag   string `protobuf:"bytes,9,opt,name=resume_id_tag,json=resumeIdTag,proto3" json:"resume_id_tag,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Voltage     int32  `protobuf:"varint,7,opt,name=voltage,proto3" json:"voltage,omitempty"`
+	ResumeIdTag string `protobuf:"bytes,9,opt,name=resume_id_tag,json=resumeIdTag,proto3" json:"resume_id_tag,omitempty"`
+	// Of the root circuit's rating. Unset for no offline limit.
+	OfflinePercent *int32 `protobuf:"varint,40,opt,name=offline_percent,json=offlinePercent,proto3,oneof" json:"offline_percent,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Depot) Reset() {
@@ -175,6 +177,13 @@ func (x *Depot) GetResumeIdTag() string {
 	return ""
 }
 
+func (x *Depot) GetOfflinePercent() int32 {
+	if x != nil && x.OfflinePercent != nil {
+		return *x.OfflinePercent
+	}
+	return 0
+}
+
 type Circuit struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Id              string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -183,6 +192,8 @@ type Circuit struct {
 	MaxBaseLoadAmps int32                  `protobuf:"varint,4,opt,name=max_base_load_amps,json=maxBaseLoadAmps,proto3" json:"max_base_load_amps,omitempty"`
 	// Unset for the default.
 	MaxOverloadPercent *int32 `protobuf:"varint,5,opt,name=max_overload_percent,json=maxOverloadPercent,proto3,oneof" json:"max_overload_percent,omitempty"`
+	// Unset for no offline limit.
+	OfflineAmps *int32 `protobuf:"varint,6,opt,name=offline_amps,json=offlineAmps,proto3,oneof" json:"offline_amps,omitempty"`
 	// In Snapshot.removed_elements only: the last reading's highest phase, if that was above max_base_load_amps.
 	HighReadingAmps int32 `protobuf:"varint,30,opt,name=high_reading_amps,json=highReadingAmps,proto3" json:"high_reading_amps,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -254,6 +265,13 @@ func (x *Circuit) GetMaxOverloadPercent() int32 {
 	return 0
 }
 
+func (x *Circuit) GetOfflineAmps() int32 {
+	if x != nil && x.OfflineAmps != nil {
+		return *x.OfflineAmps
+	}
+	return 0
+}
+
 func (x *Circuit) GetHighReadingAmps() int32 {
 	if x != nil {
 		return x.HighReadingAmps
@@ -275,6 +293,9 @@ type Charger struct {
 	SettleSeconds              int32  `protobuf:"varint,8,opt,name=settle_seconds,json=settleSeconds,proto3" json:"settle_seconds,omitempty"`
 	MinPauseSeconds            int32  `protobuf:"varint,9,opt,name=min_pause_seconds,json=minPauseSeconds,proto3" json:"min_pause_seconds,omitempty"`
 	MinIncreaseIntervalSeconds int32  `protobuf:"varint,10,opt,name=min_increase_interval_seconds,json=minIncreaseIntervalSeconds,proto3" json:"min_increase_interval_seconds,omitempty"`
+	// A circuit above the charger has an offline limit, so its fallback may be as high as max_amps (S19).
+	// It is derived, and stored because a draining charger keeps its config without its circuits.
+	HasDynamicFallback bool `protobuf:"varint,11,opt,name=has_dynamic_fallback,json=hasDynamicFallback,proto3" json:"has_dynamic_fallback,omitempty"`
 	// The next two are set if and only if protocol is ocpp.
 	HardwareMaxAmps int32      `protobuf:"varint,20,opt,name=hardware_max_amps,json=hardwareMaxAmps,proto3" json:"hardware_max_amps,omitempty"`
 	Ocpp            *OcppModel `protobuf:"bytes,21,opt,name=ocpp,proto3" json:"ocpp,omitempty"`
@@ -380,6 +401,13 @@ func (x *Charger) GetMinIncreaseIntervalSeconds() int32 {
 		return x.MinIncreaseIntervalSeconds
 	}
 	return 0
+}
+
+func (x *Charger) GetHasDynamicFallback() bool {
+	if x != nil {
+		return x.HasDynamicFallback
+	}
+	return false
 }
 
 func (x *Charger) GetHardwareMaxAmps() int32 {
@@ -953,7 +981,7 @@ var File_ampgrant_wire_v1_model_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_model_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/model.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/clock.proto\"\x81\x03\n" +
+	"\x1campgrant/wire/v1/model.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/clock.proto\"\xc3\x03\n" +
 	"\x05Depot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1b\n" +
 	"\ttime_zone\x18\x02 \x01(\tR\btimeZone\x12;\n" +
@@ -962,19 +990,23 @@ const file_ampgrant_wire_v1_model_proto_rawDesc = "" +
 	"\bcircuits\x18\x05 \x03(\v2\x19.ampgrant.wire.v1.CircuitR\bcircuits\x125\n" +
 	"\bchargers\x18\x06 \x03(\v2\x19.ampgrant.wire.v1.ChargerR\bchargers\x12\x18\n" +
 	"\avoltage\x18\a \x01(\x05R\avoltage\x12\"\n" +
-	"\rresume_id_tag\x18\t \x01(\tR\vresumeIdTag\x1a9\n" +
+	"\rresume_id_tag\x18\t \x01(\tR\vresumeIdTag\x12,\n" +
+	"\x0foffline_percent\x18( \x01(\x05H\x00R\x0eofflinePercent\x88\x01\x01\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xfb\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x12\n" +
+	"\x10_offline_percent\"\xb4\x02\n" +
 	"\aCircuit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\tR\x06parent\x12\x1f\n" +
 	"\vrating_amps\x18\x03 \x01(\x05R\n" +
 	"ratingAmps\x12+\n" +
 	"\x12max_base_load_amps\x18\x04 \x01(\x05R\x0fmaxBaseLoadAmps\x125\n" +
-	"\x14max_overload_percent\x18\x05 \x01(\x05H\x00R\x12maxOverloadPercent\x88\x01\x01\x12*\n" +
+	"\x14max_overload_percent\x18\x05 \x01(\x05H\x00R\x12maxOverloadPercent\x88\x01\x01\x12&\n" +
+	"\foffline_amps\x18\x06 \x01(\x05H\x01R\vofflineAmps\x88\x01\x01\x12*\n" +
 	"\x11high_reading_amps\x18\x1e \x01(\x05R\x0fhighReadingAmpsB\x17\n" +
-	"\x15_max_overload_percent\"\xbc\x03\n" +
+	"\x15_max_overload_percentB\x0f\n" +
+	"\r_offline_amps\"\xee\x03\n" +
 	"\aCharger\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\acircuit\x18\x02 \x01(\tR\acircuit\x12\x19\n" +
@@ -987,7 +1019,8 @@ const file_ampgrant_wire_v1_model_proto_rawDesc = "" +
 	"\x0esettle_seconds\x18\b \x01(\x05R\rsettleSeconds\x12*\n" +
 	"\x11min_pause_seconds\x18\t \x01(\x05R\x0fminPauseSeconds\x12A\n" +
 	"\x1dmin_increase_interval_seconds\x18\n" +
-	" \x01(\x05R\x1aminIncreaseIntervalSeconds\x12*\n" +
+	" \x01(\x05R\x1aminIncreaseIntervalSeconds\x120\n" +
+	"\x14has_dynamic_fallback\x18\v \x01(\bR\x12hasDynamicFallback\x12*\n" +
 	"\x11hardware_max_amps\x18\x14 \x01(\x05R\x0fhardwareMaxAmps\x12/\n" +
 	"\x04ocpp\x18\x15 \x01(\v2\x1b.ampgrant.wire.v1.OcppModelR\x04ocpp\"\xff\x03\n" +
 	"\tOcppModel\x12\x14\n" +
@@ -1125,6 +1158,7 @@ func file_ampgrant_wire_v1_model_proto_init() {
 		return
 	}
 	file_ampgrant_wire_v1_clock_proto_init()
+	file_ampgrant_wire_v1_model_proto_msgTypes[0].OneofWrappers = []any{}
 	file_ampgrant_wire_v1_model_proto_msgTypes[1].OneofWrappers = []any{}
 	file_ampgrant_wire_v1_model_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}

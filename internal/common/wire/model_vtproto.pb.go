@@ -50,6 +50,10 @@ func (m *Depot) CloneVT() *Depot {
 		}
 		r.Chargers = tmpContainer
 	}
+	if rhs := m.OfflinePercent; rhs != nil {
+		tmpVal := *rhs
+		r.OfflinePercent = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -74,6 +78,10 @@ func (m *Circuit) CloneVT() *Circuit {
 	if rhs := m.MaxOverloadPercent; rhs != nil {
 		tmpVal := *rhs
 		r.MaxOverloadPercent = &tmpVal
+	}
+	if rhs := m.OfflineAmps; rhs != nil {
+		tmpVal := *rhs
+		r.OfflineAmps = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -101,6 +109,7 @@ func (m *Charger) CloneVT() *Charger {
 	r.SettleSeconds = m.SettleSeconds
 	r.MinPauseSeconds = m.MinPauseSeconds
 	r.MinIncreaseIntervalSeconds = m.MinIncreaseIntervalSeconds
+	r.HasDynamicFallback = m.HasDynamicFallback
 	r.HardwareMaxAmps = m.HardwareMaxAmps
 	r.Ocpp = m.Ocpp.CloneVT()
 	if len(m.unknownFields) > 0 {
@@ -362,6 +371,9 @@ func (this *Depot) EqualVT(that *Depot) bool {
 	if this.ResumeIdTag != that.ResumeIdTag {
 		return false
 	}
+	if p, q := this.OfflinePercent, that.OfflinePercent; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -391,6 +403,9 @@ func (this *Circuit) EqualVT(that *Circuit) bool {
 		return false
 	}
 	if p, q := this.MaxOverloadPercent, that.MaxOverloadPercent; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if p, q := this.OfflineAmps, that.OfflineAmps; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	if this.HighReadingAmps != that.HighReadingAmps {
@@ -440,6 +455,9 @@ func (this *Charger) EqualVT(that *Charger) bool {
 		return false
 	}
 	if this.MinIncreaseIntervalSeconds != that.MinIncreaseIntervalSeconds {
+		return false
+	}
+	if this.HasDynamicFallback != that.HasDynamicFallback {
 		return false
 	}
 	if this.HardwareMaxAmps != that.HardwareMaxAmps {
@@ -747,6 +765,13 @@ func (m *Depot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OfflinePercent != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.OfflinePercent))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.ResumeIdTag) > 0 {
 		i -= len(m.ResumeIdTag)
 		copy(dAtA[i:], m.ResumeIdTag)
@@ -866,6 +891,11 @@ func (m *Circuit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.OfflineAmps != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.OfflineAmps))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.MaxOverloadPercent != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.MaxOverloadPercent))
 		i--
@@ -946,6 +976,16 @@ func (m *Charger) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.HasDynamicFallback {
+		i--
+		if m.HasDynamicFallback {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.MinIncreaseIntervalSeconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinIncreaseIntervalSeconds))
@@ -1554,6 +1594,9 @@ func (m *Depot) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.OfflinePercent != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.OfflinePercent))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1580,6 +1623,9 @@ func (m *Circuit) SizeVT() (n int) {
 	}
 	if m.MaxOverloadPercent != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.MaxOverloadPercent))
+	}
+	if m.OfflineAmps != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.OfflineAmps))
 	}
 	if m.HighReadingAmps != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HighReadingAmps))
@@ -1626,6 +1672,9 @@ func (m *Charger) SizeVT() (n int) {
 	}
 	if m.MinIncreaseIntervalSeconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinIncreaseIntervalSeconds))
+	}
+	if m.HasDynamicFallback {
+		n += 2
 	}
 	if m.HardwareMaxAmps != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HardwareMaxAmps))
@@ -2217,6 +2266,26 @@ func (m *Depot) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ResumeIdTag = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OfflinePercent", wireType)
+			}
+			var v int32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OfflinePercent = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2390,6 +2459,26 @@ func (m *Circuit) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MaxOverloadPercent = &v
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OfflineAmps", wireType)
+			}
+			var v int32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OfflineAmps = &v
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HighReadingAmps", wireType)
@@ -2689,6 +2778,26 @@ func (m *Charger) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasDynamicFallback", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasDynamicFallback = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HardwareMaxAmps", wireType)

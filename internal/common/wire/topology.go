@@ -15,6 +15,7 @@ func EncodeDepot(depot *topology.Depot) *Depot {
 		Labels:         depot.Labels,
 		ReserveStandby: depot.ReserveStandby,
 		ResumeIdTag:    depot.ResumeIDTag,
+		OfflinePercent: copyOptional(depot.OfflinePercent),
 	}
 	if depot.Voltage != nil {
 		encoded.Voltage = *depot.Voltage
@@ -25,11 +26,19 @@ func EncodeDepot(depot *topology.Depot) *Depot {
 	for index := range depot.Chargers {
 		encoded.Chargers = append(encoded.Chargers, encodeCharger(&depot.Chargers[index]))
 	}
+	encoded.MarkDynamicFallbacks()
 	return encoded
 }
 
+func copyOptional(value *int32) *int32 {
+	if value == nil {
+		return nil
+	}
+	return new(*value)
+}
+
 func encodeCircuit(circuit *topology.Circuit) *Circuit {
-	encoded := &Circuit{Id: circuit.ID, Parent: circuit.Parent, RatingAmps: circuit.RatingAmps, MaxBaseLoadAmps: circuit.MaxBaseLoadAmps}
+	encoded := &Circuit{Id: circuit.ID, Parent: circuit.Parent, RatingAmps: circuit.RatingAmps, MaxBaseLoadAmps: circuit.MaxBaseLoadAmps, OfflineAmps: copyOptional(circuit.OfflineAmps)}
 	if percent := circuit.GetMaxOverloadPercent(); percent != topology.DefaultMaxOverloadPercent {
 		encoded.MaxOverloadPercent = &percent
 	}
@@ -74,12 +83,18 @@ func (c *Charger) ResolveProtocol() topology.Protocol {
 
 // Decode converts the depot and leaves out values that equal their default.
 func (d *Depot) Decode() topology.Depot {
+	depot := d.DecodeCircuits()
+	for _, charger := range d.Chargers {
+		depot.Chargers = append(depot.Chargers, charger.Decode())
+	}
+	return depot
+}
+
+// DecodeCircuits is Decode without the chargers.
+func (d *Depot) DecodeCircuits() topology.Depot {
 	depot := d.DecodeSettings()
 	for _, circuit := range d.Circuits {
 		depot.Circuits = append(depot.Circuits, circuit.Decode())
-	}
-	for _, charger := range d.Chargers {
-		depot.Chargers = append(depot.Chargers, charger.Decode())
 	}
 	return depot
 }
@@ -87,7 +102,7 @@ func (d *Depot) Decode() topology.Depot {
 // DecodeSettings is Decode without the circuits and chargers.
 func (d *Depot) DecodeSettings() topology.Depot {
 	depot := topology.Depot{ID: d.Id, TimeZone: d.TimeZone, Labels: d.Labels, ReserveStandby: d.ReserveStandby, ResumeIDTag: d.ResumeIdTag}
-	if d.Voltage != 0 {
+	if depot.OfflinePercent = copyOptional(d.OfflinePercent); d.Voltage != 0 {
 		depot.Voltage = new(d.Voltage)
 	}
 	return depot
@@ -95,11 +110,10 @@ func (d *Depot) DecodeSettings() topology.Depot {
 
 // Decode converts the circuit.
 func (c *Circuit) Decode() topology.Circuit {
-	circuit := topology.Circuit{ID: c.Id, Parent: c.Parent, RatingAmps: c.RatingAmps, MaxBaseLoadAmps: c.MaxBaseLoadAmps}
-	if c.MaxOverloadPercent != nil {
-		circuit.MaxOverloadPercent = new(*c.MaxOverloadPercent)
+	return topology.Circuit{
+		ID: c.Id, Parent: c.Parent, RatingAmps: c.RatingAmps, MaxBaseLoadAmps: c.MaxBaseLoadAmps,
+		MaxOverloadPercent: copyOptional(c.MaxOverloadPercent), OfflineAmps: copyOptional(c.OfflineAmps),
 	}
-	return circuit
 }
 
 // ResolveMaxOverloadPercent returns MaxOverloadPercent or its default.

@@ -105,9 +105,11 @@ var (
 	}
 	depotFields = append(newConfirmedFields[wire.Depot](Schema2, "voltage"),
 		newField("resume_id_tag", Schema3, func(d *wire.Depot) *string { return &d.ResumeIdTag }, nil),
+		newField("offline_percent", Schema3, func(d *wire.Depot) **int32 { return &d.OfflinePercent }, nil),
 	)
 	circuitFields = append(newConfirmedFields[wire.Circuit](Schema2, "max_base_load_amps"),
 		newField("max_overload_percent", Schema3, func(c *wire.Circuit) **int32 { return &c.MaxOverloadPercent }, nil),
+		newField("offline_amps", Schema3, func(c *wire.Circuit) **int32 { return &c.OfflineAmps }, nil),
 	)
 	chargerFields = append(newConfirmedFields[wire.Charger](Schema2,
 		"protocol", "settle_seconds", "min_pause_seconds", "min_increase_interval_seconds", "hardware_max_amps", "ocpp", "ocpp.trust", "ocpp.lease_seconds",

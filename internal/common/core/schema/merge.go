@@ -59,6 +59,7 @@ func (m *Merger) MergeDepots(stored, requested []*wire.Depot) {
 		if before := depots[depot.Id]; before != nil {
 			mergeFields(m, depotFields, before, depot, "depot ", depot.Id, false)
 			m.mergeCircuits(before, depot)
+			depot.MarkDynamicFallbacks()
 		}
 		for _, charger := range depot.Chargers {
 			if before := chargers[charger.Id]; before != nil {

@@ -65,6 +65,7 @@ func TestEachFieldOfADepotHasADecision(t *testing.T) {
 		"id":              "the store compares a depot with each new one that gets its chargers",
 		"labels":          "the store checks the rules that select them",
 		"resume_id_tag":   "it changes no limit",
+		"offline_percent": "CompareOfflineLimits decides, because it needs the circuits",
 		"reserve_standby": "it only orders the allocation",
 		"circuits":        "the store compares each, and checks removed ones",
 		"chargers":        "the store compares each, and removed ones drain",
@@ -80,8 +81,9 @@ func TestEachFieldOfACircuitHasADecision(t *testing.T) {
 		"max_base_load_amps":   {"150 ! null", "150 ! 149", "150 > 200"},
 		"max_overload_percent": {"10 ! null", "null ! 31", "0 ! 1", "null > 30", "null > 0", "100 > null"},
 	}, map[string]string{
-		"id":     "the store finds the successor of a renamed circuit",
-		"parent": "the store checks that the load still counts on the former parent",
+		"id":           "the store finds the successor of a renamed circuit",
+		"offline_amps": "CompareOfflineLimits decides, because it needs the ancestors",
+		"parent":       "the store checks that the load still counts on the former parent",
 	})
 }
 

@@ -57,6 +57,8 @@ type Depot struct {
 	ReserveStandby bool `json:"reserve_standby,omitempty"`
 	// Voltage is between phase and neutral. It is nil for DefaultVoltage.
 	Voltage *int32 `json:"voltage,omitempty" round:"up"`
+	// OfflinePercent of the root circuit's rating is an offline limit of that circuit. It is nil for none.
+	OfflinePercent *int32 `json:"offline_percent,omitempty" round:"down" doc:"The part of the root circuit's rating that the depot may draw while it cannot hear of new rules."`
 	// ResumeIDTag is the default of its chargers' OCPPModel.ResumeIDTag.
 	ResumeIDTag string    `json:"resume_id_tag,omitempty" minLength:"1"`
 	Circuits    []Circuit `json:"circuits"`
@@ -79,6 +81,9 @@ type Circuit struct {
 	// MaxOverloadPercent bounds what a meter's readings may free: if the base load rises to its maximum before
 	// the chargers are cut, the rating is exceeded by at most this. It is nil for DefaultMaxOverloadPercent.
 	MaxOverloadPercent *int32 `json:"max_overload_percent,omitempty" round:"down"`
+	// OfflineAmps is the most that the circuit draws, base load included, while its chargers have no lease.
+	// Their fallbacks then follow the vehicles. It is nil for no offline limit.
+	OfflineAmps *int32 `json:"offline_amps,omitempty" round:"down" doc:"What the circuit may draw, base load included, while it cannot hear of new rules."`
 }
 
 // GetMaxOverloadPercent returns MaxOverloadPercent or its default.

@@ -56,7 +56,7 @@ func (d *Depot) Validate() error {
 // validate adds the depot's chargers to depotByCharger.
 func (d *Depot) validate(depotByCharger map[string]string) error {
 	err := invalid.Join(ValidateID("id", d.ID), validateTimeZoneSyntax(d.TimeZone), ValidateLabels("labels", d.Labels),
-		invalid.CheckRange("voltage", d.GetVoltage(), MinVoltage, MaxVoltage), validateResumeIDTag(d.ResumeIDTag))
+		invalid.CheckRange("voltage", d.GetVoltage(), MinVoltage, MaxVoltage), validateResumeIDTag(d.ResumeIDTag), d.validateOfflinePercent())
 	if sizeErr := d.validateSize(); sizeErr != nil {
 		return invalid.Join(err, sizeErr)
 	}
@@ -102,7 +102,8 @@ func (d *Depot) indexCircuits() (map[string]int, error) {
 func (c *Circuit) validate() error {
 	err := invalid.CheckRange("rating_amps", c.RatingAmps, 0, MaxCircuitAmps)
 	if err == nil {
-		err = invalid.CheckRange("max_base_load_amps", c.MaxBaseLoadAmps, 0, c.RatingAmps)
+		err = invalid.Join(invalid.CheckRange("max_base_load_amps", c.MaxBaseLoadAmps, 0, c.RatingAmps),
+			invalid.CheckRange("offline_amps", getOrDefault(c.OfflineAmps, 0), 0, c.RatingAmps))
 	}
 	return invalid.Join(ValidateID("id", c.ID), err, invalid.CheckRange("max_overload_percent", c.GetMaxOverloadPercent(), 0, 100))
 }
@@ -248,8 +249,13 @@ func (d *Depot) validateFallbackSums(circuitIndexes map[string]int, parents []in
 	var errs invalid.List
 	baseLoads := d.sumMaxBaseLoads(parents)
 	for index, circuit := range d.Circuits {
-		if circuit.validate() == nil {
-			errs.AddElement("circuits", index, d.validateFallbackSum(&circuit, sums[index], baseLoads[index]))
+		if circuit.validate() != nil {
+			continue
+		}
+		if err := d.validateFallbackSum(&circuit, sums[index], baseLoads[index]); err != nil {
+			errs.AddElement("circuits", index, err)
+		} else {
+			errs.Add(d.validateOfflineLimit(index, slices.Max(sums[index][:])+baseLoads[index]))
 		}
 	}
 	return errs.Err()

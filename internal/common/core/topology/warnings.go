@@ -44,7 +44,7 @@ func hasTooFewWatts(charger Charger) bool {
 }
 
 func (d *Depot) lacksFallbacks() bool {
-	return len(d.Chargers) > 0 && !slices.ContainsFunc(d.Chargers, func(charger Charger) bool { return charger.getUnleasedAmps() > 0 })
+	return len(d.Chargers) > 0 && !d.HasOfflineLimit() && !slices.ContainsFunc(d.Chargers, func(charger Charger) bool { return charger.getUnleasedAmps() > 0 })
 }
 
 // nameDepots returns a phrase for the selected depots, or "" if there are none.

@@ -36,12 +36,14 @@ var columns = map[string]column{
 	"reserve_standby": {depotColumn, convertBoolean},
 	"voltage":         {depotColumn, newNumberConverter("V")},
 	"resume_id_tag":   {depotColumn, convertID},
+	"offline_percent": {depotColumn, newNumberConverter("%")},
 
 	circuitColumn:          {circuitColumn, convertID},
 	"parent":               {circuitColumn, convertID},
 	"rating_amps":          {circuitColumn, newNumberConverter("A")},
 	"max_base_load_amps":   {circuitColumn, newNumberConverter("A")},
 	"max_overload_percent": {circuitColumn, newNumberConverter("%")},
+	"offline_amps":         {circuitColumn, newNumberConverter("A")},
 
 	chargerColumn:                   {chargerColumn, convertID},
 	"max_amps":                      {chargerColumn, newNumberConverter("A")},

@@ -25,6 +25,7 @@ func findLoosenedAssumptions(plan *topologyPlan, removed removedElements) []topo
 		for _, successor := range append(plan.listNewSuccessors(edit.oldConfig), edit) {
 			if successor.newConfig != nil {
 				check.addLoosenings(compareDepots(edit.oldConfig, successor.newConfig))
+				check.addLoosenings(compareOfflineLimits(edit.oldConfig, successor.newConfig))
 			}
 		}
 		check.checkCircuits(edit)
@@ -45,6 +46,13 @@ func compareDepots(before, after *wire.Depot) []topology.Loosening {
 		decodeAfter = after.Decode
 	}
 	return topology.CompareDepots(new(before.DecodeSettings()), new(decodeAfter()))
+}
+
+func compareOfflineLimits(before, after *wire.Depot) []topology.Loosening {
+	if !after.HasOfflineLimit() {
+		return nil
+	}
+	return topology.CompareOfflineLimits(new(before.DecodeCircuits()), new(after.DecodeCircuits()))
 }
 
 func compareCircuits(depotID string, before, after *wire.Circuit) []topology.Loosening {

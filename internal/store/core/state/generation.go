@@ -24,7 +24,7 @@ const (
 //   - The audit number jumps likewise, so an export that resumes after a lost entry skips no later one.
 //   - All controllers are unregistered and all epochs end.
 //   - Every charger's limit ceiling rises to its max_amps, and its fallback
-//     ceiling to its configured fallback. A draining charger has two configs, and both count.
+//     ceiling to the highest that its config allows. A draining charger has two configs, and both count.
 //   - The state is unconfirmed until adminToken, which must be new, confirms it.
 func (s *State) StartGeneration(unixMicros int64, adminToken *wire.Token) error {
 	return s.startGeneration(s.clock.unixMicros, unixMicros, adminToken, false)

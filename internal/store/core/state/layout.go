@@ -183,6 +183,9 @@ func (l *depotLayout) buildAssignment() *wire.Assignment {
 		AreSumCeilingsOutdated: l.depot.areSumCeilingsOutdated,
 		StepFreeSumCeilings:    l.depot.stepFreeSumCeilings,
 	}
+	if config != nil {
+		assignment.Depot.OfflinePercent = config.OfflinePercent
+	}
 	for _, slot := range l.slots {
 		if slot.isDraining {
 			assignment.Draining = append(assignment.Draining, slot.encodeDraining())

@@ -16,7 +16,7 @@ import (
 // the state knows nothing.
 func (r *record) assumeLostGrants(config *wire.Charger) {
 	r.limitCeilingAmps = max(r.limitCeilingAmps, config.MaxAmps)
-	r.fallbackCeilingAmps = max(r.fallbackCeilingAmps, config.FallbackAmps)
+	r.fallbackCeilingAmps = max(r.fallbackCeilingAmps, config.GetHighestFallbackAmps())
 	// No lease of such a charger is trusted to end, so its limit is also its fallback.
 	if config.Ocpp != nil && topology.Trust(config.Ocpp.Trust) != topology.TrustLeased {
 		r.fallbackCeilingAmps = r.limitCeilingAmps
@@ -42,7 +42,7 @@ func (s *State) mayHoldLostGrants(config *wire.Charger, moved *movableRecord) bo
 		return true
 	case s.recovery == nil:
 		return false
-	case config.MaxAmps > previous.GetMaxAmps() || config.FallbackAmps > previous.GetFallbackAmps():
+	case config.MaxAmps > previous.GetMaxAmps() || config.GetHighestFallbackAmps() > previous.GetHighestFallbackAmps():
 		return true
 	}
 	// The ceilings of a silent charger have fallen by the lease, trust and settle time of previous.

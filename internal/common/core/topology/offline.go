@@ -1,0 +1,113 @@
+package topology
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
+)
+
+// An offline limit is the most that a circuit may draw, base load included, while its chargers have no lease.
+
+// GetOfflineLimit returns the lower of offlineAmps and offlinePercent of ratingAmps, or nil if both are nil.
+// offlinePercent applies to the root circuit only.
+func GetOfflineLimit(ratingAmps int32, offlineAmps, offlinePercent *int32) *int32 {
+	if offlinePercent == nil {
+		return offlineAmps
+	}
+	return new(min(ratingAmps**offlinePercent/100, getOrDefault(offlineAmps, ratingAmps)))
+}
+
+// HasOfflineLimit reports whether any of the depot's circuits has one.
+func (d *Depot) HasOfflineLimit() bool {
+	return d.OfflinePercent != nil || slices.ContainsFunc(d.Circuits, func(circuit Circuit) bool { return circuit.OfflineAmps != nil })
+}
+
+// validateOfflineLimit checks that the circuit's offline limit carries unleasedAmps, which is the
+// base load and the fallbacks on its most loaded phase. The error's path starts at the depot.
+func (d *Depot) validateOfflineLimit(index int, unleasedAmps int32) error {
+	const problem = "the %d A of max_base_load_amps and fallback_amps under circuit %s%s"
+	c := &d.Circuits[index]
+	if c.OfflineAmps != nil && *c.OfflineAmps < unleasedAmps {
+		return invalid.PrefixElement("circuits", index,
+			invalid.Errorf("offline_amps", *c.OfflineAmps, "is below "+problem, unleasedAmps, invalid.Shorten(c.ID), d.describeUncontrolled()))
+	}
+	if hasValidPercent := d.OfflinePercent != nil && d.validateOfflinePercent() == nil; c.Parent != "" || !hasValidPercent {
+		return nil
+	}
+	if amps := *GetOfflineLimit(c.RatingAmps, nil, d.OfflinePercent); amps < unleasedAmps {
+		return invalid.Errorf("offline_percent", *d.OfflinePercent, "is %d A, which is below "+problem, amps, unleasedAmps, invalid.Shorten(c.ID), d.describeUncontrolled())
+	}
+	return nil
+}
+
+func (d *Depot) validateOfflinePercent() error {
+	return invalid.CheckRange("offline_percent", getOrDefault(d.OfflinePercent, 0), 0, 100)
+}
+
+const offlineRisk = "it may draw that much through an outage, whatever cap is saved meanwhile"
+
+// CompareOfflineLimits finds the changes that let any chargers keep more current without a lease. It needs no chargers.
+func CompareOfflineLimits(before, after *Depot) []Loosening {
+	if !after.HasOfflineLimit() {
+		return nil
+	}
+	oldCircuits, newCircuits := before.indexCircuitsByID(), after.indexCircuitsByID()
+	c := comparison{subject: "depot " + after.ID}
+	c.compareOfflineLimit("offline_percent", before.OfflinePercent, after.OfflinePercent, false)
+	// A circuit whose id is in only one of the two depots may have been renamed.
+	highestRemovedAmps, lowestAddedAmps := int32(-1), int32(MaxCircuitAmps+1)
+	for _, circuit := range before.Circuits {
+		if newCircuits[circuit.ID] == nil {
+			highestRemovedAmps = max(highestRemovedAmps, getOrDefault(circuit.OfflineAmps, -1))
+		}
+	}
+	for _, circuit := range after.Circuits {
+		c.subject = NameCircuit(after.ID, circuit.ID)
+		old := oldCircuits[circuit.ID]
+		if old == nil && circuit.OfflineAmps != nil {
+			if lowestAddedAmps = min(lowestAddedAmps, *circuit.OfflineAmps); *circuit.OfflineAmps <= highestRemovedAmps {
+				continue
+			}
+		}
+		old = cmp.Or(old, &Circuit{Parent: circuit.Parent})
+		c.compareOfflineLimit("offline_amps", old.OfflineAmps, circuit.OfflineAmps, before.hasOfflineLimitFrom(old.Parent, oldCircuits))
+	}
+	for _, circuit := range before.Circuits {
+		if newCircuits[circuit.ID] == nil && getOrDefault(circuit.OfflineAmps, lowestAddedAmps) < lowestAddedAmps {
+			c.subject = NameCircuit(before.ID, circuit.ID)
+			c.compareOfflineLimit("offline_amps", circuit.OfflineAmps, nil, false)
+		}
+	}
+	return c.loosenings
+}
+
+// compareOfflineLimit is for a depot that still has an offline limit. A first limit below another one only narrows that, so isNested excuses it.
+func (c *comparison) compareOfflineLimit(field string, before, after *int32, isNested bool) {
+	switch {
+	case before == nil && after != nil && !isNested:
+		c.addLoosening(field, "none", *after, false, offlineRisk)
+	case before != nil && after == nil:
+		c.addLoosening(field, *before, "none", true, "only the depot's other offline limits would apply")
+	case before != nil && *after > *before:
+		c.addLoosening(field, *before, *after, false, offlineRisk)
+	}
+}
+
+// hasOfflineLimitFrom reports whether the depot, the circuit with this id or an ancestor of it has an offline limit.
+func (d *Depot) hasOfflineLimitFrom(circuitID string, circuits map[string]*Circuit) bool {
+	for circuit := circuits[circuitID]; circuit != nil; circuit = circuits[circuit.Parent] {
+		if circuit.OfflineAmps != nil {
+			return true
+		}
+	}
+	return d.OfflinePercent != nil
+}
+
+func (d *Depot) indexCircuitsByID() map[string]*Circuit {
+	circuits := make(map[string]*Circuit, len(d.Circuits))
+	for index := range d.Circuits {
+		circuits[d.Circuits[index].ID] = &d.Circuits[index]
+	}
+	return circuits
+}
