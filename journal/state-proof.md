@@ -38,8 +38,17 @@ Checksums were compared every minute and 5 s after an election. A diverged leade
 The hash restarts at each checksum request, so members that loaded different snapshots can compare it. A mismatch only opens a dispute and requests a checksum, and
 the existing majority rule then decides who exits. Lists are summed, not chained: a false mismatch from the order of a map would stop every increase in the fleet.
 
-A majority can be wrong in the same way, as after the [joined fragments](../docs/upgrading.md#from-v030) of v0.3.0, and a leader may have lifted a cap before it was found. So any divergence holds all limits
-until an admin confirms. That stops increases for a fault of one follower's memory, which is rare enough to be worth a look.
+A majority can be wrong in the same way, as after the [joined fragments](../docs/upgrading.md#from-v030) of v0.3.0, and a leader may have lifted a cap before it was found. So at first any divergence held all limits
+until an admin confirmed, which stopped every increase in the fleet for a fault of one follower's memory.
+
+| When to hold | Result |
+|---|---|
+| Never, once a majority agrees | Rejected. A leader may have let an owner grant beyond the stored ceilings, and the upgrade from v0.3.0 would discard the one right state in silence. |
+| Unless a replicated flag says that all members have once agreed | Rejected. Two members may load the same wrong snapshot afterwards, and the flag is part of the state in doubt. |
+| Unless the member has confirmed a checksum of this very process's state, and has not led since | Chosen. It has then served nothing, and two running processes would have had to change alike. |
+
+The leader also used to refuse reads from the first mismatch until the next checksum. It now goes on for up to 1 s while a majority that has not differed is running.
+A wrong leader differs from both followers, and so is still disputed at once.
 
 **Cost,** on a busy 32-core machine with 6 threads, old and new alternately:
 

@@ -19,6 +19,10 @@ const (
 	// defaultChecksumInterval is the default of Config.ChecksumInterval. A checksum costs
 	// about as much CPU as a snapshot, and writes nothing.
 	defaultChecksumInterval = time.Minute
+	// Below that, the interval is checksumCostFactor times the duration of a checksum, and at least minRoutineChecksumInterval.
+	// It bounds the time for which a leader answers reads from a corrupt state.
+	checksumCostFactor         = 200
+	minRoutineChecksumInterval = 5 * time.Second
 	// While a member lacks its proof, the time between checksums doubles from minChecksumInterval
 	// to maxChecksumBackoff, so that a slow member can finish one.
 	minChecksumInterval = 250 * time.Millisecond
@@ -48,6 +52,8 @@ type comparison struct {
 	unrecordedHashes       []uint64
 	// requestedAt is when the latest request was applied.
 	requestedAt atomic.Pointer[time.Time]
+	// checksumNanos is the duration of the latest checksum.
+	checksumNanos atomic.Int64
 }
 
 // addEffects follows each entry, with the state locked.
@@ -106,7 +112,9 @@ func (s *server) computeChecksums(ctx context.Context) (err error) {
 			return nil
 		case job := <-c.jobs:
 			var checksum []byte
+			start := time.Now()
 			if checksum, err = job.snapshot.ComputeChecksum(); err == nil {
+				c.checksumNanos.Store(int64(time.Since(start)))
 				s.replica.RecordChecksum(job.proposalID, checksum, func() bool { return job.restoreCount == c.restoreCount.Load() })
 				s.metrics.checksums.Inc()
 			}
@@ -115,7 +123,7 @@ func (s *server) computeChecksums(ctx context.Context) (err error) {
 	return err
 }
 
-// requestChecksums also reports each divergence to the state, until the term ends. Its
+// requestChecksums also reports each unsafe divergence to the state, until the term ends. Its
 // interval counts from the request of any term, so that frequent elections postpone none.
 func (s *server) requestChecksums(term *leaderTerm) {
 	var backoff time.Duration
@@ -127,7 +135,8 @@ func (s *server) requestChecksums(term *leaderTerm) {
 		}
 		interval := min(backoff, s.checksumInterval)
 		if !needsChecksum {
-			interval, backoff = s.checksumInterval, 0
+			costInterval := checksumCostFactor * time.Duration(s.machine.comparison.checksumNanos.Load())
+			interval, backoff = min(max(costInterval, minRoutineChecksumInterval), s.checksumInterval), 0
 		}
 		if requestedAt := s.machine.comparison.requestedAt.Load(); requestedAt != nil && time.Since(*requestedAt) < interval {
 			continue

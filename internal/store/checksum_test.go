@@ -3,6 +3,7 @@ package store_test
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store"
 	"github.com/veltra-depots/ampgrant/internal/store/replica"
+	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 func (m *member) getMetric(t testing.TB, name string) float64 {
@@ -39,11 +41,15 @@ func (c *cluster) replaceInitialState(stopped *member, tokens ...*wire.Token) {
 	require.NoError(c.t, os.Rename(filepath.Join(other, snapshotPath), filepath.Join(stopped.dataDirectory, snapshotPath)))
 }
 
-func TestDivergedMemberStopsAndRejoinsWithTheStateOfTheMajority(t *testing.T) {
+func TestDivergedFollowerRejoinsWithTheStateOfTheMajorityAndHoldsNoLimit(t *testing.T) {
 	c := newCluster(t, 3)
-	diverged, witness := c.members["store-3"], c.members["store-1"]
+	witness := c.findLeader()
+	diverged := c.members["store-3"]
+	if diverged == witness {
+		diverged = c.members["store-2"]
+	}
 	c.saveWrite(newCreateWrite("kept", "safety"))
-	c.waitUntil(func() bool { return witness.getMetric(t, "checksums_total") >= 2 }, "two checksums")
+	c.waitUntil(func() bool { return diverged.getMetric(t, "checksums_total") >= 4 }, "four checksums")
 	assert.Zero(t, witness.getMetric(t, "checksum_mismatches_total"))
 
 	diverged.stop()
@@ -57,8 +63,6 @@ func TestDivergedMemberStopsAndRejoinsWithTheStateOfTheMajority(t *testing.T) {
 	assert.Zero(t, diverged.getMetric(t, "checksum_mismatches_total"))
 	assert.Len(t, c.readVersions(), 1)
 
-	c.waitForHold(witness)
-	c.saveWrite(&wire.Write{TokenId: "admin", Change: &wire.Write_ConfirmRecovery{ConfirmRecovery: true}})
 	assert.False(t, c.openNewSession("controller-1").depots[0].Assignment.IsUnconfirmed)
 }
 
@@ -103,6 +107,37 @@ func TestDivergedLeaderGivesNoWrongAnswer(t *testing.T) {
 	c.startMember(c.members["store-3"])
 	require.ErrorIs(t, <-exit, replica.ErrDiverged)
 	assert.Contains(t, c.readVersions(), "kept")
+}
+
+// divergeRunningLeader deletes the rule "kept" from the leader's memory alone, and returns the result of that member's Run.
+func (c *cluster) divergeRunningLeader() <-chan error {
+	c.saveWrite(newCreateWrite("kept", "safety"))
+	diverged, exit := c.members["store-2"], make(chan error, 1)
+	c.members["store-3"].stop()
+	diverged.stop()
+	config := c.configureMember(diverged)
+	go func() { exit <- store.Run(c.t.Context(), config) }()
+	c.handOverToSecondMember()
+	c.startMember(c.members["store-3"])
+	require.Same(c.t, diverged, c.findLeader())
+	deletion := &wire.Write{TokenId: "admin", Change: &wire.Write_Rules{Rules: &wire.RuleBatch{Operations: []*wire.RuleOperation{{Id: "kept"}}}}}
+	require.NoError(c.t, store.ApplyOutsideLog(diverged.registry, deletion))
+	return exit
+}
+
+func TestRunningLeaderThatDivergesIsReplacedAndGivesNoWrongAnswer(t *testing.T) {
+	c := newCluster(t, 3)
+	exit := c.divergeRunningLeader()
+
+	result, _ := c.api.Read(t.Context(), &wire.Read{TokenId: "admin", Query: &wire.Read_Rules{Rules: &wire.RuleFilter{Limit: 10}}})
+
+	require.ErrorIs(t, <-exit, replica.ErrDiverged)
+	c.waitForHold(c.members["store-1"])
+	assert.Contains(t, c.readVersions(), "kept")
+	if result == nil || len(result.Rules) > 0 {
+		t.Skip("a checksum has preceded the read")
+	}
+	knownbug.ExpectFailure(t, "diverged-running-leader", "lacks the rule", errors.New("the first read after the divergence lacks the rule"))
 }
 
 func TestDisputedLeaderAllowsOnlyCutsAndRenewals(t *testing.T) {

@@ -4,7 +4,11 @@ import (
 	"bytes"
 	"errors"
 
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/archive"
+	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 	"github.com/veltra-depots/ampgrant/internal/store/replica"
 )
 
@@ -35,4 +39,17 @@ func encodeBackup(encoded *machine) ([]byte, error) {
 	writer := archive.NewBackupWriter(&file)
 	err := errors.Join(capturedState{snapshot: encoded.takeSnapshot()}.encodeWithoutSecrets(writer), writer.Finish(nil))
 	return file.Bytes(), err
+}
+
+// ApplyOutsideLog changes the state of the running member with this registry, as a defect or bad memory would.
+func ApplyOutsideLog(registry *prometheus.Registry, write *wire.Write) error {
+	var registered prometheus.AlreadyRegisteredError
+	if !errors.As(registry.Register(clockCollector{}), &registered) {
+		return errors.New("registry belongs to no running member")
+	}
+	m := registered.ExistingCollector.(clockCollector).machine
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	_, err := m.state.Apply(&wire.Entry{FormatVersion: state.FormatVersion, UnixMicros: m.state.GetUnixMicros(), Writes: []*wire.ClientWrite{{Write: write}}})
+	return err
 }

@@ -30,7 +30,15 @@ func (c *testCluster) replaceInitialState(stopped *localcluster.Node) {
 	require.NoError(c.t, os.WriteFile(filepath.Join(stopped.DataDirectory, snapshotPath), snapshot, 0o600))
 }
 
-func TestDivergenceHoldsLimitsUntilAnAdminHasComparedTheStates(t *testing.T) {
+func (c *testCluster) runUntilDiverged(diverged *localcluster.Node) {
+	require.NoError(c.t, diverged.Kill())
+	c.replaceInitialState(diverged)
+	output, err := exec.CommandContext(newWaitContext(c.t), diverged.Command[0], diverged.Command[1:]...).CombinedOutput()
+	require.Error(c.t, err)
+	require.Contains(c.t, string(output), "has diverged")
+}
+
+func TestDivergenceOfTheLeaderHoldsLimitsUntilAnAdminHasComparedTheStates(t *testing.T) {
 	t.Parallel()
 	c := startUnverifiedCluster(t, newDepot("north", 64, "a"))
 	c.plug("a")
@@ -38,12 +46,9 @@ func TestDivergenceHoldsLimitsUntilAnAdminHasComparedTheStates(t *testing.T) {
 	c.waitForLimits(limits{"a": 20})
 	assert.Regexp(t, `controllers +median +0s|controllers +median +-?\d+ms`, c.runCLI("cluster clock status"))
 
-	diverged := c.GetNodes(localcluster.RoleStore)[2]
-	require.NoError(t, diverged.Kill())
-	c.replaceInitialState(diverged)
-	output, err := exec.CommandContext(newWaitContext(t), diverged.Command[0], diverged.Command[1:]...).CombinedOutput()
-	require.Error(t, err)
-	require.Contains(t, string(output), "has diverged")
+	diverged, err := c.FindStoreLeader(newWaitContext(t))
+	require.NoError(t, err)
+	c.runUntilDiverged(diverged)
 	c.waitForOutput("cluster status", "The stores had different states")
 	require.NoError(t, diverged.Start())
 

@@ -41,9 +41,9 @@ func (r *Replica) ForgetChecksums() {
 	r.update(r.core.ForgetChecksums)
 }
 
-// GetComparison reports whether a member lacks its proof, and lists the peers whose state has lately differed from this node's.
+// GetComparison reports whether a member lacks its proof, and has the result of consensus.Node.ListUnsafeDifferences.
 func (r *Replica) GetComparison() (needsChecksum bool, differingNames []string) {
-	r.update(func() { needsChecksum, differingNames = r.core.NeedsChecksum(), r.core.ListDifferingNames() })
+	r.update(func() { needsChecksum, differingNames = r.core.NeedsChecksum(), r.core.ListUnsafeDifferences() })
 	return needsChecksum, differingNames
 }
 

@@ -90,10 +90,65 @@ func TestDifferentEffectsAreDisputedUntilALaterChecksum(t *testing.T) {
 	assert.Equal(t, []Proof{ProofVerified, ProofVerified, ProofVerified}, s.listProofs())
 
 	s.machines[1].process.RecordEffects(1, []uint64{9})
+	s.listProofs()
+	s.runFor(verdictTimeouts * electionTimeout)
 	assert.Equal(t, []Proof{ProofDisputed, ProofVerified, ProofVerified}, s.listProofs())
 	s.recordChecksums(1, "a")
 	assert.Equal(t, ProofDisputed, s.listProofs()[0], "that checksum is from before the difference")
 	assert.True(t, s.machines[0].process.NeedsChecksum())
 	s.recordChecksums(2, "a", "b", "a")
 	assert.Equal(t, []Proof{ProofVerified, ProofDisputed, ProofVerified}, s.listProofs())
+}
+
+func TestOutvotedFollowerLeavesTheProofIntact(t *testing.T) {
+	s := newComparingScenario(t, 3)
+	s.recordChecksums(1, "a", "a", "a")
+	s.listProofs()
+	leader, diverged, other := s.leader.process, s.followers[0].process, s.followers[1].process
+	leader.RecordEffects(1, []uint64{1})
+	diverged.RecordEffects(1, []uint64{9})
+	s.listProofs()
+	assert.Equal(t, ProofVerified, leader.GetProof())
+	assert.True(t, leader.NeedsChecksum())
+
+	for node, value := range map[*process]string{leader: "a", diverged: "b", other: "a"} {
+		node.RecordEffects(2, nil)
+		node.RecordChecksum(&replicapb.StateChecksum{ProposalId: 2, Value: []byte(value)})
+	}
+	s.listProofs()
+
+	assert.Equal(t, []Proof{ProofVerified, ProofDisputed}, []Proof{leader.GetProof(), diverged.GetProof()})
+	assert.Empty(t, leader.ListUnsafeDifferences())
+	assert.Empty(t, other.ListUnsafeDifferences())
+}
+
+func TestDivergedLeaderIsDisputedAtOnceAndReportedByItsSuccessor(t *testing.T) {
+	s := newComparingScenario(t, 3)
+	s.recordChecksums(1, "a", "a", "a")
+	s.listProofs()
+	s.leader.process.RecordEffects(1, []uint64{9})
+	for _, follower := range s.followers {
+		follower.process.RecordEffects(1, []uint64{1})
+	}
+
+	s.listProofs()
+
+	assert.Equal(t, ProofDisputed, s.leader.process.GetProof())
+	assert.Equal(t, []string{s.leader.name}, s.followers[0].process.ListUnsafeDifferences())
+}
+
+func TestFollowerThatNobodyCanOutvoteIsDisputedAtOnce(t *testing.T) {
+	s := newComparingScenario(t, 3)
+	s.recordChecksums(1, "a", "a", "a")
+	s.listProofs()
+	s.kill(s.followers[1])
+	s.runFor(2 * electionTimeout)
+	s.leader.process.RecordEffects(1, []uint64{1})
+	s.followers[0].process.RecordEffects(1, []uint64{9})
+
+	s.runFor(3 * heartbeatInterval)
+
+	assert.NoError(t, s.leader.process.CompareChecksums())
+	assert.Equal(t, ProofDisputed, s.leader.process.GetProof())
+	assert.NotEmpty(t, s.leader.process.ListUnsafeDifferences())
 }
