@@ -24,6 +24,11 @@ gained. And a follower that had not written since it copied the clock had none i
 
 **Cost.** A member that has stalled for over 10 s, while another is down, waits for that one. On real processes, a leader that had been stopped for 16 s was healthy again 0.6 s after it resumed.
 
+**What remains.** A snapshot below those thresholds still loses a write, and no protocol can notice it. In one execution, A and B acknowledge a write that C lacks, B is rolled back by 0.1 s, and A fails.
+In the other, B is paused for 0.1 s, nothing is written, and A fails. B and C have the same memory, disks, clocks and messages in both. A pause that short is ordinary
+scheduling and no failure, so P7 requires them to elect a leader in the second. Then they do in the first. Lower thresholds only move that line, and make a busy member leave.
+Only state outside the snapshot could tell the two apart, such as a hypervisor's generation id, and we had no machine with one.
+
 ## Divergence
 
 Checksums were compared every minute and 5 s after an election. A diverged leader answered until then, and for ever if only one other member ran.
@@ -32,7 +37,7 @@ Checksums were compared every minute and 5 s after an election. A diverged leade
 |---|---|
 | A checksum at the start of each term | Rejected. It takes 125 to 129 ms for 600,000 chargers, and every failover would wait for it. |
 | A checksum after each load of a snapshot | Chosen. The proof lasts across terms, and a member is not ready without it. |
-| Wait for a majority's effects before each answer | Rejected. It adds a follower's apply and a round trip to every write. |
+| Wait for a majority's effects before each answer | Built and rejected; see below. |
 | A rolling hash of effects in each peer status | Chosen. A divergence in a running process shows within about 50 ms of its first effect. |
 
 The hash restarts at each checksum request, so members that loaded different snapshots can compare it. A mismatch only opens a dispute and requests a checksum, and
@@ -61,3 +66,14 @@ A wrong leader differs from both followers, and so is still disputed at once.
 | The same: p99 | 7.8 to 11.5 ms | 7.4 to 17.6 ms |
 
 Three earlier, shorter runs of the last had a p99 of 3.9 to 10.3 ms before and 3.5 to 24 ms after, with other jobs on the same disk.
+
+## A running leader that diverges
+
+It answers wrongly until the next comparison. `TestRunningLeaderThatDivergesIsReplacedAndGivesNoWrongAnswer` deletes a rule from its memory, and reads at once.
+
+| Option | Result |
+|---|---|
+| Publish no effect before a majority has the same hash (the commit "Try answering only after a majority has the same effects") | Failed. The read was still wrong, because it has no effect to compare. `BenchmarkSingleSafetyWrite` rose from 2.0 ms to 24 ms in three alternating runs on a shared machine, probably because followers learn of a commit with the next heartbeat. At best it costs every cut another round trip between zones. |
+| Run each read on a majority, and compare the answers | Not built. Reads, views and dry runs use the leader's clock and connections, and the one api node that compares can have the same defect. |
+| A checksum before each read | Not built. It takes 125 ms for 600,000 chargers, and the state can change just after it. |
+| Checksums as often as 0.5% of a core allows, between 5 and 60 s | Chosen. It shortens the time of wrong reads from 60 s to 5 s while a checksum takes under 25 ms, and the row stays a known fault. |

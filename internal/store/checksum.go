@@ -61,7 +61,6 @@ func (c *comparison) addEffects(revision uint64, effects *state.Effects) {
 	if c.proposalID != 0 {
 		c.effectHash = effects.ExtendHash(c.effectHash, revision)
 		c.unrecordedHashes = append(c.unrecordedHashes, c.effectHash)
-		c.recordEffects()
 	}
 }
 

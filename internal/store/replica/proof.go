@@ -1,9 +1,6 @@
 package replica
 
 import (
-	"runtime"
-	"time"
-
 	"github.com/veltra-depots/ampgrant/internal/store/replica/consensus"
 	"github.com/veltra-depots/ampgrant/internal/store/replica/disk"
 	"github.com/veltra-depots/ampgrant/internal/store/replica/replicapb"
@@ -37,11 +34,6 @@ func (r *Replica) RecordChecksum(proposalID uint64, checksum []byte, isCurrent f
 // RecordEffects is consensus.Node.RecordEffects. The state machine calls it from Apply.
 func (r *Replica) RecordEffects(proposalID uint64, hashes []uint64) {
 	r.update(func() { r.core.RecordEffects(proposalID, hashes) })
-	for isConfirmed, deadline := len(hashes) == 0, time.Now().Add(50*time.Millisecond); !isConfirmed && time.Now().Before(deadline); runtime.Gosched() {
-		r.mutex.Lock()
-		isConfirmed = r.core.AreEffectsConfirmed()
-		r.mutex.Unlock()
-	}
 }
 
 // ForgetChecksums withdraws the proof. The state machine calls it from Restore.

@@ -98,18 +98,6 @@ func (n *Node) RecordEffects(proposalID uint64, hashes []uint64) {
 		c.effectHashes[next.EntryCount%effectHashCount] = next.Value
 	}
 	c.effects = next
-	if n.role != raft.StateLeader {
-		n.peers.nextPeerStatusTime = n.now
-		n.tickPeers()
-	}
-}
-
-// AreEffectsConfirmed reports whether this node is no leader, or a majority has reported its latest effects.
-func (n *Node) AreEffectsConfirmed() bool {
-	return n.role != raft.StateLeader || hasQuorum(n.log.getCommittedConfiguration().GetMembers(), func(voter *replicapb.Member) bool {
-		other, own := n.getRecentPeerStatus(voter.GetName()).GetEffectHash(), n.checksums.effects
-		return voter.GetName() == n.config.Name || other.GetEntryCount() > own.GetEntryCount() || other.GetValue() == own.GetValue()
-	})
 }
 
 // ForgetChecksums precedes the load of a snapshot. The caller records nothing more of the previous state.
