@@ -63,6 +63,8 @@ func convertCircuitReport(circuit *wire.CircuitReport) client.CircuitStatus {
 		CapScope:     client.CapScope(circuit.CapScope),
 		ExposureAmps: circuit.ExposureAmps,
 		BaseLoad:     convertBaseLoad(circuit.BaseLoad),
+		RatingWatts:  int64(circuit.RatingAmps) * circuit.WattsPerAmp,
+		CapWatts:     int64(circuit.CapAmps) * circuit.WattsPerAmp,
 	}
 }
 
@@ -107,6 +109,10 @@ func convertChargerReport(charger *wire.ChargerReport, depotID string) client.Ch
 		Warning:            charger.Warning,
 		WorstCaseAmps:      charger.WorstCaseAmps,
 		PendingIncrease:    convertPendingIncrease(charger.PendingIncrease),
+		DC:                 convertStationWatts(charger),
+	}
+	if len(charger.Connectors) > 0 {
+		status.Connectors = convertAll(charger.Connectors, convertConnectorReport)
 	}
 	status.Explanation = explainStatus(&status)
 	return status

@@ -84,9 +84,11 @@ func (s *server) patchTopology(ctx context.Context, caller *wire.Token, input *p
 		client.TopologyPatch
 		schema.Evidence
 	}
+	fleet := new(topology.Fleet)
 	notices, err := document.Parse(input.RawBody, &patch, func() error {
 		var errs invalid.List
-		errs.Add((&topology.Fleet{Depots: patch.Depots}).ValidateOnHost())
+		fleet.Depots = patch.Depots
+		errs.Add(fleet.Complete())
 		for index, id := range patch.RemovedDepots {
 			errs.AddElement("removed_depots", index, topology.ValidateID("", id))
 		}
@@ -104,7 +106,7 @@ func (s *server) patchTopology(ctx context.Context, caller *wire.Token, input *p
 	}
 	response, err := s.changeTopology(ctx, caller, input.TopologyParameters, "", change, &patch.Evidence)
 	if err == nil {
-		describeFleet(&response.Body, &topology.Fleet{Depots: patch.Depots, Notices: notices})
+		describeFleet(&response.Body, &topology.Fleet{Depots: patch.Depots, Notices: append(notices, fleet.Notices...)})
 	}
 	return response, err
 }
@@ -131,8 +133,12 @@ func (s *server) putDepot(ctx context.Context, caller *wire.Token, input *putDep
 		depotBody
 		schema.Evidence
 	}
+	var conversions []string
 	notices, err := document.Parse(input.RawBody, &body, func() error {
 		body.Depot.ID = input.ID
+		if err := body.ConvertWatts(&conversions); err != nil {
+			return err
+		}
 		return invalid.Join(validatePathID(input.ID, body.ID), body.Validate(), body.CheckTimeZone())
 	})
 	if err != nil {
@@ -141,7 +147,7 @@ func (s *server) putDepot(ctx context.Context, caller *wire.Token, input *putDep
 	change := &wire.TopologyChange{PutDepots: []*wire.Depot{wire.EncodeDepot(&body.Depot)}}
 	response, err := s.changeTopology(ctx, caller, input.TopologyParameters, input.ID, change, &body.Evidence)
 	if err == nil {
-		describeFleet(&response.Body, &topology.Fleet{Depots: []topology.Depot{body.Depot}, Notices: notices})
+		describeFleet(&response.Body, &topology.Fleet{Depots: []topology.Depot{body.Depot}, Notices: append(notices, conversions...)})
 	}
 	return response, err
 }

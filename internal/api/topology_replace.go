@@ -44,9 +44,11 @@ func (s *server) putTopology(ctx context.Context, caller *wire.Token, input *put
 			topology.Fleet
 			schema.Evidence
 		}
-		if body.Notices, err = document.Parse(input.RawBody, &body, body.ValidateOnHost); err != nil {
+		notices, err := document.Parse(input.RawBody, &body, body.Complete)
+		if err != nil {
 			return nil, err
 		}
+		body.Notices = append(notices, body.Notices...)
 		request.fleet, request.clientSchema = &body.Fleet, input.resolveClientSchema(&body.Evidence, input.CallTime, input.AllowLoosening)
 	}
 	summary, err := s.replaceTopology(ctx, caller, request)

@@ -85,10 +85,11 @@ type DepotFigures struct {
 	ChargerCount      int32 `json:"charger_count" required:"false"`
 	ConnectedCount    int32 `json:"connected_count" required:"false"`
 	UnresponsiveCount int32 `json:"unresponsive_count" required:"false"`
-	PluggedCount      int32 `json:"plugged_count" required:"false"`
-	// ChargingCount counts connected chargers whose limit in force lets their vehicle charge.
+	// PluggedCount counts vehicles, also full ones. A charger that reports no connectors has one while it has a demand.
+	PluggedCount int32 `json:"plugged_count" required:"false"`
+	// ChargingCount counts the vehicles that charge at connected chargers.
 	ChargingCount int32 `json:"charging_count" required:"false"`
-	// PausedCount counts plugged chargers with a target of 0 A.
+	// PausedCount counts the vehicles that need current at chargers with a target of 0 A.
 	PausedCount int32 `json:"paused_count" required:"false"`
 	// WaitingCount counts chargers whose increase is pending.
 	WaitingCount  int32 `json:"waiting_count" required:"false"`
@@ -136,6 +137,8 @@ type CircuitStatus struct {
 	CapRule      string   `json:"cap_rule,omitempty"`
 	CapScope     CapScope `json:"cap_scope,omitempty" enum:"each_depot,total"`
 	ExposureAmps int32    `json:"exposure_amps"`
+	RatingWatts  int64    `json:"rating_watts" doc:"rating_amps on three phases at the depot's voltage"`
+	CapWatts     int64    `json:"cap_watts" doc:"cap_amps on three phases at the depot's voltage"`
 	// BaseLoad, if the circuit has any, is already subtracted from CapAmps.
 	BaseLoad *BaseLoad `json:"base_load,omitempty"`
 }
@@ -186,7 +189,9 @@ type ChargerStatus struct {
 	// Fault says what the charger does wrong, such as "rejects profiles".
 	Fault string `json:"fault,omitempty"`
 	// Warning names a risk that has not affected a limit yet, such as "may drop billing messages".
-	Warning string `json:"warning,omitempty"`
+	Warning    string            `json:"warning,omitempty"`
+	Connectors []ConnectorStatus `json:"connectors,omitempty" doc:"Absent for a charger that reports none"`
+	DC         *StationWatts     `json:"dc,omitempty" doc:"Set for a charger with ocpp.output dc"`
 	// Explanation says the same in one sentence.
 	Explanation string `json:"explanation"`
 }

@@ -111,8 +111,9 @@ func TestDiffTopologyComparesEachField(t *testing.T) {
 	}
 	for _, element := range []any{client.Depot{}, client.Circuit{}, client.Charger{}} {
 		for field := range reflect.TypeOf(element).Fields() {
-			name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
-			assert.Contains(t, compared, name)
+			if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); field.IsExported() {
+				assert.Contains(t, compared, name)
+			}
 		}
 	}
 }

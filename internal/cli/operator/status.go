@@ -131,10 +131,10 @@ func (r *report) addDepots(depots []client.DepotSummary) {
 
 func (r *report) addDepotStatus(status *client.DepotStatus) {
 	r.addDepots([]client.DepotSummary{status.DepotSummary})
-	r.startTable("CIRCUIT", "PARENT", "EXPOSURE", "CAP", "RATING", "CAP RULE")
+	r.startTable("CIRCUIT", "PARENT", "EXPOSURE", "CAP", "RATING", "CAP RULE", "CAP IN KW", "RATING IN KW")
 	for _, circuit := range status.Circuits {
 		r.addRow(circuit.ID, circuit.Parent, formatAmps(circuit.ExposureAmps), formatAmps(circuit.CapAmps), formatAmps(circuit.RatingAmps),
-			formatCapRule(circuit.CapRule, circuit.CapScope))
+			formatCapRule(circuit.CapRule, circuit.CapScope), formatKilowatts(circuit.CapWatts), formatKilowatts(circuit.RatingWatts))
 	}
 	r.addBaseLoads(status.Circuits)
 	if len(status.ActiveRules) > 0 {
@@ -145,9 +145,10 @@ func (r *report) addDepotStatus(status *client.DepotStatus) {
 	}
 	r.startTable("CHARGER", "CIRCUIT", "STATE", "DEMAND", "TARGET", "LIMIT", "FALLBACK", "BOUND BY")
 	for _, charger := range status.Chargers {
-		r.addRow(charger.ID, charger.Circuit, formatChargerState(&charger), formatAmps(charger.DemandMaxAmps), formatAmps(charger.TargetAmps),
+		r.addRow(charger.ID, charger.Circuit, formatChargerState(&charger), formatChargerAmps(&charger, charger.DemandMaxAmps), formatChargerAmps(&charger, charger.TargetAmps),
 			formatLimit(&charger), formatFallback(&charger), formatConstraint(charger.Constraint))
 	}
+	r.addConnectors(status.Chargers...)
 	for _, charger := range status.Chargers {
 		if charger.Fault != "" {
 			r.addLine("%s %s.", charger.ID, charger.Fault)
@@ -174,7 +175,7 @@ func formatLimit(charger *client.ChargerStatus) string {
 	if (!charger.Connected || charger.LimitIsUpperBound || charger.UncontrolledReason != "") && charger.ExposureAmps > 0 {
 		return "up to " + formatAmps(charger.ExposureAmps)
 	}
-	return formatAmps(charger.LimitAmps)
+	return formatChargerAmps(charger, charger.LimitAmps)
 }
 
 // formatChargingCount marks a lower bound, since a vehicle at a disconnected charger may be charging too.
@@ -232,18 +233,21 @@ func newExplainCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return s.printResult(charger, func(r *report) { r.addExplanation(charger) })
+		return s.printResult(charger, func(r *report) {
+			r.addExplanation(charger)
+			r.addConnectors(*charger)
+		})
 	})
 }
 
 func (r *report) addExplanation(charger *client.ChargerStatus) {
 	r.addLine("%s", charger.Explanation)
-	r.startTable("Charger", fmt.Sprintf("%s on circuit %s/%s, up to %d A", charger.ID, charger.Depot, charger.Circuit, charger.MaxAmps))
+	r.startTable("Charger", fmt.Sprintf("%s on circuit %s/%s, up to %s", charger.ID, charger.Depot, charger.Circuit, formatChargerAmps(charger, charger.MaxAmps)))
 	r.addRow("State", formatChargerState(charger))
 	r.addRow("Protocol", charger.Protocol)
 	r.addRow("Vehicle", fmt.Sprintf("%d to %d A, %d Wh so far, priority %d",
 		charger.DemandMinAmps, charger.DemandMaxAmps, charger.SessionEnergyWh, charger.Priority))
-	r.addRow("Target", formatAmps(charger.TargetAmps))
+	r.addRow("Target", formatChargerAmps(charger, charger.TargetAmps))
 	r.addRow("Bound by", formatConstraint(charger.Constraint))
 	r.addRow("Active limit", formatLimit(charger))
 	r.addRow("Fallback", formatFallback(charger))

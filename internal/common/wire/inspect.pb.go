@@ -124,8 +124,9 @@ type DepotSummary struct {
 	ChargerCount      int32 `protobuf:"varint,7,opt,name=charger_count,json=chargerCount,proto3" json:"charger_count,omitempty"`
 	ConnectedCount    int32 `protobuf:"varint,8,opt,name=connected_count,json=connectedCount,proto3" json:"connected_count,omitempty"`
 	UnresponsiveCount int32 `protobuf:"varint,9,opt,name=unresponsive_count,json=unresponsiveCount,proto3" json:"unresponsive_count,omitempty"`
-	PluggedCount      int32 `protobuf:"varint,10,opt,name=plugged_count,json=pluggedCount,proto3" json:"plugged_count,omitempty"`
-	// Plugged chargers with a target of 0.
+	// This, paused_count and charging_count count vehicles.
+	PluggedCount int32 `protobuf:"varint,10,opt,name=plugged_count,json=pluggedCount,proto3" json:"plugged_count,omitempty"`
+	// Those that need current at a charger with a target of 0.
 	PausedCount int32 `protobuf:"varint,11,opt,name=paused_count,json=pausedCount,proto3" json:"paused_count,omitempty"`
 	// Chargers whose exposure is below their target.
 	WaitingCount  int32 `protobuf:"varint,12,opt,name=waiting_count,json=waitingCount,proto3" json:"waiting_count,omitempty"`
@@ -137,7 +138,7 @@ type DepotSummary struct {
 	// Time since the start of the owner's latest confirmation.
 	ConfirmationAgeMs int64             `protobuf:"varint,16,opt,name=confirmation_age_ms,json=confirmationAgeMs,proto3" json:"confirmation_age_ms,omitempty"`
 	Labels            map[string]string `protobuf:"bytes,17,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// Connected chargers whose limit in force lets their vehicle charge.
+	// Vehicles that draw current at a connected charger, or whose limit lets them if it reports no connectors.
 	ChargingCount int32 `protobuf:"varint,25,opt,name=charging_count,json=chargingCount,proto3" json:"charging_count,omitempty"`
 	// How long the longest-standing excess over one cap has lasted.
 	OverCapMs int64 `protobuf:"varint,30,opt,name=over_cap_ms,json=overCapMs,proto3" json:"over_cap_ms,omitempty"`
@@ -617,7 +618,9 @@ type CircuitReport struct {
 	// the depot's budget of that rule's total, and otherwise empty.
 	CapScope string `protobuf:"bytes,50,opt,name=cap_scope,json=capScope,proto3" json:"cap_scope,omitempty"`
 	// Absent if the circuit has neither a base load nor a meter.
-	BaseLoad      *BaseLoadReport `protobuf:"bytes,60,opt,name=base_load,json=baseLoad,proto3" json:"base_load,omitempty"`
+	BaseLoad *BaseLoadReport `protobuf:"bytes,60,opt,name=base_load,json=baseLoad,proto3" json:"base_load,omitempty"`
+	// Three phases at the depot's voltage.
+	WattsPerAmp   int64 `protobuf:"varint,80,opt,name=watts_per_amp,json=wattsPerAmp,proto3" json:"watts_per_amp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -708,6 +711,13 @@ func (x *CircuitReport) GetBaseLoad() *BaseLoadReport {
 	return nil
 }
 
+func (x *CircuitReport) GetWattsPerAmp() int64 {
+	if x != nil {
+		return x.WattsPerAmp
+	}
+	return 0
+}
+
 type ChargerReport struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Id         string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -748,9 +758,12 @@ type ChargerReport struct {
 	// The charger has not answered this owner, so limit_amps and fallback_amps are its stored ceilings.
 	LimitIsUpperBound bool `protobuf:"varint,44,opt,name=limit_is_upper_bound,json=limitIsUpperBound,proto3" json:"limit_is_upper_bound,omitempty"`
 	// The plan's forecast for the plugged vehicles.
-	Vehicles      []*VehicleReadiness `protobuf:"bytes,70,rep,name=vehicles,proto3" json:"vehicles,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Vehicles   []*VehicleReadiness `protobuf:"bytes,70,rep,name=vehicles,proto3" json:"vehicles,omitempty"`
+	Connectors []*ConnectorReport  `protobuf:"bytes,80,rep,name=connectors,proto3" json:"connectors,omitempty"`
+	// The output of a DC station for each ampere, or 0.
+	DcMilliwattsPerAmp int64 `protobuf:"varint,81,opt,name=dc_milliwatts_per_amp,json=dcMilliwattsPerAmp,proto3" json:"dc_milliwatts_per_amp,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ChargerReport) Reset() {
@@ -977,6 +990,20 @@ func (x *ChargerReport) GetVehicles() []*VehicleReadiness {
 		return x.Vehicles
 	}
 	return nil
+}
+
+func (x *ChargerReport) GetConnectors() []*ConnectorReport {
+	if x != nil {
+		return x.Connectors
+	}
+	return nil
+}
+
+func (x *ChargerReport) GetDcMilliwattsPerAmp() int64 {
+	if x != nil {
+		return x.DcMilliwattsPerAmp
+	}
+	return 0
 }
 
 // Constraint is what keeps a charger's target from being higher.
@@ -1908,7 +1935,7 @@ var File_ampgrant_wire_v1_inspect_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\n" +
-	"\x1eampgrant/wire/v1/inspect.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a ampgrant/wire/v1/readiness.proto\x1a\x1campgrant/wire/v1/total.proto\"2\n" +
+	"\x1eampgrant/wire/v1/inspect.proto\x12\x10ampgrant.wire.v1\x1a'ampgrant/wire/v1/connector_report.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a ampgrant/wire/v1/readiness.proto\x1a\x1campgrant/wire/v1/total.proto\"2\n" +
 	"\x11ListDepotsRequest\x12\x1d\n" +
 	"\n" +
 	"charger_id\x18\x01 \x01(\tR\tchargerId\"L\n" +
@@ -1966,7 +1993,7 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\x0eExposureSample\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x03R\x05ageMs\x12\x19\n" +
 	"\bcap_amps\x18\x02 \x01(\x05R\acapAmps\x12#\n" +
-	"\rexposure_amps\x18\x03 \x01(\x05R\fexposureAmps\"\x94\x02\n" +
+	"\rexposure_amps\x18\x03 \x01(\x05R\fexposureAmps\"\xb8\x02\n" +
 	"\rCircuitReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\tR\x06parent\x12\x1f\n" +
@@ -1976,7 +2003,8 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\vcap_rule_id\x18\x05 \x01(\tR\tcapRuleId\x12#\n" +
 	"\rexposure_amps\x18\x06 \x01(\x05R\fexposureAmps\x12\x1b\n" +
 	"\tcap_scope\x182 \x01(\tR\bcapScope\x12=\n" +
-	"\tbase_load\x18< \x01(\v2 .ampgrant.wire.v1.BaseLoadReportR\bbaseLoad\"\xd0\b\n" +
+	"\tbase_load\x18< \x01(\v2 .ampgrant.wire.v1.BaseLoadReportR\bbaseLoad\x12\"\n" +
+	"\rwatts_per_amp\x18P \x01(\x03R\vwattsPerAmp\"\xc6\t\n" +
 	"\rChargerReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\acircuit\x18\x02 \x01(\tR\acircuit\x12\x19\n" +
@@ -2013,7 +2041,11 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"rebootAmps\x88\x01\x01\x12\x1a\n" +
 	"\bsettling\x18+ \x01(\bR\bsettling\x12/\n" +
 	"\x14limit_is_upper_bound\x18, \x01(\bR\x11limitIsUpperBound\x12>\n" +
-	"\bvehicles\x18F \x03(\v2\".ampgrant.wire.v1.VehicleReadinessR\bvehiclesB\x12\n" +
+	"\bvehicles\x18F \x03(\v2\".ampgrant.wire.v1.VehicleReadinessR\bvehicles\x12A\n" +
+	"\n" +
+	"connectors\x18P \x03(\v2!.ampgrant.wire.v1.ConnectorReportR\n" +
+	"connectors\x121\n" +
+	"\x15dc_milliwatts_per_amp\x18Q \x01(\x03R\x12dcMilliwattsPerAmpB\x12\n" +
 	"\x10_worst_case_ampsB\x10\n" +
 	"\x0e_measured_ampsB\x0e\n" +
 	"\f_reboot_amps\"\xef\x02\n" +
@@ -2136,9 +2168,10 @@ var file_ampgrant_wire_v1_inspect_proto_goTypes = []any{
 	(*Rule)(nil),                   // 21: ampgrant.wire.v1.Rule
 	(*BaseLoadReport)(nil),         // 22: ampgrant.wire.v1.BaseLoadReport
 	(*VehicleReadiness)(nil),       // 23: ampgrant.wire.v1.VehicleReadiness
-	(*WideRuleUpdate)(nil),         // 24: ampgrant.wire.v1.WideRuleUpdate
-	(*Reading)(nil),                // 25: ampgrant.wire.v1.Reading
-	(*DepotDemand)(nil),            // 26: ampgrant.wire.v1.DepotDemand
+	(*ConnectorReport)(nil),        // 24: ampgrant.wire.v1.ConnectorReport
+	(*WideRuleUpdate)(nil),         // 25: ampgrant.wire.v1.WideRuleUpdate
+	(*Reading)(nil),                // 26: ampgrant.wire.v1.Reading
+	(*DepotDemand)(nil),            // 27: ampgrant.wire.v1.DepotDemand
 }
 var file_ampgrant_wire_v1_inspect_proto_depIdxs = []int32{
 	2,  // 0: ampgrant.wire.v1.ListDepotsResponse.depots:type_name -> ampgrant.wire.v1.DepotSummary
@@ -2152,23 +2185,24 @@ var file_ampgrant_wire_v1_inspect_proto_depIdxs = []int32{
 	8,  // 8: ampgrant.wire.v1.ChargerReport.constraint:type_name -> ampgrant.wire.v1.Constraint
 	9,  // 9: ampgrant.wire.v1.ChargerReport.pending_increase:type_name -> ampgrant.wire.v1.PendingIncrease
 	23, // 10: ampgrant.wire.v1.ChargerReport.vehicles:type_name -> ampgrant.wire.v1.VehicleReadiness
-	10, // 11: ampgrant.wire.v1.PendingIncrease.blockers:type_name -> ampgrant.wire.v1.Blocker
-	21, // 12: ampgrant.wire.v1.GetEnforcementRequest.rule:type_name -> ampgrant.wire.v1.Rule
-	13, // 13: ampgrant.wire.v1.GetEnforcementResponse.depots:type_name -> ampgrant.wire.v1.Enforcement
-	10, // 14: ampgrant.wire.v1.Enforcement.blockers:type_name -> ampgrant.wire.v1.Blocker
-	14, // 15: ampgrant.wire.v1.Enforcement.base_load_excess:type_name -> ampgrant.wire.v1.BaseLoadExcess
-	16, // 16: ampgrant.wire.v1.PreviewRequest.depots:type_name -> ampgrant.wire.v1.DepotPreview
-	24, // 17: ampgrant.wire.v1.PreviewRequest.wide:type_name -> ampgrant.wire.v1.WideRuleUpdate
-	21, // 18: ampgrant.wire.v1.DepotPreview.put_rules:type_name -> ampgrant.wire.v1.Rule
-	25, // 19: ampgrant.wire.v1.DepotPreview.reading:type_name -> ampgrant.wire.v1.Reading
-	19, // 20: ampgrant.wire.v1.PreviewResponse.changes:type_name -> ampgrant.wire.v1.TargetChange
-	18, // 21: ampgrant.wire.v1.PreviewResponse.demands:type_name -> ampgrant.wire.v1.DemandPreview
-	26, // 22: ampgrant.wire.v1.DemandPreview.demand:type_name -> ampgrant.wire.v1.DepotDemand
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	24, // 11: ampgrant.wire.v1.ChargerReport.connectors:type_name -> ampgrant.wire.v1.ConnectorReport
+	10, // 12: ampgrant.wire.v1.PendingIncrease.blockers:type_name -> ampgrant.wire.v1.Blocker
+	21, // 13: ampgrant.wire.v1.GetEnforcementRequest.rule:type_name -> ampgrant.wire.v1.Rule
+	13, // 14: ampgrant.wire.v1.GetEnforcementResponse.depots:type_name -> ampgrant.wire.v1.Enforcement
+	10, // 15: ampgrant.wire.v1.Enforcement.blockers:type_name -> ampgrant.wire.v1.Blocker
+	14, // 16: ampgrant.wire.v1.Enforcement.base_load_excess:type_name -> ampgrant.wire.v1.BaseLoadExcess
+	16, // 17: ampgrant.wire.v1.PreviewRequest.depots:type_name -> ampgrant.wire.v1.DepotPreview
+	25, // 18: ampgrant.wire.v1.PreviewRequest.wide:type_name -> ampgrant.wire.v1.WideRuleUpdate
+	21, // 19: ampgrant.wire.v1.DepotPreview.put_rules:type_name -> ampgrant.wire.v1.Rule
+	26, // 20: ampgrant.wire.v1.DepotPreview.reading:type_name -> ampgrant.wire.v1.Reading
+	19, // 21: ampgrant.wire.v1.PreviewResponse.changes:type_name -> ampgrant.wire.v1.TargetChange
+	18, // 22: ampgrant.wire.v1.PreviewResponse.demands:type_name -> ampgrant.wire.v1.DemandPreview
+	27, // 23: ampgrant.wire.v1.DemandPreview.demand:type_name -> ampgrant.wire.v1.DepotDemand
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_inspect_proto_init() }
@@ -2176,6 +2210,7 @@ func file_ampgrant_wire_v1_inspect_proto_init() {
 	if File_ampgrant_wire_v1_inspect_proto != nil {
 		return
 	}
+	file_ampgrant_wire_v1_connector_report_proto_init()
 	file_ampgrant_wire_v1_meter_proto_init()
 	file_ampgrant_wire_v1_model_proto_init()
 	file_ampgrant_wire_v1_readiness_proto_init()

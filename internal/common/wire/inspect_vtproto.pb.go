@@ -207,6 +207,7 @@ func (m *CircuitReport) CloneVT() *CircuitReport {
 	r.ExposureAmps = m.ExposureAmps
 	r.CapScope = m.CapScope
 	r.BaseLoad = m.BaseLoad.CloneVT()
+	r.WattsPerAmp = m.WattsPerAmp
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -247,6 +248,7 @@ func (m *ChargerReport) CloneVT() *ChargerReport {
 	r.Warning = m.Warning
 	r.Settling = m.Settling
 	r.LimitIsUpperBound = m.LimitIsUpperBound
+	r.DcMilliwattsPerAmp = m.DcMilliwattsPerAmp
 	if rhs := m.WorstCaseAmps; rhs != nil {
 		tmpVal := *rhs
 		r.WorstCaseAmps = &tmpVal
@@ -265,6 +267,13 @@ func (m *ChargerReport) CloneVT() *ChargerReport {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Vehicles = tmpContainer
+	}
+	if rhs := m.Connectors; rhs != nil {
+		tmpContainer := make([]*ConnectorReport, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Connectors = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -922,6 +931,9 @@ func (this *CircuitReport) EqualVT(that *CircuitReport) bool {
 	if !this.BaseLoad.EqualVT(that.BaseLoad) {
 		return false
 	}
+	if this.WattsPerAmp != that.WattsPerAmp {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1035,6 +1047,26 @@ func (this *ChargerReport) EqualVT(that *ChargerReport) bool {
 				return false
 			}
 		}
+	}
+	if len(this.Connectors) != len(that.Connectors) {
+		return false
+	}
+	for i, vx := range this.Connectors {
+		vy := that.Connectors[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &ConnectorReport{}
+			}
+			if q == nil {
+				q = &ConnectorReport{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.DcMilliwattsPerAmp != that.DcMilliwattsPerAmp {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2081,6 +2113,13 @@ func (m *CircuitReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WattsPerAmp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WattsPerAmp))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.BaseLoad != nil {
 		size, err := m.BaseLoad.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2170,6 +2209,27 @@ func (m *ChargerReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DcMilliwattsPerAmp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DcMilliwattsPerAmp))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
+	}
+	if len(m.Connectors) > 0 {
+		for iNdEx := len(m.Connectors) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Connectors[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x5
+			i--
+			dAtA[i] = 0x82
+		}
 	}
 	if len(m.Vehicles) > 0 {
 		for iNdEx := len(m.Vehicles) - 1; iNdEx >= 0; iNdEx-- {
@@ -3524,6 +3584,9 @@ func (m *CircuitReport) SizeVT() (n int) {
 		l = m.BaseLoad.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.WattsPerAmp != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WattsPerAmp))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3628,6 +3691,15 @@ func (m *ChargerReport) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if len(m.Connectors) > 0 {
+		for _, e := range m.Connectors {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.DcMilliwattsPerAmp != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DcMilliwattsPerAmp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5621,6 +5693,25 @@ func (m *CircuitReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WattsPerAmp", wireType)
+			}
+			m.WattsPerAmp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WattsPerAmp |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6340,6 +6431,59 @@ func (m *ChargerReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 80:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Connectors", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Connectors = append(m.Connectors, &ConnectorReport{})
+			if err := m.Connectors[len(m.Connectors)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DcMilliwattsPerAmp", wireType)
+			}
+			m.DcMilliwattsPerAmp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DcMilliwattsPerAmp |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

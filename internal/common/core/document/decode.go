@@ -152,6 +152,15 @@ func (d *decoder) decodeField(node *Node, f *field, parent reflect.Value) error 
 		d.record(&d.errors, invalid.PrefixField(f.name, newError(node, "must not be empty")))
 		return nil
 	}
+	if f.mayBePower {
+		if watts, isPower, err := ParseWatts(node.Value); err != nil {
+			d.record(&d.errors, invalid.PrefixField(f.name, newError(node, "%v", err)))
+			return nil
+		} else if isPower {
+			parent.Addr().Interface().(PowerReceiver).SetWatts(f.name, watts)
+			return nil
+		}
+	}
 	err := d.decodeChild(pathStep{f.name, noIndex}, node, target, f.rounding)
 	if f.convertCase != nil {
 		target.SetString(f.convertCase(target.String()))

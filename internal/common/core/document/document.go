@@ -8,7 +8,7 @@
 // `minLength:"1"` is never empty. A string field takes any scalar as written, so the id 007 stays
 // "007"; only one tagged `letterCase:"lower"` or "upper" is converted. A number or a boolean may have
 // quotes. An integer may be written 16.0, and may have a fraction if its field has a
-// `round` tag. The error is an *invalid.Error that lists every fault with its path
+// `round` tag, or be a power for a PowerReceiver. The error is an *invalid.Error that lists every fault with its path
 // and line.
 package document
 

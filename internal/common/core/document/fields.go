@@ -15,12 +15,13 @@ var timeType = reflect.TypeFor[time.Time]()
 
 // field is what the tags of a struct field say about its key.
 type field struct {
-	name     string
-	index    []int
-	required bool
-	nonEmpty bool
-	nullable bool
-	rounding Rounding
+	name       string
+	index      []int
+	required   bool
+	nonEmpty   bool
+	nullable   bool
+	mayBePower bool
+	rounding   Rounding
 	// convertCase is nil unless the field is a keyword.
 	convertCase func(string) string
 }
@@ -47,6 +48,7 @@ func getFields(structType reflect.Type) []field {
 			required:    options == "",
 			nonEmpty:    structField.Tag.Get("minLength") == "1",
 			nullable:    structField.Tag.Get("nullable") == "true",
+			mayBePower:  structField.Tag.Get("power") == "true",
 			convertCase: caseConverters[structField.Tag.Get("letterCase")],
 			rounding:    Rounding(structField.Tag.Get("round")),
 		}

@@ -18,6 +18,9 @@ import (
 // listFields returns the JSON names of a struct's fields. Those of a nested object have its name as a prefix.
 func listFields(structType reflect.Type) (names []string) {
 	for field := range structType.Fields() {
+		if !field.IsExported() {
+			continue
+		}
 		name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
 		if field.Type.Kind() != reflect.Pointer || field.Type.Elem().Kind() != reflect.Struct {
 			names = append(names, name)

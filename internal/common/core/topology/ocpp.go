@@ -263,6 +263,14 @@ func (m *OCPPModel) GetMilliwattsPerAmp(phaseCount int, voltage int32) int64 {
 	return int64(phaseCount) * int64(voltage) * lowestVoltagePercent * int64(m.EfficiencyPercent) / 10
 }
 
+// GetDCMilliwattsPerAmp is GetMilliwattsPerAmp for a DC station, and 0 for any other charger. It accepts nil.
+func (m *OCPPModel) GetDCMilliwattsPerAmp(phaseCount int, voltage int32) int64 {
+	if m == nil || m.Output != OutputDC {
+		return 0
+	}
+	return m.GetMilliwattsPerAmp(phaseCount, voltage)
+}
+
 // GetLeastChargingAmps returns the lowest limit whose watts give DefaultMinAmps to a vehicle that uses all phases
 // of an AC charger. It is 0 for any other charger, whose min_amps suffices.
 func (m *OCPPModel) GetLeastChargingAmps(phaseCount int) int32 {

@@ -9,12 +9,20 @@ import (
 // CheckTimeZone. The error is an *invalid.Error with the line.
 func Parse(data []byte) (*Fleet, error) {
 	fleet := new(Fleet)
-	notices, err := document.Parse(data, fleet, fleet.ValidateOnHost)
+	notices, err := document.Parse(data, fleet, fleet.Complete)
 	if err != nil {
 		return nil, err
 	}
-	fleet.Notices = notices
+	fleet.Notices = append(notices, fleet.Notices...)
 	return fleet, nil
+}
+
+// Complete follows the decoding of a file. It is ConvertWatts and ValidateOnHost.
+func (f *Fleet) Complete() error {
+	if err := f.ConvertWatts(); err != nil {
+		return err
+	}
+	return f.ValidateOnHost()
 }
 
 // ValidateOnHost is Validate and CheckTimeZone for each depot.

@@ -42,7 +42,7 @@ const PhaseCount = 3
 // Fleet is the content of a topology file.
 type Fleet struct {
 	Depots []Depot `json:"depots"`
-	// Notices has a line for each number that Parse rounded.
+	// Notices has a line for each number that Parse rounded or converted.
 	Notices []string `json:"-"`
 }
 
@@ -75,7 +75,7 @@ type Circuit struct {
 	ID string `json:"id"`
 	// Parent is empty for the root.
 	Parent     string `json:"parent,omitempty" nullable:"true"`
-	RatingAmps int32  `json:"rating_amps" round:"down"`
+	RatingAmps int32  `json:"rating_amps" round:"down" power:"true"`
 	// MaxBaseLoadAmps is the most that loads other than chargers draw on each phase.
 	MaxBaseLoadAmps int32 `json:"max_base_load_amps,omitempty" round:"up"`
 	// MaxOverloadPercent bounds what a meter's readings may free: if the base load rises to its maximum before
@@ -84,6 +84,8 @@ type Circuit struct {
 	// OfflineAmps is the most that the circuit draws, base load included, while its chargers have no lease.
 	// Their fallbacks then follow the vehicles. It is nil for no offline limit.
 	OfflineAmps *int32 `json:"offline_amps,omitempty" round:"down" doc:"What the circuit may draw, base load included, while it cannot hear of new rules."`
+
+	statedPower *statedPower
 }
 
 // GetMaxOverloadPercent returns MaxOverloadPercent or its default.
@@ -95,11 +97,11 @@ func (c *Circuit) GetMaxOverloadPercent() int32 {
 type Charger struct {
 	ID      string `json:"id"`
 	Circuit string `json:"circuit"`
-	MaxAmps int32  `json:"max_amps" round:"down"`
+	MaxAmps int32  `json:"max_amps" round:"down" power:"true"`
 	// MinAmps is nil for DefaultMinAmps.
-	MinAmps *int32 `json:"min_amps,omitempty" round:"up"`
+	MinAmps *int32 `json:"min_amps,omitempty" round:"up" power:"true"`
 	// FallbackAmps is the highest limit that the charger keeps without a lease.
-	FallbackAmps int32 `json:"fallback_amps,omitempty" round:"down"`
+	FallbackAmps int32 `json:"fallback_amps,omitempty" round:"down" power:"true"`
 	// Phases lists the phases, 1 to 3, that the charger draws from. Nil means all.
 	Phases []int `json:"phases,omitzero"`
 	// Protocol is empty for ProtocolNative.
@@ -114,9 +116,11 @@ type Charger struct {
 	// is nil for the protocol's default.
 	MinIncreaseIntervalSeconds *int32 `json:"min_increase_interval_seconds,omitempty" round:"up"`
 	// HardwareMaxAmps is what an OCPP charger can draw without any profile. It is 0 for MaxAmps.
-	HardwareMaxAmps int32 `json:"hardware_max_amps,omitempty" round:"up"`
+	HardwareMaxAmps int32 `json:"hardware_max_amps,omitempty" round:"up" power:"true"`
 	// OCPP describes the model of an OCPP charger. It is nil for the defaults.
 	OCPP *OCPPModel `json:"ocpp,omitempty"`
+
+	statedPower *statedPower
 }
 
 // GetMinAmps returns MinAmps or its default.

@@ -90,7 +90,7 @@ func (s *storedValues) addRequiredEntries(depots map[string]*depotTree) {
 	}
 }
 
-func (s *storedValues) completeFleet(fleet *topology.Fleet) {
+func (s *storedValues) completeFleet(fleet *topology.Fleet) error {
 	for depotIndex := range fleet.Depots {
 		depot := &fleet.Depots[depotIndex]
 		stored := s.depots[depot.ID]
@@ -108,20 +108,37 @@ func (s *storedValues) completeFleet(fleet *topology.Fleet) {
 			depot.Chargers = stored.Chargers
 		}
 	}
+	// The conversion needs the stored voltage and model, and gives the max_amps on which the hardware's maximum depends.
+	if err := fleet.ConvertWatts(); err != nil || slices.Contains(s.header, "hardware_max_amps") || !slices.Contains(s.header, chargerColumn) {
+		return err
+	}
+	for _, depot := range fleet.Depots {
+		for index, charger := range depot.Chargers {
+			if stored := s.chargers[charger.ID]; stored != nil {
+				completeHardwareMax(&depot.Chargers[index], stored)
+			}
+		}
+	}
+	return nil
+}
+
+func isOCPPInBoth(charger, stored *topology.Charger) bool {
+	return charger.Protocol == topology.ProtocolOCPP && stored.Protocol == topology.ProtocolOCPP
 }
 
 func (s *storedValues) completeOCPPSettings(charger, stored *topology.Charger) {
-	staysOCPP := charger.Protocol == topology.ProtocolOCPP && stored.Protocol == topology.ProtocolOCPP
-	if staysOCPP && stored.OCPP != nil {
+	if isOCPPInBoth(charger, stored) && stored.OCPP != nil {
 		charger.OCPP = cmp.Or(charger.OCPP, &topology.OCPPModel{})
 		s.completeModel(charger.OCPP, stored.OCPP)
 		if charger.OCPP.Unit != topology.UnitWatts && !slices.Contains(s.header, ocppPrefix+"output") {
 			charger.OCPP.Output = ""
 		}
 	}
+}
+
+func completeHardwareMax(charger, stored *topology.Charger) {
 	switch {
-	case slices.Contains(s.header, "hardware_max_amps"):
-	case !staysOCPP:
+	case !isOCPPInBoth(charger, stored):
 		charger.HardwareMaxAmps = 0
 	case charger.MaxAmps < stored.MaxAmps:
 		// The default would follow max_amps down, although the hardware is the same.

@@ -46,7 +46,7 @@ func TestEachFieldHasAColumn(t *testing.T) {
 	depot := parseFullSheet(t)[0]
 	for _, element := range []any{depot, depot.Circuits[1], depot.Chargers[0], *depot.Chargers[0].OCPP} {
 		for field, value := range reflect.ValueOf(element).Fields() {
-			assert.False(t, value.IsZero(), field.Name)
+			assert.False(t, field.IsExported() && value.IsZero(), field.Name)
 		}
 	}
 }

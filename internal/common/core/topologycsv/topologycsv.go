@@ -47,14 +47,17 @@ func ParseUpdate(data []byte, stored []topology.Depot) (*topology.Fleet, error) 
 	}
 	fleet, storedValues := new(topology.Fleet), newStoredValues(stored, t.header)
 	storedValues.addRequiredEntries(b.depotsByID)
-	fleet.Notices, err = document.ParseTree(b.buildRoot(), fleet, func() error {
-		storedValues.completeFleet(fleet)
+	notices, err := document.ParseTree(b.buildRoot(), fleet, func() error {
+		if err := storedValues.completeFleet(fleet); err != nil {
+			return err
+		}
 		return fleet.ValidateOnHost()
 	})
 	if err != nil {
 		// A second spelling of an id starts an element that lacks the fields of the first.
 		return nil, invalid.Join(topology.CheckAmbiguousIDs(stored, fleet.Depots), err)
 	}
+	fleet.Notices = append(notices, fleet.Notices...)
 	return fleet, nil
 }
 

@@ -65,21 +65,21 @@ func TestSheetAsExcelSavesItEqualsTheYAMLForm(t *testing.T) {
 
 func TestAmbiguousOrWrongSheetIsRefusedWithItsLine(t *testing.T) {
 	for expected, replacements := range map[string][]string{
-		`line 3: phases "3": is ambiguous`:                                          {",L2,", ",3,"},
-		`line 3: phases "L1-L3": is ambiguous`:                                      {",L2,", ",L1-L3,"},
-		`line 3: phases "01-Feb": must list phases`:                                 {",L2,", ",01-Feb,"},
-		`line 2: rating_amps "2,000": is ambiguous`:                                 {"2000", `"2,000"`},
-		`line 3: charger "1.23E+11": is a number whose`:                             {"007", "1.23E+11"},
-		`line 1: column "phase": is unknown`:                                        {"phases", "phase"},
-		`line 1: column "max_amps": appears twice`:                                  {"fallback_amps", "max_amps"},
-		`line 5: rating_amps "63": differs from the value`:                          {"32.5,north-002", "63,north-002"},
-		`line 5: charger "north-002": needs its circuit`:                            {"circuit-1,panel-1,32.5,north-002", ",,,north-002"},
-		`line 3: max_amps "16": belongs to a charger`:                               {"007", ""},
-		`line 4: cell "left": is in a column without a name`:                        {`"`, ""},
-		`line 2: labels "region=s` + "\uFFFD" + `d": is not UTF-8`:                  {"east", "s\xfcd"},
-		`line 3: depots[0].circuits[1].parent "trafo": depot north`:                 {"panel-1,transformer", "panel-1,trafo"},
-		`line 3: depots[0].chargers[0].max_amps "11 kW": must be a decimal integer`: {",16,", ",11 kW,"},
-		`line 1: found no header row`:                                               {"depot", "site"},
+		`line 3: phases "3": is ambiguous`:                                                     {",L2,", ",3,"},
+		`line 3: phases "L1-L3": is ambiguous`:                                                 {",L2,", ",L1-L3,"},
+		`line 3: phases "01-Feb": must list phases`:                                            {",L2,", ",01-Feb,"},
+		`line 2: rating_amps "2,000": is ambiguous`:                                            {"2000", `"2,000"`},
+		`line 3: charger "1.23E+11": is a number whose`:                                        {"007", "1.23E+11"},
+		`line 1: column "phase": is unknown`:                                                   {"phases", "phase"},
+		`line 1: column "max_amps": appears twice`:                                             {"fallback_amps", "max_amps"},
+		`line 5: rating_amps "63": differs from the value`:                                     {"32.5,north-002", "63,north-002"},
+		`line 5: charger "north-002": needs its circuit`:                                       {"circuit-1,panel-1,32.5,north-002", ",,,north-002"},
+		`line 3: max_amps "16": belongs to a charger`:                                          {"007", ""},
+		`line 4: cell "left": is in a column without a name`:                                   {`"`, ""},
+		`line 2: labels "region=s` + "\uFFFD" + `d": is not UTF-8`:                             {"east", "s\xfcd"},
+		`line 3: depots[0].circuits[1].parent "trafo": depot north`:                            {"panel-1,transformer", "panel-1,trafo"},
+		`line 3: depots[0].chargers[0].max_amps "11 kW": may be a power only for a DC station`: {",16,", ",11 kW,"},
+		`line 1: found no header row`:                                                          {"depot", "site"},
 	} {
 		_, err := topologycsv.Parse([]byte(editSample(t, replacements...)))
 		assert.ErrorContains(t, err, expected)

@@ -218,7 +218,7 @@ func (n *native) hasWithheldIncrease(limitAmps unit.Amps) bool {
 
 // Describe implements Machine.
 func (n *native) Describe() (description Description) {
-	if n.speaksOtherProtocol {
+	if description.Fault = n.Connectors.DescribeFault(); n.speaksOtherProtocol {
 		description.Fault = "connects with OCPP and gets no limit, because its protocol in the topology is native"
 	}
 	return description

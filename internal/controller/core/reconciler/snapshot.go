@@ -27,6 +27,7 @@ func (r *Reconciler) buildSnapshot(now unit.Instant, summary *wire.DepotSummary)
 	defer r.recoverFailure()
 	s := &report.Snapshot{
 		Summary:        summary,
+		TakenAt:        now,
 		View:           r.getDepot().Clone(),
 		TimeZone:       r.schedule.timeZone,
 		IsUnconfirmed:  r.authority.IsUnconfirmed(),
@@ -51,6 +52,7 @@ func (r *Reconciler) buildSnapshot(now unit.Instant, summary *wire.DepotSummary)
 			Demand:            progress.Demand,
 			DemandLimit:       r.getDemandLimit(now, index),
 			MeasuredAmps:      progress.MeasuredAmps,
+			Connectors:        slices.Clone(progress.Connectors),
 			TargetAmps:        r.targets[index],
 			WorstCaseAmps:     r.planner.GetWorstCaseTargets()[index],
 			ExcessAmps:        r.getExcessAmps(index),

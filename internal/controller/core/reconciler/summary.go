@@ -70,7 +70,6 @@ func (r *Reconciler) buildSummary(now unit.Instant) *wire.DepotSummary {
 	}
 	for index := range r.chargers {
 		progress := r.chargers[index].progress
-		isPlugged := progress.Demand.MaxAmps > 0
 		// A charger whose lease has ended keeps its target, but its fallback may be below the vehicle's minimum.
 		limitAmps, targetAmps := r.describeSteps(now, index)
 		isCharging := progress.IsConnected && limitAmps >= max(progress.Demand.MinAmps, 1)
@@ -81,9 +80,13 @@ func (r *Reconciler) buildSummary(now unit.Instant) *wire.DepotSummary {
 		description := r.describeCharger(index)
 		countIf(&summary.UncontrolledCount, description.UncontrolledReason != "")
 		countIf(&summary.FaultyCount, description.Fault != "")
-		countIf(&summary.PluggedCount, isPlugged)
-		countIf(&summary.ChargingCount, isPlugged && isCharging)
-		countIf(&summary.PausedCount, isPlugged && r.targets[index] == 0)
+		vehicles := progress.Connectors.Count(progress.Demand.MaxAmps > 0)
+		if summary.PluggedCount += vehicles.Plugged; isCharging {
+			summary.ChargingCount += vehicles.Drawing
+		}
+		if r.targets[index] == 0 && !progress.Demand.IsDoubtful {
+			summary.PausedCount += vehicles.Demanding
+		}
 		countIf(&summary.WaitingCount, targetAmps > r.ledger.GetAccount(index).GetStandingLimit())
 		countIf(&summary.DrainingCount, r.layout.Chargers[index].Draining)
 		countIf(&summary.NoFallbackCount, r.getFallbackInForce(index) == 0)

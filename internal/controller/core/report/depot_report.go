@@ -1,6 +1,7 @@
 package report
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
@@ -48,6 +49,7 @@ func (s *Snapshot) Report(chargerID string) *wire.DepotReport {
 			CapScope:     capScope,
 			ExposureAmps: int32(exposureAmps),
 			BaseLoad:     baseLoad,
+			WattsPerAmp:  topology.PhaseCount * int64(s.Layout.Voltage),
 		})
 	}
 	explainer := s.newExplainer(result.Circuits)
@@ -150,6 +152,8 @@ func (s *Snapshot) reportCharger(index int, explainer *explainer) *wire.ChargerR
 		Priority:           s.Policy.Chargers[index].Priority,
 		Constraint:         explainer.findConstraint(index),
 		PendingIncrease:    explainer.findPendingIncrease(index),
+		Connectors:         s.reportConnectors(c),
+		DcMilliwattsPerAmp: config.OCPP.GetDCMilliwattsPerAmp(bits.OnesCount(uint(config.PhaseMask)), s.Layout.Voltage),
 	}
 }
 

@@ -6,9 +6,11 @@ package report
 import (
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/planning"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/allocation"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/allocator"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/connectors"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/schedule"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
@@ -23,6 +25,9 @@ type Snapshot struct {
 	Summary       *wire.DepotSummary
 	TimeZone      string
 	IsUnconfirmed bool
+	TakenAt       unit.Instant
+	// PlanningItems has the registered vehicles. It may be nil.
+	PlanningItems *planning.Depot
 
 	Chargers       []Charger
 	Demands        []allocator.Demand
@@ -49,6 +54,7 @@ type Charger struct {
 	Demand       allocator.Demand
 	DemandLimit  vehicle.DemandLimit
 	MeasuredAmps *int32
+	Connectors   connectors.Reports
 	// WorstCaseAmps is the target after the readings, and ExcessAmps how much the charger may draw above its target.
 	TargetAmps, WorstCaseAmps, ExcessAmps unit.Amps
 	// SteppedTargetAmps is the target less the steps that the charger takes early.
