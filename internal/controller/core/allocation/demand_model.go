@@ -83,6 +83,11 @@ func (m DemandModel) ComputeDemand(scratch *allocator.Allocator, budgeted *polic
 	for index, amps := range minimums {
 		targets[index] = max(targets[index], amps)
 	}
+	getFallback := func(index int, _ unit.Amps) unit.Amps { return depot.Chargers[index].FallbackAmps }
+	if depot.OfflineLimits != nil {
+		fallbacks := depot.ListHighestFallbacks(limits.WorstBaseLoad)
+		getFallback = func(index int, _ unit.Amps) unit.Amps { return fallbacks[index] }
+	}
 	demand := &wire.DepotDemand{
 		MinimumAmps: sumBesideFixed(func(index int, targetAmps unit.Amps) unit.Amps { return min(minimums[index], targetAmps) }),
 		VehicleAmps: sumBesideFixed(func(index int, targetAmps unit.Amps) unit.Amps {
@@ -92,7 +97,7 @@ func (m DemandModel) ComputeDemand(scratch *allocator.Allocator, budgeted *polic
 			return targetAmps
 		}),
 		StandbyAmps:      sumBesideFixed(func(_ int, targetAmps unit.Amps) unit.Amps { return targetAmps }),
-		FallbackAmps:     sumBesideFixed(func(index int, _ unit.Amps) unit.Amps { return depot.Chargers[index].FallbackAmps }),
+		FallbackAmps:     sumBesideFixed(getFallback),
 		LowestBudgetAmps: int32(min(m.sumPresentMinimums(limits.BaseLoad, minimums), capAmps)),
 		NearSeconds:      int32(schedule.GetNearDuration(depot) / time.Second),
 		FixedAmps:        new(int32(m.sumLastingFixed(limits.WorstBaseLoad))),

@@ -135,6 +135,9 @@ func (a *Authority) IsAdvanceDue() bool {
 // expired limit would pass for a cut (S5).
 func (a *Authority) Advance(now unit.Instant) (lowered []int, expiryCount int) {
 	lowered, expiryCount = a.ledger.Advance(now)
+	for _, index := range lowered {
+		a.chargers[index].followReleasedSteps()
+	}
 	a.caps.advancedAt = a.clock.GetConfirmedAt()
 	a.updatePendingCaps(now)
 	a.followJumps()

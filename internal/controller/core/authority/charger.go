@@ -47,9 +47,10 @@ type Charger struct {
 	increaseWriteNumber uint64
 	ocppState
 	// hold is the longest time for which one lease keeps current reserved.
-	hold    time.Duration
-	binding binding
-	goal    Goal
+	hold     time.Duration
+	binding  binding
+	goal     Goal
+	fallback fallbackState
 
 	// written is the record as last sent. usable is the lowest ceiling that a successor may find: the
 	// stored one, or that of a write whose outcome is unknown. No grant exceeds it (S7).
@@ -62,6 +63,7 @@ func (c *Charger) inheritRecord(now unit.Instant, stored *wire.ChargerRecord, ha
 	r.jumpSum = c.authority.clock.GetJumpSum()
 	c.written, c.usable, c.deviceState = r, r.ceiling, stored.OcppDeviceState
 	c.isConfigured, c.binding, c.goal = r.isConfigured, binding{stored.DeviceId, stored.RetiredDeviceIds, r.isBound}, r.Goal
+	c.fallback = fallbackState{OfflineState: r.offline, shareAmps: r.ceiling.FallbackAmps, storedRefilledAt: r.offline.RaisesRefilledAt}
 
 	isLeased := r.ceiling.LimitAmps > r.ceiling.FallbackAmps
 	inherited := ledger.Reservation{Profile: r.ceiling, IsStoredCeiling: true, IsEstimate: r.isEstimate || r.IsResponsive && isLeased}

@@ -218,6 +218,10 @@ func (a *Authority) updatePendingCaps(now unit.Instant) {
 		if c.KeepsLimit() && c.IsTrusted() && c.account.IsEstimate() && now.Sub(s.presumedSince) < c.hold {
 			return true
 		}
+		// The same holds for a charger whose fallback may be as high as its limit.
+		if c.config.HasDynamicFallback && c.account.IsEstimate() && now.Sub(s.presumedSince) < c.hold {
+			return true
+		}
 		return (c.account.IsEstimate() || c.share == shareUnknown) && c.account.GetExposure() > c.account.GetFallbackExposure()
 	}
 	if s.presumedSums != nil && !slices.ContainsFunc(a.chargers, mayFall) {

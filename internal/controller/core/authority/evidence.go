@@ -62,6 +62,7 @@ func (c *Charger) adoptReport(now unit.Instant, report Report, steps []ledger.St
 	} else if report.LimitAmps > max(fallbackAmps, report.FallbackAmps) {
 		adopted.HeldUntil = min(adopted.HeldUntil, c.account.GetHoldEnd(fallbackAmps))
 	}
+	c.adoptFallback(report.FallbackAmps)
 	// Only a later grant supersedes the report. Faulty firmware may still name an earlier one after a reboot.
 	c.authority.ledger.Replace(now, c.index, ledger.Reservation{Profile: adopted}, c.sequence, stepDelay)
 	return report

@@ -107,6 +107,9 @@ func (c *Charger) Offer(limitAmps unit.Amps, heldUntil unit.Instant, isMetered b
 		_, standingAmps := c.account.GetStanding(unit.DistantPast)
 		fallbackAmps = min(fallbackAmps, standingAmps)
 	}
+	if !c.KeepsLimit() {
+		fallbackAmps = c.ClampFallback(fallbackAmps)
+	}
 	terms := ledger.Profile{LimitAmps: limitAmps, FallbackAmps: c.RoundToMinimum(fallbackAmps), HeldUntil: heldUntil}
 	if len(c.usable.Steps) == 0 && len(c.authority.horizons) == 0 {
 		return terms
@@ -138,11 +141,12 @@ func (c *Charger) Issue(now unit.Instant, grant ledger.Profile, anchoredAt unit.
 	if isIncrease {
 		c.checkIncrease(grant.LimitAmps)
 	}
+	dropAmps := c.recordFallback(grant.FallbackAmps)
 	c.sequence++
 	if c.config.OCPP != nil {
 		c.held.latestGrant = grant
 	}
-	c.authority.ledger.Reserve(now, c.index, ledger.Reservation{Profile: grant, Sequence: c.sequence}, 0)
+	c.authority.ledger.Reserve(now, c.index, ledger.Reservation{Profile: grant, Sequence: c.sequence, UntrustedDropAmps: dropAmps}, 0)
 	// What an OCPP charger has in force may be less than its reservations (O5).
 	if isIncrease || c.config.OCPP != nil {
 		c.raiseBounds()

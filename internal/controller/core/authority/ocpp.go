@@ -74,8 +74,11 @@ func (c *Charger) updateClockTrust(now unit.Instant) {
 
 // getHighestFallback returns the most that the charger may keep without a lease.
 func (c *Charger) getHighestFallback() unit.Amps {
-	if c.KeepsLimit() {
+	switch {
+	case c.KeepsLimit():
 		return c.config.MaxAmps
+	case c.config.HasDynamicFallback:
+		return c.fallback.shareAmps
 	}
 	return c.config.FallbackAmps
 }

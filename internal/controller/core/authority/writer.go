@@ -283,6 +283,10 @@ func (a *Authority) ResolveWrite(now unit.Instant, number uint64, unblocked *lay
 			c.increaseWriteNumber = 0
 			unblocked.Add(entry.index)
 		}
+		if c.fallback.storedRefilledAt != entry.offline.RaisesRefilledAt {
+			c.fallback.storedRefilledAt = entry.offline.RaisesRefilledAt
+			unblocked.Add(entry.index)
+		}
 		c.resolveSetup(number, unblocked)
 		if hasShare(&entry.ceiling) {
 			c.share = shareStored

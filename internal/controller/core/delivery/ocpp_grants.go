@@ -34,6 +34,8 @@ type ocppLease struct {
 	firstStep *chargerpb.Step
 	// steps are those of the grant.
 	steps []*chargerpb.Step
+	// fallbackAmps is that of the profile.
+	fallbackAmps unit.Amps
 }
 
 // getLeaseDuration returns the time from its anchor at which a profile goes to the
@@ -67,6 +69,9 @@ func (o *ocpp) Serve(now unit.Instant, limitAmps unit.Amps) {
 	from := o.anchors.confirm(o.depot.Clock.GetConfirmedAt())
 	a.SetClockMissing(now, from.receivedAt <= o.clockMissingAt)
 	a.SetKnownLimit(max(o.getKnownAmps(now), o.getProvenAmps(now)), o.IsUncontrolled)
+	if o.accepted != nil {
+		a.SetKnownFallback(o.Reported.FallbackAmps)
+	}
 	allowedAmps := o.clampLimit(now, limitAmps)
 	isStopHeldBack := o.holdsBackStop(now, allowedAmps)
 	// In most takeovers, the others' answers free the headroom without any cut.
@@ -105,7 +110,7 @@ func (o *ocpp) isGrantDue(now unit.Instant, offered *ledger.Profile) bool {
 		return false
 	}
 	needsSetup := o.allowsSetup(now) && !o.lease.isSetup
-	if o.hasOutdatedResumeIDTag() {
+	if o.hasOutdatedResumeIDTag() || o.Authority.KeepsLimit() && o.getProfileFallback(offered) != o.lease.fallbackAmps {
 		return true
 	}
 	releasesHardwareMax := o.Authority.IsTrusted() && !o.lease.isTrusted
@@ -182,7 +187,7 @@ func (o *ocpp) clampLimit(now unit.Instant, limitAmps unit.Amps) unit.Amps {
 // because each grant is written to flash.
 func (o *ocpp) needsRenewal(now unit.Instant) bool {
 	config, terms := o.getConfig(), &o.lease.terms
-	if terms.LimitAmps <= o.getProfileFallback(terms) && len(terms.Steps) == 0 || o.retryAt != unit.DistantFuture {
+	if terms.LimitAmps <= o.lease.fallbackAmps && len(terms.Steps) == 0 || o.retryAt != unit.DistantFuture {
 		return false
 	}
 	// The reading that is due then may come a little early.
@@ -193,7 +198,10 @@ func (o *ocpp) needsRenewal(now unit.Instant) bool {
 // getProfileFallback is below that of terms for a charger whose lease is not relied on.
 // It gets one all the same.
 func (o *ocpp) getProfileFallback(terms *ledger.Profile) unit.Amps {
-	return min(terms.FallbackAmps, o.getConfig().FallbackAmps)
+	if !o.Authority.KeepsLimit() {
+		return terms.FallbackAmps
+	}
+	return o.Authority.ClampFallback(terms.FallbackAmps)
 }
 
 func (o *ocpp) isLive(now unit.Instant, from anchor) bool {
@@ -218,7 +226,7 @@ func (o *ocpp) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane, 
 	grant.Epoch, grant.Sequence = uint64(epoch), uint64(sequence)
 
 	o.keepDueSteps(now)
-	o.lease = ocppLease{terms, from, sequence, now, grant.Ocpp.IsSetup, a.IsTrusted(), o.needsGuard, findStepWithinLease(grant), nil}
+	o.lease = ocppLease{terms, from, sequence, now, grant.Ocpp.IsSetup, a.IsTrusted(), o.needsGuard, findStepWithinLease(grant), nil, unit.Amps(grant.FallbackAmps)}
 	if len(o.inheritedSteps) > 0 {
 		// A step that does not lower the limit would take one of the profile's periods, and so move a later step forward.
 		steps := slices.DeleteFunc(o.inheritedSteps.appendTo(nil), func(step *chargerpb.Step) bool { return step.MaxAmps >= grant.LimitAmps })

@@ -153,6 +153,11 @@ func (p *Progress) GetState() State {
 	return p.state
 }
 
+// GetHeardTime returns when the latest Status arrived, or when this owner began to wait for one.
+func (p *Progress) GetHeardTime() unit.Instant {
+	return p.heardAt
+}
+
 func (p *Progress) getConfig() *layout.Charger {
 	return &p.depot.Layout.Chargers[p.Index]
 }

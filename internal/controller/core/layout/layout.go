@@ -34,6 +34,8 @@ type Layout struct {
 	resumeIDTag string
 	// MaxBaseLoad is the base load without any reading.
 	MaxBaseLoad Counters
+	// OfflineLimits include the base load, and are NoOfflineLimit for a circuit without one. It is nil if no circuit has one.
+	OfflineLimits Counters
 
 	countersPerCircuit int
 	childrenFirst      []int
@@ -63,8 +65,10 @@ type Charger struct {
 	MaxAmps      unit.Amps
 	MinAmps      unit.Amps
 	FallbackAmps unit.Amps
-	Protocol     topology.Protocol
-	PhaseMask    uint32
+	// HasDynamicFallback is set below an offline limit. FallbackAmps is then only the standby current that the allocator gives.
+	HasDynamicFallback bool
+	Protocol           topology.Protocol
+	PhaseMask          uint32
 	// Settle is the time from an accepted decrease until the vehicle has followed it,
 	// on an owner's clock that is 1% fast.
 	Settle time.Duration
@@ -124,6 +128,7 @@ func New(depot *wire.Depot, draining []*wire.DrainingCharger) *Layout {
 	}
 	l.childrenFirst = l.orderChildrenFirst()
 	l.MaxBaseLoad = l.SumBaseLoad(func(int) ([]int32, bool) { return nil, false })
+	l.OfflineLimits = l.listOfflineLimits(depot)
 	for _, charger := range depot.Chargers {
 		l.addCharger(charger, l.findAncestors(charger.Circuit), false)
 	}
@@ -199,6 +204,7 @@ func (l *Layout) addCharger(config *wire.Charger, path []int, draining bool) {
 		MaxAmps:                unit.Amps(config.MaxAmps),
 		MinAmps:                unit.Amps(config.MinAmps),
 		FallbackAmps:           unit.Amps(config.FallbackAmps),
+		HasDynamicFallback:     config.HasDynamicFallback && l.OfflineLimits != nil,
 		Protocol:               config.ResolveProtocol(),
 		Settle:                 time.Duration(config.SettleSeconds) * time.Second * 101 / 100,
 		MinPause:               time.Duration(config.MinPauseSeconds) * time.Second,

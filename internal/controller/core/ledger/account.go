@@ -20,6 +20,9 @@ type Reservation struct {
 	IsEstimate bool
 	// MayBeFromRestore is set for an estimate that may be the charger's maximum, which no owner has allowed.
 	MayBeFromRestore bool
+	// UntrustedDropAmps is how far below FallbackAmps a charger whose clock is not trusted is told to go when its lease ends.
+	// Only the offline limits rely on that.
+	UntrustedDropAmps unit.Amps
 }
 
 type entry struct {

@@ -26,6 +26,8 @@ type View struct {
 	counters []counter
 	// baseLoad applies now, and worstBaseLoad after the readings.
 	baseLoad, worstBaseLoad layout.Counters
+	// offlineSums is nil in a depot without an offline limit.
+	offlineSums layout.Counters
 }
 
 // counter has the sums of the accounts on one circuit and phase, or of one account.
@@ -345,6 +347,7 @@ func (v *View) GetBaseLoad(counter int32) unit.Amps {
 func (v *View) Clone() *View {
 	clone := *v
 	clone.clock, clone.accounts, clone.counters = new(*v.clock), slices.Clone(v.accounts), slices.Clone(v.counters)
+	clone.offlineSums = slices.Clone(v.offlineSums)
 	entries := make([]entry, 0, len(v.accounts))
 	for index := range clone.accounts {
 		a := &clone.accounts[index]

@@ -34,6 +34,8 @@ type Ledger struct {
 	mayHavePostponedShares bool
 	// advancedAt is the confirmation of the latest Advance.
 	advancedAt unit.Instant
+	// offlineAmps has each account's part of offlineSums.
+	offlineAmps []unit.Amps
 }
 
 // usualListLength has room for the grant in force and one in flight.
@@ -52,6 +54,9 @@ func New(depot *layout.Layout, clock *storeclock.Clock, baseLoad, worstBaseLoad 
 	}
 	for index := range l.counters {
 		l.counters[index].peaks, l.counters[index].stepFreeAmps = peaks[index][:0], unit.Unlimited
+	}
+	if depot.OfflineLimits != nil {
+		l.offlineSums, l.offlineAmps = depot.NewCounters(), make([]unit.Amps, len(l.accounts))
 	}
 	return l
 }
@@ -118,7 +123,9 @@ func (l *Ledger) SetCeiling(now unit.Instant, charger int, ceiling Profile, isSh
 func (l *Ledger) Reserve(now unit.Instant, charger int, added Reservation, stepDelay time.Duration) {
 	account, jumpSum := &l.accounts[charger], l.clock.GetJumpSum()-stepDelay
 	added.LimitAmps = max(added.LimitAmps, added.FallbackAmps)
-	account.entries = slices.DeleteFunc(account.entries, func(e entry) bool { return e.jumpSum == jumpSum && added.covers(&e.Profile) })
+	account.entries = slices.DeleteFunc(account.entries, func(e entry) bool {
+		return e.jumpSum == jumpSum && added.covers(&e.Profile) && added.getOfflineAmps() >= e.getOfflineAmps()
+	})
 	account.entries = append(account.entries, entry{added, jumpSum, unit.DistantFuture})
 	l.updateAccount(now, charger)
 }
@@ -229,6 +236,9 @@ func (l *Ledger) updateAccount(now unit.Instant, charger int) {
 		if l.nextRelease = min(l.nextRelease, e.settledAt); e.LimitAmps > e.FallbackAmps {
 			l.nextRelease = min(l.nextRelease, e.HeldUntil)
 		}
+	}
+	if l.offlineSums != nil {
+		l.updateOfflineSums(charger)
 	}
 	steppedAmps := exposureAmps
 	if a.hasSteps, a.isShareConstant = hasSteps, hasSteps; hasSteps {

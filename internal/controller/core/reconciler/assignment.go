@@ -74,6 +74,7 @@ func (r *Reconciler) applyAssignment(now unit.Instant, update *wire.DepotUpdate,
 			}
 		}
 	}
+	r.offline = r.newOfflineShares(previous.offline)
 	r.assignChargers(now, &previous, previousIndexes)
 }
 

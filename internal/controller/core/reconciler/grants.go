@@ -11,6 +11,9 @@ import (
 func (r *Reconciler) serveDirty(now unit.Instant) {
 	for _, index := range r.dirty.Indexes {
 		c := &r.chargers[index]
+		if r.offline != nil {
+			r.recordReachability(index)
+		}
 		c.progress.Authority.SetGoal(now, authority.Goal{
 			TargetAmps: r.targets[index], Demand: c.progress.Demand, IsResponsive: c.condition != allocation.Silent, VehicleState: r.getVehicleState(now, index),
 			IsStopped: c.progress.IsStoppedForDrain() || c.progress.Authority.IsHeldOnlyForReplacement(),

@@ -22,6 +22,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/ledger"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/meter"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/offline"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/report"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/storeclock"
@@ -32,6 +33,7 @@ import (
 type Config struct {
 	Authority authority.Config
 	Delivery  delivery.Config
+	Offline   offline.Config
 	// CountDepots, unless it is nil, returns the number of depots that share the process.
 	CountDepots func() int
 }
@@ -40,6 +42,7 @@ type Config struct {
 var DefaultConfig = Config{
 	Authority: authority.Config{CeilingSlackAmps: 4, WriteBehindDelay: time.Second},
 	Delivery:  delivery.Config{AcknowledgementTimeout: time.Second, ResendDelay: 100 * time.Millisecond},
+	Offline:   offline.Config{RaiseDelay: 15 * time.Second},
 }
 
 // Output is what the caller must do after a Step.
@@ -104,6 +107,8 @@ type layoutState struct {
 	planner   *allocation.Planner
 	schedule  scheduleState
 	totals    totals
+	// offline is nil without an offline limit.
+	offline *offlineShares
 
 	// These are indexed like layout.Chargers.
 	chargers  []chargerState

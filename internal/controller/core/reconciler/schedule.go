@@ -175,10 +175,12 @@ func (r *Reconciler) updateStepTargets() {
 				r.stopVehiclesOnReadings(p, h)
 			})
 			r.lowerStepsForLateChargers(h, loads)
+			r.addStepStandby(s.planner, h)
 			r.setStepTargets(&h.Horizon, s.planner.Targets, previous)
 			r.setStepTargets(&h.AfterReadings, s.planner.GetWorstCaseTargets(), previous)
 		} else {
 			s.plan.DivideFallbacks(h, r.policy.WorstBaseLoad, r.listFixedFallbacks(loads, previous), previous, targets)
+			r.addStepShares(h, previous, targets)
 			r.setStepTargets(&h.Horizon, targets, previous)
 			r.setStepTargets(&h.AfterReadings, targets, previous)
 		}
@@ -232,9 +234,12 @@ func (r *Reconciler) getStepLimits(h *schedule.Horizon) *policy.Limits {
 func (r *Reconciler) listFixedFallbacks(loads []allocation.Load, previous []unit.Amps) []unit.Amps {
 	fixed := slices.Repeat([]unit.Amps{allocator.NotFixed}, len(loads))
 	for index, l := range loads {
-		if l.Condition == allocation.Silent {
+		switch {
+		case l.Condition == allocation.Silent:
 			fixed[index] = l.WorstCaseAmps
-		} else if r.chargers[index].lacksSteps {
+		case r.layout.Chargers[index].HasDynamicFallback:
+			fixed[index] = 0 // addStepShares divides what the others leave.
+		case r.chargers[index].lacksSteps:
 			fixed[index] = min(r.layout.Chargers[index].FallbackAmps, previous[index])
 		}
 	}

@@ -25,7 +25,7 @@ func (r *Reconciler) Step(now unit.Instant) (output Output) {
 //
 //  1. Observe: readings, exposures and the cap history (meters.go, chargers.go, history.go).
 //  2. Demand: what each vehicle asks for (demand.go, vehicles.go, timers.go).
-//  3. Allocate: the targets for now and for each horizon (targets.go, schedule.go).
+//  3. Allocate: the targets for now and for each horizon (targets.go, schedule.go), and the fallbacks (offline.go).
 //  4. Authorize: the limit nearest to each target that package authority allows (grants.go).
 //  5. Deliver: the frames of package delivery, and the write to the store (writes.go, totals.go).
 func (r *Reconciler) step(now unit.Instant) (output Output) {
@@ -41,6 +41,7 @@ func (r *Reconciler) step(now unit.Instant) (output Output) {
 	r.updateDemands(now)
 
 	isPassDue := r.updateTargets(now, hasNewHorizons)
+	r.divideOfflineLimits(now)
 
 	r.serveChargers(now, isPassDue)
 	r.scheduleStep(now, isPassDue)

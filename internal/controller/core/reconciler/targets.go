@@ -24,6 +24,7 @@ func (r *Reconciler) reallocate() {
 	r.frozenCounters = nil
 	r.allocatePresent(p, r.policy)
 	r.keepVehiclesUntilDivision(p, r.policy, r.allocatePresent)
+	r.addPresentStandby()
 	for index, amps := range p.Targets {
 		// A new safety rule may promote a cut that is still in a lower lane.
 		if amps != r.targets[index] || r.hasNewSafetyRule && amps < r.ledger.GetAccount(index).GetExposure() {

@@ -1,0 +1,28 @@
+package ledger
+
+import "github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+
+// getOfflineAmps returns what the reservation lets the charger draw once its lease has ended by its own clock.
+func (r *Reservation) getOfflineAmps() unit.Amps {
+	return r.FallbackAmps - r.UntrustedDropAmps
+}
+
+// GetOfflineExposure is GetFallbackExposure if the charger's clock ends its leases, whether or not that is trusted.
+func (a *Account) GetOfflineExposure() unit.Amps {
+	amps := a.floorAmps
+	for index := range a.entries {
+		amps = max(amps, a.entries[index].getOfflineAmps())
+	}
+	return amps
+}
+
+// GetOfflineSum returns the sum of the offline exposures on a circuit's counter. It needs a depot with an offline limit.
+func (v *View) GetOfflineSum(counter int32) unit.Amps {
+	return v.offlineSums[counter]
+}
+
+func (l *Ledger) updateOfflineSums(charger int) {
+	amps := l.accounts[charger].GetOfflineExposure()
+	l.offlineSums.Add(&l.layout.Chargers[charger], amps-l.offlineAmps[charger])
+	l.offlineAmps[charger] = amps
+}

@@ -1,0 +1,52 @@
+package offline
+
+import (
+	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+)
+
+// idleCountPerArrival is the number of idle chargers for which a circuit keeps room for one arrival.
+const idleCountPerArrival = 10
+
+// FitStandby sets standby to as much of each idle charger's share as fits room, which is what the present
+// caps leave beside all other targets. The result is never above the charger's share or MaxAmps.
+func (d *Divider) FitStandby(room layout.Counters, shares, standby []unit.Amps) {
+	clear(standby)
+	d.subtractArrivals(room, 1)
+	copy(d.free, d.standbyFree)
+	for index := range d.Members {
+		if m := &d.Members[index]; m.Role == Idle {
+			standby[index] = m.roundToMinimum(min(shares[index], m.MaxAmps))
+			d.free.Add(&d.layout.Chargers[index], -max(standby[index]-m.BaseAmps, 0))
+		}
+	}
+	if !layout.ContainsIndex(len(standby), func(index int) bool {
+		return standby[index] > d.Members[index].BaseAmps && d.getLowest(d.free, index) < 0
+	}) {
+		return
+	}
+	copy(d.upperAmps, standby)
+	clear(standby)
+	d.fillStandby(nil, d.standbyFree, shares, standby)
+}
+
+// subtractArrivals sets d.standbyFree to room, less factor times what vehicles that arrive at once may take.
+// They then get their current without waiting for the withdrawal of any standby current.
+func (d *Divider) subtractArrivals(room layout.Counters, factor unit.Amps) {
+	idleCounts, highestAmps := d.free, d.standbyFree
+	clear(idleCounts)
+	clear(highestAmps)
+	for index := range d.layout.Chargers {
+		if config := &d.layout.Chargers[index]; d.Members[index].IsVacant {
+			for _, counter := range config.Counters {
+				idleCounts[counter]++
+				highestAmps[counter] = max(highestAmps[counter], config.MaxAmps)
+			}
+		}
+	}
+	for counter, idleCount := range idleCounts {
+		// A circuit's only idle charger competes with no other for that room.
+		arrivalCount := min(factor*((idleCount+idleCountPerArrival-1)/idleCountPerArrival), max(idleCount-1, 0))
+		d.standbyFree[counter] = room[counter] - arrivalCount*highestAmps[counter]
+	}
+}
