@@ -1,3 +1,6 @@
 version: v2
 modules:
   - path: proto
+breaking:
+  use:
+    - WIRE

@@ -10,6 +10,18 @@ would have shown it.
 | A command that raises the version | Writes that reach the log before it are applied with old behaviour, so every new feature needs an answer for that window. |
 | Each entry carries the version at which it was proposed | Chosen. The field existed, the first release stops at a value that it does not know, and there is no window. |
 
+## When it rises
+
+| Option | Result |
+|---|---|
+| As soon as every node supports the next version | The first design. The restart of the last node then ends the way back, before anyone has seen the new release run. |
+| At `cluster finalize` | Chosen. The data directory's version, a backup's header and a restore had each used the binary's version, and now follow the cluster's. |
+
+To test it before a next release exists, the test builds one from an overlay of the source. That release moves a rule's reason to another field, so a node that used it
+too early would lose the reason at the rollback. A build tag was rejected, because it would leave the hooks in the product.
+
+An outdated node could be refused in the TLS handshake, but then only its peers' logs would say why. It reads the cluster version from the stores instead, and says so itself.
+
 ## The exchange
 
 gRPC metadata cannot protect the first release: it ignores the header, and a Raft stream has delivered its messages before any answer arrives. The

@@ -26,7 +26,14 @@ func (s *server) registerClusterOperations(r *router) {
 		access: accessAdmin, bodyType: reflect.TypeFor[client.StoreMember](),
 	}, s.addMember)
 	register(r, operation{id: "remove-member", route: "DELETE /v1/cluster/members/{id}", summary: "Remove a store node", access: accessAdmin}, s.removeMember)
+	register(r, operation{id: "finalize-upgrade", route: "POST /v1/cluster/finalize", summary: "Raise the cluster version to that of the nodes", access: accessAdmin}, s.finalizeUpgrade)
 	s.registerBackupOperations(r)
+}
+
+func (s *server) finalizeUpgrade(ctx context.Context, caller *wire.Token, _ *struct{}) (*output[client.Finalization], error) {
+	s.node.Logger.Info("finalizing the upgrade", "token_id", caller.Id)
+	clusterVersion, err := s.store.FinalizeUpgrade(ctx, caller.NewCaller())
+	return &output[client.Finalization]{client.Finalization{ClusterVersion: clusterVersion}}, err
 }
 
 func (s *server) addMember(ctx context.Context, caller *wire.Token, input *bodyInput) (*struct{}, error) {

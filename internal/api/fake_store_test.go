@@ -202,6 +202,10 @@ func (s *fakeStore) ForgetNode(_ context.Context, caller *wire.Caller, _ string)
 	return cmp.Or(s.authorizeCaller(caller), storeclient.ErrMembershipRefused)
 }
 
+func (s *fakeStore) FinalizeUpgrade(_ context.Context, caller *wire.Caller) (uint32, error) {
+	return wire.Version, s.authorizeCaller(caller)
+}
+
 func (s *fakeStore) AddMember(_ context.Context, caller *wire.Caller, name, address string) error {
 	if err := s.authorizeCaller(caller); err != nil {
 		return err

@@ -37,6 +37,7 @@ type storeClient interface {
 	GetClock(context.Context) (*wire.ClockStatus, error)
 	CorrectClock(context.Context, *wire.Caller, wire.ClockSource) error
 	ForgetNode(ctx context.Context, caller *wire.Caller, name string) error
+	FinalizeUpgrade(context.Context, *wire.Caller) (clusterVersion uint32, err error)
 	Backup(context.Context, *wire.Caller, io.Writer) error
 	ReadLog(context.Context, *wire.Caller, *wire.LogCursor) (*wire.LogBatch, error)
 }

@@ -31,8 +31,10 @@ func TestLeaderAuthorizesBackupsAndMembershipChanges(t *testing.T) {
 		createToken("panel", token.RoleSafety): wire.Refusal_CODE_FORBIDDEN,
 	} {
 		_, readLogErr := c.api.ReadLog(t.Context(), caller, nil)
+		_, finalizeErr := c.api.FinalizeUpgrade(t.Context(), caller)
 		for operation, err := range map[string]error{
 			"ReadLog":      readLogErr,
+			"Finalize":     finalizeErr,
 			"Backup":       c.api.Backup(t.Context(), caller, io.Discard),
 			"RemoveMember": c.api.RemoveMember(t.Context(), caller, "store-2"),
 			"AddMember":    c.api.AddMember(t.Context(), caller, "store-4", "no-port"),

@@ -38,7 +38,7 @@ func (s *server) Backup(request *wire.BackupRequest, stream rpc.Store_BackupServ
 		ClusterId: s.replica.GetStatus().ClusterID, OriginUnixMicros: readState(s.machine, (*state.State).GetOriginUnixMicros),
 		Positions: []*wire.LogPosition{position},
 	}
-	file := archive.NewBackupWriter(backupSender{ctx, stream})
+	file := archive.NewBackupWriter(backupSender{ctx, stream}, readState(s.machine, (*state.State).GetClusterVersion))
 	if err := captured.encodeWithoutSecrets(file); err != nil {
 		return err
 	}

@@ -36,7 +36,7 @@ func RewriteBackup(file []byte) ([]byte, error) {
 
 func encodeBackup(encoded *machine) ([]byte, error) {
 	var file bytes.Buffer
-	writer := archive.NewBackupWriter(&file)
+	writer := archive.NewBackupWriter(&file, wire.Version)
 	err := errors.Join(capturedState{snapshot: encoded.takeSnapshot()}.encodeWithoutSecrets(writer), writer.Finish(nil))
 	return file.Bytes(), err
 }

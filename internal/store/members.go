@@ -70,7 +70,10 @@ func (s *server) buildMemberStatus(term *leaderTerm, role pki.Role) *wire.Member
 		s.machine.mutex.RUnlock()
 	}
 	if role == pki.RoleAPI {
-		memberStatus.Nodes, memberStatus.ClusterVersion = s.listNodes(), readState(s.machine, (*state.State).GetClusterVersion)
+		memberStatus.Nodes = s.listNodes()
+	}
+	if s.replica.GetStatus().AppliedIndex > 0 {
+		memberStatus.ClusterVersion = readState(s.machine, (*state.State).GetClusterVersion)
 	}
 	if term != nil {
 		memberStatus.LeaderTerm = term.number

@@ -12,7 +12,6 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
-	"github.com/veltra-depots/ampgrant/internal/store/replica"
 )
 
 // nodeUpdateInterval is how soon a new node becomes an expected one.
@@ -51,7 +50,7 @@ func (s *server) startPeriodicProposals(term *leaderTerm) {
 		s.goroutines.Go(func() { term.proposePeriodically(interval, buildEntry) })
 	}
 	s.goroutines.Go(func() { s.requestChecksums(term) })
-	start(nodeUpdateInterval, func() *wire.Entry { return s.buildNodeUpdate(term) })
+	start(nodeUpdateInterval, s.buildNodeUpdate)
 	start(nodeUpdateInterval, s.buildTicketSeedEntry)
 	start(nodeUpdateInterval, s.buildNodeKeyEntry)
 	start(state.WorkInterval, term.buildWorkUpdate)
@@ -68,8 +67,8 @@ func (s *server) buildTicketSeedEntry() *wire.Entry {
 	return &wire.Entry{TicketSeed: seed}
 }
 
-// buildNodeUpdate records new nodes and their versions, and raises the cluster version.
-func (s *server) buildNodeUpdate(term *leaderTerm) *wire.Entry {
+// buildNodeUpdate records new nodes and their versions.
+func (s *server) buildNodeUpdate() *wire.Entry {
 	entry := &wire.Entry{}
 	expected := readState(s.machine, (*state.State).ListExpectedNodes)
 	nodes := s.presence.listNodes(expected, time.Now())
@@ -79,23 +78,10 @@ func (s *server) buildNodeUpdate(term *leaderTerm) *wire.Entry {
 			entry.PutNodes = append(entry.PutNodes, current)
 		}
 	}
-	isRaised := term.proposer.raiseClusterVersion(findCommonVersion(wire.Version, s.replica.GetStatus().Members, nodes))
-	if len(entry.PutNodes) == 0 && !isRaised {
+	if len(entry.PutNodes) == 0 {
 		return nil
 	}
 	return entry
-}
-
-// findCommonVersion returns the highest version that every node supports. A member
-// that is silent has version 0, and another node that is down has its last known one.
-func findCommonVersion(own uint32, members []replica.MemberStatus, nodes []*wire.NodeStatus) uint32 {
-	for _, member := range members {
-		own = min(own, member.Version)
-	}
-	for _, node := range nodes {
-		own = min(own, node.Version)
-	}
-	return own
 }
 
 // countWorkLocked counts what an applied entry says about the work of controllers.

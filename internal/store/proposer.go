@@ -251,13 +251,10 @@ func (p *proposer) addTimeZone(name string) error {
 	return nil
 }
 
-// raiseClusterVersion reports whether version exceeds that of every earlier call.
-func (p *proposer) raiseClusterVersion(version uint32) bool {
+func (p *proposer) raiseClusterVersion(version uint32) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	isRaised := version > p.clusterVersion
 	p.clusterVersion = max(p.clusterVersion, version)
-	return isRaised
 }
 
 func (p *proposer) areOffsetsDue(now time.Time) bool {

@@ -110,6 +110,16 @@ func (c *Client) ForgetNode(ctx context.Context, name string) error {
 	return c.changeMembership(ctx, http.MethodDelete, "/v1/cluster/nodes/"+url.PathEscape(name), nil)
 }
 
+// Finalization is the result of FinalizeUpgrade.
+type Finalization struct {
+	ClusterVersion uint32 `json:"cluster_version" doc:"The version that the cluster has now"`
+}
+
+// FinalizeUpgrade raises the cluster version to that of the nodes, after which none can go back to an earlier release.
+func (c *Client) FinalizeUpgrade(ctx context.Context) (*Finalization, error) {
+	return fetchJSON[Finalization](ctx, c, request{method: http.MethodPost, path: "/v1/cluster/finalize"})
+}
+
 func (c *Client) changeMembership(ctx context.Context, method, path string, body any) error {
 	response, err := c.send(ctx, request{method: method, path: path, body: body, singleAttempt: true})
 	if err != nil {

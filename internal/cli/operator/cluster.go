@@ -18,7 +18,7 @@ const startMemberHint = "Start it with an empty --data-dir; it votes once it has
 
 func newClusterCommand() *cobra.Command {
 	return newGroupCommand("cluster", "Inspect the cluster, change store members, back up and restore",
-		newClusterStatusCommand(), newClusterAddCommand(), newClusterRemoveCommand(), newClusterReplaceCommand(), newClusterForgetCommand(), newClusterClockCommand(),
+		newClusterStatusCommand(), newClusterAddCommand(), newClusterRemoveCommand(), newClusterReplaceCommand(), newClusterForgetCommand(), newClusterClockCommand(), newClusterFinalizeCommand(),
 		newClusterBackupCommand(), newClusterRestoreCommand(), newClusterOverrideCommand(), newClusterConfirmCommand(), newClusterAttestCommand())
 }
 
@@ -48,6 +48,7 @@ func (r *report) addClusterStatus(status *client.ClusterStatus) {
 	for _, problem := range status.Problems {
 		r.addLine("%s", problem)
 	}
+	r.addUpgradeStatus(status)
 	r.startTable("STORE", "ADDRESS", "ROLE", "REACHABLE", "PROBLEM")
 	for _, store := range status.Stores {
 		role := "learner"

@@ -70,9 +70,10 @@ type MemberStatus struct {
 	// Why this member serves no clients, or empty if it does.
 	UnavailableReason string `protobuf:"bytes,4,opt,name=unavailable_reason,json=unavailableReason,proto3" json:"unavailable_reason,omitempty"`
 	// Sent to api nodes only: the nodes that are expected or that report to this member.
-	Nodes          []*NodeStatus `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	ClusterVersion uint32        `protobuf:"varint,6,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	Generation     *Generation   `protobuf:"bytes,7,opt,name=generation,proto3" json:"generation,omitempty"`
+	Nodes []*NodeStatus `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// 0 until the member has applied an entry.
+	ClusterVersion uint32      `protobuf:"varint,6,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	Generation     *Generation `protobuf:"bytes,7,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The revoked keys at generation.revision.
 	RevokedKeyIds [][]byte `protobuf:"bytes,8,rep,name=revoked_key_ids,json=revokedKeyIds,proto3" json:"revoked_key_ids,omitempty"`
 	// Replaces generation while the cluster's recovery is unused; see Recovery.is_used.
@@ -529,6 +530,94 @@ func (*ForgetNodeResponse) Descriptor() ([]byte, []int) {
 	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{7}
 }
 
+type FinalizeUpgradeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Caller        *Caller                `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinalizeUpgradeRequest) Reset() {
+	*x = FinalizeUpgradeRequest{}
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalizeUpgradeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalizeUpgradeRequest) ProtoMessage() {}
+
+func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
+func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FinalizeUpgradeRequest) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
+type FinalizeUpgradeResponse struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ClusterVersion uint32                 `protobuf:"varint,1,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *FinalizeUpgradeResponse) Reset() {
+	*x = FinalizeUpgradeResponse{}
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalizeUpgradeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalizeUpgradeResponse) ProtoMessage() {}
+
+func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
+func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *FinalizeUpgradeResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 type LocalDirectoryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -537,7 +626,7 @@ type LocalDirectoryRequest struct {
 
 func (x *LocalDirectoryRequest) Reset() {
 	*x = LocalDirectoryRequest{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[8]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +638,7 @@ func (x *LocalDirectoryRequest) String() string {
 func (*LocalDirectoryRequest) ProtoMessage() {}
 
 func (x *LocalDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[8]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +651,7 @@ func (x *LocalDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocalDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*LocalDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{8}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{10}
 }
 
 type Member struct {
@@ -592,7 +681,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[9]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +693,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[9]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +706,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{9}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Member) GetName() string {
@@ -712,7 +801,7 @@ type WatchDirectoryRequest struct {
 
 func (x *WatchDirectoryRequest) Reset() {
 	*x = WatchDirectoryRequest{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[10]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +813,7 @@ func (x *WatchDirectoryRequest) String() string {
 func (*WatchDirectoryRequest) ProtoMessage() {}
 
 func (x *WatchDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[10]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +826,7 @@ func (x *WatchDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*WatchDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{10}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{12}
 }
 
 // DirectoryUpdate is sent on every change and at least every 500 ms.
@@ -756,7 +845,7 @@ type DirectoryUpdate struct {
 
 func (x *DirectoryUpdate) Reset() {
 	*x = DirectoryUpdate{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[11]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +857,7 @@ func (x *DirectoryUpdate) String() string {
 func (*DirectoryUpdate) ProtoMessage() {}
 
 func (x *DirectoryUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[11]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +870,7 @@ func (x *DirectoryUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryUpdate.ProtoReflect.Descriptor instead.
 func (*DirectoryUpdate) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{11}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DirectoryUpdate) GetDirectory() *Directory {
@@ -827,7 +916,7 @@ type WriteRequests struct {
 
 func (x *WriteRequests) Reset() {
 	*x = WriteRequests{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[12]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +928,7 @@ func (x *WriteRequests) String() string {
 func (*WriteRequests) ProtoMessage() {}
 
 func (x *WriteRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[12]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +941,7 @@ func (x *WriteRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRequests.ProtoReflect.Descriptor instead.
 func (*WriteRequests) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{12}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WriteRequests) GetClientId() uint64 {
@@ -886,7 +975,7 @@ type WriteRequest struct {
 
 func (x *WriteRequest) Reset() {
 	*x = WriteRequest{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[13]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +987,7 @@ func (x *WriteRequest) String() string {
 func (*WriteRequest) ProtoMessage() {}
 
 func (x *WriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[13]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +1000,7 @@ func (x *WriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRequest.ProtoReflect.Descriptor instead.
 func (*WriteRequest) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{13}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WriteRequest) GetSequence() uint64 {
@@ -937,7 +1026,7 @@ type WriteReplies struct {
 
 func (x *WriteReplies) Reset() {
 	*x = WriteReplies{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[14]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1038,7 @@ func (x *WriteReplies) String() string {
 func (*WriteReplies) ProtoMessage() {}
 
 func (x *WriteReplies) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[14]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1051,7 @@ func (x *WriteReplies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteReplies.ProtoReflect.Descriptor instead.
 func (*WriteReplies) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{14}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WriteReplies) GetReplies() []*WriteReply {
@@ -983,7 +1072,7 @@ type WriteReply struct {
 
 func (x *WriteReply) Reset() {
 	*x = WriteReply{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[15]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +1084,7 @@ func (x *WriteReply) String() string {
 func (*WriteReply) ProtoMessage() {}
 
 func (x *WriteReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[15]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +1097,7 @@ func (x *WriteReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteReply.ProtoReflect.Descriptor instead.
 func (*WriteReply) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{15}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WriteReply) GetSequence() uint64 {
@@ -1033,7 +1122,7 @@ type ListMembersRequest struct {
 
 func (x *ListMembersRequest) Reset() {
 	*x = ListMembersRequest{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[16]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1134,7 @@ func (x *ListMembersRequest) String() string {
 func (*ListMembersRequest) ProtoMessage() {}
 
 func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[16]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1147,7 @@ func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListMembersRequest) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{16}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{18}
 }
 
 type ListMembersResponse struct {
@@ -1070,7 +1159,7 @@ type ListMembersResponse struct {
 
 func (x *ListMembersResponse) Reset() {
 	*x = ListMembersResponse{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[17]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1171,7 @@ func (x *ListMembersResponse) String() string {
 func (*ListMembersResponse) ProtoMessage() {}
 
 func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[17]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1184,7 @@ func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersResponse.ProtoReflect.Descriptor instead.
 func (*ListMembersResponse) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{17}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListMembersResponse) GetMembers() []*Member {
@@ -1116,7 +1205,7 @@ type AddMemberRequest struct {
 
 func (x *AddMemberRequest) Reset() {
 	*x = AddMemberRequest{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[18]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1217,7 @@ func (x *AddMemberRequest) String() string {
 func (*AddMemberRequest) ProtoMessage() {}
 
 func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[18]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1230,7 @@ func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberRequest.ProtoReflect.Descriptor instead.
 func (*AddMemberRequest) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{18}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AddMemberRequest) GetName() string {
@@ -1173,7 +1262,7 @@ type AddMemberResponse struct {
 
 func (x *AddMemberResponse) Reset() {
 	*x = AddMemberResponse{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[19]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1274,7 @@ func (x *AddMemberResponse) String() string {
 func (*AddMemberResponse) ProtoMessage() {}
 
 func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[19]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1287,7 @@ func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberResponse.ProtoReflect.Descriptor instead.
 func (*AddMemberResponse) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{19}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{21}
 }
 
 type RemoveMemberRequest struct {
@@ -1211,7 +1300,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[20]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1312,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[20]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1325,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{20}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -1261,7 +1350,7 @@ type RemoveMemberResponse struct {
 
 func (x *RemoveMemberResponse) Reset() {
 	*x = RemoveMemberResponse{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[21]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1362,7 @@ func (x *RemoveMemberResponse) String() string {
 func (*RemoveMemberResponse) ProtoMessage() {}
 
 func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[21]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1375,7 @@ func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberResponse.ProtoReflect.Descriptor instead.
 func (*RemoveMemberResponse) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{21}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{23}
 }
 
 type BackupRequest struct {
@@ -1298,7 +1387,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[22]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1399,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[22]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1412,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{22}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *BackupRequest) GetCaller() *Caller {
@@ -1343,7 +1432,7 @@ type BackupChunk struct {
 
 func (x *BackupChunk) Reset() {
 	*x = BackupChunk{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[23]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1355,7 +1444,7 @@ func (x *BackupChunk) String() string {
 func (*BackupChunk) ProtoMessage() {}
 
 func (x *BackupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[23]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,7 +1457,7 @@ func (x *BackupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
 func (*BackupChunk) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{23}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *BackupChunk) GetData() []byte {
@@ -1388,7 +1477,7 @@ type ReadLogRequest struct {
 
 func (x *ReadLogRequest) Reset() {
 	*x = ReadLogRequest{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[24]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1489,7 @@ func (x *ReadLogRequest) String() string {
 func (*ReadLogRequest) ProtoMessage() {}
 
 func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[24]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1502,7 @@ func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogRequest) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{24}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReadLogRequest) GetCaller() *Caller {
@@ -1438,7 +1527,7 @@ type GetClockRequest struct {
 
 func (x *GetClockRequest) Reset() {
 	*x = GetClockRequest{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[25]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1539,7 @@ func (x *GetClockRequest) String() string {
 func (*GetClockRequest) ProtoMessage() {}
 
 func (x *GetClockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[25]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1552,7 @@ func (x *GetClockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClockRequest.ProtoReflect.Descriptor instead.
 func (*GetClockRequest) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{25}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{27}
 }
 
 type CorrectClockRequest struct {
@@ -1476,7 +1565,7 @@ type CorrectClockRequest struct {
 
 func (x *CorrectClockRequest) Reset() {
 	*x = CorrectClockRequest{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[26]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +1577,7 @@ func (x *CorrectClockRequest) String() string {
 func (*CorrectClockRequest) ProtoMessage() {}
 
 func (x *CorrectClockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[26]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1501,7 +1590,7 @@ func (x *CorrectClockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CorrectClockRequest.ProtoReflect.Descriptor instead.
 func (*CorrectClockRequest) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{26}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CorrectClockRequest) GetSource() ClockSource {
@@ -1565,7 +1654,11 @@ const file_ampgrant_wire_v1_store_service_proto_rawDesc = "" +
 	"\x11ForgetNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
 	"\x06caller\x18\x02 \x01(\v2\x18.ampgrant.wire.v1.CallerR\x06caller\"\x14\n" +
-	"\x12ForgetNodeResponse\"\x17\n" +
+	"\x12ForgetNodeResponse\"J\n" +
+	"\x16FinalizeUpgradeRequest\x120\n" +
+	"\x06caller\x18\x01 \x01(\v2\x18.ampgrant.wire.v1.CallerR\x06caller\"B\n" +
+	"\x17FinalizeUpgradeResponse\x12'\n" +
+	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\"\x17\n" +
 	"\x15LocalDirectoryRequest\"\xfe\x02\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -1639,72 +1732,75 @@ func file_ampgrant_wire_v1_store_service_proto_rawDescGZIP() []byte {
 	return file_ampgrant_wire_v1_store_service_proto_rawDescData
 }
 
-var file_ampgrant_wire_v1_store_service_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_ampgrant_wire_v1_store_service_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_ampgrant_wire_v1_store_service_proto_goTypes = []any{
-	(*WatchMemberRequest)(nil),    // 0: ampgrant.wire.v1.WatchMemberRequest
-	(*MemberStatus)(nil),          // 1: ampgrant.wire.v1.MemberStatus
-	(*Generation)(nil),            // 2: ampgrant.wire.v1.Generation
-	(*NodeReport)(nil),            // 3: ampgrant.wire.v1.NodeReport
-	(*ReportNodeResponse)(nil),    // 4: ampgrant.wire.v1.ReportNodeResponse
-	(*NodeStatus)(nil),            // 5: ampgrant.wire.v1.NodeStatus
-	(*ForgetNodeRequest)(nil),     // 6: ampgrant.wire.v1.ForgetNodeRequest
-	(*ForgetNodeResponse)(nil),    // 7: ampgrant.wire.v1.ForgetNodeResponse
-	(*LocalDirectoryRequest)(nil), // 8: ampgrant.wire.v1.LocalDirectoryRequest
-	(*Member)(nil),                // 9: ampgrant.wire.v1.Member
-	(*WatchDirectoryRequest)(nil), // 10: ampgrant.wire.v1.WatchDirectoryRequest
-	(*DirectoryUpdate)(nil),       // 11: ampgrant.wire.v1.DirectoryUpdate
-	(*WriteRequests)(nil),         // 12: ampgrant.wire.v1.WriteRequests
-	(*WriteRequest)(nil),          // 13: ampgrant.wire.v1.WriteRequest
-	(*WriteReplies)(nil),          // 14: ampgrant.wire.v1.WriteReplies
-	(*WriteReply)(nil),            // 15: ampgrant.wire.v1.WriteReply
-	(*ListMembersRequest)(nil),    // 16: ampgrant.wire.v1.ListMembersRequest
-	(*ListMembersResponse)(nil),   // 17: ampgrant.wire.v1.ListMembersResponse
-	(*AddMemberRequest)(nil),      // 18: ampgrant.wire.v1.AddMemberRequest
-	(*AddMemberResponse)(nil),     // 19: ampgrant.wire.v1.AddMemberResponse
-	(*RemoveMemberRequest)(nil),   // 20: ampgrant.wire.v1.RemoveMemberRequest
-	(*RemoveMemberResponse)(nil),  // 21: ampgrant.wire.v1.RemoveMemberResponse
-	(*BackupRequest)(nil),         // 22: ampgrant.wire.v1.BackupRequest
-	(*BackupChunk)(nil),           // 23: ampgrant.wire.v1.BackupChunk
-	(*ReadLogRequest)(nil),        // 24: ampgrant.wire.v1.ReadLogRequest
-	(*GetClockRequest)(nil),       // 25: ampgrant.wire.v1.GetClockRequest
-	(*CorrectClockRequest)(nil),   // 26: ampgrant.wire.v1.CorrectClockRequest
-	(*RecordMemberStatus)(nil),    // 27: ampgrant.wire.v1.RecordMemberStatus
-	(*Caller)(nil),                // 28: ampgrant.wire.v1.Caller
-	(*Directory)(nil),             // 29: ampgrant.wire.v1.Directory
-	(*Token)(nil),                 // 30: ampgrant.wire.v1.Token
-	(*Write)(nil),                 // 31: ampgrant.wire.v1.Write
-	(*WriteResult)(nil),           // 32: ampgrant.wire.v1.WriteResult
-	(*LogCursor)(nil),             // 33: ampgrant.wire.v1.LogCursor
-	(ClockSource)(0),              // 34: ampgrant.wire.v1.ClockSource
+	(*WatchMemberRequest)(nil),      // 0: ampgrant.wire.v1.WatchMemberRequest
+	(*MemberStatus)(nil),            // 1: ampgrant.wire.v1.MemberStatus
+	(*Generation)(nil),              // 2: ampgrant.wire.v1.Generation
+	(*NodeReport)(nil),              // 3: ampgrant.wire.v1.NodeReport
+	(*ReportNodeResponse)(nil),      // 4: ampgrant.wire.v1.ReportNodeResponse
+	(*NodeStatus)(nil),              // 5: ampgrant.wire.v1.NodeStatus
+	(*ForgetNodeRequest)(nil),       // 6: ampgrant.wire.v1.ForgetNodeRequest
+	(*ForgetNodeResponse)(nil),      // 7: ampgrant.wire.v1.ForgetNodeResponse
+	(*FinalizeUpgradeRequest)(nil),  // 8: ampgrant.wire.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil), // 9: ampgrant.wire.v1.FinalizeUpgradeResponse
+	(*LocalDirectoryRequest)(nil),   // 10: ampgrant.wire.v1.LocalDirectoryRequest
+	(*Member)(nil),                  // 11: ampgrant.wire.v1.Member
+	(*WatchDirectoryRequest)(nil),   // 12: ampgrant.wire.v1.WatchDirectoryRequest
+	(*DirectoryUpdate)(nil),         // 13: ampgrant.wire.v1.DirectoryUpdate
+	(*WriteRequests)(nil),           // 14: ampgrant.wire.v1.WriteRequests
+	(*WriteRequest)(nil),            // 15: ampgrant.wire.v1.WriteRequest
+	(*WriteReplies)(nil),            // 16: ampgrant.wire.v1.WriteReplies
+	(*WriteReply)(nil),              // 17: ampgrant.wire.v1.WriteReply
+	(*ListMembersRequest)(nil),      // 18: ampgrant.wire.v1.ListMembersRequest
+	(*ListMembersResponse)(nil),     // 19: ampgrant.wire.v1.ListMembersResponse
+	(*AddMemberRequest)(nil),        // 20: ampgrant.wire.v1.AddMemberRequest
+	(*AddMemberResponse)(nil),       // 21: ampgrant.wire.v1.AddMemberResponse
+	(*RemoveMemberRequest)(nil),     // 22: ampgrant.wire.v1.RemoveMemberRequest
+	(*RemoveMemberResponse)(nil),    // 23: ampgrant.wire.v1.RemoveMemberResponse
+	(*BackupRequest)(nil),           // 24: ampgrant.wire.v1.BackupRequest
+	(*BackupChunk)(nil),             // 25: ampgrant.wire.v1.BackupChunk
+	(*ReadLogRequest)(nil),          // 26: ampgrant.wire.v1.ReadLogRequest
+	(*GetClockRequest)(nil),         // 27: ampgrant.wire.v1.GetClockRequest
+	(*CorrectClockRequest)(nil),     // 28: ampgrant.wire.v1.CorrectClockRequest
+	(*RecordMemberStatus)(nil),      // 29: ampgrant.wire.v1.RecordMemberStatus
+	(*Caller)(nil),                  // 30: ampgrant.wire.v1.Caller
+	(*Directory)(nil),               // 31: ampgrant.wire.v1.Directory
+	(*Token)(nil),                   // 32: ampgrant.wire.v1.Token
+	(*Write)(nil),                   // 33: ampgrant.wire.v1.Write
+	(*WriteResult)(nil),             // 34: ampgrant.wire.v1.WriteResult
+	(*LogCursor)(nil),               // 35: ampgrant.wire.v1.LogCursor
+	(ClockSource)(0),                // 36: ampgrant.wire.v1.ClockSource
 }
 var file_ampgrant_wire_v1_store_service_proto_depIdxs = []int32{
-	9,  // 0: ampgrant.wire.v1.MemberStatus.members:type_name -> ampgrant.wire.v1.Member
+	11, // 0: ampgrant.wire.v1.MemberStatus.members:type_name -> ampgrant.wire.v1.Member
 	5,  // 1: ampgrant.wire.v1.MemberStatus.nodes:type_name -> ampgrant.wire.v1.NodeStatus
 	2,  // 2: ampgrant.wire.v1.MemberStatus.generation:type_name -> ampgrant.wire.v1.Generation
 	2,  // 3: ampgrant.wire.v1.MemberStatus.unused_generation:type_name -> ampgrant.wire.v1.Generation
-	27, // 4: ampgrant.wire.v1.MemberStatus.records:type_name -> ampgrant.wire.v1.RecordMemberStatus
+	29, // 4: ampgrant.wire.v1.MemberStatus.records:type_name -> ampgrant.wire.v1.RecordMemberStatus
 	2,  // 5: ampgrant.wire.v1.NodeReport.generation:type_name -> ampgrant.wire.v1.Generation
-	28, // 6: ampgrant.wire.v1.ForgetNodeRequest.caller:type_name -> ampgrant.wire.v1.Caller
-	27, // 7: ampgrant.wire.v1.Member.records:type_name -> ampgrant.wire.v1.RecordMemberStatus
-	29, // 8: ampgrant.wire.v1.DirectoryUpdate.directory:type_name -> ampgrant.wire.v1.Directory
-	30, // 9: ampgrant.wire.v1.DirectoryUpdate.put_tokens:type_name -> ampgrant.wire.v1.Token
-	13, // 10: ampgrant.wire.v1.WriteRequests.requests:type_name -> ampgrant.wire.v1.WriteRequest
-	31, // 11: ampgrant.wire.v1.WriteRequest.write:type_name -> ampgrant.wire.v1.Write
-	15, // 12: ampgrant.wire.v1.WriteReplies.replies:type_name -> ampgrant.wire.v1.WriteReply
-	32, // 13: ampgrant.wire.v1.WriteReply.result:type_name -> ampgrant.wire.v1.WriteResult
-	9,  // 14: ampgrant.wire.v1.ListMembersResponse.members:type_name -> ampgrant.wire.v1.Member
-	28, // 15: ampgrant.wire.v1.AddMemberRequest.caller:type_name -> ampgrant.wire.v1.Caller
-	28, // 16: ampgrant.wire.v1.RemoveMemberRequest.caller:type_name -> ampgrant.wire.v1.Caller
-	28, // 17: ampgrant.wire.v1.BackupRequest.caller:type_name -> ampgrant.wire.v1.Caller
-	28, // 18: ampgrant.wire.v1.ReadLogRequest.caller:type_name -> ampgrant.wire.v1.Caller
-	33, // 19: ampgrant.wire.v1.ReadLogRequest.cursor:type_name -> ampgrant.wire.v1.LogCursor
-	34, // 20: ampgrant.wire.v1.CorrectClockRequest.source:type_name -> ampgrant.wire.v1.ClockSource
-	28, // 21: ampgrant.wire.v1.CorrectClockRequest.caller:type_name -> ampgrant.wire.v1.Caller
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	30, // 6: ampgrant.wire.v1.ForgetNodeRequest.caller:type_name -> ampgrant.wire.v1.Caller
+	30, // 7: ampgrant.wire.v1.FinalizeUpgradeRequest.caller:type_name -> ampgrant.wire.v1.Caller
+	29, // 8: ampgrant.wire.v1.Member.records:type_name -> ampgrant.wire.v1.RecordMemberStatus
+	31, // 9: ampgrant.wire.v1.DirectoryUpdate.directory:type_name -> ampgrant.wire.v1.Directory
+	32, // 10: ampgrant.wire.v1.DirectoryUpdate.put_tokens:type_name -> ampgrant.wire.v1.Token
+	15, // 11: ampgrant.wire.v1.WriteRequests.requests:type_name -> ampgrant.wire.v1.WriteRequest
+	33, // 12: ampgrant.wire.v1.WriteRequest.write:type_name -> ampgrant.wire.v1.Write
+	17, // 13: ampgrant.wire.v1.WriteReplies.replies:type_name -> ampgrant.wire.v1.WriteReply
+	34, // 14: ampgrant.wire.v1.WriteReply.result:type_name -> ampgrant.wire.v1.WriteResult
+	11, // 15: ampgrant.wire.v1.ListMembersResponse.members:type_name -> ampgrant.wire.v1.Member
+	30, // 16: ampgrant.wire.v1.AddMemberRequest.caller:type_name -> ampgrant.wire.v1.Caller
+	30, // 17: ampgrant.wire.v1.RemoveMemberRequest.caller:type_name -> ampgrant.wire.v1.Caller
+	30, // 18: ampgrant.wire.v1.BackupRequest.caller:type_name -> ampgrant.wire.v1.Caller
+	30, // 19: ampgrant.wire.v1.ReadLogRequest.caller:type_name -> ampgrant.wire.v1.Caller
+	35, // 20: ampgrant.wire.v1.ReadLogRequest.cursor:type_name -> ampgrant.wire.v1.LogCursor
+	36, // 21: ampgrant.wire.v1.CorrectClockRequest.source:type_name -> ampgrant.wire.v1.ClockSource
+	30, // 22: ampgrant.wire.v1.CorrectClockRequest.caller:type_name -> ampgrant.wire.v1.Caller
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_store_service_proto_init() }
@@ -1722,7 +1818,7 @@ func file_ampgrant_wire_v1_store_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_store_service_proto_rawDesc), len(file_ampgrant_wire_v1_store_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

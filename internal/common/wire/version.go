@@ -10,5 +10,6 @@ package wire
 //   - 5: all that CHANGELOG.md lists for the fifth release.
 const Version uint32 = 5
 
-// MinPeerVersion is the lowest Version of a node that this build connects to.
+// MinPeerVersion is the lowest Version of a node that this build connects to. A cluster with an earlier version rises to it at
+// once, and to a later one only when an admin finalizes the upgrade. After the fifth release it is that of the previous release.
 const MinPeerVersion uint32 = 5

@@ -69,7 +69,7 @@ func (s *fakeSource) DownloadBackup(_ context.Context, output io.Writer) error {
 	if duringDownload != nil {
 		duringDownload()
 	}
-	file := NewBackupWriter(output)
+	file := NewBackupWriter(output, wire.Version)
 	state, err := (&wire.Snapshot{Revision: index}).MarshalVT()
 	_, _ = file.Write(state)
 	return errors.Join(err, file.Finish(manifest))
@@ -297,7 +297,7 @@ func TestBackupKeepsTheStateAndTheRecordsApart(t *testing.T) {
 	var file, copied bytes.Buffer
 	state, err := (&wire.Snapshot{Revision: 7, WatchedRuleIds: []uint64{1}, TicketSeed: make([]byte, 2*bufferBytes)}).MarshalVT()
 	require.NoError(t, err)
-	records, writer := bytes.Repeat([]byte("record"), bufferBytes), NewBackupWriter(&file)
+	records, writer := bytes.Repeat([]byte("record"), bufferBytes), NewBackupWriter(&file, wire.Version)
 	_, _ = writer.Write(state)
 	require.NoError(t, writer.WriteRecords(func(output io.Writer) error { _, err := output.Write(records); return err }))
 	require.NoError(t, writer.Finish(&wire.BackupManifest{ClusterId: "first"}))

@@ -37,10 +37,10 @@ type BackupWriter struct {
 	checksum hash.Hash
 }
 
-// NewBackupWriter starts a file. It is incomplete until Finish has succeeded.
-func NewBackupWriter(output io.Writer) *BackupWriter {
+// NewBackupWriter starts a file for a state with clusterVersion. It is incomplete until Finish has succeeded.
+func NewBackupWriter(output io.Writer, clusterVersion uint32) *BackupWriter {
 	w := &BackupWriter{bufio.NewWriterSize(output, bufferBytes), sha256.New()}
-	_, _ = io.WriteString(w, formatBackupHeader(wire.Version)) // Finish returns the first error of any write.
+	_, _ = io.WriteString(w, formatBackupHeader(max(clusterVersion, wire.MinPeerVersion))) // Finish returns the first error of any write.
 	return w
 }
 

@@ -2,10 +2,12 @@ package storeclient
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
 	"github.com/veltra-depots/ampgrant/internal/common/node"
@@ -74,6 +76,7 @@ type leaderTracker struct {
 	ctx        context.Context
 	node       *node.Node
 	goroutines *sync.WaitGroup
+	versionLog rate.Sometimes
 
 	mutex   sync.Mutex
 	members map[string]*memberWatch // by address
@@ -91,6 +94,7 @@ func newLeaderTracker(ctx context.Context, localNode *node.Node, goroutines *syn
 		ctx:        ctx,
 		node:       localNode,
 		goroutines: goroutines,
+		versionLog: rate.Sometimes{Interval: time.Minute},
 		members:    map[string]*memberWatch{},
 		changed:    make(chan struct{}),
 	}
@@ -162,6 +166,12 @@ func (t *leaderTracker) watchMember(ctx context.Context, member *memberWatch) er
 }
 
 func (t *leaderTracker) setStatus(member *memberWatch, status *wire.MemberStatus) {
+	if version := status.GetClusterVersion(); version > wire.Version {
+		t.versionLog.Do(func() {
+			t.node.Logger.Error(fmt.Sprintf("the cluster has been finalized at version %d; this build supports up to %d, so upgrade this node", version, wire.Version))
+		})
+		status = nil
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if member.status != nil && status == nil {

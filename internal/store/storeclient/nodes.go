@@ -99,6 +99,17 @@ func (c *Client) ForgetNode(ctx context.Context, caller *wire.Caller, name strin
 	})
 }
 
+// FinalizeUpgrade returns the cluster version after it has risen to that of the nodes. It has the errors of AddMember.
+func (c *Client) FinalizeUpgrade(ctx context.Context, caller *wire.Caller) (clusterVersion uint32, err error) {
+	isDone := func([]*wire.Member) bool { return false } // A repeat is harmless.
+	err = c.changeMembership(ctx, isDone, func(ctx context.Context, store rpc.StoreClient) error {
+		response, err := store.FinalizeUpgrade(ctx, &wire.FinalizeUpgradeRequest{Caller: caller})
+		clusterVersion = response.GetClusterVersion()
+		return err
+	})
+	return clusterVersion, err
+}
+
 // FetchLocalDirectory returns the directory of the reachable member with the best log.
 // It needs no quorum, so the result may lack committed changes. It has no tokens.
 func (c *Client) FetchLocalDirectory(ctx context.Context) (*wire.Directory, error) {

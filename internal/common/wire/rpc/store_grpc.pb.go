@@ -34,6 +34,7 @@ const (
 	Store_GetClock_FullMethodName          = "/ampgrant.rpc.v1.Store/GetClock"
 	Store_CorrectClock_FullMethodName      = "/ampgrant.rpc.v1.Store/CorrectClock"
 	Store_ForgetNode_FullMethodName        = "/ampgrant.rpc.v1.Store/ForgetNode"
+	Store_FinalizeUpgrade_FullMethodName   = "/ampgrant.rpc.v1.Store/FinalizeUpgrade"
 	Store_Backup_FullMethodName            = "/ampgrant.rpc.v1.Store/Backup"
 	Store_ReadLog_FullMethodName           = "/ampgrant.rpc.v1.Store/ReadLog"
 )
@@ -65,6 +66,7 @@ type StoreClient interface {
 	GetClock(ctx context.Context, in *wire.GetClockRequest, opts ...grpc.CallOption) (*wire.ClockStatus, error)
 	CorrectClock(ctx context.Context, in *wire.CorrectClockRequest, opts ...grpc.CallOption) (*wire.ClockStatus, error)
 	ForgetNode(ctx context.Context, in *wire.ForgetNodeRequest, opts ...grpc.CallOption) (*wire.ForgetNodeResponse, error)
+	FinalizeUpgrade(ctx context.Context, in *wire.FinalizeUpgradeRequest, opts ...grpc.CallOption) (*wire.FinalizeUpgradeResponse, error)
 	Backup(ctx context.Context, in *wire.BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[wire.BackupChunk], error)
 	ReadLog(ctx context.Context, in *wire.ReadLogRequest, opts ...grpc.CallOption) (*wire.LogBatch, error)
 }
@@ -244,6 +246,16 @@ func (c *storeClient) ForgetNode(ctx context.Context, in *wire.ForgetNodeRequest
 	return out, nil
 }
 
+func (c *storeClient) FinalizeUpgrade(ctx context.Context, in *wire.FinalizeUpgradeRequest, opts ...grpc.CallOption) (*wire.FinalizeUpgradeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(wire.FinalizeUpgradeResponse)
+	err := c.cc.Invoke(ctx, Store_FinalizeUpgrade_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *storeClient) Backup(ctx context.Context, in *wire.BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[wire.BackupChunk], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[5], Store_Backup_FullMethodName, cOpts...)
@@ -300,6 +312,7 @@ type StoreServer interface {
 	GetClock(context.Context, *wire.GetClockRequest) (*wire.ClockStatus, error)
 	CorrectClock(context.Context, *wire.CorrectClockRequest) (*wire.ClockStatus, error)
 	ForgetNode(context.Context, *wire.ForgetNodeRequest) (*wire.ForgetNodeResponse, error)
+	FinalizeUpgrade(context.Context, *wire.FinalizeUpgradeRequest) (*wire.FinalizeUpgradeResponse, error)
 	Backup(*wire.BackupRequest, grpc.ServerStreamingServer[wire.BackupChunk]) error
 	ReadLog(context.Context, *wire.ReadLogRequest) (*wire.LogBatch, error)
 	mustEmbedUnimplementedStoreServer()
@@ -353,6 +366,9 @@ func (UnimplementedStoreServer) CorrectClock(context.Context, *wire.CorrectClock
 }
 func (UnimplementedStoreServer) ForgetNode(context.Context, *wire.ForgetNodeRequest) (*wire.ForgetNodeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ForgetNode not implemented")
+}
+func (UnimplementedStoreServer) FinalizeUpgrade(context.Context, *wire.FinalizeUpgradeRequest) (*wire.FinalizeUpgradeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FinalizeUpgrade not implemented")
 }
 func (UnimplementedStoreServer) Backup(*wire.BackupRequest, grpc.ServerStreamingServer[wire.BackupChunk]) error {
 	return status.Error(codes.Unimplemented, "method Backup not implemented")
@@ -586,6 +602,24 @@ func _Store_ForgetNode_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Store_FinalizeUpgrade_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.FinalizeUpgradeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServer).FinalizeUpgrade(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Store_FinalizeUpgrade_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServer).FinalizeUpgrade(ctx, req.(*wire.FinalizeUpgradeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Store_Backup_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(wire.BackupRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -657,6 +691,10 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ForgetNode",
 			Handler:    _Store_ForgetNode_Handler,
+		},
+		{
+			MethodName: "FinalizeUpgrade",
+			Handler:    _Store_FinalizeUpgrade_Handler,
 		},
 		{
 			MethodName: "ReadLog",

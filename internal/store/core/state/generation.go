@@ -55,7 +55,7 @@ func (s *State) startGeneration(completeUnixMicros, unixMicros int64, adminToken
 	defer func() { s.effects = nil }()
 	recoveredRevision := s.revision
 	s.markHeldTotals()
-	s.raiseClusterVersion(FormatVersion)
+	s.raiseClusterVersion(wire.MinPeerVersion)
 	s.skipLostFactNumbers(uint64(unixMicros))
 	// The writes that an unconfirmed restore has lost may still be missing.
 	lossStart := &wire.Recovery{RecoveredRevision: recoveredRevision, RecoveredUnixMicros: completeUnixMicros, MayLackWrites: mayLackWrites}

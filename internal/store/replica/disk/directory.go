@@ -34,7 +34,8 @@ import (
 
 const (
 	// formatVersion 5 has the layout of versions 1 to 4. It keeps earlier releases,
-	// which would misread later log entries, from opening the directory.
+	// which would misread later log entries, from opening the directory. It is raised at a start, so it
+	// must not exceed wire.MinPeerVersion: that release must be able to return until the upgrade is finalized.
 	formatVersion = 5
 	// recordOverheadBytes covers an entry's framing and a hard state after it.
 	recordOverheadBytes = 64

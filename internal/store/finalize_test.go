@@ -1,0 +1,35 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/replica"
+)
+
+func TestFinalizationNeedsEveryNodeAtTheHighestVersion(t *testing.T) {
+	const own = wire.Version
+	for name, test := range map[string]struct {
+		memberVersion, gatewayVersion uint32
+		isGatewayDown                 bool
+		expected                      string
+	}{
+		"all upgraded":    {own, own, false, ""},
+		"old member":      {own - 1, own, false, "but store-2 has version"},
+		"silent member":   {0, own, false, "but store-2 is down"},
+		"old gateway":     {own, own - 1, false, "but gateway-1 has version"},
+		"stopped gateway": {own, own, true, "but gateway-1 is down"},
+		"old leader":      {own + 1, own + 1, false, "but store-1 has version"},
+	} {
+		members := make([]replica.MemberStatus, 2)
+		members[0].Name, members[0].Version, members[1].Name, members[1].Version = "store-1", own, "store-2", test.memberVersion
+		err := checkSameVersion(members, []*wire.NodeStatus{{Name: "gateway-1", Version: test.gatewayVersion, Reachable: !test.isGatewayDown}})
+		if test.expected == "" {
+			assert.NoError(t, err, name)
+		} else {
+			assert.ErrorContains(t, err, test.expected, name)
+		}
+	}
+}
