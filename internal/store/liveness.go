@@ -14,6 +14,8 @@ const (
 	// reconnectTimeout is what remains of a controller's timeout once its stream
 	// has broken, which usually means that its process has ended.
 	reconnectTimeout = 50 * time.Millisecond
+	// sessionRoundTripCount is what a controller needs to find a new leader and reach it, if it has no spare connection.
+	sessionRoundTripCount = 3
 	// pauseThreshold is the gap between two checks that shows that the leader
 	// itself did not run, and so could not receive any request.
 	pauseThreshold = 5 * timerInterval
@@ -38,6 +40,8 @@ type controllerLiveness struct {
 	hasSentRequest bool
 	// isOverdue is set while the controller is spared for lack of a successor.
 	isOverdue bool
+	// isReporting is set at the start of a term, until the first request, if this member has been receiving the controller's reports without a gap.
+	isReporting bool
 }
 
 func (c *controllerLiveness) isLive(now time.Time) bool {
@@ -46,9 +50,11 @@ func (c *controllerLiveness) isLive(now time.Time) bool {
 
 // controllerHistory outlasts a registration, since a timeout may prove wrong.
 type controllerHistory struct {
-	incarnation      uint64
-	requestedAt      time.Time
-	timeout          detector.AdaptiveTimeout
+	incarnation uint64
+	requestedAt time.Time
+	timeout     detector.AdaptiveTimeout
+	// roundTrip is added to the timeout, since a lost packet holds up the stream for that long.
+	roundTrip        time.Duration
 	expiredAt        time.Time
 	readmissionDelay time.Duration
 }
@@ -90,7 +96,8 @@ func (l *livenessTable) getHistoryLocked(id state.ControllerID) *controllerHisto
 }
 
 func (l *livenessTable) getDeadlineLocked(id state.ControllerID, now time.Time) time.Time {
-	timeout := l.getHistoryLocked(id).timeout.GetTimeout(l.baseTimeout, now.Sub(processStartTime))
+	history := l.getHistoryLocked(id)
+	timeout := history.timeout.GetTimeout(l.baseTimeout, now.Sub(processStartTime)) + history.roundTrip
 	return now.Add(min(timeout, maxControllerTimeoutFactor*l.baseTimeout))
 }
 
@@ -120,10 +127,21 @@ func (l *livenessTable) inheritReports(presence *presenceTable, now time.Time) {
 		case reported.isClosed:
 			controller.deadline = now
 		default:
-			l.getHistoryLocked(id).timeout = reported.timeout
+			history := l.getHistoryLocked(id)
+			history.timeout, history.roundTrip = reported.timeout, reported.roundTrip
 			controller.deadline = l.getDeadlineLocked(id, now).Add(-now.Sub(reported.reportedAt))
+			if contact := reported.contact; now.Sub(contact.end) < l.baseTimeout/2 {
+				controller.deadline = controller.deadline.Add(sessionRoundTripCount * reported.roundTrip)
+				controller.isReporting = contact.end.Sub(contact.start) >= stableContactDuration
+			}
 		}
 	}
+}
+
+func (l *livenessTable) setRoundTrip(id state.ControllerID, roundTrip time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.getHistoryLocked(id).roundTrip = roundTrip
 }
 
 // recordRequest is also called for a controller that is not registered.
@@ -193,7 +211,7 @@ func (l *livenessTable) takeExpired(now time.Time) []state.ControllerID {
 				controller.deadline = latest
 			}
 		}
-		hasSuccessor = hasSuccessor || controller.isLive(now)
+		hasSuccessor = hasSuccessor || controller.isLive(now) || controller.isReporting && now.Before(controller.deadline)
 	}
 	var expired []state.ControllerID
 	for id, controller := range l.controllers {

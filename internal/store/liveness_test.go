@@ -123,3 +123,41 @@ func TestNewLeaderCountsTheSilenceBeforeItsTerm(t *testing.T) {
 	test.inheritReports(presence, test.now)
 	assert.Equal(t, []state.ControllerID{controllerB}, test.runFor(timerInterval, controllerA))
 }
+
+// newDistantLivenessTest starts a term in which a is near and b is 70 ms away. c has fallen silent with the former leader.
+func newDistantLivenessTest() *livenessTest {
+	test, presence := newLivenessTest(), &presenceTable{controllerTimeout: DefaultControllerTimeout}
+	test.setRegistered([]*wire.ControllerEntry{{Name: "a"}, {Name: "b"}, {Name: "c"}}, test.now)
+	streams := []*nodePresence{{peer: pki.Peer{Name: "a"}}, {peer: pki.Peer{Name: "b"}, roundTrip: distantRoundTrip}, {peer: pki.Peer{Name: "c"}, roundTrip: distantRoundTrip}}
+	for age := 5 * time.Second; age > 0; age -= 50 * time.Millisecond {
+		if age < 400*time.Millisecond {
+			streams = streams[:2]
+		}
+		for _, stream := range streams {
+			presence.recordReport(stream, &wire.NodeReport{}, test.now.Add(-age))
+		}
+	}
+	test.inheritReports(presence, test.now)
+	return test
+}
+
+const distantRoundTrip = 70 * time.Millisecond
+
+func TestNewLeaderExpiresASilentControllerBeforeAnySessionHasOpened(t *testing.T) {
+	assert.Equal(t, []state.ControllerID{{Name: "c"}}, newDistantLivenessTest().runFor(timerInterval))
+}
+
+func TestNewLeaderGivesADistantControllerTimeToConnect(t *testing.T) {
+	test := newDistantLivenessTest()
+	assert.NotContains(t, test.runFor(DefaultControllerTimeout+2*distantRoundTrip, controllerA), controllerB)
+	assert.Contains(t, test.runFor(2*distantRoundTrip, controllerA), controllerB, "its reports alone do not keep it registered")
+}
+
+func TestDistantControllerSurvivesTheLossOfItsLastPacket(t *testing.T) {
+	test := newLivenessTest()
+	test.setRoundTrip(controllerB, distantRoundTrip)
+	test.runFor(time.Second, controllerA, controllerB)
+	const retransmissionTimeout = 200*time.Millisecond + distantRoundTrip
+	assert.Empty(t, test.runFor(retransmissionTimeout, controllerA))
+	assert.Equal(t, []state.ControllerID{controllerB}, test.runFor(distantRoundTrip, controllerA))
+}

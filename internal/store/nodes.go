@@ -10,24 +10,25 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
+	"github.com/veltra-depots/ampgrant/internal/common/stream"
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
 
-func (s *server) ReportNode(stream rpc.Store_ReportNodeServer) error {
-	if err := node.RequireRole(stream.Context(), pki.RoleController, pki.RoleGateway, pki.RoleAPI); err != nil {
+func (s *server) ReportNode(transport rpc.Store_ReportNodeServer) error {
+	if err := node.RequireRole(transport.Context(), pki.RoleController, pki.RoleGateway, pki.RoleAPI); err != nil {
 		return err
 	}
-	peer, err := node.GetPeer(stream.Context())
+	peer, err := node.GetPeer(transport.Context())
 	if err != nil {
 		return err
 	}
-	presence := &nodePresence{peer: peer}
+	presence := &nodePresence{peer: peer, roundTrip: stream.GetRoundTrip(transport.Context())}
 	defer s.presence.closeStream(presence)
 	for {
-		report, err := stream.Recv()
+		report, err := transport.Recv()
 		if err != nil {
 			return err
 		}

@@ -22,8 +22,10 @@ type nodePresence struct {
 	report     *wire.NodeReport
 	reportedAt time.Time
 	isClosed   bool
-	contact    contactPeriod
-	wallClock  clocksync.ReportFilter
+	// roundTrip is 0 for a near node.
+	roundTrip time.Duration
+	contact   contactPeriod
+	wallClock clocksync.ReportFilter
 	// timeout matters for controllers only.
 	timeout detector.AdaptiveTimeout
 }
@@ -66,6 +68,17 @@ func (t *presenceTable) findNode(name string) (presence nodePresence, hasReporte
 		return *stream, true
 	}
 	return presence, false
+}
+
+func (t *presenceTable) hasDistantNode() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, presence := range t.nodes {
+		if presence.roundTrip > 0 && !presence.isClosed {
+			return true
+		}
+	}
+	return false
 }
 
 // listNodes returns the nodes that are expected or reachable, in name order.

@@ -23,6 +23,9 @@ import (
 // A controller that falls further behind resumes from a complete update.
 const maxSessionWeight = 500_000
 
+// maxConfirmationRoundCount rounds of a stream overlap. Between distant members, one lasts longer than the period of the requests.
+const maxConfirmationRoundCount = 4
+
 var (
 	errSessionExpired  = status.Error(codes.Aborted, "the controller is no longer registered")
 	errSessionReplaced = status.Error(codes.Aborted, "the controller has opened another session")
@@ -54,6 +57,7 @@ type session struct {
 
 	confirmationsMutex sync.Mutex
 	confirmations      confirmationLog
+	confirmedNumber    uint64
 }
 
 func (s *server) Session(transport rpc.Store_SessionServer) error {
@@ -69,9 +73,8 @@ func (s *server) Session(transport rpc.Store_SessionServer) error {
 	if err != nil {
 		return err
 	}
-	s.runStream(session.ctx, session.cancel,
-		func() error { return session.receiveRequests(first) },
-		session.confirmRequests)
+	loops := slices.Repeat([]func() error{session.confirmRequests}, maxConfirmationRoundCount)
+	s.runStream(session.ctx, session.cancel, append(loops, func() error { return session.receiveRequests(first) })...)
 	term.detachSession(session, transport.Context().Err() != nil)
 	return context.Cause(session.ctx)
 }
@@ -92,6 +95,7 @@ func (t *leaderTerm) openSession(transport rpc.Store_SessionServer, open *wire.S
 	case t.liveness.hasOtherLiveIncarnation(id, time.Now()):
 		return nil, status.Errorf(codes.AlreadyExists, "another process is running as controller %q", id.Name)
 	}
+	t.liveness.setRoundTrip(id, stream.GetRoundTrip(transport.Context()))
 	ctx, cancel := t.bindContext(transport.Context())
 	if err := t.waitForAdmission(ctx, id); err != nil {
 		return nil, err
@@ -106,6 +110,8 @@ func (t *leaderTerm) openSession(transport rpc.Store_SessionServer, open *wire.S
 	registration := newControllerProposal(wire.ControllerCommand_ACTION_REGISTER, id)
 	registration.entry.ControllerCommands[0].Address = open.Address
 	registration.entry.ControllerCommands[0].IsDraining = isDraining
+	// Distant gateways need five round trips to learn of a new controller and connect to it, for which moved depots would wait.
+	registration.entry.ControllerCommands[0].DefersBalancing = t.presence.hasDistantNode()
 	registration.handleEffects = func(*state.Effects) { t.attachSessionLocked(opened, open) }
 	return opened, opened.submitProposal(registration)
 }
@@ -241,11 +247,15 @@ func (s *session) queueConfirmation(number uint64) {
 	machine := s.term.machine
 	machine.mutex.RLock()
 	defer machine.mutex.RUnlock()
+	s.confirmationsMutex.Lock()
+	defer s.confirmationsMutex.Unlock()
+	if number <= s.confirmedNumber {
+		return // A later round has overtaken this one.
+	}
+	s.confirmedNumber = number
 	now, revision := time.Now(), machine.state.GetRevision()
 	s.term.revisions.recordRevision(now, revision)
-	s.confirmationsMutex.Lock()
 	s.confirmations = append(s.confirmations, queuedConfirmation{number, now})
-	s.confirmationsMutex.Unlock()
 	// An entry that is dated before the reading is unapplied or published by the time of the second call.
 	reading := machine.state.ReadClock(readSteadyClock(s.term.log))
 	pendingMicros := machine.state.MeasurePendingMicros(reading, s.term.proposer.getOldestUnappliedDate())

@@ -93,7 +93,7 @@ func (n *Node) newClient(address string, newTLSConfig func() *tls.Config) (*Clie
 	}
 	connection.Connect()
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Client{ClientConn: connection, address: address, transport: transport, ctx: ctx, cancel: cancel}, nil
+	return &Client{ClientConn: connection, address: address, transport: transport, ctx: ctx, cancel: cancel, spares: make(chan *stream.Spare)}, nil
 }
 
 // DialTCP connects to address from Options.SourceAddress.

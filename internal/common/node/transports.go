@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"sync"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -50,6 +51,10 @@ type Client struct {
 	// ctx ends with Close.
 	ctx    context.Context
 	cancel context.CancelFunc
+
+	spareCount      int
+	spares          chan *stream.Spare
+	startSparesOnce sync.Once
 }
 
 // NewStream implements grpc.ClientConnInterface.
@@ -74,27 +79,43 @@ func (c *Client) NewStream(ctx context.Context, description *grpc.StreamDesc, me
 }
 
 func (c *Client) openStream(ctx context.Context, description *grpc.StreamDesc, method string) (grpc.ClientStream, error) {
+	if opened := c.openOnSpare(ctx, description, method); opened != nil {
+		return opened, nil
+	}
+	socket, secure, err := c.connectSocket(ctx)
+	if err != nil {
+		return nil, err
+	}
+	opened, err := stream.Open(ctx, socket, secure, description, method)
+	if err == nil && stream.GetRoundTrip(opened.Context()) > 0 {
+		c.startSpares()
+	}
+	return opened, err
+}
+
+// connectSocket also returns the TLS connection over the socket.
+func (c *Client) connectSocket(ctx context.Context) (*stream.Socket, net.Conn, error) {
 	// gRPC's backoff also paces the streams to a peer that refuses this node's handshakes.
 	c.Connect()
 	if c.GetState() == connectivity.TransientFailure {
-		return nil, errors.New("the latest attempt to connect has failed")
+		return nil, nil, errors.New("the latest attempt to connect has failed")
 	}
-	handshakeCtx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	plain, err := c.transport.node.DialTCP(handshakeCtx, c.address)
+	plain, err := c.transport.node.DialTCP(ctx, c.address)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	socket, err := stream.NewSocket(plain)
 	if err != nil {
-		return nil, errors.Join(err, plain.Close())
+		return nil, nil, errors.Join(err, plain.Close())
 	}
-	secure, _, err := c.transport.runClientHandshake(handshakeCtx, c.transport.getConfig().ServerName, socket, streamProtocols)
+	secure, _, err := c.transport.runClientHandshake(ctx, c.transport.getConfig().ServerName, socket, streamProtocols)
 	if err != nil {
 		plain.Close()
-		return nil, err
+		return nil, nil, err
 	}
-	return stream.Open(ctx, socket, secure, description, method)
+	return socket, secure, nil
 }
 
 // Close also ends the client's streams.

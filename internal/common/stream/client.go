@@ -14,7 +14,11 @@ import (
 // Open calls method over secure, the TLS connection over socket, and takes ownership of
 // it. The caller releases the stream by cancelling ctx or by calling Recv until it fails.
 func Open(ctx context.Context, socket *Socket, secure net.Conn, description *grpc.StreamDesc, method string) (grpc.ClientStream, error) {
-	client := &clientStream{connection: newConnection(ctx, socket, secure)}
+	return openCall(newConnection(ctx, socket, secure), description, method)
+}
+
+func openCall(c *connection, description *grpc.StreamDesc, method string) (grpc.ClientStream, error) {
+	client := &clientStream{connection: c}
 	if client.sendFrame(frameOpen, text(method)) != nil {
 		client.cancel(status.Errorf(codes.Unavailable, "the connection closed before the call of %s", method))
 		return nil, client.getError()

@@ -214,6 +214,22 @@ func (c *connection) readFrameLocked() (frameKind, []byte, error) {
 	return kind, frame[headerBytes:], nil
 }
 
+// skipPingsLocked returns when the next frame is of another kind.
+func (c *connection) skipPingsLocked() error {
+	for {
+		header, err := c.reader.Peek(headerBytes)
+		if err != nil {
+			return c.failRead(err)
+		}
+		if frameKind(header[0]) != framePing {
+			return nil
+		}
+		if _, _, err := c.readFrameLocked(); err != nil {
+			return err
+		}
+	}
+}
+
 func (c *connection) failRead(err error) error {
 	c.cancel(status.Errorf(codes.Unavailable, "read from the peer: %v", err))
 	return c.getError()

@@ -78,9 +78,7 @@ func (s *Server) serveCall(c *connection) {
 }
 
 func (s *Server) runHandler(c *connection) error {
-	c.receiveMutex.Lock()
-	kind, method, err := c.readFrameLocked()
-	c.receiveMutex.Unlock()
+	kind, method, err := c.receiveFirstFrame()
 	if err != nil {
 		return err
 	}
@@ -91,6 +89,16 @@ func (s *Server) runHandler(c *connection) error {
 	ctx, cancel := context.WithCancel(c.ctx)
 	defer cancel()
 	return handle(&serverStream{connection: c, handlerCtx: ctx})
+}
+
+// receiveFirstFrame waits for as long as the client keeps the connection as a Spare.
+func (c *connection) receiveFirstFrame() (frameKind, []byte, error) {
+	c.receiveMutex.Lock()
+	defer c.receiveMutex.Unlock()
+	if err := c.skipPingsLocked(); err != nil {
+		return 0, nil, err
+	}
+	return c.readFrameLocked()
 }
 
 type serverStream struct {

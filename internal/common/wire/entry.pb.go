@@ -476,9 +476,11 @@ type ControllerCommand struct {
 	// If not 0, the balancing stops once it has moved depots with this many chargers.
 	MaxMovedChargerCount uint32 `protobuf:"varint,5,opt,name=max_moved_charger_count,json=maxMovedChargerCount,proto3" json:"max_moved_charger_count,omitempty"`
 	// For ACTION_REGISTER: a new incarnation starts as after an ACTION_DRAIN.
-	IsDraining    bool `protobuf:"varint,6,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDraining bool `protobuf:"varint,6,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	// For ACTION_REGISTER: no depot moves for the sake of balance until the next ACTION_BALANCE.
+	DefersBalancing bool `protobuf:"varint,7,opt,name=defers_balancing,json=defersBalancing,proto3" json:"defers_balancing,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ControllerCommand) Reset() {
@@ -549,6 +551,13 @@ func (x *ControllerCommand) GetMaxMovedChargerCount() uint32 {
 func (x *ControllerCommand) GetIsDraining() bool {
 	if x != nil {
 		return x.IsDraining
+	}
+	return false
+}
+
+func (x *ControllerCommand) GetDefersBalancing() bool {
+	if x != nil {
+		return x.DefersBalancing
 	}
 	return false
 }
@@ -784,7 +793,7 @@ const file_ampgrant_wire_v1_entry_proto_rawDesc = "" +
 	"\bkey_hash\x18\x05 \x01(\fR\akeyHash\x12\x1b\n" +
 	"\tbody_hash\x18\x06 \x01(\x06R\bbodyHash\x123\n" +
 	"\arefusal\x18\a \x01(\v2\x19.ampgrant.wire.v1.RefusalR\arefusal\x120\n" +
-	"\x14released_body_hashes\x18\b \x03(\x06R\x12releasedBodyHashes\"\x99\x03\n" +
+	"\x14released_body_hashes\x18\b \x03(\x06R\x12releasedBodyHashes\"\xc4\x03\n" +
 	"\x11ControllerCommand\x12B\n" +
 	"\x06action\x18\x01 \x01(\x0e2*.ampgrant.wire.v1.ControllerCommand.ActionR\x06action\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
@@ -792,7 +801,8 @@ const file_ampgrant_wire_v1_entry_proto_rawDesc = "" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x125\n" +
 	"\x17max_moved_charger_count\x18\x05 \x01(\rR\x14maxMovedChargerCount\x12\x1f\n" +
 	"\vis_draining\x18\x06 \x01(\bR\n" +
-	"isDraining\"\x97\x01\n" +
+	"isDraining\x12)\n" +
+	"\x10defers_balancing\x18\a \x01(\bR\x0fdefersBalancing\"\x97\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fACTION_REGISTER\x10\x01\x12\x10\n" +

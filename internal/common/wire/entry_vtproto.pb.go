@@ -178,6 +178,7 @@ func (m *ControllerCommand) CloneVT() *ControllerCommand {
 	r.Address = m.Address
 	r.MaxMovedChargerCount = m.MaxMovedChargerCount
 	r.IsDraining = m.IsDraining
+	r.DefersBalancing = m.DefersBalancing
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -549,6 +550,9 @@ func (this *ControllerCommand) EqualVT(that *ControllerCommand) bool {
 		return false
 	}
 	if this.IsDraining != that.IsDraining {
+		return false
+	}
+	if this.DefersBalancing != that.DefersBalancing {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1084,6 +1088,16 @@ func (m *ControllerCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DefersBalancing {
+		i--
+		if m.DefersBalancing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.IsDraining {
 		i--
 		if m.IsDraining {
@@ -1482,6 +1496,9 @@ func (m *ControllerCommand) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxMovedChargerCount))
 	}
 	if m.IsDraining {
+		n += 2
+	}
+	if m.DefersBalancing {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2816,6 +2833,26 @@ func (m *ControllerCommand) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDraining = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DefersBalancing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DefersBalancing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -118,6 +118,7 @@ func (t *leaderTracker) addMemberLocked(address string) error {
 	if err != nil {
 		return err
 	}
+	connection.KeepSpareConnections(countLeaderStreams(t.node.Credentials.Role))
 	ctx, cancel := context.WithCancel(t.ctx)
 	member := &memberWatch{address: address, store: rpc.NewStoreClient(connection), cancel: cancel, unreachableSince: time.Now()}
 	t.members[address] = member

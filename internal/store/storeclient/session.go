@@ -3,6 +3,7 @@ package storeclient
 import (
 	"context"
 
+	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
@@ -30,5 +31,17 @@ func (c *Client) OpenSession(ctx context.Context) (SessionStream, error) {
 		}
 		cancel()
 		leader.waitBeforeRetry(ctx)
+	}
+}
+
+// countLeaderStreams returns how many streams a node opens to a new leader before changes reach the chargers again.
+func countLeaderStreams(role pki.Role) int {
+	switch role {
+	case pki.RoleController:
+		return 1
+	case pki.RoleAPI:
+		return writeLaneCount
+	default:
+		return 0
 	}
 }

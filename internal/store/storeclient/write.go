@@ -12,6 +12,8 @@ import (
 )
 
 const (
+	// Each tier has a small and a bulk lane, and readings have one.
+	writeLaneCount = 2*len(wire.Priorities) + 1
 	// maxPendingRoutineWrites is about 100 ms of an api node's throughput, and far
 	// below its connection limit.
 	maxPendingRoutineWrites = 2_048

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3"
 
 	"github.com/veltra-depots/ampgrant/internal/store/core/clocksync"
@@ -115,6 +117,7 @@ func (n *Node) observePeerClocks(p *peer) {
 		return
 	}
 	earliest := min(status.GetEchoedBootMicros(), now)
+	p.observeRoundTrip(time.Duration(now-earliest) * time.Microsecond)
 	p.wallOffset = clocksync.Offset{MinMicros: status.GetUnixMicros() - now, MaxMicros: status.GetUnixMicros() - earliest, IsKnown: true}
 
 	own, reading := &n.clock.steady, status.GetSteady()

@@ -207,8 +207,38 @@ func (n *Node) observeLeaderMessage(from string, message *raftpb.Message) {
 	isFromLeader := message.GetFrom() == n.leaderID && message.GetTerm() == n.log.hardState.GetTerm()
 	if isFromLeader && message.GetType() != raftpb.MsgPreVote {
 		timeout := n.peers.getOrAdd(from).timeout.GetTimeout(n.config.ElectionTimeout, n.now)
-		n.election.recordLeaderContact(n.now, min(timeout, maxElectionTimeoutFactor*n.config.ElectionTimeout))
+		n.election.recordLeaderContact(n.now, min(timeout, maxElectionTimeoutFactor*n.config.ElectionTimeout)-n.getPreVoteDuration())
 		n.scheduleCampaign(n.election.leaderTimeout)
+	}
+}
+
+// getPreVoteDuration returns by how much the pre-vote overlaps the leader's timeout. A message from the leader
+// cancels a pre-vote, so the leader may be silent for as long as between near members.
+func (n *Node) getPreVoteDuration() time.Duration {
+	shortest := n.config.ElectionTimeout / 3
+	for _, member := range n.applier.configuration.GetMembers() {
+		if p := n.peers.find(member.GetName()); p != nil && member.GetVoterId() != n.leaderID {
+			shortest = min(shortest, p.roundTrip)
+		}
+	}
+	return shortest.Truncate(n.config.GetTickInterval())
+}
+
+// skipProbes gives a new leader the rejections that its first appends would meet at the voters whose logs are shorter,
+// which saves its first commit a round trip. A rejection only lowers the index that is sent next, so an outdated one is harmless.
+func (n *Node) skipProbes() {
+	for _, member := range n.applier.configuration.GetMembers() {
+		p, id := n.peers.find(member.GetName()), member.GetVoterId()
+		if p == nil || !isLiveVoter(member, p.peerStatus) || n.now-p.peerStatusTime > n.config.ElectionTimeout/2 {
+			continue
+		}
+		last, probedIndex := p.peerStatus.GetLast(), n.getProgress(id).Next-1
+		if last.GetIndex() < probedIndex {
+			_ = n.raft.Step(&raftpb.Message{ // Raft refuses only responses from IDs that are not members.
+				Type: raftpb.MsgAppResp.Enum(), From: &id, To: &n.raftID, Term: new(n.log.hardState.GetTerm()),
+				Reject: new(true), Index: &probedIndex, RejectHint: new(last.GetIndex()), LogTerm: new(last.GetTerm()),
+			})
+		}
 	}
 }
 

@@ -280,7 +280,11 @@ func (n *Node) handleReady(ready raft.Ready) {
 		n.observeTermChange()
 	}
 	if ready.SoftState != nil {
+		isElected := n.role != raft.StateLeader && ready.RaftState == raft.StateLeader
 		n.role, n.leaderID = ready.RaftState, ready.Lead
+		if isElected {
+			n.skipProbes()
+		}
 	}
 	if n.proposals.isServing && (hasTermChanged || n.role != raft.StateLeader) {
 		n.proposals = proposalState{}

@@ -37,6 +37,16 @@ type peer struct {
 	// wallOffset how far the peer's wall clock was then ahead of that clock.
 	peerStatusBootMicros int64
 	wallOffset           clocksync.Offset
+	// roundTrip follows the shortest recent one, and is 0 until there is a sample.
+	roundTrip time.Duration
+}
+
+// observeRoundTrip lets the estimate rise by 1% for each sample, so that stalls hardly affect it.
+func (p *peer) observeRoundTrip(sample time.Duration) {
+	if p.roundTrip == 0 {
+		p.roundTrip = sample
+	}
+	p.roundTrip = min(sample, p.roundTrip+p.roundTrip/100)
 }
 
 type peerTable struct {

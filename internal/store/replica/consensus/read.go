@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"encoding/binary"
+	"time"
 
 	"go.etcd.io/raft/v3"
 )
@@ -19,12 +20,19 @@ type confirmedRead struct {
 	commitIndex uint64
 }
 
-// readState batches reads: one quorum round is in progress at a time, and all
-// reads that arrive meanwhile share the next one.
+// Between distant members, a read that waited for the round in progress would take up to two round trips.
+const (
+	minRoundSpacingTicks = 2
+	maxOpenRoundCount    = 16
+)
+
+// readState batches reads: those that arrive during a quorum round share the next one. That starts
+// when the former has ended, or has lasted for minRoundSpacingTicks.
 type readState struct {
 	requestedRound uint64
 	startedRound   uint64
 	confirmedRound uint64
+	startTime      time.Duration
 	// unapplied holds confirmed rounds that wait for the state machine.
 	unapplied []confirmedRead
 	results   []ReadResult
@@ -51,15 +59,17 @@ func (n *Node) TakeReadResults() []ReadResult {
 
 func (n *Node) startReadRound() bool {
 	r := &n.reads
-	if r.requestedRound == r.startedRound || r.confirmedRound < r.startedRound {
+	openCount := r.startedRound - r.confirmedRound
+	isSpaced := n.now-r.startTime >= minRoundSpacingTicks*n.config.GetTickInterval()
+	if r.requestedRound == r.startedRound || openCount >= maxOpenRoundCount || openCount > 0 && !isSpaced {
 		return false
 	}
-	r.startedRound++
+	r.startedRound, r.startTime = r.startedRound+1, n.now
 	n.submitReadRound()
 	return true
 }
 
-// submitReadRound gives Raft the round in progress, if any.
+// submitReadRound gives Raft the latest round in progress, if any.
 func (n *Node) submitReadRound() {
 	if r := &n.reads; r.confirmedRound < r.startedRound {
 		n.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, r.startedRound))
