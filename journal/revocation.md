@@ -34,7 +34,7 @@ Up to v0.4.0 chargers checked no list, so the key passed with them until the CAs
 
 | Option | Why not |
 |---|---|
-| Certificates of a day or two from the store | The CAs have a path length of 0, so it takes a rotation first. The stores would then hold a key that passes as any gateway, and the window is over 24 h, since they must outlast an outage. It is still the only option for OCPP |
+| Certificates of a day or two from the store | The CAs have a path length of 0, so it takes a rotation first. The stores would then hold a key that passes as any gateway, and the window is over 24 h, since they must outlast an outage. It is the only option for OCPP, and is used there; see below |
 | The store's list in a frame | It is unsigned, so the leaked key could make a charger refuse every honest gateway for good. The store also never sees a gateway's P-256 key |
 | A CRL in a frame | The released CAs lack the key usage for it, and a frame has 512 bytes |
 | One generation for all gateways | A charger would refuse each gateway that still waits for its files |
@@ -47,6 +47,22 @@ The leaked ticket secret may have opened connections as any charger, and they lo
 and is closed if there has been another. It gets no new standby ticket meanwhile. The state knows each node key's role, so a device's revocation closes nothing.
 We tried no other rate than 500 a second. In `bench --scale 0.2` on 8 cores of a busy machine, two gateways closed 6,000 connections and 6,000 standby sessions each within 33 s.
 No lease expired, the run verified, and the slowest of 333 safety cuts took 13 ms. We did not time it with 60,000 chargers.
+
+## Short-lived certificates for OCPP
+
+No frame can tell an OCPP charger of a revocation, so the gateway's P-256 certificate now lasts 48 h, and the stores extend it.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Which key the stores get | That of the P-256 gateway CA, which no node trusts | An intermediate CA: the path length is 0, and small TLS stacks often take only one certificate. The node CA, for native chargers: a store could then create any node, and the generations end a leak within minutes. |
+| What is signed | The certificate from the gateway's files again, with new dates | A signing request: the store would have to decide on host names. |
+| Who signs | Any member, until 48 h after its latest entry | Only a leader: a gateway that restarts without a majority would have the expired certificate of its files, so drivers could not be authorized. Any member by its own clock: one that is cut off never learns of the revocation. |
+| Which authorities | Those whose gateway CA has a new name, from `init` or a rotation | All: `init renew` of one gateway would end OCPP two days later, because the stores lack the key. The old certificates need a rotation in any case. |
+
+**Cost.** A leaked store key now needs a rotation too, and a charger whose clock is two days ahead cannot connect.
+
+A native charger that reaches only the key's holder still accepts it. With the same scheme for the node CA, every store could create nodes, and any store's leak would need a visit to each charger.
+Its clock need not be a wall clock either, so an expiry would prove nothing to it.
 
 ## Tokens on a cut-off api node
 

@@ -368,6 +368,14 @@ groups:
           summary: The {{ $labels.certificate }} certificate of this node expires in {{ $value | humanizeDuration }}.
           runbook: docs/runbook.md#a-certificate-expires
 
+      - alert: AmpgrantCertificateNotExtended
+        expr: (ampgrant_gateway_short_certificate_expiry_timestamp_seconds > 0) - time() < 44 * 3600
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The store has not extended this gateway's certificate. OCPP chargers refuse it in {{ $value | humanizeDuration }}.
+          runbook: docs/runbook.md#a-certificate-expires
+
       - alert: AmpgrantChargerCertificateExpiring
         expr: min(ampgrant_gateway_charger_expiry_timestamp_seconds) - time() < 90 * 24 * 3600
         labels: {severity: warning}

@@ -67,6 +67,9 @@ func runGateway(ctx context.Context, options gatewayOptions) error {
 	if err != nil {
 		return err
 	}
+	extensionCtx, stopExtensions := context.WithCancel(ctx)
+	defer stopExtensions()
+	go store.ExtendCertificates(extensionCtx, localNode)
 	return gateway.Run(ctx, gateway.Config{
 		Node: localNode, Listener: listener, Directory: store, MaxConnections: options.maxConnections, FailureDomain: options.failureDomain, OCPP: ocppConfig,
 	})

@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// Authority holds the keys of all CAs. No running node needs it.
+// Authority holds the keys of all CAs. No running node needs it, and only the stores have one of its keys.
 type Authority struct {
 	rotation rotationState
 	// latest is the newest generation of CAs. previous is the one before it during
@@ -58,7 +58,11 @@ func listCertificates(pairs ...*keyPair) (certificates []*x509.Certificate) {
 
 // NewAuthority creates the CAs of a new cluster.
 func NewAuthority() (*Authority, error) {
-	a := &Authority{rotation: initialRotationState, latest: &caSet{}}
+	latest, err := newCASet()
+	if err != nil {
+		return nil, err
+	}
+	a := &Authority{rotation: initialRotationState, latest: latest}
 	return a, a.PrepareGatewayRenewal()
 }
 
@@ -157,8 +161,12 @@ func (a *Authority) buildNodeFiles(role Role, name string, key crypto.Signer, op
 		files.addCertificates(nodeCAFile, set.node.certificate)
 		files.addCertificates(chargerCAFile, set.listChargerCAs()...)
 	}
-	if role == RoleGateway {
+	switch role {
+	case RoleGateway:
 		err = a.addGatewayFiles(files, name, key, options)
+	case RoleStore:
+		a.addStoreFiles(files)
+	default:
 	}
 	return files, err
 }
@@ -169,7 +177,11 @@ func (a *Authority) addGatewayFiles(files fileSet, name string, key crypto.Signe
 	files.addTicketSecret(a.ticketSecret)
 	oldest := a.listTrustedSets()[0]
 	if oldest.gateway != nil {
-		pair, err := oldest.gateway.issueKeyPair(RoleGateway, name, generateP256Key(), options)
+		p256Options := options
+		if oldest.hasOnlineGatewayCA() {
+			p256Options.Validity = ShortCertificateValidity
+		}
+		pair, err := oldest.gateway.issueKeyPair(RoleGateway, name, generateP256Key(), p256Options)
 		if err != nil {
 			return err
 		}

@@ -30,7 +30,7 @@ type Credentials struct {
 	watches map[*peerWatch]struct{}
 }
 
-// parsedCredentials is one immutable version of a credentials directory.
+// parsedCredentials is one version of a credentials directory. Only extendedP256 changes.
 type parsedCredentials struct {
 	files    fileSet
 	identity Peer
@@ -38,6 +38,10 @@ type parsedCredentials struct {
 	// Only a gateway has these two, and p256 is nil in credentials of the first release.
 	forChargers *tls.Certificate
 	p256        *tls.Certificate
+	// extendedP256 is the store's latest extension of p256, or nil.
+	extendedP256 atomic.Pointer[tls.Certificate]
+	// gatewayCAs is set for a store.
+	gatewayCAs []*keyPair
 	// required lists the certificates without which the node cannot work.
 	required                       []*x509.Certificate
 	nodePool, chargerPool, allPool *x509.CertPool
@@ -101,6 +105,9 @@ func parseCredentials(files fileSet) (*parsedCredentials, error) {
 	if p.identity.Role == RoleGateway {
 		p.parseGatewayFiles(&parser)
 	}
+	if p.identity.Role == RoleStore {
+		p.parseStoreFiles(&parser)
+	}
 	return p, parser.err
 }
 
@@ -113,7 +120,9 @@ func (p *parsedCredentials) parseGatewayFiles(parser *fileParser) {
 	}
 	if pair := parser.parseOptionalKeyPair(gatewayFile); pair != nil {
 		p.p256 = new(pair.getTLSCertificate())
-		p.required = append(p.required, pair.certificate)
+		if !isShortLived(pair.certificate) {
+			p.required = append(p.required, pair.certificate)
+		}
 	}
 	p.gatewayRevocationCount = sumGenerations(p.forChargers.Leaf)
 	if p.p256 != nil {
@@ -217,7 +226,7 @@ func (p *parsedCredentials) selectCertificate(hello *tls.ClientHelloInfo) (*tls.
 	if p.p256 == nil || slices.Contains(hello.SignatureSchemes, tls.Ed25519) {
 		return p.forChargers, nil
 	}
-	return p.p256, nil
+	return p.getP256Certificate(), nil
 }
 
 // HasP256Certificate is false for a gateway's credentials of the first release.
@@ -250,7 +259,7 @@ func (c *Credentials) OCPPServerConfig(certificate *KeyPairFiles) (*tls.Config, 
 		if certificate != nil {
 			config.GetCertificate = certificate.GetCertificate
 		} else if current.p256 != nil {
-			config.Certificates = []tls.Certificate{*current.p256}
+			config.Certificates = []tls.Certificate{*current.getP256Certificate()}
 		}
 	})
 	return config, nil

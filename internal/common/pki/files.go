@@ -22,6 +22,7 @@ const (
 	chargerP256CAFile     = "charger-p256-ca"
 	gatewayFile           = "gateway"
 	gatewayCAFile         = "gateway-ca"
+	nextGatewayCAFile     = "next-gateway-ca"
 	previousNodeFile      = "previous-node"
 	previousChargerCAFile = "previous-charger-ca"
 )
@@ -46,7 +47,7 @@ type fileSet map[string][]byte
 func listKnownFiles() []string {
 	names := []string{ticketSecretFile}
 	for _, name := range []string{
-		nodeFile, nodeCAFile, chargerCAFile, chargerP256CAFile, gatewayFile, gatewayCAFile, previousNodeFile, previousChargerCAFile,
+		nodeFile, nodeCAFile, chargerCAFile, chargerP256CAFile, gatewayFile, gatewayCAFile, nextGatewayCAFile, previousNodeFile, previousChargerCAFile,
 	} {
 		names = append(names, name+".crt", name+".key")
 	}

@@ -48,7 +48,7 @@ func TestSavedCredentialsWorkAndHoldOnlyTheirOwnSecrets(t *testing.T) {
 	issuerDirectory := saveToNewDirectory(t, original.GetChargerIssuer().Save)
 
 	assert.Equal(t, []string{"charger-ca.crt", "gateway.crt", "gateway.key", "node-ca.crt", "node.crt", "node.key", "ticket-secret.key"}, listFiles(t, gatewayDirectory))
-	assert.Equal(t, []string{"charger-ca.crt", "node-ca.crt", "node.crt", "node.key"}, listFiles(t, storeDirectory))
+	assert.Equal(t, []string{"charger-ca.crt", "gateway-ca.crt", "gateway-ca.key", "node-ca.crt", "node.crt", "node.key"}, listFiles(t, storeDirectory))
 	assert.Equal(t, []string{"charger-ca.crt", "charger-ca.key", "charger-p256-ca.crt", "charger-p256-ca.key", "gateway-ca.crt", "node-ca.crt"}, listFiles(t, issuerDirectory))
 
 	gateway, err := Load(gatewayDirectory)

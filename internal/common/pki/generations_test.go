@@ -1,14 +1,17 @@
 package pki
 
 import (
+	"errors"
 	"path/filepath"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/pkg/charger"
+	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 func TestChargerRefusesARevokedGateway(t *testing.T) {
@@ -48,6 +51,22 @@ func TestChargerRefusesARevokedGateway(t *testing.T) {
 	_, err = connect(t, config, notUpdated)
 	assert.NoError(t, err)
 	assert.Equal(t, 1, revocationCount)
+}
+
+func TestChargerThatReachesNoOtherGatewayRefusesARevokedOne(t *testing.T) {
+	authority := newTestAuthority(t)
+	revoked := issueNode(t, authority, RoleGateway).ServerConfig(RoleCharger)
+	require.NoError(t, authority.RevokeGateway("gateway-1"))
+	config := newChargerConfig(t, authority, "c1")
+	RefuseRevokedGateways(config, func() {})
+	config.Time = func() time.Time { return time.Now().Add(2 * ShortCertificateValidity) }
+
+	var failure error
+	if _, err := connect(t, config, revoked); err == nil {
+		failure = errors.New("the charger accepts the revoked gateway")
+	}
+
+	knownbug.ExpectFailure(t, "revoked-gateway-stays-trusted", "accepts the revoked gateway", failure)
 }
 
 func TestRevokedGatewaysAreBounded(t *testing.T) {

@@ -61,8 +61,12 @@ func (a *Authority) Rotate(step RotationStep) error {
 	a.rotation.Step = step
 	switch step {
 	case StepTrust:
+		next, err := newCASet()
+		if err != nil {
+			return err
+		}
 		a.rotation.Generation++
-		a.previous, a.latest = a.latest, &caSet{}
+		a.previous, a.latest = a.latest, next
 		return a.PrepareGatewayRenewal()
 	case StepFinish:
 		a.previous = nil

@@ -23,6 +23,7 @@ const (
 	Store_WatchMember_FullMethodName       = "/ampgrant.rpc.v1.Store/WatchMember"
 	Store_ReportNode_FullMethodName        = "/ampgrant.rpc.v1.Store/ReportNode"
 	Store_GetLocalDirectory_FullMethodName = "/ampgrant.rpc.v1.Store/GetLocalDirectory"
+	Store_ExtendCertificate_FullMethodName = "/ampgrant.rpc.v1.Store/ExtendCertificate"
 	Store_WatchDirectory_FullMethodName    = "/ampgrant.rpc.v1.Store/WatchDirectory"
 	Store_Session_FullMethodName           = "/ampgrant.rpc.v1.Store/Session"
 	Store_Write_FullMethodName             = "/ampgrant.rpc.v1.Store/Write"
@@ -43,7 +44,7 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Store serves the other roles. Every member answers the first three methods. The
+// Store serves the other roles. Every member answers the first four methods. The
 // others fail with UNAVAILABLE unless the member is the leader, and their
 // streams end when its term does.
 type StoreClient interface {
@@ -52,6 +53,8 @@ type StoreClient interface {
 	ReportNode(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[wire.NodeReport, wire.ReportNodeResponse], error)
 	// For api nodes: the directory according to this member's log, which may be out of date. It has no tokens.
 	GetLocalDirectory(ctx context.Context, in *wire.LocalDirectoryRequest, opts ...grpc.CallOption) (*wire.Directory, error)
+	// For gateways. It returns the certificate with a later expiry.
+	ExtendCertificate(ctx context.Context, in *wire.GatewayCertificate, opts ...grpc.CallOption) (*wire.GatewayCertificate, error)
 	// For api nodes and gateways.
 	WatchDirectory(ctx context.Context, in *wire.WatchDirectoryRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[wire.DirectoryUpdate], error)
 	// For controllers.
@@ -115,6 +118,16 @@ func (c *storeClient) GetLocalDirectory(ctx context.Context, in *wire.LocalDirec
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(wire.Directory)
 	err := c.cc.Invoke(ctx, Store_GetLocalDirectory_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *storeClient) ExtendCertificate(ctx context.Context, in *wire.GatewayCertificate, opts ...grpc.CallOption) (*wire.GatewayCertificate, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(wire.GatewayCertificate)
+	err := c.cc.Invoke(ctx, Store_ExtendCertificate_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -289,7 +302,7 @@ func (c *storeClient) ReadLog(ctx context.Context, in *wire.ReadLogRequest, opts
 // All implementations must embed UnimplementedStoreServer
 // for forward compatibility.
 //
-// Store serves the other roles. Every member answers the first three methods. The
+// Store serves the other roles. Every member answers the first four methods. The
 // others fail with UNAVAILABLE unless the member is the leader, and their
 // streams end when its term does.
 type StoreServer interface {
@@ -298,6 +311,8 @@ type StoreServer interface {
 	ReportNode(grpc.ClientStreamingServer[wire.NodeReport, wire.ReportNodeResponse]) error
 	// For api nodes: the directory according to this member's log, which may be out of date. It has no tokens.
 	GetLocalDirectory(context.Context, *wire.LocalDirectoryRequest) (*wire.Directory, error)
+	// For gateways. It returns the certificate with a later expiry.
+	ExtendCertificate(context.Context, *wire.GatewayCertificate) (*wire.GatewayCertificate, error)
 	// For api nodes and gateways.
 	WatchDirectory(*wire.WatchDirectoryRequest, grpc.ServerStreamingServer[wire.DirectoryUpdate]) error
 	// For controllers.
@@ -333,6 +348,9 @@ func (UnimplementedStoreServer) ReportNode(grpc.ClientStreamingServer[wire.NodeR
 }
 func (UnimplementedStoreServer) GetLocalDirectory(context.Context, *wire.LocalDirectoryRequest) (*wire.Directory, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetLocalDirectory not implemented")
+}
+func (UnimplementedStoreServer) ExtendCertificate(context.Context, *wire.GatewayCertificate) (*wire.GatewayCertificate, error) {
+	return nil, status.Error(codes.Unimplemented, "method ExtendCertificate not implemented")
 }
 func (UnimplementedStoreServer) WatchDirectory(*wire.WatchDirectoryRequest, grpc.ServerStreamingServer[wire.DirectoryUpdate]) error {
 	return status.Error(codes.Unimplemented, "method WatchDirectory not implemented")
@@ -429,6 +447,24 @@ func _Store_GetLocalDirectory_Handler(srv interface{}, ctx context.Context, dec 
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(StoreServer).GetLocalDirectory(ctx, req.(*wire.LocalDirectoryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Store_ExtendCertificate_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.GatewayCertificate)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServer).ExtendCertificate(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Store_ExtendCertificate_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServer).ExtendCertificate(ctx, req.(*wire.GatewayCertificate))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -659,6 +695,10 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetLocalDirectory",
 			Handler:    _Store_GetLocalDirectory_Handler,
+		},
+		{
+			MethodName: "ExtendCertificate",
+			Handler:    _Store_ExtendCertificate_Handler,
 		},
 		{
 			MethodName: "Read",
