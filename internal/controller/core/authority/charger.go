@@ -63,7 +63,7 @@ func (c *Charger) inheritRecord(now unit.Instant, stored *wire.ChargerRecord, ha
 	r.jumpSum = c.authority.clock.GetJumpSum()
 	c.written, c.usable, c.deviceState = r, r.ceiling, stored.OcppDeviceState
 	c.isConfigured, c.binding, c.goal = r.isConfigured, binding{stored.DeviceId, stored.RetiredDeviceIds, r.isBound}, r.Goal
-	c.fallback = fallbackState{OfflineState: r.offline, shareAmps: r.ceiling.FallbackAmps, storedRefilledAt: r.offline.RaisesRefilledAt}
+	c.fallback = fallbackState{OfflineState: r.offline, shareAmps: r.ceiling.FallbackAmps, storedRefilledAt: r.offline.RaisesRefilledAt, isInherited: c.config.OCPP != nil}
 
 	isLeased := r.ceiling.LimitAmps > r.ceiling.FallbackAmps
 	inherited := ledger.Reservation{Profile: r.ceiling, IsStoredCeiling: true, IsEstimate: r.isEstimate || r.IsResponsive && isLeased}

@@ -75,6 +75,7 @@ func (c *Charger) Acknowledge(now unit.Instant, sequence unit.Sequence) {
 		c.fail("acknowledged sequence %d is above the latest grant's %d", sequence, c.sequence)
 	}
 	c.recordKnownShare()
+	c.fallback.isInherited = false
 	c.authority.ledger.Supersede(now, c.index, sequence)
 }
 

@@ -25,6 +25,8 @@ type fallbackState struct {
 	keptAmps unit.Amps
 	// storedRefilledAt is the RaisesRefilledAt of the latest committed record.
 	storedRefilledAt unit.StoreTime
+	// isInherited is set until an OCPP charger has accepted a grant of this owner.
+	isInherited bool
 }
 
 // GetOfflineState returns the argument of the latest SetOfflineState, by any owner.
@@ -60,6 +62,7 @@ func (c *Charger) adoptFallback(amps unit.Amps) {
 // copyFallback follows an edit, which may have overtaken the write of the budget.
 func (c *Charger) copyFallback(old *Charger) {
 	s := &c.fallback
+	s.isInherited = old.fallback.isInherited
 	if s.OfflineState, s.keptAmps = old.fallback.OfflineState, old.fallback.keptAmps; old.config.HasDynamicFallback {
 		s.shareAmps = old.fallback.shareAmps
 	} else if old.isFenced {
@@ -67,10 +70,15 @@ func (c *Charger) copyFallback(old *Charger) {
 	}
 }
 
-// SetKnownFallback takes the fallback of a predecessor's grant that an OCPP charger is known to have in force.
-func (c *Charger) SetKnownFallback(amps unit.Amps) {
-	if !c.HasIssuedGrant() {
-		c.adoptFallback(min(amps, c.account.GetOfflineExposure()))
+// SetKnownFallback takes the fallback of a predecessor's grant that an OCPP charger has accepted on its present connection, if isKnown.
+// What an earlier connection has shown is void, because that one may have been dead while the predecessor lowered the fallback (O5).
+func (c *Charger) SetKnownFallback(amps unit.Amps, isKnown bool) {
+	s := &c.fallback
+	if !s.isInherited {
+		return
+	}
+	if s.keptAmps = 0; isKnown {
+		c.adoptFallback(min(amps, s.shareAmps))
 	}
 }
 
@@ -93,6 +101,8 @@ func (c *Charger) ClampFallback(amps unit.Amps) unit.Amps {
 	switch {
 	case !c.config.HasDynamicFallback:
 		return min(amps, c.config.FallbackAmps)
+	case c.keepsWholeLimit() && c.authority.isUnconfirmed:
+		return min(amps, s.keptAmps)
 	case c.keepsWholeLimit():
 		return amps
 	}
@@ -103,7 +113,7 @@ func (c *Charger) ClampFallback(amps unit.Amps) unit.Amps {
 	case c.authority.isUnconfirmed || s.storedRefilledAt != s.RaisesRefilledAt:
 	case amps <= freeAmps:
 		return c.RoundToMinimum(amps)
-	case !c.HasIssuedGrant(): // An OCPP charger on a new connection shows no fallback, and keeps what fits of the stored one.
+	case s.isInherited: // An OCPP charger on a new connection shows no fallback, and keeps what fits of the stored one.
 		return c.RoundToMinimum(max(freeAmps, s.keptAmps))
 	}
 	return c.RoundToMinimum(s.keptAmps)
@@ -129,7 +139,7 @@ func (c *Charger) recordFallback(grantedAmps unit.Amps) (dropAmps unit.Amps) {
 	if amps > c.fallback.keptAmps && c.config.HasDynamicFallback && !c.keepsWholeLimit() && amps > c.getOfflineHeadroom() {
 		c.fail("fallback rises to %d A, where the offline limits leave %d A (S19)", amps, c.getOfflineHeadroom())
 	}
-	if amps != c.fallback.keptAmps || c.config.OCPP != nil && !c.HasIssuedGrant() {
+	if amps != c.fallback.keptAmps || c.fallback.isInherited {
 		c.adoptFallback(amps)
 	}
 	if !c.config.HasDynamicFallback {

@@ -69,9 +69,7 @@ func (o *ocpp) Serve(now unit.Instant, limitAmps unit.Amps) {
 	from := o.anchors.confirm(o.depot.Clock.GetConfirmedAt())
 	a.SetClockMissing(now, from.receivedAt <= o.clockMissingAt)
 	a.SetKnownLimit(max(o.getKnownAmps(now), o.getProvenAmps(now)), o.IsUncontrolled)
-	if o.accepted != nil {
-		a.SetKnownFallback(o.Reported.FallbackAmps)
-	}
+	a.SetKnownFallback(o.Reported.FallbackAmps, o.accepted != nil)
 	allowedAmps := o.clampLimit(now, limitAmps)
 	isStopHeldBack := o.holdsBackStop(now, allowedAmps)
 	// In most takeovers, the others' answers free the headroom without any cut.
