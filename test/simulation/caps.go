@@ -220,7 +220,7 @@ func (o *oracle) observeRestore(revision uint64) {
 	}
 	o.restoreRevision, o.restoreTimes = revision, append(o.restoreTimes, o.now)
 	for _, s := range o.stations { // One whose clock is unset has 0 A in force, whatever its profile allows.
-		s.observation.allowAfterRestore(ocppMaxAmps, max(ocppFallbackAmps, s.getConfig().FallbackAmps))
+		s.observation.allowAfterRestore(ocppMaxAmps, max(ocppFallbackAmps, s.getConfig().FallbackAmps, s.observation.highestFallbackAmps))
 	}
 	for _, d := range o.devices {
 		seen := &d.observation

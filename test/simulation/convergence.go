@@ -154,12 +154,15 @@ func (w *world) findDeviceMismatch(fixedAmps map[*device]int32) string {
 	}
 	targets, worstCaseShares := w.computeReference(w.computePresentBaseLoad(), fixedAmps), w.computeReference(w.computeWorstCaseBaseLoad(), fixedAmps)
 	for _, s := range w.stations {
-		if amps := s.charger.GetState().LimitAmps; amps != targets[s.device] && !s.isUncontrolled() {
+		if amps := s.charger.GetState().LimitAmps; amps != targets[s.device] && !s.isUncontrolled() && (amps < targets[s.device] || !s.mayHoldStandbyShare()) {
 			return fmt.Sprintf("%v holds %d A, expected %d A", s, amps, targets[s.device])
 		}
 	}
 	for _, d := range w.devices {
 		if _, isFixed := fixedAmps[d]; isFixed || d.isOverdrawing {
+			continue
+		}
+		if d.mayHoldStandbyShare() && d.commandAmps >= targets[d] {
 			continue
 		}
 		_, config := findCharger(w.site.depots, d.slot.id)
@@ -168,6 +171,9 @@ func (w *world) findDeviceMismatch(fixedAmps map[*device]int32) string {
 			fallbackAmps = 0
 		}
 		hasFallback := d.getFallbackAmps() == fallbackAmps || d.lacksSteps && w.mayLowerOldFirmware(d)
+		if d.hasDynamicFallback() { // checkKeptCurrent has the lower bound.
+			hasFallback = d.getFallbackAmps() <= min(targets[d], worstCaseShares[d])
+		}
 		if d.getDrawAmps() != targets[d] || d.commandAmps != targets[d] || !hasFallback {
 			return fmt.Sprintf("%v holds %d/%d A, expected %d/%d A", d, d.getDrawAmps(), d.getFallbackAmps(), targets[d], fallbackAmps)
 		}

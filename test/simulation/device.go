@@ -133,7 +133,7 @@ func (d *device) getFallbackAmps() int32 {
 
 // isSettlingFromFallback reports whether the vehicle is still following a step that lowered its fallback.
 func (d *device) isSettlingFromFallback() bool {
-	return d.slot.settle > 0 && d.getDrawAmps() <= maxFallbackAmps && d.commandAmps <= d.getFallbackAmps()
+	return d.slot.settle > 0 && d.getDrawAmps() <= max(maxFallbackAmps, d.observation.highestFallbackAmps) && d.commandAmps <= d.getFallbackAmps()
 }
 
 // mayBeBound is false if the store has bound another device to the id.

@@ -70,6 +70,7 @@ func (w *world) listActions() []action {
 	addIf(w.HasMeters, meterActions)
 	addIf(w.HasTotals, totalActions)
 	addIf(w.HasOverdraw, overdrawActions)
+	addIf(w.options.HasOfflineLimits, offlineActions)
 	if w.HasQuirks {
 		available = removeNonQuirkActions(available)
 	}

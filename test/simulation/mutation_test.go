@@ -39,7 +39,7 @@ type edit struct {
 
 func listMutations() []mutation {
 	all := slices.Concat(mutations, meterMutations, ocppMutations)
-	for _, directed := range slices.Concat(directedMutations, clockMutations, evidenceMutations) {
+	for _, directed := range slices.Concat(directedMutations, clockMutations, evidenceMutations, offlineMutations) {
 		all = append(all, directed.mutation)
 	}
 	return all
@@ -47,7 +47,7 @@ func listMutations() []mutation {
 
 // listTestFlags selects the schedules that exercise the mutated rule.
 func (m *mutation) listTestFlags() []string {
-	for _, directed := range slices.Concat(directedMutations, clockMutations, evidenceMutations) {
+	for _, directed := range slices.Concat(directedMutations, clockMutations, evidenceMutations, offlineMutations) {
 		if directed.name == m.name {
 			return directed.testFlags
 		}
@@ -112,7 +112,7 @@ func TestMutationsApplyAndCoverEveryRule(t *testing.T) {
 		coveredRules[strings.Fields(m.name)[0]] = true
 		m.writeOverlay(t)
 	}
-	for number := 1; number <= 18; number++ {
+	for number := 1; number <= 19; number++ {
 		require.Contains(t, coveredRules, fmt.Sprintf("S%d", number))
 	}
 	for number := 1; number <= 11; number++ {

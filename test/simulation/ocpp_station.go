@@ -377,7 +377,7 @@ func (o *oracle) checkStation(s *station) {
 	}
 	o.followPlacement(s.device)
 	isOverdue := o.now-s.lastMessageAt > o.longestOCPPLease
-	if isOverdue && s.slot.record.GetIsConfigured() && state.LimitAmps > ocppFallbackAmps {
+	if isOverdue && s.slot.record.GetIsConfigured() && state.LimitAmps > max(ocppFallbackAmps, s.getAcceptedFallback()) {
 		o.reportViolation(PropertyLease, "%v has %d A, above its fallback; its last message arrived at %v", s, state.LimitAmps, s.lastMessageAt)
 	}
 }

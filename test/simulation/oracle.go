@@ -84,6 +84,7 @@ type oracle struct {
 	reportsOutdatedAt, reportsRenewedAt time.Duration
 	excesses                            []*excess
 	historySample                       historySample
+	offlineVersions                     []offlineVersion
 	violation                           *Violation
 }
 
@@ -134,6 +135,7 @@ type observation struct {
 	overdrawAmps int32
 	// hasUnstoredOverdraw is set from an overdraw until the store knows of it. Its owner may notice it at any time between.
 	hasUnstoredOverdraw bool
+	fallbackObservation
 }
 
 func (o *oracle) reportViolation(property Property, format string, arguments ...any) {
@@ -161,6 +163,9 @@ func (o *oracle) recordViolation(property Property, format string, arguments ...
 func (o *oracle) observeGrant(owner *controller, d *device, grant *chargerpb.Grant) {
 	o.statistics.GrantCount++
 	seen := &d.observation
+	if o.options.HasOfflineLimits {
+		o.observeFallback(d, grant)
+	}
 	isRenewal := seen.isRenewal(grant)
 	if seen.latestGrant != grant {
 		seen.latestGrant, seen.latestGrantAt = grant, o.now
@@ -266,7 +271,9 @@ func (o *oracle) checkSafety() {
 		}
 		o.checkPause(d)
 	}
-	o.checkPromises(&sums)
+	if o.checkPromises(&sums); o.options.HasOfflineLimits {
+		o.checkOfflineLimits()
+	}
 }
 
 // checkPromises compares the exposures on each fuse with all ratings, caps and totals.

@@ -40,6 +40,8 @@ var sequences = map[string]sequence{
 	"earlier start of a total":                    {Features{HasTotals: true}, (*world).runEarlierStartOfTotal},
 	"restore that loses a secured cap":            {Features{HasSecondPath: true}, (*world).runLostScheduledCap},
 	"restore that loses an increase":              {Features{HasEdits: true}, func(w *world) { w.runLostIncrease(false) }},
+	"restore that loses a higher fallback":        {Features{HasEdits: true}, func(w *world) { w.runLostFallback(false) }},
+	"restore that loses an offline limit":         {Features{HasEdits: true}, func(w *world) { w.runLostFallback(true) }},
 	"restore that loses a higher maximum":         {Features{HasEdits: true}, func(w *world) { w.runLostIncrease(true) }},
 	"restore that loses a move and a removal":     {Features{HasEdits: true}, (*world).runLostMoveAndRemoval},
 	"restore from before a derating":              {Features{HasMeters: true}, (*world).runRestoreBeforeDerating},

@@ -27,6 +27,8 @@ type Options struct {
 	Sequence string
 	// EditKind, unless it is empty, names the only one of editKinds among which the seed selects.
 	EditKind string
+	// HasOfflineLimits gives most depots offline limits. No seed draws it, so that a seed without it keeps its schedule.
+	HasOfflineLimits bool
 	// runSequence, unless it is nil, is like Sequence for one that is not in sequences.
 	runSequence func(*world)
 	// hasFollower checks PropertyAgreement. It does not affect the schedule.
@@ -64,8 +66,10 @@ type Statistics struct {
 	SecuredCapCount int
 	// These two are likewise for totals.
 	EnforcedTotalCount, SecuredTotalCount int
-	SimulatedTime                         time.Duration
-	ActionCounts                          map[string]int
+	// FallbackRaiseCount counts the raises that S19 was checked for, and KeptCurrentCount the steady states whose fallbacks were.
+	FallbackRaiseCount, KeptCurrentCount int
+	SimulatedTime                        time.Duration
+	ActionCounts                         map[string]int
 }
 
 // settings differ between schedules and never affect safety.
@@ -175,6 +179,9 @@ func Run(options Options) (statistics Statistics, violation *Violation) {
 	}
 	w.endFaults()
 	w.checkConvergence(w.getConvergenceTimeout(), drawOne(w.scheduler, settlingDuration, settlingDuration, settlingDuration, steadyDuration))
+	if options.HasOfflineLimits && w.drawBool(0.3) {
+		w.checkKeptCurrent()
+	}
 	w.oracle.checkHistory()
 	return statistics, violation
 }

@@ -37,6 +37,10 @@ var testOptions = map[string]Options{
 	"TestOCPPSchedules":  {Features: Features{HasOCPP: true}},
 	"TestEditSchedules":  {Features: Features{HasEdits: true}},
 	"TestQuirkSchedules": {Features: Features{HasOCPP: true, HasQuirks: true}},
+
+	"TestOfflineSchedules":     {HasOfflineLimits: true},
+	"TestOfflineEditSchedules": {HasOfflineLimits: true, Features: Features{HasEdits: true}},
+	"TestOfflineOCPPSchedules": {HasOfflineLimits: true, Features: Features{HasOCPP: true}},
 }
 
 func TestMain(m *testing.M) {
@@ -64,6 +68,8 @@ func (s *summary) add(statistics Statistics) {
 	s.SecuredCapCount += statistics.SecuredCapCount
 	s.EnforcedTotalCount += statistics.EnforcedTotalCount
 	s.SecuredTotalCount += statistics.SecuredTotalCount
+	s.FallbackRaiseCount += statistics.FallbackRaiseCount
+	s.KeptCurrentCount += statistics.KeptCurrentCount
 	s.SimulatedTime += statistics.SimulatedTime
 	for name, count := range statistics.ActionCounts {
 		s.ActionCounts[name] += count

@@ -118,6 +118,9 @@ func (w *world) createSite() {
 	if w.HasMeters {
 		w.addMeters()
 	}
+	if w.options.HasOfflineLimits {
+		w.addOfflineLimits()
+	}
 	w.site.ids = newInitialIDs()
 	w.site.keepsRemovedDepots = w.HasEdits
 	initial := w.site.wiring
@@ -198,6 +201,7 @@ func (w *world) putTopology(edited wiring) bool {
 		}
 	}
 	w.oracle.updateCaps(version)
+	w.oracle.offlineVersions = append(w.oracle.offlineVersions, offlineVersion{version, edited.listOfflineLimits()})
 	if w.store.isUnconfirmed { // An added charger counts at its maximum, because the backup may lack it (S15).
 		for depotIndex := range edited.depots {
 			w.oracle.markSitePending(depotIndex)
@@ -211,6 +215,9 @@ func formatDepots(depots []*wire.Depot) (text string) {
 		text += " " + depot.Id + ":"
 		for _, c := range depot.Circuits {
 			text += fmt.Sprintf(" [%s<%s %d A, base load %d A]", c.Id, c.Parent, c.RatingAmps, c.MaxBaseLoadAmps)
+			if amps := depot.ResolveOfflineLimit(c); amps != nil {
+				text += fmt.Sprintf("(offline %d A)", *amps)
+			}
 		}
 		for _, c := range depot.Chargers {
 			text += fmt.Sprintf(" [%s<%s %d/%d A, phases %03b]", c.Id, c.Circuit, c.MaxAmps, c.FallbackAmps, c.PhaseMask)

@@ -65,13 +65,14 @@ func (w *wiring) buildConfigs() (configs []*wire.Depot) {
 			if !w.ids[depotIndex].isOmitted[index] {
 				config.Circuits = append(config.Circuits, &wire.Circuit{
 					Id: getID(fuse.Id), Parent: getID(fuse.Parent), RatingAmps: fuse.RatingAmps, MaxBaseLoadAmps: fuse.MaxBaseLoadAmps,
-					MaxOverloadPercent: fuse.MaxOverloadPercent,
+					MaxOverloadPercent: fuse.MaxOverloadPercent, OfflineAmps: fuse.OfflineAmps,
 				})
 			}
 		}
 		for _, charger := range config.Chargers {
 			charger.Circuit = getID(charger.Circuit)
 		}
+		config.MarkDynamicFallbacks()
 		configs = append(configs, config)
 	}
 	return configs
