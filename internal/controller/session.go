@@ -222,6 +222,9 @@ func (s *session) receiveUpdates(stream storeclient.SessionStream) error {
 			continue
 		}
 		s.controller.health.updateStartedAt.Store(int64(s.controller.readClock()))
+		for _, change := range update.Depots {
+			change.DecodeRules()
+		}
 		s.controller.timeline.RecordAges(s.openedAt, update.RevisionAges)
 		s.controller.applyUpdate(update, &urgent, &routine, inlineBudget)
 		s.revision = max(s.revision, update.Revision)

@@ -166,12 +166,12 @@ func (m *machine) Restore(input io.Reader) error {
 	if err != nil {
 		return fmt.Errorf("read snapshot: %w", err)
 	}
-	restored, fragments, err := decodeSnapshot(data)
+	restored, snapshot, err := state.Decode(data)
 	if err != nil {
 		return err
 	}
 	m.fragments = fragmentTable{}
-	for _, fragment := range fragments {
+	for _, fragment := range snapshot.Fragments {
 		if err := checkLane(fragment); err != nil {
 			return err
 		}
@@ -183,15 +183,6 @@ func (m *machine) Restore(input io.Reader) error {
 	m.state = restored
 	notifyChange(&m.directoryChanged)
 	return nil
-}
-
-func decodeSnapshot(data []byte) (*state.State, []*wire.Fragment, error) {
-	snapshot := &wire.Snapshot{}
-	if err := snapshot.UnmarshalVT(data); err != nil {
-		return nil, nil, fmt.Errorf("decode snapshot: %w", err)
-	}
-	restored, err := state.Restore(snapshot)
-	return restored, snapshot.Fragments, err
 }
 
 // getTerm returns nil unless this member is the leader, and a channel that is

@@ -18,6 +18,19 @@ func SortRules(list []*Rule) []*Rule {
 	return list
 }
 
+// DecodeRules moves the content of EncodedRules to the other fields.
+func (u *DepotUpdate) DecodeRules() {
+	if len(u.EncodedRules) == 0 {
+		return
+	}
+	decoded := &DepotUpdate{}
+	if err := decoded.UnmarshalVT(u.EncodedRules); err != nil {
+		panic(fmt.Sprintf("decode the encoded_rules of depot %s: %v", u.DepotId, err))
+	}
+	u.PutRules, u.ScheduledRules = append(decoded.PutRules, u.PutRules...), append(decoded.ScheduledRules, u.ScheduledRules...)
+	u.DeletedRuleIds, u.EncodedRules = append(decoded.DeletedRuleIds, u.DeletedRuleIds...), nil
+}
+
 // AppendMessages appends the update itself, or its fragments if it is large. A complete
 // update grows with the fleet and its rules, so no single message could hold every one.
 func (u *SessionUpdate) AppendMessages(messages []*SessionUpdate) []*SessionUpdate {

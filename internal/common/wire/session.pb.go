@@ -125,9 +125,11 @@ type SessionOpen struct {
 	// Where gateways and api nodes reach this controller.
 	Address string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	// The revision of the last SessionUpdate that this incarnation applied.
-	Revision      uint64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Revision uint64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Replaces revision for the depots whose deferred updates the previous stream did not complete.
+	DepotRevisions map[string]uint64 `protobuf:"bytes,5,rep,name=depot_revisions,json=depotRevisions,proto3" json:"depot_revisions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SessionOpen) Reset() {
@@ -188,6 +190,13 @@ func (x *SessionOpen) GetRevision() uint64 {
 	return 0
 }
 
+func (x *SessionOpen) GetDepotRevisions() map[string]uint64 {
+	if x != nil {
+		return x.DepotRevisions
+	}
+	return nil
+}
+
 // SessionUpdate goes from the store to the controller.
 type SessionUpdate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -217,6 +226,8 @@ type SessionUpdate struct {
 	// remaining bytes are one encoded SessionUpdate.
 	Fragment       []byte `protobuf:"bytes,7,opt,name=fragment,proto3" json:"fragment,omitempty"`
 	RemainingBytes uint64 `protobuf:"varint,8,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
+	// A message with these has nothing else. It follows the messages with their placeholders.
+	DeferredParts []*DeferredPart `protobuf:"bytes,9,rep,name=deferred_parts,json=deferredParts,proto3" json:"deferred_parts,omitempty"`
 	// Set with confirmation_number: the store's clock, read after that confirmation's request arrived.
 	Clock         *ClockReading `protobuf:"bytes,110,opt,name=clock,proto3" json:"clock,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -323,11 +334,79 @@ func (x *SessionUpdate) GetRemainingBytes() uint64 {
 	return 0
 }
 
+func (x *SessionUpdate) GetDeferredParts() []*DeferredPart {
+	if x != nil {
+		return x.DeferredParts
+	}
+	return nil
+}
+
 func (x *SessionUpdate) GetClock() *ClockReading {
 	if x != nil {
 		return x.Clock
 	}
 	return nil
+}
+
+// DeferredPart is the next part of an encoded DepotUpdate. Those of different updates arrive in any order.
+type DeferredPart struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Number         uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Data           []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	RemainingBytes uint64                 `protobuf:"varint,3,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *DeferredPart) Reset() {
+	*x = DeferredPart{}
+	mi := &file_ampgrant_wire_v1_session_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeferredPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeferredPart) ProtoMessage() {}
+
+func (x *DeferredPart) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_session_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeferredPart.ProtoReflect.Descriptor instead.
+func (*DeferredPart) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_session_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *DeferredPart) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *DeferredPart) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *DeferredPart) GetRemainingBytes() uint64 {
+	if x != nil {
+		return x.RemainingBytes
+	}
+	return 0
 }
 
 type DepotUpdate struct {
@@ -355,6 +434,13 @@ type DepotUpdate struct {
 	// remove their ids from the other set. Only a rule that has started early, because
 	// clocks disagree, is in both.
 	ScheduledRules []*Rule `protobuf:"bytes,10,rep,name=scheduled_rules,json=scheduledRules,proto3" json:"scheduled_rules,omitempty"`
+	// Further put_rules, scheduled_rules and deleted_rule_ids, as an encoded DepotUpdate. The store copies many
+	// rules like this without decoding them, and the controller decodes them on the depot's own goroutine.
+	EncodedRules []byte `protobuf:"bytes,11,opt,name=encoded_rules,json=encodedRules,proto3" json:"encoded_rules,omitempty"`
+	// If not 0, this is the placeholder of a large update, which follows in the DeferredParts with this number.
+	// It has only depot_id, epoch, revision and readings. Later updates of other depots need not wait for
+	// the parts. Those of this depot must, and so must each later confirmation for this depot (S6, S9).
+	DeferredNumber uint64 `protobuf:"varint,12,opt,name=deferred_number,json=deferredNumber,proto3" json:"deferred_number,omitempty"`
 	// Each is the latest of its circuit. They do not change revision.
 	Readings []*Reading `protobuf:"bytes,60,rep,name=readings,proto3" json:"readings,omitempty"`
 	// The date of the entry that saved the rules or the edit. It is 0 in a complete update and for a new epoch.
@@ -369,7 +455,7 @@ type DepotUpdate struct {
 
 func (x *DepotUpdate) Reset() {
 	*x = DepotUpdate{}
-	mi := &file_ampgrant_wire_v1_session_proto_msgTypes[3]
+	mi := &file_ampgrant_wire_v1_session_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -381,7 +467,7 @@ func (x *DepotUpdate) String() string {
 func (*DepotUpdate) ProtoMessage() {}
 
 func (x *DepotUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_session_proto_msgTypes[3]
+	mi := &file_ampgrant_wire_v1_session_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -394,7 +480,7 @@ func (x *DepotUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepotUpdate.ProtoReflect.Descriptor instead.
 func (*DepotUpdate) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_session_proto_rawDescGZIP(), []int{3}
+	return file_ampgrant_wire_v1_session_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DepotUpdate) GetDepotId() string {
@@ -467,6 +553,20 @@ func (x *DepotUpdate) GetScheduledRules() []*Rule {
 	return nil
 }
 
+func (x *DepotUpdate) GetEncodedRules() []byte {
+	if x != nil {
+		return x.EncodedRules
+	}
+	return nil
+}
+
+func (x *DepotUpdate) GetDeferredNumber() uint64 {
+	if x != nil {
+		return x.DeferredNumber
+	}
+	return 0
+}
+
 func (x *DepotUpdate) GetReadings() []*Reading {
 	if x != nil {
 		return x.Readings
@@ -526,7 +626,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_ampgrant_wire_v1_session_proto_msgTypes[4]
+	mi := &file_ampgrant_wire_v1_session_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +638,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_session_proto_msgTypes[4]
+	mi := &file_ampgrant_wire_v1_session_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +651,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_session_proto_rawDescGZIP(), []int{4}
+	return file_ampgrant_wire_v1_session_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Assignment) GetDepot() *Depot {
@@ -639,7 +739,7 @@ type DrainingCharger struct {
 
 func (x *DrainingCharger) Reset() {
 	*x = DrainingCharger{}
-	mi := &file_ampgrant_wire_v1_session_proto_msgTypes[5]
+	mi := &file_ampgrant_wire_v1_session_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +751,7 @@ func (x *DrainingCharger) String() string {
 func (*DrainingCharger) ProtoMessage() {}
 
 func (x *DrainingCharger) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_session_proto_msgTypes[5]
+	mi := &file_ampgrant_wire_v1_session_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +764,7 @@ func (x *DrainingCharger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainingCharger.ProtoReflect.Descriptor instead.
 func (*DrainingCharger) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_session_proto_rawDescGZIP(), []int{5}
+	return file_ampgrant_wire_v1_session_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DrainingCharger) GetCharger() *Charger {
@@ -756,7 +856,7 @@ type ChargerRecord struct {
 
 func (x *ChargerRecord) Reset() {
 	*x = ChargerRecord{}
-	mi := &file_ampgrant_wire_v1_session_proto_msgTypes[6]
+	mi := &file_ampgrant_wire_v1_session_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +868,7 @@ func (x *ChargerRecord) String() string {
 func (*ChargerRecord) ProtoMessage() {}
 
 func (x *ChargerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_session_proto_msgTypes[6]
+	mi := &file_ampgrant_wire_v1_session_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +881,7 @@ func (x *ChargerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChargerRecord.ProtoReflect.Descriptor instead.
 func (*ChargerRecord) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_session_proto_rawDescGZIP(), []int{6}
+	return file_ampgrant_wire_v1_session_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ChargerRecord) GetIndex() uint32 {
@@ -951,7 +1051,7 @@ type StepCeiling struct {
 
 func (x *StepCeiling) Reset() {
 	*x = StepCeiling{}
-	mi := &file_ampgrant_wire_v1_session_proto_msgTypes[7]
+	mi := &file_ampgrant_wire_v1_session_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1063,7 @@ func (x *StepCeiling) String() string {
 func (*StepCeiling) ProtoMessage() {}
 
 func (x *StepCeiling) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_session_proto_msgTypes[7]
+	mi := &file_ampgrant_wire_v1_session_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +1076,7 @@ func (x *StepCeiling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepCeiling.ProtoReflect.Descriptor instead.
 func (*StepCeiling) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_session_proto_rawDescGZIP(), []int{7}
+	return file_ampgrant_wire_v1_session_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StepCeiling) GetStartUnixMicros() int64 {
@@ -1033,7 +1133,7 @@ type DepotWrite struct {
 
 func (x *DepotWrite) Reset() {
 	*x = DepotWrite{}
-	mi := &file_ampgrant_wire_v1_session_proto_msgTypes[8]
+	mi := &file_ampgrant_wire_v1_session_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1145,7 @@ func (x *DepotWrite) String() string {
 func (*DepotWrite) ProtoMessage() {}
 
 func (x *DepotWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_session_proto_msgTypes[8]
+	mi := &file_ampgrant_wire_v1_session_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1158,7 @@ func (x *DepotWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepotWrite.ProtoReflect.Descriptor instead.
 func (*DepotWrite) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_session_proto_rawDescGZIP(), []int{8}
+	return file_ampgrant_wire_v1_session_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DepotWrite) GetDepotId() string {
@@ -1167,7 +1267,7 @@ type Displacement struct {
 
 func (x *Displacement) Reset() {
 	*x = Displacement{}
-	mi := &file_ampgrant_wire_v1_session_proto_msgTypes[9]
+	mi := &file_ampgrant_wire_v1_session_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1279,7 @@ func (x *Displacement) String() string {
 func (*Displacement) ProtoMessage() {}
 
 func (x *Displacement) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_session_proto_msgTypes[9]
+	mi := &file_ampgrant_wire_v1_session_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1292,7 @@ func (x *Displacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Displacement.ProtoReflect.Descriptor instead.
 func (*Displacement) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_session_proto_rawDescGZIP(), []int{9}
+	return file_ampgrant_wire_v1_session_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Displacement) GetCircuitIds() []string {
@@ -1220,19 +1320,23 @@ var File_ampgrant_wire_v1_session_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\n" +
-	"\x1eampgrant/wire/v1/session.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1fampgrant/wire/v1/planning.proto\x1a\x1campgrant/wire/v1/total.proto\"\x9d\x02\n" +
+	"\x1eampgrant/wire/v1/session.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1fampgrant/wire/v1/planning.proto\x1a\x1campgrant/wire/v1/total.proto\"\xa3\x02\n" +
 	"\x0eSessionRequest\x121\n" +
 	"\x04open\x18\x01 \x01(\v2\x1d.ampgrant.wire.v1.SessionOpenR\x04open\x12/\n" +
 	"\x13confirmation_number\x18\x02 \x01(\x04R\x12confirmationNumber\x124\n" +
 	"\x06writes\x18\x03 \x03(\v2\x1c.ampgrant.wire.v1.DepotWriteR\x06writes\x12\x14\n" +
 	"\x05drain\x18\x04 \x01(\bR\x05drain\x12\x1b\n" +
 	"\thand_over\x18\x05 \x01(\bR\bhandOver\x12>\n" +
-	"\x1bapplied_confirmation_number\x18\x06 \x01(\x04R\x19appliedConfirmationNumber\"y\n" +
+	"\x1bapplied_confirmation_number\x18\x06 \x01(\x04R\x19appliedConfirmationNumberJ\x04\bF\x10G\"\x98\x02\n" +
 	"\vSessionOpen\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x04R\brevision\"\x9b\x04\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\x12Z\n" +
+	"\x0fdepot_revisions\x18\x05 \x03(\v21.ampgrant.wire.v1.SessionOpen.DepotRevisionsEntryR\x0edepotRevisions\x1aA\n" +
+	"\x13DepotRevisionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xe8\x04\n" +
 	"\rSessionUpdate\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x125\n" +
@@ -1243,8 +1347,13 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\rrevision_ages\x18= \x03(\v2\x1d.ampgrant.wire.v1.RevisionAgeR\frevisionAges\x12C\n" +
 	"\fwide_updates\x18\x06 \x03(\v2 .ampgrant.wire.v1.WideRuleUpdateR\vwideUpdates\x12\x1a\n" +
 	"\bfragment\x18\a \x01(\fR\bfragment\x12'\n" +
-	"\x0fremaining_bytes\x18\b \x01(\x04R\x0eremainingBytes\x124\n" +
-	"\x05clock\x18n \x01(\v2\x1e.ampgrant.wire.v1.ClockReadingR\x05clockJ\x04\b\x05\x10\x06J\x04\bP\x10QJ\x04\bQ\x10R\"\x85\x05\n" +
+	"\x0fremaining_bytes\x18\b \x01(\x04R\x0eremainingBytes\x12E\n" +
+	"\x0edeferred_parts\x18\t \x03(\v2\x1e.ampgrant.wire.v1.DeferredPartR\rdeferredParts\x124\n" +
+	"\x05clock\x18n \x01(\v2\x1e.ampgrant.wire.v1.ClockReadingR\x05clockJ\x04\b\x05\x10\x06J\x04\bF\x10GJ\x04\bP\x10QJ\x04\bQ\x10R\"c\n" +
+	"\fDeferredPart\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\x12'\n" +
+	"\x0fremaining_bytes\x18\x03 \x01(\x04R\x0eremainingBytes\"\xd3\x05\n" +
 	"\vDepotUpdate\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -1258,7 +1367,9 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\x10deleted_rule_ids\x18\b \x03(\tR\x0edeletedRuleIds\x124\n" +
 	"\x16committed_write_number\x18\t \x01(\x04R\x14committedWriteNumber\x12?\n" +
 	"\x0fscheduled_rules\x18\n" +
-	" \x03(\v2\x16.ampgrant.wire.v1.RuleR\x0escheduledRules\x125\n" +
+	" \x03(\v2\x16.ampgrant.wire.v1.RuleR\x0escheduledRules\x12#\n" +
+	"\rencoded_rules\x18\v \x01(\fR\fencodedRules\x12'\n" +
+	"\x0fdeferred_number\x18\f \x01(\x04R\x0edeferredNumber\x125\n" +
 	"\breadings\x18< \x03(\v2\x19.ampgrant.wire.v1.ReadingR\breadings\x12*\n" +
 	"\x11saved_unix_micros\x18_ \x01(\x03R\x0fsavedUnixMicros\x124\n" +
 	"\x05clock\x18n \x01(\v2\x1e.ampgrant.wire.v1.ClockReadingR\x05clock\x12=\n" +
@@ -1354,56 +1465,60 @@ func file_ampgrant_wire_v1_session_proto_rawDescGZIP() []byte {
 	return file_ampgrant_wire_v1_session_proto_rawDescData
 }
 
-var file_ampgrant_wire_v1_session_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_ampgrant_wire_v1_session_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_ampgrant_wire_v1_session_proto_goTypes = []any{
 	(*SessionRequest)(nil),  // 0: ampgrant.wire.v1.SessionRequest
 	(*SessionOpen)(nil),     // 1: ampgrant.wire.v1.SessionOpen
 	(*SessionUpdate)(nil),   // 2: ampgrant.wire.v1.SessionUpdate
-	(*DepotUpdate)(nil),     // 3: ampgrant.wire.v1.DepotUpdate
-	(*Assignment)(nil),      // 4: ampgrant.wire.v1.Assignment
-	(*DrainingCharger)(nil), // 5: ampgrant.wire.v1.DrainingCharger
-	(*ChargerRecord)(nil),   // 6: ampgrant.wire.v1.ChargerRecord
-	(*StepCeiling)(nil),     // 7: ampgrant.wire.v1.StepCeiling
-	(*DepotWrite)(nil),      // 8: ampgrant.wire.v1.DepotWrite
-	(*Displacement)(nil),    // 9: ampgrant.wire.v1.Displacement
-	(*RevisionAge)(nil),     // 10: ampgrant.wire.v1.RevisionAge
-	(*WideRuleUpdate)(nil),  // 11: ampgrant.wire.v1.WideRuleUpdate
-	(*ClockReading)(nil),    // 12: ampgrant.wire.v1.ClockReading
-	(*Rule)(nil),            // 13: ampgrant.wire.v1.Rule
-	(*Reading)(nil),         // 14: ampgrant.wire.v1.Reading
-	(*PlanningUpdate)(nil),  // 15: ampgrant.wire.v1.PlanningUpdate
-	(*Depot)(nil),           // 16: ampgrant.wire.v1.Depot
-	(*Charger)(nil),         // 17: ampgrant.wire.v1.Charger
-	(*CapReport)(nil),       // 18: ampgrant.wire.v1.CapReport
-	(*BudgetReport)(nil),    // 19: ampgrant.wire.v1.BudgetReport
+	(*DeferredPart)(nil),    // 3: ampgrant.wire.v1.DeferredPart
+	(*DepotUpdate)(nil),     // 4: ampgrant.wire.v1.DepotUpdate
+	(*Assignment)(nil),      // 5: ampgrant.wire.v1.Assignment
+	(*DrainingCharger)(nil), // 6: ampgrant.wire.v1.DrainingCharger
+	(*ChargerRecord)(nil),   // 7: ampgrant.wire.v1.ChargerRecord
+	(*StepCeiling)(nil),     // 8: ampgrant.wire.v1.StepCeiling
+	(*DepotWrite)(nil),      // 9: ampgrant.wire.v1.DepotWrite
+	(*Displacement)(nil),    // 10: ampgrant.wire.v1.Displacement
+	nil,                     // 11: ampgrant.wire.v1.SessionOpen.DepotRevisionsEntry
+	(*RevisionAge)(nil),     // 12: ampgrant.wire.v1.RevisionAge
+	(*WideRuleUpdate)(nil),  // 13: ampgrant.wire.v1.WideRuleUpdate
+	(*ClockReading)(nil),    // 14: ampgrant.wire.v1.ClockReading
+	(*Rule)(nil),            // 15: ampgrant.wire.v1.Rule
+	(*Reading)(nil),         // 16: ampgrant.wire.v1.Reading
+	(*PlanningUpdate)(nil),  // 17: ampgrant.wire.v1.PlanningUpdate
+	(*Depot)(nil),           // 18: ampgrant.wire.v1.Depot
+	(*Charger)(nil),         // 19: ampgrant.wire.v1.Charger
+	(*CapReport)(nil),       // 20: ampgrant.wire.v1.CapReport
+	(*BudgetReport)(nil),    // 21: ampgrant.wire.v1.BudgetReport
 }
 var file_ampgrant_wire_v1_session_proto_depIdxs = []int32{
 	1,  // 0: ampgrant.wire.v1.SessionRequest.open:type_name -> ampgrant.wire.v1.SessionOpen
-	8,  // 1: ampgrant.wire.v1.SessionRequest.writes:type_name -> ampgrant.wire.v1.DepotWrite
-	3,  // 2: ampgrant.wire.v1.SessionUpdate.depots:type_name -> ampgrant.wire.v1.DepotUpdate
-	10, // 3: ampgrant.wire.v1.SessionUpdate.revision_ages:type_name -> ampgrant.wire.v1.RevisionAge
-	11, // 4: ampgrant.wire.v1.SessionUpdate.wide_updates:type_name -> ampgrant.wire.v1.WideRuleUpdate
-	12, // 5: ampgrant.wire.v1.SessionUpdate.clock:type_name -> ampgrant.wire.v1.ClockReading
-	4,  // 6: ampgrant.wire.v1.DepotUpdate.assignment:type_name -> ampgrant.wire.v1.Assignment
-	13, // 7: ampgrant.wire.v1.DepotUpdate.put_rules:type_name -> ampgrant.wire.v1.Rule
-	13, // 8: ampgrant.wire.v1.DepotUpdate.scheduled_rules:type_name -> ampgrant.wire.v1.Rule
-	14, // 9: ampgrant.wire.v1.DepotUpdate.readings:type_name -> ampgrant.wire.v1.Reading
-	12, // 10: ampgrant.wire.v1.DepotUpdate.clock:type_name -> ampgrant.wire.v1.ClockReading
-	15, // 11: ampgrant.wire.v1.DepotUpdate.planning:type_name -> ampgrant.wire.v1.PlanningUpdate
-	16, // 12: ampgrant.wire.v1.Assignment.depot:type_name -> ampgrant.wire.v1.Depot
-	5,  // 13: ampgrant.wire.v1.Assignment.draining:type_name -> ampgrant.wire.v1.DrainingCharger
-	6,  // 14: ampgrant.wire.v1.Assignment.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	17, // 15: ampgrant.wire.v1.DrainingCharger.charger:type_name -> ampgrant.wire.v1.Charger
-	9,  // 16: ampgrant.wire.v1.DrainingCharger.displacement:type_name -> ampgrant.wire.v1.Displacement
-	7,  // 17: ampgrant.wire.v1.ChargerRecord.step_ceilings:type_name -> ampgrant.wire.v1.StepCeiling
-	6,  // 18: ampgrant.wire.v1.DepotWrite.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	18, // 19: ampgrant.wire.v1.DepotWrite.cap_report:type_name -> ampgrant.wire.v1.CapReport
-	19, // 20: ampgrant.wire.v1.DepotWrite.budget_report:type_name -> ampgrant.wire.v1.BudgetReport
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	9,  // 1: ampgrant.wire.v1.SessionRequest.writes:type_name -> ampgrant.wire.v1.DepotWrite
+	11, // 2: ampgrant.wire.v1.SessionOpen.depot_revisions:type_name -> ampgrant.wire.v1.SessionOpen.DepotRevisionsEntry
+	4,  // 3: ampgrant.wire.v1.SessionUpdate.depots:type_name -> ampgrant.wire.v1.DepotUpdate
+	12, // 4: ampgrant.wire.v1.SessionUpdate.revision_ages:type_name -> ampgrant.wire.v1.RevisionAge
+	13, // 5: ampgrant.wire.v1.SessionUpdate.wide_updates:type_name -> ampgrant.wire.v1.WideRuleUpdate
+	3,  // 6: ampgrant.wire.v1.SessionUpdate.deferred_parts:type_name -> ampgrant.wire.v1.DeferredPart
+	14, // 7: ampgrant.wire.v1.SessionUpdate.clock:type_name -> ampgrant.wire.v1.ClockReading
+	5,  // 8: ampgrant.wire.v1.DepotUpdate.assignment:type_name -> ampgrant.wire.v1.Assignment
+	15, // 9: ampgrant.wire.v1.DepotUpdate.put_rules:type_name -> ampgrant.wire.v1.Rule
+	15, // 10: ampgrant.wire.v1.DepotUpdate.scheduled_rules:type_name -> ampgrant.wire.v1.Rule
+	16, // 11: ampgrant.wire.v1.DepotUpdate.readings:type_name -> ampgrant.wire.v1.Reading
+	14, // 12: ampgrant.wire.v1.DepotUpdate.clock:type_name -> ampgrant.wire.v1.ClockReading
+	17, // 13: ampgrant.wire.v1.DepotUpdate.planning:type_name -> ampgrant.wire.v1.PlanningUpdate
+	18, // 14: ampgrant.wire.v1.Assignment.depot:type_name -> ampgrant.wire.v1.Depot
+	6,  // 15: ampgrant.wire.v1.Assignment.draining:type_name -> ampgrant.wire.v1.DrainingCharger
+	7,  // 16: ampgrant.wire.v1.Assignment.records:type_name -> ampgrant.wire.v1.ChargerRecord
+	19, // 17: ampgrant.wire.v1.DrainingCharger.charger:type_name -> ampgrant.wire.v1.Charger
+	10, // 18: ampgrant.wire.v1.DrainingCharger.displacement:type_name -> ampgrant.wire.v1.Displacement
+	8,  // 19: ampgrant.wire.v1.ChargerRecord.step_ceilings:type_name -> ampgrant.wire.v1.StepCeiling
+	7,  // 20: ampgrant.wire.v1.DepotWrite.records:type_name -> ampgrant.wire.v1.ChargerRecord
+	20, // 21: ampgrant.wire.v1.DepotWrite.cap_report:type_name -> ampgrant.wire.v1.CapReport
+	21, // 22: ampgrant.wire.v1.DepotWrite.budget_report:type_name -> ampgrant.wire.v1.BudgetReport
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_session_proto_init() }
@@ -1417,14 +1532,14 @@ func file_ampgrant_wire_v1_session_proto_init() {
 	file_ampgrant_wire_v1_model_proto_init()
 	file_ampgrant_wire_v1_planning_proto_init()
 	file_ampgrant_wire_v1_total_proto_init()
-	file_ampgrant_wire_v1_session_proto_msgTypes[6].OneofWrappers = []any{}
+	file_ampgrant_wire_v1_session_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_session_proto_rawDesc), len(file_ampgrant_wire_v1_session_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

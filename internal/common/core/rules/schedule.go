@@ -80,6 +80,16 @@ func (w *DailyWindow) toWeeklyWindow() weeklyWindow {
 	return window
 }
 
+// GetRange returns the rule's start_time, or math.MinInt64, and its end_time, or Never.
+func (s Schedule) GetRange() (startMicros, endMicros int64) {
+	return s.startMicros, s.endMicros
+}
+
+// GetWindow returns the minutes of the local day at which the rule's daily window opens and closes.
+func (s Schedule) GetWindow() (startMinute, endMinute int, exists bool) {
+	return s.window.startMinute, (s.window.startMinute + s.window.lengthMinutes) % MinutesPerDay, s.window.weekdays != 0
+}
+
 // IsActive reports whether the rule is active at unixMicros.
 func (s Schedule) IsActive(unixMicros int64, utcOffsetSeconds int32) bool {
 	isInRange := s.startMicros <= unixMicros && unixMicros < s.endMicros

@@ -43,6 +43,11 @@ func (l *list) insertString(index int, content string) {
 	l.setString(index, content)
 }
 
+func (l *list) appendString(content []byte) {
+	l.data = append(l.data, content...)
+	l.ends = append(l.ends, uint32(len(l.data)))
+}
+
 func (l *list) deleteString(index int) {
 	l.setString(index, "")
 	l.ends = slices.Delete(l.ends, index, index+1)

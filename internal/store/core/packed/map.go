@@ -128,3 +128,30 @@ func (m *Map) Clone() Map {
 	clone.lowerBounds.appendStrings(&m.lowerBounds, 0)
 	return clone
 }
+
+// Builder makes a Map from entries in key order, several times faster than Put. Its zero value is ready.
+type Builder struct {
+	built Map
+}
+
+// Append copies an entry whose key is above all earlier ones.
+func (b *Builder) Append(key, value []byte) {
+	// The first insertions into a page need no split.
+	const entryCount = maxEntryCount * 3 / 4
+	m := &b.built
+	if m.length%entryCount == 0 {
+		added, lowerBound, sizeBytes := &page{}, "", 0
+		if m.length > 0 {
+			lowerBound, sizeBytes = string(key), len(m.pages[len(m.pages)-1].fields.data)
+		}
+		added.fields = list{data: make([]byte, 0, sizeBytes+sizeBytes/16), ends: make([]uint32, 0, 2*entryCount)}
+		m.insertPage(len(m.pages), added, lowerBound)
+	}
+	m.pages[len(m.pages)-1].appendEntry(key, value)
+	m.length++
+}
+
+// GetMap ends the use of the builder.
+func (b *Builder) GetMap() Map {
+	return b.built
+}

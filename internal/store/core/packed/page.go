@@ -60,6 +60,13 @@ func (p *page) insertEntry(key, value string) {
 	p.fields.insertString(2*index+1, value)
 }
 
+// appendEntry needs a key above all that the page has.
+func (p *page) appendEntry(key, value []byte) {
+	p.tags[p.getEntryCount()] = byte(maphash.Bytes(tagSeed, key))
+	p.fields.appendString(key)
+	p.fields.appendString(value)
+}
+
 func (p *page) deleteEntry(index int) {
 	copy(p.tags[index:], p.tags[index+1:])
 	p.fields.deleteString(2*index + 1)

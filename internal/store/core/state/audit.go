@@ -6,6 +6,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/audit"
 	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
+	"github.com/veltra-depots/ampgrant/internal/store/core/ruleset"
 )
 
 // The values of AuditEntry.action.
@@ -50,7 +51,7 @@ func (s *State) recordRuleAudit(tokenID, action string, edit *ruleEdit) {
 	switch {
 	case newRule == nil:
 		entry.SubjectId = oldRule.Id
-		rule, _ = encodeRule(oldRule)
+		rule, _ = ruleset.Encode(oldRule)
 	case oldRule != nil && !s.isReplaying(migrate.AuditWithoutPreviousValues):
 		previous = edit.replaced
 	}
@@ -68,7 +69,7 @@ func (r resolvedRule) hasUnknownCharger() bool {
 	return r.rule.GetScope().GetCharger() != "" && r.charger.countingDepot == nil
 }
 
-func (s *State) appendAuditEntry(tier string, entry *wire.AuditEntry, rule encodedRule, previousRule []byte) {
+func (s *State) appendAuditEntry(tier string, entry *wire.AuditEntry, rule ruleset.Encoded, previousRule []byte) {
 	entry.Version, entry.UnixMicros = s.revision, s.clock.unixMicros
 	s.audit.Append(s.clusterVersion, tier, entry, string(rule), previousRule)
 }
@@ -80,7 +81,7 @@ func encodeAuditEntry(entry *wire.AuditEntry) []byte {
 	data := appendMessage(nil, entry)
 	appendRule := func(field protowire.Number, rule *wire.Rule) {
 		if rule != nil {
-			encoded, _ := encodeRule(rule)
+			encoded, _ := ruleset.Encode(rule)
 			data = append(appendFieldHeader(data, field, len(encoded)), encoded...)
 		}
 	}

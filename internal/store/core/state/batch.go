@@ -7,6 +7,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
+	"github.com/veltra-depots/ampgrant/internal/store/core/ruleset"
 )
 
 // Every safety write waits while a batch is applied, so the independent parts of a large
@@ -15,6 +16,20 @@ const (
 	minParallelOperationCount = 2_000
 	checkWorkerCount          = 4
 )
+
+// mapRanges divides the indexes below count into ranges, and returns the result of compute for each, in order.
+func mapRanges[Result any](count int, compute func(start, end int) Result) []Result {
+	if count < minParallelOperationCount {
+		return []Result{compute(0, count)}
+	}
+	results := make([]Result, checkWorkerCount)
+	var workers sync.WaitGroup
+	for worker := range results {
+		workers.Go(func() { results[worker] = compute(worker*count/checkWorkerCount, (worker+1)*count/checkWorkerCount) })
+	}
+	workers.Wait()
+	return results
+}
 
 func (s *State) applyRuleBatch(write *wire.Write, token *wire.Token, operations []*wire.RuleOperation) *wire.WriteResult {
 	if len(operations) >= minParallelOperationCount && !write.DryRun {
@@ -39,21 +54,25 @@ func (s *State) applyRuleBatch(write *wire.Write, token *wire.Token, operations 
 func (s *State) applyLargeRuleBatch(token *wire.Token, operations []*wire.RuleOperation) *wire.WriteResult {
 	s.updateLabelIndex()
 	edits := make([]ruleEdit, len(operations))
-	var refusals [checkWorkerCount]*wire.Refusal
-	var workers sync.WaitGroup
-	for worker := range checkWorkerCount {
-		start, end := worker*len(edits)/checkWorkerCount, (worker+1)*len(edits)/checkWorkerCount
-		workers.Go(func() { refusals[worker] = s.resolveOperations(token, operations[:end], edits, start) })
-	}
-	workers.Wait()
-	edits, refusal := s.completeBatch(token, edits, cmp.Or(refusals[:]...))
+	refusals := mapRanges(len(edits), func(start, end int) *wire.Refusal { return s.resolveOperations(token, operations[:end], edits, start) })
+	edits, refusal := s.completeBatch(token, edits, cmp.Or(refusals...))
 	if refusal != nil {
 		return &wire.WriteResult{Refusal: refusal}
 	}
 	s.revision++
 	s.moveTotals(edits)
+	var workers sync.WaitGroup
 	workers.Go(func() { s.recordBatchAudit(token.Id, edits) })
-	s.applyRuleEdits(edits)
+	workers.Go(func() {
+		for index := range edits {
+			s.publishRuleEdit(&edits[index])
+		}
+	})
+	s.rules.ApplyAll(func(yield func(ruleset.Edit) bool) {
+		for index := 0; index < len(edits) && yield(edits[index].getSetEdit()); {
+			index++
+		}
+	})
 	workers.Wait()
 	return &wire.WriteResult{Version: s.revision}
 }

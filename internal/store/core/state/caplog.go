@@ -1,9 +1,12 @@
 package state
 
 import (
+	"slices"
+
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/caplog"
 	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
+	"github.com/veltra-depots/ampgrant/internal/store/core/ruleset"
 )
 
 // capChanges has what the cap log learns at the end of an entry.
@@ -32,7 +35,7 @@ func (f *capFleet) FindDepot(id string) (ownerEpoch uint64, exists bool) {
 
 func (f *capFleet) FindRule(id string) caplog.Rule {
 	s := (*State)(f)
-	return s.locateRule(s.resolveRule(s.rules.getRule(id)))
+	return s.locateRule(s.resolveRule(s.rules.GetRule(id)))
 }
 
 // locateRule reads no rule but resolved.
@@ -57,8 +60,8 @@ func (s *State) startCapHistory() {
 	}
 	recorder := s.getCapRecorder()
 	recorder.Start(len(s.depots) > 0)
-	for _, data := range s.rules.byID.Ascend("") {
-		recorder.RecordEdit(caplog.Edit{New: s.locateRule(s.resolveRule(decodeRule(data)))})
+	for _, data := range s.rules.Ascend("") {
+		recorder.RecordEdit(caplog.Edit{New: s.locateRule(s.resolveRule(ruleset.Decode(data)))})
 	}
 	s.updateDepotSpans()
 }
@@ -103,7 +106,7 @@ func (s *State) recordStepBack(previousMicros int64) {
 // queueChargerMove follows a change of the depot that counts the charger. From Version4, that ends the periods of its rules.
 func (s *State) queueChargerMove(chargerID string) {
 	if !s.isReplaying(migrate.ChargerRulesWithoutDepot) {
-		s.capChanges.movedRules = s.rules.appendTargetRules(s.capChanges.movedRules, getChargerTarget(chargerID), classAny)
+		s.capChanges.movedRules = slices.AppendSeq(s.capChanges.movedRules, s.rules.IterateTargetRules(ruleset.GetChargerTarget(chargerID), ruleset.ClassGuarded))
 	}
 }
 
@@ -114,7 +117,7 @@ func (s *State) updateCapScopes() {
 		for _, depot := range s.sortedDepots {
 			if depot.hasUncheckedCircuits {
 				depot.hasUncheckedCircuits = false
-				c.movedRules = s.rules.appendTargetRules(c.movedRules, getDepotTarget(depot.id), classAny)
+				c.movedRules = slices.AppendSeq(c.movedRules, s.rules.IterateTargetRules(ruleset.GetDepotTarget(depot.id), ruleset.ClassGuarded))
 			}
 		}
 	}

@@ -35,11 +35,6 @@ func (c *clock) isActive(schedule rules.Schedule, offsetSeconds int32) bool {
 	return schedule.IsActiveBetween(c.getEarliest(), c.getLatest(), offsetSeconds)
 }
 
-// findNextBoundary returns the first date after unixMicros at which isActive may change, or never.
-func (c *clock) findNextBoundary(schedule rules.Schedule, offsetSeconds int32) int64 {
-	return min(c.getStartDate(schedule.FindNextBoundary(c.getLatest(), offsetSeconds)), c.getEndDate(schedule.FindNextBoundary(c.getEarliest(), offsetSeconds)))
-}
-
 // getStartDate returns the date at which getLatest reaches unixMicros, which may be never.
 func (c *clock) getStartDate(unixMicros int64) int64 {
 	if unixMicros == never {

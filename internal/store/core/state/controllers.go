@@ -113,7 +113,7 @@ func (s *State) executePlan(plan *assignmentPlan) {
 			s.completeCatchUpUpdate(updates[index], s.depots[updates[index].DepotId], 0)
 		}
 	}
-	if s.rules.byID.GetLength()+s.chargers.configuredCount < minParallelOperationCount {
+	if s.rules.GetLength()+s.chargers.configuredCount < minParallelOperationCount {
 		completeUpdates(0, 1)
 		return
 	}

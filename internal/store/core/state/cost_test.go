@@ -4,10 +4,12 @@ import (
 	"runtime"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
 
 // measureAllocatedBytes stands for the work of action, which every safety write must wait for.
@@ -69,4 +71,44 @@ func TestChargersOfARenamedDepotShareTheirPossibleCircuits(t *testing.T) {
 	rename := newTopologyWrite([]string{"hub"}, depot)
 	rename.DryRun, h.omitsRewiringConfirmation = true, true
 	require.Less(t, measureAllocatedBytes(func() { require.Nil(t, h.submitWrite(rename).Refusal) }), 16*count*count)
+}
+
+func countAllocations(action func()) int {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	action()
+	runtime.ReadMemStats(&after)
+	return int(after.Mallocs - before.Mallocs)
+}
+
+// Decoding a rule takes at least five allocations, so fewer than one for each shows that none is decoded.
+func TestEntriesThatConcernEveryRuleDecodeNone(t *testing.T) {
+	const ruleCount = 20_000
+	h := newHarness(t)
+	h.connectController("a", 1).isConnected = false
+	h.putDepots(newDepot("north", "n1"))
+	rule := newRule("operator", &wire.Scope{Charger: "n1"})
+	rule.Daily = &wire.DailyWindow{Start: "13:00", End: "14:00"}
+	h.requireSaved(newNumberedBatch("operator", "cap", ruleCount, rule))
+	owner := state.ControllerID{Name: "a", Incarnation: 1}
+	requireUpdate := func(name string, getUpdate func() *wire.SessionUpdate, activeCount, scheduledCount int) {
+		var update *wire.SessionUpdate
+		require.Less(t, countAllocations(func() { update = getUpdate() }), ruleCount/4, name)
+		update.Depots[0].DecodeRules()
+		require.Equal(t, []int{activeCount, scheduledCount}, []int{len(update.Depots[0].PutRules), len(update.Depots[0].ScheduledRules)}, name)
+	}
+	applyAfter := func(duration time.Duration, entry *wire.Entry) func() *wire.SessionUpdate {
+		h.now = h.now.Add(duration)
+		return func() *wire.SessionUpdate { return h.applyEntry(entry).GetSessionUpdate(owner) }
+	}
+	requireUpdate("start", applyAfter(time.Hour, &wire.Entry{}), ruleCount, 0)
+	requireUpdate("end", applyAfter(time.Hour, &wire.Entry{}), 0, ruleCount)
+	requireUpdate("edit", applyAfter(0, newEntry(t, newTopologyWrite(nil, newDepot("north", "n1", "n2")))), 0, ruleCount)
+	requireUpdate("new stream", func() *wire.SessionUpdate {
+		return h.state.BuildCompleteUpdate(&wire.SessionOpen{Name: owner.Name, Incarnation: owner.Incarnation})
+	}, 0, ruleCount)
+	owner.Incarnation++
+	requireUpdate("takeover", applyAfter(0, &wire.Entry{ControllerCommands: []*wire.ControllerCommand{
+		{Action: wire.ControllerCommand_ACTION_REGISTER, Name: owner.Name, Incarnation: owner.Incarnation},
+	}}), 0, ruleCount)
 }

@@ -30,7 +30,7 @@ func (s *State) applyDivergence(memberNames []string) {
 func (s *State) IsCut(write *wire.Write) bool {
 	if operations := write.GetRules().GetOperations(); len(operations) > 0 {
 		return !slices.ContainsFunc(operations, func(operation *wire.RuleOperation) bool {
-			stored := s.rules.getRule(operation.Id)
+			stored := s.rules.GetRule(operation.Id)
 			if !stored.IsSafety() {
 				stored = nil // The write may take its id.
 			}
@@ -50,8 +50,8 @@ type Contents struct {
 // ListContents is read-only.
 func (s *State) ListContents() Contents {
 	contents := Contents{Tokens: getSortedValues(s.tokens)}
-	for id := range s.rules.byID.Ascend("") {
-		contents.Rules = append(contents.Rules, s.rules.getRule(string(id)))
+	for id := range s.rules.Ascend("") {
+		contents.Rules = append(contents.Rules, s.rules.GetRule(string(id)))
 	}
 	for _, depot := range s.sortedDepots {
 		if config := depot.decodeLayout().config; config != nil {
@@ -98,7 +98,7 @@ func hashIDs(ids []string) (sum uint64) {
 
 func hashDepotUpdate(update *wire.DepotUpdate) uint64 {
 	h := hashString(update.DepotId).mix(update.Epoch, update.Revision, update.CommittedWriteNumber,
-		hashRules(update.PutRules), hashRules(update.ScheduledRules), hashIDs(update.DeletedRuleIds))
+		hashRules(update.PutRules), hashRules(update.ScheduledRules), hashIDs(update.DeletedRuleIds), xxhash.Sum64(update.EncodedRules))
 	for _, circuit := range update.Assignment.GetDepot().GetCircuits() {
 		h = h.mix(uint64(circuit.RatingAmps))
 	}

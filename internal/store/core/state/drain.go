@@ -101,7 +101,6 @@ func (s *State) publishEdits(layouts []*depotLayout, hasRemovedDepots bool) {
 		newOwners = plan.owners
 	}
 	for _, layout := range layouts {
-		s.scheduleDepotRules(layout)
 		s.publishEdit(layout.depot, cmp.Or(layout.depot.owner, newOwners[layout.depot]))
 	}
 }

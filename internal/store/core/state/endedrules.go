@@ -6,6 +6,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
+	"github.com/veltra-depots/ampgrant/internal/store/core/ruleset"
 )
 
 const (
@@ -40,43 +41,42 @@ func (j *clockJumps) recordStep(previousMicros, unixMicros int64) {
 }
 
 func (s *State) deleteEndedRules() {
-	if s.findExcessEndedRule() != nil {
+	if s.findExcessEndedRule() != "" {
 		s.revision++
 	}
 	for count := 0; count < maxExpiryCount || s.isReplaying(migrate.SharedRuleLimits); count++ {
-		oldest := s.findExcessEndedRule()
-		if oldest == nil {
+		id := s.findExcessEndedRule()
+		if id == "" {
 			return
 		}
-		edit := s.resolveOperation(&wire.RuleOperation{Id: oldest.Id})
+		edit := s.resolveOperation(&wire.RuleOperation{Id: id})
 		s.recordRuleAudit("", actionExpireRule, &edit)
 		s.applyRuleEdit(&edit)
 	}
 }
 
-// findExcessEndedRule returns the next ended rule to delete, or nil. In Version1 all
+// findExcessEndedRule returns the id of the next ended rule to delete, or "". In Version1 all
 // tiers share one limit.
-func (s *State) findExcessEndedRule() *wire.Rule {
-	var oldest ruleTimer
-	for tierIndex, ended := range s.timers.ended {
-		count := ended.Len()
+func (s *State) findExcessEndedRule() (oldestID string) {
+	oldestMicros, counts := never, s.rules.GetEndedCounts()
+	for tierIndex, count := range counts {
 		if s.isReplaying(migrate.SharedRuleLimits) {
-			count = s.timers.endedCounts.getSum().all
+			count = counts.GetSum()
 		}
-		first, exists := ended.Min()
-		if count <= MaxEndedRuleCount || !exists {
+		if count.All <= MaxEndedRuleCount {
 			continue
 		}
-		hasEndedWithoutJumps := first.unixMicros <= s.clock.unixMicros-s.clockJumps.sumMicros
-		if (hasEndedWithoutJumps || s.isTierOverfull(tierIndex)) && (oldest.rule == nil || isTimerLess(first, oldest)) {
-			oldest = first
+		id, endMicros := s.rules.FindOldestEnded(tierIndex)
+		hasEndedWithoutJumps := endMicros <= s.clock.unixMicros-s.clockJumps.sumMicros
+		if id != "" && (hasEndedWithoutJumps || s.isTierOverfull(tierIndex)) && (endMicros < oldestMicros || endMicros == oldestMicros && id < oldestID) {
+			oldestID, oldestMicros = id, endMicros
 		}
 	}
-	return oldest.rule
+	return oldestID
 }
 
 // isTierOverfull reports whether the tier has more rules than it could have had before a jump, ended ones included.
 func (s *State) isTierOverfull(tierIndex int) bool {
-	saved, limit := s.rules.counts[tierIndex], getRuleLimit(tiers[tierIndex] == rules.TierSafety)
-	return saved.all > limit.all+MaxEndedRuleCount || saved.wide > limit.wide+MaxEndedRuleCount
+	saved, limit := s.rules.GetCounts()[tierIndex], getRuleLimit(ruleset.Tiers[tierIndex] == rules.TierSafety)
+	return saved.All > limit.All+MaxEndedRuleCount || saved.Wide > limit.Wide+MaxEndedRuleCount
 }

@@ -115,7 +115,7 @@ func (s *State) checkCapAnswer(caller *wire.Token, filter *wire.CapHistoryFilter
 	if filter.RuleId == "" || answer.HasRule {
 		return nil
 	}
-	rule := s.rules.getRule(filter.RuleId)
+	rule := s.rules.GetRule(filter.RuleId)
 	switch isVisible := rule != nil && s.canSeeRule(caller, rule); {
 	case isVisible && !rule.HasCapHistory():
 		return refuse(wire.Refusal_CODE_INVALID, "id", rule.Id, "is an operator rule; only safety and utility rules have a history")

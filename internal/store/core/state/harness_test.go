@@ -175,6 +175,7 @@ func (v *controllerView) applyUpdate(t testingT, update *wire.SessionUpdate) {
 		})
 	}
 	for _, change := range update.Depots {
+		change.DecodeRules()
 		depot := v.depots[change.DepotId]
 		if depot == nil || depot.epoch != change.Epoch {
 			require.NotNil(t, change.Assignment, "a new epoch has an assignment")
@@ -224,7 +225,7 @@ func (d *depotView) applyUpdate(t testingT, change *wire.DepotUpdate) {
 	for _, rule := range change.ScheduledRules {
 		require.LessOrEqual(t, rule.Version, change.Revision)
 		d.ownScheduledRules[rule.Id] = rule
-		if !slices.Contains(change.PutRules, rule) {
+		if !slices.ContainsFunc(change.PutRules, rule.EqualVT) {
 			delete(d.ownRules, rule.Id)
 		}
 	}
@@ -387,7 +388,9 @@ func decodeSnapshot(t testingT, snapshot *state.Snapshot) *wire.Snapshot {
 // restoreCopy passes the state through its encoded form.
 func restoreCopy(t testingT, snapshot *state.Snapshot) *state.State {
 	t.Helper()
-	restored, err := state.Restore(decodeSnapshot(t, snapshot))
+	var encoded bytes.Buffer
+	require.NoError(t, snapshot.Encode(&encoded))
+	restored, _, err := state.Decode(encoded.Bytes())
 	require.NoError(t, err)
 	return restored
 }

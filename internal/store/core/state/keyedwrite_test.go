@@ -133,7 +133,7 @@ func TestForgottenRepeatWithoutItsCallTimeIsRefusedAfterAnyTraffic(t *testing.T)
 			assert.Equal(t, wire.Refusal_CODE_PRECONDITION_REQUIRED, refusal.GetCode(), key)
 			assert.Contains(t, refusal.GetMessage(), "send the header Ampgrant-Call-Time", key)
 		}
-		assert.EqualValues(t, 8, f.state.rules.getRule("cap").GetMaxAmps())
+		assert.EqualValues(t, 8, f.state.rules.GetRule("cap").GetMaxAmps())
 		assert.Nil(t, f.writeRule("dispatcher", "new", f.now, false).Refusal, "the refusal does not use up the key")
 		assert.Nil(t, f.writeRule("dispatcher", "", noTime, false).Refusal, "a write without a key is not refused")
 		assert.Nil(t, f.writeRule("scheduler", "new", noTime, false).Refusal, "another token is not refused")

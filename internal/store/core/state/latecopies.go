@@ -50,7 +50,7 @@ func (s *State) raisesBaseLoad(reading *wire.Reading) bool {
 func (s *State) watchAbsentRules(operations []*wire.RuleOperation) {
 	s.absentRules.MakeRoom()
 	for _, operation := range operations {
-		if s.rules.getRule(operation.Id) == nil {
+		if s.rules.GetRule(operation.Id) == nil {
 			s.absentRules.Watch(operation.Id, s.revision)
 		}
 	}
@@ -64,7 +64,7 @@ func (s *State) hashTargetVersions(write *wire.Write) uint64 {
 		hash = s.topologyRevision
 	}
 	for _, operation := range write.GetRules().GetOperations() {
-		version := s.rules.getRule(operation.Id).GetVersion()
+		version := s.rules.GetRule(operation.Id).GetVersion()
 		if version == 0 {
 			version = s.absentRules.GetVersion(operation.Id)
 		}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/ruleset"
 )
 
 // findLoosenedRules returns, by id, why each safety or utility rule would allow more current
@@ -128,7 +129,7 @@ func (c *looseningCheck) checkEdit(plan *topologyPlan, edit *depotEdit) {
 // checkChargerRules checks the rules that name the charger. They follow it to its
 // destination, which is nil if it is removed.
 func (c *looseningCheck) checkChargerRules(charger *wire.Charger, source, destination *depotEdit) {
-	for _, rule := range c.state.rules.appendTargetRules(nil, getChargerTarget(charger.Id), classGuarded) {
+	for _, rule := range slices.Collect(c.state.rules.IterateTargetRules(ruleset.GetChargerTarget(charger.Id), ruleset.ClassGuarded)) {
 		c.checkRule(rule, func() string {
 			switch {
 			case destination == nil:

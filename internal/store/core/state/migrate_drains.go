@@ -30,7 +30,6 @@ func (s *State) recoverRemovedConfigs() {
 		layout := s.depots[id].decodeLayout()
 		layout.removedConfig, layout.takenBaseLoadAmps = cloneWithoutChargers(configs[id]), math.MaxInt32 // Nothing has recorded what its successors had before.
 		layout.saveLayout()
-		s.scheduleDepotRules(layout)
 		s.totals.forgetDepotReports(id) // They omit its base load.
 		s.totals.noteTopologyChange()
 		s.capChanges.invalidateDepotSpans()

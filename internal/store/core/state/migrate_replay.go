@@ -5,6 +5,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
+	"github.com/veltra-depots/ampgrant/internal/store/core/ruleset"
 )
 
 // Only the entries of versions 1 and 2 reach this file.
@@ -20,15 +21,15 @@ func (s *State) checkEffectVersion(rule *wire.Rule) *wire.Refusal {
 // checkSharedRuleCounts is the check of Version1, in which all tiers and ended rules
 // share one limit.
 func (s *State) checkSharedRuleCounts(edits []ruleEdit) *wire.Refusal {
-	var added tierCounts
+	var added ruleset.TierCounts
 	putsOnlySafetyRules := true
 	for index := range edits {
 		newRule := edits[index].newRule.rule
-		added.addRule(edits[index].oldRule.rule, -1)
-		added.addRule(newRule, 1)
+		added.AddRule(edits[index].oldRule.rule, -1)
+		added.AddRule(newRule, 1)
 		putsOnlySafetyRules = putsOnlySafetyRules && (newRule == nil || newRule.IsSafety())
 	}
-	return checkRuleCount(s.rules.counts.getSum(), added.getSum(), putsOnlySafetyRules, "rules")
+	return checkRuleCount(s.rules.GetCounts().GetSum(), added.GetSum(), putsOnlySafetyRules, "rules")
 }
 
 // checkSafetyTargets is what Version1 has in place of checkLoosening.
@@ -57,7 +58,7 @@ func (s *State) listRulesLosingTarget(plan *topologyPlan, edit *depotEdit) []*wi
 	})
 	for _, charger := range edit.oldConfig.Chargers {
 		if plan.findDestination(edit, charger.Id) == nil {
-			losing = s.rules.appendTargetRules(losing, getChargerTarget(charger.Id), classGuarded)
+			losing = slices.AppendSeq(losing, s.rules.IterateTargetRules(ruleset.GetChargerTarget(charger.Id), ruleset.ClassGuarded))
 		}
 	}
 	return wire.SortRules(losing)

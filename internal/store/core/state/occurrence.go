@@ -6,14 +6,15 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/ruleset"
 )
 
 // maxSavedWideRuleCount is the most wide rules that one batch can save, unless they have ended.
-const maxSavedWideRuleCount = len(tiers)*MaxWideRuleCount + SafetyWideRuleReserve
+const maxSavedWideRuleCount = len(ruleset.Tiers)*MaxWideRuleCount + SafetyWideRuleReserve
 
 // checkOccurrence refuses a rule that would never be active from now on, unless it only ends the stored rule.
 func (s *State) checkOccurrence(request credential, rule *wire.Rule, now time.Time) *wire.Refusal {
-	if !s.canWriteRule(request, rule) || onlyEndsRule(s.rules.getRule(rule.Id), rule, now) {
+	if !s.canWriteRule(request, rule) || onlyEndsRule(s.rules.GetRule(rule.Id), rule, now) {
 		return nil
 	}
 	return s.findMissingOccurrence(rule, now)

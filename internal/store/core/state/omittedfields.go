@@ -24,7 +24,7 @@ func (s *State) mergeRules(merger *schema.Merger, caller *wire.Token, operations
 		if operation.Rule == nil {
 			continue
 		}
-		stored := s.rules.getRule(operation.Id)
+		stored := s.rules.GetRule(operation.Id)
 		// A displaced rule continues under another id, and a rule that the caller may not change must not be revealed.
 		if stored == nil || s.authorizeRule(caller, stored) != nil || s.mustDisplaceRule(caller, stored, operation.Rule) {
 			continue

@@ -5,9 +5,5 @@ import "github.com/veltra-depots/ampgrant/internal/common/wire"
 // MeasurePendingMicros returns the wire.SessionUpdate.PendingMicros of a confirmation with reading. The oldest entry
 // that is not applied yet has the date unappliedMicros. It is read-only.
 func (s *State) MeasurePendingMicros(reading *wire.ClockReading, unappliedMicros int64) int64 {
-	oldest := min(reading.UnixMicros, unappliedMicros)
-	if next, exists := s.timers.pending.Min(); exists {
-		oldest = min(oldest, next.unixMicros)
-	}
-	return reading.UnixMicros - oldest
+	return reading.UnixMicros - min(reading.UnixMicros, unappliedMicros, s.findNextBoundary())
 }

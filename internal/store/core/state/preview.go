@@ -99,7 +99,7 @@ func (p *batchPreview) removeRule(rule *wire.Rule, targets *scopeTargets) {
 		p.listDepots(targets)
 		p.wide.DeletedRuleIds = append(p.wide.DeletedRuleIds, rule.Id)
 		// In an edit of effects only, rule has the new ones.
-		if stored, _ := p.state.rules.wide.Get(rule.Id); stored.IsTotal() {
+		if stored := p.state.rules.GetWideRule(rule.Id); stored.IsTotal() {
 			p.budgetQuery.RemovedTotalIds = append(p.budgetQuery.RemovedTotalIds, rule.Id)
 		}
 		return

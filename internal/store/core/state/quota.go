@@ -4,6 +4,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
+	"github.com/veltra-depots/ampgrant/internal/store/core/ruleset"
 )
 
 // Limits on the rules of one tier that have not ended. The safety tier may exceed
@@ -16,45 +17,8 @@ const (
 	SafetyWideRuleReserve = 1_000
 )
 
-// tiers lists the tiers in the order of getTierIndex.
-var tiers = [...]rules.Tier{rules.TierSafety, rules.TierUtility, rules.TierOperator}
-
 func getTierIndex(rule *wire.Rule) int {
-	switch rules.Tier(rule.Tier) {
-	case rules.TierSafety:
-		return 0
-	case rules.TierUtility:
-		return 1
-	default:
-		return 2
-	}
-}
-
-// ruleCount counts rules, and those of them that are wide.
-type ruleCount struct {
-	all, wide int
-}
-
-// tierCounts is indexed by getTierIndex.
-type tierCounts [len(tiers)]ruleCount
-
-// addRule ignores a nil rule.
-func (c *tierCounts) addRule(rule *wire.Rule, change int) {
-	if rule == nil {
-		return
-	}
-	count := &c[getTierIndex(rule)]
-	count.all += change
-	if rule.IsWide() {
-		count.wide += change
-	}
-}
-
-func (c *tierCounts) getSum() (sum ruleCount) {
-	for _, count := range c {
-		sum.all, sum.wide = sum.all+count.all, sum.wide+count.wide
-	}
-	return sum
+	return ruleset.GetTierIndex(rule.Tier)
 }
 
 // checkRuleCounts never refuses a batch that does not raise a count.
@@ -62,18 +26,18 @@ func (s *State) checkRuleCounts(caller *wire.Token, edits []ruleEdit) *wire.Refu
 	if s.isReplaying(migrate.SharedRuleLimits) {
 		return s.checkSharedRuleCounts(edits)
 	}
-	var added tierCounts
+	var added ruleset.TierCounts
 	for index := range edits {
 		if rule := edits[index].oldRule.rule; rule != nil && !s.clock.hasRuleEnded(rule) {
-			added.addRule(rule, -1)
+			added.AddRule(rule, -1)
 		}
 		if rule := edits[index].newRule.rule; rule != nil && !s.clock.hasRuleEnded(rule) {
-			added.addRule(rule, 1)
+			added.AddRule(rule, 1)
 		}
 	}
-	for index, tier := range tiers {
-		saved, ended := s.rules.counts[index], s.timers.endedCounts[index]
-		current := ruleCount{saved.all - ended.all, saved.wide - ended.wide}
+	for index, tier := range ruleset.Tiers {
+		saved, ended := s.rules.GetCounts()[index], s.rules.GetEndedCounts()[index]
+		current := ruleset.Count{All: saved.All - ended.All, Wide: saved.Wide - ended.Wide}
 		refusal := checkRuleCount(current, added[index], tier == rules.TierSafety, string(tier)+" rules")
 		if refusal != nil && !s.newTokenReserve(caller, string(tier)).fitsRules(edits) {
 			return refusal
@@ -82,21 +46,21 @@ func (s *State) checkRuleCounts(caller *wire.Token, edits []ruleEdit) *wire.Refu
 	return nil
 }
 
-func getRuleLimit(isSafety bool) ruleCount {
+func getRuleLimit(isSafety bool) ruleset.Count {
 	if isSafety {
-		return ruleCount{MaxRuleCount + SafetyRuleReserve, MaxWideRuleCount + SafetyWideRuleReserve}
+		return ruleset.Count{All: MaxRuleCount + SafetyRuleReserve, Wide: MaxWideRuleCount + SafetyWideRuleReserve}
 	}
-	return ruleCount{MaxRuleCount, MaxWideRuleCount}
+	return ruleset.Count{All: MaxRuleCount, Wide: MaxWideRuleCount}
 }
 
-func checkRuleCount(current, added ruleCount, hasReserve bool, subject string) *wire.Refusal {
+func checkRuleCount(current, added ruleset.Count, hasReserve bool, subject string) *wire.Refusal {
 	limit := getRuleLimit(hasReserve)
 	const code = wire.Refusal_CODE_LIMIT_EXCEEDED
-	if count := current.all + added.all; added.all > 0 && count > limit.all {
-		return refuse(code, "rules", count, "exceeds the limit of %d %s", limit.all, subject)
+	if count := current.All + added.All; added.All > 0 && count > limit.All {
+		return refuse(code, "rules", count, "exceeds the limit of %d %s", limit.All, subject)
 	}
-	if count := current.wide + added.wide; added.wide > 0 && count > limit.wide {
-		return refuse(code, "rules", count, "exceeds the limit of %d %s with a fleet or label scope", limit.wide, subject)
+	if count := current.Wide + added.Wide; added.Wide > 0 && count > limit.Wide {
+		return refuse(code, "rules", count, "exceeds the limit of %d %s with a fleet or label scope", limit.Wide, subject)
 	}
 	return nil
 }

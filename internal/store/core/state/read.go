@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/ruleset"
 )
 
 // Page sizes of rule and audit queries.
@@ -80,7 +81,7 @@ func getPageSize(limit uint32) int {
 }
 
 func (s *State) readRule(caller *wire.Token, id string) *wire.ReadResult {
-	resolved := s.resolveRule(s.rules.getRule(id))
+	resolved := s.resolveRule(s.rules.GetRule(id))
 	rule := resolved.rule
 	if rule == nil || !s.canSeeRule(caller, rule) {
 		return &wire.ReadResult{Refusal: refuse(wire.Refusal_CODE_NOT_FOUND, "id", id, "no such rule")}
@@ -145,8 +146,8 @@ func (s *State) listCandidateRules(caller *wire.Token, filter *wire.RuleFilter) 
 		return slices.Values(s.listDepotRules(s.depots[depotID].decodeLayout())), nil
 	default:
 		return func(yield func(*wire.Rule) bool) {
-			for _, data := range s.rules.byID.Ascend(max(filter.GetAfterId(), filter.GetIdPrefix())) {
-				if rule := decodeRule(data); !strings.HasPrefix(rule.Id, filter.GetIdPrefix()) || !yield(rule) {
+			for _, data := range s.rules.Ascend(max(filter.GetAfterId(), filter.GetIdPrefix())) {
+				if rule := ruleset.Decode(data); !strings.HasPrefix(rule.Id, filter.GetIdPrefix()) || !yield(rule) {
 					return
 				}
 			}

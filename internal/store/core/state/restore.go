@@ -1,14 +1,73 @@
 package state
 
 import (
+	"fmt"
+	"sync"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/idempotency"
 	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
+	"github.com/veltra-depots/ampgrant/internal/store/core/ruleset"
 )
 
-// Restore returns the state that Snapshot.Encode encoded, and takes ownership of
-// snapshot. The caller has verified its checksum.
+// Decode returns the state that Snapshot.Encode has written to data, and the fields that are not the state's.
+// The caller has verified its checksum.
+func Decode(data []byte) (*State, *wire.Snapshot, error) {
+	var encodedRules [][]byte
+	snapshot := &wire.Snapshot{}
+	otherFields, err := splitFields(data, rulesField, func(rule []byte) { encodedRules = append(encodedRules, rule) })
+	if err != nil {
+		return nil, nil, err
+	}
+	var loaded ruleset.Set
+	var loadErr error
+	var loader sync.WaitGroup
+	defer loader.Wait()
+	loader.Go(func() { loaded, loadErr = ruleset.Load(encodedRules) })
+	for _, fields := range otherFields {
+		if err := snapshot.UnmarshalVT(fields); err != nil {
+			return nil, nil, fmt.Errorf("decode snapshot: %w", err)
+		}
+	}
+	restored, err := restore(snapshot, func() (ruleset.Set, error) { loader.Wait(); return loaded, loadErr })
+	return restored, snapshot, err
+}
+
+// splitFields passes the content of each field with this number to handle, and returns the runs of other fields.
+func splitFields(data []byte, number protowire.Number, handle func(content []byte)) (others [][]byte, err error) {
+	runStart := 0
+	for offset := 0; offset < len(data); {
+		found, wireType, fieldBytes := protowire.ConsumeField(data[offset:])
+		if fieldBytes < 0 {
+			return nil, fmt.Errorf("decode snapshot: %w", protowire.ParseError(fieldBytes))
+		}
+		if found == number && wireType == protowire.BytesType {
+			if offset > runStart {
+				others = append(others, data[runStart:offset])
+			}
+			content, _ := protowire.ConsumeBytes(data[offset+protowire.SizeTag(number):])
+			handle(content)
+			runStart = offset + fieldBytes
+		}
+		offset += fieldBytes
+	}
+	return append(others, data[runStart:]), nil
+}
+
+// Restore is Decode for a decoded snapshot, of which it takes ownership.
 func Restore(snapshot *wire.Snapshot) (*State, error) {
+	return restore(snapshot, func() (ruleset.Set, error) {
+		encodedRules := make([][]byte, len(snapshot.Rules))
+		for index, rule := range snapshot.Rules {
+			encodedRules[index] = appendMessage(nil, rule)
+		}
+		return ruleset.Load(encodedRules)
+	})
+}
+
+func restore(snapshot *wire.Snapshot, loadRules func() (ruleset.Set, error)) (_ *State, err error) {
 	if err := checkVersion("snapshot", snapshot.FormatVersion); err != nil {
 		return nil, err
 	}
@@ -39,14 +98,13 @@ func Restore(snapshot *wire.Snapshot) (*State, error) {
 		s.removedBindings[removed.ChargerId] = removed
 	}
 	s.removed, s.recovery = snapshot.RemovedElements, snapshot.Recovery
-	for _, rule := range snapshot.Rules {
-		encoded, _ := encodeRule(rule)
-		s.rules.addRule(rule, encoded)
-		s.scheduleRule(rule)
+	s.restoreLogs(snapshot)
+	if s.rules, err = loadRules(); err != nil {
+		return nil, err
 	}
+	s.rules.AdvanceEnds(s.clock.getEarliest())
 	s.restoreTotals(snapshot.Totals)
 	s.markDepotsWithBudgets()
-	s.restoreLogs(snapshot)
 	return s, nil
 }
 

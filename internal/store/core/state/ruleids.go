@@ -9,6 +9,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
+	"github.com/veltra-depots/ampgrant/internal/store/core/ruleset"
 )
 
 // All tiers and depots share one namespace of ids, and none may block a more important rule by using its id first.
@@ -44,7 +45,7 @@ func (s *State) listDisplacedRules(caller *wire.Token, stored *wire.Rule) (displ
 	if maxLength := topology.MaxIDLength - len(displacedInfix) - maxRevisionDigits; len(stored.Id) > maxLength {
 		prefix = stored.Id[:maxLength]
 	}
-	for id, data := range s.rules.byID.Ascend(prefix) {
+	for id, data := range s.rules.Ascend(prefix) {
 		if !bytes.HasPrefix(id, []byte(prefix)) {
 			break
 		}
@@ -52,7 +53,7 @@ func (s *State) listDisplacedRules(caller *wire.Token, stored *wire.Rule) (displ
 		if index < 0 || string(id) != formatDisplacedID(stored.Id, string(id[index:])) {
 			continue
 		}
-		if rule := decodeRule(data); rule.Id != stored.Id && s.authorizeRule(caller, rule) == nil {
+		if rule := ruleset.Decode(data); rule.Id != stored.Id && s.authorizeRule(caller, rule) == nil {
 			displaced = append(displaced, rule)
 		}
 	}
@@ -122,7 +123,7 @@ func refuseSharedID(stored *wire.Rule, displaced []*wire.Rule) *wire.Refusal {
 
 // isSafetyCut reports whether the operation adds a safety rule or tightens one.
 func (s *State) isSafetyCut(caller *wire.Token, operation *wire.RuleOperation) bool {
-	stored := s.rules.getRule(operation.Id)
+	stored := s.rules.GetRule(operation.Id)
 	if s.mustDisplaceRule(caller, stored, operation.Rule) {
 		stored = nil
 	}
@@ -144,7 +145,7 @@ func (s *State) appendDisplacedRules(edits []ruleEdit) []ruleEdit {
 			continue
 		}
 		rule := edits[index].oldRule.rule.CloneVT()
-		for oldID := rule.Id; isInBatch[rule.Id] || s.rules.getRule(rule.Id) != nil; {
+		for oldID := rule.Id; isInBatch[rule.Id] || s.rules.GetRule(rule.Id) != nil; {
 			number++
 			rule.Id = formatDisplacedID(oldID, fmt.Sprint(displacedInfix, number))
 		}

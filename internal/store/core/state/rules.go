@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/ruleset"
 )
 
 // ruleEdit is a RuleOperation with its lookups done.
@@ -13,7 +14,7 @@ type ruleEdit struct {
 	oldRule, newRule resolvedRule
 	// oldVersion is 0, or encoded is empty, for the absent one.
 	oldVersion uint64
-	encoded    encodedRule
+	encoded    ruleset.Encoded
 	// replaced is a copy of the saved rule if both exist.
 	replaced []byte
 	// isUpdate is set if only effects change, as in most writes. No check reads
@@ -29,11 +30,11 @@ type ruleEdit struct {
 func (s *State) resolveOperation(operation *wire.RuleOperation) ruleEdit {
 	edit := ruleEdit{newRule: s.resolveRule(operation.Rule)}
 	edit.isConditional = operation.IfVersion != nil || len(operation.Precondition.GetIfMatch().GetVersions()) > 0
-	saved, _ := s.rules.byID.Get(operation.Id)
+	saved := s.rules.GetEncoded(operation.Id)
 	if rule := operation.Rule; rule != nil {
 		rule.Version = s.revision + 1
-		encoded, identityBytes := encodeRule(rule)
-		edit.encoded, edit.oldVersion = encoded, readVersion(saved, encoded[:identityBytes])
+		encoded, identityBytes := ruleset.Encode(rule)
+		edit.encoded, edit.oldVersion = encoded, ruleset.ReadVersion(saved, encoded[:identityBytes])
 		edit.replaced = slices.Clone(saved)
 		// Several labels are encoded in random order, on which the state must not depend.
 		edit.isUpdate = edit.oldVersion != 0 && len(rule.Scope.Labels) <= 1
@@ -41,7 +42,7 @@ func (s *State) resolveOperation(operation *wire.RuleOperation) ruleEdit {
 	if edit.isUpdate {
 		edit.oldRule = edit.newRule
 	} else {
-		edit.oldRule = s.resolveRule(decodeRule(saved))
+		edit.oldRule = s.resolveRule(ruleset.Decode(saved))
 		edit.oldVersion = edit.oldRule.rule.GetVersion()
 	}
 	return edit
@@ -118,8 +119,17 @@ func formatLabels(labels map[string]string) string {
 	return strings.Join(pairs, ",")
 }
 
-// applyRuleEdit also records the change for each depot in which either rule is active or scheduled.
 func (s *State) applyRuleEdit(edit *ruleEdit) {
+	s.publishRuleEdit(edit)
+	s.rules.Apply(edit.getSetEdit())
+}
+
+func (e *ruleEdit) getSetEdit() ruleset.Edit {
+	return ruleset.Edit{Old: e.oldRule.rule, New: e.newRule.rule, Encoded: e.encoded, KeepsIdentity: e.isUpdate}
+}
+
+// publishRuleEdit records the change for each depot in which either rule is active or scheduled. It does not use s.rules.
+func (s *State) publishRuleEdit(edit *ruleEdit) {
 	oldRule, newRule := edit.oldRule, edit.newRule
 	s.recordWideEdit(oldRule.rule, newRule.rule)
 	var oldBuffer, newBuffer [1]*depot
@@ -130,22 +140,8 @@ func (s *State) applyRuleEdit(edit *ruleEdit) {
 	for _, depot := range newDepots {
 		s.addRuleToUpdate(s.recordRuleChange(depot), newRule.rule, s.clock.getRulePhase(newRule.rule, depot))
 	}
-	if edit.isUpdate {
-		s.rules.updateRule(newRule.rule, edit.encoded)
-	} else {
-		s.reindexRule(edit)
-	}
-	s.timers.removeRule(oldRule.rule)
-	s.scheduleRule(newRule.rule)
-}
-
-func (s *State) reindexRule(edit *ruleEdit) {
-	if edit.oldRule.rule != nil {
-		s.rules.removeRule(edit.oldRule.rule)
-	}
-	if edit.newRule.rule != nil {
-		s.rules.addRule(edit.newRule.rule, edit.encoded)
-		s.absentRules.RecordCreation(edit.newRule.rule.Id, s.revision)
+	if !edit.isUpdate && newRule.rule != nil {
+		s.absentRules.RecordCreation(newRule.rule.Id, s.revision)
 	}
 }
 

@@ -1,21 +1,17 @@
 package state
 
 import (
+	"bytes"
 	"maps"
 	"slices"
-
-	"github.com/tidwall/btree"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
+	"github.com/veltra-depots/ampgrant/internal/store/core/ruleset"
 )
 
 const never = rules.Never
-
-func (c *clock) hasRuleStarted(rule *wire.Rule) bool {
-	return rule.StartUnixMicros == nil || *rule.StartUnixMicros <= c.getLatest()
-}
 
 func (c *clock) hasRuleEnded(rule *wire.Rule) bool {
 	return rule.EndUnixMicros != nil && *rule.EndUnixMicros <= c.getEarliest()
@@ -37,119 +33,37 @@ const (
 
 // getRulePhase needs a rule that applies to the depot.
 func (c *clock) getRulePhase(rule *wire.Rule, depot *depot) rulePhase {
-	switch {
-	case c.isRuleActive(rule, depot):
+	if !hasSchedule(rule) {
 		return phaseActive
-	case c.hasRuleEnded(rule):
+	}
+	return c.getPhase(rule.GetSchedule(), c.offsetSeconds[depot.lastSummary.timeZone])
+}
+
+func (c *clock) getPhase(schedule rules.Schedule, offsetSeconds int32) rulePhase {
+	switch _, endMicros := schedule.GetRange(); {
+	case c.isActive(schedule, offsetSeconds):
+		return phaseActive
+	case endMicros <= c.getEarliest():
 		return phaseAbsent
 	default:
 		return phaseScheduled
 	}
 }
 
-// getNextWindowBoundary assumes that the depot's UTC offset does not change.
-func (c *clock) getNextWindowBoundary(rule *wire.Rule, depot *depot) int64 {
-	return c.findNextBoundary(rule.GetSchedule(), c.offsetSeconds[depot.lastSummary.timeZone])
+// isEarly reports whether an active rule has started only because clocks disagree. It keeps its steps for the start by the store's clock (S18).
+func (c *clock) isEarly(schedule rules.Schedule, offsetSeconds int32) bool {
+	return c.replicated.GetLeadMicros() > 0 && !schedule.IsActive(c.unixMicros, offsetSeconds)
+}
+
+// iterateOffsets yields the UTC offset of every time zone, and that of an unknown one.
+func (c *clock) iterateOffsets(yield func(int32) bool) {
+	if yield(0) {
+		maps.Values(c.offsetSeconds)(yield)
+	}
 }
 
 func hasSchedule(rule *wire.Rule) bool {
 	return rule != nil && (rule.StartUnixMicros != nil || rule.EndUnixMicros != nil || rule.Daily != nil)
-}
-
-type ruleTimer struct {
-	unixMicros int64
-	rule       *wire.Rule
-}
-
-// ruleTimers is derived from the rules and the clock. A timer may fire early,
-// which changes nothing, so replicas may differ in their timers.
-type ruleTimers struct {
-	// pending has one timer for each rule with a schedule, no later than the next
-	// time at which the rule starts or ends in any depot. dueMicros indexes it.
-	pending   *btree.BTreeG[ruleTimer]
-	dueMicros map[string]int64
-	// ended holds the rules of each tier that are past their end_time, by that time.
-	ended       [len(tiers)]*btree.BTreeG[ruleTimer]
-	endedCounts tierCounts
-}
-
-func isTimerLess(a, b ruleTimer) bool {
-	return a.unixMicros < b.unixMicros || a.unixMicros == b.unixMicros && a.rule.Id < b.rule.Id
-}
-
-func newRuleTimers() ruleTimers {
-	options := btree.Options{NoLocks: true}
-	timers := ruleTimers{pending: btree.NewBTreeGOptions(isTimerLess, options), dueMicros: map[string]int64{}}
-	for tier := range timers.ended {
-		timers.ended[tier] = btree.NewBTreeGOptions(isTimerLess, options)
-	}
-	return timers
-}
-
-func (t *ruleTimers) setTimer(rule *wire.Rule, unixMicros int64) {
-	t.removeRule(rule)
-	t.pending.Set(ruleTimer{unixMicros, rule})
-	t.dueMicros[rule.Id] = unixMicros
-}
-
-func (t *ruleTimers) removeRule(rule *wire.Rule) {
-	if !hasSchedule(rule) {
-		return
-	}
-	t.pending.Delete(ruleTimer{t.dueMicros[rule.Id], rule})
-	if _, hasEnded := t.ended[getTierIndex(rule)].Delete(ruleTimer{rule.GetEndUnixMicros(), rule}); hasEnded {
-		t.endedCounts.addRule(rule, -1)
-	}
-	delete(t.dueMicros, rule.Id)
-}
-
-// listDueRules returns, in id order, the rules whose timers fire by unixMicros.
-func (t *ruleTimers) listDueRules(unixMicros int64) []*wire.Rule {
-	var due []*wire.Rule
-	t.pending.Scan(func(timer ruleTimer) bool {
-		if timer.unixMicros > unixMicros {
-			return false
-		}
-		due = append(due, timer.rule)
-		return true
-	})
-	return wire.SortRules(due)
-}
-
-// scheduleRule sets the timer of a rule that has a schedule.
-func (s *State) scheduleRule(rule *wire.Rule) {
-	if !hasSchedule(rule) {
-		return
-	}
-	next := never
-	switch {
-	case !s.clock.hasRuleStarted(rule):
-		next = s.clock.getStartDate(*rule.StartUnixMicros)
-	case rule.EndUnixMicros != nil && !s.clock.hasRuleEnded(rule):
-		next = s.clock.getEndDate(*rule.EndUnixMicros)
-	}
-	if rule.Daily != nil && rule.IsWide() {
-		next = min(next, s.clock.getNextWideBoundary(rule))
-	} else if rule.Daily != nil {
-		for _, depot := range s.appendTargetDepots(nil, s.resolveRule(rule)) {
-			next = min(next, s.clock.getNextWindowBoundary(rule, depot))
-		}
-	}
-	s.timers.setTimer(rule, next)
-	if s.clock.hasRuleEnded(rule) {
-		s.timers.ended[getTierIndex(rule)].Set(ruleTimer{*rule.EndUnixMicros, rule})
-		s.timers.endedCounts.addRule(rule, 1)
-	}
-}
-
-// scheduleDepotRules advances the timers of the daily rules of a depot whose time
-// zone, circuits or chargers may have changed.
-func (s *State) scheduleDepotRules(layout *depotLayout) {
-	for _, rule := range s.listOwnRules(layout, classDaily) {
-		if !s.clock.hasRuleEnded(rule) {
-			s.timers.setTimer(rule, min(s.timers.dueMicros[rule.Id], s.clock.getNextWindowBoundary(rule, layout.depot)))
-		}
-	}
 }
 
 // advanceClock sets the clock from an entry and switches the scheduled rules. Only update, which may be nil, can set it back.
@@ -168,38 +82,37 @@ func (s *State) advanceClock(unixMicros int64, offsets []*wire.ZoneOffset, updat
 	if s.clock.unixMicros < previous.unixMicros && !s.isReplaying(migrate.UnrecordedClockSteps) {
 		s.recordStepBack(previous.unixMicros)
 	}
-	dueMicros := s.clock.unixMicros
-	if s.clock.mergeOffsets(offsets, isHeld) {
-		s.advanceWideTimers()
-		if s.hasDepotOffsetChanged(&previous) {
-			dueMicros = never
-		}
-	}
-	if s.clock.unixMicros < previous.unixMicros || update != nil {
-		dueMicros = never
-	}
-	activationRevision := s.revision + 1
-	for _, rule := range s.timers.listDueRules(dueMicros) {
-		if !s.isKeptOnce(rule) {
-			s.switchRuleInDepots(rule, &previous, activationRevision)
-		} else if s.clock.hasWidePhaseChanged(rule, &previous) {
-			s.revision = activationRevision
-			s.recordWideChange(rule, !s.clock.hasRuleEnded(rule))
-		}
-		s.scheduleRule(rule)
-	}
+	s.switchRules(s.listDueIDs(&previous, s.clock.mergeOffsets(offsets, isHeld)), &previous)
+	s.rules.AdvanceEnds(s.clock.getEarliest())
 	if mayUnderstateAges(update, &previous) || s.endsVersion4Readings(previous.unixMicros-unixMicros) {
 		s.endAllReadings()
 	}
 }
 
-// advanceWideTimers makes the wide daily rules due. Their phases are kept for every zone, even for one without a depot.
-func (s *State) advanceWideTimers() {
-	for _, rule := range s.rules.wide.Values() {
+// listDueIDs returns, in order, the ids of all rules whose phase may have changed since previous.
+func (s *State) listDueIDs(previous *clock, hasOffsetChanged bool) [][]byte {
+	moves := []ruleset.Move{
+		{FromMicros: previous.getLatest(), ToMicros: s.clock.getLatest()},
+		{FromMicros: previous.getEarliest(), ToMicros: s.clock.getEarliest()},
+	}
+	ids := s.rules.ListCrossedIDs(slices.Compact(moves), s.clock.iterateOffsets, hasOffsetChanged && s.hasDepotOffsetChanged(previous))
+	if !hasOffsetChanged {
+		return ids
+	}
+	// The phases of wide rules are kept for every zone, even for one without a depot.
+	for _, rule := range s.rules.ListWideRules() {
 		if rule.Daily != nil {
-			s.timers.setTimer(rule, s.clock.unixMicros)
+			ids = append(ids, []byte(rule.Id))
 		}
 	}
+	slices.SortFunc(ids, bytes.Compare)
+	return slices.CompactFunc(ids, bytes.Equal)
+}
+
+// findNextBoundary returns the first date after the clock's at which a rule may start or end, or never.
+func (s *State) findNextBoundary() int64 {
+	c := &s.clock
+	return min(c.getStartDate(s.rules.FindNextBoundary(c.getLatest(), c.iterateOffsets)), c.getEndDate(s.rules.FindNextBoundary(c.getEarliest(), c.iterateOffsets)))
 }
 
 func (s *State) hasDepotOffsetChanged(previous *clock) bool {
@@ -208,17 +121,27 @@ func (s *State) hasDepotOffsetChanged(previous *clock) bool {
 	})
 }
 
+// switchWideRule gives a change of the rule's phase the revision activationRevision.
+func (s *State) switchWideRule(rule *wire.Rule, previous *clock, activationRevision uint64) {
+	if !s.isKeptOnce(rule) {
+		s.switchRuleInDepots(rule, previous, activationRevision)
+	} else if s.clock.hasWidePhaseChanged(rule, previous) {
+		s.revision = activationRevision
+		s.recordWideChange(rule, !s.clock.hasRuleEnded(rule))
+	}
+}
+
+// isSwitchSent reports whether an owner is told that a rule has gone from one phase to the other.
+func (s *State) isSwitchSent(previousPhase, phase rulePhase) bool {
+	return phase != previousPhase && (phase == phaseActive || previousPhase == phaseActive || !s.isReplaying(migrate.ActiveRulesInEachDepot))
+}
+
 func (s *State) switchRuleInDepots(rule *wire.Rule, previous *clock, activationRevision uint64) {
 	for _, depot := range s.appendTargetDepots(nil, s.resolveRule(rule)) {
-		phase, previousPhase := s.clock.getRulePhase(rule, depot), previous.getRulePhase(rule, depot)
-		if phase == previousPhase {
-			continue
+		if phase := s.clock.getRulePhase(rule, depot); s.isSwitchSent(previous.getRulePhase(rule, depot), phase) {
+			s.revision = activationRevision
+			s.addRuleToUpdate(s.recordScheduledChange(depot), rule, phase)
 		}
-		if s.isReplaying(migrate.ActiveRulesInEachDepot) && phase != phaseActive && previousPhase != phaseActive {
-			continue
-		}
-		s.revision = activationRevision
-		s.addRuleToUpdate(s.recordScheduledChange(depot), rule, phase)
 	}
 }
 
@@ -254,8 +177,7 @@ func (c *clock) mergeOffsets(offsets []*wire.ZoneOffset, isHeld bool) bool {
 // The leader then proposes one, even if it is empty. It also proposes one whenever
 // a UTC offset may have changed. IsScheduleDue is read-only.
 func (s *State) IsScheduleDue(unixMicros int64) bool {
-	next, exists := s.timers.pending.Min()
-	return exists && next.unixMicros <= unixMicros || s.findExcessEndedRule() != nil || s.totals.isDivisionDue(unixMicros)
+	return s.findNextBoundary() <= unixMicros || s.findExcessEndedRule() != "" || s.totals.isDivisionDue(unixMicros)
 }
 
 // GetUnixMicros returns the time by which schedules are judged. It is read-only.

@@ -6,6 +6,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
+	"github.com/veltra-depots/ampgrant/internal/store/core/ruleset"
 )
 
 // resolvedRule is a rule with the charger that it names. Its zero value is an absent rule.
@@ -88,40 +89,30 @@ func (s *State) appendInformedDepots(depots []*depot, resolved resolvedRule) []*
 
 // listDepotRules is the inverse of appendTargetDepots, in rule id order.
 func (s *State) listDepotRules(layout *depotLayout) []*wire.Rule {
-	return wire.SortRules(s.appendWideRules(s.listOwnRules(layout, classAny), layout.depot.lastSummary))
-}
-
-// listOwnRules returns a depot's rules of a class, without the wide ones.
-func (s *State) listOwnRules(layout *depotLayout, class ruleClass) []*wire.Rule {
-	if layout.depot.lastSummary == nil {
+	summary := layout.depot.lastSummary
+	if summary == nil {
 		return nil
 	}
-	list := s.listDepotScopeRules(layout.depot.lastSummary, class)
+	list := s.listDepotScopeRules(summary, ruleset.ClassAny)
 	for _, slot := range layout.slots {
-		list = s.rules.appendTargetRules(list, getChargerTarget(slot.charger.Id), class)
+		list = slices.AppendSeq(list, s.rules.IterateTargetRules(ruleset.GetChargerTarget(slot.charger.Id), ruleset.ClassAny))
 	}
-	return list
+	return wire.SortRules(s.appendWideRules(list, summary))
 }
 
 // listDepotScopeRules returns the rules of a class that name the depot or one of its circuits.
-func (s *State) listDepotScopeRules(summary *configSummary, class ruleClass) []*wire.Rule {
-	list := s.rules.appendTargetRules(nil, getDepotTarget(summary.id), class)
+func (s *State) listDepotScopeRules(summary *configSummary, class ruleset.Class) []*wire.Rule {
+	list := slices.Collect(s.rules.IterateTargetRules(ruleset.GetDepotTarget(summary.id), class))
 	return slices.DeleteFunc(list, func(rule *wire.Rule) bool { return !summary.isInScope(rule.Scope) })
 }
 
 // appendWideRules accepts a nil summary.
 func (s *State) appendWideRules(list []*wire.Rule, summary *configSummary) []*wire.Rule {
-	s.rules.wide.Scan(func(_ string, rule *wire.Rule) bool {
-		if summary.isInScope(rule.Scope) {
-			list = append(list, rule)
-		}
-		return true
-	})
-	return list
+	return append(list, slices.DeleteFunc(s.rules.ListWideRules(), func(rule *wire.Rule) bool { return !summary.isInScope(rule.Scope) })...)
 }
 
 // listSharedRules returns the rules of a depot that do not name a charger and that may
 // restrict a change of its topology, in no defined order. guardedRules is from indexGuardedRules.
 func (s *State) listSharedRules(guardedRules scopeIndex, summary *configSummary) []*wire.Rule {
-	return append(guardedRules.listRules(summary), s.listDepotScopeRules(summary, classGuarded)...)
+	return append(guardedRules.listRules(summary), s.listDepotScopeRules(summary, ruleset.ClassGuarded)...)
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/ruleset"
 )
 
 // scopeIndex finds the wide rules that cover a depot, without a test of every pair of rule and depot.
@@ -48,5 +49,5 @@ func (i scopeIndex) listRules(summary *configSummary) []*wire.Rule {
 
 // indexGuardedRules indexes the wide rules that may restrict a change of the topology.
 func (s *State) indexGuardedRules() scopeIndex {
-	return newScopeIndex(slices.DeleteFunc(s.rules.wide.Values(), func(rule *wire.Rule) bool { return getRuleClasses(rule)&classGuarded == 0 }))
+	return newScopeIndex(slices.DeleteFunc(s.rules.ListWideRules(), func(rule *wire.Rule) bool { return ruleset.GetClass(rule) != ruleset.ClassGuarded }))
 }

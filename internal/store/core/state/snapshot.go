@@ -12,7 +12,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/store/core/audit"
 	"github.com/veltra-depots/ampgrant/internal/store/core/caplog"
 	"github.com/veltra-depots/ampgrant/internal/store/core/idempotency"
-	"github.com/veltra-depots/ampgrant/internal/store/core/packed"
+	"github.com/veltra-depots/ampgrant/internal/store/core/ruleset"
 )
 
 // The fields of wire.Snapshot, and one of wire.StoredDepot, that Encode writes
@@ -29,7 +29,7 @@ type Snapshot struct {
 	// header has the fields that are small enough to encode at once.
 	header      *wire.Snapshot
 	depots      []depot
-	rules       packed.Map
+	rules       ruleset.Set
 	keys        idempotency.Snapshot
 	absentRules idempotency.AbsentRules
 	audit       audit.Trail
@@ -67,7 +67,7 @@ func (s *State) TakeSnapshot() *Snapshot {
 			AuditNumber:               s.audit.LatestNumber,
 		},
 		depots:      make([]depot, len(s.sortedDepots)),
-		rules:       s.rules.byID.Clone(),
+		rules:       s.rules.CloneEncoded(),
 		keys:        s.keys.TakeSnapshot(),
 		absentRules: maps.Clone(s.absentRules),
 		audit:       s.audit,

@@ -8,6 +8,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/store/core/audit"
 	"github.com/veltra-depots/ampgrant/internal/store/core/caplog"
 	"github.com/veltra-depots/ampgrant/internal/store/core/idempotency"
+	"github.com/veltra-depots/ampgrant/internal/store/core/ruleset"
 )
 
 // State is the replicated state.
@@ -38,8 +39,7 @@ type State struct {
 	lostEpochs          lostEpochTable
 	revokedFingerprints []uint64
 
-	rules       ruleSet
-	timers      ruleTimers
+	rules       ruleset.Set
 	totals      totalTable
 	controllers map[string]*controller
 	// depotWork holds the average of each depot's wire.DepotWork, unless that is 0.
@@ -77,7 +77,6 @@ func New(tokens []*wire.Token) *State {
 		depots:          map[string]*depot{},
 		chargers:        newChargerTable(),
 		removedBindings: map[string]*wire.DeviceBinding{},
-		timers:          newRuleTimers(),
 		controllers:     map[string]*controller{},
 		expectedNodes:   map[string]*wire.ExpectedNode{},
 		tokens:          map[string]*wire.Token{},
@@ -142,6 +141,7 @@ func (s *State) Apply(entry *wire.Entry) (*Effects, error) {
 	s.publishWideUpdates()
 	for _, output := range effects.sessions {
 		output.update.Revision = s.revision
+		decodeFewRules(output.update)
 	}
 	s.releaseRuleUpdates()
 	s.effects = nil
@@ -163,7 +163,7 @@ func (s *State) GetCounts() Counts {
 	return Counts{
 		DepotCount:      len(s.depots),
 		ChargerCount:    s.chargers.configuredCount,
-		RuleCount:       s.rules.byID.GetLength(),
+		RuleCount:       s.rules.GetLength(),
 		ControllerCount: len(s.controllers),
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
+	"github.com/veltra-depots/ampgrant/internal/store/core/ruleset"
 )
 
 // A token that is limited to some depots may use up the limits of its tier. Each other
@@ -71,7 +72,7 @@ func (r *tokenReserve) fitsRules(edits []ruleEdit) bool {
 			return len(r.listOwnRules(s.listWideRulesAfter(edits))) > TokenRuleReserve
 		}
 		count := len(edits)
-		for saved := range s.rules.iterateTargetRules(getRuleTarget(rule), max(getRuleClasses(rule)&classGuarded, classAny)) {
+		for saved := range s.rules.IterateTargetRules(ruleset.GetTarget(rule.Scope), ruleset.GetClass(rule)) {
 			if saved.Tier == r.tier && !s.clock.hasRuleEnded(saved) {
 				count++
 			}
@@ -94,12 +95,7 @@ func (s *State) listWideRulesAfter(edits []ruleEdit) (list []*wire.Rule) {
 			list = append(list, rule)
 		}
 	}
-	s.rules.wide.Scan(func(id string, rule *wire.Rule) bool {
-		if !isEdited[id] {
-			list = append(list, rule)
-		}
-		return true
-	})
+	list = append(list, slices.DeleteFunc(s.rules.ListWideRules(), func(rule *wire.Rule) bool { return isEdited[rule.Id] })...)
 	return slices.DeleteFunc(list, s.clock.hasRuleEnded)
 }
 

@@ -108,7 +108,7 @@ func (s *State) updateTotals(entryMicros int64) {
 // sends the starts and removals of budgets, and leaves the other changes to the division.
 func (s *State) rebuildTotals() {
 	previous := s.totals
-	totalRules := slices.DeleteFunc(s.rules.wide.Values(), func(rule *wire.Rule) bool { return !rule.IsTotal() || s.clock.hasRuleEnded(rule) })
+	totalRules := slices.DeleteFunc(s.rules.ListWideRules(), func(rule *wire.Rule) bool { return !rule.IsTotal() || s.clock.hasRuleEnded(rule) })
 	s.totals = totalTable{list: s.buildTotals(totalRules)}
 	revision := s.revision + 1
 	for _, old := range previous.list {
@@ -330,6 +330,6 @@ func (t *totalTable) encode() *wire.StoredTotals {
 func (s *State) restoreTotals(stored *wire.StoredTotals) {
 	s.totals = totalTable{dividedMicros: stored.GetDividedUnixMicros(), dueMicros: stored.GetDueUnixMicros()}
 	for _, entry := range stored.GetTotals() {
-		s.totals.list = append(s.totals.list, &total{s.rules.getRule(entry.RuleId), entry.Budgets, entry.Intervals})
+		s.totals.list = append(s.totals.list, &total{s.rules.GetRule(entry.RuleId), entry.Budgets, entry.Intervals})
 	}
 }

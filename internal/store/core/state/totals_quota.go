@@ -6,6 +6,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
+	"github.com/veltra-depots/ampgrant/internal/store/core/ruleset"
 )
 
 // MaxTotalsPerDepot limits the totals of one tier that cover a depot and have not ended.
@@ -25,7 +26,7 @@ func (s *State) checkTotalCounts(caller *wire.Token, edits []ruleEdit) *wire.Ref
 		if len(totals) <= MaxTotalsPerDepot || !slices.ContainsFunc(edits, savesTotal) {
 			continue
 		}
-		reserve := s.newTokenReserve(caller, string(tiers[tierIndex]))
+		reserve := s.newTokenReserve(caller, string(ruleset.Tiers[tierIndex]))
 		savedCounts, counts, ownCounts := s.countTotals(savedTotals[tierIndex]), s.countTotals(totals), s.countTotals(reserve.listOwnRules(totals))
 		for _, depot := range s.sortedDepots {
 			count := counts[depot.summary]
@@ -44,7 +45,7 @@ func (s *State) mayAddTotal(edit ruleEdit) bool {
 	if !rule.IsTotal() {
 		return false
 	}
-	saved, _ := s.rules.wide.Get(rule.Id)
+	saved := s.rules.GetWideRule(rule.Id)
 	return !edit.isUpdate || !saved.IsTotal() || s.isReplaying(migrate.NoTokenReserves)
 }
 
@@ -73,11 +74,11 @@ func (s *State) checkDepotTotalCounts(edits []*depotEdit) *wire.Refusal {
 
 func refuseTotalCount(field string, value any, tierIndex int, depotID string) *wire.Refusal {
 	return refuse(wire.Refusal_CODE_LIMIT_EXCEEDED, field, value,
-		"exceeds the limit of %d %s totals that cover depot %s", MaxTotalsPerDepot, tiers[tierIndex], depotID)
+		"exceeds the limit of %d %s totals that cover depot %s", MaxTotalsPerDepot, ruleset.Tiers[tierIndex], depotID)
 }
 
 // groupTotals returns the rules that have a total, by getTierIndex.
-func groupTotals(wideRules []*wire.Rule) (totals [len(tiers)][]*wire.Rule) {
+func groupTotals(wideRules []*wire.Rule) (totals [len(ruleset.Tiers)][]*wire.Rule) {
 	for _, rule := range wideRules {
 		if rule.IsTotal() {
 			totals[getTierIndex(rule)] = append(totals[getTierIndex(rule)], rule)

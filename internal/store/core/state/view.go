@@ -7,6 +7,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/caplog"
 	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
+	"github.com/veltra-depots/ampgrant/internal/store/core/ruleset"
 )
 
 // View is a copy of the state for one query or dry run. It shares all large
@@ -24,7 +25,7 @@ func (s *State) ReadIfCheap(read *wire.Read) *wire.ReadResult {
 	switch query := read.Query.(type) {
 	case *wire.Read_ChargerId:
 	case *wire.Read_RuleId:
-		if _, isWide := s.rules.wide.Get(query.RuleId); isWide {
+		if s.rules.GetWideRule(query.RuleId) != nil {
 			return nil
 		}
 	default:
@@ -49,8 +50,8 @@ func (s *State) TakeView(read *wire.Read) *View {
 	// A migration of old records reads the rules.
 	isTopologyOrAudit := read.GetTopology() != nil || !s.isReplaying(migrate.HistoryInState) && (read.GetAudit() != nil || read.GetShortfalls() != nil)
 	isAboutRules := read.GetRuleId() != "" || read.GetRules() != nil || read.GetCapHistory() != nil || read.GetDryRun().GetRules() != nil
-	if copied.rules = (ruleSet{}); !isTopologyOrAudit {
-		copied.rules = s.rules.clone()
+	if copied.rules = (ruleset.Set{}); !isTopologyOrAudit {
+		copied.rules = s.rules.Clone()
 	}
 	if copied.capLog = (caplog.Log{}); NeedsRecords(read) {
 		copied.capLog = s.capLog.Clone()

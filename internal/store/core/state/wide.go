@@ -63,7 +63,7 @@ func (s *State) publishWideUpdates() {
 func (s *State) buildCompleteWideUpdate() *wire.WideRuleUpdate {
 	update := s.newWideUpdate()
 	update.ReplaceRules = true
-	update.PutRules = slices.DeleteFunc(s.rules.wide.Values(), s.clock.hasRuleEnded)
+	update.PutRules = slices.DeleteFunc(s.rules.ListWideRules(), s.clock.hasRuleEnded)
 	return update
 }
 
@@ -95,15 +95,6 @@ func (c *clock) hasWidePhaseChanged(rule *wire.Rule, previous *clock) bool {
 		}
 	}
 	return false
-}
-
-// getNextWideBoundary returns the rule's next boundary in any time zone.
-func (c *clock) getNextWideBoundary(rule *wire.Rule) int64 {
-	next, schedule := never, rule.GetSchedule()
-	for zone := range c.iterateZones(rule) {
-		next = min(next, c.findNextBoundary(schedule, c.offsetSeconds[zone]))
-	}
-	return next
 }
 
 // labelIndex lists the depots that have each label. It is replaced, never modified.

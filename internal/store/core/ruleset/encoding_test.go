@@ -1,4 +1,4 @@
-package state
+package ruleset
 
 import (
 	"testing"
@@ -8,7 +8,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
-// encodeRule lists the fields, so it could lose one that is added later.
+// Encode lists the fields, so it could lose one that is added later.
 func TestEncodedRuleKeepsEveryField(t *testing.T) {
 	rule := &wire.Rule{
 		Id: "id", Version: 1, Tier: "safety", Scope: &wire.Scope{Fleet: true}, Reason: "hot panel", Daily: &wire.DailyWindow{Start: "22:00"},
@@ -20,6 +20,6 @@ func TestEncodedRuleKeepsEveryField(t *testing.T) {
 	for index := range fields.Len() {
 		assert.True(t, rule.ProtoReflect().Has(fields.Get(index)), "the test sets %s", fields.Get(index).Name())
 	}
-	encoded, _ := encodeRule(rule)
-	assert.Equal(t, rule.String(), encoded.decode().String())
+	encoded, _ := Encode(rule)
+	assert.Equal(t, rule.String(), Decode([]byte(encoded)).String())
 }

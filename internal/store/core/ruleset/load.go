@@ -1,0 +1,139 @@
+package ruleset
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/packed"
+)
+
+// Load returns the set of the given encoded rules, which have distinct ids. It copies them. No rule counts as ended before AdvanceEnds.
+//
+// A store serves nothing until this has returned, so it decodes no result of Encode, and builds each index in key order.
+func Load(encoded [][]byte) (Set, error) {
+	for index, data := range encoded {
+		if startsWithIdentity(data) {
+			continue
+		}
+		rule := &wire.Rule{}
+		if err := rule.UnmarshalVT(data); err != nil {
+			return Set{}, fmt.Errorf("decode rule %d of %d: %w", index+1, len(encoded), err)
+		}
+		reordered, _ := Encode(rule)
+		encoded[index] = []byte(reordered)
+	}
+	compareIDs := func(a, b []byte) int { return bytes.Compare(readID(a), readID(b)) }
+	if !slices.IsSortedFunc(encoded, compareIDs) {
+		slices.SortFunc(encoded, compareIDs)
+	}
+	s := Set{boundaries: boundaryIndex{endedMicros: math.MinInt64}}
+	var workers sync.WaitGroup
+	workers.Go(func() {
+		var byID packed.Builder
+		for _, data := range encoded {
+			byID.Append(readID(data), data)
+		}
+		s.byID = byID.GetMap()
+	})
+	var targets groups[string]
+	var tables [tableCount]groups[int64]
+	var target []byte
+	var boundaries []boundary
+	for _, data := range encoded {
+		header := ReadHeader(data)
+		s.counts[header.tierIndex].add(header.IsWide(), 1)
+		if header.IsWide() {
+			s.wide.Set(string(header.ID), Decode(data))
+		} else {
+			target = header.appendTarget(target[:0])
+			group := targets.byKey[string(target)]
+			if group == nil {
+				group = targets.addGroup(string(target))
+			}
+			group.addEntry(header.ID, string([]byte{byte(getTierClass(header.tierIndex))}))
+		}
+		boundaries = appendBoundaries(boundaries[:0], header.Schedule, header.tierIndex)
+		for _, b := range boundaries {
+			group := tables[b.table].byKey[b.position]
+			if group == nil {
+				group = tables[b.table].addGroup(b.position)
+			}
+			group.addEntry(header.ID, b.getValue(header.IsWide()))
+		}
+	}
+	workers.Go(func() {
+		s.byTarget = targets.buildMap(func(key []byte, target string) []byte { return append(key, target...) })
+	})
+	for table := range tables {
+		workers.Go(func() { s.boundaries.tables[table] = tables[table].buildMap(appendPosition) })
+	}
+	workers.Wait()
+	return s, nil
+}
+
+// startsWithIdentity tells a result of Encode from one of the generated encoder, in which the version follows the id.
+func startsWithIdentity(data []byte) bool {
+	number, _, idBytes := protowire.ConsumeField(data)
+	return number == idField && idBytes > 0 && idBytes < len(data) && data[idBytes] != versionTag
+}
+
+// readID relies on the id being the first field.
+func readID(data []byte) []byte {
+	_, _, id := consumeField(&data)
+	return id
+}
+
+// appendTarget is GetTarget without an allocation.
+func (h *Header) appendTarget(target []byte) []byte {
+	if len(h.ChargerID) > 0 {
+		return append(append(append(target, 'c'), h.ChargerID...), '/')
+	}
+	return append(append(append(target, 'd'), h.DepotID...), '/')
+}
+
+// groups sorts the entries of an index whose keys are a prefix and then an id. They arrive in id order, so only the prefixes need sorting.
+type groups[Prefix cmp.Ordered] struct {
+	byKey map[Prefix]*group
+}
+
+// group has each entry's id and value, each after a byte with its length.
+type group []byte
+
+func (g *groups[Prefix]) addGroup(prefix Prefix) *group {
+	if g.byKey == nil {
+		g.byKey = map[Prefix]*group{}
+	}
+	g.byKey[prefix] = new(group)
+	return g.byKey[prefix]
+}
+
+func (g *group) addEntry(id []byte, value string) {
+	*g = append(append(append(append(*g, byte(len(id))), id...), byte(len(value))), value...)
+}
+
+func (g *group) takeString() (content []byte) {
+	length := int((*g)[0])
+	content, *g = (*g)[1:1+length], (*g)[1+length:]
+	return content
+}
+
+func (g *groups[Prefix]) buildMap(appendPrefix func([]byte, Prefix) []byte) packed.Map {
+	var builder packed.Builder
+	var key []byte
+	for _, prefix := range slices.Sorted(maps.Keys(g.byKey)) {
+		key = appendPrefix(key[:0], prefix)
+		for entries, prefixBytes := g.byKey[prefix], len(key); len(*entries) > 0; {
+			key = append(key[:prefixBytes], entries.takeString()...)
+			builder.Append(key, entries.takeString())
+		}
+	}
+	return builder.GetMap()
+}

@@ -1,0 +1,210 @@
+// Package ruleset holds the store's rules in their protobuf encoding, and finds them by id, by
+// target and by the times at which they start or end. It is a function of the saved rules alone, so a
+// start changes nothing in it. journal/large-work.md has the measurements.
+package ruleset
+
+import (
+	"bytes"
+	"iter"
+	"sync"
+
+	"github.com/tidwall/btree"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/packed"
+)
+
+// Set holds the saved rules. Its zero value is empty. All methods but Apply, ApplyAll, AdvanceEnds
+// and the clones may run concurrently with each other. The bytes that it returns are valid until its next change.
+type Set struct {
+	// byID has an Encoded for each id. The values of byTarget are one byte of classes.
+	byID, byTarget packed.Map
+	// wide has the rules with a fleet or label scope by id, decoded, since every
+	// depot's list of rules reads all of them.
+	wide       btree.Map[string, *wire.Rule]
+	counts     TierCounts
+	boundaries boundaryIndex
+}
+
+// Clone returns an independent set that answers only the queries by id and by target, and for the counts.
+func (s *Set) Clone() Set {
+	return Set{
+		byID: s.byID.Clone(), byTarget: s.byTarget.Clone(), wide: *s.wide.Copy(), counts: s.counts,
+		boundaries: boundaryIndex{endedCounts: s.boundaries.endedCounts},
+	}
+}
+
+// CloneEncoded returns a set that answers only the queries by id.
+func (s *Set) CloneEncoded() Set {
+	return Set{byID: s.byID.Clone()}
+}
+
+// GetLength returns the number of rules.
+func (s *Set) GetLength() int {
+	return s.byID.GetLength()
+}
+
+// GetCounts includes the rules that have ended.
+func (s *Set) GetCounts() TierCounts {
+	return s.counts
+}
+
+// GetEncoded returns nil for an unused id.
+func (s *Set) GetEncoded(id string) []byte {
+	data, _ := s.byID.Get(id)
+	return data
+}
+
+// FindEncoded is GetEncoded for an id that the set has returned.
+func (s *Set) FindEncoded(id []byte) []byte {
+	return s.GetEncoded(shareString(id))
+}
+
+// GetRule returns nil for an unused id.
+func (s *Set) GetRule(id string) *wire.Rule {
+	return Decode(s.GetEncoded(id))
+}
+
+// Ascend yields the ids from firstID on, in order, with their encoded rules.
+func (s *Set) Ascend(firstID string) iter.Seq2[[]byte, []byte] {
+	return s.byID.Ascend(firstID)
+}
+
+// GetWideRule returns nil unless a rule with a fleet or label scope has the id.
+func (s *Set) GetWideRule(id string) *wire.Rule {
+	rule, _ := s.wide.Get(id)
+	return rule
+}
+
+// ListWideRules returns a new slice, in id order.
+func (s *Set) ListWideRules() []*wire.Rule {
+	return s.wide.Values()
+}
+
+// Target is a charger or a depot, whether or not it exists. It ends with a
+// character that no id has, so it is not a prefix of another one.
+type Target string
+
+// GetChargerTarget returns the target of the rules with this charger as their scope.
+func GetChargerTarget(chargerID string) Target { return Target("c" + chargerID + "/") }
+
+// GetDepotTarget returns the target of the rules with this depot or one of its circuits as their scope.
+func GetDepotTarget(depotID string) Target { return Target("d" + depotID + "/") }
+
+// GetTarget needs a scope that is not wide.
+func GetTarget(scope *wire.Scope) Target {
+	if scope.Charger != "" {
+		return GetChargerTarget(scope.Charger)
+	}
+	return GetDepotTarget(scope.Depot)
+}
+
+// Class is a set of tiers. With it, a change of a depot decodes only the rules that it concerns, and not each of an operator's.
+type Class byte
+
+const (
+	// ClassAny has all rules.
+	ClassAny Class = iota
+	// ClassGuarded has the safety and utility rules.
+	ClassGuarded
+)
+
+// GetClass returns the narrowest class that has the rule.
+func GetClass(rule *wire.Rule) Class {
+	return getTierClass(GetTierIndex(rule.Tier))
+}
+
+func getTierClass(tierIndex int) Class {
+	if tierIndex == operatorIndex {
+		return ClassAny
+	}
+	return ClassGuarded
+}
+
+// AppendTargetIDs appends the ids of the rules of a class whose scope names target, in order.
+func (s *Set) AppendTargetIDs(ids [][]byte, target Target, class Class) [][]byte {
+	for id := range s.iterateTargetIDs(target, class) {
+		ids = append(ids, id)
+	}
+	return ids
+}
+
+func (s *Set) iterateTargetIDs(target Target, class Class) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for key, value := range s.byTarget.Ascend(string(target)) {
+			id, isOfTarget := bytes.CutPrefix(key, []byte(target))
+			if !isOfTarget || Class(value[0]) >= class && !yield(id) {
+				return
+			}
+		}
+	}
+}
+
+// IterateTargetRules decodes the rules of AppendTargetIDs.
+func (s *Set) IterateTargetRules(target Target, class Class) iter.Seq[*wire.Rule] {
+	return func(yield func(*wire.Rule) bool) {
+		for id := range s.iterateTargetIDs(target, class) {
+			if !yield(Decode(s.FindEncoded(id))) {
+				return
+			}
+		}
+	}
+}
+
+// Edit replaces Old by New. One of them may be nil.
+type Edit struct {
+	Old, New *wire.Rule
+	// Encoded is that of New.
+	Encoded Encoded
+	// KeepsIdentity is set if the rules differ only in version and effects. Old is then not read.
+	KeepsIdentity bool
+}
+
+// Apply needs an edit whose Old is the saved rule with that id.
+func (s *Set) Apply(edit Edit) {
+	s.editRule(edit)
+	s.editTargets(edit)
+	s.boundaries.editRule(edit)
+}
+
+// ApplyAll is Apply for each edit, with a goroutine for each index. It iterates edits concurrently.
+func (s *Set) ApplyAll(edits iter.Seq[Edit]) {
+	var workers sync.WaitGroup
+	for _, apply := range [...]func(Edit){s.editRule, s.editTargets, s.boundaries.editRule} {
+		workers.Go(func() {
+			for edit := range edits {
+				apply(edit)
+			}
+		})
+	}
+	workers.Wait()
+}
+
+func (s *Set) editRule(edit Edit) {
+	if !edit.KeepsIdentity {
+		s.counts.AddRule(edit.Old, -1)
+		s.counts.AddRule(edit.New, 1)
+		if edit.Old.IsWide() {
+			s.wide.Delete(edit.Old.Id)
+		}
+	}
+	if edit.New == nil {
+		s.byID.Delete(edit.Old.Id)
+		return
+	}
+	if s.byID.Put(edit.New.Id, string(edit.Encoded)); edit.New.IsWide() {
+		s.wide.Set(edit.New.Id, edit.New)
+	}
+}
+
+func (s *Set) editTargets(edit Edit) {
+	if edit.KeepsIdentity {
+		return
+	}
+	if rule := edit.Old; rule != nil && !rule.IsWide() {
+		s.byTarget.Delete(string(GetTarget(rule.Scope)) + rule.Id)
+	}
+	if rule := edit.New; rule != nil && !rule.IsWide() {
+		s.byTarget.Put(string(GetTarget(rule.Scope))+rule.Id, string([]byte{byte(GetClass(rule))}))
+	}
+}
