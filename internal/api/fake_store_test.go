@@ -46,6 +46,7 @@ type fakeStore struct {
 	// billingStore is nil unless a test sets it.
 	billingStore
 	fakeEnergyStore
+	fakeEventStore
 
 	mutex   sync.Mutex
 	state   *state.State

@@ -150,6 +150,9 @@ func (f *fixture) send(role, route, body string, headers ...string) rawResponse 
 	response, err := f.admin.HTTPClient.Do(request)
 	require.NoError(f.t, err)
 	defer response.Body.Close()
+	if response.Header.Get("Content-Type") == client.EventContentType { // It has no end.
+		return rawResponse{response.StatusCode, response.Header, ""}
+	}
 	content, err := io.ReadAll(response.Body)
 	require.NoError(f.t, err)
 	return rawResponse{response.StatusCode, response.Header, string(content)}

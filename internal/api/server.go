@@ -24,6 +24,7 @@ import (
 type storeClient interface {
 	billingStore
 	energyStore
+	eventStore
 	Write(context.Context, *wire.Write) (*wire.WriteResult, error)
 	Read(context.Context, *wire.Read) (*wire.ReadResult, error)
 	WatchDirectory(context.Context, func(*wire.Directory))
@@ -57,6 +58,7 @@ type server struct {
 	backlog       *backlog
 	pauses        *pauseDetector
 	metrics       *metrics
+	eventStreams  streamCounter
 	// storeMembers is the latest list that a store has returned.
 	storeMembers atomic.Pointer[wire.ListMembersResponse]
 	// draining is closed when the node starts to shut down.
@@ -97,6 +99,7 @@ func (s *server) newHandler() http.Handler {
 	s.registerAuditOperations(router)
 	s.registerHistoryOperations(router)
 	s.registerEnergyOperations(router)
+	s.registerEventOperations(router)
 	s.registerTopologyOperations(router)
 	s.registerMeterOperations(router)
 	s.registerStatusOperations(router)

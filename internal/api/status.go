@@ -23,8 +23,6 @@ import (
 const (
 	// summaryCallTimeout is how long a paused controller delays the list of depots.
 	summaryCallTimeout = 300 * time.Millisecond
-	// maxConfirmationAge is far above the usual 100 ms and a store election.
-	maxConfirmationAge = 2 * time.Second
 	// liveConfirmationAge is the age up to which a confirmation shows that the
 	// store has a majority. It is well below the 2 s that make a directory stale.
 	liveConfirmationAge = 500 * time.Millisecond
@@ -43,6 +41,7 @@ func (s *server) registerStatusOperations(r *router) {
 	register(r, operation{
 		id: "explain-charger", route: "GET /v1/chargers/{id}/explanation", summary: "Explain a charger's limit", outageAccess: outageAccessAfterLeader,
 	}, s.explainCharger)
+	register(r, operation{id: "list-chargers", route: "GET /v1/chargers", summary: "List the live state of the fleet's chargers"}, s.listChargers)
 	register(r, operation{id: "list-rule-statuses", route: "GET /v1/rules:status", summary: "Get whether each of several rules is enforced"}, s.listRuleStatuses)
 }
 
@@ -174,23 +173,7 @@ func compareSeverity(a, b client.DepotSummary) int {
 }
 
 func classifyDepot(summary *wire.DepotSummary) client.Condition {
-	switch {
-	case summary.AssertionFailure != "":
-		return client.ConditionStopped
-	case summary.ConfirmationAgeMs > maxConfirmationAge.Milliseconds():
-		return client.ConditionUnconfirmed
-	case summary.OverCapCount > 0:
-		return client.ConditionOverCap
-	case summary.UnresponsiveCount > 0 || summary.ConnectedCount < summary.ChargerCount:
-		return client.ConditionUnresponsive
-	case summary.FaultyCount > 0:
-		return client.ConditionFaulty
-	case summary.DrainingCount > 0:
-		return client.ConditionDraining
-	case summary.PausedCount > 0:
-		return client.ConditionPaused
-	}
-	return client.ConditionOK
+	return client.Condition(summary.GetCondition())
 }
 
 // checkDepotExists also checks that the caller may access the depot.

@@ -116,7 +116,7 @@ func Run(ctx context.Context, config Config) error {
 	defer stopWatch()
 	watcher.Go(func() { store.WatchDirectory(watchContext, func(*wire.Directory) {}) })
 	// The last report follows the hand-over of the depots.
-	watcher.Go(func() { (&energyReporter{controller: c, store: store}).run(watchContext) })
+	watcher.Go(func() { (&recordReporter{controller: c, store: store}).run(watchContext) })
 	return c.serve(ctx, listener)
 }
 

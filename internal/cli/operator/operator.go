@@ -25,7 +25,7 @@ func NewCommands() []*cobra.Command {
 	return []*cobra.Command{
 		newStatusCommand(), newExplainCommand(), newRuleCommand(), newTopologyCommand(), newTokenCommand(), newClusterCommand(),
 		newDeviceCommand(), newKeyCommand(), newMeterCommand(), newShortfallsCommand(), newBillingCommand(),
-		newEnergyCommand(), newSessionsCommand(),
+		newEnergyCommand(), newSessionsCommand(), newEventsCommand(),
 	}
 }
 

@@ -30,3 +30,8 @@ func (i *EnergyInterval) GetBaseLoadWatts() int64 {
 func (i *EnergyInterval) GetTotalWatts() int64 {
 	return i.GetChargerWatts() + i.GetBaseLoadWatts()
 }
+
+// IsOwnerReport reports whether the command is one of those that controllers send.
+func (c *RecordCommand) IsOwnerReport() bool {
+	return c.GetEnergy() != nil || c.GetEvents() != nil
+}

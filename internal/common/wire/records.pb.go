@@ -275,6 +275,7 @@ type RecordCommand struct {
 	//	*RecordCommand_Batch
 	//	*RecordCommand_Billing
 	//	*RecordCommand_Energy
+	//	*RecordCommand_Events
 	Kind          isRecordCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -344,6 +345,15 @@ func (x *RecordCommand) GetEnergy() *EnergyReport {
 	return nil
 }
 
+func (x *RecordCommand) GetEvents() *EventReport {
+	if x != nil {
+		if x, ok := x.Kind.(*RecordCommand_Events); ok {
+			return x.Events
+		}
+	}
+	return nil
+}
+
 type isRecordCommand_Kind interface {
 	isRecordCommand_Kind()
 }
@@ -360,11 +370,17 @@ type RecordCommand_Energy struct {
 	Energy *EnergyReport `protobuf:"bytes,3,opt,name=energy,proto3,oneof"`
 }
 
+type RecordCommand_Events struct {
+	Events *EventReport `protobuf:"bytes,4,opt,name=events,proto3,oneof"`
+}
+
 func (*RecordCommand_Batch) isRecordCommand_Kind() {}
 
 func (*RecordCommand_Billing) isRecordCommand_Kind() {}
 
 func (*RecordCommand_Energy) isRecordCommand_Kind() {}
+
+func (*RecordCommand_Events) isRecordCommand_Kind() {}
 
 // RecordEntry is one proposal of the record group.
 type RecordEntry struct {
@@ -1180,7 +1196,7 @@ var File_ampgrant_wire_v1_records_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"\x1eampgrant/wire/v1/records.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/billing.proto\x1a\x1dampgrant/wire/v1/energy.proto\"\xb0\x01\n" +
+	"\x1eampgrant/wire/v1/records.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/billing.proto\x1a\x1dampgrant/wire/v1/energy.proto\x1a\x1dampgrant/wire/v1/events.proto\"\xb0\x01\n" +
 	"\vRecordBatch\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -1195,11 +1211,12 @@ const file_ampgrant_wire_v1_records_proto_rawDesc = "" +
 	"\x0eRecordMutation\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x17\n" +
-	"\aend_key\x18\x03 \x01(\fR\x06endKey\"\xc6\x01\n" +
+	"\aend_key\x18\x03 \x01(\fR\x06endKey\"\xff\x01\n" +
 	"\rRecordCommand\x125\n" +
 	"\x05batch\x18\x01 \x01(\v2\x1d.ampgrant.wire.v1.RecordBatchH\x00R\x05batch\x12<\n" +
 	"\abilling\x18\x02 \x01(\v2 .ampgrant.wire.v1.BillingCommandH\x00R\abilling\x128\n" +
-	"\x06energy\x18\x03 \x01(\v2\x1e.ampgrant.wire.v1.EnergyReportH\x00R\x06energyB\x06\n" +
+	"\x06energy\x18\x03 \x01(\v2\x1e.ampgrant.wire.v1.EnergyReportH\x00R\x06energy\x127\n" +
+	"\x06events\x18\x04 \x01(\v2\x1d.ampgrant.wire.v1.EventReportH\x00R\x06eventsB\x06\n" +
 	"\x04kind\"\xee\x01\n" +
 	"\vRecordEntry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
@@ -1301,8 +1318,9 @@ var file_ampgrant_wire_v1_records_proto_goTypes = []any{
 	(*RecordGroupChange)(nil),        // 18: ampgrant.wire.v1.RecordGroupChange
 	(*BillingCommand)(nil),           // 19: ampgrant.wire.v1.BillingCommand
 	(*EnergyReport)(nil),             // 20: ampgrant.wire.v1.EnergyReport
-	(*BillingResult)(nil),            // 21: ampgrant.wire.v1.BillingResult
-	(*OrphanedQueue)(nil),            // 22: ampgrant.wire.v1.OrphanedQueue
+	(*EventReport)(nil),              // 21: ampgrant.wire.v1.EventReport
+	(*BillingResult)(nil),            // 22: ampgrant.wire.v1.BillingResult
+	(*OrphanedQueue)(nil),            // 23: ampgrant.wire.v1.OrphanedQueue
 }
 var file_ampgrant_wire_v1_records_proto_depIdxs = []int32{
 	2,  // 0: ampgrant.wire.v1.RecordBatch.conditions:type_name -> ampgrant.wire.v1.RecordCondition
@@ -1310,22 +1328,23 @@ var file_ampgrant_wire_v1_records_proto_depIdxs = []int32{
 	1,  // 2: ampgrant.wire.v1.RecordCommand.batch:type_name -> ampgrant.wire.v1.RecordBatch
 	19, // 3: ampgrant.wire.v1.RecordCommand.billing:type_name -> ampgrant.wire.v1.BillingCommand
 	20, // 4: ampgrant.wire.v1.RecordCommand.energy:type_name -> ampgrant.wire.v1.EnergyReport
-	4,  // 5: ampgrant.wire.v1.RecordEntry.commands:type_name -> ampgrant.wire.v1.RecordCommand
-	0,  // 6: ampgrant.wire.v1.RecordResult.code:type_name -> ampgrant.wire.v1.RecordResult.Code
-	21, // 7: ampgrant.wire.v1.RecordResult.billing:type_name -> ampgrant.wire.v1.BillingResult
-	4,  // 8: ampgrant.wire.v1.RecordRequests.commands:type_name -> ampgrant.wire.v1.RecordCommand
-	6,  // 9: ampgrant.wire.v1.RecordReplies.results:type_name -> ampgrant.wire.v1.RecordResult
-	22, // 10: ampgrant.wire.v1.ListOrphansResponse.queues:type_name -> ampgrant.wire.v1.OrphanedQueue
-	12, // 11: ampgrant.wire.v1.RecordFrame.start:type_name -> ampgrant.wire.v1.RecordPosition
-	3,  // 12: ampgrant.wire.v1.RecordFrame.records:type_name -> ampgrant.wire.v1.RecordMutation
-	12, // 13: ampgrant.wire.v1.RecordFrame.end:type_name -> ampgrant.wire.v1.RecordPosition
-	17, // 14: ampgrant.wire.v1.RecordGroupChange.previous:type_name -> ampgrant.wire.v1.RecordGroup
-	17, // 15: ampgrant.wire.v1.RecordGroupChange.next:type_name -> ampgrant.wire.v1.RecordGroup
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	21, // 5: ampgrant.wire.v1.RecordCommand.events:type_name -> ampgrant.wire.v1.EventReport
+	4,  // 6: ampgrant.wire.v1.RecordEntry.commands:type_name -> ampgrant.wire.v1.RecordCommand
+	0,  // 7: ampgrant.wire.v1.RecordResult.code:type_name -> ampgrant.wire.v1.RecordResult.Code
+	22, // 8: ampgrant.wire.v1.RecordResult.billing:type_name -> ampgrant.wire.v1.BillingResult
+	4,  // 9: ampgrant.wire.v1.RecordRequests.commands:type_name -> ampgrant.wire.v1.RecordCommand
+	6,  // 10: ampgrant.wire.v1.RecordReplies.results:type_name -> ampgrant.wire.v1.RecordResult
+	23, // 11: ampgrant.wire.v1.ListOrphansResponse.queues:type_name -> ampgrant.wire.v1.OrphanedQueue
+	12, // 12: ampgrant.wire.v1.RecordFrame.start:type_name -> ampgrant.wire.v1.RecordPosition
+	3,  // 13: ampgrant.wire.v1.RecordFrame.records:type_name -> ampgrant.wire.v1.RecordMutation
+	12, // 14: ampgrant.wire.v1.RecordFrame.end:type_name -> ampgrant.wire.v1.RecordPosition
+	17, // 15: ampgrant.wire.v1.RecordGroupChange.previous:type_name -> ampgrant.wire.v1.RecordGroup
+	17, // 16: ampgrant.wire.v1.RecordGroupChange.next:type_name -> ampgrant.wire.v1.RecordGroup
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_records_proto_init() }
@@ -1335,10 +1354,12 @@ func file_ampgrant_wire_v1_records_proto_init() {
 	}
 	file_ampgrant_wire_v1_billing_proto_init()
 	file_ampgrant_wire_v1_energy_proto_init()
+	file_ampgrant_wire_v1_events_proto_init()
 	file_ampgrant_wire_v1_records_proto_msgTypes[3].OneofWrappers = []any{
 		(*RecordCommand_Batch)(nil),
 		(*RecordCommand_Billing)(nil),
 		(*RecordCommand_Energy)(nil),
+		(*RecordCommand_Events)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -154,6 +154,15 @@ func (m *RecordCommand_Energy) CloneVT() isRecordCommand_Kind {
 	return r
 }
 
+func (m *RecordCommand_Events) CloneVT() isRecordCommand_Kind {
+	if m == nil {
+		return (*RecordCommand_Events)(nil)
+	}
+	r := new(RecordCommand_Events)
+	r.Events = m.Events.CloneVT()
+	return r
+}
+
 func (m *RecordEntry) CloneVT() *RecordEntry {
 	if m == nil {
 		return (*RecordEntry)(nil)
@@ -650,6 +659,31 @@ func (this *RecordCommand_Energy) EqualVT(thatIface isRecordCommand_Kind) bool {
 		}
 		if q == nil {
 			q = &EnergyReport{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *RecordCommand_Events) EqualVT(thatIface isRecordCommand_Kind) bool {
+	that, ok := thatIface.(*RecordCommand_Events)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Events, that.Events; p != q {
+		if p == nil {
+			p = &EventReport{}
+		}
+		if q == nil {
+			q = &EventReport{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -1324,6 +1358,25 @@ func (m *RecordCommand_Energy) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x1a
+	}
+	return len(dAtA) - i, nil
+}
+func (m *RecordCommand_Events) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *RecordCommand_Events) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Events != nil {
+		size, err := m.Events.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x22
 	}
 	return len(dAtA) - i, nil
 }
@@ -2170,6 +2223,18 @@ func (m *RecordCommand_Energy) SizeVT() (n int) {
 	_ = l
 	if m.Energy != nil {
 		l = m.Energy.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *RecordCommand_Events) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Events != nil {
+		l = m.Events.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -3022,6 +3087,47 @@ func (m *RecordCommand) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Kind = &RecordCommand_Energy{Energy: v}
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Events", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*RecordCommand_Events); ok {
+				if err := oneof.Events.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &EventReport{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &RecordCommand_Events{Events: v}
 			}
 			iNdEx = postIndex
 		default:

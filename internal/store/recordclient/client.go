@@ -77,6 +77,13 @@ func (c *Client) QueryEnergy(ctx context.Context, query *wire.EnergyQuery) (*wir
 	})
 }
 
+// QueryEvents runs a linearizable query. It is for api nodes.
+func (c *Client) QueryEvents(ctx context.Context, query *wire.EventQuery) (*wire.EventPage, error) {
+	return callLeader(ctx, c.transport, func(ctx context.Context, leader rpc.RecordsClient) (*wire.EventPage, error) {
+		return leader.QueryEvents(ctx, query)
+	})
+}
+
 // GetPosition returns a position that covers every command that was answered before the call. It is for store nodes.
 func (c *Client) GetPosition(ctx context.Context) (*wire.RecordPosition, error) {
 	return callLeader(ctx, c.transport, func(ctx context.Context, leader rpc.RecordsClient) (*wire.RecordPosition, error) {
@@ -127,7 +134,7 @@ func newCall(command *wire.RecordCommand) *call {
 	return &call{
 		command: command, sizeBytes: command.SizeVT(), result: make(chan *wire.RecordResult, 1),
 		// The end of an attempt is not background work, since a crash before it causes a duplicate.
-		isBackground: billing.GetBeginAttempt() != nil || billing.GetClaimQueue().GetIsConditional() || command.GetEnergy() != nil,
+		isBackground: billing.GetBeginAttempt() != nil || billing.GetClaimQueue().GetIsConditional() || command.IsOwnerReport(),
 	}
 }
 

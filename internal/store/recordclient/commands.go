@@ -183,6 +183,12 @@ func (c *Commands) ReportEnergy(ctx context.Context, report *wire.EnergyReport) 
 	return err
 }
 
+// ReportEvents is like ReportEnergy.
+func (c *Commands) ReportEvents(ctx context.Context, report *wire.EventReport) error {
+	_, err := c.execute(ctx, &wire.RecordCommand{Kind: &wire.RecordCommand_Events{Events: report}})
+	return err
+}
+
 // WriteBatch is as in Collections. It is for store nodes.
 func (c *Commands) WriteBatch(ctx context.Context, batch *wire.RecordBatch) error {
 	_, err := c.execute(ctx, &wire.RecordCommand{Kind: &wire.RecordCommand_Batch{Batch: batch}})

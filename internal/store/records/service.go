@@ -15,6 +15,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
 	"github.com/veltra-depots/ampgrant/internal/store/core/energy"
+	"github.com/veltra-depots/ampgrant/internal/store/core/eventlog"
 	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
 	"github.com/veltra-depots/ampgrant/internal/store/core/outbox"
 	"github.com/veltra-depots/ampgrant/internal/store/core/recordstate"
@@ -176,7 +177,7 @@ func getRequiredRole(command *wire.RecordCommand) pki.Role {
 		return pki.RoleGateway
 	case billing.GetChange() != nil:
 		return pki.RoleAPI
-	case command.GetEnergy() != nil:
+	case command.IsOwnerReport():
 		return pki.RoleController
 	default:
 		return pki.RoleStore
@@ -264,6 +265,22 @@ func (s service) QueryEnergy(ctx context.Context, query *wire.EnergyQuery) (page
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
+	return page, node.ReserveResponse(ctx, page.SizeVT())
+}
+
+func (s service) QueryEvents(ctx context.Context, query *wire.EventQuery) (page *wire.EventPage, err error) {
+	g, err := s.requireCurrentState(ctx, pki.RoleAPI)
+	if err != nil {
+		return nil, err
+	}
+	err = g.machine.readSnapshot(func(snapshot kv.Reader) (err error) {
+		page, err = eventlog.ReadPage(snapshot, query)
+		return err
+	})
+	if err != nil {
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	page.GroupId = g.id
 	return page, node.ReserveResponse(ctx, page.SizeVT())
 }
 

@@ -41,6 +41,16 @@ func (c *Client) ReportEnergy(ctx context.Context, report *wire.EnergyReport) er
 	return c.getRecordClient().ReportEnergy(ctx, report)
 }
 
+// QueryEvents is as for a recordclient.Client.
+func (c *Client) QueryEvents(ctx context.Context, query *wire.EventQuery) (*wire.EventPage, error) {
+	return c.getRecordClient().QueryEvents(ctx, query)
+}
+
+// ReportEvents is as for a recordclient.Client.
+func (c *Client) ReportEvents(ctx context.Context, report *wire.EventReport) error {
+	return c.getRecordClient().ReportEvents(ctx, report)
+}
+
 // findRecordLeader returns the address of the member that leads the record group in the highest term, or "".
 func (t *leaderTracker) findRecordLeader() (address string) {
 	t.mutex.Lock()

@@ -25,11 +25,12 @@ var File_ampgrant_rpc_v1_records_proto protoreflect.FileDescriptor
 
 const file_ampgrant_rpc_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"\x1dampgrant/rpc/v1/records.proto\x12\x0fampgrant.rpc.v1\x1a\x1eampgrant/wire/v1/billing.proto\x1a\x1dampgrant/wire/v1/energy.proto\x1a\x1eampgrant/wire/v1/records.proto2\x82\x04\n" +
+	"\x1dampgrant/rpc/v1/records.proto\x12\x0fampgrant.rpc.v1\x1a\x1eampgrant/wire/v1/billing.proto\x1a\x1dampgrant/wire/v1/energy.proto\x1a\x1dampgrant/wire/v1/events.proto\x1a\x1eampgrant/wire/v1/records.proto2\xcc\x04\n" +
 	"\aRecords\x12P\n" +
 	"\aExecute\x12 .ampgrant.wire.v1.RecordRequests\x1a\x1f.ampgrant.wire.v1.RecordReplies(\x010\x01\x12Z\n" +
 	"\vListOrphans\x12$.ampgrant.wire.v1.ListOrphansRequest\x1a%.ampgrant.wire.v1.ListOrphansResponse\x12M\n" +
-	"\fQueryBilling\x12\x1e.ampgrant.wire.v1.BillingQuery\x1a\x1d.ampgrant.wire.v1.BillingPage\x12J\n" +
+	"\fQueryBilling\x12\x1e.ampgrant.wire.v1.BillingQuery\x1a\x1d.ampgrant.wire.v1.BillingPage\x12H\n" +
+	"\vQueryEvents\x12\x1c.ampgrant.wire.v1.EventQuery\x1a\x1b.ampgrant.wire.v1.EventPage\x12J\n" +
 	"\vQueryEnergy\x12\x1d.ampgrant.wire.v1.EnergyQuery\x1a\x1c.ampgrant.wire.v1.EnergyPage\x12[\n" +
 	"\vGetPosition\x12*.ampgrant.wire.v1.GetRecordPositionRequest\x1a .ampgrant.wire.v1.RecordPosition\x12Q\n" +
 	"\x06Export\x12&.ampgrant.wire.v1.ExportRecordsRequest\x1a\x1d.ampgrant.wire.v1.RecordChunk0\x01B<Z:github.com/veltra-depots/ampgrant/internal/common/wire/rpcb\x06proto3"
@@ -38,31 +39,35 @@ var file_ampgrant_rpc_v1_records_proto_goTypes = []any{
 	(*wire.RecordRequests)(nil),           // 0: ampgrant.wire.v1.RecordRequests
 	(*wire.ListOrphansRequest)(nil),       // 1: ampgrant.wire.v1.ListOrphansRequest
 	(*wire.BillingQuery)(nil),             // 2: ampgrant.wire.v1.BillingQuery
-	(*wire.EnergyQuery)(nil),              // 3: ampgrant.wire.v1.EnergyQuery
-	(*wire.GetRecordPositionRequest)(nil), // 4: ampgrant.wire.v1.GetRecordPositionRequest
-	(*wire.ExportRecordsRequest)(nil),     // 5: ampgrant.wire.v1.ExportRecordsRequest
-	(*wire.RecordReplies)(nil),            // 6: ampgrant.wire.v1.RecordReplies
-	(*wire.ListOrphansResponse)(nil),      // 7: ampgrant.wire.v1.ListOrphansResponse
-	(*wire.BillingPage)(nil),              // 8: ampgrant.wire.v1.BillingPage
-	(*wire.EnergyPage)(nil),               // 9: ampgrant.wire.v1.EnergyPage
-	(*wire.RecordPosition)(nil),           // 10: ampgrant.wire.v1.RecordPosition
-	(*wire.RecordChunk)(nil),              // 11: ampgrant.wire.v1.RecordChunk
+	(*wire.EventQuery)(nil),               // 3: ampgrant.wire.v1.EventQuery
+	(*wire.EnergyQuery)(nil),              // 4: ampgrant.wire.v1.EnergyQuery
+	(*wire.GetRecordPositionRequest)(nil), // 5: ampgrant.wire.v1.GetRecordPositionRequest
+	(*wire.ExportRecordsRequest)(nil),     // 6: ampgrant.wire.v1.ExportRecordsRequest
+	(*wire.RecordReplies)(nil),            // 7: ampgrant.wire.v1.RecordReplies
+	(*wire.ListOrphansResponse)(nil),      // 8: ampgrant.wire.v1.ListOrphansResponse
+	(*wire.BillingPage)(nil),              // 9: ampgrant.wire.v1.BillingPage
+	(*wire.EventPage)(nil),                // 10: ampgrant.wire.v1.EventPage
+	(*wire.EnergyPage)(nil),               // 11: ampgrant.wire.v1.EnergyPage
+	(*wire.RecordPosition)(nil),           // 12: ampgrant.wire.v1.RecordPosition
+	(*wire.RecordChunk)(nil),              // 13: ampgrant.wire.v1.RecordChunk
 }
 var file_ampgrant_rpc_v1_records_proto_depIdxs = []int32{
 	0,  // 0: ampgrant.rpc.v1.Records.Execute:input_type -> ampgrant.wire.v1.RecordRequests
 	1,  // 1: ampgrant.rpc.v1.Records.ListOrphans:input_type -> ampgrant.wire.v1.ListOrphansRequest
 	2,  // 2: ampgrant.rpc.v1.Records.QueryBilling:input_type -> ampgrant.wire.v1.BillingQuery
-	3,  // 3: ampgrant.rpc.v1.Records.QueryEnergy:input_type -> ampgrant.wire.v1.EnergyQuery
-	4,  // 4: ampgrant.rpc.v1.Records.GetPosition:input_type -> ampgrant.wire.v1.GetRecordPositionRequest
-	5,  // 5: ampgrant.rpc.v1.Records.Export:input_type -> ampgrant.wire.v1.ExportRecordsRequest
-	6,  // 6: ampgrant.rpc.v1.Records.Execute:output_type -> ampgrant.wire.v1.RecordReplies
-	7,  // 7: ampgrant.rpc.v1.Records.ListOrphans:output_type -> ampgrant.wire.v1.ListOrphansResponse
-	8,  // 8: ampgrant.rpc.v1.Records.QueryBilling:output_type -> ampgrant.wire.v1.BillingPage
-	9,  // 9: ampgrant.rpc.v1.Records.QueryEnergy:output_type -> ampgrant.wire.v1.EnergyPage
-	10, // 10: ampgrant.rpc.v1.Records.GetPosition:output_type -> ampgrant.wire.v1.RecordPosition
-	11, // 11: ampgrant.rpc.v1.Records.Export:output_type -> ampgrant.wire.v1.RecordChunk
-	6,  // [6:12] is the sub-list for method output_type
-	0,  // [0:6] is the sub-list for method input_type
+	3,  // 3: ampgrant.rpc.v1.Records.QueryEvents:input_type -> ampgrant.wire.v1.EventQuery
+	4,  // 4: ampgrant.rpc.v1.Records.QueryEnergy:input_type -> ampgrant.wire.v1.EnergyQuery
+	5,  // 5: ampgrant.rpc.v1.Records.GetPosition:input_type -> ampgrant.wire.v1.GetRecordPositionRequest
+	6,  // 6: ampgrant.rpc.v1.Records.Export:input_type -> ampgrant.wire.v1.ExportRecordsRequest
+	7,  // 7: ampgrant.rpc.v1.Records.Execute:output_type -> ampgrant.wire.v1.RecordReplies
+	8,  // 8: ampgrant.rpc.v1.Records.ListOrphans:output_type -> ampgrant.wire.v1.ListOrphansResponse
+	9,  // 9: ampgrant.rpc.v1.Records.QueryBilling:output_type -> ampgrant.wire.v1.BillingPage
+	10, // 10: ampgrant.rpc.v1.Records.QueryEvents:output_type -> ampgrant.wire.v1.EventPage
+	11, // 11: ampgrant.rpc.v1.Records.QueryEnergy:output_type -> ampgrant.wire.v1.EnergyPage
+	12, // 12: ampgrant.rpc.v1.Records.GetPosition:output_type -> ampgrant.wire.v1.RecordPosition
+	13, // 13: ampgrant.rpc.v1.Records.Export:output_type -> ampgrant.wire.v1.RecordChunk
+	7,  // [7:14] is the sub-list for method output_type
+	0,  // [0:7] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

@@ -23,6 +23,7 @@ const (
 	Records_Execute_FullMethodName      = "/ampgrant.rpc.v1.Records/Execute"
 	Records_ListOrphans_FullMethodName  = "/ampgrant.rpc.v1.Records/ListOrphans"
 	Records_QueryBilling_FullMethodName = "/ampgrant.rpc.v1.Records/QueryBilling"
+	Records_QueryEvents_FullMethodName  = "/ampgrant.rpc.v1.Records/QueryEvents"
 	Records_QueryEnergy_FullMethodName  = "/ampgrant.rpc.v1.Records/QueryEnergy"
 	Records_GetPosition_FullMethodName  = "/ampgrant.rpc.v1.Records/GetPosition"
 	Records_Export_FullMethodName       = "/ampgrant.rpc.v1.Records/Export"
@@ -35,12 +36,13 @@ const (
 // Records serves the record store. All methods but Export fail with UNAVAILABLE
 // unless the member leads the record group.
 type RecordsClient interface {
-	// Gateways send the billing commands with a claim, api nodes BillingChange, controllers EnergyReport, and store nodes the rest.
+	// Gateways send the billing commands with a claim, api nodes BillingChange, controllers EnergyReport and EventReport, and store nodes the rest.
 	Execute(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[wire.RecordRequests, wire.RecordReplies], error)
 	// For gateways.
 	ListOrphans(ctx context.Context, in *wire.ListOrphansRequest, opts ...grpc.CallOption) (*wire.ListOrphansResponse, error)
 	// For api nodes.
 	QueryBilling(ctx context.Context, in *wire.BillingQuery, opts ...grpc.CallOption) (*wire.BillingPage, error)
+	QueryEvents(ctx context.Context, in *wire.EventQuery, opts ...grpc.CallOption) (*wire.EventPage, error)
 	// For api nodes and controllers.
 	QueryEnergy(ctx context.Context, in *wire.EnergyQuery, opts ...grpc.CallOption) (*wire.EnergyPage, error)
 	// For store nodes. GetPosition covers every command that was answered before the call.
@@ -83,6 +85,16 @@ func (c *recordsClient) QueryBilling(ctx context.Context, in *wire.BillingQuery,
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(wire.BillingPage)
 	err := c.cc.Invoke(ctx, Records_QueryBilling_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *recordsClient) QueryEvents(ctx context.Context, in *wire.EventQuery, opts ...grpc.CallOption) (*wire.EventPage, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(wire.EventPage)
+	err := c.cc.Invoke(ctx, Records_QueryEvents_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -135,12 +147,13 @@ type Records_ExportClient = grpc.ServerStreamingClient[wire.RecordChunk]
 // Records serves the record store. All methods but Export fail with UNAVAILABLE
 // unless the member leads the record group.
 type RecordsServer interface {
-	// Gateways send the billing commands with a claim, api nodes BillingChange, controllers EnergyReport, and store nodes the rest.
+	// Gateways send the billing commands with a claim, api nodes BillingChange, controllers EnergyReport and EventReport, and store nodes the rest.
 	Execute(grpc.BidiStreamingServer[wire.RecordRequests, wire.RecordReplies]) error
 	// For gateways.
 	ListOrphans(context.Context, *wire.ListOrphansRequest) (*wire.ListOrphansResponse, error)
 	// For api nodes.
 	QueryBilling(context.Context, *wire.BillingQuery) (*wire.BillingPage, error)
+	QueryEvents(context.Context, *wire.EventQuery) (*wire.EventPage, error)
 	// For api nodes and controllers.
 	QueryEnergy(context.Context, *wire.EnergyQuery) (*wire.EnergyPage, error)
 	// For store nodes. GetPosition covers every command that was answered before the call.
@@ -164,6 +177,9 @@ func (UnimplementedRecordsServer) ListOrphans(context.Context, *wire.ListOrphans
 }
 func (UnimplementedRecordsServer) QueryBilling(context.Context, *wire.BillingQuery) (*wire.BillingPage, error) {
 	return nil, status.Error(codes.Unimplemented, "method QueryBilling not implemented")
+}
+func (UnimplementedRecordsServer) QueryEvents(context.Context, *wire.EventQuery) (*wire.EventPage, error) {
+	return nil, status.Error(codes.Unimplemented, "method QueryEvents not implemented")
 }
 func (UnimplementedRecordsServer) QueryEnergy(context.Context, *wire.EnergyQuery) (*wire.EnergyPage, error) {
 	return nil, status.Error(codes.Unimplemented, "method QueryEnergy not implemented")
@@ -238,6 +254,24 @@ func _Records_QueryBilling_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Records_QueryEvents_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.EventQuery)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecordsServer).QueryEvents(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Records_QueryEvents_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecordsServer).QueryEvents(ctx, req.(*wire.EventQuery))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Records_QueryEnergy_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(wire.EnergyQuery)
 	if err := dec(in); err != nil {
@@ -299,6 +333,10 @@ var Records_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "QueryBilling",
 			Handler:    _Records_QueryBilling_Handler,
+		},
+		{
+			MethodName: "QueryEvents",
+			Handler:    _Records_QueryEvents_Handler,
 		},
 		{
 			MethodName: "QueryEnergy",

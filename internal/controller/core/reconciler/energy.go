@@ -14,7 +14,11 @@ import (
 func (r *Reconciler) recordEnergy(now unit.Instant, index int, status *chargerpb.Status) {
 	config := &r.layout.Chargers[index]
 	maxWatts := uint32(max(config.MaxAmps, config.HardwareMaxAmps)) * uint32(r.layout.Voltage) * uint32(bits.OnesCount32(config.PhaseMask))
-	r.energy.RecordStatus(now, accounting.Charger{Handle: int(r.chargers[index].handle), ID: config.ID, MaxWatts: maxWatts}, status, func([]byte) string { return "" })
+	r.energy.RecordStatus(now, accounting.Charger{Handle: int(r.chargers[index].handle), ID: config.ID, MaxWatts: maxWatts}, status, r.findVehicleID)
+}
+
+func (r *Reconciler) findVehicleID([]byte) string {
+	return ""
 }
 
 // CollectEnergy returns a report for the record store, or nil. The caller calls it in each accounting.CollectionPeriod.

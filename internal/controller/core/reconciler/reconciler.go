@@ -86,6 +86,7 @@ type Reconciler struct {
 	probedAt unit.Instant
 	history  report.History
 	energy   accounting.Collector
+	capWatch capWatch
 	// depot is the result of getDepot, kept here so that no Step allocates one.
 	depot report.Depot
 	layoutState
@@ -212,6 +213,7 @@ func (r *Reconciler) applyRules(update *wire.DepotUpdate, wide *policy.WideRules
 		}
 	}
 	r.updateSchedule(update, deletedIDs)
+	r.capWatch.observeUpdate(update.PutRules, deletedIDs)
 	r.needsAllocation = r.totals.addBudgets(update) || r.totals.keepsVehicles || r.needsAllocation
 	if !r.policy.Apply(update.PutRules, deletedIDs) && !haveWideCapsChanged {
 		return

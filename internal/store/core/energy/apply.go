@@ -50,13 +50,13 @@ func Apply(store kv.Writer, retention Retention, report *wire.EnergyReport) erro
 // updateDepot saves the report's position and context, unless a later owner has reported.
 func (a *application) updateDepot() (isRepeated bool, err error) {
 	key, latest := []byte(depotPrefix+a.report.DepotId), &wire.DepotAccount{}
-	if _, err := readMessage(a.store, key, latest); err != nil || a.report.Epoch < latest.Epoch {
+	if _, err := kv.ReadMessage(a.store, key, latest); err != nil || a.report.Epoch < latest.Epoch {
 		return false, err
 	}
 	if a.report.Epoch == latest.Epoch && a.report.Number <= latest.Number {
 		return true, nil
 	}
-	if _, err := writeMessage(a.store, key, &wire.DepotAccount{Epoch: a.report.Epoch, Number: a.report.Number}); err != nil {
+	if _, err := kv.WriteMessage(a.store, key, &wire.DepotAccount{Epoch: a.report.Epoch, Number: a.report.Number}); err != nil {
 		return false, err
 	}
 	return false, saveContext(a.store, a.report)

@@ -20,7 +20,7 @@ func readContexts(store kv.Reader, depotID string, maxCount int) (contexts []dat
 	keys.IsReverse = true
 	scanErr := store.Scan(keys, func(key, value []byte) bool {
 		context := datedContext{decodeFinalTime(key), &wire.DepotContext{}}
-		err, contexts = decodeValue(key, value, context.DepotContext), append(contexts, context)
+		err, contexts = kv.DecodeValue(key, value, context.DepotContext), append(contexts, context)
 		return err == nil && len(contexts) < maxCount
 	})
 	if scanErr != nil {
@@ -50,6 +50,6 @@ func saveContext(store kv.Writer, report *wire.EnergyReport) error {
 		}
 		from = max(from, latest.from+1)
 	}
-	_, err = writeMessage(store, appendTime(appendID([]byte(contextPrefix), report.DepotId), from), report.Context)
+	_, err = kv.WriteMessage(store, appendTime(appendID([]byte(contextPrefix), report.DepotId), from), report.Context)
 	return err
 }

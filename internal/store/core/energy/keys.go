@@ -3,11 +3,9 @@ package energy
 import (
 	"bytes"
 	"encoding/binary"
-	"fmt"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
-	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
 )
 
 // docs/data-formats.md lists the keys. Sessions and intervals sort by day first, so that one range deletion removes a day.
@@ -66,34 +64,4 @@ func decodeSessionKey(key []byte) *wire.ChargingSession {
 		DepotId: string(depotID), Start: decodeFinalTime(rest[:8]), ChargerId: string(chargerID),
 		ConnectorId: binary.BigEndian.Uint32(numbers), Number: binary.BigEndian.Uint64(numbers[4:]),
 	}
-}
-
-type message interface {
-	MarshalVT() ([]byte, error)
-	UnmarshalVT(data []byte) error
-}
-
-// readMessage returns the size of the key and its value, or 0 and leaves destination empty if there is none.
-func readMessage(store kv.Reader, key []byte, destination message) (sizeBytes int, err error) {
-	value, err := store.Get(key)
-	if err != nil || value == nil {
-		return 0, err
-	}
-	return len(key) + len(value), decodeValue(key, value, destination)
-}
-
-func decodeValue(key, value []byte, destination message) error {
-	if err := destination.UnmarshalVT(value); err != nil {
-		return fmt.Errorf("decode the value of %q: %w", key, err)
-	}
-	return nil
-}
-
-// writeMessage returns the size of the key and its value. source must not be empty.
-func writeMessage(store kv.Writer, key []byte, source message) (sizeBytes int, err error) {
-	value, err := source.MarshalVT()
-	if err != nil {
-		return 0, err
-	}
-	return len(key) + len(value), store.Put(key, value)
 }

@@ -118,7 +118,7 @@ func (r *pageReader) visitInterval(key, value []byte) error {
 	if context, err := r.findAccessibleContext(r.query.DepotId, interval.Start); context == nil {
 		return err
 	}
-	err := decodeValue(key, value, interval)
+	err := kv.DecodeValue(key, value, interval)
 	if r.page.PeakWatts = max(r.page.PeakWatts, interval.GetTotalWatts()); r.query.Kind == wire.EnergyQuery_KIND_INTERVALS {
 		r.page.Intervals = append(r.page.Intervals, interval)
 	}
@@ -143,7 +143,7 @@ func (r *pageReader) addSession(key, value []byte) error {
 	if context == nil {
 		return err
 	}
-	if err := decodeValue(key, value, session); err != nil {
+	if err := kv.DecodeValue(key, value, session); err != nil {
 		return err
 	}
 	if (query.VehicleId == "" || session.VehicleId == query.VehicleId) && (session.HasEnded || !query.RequiresEnd) {

@@ -29,21 +29,21 @@ type table struct {
 
 func readUsage(store kv.Reader, prefix string) (*wire.EnergyUsage, error) {
 	usage := &wire.EnergyUsage{}
-	_, err := readMessage(store, []byte(usagePrefix+prefix), usage)
+	_, err := kv.ReadMessage(store, []byte(usagePrefix+prefix), usage)
 	return usage, err
 }
 
 // updateRecord reads key into record, calls update and writes the result. It does nothing if the day has been deleted.
-func (t *table) updateRecord(day uint32, key []byte, record message, update func()) error {
+func (t *table) updateRecord(day uint32, key []byte, record kv.Message, update func()) error {
 	if day < t.usage.FirstDay {
 		return nil
 	}
-	previousBytes, err := readMessage(t.store, key, record)
+	previousBytes, err := kv.ReadMessage(t.store, key, record)
 	if err != nil {
 		return err
 	}
 	update()
-	sizeBytes, err := writeMessage(t.store, key, record)
+	sizeBytes, err := kv.WriteMessage(t.store, key, record)
 	index, exists := slices.BinarySearch(t.usage.Days, day)
 	if !exists {
 		t.usage.Days, t.usage.SizeBytes = slices.Insert(t.usage.Days, index, day), slices.Insert(t.usage.SizeBytes, index, 0)
@@ -68,6 +68,6 @@ func (t *table) commit(presentDay uint32, maxDayCount int, maxBytes int64) error
 		sizeBytes -= usage.SizeBytes[0]
 		usage.FirstDay, usage.Days, usage.SizeBytes = usage.Days[0]+1, usage.Days[1:], usage.SizeBytes[1:]
 	}
-	_, err := writeMessage(t.store, []byte(usagePrefix+t.prefix), usage)
+	_, err := kv.WriteMessage(t.store, []byte(usagePrefix+t.prefix), usage)
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
 )
 
 // connectorUpdate applies one connector's readings.
@@ -19,7 +20,7 @@ type connectorUpdate struct {
 
 func (a *application) applyConnector(connector *wire.ConnectorReadings) error {
 	key, u := buildConnectorKey(connector), connectorUpdate{application: a, connector: connector, account: &wire.ConnectorAccount{}}
-	if _, err := readMessage(a.store, key, u.account); err != nil {
+	if _, err := kv.ReadMessage(a.store, key, u.account); err != nil {
 		return err
 	}
 	if u.isOvertaken = cmp.Or(cmp.Compare(a.report.Epoch, u.account.Epoch), cmp.Compare(a.report.Number, u.account.ReportNumber)) <= 0; !u.isOvertaken {
@@ -34,7 +35,7 @@ func (a *application) applyConnector(connector *wire.ConnectorReadings) error {
 			return err
 		}
 	}
-	_, err := writeMessage(a.store, key, u.account)
+	_, err := kv.WriteMessage(a.store, key, u.account)
 	return err
 }
 

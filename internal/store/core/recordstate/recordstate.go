@@ -1,4 +1,4 @@
-// Package recordstate applies the record store's log entries to its collections, its billing outbox and its energy records.
+// Package recordstate applies the record store's log entries to its collections, its billing outbox, its energy records and its events.
 package recordstate
 
 import (
@@ -8,6 +8,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/collection"
 	"github.com/veltra-depots/ampgrant/internal/store/core/energy"
+	"github.com/veltra-depots/ampgrant/internal/store/core/eventlog"
 	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
 	"github.com/veltra-depots/ampgrant/internal/store/core/outbox"
 )
@@ -32,6 +33,8 @@ func Validate(command *wire.RecordCommand) error {
 		return outbox.Validate(command.GetBilling())
 	case command.GetEnergy() != nil:
 		return energy.Validate(command.GetEnergy())
+	case command.GetEvents() != nil:
+		return eventlog.Validate(command.GetEvents())
 	}
 	return errors.New("the command is of a kind that this build does not know")
 }
@@ -43,7 +46,7 @@ func AddsData(command *wire.RecordCommand) bool {
 			return true
 		}
 	}
-	return command.GetBilling().GetAppendMessage() != nil || command.GetBilling().GetImportMessages() != nil || command.GetEnergy() != nil
+	return command.GetBilling().GetAppendMessage() != nil || command.GetBilling().GetImportMessages() != nil || command.IsOwnerReport()
 }
 
 // Effects is the output of one entry.
@@ -71,6 +74,8 @@ func Apply(store kv.Writer, entry *wire.RecordEntry) (Effects, error) {
 			effects.Results[index], effects.Billing = billingEffects.Result, append(effects.Billing, billingEffects)
 		} else if report := command.GetEnergy(); report != nil {
 			effects.Results[index], err = &wire.RecordResult{}, energy.Apply(store, energy.DefaultRetention, report)
+		} else if report := command.GetEvents(); report != nil {
+			effects.Results[index], err = &wire.RecordResult{}, eventlog.Apply(store, eventlog.DefaultRetention, report)
 		} else {
 			err = Validate(command)
 		}

@@ -1,0 +1,236 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"hash/crc32"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
+	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/pkg/client"
+)
+
+const auditEventPageCount = 1000
+
+// eventStore is the part of the record store's client that serves the events of depots.
+type eventStore interface {
+	QueryEvents(context.Context, *wire.EventQuery) (*wire.EventPage, error)
+}
+
+// eventKinds has the source of each type. The audit trail has those without a kind.
+var eventKinds = map[client.EventType]wire.DepotEvent_Kind{
+	client.EventRuleSaved: 0, client.EventRuleDeleted: 0,
+	client.EventRuleEnforced: wire.DepotEvent_KIND_ENFORCEMENT, client.EventRuleBlocked: wire.DepotEvent_KIND_ENFORCEMENT,
+	client.EventPlugged: wire.DepotEvent_KIND_PLUG, client.EventUnplugged: wire.DepotEvent_KIND_PLUG,
+	client.EventAtRisk: wire.DepotEvent_KIND_RISK, client.EventRiskEnded: wire.DepotEvent_KIND_RISK,
+	client.EventFaulted: wire.DepotEvent_KIND_FAULT, client.EventFaultEnded: wire.DepotEvent_KIND_FAULT,
+	client.EventDepotCondition: wire.DepotEvent_KIND_CONDITION,
+}
+
+// eventCursor is a position in the audit trail and one in the record group's events.
+type eventCursor struct {
+	auditNumber, eventNumber uint64
+	groupChecksum            uint32
+}
+
+const eventCursorFormat = "%d-%d-%08x"
+
+func (c eventCursor) String() string {
+	return fmt.Sprintf(eventCursorFormat, c.auditNumber, c.eventNumber, c.groupChecksum)
+}
+
+// eventFeed reads the events of one stream from the stores. It queues none, so a slow reader costs nothing.
+type eventFeed struct {
+	server *server
+	caller *wire.Token
+	input  *eventsInput
+	types  map[client.EventType]bool
+	// cursor is valid once hasCursor is set.
+	cursor    eventCursor
+	hasCursor bool
+	page      eventPage
+}
+
+type eventPage struct {
+	events  []client.Event
+	cursor  string
+	hasMore bool
+}
+
+func (s *server) newEventFeed(ctx context.Context, caller *wire.Token, input *eventsInput, after string) (*eventFeed, error) {
+	f := &eventFeed{server: s, caller: caller, input: input, types: map[client.EventType]bool{}, hasCursor: after != ""}
+	for name := range strings.SplitSeq(input.Type, ",") {
+		name, isKnown := strings.TrimSpace(name), false
+		for candidate := range eventKinds {
+			if input.Type == "" || string(candidate) == name || strings.HasPrefix(string(candidate), name+".") {
+				f.types[candidate], isKnown = true, true
+			}
+		}
+		if !isKnown && name != string(client.EventGap) {
+			return nil, invalid.Errorf("type", name, "must be one of %s, or the part before its period", slices.Sorted(maps.Keys(eventKinds)))
+		}
+	}
+	if _, err := fmt.Sscanf(after, eventCursorFormat, &f.cursor.auditNumber, &f.cursor.eventNumber, &f.cursor.groupChecksum); f.hasCursor && (err != nil || f.cursor.String() != after) {
+		return nil, invalid.Errorf("after", after, "must be the cursor of an earlier event")
+	}
+	// A reader that resumes may still need the last events of a removed depot.
+	if input.Depot != "" && !f.hasCursor {
+		return f, s.checkDepotExists(ctx, caller, input.Depot)
+	}
+	return f, nil
+}
+
+// readPage reads the depots' events first, and returns them last, so that a rule is saved before it is enforced.
+func (f *eventFeed) readPage(ctx context.Context) (eventPage, error) {
+	f.page = eventPage{}
+	query := &wire.EventQuery{TokenDepotIds: f.caller.DepotIds, TokenLabels: f.caller.Labels, DepotId: f.input.Depot, Kinds: []wire.DepotEvent_Kind{wire.DepotEvent_KIND_GAP}}
+	for selected := range f.types {
+		query.Kinds = append(query.Kinds, eventKinds[selected])
+	}
+	if f.hasCursor {
+		query.AfterNumber = &f.cursor.eventNumber
+	}
+	stored, err := f.server.store.QueryEvents(ctx, query)
+	if err != nil {
+		return f.page, convertRecordError(err, http.StatusServiceUnavailable)
+	}
+	if groupChecksum := crc32.ChecksumIEEE([]byte(stored.GroupId)); !f.hasCursor || groupChecksum != f.cursor.groupChecksum {
+		return f.restartFeed(ctx, groupChecksum)
+	}
+	if f.types[client.EventRuleSaved] || f.types[client.EventRuleDeleted] {
+		if err := f.addRuleEvents(ctx); hasRefusalCode(err, wire.Refusal_CODE_CONFLICT) {
+			return f.restartFeed(ctx, f.cursor.groupChecksum)
+		} else if err != nil {
+			return f.page, err
+		}
+	}
+	if !f.page.hasMore {
+		f.addDepotEvents(stored)
+	}
+	f.page.cursor = f.cursor.String()
+	return f.page, nil
+}
+
+// restartFeed moves the cursor to the present, behind a gap unless it had none.
+func (f *eventFeed) restartFeed(ctx context.Context, groupChecksum uint32) (eventPage, error) {
+	stored, err := f.server.store.QueryEvents(ctx, &wire.EventQuery{})
+	if err != nil {
+		return f.page, convertRecordError(err, http.StatusServiceUnavailable)
+	}
+	audit, err := f.server.readAudit(ctx, f.caller, AuditParameters{}, &wire.AuditFilter{BeforeNumber: 1, Limit: 1})
+	if err != nil {
+		return f.page, err
+	}
+	if f.cursor = (eventCursor{audit.LatestAuditNumber, stored.LastNumber, groupChecksum}); f.hasCursor {
+		f.addGap("", "the cursor is from another cluster, or from before a restore; the stream goes on from now")
+	}
+	f.hasCursor, f.page.cursor = true, f.cursor.String()
+	return f.page, nil
+}
+
+func (f *eventFeed) addGap(depotID, detail string) {
+	f.page.events = append(f.page.events, client.Event{Cursor: f.cursor.String(), Type: client.EventGap, Time: time.Now().UTC(), Depot: depotID, Detail: detail})
+}
+
+func (f *eventFeed) addEvent(event client.Event) {
+	if f.types[event.Type] && (f.input.Charger == "" || event.Charger == f.input.Charger) {
+		event.Cursor = f.cursor.String()
+		f.page.events = append(f.page.events, event)
+	}
+}
+
+func (f *eventFeed) addRuleEvents(ctx context.Context) error {
+	filter := &wire.AuditFilter{AfterNumber: new(f.cursor.auditNumber), Limit: auditEventPageCount}
+	result, err := f.server.readAudit(ctx, f.caller, AuditParameters{Tier: f.input.Tier}, filter)
+	if err != nil {
+		return err
+	}
+	for _, gap := range result.AuditGaps {
+		if gap.Tier != wire.AuditTierAdmin {
+			f.addGap("", fmt.Sprintf("changes of %s rules up to %s are no longer kept", gap.Tier, time.UnixMicro(gap.UnixMicros).UTC().Format(time.RFC3339)))
+		}
+	}
+	for _, entry := range result.AuditEntries {
+		if f.cursor.auditNumber = entry.Number; entry.Rule != nil || entry.PreviousRule != nil {
+			f.addRuleEvent(entry)
+		}
+	}
+	if f.cursor.auditNumber, f.page.hasMore = result.LatestAuditNumber, result.Truncated; result.Truncated {
+		f.cursor.auditNumber = max(result.LastScannedAuditNumber, filter.GetAfterNumber())
+	}
+	return nil
+}
+
+// addRuleEvent takes a rule that has left the filter's depot, or the token's, for deleted.
+func (f *eventFeed) addRuleEvent(entry *wire.AuditEntry) {
+	eventType, rule, chargerDepotID := client.EventRuleSaved, entry.Rule, entry.RuleDepotId
+	if entry.Action != "put_rule" {
+		eventType = client.EventRuleDeleted
+	}
+	if !f.coversDepot(rule, chargerDepotID) {
+		eventType, rule, chargerDepotID = client.EventRuleDeleted, entry.PreviousRule, entry.PreviousRuleDepotId
+	}
+	if f.coversDepot(rule, chargerDepotID) {
+		f.addEvent(client.Event{
+			Type: eventType, Time: time.UnixMicro(entry.UnixMicros).UTC(), Depot: cmp.Or(rule.Scope.GetDepot(), chargerDepotID), Charger: rule.Scope.GetCharger(),
+			Rule: rule.Id, Version: entry.Version, Definition: new(rule.Decode()), Token: entry.TokenId,
+		})
+	}
+}
+
+// coversDepot is false if rule is nil.
+func (f *eventFeed) coversDepot(rule *wire.Rule, chargerDepotID string) bool {
+	depotID, scope := f.input.Depot, rule.GetScope()
+	return rule != nil && (depotID == "" || scope.GetFleet() || cmp.Or(scope.GetDepot(), chargerDepotID) == depotID ||
+		(&rules.Scope{Labels: scope.GetLabels()}).MatchesLabels(f.server.directory.getLatest().depots[depotID].GetLabels()))
+}
+
+func (f *eventFeed) addDepotEvents(stored *wire.EventPage) {
+	if stored.HasGap {
+		f.addGap("", "events of depots after the cursor are no longer kept")
+	}
+	for _, event := range stored.Events {
+		if f.cursor.eventNumber = event.Number; event.Kind == wire.DepotEvent_KIND_GAP {
+			f.addGap(event.DepotId, "the depot's owner has dropped events while the record store was unavailable")
+		} else {
+			f.addEvent(convertDepotEvent(event))
+		}
+	}
+	f.cursor.eventNumber, f.page.hasMore = stored.LastNumber, stored.HasMore
+}
+
+func convertDepotEvent(stored *wire.DepotEvent) client.Event {
+	event := client.Event{
+		Time: time.UnixMicro(stored.UnixMicros).UTC(), Depot: stored.DepotId, Charger: stored.ChargerId, Connector: stored.ConnectorId, Vehicle: stored.VehicleId,
+		Rule: stored.RuleId, ExcessAmps: stored.ExcessAmps, Departure: stored.DepartureId, DepartureTime: convertOptionalTime(stored.DepartureUnixMicros),
+		ShortfallWh: stored.ShortfallWh, Detail: stored.Text,
+	}
+	selectType := func(isFirst bool, first, second client.EventType) {
+		if event.Type = second; isFirst {
+			event.Type = first
+		}
+	}
+	switch stored.Kind {
+	case wire.DepotEvent_KIND_CONDITION:
+		event.Type = client.EventDepotCondition
+		event.Condition, event.PreviousCondition = client.Condition(cmp.Or(stored.State, wire.ConditionOK)), client.Condition(cmp.Or(stored.PreviousState, wire.ConditionOK))
+	case wire.DepotEvent_KIND_PLUG:
+		selectType(stored.State != "", client.EventPlugged, client.EventUnplugged)
+	case wire.DepotEvent_KIND_FAULT:
+		selectType(stored.State != "", client.EventFaulted, client.EventFaultEnded)
+	case wire.DepotEvent_KIND_RISK:
+		selectType(stored.State != "", client.EventAtRisk, client.EventRiskEnded)
+	case wire.DepotEvent_KIND_ENFORCEMENT:
+		selectType(stored.State == "enforced", client.EventRuleEnforced, client.EventRuleBlocked)
+		event.Version = stored.Instance
+	default:
+	}
+	return event
+}

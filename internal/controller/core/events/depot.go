@@ -1,0 +1,56 @@
+package events
+
+import (
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/report"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+)
+
+// maxCapCount bounds the caps of one depot whose enforcement is followed.
+const maxCapCount = 1000
+
+// ObserveCondition reports a condition once two rounds in a row have had it, so that a takeover or a cut in progress is no event.
+func (t *Tracker) ObserveCondition(storeTime unit.StoreTime, summary *wire.DepotSummary) {
+	condition, previous := summary.GetCondition(), t.condition
+	if t.condition = condition; condition != previous {
+		return
+	}
+	if condition == wire.ConditionOK {
+		condition = ""
+	}
+	t.StartRound(wire.DepotEvent_KIND_CONDITION, storeTime).Observe(Subject{}, State{Name: condition})
+}
+
+// HasPendingCaps reports whether the latest call of ObserveCaps has seen one that is not enforced.
+func (t *Tracker) HasPendingCaps() bool {
+	return len(t.pendingVersions) > 0
+}
+
+// ObserveCaps judges the active safety and utility caps. One is blocked if it was not enforced in the previous call
+// either. Totals are left out, because only the store knows whether they hold.
+func (t *Tracker) ObserveCaps(snapshot *report.Snapshot) {
+	if snapshot.HasFailed() {
+		return
+	}
+	round, pendingVersions, isComplete, capCount := t.StartRound(wire.DepotEvent_KIND_ENFORCEMENT, snapshot.StoreTime), map[string]uint64{}, true, 0
+	for _, rule := range snapshot.Policy.ListRules() {
+		if !rule.HasCapHistory() || rule.IsTotal() || rule.IsBudget() || capCount == maxCapCount {
+			continue
+		}
+		capCount++
+		subject, state, enforcement := Subject{ID: rule.Id}, State{"enforced", rule.Version}, snapshot.GetEnforcement(rule)
+		if !enforcement.Enforced {
+			state.Name, pendingVersions[rule.Id] = "blocked", rule.Version
+		}
+		if !enforcement.Applied || !enforcement.Enforced && t.pendingVersions[rule.Id] != rule.Version {
+			round.Retain(subject)
+			isComplete = false
+		} else if event := round.Observe(subject, state); event != nil {
+			event.ExcessAmps = enforcement.ExcessAmps
+		}
+	}
+	if round.Finish(); isComplete {
+		round.Complete()
+	}
+	t.pendingVersions = pendingVersions
+}

@@ -1,0 +1,157 @@
+// Package eventlog keeps the events of depots in the record store.
+//
+// Owners report states, and the log gets an event only where one differs from the subject's stored state.
+// So a new owner can report all that it sees, and repeats no event of its predecessor. See journal/events.md.
+package eventlog
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
+)
+
+// docs/data-formats.md lists the keys.
+const (
+	depotPrefix   = "vd"
+	eventPrefix   = "ve"
+	logKey        = "vl"
+	subjectPrefix = "vs"
+
+	maxReportBytes = 4 << 20
+)
+
+func buildEventKey(number uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte(eventPrefix), number)
+}
+
+func buildKindKey(depotID string, kind wire.DepotEvent_Kind) []byte {
+	return append([]byte(subjectPrefix+depotID), 0, byte(kind))
+}
+
+func buildSubjectKey(depotID string, event *wire.DepotEvent) []byte {
+	key := binary.BigEndian.AppendUint32(buildKindKey(depotID, event.Kind), event.ConnectorId)
+	return append(key, event.ChargerId+"\x00"+event.RuleId+"\x00"+event.DepartureId...)
+}
+
+// Validate must accept a report before it is proposed.
+func Validate(report *wire.EventReport) error {
+	switch sizeBytes := report.SizeVT(); {
+	case sizeBytes > maxReportBytes:
+		return fmt.Errorf("the event report has %d bytes; the limit is %d", sizeBytes, maxReportBytes)
+	case report.DepotId == "" || strings.Contains(report.DepotId, "\x00"):
+		return fmt.Errorf("depot_id %.128q is empty or has a zero byte", report.DepotId)
+	case report.Epoch == 0 || report.Number == 0:
+		return errors.New("the event report lacks its epoch or number")
+	case slices.ContainsFunc(report.Events, func(event *wire.DepotEvent) bool { return event.Kind <= 0 || event.Kind > wire.DepotEvent_KIND_GAP }):
+		return errors.New("an event is of a kind that this build does not know")
+	}
+	return nil
+}
+
+// application is the state of one call of Apply.
+type application struct {
+	store  kv.Writer
+	report *wire.EventReport
+	log    *wire.EventLog
+}
+
+// Apply applies a valid report. After an error, store may hold a part of it.
+func Apply(store kv.Writer, retention Retention, report *wire.EventReport) error {
+	depotKey, latest := []byte(depotPrefix+report.DepotId), &wire.DepotAccount{}
+	if _, err := kv.ReadMessage(store, depotKey, latest); err != nil || cmp.Or(cmp.Compare(report.Epoch, latest.Epoch), cmp.Compare(report.Number, latest.Number)) <= 0 {
+		return err
+	}
+	a := &application{store: store, report: report, log: &wire.EventLog{}}
+	if _, err := kv.ReadMessage(store, []byte(logKey), a.log); err != nil {
+		return err
+	}
+	for _, event := range report.Events {
+		apply := a.updateSubject
+		if event.CompletesKind {
+			apply = a.clearUnreportedSubjects
+		} else if event.Kind == wire.DepotEvent_KIND_GAP {
+			apply = a.appendEvent
+		}
+		if err := apply(event.CloneVT()); err != nil {
+			return err
+		}
+	}
+	if err := a.deleteOldest(retention); err != nil {
+		return err
+	}
+	if _, err := kv.WriteMessage(store, depotKey, &wire.DepotAccount{Epoch: report.Epoch, Number: report.Number}); err != nil || a.log.Count == 0 {
+		return err
+	}
+	_, err := kv.WriteMessage(store, []byte(logKey), a.log)
+	return err
+}
+
+func (a *application) updateSubject(event *wire.DepotEvent) error {
+	key, stored := buildSubjectKey(a.report.DepotId, event), &wire.DepotEvent{}
+	if _, err := kv.ReadMessage(a.store, key, stored); err != nil || event.State == "" && stored.State == "" {
+		return err
+	}
+	for _, change := range listChanges(stored, event) {
+		if err := a.appendEvent(change); err != nil {
+			return err
+		}
+	}
+	if event.State == "" {
+		return a.store.Delete(key)
+	}
+	event.Epoch = a.report.Epoch
+	_, err := kv.WriteMessage(a.store, key, event)
+	return err
+}
+
+// listChanges returns the events that lead from stored to reported. The end of a state has the details of its start.
+func listChanges(stored, reported *wire.DepotEvent) (changes []*wire.DepotEvent) {
+	previousState := stored.State
+	if previousState != "" && (reported.State == "" || reported.Instance != stored.Instance) {
+		// The audit trail has the end of a rule's version.
+		if stored.Kind != wire.DepotEvent_KIND_ENFORCEMENT {
+			end := stored.CloneVT()
+			end.State, end.PreviousState, end.UnixMicros = "", previousState, reported.UnixMicros
+			changes = append(changes, end)
+		}
+		previousState = ""
+	}
+	if reported.State != previousState {
+		start := reported.CloneVT()
+		start.PreviousState = previousState
+		changes = append(changes, start)
+	}
+	return changes
+}
+
+func (a *application) clearUnreportedSubjects(completion *wire.DepotEvent) (err error) {
+	var unreported []*wire.DepotEvent
+	scanErr := a.store.Scan(kv.NewPrefixRange(buildKindKey(a.report.DepotId, completion.Kind)), func(key, value []byte) bool {
+		stored := &wire.DepotEvent{}
+		if err = kv.DecodeValue(key, value, stored); stored.Epoch < a.report.Epoch {
+			stored.State, stored.UnixMicros, unreported = "", completion.UnixMicros, append(unreported, stored)
+		}
+		return err == nil
+	})
+	for err = cmp.Or(scanErr, err); err == nil && len(unreported) > 0; unreported = unreported[1:] {
+		err = a.updateSubject(unreported[0])
+	}
+	return err
+}
+
+func (a *application) appendEvent(event *wire.DepotEvent) error {
+	if a.log.Count == a.log.DeletedCount {
+		a.log.OldestUnixMicros = event.UnixMicros
+	}
+	a.log.Count++
+	event.Number, event.DepotId, event.Labels, event.Epoch = a.log.Count, a.report.DepotId, a.report.Labels, 0
+	sizeBytes, err := kv.WriteMessage(a.store, buildEventKey(event.Number), event)
+	a.log.SizeBytes += int64(sizeBytes)
+	return err
+}

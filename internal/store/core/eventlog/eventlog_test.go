@@ -1,0 +1,138 @@
+package eventlog
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
+)
+
+type fixture struct {
+	*testing.T
+	store     kv.Memory
+	retention Retention
+	report    *wire.EventReport
+	// readNumber is that of the last event that takeEvents has returned.
+	readNumber uint64
+}
+
+func newFixture(t *testing.T) *fixture {
+	return &fixture{T: t, retention: DefaultRetention, report: &wire.EventReport{DepotId: "north", Epoch: 5}}
+}
+
+func (f *fixture) sendStates(events ...*wire.DepotEvent) {
+	for _, event := range events {
+		event.UnixMicros = f.report.UnixMicros
+	}
+	f.report.Number, f.report.Events = f.report.Number+1, events
+	require.NoError(f, Validate(f.report))
+	require.NoError(f, Apply(&f.store, f.retention, f.report))
+}
+
+func (f *fixture) readPage(query *wire.EventQuery) *wire.EventPage {
+	page, err := ReadPage(&f.store, query)
+	require.NoError(f, err)
+	return page
+}
+
+func (f *fixture) takeEvents() (texts []string) {
+	page := f.readPage(&wire.EventQuery{AfterNumber: &f.readNumber})
+	for _, event := range page.Events {
+		texts = append(texts, strings.TrimSpace(fmt.Sprintf("%s%s%s %s>%s %s", event.ChargerId, event.RuleId, event.DepartureId, event.PreviousState, event.State, event.VehicleId)))
+	}
+	f.readNumber = page.LastNumber
+	return texts
+}
+
+func newPlug(chargerID, state string, sessionID uint64, vehicleID string) *wire.DepotEvent {
+	return &wire.DepotEvent{Kind: wire.DepotEvent_KIND_PLUG, ChargerId: chargerID, State: state, Instance: sessionID, VehicleId: vehicleID}
+}
+
+func newRisk(departureID string) *wire.DepotEvent {
+	return &wire.DepotEvent{Kind: wire.DepotEvent_KIND_RISK, DepartureId: departureID, State: "short"}
+}
+
+func TestNewOwnerRepeatsNoEvent(t *testing.T) {
+	f := newFixture(t)
+	f.sendStates(newPlug("a", "plugged", 1, "van-1"), newPlug("b", "plugged", 1, "van-2"), newPlug("c", "plugged", 1, "van-3"), newPlug("d", "", 0, ""), newRisk("x"), newRisk("y"))
+	assert.Equal(t, []string{"a >plugged van-1", "b >plugged van-2", "c >plugged van-3", "x >short", "y >short"}, f.takeEvents())
+	delayed := f.report.CloneVT()
+	delayed.Number++
+
+	f.report.Epoch, f.report.Number = 6, 0
+	f.sendStates(newPlug("a", "plugged", 1, "van-1"), newPlug("b", "", 0, ""), newPlug("c", "plugged", 2, "van-4"), newRisk("x"),
+		&wire.DepotEvent{Kind: wire.DepotEvent_KIND_RISK, CompletesKind: true})
+	assert.Equal(t, []string{"b plugged> van-2", "c plugged> van-3", "c >plugged van-4", "y short>"}, f.takeEvents())
+
+	require.NoError(t, Apply(&f.store, f.retention, delayed))
+	require.NoError(t, Apply(&f.store, f.retention, f.report))
+	assert.Empty(t, f.takeEvents())
+}
+
+func TestEachVersionOfARuleIsEnforcedOnceAndEndsSilently(t *testing.T) {
+	f := newFixture(t)
+	for _, state := range []struct {
+		name    string
+		version uint64
+	}{{"blocked", 1}, {"enforced", 1}, {"enforced", 1}, {"enforced", 2}, {"", 0}} {
+		f.sendStates(&wire.DepotEvent{Kind: wire.DepotEvent_KIND_ENFORCEMENT, RuleId: "cap", State: state.name, Instance: state.version})
+	}
+	assert.Equal(t, []string{"cap >blocked", "cap blocked>enforced", "cap >enforced"}, f.takeEvents())
+}
+
+func TestQuerySelectsByKindDepotAndTheLabelsOfTheTime(t *testing.T) {
+	f := newFixture(t)
+	f.report.Labels = map[string]string{"region": "east"}
+	f.sendStates(newPlug("a", "plugged", 1, ""), newRisk("x"))
+	f.report.Labels = nil
+	f.sendStates(newRisk("y"), &wire.DepotEvent{Kind: wire.DepotEvent_KIND_GAP})
+	f.report.DepotId = "south"
+	f.sendStates(newRisk("x"))
+	for query, expected := range map[*wire.EventQuery][]uint64{
+		{TokenLabels: map[string]string{"region": "east"}}:         {1, 2},
+		{TokenDepotIds: []string{"south"}}:                         {5},
+		{DepotId: "north"}:                                         {1, 2, 3, 4},
+		{Kinds: []wire.DepotEvent_Kind{wire.DepotEvent_KIND_PLUG}}: {1, 4},
+	} {
+		var numbers []uint64
+		query.AfterNumber = new(uint64(0))
+		page := f.readPage(query)
+		for _, event := range page.Events {
+			numbers = append(numbers, event.Number)
+		}
+		assert.Equal(t, []any{expected, uint64(5)}, []any{numbers, page.LastNumber}, query)
+	}
+	assert.Equal(t, &wire.EventPage{LastNumber: 5}, f.readPage(&wire.EventQuery{}))
+	assert.True(t, f.readPage(&wire.EventQuery{AfterNumber: new(uint64(6))}).HasGap)
+}
+
+func TestDeletedEventsAreAGap(t *testing.T) {
+	for name, c := range map[string]struct {
+		retention       Retention
+		expectedMinimum uint64
+	}{
+		"age":  {Retention{Age: 10 * time.Hour, SizeBytes: 1 << 20, StepCount: 100}, 88},
+		"size": {Retention{Age: 1000 * time.Hour, SizeBytes: 400, StepCount: 4}, 85},
+	} {
+		f := newFixture(t)
+		f.retention = c.retention
+		for index := range 100 {
+			f.report.UnixMicros += time.Hour.Microseconds()
+			f.sendStates(newRisk(fmt.Sprint(index)))
+		}
+		page := f.readPage(&wire.EventQuery{AfterNumber: new(uint64(1))})
+		first := page.Events[0].Number
+		assert.True(t, page.HasGap, name)
+		assert.GreaterOrEqual(t, first, c.expectedMinimum, name)
+		assert.Len(t, page.Events, int(101-first), name)
+		assert.False(t, f.readPage(&wire.EventQuery{AfterNumber: new(first - 1)}).HasGap, name)
+		value, _ := f.store.Get(buildEventKey(first - 1))
+		assert.Nil(t, value, name)
+	}
+}
