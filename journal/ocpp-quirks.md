@@ -190,3 +190,12 @@ These were tried or considered, and dropped:
 - Clearing a profile before rewriting it. Each renewal would interrupt the vehicle, and a charger without a guard would have no limit if the write then failed. So that model still keeps its first limit.
 
 Messages with 95,000 distinct keys cost more than empty samples: with 80 such chargers, a gateway peaked at 1.2 GB instead of 330 MB, in one run each.
+
+## Models that take other profiles
+
+| Model | Tried | Result |
+|---|---|---|
+| Two periods | The owner takes every step within the lease at once | A vehicle under a cap of 20 A stood at 0 A for almost five minutes, because a step is the fallback until its cap is near. |
+| | The gateway takes only a step above the fallback at once | Chosen. Such a step exists only for about 30 s before it is due. |
+| No `ChargeProfileMaxStackLevel` | Clearing the whole purpose while the station is vacant and counts at its maximum | Chosen. Clearing a fixed number of levels would leave a foreign profile above them in force. |
+| Only level 0 applies | A single profile after 20 s at 0 A under a higher lease | Chosen, only without trust. A profile of the CSMS can look the same, and the mistake then costs only a guard on which nothing relies. |

@@ -151,3 +151,23 @@ A reading of 0 A does not tell the two apart. So a temporary guard at stack leve
 With the guard first, 283 of 500 directed schedules exceeded an enforced cap. With the temporary guard, none of 3,000 did. A model with only two levels has no such order.
 At first only the setup removed it. A second restore, of a complete backup, needs no setup, and so left a charger at 0 A indefinitely.
 A mark in the handover would be lost in the same restore. So each connection without evidence against a temporary guard sends one clear after its first lease above 0 A.
+
+### A model with two stack levels
+
+It has no free slot, and MicroOcpp's source shows that a failed write empties the slot of its purpose and level, whatever its id. So no order of writes is safe in both states.
+These options were reasoned through, and only the last was built:
+
+| Option | Verdict |
+|---|---|
+| A temporary guard with a new id at level 1 | It would pass the simulator, which deletes by id, and fail on MicroOcpp. |
+| A temporary `TxDefaultProfile` | The CSMS's transaction profiles override it, it replaces the CSMS's default at its level, and no reading of the station need show it. |
+| A guard of 0.1 A, so that a reading tells it from the lease | Firmware that rounds up to 6 A would charge under the guard. |
+| `GetChargingProfiles` | It answers the question, but only in 2.0.1. |
+| No write until an admin decides | Every idle charger of such a model would stay at 0 A after each restore. |
+| The lease first | Chosen. A charging station gets 864 leases a day and a guard only after some reboots, so failing flash almost always deletes the lease. The fault now needs a failed write of the guard that the restore has lost. |
+
+## A session without an id
+
+While neither the CSMS nor the outbox takes a `StartTransaction`, a 1.6 session has no id for a remote stop. Answering the start would give it one, but the charger would then forget a message that nothing durable holds.
+A copy in the handover is the design that the outbox replaced, and needs the store majority whose loss usually causes this state. So the start stays in the charger.
+MicroOcpp's source matches a remote stop against its provisional id -1, so the gateway now sends that first. libocpp has no provisional id. A charger without one that also ignores an unlock, a change of availability and a reset still runs.

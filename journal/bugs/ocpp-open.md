@@ -17,7 +17,6 @@ that were tried or built; the others are only argued. The tests that are expecte
 | A session that is stopped in an outage is not resumed, if its id is unknown or its 2.0.1 charger accepts no trigger | No remote stop works without an id. Without a [probe](ocpp-obeyed-stop-disables-evse.md), only an inoperative EVSE rules out an unreported restart, and it hides a change of vehicles. | `TestTransactionThatWasStoppedInAnOutageIsResumed`, `TestSessionWhoseIDWaitsInAnOutageIsStoppedWithoutUnlockingIt` |
 | A transaction from before the upgrade is not resumed if its end names no driver | The stored token alone [billed the wrong driver](ocpp-wrong-driver.md), and no call returns a transaction's token. | `TestTransactionFromBeforeTheUpgradeIsResumedAlthoughItsEndNamesNoDriver` |
 | The energy of a session is too low if no owner got its start before a reconnect | The handover [now has that start](ocpp-departed-energy.md), but needs an owner. The gateway also remembers it for 5 minutes (`TestGatewayRemembersAStartThatNoOwnerHasReceived`). Another gateway cannot learn it: gateways share state only through an owner, and no OCPP call returns it. | `TestEnergyCountsFromAStartThatNoOwnerHasReceived` |
-| A model that stores two periods rejects a lease with a step | Not tried. A longer guard would take its trust although it needs a third period only before a scheduled cap. Sending the lease without its step would break `secured`. | `TestModelWithTwoPeriodsTakesACutBeforeAScheduledCap` |
 | A charger with a single queue admits no driver in an outage | The same: only its own queue can hold a day of messages. | `TestBillingMessageLeavesTheChargersQueueInAnOutage` |
 | The copies of a removed charger wait, as do those of a version that the CSMS has dropped | A gateway reaches the CSMS only for a connected charger, and a translated bill would lack its transaction. The [other version is now dialed](ocpp-version-change-blocks-billing.md). Tried: [dialing for a removed charger](ocpp-retire-loses-billing-copy.md). Tried: sending a silent charger's copies at once, which sends them on an abandoned connection too (`TestAbandonedConnectionSendsNoCopy`). | `TestOnlyCopyReachesTheCSMSWhileItsChargerIsSilent` |
 | A stop that neither the store nor the gateway remembers is not resumed | It looks like a stop by the CSMS. Waiting for the store before each stop would delay safety cuts. | `TestStopThatNeitherTheStoreNorTheGatewayRemembersIsResumed` |

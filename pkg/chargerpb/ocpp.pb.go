@@ -520,6 +520,8 @@ type OcppStatus struct {
 	HasStrandedVehicle bool `protobuf:"varint,65,opt,name=has_stranded_vehicle,json=hasStrandedVehicle,proto3" json:"has_stranded_vehicle,omitempty"`
 	// No outlet with a demand is likely to draw current: it has finished, or has begun no transaction although it could.
 	IsDemandDoubtful bool `protobuf:"varint,66,opt,name=is_demand_doubtful,json=isDemandDoubtful,proto3" json:"is_demand_doubtful,omitempty"`
+	// The charger has rejected a profile with a step, and accepted one that takes that step at once.
+	StoresTwoPeriods bool `protobuf:"varint,67,opt,name=stores_two_periods,json=storesTwoPeriods,proto3" json:"stores_two_periods,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -834,6 +836,13 @@ func (x *OcppStatus) GetIsDemandDoubtful() bool {
 	return false
 }
 
+func (x *OcppStatus) GetStoresTwoPeriods() bool {
+	if x != nil {
+		return x.StoresTwoPeriods
+	}
+	return false
+}
+
 // OcppHandover is what one connection has learned and the next one needs. A gateway
 // stores nothing, so the depot's owner keeps it in between.
 type OcppHandover struct {
@@ -871,10 +880,14 @@ type OcppHandover struct {
 	// The latest boot and statuses that the gateway has answered, and the CSMS has not received.
 	UnrelayedReports [][]byte `protobuf:"bytes,20,rep,name=unrelayed_reports,json=unrelayedReports,proto3" json:"unrelayed_reports,omitempty"`
 	// A restore may have lost that a failed write has deleted the lease, so the guard may be the only profile too.
-	MayLackLease  bool                 `protobuf:"varint,21,opt,name=may_lack_lease,json=mayLackLease,proto3" json:"may_lack_lease,omitempty"`
-	Sessions      []*OcppSessionRecord `protobuf:"bytes,22,rep,name=sessions,proto3" json:"sessions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MayLackLease bool                 `protobuf:"varint,21,opt,name=may_lack_lease,json=mayLackLease,proto3" json:"may_lack_lease,omitempty"`
+	Sessions     []*OcppSessionRecord `protobuf:"bytes,22,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	// The charger has held a vehicle at the guard's 0 A under a higher lease. A setup that earns trust forgets this.
+	AppliesOnlyLevelZero bool `protobuf:"varint,23,opt,name=applies_only_level_zero,json=appliesOnlyLevelZero,proto3" json:"applies_only_level_zero,omitempty"`
+	// The purpose of which a setup has removed all profiles, because the charger does not tell its stack levels.
+	ClearedPurpose string `protobuf:"bytes,24,opt,name=cleared_purpose,json=clearedPurpose,proto3" json:"cleared_purpose,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *OcppHandover) Reset() {
@@ -1031,6 +1044,20 @@ func (x *OcppHandover) GetSessions() []*OcppSessionRecord {
 		return x.Sessions
 	}
 	return nil
+}
+
+func (x *OcppHandover) GetAppliesOnlyLevelZero() bool {
+	if x != nil {
+		return x.AppliesOnlyLevelZero
+	}
+	return false
+}
+
+func (x *OcppHandover) GetClearedPurpose() string {
+	if x != nil {
+		return x.ClearedPurpose
+	}
+	return ""
 }
 
 // OcppSessionRecord lets a Session outlast its connection. Times are Unix microseconds.
@@ -1531,7 +1558,7 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x0fconnector_count\x18\x05 \x01(\x05R\x0econnectorCount\x12\x1f\n" +
 	"\vphase_count\x18\x06 \x01(\x05R\n" +
 	"phaseCount\x12\x18\n" +
-	"\avoltage\x18\a \x01(\x05R\avoltage\"\xf8\r\n" +
+	"\avoltage\x18\a \x01(\x05R\avoltage\"\xa6\x0e\n" +
 	"\n" +
 	"OcppStatus\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12#\n" +
@@ -1578,10 +1605,11 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x13inherited_draw_amps\x18? \x01(\x05R\x11inheritedDrawAmps\x12*\n" +
 	"\x11inherited_draw_at\x18@ \x01(\x03R\x0finheritedDrawAt\x120\n" +
 	"\x14has_stranded_vehicle\x18A \x01(\bR\x12hasStrandedVehicle\x12,\n" +
-	"\x12is_demand_doubtful\x18B \x01(\bR\x10isDemandDoubtfulB\x10\n" +
+	"\x12is_demand_doubtful\x18B \x01(\bR\x10isDemandDoubtful\x12,\n" +
+	"\x12stores_two_periods\x18C \x01(\bR\x10storesTwoPeriodsB\x10\n" +
 	"\x0e_measured_ampsB\x11\n" +
 	"\x0f_scheduled_ampsB\x12\n" +
-	"\x10_scheduled_watts\"\x8a\a\n" +
+	"\x10_scheduled_watts\"\xea\a\n" +
 	"\fOcppHandover\x12>\n" +
 	"\arunning\x18\x01 \x03(\v2$.ampgrant.charger.v1.OcppTransactionR\arunning\x12F\n" +
 	"\vinterrupted\x18\x02 \x03(\v2$.ampgrant.charger.v1.OcppTransactionR\vinterrupted\x12!\n" +
@@ -1603,7 +1631,9 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x13needs_resume_id_tag\x18\x13 \x01(\bR\x10needsResumeIdTag\x12+\n" +
 	"\x11unrelayed_reports\x18\x14 \x03(\fR\x10unrelayedReports\x12$\n" +
 	"\x0emay_lack_lease\x18\x15 \x01(\bR\fmayLackLease\x12B\n" +
-	"\bsessions\x18\x16 \x03(\v2&.ampgrant.charger.v1.OcppSessionRecordR\bsessionsJ\x04\b\x03\x10\x04J\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0fJ\x04\b\x12\x10\x13\"\xd4\x03\n" +
+	"\bsessions\x18\x16 \x03(\v2&.ampgrant.charger.v1.OcppSessionRecordR\bsessions\x125\n" +
+	"\x17applies_only_level_zero\x18\x17 \x01(\bR\x14appliesOnlyLevelZero\x12'\n" +
+	"\x0fcleared_purpose\x18\x18 \x01(\tR\x0eclearedPurposeJ\x04\b\x03\x10\x04J\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0fJ\x04\b\x12\x10\x13\"\xd4\x03\n" +
 	"\x11OcppSessionRecord\x12\x1b\n" +
 	"\toutlet_id\x18\x01 \x01(\x05R\boutletId\x126\n" +
 	"\asession\x18\x02 \x01(\v2\x1c.ampgrant.charger.v1.SessionR\asession\x12A\n" +

@@ -130,6 +130,7 @@ func (m *OcppStatus) CloneVT() *OcppStatus {
 	r.InheritedDrawAt = m.InheritedDrawAt
 	r.HasStrandedVehicle = m.HasStrandedVehicle
 	r.IsDemandDoubtful = m.IsDemandDoubtful
+	r.StoresTwoPeriods = m.StoresTwoPeriods
 	if rhs := m.MeasuredAmps; rhs != nil {
 		tmpVal := *rhs
 		r.MeasuredAmps = &tmpVal
@@ -178,6 +179,8 @@ func (m *OcppHandover) CloneVT() *OcppHandover {
 	r.MayHaveDisabled = m.MayHaveDisabled
 	r.NeedsResumeIdTag = m.NeedsResumeIdTag
 	r.MayLackLease = m.MayLackLease
+	r.AppliesOnlyLevelZero = m.AppliesOnlyLevelZero
+	r.ClearedPurpose = m.ClearedPurpose
 	if rhs := m.Running; rhs != nil {
 		tmpContainer := make([]*OcppTransaction, len(rhs))
 		for k, v := range rhs {
@@ -612,6 +615,9 @@ func (this *OcppStatus) EqualVT(that *OcppStatus) bool {
 	if this.IsDemandDoubtful != that.IsDemandDoubtful {
 		return false
 	}
+	if this.StoresTwoPeriods != that.StoresTwoPeriods {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -761,6 +767,12 @@ func (this *OcppHandover) EqualVT(that *OcppHandover) bool {
 				return false
 			}
 		}
+	}
+	if this.AppliesOnlyLevelZero != that.AppliesOnlyLevelZero {
+		return false
+	}
+	if this.ClearedPurpose != that.ClearedPurpose {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1244,6 +1256,18 @@ func (m *OcppStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StoresTwoPeriods {
+		i--
+		if m.StoresTwoPeriods {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.IsDemandDoubtful {
 		i--
 		if m.IsDemandDoubtful {
@@ -1622,6 +1646,27 @@ func (m *OcppHandover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ClearedPurpose) > 0 {
+		i -= len(m.ClearedPurpose)
+		copy(dAtA[i:], m.ClearedPurpose)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ClearedPurpose)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc2
+	}
+	if m.AppliesOnlyLevelZero {
+		i--
+		if m.AppliesOnlyLevelZero {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
 	}
 	if len(m.Sessions) > 0 {
 		for iNdEx := len(m.Sessions) - 1; iNdEx >= 0; iNdEx-- {
@@ -2503,6 +2548,9 @@ func (m *OcppStatus) SizeVT() (n int) {
 	if m.IsDemandDoubtful {
 		n += 3
 	}
+	if m.StoresTwoPeriods {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2595,6 +2643,13 @@ func (m *OcppHandover) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.AppliesOnlyLevelZero {
+		n += 3
+	}
+	l = len(m.ClearedPurpose)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4313,6 +4368,26 @@ func (m *OcppStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDemandDoubtful = bool(v != 0)
+		case 67:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoresTwoPeriods", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StoresTwoPeriods = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4982,6 +5057,58 @@ func (m *OcppHandover) UnmarshalVT(dAtA []byte) error {
 			if err := m.Sessions[len(m.Sessions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppliesOnlyLevelZero", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AppliesOnlyLevelZero = bool(v != 0)
+		case 24:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClearedPurpose", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClearedPurpose = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

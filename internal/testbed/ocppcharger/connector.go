@@ -197,6 +197,9 @@ func (c *Charger) reportTransaction(index int, timestamp string) {
 	if isNew {
 		o.transactionCount++
 		o.transactionID = fmt.Sprintf(c.choose("%d%02d", `"%d-%d"`), o.transactionCount, index+1)
+		if c.HasQuirk(ProvisionalTransactionID) {
+			o.transactionID = c.choose("-1", o.transactionID)
+		}
 	}
 	position := len(c.link.queue)
 	switch {

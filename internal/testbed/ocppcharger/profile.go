@@ -145,6 +145,9 @@ func (c *Charger) findProfileAmps(reading time.Time, isSelected func(*profile) b
 	var highest *profile
 	for index := range c.profiles {
 		p := &c.profiles[index]
+		if p.level > 0 && c.HasQuirk(AppliesOnlyLevelZero) {
+			continue
+		}
 		if current, exists := p.findPeriod(reading); exists && isSelected(p) && (highest == nil || p.outranks(highest)) {
 			highest, amps = p, current.Limit
 		}

@@ -23,6 +23,10 @@ const (
 	VolatileProfiles Quirk = "volatile_profiles"
 	// SingleStackLevel rejects every profile above level 0.
 	SingleStackLevel Quirk = "single_stack_level"
+	// AppliesOnlyLevelZero accepts profiles above that level, and ignores them.
+	AppliesOnlyLevelZero Quirk = "applies_only_level_zero"
+	// ProvisionalTransactionID gives a transaction of OCPP 1.6 the id -1 until its start is answered.
+	ProvisionalTransactionID Quirk = "provisional_transaction_id"
 	// LacksMaximumProfile rejects the purpose that limits the whole station.
 	LacksMaximumProfile Quirk = "lacks_maximum_profile"
 	// AcceptsNoProfile rejects every profile.
@@ -65,7 +69,7 @@ func FormatFirmwareVersion(quirks ...Quirk) string {
 
 // CanBeTrusted is false if a quirk makes the charger count at its hardware maximum.
 func (c *Charger) CanBeTrusted() bool {
-	return !slices.ContainsFunc([]Quirk{ExtraConnector, VolatileProfiles, SingleStackLevel, LacksMaximumProfile, AcceptsNoProfile, MalformedSettings}, c.HasQuirk)
+	return !slices.ContainsFunc([]Quirk{ExtraConnector, VolatileProfiles, SingleStackLevel, AppliesOnlyLevelZero, LacksMaximumProfile, AcceptsNoProfile, MalformedSettings}, c.HasQuirk)
 }
 
 // HasQuirk reports whether Quirks lists quirk.

@@ -65,10 +65,14 @@ func (o *ocpp) listWarnings() (warnings []string) {
 		warnings = append(warnings, "does not show its limit in GetCompositeSchedule, so only its meter would show a loss of its profiles between reboots")
 	}
 	if amps, isShown := o.getShownLimit(); isShown && amps == 0 && o.status.LimitAmps > 0 && reported.ExpiresAt > o.status.Clock {
-		warnings = append(warnings, "shows 0 A in GetCompositeSchedule under a higher limit, so its clock or another profile may stop the vehicle")
+		warnings = append(warnings, "shows 0 A in GetCompositeSchedule under a higher limit, so its clock or another profile may stop the vehicle; "+
+			"if its firmware applies only stack level 0, set ocpp.trust to uncontrolled")
 	}
 	if o.getConfig().OCPP.LacksOutput() {
 		warnings = append(warnings, "has ocpp.unit W without ocpp.output, so it gets only the watts of one phase, as an AC charger must; state ac or dc")
+	}
+	if reported.GetStoresTwoPeriods() {
+		warnings = append(warnings, "stores only two periods in a profile, so it steps down about 30 s earlier for a scheduled cap")
 	}
 	if o.showsWrongLimit {
 		warnings = append(warnings, "shows a higher limit in GetCompositeSchedule than it has accepted")

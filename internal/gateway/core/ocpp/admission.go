@@ -20,6 +20,8 @@ const (
 	stopRetryDelay        = 5 * time.Second
 	// maxStopCount stops in one refusal show that the charger ignores them, or starts again by itself.
 	maxStopCount = 3
+	// provisionalTransactionID is the id that MicroOcpp gives a transaction until its start is answered. A remote stop may name it.
+	provisionalTransactionID = "-1"
 )
 
 // admissionState keeps a charger that follows no limit from running sessions that do not fit (O11).
@@ -132,6 +134,9 @@ func (s *Session) stopTransaction(now time.Time, o *outlet) {
 		s.disableOutlet(now, o)
 	}
 	s.timer.Schedule(now.Add(stopRetryDelay))
+	if t.ID == "" && version == codec.Version16 && s.backlog.isBlocked() {
+		s.calls.urgent = append(s.calls.urgent, &call{Call: version.NewRemoteStop(provisionalTransactionID)})
+	}
 	switch {
 	case isRepeated && o.stopCount == maxStopCount:
 		s.calls.urgent = append(s.calls.urgent, &call{Call: version.NewForcedStop(o.ID)})

@@ -207,7 +207,7 @@ func (s *Session) restoreLease(mayBeRemoved bool) {
 func (s *Session) clearLeaseLevelUnderCopy(skip func()) {
 	write := &call{kind: profileCall}
 	write.prepare = func(now time.Time) bool {
-		leaseCopy := profile.Form{LacksClock: s.clock.lacksClock}.NewProfile(s.grants.accepted)
+		leaseCopy := profile.Form{LacksClock: s.clock.lacksClock, HasTwoPeriods: s.adaptation.usesTwoPeriods}.NewProfile(s.grants.accepted)
 		leaseCopy.ID, leaseCopy.Level = profile.GuardID, profile.GuardLevel
 		write.Call = s.config.Version.NewProfileWrite(leaseCopy.Convert(s.config.Version, s.grants.accepted.Ocpp.Encoding))
 		return s.mayRemoveGuard(now)

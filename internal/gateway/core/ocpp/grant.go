@@ -34,8 +34,8 @@ type grantState struct {
 	// guardStorageRequest stores that mark from guardMarkedAt on. It is 0 again once a guard is accepted.
 	guardStorageRequest uint64
 	guardMarkedAt       time.Time
-	// mayLackLease is that of the handover. hasTemporaryGuardLevel is set once the charger has reported that level.
-	mayLackLease, hasTemporaryGuardLevel bool
+	// mayLackLease is that of the handover. One of the others is set once the charger has been asked for that level.
+	mayLackLease, hasTemporaryGuardLevel, lacksTemporaryGuardLevel bool
 	// mayHoldTemporaryGuard is set until there is evidence against one. isClearingTemporaryGuard is set while its clear is queued or unanswered.
 	mayHoldTemporaryGuard, isClearingTemporaryGuard bool
 	// temporaryGuardRetryAt is zero unless that clear has failed.
@@ -107,6 +107,7 @@ func (s *Session) HandleGrant(now time.Time, grant *chargerpb.Grant) {
 		s.requestStationState(now)
 		s.checkSettings()
 	}
+	s.adaptation.appliesOnlyLevelZero = s.adaptation.appliesOnlyLevelZero && !grant.Ocpp.EarnsTrust && !grant.Ocpp.RequiresGuard
 }
 
 func (s *Session) isGrantDue(now time.Time) bool {
@@ -139,12 +140,12 @@ func (s *Session) getGrantDelay(renewalWait time.Duration) time.Duration {
 }
 
 func (s *Session) takeGrantCall(now time.Time) *call {
-	grant, form := s.grants.unsent, profile.Forms[s.setup.formIndex]
+	grant, form := s.grants.unsent, s.getForm()
 	form.LacksClock = s.clock.lacksClock
-	if s.grants.mayLackLease = s.grants.mayLackLease && grant.Ocpp.RequiresGuard; s.grants.mayLackLease {
+	if s.grants.mayLackLease = s.grants.mayLackLease && grant.Ocpp.RequiresGuard; s.grants.mayLackLease && !s.grants.lacksTemporaryGuardLevel {
 		return s.newTemporaryGuardCall(grant)
 	}
-	if grant.Ocpp.RequiresGuard && s.grants.mayLackGuard() {
+	if grant.Ocpp.RequiresGuard && s.grants.mayLackGuard() && !s.grants.mayLackLease {
 		return s.newGuardRepairCall(grant)
 	}
 	s.grants.unsent, s.grants.blockingCall = nil, nil
@@ -159,7 +160,7 @@ func (s *Session) takeGrantCall(now time.Time) *call {
 		case sent.overtaken != nil && s.grants.highest == grant:
 			// Some chargers answer with an error while they are busy with another call.
 			s.grants.unsent, s.grants.blockingCall = grant, sent.overtaken
-		case !s.tryOtherForm(grant, reply):
+		case !s.tryTwoPeriods(grant, form, reply) && !s.tryOtherForm(grant, reply):
 			s.recordRefusal(now, grant, reply)
 		}
 	}
@@ -212,7 +213,13 @@ func (s *Session) recordAcceptance(now, sentAt time.Time, grant *chargerpb.Grant
 	s.meters.RecordLimit(grant.LimitAmps)
 	g.holdsTransactionDefault = form.UsesTransactionDefault || grant.Ocpp.Encoding.UsesTransactionDefault
 	g.refusal = nil
+	s.adaptation.isTwoPeriodsProven, s.adaptation.hasReadUnits, s.adaptation.unitFault = form.HasTwoPeriods, false, ""
 	s.isStatusDue = true
+	// The store must know of the lease before the guard is written, as after a temporary guard.
+	followsRestore := g.mayLackLease
+	if g.mayLackLease = false; followsRestore {
+		g.guardStorageRequest = 0
+	}
 	if s.boot.phase == bootRead {
 		s.boot.phase = bootChecked
 	}
@@ -222,7 +229,7 @@ func (s *Session) recordAcceptance(now, sentAt time.Time, grant *chargerpb.Grant
 	if grant.Ocpp.IsSetup && g.highest.Ocpp.IsSetup && grant.Ocpp.Encoding.UsesTransactionDefault == g.encoding.UsesTransactionDefault {
 		g.hasLostGuard = false
 		s.startSetup(now, form)
-	} else if grant.Ocpp.NeedsGuard && grant == g.highest {
+	} else if (grant.Ocpp.NeedsGuard || followsRestore) && grant == g.highest {
 		s.renewGuard()
 	}
 }
@@ -238,6 +245,9 @@ func (s *Session) recordRefusal(now time.Time, grant *chargerpb.Grant, reply cod
 	}
 	s.isStatusDue = true
 	s.grants.profileIDs.refusalCount++
+	if !reply.IsUnsupported() {
+		s.checkUnit()
+	}
 	s.grants.refusal = &chargerpb.OcppRefusal{
 		Epoch:         grant.Epoch,
 		Sequence:      grant.Sequence,
@@ -248,5 +258,5 @@ func (s *Session) recordRefusal(now time.Time, grant *chargerpb.Grant, reply cod
 
 // findAcceptedAmps returns the limit of the accepted grant at now. There must be one.
 func (s *Session) findAcceptedAmps(now time.Time) int32 {
-	return profile.Forms[s.setup.formIndex].NewProfile(s.grants.accepted).FindAmps(now)
+	return s.getForm().NewProfile(s.grants.accepted).FindAmps(now)
 }

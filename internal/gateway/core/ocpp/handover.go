@@ -22,7 +22,7 @@ func (s *Session) buildHandover(now time.Time) *chargerpb.OcppHandover {
 		BillingRisk: s.retries.observedRisk, HasBacklog: s.backlog.isBlocked(), UnrelayedReports: s.upstream.description.unrelayedReports,
 		MayBePaused: g.mayBePaused, GuardFailure: g.guardFailure, IsGuardUnconfirmed: g.isGuardUnconfirmed, MayLackLease: g.mayLackLease, NeedsResumeIdTag: s.needsResumeIDTag,
 		MayHaveStopped: s.admission.refusesTransactions || s.station.MayHaveStopped && isIncomplete, MayHaveDisabled: s.mayHaveDisabled,
-		Sessions: s.sessions.BuildHandover(),
+		Sessions: s.sessions.BuildHandover(), AppliesOnlyLevelZero: s.adaptation.appliesOnlyLevelZero, ClearedPurpose: s.adaptation.clearedPurpose,
 	}
 	if !g.pauses.Start.IsZero() {
 		handover.PauseStart = g.pauses.Start.Unix()
@@ -43,6 +43,7 @@ func (s *Session) buildHandover(now time.Time) *chargerpb.OcppHandover {
 func (s *Session) applyHandover(now time.Time, handover *chargerpb.OcppHandover) {
 	g := &s.grants
 	g.guardFailure, g.isGuardUnconfirmed = handover.GetGuardFailure(), handover.GetIsGuardUnconfirmed()
+	s.adaptation.appliesOnlyLevelZero, s.adaptation.clearedPurpose = handover.GetAppliesOnlyLevelZero(), handover.GetClearedPurpose()
 	// The guard allows no current, so a reading with some shows another profile.
 	g.mayLackLease = handover.GetMayLackLease() && !s.clock.schedule.allowsCurrent()
 	// By a clock before its start, the temporary guard is not in force.

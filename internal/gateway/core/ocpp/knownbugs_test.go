@@ -2,7 +2,6 @@ package ocpp_test
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -91,23 +90,6 @@ func TestSlowChargerWhoseLimitKeepsChangingRenewsItsLeaseInTime(t *testing.T) {
 	knownbug.ExpectFailure(t, "ocpp-slow-calls-delay-renewal", "got 6", compareCount("A", 16, int(lowestAmps)))
 }
 
-func TestModelWithTwoPeriodsTakesACutBeforeAScheduledCap(t *testing.T) {
-	h := newHarness(t, codec.Version16)
-	h.interceptCall = func(call codec.Frame) string {
-		if strings.Count(string(call.Payload), "startPeriod") > 2 {
-			return `{"status":"Rejected"}`
-		}
-		return ""
-	}
-	h.sendGrant(20, 6)
-	require.True(t, h.status.Ocpp.IsSetUp)
-	grant := h.newGrant(16, 6)
-	grant.Steps = []*chargerpb.Step{{Clock: h.now.Add(20 * time.Second).UnixMicro(), MaxAmps: 10}}
-	h.session.HandleGrant(h.now, grant)
-	h.exchange()
-	knownbug.ExpectFailure(t, "ocpp-two-periods-reject-step", "got 20", compareCount("A", 16, int(h.charger.GetState().LimitAmps)))
-}
-
 func TestStationThatDividesItsLimitWithAFullVehicleDemandsTheMinimumOfBoth(t *testing.T) {
 	h := newSharedLimitHarness(t)
 	h.sendGrant(10, 10)
@@ -130,15 +112,10 @@ func TestStationWhoseStatusesWaitBehindBillingDemandsTheMinimumOfBothVehicles(t 
 	knownbug.ExpectFailure(t, "ocpp-backlog-hides-suspensions", "got 0", compareCount("A", 12, int(h.status.Ocpp.MinAmps)))
 }
 
-func TestFailedWritesAroundARestoreLeaveAProfileAtAModelWithTwoStackLevels(t *testing.T) {
-	h := newHarness(t, codec.Version16)
-	h.charger.Config.ReportedSettings = map[string]string{"ChargeProfileMaxStackLevel": "1"}
-	h.sendGrant(0, 0)
-	h.charger.Fault = ocppcharger.FailsWrites
-	h.sendGrant(0, 0)
-	h.handover = &chargerpb.OcppHandover{IsGuardUnconfirmed: true, MayLackLease: true}
-	h.connect()
-	h.sendGrant(0, 0)
+func TestFailedGuardWriteThatARestoreHasLostLeavesAProfileAtAModelWithTwoStackLevels(t *testing.T) {
+	h := newTwoLevelHarness(t)
+	h.failGuardWrite()
+	h.reconnectAfterRestore("")
 	knownbug.ExpectFailure(t, "ocpp-restore-rewrites-only-profile", "got 32", compareCount("A", 0, int(h.charger.GetState().LimitAmps)))
 }
 
@@ -154,7 +131,7 @@ func TestStopThatIsObeyedWhileBillingIsBlockedIsNotFollowedByAReset(t *testing.T
 	knownbug.ExpectFailure(t, "ocpp-blocked-billing-resets-evse", "got 1", compareCount("resets", 0, h.countSent("Reset")))
 }
 
-// The simulated charger ignores UnlockConnector, ChangeAvailability and Reset.
+// The simulated charger ignores UnlockConnector, ChangeAvailability and Reset, and has no provisional transaction id.
 func TestSessionWhoseStartWaitsInTheChargerIsStoppedWithoutAnUnlock(t *testing.T) {
 	h := newProxyHarness(t, codec.Version16, ocppcharger.AcceptsNoProfile)
 	h.blockBilling()

@@ -88,6 +88,7 @@ type Session struct {
 	storage   storageState
 
 	sharedLimit sharedLimitState
+	adaptation  adaptation
 	observation observation
 
 	station  *connector.Station
@@ -201,6 +202,7 @@ func (s *Session) Step(now time.Time) Output {
 		s.stepSkippedDefaults(now)
 		s.stepTransactions(now)
 		s.stepSharedLimit(now)
+		s.stepLevelZero(now)
 		s.stepSetup(now)
 		s.stepTemporaryGuard(now)
 		s.stepProof(now)
@@ -264,6 +266,10 @@ func (s *Session) buildStatus(now time.Time) *chargerpb.Status {
 			limitAmps, fallbackAmps = min(limitAmps, step.MaxAmps), min(fallbackAmps, step.MaxAmps)
 		}
 	}
+	if s.adaptation.isTwoPeriodsProven && accepted != nil {
+		limitAmps = min(limitAmps, s.getForm().NewProfile(accepted).Periods[0].Amps)
+		fallbackAmps = min(fallbackAmps, limitAmps)
+	}
 	resumeFault := s.findResumeFault()
 	status := &chargerpb.Status{
 		BootId:       s.config.ConnectionID,
@@ -300,9 +306,10 @@ func (s *Session) buildStatus(now time.Time) *chargerpb.Status {
 
 			AcceptedMilliwattsPerAmp: accepted.GetOcpp().GetEncoding().GetMilliwattsPerAmp(),
 			AcceptedDivisor:          accepted.GetOcpp().GetEncoding().GetDivisor(),
+			StoresTwoPeriods:         s.adaptation.isTwoPeriodsProven,
 			HasStrandedVehicle:       resumeFault != "",
 			StorageRequest:           s.getStorageRequest(),
-			Faults:                   slices.DeleteFunc([]string{s.station.GetFault(), s.upstream.description.fault, resumeFault, s.observation.findSilenceFault(now)}, isEmpty),
+			Faults:                   slices.DeleteFunc([]string{s.station.GetFault(), s.upstream.description.fault, resumeFault, s.observation.findSilenceFault(now), s.adaptation.unitFault}, isEmpty),
 			Warnings:                 s.listWarnings(),
 		},
 	}
@@ -317,7 +324,7 @@ func (s *Session) buildStatus(now time.Time) *chargerpb.Status {
 
 func (s *Session) listWarnings() []string {
 	return slices.DeleteFunc([]string{
-		s.retries.authorizationWarning, s.clock.getWarning(), s.grants.profileIDs.getWarning(),
+		s.retries.authorizationWarning, s.clock.getWarning(), s.grants.profileIDs.getWarning(), s.adaptation.getWarning(),
 		s.upstream.description.warning, s.getAvailabilityWarning(), s.malformedWarning, s.config.History.closeWarning,
 	}, isEmpty)
 }

@@ -35,6 +35,8 @@ type setupState struct {
 	formIndex int
 	// hasClearedLeaseLevel is set once nothing is left at the lease's level.
 	hasClearedLeaseLevel bool
+	// hasClearedPurpose is set once clearPurpose has succeeded.
+	hasClearedPurpose bool
 	// clearedPurpose is that of the latest clearAboveSingleProfile.
 	clearedPurpose string
 	// skippedDefaults are the connectors that clearOverridingDefaults has not cleared yet.
@@ -149,7 +151,7 @@ func (s *Session) stepSetup(now time.Time) {
 		s.readHighestLevel()
 		return
 	}
-	retry := s.newGrantCall(grant, profile.Forms[0])
+	retry := s.newGrantCall(grant, profile.Form{HasTwoPeriods: s.adaptation.usesTwoPeriods})
 	retry.isOfSetup, retry.handleReply = true, func(now time.Time, reply codec.Frame) {
 		if reply.IsAccepted() {
 			s.startSetup(now, profile.Forms[0])
@@ -164,24 +166,30 @@ func (s *Session) stepSetup(now time.Time) {
 func (s *Session) readHighestLevel() {
 	s.queueSetupCall(s.newSettingRead(codec.SettingStackLevel, func(now time.Time, value string, reply codec.Frame) {
 		highestLevel, err := strconv.ParseUint(value, 10, 32)
+		lacksLevel := codec.SettingStackLevel.IsMissingIn(reply)
+		if lacksLevel {
+			highestLevel, err = profile.TemporaryGuardLevel, nil
+		}
 		clearLevels := func(now time.Time) {
-			if err != nil || highestLevel > maxStackLevel {
+			switch {
+			case lacksLevel && s.needsPurposeClear():
+				s.deferPurposeClear(now)
+			case err != nil || highestLevel > maxStackLevel:
 				s.failSetup(now, "its setup cannot find foreign profiles (%s)", s.describeRead(codec.SettingStackLevel, value, reply))
-			} else {
+			default:
 				foreign := s.listForeignProfiles(int32(highestLevel), profile.LeaseLevel+1, s.grants.encoding.UsesTransactionDefault)
 				if s.grants.encoding.UsesTransactionDefault {
 					foreign = append(foreign, s.listConnectorDefaults()...)
 				}
-				s.clearAll(append([]codec.ClearCriteria{selectSingleProfile()}, foreign...), s.clearLeaseLevelUnderGuard)
+				s.clearAll(append([]codec.ClearCriteria{selectSingleProfile()}, foreign...), func() { s.clearEarlierTemporaryGuard(s.clearLeaseLevelUnderGuard) })
 			}
 		}
 		finishLevels := func() { s.writeGuard(true, clearLevels) }
 		switch {
-		case err == nil && highestLevel < profile.LeaseLevel:
-			s.setup.formIndex = 1
-			s.grants.unsent = s.grants.highest
-			s.isStatusDue = true
-			s.setup.failure = "it has only stack level 0, and so no guard"
+		case err == nil && highestLevel < profile.LeaseLevel || s.adaptation.appliesOnlyLevelZero:
+			s.useSingleProfile()
+		case lacksLevel && s.needsPurposeClear() && s.mayClearPurpose():
+			s.clearPurpose()
 		case s.setup.hasGuard:
 			clearLevels(now)
 		case s.setup.hasLeaseCopy:
@@ -202,6 +210,12 @@ func (s *Session) readHighestLevel() {
 			s.clearLeaseLevelUnderCopy(finishLevels)
 		}
 	}))
+}
+
+// useSingleProfile follows an accepted lease that is above the charger's highest level.
+func (s *Session) useSingleProfile() {
+	s.setup.formIndex, s.setup.failure = 1, "it has only stack level 0, and so no guard"
+	s.grants.unsent, s.isStatusDue = s.grants.highest, true
 }
 
 // writeGuard calls next once the charger holds the guard.

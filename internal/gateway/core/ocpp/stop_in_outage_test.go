@@ -66,3 +66,15 @@ func TestOccupiedEVSECountsAsRunningWhileItsEndBlocksTheQueue(t *testing.T) {
 	h.advance(11 * time.Second)
 	require.Equal(t, 1, h.countSent("Reset"))
 }
+
+func TestTransactionWithoutAnIDIsStoppedUnderTheProvisionalOne(t *testing.T) {
+	h := newProxyHarness(t, codec.Version16, ocppcharger.AcceptsNoProfile, ocppcharger.ProvisionalTransactionID)
+	h.blockBilling()
+	h.plug()
+	h.advance(5 * time.Second)
+	h.requireDraw(32)
+	h.refusesTransactions = true
+	h.sendGrant(0, 0)
+	h.advance(time.Second)
+	h.requireDraw(0)
+}

@@ -21,7 +21,10 @@ func (s *Session) newTemporaryGuardCall(grant *chargerpb.Grant) *call {
 		read := s.newSettingRead(codec.SettingStackLevel, func(_ time.Time, value string, _ codec.Frame) {
 			highestLevel, _ := strconv.Atoi(value) // An unknown level counts as too low.
 			g.hasTemporaryGuardLevel = highestLevel >= profile.TemporaryGuardLevel
-			g.mayLackLease = g.hasTemporaryGuardLevel
+			// Without that level the lease goes first, unless the guard is known to have failed. A charger has hundreds of
+			// writes of its lease for each of its guard, so the lease is far more likely to be the one that is missing.
+			g.lacksTemporaryGuardLevel = !g.hasTemporaryGuardLevel
+			g.mayLackLease = g.hasTemporaryGuardLevel || g.guardFailure == ""
 		})
 		read.kind = profileCall // The grant must not overtake it.
 		return read
@@ -37,6 +40,25 @@ func (s *Session) newTemporaryGuardCall(grant *chargerpb.Grant) *call {
 			s.recordRefusal(now, grant, reply)
 		}
 	}}
+}
+
+// clearEarlierTemporaryGuard is the part of a setup that removes one from before a change of the purpose.
+func (s *Session) clearEarlierTemporaryGuard(next func()) {
+	g := &s.grants
+	criteria := codec.ClearCriteria{Purpose: profile.GetPurpose(s.config.Version, !g.encoding.UsesTransactionDefault), Level: new(int32(profile.TemporaryGuardLevel))}
+	switch {
+	case !g.encoding.UsesTransactionDefault:
+		// The CSMS may have default profiles at that level, and no reading of the station need show one.
+		criteria.ID = profile.TemporaryGuardID
+		s.clearAll([]codec.ClearCriteria{criteria}, next)
+	case g.mayHoldTemporaryGuard:
+		// A model without the maximum purpose may answer with an error.
+		removal := s.newClearCall(criteria)
+		removal.handleReply = func(time.Time, codec.Frame) { next() }
+		s.queueSetupCall(removal)
+	default:
+		next()
+	}
 }
 
 // allowsTemporaryGuardRemoval reports whether the charger holds a lease above 0 A, and the guard if a cap may rely on it.

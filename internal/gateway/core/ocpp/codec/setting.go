@@ -14,6 +14,7 @@ type Setting struct {
 // The settings that a gateway reads or writes.
 var (
 	SettingStackLevel         = Setting{"ChargeProfileMaxStackLevel", "SmartChargingCtrlr", "ProfileStackLevel", ""}
+	SettingRateUnits          = Setting{"ChargingScheduleAllowedChargingRateUnit", "SmartChargingCtrlr", "RateUnit", ""}
 	SettingConnectorCount     = Setting{Key: "NumberOfConnectors"}
 	SettingAttempts           = Setting{"TransactionMessageAttempts", "OCPPCommCtrlr", "MessageAttempts", "TransactionEvent"}
 	SettingRetryInterval      = Setting{"TransactionMessageRetryInterval", "OCPPCommCtrlr", "MessageAttemptInterval", "TransactionEvent"}
@@ -100,6 +101,11 @@ func (s Setting) findResult(reply Frame) (found settingResult) {
 func (s Setting) ParseValue(reply Frame) string {
 	result := s.findResult(reply)
 	return string(cmp.Or(result.Value, result.AttributeValue))
+}
+
+// IsMissingIn reports whether reply, which is that to NewSettingRead, shows that the charger lacks the setting.
+func (s Setting) IsMissingIn(reply Frame) bool {
+	return reply.Type == TypeResult && s.ParseValue(reply) == ""
 }
 
 // ParseWriteStatus reads the reply to NewSettingWrite.

@@ -68,6 +68,8 @@ type Form struct {
 	UsesTransactionDefault bool
 	// IsConstant leaves out all periods but the first.
 	IsConstant bool
+	// HasTwoPeriods takes a step above the fallback at once, and any lower one with the fallback.
+	HasTwoPeriods bool
 	// LacksClock is set if the anchor may be ahead of the charger's clock. The end of such a lease frees nothing (O10).
 	LacksClock  bool
 	Description string
@@ -101,6 +103,14 @@ func (f Form) NewProfile(grant *chargerpb.Grant) Profile {
 	profile.lowerFrom(grant.ExpiresAt, grant.FallbackAmps)
 	for _, step := range grant.Steps {
 		profile.lowerFrom(step.Clock, step.MaxAmps)
+	}
+	// A step is above the fallback only from about 30 s before it is due. Until then it may be 0 A, and must not come early.
+	for f.HasTwoPeriods && len(profile.Periods) > 2 {
+		if second := profile.Periods[1]; second.Amps > grant.FallbackAmps {
+			profile.lowerFrom(0, second.Amps)
+		} else {
+			profile.Periods = []Period{profile.Periods[0], {second.StartSeconds, profile.Periods[len(profile.Periods)-1].Amps}}
+		}
 	}
 	return profile
 }
