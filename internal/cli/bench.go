@@ -37,6 +37,7 @@ The exit code is 1 after a violation, a failed write, or a utilization below 95%
 in a workload without faults. The logs and the history of such a run are kept.`,
 		Example: `  ampgrant bench --workload peak --scale 0.05 --duration 10s
   ampgrant bench --workload flip --network cellular --json
+  sudo ampgrant bench --scale 0.25 --rate 5000 --zone-round-trip 70ms --zone-loss 0.1
   ampgrant bench --workload peak --write-trace trace --no-run && ampgrant bench --trace trace`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return runBench(command, &options) },
@@ -54,12 +55,13 @@ in a workload without faults. The logs and the history of such a run are kept.`,
 	flags.IntVar(&options.cluster.ServerCPUCount, "server-cpus", 0, "pin all servers together to this `count` of CPUs, and the simulators and the generator to the others")
 	flags.BoolVar(&options.isVerificationSkipped, "no-verify", false, "leave the figures to a later \"bench report\"")
 	addLocalClusterFlags(flags, &options.cluster, &options.run.HistoryDirectory)
+	addZoneFlags(flags, &options.cluster.Zones)
 	options.existing.addFlags(flags)
 	addReportFlags(command, &options.verify, &options.isJSON)
 	for _, name := range []string{"seed", "scale", "rate", "duration", "warm-up", "short-lived-rules", "meters"} {
 		command.MarkFlagsMutuallyExclusive("trace", name)
 	}
-	for _, name := range []string{"network", "data-dir", "base-port", "stores", "controllers", "gateways", "apis", "sims", "server-cpus"} {
+	for _, name := range []string{"network", "data-dir", "base-port", "stores", "controllers", "gateways", "apis", "sims", "server-cpus", "zone-round-trip"} {
 		command.MarkFlagsMutuallyExclusive("cluster", name)
 		command.MarkFlagsMutuallyExclusive("token-file", name)
 	}
@@ -68,6 +70,9 @@ in a workload without faults. The logs and the history of such a run are kept.`,
 }
 
 func runBench(command *cobra.Command, options *benchOptions) error {
+	if err := enterZones(command.Flags(), &options.cluster.Zones); err != nil {
+		return err
+	}
 	if err := options.loadWorkload(); err != nil {
 		return err
 	}

@@ -25,6 +25,9 @@ Scenarios:
   ampgrant chaos --scenario majority-loss --scale 1 --duration 1s --json`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if err := enterZones(command.Flags(), &config.Cluster.Zones); err != nil {
+				return err
+			}
 			config.Progress = log.New(command.ErrOrStderr(), "", log.Ltime|log.Lmicroseconds)
 			return withRunDirectory(command, &config.Cluster.Directory, &config.Cluster.HistoryDirectory, func() error {
 				result, err := chaos.Run(command.Context(), config)
@@ -39,6 +42,7 @@ Scenarios:
 	flags.StringVar(&config.Scenario, "scenario", chaos.MixScenario, "`name` of a scenario above")
 	addWorkloadFlags(flags, &config.Workload, 0.1)
 	addLocalClusterFlags(flags, &config.Cluster, &config.Cluster.HistoryDirectory)
+	addZoneFlags(flags, &config.Cluster.Zones)
 	flags.BoolVar(&isJSON, "json", false, "print one JSON object")
 	return command
 }

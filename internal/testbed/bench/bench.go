@@ -16,7 +16,6 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/testbed/bench/load"
 	"github.com/veltra-depots/ampgrant/internal/testbed/history"
 	"github.com/veltra-depots/ampgrant/internal/testbed/localcluster"
-	"github.com/veltra-depots/ampgrant/internal/testbed/proxy"
 	"github.com/veltra-depots/ampgrant/internal/testbed/workload"
 )
 
@@ -57,19 +56,21 @@ func RunOnNewCluster(ctx context.Context, config Config, clusterConfig localclus
 	if clusterConfig.GatewayCount == 0 && config.Workload.Name == workload.Storm {
 		clusterConfig.GatewayCount = getStormGatewayCount(config.Workload.CountChargers())
 	}
-	if clusterConfig.APICount == 0 {
+	if clusterConfig.APICount == 0 && !clusterConfig.Zones.IsEnabled() {
 		clusterConfig.APICount = getDefaultAPICount(config.Workload)
 	}
 	clusterConfig.UsesHTTPS = true
-	network := proxy.NewNetwork()
-	defer network.Close()
+	var proxiedRoles []localcluster.Role
 	if hasPartitions(config.Workload) {
-		clusterConfig.StartProxy = func(node *localcluster.Node) (string, error) {
-			if node.Role != localcluster.RoleController {
-				return node.ListenAddress, nil
-			}
-			return network.StartProxy(node.ListenAddress, node.SourceAddress)
-		}
+		proxiedRoles = append(proxiedRoles, localcluster.RoleController)
+	}
+	network, err := StartNetwork(ctx, &clusterConfig, config.Workload.Seed, proxiedRoles...)
+	if err != nil {
+		return err
+	}
+	defer network.Close()
+	if clusterConfig.Zones.IsEnabled() && config.ConnectionCount == 0 {
+		config.ConnectionCount = GetZoneConnectionCount(config.Workload)
 	}
 	cluster, err := StartCluster(ctx, config, clusterConfig)
 	if err != nil {

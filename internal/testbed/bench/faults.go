@@ -14,7 +14,6 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/testbed/bench/load"
 	"github.com/veltra-depots/ampgrant/internal/testbed/history"
 	"github.com/veltra-depots/ampgrant/internal/testbed/localcluster"
-	"github.com/veltra-depots/ampgrant/internal/testbed/proxy"
 	"github.com/veltra-depots/ampgrant/internal/testbed/workload"
 )
 
@@ -74,7 +73,7 @@ func hasPartitions(w *workload.Workload) bool {
 // faultInjector applies a workload's faults, one at a time.
 type faultInjector struct {
 	cluster  *localcluster.Cluster
-	network  *proxy.Network
+	network  Network
 	progress *log.Logger
 
 	mutex sync.Mutex

@@ -15,7 +15,6 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/testbed/bench"
 	"github.com/veltra-depots/ampgrant/internal/testbed/bench/load"
 	"github.com/veltra-depots/ampgrant/internal/testbed/localcluster"
-	"github.com/veltra-depots/ampgrant/internal/testbed/proxy"
 	"github.com/veltra-depots/ampgrant/internal/testbed/verify"
 	"github.com/veltra-depots/ampgrant/internal/testbed/workload"
 )
@@ -53,7 +52,7 @@ type run struct {
 	// quirkExcess is the first excess in that depot since the last check, or nil.
 	quirkExcess  atomic.Pointer[error]
 	kinds        []faultKind
-	network      *proxy.Network
+	network      bench.Network
 	cluster      *localcluster.Cluster
 	generator    *load.Generator
 	sender       *load.Sender
@@ -78,6 +77,12 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	if config.Workload.HasMeters = config.Workload.HasMeters || config.Scenario == meterScenario; !config.Workload.HasMeters {
 		kinds = slices.DeleteFunc(kinds, func(kind faultKind) bool { return kind.name == meterScenario })
 	}
+	if !config.Cluster.Zones.IsEnabled() {
+		if config.Scenario == zoneLossScenario {
+			return nil, fmt.Errorf("scenario %q needs a --zone-round-trip", config.Scenario)
+		}
+		kinds = slices.DeleteFunc(kinds, func(kind faultKind) bool { return kind.name == zoneLossScenario })
+	}
 	if err := config.applyDefaults(); err != nil {
 		return nil, err
 	}
@@ -100,6 +105,9 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	r.addQuirks()
 	// Writes must keep reaching the cluster while a fault stalls earlier ones.
 	r.config.ConnectionCount = min(minConnectionCount+connectionsPerDepot*len(r.getBusyDepots()), maxConnectionCount)
+	if config.Cluster.Zones.IsEnabled() {
+		r.config.ConnectionCount = max(r.config.ConnectionCount, bench.GetZoneConnectionCount(r.config.Workload))
+	}
 	if err := r.runOnCluster(ctx, config.Cluster); err != nil {
 		return nil, err
 	}
@@ -117,7 +125,9 @@ func (c *Config) applyDefaults() error {
 		return fmt.Errorf("duration %v must be above 0", c.Workload.Duration)
 	}
 	c.Workload.Name, c.Workload.IdleDepotCount = workload.Peak, idleDepotCount+feederDepotCount
-	c.Cluster.APICount = cmp.Or(c.Cluster.APICount, 2)
+	if !c.Cluster.Zones.IsEnabled() {
+		c.Cluster.APICount = cmp.Or(c.Cluster.APICount, 2)
+	}
 	cluster := &c.Cluster
 	if slices.Contains([]int{cluster.StoreCount, cluster.ControllerCount, cluster.GatewayCount, cluster.APICount}, 1) {
 		return errors.New("a count of 1 for stores, controllers, gateways or api nodes leaves no node to take over")
@@ -126,9 +136,13 @@ func (c *Config) applyDefaults() error {
 }
 
 func (r *run) runOnCluster(ctx context.Context, config localcluster.Config) (err error) {
-	r.network = proxy.NewNetwork()
+	// Proxying every charger would exceed the limit of open files, and the simulators can impair those links.
+	r.network, err = bench.StartNetwork(ctx, &config, r.config.Workload.Seed, localcluster.RoleStore, localcluster.RoleController)
+	if err != nil {
+		return err
+	}
 	defer r.network.Close()
-	config.StartProxy, config.OnUnexpectedExit = r.startProxy, r.recordCrash
+	config.OnUnexpectedExit = r.recordCrash
 	if r.cluster, err = bench.StartCluster(ctx, r.config, config); err != nil {
 		return err
 	}
@@ -148,15 +162,6 @@ func (r *run) runOnCluster(ctx context.Context, config localcluster.Config) (err
 		}
 		return r.exportCapHistory(ctx)
 	})
-}
-
-// startProxy leaves the gateways' listeners alone. Proxying every charger would
-// exceed the limit of open files, and the simulators can impair those links.
-func (r *run) startProxy(server *node) (string, error) {
-	if server.Role == localcluster.RoleGateway {
-		return server.ListenAddress, nil
-	}
-	return r.network.StartProxy(server.ListenAddress, server.SourceAddress)
 }
 
 func (r *run) moveStoresToVolumes(ctx context.Context, stores []*node) error {

@@ -19,7 +19,8 @@
 //     impairs.
 //   - converges_within_1s (kills, pauses, restarts, partitions and disk faults of one server at a time): P7:
 //     in each second until 2 s after the recovery, convergence has a p99 of at most 1 s.
-//   - safety_cuts_within_1s (abuse): P6: no safety cut takes over 1 s.
+//   - safety_cuts_within_1s (abuse, zone-loss): No safety cut takes over 1 s.
+//   - no_healthy_controller_expires (zone-loss): No controller of another zone times out.
 //   - no_limit_change (takeover, edits, restarts): No limit changes in the depots without load.
 //   - slow_chargers_converge (slow-chargers): Each reaches its target within 60 s.
 //   - clean_exit_on_sigterm (restart, rolling-restart): The process exits with code 0.
@@ -33,7 +34,8 @@
 //
 //   - Partitions need no privilege. Each store and controller listens behind a TCP proxy in the chaos
 //     process, which tells nodes apart by their --source-address. A blocked direction holds data and
-//     closes back, as packet loss does. The proxies add latency, so use bench for figures.
+//     closes back, as packet loss does. The proxies add latency, so use bench for figures. With
+//     zones there are no proxies, and a partition drops packets.
 //   - Clients always reach the api nodes, and chargers the gateways. The simulators impair charger
 //     links.
 //   - slow-disk puts each store on a loop device, and needs root, mkfs.ext4 and mount. Otherwise the

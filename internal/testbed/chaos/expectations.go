@@ -20,6 +20,7 @@ const (
 	expectCleanExit       = "clean_exit_on_sigterm"
 	expectNoFailedWrite   = "no_failed_write"
 	expectNoLeaseExpiry   = "no_lease_expiry"
+	expectNoFalseExpiry   = "no_healthy_controller_expires"
 	expectNoLimitChange   = "no_limit_change"
 	expectSlowConvergence = "slow_chargers_converge"
 	expectRefusal         = "writes_refused_within_5s"

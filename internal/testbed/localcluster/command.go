@@ -49,9 +49,13 @@ func (c *Cluster) getRoleArguments(node *Node) []string {
 	case RoleController:
 		return appendFlag(append(stores, "--advertise", node.Address), "--history-dir", c.config.HistoryDirectory)
 	case RoleGateway:
-		// Each node stands for a machine.
+		// Without zones, each node stands for a machine.
+		failureDomain := node.Name
+		if node.Zone != 0 {
+			failureDomain = fmt.Sprintf("zone-%d", node.Zone)
+		}
 		stores = appendFlag(stores, "--csms", c.config.CSMSURL)
-		return append(stores, "--failure-domain", node.Name, "--ocpp-listen", node.OCPPAddress, "--ocpp-passwords", c.files.GetOCPPPasswordsPath())
+		return append(stores, "--failure-domain", failureDomain, "--ocpp-listen", node.OCPPAddress, "--ocpp-passwords", c.files.GetOCPPPasswordsPath())
 	case RoleAPI:
 		return append(stores, c.getHTTPSArguments()...)
 	case RoleSimulator:

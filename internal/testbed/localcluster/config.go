@@ -11,6 +11,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/provision"
 	"github.com/veltra-depots/ampgrant/internal/testbed/sim"
+	"github.com/veltra-depots/ampgrant/internal/testbed/zones"
 )
 
 // Role is the ampgrant subcommand that a node runs.
@@ -83,6 +84,9 @@ type Config struct {
 	// controllers and simulators.
 	HistoryDirectory string
 
+	// Zones, if enabled, spreads the servers of each role over zones, with at least one in each by default. The caller
+	// runs the zones.Network, and sets no StartProxy.
+	Zones zones.Config
 	// StartProxy, if set, is called once for each store, controller and gateway
 	// before it first starts. It returns the address that the other nodes dial
 	// instead of node.ListenAddress. A store's proxy address becomes part of the
@@ -106,6 +110,10 @@ func (c *Config) applyDefaults(previous layout) error {
 	chargerCount := countChargers(c.Fleet)
 	c.BasePort = cmp.Or(c.BasePort, previous.BasePort)
 	c.StoreCount = cmp.Or(c.StoreCount, len(previous.StorePorts), 3)
+	if c.Zones.IsEnabled() {
+		c.ControllerCount, c.APICount = cmp.Or(c.ControllerCount, zones.Count), cmp.Or(c.APICount, zones.Count)
+		c.GatewayCount = cmp.Or(c.GatewayCount, zones.Count*max(1, divideRoundingUp(chargerCount, (zones.Count-1)*chargersPerDegradedGateway)))
+	}
 	c.ControllerCount = cmp.Or(c.ControllerCount, min(max(divideRoundingUp(chargerCount, chargersPerController), 2), 3))
 	c.APICount = cmp.Or(c.APICount, 1)
 	c.GatewayCount = cmp.Or(c.GatewayCount, getDefaultGatewayCount(chargerCount))

@@ -21,13 +21,15 @@ type Node struct {
 	Name string
 	Role Role
 	// ListenAddress is where the node listens. Address is what other nodes
-	// dial; it differs only with Config.StartProxy.
+	// dial; it differs only with Config.StartProxy or Config.Zones.
 	ListenAddress, Address string
 	// OCPPAddress is a gateway's listener for OCPP chargers.
 	OCPPAddress string
 	// SourceAddress is the node's own, in 127.1.0.0/16. A proxy tells its clients
 	// apart by it, and simulators do not compete for source ports.
 	SourceAddress string
+	// Zone is 0 for a simulator, and without Config.Zones. A server with a zone has a SourceAddress from that package.
+	Zone int
 	// MonitorURL is the base of /healthz, /readyz and /debug/pprof.
 	MonitorURL string
 	// MetricsURL is MonitorURL with the path /metrics.
@@ -40,8 +42,10 @@ type Node struct {
 	Command []string
 
 	port, monitorPort int
-	environment       []string
-	onUnexpectedExit  func(*Node, error)
+	// dialedHost is set with Zone.
+	dialedHost       string
+	environment      []string
+	onUnexpectedExit func(*Node, error)
 	// cpus is nil if the node may use all that this process may.
 	cpus []int
 

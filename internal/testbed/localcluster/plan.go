@@ -4,11 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
+	"strconv"
 
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/provision"
+	"github.com/veltra-depots/ampgrant/internal/testbed/zones"
 )
 
 // ocppPortOffset is the distance of the first gateway's OCPP listener from the base port.
@@ -63,7 +66,8 @@ func formatNodeName(role Role, number int) string {
 
 // defineNode appends the next node of a role.
 func (c *Cluster) defineNode(role Role) *Node {
-	name := formatNodeName(role, len(c.GetNodes(role))+1)
+	index := len(c.GetNodes(role))
+	name := formatNodeName(role, index+1)
 	node := &Node{
 		Name:             name,
 		Role:             role,
@@ -80,6 +84,10 @@ func (c *Cluster) defineNode(role Role) *Node {
 	defer c.mutex.Unlock()
 	c.nodes = append(c.nodes, node)
 	node.SourceAddress = fmt.Sprintf("127.1.%d.%d", len(c.nodes)>>8, len(c.nodes)&0xff)
+	if c.config.Zones.IsEnabled() && role != RoleSimulator {
+		node.Zone = index%zones.Count + 1
+		node.SourceAddress, node.dialedHost = zones.GetHostAddresses(node.Zone, len(c.nodes))
+	}
 	return node
 }
 
@@ -96,6 +104,11 @@ func (c *Cluster) assignListener(node *Node) error {
 	}
 	node.ListenAddress = formatAddress(node.port)
 	node.Address = node.ListenAddress
+	// Only clients and chargers dial the other roles.
+	if node.Zone != 0 && (node.Role == RoleStore || node.Role == RoleController) {
+		port := strconv.Itoa(node.port)
+		node.ListenAddress, node.Address = net.JoinHostPort(node.SourceAddress, port), net.JoinHostPort(node.dialedHost, port)
+	}
 	if c.config.StartProxy != nil && node.Role != RoleAPI && node.Role != RoleSimulator {
 		if node.Address, err = c.config.StartProxy(node); err != nil {
 			return fmt.Errorf("start proxy of %s: %w", node.Name, err)
