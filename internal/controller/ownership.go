@@ -135,12 +135,23 @@ func (c *Controller) startEpoch(change *wire.DepotUpdate, wide *policy.WideRules
 	d.deadline.Store(int64(c.readClock()))
 	d.paths = make([]chargerPaths, len(d.claim.ChargerIds))
 	c.replaceDepot(change.DepotId, d)
+	time.AfterFunc(solePathDelay, func() { c.reportSolePaths(d) })
 	c.metrics.epochs.Inc()
 	c.skipsConfirmationsUntil = 0
 	// A takeover delays steps. Handing its depots on would only start a larger one.
 	c.health.failedCheckCount.Store(0)
 	c.config.Node.Logger.Debug("epoch started", "depot", change.DepotId, "epoch", change.Epoch)
 	return d
+}
+
+// reportSolePaths follows a takeover. If a gateway has failed together with the former owner, as in the
+// loss of a zone, this controller has never seen the paths through it, and so reports no loss of one.
+func (c *Controller) reportSolePaths(d *depot) {
+	d.useReconciler(func(*reconciler.Reconciler) {
+		for index := range d.paths {
+			c.reportSolePath(&d.paths[index])
+		}
+	})
 }
 
 // replaceClaim tells the gateways if an edit has changed the depot's chargers.

@@ -23,8 +23,10 @@ const (
 	// confirmationPeriod is also the period of the controller's heartbeat.
 	confirmationPeriod = 50 * time.Millisecond
 	// streamTimeout is the time without a confirmation after which a stream is replaced.
-	streamTimeout = 3 * time.Second
-	reopenDelay   = 20 * time.Millisecond
+	streamTimeout   = 3 * time.Second
+	minOpenInterval = 20 * time.Millisecond
+	// minConfirmationSpacing is how long an extra confirmation waits for the one in flight.
+	minConfirmationSpacing = 15 * time.Millisecond
 )
 
 var errStreamStalled = errors.New("the store confirmed nothing within the stream timeout")
@@ -82,11 +84,12 @@ func newSession(controller *Controller, store sessionOpener) *session {
 
 func (s *session) run(ctx context.Context) {
 	for {
+		startedAt := time.Now()
 		err := s.runStream(ctx)
 		s.mutex.Lock()
 		s.streamNumber = 0
 		s.mutex.Unlock()
-		if wait.Sleep(ctx, reopenDelay) != nil {
+		if wait.Sleep(ctx, minOpenInterval-time.Since(startedAt)) != nil {
 			return
 		}
 		s.controller.config.Node.Logger.Info("store session interrupted", "error", err)
@@ -161,9 +164,11 @@ func (s *session) sendHeartbeats(ctx context.Context) error {
 }
 
 // takeRequestLocked returns what is due, or nil. An extra confirmation waits for the
-// one in flight, so a reconnect storm causes one round at a time.
+// one in flight, so that a reconnect storm causes few rounds, but not for a distant store's whole round trip.
 func (s *session) takeRequestLocked() *wire.SessionRequest {
-	confirms := s.isHeartbeatDue || s.needsConfirmation && len(s.confirmations) == 0
+	count := len(s.confirmations)
+	isSpaced := count == 0 || s.controller.readClock()-s.confirmations[count-1].startedAt >= minConfirmationSpacing
+	confirms := s.isHeartbeatDue || s.needsConfirmation && isSpaced
 	if !confirms && len(s.writes) == 0 {
 		return nil
 	}

@@ -84,7 +84,7 @@ func (s *State) applyControllerCommand(command *wire.ControllerCommand) {
 	}
 	plan := s.newAssignmentPlan()
 	plan.assignUnowned()
-	if isRegistration || isResumption || isBalanceStep {
+	if isRegistration && !command.DefersBalancing || isResumption || isBalanceStep {
 		plan.balanceLoads(int(command.MaxMovedChargerCount))
 	}
 	s.executePlan(plan)
