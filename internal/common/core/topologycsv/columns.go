@@ -6,9 +6,9 @@ import (
 	"slices"
 	"strings"
 	"unicode"
-	"unicode/utf8"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/document"
+	"github.com/veltra-depots/ampgrant/internal/common/core/sheet"
 )
 
 // The columns that identify what a row describes.
@@ -73,14 +73,6 @@ var columns = map[string]column{
 }
 
 var (
-	// scientificPattern is how Excel saves a long number, such as a serial number.
-	scientificPattern = regexp.MustCompile(`^\d([.,]\d+)?E\+\d\d$`)
-	// ambiguousPattern matches 2,000 and 2.000, each of which is 2 in some locales.
-	ambiguousPattern = regexp.MustCompile(`^[1-9]\d{0,2}[.,]\d{3}$`)
-	// groupedPattern matches thousands that are separated without ambiguity: by a
-	// space or an apostrophe, or before the other decimal mark.
-	groupedPattern   = regexp.MustCompile(`^[1-9]\d{0,2}([\pZ'’]\d{3}([.,]\d+)?|,\d{3}\.\d+|\.\d{3},\d+)$`)
-	groupSeparator   = regexp.MustCompile(`^(\d+)\D`)
 	phaseList        = regexp.MustCompile(`^L?[1-3]([\pZ,;/+&-]*L?[1-3]){0,2}$`)
 	phaseRange       = regexp.MustCompile(`^L?(1\D*-\D*3|3\D*-\D*1)$`)
 	phaseCountChoice = regexp.MustCompile(`^(1\pZ*/\pZ*3|3\pZ*/\pZ*1)$`)
@@ -89,17 +81,11 @@ var (
 )
 
 func convertText(cell string) (document.Node, error) {
-	if !utf8.ValidString(cell) {
-		return document.Node{}, errors.New("is not UTF-8; save the sheet as CSV UTF-8")
-	}
-	return document.Node{Value: cell}, nil
+	return document.Node{Value: cell}, sheet.CheckText(cell)
 }
 
 func convertID(cell string) (document.Node, error) {
-	if scientificPattern.MatchString(cell) {
-		return document.Node{}, errors.New("is a number whose digits the spreadsheet has dropped; format the column as text and enter the id again")
-	}
-	return convertText(cell)
+	return document.Node{Value: cell}, sheet.CheckID(cell)
 }
 
 func convertBoolean(cell string) (document.Node, error) {
@@ -115,14 +101,11 @@ func convertBoolean(cell string) (document.Node, error) {
 // newNumberConverter accepts a decimal comma, and unit after the number.
 func newNumberConverter(unit string) func(string) (document.Node, error) {
 	return func(cell string) (document.Node, error) {
-		number := strings.TrimSpace(strings.TrimSuffix(cell, unit))
-		if ambiguousPattern.MatchString(number) {
-			return document.Node{}, errors.New("is ambiguous, because the separator may mark thousands or decimals; format the column without a thousands separator")
+		number, err := sheet.NormalizeNumber(strings.TrimSpace(strings.TrimSuffix(cell, unit)))
+		if err != nil {
+			return document.Node{}, err
 		}
-		if groupedPattern.MatchString(number) {
-			number = groupSeparator.ReplaceAllString(number, "$1")
-		}
-		return convertText(strings.Replace(number, ",", ".", 1))
+		return convertText(number)
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/document"
 	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
+	"github.com/veltra-depots/ampgrant/internal/common/core/sheet"
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 )
 
@@ -34,18 +35,18 @@ func Parse(data []byte) (*topology.Fleet, error) {
 // ParseUpdate is Parse for a sheet that edits the stored depots. Their depots, circuits and chargers
 // keep the values of the columns that the sheet lacks, while an empty cell gives the default.
 func ParseUpdate(data []byte, stored []topology.Depot) (*topology.Fleet, error) {
-	t, err := openTable(data)
+	t, err := sheet.Open(data, tableFormat)
 	if err != nil {
 		return nil, err
 	}
-	if err := t.checkHeader(); err != nil {
+	if err := checkHeader(t); err != nil {
 		return nil, err
 	}
 	b := &builder{table: t, depotsByID: map[string]*depotTree{}}
 	if err := b.addRows(); err != nil {
 		return nil, err
 	}
-	fleet, storedValues := new(topology.Fleet), newStoredValues(stored, t.header)
+	fleet, storedValues := new(topology.Fleet), newStoredValues(stored, t.Header)
 	storedValues.addRequiredEntries(b.depotsByID)
 	notices, err := document.ParseTree(b.buildRoot(), fleet, func() error {
 		if err := storedValues.completeFleet(fleet); err != nil {
@@ -73,32 +74,26 @@ func EstimateMemory(data []byte) int {
 		cellCount++
 	}
 	return document.MemoryPerByte*max(len(data), len(text)) + memoryPerCell*cellCount +
-		memoryPerDepot*min(cellCount, topology.MaxDepotCount) + memoryPerRowByte*min(len(text), maxRowBytes)
+		memoryPerDepot*min(cellCount, topology.MaxDepotCount) + memoryPerRowByte*min(len(text), sheet.MaxRowBytes)
 }
 
 // checkHeader refuses unknown columns, since a misspelled one would silently take its default.
-func (t *table) checkHeader() error {
+func checkHeader(t *sheet.Table) error {
 	var errs invalid.List
 	isSeen := map[string]bool{}
-	for index, name := range t.header {
+	for index, name := range t.Header {
 		found, exists := columns[name]
 		switch {
 		case name == "":
 		case !exists:
-			errs.Add(newCellError(t.headerLine, "column", t.headerCells[index],
+			errs.Add(sheet.NewCellError(t.HeaderLine, "column", t.HeaderCells[index],
 				"is unknown; the columns are "+strings.Join(slices.Sorted(maps.Keys(columns)), ", ")))
 		case isSeen[name] && found.owner != "":
-			errs.Add(newCellError(t.headerLine, "column", t.headerCells[index], "appears twice"))
+			errs.Add(sheet.NewCellError(t.HeaderLine, "column", t.HeaderCells[index], "appears twice"))
 		}
 		isSeen[name] = true
 	}
 	return errs.Err()
-}
-
-func newCellError(line int, column, cell, message string) error {
-	err := invalid.Errorf(column, cell, "%s", message)
-	err.Line = line
-	return err
 }
 
 type depotTree struct {
@@ -109,7 +104,7 @@ type depotTree struct {
 
 // builder collects the rows of a table in a tree.
 type builder struct {
-	table      *table
+	table      *sheet.Table
 	depots     []*depotTree
 	depotsByID map[string]*depotTree
 	// depotID is that of the previous row. A merged cell has its value in its first row only.
@@ -125,14 +120,14 @@ func (b *builder) buildRoot() *document.Node {
 		addList(&depot.fields, "chargers", depot.chargers)
 		depots = append(depots, depot.fields)
 	}
-	root := &document.Node{Kind: document.KindMapping, Line: int32(b.table.headerLine)}
+	root := &document.Node{Kind: document.KindMapping, Line: int32(b.table.HeaderLine)}
 	addList(root, "depots", depots)
 	return root
 }
 
 func (b *builder) addRows() error {
 	for !b.errors.IsTruncated() {
-		cells, line, err := b.table.readRow()
+		cells, line, err := b.table.ReadRow()
 		if errors.Is(err, io.EOF) {
 			break
 		}
@@ -140,7 +135,7 @@ func (b *builder) addRows() error {
 			b.errors.Add(err)
 			break
 		}
-		if b.table.isUnitRow(cells) {
+		if isUnitRow(b.table.Header, cells) {
 			b.errors.Add(&invalid.Error{Line: line, Message: "this row has units instead of values; delete it, or put each unit into the header, as in rating_amps (A)"})
 			continue
 		}
@@ -154,7 +149,7 @@ func (b *builder) addRows() error {
 	if err := b.errors.Err(); err != nil || len(b.depotsByID) > 0 {
 		return err
 	}
-	return &invalid.Error{Line: b.table.headerLine, Message: "there is no row below the header"}
+	return &invalid.Error{Line: b.table.HeaderLine, Message: "there is no row below the header"}
 }
 
 // field is a converted cell.
@@ -171,18 +166,18 @@ func (b *builder) convertRow(line int, cells []string) []field {
 		if cell == "" {
 			continue
 		}
-		if index >= len(b.table.header) || b.table.header[index] == "" {
-			b.errors.Add(newCellError(line, "cell", cell, "is in a column without a name; a value with a delimiter in it needs quotes"))
+		if index >= len(b.table.Header) || b.table.Header[index] == "" {
+			b.errors.Add(sheet.NewCellError(line, "cell", cell, "is in a column without a name; a value with a delimiter in it needs quotes"))
 			return nil
 		}
-		name := b.table.header[index]
+		name := b.table.Header[index]
 		found := columns[name]
 		if found.owner == "" {
 			continue
 		}
 		value, err := found.convert(cell)
 		if err != nil {
-			b.errors.Add(newCellError(line, name, cell, err.Error()))
+			b.errors.Add(sheet.NewCellError(line, name, cell, err.Error()))
 			isValid = false
 			continue
 		}
@@ -213,7 +208,7 @@ func (b *builder) addRow(line int, fields []field) {
 		b.depotID = id
 	}
 	if b.depotID == "" {
-		b.errors.Add(newCellError(line, depotColumn, "", "is required"))
+		b.errors.Add(sheet.NewCellError(line, depotColumn, "", "is required"))
 		return
 	}
 	depot := b.includeDepot(line)
@@ -225,7 +220,7 @@ func (b *builder) addRow(line int, fields []field) {
 	// Unlike the depot, the circuit is never taken from the row above: that would
 	// put a charger whose circuit was forgotten on the wrong fuse.
 	if chargerID != "" && circuitID == "" {
-		b.errors.Add(newCellError(line, chargerColumn, chargerID, "needs its circuit in the same row; unmerge the cells and fill them down"))
+		b.errors.Add(sheet.NewCellError(line, chargerColumn, chargerID, "needs its circuit in the same row; unmerge the cells and fill them down"))
 		return
 	}
 	if chargerID != "" {
@@ -263,7 +258,7 @@ func (d *depotTree) includeCircuit(line int, id string) *document.Node {
 func setField(element *document.Node, f field) error {
 	line, name := int(f.value.Line), f.name
 	if element == nil {
-		return newCellError(line, name, f.cell, "belongs to a "+f.owner+", but the row names none")
+		return sheet.NewCellError(line, name, f.cell, "belongs to a "+f.owner+", but the row names none")
 	}
 	if modelField, isModelField := strings.CutPrefix(name, ocppPrefix); isModelField {
 		if element.FindEntry("ocpp") == nil {
