@@ -1,3 +1,3 @@
-// Package planning evaluates and validates what operators tell the planner: departures, vehicles,
-// and each depot's settings and tariff. Its types are the messages of planning.proto.
+// Package planning has what operators tell the planner: departures, vehicles, and each depot's settings
+// and tariff. These items have a JSON form, and are validated and evaluated as the messages of planning.proto.
 package planning

@@ -31,3 +31,10 @@ func GetHeader(item *wire.PlanningItem) Header {
 	}
 	return Header{}
 }
+
+// GetKindName returns the noun for kind in messages and in the actions of the audit trail.
+func GetKindName(kind wire.PlanningKind) string {
+	return kindNames[kind]
+}
+
+var kindNames = map[wire.PlanningKind]string{KindDeparture: "departure", KindVehicle: "vehicle", KindSettings: "plan_settings", KindTariff: "tariff"}

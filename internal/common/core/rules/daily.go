@@ -64,7 +64,7 @@ func (w *DailyWindow) GetWeekdayMask() WeekdayMask {
 // Normalize returns a valid window as it is stored: times as "HH:MM", and each
 // weekday once, in order. It leaves what is invalid as it is.
 func (w *DailyWindow) Normalize() *DailyWindow {
-	if w.validate() != nil {
+	if w.Validate() != nil {
 		return w
 	}
 	normalized := &DailyWindow{Start: formatMinuteOfDay(parseMinuteOfDay(w.Start)), End: formatMinuteOfDay(parseMinuteOfDay(w.End))}

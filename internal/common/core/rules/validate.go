@@ -99,7 +99,7 @@ func (r *Rule) validateEffects() error {
 func (r *Rule) validateSchedule() error {
 	var errs invalid.List
 	if r.Daily != nil {
-		errs.Add(r.Daily.validate())
+		errs.Add(r.Daily.Validate())
 	}
 	if err := invalid.Join(validateYear("start_time", r.StartTime), validateYear("end_time", r.EndTime)); err != nil {
 		errs.Add(err)
@@ -121,7 +121,8 @@ func formatTime(instant *time.Time) string {
 	return instant.UTC().Format(time.RFC3339Nano)
 }
 
-func (w *DailyWindow) validate() error {
+// Validate names the fields as in a rule, such as "daily.start".
+func (w *DailyWindow) Validate() error {
 	start, end := parseMinuteOfDay(w.Start), parseMinuteOfDay(w.End)
 	var errs invalid.List
 	if start == invalidMinute || start == MinutesPerDay {
