@@ -21,7 +21,7 @@ func (s *server) registerAuditOperations(r *router) {
 type AuditParameters struct {
 	Rule  string `query:"rule" doc:"Changes of the rule with this id"`
 	Token string `query:"token" doc:"Changes by the token with this id"`
-	Tier  string `query:"tier" enum:"safety,utility,operator,admin" doc:"Changes of this tier's rules; admin for all other changes"`
+	Tier  string `query:"tier" enum:"safety,utility,operator,admin" doc:"Changes of this tier's rules, with operator also of departures, vehicles, plan settings and tariffs; admin for all other changes"`
 }
 
 func (s *server) readAudit(ctx context.Context, caller *wire.Token, parameters AuditParameters, filter *wire.AuditFilter) (*wire.ReadResult, error) {
@@ -94,6 +94,9 @@ func convertAuditEntry(entry *wire.AuditEntry) client.AuditEntry {
 	}
 	if entry.Depot != nil || entry.PreviousDepot != nil {
 		converted.Changes = listDepotChanges(entry.PreviousDepot, entry.Depot)
+	}
+	if entry.HasPlanningItem() {
+		converted.Changes = listItemChanges(entry.PreviousPlanningItem, entry.PlanningItem)
 	}
 	return converted
 }

@@ -38,6 +38,8 @@ type access int
 const (
 	accessViewer access = iota
 	accessWriter
+	// accessPlanner is for departures, vehicles, plan settings and tariffs.
+	accessPlanner
 	accessMeter
 	accessAdmin
 )
@@ -244,6 +246,8 @@ func (s *server) authorize(request *http.Request, op *operation) (*wire.Token, *
 		return nil, newFieldProblem(http.StatusForbidden, "role", caller.Role, "this token cannot write")
 	case op.access == accessWriter && caller.Role == token.RoleMeter:
 		return nil, newFieldProblem(http.StatusForbidden, "role", caller.Role, "this token can write only readings")
+	case op.access == accessPlanner && caller.Role != token.RoleOperator && caller.Role != token.RoleAdmin:
+		return nil, newFieldProblem(http.StatusForbidden, "role", caller.Role, "this operation needs an operator or admin token")
 	case op.access == accessMeter && !token.CanReportBaseLoad(caller.Role):
 		return nil, newFieldProblem(http.StatusForbidden, "role", caller.Role, "this operation needs a meter, safety or admin token")
 	}

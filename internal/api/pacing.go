@@ -252,7 +252,7 @@ func (p *pacer) getWriteBudget(tokenID string) writeBudget {
 // estimateWriteCost counts nothing for a new depot, since a fleet is created only once.
 func estimateWriteCost(write *wire.Write, d *directory) writeCost {
 	operations := write.GetRules().GetOperations()
-	work, wideCount := len(operations), 0
+	work, wideCount := len(operations)+countPlanningWork(write.GetPlanning()), 0
 	for _, operation := range operations {
 		if operation.Rule.IsWide() {
 			wideCount++

@@ -21,7 +21,7 @@ func choosePriority(caller *wire.Token, write *wire.Write) wire.Priority {
 		return wire.Priority_PRIORITY_SAFETY
 	}
 	priority := wire.Priority_PRIORITY_UTILITY
-	if write.GetRules() != nil {
+	if write.GetRules() != nil || write.GetPlanning() != nil {
 		priority = wire.Priority_PRIORITY_OPERATOR
 	}
 	for _, operation := range write.GetRules().GetOperations() {

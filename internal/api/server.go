@@ -96,6 +96,8 @@ func (s *server) newHandler() http.Handler {
 	mux := http.NewServeMux()
 	router := &router{server: s, api: humago.New(mux, newHumaConfig())}
 	s.registerRuleOperations(router)
+	s.registerPlanningOperations(router)
+	s.registerReadinessOperations(router)
 	s.registerAuditOperations(router)
 	s.registerHistoryOperations(router)
 	s.registerEnergyOperations(router)

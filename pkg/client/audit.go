@@ -72,7 +72,7 @@ type AuditEntry struct {
 	PreviousRule *Rule `json:"previous_rule,omitempty"`
 	// Reason is that of Rule.
 	Reason string `json:"reason,omitempty"`
-	// Changes says what changed in a depot.
+	// Changes says what changed in a depot, a departure, a vehicle, plan settings or a tariff.
 	Changes []AuditChange `json:"changes,omitempty"`
 	// OmittedChangeCount counts the changed circuits and chargers beyond the entry's limit.
 	OmittedChangeCount int `json:"omitted_change_count,omitempty"`

@@ -2,7 +2,7 @@ package wire
 
 import "github.com/veltra-depots/ampgrant/internal/common/core/rules"
 
-// AuditTierAdmin is the tier of the audit entries that are not about a rule.
+// AuditTierAdmin is the tier of the audit entries that are not about a rule or a planning item.
 const AuditTierAdmin = "admin"
 
 // AuditTiers lists the tiers of audit entries, those of rules from the highest.
@@ -20,5 +20,13 @@ func GetAuditTier(a, b *Rule) string {
 
 // GetTier returns the tier whose retention applies to the entry.
 func (e *AuditEntry) GetTier() string {
+	if e.HasPlanningItem() {
+		return string(rules.TierOperator)
+	}
 	return GetAuditTier(e.Rule, e.PreviousRule)
+}
+
+// HasPlanningItem reports whether the entry is about a departure, a vehicle, plan settings or a tariff.
+func (e *AuditEntry) HasPlanningItem() bool {
+	return e.PlanningItem != nil || e.PreviousPlanningItem != nil
 }

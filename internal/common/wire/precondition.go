@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"fmt"
 	"math"
 	"slices"
 )
@@ -18,6 +19,18 @@ func (p *Precondition) FindFailedHeader(exists bool, version uint64) string {
 		return "If-None-Match"
 	}
 	return ""
+}
+
+// Check returns nil if the precondition holds or is nil. It takes a subject such as "rule hot-panel".
+func (p *Precondition) Check(subject string, exists bool, version uint64) *Refusal {
+	header := p.FindFailedHeader(exists, version)
+	switch {
+	case header == "":
+		return nil
+	case !exists:
+		return &Refusal{Code: Refusal_CODE_VERSION_MISMATCH, Field: header, Message: subject + " does not exist"}
+	}
+	return &Refusal{Code: Refusal_CODE_VERSION_MISMATCH, Field: header, Message: fmt.Sprintf("%s exists, and its ETag is \"%d\"", subject, version)}
 }
 
 // GetOnlyVersion returns the version of a precondition that is If-Match with one

@@ -41,9 +41,9 @@ func (w *Write) ChangesTotals(savedTotalIDs []string) bool {
 }
 
 // RebuildsDepots reports whether the cost of the write may follow the size of the
-// depots that it names, rather than its own. That holds for all but rules, readings and credentials.
+// depots that it names, rather than its own. That holds for all but rules, planning items, readings and credentials.
 func (w *Write) RebuildsDepots() bool {
-	return w.GetRules() == nil && w.GetReading() == nil && w.GetCreateToken() == nil && !w.IsRevocation()
+	return w.GetRules() == nil && w.GetPlanning() == nil && w.GetReading() == nil && w.GetCreateToken() == nil && !w.IsRevocation()
 }
 
 // IsRevocation reports whether the write revokes a token or a key.

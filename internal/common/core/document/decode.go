@@ -271,6 +271,12 @@ func decodeScalar(node *Node, target reflect.Value) error {
 			return newError(node, "must be true or false")
 		}
 		target.SetBool(strings.EqualFold(literal, "true"))
+	case target.CanFloat():
+		number, err := strconv.ParseFloat(literal, 64)
+		if err != nil || len(literal) > MaxScalarBytes || !decimalPattern.MatchString(literal) {
+			return newError(node, "must be a decimal number, without a unit")
+		}
+		target.SetFloat(number)
 	case target.CanUint():
 		number, err := strconv.ParseUint(strings.TrimSuffix(literal, ".0"), 10, target.Type().Bits())
 		if err != nil {

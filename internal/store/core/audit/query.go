@@ -7,6 +7,7 @@ import (
 	"iter"
 	"math"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/planning"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/facts"
 	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
@@ -26,8 +27,10 @@ type Query struct {
 	PageSize int
 	// IsVisible is nil for a caller who sees all entries. Any other sees only the rules that it accepts,
 	// with the depot that counted the rule's charger, if there was one.
-	IsVisible  func(entry *wire.AuditEntry, rule *wire.Rule, chargerDepotID string) bool
-	IsCanceled func() bool
+	IsVisible func(entry *wire.AuditEntry, rule *wire.Rule, chargerDepotID string) bool
+	// IsDepotVisible is set beside IsVisible, and decides for planning items.
+	IsDepotVisible func(entry *wire.AuditEntry, depotID string) bool
+	IsCanceled     func() bool
 }
 
 // Read takes a snapshot of facts.Collection that is no newer than the trail.
@@ -104,7 +107,7 @@ func (q *Query) fillPage(result *wire.ReadResult, entries iter.Seq[facts.Fact]) 
 	return nil
 }
 
-// selectEntry removes the rules that the caller may not see, and reports whether the entry belongs in the page.
+// selectEntry removes the rules and items that the caller may not see, and reports whether the entry belongs in the page.
 func (q *Query) selectEntry(entry *wire.AuditEntry) bool {
 	switch {
 	case q.Filter.GetRuleId() != "" && q.Filter.RuleId != entry.Rule.GetId():
@@ -120,7 +123,12 @@ func (q *Query) selectEntry(entry *wire.AuditEntry) bool {
 	if entry.PreviousRule != nil && !q.IsVisible(entry, entry.PreviousRule, entry.PreviousRuleDepotId) {
 		entry.PreviousRule = nil
 	}
-	return entry.Rule != nil || entry.PreviousRule != nil
+	for _, item := range [...]**wire.PlanningItem{&entry.PlanningItem, &entry.PreviousPlanningItem} {
+		if *item != nil && !q.IsDepotVisible(entry, planning.GetHeader(*item).DepotID) {
+			*item = nil
+		}
+	}
+	return entry.Rule != nil || entry.PreviousRule != nil || entry.HasPlanningItem()
 }
 
 // mergeScans yields the facts of all scans in the order of their numbers.

@@ -99,6 +99,8 @@ const (
 	// HistoryInState keeps the audit trail and the cap history in the state. Their records have no eras and exact bounds,
 	// and lack the labels, depots and unknown loads of their own time.
 	HistoryInState = Behavior(Version4)
+	// NoPlanningItems refuses departures, vehicles, plan settings and tariffs.
+	NoPlanningItems = Behavior(Version4)
 	// NoTimersAfterRemoval forgets the pause and increase timers of a removed charger.
 	NoTimersAfterRemoval = Behavior(Version4)
 	// UnconfirmedRewiring needs no confirmation to rewire a charger, and accepts ambiguous ids.

@@ -70,6 +70,7 @@ func (s *State) readAudit(reader *caplog.Reader, filter *wire.AuditFilter) (*wir
 	}
 	query := audit.Query{Filter: filter, PageSize: getPageSize(filter.GetLimit()), IsCanceled: s.isQueryCanceled}
 	if access := reader.NewAccessHistory(); reader.Caller.IsLimited() {
+		query.IsDepotVisible = access.CouldAccessDepot
 		query.IsVisible = func(entry *wire.AuditEntry, rule *wire.Rule, chargerDepotID string) bool {
 			switch scope := rule.Scope; {
 			case scope.Charger != "":

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/planning"
 	"github.com/veltra-depots/ampgrant/internal/common/token"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
@@ -60,6 +61,7 @@ type depotView struct {
 	// ownRules and ownScheduledRules come from the depot's updates. The other two add the wide rules.
 	ownRules, ownScheduledRules map[string]*wire.Rule
 	rules, scheduledRules       map[string]*wire.Rule
+	items                       *planning.Depot
 }
 
 // newHarness creates a token for each role, with the role as its id.
@@ -214,6 +216,7 @@ func (d *depotView) getLayoutRevision() uint64 {
 func (d *depotView) applyUpdate(t testingT, change *wire.DepotUpdate) {
 	require.GreaterOrEqual(t, change.Revision, max(d.revision, d.epoch))
 	d.revision, d.writeNumber = change.Revision, max(d.writeNumber, change.CommittedWriteNumber)
+	d.items = d.items.Apply(change.Planning)
 	if change.ReplaceRules {
 		d.ownRules, d.ownScheduledRules = map[string]*wire.Rule{}, map[string]*wire.Rule{}
 	}

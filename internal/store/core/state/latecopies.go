@@ -21,6 +21,8 @@ func (s *State) isHarmlessAsLateCopy(caller *wire.Token, write *wire.Write) bool
 		})
 	case *wire.Write_Topology:
 		return namesVersions(change.Topology.Precondition) || len(change.Topology.PutDepots)+len(change.Topology.DeletedDepotIds) == 0
+	case *wire.Write_Planning:
+		return !slices.ContainsFunc(change.Planning.Operations, func(operation *wire.PlanningOperation) bool { return !namesVersions(operation.Precondition) })
 	case *wire.Write_Reading:
 		return change.Reading.Sequence != nil || s.raisesBaseLoad(change.Reading)
 	}
@@ -56,7 +58,7 @@ func (s *State) watchAbsentRules(operations []*wire.RuleOperation) {
 	}
 }
 
-// hashTargetVersions covers the ETags of the rules or the topology that write replaces. The result is never 0.
+// hashTargetVersions covers the ETags of the rules, the planning items or the topology that write replaces. The result is never 0.
 func (s *State) hashTargetVersions(write *wire.Write) uint64 {
 	const multiplier = 0x9e3779b97f4a7c15
 	var hash uint64
@@ -69,6 +71,9 @@ func (s *State) hashTargetVersions(write *wire.Write) uint64 {
 			version = s.absentRules.GetVersion(operation.Id)
 		}
 		hash = (hash^hash>>32)*multiplier + version
+	}
+	for _, operation := range write.GetPlanning().GetOperations() {
+		hash = (hash^hash>>32)*multiplier + s.getPlanningVersion(operation)
 	}
 	return hash | 1<<63
 }

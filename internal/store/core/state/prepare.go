@@ -97,6 +97,8 @@ func checkWrite(write *wire.Write) *wire.Refusal {
 		return checkRuleBatch(change.Rules.GetOperations())
 	case *wire.Write_Topology:
 		return convertToRefusal(validateTopologyChange(change.Topology))
+	case *wire.Write_Planning:
+		return checkPlanningBatch(change.Planning)
 	case *wire.Write_Reading:
 		return convertToRefusal(validateReading(change.Reading))
 	case *wire.Write_CreateToken:

@@ -58,6 +58,10 @@ func (s *State) Read(read *wire.Read) Answer {
 		result = s.readDevices(caller, query.Devices)
 	case *wire.Read_Audit, *wire.Read_CapHistory, *wire.Read_Shortfalls:
 		result = s.readQueuedFacts(caller, read)
+	case *wire.Read_Planning:
+		result = s.readPlanningItems(caller, query.Planning)
+	case *wire.Read_TagKey:
+		result = &wire.ReadResult{TagKey: s.planning.GetTagKey()}
 	case *wire.Read_Recovery:
 		result = s.readRecovery(caller)
 	case *wire.Read_ChargerId:

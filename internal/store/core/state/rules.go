@@ -71,7 +71,7 @@ func (s *State) checkRuleOperation(token *wire.Token, operation *wire.RuleOperat
 		}
 	}
 	if operation.Precondition != nil {
-		if refusal := checkPrecondition(operation.Precondition, "rule "+operation.Id, oldRule != nil, edit.oldVersion); refusal != nil {
+		if refusal := operation.Precondition.Check("rule "+operation.Id, oldRule != nil, edit.oldVersion); refusal != nil {
 			return refusal
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/store/core/audit"
 	"github.com/veltra-depots/ampgrant/internal/store/core/caplog"
 	"github.com/veltra-depots/ampgrant/internal/store/core/idempotency"
+	"github.com/veltra-depots/ampgrant/internal/store/core/plandata"
 	"github.com/veltra-depots/ampgrant/internal/store/core/ruleset"
 )
 
@@ -34,6 +35,7 @@ type Snapshot struct {
 	absentRules idempotency.AbsentRules
 	audit       audit.Trail
 	capLog      caplog.Log
+	planning    plandata.Table
 }
 
 // TakeSnapshot copies a header for each depot and for each page of rules. It is not read-only.
@@ -72,6 +74,7 @@ func (s *State) TakeSnapshot() *Snapshot {
 		absentRules: maps.Clone(s.absentRules),
 		audit:       s.audit,
 		capLog:      s.capLog.Clone(),
+		planning:    s.planning.Clone(),
 	}
 	if s.HasDepotWork() {
 		snapshot.header.DepotWork = &wire.DepotWork{ChangeCounts: s.depotWork}
@@ -103,6 +106,10 @@ func (s *Snapshot) Encode(output io.Writer) error {
 	}
 	for _, rule := range s.rules.Ascend("") {
 		encoder.writeField(rulesField, rule)
+	}
+	encoder.writePart(s.planning.EncodeHeader())
+	for _, item := range s.planning.IterateEncodedItems() {
+		encoder.writeField(planningItemsField, item)
 	}
 	s.keys.Encode(encoder.output)
 	encoder.writePart(&wire.Snapshot{WatchedRuleIds: s.absentRules.Encode()})

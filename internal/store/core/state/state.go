@@ -8,6 +8,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/store/core/audit"
 	"github.com/veltra-depots/ampgrant/internal/store/core/caplog"
 	"github.com/veltra-depots/ampgrant/internal/store/core/idempotency"
+	"github.com/veltra-depots/ampgrant/internal/store/core/plandata"
 	"github.com/veltra-depots/ampgrant/internal/store/core/ruleset"
 )
 
@@ -61,6 +62,7 @@ type State struct {
 	audit       audit.Trail
 	capLog      caplog.Log
 	capChanges  capChanges
+	planning    plandata.Table
 
 	// effects collects the output of the entry that is being applied.
 	effects *Effects
@@ -131,6 +133,7 @@ func (s *State) Apply(entry *wire.Entry) (*Effects, error) {
 	}
 	s.updateExpectedNodes(entry.PutNodes, entry.ForgottenNodeNames)
 	s.deleteEndedRules()
+	s.expireDepartures()
 	s.releaseHolds(previousRevision)
 	if s.revision > 0 {
 		s.startLineage(entry.UnixMicros)

@@ -7,6 +7,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/caplog"
 	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
+	"github.com/veltra-depots/ampgrant/internal/store/core/plandata"
 	"github.com/veltra-depots/ampgrant/internal/store/core/ruleset"
 )
 
@@ -23,7 +24,11 @@ type View struct {
 // needs a View. It is read-only.
 func (s *State) ReadIfCheap(read *wire.Read) *wire.ReadResult {
 	switch query := read.Query.(type) {
-	case *wire.Read_ChargerId:
+	case *wire.Read_ChargerId, *wire.Read_TagKey:
+	case *wire.Read_Planning:
+		if query.Planning.GetId() == "" {
+			return nil
+		}
 	case *wire.Read_RuleId:
 		if s.rules.GetWideRule(query.RuleId) != nil {
 			return nil
@@ -59,8 +64,11 @@ func (s *State) TakeView(read *wire.Read) *View {
 	if copied.removedBindings = nil; !isTopologyOrAudit && !isAboutRules {
 		copied.removedBindings = maps.Clone(s.removedBindings)
 	}
+	if copied.planning = (plandata.Table{}); isAboutPlanning(read) {
+		copied.planning = s.planning.Clone()
+	}
 	copied.totals = s.totals.cloneForRead(read)
-	readsRecords := !isTopologyOrAudit && !isAboutRules
+	readsRecords := !isTopologyOrAudit && !isAboutRules && !isAboutPlanning(read)
 	for index, depot := range s.sortedDepots {
 		if view.depots[index] = *depot; !readsRecords {
 			view.depots[index].records = nil

@@ -41,6 +41,9 @@ func (s *State) applyWrite(write *wire.Write, caller *wire.Token) *wire.WriteRes
 	if reading := write.GetReading(); reading != nil {
 		return s.saveReading(write, caller, reading)
 	}
+	if batch := write.GetPlanning(); batch != nil {
+		return s.applyPlanningBatch(write, caller, batch)
+	}
 	if !isAdmin(caller) {
 		return &wire.WriteResult{Refusal: refuse(wire.Refusal_CODE_FORBIDDEN, "token", caller.Id,
 			"has the role %s; this change needs the role admin", caller.Role)}

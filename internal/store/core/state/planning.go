@@ -1,0 +1,105 @@
+package state
+
+import (
+	"github.com/veltra-depots/ampgrant/internal/common/core/planning"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
+	"github.com/veltra-depots/ampgrant/internal/store/core/plandata"
+)
+
+// planningItemsField is the field of wire.Snapshot that is copied without the generated code.
+const planningItemsField = 170
+
+// planningFleet is the plandata.Fleet of a State.
+type planningFleet State
+
+func (f *planningFleet) HasDepot(id string) bool {
+	return (*State)(f).getSummary(id) != nil
+}
+
+func (f *planningFleet) FindChargerDepot(chargerID string) string {
+	if depot := f.chargers.getCharger(chargerID).configuredDepot; depot != nil {
+		return depot.id
+	}
+	return ""
+}
+
+func (f *planningFleet) CanAccessDepot(caller *wire.Token, depotID string) bool {
+	return (*State)(f).canAccessDepot(caller, depotID)
+}
+
+func checkPlanningBatch(batch *wire.PlanningBatch) *wire.Refusal {
+	operationIndex, err := plandata.ValidateBatch(batch)
+	refusal := convertToRefusal(err)
+	if refusal != nil {
+		refusal.OperationIndex = uint32(operationIndex)
+	}
+	return refusal
+}
+
+func (s *State) applyPlanningBatch(write *wire.Write, caller *wire.Token, batch *wire.PlanningBatch) *wire.WriteResult {
+	if s.isReplaying(migrate.NoPlanningItems) {
+		return &wire.WriteResult{Refusal: refuse(wire.Refusal_CODE_CONFLICT, "", "", "departures, vehicles and tariffs can be saved only once every node has been upgraded")}
+	}
+	request := &plandata.Request{Fleet: (*planningFleet)(s), Caller: caller, Revision: s.revision + 1, UnixMicros: s.clock.unixMicros, IsDryRun: write.DryRun}
+	changes, refusal := s.planning.ApplyBatch(request, batch)
+	if refusal != nil || write.DryRun {
+		return &wire.WriteResult{Refusal: refusal}
+	}
+	s.publishPlanningChanges(changes)
+	for _, change := range changes {
+		entry := change.BuildAuditEntry()
+		entry.TokenId = write.TokenId
+		s.appendAuditEntry(entry.GetTier(), entry, "", nil)
+	}
+	return &wire.WriteResult{Version: s.revision}
+}
+
+// publishPlanningChanges starts a revision. That of a depot stays, since its grants need not be sent again.
+func (s *State) publishPlanningChanges(changes []plandata.Change) {
+	s.revision++
+	for _, published := range s.planning.PublishChanges(changes, s.revision) {
+		if target := s.depots[published.DepotID]; target != nil {
+			update := target.newUpdate()
+			update.Planning = published.Update
+			s.effects.addDepotUpdate(target.owner, update)
+		}
+	}
+}
+
+// expireDepartures discounts the clock's recent jumps, since no correction would bring a departure back.
+func (s *State) expireDepartures() {
+	if changes := s.planning.ExpireDepartures(s.clock.unixMicros - max(s.clockJumps.sumMicros, 0)); len(changes) > 0 {
+		s.publishPlanningChanges(changes)
+	}
+}
+
+// buildPlanningCatchUp returns nil if an owner that has applied every change up to knownRevision lacks no item.
+func (s *State) buildPlanningCatchUp(depot *depot, knownRevision uint64) *wire.PlanningUpdate {
+	if depot.epoch > knownRevision {
+		knownRevision = 0
+	}
+	return s.planning.BuildCatchUpUpdate(depot.id, knownRevision)
+}
+
+func (s *State) readPlanningItems(caller *wire.Token, filter *wire.PlanningFilter) *wire.ReadResult {
+	request := &plandata.Request{Fleet: (*planningFleet)(s), Caller: caller}
+	if filter.Id != "" {
+		return s.planning.ReadItem(request, filter)
+	}
+	return s.planning.ListItems(request, filter, getPageSize(filter.Limit), s.isQueryCanceled)
+}
+
+// GetTariff returns nil if the depot has none. It is read-only.
+func (s *State) GetTariff(depotID string) *wire.Tariff {
+	return s.planning.GetItem(planning.KindTariff, depotID).GetTariff()
+}
+
+func isAboutPlanning(read *wire.Read) bool {
+	return read.GetPlanning() != nil || read.GetDryRun().GetPlanning() != nil
+}
+
+// getPlanningVersion returns 0 if the operation's item does not exist.
+func (s *State) getPlanningVersion(operation *wire.PlanningOperation) uint64 {
+	return planning.GetHeader(s.planning.GetItem(operation.Kind, operation.Id)).Version
+}
