@@ -49,8 +49,7 @@ func TestTakeoverLosesAndDoublesNoEnergy(t *testing.T) {
 	c.patchCharger("-c1", object{"session_energy_wh": 4000})
 	var status client.DepotStatus
 	require.NoError(t, c.call(http.MethodGet, "/v1/depots/north/status", nil, &status))
-	controllers := c.GetNodes(localcluster.RoleController)
-	require.NoError(t, controllers[slices.IndexFunc(controllers, func(node *localcluster.Node) bool { return node.Name == status.Owner })].Kill())
+	require.NoError(t, c.findNode(status.Owner).Kill())
 	c.waitForSessions("finished 2500", "running 4000")
 	c.patchCharger("-c1", object{"session_energy_wh": 6000})
 	c.patchCharger("-c1", object{"demand_max_amps": 0})
@@ -69,4 +68,9 @@ func TestTakeoverLosesAndDoublesNoEnergy(t *testing.T) {
 	assert.Equal(t, []string{"'-c1", "finished", "6000"}, []string{rows[2][2], rows[2][5], rows[2][10]})
 	assert.Contains(t, c.runRefusedCLI("energy nort"), "nort")
 	assert.Contains(t, c.runRefusedCLI("sessions --from -1h --until -2h"), "must be before until")
+}
+
+func (c *testCluster) findNode(name string) *localcluster.Node {
+	nodes := c.GetNodes()
+	return nodes[slices.IndexFunc(nodes, func(node *localcluster.Node) bool { return node.Name == name })]
 }
