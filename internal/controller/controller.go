@@ -76,6 +76,7 @@ type Controller struct {
 	wakeTimers   chan struct{}
 	queries      queryLimiters
 	eventWorkers sync.WaitGroup
+	plans        *planQueue
 	// wideRules is replaced by the session's receiver.
 	wideRules atomic.Pointer[policy.WideRules]
 	health    health
@@ -125,6 +126,7 @@ func newController(config Config, store sessionOpener) *Controller {
 	c.config.Reconciler.CountDepots = c.countDepots
 	config.Node.SetHealthCheck(c.checkHealth)
 	c.wakeTimers, c.queries = make(chan struct{}, 1), newQueryLimiters()
+	c.plans = newPlanQueue(config.Node.Registry)
 	c.refusalLog.First, c.refusalLog.Interval = 100, time.Second
 	c.session = newSession(c, store)
 	c.metrics, c.pathMetrics = newMetrics(c), newPathMetrics(c)
@@ -144,6 +146,7 @@ func (c *Controller) serve(ctx context.Context, listener net.Listener) error {
 	group.Go(func() error { return server.Serve(listener) })
 	group.Go(func() error { c.session.run(loopContext); return nil })
 	group.Go(func() error { c.runTimers(loopContext); return nil })
+	group.Go(func() error { c.runPlanWorkers(loopContext); return nil })
 	group.Go(func() error { c.runMonitor(loopContext); return nil })
 	c.config.Node.Logger.Info("controller started", "address", c.config.AdvertisedAddress)
 

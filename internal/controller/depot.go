@@ -193,6 +193,9 @@ func (c *Controller) stepDepotLocked(d *depot) {
 		c.unconfirmedMutex.Unlock()
 		c.session.requestConfirmation()
 	}
+	if output.PlanInput != nil {
+		c.plans.putInput(d, output.PlanInput)
+	}
 	if output.ExpiryCount > 0 {
 		c.metrics.leaseExpiries.Add(float64(output.ExpiryCount))
 	}

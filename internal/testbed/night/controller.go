@@ -6,7 +6,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/allocator"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/chargeplan"
@@ -39,9 +38,7 @@ type CoreController struct {
 	// curtailmentCount is the number of announcements so far.
 	curtailmentCount int
 	completions      []chargeplan.Completion
-	// intervalStartWh is the meter's reading at the start of the present peak interval.
-	baseLoadWh, intervalStartWh float64
-	peakWatts                   int64
+	peak             peakMeter
 }
 
 type sessionRecord struct {
@@ -75,7 +72,7 @@ func (c *CoreController) getTime(minute int) unit.StoreTime {
 
 // SetLimits implements Controller.
 func (c *CoreController) SetLimits(observation *Observation, limitAmps []int) error {
-	c.recordPeak(observation)
+	c.peak.recordMinute(observation, c.layout.Voltage)
 	hasArrival := c.recordSessions(observation, limitAmps)
 	demands, hasDemand := make([]allocator.Demand, len(c.layout.Chargers)), false
 	for index, record := range c.sessions {
@@ -103,17 +100,6 @@ func (c *CoreController) SetLimits(observation *Observation, limitAmps []int) er
 		}
 	}
 	return nil
-}
-
-func (c *CoreController) recordPeak(observation *Observation) {
-	if observation.Minute%peakIntervalMinutes == 0 {
-		meterWh := c.baseLoadWh
-		for _, status := range observation.Sessions {
-			meterWh += status.DeliveredWh
-		}
-		c.peakWatts, c.intervalStartWh = max(c.peakWatts, int64((meterWh-c.intervalStartWh)*60/peakIntervalMinutes)), meterWh
-	}
-	c.baseLoadWh += float64(observation.BaseLoadAmps*topology.PhaseCount*int(c.layout.Voltage)) / 60
 }
 
 func (c *CoreController) recordSessions(observation *Observation, limitAmps []int) (hasArrival bool) {
@@ -161,7 +147,7 @@ func listChangeMinutes(observation *Observation) (minutes []int) {
 func (c *CoreController) takeSnapshot(observation *Observation, limits *policy.Limits, limitAmps []int) *chargeplan.Snapshot {
 	snapshot := &chargeplan.Snapshot{
 		Now: c.getTime(observation.Minute), Layout: c.layout, Limits: limits, BaseLoad: c.layout.NewCounters(),
-		Completions: c.completions, Objective: c.Objective, Prices: c.prices, PeakWatts: c.peakWatts, Previous: c.plan,
+		Completions: c.completions, Objective: c.Objective, Prices: c.prices, PeakWatts: c.peak.peakWatts, Previous: c.plan,
 	}
 	c.layout.SetPhases(snapshot.BaseLoad, c.layout.Root, unit.Amps(observation.BaseLoadAmps))
 	for _, minute := range listChangeMinutes(observation) {

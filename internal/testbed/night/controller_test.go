@@ -31,7 +31,7 @@ func runPlanner(t testing.TB, n *night.Night, objective chargeplan.Objective) (f
 }
 
 func runController(t testing.TB, n *night.Night, controller night.Controller) *night.Figures {
-	trace, err := night.Run(n, controller)
+	trace, err := night.Run(t.Context(), n, controller)
 	require.NoError(t, err, n.Name)
 	figures, err := night.Score(n, trace)
 	require.NoError(t, err, n.Name)

@@ -119,7 +119,7 @@ func (c *recordingController) SetLimits(observation *night.Observation, limitAmp
 
 func TestControllerLearnsOfEventsWhenTheyHappen(t *testing.T) {
 	controller := &recordingController{}
-	trace, err := night.Run(newSmallNight(), controller)
+	trace, err := night.Run(t.Context(), newSmallNight(), controller)
 	require.NoError(t, err)
 	data, err := json.Marshal(trace)
 	require.NoError(t, err)

@@ -1,6 +1,7 @@
 package night
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -61,7 +62,7 @@ type Trace struct {
 }
 
 // Run simulates the night under controller.
-func Run(n *Night, controller Controller) (*Trace, error) {
+func Run(ctx context.Context, n *Night, controller Controller) (*Trace, error) {
 	setup := &Setup{StartTime: n.StartTime, Depot: n.getDepot(), Prices: n.Prices}
 	trace := &Trace{Limits: make([][][2]int, len(n.Sessions))}
 	for index, session := range n.Sessions {
@@ -74,6 +75,9 @@ func Run(n *Night, controller Controller) (*Trace, error) {
 	observation := &Observation{Sessions: make([]SessionStatus, len(n.Sessions))}
 	curtailments := slices.SortedStableFunc(slices.Values(n.Curtailments), func(a, b Curtailment) int { return a.AnnounceMinute - b.AnnounceMinute })
 	for minute := range n.DurationMinutes {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
 		observation.Minute, observation.BaseLoadAmps = minute, n.getBaseLoadAmps(minute)
 		for len(curtailments) > 0 && curtailments[0].AnnounceMinute <= minute {
 			observation.Curtailments, curtailments = append(observation.Curtailments, curtailments[0]), curtailments[1:]

@@ -102,6 +102,11 @@ func (d *Depot) ListDepartures() []*wire.Departure {
 	return d.getSortedDepartures()
 }
 
+// HasDepartures reports whether the depot has a departure or a default.
+func (d *Depot) HasDepartures() bool {
+	return d != nil && (len(d.departures) > 0 || d.settings.GetDefaultDeparture() != nil)
+}
+
 // GetVehicle returns nil unless the vehicle is registered.
 func (d *Depot) GetVehicle(id string) *wire.Vehicle {
 	if d == nil {

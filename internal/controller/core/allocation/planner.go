@@ -54,6 +54,8 @@ func (l *Load) getWorstCaseFixed() unit.Amps {
 type Planner struct {
 	layout    *layout.Layout
 	Allocator *allocator.Allocator
+	// Order is nil without a charging plan.
+	Order *Order
 	// The owner of the planner keeps these two current. Only a fast charger may exceed its worst-case share.
 	demands []allocator.Demand
 	isFast  []bool
@@ -114,7 +116,7 @@ func (p *Planner) StopsFurtherVehicle(limits, lowered *policy.Limits, loads []Lo
 // such a charger is what it would get if all answered, but at most its exposure.
 func (p *Planner) allocateBesideSilent(limits *policy.Limits, loads []Load, targets []unit.Amps, getFixed func(*Load) unit.Amps) {
 	if !slices.ContainsFunc(loads, func(l Load) bool { return l.Condition == Silent }) {
-		p.Allocator.Allocate(limits, p.demands, nil, targets)
+		p.allocateInOrder(limits, nil, targets)
 		return
 	}
 	p.fixed, p.scratch = p.resize(p.fixed), p.resize(p.scratch)
@@ -125,13 +127,13 @@ func (p *Planner) allocateBesideSilent(limits *policy.Limits, loads []Load, targ
 			p.fixed[index] = l.FixedAmps
 		}
 	}
-	p.Allocator.Allocate(limits, p.demands, p.fixed, p.scratch)
+	p.allocateInOrder(limits, p.fixed, p.scratch)
 	for index, l := range loads {
 		if l.Condition == Silent {
 			p.fixed[index] = getFixed(&loads[index])
 		}
 	}
-	p.Allocator.Allocate(limits, p.demands, p.fixed, targets)
+	p.allocateInOrder(limits, p.fixed, targets)
 	for index, l := range loads {
 		if l.Condition != Silent {
 			continue
@@ -174,7 +176,7 @@ func (p *Planner) LowerPromptChargers(limits *policy.Limits, loads []Load, targe
 		return false
 	}
 	lowered := p.scratch
-	p.Allocator.Allocate(limits, p.demands, p.fixed, lowered)
+	p.Allocator.Allocate(p.capAtTargets(limits, targets), p.demands, p.fixed, lowered)
 
 	hasArrival, hasSafetyCut := false, false
 	for index, l := range loads {

@@ -29,7 +29,7 @@ func recordSnapshots(b *testing.B, loadPercent int, objective chargeplan.Objecti
 		circuit := &n.Topology.Depots[0].Circuits[index]
 		circuit.RatingAmps = circuit.RatingAmps * hubLoadPercent / int32(loadPercent)
 	}
-	_, err := night.Run(n, &night.CoreController{Objective: objective, ComputePlan: func(s *chargeplan.Snapshot) *chargeplan.Plan {
+	_, err := night.Run(b.Context(), n, &night.CoreController{Objective: objective, ComputePlan: func(s *chargeplan.Snapshot) *chargeplan.Plan {
 		snapshots = append(snapshots, s)
 		return planner.ComputePlan(s)
 	}})

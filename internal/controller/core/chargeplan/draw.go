@@ -19,13 +19,15 @@ type acceptedRate struct {
 	confirmedAt unit.StoreTime
 }
 
-// update returns the estimate after the session's latest measurement. It lasts through a pause,
+// update returns the estimate after the session's latest measurement. It lasts through a pause and a gap in the samples,
 // and ends when the draw reaches the next whole ampere.
 func (a acceptedRate) update(now unit.StoreTime, session *Session) acceptedRate {
 	draw, limit := session.MeasuredMilliamps, convertToRate(session.LimitAmps)
 	switch {
 	case limit <= 0:
 		return acceptedRate{a.rate, now}
+	case draw <= 0 && now.Sub(a.confirmedAt).Abs() <= acceptedRateLifetime:
+		return a
 	case draw <= 0:
 		return acceptedRate{}
 	case limit-draw >= unusedRate:

@@ -24,7 +24,7 @@ type job struct {
 	session *Session
 	result  *Vehicle
 	charger *layout.Charger
-	// wattsPerAmp is the voltage times phaseCount.
+	// phaseCount is the charger's, and wattsPerAmp the vehicle's.
 	phaseCount, wattsPerAmp        int64
 	arrivalMinute, departureMinute int64
 	priority                       int32
@@ -90,12 +90,14 @@ func (p *Planner) listJobs() {
 
 func (j *job) setNeed(needs needModel) {
 	remaining, isKnown := needs.estimateNeed(j)
-	if !isKnown {
+	if j.session.IsSatisfied {
+		remaining = need{}
+	} else if !isKnown {
 		j.result.Problem = cmp.Or(j.result.Problem, "the needed energy is unknown or implausible")
 	}
 	j.expectedCharge, j.highCharge = j.convertToCharge(remaining.getExpectedWh()), j.convertToCharge(remaining.getHighWh())
-	j.deviationWh, j.isFlexible = remaining.deviationWh, j.result.Problem == "" && !j.session.IsUncontrolled
-	j.isSatisfied = j.isFlexible && j.session.hasChargePercent() && j.session.ChargePercent >= j.session.TargetPercent
+	j.deviationWh, j.isFlexible = remaining.deviationWh, j.result.Problem == "" && !j.session.IsUncontrolled && !j.session.IsInflexible
+	j.isSatisfied = j.isFlexible && (j.session.IsSatisfied || j.session.hasChargePercent() && j.session.ChargePercent >= j.session.TargetPercent)
 }
 
 // occupyCharger returns why the session cannot be planned on its charger, or "".
@@ -120,7 +122,11 @@ func (p *Planner) newJob(session *Session, result, previous *Vehicle) job {
 	charger, limit := &s.Layout.Chargers[session.Charger], s.Limits.Chargers[session.Charger]
 	j := job{session: session, result: result, charger: charger, priority: limit.Priority, wasShed: previous.IsShed, maxPrice: unknownPrice}
 	j.phaseCount = int64(bits.OnesCount32(charger.PhaseMask))
-	j.wattsPerAmp = int64(s.Layout.Voltage) * j.phaseCount
+	// Which phases a vehicle leaves unused is unknown, so its current counts on all of them.
+	if result.phaseCount = cmp.Or(int64(session.PhaseCount), previous.phaseCount); result.phaseCount <= 0 || result.phaseCount > j.phaseCount {
+		result.phaseCount = j.phaseCount
+	}
+	j.wattsPerAmp = int64(s.Layout.Voltage) * result.phaseCount
 	j.minAmps, j.maxAmps = max(charger.MinAmps, min(session.MinAmps, charger.MaxAmps), 1), max(charger.MaxAmps, 1)
 	if session.MaxAmps > 0 {
 		j.maxAmps = min(session.MaxAmps, j.maxAmps)

@@ -17,7 +17,7 @@ type Overlay struct {
 	layout   *layout.Layout
 	planTime unit.StoreTime
 	// directives is indexed by charger. order lists all chargers: those without a rank, and then by rank.
-	directives []directive
+	directives []Directive
 	order      []int
 	hasRanks   bool
 
@@ -28,17 +28,11 @@ type Overlay struct {
 	claims          []claim
 }
 
-// directive is the part of a Vehicle that Overlay reads. A rank of 0 means equal sharing.
-type directive struct {
-	rank                                   int
-	usableAmps, protectedAmps, ceilingAmps unit.Amps
-}
-
 // NewOverlay returns an overlay without a plan.
 func NewOverlay(depot *layout.Layout) *Overlay {
 	count := len(depot.Chargers)
 	o := &Overlay{
-		layout: depot, directives: make([]directive, count), order: make([]int, count),
+		layout: depot, directives: make([]Directive, count), order: make([]int, count),
 		baseline: allocator.New(depot), baselineTargets: make([]unit.Amps, count), headroom: headroom(depot.NewCounters()),
 	}
 	for index := range o.order {
@@ -56,15 +50,45 @@ func (o *Overlay) SetPlan(plan *Plan) {
 	o.planTime = plan.Time
 	for index := range plan.Vehicles {
 		if v := &plan.Vehicles[index]; v.Rank > 0 && !v.sharesEqually {
-			o.directives[v.Charger], o.hasRanks = directive{v.Rank, v.usableAmps, v.protectedAmps, v.CeilingAmps}, true
+			o.directives[v.Charger], o.hasRanks = Directive{v.Rank, v.usableAmps, v.protectedAmps, v.CeilingAmps}, true
 		}
 	}
-	slices.SortFunc(o.order, func(a, b int) int { return cmp.Or(o.directives[a].rank-o.directives[b].rank, a-b) })
+	slices.SortFunc(o.order, func(a, b int) int { return cmp.Or(o.directives[a].Rank-o.directives[b].Rank, a-b) })
 }
 
 // RemoveSession follows an unplugging, so that the charger's next vehicle gets its equal share until the next plan.
 func (o *Overlay) RemoveSession(charger int) {
-	o.directives[charger] = directive{}
+	o.directives[charger] = Directive{}
+}
+
+// Clone returns an independent overlay with the same plan.
+func (o *Overlay) Clone() *Overlay {
+	clone := NewOverlay(o.layout)
+	clone.planTime, clone.hasRanks = o.planTime, o.hasRanks
+	copy(clone.directives, o.directives)
+	copy(clone.order, o.order)
+	return clone
+}
+
+// Directive is what a plan says of one charger. A Rank of 0 means equal sharing.
+type Directive struct {
+	Rank int
+	// UsableAmps is what the vehicle gets in its turn, and ProtectedAmps what the plan may not take from it.
+	UsableAmps, ProtectedAmps unit.Amps
+	// CeilingAmps is unit.Unlimited unless the objective defers charging.
+	CeilingAmps unit.Amps
+}
+
+// GetDirective returns the charger's directive as far as it is valid at now.
+func (o *Overlay) GetDirective(now unit.StoreTime, charger int) Directive {
+	d, age := o.directives[charger], now.Sub(o.planTime).Abs()
+	if d.Rank == 0 || age >= Lifetime {
+		return Directive{CeilingAmps: unit.Unlimited}
+	}
+	if age >= CeilingLifetime {
+		d.CeilingAmps = unit.Unlimited
+	}
+	return d
 }
 
 // Apply returns the limits to pass to Allocator.Allocate with the same demands and fixedAmps. They differ from
@@ -79,17 +103,17 @@ func (o *Overlay) Apply(now unit.StoreTime, limits *policy.Limits, demands []all
 	for remaining := o.claims; len(remaining) > 0; {
 		count := countSamePriority(remaining)
 		for index := range remaining[:count] {
-			if c := &remaining[index]; o.directives[c.index].rank > 0 {
+			if c := &remaining[index]; o.directives[c.index].Rank > 0 {
 				o.headroom.raiseClaim(c, c.protectedAmps)
 			}
 		}
 		for index := range remaining[:count] {
-			if c := &remaining[index]; o.directives[c.index].rank > 0 {
-				o.headroom.raiseClaim(c, max(o.directives[c.index].usableAmps, c.minAmps))
+			if c := &remaining[index]; o.directives[c.index].Rank > 0 {
+				o.headroom.raiseClaim(c, max(o.directives[c.index].UsableAmps, c.minAmps))
 			}
 		}
 		for index := range remaining[:count] {
-			if c := &remaining[index]; o.directives[c.index].rank == 0 {
+			if c := &remaining[index]; o.directives[c.index].Rank == 0 {
 				o.headroom.raiseClaim(c, c.maxAmps)
 			}
 		}
@@ -132,12 +156,12 @@ func (o *Overlay) listClaims(limits *policy.Limits, demands []allocator.Demand, 
 		}
 		c := claim{index: index, counters: config.Counters, priority: limit.Priority, protectedAmps: unit.Unlimited}
 		c.minAmps, c.maxAmps = demands[index].GetLowerAmps(config.MinAmps), min(limit.CapAmps, demands[index].GetUpperAmps(config.MinAmps))
-		if d.rank > 0 {
-			if c.protectedAmps = max(d.protectedAmps, limit.FloorAmps); c.protectedAmps > 0 {
+		if d.Rank > 0 {
+			if c.protectedAmps = max(d.ProtectedAmps, limit.FloorAmps); c.protectedAmps > 0 {
 				c.protectedAmps = max(c.protectedAmps, c.minAmps)
 			}
 			if hasCeilings && limit.Priority <= 0 {
-				c.maxAmps = min(c.maxAmps, max(d.ceilingAmps, c.protectedAmps))
+				c.maxAmps = min(c.maxAmps, max(d.CeilingAmps, c.protectedAmps))
 			}
 		}
 		o.claims = append(o.claims, c)

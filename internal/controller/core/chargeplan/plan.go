@@ -64,6 +64,8 @@ type Vehicle struct {
 	usableAmps, protectedAmps unit.Amps
 	sharesEqually             bool
 	accepted                  acceptedRate
+	// phaseCount outlasts the measurement that has shown it.
+	phaseCount int64
 }
 
 // WaitReason says why a vehicle gets no current.

@@ -78,6 +78,13 @@ type Session struct {
 	BatteryWh                    int64
 	TargetPercent, ChargePercent int
 
+	// IsSatisfied is set for a vehicle that has had enough by any other measure. It is served last too.
+	IsSatisfied bool
+	// IsInflexible keeps the session from being deferred or shed.
+	IsInflexible bool
+
+	// PhaseCount is the number of phases that the vehicle uses, if that is less than its charger has.
+	PhaseCount int
 	// MinAmps and MaxAmps are the vehicle's. If unknown, the charger's apply.
 	MinAmps, MaxAmps unit.Amps
 	// LimitAmps is the limit in force.

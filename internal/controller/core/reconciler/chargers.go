@@ -121,6 +121,7 @@ func (r *Reconciler) HandleStatus(now unit.Instant, handle Handle, route deliver
 	r.observeVehicle(now, index)
 	r.observeSamples(now, index, &observation)
 	r.observeProgress(index)
+	r.observeSessions(now, index, &observation)
 	// A fence or a discard may show that a vehicle runs which the planner took for paused, and so did not protect.
 	r.needsAllocation = r.needsAllocation || r.targets[index] == 0 && r.isRunning(index)
 	amps := r.ledger.GetAccount(index).GetExposure()
@@ -163,7 +164,7 @@ func (r *Reconciler) observeProgress(index int) {
 		r.exceptionCount--
 	}
 	r.schedule.needsTargets = r.schedule.needsTargets || next == allocation.Silent || c.condition == allocation.Silent
-	c.condition, r.needsAllocation = next, true
+	c.condition, r.needsAllocation, r.charging.isOutdated = next, true, true
 	r.dirty.Add(index)
 }
 

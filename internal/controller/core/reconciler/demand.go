@@ -2,11 +2,12 @@ package reconciler
 
 import "github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 
-// updateDemands is the demand stage for what time changes, such as the end of a minimum pause.
+// updateDemands is the demand stage for what time changes, such as the end of a minimum pause or of a plan.
 // An event changes one charger's demand only, and so calls updateDemand at once.
 func (r *Reconciler) updateDemands(now unit.Instant) {
 	if now >= r.scanAt {
 		r.scanTimers(now)
+		r.ageOrder(now)
 	}
 }
 

@@ -58,14 +58,14 @@ func (r *Reconciler) describeMembers(targets []unit.Amps) {
 	for index := range r.chargers {
 		c, config, m := &r.chargers[index], &r.layout.Chargers[index], &s.divider.Members[index]
 		demand, limit := c.progress.Demand, &r.policy.Chargers[index]
-		*m = offline.Member{IsVacant: demand.MaxAmps == 0 && !config.Draining && c.condition != allocation.Silent}
+		*m = offline.Member{Rank: r.getUrgencyRank(index), ArrivesAt: r.getExpectedArrival(index), IsVacant: demand.MaxAmps == 0 && !config.Draining && c.condition != allocation.Silent}
 		if s.present.Shares[index] = c.progress.Authority.GetFallbackShare(); !config.HasDynamicFallback || config.Draining || c.condition == allocation.Silent {
 			continue
 		}
 		m.LacksSteps, m.Budget = c.lacksSteps, offline.Budget(c.progress.Authority.GetOfflineState().RaisesRefilledAt)
 		if !m.IsVacant {
 			m.Role, m.MinAmps, m.MaxAmps = offline.Plugged, demand.GetLowerAmps(config.MinAmps), min(targets[index], worstCaseTargets[index], c.progress.GrantedAmps)
-			m.NeededAmps, m.Priority, m.EnergyWh = limit.FloorAmps, limit.Priority, demand.EnergyWh
+			m.NeededAmps, m.Priority, m.EnergyWh = max(limit.FloorAmps, r.getSteadyAmps(index)), limit.Priority, demand.EnergyWh
 			continue
 		}
 		m.Role, m.MinAmps, m.MaxAmps = offline.Idle, r.layout.GetLeastStandbyAmps(index), limit.CapAmps

@@ -25,6 +25,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/offline"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/report"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/roster"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/storeclock"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
@@ -57,6 +58,8 @@ type Output struct {
 	NeedsConfirmation bool
 	// ExpiryCount is the number of chargers whose exposure fell because a lease ended.
 	ExpiryCount int
+	// PlanInput, if not nil, is to be planned without the depot's lock. HandlePlan takes the result.
+	PlanInput *roster.Input
 	// Failure is set once, after a failed assertion.
 	Failure *Failure
 }
@@ -85,6 +88,7 @@ type Reconciler struct {
 	scanAt   unit.Instant
 	probedAt unit.Instant
 	history  report.History
+	charging chargingState
 	energy   accounting.Collector
 	capWatch capWatch
 	// depot is the result of getDepot, kept here so that no Step allocates one.
@@ -151,6 +155,7 @@ func New(config Config, now unit.Instant, update *wire.DepotUpdate, wide *policy
 	r.scanAt = now.Add(r.shared.GetJitter(scanPeriod))
 	defer r.recoverFailure()
 	r.applyAssignment(now, update, wide)
+	r.applyPlanning(now, update)
 	return r
 }
 
@@ -186,8 +191,10 @@ func (r *Reconciler) HandleUpdate(now unit.Instant, update *wire.DepotUpdate, wi
 	if update.Assignment != nil {
 		r.shared.Revision = max(r.shared.Revision, unit.Revision(update.Revision))
 		r.applyAssignment(now, update, wide)
+		r.applyPlanning(now, update)
 		return
 	}
+	r.applyPlanning(now, update)
 	if update.CommittedWriteNumber != 0 {
 		r.resolveWrite(now, update.CommittedWriteNumber)
 	}
@@ -218,7 +225,7 @@ func (r *Reconciler) applyRules(update *wire.DepotUpdate, wide *policy.WideRules
 	if !r.policy.Apply(update.PutRules, deletedIDs) && !haveWideCapsChanged {
 		return
 	}
-	r.needsAllocation = true
+	r.needsAllocation, r.charging.isOutdated = true, true
 	for _, rule := range update.PutRules {
 		if rule.IsSafety() {
 			r.hasNewSafetyRule = true

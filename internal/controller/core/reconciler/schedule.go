@@ -116,7 +116,7 @@ func (r *Reconciler) updatePlan(now unit.Instant) (hasNewHorizons bool) {
 	s.nextSharedPlanAt, s.hasNewSafetyRule = now.Add(r.getSharedPlanInterval()), false
 	hadHorizons := s.hasHorizons() || s.plan == nil
 	s.plan = schedule.NewPlan(r.layout, r.policy, s.rules, s.calendar, storeTime)
-	s.isStale = false
+	s.isStale, r.charging.isOutdated = false, true
 	s.nextPlanAt = now.Add(time.Duration(s.rules.GetCount()) * planIntervalPerRule)
 	if !hadHorizons && !s.hasHorizons() {
 		return false
@@ -167,6 +167,7 @@ func (r *Reconciler) updateStepTargets() {
 		if h.IsNear {
 			if s.planner == nil {
 				s.planner = allocation.NewPlanner(r.layout, r.demands, r.isFast)
+				s.planner.Order = r.planner.Order
 			}
 			h.Policy.SetBaseLoad(r.policy.BaseLoad, r.policy.WorstBaseLoad)
 			s.planner.Allocate(r.getStepLimits(h), loads)

@@ -28,6 +28,9 @@ func (r *Reconciler) buildSnapshot(now unit.Instant, summary *wire.DepotSummary)
 	s := &report.Snapshot{
 		Summary:        summary,
 		TakenAt:        now,
+		PlanningItems:  r.charging.items,
+		Plan:           r.getPlanResult(),
+		Order:          r.charging.order.Clone(),
 		View:           r.getDepot().Clone(),
 		TimeZone:       r.schedule.timeZone,
 		IsUnconfirmed:  r.authority.IsUnconfirmed(),
@@ -51,6 +54,7 @@ func (r *Reconciler) buildSnapshot(now unit.Instant, summary *wire.DepotSummary)
 		s.Chargers[index] = report.Charger{
 			Demand:            progress.Demand,
 			DemandLimit:       r.getDemandLimit(now, index),
+			VehicleKey:        r.getVehicleKey(index),
 			MeasuredAmps:      progress.MeasuredAmps,
 			Connectors:        slices.Clone(progress.Connectors),
 			TargetAmps:        r.targets[index],

@@ -24,7 +24,7 @@ func (r *Reconciler) Step(now unit.Instant) (output Output) {
 // step is a pipeline. Each stage marks the chargers that the later ones must serve.
 //
 //  1. Observe: readings, exposures and the cap history (meters.go, chargers.go, history.go).
-//  2. Demand: what each vehicle asks for (demand.go, vehicles.go, timers.go).
+//  2. Demand: what each vehicle asks for (demand.go, vehicles.go, timers.go), and its rank in the charging plan (charging.go).
 //  3. Allocate: the targets for now and for each horizon (targets.go, schedule.go), and the fallbacks (offline.go).
 //  4. Authorize: the limit nearest to each target that package authority allows (grants.go).
 //  5. Deliver: the frames of package delivery, and the write to the store (writes.go, totals.go).
@@ -48,7 +48,7 @@ func (r *Reconciler) step(now unit.Instant) (output Output) {
 
 	r.reportBudgets(now, hasRisen)
 	output.Deliveries, output.NeedsConfirmation, r.shared.NeedsConfirmation = r.shared.Deliveries, r.shared.NeedsConfirmation, false
-	output.Write = r.buildWrite(now)
+	output.Write, output.PlanInput = r.buildWrite(now), r.requestPlan(now)
 	return output
 }
 

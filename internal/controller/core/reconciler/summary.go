@@ -54,6 +54,7 @@ func (r *Reconciler) buildSummary(now unit.Instant) *wire.DepotSummary {
 	if r.layout.Root != layout.NoCircuit {
 		summary.RatingAmps = int32(r.layout.Circuits[r.layout.Root].RatingAmps)
 	}
+	r.summarizePlan(summary)
 	countIf := func(count *int32, condition bool) {
 		if condition {
 			*count++

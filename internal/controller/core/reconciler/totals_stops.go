@@ -1,6 +1,8 @@
 package reconciler
 
 import (
+	"sync"
+
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/allocation"
@@ -20,9 +22,17 @@ func (r *Reconciler) keepVehiclesUntilDivision(p *allocation.Planner, budgeted *
 	if len(r.totals.budgetIDs) == 0 {
 		return
 	}
+	// A stop that equal sharing would avoid is the charging plan's, and no division would undo it.
+	getEqualShares := sync.OnceValue(func() []unit.Amps {
+		equal := allocation.NewPlanner(r.layout, r.demands, r.isFast)
+		allocate(equal, budgeted)
+		return equal.Targets
+	})
 	// findKept returns the minimums that the vehicles keep if getCap replaces the budgets, or nil if that undoes no selected charger's stop.
 	findKept := func(isSelected func(index int) bool, getCap func(*wire.Rule) int32) *allocation.Planner {
-		isStopped := func(index int) bool { return p.Targets[index] == 0 && r.isRunning(index) && isSelected(index) }
+		isStopped := func(index int) bool {
+			return p.Targets[index] == 0 && r.isRunning(index) && isSelected(index) && (p.Order == nil || getEqualShares()[index] == 0)
+		}
 		if !layout.ContainsIndex(len(r.chargers), isStopped) {
 			return nil
 		}

@@ -20,7 +20,7 @@ func (r *Reconciler) applyWideRules(wide *policy.WideRules) (hasChanged bool) {
 	if selection.IsEqual(previous) {
 		return false
 	}
-	r.selection = selection
+	r.selection, r.charging.isOutdated = selection, true
 	if hasChanged = r.policy.SetWideRules(selection); hasChanged && selection.HasNewSafetyRule(previous) {
 		r.hasNewSafetyRule, r.shared.IsSafetyRuleLocal = true, false
 	}

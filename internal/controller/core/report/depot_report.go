@@ -150,6 +150,7 @@ func (s *Snapshot) reportCharger(index int, explainer *explainer) *wire.ChargerR
 		DemandMaxAmps:      int32(demand.MaxAmps),
 		SessionEnergyWh:    demand.EnergyWh,
 		Priority:           s.Policy.Chargers[index].Priority,
+		Vehicles:           s.listPlannedVehicles(index),
 		Constraint:         explainer.findConstraint(index),
 		PendingIncrease:    explainer.findPendingIncrease(index),
 		Connectors:         s.reportConnectors(c),

@@ -28,6 +28,8 @@ type explainer struct {
 	blockers       map[int][]*wire.Blocker // By circuit.
 	// steps is nil until explainStep needs it.
 	steps *stepExplainer
+	// equalShares has the targets without the charging plan. It is nil until explainPlan needs it.
+	equalShares []unit.Amps
 }
 
 func (s *Snapshot) newExplainer(circuits []*wire.CircuitReport) *explainer {
@@ -45,7 +47,7 @@ func (s *Snapshot) newExplainer(circuits []*wire.CircuitReport) *explainer {
 		}
 		admissionSpare.Add(config, -amps)
 	}
-	return &explainer{s, circuits, spare, admissionSpare, map[int][]*wire.Blocker{}, nil}
+	return &explainer{s, circuits, spare, admissionSpare, map[int][]*wire.Blocker{}, nil, nil}
 }
 
 func (e *explainer) findConstraint(index int) *wire.Constraint {
@@ -66,6 +68,9 @@ func (e *explainer) findConstraint(index int) *wire.Constraint {
 	case e.Chargers[index].SteppedTargetAmps < targetAmps:
 		return e.explainStep(index)
 	case targetAmps < upperAmps && upperAmps >= demand.GetLowerAmps(config.MinAmps):
+		if constraint := e.explainPlan(index); constraint != nil {
+			return constraint
+		}
 		return e.explainCircuit(index)
 	case vehicleAmps < capAmps:
 		return &wire.Constraint{Kind: "vehicle", Amps: int32(demand.MaxAmps)}

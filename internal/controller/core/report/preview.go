@@ -55,6 +55,7 @@ func (s *Snapshot) predictTargets(rules *policy.Policy, demands []allocator.Dema
 		}
 	}
 	p, loads := allocation.NewPlanner(s.Layout, demands, s.IsFast), slices.Clone(s.Loads)
+	p.Order = s.Order
 	limits = p.Allocate(limits, loads)
 	targets = slices.Clone(p.Targets)
 	for index := range loads {

@@ -12,6 +12,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/allocator"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/connectors"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/roster"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/schedule"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/vehicle"
@@ -28,6 +29,9 @@ type Snapshot struct {
 	TakenAt       unit.Instant
 	// PlanningItems has the registered vehicles. It may be nil.
 	PlanningItems *planning.Depot
+	// Plan and Order are nil without a charging plan.
+	Plan  *roster.Result
+	Order *allocation.Order
 
 	Chargers       []Charger
 	Demands        []allocator.Demand
@@ -55,6 +59,8 @@ type Charger struct {
 	DemandLimit  vehicle.DemandLimit
 	MeasuredAmps *int32
 	Connectors   connectors.Reports
+	// VehicleKey is as in a roster.Tracker.
+	VehicleKey uint64
 	// WorstCaseAmps is the target after the readings, and ExcessAmps how much the charger may draw above its target.
 	TargetAmps, WorstCaseAmps, ExcessAmps unit.Amps
 	// SteppedTargetAmps is the target less the steps that the charger takes early.

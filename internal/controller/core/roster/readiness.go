@@ -1,0 +1,222 @@
+package roster
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/chargeplan"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+)
+
+// These are the values of wire.DepotReadiness.PlanKind.
+const (
+	KindNone    = "none"
+	KindPending = "pending"
+	KindOrder   = "order"
+	KindFull    = "full"
+)
+
+// These are the values of wire.VehicleReadiness.State.
+const (
+	StateReady   = "ready"
+	StateOnTrack = "on_track"
+	StateShort   = "short"
+	StateUnknown = "unknown"
+)
+
+// These add to the chargeplan.ShortfallReason values.
+const (
+	shortfallNotPlugged = "not_plugged"
+	shortfallFault      = "fault"
+	shortfallStopped    = "stopped"
+)
+
+// A vehicle that stops by itself with plausiblePercent of its declared need was declared too high, and has not failed.
+const plausiblePercent = 60
+
+// isFull reports whether a vehicle that draws nothing more has had enough. A default is no statement about one vehicle's need.
+func (s *stay) isFull() bool {
+	switch {
+	case s.isSatisfied() || s.hasDelivered(100):
+		return true
+	case s.hasChargeTarget():
+		return *s.chargePercent >= s.targetPercent-1
+	case s.hasStopped:
+		return s.hasDelivered(plausiblePercent) || s.deliveredWh > 0 && (s.departure == nil || s.declaredWh == 0)
+	}
+	// Firmware without connectors reports a full vehicle as unplugged.
+	return s.hasLeft && s.hasDelivered(fullPercent)
+}
+
+// getToleranceWh returns the shortfall that is within the error of a forecast.
+func (s *stay) getToleranceWh() int64 {
+	return cmp.Or(s.batteryWh/100, s.getNeededWh()/50)
+}
+
+func (d *depot) buildResult(plan *chargeplan.Plan, kind string) *Result {
+	readiness := &wire.DepotReadiness{
+		PlannedUnixMicros: int64(d.Now), PlanKind: kind, Objective: d.Items.GetSettings().GetObjective(), Problem: plan.Problem,
+		IsInfeasible: plan.IsInfeasible, DeficitWh: plan.DeficitWh,
+	}
+	result := &Result{Plan: plan, Readiness: readiness, Layout: d.Layout, Chargers: make([]ChargerResult, len(d.Chargers)), memory: d.memory}
+	for index := range d.Chargers {
+		result.Chargers[index].VehicleKey = d.Chargers[index].VehicleKey
+	}
+	groupIndexes := make(map[*stay]int, len(d.stays))
+	for index, g := range d.groups {
+		for _, s := range g.stays {
+			if groupIndexes[s] = index; s.isPlugged {
+				result.Chargers[s.charger].Planned = &plan.Vehicles[index]
+			}
+		}
+	}
+	for _, s := range d.stays {
+		v := d.describeStay(s)
+		if index, isPlanned := groupIndexes[s]; isPlanned {
+			d.addForecast(v, s, &d.groups[index], &plan.Vehicles[index])
+		} else {
+			addFinalState(v, s)
+		}
+		if readiness.Vehicles = append(readiness.Vehicles, v); v.State == StateShort {
+			readiness.ShortCount, readiness.ShortfallWh = readiness.ShortCount+1, readiness.ShortfallWh+v.ShortfallWh
+		}
+		if s.charger != noCharger {
+			d.addToCharger(&result.Chargers[s.charger], s, v)
+		}
+	}
+	readiness.VehicleCount = int32(len(readiness.Vehicles))
+	slices.SortStableFunc(readiness.Vehicles, func(a, b *wire.VehicleReadiness) int {
+		// As unsigned, an unknown departure of 0 sorts last.
+		return cmp.Or(cmp.Compare(b.ShortfallWh, a.ShortfallWh), cmp.Compare(uint64(a.DepartureUnixMicros-1), uint64(b.DepartureUnixMicros-1)))
+	})
+	for _, load := range plan.Load {
+		readiness.Load = append(readiness.Load, &wire.LoadForecast{
+			StartUnixMicros: int64(load.Start), EndUnixMicros: int64(load.End),
+			ChargerWatts: load.ChargerWatts, CapacityWatts: load.CapacityWatts, BaseLoadWatts: load.BaseLoadWatts,
+		})
+	}
+	return result
+}
+
+func (d *depot) addToCharger(c *ChargerResult, s *stay, v *wire.VehicleReadiness) {
+	switch {
+	case s.isPlugged:
+		c.Vehicles = append(c.Vehicles, v)
+	case s.isExpected() && c.ExpectedArrival == 0:
+		if c.ExpectedArrival = cmp.Or(s.arrival, d.Now); len(c.Vehicles) > 0 {
+			return
+		}
+	default:
+		return
+	}
+	config, minutes := &d.Layout.Chargers[s.charger], int64(s.leavesAt.Sub(max(s.arrival, d.Now))/time.Minute)
+	if missingWh := v.NeededWh - v.DeliveredWh; minutes > 0 && missingWh > 0 && v.State != StateReady {
+		wattMinutes := d.getWattsPerAmp(s.charger) * minutes
+		c.SteadyAmps = unit.Amps(min(int64(c.SteadyAmps)+(60*missingWh+wattMinutes-1)/wattMinutes, int64(config.MaxAmps)))
+	}
+}
+
+// CopyReadiness returns a copy that shares the vehicles and the load.
+func CopyReadiness(r *wire.DepotReadiness) *wire.DepotReadiness {
+	return &wire.DepotReadiness{
+		PlannedUnixMicros: r.PlannedUnixMicros, PlanKind: r.PlanKind, Objective: r.Objective, Problem: r.Problem, IsInfeasible: r.IsInfeasible, DeficitWh: r.DeficitWh,
+		VehicleCount: r.VehicleCount, ShortCount: r.ShortCount, ShortfallWh: r.ShortfallWh, Vehicles: r.Vehicles, Load: r.Load,
+	}
+}
+
+func (d *depot) describeStay(s *stay) *wire.VehicleReadiness {
+	v := &wire.VehicleReadiness{
+		DepartureId: s.departure.GetId(), VehicleId: cmp.Or(s.vehicle.GetId(), s.departure.GetVehicleId()), ChargerId: s.departure.GetChargerId(),
+		ConnectorId: s.connectorID, Source: s.source, IsPlugged: s.isPlugged, DepartureUnixMicros: int64(s.leavesAt),
+		NeededWh: s.getNeededWh(), DeliveredWh: s.deliveredWh, ExpectedWh: s.deliveredWh, ChargePercent: s.chargePercent,
+	}
+	if s.targetPercent > 0 {
+		v.TargetPercent = new(s.targetPercent)
+	}
+	if s.isPlugged {
+		v.ChargerId = d.Layout.Chargers[s.charger].ID
+	} else {
+		v.ArrivalUnixMicros = int64(s.arrival)
+	}
+	return v
+}
+
+func setShort(v *wire.VehicleReadiness, shortfallWh int64, reason string) {
+	v.State, v.ShortfallWh, v.ShortfallReason, v.ExpectedWh = StateShort, shortfallWh, reason, v.NeededWh-shortfallWh
+}
+
+// addFinalState is for a vehicle that will draw nothing more unless somebody acts.
+func addFinalState(v *wire.VehicleReadiness, s *stay) {
+	reason := shortfallStopped
+	if s.isFaulted {
+		reason = shortfallFault
+	}
+	switch missingWh := v.NeededWh - v.DeliveredWh; {
+	case s.isFull() || v.NeededWh > 0 && missingWh <= s.getToleranceWh():
+		v.State = StateReady
+	case v.NeededWh == 0 || s.leavesAt == 0:
+		v.State, v.Problem = StateUnknown, "the vehicle draws no current, and its need or its departure is unknown"
+	default:
+		setShort(v, missingWh, reason)
+	}
+}
+
+func (d *depot) addForecast(v *wire.VehicleReadiness, s *stay, g *group, planned *chargeplan.Vehicle) {
+	v.Rank, v.IsShed, v.WaitReason, v.LimitingCircuitId = int32(planned.Rank), planned.IsShed, string(planned.WaitReason), planned.LimitingCircuit
+	v.StartUnixMicros, v.FinishUnixMicros = int64(planned.Start), int64(min(planned.Finish, cmp.Or(s.leavesAt, planned.Finish)))
+	missingWh, shortfallWh := v.NeededWh-v.DeliveredWh, g.getShortfallWh(s, planned)
+	isOverdue := !s.isPlugged && s.arrival <= d.Now
+	switch {
+	case s.isPlugged && s.hasStopped:
+		addFinalState(v, s)
+	case s.isPlugged && s.isFull():
+		v.State = StateReady
+	case s.leavesAt == 0:
+		v.State, v.Problem = StateUnknown, "no departure is known"
+	case v.NeededWh == 0 && s.targetPercent > 0:
+		v.State, v.Problem = StateUnknown, "target_percent needs the battery's size and the state of charge, or else energy_wh"
+	case isOverdue && d.mayBeCharged(s):
+		v.State, v.Problem = StateUnknown, fmt.Sprintf("charger %q reports no vehicle, but it reports a full one as unplugged too", v.ChargerId)
+	case s.leavesAt <= d.Now && v.NeededWh > 0:
+		if v.State = StateReady; missingWh > s.getToleranceWh() {
+			setShort(v, missingWh, string(chargeplan.ShortfallTime))
+		}
+	case isOverdue && planned.Problem != "" && v.NeededWh > 0:
+		setShort(v, missingWh, shortfallNotPlugged)
+	case planned.Problem != "" || v.NeededWh == 0:
+		v.State, v.Problem = StateUnknown, cmp.Or(planned.Problem, "the needed energy is unknown")
+	case shortfallWh <= s.getToleranceWh():
+		v.State, v.ExpectedWh = StateOnTrack, v.NeededWh-shortfallWh
+	case isOverdue && planned.ShortfallReason == chargeplan.ShortfallTime:
+		setShort(v, min(shortfallWh, missingWh), shortfallNotPlugged)
+	default:
+		setShort(v, min(shortfallWh, missingWh), string(planned.ShortfallReason))
+	}
+}
+
+// mayBeCharged reports whether an absent vehicle may have been filled before this owner's first plan, on firmware that reports no connectors.
+func (d *depot) mayBeCharged(s *stay) bool {
+	if s.hasLeft || s.charger == noCharger {
+		return false
+	}
+	c := &d.Chargers[s.charger]
+	return len(c.Connectors) == 0 && c.Demand.EnergyWh > 0 && c.sessionCount == 0
+}
+
+// GetWaitReason returns the wire.Constraint.PlanReason of a charger to which the plan gives less than its equal share.
+func (r *Result) GetWaitReason(charger int, targetAmps unit.Amps, hasCeilings bool) chargeplan.WaitReason {
+	switch planned := r.Chargers[charger].Planned; {
+	case planned == nil:
+		return chargeplan.WaitOrder
+	case planned.IsShed:
+		return chargeplan.WaitShed
+	case !hasCeilings || targetAmps < planned.CeilingAmps:
+		return chargeplan.WaitOrder
+	case r.Readiness.Objective == string(chargeplan.ObjectiveCost):
+		return chargeplan.WaitPrice
+	}
+	return chargeplan.WaitPeak
+}
