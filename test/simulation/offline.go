@@ -274,7 +274,7 @@ func (w *world) checkUnusedCurrent(free *circuitAmps) {
 			continue
 		}
 		// The fallback of firmware without steps fits every scheduled cap.
-		hasSpentBudget := w.store.getTime(0)-w.now > maxRefillDuration-steadyOfflineDuration
+		hasSpentBudget := w.store.getTime(d.slot.record.RaisesRefilledUnixMicros)-w.now > maxRefillDuration-steadyOfflineDuration
 		if hasSpentBudget || d.lacksSteps && len(d.slot.record.StepCeilings) > 0 {
 			return
 		}

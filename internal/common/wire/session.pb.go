@@ -850,8 +850,12 @@ type ChargerRecord struct {
 	IsStopped bool `protobuf:"varint,30,opt,name=is_stopped,json=isStopped,proto3" json:"is_stopped,omitempty"`
 	// If not 0, a current that the charger has shown and that no limit explains. Only a lower sample or an admin's reset clears it.
 	SuspectedAmps int32 `protobuf:"varint,95,opt,name=suspected_amps,json=suspectedAmps,proto3" json:"suspected_amps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The next two are set only below an offline limit, by the store's clock. This is when the charger's budget of fallback raises is full again.
+	RaisesRefilledUnixMicros int64 `protobuf:"varint,40,opt,name=raises_refilled_unix_micros,json=raisesRefilledUnixMicros,proto3" json:"raises_refilled_unix_micros,omitempty"`
+	// When the charger was last heard, if it is unreachable.
+	UnreachableSinceUnixMicros int64 `protobuf:"varint,41,opt,name=unreachable_since_unix_micros,json=unreachableSinceUnixMicros,proto3" json:"unreachable_since_unix_micros,omitempty"`
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
 }
 
 func (x *ChargerRecord) Reset() {
@@ -1034,6 +1038,20 @@ func (x *ChargerRecord) GetIsStopped() bool {
 func (x *ChargerRecord) GetSuspectedAmps() int32 {
 	if x != nil {
 		return x.SuspectedAmps
+	}
+	return 0
+}
+
+func (x *ChargerRecord) GetRaisesRefilledUnixMicros() int64 {
+	if x != nil {
+		return x.RaisesRefilledUnixMicros
+	}
+	return 0
+}
+
+func (x *ChargerRecord) GetUnreachableSinceUnixMicros() int64 {
+	if x != nil {
+		return x.UnreachableSinceUnixMicros
 	}
 	return 0
 }
@@ -1393,7 +1411,7 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\n" +
 	"is_foreign\x18\x03 \x01(\bR\tisForeign\x12B\n" +
 	"\fdisplacement\x18\x04 \x01(\v2\x1e.ampgrant.wire.v1.DisplacementR\fdisplacement\x121\n" +
-	"\x15may_repeat_lost_drain\x18\x05 \x01(\bR\x12mayRepeatLostDrain\"\x99\a\n" +
+	"\x15may_repeat_lost_drain\x18\x05 \x01(\bR\x12mayRepeatLostDrain\"\x9b\b\n" +
 	"\rChargerRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1f\n" +
 	"\vtarget_amps\x18\x02 \x01(\x05R\n" +
@@ -1423,7 +1441,9 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\x17paced_until_unix_micros\x18\x12 \x01(\x03R\x14pacedUntilUnixMicros\x12\x1d\n" +
 	"\n" +
 	"is_stopped\x18\x1e \x01(\bR\tisStopped\x12%\n" +
-	"\x0esuspected_amps\x18_ \x01(\x05R\rsuspectedAmpsB\x14\n" +
+	"\x0esuspected_amps\x18_ \x01(\x05R\rsuspectedAmps\x12=\n" +
+	"\x1braises_refilled_unix_micros\x18( \x01(\x03R\x18raisesRefilledUnixMicros\x12A\n" +
+	"\x1dunreachable_since_unix_micros\x18) \x01(\x03R\x1aunreachableSinceUnixMicrosB\x14\n" +
 	"\x12_ocpp_device_state\"y\n" +
 	"\vStepCeiling\x12*\n" +
 	"\x11start_unix_micros\x18\x01 \x01(\x03R\x0fstartUnixMicros\x12\x12\n" +

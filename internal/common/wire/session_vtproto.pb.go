@@ -304,6 +304,8 @@ func (m *ChargerRecord) CloneVT() *ChargerRecord {
 	r.PacedUntilUnixMicros = m.PacedUntilUnixMicros
 	r.IsStopped = m.IsStopped
 	r.SuspectedAmps = m.SuspectedAmps
+	r.RaisesRefilledUnixMicros = m.RaisesRefilledUnixMicros
+	r.UnreachableSinceUnixMicros = m.UnreachableSinceUnixMicros
 	if rhs := m.DeviceId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -974,6 +976,12 @@ func (this *ChargerRecord) EqualVT(that *ChargerRecord) bool {
 		return false
 	}
 	if this.IsStopped != that.IsStopped {
+		return false
+	}
+	if this.RaisesRefilledUnixMicros != that.RaisesRefilledUnixMicros {
+		return false
+	}
+	if this.UnreachableSinceUnixMicros != that.UnreachableSinceUnixMicros {
 		return false
 	}
 	if this.SuspectedAmps != that.SuspectedAmps {
@@ -1928,6 +1936,20 @@ func (m *ChargerRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf8
 	}
+	if m.UnreachableSinceUnixMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreachableSinceUnixMicros))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.RaisesRefilledUnixMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RaisesRefilledUnixMicros))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.IsStopped {
 		i--
 		if m.IsStopped {
@@ -2753,6 +2775,12 @@ func (m *ChargerRecord) SizeVT() (n int) {
 	}
 	if m.IsStopped {
 		n += 3
+	}
+	if m.RaisesRefilledUnixMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RaisesRefilledUnixMicros))
+	}
+	if m.UnreachableSinceUnixMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnreachableSinceUnixMicros))
 	}
 	if m.SuspectedAmps != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SuspectedAmps))
@@ -5398,6 +5426,44 @@ func (m *ChargerRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsStopped = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RaisesRefilledUnixMicros", wireType)
+			}
+			m.RaisesRefilledUnixMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RaisesRefilledUnixMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreachableSinceUnixMicros", wireType)
+			}
+			m.UnreachableSinceUnixMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnreachableSinceUnixMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 95:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SuspectedAmps", wireType)

@@ -2,6 +2,7 @@ package authority
 
 import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
@@ -14,6 +15,10 @@ type OfflineState struct {
 	RaisesRefilledAt unit.StoreTime
 	// UnreachableSince is 0 for a charger that answers.
 	UnreachableSince unit.StoreTime
+}
+
+func decodeOfflineState(stored *wire.ChargerRecord) OfflineState {
+	return OfflineState{unit.StoreTime(stored.RaisesRefilledUnixMicros), unit.StoreTime(stored.UnreachableSinceUnixMicros)}
 }
 
 type fallbackState struct {

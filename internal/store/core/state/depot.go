@@ -55,16 +55,17 @@ type depot struct {
 
 // record is a wire.ChargerRecord without its index, message overhead and pointers.
 type record struct {
-	targetAmps, limitCeilingAmps, fallbackCeilingAmps int32
-	demandMinAmps, demandMaxAmps                      int32
-	isResponsive, isConfigured, isEstimate            bool
-	sessionEnergyWh                                   int64
-	binding                                           bindingSpan
-	isOverdrawing, isStopped                          bool
-	usageAmps, suspectedAmps                          int32
-	pausedUntilUnixMicros, pacedUntilUnixMicros       int64
-	holdMillis, stepDelayMillis                       uint32
-	steps                                             stepCeilings
+	targetAmps, limitCeilingAmps, fallbackCeilingAmps    int32
+	demandMinAmps, demandMaxAmps                         int32
+	isResponsive, isConfigured, isEstimate               bool
+	sessionEnergyWh                                      int64
+	binding                                              bindingSpan
+	isOverdrawing, isStopped                             bool
+	usageAmps, suspectedAmps                             int32
+	pausedUntilUnixMicros, pacedUntilUnixMicros          int64
+	raisesRefilledUnixMicros, unreachableSinceUnixMicros int64
+	holdMillis, stepDelayMillis                          uint32
+	steps                                                stepCeilings
 }
 
 // boundRecord is a record outside a depot.
@@ -94,6 +95,9 @@ func decodeRecord(encoded *wire.ChargerRecord) record {
 		pausedUntilUnixMicros: encoded.PausedUntilUnixMicros,
 		pacedUntilUnixMicros:  encoded.PacedUntilUnixMicros,
 		steps:                 decodeStepCeilings(encoded.StepCeilings),
+
+		raisesRefilledUnixMicros:   encoded.RaisesRefilledUnixMicros,
+		unreachableSinceUnixMicros: encoded.UnreachableSinceUnixMicros,
 	}
 }
 
@@ -108,6 +112,7 @@ func (d *depot) encodeRecord(index int, encoded *wire.ChargerRecord) {
 	encoded.StepDelayMs, encoded.IsEstimate, encoded.PacedUntilUnixMicros = record.stepDelayMillis, record.isEstimate, record.pacedUntilUnixMicros
 	encoded.IsOverdrawing, encoded.UsageAmps, encoded.PausedUntilUnixMicros = record.isOverdrawing, record.usageAmps, record.pausedUntilUnixMicros
 	encoded.IsStopped, encoded.SuspectedAmps = record.isStopped, record.suspectedAmps
+	encoded.RaisesRefilledUnixMicros, encoded.UnreachableSinceUnixMicros = record.raisesRefilledUnixMicros, record.unreachableSinceUnixMicros
 }
 
 func (d *depot) encodeRecords() []*wire.ChargerRecord {
