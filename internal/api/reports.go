@@ -35,6 +35,7 @@ func convertFigures(summary *wire.DepotSummary) client.DepotFigures {
 		StaleHighReadingCount: summary.StaleHighReadingCount,
 		FaultyCount:           summary.FaultyCount,
 		ConfirmationAgeMS:     summary.ConfirmationAgeMs,
+		Offline:               convertOfflineReport(summary.Offline),
 	}
 }
 
@@ -63,6 +64,7 @@ func convertCircuitReport(circuit *wire.CircuitReport) client.CircuitStatus {
 		CapScope:     client.CapScope(circuit.CapScope),
 		ExposureAmps: circuit.ExposureAmps,
 		BaseLoad:     convertBaseLoad(circuit.BaseLoad),
+		Offline:      convertOfflineReport(circuit.Offline),
 		RatingWatts:  int64(circuit.RatingAmps) * circuit.WattsPerAmp,
 		CapWatts:     int64(circuit.CapAmps) * circuit.WattsPerAmp,
 	}

@@ -73,6 +73,7 @@ func (c *Controller) collectDepotGauges(output chan<- prometheus.Metric) {
 		description := prometheus.NewDesc(metricPrefix+gauge.name, gauge.help, nil, nil)
 		output <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(sum))
 	}
+	collectOfflineGauges(summaries, output)
 	// A controller that is cut off from the store has lost its depots, and their chargers, without knowing it.
 	if c.checkReadiness() == nil {
 		collectDepotProblems(summaries, output)

@@ -105,7 +105,8 @@ type DepotFigures struct {
 	// StaleHighReadingCount counts circuits whose stale reading is above max_base_load_amps, and so still counts.
 	StaleHighReadingCount int32 `json:"stale_high_reading_count" required:"false"`
 	// ConfirmationAgeMS is the time since the store last confirmed the owner.
-	ConfirmationAgeMS int64 `json:"confirmation_age_ms" required:"false"`
+	ConfirmationAgeMS int64          `json:"confirmation_age_ms" required:"false"`
+	Offline           *OfflineStatus `json:"offline,omitempty" doc:"What the root circuit draws offline. Only a depot with an offline limit has it"`
 }
 
 // DepotStatus is everything that a depot's owner knows of it.
@@ -140,7 +141,8 @@ type CircuitStatus struct {
 	RatingWatts  int64    `json:"rating_watts" doc:"rating_amps on three phases at the depot's voltage"`
 	CapWatts     int64    `json:"cap_watts" doc:"cap_amps on three phases at the depot's voltage"`
 	// BaseLoad, if the circuit has any, is already subtracted from CapAmps.
-	BaseLoad *BaseLoad `json:"base_load,omitempty"`
+	BaseLoad *BaseLoad      `json:"base_load,omitempty"`
+	Offline  *OfflineStatus `json:"offline,omitempty" doc:"What the circuit draws offline, if it has an offline limit or is the root above one"`
 }
 
 // ChargerStatus is the live state of a charger and the reason for it.

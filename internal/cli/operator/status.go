@@ -124,6 +124,7 @@ func (r *report) addDepots(depots []client.DepotSummary) {
 			r.addLine("Chargers of %s: %d uncontrolled and counted at their hardware maximum, %d faulty.", depot.ID, depot.UncontrolledCount, depot.FaultyCount)
 		}
 	}
+	r.addOfflineDepots(depots)
 	if slices.ContainsFunc(depots, func(depot client.DepotSummary) bool { return depot.Condition == client.ConditionRestored }) {
 		r.addLine("The store was restored. No limit rises until 'ampgrant cluster confirm' is run, nor in a depot that 'ampgrant cluster attest' lists.")
 	}
@@ -137,6 +138,7 @@ func (r *report) addDepotStatus(status *client.DepotStatus) {
 			formatCapRule(circuit.CapRule, circuit.CapScope), formatKilowatts(circuit.CapWatts), formatKilowatts(circuit.RatingWatts))
 	}
 	r.addBaseLoads(status.Circuits)
+	r.addOfflineCircuits(status.Circuits)
 	if len(status.ActiveRules) > 0 {
 		r.addRules(status.ActiveRules)
 	}

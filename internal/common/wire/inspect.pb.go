@@ -155,6 +155,8 @@ type DepotSummary struct {
 	OverdrawingCount int32 `protobuf:"varint,34,opt,name=overdrawing_count,json=overdrawingCount,proto3" json:"overdrawing_count,omitempty"`
 	// Circuits whose stale reading counts in place of a lower max_base_load_amps.
 	StaleHighReadingCount int32 `protobuf:"varint,35,opt,name=stale_high_reading_count,json=staleHighReadingCount,proto3" json:"stale_high_reading_count,omitempty"`
+	// Of the root circuit. Absent in a depot without an offline limit.
+	Offline *OfflineReport `protobuf:"bytes,40,opt,name=offline,proto3" json:"offline,omitempty"`
 	// These are as in a DepotReadiness.
 	PlannedVehicleCount int32 `protobuf:"varint,70,opt,name=planned_vehicle_count,json=plannedVehicleCount,proto3" json:"planned_vehicle_count,omitempty"`
 	ShortVehicleCount   int32 `protobuf:"varint,71,opt,name=short_vehicle_count,json=shortVehicleCount,proto3" json:"short_vehicle_count,omitempty"`
@@ -374,6 +376,13 @@ func (x *DepotSummary) GetStaleHighReadingCount() int32 {
 		return x.StaleHighReadingCount
 	}
 	return 0
+}
+
+func (x *DepotSummary) GetOffline() *OfflineReport {
+	if x != nil {
+		return x.Offline
+	}
+	return nil
 }
 
 func (x *DepotSummary) GetPlannedVehicleCount() int32 {
@@ -620,7 +629,9 @@ type CircuitReport struct {
 	// Absent if the circuit has neither a base load nor a meter.
 	BaseLoad *BaseLoadReport `protobuf:"bytes,60,opt,name=base_load,json=baseLoad,proto3" json:"base_load,omitempty"`
 	// Three phases at the depot's voltage.
-	WattsPerAmp   int64 `protobuf:"varint,80,opt,name=watts_per_amp,json=wattsPerAmp,proto3" json:"watts_per_amp,omitempty"`
+	WattsPerAmp int64 `protobuf:"varint,80,opt,name=watts_per_amp,json=wattsPerAmp,proto3" json:"watts_per_amp,omitempty"`
+	// Absent unless the circuit has an offline limit, or is the root above one.
+	Offline       *OfflineReport `protobuf:"bytes,40,opt,name=offline,proto3" json:"offline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -716,6 +727,13 @@ func (x *CircuitReport) GetWattsPerAmp() int64 {
 		return x.WattsPerAmp
 	}
 	return 0
+}
+
+func (x *CircuitReport) GetOffline() *OfflineReport {
+	if x != nil {
+		return x.Offline
+	}
+	return nil
 }
 
 type ChargerReport struct {
@@ -1935,12 +1953,12 @@ var File_ampgrant_wire_v1_inspect_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\n" +
-	"\x1eampgrant/wire/v1/inspect.proto\x12\x10ampgrant.wire.v1\x1a'ampgrant/wire/v1/connector_report.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a ampgrant/wire/v1/readiness.proto\x1a\x1campgrant/wire/v1/total.proto\"2\n" +
+	"\x1eampgrant/wire/v1/inspect.proto\x12\x10ampgrant.wire.v1\x1a'ampgrant/wire/v1/connector_report.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a%ampgrant/wire/v1/offline_report.proto\x1a ampgrant/wire/v1/readiness.proto\x1a\x1campgrant/wire/v1/total.proto\"2\n" +
 	"\x11ListDepotsRequest\x12\x1d\n" +
 	"\n" +
 	"charger_id\x18\x01 \x01(\tR\tchargerId\"L\n" +
 	"\x12ListDepotsResponse\x126\n" +
-	"\x06depots\x18\x01 \x03(\v2\x1e.ampgrant.wire.v1.DepotSummaryR\x06depots\"\x82\n" +
+	"\x06depots\x18\x01 \x03(\v2\x1e.ampgrant.wire.v1.DepotSummaryR\x06depots\"\xbd\n" +
 	"\n" +
 	"\fDepotSummary\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
@@ -1971,7 +1989,8 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\x12uncontrolled_count\x182 \x01(\x05R\x11uncontrolledCount\x12!\n" +
 	"\ffaulty_count\x183 \x01(\x05R\vfaultyCount\x12+\n" +
 	"\x11overdrawing_count\x18\" \x01(\x05R\x10overdrawingCount\x127\n" +
-	"\x18stale_high_reading_count\x18# \x01(\x05R\x15staleHighReadingCount\x122\n" +
+	"\x18stale_high_reading_count\x18# \x01(\x05R\x15staleHighReadingCount\x129\n" +
+	"\aoffline\x18( \x01(\v2\x1f.ampgrant.wire.v1.OfflineReportR\aoffline\x122\n" +
 	"\x15planned_vehicle_count\x18F \x01(\x05R\x13plannedVehicleCount\x12.\n" +
 	"\x13short_vehicle_count\x18G \x01(\x05R\x11shortVehicleCount\x12!\n" +
 	"\fshortfall_wh\x18H \x01(\x03R\vshortfallWh\x12,\n" +
@@ -1993,7 +2012,7 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\x0eExposureSample\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x03R\x05ageMs\x12\x19\n" +
 	"\bcap_amps\x18\x02 \x01(\x05R\acapAmps\x12#\n" +
-	"\rexposure_amps\x18\x03 \x01(\x05R\fexposureAmps\"\xb8\x02\n" +
+	"\rexposure_amps\x18\x03 \x01(\x05R\fexposureAmps\"\xf3\x02\n" +
 	"\rCircuitReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\tR\x06parent\x12\x1f\n" +
@@ -2004,7 +2023,8 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\rexposure_amps\x18\x06 \x01(\x05R\fexposureAmps\x12\x1b\n" +
 	"\tcap_scope\x182 \x01(\tR\bcapScope\x12=\n" +
 	"\tbase_load\x18< \x01(\v2 .ampgrant.wire.v1.BaseLoadReportR\bbaseLoad\x12\"\n" +
-	"\rwatts_per_amp\x18P \x01(\x03R\vwattsPerAmp\"\xc6\t\n" +
+	"\rwatts_per_amp\x18P \x01(\x03R\vwattsPerAmp\x129\n" +
+	"\aoffline\x18( \x01(\v2\x1f.ampgrant.wire.v1.OfflineReportR\aoffline\"\xc6\t\n" +
 	"\rChargerReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\acircuit\x18\x02 \x01(\tR\acircuit\x12\x19\n" +
@@ -2165,44 +2185,47 @@ var file_ampgrant_wire_v1_inspect_proto_goTypes = []any{
 	(*DemandPreview)(nil),          // 18: ampgrant.wire.v1.DemandPreview
 	(*TargetChange)(nil),           // 19: ampgrant.wire.v1.TargetChange
 	nil,                            // 20: ampgrant.wire.v1.DepotSummary.LabelsEntry
-	(*Rule)(nil),                   // 21: ampgrant.wire.v1.Rule
-	(*BaseLoadReport)(nil),         // 22: ampgrant.wire.v1.BaseLoadReport
-	(*VehicleReadiness)(nil),       // 23: ampgrant.wire.v1.VehicleReadiness
-	(*ConnectorReport)(nil),        // 24: ampgrant.wire.v1.ConnectorReport
-	(*WideRuleUpdate)(nil),         // 25: ampgrant.wire.v1.WideRuleUpdate
-	(*Reading)(nil),                // 26: ampgrant.wire.v1.Reading
-	(*DepotDemand)(nil),            // 27: ampgrant.wire.v1.DepotDemand
+	(*OfflineReport)(nil),          // 21: ampgrant.wire.v1.OfflineReport
+	(*Rule)(nil),                   // 22: ampgrant.wire.v1.Rule
+	(*BaseLoadReport)(nil),         // 23: ampgrant.wire.v1.BaseLoadReport
+	(*VehicleReadiness)(nil),       // 24: ampgrant.wire.v1.VehicleReadiness
+	(*ConnectorReport)(nil),        // 25: ampgrant.wire.v1.ConnectorReport
+	(*WideRuleUpdate)(nil),         // 26: ampgrant.wire.v1.WideRuleUpdate
+	(*Reading)(nil),                // 27: ampgrant.wire.v1.Reading
+	(*DepotDemand)(nil),            // 28: ampgrant.wire.v1.DepotDemand
 }
 var file_ampgrant_wire_v1_inspect_proto_depIdxs = []int32{
 	2,  // 0: ampgrant.wire.v1.ListDepotsResponse.depots:type_name -> ampgrant.wire.v1.DepotSummary
 	20, // 1: ampgrant.wire.v1.DepotSummary.labels:type_name -> ampgrant.wire.v1.DepotSummary.LabelsEntry
-	2,  // 2: ampgrant.wire.v1.DepotReport.summary:type_name -> ampgrant.wire.v1.DepotSummary
-	6,  // 3: ampgrant.wire.v1.DepotReport.circuits:type_name -> ampgrant.wire.v1.CircuitReport
-	7,  // 4: ampgrant.wire.v1.DepotReport.chargers:type_name -> ampgrant.wire.v1.ChargerReport
-	21, // 5: ampgrant.wire.v1.DepotReport.active_rules:type_name -> ampgrant.wire.v1.Rule
-	5,  // 6: ampgrant.wire.v1.DepotReport.samples:type_name -> ampgrant.wire.v1.ExposureSample
-	22, // 7: ampgrant.wire.v1.CircuitReport.base_load:type_name -> ampgrant.wire.v1.BaseLoadReport
-	8,  // 8: ampgrant.wire.v1.ChargerReport.constraint:type_name -> ampgrant.wire.v1.Constraint
-	9,  // 9: ampgrant.wire.v1.ChargerReport.pending_increase:type_name -> ampgrant.wire.v1.PendingIncrease
-	23, // 10: ampgrant.wire.v1.ChargerReport.vehicles:type_name -> ampgrant.wire.v1.VehicleReadiness
-	24, // 11: ampgrant.wire.v1.ChargerReport.connectors:type_name -> ampgrant.wire.v1.ConnectorReport
-	10, // 12: ampgrant.wire.v1.PendingIncrease.blockers:type_name -> ampgrant.wire.v1.Blocker
-	21, // 13: ampgrant.wire.v1.GetEnforcementRequest.rule:type_name -> ampgrant.wire.v1.Rule
-	13, // 14: ampgrant.wire.v1.GetEnforcementResponse.depots:type_name -> ampgrant.wire.v1.Enforcement
-	10, // 15: ampgrant.wire.v1.Enforcement.blockers:type_name -> ampgrant.wire.v1.Blocker
-	14, // 16: ampgrant.wire.v1.Enforcement.base_load_excess:type_name -> ampgrant.wire.v1.BaseLoadExcess
-	16, // 17: ampgrant.wire.v1.PreviewRequest.depots:type_name -> ampgrant.wire.v1.DepotPreview
-	25, // 18: ampgrant.wire.v1.PreviewRequest.wide:type_name -> ampgrant.wire.v1.WideRuleUpdate
-	21, // 19: ampgrant.wire.v1.DepotPreview.put_rules:type_name -> ampgrant.wire.v1.Rule
-	26, // 20: ampgrant.wire.v1.DepotPreview.reading:type_name -> ampgrant.wire.v1.Reading
-	19, // 21: ampgrant.wire.v1.PreviewResponse.changes:type_name -> ampgrant.wire.v1.TargetChange
-	18, // 22: ampgrant.wire.v1.PreviewResponse.demands:type_name -> ampgrant.wire.v1.DemandPreview
-	27, // 23: ampgrant.wire.v1.DemandPreview.demand:type_name -> ampgrant.wire.v1.DepotDemand
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	21, // 2: ampgrant.wire.v1.DepotSummary.offline:type_name -> ampgrant.wire.v1.OfflineReport
+	2,  // 3: ampgrant.wire.v1.DepotReport.summary:type_name -> ampgrant.wire.v1.DepotSummary
+	6,  // 4: ampgrant.wire.v1.DepotReport.circuits:type_name -> ampgrant.wire.v1.CircuitReport
+	7,  // 5: ampgrant.wire.v1.DepotReport.chargers:type_name -> ampgrant.wire.v1.ChargerReport
+	22, // 6: ampgrant.wire.v1.DepotReport.active_rules:type_name -> ampgrant.wire.v1.Rule
+	5,  // 7: ampgrant.wire.v1.DepotReport.samples:type_name -> ampgrant.wire.v1.ExposureSample
+	23, // 8: ampgrant.wire.v1.CircuitReport.base_load:type_name -> ampgrant.wire.v1.BaseLoadReport
+	21, // 9: ampgrant.wire.v1.CircuitReport.offline:type_name -> ampgrant.wire.v1.OfflineReport
+	8,  // 10: ampgrant.wire.v1.ChargerReport.constraint:type_name -> ampgrant.wire.v1.Constraint
+	9,  // 11: ampgrant.wire.v1.ChargerReport.pending_increase:type_name -> ampgrant.wire.v1.PendingIncrease
+	24, // 12: ampgrant.wire.v1.ChargerReport.vehicles:type_name -> ampgrant.wire.v1.VehicleReadiness
+	25, // 13: ampgrant.wire.v1.ChargerReport.connectors:type_name -> ampgrant.wire.v1.ConnectorReport
+	10, // 14: ampgrant.wire.v1.PendingIncrease.blockers:type_name -> ampgrant.wire.v1.Blocker
+	22, // 15: ampgrant.wire.v1.GetEnforcementRequest.rule:type_name -> ampgrant.wire.v1.Rule
+	13, // 16: ampgrant.wire.v1.GetEnforcementResponse.depots:type_name -> ampgrant.wire.v1.Enforcement
+	10, // 17: ampgrant.wire.v1.Enforcement.blockers:type_name -> ampgrant.wire.v1.Blocker
+	14, // 18: ampgrant.wire.v1.Enforcement.base_load_excess:type_name -> ampgrant.wire.v1.BaseLoadExcess
+	16, // 19: ampgrant.wire.v1.PreviewRequest.depots:type_name -> ampgrant.wire.v1.DepotPreview
+	26, // 20: ampgrant.wire.v1.PreviewRequest.wide:type_name -> ampgrant.wire.v1.WideRuleUpdate
+	22, // 21: ampgrant.wire.v1.DepotPreview.put_rules:type_name -> ampgrant.wire.v1.Rule
+	27, // 22: ampgrant.wire.v1.DepotPreview.reading:type_name -> ampgrant.wire.v1.Reading
+	19, // 23: ampgrant.wire.v1.PreviewResponse.changes:type_name -> ampgrant.wire.v1.TargetChange
+	18, // 24: ampgrant.wire.v1.PreviewResponse.demands:type_name -> ampgrant.wire.v1.DemandPreview
+	28, // 25: ampgrant.wire.v1.DemandPreview.demand:type_name -> ampgrant.wire.v1.DepotDemand
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_inspect_proto_init() }
@@ -2213,6 +2236,7 @@ func file_ampgrant_wire_v1_inspect_proto_init() {
 	file_ampgrant_wire_v1_connector_report_proto_init()
 	file_ampgrant_wire_v1_meter_proto_init()
 	file_ampgrant_wire_v1_model_proto_init()
+	file_ampgrant_wire_v1_offline_report_proto_init()
 	file_ampgrant_wire_v1_readiness_proto_init()
 	file_ampgrant_wire_v1_total_proto_init()
 	file_ampgrant_wire_v1_inspect_proto_msgTypes[7].OneofWrappers = []any{}

@@ -89,6 +89,7 @@ func (m *DepotSummary) CloneVT() *DepotSummary {
 	r.FaultyCount = m.FaultyCount
 	r.OverdrawingCount = m.OverdrawingCount
 	r.StaleHighReadingCount = m.StaleHighReadingCount
+	r.Offline = m.Offline.CloneVT()
 	r.PlannedVehicleCount = m.PlannedVehicleCount
 	r.ShortVehicleCount = m.ShortVehicleCount
 	r.ShortfallWh = m.ShortfallWh
@@ -208,6 +209,7 @@ func (m *CircuitReport) CloneVT() *CircuitReport {
 	r.CapScope = m.CapScope
 	r.BaseLoad = m.BaseLoad.CloneVT()
 	r.WattsPerAmp = m.WattsPerAmp
+	r.Offline = m.Offline.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -736,6 +738,9 @@ func (this *DepotSummary) EqualVT(that *DepotSummary) bool {
 	if this.StaleHighReadingCount != that.StaleHighReadingCount {
 		return false
 	}
+	if !this.Offline.EqualVT(that.Offline) {
+		return false
+	}
 	if this.UncontrolledCount != that.UncontrolledCount {
 		return false
 	}
@@ -923,6 +928,9 @@ func (this *CircuitReport) EqualVT(that *CircuitReport) bool {
 		return false
 	}
 	if this.ExposureAmps != that.ExposureAmps {
+		return false
+	}
+	if !this.Offline.EqualVT(that.Offline) {
 		return false
 	}
 	if this.CapScope != that.CapScope {
@@ -1731,6 +1739,18 @@ func (m *DepotSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.Offline != nil {
+		size, err := m.Offline.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.StaleHighReadingCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StaleHighReadingCount))
 		i--
@@ -2140,6 +2160,18 @@ func (m *CircuitReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x92
+	}
+	if m.Offline != nil {
+		size, err := m.Offline.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.ExposureAmps != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExposureAmps))
@@ -3449,6 +3481,10 @@ func (m *DepotSummary) SizeVT() (n int) {
 	if m.StaleHighReadingCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StaleHighReadingCount))
 	}
+	if m.Offline != nil {
+		l = m.Offline.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.UncontrolledCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UncontrolledCount))
 	}
@@ -3575,6 +3611,10 @@ func (m *CircuitReport) SizeVT() (n int) {
 	}
 	if m.ExposureAmps != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExposureAmps))
+	}
+	if m.Offline != nil {
+		l = m.Offline.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.CapScope)
 	if l > 0 {
@@ -4841,6 +4881,42 @@ func (m *DepotSummary) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Offline", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Offline == nil {
+				m.Offline = &OfflineReport{}
+			}
+			if err := m.Offline.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UncontrolledCount", wireType)
@@ -5625,6 +5701,42 @@ func (m *CircuitReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Offline", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Offline == nil {
+				m.Offline = &OfflineReport{}
+			}
+			if err := m.Offline.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CapScope", wireType)

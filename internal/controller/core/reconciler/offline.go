@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/controller/core/allocation"
-	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/offline"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
@@ -18,9 +17,9 @@ const (
 	divisionPeriod = 2 * time.Second
 	// firstDivisionDelay leaves the chargers the time to show a new owner their fallbacks.
 	firstDivisionDelay = 5 * time.Second
-	// maxDivisionAge is the age of the latest confirmation from which nothing is divided. A raise needs
-	// the store, so the start of an outage would otherwise lower fallbacks for raises that never follow.
-	maxDivisionAge = 2 * time.Second
+	// maxConfirmationAge is the age of the latest confirmation from which the depot counts as offline. Nothing is
+	// divided then: a raise needs the store, so fallbacks would be lowered for raises that never follow.
+	maxConfirmationAge = 2 * time.Second
 )
 
 // offlineShares is the state of a depot with an offline limit.
@@ -195,7 +194,7 @@ func (r *Reconciler) listLevels() []*offline.Level {
 func (r *Reconciler) divideOfflineLimits(now unit.Instant) {
 	s := r.offline
 	if s == nil || now.Sub(s.dividedAt) < divisionPeriod || r.needsAllocation || r.schedule.plan == nil ||
-		now.Sub(r.clock.GetConfirmedAt()) > maxDivisionAge || r.authority.IsUnconfirmed() {
+		now.Sub(r.clock.GetConfirmedAt()) > maxConfirmationAge || r.authority.IsUnconfirmed() {
 		return
 	}
 	s.dividedAt = now
@@ -240,17 +239,4 @@ func (r *Reconciler) applyShare(index int, storeTime unit.StoreTime, isRaised bo
 		a.SetFallbackShare(shareAmps)
 		r.dirty.Add(index)
 	}
-}
-
-// recordReachability precedes the review of the record of a charger with a dynamic fallback.
-func (r *Reconciler) recordReachability(index int) {
-	progress := r.chargers[index].progress
-	state := progress.Authority.GetOfflineState()
-	switch {
-	case progress.GetState() != delivery.Silent:
-		state.UnreachableSince = 0
-	case state.UnreachableSince == 0 && r.clock.IsKnown():
-		state.UnreachableSince = r.clock.GetStoreTime(progress.GetHeardTime())
-	}
-	progress.Authority.SetOfflineState(state)
 }

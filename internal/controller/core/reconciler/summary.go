@@ -50,6 +50,7 @@ func (r *Reconciler) buildSummary(now unit.Instant) *wire.DepotSummary {
 		ConfirmationAgeMs:  now.Sub(max(r.clock.GetConfirmedAt(), r.startedAt)).Milliseconds(),
 		OverCapMs:          a.GetLongestExcess(now).Milliseconds(),
 		UnsecuredRuleCount: r.countUnsecuredHorizons(),
+		Offline:            r.summarizeOffline(now),
 	}
 	if r.layout.Root != layout.NoCircuit {
 		summary.RatingAmps = int32(r.layout.Circuits[r.layout.Root].RatingAmps)

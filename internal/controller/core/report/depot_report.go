@@ -49,6 +49,7 @@ func (s *Snapshot) Report(chargerID string) *wire.DepotReport {
 			CapScope:     capScope,
 			ExposureAmps: int32(exposureAmps),
 			BaseLoad:     baseLoad,
+			Offline:      s.ReportOffline(index, s.getOfflineSupply),
 			WattsPerAmp:  topology.PhaseCount * int64(s.Layout.Voltage),
 		})
 	}
