@@ -58,14 +58,14 @@ in a workload without faults. The logs and the history of such a run are kept.`,
 	addZoneFlags(flags, &options.cluster.Zones)
 	options.existing.addFlags(flags)
 	addReportFlags(command, &options.verify, &options.isJSON)
-	for _, name := range []string{"seed", "scale", "rate", "duration", "warm-up", "short-lived-rules", "meters"} {
+	for _, name := range []string{"seed", "scale", "rate", "duration", "warm-up", "short-lived-rules", "meters", "offline-percent"} {
 		command.MarkFlagsMutuallyExclusive("trace", name)
 	}
 	for _, name := range []string{"network", "data-dir", "base-port", "stores", "controllers", "gateways", "apis", "sims", "server-cpus", "zone-round-trip"} {
 		command.MarkFlagsMutuallyExclusive("cluster", name)
 		command.MarkFlagsMutuallyExclusive("token-file", name)
 	}
-	command.AddCommand(newBenchReportCommand(), newBenchMarkCommand(), newBenchBillingCommand())
+	command.AddCommand(newBenchReportCommand(), newBenchMarkCommand(), newBenchBillingCommand(), newBenchOfflineCommand())
 	return command
 }
 

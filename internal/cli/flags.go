@@ -46,6 +46,7 @@ func addWorkloadFlags(flags *pflag.FlagSet, config *workload.Config, defaultScal
 	flags.Float64Var(&config.Scale, "scale", defaultScale, "`factor` of the depot count and the rates; 1 is 60,000 chargers")
 	flags.Float64Var(&config.ChangesPerSecond, "rate", 0, "rule `changes` per second (default: 5,000 times the scale)")
 	flags.BoolVar(&config.HasMeters, "meters", false, "give each transformer a base load, and send its reading once a second")
+	flags.Int32Var(&config.OfflinePercent, "offline-percent", 0, "give each depot under load this `percent` of its rating as an offline limit")
 	flags.DurationVar(&config.Duration, "duration", time.Minute, "length of the run, without start and warm-up")
 }
 

@@ -78,6 +78,10 @@ var catalog = []faultKind{
 	{name: "ocpp-faults", summary: "make OCPP chargers reject or lose profiles, and step their clocks", weight: 5, inject: (*injection).breakOCPPChargers, needsOCPP: true},
 	{name: "ocpp-quirks", summary: "reboot OCPP chargers that cannot be trusted, and cap them at 0 A", weight: 4, inject: (*injection).disturbQuirkDepot, needsOCPP: true},
 	{name: meterScenario, summary: "stop meters while chargers are cut off (in the mix with --meters)", weight: 5, inject: (*injection).silenceMeters},
+	{
+		name: offlineScenario, summary: "cut a depot off past a lease (in the mix with --offline-percent)", weight: 2,
+		prepare: (*injection).awaitFallbacks, inject: (*injection).cutUplink,
+	},
 	{name: "dark-depot", summary: "cut off a depot that shares a feeder", weight: 3, inject: (*injection).darkenFeederDepot},
 	{name: "charger-reboot", summary: "reboot chargers", weight: 4, inject: (*injection).rebootChargers},
 	{name: "slow-chargers", summary: "cap a depot whose chargers take seconds to answer", weight: 1, inject: (*injection).slowChargersDown},

@@ -83,6 +83,11 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 		}
 		kinds = slices.DeleteFunc(kinds, func(kind faultKind) bool { return kind.name == zoneLossScenario })
 	}
+	if config.Scenario == offlineScenario {
+		config.Workload.OfflinePercent = cmp.Or(config.Workload.OfflinePercent, defaultOfflinePercent)
+	} else if config.Workload.OfflinePercent == 0 {
+		kinds = slices.DeleteFunc(kinds, func(kind faultKind) bool { return kind.name == offlineScenario })
+	}
 	if err := config.applyDefaults(); err != nil {
 		return nil, err
 	}

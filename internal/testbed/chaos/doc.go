@@ -27,6 +27,8 @@
 //   - writes_refused_within_5s (majority losses, old-disk-election): Each probe gets 503 or 504 within
 //     5 s.
 //   - fallbacks_within_30s (majority-loss): 30 s after the loss, every charger is at its fallback.
+//   - status_names_the_outage (uplink-outage): The depot still has fallbacks. Its status bounds them, and
+//     says since when it is offline.
 //
 // The run ends early after a crash or a missed recovery.
 //

@@ -28,6 +28,7 @@ const (
 	expectSafetyCuts      = "safety_cuts_within_1s"
 	expectQuirksWithinCap = "untrusted_chargers_within_cap"
 	expectQuirksCharge    = "untrusted_chargers_charge"
+	expectOfflineStatus   = "status_names_the_outage"
 	expectFallback        = "fallbacks_within_30s"
 )
 

@@ -73,7 +73,9 @@ func (c *depotChecker) checkBoot(events *chargerEvents, previous, current *state
 		}
 	case current.bootID > 1:
 		// The last fallback was granted before the history began.
-		allowedAmps = min(current.fallbackAmps, events.charger.fallbackAmps)
+		if allowedAmps = min(current.fallbackAmps, events.charger.fallbackAmps); events.charger.hasDynamicFallback() {
+			allowedAmps = min(current.fallbackAmps, c.depot.nodes[events.charger.index].ratingAmps)
+		}
 	}
 	if bootAmps := max(current.activeAmps, current.fallbackAmps); c.countCheck(checkBootLimit, bootAmps > allowedAmps) {
 		c.addViolation(checkBootLimit, current.time, "charger %s started boot %d at %d A, above its last fallback of %d A",

@@ -36,6 +36,8 @@ const (
 	checkBootLimit
 	checkGrantedLimit
 	checkFallbackMinimum
+	checkOfflineLimits
+	checkFallbackRaises
 	checkNeedlessStops
 	checkNeedlessExpiries
 	checkMinPause
@@ -66,6 +68,8 @@ var checkNames = [checkCount]struct{ promise, name string }{
 	checkBootLimit:         {promiseLease, "boot_limit"},
 	checkGrantedLimit:      {promiseLease, "granted_limit"},
 	checkFallbackMinimum:   {promiseLease, "fallback_minimum"},
+	checkOfflineLimits:     {promiseLease, "offline_limits"},
+	checkFallbackRaises:    {promiseLease, "fallback_raises"},
 	checkNeedlessStops:     {promiseNoStop, "needless_stops"},
 	checkNeedlessExpiries:  {promiseNoStop, "needless_expiries"},
 	checkMinPause:          {promiseNoStop, "min_pause"},

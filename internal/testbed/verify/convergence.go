@@ -244,7 +244,8 @@ func (r *referenceReplay) updateTargets(now int64, cause *change) {
 func (r *referenceReplay) compareLimit(index int, now int64) {
 	tracked := &r.tracked[index]
 	s := tracked.state
-	matchesNewest := s.activeAmps == tracked.target || s.isImpaired
+	config := r.depot.chargers[index]
+	matchesNewest := config.holdsTarget(s, tracked.target) || s.isImpaired
 	if matchesNewest {
 		tracked.mismatchStart = never
 		r.recoveries[index].recordMatch(now)
@@ -256,7 +257,7 @@ func (r *referenceReplay) compareLimit(index int, now int64) {
 	isUnderGrant := s.expiresAt != 0 || applied != nil && r.depot.chargers[index].ocpp != nil && applied.limitAmps == applied.fallbackAmps
 	matchesLater := false
 	for i, past := range slices.Backward(tracked.pastTargets) {
-		matchesLater = matchesLater || past.amps == s.activeAmps
+		matchesLater = matchesLater || config.holdsTarget(s, past.amps)
 		if past.change != nil && (matchesNewest || matchesLater && isUnderGrant && past.change.isReflectedBy(applied)) {
 			tracked.pastTargets[i].change = nil
 			if past.change.pendingCount--; past.change.pendingCount == 0 {
@@ -291,7 +292,7 @@ func (r *referenceReplay) accountUsage(tracked *referenceCharger, now int64) {
 		return
 	}
 	r.usage.chargerNanos += duration
-	if s.activeAmps != tracked.target {
+	if !r.depot.chargers[s.charger].holdsTarget(s, tracked.target) {
 		r.usage.mismatchNanos += duration
 	}
 	if s.demandMaxAmps > 0 {

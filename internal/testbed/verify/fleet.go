@@ -24,6 +24,7 @@ type depotJSON struct {
 	Labels         map[string]string `json:"labels"`
 	Voltage        int32             `json:"voltage"`
 	ReserveStandby bool              `json:"reserve_standby"`
+	OfflinePercent *int32            `json:"offline_percent"`
 	Circuits       []circuitJSON     `json:"circuits"`
 	Chargers       []chargerJSON     `json:"chargers"`
 }
@@ -35,6 +36,7 @@ type circuitJSON struct {
 
 	MaxBaseLoadAmps    int32  `json:"max_base_load_amps"`
 	MaxOverloadPercent *int32 `json:"max_overload_percent"`
+	OfflineAmps        *int32 `json:"offline_amps"`
 }
 
 type chargerJSON struct {
@@ -61,13 +63,14 @@ type fleet struct {
 // depot is a tree of nodes. Its chargers are the leaves, with max_amps as their
 // rating, so that a cap on a charger is checked like a cap on a circuit.
 type depot struct {
-	id             string
-	index          int
-	labels         map[string]string
-	location       *time.Location
-	voltage        int32
-	reserveStandby bool
-	root           int
+	id              string
+	index           int
+	labels          map[string]string
+	location        *time.Location
+	voltage         int32
+	reserveStandby  bool
+	hasOfflineLimit bool
+	root            int
 	// chargers is sorted by id. nodes has one entry for each, at the same
 	// index, and then the circuits.
 	chargers     []*charger
@@ -86,6 +89,8 @@ type node struct {
 	maxBaseLoadAmps, ownBaseLoadAmps int32
 	// overloadAmps is how far a circuit may exceed its rating beside its worst-case base load.
 	overloadAmps int32
+	// offlineAmps is a circuit's offline limit, or noOfflineLimit.
+	offlineAmps int32
 	// path lists the node itself and then its ancestors.
 	path []int
 	// chargers lists the chargers at or below the node.
@@ -156,6 +161,7 @@ func newDepot(index int, source depotJSON) (*depot, error) {
 	if err := d.addCircuits(source.Circuits, len(source.Chargers)); err != nil {
 		return nil, err
 	}
+	d.addOfflineLimits(source)
 	slices.SortFunc(source.Chargers, func(a, b chargerJSON) int { return cmp.Compare(a.ID, b.ID) })
 	for _, chargerSource := range source.Chargers {
 		if err := d.addCharger(chargerSource); err != nil {

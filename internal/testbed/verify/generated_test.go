@@ -47,10 +47,10 @@ func newGeneratedDepot(index int) depotJSON {
 	for i := range chargerCount {
 		panel, circuit := fmt.Sprint("panel-", i/30), fmt.Sprint("circuit-", i/10)
 		if i%30 == 0 {
-			d.Circuits = append(d.Circuits, circuitJSON{panel, "transformer", 400, 0, nil})
+			d.Circuits = append(d.Circuits, circuitJSON{panel, "transformer", 400, 0, nil, nil})
 		}
 		if i%10 == 0 {
-			d.Circuits = append(d.Circuits, circuitJSON{circuit, panel, 200, 0, nil})
+			d.Circuits = append(d.Circuits, circuitJSON{circuit, panel, 200, 0, nil, nil})
 		}
 		d.Chargers = append(d.Chargers, chargerJSON{ID: fmt.Sprint(d.ID, "-", i), Circuit: circuit, MaxAmps: 32, FallbackAmps: 6})
 	}

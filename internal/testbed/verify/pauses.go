@@ -56,7 +56,9 @@ func (c *depotChecker) appendBounds(bounds []bound, index int) []bound {
 			stoppedAt, pausedUntil = current.time, current.time+config.minPause
 		case current.activeAmps > previous.activeAmps:
 			c.checkRestart(events, current, stoppedAt, pausedUntil)
-			pausedUntil, pacedUntil = 0, current.time+config.minIncreaseInterval
+			if pausedUntil = 0; !config.isStandbyShare(current) {
+				pacedUntil = current.time + config.minIncreaseInterval
+			}
 		}
 		nextTime := never
 		if i+1 < len(events.states) {

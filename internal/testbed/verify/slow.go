@@ -78,7 +78,7 @@ func (t *slowTracker) applyState(s *state) {
 	case next != *input || previous.isHealthy() != s.isHealthy():
 		*input = next
 		t.updateTargets(s.time)
-	case s.activeAmps == t.targets[s.charger] || s.slowAnswerMs == 0:
+	case t.depot.chargers[s.charger].holdsTarget(s, t.targets[s.charger]) || s.slowAnswerMs == 0:
 		t.endMismatch(int(s.charger), s.time)
 	case previous == nil || s.activeAmps != previous.activeAmps || previous.slowAnswerMs == 0:
 		t.updateTargets(s.time)
@@ -94,7 +94,7 @@ func (t *slowTracker) updateTargets(now int64) {
 	isDetermined := !slices.ContainsFunc(t.states, func(s *state) bool { return !s.isHealthy() })
 	for index, s := range t.states {
 		target := t.allocator.targets[index]
-		isMismatched := s != nil && s.slowAnswerMs > 0 && s.activeAmps != target && !t.countExemption(exemptSlowCharger, !isDetermined)
+		isMismatched := s != nil && s.slowAnswerMs > 0 && !t.depot.chargers[index].holdsTarget(s, target) && !t.countExemption(exemptSlowCharger, !isDetermined)
 		if !isMismatched || target != t.targets[index] {
 			t.endMismatch(index, now)
 		}

@@ -165,6 +165,7 @@ func (c *depotChecker) checkDepot() {
 			c.recoveries[i] = c.findRecovery(events)
 		}
 	}
+	c.checkOfflineLimits()
 	sortExposures(exposures)
 	c.accountForCaps(exposures)
 	steps := c.listSteps(c.savedRules)

@@ -45,6 +45,9 @@ func generateFleet(config Config) *topology.Fleet {
 	if config.HasMeters {
 		addBaseLoads(fleet.Depots)
 	}
+	for index := range fleet.Depots {
+		addOfflineLimit(&fleet.Depots[index], config.OfflinePercent)
+	}
 	for index := range config.IdleDepotCount {
 		fleet.Depots = append(fleet.Depots, generateDepot(fmt.Sprintf("idle%d", index+1), idleDepotSize, random))
 	}

@@ -52,6 +52,8 @@ type Config struct {
 	IdleDepotCount int
 	// HasMeters gives each other depot's transformer a base load and a meter.
 	HasMeters bool
+	// OfflinePercent, unless it is 0, is the offline_percent of those depots.
+	OfflinePercent int32
 }
 
 // Header describes a workload. It is the first line of a trace's event file.
@@ -163,6 +165,8 @@ func (c Config) validate() error {
 		return fmt.Errorf("duration %v must be above 0", c.Duration)
 	case c.IdleDepotCount < 0 || c.IdleDepotCount > 0 && c.isFleetFullyPlugged():
 		return fmt.Errorf("idle depot count %d is not valid for workload %q", c.IdleDepotCount, c.Name)
+	case c.OfflinePercent < 0 || c.OfflinePercent > 100:
+		return fmt.Errorf("offline percent %d must be from 0 to 100", c.OfflinePercent)
 	case c.WarmUp < 0:
 		return fmt.Errorf("warm-up %v must not be negative", c.WarmUp)
 	}

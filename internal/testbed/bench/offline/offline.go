@@ -87,7 +87,9 @@ func (r *run) runOutage(ctx context.Context) error {
 		return err
 	}
 	for end := time.Now().Add(r.OutageDuration); time.Now().Before(end); {
-		err := r.sample(ctx, func(d *depot, amps int32, readyCount int) { d.keptAmps, d.readyCount = min(d.keptAmps, amps), readyCount })
+		err := r.sample(ctx, func(d *depot, amps int32, readyCount int) {
+			d.keptAmps, d.readyCount = min(d.keptAmps, amps), readyCount
+		})
 		if err != nil {
 			return err
 		}
