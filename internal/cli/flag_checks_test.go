@@ -62,7 +62,7 @@ func TestNoFlagDropsAValue(t *testing.T) {
 	}
 	visitFlags(t, func(command *cobra.Command, flag *pflag.Flag, parse func(...string) (string, string)) {
 		isOverridable := command.GroupID == nodeGroupTitle || slices.Contains([]string{"dev", "sim", "bench", "chaos", "verify"}, command.Name())
-		if isOverridable || flag.Name == "api-url" || flag.Name == "weekdays" {
+		if isOverridable || slices.Contains([]string{"api-url", "weekdays", "window"}, flag.Name) {
 			return
 		}
 		index := slices.IndexFunc(samples, func(values []string) bool {

@@ -25,6 +25,7 @@ func NewCommands() []*cobra.Command {
 	return []*cobra.Command{
 		newStatusCommand(), newExplainCommand(), newRuleCommand(), newTopologyCommand(), newTokenCommand(), newClusterCommand(),
 		newDeviceCommand(), newKeyCommand(), newMeterCommand(), newShortfallsCommand(), newBillingCommand(),
+		newDepartureCommand(), newVehicleCommand(), newPlanCommand(), newTariffCommand(), newReadinessCommand(),
 		newEnergyCommand(), newSessionsCommand(), newEventsCommand(),
 	}
 }
