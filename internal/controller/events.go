@@ -1,9 +1,12 @@
 package controller
 
 import (
+	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/lanes"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 )
@@ -11,58 +14,175 @@ import (
 // maxInlineItemCount is the number of rules and chargers that take about 1 ms to apply.
 const maxInlineItemCount = 1_000
 
-// storeEvent is an update or a confirmation for one depot. It runs with the depot locked.
-type storeEvent func(*reconciler.Reconciler)
+// storeEvent is an update or a confirmation for one depot.
+type storeEvent struct {
+	// apply runs with the depot locked, unless large is set.
+	apply func(*reconciler.Reconciler)
+	// applyLarge gets the content of large, and locks the depot itself.
+	large      *largeUpdate
+	applyLarge func(*wire.DepotUpdate)
+}
 
 // eventQueue holds the store's events for a depot that is locked or has a large update,
 // so that no other depot's safety cut or confirmation waits for it. They keep their
 // order, on which S6 and S9 depend.
 type eventQueue struct {
-	// isBusy is set while a goroutine applies the queue.
-	isBusy  atomic.Bool
+	// receivedRevision is the highest of the submitted updates. It belongs to the session's receiver.
+	receivedRevision uint64
+	// hasWorker is set while a goroutine serves the queue, and isBusy while that holds the depot for a large update.
+	hasWorker, isBusy atomic.Bool
+	// isUrgent is set while a safety rule is queued.
+	isUrgent atomic.Bool
+	// hasEnded is set with the end of the epoch, under the depot's mutex.
+	hasEnded bool
+
 	mutex   sync.Mutex
 	pending []storeEvent
 }
 
-func isLargeUpdate(update *wire.DepotUpdate) bool {
-	ruleCount := len(update.PutRules) + len(update.ScheduledRules) + len(update.DeletedRuleIds)
-	return ruleCount+len(update.Assignment.GetRecords()) > maxInlineItemCount
-}
-
 // submitEvent never blocks. If isApplied is false, another goroutine applies the event
 // and then steps the depot. Only the session's receiver calls it.
-func (c *Controller) submitEvent(d *depot, isLarge bool, event storeEvent) (isApplied bool) {
-	if !isLarge && !d.events.isBusy.Load() && d.mutex.TryLock() {
-		defer d.mutex.Unlock()
-		if d.reconciler != nil {
-			event(d.reconciler)
-		}
-		return true
+func (c *Controller) submitEvent(d *depot, apply func(*reconciler.Reconciler)) (isApplied bool) {
+	if d.events.hasWorker.Load() || !d.mutex.TryLock() {
+		c.queueEvent(d, storeEvent{apply: apply})
+		return false
 	}
+	defer d.mutex.Unlock()
+	if d.reconciler != nil {
+		apply(d.reconciler)
+	}
+	return true
+}
+
+func (c *Controller) queueEvent(d *depot, event storeEvent) {
 	d.events.mutex.Lock()
 	defer d.events.mutex.Unlock()
 	d.events.pending = append(d.events.pending, event)
-	if !d.events.isBusy.Swap(true) {
+	if !d.events.hasWorker.Swap(true) {
 		c.eventWorkers.Go(func() { c.applyQueuedEvents(d) })
 	}
-	return false
 }
 
+// applyQueuedEvents steps the depot before each wait for a large update, and at the end.
 func (c *Controller) applyQueuedEvents(d *depot) {
-	for events := d.events.takeEvents(); len(events) > 0; events = d.events.takeEvents() {
-		for _, event := range events {
-			d.useReconciler(event)
+	slots := &c.session.largeWork
+	for event, exists := d.events.takeEvent(); exists; event, exists = d.events.takeEvent() {
+		if event.large == nil {
+			c.applyAndStep(d, func() { d.useReconciler(event.apply) })
+			continue
 		}
-		d.useReconciler(func(*reconciler.Reconciler) { c.stepDepotLocked(d) })
-		c.flushOutput()
+		if <-event.large.arrived; !event.large.isAbandoned {
+			slots.acquire(d)
+			c.applyAndStep(d, func() {
+				update := event.large.decode()
+				d.events.isBusy.Store(true)
+				event.applyLarge(update)
+			})
+			slots.release()
+		}
+		event.large.isFinished.Store(true)
 	}
 }
 
-func (q *eventQueue) takeEvents() []storeEvent {
+// applyAndStep also applies the small events that follow.
+func (c *Controller) applyAndStep(d *depot, applyFirst func()) {
+	applyFirst()
+	for _, event := range d.events.takeSmallEvents() {
+		d.useReconciler(event.apply)
+	}
+	// A step that another goroutine skips from now on would lack its events.
+	d.events.isBusy.Store(false)
+	d.useReconciler(func(*reconciler.Reconciler) { c.stepDepotLocked(d) })
+	c.flushOutput()
+}
+
+func (q *eventQueue) takeEvent() (next storeEvent, exists bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	events := q.pending
-	q.pending = nil
-	q.isBusy.Store(len(events) > 0)
+	if len(q.pending) == 0 {
+		q.pending = nil
+		q.hasWorker.Store(false)
+		q.isUrgent.Store(false)
+		return next, false
+	}
+	next, q.pending[0], q.pending = q.pending[0], storeEvent{}, q.pending[1:]
+	return next, true
+}
+
+// takeSmallEvents returns the events before the next large one.
+func (q *eventQueue) takeSmallEvents() (events []storeEvent) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	count := slices.IndexFunc(q.pending, func(event storeEvent) bool { return event.large != nil })
+	if count < 0 {
+		count = len(q.pending)
+	}
+	events, q.pending = q.pending[:count:count], q.pending[count:]
 	return events
+}
+
+// dropEventsFrom takes an update that has not arrived, so the worker has taken no later event.
+func (q *eventQueue) dropEventsFrom(update *largeUpdate) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	// If the queue lacks the update, the worker is waiting for it.
+	index := max(slices.IndexFunc(q.pending, func(event storeEvent) bool { return event.large == update }), 0)
+	for _, dropped := range q.pending[index:] {
+		if dropped.large != nil {
+			dropped.large.isFinished.Store(true)
+		}
+	}
+	q.pending = slices.Delete(q.pending, index, len(q.pending))
+}
+
+// workSlots bounds the depots that apply a large update at one time. With one goroutine for each, every message of a
+// safety cut would wait for a time slice of each. Its zero value is ready.
+type workSlots struct {
+	mutex     sync.Mutex
+	usedCount int
+	waiting   lanes.Queue[*depot, chan struct{}]
+	// turns has the values of waiting.
+	turns map[*depot]chan struct{}
+}
+
+func (s *workSlots) acquire(d *depot) {
+	s.mutex.Lock()
+	// The runtime polls the network only while a processor is idle.
+	if s.usedCount < max(runtime.GOMAXPROCS(0)-1, 1) {
+		s.usedCount++
+		s.mutex.Unlock()
+		return
+	}
+	turn, lane := make(chan struct{}), wire.Lane_LANE_ROUTINE
+	if d.events.isUrgent.Load() {
+		lane = wire.Lane_LANE_SAFETY
+	}
+	if s.turns == nil {
+		s.turns = map[*depot]chan struct{}{}
+	}
+	s.turns[d] = turn
+	s.waiting.Put(d, lane, turn)
+	s.mutex.Unlock()
+	<-turn
+}
+
+// expedite lets d, which has a queued safety rule, overtake the other depots.
+func (s *workSlots) expedite(d *depot) {
+	d.events.isUrgent.Store(true)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if turn := s.turns[d]; turn != nil {
+		s.waiting.Put(d, wire.Lane_LANE_SAFETY, turn)
+	}
+}
+
+func (s *workSlots) release() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if d, _, turn, exists := s.waiting.Pop(); exists {
+		delete(s.turns, d)
+		close(turn)
+	} else {
+		s.usedCount--
+	}
 }

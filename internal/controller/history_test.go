@@ -23,7 +23,7 @@ func TestOnlyAStatusThatReleasesHeadroomIsRecorded(t *testing.T) {
 	require.NoError(t, err)
 	defer writer.Close()
 	c.config.Recorder = writer
-	c.startEpoch(newAssignment("north", 6), nil)
+	c.startEpoch(newAssignment("north", 6), nil, nil)
 	releasing := &chargerpb.Status{BootId: 3, Clock: 200, Epoch: 6, LimitAmps: 10}
 	c.addRelay("gateway-1", discardingStream{}).applyBatch(&wire.RelayUplink{
 		Attachments: []*wire.Attachment{{ConnectionId: 1, DepotId: "north", Epoch: 6, ChargerId: "north-1", DeviceId: []byte("bound")}},

@@ -1,10 +1,12 @@
 package controller
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/meter"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
@@ -18,6 +20,7 @@ const confirmationSpacingPerDepot = 10 * time.Microsecond
 func (c *Controller) applyUpdate(update *wire.SessionUpdate, urgent, routine *depotBatch, inlineBudget time.Duration) {
 	if update.Complete {
 		c.releaseUnlisted(update.Depots)
+		c.session.largeUpdates.depotRevisions = nil
 	}
 	getBatch := func(put []*wire.Rule) *depotBatch {
 		if slices.ContainsFunc(put, (*wire.Rule).IsSafety) {
@@ -27,7 +30,7 @@ func (c *Controller) applyUpdate(update *wire.SessionUpdate, urgent, routine *de
 	}
 	changesClaims := update.Complete
 	wide := c.wideRules.Load().ApplySession(update, func(change *wire.DepotUpdate, wide *policy.WideRules) {
-		if change.Assignment != nil || change.Revoked {
+		if change.Assignment != nil || change.Revoked || change.DeferredNumber != 0 {
 			changesClaims = true
 			c.session.recordProgress()
 		}
@@ -46,7 +49,7 @@ func (c *Controller) applyUpdate(update *wire.SessionUpdate, urgent, routine *de
 			batch = urgent
 		}
 		for _, d := range c.listDepots() {
-			if c.submitEvent(d, false, func(r *reconciler.Reconciler) { r.HandleUpdate(c.readInstant(), emptyUpdate, wide) }) {
+			if c.submitEvent(d, func(r *reconciler.Reconciler) { r.HandleUpdate(c.readInstant(), emptyUpdate, wide) }) {
 				batch.add(d)
 			}
 		}
@@ -69,13 +72,13 @@ func (c *Controller) applyDepotUpdate(change *wire.DepotUpdate, wide *policy.Wid
 		c.replaceDepot(change.DepotId, nil)
 		return nil
 	}
+	readings := c.timeline.DateReadings(change.Readings)
 	if d == nil || d.epoch != change.Epoch {
 		// The store sends an assignment only for an epoch above the revision
 		// that this incarnation has applied, so none is started twice (S10).
-		return c.startEpoch(change, wide)
+		return c.startEpoch(change, wide, readings)
 	}
-	readings := c.timeline.DateReadings(change.Readings)
-	isApplied := c.submitEvent(d, isLargeUpdate(change), func(r *reconciler.Reconciler) {
+	apply := func(r *reconciler.Reconciler, change *wire.DepotUpdate) {
 		if isNewStream {
 			r.HandleStreamReset()
 		}
@@ -84,11 +87,23 @@ func (c *Controller) applyDepotUpdate(change *wire.DepotUpdate, wide *policy.Wid
 		if change.Assignment != nil {
 			c.replaceClaim(d, r.GetClaim())
 		}
-	})
-	if !isApplied {
-		return nil
 	}
-	return d
+	isApplied := false
+	if isLargeUpdate(change) {
+		c.queueEvent(d, storeEvent{large: c.session.largeUpdates.addUpdate(d, change, c.readClock()), applyLarge: func(change *wire.DepotUpdate) {
+			d.useReconciler(func(r *reconciler.Reconciler) { apply(r, change) })
+		}})
+	} else {
+		change.DecodeRules()
+		isApplied = c.submitEvent(d, func(r *reconciler.Reconciler) { apply(r, change) })
+	}
+	if d.events.receivedRevision = max(d.events.receivedRevision, change.Revision); isApplied {
+		return d
+	}
+	if change.PutsSafetyRule() {
+		c.session.largeWork.expedite(d)
+	}
+	return nil
 }
 
 // applyConfirmation counts for every depot that the stream has not revoked (S6). With thousands of depots, some confirmations reach
@@ -106,7 +121,7 @@ func (c *Controller) applyConfirmation(startedAt unit.Instant, reading *wire.Clo
 	}
 	c.stepDepots(slices.DeleteFunc(depots, func(d *depot) bool {
 		needsStep := false
-		isApplied := c.submitEvent(d, false, func(r *reconciler.Reconciler) {
+		isApplied := c.submitEvent(d, func(r *reconciler.Reconciler) {
 			needsStep = r.HandleConfirmation(now, startedAt, reading, pending)
 		})
 		return !isApplied || !needsStep
@@ -128,20 +143,44 @@ func (c *Controller) releaseUnlisted(owned []*wire.DepotUpdate) {
 	}
 }
 
-func (c *Controller) startEpoch(change *wire.DepotUpdate, wide *policy.WideRules) *depot {
-	r := reconciler.New(c.config.Reconciler, c.readInstant(), change, wide)
-	r.HandleReadings(c.readInstant(), c.timeline.DateReadings(change.Readings))
-	d := &depot{id: change.DepotId, epoch: change.Epoch, reconciler: r, claim: r.GetClaim()}
-	d.deadline.Store(int64(c.readClock()))
-	d.paths = make([]chargerPaths, len(d.claim.ChargerIds))
-	c.replaceDepot(change.DepotId, d)
-	time.AfterFunc(solePathDelay, func() { c.reportSolePaths(d) })
+// startEpoch returns the depot if the caller must step it. That of a large update has no reconciler until its own goroutine has built one.
+func (c *Controller) startEpoch(change *wire.DepotUpdate, wide *policy.WideRules, readings []meter.Reading) (started *depot) {
+	d := &depot{id: change.DepotId, epoch: change.Epoch, claim: &wire.Claim{DepotId: change.DepotId, Released: true}}
+	d.deadline.Store(math.MaxInt64)
+	if previous := c.getDepot(d.id); previous != nil {
+		c.mutex.RLock()
+		d.claim.Epoch = previous.claim.Epoch
+		c.mutex.RUnlock()
+	}
+	start := func(change *wire.DepotUpdate) {
+		r := reconciler.New(c.config.Reconciler, c.readInstant(), change, wide)
+		r.HandleReadings(c.readInstant(), readings)
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		if !d.events.hasEnded {
+			d.reconciler, d.paths = r, make([]chargerPaths, len(r.GetClaim().ChargerIds))
+			d.deadline.Store(int64(c.readClock()))
+			c.replaceClaim(d, r.GetClaim())
+			time.AfterFunc(solePathDelay, func() { c.reportSolePaths(d) })
+		}
+	}
+	c.replaceDepot(d.id, d)
+	if isLargeUpdate(change) {
+		large := c.session.largeUpdates.addUpdate(d, change, c.readClock())
+		large.startsEpoch = true
+		c.queueEvent(d, storeEvent{large: large, applyLarge: start})
+	} else {
+		change.DecodeRules()
+		start(change)
+		started = d
+	}
+	d.events.receivedRevision = change.Revision
 	c.metrics.epochs.Inc()
 	c.skipsConfirmationsUntil = 0
 	// A takeover delays steps. Handing its depots on would only start a larger one.
 	c.health.failedCheckCount.Store(0)
 	c.config.Node.Logger.Debug("epoch started", "depot", change.DepotId, "epoch", change.Epoch)
-	return d
+	return started
 }
 
 // reportSolePaths follows a takeover. If a gateway has failed together with the former owner, as in the
@@ -167,14 +206,16 @@ func (c *Controller) replaceClaim(d *depot, claim *wire.Claim) {
 	}
 }
 
-// replaceDepot ends the depot's current epoch, if any, installs next, which may
-// be nil, and tells the gateways.
+// replaceDepot ends the depot's current epoch, if any, tells the gateways so, and installs next, which may be nil.
 func (c *Controller) replaceDepot(id string, next *depot) {
 	var claim *wire.Claim
 	var ended []endedEpoch
 	if previous := c.getDepot(id); previous != nil {
 		previous.mutex.Lock()
-		ended, previous.reconciler = []endedEpoch{{previous, previous.reconciler}}, nil
+		if previous.reconciler != nil {
+			ended = []endedEpoch{{previous, previous.reconciler}}
+		}
+		previous.reconciler, previous.events.hasEnded = nil, true
 		if next != nil {
 			next.samples, next.nextSampleAt = previous.samples, previous.nextSampleAt
 		}
@@ -185,7 +226,7 @@ func (c *Controller) replaceDepot(id string, next *depot) {
 	defer c.mutex.Unlock()
 	c.endedEpochs = append(c.endedEpochs, ended...)
 	if next != nil {
-		c.depots[id], claim = next, next.claim
+		c.depots[id] = next
 	} else {
 		delete(c.depots, id)
 	}

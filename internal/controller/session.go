@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -46,7 +47,9 @@ type session struct {
 	store       sessionOpener
 	incarnation uint64
 	// revision is that of the last applied update. Only the receiver writes it.
-	revision uint64
+	revision     uint64
+	largeUpdates largeUpdates
+	largeWork    workSlots
 	// sender is that of the latest stream. It is replaced under mutex.
 	sender atomic.Pointer[stream.Sender[wire.SessionRequest]]
 
@@ -108,6 +111,7 @@ func (s *session) runStream(ctx context.Context) error {
 	config := &s.controller.config
 	open := &wire.SessionOpen{
 		Name: config.Node.Name, Incarnation: s.incarnation, Address: config.AdvertisedAddress, Revision: s.revision,
+		DepotRevisions: maps.Clone(s.largeUpdates.depotRevisions),
 	}
 	s.watchdog = time.AfterFunc(streamTimeout, func() { cancel(errStreamStalled) })
 	defer s.watchdog.Stop()
@@ -207,6 +211,7 @@ func (s *session) getStreamNumber() uint64 {
 }
 
 func (s *session) receiveUpdates(stream storeclient.SessionStream) error {
+	defer s.controller.abandonUpdates()
 	var urgent, routine depotBatch
 	var assembler wire.SessionAssembler
 	var load receiverLoad
@@ -217,6 +222,12 @@ func (s *session) receiveUpdates(stream storeclient.SessionStream) error {
 			return err
 		}
 		inlineBudget := load.startWorking(s.controller.readClock())
+		if len(message.DeferredParts) > 0 {
+			if err := s.largeUpdates.addParts(message.DeferredParts); err != nil {
+				return err
+			}
+			continue
+		}
 		update, err := assembler.AddMessage(message)
 		if err != nil {
 			return err
@@ -227,9 +238,6 @@ func (s *session) receiveUpdates(stream storeclient.SessionStream) error {
 			continue
 		}
 		s.controller.health.updateStartedAt.Store(int64(s.controller.readClock()))
-		for _, change := range update.Depots {
-			change.DecodeRules()
-		}
 		s.controller.timeline.RecordAges(s.openedAt, update.RevisionAges)
 		s.controller.applyUpdate(update, &urgent, &routine, inlineBudget)
 		s.revision = max(s.revision, update.Revision)
@@ -262,7 +270,9 @@ func (s *session) resolveConfirmation(number uint64) (startedAt time.Duration, i
 	if position < 0 {
 		return 0, false
 	}
-	s.confirmedAt, s.appliedConfirmationNumber = s.confirmations[position].startedAt, number
+	if s.confirmedAt = s.confirmations[position].startedAt; !s.largeUpdates.isOverdue(s.controller.readClock()) {
+		s.appliedConfirmationNumber = number
+	}
 	s.streamNumber = cmp.Or(s.streamNumber, number)
 	s.confirmations = slices.Delete(s.confirmations, 0, position+1)
 	return s.confirmedAt, true

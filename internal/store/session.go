@@ -34,13 +34,14 @@ var (
 // session is one controller's stream. Updates and confirmations share its outbox,
 // so a confirmation follows every change that was applied before it (S6, S9).
 type session struct {
-	id        state.ControllerID
-	term      *leaderTerm
-	transport rpc.Store_SessionServer
-	ctx       context.Context
-	cancel    context.CancelCauseFunc
-	outbox    *outbox[*wire.SessionUpdate]
-	sender    *stream.Sender[wire.SessionUpdate]
+	id           state.ControllerID
+	term         *leaderTerm
+	transport    rpc.Store_SessionServer
+	ctx          context.Context
+	cancel       context.CancelCauseFunc
+	outbox       *outbox[*wire.SessionUpdate]
+	sender       *stream.Sender[wire.SessionUpdate]
+	largeUpdates *deferredQueue
 
 	// attached is closed once the complete update is in the outbox.
 	attached               chan struct{}
@@ -51,7 +52,7 @@ type session struct {
 	handedOverAt   time.Time
 	// These belong to takeUpdate.
 	sentRevision    uint64
-	deferredUpdates []*wire.SessionUpdate
+	leftoverUpdates []*wire.SessionUpdate
 	// unsentMessages has the remaining fragments of a large update.
 	unsentMessages []*wire.SessionUpdate
 
@@ -74,6 +75,7 @@ func (s *server) Session(transport rpc.Store_SessionServer) error {
 		return err
 	}
 	loops := slices.Repeat([]func() error{session.confirmRequests}, maxConfirmationRoundCount)
+	loops = append(loops, func() error { session.largeUpdates.sendParts(session.ctx, session.sender.Flush); return nil })
 	s.runStream(session.ctx, session.cancel, append(loops, func() error { return session.receiveRequests(first) })...)
 	term.detachSession(session, transport.Context().Err() != nil)
 	return context.Cause(session.ctx)
@@ -103,6 +105,7 @@ func (t *leaderTerm) openSession(transport rpc.Store_SessionServer, open *wire.S
 	opened := &session{
 		id: id, term: t, transport: transport, ctx: ctx, cancel: cancel,
 		outbox:                 newOutbox[*wire.SessionUpdate](ctx, cancel, maxSessionWeight),
+		largeUpdates:           newDeferredQueue(),
 		attached:               make(chan struct{}),
 		hasConfirmationRequest: make(chan struct{}, 1),
 	}
@@ -281,14 +284,14 @@ func (s *session) queueUpdate(update *wire.SessionUpdate) {
 // of its stream, stays by itself.
 func (s *session) takeUpdate() *wire.SessionUpdate {
 	updates := s.outbox.takeItems()
-	if len(s.deferredUpdates) > 0 {
-		updates, s.deferredUpdates = append(s.deferredUpdates, updates...), nil
+	if len(s.leftoverUpdates) > 0 {
+		updates, s.leftoverUpdates = append(s.leftoverUpdates, updates...), nil
 	}
 	if len(updates) == 0 || s.ctx.Err() != nil {
 		return nil
 	}
 	if updates[0].Complete {
-		updates, s.deferredUpdates = updates[:1], updates[1:]
+		updates, s.leftoverUpdates = updates[:1], updates[1:]
 	}
 	merged := &wire.SessionUpdate{Complete: updates[0].Complete, RevisionAges: updates[0].RevisionAges}
 	for _, update := range updates {
@@ -300,7 +303,10 @@ func (s *session) takeUpdate() *wire.SessionUpdate {
 		merged.Depots = append(merged.Depots, update.Depots...)
 		merged.WideUpdates = append(merged.WideUpdates, update.WideUpdates...)
 	}
-	merged.Revision = s.sentRevision
+	if merged.Revision = s.sentRevision; !s.largeUpdates.deferLargeUpdates(merged.Depots) {
+		s.cancel(errOutboxOverflow)
+		return nil
+	}
 	return merged
 }
 
@@ -309,7 +315,7 @@ func (s *session) takeMessage() *wire.SessionUpdate {
 	if len(s.unsentMessages) == 0 {
 		update := s.takeUpdate()
 		if update == nil {
-			return nil
+			return s.largeUpdates.takeMessage()
 		}
 		s.unsentMessages = update.AppendMessages(s.unsentMessages)
 	}

@@ -10,10 +10,10 @@ import (
 )
 
 func TestASessionSendsWideRulesAndFragmentsLargeUpdates(t *testing.T) {
-	s := &session{ctx: t.Context()}
+	s := &session{ctx: t.Context(), largeUpdates: newDeferredQueue()}
 	for revision := range uint64(3) {
 		wide := &wire.WideRuleUpdate{Revision: revision, DeletedRuleIds: []string{strings.Repeat("x", 1<<20)}}
-		s.deferredUpdates = append(s.deferredUpdates, &wire.SessionUpdate{Revision: revision, WideUpdates: []*wire.WideRuleUpdate{wide}})
+		s.leftoverUpdates = append(s.leftoverUpdates, &wire.SessionUpdate{Revision: revision, WideUpdates: []*wire.WideRuleUpdate{wide}})
 	}
 	s.outbox = newOutbox[*wire.SessionUpdate](t.Context(), nil, maxSessionWeight)
 	var assembler wire.SessionAssembler

@@ -3,6 +3,7 @@ package state_test
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -177,4 +178,18 @@ func TestLargeTakeoverAssignsEveryDepot(t *testing.T) {
 	a, b := h.connectController("a", 1), h.connectController("b", 1)
 	h.applyCommand(wire.ControllerCommand_ACTION_EXPIRE, a.id)
 	assert.Equal(t, 2700, b.countChargers())
+}
+
+func TestACompleteUpdateRepeatsWhatABrokenStreamLeftIncomplete(t *testing.T) {
+	h := newFleetHarness(t)
+	version := h.requireSaved(newRuleWrite("utility", "cap", newRule("utility", northScope)))
+	findNorth := func(depotRevisions map[string]uint64) *wire.DepotUpdate {
+		open := &wire.SessionOpen{Name: "a", Incarnation: 1, Revision: version, DepotRevisions: depotRevisions}
+		depots := h.state.BuildCompleteUpdate(open).Depots
+		return depots[slices.IndexFunc(depots, func(update *wire.DepotUpdate) bool { return update.DepotId == "north" })]
+	}
+	assert.Empty(t, findNorth(nil).PutRules)
+	assert.Len(t, findNorth(map[string]uint64{"north": version - 1}).PutRules, 1)
+	assert.Nil(t, findNorth(map[string]uint64{"north": version - 1}).Assignment)
+	assert.NotNil(t, findNorth(map[string]uint64{"north": 0}).Assignment)
 }
