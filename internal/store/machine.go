@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
@@ -22,6 +23,9 @@ const proposalIDBytes = 8
 // maxGroupBytes bounds the entries for which a reply may wait after its own entry
 // is applied: about 250 rule writes. A larger entry is a group by itself.
 const maxGroupBytes = 32 << 10
+
+// earlySnapshotLogBytes take about 0.2 s to replay. See journal/store-start.md.
+const earlySnapshotLogBytes = 8 << 20
 
 // machine adapts a state.State to replica.StateMachine and guards it.
 type machine struct {
@@ -67,12 +71,10 @@ func (m *machine) Apply(entries [][]byte) error {
 		proposals = make([]*proposal, len(entries))
 	}
 	groupStart, groupBytes := 0, 0
+	decoder := entryDecoder{entries: entries, proposals: proposals}
 	for index, data := range entries {
-		if proposals[index] == nil {
-			proposals[index] = &proposal{entry: &wire.Entry{}}
-			if err := proposals[index].entry.UnmarshalVT(data[proposalIDBytes:]); err != nil {
-				return err
-			}
+		if err := decoder.waitForEntry(index); err != nil {
+			return err
 		}
 		entry := proposals[index].entry
 		if m.keepsStoredFacts {
@@ -162,11 +164,14 @@ func (m *machine) takeSnapshot() *state.Snapshot {
 }
 
 func (m *machine) Restore(input io.Reader) error {
-	data, err := io.ReadAll(input)
-	if err != nil {
+	var data bytes.Buffer
+	if sized, isSized := input.(interface{ GetMaxBytes() int }); isSized {
+		data.Grow(sized.GetMaxBytes() + bytes.MinRead)
+	}
+	if _, err := data.ReadFrom(input); err != nil {
 		return fmt.Errorf("read snapshot: %w", err)
 	}
-	restored, snapshot, err := state.Decode(data)
+	restored, snapshot, err := state.Decode(data.Bytes())
 	if err != nil {
 		return err
 	}

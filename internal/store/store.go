@@ -150,16 +150,17 @@ func newServer(config Config) (*server, error) {
 	config.Node.Registry.MustRegister(nodeCollector(s.listNodes))
 	var err error
 	s.replica, err = replica.Open(replica.Config{
-		Node:              config.Node,
-		DataDirectory:     config.DataDirectory,
-		RuntimeDirectory:  config.RuntimeDirectory,
-		Peers:             config.Peers,
-		HeartbeatInterval: config.HeartbeatInterval,
-		ElectionTimeout:   config.ElectionTimeout,
-		StateMachine:      s.machine,
-		ComparesStates:    true,
-		OnLeadership:      s.handleLeadership,
-		ReadClocks:        s.readHostClocks,
+		Node:                  config.Node,
+		DataDirectory:         config.DataDirectory,
+		RuntimeDirectory:      config.RuntimeDirectory,
+		Peers:                 config.Peers,
+		HeartbeatInterval:     config.HeartbeatInterval,
+		ElectionTimeout:       config.ElectionTimeout,
+		StateMachine:          s.machine,
+		ComparesStates:        true,
+		EarlySnapshotLogBytes: earlySnapshotLogBytes,
+		OnLeadership:          s.handleLeadership,
+		ReadClocks:            s.readHostClocks,
 	})
 	if err == nil {
 		s.machine.comparison.replica = s.replica

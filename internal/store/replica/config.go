@@ -68,20 +68,23 @@ type Config struct {
 	ElectionTimeout time.Duration
 	// SnapshotLogBytes is the log volume between snapshots. It defaults to 32 MiB.
 	SnapshotLogBytes int
+	// EarlySnapshotLogBytes is as in consensus.Config.
+	EarlySnapshotLogBytes int
 }
 
 // buildCoreConfig validates c and fills in its defaults.
 func (c Config) buildCoreConfig() (consensus.Config, error) {
 	core := consensus.Config{
-		Name:              c.Node.Name,
-		Version:           wire.Version,
-		Peers:             c.Peers,
-		HeartbeatInterval: cmp.Or(c.HeartbeatInterval, DefaultHeartbeatInterval),
-		ElectionTimeout:   cmp.Or(c.ElectionTimeout, DefaultElectionTimeout),
-		SnapshotLogBytes:  cmp.Or(c.SnapshotLogBytes, defaultSnapshotLogBytes),
-		ComparesStates:    c.ComparesStates,
-		Random:            newRandom(),
-		Logger:            raftLogger{c.Node.Logger},
+		Name:                  c.Node.Name,
+		Version:               wire.Version,
+		Peers:                 c.Peers,
+		HeartbeatInterval:     cmp.Or(c.HeartbeatInterval, DefaultHeartbeatInterval),
+		ElectionTimeout:       cmp.Or(c.ElectionTimeout, DefaultElectionTimeout),
+		EarlySnapshotLogBytes: c.EarlySnapshotLogBytes,
+		SnapshotLogBytes:      cmp.Or(c.SnapshotLogBytes, defaultSnapshotLogBytes),
+		ComparesStates:        c.ComparesStates,
+		Random:                newRandom(),
+		Logger:                raftLogger{c.Node.Logger},
 	}
 	if core.HeartbeatInterval < minHeartbeatInterval {
 		return core, fmt.Errorf("heartbeat interval %v must be at least %v", core.HeartbeatInterval, minHeartbeatInterval)

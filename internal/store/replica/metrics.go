@@ -26,6 +26,7 @@ func registerMetrics(registry prometheus.Registerer, metricPrefix string, getSta
 	addStatusGauge("raft_term", "The Raft term.", func(s Status) float64 { return float64(s.Term) })
 	addStatusGauge("raft_commit_index", "The highest committed log index.", func(s Status) float64 { return float64(s.CommitIndex) })
 	addStatusGauge("raft_applied_index", "The highest applied log index.", func(s Status) float64 { return float64(s.AppliedIndex) })
+	addStatusGauge("raft_snapshot_progress_ratio", "Rises from 0 at a snapshot to 1 when the next is due.", func(s Status) float64 { return s.SnapshotProgress })
 	addStatusGauge("is_recovering", "1 while this node counts toward no quorum because its disk may be old.",
 		func(s Status) float64 { return node.ConvertBool[float64](s.IsRecovering()) })
 	addStatusGauge("members", "Members of the store.", func(s Status) float64 { return float64(len(s.Members)) })

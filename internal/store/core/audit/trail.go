@@ -4,6 +4,7 @@ package audit
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -108,5 +109,21 @@ func (t *Trail) Restore(snapshot *wire.Snapshot, encodeEntry func(*wire.AuditEnt
 	}
 	for _, entry := range snapshot.AuditEntries {
 		t.GetQueue(entry.GetTier()).Load(entry.Number, encodeEntry(entry))
+	}
+}
+
+// LoadEncoded is Restore for the entries of a snapshot of the present format version, which it takes as Append has encoded them.
+// They are in the order of their tiers, so it decodes only a few.
+func (t *Trail) LoadEncoded(entries [][]byte) {
+	for tierIndex := range t.Queues {
+		count := sort.Search(len(entries), func(index int) bool {
+			return slices.Index(wire.AuditTiers[:], facts.MustDecode(entries[index], &wire.AuditEntry{}).GetTier()) > tierIndex
+		})
+		for _, data := range entries[:count] {
+			// The number is the first field, and never 0.
+			number, _ := protowire.ConsumeVarint(data[1:])
+			t.Queues[tierIndex].Load(number, data)
+		}
+		entries = entries[count:]
 	}
 }

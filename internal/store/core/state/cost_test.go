@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"bytes"
 	"runtime"
 	"strconv"
 	"testing"
@@ -111,4 +112,11 @@ func TestEntriesThatConcernEveryRuleDecodeNone(t *testing.T) {
 	requireUpdate("takeover", applyAfter(0, &wire.Entry{ControllerCommands: []*wire.ControllerCommand{
 		{Action: wire.ControllerCommand_ACTION_REGISTER, Name: owner.Name, Incarnation: owner.Incarnation},
 	}}), 0, ruleCount)
+
+	var snapshot bytes.Buffer
+	require.NoError(t, h.state.TakeSnapshot().Encode(&snapshot))
+	require.Less(t, countAllocations(func() {
+		_, _, err := state.Decode(snapshot.Bytes())
+		require.NoError(t, err)
+	}), ruleCount/4, "load")
 }

@@ -16,9 +16,17 @@ import (
 // Decode returns the state that Snapshot.Encode has written to data, and the fields that are not the state's.
 // The caller has verified its checksum.
 func Decode(data []byte) (*State, *wire.Snapshot, error) {
-	var encodedRules [][]byte
+	var encodedRules, auditEntries [][]byte
 	snapshot := &wire.Snapshot{}
-	otherFields, err := splitFields(data, rulesField, func(rule []byte) { encodedRules = append(encodedRules, rule) })
+	otherFields, err := splitFields(data, func(number protowire.Number) *[][]byte {
+		switch number {
+		case rulesField:
+			return &encodedRules
+		case auditField:
+			return &auditEntries
+		}
+		return nil
+	})
 	if err != nil {
 		return nil, nil, err
 	}
@@ -32,24 +40,33 @@ func Decode(data []byte) (*State, *wire.Snapshot, error) {
 			return nil, nil, fmt.Errorf("decode snapshot: %w", err)
 		}
 	}
+	if migrate.HistoryInState.AppliesTo(snapshot.FormatVersion) {
+		for _, entry := range auditEntries {
+			snapshot.AuditEntries = append(snapshot.AuditEntries, decodeMessage(entry, &wire.AuditEntry{}))
+		}
+		auditEntries = nil
+	}
 	restored, err := restore(snapshot, func() (ruleset.Set, error) { loader.Wait(); return loaded, loadErr })
+	if err == nil {
+		restored.audit.LoadEncoded(auditEntries)
+	}
 	return restored, snapshot, err
 }
 
-// splitFields passes the content of each field with this number to handle, and returns the runs of other fields.
-func splitFields(data []byte, number protowire.Number, handle func(content []byte)) (others [][]byte, err error) {
+// splitFields appends the content of each field to the list that findList returns for it, if any, and returns the runs of other fields.
+func splitFields(data []byte, findList func(protowire.Number) *[][]byte) (others [][]byte, err error) {
 	runStart := 0
 	for offset := 0; offset < len(data); {
-		found, wireType, fieldBytes := protowire.ConsumeField(data[offset:])
+		number, wireType, fieldBytes := protowire.ConsumeField(data[offset:])
 		if fieldBytes < 0 {
 			return nil, fmt.Errorf("decode snapshot: %w", protowire.ParseError(fieldBytes))
 		}
-		if found == number && wireType == protowire.BytesType {
+		if list := findList(number); list != nil && wireType == protowire.BytesType {
 			if offset > runStart {
 				others = append(others, data[runStart:offset])
 			}
 			content, _ := protowire.ConsumeBytes(data[offset+protowire.SizeTag(number):])
-			handle(content)
+			*list = append(*list, content)
 			runStart = offset + fieldBytes
 		}
 		offset += fieldBytes

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -52,6 +54,7 @@ type applierState struct {
 
 	isSnapshotting     bool
 	bytesSinceSnapshot int
+	snapshotAt         time.Duration
 	snapshotBytes      int
 	bytesSinceDrop     int
 }

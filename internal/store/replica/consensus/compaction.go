@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -8,18 +10,37 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/store/replica/replicapb"
 )
 
+// A start replays the log after the snapshot, so a state machine that must return quickly takes early snapshots too.
+const (
+	// earlySnapshotDivisor makes them due when a replay would take about as long as the load of the snapshot.
+	earlySnapshotDivisor = 4
+	// earlySnapshotInterval bounds their share of the disk's bandwidth.
+	earlySnapshotInterval = 4 * time.Second
+)
+
+// getSnapshotProgress returns 1 or more once a snapshot is due.
+func (n *Node) getSnapshotProgress() float64 {
+	a := &n.applier
+	progress := float64(a.bytesSinceSnapshot) / float64(n.getSnapshotThresholdBytes())
+	if n.config.EarlySnapshotLogBytes == 0 {
+		return progress
+	}
+	earlyProgress := float64(a.bytesSinceSnapshot) / float64(max(n.config.EarlySnapshotLogBytes, a.snapshotBytes/earlySnapshotDivisor))
+	return max(progress, min(earlyProgress, float64(n.now-a.snapshotAt)/float64(earlySnapshotInterval)))
+}
+
 func (n *Node) queueSnapshotIfDue() {
 	a := &n.applier
-	isDue := n.log.isSnapshotRequested || a.bytesSinceSnapshot >= n.getSnapshotThresholdBytes()
+	isDue := n.log.isSnapshotRequested || n.getSnapshotProgress() >= 1
 	if !isDue || a.isSnapshotting || a.queued.GetIndex() <= n.log.snapshot.GetLast().GetIndex() {
 		return
 	}
-	a.isSnapshotting, a.bytesSinceSnapshot = true, 0
+	a.isSnapshotting, a.bytesSinceSnapshot, a.snapshotAt = true, 0, n.now
 	a.tasks = append(a.tasks, Task{Snapshot: &replicapb.SnapshotHeader{Last: a.queued, Configuration: a.configuration}})
 }
 
 // getSnapshotThresholdBytes grows with the state, so that snapshots stay at most
-// a third of all bytes written.
+// a third of all bytes written while the log grows fast.
 func (n *Node) getSnapshotThresholdBytes() int {
 	return max(n.config.SnapshotLogBytes, 2*n.applier.snapshotBytes)
 }

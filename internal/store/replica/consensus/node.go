@@ -40,6 +40,8 @@ type Config struct {
 	HeartbeatInterval time.Duration
 	ElectionTimeout   time.Duration
 	SnapshotLogBytes  int
+	// EarlySnapshotLogBytes, unless it is 0, is the log volume that a start should have to replay at most.
+	EarlySnapshotLogBytes int
 	// ComparesStates is set if the caller records checksums. The node is then not ready without a Proof.
 	ComparesStates bool
 	// Random is the only source of randomness. It must be seeded differently for

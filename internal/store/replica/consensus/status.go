@@ -13,8 +13,10 @@ import (
 
 // Status describes a node and the cluster as that node sees it.
 type Status struct {
-	Name      string
-	ClusterID string
+	// SnapshotProgress rises from 0 at a snapshot to 1 when the next is due.
+	SnapshotProgress float64
+	Name             string
+	ClusterID        string
 	// State is "leader", "follower", "candidate", "learner", "recovering" or "removed".
 	State        string
 	Leader       string
@@ -68,6 +70,7 @@ func (n *Node) GetStatus() Status {
 		AppliedIndex:          n.applier.appliedIndex,
 		ChecksumMismatchCount: n.checksums.mismatchCount,
 		GapCount:              n.clock.gapCount,
+		SnapshotProgress:      n.getSnapshotProgress(),
 	}
 	for _, member := range getFirst(n.getNewestConfigurations()).GetMembers() {
 		status.Members = append(status.Members, n.getMemberStatus(member))

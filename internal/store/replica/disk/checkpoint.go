@@ -108,7 +108,24 @@ func readSnapshotState(path string, read func(io.Reader) error) error {
 		return err
 	}
 	defer file.Close()
-	return decodeSnapshot(file, func(_ *replicapb.SnapshotHeader, state io.Reader) error { return read(state) })
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	return decodeSnapshot(file, func(_ *replicapb.SnapshotHeader, state io.Reader) error {
+		return read(sizedReader{state, int(info.Size())})
+	})
+}
+
+// sizedReader lets a state machine allocate its buffer once.
+type sizedReader struct {
+	io.Reader
+	maxBytes int
+}
+
+// GetMaxBytes returns an upper bound of the content's size.
+func (r sizedReader) GetMaxBytes() int {
+	return r.maxBytes
 }
 
 // Prune deletes the checkpoints that precede both the active one and appliedIndex.
