@@ -73,6 +73,9 @@ func runBench(command *cobra.Command, options *benchOptions) error {
 	if err := enterZones(command.Flags(), &options.cluster.Zones); err != nil {
 		return err
 	}
+	if options.workload.Name == workload.Overload && !command.Flags().Changed("scale") {
+		options.workload.Scale = workload.OverloadScale
+	}
 	if err := options.loadWorkload(); err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,6 +44,8 @@ type testbed struct {
 	getUsage func() (usageByRole, error)
 	// injectFault returns when the affected nodes are running again.
 	injectFault func(context.Context, *load.Generator, workload.Fault) error
+	// recoveryDuration, unless it is nil, has the result of a restart once all faults have ended.
+	recoveryDuration *time.Duration
 }
 
 // RunOnNewCluster starts a cluster, runs the workload on it and stops it. It
@@ -58,6 +61,9 @@ func RunOnNewCluster(ctx context.Context, config Config, clusterConfig localclus
 	}
 	if clusterConfig.APICount == 0 && !clusterConfig.Zones.IsEnabled() {
 		clusterConfig.APICount = getDefaultAPICount(config.Workload)
+	}
+	if config.Workload.Name == workload.Overload {
+		clusterConfig.ControllerCount, clusterConfig.PinsControllers = cmp.Or(clusterConfig.ControllerCount, workload.OverloadControllerCount), true
 	}
 	clusterConfig.UsesHTTPS = true
 	var proxiedRoles []localcluster.Role
@@ -84,9 +90,10 @@ func RunOnNewCluster(ctx context.Context, config Config, clusterConfig localclus
 	defer func() { err = errors.Join(err, unpin()) }()
 	injector := &faultInjector{cluster: cluster, network: network, progress: config.Progress, faultCounts: map[localcluster.Role]int{}}
 	return runLoad(ctx, config, testbed{
-		target:      GetTarget(cluster),
-		getUsage:    func() (usageByRole, error) { return getClusterUsage(cluster) },
-		injectFault: injector.injectFault,
+		target:           GetTarget(cluster),
+		getUsage:         func() (usageByRole, error) { return getClusterUsage(cluster) },
+		injectFault:      injector.injectFault,
+		recoveryDuration: &injector.recoveryDuration,
 	})
 }
 
@@ -210,6 +217,9 @@ func runLoad(ctx context.Context, config Config, bed testbed) error {
 		}
 		if err := group.Wait(); err != nil {
 			return err
+		}
+		if bed.recoveryDuration != nil {
+			summary.RecoveryMs = float64(bed.recoveryDuration.Microseconds()) / 1000
 		}
 		summary.Load = generator.GetStatistics()
 		return summary.writeFile(config.HistoryDirectory)

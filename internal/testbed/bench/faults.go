@@ -77,6 +77,8 @@ type faultInjector struct {
 	progress *log.Logger
 
 	mutex sync.Mutex
+	// recoveryDuration is set by workload.FaultRestartStores.
+	recoveryDuration time.Duration
 	// faultCounts rotates the faults of a role over its nodes.
 	faultCounts map[localcluster.Role]int
 }
@@ -86,6 +88,9 @@ func (f *faultInjector) injectFault(ctx context.Context, generator *load.Generat
 	defer f.mutex.Unlock()
 	ctx, cancel := context.WithTimeoutCause(ctx, faultTimeout, fmt.Errorf("fault %s has not ended after %v", fault, faultTimeout))
 	defer cancel()
+	if fault == workload.FaultRestartStores {
+		return f.restartStoresLocked(ctx, generator)
+	}
 	nodes, err := f.selectNodesLocked(ctx, fault)
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -50,6 +51,7 @@ func Evaluate(historyDirectory string, options verify.Options) (*Result, error) 
 	options.LatencyPerDepot = name == workload.Flip || name == workload.Schedule
 	options.MeasureSchedule = name == workload.Schedule
 	options.MeasureOutages = name == workload.Outage
+	options.ListOutages = options.ListOutages || name == workload.Overload
 	options.MeasureRecovery = name == workload.Storm
 	options.PlugDepotID = summary.Header.HubDepot
 	if name == workload.Failover {
@@ -60,6 +62,7 @@ func Evaluate(historyDirectory string, options verify.Options) (*Result, error) 
 		return nil, err
 	}
 	result := &Result{Workload: name, Seed: summary.Header.Seed, Report: *report, Roles: summary.Resources, Load: summary.Load, Abuse: summary.Abuse}
+	result.RecoveryMs = cmp.Or(summary.RecoveryMs, report.RecoveryMs)
 	// The history lacks the writes that the generator could not send at all.
 	result.FailedWriteCount = int(summary.Load.FailedWriteCount)
 	if chargerSeconds := float64(report.ChargerCount) * report.DurationSeconds; chargerSeconds > 0 {
@@ -75,7 +78,7 @@ func Evaluate(historyDirectory string, options verify.Options) (*Result, error) 
 // CheckValidity returns the reasons why the run does not count.
 func (r *Result) CheckValidity() error {
 	errs := []error{abuse.CheckStatistics(r.Abuse)}
-	if r.Workload == workload.Abuse && r.LeaseExpiryCount > 0 {
+	if slices.Contains([]string{workload.Abuse, workload.Overload, workload.Restart}, r.Workload) && r.LeaseExpiryCount > 0 {
 		errs = append(errs, fmt.Errorf("lease_expiry_count is %d, expected 0", r.LeaseExpiryCount))
 	}
 	if r.ViolationCount > 0 {
@@ -103,6 +106,13 @@ func (r *Result) Format() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "workload %s, seed %d\n\n%s\n%s", r.Workload, r.Seed, r.FormatPromises(), r.FormatFigures())
 	fmt.Fprintf(&text, "%.2f MB per charger per day on the link\n", r.LinkBytesPerChargerDay/1e6)
+	if r.Workload == workload.Restart {
+		fmt.Fprintf(&text, "writes resumed %.0f ms after the start of the stores\n", r.RecoveryMs)
+	}
+	if r.Workload == workload.Overload && len(r.Outages) > 0 {
+		fmt.Fprintf(&text, "safety cut p99: %.0f ms before the kill, %.0f ms in the worst second through it; %d changes were shed\n",
+			r.SafetyCutBeforeFaultsMs.P99, r.Outages[0].SafetyCutMs.P99, r.Load.ShedChangeCount)
+	}
 	lag, rejected := r.Load.SendLagMs, r.Load.RejectedWriteCounts
 	fmt.Fprintf(&text, "sender lag p50 %.2f, p99 %.2f, max %.1f ms; %d retries; status 429 for %d safety, %d utility, %d operator writes\n\n",
 		lag.P50, lag.P99, lag.Max, r.Load.RetryCount, rejected[rules.TierSafety], rejected[rules.TierUtility], rejected[rules.TierOperator])

@@ -20,12 +20,13 @@ const summaryVersion = 1
 // generatorSummary is what a generator knows beyond its recorded requests. Each
 // generator leaves one in the history directory.
 type generatorSummary struct {
-	Version   int                             `json:"version"`
-	Header    workload.Header                 `json:"header"`
-	Load      load.Statistics                 `json:"load"`
-	Resources map[localcluster.Role]Resources `json:"resources"`
-	LinkBytes int64                           `json:"link_bytes"`
-	Abuse     []abuse.Statistics              `json:"abuse,omitempty"`
+	Version    int                             `json:"version"`
+	Header     workload.Header                 `json:"header"`
+	Load       load.Statistics                 `json:"load"`
+	Resources  map[localcluster.Role]Resources `json:"resources"`
+	LinkBytes  int64                           `json:"link_bytes"`
+	RecoveryMs float64                         `json:"recovery_ms,omitempty"`
+	Abuse      []abuse.Statistics              `json:"abuse,omitempty"`
 }
 
 func (s *generatorSummary) writeFile(directory string) error {
@@ -84,6 +85,7 @@ func (s *generatorSummary) add(other *generatorSummary) {
 	s.Load.Add(other.Load)
 	s.Abuse = append(s.Abuse, other.Abuse...)
 	s.LinkBytes += other.LinkBytes
+	s.RecoveryMs = max(s.RecoveryMs, other.RecoveryMs)
 	for role, resources := range other.Resources {
 		total := s.Resources[role]
 		s.Resources[role] = Resources{CPUCores: total.CPUCores + resources.CPUCores, RSSBytes: total.RSSBytes + resources.RSSBytes}

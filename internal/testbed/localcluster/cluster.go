@@ -53,8 +53,10 @@ type Cluster struct {
 	ports            *portAllocator
 	// serverCPUs and loadCPUs are nil without Config.ServerCPUCount.
 	serverCPUs, loadCPUs []int
-	stopOnce             sync.Once
-	stopErr              error
+	// controllerCPUs is nil without Config.PinsControllers.
+	controllerCPUs []int
+	stopOnce       sync.Once
+	stopErr        error
 
 	mutex sync.Mutex
 	nodes []*Node
@@ -100,6 +102,9 @@ func (c *Cluster) prepare() error {
 		if c.serverCPUs, c.loadCPUs, err = divideCPUs(c.config.ServerCPUCount); err != nil {
 			return err
 		}
+	}
+	if err := c.reserveControllerCPUs(); err != nil {
+		return err
 	}
 	c.isResumed = previous.Version != 0
 	c.simulatorIndexes = assignSimulators(c.config.Fleet, c.config.SimulatorCount)

@@ -32,6 +32,8 @@ func (c *Cluster) setCommand(node *Node) {
 
 	if node.cpus = c.serverCPUs; node.Role == RoleSimulator {
 		node.cpus = c.loadCPUs
+	} else if index := slices.Index(c.GetNodes(RoleController), node); index >= 0 && index < len(c.controllerCPUs) {
+		node.cpus = c.controllerCPUs[index : index+1]
 	}
 	// The last value of a variable wins.
 	node.environment = append([]string{fmt.Sprintf("GOMAXPROCS=%d", min(threadCount, cmp.Or(len(node.cpus), runtime.NumCPU())))}, os.Environ()...)

@@ -69,6 +69,8 @@ type Config struct {
 	StoreCount, ControllerCount, GatewayCount, APICount, SimulatorCount int
 	// ServerCPUCount, unless it is 0, pins all servers together to that many CPUs, and the simulators to the others.
 	ServerCPUCount int
+	// PinsControllers gives each controller one CPU of its own, if the servers have at least two for each.
+	PinsControllers bool
 	// UsesHTTPS makes the api nodes serve TLS, with a new self-signed certificate.
 	UsesHTTPS bool
 	// CSMSURL, if set, is the gateways' --csms.

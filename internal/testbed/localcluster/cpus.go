@@ -44,6 +44,21 @@ func divideCPUs(serverCount int) (serverCPUs, loadCPUs []int, err error) {
 	return cpus[:serverCount], cpus[serverCount:], nil
 }
 
+// reserveControllerCPUs takes them from those of the servers.
+func (c *Cluster) reserveControllerCPUs() (err error) {
+	cpus, count := c.serverCPUs, c.config.ControllerCount
+	if cpus == nil && c.config.PinsControllers {
+		cpus, err = listAllowedCPUs()
+	}
+	if err != nil || !c.config.PinsControllers || len(cpus) < 2*count {
+		return err
+	}
+	if c.controllerCPUs, c.serverCPUs = cpus[:count], cpus[count:]; c.loadCPUs == nil {
+		c.loadCPUs = c.serverCPUs
+	}
+	return nil
+}
+
 // pinThread takes a threadID of 0 for the calling thread.
 func pinThread(threadID int, cpus []int) error {
 	var set unix.CPUSet

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"cmp"
+	"slices"
 	"time"
 )
 
@@ -34,6 +35,10 @@ func (b *figureBuilder) computeOutages(convergence, cuts, arrivals []sample) {
 		worst.ConvergenceMs = selectWorse(worst.ConvergenceMs, outage.ConvergenceMs)
 		worst.SafetyCutMs = selectWorse(worst.SafetyCutMs, outage.SafetyCutMs)
 		worst.PlugToLimitMs = selectWorse(worst.PlugToLimitMs, outage.PlugToLimitMs)
+	}
+	if len(b.run.faults) > 0 {
+		isLater := func(s sample) bool { return s.start >= b.run.faults[0].start }
+		b.report.SafetyCutBeforeFaultsMs = summarizeSamples(slices.DeleteFunc(slices.Clone(cuts), isLater))
 	}
 	if b.options.MeasureOutages {
 		b.report.ConvergenceMs, b.report.SafetyCutMs, b.report.PlugToLimitMs = worst.ConvergenceMs, worst.SafetyCutMs, worst.PlugToLimitMs

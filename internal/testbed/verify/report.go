@@ -115,6 +115,8 @@ type Figures struct {
 	// LateMs is set by Options.MeasureSchedule, and Outages by Options.MeasureOutages.
 	LateMs  *float64 `json:"late_ms,omitempty"`
 	Outages []Outage `json:"outages,omitempty"`
+	// SafetyCutBeforeFaultsMs is set with Outages. It has the cuts that started before the first fault.
+	SafetyCutBeforeFaultsMs Distribution `json:"safety_cut_before_faults_ms,omitzero"`
 }
 
 // Distribution summarizes latencies in milliseconds, by nearest rank.

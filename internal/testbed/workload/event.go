@@ -20,6 +20,8 @@ type Event struct {
 	Depot string `json:"depot,omitempty"`
 	// WaitsForEnforcement sends a Put with ?wait=enforced.
 	WaitsForEnforcement bool `json:"wait,omitempty"`
+	// IsFlood marks a Batch of Overload that has its own tokens and connections, and may be shed.
+	IsFlood bool `json:"flood,omitempty"`
 
 	Put     *RulePut       `json:"put,omitempty"`
 	Delete  *RuleDelete    `json:"delete,omitempty"`
@@ -61,6 +63,8 @@ const (
 	FaultPauseGateway     Fault = "pause_gateway"
 	FaultKillAPI          Fault = "kill_api"
 	FaultPauseAPI         Fault = "pause_api"
+	// FaultRestartStores kills all stores just before their next snapshot.
+	FaultRestartStores Fault = "restart_stores"
 	// FaultIsolateGateway drops the packets between a gateway and all controllers.
 	FaultIsolateGateway Fault = "isolate_gateway"
 	// FaultIsolateController drops the packets between a controller and all gateways.
@@ -72,7 +76,7 @@ var failoverFaults = []Fault{FaultKillStoreLeader, FaultKillController, FaultPau
 // GetDowntime returns how long the fault lasts.
 func (f Fault) GetDowntime() time.Duration {
 	switch f {
-	case FaultStorm:
+	case FaultStorm, FaultRestartStores:
 		return 0
 	case FaultPauseGateway:
 		// The gateway's chargers give up their connections after 7 s.
@@ -104,8 +108,8 @@ func (e *Event) validate() error {
 		return topology.ValidateID("delete.id", e.Delete.ID)
 	case e.Charger != nil:
 		return topology.ValidateID("charger.id", e.Charger.ID)
-	case e.Fault != "" && e.Fault != FaultStorm && !slices.Contains(outageFaults, e.Fault):
-		return fmt.Errorf("fault %q is neither %q nor one of %v", e.Fault, FaultStorm, outageFaults)
+	case e.Fault != "" && e.Fault != FaultStorm && e.Fault != FaultRestartStores && !slices.Contains(outageFaults, e.Fault):
+		return fmt.Errorf("fault %q is not %q, %q or one of %v", e.Fault, FaultStorm, FaultRestartStores, outageFaults)
 	}
 	return nil
 }

@@ -22,10 +22,13 @@ const (
 	Curtail  = "curtail"
 	// Abuse has the events of Peak. Package bench/abuse sends its other requests.
 	Abuse = "abuse"
+	// Overload adds a flood of operator caps to Peak, and kills a controller. Restart kills all stores.
+	Overload = "overload"
+	Restart  = "restart"
 )
 
 // Names lists the workloads.
-var Names = []string{Peak, Flip, Storm, Hub, Failover, Outage, Schedule, Curtail, Abuse}
+var Names = []string{Peak, Flip, Storm, Hub, Failover, Outage, Schedule, Curtail, Abuse, Overload, Restart}
 
 const (
 	maxScale            = 100
@@ -74,7 +77,7 @@ type Header struct {
 
 // HasFaults reports whether the workload is one that injects faults.
 func (h Header) HasFaults() bool {
-	return h.Name == Storm || h.Name == Failover || h.Name == Outage
+	return h.Name == Storm || h.Name == Failover || h.Name == Outage || h.Name == Overload || h.Name == Restart
 }
 
 // GetDuration returns the length of the measured interval.
@@ -193,6 +196,7 @@ const (
 	ruleStream
 	plugStream
 	hubStream
+	floodStream
 )
 
 func (c Config) newRandom(stream uint64) *rand.Rand {
@@ -214,6 +218,10 @@ func newSources(config Config, model *fleetModel) []source {
 		sources = append(sources, newStormSource(config))
 	case Failover:
 		sources = append(sources, newFailoverSource())
+	case Overload:
+		sources = append(sources, newFloodSource(config, model.fleet), &faultSource{faults: []Fault{FaultKillController}, nextOffset: config.Duration / 2})
+	case Restart:
+		sources = append(sources, &faultSource{faults: []Fault{FaultRestartStores}, nextOffset: config.Duration / 3})
 	case Curtail:
 		sources = append(sources, &curtailmentSource{model: model})
 	case Outage:

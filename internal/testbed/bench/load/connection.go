@@ -46,6 +46,8 @@ type Request struct {
 	Scheduled time.Time
 	// Deadline is the time after which no attempt starts, but see resolveTimeout.
 	Deadline time.Time
+	// sendDeadline, unless it is zero, replaces Deadline for the first attempt's start.
+	sendDeadline time.Time
 
 	// For a rule write: its tier, and the number of rules that it changes.
 	tier        rules.Tier

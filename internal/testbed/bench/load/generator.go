@@ -70,6 +70,7 @@ type Generator struct {
 	// simulatorIndexes maps a charger id to its index in simulators. Prepare fills it.
 	simulatorIndexes map[string]int
 	keyPrefix        string
+	floodTokens      []string
 	keyCount         atomic.Uint64
 	recorder         statisticsRecorder
 	// silentDepotIDs is the set of depots whose meters send nothing.
@@ -108,6 +109,13 @@ func getDefaultConnectionCount(w *workload.Workload, shardCount int) int {
 
 // GetStatistics returns the counts so far. It may be called at any time.
 func (g *Generator) GetStatistics() Statistics { return g.recorder.getStatistics() }
+
+// GetLatestSaveTime returns when the latest acknowledgement of one of the workload's writes arrived.
+func (g *Generator) GetLatestSaveTime() time.Time {
+	g.recorder.mutex.Lock()
+	defer g.recorder.mutex.Unlock()
+	return g.recorder.latestSaveTime
+}
 
 // RecordMarker adds a marker with the current time to the history.
 func (g *Generator) RecordMarker(kind, description string) {

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -41,7 +42,7 @@ func (p *pool) runWorker(ctx context.Context, connection *connection) {
 	defer connection.close()
 	for request := range p.queue {
 		reply := Reply{Err: errNotSent}
-		if ctx.Err() == nil && time.Now().Before(request.Deadline) {
+		if ctx.Err() == nil && time.Now().Before(cmp.Or(request.sendDeadline, request.Deadline)) {
 			if p.handleStart != nil {
 				p.handleStart(request)
 			}

@@ -32,6 +32,9 @@ func (g *Generator) Prepare(ctx context.Context) error {
 	if err := g.locateChargers(ctx); err != nil {
 		return err
 	}
+	if err := g.createFloodTokens(ctx); err != nil {
+		return err
+	}
 	var patches []sim.BatchItem
 	for _, event := range g.config.Workload.Setup {
 		if event.Charger != nil {

@@ -38,6 +38,8 @@ type action struct {
 type Sender struct {
 	generator               *Generator
 	safetyPool, routinePool *pool
+	floodPool               *pool
+	floodCount              int
 	simulatorPools          []*pool
 	healthChecks            sync.WaitGroup
 	stopHealthChecks        context.CancelFunc
@@ -53,6 +55,9 @@ func (g *Generator) Connect(ctx context.Context) *Sender {
 	if len(g.apiEndpoints) > 0 {
 		sender.safetyPool = openPool(ctx, g.apiEndpoints, (g.config.ConnectionCount+3)/4, g.recordWriteStart, sender.handleWriteReply)
 		sender.routinePool = openPool(ctx, g.apiEndpoints, g.config.ConnectionCount, g.recordWriteStart, sender.handleWriteReply)
+	}
+	if len(g.floodTokens) > 0 {
+		sender.floodPool = openPool(ctx, g.apiEndpoints, floodConnectionCount, g.recordWriteStart, sender.handleFloodReply)
 	}
 	for _, simulator := range g.simulators {
 		sender.simulatorPools = append(sender.simulatorPools, openPool(ctx, []endpoint{simulator}, simulatorConnectionCount, nil, g.recorder.recordChargerEvent))
@@ -161,6 +166,8 @@ func (s *Sender) newAction(event *workload.Event) (action, bool) {
 		next.request = generator.newChargerRequest([]sim.BatchItem{*event.Charger}, next.scheduled)
 	case !generator.isInShard(getShardKey(event)):
 		return action{}, false
+	case event.IsFlood && s.floodPool != nil:
+		next.pool, next.request = s.floodPool, s.newFloodRequest(event, next.scheduled)
 	default:
 		s.shiftDailyWindows(event)
 		next.pool, next.request = s.routinePool, generator.newRuleRequest(event, next.scheduled)
@@ -203,7 +210,7 @@ func (s *Sender) handleWriteReply(request *Request, reply *Reply) {
 }
 
 func (s *Sender) close() {
-	for _, pool := range append(s.simulatorPools, s.safetyPool, s.routinePool) {
+	for _, pool := range append(s.simulatorPools, s.safetyPool, s.routinePool, s.floodPool) {
 		if pool != nil {
 			pool.close()
 		}

@@ -20,6 +20,8 @@ type Statistics struct {
 	// RejectedWriteCounts counts status 429 by tier.
 	RejectedWriteCounts map[rules.Tier]int64 `json:"rejected_write_counts"`
 	RetryCount          int64                `json:"retry_count"`
+	// ShedChangeCount counts the changes of a flood that got status 429 or no connection. They are no failures.
+	ShedChangeCount int64 `json:"shed_change_count,omitempty"`
 	// FailedChargerEventCount counts the events that no simulator accepted.
 	FailedChargerEventCount int64 `json:"failed_charger_event_count"`
 	// FirstError is the first failure of a write or a charger event.
@@ -41,6 +43,7 @@ type Lag struct {
 func (s *Statistics) Add(other Statistics) {
 	s.SavedChangeCount += other.SavedChangeCount
 	s.FailedWriteCount += other.FailedWriteCount
+	s.ShedChangeCount += other.ShedChangeCount
 	s.RetryCount += other.RetryCount
 	s.FailedChargerEventCount += other.FailedChargerEventCount
 	if s.RejectedWriteCounts == nil {
@@ -67,10 +70,11 @@ const (
 )
 
 type statisticsRecorder struct {
-	mutex      sync.Mutex
-	statistics Statistics
-	lagBuckets [lagBucketCount]int64
-	lagCount   int64
+	mutex          sync.Mutex
+	statistics     Statistics
+	lagBuckets     [lagBucketCount]int64
+	lagCount       int64
+	latestSaveTime time.Time
 }
 
 func (r *statisticsRecorder) recordWrite(request *Request, reply *Reply, isMeasured bool) {
@@ -80,6 +84,9 @@ func (r *statisticsRecorder) recordWrite(request *Request, reply *Reply, isMeasu
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if err == nil && reply.Received.After(r.latestSaveTime) {
+		r.latestSaveTime = reply.Received
+	}
 	if err == nil && isMeasured {
 		r.statistics.SavedChangeCount += int64(request.changeCount)
 	} else if err != nil {
