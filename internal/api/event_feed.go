@@ -208,7 +208,7 @@ func (f *eventFeed) addDepotEvents(stored *wire.EventPage) {
 
 func convertDepotEvent(stored *wire.DepotEvent) client.Event {
 	event := client.Event{
-		Time: time.UnixMicro(stored.UnixMicros).UTC(), Depot: stored.DepotId, Charger: stored.ChargerId, Connector: stored.ConnectorId, Vehicle: stored.VehicleId,
+		Time: time.UnixMicro(stored.UnixMicros).UTC(), Depot: stored.DepotId, Charger: cmp.Or(stored.ChargerId, stored.PluggedChargerId), Connector: stored.ConnectorId, Vehicle: stored.VehicleId,
 		Rule: stored.RuleId, ExcessAmps: stored.ExcessAmps, Departure: stored.DepartureId, DepartureTime: convertOptionalTime(stored.DepartureUnixMicros),
 		ShortfallWh: stored.ShortfallWh, Detail: stored.Text,
 	}

@@ -77,6 +77,7 @@ func (c *Controller) collectDepotGauges(output chan<- prometheus.Metric) {
 	// A controller that is cut off from the store has lost its depots, and their chargers, without knowing it.
 	if c.checkReadiness() == nil {
 		collectDepotProblems(summaries, output)
+		c.collectDepotLoads(summaries, output)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
@@ -17,6 +18,8 @@ import (
 const (
 	// finalReportTimeout bounds the attempts to save the reports of an epoch that has ended.
 	finalReportTimeout = time.Minute
+	// peakPeriod is how old the peak of a billing period may be in a plan.
+	peakPeriod = 5 * time.Minute
 	// exitReportTimeout bounds them when the process stops.
 	exitReportTimeout = 500 * time.Millisecond
 )
@@ -41,6 +44,8 @@ type epochReports struct {
 	tracker events.Tracker
 	// saved is closed once the latest reports are saved or given up. Those of one epoch are sent in order.
 	saved chan struct{}
+	// peakDueAt is the instant of the next query of the peak. The query sets it too.
+	peakDueAt atomic.Int64
 }
 
 func (e *epochReports) isSending() bool {
@@ -91,6 +96,9 @@ func (r *recordReporter) collectReports(ctx context.Context, d *depot, mode acco
 	d.useReconciler(func(current *reconciler.Reconciler) {
 		energy = current.CollectEnergy(r.controller.readInstant(), mode)
 		header, needsCaps = current.ObserveStates(r.controller.readInstant(), &epoch.tracker)
+		if now := r.controller.readInstant(); mode == accounting.Periodic && int64(now) >= epoch.peakDueAt.Load() {
+			r.queryPeak(ctx, d, epoch, current.BuildPeakQuery(now))
+		}
 	})
 	if needsCaps {
 		_ = r.observeCaps(d, &epoch.tracker) // The depot has left, or the panic is logged.
@@ -101,6 +109,21 @@ func (r *recordReporter) collectReports(ctx context.Context, d *depot, mode acco
 		}
 	}
 	r.sendReports(ctx, d, energy, changes)
+}
+
+// queryPeak does nothing if query is nil. After a failure, the next collection repeats it.
+func (r *recordReporter) queryPeak(ctx context.Context, d *depot, epoch *epochReports, query *wire.EnergyQuery) {
+	if query == nil {
+		return
+	}
+	epoch.peakDueAt.Store(int64(r.controller.readClock() + peakPeriod))
+	r.senders.Go(func() {
+		if page, err := r.store.QueryEnergy(ctx, query); err == nil {
+			d.useReconciler(func(current *reconciler.Reconciler) { current.SetPeakWatts(page.PeakWatts) })
+		} else {
+			epoch.peakDueAt.Store(0)
+		}
+	})
 }
 
 func (r *recordReporter) observeCaps(d *depot, tracker *events.Tracker) (err error) {

@@ -1,13 +1,18 @@
 package e2e
 
 import (
+	"cmp"
 	"encoding/csv"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -47,9 +52,7 @@ func TestTakeoverLosesAndDoublesNoEnergy(t *testing.T) {
 	c.patchCharger("-c1", object{"demand_max_amps": maxAmps, "session_energy_wh": 0})
 	c.waitForLimits(limits{"-c1": maxAmps})
 	c.patchCharger("-c1", object{"session_energy_wh": 4000})
-	var status client.DepotStatus
-	require.NoError(t, c.call(http.MethodGet, "/v1/depots/north/status", nil, &status))
-	require.NoError(t, c.findNode(status.Owner).Kill())
+	require.NoError(t, c.findOwner("north").Kill())
 	c.waitForSessions("finished 2500", "running 4000")
 	c.patchCharger("-c1", object{"session_energy_wh": 6000})
 	c.patchCharger("-c1", object{"demand_max_amps": 0})
@@ -70,7 +73,44 @@ func TestTakeoverLosesAndDoublesNoEnergy(t *testing.T) {
 	assert.Contains(t, c.runRefusedCLI("sessions --from -1h --until -2h"), "must be before until")
 }
 
-func (c *testCluster) findNode(name string) *localcluster.Node {
+func (c *testCluster) findOwner(depotID string) *localcluster.Node {
+	var status client.DepotStatus
+	require.NoError(c.t, c.call(http.MethodGet, "/v1/depots/"+depotID+"/status", nil, &status))
 	nodes := c.GetNodes()
-	return nodes[slices.IndexFunc(nodes, func(node *localcluster.Node) bool { return node.Name == name })]
+	return nodes[slices.IndexFunc(nodes, func(node *localcluster.Node) bool { return node.Name == status.Owner })]
+}
+
+func TestSessionHasItsVehicleAndCostAndItsRiskIsAnEvent(t *testing.T) {
+	t.Parallel()
+	c := startUnverifiedCluster(t, newDepot("north", 100, "c1"))
+	receiver := &eventReceiver{t: t}
+	webhook := httptest.NewServer(receiver)
+	defer webhook.Close()
+	defer c.startWebhookRelay(webhook.URL, filepath.Join(t.TempDir(), "cursor"))()
+	c.runCLI("tariff set north --currency EUR --price 0.25")
+	c.runCLI("vehicle set van-1 --depot north --tag 04A2B3C4")
+	c.runCLI("departure set early --vehicle van-1 --energy 500kWh --time", time.Now().Add(time.Hour).Format(time.RFC3339))
+	c.patchCharger("c1", object{"demand_max_amps": maxAmps, "vehicle_id": "04A2B3C4", "battery_wh": 600_000, "state_of_charge_percent": 10, "energy_speedup": 100})
+	waitUntil(t, func() error {
+		if energyWh := sumNodeMetric(t, c.findOwner("north"), "ampgrant_controller_depot_energy_watthours_total"); energyWh == 0 {
+			return errors.New("the owner has metered no energy")
+		}
+		return nil
+	})
+	receiver.waitForEvents("vehicle.at_risk c1 time")
+	c.patchCharger("c1", object{"demand_max_amps": 0})
+
+	var list client.SessionList
+	waitUntil(t, func() error {
+		if err := c.call(http.MethodGet, "/v1/sessions?vehicle=van-1&ended=true", nil, &list); err != nil || len(list.Sessions) != 1 {
+			return cmp.Or(err, fmt.Errorf("expected one session, actual %+v", list.Sessions))
+		}
+		return nil
+	})
+	session := list.Sessions[0]
+	require.NotNil(t, session.Cost)
+	assert.InDelta(t, float64(session.EnergyWh)/1000*0.25, *session.Cost, 1e-4)
+	assert.Equal(t, []any{client.SessionFinished, "EUR"}, []any{session.State, session.Currency})
+	c.runCLI("departure delete early")
+	receiver.waitForEvents("vehicle.risk_ended c1 time")
 }

@@ -110,6 +110,8 @@ type DepotEvent struct {
 	ShortfallWh         int64  `protobuf:"varint,11,opt,name=shortfall_wh,json=shortfallWh,proto3" json:"shortfall_wh,omitempty"`
 	DepartureUnixMicros int64  `protobuf:"varint,12,opt,name=departure_unix_micros,json=departureUnixMicros,proto3" json:"departure_unix_micros,omitempty"`
 	ExcessAmps          int32  `protobuf:"varint,13,opt,name=excess_amps,json=excessAmps,proto3" json:"excess_amps,omitempty"`
+	// With departure_id: the charger of its vehicle, if that is known.
+	PluggedChargerId string `protobuf:"bytes,20,opt,name=plugged_charger_id,json=pluggedChargerId,proto3" json:"plugged_charger_id,omitempty"`
 	// In a report only, beside kind: the owner has reported every subject of that kind that is not in its normal state.
 	CompletesKind bool `protobuf:"varint,14,opt,name=completes_kind,json=completesKind,proto3" json:"completes_kind,omitempty"`
 	// The store sets the rest.
@@ -242,6 +244,13 @@ func (x *DepotEvent) GetExcessAmps() int32 {
 		return x.ExcessAmps
 	}
 	return 0
+}
+
+func (x *DepotEvent) GetPluggedChargerId() string {
+	if x != nil {
+		return x.PluggedChargerId
+	}
+	return ""
 }
 
 func (x *DepotEvent) GetCompletesKind() bool {
@@ -604,7 +613,7 @@ var File_ampgrant_wire_v1_events_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_events_proto_rawDesc = "" +
 	"\n" +
-	"\x1dampgrant/wire/v1/events.proto\x12\x10ampgrant.wire.v1\"\xd8\x06\n" +
+	"\x1dampgrant/wire/v1/events.proto\x12\x10ampgrant.wire.v1\"\x86\a\n" +
 	"\n" +
 	"DepotEvent\x125\n" +
 	"\x04kind\x18\x01 \x01(\x0e2!.ampgrant.wire.v1.DepotEvent.KindR\x04kind\x12\x1d\n" +
@@ -624,7 +633,8 @@ const file_ampgrant_wire_v1_events_proto_rawDesc = "" +
 	"\fshortfall_wh\x18\v \x01(\x03R\vshortfallWh\x122\n" +
 	"\x15departure_unix_micros\x18\f \x01(\x03R\x13departureUnixMicros\x12\x1f\n" +
 	"\vexcess_amps\x18\r \x01(\x05R\n" +
-	"excessAmps\x12%\n" +
+	"excessAmps\x12,\n" +
+	"\x12plugged_charger_id\x18\x14 \x01(\tR\x10pluggedChargerId\x12%\n" +
 	"\x0ecompletes_kind\x18\x0e \x01(\bR\rcompletesKind\x12\x16\n" +
 	"\x06number\x18\x0f \x01(\x04R\x06number\x12\x19\n" +
 	"\bdepot_id\x18\x10 \x01(\tR\adepotId\x12@\n" +

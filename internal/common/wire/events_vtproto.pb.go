@@ -38,6 +38,7 @@ func (m *DepotEvent) CloneVT() *DepotEvent {
 	r.ShortfallWh = m.ShortfallWh
 	r.DepartureUnixMicros = m.DepartureUnixMicros
 	r.ExcessAmps = m.ExcessAmps
+	r.PluggedChargerId = m.PluggedChargerId
 	r.CompletesKind = m.CompletesKind
 	r.Number = m.Number
 	r.DepotId = m.DepotId
@@ -250,6 +251,9 @@ func (this *DepotEvent) EqualVT(that *DepotEvent) bool {
 		return false
 	}
 	if this.Epoch != that.Epoch {
+		return false
+	}
+	if this.PluggedChargerId != that.PluggedChargerId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -473,6 +477,15 @@ func (m *DepotEvent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.PluggedChargerId) > 0 {
+		i -= len(m.PluggedChargerId)
+		copy(dAtA[i:], m.PluggedChargerId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PluggedChargerId)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.Epoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
@@ -1001,6 +1014,10 @@ func (m *DepotEvent) SizeVT() (n int) {
 	}
 	if m.Epoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Epoch))
+	}
+	l = len(m.PluggedChargerId)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1726,6 +1743,38 @@ func (m *DepotEvent) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PluggedChargerId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PluggedChargerId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

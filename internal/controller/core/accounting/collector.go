@@ -27,6 +27,7 @@ type Collector struct {
 	// hasBacklog is set if the latest report was full.
 	hasBacklog bool
 
+	meteredWh   int64
 	reportCount uint64
 	reportedAt  unit.Instant
 	baseLoads   []*wire.BaseLoadSum
@@ -50,6 +51,11 @@ type charger struct {
 	bootID     uint64
 	clock      int64
 	connectors []connector
+}
+
+// GetMeteredWh returns the energy since each connector's first reading. It is for metrics, which tolerate its reset.
+func (c *Collector) GetMeteredWh() int64 {
+	return c.meteredWh
 }
 
 // RecordStatus takes a Status that was received at now. findVehicle returns the id for a Session.VehicleKey, or "".

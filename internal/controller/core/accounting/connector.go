@@ -45,6 +45,11 @@ func (c *Collector) addReading(target *connector, next reading) {
 	if isOutdated || next.energyWh < 0 || next.energyWh > wire.MaxSessionEnergyWh {
 		return
 	}
+	if isSameSession && riseWh >= 0 {
+		c.meteredWh += riseWh
+	} else if target.hasLatest && !next.hasEnded && next.start >= latest.start {
+		c.meteredWh += next.energyWh
+	}
 	isBoundary := !isSameSession || riseWh < 0 || next.hasEnded != latest.hasEnded
 	start := c.getIntervalStart(next.takenAt)
 	isNextInterval := c.getIntervalStart(latest.takenAt) != start

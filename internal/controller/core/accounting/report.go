@@ -3,6 +3,7 @@ package accounting
 import (
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/planning"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
@@ -14,6 +15,8 @@ const (
 	reportPeriod = time.Minute
 	// maxReadingCount keeps a report far below the record store's limit.
 	maxReadingCount = 4096
+	// priceDuration is how late energy may be reported, and still get a price.
+	priceDuration = 48 * time.Hour
 	// maxBaseLoadCount is a week of intervals.
 	maxBaseLoadCount = 7 * 96
 )
@@ -66,6 +69,18 @@ func (c *Collector) Collect(sample Sample, mode Mode) *wire.EnergyReport {
 	c.baseLoads, c.hasBoundary, c.hasBacklog = nil, false, false
 	c.takeReadings(report, isPeriodic)
 	return report
+}
+
+// AddPrices gives a report with readings the prices of the last priceDuration. tariff may be nil.
+func AddPrices(report *wire.EnergyReport, tariff *wire.Tariff, location *time.Location) {
+	if len(report.Connectors) == 0 {
+		return
+	}
+	end := time.UnixMicro(report.UnixMicros)
+	report.Currency = tariff.GetCurrency()
+	for _, price := range planning.ListPrices(tariff, end.Add(-priceDuration), end, location) {
+		report.Prices = append(report.Prices, &wire.EnergyPrice{Start: price.Start.UnixMicro(), End: price.End.UnixMicro(), PricePerKwh: float64(price.MicrosPerKWh) / 1e6})
+	}
 }
 
 // takeReadings takes the queued readings, and with includesLatest also the newest of each running session.

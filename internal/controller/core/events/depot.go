@@ -21,6 +21,27 @@ func (t *Tracker) ObserveCondition(storeTime unit.StoreTime, summary *wire.Depot
 	t.StartRound(wire.DepotEvent_KIND_CONDITION, storeTime).Observe(Subject{}, State{Name: condition})
 }
 
+// ObserveRisks takes a complete forecast.
+func (t *Tracker) ObserveRisks(storeTime unit.StoreTime, readiness *wire.DepotReadiness) {
+	round := t.StartRound(wire.DepotEvent_KIND_RISK, storeTime)
+	for _, vehicle := range readiness.Vehicles {
+		if vehicle.ShortfallWh == 0 {
+			continue
+		}
+		// A departure stays the same subject when its vehicle arrives.
+		subject := Subject{DepartureID: vehicle.DepartureId}
+		if vehicle.DepartureId == "" {
+			subject = Subject{ID: vehicle.ChargerId, ConnectorID: vehicle.ConnectorId}
+		}
+		if event := round.Observe(subject, State{Name: "short"}); event != nil {
+			event.VehicleId, event.Text, event.ShortfallWh, event.DepartureUnixMicros = vehicle.VehicleId, vehicle.ShortfallReason, vehicle.ShortfallWh, vehicle.DepartureUnixMicros
+			event.PluggedChargerId = vehicle.ChargerId
+		}
+	}
+	round.Finish()
+	round.Complete()
+}
+
 // HasPendingCaps reports whether the latest call of ObserveCaps has seen one that is not enforced.
 func (t *Tracker) HasPendingCaps() bool {
 	return len(t.pendingVersions) > 0

@@ -68,9 +68,12 @@ func (t *Tracker) StartRound(kind wire.DepotEvent_Kind, storeTime unit.StoreTime
 	return r
 }
 
-// Observe takes each subject at most once. It returns nil if its state is unchanged, and otherwise the event, to which the caller may add details.
+// Observe ignores a subject that the round has had. It returns nil if its state is unchanged, and otherwise the event, to which the caller may add details.
 func (r *Round) Observe(subject Subject, state State) *wire.DepotEvent {
 	previous, isKnown := r.states[subject]
+	if previous.roundNumber == r.number {
+		return nil
+	}
 	r.states[subject] = observation{state, r.number}
 	if r.observedCount++; isKnown && previous.State == state {
 		return nil

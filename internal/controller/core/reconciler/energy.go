@@ -3,7 +3,9 @@ package reconciler
 import (
 	"cmp"
 	"math/bits"
+	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/planning"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/accounting"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/meter"
@@ -17,8 +19,28 @@ func (r *Reconciler) recordEnergy(now unit.Instant, index int, status *chargerpb
 	r.energy.RecordStatus(now, accounting.Charger{Handle: int(r.chargers[index].handle), ID: config.ID, MaxWatts: maxWatts}, status, r.findVehicleID)
 }
 
-func (r *Reconciler) findVehicleID([]byte) string {
-	return ""
+func (r *Reconciler) findVehicleID(vehicleKey []byte) string {
+	return r.charging.items.FindVehicle(vehicleKey).GetId()
+}
+
+// GetMeteredWh returns the energy that the chargers have reported in this epoch.
+func (r *Reconciler) GetMeteredWh() int64 {
+	return r.energy.GetMeteredWh()
+}
+
+// BuildPeakQuery returns the query for SetPeakWatts, or nil unless the plan needs that.
+func (r *Reconciler) BuildPeakQuery(now unit.Instant) *wire.EnergyQuery {
+	settings := r.charging.items.GetSettings()
+	if settings.GetObjective() != planning.ObjectivePeak || !r.clock.IsKnown() {
+		return nil
+	}
+	storeTime := r.clock.GetStoreTime(now)
+	start := planning.FindBillingPeriodStart(settings, storeTime.ToTime(), r.getLocation())
+	return &wire.EnergyQuery{Kind: wire.EnergyQuery_KIND_PEAK, DepotId: r.depotID, From: start.UnixMicro(), Until: int64(storeTime) + 1}
+}
+
+func (r *Reconciler) getLocation() *time.Location {
+	return cmp.Or(r.schedule.calendar.Location, time.UTC)
 }
 
 // CollectEnergy returns a report for the record store, or nil. The caller calls it in each accounting.CollectionPeriod.
@@ -38,6 +60,7 @@ func (r *Reconciler) CollectEnergy(now unit.Instant, mode accounting.Mode) *wire
 	if report != nil {
 		report.DepotId, report.Epoch = r.depotID, r.GetClaim().Epoch
 		report.Context = &wire.DepotContext{TimeZone: cmp.Or(r.schedule.timeZone, "UTC"), Labels: r.labels}
+		accounting.AddPrices(report, r.charging.items.GetTariff(), r.getLocation())
 	}
 	return report
 }

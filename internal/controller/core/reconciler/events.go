@@ -8,6 +8,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/events"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/roster"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
@@ -45,6 +46,9 @@ func (r *Reconciler) ObserveStates(now unit.Instant, tracker *events.Tracker) (h
 	}
 	plugs.Finish()
 	faults.Finish()
+	if readiness := r.GetReadiness(); readiness.PlanKind == roster.KindFull || readiness.PlanKind == roster.KindNone {
+		tracker.ObserveRisks(storeTime, readiness)
+	}
 	w := r.capWatch
 	r.capWatch = capWatch{layout: r.layout, selection: r.selection}
 	return header, w.hasChanged || w.layout != r.layout || !w.selection.IsEqual(r.selection) || summary.OverCapCount > 0 || tracker.HasPendingCaps()
