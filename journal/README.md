@@ -25,6 +25,8 @@ then; [docs/](../docs) describes it as it is.
 - [OCPP chargers that break the specification, and outages of the CSMS](ocpp-quirks.md)
 - [OCPP billing through an outbox](ocpp-billing.md)
 - [Resuming a transaction that has ended at 0 A](ocpp-resume.md)
+- [Where the gateway departed from the OCPP specification](ocpp-conformance.md)
+- [What chargers report of their connectors](connectors.md)
 - [Allocation: the whole depot, or only what a change affects](allocation.md)
 - [Charging to a departure time](charge-planning.md)
 

@@ -56,7 +56,7 @@ No cluster counts this current, so use a circuit that carries the charger's hard
 }
 
 func (o *qualifyOptions) run(command *cobra.Command, chargerID string) error {
-	err := cmp.Or(topology.ValidateID("CHARGER", chargerID),
+	err := cmp.Or(topology.ValidateChargerID("CHARGER", chargerID),
 		invalid.CheckRange("--reply-timeout-seconds", o.model.ReplyTimeoutSeconds, 1, topology.MaxReplyTimeoutSeconds))
 	if err != nil {
 		return err

@@ -24,7 +24,10 @@ import (
 // ocppOptions holds the gateway's flags for OCPP.
 type ocppOptions struct {
 	listenAddress, passwordsPath, certificatePath, keyPath string
-	upstream                                               upstreamOptions
+	// rsaCertificatePath serves chargers that have only OCPP's TLS_RSA suites. It is empty by default, because those
+	// lack forward secrecy. Set it once such a charger fails its handshake (journal/ocpp-conformance.md).
+	rsaCertificatePath, rsaKeyPath string
+	upstream                       upstreamOptions
 }
 
 type upstreamOptions struct {
@@ -38,22 +41,25 @@ func (o *ocppOptions) addFlags(command *cobra.Command) {
 	flags.StringVar(&o.passwordsPath, "ocpp-passwords", "", "`file` that \"ampgrant init charger-password\" writes (default: client certificates only)")
 	flags.StringVar(&o.certificatePath, "ocpp-tls-cert", "", "certificate chain `file` for OCPP chargers (default: the gateway's own)")
 	flags.StringVar(&o.keyPath, "ocpp-tls-key", "", "key `file` of --ocpp-tls-cert")
+	flags.StringVar(&o.rsaCertificatePath, "ocpp-rsa-cert", "", "RSA certificate chain `file` for OCPP chargers that lack ECDSA (default: refuse them)")
+	flags.StringVar(&o.rsaKeyPath, "ocpp-rsa-key", "", "key `file` of --ocpp-rsa-cert")
 	flags.StringVar(&o.upstream.url, "csms", "", "relay OCPP chargers to the CSMS at this wss:// `URL` (default: answer them)")
 	flags.StringVar(&o.upstream.passwordsPath, "csms-passwords", "", "`file` with a charger id and its password at the CSMS on each line")
 	flags.StringVar(&o.upstream.caPath, "csms-ca", "", "`file` with the CAs of the CSMS (default: the system's)")
 	flags.StringVar(&o.upstream.certificatePath, "csms-tls-cert", "", "client certificate `file` for the CSMS")
 	flags.StringVar(&o.upstream.keyPath, "csms-tls-key", "", "key `file` of --csms-tls-cert")
 	flags.StringSliceVar(&o.upstream.policy.AllowedActions, "csms-allow-actions", nil, "`actions` of the CSMS to relay although they could lift a limit")
-	flags.StringSliceVar(&o.upstream.policy.AllowedSettings, "csms-allow-settings", nil, "further configuration keys and components (`names`) that the CSMS may change")
+	flags.StringSliceVar(&o.upstream.policy.AllowedSettings, "csms-allow-settings", nil, "further configuration keys, components and Component.Variable (`names`) that the CSMS may change")
 	command.MarkFlagsRequiredTogether("ocpp-tls-cert", "ocpp-tls-key")
+	command.MarkFlagsRequiredTogether("ocpp-rsa-cert", "ocpp-rsa-key")
 	command.MarkFlagsRequiredTogether("csms-tls-cert", "csms-tls-key")
 }
 
 // load opens the listener. It returns nil without --ocpp-listen.
 func (o *ocppOptions) load(ctx context.Context, localNode *node.Node) (*gateway.OCPPConfig, error) {
 	if o.listenAddress == "" {
-		if o.passwordsPath != "" || o.certificatePath != "" || o.upstream.url != "" {
-			return nil, errors.New("--ocpp-passwords, --ocpp-tls-cert and --csms require --ocpp-listen")
+		if o.passwordsPath != "" || o.certificatePath != "" || o.rsaCertificatePath != "" || o.upstream.url != "" {
+			return nil, errors.New("--ocpp-passwords, --ocpp-tls-cert, --ocpp-rsa-cert and --csms require --ocpp-listen")
 		}
 		return nil, nil
 	}
@@ -64,6 +70,12 @@ func (o *ocppOptions) load(ctx context.Context, localNode *node.Node) (*gateway.
 	}
 	if config.TLSConfig, err = localNode.Credentials.OCPPServerConfig(certificate); err != nil {
 		return nil, err
+	}
+	if certificate, err = watchKeyPair(localNode.WatchCertificates, "ocpp-rsa", o.rsaCertificatePath, o.rsaKeyPath); certificate != nil {
+		err = pki.AddRSACertificate(config.TLSConfig, certificate)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("--ocpp-rsa-cert: %w", err)
 	}
 	if config.Server.Passwords, err = openPasswordFile("--ocpp-passwords", o.passwordsPath, passwordfile.Open); err != nil {
 		return nil, err
@@ -147,7 +159,7 @@ it changes. A password identifies a device, so retire the charger before it gets
 		Example: "  ampgrant init charger-password north-001",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if err := topology.ValidateID("CHARGER", arguments[0]); err != nil {
+			if err := topology.ValidateChargerID("CHARGER", arguments[0]); err != nil {
 				return err
 			}
 			password, err := passwordfile.AddPassword(provision.Directory(*directory).GetOCPPPasswordsPath(), arguments[0])

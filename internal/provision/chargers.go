@@ -34,7 +34,7 @@ func IssueCharger(directory Directory, chargerID, requestPath string, options pk
 }
 
 func signRequest(issuer *pki.ChargerIssuer, chargerID, requestPath string, options pki.LeafOptions) ([]byte, pki.KeyID, error) {
-	if err := topology.ValidateID("charger id", chargerID); err != nil {
+	if err := topology.ValidateChargerID("charger id", chargerID); err != nil {
 		return nil, pki.KeyID{}, fmt.Errorf("%s: %w", requestPath, err)
 	}
 	publicKey, err := ReadPublicKey(requestPath)

@@ -84,7 +84,11 @@ func (i *CapInterval) formatCSVRow() []string {
 		circuit, exceededCap, amount, unit = excess.Circuit, strconv.FormatInt(capValue, 10), strconv.FormatInt(excessValue, 10), capUnit
 		omittedCount = strconv.Itoa(excess.OmittedChargerCount)
 		for _, charger := range excess.Chargers {
-			chargerIDs = append(chargerIDs, charger.Charger)
+			id := charger.Charger
+			if strings.Contains(id, " ") {
+				id = strconv.Quote(id) // Spaces separate the ids.
+			}
+			chargerIDs = append(chargerIDs, id)
 		}
 	}
 	return []string{

@@ -31,6 +31,7 @@ func TestEachMessageOfTheCodecIsValidByTheOfficialSchemas(t *testing.T) {
 			version.NewRemoteStart(1, "DEPOT"), version.NewRemoteStop(transactionID), version.NewForcedStop(1),
 			version.NewAvailabilityChange(0, true), version.NewAvailabilityChange(1, false),
 			version.NewSettingRead(codec.SettingAttempts), version.NewSettingWrite(codec.SettingPingInterval, "10"),
+			version.NewSettingRead(codec.SettingRateUnits), version.NewProfileClear(codec.ClearCriteria{Purpose: codec.PurposeTransactionDefault}),
 			codec.NewTrigger(codec.ActionMeterValues, 0, 0),
 		}
 		if version == codec.Version16 {

@@ -57,7 +57,7 @@ func newDepartureSetCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.SortFlags = false
 	flags.Func("vehicle", "`id` of the vehicle", newIDSetter(&departure.Vehicle))
-	flags.Func("charger", "`id` of the charger at which it plugs in", newIDSetter(&departure.Charger))
+	flags.Func("charger", "`id` of the charger at which it plugs in", newChargerIDSetter(&departure.Charger))
 	flags.Func("connector", "`number` of the charger's connector", func(text string) error {
 		connector, _, err := document.ParseInteger(text, 32, document.RoundNever)
 		departure.Connector = int32(connector)
@@ -141,7 +141,7 @@ func formatNeed(energyWh int64, targetPercent int32) string {
 func addDepartureFilterFlags(s *session, command *cobra.Command, filter *client.DepartureFilter) {
 	command.Flags().Func("depot", "those of the depot with this `id`", newIDSetter(&filter.Depot))
 	command.Flags().Func("vehicle", "those of the vehicle with this `id`", newIDSetter(&filter.Vehicle))
-	command.Flags().Func("charger", "those that name the charger with this `id`", newIDSetter(&filter.Charger))
+	command.Flags().Func("charger", "those that name the charger with this `id`", newChargerIDSetter(&filter.Charger))
 	command.Flags().Func("roster", "those from the roster with this `name`", newIDSetter(&filter.Roster))
 	setFlagCompletion(command, "depot", s.completeIDs(listDepotIDs))
 	filter.Limit = maxPageSize

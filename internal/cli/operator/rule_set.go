@@ -133,7 +133,7 @@ func (s *session) addRuleFlags(command *cobra.Command, rule *client.Rule) {
 	flags.StringToStringVar(&rule.Scope.Labels, "labels", nil, "apply in each depot that has all these `key=value` labels")
 	flags.Func("depot", "apply in the depot with this `id`", newIDSetter(&rule.Scope.Depot))
 	flags.Func("circuit", "apply to the circuit of --depot with this `id`", newIDSetter(&rule.Scope.Circuit))
-	flags.Func("charger", "apply to the charger with this `id`", newIDSetter(&rule.Scope.Charger))
+	flags.Func("charger", "apply to the charger with this `id`", newChargerIDSetter(&rule.Scope.Charger))
 	addEffectFlag(command, &rule.MaxAmps, document.RoundDown, "max-amps", "cap the sum in the scope at these `amps` on each phase")
 	addEffectFlag(command, &rule.MaxPercent, document.RoundDown, "max-percent", "cap the sum in the scope at this `percentage` of the rating")
 	addEffectFlag(command, &rule.MaxWatts, document.RoundDown, "max-watts", "cap the sum in the scope at these `watts` over three phases")
@@ -149,6 +149,13 @@ func (s *session) addRuleFlags(command *cobra.Command, rule *client.Rule) {
 	cobra.CheckErr(flags.SetAnnotation("reason", AllowsEmptyAnnotation, nil))
 	setFlagCompletion(command, "depot", s.completeIDs(listDepotIDs))
 	setFlagCompletion(command, "charger", s.completeIDs(listChargerIDs))
+}
+
+func newChargerIDSetter(target *string) func(string) error {
+	return func(text string) error {
+		*target = text
+		return topology.ValidateChargerID("id", text)
+	}
 }
 
 // newIDSetter refuses an empty id, which as a circuit would widen the scope to the depot.

@@ -135,18 +135,30 @@ func parseSecrets(path string, content []byte, isPlain bool) (map[string][]strin
 	secrets := map[string][]string{}
 	lines := strings.Split(strings.TrimPrefix(string(content), "\uFEFF"), "\n")
 	for index, line := range lines {
-		switch fields := strings.Fields(line); {
+		switch fields, secret := splitLine(line); {
 		case len(fields) == 0:
 		case len(fields) == 2 && !isPlain && index == len(lines)-1 && len(fields[1]) < hex.EncodedLen(sha256.Size):
 			return nil, fmt.Errorf("%s, line %d: ends within a hash, so the file is incomplete", path, index+1)
 		case len(fields) == 2 || len(fields) > 2 && isPlain:
-			_, secret, _ := strings.Cut(line, fields[0])
-			secrets[fields[0]] = append(secrets[fields[0]], strings.TrimSpace(secret))
+			secrets[fields[0]] = append(secrets[fields[0]], secret)
 		default:
 			return nil, fmt.Errorf("%s, line %d: has %d fields, expected a charger id and a secret", path, index+1, len(fields))
 		}
 	}
 	return secrets, nil
+}
+
+// splitLine returns the charger id and each word of the secret, and the whole secret. An id with a space has double quotes.
+func splitLine(line string) (fields []string, secret string) {
+	line = strings.TrimSpace(line)
+	if fields = strings.Fields(line); len(fields) == 0 {
+		return nil, ""
+	}
+	id, secret := fields[0], line[len(fields[0]):]
+	if quotedID, rest, isClosed := strings.Cut(line[1:], `"`); line[0] == '"' && isClosed {
+		id, secret = quotedID, rest
+	}
+	return append([]string{id}, strings.Fields(secret)...), strings.TrimSpace(secret)
 }
 
 // Authenticate returns the SHA-256 of password, which identifies the device (O7), or nil
@@ -192,6 +204,9 @@ func AddPassword(path, chargerID string) (string, error) {
 	random := make([]byte, passwordBytes)
 	rand.Read(random)
 	password := hex.EncodeToString(random)
+	if strings.Contains(chargerID, " ") {
+		chargerID = `"` + chargerID + `"`
+	}
 	line := fmt.Sprintf("%s %x\n", chargerID, sha256.Sum256([]byte(password)))
 	if len(content) > 0 && !bytes.HasSuffix(content, []byte("\n")) {
 		line = "\n" + line

@@ -107,7 +107,7 @@ func (e *Event) validate() error {
 	case e.Delete != nil:
 		return topology.ValidateID("delete.id", e.Delete.ID)
 	case e.Charger != nil:
-		return topology.ValidateID("charger.id", e.Charger.ID)
+		return topology.ValidateChargerID("charger.id", e.Charger.ID)
 	case e.Fault != "" && e.Fault != FaultStorm && e.Fault != FaultRestartStores && !slices.Contains(outageFaults, e.Fault):
 		return fmt.Errorf("fault %q is not %q, %q or one of %v", e.Fault, FaultStorm, FaultRestartStores, outageFaults)
 	}

@@ -32,7 +32,7 @@ function createActions(context, actions, id, scope) {
   const target = scope.circuit ? `${context.id}-${id}` : id;
   return actions
     .filter(({ defaults }) => writableTiers.some((tier) => tier === (defaults.tier ?? tier)))
-    .map(({ text, defaults }) => createButton(text, id, () => editRule(context, { ...defaults, id: `${text.toLowerCase()}-${target}`.slice(0, maxSuggestedIDLength), scope })));
+    .map(({ text, defaults }) => createButton(text, id, () => editRule(context, { ...defaults, id: `${text.toLowerCase()}-${target}`.replace(/[@=| ]/g, "_").slice(0, maxSuggestedIDLength), scope })));
 }
 
 /** @param {DepotContext} context @returns {Column<CircuitRow>[]} */

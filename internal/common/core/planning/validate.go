@@ -59,7 +59,10 @@ func ValidateItem(item *wire.PlanningItem) error {
 func validateDeparture(d *wire.Departure) error {
 	var errs invalid.List
 	errs.Add(topology.ValidateID("id", d.Id))
-	for _, optional := range [...][2]string{{"depot", d.DepotId}, {"vehicle", d.VehicleId}, {"charger", d.ChargerId}, {"roster", d.Roster}} {
+	if d.ChargerId != "" {
+		errs.Add(topology.ValidateChargerID("charger", d.ChargerId))
+	}
+	for _, optional := range [...][2]string{{"depot", d.DepotId}, {"vehicle", d.VehicleId}, {"roster", d.Roster}} {
 		if optional[1] != "" {
 			errs.Add(topology.ValidateID(optional[0], optional[1]))
 		}

@@ -113,7 +113,7 @@ func (p *rosterParser) addRow(r row) {
 		return
 	}
 	added := RosterRow{Line: r.line, Departure: planning.Departure{
-		Depot: p.depotID, Vehicle: parseCell(r, vehicleColumn, parseID), Charger: parseCell(r, chargerColumn, parseID), Connector: parseCell(r, connectorColumn, parseConnector),
+		Depot: p.depotID, Vehicle: parseCell(r, vehicleColumn, parseID), Charger: parseCell(r, chargerColumn, parseChargerID), Connector: parseCell(r, connectorColumn, parseConnector),
 		EnergyWh: parseCell(r, energyColumn, ParseEnergy), TargetPercent: parseCell(r, targetColumn, ParsePercent),
 		BatteryWh: parseCell(r, batteryColumn, ParseEnergy), MaxAmps: parseCell(r, maxAmpsColumn, ParseAmps),
 	}}

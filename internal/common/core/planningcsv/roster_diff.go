@@ -10,6 +10,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
 	"github.com/veltra-depots/ampgrant/internal/common/core/planning"
 	"github.com/veltra-depots/ampgrant/internal/common/core/sheet"
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
@@ -111,7 +112,7 @@ func (r *ResolvedRoster) assignIDs() error {
 	earlierRows := map[string][]*RosterRow{}
 	for index := range r.Rows {
 		row := &r.Rows[index]
-		if row.ID = row.Depot + "." + row.getSubject() + "." + row.DepartureTime.Format(time.DateOnly); r.name != DefaultRosterName {
+		if row.ID = row.Depot + "." + topology.ReplaceChargerPunctuation(row.getSubject()) + "." + row.DepartureTime.Format(time.DateOnly); r.name != DefaultRosterName {
 			row.ID = r.name + "." + row.ID
 		}
 		earlier := earlierRows[row.ID]

@@ -172,7 +172,15 @@ func parseCell[T any](r row, column string, parse func(cell, unit string) (T, er
 }
 
 func parseID(cell, _ string) (string, error) {
-	if first, ok := errors.AsType[*invalid.Error](topology.ValidateID("", cell)); ok {
+	return checkID(cell, topology.ValidateID("", cell))
+}
+
+func parseChargerID(cell, _ string) (string, error) {
+	return checkID(cell, topology.ValidateChargerID("", cell))
+}
+
+func checkID(cell string, validationErr error) (string, error) {
+	if first, ok := errors.AsType[*invalid.Error](validationErr); ok {
 		return cell, cmp.Or(sheet.CheckID(cell), errors.New(first.Message))
 	}
 	return cell, sheet.CheckID(cell)

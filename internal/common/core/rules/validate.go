@@ -52,7 +52,7 @@ func (s *Scope) validate() error {
 	case s.Depot != "":
 		return topology.ValidateID("scope.depot", s.Depot)
 	case s.Charger != "":
-		return topology.ValidateID("scope.charger", s.Charger)
+		return topology.ValidateChargerID("scope.charger", s.Charger)
 	}
 	return topology.ValidateLabels("scope.labels", s.Labels)
 }

@@ -25,9 +25,24 @@ const idPunctuation = "._:-*#+"
 // files that only some hosts have, such as "localtime" and "posix/UTC".
 var timeZonePattern = regexp.MustCompile(`^[A-Z][A-Za-z0-9_+/-]{0,63}$`)
 
-// ValidateID checks the id of a depot, circuit, charger, rule or token. The
+// ValidateID checks the id of a depot, circuit, rule or token. The
 // error names field.
 func ValidateID(field, id string) error {
+	return validateID(field, id, idPunctuation)
+}
+
+// ValidateChargerID also accepts what OCPP allows in a charger's identity, since a CSMS knows the charger by it.
+func ValidateChargerID(field, id string) error {
+	if strings.HasPrefix(id, " ") || strings.HasSuffix(id, " ") || strings.Contains(id, "  ") {
+		return invalid.Errorf(field, id, "may have only single spaces, and none at its start or end")
+	}
+	return validateID(field, id, idPunctuation+"@=| ")
+}
+
+// ReplaceChargerPunctuation makes a charger's id usable within any other id.
+var ReplaceChargerPunctuation = strings.NewReplacer("@", "_", "=", "_", "|", "_", " ", "_").Replace
+
+func validateID(field, id, punctuation string) error {
 	switch {
 	case id == "":
 		return invalid.Errorf(field, id, "is required")
@@ -35,15 +50,14 @@ func ValidateID(field, id string) error {
 		return invalid.Errorf(field, id, "has %d bytes; the limit is %d", len(id), MaxIDLength)
 	case id == "." || id == "..":
 		return invalid.Errorf(field, id, "is not usable as a URL path segment")
-	case strings.ContainsFunc(id, func(r rune) bool { return !isIDCharacter(r) }):
-		return invalid.Errorf(field, id, "may contain only ASCII letters, digits and the characters %s", idPunctuation)
+	case strings.ContainsFunc(id, func(r rune) bool { return !isAlphanumeric(r) && !strings.ContainsRune(punctuation, r) }):
+		return invalid.Errorf(field, id, "may contain only ASCII letters, digits and the characters %s", strings.Replace(punctuation, " ", " and spaces", 1))
 	}
 	return nil
 }
 
-func isIDCharacter(r rune) bool {
-	return 'a' <= r && r <= 'z' || 'A' <= r && r <= 'Z' || '0' <= r && r <= '9' ||
-		strings.ContainsRune(idPunctuation, r)
+func isAlphanumeric(r rune) bool {
+	return 'a' <= r && r <= 'z' || 'A' <= r && r <= 'Z' || '0' <= r && r <= '9'
 }
 
 // ValidateLabels checks that keys are ids and that values are short text

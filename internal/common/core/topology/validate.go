@@ -183,7 +183,7 @@ func (d *Depot) validateChargers(circuitIndexes map[string]int, depotByCharger m
 
 func (c *Charger) validate() error {
 	return invalid.Join(
-		ValidateID("id", c.ID),
+		ValidateChargerID("id", c.ID),
 		c.validateCurrents(),
 		c.validatePhases(),
 		c.validateProtocol(),

@@ -65,13 +65,3 @@ func keepSamples(reported, previous *chargerpb.Connector) *chargerpb.Connector {
 	}
 	return merged
 }
-
-// CountVehicles returns the number of connectors with a vehicle.
-func (r Reports) CountVehicles() (count int) {
-	for _, report := range r {
-		if report.HasVehicle() {
-			count++
-		}
-	}
-	return count
-}

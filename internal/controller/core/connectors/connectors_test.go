@@ -19,7 +19,7 @@ func TestOmittedConnectorKeepsItsReport(t *testing.T) {
 	reports.Record(2, &chargerpb.Status{Connectors: []*chargerpb.Connector{{Id: 1, State: chargerpb.ConnectorState_CONNECTOR_STATE_AVAILABLE}}})
 	require.Len(t, reports, 2)
 	assert.Same(t, charging, reports[1].Connector)
-	assert.Equal(t, 1, reports.CountVehicles())
+	assert.Equal(t, Counts{Plugged: 1, Demanding: 1, Drawing: 1}, reports.Count(true))
 }
 
 func TestConvertTime(t *testing.T) {

@@ -78,7 +78,7 @@ func TestCSMSCannotLiftALimit(t *testing.T) {
 			{"ClearChargingProfile", `{"chargingProfileCriteria":{"stackLevel":1}}`, "Unknown"},
 			{"ClearChargingProfile", fmt.Sprintf(`{"chargingProfilePurpose":%q}`, maximum), "Unknown"},
 			{"ChangeConfiguration", `{"key":"AuthorizationKey","value":"x"}`, "Rejected"},
-			{"SetVariables", `{"setVariableData":[{"component":{"name":"TxCtrlr"}},{"component":{"name":"ClockCtrlr"}}]}`, "SecurityError"},
+			{"SetVariables", `{"setVariableData":[{"component":{"name":"TxCtrlr"},"Component":{"name":"ClockCtrlr"}}]}`, "SecurityError"},
 			{"ChangeConfiguration", `{"key":"TransactionMessageAttempts","value":"3"}`, "Rejected"},
 			{"UpdateFirmware", `{}`, "SecurityError"},
 			{"DataTransfer", `{"vendorId":"x"}`, "SecurityError"},

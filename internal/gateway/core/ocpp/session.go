@@ -356,6 +356,14 @@ func newRateLimitError() error {
 // parseChargerFrame takes a malformed reply for an error, if it can tell the call.
 func (s *Session) parseChargerFrame(message []byte) (codec.Frame, error) {
 	frame, isRecovered, err := codec.ParseChargerFrame(s.config.Version, message)
+	if err != nil {
+		if reply, isUnknown := s.config.Version.ParseUnknownType(message); isUnknown {
+			if reply != nil {
+				s.sendToCharger(*reply)
+			}
+			return codec.Frame{Type: codec.TypeResult}, nil // It is ignored like a reply to no call.
+		}
+	}
 	switch latest := s.calls.latest; {
 	case !isRecovered:
 		return frame, err

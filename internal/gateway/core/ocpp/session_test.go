@@ -191,7 +191,7 @@ func TestIdleConnectorDoesNotSpeakForASilentOne(t *testing.T) {
 
 func TestBadPeersEndTheirSession(t *testing.T) {
 	for _, message := range []string{
-		`{}`, `[]`, `[2]`, `[2,"1"`, `[5,"1",{}]`, `[2,"","Heartbeat",{}]`, `[3,"1",{"status":"Rejected","status":"Accepted"}]`,
+		`{}`, `[]`, `[2]`, `[2,"1"`, `[5,1,{}]`, `[2,"","Heartbeat",{}]`, `[3,"1",{"status":"Rejected","status":"Accepted"}]`,
 		`[2,"1","DataTransfer",{"data":"` + strings.Repeat("x", codec.MaxMessageBytes) + `"}]`,
 	} {
 		h := newHarness(t, codec.Version16)

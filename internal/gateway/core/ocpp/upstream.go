@@ -121,6 +121,8 @@ func (s *Session) filterUpstreamCall(now time.Time, request codec.Frame) {
 		s.proxy.SendReply(codec.NewStatusResult(request.ID, "Scheduled"))
 	case request.Action == codec.ActionClearProfile:
 		s.filterClear(request)
+	case request.Action == csms.ActionSetVariables:
+		s.filterVariables(request, refusal)
 	case isRefused:
 		s.proxy.SendReply(refusal)
 	default:
@@ -129,6 +131,22 @@ func (s *Session) filterUpstreamCall(now time.Time, request codec.Frame) {
 			s.observeUpstreamCall(request, reply)
 			reply.ID = request.ID
 			s.proxy.SendReply(reply)
+		})
+	}
+}
+
+// filterVariables relays the allowed part of a SetVariables. One that cannot be read gets refusal.
+func (s *Session) filterVariables(request, refusal codec.Frame) {
+	switch filter, isValid := s.config.Proxy.FilterVariables(request.Payload); {
+	case !isValid:
+		s.proxy.SendReply(refusal)
+	case filter.Allowed == nil:
+		s.proxy.SendReply(filter.CompleteReply(codec.NewResult(request.ID, codec.EmptyPayload)))
+	default:
+		s.relayUpstreamCall(codec.Call{Action: request.Action, Payload: filter.Allowed}, func(reply codec.Frame) {
+			s.checkSettings()
+			reply.ID = request.ID
+			s.proxy.SendReply(filter.CompleteReply(reply))
 		})
 	}
 }
@@ -150,7 +168,7 @@ func (s *Session) terminateTransactions(now time.Time, request codec.Frame) {
 // observeUpstreamCall takes the charger's reply to a call of the CSMS.
 func (s *Session) observeUpstreamCall(request, reply codec.Frame) {
 	switch action := request.Action; {
-	case action == "ChangeConfiguration" || action == "SetVariables":
+	case action == "ChangeConfiguration":
 		s.checkSettings()
 	case action == codec.ActionChangeAvailability:
 		s.recordUpstreamAvailability(request, reply)

@@ -274,7 +274,7 @@ func validateSelection(selection *wire.IdSelection) error {
 		return invalid.Errorf("ids", len(selection.GetIds()), "must have an element unless all is set, and none if it is")
 	}
 	for _, id := range selection.Ids {
-		if err := topology.ValidateID("ids", id); err != nil {
+		if err := topology.ValidateChargerID("ids", id); err != nil {
 			return err
 		}
 	}

@@ -17,7 +17,7 @@ func validateRewiredIDs(ids []string) error {
 		return invalid.Errorf("confirm_rewired", "", "has %d ids; the limit is %d", len(ids), topology.MaxWriteSize)
 	}
 	for _, id := range ids {
-		if err := topology.ValidateID("confirm_rewired", id); err != nil {
+		if err := topology.ValidateChargerID("confirm_rewired", id); err != nil {
 			return err
 		}
 	}

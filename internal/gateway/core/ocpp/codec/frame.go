@@ -3,8 +3,10 @@
 package codec
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"strconv"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -96,6 +98,28 @@ func parseFrame(message []byte, allowsDuplicateNames bool) (Frame, error) {
 		frame.Payload = EmptyPayload
 	}
 	return frame, frame.validate()
+}
+
+// ParseUnknownType recognizes a message whose type is not of OCPP-J 1.6 or 2.0.1. Its payload is ignored, and
+// OCPP 2.0.1 requires the error that reply then has. reply is nil in OCPP 1.6.
+func (v Version) ParseUnknownType(message []byte) (reply *Frame, isUnknown bool) {
+	decoder := jsontext.NewDecoder(bytes.NewBuffer(message))
+	var texts [3]string
+	for index, kind := range []jsontext.Kind{'[', '0', '"'} {
+		token, err := decoder.ReadToken()
+		if err != nil || token.Kind() != kind {
+			return nil, false
+		}
+		texts[index] = token.String()
+	}
+	number, err := strconv.Atoi(texts[1])
+	if id := texts[2]; err != nil || FrameType(number) >= TypeCall && FrameType(number) <= TypeError || id == "" || len(id) > MaxIDLength {
+		return nil, false
+	}
+	if v == Version201 {
+		reply = new(NewError(texts[2], "MessageTypeNotSupported", "the message type is unknown"))
+	}
+	return reply, true
 }
 
 type boundedElements struct {

@@ -129,7 +129,13 @@ func (p *Proxy) HandleMessage(now time.Time, message []byte) (call codec.Frame, 
 	switch answered := l.flight; {
 	case l.state != linkOpen:
 	case err != nil:
-		p.FailLink(now, fmt.Errorf("%w: %w", codec.ErrMalformed, err))
+		reply, isUnknown := l.version.ParseUnknownType(message)
+		if !isUnknown {
+			p.FailLink(now, fmt.Errorf("%w: %w", codec.ErrMalformed, err))
+		} else if reply != nil {
+			p.SendReply(*reply)
+		}
+		return codec.Frame{}, isUnknown
 	case frame.Type != codec.TypeCall && answered != nil && frame.ID == answered.id:
 		l.flight, l.isUnresponsive, l.needsHeartbeat = nil, false, false
 		frame.ErrorCode = codec.RemoveControlCharacters(frame.ErrorCode)

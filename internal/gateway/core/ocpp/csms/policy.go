@@ -14,7 +14,7 @@ import (
 type Policy struct {
 	// AllowedActions are relayed although they could, such as UpdateFirmware.
 	AllowedActions []string
-	// AllowedSettings are configuration keys of OCPP 1.6 and components of 2.0.1.
+	// AllowedSettings are configuration keys of OCPP 1.6, and components or Component.Variable of 2.0.1.
 	AllowedSettings []string
 }
 
@@ -35,19 +35,15 @@ var harmlessSettings = strings.Fields(`AllowOfflineTxForUnknownId AuthorizationC
 	StopTransactionOnInvalidId StopTxnAlignedData StopTxnSampledData
 	UnlockConnectorOnEVSideDisconnect WebSocketPingInterval
 	AlignedDataCtrlr AuthCacheCtrlr AuthCtrlr DisplayMessageCtrlr LocalAuthListCtrlr MonitoringCtrlr ReservationCtrlr
-	SampledDataCtrlr TariffCostCtrlr TxCtrlr`)
+	SampledDataCtrlr TariffCostCtrlr TxCtrlr
+	OCPPCommCtrlr.HeartbeatInterval OCPPCommCtrlr.ResetRetries OCPPCommCtrlr.UnlockOnEVSideDisconnect OCPPCommCtrlr.WebSocketPingInterval`)
 
 // upstreamFields has the fields that the filter inspects, in both versions.
 type upstreamFields struct {
 	Profile16 *profileHeader `json:"csChargingProfiles"`
 	Profile   *profileHeader `json:"chargingProfile"`
 
-	Key       string `json:"key"`
-	Variables []struct {
-		Component struct {
-			Name string `json:"name"`
-		} `json:"component"`
-	} `json:"setVariableData"`
+	Key string `json:"key"`
 }
 
 // profileHeader has ids of 32 bits, so one that a charger would truncate to ours is an error.
@@ -79,7 +75,8 @@ func ConcernsProfiles(request codec.Frame) bool {
 	return request.Action == codec.ActionClearProfile || request.Action != "GetChargingProfiles" && cmp.Or(fields.Profile, fields.Profile16) != nil
 }
 
-// FindRefusal answers a call that could lift a limit (O8). allowsProfiles is set if no transaction or default profile overrides the lease.
+// FindRefusal answers a call that could lift a limit (O8), and any SetVariables, which needs FilterVariables.
+// allowsProfiles is set if no transaction or default profile overrides the lease.
 func (p *Policy) FindRefusal(request codec.Frame, allowsProfiles bool) (refusal codec.Frame, isRefused bool) {
 	rejected := codec.NewStatusResult(request.ID, "Rejected")
 	var fields upstreamFields
@@ -88,11 +85,6 @@ func (p *Policy) FindRefusal(request codec.Frame, allowsProfiles bool) (refusal 
 		return rejected, codec.DecodeStrictly(request.Payload, &fields) != nil || !isHarmless(fields.Profile, allowsProfiles) || !isHarmless(fields.Profile16, allowsProfiles)
 	case "ChangeConfiguration":
 		return rejected, codec.DecodeStrictly(request.Payload, &fields) != nil || !p.isSettingAllowed(fields.Key)
-	case "SetVariables":
-		isRefused = codec.DecodeStrictly(request.Payload, &fields) != nil
-		for _, variable := range fields.Variables {
-			isRefused = isRefused || !p.isSettingAllowed(variable.Component.Name)
-		}
 	default:
 		isRefused = !slices.Contains(harmlessActions, request.Action) && !slices.Contains(p.AllowedActions, request.Action)
 	}
