@@ -13,9 +13,10 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/store/core/packed"
 )
 
-// The tables of a boundaryIndex. The positions of the first are minutes of the local day, and those of the others Unix microseconds.
+// The tables of a boundaryIndex. The positions of the first two are minutes of the local day, and those of the others Unix microseconds.
 const (
-	windowTable = iota
+	windowStartTable = iota
+	windowEndTable
 	startTable
 	// firstEndTable is followed by one for each further tier.
 	firstEndTable
@@ -54,9 +55,7 @@ func appendBoundaries(list []boundary, schedule rules.Schedule, tierIndex int) [
 		list = append(list, boundary{firstEndTable + tierIndex, endMicros})
 	}
 	if startMinute, endMinute, exists := schedule.GetWindow(); exists {
-		if list = append(list, boundary{windowTable, int64(startMinute)}); endMinute != startMinute {
-			list = append(list, boundary{windowTable, int64(endMinute)})
-		}
+		list = append(list, boundary{windowStartTable, int64(startMinute)}, boundary{windowEndTable, int64(endMinute)})
 	}
 	return list
 }
@@ -77,20 +76,24 @@ func (b boundary) getValue(isWide bool) string {
 	return ""
 }
 
-func (x *boundaryIndex) editRule(edit Edit) {
+// editTables changes the tables from first up to, but not including, end. Calls for disjoint ranges may run concurrently if one has all end tables.
+func (x *boundaryIndex) editTables(edit Edit, first, end int) {
 	if !edit.KeepsIdentity {
-		x.changeEntries(edit.Old, -1)
-		x.changeEntries(edit.New, 1)
+		x.changeEntries(edit.Old, -1, first, end)
+		x.changeEntries(edit.New, 1, first, end)
 	}
 }
 
 // changeEntries adds the entries of rule, which may be nil, or deletes them if change is negative.
-func (x *boundaryIndex) changeEntries(rule *wire.Rule, change int) {
-	if rule == nil {
+func (x *boundaryIndex) changeEntries(rule *wire.Rule, change, first, end int) {
+	if rule == nil || rule.Daily == nil && (end <= startTable || rule.StartUnixMicros == nil && rule.EndUnixMicros == nil) {
 		return
 	}
 	var keyBuffer [64]byte
 	for _, b := range appendBoundaries(make([]boundary, 0, 4), rule.GetSchedule(), GetTierIndex(rule.Tier)) {
+		if b.table < first || b.table >= end {
+			continue
+		}
 		if key := append(appendPosition(keyBuffer[:0], b.position), rule.Id...); change < 0 {
 			x.tables[b.table].Delete(shareString(key))
 		} else {
@@ -122,6 +125,10 @@ func (x *boundaryIndex) findNextPosition(table int, after int64) int64 {
 		return readPosition(key)
 	}
 	return rules.Never
+}
+
+func (x *boundaryIndex) findNextMinute(after int64) int64 {
+	return min(x.findNextPosition(windowStartTable, after), x.findNextPosition(windowEndTable, after))
 }
 
 func (x *boundaryIndex) appendIDs(ids [][]byte, table int, after, last int64) [][]byte {
@@ -160,10 +167,10 @@ func (s *Set) ListCrossedIDs(moves []Move, offsetSeconds iter.Seq[int32], includ
 		}
 	}
 	if includesAllDaily {
-		ids = x.appendIDs(ids, windowTable, -1, rules.MinutesPerDay)
-	} else if x.tables[windowTable].GetLength() > 0 {
+		ids = x.appendIDs(ids, windowStartTable, -1, rules.MinutesPerDay)
+	} else if x.tables[windowStartTable].GetLength() > 0 {
 		for _, minute := range listCrossedMinutes(moves, offsetSeconds) {
-			ids = x.appendIDs(ids, windowTable, minute-1, minute)
+			ids = x.appendIDs(x.appendIDs(ids, windowStartTable, minute-1, minute), windowEndTable, minute-1, minute)
 		}
 	}
 	slices.SortFunc(ids, bytes.Compare)
@@ -195,15 +202,15 @@ func (s *Set) FindNextBoundary(unixMicros int64, offsetSeconds iter.Seq[int32]) 
 	for table := startTable; table < tableCount; table++ {
 		next = min(next, x.findNextPosition(table, unixMicros))
 	}
-	if x.tables[windowTable].GetLength() == 0 {
+	if x.tables[windowStartTable].GetLength() == 0 {
 		return next
 	}
 	for offset := range offsetSeconds {
 		minute := getMinute(unixMicros + int64(offset)*1e6)
 		minuteOfDay := getMinuteOfDay(minute)
-		position := x.findNextPosition(windowTable, minuteOfDay)
+		position := x.findNextMinute(minuteOfDay)
 		if position == rules.Never {
-			position = x.findNextPosition(windowTable, -1) + rules.MinutesPerDay
+			position = x.findNextMinute(-1) + rules.MinutesPerDay
 		}
 		next = min(next, (minute+position-minuteOfDay)*microsPerMinute-int64(offset)*1e6)
 	}

@@ -164,13 +164,17 @@ type Edit struct {
 func (s *Set) Apply(edit Edit) {
 	s.editRule(edit)
 	s.editTargets(edit)
-	s.boundaries.editRule(edit)
+	s.boundaries.editTables(edit, 0, tableCount)
 }
 
 // ApplyAll is Apply for each edit, with a goroutine for each index. It iterates edits concurrently.
 func (s *Set) ApplyAll(edits iter.Seq[Edit]) {
 	var workers sync.WaitGroup
-	for _, apply := range [...]func(Edit){s.editRule, s.editTargets, s.boundaries.editRule} {
+	editTables := func(first, end int) func(Edit) { return func(edit Edit) { s.boundaries.editTables(edit, first, end) } }
+	for _, apply := range [...]func(Edit){
+		s.editRule, s.editTargets, editTables(windowStartTable, windowEndTable), editTables(windowEndTable, startTable),
+		editTables(startTable, firstEndTable), editTables(firstEndTable, tableCount),
+	} {
 		workers.Go(func() {
 			for edit := range edits {
 				apply(edit)
