@@ -22,6 +22,8 @@ const (
 	laneBulkUtility
 	laneBulkOperator
 	laneReading
+	// laneOperatorBatch is shed first, so that a few tokens that send batches do not delay all single writes of their tier.
+	laneOperatorBatch
 	laneCount
 )
 
@@ -57,6 +59,8 @@ func getWriteLane(write *wire.Write, changesTotals bool) lane {
 		return laneBulkSafety + lane(rank)
 	case writeLane.IsReading:
 		return laneReading
+	case writeLane.IsBatch:
+		return laneOperatorBatch
 	}
 	return laneSafety + lane(rank)
 }
@@ -140,7 +144,7 @@ func (s *laneSet) isWindowOpen(next *proposal, now time.Time) bool {
 		return false
 	case next.lane == laneControl || next.lane == laneSafety:
 		return true
-	case !next.lane.isBulk() && next.sizeBytes <= maxSmallEntryBytes:
+	case !next.lane.isBulk() && next.lane != laneOperatorBatch && next.sizeBytes <= maxSmallEntryBytes:
 		return s.inLogBytes[next.lane] < smallEntryWindowBytes
 	case !next.lane.isBulk():
 		return s.inLogBytes[next.lane] < windowBytes
@@ -161,9 +165,9 @@ func (s *laneSet) enqueueProposal(submitted *proposal) {
 // getAdmissionOrder puts the higher tiers first. The two lower bulk lanes take turns, so that neither starves the other.
 func (s *laneSet) getAdmissionOrder() [laneCount - 1]lane {
 	if s.latestBulkLane == laneBulkUtility {
-		return [...]lane{laneControl, laneReading, laneBulkSafety, laneUtility, laneBulkOperator, laneBulkUtility, laneOperator}
+		return [...]lane{laneControl, laneReading, laneBulkSafety, laneUtility, laneBulkOperator, laneBulkUtility, laneOperator, laneOperatorBatch}
 	}
-	return [...]lane{laneControl, laneReading, laneBulkSafety, laneUtility, laneBulkUtility, laneBulkOperator, laneOperator}
+	return [...]lane{laneControl, laneReading, laneBulkSafety, laneUtility, laneBulkUtility, laneBulkOperator, laneOperator, laneOperatorBatch}
 }
 
 func (s *laneSet) dequeueMerged(l lane) *proposal {

@@ -219,9 +219,15 @@ func (p *proposer) admitNextLocked() bool {
 	return false
 }
 
-// recordLag throttles the routine lanes.
-func (p *proposer) recordLag() {
-	p.changeLanes(func() { p.lanes.throttle.recordLag(time.Now()) })
+// recordLag throttles the lanes that have caused a controller's lag.
+func (p *proposer) recordLag(lag time.Duration) {
+	throttle, now := &p.lanes.throttle, time.Now()
+	p.changeLanes(func() { throttle.throttleRanks(throttle.findBlamedRank(now.Add(-lag)), now, lagReportDuration) })
+}
+
+// prepareTakeover throttles operators' batches, since the remaining controllers need their time for the moved depots.
+func (p *proposer) prepareTakeover() {
+	p.changeLanes(func() { p.lanes.throttle.throttleRanks(rankOperatorBatches, time.Now(), takeoverDuration) })
 }
 
 // releaseThrottled proposes what the throttle now admits, and refuses what it has held for too long.

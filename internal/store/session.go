@@ -42,6 +42,8 @@ type session struct {
 	outbox       *outbox[*wire.SessionUpdate]
 	sender       *stream.Sender[wire.SessionUpdate]
 	largeUpdates *deferredQueue
+	// roundTrip is that of the network when the stream opened.
+	roundTrip time.Duration
 
 	// attached is closed once the complete update is in the outbox.
 	attached               chan struct{}
@@ -105,6 +107,7 @@ func (t *leaderTerm) openSession(transport rpc.Store_SessionServer, open *wire.S
 	opened := &session{
 		id: id, term: t, transport: transport, ctx: ctx, cancel: cancel,
 		outbox:                 newOutbox[*wire.SessionUpdate](ctx, cancel, maxSessionWeight),
+		roundTrip:              stream.GetRoundTrip(transport.Context()),
 		largeUpdates:           newDeferredQueue(),
 		attached:               make(chan struct{}),
 		hasConfirmationRequest: make(chan struct{}, 1),
@@ -217,9 +220,9 @@ func (s *session) checkLag(appliedNumber uint64) {
 	s.confirmationsMutex.Lock()
 	lag := s.confirmations.measureLag(appliedNumber, time.Now())
 	s.confirmationsMutex.Unlock()
-	if lag > maxControllerLag {
+	if lag > maxControllerLag+s.roundTrip {
 		s.term.metrics.lagReports.Inc()
-		s.term.proposer.recordLag()
+		s.term.proposer.recordLag(lag)
 	}
 }
 

@@ -207,6 +207,7 @@ func (t *leaderTerm) expireControllers() {
 	for _, id := range t.liveness.takeExpired(time.Now()) {
 		t.logger.Warn("controller timed out; its depots move to the others", "controller", id.Name)
 		t.metrics.controllerExpiries.Inc()
+		t.proposer.prepareTakeover()
 		// After a failure, takeExpired returns the controller again one timeout later.
 		_ = t.proposer.submitProposal(newControllerProposal(wire.ControllerCommand_ACTION_EXPIRE, id), laneControl)
 	}

@@ -5,13 +5,16 @@ import (
 	"time"
 )
 
-// A controller applies its stream in order, so safety rules and confirmations wait behind every routine
-// update that it has not applied. While one lags, the routine lanes admit little. See journal/bugs/controller-overload.md.
+// A controller applies its stream in order, so safety rules and confirmations wait behind every small routine update
+// that it has not applied. While one lags, the lanes that have caused it admit little. See journal/load-shedding.md.
 const (
 	// maxControllerLag is the age of the oldest confirmation that a controller has not applied, from which it lags.
+	// The network's round trip does not count.
 	maxControllerLag = 250 * time.Millisecond
 	// lagReportDuration spans two heartbeats. A frozen controller sends none, and so throttles nothing.
 	lagReportDuration = 100 * time.Millisecond
+	// takeoverDuration is how long the loss of a controller counts as a lag of the others.
+	takeoverDuration = 500 * time.Millisecond
 	// laggingBytesPerSecond is about 600 rule writes/s in each lane, so that one slow controller stops no operator.
 	laggingBytesPerSecond = 64 << 10
 	// Afterwards the rate starts at recoveryBytesPerSecond and doubles in each rateDoublingInterval, until
@@ -23,54 +26,135 @@ const (
 	throttleBurstDuration = 100 * time.Millisecond
 	// maxThrottleDelay is the wait after which a write is refused. It is what an exclusive entry costs at laggingBytesPerSecond.
 	maxThrottleDelay = windowBytes * time.Second / laggingBytesPerSecond
+
+	// A lag is blamed on the writes of the blameDuration before it began. They are kept in usageSlotCount slots.
+	blameDuration     = time.Second
+	usageSlotDuration = 100 * time.Millisecond
+	usageSlotCount    = 128
 )
 
-// throttle has a token bucket for each routine lane. Its zero value limits nothing.
-type throttle struct {
-	laggingUntil time.Time
-	// creditBytes is negative after an entry that has cost more than there was.
-	creditBytes [laneCount]float64
-	refilledAt  time.Time
+// shedRank orders the routine lanes. A rank is throttled only together with all lower ones.
+type shedRank int
+
+const (
+	rankOperatorBatches shedRank = iota
+	rankOperatorWrites
+	rankUtility
+	rankCount
+)
+
+// getShedRank returns rankCount for a lane that is never throttled.
+func (l lane) getShedRank() shedRank {
+	switch l {
+	case laneOperatorBatch, laneBulkOperator:
+		return rankOperatorBatches
+	case laneOperator:
+		return rankOperatorWrites
+	case laneUtility, laneBulkUtility:
+		return rankUtility
+	default:
+		return rankCount
+	}
 }
 
 func (l lane) isRoutine() bool {
-	return l == laneUtility || l == laneOperator || l == laneBulkUtility || l == laneBulkOperator
+	return l.getShedRank() < rankCount
 }
 
-func (t *throttle) isActive(now time.Time) bool {
-	return now.Before(t.laggingUntil.Add(recoveryDuration))
+// throttle has a token bucket for each routine lane. Its zero value limits nothing.
+type throttle struct {
+	laggingUntil [rankCount]time.Time
+	buckets      [laneCount]bucket
+	// usage is a ring.
+	usage [usageSlotCount]usageSlot
 }
 
-func (t *throttle) recordLag(now time.Time) {
-	if !t.isActive(now) {
-		t.creditBytes, t.refilledAt = [laneCount]float64{}, now
+type bucket struct {
+	// creditBytes is negative after an entry that has cost more than there was.
+	creditBytes float64
+	refilledAt  time.Time
+}
+
+// usageSlot has the cost of what each rank has added to the log in one usageSlotDuration.
+type usageSlot struct {
+	number    int64
+	costBytes [rankCount]int
+}
+
+func getUsageSlotNumber(instant time.Time) int64 {
+	return instant.UnixNano() / int64(usageSlotDuration)
+}
+
+func (t *throttle) isActive(l lane, now time.Time) bool {
+	return l.isRoutine() && now.Before(t.laggingUntil[l.getShedRank()].Add(recoveryDuration))
+}
+
+// findBlamedRank returns the lowest rank that, with those below it, has caused at least half of the work before laggingSince.
+// Later writes only wait behind that work, so a utility that writes during an operator's lag is not blamed for it.
+func (t *throttle) findBlamedRank(laggingSince time.Time) shedRank {
+	var costBytes [rankCount]int
+	totalBytes := 0
+	for number := getUsageSlotNumber(laggingSince.Add(-blameDuration)); number <= getUsageSlotNumber(laggingSince); number++ {
+		if slot := &t.usage[number%usageSlotCount]; slot.number == number {
+			for rank, cost := range slot.costBytes {
+				costBytes[rank], totalBytes = costBytes[rank]+cost, totalBytes+cost
+			}
+		}
 	}
-	t.laggingUntil = now.Add(lagReportDuration)
+	if totalBytes == 0 {
+		return rankOperatorWrites
+	}
+	rank := rankOperatorBatches
+	for blamedBytes := costBytes[rank]; 2*blamedBytes < totalBytes; blamedBytes += costBytes[rank] {
+		rank++
+	}
+	return rank
+}
+
+// throttleRanks starts or extends the lag of the ranks up to highest.
+func (t *throttle) throttleRanks(highest shedRank, now time.Time, duration time.Duration) {
+	for l := range laneCount {
+		if l.getShedRank() <= highest && !t.isActive(l, now) {
+			t.buckets[l] = bucket{refilledAt: now}
+		}
+	}
+	for rank := range highest + 1 {
+		if until := now.Add(duration); until.After(t.laggingUntil[rank]) {
+			t.laggingUntil[rank] = until
+		}
+	}
 }
 
 func (t *throttle) isClosed(l lane, now time.Time) bool {
-	if !l.isRoutine() || !t.isActive(now) {
+	if !t.isActive(l, now) {
 		return false
 	}
 	bytesPerSecond := float64(laggingBytesPerSecond)
-	if elapsed := now.Sub(t.laggingUntil); elapsed >= 0 {
+	if elapsed := now.Sub(t.laggingUntil[l.getShedRank()]); elapsed >= 0 {
 		bytesPerSecond = recoveryBytesPerSecond * math.Exp2(float64(elapsed)/float64(rateDoublingInterval))
 	}
-	for index, credit := range t.creditBytes {
-		t.creditBytes[index] = min(credit+bytesPerSecond*now.Sub(t.refilledAt).Seconds(), bytesPerSecond*throttleBurstDuration.Seconds())
-	}
-	t.refilledAt = now
-	return t.creditBytes[l] < 0
+	b := &t.buckets[l]
+	b.creditBytes, b.refilledAt = min(b.creditBytes+bytesPerSecond*now.Sub(b.refilledAt).Seconds(), bytesPerSecond*throttleBurstDuration.Seconds()), now
+	return b.creditBytes < 0
 }
 
 func (t *throttle) chargeProposal(proposed *proposal, now time.Time) {
-	switch {
-	case !t.isActive(now):
-	case proposed.isExclusive():
-		t.creditBytes[proposed.lane] -= windowBytes
-	default:
-		t.creditBytes[proposed.lane] -= float64(proposed.sizeBytes)
+	if !proposed.lane.isRoutine() {
+		return
 	}
+	chargedBytes := proposed.sizeBytes
+	if proposed.isExclusive() {
+		chargedBytes = windowBytes
+	}
+	if t.isActive(proposed.lane, now) {
+		t.buckets[proposed.lane].creditBytes -= float64(chargedBytes)
+	}
+	number := getUsageSlotNumber(now)
+	slot := &t.usage[number%usageSlotCount]
+	if slot.number != number {
+		*slot = usageSlot{number: number}
+	}
+	slot.costBytes[proposed.lane.getShedRank()] += max(chargedBytes, proposed.sizeBytes)
 }
 
 // confirmationLog has the confirmations of one stream that its controller has not applied, oldest first.

@@ -2,7 +2,6 @@ package store
 
 import (
 	"crypto/sha256"
-	"errors"
 	"log/slog"
 	"strconv"
 	"testing"
@@ -15,7 +14,6 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/stream"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
-	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 // writeFixture is a leader with one write stream and one controller's session. Only applyLog commits entries.
@@ -101,6 +99,8 @@ func TestLaggingControllerThrottlesOnlyRoutineWrites(t *testing.T) {
 	const operator, utility, safety = wire.Priority_PRIORITY_OPERATOR, wire.Priority_PRIORITY_UTILITY, wire.Priority_PRIORITY_SAFETY
 	synctest.Test(t, func(t *testing.T) {
 		f := newWriteFixture(t)
+		require.True(t, f.isProposed(utility, newRuleWrite(1000, nil)), "this write causes the lag")
+		f.passTime(time.Second, false)
 		f.passTime(time.Second, true)
 		var first, last uint64
 		for _, priority := range []wire.Priority{operator, utility} {
@@ -126,12 +126,12 @@ func TestLaggingControllerThrottlesOnlyRoutineWrites(t *testing.T) {
 		f.passTime(recoveryDuration+time.Second, false)
 		for range 50 {
 			require.True(t, f.isProposed(operator, newRuleWrite(1000, nil)))
+			f.applyLog()
 		}
 	})
 }
 
 func TestLagFromOperatorWritesRefusesNoUtilityWrite(t *testing.T) {
-	var failure error
 	synctest.Test(t, func(t *testing.T) {
 		f := newWriteFixture(t)
 		f.submitWrite(wire.Priority_PRIORITY_OPERATOR, newRuleWrite(1000, nil))
@@ -142,11 +142,34 @@ func TestLagFromOperatorWritesRefusesNoUtilityWrite(t *testing.T) {
 		}
 		f.passTime(maxThrottleDelay+time.Second, true)
 		require.Len(t, f.replies, f.requestCount)
-		if f.replies[last] == nil {
-			failure = errors.New("a utility write was refused as backpressure")
+		require.NotNil(t, f.replies[last], "a utility write was refused as backpressure")
+	})
+}
+
+func TestLagFromBatchesDelaysNoSingleWriteOfTheirTier(t *testing.T) {
+	const operator = wire.Priority_PRIORITY_OPERATOR
+	synctest.Test(t, func(t *testing.T) {
+		f := newWriteFixture(t)
+		f.submitWrite(operator, newRuleWrite(1000, nil))
+		f.passTime(time.Second, false)
+		f.passTime(time.Second, true)
+		require.True(t, f.isProposed(operator, newRuleWrite(1000, nil)))
+		require.False(t, f.isProposed(operator, newRuleWrite(1000, nil)))
+		for range 2000 {
+			require.True(t, f.isProposed(operator, newRuleWrite(1, nil)))
 		}
 	})
-	knownbug.ExpectFailure(t, "operator-lag-refuses-utility-write", "as backpressure", failure)
+}
+
+func TestBatchesThatAwaitTheApplierDelayNoSingleWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, proposedBytes := newWriteFixture(t), 0
+		for write := newRuleWrite(1000, nil); f.isProposed(wire.Priority_PRIORITY_OPERATOR, write.CloneVT()); {
+			proposedBytes += write.SizeVT()
+		}
+		require.Less(t, proposedBytes, 2*windowBytes, "a safety write waits for these")
+		require.True(t, f.isProposed(wire.Priority_PRIORITY_OPERATOR, newRuleWrite(1, nil)))
+	})
 }
 
 func TestLagIsTheAgeOfTheOldestUnappliedConfirmation(t *testing.T) {

@@ -81,7 +81,7 @@ func (w *writeStream) handleBatch(batch *wire.WriteRequests) {
 	}
 	for lane := range laneCount {
 		writesPerEntry := maxWritesPerEntry
-		if lane.isBulk() {
+		if lane.isBulk() || lane == laneOperatorBatch {
 			writesPerEntry = 1
 		}
 		for writes := range slices.Chunk(lanes[lane], writesPerEntry) {

@@ -11,6 +11,8 @@ const (
 	MaxWriteBytes = 48 << 20
 	// maxSmallWriteBytes is about 200 rule operations, which are applied within 1 ms.
 	maxSmallWriteBytes = 16 << 10
+	// minBatchOperationCount operations cost more than the request that carries them.
+	minBatchOperationCount = 16
 )
 
 // Priorities lists the priorities of writes, highest first.
@@ -23,12 +25,17 @@ type WriteLane struct {
 	IsBulk bool
 	// IsReading is set for a meter's reading. A rise is a safety cut, so it must pass the rules of its priority.
 	IsReading bool
+	// IsBatch is set for an operator's batch that is not bulk.
+	IsBatch bool
 }
 
 // GetLane takes the encoded size of the write.
 func (w *Write) GetLane(sizeBytes int) WriteLane {
 	isBulk := sizeBytes > maxSmallWriteBytes || w.RebuildsDepots() || w.ChangesTotals(nil)
-	return WriteLane{Priority: w.Priority, IsBulk: isBulk, IsReading: !isBulk && w.GetReading() != nil && w.Priority == Priority_PRIORITY_UTILITY}
+	return WriteLane{
+		Priority: w.Priority, IsBulk: isBulk, IsReading: !isBulk && w.GetReading() != nil && w.Priority == Priority_PRIORITY_UTILITY,
+		IsBatch: !isBulk && len(w.GetRules().GetOperations()) >= minBatchOperationCount && w.Priority == Priority_PRIORITY_OPERATOR,
+	}
 }
 
 // ChangesTotals reports whether the write saves a total, or replaces or deletes one of savedTotalIDs, which is

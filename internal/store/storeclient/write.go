@@ -12,13 +12,15 @@ import (
 )
 
 const (
-	// Each tier has a small and a bulk lane, and readings have one.
-	writeLaneCount = 2*len(wire.Priorities) + 1
+	// Each tier has a small and a bulk lane, and readings and operators' batches have one each.
+	writeLaneCount = 2*len(wire.Priorities) + 2
 	// maxPendingRoutineWrites is about 100 ms of an api node's throughput, and far
 	// below its connection limit.
 	maxPendingRoutineWrites = 2_048
 	maxPendingSafetyWrites  = 65_536
-	maxPendingBytes         = 2 * wire.MaxWriteBytes
+	// maxPendingBatches is up to 50,000 operations. More would only wait for seconds before they are shed.
+	maxPendingBatches = 256
+	maxPendingBytes   = 2 * wire.MaxWriteBytes
 	// maxBatchBytes ends a batch. A larger write is sent by itself.
 	maxBatchBytes = 64 << 10
 	// Beyond this many unanswered batches of a lane, each must have one more write than
@@ -94,6 +96,7 @@ func newWriteLanes(client *Client) map[wire.WriteLane]*writeLane {
 		lanes[wire.WriteLane{Priority: priority, IsBulk: true}] = newWriteLane(client, maxPendingRoutineWrites, defaultSmallBatchCount)
 	}
 	lanes[wire.WriteLane{Priority: wire.Priority_PRIORITY_UTILITY, IsReading: true}] = newWriteLane(client, maxPendingRoutineWrites, routineSmallBatchCount)
+	lanes[wire.WriteLane{Priority: wire.Priority_PRIORITY_OPERATOR, IsBatch: true}] = newWriteLane(client, maxPendingBatches, defaultSmallBatchCount)
 	return lanes
 }
 
