@@ -33,6 +33,8 @@ type eventQueue struct {
 	hasWorker, isBusy atomic.Bool
 	// isUrgent is set while a safety rule is queued.
 	isUrgent atomic.Bool
+	// urgentUntil is a time.Duration. See markUrgent.
+	urgentUntil atomic.Int64
 	// hasEnded is set with the end of the epoch, under the depot's mutex.
 	hasEnded bool
 

@@ -15,6 +15,8 @@ const (
 	healthCheckPeriod = 100 * time.Millisecond
 	// maxWorkDelay is how long a depot's step or an update from the store may be overdue.
 	maxWorkDelay = time.Second
+	// maxStepDelay is how long a step may be overdue before the controller counts as saturated.
+	maxStepDelay = 100 * time.Millisecond
 	// maxFailedCheckCount consecutive checks must fail. They are counted and not timed,
 	// so that a pause of the whole process, which the store detects, is no stall.
 	maxFailedCheckCount = 20
@@ -28,6 +30,8 @@ type health struct {
 	// current update, or 0.
 	updateStartedAt  atomic.Int64
 	failedCheckCount atomic.Int64
+	// areStepsLate makes the session report a lag, so that the store throttles routine writes.
+	areStepsLate atomic.Bool
 }
 
 // checkHealth takes no lock. While it fails, the session asks the store to move the depots.
@@ -44,6 +48,7 @@ func (c *Controller) runHealthChecks(ctx context.Context) {
 	defer checker.Wait()
 	checker.Go(func() {
 		for wait.Sleep(ctx, healthCheckPeriod) == nil {
+			c.health.areStepsLate.Store(c.hasLateStep())
 			if !c.hasOverdueWork() {
 				c.health.failedCheckCount.Store(0)
 			}
@@ -62,4 +67,10 @@ func (c *Controller) hasOverdueWork() bool {
 		return true
 	}
 	return slices.ContainsFunc(c.listDepots(), func(d *depot) bool { return d.deadline.Load() < overdueBefore })
+}
+
+// hasLateStep ignores a depot that waits for its own large update.
+func (c *Controller) hasLateStep() bool {
+	lateBefore := int64(c.readClock() - maxStepDelay)
+	return slices.ContainsFunc(c.listDepots(), func(d *depot) bool { return d.deadline.Load() < lateBefore && !d.events.hasWorker.Load() })
 }

@@ -88,7 +88,7 @@ func (c *Controller) applyDepotUpdate(change *wire.DepotUpdate, wide *policy.Wid
 			c.replaceClaim(d, r.GetClaim())
 		}
 	}
-	isApplied := false
+	isApplied, putsSafetyRule := false, change.PutsSafetyRule()
 	if isLargeUpdate(change) {
 		c.queueEvent(d, storeEvent{large: c.session.largeUpdates.addUpdate(d, change, c.readClock()), applyLarge: func(change *wire.DepotUpdate) {
 			d.useReconciler(func(r *reconciler.Reconciler) { apply(r, change) })
@@ -97,10 +97,14 @@ func (c *Controller) applyDepotUpdate(change *wire.DepotUpdate, wide *policy.Wid
 		change.DecodeRules()
 		isApplied = c.submitEvent(d, func(r *reconciler.Reconciler) { apply(r, change) })
 	}
-	if d.events.receivedRevision = max(d.events.receivedRevision, change.Revision); isApplied {
+	d.events.receivedRevision = max(d.events.receivedRevision, change.Revision)
+	if putsSafetyRule {
+		c.markUrgent(d)
+	}
+	if isApplied {
 		return d
 	}
-	if change.PutsSafetyRule() {
+	if putsSafetyRule {
 		c.session.largeWork.expedite(d)
 	}
 	return nil
@@ -119,13 +123,13 @@ func (c *Controller) applyConfirmation(startedAt unit.Instant, reading *wire.Clo
 		depots = c.listDepots()
 		spacing = time.Duration(len(depots)) * confirmationSpacingPerDepot
 	}
-	c.stepDepots(slices.DeleteFunc(depots, func(d *depot) bool {
+	c.stepByLoad(slices.DeleteFunc(depots, func(d *depot) bool {
 		needsStep := false
 		isApplied := c.submitEvent(d, func(r *reconciler.Reconciler) {
 			needsStep = r.HandleConfirmation(now, startedAt, reading, pending)
 		})
 		return !isApplied || !needsStep
-	}))
+	}), c.session.load.balance > 0)
 	if spacing >= confirmationPeriod/2 {
 		c.skipsConfirmationsUntil = c.readClock() + spacing
 	}
@@ -153,6 +157,9 @@ func (c *Controller) startEpoch(change *wire.DepotUpdate, wide *policy.WideRules
 		c.mutex.RUnlock()
 	}
 	start := func(change *wire.DepotUpdate) {
+		if change.PutsSafetyRule() { // Its cut may not have ended before the takeover.
+			c.markUrgent(d)
+		}
 		r := reconciler.New(c.config.Reconciler, c.readInstant(), change, wide)
 		r.HandleReadings(c.readInstant(), readings)
 		d.mutex.Lock()

@@ -39,6 +39,7 @@ type relay struct {
 	attachments map[uint64]attachment // By connection id.
 	touched     depotBatch
 	sweptAt     time.Duration
+	load        receiverLoad
 	pingNumber  uint64
 }
 
@@ -121,6 +122,8 @@ func (r *relay) applyBatch(batch *wire.RelayUplink) {
 	now := r.controller.readClock()
 	r.applyingSince.Store(int64(now))
 	defer r.applyingSince.Store(0)
+	hasSpareTime := r.load.startWorking(now) > 0
+	defer func() { r.load.startWaiting(r.controller.readClock()) }()
 	if batch.PingNumber > r.pingNumber {
 		r.pingNumber = batch.PingNumber
 		r.hasAnswered.Store(true)
@@ -144,7 +147,7 @@ func (r *relay) applyBatch(batch *wire.RelayUplink) {
 	for _, connectionID := range batch.DetachedConnectionIds {
 		r.detach(connectionID)
 	}
-	r.controller.stepDepots(r.touched.depots)
+	r.controller.stepByLoad(r.touched.depots, hasSpareTime)
 	r.touched.reset()
 	r.controller.metrics.statuses.Add(float64(len(batch.Statuses)))
 

@@ -49,6 +49,7 @@ type session struct {
 	// revision is that of the last applied update. Only the receiver writes it.
 	revision     uint64
 	largeUpdates largeUpdates
+	load         receiverLoad
 	largeWork    workSlots
 	// sender is that of the latest stream. It is replaced under mutex.
 	sender atomic.Pointer[stream.Sender[wire.SessionRequest]]
@@ -214,14 +215,13 @@ func (s *session) receiveUpdates(stream storeclient.SessionStream) error {
 	defer s.controller.abandonUpdates()
 	var urgent, routine depotBatch
 	var assembler wire.SessionAssembler
-	var load receiverLoad
 	for {
-		load.startWaiting(s.controller.readClock())
+		s.load.startWaiting(s.controller.readClock())
 		message, err := stream.Recv()
 		if err != nil {
 			return err
 		}
-		inlineBudget := load.startWorking(s.controller.readClock())
+		inlineBudget := s.load.startWorking(s.controller.readClock())
 		if len(message.DeferredParts) > 0 {
 			if err := s.largeUpdates.addParts(message.DeferredParts); err != nil {
 				return err
@@ -270,7 +270,7 @@ func (s *session) resolveConfirmation(number uint64) (startedAt time.Duration, i
 	if position < 0 {
 		return 0, false
 	}
-	if s.confirmedAt = s.confirmations[position].startedAt; !s.largeUpdates.isOverdue(s.controller.readClock()) {
+	if s.confirmedAt = s.confirmations[position].startedAt; !s.largeUpdates.isOverdue(s.controller.readClock()) && !s.controller.health.areStepsLate.Load() {
 		s.appliedConfirmationNumber = number
 	}
 	s.streamNumber = cmp.Or(s.streamNumber, number)
