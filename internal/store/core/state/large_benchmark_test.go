@@ -1,0 +1,73 @@
+package state_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/state"
+)
+
+// benchmarkOnNewState times one write on a state that prepare has filled.
+func benchmarkOnNewState(b *testing.B, prepare func(*harness), write *wire.Write) {
+	b.ReportAllocs()
+	for b.Loop() {
+		b.StopTimer()
+		h := newSilentHarness(b)
+		prepare(h)
+		entry := newEntry(b, write)
+		entry.UnixMicros = h.now.UnixMicro()
+		b.StartTimer()
+		effects, err := h.state.Apply(entry)
+		require.NoError(b, err)
+		require.Nil(b, effects.Results[0].Refusal)
+	}
+}
+
+// BenchmarkCreateScheduledRules has the most expensive batch: the longest ids, and each kind of boundary.
+func BenchmarkCreateScheduledRules(b *testing.B) {
+	write := newPriorityBatch(state.MaxBatchOperationCount)
+	for index, operation := range write.GetRules().Operations {
+		start := time.Date(2030, 1, 1, 0, 0, index*7919%100_000, 0, time.UTC)
+		operation.Id += strings.Repeat("x", 128-len(operation.Id))
+		operation.Rule.StartUnixMicros, operation.Rule.EndUnixMicros = new(start.UnixMicro()), new(start.AddDate(1, 0, 0).UnixMicro())
+		operation.Rule.Daily = &wire.DailyWindow{Start: start.Format("15:04"), End: start.Add(time.Hour).Format("15:04")}
+	}
+	benchmarkOnNewState(b, func(h *harness) { h.putDepots(newSizedDepot("big", bigChargerCount)) }, write)
+}
+
+// newHubDepot has 10 chargers on each circuit, and two circuits on each panel.
+func newHubDepot(id string, chargerCount int) *wire.Depot {
+	depot := &wire.Depot{Id: id, TimeZone: "UTC", Circuits: []*wire.Circuit{{Id: "root", RatingAmps: 90_000}}}
+	for index := range chargerCount {
+		panelID, circuitID := fmt.Sprint("p", index/20), fmt.Sprint("c", index/10)
+		if index%20 == 0 {
+			depot.Circuits = append(depot.Circuits, &wire.Circuit{Id: panelID, Parent: "root", RatingAmps: 400})
+		}
+		if index%10 == 0 {
+			depot.Circuits = append(depot.Circuits, &wire.Circuit{Id: circuitID, Parent: panelID, RatingAmps: 200})
+		}
+		depot.Chargers = append(depot.Chargers, &wire.Charger{Id: fmt.Sprint("hub-", index), Circuit: circuitID, MinAmps: 6, MaxAmps: 32, PhaseMask: 7})
+	}
+	return depot
+}
+
+// putChargingHub adds the depot hub, whose chargers all have a ceiling and so must drain.
+func putChargingHub(h *harness, chargerCount int) {
+	version := h.requireSaved(newTopologyWrite(nil, newHubDepot("hub", chargerCount)))
+	write := &wire.DepotWrite{DepotId: "hub", Epoch: version, Number: 1}
+	for index := range uint32(chargerCount) {
+		write.Records = append(write.Records, &wire.ChargerRecord{Index: index, LimitCeilingAmps: 16})
+	}
+	h.applyEntry(&wire.Entry{DepotWrites: []*wire.DepotWrite{write}})
+}
+
+// BenchmarkRenameDepot is near state.MaxDisplacementCount.
+func BenchmarkRenameDepot(b *testing.B) {
+	const chargerCount = 3_400
+	benchmarkOnNewState(b, func(h *harness) { putChargingHub(h, chargerCount) }, newTopologyWrite([]string{"hub"}, newHubDepot("renamed", chargerCount)))
+}
