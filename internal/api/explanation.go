@@ -3,6 +3,7 @@ package api
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
@@ -20,6 +21,7 @@ func explainStatus(status *client.ChargerStatus) (text string) {
 	} else {
 		text += explainUncontrolled(status)
 	}
+	text += describeForecast(status, time.Now())
 	if status.Constraint.Kind == "idle" && status.Constraint.Rule != "" {
 		text += fmt.Sprintf(" Rule %s would let none charge.", status.Constraint.Rule)
 	}
@@ -82,6 +84,8 @@ func describeConstraint(status *client.ChargerStatus) string {
 		return fmt.Sprintf("a paused vehicle is not restarted for another %d s", (constraint.RemainingMS+999)/1000)
 	case "increase_interval":
 		return fmt.Sprintf("its limit has just risen, and may rise again in %d s", (constraint.RemainingMS+999)/1000)
+	case "plan":
+		return describePlanReason(constraint)
 	case "usage":
 		return "the vehicle has kept drawing less; the limit rises again when it draws more"
 	case "idle":

@@ -103,6 +103,8 @@ func convertChargerReport(charger *wire.ChargerReport, depotID string) client.Ch
 			BaseLoadAmps:   charger.Constraint.GetBaseLoadAmps(),
 			EqualRules:     charger.Constraint.GetEqualRuleIds(),
 			BaseLoadSource: charger.Constraint.GetBaseLoadSource(),
+			PlanReason:     charger.Constraint.GetPlanReason(),
+			StartTime:      convertOptionalMicros(charger.Constraint.GetStartUnixMicros()),
 		},
 		Protocol:           cmp.Or(charger.Protocol, string(topology.ProtocolNative)),
 		UncontrolledReason: charger.UncontrolledReason,
@@ -115,6 +117,9 @@ func convertChargerReport(charger *wire.ChargerReport, depotID string) client.Ch
 	}
 	if len(charger.Connectors) > 0 {
 		status.Connectors = convertAll(charger.Connectors, convertConnectorReport)
+	}
+	for _, vehicle := range charger.Vehicles {
+		status.Vehicles = append(status.Vehicles, convertVehicleReadiness(depotID, vehicle))
 	}
 	status.Explanation = explainStatus(&status)
 	return status

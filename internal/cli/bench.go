@@ -65,7 +65,7 @@ in a workload without faults. The logs and the history of such a run are kept.`,
 		command.MarkFlagsMutuallyExclusive("cluster", name)
 		command.MarkFlagsMutuallyExclusive("token-file", name)
 	}
-	command.AddCommand(newBenchReportCommand(), newBenchMarkCommand(), newBenchBillingCommand(), newBenchOfflineCommand())
+	command.AddCommand(newBenchReportCommand(), newBenchMarkCommand(), newBenchBillingCommand(), newBenchNightCommand(), newBenchOfflineCommand())
 	return command
 }
 

@@ -91,6 +91,9 @@ var depotProblems = []struct {
 	{"depot_unsecured_rules", "Scheduled caps that a charger has not confirmed.", func(s *wire.DepotSummary) int64 { return int64(s.UnsecuredRuleCount) }},
 	{"depot_stale_high_readings", "Circuits whose stale reading or observed maximum is above max_base_load_amps.", func(s *wire.DepotSummary) int64 { return int64(s.StaleHighReadingCount) }},
 	{"depot_overdrawing_chargers", "Chargers that were measured above their limit.", func(s *wire.DepotSummary) int64 { return int64(s.OverdrawingCount) }},
+	{"depot_short_vehicles", "Vehicles that are forecast to leave with too little energy.", func(s *wire.DepotSummary) int64 { return int64(s.ShortVehicleCount) }},
+	{"depot_shortfall_watthours", "The energy that those vehicles are forecast to miss.", (*wire.DepotSummary).GetShortfallWh},
+	{"depot_plan_infeasible", "1 if no schedule gives all vehicles their energy.", func(s *wire.DepotSummary) int64 { return node.ConvertBool[int64](s.IsPlanInfeasible) }},
 	{"depot_offline", "1 if no charger answers.", func(s *wire.DepotSummary) int64 { return node.ConvertBool[int64](isOffline(s)) }},
 	{"depot_assertion_failed", "1 if a failed check has stopped the grants.", func(s *wire.DepotSummary) int64 { return node.ConvertBool[int64](s.AssertionFailure != "") }},
 }

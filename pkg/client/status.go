@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 )
 
 // Condition is a depot's most severe problem.
@@ -191,16 +192,17 @@ type ChargerStatus struct {
 	// Fault says what the charger does wrong, such as "rejects profiles".
 	Fault string `json:"fault,omitempty"`
 	// Warning names a risk that has not affected a limit yet, such as "may drop billing messages".
-	Warning    string            `json:"warning,omitempty"`
-	Connectors []ConnectorStatus `json:"connectors,omitempty" doc:"Absent for a charger that reports none"`
-	DC         *StationWatts     `json:"dc,omitempty" doc:"Set for a charger with ocpp.output dc"`
+	Warning    string             `json:"warning,omitempty"`
+	Connectors []ConnectorStatus  `json:"connectors,omitempty" doc:"Absent for a charger that reports none"`
+	DC         *StationWatts      `json:"dc,omitempty" doc:"Set for a charger with ocpp.output dc"`
+	Vehicles   []VehicleReadiness `json:"vehicles,omitempty" doc:"The plan's forecast for the plugged vehicles, in a depot with departures"`
 	// Explanation says the same in one sentence.
 	Explanation string `json:"explanation"`
 }
 
 // Constraint is what keeps a charger's target from being higher.
 type Constraint struct {
-	Kind    string `json:"kind" enum:"vehicle,charger,charger_rule,circuit,scheduled_cap,worst_case,overload,idle,unresponsive,uncontrolled,draining,min_pause,increase_interval,usage"`
+	Kind    string `json:"kind" enum:"vehicle,charger,charger_rule,circuit,scheduled_cap,worst_case,overload,idle,unresponsive,uncontrolled,draining,min_pause,increase_interval,usage,plan"`
 	Amps    int32  `json:"amps"`
 	Circuit string `json:"circuit,omitempty"`
 	// RemainingMS is the time until a "min_pause" or an "increase_interval" ends, or until a "scheduled_cap" starts.
@@ -213,7 +215,9 @@ type Constraint struct {
 	BaseLoadAmps   int32  `json:"base_load_amps,omitempty"`
 	BaseLoadSource string `json:"base_load_source,omitempty"`
 	// EqualRules has up to 8 further rules that leave the charger no more than Rule does.
-	EqualRules []string `json:"equal_rules,omitempty"`
+	EqualRules []string   `json:"equal_rules,omitempty"`
+	PlanReason string     `json:"plan_reason,omitempty" enum:"order,shed,price,peak" doc:"Why the kind plan gives the vehicle less than its equal share: more urgent vehicles charge first, it is served last so that the others are charged, or it is deferred for the price or the peak"`
+	StartTime  *time.Time `json:"start_time,omitempty" doc:"When a vehicle that the plan has paused is forecast to start; absent if not before its departure"`
 }
 
 // PendingIncrease is what a charger's increase waits for.

@@ -50,8 +50,11 @@ type ownedDepot struct {
 	layoutRevision uint64
 	editedAt       time.Duration
 	// paths is indexed by reconciler.Handle.
-	paths     []chargerPaths
-	hasEnded  bool
+	paths    []chargerPaths
+	hasEnded bool
+	endedAt  time.Duration
+	// orders has the directives of its plans.
+	orders    timeline[order]
 	needsStep bool
 	// rootExposureAmps is the ledger's sum after the latest step.
 	rootExposureAmps unit.Amps
@@ -227,7 +230,7 @@ func (c *controller) endEpoch(depot *ownedDepot) {
 
 // removeDepot replaces owned, which the caller may be iterating over.
 func (c *controller) removeDepot(depot *ownedDepot) {
-	depot.hasEnded = true
+	depot.hasEnded, depot.endedAt = true, c.now
 	c.owned = slices.DeleteFunc(slices.Clone(c.owned), func(other *ownedDepot) bool { return other == depot })
 }
 
@@ -240,6 +243,12 @@ func (c *controller) stepDepots() {
 		output := depot.reconciler.Step(c.readClock())
 		if failure := output.Failure; failure != nil {
 			c.oracle.reportViolation(PropertyNoPanic, "%s\n%s", failure.Message, failure.Stack)
+		}
+		if output.HasNewDirectives {
+			c.recordOrder(depot)
+		}
+		if output.PlanInput != nil {
+			c.planDepot(depot, output.PlanInput)
 		}
 		for _, sent := range output.Deliveries {
 			c.deliver(depot.paths[sent.Route.ConnectionID].SendFrame(sent.Lane, sent.Frame, sent.IsRepetition))

@@ -72,8 +72,9 @@ func (w *world) isNearBoundary(lead time.Duration) bool {
 }
 
 // checkConvergence runs the schedule until the expected state has held for holdDuration.
-// That must begin within timeout, which starts again at each start or end of a rule.
+// That must begin within timeout, which starts again at each start or end of a rule, and with a new plan.
 func (w *world) checkConvergence(timeout, holdDuration time.Duration) {
+	restartCount := 0
 	for start, convergedAt := w.now, w.now; w.oracle.violation == nil; {
 		w.runUntil(w.now + pollPeriod)
 		if w.resetOverdrawingChargers(); w.isNearBoundary(w.getStepLead()) {
@@ -86,6 +87,8 @@ func (w *world) checkConvergence(timeout, holdDuration time.Duration) {
 		case mismatch == "" && w.now-convergedAt > holdDuration:
 			return
 		case mismatch == "":
+		case w.now-start >= timeout && w.orderChangedAt > start && restartCount < maxOrderRestartCount:
+			start, convergedAt, restartCount = w.orderChangedAt, w.now, restartCount+1
 		case w.now-start >= timeout:
 			w.oracle.reportViolation(PropertyConvergence, "%v after the last fault, %s", w.now-start, mismatch)
 			return // With Options.Properties, the report does not end the schedule.

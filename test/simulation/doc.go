@@ -56,6 +56,12 @@
 //     takeover if the charger needs over 11 s to answer. In stories, a restart of up to 10 s expires
 //     none either if it answers within 2 s.
 //
+// # Plan schedules
+//
+// TestPlanSchedules adds departures, defaults, objectives and a planner that may stall. The ranks and ceilings of each
+// plan count as operator rules for P4 and P8. The reference itself keeps a vehicle at its fallback, and one without
+// a departure at its equal share. Under a total, P8 allows a plan to pause any vehicle without a fallback or floor.
+//
 // # Edit schedules
 //
 // TestEditSchedules runs each kind of edit in edit_kinds.go on a native and an OCPP charger that is connected,

@@ -71,6 +71,7 @@ func (w *world) listActions() []action {
 	addIf(w.HasTotals, totalActions)
 	addIf(w.HasOverdraw, overdrawActions)
 	addIf(w.options.HasOfflineLimits, offlineActions)
+	addIf(w.options.HasDepartures, planActions)
 	if w.HasQuirks {
 		available = removeNonQuirkActions(available)
 	}

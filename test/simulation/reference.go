@@ -41,6 +41,7 @@ type limits struct {
 	headroom        circuitAmps
 	chargers        [maxSlotCount]chargerLimits
 	reservesStandby [maxDepotCount]bool
+	order           order
 }
 
 type chargerLimits struct {
@@ -112,6 +113,9 @@ type allocation struct {
 // admitVehicles runs the first step, which decides who is paused.
 func admitVehicles(allowed *limits, loads []load) allocation {
 	a := allocation{limits: *allowed, loads: loads}
+	if allowed.order != (order{}) {
+		a.limits = applyOrder(allowed, loads)
+	}
 	order := make([]int, 0, maxDeviceCount)
 	for index, l := range loads {
 		if l.fixedAmps != notFixed {
@@ -213,11 +217,12 @@ func (w *world) listActiveRules() []*wire.Rule {
 
 // computeReference allocates from the administrator's topology and rules, the store's budgets and the true demands.
 func (w *world) computeReference(baseLoad *circuitAmps, fixedAmps map[*device]int32) map[*device]int32 {
-	return w.computeReferenceUnder(append(w.listActiveRules(), w.listBudgets()...), baseLoad, fixedAmps)
+	return w.computeReferenceUnder(append(w.listActiveRules(), w.listBudgets()...), w.getPresentOrder(), baseLoad, fixedAmps)
 }
 
-func (w *world) computeReferenceUnder(activeRules []*wire.Rule, baseLoad *circuitAmps, fixedAmps map[*device]int32) map[*device]int32 {
+func (w *world) computeReferenceUnder(activeRules []*wire.Rule, planned order, baseLoad *circuitAmps, fixedAmps map[*device]int32) map[*device]int32 {
 	allowed := w.site.computeLimits(&w.site.wiring, activeRules, baseLoad, w.computeWorstCaseBaseLoad())
+	allowed.order = planned
 	amps, targets := computeTargets(&allowed, w.listLoads(fixedAmps)), map[*device]int32{}
 	for index, d := range w.listAllDevices() {
 		targets[d] = amps[index]

@@ -29,6 +29,8 @@ type Options struct {
 	EditKind string
 	// HasOfflineLimits gives most depots offline limits. No seed draws it, so that a seed without it keeps its schedule.
 	HasOfflineLimits bool
+	// HasDepartures gives most chargers a departure, and some depots an objective. No seed draws it either.
+	HasDepartures bool
 	// runSequence, unless it is nil, is like Sequence for one that is not in sequences.
 	runSequence func(*world)
 	// hasFollower checks PropertyAgreement. It does not affect the schedule.
@@ -68,8 +70,10 @@ type Statistics struct {
 	EnforcedTotalCount, SecuredTotalCount int
 	// FallbackRaiseCount counts the raises that S19 was checked for, and KeptCurrentCount the steady states whose fallbacks were.
 	FallbackRaiseCount, KeptCurrentCount int
-	SimulatedTime                        time.Duration
-	ActionCounts                         map[string]int
+	// DepartureCount counts the saved departures, and OrderCount the changes of a plan's directives.
+	DepartureCount, OrderCount int
+	SimulatedTime              time.Duration
+	ActionCounts               map[string]int
 }
 
 // settings differ between schedules and never affect safety.
@@ -98,6 +102,7 @@ type world struct {
 	Features
 	ocppSite
 	editedSite
+	plannedSite
 	options    Options
 	statistics Statistics
 	oracle     *oracle
@@ -163,10 +168,13 @@ func Run(options Options) (statistics Statistics, violation *Violation) {
 	if w.HasTotals {
 		w.changeTotal()
 	}
+	if options.HasDepartures {
+		w.addDepartures()
+	}
 	switch kind := w.random.Float64(); {
 	case kind < 0.1:
 		w.injectLongFault()
-	case kind < 0.35:
+	case kind < 0.35 && !options.HasDepartures: // A story forbids all stops, also those of a new plan.
 		w.runStory()
 	case kind < 0.6 && !w.HasOCPP:
 		w.injectFaultsAroundBoundary()

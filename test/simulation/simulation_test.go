@@ -38,6 +38,9 @@ var testOptions = map[string]Options{
 	"TestEditSchedules":  {Features: Features{HasEdits: true}},
 	"TestQuirkSchedules": {Features: Features{HasOCPP: true, HasQuirks: true}},
 
+	"TestPlanSchedules":      {HasDepartures: true},
+	"TestPlanTotalSchedules": {HasDepartures: true, Features: Features{HasTotals: true}},
+
 	"TestOfflineSchedules":     {HasOfflineLimits: true},
 	"TestOfflineEditSchedules": {HasOfflineLimits: true, Features: Features{HasEdits: true}},
 	"TestOfflineOCPPSchedules": {HasOfflineLimits: true, Features: Features{HasOCPP: true}},
@@ -70,6 +73,8 @@ func (s *summary) add(statistics Statistics) {
 	s.SecuredTotalCount += statistics.SecuredTotalCount
 	s.FallbackRaiseCount += statistics.FallbackRaiseCount
 	s.KeptCurrentCount += statistics.KeptCurrentCount
+	s.DepartureCount += statistics.DepartureCount
+	s.OrderCount += statistics.OrderCount
 	s.SimulatedTime += statistics.SimulatedTime
 	for name, count := range statistics.ActionCounts {
 		s.ActionCounts[name] += count

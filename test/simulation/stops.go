@@ -253,6 +253,10 @@ func (p *pauseInputs) lacksRoom() bool {
 					return true
 				}
 			}
+			isUnderTotal := slices.ContainsFunc(activeRules, func(rule *wire.Rule) bool { return installed.isUnderTotal(depotIndex, rule) })
+			if p.mayPauseInOrder(allowed, choices, pausedIndex, isUnderTotal) {
+				return true
+			}
 		}
 	}
 	return false

@@ -239,7 +239,8 @@ func (w *world) findTotalMismatch() string {
 	}
 	baseLoad := w.computeWorstCaseBaseLoad()
 	var demands circuitAmps
-	for d, amps := range w.computeReferenceUnder(w.listActiveRules(), baseLoad, nil) {
+	// A depot asks for the current of a deferred vehicle too.
+	for d, amps := range w.computeReferenceUnder(w.listActiveRules(), order{}, baseLoad, nil) {
 		if wires := d.slot.placement; d.demand.MaxAmps > 0 || d.getUncontrolledAmps() > 0 || w.site.depots[wires.depotIndex].ReserveStandby {
 			demands.add(wires, amps)
 		}

@@ -213,6 +213,10 @@ func formatChargerState(charger *client.ChargerStatus) string {
 
 func formatConstraint(constraint client.Constraint) string {
 	switch {
+	case constraint.Kind == "plan" && constraint.StartTime != nil:
+		return fmt.Sprintf("plan (%s), starts in %.0f min", constraint.PlanReason, max(time.Until(*constraint.StartTime).Minutes(), 1))
+	case constraint.Kind == "plan":
+		return fmt.Sprintf("plan (%s)", constraint.PlanReason)
 	case constraint.Rule != "":
 		return "rule " + formatCapRule(constraint.Rule, constraint.CapScope)
 	case constraint.Circuit != "":
@@ -235,9 +239,17 @@ func newExplainCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		// Departures are shown in the depot's time zone, as in ampgrant readiness.
+		zones := []client.ReadinessSummary{{Depot: charger.Depot}}
+		if len(charger.Vehicles) > 0 {
+			if readiness, err := s.api.GetDepotReadiness(ctx, charger.Depot); err == nil {
+				zones[0] = readiness.ReadinessSummary
+			}
+		}
 		return s.printResult(charger, func(r *report) {
 			r.addExplanation(charger)
 			r.addConnectors(*charger)
+			r.addVehicleReadiness(charger.Vehicles, zones)
 		})
 	})
 }

@@ -65,3 +65,18 @@ func (p *Planner) capAtTargets(limits *policy.Limits, targets []unit.Amps) *poli
 	}
 	return capped
 }
+
+// keepSlowShares makes the worst-case targets the floors of the chargers that are not fast. Those targets are their caps too,
+// which raises the equal share of a vehicle without a rank. That vehicle could otherwise take a slow charger's minimum (P8).
+func (p *Planner) keepSlowShares(limits *policy.Limits) *policy.Limits {
+	if p.Order == nil || len(p.WorstCaseTargets) == 0 {
+		return limits
+	}
+	kept := &policy.Limits{Caps: limits.Caps, Chargers: slices.Clone(limits.Chargers)}
+	for index, isFast := range p.isFast {
+		if c := &kept.Chargers[index]; !isFast && p.Order.GetDirective(index).Rank > 0 {
+			c.FloorAmps = max(c.FloorAmps, p.WorstCaseTargets[index])
+		}
+	}
+	return kept
+}

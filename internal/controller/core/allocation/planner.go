@@ -100,7 +100,7 @@ func (p *Planner) Allocate(limits *policy.Limits, loads []Load) *policy.Limits {
 			}
 		}
 	}
-	p.allocateBesideSilent(limits, loads, p.Targets, func(l *Load) unit.Amps { return l.FixedAmps })
+	p.allocateBesideSilent(p.keepSlowShares(limits), loads, p.Targets, func(l *Load) unit.Amps { return l.FixedAmps })
 	return limits
 }
 

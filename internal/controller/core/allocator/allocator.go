@@ -28,6 +28,8 @@ type Demand struct {
 	IsUnresumable bool
 	// IsDoubtful is set if the charger will probably draw nothing. Within its priority, it is admitted last.
 	IsDoubtful bool
+	// UnpacedAmps, unless it is 0, is MaxAmps once an increase interval has ended. Only a charging plan reads it.
+	UnpacedAmps unit.Amps
 }
 
 // IsEquivalent reports whether both demands always give the same targets.

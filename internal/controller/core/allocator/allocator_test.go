@@ -32,8 +32,9 @@ func TestWorkedCases(t *testing.T) {
 			MaxAmps  unit.Amps `json:"demand_max_amps"`
 			EnergyWh int64     `json:"session_energy_wh"`
 
-			IsUnresumable bool `json:"is_unresumable"`
-			IsDoubtful    bool `json:"is_doubtful"`
+			IsUnresumable bool      `json:"is_unresumable"`
+			IsDoubtful    bool      `json:"is_doubtful"`
+			UnpacedAmps   unit.Amps `json:"-"`
 		}
 		ExpectedTargets map[string]unit.Amps `json:"expected_targets"`
 	}

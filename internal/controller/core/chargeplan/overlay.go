@@ -17,9 +17,9 @@ type Overlay struct {
 	layout   *layout.Layout
 	planTime unit.StoreTime
 	// directives is indexed by charger. order lists all chargers: those without a rank, and then by rank.
-	directives []Directive
-	order      []int
-	hasRanks   bool
+	directives         []Directive
+	order              []int
+	hasRanks, isSorted bool
 
 	baseline        *allocator.Allocator
 	baselineTargets []unit.Amps
@@ -53,12 +53,12 @@ func (o *Overlay) SetPlan(plan *Plan) {
 			o.directives[v.Charger], o.hasRanks = Directive{v.Rank, v.usableAmps, v.protectedAmps, v.CeilingAmps}, true
 		}
 	}
-	slices.SortFunc(o.order, func(a, b int) int { return cmp.Or(o.directives[a].Rank-o.directives[b].Rank, a-b) })
+	o.isSorted = false
 }
 
 // RemoveSession follows an unplugging, so that the charger's next vehicle gets its equal share until the next plan.
 func (o *Overlay) RemoveSession(charger int) {
-	o.directives[charger] = Directive{}
+	o.directives[charger], o.isSorted = Directive{}, false
 }
 
 // Clone returns an independent overlay with the same plan.
@@ -66,7 +66,6 @@ func (o *Overlay) Clone() *Overlay {
 	clone := NewOverlay(o.layout)
 	clone.planTime, clone.hasRanks = o.planTime, o.hasRanks
 	copy(clone.directives, o.directives)
-	copy(clone.order, o.order)
 	return clone
 }
 
@@ -148,7 +147,10 @@ func isFixed(fixedAmps []unit.Amps, charger int) bool {
 
 // listClaims sorts by the operator's priority, and then by rank.
 func (o *Overlay) listClaims(limits *policy.Limits, demands []allocator.Demand, fixedAmps []unit.Amps, hasCeilings bool) {
-	o.claims = o.claims[:0]
+	if !o.isSorted {
+		slices.SortFunc(o.order, func(a, b int) int { return cmp.Or(o.directives[a].Rank-o.directives[b].Rank, a-b) })
+	}
+	o.claims, o.isSorted = o.claims[:0], true
 	for _, index := range o.order {
 		config, limit, d := &o.layout.Chargers[index], &limits.Chargers[index], &o.directives[index]
 		if demands[index].MaxAmps == 0 || config.Draining || isFixed(fixedAmps, index) {
@@ -157,7 +159,7 @@ func (o *Overlay) listClaims(limits *policy.Limits, demands []allocator.Demand, 
 		c := claim{index: index, counters: config.Counters, priority: limit.Priority, protectedAmps: unit.Unlimited}
 		c.minAmps, c.maxAmps = demands[index].GetLowerAmps(config.MinAmps), min(limit.CapAmps, demands[index].GetUpperAmps(config.MinAmps))
 		if d.Rank > 0 {
-			if c.protectedAmps = max(d.ProtectedAmps, limit.FloorAmps); c.protectedAmps > 0 {
+			if c.protectedAmps = max(d.ProtectedAmps, limit.FloorAmps); c.protectedAmps > 0 || demands[index].IsUnresumable {
 				c.protectedAmps = max(c.protectedAmps, c.minAmps)
 			}
 			if hasCeilings && limit.Priority <= 0 {
@@ -182,7 +184,10 @@ func (o *Overlay) reserveBaseline(limits *policy.Limits, demands []allocator.Dem
 		for index := range o.claims {
 			c := &o.claims[index]
 			c.amps = min(o.baselineTargets[c.index], c.protectedAmps)
-			o.headroom.takeAmps(c.counters, c.amps)
+		}
+		o.lowerEqualShares(limits, demands, fixedAmps)
+		for index := range o.claims {
+			o.headroom.takeAmps(o.claims[index].counters, o.claims[index].amps)
 		}
 	}
 	for index := range o.layout.Chargers {
@@ -190,6 +195,28 @@ func (o *Overlay) reserveBaseline(limits *policy.Limits, demands []allocator.Dem
 			o.headroom.takeAmps(o.layout.Chargers[index].Counters, fixedAmps[index])
 		} else if o.layout.ReserveStandby && demands[index].MaxAmps == 0 {
 			o.headroom.takeAmps(o.layout.Chargers[index].Counters, o.baselineTargets[index])
+		}
+	}
+}
+
+// lowerEqualShares takes from the vehicles without a rank what they have only because a ranked one must wait for its next
+// increase. The plan has lowered that one, and would otherwise take its minimum too (P8).
+func (o *Overlay) lowerEqualShares(limits *policy.Limits, demands []allocator.Demand, fixedAmps []unit.Amps) {
+	isUnranked := func(c claim) bool { return o.directives[c.index].Rank == 0 }
+	isPaced := func(c claim) bool { return !isUnranked(c) && demands[c.index].UnpacedAmps > demands[c.index].MaxAmps }
+	if !slices.ContainsFunc(o.claims, isPaced) || !slices.ContainsFunc(o.claims, isUnranked) {
+		return
+	}
+	unpaced, targets := slices.Clone(demands), make([]unit.Amps, len(demands))
+	for _, c := range o.claims {
+		if isPaced(c) {
+			unpaced[c.index].MaxAmps = demands[c.index].UnpacedAmps
+		}
+	}
+	o.baseline.Allocate(limits, unpaced, fixedAmps, targets)
+	for index, c := range o.claims {
+		if isUnranked(c) {
+			o.claims[index].amps = min(c.amps, targets[c.index])
 		}
 	}
 }

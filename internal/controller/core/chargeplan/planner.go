@@ -111,7 +111,7 @@ func (p *Planner) protectEqualShares() {
 	clear(p.demands)
 	for index := range p.jobs {
 		if j := &p.jobs[index]; !j.session.IsExpected {
-			p.demands[j.session.Charger] = allocator.Demand{MinAmps: j.minAmps, MaxAmps: j.result.usableAmps, EnergyWh: j.session.getDeliveredWh()}
+			p.demands[j.session.Charger] = allocator.Demand{MinAmps: j.minAmps, MaxAmps: j.result.usableAmps, EnergyWh: j.session.getDeliveredWh(), IsUnresumable: j.session.CannotResume}
 		}
 	}
 	if !slices.ContainsFunc(p.jobs, func(j job) bool { return j.result.sharesEqually }) {

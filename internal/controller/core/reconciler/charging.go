@@ -15,11 +15,10 @@ import (
 )
 
 const (
-	// chargePlanPeriod is the longest time between two plans. They start on the store's whole minutes, at which prices change.
-	chargePlanPeriod = time.Minute
-	// minChargePlanSpacing is the shortest. chargePlanSpacingPerCharger is about twenty times what a plan costs for each
+	// These bound the time that an event waits for a plan. chargePlanSpacingPerCharger is about twenty times what a plan costs for each
 	// charger, and counts for all depots of the process, so that events keep a twentieth of one processor busy at most.
 	minChargePlanSpacing        = time.Second
+	maxChargePlanSpacing        = 30 * time.Second
 	chargePlanSpacingPerCharger = 400 * time.Microsecond
 	// chargePlanTimeout is the time after which a plan that was asked for is taken as lost.
 	chargePlanTimeout = 2 * time.Minute
@@ -43,6 +42,8 @@ type chargingState struct {
 	isOutdated, isAwaited bool
 	requestedAt           unit.Instant
 	requestedTime         unit.StoreTime
+	// areDirectivesReported is cleared by each change of order.
+	areDirectivesReported bool
 }
 
 // applyPlanning follows each update, after its assignment. It costs nothing for a depot without items.
@@ -60,9 +61,10 @@ func (r *Reconciler) updateEnablement(now unit.Instant) {
 	c := &r.charging
 	c.isEnabled = (c.items.HasDepartures() || c.hasOwnDeparture) && r.layout.Root != layout.NoCircuit
 	if !c.isEnabled {
-		r.needsAllocation = r.needsAllocation || c.order != nil
-		*c = chargingState{items: c.items, peakWatts: c.peakWatts}
-		r.setOrder(nil)
+		if c.order != nil {
+			*c = chargingState{items: c.items, peakWatts: c.peakWatts}
+			r.setOrder(nil)
+		}
 		return
 	}
 	if c.order != nil && r.planner.Order == c.order {
@@ -78,6 +80,23 @@ func (r *Reconciler) updateEnablement(now unit.Instant) {
 func (r *Reconciler) setOrder(order *allocation.Order) {
 	if r.charging.order, r.planner.Order = order, order; r.schedule.planner != nil {
 		r.schedule.planner.Order = order
+	}
+	r.handleOrderChange()
+}
+
+func (r *Reconciler) handleOrderChange() {
+	r.needsAllocation, r.charging.areDirectivesReported = true, false
+}
+
+// IterateDirectives yields what the plan says of each charger that has a rank. A verifier counts that as operator rules.
+func (r *Reconciler) IterateDirectives(yield func(chargerID string, directive chargeplan.Directive) bool) {
+	if r.charging.order == nil || r.failure != nil {
+		return
+	}
+	for index := range r.chargers {
+		if directive := r.charging.order.GetDirective(index); directive.Rank > 0 && !yield(r.layout.Chargers[index].ID, directive) {
+			return
+		}
 	}
 }
 
@@ -103,7 +122,7 @@ func (r *Reconciler) trackCharger(now unit.Instant, index int, observation *deli
 	c.isOutdated = tracker.Observe(now, &charger) || c.isOutdated
 	if tracker.VehicleKey != previousKey && c.order.GetDirective(index).Rank > 0 {
 		c.order.Overlay.RemoveSession(index)
-		r.needsAllocation = true
+		r.handleOrderChange()
 	}
 	if observation != nil && observation.Sample.IsDated {
 		tracker.RecordSample(observation.Sample.HighestAmps, observation.Sample.SampledAt)
@@ -139,7 +158,7 @@ func (r *Reconciler) getPlanTime(now unit.Instant) unit.StoreTime {
 // ageOrder lets the plan expire. Plans are that late only if the caller computes none.
 func (r *Reconciler) ageOrder(now unit.Instant) {
 	if order := r.charging.order; order != nil && order.Advance(r.getPlanTime(now)) {
-		r.needsAllocation = true
+		r.handleOrderChange()
 	}
 }
 
@@ -150,7 +169,9 @@ func (r *Reconciler) requestPlan(now unit.Instant) *roster.Input {
 		return nil
 	}
 	planTime, elapsed := r.getPlanTime(now), now.Sub(c.requestedAt)
-	isPeriodOver := planTime/unit.StoreTime(chargePlanPeriod.Microseconds()) != c.requestedTime/unit.StoreTime(chargePlanPeriod.Microseconds())
+	// Periods are aligned with the store's clock, as prices and a meter's intervals are.
+	const period = unit.StoreTime(chargeplan.Interval / time.Microsecond)
+	isPeriodOver := planTime/period != c.requestedTime/period
 	if planTime == 0 || c.isAwaited && elapsed < chargePlanTimeout || !c.isOutdated && !isPeriodOver || elapsed < minChargePlanSpacing {
 		return nil
 	}
@@ -182,7 +203,7 @@ func (r *Reconciler) getChargePlanSpacing() time.Duration {
 	if r.config.CountDepots != nil {
 		spacing *= time.Duration(r.config.CountDepots())
 	}
-	return min(spacing, chargePlanPeriod/2)
+	return min(spacing, maxChargePlanSpacing)
 }
 
 // HandlePlan applies the result of an Output.PlanInput. A Step must follow. It ignores the result of any but the latest input.
@@ -192,7 +213,8 @@ func (r *Reconciler) HandlePlan(input *roster.Input, result *roster.Result) {
 		return
 	}
 	defer r.recoverFailure()
-	c.result, c.isAwaited, r.needsAllocation = result, false, true
+	c.result, c.isAwaited = result, false
+	r.handleOrderChange()
 	c.order.SetPlan(result.Plan, input.Now)
 	for index := range r.chargers {
 		if result.Chargers[index].VehicleKey != r.getVehicleKey(index) {

@@ -155,6 +155,9 @@ func (l DemandLimit) Apply(config *layout.Charger, demand allocator.Demand) allo
 		// It is neither admitted nor idle, so it gets no standby current either.
 		demand.MinAmps, demand.MaxAmps = unit.Unlimited, max(demand.MaxAmps, 1)
 	default:
+		if l.Remaining > 0 {
+			demand.UnpacedAmps = demand.MaxAmps
+		}
 		demand.MaxAmps = min(demand.MaxAmps, l.Amps)
 	}
 	return demand
