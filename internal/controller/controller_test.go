@@ -169,6 +169,32 @@ func TestOnlyTheBoundDevicesConnectionIsFenced(t *testing.T) {
 	}, time.Minute, 10*time.Millisecond)
 }
 
+func TestNewOwnerTellsAChargerThatItHasOnlyOnePath(t *testing.T) {
+	t.Parallel()
+	store, dial := startController(t)
+	stream, err := dial(pki.RoleGateway).Relay(t.Context())
+	require.NoError(t, err)
+	// A check follows each takeover, so one finds the charger attached even on a busy machine.
+	for epoch := uint64(6); epoch < 16; epoch++ {
+		store.updates <- &wire.SessionUpdate{Revision: epoch, Complete: true, Depots: []*wire.DepotUpdate{newAssignment("north", epoch)}}
+		for deadline := time.Now().Add(2 * solePathDelay); time.Now().Before(deadline); {
+			batch, err := stream.Recv()
+			require.NoError(t, err)
+			if len(batch.SoleConnectionIds) > 0 {
+				assert.Equal(t, []uint64{1}, batch.SoleConnectionIds)
+				return
+			}
+			uplink := &wire.RelayUplink{PingNumber: batch.PingNumber}
+			if len(batch.Claims) > 0 {
+				uplink.Attachments = []*wire.Attachment{{ConnectionId: 1, DepotId: "north", Epoch: epoch, ChargerId: "north-1", DeviceId: []byte("bound")}}
+				uplink.Statuses = []*wire.RelayedStatus{{ConnectionId: 1, Status: &chargerpb.Status{BootId: 1, Clock: 1}}}
+			}
+			require.NoError(t, stream.Send(uplink))
+		}
+	}
+	t.Fatal("no message has sole_connection_ids")
+}
+
 func TestAControllerDrainsWhileNoGatewayReachesIt(t *testing.T) {
 	t.Parallel()
 	c := newController(Config{Node: nodetest.New(t, pkitest.New(t), pki.RoleController, "controller-1")}, nil)

@@ -78,6 +78,8 @@ type connection struct {
 	sendMutex  sync.Mutex
 	sendBuffer []byte
 	compressor compressor
+	// messageSentAt is kept only for a distant peer.
+	messageSentAt time.Time
 
 	receiveMutex  sync.Mutex
 	reader        *bufio.Reader
@@ -119,9 +121,7 @@ func (c *connection) runPings(ticks <-chan time.Time) {
 		}
 		if c.sendMutex.TryLock() {
 			// After a failure, the receiver reports the cause.
-			if c.writeFrameLocked(framePing, text("")) == nil {
-				_, _ = c.socket.flush(false)
-			}
+			_, _ = c.flushFrameLocked(framePing, text(""), false)
 			c.sendMutex.Unlock()
 		}
 	}
@@ -179,11 +179,27 @@ func recycleBuffer(buffer []byte) []byte {
 func (c *connection) sendFrame(kind frameKind, content payload) error {
 	c.sendMutex.Lock()
 	defer c.sendMutex.Unlock()
-	if err := c.writeFrameLocked(kind, content); err != nil {
-		return err
-	}
-	_, err := c.socket.flush(true)
+	_, err := c.flushFrameLocked(kind, content, true)
 	return err
+}
+
+// flushFrameLocked has the results of Socket.flush.
+//
+// TCP notices a lost packet after one round trip if a later one arrives, and otherwise only 200 ms after that. So
+// a ping follows a distant connection's message in a packet of its own, unless messages are frequent anyway.
+func (c *connection) flushFrameLocked(kind frameKind, content payload, mayBlock bool) (isEmpty bool, err error) {
+	if err := c.writeFrameLocked(kind, content); err != nil {
+		return false, err
+	}
+	isEmpty, err = c.socket.flush(mayBlock)
+	if !isEmpty || kind != frameMessage || !c.socket.isDistant() {
+		return isEmpty, err
+	}
+	previousSentAt := c.messageSentAt
+	if c.messageSentAt = time.Now(); c.messageSentAt.Sub(previousSentAt) < c.socket.getRoundTrip() {
+		return true, nil
+	}
+	return c.flushFrameLocked(framePing, text(""), mayBlock)
 }
 
 // sendEnd takes nil for success.

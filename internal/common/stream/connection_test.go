@@ -1,8 +1,11 @@
 package stream
 
 import (
+	"errors"
 	"io"
+	"math/rand/v2"
 	"net"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -147,4 +150,36 @@ func TestFailedSendEndsAConnectionThatThePeerKeepsOpen(t *testing.T) {
 	require.ErrorIs(t, local.SendMsg(&wire.WriteReplies{}), io.EOF)
 
 	assert.Equal(t, codes.Unavailable, status.Code(local.receiveMessage(&wire.WriteReplies{})))
+}
+
+func TestPingFollowsOnlyALoneMessageToADistantPeer(t *testing.T) {
+	message, ping := []byte{byte(frameMessage), 0, 0, 0, 0}, []byte{byte(framePing), 0, 0, 0, 0}
+	for roundTrip, expected := range map[time.Duration][]byte{0: slices.Concat(message, message), time.Minute: slices.Concat(message, ping, message)} {
+		local, peer := connectToDistantPeer(t, uint32(roundTrip.Microseconds()))
+		require.NoError(t, errors.Join(local.SendMsg(&wire.WriteReplies{}), local.SendMsg(&wire.WriteReplies{})))
+		local.cancel(nil)
+		received, err := io.ReadAll(peer)
+		require.NoError(t, err)
+		assert.Equal(t, expected, received)
+	}
+}
+
+func TestBacklogCountsWhatTheKernelAndTheSocketHold(t *testing.T) {
+	local, _ := connectToDistantPeer(t, 70_000)
+	sender := &Sender[wire.WriteReplies]{connection: local}
+	backlog, isDistant := sender.MeasureBacklog()
+	require.True(t, isDistant)
+	assert.Positive(t, backlog.GetRoomBytes(time.Millisecond))
+
+	local.sendMutex.Lock()
+	_, err := local.flushFrameLocked(frameMessage, text(makeRandomBytes(rand.NewChaCha8([32]byte{}), windowFillingBytes)), false)
+	local.sendMutex.Unlock()
+	require.NoError(t, err)
+	backlog, _ = sender.MeasureBacklog()
+	assert.Greater(t, backlog.UnsentBytes, windowFillingBytes/2)
+	assert.Negative(t, backlog.GetRoomBytes(time.Millisecond))
+
+	sender.connection, _ = connectToPeer(t)
+	_, isDistant = sender.MeasureBacklog()
+	assert.False(t, isDistant)
 }

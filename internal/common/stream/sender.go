@@ -57,10 +57,7 @@ func (s *Sender[T]) Flush() {
 			go s.sendBlocking(next)
 			return
 		}
-		isSent := false
-		if c.writeFrameLocked(frameMessage, content) == nil {
-			isSent, _ = c.socket.flush(false) // finishSend meets the same failure.
-		}
+		isSent, _ := c.flushFrameLocked(frameMessage, content, false) // finishSend meets the same failure.
 		c.sendMutex.Unlock()
 		if !isSent {
 			go s.finishSend()

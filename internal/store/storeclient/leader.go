@@ -3,6 +3,7 @@ package storeclient
 import (
 	"context"
 	"fmt"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -118,14 +119,20 @@ func (t *leaderTracker) addMemberLocked(address string) error {
 	if err != nil {
 		return err
 	}
+	// On a slow link, heartbeats would wait for seconds behind a list or a backup, and a silent member loses its streams.
+	watchConnection, err := t.node.Dial(address, pki.RoleStore)
+	if err != nil {
+		return errors.Join(err, connection.Close())
+	}
 	connection.KeepSpareConnections(countLeaderStreams(t.node.Credentials.Role))
 	ctx, cancel := context.WithCancel(t.ctx)
 	member := &memberWatch{address: address, store: rpc.NewStoreClient(connection), cancel: cancel, unreachableSince: time.Now()}
 	t.members[address] = member
 	t.goroutines.Go(func() {
 		defer connection.Close()
+		defer watchConnection.Close()
 		for ctx.Err() == nil {
-			err := t.watchMember(ctx, member)
+			err := t.watchMember(ctx, member, rpc.NewStoreClient(watchConnection))
 			t.node.Logger.Debug("watch of store member ended", "address", address, "error", err)
 			t.setStatus(member, nil)
 			_ = wait.Sleep(ctx, retryInterval)
@@ -142,12 +149,12 @@ func (t *leaderTracker) addMemberLocked(address string) error {
 }
 
 // watchMember runs one stream until it fails or stays silent for silenceTimeout.
-func (t *leaderTracker) watchMember(ctx context.Context, member *memberWatch) error {
+func (t *leaderTracker) watchMember(ctx context.Context, member *memberWatch, store rpc.StoreClient) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	silence := time.AfterFunc(silenceTimeout, cancel)
 	defer silence.Stop()
-	stream, err := member.store.WatchMember(ctx, &wire.WatchMemberRequest{}, grpc.WaitForReady(true))
+	stream, err := store.WatchMember(ctx, &wire.WatchMemberRequest{}, grpc.WaitForReady(true))
 	if err != nil {
 		return err
 	}

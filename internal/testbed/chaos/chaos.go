@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/testbed/bench"
 	"github.com/veltra-depots/ampgrant/internal/testbed/bench/load"
 	"github.com/veltra-depots/ampgrant/internal/testbed/localcluster"
@@ -45,8 +46,9 @@ type Config struct {
 type run struct {
 	config bench.Config
 	// faultPeriod is how long after the start of the load new faults start.
-	faultPeriod time.Duration
-	hasOCPP     bool
+	faultPeriod   time.Duration
+	hasOCPP       bool
+	zoneRoundTrip time.Duration
 	// depots are those of the workload, without quirkDepotID.
 	depots []topology.Depot
 	// quirkExcess is the first excess in that depot since the last check, or nil.
@@ -92,11 +94,12 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 		return nil, err
 	}
 	r := &run{
-		config:       bench.Config{HistoryDirectory: config.Cluster.HistoryDirectory, Progress: config.Progress, FailsOverQuickly: true},
-		faultPeriod:  config.Workload.Duration,
-		hasOCPP:      workload.HasOCPP(config.Cluster.Protocol),
-		kinds:        kinds,
-		expectations: expectationLog{counts: make(map[string]verify.Counts), failures: []string{}},
+		config:        bench.Config{HistoryDirectory: config.Cluster.HistoryDirectory, Progress: config.Progress, FailsOverQuickly: true},
+		faultPeriod:   config.Workload.Duration,
+		hasOCPP:       workload.HasOCPP(config.Cluster.Protocol),
+		zoneRoundTrip: config.Cluster.Zones.RoundTrip,
+		kinds:         kinds,
+		expectations:  expectationLog{counts: make(map[string]verify.Counts), failures: []string{}},
 	}
 	// The load must outlast the last fault. It stops early once that has ended.
 	config.Workload.Duration += 2 * faultTimeout
@@ -220,6 +223,7 @@ func (r *run) evaluateHistory() (*Result, error) {
 	}
 	report, err := verify.Check(r.config.HistoryDirectory, verify.Options{
 		ListOutages: true, RecoveryTime: settleTime, CapHistory: r.capHistory, UncontrolledDepotID: r.config.Workload.UncontrolledDepot,
+		StoreClockLag: min(time.Duration(len(r.faults))*r.zoneRoundTrip, wire.ClockTolerance),
 	})
 	if err != nil {
 		return nil, err

@@ -94,7 +94,7 @@ func (c *depotChecker) compareCapHistory(windows []capWindow) {
 }
 
 func (c *depotChecker) compareWindow(window *capWindow, checked interval, intervals []RecordedInterval) {
-	o, tolerance := window.operation, maxStampError+c.clocks.errorBound
+	o, tolerance := window.operation, maxStampError+c.clocks.errorBound+int64(c.options.StoreClockLag)
 	var coveredTime int64
 	lasting := window.listLastingExcesses()
 	first := sort.Search(len(intervals), func(i int) bool { return intervals[i].getInterval().end > checked.start })

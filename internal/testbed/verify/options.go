@@ -36,6 +36,9 @@ type Options struct {
 	// MeasureSchedule computes Figures.LateMs, and limits Figures.ConvergenceMs to the
 	// instants at which saved rules start or end, with a sample for each depot (schedule).
 	MeasureSchedule bool
+	// StoreClockLag is how far the dates of CapHistory may be behind. A new leader continues the store's clock from the
+	// last reading that it received, so each change of leader between zones loses half a round trip.
+	StoreClockLag time.Duration
 	// SeriesInterval, if positive, is the bucket width of Report.Series.
 	SeriesInterval time.Duration
 	// RecoveryTime is how long after a fault_end marker the network still counts
