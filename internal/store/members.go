@@ -77,6 +77,9 @@ func (s *server) buildMemberStatus(term *leaderTerm, role pki.Role) *wire.Member
 	}
 	if term != nil {
 		memberStatus.LeaderTerm = term.number
+	} else if memberStatus.UnusedGeneration == nil {
+		// The clients' requests then travel while the term's first entry is committed.
+		memberStatus.LeaderTerm = s.electedTerm.Load()
 	}
 	if err := s.replica.CheckReady(); err != nil {
 		memberStatus.UnavailableReason = err.Error()

@@ -18,16 +18,25 @@ import (
 // watchHeartbeatInterval lets a client distinguish an idle member from a paused one.
 const watchHeartbeatInterval = 500 * time.Millisecond
 
-// requireLeader checks the caller's role and returns the current term.
+// requireLeader checks the caller's role and returns the current term. It waits for one that this member has won.
 func (s *server) requireLeader(ctx context.Context, allowed ...pki.Role) (*leaderTerm, error) {
 	if err := node.RequireRole(ctx, allowed...); err != nil {
 		return nil, err
 	}
-	term, _ := s.machine.getTerm()
-	if term == nil {
-		return nil, errNotLeader
+	for {
+		term, termChanged := s.machine.getTerm()
+		if term != nil {
+			return term, nil
+		}
+		if s.electedTerm.Load() == 0 {
+			return nil, errNotLeader
+		}
+		select {
+		case <-termChanged:
+		case <-ctx.Done():
+			return nil, status.FromContextError(ctx.Err()).Err()
+		}
 	}
-	return term, nil
 }
 
 // requireCurrentLeader returns once an api node's request about the cluster's nodes may be answered.

@@ -71,6 +71,9 @@ type replicatedLog interface {
 type server struct {
 	rpc.UnimplementedStoreServer
 
+	// electedTerm is the term that this member has won, or 0. It serves that term one commit later.
+	electedTerm atomic.Uint64
+
 	node              *node.Node
 	controllerTimeout time.Duration
 	checksumInterval  time.Duration
@@ -179,6 +182,11 @@ func (s *server) handleLeadership(leadership replica.Leadership) {
 	current, _ := s.machine.getTerm()
 	if current != nil && leadership.IsLeader && leadership.Term == current.number {
 		return
+	}
+	if leadership.Name == s.node.Name {
+		s.electedTerm.Store(leadership.Term)
+	} else {
+		s.electedTerm.Store(0)
 	}
 	var next *leaderTerm
 	if leadership.IsLeader {
