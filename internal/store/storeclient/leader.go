@@ -2,8 +2,8 @@ package storeclient
 
 import (
 	"context"
-	"fmt"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
