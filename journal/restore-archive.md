@@ -43,5 +43,4 @@ The cost falls on a rollback of a running cluster: the simulation showed a cut o
 
 Holding only the depots with silent chargers was not enough. A lost move may have been completed, so the destination waits for that charger too.
 
-One case is worse than with the merging. If the restore has no later log, and loses both the addition and the removal of a charger that is cut off, no evidence can name that charger.
-A running owner used to report it. Now the admin must repeat both edits, which is a [known fault](../docs/known-faults.md#restores).
+The end of all renewals, and a charger that was added and removed after the backup, were worse than with the merging. [Witnesses](restore-witnesses.md) have since ended both where a controller survives.

@@ -43,6 +43,7 @@ func (s *server) getRecovery(ctx context.Context, caller *wire.Token, _ *struct{
 		HeldDepots: convertAll(result.Recovery.GetDepots(), func(depot *wire.HeldDepot) client.HeldDepot {
 			return client.HeldDepot{
 				ID: depot.Id, SilentChargers: depot.SilentChargerIds, UnreportedCircuits: depot.UnreportedCircuitIds, UnprovenChargers: depot.UnprovenChargerIds,
+				MissingChargers: depot.MissingChargerIds, LacksWitness: depot.LacksWitness,
 			}
 		}),
 		NodeKeys: convertAll(result.Recovery.GetNodeKeys(), func(key *wire.NodeKey) client.NodeKey {

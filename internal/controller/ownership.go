@@ -19,6 +19,7 @@ const confirmationSpacingPerDepot = 10 * time.Microsecond
 // a new safety rule or reading are stepped first, and the others for at most inlineBudget.
 func (c *Controller) applyUpdate(update *wire.SessionUpdate, urgent, routine *depotBatch, inlineBudget time.Duration) {
 	if update.Complete {
+		c.collectWitnesses(update.WitnessRequest)
 		c.releaseUnlisted(update.Depots)
 		c.session.largeUpdates.depotRevisions = nil
 	}

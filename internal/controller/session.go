@@ -16,6 +16,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/stream"
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 	"github.com/veltra-depots/ampgrant/internal/store/storeclient"
 )
@@ -69,6 +70,7 @@ type session struct {
 	isIsolated                bool
 	// streamNumber is that of the first confirmation on the current stream, or 0.
 	streamNumber uint64
+	witnesses    reconciler.WitnessQueue
 }
 
 type confirmation struct {
@@ -183,6 +185,9 @@ func (s *session) takeRequestLocked() *wire.SessionRequest {
 		request.Writes = append(request.Writes, write)
 	}
 	clear(s.writes)
+	if s.isHeartbeatDue {
+		request.Witnesses = s.witnesses.TakeUnsent()
+	}
 	if confirms {
 		s.lastConfirmationNumber++
 		s.isHeartbeatDue, s.needsConfirmation, request.ConfirmationNumber = false, false, s.lastConfirmationNumber

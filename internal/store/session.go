@@ -200,6 +200,11 @@ func (s *session) handleRequest(request *wire.SessionRequest) error {
 			return err
 		}
 	}
+	if len(request.Witnesses) > 0 {
+		if err := s.submitProposal(&proposal{entry: &wire.Entry{Witnesses: request.Witnesses}}); err != nil {
+			return err
+		}
+	}
 	// The first request proposes too, since a drain may date from an earlier session.
 	action := wire.ControllerCommand_ACTION_RESUME
 	if request.Drain {
@@ -296,7 +301,7 @@ func (s *session) takeUpdate() *wire.SessionUpdate {
 	if updates[0].Complete {
 		updates, s.leftoverUpdates = updates[:1], updates[1:]
 	}
-	merged := &wire.SessionUpdate{Complete: updates[0].Complete, RevisionAges: updates[0].RevisionAges}
+	merged := &wire.SessionUpdate{Complete: updates[0].Complete, RevisionAges: updates[0].RevisionAges, WitnessRequest: updates[0].WitnessRequest}
 	for _, update := range updates {
 		s.sentRevision = max(s.sentRevision, update.Revision)
 		if update.ConfirmationNumber > merged.ConfirmationNumber {

@@ -39,6 +39,11 @@ type HeldDepot struct {
 	UnreportedCircuits []string `json:"unreported_circuits,omitempty"`
 	// UnprovenChargers were first bound after the restore, or are trusted for one firmware version. They need AttestDepots.
 	UnprovenChargers []string `json:"unproven_chargers,omitempty"`
+	// MissingChargers had current under the depot's former owner, but the recovered state lacks the charger or binds it to
+	// another device. Selection.All skips such a depot, which the topology may lack too.
+	MissingChargers []string `json:"missing_chargers,omitempty" doc:"Chargers whose device had current before the restore, and which the recovered state does not count."`
+	// LacksWitness is set if no owner from before the restore has listed the depot's chargers, so MissingChargers may be incomplete.
+	LacksWitness bool `json:"lacks_witness,omitempty" doc:"No owner from before the restore has listed the depot's chargers, so missing_chargers may be incomplete."`
 }
 
 // NodeKey is a key with which a node has joined the cluster.

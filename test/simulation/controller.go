@@ -40,6 +40,7 @@ type controller struct {
 	confirmedCount         int
 	needsConfirmation      bool
 	lastProgressAt         unit.Instant
+	witnesses              reconciler.WitnessQueue
 }
 
 // ownedDepot is one epoch of a depot.
@@ -133,7 +134,7 @@ func (c *controller) sendRequest(request *wire.SessionRequest) {
 func (c *controller) requestConfirmation() {
 	c.needsConfirmation = false
 	c.confirmationStarts, c.confirmationTrueStarts = append(c.confirmationStarts, c.readClock()), append(c.confirmationTrueStarts, c.now)
-	c.sendRequest(&wire.SessionRequest{ConfirmationNumber: uint64(len(c.confirmationStarts))})
+	c.sendRequest(&wire.SessionRequest{ConfirmationNumber: uint64(len(c.confirmationStarts)), Witnesses: c.witnesses.TakeUnsent()})
 }
 
 func (c *controller) handleSessionEnd(s *session) {
@@ -146,6 +147,14 @@ func (c *controller) handleSessionEnd(s *session) {
 func (c *controller) handleUpdate(s *session, update *wire.SessionUpdate) {
 	if c.session != s {
 		return
+	}
+	if update.Complete {
+		var added []*wire.EpochWitness
+		for _, depot := range c.owned {
+			added = depot.reconciler.AppendWitness(added, update.WitnessRequest)
+		}
+		c.witnesses.StartStream(update.WitnessRequest, added)
+		c.needsConfirmation = c.needsConfirmation || len(added) > 0
 	}
 	for _, depot := range c.owned {
 		isListed := func(change *wire.DepotUpdate) bool { return change.DepotId == depot.claim.DepotId }

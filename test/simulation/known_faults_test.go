@@ -30,7 +30,8 @@ var knownFaults = map[string]knownFault{
 	"scheduled cap beside an untrusted clock":   {Features{HasOCPP: true}, (*world).runUntrustedClockBehindStep, PropertyCaps, "the enforced value of rule boundary:"},
 	"scheduled total beside an untrusted clock": {Features{HasOCPP: true, HasTotals: true}, (*world).runUntrustedClockBehindStep, PropertyCaps, "the enforced value of boundary:"},
 	"clock correction just after a step":        {Features{HasOCPP: true}, (*world).runCorrectionAfterStep, PropertyAdmission, "before the restore is confirmed"},
-	"second replacement after a restore":        {Features{HasEdits: true}, (*world).runSecondReplacementAfterRestore, PropertyCaps, "exposure of"},
+	"second replacement without a witness":      {Features{HasEdits: true}, func(w *world) { w.runSecondReplacement(false) }, PropertyCaps, "exposure of"},
+	"forgotten charger without a witness":       {Features{HasEdits: true}, func(w *world) { w.runForgottenCharger(false) }, PropertyCaps, "exposure of"},
 	"retirement before a confirmation":          {Features{HasSecondPath: true}, (*world).runRetirementBeforeConfirmation, PropertyNoStop, "stops its vehicle"},
 	"stopped meter before a confirmation":       {Features{HasMeters: true}, (*world).runStoppedMeterBeforeConfirmation, PropertyNoStop, "stops its vehicle"},
 	"return of OCPP chargers after a restore":   {Features{HasOCPP: true}, (*world).runReturnOfStations, PropertyNoStop, "is sent 0 A"},
@@ -76,20 +77,6 @@ func (w *world) runUntrustedClockBehindStep() {
 		s.charger.StepClock(-time.Second)
 		s.step()
 	}
-}
-
-// runSecondReplacementAfterRestore loses the binding of a replacement, which keeps its grant. The repeated retirement binds another device (S12, S15).
-func (w *world) runSecondReplacementAfterRestore() {
-	target := w.drawDevice().slot
-	w.takeBackup()
-	w.replaceSlotDevice(target)
-	w.runUntil(w.now + 10*time.Second)
-	w.devices[len(w.devices)-1].cutOff(w.now + time.Hour)
-	w.addDeviceLike(target, target.lastConfig)
-	w.restoreAndRepeatEdits()
-	w.store.confirmRestore()
-	w.saveBindingCap("binding", 0, 0)
-	w.runUntil(w.now + raceDuration)
 }
 
 func (w *world) runRetirementBeforeConfirmation() {

@@ -10,7 +10,8 @@ import (
 // knownStops has a sequence for each cause of a needless stop that a sweep has found.
 var knownStops = map[string]knownFault{
 	"step of a cap that a restore has lost":        {Features{HasSecondPath: true}, (*world).runStepOfLostCap, PropertyNoStop, "stops its vehicle"},
-	"leases after a restore that may lack writes":  {Features{HasSecondPath: true}, (*world).runUnconfirmedIncompleteRestore, PropertyNoStop, "has expired"},
+	"setup of OCPP chargers after a restore":       {Features{HasOCPP: true}, (*world).runRestoreThatKeepsProfiles, PropertyNoStop, "before the confirmation"},
+	"leases after a restore without a witness":     {Features{HasSecondPath: true}, (*world).runRestoreWithoutWitness, PropertyNoStop, "has expired"},
 	"step of a total after demand has moved":       {Features{HasTotals: true}, (*world).runDemandMoveBeforeConfirmation, PropertyNoStop, "stops its vehicle"},
 	"silent charger at its ceiling under a cap":    {Features{HasSecondPath: true}, (*world).runSilentChargerAtCeiling, PropertyNoStop, "the story leaves room"},
 	"silent charger at its ceiling under a total":  {Features{HasTotals: true}, (*world).runSilentChargerAtCeiling, PropertyNoStop, "the story leaves room"},
@@ -42,17 +43,10 @@ func (w *world) runStepOfLostCap() {
 	w.runUntil(w.now + raceDuration)
 }
 
-// runUnconfirmedIncompleteRestore withdraws the exemption of hasWithheldLeasesSince. The restore loses no cap, but cannot prove that (S15).
-func (w *world) runUnconfirmedIncompleteRestore() {
-	if w.hasSlowChargers {
-		return
-	}
-	w.takeBackup()
-	w.restoreIncompleteBackup()
-	for _, d := range w.devices {
-		d.observation.mustKeepLease = true
-	}
-	w.runUntil(w.now + 2*maxLease)
+// runRestoreWithoutWitness withdraws the exemption of mayHaveLackedCapsSince. The restore loses no cap, but nothing can prove that (S15).
+func (w *world) runRestoreWithoutWitness() {
+	w.restartAllControllers()
+	w.runRestoreThatKeepsLeases()
 }
 
 // runDemandMoveBeforeConfirmation frees the current of a scheduled total, for which no step may rise (S15).

@@ -78,10 +78,25 @@ var directedMutations = []directedMutation{
 		{restoreHoldsFile, "!d.loads.slots[index].isUncontrolled", "!d.loads.slots[index].isUncontrolled && !d.loads.slots[index].isForeign"},
 	}}},
 	{selectSequence("restore that loses a secured cap"), mutation{"S15 lease is renewed past the start of a lost cap", []edit{
-		{restoreHoldsFile, "MayLackCaps = s.recovery.GetMayLackWrites()", "MayLackCaps = false"},
+		{restoreHoldsFile, "LostCaps = s.getLostCaps(depotID)", "LostCaps = nil"},
+	}}},
+	{selectSequence("restore that loses a secured cap"), mutation{"S15 witness omits a lost cap", []edit{
+		{"internal/controller/core/reconciler/witness.go", "if !rule.HasCap() ||", "if true ||"},
+	}}},
+	{selectSequence("restore that loses a removed charger"), mutation{"S15 depot is released without a charger that its witness has counted", []edit{
+		{restoreWitnessesFile, "case home == nil || len(", "case home == nil:\n\t\tcase len("},
+	}}},
+	{selectSequence("second replacement after a restore"), mutation{"S15 another device stands for the one that a witness has counted", []edit{
+		{restoreWitnessesFile, " || len(device.DeviceId) > 0 && !bytes.Equal(stored.deviceID, device.DeviceId):", ":"},
+	}}},
+	{selectSequence("second replacement after a restore"), mutation{"S15 attestation of all depots covers a missing device", []edit{
+		{restoreHoldsFile, "selection.All && len(hold.MissingDevices) == 0", "selection.All"},
+	}}},
+	{selectSequence("move from a held depot to a released one"), mutation{"S15 released depot ignores a silent charger that moves there", []edit{
+		{restoreHoldsFile, "edit.oldChargers[charger.Id] == nil && s.isUnverified(home.id)", "s.getHold(edit.id) != nil && s.isUnverified(home.id)"},
 	}}},
 	{selectSequence("restore that loses a secured cap"), mutation{"S15 cut extends a lease past the start of a lost cap", []edit{
-		{grantFile, "if !c.MayLackCaps() || c.KeepsLimit() {", "if true {"},
+		{"internal/controller/core/authority/lost_caps.go", "if !c.MayOutlastLostCap() || c.KeepsLimit() {", "if true {"},
 	}}},
 	{selectSequence("renamed depot under a total"), mutation{"S16 renamed depot counts without its high reading", []edit{
 		{totalsDemandFile, "if d.getWorstCaseBaseLoad != nil {", "if false {"},
@@ -126,3 +141,5 @@ var directedMutations = []directedMutation{
 }
 
 var keepReadingsAfterStart = edit{"internal/store/core/state/schedule.go", "s.endAllReadings()", ""}
+
+const restoreWitnessesFile = "internal/store/core/state/restore_witnesses.go"

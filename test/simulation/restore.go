@@ -2,6 +2,8 @@ package simulation
 
 import (
 	"fmt"
+	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -22,6 +24,7 @@ func (w *world) restoreIncompleteBackup() {
 }
 
 func (w *world) startGeneration(mayLackWrites bool) {
+	w.store.hasLostSchedule = slices.Contains(slices.Collect(maps.Values(w.store.lostCapsEnds)), math.MaxInt64) || w.losesSchedule()
 	w.store.startGeneration(w.backup.snapshot, mayLackWrites)
 	w.site.rules = w.backup.rules
 	w.hasLostHandovers = true
@@ -34,9 +37,6 @@ func (w *world) startGeneration(mayLackWrites bool) {
 
 // startGeneration loses every entry after the backup.
 func (s *store) startGeneration(backup *wire.Snapshot, mayLackWrites bool) {
-	if s.state.GetRecovery().GetMayLackWrites() {
-		s.leasesResumedAt = s.now
-	}
 	s.awaitsConfirmation = true
 	hadWrongClock := s.hasWrongClock()
 	s.directory, s.isAttested = nil, !mayLackWrites
@@ -54,13 +54,44 @@ func (s *store) startGeneration(backup *wire.Snapshot, mayLackWrites bool) {
 	s.publishState()
 }
 
-// confirmRestore also attests all depots. It does nothing unless a restore is unconfirmed or holds one.
+// confirmRestore also attests all depots, after the checks that the manual names. It does nothing unless a restore is unconfirmed or holds one.
 func (s *store) confirmRestore() {
-	s.confirmTopology()
-	if s.isUnconfirmed {
-		s.logf(label("admin"), "attests all depots")
-		s.isAttested = true
-		s.commitWrite(&wire.Write{Change: &wire.Write_AttestDepots{AttestDepots: &wire.IdSelection{All: true}}})
+	if s.confirmTopology(); !s.isUnconfirmed {
+		return
+	}
+	selection := &wire.IdSelection{}
+	for _, held := range s.readReview().Depots {
+		selection.Ids = append(selection.Ids, held.Id)
+		for _, id := range slices.Concat(held.MissingChargerIds, held.UnprovenChargerIds) {
+			s.resetOtherDevices(s.site.getSlot(id))
+		}
+	}
+	s.attestDepots(selection)
+}
+
+func (s *store) attestDepots(selection *wire.IdSelection) {
+	s.logf(label("admin"), "attests %v", selection)
+	s.isAttested = true
+	s.commitWrite(&wire.Write{Change: &wire.Write_AttestDepots{AttestDepots: selection}})
+}
+
+func (s *store) readReview() *wire.RecoveryReview {
+	return s.state.TakeView(&wire.Read{TokenId: s.tokenID, Query: &wire.Read_Recovery{Recovery: true}}).Read(func() bool { return false }).Recovery
+}
+
+// resetOtherDevices takes all current from the devices of an id that the store cannot count, because it lacks that id or has bound another.
+func (w *world) resetOtherDevices(target *slot) {
+	for _, d := range w.devices {
+		if d.slot == target && !d.mayBeBound() {
+			d.stored.FallbackAmps, d.fault = 0, nil
+			d.boot(0)
+		}
+	}
+	for _, s := range w.listStations(target) {
+		if !s.mayBeBound() {
+			s.isSwitchedOff = true
+			s.reboot(time.Hour)
+		}
 	}
 }
 
@@ -69,17 +100,8 @@ func (s *store) confirmTopology() {
 	if s.awaitsConfirmation {
 		s.awaitsConfirmation = false
 		s.logf(label("admin"), "confirms the restore")
-		if s.state.GetRecovery().MayLackWrites {
-			s.leasesResumedAt = s.now
-		}
 		s.commitWrite(&wire.Write{Change: &wire.Write_ConfirmRecovery{ConfirmRecovery: true}})
 	}
-}
-
-// hasWithheldLeasesSince reports whether a restore that may lack a scheduled cap has been unconfirmed since start.
-// As without a store majority, chargers then get no more than their fallbacks (S15).
-func (s *store) hasWithheldLeasesSince(start time.Duration) bool {
-	return s.state.GetRecovery().GetMayLackWrites() || s.leasesResumedAt != 0 && s.leasesResumedAt >= start
 }
 
 // isHeld reports whether an api node withholds the depot's enforcement.

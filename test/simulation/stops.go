@@ -109,7 +109,7 @@ func (o *oracle) mayLoseLease(d *device) bool {
 	takeoverCount, answerTime := len(seen.listTakeovers(start)), seen.longestAnswerTime
 	return seen.hadState(start, (*deviceState).isUnreachable) || seen.hadState(start, (*deviceState).isUnserved) ||
 		takeoverCount > 0 && answerTime > maxTakeoverAnswerTime || takeoverCount > 1 && answerTime > maxRestartAnswerTime ||
-		o.store.hasWithheldLeasesSince(start)
+		o.store.mayHaveLackedCapsSince(d, start)
 }
 
 // pauseInputs selects the inputs that can explain the pause of one device.
@@ -135,7 +135,7 @@ func (o *oracle) mayPause(d *device, decidedAt time.Duration, isWaiting bool) bo
 	// A grant that was under way can restart a vehicle before its owner learns that it had stopped.
 	// And an owner cannot know that a stop has not reached an unreachable charger.
 	continuesPause := !isWaiting && d.slot.minPause > 0 && d.observation.hadState(p.start, func(s *deviceState) bool { return s.isPaused() || s.hasUnansweredStop() })
-	if continuesPause || p.mayTakeOutdatedStep() || d.observation.hadState(p.start, (*deviceState).isUnserved) || o.store.hasWithheldLeasesSince(p.start) || p.lacksRoom() {
+	if continuesPause || p.mayTakeOutdatedStep() || d.observation.hadState(p.start, (*deviceState).isUnserved) || o.store.mayHaveLackedCapsSince(d, p.start) || p.lacksRoom() {
 		return true
 	}
 	// Standby current that rests on a reading ends with it (P1). An arrival's share needs a cut of a neighbour, a write and a grant.

@@ -38,8 +38,7 @@ type store struct {
 	awaitsConfirmation bool
 	// isAttested is unset from a restore that may lack writes until an attestation.
 	isAttested bool
-	// leasesResumedAt is 0, or when a restore that may lack writes was last confirmed or replaced.
-	leasesResumedAt time.Duration
+	lostCaps
 	// sessions holds each controller's stream once it has had its complete update.
 	sessions      [controllerCount]*session
 	lastRequestAt [controllerCount]time.Duration
@@ -117,6 +116,9 @@ func (s *store) handleRequest(stream *session, request *wire.SessionRequest) {
 	}
 	for _, write := range request.Writes {
 		s.proposeDepotWrite(c, write)
+	}
+	if len(request.Witnesses) > 0 {
+		s.sendOrdered(&s.log, func() { s.commitWitnesses(request.Witnesses) })
 	}
 	if number := request.ConfirmationNumber; number != 0 {
 		s.sendOrdered(&s.log, func() { s.confirm(stream, number) })
@@ -265,7 +267,9 @@ func (s *store) publishState() {
 	previous := s.directory
 	s.directory = s.state.BuildDirectory(true)
 	s.isUnconfirmed = s.awaitsConfirmation || s.state.GetHeldDepotCount() > 0
-	s.site.recordSnapshot(s.takeSnapshot(), !s.hasLostEdits)
+	snapshot := s.takeSnapshot()
+	s.site.recordSnapshot(snapshot, !s.hasLostEdits)
+	s.followWitnesses(snapshot)
 	s.checkReleases(previous)
 	for _, entry := range s.directory.Depots {
 		for _, target := range s.site.slots {

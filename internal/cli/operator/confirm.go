@@ -180,9 +180,16 @@ func (r *report) addHeldDepots(depots []client.HeldDepot) {
 	if len(depots) == 0 {
 		return
 	}
-	r.startTable("HELD DEPOT", "SILENT CHARGERS", "CIRCUITS WITHOUT A READING", "CHARGERS TO CHECK")
+	r.startTable("HELD DEPOT", "SILENT CHARGERS", "CIRCUITS WITHOUT A READING", "CHARGERS TO CHECK", "MISSING CHARGERS")
+	var unwitnessedIDs []string
 	for _, depot := range depots {
-		r.addRow(depot.ID, formatFirstIDs(depot.SilentChargers), formatFirstIDs(depot.UnreportedCircuits), formatFirstIDs(depot.UnprovenChargers))
+		r.addRow(depot.ID, formatFirstIDs(depot.SilentChargers), formatFirstIDs(depot.UnreportedCircuits), formatFirstIDs(depot.UnprovenChargers), formatFirstIDs(depot.MissingChargers))
+		if depot.LacksWitness {
+			unwitnessedIDs = append(unwitnessedIDs, depot.ID)
+		}
+	}
+	if len(unwitnessedIDs) > 0 {
+		r.addLine("No controller remembers these depots, so only you know of a charger that was added and removed, or of a replaced device: %s.", formatFirstIDs(unwitnessedIDs))
 	}
 	r.addLine("No limit rises in a held depot, or under a total with one, until its row is empty or you run 'ampgrant cluster attest DEPOT'.")
 }
@@ -207,12 +214,15 @@ func newClusterAttestCommand() *cobra.Command {
 Name a depot once you have checked what its row lists, for the time that the restore has lost:
   silent charger              it did not draw above its limit, and is wired as the topology says
   circuit without a reading   its other load is within max_base_load_amps
-  charger to check            no other device has had its id, and its firmware has not changed`,
+  charger to check            no other device has had its id, and its firmware has not changed
+  missing charger             its device from before the restore is disconnected from power
+
+A missing charger also leaves the list once the topology has its id and that device has connected.`,
 		Example:           "  ampgrant cluster attest\n  ampgrant cluster attest north south",
 		Args:              cobra.ArbitraryArgs,
 		ValidArgsFunction: s.completeIDs(listDepotIDs),
 	}
-	command.Flags().BoolVar(&selection.All, "all", false, "attest every held depot")
+	command.Flags().BoolVar(&selection.All, "all", false, "attest every held depot that has no missing charger")
 	return s.bindCommand(command, func(ctx context.Context, arguments []string) error {
 		if selection.IDs = arguments; selection.All && len(arguments) > 0 {
 			return newExitError(ExitUsage, "give either depot ids or --all")
@@ -224,7 +234,7 @@ Name a depot once you have checked what its row lists, for the time that the res
 		if err != nil {
 			return err
 		}
-		return s.printMessage(result, "Attested %s.", cmp.Or(strings.Join(arguments, ", "), "all depots"))
+		return s.printMessage(result, "Attested %s.", cmp.Or(strings.Join(arguments, ", "), "all depots without a missing charger"))
 	})
 }
 

@@ -120,6 +120,8 @@ type Entry struct {
 	RecordGroupChange *RecordGroupChange `protobuf:"bytes,90,opt,name=record_group_change,json=recordGroupChange,proto3" json:"record_group_change,omitempty"`
 	// From version 5: keys with which nodes have connected, and which the state lacks.
 	PutNodeKeys []*NodeKey `protobuf:"bytes,72,rep,name=put_node_keys,json=putNodeKeys,proto3" json:"put_node_keys,omitempty"`
+	// From version 5.
+	Witnesses []*EpochWitness `protobuf:"bytes,73,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
 	// From version 5. It is applied first, with the date.
 	ClockUpdate *ClockUpdate `protobuf:"bytes,110,opt,name=clock_update,json=clockUpdate,proto3" json:"clock_update,omitempty"`
 	// From version 5: these members have reported another state than the leader's.
@@ -282,6 +284,13 @@ func (x *Entry) GetRecordGroupChange() *RecordGroupChange {
 func (x *Entry) GetPutNodeKeys() []*NodeKey {
 	if x != nil {
 		return x.PutNodeKeys
+	}
+	return nil
+}
+
+func (x *Entry) GetWitnesses() []*EpochWitness {
+	if x != nil {
+		return x.Witnesses
 	}
 	return nil
 }
@@ -754,7 +763,8 @@ var File_ampgrant_wire_v1_entry_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/entry.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/facts.proto\x1a&ampgrant/wire/v1/migrate_restore.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\"\xd5\t\n" +
+	"\x1campgrant/wire/v1/entry.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/facts.proto\x1a&ampgrant/wire/v1/migrate_restore.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\"\x93\n" +
+	"\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vunix_micros\x18\x02 \x01(\x03R\n" +
@@ -777,7 +787,8 @@ const file_ampgrant_wire_v1_entry_proto_rawDesc = "" +
 	"ticketSeed\x12B\n" +
 	"\fstored_facts\x18\x82\x01 \x03(\v2\x1e.ampgrant.wire.v1.FactPositionR\vstoredFacts\x12S\n" +
 	"\x13record_group_change\x18Z \x01(\v2#.ampgrant.wire.v1.RecordGroupChangeR\x11recordGroupChange\x12=\n" +
-	"\rput_node_keys\x18H \x03(\v2\x19.ampgrant.wire.v1.NodeKeyR\vputNodeKeys\x12@\n" +
+	"\rput_node_keys\x18H \x03(\v2\x19.ampgrant.wire.v1.NodeKeyR\vputNodeKeys\x12<\n" +
+	"\twitnesses\x18I \x03(\v2\x1e.ampgrant.wire.v1.EpochWitnessR\twitnesses\x12@\n" +
 	"\fclock_update\x18n \x01(\v2\x1d.ampgrant.wire.v1.ClockUpdateR\vclockUpdate\x122\n" +
 	"\x15diverged_member_names\x18o \x03(\tR\x13divergedMemberNames\x121\n" +
 	"\x14has_imported_billing\x18\x96\x01 \x01(\bR\x12hasImportedBilling\"W\n" +
@@ -859,9 +870,10 @@ var file_ampgrant_wire_v1_entry_proto_goTypes = []any{
 	(*FactPosition)(nil),          // 13: ampgrant.wire.v1.FactPosition
 	(*RecordGroupChange)(nil),     // 14: ampgrant.wire.v1.RecordGroupChange
 	(*NodeKey)(nil),               // 15: ampgrant.wire.v1.NodeKey
-	(*ClockUpdate)(nil),           // 16: ampgrant.wire.v1.ClockUpdate
-	(*Write)(nil),                 // 17: ampgrant.wire.v1.Write
-	(*Refusal)(nil),               // 18: ampgrant.wire.v1.Refusal
+	(*EpochWitness)(nil),          // 16: ampgrant.wire.v1.EpochWitness
+	(*ClockUpdate)(nil),           // 17: ampgrant.wire.v1.ClockUpdate
+	(*Write)(nil),                 // 18: ampgrant.wire.v1.Write
+	(*Refusal)(nil),               // 19: ampgrant.wire.v1.Refusal
 }
 var file_ampgrant_wire_v1_entry_proto_depIdxs = []int32{
 	2,  // 0: ampgrant.wire.v1.Entry.zone_offsets:type_name -> ampgrant.wire.v1.ZoneOffset
@@ -877,16 +889,17 @@ var file_ampgrant_wire_v1_entry_proto_depIdxs = []int32{
 	13, // 10: ampgrant.wire.v1.Entry.stored_facts:type_name -> ampgrant.wire.v1.FactPosition
 	14, // 11: ampgrant.wire.v1.Entry.record_group_change:type_name -> ampgrant.wire.v1.RecordGroupChange
 	15, // 12: ampgrant.wire.v1.Entry.put_node_keys:type_name -> ampgrant.wire.v1.NodeKey
-	16, // 13: ampgrant.wire.v1.Entry.clock_update:type_name -> ampgrant.wire.v1.ClockUpdate
-	17, // 14: ampgrant.wire.v1.ClientWrite.write:type_name -> ampgrant.wire.v1.Write
-	18, // 15: ampgrant.wire.v1.ClientWrite.refusal:type_name -> ampgrant.wire.v1.Refusal
-	0,  // 16: ampgrant.wire.v1.ControllerCommand.action:type_name -> ampgrant.wire.v1.ControllerCommand.Action
-	8,  // 17: ampgrant.wire.v1.DepotWork.change_counts:type_name -> ampgrant.wire.v1.DepotWork.ChangeCountsEntry
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	16, // 13: ampgrant.wire.v1.Entry.witnesses:type_name -> ampgrant.wire.v1.EpochWitness
+	17, // 14: ampgrant.wire.v1.Entry.clock_update:type_name -> ampgrant.wire.v1.ClockUpdate
+	18, // 15: ampgrant.wire.v1.ClientWrite.write:type_name -> ampgrant.wire.v1.Write
+	19, // 16: ampgrant.wire.v1.ClientWrite.refusal:type_name -> ampgrant.wire.v1.Refusal
+	0,  // 17: ampgrant.wire.v1.ControllerCommand.action:type_name -> ampgrant.wire.v1.ControllerCommand.Action
+	8,  // 18: ampgrant.wire.v1.DepotWork.change_counts:type_name -> ampgrant.wire.v1.DepotWork.ChangeCountsEntry
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_entry_proto_init() }

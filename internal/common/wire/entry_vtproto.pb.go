@@ -101,6 +101,13 @@ func (m *Entry) CloneVT() *Entry {
 		}
 		r.PutNodeKeys = tmpContainer
 	}
+	if rhs := m.Witnesses; rhs != nil {
+		tmpContainer := make([]*EpochWitness, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Witnesses = tmpContainer
+	}
 	if rhs := m.DivergedMemberNames; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -409,6 +416,23 @@ func (this *Entry) EqualVT(that *Entry) bool {
 			}
 			if q == nil {
 				q = &NodeKey{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.Witnesses) != len(that.Witnesses) {
+		return false
+	}
+	for i, vx := range this.Witnesses {
+		vy := that.Witnesses[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &EpochWitness{}
+			}
+			if q == nil {
+				q = &EpochWitness{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -739,6 +763,20 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0xd2
+	}
+	if len(m.Witnesses) > 0 {
+		for iNdEx := len(m.Witnesses) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Witnesses[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0xca
+		}
 	}
 	if len(m.PutNodeKeys) > 0 {
 		for iNdEx := len(m.PutNodeKeys) - 1; iNdEx >= 0; iNdEx-- {
@@ -1387,6 +1425,12 @@ func (m *Entry) SizeVT() (n int) {
 	}
 	if len(m.PutNodeKeys) > 0 {
 		for _, e := range m.PutNodeKeys {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Witnesses) > 0 {
+		for _, e := range m.Witnesses {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -2102,6 +2146,40 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			}
 			m.PutNodeKeys = append(m.PutNodeKeys, &NodeKey{})
 			if err := m.PutNodeKeys[len(m.PutNodeKeys)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 73:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Witnesses", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Witnesses = append(m.Witnesses, &EpochWitness{})
+			if err := m.Witnesses[len(m.Witnesses)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

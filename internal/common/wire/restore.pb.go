@@ -144,8 +144,10 @@ type RestoreHold struct {
 	// The chargers that were to move here at the restore, or that a repeated edit has added, in id order.
 	// Their lost move may have been completed, so they may be wired here while they count elsewhere.
 	ArrivingChargerIds []string `protobuf:"bytes,5,rep,name=arriving_charger_ids,json=arrivingChargerIds,proto3" json:"arriving_charger_ids,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// What a witness has counted here and the state does not, in charger id order. With any, the hold outlasts its depot.
+	MissingDevices []*CountedDevice `protobuf:"bytes,6,rep,name=missing_devices,json=missingDevices,proto3" json:"missing_devices,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RestoreHold) Reset() {
@@ -213,6 +215,381 @@ func (x *RestoreHold) GetArrivingChargerIds() []string {
 	return nil
 }
 
+func (x *RestoreHold) GetMissingDevices() []*CountedDevice {
+	if x != nil {
+		return x.MissingDevices
+	}
+	return nil
+}
+
+// WitnessRequest asks a controller for an EpochWitness of each epoch below gap.generation_revision.
+type WitnessRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Gap   *RevisionGap           `protobuf:"bytes,1,opt,name=gap,proto3" json:"gap,omitempty"`
+	// Unless it is set, the controller discards the witnesses that earlier streams have carried.
+	HoldsDepots   bool `protobuf:"varint,2,opt,name=holds_depots,json=holdsDepots,proto3" json:"holds_depots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessRequest) Reset() {
+	*x = WitnessRequest{}
+	mi := &file_ampgrant_wire_v1_restore_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessRequest) ProtoMessage() {}
+
+func (x *WitnessRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_restore_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessRequest.ProtoReflect.Descriptor instead.
+func (*WitnessRequest) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_restore_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *WitnessRequest) GetGap() *RevisionGap {
+	if x != nil {
+		return x.Gap
+	}
+	return nil
+}
+
+func (x *WitnessRequest) GetHoldsDepots() bool {
+	if x != nil {
+		return x.HoldsDepots
+	}
+	return false
+}
+
+// EpochWitness is what a depot's owner knew when a restore ended its epoch. The store copies
+// none of it to a charger's record or to a rule. It only decides what the restore holds back.
+type EpochWitness struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	DepotId string                 `protobuf:"bytes,1,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`
+	Epoch   uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// That of the WitnessRequest for which lost_caps was computed.
+	GenerationRevision uint64 `protobuf:"varint,3,opt,name=generation_revision,json=generationRevision,proto3" json:"generation_revision,omitempty"`
+	// Those with an exposure above 0 A.
+	Devices []*CountedDevice `protobuf:"bytes,4,rep,name=devices,proto3" json:"devices,omitempty"`
+	// Absent if the restored state has every scheduled cap of the depot.
+	LostCaps      *LostCaps `protobuf:"bytes,5,opt,name=lost_caps,json=lostCaps,proto3" json:"lost_caps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EpochWitness) Reset() {
+	*x = EpochWitness{}
+	mi := &file_ampgrant_wire_v1_restore_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EpochWitness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EpochWitness) ProtoMessage() {}
+
+func (x *EpochWitness) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_restore_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EpochWitness.ProtoReflect.Descriptor instead.
+func (*EpochWitness) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_restore_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *EpochWitness) GetDepotId() string {
+	if x != nil {
+		return x.DepotId
+	}
+	return ""
+}
+
+func (x *EpochWitness) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *EpochWitness) GetGenerationRevision() uint64 {
+	if x != nil {
+		return x.GenerationRevision
+	}
+	return 0
+}
+
+func (x *EpochWitness) GetDevices() []*CountedDevice {
+	if x != nil {
+		return x.Devices
+	}
+	return nil
+}
+
+func (x *EpochWitness) GetLostCaps() *LostCaps {
+	if x != nil {
+		return x.LostCaps
+	}
+	return nil
+}
+
+type CountedDevice struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in an Assignment.
+	ChargerId string `protobuf:"bytes,1,opt,name=charger_id,json=chargerId,proto3" json:"charger_id,omitempty"`
+	// Empty unless one is bound.
+	DeviceId      []byte `protobuf:"bytes,2,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CountedDevice) Reset() {
+	*x = CountedDevice{}
+	mi := &file_ampgrant_wire_v1_restore_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CountedDevice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CountedDevice) ProtoMessage() {}
+
+func (x *CountedDevice) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_restore_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CountedDevice.ProtoReflect.Descriptor instead.
+func (*CountedDevice) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_restore_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CountedDevice) GetChargerId() string {
+	if x != nil {
+		return x.ChargerId
+	}
+	return ""
+}
+
+func (x *CountedDevice) GetDeviceId() []byte {
+	if x != nil {
+		return x.DeviceId
+	}
+	return nil
+}
+
+// LostCaps are scheduled caps that a restore may have lost. They hold by the chargers' steps, and by leases that end in time.
+type LostCaps struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 if it is unknown.
+	FirstStartUnixMicros int64 `protobuf:"varint,1,opt,name=first_start_unix_micros,json=firstStartUnixMicros,proto3" json:"first_start_unix_micros,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *LostCaps) Reset() {
+	*x = LostCaps{}
+	mi := &file_ampgrant_wire_v1_restore_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostCaps) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostCaps) ProtoMessage() {}
+
+func (x *LostCaps) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_restore_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostCaps.ProtoReflect.Descriptor instead.
+func (*LostCaps) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_restore_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *LostCaps) GetFirstStartUnixMicros() int64 {
+	if x != nil {
+		return x.FirstStartUnixMicros
+	}
+	return 0
+}
+
+// WitnessTable has what the witnesses of the latest restore that may lack writes have shown.
+type WitnessTable struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Gap   *RevisionGap           `protobuf:"bytes,1,opt,name=gap,proto3" json:"gap,omitempty"`
+	// In depot id order.
+	Depots        []*WitnessedDepot `protobuf:"bytes,2,rep,name=depots,proto3" json:"depots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessTable) Reset() {
+	*x = WitnessTable{}
+	mi := &file_ampgrant_wire_v1_restore_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessTable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessTable) ProtoMessage() {}
+
+func (x *WitnessTable) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_restore_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessTable.ProtoReflect.Descriptor instead.
+func (*WitnessTable) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_restore_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *WitnessTable) GetGap() *RevisionGap {
+	if x != nil {
+		return x.Gap
+	}
+	return nil
+}
+
+func (x *WitnessTable) GetDepots() []*WitnessedDepot {
+	if x != nil {
+		return x.Depots
+	}
+	return nil
+}
+
+type WitnessedDepot struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	DepotId string                 `protobuf:"bytes,1,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`
+	// A witness of a lower epoch is older than the recovered state.
+	MinEpoch uint64 `protobuf:"varint,2,opt,name=min_epoch,json=minEpoch,proto3" json:"min_epoch,omitempty"`
+	// Those of the witnesses so far.
+	Epochs []uint64 `protobuf:"varint,3,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
+	// Set once a witness has described the latest restore.
+	HasWitness    bool      `protobuf:"varint,4,opt,name=has_witness,json=hasWitness,proto3" json:"has_witness,omitempty"`
+	LostCaps      *LostCaps `protobuf:"bytes,5,opt,name=lost_caps,json=lostCaps,proto3" json:"lost_caps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessedDepot) Reset() {
+	*x = WitnessedDepot{}
+	mi := &file_ampgrant_wire_v1_restore_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessedDepot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessedDepot) ProtoMessage() {}
+
+func (x *WitnessedDepot) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_restore_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessedDepot.ProtoReflect.Descriptor instead.
+func (*WitnessedDepot) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_restore_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *WitnessedDepot) GetDepotId() string {
+	if x != nil {
+		return x.DepotId
+	}
+	return ""
+}
+
+func (x *WitnessedDepot) GetMinEpoch() uint64 {
+	if x != nil {
+		return x.MinEpoch
+	}
+	return 0
+}
+
+func (x *WitnessedDepot) GetEpochs() []uint64 {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
+func (x *WitnessedDepot) GetHasWitness() bool {
+	if x != nil {
+		return x.HasWitness
+	}
+	return false
+}
+
+func (x *WitnessedDepot) GetLostCaps() *LostCaps {
+	if x != nil {
+		return x.LostCaps
+	}
+	return nil
+}
+
 // NodeKey is a key with which a node has connected to the store leader.
 type NodeKey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -227,7 +604,7 @@ type NodeKey struct {
 
 func (x *NodeKey) Reset() {
 	*x = NodeKey{}
-	mi := &file_ampgrant_wire_v1_restore_proto_msgTypes[3]
+	mi := &file_ampgrant_wire_v1_restore_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -239,7 +616,7 @@ func (x *NodeKey) String() string {
 func (*NodeKey) ProtoMessage() {}
 
 func (x *NodeKey) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_restore_proto_msgTypes[3]
+	mi := &file_ampgrant_wire_v1_restore_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -252,7 +629,7 @@ func (x *NodeKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeKey.ProtoReflect.Descriptor instead.
 func (*NodeKey) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_restore_proto_rawDescGZIP(), []int{3}
+	return file_ampgrant_wire_v1_restore_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NodeKey) GetKeyId() []byte {
@@ -295,7 +672,7 @@ type IdSelection struct {
 
 func (x *IdSelection) Reset() {
 	*x = IdSelection{}
-	mi := &file_ampgrant_wire_v1_restore_proto_msgTypes[4]
+	mi := &file_ampgrant_wire_v1_restore_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -307,7 +684,7 @@ func (x *IdSelection) String() string {
 func (*IdSelection) ProtoMessage() {}
 
 func (x *IdSelection) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_restore_proto_msgTypes[4]
+	mi := &file_ampgrant_wire_v1_restore_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -320,7 +697,7 @@ func (x *IdSelection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdSelection.ProtoReflect.Descriptor instead.
 func (*IdSelection) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_restore_proto_rawDescGZIP(), []int{4}
+	return file_ampgrant_wire_v1_restore_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *IdSelection) GetIds() []string {
@@ -351,7 +728,7 @@ type RecoveryReview struct {
 
 func (x *RecoveryReview) Reset() {
 	*x = RecoveryReview{}
-	mi := &file_ampgrant_wire_v1_restore_proto_msgTypes[5]
+	mi := &file_ampgrant_wire_v1_restore_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -363,7 +740,7 @@ func (x *RecoveryReview) String() string {
 func (*RecoveryReview) ProtoMessage() {}
 
 func (x *RecoveryReview) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_restore_proto_msgTypes[5]
+	mi := &file_ampgrant_wire_v1_restore_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -376,7 +753,7 @@ func (x *RecoveryReview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReview.ProtoReflect.Descriptor instead.
 func (*RecoveryReview) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_restore_proto_rawDescGZIP(), []int{5}
+	return file_ampgrant_wire_v1_restore_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RecoveryReview) GetDepots() []*HeldDepot {
@@ -408,13 +785,17 @@ type HeldDepot struct {
 	UnreportedCircuitIds []string               `protobuf:"bytes,3,rep,name=unreported_circuit_ids,json=unreportedCircuitIds,proto3" json:"unreported_circuit_ids,omitempty"`
 	// The chargers whose answer is no evidence, so that only an attestation releases the depot.
 	UnprovenChargerIds []string `protobuf:"bytes,4,rep,name=unproven_charger_ids,json=unprovenChargerIds,proto3" json:"unproven_charger_ids,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Those of RestoreHold.missing_devices.
+	MissingChargerIds []string `protobuf:"bytes,5,rep,name=missing_charger_ids,json=missingChargerIds,proto3" json:"missing_charger_ids,omitempty"`
+	// No owner from before the restore has listed the depot's chargers.
+	LacksWitness  bool `protobuf:"varint,6,opt,name=lacks_witness,json=lacksWitness,proto3" json:"lacks_witness,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeldDepot) Reset() {
 	*x = HeldDepot{}
-	mi := &file_ampgrant_wire_v1_restore_proto_msgTypes[6]
+	mi := &file_ampgrant_wire_v1_restore_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +807,7 @@ func (x *HeldDepot) String() string {
 func (*HeldDepot) ProtoMessage() {}
 
 func (x *HeldDepot) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_restore_proto_msgTypes[6]
+	mi := &file_ampgrant_wire_v1_restore_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +820,7 @@ func (x *HeldDepot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldDepot.ProtoReflect.Descriptor instead.
 func (*HeldDepot) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_restore_proto_rawDescGZIP(), []int{6}
+	return file_ampgrant_wire_v1_restore_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HeldDepot) GetId() string {
@@ -470,6 +851,20 @@ func (x *HeldDepot) GetUnprovenChargerIds() []string {
 	return nil
 }
 
+func (x *HeldDepot) GetMissingChargerIds() []string {
+	if x != nil {
+		return x.MissingChargerIds
+	}
+	return nil
+}
+
+func (x *HeldDepot) GetLacksWitness() bool {
+	if x != nil {
+		return x.LacksWitness
+	}
+	return false
+}
+
 var File_ampgrant_wire_v1_restore_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_restore_proto_rawDesc = "" +
@@ -480,14 +875,40 @@ const file_ampgrant_wire_v1_restore_proto_rawDesc = "" +
 	"\x04gaps\x18\x02 \x03(\v2\x1d.ampgrant.wire.v1.RevisionGapR\x04gaps\"m\n" +
 	"\vRevisionGap\x12-\n" +
 	"\x12recovered_revision\x18\x01 \x01(\x04R\x11recoveredRevision\x12/\n" +
-	"\x13generation_revision\x18\x02 \x01(\x04R\x12generationRevision\"\xdd\x01\n" +
+	"\x13generation_revision\x18\x02 \x01(\x04R\x12generationRevision\"\xa7\x02\n" +
 	"\vRestoreHold\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x120\n" +
 	"\x14reported_circuit_ids\x18\x02 \x03(\tR\x12reportedCircuitIds\x12.\n" +
 	"\x13rebound_charger_ids\x18\x03 \x03(\tR\x11reboundChargerIds\x12\x1f\n" +
 	"\vis_verified\x18\x04 \x01(\bR\n" +
 	"isVerified\x120\n" +
-	"\x14arriving_charger_ids\x18\x05 \x03(\tR\x12arrivingChargerIds\"d\n" +
+	"\x14arriving_charger_ids\x18\x05 \x03(\tR\x12arrivingChargerIds\x12H\n" +
+	"\x0fmissing_devices\x18\x06 \x03(\v2\x1f.ampgrant.wire.v1.CountedDeviceR\x0emissingDevices\"d\n" +
+	"\x0eWitnessRequest\x12/\n" +
+	"\x03gap\x18\x01 \x01(\v2\x1d.ampgrant.wire.v1.RevisionGapR\x03gap\x12!\n" +
+	"\fholds_depots\x18\x02 \x01(\bR\vholdsDepots\"\xe4\x01\n" +
+	"\fEpochWitness\x12\x19\n" +
+	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12/\n" +
+	"\x13generation_revision\x18\x03 \x01(\x04R\x12generationRevision\x129\n" +
+	"\adevices\x18\x04 \x03(\v2\x1f.ampgrant.wire.v1.CountedDeviceR\adevices\x127\n" +
+	"\tlost_caps\x18\x05 \x01(\v2\x1a.ampgrant.wire.v1.LostCapsR\blostCaps\"K\n" +
+	"\rCountedDevice\x12\x1d\n" +
+	"\n" +
+	"charger_id\x18\x01 \x01(\tR\tchargerId\x12\x1b\n" +
+	"\tdevice_id\x18\x02 \x01(\fR\bdeviceId\"A\n" +
+	"\bLostCaps\x125\n" +
+	"\x17first_start_unix_micros\x18\x01 \x01(\x03R\x14firstStartUnixMicros\"y\n" +
+	"\fWitnessTable\x12/\n" +
+	"\x03gap\x18\x01 \x01(\v2\x1d.ampgrant.wire.v1.RevisionGapR\x03gap\x128\n" +
+	"\x06depots\x18\x02 \x03(\v2 .ampgrant.wire.v1.WitnessedDepotR\x06depots\"\xba\x01\n" +
+	"\x0eWitnessedDepot\x12\x19\n" +
+	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x1b\n" +
+	"\tmin_epoch\x18\x02 \x01(\x04R\bminEpoch\x12\x16\n" +
+	"\x06epochs\x18\x03 \x03(\x04R\x06epochs\x12\x1f\n" +
+	"\vhas_witness\x18\x04 \x01(\bR\n" +
+	"hasWitness\x127\n" +
+	"\tlost_caps\x18\x05 \x01(\v2\x1a.ampgrant.wire.v1.LostCapsR\blostCaps\"d\n" +
 	"\aNodeKey\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\fR\x05keyId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -499,12 +920,14 @@ const file_ampgrant_wire_v1_restore_proto_rawDesc = "" +
 	"\x0eRecoveryReview\x123\n" +
 	"\x06depots\x18\x01 \x03(\v2\x1b.ampgrant.wire.v1.HeldDepotR\x06depots\x126\n" +
 	"\tnode_keys\x18\x02 \x03(\v2\x19.ampgrant.wire.v1.NodeKeyR\bnodeKeys\x12,\n" +
-	"\x12disabled_token_ids\x18\x03 \x03(\tR\x10disabledTokenIds\"\xb1\x01\n" +
+	"\x12disabled_token_ids\x18\x03 \x03(\tR\x10disabledTokenIds\"\x86\x02\n" +
 	"\tHeldDepot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12,\n" +
 	"\x12silent_charger_ids\x18\x02 \x03(\tR\x10silentChargerIds\x124\n" +
 	"\x16unreported_circuit_ids\x18\x03 \x03(\tR\x14unreportedCircuitIds\x120\n" +
-	"\x14unproven_charger_ids\x18\x04 \x03(\tR\x12unprovenChargerIdsB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
+	"\x14unproven_charger_ids\x18\x04 \x03(\tR\x12unprovenChargerIds\x12.\n" +
+	"\x13missing_charger_ids\x18\x05 \x03(\tR\x11missingChargerIds\x12#\n" +
+	"\rlacks_witness\x18\x06 \x01(\bR\flacksWitnessB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
 
 var (
 	file_ampgrant_wire_v1_restore_proto_rawDescOnce sync.Once
@@ -518,25 +941,38 @@ func file_ampgrant_wire_v1_restore_proto_rawDescGZIP() []byte {
 	return file_ampgrant_wire_v1_restore_proto_rawDescData
 }
 
-var file_ampgrant_wire_v1_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_ampgrant_wire_v1_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_ampgrant_wire_v1_restore_proto_goTypes = []any{
 	(*Lineage)(nil),        // 0: ampgrant.wire.v1.Lineage
 	(*RevisionGap)(nil),    // 1: ampgrant.wire.v1.RevisionGap
 	(*RestoreHold)(nil),    // 2: ampgrant.wire.v1.RestoreHold
-	(*NodeKey)(nil),        // 3: ampgrant.wire.v1.NodeKey
-	(*IdSelection)(nil),    // 4: ampgrant.wire.v1.IdSelection
-	(*RecoveryReview)(nil), // 5: ampgrant.wire.v1.RecoveryReview
-	(*HeldDepot)(nil),      // 6: ampgrant.wire.v1.HeldDepot
+	(*WitnessRequest)(nil), // 3: ampgrant.wire.v1.WitnessRequest
+	(*EpochWitness)(nil),   // 4: ampgrant.wire.v1.EpochWitness
+	(*CountedDevice)(nil),  // 5: ampgrant.wire.v1.CountedDevice
+	(*LostCaps)(nil),       // 6: ampgrant.wire.v1.LostCaps
+	(*WitnessTable)(nil),   // 7: ampgrant.wire.v1.WitnessTable
+	(*WitnessedDepot)(nil), // 8: ampgrant.wire.v1.WitnessedDepot
+	(*NodeKey)(nil),        // 9: ampgrant.wire.v1.NodeKey
+	(*IdSelection)(nil),    // 10: ampgrant.wire.v1.IdSelection
+	(*RecoveryReview)(nil), // 11: ampgrant.wire.v1.RecoveryReview
+	(*HeldDepot)(nil),      // 12: ampgrant.wire.v1.HeldDepot
 }
 var file_ampgrant_wire_v1_restore_proto_depIdxs = []int32{
-	1, // 0: ampgrant.wire.v1.Lineage.gaps:type_name -> ampgrant.wire.v1.RevisionGap
-	6, // 1: ampgrant.wire.v1.RecoveryReview.depots:type_name -> ampgrant.wire.v1.HeldDepot
-	3, // 2: ampgrant.wire.v1.RecoveryReview.node_keys:type_name -> ampgrant.wire.v1.NodeKey
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	1,  // 0: ampgrant.wire.v1.Lineage.gaps:type_name -> ampgrant.wire.v1.RevisionGap
+	5,  // 1: ampgrant.wire.v1.RestoreHold.missing_devices:type_name -> ampgrant.wire.v1.CountedDevice
+	1,  // 2: ampgrant.wire.v1.WitnessRequest.gap:type_name -> ampgrant.wire.v1.RevisionGap
+	5,  // 3: ampgrant.wire.v1.EpochWitness.devices:type_name -> ampgrant.wire.v1.CountedDevice
+	6,  // 4: ampgrant.wire.v1.EpochWitness.lost_caps:type_name -> ampgrant.wire.v1.LostCaps
+	1,  // 5: ampgrant.wire.v1.WitnessTable.gap:type_name -> ampgrant.wire.v1.RevisionGap
+	8,  // 6: ampgrant.wire.v1.WitnessTable.depots:type_name -> ampgrant.wire.v1.WitnessedDepot
+	6,  // 7: ampgrant.wire.v1.WitnessedDepot.lost_caps:type_name -> ampgrant.wire.v1.LostCaps
+	12, // 8: ampgrant.wire.v1.RecoveryReview.depots:type_name -> ampgrant.wire.v1.HeldDepot
+	9,  // 9: ampgrant.wire.v1.RecoveryReview.node_keys:type_name -> ampgrant.wire.v1.NodeKey
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_restore_proto_init() }
@@ -550,7 +986,7 @@ func file_ampgrant_wire_v1_restore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_restore_proto_rawDesc), len(file_ampgrant_wire_v1_restore_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -41,8 +41,10 @@ type SessionRequest struct {
 	// Set with confirmation_number: the latest that this incarnation has received, after
 	// all updates before it. The store throttles routine writes while it falls behind.
 	AppliedConfirmationNumber uint64 `protobuf:"varint,6,opt,name=applied_confirmation_number,json=appliedConfirmationNumber,proto3" json:"applied_confirmation_number,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// The answer to SessionUpdate.witness_request.
+	Witnesses     []*EpochWitness `protobuf:"bytes,141,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SessionRequest) Reset() {
@@ -115,6 +117,13 @@ func (x *SessionRequest) GetAppliedConfirmationNumber() uint64 {
 		return x.AppliedConfirmationNumber
 	}
 	return 0
+}
+
+func (x *SessionRequest) GetWitnesses() []*EpochWitness {
+	if x != nil {
+		return x.Witnesses
+	}
+	return nil
 }
 
 type SessionOpen struct {
@@ -206,6 +215,8 @@ type SessionUpdate struct {
 	// Set in the first update of a stream, which follows a ReadIndex round and
 	// has one entry in depots for each owned depot. Any other depot is revoked.
 	Complete bool `protobuf:"varint,2,opt,name=complete,proto3" json:"complete,omitempty"`
+	// In a complete update, if the latest restore may lack writes.
+	WitnessRequest *WitnessRequest `protobuf:"bytes,141,opt,name=witness_request,json=witnessRequest,proto3" json:"witness_request,omitempty"`
 	// In revision order. A depot may appear more than once.
 	Depots []*DepotUpdate `protobuf:"bytes,3,rep,name=depots,proto3" json:"depots,omitempty"`
 	// If not 0, a ReadIndex round started after this confirmation was requested
@@ -276,6 +287,13 @@ func (x *SessionUpdate) GetComplete() bool {
 		return x.Complete
 	}
 	return false
+}
+
+func (x *SessionUpdate) GetWitnessRequest() *WitnessRequest {
+	if x != nil {
+		return x.WitnessRequest
+	}
+	return nil
 }
 
 func (x *SessionUpdate) GetDepots() []*DepotUpdate {
@@ -618,8 +636,8 @@ type Assignment struct {
 	AreSumCeilingsOutdated bool `protobuf:"varint,13,opt,name=are_sum_ceilings_outdated,json=areSumCeilingsOutdated,proto3" json:"are_sum_ceilings_outdated,omitempty"`
 	// As in a DepotWrite. It is empty if none are known.
 	StepFreeSumCeilings []int32 `protobuf:"varint,15,rep,packed,name=step_free_sum_ceilings,json=stepFreeSumCeilings,proto3" json:"step_free_sum_ceilings,omitempty"`
-	// Set beside is_unconfirmed: a scheduled cap may be lost, so no grant may outlast what the charger holds.
-	MayLackCaps   bool `protobuf:"varint,140,opt,name=may_lack_caps,json=mayLackCaps,proto3" json:"may_lack_caps,omitempty"`
+	// Only beside is_unconfirmed. No lease may be extended past their first start.
+	LostCaps      *LostCaps `protobuf:"bytes,141,opt,name=lost_caps,json=lostCaps,proto3" json:"lost_caps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -710,11 +728,11 @@ func (x *Assignment) GetStepFreeSumCeilings() []int32 {
 	return nil
 }
 
-func (x *Assignment) GetMayLackCaps() bool {
+func (x *Assignment) GetLostCaps() *LostCaps {
 	if x != nil {
-		return x.MayLackCaps
+		return x.LostCaps
 	}
-	return false
+	return nil
 }
 
 // DrainingCharger was removed, moved, rephased or retired, and counts where it
@@ -1338,14 +1356,15 @@ var File_ampgrant_wire_v1_session_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\n" +
-	"\x1eampgrant/wire/v1/session.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1fampgrant/wire/v1/planning.proto\x1a\x1campgrant/wire/v1/total.proto\"\xa3\x02\n" +
+	"\x1eampgrant/wire/v1/session.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1fampgrant/wire/v1/planning.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1campgrant/wire/v1/total.proto\"\xe2\x02\n" +
 	"\x0eSessionRequest\x121\n" +
 	"\x04open\x18\x01 \x01(\v2\x1d.ampgrant.wire.v1.SessionOpenR\x04open\x12/\n" +
 	"\x13confirmation_number\x18\x02 \x01(\x04R\x12confirmationNumber\x124\n" +
 	"\x06writes\x18\x03 \x03(\v2\x1c.ampgrant.wire.v1.DepotWriteR\x06writes\x12\x14\n" +
 	"\x05drain\x18\x04 \x01(\bR\x05drain\x12\x1b\n" +
 	"\thand_over\x18\x05 \x01(\bR\bhandOver\x12>\n" +
-	"\x1bapplied_confirmation_number\x18\x06 \x01(\x04R\x19appliedConfirmationNumberJ\x04\bF\x10G\"\x98\x02\n" +
+	"\x1bapplied_confirmation_number\x18\x06 \x01(\x04R\x19appliedConfirmationNumber\x12=\n" +
+	"\twitnesses\x18\x8d\x01 \x03(\v2\x1e.ampgrant.wire.v1.EpochWitnessR\twitnessesJ\x04\bF\x10G\"\x98\x02\n" +
 	"\vSessionOpen\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -1354,10 +1373,11 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\x0fdepot_revisions\x18\x05 \x03(\v21.ampgrant.wire.v1.SessionOpen.DepotRevisionsEntryR\x0edepotRevisions\x1aA\n" +
 	"\x13DepotRevisionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xe8\x04\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb4\x05\n" +
 	"\rSessionUpdate\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1a\n" +
-	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x125\n" +
+	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x12J\n" +
+	"\x0fwitness_request\x18\x8d\x01 \x01(\v2 .ampgrant.wire.v1.WitnessRequestR\x0ewitnessRequest\x125\n" +
 	"\x06depots\x18\x03 \x03(\v2\x1d.ampgrant.wire.v1.DepotUpdateR\x06depots\x12/\n" +
 	"\x13confirmation_number\x18\x04 \x01(\x04R\x12confirmationNumber\x12-\n" +
 	"\x12confirmed_revision\x18< \x01(\x04R\x11confirmedRevision\x12%\n" +
@@ -1391,7 +1411,7 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\breadings\x18< \x03(\v2\x19.ampgrant.wire.v1.ReadingR\breadings\x12*\n" +
 	"\x11saved_unix_micros\x18_ \x01(\x03R\x0fsavedUnixMicros\x124\n" +
 	"\x05clock\x18n \x01(\v2\x1e.ampgrant.wire.v1.ClockReadingR\x05clock\x12=\n" +
-	"\bplanning\x18\xaa\x01 \x01(\v2 .ampgrant.wire.v1.PlanningUpdateR\bplanning\"\xbf\x03\n" +
+	"\bplanning\x18\xaa\x01 \x01(\v2 .ampgrant.wire.v1.PlanningUpdateR\bplanning\"\xd4\x03\n" +
 	"\n" +
 	"Assignment\x12-\n" +
 	"\x05depot\x18\x01 \x01(\v2\x17.ampgrant.wire.v1.DepotR\x05depot\x12=\n" +
@@ -1402,8 +1422,8 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	" \x01(\x04R\feditRevision\x12!\n" +
 	"\fsum_ceilings\x18\f \x03(\x05R\vsumCeilings\x129\n" +
 	"\x19are_sum_ceilings_outdated\x18\r \x01(\bR\x16areSumCeilingsOutdated\x123\n" +
-	"\x16step_free_sum_ceilings\x18\x0f \x03(\x05R\x13stepFreeSumCeilings\x12#\n" +
-	"\rmay_lack_caps\x18\x8c\x01 \x01(\bR\vmayLackCapsJ\x04\bQ\x10R\"\xfd\x01\n" +
+	"\x16step_free_sum_ceilings\x18\x0f \x03(\x05R\x13stepFreeSumCeilings\x128\n" +
+	"\tlost_caps\x18\x8d\x01 \x01(\v2\x1a.ampgrant.wire.v1.LostCapsR\blostCapsJ\x04\bQ\x10R\"\xfd\x01\n" +
 	"\x0fDrainingCharger\x123\n" +
 	"\acharger\x18\x01 \x01(\v2\x19.ampgrant.wire.v1.ChargerR\acharger\x12\x1f\n" +
 	"\vcircuit_ids\x18\x02 \x03(\tR\n" +
@@ -1499,46 +1519,52 @@ var file_ampgrant_wire_v1_session_proto_goTypes = []any{
 	(*DepotWrite)(nil),      // 9: ampgrant.wire.v1.DepotWrite
 	(*Displacement)(nil),    // 10: ampgrant.wire.v1.Displacement
 	nil,                     // 11: ampgrant.wire.v1.SessionOpen.DepotRevisionsEntry
-	(*RevisionAge)(nil),     // 12: ampgrant.wire.v1.RevisionAge
-	(*WideRuleUpdate)(nil),  // 13: ampgrant.wire.v1.WideRuleUpdate
-	(*ClockReading)(nil),    // 14: ampgrant.wire.v1.ClockReading
-	(*Rule)(nil),            // 15: ampgrant.wire.v1.Rule
-	(*Reading)(nil),         // 16: ampgrant.wire.v1.Reading
-	(*PlanningUpdate)(nil),  // 17: ampgrant.wire.v1.PlanningUpdate
-	(*Depot)(nil),           // 18: ampgrant.wire.v1.Depot
-	(*Charger)(nil),         // 19: ampgrant.wire.v1.Charger
-	(*CapReport)(nil),       // 20: ampgrant.wire.v1.CapReport
-	(*BudgetReport)(nil),    // 21: ampgrant.wire.v1.BudgetReport
+	(*EpochWitness)(nil),    // 12: ampgrant.wire.v1.EpochWitness
+	(*WitnessRequest)(nil),  // 13: ampgrant.wire.v1.WitnessRequest
+	(*RevisionAge)(nil),     // 14: ampgrant.wire.v1.RevisionAge
+	(*WideRuleUpdate)(nil),  // 15: ampgrant.wire.v1.WideRuleUpdate
+	(*ClockReading)(nil),    // 16: ampgrant.wire.v1.ClockReading
+	(*Rule)(nil),            // 17: ampgrant.wire.v1.Rule
+	(*Reading)(nil),         // 18: ampgrant.wire.v1.Reading
+	(*PlanningUpdate)(nil),  // 19: ampgrant.wire.v1.PlanningUpdate
+	(*Depot)(nil),           // 20: ampgrant.wire.v1.Depot
+	(*LostCaps)(nil),        // 21: ampgrant.wire.v1.LostCaps
+	(*Charger)(nil),         // 22: ampgrant.wire.v1.Charger
+	(*CapReport)(nil),       // 23: ampgrant.wire.v1.CapReport
+	(*BudgetReport)(nil),    // 24: ampgrant.wire.v1.BudgetReport
 }
 var file_ampgrant_wire_v1_session_proto_depIdxs = []int32{
 	1,  // 0: ampgrant.wire.v1.SessionRequest.open:type_name -> ampgrant.wire.v1.SessionOpen
 	9,  // 1: ampgrant.wire.v1.SessionRequest.writes:type_name -> ampgrant.wire.v1.DepotWrite
-	11, // 2: ampgrant.wire.v1.SessionOpen.depot_revisions:type_name -> ampgrant.wire.v1.SessionOpen.DepotRevisionsEntry
-	4,  // 3: ampgrant.wire.v1.SessionUpdate.depots:type_name -> ampgrant.wire.v1.DepotUpdate
-	12, // 4: ampgrant.wire.v1.SessionUpdate.revision_ages:type_name -> ampgrant.wire.v1.RevisionAge
-	13, // 5: ampgrant.wire.v1.SessionUpdate.wide_updates:type_name -> ampgrant.wire.v1.WideRuleUpdate
-	3,  // 6: ampgrant.wire.v1.SessionUpdate.deferred_parts:type_name -> ampgrant.wire.v1.DeferredPart
-	14, // 7: ampgrant.wire.v1.SessionUpdate.clock:type_name -> ampgrant.wire.v1.ClockReading
-	5,  // 8: ampgrant.wire.v1.DepotUpdate.assignment:type_name -> ampgrant.wire.v1.Assignment
-	15, // 9: ampgrant.wire.v1.DepotUpdate.put_rules:type_name -> ampgrant.wire.v1.Rule
-	15, // 10: ampgrant.wire.v1.DepotUpdate.scheduled_rules:type_name -> ampgrant.wire.v1.Rule
-	16, // 11: ampgrant.wire.v1.DepotUpdate.readings:type_name -> ampgrant.wire.v1.Reading
-	14, // 12: ampgrant.wire.v1.DepotUpdate.clock:type_name -> ampgrant.wire.v1.ClockReading
-	17, // 13: ampgrant.wire.v1.DepotUpdate.planning:type_name -> ampgrant.wire.v1.PlanningUpdate
-	18, // 14: ampgrant.wire.v1.Assignment.depot:type_name -> ampgrant.wire.v1.Depot
-	6,  // 15: ampgrant.wire.v1.Assignment.draining:type_name -> ampgrant.wire.v1.DrainingCharger
-	7,  // 16: ampgrant.wire.v1.Assignment.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	19, // 17: ampgrant.wire.v1.DrainingCharger.charger:type_name -> ampgrant.wire.v1.Charger
-	10, // 18: ampgrant.wire.v1.DrainingCharger.displacement:type_name -> ampgrant.wire.v1.Displacement
-	8,  // 19: ampgrant.wire.v1.ChargerRecord.step_ceilings:type_name -> ampgrant.wire.v1.StepCeiling
-	7,  // 20: ampgrant.wire.v1.DepotWrite.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	20, // 21: ampgrant.wire.v1.DepotWrite.cap_report:type_name -> ampgrant.wire.v1.CapReport
-	21, // 22: ampgrant.wire.v1.DepotWrite.budget_report:type_name -> ampgrant.wire.v1.BudgetReport
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	12, // 2: ampgrant.wire.v1.SessionRequest.witnesses:type_name -> ampgrant.wire.v1.EpochWitness
+	11, // 3: ampgrant.wire.v1.SessionOpen.depot_revisions:type_name -> ampgrant.wire.v1.SessionOpen.DepotRevisionsEntry
+	13, // 4: ampgrant.wire.v1.SessionUpdate.witness_request:type_name -> ampgrant.wire.v1.WitnessRequest
+	4,  // 5: ampgrant.wire.v1.SessionUpdate.depots:type_name -> ampgrant.wire.v1.DepotUpdate
+	14, // 6: ampgrant.wire.v1.SessionUpdate.revision_ages:type_name -> ampgrant.wire.v1.RevisionAge
+	15, // 7: ampgrant.wire.v1.SessionUpdate.wide_updates:type_name -> ampgrant.wire.v1.WideRuleUpdate
+	3,  // 8: ampgrant.wire.v1.SessionUpdate.deferred_parts:type_name -> ampgrant.wire.v1.DeferredPart
+	16, // 9: ampgrant.wire.v1.SessionUpdate.clock:type_name -> ampgrant.wire.v1.ClockReading
+	5,  // 10: ampgrant.wire.v1.DepotUpdate.assignment:type_name -> ampgrant.wire.v1.Assignment
+	17, // 11: ampgrant.wire.v1.DepotUpdate.put_rules:type_name -> ampgrant.wire.v1.Rule
+	17, // 12: ampgrant.wire.v1.DepotUpdate.scheduled_rules:type_name -> ampgrant.wire.v1.Rule
+	18, // 13: ampgrant.wire.v1.DepotUpdate.readings:type_name -> ampgrant.wire.v1.Reading
+	16, // 14: ampgrant.wire.v1.DepotUpdate.clock:type_name -> ampgrant.wire.v1.ClockReading
+	19, // 15: ampgrant.wire.v1.DepotUpdate.planning:type_name -> ampgrant.wire.v1.PlanningUpdate
+	20, // 16: ampgrant.wire.v1.Assignment.depot:type_name -> ampgrant.wire.v1.Depot
+	6,  // 17: ampgrant.wire.v1.Assignment.draining:type_name -> ampgrant.wire.v1.DrainingCharger
+	7,  // 18: ampgrant.wire.v1.Assignment.records:type_name -> ampgrant.wire.v1.ChargerRecord
+	21, // 19: ampgrant.wire.v1.Assignment.lost_caps:type_name -> ampgrant.wire.v1.LostCaps
+	22, // 20: ampgrant.wire.v1.DrainingCharger.charger:type_name -> ampgrant.wire.v1.Charger
+	10, // 21: ampgrant.wire.v1.DrainingCharger.displacement:type_name -> ampgrant.wire.v1.Displacement
+	8,  // 22: ampgrant.wire.v1.ChargerRecord.step_ceilings:type_name -> ampgrant.wire.v1.StepCeiling
+	7,  // 23: ampgrant.wire.v1.DepotWrite.records:type_name -> ampgrant.wire.v1.ChargerRecord
+	23, // 24: ampgrant.wire.v1.DepotWrite.cap_report:type_name -> ampgrant.wire.v1.CapReport
+	24, // 25: ampgrant.wire.v1.DepotWrite.budget_report:type_name -> ampgrant.wire.v1.BudgetReport
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_session_proto_init() }
@@ -1551,6 +1577,7 @@ func file_ampgrant_wire_v1_session_proto_init() {
 	file_ampgrant_wire_v1_meter_proto_init()
 	file_ampgrant_wire_v1_model_proto_init()
 	file_ampgrant_wire_v1_planning_proto_init()
+	file_ampgrant_wire_v1_restore_proto_init()
 	file_ampgrant_wire_v1_total_proto_init()
 	file_ampgrant_wire_v1_session_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}

@@ -36,6 +36,13 @@ func (m *SessionRequest) CloneVT() *SessionRequest {
 		}
 		r.Writes = tmpContainer
 	}
+	if rhs := m.Witnesses; rhs != nil {
+		tmpContainer := make([]*EpochWitness, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Witnesses = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -81,6 +88,7 @@ func (m *SessionUpdate) CloneVT() *SessionUpdate {
 	r := new(SessionUpdate)
 	r.Revision = m.Revision
 	r.Complete = m.Complete
+	r.WitnessRequest = m.WitnessRequest.CloneVT()
 	r.ConfirmationNumber = m.ConfirmationNumber
 	r.ConfirmedRevision = m.ConfirmedRevision
 	r.PendingMicros = m.PendingMicros
@@ -220,7 +228,7 @@ func (m *Assignment) CloneVT() *Assignment {
 	r.IsUnconfirmed = m.IsUnconfirmed
 	r.EditRevision = m.EditRevision
 	r.AreSumCeilingsOutdated = m.AreSumCeilingsOutdated
-	r.MayLackCaps = m.MayLackCaps
+	r.LostCaps = m.LostCaps.CloneVT()
 	if rhs := m.Draining; rhs != nil {
 		tmpContainer := make([]*DrainingCharger, len(rhs))
 		for k, v := range rhs {
@@ -474,6 +482,23 @@ func (this *SessionRequest) EqualVT(that *SessionRequest) bool {
 	if this.AppliedConfirmationNumber != that.AppliedConfirmationNumber {
 		return false
 	}
+	if len(this.Witnesses) != len(that.Witnesses) {
+		return false
+	}
+	for i, vx := range this.Witnesses {
+		vy := that.Witnesses[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &EpochWitness{}
+			}
+			if q == nil {
+				q = &EpochWitness{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -620,6 +645,9 @@ func (this *SessionUpdate) EqualVT(that *SessionUpdate) bool {
 		return false
 	}
 	if !this.Clock.EqualVT(that.Clock) {
+		return false
+	}
+	if !this.WitnessRequest.EqualVT(that.WitnessRequest) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -839,7 +867,7 @@ func (this *Assignment) EqualVT(that *Assignment) bool {
 			return false
 		}
 	}
-	if this.MayLackCaps != that.MayLackCaps {
+	if !this.LostCaps.EqualVT(that.LostCaps) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1176,6 +1204,20 @@ func (m *SessionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Witnesses) > 0 {
+		for iNdEx := len(m.Witnesses) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Witnesses[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x8
+			i--
+			dAtA[i] = 0xea
+		}
+	}
 	if m.AppliedConfirmationNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedConfirmationNumber))
 		i--
@@ -1334,6 +1376,18 @@ func (m *SessionUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WitnessRequest != nil {
+		size, err := m.WitnessRequest.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xea
 	}
 	if m.Clock != nil {
 		size, err := m.Clock.MarshalToSizedBufferVT(dAtA[:i])
@@ -1701,17 +1755,17 @@ func (m *Assignment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.MayLackCaps {
-		i--
-		if m.MayLackCaps {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
+	if m.LostCaps != nil {
+		size, err := m.LostCaps.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x8
 		i--
-		dAtA[i] = 0xe0
+		dAtA[i] = 0xea
 	}
 	if len(m.StepFreeSumCeilings) > 0 {
 		var pksize2 int
@@ -2426,6 +2480,12 @@ func (m *SessionRequest) SizeVT() (n int) {
 	if m.AppliedConfirmationNumber != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AppliedConfirmationNumber))
 	}
+	if len(m.Witnesses) > 0 {
+		for _, e := range m.Witnesses {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2516,6 +2576,10 @@ func (m *SessionUpdate) SizeVT() (n int) {
 	}
 	if m.Clock != nil {
 		l = m.Clock.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.WitnessRequest != nil {
+		l = m.WitnessRequest.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -2662,8 +2726,9 @@ func (m *Assignment) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
-	if m.MayLackCaps {
-		n += 3
+	if m.LostCaps != nil {
+		l = m.LostCaps.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3077,6 +3142,40 @@ func (m *SessionRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 141:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Witnesses", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Witnesses = append(m.Witnesses, &EpochWitness{})
+			if err := m.Witnesses[len(m.Witnesses)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3712,6 +3811,42 @@ func (m *SessionUpdate) UnmarshalVT(dAtA []byte) error {
 				m.Clock = &ClockReading{}
 			}
 			if err := m.Clock.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 141:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessRequest", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.WitnessRequest == nil {
+				m.WitnessRequest = &WitnessRequest{}
+			}
+			if err := m.WitnessRequest.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -4698,11 +4833,11 @@ func (m *Assignment) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field StepFreeSumCeilings", wireType)
 			}
-		case 140:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MayLackCaps", wireType)
+		case 141:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostCaps", wireType)
 			}
-			var v int
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4712,12 +4847,28 @@ func (m *Assignment) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.MayLackCaps = bool(v != 0)
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.LostCaps == nil {
+				m.LostCaps = &LostCaps{}
+			}
+			if err := m.LostCaps.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

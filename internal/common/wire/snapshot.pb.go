@@ -99,6 +99,8 @@ type Snapshot struct {
 	RestoreHolds []*RestoreHold `protobuf:"bytes,141,rep,name=restore_holds,json=restoreHolds,proto3" json:"restore_holds,omitempty"`
 	// Oldest first.
 	NodeKeys []*NodeKey `protobuf:"bytes,142,rep,name=node_keys,json=nodeKeys,proto3" json:"node_keys,omitempty"`
+	// Absent unless the latest restore may lack writes.
+	Witnesses *WitnessTable `protobuf:"bytes,146,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
 	// In a backup only, from version 5.
 	Manifest *BackupManifest `protobuf:"bytes,143,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	// In a backup only: the export of the record store, in parts.
@@ -458,6 +460,13 @@ func (x *Snapshot) GetRestoreHolds() []*RestoreHold {
 func (x *Snapshot) GetNodeKeys() []*NodeKey {
 	if x != nil {
 		return x.NodeKeys
+	}
+	return nil
+}
+
+func (x *Snapshot) GetWitnesses() *WitnessTable {
+	if x != nil {
+		return x.Witnesses
 	}
 	return nil
 }
@@ -973,7 +982,7 @@ var File_ampgrant_wire_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/archive.proto\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/facts.proto\x1a\"ampgrant/wire/v1/idempotency.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a&ampgrant/wire/v1/migrate_billing.proto\x1a&ampgrant/wire/v1/migrate_restore.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1fampgrant/wire/v1/planning.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\xff\x17\n" +
+	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/archive.proto\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/facts.proto\x1a\"ampgrant/wire/v1/idempotency.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a&ampgrant/wire/v1/migrate_billing.proto\x1a&ampgrant/wire/v1/migrate_restore.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1fampgrant/wire/v1/planning.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\xbe\x18\n" +
 	"\bSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12+\n" +
@@ -1030,6 +1039,7 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\alineage\x18\x8c\x01 \x01(\v2\x19.ampgrant.wire.v1.LineageR\alineage\x12C\n" +
 	"\rrestore_holds\x18\x8d\x01 \x03(\v2\x1d.ampgrant.wire.v1.RestoreHoldR\frestoreHolds\x127\n" +
 	"\tnode_keys\x18\x8e\x01 \x03(\v2\x19.ampgrant.wire.v1.NodeKeyR\bnodeKeys\x12=\n" +
+	"\twitnesses\x18\x92\x01 \x01(\v2\x1e.ampgrant.wire.v1.WitnessTableR\twitnesses\x12=\n" +
 	"\bmanifest\x18\x8f\x01 \x01(\v2 .ampgrant.wire.v1.BackupManifestR\bmanifest\x12$\n" +
 	"\rrecord_chunks\x18\x90\x01 \x03(\fR\frecordChunks\x12?\n" +
 	"\x1bgateway_revocation_revision\x18\x91\x01 \x01(\x04R\x19gatewayRevocationRevision\x122\n" +
@@ -1120,15 +1130,16 @@ var file_ampgrant_wire_v1_snapshot_proto_goTypes = []any{
 	(*Lineage)(nil),          // 26: ampgrant.wire.v1.Lineage
 	(*RestoreHold)(nil),      // 27: ampgrant.wire.v1.RestoreHold
 	(*NodeKey)(nil),          // 28: ampgrant.wire.v1.NodeKey
-	(*BackupManifest)(nil),   // 29: ampgrant.wire.v1.BackupManifest
-	(*ClockState)(nil),       // 30: ampgrant.wire.v1.ClockState
-	(*Version4Billing)(nil),  // 31: ampgrant.wire.v1.Version4Billing
-	(*PlanningItem)(nil),     // 32: ampgrant.wire.v1.PlanningItem
-	(*DrainingCharger)(nil),  // 33: ampgrant.wire.v1.DrainingCharger
-	(*ChargerRecord)(nil),    // 34: ampgrant.wire.v1.ChargerRecord
-	(*Reading)(nil),          // 35: ampgrant.wire.v1.Reading
-	(*DepotDemand)(nil),      // 36: ampgrant.wire.v1.DepotDemand
-	(*WriteResult)(nil),      // 37: ampgrant.wire.v1.WriteResult
+	(*WitnessTable)(nil),     // 29: ampgrant.wire.v1.WitnessTable
+	(*BackupManifest)(nil),   // 30: ampgrant.wire.v1.BackupManifest
+	(*ClockState)(nil),       // 31: ampgrant.wire.v1.ClockState
+	(*Version4Billing)(nil),  // 32: ampgrant.wire.v1.Version4Billing
+	(*PlanningItem)(nil),     // 33: ampgrant.wire.v1.PlanningItem
+	(*DrainingCharger)(nil),  // 34: ampgrant.wire.v1.DrainingCharger
+	(*ChargerRecord)(nil),    // 35: ampgrant.wire.v1.ChargerRecord
+	(*Reading)(nil),          // 36: ampgrant.wire.v1.Reading
+	(*DepotDemand)(nil),      // 37: ampgrant.wire.v1.DepotDemand
+	(*WriteResult)(nil),      // 38: ampgrant.wire.v1.WriteResult
 }
 var file_ampgrant_wire_v1_snapshot_proto_depIdxs = []int32{
 	6,  // 0: ampgrant.wire.v1.Snapshot.zone_offsets:type_name -> ampgrant.wire.v1.ZoneOffset
@@ -1159,24 +1170,25 @@ var file_ampgrant_wire_v1_snapshot_proto_depIdxs = []int32{
 	26, // 25: ampgrant.wire.v1.Snapshot.lineage:type_name -> ampgrant.wire.v1.Lineage
 	27, // 26: ampgrant.wire.v1.Snapshot.restore_holds:type_name -> ampgrant.wire.v1.RestoreHold
 	28, // 27: ampgrant.wire.v1.Snapshot.node_keys:type_name -> ampgrant.wire.v1.NodeKey
-	29, // 28: ampgrant.wire.v1.Snapshot.manifest:type_name -> ampgrant.wire.v1.BackupManifest
-	30, // 29: ampgrant.wire.v1.Snapshot.clock:type_name -> ampgrant.wire.v1.ClockState
-	31, // 30: ampgrant.wire.v1.Snapshot.version4_billing:type_name -> ampgrant.wire.v1.Version4Billing
-	32, // 31: ampgrant.wire.v1.Snapshot.planning_items:type_name -> ampgrant.wire.v1.PlanningItem
-	5,  // 32: ampgrant.wire.v1.Snapshot.planning_revisions:type_name -> ampgrant.wire.v1.PlanningRevision
-	19, // 33: ampgrant.wire.v1.StoredDepot.config:type_name -> ampgrant.wire.v1.Depot
-	19, // 34: ampgrant.wire.v1.StoredDepot.removed_config:type_name -> ampgrant.wire.v1.Depot
-	33, // 35: ampgrant.wire.v1.StoredDepot.draining:type_name -> ampgrant.wire.v1.DrainingCharger
-	34, // 36: ampgrant.wire.v1.StoredDepot.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	35, // 37: ampgrant.wire.v1.StoredDepot.readings:type_name -> ampgrant.wire.v1.Reading
-	36, // 38: ampgrant.wire.v1.StoredDepot.demand:type_name -> ampgrant.wire.v1.DepotDemand
-	4,  // 39: ampgrant.wire.v1.StoredClient.results:type_name -> ampgrant.wire.v1.ClientResult
-	37, // 40: ampgrant.wire.v1.ClientResult.result:type_name -> ampgrant.wire.v1.WriteResult
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	29, // 28: ampgrant.wire.v1.Snapshot.witnesses:type_name -> ampgrant.wire.v1.WitnessTable
+	30, // 29: ampgrant.wire.v1.Snapshot.manifest:type_name -> ampgrant.wire.v1.BackupManifest
+	31, // 30: ampgrant.wire.v1.Snapshot.clock:type_name -> ampgrant.wire.v1.ClockState
+	32, // 31: ampgrant.wire.v1.Snapshot.version4_billing:type_name -> ampgrant.wire.v1.Version4Billing
+	33, // 32: ampgrant.wire.v1.Snapshot.planning_items:type_name -> ampgrant.wire.v1.PlanningItem
+	5,  // 33: ampgrant.wire.v1.Snapshot.planning_revisions:type_name -> ampgrant.wire.v1.PlanningRevision
+	19, // 34: ampgrant.wire.v1.StoredDepot.config:type_name -> ampgrant.wire.v1.Depot
+	19, // 35: ampgrant.wire.v1.StoredDepot.removed_config:type_name -> ampgrant.wire.v1.Depot
+	34, // 36: ampgrant.wire.v1.StoredDepot.draining:type_name -> ampgrant.wire.v1.DrainingCharger
+	35, // 37: ampgrant.wire.v1.StoredDepot.records:type_name -> ampgrant.wire.v1.ChargerRecord
+	36, // 38: ampgrant.wire.v1.StoredDepot.readings:type_name -> ampgrant.wire.v1.Reading
+	37, // 39: ampgrant.wire.v1.StoredDepot.demand:type_name -> ampgrant.wire.v1.DepotDemand
+	4,  // 40: ampgrant.wire.v1.StoredClient.results:type_name -> ampgrant.wire.v1.ClientResult
+	38, // 41: ampgrant.wire.v1.ClientResult.result:type_name -> ampgrant.wire.v1.WriteResult
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_snapshot_proto_init() }

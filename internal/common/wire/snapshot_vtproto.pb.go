@@ -39,6 +39,7 @@ func (m *Snapshot) CloneVT() *Snapshot {
 	r.LostEpochs = m.LostEpochs.CloneVT()
 	r.RecordGroup = m.RecordGroup.CloneVT()
 	r.Lineage = m.Lineage.CloneVT()
+	r.Witnesses = m.Witnesses.CloneVT()
 	r.Manifest = m.Manifest.CloneVT()
 	r.GatewayRevocationRevision = m.GatewayRevocationRevision
 	r.Clock = m.Clock.CloneVT()
@@ -927,6 +928,9 @@ func (this *Snapshot) EqualVT(that *Snapshot) bool {
 	if this.GatewayRevocationRevision != that.GatewayRevocationRevision {
 		return false
 	}
+	if !this.Witnesses.EqualVT(that.Witnesses) {
+		return false
+	}
 	if len(this.Version4Billing) != len(that.Version4Billing) {
 		return false
 	}
@@ -1364,6 +1368,18 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xb2
 		}
+	}
+	if m.Witnesses != nil {
+		size, err := m.Witnesses.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0x92
 	}
 	if m.GatewayRevocationRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GatewayRevocationRevision))
@@ -2591,6 +2607,10 @@ func (m *Snapshot) SizeVT() (n int) {
 	}
 	if m.GatewayRevocationRevision != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.GatewayRevocationRevision))
+	}
+	if m.Witnesses != nil {
+		l = m.Witnesses.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Version4Billing) > 0 {
 		for _, e := range m.Version4Billing {
@@ -4396,6 +4416,42 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 146:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Witnesses", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Witnesses == nil {
+				m.Witnesses = &WitnessTable{}
+			}
+			if err := m.Witnesses.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 150:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Version4Billing", wireType)

@@ -38,8 +38,9 @@ type Authority struct {
 	layoutRevision unit.Revision
 	// isUnconfirmed is set after a restore, whose ratings and rules may be out of date (S15).
 	isUnconfirmed bool
-	// mayLackCaps is as in a wire.Assignment.
-	mayLackCaps bool
+	// lostCaps and editRevision are as in a wire.Assignment.
+	lostCaps     *wire.LostCaps
+	editRevision unit.Revision
 	// isFromBackup is set if no owner had written to the depot between a restore and this authority.
 	isFromBackup bool
 	// horizonJumpSum is the clock's sum of jumps at the latest followJumps.
@@ -87,7 +88,8 @@ func newAuthority(config Config, now unit.Instant, start Epoch) *Authority {
 		epoch:          unit.Epoch(start.Update.Epoch),
 		layoutRevision: unit.Revision(max(assignment.EditRevision, start.Update.Epoch)),
 		isUnconfirmed:  assignment.IsUnconfirmed,
-		mayLackCaps:    assignment.MayLackCaps,
+		lostCaps:       assignment.LostCaps,
+		editRevision:   unit.Revision(assignment.EditRevision),
 		isFromBackup:   assignment.AreSumCeilingsOutdated,
 		layout:         start.Layout,
 		policy:         start.Policy,

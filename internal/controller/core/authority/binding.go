@@ -57,3 +57,11 @@ func (c *Charger) GetClaimedDevices() *wire.ClaimedDevices {
 func (c *Charger) IsBound() bool {
 	return c.binding.isStored
 }
+
+// GetStoredDeviceID returns nil unless IsBound.
+func (c *Charger) GetStoredDeviceID() []byte {
+	if !c.binding.isStored {
+		return nil
+	}
+	return c.binding.deviceID
+}

@@ -82,20 +82,6 @@ func (c *Charger) ClampIncrease(amps, keptAmps unit.Amps) unit.Amps {
 	return max(amps, keptAmps)
 }
 
-// MayLackCaps reports whether an unconfirmed restore may have lost a scheduled cap that the charger's grant secures.
-func (c *Charger) MayLackCaps() bool {
-	return c.authority.mayLackCaps
-}
-
-// getRenewableAmps returns the most that a grant may keep beyond the charger's present lease, whose end a lost cap may rely on (S15).
-func (c *Charger) getRenewableAmps() unit.Amps {
-	if !c.MayLackCaps() || c.KeepsLimit() {
-		return unit.Unlimited
-	}
-	_, fallbackAmps := c.account.GetStanding(unit.DistantPast)
-	return fallbackAmps
-}
-
 // Offer returns the terms of a grant of limitAmps, which ClampLimit has allowed, with a lease that
 // is held until heldUntil. Unless isMetered, they are the terms for after the readings' end.
 func (c *Charger) Offer(limitAmps unit.Amps, heldUntil unit.Instant, isMetered bool) ledger.Profile {

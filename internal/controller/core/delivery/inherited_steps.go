@@ -20,7 +20,7 @@ func readInheritedSteps(a *authority.Charger, status *chargerpb.Status) inherite
 	}
 	// A step that may be the end of a reading follows S17 instead. It can stop a vehicle that this owner finds a share for.
 	return slices.DeleteFunc(inheritedSteps(status.Steps).appendTo(nil), func(step *chargerpb.Step) bool {
-		return status.Ocpp == nil && a.HasReadings() && !a.MayLackCaps() && mayEndReading(step, status)
+		return status.Ocpp == nil && a.HasReadings() && !a.HasLostCaps() && mayEndReading(step, status)
 	})
 }
 

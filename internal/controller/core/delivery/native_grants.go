@@ -57,7 +57,7 @@ func (n *native) Serve(now unit.Instant, limitAmps unit.Amps) {
 	if !n.IsConnected || !a.IsBound() {
 		return
 	}
-	if n.lease.isHeldBack = a.IsFenced() && (n.keepsGrantForLostCap() || !a.MayLackCaps() && n.keepsInheritedGrant(now, limitAmps)); !a.IsFenced() || n.lease.isHeldBack {
+	if n.lease.isHeldBack = a.IsFenced() && (n.keepsGrantForLostCap() || !n.mayBreakLostCap() && n.keepsInheritedGrant(now, limitAmps)); !a.IsFenced() || n.lease.isHeldBack {
 		n.serveFence(now)
 	} else {
 		n.serveGrant(now, n.clampForLostCap(limitAmps))

@@ -70,6 +70,9 @@ func (o *ocpp) Serve(now unit.Instant, limitAmps unit.Amps) {
 	a.SetClockMissing(now, from.receivedAt <= o.clockMissingAt)
 	a.SetKnownLimit(max(o.getKnownAmps(now), o.getProvenAmps(now)), o.IsUncontrolled)
 	a.SetKnownFallback(o.Reported.FallbackAmps, o.accepted != nil)
+	if o.keepsGrantForLostCap() {
+		return
+	}
 	allowedAmps := o.clampLimit(now, limitAmps)
 	isStopHeldBack := o.holdsBackStop(now, allowedAmps)
 	// In most takeovers, the others' answers free the headroom without any cut.

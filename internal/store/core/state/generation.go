@@ -33,7 +33,7 @@ func (s *State) StartGeneration(unixMicros int64, adminToken *wire.Token) error 
 // StartIncompleteGeneration is StartGeneration for a state that is known to have every acknowledged write only up to
 // completeUnixMicros. The last entries of an override's log may be later, and uncommitted. In addition:
 //
-//   - No lease is extended until the confirmation, so a lost scheduled cap holds.
+//   - No lease outlasts the start of a scheduled cap that may be lost; see restore_witnesses.go.
 //   - Each OCPP charger needs a new setup.
 //   - Each depot is held until it has its evidence; see restore_holds.go.
 //   - The tokens are disabled, and the confirmation revokes the unused node keys; see restore_credentials.go.
@@ -62,6 +62,7 @@ func (s *State) startGeneration(completeUnixMicros, unixMicros int64, adminToken
 	if s.recovery.GetMayLackWrites() {
 		lossStart = s.recovery
 	}
+	s.expectWitnesses(lossStart, uint64(unixMicros))
 	s.recovery = &wire.Recovery{
 		TokenId: adminToken.Id, RecoveredRevision: lossStart.RecoveredRevision, RecoveredUnixMicros: lossStart.RecoveredUnixMicros,
 		GenerationRevision: uint64(unixMicros), MayLackWrites: lossStart.MayLackWrites,

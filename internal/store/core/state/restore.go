@@ -96,6 +96,7 @@ func restore(snapshot *wire.Snapshot, loadRules func() (ruleset.Set, error)) (_ 
 	s.ticketSeed = snapshot.TicketSeed
 	s.recordGroup, s.version4Billing = snapshot.RecordGroup, snapshot.Version4Billing
 	s.lineage, s.holds, s.nodeKeys = snapshot.Lineage, snapshot.RestoreHolds, snapshot.NodeKeys
+	s.witnesses = snapshot.Witnesses
 	s.gatewayRevocationRevision = snapshot.GatewayRevocationRevision
 	s.lostEpochs.restore(snapshot.LostEpochs)
 	s.clock.unixMicros, s.clock.replicated = snapshot.UnixMicros, snapshot.Clock

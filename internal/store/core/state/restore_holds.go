@@ -47,71 +47,78 @@ func (s *State) isDepotUnconfirmed(depotID string) bool {
 
 func (s *State) markUnconfirmed(assignment *wire.Assignment, depotID string) {
 	assignment.IsUnconfirmed = s.isDepotUnconfirmed(depotID)
-	assignment.MayLackCaps = s.recovery.GetMayLackWrites()
+	assignment.LostCaps = s.getLostCaps(depotID)
 }
 
 // holdAllDepots discards the evidence of earlier holds, which may be outdated too.
 func (s *State) holdAllDepots() {
-	holds := make([]*wire.RestoreHold, len(s.sortedDepots))
-	for index, depot := range s.sortedDepots {
+	holds := slices.DeleteFunc(slices.Clone(s.holds), func(hold *wire.RestoreHold) bool { return s.depots[hold.DepotId] != nil })
+	for _, depot := range s.sortedDepots {
 		earlier := s.getHold(depot.id)
-		hold := &wire.RestoreHold{DepotId: depot.id, ReboundChargerIds: earlier.GetReboundChargerIds(), ArrivingChargerIds: slices.Clone(earlier.GetArrivingChargerIds())}
+		hold := &wire.RestoreHold{
+			DepotId: depot.id, ReboundChargerIds: earlier.GetReboundChargerIds(), ArrivingChargerIds: slices.Clone(earlier.GetArrivingChargerIds()),
+			MissingDevices: earlier.GetMissingDevices(),
+		}
 		for _, charger := range depot.decodeLayout().config.GetChargers() {
 			if s.chargers.getCharger(charger.Id).countingDepot != depot {
 				hold.ArrivingChargerIds = insertSorted(hold.ArrivingChargerIds, charger.Id)
 			}
 		}
-		holds[index] = hold
+		holds = append(holds, hold)
 	}
+	slices.SortFunc(holds, func(a, b *wire.RestoreHold) int { return strings.Compare(a.DepotId, b.DepotId) })
 	s.holds = holds
 }
 
 // holdEditedDepots precedes a topology change. A depot that it adds may be one that the restore has lost, or a held one under a new id.
 func (s *State) holdEditedDepots(plan *topologyPlan) {
-	for _, edit := range plan.edits {
-		s.withdrawVerification(edit)
-	}
-	if !s.recovery.GetMayLackWrites() && !slices.ContainsFunc(plan.edits, func(edit *depotEdit) bool {
-		return edit.newConfig == nil && s.getHold(edit.id) != nil
-	}) {
+	if len(s.holds) == 0 && !s.recovery.GetMayLackWrites() {
 		return
 	}
+	mayRepeatLostEdit := s.recovery.GetMayLackWrites() || s.hasUnplacedDevices() || slices.ContainsFunc(plan.edits, func(edit *depotEdit) bool {
+		return edit.newConfig == nil && s.getHold(edit.id) != nil
+	})
+	slots := slotFinder{}
 	for _, edit := range plan.edits {
-		if s.depots[edit.id] == nil {
+		if mayRepeatLostEdit && s.depots[edit.id] == nil && s.getHold(edit.id) == nil {
 			s.putHold(&wire.RestoreHold{DepotId: edit.id})
 		}
-		hold := s.getHold(edit.id).CloneVT()
-		if hold == nil || hold.IsVerified {
-			continue
-		}
+		isUnverified := s.isUnverified(edit.id)
+		var arrivingIDs []string
 		for _, charger := range edit.newConfig.GetChargers() {
-			if home := s.chargers.getCharger(charger.Id).countingDepot; home != nil && home.id != edit.id {
-				hold.ArrivingChargerIds = insertSorted(hold.ArrivingChargerIds, charger.Id)
+			home := s.chargers.getCharger(charger.Id).countingDepot
+			if home == nil || home.id == edit.id {
+				continue
+			}
+			// No evidence or attestation of the destination covers a silent charger from an unverified depot.
+			if mayRepeatLostEdit && isUnverified || edit.oldChargers[charger.Id] == nil && s.isUnverified(home.id) && home.lacksAnswer(slots.findIndex(home, charger.Id)) {
+				arrivingIDs = append(arrivingIDs, charger.Id)
 			}
 		}
-		s.putHold(hold)
+		s.extendHold(edit.id, arrivingIDs, nil)
 	}
 }
 
-// withdrawVerification applies to a depot that is verified but still held. Its evidence
-// and its attestation do not cover a silent charger that edit moves there from an unverified depot.
-func (s *State) withdrawVerification(edit *depotEdit) {
-	if !s.getHold(edit.id).GetIsVerified() {
+func (s *State) isUnverified(depotID string) bool {
+	hold := s.getHold(depotID)
+	return hold != nil && !hold.IsVerified
+}
+
+// extendHold does nothing if both lists are empty. Otherwise a depot that is verified or released needs all its evidence again.
+func (s *State) extendHold(depotID string, arrivingChargerIDs []string, missing []*wire.CountedDevice) {
+	if len(arrivingChargerIDs)+len(missing) == 0 {
 		return
 	}
-	hold := &wire.RestoreHold{DepotId: edit.id}
-	for _, charger := range edit.newConfig.GetChargers() {
-		home, index, refusal := s.findCharger(charger.Id)
-		if refusal != nil || edit.oldChargers[charger.Id] != nil {
-			continue
-		}
-		if homeHold := s.getHold(home.depot.id); homeHold != nil && !homeHold.IsVerified && home.depot.lacksAnswer(index) {
-			hold.ArrivingChargerIds = insertSorted(hold.ArrivingChargerIds, charger.Id)
-		}
+	hold := &wire.RestoreHold{DepotId: depotID}
+	if s.isUnverified(depotID) {
+		hold = s.getHold(depotID).CloneVT()
+	} else if !s.isDepotUnconfirmed(depotID) {
+		s.effects.restrictedDepotIDs = append(s.effects.restrictedDepotIDs, depotID)
 	}
-	if len(hold.ArrivingChargerIds) > 0 {
-		s.putHold(hold)
-	}
+	hold.ArrivingChargerIds = slices.Compact(slices.Sorted(slices.Values(append(hold.ArrivingChargerIds, arrivingChargerIDs...))))
+	hold.MissingDevices = slices.CompactFunc(slices.SortedFunc(slices.Values(append(hold.MissingDevices, missing...)), compareDevices), (*wire.CountedDevice).EqualVT)
+	s.putHold(hold)
+	s.effects.DirectoryChanged = true
 }
 
 // hasAnswered reports whether the record is from a charger's answer to an owner of this generation.
@@ -126,8 +133,7 @@ func (d *depot) lacksAnswer(index int) bool {
 
 // recordChargerEvidence precedes the storing of written.
 func (s *State) recordChargerEvidence(target *depot, written []*wire.ChargerRecord) {
-	hold := s.getHold(target.id)
-	if hold == nil || hold.IsVerified {
+	if len(s.holds) == 0 {
 		return
 	}
 	var reboundIndexes []uint32
@@ -139,10 +145,10 @@ func (s *State) recordChargerEvidence(target *depot, written []*wire.ChargerReco
 			reboundIndexes = append(reboundIndexes, encoded.Index)
 		}
 	}
-	if len(reboundIndexes) == 0 {
+	if s.effects.hasBoundDevice = s.effects.hasBoundDevice || len(reboundIndexes) > 0; len(reboundIndexes) == 0 || !s.isUnverified(target.id) {
 		return
 	}
-	hold, slots := hold.CloneVT(), target.decodeLayout().slots
+	hold, slots := s.getHold(target.id).CloneVT(), target.decodeLayout().slots
 	for _, index := range reboundIndexes {
 		hold.ReboundChargerIds = insertSorted(hold.ReboundChargerIds, slots[index].charger.Id)
 	}
@@ -167,9 +173,12 @@ func insertSorted(ids []string, id string) []string {
 	return ids
 }
 
-func (s *State) findMissingEvidence(d *depot, hold *wire.RestoreHold) *wire.HeldDepot {
-	missing := &wire.HeldDepot{Id: d.id}
-	if hold.IsVerified {
+func (s *State) findMissingEvidence(hold *wire.RestoreHold) *wire.HeldDepot {
+	d, missing := s.depots[hold.DepotId], &wire.HeldDepot{Id: hold.DepotId}
+	for _, device := range hold.MissingDevices {
+		missing.MissingChargerIds = insertSorted(missing.MissingChargerIds, device.ChargerId)
+	}
+	if missing.LacksWitness = !s.getWitnessedDepot(hold.DepotId).GetHasWitness(); d == nil || hold.IsVerified {
 		return missing
 	}
 	layout := d.decodeLayout()
@@ -203,8 +212,8 @@ func (s *State) hasAllEvidence(d *depot, hold *wire.RestoreHold) bool {
 			return false // This usual case needs no layout.
 		}
 	}
-	missing := s.findMissingEvidence(d, hold)
-	return len(missing.SilentChargerIds)+len(missing.UnprovenChargerIds)+len(missing.UnreportedCircuitIds) == 0
+	missing := s.findMissingEvidence(hold)
+	return len(missing.MissingChargerIds)+len(missing.SilentChargerIds)+len(missing.UnprovenChargerIds)+len(missing.UnreportedCircuitIds) == 0
 }
 
 // releaseHolds ends an entry, before which the state had previousRevision.
@@ -212,20 +221,29 @@ func (s *State) releaseHolds(previousRevision uint64) {
 	if len(s.holds) == 0 {
 		return
 	}
-	s.deleteHolds(func(hold *wire.RestoreHold) bool { return s.depots[hold.DepotId] == nil })
+	if s.effects.hasBoundDevice || s.topologyRevision > previousRevision {
+		s.deleteFoundDevices()
+	}
+	s.deleteHolds(func(hold *wire.RestoreHold) bool {
+		return s.depots[hold.DepotId] == nil && len(hold.MissingDevices) == 0
+	})
+	s.restartEpochs(s.effects.restrictedDepotIDs)
 	// Until the confirmation, the topology may lack the chargers and circuits that have yet to report.
 	if s.recovery != nil {
 		return
 	}
 	for _, hold := range s.holds {
 		target := s.depots[hold.DepotId]
+		if target == nil {
+			continue
+		}
 		hasChanged := target.getLayoutRevision() > previousRevision || slices.Contains(s.effects.reportedDepotIDs, target.id)
 		mayHaveArrived := len(hold.ArrivingChargerIds) > 0 && (s.revision > previousRevision || len(s.effects.reportedDepotIDs) > 0)
 		if !hold.IsVerified && (hasChanged || mayHaveArrived) && s.hasAllEvidence(target, hold) {
 			s.putHold(&wire.RestoreHold{DepotId: target.id, IsVerified: true})
 		}
 	}
-	if !slices.ContainsFunc(s.holds, (*wire.RestoreHold).GetIsVerified) {
+	if !slices.ContainsFunc(s.holds, (*wire.RestoreHold).GetIsVerified) || s.hasUnplacedDevices() {
 		return
 	}
 	isBlocked, releasedIDs := s.findBlockedDepots(), []string(nil)
@@ -246,6 +264,18 @@ func (s *State) releaseHolds(previousRevision uint64) {
 	}
 }
 
+// restartEpochs tells the owners of a change in what a restore holds back. It skips the ids of absent depots.
+func (s *State) restartEpochs(depotIDs []string) {
+	if len(depotIDs) > 0 {
+		s.revision++
+	}
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(depotIDs))) {
+		if target := s.depots[id]; target != nil {
+			s.startEpoch(target, target.owner)
+		}
+	}
+}
+
 func (s *State) deleteHolds(isDeleted func(*wire.RestoreHold) bool) {
 	if slices.ContainsFunc(s.holds, isDeleted) {
 		s.holds, s.effects.DirectoryChanged = slices.DeleteFunc(slices.Clone(s.holds), isDeleted), true
@@ -255,10 +285,7 @@ func (s *State) deleteHolds(isDeleted func(*wire.RestoreHold) bool) {
 // findBlockedDepots returns those that share a total with an unverified depot, whose unknown load counts toward it.
 func (s *State) findBlockedDepots() map[string]bool {
 	isBlocked := map[string]bool{}
-	isUnverified := func(budget *wire.Budget) bool {
-		hold := s.getHold(budget.DepotId)
-		return hold != nil && !hold.IsVerified
-	}
+	isUnverified := func(budget *wire.Budget) bool { return s.isUnverified(budget.DepotId) }
 	for _, total := range s.totals.list {
 		if slices.ContainsFunc(total.budgets, isUnverified) {
 			for _, budget := range total.budgets {
@@ -282,9 +309,10 @@ func validateSelection(selection *wire.IdSelection) error {
 }
 
 // attestDepots succeeds for a depot that is not held, because its evidence may have arrived since the review.
+// selection.All skips a depot with missing devices, which is known to carry current that the state does not count.
 func (s *State) attestDepots(write *wire.Write, selection *wire.IdSelection) *wire.WriteResult {
 	for _, id := range selection.Ids {
-		if s.depots[id] == nil {
+		if s.depots[id] == nil && s.getHold(id) == nil {
 			return &wire.WriteResult{Refusal: refuse(wire.Refusal_CODE_NOT_FOUND, "ids", id, "no such depot")}
 		}
 	}
@@ -295,7 +323,7 @@ func (s *State) attestDepots(write *wire.Write, selection *wire.IdSelection) *wi
 	s.effects.DirectoryChanged = true
 	isSelected := newSet(selection.Ids)
 	for _, hold := range s.holds {
-		if !hold.IsVerified && (selection.All || isSelected[hold.DepotId]) {
+		if !hold.IsVerified && (selection.All && len(hold.MissingDevices) == 0 || isSelected[hold.DepotId]) {
 			s.putHold(&wire.RestoreHold{DepotId: hold.DepotId, IsVerified: true})
 			s.recordAudit(write.TokenId, actionAttestDepot, hold.DepotId)
 		}
@@ -309,7 +337,7 @@ func (s *State) readRecovery(caller *wire.Token) *wire.ReadResult {
 	}
 	review := &wire.RecoveryReview{DisabledTokenIds: s.ListDisabledTokenIDs()}
 	for _, hold := range s.holds {
-		review.Depots = append(review.Depots, s.findMissingEvidence(s.depots[hold.DepotId], hold))
+		review.Depots = append(review.Depots, s.findMissingEvidence(hold))
 	}
 	if s.recovery.GetMayLackWrites() {
 		for _, key := range s.nodeKeys {

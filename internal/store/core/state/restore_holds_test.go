@@ -80,12 +80,12 @@ func TestDepotIsReleasedOnceItIsConfirmedAndAllItsChargersHaveAnswered(t *testin
 	h.answerChargers("south", "s1")
 	h.answerChargers("north", "n1")
 	assert.Equal(t, []string{"north", "south"}, h.listUnconfirmedDepots())
-	assert.True(t, h.getDepot("north").assignment.MayLackCaps)
+	assert.NotNil(t, h.getDepot("north").assignment.LostCaps)
 
 	h.requireSaved(newConfirmWrite("recovery"))
 
 	assert.Equal(t, []string{"north"}, h.listUnconfirmedDepots())
-	assert.False(t, h.getDepot("north").assignment.MayLackCaps)
+	assert.Nil(t, h.getDepot("north").assignment.LostCaps)
 	assert.Equal(t, []string{"n2"}, h.readReview().Depots[0].SilentChargerIds)
 	h.state = restoreCopy(t, h.state.TakeSnapshot())
 	h.answerChargers("north", "n2")

@@ -54,6 +54,7 @@ func (s *State) TakeSnapshot() *Snapshot {
 			Recovery:                  s.recovery,
 			Lineage:                   s.lineage,
 			RestoreHolds:              s.holds,
+			Witnesses:                 s.witnesses,
 			NodeKeys:                  s.nodeKeys,
 			GatewayRevocationRevision: s.gatewayRevocationRevision,
 			LostEpochs:                s.lostEpochs.encode(),

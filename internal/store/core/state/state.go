@@ -34,6 +34,8 @@ type State struct {
 	lineage  *wire.Lineage
 	holds    []*wire.RestoreHold
 	nodeKeys []*wire.NodeKey
+	// witnesses is nil unless the latest restore may lack writes. It is replaced, never modified.
+	witnesses *wire.WitnessTable
 	// gatewayRevocationRevision is as in a wire.Directory.
 	gatewayRevocationRevision uint64
 	// lostEpochs and revokedFingerprints are empty except in Version4.
@@ -124,6 +126,7 @@ func (s *State) Apply(entry *wire.Entry) (*Effects, error) {
 		s.applyControllerCommand(command)
 	}
 	s.applyRestoreReports(entry)
+	s.applyWitnesses(entry.Witnesses)
 	s.addNodeKeys(entry.PutNodeKeys)
 	s.applyTicketSeed(entry.TicketSeed)
 	s.applyRecordGroupChange(entry.RecordGroupChange)

@@ -1,0 +1,150 @@
+package state
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// No charger or meter can show what else a restore has lost: a device that is cut off, or a scheduled cap that has sent no step.
+// An owner that has outlived the restore can. Its witness changes no record and no rule. It holds the depot while a device that
+// it counted is missing from the state, and it lets the leases be renewed up to the first lost cap. See journal/restore-witnesses.md.
+
+// expectWitnesses precedes the recovery and the epochs of a new generation.
+func (s *State) expectWitnesses(loss *wire.Recovery, generationRevision uint64) {
+	if !loss.MayLackWrites && len(s.holds) == 0 {
+		s.witnesses = nil
+		return
+	}
+	table := &wire.WitnessTable{Gap: &wire.RevisionGap{RecoveredRevision: loss.RecoveredRevision, GenerationRevision: generationRevision}}
+	for _, depot := range s.sortedDepots {
+		witnessed := &wire.WitnessedDepot{DepotId: depot.id, MinEpoch: depot.epoch}
+		if earlier := s.getWitnessedDepot(depot.id); earlier != nil && s.isDepotUnconfirmed(depot.id) {
+			witnessed.MinEpoch, witnessed.Epochs = earlier.MinEpoch, earlier.Epochs
+		}
+		table.Depots = append(table.Depots, witnessed)
+	}
+	s.witnesses = table
+}
+
+func (s *State) findWitnessedIndex(depotID string) (index int, exists bool) {
+	return slices.BinarySearchFunc(s.witnesses.GetDepots(), depotID, func(witnessed *wire.WitnessedDepot, id string) int { return strings.Compare(witnessed.DepotId, id) })
+}
+
+// getWitnessedDepot returns nil for a depot that neither the recovered state nor a witness has had.
+func (s *State) getWitnessedDepot(depotID string) *wire.WitnessedDepot {
+	if index, exists := s.findWitnessedIndex(depotID); exists {
+		return s.witnesses.Depots[index]
+	}
+	return nil
+}
+
+// getLostCaps returns nil if the depot's leases may be renewed without a bound.
+func (s *State) getLostCaps(depotID string) *wire.LostCaps {
+	if !s.recovery.GetMayLackWrites() {
+		return nil
+	}
+	if witnessed := s.getWitnessedDepot(depotID); witnessed.GetHasWitness() {
+		return witnessed.LostCaps
+	}
+	return &wire.LostCaps{}
+}
+
+// buildWitnessRequest returns nil unless the latest restore may lack writes.
+func (s *State) buildWitnessRequest() *wire.WitnessRequest {
+	if s.witnesses == nil {
+		return nil
+	}
+	return &wire.WitnessRequest{Gap: s.witnesses.Gap, HoldsDepots: s.recovery != nil || len(s.holds) > 0}
+}
+
+// applyWitnesses also works after the confirmation, and then holds a released depot again.
+func (s *State) applyWitnesses(witnesses []*wire.EpochWitness) {
+	if s.witnesses == nil || len(witnesses) == 0 {
+		return
+	}
+	s.witnesses = &wire.WitnessTable{Gap: s.witnesses.Gap, Depots: slices.Clone(s.witnesses.Depots)}
+	var changedIDs []string
+	for _, witness := range witnesses {
+		index, exists := s.findWitnessedIndex(witness.DepotId)
+		if !exists {
+			s.witnesses.Depots = slices.Insert(s.witnesses.Depots, index, &wire.WitnessedDepot{DepotId: witness.DepotId, MinEpoch: s.witnesses.Gap.RecoveredRevision + 1})
+		}
+		witnessed, previousCaps := s.witnesses.Depots[index].CloneVT(), s.getLostCaps(witness.DepotId)
+		if witness.Epoch < witnessed.MinEpoch || slices.Contains(witnessed.Epochs, witness.Epoch) {
+			continue
+		}
+		witnessed.Epochs = append(witnessed.Epochs, witness.Epoch)
+		if witness.GenerationRevision == s.witnesses.Gap.GenerationRevision {
+			witnessed.HasWitness, witnessed.LostCaps = true, witnessed.LostCaps.Merge(witness.LostCaps)
+		}
+		if s.witnesses.Depots[index] = witnessed; !s.getLostCaps(witness.DepotId).EqualVT(previousCaps) {
+			changedIDs = append(changedIDs, witness.DepotId)
+		}
+		s.holdForDevices(witness.DepotId, witness.Devices)
+	}
+	s.restartEpochs(changedIDs)
+}
+
+// holdForDevices holds a depot for each of devices that the state does not count, or counts in another depot without its answer.
+func (s *State) holdForDevices(depotID string, devices []*wire.CountedDevice) {
+	slots := slotFinder{}
+	var arrivingIDs []string
+	var missing []*wire.CountedDevice
+	for _, device := range devices {
+		chargerID, _, _ := strings.Cut(device.ChargerId, foreignSeparator)
+		home := s.chargers.getCharger(chargerID).countingDepot
+		var stored binding
+		if home == nil {
+			stored.retiredDeviceIDs = s.removedBindings[chargerID].GetRetiredDeviceIds()
+		} else {
+			stored = home.getBinding(slots.findIndex(home, chargerID))
+		}
+		switch {
+		case stored.hasRetired(device.DeviceId): // It has drained since.
+		case home == nil || len(device.DeviceId) > 0 && !bytes.Equal(stored.deviceID, device.DeviceId):
+			missing = append(missing, &wire.CountedDevice{ChargerId: chargerID, DeviceId: device.DeviceId})
+		case home.id != depotID && (s.isUnverified(depotID) || !home.records[slots.findIndex(home, chargerID)].hasAnswered()):
+			arrivingIDs = append(arrivingIDs, chargerID)
+		}
+	}
+	s.extendHold(depotID, arrivingIDs, missing)
+}
+
+// deleteFoundDevices follows a binding or an edit.
+func (s *State) deleteFoundDevices() {
+	for _, hold := range s.holds {
+		if len(hold.MissingDevices) > 0 {
+			reduced := hold.CloneVT()
+			reduced.MissingDevices = nil
+			s.putHold(reduced)
+			s.holdForDevices(hold.DepotId, hold.MissingDevices)
+			s.effects.reportedDepotIDs = append(s.effects.reportedDepotIDs, hold.DepotId)
+		}
+	}
+}
+
+// hasUnplacedDevices reports whether the topology lacks a depot with missing devices. That may be any depot under another id, and under any total.
+func (s *State) hasUnplacedDevices() bool {
+	return slices.ContainsFunc(s.holds, func(hold *wire.RestoreHold) bool {
+		return len(hold.MissingDevices) > 0 && s.getSummary(hold.DepotId) == nil
+	})
+}
+
+func compareDevices(a, b *wire.CountedDevice) int {
+	return cmp.Or(strings.Compare(a.ChargerId, b.ChargerId), bytes.Compare(a.DeviceId, b.DeviceId))
+}
+
+// slotFinder has the slot indexes of each depot by charger id, so that a layout is decoded once.
+type slotFinder map[*depot]map[string]int
+
+// findIndex requires that the charger counts in home.
+func (f slotFinder) findIndex(home *depot, chargerID string) int {
+	if f[home] == nil {
+		f[home] = home.decodeLayout().indexSlots()
+	}
+	return f[home][chargerID]
+}

@@ -1,0 +1,126 @@
+package state_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// newWitness describes an epoch that the latest restore has lost. Each charger has the device with its own id.
+func (h *harness) newWitness(depotID string, chargerIDs ...string) *wire.EpochWitness {
+	gap := decodeSnapshot(h.t, h.state.TakeSnapshot()).Witnesses.Gap
+	witness := &wire.EpochWitness{DepotId: depotID, Epoch: gap.RecoveredRevision + 1, GenerationRevision: gap.GenerationRevision}
+	for _, id := range chargerIDs {
+		witness.Devices = append(witness.Devices, &wire.CountedDevice{ChargerId: id, DeviceId: []byte(id)})
+	}
+	return witness
+}
+
+func (h *harness) applyWitness(witness *wire.EpochWitness) {
+	h.applyEntry(&wire.Entry{Witnesses: []*wire.EpochWitness{witness}})
+	h.state = restoreCopy(h.t, h.state.TakeSnapshot())
+}
+
+// newAnsweredHarness has an unconfirmed restore after which every charger has answered.
+func newAnsweredHarness(t *testing.T) *harness {
+	h := newFleetHarness(t)
+	h.restoreAfter(func() {})
+	h.answerChargers("north", "n1", "n2")
+	h.answerChargers("south", "s1")
+	return h
+}
+
+func TestMissingChargerHoldsItsDepotUntilThatIsAttestedByName(t *testing.T) {
+	for _, isLate := range []bool{false, true} {
+		h := newAnsweredHarness(t)
+		witness := h.newWitness("north", "forgotten")
+		if !isLate {
+			h.applyWitness(witness)
+		}
+		h.requireSaved(newConfirmWrite("recovery"))
+		h.applyWitness(witness)
+		h.requireSaved(newAttestWrite())
+		require.Equal(t, []string{"north"}, h.listUnconfirmedDepots())
+		assert.Equal(t, []string{"forgotten"}, h.readReview().Depots[0].MissingChargerIds)
+
+		h.requireSaved(newAttestWrite("north"))
+		h.applyWitness(witness)
+
+		assert.Empty(t, h.listUnconfirmedDepots())
+	}
+}
+
+func TestOnlyItsOwnDeviceEndsTheAbsenceOfACharger(t *testing.T) {
+	for deviceID, expectedCount := range map[string]int{"added": 0, "other": 1} {
+		h := newAnsweredHarness(t)
+		h.applyWitness(h.newWitness("north", "added"))
+		h.requireSaved(withRecoveryToken(allowLoosening(newTopologyWrite(nil, newDepot("north", "n1", "n2", "added")))))
+		require.Equal(t, []string{"added"}, h.readReview().Depots[0].MissingChargerIds)
+
+		h.writeRecord("north", "added", &wire.ChargerRecord{DeviceId: []byte(deviceID)})
+
+		assert.Len(t, h.readReview().Depots[0].MissingChargerIds, expectedCount)
+	}
+}
+
+func TestMissingChargerOfAnUnknownDepotHoldsAllDepots(t *testing.T) {
+	h := newAnsweredHarness(t)
+	h.applyWitness(h.newWitness("west", "w1"))
+	h.requireSaved(newConfirmWrite("recovery"))
+	h.requireSaved(withRecoveryToken(allowLoosening(newTopologyWrite(nil, newDepot("renamed", "r1")))))
+	h.requireSaved(newAttestWrite())
+	require.Equal(t, []string{"north", "renamed", "south"}, h.listUnconfirmedDepots())
+
+	h.requireSaved(newAttestWrite("west"))
+
+	assert.Empty(t, h.listUnconfirmedDepots())
+	assert.Empty(t, h.readReview().Depots)
+}
+
+func TestWitnessFromBeforeTheBackupIsIgnored(t *testing.T) {
+	h := newAnsweredHarness(t)
+	witness := h.newWitness("north", "drained")
+	witness.Epoch = 1
+
+	h.applyWitness(witness)
+
+	held := h.readReview().Depots[0]
+	assert.True(t, held.LacksWitness)
+	assert.Empty(t, held.MissingChargerIds)
+}
+
+func TestOnlyAWitnessOfTheLatestRestoreBoundsTheLostCaps(t *testing.T) {
+	h := newAnsweredHarness(t)
+	earlier, north, south := h.newWitness("north"), h.newWitness("north"), h.newWitness("south")
+	earlier.Epoch, earlier.GenerationRevision = earlier.Epoch+1, 1
+	south.LostCaps = &wire.LostCaps{FirstStartUnixMicros: 7}
+	h.applyWitness(earlier)
+	require.NotNil(t, h.getDepot("north").assignment.LostCaps)
+
+	h.applyWitness(north)
+	h.applyWitness(south)
+
+	assert.Nil(t, h.getDepot("north").assignment.LostCaps)
+	assert.EqualValues(t, 7, h.getDepot("south").assignment.LostCaps.GetFirstStartUnixMicros())
+	assert.Equal(t, []string{"north", "south"}, h.listUnconfirmedDepots())
+}
+
+func TestReleasedDepotIsHeldAgainForASilentChargerThatMovesThere(t *testing.T) {
+	for _, destinationID := range []string{"south", "west"} {
+		h := newFleetHarness(t)
+		h.restoreAfter(func() {})
+		h.answerChargers("north", "n1")
+		h.answerChargers("south", "s1")
+		h.requireSaved(newConfirmWrite("recovery"))
+		require.Equal(t, []string{"north"}, h.listUnconfirmedDepots())
+		destination := map[string]*wire.Depot{"south": newDepot("south", "s1", "n2"), "west": newDepot("west", "n2")}[destinationID]
+
+		h.requireSaved(withRecoveryToken(allowLoosening(newTopologyWrite(nil, newDepot("north", "n1"), destination))))
+
+		assert.Equal(t, []string{"north", destinationID}, h.listUnconfirmedDepots())
+		assert.Equal(t, []string{"n2"}, h.readReview().Depots[1].SilentChargerIds)
+	}
+}

@@ -1,0 +1,24 @@
+package simulation
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestRestoreWithAWitnessStopsNoVehicle(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"restore that keeps all leases", "restore that loses a distant cap"} {
+		options := getSequenceOptions(name)
+		options.Properties = string(PropertyNoStop)
+		t.Run(name, func(t *testing.T) { checkSchedules(t, (*scheduleCount+9)/10, options) })
+	}
+}
+
+// The others are the known fault "setup of OCPP chargers after a restore".
+func TestRestoreWithAWitnessRenewsMostOCPPChargers(t *testing.T) {
+	t.Parallel()
+	const count = 40
+	result := runSchedules(count, Options{Features: Features{HasOCPP: true}, runSequence: (*world).runRestoreThatKeepsProfiles, Properties: safetyProperties + ",P8"}, true)
+	assert.LessOrEqual(t, len(result.violations), count/8, "%v", result.violations)
+}
