@@ -40,6 +40,7 @@ require github.com/coder/websocket v1.8.17
 require (
 	github.com/cockroachdb/pebble/v2 v2.1.7
 	github.com/santhosh-tekuri/jsonschema/v6 v6.0.3
+	golang.org/x/crypto v0.59.0
 )
 
 require (

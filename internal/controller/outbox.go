@@ -9,6 +9,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/lanes"
 	"github.com/veltra-depots/ampgrant/internal/common/stream"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/paths"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
@@ -30,6 +31,8 @@ const (
 type outbox struct {
 	metrics *metrics
 	sender  *stream.Sender[wire.RelayDownlink]
+	// createdAt is the origin of the times of roundTrip.
+	createdAt time.Time
 
 	mutex             sync.Mutex
 	claims            map[string]*wire.Claim
@@ -37,6 +40,7 @@ type outbox struct {
 	soleConnectionIDs map[uint64]struct{}
 	pingNumber        uint64
 	isPingDue         bool
+	roundTrip         paths.RoundTripTimer
 	// Each batch reuses these, since the sender has encoded one before it takes the next.
 	batch      wire.RelayDownlink
 	deliveries [maxBatchSize]wire.Delivery
@@ -47,7 +51,7 @@ type downlinkStream interface {
 }
 
 func newOutbox(metrics *metrics, transport downlinkStream) *outbox {
-	o := &outbox{metrics: metrics, claims: map[string]*wire.Claim{}, soleConnectionIDs: map[uint64]struct{}{}}
+	o := &outbox{metrics: metrics, createdAt: time.Now(), claims: map[string]*wire.Claim{}, soleConnectionIDs: map[uint64]struct{}{}}
 	o.sender = stream.NewSender(transport, o.takeBatch)
 	return o
 }
@@ -90,6 +94,12 @@ func (o *outbox) sendPing() {
 	o.sender.Flush()
 }
 
+func (o *outbox) handleEcho(pingNumber uint64) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.roundTrip.HandleEcho(pingNumber, time.Since(o.createdAt))
+}
+
 func (o *outbox) removeFrame(connectionID uint64) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
@@ -121,6 +131,7 @@ func (o *outbox) takeBatch() *wire.RelayDownlink {
 	if o.isPingDue {
 		o.pingNumber++
 		o.isPingDue, batch.PingNumber = false, o.pingNumber
+		batch.RoundTripMicros = o.roundTrip.HandlePing(o.pingNumber, time.Since(o.createdAt)).Microseconds()
 	}
 	for index := range deliveries {
 		delivery := &deliveries[index]

@@ -127,6 +127,7 @@ func (r *relay) applyBatch(batch *wire.RelayUplink) {
 	if batch.PingNumber > r.pingNumber {
 		r.pingNumber = batch.PingNumber
 		r.hasAnswered.Store(true)
+		r.outbox.handleEcho(batch.PingNumber)
 	}
 	for _, request := range batch.Attachments {
 		r.attach(request)

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"sync"
@@ -10,6 +11,9 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/time/rate"
+
+	"github.com/veltra-depots/ampgrant/internal/common/handshake"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/socket"
 )
@@ -19,7 +23,12 @@ const (
 	handshakeTimeout = 10 * time.Second
 	// reservedFileCount leaves file descriptors for links and monitoring.
 	reservedFileCount = 256
-	acceptRetryDelay  = 50 * time.Millisecond
+	// explainedRefusalsPerSecond bounds the handshakes whose only result is a retry delay. Other
+	// connections are closed before theirs, so firmware that ignores the delay costs no more.
+	explainedRefusalsPerSecond = 20
+	// evictionTimeout bounds the wait for the socket of an evicted connection.
+	evictionTimeout  = 50 * time.Millisecond
+	acceptRetryDelay = 50 * time.Millisecond
 	// sendBufferBytes bounds the kernel memory of a charger that does not read. It
 	// holds hundreds of unsent grants. Once it is full, every frame in it is stale,
 	// and the charger is better served by a new connection.
@@ -61,21 +70,25 @@ type acceptor struct {
 	ticketKeys ticketKeyRotator
 	// allowsResumption is unset while ticketKeys may be known to a revoked gateway.
 	allowsResumption atomic.Bool
-	admission        *admission
+	// isRefusing reports whether the gateway would end a new connection at once.
+	isRefusing        func() bool
+	explainedRefusals *rate.Limiter
 	// takeOver runs the handshake. If it succeeds, the connection keeps its share of socketPermits.
-	takeOver func(*net.TCPConn, trustEpoch) error
+	takeOver func(*admittedConnection, trustEpoch) error
 }
 
-func newAcceptor(g *gateway) *acceptor {
-	tlsConfig := g.node.Credentials.ServerConfig(pki.RoleCharger)
-	a := &acceptor{
-		gateway:    g,
-		tlsConfig:  tlsConfig,
-		ticketKeys: ticketKeyRotator{tlsConfig: tlsConfig},
-		admission:  newAdmission(getWorkerCount(1)),
+func newAcceptor(g *gateway, tlsConfig *tls.Config, isRefusing func() bool) *acceptor {
+	return &acceptor{
+		gateway: g, tlsConfig: tlsConfig, ticketKeys: ticketKeyRotator{tlsConfig: tlsConfig},
+		isRefusing: isRefusing, explainedRefusals: rate.NewLimiter(explainedRefusalsPerSecond, explainedRefusalsPerSecond),
 	}
+}
+
+// runNativeAcceptor accepts native chargers until ctx ends.
+func (g *gateway) runNativeAcceptor(ctx context.Context, listener *net.TCPListener) {
+	a := newAcceptor(g, g.node.Credentials.ServerConfig(pki.RoleCharger), g.isIsolated.Load)
 	a.takeOver = a.authenticate
-	return a
+	a.run(ctx, listener)
 }
 
 // run accepts connections until ctx ends, and returns once no handshake is left.
@@ -87,19 +100,37 @@ func (a *acceptor) run(ctx context.Context, listener *net.TCPListener) {
 	for ctx.Err() == nil {
 		tcpConnection, err := listener.AcceptTCP()
 		switch {
-		case err == nil && a.gateway.socketPermits.TryAcquire(1):
-			epoch := a.gateway.getTrustEpoch()
-			a.updateTicketKeys()
-			handshakes.Go(func() { a.serve(ctx, tcpConnection, epoch) })
-		case err == nil:
+		case err != nil && ctx.Err() == nil:
+			a.gateway.logger.Warn("accept failed", "error", err)
+			time.Sleep(acceptRetryDelay)
+		case err != nil:
+		case a.isRefusing() && !a.explainedRefusals.Allow():
+			tcpConnection.Close()
+			a.gateway.metrics.unavailableRefusals.Inc()
+		case !a.gateway.acquireSocket(ctx):
 			// Closing sends the charger to another gateway sooner than a full backlog would.
 			tcpConnection.Close()
 			a.gateway.metrics.rejectedConnections.Inc()
-		case ctx.Err() == nil:
-			a.gateway.logger.Warn("accept failed", "error", err)
-			time.Sleep(acceptRetryDelay)
+		default:
+			epoch, connection := a.gateway.getTrustEpoch(), a.gateway.admission.queue.Add(tcpConnection)
+			a.updateTicketKeys()
+			handshakes.Go(func() { a.serve(ctx, connection, epoch) })
 		}
 	}
+}
+
+// acquireSocket takes one of socketPermits, if necessary from a connection that is not authenticated.
+func (g *gateway) acquireSocket(ctx context.Context) (isAcquired bool) {
+	if g.socketPermits.TryAcquire(1) {
+		return true
+	}
+	if !g.admission.queue.Evict() {
+		return false
+	}
+	g.metrics.evictions.Inc()
+	ctx, cancel := context.WithTimeout(ctx, evictionTimeout)
+	defer cancel()
+	return g.socketPermits.Acquire(ctx, 1) == nil
 }
 
 func (a *acceptor) updateTicketKeys() {
@@ -116,22 +147,35 @@ func (a *acceptor) openTicket(ticket []byte, state tls.ConnectionState) (session
 	return session, err
 }
 
-func (a *acceptor) serve(ctx context.Context, tcpConnection *net.TCPConn, epoch trustEpoch) {
-	defer context.AfterFunc(ctx, func() { tcpConnection.Close() })()
-	if err := a.takeOver(tcpConnection, epoch); err != nil {
-		tcpConnection.Close()
-		a.gateway.socketPermits.Release(1)
-		a.gateway.metrics.failedHandshakes.Inc()
-		a.gateway.node.LogHandshakeFailure(tcpConnection.RemoteAddr().String(), err)
+func (a *acceptor) serve(ctx context.Context, connection *handshake.Connection, epoch trustEpoch) {
+	defer context.AfterFunc(ctx, func() { connection.Close() })()
+	err := a.runHandshake(connection, epoch)
+	if err == nil {
+		return
 	}
+	connection.Close()
+	a.gateway.socketPermits.Release(1)
+	if errors.Is(err, handshake.ErrOverloaded) || errors.Is(err, handshake.ErrAbandoned) {
+		a.gateway.metrics.overloadRefusals.Inc()
+	} else {
+		a.gateway.metrics.failedHandshakes.Inc()
+	}
+	a.gateway.node.LogHandshakeFailure(connection.RemoteAddr().String(), err)
+}
+
+func (a *acceptor) runHandshake(connection *handshake.Connection, epoch trustEpoch) error {
+	if err := connection.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return err
+	}
+	admitted, err := a.gateway.admission.admit(connection, a.tlsConfig)
+	if err != nil {
+		return err
+	}
+	return a.takeOver(admitted, epoch)
 }
 
 // authenticate runs the handshake and, if it succeeds, passes the connection to the gateway.
-func (a *acceptor) authenticate(tcpConnection *net.TCPConn, epoch trustEpoch) error {
-	if err := tcpConnection.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
-		return err
-	}
-	admitted := a.admission.admit(tcpConnection)
+func (a *acceptor) authenticate(admitted *admittedConnection, epoch trustEpoch) error {
 	defer admitted.release()
 	c := &tlsConnection{socket: socket.Polled{Blocking: admitted}}
 	c.tls = tls.Server(&c.socket, a.tlsConfig)
@@ -143,6 +187,8 @@ func (a *acceptor) authenticate(tcpConnection *net.TCPConn, epoch trustEpoch) er
 	if err != nil {
 		return err
 	}
+	admitted.Forget()
+	tcpConnection := admitted.Conn.(*net.TCPConn)
 	if err := tcpConnection.SetWriteBuffer(sendBufferBytes); err != nil {
 		return err
 	}

@@ -20,11 +20,13 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/socket"
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/pacing"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/routing"
 	"github.com/veltra-depots/ampgrant/internal/gateway/ocppserver"
 )
@@ -42,6 +44,8 @@ type Directory interface {
 	WatchDirectory(ctx context.Context, handle func(*wire.Directory))
 	// IsDirectoryFresh reports whether the watch currently reaches a store leader.
 	IsDirectoryFresh() bool
+	// ListLiveControllers returns the names of those from which that leader has current requests.
+	ListLiveControllers() []string
 }
 
 // Config configures Run.
@@ -71,6 +75,9 @@ type gateway struct {
 	ticketSalt atomic.Pointer[ticketSalt]
 	// ocppServer is nil without Config.OCPP.
 	ocppServer *ocppserver.Server
+	admission  *admission
+	// isIsolated is a copy of the router's.
+	isIsolated atomic.Bool
 	// socketPermits has one permit for each socket that may still be accepted.
 	socketPermits *semaphore.Weighted
 	// frameSignal wakes one writer.
@@ -81,6 +88,7 @@ type gateway struct {
 	// mutex guards the fields below. No I/O happens while it is held.
 	mutex      sync.Mutex
 	router     *routing.Router
+	pacer      *pacing.Pacer
 	isDraining bool
 	// connectionsByID holds each connection until it is closed, and
 	// connectionsByDescriptor those of them that the poller watches.
@@ -135,12 +143,12 @@ func Run(ctx context.Context, config Config) error {
 	g.node.SetReadinessCheck(g.checkReadiness)
 	g.logger.Info("gateway started", "address", config.Listener.Addr().String(), "max_connections", connectionLimit)
 
-	native := newAcceptor(g)
 	var acceptors sync.WaitGroup
+	acceptors.Go(func() { g.admission.run(ctx, g.countAdmission) })
 	if config.OCPP != nil {
-		acceptors.Go(func() { g.runOCPPAcceptor(ctx, config.OCPP, native.admission) })
+		acceptors.Go(func() { g.runOCPPAcceptor(ctx, config.OCPP) })
 	}
-	native.run(ctx, config.Listener)
+	g.runNativeAcceptor(ctx, config.Listener)
 	acceptors.Wait()
 	g.startDrain()
 	// Every permit is free once the last socket is closed.
@@ -167,6 +175,8 @@ func newGateway(config Config, connectionLimit int64) (*gateway, error) {
 		socketPermits:           semaphore.NewWeighted(connectionLimit),
 		frameSignal:             make(chan struct{}, 1),
 		uplinkSignal:            make(chan struct{}, 1),
+		admission:               newAdmission(getWorkerCount(1)),
+		pacer:                   pacing.New(),
 		router:                  routing.New(),
 		connectionsByID:         make(map[routing.ConnectionID]*connection),
 		connectionsByDescriptor: make(map[int]*tlsConnection),
@@ -219,7 +229,11 @@ func (g *gateway) runTicker(ctx context.Context) {
 		case <-ticker.C:
 			isDirectoryFresh := g.directory.IsDirectoryFresh()
 			g.mutex.Lock()
+			g.router.SetLiveControllers(g.directory.ListLiveControllers())
 			g.router.Tick(time.Since(start), isDirectoryFresh)
+			g.isIsolated.Store(g.router.IsIsolated())
+			g.pacer.Tick(time.Since(start))
+			g.admission.limiter.SetLimit(rate.Limit(g.pacer.GetRate()))
 			for _, stream := range g.streams {
 				if stream.routed.IsClosed() {
 					stream.cancel(errStreamTimeout)
@@ -228,6 +242,12 @@ func (g *gateway) runTicker(ctx context.Context) {
 			w.unlockAndSend()
 		}
 	}
+}
+
+func (g *gateway) countAdmission() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.pacer.CountHandshake()
 }
 
 func (g *gateway) startDrain() {

@@ -43,6 +43,8 @@ func (d fakeDirectory) WatchDirectory(ctx context.Context, handle func(*wire.Dir
 
 func (fakeDirectory) IsDirectoryFresh() bool { return true }
 
+func (fakeDirectory) ListLiveControllers() []string { return []string{"controller"} }
+
 func newDirectory(controllerAddress string, epoch uint64) *wire.Directory {
 	return &wire.Directory{
 		Revision:    epoch,

@@ -92,18 +92,18 @@ func (g *gateway) runStream(ctx context.Context, controller controllerKey) error
 	if err != nil {
 		return err
 	}
-	stream := g.openStream(transport, cancel)
+	stream := g.openStream(controller.name, transport, cancel)
 	defer g.closeStream(stream)
 	g.logger.Info("relay stream opened", "controller", controller.name, "address", controller.address)
 
-	cancel(g.receiveDownlinks(stream, transport))
+	cancel(g.receiveDownlinks(controller.name, stream, transport))
 	return context.Cause(ctx)
 }
 
-func (g *gateway) openStream(transport rpc.Controller_RelayClient, cancel context.CancelCauseFunc) *relayStream {
+func (g *gateway) openStream(controllerName string, transport rpc.Controller_RelayClient, cancel context.CancelCauseFunc) *relayStream {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	opened := &relayStream{routed: g.router.OpenStream(), cancel: cancel}
+	opened := &relayStream{routed: g.router.OpenStream(controllerName), cancel: cancel}
 	// While the controller does not read, changes merge in the router.
 	opened.sender = stream.NewSender(transport, func() *wire.RelayUplink {
 		g.mutex.Lock()
@@ -125,7 +125,7 @@ func (g *gateway) closeStream(stream *relayStream) {
 	g.router.CloseStream(stream.routed)
 }
 
-func (g *gateway) receiveDownlinks(stream *relayStream, transport rpc.Controller_RelayClient) error {
+func (g *gateway) receiveDownlinks(controllerName string, stream *relayStream, transport rpc.Controller_RelayClient) error {
 	w := g.newWriter()
 	for {
 		message, err := transport.Recv()
@@ -136,6 +136,9 @@ func (g *gateway) receiveDownlinks(stream *relayStream, transport rpc.Controller
 			g.ocppServer.ObserveControllerTime(time.UnixMicro(message.UnixMicros))
 		}
 		g.mutex.Lock()
+		if message.RoundTripMicros > 0 {
+			g.pacer.ObserveRoundTrip(controllerName, time.Duration(message.RoundTripMicros)*time.Microsecond)
+		}
 		g.router.HandleDownlink(stream.routed, message)
 		w.unlockAndSend()
 	}

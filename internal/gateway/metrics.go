@@ -13,6 +13,9 @@ type metrics struct {
 	resumedHandshakes   prometheus.Counter
 	failedHandshakes    prometheus.Counter
 	rejectedConnections prometheus.Counter
+	overloadRefusals    prometheus.Counter
+	unavailableRefusals prometheus.Counter
+	evictions           prometheus.Counter
 	brokenStreams       prometheus.Counter
 	uplinkBatches       prometheus.Counter
 	ignoredDatagrams    prometheus.Counter
@@ -26,7 +29,15 @@ func registerMetrics(registry prometheus.Registerer, g *gateway) *metrics {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	handshakes := factory.NewCounterVec(prometheus.CounterOpts{Name: "handshakes_total", Help: "TLS handshakes with chargers, by result."}, []string{"result"})
+	refusals := factory.NewCounterVec(prometheus.CounterOpts{Name: "refused_handshakes_total", Help: "Connections closed before their handshake, by reason."}, []string{"reason"})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "waiting_handshakes", Help: "Handshakes that wait for admission."},
+		func() float64 { return float64(g.admission.queue.GetWaitingCount()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "handshake_rate_limit", Help: "Handshakes that may start in a second."},
+		func() float64 { return float64(g.admission.limiter.Limit()) })
 	return &metrics{
+		overloadRefusals:    refusals.WithLabelValues("overload"),
+		unavailableRefusals: refusals.WithLabelValues("unavailable"),
+		evictions:           newCounter("evicted_connections_total", "Unauthenticated connections that were closed for a newer one at --max-connections."),
 		fullHandshakes:      handshakes.WithLabelValues("full"),
 		resumedHandshakes:   handshakes.WithLabelValues("resumed"),
 		failedHandshakes:    handshakes.WithLabelValues("failed"),

@@ -5,8 +5,8 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
-	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/handshake"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/routing"
 	"github.com/veltra-depots/ampgrant/internal/gateway/ocppserver"
@@ -22,16 +22,15 @@ type OCPPConfig struct {
 	Server    ocppserver.Config
 }
 
-// runOCPPAcceptor accepts OCPP chargers until ctx ends. Their handshakes share the
-// admission of the native ones.
-func (g *gateway) runOCPPAcceptor(ctx context.Context, config *OCPPConfig, handshakes *admission) {
+// runOCPPAcceptor accepts OCPP chargers until ctx ends.
+func (g *gateway) runOCPPAcceptor(ctx context.Context, config *OCPPConfig) {
 	var serving sync.WaitGroup
 	defer serving.Wait()
 	serving.Go(func() { g.ocppServer.Serve(ctx) })
 
-	a := &acceptor{gateway: g, tlsConfig: config.TLSConfig, ticketKeys: ticketKeyRotator{tlsConfig: config.TLSConfig}, admission: handshakes}
-	a.takeOver = func(tcpConnection *net.TCPConn, epoch trustEpoch) error {
-		connection, err := a.runOCPPHandshake(tcpConnection, epoch)
+	a := newAcceptor(g, config.TLSConfig, func() bool { return g.ocppServer.CheckAvailability() != nil })
+	a.takeOver = func(admitted *admittedConnection, epoch trustEpoch) error {
+		connection, err := a.runOCPPHandshake(admitted, epoch)
 		if err == nil {
 			g.ocppServer.AddConnection(connection)
 		}
@@ -41,11 +40,7 @@ func (g *gateway) runOCPPAcceptor(ctx context.Context, config *OCPPConfig, hands
 }
 
 // runOCPPHandshake returns a connection that releases its share of socketPermits when it is closed.
-func (a *acceptor) runOCPPHandshake(tcpConnection *net.TCPConn, epoch trustEpoch) (*tls.Conn, error) {
-	if err := tcpConnection.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
-		return nil, err
-	}
-	admitted := a.admission.admit(tcpConnection)
+func (a *acceptor) runOCPPHandshake(admitted *admittedConnection, epoch trustEpoch) (*tls.Conn, error) {
 	defer admitted.release()
 	transport := &permittedConnection{Conn: admitted}
 	connection := tls.Server(transport, a.tlsConfig)
@@ -53,7 +48,8 @@ func (a *acceptor) runOCPPHandshake(tcpConnection *net.TCPConn, epoch trustEpoch
 		return nil, err
 	}
 	g, state := a.gateway, connection.ConnectionState()
-	transport.Conn, transport.release = tcpConnection, sync.OnceFunc(func() {
+	transport.Conn, transport.queued = admitted.Conn, admitted.Connection
+	transport.release = sync.OnceFunc(func() {
 		g.mutex.Lock()
 		delete(g.resumedOCPPSockets, transport)
 		g.mutex.Unlock()
@@ -74,10 +70,18 @@ type permittedConnection struct {
 	net.Conn
 	authentication authentication
 	release        func()
+	// queued can be evicted until the upgrade, since a password is checked only then.
+	queued *handshake.Connection
+}
+
+// HandleUpgrade implements ocppserver.UpgradeObserver.
+func (c *permittedConnection) HandleUpgrade() {
+	c.queued.Forget()
 }
 
 func (c *permittedConnection) Close() error {
 	defer c.release()
+	c.queued.Forget()
 	return c.Conn.Close()
 }
 
@@ -98,6 +102,10 @@ func (t ocppTransport) close() {
 // has sent its Hello.
 type ocppRouter struct {
 	gateway *gateway
+}
+
+func (r ocppRouter) IsIsolated() bool {
+	return r.gateway.isIsolated.Load()
 }
 
 func (r ocppRouter) IsDeviceExpected(peer pki.Peer) bool {

@@ -1,6 +1,10 @@
 package store
 
-import "github.com/veltra-depots/ampgrant/internal/common/wire"
+import (
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
 
 // maxTokenBatchBytes ends a message of tokens. All of them may have over 300 MB.
 const maxTokenBatchBytes = 1 << 20
@@ -34,4 +38,16 @@ func (e *directoryEncoder) buildUpdates(directory *wire.Directory) (updates []*w
 	}
 	e.sentTokens, directory.Tokens, update.Directory = current, nil, directory
 	return append(updates, update)
+}
+
+// listLiveNames returns DirectoryUpdate.live_controllers.
+func (l *livenessTable) listLiveNames(now time.Time) (names []string) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for id, controller := range l.controllers {
+		if controller.isLive(now) {
+			names = append(names, id.Name)
+		}
+	}
+	return names
 }

@@ -109,7 +109,9 @@ func (s *server) WatchDirectory(_ *wire.WatchDirectoryRequest, stream rpc.Store_
 			directory, changed = s.machine.getDirectory(recipient)
 			updates = encoder.buildUpdates(directory)
 		}
+		liveControllers := term.liveness.listLiveNames(time.Now())
 		for _, update := range updates {
+			update.LiveControllers = liveControllers
 			if err := stream.Send(update); err != nil {
 				return err
 			}

@@ -67,6 +67,13 @@ func (g *gateway) handleTick() {
 		g.directory = directory
 		g.router.SetDirectory(directory)
 	}
+	var liveControllers []string
+	for _, c := range g.controllers {
+		if !c.isStopped && c.session != nil {
+			liveControllers = append(liveControllers, c.name)
+		}
+	}
+	g.router.SetLiveControllers(liveControllers)
 	g.router.Tick(g.now-g.startedAt, isDirectoryFresh)
 	for index, c := range g.controllers {
 		if r := g.relays[index]; r != nil && r.stream.IsClosed() {
@@ -85,7 +92,7 @@ func (g *gateway) openRelay(c *controller) *relay {
 		id:           g.relayCount,
 		gateway:      g,
 		controller:   c,
-		stream:       g.router.OpenStream(),
+		stream:       g.router.OpenStream(c.name),
 		toController: pipe{sender: g.node, receiver: c.node, process: &c.process},
 		toGateway:    pipe{sender: c.node, receiver: g.node, process: &g.process},
 	}

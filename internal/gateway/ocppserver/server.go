@@ -33,6 +33,8 @@ const (
 // Router connects chargers to their depots' owners. It calls no method of a Connection
 // from within these.
 type Router interface {
+	// IsIsolated is true while a new connection is better served by another gateway.
+	IsIsolated() bool
 	// IsDeviceExpected is false if the owner may refuse peer, as far as its claim shows.
 	IsDeviceExpected(peer pki.Peer) bool
 	// Attach adds an authenticated connection. The router then passes it frames with
@@ -63,6 +65,8 @@ type Server struct {
 	// startedAt is the origin of monotonic times.
 	startedAt time.Time
 	agreement atomic.Pointer[ocpp.Agreement]
+	// agreedAt is the monotonic time of agreement, as a time.Duration.
+	agreedAt atomic.Int64
 
 	chargerReader, upstreamReader *messageReader
 
@@ -98,6 +102,7 @@ func (s *Server) ObserveControllerTime(controllerTime time.Time) {
 	now := time.Now()
 	if agreement, exists := ocpp.FindAgreement(controllerTime, now, now.Sub(s.startedAt)); exists {
 		s.agreement.Store(&agreement)
+		s.agreedAt.Store(int64(now.Sub(s.startedAt)))
 	}
 }
 
@@ -113,6 +118,7 @@ func (s *Server) Serve(ctx context.Context) {
 		WriteTimeout:   upgradeTimeout,
 		MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog:       s.node.NewHTTPErrorLog(),
+		ConnState:      reportUpgrade,
 	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	if s.config.Upstream != nil {
@@ -142,8 +148,9 @@ func (s *Server) upgrade(writer http.ResponseWriter, request *http.Request) {
 		http.Error(writer, err.Error(), http.StatusUnauthorized)
 		return
 	}
-	if err := s.checkClock(time.Now()); err != nil {
+	if err := s.CheckAvailability(); err != nil {
 		s.node.LogHandshakeFailure(request.RemoteAddr, err)
+		s.setRetryAfter(writer.Header())
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		return
 	}

@@ -54,6 +54,7 @@ type Client struct {
 	lanes   map[wire.WriteLane]*writeLane
 	// directoryReceivedAt is nil until the first DirectoryUpdate.
 	directoryReceivedAt atomic.Pointer[time.Time]
+	liveControllers     atomic.Pointer[[]string]
 	recordsOnce         sync.Once
 	records             *recordclient.Client
 }

@@ -57,6 +57,7 @@ func (c *Client) receiveDirectories(ctx context.Context, store rpc.StoreClient, 
 			c.tracker.mutex.Unlock()
 			handle(update.Directory)
 		}
+		c.liveControllers.Store(&update.LiveControllers)
 		c.directoryReceivedAt.Store(new(time.Now()))
 	}
 }
@@ -75,4 +76,12 @@ func (c *Client) RenewTokenLease(ctx context.Context, revision uint64) (grant *w
 func (c *Client) IsDirectoryFresh() bool {
 	receivedAt := c.directoryReceivedAt.Load()
 	return receivedAt != nil && time.Since(*receivedAt) < silenceTimeout
+}
+
+// ListLiveControllers returns the live_controllers of the latest message of WatchDirectory.
+func (c *Client) ListLiveControllers() []string {
+	if names := c.liveControllers.Load(); names != nil {
+		return *names
+	}
+	return nil
 }

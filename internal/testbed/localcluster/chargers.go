@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"net/url"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,7 +18,7 @@ import (
 )
 
 const (
-	// chargerPollInterval is long, since each poll encodes every charger.
+	// chargerPollInterval is long, since each poll sorts all chargers.
 	chargerPollInterval   = 200 * time.Millisecond
 	resumedConnectTimeout = 20 * time.Second
 )
@@ -98,13 +97,12 @@ func (c *Cluster) checkConnected(ctx context.Context, simulator *Node) error {
 	if err := simulator.checkRunning(); err != nil {
 		return err
 	}
-	chargers, err := c.ListChargers(ctx, simulator)
-	if err != nil {
+	var disconnected sim.ChargerList
+	if err := c.Request(ctx, http.MethodGet, "http://"+simulator.Address+"/v1/chargers?disconnected=true&limit=1", nil, &disconnected); err != nil {
 		return err
 	}
-	disconnected := slices.DeleteFunc(chargers, func(charger sim.ChargerView) bool { return charger.Connected })
-	if len(disconnected) > 0 {
-		return fmt.Errorf("%d chargers of %s are not connected, for example %q", len(disconnected), simulator.Name, disconnected[0].ID)
+	if len(disconnected.Chargers) > 0 {
+		return fmt.Errorf("charger %q of %s is not connected", disconnected.Chargers[0].ID, simulator.Name)
 	}
 	return nil
 }

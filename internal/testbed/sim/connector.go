@@ -36,11 +36,6 @@ const (
 	minReturnDelay, maxReturnDelay = 5 * time.Second, 25 * time.Second
 )
 
-var (
-	// errRefused means that another gateway would refuse the charger too.
-	errRefused = errors.New("refused")
-)
-
 // connector keeps one device connected. Only its own goroutine uses it.
 type connector struct {
 	device *device
@@ -49,8 +44,9 @@ type connector struct {
 	// home is the gateway of the first connection. Returning there keeps the load even.
 	home *gateway
 	// untried holds the gateways to try before the next backoff, in order.
-	untried []*gateway
-	backoff time.Duration
+	untried    []*gateway
+	backoff    time.Duration
+	retryTimes retryTimes
 	// tlsConfig holds the key and the session ticket of tlsGeneration.
 	tlsConfig     *tls.Config
 	tlsGeneration uint32
@@ -80,6 +76,7 @@ func (c *connector) run() {
 		c.untried = c.untried[1:]
 		gateway, connectedDuration, err := c.useGateway(gateway, record)
 		c.fleet.config.Node.Logger.Debug("connection ended", "charger_id", c.device.id, "gateway", gateway.address, "error", err)
+		c.retryTimes.recordError(gateway.address, err)
 		delay = c.planNextAttempt(gateway, connectedDuration, err)
 		if connectedDuration >= stableDuration && c.deferAttempt() {
 			// A gateway that restarts is back by now, which saves the handshake of a later return.
@@ -122,8 +119,9 @@ func (c *connector) planNextAttempt(failed *gateway, connectedDuration time.Dura
 	for range handshakeTrips {
 		delay += c.fleet.config.Network.drawDelay(c.random)
 	}
-	switch {
-	case errors.Is(err, errRefused):
+	switch retry, isRetry := errors.AsType[*retryError](err); {
+	case isRetry && retry.isRefusal:
+		delay += max(retry.delay-maxBackoff/2, 0)
 		c.backoff = maxBackoff
 	case connectedDuration >= stableDuration:
 		c.backoff = 0
@@ -175,6 +173,9 @@ func (c *connector) useGateway(target *gateway, record stateRecord) (*gateway, t
 }
 
 func (c *connector) openConnection(target *gateway, record stateRecord) (*connection, error) {
+	if err := c.retryTimes.checkGateway(target.address); err != nil {
+		return nil, err
+	}
 	opened, err := c.connect(target, record.generation)
 	if err != nil {
 		c.fleet.metrics.handshakes.WithLabelValues("failed").Inc()

@@ -115,11 +115,19 @@ func (c controlAPI) changeCharger(id string, change func(simulatedCharger)) (*wi
 	return &withBody[ChargerView]{d.getView()}, nil
 }
 
-func (c controlAPI) listChargers(context.Context, *struct{}) (*withBody[ChargerList], error) {
-	devices := c.fleet.listDevices()
-	views := make([]ChargerView, len(devices))
-	for index, d := range devices {
-		views[index] = d.getView()
+type listRequest struct {
+	IsDisconnected bool `query:"disconnected"`
+	Limit          int  `query:"limit" minimum:"0"`
+}
+
+func (c controlAPI) listChargers(_ context.Context, request *listRequest) (*withBody[ChargerList], error) {
+	views := []ChargerView{}
+	for _, d := range c.fleet.listDevices() {
+		if view := d.getView(); !request.IsDisconnected || !view.Connected {
+			if views = append(views, view); len(views) == request.Limit {
+				break
+			}
+		}
 	}
 	return &withBody[ChargerList]{ChargerList{views}}, nil
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"crypto/ecdsa"
 	"crypto/elliptic"
@@ -90,7 +91,8 @@ type ocppGateway struct {
 
 // ocppConnector keeps one device connected. Only its own goroutine uses it.
 type ocppConnector struct {
-	device *ocppDevice
+	device     *ocppDevice
+	retryTimes retryTimes
 	// tlsConfig holds the key and the session ticket of tlsGeneration.
 	tlsConfig     *tls.Config
 	tlsGeneration uint32
@@ -105,6 +107,7 @@ func (c *ocppConnector) run(gatewayIndex int) {
 		startedAt, target := time.Now(), gateways[gatewayIndex%len(gateways)]
 		wasConnected, err := c.useGateway(target)
 		d.fleet.config.Node.Logger.Debug("connection ended", "charger_id", d.config.ID, "gateway", target.address, "error", err)
+		c.retryTimes.recordError(target.address, err)
 		if failureCount++; wasConnected && time.Since(startedAt) >= stableDuration {
 			gatewayIndex, failureCount = gatewayIndex+random.IntN(max(len(gateways)-1, 1)), 0
 		}
@@ -135,7 +138,7 @@ func (c *ocppConnector) useGateway(target ocppGateway) (wasConnected bool, err e
 		generation, version = d.record.generation, d.logic.Config.Version
 		checkOnline(now)
 	})
-	if err != nil || d.ctx.Err() != nil {
+	if err = cmp.Or(err, c.retryTimes.checkGateway(target.address)); err != nil || d.ctx.Err() != nil {
 		return false, err
 	}
 	opened, err := c.connect(target, generation, version)
@@ -200,11 +203,11 @@ func (c *ocppConnector) connect(target ocppGateway, generation uint32, version c
 	secured := tls.Client(countedConnection{plain, &d.fleet.linkBytes}, c.tlsConfig)
 	transport := &http.Transport{DialTLSContext: func(context.Context, string, string) (net.Conn, error) { return secured, secured.HandshakeContext(ctx) }}
 	//nolint:bodyclose // Dial closes the body.
-	socket, _, err := websocket.Dial(ctx, "wss://"+target.address+"/ocpp/"+url.PathEscape(d.config.ID),
+	socket, response, err := websocket.Dial(ctx, "wss://"+target.address+"/ocpp/"+url.PathEscape(d.config.ID),
 		&websocket.DialOptions{HTTPClient: &http.Client{Transport: transport}, Subprotocols: []string{string(version)}})
 	if err != nil {
 		plain.Close()
-		return nil, err
+		return nil, addRetryAfter(err, response)
 	}
 	result := "full"
 	if secured.ConnectionState().DidResume {

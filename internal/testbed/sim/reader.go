@@ -125,10 +125,11 @@ func (d *device) receiveFramesLocked(now time.Time, data []byte, decoder *frame.
 		} else {
 			d.deliverLocked(now, charger.PathConnection, message)
 		}
-		if message.Close.GetRefused() {
-			return nil, fmt.Errorf("%w: %q", errRefused, message.Close.Reason)
-		} else if message.Close != nil {
-			return nil, fmt.Errorf("closed by the gateway: %q", message.Close.Reason)
+		if message.Close != nil {
+			return nil, &retryError{
+				cause: fmt.Errorf("closed by the gateway: %q", message.Close.Reason),
+				delay: time.Duration(message.Close.RetryDelayMs) * time.Millisecond, isRefusal: message.Close.Refused,
+			}
 		}
 		data = rest
 	}

@@ -9,7 +9,7 @@ import (
 const (
 	// maxGatewayOffset is the most by which a gateway's clock may differ from a controller's (A4).
 	maxGatewayOffset = time.Second
-	// maxAgreementAge is far beyond the time for which a gateway without a controller keeps its chargers.
+	// maxAgreementAge bounds how long a gateway without a controller keeps its OCPP chargers.
 	maxAgreementAge = time.Minute
 )
 

@@ -251,16 +251,25 @@ func (r *Router) queueHeartbeat(c *connection, frame *chargerpb.Downlink) {
 // detail. It ignores a connection that has ended.
 func (r *Router) Close(id ConnectionID, reason CloseReason, detail string) {
 	if c := r.connectionsByID[id]; c != nil {
-		r.closeWithFrame(c, reason, &chargerpb.Downlink{Close: &chargerpb.Close{
-			Reason:  reason.String() + ": " + detail,
-			Refused: reasons[reason].isRefusal,
-		}})
+		r.closeWithFrame(c, reason, reason.String()+": "+detail, reasons[reason].isRefusal)
 	}
 }
 
-func (r *Router) closeWithFrame(c *connection, reason CloseReason, frame *chargerpb.Downlink) {
-	r.queueFrame(c, wire.Lane_LANE_ROUTINE, frame)
+func (r *Router) closeWithFrame(c *connection, reason CloseReason, text string, isRefusal bool) {
+	retryDelay := reasons[reason].retryDelay
+	if isRefusal {
+		retryDelay = refusalRetryDelay
+	}
+	r.queueFrame(c, wire.Lane_LANE_ROUTINE, &chargerpb.Downlink{Close: &chargerpb.Close{
+		Reason: text, Refused: isRefusal, RetryDelayMs: uint32(c.addJitter(retryDelay).Milliseconds()),
+	}})
 	r.removeConnection(c, reason)
+}
+
+// addJitter returns at least delay and less than twice that, evenly spread over the connections.
+func (c *connection) addJitter(delay time.Duration) time.Duration {
+	const stepCount = 64
+	return delay + delay*time.Duration(c.id%stepCount)/stepCount
 }
 
 // Disconnect reports that a connection's socket is closed, and discards its

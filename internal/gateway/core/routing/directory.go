@@ -1,6 +1,10 @@
 package routing
 
-import "github.com/veltra-depots/ampgrant/internal/common/wire"
+import (
+	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
 
 // directory is the store's view of the depots. Routes come from claims alone;
 // the directory only tells which claims the gateway ought to have.
@@ -8,6 +12,14 @@ type directory struct {
 	// depots is nil until the first SetDirectory.
 	depots  map[string]*wire.DepotEntry
 	isFresh bool
+	// liveControllers send requests to the store's leader. drainingControllers are
+	// stopping, or reach no gateway.
+	liveControllers, drainingControllers []string
+}
+
+// reachesGateways reports whether the store knows that the controller has a working stream to some gateway.
+func (d *directory) reachesGateways(controllerName string) bool {
+	return slices.Contains(d.liveControllers, controllerName) && !slices.Contains(d.drainingControllers, controllerName)
 }
 
 // reachability tells whether another gateway could serve a charger better.
@@ -18,10 +30,12 @@ const (
 	ownerReachable reachability = iota
 	// ownerUndefined means that the charger is in no depot.
 	ownerUndefined
-	// ownerAbsent means that the depot has no owner, which no gateway can remedy.
+	// ownerAbsent means that no other gateway would do better: the depot has no owner,
+	// its owner reaches no gateway, or its claim is on the way here.
 	ownerAbsent
-	// ownerUnreachable means that the depot has or may have an owner, and the
-	// gateway lacks its claim.
+	// ownerUnknown means that the gateway lacks both the depot's claim and the store.
+	ownerUnknown
+	// ownerUnreachable means that the owner reaches another gateway, and not this one.
 	ownerUnreachable
 )
 
@@ -31,6 +45,12 @@ func (r *Router) SetDirectory(message *wire.Directory) {
 	for _, depot := range message.Depots {
 		r.directory.depots[depot.Id] = depot
 	}
+	r.directory.drainingControllers = nil
+	for _, controller := range message.Controllers {
+		if controller.Draining {
+			r.directory.drainingControllers = append(r.directory.drainingControllers, controller.Name)
+		}
+	}
 	for depotID, depotClaim := range r.claimsByDepot {
 		isDepotRemoved := r.directory.depots[depotID] == nil && message.Revision >= depotClaim.epoch
 		if isDepotRemoved && depotClaim.stream == nil {
@@ -38,6 +58,11 @@ func (r *Router) SetDirectory(message *wire.Directory) {
 			r.removeRoutes(depotClaim)
 		}
 	}
+}
+
+// SetLiveControllers takes and retains DirectoryUpdate.live_controllers.
+func (r *Router) SetLiveControllers(names []string) {
+	r.directory.liveControllers = names
 }
 
 // HasDirectory reports whether SetDirectory has been called.
@@ -50,20 +75,26 @@ func (r *Router) getDepotReachability(depotID string) reachability {
 	switch {
 	case depotClaim != nil && depotClaim.stream != nil && (depotClaim.epoch >= entry.GetEpoch() || entry.GetOwner() == ""):
 		return ownerReachable
-	case !r.directory.isFresh || entry.GetOwner() != "":
-		return ownerUnreachable
+	case !r.directory.isFresh:
+		return ownerUnknown
 	case entry == nil:
 		return ownerUndefined
+	case r.directory.reachesGateways(entry.Owner) && !r.hasWorkingStream(entry.Owner):
+		return ownerUnreachable
 	default:
 		return ownerAbsent
 	}
+}
+
+func (r *Router) hasWorkingStream(controllerName string) bool {
+	return slices.ContainsFunc(r.streams, func(s *Stream) bool { return s.hasReceived && s.controllerName == controllerName })
 }
 
 // getUnclaimedReachability judges the chargers that no claim lists. Any depot
 // whose current claim is missing may hold them.
 func (r *Router) getUnclaimedReachability() reachability {
 	if !r.directory.isFresh && len(r.streams) == 0 {
-		return ownerUnreachable
+		return ownerUnknown
 	}
 	worst := ownerUndefined
 	for depotID := range r.directory.depots {

@@ -40,13 +40,14 @@ func (h *harness) advanceTime(duration time.Duration) {
 }
 
 func (h *harness) openStream() *routing.Stream {
-	stream := h.OpenStream()
+	stream := h.OpenStream("controller-1")
 	h.liveStreams[stream] = true
 	return stream
 }
 
-// setOwner sets a directory whose only depot is "north".
+// setOwner sets a directory whose only depot is "north". Both controllers are live.
 func (h *harness) setOwner(owner string, epoch uint64) {
+	h.SetLiveControllers([]string{"controller-1", "controller-2"})
 	h.SetDirectory(&wire.Directory{Revision: epoch, Depots: []*wire.DepotEntry{{Id: "north", Owner: owner, Epoch: epoch}}})
 }
 

@@ -1,5 +1,16 @@
 package routing
 
+import "time"
+
+// The least values of Close.retry_delay_ms.
+const (
+	refusalRetryDelay = 3 * time.Second
+	// faultRetryDelay is for a fault of the charger or the gateway that is likely to last.
+	faultRetryDelay = 2 * time.Second
+	// trialRetryDelay is short, since a charger that finds no better gateway is to return.
+	trialRetryDelay = time.Second
+)
+
 // CloseReason is why a connection ended.
 type CloseReason int
 
@@ -23,32 +34,35 @@ const (
 	ReasonUpstreamUnavailable
 	ReasonClockMismatch
 	ReasonReauthenticate
+	ReasonOwnerUnknown
 	CloseReasonCount
 )
 
 var reasons = [CloseReasonCount]struct {
 	name string
 	// isRefusal is set if reconnecting at once would end the same way.
-	isRefusal bool
+	isRefusal  bool
+	retryDelay time.Duration
 }{
-	ReasonDisconnected:        {"disconnected", false},
-	ReasonSlowReader:          {"slow_reader", false},
-	ReasonMalformedFrame:      {"malformed_frame", false},
-	ReasonRateLimit:           {"rate_limit", false},
-	ReasonHelloTimeout:        {"hello_timeout", false},
-	ReasonHelloMismatch:       {"hello_mismatch", true},
-	ReasonUnsupportedVersion:  {"unsupported_version", true},
-	ReasonIdleTimeout:         {"idle_timeout", false},
-	ReasonDuplicate:           {"duplicate", false},
-	ReasonUnknownCharger:      {"unknown_charger", true},
-	ReasonOwnerUnreachable:    {"owner_unreachable", false},
-	ReasonClosedByOwner:       {"closed_by_owner", false},
-	ReasonDraining:            {"draining", false},
-	ReasonRevoked:             {"revoked", true},
-	ReasonReauthenticate:      {"reauthenticate", false},
-	ReasonReplyTimeout:        {"reply_timeout", false},
-	ReasonClockMismatch:       {"clock_mismatch", false},
-	ReasonUpstreamUnavailable: {"csms_unavailable", false},
+	ReasonDisconnected:        {name: "disconnected"},
+	ReasonSlowReader:          {name: "slow_reader"},
+	ReasonMalformedFrame:      {name: "malformed_frame", retryDelay: faultRetryDelay},
+	ReasonRateLimit:           {name: "rate_limit", retryDelay: faultRetryDelay},
+	ReasonHelloTimeout:        {name: "hello_timeout"},
+	ReasonHelloMismatch:       {name: "hello_mismatch", isRefusal: true},
+	ReasonUnsupportedVersion:  {name: "unsupported_version", isRefusal: true},
+	ReasonIdleTimeout:         {name: "idle_timeout"},
+	ReasonDuplicate:           {name: "duplicate", retryDelay: faultRetryDelay},
+	ReasonUnknownCharger:      {name: "unknown_charger", isRefusal: true},
+	ReasonOwnerUnreachable:    {name: "owner_unreachable", retryDelay: faultRetryDelay},
+	ReasonOwnerUnknown:        {name: "owner_unknown", retryDelay: trialRetryDelay},
+	ReasonClosedByOwner:       {name: "closed_by_owner"},
+	ReasonDraining:            {name: "draining"},
+	ReasonRevoked:             {name: "revoked", isRefusal: true},
+	ReasonReauthenticate:      {name: "reauthenticate"},
+	ReasonReplyTimeout:        {name: "reply_timeout"},
+	ReasonClockMismatch:       {name: "clock_mismatch"},
+	ReasonUpstreamUnavailable: {name: "csms_unavailable"},
 }
 
 // String returns the reason's name in metrics and Close frames.

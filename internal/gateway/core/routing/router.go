@@ -29,6 +29,10 @@ const (
 	// ShedTimeout is how long a charger's owner may be unreachable before the
 	// charger is sent to another gateway.
 	ShedTimeout = 2 * time.Second
+	// MinTrialInterval is how long a gateway without the store keeps a charger that it has sent
+	// away once. The time doubles with each further trial, up to MaxTrialInterval.
+	MinTrialInterval = 20 * time.Second
+	MaxTrialInterval = 16 * MinTrialInterval
 	// UnclaimedTimeout is how long a charger that is in no depot stays connected.
 	UnclaimedTimeout = 10 * time.Second
 	// SolePathDelay is how long a charger has to notice by itself that it has lost a path.
@@ -70,10 +74,10 @@ type Router struct {
 	// which take a charger to another depot and back sends no new claim, so its old one must apply again.
 	outrankedClaims map[string][]*claim
 
-	// isolatedSince is the time from which the gateway has reached none of the
-	// owners, or noIsolation. ShedTimeout runs from then for new connections too,
-	// or a charger would spend its lease at one isolated gateway after another.
-	isolatedSince time.Duration
+	isolation isolation
+	// trialIntervals has, by device id, the least time for which a charger is kept once it has
+	// returned from a trial. It is emptied when the store is reached.
+	trialIntervals map[string]time.Duration
 
 	lastConnectionID ConnectionID
 	// connections, connectionsByID and connectionsByCharger hold the same open
@@ -117,7 +121,7 @@ type Counters struct {
 // New returns a Router without connections, streams or directory, at time 0.
 func New() *Router {
 	return &Router{
-		isolatedSince:        noIsolation,
+		trialIntervals:       make(map[string]time.Duration),
 		claimsByDepot:        make(map[string]*claim),
 		claimsByCharger:      make(map[string]*claim),
 		outrankedClaims:      make(map[string][]*claim),

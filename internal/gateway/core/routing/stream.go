@@ -15,7 +15,9 @@ import (
 // a connection's state and what the controller was told. A controller that
 // does not read therefore costs at most one entry for each connection.
 type Stream struct {
+	controllerName string
 	isClosed       bool
+	hasReceived    bool
 	lastReceivedAt time.Duration
 	changed        lanes.Queue[ConnectionID, *connection]
 	isUplinkDue    bool
@@ -63,10 +65,13 @@ func (s *Stream) markDetached(c *connection) {
 }
 
 // OpenStream adds a stream. It has no connections until it delivers a claim.
-func (r *Router) OpenStream() *Stream {
-	stream := &Stream{lastReceivedAt: r.now, sentClaims: make(map[ConnectionID]*claim), receivedClaims: make(map[string]*wire.Claim)}
+func (r *Router) OpenStream(controllerName string) *Stream {
+	stream := &Stream{
+		controllerName: controllerName, lastReceivedAt: r.now,
+		sentClaims: make(map[ConnectionID]*claim), receivedClaims: make(map[string]*wire.Claim),
+	}
 	r.streams = append(r.streams, stream)
-	r.isolatedSince = noIsolation
+	r.isolation = isolation{}
 	return stream
 }
 
@@ -94,7 +99,7 @@ func (r *Router) HandleDownlink(stream *Stream, message *wire.RelayDownlink) {
 	if stream.isClosed {
 		return
 	}
-	stream.lastReceivedAt = r.now
+	stream.hasReceived, stream.lastReceivedAt = true, r.now
 	if message.PingNumber != 0 {
 		stream.isUplinkDue, stream.pingNumber = stream.HasUplink(), message.PingNumber
 	}
@@ -118,7 +123,7 @@ func (r *Router) handleDelivery(stream *Stream, delivery *wire.Delivery) {
 		// A deposed owner must not supersede a frame of its successor.
 		r.counters.DroppedDeliveries++
 	case delivery.Frame.Close != nil:
-		r.closeWithFrame(c, ReasonClosedByOwner, delivery.Frame)
+		r.closeWithFrame(c, ReasonClosedByOwner, delivery.Frame.Close.Reason, delivery.Frame.Close.Refused)
 	case r.queueFrame(c, delivery.Lane, delivery.Frame):
 		r.counters.SupersededDeliveries++
 	}

@@ -2,15 +2,12 @@ package routing
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/pkg/charger"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
-
-const noIsolation = time.Duration(math.MaxInt64)
 
 var (
 	heartbeat    = &chargerpb.Downlink{Heartbeat: &chargerpb.Heartbeat{}}
@@ -29,11 +26,7 @@ func (r *Router) Tick(now time.Duration, isDirectoryFresh bool) {
 			r.CloseStream(stream)
 		}
 	}
-	if len(r.streams) > 0 || r.getUnclaimedReachability() != ownerUnreachable {
-		r.isolatedSince = noIsolation
-	} else {
-		r.isolatedSince = min(r.isolatedSince, now)
-	}
+	r.updateIsolation()
 	if r.isDraining {
 		r.drainConnections(getDueCount(len(r.connections), previous, now, r.drainDeadline))
 	}
@@ -103,8 +96,10 @@ func (r *Router) checkConnection(c *connection, current reachability) {
 		r.Close(c.id, ReasonHelloTimeout, fmt.Sprintf("no hello within %v", HelloTimeout))
 	case r.now-c.lastReceivedAt >= IdleTimeout:
 		r.Close(c.id, ReasonIdleTimeout, fmt.Sprintf("no frame for %v", IdleTimeout))
-	case current == ownerUnreachable && r.now-min(c.reachabilitySince, r.isolatedSince) >= ShedTimeout:
+	case current == ownerUnreachable && r.hasShedTimeoutExpired(c):
 		r.Close(c.id, ReasonOwnerUnreachable, "this gateway cannot reach the depot's controller")
+	case current == ownerUnknown && r.hasShedTimeoutExpired(c) && r.isTrialDue(c):
+		r.startTrial(c)
 	case current == ownerUndefined && r.now-c.reachabilitySince >= UnclaimedTimeout:
 		r.Close(c.id, ReasonUnknownCharger, fmt.Sprintf("charger_id %q is in no depot", c.chargerID))
 	case c.isSolePath && c.isStandby && r.now-c.solePathSince >= SolePathTimeout:

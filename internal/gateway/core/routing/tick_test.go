@@ -28,43 +28,99 @@ func newServingHarness(t *testing.T) (*harness, *routing.Stream) {
 }
 
 func TestShedding(t *testing.T) {
+	const isKept = routing.CloseReasonCount
 	for _, test := range []struct {
 		name           string
 		injectFault    func(*harness, *routing.Stream)
-		isShedExpected bool
+		expectedReason routing.CloseReason
 	}{
-		{"stream to a live owner is broken", func(h *harness, stream *routing.Stream) { h.CloseStream(stream) }, true},
-		{"claim of a new owner is missing", func(h *harness, _ *routing.Stream) { h.setOwner("controller-2", 6) }, true},
+		{"stream to a live owner is broken", func(h *harness, stream *routing.Stream) { h.CloseStream(stream) }, routing.ReasonOwnerUnreachable},
+		{"claim of a new owner is missing", func(h *harness, _ *routing.Stream) { h.setOwner("controller-2", 6) }, routing.ReasonOwnerUnreachable},
+		{"stream to the owner opens and delivers nothing", func(h *harness, stream *routing.Stream) {
+			h.CloseStream(stream)
+			h.OpenStream("controller-1")
+		}, routing.ReasonOwnerUnreachable},
 		{"store and owner are unreachable", func(h *harness, stream *routing.Stream) {
 			h.isDirectoryFresh = false
 			h.CloseStream(stream)
-		}, true},
-		{"store is unreachable", func(h *harness, _ *routing.Stream) { h.isDirectoryFresh = false }, false},
+		}, routing.ReasonOwnerUnknown},
+		{"store is unreachable", func(h *harness, _ *routing.Stream) { h.isDirectoryFresh = false }, isKept},
 		{"depot has no owner", func(h *harness, stream *routing.Stream) {
 			h.CloseStream(stream)
 			h.setOwner("", 5)
-		}, false},
-		{"directory lags behind the claim", func(h *harness, _ *routing.Stream) { h.sendClaim(h.openStream(), "north", 6, "a") }, false},
+		}, isKept},
+		{"no controller runs", func(h *harness, stream *routing.Stream) {
+			h.CloseStream(stream)
+			h.SetLiveControllers(nil)
+		}, isKept},
+		{"owner reaches no gateway", func(h *harness, stream *routing.Stream) {
+			h.CloseStream(stream)
+			h.SetDirectory(&wire.Directory{
+				Controllers: []*wire.ControllerEntry{{Name: "controller-1", Draining: true}},
+				Depots:      []*wire.DepotEntry{{Id: "north", Owner: "controller-1", Epoch: 5}},
+			})
+		}, isKept},
+		{"connected owner is late with its claim", func(h *harness, _ *routing.Stream) { h.setOwner("controller-1", 6) }, isKept},
+		{"directory lags behind the claim", func(h *harness, _ *routing.Stream) { h.sendClaim(h.openStream(), "north", 6, "a") }, isKept},
 		{"another depot's owner is unreachable", func(h *harness, _ *routing.Stream) {
 			h.SetDirectory(&wire.Directory{Depots: []*wire.DepotEntry{
 				{Id: "north", Owner: "controller-1", Epoch: 5}, {Id: "south", Owner: "controller-2", Epoch: 5},
 			}})
-		}, false},
+		}, isKept},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			h, stream := newServingHarness(t)
 			test.injectFault(h, stream)
 			h.advanceTime(routing.ShedTimeout)
 			require.Equal(t, 1, h.GetConnectionCount())
-			if test.isShedExpected {
-				h.advanceTime(sweepSlack)
-				h.requireFrames("1: close owner_unreachable: this gateway cannot reach the depot's controller")
-			} else {
+			if test.expectedReason == isKept {
 				h.advanceTime(charger.LeaseDuration)
 				require.Equal(t, 1, h.GetConnectionCount())
+				require.False(t, h.IsIsolated())
+				return
 			}
+			h.advanceTime(sweepSlack)
+			_, frame, _ := h.PopFrame()
+			require.Contains(t, frame.GetClose().GetReason(), test.expectedReason.String()+": this gateway")
+			require.False(t, frame.Close.Refused)
+			require.GreaterOrEqual(t, frame.Close.RetryDelayMs, uint32(1000))
 		})
 	}
+}
+
+// The charger ignores the retry delay, and returns at once.
+func TestGatewayWithoutTheStoreKeepsAChargerThatReturnsForLongerEachTime(t *testing.T) {
+	h := newHarness(t)
+	h.isDirectoryFresh = false
+	measureConnection := func() time.Duration {
+		startTime := h.now
+		for id := h.connectCharger("a"); h.HandleFrame(id, newStatus(1, h.now.Microseconds())); {
+			h.advanceTime(tickInterval)
+		}
+		return h.now - startTime
+	}
+	require.LessOrEqual(t, measureConnection(), routing.ShedTimeout+sweepSlack)
+	for _, interval := range []time.Duration{routing.MinTrialInterval, 2 * routing.MinTrialInterval, 4 * routing.MinTrialInterval} {
+		require.InDelta(t, 3*interval/2, measureConnection(), float64(interval/2))
+	}
+	require.False(t, h.IsIsolated(), "a gateway that refused chargers could not keep them")
+
+	h.isDirectoryFresh = true
+	h.advanceTime(tickInterval)
+	h.isDirectoryFresh = false
+	require.LessOrEqual(t, measureConnection(), routing.ShedTimeout+sweepSlack, "the next outage starts anew")
+}
+
+func TestRetryDelaysAreSpread(t *testing.T) {
+	h := newHarness(t)
+	delays := map[uint32]bool{}
+	for index := range 100 {
+		h.Close(h.connectCharger(fmt.Sprint(index)), routing.ReasonRevoked, "")
+		_, frame, _ := h.PopFrame()
+		require.InDelta(t, 4500, frame.Close.RetryDelayMs, 1500)
+		delays[frame.Close.RetryDelayMs] = true
+	}
+	require.Greater(t, len(delays), 50)
 }
 
 func TestRepeatedFailoversCauseNoReconnect(t *testing.T) {
@@ -93,6 +149,7 @@ func TestIsolatedGatewayShedsANewConnectionWithinOneSweep(t *testing.T) {
 	h.CloseStream(stream)
 	h.advanceTime(routing.ShedTimeout + sweepSlack)
 	require.Zero(t, h.GetConnectionCount())
+	require.True(t, h.IsIsolated())
 
 	h.connectCharger("a")
 	h.advanceTime(routing.SweepInterval)
@@ -116,7 +173,7 @@ func TestUnclaimedCharger(t *testing.T) {
 			h.SetDirectory(&wire.Directory{Revision: 6})
 		}, routing.ReasonUnknownCharger},
 		{"a claim is missing", func(h *harness) { h.setOwner("controller-1", 5) }, routing.ReasonOwnerUnreachable},
-		{"the store was never reached", func(h *harness) { h.isDirectoryFresh = false }, routing.ReasonOwnerUnreachable},
+		{"the store was never reached", func(h *harness) { h.isDirectoryFresh = false }, routing.ReasonOwnerUnknown},
 		{"a depot has no owner", func(h *harness) { h.setOwner("", 5) }, routing.ReasonIdleTimeout},
 	} {
 		t.Run(test.name, func(t *testing.T) {

@@ -1,0 +1,45 @@
+package ocppserver
+
+import (
+	"crypto/tls"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"strconv"
+	"time"
+)
+
+const (
+	// Retry-After is between one and two times an eighth of the outage so far, within these bounds.
+	minRetryDelay, maxRetryDelay = time.Second, 5 * time.Second
+	outageToRetryRatio           = 8
+)
+
+var errIsolated = errors.New("this gateway reaches no controller; use another one")
+
+// CheckAvailability returns the reason for which an upgrade would get status 503.
+func (s *Server) CheckAvailability() error {
+	if s.router.IsIsolated() {
+		return errIsolated
+	}
+	return s.checkClock(time.Now())
+}
+
+func (s *Server) setRetryAfter(header http.Header) {
+	outage := time.Since(s.startedAt) - time.Duration(s.agreedAt.Load())
+	delay := min(max(outage/outageToRetryRatio, minRetryDelay), maxRetryDelay)
+	header.Set("Retry-After", strconv.Itoa(int((delay+rand.N(delay))/time.Second)))
+}
+
+// UpgradeObserver may be implemented by the connection under the tls.Conn of AddConnection.
+type UpgradeObserver interface {
+	// HandleUpgrade is called once the charger is authenticated.
+	HandleUpgrade()
+}
+
+func reportUpgrade(connection net.Conn, state http.ConnState) {
+	if observer, isObserver := connection.(*tls.Conn).NetConn().(UpgradeObserver); isObserver && state == http.StateHijacked {
+		observer.HandleUpgrade()
+	}
+}
