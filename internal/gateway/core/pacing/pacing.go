@@ -12,9 +12,14 @@ import (
 )
 
 const (
-	// MinRate, in handshakes a second, takes about a tenth of a core. It connects 10,000
-	// chargers within a minute whatever else keeps the processors busy.
+	// MinRate is in handshakes a second, and takes about a tenth of a core. It connects 10,000
+	// chargers within a minute while one controller is slow.
 	MinRate = 200
+	// SaturatedRate replaces it while the queue to every controller exceeds SaturatedQueueDelay.
+	// The gateway or the whole cluster then lacks the CPU for the chargers that it has.
+	SaturatedRate = 10
+	// SaturatedQueueDelay is a tenth of the time that a cut may take.
+	SaturatedQueueDelay = 100 * time.Millisecond
 	// IdleRate is the rate at which a burst starts.
 	IdleRate = 1000
 	// Period is the time between two changes of the rate.
@@ -75,9 +80,12 @@ func (p *Pacer) Tick(now time.Duration) {
 	}
 	usedRate := float64(p.startedCount) / (now - p.periodStart).Seconds()
 	p.periodStart, p.startedCount = now, 0
-	if p.takeQueueDelay() > MaxQueueDelay {
-		p.rate = max(decreaseFactor*p.rate, MinRate)
-	} else {
+	switch lowest, highest, exists := p.takeQueueDelays(); {
+	case exists && lowest > SaturatedQueueDelay:
+		p.rate = max(decreaseFactor*p.rate, SaturatedRate)
+	case highest > MaxQueueDelay:
+		p.rate = min(max(decreaseFactor*p.rate, MinRate), increaseFactor*p.rate)
+	default:
 		// A rate far above what is used would let the next burst through unchecked.
 		p.rate = min(increaseFactor*p.rate, max(2*usedRate, IdleRate))
 	}
@@ -91,13 +99,15 @@ func (p *Pacer) Tick(now time.Duration) {
 	}
 }
 
-// takeQueueDelay returns the highest of the period, and starts the next.
-func (p *Pacer) takeQueueDelay() (delay time.Duration) {
+// takeQueueDelays compares the links that have a sample in the period, and starts the next.
+func (p *Pacer) takeQueueDelays() (lowest, highest time.Duration, exists bool) {
+	lowest = noSample
 	for _, l := range p.links {
 		if l.inPeriod != noSample {
-			delay = max(delay, l.inPeriod-min(l.inWindow, l.inPreviousWindow))
+			delay := l.inPeriod - min(l.inWindow, l.inPreviousWindow)
+			lowest, highest = min(lowest, delay), max(highest, delay)
 		}
 		l.inPeriod = noSample
 	}
-	return delay
+	return lowest, highest, lowest != noSample
 }

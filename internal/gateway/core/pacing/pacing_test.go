@@ -43,13 +43,23 @@ func TestHandshakesTakeTheSpareCapacityAndBuildNoQueue(t *testing.T) {
 	}
 }
 
-func TestRateHasAFloorAndRecoversWithTheProcessors(t *testing.T) {
-	m := &machine{Pacer: pacing.New(), baseRoundTrip: time.Millisecond, capacity: pacing.MinRate / 2}
+func TestHandshakesYieldToASaturatedMachineAndRecoverWithIt(t *testing.T) {
+	m := &machine{Pacer: pacing.New(), baseRoundTrip: time.Millisecond, capacity: pacing.SaturatedRate / 2}
 	m.run(5 * time.Second)
-	require.EqualValues(t, pacing.MinRate, m.GetRate())
+	require.EqualValues(t, pacing.SaturatedRate, m.GetRate())
 	m.capacity, m.queueDelay = 100_000, 0
-	m.run(2 * time.Second)
+	m.run(4 * time.Second)
 	require.Greater(t, m.GetRate(), 5000.0)
+}
+
+func TestOneSlowControllerLeavesMinRate(t *testing.T) {
+	p := pacing.New()
+	for now := pacing.Period; now < 10*time.Second; now += pacing.Period {
+		p.ObserveRoundTrip("slow", now)
+		p.ObserveRoundTrip("prompt", time.Millisecond)
+		p.Tick(now)
+	}
+	require.EqualValues(t, pacing.MinRate, p.GetRate())
 }
 
 func TestLongerRouteStopsCountingAsAQueue(t *testing.T) {
