@@ -155,7 +155,7 @@ func TestDashboardSavesATotal(t *testing.T) {
 	b.waitForFieldError("effect", "several depots")
 	b.setValue("scope", "fleet")
 	b.typeText("id", "feeder\r")
-	b.waitForText("#review", "W for the depots together")
+	b.waitForText("#review", "27.6 kW for the depots together")
 	b.waitForText("#review", "2 vehicles would charge slower.")
 	b.click("#confirm")
 	b.waitForText(getRowSelector("rules", "feeder"), "feeder enforced")

@@ -52,6 +52,8 @@ interface CircuitStatus {
   parent?: string;
   rating_amps: number;
   cap_amps: number;
+  rating_watts?: number;
+  cap_watts?: number;
   cap_rule?: string;
   cap_scope?: "each_depot" | "total";
   base_load?: { amps: number[]; max_amps: number; source: "reading" | "stale" | "maximum"; age_ms: number; above_max?: boolean; observed_max_amps?: number; overload_bound_amps?: number };
@@ -83,6 +85,73 @@ interface ChargerStatus {
   fault?: string;
   warning?: string;
   explanation: string;
+  connectors?: ConnectorStatus[];
+  /** Only a DC station has it. */
+  dc?: { target_watts: number; limit_watts: number };
+}
+
+interface ConnectorStatus {
+  id: number;
+  state: string;
+  fault_code?: string;
+  fault_text?: string;
+  has_vehicle: boolean;
+  vehicle?: string;
+  has_unknown_tag?: boolean;
+  state_of_charge_percent?: number;
+  power_watts?: number;
+  session_energy_wh?: number;
+}
+
+interface ReadinessSummary {
+  depot: string;
+  time_zone: string;
+  plan: "none" | "pending" | "order" | "full";
+  objective?: "cost" | "peak";
+  problem?: string;
+  is_infeasible?: boolean;
+  vehicle_count: number;
+  short_count: number;
+  shortfall_wh: number;
+}
+
+interface DepotReadiness extends ReadinessSummary {
+  vehicles: VehicleReadiness[];
+  load: LoadForecast[];
+}
+
+interface FleetReadiness {
+  depots: ReadinessSummary[];
+  vehicles: VehicleReadiness[];
+  unreported_depots?: string[];
+}
+
+interface VehicleReadiness {
+  depot: string;
+  departure?: string;
+  vehicle?: string;
+  charger?: string;
+  connector?: number;
+  state: "short" | "unknown" | "on_track" | "ready";
+  arrival_time?: string;
+  departure_time?: string;
+  start_time?: string;
+  finish_time?: string;
+  needed_wh?: number;
+  delivered_wh: number;
+  expected_wh: number;
+  shortfall_wh?: number;
+  shortfall_reason?: string;
+  limiting_circuit?: string;
+  wait_reason?: string;
+  problem?: string;
+}
+
+interface LoadForecast {
+  start_time: string;
+  end_time: string;
+  charger_watts: number;
+  capacity_watts: number;
 }
 
 interface Scope {
@@ -126,6 +195,8 @@ interface RuleStatus {
   version: number;
   status: "saved" | "blocked" | "enforced" | "scheduled" | "inactive" | "superseded";
   pending_depots?: PendingDepot[];
+  /** Set by the page for a total that only other depots than the open one block. */
+  isBlockedElsewhere?: boolean;
   base_load_excesses?: { depot: string; circuit: string; cap_amps: number; base_load_amps: number; source: string }[];
   secured?: boolean;
   unsecured_depots?: { id: string; unconfirmed_chargers?: string[] }[];
@@ -296,6 +367,7 @@ interface DepotContext {
   identity: Identity;
   /** The latest from the store. */
   configuration?: Depot;
+  rules?: Rule[];
   /** The latest from the controller. */
   status?: DepotStatus;
   describeError(error: unknown): string;

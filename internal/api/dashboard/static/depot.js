@@ -1,16 +1,19 @@
 import { callAPI, hasStatus } from "./api.js";
 import { createExposurePlot, createLoadBar } from "./charts.js";
+import { createConnectors } from "./connectors.js";
 import { flattenTree, getChargerState, isControlled } from "./depot_status.js";
 import { createBadge, createButton, createCallout, createElement, createNote, getElement, renderContent, showView } from "./dom.js";
 import { filterRows } from "./filter.js";
-import { formatLabels, formatList } from "./format.js";
+import { formatKilowatts, formatLabels, formatList } from "./format.js";
 import { bindParameter } from "./navigation.js";
 import { startPolling } from "./polling.js";
+import { watchReadiness } from "./readiness.js";
 import { editRule } from "./rule_dialog.js";
 import { watchRules } from "./rule_list.js";
 import { listWritableTiers } from "./rule_text.js";
 import { conditions, createConditionBadge, hasFigures, renderDepotTotals } from "./summary.js";
 import { renderTable } from "./table.js";
+import { hasPassed } from "./time.js";
 
 const capScopeNotes = { own: "", each_depot: " (each depot)", total: " (this depot's part of a total)" };
 // A fault's text may differ for every charger. The table has them all.
@@ -32,7 +35,21 @@ function createActions(context, actions, id, scope) {
   const target = scope.circuit ? `${context.id}-${id}` : id;
   return actions
     .filter(({ defaults }) => writableTiers.some((tier) => tier === (defaults.tier ?? tier)))
-    .map(({ text, defaults }) => createButton(text, id, () => editRule(context, { ...defaults, id: `${text.toLowerCase()}-${target}`.replace(/[@=| ]/g, "_").slice(0, maxSuggestedIDLength), scope })));
+    .map(({ text, defaults }) => createButton(text, id, () => {
+      const existing = defaults.priority === undefined ? undefined : findPriorityRule(context, id);
+      editRule(context, existing ?? { ...defaults, id: `${text.toLowerCase()}-${target}`.replace(/[@=| ]/g, "_").slice(0, maxSuggestedIDLength), scope });
+    }));
+}
+
+/** Caps add up, but a charger has one priority, so a second rule would only hide the first. @param {DepotContext} context @param {string} chargerID @returns {Rule | undefined} */
+function findPriorityRule({ rules = [] }, chargerID) {
+  const candidates = rules.filter((rule) => rule.scope.charger === chargerID && rule.priority !== undefined && !hasPassed(rule.end_time) && !rule.daily);
+  return candidates.filter((rule) => !rule.start_time || hasPassed(rule.start_time)).toSorted((a, b) => (b.priority ?? 0) - (a.priority ?? 0))[0];
+}
+
+/** @param {number | undefined} watts @returns {Content} */
+function createPowerNote(watts) {
+  return watts === undefined ? "" : createElement("small", { class: "power" }, formatKilowatts(watts));
 }
 
 /** @param {DepotContext} context @returns {Column<CircuitRow>[]} */
@@ -41,8 +58,8 @@ function listCircuitColumns(context) {
     { title: "Circuit", className: "name", render: ({ id, path }) => [createElement("span", { class: "indent" }, "   ".repeat(path.length - 1)), id] },
     { title: "Load", className: "load", render: createLoadBar },
     { title: "Exposure (A)", className: "number", render: (circuit) => circuit.exposure_amps },
-    { title: "Cap (A)", className: "number", render: (circuit) => circuit.cap_amps },
-    { title: "Rating (A)", className: "number", render: (circuit) => circuit.rating_amps },
+    { title: "Cap (A)", className: "number", render: (circuit) => [circuit.cap_amps, createPowerNote(circuit.cap_watts)] },
+    { title: "Rating (A)", className: "number", render: (circuit) => [circuit.rating_amps, createPowerNote(circuit.rating_watts)] },
     { title: "Capped by", className: "text", render: (circuit) => (circuit.cap_rule ?? "") + capScopeNotes[circuit.cap_scope ?? "own"] },
     ...(context.status?.circuits.some((circuit) => circuit.base_load) ? [{ title: "Base load (A)", className: /** @type {const} */ ("text"), render: formatBaseLoad }] : []),
     { title: "Actions", className: "actions", render: ({ id }) => createActions(context, [{ text: "Cap", defaults: {} }], id, { depot: context.id, circuit: id }) },
@@ -71,8 +88,9 @@ function listChargerColumns(context) {
     { title: "Charger", className: "name", render: (charger) => charger.id },
     { title: "State", className: "state", render: (charger) => createBadge(...getChargerState(charger)) },
     { title: "Limit (A)", className: "number", render: formatLimit },
-    { title: "Target (A)", className: "number", render: (charger) => charger.target_amps },
+    { title: "Target (A)", className: "number", render: (charger) => [charger.target_amps, createPowerNote(charger.dc?.target_watts)] },
     { title: "Offline (A)", className: "number", render: formatFallback },
+    { title: "Connectors", className: "detail", render: createConnectors },
     { title: "Circuit", className: "detail", render: (charger) => charger.circuit },
     { title: "Why", className: "text explanation", render: (charger) => charger.explanation },
     { title: "Actions", className: "actions", render: (charger) => (charger.draining ? [] : createActions(context, chargerActions, charger.id, { charger: charger.id })) },
@@ -86,10 +104,10 @@ function formatFallback({ connected, rule_version: ruleVersion, fallback_amps: f
   return [fallbackAmps, createNote(rebootAmps === undefined ? "" : `${rebootAmps} after a reboot`)];
 }
 
-/** @param {ChargerStatus} charger @returns {Content} Of a charger that does not answer or is uncontrolled, only a bound is known. */
+/** @param {ChargerStatus} charger @returns {Content | Content[]} Of a charger that does not answer or is uncontrolled, only a bound is known. */
 function formatLimit(charger) {
   const isKnown = (isControlled(charger) && !charger.limit_is_upper_bound) || charger.exposure_amps === 0;
-  return isKnown ? charger.limit_amps : `up to ${charger.exposure_amps}`;
+  return isKnown ? [charger.limit_amps, createPowerNote(charger.dc?.limit_watts)] : `up to ${charger.exposure_amps}`;
 }
 
 /** @param {ChargerStatus[]} chargers @returns {Content[]} One callout for each kind of problem, the faults first. */
@@ -135,7 +153,7 @@ export function showDepot(signal, id, identity) {
     const paths = new Map(flattenTree(context.status?.circuits ?? []).map((circuit) => [circuit.id, circuit.path]));
     const candidates = context.status?.chargers.filter((charger) => !onlyNoFallback.checked || charger.fallback_amps === 0);
     const matches = candidates && filterRows(candidates, filter.value, (charger) => ({
-      names: [charger.id, getChargerState(charger)[1], ...(paths.get(charger.circuit) ?? [charger.circuit])],
+      names: [charger.id, getChargerState(charger)[1], ...(charger.connectors ?? []).flatMap(({ vehicle }) => vehicle ?? []), ...(paths.get(charger.circuit) ?? [charger.circuit])],
     }));
     renderTable("#chargers", { columns: listChargerColumns(context), getKey: (charger) => charger.id, emptyText: "No charger matches." }, matches);
   };
@@ -157,12 +175,14 @@ export function showDepot(signal, id, identity) {
     renderOverview(context, isStale);
     renderChargers();
   };
+  /** @type {(error: unknown) => string} */
+  const describeOwnerError = (error) => (hasStatus(error, 503) ? "No controller answers for this depot, so its currents are unknown." : context.describeError(error));
   render(undefined, false);
   startPolling(signal, {
     name: "depot",
     load: () => /** @type {Promise<DepotStatus>} */ (callAPI(`depots/${encodeURIComponent(id)}/status`, { signal, headers: { Prefer: "return=minimal" } })),
     render: (depot, isStale) => firstRender.resolve(render(depot, isStale)),
-    describeError: (error) => (hasStatus(error, 503) ? "No controller answers for this depot, so its currents are unknown." : context.describeError(error)),
+    describeError: describeOwnerError,
   });
-  return Promise.all([firstRender.promise, watchRules(signal, context)]);
+  return Promise.all([firstRender.promise, watchRules(signal, context), watchReadiness(signal, id, describeOwnerError)]);
 }

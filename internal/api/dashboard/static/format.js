@@ -32,3 +32,15 @@ export function formatSentence(text) {
 export function sumBy(items, getValue) {
   return items.reduce((total, item) => total + getValue(item), 0);
 }
+
+const tenthsFormat = new Intl.NumberFormat("en", { minimumFractionDigits: 1, maximumFractionDigits: 1 });
+
+/** @param {number} watts @returns {string} With one decimal below 100 kW. */
+export function formatKilowatts(watts) {
+  return `${watts < 100_000 ? tenthsFormat.format(watts / 1000) : formatNumber(Math.round(watts / 1000))} kW`;
+}
+
+/** @param {number} energyWh @param {string} suffix @returns {string} */
+export function formatKilowattHours(energyWh, suffix = " kWh") {
+  return tenthsFormat.format(energyWh / 1000) + suffix;
+}

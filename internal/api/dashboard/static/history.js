@@ -7,7 +7,7 @@ import { clearFieldError, FieldError, readInstant, showFieldError } from "./fiel
 import { createHistoryReport, createShortfallReport, historyPageSize } from "./history_report.js";
 import { bindParameter } from "./navigation.js";
 import { scrollToFirstRow } from "./table.js";
-import { browserZone } from "./time.js";
+import { browserZone, hasPassed } from "./time.js";
 
 /** The most that one response has. */
 const maxShortfallCount = 10_000;
@@ -62,6 +62,9 @@ function readQuery(form) {
       const instant = readInstant(getElement(`[name=${name}]`, HTMLInputElement, form), zone);
       if (instant) parameters[name] = instant;
     }
+    const fromInput = getElement("[name=from]", HTMLInputElement, form);
+    if (parameters.from && !hasPassed(parameters.from)) throw new FieldError(fromInput, `This time is still ahead in ${zone}.`);
+    if (Date.parse(parameters.from) >= Date.parse(parameters.until)) throw new FieldError(fromInput, "From must be before Until.");
     const nightInput = getElement("[name=night]", HTMLInputElement, form);
     if (!nightInput.validity.valid) throw new FieldError(nightInput, "Complete the date, or clear it.");
   } catch (error) {

@@ -9,8 +9,13 @@ import { showFleet } from "./fleet.js";
 import { showHistory } from "./history.js";
 import { getRoute, trackPosition } from "./navigation.js";
 import { refreshAll, renderFreshness, sessionEvents, startPolling } from "./polling.js";
+import { showReadiness } from "./readiness.js";
 import { closeRuleDialog } from "./rule_dialog.js";
+import { showRuleSearch } from "./rule_search.js";
 import { watchWrites } from "./rule_writes.js";
+
+/** The views that the navigation links to. @type {Record<string, (signal: AbortSignal) => Promise<unknown>>} */
+const views = { fleet: showFleet, readiness: showReadiness, rules: showRuleSearch, history: showHistory, cluster: showCluster };
 
 /** Aborted when the user signs out. */
 let sessionLifetime = new AbortController();
@@ -67,13 +72,9 @@ function openView() {
   viewLifetime = new AbortController();
   const { signal } = viewLifetime;
   const [section, id] = getRoute().segments;
-  const isCluster = section === "cluster";
-  getElement("#fleet-link", HTMLElement).ariaCurrent = isCluster || section === "history" ? null : "page";
-  getElement("#history-link", HTMLElement).ariaCurrent = section === "history" ? "page" : null;
-  getElement("#cluster-link", HTMLElement).ariaCurrent = isCluster ? "page" : null;
-  if (section === "depots" && id) void trackPosition(signal, showDepot(signal, id, identity));
-  else if (section === "history") void trackPosition(signal, showHistory(signal));
-  else void trackPosition(signal, isCluster ? showCluster(signal) : showFleet(signal));
+  const name = Object.hasOwn(views, section) ? section : "fleet";
+  for (const other of Object.keys(views)) getElement(`#${other}-link`, HTMLElement).ariaCurrent = other === name ? "page" : null;
+  void trackPosition(signal, section === "depots" && id ? showDepot(signal, id, identity) : views[name](signal));
   renderFreshness();
 }
 

@@ -1,4 +1,4 @@
-// Keeps a view's filters in the URL, and its position for Back and reload.
+// Keeps a view's filters and pages in the URL, and its position for Back and reload.
 
 import { getElement } from "./dom.js";
 
@@ -22,6 +22,14 @@ function formatURL(path, parameters) {
   return parameters.size > 0 ? `${path}?${parameters}` : path;
 }
 
+/** @param {string} name @param {string} value Empty to remove the parameter from the URL. */
+export function setParameter(name, value) {
+  const { path, parameters } = getRoute();
+  if (value) parameters.set(name, value);
+  else parameters.delete(name);
+  history.replaceState(history.state, "", formatURL(path || "#/", parameters));
+}
+
 /**
  * Ties an input or a select to the URL parameter with its name.
  * @param {string} selector @param {() => void} handleChange
@@ -29,15 +37,12 @@ function formatURL(path, parameters) {
  */
 export function bindParameter(selector, handleChange) {
   const input = /** @type {HTMLInputElement} */ (getElement(selector, HTMLElement));
-  const { path, parameters } = getRoute();
+  const { parameters } = getRoute();
   const isCheckbox = input.type === "checkbox";
   if (isCheckbox) input.checked = parameters.has(input.name);
   else input.value = parameters.get(input.name) ?? input.value;
   input.addEventListener("input", () => {
-    const { parameters } = getRoute();
-    if (isCheckbox ? input.checked : input.value) parameters.set(input.name, input.value);
-    else parameters.delete(input.name);
-    history.replaceState(history.state, "", formatURL(path || "#/", parameters));
+    setParameter(input.name, isCheckbox && !input.checked ? "" : input.value);
     handleChange();
   });
   return input;

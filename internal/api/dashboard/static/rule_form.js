@@ -25,8 +25,20 @@ function readID(input, noun) {
   return id;
 }
 
+/** @param {HTMLInputElement} input With kW or MW. @param {number} maximum @returns {number} In watts. */
+function readPower(input, maximum) {
+  const text = input.value.normalize("NFKC").trim();
+  // A lowercase m would be milliwatts.
+  const [, number, prefix] = /^(\d+(?:[.,]\d+)?)\s*([kKM])[wW]$/.exec(text) ?? [];
+  if (/^[1-9]\d{0,2}[.,]\d{3}$/.test(number)) throw new FieldError(input, `“${text}” can be read in more than one way. Enter it without a thousands separator, or with fewer decimals.`);
+  const watts = Math.round(Number(number?.replace(",", ".")) * (prefix === "M" ? 1e6 : 1e3));
+  if (!(watts <= maximum)) throw new FieldError(input, `Enter a power such as 500 kW or 1.5 MW, of at most ${maximum / 1e6} MW.`);
+  return watts;
+}
+
 /** Accepts no separator, because 1.000 is one to some people and a thousand to others. @param {HTMLInputElement} input @param {Effect} effect @returns {number} */
 function readInteger(input, { unit, minimum, maximum }) {
+  if (unit === "W" && /[km]W\s*$/i.test(input.value)) return readPower(input, maximum);
   const text = input.value.normalize("NFKC").replace(/[−–]/, "-").replace(new RegExp(`${unit}\\s*$`, "i"), "").trim();
   const range = `a whole number from ${formatNumber(minimum)} to ${maximum}`;
   if (/\d[\s.,'’]+\d/.test(text)) throw new FieldError(input, `“${text}” can be read in more than one way. Enter ${range}, without a comma, point or space.`);
@@ -194,10 +206,10 @@ export class RuleForm {
       this.getSelect("tier").value = tiers.find((tier) => rows.every(({ effect }) => effect.tier === tier)) ?? tiers[0];
     }
     for (const { row, effect, input } of rows) {
-      getElement(".unit", HTMLElement, row).textContent = effect.unit && `(${effect.unit})`;
+      getElement(".unit", HTMLElement, row).textContent = effect.unit === "W" ? "(W, or add kW)" : effect.unit && `(${effect.unit})`;
       getElement("button", HTMLButtonElement, row).hidden = rows.length === 1;
-      // A phone's numeric keypad has no minus sign.
-      input.inputMode = effect.minimum < 0 ? "text" : "numeric";
+      // A phone's numeric keypad has no minus sign and no letters.
+      input.inputMode = effect.minimum < 0 || effect.unit === "W" ? "text" : "numeric";
     }
   }
 

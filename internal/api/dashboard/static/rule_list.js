@@ -20,11 +20,16 @@ const configurationMaxAgeMs = 60_000;
 /** @typedef {{rules: Rule[], isComplete: boolean, statuses: Map<string, RuleStatus>}} Listing */
 
 /** @param {Rule} a @param {Rule} b @returns {number} The highest tier first, and caps before priorities. Ended rules come last, or they could fill the first page. */
-function compareRules(a, b) {
+export function compareRules(a, b) {
   /** @type {(rule: Rule) => number} */
   const countCaps = (rule) => Number(listCaps(rule).length > 0);
   const byEnd = Number(hasPassed(a.end_time)) - Number(hasPassed(b.end_time));
   return byEnd || tiers.indexOf(a.tier) - tiers.indexOf(b.tier) || countCaps(b) - countCaps(a) || a.id.localeCompare(b.id, "en", { numeric: true });
+}
+
+/** @param {Rule} rule @returns {import("./filter.js").Searchable} */
+export function getSearchableRule({ id, tier, scope, reason }) {
+  return { names: [id, tier, scope.depot ?? "", scope.circuit ?? "", scope.charger ?? "", reason ?? ""], labels: scope.labels };
 }
 
 /** @param {DepotContext} context @param {(rule: Rule) => RuleStatus | undefined} getStatus @returns {Column<Rule>[]} */
@@ -49,7 +54,7 @@ function listColumns(context, getStatus) {
 }
 
 /**
- * Keeps the rule table and context.configuration current until signal is aborted.
+ * Keeps the rule table, context.rules and context.configuration current until signal is aborted.
  * @param {AbortSignal} signal @param {DepotContext} context
  * @returns {Promise<void>} Resolves after the first result or failure.
  */
@@ -68,10 +73,7 @@ export function watchRules(signal, context) {
     const activeRules = listing?.isComplete ? [] : context.status?.active_rules;
     if (!listing && !activeRules) return undefined;
     const rulesByID = new Map([...(activeRules ?? []), ...(listing?.rules ?? [])].map((rule) => [rule.id, rule]));
-    return filterRows([...rulesByID.values()], filter.value, ({ id, tier, scope, reason }) => ({
-      names: [id, tier, scope.circuit ?? "", scope.charger ?? "", reason ?? ""],
-      labels: scope.labels,
-    })).toSorted(compareRules);
+    return filterRows([...rulesByID.values()], filter.value, getSearchableRule).toSorted(compareRules);
   };
 
   let configurationLoadedAt = 0;
@@ -83,6 +85,7 @@ export function watchRules(signal, context) {
     }
     /** @type {{rules: Rule[], next_after?: string}} */
     const page = await callAPI("rules", { query: { depot: context.id, limit: String(maxListedCount) }, signal });
+    context.rules = page.rules;
     const listing = { rules: page.rules, isComplete: !page.next_after };
     const ids = selectPage("#rules", selectRules(listing) ?? [], pageSize).rows.map((rule) => rule.id);
     return { ...listing, statuses: await fetchRuleStatuses(ids, { query: { depot: context.id }, signal }) };

@@ -1,8 +1,7 @@
 // The ways in which an edit weakens a cap. A preview shows them only if they affect
 // the vehicles that are plugged in now.
 
-import { formatNumber } from "./format.js";
-import { describeScope, listCaps, tiers } from "./rule_text.js";
+import { describeScope, formatValue, listCaps, tiers } from "./rule_text.js";
 
 /** @type {(rule: Partial<Rule>, now: number) => number} */
 const getStart = (rule, now) => Math.max(now, rule.start_time ? Date.parse(rule.start_time) : now);
@@ -41,8 +40,8 @@ export function listLoosenings(saved, edited) {
   if (caps.length === 0) return [];
   const sentences = caps.flatMap(([effect, value]) => {
     const newValue = edited[effect.field];
-    if (newValue === undefined) return [`It removes the cap of ${effect.describe(formatNumber(value), saved.scope)}.`];
-    return newValue > value ? [`It raises the cap from ${formatNumber(value)} to ${formatNumber(newValue)} ${effect.unit}.`] : [];
+    if (newValue === undefined) return [`It removes the cap of ${effect.describe(formatValue(effect, value), saved.scope)}.`];
+    return newValue > value ? [`It raises the cap from ${formatValue(effect, value)} to ${formatValue(effect, newValue)}${effect.unit === "W" ? "" : ` ${effect.unit}`}.`] : [];
   });
   if (describeScope(edited.scope) !== describeScope(saved.scope)) {
     sentences.push(`It moves the cap from ${describeScope(saved.scope)} to ${describeScope(edited.scope)}.`);

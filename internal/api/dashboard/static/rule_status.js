@@ -21,7 +21,11 @@ export async function fetchRuleStatuses(ids, { query, signal }) {
   if (ids.length === 0) return new Map();
   /** @type {{statuses: RuleStatus[]}} */
   const { statuses } = await callAPI("rules:status", { query: { ...query, ids: ids.join(",") }, signal });
-  return new Map(statuses.map((status) => [status.id, status]));
+  const statusesByID = new Map(statuses.map((status) => [status.id, status]));
+  // A total that this depot keeps is blocked by others, which only the whole status names.
+  const blockedElsewhere = query?.depot ? statuses.filter((status) => status.status === "blocked" && !status.pending_depots) : [];
+  for (const [id, whole] of await fetchRuleStatuses(blockedElsewhere.map((status) => status.id), { signal })) statusesByID.set(id, { ...whole, isBlockedElsewhere: whole.status === "blocked" });
+  return statusesByID;
 }
 
 /** @param {Blocker} blocker @returns {boolean} Whether the charger works, and only needs time. */
@@ -99,6 +103,10 @@ function explainStatus(rule, status) {
   if (status.status === "inactive") return ["It has ended, or its scope matches nothing."];
   const { saved = [], blocked = [] } = Object.groupBy(status.pending_depots ?? [], (depot) => depot.status);
   const sentences = explainBlockers(rule, blocked);
+  if (status.isBlockedElsewhere) {
+    const depots = formatList((status.pending_depots ?? []).map((depot) => depot.id), maxNamedCount);
+    sentences.unshift(`This depot keeps its part. The total waits for ${depots || "depots that this token may not see"}.`);
+  }
   if (saved.length > 0) {
     const depots = formatList(saved.map((depot) => depot.id), maxNamedCount);
     sentences.push(`Saved, but no controller reports on it for ${depots}. If this lasts, check the cluster.`);

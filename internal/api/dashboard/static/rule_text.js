@@ -46,7 +46,7 @@ export const effects = [
   },
   {
     field: "max_watts", label: "Cap the power", unit: "W", minimum: 0, maximum: 2_000_000_000, isCap: true,
-    describe: (value, scope) => `at most ${value} W${describeSum(scope)}`,
+    describe: (value, scope) => `at most ${value}${describeSum(scope)}`,
   },
   {
     field: "total_max_amps", label: "Cap the current of the depots together", unit: "A", minimum: 0, maximum: 100_000_000, isCap: true, isTotal: true,
@@ -54,7 +54,7 @@ export const effects = [
   },
   {
     field: "total_max_watts", label: "Cap the power of the depots together", unit: "W", minimum: 0, maximum: 2_000_000_000, isCap: true, isTotal: true,
-    describe: (value) => `at most ${value} W for the depots together`,
+    describe: (value) => `at most ${value} for the depots together`,
   },
   {
     field: "charger_max_amps", label: "Cap each charger", unit: "A", minimum: 0, maximum: 1000, isCap: true,
@@ -83,9 +83,15 @@ export function listCaps(rule) {
   return listEffects(rule).filter(([effect]) => effect.isCap);
 }
 
+/** @param {Effect} effect @param {number} value @returns {string} Only a power has its unit. That is kW unless it needs three decimals, which read as thousands. */
+export function formatValue({ unit }, value) {
+  if (unit !== "W") return formatNumber(value);
+  return value >= 1000 && value % 10 === 0 ? `${formatNumber(value / 1000)} kW` : `${formatNumber(value)} W`;
+}
+
 /** @param {RuleBody} rule @returns {string} */
 export function describeEffects(rule) {
-  return listEffects(rule).map(([effect, value]) => effect.describe(formatNumber(value), rule.scope)).join(", ");
+  return listEffects(rule).map(([effect, value]) => effect.describe(formatValue(effect, value), rule.scope)).join(", ");
 }
 
 /** @param {Scope} scope @returns {string} */

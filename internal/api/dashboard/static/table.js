@@ -1,5 +1,6 @@
-import { createButton, createElement, createNote, getElement, renderContent } from "./dom.js";
+import { createButton, createElement, createNote, renderContent } from "./dom.js";
 import { formatNumber } from "./format.js";
+import { getRoute, setParameter } from "./navigation.js";
 
 /** Longer tables have pages, which keeps a refresh cheap at any fleet size. */
 const defaultPageSize = 500;
@@ -53,10 +54,15 @@ export function createPagedTable(table, { rows, offset, totalCount }, showPage) 
   return [createPager(), createTable(table, rows), createPager()];
 }
 
+/** The URL has each table's page, so that a reload or Back puts the same row's buttons under the pointer. @param {string} selector An id. @returns {string} */
+function getPageParameter(selector) {
+  return `${selector.slice(1)}-page`;
+}
+
 /** @template Row @param {string} selector @param {Row[]} rows @param {number} pageSize @returns {Page<Row>} The page that the user has chosen. */
 export function selectPage(selector, rows, pageSize = defaultPageSize) {
-  const chosenOffset = Number(getElement(selector, HTMLElement).dataset.offset ?? 0);
-  const offset = chosenOffset < rows.length ? chosenOffset : 0;
+  const chosenOffset = (Number(getRoute().parameters.get(getPageParameter(selector))) - 1) * pageSize;
+  const offset = chosenOffset > 0 && chosenOffset < rows.length && chosenOffset % pageSize === 0 ? chosenOffset : 0;
   return { rows: rows.slice(offset, offset + pageSize), offset, totalCount: rows.length };
 }
 
@@ -73,7 +79,7 @@ export function scrollToFirstRow(selector) {
 export function renderTable(selector, table, rows) {
   if (!rows) return renderContent(selector, createElement("p", { class: "muted" }, "Not known yet."));
   const content = createPagedTable(table, selectPage(selector, rows, table.pageSize), (offset) => {
-    getElement(selector, HTMLElement).dataset.offset = String(offset);
+    setParameter(getPageParameter(selector), offset > 0 ? String(offset / (table.pageSize ?? defaultPageSize) + 1) : "");
     renderTable(selector, table, rows);
     scrollToFirstRow(selector);
     table.handlePageChange?.();

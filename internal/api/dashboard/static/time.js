@@ -48,3 +48,18 @@ export function findInstants(wallClock, timeZone) {
   const offsets = [asUTC - dayMs, asUTC + dayMs].map((unixMs) => Date.parse(`${formatWallClock(unixMs, timeZone)}Z`) - unixMs);
   return [...new Set(offsets)].map((offset) => asUTC - offset).filter((unixMs) => formatWallClock(unixMs, timeZone) === wallClock);
 }
+
+/** Creating a format takes far longer than using it, and a chart has hundreds of times. @type {Map<string, Intl.DateTimeFormat>} */
+const clockFormats = new Map();
+
+/** @param {string | number} instant @param {string} timeZone @returns {string} As HH:MM. */
+export function formatClockTime(instant, timeZone) {
+  const format = clockFormats.get(timeZone) ?? new Intl.DateTimeFormat("en-GB", { timeZone, hour: "2-digit", minute: "2-digit" });
+  clockFormats.set(timeZone, format);
+  return format.format(new Date(instant));
+}
+
+/** @param {string} instant @param {string} timeZone @returns {string} */
+export function formatWeekdayTime(instant, timeZone) {
+  return new Date(instant).toLocaleString("en-GB", { timeZone, weekday: "short", hour: "2-digit", minute: "2-digit", timeZoneName: "short" });
+}
