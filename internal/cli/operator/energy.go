@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
@@ -18,11 +17,6 @@ const (
 	maxListedIntervalCount = 2 * 96
 )
 
-func addPeriodFlags(flags *pflag.FlagSet, period *client.Period) {
-	flags.Func("from", "start of the period, as an RFC 3339 `time` or such as -48h (default 24 hours before its end)", newPastTimeSetter(&period.From))
-	flags.Func("until", "end of the period, a `time` as for --from (default now)", newPastTimeSetter(&period.Until))
-}
-
 func newEnergyCommand() *cobra.Command {
 	s := new(session)
 	var period client.Period
@@ -32,13 +26,16 @@ func newEnergyCommand() *cobra.Command {
 		Short: "Show or export a depot's energy, cost and peak",
 		Long: `Show the chargers' energy, its cost and the highest mean power of a quarter of an hour, in the depot's
 local time. A period of over two days is listed by day; --csv and --json always have every quarter of an hour.`,
-		Example:           "  ampgrant energy north\n  ampgrant energy north --from 2027-01-01T00:00:00+01:00 --until 2027-02-01T00:00:00+01:00 --csv > january.csv",
+		Example:           "  ampgrant energy north\n  ampgrant energy north --from 2027-01-01 --until 2027-02-01 --csv > january.csv",
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: s.completeIDs(listDepotIDs),
 	}
-	addPeriodFlags(command.Flags(), &period)
+	periodFlags := addPeriodFlags(command, "24 hours")
 	command.Flags().BoolVar(&isCSV, "csv", false, "print CSV")
 	s.bindCommand(command, func(ctx context.Context, arguments []string) error {
+		if err := s.resolvePeriod(ctx, periodFlags, client.Scope{Depot: arguments[0]}, &period.From, &period.Until); err != nil {
+			return err
+		}
 		if isCSV {
 			return s.api.DownloadEnergyCSV(ctx, arguments[0], period, command.OutOrStdout())
 		}

@@ -3,14 +3,12 @@ package operator
 import (
 	"context"
 	"errors"
-	"fmt"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/caphistory"
-	"github.com/veltra-depots/ampgrant/internal/common/core/document"
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 
@@ -41,8 +39,7 @@ excesses come first. The tables have each depot's local time.`,
 	}
 	flags := command.Flags()
 	flags.StringVar(&filter.Depot, "depot", "", "only the depot with this `id`")
-	flags.Func("from", "start of the period, as an RFC 3339 `time` or such as -24h (default 90 days before its end)", newPastTimeSetter(&filter.From))
-	flags.Func("until", "end of the period, a `time` as for --from (default now)", newPastTimeSetter(&filter.Until))
+	period := addPeriodFlags(command, "90 days")
 	flags.StringVar((*string)(&filter.State), "state", "", "list only the intervals with this `state`, such as exceeded or gap")
 	flags.StringVar((*string)(&filter.Order), "order", string(client.OrderOldest), "the `interval` that comes first: oldest, latest or longest")
 	flags.Uint32Var(&filter.Limit, "limit", 0, "`count` of intervals, at most 1000 (default all)")
@@ -51,6 +48,9 @@ excesses come first. The tables have each depot's local time.`,
 	setFlagCompletion(command, "depot", s.completeIDs(listDepotIDs))
 	s.bindCommand(command, func(ctx context.Context, arguments []string) error {
 		filter.Rule = strings.Join(arguments, "")
+		if err := s.resolvePeriod(ctx, period, client.Scope{Depot: filter.Depot}, &filter.From, &filter.Until); err != nil {
+			return err
+		}
 		if isCSV {
 			return s.api.DownloadCapHistoryCSV(ctx, filter, command.OutOrStdout())
 		}
@@ -62,19 +62,6 @@ excesses come first. The tables have each depot's local time.`,
 	})
 	command.MarkFlagsMutuallyExclusive("csv", "json")
 	return command
-}
-
-func newPastTimeSetter(target *time.Time) func(string) error {
-	return func(text string) (err error) {
-		if duration, err := time.ParseDuration(text); err == nil && duration < 0 {
-			*target = time.Now().Add(duration)
-			return nil
-		}
-		if *target, err = document.ParseTime(text); err != nil {
-			return fmt.Errorf("is not a duration such as -24h, and %w", err)
-		}
-		return nil
-	}
 }
 
 func (r *report) addCapHistory(history *client.CapHistory) {

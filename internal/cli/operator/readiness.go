@@ -100,9 +100,9 @@ func (r *report) addVehicleReadiness(vehicles []client.VehicleReadiness, depots 
 	if len(vehicles) == 0 {
 		return
 	}
-	locations, zones := map[string]*time.Location{}, locationCache{}
+	locations := map[string]*time.Location{}
 	for _, depot := range depots {
-		location, _ := zones.loadLocation(depot.TimeZone) // Times name their zone, so UTC can stand in.
+		location, _ := loadLocation(depot.TimeZone) // Times name their zone, so UTC can stand in.
 		locations[depot.Depot] = cmp.Or(location, time.UTC)
 	}
 	r.startTable("DEPOT", "VEHICLE", "CHARGER", "DEPARTURE", "STATE", "NEED", "SO FAR", "AT DEPARTURE", "SHORT BY", "DETAIL")

@@ -65,8 +65,11 @@ rule which --replace-rule does not name, or if an affected rule changes meanwhil
 }
 
 func (s *session) applyRules(ctx context.Context, options ruleApplyOptions) error {
-	file, err := parseFile(s.command, options.path, rules.Parse)
-	if err != nil {
+	zones := &fleetZones{ctx: ctx, api: s.api}
+	file, err := parseFile(s.command, options.path, func(data []byte) (*rules.File, error) {
+		return rules.ParseWithLocalTimes(data, time.Now(), zones.findLocation)
+	})
+	if err := cmp.Or(zones.readErr, err); err != nil {
 		return err
 	}
 	printNotices(s.command, file.Notices...)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"regexp"
 	"strings"
@@ -59,17 +60,21 @@ cap the sum over the depots.
 SCHEDULE is any of --daily, --weekdays, --start-time and --end-time.`,
 		Example: `  ampgrant rule set hot-panel --tier safety --depot north --circuit panel-1 --max-amps 120 --wait
   ampgrant rule set day-tariff --tier utility --fleet --max-percent 40 --daily 06:00-22:00 --weekdays mon-fri --dry-run
-  ampgrant rule set curtailment --tier utility --labels feeder=f7 --total-max-watts 500000 --wait
+  ampgrant rule set curtailment --tier utility --labels feeder=f7 --total-max-watts 500kW --wait
   ampgrant rule set early-bus --tier operator --charger north-001 --priority 10 --end-time +2h`,
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: s.completeIDs(listRuleIDs),
 	}
-	s.addRuleFlags(command, &rule)
+	var times ruleTimeFlags
+	s.addRuleFlags(command, &rule, &times)
 	options.addFlags(command.Flags())
 	command.Flags().BoolVar(&options.allowsRetargeting, "replace", false, "allow this to replace a rule that has another scope or tier")
 	s.addWaitFlags(command)
 	command.MarkFlagsMutuallyExclusive("wait", "dry-run")
 	return s.bindCommand(command, func(ctx context.Context, arguments []string) error {
+		if err := s.resolveRuleTimes(ctx, &rule, &times); err != nil {
+			return err
+		}
 		return s.setRule(ctx, arguments[0], rule, options)
 	})
 }
@@ -124,7 +129,7 @@ func (s *session) setRule(ctx context.Context, id string, rule client.Rule, opti
 	return cmp.Or(err, s.checkWaitResult(status))
 }
 
-func (s *session) addRuleFlags(command *cobra.Command, rule *client.Rule) {
+func (s *session) addRuleFlags(command *cobra.Command, rule *client.Rule, times *ruleTimeFlags) {
 	flags := command.Flags()
 	flags.SortFlags = false
 	addTierFlag(command, &rule.Tier, "`tier` of the rule: safety, utility or operator")
@@ -136,14 +141,14 @@ func (s *session) addRuleFlags(command *cobra.Command, rule *client.Rule) {
 	flags.Func("charger", "apply to the charger with this `id`", newChargerIDSetter(&rule.Scope.Charger))
 	addEffectFlag(command, &rule.MaxAmps, document.RoundDown, "max-amps", "cap the sum in the scope at these `amps` on each phase")
 	addEffectFlag(command, &rule.MaxPercent, document.RoundDown, "max-percent", "cap the sum in the scope at this `percentage` of the rating")
-	addEffectFlag(command, &rule.MaxWatts, document.RoundDown, "max-watts", "cap the sum in the scope at these `watts` over three phases")
+	addEffectFlag(command, &rule.MaxWatts, document.RoundDown, "max-watts", "cap the sum in the scope at this `power` over three phases, in watts or such as 500kW")
 	addEffectFlag(command, &rule.TotalMaxAmps, document.RoundDown, "total-max-amps", "cap the sum over all depots of --fleet or --labels at these `amps`")
-	addEffectFlag(command, &rule.TotalMaxWatts, document.RoundDown, "total-max-watts", "cap the sum over all depots of --fleet or --labels at these `watts`")
+	addEffectFlag(command, &rule.TotalMaxWatts, document.RoundDown, "total-max-watts", "cap the sum over all depots of --fleet or --labels at this `power`")
 	addEffectFlag(command, &rule.ChargerMaxAmps, document.RoundDown, "charger-max-amps", "cap each charger at these `amps`")
 	addEffectFlag(command, &rule.Priority, document.RoundNever, "priority", "`priority` from -100 to 100; the highest is served first")
 	addEffectFlag(command, &rule.FloorAmps, document.RoundDown, "floor-amps", "give each charger these `amps` before any is filled")
-	flags.Func("start-time", "start at this RFC 3339 `time`, or after a duration such as +30m", newTimeSetter(&rule.StartTime))
-	flags.Func("end-time", "end at this RFC 3339 `time`, or after a duration such as +2h", newTimeSetter(&rule.EndTime))
+	times.start.addTo(command, "start-time", "start at this `time`, such as 22:00 or \"2027-03-01 22:00\" in the depot's zone, one with a UTC offset, or +30m")
+	times.end.addTo(command, "end-time", "end at this `time`, written as for --start-time")
 	addDailyFlags(flags, rule)
 	flags.StringVar(&rule.Reason, "reason", "", "`text` for the audit trail")
 	cobra.CheckErr(flags.SetAnnotation("reason", AllowsEmptyAnnotation, nil))
@@ -169,6 +174,13 @@ func newIDSetter(target *string) func(string) error {
 // addEffectFlag parses as a file does, unlike pflag's integers, which read 032 as 26.
 func addEffectFlag(command *cobra.Command, target **int32, rounding document.Rounding, name, usage string) {
 	command.Flags().Func(name, usage, func(text string) error {
+		if watts, isPower, err := document.ParseWatts(text); isPower && strings.HasSuffix(name, "-watts") {
+			// The rule's validation refuses the highest int32.
+			*target = new(int32(min(watts, math.MaxInt32)))
+			return err
+		} else if isPower {
+			return errors.New("is a power, which needs --max-watts or --total-max-watts")
+		}
 		value, notice, err := document.ParseInteger(text, 32, rounding)
 		if notice != "" {
 			printNotices(command, fmt.Sprintf("--%s %s: %s", name, text, notice))
@@ -205,19 +217,27 @@ func addDailyFlags(flags *pflag.FlagSet, rule *client.Rule) {
 	cobra.CheckErr(flags.SetAnnotation("weekdays", RepeatableAnnotation, nil))
 }
 
-func newTimeSetter(target **time.Time) func(string) error {
-	return func(text string) error {
-		if duration, err := time.ParseDuration(text); err == nil && strings.HasPrefix(text, "+") {
-			*target = new(time.Now().Add(duration).Round(time.Second))
-			return nil
-		}
-		instant, err := document.ParseTime(text)
-		if err != nil {
-			return fmt.Errorf("is not a duration such as +2h, and %w", err)
-		}
-		*target = &instant
-		return nil
+// ruleTimeFlags are --start-time and --end-time.
+type ruleTimeFlags struct {
+	start, end timeFlag
+}
+
+// resolveRuleTimes sets the rule's times. It prints each local one, since 22:00 may be today or tomorrow.
+func (s *session) resolveRuleTimes(ctx context.Context, rule *client.Rule, flags *ruleTimeFlags) error {
+	location, err := s.findFlagLocation(ctx, rule.Scope, &flags.start, &flags.end)
+	if err != nil {
+		return err
 	}
+	now := time.Now()
+	if rule.StartTime, err = flags.start.resolveUnambiguously(now, location); err != nil {
+		return err
+	}
+	// With --start-time 22:00, --end-time 06:00 is the morning after that.
+	if rule.StartTime != nil && flags.end.typed != nil && !flags.end.typed.HasDate() && rule.StartTime.After(now) {
+		now = *rule.StartTime
+	}
+	rule.EndTime, err = flags.end.resolveUnambiguously(now, location)
+	return err
 }
 
 func newRuleDeleteCommand() *cobra.Command {

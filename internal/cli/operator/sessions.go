@@ -22,7 +22,7 @@ func newSessionsCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	flags := command.Flags()
-	addPeriodFlags(flags, &filter.Period)
+	period := addPeriodFlags(command, "24 hours")
 	flags.StringVar(&filter.Depot, "depot", "", "only the depot with this `id`")
 	flags.StringVar(&filter.Charger, "charger", "", "only the charger with this `id`")
 	flags.StringVar(&filter.Vehicle, "vehicle", "", "only the vehicle with this `id`")
@@ -31,6 +31,9 @@ func newSessionsCommand() *cobra.Command {
 	flags.BoolVar(&isCSV, "csv", false, "print CSV")
 	setFlagCompletion(command, "depot", s.completeIDs(listDepotIDs))
 	s.bindCommand(command, func(ctx context.Context, _ []string) error {
+		if err := s.resolvePeriod(ctx, period, client.Scope{Depot: filter.Depot, Charger: filter.Charger}, &filter.From, &filter.Until); err != nil {
+			return err
+		}
 		if isCSV {
 			return s.api.DownloadSessionsCSV(ctx, filter, command.OutOrStdout())
 		}

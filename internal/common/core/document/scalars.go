@@ -61,6 +61,9 @@ func parseJSONInteger(text string, bitCount int, rounding Rounding) (value int64
 		return value, "", nil
 	}
 	if !decimalPattern.MatchString(text) {
+		if _, isPower, _ := ParseWatts(text); isPower {
+			return 0, "", fmt.Errorf("%w; a power needs a field for watts, such as max_watts", errNotInteger)
+		}
 		return 0, "", errNotInteger
 	}
 	// A number that is out of range becomes an infinity, which is refused below.

@@ -1,6 +1,9 @@
 package rules
 
 import (
+	"errors"
+	"time"
+
 	"github.com/veltra-depots/ampgrant/internal/common/core/document"
 	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
@@ -22,16 +25,68 @@ type Entry struct {
 	Rule
 }
 
-// Parse reads and validates a YAML or JSON rule file. The error is an
+// LocationFinder returns the time zone in which a local time is meant for scope.
+type LocationFinder func(scope Scope) (*time.Location, error)
+
+// fileEntry is an Entry whose times may be local.
+type fileEntry struct {
+	Entry
+	StartTime *string `json:"start_time,omitempty"`
+	EndTime   *string `json:"end_time,omitempty"`
+}
+
+// Parse reads and validates a YAML or JSON rule file whose times have UTC offsets. The error is an
 // *invalid.Error with the line.
 func Parse(data []byte) (*File, error) {
+	return ParseWithLocalTimes(data, time.Time{}, func(Scope) (*time.Location, error) { return nil, errors.New("needs a UTC offset") })
+}
+
+// ParseWithLocalTimes is Parse for a file whose dates and times may lack an offset. now settles the order of day and month.
+func ParseWithLocalTimes(data []byte, now time.Time, findLocation LocationFinder) (*File, error) {
+	var content struct {
+		Rules []fileEntry `json:"rules"`
+	}
 	file := new(File)
-	notices, err := document.Parse(data, file, func() error { return ValidateEntries("rules", file.Rules) })
+	notices, err := document.Parse(data, &content, func() error {
+		var errs invalid.List
+		file.Rules = make([]Entry, len(content.Rules))
+		for index, entry := range content.Rules {
+			var startErr, endErr error
+			entry.Rule.StartTime, startErr = parseFileTime("start_time", entry.StartTime, entry.Scope, now, findLocation)
+			entry.Rule.EndTime, endErr = parseFileTime("end_time", entry.EndTime, entry.Scope, now, findLocation)
+			errs.AddElement("rules", index, startErr, endErr)
+			file.Rules[index] = entry.Entry
+		}
+		return invalid.Join(errs.Err(), ValidateEntries("rules", file.Rules))
+	})
 	if err != nil {
 		return nil, err
 	}
 	file.Notices = notices
 	return file, nil
+}
+
+// parseFileTime returns nil for a nil text. It refuses a time that would move each time that the file is applied.
+func parseFileTime(field string, text *string, scope Scope, now time.Time, findLocation LocationFinder) (*time.Time, error) {
+	if text == nil {
+		return nil, nil
+	}
+	instant, err := document.ParseTime(*text)
+	if err == nil {
+		return &instant, nil
+	}
+	typed, typedErr := ParseTypedTime(*text, now)
+	if typedErr != nil || typed.date.IsZero() || typed.Notice != "" {
+		return nil, invalid.Errorf(field, *text, "%v, or a date and time in the depot's zone, such as 2027-03-01 22:00", err)
+	}
+	location, err := findLocation(scope)
+	if err == nil {
+		instant, err = typed.ResolveUnambiguously(now, location)
+	}
+	if err != nil {
+		return nil, invalid.Errorf(field, *text, "%v", err)
+	}
+	return &instant, nil
 }
 
 // ValidateEntries checks each id and rule, and that the ids are distinct. The

@@ -1,7 +1,10 @@
 // Package rules defines the rules that limit and divide a depot's current.
 package rules
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // Tier decides who may write a rule and the lane of the cuts that it causes.
 type Tier string
@@ -24,11 +27,11 @@ type Rule struct {
 	// MaxPercent is like MaxAmps, as a share of the rating, rounded down.
 	MaxPercent *int32 `json:"max_percent,omitempty" round:"down"`
 	// MaxWatts is like MaxAmps, over three phases at the depot's voltage.
-	MaxWatts *int32 `json:"max_watts,omitempty" round:"down"`
+	MaxWatts *int32 `json:"max_watts,omitempty" round:"down" power:"true"`
 	// TotalMaxAmps caps the sum over all depots of a fleet or label scope, each counted by its most loaded phase.
 	TotalMaxAmps *int32 `json:"total_max_amps,omitempty" round:"down"`
 	// TotalMaxWatts is like TotalMaxAmps, over three phases at each depot's voltage.
-	TotalMaxWatts *int32 `json:"total_max_watts,omitempty" round:"down"`
+	TotalMaxWatts *int32 `json:"total_max_watts,omitempty" round:"down" power:"true"`
 	// ChargerMaxAmps caps each charger in the scope.
 	ChargerMaxAmps *int32 `json:"charger_max_amps,omitempty" round:"down"`
 	// Priority, from -100 to 100, orders the chargers. Operator tier only.
@@ -42,6 +45,17 @@ type Rule struct {
 
 	// Reason is free text for the audit trail.
 	Reason string `json:"reason,omitempty" nullable:"true"`
+}
+
+// SetWatts takes the value of a field that a document gives with a unit, such as 500kW.
+func (r *Rule) SetWatts(key string, watts int64) {
+	// Validate refuses the highest int32.
+	value := new(int32(min(watts, math.MaxInt32)))
+	if key == "total_max_watts" {
+		r.TotalMaxWatts = value
+	} else {
+		r.MaxWatts = value
+	}
 }
 
 // Scope selects chargers by exactly one of: Fleet, Labels, Depot, Depot with

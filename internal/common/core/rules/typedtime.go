@@ -44,7 +44,7 @@ var (
 	errNotTypedTime = errors.New("must be a time such as 06:00, 2027-03-01 06:00 or 2027-03-01T06:00:00+01:00")
 )
 
-// ParseTypedTime reads an RFC 3339 time, a duration from now such as +2h, or a time of day. A date, a
+// ParseTypedTime reads an RFC 3339 time, a duration from now such as +2h or -2h, or a time of day. A date, a
 // weekday, "today" or "tomorrow" may precede that. Its error does not repeat text.
 func ParseTypedTime(text string, now time.Time) (TypedTime, error) {
 	if len(text) > document.MaxScalarBytes {
@@ -54,7 +54,7 @@ func ParseTypedTime(text string, now time.Time) (TypedTime, error) {
 	if instant, err := document.ParseTime(text); err == nil {
 		return TypedTime{instant: instant}, nil
 	}
-	if duration, err := time.ParseDuration(text); err == nil && strings.HasPrefix(text, "+") {
+	if duration, err := time.ParseDuration(text); err == nil && strings.IndexAny(text, "+-") == 0 {
 		return TypedTime{instant: now.Add(duration).Round(time.Second)}, nil
 	}
 	if dayFraction.MatchString(text) {
@@ -171,6 +171,15 @@ func (t TypedTime) Resolve(after time.Time, location *time.Location) time.Time {
 		date = time.Date(year, month, day+t.dayCount-1, 0, 0, 0, 0, time.UTC)
 	}
 	return FindLocalInstant(date.Add(time.Duration(t.minuteOfDay)*time.Minute), location)
+}
+
+// ResolveUnambiguously is Resolve for a cap, which must not start or end an hour off: it refuses a time that a change of the clocks skips or repeats.
+func (t TypedTime) ResolveUnambiguously(after time.Time, location *time.Location) (time.Time, error) {
+	instant := t.Resolve(after, location)
+	if problem, _, isAffected := strings.Cut(t.DescribeClockChange(instant), ";"); isAffected {
+		return time.Time{}, fmt.Errorf("%s in %s; give the time with its UTC offset", problem, location)
+	}
+	return instant, nil
 }
 
 // ResolveBefore is Resolve, except that a time of day or of the week is the last one earlier than end.
