@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -19,6 +20,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/token"
 	"github.com/veltra-depots/ampgrant/internal/testbed/localcluster"
 	"github.com/veltra-depots/ampgrant/internal/testbed/workload"
+	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 
 type devOptions struct {
@@ -49,7 +51,7 @@ later run in the same directory resumes with all its data.`,
 	flags.BoolVar(&options.cluster.AllowLoosening, "allow-loosening", false, "save --topology with allow_loosening=true, as for a higher rating than in the previous run")
 	flags.StringSliceVar(&config.RewiredChargerIDs, "confirm-rewired", nil, "save --topology with these `IDs` as confirm_rewired, for chargers that were on other circuits or phases in the previous run")
 	flags.IntVar(&config.BasePort, "base-port", 7400, "`port` of the api; simulators start 50 above it (0: any free range)")
-	flags.BoolVar(&options.isIdle, "idle", false, "start all chargers unplugged, with no plug churn")
+	flags.BoolVar(&options.isIdle, "idle", false, "start all chargers unplugged, with no plug churn and no departures")
 	addNodeCountAndNetworkFlags(flags, config)
 	flags.Uint64Var(&config.Seed, "seed", 1, "seed of the simulators")
 	flags.StringVar(&config.HistoryDirectory, "history-dir", "", "record a history for verify and bench in this `directory`")
@@ -58,8 +60,8 @@ later run in the same directory resumes with all its data.`,
 
 func runDev(command *cobra.Command, options devOptions) error {
 	ctx, config := command.Context(), options.cluster
-	var err error
-	if config.Fleet, err = loadDevFleet(options); err != nil {
+	fleet, isNewDemo, err := loadDevFleet(options)
+	if config.Fleet = fleet; err != nil {
 		return err
 	}
 	if err := checkFleetProtocol(config.Fleet, config.Protocol); err != nil {
@@ -77,26 +79,33 @@ func runDev(command *cobra.Command, options devOptions) error {
 		}
 		return err
 	}
+	// A history has no plans, so verify would expect equal sharing.
+	if isNewDemo && config.Churn && config.HistoryDirectory == "" {
+		if err := saveDemoPlanning(ctx, client.New(cluster.APIURL, cluster.Tokens[token.RoleOperator]), fleet, time.Now()); err != nil && ctx.Err() == nil {
+			return errors.Join(fmt.Errorf("save the demo's departures: %w", err), cluster.Stop())
+		}
+	}
 	printDevSummary(command.OutOrStdout(), cluster, config)
 	<-ctx.Done()
 	command.PrintErrln("Stopping the cluster")
 	return cluster.Stop()
 }
 
-func loadDevFleet(options devOptions) (*topology.Fleet, error) {
+func loadDevFleet(options devOptions) (fleet *topology.Fleet, isNewDemo bool, err error) {
 	if options.topologyFile != "" {
-		return fleetfile.Read(options.topologyFile)
+		fleet, err = fleetfile.Read(options.topologyFile)
+		return fleet, false, err
 	}
-	fleet, err := fleetfile.Read(filepath.Join(options.cluster.Directory, localcluster.TopologyFileName))
+	fleet, err = fleetfile.Read(filepath.Join(options.cluster.Directory, localcluster.TopologyFileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		fleet = localcluster.NewDemoFleet()
 		for _, charger := range workload.SelectOCPPChargers(fleet, options.cluster.Protocol) {
 			charger.Protocol, charger.OCPP = topology.ProtocolOCPP, &topology.OCPPModel{Trust: topology.TrustLeased}
 			charger.SettleSeconds = new(int32(5))
 		}
-		return fleet, nil
+		return fleet, true, nil
 	}
-	return fleet, err
+	return fleet, false, err
 }
 
 // checkFleetProtocol keeps --protocol from having no effect on the fleet of a file or a previous run.

@@ -42,8 +42,13 @@ type churn struct {
 	deadline time.Time
 }
 
+// GetChurnVehicleID returns the id of the vehicle that churn plugs in at a charger.
+func GetChurnVehicleID(chargerID string) string {
+	return "van-" + chargerID[max(len(chargerID)-maxIDTagLength+len("van-"), 0):]
+}
+
 func newChurn(config topology.Charger) *churn {
-	return &churn{vehicleID: "van-" + config.ID[max(len(config.ID)-maxIDTagLength+len("van-"), 0):], maxAmps: config.MaxAmps, phaseCount: len(config.GetPhaseMask().List())}
+	return &churn{vehicleID: GetChurnVehicleID(config.ID), maxAmps: config.MaxAmps, phaseCount: len(config.GetPhaseMask().List())}
 }
 
 // step returns the demand at now, after charging at activeAmps for one interval.

@@ -79,6 +79,8 @@ func (patch *ChargerPatch) applyToVehicle(now time.Time, v *vehicle, demand *cha
 		if patch.DepartureInSeconds != nil {
 			v.departureAt = now.Add(time.Duration(*patch.DepartureInSeconds * float64(time.Second)))
 		}
+	} else if v.speedup > 0 {
+		patchValue(&v.speedup, patch.EnergySpeedup)
 	}
 	if demand.MaxAmps == 0 && (isReplaced || patch.DemandMaxAmps != nil) {
 		*v = vehicle{}
