@@ -38,8 +38,7 @@ func (d *Divider) Update(now unit.Instant, storeTime unit.StoreTime, levels []*L
 }
 
 func (d *Divider) computeIdeals(levels []*Level, room layout.Counters) {
-	// Standby current rises only into less room than it may keep, or each arrival would withdraw what the last departure has raised.
-	d.subtractArrivals(room, 2)
+	d.subtractArrivals(room, raiseReservePercent)
 	standbyRoom, previous := d.standbyFree, []unit.Amps(nil)
 	for _, level := range levels {
 		for index := range d.Members {

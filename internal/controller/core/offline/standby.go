@@ -5,14 +5,18 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
-// idleCountPerArrival is the number of idle chargers for which a circuit keeps room for one arrival.
-const idleCountPerArrival = 10
+const (
+	// idleCountPerArrival is the number of idle chargers for which a circuit keeps room for one arrival.
+	idleCountPerArrival = 50
+	// raiseReservePercent of that room must be free for a share to rise, or a small change would withdraw it again.
+	raiseReservePercent = 125
+)
 
 // FitStandby sets standby to as much of each idle charger's share as fits room, which is what the present
 // caps leave beside all other targets. The result is never above the charger's share or MaxAmps.
 func (d *Divider) FitStandby(room layout.Counters, shares, standby []unit.Amps) {
 	clear(standby)
-	d.subtractArrivals(room, 1)
+	d.subtractArrivals(room, 100)
 	copy(d.free, d.standbyFree)
 	for index := range d.Members {
 		if m := &d.Members[index]; m.Role == Idle {
@@ -30,9 +34,9 @@ func (d *Divider) FitStandby(room layout.Counters, shares, standby []unit.Amps) 
 	d.fillStandby(nil, d.standbyFree, shares, standby)
 }
 
-// subtractArrivals sets d.standbyFree to room, less factor times what vehicles that arrive at once may take.
+// subtractArrivals sets d.standbyFree to room, less percent of what vehicles that arrive at once may take.
 // They then get their current without waiting for the withdrawal of any standby current.
-func (d *Divider) subtractArrivals(room layout.Counters, factor unit.Amps) {
+func (d *Divider) subtractArrivals(room layout.Counters, percent unit.Amps) {
 	idleCounts, highestAmps := d.free, d.standbyFree
 	clear(idleCounts)
 	clear(highestAmps)
@@ -46,7 +50,7 @@ func (d *Divider) subtractArrivals(room layout.Counters, factor unit.Amps) {
 	}
 	for counter, idleCount := range idleCounts {
 		// A circuit's only idle charger competes with no other for that room.
-		arrivalCount := min(factor*((idleCount+idleCountPerArrival-1)/idleCountPerArrival), max(idleCount-1, 0))
-		d.standbyFree[counter] = room[counter] - arrivalCount*highestAmps[counter]
+		arrivalCount := min((idleCount+idleCountPerArrival-1)/idleCountPerArrival, max(idleCount-1, 0))
+		d.standbyFree[counter] = room[counter] - arrivalCount*highestAmps[counter]*percent/100
 	}
 }

@@ -62,9 +62,10 @@ func (r *Reconciler) describeMembers(targets []unit.Amps) {
 			continue
 		}
 		m.LacksSteps, m.Budget = c.lacksSteps, offline.Budget(c.progress.Authority.GetOfflineState().RaisesRefilledAt)
+		m.NeededAmps = r.getSteadyAmps(index)
 		if !m.IsVacant {
 			m.Role, m.MinAmps, m.MaxAmps = offline.Plugged, demand.GetLowerAmps(config.MinAmps), min(targets[index], worstCaseTargets[index], c.progress.GrantedAmps)
-			m.NeededAmps, m.Priority, m.EnergyWh = max(limit.FloorAmps, r.getSteadyAmps(index)), limit.Priority, demand.EnergyWh
+			m.NeededAmps, m.Priority, m.EnergyWh = max(limit.FloorAmps, m.NeededAmps), limit.Priority, demand.EnergyWh
 			continue
 		}
 		m.Role, m.MinAmps, m.MaxAmps = offline.Idle, r.layout.GetLeastStandbyAmps(index), limit.CapAmps

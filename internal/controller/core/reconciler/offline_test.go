@@ -103,7 +103,7 @@ func TestStandbySharesDelayNoArrival(t *testing.T) {
 	f := newOfflineFixture(t, 130, 130, 5)
 	f.plug("a")
 	f.run(standbyRaiseTime)
-	require.Equal(t, []int32{32, 10, 8, 8, 8}, f.listFallbacks())
+	require.Equal(t, []int32{32, 16, 16, 13, 13}, f.listFallbacks())
 
 	for _, id := range []string{"a", "c", "d", "e"} {
 		f.devices[id].linkDelay = 400 * time.Millisecond
