@@ -12,8 +12,9 @@ import (
 )
 
 type nightOptions struct {
-	nightPath, tracePath, objective string
-	omitsDepartures, isJSON         bool
+	nightPath, tracePath, objective, outageTime string
+	offlinePercent                              int32
+	omitsDepartures, isJSON                     bool
 }
 
 func newBenchNightCommand() *cobra.Command {
@@ -33,8 +34,10 @@ The exit code is 1 if a limit or a cap is exceeded in any minute.`,
 	flags := command.Flags()
 	flags.StringVar(&options.nightPath, "night", "", "the night's JSON `file`")
 	flags.StringVar(&options.tracePath, "trace-file", "", "write each session's limits to this `file`")
-	flags.StringVar(&options.objective, "objective", "", "`name` of what to minimize once all vehicles fit: cost or peak")
+	flags.StringVar(&options.objective, "objective", "", "`name` of the plan's objective: cost, peak or steady")
 	flags.BoolVar(&options.omitsDepartures, "no-departures", false, "withhold the roster, so that the vehicles share equally")
+	flags.Int32Var(&options.offlinePercent, "offline-percent", 0, "give the depot this `percent` of its rating as an offline limit")
+	flags.StringVar(&options.outageTime, "uplink-fails-at", "", "cut the chargers off from this `time` on, such as 21:00, and omit later announcements of curtailments")
 	flags.BoolVar(&options.isJSON, "json", false, "print JSON")
 	_ = command.MarkFlagRequired("night") // It fails only for an unknown flag.
 	command.MarkFlagsMutuallyExclusive("objective", "no-departures")
@@ -43,14 +46,24 @@ The exit code is 1 if a limit or a cap is exceeded in any minute.`,
 
 func runNight(command *cobra.Command, options *nightOptions) error {
 	objective := chargeplan.Objective(options.objective)
-	if objective != chargeplan.ObjectiveNone && objective != chargeplan.ObjectiveCost && objective != chargeplan.ObjectivePeak {
-		return fmt.Errorf("--objective is %q, expected cost or peak", options.objective)
+	if objective != chargeplan.ObjectiveNone && objective != chargeplan.ObjectiveSteady && !objective.DefersCharging() {
+		return fmt.Errorf("--objective is %q, expected cost, peak or steady", options.objective)
 	}
 	n, err := night.ReadFile(options.nightPath)
 	if err != nil {
 		return err
 	}
 	controller := &night.ReconcilerController{Objective: objective, OmitsDepartures: options.omitsDepartures}
+	if options.offlinePercent != 0 {
+		if err := n.SetOfflinePercent(options.offlinePercent); err != nil {
+			return fmt.Errorf("--offline-percent: %w", err)
+		}
+	}
+	if options.outageTime != "" {
+		if controller.OutageMinute, err = n.PrepareOutage(options.outageTime); err != nil {
+			return fmt.Errorf("--uplink-fails-at: %w", err)
+		}
+	}
 	trace, err := night.Run(command.Context(), n, controller)
 	if err != nil {
 		return err
@@ -68,5 +81,9 @@ func runNight(command *cobra.Command, options *nightOptions) error {
 	if err != nil {
 		return err
 	}
-	return printRunResult(command, night.NewResult(n, figures, controller.ListPlanDurations()), options.isJSON)
+	result := night.NewResult(n, figures, controller.ListPlanDurations())
+	if options.offlinePercent != 0 {
+		result.FallbackWrites = controller.CountFallbackWrites()
+	}
+	return printRunResult(command, result, options.isJSON)
 }

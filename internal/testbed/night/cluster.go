@@ -42,6 +42,7 @@ type cluster struct {
 	byID      map[string]*device
 	// planDurations has the wall time of each plan.
 	planDurations []time.Duration
+	isCutOff      bool
 }
 
 type device struct {
@@ -52,6 +53,9 @@ type device struct {
 	deadline int64
 	// measuredAmps, unless it is nil, goes with the next Status.
 	measuredAmps *int32
+	// fallbackAmps is the fallback in the charger's flash, which has changed writeCount times.
+	fallbackAmps           int32
+	writeCount, raiseCount int
 }
 
 func newCluster(startTime time.Time, depot *wire.Depot) (*cluster, error) {
@@ -137,7 +141,10 @@ func (c *cluster) confirmOwner() error {
 }
 
 func (c *cluster) performActions(d *device, actions charger.Actions) {
-	if d.deadline = actions.Deadline; actions.Status != nil {
+	if actions.Persist != nil {
+		d.recordFallback(actions.Persist.FallbackAmps)
+	}
+	if d.deadline = actions.Deadline; actions.Status != nil && !c.isCutOff {
 		actions.Status.MeasuredAmps, d.measuredAmps = d.measuredAmps, nil
 		c.owner.HandleStatus(c.now, d.handle, d.route, actions.Status)
 	}
@@ -157,6 +164,9 @@ func (c *cluster) exchangeMessages() error {
 		if d.deadline <= c.readChargerClock() {
 			c.performActions(d, d.Advance(c.readChargerClock()))
 		}
+	}
+	if c.isCutOff {
+		return nil
 	}
 	for range maxRoundCount {
 		if err := c.confirmOwner(); err != nil {

@@ -32,6 +32,8 @@ type ReconcilerController struct {
 	Objective chargeplan.Objective
 	// OmitsDepartures leaves the depot to equal sharing.
 	OmitsDepartures bool
+	// OutageMinute is 0, or the minute from which the chargers are cut off.
+	OutageMinute int
 
 	setup   *Setup
 	depot   *wire.Depot
@@ -116,6 +118,9 @@ func (c *ReconcilerController) SetLimits(observation *Observation, limitAmps []i
 	minuteStart := leadDuration + time.Duration(observation.Minute)*time.Minute
 	if err := c.runUntil(minuteStart); err != nil {
 		return err
+	}
+	if c.OutageMinute > 0 && observation.Minute == c.OutageMinute {
+		c.cluster.cutUplink()
 	}
 	c.baseLoadAmps = int32(observation.BaseLoadAmps)
 	c.cluster.owner.SetPeakWatts(c.peak.recordMinute(observation, c.depot.ResolveVoltage()))

@@ -14,6 +14,8 @@ type Result struct {
 	PlanCount int     `json:"plan_count"`
 	// PlanP99Ms is wall time.
 	PlanP99Ms float64 `json:"plan_p99_ms"`
+	// FallbackWrites is nil without an offline limit.
+	FallbackWrites *FallbackWrites `json:"fallback_writes,omitempty"`
 }
 
 // NewResult combines a night's figures with the durations of its plans.
@@ -28,7 +30,7 @@ func NewResult(n *Night, figures *Figures, planDurations []time.Duration) *Resul
 // Format returns the figures as text.
 func (r *Result) Format() string {
 	sessionCount := float64(max(r.SessionCount, 1))
-	return fmt.Sprintf(`night      %s, %d sessions
+	text := fmt.Sprintf(`night      %s, %d sessions
 short      %d (optimum %d), of which stranded %d
 energy     %.0f kWh delivered, %.0f kWh missing (optimum %.0f)
 cost       %.2f EUR (optimum %.2f)
@@ -37,6 +39,10 @@ a session  %.2f stops, %.1f changes
 plans      %d, p99 %.1f ms
 `, r.Name, r.SessionCount, r.ShortCount, r.Optimum.ShortCount, r.StrandedCount, r.DeliveredKWh, r.MissingKWh, r.Optimum.MissingKWh,
 		r.CostEUR, r.Optimum.CostEUR, r.PeakKW, r.Optimum.PeakKW, float64(r.StopCount)/sessionCount, float64(r.ChangeCount)/sessionCount, r.PlanCount, r.PlanP99Ms)
+	if writes := r.FallbackWrites; writes != nil {
+		text += fmt.Sprintf("a charger  %.1f fallback writes, at most %d, and at most %d raises\n", writes.Mean, writes.Max, writes.MaxRaiseCount)
+	}
+	return text
 }
 
 // CheckValidity returns nil, because Score has refused any invalid trace.

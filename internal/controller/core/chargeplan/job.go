@@ -84,7 +84,15 @@ func (p *Planner) listJobs() {
 	}
 	needs := newNeedModel(s.Completions, p.jobs)
 	for index := range p.jobs {
-		p.jobs[index].setNeed(needs)
+		if p.jobs[index].setNeed(needs); s.Objective == ObjectiveSteady {
+			p.jobs[index].protectSteadyCurrent()
+		}
+	}
+}
+
+func (j *job) protectSteadyCurrent() {
+	if minutes := j.departureMinute - j.arrivalMinute; minutes > 0 {
+		j.result.protectedAmps = max(j.result.protectedAmps, j.minAmps, min(j.result.usableAmps, roundUpToAmps(j.highCharge/minutes)))
 	}
 }
 
@@ -151,7 +159,7 @@ func (p *Planner) newJob(session *Session, result, previous *Vehicle) job {
 	j.profile = newProfile(0, 0, usableRate, usableRate)
 	if session.hasBattery() {
 		j.profile = newProfile(j.convertToCharge(session.BatteryWh), session.TargetPercent, convertToRate(j.maxAmps), usableRate)
-	} else if s.Objective != ObjectiveNone && session.hasDeclaredNeed() {
+	} else if s.Objective.DefersCharging() && session.hasDeclaredNeed() {
 		// Deferring must leave time for a taper, so an unknown battery is assumed to be filled from a third.
 		j.profile = newProfile(j.convertToCharge(session.NeededWh*3/2), 100, convertToRate(j.maxAmps), usableRate)
 	}

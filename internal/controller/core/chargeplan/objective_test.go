@@ -101,3 +101,13 @@ func TestOverloadSuspendsTheObjective(t *testing.T) {
 		}
 	}
 }
+
+func TestSteadyLetsNoVehicleWait(t *testing.T) {
+	s := newFlatSnapshot(32, van{3, 4}, van{2, 4}, van{2, 20})
+	require.Equal(t, []unit.Amps{16, 16, 0}, listFloors(computePlan(s)))
+
+	s.Objective = chargeplan.ObjectiveSteady
+	plan := computePlan(s)
+	assert.Empty(t, plan.Problem)
+	assert.Equal(t, []unit.Amps{16, 10, 6}, listFloors(plan))
+}

@@ -86,7 +86,7 @@ const maxPriceAmount = 1 << 40
 
 func checkObjective(s *Snapshot) (problem string) {
 	switch s.Objective {
-	case ObjectiveNone, ObjectivePeak:
+	case ObjectiveNone, ObjectivePeak, ObjectiveSteady:
 		return ""
 	case ObjectiveCost:
 		for index, price := range s.Prices {

@@ -9,12 +9,19 @@ import (
 // Objective is what a plan minimizes once every vehicle can be charged.
 type Objective string
 
-// Only ObjectiveCost and ObjectivePeak defer charging.
+// The objectives.
 const (
 	ObjectiveNone Objective = ""
 	ObjectiveCost Objective = "cost"
 	ObjectivePeak Objective = "peak"
+	// ObjectiveSteady protects the constant current that meets each vehicle's need. A depot that goes offline keeps only currents that it had.
+	ObjectiveSteady Objective = "steady"
 )
+
+// DefersCharging reports whether a plan may leave available current unused.
+func (o Objective) DefersCharging() bool {
+	return o == ObjectiveCost || o == ObjectivePeak
+}
 
 // Snapshot is the input of one plan. The planner modifies nothing that it refers to.
 type Snapshot struct {

@@ -116,7 +116,7 @@ func (p *Planner) tryMethod(input *Input, isOrderOnly bool) (result *Result, fai
 // Those may never come, so they must not cause shedding or a forecast shortfall.
 func (p *Planner) computePlan(d *depot, snapshot *chargeplan.Snapshot) *chargeplan.Plan {
 	possible := d.listPossibleSessions()
-	if snapshot.Objective == chargeplan.ObjectiveNone || len(possible) == 0 {
+	if !snapshot.Objective.DefersCharging() || len(possible) == 0 {
 		return p.core.ComputePlan(snapshot)
 	}
 	extended := *snapshot
