@@ -77,16 +77,14 @@ func (s *server) getRuleStatus(ctx context.Context, caller *wire.Token, input *r
 		status := s.waitForEnforcement(ctx, caller, tracker, waitTimeout)
 		return &ruleStatusOutput{Status: getWaitStatusCode(status), Body: status}, nil
 	}
-	// "saved" also covers an owner that is changing, so the query is retried.
-	var reportDeadline time.Time
+	// "saved" also covers an owner that is changing, or whose report on a total is on its way, so the query is retried.
+	isRetry := false
 	_, _ = retryAcrossOwners(ctx, s.directory, func(ctx context.Context, d *directory) (struct{}, error) {
-		if !reportDeadline.IsZero() {
+		if isRetry {
 			result = s.refreshTotal(ctx, caller, result)
 		}
 		tracker.update(ctx, d, result)
-		now := time.Now()
-		reportDeadline = cmp.Or(reportDeadline, now.Add(budgetReportTimeout))
-		if tracker.status.Status == client.RuleSaved || result.Total != nil && lacksBlockers(tracker.status) && now.Before(reportDeadline) {
+		if isRetry = true; tracker.status.Status == client.RuleSaved {
 			return struct{}{}, errOwnerUnavailable
 		}
 		return struct{}{}, nil

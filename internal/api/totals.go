@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/pkg/client"
@@ -11,10 +10,6 @@ import (
 
 // Owners know only their budgets, which move while the total holds. So whether a total
 // is enforced or secured comes from the store, and owners only name the chargers.
-
-// budgetReportTimeout is how long a status query waits for the store to learn of a cut
-// that the owners have finished. They report every 50 ms.
-const budgetReportTimeout = 250 * time.Millisecond
 
 // refreshTotal returns a new read of a rule with a total, which has the owners' later reports.
 // It returns previous for any other rule, if the read fails, or if the rule's version has changed.
@@ -29,12 +24,6 @@ func (s *server) refreshTotal(ctx context.Context, caller *wire.Token, previous 
 		return previous
 	}
 	return result
-}
-
-// lacksBlockers reports whether status is blocked, but names neither a charger nor a base load.
-func lacksBlockers(status client.RuleStatus) bool {
-	return status.Status == client.RuleBlocked && len(status.BaseLoadExcesses) == 0 &&
-		!slices.ContainsFunc(status.PendingDepots, func(depot client.PendingDepot) bool { return len(depot.Blockers) > 0 })
 }
 
 // listPendingBudgets returns the budgets that keep the total from being enforced, or with
@@ -55,8 +44,9 @@ func listPendingBudgets(total *wire.TotalStatus, isScheduled bool) (pending []*w
 func applyPendingBudgets(reports map[string]*wire.Enforcement, pending []*wire.Budget) {
 	for _, budget := range pending {
 		if report := reports[budget.DepotId]; report != nil {
+			// If the owner is within its budget, nothing blocks the total there, and only its report is on its way to the store.
+			report.Applied = report.Applied && budget.HasCurrentReport() && !report.Enforced
 			report.Enforced, report.Secured = false, false
-			report.Applied = report.Applied && budget.HasCurrentReport()
 			report.ExcessAmps = max(report.ExcessAmps, budget.HeldAmps-budget.Amps)
 		}
 	}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"encoding/json"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -39,8 +40,8 @@ func TestStatusOfATotalIncludesAReportThatIsOnItsWay(t *testing.T) {
 	}{
 		"first report":      {newTotalRead(0), newTotalRead(40), client.RuleEnforced},
 		"report of the cut": {newTotalRead(64), newTotalRead(40), client.RuleEnforced},
-		"no report":         {newTotalRead(64), newTotalRead(64), client.RuleBlocked},
-		"another version":   {newTotalRead(64), replaced, client.RuleBlocked},
+		"no report":         {newTotalRead(64), newTotalRead(64), client.RuleSaved},
+		"another version":   {newTotalRead(64), replaced, client.RuleSaved},
 	} {
 		t.Run(name, func(t *testing.T) {
 			status, err := startDelayedReport(t, test.first, test.second).admin.GetRuleStatus(t.Context(), "feeder", 0)
@@ -48,4 +49,14 @@ func TestStatusOfATotalIncludesAReportThatIsOnItsWay(t *testing.T) {
 			assert.Equal(t, test.expected, status.Status)
 		})
 	}
+}
+
+func TestListedTotalThatNoChargerBlocksReadsSaved(t *testing.T) {
+	response := startDelayedReport(t, newTotalRead(64), newTotalRead(40)).send("viewer", "GET /v1/rules:status?ids=feeder", "")
+
+	var list client.RuleStatusList
+	require.NoError(t, json.Unmarshal([]byte(response.body), &list))
+	require.Len(t, list.Statuses, 1)
+	assert.Equal(t, client.RuleSaved, list.Statuses[0].Status)
+	assert.Equal(t, []client.PendingDepot{{ID: "north", Status: client.RuleSaved}}, list.Statuses[0].PendingDepots)
 }
