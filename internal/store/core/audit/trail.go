@@ -38,12 +38,28 @@ var streams = [tierCount]*facts.Stream{
 }
 
 func newStream(id byte, budgetBytes uint64) *facts.Stream {
-	return &facts.Stream{ID: id, QueueBytes: QueueBytes, ReservedBytes: budgetBytes, Summarize: summarizeEntry}
+	return &facts.Stream{ID: id, QueueBytes: QueueBytes, ReservedBytes: budgetBytes, Summarize: summarizeEntry, ReadSpan: readEntrySpan}
 }
 
 func summarizeEntry(data []byte) facts.Summary {
 	entry := facts.MustDecode(data, &wire.AuditEntry{})
 	return facts.Summary{Start: entry.UnixMicros, End: entry.UnixMicros, Terms: []string{entry.Rule.GetId(), entry.TokenId}}
+}
+
+// readEntrySpan decodes only the leading integers of an entry, which include its date.
+func readEntrySpan(data []byte) facts.Summary {
+	const unixMicrosField = 3
+	for len(data) > 0 {
+		number, wireType, tagBytes := protowire.ConsumeTag(data)
+		if wireType != protowire.VarintType {
+			break
+		}
+		value, valueBytes := protowire.ConsumeVarint(data[tagBytes:])
+		if data = data[tagBytes+valueBytes:]; number == unixMicrosField {
+			return facts.Summary{Start: int64(value), End: int64(value)}
+		}
+	}
+	return facts.Summary{}
 }
 
 // ListBudgets returns one budget for each tier, so that no tier evicts another's entries.

@@ -30,6 +30,8 @@ type Stream struct {
 	// ReservedBytes is the part of its Budget that no other stream can take.
 	ReservedBytes uint64
 	Summarize     func(data []byte) Summary
+	// ReadSpan, unless it is nil, is a cheaper Summarize that leaves out the terms. A full queue calls it for each fact that it drops.
+	ReadSpan func(data []byte) Summary
 	// Merge, unless it is nil, returns fewer facts that stand for stored, with a subset of their numbers and in order.
 	Merge func(records kv.Reader, stored []Fact) ([]Fact, error)
 }
