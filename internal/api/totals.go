@@ -45,7 +45,8 @@ func applyPendingBudgets(reports map[string]*wire.Enforcement, pending []*wire.B
 	for _, budget := range pending {
 		if report := reports[budget.DepotId]; report != nil {
 			// If the owner is within its budget, nothing blocks the total there, and only its report is on its way to the store.
-			report.Applied = report.Applied && budget.HasCurrentReport() && !report.Enforced
+			isWithinBudget := report.Enforced && len(report.Blockers) == 0 && report.BaseLoadExcess == nil
+			report.Applied = report.Applied && budget.HasCurrentReport() && !isWithinBudget
 			report.Enforced, report.Secured = false, false
 			report.ExcessAmps = max(report.ExcessAmps, budget.HeldAmps-budget.Amps)
 		}

@@ -60,3 +60,14 @@ func TestListedTotalThatNoChargerBlocksReadsSaved(t *testing.T) {
 	assert.Equal(t, client.RuleSaved, list.Statuses[0].Status)
 	assert.Equal(t, []client.PendingDepot{{ID: "north", Status: client.RuleSaved}}, list.Statuses[0].PendingDepots)
 }
+
+// An owner reports every total as enforced, and names what exceeds its budget.
+func TestDepotThatExceedsItsBudgetStaysBlocked(t *testing.T) {
+	for _, report := range []*wire.Enforcement{{Blockers: []*wire.Blocker{{}}}, {BaseLoadExcess: &wire.BaseLoadExcess{}}} {
+		report.Applied, report.Enforced = true, true
+
+		applyPendingBudgets(map[string]*wire.Enforcement{"north": report}, newTotalRead(64).Total.Budgets)
+
+		assert.True(t, report.Applied && !report.Enforced, "%v", report)
+	}
+}
