@@ -13,6 +13,9 @@ const maxNamedBlockers = 3
 
 // explainStatus starts with what is wrong with a charger, if anything is.
 func explainStatus(status *client.ChargerStatus) (text string) {
+	if status.Planned {
+		return status.ID + " is planned, and counts as 0 A until it first connects."
+	}
 	if status.Fault != "" {
 		text = fmt.Sprintf("%s %s. ", status.ID, status.Fault)
 	}

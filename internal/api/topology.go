@@ -23,6 +23,10 @@ func (s *server) registerTopologyOperations(r *router) {
 		id: "patch-topology", route: "PATCH /v1/topology", summary: "Put and remove some depots atomically, and keep the others",
 		access: accessAdmin, bodyType: reflect.TypeFor[client.TopologyPatch](), maxBodyBytes: document.MaxBytes,
 	}, s.patchTopology)
+	register(r, operation{
+		id: "preview-topology", route: "POST /v1/topology:preview", summary: "List the vehicles that these depots would stop, and change nothing",
+		access: accessAdmin, bodyType: reflect.TypeFor[client.Fleet](), maxBodyBytes: largeBodyBytes,
+	}, s.previewTopology)
 	register(r, operation{id: "get-depot", route: "GET /v1/depots/{id}", summary: "Get a depot's configuration"}, s.getDepot)
 	register(r, operation{
 		id: "put-depot", route: "PUT /v1/depots/{id}", summary: "Create or replace a depot, given as JSON or YAML",
@@ -34,7 +38,7 @@ func (s *server) registerTopologyOperations(r *router) {
 		access: accessAdmin,
 	}, s.retireCharger)
 	register(r, operation{
-		id: "isolate-charger", route: "POST /v1/chargers/{id}/isolate", summary: "Attest that a draining charger is electrically isolated",
+		id: "isolate-charger", route: "POST /v1/chargers/{id}/isolate", summary: "Attest that a draining or planned charger is electrically isolated",
 		access: accessAdmin,
 	}, s.isolateCharger)
 	register(r, operation{

@@ -243,9 +243,12 @@ func (c *Controller) Preview(ctx context.Context, request *wire.PreviewRequest) 
 		if snapshot.HasFailed() {
 			return nil, errDepotFailed
 		}
-		if request.ReturnsDemands {
+		switch {
+		case change.Config != nil:
+			response.Changes = append(response.Changes, snapshot.PreviewEdit(change.Config, c.wideRules.Load())...)
+		case request.ReturnsDemands:
 			response.Demands = append(response.Demands, snapshot.PreviewDemand(change, wide))
-		} else {
+		default:
 			response.Changes = append(response.Changes, snapshot.Preview(change, wide)...)
 		}
 	}

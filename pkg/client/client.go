@@ -76,6 +76,8 @@ type request struct {
 	body   any
 	// singleAttempt is set for a request that is not safe to repeat.
 	singleAttempt bool
+	// isPreview is set for a POST that changes nothing.
+	isPreview bool
 	// isStream is set if the caller reads the response's body as it arrives.
 	isStream bool
 	// isEditable is set if the caller may write the response back, so that no field of it may be dropped.
@@ -83,7 +85,7 @@ type request struct {
 }
 
 func (r *request) isWrite() bool {
-	return r.method != http.MethodGet && !r.query.Has("dry_run")
+	return r.method != http.MethodGet && !r.isPreview && !r.query.Has("dry_run")
 }
 
 func newGetRequest(path string, query url.Values) request {

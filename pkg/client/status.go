@@ -95,6 +95,7 @@ type DepotFigures struct {
 	// WaitingCount counts chargers whose increase is pending.
 	WaitingCount  int32 `json:"waiting_count" required:"false"`
 	DrainingCount int32 `json:"draining_count" required:"false"`
+	PlannedCount  int32 `json:"planned_count,omitempty" doc:"Planned chargers that have not connected yet. No other count includes them"`
 	// NoFallbackCount counts chargers that would not charge without the uplink.
 	NoFallbackCount int32 `json:"no_fallback_count" required:"false"`
 	// OverCapCount counts circuits and chargers whose exposure exceeds their cap.
@@ -170,6 +171,7 @@ type ChargerStatus struct {
 	MeasuredAmps *int32 `json:"measured_amps,omitempty"`
 	// Settling is set if the charger has accepted a cut, and counts above its target until its settle_seconds have passed.
 	Settling bool `json:"settling,omitempty"`
+	Planned  bool `json:"planned,omitempty" doc:"It is attested to have no power, and has not connected yet"`
 	// Slow is set if the charger answers, but takes over a second to put a limit in force.
 	Slow            bool       `json:"slow,omitempty"`
 	Draining        bool       `json:"draining"`

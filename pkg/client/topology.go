@@ -61,6 +61,11 @@ func (c *Client) PatchTopology(ctx context.Context, patch *TopologyPatch, option
 	return fetchJSON[WriteResult](ctx, c, newWriteRequest(http.MethodPatch, "/v1/topology", patch, options))
 }
 
+// PreviewTopology returns the charging vehicles that would stop if depots replaced the stored ones. It changes nothing.
+func (c *Client) PreviewTopology(ctx context.Context, depots []Depot) (*Effect, error) {
+	return fetchJSON[Effect](ctx, c, request{method: http.MethodPost, path: "/v1/topology:preview", isPreview: true, body: &Fleet{Depots: depots}})
+}
+
 // GetDepot returns a depot's configuration and the topology's revision.
 func (c *Client) GetDepot(ctx context.Context, id string) (*Depot, uint64, error) {
 	return fetchVersionedJSON[Depot](ctx, c, newEditableRequest(getDepotPath(id), nil))

@@ -129,6 +129,10 @@ var directedMutations = []directedMutation{
 	{selectSequence("outage after a corrected clock"), mutation{"O4 the CSMS sets the clock", []edit{
 		{sessionBootFile, "reply.Payload = codec.StampTime(now, isBoot, reply.Payload)", "if s.config.Proxy == nil {\nreply.Payload = codec.StampTime(now, isBoot, reply.Payload)\n}"},
 	}}},
+	{selectSequence("planned stations that have connected"), mutation{"S20 a connection does not end the planning", []edit{
+		{"internal/store/core/state/planned.go", " && len(b.deviceID) == 0", ""},
+		{"internal/controller/core/authority/planned.go", " && len(c.binding.deviceID) == 0 && len(c.binding.retiredDeviceIDs) == 0", ""},
+	}}},
 	{selectSequence("failed write after a setup"), mutation{"O6 no guard", []edit{
 		{sessionSetupFile, "s.writeGuard(true, clearLevels)", "clearLevels(now)"},
 	}}},

@@ -41,7 +41,7 @@ var ocppMutations = []mutation{
 		{ocppMachineFile, "o.accepted = nil", ""},
 	}},
 	{"O6 new charger counts at 0 A", []edit{
-		{ocppAuthorityFile, "if !config.Draining {", "if false {"},
+		{ocppAuthorityFile, "if !config.Draining && !c.IsPlanned() {", "if false {"},
 	}},
 	{"O6 higher levels stay", []edit{
 		{sessionSetupFile, "level <= highestLevel", "level <= highestLevel && false"},

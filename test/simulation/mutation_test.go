@@ -112,7 +112,7 @@ func TestMutationsApplyAndCoverEveryRule(t *testing.T) {
 		coveredRules[strings.Fields(m.name)[0]] = true
 		m.writeOverlay(t)
 	}
-	for number := 1; number <= 19; number++ {
+	for number := 1; number <= 20; number++ {
 		require.Contains(t, coveredRules, fmt.Sprintf("S%d", number))
 	}
 	for number := 1; number <= 11; number++ {

@@ -55,6 +55,7 @@ var sequences = map[string]sequence{
 	"clock step beside a frozen clock":            {Features{HasMeters: true}, (*world).runClockStepBesideFrozenClock},
 	"renamed depot under a total":                 {Features{HasMeters: true, HasTotals: true}, (*world).runRenameUnderTotal},
 	"reconnect with a wrong clock":                {Features{HasOCPP: true}, (*world).runReconnectWithWrongClock},
+	"planned stations that have connected":        {Features{HasOCPP: true}, (*world).runOutdatedPlanning},
 	"failed write after a setup":                  {Features{HasOCPP: true}, (*world).runFailedWriteAfterSetup},
 	"failed writes around a restore":              {Features{HasOCPP: true}, (*world).runFailedWritesAroundRestore},
 	"second restore after a temporary guard":      {Features{HasOCPP: true}, (*world).runRestoreAfterTemporaryGuard},

@@ -66,7 +66,7 @@ func TestWaitCoversTheDepotsWhereAnEnforcedRuleStartsWithinADay(t *testing.T) {
 
 func TestStatementOfTheDefaultVoltageIsAChange(t *testing.T) {
 	const fleet = `{"depots": [{"id": "north", %s"circuits": [{"id": "main", "rating_amps": 63}]}]}`
-	_, output := runAgainstAPI(t, map[string]string{"GET /v1/topology": fmt.Sprintf(fleet, "")}, "topology diff -f -", fmt.Sprintf(fleet, `"voltage": 230, `))
+	_, output := runAgainstAPI(t, map[string]string{"GET /v1/topology": fmt.Sprintf(fleet, ""), "POST /v1/topology:preview": "{}"}, "topology diff -f -", fmt.Sprintf(fleet, `"voltage": 230, `))
 	assert.Contains(t, output, "voltage 230 (default) -> 230")
 }
 

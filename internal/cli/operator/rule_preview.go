@@ -30,12 +30,16 @@ func (r *report) addEffect(prefix string, effect *client.Effect) {
 		r.startTable("DEPOT", "CHARGER", "OLD TARGET", "NEW TARGET")
 	}
 	for _, change := range effect.TargetChanges {
-		newTarget := formatAmps(change.NewTargetAmps)
-		if change.PausedFirst {
-			newTarget += ", after a pause"
-		}
-		r.addRow(change.Depot, change.Charger, formatAmps(change.OldTargetAmps), newTarget)
+		r.addTargetChange(change)
 	}
+}
+
+func (r *report) addTargetChange(change client.TargetChange) {
+	newTarget := formatAmps(change.NewTargetAmps)
+	if change.PausedFirst {
+		newTarget += ", after a pause"
+	}
+	r.addRow(change.Depot, change.Charger, formatAmps(change.OldTargetAmps), newTarget)
 }
 
 // describeScheduleChange returns the predicate of a sentence about the rule.

@@ -192,6 +192,8 @@ func formatChargerState(charger *client.ChargerStatus) string {
 	switch {
 	case charger.Draining:
 		return "draining"
+	case charger.Planned:
+		return "planned"
 	case !charger.Connected:
 		return "disconnected"
 	case charger.UncontrolledReason != "":

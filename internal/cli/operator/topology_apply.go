@@ -44,12 +44,13 @@ type topologyPlan struct {
 // topologyResult is the JSON output of diff and apply.
 type topologyResult struct {
 	applyResult[topologyChange]
-	Notices         []string `json:"notices,omitempty"`
-	RewiredChargers []string `json:"rewired_chargers,omitempty"`
+	Notices         []string              `json:"notices,omitempty"`
+	RewiredChargers []string              `json:"rewired_chargers,omitempty"`
+	StoppedVehicles []client.TargetChange `json:"stopped_vehicles,omitempty"`
 }
 
 func (p *topologyPlan) newResult() topologyResult {
-	return topologyResult{applyResult[topologyChange]{Changes: p.changes}, p.fleet.Notices, p.rewiredIDs}
+	return topologyResult{applyResult: applyResult[topologyChange]{Changes: p.changes}, Notices: p.fleet.Notices, RewiredChargers: p.rewiredIDs}
 }
 
 func (s *session) planTopology(ctx context.Context, source topologySource) (*topologyPlan, error) {
@@ -122,7 +123,7 @@ func newTopologyDiffCommand() *cobra.Command {
 	var source topologySource
 	command := &cobra.Command{
 		Use:     "diff -f FILE",
-		Short:   "Show what a topology file would change, and which chargers would drain",
+		Short:   "Show what a topology file would change, and which vehicles it would stop",
 		Example: "  ampgrant topology diff -f depots.yaml\n  ampgrant topology diff -f north.csv --partial",
 		Args:    cobra.NoArgs,
 	}
@@ -132,9 +133,12 @@ func newTopologyDiffCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return s.printResult(plan.newResult(), func(r *report) {
+		result := plan.newResult()
+		s.previewStops(ctx, plan, &result)
+		return s.printResult(result, func(r *report) {
 			r.addTopologyNotices(plan.fleet.Notices)
 			r.addTopologyChanges(plan.changes)
+			r.addStoppedVehicles(plan, result.StoppedVehicles)
 			r.addRewiredChargers(plan.rewiredIDs)
 		})
 	})
@@ -182,7 +186,7 @@ func (s *session) applyTopology(ctx context.Context, source topologySource, opti
 		return err
 	}
 	result := plan.newResult()
-	if !options.AllowRemoval {
+	if s.previewStops(ctx, plan, &result); !options.AllowRemoval {
 		err = plan.checkRemovals(source.path)
 	}
 	if err == nil && len(plan.changes) > 0 {
@@ -191,6 +195,7 @@ func (s *session) applyTopology(ctx context.Context, source topologySource, opti
 	return cmp.Or(err, s.printResult(result, func(r *report) {
 		r.addTopologyNotices(plan.fleet.Notices)
 		r.addTopologyChanges(plan.changes)
+		r.addStoppedVehicles(plan, result.StoppedVehicles)
 		switch {
 		case result.WriteResult == nil:
 		case result.DryRun:

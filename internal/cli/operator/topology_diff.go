@@ -82,7 +82,7 @@ func indexElements(fleet *client.Fleet) map[elementKey]element {
 					{"max_amps", charger.MaxAmps}, {"min_amps", charger.GetMinAmps()}, {"fallback_amps", charger.FallbackAmps},
 					{"settle_seconds", charger.GetSettleSeconds()}, {"min_pause_seconds", charger.GetMinPauseSeconds()},
 					{"min_increase_interval_seconds", charger.GetMinIncreaseIntervalSeconds()},
-					{"hardware_max_amps", hardwareMaxAmps}, {"ocpp", formatOCPPModel(charger.GetOCPPModel())},
+					{"planned", charger.Planned}, {"hardware_max_amps", hardwareMaxAmps}, {"ocpp", formatOCPPModel(charger.GetOCPPModel())},
 				},
 			}
 		}
@@ -154,6 +154,7 @@ func diffTopology(stored, requested *client.Fleet) []topologyChange {
 
 // unremarkableValues are defaults that the description of an added or removed element omits.
 var unremarkableValues = map[string]any{
+	"planned": false,
 	"voltage": formatVoltage(nil), "max_base_load_amps": int32(0), "max_overload_percent": int32(topology.DefaultMaxOverloadPercent),
 	"protocol": topology.ProtocolNative, "settle_seconds": int32(0), "min_pause_seconds": int32(0),
 	"hardware_max_amps": int32(0), "ocpp": "{}", "offline_percent": formatOfflineLimit(nil), "offline_amps": formatOfflineLimit(nil),

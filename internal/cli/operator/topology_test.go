@@ -25,7 +25,7 @@ func TestSheetWithTwoSpellingsOfAnIDIsRefused(t *testing.T) {
 func TestFileWithoutAnOutputChangesNoStoredDCCharger(t *testing.T) {
 	const fleet = `{"depots": [{"id": "yard", "circuits": [{"id": "main", "rating_amps": 63}],
 		"chargers": [{"id": "bus", "circuit": "main", "max_amps": 32, "protocol": "ocpp", "ocpp": {"unit": "W"%s}}]}]}`
-	responses := map[string]string{"GET /v1/topology": fmt.Sprintf(fleet, `, "output": "dc"`)}
+	responses := map[string]string{"GET /v1/topology": fmt.Sprintf(fleet, `, "output": "dc"`), "POST /v1/topology:preview": "{}"}
 	_, output := runAgainstAPI(t, responses, "topology diff -f -", fmt.Sprintf(fleet, ""))
 	assert.Regexp(t, "(?s)without ocpp.output.*No changes", output)
 	_, output = runAgainstAPI(t, responses, "topology diff -f -", fmt.Sprintf(fleet, `, "output": "ac"`))

@@ -148,6 +148,8 @@ type DepotSummary struct {
 	AssertionFailure string `protobuf:"bytes,32,opt,name=assertion_failure,json=assertionFailure,proto3" json:"assertion_failure,omitempty"`
 	// Chargers to which a device is bound.
 	BoundCount int32 `protobuf:"varint,33,opt,name=bound_count,json=boundCount,proto3" json:"bound_count,omitempty"`
+	// Planned chargers that have not connected yet. No other count includes them.
+	PlannedCount int32 `protobuf:"varint,90,opt,name=planned_count,json=plannedCount,proto3" json:"planned_count,omitempty"`
 	// Chargers with an uncontrolled_reason, and with a fault.
 	UncontrolledCount int32 `protobuf:"varint,50,opt,name=uncontrolled_count,json=uncontrolledCount,proto3" json:"uncontrolled_count,omitempty"`
 	FaultyCount       int32 `protobuf:"varint,51,opt,name=faulty_count,json=faultyCount,proto3" json:"faulty_count,omitempty"`
@@ -346,6 +348,13 @@ func (x *DepotSummary) GetAssertionFailure() string {
 func (x *DepotSummary) GetBoundCount() int32 {
 	if x != nil {
 		return x.BoundCount
+	}
+	return 0
+}
+
+func (x *DepotSummary) GetPlannedCount() int32 {
+	if x != nil {
+		return x.PlannedCount
 	}
 	return 0
 }
@@ -775,6 +784,7 @@ type ChargerReport struct {
 	Settling bool `protobuf:"varint,43,opt,name=settling,proto3" json:"settling,omitempty"`
 	// The charger has not answered this owner, so limit_amps and fallback_amps are its stored ceilings.
 	LimitIsUpperBound bool `protobuf:"varint,44,opt,name=limit_is_upper_bound,json=limitIsUpperBound,proto3" json:"limit_is_upper_bound,omitempty"`
+	IsPlanned         bool `protobuf:"varint,90,opt,name=is_planned,json=isPlanned,proto3" json:"is_planned,omitempty"`
 	// The plan's forecast for the plugged vehicles.
 	Vehicles   []*VehicleReadiness `protobuf:"bytes,70,rep,name=vehicles,proto3" json:"vehicles,omitempty"`
 	Connectors []*ConnectorReport  `protobuf:"bytes,80,rep,name=connectors,proto3" json:"connectors,omitempty"`
@@ -999,6 +1009,13 @@ func (x *ChargerReport) GetSettling() bool {
 func (x *ChargerReport) GetLimitIsUpperBound() bool {
 	if x != nil {
 		return x.LimitIsUpperBound
+	}
+	return false
+}
+
+func (x *ChargerReport) GetIsPlanned() bool {
+	if x != nil {
+		return x.IsPlanned
 	}
 	return false
 }
@@ -1678,8 +1695,10 @@ type DepotPreview struct {
 	PutRules       []*Rule                `protobuf:"bytes,2,rep,name=put_rules,json=putRules,proto3" json:"put_rules,omitempty"`
 	DeletedRuleIds []string               `protobuf:"bytes,3,rep,name=deleted_rule_ids,json=deletedRuleIds,proto3" json:"deleted_rule_ids,omitempty"`
 	Reading        *Reading               `protobuf:"bytes,60,opt,name=reading,proto3" json:"reading,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set instead of those for an edit. The response then has only the vehicles that would stop.
+	Config        *Depot `protobuf:"bytes,90,opt,name=config,proto3" json:"config,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DepotPreview) Reset() {
@@ -1736,6 +1755,13 @@ func (x *DepotPreview) GetDeletedRuleIds() []string {
 func (x *DepotPreview) GetReading() *Reading {
 	if x != nil {
 		return x.Reading
+	}
+	return nil
+}
+
+func (x *DepotPreview) GetConfig() *Depot {
+	if x != nil {
+		return x.Config
 	}
 	return nil
 }
@@ -1958,7 +1984,7 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\n" +
 	"charger_id\x18\x01 \x01(\tR\tchargerId\"L\n" +
 	"\x12ListDepotsResponse\x126\n" +
-	"\x06depots\x18\x01 \x03(\v2\x1e.ampgrant.wire.v1.DepotSummaryR\x06depots\"\xbd\n" +
+	"\x06depots\x18\x01 \x03(\v2\x1e.ampgrant.wire.v1.DepotSummaryR\x06depots\"\xe2\n" +
 	"\n" +
 	"\fDepotSummary\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
@@ -1985,7 +2011,8 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\x14unsecured_rule_count\x18\x1f \x01(\x05R\x12unsecuredRuleCount\x12+\n" +
 	"\x11assertion_failure\x18  \x01(\tR\x10assertionFailure\x12\x1f\n" +
 	"\vbound_count\x18! \x01(\x05R\n" +
-	"boundCount\x12-\n" +
+	"boundCount\x12#\n" +
+	"\rplanned_count\x18Z \x01(\x05R\fplannedCount\x12-\n" +
 	"\x12uncontrolled_count\x182 \x01(\x05R\x11uncontrolledCount\x12!\n" +
 	"\ffaulty_count\x183 \x01(\x05R\vfaultyCount\x12+\n" +
 	"\x11overdrawing_count\x18\" \x01(\x05R\x10overdrawingCount\x127\n" +
@@ -2024,7 +2051,7 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\tcap_scope\x182 \x01(\tR\bcapScope\x12=\n" +
 	"\tbase_load\x18< \x01(\v2 .ampgrant.wire.v1.BaseLoadReportR\bbaseLoad\x12\"\n" +
 	"\rwatts_per_amp\x18P \x01(\x03R\vwattsPerAmp\x129\n" +
-	"\aoffline\x18( \x01(\v2\x1f.ampgrant.wire.v1.OfflineReportR\aoffline\"\xc6\t\n" +
+	"\aoffline\x18( \x01(\v2\x1f.ampgrant.wire.v1.OfflineReportR\aoffline\"\xe5\t\n" +
 	"\rChargerReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\acircuit\x18\x02 \x01(\tR\acircuit\x12\x19\n" +
@@ -2060,7 +2087,9 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\vreboot_amps\x18* \x01(\x05H\x02R\n" +
 	"rebootAmps\x88\x01\x01\x12\x1a\n" +
 	"\bsettling\x18+ \x01(\bR\bsettling\x12/\n" +
-	"\x14limit_is_upper_bound\x18, \x01(\bR\x11limitIsUpperBound\x12>\n" +
+	"\x14limit_is_upper_bound\x18, \x01(\bR\x11limitIsUpperBound\x12\x1d\n" +
+	"\n" +
+	"is_planned\x18Z \x01(\bR\tisPlanned\x12>\n" +
 	"\bvehicles\x18F \x03(\v2\".ampgrant.wire.v1.VehicleReadinessR\bvehicles\x12A\n" +
 	"\n" +
 	"connectors\x18P \x03(\v2!.ampgrant.wire.v1.ConnectorReportR\n" +
@@ -2126,12 +2155,13 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\x0ePreviewRequest\x126\n" +
 	"\x06depots\x18\x01 \x03(\v2\x1e.ampgrant.wire.v1.DepotPreviewR\x06depots\x124\n" +
 	"\x04wide\x18\x02 \x01(\v2 .ampgrant.wire.v1.WideRuleUpdateR\x04wide\x12'\n" +
-	"\x0freturns_demands\x18\x03 \x01(\bR\x0ereturnsDemands\"\xbd\x01\n" +
+	"\x0freturns_demands\x18\x03 \x01(\bR\x0ereturnsDemands\"\xee\x01\n" +
 	"\fDepotPreview\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x123\n" +
 	"\tput_rules\x18\x02 \x03(\v2\x16.ampgrant.wire.v1.RuleR\bputRules\x12(\n" +
 	"\x10deleted_rule_ids\x18\x03 \x03(\tR\x0edeletedRuleIds\x123\n" +
-	"\areading\x18< \x01(\v2\x19.ampgrant.wire.v1.ReadingR\areading\"\x86\x01\n" +
+	"\areading\x18< \x01(\v2\x19.ampgrant.wire.v1.ReadingR\areading\x12/\n" +
+	"\x06config\x18Z \x01(\v2\x17.ampgrant.wire.v1.DepotR\x06config\"\x86\x01\n" +
 	"\x0fPreviewResponse\x128\n" +
 	"\achanges\x18\x01 \x03(\v2\x1e.ampgrant.wire.v1.TargetChangeR\achanges\x129\n" +
 	"\ademands\x18\x02 \x03(\v2\x1f.ampgrant.wire.v1.DemandPreviewR\ademands\"\xad\x01\n" +
@@ -2192,7 +2222,8 @@ var file_ampgrant_wire_v1_inspect_proto_goTypes = []any{
 	(*ConnectorReport)(nil),        // 25: ampgrant.wire.v1.ConnectorReport
 	(*WideRuleUpdate)(nil),         // 26: ampgrant.wire.v1.WideRuleUpdate
 	(*Reading)(nil),                // 27: ampgrant.wire.v1.Reading
-	(*DepotDemand)(nil),            // 28: ampgrant.wire.v1.DepotDemand
+	(*Depot)(nil),                  // 28: ampgrant.wire.v1.Depot
+	(*DepotDemand)(nil),            // 29: ampgrant.wire.v1.DepotDemand
 }
 var file_ampgrant_wire_v1_inspect_proto_depIdxs = []int32{
 	2,  // 0: ampgrant.wire.v1.ListDepotsResponse.depots:type_name -> ampgrant.wire.v1.DepotSummary
@@ -2218,14 +2249,15 @@ var file_ampgrant_wire_v1_inspect_proto_depIdxs = []int32{
 	26, // 20: ampgrant.wire.v1.PreviewRequest.wide:type_name -> ampgrant.wire.v1.WideRuleUpdate
 	22, // 21: ampgrant.wire.v1.DepotPreview.put_rules:type_name -> ampgrant.wire.v1.Rule
 	27, // 22: ampgrant.wire.v1.DepotPreview.reading:type_name -> ampgrant.wire.v1.Reading
-	19, // 23: ampgrant.wire.v1.PreviewResponse.changes:type_name -> ampgrant.wire.v1.TargetChange
-	18, // 24: ampgrant.wire.v1.PreviewResponse.demands:type_name -> ampgrant.wire.v1.DemandPreview
-	28, // 25: ampgrant.wire.v1.DemandPreview.demand:type_name -> ampgrant.wire.v1.DepotDemand
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	28, // 23: ampgrant.wire.v1.DepotPreview.config:type_name -> ampgrant.wire.v1.Depot
+	19, // 24: ampgrant.wire.v1.PreviewResponse.changes:type_name -> ampgrant.wire.v1.TargetChange
+	18, // 25: ampgrant.wire.v1.PreviewResponse.demands:type_name -> ampgrant.wire.v1.DemandPreview
+	29, // 26: ampgrant.wire.v1.DemandPreview.demand:type_name -> ampgrant.wire.v1.DepotDemand
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_inspect_proto_init() }

@@ -85,6 +85,7 @@ func (m *DepotSummary) CloneVT() *DepotSummary {
 	r.UnsecuredRuleCount = m.UnsecuredRuleCount
 	r.AssertionFailure = m.AssertionFailure
 	r.BoundCount = m.BoundCount
+	r.PlannedCount = m.PlannedCount
 	r.UncontrolledCount = m.UncontrolledCount
 	r.FaultyCount = m.FaultyCount
 	r.OverdrawingCount = m.OverdrawingCount
@@ -250,6 +251,7 @@ func (m *ChargerReport) CloneVT() *ChargerReport {
 	r.Warning = m.Warning
 	r.Settling = m.Settling
 	r.LimitIsUpperBound = m.LimitIsUpperBound
+	r.IsPlanned = m.IsPlanned
 	r.DcMilliwattsPerAmp = m.DcMilliwattsPerAmp
 	if rhs := m.WorstCaseAmps; rhs != nil {
 		tmpVal := *rhs
@@ -504,6 +506,7 @@ func (m *DepotPreview) CloneVT() *DepotPreview {
 	r := new(DepotPreview)
 	r.DepotId = m.DepotId
 	r.Reading = m.Reading.CloneVT()
+	r.Config = m.Config.CloneVT()
 	if rhs := m.PutRules; rhs != nil {
 		tmpContainer := make([]*Rule, len(rhs))
 		for k, v := range rhs {
@@ -757,6 +760,9 @@ func (this *DepotSummary) EqualVT(that *DepotSummary) bool {
 		return false
 	}
 	if this.IsPlanInfeasible != that.IsPlanInfeasible {
+		return false
+	}
+	if this.PlannedCount != that.PlannedCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1074,6 +1080,9 @@ func (this *ChargerReport) EqualVT(that *ChargerReport) bool {
 		}
 	}
 	if this.DcMilliwattsPerAmp != that.DcMilliwattsPerAmp {
+		return false
+	}
+	if this.IsPlanned != that.IsPlanned {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1455,6 +1464,9 @@ func (this *DepotPreview) EqualVT(that *DepotPreview) bool {
 	if !this.Reading.EqualVT(that.Reading) {
 		return false
 	}
+	if !this.Config.EqualVT(that.Config) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1691,6 +1703,13 @@ func (m *DepotSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PlannedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PlannedCount))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.IsPlanInfeasible {
 		i--
@@ -2241,6 +2260,18 @@ func (m *ChargerReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsPlanned {
+		i--
+		if m.IsPlanned {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.DcMilliwattsPerAmp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DcMilliwattsPerAmp))
@@ -3129,6 +3160,18 @@ func (m *DepotPreview) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Config != nil {
+		size, err := m.Config.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd2
+	}
 	if m.Reading != nil {
 		size, err := m.Reading.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3503,6 +3546,9 @@ func (m *DepotSummary) SizeVT() (n int) {
 	if m.IsPlanInfeasible {
 		n += 3
 	}
+	if m.PlannedCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PlannedCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3740,6 +3786,9 @@ func (m *ChargerReport) SizeVT() (n int) {
 	}
 	if m.DcMilliwattsPerAmp != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DcMilliwattsPerAmp))
+	}
+	if m.IsPlanned {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4012,6 +4061,10 @@ func (m *DepotPreview) SizeVT() (n int) {
 	}
 	if m.Reading != nil {
 		l = m.Reading.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Config != nil {
+		l = m.Config.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -5032,6 +5085,25 @@ func (m *DepotSummary) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsPlanInfeasible = bool(v != 0)
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PlannedCount", wireType)
+			}
+			m.PlannedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PlannedCount |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6596,6 +6668,26 @@ func (m *ChargerReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPlanned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPlanned = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8303,6 +8395,42 @@ func (m *DepotPreview) UnmarshalVT(dAtA []byte) error {
 				m.Reading = &Reading{}
 			}
 			if err := m.Reading.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 90:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Config", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Config == nil {
+				m.Config = &Depot{}
+			}
+			if err := m.Config.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -293,6 +293,7 @@ type Charger struct {
 	SettleSeconds              int32  `protobuf:"varint,8,opt,name=settle_seconds,json=settleSeconds,proto3" json:"settle_seconds,omitempty"`
 	MinPauseSeconds            int32  `protobuf:"varint,9,opt,name=min_pause_seconds,json=minPauseSeconds,proto3" json:"min_pause_seconds,omitempty"`
 	MinIncreaseIntervalSeconds int32  `protobuf:"varint,10,opt,name=min_increase_interval_seconds,json=minIncreaseIntervalSeconds,proto3" json:"min_increase_interval_seconds,omitempty"`
+	IsPlanned                  bool   `protobuf:"varint,90,opt,name=is_planned,json=isPlanned,proto3" json:"is_planned,omitempty"`
 	// A circuit above the charger has an offline limit, so its fallback may be as high as max_amps (S19).
 	// It is derived, and stored because a draining charger keeps its config without its circuits.
 	HasDynamicFallback bool `protobuf:"varint,11,opt,name=has_dynamic_fallback,json=hasDynamicFallback,proto3" json:"has_dynamic_fallback,omitempty"`
@@ -401,6 +402,13 @@ func (x *Charger) GetMinIncreaseIntervalSeconds() int32 {
 		return x.MinIncreaseIntervalSeconds
 	}
 	return 0
+}
+
+func (x *Charger) GetIsPlanned() bool {
+	if x != nil {
+		return x.IsPlanned
+	}
+	return false
 }
 
 func (x *Charger) GetHasDynamicFallback() bool {
@@ -1006,7 +1014,7 @@ const file_ampgrant_wire_v1_model_proto_rawDesc = "" +
 	"\foffline_amps\x18\x06 \x01(\x05H\x01R\vofflineAmps\x88\x01\x01\x12*\n" +
 	"\x11high_reading_amps\x18\x1e \x01(\x05R\x0fhighReadingAmpsB\x17\n" +
 	"\x15_max_overload_percentB\x0f\n" +
-	"\r_offline_amps\"\xee\x03\n" +
+	"\r_offline_amps\"\x8d\x04\n" +
 	"\aCharger\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\acircuit\x18\x02 \x01(\tR\acircuit\x12\x19\n" +
@@ -1019,7 +1027,9 @@ const file_ampgrant_wire_v1_model_proto_rawDesc = "" +
 	"\x0esettle_seconds\x18\b \x01(\x05R\rsettleSeconds\x12*\n" +
 	"\x11min_pause_seconds\x18\t \x01(\x05R\x0fminPauseSeconds\x12A\n" +
 	"\x1dmin_increase_interval_seconds\x18\n" +
-	" \x01(\x05R\x1aminIncreaseIntervalSeconds\x120\n" +
+	" \x01(\x05R\x1aminIncreaseIntervalSeconds\x12\x1d\n" +
+	"\n" +
+	"is_planned\x18Z \x01(\bR\tisPlanned\x120\n" +
 	"\x14has_dynamic_fallback\x18\v \x01(\bR\x12hasDynamicFallback\x12*\n" +
 	"\x11hardware_max_amps\x18\x14 \x01(\x05R\x0fhardwareMaxAmps\x12/\n" +
 	"\x04ocpp\x18\x15 \x01(\v2\x1b.ampgrant.wire.v1.OcppModelR\x04ocpp\"\xff\x03\n" +

@@ -109,6 +109,7 @@ func (m *Charger) CloneVT() *Charger {
 	r.SettleSeconds = m.SettleSeconds
 	r.MinPauseSeconds = m.MinPauseSeconds
 	r.MinIncreaseIntervalSeconds = m.MinIncreaseIntervalSeconds
+	r.IsPlanned = m.IsPlanned
 	r.HasDynamicFallback = m.HasDynamicFallback
 	r.HardwareMaxAmps = m.HardwareMaxAmps
 	r.Ocpp = m.Ocpp.CloneVT()
@@ -464,6 +465,9 @@ func (this *Charger) EqualVT(that *Charger) bool {
 		return false
 	}
 	if !this.Ocpp.EqualVT(that.Ocpp) {
+		return false
+	}
+	if this.IsPlanned != that.IsPlanned {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -957,6 +961,18 @@ func (m *Charger) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsPlanned {
+		i--
+		if m.IsPlanned {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Ocpp != nil {
 		size, err := m.Ocpp.MarshalToSizedBufferVT(dAtA[:i])
@@ -1682,6 +1698,9 @@ func (m *Charger) SizeVT() (n int) {
 	if m.Ocpp != nil {
 		l = m.Ocpp.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsPlanned {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2853,6 +2872,26 @@ func (m *Charger) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPlanned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPlanned = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -52,6 +52,7 @@ func encodeCharger(charger *topology.Charger) *Charger {
 		MaxAmps:                    charger.MaxAmps,
 		MinAmps:                    charger.GetMinAmps(),
 		FallbackAmps:               charger.FallbackAmps,
+		IsPlanned:                  charger.Planned,
 		PhaseMask:                  uint32(charger.GetPhaseMask()),
 		SettleSeconds:              charger.GetSettleSeconds(),
 		MinPauseSeconds:            charger.GetMinPauseSeconds(),
@@ -127,7 +128,7 @@ func (c *Circuit) ResolveMaxOverloadPercent() int32 {
 // Decode converts the charger and leaves out values that equal their default.
 func (c *Charger) Decode() topology.Charger {
 	charger := topology.Charger{
-		ID: c.Id, Circuit: c.Circuit, MaxAmps: c.MaxAmps, FallbackAmps: c.FallbackAmps, Protocol: topology.Protocol(c.Protocol),
+		ID: c.Id, Circuit: c.Circuit, MaxAmps: c.MaxAmps, FallbackAmps: c.FallbackAmps, Protocol: topology.Protocol(c.Protocol), Planned: c.IsPlanned,
 	}
 	if c.MinAmps != topology.DefaultMinAmps {
 		charger.MinAmps = new(c.MinAmps)

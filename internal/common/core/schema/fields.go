@@ -114,6 +114,7 @@ var (
 	chargerFields = append(newConfirmedFields[wire.Charger](Schema2,
 		"protocol", "settle_seconds", "min_pause_seconds", "min_increase_interval_seconds", "hardware_max_amps", "ocpp", "ocpp.trust", "ocpp.lease_seconds",
 		"ocpp.reply_timeout_seconds", "ocpp.unit", "ocpp.efficiency_percent", "ocpp.connectors", "ocpp.limit_mode", "ocpp.firmware_version"),
+		newField("planned", Schema3, func(c *wire.Charger) *bool { return &c.IsPlanned }, nil),
 		newModelField("ocpp.resume_id_tag", Schema3, func(m *wire.OcppModel) *string { return &m.ResumeIdTag }),
 		newModelField("ocpp.keeps_transaction_at_zero", Schema3, func(m *wire.OcppModel) *bool { return &m.KeepsTransactionAtZero }),
 		field[wire.Charger]{

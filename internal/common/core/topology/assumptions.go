@@ -130,6 +130,9 @@ func CompareChargers(before, after *Charger) []Loosening {
 	if len(newPhases) > len(oldPhases) && after.GetOCPPModel().Output == OutputDC {
 		c.addLoosening("phases", oldPhases, newPhases, after.Phases == nil, "its limit in watts grows with its phases")
 	}
+	if after.Planned && !before.Planned {
+		c.addLoosening("planned", false, true, false, "unless it has connected, it would count as having no power")
+	}
 	if before.Protocol == ProtocolOCPP && after.Protocol != ProtocolOCPP {
 		c.addLoosening("protocol", before.Protocol, after.GetProtocol(), true, "it would be trusted fully, and lose its hardware_max_amps and ocpp settings")
 		return c.loosenings

@@ -93,6 +93,7 @@ func TestEachFieldOfACircuitHasADecision(t *testing.T) {
 func TestEachFieldOfAChargerHasADecision(t *testing.T) {
 	checkDecisions(t, `{"protocol": "ocpp", "max_amps": 32, "ocpp": {"unit": "W", "output": "dc"}}`, topology.CompareChargers, map[string][]string{
 		"max_amps":                      {"32 ! 16", "16 > 32"},
+		"planned":                       {"null ! true", "true > null"},
 		"hardware_max_amps":             {"100 ! null", "100 ! 99", "null > 100"},
 		"min_amps":                      {"12 ! null", "6 > 12"},
 		"phases":                        {"null ! [1,2]", "[2] ! null", "[1] > [2]"},

@@ -115,6 +115,8 @@ type Charger struct {
 	// MinIncreaseIntervalSeconds is the least time between two increases of the limit. It
 	// is nil for the protocol's default.
 	MinIncreaseIntervalSeconds *int32 `json:"min_increase_interval_seconds,omitempty" round:"up"`
+	// Planned attests that the charger has no power. It has no effect once a device has connected under the id.
+	Planned bool `json:"planned,omitempty" doc:"Attests that the charger has no power yet, so that it counts as 0 A until it first connects"`
 	// HardwareMaxAmps is what an OCPP charger can draw without any profile. It is 0 for MaxAmps.
 	HardwareMaxAmps int32 `json:"hardware_max_amps,omitempty" round:"up" power:"true"`
 	// OCPP describes the model of an OCPP charger. It is nil for the defaults.

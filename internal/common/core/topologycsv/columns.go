@@ -51,6 +51,7 @@ var columns = map[string]column{
 	"fallback_amps":                 {chargerColumn, newNumberConverter("A")},
 	"hardware_max_amps":             {chargerColumn, newNumberConverter("A")},
 	"phases":                        {chargerColumn, convertPhases},
+	"planned":                       {chargerColumn, convertBoolean},
 	"protocol":                      {chargerColumn, convertText},
 	"settle_seconds":                {chargerColumn, newNumberConverter("s")},
 	"min_pause_seconds":             {chargerColumn, newNumberConverter("s")},

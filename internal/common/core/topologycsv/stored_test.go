@@ -18,7 +18,7 @@ var fullSheet = [][3]string{
 	{"depot", "north", "north"}, {"circuit", "main", "panel"}, {"charger", "", "bus"},
 	{"time_zone", "Europe/Berlin"}, {"labels", "region=east"}, {"reserve_standby", "yes"}, {"voltage", "277 V"},
 	{"parent", "", "main"}, {"rating_amps", "400", "250"}, {"max_base_load_amps", "150", "20"}, {"max_overload_percent", "", "13 %"},
-	{"max_amps", "", "80"}, {"min_amps", "", "12"}, {"fallback_amps", "", "12"}, {"phases", "", "L1 L2"}, {"protocol", "", "OCPP"},
+	{"max_amps", "", "80"}, {"min_amps", "", "12"}, {"fallback_amps", "", "12"}, {"phases", "", "L1 L2"}, {"protocol", "", "OCPP"}, {"planned", "", "yes"},
 	{"settle_seconds", "", "20"}, {"min_pause_seconds", "", "90"}, {"min_increase_interval_seconds", "", "45"}, {"hardware_max_amps", "", "100"},
 	{"ocpp_trust", "", "Leased"}, {"ocpp_lease_seconds", "", "1 200 s"}, {"ocpp_reply_timeout_seconds", "", "90"}, {"ocpp_unit", "", "W"},
 	{"ocpp_output", "", "DC"}, {"ocpp_efficiency_percent", "", "85%"}, {"ocpp_connectors", "", "2"}, {"ocpp_limit_mode", "", "station"}, {"ocpp_firmware_version", "", "1.10"},

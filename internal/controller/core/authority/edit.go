@@ -87,6 +87,7 @@ func (c *Charger) copyKnowledge(now unit.Instant, old *Charger) {
 		c.withdrawSetup()
 	}
 	c.authority.ledger.CopyReservations(now, c.index, old.account)
+	c.EndPlanning(now) // The edit may have overtaken the write of the binding.
 	c.updateClockTrust(now)
 	c.copyUnstoredEvidence(now, old)
 	if old.isFenced {

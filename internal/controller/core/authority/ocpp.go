@@ -109,7 +109,7 @@ func (c *Charger) inheritSetup(now unit.Instant) {
 		c.withdrawSetup()
 	}
 	// A draining charger's ceilings cover it, and an isolated one must stay at 0 A.
-	if !config.Draining {
+	if !config.Draining && !c.IsPlanned() {
 		c.countUnlessTrusted(now)
 	}
 }
@@ -128,7 +128,8 @@ func (c *Charger) keepsOCPPSettings(old *Charger) bool {
 	// They need not have risen, because they may have been at the hardware maximum.
 	hasRisen := c.usable.LimitAmps > old.usable.LimitAmps || c.usable.FallbackAmps > old.usable.FallbackAmps
 	mayBeRaised := config.Draining && (hasRisen || old.account.HasReservationBelow(&c.usable))
-	return isSameModel && hasSamePhases && !mayBeRaised && config.Settle <= oldConfig.Settle && (c.isConfigured || !old.isConfigured)
+	hasSamePlanning := config.IsPlanned == oldConfig.IsPlanned || len(old.binding.deviceID) > 0
+	return isSameModel && hasSamePlanning && hasSamePhases && !mayBeRaised && config.Settle <= oldConfig.Settle && (c.isConfigured || !old.isConfigured)
 }
 
 // countUnlessTrusted holds an OCPP charger's hardware maximum until it accepts a later

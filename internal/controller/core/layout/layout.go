@@ -82,6 +82,8 @@ type Charger struct {
 	// These two are not in OCPP, an edit of which makes the owner forget the charger's limit. ResumeIDTag may be the depot's.
 	ResumeIDTag            string
 	KeepsTransactionAtZero bool
+	// IsPlanned is the topology's attestation, which the first connection ends.
+	IsPlanned bool
 	// Draining chargers get a target of 0 and count where they were (S13).
 	Draining bool
 	// IsForeign is set for a draining charger whose connection goes to another depot's owner.
@@ -209,6 +211,7 @@ func (l *Layout) addCharger(config *wire.Charger, path []int, draining bool) {
 		Settle:                 time.Duration(config.SettleSeconds) * time.Second * 101 / 100,
 		MinPause:               time.Duration(config.MinPauseSeconds) * time.Second,
 		MinIncreaseInterval:    time.Duration(config.MinIncreaseIntervalSeconds) * time.Second,
+		IsPlanned:              config.IsPlanned,
 		HardwareMaxAmps:        unit.Amps(config.HardwareMaxAmps),
 		OCPP:                   model,
 		ResumeIDTag:            cmp.Or(config.Ocpp.GetResumeIdTag(), l.resumeIDTag),

@@ -60,7 +60,19 @@ func (r *Reconciler) Attach(chargerID string, deviceID []byte) (Handle, error) {
 		return 0, err
 	}
 	r.dirty.Add(index)
+	r.hasPlannedDevice = r.hasPlannedDevice || r.layout.Chargers[index].IsPlanned
 	return r.chargers[index].handle, nil
+}
+
+// endPlanning counts the planned chargers that have just connected.
+func (r *Reconciler) endPlanning(now unit.Instant) {
+	r.hasPlannedDevice = false
+	for index := range r.chargers {
+		if r.authority.GetCharger(index).EndPlanning(now) {
+			r.handleExposureChange(index)
+			r.needsAllocation = true
+		}
+	}
 }
 
 // HandleHello follows the Attach of a connection, with the capabilities that its firmware has declared.

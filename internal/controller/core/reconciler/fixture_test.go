@@ -127,7 +127,10 @@ func (f *fixture) listIDs() []string {
 func (f *fixture) attachDevices() {
 	for _, id := range f.owner.GetClaim().ChargerIds {
 		var err error
-		d := f.devices[id]
+		d, isInstalled := f.devices[id]
+		if !isInstalled {
+			continue
+		}
 		d.handle, err = f.owner.Attach(id, []byte(id))
 		require.NoError(f.t, err)
 		f.sendHello(d)

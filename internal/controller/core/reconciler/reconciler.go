@@ -127,6 +127,8 @@ type layoutState struct {
 
 	needsAllocation  bool
 	hasNewSafetyRule bool
+	// hasPlannedDevice is set from an Attach of a charger with IsPlanned until the next Step.
+	hasPlannedDevice bool
 	// The targets depend on the exposure of the lagging chargers, or with isFrozen on that of all.
 	dependsOnExposure, isFrozen bool
 	// frozenCounters have more reserved than their caps allow, although those are known to hold.

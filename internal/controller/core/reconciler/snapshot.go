@@ -72,6 +72,8 @@ func (r *Reconciler) buildSnapshot(now unit.Instant, summary *wire.DepotSummary)
 			IsRefusing:        progress.IsConnected && progress.IsRefusing,
 			IsConnected:       progress.IsConnected,
 			IsFenced:          progress.Authority.IsFenced(),
+			IsBound:           progress.Authority.IsBound(),
+			IsPlanned:         r.isPlanned(index),
 			IsSlow:            progress.IsSlow(),
 			LacksSteps:        progress.LacksSteps,
 			KeepsLimit:        progress.Authority.KeepsLimit(),

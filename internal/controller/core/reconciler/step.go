@@ -55,6 +55,9 @@ func (r *Reconciler) step(now unit.Instant) (output Output) {
 
 // observeExposures advances the ledger to now, and updates the demand of each charger whose exposure has fallen.
 func (r *Reconciler) observeExposures(now unit.Instant) (expiryCount int) {
+	if r.hasPlannedDevice {
+		r.endPlanning(now)
+	}
 	presumedSums := r.authority.PresumesSums()
 	lowered, expiryCount := r.authority.Advance(now)
 	// A cap that was only presumed to hold may now need cuts, although no exposure has changed.

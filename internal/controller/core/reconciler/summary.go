@@ -71,6 +71,10 @@ func (r *Reconciler) buildSummary(now unit.Instant) *wire.DepotSummary {
 		countIf(&summary.StaleHighReadingCount, depot.GetObservedMaxAmps(circuit) > 0 || depot.IsReadingAboveMax(circuit) && r.readings.Find(circuit).State != meter.Valid)
 	}
 	for index := range r.chargers {
+		if r.isPlanned(index) {
+			summary.ChargerCount, summary.PlannedCount = summary.ChargerCount-1, summary.PlannedCount+1
+			continue
+		}
 		progress := r.chargers[index].progress
 		// A charger whose lease has ended keeps its target, but its fallback may be below the vehicle's minimum.
 		limitAmps, targetAmps := r.describeSteps(now, index)
@@ -95,6 +99,11 @@ func (r *Reconciler) buildSummary(now unit.Instant) *wire.DepotSummary {
 		countIf(&summary.OverCapCount, isOverCap(r.layout.GetChargerCounter(index)) && progress.Authority.IsEnforceable(r.policy.Chargers[index].CapAmps))
 	}
 	return summary
+}
+
+// isPlanned is false for a planned charger that counts because a restore may have lost its first connection.
+func (r *Reconciler) isPlanned(index int) bool {
+	return r.authority.GetCharger(index).IsPlanned() && r.ledger.GetAccount(index).GetExposure() == 0
 }
 
 func (r *Reconciler) countUnsecuredHorizons() (count int32) {

@@ -143,6 +143,7 @@ func (s *Snapshot) reportCharger(index int, explainer *explainer) *wire.ChargerR
 		UncontrolledReason: c.Description.UncontrolledReason,
 		Fault:              c.Description.Fault,
 		Warning:            c.Description.Warning,
+		IsPlanned:          c.IsPlanned,
 		Slow:               c.IsSlow,
 		Settling:           c.ExcessAmps > 0 && c.BlockerReason == "settling",
 		MeasuredAmps:       c.MeasuredAmps,

@@ -74,6 +74,8 @@ type Charger struct {
 	Description             delivery.Description
 	BlockerReason           string
 
+	IsBound, IsPlanned bool
+
 	IsConnected, IsResponsive, IsRefusing, IsFenced, IsSlow, LacksSteps, KeepsLimit, IsWaitingForStore bool
 }
 

@@ -205,6 +205,10 @@ func (s *State) fillSlots(rebuild depotRebuild, movable map[string]movableRecord
 		} else {
 			moved.record.followOCPPModel(charger, moved.previousConfig)
 		}
+		if moved.binding.isPlanned(charger) && !moved.previousConfig.GetIsPlanned() {
+			moved.record.attestIsolation()
+		}
+		// The edit may repeat a lost one, after which the charger has connected.
 		if s.mayHoldLostGrants(charger, &moved) {
 			moved.record.assumeLostGrants(charger)
 		}
@@ -266,7 +270,7 @@ func (s *State) retireCharger(write *wire.Write, chargerID string) *wire.WriteRe
 
 func (s *State) isolateCharger(write *wire.Write, chargerID string) *wire.WriteResult {
 	target, index, refusal := s.findCharger(chargerID)
-	if refusal == nil && !target.slots[index].isDraining {
+	if refusal == nil && !target.slots[index].isDraining && !target.depot.getBinding(index).isPlanned(target.slots[index].charger) {
 		refusal = refuse(wire.Refusal_CODE_CONFLICT, "charger_id", chargerID,
 			"is not draining; remove, move or retire the charger first")
 	}
@@ -274,8 +278,7 @@ func (s *State) isolateCharger(write *wire.Write, chargerID string) *wire.WriteR
 		return &wire.WriteResult{Refusal: refusal}
 	}
 	s.revision++
-	record := &target.depot.getWritableRecords()[index]
-	record.targetAmps, record.limitCeilingAmps, record.fallbackCeilingAmps, record.suspectedAmps, record.isOverdrawing = 0, 0, 0, 0, false
+	target.depot.getWritableRecords()[index].attestIsolation()
 	target.slots[index].isIsolated = true
 	s.rebuildDepots(newLayoutSet(target))
 	s.recordAudit(write.TokenId, actionIsolateCharger, chargerID)

@@ -1,0 +1,29 @@
+package api
+
+import (
+	"context"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/document"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/pkg/client"
+)
+
+// previewTopology leaves out the depots that do not exist yet, since they have no vehicle.
+func (s *server) previewTopology(ctx context.Context, caller *wire.Token, input *bodyInput) (*output[client.Effect], error) {
+	var fleet client.Fleet
+	if _, err := document.Parse(input.RawBody, &fleet, fleet.Complete); err != nil {
+		return nil, err
+	}
+	entries, previews := s.directory.getLatest().depots, map[string]*wire.DepotPreview{}
+	for index, depot := range fleet.Depots {
+		if entry := entries[depot.ID]; entry != nil && caller.CanAccessDepot(entry.Id, entry.Labels) {
+			previews[depot.ID] = &wire.DepotPreview{DepotId: depot.ID, Config: wire.EncodeDepot(&fleet.Depots[index])}
+		}
+	}
+	endDecoding(ctx)
+	response, err := s.fetchPreviews(ctx, previews, &wire.PreviewRequest{})
+	if err != nil {
+		return nil, err
+	}
+	return &output[client.Effect]{*newEffect(convertAll(response.Changes, convertTargetChange))}, nil
+}
