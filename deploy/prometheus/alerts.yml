@@ -36,6 +36,16 @@ groups:
           summary: No charger of depot {{ $labels.depot }} answers. They hold their fallbacks, and new rules do not reach them.
           runbook: docs/runbook.md#a-depot-is-offline
 
+      # The delay skips what a late arrival or a short cap causes, and a later plan makes up for.
+      - alert: AmpgrantVehiclesShort
+        expr: max by (depot) (ampgrant_controller_depot_short_vehicles) > 0
+        for: 10m
+        keep_firing_for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: In depot {{ $labels.depot }}, {{ $value }} vehicles are forecast to leave without their energy.
+          runbook: docs/runbook.md#vehicles-will-be-short
+
       - alert: AmpgrantDepotStopped
         expr: max by (depot) (ampgrant_controller_depot_assertion_failed) == 1
         labels: {severity: critical}

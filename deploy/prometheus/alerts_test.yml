@@ -294,3 +294,20 @@ tests:
         exp_samples:
           - {labels: '{alertname="AmpgrantArchiveLagging"}', value: 1}
           - {labels: '{alertname="AmpgrantRecoveryIncomplete"}', value: 1}
+
+  - name: a lasting shortfall fires for its depot, also through a takeover
+    interval: 15s
+    input_series:
+      - {series: 'ampgrant_controller_depot_short_vehicles{instance="controller-1", depot="north"}', values: 3x44 stale}
+      - {series: 'ampgrant_controller_depot_short_vehicles{instance="controller-2", depot="north"}', values: _x48 3x10}
+      - {series: 'ampgrant_controller_depot_short_vehicles{instance="controller-2", depot="south"}', values: 1x20 stale}
+    promql_expr_test:
+      - expr: &short count by (depot) (ALERTS{alertstate="firing", alertname="AmpgrantVehiclesShort"})
+        eval_time: 9m
+        exp_samples: []
+      - expr: *short
+        eval_time: 11m30s
+        exp_samples: [{labels: '{depot="north"}', value: 1}]
+      - expr: *short
+        eval_time: 14m
+        exp_samples: [{labels: '{depot="north"}', value: 1}]

@@ -109,24 +109,33 @@ func (s *session) fetchRosterFleet(ctx context.Context, roster *planningcsv.Rost
 	for index := range roster.Rows {
 		roster.Rows[index].Depot = cmp.Or(roster.Rows[index].Depot, defaultDepotID)
 	}
-	vehicleDepots := map[string]string{}
-	if slices.ContainsFunc(roster.Rows, func(row planningcsv.RosterRow) bool { return row.Depot == "" && row.Charger == "" }) {
-		vehicles, err := s.api.ListAllVehicles(ctx, client.VehicleFilter{Limit: maxPageSize})
-		if err != nil {
-			return planningcsv.Fleet{}, err
-		}
-		for _, vehicle := range vehicles {
-			vehicleDepots[vehicle.ID] = vehicle.Depot
-		}
+	vehicleDepots, err := s.fetchVehicleDepots(ctx, collectIDs(roster.Rows, func(row planningcsv.RosterRow) string { return row.Vehicle }))
+	if err != nil {
+		return planningcsv.Fleet{}, err
 	}
-	fleet, err := s.fetchPlanningFleet(ctx, collectIDs(roster.Rows, func(row planningcsv.RosterRow) string {
+	depotIDs := collectIDs(roster.Rows, func(row planningcsv.RosterRow) string {
 		if row.Charger != "" {
 			return row.Depot
 		}
 		return cmp.Or(row.Depot, vehicleDepots[row.Vehicle])
-	}))
+	})
+	fleet, err := s.fetchPlanningFleet(ctx, depotIDs)
+	// An id may differ from a depot's in its letter case.
+	if err == nil && !slices.Contains(depotIDs, "") && slices.ContainsFunc(depotIDs, func(id string) bool { return fleet.Locations[id] == nil }) {
+		fleet, err = s.fetchPlanningFleet(ctx, []string{""})
+	}
 	fleet.VehicleDepots = vehicleDepots
 	return fleet, err
+}
+
+// fetchVehicleDepots maps at least those of vehicleIDs that are registered to their depots. It ignores empty ids.
+func (s *session) fetchVehicleDepots(ctx context.Context, vehicleIDs []string) (map[string]string, error) {
+	vehicles, err := s.fetchVehicles(ctx, slices.DeleteFunc(vehicleIDs, func(id string) bool { return id == "" }))
+	depots := make(map[string]string, len(vehicles))
+	for id, vehicle := range vehicles {
+		depots[id] = vehicle.Depot
+	}
+	return depots, err
 }
 
 // splitByDepot divides changes, which are in the order of depots, into batches. It splits only a depot that exceeds one.

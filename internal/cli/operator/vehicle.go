@@ -57,13 +57,9 @@ func (s *session) applyVehicles(ctx context.Context, path, defaultDepotID string
 		return err
 	}
 	printNotices(s.command, vehicles.Notices...)
-	listed, err := s.api.ListAllVehicles(ctx, client.VehicleFilter{Limit: maxPageSize})
+	stored, err := s.fetchVehicles(ctx, collectIDs(vehicles.Rows, func(row planningcsv.VehicleRow) string { return row.ID }))
 	if err != nil {
 		return err
-	}
-	stored := make(map[string]client.Vehicle, len(listed))
-	for _, vehicle := range listed {
-		stored[vehicle.ID] = vehicle
 	}
 	if err := vehicles.Complete(stored, defaultDepotID); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
@@ -95,6 +91,31 @@ func (s *session) applyVehicles(ctx context.Context, path, defaultDepotID string
 		}
 	}
 	return s.printResult(result, func(r *report) { r.addItemChanges("vehicle", added, changed, nil, result.UnchangedCount, isDryRun) })
+}
+
+// fetchVehicles returns, by id, at least those of ids that are registered. A sheet is mostly about one depot, so
+// it lists that of the first vehicle, and the whole fleet only if that lacks one of ids.
+func (s *session) fetchVehicles(ctx context.Context, ids []string) (map[string]client.Vehicle, error) {
+	vehicles, depotIDs := map[string]client.Vehicle{}, []string{""}
+	if len(ids) == 0 {
+		return vehicles, nil
+	}
+	if first, err := s.api.GetVehicle(ctx, ids[0]); err == nil {
+		depotIDs = []string{first.Depot, ""}
+	}
+	for _, depotID := range depotIDs {
+		listed, err := s.api.ListAllVehicles(ctx, client.VehicleFilter{Depot: depotID, Limit: maxPageSize})
+		if err != nil {
+			return nil, err
+		}
+		for _, vehicle := range listed {
+			vehicles[vehicle.ID] = vehicle
+		}
+		if !slices.ContainsFunc(ids, func(id string) bool { return vehicles[id].ID == "" }) {
+			break
+		}
+	}
+	return vehicles, nil
 }
 
 // formatVehicle shows only the number of tags.

@@ -55,7 +55,7 @@ func TestRosterAsSpreadsheetsSaveItGivesTheSameDepartures(t *testing.T) {
 	for _, text := range []string{
 		clean, utf16,
 		"sep=;\r\nTouren Januar;;\r\n\r\nVehicle;Charger;Driver;Date;Arrival;Departure Time;Energy (kWh);Target %\r\nvan-1;-;M\xfcller;11.01.2027;18:30;6:00;60,5;\r\n;s1;;;;06:00:00;;0,8\r\nTotal;;;;;;60,5;\r\n",
-		"\ufeffvan,charger,expected arrival,leaves,energy [Wh],target_soc,\n" + `van-1,,6:30 PM,1/11/2027 6:00 AM,"60,500",,` + "\n,s1,,2027-01-11T06:00Z,,80%,\nvan-2,,,,,,\n",
+		"\ufeffvan,charger,expected arrival,leaves,energy [Wh],target_soc,\n" + `VAN-1,,6:30 PM,1/11/2027 6:00 AM,"60,500",,` + "\n,S1,,2027-01-11T06:00Z,,80%,\nvan-2,,,,,,\n",
 	} {
 		assert.Equal(t, expected, listDepartures(t, text, evening), text)
 	}
@@ -72,6 +72,7 @@ func TestWrongOrAmbiguousRosterIsRefusedWithItsLine(t *testing.T) {
 		header + "van-1,06:00,1.250":                 `line 2: energy "1.250": is ambiguous`,
 		header + "van-1,06:00,60 kW":                 "must be an energy",
 		header + "van-1,06:00,":                      "line 2: energy_wh: a departure needs an energy",
+		header + ",hh:mm,kWh\nvan-1,6:00,60":         "line 2: this row has units",
 		header + "van-1,,60":                         "line 2: departure: is empty",
 		header + "van-1,0.25,60":                     "count of days",
 		header + "van-1,5/6/2027 6:00,60":            "is ambiguous",

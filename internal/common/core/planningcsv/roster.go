@@ -48,11 +48,8 @@ var rosterFormat = &sheet.Format{
 	},
 }
 
-var (
-	totalLabel = regexp.MustCompile(`(?i)^((sub|grand )?totals?|sum|summe):?$`)
-	// midnightSuffix is what a spreadsheet adds to a date in a cell with a date and time format.
-	midnightSuffix = regexp.MustCompile(`(?i)[T ](0?0:00(:00)?|12:00(:00)?\pZ*AM)$`)
-)
+// midnightSuffix is what a spreadsheet adds to a date in a cell with a date and time format.
+var midnightSuffix = regexp.MustCompile(`(?i)[T ](0?0:00(:00)?|12:00(:00)?\pZ*AM)$`)
 
 // Roster is a sheet of departures whose times have no zones yet.
 type Roster struct {
@@ -99,9 +96,6 @@ type rosterParser struct {
 }
 
 func (p *rosterParser) addRow(r row) {
-	if r.getCell(departureColumn) == "" && slices.ContainsFunc(r.cells, totalLabel.MatchString) {
-		return
-	}
 	p.depotID = cmp.Or(parseCell(r, depotColumn, parseID), p.depotID)
 	p.date = cmp.Or(midnightSuffix.ReplaceAllString(r.getCell(dateColumn), ""), p.date)
 	if r.getCell(departureColumn) == "" {

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
+	"sync"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
@@ -53,7 +55,9 @@ type coverage struct {
 func (r *Roster) Resolve(name string, fleet Fleet) (*ResolvedRoster, error) {
 	resolved := &ResolvedRoster{name: name, now: r.now, coverages: map[string]*coverage{}}
 	var errs, notices invalid.List
+	findDepotID, findChargerID, findVehicleID := newIDFinder(fleet.Locations), newIDFinder(fleet.ChargerDepots), newIDFinder(fleet.VehicleDepots)
 	for _, row := range r.Rows {
+		row.Depot, row.Charger, row.Vehicle = findDepotID(row.Depot), findChargerID(row.Charger), findVehicleID(row.Vehicle)
 		if err := row.locate(fleet); err != nil {
 			errs.Add(err)
 			continue
@@ -75,6 +79,23 @@ func (r *Roster) Resolve(name string, fleet Fleet) (*ResolvedRoster, error) {
 	return resolved, nil
 }
 
+// newIDFinder returns a function that corrects the letter case of an id, if exactly one key of known matches it.
+func newIDFinder[Value any](known map[string]Value) func(id string) string {
+	getSpellings := sync.OnceValue(func() map[string][]string {
+		spellings := map[string][]string{}
+		for id := range known {
+			spellings[strings.ToLower(id)] = append(spellings[strings.ToLower(id)], id)
+		}
+		return spellings
+	})
+	return func(id string) string {
+		if _, exists := known[id]; !exists && id != "" && len(getSpellings()[strings.ToLower(id)]) == 1 {
+			return getSpellings()[strings.ToLower(id)][0]
+		}
+		return id
+	}
+}
+
 func (r *RosterRow) locate(fleet Fleet) error {
 	chargerDepotID, vehicleDepotID := fleet.ChargerDepots[r.Charger], fleet.VehicleDepots[r.Vehicle]
 	switch {
@@ -85,7 +106,7 @@ func (r *RosterRow) locate(fleet Fleet) error {
 	case r.Charger != "" && chargerDepotID == "":
 		return sheet.NewCellError(r.Line, chargerColumn, r.Charger, "no such charger")
 	}
-	if r.Depot = cmp.Or(r.Depot, chargerDepotID, vehicleDepotID); fleet.Locations[r.Depot] == nil {
+	if r.Depot = cmp.Or(r.Depot, chargerDepotID, vehicleDepotID); fleet.Locations[r.Depot] == nil || r.Charger == "" && vehicleDepotID == "" {
 		return sheet.NewCellError(r.Line, vehicleColumn, r.Vehicle, "no such vehicle; register it, or name its charger")
 	}
 	return nil

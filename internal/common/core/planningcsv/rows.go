@@ -84,7 +84,12 @@ func openReader(data []byte, format *sheet.Format, repeatableColumn string) (*re
 	return r, r.errors.Err()
 }
 
-// visitRows returns the errors that reading and visit have recorded.
+var (
+	totalLabel = regexp.MustCompile(`(?i)^((sub|grand )?totals?|sum|summe):?$`)
+	unitCell   = regexp.MustCompile(`(?i)^[(\[]?(.*[km]wh|%|€|hh:mm)[)\]]?$`)
+)
+
+// visitRows skips a row of totals. It returns the errors that reading and visit have recorded.
 func (r *reader) visitRows(visit func(row)) error {
 	for rowCount := 0; !r.errors.IsTruncated(); rowCount++ {
 		cells, line, err := r.table.ReadRow()
@@ -98,7 +103,11 @@ func (r *reader) visitRows(visit func(row)) error {
 		case rowCount == MaxRowCount:
 			return &invalid.Error{Line: line, Message: fmt.Sprintf("a sheet may have %d rows", MaxRowCount)}
 		}
-		if current := (row{r, line, cells}); current.checkUnnamedCells() {
+		switch current := (row{r, line, cells}); {
+		case totalLabel.MatchString(cmp.Or(cells...)):
+		case !strings.ContainsAny(strings.Join(cells, ""), "0123456789") && slices.ContainsFunc(cells, unitCell.MatchString):
+			r.errors.Add(&invalid.Error{Line: line, Message: "this row has units instead of values; delete it, or put each unit into the header, as in energy (kWh)"})
+		case current.checkUnnamedCells():
 			visit(current)
 		}
 	}

@@ -64,9 +64,6 @@ func ParseVehicles(data []byte) (*VehicleSheet, error) {
 	}
 	vehicles, lines, depotID := &VehicleSheet{header: r.table.Header}, map[string]int{}, ""
 	err = r.visitRows(func(r row) {
-		if totalLabel.MatchString(r.getCell(vehicleColumn)) {
-			return
-		}
 		// A merged cell has its value in its first row only.
 		depotID = cmp.Or(parseCell(r, depotColumn, parseID), depotID)
 		added := VehicleRow{Line: r.line, Vehicle: planning.Vehicle{

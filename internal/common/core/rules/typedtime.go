@@ -37,8 +37,8 @@ var (
 	// namedDatePattern has groups for a date with a month's name, and for the rest.
 	namedDatePattern = regexp.MustCompile(`^(\d\d?\.?[- ][a-z]{3,9}\.?[- ](?:\d{4}|\d\d)|[a-z]{3,9}\.? \d\d?,? \d{4})(?:[, ]+(.*))?$`)
 	leadingWord      = regexp.MustCompile(`^([a-z]+)\.?,? (.+)$`)
-	// dayFraction is how a spreadsheet saves a time in a cell without a time format.
-	dayFraction    = regexp.MustCompile(`^(0|\d{5})[.,]\d+$`)
+	// dayFraction is how a spreadsheet saves a time or a date in a cell without such a format.
+	dayFraction    = regexp.MustCompile(`^(0[.,]\d+$|\d{5}([.,]\d+)?( |$))`)
 	dateSeparators = strings.NewReplacer("-", " ", ".", "", ",", "")
 
 	errNotTypedTime = errors.New("must be a time such as 06:00, 2027-03-01 06:00 or 2027-03-01T06:00:00+01:00")
@@ -58,7 +58,7 @@ func ParseTypedTime(text string, now time.Time) (TypedTime, error) {
 		return TypedTime{instant: now.Add(duration).Round(time.Second)}, nil
 	}
 	if dayFraction.MatchString(text) {
-		return TypedTime{}, errors.New("may be a spreadsheet's count of days; format the cell as a time, or write it as HH:MM")
+		return TypedTime{}, errors.New("may be a spreadsheet's count of days; format the cell as a date or a time")
 	}
 	var typed TypedTime
 	timeOfDay, err := typed.parseDate(typed.parseDayName(text), now)
