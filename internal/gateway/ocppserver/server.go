@@ -26,8 +26,9 @@ import (
 )
 
 const (
-	upgradeTimeout = 10 * time.Second
-	maxHeaderBytes = 8 << 10
+	upgradeTimeout     = 10 * time.Second
+	maxHeaderBytes     = 8 << 10
+	minCompressedBytes = 4 << 10
 )
 
 // Router connects chargers to their depots' owners. It calls no method of a Connection
@@ -163,6 +164,8 @@ func (s *Server) upgrade(writer http.ResponseWriter, request *http.Request) {
 	countControlFrame := func() { c.update(c.session.HandleControlFrame) }
 	socket, err := websocket.Accept(writer, request, &websocket.AcceptOptions{
 		Subprotocols: versions,
+		// A context would keep a compressor of 1.2 MB for each connection. Profiles are too short to repay the CPU time.
+		CompressionMode: websocket.CompressionNoContextTakeover, CompressionThreshold: minCompressedBytes,
 		// Firmware libraries send arbitrary origins, and no browser holds a charger's credentials.
 		InsecureSkipVerify: true,
 		OnPingReceived: func(context.Context, []byte) bool {

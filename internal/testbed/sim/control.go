@@ -168,7 +168,7 @@ func (c controlAPI) replaceCharger(_ context.Context, request *chargerRequest) (
 }
 
 func (c controlAPI) addCharger(_ context.Context, request *chargerRequest) (*withBody[ChargerView], error) {
-	if err := topology.ValidateID("id", request.ID); err != nil {
+	if err := topology.ValidateChargerID("id", request.ID); err != nil {
 		return nil, huma.Error422UnprocessableEntity(err.Error())
 	}
 	d, err := c.fleet.addDevice(topology.Charger{ID: request.ID, MaxAmps: addedChargerMaxAmps})

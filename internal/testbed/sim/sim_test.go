@@ -298,7 +298,7 @@ func TestInvalidRequestIsRefusedAndChangesNothing(t *testing.T) {
 		{admin, "PATCH", "/c9", "{" + valid + "}", 404, "c9"},
 		{admin, "POST", "/c9/reboot", "", 404, "c9"},
 		{admin, "DELETE", "/c9", "", 404, "c9"},
-		{admin, "PUT", "/a%20b", "", 422, "a b"},
+		{admin, "PUT", "/a%2Cb", "", 422, "a,b"},
 		{admin, "PATCH", "/c1", "{" + valid + `, "uplink_loss": 1.5}`, 422, `"location":"body.uplink_loss","value":1.5`},
 		{admin, "PATCH", "/c1", "{" + valid + `, "latency": 1}`, 422, "body.latency"},
 		{admin, "PATCH", "/c1", `{"demand_max_amps": -1}`, 422, "body.demand_max_amps"},
