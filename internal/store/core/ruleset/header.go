@@ -58,6 +58,15 @@ func ReadHeader(data []byte) (header Header) {
 	return header
 }
 
+// MayHaveLabels takes the result of Encode, and reads only its first three fields.
+func MayHaveLabels(data []byte) bool {
+	consumeField(&data)
+	consumeField(&data)
+	number, _, scope := consumeField(&data)
+	// The generated encoder writes the fields of a scope in order, and the labels precede the depot.
+	return number != scopeField || len(scope) == 0 || scope[0]>>3 < depotField
+}
+
 func (h *Header) readScope(data []byte) {
 	for len(data) > 0 {
 		switch number, _, content := consumeField(&data); number {

@@ -43,40 +43,75 @@ func Load(encoded [][]byte) (Set, error) {
 		}
 		s.byID = byID.GetMap()
 	})
-	var targets groups[string]
-	var tables [tableCount]groups[int64]
+	var shards [shardCount]shard
+	var readers sync.WaitGroup
+	for index := range shards {
+		readers.Go(func() {
+			shards[index].readRules(encoded[index*len(encoded)/shardCount : (index+1)*len(encoded)/shardCount])
+		})
+	}
+	readers.Wait()
+	var targets []groups[string]
+	var tables [tableCount][]groups[int64]
+	for index := range shards {
+		part := &shards[index]
+		for tierIndex, count := range part.counts {
+			s.counts[tierIndex] = Count{All: s.counts[tierIndex].All + count.All, Wide: s.counts[tierIndex].Wide + count.Wide}
+		}
+		for _, rule := range part.wideRules {
+			s.wide.Set(rule.Id, rule)
+		}
+		targets = append(targets, part.targets)
+		for table := range tables {
+			tables[table] = append(tables[table], part.tables[table])
+		}
+	}
+	workers.Go(func() {
+		s.byTarget = buildMap(targets, func(key []byte, target string) []byte { return append(key, target...) })
+	})
+	for table := range tables {
+		workers.Go(func() { s.boundaries.tables[table] = buildMap(tables[table], appendPosition) })
+	}
+	workers.Wait()
+	return s, nil
+}
+
+// shardCount goroutines each read a range of the rules.
+const shardCount = 4
+
+// shard has the index entries of a range of rules.
+type shard struct {
+	counts    TierCounts
+	wideRules []*wire.Rule
+	targets   groups[string]
+	tables    [tableCount]groups[int64]
+}
+
+func (s *shard) readRules(encoded [][]byte) {
 	var target []byte
 	var boundaries []boundary
 	for _, data := range encoded {
 		header := ReadHeader(data)
 		s.counts[header.tierIndex].add(header.IsWide(), 1)
 		if header.IsWide() {
-			s.wide.Set(string(header.ID), Decode(data))
+			s.wideRules = append(s.wideRules, Decode(data))
 		} else {
 			target = header.appendTarget(target[:0])
-			group := targets.byKey[string(target)]
+			group := s.targets.byKey[string(target)]
 			if group == nil {
-				group = targets.addGroup(string(target))
+				group = s.targets.addGroup(string(target))
 			}
 			group.addEntry(header.ID, string([]byte{byte(getTierClass(header.tierIndex))}))
 		}
 		boundaries = appendBoundaries(boundaries[:0], header.Schedule, header.tierIndex)
 		for _, b := range boundaries {
-			group := tables[b.table].byKey[b.position]
+			group := s.tables[b.table].byKey[b.position]
 			if group == nil {
-				group = tables[b.table].addGroup(b.position)
+				group = s.tables[b.table].addGroup(b.position)
 			}
 			group.addEntry(header.ID, b.getValue(header.IsWide()))
 		}
 	}
-	workers.Go(func() {
-		s.byTarget = targets.buildMap(func(key []byte, target string) []byte { return append(key, target...) })
-	})
-	for table := range tables {
-		workers.Go(func() { s.boundaries.tables[table] = tables[table].buildMap(appendPosition) })
-	}
-	workers.Wait()
-	return s, nil
 }
 
 // startsWithIdentity tells a result of Encode from one of the generated encoder, in which the version follows the id.
@@ -125,14 +160,23 @@ func (g *group) takeString() (content []byte) {
 	return content
 }
 
-func (g *groups[Prefix]) buildMap(appendPrefix func([]byte, Prefix) []byte) packed.Map {
+// buildMap takes the groups of consecutive ranges of ids.
+func buildMap[Prefix cmp.Ordered](shards []groups[Prefix], appendPrefix func([]byte, Prefix) []byte) packed.Map {
+	var prefixes []Prefix
+	for _, part := range shards {
+		prefixes = slices.AppendSeq(prefixes, maps.Keys(part.byKey))
+	}
+	slices.Sort(prefixes)
 	var builder packed.Builder
 	var key []byte
-	for _, prefix := range slices.Sorted(maps.Keys(g.byKey)) {
+	for _, prefix := range slices.Compact(prefixes) {
 		key = appendPrefix(key[:0], prefix)
-		for entries, prefixBytes := g.byKey[prefix], len(key); len(*entries) > 0; {
-			key = append(key[:prefixBytes], entries.takeString()...)
-			builder.Append(key, entries.takeString())
+		prefixBytes := len(key)
+		for _, part := range shards {
+			for entries := part.byKey[prefix]; entries != nil && len(*entries) > 0; {
+				key = append(key[:prefixBytes], entries.takeString()...)
+				builder.Append(key, entries.takeString())
+			}
 		}
 	}
 	return builder.GetMap()

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/ruleset"
 )
 
 // ComputeChecksum returns the SHA-256 of the encoded snapshot with the entries of each
@@ -54,14 +55,23 @@ type checksumWriter struct {
 
 func (w *checksumWriter) Write(data []byte) (int, error) {
 	w.pending = append(w.pending, data...)
-	if hashedBytes := w.hashFields(w.pending, w.maps); hashedBytes > 0 {
+	if hashedBytes := w.hashFields(w.pending, w.maps, true); hashedBytes > 0 {
 		w.pending = append(w.pending[:0], w.pending[hashedBytes:]...)
 	}
 	return len(data), nil
 }
 
+// isRuleWithoutLabels spares most of a snapshot the search for maps. Its hash is the same.
+func isRuleWithoutLabels(number protowire.Number, field []byte) bool {
+	if number != rulesField {
+		return false
+	}
+	content, _ := protowire.ConsumeBytes(field[protowire.SizeTag(number):])
+	return !ruleset.MayHaveLabels(content)
+}
+
 // hashFields hashes the complete fields at the start of data, and returns their size.
-func (w *checksumWriter) hashFields(data []byte, maps mapIndex) int {
+func (w *checksumWriter) hashFields(data []byte, maps mapIndex, isTopLevel bool) int {
 	var mapEntries [][]byte
 	// The fields from plainStart to offset contain no map, and are hashed at once.
 	plainStart, offset := 0, 0
@@ -71,7 +81,7 @@ func (w *checksumWriter) hashFields(data []byte, maps mapIndex) int {
 			break
 		}
 		field := data[offset : offset+fieldBytes]
-		if nested, hasMap := maps[number]; hasMap {
+		if nested, hasMap := maps[number]; hasMap && (!isTopLevel || !isRuleWithoutLabels(number, field)) {
 			w.hash.Write(data[plainStart:offset])
 			plainStart = offset + fieldBytes
 			if nested == nil {
@@ -79,7 +89,7 @@ func (w *checksumWriter) hashFields(data []byte, maps mapIndex) int {
 			} else {
 				content, _ := protowire.ConsumeBytes(field[protowire.SizeTag(number):])
 				w.hash.Write(field[:fieldBytes-len(content)])
-				w.hashFields(content, nested)
+				w.hashFields(content, nested, false)
 			}
 		}
 		offset += fieldBytes

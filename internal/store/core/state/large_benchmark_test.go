@@ -1,7 +1,9 @@
 package state_test
 
 import (
+	"bytes"
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -70,4 +72,34 @@ func putChargingHub(h *harness, chargerCount int) {
 func BenchmarkRenameDepot(b *testing.B) {
 	const chargerCount = 3_400
 	benchmarkOnNewState(b, func(h *harness) { putChargingHub(h, chargerCount) }, newTopologyWrite([]string{"hub"}, newHubDepot("renamed", chargerCount)))
+}
+
+// BenchmarkStart times what a store does with its snapshot before it serves.
+func BenchmarkStart(b *testing.B) {
+	h := newSilentHarness(b)
+	fleet := newFleet(100, 150)
+	h.putDepots(fleet...)
+	for batch := range 3 {
+		write := newNumberedBatch("operator", fmt.Sprint("batch", batch), state.MaxBatchOperationCount, nil)
+		for index, operation := range write.GetRules().Operations {
+			operation.Rule = newRule("operator", &wire.Scope{Charger: fleet[index%100].Chargers[index/100%150].Id})
+			operation.Rule.Daily = &wire.DailyWindow{Start: fmt.Sprintf("18:%02d", index%59), End: "18:59"}
+		}
+		h.requireSaved(write)
+	}
+	h.state.ConfirmFacts([]*wire.FactPosition{{Stream: 2, Number: math.MaxUint32}})
+	var snapshot bytes.Buffer
+	require.NoError(b, h.state.TakeSnapshot().Encode(&snapshot))
+	b.Run("load", func(b *testing.B) {
+		for b.Loop() {
+			_, _, err := state.Decode(snapshot.Bytes())
+			require.NoError(b, err)
+		}
+	})
+	b.Run("checksum", func(b *testing.B) {
+		for b.Loop() {
+			_, err := h.state.TakeSnapshot().ComputeChecksum()
+			require.NoError(b, err)
+		}
+	})
 }
