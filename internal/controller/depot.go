@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/chargeplan"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
@@ -41,6 +42,8 @@ type depot struct {
 	samples      []sample
 	nextSampleAt time.Duration
 	paths        []chargerPaths // By reconciler.Handle.
+	// recordedDirectives is nil without a Recorder, and without departures.
+	recordedDirectives map[string]chargeplan.Directive
 }
 
 // getRouteLocked returns what the reconciler knows of a charger's paths. It changes when
@@ -182,6 +185,9 @@ func (c *Controller) stepDepotLocked(d *depot) {
 			"depot", d.id, "assertion", failure.Message, "stack", string(failure.Stack))
 	}
 	d.deadline.Store(int64(d.reconciler.GetDeadline()))
+	if output.HasNewDirectives {
+		c.recordOrderLocked(d)
+	}
 	c.queueDeliveriesLocked(d, output.Deliveries)
 	if output.Write != nil {
 		c.metrics.writes.Inc()

@@ -9,6 +9,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/planning"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/roster"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
 	"github.com/veltra-depots/ampgrant/pkg/charger"
 )
@@ -321,7 +322,7 @@ func (w *world) runUnresumableStations() {
 	w.settleQuirks()
 	var running []*station
 	for _, s := range w.stations {
-		if s.charger.GetDrawAmps() > 0 {
+		if s.charger.GetDrawAmps() > 0 && s.charger.Config.Version == codec.Version16 { // In 2.0.1 the gateway can make it keep its transaction.
 			running = append(running, s)
 		}
 	}
@@ -331,8 +332,8 @@ func (w *world) runUnresumableStations() {
 	}
 	w.runUntil(w.now + steadyDuration)
 	for _, s := range running {
-		if report := s.slot.owner.findDepot(s.slot.depotID).reconciler.Snapshot(s.slot.owner.readClock()).Report(s.slot.id); report.Chargers[0].TargetAmps == 0 && report.Chargers[0].Constraint.Kind == "plan" {
-			w.oracle.reportViolation(PropertyNoStop, "a plan pauses %v, which cannot resume", s)
+		if s.charger.GetDrawAmps() == 0 {
+			w.oracle.recordViolation(PropertyNoStop, "a plan pauses %v, which cannot resume", s)
 		}
 	}
 }

@@ -32,8 +32,8 @@ const (
 // An event file is a header followed by records. Integers are little-endian.
 const (
 	magic = "AMPGHIST"
-	// formatVersion 2 added status_received and previous_status_clock. A Reader also opens version 1.
-	formatVersion = 2
+	// formatVersion 2 added status_received and previous_status_clock, and 3 order_changed. A Reader also opens the earlier ones.
+	formatVersion = 3
 
 	versionOffset = 8
 	// committedOffset locates the size of the header and all complete records.

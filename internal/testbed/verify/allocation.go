@@ -18,6 +18,9 @@ type ruleSet struct {
 	capAmps      []int32 // the same, less the maximum base load
 	priorities   []int32 // by charger
 	floorAmps    []int32 // by charger
+	// directives is by charger, and nil without a plan. It is from the owner with orderEpoch.
+	directives []directive
+	orderEpoch uint64
 }
 
 func newRuleSet(d *depot) *ruleSet {
@@ -87,6 +90,8 @@ type demand struct {
 	// isFixed makes the charger a load of fixedAmps that takes no part.
 	isFixed   bool
 	fixedAmps int32
+	// unpacedAmps, unless it is 0, is maxAmps once an increase interval has ended.
+	unpacedAmps int32
 }
 
 // allocator computes the reference targets of a depot, by the steps that
@@ -102,6 +107,8 @@ type allocator struct {
 	// A charger that isBounded gets at most its worstCaseAmps.
 	isBounded     []bool
 	worstCaseAmps []int32
+	// planned is nil without a plan.
+	planned []planned
 	// admissionOrder is kept between calls, because it is then nearly sorted.
 	admissionOrder []*charger
 	admitted       []*charger
@@ -117,7 +124,7 @@ func newAllocator(rules *ruleSet) *allocator {
 	}
 }
 
-func (a *allocator) allocate(baseLoad phaseSums) {
+func (a *allocator) assignFixedLoads(baseLoad phaseSums) {
 	clear(a.targets)
 	copy(a.loads, baseLoad)
 	a.allocatedBaseLoad = baseLoad
@@ -126,6 +133,10 @@ func (a *allocator) allocate(baseLoad phaseSums) {
 			a.assignAmps(c, a.demands[c.index].fixedAmps)
 		}
 	}
+}
+
+func (a *allocator) shareEqually(baseLoad phaseSums) {
+	a.assignFixedLoads(baseLoad)
 	a.admitVehicles()
 	if a.depot.reserveStandby {
 		a.assignStandby()
@@ -153,6 +164,9 @@ func (a *allocator) getHeadroom(c *charger) int32 {
 	if a.isBounded[c.index] {
 		headroom = min(headroom, a.worstCaseAmps[c.index]-a.targets[c.index])
 	}
+	if a.planned != nil {
+		headroom = min(headroom, a.planned[c.index].capAmps-a.targets[c.index])
+	}
 	return headroom
 }
 
@@ -171,7 +185,7 @@ func (a *allocator) admitVehicles() {
 			continue
 		}
 		lower := max(c.minAmps, input.minAmps)
-		if amps := min(max(lower, a.rules.floorAmps[c.index]), max(input.maxAmps, c.minAmps), a.getHeadroom(c)); amps >= lower {
+		if amps := min(max(lower, a.getFloor(c)), max(input.maxAmps, c.minAmps), a.getHeadroom(c)); amps >= lower {
 			a.assignAmps(c, amps)
 			a.admitted = append(a.admitted, c)
 		}

@@ -20,8 +20,8 @@ type change struct {
 	arrival *state
 	// isScheduled is set, and neither of those, if rules start or end by their schedules.
 	isScheduled bool
-	// isReading is the same for a meter's reading.
-	isReading bool
+	// isReading and isPlan are the same for a meter's reading and for a plan's directives.
+	isReading, isPlan bool
 	// affectedCount counts the affected chargers, and pendingCount those of them
 	// that have not converged.
 	affectedCount, pendingCount int
@@ -64,6 +64,8 @@ type referenceReplay struct {
 	cutTracker *cutTracker
 	baseLoads  []baseLoadChange
 	early      earlySteps
+	// orders has the changes that are still to come.
+	orders []orderChange
 	// slow is nil in a depot without slow chargers.
 	slow *slowTracker
 }
@@ -73,7 +75,7 @@ func (c *depotChecker) replayReference(exposures []exposureChange, steps []ruleS
 	rules := newRuleSet(c.depot)
 	r := &referenceReplay{
 		depotChecker: c, rules: rules, allocator: newAllocator(rules),
-		tracked: make([]referenceCharger, len(c.chargers)), cutTracker: newCutTracker(c.depot), baseLoads: c.listReferenceBaseLoads(),
+		tracked: make([]referenceCharger, len(c.chargers)), cutTracker: newCutTracker(c.depot), baseLoads: c.listReferenceBaseLoads(), orders: c.listOrders(),
 	}
 	r.slow, r.early = c.newSlowTracker(rules), newEarlySteps(c.depot)
 	for index := range r.tracked {
@@ -84,6 +86,7 @@ func (c *depotChecker) replayReference(exposures []exposureChange, steps []ruleS
 		for {
 			switch {
 			case len(bounds) > 0 && bounds[0].time <= until && (len(steps) == 0 || bounds[0].time <= steps[0].time):
+				r.applyOrders(bounds[0].time)
 				r.applyBound(bounds[0])
 				bounds = bounds[1:]
 			case len(steps) > 0 && steps[0].time <= until && (len(exposures) == 0 || steps[0].time <= exposures[0].time):
@@ -175,8 +178,12 @@ func (r *referenceReplay) applyExposure(exposure exposureChange) {
 func (r *referenceReplay) getDemand(index int) demand {
 	tracked := &r.tracked[index]
 	s := tracked.state
-	input := demand{s.demandMinAmps, s.demandMaxAmps, s.energyStep, s.isImpaired, r.allocator.demands[index].fixedAmps}
-	return r.depot.chargers[index].applyBound(input, tracked.boundAmps)
+	input := demand{s.demandMinAmps, s.demandMaxAmps, s.energyStep, s.isImpaired, r.allocator.demands[index].fixedAmps, 0}
+	bounded := r.depot.chargers[index].applyBound(input, tracked.boundAmps)
+	if bounded.maxAmps < input.maxAmps {
+		bounded.unpacedAmps = input.maxAmps
+	}
+	return bounded
 }
 
 func (r *referenceReplay) applyBound(b bound) {
@@ -278,7 +285,7 @@ func (c *change) isReflectedBy(g *grant) bool {
 	if c.write != nil {
 		return g.ruleVersion >= c.write.version
 	}
-	if c.isScheduled || c.isReading {
+	if c.isScheduled || c.isReading || c.isPlan {
 		return g.time >= c.start
 	}
 	return cmp.Or(cmp.Compare(g.bootID, c.arrival.bootID), cmp.Compare(g.seenClock, c.arrival.clock)) >= 0
@@ -342,6 +349,9 @@ func (c *change) String() string {
 	}
 	if c.isReading {
 		return "a meter's reading"
+	}
+	if c.isPlan {
+		return "a charging plan"
 	}
 	return "the arrival of a vehicle"
 }

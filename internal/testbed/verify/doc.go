@@ -85,6 +85,10 @@
 // or a later one. Its latency still counts from its scheduled send time, but utilization and
 // mismatch_fraction compare with the saved rules, and so leave out the wait for the commit.
 //
+// Controllers record the ranks and ceilings of their charging plans, which count as operator rules from then on
+// (plans.go). A plan must converge like any change, but is in no latency figure. P8 lets it pause only a vehicle
+// without a fallback or a floor, and only by a ceiling of 0 A or for what the earlier ranks can draw.
+//
 // # A running cluster
 //
 // The files of a running cluster end at different times, so an event can lack its cause. verify checks

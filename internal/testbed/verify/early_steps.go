@@ -36,8 +36,13 @@ func (r *referenceReplay) trackSchedule(step ruleStep) {
 	}
 }
 
-// advanceTo applies the readings and early steps up to until.
+// advanceTo applies the plans, readings and early steps up to until.
 func (r *referenceReplay) advanceTo(until int64) {
+	r.applyOrders(until)
+	r.advanceTimers(until)
+}
+
+func (r *referenceReplay) advanceTimers(until int64) {
 	for r.early.nextAt <= until {
 		now := r.early.nextAt
 		r.applyBaseLoads(now)
@@ -78,6 +83,7 @@ func (r *referenceReplay) computeTargetsAt(startsAt int64) []int32 {
 	for o := range maps.Values(r.rules.saved) {
 		rules.applyStep(ruleStep{operation: o, isWrite: true, isActive: o.rule.schedule.isActive(r.depot, startsAt)})
 	}
+	rules.directives = r.rules.directives
 	future := newAllocator(rules)
 	copy(future.demands, r.allocator.demands)
 	future.computeTargets()

@@ -38,7 +38,7 @@ type result struct {
 func (c *depotChecker) listResults(changes []*change) []result {
 	var results []result
 	for _, measured := range changes {
-		if !c.run.measured.contains(measured.start) || measured.write != nil && measured.write.outcome != outcomeAcknowledged {
+		if !c.run.measured.contains(measured.start) || measured.isPlan || measured.write != nil && measured.write.outcome != outcomeAcknowledged {
 			continue
 		}
 		r := result{sample: sample{start: measured.start}, write: measured.write, isScheduled: measured.isScheduled, isReading: measured.isReading, isAffecting: measured.affectedCount > 0}

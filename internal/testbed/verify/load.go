@@ -61,6 +61,7 @@ type eventFile struct {
 	// receipts is indexed by depot.
 	receipts []blockList[receipt]
 	steps    []grantStep
+	orders   map[*depot][]orderChange
 }
 
 type marker struct {
@@ -234,6 +235,8 @@ func (l *fileLoader) addEvent(event *historypb.Event) error {
 		file.pendingWrites[event.UnixNanos]++
 	case event.Marker != nil:
 		file.markers = append(file.markers, marker{event.UnixNanos, event.Marker.Kind, event.Marker.Description})
+	case event.OrderChanged != nil:
+		return l.addOrder(event.UnixNanos, event.OrderChanged)
 	case event.Request != nil:
 		file.endPendingWrite(event.Request)
 		l.requests = append(l.requests, &historypb.Event{UnixNanos: event.UnixNanos, Request: event.Request})

@@ -49,7 +49,8 @@ type stopChecker struct {
 	// These are by node. The caps leave room for the maximum base load, and extraBaseLoads has what readings add to that.
 	caps, safetyCaps, extraBaseLoads []series
 	// These are by charger.
-	floors, exposures []series
+	floors, priorities, exposures []series
+	plans                         []plannedSeries
 }
 
 func (c *depotChecker) checkStops(exposures []exposureChange, steps []ruleStep) {
@@ -76,8 +77,9 @@ func (c *depotChecker) newStopChecker(exposures []exposureChange, steps []ruleSt
 	nodeCount, chargerCount := len(c.depot.nodes), len(c.chargers)
 	checker := &stopChecker{
 		depotChecker: c, caps: make([]series, nodeCount), safetyCaps: make([]series, nodeCount), extraBaseLoads: make([]series, nodeCount),
-		floors: make([]series, chargerCount), exposures: make([]series, chargerCount),
+		floors: make([]series, chargerCount), priorities: make([]series, chargerCount), exposures: make([]series, chargerCount),
 	}
+	checker.recordOrders(c.listOrders())
 	for _, change := range c.listReferenceBaseLoads() {
 		for node, amps := range change.baseLoad {
 			checker.extraBaseLoads[node].setValue(change.time, max(slices.Max(amps[:])-c.depot.nodes[node].maxBaseLoadAmps, 0))
@@ -114,6 +116,7 @@ func (c *stopChecker) recordNode(rules *ruleSet, node int, now int64) {
 	c.safetyCaps[node].setValue(now, safetyAmps)
 	if c.depot.isCharger(node) {
 		c.floors[node].setValue(now, rules.floorAmps[node])
+		c.priorities[node].setValue(now, rules.priorities[node])
 	}
 }
 
@@ -139,7 +142,7 @@ func (c *stopChecker) checkStop(stopped *charger, g *grant, stop *state) {
 	lacksRoom := func(countsMaximums bool) bool {
 		return slices.ContainsFunc(stopped.path, func(node int) bool { return !c.hasRoom(stopped, node, recent, isNearFault, countsMaximums) })
 	}
-	hasRoom := !lacksRoom(false)
+	hasRoom := !c.mayBeDeferred(stopped, recent) && !lacksRoom(false)
 	if c.countExemption(exemptStopUnderNewCap, hasRoom && isNearFault && slices.ContainsFunc(stopped.path, hasCapChanged) && lacksRoom(true)) {
 		return
 	}
@@ -193,6 +196,7 @@ func (c *stopChecker) hasRoom(stopped *charger, node int, recent interval, isNea
 			} else if countsMaximums {
 				heldAmps = max(heldAmps, c.depot.nodes[index].ratingAmps)
 			}
+			admissionAmps = max(admissionAmps, c.getPlannedLoad(stopped, index, recent))
 			exposureAmps += max(admissionAmps, heldAmps)
 			if followsCuts && !isNearFault {
 				heldAmps = 0

@@ -23,11 +23,12 @@ type Event struct {
 	// IsFlood marks a Batch of Overload that has its own tokens and connections, and may be shed.
 	IsFlood bool `json:"flood,omitempty"`
 
-	Put     *RulePut       `json:"put,omitempty"`
-	Delete  *RuleDelete    `json:"delete,omitempty"`
-	Batch   *RuleBatch     `json:"batch,omitempty"`
-	Charger *sim.BatchItem `json:"charger,omitempty"`
-	Fault   Fault          `json:"fault,omitempty"`
+	Put       *RulePut       `json:"put,omitempty"`
+	Delete    *RuleDelete    `json:"delete,omitempty"`
+	Batch     *RuleBatch     `json:"batch,omitempty"`
+	Charger   *sim.BatchItem `json:"charger,omitempty"`
+	Departure *DeparturePut  `json:"departure,omitempty"`
+	Fault     Fault          `json:"fault,omitempty"`
 }
 
 // RulePut creates or replaces a rule.
@@ -94,20 +95,22 @@ func (e *Event) GetOffset() time.Duration {
 
 func (e *Event) validate() error {
 	actionCount := 0
-	for _, isSet := range []bool{e.Put != nil, e.Delete != nil, e.Batch != nil, e.Charger != nil, e.Fault != ""} {
+	for _, isSet := range []bool{e.Put != nil, e.Delete != nil, e.Batch != nil, e.Charger != nil, e.Departure != nil, e.Fault != ""} {
 		if isSet {
 			actionCount++
 		}
 	}
 	switch {
 	case actionCount != 1:
-		return fmt.Errorf("an event has %d of put, delete, batch, charger and fault, expected 1", actionCount)
+		return fmt.Errorf("an event has %d of put, delete, batch, charger, departure and fault, expected 1", actionCount)
 	case e.Put != nil:
 		return errors.Join(topology.ValidateID("put.id", e.Put.ID), e.Put.Validate())
 	case e.Delete != nil:
 		return topology.ValidateID("delete.id", e.Delete.ID)
 	case e.Charger != nil:
 		return topology.ValidateChargerID("charger.id", e.Charger.ID)
+	case e.Departure != nil:
+		return topology.ValidateID("departure.charger", e.Departure.Charger)
 	case e.Fault != "" && e.Fault != FaultStorm && e.Fault != FaultRestartStores && !slices.Contains(outageFaults, e.Fault):
 		return fmt.Errorf("fault %q is not %q, %q or one of %v", e.Fault, FaultStorm, FaultRestartStores, outageFaults)
 	}

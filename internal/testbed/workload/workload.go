@@ -57,6 +57,8 @@ type Config struct {
 	HasMeters bool
 	// OfflinePercent, unless it is 0, is the offline_percent of those depots.
 	OfflinePercent int32
+	// HasDepartures gives each charger of those depots a departure, and changes one in 600 in each second.
+	HasDepartures bool
 }
 
 // Header describes a workload. It is the first line of a trace's event file.
@@ -141,8 +143,16 @@ func Generate(config Config) (*Workload, error) {
 		Fleet: fleet,
 		Setup: model.listInitialStates(config.newRandom(energyStream)),
 		Events: func(yield func(Event, error) bool) {
-			mergeSources(newSources(config, newFleetModel(config, fleet)), config.Duration, yield)
+			model := newFleetModel(config, fleet)
+			sources := newSources(config, model)
+			if config.HasDepartures {
+				sources = append(sources, newDepartureSource(config, model))
+			}
+			mergeSources(sources, config.Duration, yield)
 		},
+	}
+	if config.HasDepartures {
+		workload.Setup = append(workload.Setup, listInitialDepartures(config, model)...)
 	}
 	if model.hub != nil {
 		workload.HubDepot = model.hub.ID
@@ -197,6 +207,8 @@ const (
 	plugStream
 	hubStream
 	floodStream
+	initialDepartureStream
+	departureStream
 )
 
 func (c Config) newRandom(stream uint64) *rand.Rand {

@@ -14,7 +14,7 @@ var shedMargins = margins{chargePermille: 30, minutes: 20}
 const (
 	// shedBonusPercent makes the same vehicles stay shed from plan to plan.
 	shedBonusPercent = 15
-	// A job is shed only if the deficit that it removes is more than minGainPercent of its charge in the cut.
+	// A job is shed only if the deficit that it removes is more than minGainPercent of its charge in the cut, or if it is short in any case.
 	minGainPercent = 10
 	// baseLoadDeviationPercent is the uncertainty of the later base load, of which only the present value is known.
 	baseLoadDeviationPercent = 30
@@ -72,6 +72,7 @@ type shedCandidate struct {
 	*job
 	cutCharges [topology.PhaseCount]int64
 	score      int64
+	isHopeless bool
 }
 
 // listShedCandidates sorts by priority, the lowest first, and then by need, the largest first.
@@ -84,7 +85,7 @@ func (p *Planner) listShedCandidates() []shedCandidate {
 			if charge := n.getCutCharge(j); charge > 0 && j.isFlexible {
 				c, score := &candidates[j.index], j.expectedCharge
 				if j.isHopeless { // It will be short in any case.
-					score *= 2
+					score, c.isHopeless = 2*score, true
 				}
 				if j.wasShed {
 					score += score * shedBonusPercent / 100
@@ -114,7 +115,7 @@ func (p *Planner) shedBatch() (hasShed bool) {
 			gain, charge = gain+min(cutCharge, max(deficits[phase], 0)), charge+cutCharge
 			isNeeded = isNeeded || cutCharge > 0 && 2*deficits[phase] > initialDeficits[phase]
 		}
-		if !isNeeded || 100*gain <= minGainPercent*charge {
+		if !isNeeded || 100*gain <= minGainPercent*charge && !c.isHopeless {
 			continue
 		}
 		c.result.IsShed, hasShed = true, true

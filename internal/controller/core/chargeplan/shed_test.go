@@ -81,3 +81,9 @@ func TestDeficitWithinTheUncertaintyIsNoAlert(t *testing.T) {
 	s.BaseLoad[0] = 20
 	assert.False(t, computePlan(s).IsInfeasible, "the base load may fall by more than the deficit")
 }
+
+func TestVehicleThatIsShortInAnyCaseYieldsToSmallNeeds(t *testing.T) {
+	plan := computePlan(newFlatSnapshot(16, van{3, 1}, van{0.04, 0.5}, van{0.04, 0.75}))
+	assert.Equal(t, []int{0}, listShedIndexes(plan))
+	assert.Zero(t, plan.Vehicles[1].ShortfallWh+plan.Vehicles[2].ShortfallWh)
+}

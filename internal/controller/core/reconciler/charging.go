@@ -42,8 +42,8 @@ type chargingState struct {
 	isOutdated, isAwaited bool
 	requestedAt           unit.Instant
 	requestedTime         unit.StoreTime
-	// areDirectivesReported is cleared by each change of order.
-	areDirectivesReported bool
+	// hasNewDirectives is set from a change of order until the next Output.
+	hasNewDirectives bool
 }
 
 // applyPlanning follows each update, after its assignment. It costs nothing for a depot without items.
@@ -85,7 +85,7 @@ func (r *Reconciler) setOrder(order *allocation.Order) {
 }
 
 func (r *Reconciler) handleOrderChange() {
-	r.needsAllocation, r.charging.areDirectivesReported = true, false
+	r.needsAllocation, r.charging.hasNewDirectives = true, true
 }
 
 // IterateDirectives yields what the plan says of each charger that has a rank. A verifier counts that as operator rules.

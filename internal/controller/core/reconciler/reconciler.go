@@ -60,7 +60,7 @@ type Output struct {
 	ExpiryCount int
 	// PlanInput, if not nil, is to be planned without the depot's lock. HandlePlan takes the result.
 	PlanInput *roster.Input
-	// HasNewDirectives is set if IterateDirectives may yield others than before. The first Step sets it too.
+	// HasNewDirectives is set if IterateDirectives may yield others than before. The first Step of a depot with departures sets it too.
 	HasNewDirectives bool
 	// Failure is set once, after a failed assertion.
 	Failure *Failure

@@ -49,7 +49,7 @@ func (r *Reconciler) step(now unit.Instant) (output Output) {
 	r.reportBudgets(now, hasRisen)
 	output.Deliveries, output.NeedsConfirmation, r.shared.NeedsConfirmation = r.shared.Deliveries, r.shared.NeedsConfirmation, false
 	output.Write, output.PlanInput = r.buildWrite(now), r.requestPlan(now)
-	output.HasNewDirectives, r.charging.areDirectivesReported = !r.charging.areDirectivesReported, true
+	output.HasNewDirectives, r.charging.hasNewDirectives = r.charging.hasNewDirectives, false
 	return output
 }
 

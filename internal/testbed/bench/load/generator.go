@@ -176,9 +176,13 @@ func (g *Generator) newRuleRequest(event *workload.Event, scheduled time.Time) *
 	if tierToken := g.config.Tokens[string(request.tier)]; tierToken != "" && event.Batch == nil {
 		request.Token = tierToken
 	}
+	g.addIdempotencyKey(request)
+	return request
+}
+
+func (g *Generator) addIdempotencyKey(request *Request) {
 	request.IdempotencyKey = g.keyPrefix + strconv.FormatUint(g.keyCount.Add(1), 36)
 	request.CallTime = strconv.FormatInt(time.Now().UnixMicro(), 10)
-	return request
 }
 
 func (g *Generator) recordWriteStart(request *Request) {

@@ -39,13 +39,16 @@ func (g *Generator) Prepare(ctx context.Context) error {
 	for _, event := range g.config.Workload.Setup {
 		if event.Charger != nil {
 			patches = append(patches, *event.Charger)
-		} else if g.isCoordinator() {
+		} else if g.isCoordinator() && event.Departure == nil {
 			if err := g.WriteRule(ctx, event, ""); err != nil {
 				return err
 			}
 		}
 	}
 	if err := g.PatchChargers(ctx, patches); err != nil {
+		return err
+	}
+	if err := g.saveDepartures(ctx); err != nil {
 		return err
 	}
 	return g.WaitForConvergence(ctx, prepareTimeout)

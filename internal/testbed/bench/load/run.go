@@ -166,6 +166,8 @@ func (s *Sender) newAction(event *workload.Event) (action, bool) {
 		next.request = generator.newChargerRequest([]sim.BatchItem{*event.Charger}, next.scheduled)
 	case !generator.isInShard(getShardKey(event)):
 		return action{}, false
+	case event.Departure != nil:
+		next.pool, next.request = s.routinePool, generator.newDepartureRequest(event.Departure, next.scheduled)
 	case event.IsFlood && s.floodPool != nil:
 		next.pool, next.request = s.floodPool, s.newFloodRequest(event, next.scheduled)
 	default:

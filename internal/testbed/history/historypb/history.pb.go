@@ -43,8 +43,10 @@ type Event struct {
 	// Recorded by a controller for each Status that lowers an exposure, before any
 	// grant uses that headroom. Since format version 2.
 	StatusReceived *StatusReceipt `protobuf:"bytes,7,opt,name=status_received,json=statusReceived,proto3" json:"status_received,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Recorded by a controller before any grant follows it. Since format version 3.
+	OrderChanged  *Order `protobuf:"bytes,8,opt,name=order_changed,json=orderChanged,proto3" json:"order_changed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Event) Reset() {
@@ -126,6 +128,161 @@ func (x *Event) GetStatusReceived() *StatusReceipt {
 	return nil
 }
 
+func (x *Event) GetOrderChanged() *Order {
+	if x != nil {
+		return x.OrderChanged
+	}
+	return nil
+}
+
+// Order is a change of what a depot's charging plan says of its chargers.
+type Order struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	DepotId string                 `protobuf:"bytes,1,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`
+	Epoch   uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Set in the first of an epoch. Otherwise a charger that is not listed keeps its directive.
+	ReplacesAll   bool         `protobuf:"varint,3,opt,name=replaces_all,json=replacesAll,proto3" json:"replaces_all,omitempty"`
+	Directives    []*Directive `protobuf:"bytes,4,rep,name=directives,proto3" json:"directives,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Order) Reset() {
+	*x = Order{}
+	mi := &file_ampgrant_history_v1_history_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Order) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Order) ProtoMessage() {}
+
+func (x *Order) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_history_v1_history_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Order.ProtoReflect.Descriptor instead.
+func (*Order) Descriptor() ([]byte, []int) {
+	return file_ampgrant_history_v1_history_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Order) GetDepotId() string {
+	if x != nil {
+		return x.DepotId
+	}
+	return ""
+}
+
+func (x *Order) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Order) GetReplacesAll() bool {
+	if x != nil {
+		return x.ReplacesAll
+	}
+	return false
+}
+
+func (x *Order) GetDirectives() []*Directive {
+	if x != nil {
+		return x.Directives
+	}
+	return nil
+}
+
+type Directive struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ChargerId string                 `protobuf:"bytes,1,opt,name=charger_id,json=chargerId,proto3" json:"charger_id,omitempty"`
+	// From 1, or 0 for equal sharing.
+	Rank int32 `protobuf:"varint,2,opt,name=rank,proto3" json:"rank,omitempty"`
+	// What the vehicle gets in its turn, what the plan may not take from it, and the most that it gets.
+	UsableAmps    int32 `protobuf:"varint,3,opt,name=usable_amps,json=usableAmps,proto3" json:"usable_amps,omitempty"`
+	ProtectedAmps int32 `protobuf:"varint,4,opt,name=protected_amps,json=protectedAmps,proto3" json:"protected_amps,omitempty"`
+	CeilingAmps   int32 `protobuf:"varint,5,opt,name=ceiling_amps,json=ceilingAmps,proto3" json:"ceiling_amps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Directive) Reset() {
+	*x = Directive{}
+	mi := &file_ampgrant_history_v1_history_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Directive) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Directive) ProtoMessage() {}
+
+func (x *Directive) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_history_v1_history_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Directive.ProtoReflect.Descriptor instead.
+func (*Directive) Descriptor() ([]byte, []int) {
+	return file_ampgrant_history_v1_history_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Directive) GetChargerId() string {
+	if x != nil {
+		return x.ChargerId
+	}
+	return ""
+}
+
+func (x *Directive) GetRank() int32 {
+	if x != nil {
+		return x.Rank
+	}
+	return 0
+}
+
+func (x *Directive) GetUsableAmps() int32 {
+	if x != nil {
+		return x.UsableAmps
+	}
+	return 0
+}
+
+func (x *Directive) GetProtectedAmps() int32 {
+	if x != nil {
+		return x.ProtectedAmps
+	}
+	return 0
+}
+
+func (x *Directive) GetCeilingAmps() int32 {
+	if x != nil {
+		return x.CeilingAmps
+	}
+	return 0
+}
+
 // StatusReceipt identifies a Status that had arrived by unix_nanos.
 type StatusReceipt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -137,7 +294,7 @@ type StatusReceipt struct {
 
 func (x *StatusReceipt) Reset() {
 	*x = StatusReceipt{}
-	mi := &file_ampgrant_history_v1_history_proto_msgTypes[1]
+	mi := &file_ampgrant_history_v1_history_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -149,7 +306,7 @@ func (x *StatusReceipt) String() string {
 func (*StatusReceipt) ProtoMessage() {}
 
 func (x *StatusReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_history_v1_history_proto_msgTypes[1]
+	mi := &file_ampgrant_history_v1_history_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -162,7 +319,7 @@ func (x *StatusReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusReceipt.ProtoReflect.Descriptor instead.
 func (*StatusReceipt) Descriptor() ([]byte, []int) {
-	return file_ampgrant_history_v1_history_proto_rawDescGZIP(), []int{1}
+	return file_ampgrant_history_v1_history_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StatusReceipt) GetBootId() uint64 {
@@ -218,7 +375,7 @@ type ChargerState struct {
 
 func (x *ChargerState) Reset() {
 	*x = ChargerState{}
-	mi := &file_ampgrant_history_v1_history_proto_msgTypes[2]
+	mi := &file_ampgrant_history_v1_history_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -230,7 +387,7 @@ func (x *ChargerState) String() string {
 func (*ChargerState) ProtoMessage() {}
 
 func (x *ChargerState) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_history_v1_history_proto_msgTypes[2]
+	mi := &file_ampgrant_history_v1_history_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -243,7 +400,7 @@ func (x *ChargerState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChargerState.ProtoReflect.Descriptor instead.
 func (*ChargerState) Descriptor() ([]byte, []int) {
-	return file_ampgrant_history_v1_history_proto_rawDescGZIP(), []int{2}
+	return file_ampgrant_history_v1_history_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ChargerState) GetBootId() uint64 {
@@ -406,7 +563,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_ampgrant_history_v1_history_proto_msgTypes[3]
+	mi := &file_ampgrant_history_v1_history_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -418,7 +575,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_history_v1_history_proto_msgTypes[3]
+	mi := &file_ampgrant_history_v1_history_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -431,7 +588,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_ampgrant_history_v1_history_proto_rawDescGZIP(), []int{3}
+	return file_ampgrant_history_v1_history_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Request) GetScheduledUnixNanos() int64 {
@@ -503,7 +660,7 @@ type Marker struct {
 
 func (x *Marker) Reset() {
 	*x = Marker{}
-	mi := &file_ampgrant_history_v1_history_proto_msgTypes[4]
+	mi := &file_ampgrant_history_v1_history_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -515,7 +672,7 @@ func (x *Marker) String() string {
 func (*Marker) ProtoMessage() {}
 
 func (x *Marker) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_history_v1_history_proto_msgTypes[4]
+	mi := &file_ampgrant_history_v1_history_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -528,7 +685,7 @@ func (x *Marker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marker.ProtoReflect.Descriptor instead.
 func (*Marker) Descriptor() ([]byte, []int) {
-	return file_ampgrant_history_v1_history_proto_rawDescGZIP(), []int{4}
+	return file_ampgrant_history_v1_history_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Marker) GetKind() string {
@@ -549,7 +706,7 @@ var File_ampgrant_history_v1_history_proto protoreflect.FileDescriptor
 
 const file_ampgrant_history_v1_history_proto_rawDesc = "" +
 	"\n" +
-	"!ampgrant/history/v1/history.proto\x12\x13ampgrant.history.v1\x1a!ampgrant/charger/v1/charger.proto\"\x82\x03\n" +
+	"!ampgrant/history/v1/history.proto\x12\x13ampgrant.history.v1\x1a!ampgrant/charger/v1/charger.proto\"\xc3\x03\n" +
 	"\x05Event\x12\x1d\n" +
 	"\n" +
 	"unix_nanos\x18\x01 \x01(\x03R\tunixNanos\x12\x1d\n" +
@@ -560,7 +717,23 @@ const file_ampgrant_history_v1_history_proto_rawDesc = "" +
 	"\rcharger_state\x18\x04 \x01(\v2!.ampgrant.history.v1.ChargerStateR\fchargerState\x126\n" +
 	"\arequest\x18\x05 \x01(\v2\x1c.ampgrant.history.v1.RequestR\arequest\x123\n" +
 	"\x06marker\x18\x06 \x01(\v2\x1b.ampgrant.history.v1.MarkerR\x06marker\x12K\n" +
-	"\x0fstatus_received\x18\a \x01(\v2\".ampgrant.history.v1.StatusReceiptR\x0estatusReceived\">\n" +
+	"\x0fstatus_received\x18\a \x01(\v2\".ampgrant.history.v1.StatusReceiptR\x0estatusReceived\x12?\n" +
+	"\rorder_changed\x18\b \x01(\v2\x1a.ampgrant.history.v1.OrderR\forderChanged\"\x9b\x01\n" +
+	"\x05Order\x12\x19\n" +
+	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
+	"\freplaces_all\x18\x03 \x01(\bR\vreplacesAll\x12>\n" +
+	"\n" +
+	"directives\x18\x04 \x03(\v2\x1e.ampgrant.history.v1.DirectiveR\n" +
+	"directives\"\xa9\x01\n" +
+	"\tDirective\x12\x1d\n" +
+	"\n" +
+	"charger_id\x18\x01 \x01(\tR\tchargerId\x12\x12\n" +
+	"\x04rank\x18\x02 \x01(\x05R\x04rank\x12\x1f\n" +
+	"\vusable_amps\x18\x03 \x01(\x05R\n" +
+	"usableAmps\x12%\n" +
+	"\x0eprotected_amps\x18\x04 \x01(\x05R\rprotectedAmps\x12!\n" +
+	"\fceiling_amps\x18\x05 \x01(\x05R\vceilingAmps\">\n" +
 	"\rStatusReceipt\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x04R\x06bootId\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\"\xb1\x05\n" +
@@ -614,26 +787,30 @@ func file_ampgrant_history_v1_history_proto_rawDescGZIP() []byte {
 	return file_ampgrant_history_v1_history_proto_rawDescData
 }
 
-var file_ampgrant_history_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_ampgrant_history_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_ampgrant_history_v1_history_proto_goTypes = []any{
 	(*Event)(nil),           // 0: ampgrant.history.v1.Event
-	(*StatusReceipt)(nil),   // 1: ampgrant.history.v1.StatusReceipt
-	(*ChargerState)(nil),    // 2: ampgrant.history.v1.ChargerState
-	(*Request)(nil),         // 3: ampgrant.history.v1.Request
-	(*Marker)(nil),          // 4: ampgrant.history.v1.Marker
-	(*chargerpb.Grant)(nil), // 5: ampgrant.charger.v1.Grant
+	(*Order)(nil),           // 1: ampgrant.history.v1.Order
+	(*Directive)(nil),       // 2: ampgrant.history.v1.Directive
+	(*StatusReceipt)(nil),   // 3: ampgrant.history.v1.StatusReceipt
+	(*ChargerState)(nil),    // 4: ampgrant.history.v1.ChargerState
+	(*Request)(nil),         // 5: ampgrant.history.v1.Request
+	(*Marker)(nil),          // 6: ampgrant.history.v1.Marker
+	(*chargerpb.Grant)(nil), // 7: ampgrant.charger.v1.Grant
 }
 var file_ampgrant_history_v1_history_proto_depIdxs = []int32{
-	5, // 0: ampgrant.history.v1.Event.grant_sent:type_name -> ampgrant.charger.v1.Grant
-	2, // 1: ampgrant.history.v1.Event.charger_state:type_name -> ampgrant.history.v1.ChargerState
-	3, // 2: ampgrant.history.v1.Event.request:type_name -> ampgrant.history.v1.Request
-	4, // 3: ampgrant.history.v1.Event.marker:type_name -> ampgrant.history.v1.Marker
-	1, // 4: ampgrant.history.v1.Event.status_received:type_name -> ampgrant.history.v1.StatusReceipt
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7, // 0: ampgrant.history.v1.Event.grant_sent:type_name -> ampgrant.charger.v1.Grant
+	4, // 1: ampgrant.history.v1.Event.charger_state:type_name -> ampgrant.history.v1.ChargerState
+	5, // 2: ampgrant.history.v1.Event.request:type_name -> ampgrant.history.v1.Request
+	6, // 3: ampgrant.history.v1.Event.marker:type_name -> ampgrant.history.v1.Marker
+	3, // 4: ampgrant.history.v1.Event.status_received:type_name -> ampgrant.history.v1.StatusReceipt
+	1, // 5: ampgrant.history.v1.Event.order_changed:type_name -> ampgrant.history.v1.Order
+	2, // 6: ampgrant.history.v1.Order.directives:type_name -> ampgrant.history.v1.Directive
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_history_v1_history_proto_init() }
@@ -647,7 +824,7 @@ func file_ampgrant_history_v1_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_history_v1_history_proto_rawDesc), len(file_ampgrant_history_v1_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
