@@ -52,7 +52,7 @@ func TestTakeoverLosesAndDoublesNoEnergy(t *testing.T) {
 	c.patchCharger("-c1", object{"demand_max_amps": maxAmps, "session_energy_wh": 0})
 	c.waitForLimits(limits{"-c1": maxAmps})
 	c.patchCharger("-c1", object{"session_energy_wh": 4000})
-	require.NoError(t, c.findOwner("north").Kill())
+	require.NoError(t, c.findNorthOwner().Kill())
 	c.waitForSessions("finished 2500", "running 4000")
 	c.patchCharger("-c1", object{"session_energy_wh": 6000})
 	c.patchCharger("-c1", object{"demand_max_amps": 0})
@@ -73,9 +73,9 @@ func TestTakeoverLosesAndDoublesNoEnergy(t *testing.T) {
 	assert.Contains(t, c.runRefusedCLI("sessions --from -1h --until -2h"), "must be before until")
 }
 
-func (c *testCluster) findOwner(depotID string) *localcluster.Node {
+func (c *testCluster) findNorthOwner() *localcluster.Node {
 	var status client.DepotStatus
-	require.NoError(c.t, c.call(http.MethodGet, "/v1/depots/"+depotID+"/status", nil, &status))
+	require.NoError(c.t, c.call(http.MethodGet, "/v1/depots/north/status", nil, &status))
 	nodes := c.GetNodes()
 	return nodes[slices.IndexFunc(nodes, func(node *localcluster.Node) bool { return node.Name == status.Owner })]
 }
@@ -92,7 +92,7 @@ func TestSessionHasItsVehicleAndCostAndItsRiskIsAnEvent(t *testing.T) {
 	c.runCLI("departure set early --vehicle van-1 --energy 500kWh --time", time.Now().Add(time.Hour).Format(time.RFC3339))
 	c.patchCharger("c1", object{"demand_max_amps": maxAmps, "vehicle_id": "04A2B3C4", "battery_wh": 600_000, "state_of_charge_percent": 10, "energy_speedup": 100})
 	waitUntil(t, func() error {
-		if energyWh := sumNodeMetric(t, c.findOwner("north"), "ampgrant_controller_depot_energy_watthours_total"); energyWh == 0 {
+		if energyWh := sumNodeMetric(t, c.findNorthOwner(), "ampgrant_controller_depot_energy_watthours_total"); energyWh == 0 {
 			return errors.New("the owner has metered no energy")
 		}
 		return nil

@@ -89,7 +89,7 @@ func TestWebhookGetsEachEventThroughRestartsAndATakeover(t *testing.T) {
 	c.putRule("cut", newDepotCap("north", 20))
 	receiver.waitForEvents("vehicle.plugged c1", "rule.saved cut", "rule.enforced cut")
 
-	require.NoError(t, c.findOwner("north").Kill())
+	require.NoError(t, c.findNorthOwner().Kill())
 	require.NoError(t, c.GetNodes(localcluster.RoleAPI)[0].Restart())
 	c.patchCharger("c2", object{"connector_fault": "GroundFailure"})
 	receiver.waitForEvents("charger.faulted c2 GroundFailure", "depot.condition faulty")

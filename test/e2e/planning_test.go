@@ -79,7 +79,7 @@ func TestShortNightChargesEveryFeasibleVehicleThroughATakeover(t *testing.T) {
 	c.waitForOutput("explain impossible", `(?s)serves this one last.*forecast to leave [\d.]+ kWh short`)
 
 	c.recordMarker(history.MarkerFaultStart)
-	require.NoError(t, c.findOwner("north").Kill())
+	require.NoError(t, c.findNorthOwner().Kill())
 	c.recordMarker(history.MarkerFaultEnd)
 	vehicles = c.waitForVehicles(func(vehicles map[string]client.VehicleReadiness) bool {
 		return !slices.ContainsFunc(feasibleIDs, func(id string) bool { return !isReady(vehicles[id]) })

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
@@ -28,8 +29,12 @@ func (p *Planner) simulateSteps(defers bool) []*progress {
 	slices.SortStableFunc(states, func(a, b *progress) int { return cmp.Compare(a.arrivalMinute, b.arrivalMinute) })
 	pending, active := states, make([]*progress, 0, len(states))
 	p.plan.Load = make([]LoadInterval, len(p.steps))
+	var capacityWatts int64
 	for stepIndex := range p.steps {
 		current := &p.steps[stepIndex]
+		if stepIndex == 0 || current.limits != p.steps[stepIndex-1].limits {
+			capacityWatts = p.computeCapacityWatts(current.limits)
+		}
 		for len(pending) > 0 && pending[0].arrivalMinute < current.endMinute {
 			active, pending = append(active, pending[0]), pending[1:]
 		}
@@ -46,10 +51,31 @@ func (p *Planner) simulateSteps(defers bool) []*progress {
 		}
 		p.plan.Load[stepIndex] = LoadInterval{
 			Start: p.convertToTime(current.startMinute), End: p.convertToTime(current.endMinute), ChargerWatts: wattMinutes / current.getMinutes(),
-			CapacityWatts: p.getRootWatts(current.limits.Caps), BaseLoadWatts: p.getRootWatts(p.snapshot.BaseLoad),
+			CapacityWatts: capacityWatts, BaseLoadWatts: p.getRootWatts(p.snapshot.BaseLoad),
 		}
 	}
 	return states
+}
+
+// computeCapacityWatts returns the most that the chargers can draw under limits. On each phase of a tree, a greedy flow is a maximum one.
+func (p *Planner) computeCapacityWatts(limits *policy.Limits) int64 {
+	depot, free := p.snapshot.Layout, slices.Clone(limits.Caps)
+	for index := range depot.Chargers {
+		config := &depot.Chargers[index]
+		for phase := range depot.GetPhases(free, depot.Root) {
+			if config.Draining || config.PhaseMask&(1<<phase) == 0 {
+				continue
+			}
+			amps := limits.Chargers[index].CapAmps
+			for _, circuit := range config.Path {
+				amps = min(amps, depot.GetPhases(free, circuit)[phase])
+			}
+			for _, circuit := range config.Path {
+				depot.GetPhases(free, circuit)[phase] -= max(amps, 0)
+			}
+		}
+	}
+	return p.getRootWatts(limits.Caps) - p.getRootWatts(free)
 }
 
 // getRootWatts returns the power of the root's counters, or 0 if they are not the layout's.

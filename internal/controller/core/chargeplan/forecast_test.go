@@ -32,7 +32,7 @@ func TestForecastSaysWhyAVehicleWaitsAndWhenItStarts(t *testing.T) {
 		})
 	}
 	require.Len(t, plan.Load, 40)
-	assert.Equal(t, chargeplan.LoadInterval{Start: now, End: getTime(0.25), ChargerWatts: fullHourWh, CapacityWatts: 69_000, BaseLoadWatts: 6900}, plan.Load[0])
+	assert.Equal(t, chargeplan.LoadInterval{Start: now, End: getTime(0.25), ChargerWatts: fullHourWh, CapacityWatts: 2 * fullHourWh, BaseLoadWatts: 6900}, plan.Load[0])
 	assert.Equal(t, []int64{fullHourWh, 0, fullHourWh}, []int64{plan.Load[11].ChargerWatts, plan.Load[12].ChargerWatts, plan.Load[20].ChargerWatts})
 	assert.False(t, plan.IsInfeasible)
 }

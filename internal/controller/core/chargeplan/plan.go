@@ -103,6 +103,6 @@ const (
 // LoadInterval is the forecast mean power at the depot's root circuit.
 type LoadInterval struct {
 	Start, End unit.StoreTime
-	// CapacityWatts is what the limits leave for chargers. BaseLoadWatts is the present value.
+	// CapacityWatts is the most that the chargers can draw under all limits. BaseLoadWatts is the present value.
 	ChargerWatts, CapacityWatts, BaseLoadWatts int64
 }

@@ -40,7 +40,7 @@ const plausiblePercent = 60
 // isFull reports whether a vehicle that draws nothing more has had enough. A default is no statement about one vehicle's need.
 func (s *stay) isFull() bool {
 	switch {
-	case s.isSatisfied() || s.hasDelivered(100):
+	case s.isSatisfied() || s.hasDelivered(100) || s.getChargePercent() >= 99 && s.hasStopped:
 		return true
 	case s.hasChargeTarget():
 		return *s.chargePercent >= s.targetPercent-1

@@ -161,13 +161,10 @@ func (s *stay) hasDelivered(percent int64) bool {
 }
 
 func (s *stay) hasReachedTarget() bool {
-	return s.hasChargeTarget() && *s.chargePercent >= s.targetPercent
+	return s.chargePercent != nil && *s.chargePercent >= cmp.Or(s.targetPercent, 100)
 }
 
 // isSatisfied reports whether the vehicle certainly has enough.
 func (s *stay) isSatisfied() bool {
-	if s.hasChargeTarget() && (s.declaredWh == 0 || s.hasReachedTarget()) {
-		return s.hasReachedTarget()
-	}
-	return s.hasDelivered(excessPercent) && !s.hasChargeTarget() || s.hasStopped && s.hasDelivered(fullPercent)
+	return s.hasReachedTarget() || s.hasDelivered(excessPercent) && !s.hasChargeTarget() || s.hasStopped && s.hasDelivered(fullPercent)
 }
