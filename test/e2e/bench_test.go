@@ -109,7 +109,8 @@ func checkBenchRunsWorkload(t *testing.T, name string) {
 	assert.Equal(t, name == workload.Curtail, result.TotalEnforcedMs.Count > 0)
 	assert.Zero(t, result.LeaseExpiryCount)
 	assert.Equal(t, name == workload.Storm, result.RecoveryChargerCount > 0)
-	assert.Equal(t, name == workload.Outage, len(result.Outages) > 0)
+	assert.Equal(t, name == workload.Storm || name == workload.Restart, result.RecoveryMs > 0)
+	assert.Equal(t, name == workload.Outage || name == workload.Overload, len(result.Outages) > 0)
 	assert.Equal(t, name == workload.Schedule, result.LateMs != nil)
 	assert.Positive(t, result.LinkBytesPerChargerDay)
 }

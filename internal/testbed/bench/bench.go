@@ -88,7 +88,9 @@ func RunOnNewCluster(ctx context.Context, config Config, clusterConfig localclus
 		return err
 	}
 	defer func() { err = errors.Join(err, unpin()) }()
-	injector := &faultInjector{cluster: cluster, network: network, progress: config.Progress, faultCounts: map[localcluster.Role]int{}}
+	injector := &faultInjector{
+		cluster: cluster, network: network, progress: config.Progress, runDuration: config.Workload.GetDuration(), faultCounts: map[localcluster.Role]int{},
+	}
 	return runLoad(ctx, config, testbed{
 		target:           GetTarget(cluster),
 		getUsage:         func() (usageByRole, error) { return getClusterUsage(cluster) },

@@ -72,9 +72,10 @@ func hasPartitions(w *workload.Workload) bool {
 
 // faultInjector applies a workload's faults, one at a time.
 type faultInjector struct {
-	cluster  *localcluster.Cluster
-	network  Network
-	progress *log.Logger
+	cluster     *localcluster.Cluster
+	network     Network
+	progress    *log.Logger
+	runDuration time.Duration
 
 	mutex sync.Mutex
 	// recoveryDuration is set by workload.FaultRestartStores.

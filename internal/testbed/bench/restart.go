@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"net/http"
 	"os"
 	"time"
 
@@ -14,9 +15,8 @@ import (
 
 const (
 	snapshotProgressMetric = "ampgrant_store_raft_snapshot_progress_ratio"
-	// minSnapshotProgress leaves time for the kill. A small fleet takes minutes to reach it, so the wait ends at snapshotWaitTimeout.
+	// minSnapshotProgress leaves time for the kill. A small fleet takes minutes to reach it, so the wait ends after a third of the run.
 	minSnapshotProgress = 0.95
-	snapshotWaitTimeout = 12 * time.Second
 	snapshotPollPeriod  = 25 * time.Millisecond
 	recoveryPollPeriod  = 2 * time.Millisecond
 )
@@ -25,7 +25,7 @@ const (
 // their start until one of the workload's writes is acknowledged.
 func (f *faultInjector) restartStoresLocked(ctx context.Context, generator *load.Generator) error {
 	stores := f.cluster.GetNodes(localcluster.RoleStore)
-	progress, err := waitUntilSnapshotIsDue(ctx, stores)
+	progress, err := waitUntilSnapshotIsDue(ctx, stores[0], f.runDuration/3)
 	if err != nil {
 		return err
 	}
@@ -44,6 +44,10 @@ func (f *faultInjector) restartStoresLocked(ctx context.Context, generator *load
 		return err
 	}
 	for !generator.GetLatestSaveTime().After(startTime) {
+		// The workload's writes may have ended.
+		if time.Since(startTime) > f.runDuration/3 && generator.ProbeWrite(ctx).StatusCode == http.StatusNotFound {
+			break
+		}
 		if err := wait.Sleep(ctx, recoveryPollPeriod); err != nil {
 			return err
 		}
@@ -52,9 +56,9 @@ func (f *faultInjector) restartStoresLocked(ctx context.Context, generator *load
 	return f.cluster.WaitUntilReady(ctx)
 }
 
-func waitUntilSnapshotIsDue(ctx context.Context, stores []*localcluster.Node) (progress float64, err error) {
-	for deadline := time.Now().Add(snapshotWaitTimeout); err == nil; err = wait.Sleep(ctx, snapshotPollPeriod) {
-		if progress, err = stores[0].ReadMetric(ctx, snapshotProgressMetric); err != nil || progress >= minSnapshotProgress || time.Now().After(deadline) {
+func waitUntilSnapshotIsDue(ctx context.Context, store *localcluster.Node, timeout time.Duration) (progress float64, err error) {
+	for deadline := time.Now().Add(timeout); err == nil; err = wait.Sleep(ctx, snapshotPollPeriod) {
+		if progress, err = store.ReadMetric(ctx, snapshotProgressMetric); err != nil || progress >= minSnapshotProgress || time.Now().After(deadline) {
 			break
 		}
 	}
