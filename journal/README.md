@@ -29,6 +29,7 @@ then; [docs/](../docs) describes it as it is.
 - [What chargers report of their connectors](connectors.md)
 - [Allocation: the whole depot, or only what a change affects](allocation.md)
 - [Charging to a departure time](charge-planning.md)
+- [Storing departures and tags, and replacing a roster](departures.md)
 
 ## The store
 

@@ -119,6 +119,9 @@ func describeCircuitConstraint(status *client.ChargerStatus) string {
 		source = "rule " + constraint.Rule
 	}
 	circuit := fmt.Sprintf("circuit %s, limited to %d A by %s,", constraint.Circuit, constraint.Amps, source)
+	if constraint.PriorityCharger != "" {
+		circuit += " serves chargers with a higher priority first, such as " + constraint.PriorityCharger + ", and"
+	}
 	if status.TargetAmps == 0 {
 		return circuit + " has too little left for its minimum current"
 	}

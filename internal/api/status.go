@@ -159,7 +159,7 @@ func (s *server) listDepots(ctx context.Context, caller *wire.Token, input *list
 
 var conditionsBySeverity = []client.Condition{
 	client.ConditionNoOwner, client.ConditionStopped, client.ConditionUnconfirmed, client.ConditionOverCap, client.ConditionRestored,
-	client.ConditionUnresponsive, client.ConditionFaulty, client.ConditionDraining, client.ConditionPaused, client.ConditionOK,
+	client.ConditionUnresponsive, client.ConditionFaulty, client.ConditionShort, client.ConditionDraining, client.ConditionPaused, client.ConditionOK,
 }
 
 func compareSeverity(a, b client.DepotSummary) int {
@@ -167,6 +167,7 @@ func compareSeverity(a, b client.DepotSummary) int {
 		cmp.Compare(slices.Index(conditionsBySeverity, a.Condition), slices.Index(conditionsBySeverity, b.Condition)),
 		cmp.Compare(b.OverCapCount, a.OverCapCount),
 		cmp.Compare(b.UnresponsiveCount, a.UnresponsiveCount),
+		cmp.Compare(b.ShortVehicleCount, a.ShortVehicleCount),
 		cmp.Compare(b.PausedCount, a.PausedCount),
 		cmp.Compare(a.ID, b.ID),
 	)

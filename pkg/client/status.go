@@ -28,6 +28,8 @@ const (
 	ConditionUnresponsive Condition = "unresponsive"
 	// ConditionFaulty means that chargers have a Fault.
 	ConditionFaulty Condition = "faulty"
+	// ConditionShort means that vehicles are forecast to leave without their energy.
+	ConditionShort Condition = "short"
 	// ConditionDraining means that removed or moved chargers still hold current.
 	ConditionDraining Condition = "draining"
 	// ConditionPaused means that plugged vehicles get no current.
@@ -68,7 +70,7 @@ func (s *DepotSummary) HasFigures() bool {
 type DepotHeader struct {
 	ID        string            `json:"id"`
 	Labels    map[string]string `json:"labels,omitempty"`
-	Condition Condition         `json:"condition" enum:"no_owner,stopped,unconfirmed,over_cap,restored,unresponsive,faulty,draining,paused,ok"`
+	Condition Condition         `json:"condition" enum:"no_owner,stopped,unconfirmed,over_cap,restored,unresponsive,faulty,short,draining,paused,ok"`
 	// Owner is the name of the controller.
 	Owner string `json:"owner,omitempty"`
 	Epoch uint64 `json:"epoch"`
@@ -103,7 +105,8 @@ type DepotFigures struct {
 	// UncontrolledCount counts OCPP chargers that count at their hardware maximum.
 	UncontrolledCount int32 `json:"uncontrolled_count" required:"false"`
 	// FaultyCount counts chargers that have a Fault.
-	FaultyCount int32 `json:"faulty_count" required:"false"`
+	FaultyCount       int32 `json:"faulty_count" required:"false"`
+	ShortVehicleCount int32 `json:"short_vehicle_count,omitempty" doc:"The vehicles that are forecast to leave without their energy"`
 	// StaleHighReadingCount counts circuits whose stale reading is above max_base_load_amps, and so still counts.
 	StaleHighReadingCount int32 `json:"stale_high_reading_count" required:"false"`
 	// ConfirmationAgeMS is the time since the store last confirmed the owner.
@@ -214,8 +217,9 @@ type Constraint struct {
 	Rule     string   `json:"rule,omitempty"`
 	CapScope CapScope `json:"cap_scope,omitempty" enum:"each_depot,total"`
 	// BaseLoadAmps is the part of a circuit's Amps that other loads take. The source is as in BaseLoad.
-	BaseLoadAmps   int32  `json:"base_load_amps,omitempty"`
-	BaseLoadSource string `json:"base_load_source,omitempty"`
+	BaseLoadAmps    int32  `json:"base_load_amps,omitempty"`
+	BaseLoadSource  string `json:"base_load_source,omitempty"`
+	PriorityCharger string `json:"priority_charger,omitempty" doc:"For the kind circuit: the charging neighbour with the highest priority, if that is above this charger's"`
 	// EqualRules has up to 8 further rules that leave the charger no more than Rule does.
 	EqualRules []string   `json:"equal_rules,omitempty"`
 	PlanReason string     `json:"plan_reason,omitempty" enum:"order,shed,price,peak" doc:"Why the kind plan gives the vehicle less than its equal share: more urgent vehicles charge first, it is served last so that the others are charged, or it is deferred for the price or the peak"`

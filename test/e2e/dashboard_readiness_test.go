@@ -23,6 +23,8 @@ func TestDashboardDrawsTheNightAndNamesTheShortVehicle(t *testing.T) {
 	c.waitForOutput("readiness", `north +van-1 +a/1 +\w+ \d\d:\d\d IST +short +100.0 kWh .* its stay is too short`)
 
 	b.openDashboard(c, c.APIURL)
+	b.waitForText("#depots tbody tr", "north vehicles will be short")
+	c.waitForOutput("status", `north +short(?s:.*)In north, 1 vehicle will be short`)
 	b.click("#readiness-link")
 	b.waitForText("#vehicles tbody tr:only-child", "van-1 at a short north")
 	b.click("#all-vehicles")
@@ -52,7 +54,8 @@ func TestDashboardDrawsTheNightAndNamesTheShortVehicle(t *testing.T) {
 func TestDashboardTakesKilowattsFindsRulesAndEditsAPriority(t *testing.T) {
 	t.Parallel()
 	b := startBrowser(t)
-	c := startUnverifiedCluster(t, newDepot("north", 40, "a"), newDepot("south", 40, "b"))
+	c := startUnverifiedCluster(t, newDepot("north", 40, "a", "neighbour"), newDepot("south", 40, "b"))
+	c.plug("a", "neighbour")
 	var rules []object
 	for number := range 51 {
 		rules = append(rules, object{"id": fmt.Sprint("rule-", number), "tier": "utility", "scope": object{"depot": "south"}, "max_amps": 39})
@@ -66,6 +69,7 @@ func TestDashboardTakesKilowattsFindsRulesAndEditsAPriority(t *testing.T) {
 	b.typeText("value", "20\r")
 	b.click("#confirm")
 	b.waitForText("#rules tbody tr:only-child", "priority 20")
+	b.waitForText(getRowSelector("chargers", "neighbour"), "serves chargers with a higher priority first, such as a, and is fully allocated")
 
 	b.click("#add-rule")
 	b.setValue("effect", "max_watts")

@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/pkg/charger"
 )
 
 func writeSheet(t *testing.T, format string, arguments ...any) (path string) {
@@ -55,4 +59,32 @@ func TestCLIKeepsVehiclesRostersAndTariffs(t *testing.T) {
 	c.runCLI("tariff set north --currency eur --price 0,28 --window 22:00-06:00=0.16")
 	c.runCLI("tariff apply north -f", writeSheet(t, "start,price (EUR/MWh)\ntomorrow 12:00,-5\ntomorrow 13:00,91.2\n"))
 	assert.Regexp(t, `(?s)12:00 IST +-0.0050.*13:00 IST +0.0912.*14:00 IST +0.2800.*22:00 IST +0.1600`, c.runCLI("tariff show north"))
+}
+
+func TestTagsAndDeparturesOutlastARestoreAndReachNoFile(t *testing.T) {
+	t.Parallel()
+	const tag = "04A2B3C4D5E6F7"
+	c := startUnverifiedCluster(t, newDepot("north", 40, "a"), newDepot("south", 40, "b"))
+	c.runCLI("vehicle set van-1 --depot south --tag", tag)
+	c.runCLI("departure set visit --depot north --vehicle van-1 --time +8h --energy 20kWh")
+
+	tokenFile := c.restoreWithoutLogs(c.takeBackup())
+	c.confirmWithRunningNodes(tokenFile, 0)
+	c.patchCharger("a", object{"demand_max_amps": 32, "vehicle_id": tag})
+	c.waitForOutput("readiness north --token-file "+tokenFile, `north +van-1 +a/1 .* 20.0 kWh`)
+
+	for _, node := range c.GetNodes(serverRoles...) {
+		paths := []string{node.LogFile}
+		if node.DataDirectory != "" {
+			// The running store may delete a file meanwhile.
+			_ = filepath.WalkDir(node.DataDirectory, func(path string, _ fs.DirEntry, _ error) error {
+				paths = append(paths, path)
+				return nil
+			})
+		}
+		for _, path := range paths {
+			content, _ := os.ReadFile(path)
+			assert.False(t, bytes.Contains(content, []byte(tag)) || bytes.Contains(content, charger.HashVehicleID(tag)), path)
+		}
+	}
 }

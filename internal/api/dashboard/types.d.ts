@@ -4,7 +4,7 @@
 interface DepotHeader {
   id: string;
   labels?: Record<string, string>;
-  condition: "no_owner" | "stopped" | "unconfirmed" | "over_cap" | "restored" | "unresponsive" | "faulty" | "draining" | "paused" | "ok";
+  condition: "no_owner" | "stopped" | "unconfirmed" | "over_cap" | "restored" | "unresponsive" | "faulty" | "short" | "draining" | "paused" | "ok";
   owner?: string;
 }
 
@@ -24,7 +24,9 @@ interface DepotFigures {
   stale_high_reading_count: number;
 }
 
-interface DepotSummary extends DepotHeader, DepotFigures {}
+interface DepotSummary extends DepotHeader, DepotFigures {
+  short_vehicle_count?: number;
+}
 
 /** A depot's configuration. */
 interface Depot {

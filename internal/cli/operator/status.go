@@ -120,6 +120,9 @@ func (r *report) addDepots(depots []client.DepotSummary) {
 		if depot.Condition == client.ConditionStopped {
 			r.addLine("An assertion failed, so %s gets no grants and its figures are stale. Save the log of %s, and restart it.", depot.ID, depot.Owner)
 		}
+		if depot.ShortVehicleCount > 0 {
+			r.addLine("In %s, %s will be short at departure; see ampgrant readiness.", depot.ID, formatCount(int(depot.ShortVehicleCount), "vehicle"))
+		}
 		if depot.UncontrolledCount > 0 || depot.FaultyCount > 0 {
 			r.addLine("Chargers of %s: %d uncontrolled and counted at their hardware maximum, %d faulty.", depot.ID, depot.UncontrolledCount, depot.FaultyCount)
 		}

@@ -21,6 +21,8 @@ func (s *DepotSummary) GetCondition() string {
 		return "unresponsive"
 	case s.FaultyCount > 0:
 		return "faulty"
+	case s.ShortVehicleCount > 0:
+		return "short"
 	case s.DrainingCount > 0:
 		return "draining"
 	case s.PausedCount > 0:

@@ -1065,8 +1065,10 @@ type Constraint struct {
 	PlanReason string `protobuf:"bytes,70,opt,name=plan_reason,json=planReason,proto3" json:"plan_reason,omitempty"`
 	// For "plan" with a target of 0: when the vehicle is forecast to start, or 0 for not before its departure.
 	StartUnixMicros int64 `protobuf:"varint,71,opt,name=start_unix_micros,json=startUnixMicros,proto3" json:"start_unix_micros,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For "circuit": the charging charger on it with the highest priority, if that is above this charger's.
+	PriorityChargerId string `protobuf:"bytes,170,opt,name=priority_charger_id,json=priorityChargerId,proto3" json:"priority_charger_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Constraint) Reset() {
@@ -1174,6 +1176,13 @@ func (x *Constraint) GetStartUnixMicros() int64 {
 		return x.StartUnixMicros
 	}
 	return 0
+}
+
+func (x *Constraint) GetPriorityChargerId() string {
+	if x != nil {
+		return x.PriorityChargerId
+	}
+	return ""
 }
 
 type PendingIncrease struct {
@@ -2097,7 +2106,7 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\x15dc_milliwatts_per_amp\x18Q \x01(\x03R\x12dcMilliwattsPerAmpB\x12\n" +
 	"\x10_worst_case_ampsB\x10\n" +
 	"\x0e_measured_ampsB\x0e\n" +
-	"\f_reboot_amps\"\xef\x02\n" +
+	"\f_reboot_amps\"\xa0\x03\n" +
 	"\n" +
 	"Constraint\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
@@ -2112,7 +2121,8 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\x0eequal_rule_ids\x18\x15 \x03(\tR\fequalRuleIds\x12\x1f\n" +
 	"\vplan_reason\x18F \x01(\tR\n" +
 	"planReason\x12*\n" +
-	"\x11start_unix_micros\x18G \x01(\x03R\x0fstartUnixMicros\"\x88\x01\n" +
+	"\x11start_unix_micros\x18G \x01(\x03R\x0fstartUnixMicros\x12/\n" +
+	"\x13priority_charger_id\x18\xaa\x01 \x01(\tR\x11priorityChargerId\"\x88\x01\n" +
 	"\x0fPendingIncrease\x12\x1f\n" +
 	"\vwaiting_for\x18\x01 \x01(\tR\n" +
 	"waitingFor\x12\x1d\n" +

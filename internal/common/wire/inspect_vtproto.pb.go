@@ -305,6 +305,7 @@ func (m *Constraint) CloneVT() *Constraint {
 	r.RemainingMs = m.RemainingMs
 	r.PlanReason = m.PlanReason
 	r.StartUnixMicros = m.StartUnixMicros
+	r.PriorityChargerId = m.PriorityChargerId
 	if rhs := m.EqualRuleIds; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1138,6 +1139,9 @@ func (this *Constraint) EqualVT(that *Constraint) bool {
 		return false
 	}
 	if this.StartUnixMicros != that.StartUnixMicros {
+		return false
+	}
+	if this.PriorityChargerId != that.PriorityChargerId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2552,6 +2556,15 @@ func (m *Constraint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.PriorityChargerId) > 0 {
+		i -= len(m.PriorityChargerId)
+		copy(dAtA[i:], m.PriorityChargerId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PriorityChargerId)))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd2
+	}
 	if m.StartUnixMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartUnixMicros))
 		i--
@@ -3841,6 +3854,10 @@ func (m *Constraint) SizeVT() (n int) {
 	}
 	if m.StartUnixMicros != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StartUnixMicros))
+	}
+	l = len(m.PriorityChargerId)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7039,6 +7056,38 @@ func (m *Constraint) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 170:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PriorityChargerId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PriorityChargerId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

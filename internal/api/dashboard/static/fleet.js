@@ -27,7 +27,8 @@ const columns = [
   createFigureColumn("Charging", "charging_count", (depot) => depot.connected_count < depot.charger_count),
   createFigureColumn("Paused", "paused_count", (depot) => depot.connected_count === 0 && depot.charger_count > 0),
   createFigureColumn("Unresponsive", "unresponsive_count"),
-  // No condition covers these three. Each column appears once a depot has a count.
+  // Each of these columns appears once a depot has a count.
+  { title: "Will be short", className: "number", render: (depot) => (hasFigures(depot) && depot.short_vehicle_count) || "" },
   { title: "Uncontrolled", className: "number", render: (depot) => (hasFigures(depot) && depot.uncontrolled_count) || "" },
   { title: "Faulty", className: "number", render: (depot) => (hasFigures(depot) && depot.faulty_count) || "" },
   { title: "Stale high readings", className: "number", render: (depot) => (hasFigures(depot) && depot.stale_high_reading_count) || "" },

@@ -22,6 +22,7 @@ export const conditions = {
   },
   unresponsive: { severity: "warning", name: "chargers unresponsive", explanation: "" },
   faulty: { severity: "warning", name: "chargers faulty", explanation: "" },
+  short: { severity: "warning", name: "vehicles will be short", explanation: "" },
   draining: { severity: "warning", name: "chargers draining", explanation: "" },
   paused: { severity: "warning", name: "vehicles paused", explanation: "" },
   ok: { severity: "ok", name: "ok", explanation: "" },

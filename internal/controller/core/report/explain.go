@@ -30,6 +30,8 @@ type explainer struct {
 	steps *stepExplainer
 	// equalShares has the targets without the charging plan. It is nil until explainPlan needs it.
 	equalShares []unit.Amps
+	// priorityChargers has, by counter, the index of the charging charger with the highest priority. It is nil until findPriorityCharger needs it.
+	priorityChargers map[int32]int
 }
 
 func (s *Snapshot) newExplainer(circuits []*wire.CircuitReport) *explainer {
@@ -47,7 +49,7 @@ func (s *Snapshot) newExplainer(circuits []*wire.CircuitReport) *explainer {
 		}
 		admissionSpare.Add(config, -amps)
 	}
-	return &explainer{s, circuits, spare, admissionSpare, map[int][]*wire.Blocker{}, nil, nil}
+	return &explainer{s, circuits, spare, admissionSpare, map[int][]*wire.Blocker{}, nil, nil, nil}
 }
 
 func (e *explainer) findConstraint(index int) *wire.Constraint {
@@ -196,6 +198,7 @@ func (e *explainer) explainCap(index int, counter int32, fullCounters []int32) *
 	} else {
 		circuit := e.circuits[e.Layout.GetCircuit(counter)]
 		constraint.Kind, constraint.CircuitId, constraint.RuleId, constraint.CapScope = "circuit", circuit.Id, circuit.CapRuleId, circuit.CapScope
+		constraint.PriorityChargerId = e.findPriorityCharger(index, counter)
 		constraint.BaseLoadAmps, constraint.BaseLoadSource = int32(e.Policy.BaseLoad[counter]), circuit.BaseLoad.GetSource()
 	}
 	for _, id := range e.listBindingRules(slices.Concat(equalCounters, fullCounters)) {
@@ -204,6 +207,28 @@ func (e *explainer) explainCap(index int, counter int32, fullCounters []int32) *
 		}
 	}
 	return constraint
+}
+
+// findPriorityCharger returns the id of the charging charger on counter with the highest priority, or "" unless that is above the charger at index.
+func (e *explainer) findPriorityCharger(index int, counter int32) string {
+	getPriority := func(index int) int32 { return e.Policy.Chargers[index].Priority }
+	if e.priorityChargers == nil {
+		e.priorityChargers = map[int32]int{}
+		for other := range e.Layout.Chargers {
+			if e.Chargers[other].TargetAmps == 0 || e.Demands[other].MaxAmps == 0 {
+				continue
+			}
+			for _, own := range e.Layout.Chargers[other].AllCounters {
+				if highest, exists := e.priorityChargers[own]; !exists || getPriority(other) > getPriority(highest) {
+					e.priorityChargers[own] = other
+				}
+			}
+		}
+	}
+	if highest, exists := e.priorityChargers[counter]; exists && getPriority(highest) > getPriority(index) {
+		return e.Layout.Chargers[highest].ID
+	}
+	return ""
 }
 
 // findTightestCounter returns the counter above the charger with the least free current, and the innermost of those.
