@@ -277,6 +277,7 @@ func (s *session) queueUpdate(update *wire.SessionUpdate) {
 	weight := 1
 	for _, depot := range update.Depots {
 		weight += 1 + len(depot.PutRules) + len(depot.ScheduledRules) + len(depot.DeletedRuleIds) + len(depot.Assignment.GetRecords())
+		weight += len(depot.Planning.GetPutItems()) + len(depot.Planning.GetDeletedItems())
 	}
 	for _, wide := range update.WideUpdates {
 		weight += 1 + len(wide.PutRules) + len(wide.DeletedRuleIds)
