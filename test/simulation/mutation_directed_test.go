@@ -51,7 +51,7 @@ var directedMutations = []directedMutation{
 	{selectSequence("move at the start of an overdraw"), mutation{"S13 drain ends despite a measured current", []edit{
 		{recordFile, "c.showsDraw && c.goal.IsResponsive ||", "false ||"},
 	}}},
-	{selectEdits("replace"), mutation{"S15 retired device frees the current of a lost replacement", []edit{
+	{selectSequence("return of a retired device after a restore"), mutation{"S15 retired device frees the current of a lost replacement", []edit{
 		{replacementFile, "if c.config.MayBeReplaced &&", "if false &&"},
 	}}},
 	{selectSequence("restore that loses an increase"), mutation{"S7 restore trusts the ceilings of the backup", []edit{

@@ -123,8 +123,9 @@ func (w *world) restoreAndAttestBlindly(hasWitness bool, edits []savedEdit) {
 	w.runUntil(w.now + 10*time.Second)
 	w.store.confirmTopology()
 	w.store.attestDepots(&wire.IdSelection{All: true})
-	w.saveBindingCap("binding", 0, 0)
 	w.runUntil(w.now + raceDuration)
+	w.saveBindingCap("binding", 0, 0)
+	w.runUntil(w.now + 5*time.Second)
 }
 
 // runSecondReplacement loses the binding of a replacement, which keeps its grant. The repeated retirement binds another device (S12, S15).
@@ -136,6 +137,17 @@ func (w *world) runSecondReplacement(hasWitness bool) {
 	w.devices[len(w.devices)-1].cutOff(w.now + time.Hour)
 	w.addDeviceLike(target, target.lastConfig)
 	w.restoreAndAttestBlindly(hasWitness, w.savedEdits[w.backup.editCount:])
+}
+
+// runReturnOfRetiredDevice ends a repeated drain in a released depot, while the lost replacement is cut off. No witness names that (S12, S15).
+func (w *world) runReturnOfRetiredDevice() {
+	retired := w.drawDevice()
+	w.takeBackup()
+	w.replaceSlotDevice(retired.slot)
+	w.runUntil(w.now + 10*time.Second)
+	w.devices[len(w.devices)-1].cutOff(w.now + time.Hour)
+	retired.cutOff(w.now + w.drawDuration(11*time.Second, 25*time.Second))
+	w.restoreAndAttestBlindly(false, w.savedEdits[w.backup.editCount:])
 }
 
 // runForgottenCharger loses the addition and the removal of a charger that is cut off, and repeats neither (S13, S15).

@@ -8,9 +8,8 @@ import (
 
 func TestRestoreWithAWitnessStopsNoVehicle(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"restore that keeps all leases", "restore that loses a distant cap"} {
-		options := getSequenceOptions(name)
-		options.Properties = string(PropertyNoStop)
+	for name, run := range map[string]func(*world){"no lost cap": (*world).runRestoreThatKeepsLeases, "distant lost cap": (*world).runLostDistantCap} {
+		options := Options{Features: Features{HasSecondPath: true}, runSequence: run, Properties: safetyProperties + "," + string(PropertyNoStop)}
 		t.Run(name, func(t *testing.T) { checkSchedules(t, (*scheduleCount+9)/10, options) })
 	}
 }

@@ -162,6 +162,10 @@ func (r *Reconciler) updateStepTargets() {
 				if l.FixedAmps = account.GetStandingAt(h.From); r.isFrozen && account.IsEstimate() {
 					l.FixedAmps = min(l.FixedAmps, r.getKeptLimit(index))
 				}
+				// A clock that is not trusted may miss its step, so the others make room for the limit before it.
+				if h.IsNear && r.authority.GetCharger(index).KeepsLimit() {
+					l.ExposureAmps, l.WorstCaseAmps, l.FixedAmps = account.GetExposure(), account.GetExposure(), account.GetStandingLimit()
+				}
 			}
 		}
 		if h.IsNear {
