@@ -16,6 +16,7 @@ then; [docs/](../docs) describes it as it is.
 - [Clients declare the fields that they know](client-schemas.md)
 - [Confirming a restore](restore-confirmation.md)
 - [An archive, and a restore that fails closed](restore-archive.md)
+- [Witnesses of a restore](restore-witnesses.md)
 - [Caps across depots](totals.md)
 - [Base load and meters](base-load.md)
 - [How much a meter may free](overload-bound.md)
