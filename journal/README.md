@@ -41,6 +41,7 @@ then; [docs/](../docs) describes it as it is.
 - [Keeping the data of earlier releases away from the present code](old-data.md)
 - [Versions and state checksums](versions-and-checksums.md)
 - [A store proves its state before it serves](state-proof.md)
+- [Starting all stores in a second](store-start.md)
 - [One monotonic store clock](store-clock.md)
 - [Keeping the audit trail](audit-trail.md)
 - [A record of when caps held](cap-history.md)
@@ -62,6 +63,8 @@ then; [docs/](../docs) describes it as it is.
 - [The tails on cellular links](cellular.md)
 - [Faults on separate machines](separate-machines.md)
 - [Keeping one tenant's requests from delaying another's safety cut](isolation.md)
+- [Large work beside safety cuts](large-work.md)
+- [Saturated controllers, and whose writes to shed](load-shedding.md)
 
 ## Speed
 

@@ -411,7 +411,7 @@ and so does "open" in a title. [Known faults](../../docs/known-faults.md) lists 
 - [A lag that operators cause gets utility writes refused](operator-lag-refuses-utility-write.md)
 - [An operator's rule blocked a safety cut by using its id](rule-id-blocks-safety-write.md)
 - [An operator's rules make a depot's status answer 429](rules-block-depot-status.md)
-- [Hundreds of thousands of rules that start at once delay safety cuts (open)](rules-start-at-once.md)
+- [Hundreds of thousands of rules that start at once delay safety cuts](rules-start-at-once.md)
 - [A stalled HTTP/2 client keeps its token's reads refused](stalled-http2-client.md)
 - [A large `PUT /v1/topology` can get 503 because its decoding is slow](topology-timeout-includes-decoding.md)
 - [Datagrams to an unreachable depot block the gateways](unreachable-depot-blocks-gateways.md)

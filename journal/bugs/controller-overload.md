@@ -1,6 +1,6 @@
 # Accepted load delayed safety cuts and expired leases
 
-The nine cases below were found by the independent stress test, run by a model. Six are fixed, and three stay open.
+The nine cases below were found by the independent stress test, run by a model. Six are fixed, and three were fixed later, with [large work](../large-work.md) and [load shedding](../load-shedding.md).
 
 ## Measurements
 

@@ -1,9 +1,9 @@
 # A lag that operators cause gets utility writes refused
 
-- **Found by:** a model, from reading [the throttle](controller-overload.md). It stays open.
+- **Found by:** a model, from reading [the throttle](controller-overload.md). It was [fixed later](../load-shedding.md).
 - **How it shows:** While a controller lags, utility writes above about 600 changes a second get 429, although no tier's writes may cause that for a higher one. Three runs on real processes gave waits of up to 5 s, and no 429. The load below gave 429 in each of five runs.
 - **Cause:** The throttle does not know whose writes caused the lag.
-- **Test:** `TestLagFromOperatorWritesRefusesNoUtilityWrite` is expected to fail.
+- **Test:** `TestLagFromOperatorWritesRefusesNoUtilityWrite` was expected to fail.
 
 | Option, none of them built | Why not |
 |---|---|
