@@ -323,7 +323,8 @@ type VehicleReadiness struct {
 	ExpectedWh int64 `protobuf:"varint,12,opt,name=expected_wh,json=expectedWh,proto3" json:"expected_wh,omitempty"`
 	// Both are set only in the state "short". The reason is "time" (the stay is too short at full current), "cap" (the
 	// caps leave too little even for this vehicle alone), "capacity" (the vehicles together need more than
-	// limiting_circuit_id carries), "uncontrolled" (the limit cannot be changed) or "not_plugged" (the vehicle is overdue).
+	// limiting_circuit_id carries), "uncontrolled" (the limit cannot be changed), "not_plugged" (the vehicle is overdue),
+	// "fault" (its connector has one) or "stopped" (it is plugged in, but draws nothing).
 	ShortfallWh       int64  `protobuf:"varint,13,opt,name=shortfall_wh,json=shortfallWh,proto3" json:"shortfall_wh,omitempty"`
 	ShortfallReason   string `protobuf:"bytes,14,opt,name=shortfall_reason,json=shortfallReason,proto3" json:"shortfall_reason,omitempty"`
 	LimitingCircuitId string `protobuf:"bytes,15,opt,name=limiting_circuit_id,json=limitingCircuitId,proto3" json:"limiting_circuit_id,omitempty"`

@@ -145,3 +145,11 @@ func BenchmarkGeneratedNights(b *testing.B) {
 		})
 	}
 }
+
+func TestReconcilerChargesAllBusesWithinTheCaps(t *testing.T) {
+	t.Parallel()
+	n := readNight(t, "buses-tight")
+	figures := runController(t, n, &night.ReconcilerController{})
+	assert.Zero(t, figures.ShortCount)
+	assert.LessOrEqual(t, figures.StopCount, 2*figures.SessionCount)
+}

@@ -109,15 +109,27 @@ func (p *Planner) shedBatch() (hasShed bool) {
 		deficits[phase] = p.networks[phase].getDeficit()
 	}
 	initialDeficits := deficits
+	// spared is the first candidate for which the deficit was too small, and sparedGain that deficit.
+	var spared shedCandidate
+	var sparedGain int64
 	for _, c := range p.listShedCandidates() {
 		gain, charge, isNeeded := int64(0), int64(0), false
 		for phase, cutCharge := range c.cutCharges {
 			gain, charge = gain+min(cutCharge, max(deficits[phase], 0)), charge+cutCharge
 			isNeeded = isNeeded || cutCharge > 0 && 2*deficits[phase] > initialDeficits[phase]
 		}
-		if !isNeeded || 100*gain <= minGainPercent*charge && !c.isHopeless {
+		switch {
+		case !isNeeded:
 			continue
+		case 100*gain <= minGainPercent*charge && !c.isHopeless:
+			if spared.job == nil {
+				spared, sparedGain = c, gain
+			}
+			continue
+		case 2*gain <= sparedGain: // It would take several such needs to spare one.
+			c = spared
 		}
+		spared, sparedGain = shedCandidate{}, 0
 		c.result.IsShed, hasShed = true, true
 		for phase, cutCharge := range c.cutCharges {
 			deficits[phase] -= cutCharge

@@ -87,3 +87,8 @@ func TestVehicleThatIsShortInAnyCaseYieldsToSmallNeeds(t *testing.T) {
 	assert.Equal(t, []int{0}, listShedIndexes(plan))
 	assert.Zero(t, plan.Vehicles[1].ShortfallWh+plan.Vehicles[2].ShortfallWh)
 }
+
+func TestOneLargeNeedIsShedInPlaceOfSeveralSmallOnes(t *testing.T) {
+	plan := computePlan(newFlatSnapshot(16, append(repeatVan(8, van{0.2, 10}), van{8.7, 10})...))
+	assert.Equal(t, []int{8}, listShedIndexes(plan))
+}

@@ -12,6 +12,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/roster"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 	"github.com/veltra-depots/ampgrant/pkg/charger"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
@@ -55,6 +56,8 @@ type fixture struct {
 	droppedReport *wire.DepotWrite
 	writeCount    int
 	deliveries    []delivery.Delivery
+	// planInput is the latest that awaits finishPlan.
+	planInput *roster.Input
 
 	// These are the latest that were committed.
 	capReport    *wire.CapReport
@@ -207,7 +210,7 @@ func (f *fixture) stepServers() {
 	if output.Failure != nil {
 		f.t.Fatalf("%s\n%s", output.Failure.Message, output.Failure.Stack)
 	}
-	f.deliveries = append(f.deliveries, output.Deliveries...)
+	f.deliveries, f.planInput = append(f.deliveries, output.Deliveries...), cmp.Or(output.PlanInput, f.planInput)
 	for _, sent := range output.Deliveries {
 		f.deliver(f.devices[sent.ChargerID], sent.Frame)
 	}

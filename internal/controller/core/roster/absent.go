@@ -2,6 +2,7 @@ package roster
 
 import (
 	"cmp"
+	"fmt"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/planning"
@@ -10,8 +11,12 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
-// minPossibleStay is the time before the default departure from which no further vehicle is expected on a vacant charger.
-const minPossibleStay = 6 * time.Hour
+const (
+	// minPossibleStay is the time before the default departure from which no further vehicle is expected on a vacant charger.
+	minPossibleStay = 6 * time.Hour
+	// A plan has the earliest expected vehicles, up to these many, so that its time follows the depot's size.
+	maxExpectedPerCharger, maxExpectedBaseCount = 4, 200
+)
 
 // listAbsentStays adds the departures within the horizon that have no plugged vehicle.
 func (d *depot) listAbsentStays() {
@@ -20,6 +25,7 @@ func (d *depot) listAbsentStays() {
 	for _, s := range d.stays {
 		isMatched[s.departure] = true
 	}
+	maxCount := len(d.stays) + maxExpectedBaseCount + maxExpectedPerCharger*len(d.Chargers)
 	for _, departure := range d.Items.ListDepartures() {
 		leavesAt, arrival, subject := unit.StoreTime(departure.DepartureUnixMicros), unit.StoreTime(departure.ArrivalUnixMicros), getSubject(departure)
 		if leavesAt > d.Now.Add(horizon) {
@@ -32,6 +38,10 @@ func (d *depot) listAbsentStays() {
 		isLater := arrival == 0 && isEngaged[subject]
 		if isEngaged[subject] = true; isMatched[departure] || isLater {
 			continue
+		}
+		if len(d.stays) == maxCount {
+			d.problem = fmt.Sprintf("the vehicles that leave from %s on are left out, because too many are expected for the depot's chargers", leavesAt.ToTime().In(d.location).Format(time.RFC3339))
+			break
 		}
 		s := &stay{id: "/" + departure.Id, charger: noCharger, connectorID: departure.ConnectorId, vehicle: d.Items.GetVehicle(departure.VehicleId), arrival: arrival}
 		if index, exists := d.Layout.FindCharger(departure.ChargerId); exists && !d.Layout.Chargers[index].Draining {

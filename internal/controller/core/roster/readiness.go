@@ -58,7 +58,7 @@ func (s *stay) getToleranceWh() int64 {
 
 func (d *depot) buildResult(plan *chargeplan.Plan, kind string) *Result {
 	readiness := &wire.DepotReadiness{
-		PlannedUnixMicros: int64(d.Now), PlanKind: kind, Objective: d.Items.GetSettings().GetObjective(), Problem: plan.Problem,
+		PlannedUnixMicros: int64(d.Now), PlanKind: kind, Objective: d.Items.GetSettings().GetObjective(), Problem: cmp.Or(plan.Problem, d.problem),
 		IsInfeasible: plan.IsInfeasible, DeficitWh: plan.DeficitWh,
 	}
 	result := &Result{Plan: plan, Readiness: readiness, Layout: d.Layout, Chargers: make([]ChargerResult, len(d.Chargers)), memory: d.memory}

@@ -141,6 +141,8 @@ type depot struct {
 	memory     memory
 	// groups has the stays of each of the snapshot's sessions.
 	groups []group
+	// problem is as in a wire.DepotReadiness.
+	problem string
 }
 
 func newDepot(input *Input) *depot {

@@ -144,6 +144,10 @@ func (g *group) getShortfallWh(s *stay, planned *chargeplan.Vehicle) int64 {
 		return max(s.getNeededWh()-planned.ExpectedWh, 0)
 	}
 	energyWh, sharingCount := g.getStationWh(s)
-	laterWh := g.watts * int64(max(g.deadline.Sub(s.leavesAt), 0)/time.Minute) / 60
+	// The station's energy between the vehicle's departure and the deadline is lost to it. It gains that after the deadline only if no cap is the cause.
+	laterWh := g.watts * int64(g.deadline.Sub(s.leavesAt)/time.Minute) / 60
+	if planned.ShortfallReason != chargeplan.ShortfallTime {
+		laterWh = max(laterWh, 0)
+	}
 	return min(max(energyWh-(g.totalWh-planned.ShortfallWh-laterWh), 0)/sharingCount, s.getRemainingWh())
 }
