@@ -2,9 +2,9 @@ package planning
 
 import (
 	"cmp"
-	"maps"
-	"slices"
 	"sync"
+
+	"github.com/tidwall/btree"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/pkg/charger"
@@ -13,15 +13,36 @@ import (
 // Depot has the items of one depot. It is immutable, so it can be read without the depot's lock.
 // A nil *Depot has no items. Callers must not modify what its methods return.
 type Depot struct {
-	departures map[string]*wire.Departure
-	vehicles   map[string]*wire.Vehicle
-	settings   *wire.PlanSettings
-	tariff     *wire.Tariff
-	tagKey     []byte
+	// The trees share their nodes with those of earlier versions, so that Apply, which holds up
+	// a safety cut, costs only what the update changes. journal/departures.md has the figures.
+	departures, departuresByTime *btree.BTreeG[*wire.Departure]
+	vehicles                     *btree.BTreeG[*wire.Vehicle]
+	vehicleKeys                  *btree.BTreeG[vehicleKeyEntry]
 
-	// These are computed on first use, which keeps Apply short.
+	settings *wire.PlanSettings
+	tariff   *wire.Tariff
+	tagKey   []byte
+	// getSortedDepartures is computed on first use.
 	getSortedDepartures func() []*wire.Departure
-	getVehicleIndex     func() map[string]*wire.Vehicle
+}
+
+// vehicleKeyEntry has the result of HashTag for a tag, or of charger.HashVehicleID for the vehicle's id.
+// Ids that differ only in letter case share that.
+type vehicleKeyEntry struct {
+	hash, vehicleID string
+}
+
+func newDepot() *Depot {
+	return &Depot{
+		departures: btree.NewBTreeG(func(a, b *wire.Departure) bool { return a.Id < b.Id }),
+		departuresByTime: btree.NewBTreeG(func(a, b *wire.Departure) bool {
+			return a.DepartureUnixMicros < b.DepartureUnixMicros || a.DepartureUnixMicros == b.DepartureUnixMicros && a.Id < b.Id
+		}),
+		vehicles: btree.NewBTreeG(func(a, b *wire.Vehicle) bool { return a.Id < b.Id }),
+		vehicleKeys: btree.NewBTreeG(func(a, b vehicleKeyEntry) bool {
+			return a.hash < b.hash || a.hash == b.hash && a.vehicleID < b.vehicleID
+		}),
+	}
 }
 
 // Apply returns the depot after update, which is d itself if update is nil.
@@ -29,30 +50,37 @@ func (d *Depot) Apply(update *wire.PlanningUpdate) *Depot {
 	if update == nil {
 		return d
 	}
-	next := &Depot{departures: map[string]*wire.Departure{}, vehicles: map[string]*wire.Vehicle{}}
-	if d != nil && !update.ReplacesItems {
-		*next = *d
-		next.departures, next.vehicles = maps.Clone(d.departures), maps.Clone(d.vehicles)
+	if d == nil || update.ReplacesItems {
+		d = newDepot()
 	}
+	next := *d
+	next.departures, next.departuresByTime = d.departures.Copy(), d.departuresByTime.Copy()
+	next.vehicles, next.vehicleKeys = d.vehicles.Copy(), d.vehicleKeys.Copy()
 	if len(update.TagKey) > 0 {
 		next.tagKey = update.TagKey
 	}
 	for _, deleted := range update.DeletedItems {
-		next.deleteItem(deleted)
+		next.deleteItem(deleted.Kind, deleted.Id)
 	}
 	for _, item := range update.PutItems {
 		next.putItem(item)
 	}
-	next.getSortedDepartures, next.getVehicleIndex = sync.OnceValue(next.sortDepartures), sync.OnceValue(next.indexVehicles)
-	return next
+	next.getSortedDepartures = sync.OnceValue(next.departuresByTime.Items)
+	return &next
 }
 
-func (d *Depot) deleteItem(deleted *wire.PlanningItemId) {
-	switch deleted.Kind {
+func (d *Depot) deleteItem(kind wire.PlanningKind, id string) {
+	switch kind {
 	case KindDeparture:
-		delete(d.departures, deleted.Id)
+		if old, exists := d.departures.Delete(&wire.Departure{Id: id}); exists {
+			d.departuresByTime.Delete(old)
+		}
 	case KindVehicle:
-		delete(d.vehicles, deleted.Id)
+		if old, exists := d.vehicles.Delete(&wire.Vehicle{Id: id}); exists {
+			for _, entry := range listVehicleKeys(old) {
+				d.vehicleKeys.Delete(entry)
+			}
+		}
 	case KindSettings:
 		d.settings = nil
 	case KindTariff:
@@ -61,11 +89,16 @@ func (d *Depot) deleteItem(deleted *wire.PlanningItemId) {
 }
 
 func (d *Depot) putItem(item *wire.PlanningItem) {
-	switch header := GetHeader(item); header.Kind {
+	header := GetHeader(item)
+	switch d.deleteItem(header.Kind, header.ID); header.Kind {
 	case KindDeparture:
-		d.departures[header.ID] = item.Departure
+		d.departures.Set(item.Departure)
+		d.departuresByTime.Set(item.Departure)
 	case KindVehicle:
-		d.vehicles[header.ID] = item.Vehicle
+		d.vehicles.Set(item.Vehicle)
+		for _, entry := range listVehicleKeys(item.Vehicle) {
+			d.vehicleKeys.Set(entry)
+		}
 	case KindSettings:
 		d.settings = item.Settings
 	case KindTariff:
@@ -73,25 +106,17 @@ func (d *Depot) putItem(item *wire.PlanningItem) {
 	}
 }
 
-func (d *Depot) sortDepartures() []*wire.Departure {
-	return slices.SortedFunc(maps.Values(d.departures), func(a, b *wire.Departure) int {
-		return cmp.Or(cmp.Compare(a.DepartureUnixMicros, b.DepartureUnixMicros), cmp.Compare(a.Id, b.Id))
-	})
+func listVehicleKeys(vehicle *wire.Vehicle) []vehicleKeyEntry {
+	entries := []vehicleKeyEntry{{string(charger.HashVehicleID(vehicle.Id)), vehicle.Id}}
+	for _, hash := range vehicle.TagHashes {
+		entries = append(entries, vehicleKeyEntry{string(hash), vehicle.Id})
+	}
+	return entries
 }
 
-// indexVehicles maps the hashes of tags and of ids to vehicles. A tag takes precedence over an id.
-func (d *Depot) indexVehicles() map[string]*wire.Vehicle {
-	index := map[string]*wire.Vehicle{}
-	ids := slices.Sorted(maps.Keys(d.vehicles))
-	for _, id := range ids {
-		index[string(HashTag(d.tagKey, charger.HashVehicleID(id)))] = d.vehicles[id]
-	}
-	for _, id := range ids {
-		for _, hash := range d.vehicles[id].TagHashes {
-			index[string(hash)] = d.vehicles[id]
-		}
-	}
-	return index
+// HasDepartures reports whether the depot has a departure or a default.
+func (d *Depot) HasDepartures() bool {
+	return d != nil && (d.departures.Len() > 0 || d.settings.GetDefaultDeparture() != nil)
 }
 
 // ListDepartures returns the departures by time, and then by id. Past ones remain until the store expires them.
@@ -102,25 +127,31 @@ func (d *Depot) ListDepartures() []*wire.Departure {
 	return d.getSortedDepartures()
 }
 
-// HasDepartures reports whether the depot has a departure or a default.
-func (d *Depot) HasDepartures() bool {
-	return d != nil && (len(d.departures) > 0 || d.settings.GetDefaultDeparture() != nil)
-}
-
 // GetVehicle returns nil unless the vehicle is registered.
 func (d *Depot) GetVehicle(id string) *wire.Vehicle {
-	if d == nil {
+	if d == nil || id == "" {
 		return nil
 	}
-	return d.vehicles[id]
+	vehicle, _ := d.vehicles.Get(&wire.Vehicle{Id: id})
+	return vehicle
 }
 
-// FindVehicle returns the vehicle with the tag or id from which a session's vehicleKey was computed, or nil.
+// FindVehicle returns the vehicle with the tag, or else the id, from which a session's vehicleKey was computed, or nil.
 func (d *Depot) FindVehicle(vehicleKey []byte) *wire.Vehicle {
-	if d == nil || len(vehicleKey) == 0 || len(d.vehicles) == 0 {
+	if d == nil || len(vehicleKey) == 0 || d.vehicles.Len() == 0 {
 		return nil
 	}
-	return d.getVehicleIndex()[string(HashTag(d.tagKey, vehicleKey))]
+	return d.GetVehicle(cmp.Or(d.findVehicleID(HashTag(d.tagKey, vehicleKey)), d.findVehicleID(vehicleKey)))
+}
+
+func (d *Depot) findVehicleID(hash []byte) (id string) {
+	d.vehicleKeys.Ascend(vehicleKeyEntry{hash: string(hash)}, func(entry vehicleKeyEntry) bool {
+		if entry.hash == string(hash) {
+			id = entry.vehicleID
+		}
+		return false
+	})
+	return id
 }
 
 // GetSettings returns nil if the depot has none.

@@ -1,6 +1,8 @@
 package planning
 
 import (
+	"runtime"
+	"strconv"
 	"testing"
 	"time"
 
@@ -80,4 +82,23 @@ func TestDepotAppliesUpdatesToACopy(t *testing.T) {
 	require.Nil(t, second.FindVehicle(charger.HashVehicleID("04A2B3C5")))
 	require.Same(t, second, second.Apply(nil))
 	require.Nil(t, second.Apply(&wire.PlanningUpdate{ReplacesItems: true}).GetVehicle("van-1"))
+}
+
+// A stream of single writes to a large depot would otherwise keep its owner from applying a safety cut.
+func TestSmallUpdateCopiesLittleOfALargeDepot(t *testing.T) {
+	newUpdate := func(count int) *wire.PlanningUpdate {
+		update := &wire.PlanningUpdate{}
+		for index := range count {
+			id := strconv.Itoa(index)
+			update.PutItems = append(update.PutItems, &wire.PlanningItem{Departure: &wire.Departure{Id: id}}, &wire.PlanningItem{Vehicle: &wire.Vehicle{Id: id}})
+		}
+		return update
+	}
+	depot, update := (*Depot)(nil).Apply(newUpdate(50_000)), newUpdate(1)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	vehicle := depot.Apply(update).FindVehicle(charger.HashVehicleID("0"))
+	runtime.ReadMemStats(&after)
+	require.Same(t, update.PutItems[1].Vehicle, vehicle)
+	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(64<<10))
 }
