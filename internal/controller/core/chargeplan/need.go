@@ -20,7 +20,7 @@ const (
 	// defaultNeedWh is assumed for a session with an unknown need, if no other declares one.
 	defaultNeedWh = 50_000
 	// maxEnergyWh bounds plausible needs and batteries.
-	maxEnergyWh = 5_000_000
+	maxEnergyWh = 10_000_000
 )
 
 func isPlausibleEnergy(energyWh int64) bool { return energyWh > 0 && energyWh <= maxEnergyWh }

@@ -40,9 +40,8 @@ type Input struct {
 	Scheduled schedule.Rules
 	// Chargers is indexed like Layout.Chargers.
 	Chargers []Charger
-	// HasSiteNode and PeakWatts are as in a chargeplan.Snapshot.
-	HasSiteNode bool
-	PeakWatts   int64
+	// PeakWatts is as in a chargeplan.Snapshot.
+	PeakWatts int64
 	// IsIncomplete is set while chargers have yet to report their vehicles. The plan then has only the order.
 	IsIncomplete bool
 	// Previous is the depot's latest result, or nil.
@@ -156,7 +155,7 @@ func newDepot(input *Input) *depot {
 
 func (d *depot) buildSnapshot() *chargeplan.Snapshot {
 	s := &chargeplan.Snapshot{
-		Now: d.Now, Layout: d.Layout, BaseLoad: d.Policy.BaseLoad, HasSiteNode: d.HasSiteNode, PeakWatts: d.PeakWatts,
+		Now: d.Now, Layout: d.Layout, BaseLoad: d.Policy.BaseLoad, PeakWatts: d.PeakWatts,
 		Sessions: d.listSessions(), Completions: d.memory.listCompletions(), Objective: chargeplan.Objective(d.Items.GetSettings().GetObjective()),
 	}
 	if d.Previous != nil {
