@@ -157,7 +157,16 @@ func (s *laneSet) isWindowOpen(next *proposal, now time.Time) bool {
 }
 
 func (s *laneSet) enqueueProposal(submitted *proposal) {
-	s.queues[submitted.lane] = append(s.queues[submitted.lane], submitted)
+	if replaced := s.gate.waitingWrites[submitted.writer]; replaced != nil {
+		s.backlogBytes[replaced.lane] -= replaced.getBacklogBytes()
+		s.queuedBytes[replaced.lane] -= replaced.sizeBytes
+		*replaced = *submitted
+	} else {
+		s.queues[submitted.lane] = append(s.queues[submitted.lane], submitted)
+		if submitted.writer != (depotWriter{}) {
+			s.gate.waitingWrites[submitted.writer] = submitted
+		}
+	}
 	s.backlogBytes[submitted.lane] += submitted.getBacklogBytes()
 	s.queuedBytes[submitted.lane] += submitted.sizeBytes
 }
@@ -193,6 +202,7 @@ func (s *laneSet) dequeueProposal(l lane) *proposal {
 	queue := s.queues[l]
 	next := queue[0]
 	queue[0], s.queues[l] = nil, queue[1:]
+	delete(s.gate.waitingWrites, next.writer)
 	s.backlogBytes[l] -= next.getBacklogBytes()
 	s.queuedBytes[l] -= next.sizeBytes
 	return next

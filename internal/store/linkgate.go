@@ -27,10 +27,20 @@ type linkGate struct {
 	routineRoomBytes, controllerRoomBytes int
 	// congestedSince is when each lane began to have a proposal that waits for the links, or zero.
 	congestedSince [laneCount]time.Time
+	// refusedAt keeps a lane congested although a refusal has emptied its queue.
+	refusedAt     [laneCount]time.Time
+	waitingWrites map[depotWriter]*proposal
+}
+
+// depotWriter is the source of DepotWrites of which each repeats what the unanswered ones before it have (S7).
+type depotWriter struct {
+	session *session
+	depotID string
+	epoch   uint64
 }
 
 func newLinkGate() linkGate {
-	return linkGate{routineRoomBytes: math.MaxInt, controllerRoomBytes: math.MaxInt}
+	return linkGate{routineRoomBytes: math.MaxInt, controllerRoomBytes: math.MaxInt, waitingWrites: map[depotWriter]*proposal{}}
 }
 
 // isClosed is never true for safety writes, meter readings and the leader's own entries.
@@ -48,6 +58,12 @@ func (g *linkGate) isClosed(next *proposal) bool {
 func (g *linkGate) chargeBytes(sizeBytes int) {
 	g.routineRoomBytes -= sizeBytes
 	g.controllerRoomBytes -= sizeBytes
+}
+
+func (p *proposer) isHoldingControllers() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.lanes.gate.controllerRoomBytes <= 0 || len(p.lanes.queues[laneControl]) > 0
 }
 
 // measureLinks must be called every timerInterval.
@@ -69,7 +85,9 @@ func (p *proposer) refuseCongestedLocked(l lane, now time.Time) {
 	queue, since := p.lanes.queues[l], &p.lanes.gate.congestedSince[l]
 	switch {
 	case len(queue) == 0:
-		*since = time.Time{}
+		if now.Sub(p.lanes.gate.refusedAt[l]) >= sustainedCongestionDuration {
+			*since = time.Time{}
+		}
 		return
 	case !p.lanes.gate.isClosed(queue[0]):
 		return
@@ -85,6 +103,7 @@ func (p *proposer) refuseCongestedLocked(l lane, now time.Time) {
 		if now.Sub(next.submittedAt) <= maxWait || next.hasProposedFragments() {
 			return
 		}
+		p.lanes.gate.refusedAt[l] = now
 		p.metrics.congestedWrites.Add(float64(len(next.entry.Writes)))
 		p.lanes.dequeueProposal(l).handleFailure(replica.ErrOverloaded)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/common/stream"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/replica"
 )
 
@@ -146,4 +147,32 @@ func TestLeadersOwnEntriesOvertakeControllerWritesThatWait(t *testing.T) {
 	require.Empty(t, link.log.entries)
 	require.NoError(t, link.proposer.submitProposal(newSizedProposal(100), laneControl))
 	assert.Len(t, link.log.entries, 1)
+}
+
+func TestDepotWriteThatWaitsIsReplacedByItsSuccessor(t *testing.T) {
+	link := newSlowLink(t, 0)
+	term := &leaderTerm{proposer: link.proposer}
+	first, second := &session{term: term}, &session{term: term}
+	submit := func(source *session, depotID string, epoch, number uint64) {
+		require.NoError(t, source.submitDepotWrites([]*wire.DepotWrite{{DepotId: depotID, Epoch: epoch, Number: number}}))
+	}
+	submit(first, "north", 1, 1)
+	submit(first, "south", 1, 2)
+	submit(first, "north", 1, 3)
+	submit(first, "north", 2, 4)
+	submit(second, "north", 2, 5)
+	link.log.backlog = nil
+	link.proposer.measureLinks()
+	submit(second, "north", 2, 6)
+
+	var numbers []uint64
+	for _, data := range link.log.entries {
+		entry := &wire.Entry{}
+		require.NoError(t, entry.UnmarshalVT(data[proposalIDBytes:]))
+		numbers = append(numbers, entry.DepotWrites[0].Number)
+		link.proposer.takeProposals(binary.BigEndian.Uint64(data))
+	}
+	assert.Equal(t, []uint64{3, 2, 4, 5, 6}, numbers)
+	assert.Zero(t, link.proposer.lanes.backlogBytes)
+	assert.Empty(t, link.proposer.lanes.gate.waitingWrites)
 }

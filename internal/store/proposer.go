@@ -30,6 +30,8 @@ type proposal struct {
 	changesTotals bool
 	// isFromController marks the proposals of laneControl that may wait. They keep their order.
 	isFromController bool
+	// writer is set for a single DepotWrite, which replaces a waiting one of the same writer.
+	writer depotWriter
 
 	lane lane
 	// data is the encoded entry, until it is proposed.
@@ -242,7 +244,7 @@ func (p *proposer) releaseThrottled() {
 
 // stop discards the queued proposals of a term that has ended. The log refuses later ones.
 func (p *proposer) stop() {
-	p.changeLanes(func() { clear(p.lanes.queues[:]) })
+	p.changeLanes(func() { clear(p.lanes.queues[:]); clear(p.lanes.gate.waitingWrites) })
 }
 
 // addTimeZone makes the next entry carry the zone's UTC offset.

@@ -175,6 +175,21 @@ func (s *session) submitProposal(submitted *proposal) error {
 	return nil
 }
 
+// submitDepotWrites proposes each write by itself while they must wait for the links. A controller repeats
+// unanswered writes, so its queue would otherwise grow the faster the longer it is.
+func (s *session) submitDepotWrites(writes []*wire.DepotWrite) error {
+	if !s.term.proposer.isHoldingControllers() {
+		return s.submitProposal(&proposal{entry: &wire.Entry{DepotWrites: writes}})
+	}
+	for _, write := range writes {
+		single := &proposal{entry: &wire.Entry{DepotWrites: []*wire.DepotWrite{write}}, writer: depotWriter{s, write.DepotId, write.Epoch}}
+		if err := s.submitProposal(single); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (s *session) receiveRequests(request *wire.SessionRequest) (err error) {
 	for err == nil && s.ctx.Err() == nil {
 		if err = s.handleRequest(request); err == nil {
@@ -196,7 +211,7 @@ func (s *session) handleRequest(request *wire.SessionRequest) error {
 	}
 	if len(request.Writes) > 0 {
 		s.term.metrics.depotWrites.Add(float64(len(request.Writes)))
-		if err := s.submitProposal(&proposal{entry: &wire.Entry{DepotWrites: request.Writes}}); err != nil {
+		if err := s.submitDepotWrites(request.Writes); err != nil {
 			return err
 		}
 	}
