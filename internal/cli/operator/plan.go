@@ -40,8 +40,8 @@ func newPlanSetCommand() *cobra.Command {
 
 The default departure applies to each plugged vehicle that has no departure of its own. With the
 objective cost or peak, charging is deferred to cheaper times or spread out, as far as all vehicles
-still get their energy. cost needs a tariff. With steady, no vehicle waits for a more urgent one,
-so that a depot with an offline limit gets through an outage.`,
+still get their energy. cost needs a tariff. With steady, no vehicle waits for a more urgent one
+while all fit, so that a depot with an offline limit gets through an outage.`,
 		Example: `  ampgrant plan set north --departure 06:00 --energy 60kWh
   ampgrant plan set north --objective cost
   ampgrant plan set north --departure none`,

@@ -14,6 +14,11 @@ func TestOfflineLimitAndSteadyObjectiveEachDeliverMoreInAnOutage(t *testing.T) {
 	t.Parallel()
 	runOutage := func(offlinePercent int32, objective chargeplan.Objective) (missingKWh float64) {
 		n := readNight(t, "buses-tight")
+		// The objective needs spare capacity.
+		for index := range n.Sessions {
+			session := &n.Sessions[index]
+			session.EnergyWh, session.Declared.EnergyWh = session.EnergyWh*2/3, session.Declared.EnergyWh*2/3
+		}
 		if offlinePercent > 0 {
 			require.NoError(t, n.SetOfflinePercent(offlinePercent))
 		}

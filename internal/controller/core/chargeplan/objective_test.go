@@ -111,3 +111,16 @@ func TestSteadyLetsNoVehicleWait(t *testing.T) {
 	assert.Empty(t, plan.Problem)
 	assert.Equal(t, []unit.Amps{16, 10, 6}, listFloors(plan))
 }
+
+func TestSteadyYieldsToDeparturesAndWaitsBeforeItReturns(t *testing.T) {
+	tight := newFlatSnapshot(16, van{2, 2.5}, van{1, 20})
+	tight.Objective = chargeplan.ObjectiveSteady
+	previous := computePlan(tight)
+	assert.Equal(t, []unit.Amps{16, 0}, listFloors(previous))
+
+	loose := newFlatSnapshot(16, van{1, 8}, van{1, 20})
+	loose.Objective, loose.Previous = chargeplan.ObjectiveSteady, previous
+	assert.Equal(t, []unit.Amps{16, 0}, listFloors(computePlan(loose)))
+	loose.Now = getTime(3)
+	assert.Equal(t, []unit.Amps{10, 6}, listFloors(computePlan(loose)))
+}

@@ -32,6 +32,8 @@ type Plan struct {
 	Problem string
 
 	layout *layout.Layout
+	// steadyFailedAt is 0, or when the currents of ObjectiveSteady last did not fit.
+	steadyFailedAt unit.StoreTime
 }
 
 // Vehicle is the plan for one session.

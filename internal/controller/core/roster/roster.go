@@ -120,9 +120,7 @@ func (p *Planner) computePlan(d *depot, snapshot *chargeplan.Snapshot) *chargepl
 	}
 	extended := *snapshot
 	extended.Sessions = slices.Concat(snapshot.Sessions, possible)
-	plan := p.core.ComputePlan(&extended)
-	competes := func(v chargeplan.Vehicle) bool { return v.IsShed || v.ShortfallReason == chargeplan.ShortfallCapacity }
-	if !plan.IsInfeasible && !slices.ContainsFunc(plan.Vehicles, competes) {
+	if plan := p.core.ComputePlan(&extended); !plan.LacksCapacity() {
 		return plan
 	}
 	snapshot.Objective = chargeplan.ObjectiveNone
