@@ -29,6 +29,7 @@ then; [docs/](../docs) describes it as it is.
 - [Where the gateway departed from the OCPP specification](ocpp-conformance.md)
 - [What chargers report of their connectors](connectors.md)
 - [Allocation: the whole depot, or only what a change affects](allocation.md)
+- [Fallbacks that follow the vehicles](offline-fallbacks.md)
 - [Charging to a departure time](charge-planning.md)
 - [Storing departures and tags, and replacing a roster](departures.md)
 

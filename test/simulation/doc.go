@@ -62,6 +62,14 @@
 // plan count as operator rules for P4 and P8. The reference itself keeps a vehicle at its fallback, and one without
 // a departure at its equal share. Under a total, P8 allows a plan to pause any vehicle without a fallback or floor.
 //
+// # Offline limits
+//
+// The TestOffline tests draw offline limits, change them, and cut whole depots off. They add these checks, by the devices' true fallbacks:
+//
+//   - P5 (every grant): A higher fallback fits each offline limit beside all fallbacks that the other devices have or may still get (S19).
+//     Without an edit, their sum is within the limit after every event.
+//   - P4 (two minutes after the convergence): The fallbacks are within the limits, and the vehicles keep 95% of what they could.
+//
 // # Edit schedules
 //
 // TestEditSchedules runs each kind of edit in edit_kinds.go on a native and an OCPP charger that is connected,
