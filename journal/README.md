@@ -57,6 +57,7 @@ then; [docs/](../docs) describes it as it is.
 ## Failures
 
 - [Failure detection in the store](failure-detection.md)
+- [Zones that are far apart and lose packets](zones.md)
 - [A second path around a silent gateway](second-path.md)
 - [Getting past a frozen api node](client-failover.md)
 - [Dry runs that match the write](previews.md)

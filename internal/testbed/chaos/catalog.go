@@ -57,7 +57,7 @@ var catalog = []faultKind{
 	{name: "controller-partition", summary: "cut a controller off from the stores, but not from the gateways", weight: 5, inject: (*injection).cutControllerFromStores, isSingleFailure: true},
 	{name: "relay-partition", summary: "cut a controller off from the gateways for longer than a lease", weight: 1, inject: (*injection).cutControllerFromGateways, isSingleFailure: true},
 
-	{name: zoneLossScenario, summary: "silence all servers of a zone (in the mix with --zone-round-trip)", weight: 8, inject: (*injection).loseZone, keepsSafetyCuts: true},
+	{name: zoneLossScenario, summary: "silence all servers of a zone (in the mix with --zone-round-trip)", weight: 8, inject: (*injection).loseZone, keepsSafetyCuts: true, isSingleFailure: true},
 	{name: "wipe-disk", summary: "restart a store with an empty disk", weight: 4, inject: (*injection).wipeDisk, isSingleFailure: true},
 	{name: "roll-back-disk", summary: "restart a store on an older copy of its disk", weight: 4, inject: (*injection).rollBackDisk, isSingleFailure: true},
 	{name: "corrupt-disk", summary: "restart a store with damaged files", weight: 4, inject: (*injection).corruptDisk, isSingleFailure: true},

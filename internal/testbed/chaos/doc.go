@@ -17,7 +17,7 @@
 //     s of retries.
 //   - no_lease_expiry (all but outages): No lease expires, except of the chargers that the fault
 //     impairs.
-//   - converges_within_1s (kills, pauses, restarts, partitions and disk faults of one server at a time): P7:
+//   - converges_within_1s (kills, pauses, restarts, partitions and disk faults of one server at a time, and zone-loss): P7:
 //     in each second until 2 s after the recovery, convergence has a p99 of at most 1 s.
 //   - safety_cuts_within_1s (abuse, zone-loss): No safety cut takes over 1 s.
 //   - no_healthy_controller_expires (zone-loss): No controller of another zone times out.
