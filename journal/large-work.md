@@ -50,6 +50,14 @@ breaks, the depot drops its queue from the incomplete update on, and the next st
 
 The slots are one fewer than the processors. Go polls the network only on an idle one, and with a goroutine for each of 50 depots every hop of a cut would wait for 50 time slices.
 
+## Fleet rules that start and end many times a second
+
+Our first script for this had 400 depots, and passed before any change. The cost is in the number of depots: each change of a wide rule took a pass over all of them on the
+stream's receiver. With 15,000 depots on two controllers and 50 changes a second, the receiver fell behind for good, and 13,368 leases expired. With 4,000, a cut took 1.2 s.
+
+A pass of 4 ms or more now makes the next one wait three times as long, or once for a safety rule. A depot with an update or a confirmation of its own gets the wide rules
+with that, and the cap history still sees every version. The slowest cut with 15,000 depots then took 0.8 s, and no lease expired.
+
 ## What remains
 
 - **One depot with very many rules.** Its own cuts follow its update, which costs about 2 µs for each rule: 1.0 s across a start of 480,000, and 1.2 s in a takeover.

@@ -23,39 +23,33 @@ func (c *Controller) applyUpdate(update *wire.SessionUpdate, urgent, routine *de
 		c.releaseUnlisted(update.Depots)
 		c.session.largeUpdates.depotRevisions = nil
 	}
-	getBatch := func(put []*wire.Rule) *depotBatch {
-		if slices.ContainsFunc(put, (*wire.Rule).IsSafety) {
-			return urgent
-		}
-		return routine
-	}
 	changesClaims := update.Complete
-	wide := c.wideRules.Load().ApplySession(update, func(change *wire.DepotUpdate, wide *policy.WideRules) {
+	broadcast, applySession := &c.session.broadcast, c.wideRules.Load().ApplySession
+	wasPending := broadcast.isPending && !update.Complete
+	if wasPending {
+		applySession = c.wideRules.Load().ContinueSession
+	}
+	wide := applySession(update, func(change *wire.DepotUpdate, wide *policy.WideRules) {
 		if change.Assignment != nil || change.Revoked || change.DeferredNumber != 0 {
 			changesClaims = true
 			c.session.recordProgress()
 		}
 		if d := c.applyDepotUpdate(change, wide, update.Complete); d != nil {
-			if len(change.Readings) > 0 && change.Assignment == nil {
+			if len(change.Readings) > 0 && change.Assignment == nil || change.PutsSafetyRule() {
 				urgent.add(d)
 			} else {
-				getBatch(change.PutRules).add(d)
+				routine.add(d)
 			}
 		}
 	})
+	c.stepDepots(urgent.depots)
 	if len(update.WideUpdates) > 0 {
 		c.wideRules.Store(wide)
-		batch := routine
-		if slices.ContainsFunc(update.WideUpdates, func(change *wire.WideRuleUpdate) bool { return getBatch(change.PutRules) == urgent }) {
-			batch = urgent
-		}
-		for _, d := range c.listDepots() {
-			if c.submitEvent(d, func(r *reconciler.Reconciler) { r.HandleUpdate(c.readInstant(), emptyUpdate, wide) }) {
-				batch.add(d)
-			}
+		// A pass that has had to wait is left to a confirmation, which could otherwise never reach all depots.
+		if broadcast.addUpdates(update.WideUpdates); update.Complete || !wasPending && broadcast.isDue(c.readClock()) {
+			c.broadcastWideRules(inlineBudget)
 		}
 	}
-	c.stepDepots(urgent.depots)
 	if changesClaims {
 		c.flushOutput()
 	}
@@ -119,15 +113,24 @@ func (c *Controller) applyConfirmation(startedAt unit.Instant, reading *wire.Clo
 	depots := slices.Clone(c.unconfirmed.depots)
 	c.unconfirmed.reset()
 	c.unconfirmedMutex.Unlock()
+	broadcast, wide := &c.session.broadcast, c.wideRules.Load()
+	if broadcast.isDue(c.readClock()) {
+		c.broadcastWideRules(0)
+		c.skipsConfirmationsUntil = 0
+	}
 	var spacing time.Duration
-	if c.readClock() >= c.skipsConfirmationsUntil {
+	lacksWideRules := broadcast.isPending
+	if c.readClock() >= c.skipsConfirmationsUntil && !lacksWideRules {
 		depots = c.listDepots()
 		spacing = time.Duration(len(depots)) * confirmationSpacingPerDepot
 	}
 	c.stepByLoad(slices.DeleteFunc(depots, func(d *depot) bool {
 		needsStep := false
 		isApplied := c.submitEvent(d, func(r *reconciler.Reconciler) {
-			needsStep = r.HandleConfirmation(now, startedAt, reading, pending)
+			if lacksWideRules { // The confirmation covers them (S6).
+				r.HandleUpdate(c.readInstant(), emptyUpdate, wide)
+			}
+			needsStep = r.HandleConfirmation(now, startedAt, reading, pending) || lacksWideRules
 		})
 		return !isApplied || !needsStep
 	}), c.session.load.balance > 0)

@@ -51,6 +51,7 @@ type session struct {
 	revision     uint64
 	largeUpdates largeUpdates
 	load         receiverLoad
+	broadcast    wideBroadcast
 	largeWork    workSlots
 	// sender is that of the latest stream. It is replaced under mutex.
 	sender atomic.Pointer[stream.Sender[wire.SessionRequest]]

@@ -5,7 +5,7 @@ Usage: fleet-rules-start-and-end [DEPOT_COUNT [CHARGER_COUNT [CHANGES_PER_SECOND
 
 from stress_probe import *
 
-depot_count, charger_count, change_rate = parse_arguments(400, 50, 25)
+depot_count, charger_count, change_rate = parse_arguments(15_000, 1, 25)
 RULE_COUNT = 1000
 with start_cluster(make_fleet(depot_count, charger_count)) as cluster:
     cluster.plug_vehicles()

@@ -318,8 +318,17 @@ func (s WideSelection) findRule(id string, getRules func(*widePhases) []*wire.Ru
 // that entry, so that a batch which mixes scopes takes effect in a depot at once. It
 // returns the wide rules after update, which every depot must then be given.
 func (w *WideRules) ApplySession(update *wire.SessionUpdate, handle func(*wire.DepotUpdate, *WideRules)) *WideRules {
-	var lowestPut decisiveRules
-	updates, count := update.WideUpdates, 0
+	return w.applySession(update, nil, decisiveRules{}, handle)
+}
+
+// ContinueSession is ApplySession for a caller that has not given w to every depot. update then counts
+// as a part of the latest message, so that each depot still learns of every version that was put.
+func (w *WideRules) ContinueSession(update *wire.SessionUpdate, handle func(*wire.DepotUpdate, *WideRules)) *WideRules {
+	return w.applySession(update, w.updates, w.lowestPut, handle)
+}
+
+func (w *WideRules) applySession(update *wire.SessionUpdate, applied []*wire.WideRuleUpdate, lowestPut decisiveRules, handle func(*wire.DepotUpdate, *WideRules)) *WideRules {
+	updates, count := append(slices.Clip(applied), update.WideUpdates...), len(applied)
 	applyUpTo := func(revision uint64) {
 		first := count
 		for ; count < len(updates) && updates[count].Revision <= revision; count++ {
