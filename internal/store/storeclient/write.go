@@ -18,9 +18,11 @@ const (
 	// below its connection limit.
 	maxPendingRoutineWrites = 2_048
 	maxPendingSafetyWrites  = 65_536
-	// maxPendingBatches is up to 50,000 operations. More would only wait for seconds before they are shed.
-	maxPendingBatches = 256
-	maxPendingBytes   = 2 * wire.MaxWriteBytes
+	// The lane of operators' batches accepts a burst like any other. It sheds a flood, which would keep each batch
+	// waiting for seconds: minShedCount are pending, and the oldest has been for maxBatchDelay.
+	minShedCount    = 256
+	maxBatchDelay   = 250 * time.Millisecond
+	maxPendingBytes = 2 * wire.MaxWriteBytes
 	// maxBatchBytes ends a batch. A larger write is sent by itself.
 	maxBatchBytes = 64 << 10
 	// Beyond this many unanswered batches of a lane, each must have one more write than
@@ -37,6 +39,8 @@ const (
 type pendingWrite struct {
 	request   wire.WriteRequest
 	sizeBytes int
+	// enqueuedAt is set if the lane sheds floods.
+	enqueuedAt time.Time
 	// done is closed once result or err is set.
 	done   chan struct{}
 	result *wire.WriteResult
@@ -53,6 +57,7 @@ type writeLane struct {
 	clientID        uint64
 	maxPendingCount int
 	smallBatchCount int
+	shedsFloods     bool
 
 	mutex sync.Mutex
 	// sender is nil while the lane has no stream.
@@ -96,7 +101,8 @@ func newWriteLanes(client *Client) map[wire.WriteLane]*writeLane {
 		lanes[wire.WriteLane{Priority: priority, IsBulk: true}] = newWriteLane(client, maxPendingRoutineWrites, defaultSmallBatchCount)
 	}
 	lanes[wire.WriteLane{Priority: wire.Priority_PRIORITY_UTILITY, IsReading: true}] = newWriteLane(client, maxPendingRoutineWrites, routineSmallBatchCount)
-	lanes[wire.WriteLane{Priority: wire.Priority_PRIORITY_OPERATOR, IsBatch: true}] = newWriteLane(client, maxPendingBatches, defaultSmallBatchCount)
+	batches := newWriteLane(client, maxPendingRoutineWrites, defaultSmallBatchCount)
+	lanes[wire.WriteLane{Priority: wire.Priority_PRIORITY_OPERATOR, IsBatch: true}], batches.shedsFloods = batches, true
 	return lanes
 }
 
@@ -133,6 +139,11 @@ func (l *writeLane) enqueueWrite(pending *pendingWrite) bool {
 	defer l.mutex.Unlock()
 	if len(l.pending) >= l.maxPendingCount || l.pendingBytes+pending.sizeBytes > maxPendingBytes {
 		return false
+	}
+	if l.shedsFloods {
+		if pending.enqueuedAt = time.Now(); len(l.pending) >= minShedCount && pending.enqueuedAt.Sub(l.pending[l.oldestPending].enqueuedAt) > maxBatchDelay {
+			return false
+		}
 	}
 	pending.request.Sequence = l.nextSequence
 	l.nextSequence++
