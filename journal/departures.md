@@ -19,6 +19,18 @@ anywhere unannounced, but puts the whole registry into every controller's first 
 
 A model test changes items, edits depots, disconnects and restarts controllers and restores snapshots at random, and compares each owner's view with the store's.
 
+### The owner's copy
+
+The planner reads a depot's items beside the depot's lock, so they are immutable. The first version copied two Go maps for each update, on the guess
+that updates are rare and depots small. A flood showed otherwise: 64 writers of single departures or vehicles, on a depot at the limit of 50,000 of each,
+while an admin saved a safety cut every 100 ms. Three alternating runs, on 11 cores of a machine with a load of about 200:
+
+| The owner's copy | Accepted writes in 12 s, or until the first cut's timeout | A safety cut, median | The slowest |
+|---|---|---|---|
+| Maps, copied for each update | 144,000 to 199,000 | | Not enforced within 20 s, in all six floods |
+| **Copy-on-write B-trees** | 90,000 to 129,000 | 11 to 12 ms | 49 to 141 ms in five floods, and 689 ms in one |
+| Without a flood | | 7 ms | 10 to 90 ms |
+
 ## Tags
 
 An RFID tag often has 32 bits, so an unkeyed hash hides nothing.

@@ -19,6 +19,8 @@ const (
 	MaxDepotItemCount = 50_000
 	// MaxSizeBytes bounds the encoded items, and with them the work of a takeover.
 	MaxSizeBytes = 64 << 20
+	// MaxVisitedDepotCount bounds the owners that one write of a vehicle reaches.
+	MaxVisitedDepotCount = 64
 	// MaxLeadTime is how far ahead a departure may be.
 	MaxLeadTime = 366 * 24 * time.Hour
 	// PriceRetention is how long a dated price outlasts its end, if later tariffs start after it.
@@ -179,7 +181,7 @@ func (t *Table) completeItem(request *Request, operation *wire.PlanningOperation
 		if item.Vehicle.Version, item.Vehicle.TagCount = request.Revision, 0; operation.KeepsTags {
 			item.Vehicle.TagHashes = change.Old.GetVehicle().GetTagHashes()
 		}
-		return request.checkDepot(item.Vehicle.DepotId, wire.Refusal_CODE_INVALID)
+		return cmp.Or(request.checkDepot(item.Vehicle.DepotId, wire.Refusal_CODE_INVALID), t.checkVisits(operation.Id))
 	case planning.KindSettings:
 		item.Settings.Version = request.Revision
 	case planning.KindTariff:
@@ -216,6 +218,16 @@ func (t *Table) locateDeparture(request *Request, departure *wire.Departure) *wi
 		return refuse(code, "vehicle", departure.VehicleId, "belongs to no depot that token %s can access; name the depot of this departure", request.Caller.Id)
 	}
 	departure.DepotId = cmp.Or(departure.DepotId, vehicle.DepotId)
+	return nil
+}
+
+func (t *Table) checkVisits(vehicleID string) *wire.Refusal {
+	depotCount := 0
+	for range iteratePrefix(&t.visitCounts.Map, vehicleID+separator, "") {
+		if depotCount++; depotCount > MaxVisitedDepotCount {
+			return refuse(wire.Refusal_CODE_LIMIT_EXCEEDED, "id", vehicleID, "has departures in more than %d depots; give each vehicle an id of its own", MaxVisitedDepotCount)
+		}
+	}
 	return nil
 }
 

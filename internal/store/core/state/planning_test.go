@@ -163,6 +163,17 @@ func TestDeparturesOfOneDepotAreLimited(t *testing.T) {
 	h.requireSaved(newPlanningWrite(h.newDeparture("other", "", "", "s1", time.Hour)))
 }
 
+func TestWriteOfAVehicleReachesALimitedNumberOfDepots(t *testing.T) {
+	h := newFleetHarness(t)
+	for index := range plandata.MaxVisitedDepotCount + 1 {
+		h.requireSaved(newPlanningWrite(newVehicle("van", "north")))
+		id := fmt.Sprint("depot-", index)
+		h.putDepots(newDepot(id))
+		h.requireSaved(newPlanningWrite(h.newDeparture(id, id, "van", "", time.Hour)))
+	}
+	h.requireRefused(newPlanningWrite(newVehicle("van", "north")), wire.Refusal_CODE_LIMIT_EXCEEDED, "id")
+}
+
 func BenchmarkLargestDepartureBatch(b *testing.B) {
 	h := newFleetHarness(b)
 	write := h.newLargeRoster("north.van.2027-01-08.", planning.MaxBatchOperationCount)
