@@ -23,6 +23,7 @@ The third was an omission: one function now extends a hold, whatever the state o
 
 A witness can only hold more, or allow a renewal. So its order among the admin's edits does not matter, and a late one holds a released depot again.
 A missing device leaves the list when the state binds it. An isolation does not end it, because that may be the repetition of one from before the device got its current.
+A late witness at first named chargers that had drained since the restore, which held a depot in 1 of 12,000 schedules. It now gives its edit revision: without a lost edit, the backup had all its chargers.
 
 OCPP chargers, and firmware that does not list its steps, get no renewal beside any lost cap, however distant: a grant could erase a step that nobody can see.
 

@@ -287,7 +287,9 @@ type EpochWitness struct {
 	// Those with an exposure above 0 A.
 	Devices []*CountedDevice `protobuf:"bytes,4,rep,name=devices,proto3" json:"devices,omitempty"`
 	// Absent if the restored state has every scheduled cap of the depot.
-	LostCaps      *LostCaps `protobuf:"bytes,5,opt,name=lost_caps,json=lostCaps,proto3" json:"lost_caps,omitempty"`
+	LostCaps *LostCaps `protobuf:"bytes,5,opt,name=lost_caps,json=lostCaps,proto3" json:"lost_caps,omitempty"`
+	// As in an Assignment.
+	EditRevision  uint64 `protobuf:"varint,6,opt,name=edit_revision,json=editRevision,proto3" json:"edit_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -355,6 +357,13 @@ func (x *EpochWitness) GetLostCaps() *LostCaps {
 		return x.LostCaps
 	}
 	return nil
+}
+
+func (x *EpochWitness) GetEditRevision() uint64 {
+	if x != nil {
+		return x.EditRevision
+	}
+	return 0
 }
 
 type CountedDevice struct {
@@ -886,13 +895,14 @@ const file_ampgrant_wire_v1_restore_proto_rawDesc = "" +
 	"\x0fmissing_devices\x18\x06 \x03(\v2\x1f.ampgrant.wire.v1.CountedDeviceR\x0emissingDevices\"d\n" +
 	"\x0eWitnessRequest\x12/\n" +
 	"\x03gap\x18\x01 \x01(\v2\x1d.ampgrant.wire.v1.RevisionGapR\x03gap\x12!\n" +
-	"\fholds_depots\x18\x02 \x01(\bR\vholdsDepots\"\xe4\x01\n" +
+	"\fholds_depots\x18\x02 \x01(\bR\vholdsDepots\"\x89\x02\n" +
 	"\fEpochWitness\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12/\n" +
 	"\x13generation_revision\x18\x03 \x01(\x04R\x12generationRevision\x129\n" +
 	"\adevices\x18\x04 \x03(\v2\x1f.ampgrant.wire.v1.CountedDeviceR\adevices\x127\n" +
-	"\tlost_caps\x18\x05 \x01(\v2\x1a.ampgrant.wire.v1.LostCapsR\blostCaps\"K\n" +
+	"\tlost_caps\x18\x05 \x01(\v2\x1a.ampgrant.wire.v1.LostCapsR\blostCaps\x12#\n" +
+	"\redit_revision\x18\x06 \x01(\x04R\feditRevision\"K\n" +
 	"\rCountedDevice\x12\x1d\n" +
 	"\n" +
 	"charger_id\x18\x01 \x01(\tR\tchargerId\x12\x1b\n" +

@@ -128,6 +128,7 @@ func (m *EpochWitness) CloneVT() *EpochWitness {
 	r.Epoch = m.Epoch
 	r.GenerationRevision = m.GenerationRevision
 	r.LostCaps = m.LostCaps.CloneVT()
+	r.EditRevision = m.EditRevision
 	if rhs := m.Devices; rhs != nil {
 		tmpContainer := make([]*CountedDevice, len(rhs))
 		for k, v := range rhs {
@@ -532,6 +533,9 @@ func (this *EpochWitness) EqualVT(that *EpochWitness) bool {
 		}
 	}
 	if !this.LostCaps.EqualVT(that.LostCaps) {
+		return false
+	}
+	if this.EditRevision != that.EditRevision {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1095,6 +1099,11 @@ func (m *EpochWitness) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EditRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EditRevision))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.LostCaps != nil {
 		size, err := m.LostCaps.MarshalToSizedBufferVT(dAtA[:i])
@@ -1749,6 +1758,9 @@ func (m *EpochWitness) SizeVT() (n int) {
 	if m.LostCaps != nil {
 		l = m.LostCaps.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.EditRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EditRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2651,6 +2663,25 @@ func (m *EpochWitness) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EditRevision", wireType)
+			}
+			m.EditRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EditRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -11,7 +11,10 @@ func (r *Reconciler) AppendWitness(witnesses []*wire.EpochWitness, request *wire
 	if r.failure != nil || uint64(r.epoch) >= gap.GetGenerationRevision() {
 		return witnesses
 	}
-	witness := &wire.EpochWitness{DepotId: r.depotID, Epoch: uint64(r.epoch), GenerationRevision: gap.GenerationRevision, LostCaps: r.findLostCaps(gap.RecoveredRevision)}
+	witness := &wire.EpochWitness{
+		DepotId: r.depotID, Epoch: uint64(r.epoch), EditRevision: uint64(r.authority.GetEditRevision()),
+		GenerationRevision: gap.GenerationRevision, LostCaps: r.findLostCaps(gap.RecoveredRevision),
+	}
 	for index := range r.chargers {
 		if c := r.authority.GetCharger(index); c.GetAccount().GetExposure() > 0 {
 			witness.Devices = append(witness.Devices, &wire.CountedDevice{ChargerId: r.layout.Chargers[index].ID, DeviceId: c.GetStoredDeviceID()})

@@ -84,9 +84,20 @@ func (s *State) applyWitnesses(witnesses []*wire.EpochWitness) {
 		if s.witnesses.Depots[index] = witnessed; !s.getLostCaps(witness.DepotId).EqualVT(previousCaps) {
 			changedIDs = append(changedIDs, witness.DepotId)
 		}
-		s.holdForDevices(witness.DepotId, witness.Devices)
+		s.holdForDevices(witness.DepotId, s.listUndrainedDevices(witness))
 	}
 	s.restartEpochs(changedIDs)
+}
+
+// listUndrainedDevices omits the chargers that the recovered state has had and no longer counts, because those have drained before the witness arrived.
+func (s *State) listUndrainedDevices(witness *wire.EpochWitness) []*wire.CountedDevice {
+	if witness.EditRevision > s.witnesses.Gap.RecoveredRevision {
+		return witness.Devices
+	}
+	return slices.DeleteFunc(slices.Clone(witness.Devices), func(device *wire.CountedDevice) bool {
+		chargerID, _, _ := strings.Cut(device.ChargerId, foreignSeparator)
+		return s.chargers.getCharger(chargerID).countingDepot == nil
+	})
 }
 
 // holdForDevices holds a depot for each of devices that the state does not count, or counts in another depot without its answer.

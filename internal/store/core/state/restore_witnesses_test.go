@@ -12,7 +12,7 @@ import (
 // newWitness describes an epoch that the latest restore has lost. Each charger has the device with its own id.
 func (h *harness) newWitness(depotID string, chargerIDs ...string) *wire.EpochWitness {
 	gap := decodeSnapshot(h.t, h.state.TakeSnapshot()).Witnesses.Gap
-	witness := &wire.EpochWitness{DepotId: depotID, Epoch: gap.RecoveredRevision + 1, GenerationRevision: gap.GenerationRevision}
+	witness := &wire.EpochWitness{DepotId: depotID, Epoch: gap.RecoveredRevision + 1, EditRevision: gap.RecoveredRevision + 1, GenerationRevision: gap.GenerationRevision}
 	for _, id := range chargerIDs {
 		witness.Devices = append(witness.Devices, &wire.CountedDevice{ChargerId: id, DeviceId: []byte(id)})
 	}
@@ -123,4 +123,15 @@ func TestReleasedDepotIsHeldAgainForASilentChargerThatMovesThere(t *testing.T) {
 		assert.Equal(t, []string{"north", destinationID}, h.listUnconfirmedDepots())
 		assert.Equal(t, []string{"n2"}, h.readReview().Depots[1].SilentChargerIds)
 	}
+}
+
+func TestLateWitnessWithoutALostEditMissesNoChargerThatHasDrained(t *testing.T) {
+	h := newAnsweredHarness(t)
+	witness := h.newWitness("north", "drained")
+	witness.EditRevision--
+	h.requireSaved(newConfirmWrite("recovery"))
+
+	h.applyWitness(witness)
+
+	assert.Empty(t, h.listUnconfirmedDepots())
 }
