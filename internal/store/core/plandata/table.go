@@ -111,11 +111,6 @@ func (t *Table) GetTagKey() []byte {
 	return t.tagKey
 }
 
-// GetSizeBytes returns what counts against MaxSizeBytes.
-func (t *Table) GetSizeBytes() int {
-	return t.sizeBytes
-}
-
 // addItem needs an item whose id and tags the table lacks. It ignores nil.
 func (t *Table) addItem(item *wire.PlanningItem) {
 	t.updateIndexes(item, 1, (*packed.Map).Put)

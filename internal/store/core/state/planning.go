@@ -90,11 +90,6 @@ func (s *State) readPlanningItems(caller *wire.Token, filter *wire.PlanningFilte
 	return s.planning.ListItems(request, filter, getPageSize(filter.Limit), s.isQueryCanceled)
 }
 
-// GetTariff returns nil if the depot has none. It is read-only.
-func (s *State) GetTariff(depotID string) *wire.Tariff {
-	return s.planning.GetItem(planning.KindTariff, depotID).GetTariff()
-}
-
 func isAboutPlanning(read *wire.Read) bool {
 	return read.GetPlanning() != nil || read.GetDryRun().GetPlanning() != nil
 }
