@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -42,7 +43,7 @@ type deferredQueue struct {
 	mutex      sync.Mutex
 	lastNumber uint64
 	itemCount  int
-	// all is in number order, and so is each list of byDepot. all and urgent may still have sent updates.
+	// all and urgent are in the order of sending, and may still have sent updates.
 	all, urgent []*deferredUpdate
 	byDepot     map[string][]*deferredUpdate
 }
@@ -52,7 +53,7 @@ func newDeferredQueue() *deferredQueue {
 }
 
 // deferLargeUpdates replaces elements of depots by placeholders. It reports false if the stream has fallen too far behind.
-func (q *deferredQueue) deferLargeUpdates(depots []*wire.DepotUpdate) (hasRoom bool) {
+func (q *deferredQueue) deferLargeUpdates(depots []*wire.DepotUpdate) bool {
 	totalCount := 0
 	for _, update := range depots {
 		totalCount += update.CountItems()
@@ -62,7 +63,7 @@ func (q *deferredQueue) deferLargeUpdates(depots []*wire.DepotUpdate) (hasRoom b
 	if totalCount <= maxInlineItemCount && len(q.byDepot) == 0 {
 		return true
 	}
-	hasRoom = q.itemCount < maxDeferredItemCount
+	hasRoom, firstIndex := q.itemCount < maxDeferredItemCount, len(q.all)
 	for index, update := range depots {
 		if count := update.CountItems(); totalCount > maxInlineItemCount && count >= minDeferredItemCount {
 			q.lastNumber++
@@ -75,6 +76,8 @@ func (q *deferredQueue) deferLargeUpdates(depots []*wire.DepotUpdate) (hasRoom b
 			q.promoteLocked(waiting)
 		}
 	}
+	// In a takeover, a depot with very many rules would otherwise hold up the cuts that were saved in the others.
+	slices.SortStableFunc(q.all[firstIndex:], func(a, b *deferredUpdate) int { return cmp.Compare(a.itemCount, b.itemCount) })
 	return hasRoom
 }
 

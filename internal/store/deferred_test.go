@@ -49,3 +49,12 @@ func TestASafetyRuleOvertakesLargeUpdatesAndPullsItsDepotForward(t *testing.T) {
 		require.Zero(t, s.largeUpdates.itemCount)
 	})
 }
+
+func TestTheSmallerDepotsOfATakeoverAreSentFirst(t *testing.T) {
+	queue := newDeferredQueue()
+	require.True(t, queue.deferLargeUpdates([]*wire.DepotUpdate{
+		{DepotId: "large", EncodedRules: make([]byte, 10*maxPartsBytes)}, {DepotId: "small", EncodedRules: make([]byte, maxPartsBytes/10)},
+	}))
+	first := queue.buildMessage().DeferredParts[0]
+	require.Equal(t, []uint64{2, 0}, []uint64{first.Number, first.RemainingBytes})
+}
