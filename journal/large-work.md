@@ -60,7 +60,8 @@ with that, and the cap history still sees every version. The slowest cut with 15
 
 ## What remains
 
-- **One depot with very many rules.** Its own cuts follow its update, which costs about 2 µs for each rule: 1.0 s across a start of 480,000, and 1.2 s in a takeover.
+- **One depot with very many rules.** Its own cuts follow its update, which costs 2 to 3 µs for each rule: 2.3 s across a start of 960,000, and 3.5 s in a takeover.
+  Cuts in other depots took 0.36 and 0.81 s meanwhile; the second was 1.3 s until the smaller depots were sent first.
   To overtake it, a cut would have to be granted under a version that its owner does not have yet. It is a known fault.
 - **The applier cannot be interrupted.** On an idle machine a batch that replaces 100,000 rules takes 92 ms, and the rename of a depot with 3,400 chargers 174 ms.
   That is within the promise of 1 s, but one such entry every few seconds sets the p99 of `abuse`. A trace of that workload showed no stall of a controller over 40 ms, and one of 80 to
