@@ -102,6 +102,7 @@ func (s *server) newHandler() http.Handler {
 	s.registerHistoryOperations(router)
 	s.registerEnergyOperations(router)
 	s.registerEventOperations(router)
+	s.registerPasswordOperations(router)
 	s.registerTopologyOperations(router)
 	s.registerMeterOperations(router)
 	s.registerStatusOperations(router)

@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/veltra-depots/ampgrant/internal/common/node"
+	"github.com/veltra-depots/ampgrant/internal/common/passwordfile"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/gateway"
 	"github.com/veltra-depots/ampgrant/internal/store/storeclient"
@@ -70,6 +71,12 @@ func runGateway(ctx context.Context, options gatewayOptions) error {
 	extensionCtx, stopExtensions := context.WithCancel(ctx)
 	defer stopExtensions()
 	go store.ExtendCertificates(extensionCtx, localNode)
+	if ocppConfig != nil {
+		if ocppConfig.Server.Passwords == nil {
+			ocppConfig.Server.Passwords = passwordfile.NewEmpty()
+		}
+		go store.WatchPasswords(extensionCtx, ocppConfig.Server.Passwords.SetStored)
+	}
 	return gateway.Run(ctx, gateway.Config{
 		Node: localNode, Listener: listener, Directory: store, MaxConnections: options.maxConnections, FailureDomain: options.failureDomain, OCPP: ocppConfig,
 	})

@@ -38,7 +38,7 @@ type upstreamOptions struct {
 func (o *ocppOptions) addFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&o.listenAddress, "ocpp-listen", "", "`address` to which OCPP chargers connect")
-	flags.StringVar(&o.passwordsPath, "ocpp-passwords", "", "`file` that \"ampgrant init charger-password\" writes (default: client certificates only)")
+	flags.StringVar(&o.passwordsPath, "ocpp-passwords", "", "`file` that \"ampgrant init charger-password\" writes, beside the passwords of \"ampgrant password create\"")
 	flags.StringVar(&o.certificatePath, "ocpp-tls-cert", "", "certificate chain `file` for OCPP chargers (default: the gateway's own)")
 	flags.StringVar(&o.keyPath, "ocpp-tls-key", "", "key `file` of --ocpp-tls-cert")
 	flags.StringVar(&o.rsaCertificatePath, "ocpp-rsa-cert", "", "RSA certificate chain `file` for OCPP chargers that lack ECDSA (default: refuse them)")
@@ -154,7 +154,8 @@ func newInitChargerPasswordCommand(directory *string) *cobra.Command {
 		Short: "Create the password of an OCPP charger for security profile 2",
 		Long: `Print a new password, and append its hash to ocpp-passwords in --output-dir.
 
-Copy that file to each gateway, as its --ocpp-passwords. A gateway reads it again when
+"ampgrant password create" does that through the API, without a file. Otherwise
+copy that file to each gateway, as its --ocpp-passwords. A gateway reads it again when
 it changes. A password identifies a device, so retire the charger before it gets another.`,
 		Example: "  ampgrant init charger-password north-001",
 		Args:    cobra.ExactArgs(1),

@@ -4,7 +4,6 @@ package passwordfile
 
 import (
 	"bytes"
-	"crypto/rand"
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/hex"
@@ -32,6 +31,8 @@ type File struct {
 	version  fileVersion
 	parseErr error
 	secrets  map[string][]string
+	// storedHashes is the argument of SetStored.
+	storedHashes map[string][]byte
 	// polledVersion is that of the latest Reload, and checkedVersion the latest that watches were checked against.
 	polledVersion, checkedVersion fileVersion
 	watches                       map[*removalWatch]struct{}
@@ -84,10 +85,7 @@ func (f *File) Reload() (isChanged bool, err error) {
 	} else if f.version != f.checkedVersion {
 		f.checkedVersion = f.version
 		for watch := range f.watches {
-			if !containsHash(f.secrets[watch.chargerID], watch.deviceID) {
-				delete(f.watches, watch)
-				watch.notify()
-			}
+			f.checkWatchLocked(watch)
 		}
 	}
 	return isChanged, nil
@@ -100,8 +98,8 @@ func (f *File) AfterRemoval(chargerID string, deviceID []byte, notify func()) (s
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.watches[watch] = struct{}{}
-	if !containsHash(f.secrets[chargerID], deviceID) {
-		f.checkedVersion = fileVersion{}
+	if !f.hasHashLocked(chargerID, deviceID) {
+		f.checkedVersion = fileVersion{size: -1} // No file has that version.
 	}
 	return func() {
 		f.mutex.Lock()
@@ -111,6 +109,9 @@ func (f *File) AfterRemoval(chargerID string, deviceID []byte, notify func()) (s
 }
 
 func (f *File) readIfChanged() error {
+	if f.path == "" {
+		return nil
+	}
 	info, err := os.Stat(f.path)
 	if err != nil {
 		return err
@@ -162,13 +163,15 @@ func splitLine(line string) (fields []string, secret string) {
 }
 
 // Authenticate returns the SHA-256 of password, which identifies the device (O7), or nil
-// unless the file lists it for the charger. The error is that of ListSecrets.
+// unless the file or the cluster has it for the charger. The error is that of ListSecrets.
 func (f *File) Authenticate(chargerID, password string) (deviceID []byte, err error) {
-	hashes, err := f.ListSecrets(chargerID)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	err = f.readIfChanged()
 	// OCPP 1.6 chargers differ in whether they send their key as digits or as bytes.
 	for _, spelling := range []string{password, hex.EncodeToString([]byte(password))} {
 		hash := sha256.Sum256([]byte(spelling))
-		if containsHash(hashes, hash[:]) {
+		if f.hasHashLocked(chargerID, hash[:]) {
 			return hash[:], err
 		}
 	}
@@ -201,13 +204,11 @@ func AddPassword(path, chargerID string) (string, error) {
 	if _, err := parseSecrets(path, content, false); err != nil {
 		return "", err
 	}
-	random := make([]byte, passwordBytes)
-	rand.Read(random)
-	password := hex.EncodeToString(random)
+	password, hash := GeneratePassword()
 	if strings.Contains(chargerID, " ") {
 		chargerID = `"` + chargerID + `"`
 	}
-	line := fmt.Sprintf("%s %x\n", chargerID, sha256.Sum256([]byte(password)))
+	line := fmt.Sprintf("%s %x\n", chargerID, hash)
 	if len(content) > 0 && !bytes.HasSuffix(content, []byte("\n")) {
 		line = "\n" + line
 	}

@@ -115,6 +115,7 @@ type Snapshot struct {
 	TagKey []byte `protobuf:"bytes,171,opt,name=tag_key,json=tagKey,proto3" json:"tag_key,omitempty"`
 	// The revision of each depot's latest change of its planning items, in depot id order.
 	PlanningRevisions []*PlanningRevision `protobuf:"bytes,172,rep,name=planning_revisions,json=planningRevisions,proto3" json:"planning_revisions,omitempty"`
+	Passwords         []*PasswordList     `protobuf:"bytes,190,rep,name=passwords,proto3" json:"passwords,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -523,6 +524,13 @@ func (x *Snapshot) GetTagKey() []byte {
 func (x *Snapshot) GetPlanningRevisions() []*PlanningRevision {
 	if x != nil {
 		return x.PlanningRevisions
+	}
+	return nil
+}
+
+func (x *Snapshot) GetPasswords() []*PasswordList {
+	if x != nil {
+		return x.Passwords
 	}
 	return nil
 }
@@ -982,7 +990,7 @@ var File_ampgrant_wire_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/archive.proto\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/facts.proto\x1a\"ampgrant/wire/v1/idempotency.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a&ampgrant/wire/v1/migrate_billing.proto\x1a&ampgrant/wire/v1/migrate_restore.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1fampgrant/wire/v1/planning.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\xbe\x18\n" +
+	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/archive.proto\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/facts.proto\x1a\"ampgrant/wire/v1/idempotency.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a&ampgrant/wire/v1/migrate_billing.proto\x1a&ampgrant/wire/v1/migrate_restore.proto\x1a\x1campgrant/wire/v1/model.proto\x1a ampgrant/wire/v1/passwords.proto\x1a\x1fampgrant/wire/v1/planning.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\xfd\x18\n" +
 	"\bSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12+\n" +
@@ -1047,7 +1055,8 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\x10version4_billing\x18\x96\x01 \x03(\v2!.ampgrant.wire.v1.Version4BillingR\x0fversion4Billing\x12F\n" +
 	"\x0eplanning_items\x18\xaa\x01 \x03(\v2\x1e.ampgrant.wire.v1.PlanningItemR\rplanningItems\x12\x18\n" +
 	"\atag_key\x18\xab\x01 \x01(\fR\x06tagKey\x12R\n" +
-	"\x12planning_revisions\x18\xac\x01 \x03(\v2\".ampgrant.wire.v1.PlanningRevisionR\x11planningRevisions\"\x9a\a\n" +
+	"\x12planning_revisions\x18\xac\x01 \x03(\v2\".ampgrant.wire.v1.PlanningRevisionR\x11planningRevisions\x12=\n" +
+	"\tpasswords\x18\xbe\x01 \x03(\v2\x1e.ampgrant.wire.v1.PasswordListR\tpasswords\"\x9a\a\n" +
 	"\vStoredDepot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\x06config\x18\x02 \x01(\v2\x17.ampgrant.wire.v1.DepotR\x06config\x12>\n" +
@@ -1135,11 +1144,12 @@ var file_ampgrant_wire_v1_snapshot_proto_goTypes = []any{
 	(*ClockState)(nil),       // 31: ampgrant.wire.v1.ClockState
 	(*Version4Billing)(nil),  // 32: ampgrant.wire.v1.Version4Billing
 	(*PlanningItem)(nil),     // 33: ampgrant.wire.v1.PlanningItem
-	(*DrainingCharger)(nil),  // 34: ampgrant.wire.v1.DrainingCharger
-	(*ChargerRecord)(nil),    // 35: ampgrant.wire.v1.ChargerRecord
-	(*Reading)(nil),          // 36: ampgrant.wire.v1.Reading
-	(*DepotDemand)(nil),      // 37: ampgrant.wire.v1.DepotDemand
-	(*WriteResult)(nil),      // 38: ampgrant.wire.v1.WriteResult
+	(*PasswordList)(nil),     // 34: ampgrant.wire.v1.PasswordList
+	(*DrainingCharger)(nil),  // 35: ampgrant.wire.v1.DrainingCharger
+	(*ChargerRecord)(nil),    // 36: ampgrant.wire.v1.ChargerRecord
+	(*Reading)(nil),          // 37: ampgrant.wire.v1.Reading
+	(*DepotDemand)(nil),      // 38: ampgrant.wire.v1.DepotDemand
+	(*WriteResult)(nil),      // 39: ampgrant.wire.v1.WriteResult
 }
 var file_ampgrant_wire_v1_snapshot_proto_depIdxs = []int32{
 	6,  // 0: ampgrant.wire.v1.Snapshot.zone_offsets:type_name -> ampgrant.wire.v1.ZoneOffset
@@ -1176,19 +1186,20 @@ var file_ampgrant_wire_v1_snapshot_proto_depIdxs = []int32{
 	32, // 31: ampgrant.wire.v1.Snapshot.version4_billing:type_name -> ampgrant.wire.v1.Version4Billing
 	33, // 32: ampgrant.wire.v1.Snapshot.planning_items:type_name -> ampgrant.wire.v1.PlanningItem
 	5,  // 33: ampgrant.wire.v1.Snapshot.planning_revisions:type_name -> ampgrant.wire.v1.PlanningRevision
-	19, // 34: ampgrant.wire.v1.StoredDepot.config:type_name -> ampgrant.wire.v1.Depot
-	19, // 35: ampgrant.wire.v1.StoredDepot.removed_config:type_name -> ampgrant.wire.v1.Depot
-	34, // 36: ampgrant.wire.v1.StoredDepot.draining:type_name -> ampgrant.wire.v1.DrainingCharger
-	35, // 37: ampgrant.wire.v1.StoredDepot.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	36, // 38: ampgrant.wire.v1.StoredDepot.readings:type_name -> ampgrant.wire.v1.Reading
-	37, // 39: ampgrant.wire.v1.StoredDepot.demand:type_name -> ampgrant.wire.v1.DepotDemand
-	4,  // 40: ampgrant.wire.v1.StoredClient.results:type_name -> ampgrant.wire.v1.ClientResult
-	38, // 41: ampgrant.wire.v1.ClientResult.result:type_name -> ampgrant.wire.v1.WriteResult
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	34, // 34: ampgrant.wire.v1.Snapshot.passwords:type_name -> ampgrant.wire.v1.PasswordList
+	19, // 35: ampgrant.wire.v1.StoredDepot.config:type_name -> ampgrant.wire.v1.Depot
+	19, // 36: ampgrant.wire.v1.StoredDepot.removed_config:type_name -> ampgrant.wire.v1.Depot
+	35, // 37: ampgrant.wire.v1.StoredDepot.draining:type_name -> ampgrant.wire.v1.DrainingCharger
+	36, // 38: ampgrant.wire.v1.StoredDepot.records:type_name -> ampgrant.wire.v1.ChargerRecord
+	37, // 39: ampgrant.wire.v1.StoredDepot.readings:type_name -> ampgrant.wire.v1.Reading
+	38, // 40: ampgrant.wire.v1.StoredDepot.demand:type_name -> ampgrant.wire.v1.DepotDemand
+	4,  // 41: ampgrant.wire.v1.StoredClient.results:type_name -> ampgrant.wire.v1.ClientResult
+	39, // 42: ampgrant.wire.v1.ClientResult.result:type_name -> ampgrant.wire.v1.WriteResult
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_snapshot_proto_init() }
@@ -1206,6 +1217,7 @@ func file_ampgrant_wire_v1_snapshot_proto_init() {
 	file_ampgrant_wire_v1_migrate_billing_proto_init()
 	file_ampgrant_wire_v1_migrate_restore_proto_init()
 	file_ampgrant_wire_v1_model_proto_init()
+	file_ampgrant_wire_v1_passwords_proto_init()
 	file_ampgrant_wire_v1_planning_proto_init()
 	file_ampgrant_wire_v1_records_proto_init()
 	file_ampgrant_wire_v1_restore_proto_init()

@@ -287,6 +287,13 @@ func (m *Snapshot) CloneVT() *Snapshot {
 		}
 		r.PlanningRevisions = tmpContainer
 	}
+	if rhs := m.Passwords; rhs != nil {
+		tmpContainer := make([]*PasswordList, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Passwords = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1002,6 +1009,23 @@ func (this *Snapshot) EqualVT(that *Snapshot) bool {
 			}
 		}
 	}
+	if len(this.Passwords) != len(that.Passwords) {
+		return false
+	}
+	for i, vx := range this.Passwords {
+		vy := that.Passwords[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &PasswordList{}
+			}
+			if q == nil {
+				q = &PasswordList{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1303,6 +1327,20 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Passwords) > 0 {
+		for iNdEx := len(m.Passwords) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Passwords[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xb
+			i--
+			dAtA[i] = 0xf2
+		}
 	}
 	if len(m.PlanningRevisions) > 0 {
 		for iNdEx := len(m.PlanningRevisions) - 1; iNdEx >= 0; iNdEx-- {
@@ -2636,6 +2674,12 @@ func (m *Snapshot) SizeVT() (n int) {
 	}
 	if len(m.PlanningRevisions) > 0 {
 		for _, e := range m.PlanningRevisions {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Passwords) > 0 {
+		for _, e := range m.Passwords {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -4619,6 +4663,40 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 			}
 			m.PlanningRevisions = append(m.PlanningRevisions, &PlanningRevision{})
 			if err := m.PlanningRevisions[len(m.PlanningRevisions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 190:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Passwords", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Passwords = append(m.Passwords, &PasswordList{})
+			if err := m.Passwords[len(m.Passwords)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -169,6 +169,7 @@ type Write struct {
 	//	*Write_EnableTokens
 	//	*Write_AttestDepots
 	//	*Write_Planning
+	//	*Write_Passwords
 	Change isWrite_Change `protobuf_oneof:"change"`
 	// Chosen by the api node from the token's role. The first release had a bool
 	// here, so its log reads as PRIORITY_SAFETY.
@@ -382,6 +383,15 @@ func (x *Write) GetPlanning() *PlanningBatch {
 	return nil
 }
 
+func (x *Write) GetPasswords() *PasswordBatch {
+	if x != nil {
+		if x, ok := x.Change.(*Write_Passwords); ok {
+			return x.Passwords
+		}
+	}
+	return nil
+}
+
 func (x *Write) GetPriority() Priority {
 	if x != nil {
 		return x.Priority
@@ -477,6 +487,10 @@ type Write_Planning struct {
 	Planning *PlanningBatch `protobuf:"bytes,170,opt,name=planning,proto3,oneof"`
 }
 
+type Write_Passwords struct {
+	Passwords *PasswordBatch `protobuf:"bytes,190,opt,name=passwords,proto3,oneof"`
+}
+
 func (*Write_Rules) isWrite_Change() {}
 
 func (*Write_Topology) isWrite_Change() {}
@@ -504,6 +518,8 @@ func (*Write_EnableTokens) isWrite_Change() {}
 func (*Write_AttestDepots) isWrite_Change() {}
 
 func (*Write_Planning) isWrite_Change() {}
+
+func (*Write_Passwords) isWrite_Change() {}
 
 type RuleBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1135,6 +1151,8 @@ func (x *Caller) GetTokenFingerprint() uint64 {
 type WriteResult struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// For a PasswordBatch: the chargers that have not got its password.
+	KeptChargerIds []string `protobuf:"bytes,190,rep,name=kept_charger_ids,json=keptChargerIds,proto3" json:"kept_charger_ids,omitempty"`
 	// Set if the write was refused and changed nothing.
 	Refusal *Refusal `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// For a dry run of rules or of a reading: its effect, as if every saved rule that has not ended were active.
@@ -1188,6 +1206,13 @@ func (x *WriteResult) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *WriteResult) GetKeptChargerIds() []string {
+	if x != nil {
+		return x.KeptChargerIds
+	}
+	return nil
 }
 
 func (x *WriteResult) GetRefusal() *Refusal {
@@ -3219,7 +3244,7 @@ var File_ampgrant_wire_v1_store_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/store.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1eampgrant/wire/v1/inspect.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1fampgrant/wire/v1/planning.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1campgrant/wire/v1/total.proto\"\xe3\b\n" +
+	"\x1campgrant/wire/v1/store.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1eampgrant/wire/v1/inspect.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a ampgrant/wire/v1/passwords.proto\x1a\x1fampgrant/wire/v1/planning.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1campgrant/wire/v1/total.proto\"\xa5\t\n" +
 	"\x05Write\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12+\n" +
 	"\x11token_fingerprint\x18\r \x01(\x06R\x10tokenFingerprint\x12'\n" +
@@ -3239,7 +3264,8 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\areading\x18< \x01(\v2\x19.ampgrant.wire.v1.ReadingH\x00R\areading\x12E\n" +
 	"\renable_tokens\x18\x8c\x01 \x01(\v2\x1d.ampgrant.wire.v1.IdSelectionH\x00R\fenableTokens\x12E\n" +
 	"\rattest_depots\x18\x8d\x01 \x01(\v2\x1d.ampgrant.wire.v1.IdSelectionH\x00R\fattestDepots\x12>\n" +
-	"\bplanning\x18\xaa\x01 \x01(\v2\x1f.ampgrant.wire.v1.PlanningBatchH\x00R\bplanning\x126\n" +
+	"\bplanning\x18\xaa\x01 \x01(\v2\x1f.ampgrant.wire.v1.PlanningBatchH\x00R\bplanning\x12@\n" +
+	"\tpasswords\x18\xbe\x01 \x01(\v2\x1f.ampgrant.wire.v1.PasswordBatchH\x00R\tpasswords\x126\n" +
 	"\bpriority\x18\n" +
 	" \x01(\x0e2\x1a.ampgrant.wire.v1.PriorityR\bpriority\x12'\n" +
 	"\x10allow_key_in_use\x18\x16 \x01(\bR\rallowKeyInUse\x12$\n" +
@@ -3306,9 +3332,10 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"P\n" +
 	"\x06Caller\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12+\n" +
-	"\x11token_fingerprint\x18\x02 \x01(\x06R\x10tokenFingerprint\"\xb2\x03\n" +
+	"\x11token_fingerprint\x18\x02 \x01(\x06R\x10tokenFingerprint\"\xdd\x03\n" +
 	"\vWriteResult\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
+	"\x10kept_charger_ids\x18\xbe\x01 \x03(\tR\x0ekeptChargerIds\x123\n" +
 	"\arefusal\x18\x02 \x01(\v2\x19.ampgrant.wire.v1.RefusalR\arefusal\x123\n" +
 	"\apreview\x18\v \x01(\v2\x19.ampgrant.wire.v1.PreviewR\apreview\x12F\n" +
 	"\x11immediate_preview\x18\f \x01(\v2\x19.ampgrant.wire.v1.PreviewR\x10immediatePreview\x12E\n" +
@@ -3571,19 +3598,20 @@ var file_ampgrant_wire_v1_store_proto_goTypes = []any{
 	nil,                       // 33: ampgrant.wire.v1.DepotEntry.LabelsEntry
 	(*Reading)(nil),           // 34: ampgrant.wire.v1.Reading
 	(*IdSelection)(nil),       // 35: ampgrant.wire.v1.IdSelection
-	(*Rule)(nil),              // 36: ampgrant.wire.v1.Rule
-	(PlanningKind)(0),         // 37: ampgrant.wire.v1.PlanningKind
-	(*PlanningItem)(nil),      // 38: ampgrant.wire.v1.PlanningItem
-	(*Depot)(nil),             // 39: ampgrant.wire.v1.Depot
-	(*DepotPreview)(nil),      // 40: ampgrant.wire.v1.DepotPreview
-	(*WideRuleUpdate)(nil),    // 41: ampgrant.wire.v1.WideRuleUpdate
-	(*DemandPreview)(nil),     // 42: ampgrant.wire.v1.DemandPreview
-	(*CapHistoryFilter)(nil),  // 43: ampgrant.wire.v1.CapHistoryFilter
-	(*ShortfallFilter)(nil),   // 44: ampgrant.wire.v1.ShortfallFilter
-	(*CapHistoryResult)(nil),  // 45: ampgrant.wire.v1.CapHistoryResult
-	(*DepotShortfalls)(nil),   // 46: ampgrant.wire.v1.DepotShortfalls
-	(*TotalStatus)(nil),       // 47: ampgrant.wire.v1.TotalStatus
-	(*RecoveryReview)(nil),    // 48: ampgrant.wire.v1.RecoveryReview
+	(*PasswordBatch)(nil),     // 36: ampgrant.wire.v1.PasswordBatch
+	(*Rule)(nil),              // 37: ampgrant.wire.v1.Rule
+	(PlanningKind)(0),         // 38: ampgrant.wire.v1.PlanningKind
+	(*PlanningItem)(nil),      // 39: ampgrant.wire.v1.PlanningItem
+	(*Depot)(nil),             // 40: ampgrant.wire.v1.Depot
+	(*DepotPreview)(nil),      // 41: ampgrant.wire.v1.DepotPreview
+	(*WideRuleUpdate)(nil),    // 42: ampgrant.wire.v1.WideRuleUpdate
+	(*DemandPreview)(nil),     // 43: ampgrant.wire.v1.DemandPreview
+	(*CapHistoryFilter)(nil),  // 44: ampgrant.wire.v1.CapHistoryFilter
+	(*ShortfallFilter)(nil),   // 45: ampgrant.wire.v1.ShortfallFilter
+	(*CapHistoryResult)(nil),  // 46: ampgrant.wire.v1.CapHistoryResult
+	(*DepotShortfalls)(nil),   // 47: ampgrant.wire.v1.DepotShortfalls
+	(*TotalStatus)(nil),       // 48: ampgrant.wire.v1.TotalStatus
+	(*RecoveryReview)(nil),    // 49: ampgrant.wire.v1.RecoveryReview
 }
 var file_ampgrant_wire_v1_store_proto_depIdxs = []int32{
 	3,  // 0: ampgrant.wire.v1.Write.rules:type_name -> ampgrant.wire.v1.RuleBatch
@@ -3593,71 +3621,72 @@ var file_ampgrant_wire_v1_store_proto_depIdxs = []int32{
 	35, // 4: ampgrant.wire.v1.Write.enable_tokens:type_name -> ampgrant.wire.v1.IdSelection
 	35, // 5: ampgrant.wire.v1.Write.attest_depots:type_name -> ampgrant.wire.v1.IdSelection
 	5,  // 6: ampgrant.wire.v1.Write.planning:type_name -> ampgrant.wire.v1.PlanningBatch
-	0,  // 7: ampgrant.wire.v1.Write.priority:type_name -> ampgrant.wire.v1.Priority
-	4,  // 8: ampgrant.wire.v1.RuleBatch.operations:type_name -> ampgrant.wire.v1.RuleOperation
-	36, // 9: ampgrant.wire.v1.RuleOperation.rule:type_name -> ampgrant.wire.v1.Rule
-	7,  // 10: ampgrant.wire.v1.RuleOperation.precondition:type_name -> ampgrant.wire.v1.Precondition
-	6,  // 11: ampgrant.wire.v1.PlanningBatch.operations:type_name -> ampgrant.wire.v1.PlanningOperation
-	37, // 12: ampgrant.wire.v1.PlanningOperation.kind:type_name -> ampgrant.wire.v1.PlanningKind
-	38, // 13: ampgrant.wire.v1.PlanningOperation.item:type_name -> ampgrant.wire.v1.PlanningItem
-	7,  // 14: ampgrant.wire.v1.PlanningOperation.precondition:type_name -> ampgrant.wire.v1.Precondition
-	8,  // 15: ampgrant.wire.v1.Precondition.if_match:type_name -> ampgrant.wire.v1.VersionSet
-	8,  // 16: ampgrant.wire.v1.Precondition.if_none_match:type_name -> ampgrant.wire.v1.VersionSet
-	39, // 17: ampgrant.wire.v1.TopologyChange.put_depots:type_name -> ampgrant.wire.v1.Depot
-	7,  // 18: ampgrant.wire.v1.TopologyChange.precondition:type_name -> ampgrant.wire.v1.Precondition
-	32, // 19: ampgrant.wire.v1.Token.labels:type_name -> ampgrant.wire.v1.Token.LabelsEntry
-	17, // 20: ampgrant.wire.v1.WriteResult.refusal:type_name -> ampgrant.wire.v1.Refusal
-	14, // 21: ampgrant.wire.v1.WriteResult.preview:type_name -> ampgrant.wire.v1.Preview
-	14, // 22: ampgrant.wire.v1.WriteResult.immediate_preview:type_name -> ampgrant.wire.v1.Preview
-	16, // 23: ampgrant.wire.v1.WriteResult.schedule_edits:type_name -> ampgrant.wire.v1.ScheduleEdit
-	13, // 24: ampgrant.wire.v1.WriteResult.omitted_fields:type_name -> ampgrant.wire.v1.OmittedField
-	40, // 25: ampgrant.wire.v1.Preview.depots:type_name -> ampgrant.wire.v1.DepotPreview
-	41, // 26: ampgrant.wire.v1.Preview.wide:type_name -> ampgrant.wire.v1.WideRuleUpdate
-	15, // 27: ampgrant.wire.v1.Preview.budget_query:type_name -> ampgrant.wire.v1.BudgetQuery
-	36, // 28: ampgrant.wire.v1.BudgetQuery.put_totals:type_name -> ampgrant.wire.v1.Rule
-	42, // 29: ampgrant.wire.v1.BudgetQuery.demands:type_name -> ampgrant.wire.v1.DemandPreview
-	36, // 30: ampgrant.wire.v1.ScheduleEdit.old_rule:type_name -> ampgrant.wire.v1.Rule
-	36, // 31: ampgrant.wire.v1.ScheduleEdit.new_rule:type_name -> ampgrant.wire.v1.Rule
-	1,  // 32: ampgrant.wire.v1.Refusal.code:type_name -> ampgrant.wire.v1.Refusal.Code
-	20, // 33: ampgrant.wire.v1.Read.rules:type_name -> ampgrant.wire.v1.RuleFilter
-	21, // 34: ampgrant.wire.v1.Read.topology:type_name -> ampgrant.wire.v1.TopologyFilter
-	24, // 35: ampgrant.wire.v1.Read.audit:type_name -> ampgrant.wire.v1.AuditFilter
-	2,  // 36: ampgrant.wire.v1.Read.dry_run:type_name -> ampgrant.wire.v1.Write
-	15, // 37: ampgrant.wire.v1.Read.budgets:type_name -> ampgrant.wire.v1.BudgetQuery
-	22, // 38: ampgrant.wire.v1.Read.devices:type_name -> ampgrant.wire.v1.DeviceFilter
-	43, // 39: ampgrant.wire.v1.Read.cap_history:type_name -> ampgrant.wire.v1.CapHistoryFilter
-	44, // 40: ampgrant.wire.v1.Read.shortfalls:type_name -> ampgrant.wire.v1.ShortfallFilter
-	19, // 41: ampgrant.wire.v1.Read.planning:type_name -> ampgrant.wire.v1.PlanningFilter
-	37, // 42: ampgrant.wire.v1.PlanningFilter.kind:type_name -> ampgrant.wire.v1.PlanningKind
-	17, // 43: ampgrant.wire.v1.ReadResult.refusal:type_name -> ampgrant.wire.v1.Refusal
-	36, // 44: ampgrant.wire.v1.ReadResult.rules:type_name -> ampgrant.wire.v1.Rule
-	39, // 45: ampgrant.wire.v1.ReadResult.depots:type_name -> ampgrant.wire.v1.Depot
-	26, // 46: ampgrant.wire.v1.ReadResult.audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
-	12, // 47: ampgrant.wire.v1.ReadResult.dry_run_result:type_name -> ampgrant.wire.v1.WriteResult
-	40, // 48: ampgrant.wire.v1.ReadResult.budget_previews:type_name -> ampgrant.wire.v1.DepotPreview
-	27, // 49: ampgrant.wire.v1.ReadResult.audit_gaps:type_name -> ampgrant.wire.v1.AuditGap
-	23, // 50: ampgrant.wire.v1.ReadResult.devices:type_name -> ampgrant.wire.v1.DeviceBinding
-	45, // 51: ampgrant.wire.v1.ReadResult.cap_history:type_name -> ampgrant.wire.v1.CapHistoryResult
-	46, // 52: ampgrant.wire.v1.ReadResult.shortfalls:type_name -> ampgrant.wire.v1.DepotShortfalls
-	47, // 53: ampgrant.wire.v1.ReadResult.total:type_name -> ampgrant.wire.v1.TotalStatus
-	48, // 54: ampgrant.wire.v1.ReadResult.recovery:type_name -> ampgrant.wire.v1.RecoveryReview
-	38, // 55: ampgrant.wire.v1.ReadResult.planning_items:type_name -> ampgrant.wire.v1.PlanningItem
-	36, // 56: ampgrant.wire.v1.AuditEntry.rule:type_name -> ampgrant.wire.v1.Rule
-	36, // 57: ampgrant.wire.v1.AuditEntry.previous_rule:type_name -> ampgrant.wire.v1.Rule
-	39, // 58: ampgrant.wire.v1.AuditEntry.depot:type_name -> ampgrant.wire.v1.Depot
-	39, // 59: ampgrant.wire.v1.AuditEntry.previous_depot:type_name -> ampgrant.wire.v1.Depot
-	38, // 60: ampgrant.wire.v1.AuditEntry.planning_item:type_name -> ampgrant.wire.v1.PlanningItem
-	38, // 61: ampgrant.wire.v1.AuditEntry.previous_planning_item:type_name -> ampgrant.wire.v1.PlanningItem
-	29, // 62: ampgrant.wire.v1.Directory.controllers:type_name -> ampgrant.wire.v1.ControllerEntry
-	30, // 63: ampgrant.wire.v1.Directory.depots:type_name -> ampgrant.wire.v1.DepotEntry
-	10, // 64: ampgrant.wire.v1.Directory.tokens:type_name -> ampgrant.wire.v1.Token
-	31, // 65: ampgrant.wire.v1.Directory.recovery:type_name -> ampgrant.wire.v1.Recovery
-	33, // 66: ampgrant.wire.v1.DepotEntry.labels:type_name -> ampgrant.wire.v1.DepotEntry.LabelsEntry
-	67, // [67:67] is the sub-list for method output_type
-	67, // [67:67] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	36, // 7: ampgrant.wire.v1.Write.passwords:type_name -> ampgrant.wire.v1.PasswordBatch
+	0,  // 8: ampgrant.wire.v1.Write.priority:type_name -> ampgrant.wire.v1.Priority
+	4,  // 9: ampgrant.wire.v1.RuleBatch.operations:type_name -> ampgrant.wire.v1.RuleOperation
+	37, // 10: ampgrant.wire.v1.RuleOperation.rule:type_name -> ampgrant.wire.v1.Rule
+	7,  // 11: ampgrant.wire.v1.RuleOperation.precondition:type_name -> ampgrant.wire.v1.Precondition
+	6,  // 12: ampgrant.wire.v1.PlanningBatch.operations:type_name -> ampgrant.wire.v1.PlanningOperation
+	38, // 13: ampgrant.wire.v1.PlanningOperation.kind:type_name -> ampgrant.wire.v1.PlanningKind
+	39, // 14: ampgrant.wire.v1.PlanningOperation.item:type_name -> ampgrant.wire.v1.PlanningItem
+	7,  // 15: ampgrant.wire.v1.PlanningOperation.precondition:type_name -> ampgrant.wire.v1.Precondition
+	8,  // 16: ampgrant.wire.v1.Precondition.if_match:type_name -> ampgrant.wire.v1.VersionSet
+	8,  // 17: ampgrant.wire.v1.Precondition.if_none_match:type_name -> ampgrant.wire.v1.VersionSet
+	40, // 18: ampgrant.wire.v1.TopologyChange.put_depots:type_name -> ampgrant.wire.v1.Depot
+	7,  // 19: ampgrant.wire.v1.TopologyChange.precondition:type_name -> ampgrant.wire.v1.Precondition
+	32, // 20: ampgrant.wire.v1.Token.labels:type_name -> ampgrant.wire.v1.Token.LabelsEntry
+	17, // 21: ampgrant.wire.v1.WriteResult.refusal:type_name -> ampgrant.wire.v1.Refusal
+	14, // 22: ampgrant.wire.v1.WriteResult.preview:type_name -> ampgrant.wire.v1.Preview
+	14, // 23: ampgrant.wire.v1.WriteResult.immediate_preview:type_name -> ampgrant.wire.v1.Preview
+	16, // 24: ampgrant.wire.v1.WriteResult.schedule_edits:type_name -> ampgrant.wire.v1.ScheduleEdit
+	13, // 25: ampgrant.wire.v1.WriteResult.omitted_fields:type_name -> ampgrant.wire.v1.OmittedField
+	41, // 26: ampgrant.wire.v1.Preview.depots:type_name -> ampgrant.wire.v1.DepotPreview
+	42, // 27: ampgrant.wire.v1.Preview.wide:type_name -> ampgrant.wire.v1.WideRuleUpdate
+	15, // 28: ampgrant.wire.v1.Preview.budget_query:type_name -> ampgrant.wire.v1.BudgetQuery
+	37, // 29: ampgrant.wire.v1.BudgetQuery.put_totals:type_name -> ampgrant.wire.v1.Rule
+	43, // 30: ampgrant.wire.v1.BudgetQuery.demands:type_name -> ampgrant.wire.v1.DemandPreview
+	37, // 31: ampgrant.wire.v1.ScheduleEdit.old_rule:type_name -> ampgrant.wire.v1.Rule
+	37, // 32: ampgrant.wire.v1.ScheduleEdit.new_rule:type_name -> ampgrant.wire.v1.Rule
+	1,  // 33: ampgrant.wire.v1.Refusal.code:type_name -> ampgrant.wire.v1.Refusal.Code
+	20, // 34: ampgrant.wire.v1.Read.rules:type_name -> ampgrant.wire.v1.RuleFilter
+	21, // 35: ampgrant.wire.v1.Read.topology:type_name -> ampgrant.wire.v1.TopologyFilter
+	24, // 36: ampgrant.wire.v1.Read.audit:type_name -> ampgrant.wire.v1.AuditFilter
+	2,  // 37: ampgrant.wire.v1.Read.dry_run:type_name -> ampgrant.wire.v1.Write
+	15, // 38: ampgrant.wire.v1.Read.budgets:type_name -> ampgrant.wire.v1.BudgetQuery
+	22, // 39: ampgrant.wire.v1.Read.devices:type_name -> ampgrant.wire.v1.DeviceFilter
+	44, // 40: ampgrant.wire.v1.Read.cap_history:type_name -> ampgrant.wire.v1.CapHistoryFilter
+	45, // 41: ampgrant.wire.v1.Read.shortfalls:type_name -> ampgrant.wire.v1.ShortfallFilter
+	19, // 42: ampgrant.wire.v1.Read.planning:type_name -> ampgrant.wire.v1.PlanningFilter
+	38, // 43: ampgrant.wire.v1.PlanningFilter.kind:type_name -> ampgrant.wire.v1.PlanningKind
+	17, // 44: ampgrant.wire.v1.ReadResult.refusal:type_name -> ampgrant.wire.v1.Refusal
+	37, // 45: ampgrant.wire.v1.ReadResult.rules:type_name -> ampgrant.wire.v1.Rule
+	40, // 46: ampgrant.wire.v1.ReadResult.depots:type_name -> ampgrant.wire.v1.Depot
+	26, // 47: ampgrant.wire.v1.ReadResult.audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
+	12, // 48: ampgrant.wire.v1.ReadResult.dry_run_result:type_name -> ampgrant.wire.v1.WriteResult
+	41, // 49: ampgrant.wire.v1.ReadResult.budget_previews:type_name -> ampgrant.wire.v1.DepotPreview
+	27, // 50: ampgrant.wire.v1.ReadResult.audit_gaps:type_name -> ampgrant.wire.v1.AuditGap
+	23, // 51: ampgrant.wire.v1.ReadResult.devices:type_name -> ampgrant.wire.v1.DeviceBinding
+	46, // 52: ampgrant.wire.v1.ReadResult.cap_history:type_name -> ampgrant.wire.v1.CapHistoryResult
+	47, // 53: ampgrant.wire.v1.ReadResult.shortfalls:type_name -> ampgrant.wire.v1.DepotShortfalls
+	48, // 54: ampgrant.wire.v1.ReadResult.total:type_name -> ampgrant.wire.v1.TotalStatus
+	49, // 55: ampgrant.wire.v1.ReadResult.recovery:type_name -> ampgrant.wire.v1.RecoveryReview
+	39, // 56: ampgrant.wire.v1.ReadResult.planning_items:type_name -> ampgrant.wire.v1.PlanningItem
+	37, // 57: ampgrant.wire.v1.AuditEntry.rule:type_name -> ampgrant.wire.v1.Rule
+	37, // 58: ampgrant.wire.v1.AuditEntry.previous_rule:type_name -> ampgrant.wire.v1.Rule
+	40, // 59: ampgrant.wire.v1.AuditEntry.depot:type_name -> ampgrant.wire.v1.Depot
+	40, // 60: ampgrant.wire.v1.AuditEntry.previous_depot:type_name -> ampgrant.wire.v1.Depot
+	39, // 61: ampgrant.wire.v1.AuditEntry.planning_item:type_name -> ampgrant.wire.v1.PlanningItem
+	39, // 62: ampgrant.wire.v1.AuditEntry.previous_planning_item:type_name -> ampgrant.wire.v1.PlanningItem
+	29, // 63: ampgrant.wire.v1.Directory.controllers:type_name -> ampgrant.wire.v1.ControllerEntry
+	30, // 64: ampgrant.wire.v1.Directory.depots:type_name -> ampgrant.wire.v1.DepotEntry
+	10, // 65: ampgrant.wire.v1.Directory.tokens:type_name -> ampgrant.wire.v1.Token
+	31, // 66: ampgrant.wire.v1.Directory.recovery:type_name -> ampgrant.wire.v1.Recovery
+	33, // 67: ampgrant.wire.v1.DepotEntry.labels:type_name -> ampgrant.wire.v1.DepotEntry.LabelsEntry
+	68, // [68:68] is the sub-list for method output_type
+	68, // [68:68] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_store_proto_init() }
@@ -3669,6 +3698,7 @@ func file_ampgrant_wire_v1_store_proto_init() {
 	file_ampgrant_wire_v1_inspect_proto_init()
 	file_ampgrant_wire_v1_meter_proto_init()
 	file_ampgrant_wire_v1_model_proto_init()
+	file_ampgrant_wire_v1_passwords_proto_init()
 	file_ampgrant_wire_v1_planning_proto_init()
 	file_ampgrant_wire_v1_restore_proto_init()
 	file_ampgrant_wire_v1_total_proto_init()
@@ -3687,6 +3717,7 @@ func file_ampgrant_wire_v1_store_proto_init() {
 		(*Write_EnableTokens)(nil),
 		(*Write_AttestDepots)(nil),
 		(*Write_Planning)(nil),
+		(*Write_Passwords)(nil),
 	}
 	file_ampgrant_wire_v1_store_proto_msgTypes[2].OneofWrappers = []any{}
 	file_ampgrant_wire_v1_store_proto_msgTypes[7].OneofWrappers = []any{}

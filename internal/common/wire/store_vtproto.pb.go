@@ -190,6 +190,15 @@ func (m *Write_Planning) CloneVT() isWrite_Change {
 	return r
 }
 
+func (m *Write_Passwords) CloneVT() isWrite_Change {
+	if m == nil {
+		return (*Write_Passwords)(nil)
+	}
+	r := new(Write_Passwords)
+	r.Passwords = m.Passwords.CloneVT()
+	return r
+}
+
 func (m *RuleBatch) CloneVT() *RuleBatch {
 	if m == nil {
 		return (*RuleBatch)(nil)
@@ -438,6 +447,11 @@ func (m *WriteResult) CloneVT() *WriteResult {
 	r.ImmediatePreview = m.ImmediatePreview.CloneVT()
 	r.UnixMicros = m.UnixMicros
 	r.IsRepeat = m.IsRepeat
+	if rhs := m.KeptChargerIds; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.KeptChargerIds = tmpContainer
+	}
 	if rhs := m.ScheduleEdits; rhs != nil {
 		tmpContainer := make([]*ScheduleEdit, len(rhs))
 		for k, v := range rhs {
@@ -1534,6 +1548,31 @@ func (this *Write_Planning) EqualVT(thatIface isWrite_Change) bool {
 	return true
 }
 
+func (this *Write_Passwords) EqualVT(thatIface isWrite_Change) bool {
+	that, ok := thatIface.(*Write_Passwords)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Passwords, that.Passwords; p != q {
+		if p == nil {
+			p = &PasswordBatch{}
+		}
+		if q == nil {
+			q = &PasswordBatch{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *RuleBatch) EqualVT(that *RuleBatch) bool {
 	if this == that {
 		return true
@@ -1914,6 +1953,15 @@ func (this *WriteResult) EqualVT(that *WriteResult) bool {
 			if !p.EqualVT(q) {
 				return false
 			}
+		}
+	}
+	if len(this.KeptChargerIds) != len(that.KeptChargerIds) {
+		return false
+	}
+	for i, vx := range this.KeptChargerIds {
+		vy := that.KeptChargerIds[i]
+		if vx != vy {
+			return false
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3547,6 +3595,27 @@ func (m *Write_Planning) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Write_Passwords) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Write_Passwords) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Passwords != nil {
+		size, err := m.Passwords.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *RuleBatch) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -4191,6 +4260,17 @@ func (m *WriteResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.KeptChargerIds) > 0 {
+		for iNdEx := len(m.KeptChargerIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.KeptChargerIds[iNdEx])
+			copy(dAtA[i:], m.KeptChargerIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.KeptChargerIds[iNdEx])))
+			i--
+			dAtA[i] = 0xb
+			i--
+			dAtA[i] = 0xf2
+		}
 	}
 	if len(m.OmittedFields) > 0 {
 		for iNdEx := len(m.OmittedFields) - 1; iNdEx >= 0; iNdEx-- {
@@ -6389,6 +6469,18 @@ func (m *Write_Planning) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Write_Passwords) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Passwords != nil {
+		l = m.Passwords.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *RuleBatch) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -6663,6 +6755,12 @@ func (m *WriteResult) SizeVT() (n int) {
 	if len(m.OmittedFields) > 0 {
 		for _, e := range m.OmittedFields {
 			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.KeptChargerIds) > 0 {
+		for _, s := range m.KeptChargerIds {
+			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -8258,6 +8356,47 @@ func (m *Write) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Change = &Write_Planning{Planning: v}
+			}
+			iNdEx = postIndex
+		case 190:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Passwords", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Change.(*Write_Passwords); ok {
+				if err := oneof.Passwords.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &PasswordBatch{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Change = &Write_Passwords{Passwords: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -10157,6 +10296,38 @@ func (m *WriteResult) UnmarshalVT(dAtA []byte) error {
 			if err := m.OmittedFields[len(m.OmittedFields)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 190:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptChargerIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KeptChargerIds = append(m.KeptChargerIds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -25,7 +25,7 @@ var File_ampgrant_rpc_v1_store_proto protoreflect.FileDescriptor
 
 const file_ampgrant_rpc_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x1bampgrant/rpc/v1/store.proto\x12\x0fampgrant.rpc.v1\x1a\x1eampgrant/wire/v1/archive.proto\x1a\"ampgrant/wire/v1/certificate.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a$ampgrant/wire/v1/store_service.proto\x1a\"ampgrant/wire/v1/token_lease.proto2\x92\f\n" +
+	"\x1bampgrant/rpc/v1/store.proto\x12\x0fampgrant.rpc.v1\x1a\x1eampgrant/wire/v1/archive.proto\x1a\"ampgrant/wire/v1/certificate.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a ampgrant/wire/v1/passwords.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a$ampgrant/wire/v1/store_service.proto\x1a\"ampgrant/wire/v1/token_lease.proto2\xef\f\n" +
 	"\x05Store\x12U\n" +
 	"\vWatchMember\x12$.ampgrant.wire.v1.WatchMemberRequest\x1a\x1e.ampgrant.wire.v1.MemberStatus0\x01\x12R\n" +
 	"\n" +
@@ -43,7 +43,8 @@ const file_ampgrant_rpc_v1_store_proto_rawDesc = "" +
 	"\bGetClock\x12!.ampgrant.wire.v1.GetClockRequest\x1a\x1d.ampgrant.wire.v1.ClockStatus\x12T\n" +
 	"\fCorrectClock\x12%.ampgrant.wire.v1.CorrectClockRequest\x1a\x1d.ampgrant.wire.v1.ClockStatus\x12W\n" +
 	"\n" +
-	"ForgetNode\x12#.ampgrant.wire.v1.ForgetNodeRequest\x1a$.ampgrant.wire.v1.ForgetNodeResponse\x12f\n" +
+	"ForgetNode\x12#.ampgrant.wire.v1.ForgetNodeRequest\x1a$.ampgrant.wire.v1.ForgetNodeResponse\x12[\n" +
+	"\x0eWatchPasswords\x12'.ampgrant.wire.v1.WatchPasswordsRequest\x1a\x1e.ampgrant.wire.v1.PasswordList0\x01\x12f\n" +
 	"\x0fFinalizeUpgrade\x12(.ampgrant.wire.v1.FinalizeUpgradeRequest\x1a).ampgrant.wire.v1.FinalizeUpgradeResponse\x12J\n" +
 	"\x06Backup\x12\x1f.ampgrant.wire.v1.BackupRequest\x1a\x1d.ampgrant.wire.v1.BackupChunk0\x01\x12G\n" +
 	"\aReadLog\x12 .ampgrant.wire.v1.ReadLogRequest\x1a\x1a.ampgrant.wire.v1.LogBatchB<Z:github.com/veltra-depots/ampgrant/internal/common/wire/rpcb\x06proto3"
@@ -64,25 +65,27 @@ var file_ampgrant_rpc_v1_store_proto_goTypes = []any{
 	(*wire.GetClockRequest)(nil),         // 12: ampgrant.wire.v1.GetClockRequest
 	(*wire.CorrectClockRequest)(nil),     // 13: ampgrant.wire.v1.CorrectClockRequest
 	(*wire.ForgetNodeRequest)(nil),       // 14: ampgrant.wire.v1.ForgetNodeRequest
-	(*wire.FinalizeUpgradeRequest)(nil),  // 15: ampgrant.wire.v1.FinalizeUpgradeRequest
-	(*wire.BackupRequest)(nil),           // 16: ampgrant.wire.v1.BackupRequest
-	(*wire.ReadLogRequest)(nil),          // 17: ampgrant.wire.v1.ReadLogRequest
-	(*wire.MemberStatus)(nil),            // 18: ampgrant.wire.v1.MemberStatus
-	(*wire.ReportNodeResponse)(nil),      // 19: ampgrant.wire.v1.ReportNodeResponse
-	(*wire.Directory)(nil),               // 20: ampgrant.wire.v1.Directory
-	(*wire.DirectoryUpdate)(nil),         // 21: ampgrant.wire.v1.DirectoryUpdate
-	(*wire.SessionUpdate)(nil),           // 22: ampgrant.wire.v1.SessionUpdate
-	(*wire.WriteReplies)(nil),            // 23: ampgrant.wire.v1.WriteReplies
-	(*wire.ReadResult)(nil),              // 24: ampgrant.wire.v1.ReadResult
-	(*wire.TokenLeaseGrant)(nil),         // 25: ampgrant.wire.v1.TokenLeaseGrant
-	(*wire.ListMembersResponse)(nil),     // 26: ampgrant.wire.v1.ListMembersResponse
-	(*wire.AddMemberResponse)(nil),       // 27: ampgrant.wire.v1.AddMemberResponse
-	(*wire.RemoveMemberResponse)(nil),    // 28: ampgrant.wire.v1.RemoveMemberResponse
-	(*wire.ClockStatus)(nil),             // 29: ampgrant.wire.v1.ClockStatus
-	(*wire.ForgetNodeResponse)(nil),      // 30: ampgrant.wire.v1.ForgetNodeResponse
-	(*wire.FinalizeUpgradeResponse)(nil), // 31: ampgrant.wire.v1.FinalizeUpgradeResponse
-	(*wire.BackupChunk)(nil),             // 32: ampgrant.wire.v1.BackupChunk
-	(*wire.LogBatch)(nil),                // 33: ampgrant.wire.v1.LogBatch
+	(*wire.WatchPasswordsRequest)(nil),   // 15: ampgrant.wire.v1.WatchPasswordsRequest
+	(*wire.FinalizeUpgradeRequest)(nil),  // 16: ampgrant.wire.v1.FinalizeUpgradeRequest
+	(*wire.BackupRequest)(nil),           // 17: ampgrant.wire.v1.BackupRequest
+	(*wire.ReadLogRequest)(nil),          // 18: ampgrant.wire.v1.ReadLogRequest
+	(*wire.MemberStatus)(nil),            // 19: ampgrant.wire.v1.MemberStatus
+	(*wire.ReportNodeResponse)(nil),      // 20: ampgrant.wire.v1.ReportNodeResponse
+	(*wire.Directory)(nil),               // 21: ampgrant.wire.v1.Directory
+	(*wire.DirectoryUpdate)(nil),         // 22: ampgrant.wire.v1.DirectoryUpdate
+	(*wire.SessionUpdate)(nil),           // 23: ampgrant.wire.v1.SessionUpdate
+	(*wire.WriteReplies)(nil),            // 24: ampgrant.wire.v1.WriteReplies
+	(*wire.ReadResult)(nil),              // 25: ampgrant.wire.v1.ReadResult
+	(*wire.TokenLeaseGrant)(nil),         // 26: ampgrant.wire.v1.TokenLeaseGrant
+	(*wire.ListMembersResponse)(nil),     // 27: ampgrant.wire.v1.ListMembersResponse
+	(*wire.AddMemberResponse)(nil),       // 28: ampgrant.wire.v1.AddMemberResponse
+	(*wire.RemoveMemberResponse)(nil),    // 29: ampgrant.wire.v1.RemoveMemberResponse
+	(*wire.ClockStatus)(nil),             // 30: ampgrant.wire.v1.ClockStatus
+	(*wire.ForgetNodeResponse)(nil),      // 31: ampgrant.wire.v1.ForgetNodeResponse
+	(*wire.PasswordList)(nil),            // 32: ampgrant.wire.v1.PasswordList
+	(*wire.FinalizeUpgradeResponse)(nil), // 33: ampgrant.wire.v1.FinalizeUpgradeResponse
+	(*wire.BackupChunk)(nil),             // 34: ampgrant.wire.v1.BackupChunk
+	(*wire.LogBatch)(nil),                // 35: ampgrant.wire.v1.LogBatch
 }
 var file_ampgrant_rpc_v1_store_proto_depIdxs = []int32{
 	0,  // 0: ampgrant.rpc.v1.Store.WatchMember:input_type -> ampgrant.wire.v1.WatchMemberRequest
@@ -100,29 +103,31 @@ var file_ampgrant_rpc_v1_store_proto_depIdxs = []int32{
 	12, // 12: ampgrant.rpc.v1.Store.GetClock:input_type -> ampgrant.wire.v1.GetClockRequest
 	13, // 13: ampgrant.rpc.v1.Store.CorrectClock:input_type -> ampgrant.wire.v1.CorrectClockRequest
 	14, // 14: ampgrant.rpc.v1.Store.ForgetNode:input_type -> ampgrant.wire.v1.ForgetNodeRequest
-	15, // 15: ampgrant.rpc.v1.Store.FinalizeUpgrade:input_type -> ampgrant.wire.v1.FinalizeUpgradeRequest
-	16, // 16: ampgrant.rpc.v1.Store.Backup:input_type -> ampgrant.wire.v1.BackupRequest
-	17, // 17: ampgrant.rpc.v1.Store.ReadLog:input_type -> ampgrant.wire.v1.ReadLogRequest
-	18, // 18: ampgrant.rpc.v1.Store.WatchMember:output_type -> ampgrant.wire.v1.MemberStatus
-	19, // 19: ampgrant.rpc.v1.Store.ReportNode:output_type -> ampgrant.wire.v1.ReportNodeResponse
-	20, // 20: ampgrant.rpc.v1.Store.GetLocalDirectory:output_type -> ampgrant.wire.v1.Directory
-	3,  // 21: ampgrant.rpc.v1.Store.ExtendCertificate:output_type -> ampgrant.wire.v1.GatewayCertificate
-	21, // 22: ampgrant.rpc.v1.Store.WatchDirectory:output_type -> ampgrant.wire.v1.DirectoryUpdate
-	22, // 23: ampgrant.rpc.v1.Store.Session:output_type -> ampgrant.wire.v1.SessionUpdate
-	23, // 24: ampgrant.rpc.v1.Store.Write:output_type -> ampgrant.wire.v1.WriteReplies
-	24, // 25: ampgrant.rpc.v1.Store.Read:output_type -> ampgrant.wire.v1.ReadResult
-	25, // 26: ampgrant.rpc.v1.Store.RenewTokenLease:output_type -> ampgrant.wire.v1.TokenLeaseGrant
-	26, // 27: ampgrant.rpc.v1.Store.ListMembers:output_type -> ampgrant.wire.v1.ListMembersResponse
-	27, // 28: ampgrant.rpc.v1.Store.AddMember:output_type -> ampgrant.wire.v1.AddMemberResponse
-	28, // 29: ampgrant.rpc.v1.Store.RemoveMember:output_type -> ampgrant.wire.v1.RemoveMemberResponse
-	29, // 30: ampgrant.rpc.v1.Store.GetClock:output_type -> ampgrant.wire.v1.ClockStatus
-	29, // 31: ampgrant.rpc.v1.Store.CorrectClock:output_type -> ampgrant.wire.v1.ClockStatus
-	30, // 32: ampgrant.rpc.v1.Store.ForgetNode:output_type -> ampgrant.wire.v1.ForgetNodeResponse
-	31, // 33: ampgrant.rpc.v1.Store.FinalizeUpgrade:output_type -> ampgrant.wire.v1.FinalizeUpgradeResponse
-	32, // 34: ampgrant.rpc.v1.Store.Backup:output_type -> ampgrant.wire.v1.BackupChunk
-	33, // 35: ampgrant.rpc.v1.Store.ReadLog:output_type -> ampgrant.wire.v1.LogBatch
-	18, // [18:36] is the sub-list for method output_type
-	0,  // [0:18] is the sub-list for method input_type
+	15, // 15: ampgrant.rpc.v1.Store.WatchPasswords:input_type -> ampgrant.wire.v1.WatchPasswordsRequest
+	16, // 16: ampgrant.rpc.v1.Store.FinalizeUpgrade:input_type -> ampgrant.wire.v1.FinalizeUpgradeRequest
+	17, // 17: ampgrant.rpc.v1.Store.Backup:input_type -> ampgrant.wire.v1.BackupRequest
+	18, // 18: ampgrant.rpc.v1.Store.ReadLog:input_type -> ampgrant.wire.v1.ReadLogRequest
+	19, // 19: ampgrant.rpc.v1.Store.WatchMember:output_type -> ampgrant.wire.v1.MemberStatus
+	20, // 20: ampgrant.rpc.v1.Store.ReportNode:output_type -> ampgrant.wire.v1.ReportNodeResponse
+	21, // 21: ampgrant.rpc.v1.Store.GetLocalDirectory:output_type -> ampgrant.wire.v1.Directory
+	3,  // 22: ampgrant.rpc.v1.Store.ExtendCertificate:output_type -> ampgrant.wire.v1.GatewayCertificate
+	22, // 23: ampgrant.rpc.v1.Store.WatchDirectory:output_type -> ampgrant.wire.v1.DirectoryUpdate
+	23, // 24: ampgrant.rpc.v1.Store.Session:output_type -> ampgrant.wire.v1.SessionUpdate
+	24, // 25: ampgrant.rpc.v1.Store.Write:output_type -> ampgrant.wire.v1.WriteReplies
+	25, // 26: ampgrant.rpc.v1.Store.Read:output_type -> ampgrant.wire.v1.ReadResult
+	26, // 27: ampgrant.rpc.v1.Store.RenewTokenLease:output_type -> ampgrant.wire.v1.TokenLeaseGrant
+	27, // 28: ampgrant.rpc.v1.Store.ListMembers:output_type -> ampgrant.wire.v1.ListMembersResponse
+	28, // 29: ampgrant.rpc.v1.Store.AddMember:output_type -> ampgrant.wire.v1.AddMemberResponse
+	29, // 30: ampgrant.rpc.v1.Store.RemoveMember:output_type -> ampgrant.wire.v1.RemoveMemberResponse
+	30, // 31: ampgrant.rpc.v1.Store.GetClock:output_type -> ampgrant.wire.v1.ClockStatus
+	30, // 32: ampgrant.rpc.v1.Store.CorrectClock:output_type -> ampgrant.wire.v1.ClockStatus
+	31, // 33: ampgrant.rpc.v1.Store.ForgetNode:output_type -> ampgrant.wire.v1.ForgetNodeResponse
+	32, // 34: ampgrant.rpc.v1.Store.WatchPasswords:output_type -> ampgrant.wire.v1.PasswordList
+	33, // 35: ampgrant.rpc.v1.Store.FinalizeUpgrade:output_type -> ampgrant.wire.v1.FinalizeUpgradeResponse
+	34, // 36: ampgrant.rpc.v1.Store.Backup:output_type -> ampgrant.wire.v1.BackupChunk
+	35, // 37: ampgrant.rpc.v1.Store.ReadLog:output_type -> ampgrant.wire.v1.LogBatch
+	19, // [19:38] is the sub-list for method output_type
+	0,  // [0:19] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

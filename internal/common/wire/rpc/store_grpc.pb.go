@@ -35,6 +35,7 @@ const (
 	Store_GetClock_FullMethodName          = "/ampgrant.rpc.v1.Store/GetClock"
 	Store_CorrectClock_FullMethodName      = "/ampgrant.rpc.v1.Store/CorrectClock"
 	Store_ForgetNode_FullMethodName        = "/ampgrant.rpc.v1.Store/ForgetNode"
+	Store_WatchPasswords_FullMethodName    = "/ampgrant.rpc.v1.Store/WatchPasswords"
 	Store_FinalizeUpgrade_FullMethodName   = "/ampgrant.rpc.v1.Store/FinalizeUpgrade"
 	Store_Backup_FullMethodName            = "/ampgrant.rpc.v1.Store/Backup"
 	Store_ReadLog_FullMethodName           = "/ampgrant.rpc.v1.Store/ReadLog"
@@ -69,6 +70,8 @@ type StoreClient interface {
 	GetClock(ctx context.Context, in *wire.GetClockRequest, opts ...grpc.CallOption) (*wire.ClockStatus, error)
 	CorrectClock(ctx context.Context, in *wire.CorrectClockRequest, opts ...grpc.CallOption) (*wire.ClockStatus, error)
 	ForgetNode(ctx context.Context, in *wire.ForgetNodeRequest, opts ...grpc.CallOption) (*wire.ForgetNodeResponse, error)
+	// For gateways.
+	WatchPasswords(ctx context.Context, in *wire.WatchPasswordsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[wire.PasswordList], error)
 	FinalizeUpgrade(ctx context.Context, in *wire.FinalizeUpgradeRequest, opts ...grpc.CallOption) (*wire.FinalizeUpgradeResponse, error)
 	Backup(ctx context.Context, in *wire.BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[wire.BackupChunk], error)
 	ReadLog(ctx context.Context, in *wire.ReadLogRequest, opts ...grpc.CallOption) (*wire.LogBatch, error)
@@ -259,6 +262,25 @@ func (c *storeClient) ForgetNode(ctx context.Context, in *wire.ForgetNodeRequest
 	return out, nil
 }
 
+func (c *storeClient) WatchPasswords(ctx context.Context, in *wire.WatchPasswordsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[wire.PasswordList], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[5], Store_WatchPasswords_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[wire.WatchPasswordsRequest, wire.PasswordList]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Store_WatchPasswordsClient = grpc.ServerStreamingClient[wire.PasswordList]
+
 func (c *storeClient) FinalizeUpgrade(ctx context.Context, in *wire.FinalizeUpgradeRequest, opts ...grpc.CallOption) (*wire.FinalizeUpgradeResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(wire.FinalizeUpgradeResponse)
@@ -271,7 +293,7 @@ func (c *storeClient) FinalizeUpgrade(ctx context.Context, in *wire.FinalizeUpgr
 
 func (c *storeClient) Backup(ctx context.Context, in *wire.BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[wire.BackupChunk], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[5], Store_Backup_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[6], Store_Backup_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -327,6 +349,8 @@ type StoreServer interface {
 	GetClock(context.Context, *wire.GetClockRequest) (*wire.ClockStatus, error)
 	CorrectClock(context.Context, *wire.CorrectClockRequest) (*wire.ClockStatus, error)
 	ForgetNode(context.Context, *wire.ForgetNodeRequest) (*wire.ForgetNodeResponse, error)
+	// For gateways.
+	WatchPasswords(*wire.WatchPasswordsRequest, grpc.ServerStreamingServer[wire.PasswordList]) error
 	FinalizeUpgrade(context.Context, *wire.FinalizeUpgradeRequest) (*wire.FinalizeUpgradeResponse, error)
 	Backup(*wire.BackupRequest, grpc.ServerStreamingServer[wire.BackupChunk]) error
 	ReadLog(context.Context, *wire.ReadLogRequest) (*wire.LogBatch, error)
@@ -384,6 +408,9 @@ func (UnimplementedStoreServer) CorrectClock(context.Context, *wire.CorrectClock
 }
 func (UnimplementedStoreServer) ForgetNode(context.Context, *wire.ForgetNodeRequest) (*wire.ForgetNodeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ForgetNode not implemented")
+}
+func (UnimplementedStoreServer) WatchPasswords(*wire.WatchPasswordsRequest, grpc.ServerStreamingServer[wire.PasswordList]) error {
+	return status.Error(codes.Unimplemented, "method WatchPasswords not implemented")
 }
 func (UnimplementedStoreServer) FinalizeUpgrade(context.Context, *wire.FinalizeUpgradeRequest) (*wire.FinalizeUpgradeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method FinalizeUpgrade not implemented")
@@ -638,6 +665,17 @@ func _Store_ForgetNode_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Store_WatchPasswords_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(wire.WatchPasswordsRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(StoreServer).WatchPasswords(m, &grpc.GenericServerStream[wire.WatchPasswordsRequest, wire.PasswordList]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Store_WatchPasswordsServer = grpc.ServerStreamingServer[wire.PasswordList]
+
 func _Store_FinalizeUpgrade_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(wire.FinalizeUpgradeRequest)
 	if err := dec(in); err != nil {
@@ -768,6 +806,11 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 			Handler:       _Store_Write_Handler,
 			ServerStreams: true,
 			ClientStreams: true,
+		},
+		{
+			StreamName:    "WatchPasswords",
+			Handler:       _Store_WatchPasswords_Handler,
+			ServerStreams: true,
 		},
 		{
 			StreamName:    "Backup",

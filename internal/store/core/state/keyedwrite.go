@@ -117,7 +117,7 @@ func (s *State) canRepeatRefusedWrite(write *wire.Write, caller *wire.Token, ref
 // other may be sent again unchanged once its cause is fixed, which without a call time looks like a late copy.
 func isRemovalWithoutTarget(write *wire.Write, refusal *wire.Refusal) bool {
 	switch write.Change.(type) {
-	case *wire.Write_Rules, *wire.Write_Planning, *wire.Write_Topology, *wire.Write_ReinstateKeyId:
+	case *wire.Write_Rules, *wire.Write_Planning, *wire.Write_Topology, *wire.Write_ReinstateKeyId, *wire.Write_Passwords:
 		return refusal.Code == wire.Refusal_CODE_NOT_FOUND
 	case *wire.Write_IsolateChargerId, *wire.Write_ResetChargerId, *wire.Write_RetireChargerId:
 		return refusal.Code == wire.Refusal_CODE_NOT_FOUND || refusal.Code == wire.Refusal_CODE_CONFLICT

@@ -15,6 +15,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/idempotency"
 	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
+	"github.com/veltra-depots/ampgrant/internal/store/core/passwords"
 )
 
 // Limits on one write.
@@ -101,6 +102,8 @@ func checkWrite(write *wire.Write) *wire.Refusal {
 		return checkPlanningBatch(change.Planning)
 	case *wire.Write_Reading:
 		return convertToRefusal(validateReading(change.Reading))
+	case *wire.Write_Passwords:
+		return convertToRefusal(passwords.Validate(change.Passwords))
 	case *wire.Write_CreateToken:
 		return convertToRefusal(validateToken(change.CreateToken))
 	case *wire.Write_RevokeKeyId:

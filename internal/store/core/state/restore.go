@@ -9,6 +9,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/idempotency"
 	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
+	"github.com/veltra-depots/ampgrant/internal/store/core/passwords"
 	"github.com/veltra-depots/ampgrant/internal/store/core/plandata"
 	"github.com/veltra-depots/ampgrant/internal/store/core/ruleset"
 )
@@ -117,7 +118,7 @@ func restore(snapshot *wire.Snapshot, loadRules func() (ruleset.Set, error)) (_ 
 		s.removedBindings[removed.ChargerId] = removed
 	}
 	s.removed, s.recovery = snapshot.RemovedElements, snapshot.Recovery
-	s.planning = plandata.Restore(snapshot)
+	s.planning, s.passwords = plandata.Restore(snapshot), passwords.Restore(snapshot.Passwords)
 	s.restoreLogs(snapshot)
 	if s.rules, err = loadRules(); err != nil {
 		return nil, err

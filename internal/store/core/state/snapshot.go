@@ -12,6 +12,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/store/core/audit"
 	"github.com/veltra-depots/ampgrant/internal/store/core/caplog"
 	"github.com/veltra-depots/ampgrant/internal/store/core/idempotency"
+	"github.com/veltra-depots/ampgrant/internal/store/core/passwords"
 	"github.com/veltra-depots/ampgrant/internal/store/core/plandata"
 	"github.com/veltra-depots/ampgrant/internal/store/core/ruleset"
 )
@@ -36,6 +37,7 @@ type Snapshot struct {
 	audit       audit.Trail
 	capLog      caplog.Log
 	planning    plandata.Table
+	passwords   passwords.Table
 }
 
 // TakeSnapshot copies a header for each depot and for each page of rules. It is not read-only.
@@ -76,6 +78,7 @@ func (s *State) TakeSnapshot() *Snapshot {
 		audit:       s.audit,
 		capLog:      s.capLog.Clone(),
 		planning:    s.planning.Clone(),
+		passwords:   s.passwords.Clone(),
 	}
 	if s.HasDepotWork() {
 		snapshot.header.DepotWork = &wire.DepotWork{ChangeCounts: s.depotWork}
@@ -111,6 +114,9 @@ func (s *Snapshot) Encode(output io.Writer) error {
 	encoder.writePart(s.planning.EncodeHeader())
 	for _, item := range s.planning.IterateEncodedItems() {
 		encoder.writeField(planningItemsField, item)
+	}
+	for list := range s.passwords.IterateLists() {
+		encoder.writePart(&wire.Snapshot{Passwords: []*wire.PasswordList{list}})
 	}
 	s.keys.Encode(encoder.output)
 	encoder.writePart(&wire.Snapshot{WatchedRuleIds: s.absentRules.Encode()})

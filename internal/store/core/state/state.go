@@ -8,6 +8,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/store/core/audit"
 	"github.com/veltra-depots/ampgrant/internal/store/core/caplog"
 	"github.com/veltra-depots/ampgrant/internal/store/core/idempotency"
+	"github.com/veltra-depots/ampgrant/internal/store/core/passwords"
 	"github.com/veltra-depots/ampgrant/internal/store/core/plandata"
 	"github.com/veltra-depots/ampgrant/internal/store/core/ruleset"
 )
@@ -65,6 +66,7 @@ type State struct {
 	capLog      caplog.Log
 	capChanges  capChanges
 	planning    plandata.Table
+	passwords   passwords.Table
 
 	// effects collects the output of the entry that is being applied.
 	effects *Effects

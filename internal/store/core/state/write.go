@@ -63,6 +63,8 @@ func (s *State) applyWrite(write *wire.Write, caller *wire.Token) *wire.WriteRes
 		return s.attestDepots(write, change.AttestDepots)
 	case *wire.Write_EnableTokens:
 		return s.enableTokens(write, change.EnableTokens)
+	case *wire.Write_Passwords:
+		return s.applyPasswordBatch(write, change.Passwords)
 	case *wire.Write_CreateToken:
 		return s.createToken(write, change.CreateToken)
 	case *wire.Write_RevokeKeyId:
