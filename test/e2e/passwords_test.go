@@ -17,7 +17,8 @@ func TestPasswordOfTheAPIReachesTheGateways(t *testing.T) {
 	depot := newDepot("north", 100, "first", "second")
 	useOCPP(depot, 0, leased)
 	useOCPP(depot, 1, leased)
-	c := startCluster(t, depot)
+	c := startUnverifiedCluster(t, newDepot("south", 40, "simulated"))
+	c.applyTopology(depot)
 	createPasswords := func(commandLine string) map[string]string {
 		rows, err := csv.NewReader(strings.NewReader(c.runCLI(commandLine))).ReadAll()
 		require.NoError(t, err)
