@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/document"
 	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
@@ -50,6 +51,9 @@ func (s *server) putBaseLoad(ctx context.Context, caller *wire.Token, input *put
 	if _, err := document.ParseJSON(input.RawBody, &body, func() error { return nil }); err != nil {
 		return nil, err
 	}
+	if err := clampExports("amps", body.Amps, topology.MaxCircuitAmps); err != nil {
+		return nil, err
+	}
 	reading := &wire.Reading{DepotId: input.ID, CircuitId: input.Circuit, Amps: body.Amps}
 	if body.Sequence != nil {
 		if *body.Sequence < 0 {
@@ -58,6 +62,18 @@ func (s *server) putBaseLoad(ctx context.Context, caller *wire.Token, input *put
 		reading.Sequence = new(uint64(*body.Sequence))
 	}
 	return s.writeReading(ctx, caller, input.WriteParameters, reading)
+}
+
+// clampExports replaces negative values by 0. An export can end at once, so it must not raise a budget, nor offset the load
+// of another phase or circuit. A value below -maximum is a meter's error code, which must not count as no load.
+func clampExports(field string, values []int32, maximum int32) error {
+	for phase, value := range values {
+		if err := invalid.CheckRange(field, value, -maximum, maximum); err != nil {
+			return err
+		}
+		values[phase] = max(value, 0)
+	}
+	return nil
 }
 
 func (s *server) resetBaseLoad(ctx context.Context, caller *wire.Token, input *resetBaseLoadInput) (*output[client.WriteResult], error) {

@@ -12,8 +12,8 @@ const readingTimeout = 3 * time.Second
 
 // Reading is what loads other than chargers draw on a circuit. It is stale after 7.5 to 9 s, so send one every second.
 type Reading struct {
-	// Amps has the current on L1, L2 and L3. The server rounds it up.
-	Amps []float64 `json:"amps" minItems:"3" maxItems:"3"`
+	// Amps has the current on L1, L2 and L3. The server rounds it up, and counts a negative value, an export, as 0.
+	Amps []float64 `json:"amps" minItems:"3" maxItems:"3" doc:"The current on L1, L2 and L3. It is rounded up. A negative value is an export, and counts as 0."`
 	// Sequence orders the readings of a circuit, so that the server discards one that a later
 	// one has overtaken. The Unix time of the measurement in milliseconds will do. Without
 	// it, they are ordered by the time of the call.

@@ -89,6 +89,25 @@ func TestDocumentedMeterFeedMovesAVan(t *testing.T) {
 	c.waitForOutput("explain van", "its meter's reading is stale")
 }
 
+func TestExportKeepsAVehicleChargingAndFreesNoMoreThanNoLoad(t *testing.T) {
+	t.Parallel()
+	depot := removeFallbacks(newDepot("north", 14, "van"))
+	// The worst-case share is 0 A, and the overload bound of 16 A does not bind.
+	depot.Circuits[0].MaxBaseLoadAmps, depot.Circuits[0].MaxOverloadPercent = 12, new(int32(100))
+	c := startUnverifiedCluster(t, depot)
+	c.plug("van")
+	for _, step := range []struct {
+		reading      string
+		expectedAmps int32
+	}{{"-9.5 -10.2 3", 11}, {"-9.5 -10.2 -30", 14}} {
+		waitUntil(t, func() error {
+			c.runCLI("meter report north main " + step.reading)
+			return c.checkLimits(limits{"van": step.expectedAmps})
+		})
+	}
+	c.waitForOutput("status north", `main +0 A +0 A +0 A +12 A`)
+}
+
 func TestGrantEndsWithItsReadingWithoutAnyController(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, newMeteredDepot())
@@ -126,7 +145,7 @@ func TestReadingsAreCheckedAndOrdered(t *testing.T) {
 		assert.Contains(t, string(output), expected)
 	}
 	const path = "/v1/depots/north/circuits/transformer/base-load"
-	for _, body := range []object{{}, {"amps": []int{1, 2}}, {"amps": []any{1, nil, 2}}, {"amps": []float64{1, -0.5, 2}}, {"amps": 3}} {
+	for _, body := range []object{{}, {"amps": []int{1, 2}}, {"amps": []any{1, nil, 2}}, {"amps": []float64{1, -2e5, 2}}, {"amps": 3}} {
 		assert.ErrorContains(t, c.call(http.MethodPut, path, body, nil), "status 422", body)
 	}
 	for role, isAllowed := range map[string]bool{token.RoleSafety: true, token.RoleUtility: false, token.RoleOperator: false, token.RoleViewer: false} {

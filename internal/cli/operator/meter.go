@@ -23,12 +23,13 @@ func newMeterReportCommand() *cobra.Command {
 		Use:   "report DEPOT CIRCUIT L1 L2 L3",
 		Short: "Save a reading in amperes, which is valid for about 10 s",
 		Example: `  ampgrant meter report north transformer 120 95.5 101
+  ampgrant meter report north transformer -9.5 -10.2 3   # an export counts as 0 A
   ampgrant meter report north transformer 300 300 300 --dry-run`,
 		Args: cobra.ExactArgs(5),
 	}
 	command.Flags().Int64Var(&sequence, "sequence", 0, "rising `number` by which the server discards a delayed reading")
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "show the targets that would change, and save nothing")
-	return s.bindCommand(command, func(ctx context.Context, arguments []string) error {
+	s.bindCommand(command, func(ctx context.Context, arguments []string) error {
 		var reading client.Reading
 		for index, text := range arguments[2:] {
 			amps, err := strconv.ParseFloat(text, 64)
@@ -46,6 +47,7 @@ func newMeterReportCommand() *cobra.Command {
 		}
 		return s.printResult(result, func(r *report) { r.addRuleWriteResult(result) })
 	})
+	return allowNegativeArguments(command)
 }
 
 func newMeterResetCommand() *cobra.Command {

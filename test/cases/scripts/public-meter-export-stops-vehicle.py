@@ -3,8 +3,6 @@
 
 Right result: the reading [-9.5, -10.2, 3.0] is saved, with its negative values counted as at most 0 A, and the vehicle keeps 16 A.
 With --control the reading is [0, 0, 3.0].
-
-Cause: internal/store/core/state/readings.go validateReading refuses the whole reading, so it goes stale and the worst-case base load applies.
 """
 
 import time
