@@ -89,7 +89,6 @@ func TestSessionHasItsVehicleAndCostAndItsRiskIsAnEvent(t *testing.T) {
 	defer c.startWebhookRelay(webhook.URL, filepath.Join(t.TempDir(), "cursor"))()
 	c.runCLI("tariff set north --currency EUR --price 0.25")
 	c.runCLI("vehicle set van-1 --depot north --tag 04A2B3C4")
-	c.runCLI("departure set early --vehicle van-1 --energy 500kWh --time", time.Now().Add(time.Hour).Format(time.RFC3339))
 	c.patchCharger("c1", object{"demand_max_amps": maxAmps, "vehicle_id": "04A2B3C4", "battery_wh": 600_000, "state_of_charge_percent": 10, "energy_speedup": 100})
 	waitUntil(t, func() error {
 		if energyWh := sumNodeMetric(t, c.findNorthOwner(), "ampgrant_controller_depot_energy_watthours_total"); energyWh == 0 {
@@ -97,6 +96,7 @@ func TestSessionHasItsVehicleAndCostAndItsRiskIsAnEvent(t *testing.T) {
 		}
 		return nil
 	})
+	c.runCLI("departure set early --vehicle van-1 --energy 500kWh --time", time.Now().Add(time.Hour).Format(time.RFC3339))
 	receiver.waitForEvents("vehicle.at_risk c1 time")
 	c.patchCharger("c1", object{"demand_max_amps": 0})
 

@@ -60,7 +60,9 @@ func (r *eventReceiver) waitForEvents(texts ...string) {
 	r.t.Helper()
 	waitUntil(r.t, func() error {
 		if index := slices.IndexFunc(texts, func(text string) bool { return r.countEvents(text) == 0 }); index >= 0 {
-			return fmt.Errorf("%q has not arrived", texts[index])
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			return fmt.Errorf("%q is not among %q", texts[index], r.texts)
 		}
 		return nil
 	})

@@ -40,7 +40,7 @@ func (r *Rule) readReason() string {
 }
 `},
 	{"internal/common/wire/convert.go", " r.Reason,", " r.readReason(),"},
-	{"internal/store/core/state/encodedrule.go", "	identityBytes = identity.SizeVT()\n", "	value.CopyMovedReason(rule)\n	identityBytes = identity.SizeVT()\n"},
+	{"internal/store/core/ruleset/encoding.go", "	identityBytes = identity.SizeVT()\n", "	value.CopyMovedReason(rule)\n	identityBytes = identity.SizeVT()\n"},
 	{"internal/api/store.go", "	result, err := s.store.Write(ctx, write)\n", `
 	for _, operation := range write.GetRules().GetOperations() {
 		if rule := operation.GetRule(); rule.GetReason() != "" && s.store.GetClusterView().ClusterVersion >= wire.Version {

@@ -110,13 +110,15 @@ func (n *Node) Start() error {
 }
 
 // runProcess holds its thread for the life of the child, because Linux sends
-// Pdeathsig when the parent thread exits, not the parent process. The thread
-// then ends, since the child has inherited its CPUs from it.
+// Pdeathsig when the parent thread exits, not the parent process. A pinned thread
+// then ends. Any other is kept, since it may be the parent of another package's child.
 func (n *Node) runProcess(p *process, started chan<- error) {
 	runtime.LockOSThread()
 	var err error
 	if n.cpus != nil {
 		err = pinThread(0, n.cpus)
+	} else {
+		defer runtime.UnlockOSThread()
 	}
 	if err == nil {
 		err = p.command.Start()
