@@ -48,6 +48,42 @@ vehicles in overload 540 ms. An allocation takes 23 µs with the overlay and 26 
 - **Naming single vehicles is less certain than the flag.** On 60 generated nights at 110%, 79% of the vehicles with a forecast shortfall at 22:00 were short, and they were 59% of all short ones.
   At 92%, 8 of 70 were.
 
+## Through the reconciler
+
+`ampgrant bench night` runs the reference nights through the store's state machine, the reconciler, leases and the reference chargers. [Performance](../docs/performance.md#charging-to-a-departure)
+has the table, which meets every target above but the changes in a session. No constant of the planner was changed for it. The period of plans was chosen on these nights:
+
+| Plans after events, and every | 92%: short; stranded | 110% | Stops at 92; 110%; worst night with `cost` | Changes at 92% |
+|---|---|---|---|---|
+| Minute | 0.36; 0.09 | 8.8; 6.9 | 1.04; 1.74; 2.57 | 24.9 |
+| **5 minutes** | 0.45; 0.09 | 8.7; 7.0 | 0.89; 1.24; 1.55 | 16.7 |
+
+The guess was that frequent plans cost nothing, because the order has an hour of hysteresis. But each plan follows the tapers anew, and so moves the marginal vehicle.
+
+These miss, for the reasons above: 16.7 changes in a session at 92% (target 15), twice the optimum's missing energy at 110% (1.7), and 13 of 144 short on `vans-infeasible` (bound 4; 10 with a plan every minute).
+The trace has each minute's limits after 12 s. So it leaves out the second in which an arrival has its equal share, which can be a further stop for it or for the last rank.
+
+`peak --departures` at 9d755b53, 30 s, alternating with `peak` on one 32-core AMD EPYC, seeds 7301 to 7303:
+
+| | Convergence p99, ms | Safety cut p99, ms | Server cores | Of those, controllers | Grants/s |
+|---|---|---|---|---|---|
+| `peak` | 28.3 (contended host); 13.0; 12.4 | 20.2; 8.4; 8.0 | 8.7; 8.1; 8.1 | 1.87; 1.69; 1.69 | 24,000 to 26,000 |
+| With departures | 13.2; 13.0; 12.8 | 9.2; 8.3; 8.4 | 7.5; 7.5; 7.6 | 1.71; 1.67; 1.71 | 11,000 |
+
+The target was 10% more latency and 0.5 cores more. It is cheaper because a cap then moves a few vehicles at the end of the order, where equal sharing moves all by 1 A. The controllers spend that gain on plans.
+
+### What the wiring got wrong
+
+| Found by | Fault | Now |
+|---|---|---|
+| Reading the code | A total's budget keeps stopped vehicles at their minimums until the next division, which would never undo a plan's stop | Only a stop that equal sharing makes too counts as the budget's |
+| Reading the code | While a slow charger's cut is pending, the order would give the first rank the minimums of the last, which P8 keeps | That stage shares equally, below the plan's targets |
+| The simulation, 3 of 6,000 schedules | The plan lowers an OCPP charger, whose increase interval then lowers its demand. That raised the equal share of a vehicle without a departure, until the first stopped. | Equal shares go by the demand without that interval |
+| Real processes | A vehicle that was short in any case was spared, because the deficit was under a tenth of its need, and smaller needs were shed | Such a vehicle is always shed first. On 100 generated nights, short rose from 0.34 to 0.37% at 92%, and from 9.1 to 9.2% at 110%. |
+| A test of mixed sizes | For the same reason three vans were shed for one bus | The bus is shed if no other need covers half of the deficit. The generated nights did not change. |
+
+A depot's demand on a total ignores its plan. Otherwise a deferral would lower the budget, the next plan would find too little capacity and stop deferring, and so on. That was not built, and costs the other depots that current.
+
 ## How a plan reaches the allocator
 
 | Option | Outcome |

@@ -238,7 +238,7 @@ func (w *world) checkKeptCurrent() {
 	if w.isNearBoundary(steadyOfflineDuration+oldFirmwareLead+w.getStepLead()) || w.oracle.violation != nil {
 		return
 	}
-	if w.runUntil(start + steadyOfflineDuration); w.findMismatch() != "" {
+	if w.runUntil(start + steadyOfflineDuration); w.findMismatch() != "" || w.orderChangedAt > start {
 		return
 	}
 	limits, worstCaseBaseLoad := w.site.listOfflineLimits(), w.computeWorstCaseBaseLoad()

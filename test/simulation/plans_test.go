@@ -61,6 +61,10 @@ func TestPlanTotalSchedules(t *testing.T) {
 	checkSchedules(t, (*scheduleCount+19)/20, testOptions[t.Name()])
 }
 
+func TestPlanOfflineSchedules(t *testing.T) {
+	checkSchedules(t, (*scheduleCount+19)/20, testOptions[t.Name()])
+}
+
 func TestMissingPlanDefersNoVehicle(t *testing.T) {
 	checkSchedules(t, (*scheduleCount+39)/40, Options{Features: Features{HasSecondPath: true}, runSequence: (*world).runStoppedPlanner})
 }

@@ -38,8 +38,9 @@ var testOptions = map[string]Options{
 	"TestEditSchedules":  {Features: Features{HasEdits: true}},
 	"TestQuirkSchedules": {Features: Features{HasOCPP: true, HasQuirks: true}},
 
-	"TestPlanSchedules":      {HasDepartures: true},
-	"TestPlanTotalSchedules": {HasDepartures: true, Features: Features{HasTotals: true}},
+	"TestPlanSchedules":        {HasDepartures: true},
+	"TestPlanOfflineSchedules": {HasDepartures: true, HasOfflineLimits: true},
+	"TestPlanTotalSchedules":   {HasDepartures: true, Features: Features{HasTotals: true}},
 
 	"TestOfflineSchedules":     {HasOfflineLimits: true},
 	"TestOfflineEditSchedules": {HasOfflineLimits: true, Features: Features{HasEdits: true}},

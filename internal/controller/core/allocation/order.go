@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/controller/core/chargeplan"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
@@ -35,12 +36,12 @@ func (o *Order) GetDirective(index int) chargeplan.Directive {
 	return o.Overlay.GetDirective(o.now, index)
 }
 
-// Clone returns an independent order.
-func (o *Order) Clone() *Order {
+// CloneFor returns an independent order for depot, which may be the result of an edit.
+func (o *Order) CloneFor(depot *layout.Layout) *Order {
 	if o == nil {
 		return nil
 	}
-	return &Order{o.Overlay.Clone(), o.now, o.planTime}
+	return &Order{o.Overlay.CloneFor(depot), o.now, o.planTime}
 }
 
 // allocateInOrder is Allocator.Allocate under the plan.

@@ -33,7 +33,7 @@
 // # What a caller must do
 //
 //   - Plan again after an arrival, and after a change of a departure or a cap. Pass the latest plan as Snapshot.Previous.
-//   - Call Overlay.RemoveSession when a vehicle unplugs, and make a new Overlay for a new layout.
+//   - Call Overlay.RemoveSession when a vehicle unplugs, and Overlay.CloneFor after an edit.
 //   - With an objective, list every vehicle that is still to come as an expected session. Otherwise its capacity is given away.
 //   - Allocate again when a plan reaches CeilingLifetime or Lifetime.
 //   - Take Snapshot.Limits from before the overlay, and pass a measurement only once the vehicle has followed its limit.

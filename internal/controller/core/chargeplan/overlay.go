@@ -61,11 +61,20 @@ func (o *Overlay) RemoveSession(charger int) {
 	o.directives[charger], o.isSorted = Directive{}, false
 }
 
-// Clone returns an independent overlay with the same plan.
-func (o *Overlay) Clone() *Overlay {
-	clone := NewOverlay(o.layout)
-	clone.planTime, clone.hasRanks = o.planTime, o.hasRanks
-	copy(clone.directives, o.directives)
+// CloneFor returns an independent overlay with the same plan. If depot is the result of an edit, the
+// chargers that it still has keep their directives, and at least their new fallbacks.
+func (o *Overlay) CloneFor(depot *layout.Layout) *Overlay {
+	clone := NewOverlay(depot)
+	if clone.planTime, clone.hasRanks = o.planTime, o.hasRanks; depot == o.layout {
+		copy(clone.directives, o.directives)
+		return clone
+	}
+	for previous, d := range o.directives {
+		if index, exists := depot.FindCharger(o.layout.Chargers[previous].ID); exists && d.Rank > 0 {
+			d.ProtectedAmps = max(d.ProtectedAmps, depot.Chargers[index].FallbackAmps)
+			clone.directives[index] = d
+		}
+	}
 	return clone
 }
 

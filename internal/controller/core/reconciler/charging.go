@@ -35,7 +35,7 @@ type chargingState struct {
 	// trackers is indexed by Handle.
 	trackers []roster.Tracker
 
-	// result is nil until the first plan. order applies it, unless it is for an earlier layout.
+	// result is nil until the first plan. order applies it.
 	result *roster.Result
 	order  *allocation.Order
 	// isOutdated is set by each event that the latest input lacks. isAwaited is set until HandlePlan.
@@ -70,7 +70,12 @@ func (r *Reconciler) updateEnablement(now unit.Instant) {
 	if c.order != nil && r.planner.Order == c.order {
 		return
 	}
-	r.setOrder(&allocation.Order{Overlay: chargeplan.NewOverlay(r.layout)})
+	// Equal sharing until the next plan would start each waiting vehicle for a moment.
+	order := c.order.CloneFor(r.layout)
+	if order == nil {
+		order = &allocation.Order{Overlay: chargeplan.NewOverlay(r.layout)}
+	}
+	r.setOrder(order)
 	c.isOutdated, c.isAwaited, c.requestedAt = true, false, unit.DistantPast
 	for index := range r.chargers {
 		r.trackCharger(now, index, nil)

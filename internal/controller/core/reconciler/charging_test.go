@@ -70,20 +70,21 @@ func TestPlanForAVehicleThatHasLeftDoesNotRankTheNext(t *testing.T) {
 	f.requireLimits(8, 32)
 }
 
-func TestPlanForAnEarlierLayoutIsIgnored(t *testing.T) {
+func TestEditKeepsTheOrderAndIgnoresAPlanFromBeforeIt(t *testing.T) {
 	f := newOrderedFixture(t)
-	f.putDeparture("b", 4*time.Hour)
+	f.putDeparture("a", time.Hour+30*time.Minute)
 	f.run(stepDuration)
 	outdated := f.planInput
 	f.addCharger("0")
+	f.depot.Chargers[0].FallbackAmps = 10
 	f.putTopology()
 	f.run(time.Second)
 	f.owner.HandlePlan(outdated, new(roster.Planner).ComputeResult(outdated))
 	f.run(time.Second)
-	f.requireLimits(0, 20, 20)
+	f.requireLimits(0, 10, 30)
 
 	f.finishPlan()
-	f.requireLimits(0, 8, 32)
+	f.requireLimits(0, 32, 8)
 }
 
 func TestPreviewFollowsThePlan(t *testing.T) {

@@ -30,7 +30,7 @@ func (r *Reconciler) buildSnapshot(now unit.Instant, summary *wire.DepotSummary)
 		TakenAt:        now,
 		PlanningItems:  r.charging.items,
 		Plan:           r.getPlanResult(),
-		Order:          r.charging.order.Clone(),
+		Order:          r.charging.order.CloneFor(r.layout),
 		View:           r.getDepot().Clone(),
 		TimeZone:       r.schedule.timeZone,
 		IsUnconfirmed:  r.authority.IsUnconfirmed(),
