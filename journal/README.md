@@ -50,6 +50,7 @@ then; [docs/](../docs) describes it as it is.
 - [Moving the audit trail and the cap history to the record store](history-records.md)
 - [Counting each watt-hour once](energy-records.md)
 - [A stream of events](events.md)
+- [Commissioning without a stop](commissioning.md)
 - [One account of exposure](exposure-account.md)
 - [Evidence for enforced, and for an excess](evidence.md)
 - [Reading a history of 400 depots](history-export.md)
