@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"reflect"
@@ -40,10 +41,12 @@ type resetBaseLoadInput struct {
 	WriteParameters
 }
 
-// readingBody is a client.Reading in whole amperes.
+// readingBody is a client.Reading in whole amperes or watts.
 type readingBody struct {
-	Amps     []int32 `json:"amps" round:"up"`
-	Sequence *int64  `json:"sequence,omitempty"`
+	Amps               []int32 `json:"amps,omitempty" round:"up"`
+	Watts              []int32 `json:"watts,omitempty" round:"up"`
+	PowerFactorPercent *int32  `json:"power_factor_percent,omitempty" round:"down"`
+	Sequence           *int64  `json:"sequence,omitempty"`
 }
 
 func (s *server) putBaseLoad(ctx context.Context, caller *wire.Token, input *putBaseLoadInput) (*output[client.WriteResult], error) {
@@ -51,10 +54,18 @@ func (s *server) putBaseLoad(ctx context.Context, caller *wire.Token, input *put
 	if _, err := document.ParseJSON(input.RawBody, &body, func() error { return nil }); err != nil {
 		return nil, err
 	}
-	if err := clampExports("amps", body.Amps, topology.MaxCircuitAmps); err != nil {
+	if err := cmp.Or(clampExports("amps", body.Amps, topology.MaxCircuitAmps), clampExports("watts", body.Watts, topology.MaxPhaseWatts)); err != nil {
 		return nil, err
 	}
-	reading := &wire.Reading{DepotId: input.ID, CircuitId: input.Circuit, Amps: body.Amps}
+	reading := &wire.Reading{DepotId: input.ID, CircuitId: input.Circuit, Amps: body.Amps, Watts: body.Watts}
+	switch hasWatts := len(body.Watts) > 0; {
+	case hasWatts && body.PowerFactorPercent != nil:
+		reading.PowerFactorPercent = *body.PowerFactorPercent
+	case hasWatts:
+		reading.PowerFactorPercent = client.DefaultPowerFactorPercent
+	case body.PowerFactorPercent != nil:
+		return nil, invalid.Errorf("power_factor_percent", *body.PowerFactorPercent, "applies only to a reading in watts")
+	}
 	if body.Sequence != nil {
 		if *body.Sequence < 0 {
 			return nil, invalid.Errorf("sequence", *body.Sequence, "must not be negative")

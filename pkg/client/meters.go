@@ -10,10 +10,18 @@ import (
 // readingTimeout ends the retries of a reading, which counts as new when it is saved.
 const readingTimeout = 3 * time.Second
 
+// DefaultPowerFactorPercent is the low end for a building with motors and no correction. A lower value converts watts to more amperes.
+const DefaultPowerFactorPercent = 80
+
 // Reading is what loads other than chargers draw on a circuit. It is stale after 7.5 to 9 s, so send one every second.
+// It has either Amps or Watts.
 type Reading struct {
 	// Amps has the current on L1, L2 and L3. The server rounds it up, and counts a negative value, an export, as 0.
-	Amps []float64 `json:"amps" minItems:"3" maxItems:"3" doc:"The current on L1, L2 and L3. It is rounded up. A negative value is an export, and counts as 0."`
+	Amps []float64 `json:"amps,omitempty" minItems:"3" maxItems:"3" doc:"The current on L1, L2 and L3. It is rounded up. A negative value is an export, and counts as 0. A reading has either amps or watts."`
+	// Watts has the active power on L1, L2 and L3. The server converts it to the highest current that it can stand for.
+	Watts []float64 `json:"watts,omitempty" minItems:"3" maxItems:"3" doc:"The active power on L1, L2 and L3. It is converted at 90% of the depot's voltage and at power_factor_percent, and rounded up. A negative value counts as 0."`
+	// PowerFactorPercent is the lowest power factor of the load, for Watts. It is nil for DefaultPowerFactorPercent.
+	PowerFactorPercent *int32 `json:"power_factor_percent,omitempty" minimum:"1" maximum:"100" doc:"The lowest power factor of the load, 80 by default. Only for watts. Use 100 if watts is the apparent power."`
 	// Sequence orders the readings of a circuit, so that the server discards one that a later
 	// one has overtaken. The Unix time of the measurement in milliseconds will do. Without
 	// it, they are ordered by the time of the call.

@@ -89,7 +89,7 @@ func TestDocumentedMeterFeedMovesAVan(t *testing.T) {
 	c.waitForOutput("explain van", "its meter's reading is stale")
 }
 
-func TestExportKeepsAVehicleChargingAndFreesNoMoreThanNoLoad(t *testing.T) {
+func TestExportsAndWattsFreeNoMoreThanIsSafe(t *testing.T) {
 	t.Parallel()
 	depot := removeFallbacks(newDepot("north", 14, "van"))
 	// The worst-case share is 0 A, and the overload bound of 16 A does not bind.
@@ -99,7 +99,12 @@ func TestExportKeepsAVehicleChargingAndFreesNoMoreThanNoLoad(t *testing.T) {
 	for _, step := range []struct {
 		reading      string
 		expectedAmps int32
-	}{{"-9.5 -10.2 3", 11}, {"-9.5 -10.2 -30", 14}} {
+	}{
+		{"-9.5 -10.2 3", 11},
+		{"1kW -2kW 0W", 7},
+		{"1000 -2000 0 --watts --power-factor-percent 100", 9},
+		{"-9.5 -10.2 -30", 14},
+	} {
 		waitUntil(t, func() error {
 			c.runCLI("meter report north main " + step.reading)
 			return c.checkLimits(limits{"van": step.expectedAmps})

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"math"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/document"
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 
@@ -19,24 +21,28 @@ func newMeterReportCommand() *cobra.Command {
 	s := new(session)
 	var options client.WriteOptions
 	var sequence int64
+	var usesWatts bool
+	var powerFactorPercent int32
 	command := &cobra.Command{
 		Use:   "report DEPOT CIRCUIT L1 L2 L3",
-		Short: "Save a reading in amperes, which is valid for about 10 s",
+		Short: "Save a reading in amperes or watts, which is valid for about 10 s",
 		Example: `  ampgrant meter report north transformer 120 95.5 101
   ampgrant meter report north transformer -9.5 -10.2 3   # an export counts as 0 A
+  ampgrant meter report north transformer 24kW 19.5kW 21kW --power-factor-percent 95
   ampgrant meter report north transformer 300 300 300 --dry-run`,
 		Args: cobra.ExactArgs(5),
 	}
+	command.Flags().BoolVar(&usesWatts, "watts", false, "values without a unit are watts")
+	command.Flags().Int32Var(&powerFactorPercent, "power-factor-percent", client.DefaultPowerFactorPercent, "lowest power factor of a load in watts, in `percent`")
 	command.Flags().Int64Var(&sequence, "sequence", 0, "rising `number` by which the server discards a delayed reading")
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "show the targets that would change, and save nothing")
 	s.bindCommand(command, func(ctx context.Context, arguments []string) error {
-		var reading client.Reading
-		for index, text := range arguments[2:] {
-			amps, err := strconv.ParseFloat(text, 64)
-			if err != nil || math.IsNaN(amps) || math.IsInf(amps, 0) {
-				return newExitError(ExitUsage, "L%d %q must be a number of amperes such as 12.5, without a unit", index+1, text)
-			}
-			reading.Amps = append(reading.Amps, amps)
+		reading, err := parseReading(arguments[2:], usesWatts)
+		if err != nil {
+			return err
+		}
+		if command.Flags().Changed("power-factor-percent") {
+			reading.PowerFactorPercent = &powerFactorPercent
 		}
 		if command.Flags().Changed("sequence") {
 			reading.Sequence = &sequence
@@ -48,6 +54,34 @@ func newMeterReportCommand() *cobra.Command {
 		return s.printResult(result, func(r *report) { r.addRuleWriteResult(result) })
 	})
 	return allowNegativeArguments(command)
+}
+
+// parseReading takes one text for each phase. A text without a unit is in watts if usesWatts is set, and otherwise in amperes.
+func parseReading(texts []string, usesWatts bool) (reading client.Reading, err error) {
+	for index, text := range texts {
+		magnitude, isExport := strings.CutPrefix(text, "-")
+		watts, isPower, err := document.ParseWatts(magnitude)
+		if err != nil {
+			return reading, newExitError(ExitUsage, "L%d %q %v", index+1, text, err)
+		}
+		value := float64(watts)
+		if !isPower {
+			if value, err = strconv.ParseFloat(text, 64); err != nil || math.IsNaN(value) || math.IsInf(value, 0) {
+				return reading, newExitError(ExitUsage, "L%d %q must be a number without a unit, such as 12.5, or a power such as 2.9kW", index+1, text)
+			}
+		} else if isExport {
+			value = -value
+		}
+		if isPower || usesWatts {
+			reading.Watts = append(reading.Watts, value)
+		} else {
+			reading.Amps = append(reading.Amps, value)
+		}
+	}
+	if len(reading.Amps) > 0 && len(reading.Watts) > 0 {
+		return reading, newExitError(ExitUsage, "%q mixes amperes and watts; give each phase a unit, or use --watts", texts)
+	}
+	return reading, nil
 }
 
 func newMeterResetCommand() *cobra.Command {

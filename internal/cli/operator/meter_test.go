@@ -34,12 +34,24 @@ func TestMeterReportTakesNegativeValuesAndFlagsInAnyOrder(t *testing.T) {
 	}
 }
 
+func TestMeterReportTakesWatts(t *testing.T) {
+	for arguments, expected := range map[string]string{
+		"2.5kW -1,5kW 300W": `{"watts": [2500, -1500, 300]}`,
+		"1.234 -20 1kW --watts --power-factor-percent 95": `{"watts": [1.234, -20, 1000], "power_factor_percent": 95}`,
+	} {
+		body, output := runMeterReport(t, "north main "+arguments)
+		assert.JSONEq(t, expected, body, "%s: %s", arguments, output)
+	}
+}
+
 func TestMeterReportSendsNothingForWrongArgumentsOrHelp(t *testing.T) {
 	for arguments, expected := range map[string]string{
 		"north main -1 -2":             "accepts 5 arg(s), received 4",
 		"north main -1 -2 -3 --dryrun": "unknown flag: --dryrun",
 		"north main 1 2 3 --sequence":  "flag needs an argument",
 		"north main -1 -2 -3 --help":   "Usage:",
+		"north main 2kW 2kW 2000":      "mixes amperes and watts",
+		"north main 2.000W 0W 0W":      "is ambiguous",
 		"north main -1 -2 -3x":         `L3 "-3x" must be a number`,
 	} {
 		body, output := runMeterReport(t, arguments)

@@ -44,6 +44,10 @@ type Reading struct {
 	ObservedMaxAmps []int32 `protobuf:"varint,9,rep,packed,name=observed_max_amps,json=observedMaxAmps,proto3" json:"observed_max_amps,omitempty"`
 	// An admin has reset observed_max_amps, so the next reading does not inherit it.
 	ResetsObservedMax bool `protobuf:"varint,10,opt,name=resets_observed_max,json=resetsObservedMax,proto3" json:"resets_observed_max,omitempty"`
+	// Set in a Write only, instead of amps. The store converts them by the depot's voltage, and saves only amps.
+	Watts []int32 `protobuf:"varint,11,rep,packed,name=watts,proto3" json:"watts,omitempty"`
+	// The lowest power factor of the load. It is set if and only if watts is.
+	PowerFactorPercent int32 `protobuf:"varint,12,opt,name=power_factor_percent,json=powerFactorPercent,proto3" json:"power_factor_percent,omitempty"`
 	// The store sets it to ClockState.back_sum_micros, so that no step back of its clock changes the reading's age.
 	BackSumMicros int64 `protobuf:"varint,110,opt,name=back_sum_micros,json=backSumMicros,proto3" json:"back_sum_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -148,6 +152,20 @@ func (x *Reading) GetResetsObservedMax() bool {
 		return x.ResetsObservedMax
 	}
 	return false
+}
+
+func (x *Reading) GetWatts() []int32 {
+	if x != nil {
+		return x.Watts
+	}
+	return nil
+}
+
+func (x *Reading) GetPowerFactorPercent() int32 {
+	if x != nil {
+		return x.PowerFactorPercent
+	}
+	return 0
 }
 
 func (x *Reading) GetBackSumMicros() int64 {
@@ -314,7 +332,7 @@ var File_ampgrant_wire_v1_meter_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_meter_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/meter.proto\x12\x10ampgrant.wire.v1\"\x8b\x03\n" +
+	"\x1campgrant/wire/v1/meter.proto\x12\x10ampgrant.wire.v1\"\xd3\x03\n" +
 	"\aReading\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x1d\n" +
 	"\n" +
@@ -328,7 +346,9 @@ const file_ampgrant_wire_v1_meter_proto_rawDesc = "" +
 	"\bis_stale\x18\b \x01(\bR\aisStale\x12*\n" +
 	"\x11observed_max_amps\x18\t \x03(\x05R\x0fobservedMaxAmps\x12.\n" +
 	"\x13resets_observed_max\x18\n" +
-	" \x01(\bR\x11resetsObservedMax\x12&\n" +
+	" \x01(\bR\x11resetsObservedMax\x12\x14\n" +
+	"\x05watts\x18\v \x03(\x05R\x05watts\x120\n" +
+	"\x14power_factor_percent\x18\f \x01(\x05R\x12powerFactorPercent\x12&\n" +
 	"\x0fback_sum_micros\x18n \x01(\x03R\rbackSumMicrosB\v\n" +
 	"\t_sequence\"\x89\x02\n" +
 	"\x0eBaseLoadReport\x12\x12\n" +

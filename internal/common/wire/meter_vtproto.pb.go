@@ -31,6 +31,7 @@ func (m *Reading) CloneVT() *Reading {
 	r.CallUnixMicros = m.CallUnixMicros
 	r.IsStale = m.IsStale
 	r.ResetsObservedMax = m.ResetsObservedMax
+	r.PowerFactorPercent = m.PowerFactorPercent
 	r.BackSumMicros = m.BackSumMicros
 	if rhs := m.Amps; rhs != nil {
 		tmpContainer := make([]int32, len(rhs))
@@ -45,6 +46,11 @@ func (m *Reading) CloneVT() *Reading {
 		tmpContainer := make([]int32, len(rhs))
 		copy(tmpContainer, rhs)
 		r.ObservedMaxAmps = tmpContainer
+	}
+	if rhs := m.Watts; rhs != nil {
+		tmpContainer := make([]int32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Watts = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -151,6 +157,18 @@ func (this *Reading) EqualVT(that *Reading) bool {
 		}
 	}
 	if this.ResetsObservedMax != that.ResetsObservedMax {
+		return false
+	}
+	if len(this.Watts) != len(that.Watts) {
+		return false
+	}
+	for i, vx := range this.Watts {
+		vy := that.Watts[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.PowerFactorPercent != that.PowerFactorPercent {
 		return false
 	}
 	if this.BackSumMicros != that.BackSumMicros {
@@ -268,6 +286,32 @@ func (m *Reading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.PowerFactorPercent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PowerFactorPercent))
+		i--
+		dAtA[i] = 0x60
+	}
+	if len(m.Watts) > 0 {
+		var pksize2 int
+		for _, num := range m.Watts {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num1 := range m.Watts {
+			num := uint64(num1)
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x5a
+	}
 	if m.ResetsObservedMax {
 		i--
 		if m.ResetsObservedMax {
@@ -279,23 +323,23 @@ func (m *Reading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x50
 	}
 	if len(m.ObservedMaxAmps) > 0 {
-		var pksize2 int
+		var pksize4 int
 		for _, num := range m.ObservedMaxAmps {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize2
-		j1 := i
+		i -= pksize4
+		j3 := i
 		for _, num1 := range m.ObservedMaxAmps {
 			num := uint64(num1)
 			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j1++
+				j3++
 			}
-			dAtA[j1] = uint8(num)
-			j1++
+			dAtA[j3] = uint8(num)
+			j3++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0x4a
 	}
@@ -330,23 +374,23 @@ func (m *Reading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x20
 	}
 	if len(m.Amps) > 0 {
-		var pksize4 int
+		var pksize6 int
 		for _, num := range m.Amps {
-			pksize4 += protohelpers.SizeOfVarint(uint64(num))
+			pksize6 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize4
-		j3 := i
+		i -= pksize6
+		j5 := i
 		for _, num1 := range m.Amps {
 			num := uint64(num1)
 			for num >= 1<<7 {
-				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j5] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j3++
+				j5++
 			}
-			dAtA[j3] = uint8(num)
-			j3++
+			dAtA[j5] = uint8(num)
+			j5++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize6))
 		i--
 		dAtA[i] = 0x1a
 	}
@@ -546,6 +590,16 @@ func (m *Reading) SizeVT() (n int) {
 	}
 	if m.ResetsObservedMax {
 		n += 2
+	}
+	if len(m.Watts) > 0 {
+		l = 0
+		for _, e := range m.Watts {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.PowerFactorPercent != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PowerFactorPercent))
 	}
 	if m.BackSumMicros != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackSumMicros))
@@ -968,6 +1022,101 @@ func (m *Reading) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ResetsObservedMax = bool(v != 0)
+		case 11:
+			if wireType == 0 {
+				var v int32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= int32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.Watts = append(m.Watts, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.Watts) == 0 {
+					m.Watts = make([]int32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= int32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.Watts = append(m.Watts, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Watts", wireType)
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PowerFactorPercent", wireType)
+			}
+			m.PowerFactorPercent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PowerFactorPercent |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BackSumMicros", wireType)

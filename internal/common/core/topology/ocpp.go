@@ -249,9 +249,6 @@ func checkOneOf[T ~string](field string, value T, allowed ...T) error {
 	return nil
 }
 
-// lowestVoltagePercent is the tolerance of a public supply (EN 50160).
-const lowestVoltagePercent = 90
-
 // GetMilliwattsPerAmp returns the least output for each ampere on the most loaded of the charger's phases, or 0 for UnitAmps.
 func (m *OCPPModel) GetMilliwattsPerAmp(phaseCount int, voltage int32) int64 {
 	if m.Unit != UnitWatts {
@@ -260,7 +257,7 @@ func (m *OCPPModel) GetMilliwattsPerAmp(phaseCount int, voltage int32) int64 {
 	if m.Output != OutputDC {
 		phaseCount = 1
 	}
-	return int64(phaseCount) * int64(voltage) * lowestVoltagePercent * int64(m.EfficiencyPercent) / 10
+	return int64(phaseCount) * getLeastMilliwattsPerAmp(voltage, m.EfficiencyPercent)
 }
 
 // GetDCMilliwattsPerAmp is GetMilliwattsPerAmp for a DC station, and 0 for any other charger. It accepts nil.

@@ -7,7 +7,13 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
 )
 
-// A file may give a rating, and the currents of a DC station, as a power. Only amperes are stored.
+// A file may give a rating and the currents of a DC station as a power, and a meter its readings. Only amperes are stored.
+
+// MaxPhaseWatts bounds a meter's reading on one phase.
+const MaxPhaseWatts = 100_000_000
+
+// lowestVoltagePercent is the tolerance of a public supply (EN 50160).
+const lowestVoltagePercent = 90
 
 // maxConversionNoticeCount bounds the notices of a fleet with many different powers.
 const maxConversionNoticeCount = 10
@@ -42,11 +48,7 @@ func (f *Fleet) ConvertWatts() error {
 func (d *Depot) ConvertWatts(notices *[]string) error {
 	voltage := max(d.GetVoltage(), 1) // The validation refuses a wrong one.
 	convert := func(stated *statedPower, milliwattsPerAmp int64, roundsUp bool, basis string) int32 {
-		milliwatts := stated.watts * 1000
-		if roundsUp {
-			milliwatts += milliwattsPerAmp - 1
-		}
-		amps := int32(min(milliwatts/milliwattsPerAmp, MaxCircuitAmps+1))
+		amps := convertToAmps(stated.watts, milliwattsPerAmp, roundsUp)
 		notice := fmt.Sprintf("%s of %g kW is %d A at %d V%s", stated.key, float64(stated.watts)/1000, amps, voltage, basis)
 		if len(*notices) < maxConversionNoticeCount && !slices.Contains(*notices, notice) {
 			*notices = append(*notices, notice)
@@ -87,4 +89,24 @@ func (d *Depot) ConvertWatts(notices *[]string) error {
 		}
 	}
 	return errs.Err()
+}
+
+// ConvertLoadWatts returns the highest current at which a load on one phase draws watts, up to MaxCircuitAmps.
+// watts must not be negative, and powerFactorPercent must be positive.
+func ConvertLoadWatts(watts, voltage, powerFactorPercent int32) (amps int32) {
+	return min(convertToAmps(int64(watts), getLeastMilliwattsPerAmp(voltage, powerFactorPercent), true), MaxCircuitAmps)
+}
+
+// getLeastMilliwattsPerAmp is for one phase at the lowest voltage, where usablePercent of the apparent power counts.
+func getLeastMilliwattsPerAmp(voltage, usablePercent int32) int64 {
+	return int64(voltage) * lowestVoltagePercent * int64(usablePercent) / 10
+}
+
+// convertToAmps returns MaxCircuitAmps+1 for any higher current.
+func convertToAmps(watts, milliwattsPerAmp int64, roundsUp bool) int32 {
+	milliwatts := watts * 1000
+	if roundsUp {
+		milliwatts += milliwattsPerAmp - 1
+	}
+	return int32(min(milliwatts/milliwattsPerAmp, MaxCircuitAmps+1))
 }

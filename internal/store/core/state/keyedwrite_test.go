@@ -187,6 +187,11 @@ func TestLateCopyOfAnEvictedReadingLowersNoBaseLoad(t *testing.T) {
 		assert.Equal(t, wire.Refusal_CODE_PRECONDITION_REQUIRED, send("low", noTime, nil, 5, 5, 5))
 		assert.Equal(t, wire.Refusal_CODE_PRECONDITION_REQUIRED, send("mixed", noTime, nil, 40, 5, 30))
 		assert.Zero(t, send("higher", noTime, nil, 40, 30, 30))
+		for watts, expected := range map[int32]wire.Refusal_Code{1000: wire.Refusal_CODE_PRECONDITION_REQUIRED, 10_000: 0} {
+			reading := &wire.Reading{DepotId: "north", CircuitId: "main", Watts: []int32{watts, watts, watts}, PowerFactorPercent: 100}
+			result := f.submitWrite("admin", "watts-"+strconv.Itoa(int(watts)), noTime, &wire.Write{Change: &wire.Write_Reading{Reading: reading}})
+			assert.Equal(t, expected, result.Refusal.GetCode(), "%d W", watts)
+		}
 		assert.Zero(t, send("numbered", noTime, new(uint64(1)), 5, 5, 5))
 		assert.Nil(t, f.writeRule("admin", "rule", noTime, false).Refusal, "readings evict no other key")
 	})

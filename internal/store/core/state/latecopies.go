@@ -42,7 +42,11 @@ func (s *State) hasOnlySafetyCuts(caller *wire.Token, write *wire.Write) bool {
 // raisesBaseLoad reports whether reading is above the valid reading of its circuit on some phase, and below it on none.
 func (s *State) raisesBaseLoad(reading *wire.Reading) bool {
 	target := s.depots[reading.DepotId]
-	return target != nil && slices.ContainsFunc(target.readings, func(latest *wire.Reading) bool {
+	if target == nil || target.summary == nil {
+		return false
+	}
+	reading = &wire.Reading{CircuitId: reading.CircuitId, Amps: target.summary.resolveAmps(reading)}
+	return slices.ContainsFunc(target.readings, func(latest *wire.Reading) bool {
 		isValid := latest.CircuitId == reading.CircuitId && !latest.IsStale && s.isReadingRecent(latest) && len(latest.Amps) == len(reading.Amps)
 		return isValid && !slices.Equal(reading.Amps, latest.Amps) && slices.Equal(reading.Amps, listHighestAmps(reading, latest))
 	})

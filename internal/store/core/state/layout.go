@@ -201,6 +201,7 @@ type configSummary struct {
 	id, timeZone string
 	labels       map[string]string
 	circuitIDs   packed.Map
+	voltage      int32
 }
 
 // summarizeConfig returns nil for a nil config.
@@ -208,7 +209,7 @@ func summarizeConfig(config *wire.Depot) *configSummary {
 	if config == nil {
 		return nil
 	}
-	summary := &configSummary{id: config.Id, timeZone: config.TimeZone, labels: config.Labels}
+	summary := &configSummary{id: config.Id, timeZone: config.TimeZone, labels: config.Labels, voltage: config.ResolveVoltage()}
 	for _, circuit := range config.Circuits {
 		summary.circuitIDs.Put(circuit.Id, "")
 	}

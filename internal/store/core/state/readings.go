@@ -13,18 +13,43 @@ import (
 const actionResetReading = "reset_reading"
 
 func validateReading(reading *wire.Reading) error {
-	if reading.GetIsStale() && len(reading.Amps) == 0 {
+	if reading.GetIsStale() && len(reading.Amps)+len(reading.Watts) == 0 {
 		return nil
 	}
-	if len(reading.GetAmps()) != topology.PhaseCount {
-		return invalid.Errorf("amps", reading.GetAmps(), "must have %d values, for L1, L2 and L3", topology.PhaseCount)
+	if len(reading.GetWatts()) == 0 {
+		return validatePhaseValues("amps", reading.GetAmps(), topology.MaxCircuitAmps)
 	}
-	for _, amps := range reading.Amps {
-		if err := invalid.CheckRange("amps", amps, 0, topology.MaxCircuitAmps); err != nil {
+	if len(reading.Amps) > 0 {
+		return invalid.Errorf("watts", reading.Watts, "must not be given together with amps")
+	}
+	if err := invalid.CheckRange("power_factor_percent", reading.PowerFactorPercent, 1, 100); err != nil {
+		return err
+	}
+	return validatePhaseValues("watts", reading.Watts, topology.MaxPhaseWatts)
+}
+
+func validatePhaseValues(field string, values []int32, maximum int32) error {
+	if len(values) != topology.PhaseCount {
+		return invalid.Errorf(field, values, "must have %d values, for L1, L2 and L3", topology.PhaseCount)
+	}
+	for _, value := range values {
+		if err := invalid.CheckRange(field, value, 0, maximum); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// resolveAmps returns the currents of a reading in a write. The store converts watts, because only it knows the voltage at the time of the write.
+func (c *configSummary) resolveAmps(reading *wire.Reading) []int32 {
+	if len(reading.Watts) == 0 {
+		return reading.Amps
+	}
+	amps := make([]int32, len(reading.Watts))
+	for phase, watts := range reading.Watts {
+		amps[phase] = topology.ConvertLoadWatts(watts, c.voltage, reading.PowerFactorPercent)
+	}
+	return amps
 }
 
 func (s *State) checkReading(caller *wire.Token, reading *wire.Reading) *wire.Refusal {
@@ -51,9 +76,10 @@ func (s *State) saveReading(write *wire.Write, caller *wire.Token, reading *wire
 		return &wire.WriteResult{Refusal: refusal}
 	}
 	target := s.depots[reading.DepotId]
+	amps := target.summary.resolveAmps(reading)
 	isReplaced := func(stored *wire.Reading) bool { return stored.CircuitId == reading.CircuitId }
 	saved := &wire.Reading{
-		CircuitId: reading.CircuitId, Amps: reading.Amps, Sequence: reading.Sequence,
+		CircuitId: reading.CircuitId, Amps: amps, Sequence: reading.Sequence,
 		Revision: s.revision + 1, UnixMicros: s.clock.unixMicros, CallUnixMicros: write.CallUnixMicros, BackSumMicros: s.clock.replicated.GetBackSumMicros(),
 		// A token from before a restore may have been revoked since, so its readings free nothing.
 		IsStale: reading.IsStale || s.recovery.Restricts(caller.Id),
@@ -69,7 +95,7 @@ func (s *State) saveReading(write *wire.Write, caller *wire.Token, reading *wire
 		return result
 	}
 	if !s.isReplaying(migrate.NoObservedMaximum) {
-		saved.ObservedMaxAmps = target.computeObservedMax(latest, reading.Amps)
+		saved.ObservedMaxAmps = target.computeObservedMax(latest, amps)
 	}
 	if write.DryRun {
 		return &wire.WriteResult{Preview: s.newPreview(&wire.DepotPreview{DepotId: target.id, Reading: saved})}
