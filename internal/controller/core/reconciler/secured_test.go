@@ -1,0 +1,53 @@
+package reconciler_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+func TestCapStaysSecuredDuringAStallAfterARevertedClockJump(t *testing.T) {
+	f := newSettledFixture(t, 32)
+	f.depot.Chargers[0].SettleSeconds = 10
+	f.putTopology()
+	rule := f.putScheduledCap(2, 40*time.Second)
+	f.run(2 * time.Second)
+	for _, f.storeClockError = range []time.Duration{5 * time.Minute, 0} {
+		f.run(300 * time.Millisecond)
+	}
+	require.True(t, f.getEnforcement(rule).Secured)
+
+	isWithdrawn := false
+	for range 35 {
+		f.stallDuration += time.Second
+		f.advance(0)
+		isWithdrawn = isWithdrawn || !f.getEnforcement(rule).Secured
+	}
+	expectFault(t, isWithdrawn, "the cap is no longer secured")
+}
+
+func TestSampleFromBeforeAResetWithdrawsNoSecuredCap(t *testing.T) {
+	f := newSettledFixture(t, 32)
+	rule := f.putScheduledCap(40, 10*time.Minute)
+	f.startSuspectedDraw(showMeasuredOverdraw)
+	f.run(15 * time.Second)
+
+	// Only the last Status with the overdraw is delayed.
+	d := f.devices["a"]
+	d.dropsDownlink, d.linkDelay = true, time.Second
+	f.setDemand("a", 31)
+	d.linkDelay, d.dropsUplink, d.changeStatus = 0, true, showMeasuredLimit
+	f.saveWrite(&wire.Write{Change: &wire.Write_ResetChargerId{ResetChargerId: "a"}})
+	f.run(500 * time.Millisecond)
+	require.True(t, f.getEnforcement(rule).Secured)
+
+	f.run(time.Second)
+	isWithdrawn := !f.getEnforcement(rule).Secured
+	f.setCutOff("a", false)
+	f.run(10 * time.Second)
+	require.True(t, f.getEnforcement(rule).Secured, "after a later sample")
+	expectFault(t, isWithdrawn, "the cap is no longer secured")
+}
