@@ -16,8 +16,9 @@ With 6 A at every charger, the worse depot of `bench offline` kept 36% of its cu
 The store already had a fallback ceiling for each charger. A restore loses the later ones, so it counts a charger below an offline limit at its `max_amps`.
 The package `offline` only proposes shares. The authority grants them, so a wrong division cannot exceed the limit.
 
-The simulation found two faults in the first version. A successor took an OCPP charger's fallback from a dead connection, on which the predecessor's lower one had never shown.
-And an `uncontrolled` charger's fallback rose before a restore was confirmed.
+The simulation found three faults in the first version. A successor took an OCPP charger's fallback from a dead connection, on which the predecessor's lower one had never shown.
+An `uncontrolled` charger's fallback rose before a restore was confirmed. And under a newly lowered limit, a successor repeated an OCPP charger's
+last accepted fallback, which undid a cut whose reply had been lost. That took 7,600 schedules to show, and its seed is pinned.
 
 Seven mutations remove the clauses of S19. An eighth was never caught, in 20,000 random and 10,000 directed schedules, and was dropped. It removed `followReleasedSteps`, which lowers the
 remembered fallback when a step is released. The grant for the cap's start does the same, so that clause is a second guard that no test needs.

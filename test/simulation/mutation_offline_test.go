@@ -24,6 +24,7 @@ var offlineMutations = []directedMutation{
 	}}},
 	{selectOfflineOCPP, mutation{"S19 successor repeats the stored fallback of an OCPP charger", []edit{
 		{fallbacksFile, "if s.keptAmps = 0; isKnown {", "if s.keptAmps = s.shareAmps; isKnown {"},
+		{fallbacksFile, "s.keptAmps > c.getOfflineHeadroom() {\n\t\ts.keptAmps = 0", "false {\n\t\ts.keptAmps = 0"},
 	}}},
 	{selectOfflineOCPP, mutation{"S19 grant of the same limit hides an earlier fallback", []edit{
 		{"internal/controller/core/ledger/ledger.go", " && added.getOfflineAmps() >= e.getOfflineAmps()", ""},

@@ -85,6 +85,10 @@ func (c *Charger) SetKnownFallback(amps unit.Amps, isKnown bool) {
 	if s.keptAmps = 0; isKnown {
 		c.adoptFallback(min(amps, s.shareAmps))
 	}
+	// Under an exceeded limit the predecessor may have sent a cut whose reply was lost, and repeating the known fallback would undo that.
+	if c.config.HasDynamicFallback && !c.keepsWholeLimit() && !c.authority.isUnconfirmed && s.keptAmps > c.getOfflineHeadroom() {
+		s.keptAmps = 0
+	}
 }
 
 // followReleasedSteps follows the release of a step below the fallback, whose current may go to others from now on.
