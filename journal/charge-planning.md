@@ -81,6 +81,7 @@ The target was 10% more latency and 0.5 cores more. It is cheaper because a cap 
 | The simulation, 3 of 6,000 schedules | The plan lowers an OCPP charger, whose increase interval then lowers its demand. That raised the equal share of a vehicle without a departure, until the first stopped. | Equal shares go by the demand without that interval |
 | Real processes | A vehicle that was short in any case was spared, because the deficit was under a tenth of its need, and smaller needs were shed | Such a vehicle is always shed first. On 100 generated nights, short rose from 0.34 to 0.37% at 92%, and from 9.1 to 9.2% at 110%. |
 | A test of mixed sizes | For the same reason three vans were shed for one bus | The bus is shed if no other need covers half of the deficit. The generated nights did not change. |
+| A default that no vehicle could meet | Vehicles were shed although none could be saved | Shedding starts only if a competing vehicle can be full. The reference nights did not change. |
 
 A depot's demand on a total ignores its plan. Otherwise a deferral would lower the budget, the next plan would find too little capacity and stop deferring, and so on. That was not built, and costs the other depots that current.
 

@@ -77,12 +77,13 @@ type shedCandidate struct {
 
 // listShedCandidates sorts by priority, the lowest first, and then by need, the largest first.
 func (p *Planner) listShedCandidates() []shedCandidate {
-	candidates := make([]shedCandidate, len(p.jobs))
+	candidates, canSaveJob := make([]shedCandidate, len(p.jobs)), false
 	for phase := range p.networks {
 		n := &p.networks[phase]
 		for index := range n.jobs {
 			j := &n.jobs[index]
-			if charge := n.getCutCharge(j); charge > 0 && j.isFlexible {
+			charge := n.getCutCharge(j)
+			if canSaveJob = canSaveJob || charge > 0 && !j.isHopeless; charge > 0 && j.isFlexible {
 				c, score := &candidates[j.index], j.expectedCharge
 				if j.isHopeless { // It will be short in any case.
 					score, c.isHopeless = 2*score, true
@@ -94,7 +95,8 @@ func (p *Planner) listShedCandidates() []shedCandidate {
 			}
 		}
 	}
-	candidates = slices.DeleteFunc(candidates, func(c shedCandidate) bool { return c.job == nil })
+	// If all that compete are short in any case, shedding a further one would only strand it.
+	candidates = slices.DeleteFunc(candidates, func(c shedCandidate) bool { return c.job == nil || !canSaveJob && !c.wasShed })
 	slices.SortStableFunc(candidates, func(a, b shedCandidate) int {
 		return cmp.Or(cmp.Compare(a.priority, b.priority), cmp.Compare(b.score, a.score))
 	})

@@ -92,3 +92,12 @@ func TestOneLargeNeedIsShedInPlaceOfSeveralSmallOnes(t *testing.T) {
 	plan := computePlan(newFlatSnapshot(16, append(repeatVan(8, van{0.2, 10}), van{8.7, 10})...))
 	assert.Equal(t, []int{8}, listShedIndexes(plan))
 }
+
+func TestNoneIsShedIfAllAreShortInAnyCase(t *testing.T) {
+	plan := computePlan(newFlatSnapshot(32, repeatVan(3, van{5, 4})...))
+	assert.Empty(t, listShedIndexes(plan))
+	assert.True(t, plan.IsInfeasible)
+	for _, vehicle := range plan.Vehicles {
+		assert.Positive(t, vehicle.ExpectedWh)
+	}
+}
