@@ -33,7 +33,8 @@ I recorded every stream of a peak run, and compressed the messages again. Each c
 | Controller to gateway | 188 B | 1.4 (0) | 1.5 (8) | 2.0 (8) | 1.9 (8) | **2.0 (10)** |
 
 The zstd streams have a window of 1 MiB; 128 KiB gave 3.7 on the log, and the next level 4.0 again. Compression is in package `stream`, so all these
-links get it. It starts at a round trip of 2 ms, which the kernel reports, so loopback spends nothing. Sizes then depend on earlier messages, which an observer
+links get it. It starts at a round trip of 2 ms, which the kernel reports, so loopback spends nothing: with and without all changes of this entry, three alternating runs of `peak` with 60,000 chargers on an idle machine had a
+p99 of 10.8 to 11.6 and 10.8 to 11.9 ms, and 6.7 to 7.6 and 6.9 to 7.4 cores. The single slowest change was worse with them, at 30 to 43 ms against 21 to 26 ms. Sizes then depend on earlier messages, which an observer
 of the links who can also write rules could use to guess those. The write streams carry the ids and fingerprints of tokens, not the tokens.
 
 ## Admission
