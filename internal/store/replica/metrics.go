@@ -29,6 +29,8 @@ func registerMetrics(registry prometheus.Registerer, metricPrefix string, getSta
 	addStatusGauge("raft_snapshot_progress_ratio", "Rises from 0 at a snapshot to 1 when the next is due.", func(s Status) float64 { return s.SnapshotProgress })
 	addStatusGauge("is_recovering", "1 while this node counts toward no quorum because its disk may be old.",
 		func(s Status) float64 { return node.ConvertBool[float64](s.IsRecovering()) })
+	addStatusGauge("stall_ratio", "Share of time for which this node expects to get no processor as a leader.", func(s Status) float64 { return float64(s.StallPercent) / 100 })
+	addStatusGauge("is_disk_full", "1 while this node's disk has no room beyond its reserve.", func(s Status) float64 { return node.ConvertBool[float64](s.IsDiskFull) })
 	addStatusGauge("members", "Members of the store.", func(s Status) float64 { return float64(len(s.Members)) })
 	addStatusGauge("voters", "Members that count toward the quorum, reachable or not.", countVoters)
 	addStatusGauge("healthy_members", "Members that are reachable from this node and that vote.", countHealthyMembers)

@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -64,6 +63,8 @@ type Replica struct {
 	// steadyClock and proof are the core's after the latest update.
 	steadyClock atomic.Pointer[clocksync.Steady]
 	proof       atomic.Int32
+	// lacksSpace is the core's at the latest check. hasSnapshotFailed is set while snapshots do not fit on the disk.
+	lacksSpace, hasSnapshotFailed atomic.Bool
 
 	// Each signal has capacity 1 and wakes one of Run's goroutines.
 	writeSignal    chan struct{}
@@ -164,7 +165,7 @@ func (r *Replica) Register(server grpc.ServiceRegistrar) {
 // or the state machine fails.
 func (r *Replica) Run(ctx context.Context) error {
 	var group errgroup.Group
-	for _, loop := range []func() error{r.runWrites, r.runTasks, r.runSnapshots, r.recordLogEnds, func() error { return r.runClock(ctx) }} {
+	for _, loop := range []func() error{r.runWrites, r.runTasks, r.runSnapshots, r.recordLogEnds, r.runSpaceChecks, func() error { return r.runClock(ctx) }} {
 		group.Go(func() error {
 			err := loop()
 			r.stop(err)
@@ -187,9 +188,8 @@ func (r *Replica) Run(ctx context.Context) error {
 	if errors.Is(err, consensus.ErrMarkDisproved) {
 		err = errors.Join(fmt.Errorf("%w; start the store again and it will rejoin", err), r.markFile.Clear())
 	}
-	// A node that has caught up no longer needs its quarantined state.
-	if errors.Is(err, syscall.ENOSPC) && r.CheckReady() == nil {
-		err = errors.Join(err, r.directory.DeleteQuarantine())
+	if disk.IsOutOfSpace(err) {
+		r.deleteQuarantineIfReady()
 	}
 	if errors.Is(err, ErrDiverged) {
 		path, moveErr := r.directory.Quarantine()

@@ -14,6 +14,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
+	"github.com/veltra-depots/ampgrant/internal/store/replica/disk"
 	"github.com/veltra-depots/ampgrant/internal/store/replica/raftrpc"
 	"github.com/veltra-depots/ampgrant/internal/store/replica/replicapb"
 )
@@ -135,7 +136,7 @@ func (r *Replica) receiveSnapshot(from string, stream raftrpc.Raft_SendSnapshotS
 		}
 		return nil
 	})
-	if _, isDiskFailure := errors.AsType[*fs.PathError](err); isDiskFailure {
+	if _, isDiskFailure := errors.AsType[*fs.PathError](err); isDiskFailure && !disk.IsOutOfSpace(err) {
 		r.stop(r.describeDiskFailure(err))
 	}
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/store/core/clocksync"
 	"github.com/veltra-depots/ampgrant/internal/store/replica/consensus"
+	"github.com/veltra-depots/ampgrant/internal/store/replica/disk"
 	"github.com/veltra-depots/ampgrant/internal/store/replica/replicapb"
 )
 
@@ -149,7 +150,12 @@ func (r *Replica) runSnapshots() error {
 func (r *Replica) saveSnapshot(job snapshotJob) error {
 	start := time.Now()
 	sizeBytes, err := r.directory.SaveSnapshot(job.header, job.serialize)
+	if disk.IsOutOfSpace(err) {
+		r.abandonSnapshot(err)
+		return nil
+	}
 	if err == nil {
+		r.hasSnapshotFailed.Store(false)
 		err = r.copyEntriesAfter(job.header.GetLast().GetIndex())
 	}
 	if err != nil {

@@ -120,7 +120,7 @@ func (n *Node) tickLeader() {
 	}
 	if successor != nil && (e.isDraining || getWriteLatency(successor)*slowDiskRatio < latency) {
 		n.transferLeadership(successor)
-	} else if !n.transferIfUnapplied() {
+	} else if !n.transferIfUnapplied() && !n.transferIfDegraded() {
 		n.transferIfCutOff()
 	}
 }
@@ -160,10 +160,10 @@ func (n *Node) findSuccessor() *replicapb.PeerStatus {
 
 // findSuccessorAmong returns the peer status of the eligible live voter with the lowest
 // client deficit and then the fastest disk, or nil. Writes wait
-// during a transfer, so a voter that lags, or that has just failed to take over, is the last choice.
+// during a transfer, so a voter that lags, stalls, or that has just failed to take over, is the last choice.
 func (n *Node) findSuccessorAmong(isEligible func(*replicapb.PeerStatus) bool) *replicapb.PeerStatus {
 	estimateDelay := func(peerStatus *replicapb.PeerStatus) time.Duration {
-		if peerStatus.GetIsLagging() || peerStatus.GetRaftId() == n.election.transfereeID {
+		if peerStatus.GetIsLagging() || peerStatus.GetStallPercent() >= starvedStallPercent || peerStatus.GetRaftId() == n.election.transfereeID {
 			return getWriteLatency(peerStatus) + n.config.ElectionTimeout
 		}
 		return getWriteLatency(peerStatus)

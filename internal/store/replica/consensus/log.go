@@ -24,7 +24,7 @@ type memoryLog struct {
 	// configurations holds the newest committed configuration, then the
 	// uncommitted ones. It is empty while snapshot is nil.
 	configurations []*replicapb.Configuration
-	// isSnapshotRequested is set when Raft needed a newer snapshot for a follower.
+	// isSnapshotRequested is set when Raft needed a newer snapshot for a follower, or the last one failed.
 	isSnapshotRequested  bool
 	corruptSnapshotIndex uint64
 	// appliedConfiguration is the one with which Raft starts, or nil without a snapshot.

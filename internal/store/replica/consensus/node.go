@@ -85,6 +85,9 @@ type Node struct {
 	leaderID uint64
 	outbox   []Message
 
+	starvation starvationState
+	isDiskFull bool
+
 	peers     peerTable
 	recovery  recoveryState
 	election  electionState
@@ -137,6 +140,7 @@ func (n *Node) GetLog() (snapshotIndex uint64, entries []*raftpb.Entry, err erro
 func (n *Node) Tick() {
 	n.now += n.config.GetTickInterval()
 	n.tickClock()
+	n.tickStarvation()
 	n.tickPeers()
 	n.continueRecovery()
 	if n.raft == nil {

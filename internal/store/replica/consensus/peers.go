@@ -166,6 +166,8 @@ func (n *Node) buildPeerStatus() *replicapb.PeerStatus {
 		Challenge:          n.recovery.challenge,
 		WriteLatencyMicros: n.getWriteLatency().Microseconds(),
 		IsDraining:         n.election.isDraining,
+		StallPercent:       n.getStallPercent(),
+		IsDiskFull:         n.isDiskFull,
 		Version:            n.config.Version,
 		StateChecksum:      n.checksums.latest,
 		EffectHash:         n.checksums.effects,

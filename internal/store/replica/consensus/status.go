@@ -33,6 +33,9 @@ type Status struct {
 	ChecksumMismatchCount int
 	// GapCount counts the gaps in time after which the node has left Raft to rejoin.
 	GapCount int
+	// StallPercent and IsDiskFull are as in replicapb.PeerStatus.
+	StallPercent uint32
+	IsDiskFull   bool
 }
 
 // IsRecovering reports whether the node counts toward no quorum because its disk may be old.
@@ -70,6 +73,8 @@ func (n *Node) GetStatus() Status {
 		AppliedIndex:          n.applier.appliedIndex,
 		ChecksumMismatchCount: n.checksums.mismatchCount,
 		GapCount:              n.clock.gapCount,
+		StallPercent:          n.getStallPercent(),
+		IsDiskFull:            n.isDiskFull,
 		SnapshotProgress:      n.getSnapshotProgress(),
 	}
 	for _, member := range getFirst(n.getNewestConfigurations()).GetMembers() {

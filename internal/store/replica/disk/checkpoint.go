@@ -29,6 +29,7 @@ type checkpoint struct {
 
 // SaveSnapshot stores the output of serialize under header and returns its size.
 func (d *Directory) SaveSnapshot(header *replicapb.SnapshotHeader, serialize func(io.Writer) error) (sizeBytes int, err error) {
+	defer d.lendReserve()()
 	temporaryPath, err := d.writeTemporaryFile(func(file *os.File) error {
 		writer := &syncingWriter{file: file}
 		err := encodeSnapshot(writer, header, serialize)
@@ -67,6 +68,7 @@ func (d *Directory) CopyEntries(index uint64, entries []*raftpb.Entry) error {
 // ReceiveSnapshot stores a file from another node's OpenSnapshotFile, which must
 // be the snapshot at index. Once the file is verified, acceptState may refuse it.
 func (d *Directory) ReceiveSnapshot(index uint64, copyFile func(io.Writer) error, acceptState func(io.Reader) error) error {
+	defer d.lendReserve()()
 	var header *replicapb.SnapshotHeader
 	temporaryPath, err := d.writeTemporaryFile(func(file *os.File) (err error) {
 		if err := copyFile(&syncingWriter{file: file}); err != nil {
@@ -155,7 +157,7 @@ func (d *Directory) findObsoleteCheckpoint(appliedIndex uint64) (uint64, *checkp
 	return 0, nil
 }
 
-// addCheckpoint consumes the snapshot file at temporaryPath.
+// addCheckpoint consumes the snapshot file at temporaryPath. If the checkpoint does not fit, nothing is left of it.
 func (d *Directory) addCheckpoint(last *replicapb.EntryID, temporaryPath string, expectedWALBytes int64) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -163,6 +165,20 @@ func (d *Directory) addCheckpoint(last *replicapb.EntryID, temporaryPath string,
 	if d.checkpoints[index] != nil || index < d.activeIndex {
 		return os.Remove(temporaryPath)
 	}
+	err := d.createCheckpointLocked(last, temporaryPath, expectedWALBytes)
+	if !IsOutOfSpace(err) {
+		return err
+	}
+	if log := d.checkpoints[index]; log != nil {
+		_ = log.Close() // Its content is discarded.
+		delete(d.checkpoints, index)
+	}
+	// A crash may leave a snapshot without its WAL, which Read skips. A rename could need space.
+	return errors.Join(err, os.RemoveAll(d.getWALPath(index)), os.RemoveAll(d.getPath(formatIndex(index))), os.RemoveAll(temporaryPath))
+}
+
+func (d *Directory) createCheckpointLocked(last *replicapb.EntryID, temporaryPath string, expectedWALBytes int64) error {
+	index := last.GetIndex()
 	if err := os.Mkdir(d.getPath(formatIndex(index)), 0o700); err != nil {
 		return err
 	}

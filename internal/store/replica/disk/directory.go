@@ -62,6 +62,7 @@ type Directory struct {
 	hardState *raftpb.HardState
 	// activeBytes is about how much this process has written to active.
 	activeBytes atomic.Int64
+	reserve     reserve
 
 	mutex sync.Mutex
 	// checkpoints is by the index of the snapshot.
@@ -95,7 +96,7 @@ func (d *Directory) Close() error {
 	for _, log := range d.checkpoints {
 		errs = append(errs, log.Close())
 	}
-	return errors.Join(append(errs, d.lock.Close())...)
+	return errors.Join(append(errs, d.reserve.close(), d.lock.Close())...)
 }
 
 // IsEmpty reports whether the directory holds no Raft state at all.

@@ -556,8 +556,12 @@ type PeerStatus struct {
 	// Unset if the node has no copy of the steady clock.
 	Steady *SteadyReading `protobuf:"bytes,21,opt,name=steady,proto3" json:"steady,omitempty"`
 	// No majority has confirmed the node's state machine.
-	LacksProof    bool        `protobuf:"varint,22,opt,name=lacks_proof,json=lacksProof,proto3" json:"lacks_proof,omitempty"`
-	EffectHash    *EffectHash `protobuf:"bytes,23,opt,name=effect_hash,json=effectHash,proto3" json:"effect_hash,omitempty"`
+	LacksProof bool        `protobuf:"varint,22,opt,name=lacks_proof,json=lacksProof,proto3" json:"lacks_proof,omitempty"`
+	EffectHash *EffectHash `protobuf:"bytes,23,opt,name=effect_hash,json=effectHash,proto3" json:"effect_hash,omitempty"`
+	// The share of time for which the node expects to get no processor as a leader.
+	StallPercent uint32 `protobuf:"varint,40,opt,name=stall_percent,json=stallPercent,proto3" json:"stall_percent,omitempty"`
+	// The node's disk has no room beyond its reserve.
+	IsDiskFull    bool `protobuf:"varint,41,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -744,6 +748,20 @@ func (x *PeerStatus) GetEffectHash() *EffectHash {
 		return x.EffectHash
 	}
 	return nil
+}
+
+func (x *PeerStatus) GetStallPercent() uint32 {
+	if x != nil {
+		return x.StallPercent
+	}
+	return 0
+}
+
+func (x *PeerStatus) GetIsDiskFull() bool {
+	if x != nil {
+		return x.IsDiskFull
+	}
+	return false
 }
 
 // EffectHash covers the effects of the entries after the proposal of a StateChecksum.
@@ -1139,7 +1157,7 @@ const file_ampgrant_replica_v1_replica_proto_rawDesc = "" +
 	"\x04vote\x18\x06 \x01(\x04R\x04vote\x120\n" +
 	"\x04last\x18\a \x01(\v2\x1c.ampgrant.replica.v1.EntryIDR\x04last\x12>\n" +
 	"\vreplacement\x18\b \x01(\v2\x1c.ampgrant.replica.v1.EntryIDR\vreplacement\x12:\n" +
-	"\x06steady\x18\t \x01(\v2\".ampgrant.replica.v1.SteadyReadingR\x06steady\"\xe8\b\n" +
+	"\x06steady\x18\t \x01(\v2\".ampgrant.replica.v1.SteadyReadingR\x06steady\"\xaf\t\n" +
 	"\n" +
 	"PeerStatus\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12;\n" +
@@ -1170,7 +1188,10 @@ const file_ampgrant_replica_v1_replica_proto_rawDesc = "" +
 	"\vlacks_proof\x18\x16 \x01(\bR\n" +
 	"lacksProof\x12@\n" +
 	"\veffect_hash\x18\x17 \x01(\v2\x1f.ampgrant.replica.v1.EffectHashR\n" +
-	"effectHash\"\x95\x01\n" +
+	"effectHash\x12#\n" +
+	"\rstall_percent\x18( \x01(\rR\fstallPercent\x12 \n" +
+	"\fis_disk_full\x18) \x01(\bR\n" +
+	"isDiskFull\"\x95\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10STATE_RECOVERING\x10\x01\x12\x11\n" +

@@ -175,6 +175,8 @@ func (m *PeerStatus) CloneVT() *PeerStatus {
 	r.Steady = m.Steady.CloneVT()
 	r.LacksProof = m.LacksProof
 	r.EffectHash = m.EffectHash.CloneVT()
+	r.StallPercent = m.StallPercent
+	r.IsDiskFull = m.IsDiskFull
 	if rhs := m.Configurations; rhs != nil {
 		tmpContainer := make([]*Configuration, len(rhs))
 		for k, v := range rhs {
@@ -601,6 +603,12 @@ func (this *PeerStatus) EqualVT(that *PeerStatus) bool {
 		return false
 	}
 	if !this.EffectHash.EqualVT(that.EffectHash) {
+		return false
+	}
+	if this.StallPercent != that.StallPercent {
+		return false
+	}
+	if this.IsDiskFull != that.IsDiskFull {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1165,6 +1173,25 @@ func (m *PeerStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDiskFull {
+		i--
+		if m.IsDiskFull {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.StallPercent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StallPercent))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.EffectHash != nil {
 		size, err := m.EffectHash.MarshalToSizedBufferVT(dAtA[:i])
@@ -1887,6 +1914,12 @@ func (m *PeerStatus) SizeVT() (n int) {
 	if m.EffectHash != nil {
 		l = m.EffectHash.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.StallPercent != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StallPercent))
+	}
+	if m.IsDiskFull {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3551,6 +3584,45 @@ func (m *PeerStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StallPercent", wireType)
+			}
+			m.StallPercent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StallPercent |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskFull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskFull = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
