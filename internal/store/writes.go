@@ -123,6 +123,11 @@ func (m *machine) runCheck(check state.OperationCheck) *wire.Refusal {
 }
 
 func (w *writeStream) submitWrites(writes []*wire.ClientWrite, lane lane, changesTotals bool) {
+	// What is left of full disks is for safety writes and the controllers.
+	if lane.isRoutine() && w.server.replica.LacksSpace() {
+		w.handleFailure(writes, lane, replica.ErrOverloaded)
+		return
+	}
 	submitted := &proposal{
 		entry:         &wire.Entry{Writes: writes},
 		handleEffects: func(effects *state.Effects) { w.replyWithResults(writes, effects.Results, lane) },

@@ -35,6 +35,7 @@ type faultAction int
 const (
 	actionKill faultAction = iota
 	actionPause
+	actionStarve
 	// actionIsolate blocks the links between gateways and controllers that end at the node.
 	actionIsolate
 )
@@ -53,6 +54,10 @@ var faultKinds = map[workload.Fault]struct {
 	workload.FaultPauseController:   {localcluster.RoleController, actionPause},
 	workload.FaultPauseGateway:      {localcluster.RoleGateway, actionPause},
 	workload.FaultPauseAPI:          {localcluster.RoleAPI, actionPause},
+	workload.FaultStarveStoreLeader: {localcluster.RoleStore, actionStarve},
+	workload.FaultStarveController:  {localcluster.RoleController, actionStarve},
+	workload.FaultStarveGateway:     {localcluster.RoleGateway, actionStarve},
+	workload.FaultStarveAPI:         {localcluster.RoleAPI, actionStarve},
 	workload.FaultIsolateController: {localcluster.RoleController, actionIsolate},
 	workload.FaultIsolateGateway:    {localcluster.RoleGateway, actionIsolate},
 }
@@ -125,6 +130,8 @@ func (f *faultInjector) startFault(action faultAction, nodes []*localcluster.Nod
 		}
 		unblock := f.network.BlockLinks(append(localcluster.ListLinks(nodes, peers), localcluster.ListLinks(peers, nodes)...))
 		return func() error { unblock(); return nil }, nil
+	case actionStarve:
+		return nodes[0].Starve()
 	case actionPause:
 		return func() error { return ForEachNode(nodes, (*localcluster.Node).Resume) }, ForEachNode(nodes, (*localcluster.Node).Pause)
 	default:

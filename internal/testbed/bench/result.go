@@ -50,7 +50,7 @@ func Evaluate(historyDirectory string, options verify.Options) (*Result, error) 
 	name := summary.Header.Name
 	options.LatencyPerDepot = name == workload.Flip || name == workload.Schedule
 	options.MeasureSchedule = name == workload.Schedule
-	options.MeasureOutages = name == workload.Outage
+	options.MeasureOutages = name == workload.Outage || name == workload.Starve
 	options.ListOutages = options.ListOutages || name == workload.Overload
 	options.MeasureRecovery = name == workload.Storm
 	options.PlugDepotID = summary.Header.HubDepot

@@ -43,6 +43,7 @@ var catalog = []faultKind{
 	{name: "kill", summary: "kill a server and start it again", weight: 14, inject: (*injection).killServer, isSingleFailure: true},
 	{name: "pause", summary: "pause a server", weight: 12, inject: (*injection).pauseServer, isSingleFailure: true},
 	{name: "long-pause", summary: "pause a server for longer than a lease", weight: 2, inject: (*injection).pauseServerPastLease, isSingleFailure: true},
+	{name: "starve", summary: "leave a server a tenth of a core", weight: 4, inject: (*injection).starveServer, keepsLimits: true},
 	{name: "restart", summary: "restart a server with SIGTERM", weight: 5, inject: (*injection).restartServer, keepsLimits: true, isSingleFailure: true},
 	{name: "takeover", summary: "kill or pause a controller or the store leader", weight: 10, inject: (*injection).forceTakeover, keepsLimits: true, isSingleFailure: true},
 	{name: "rolling-restart", summary: "restart all servers, one at a time", weight: 2, inject: (*injection).restartServersInTurn, keepsLimits: true, isSingleFailure: true},

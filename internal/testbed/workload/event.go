@@ -52,18 +52,22 @@ type RuleBatch struct {
 // Fault is a failure of processes, which are restarted or resumed afterwards.
 type Fault string
 
-// The faults of the Storm, Failover and Outage workloads.
+// The faults of the Storm, Failover, Outage and Starve workloads.
 const (
 	// FaultStorm kills one controller and gateways that hold a third of the chargers.
-	FaultStorm            Fault = "storm"
-	FaultKillStoreLeader  Fault = "kill_store_leader"
-	FaultKillController   Fault = "kill_controller"
-	FaultPauseStoreLeader Fault = "pause_store_leader"
-	FaultPauseController  Fault = "pause_controller"
-	FaultKillGateway      Fault = "kill_gateway"
-	FaultPauseGateway     Fault = "pause_gateway"
-	FaultKillAPI          Fault = "kill_api"
-	FaultPauseAPI         Fault = "pause_api"
+	FaultStorm             Fault = "storm"
+	FaultKillStoreLeader   Fault = "kill_store_leader"
+	FaultKillController    Fault = "kill_controller"
+	FaultPauseStoreLeader  Fault = "pause_store_leader"
+	FaultPauseController   Fault = "pause_controller"
+	FaultKillGateway       Fault = "kill_gateway"
+	FaultPauseGateway      Fault = "pause_gateway"
+	FaultKillAPI           Fault = "kill_api"
+	FaultPauseAPI          Fault = "pause_api"
+	FaultStarveStoreLeader Fault = "starve_store_leader"
+	FaultStarveController  Fault = "starve_controller"
+	FaultStarveGateway     Fault = "starve_gateway"
+	FaultStarveAPI         Fault = "starve_api"
 	// FaultRestartStores kills all stores just before their next snapshot.
 	FaultRestartStores Fault = "restart_stores"
 	// FaultIsolateGateway drops the packets between a gateway and all controllers.
@@ -79,6 +83,8 @@ func (f Fault) GetDowntime() time.Duration {
 	switch f {
 	case FaultStorm, FaultRestartStores:
 		return 0
+	case FaultStarveStoreLeader, FaultStarveController, FaultStarveGateway, FaultStarveAPI:
+		return 5 * time.Second
 	case FaultPauseGateway:
 		// The gateway's chargers give up their connections after 7 s.
 		return 8 * time.Second
@@ -111,8 +117,8 @@ func (e *Event) validate() error {
 		return topology.ValidateChargerID("charger.id", e.Charger.ID)
 	case e.Departure != nil:
 		return topology.ValidateID("departure.charger", e.Departure.Charger)
-	case e.Fault != "" && e.Fault != FaultStorm && e.Fault != FaultRestartStores && !slices.Contains(outageFaults, e.Fault):
-		return fmt.Errorf("fault %q is not %q, %q or one of %v", e.Fault, FaultStorm, FaultRestartStores, outageFaults)
+	case e.Fault != "" && e.Fault != FaultStorm && e.Fault != FaultRestartStores && !slices.Contains(outageFaults, e.Fault) && !slices.Contains(starvationFaults, e.Fault):
+		return fmt.Errorf("fault %q is not %q, %q or one of %v", e.Fault, FaultStorm, FaultRestartStores, slices.Concat(outageFaults, starvationFaults))
 	}
 	return nil
 }

@@ -15,8 +15,11 @@ var outageFaults = []Fault{
 	FaultKillGateway, FaultKillController, FaultKillStoreLeader, FaultKillAPI,
 }
 
-// outageSource yields outageFaults in rotation, one at a time.
+var starvationFaults = []Fault{FaultStarveStoreLeader, FaultStarveController, FaultStarveGateway, FaultStarveAPI}
+
+// outageSource yields faults in rotation, one at a time.
 type outageSource struct {
+	faults     []Fault
 	nextOffset time.Duration
 	faultCount int
 }
@@ -24,7 +27,7 @@ type outageSource struct {
 func (s *outageSource) getNextOffset() time.Duration { return s.nextOffset }
 
 func (s *outageSource) generateEvent() Event {
-	fault := outageFaults[s.faultCount%len(outageFaults)]
+	fault := s.faults[s.faultCount%len(s.faults)]
 	s.faultCount++
 	s.nextOffset += fault.GetDowntime() + outageGap
 	return Event{Fault: fault}

@@ -25,10 +25,12 @@ const (
 	// Overload adds a flood of operator caps to Peak, and kills a controller. Restart kills all stores.
 	Overload = "overload"
 	Restart  = "restart"
+	// Starve leaves one server of each role in turn a tenth of a core.
+	Starve = "starve"
 )
 
 // Names lists the workloads.
-var Names = []string{Peak, Flip, Storm, Hub, Failover, Outage, Schedule, Curtail, Abuse, Overload, Restart}
+var Names = []string{Peak, Flip, Storm, Hub, Failover, Outage, Schedule, Curtail, Abuse, Overload, Restart, Starve}
 
 const (
 	maxScale            = 100
@@ -79,7 +81,7 @@ type Header struct {
 
 // HasFaults reports whether the workload is one that injects faults.
 func (h Header) HasFaults() bool {
-	return h.Name == Storm || h.Name == Failover || h.Name == Outage || h.Name == Overload || h.Name == Restart
+	return h.Name == Storm || h.Name == Failover || h.Name == Outage || h.Name == Overload || h.Name == Restart || h.Name == Starve
 }
 
 // GetDuration returns the length of the measured interval.
@@ -237,7 +239,9 @@ func newSources(config Config, model *fleetModel) []source {
 	case Curtail:
 		sources = append(sources, &curtailmentSource{model: model})
 	case Outage:
-		sources = append(sources, &outageSource{nextOffset: firstOutageOffset})
+		sources = append(sources, &outageSource{faults: outageFaults, nextOffset: firstOutageOffset})
+	case Starve:
+		sources = append(sources, &outageSource{faults: starvationFaults, nextOffset: firstOutageOffset})
 	}
 	return sources
 }

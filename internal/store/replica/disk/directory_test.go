@@ -23,7 +23,11 @@ type testDirectory struct {
 
 // createDirectory returns a directory with a snapshot at index 1 and entries 2 to 9 of term 1.
 func createDirectory(t *testing.T) *testDirectory {
-	directory, err := Lock(t.TempDir())
+	return createDirectoryAt(t, t.TempDir())
+}
+
+func createDirectoryAt(t *testing.T, path string) *testDirectory {
+	directory, err := Lock(path)
 	require.NoError(t, err)
 	d := &testDirectory{directory, t}
 	t.Cleanup(func() { assert.NoError(t, d.Close()) })
