@@ -308,6 +308,14 @@ groups:
           summary: The p99 of log writes on this member is above 100 ms.
           runbook: docs/runbook.md#a-stores-disk-is-slow-full-or-lost
 
+      - alert: AmpgrantStoreDiskFull
+        expr: ampgrant_store_is_disk_full == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: This member's disk is full. Routine writes are refused unless a majority has room.
+          runbook: docs/runbook.md#a-stores-disk-is-slow-full-or-lost
+
       - alert: AmpgrantRequestsRefused
         expr: sum by (job, instance) (rate(ampgrant_api_requests_total{code="429"}[1m])) > 0
         for: 2m

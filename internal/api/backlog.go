@@ -113,7 +113,7 @@ func (b *backlog) countWrite(now time.Time, priority wire.Priority) (isAdmitted 
 // that ignores Retry-After would otherwise keep the node saturated with refusals.
 func (b *backlog) admitRoutineWrite(ctx context.Context, priority wire.Priority) error {
 	// A burst of handshakes gets the CPU first, because any of them may precede a safety write.
-	hasHandshakeBacklog := b.handshakes != nil && b.handshakes.waitingCount.Load() > maxWaitingHandshakeCount
+	hasHandshakeBacklog := b.handshakes != nil && b.handshakes.queue.GetWaitingCount() > maxWaitingHandshakeCount
 	yieldsToHandshakes := hasHandshakeBacklog && priority == wire.Priority_PRIORITY_OPERATOR
 	if b.countWrite(time.Now(), priority) && !yieldsToHandshakes {
 		return nil

@@ -1,14 +1,15 @@
 package api
 
 import (
+	"context"
 	"crypto/tls"
 	"fmt"
 	"net"
 	"os"
-	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/handshake"
 )
 
 // handshakeBatchSize is about 25 ms of work for one processor.
@@ -19,12 +20,8 @@ const handshakeBatchSize = 64
 // would otherwise wait for all handshakes. See journal/rest-api.md.
 type handshakePacer struct {
 	probeReader, probeWriter *os.File
-	waitingCount             atomic.Int64
-
-	mutex sync.Mutex
-	// waitersByHost has a queue for each client address. It is empty unless isPacing is set.
-	waitersByHost map[string][]chan struct{}
-	isPacing      bool
+	queue                    *handshake.Queue
+	stop                     context.CancelFunc
 }
 
 func newHandshakePacer() (*handshakePacer, error) {
@@ -32,52 +29,31 @@ func newHandshakePacer() (*handshakePacer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create handshake probe: %w", err)
 	}
-	return &handshakePacer{probeReader: reader, probeWriter: writer, waitersByHost: map[string][]chan struct{}{}}, nil
+	return &handshakePacer{probeReader: reader, probeWriter: writer, queue: handshake.NewQueue(), stop: func() {}}, nil
 }
 
-// admitHandshake is a tls.Config.GetConfigForClient. It runs after the ClientHello
-// has arrived and before the key exchange, so a silent client delays nobody.
-func (p *handshakePacer) admitHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	p.waitingCount.Add(1)
-	defer p.waitingCount.Add(-1)
-	host, admitted := getClientHost(hello.Conn), make(chan struct{})
-	p.mutex.Lock()
-	p.waitersByHost[host] = append(p.waitersByHost[host], admitted)
-	if !p.isPacing {
-		p.isPacing = true
-		go p.admitBatches()
-	}
-	p.mutex.Unlock()
-	<-admitted
-	// The wait must not use up the timeout that net/http has set for the handshake.
-	return nil, hello.Conn.SetDeadline(time.Now().Add(readHeaderTimeout))
-}
-
-// admitBatches returns when no handshake is waiting.
-func (p *handshakePacer) admitBatches() {
-	for p.admitBatch() {
-		p.waitForPoller()
-	}
-}
-
-// admitBatch takes one waiter from each host in turn, so that a client does not
-// wait for the handshakes of other hosts.
-func (p *handshakePacer) admitBatch() (isPacing bool) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.isPacing = len(p.waitersByHost) > 0
-	for admittedCount := 0; len(p.waitersByHost) > 0; {
-		for host, waiters := range p.waitersByHost {
-			close(waiters[0])
-			if p.waitersByHost[host] = waiters[1:]; len(waiters) == 1 {
-				delete(p.waitersByHost, host)
+// start admits handshakes until close.
+func (p *handshakePacer) start() {
+	var ctx context.Context
+	ctx, p.stop = context.WithCancel(context.Background())
+	go func() {
+		for ctx.Err() == nil {
+			select {
+			case <-p.queue.Arrivals:
+			case <-ctx.Done():
 			}
-			if admittedCount++; admittedCount == handshakeBatchSize {
-				return true
+			for p.admitBatch() > 0 {
+				p.waitForPoller()
 			}
 		}
+	}()
+}
+
+func (p *handshakePacer) admitBatch() (admittedCount int) {
+	for admittedCount < handshakeBatchSize && p.queue.AdmitNext() {
+		admittedCount++
 	}
-	return p.isPacing
+	return admittedCount
 }
 
 // waitForPoller returns after the connections that are ready now have been
@@ -100,6 +76,7 @@ func (p *handshakePacer) waitForPoller() {
 }
 
 func (p *handshakePacer) close() {
+	p.stop()
 	p.probeReader.Close()
 	p.probeWriter.Close()
 }
@@ -107,10 +84,41 @@ func (p *handshakePacer) close() {
 // pacedListener is a TLS listener that owns its pacer.
 type pacedListener struct {
 	net.Listener
-	pacer *handshakePacer
+	tlsConfig *tls.Config
+	pacer     *handshakePacer
+}
+
+func (l pacedListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return tls.Server(&pacedConnection{Connection: l.pacer.queue.Add(connection), tlsConfig: l.tlsConfig}, l.tlsConfig), nil
 }
 
 func (l pacedListener) Close() error {
 	l.pacer.close()
 	return l.Listener.Close()
+}
+
+// pacedConnection waits for the turn of its handshake in its first Read.
+type pacedConnection struct {
+	*handshake.Connection
+	tlsConfig *tls.Config
+	hasWaited bool
+}
+
+func (c *pacedConnection) Read(buffer []byte) (int, error) {
+	if !c.hasWaited {
+		c.hasWaited = true
+		err := c.Wait(c.tlsConfig)
+		if c.Forget(); err != nil {
+			return 0, err
+		}
+		// The wait must not use up the timeout that net/http has set for the handshake.
+		if err := c.SetDeadline(time.Now().Add(readHeaderTimeout)); err != nil {
+			return 0, err
+		}
+	}
+	return c.Connection.Read(buffer)
 }

@@ -1,12 +1,11 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
-	"errors"
 	"net"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
-	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 func newTestPacer(t *testing.T) *handshakePacer {
@@ -26,7 +24,7 @@ func newTestPacer(t *testing.T) *handshakePacer {
 	return pacer
 }
 
-// clientConnection is a connection from 127.0.0.1 that only keeps its deadline.
+// clientConnection is a connection from 127.0.0.1 that sends zeros and only keeps its deadline.
 type clientConnection struct {
 	net.Conn
 	deadline time.Time
@@ -34,37 +32,50 @@ type clientConnection struct {
 
 func (c *clientConnection) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)} }
 
+func (c *clientConnection) Read(buffer []byte) (int, error) {
+	return bytes.NewReader(make([]byte, len(buffer))).Read(buffer)
+}
+
 func (c *clientConnection) SetDeadline(deadline time.Time) error {
 	c.deadline = deadline
 	return nil
 }
 
-func TestHandshakeDoesNotWaitForThoseOfAnotherHost(t *testing.T) {
-	pacer := newTestPacer(t)
-	for range 3 * handshakeBatchSize {
-		pacer.waitersByHost["busy"] = append(pacer.waitersByHost["busy"], make(chan struct{}))
-	}
-	pacer.waitersByHost["other"] = []chan struct{}{make(chan struct{})}
-	expectedWaiters := slices.Clone(pacer.waitersByHost["busy"][handshakeBatchSize-1:])
+func (p *handshakePacer) waitForTurn(connection *clientConnection) error {
+	_, err := (&pacedConnection{Connection: p.queue.Add(connection), tlsConfig: &tls.Config{}}).Read(make([]byte, 1))
+	return err
+}
 
-	require.True(t, pacer.admitBatch())
-	assert.Equal(t, map[string][]chan struct{}{"busy": expectedWaiters}, pacer.waitersByHost)
+// queueHandshakes returns once count more are waiting. Each calls handle when it is admitted.
+func (p *handshakePacer) queueHandshakes(t *testing.T, count int, handle func()) {
+	var handshakes sync.WaitGroup
+	t.Cleanup(func() {
+		for p.queue.AdmitNext() {
+			continue
+		}
+		handshakes.Wait()
+	})
+	expectedCount := p.queue.GetWaitingCount() + count
+	for range count {
+		handshakes.Go(func() {
+			if p.waitForTurn(&clientConnection{}) == nil {
+				handle()
+			}
+		})
+	}
+	require.Eventually(t, func() bool { return p.queue.GetWaitingCount() == expectedCount }, time.Minute, time.Millisecond)
 }
 
 func TestHandshakeOfASafetyClientDoesNotWaitForAFloodFromItsHost(t *testing.T) {
-	pacer := newTestPacer(t)
-	for range 3 * handshakeBatchSize {
-		pacer.waitersByHost["proxy"] = append(pacer.waitersByHost["proxy"], make(chan struct{}))
-	}
-	admitted := pacer.waitersByHost["proxy"][3*handshakeBatchSize-1]
-	pacer.admitBatch()
-	var failure error
+	pacer, admitted := newTestPacer(t), make(chan struct{})
+	pacer.queueHandshakes(t, 3*handshakeBatchSize, func() {})
+	pacer.queueHandshakes(t, 1, func() { close(admitted) })
+	require.Equal(t, handshakeBatchSize, pacer.admitBatch())
 	select {
 	case <-admitted:
-	default:
-		failure = errors.New("the last handshake waits for the earlier ones")
+	case <-time.After(time.Minute):
+		require.Fail(t, "the last handshake waits for the earlier ones")
 	}
-	knownbug.ExpectFailure(t, "handshakes-delay-new-connections", "waits for the earlier ones", failure)
 }
 
 func TestOpenConnectionIsServedDuringABurstOfHandshakes(t *testing.T) {
@@ -73,23 +84,13 @@ func TestOpenConnectionIsServedDuringABurstOfHandshakes(t *testing.T) {
 	pacer := newTestPacer(t)
 	// A second pipe stands in for the open connection.
 	connection := newTestPacer(t)
-	pacer.isPacing = true // No handshake is admitted until all are waiting.
 	var startedCount atomic.Int64
-	var handshakes sync.WaitGroup
-	for range handshakeCount {
-		handshakes.Go(func() {
-			_, err := pacer.admitHandshake(&tls.ClientHelloInfo{Conn: &clientConnection{}})
-			assert.NoError(t, err)
-			startedCount.Add(1)
-			for start := time.Now(); time.Since(start) < 50*time.Microsecond; { //nolint:revive // This is the key exchange.
-			}
-		})
-	}
-	defer handshakes.Wait()
-	for pacer.waitingCount.Load() < handshakeCount {
-		runtime.Gosched()
-	}
-	go pacer.admitBatches()
+	pacer.queueHandshakes(t, handshakeCount, func() {
+		startedCount.Add(1)
+		for start := time.Now(); time.Since(start) < 50*time.Microsecond; { //nolint:revive // This is the key exchange.
+		}
+	})
+	pacer.start()
 	connection.waitForPoller()
 	connection.waitForPoller()
 	assert.Less(t, startedCount.Load(), int64(handshakeCount/4))
@@ -100,19 +101,16 @@ func TestBacklogOfHandshakesShedsRoutineWrites(t *testing.T) {
 	b.handshakes = newTestPacer(t)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel() // This skips the delay of a refusal.
-	b.handshakes.waitingCount.Store(maxWaitingHandshakeCount)
+	b.handshakes.queueHandshakes(t, maxWaitingHandshakeCount, func() {})
 	require.NoError(t, b.admitRoutineWrite(ctx, wire.Priority_PRIORITY_OPERATOR))
-	b.handshakes.waitingCount.Add(1)
+	b.handshakes.queueHandshakes(t, 1, func() {})
 	require.ErrorContains(t, b.admitRoutineWrite(ctx, wire.Priority_PRIORITY_OPERATOR), "saturated")
 }
 
-func TestAdmittedHandshakeGetsAFullTimeoutEvenAfterClose(t *testing.T) {
+func TestAdmittedHandshakeGetsAFullTimeout(t *testing.T) {
 	pacer := newTestPacer(t)
-	for range 2 {
-		startTime, connection := time.Now(), &clientConnection{}
-		_, err := pacer.admitHandshake(&tls.ClientHelloInfo{Conn: connection})
-		require.NoError(t, err)
-		assert.GreaterOrEqual(t, connection.deadline.Sub(startTime), readHeaderTimeout)
-		pacer.close()
-	}
+	pacer.start()
+	startTime, connection := time.Now(), &clientConnection{}
+	require.NoError(t, pacer.waitForTurn(connection))
+	assert.GreaterOrEqual(t, connection.deadline.Sub(startTime), readHeaderTimeout)
 }

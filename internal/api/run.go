@@ -81,8 +81,8 @@ func listen(config Config) (net.Listener, error) {
 	if err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
-	tlsConfig.GetConfigForClient = pacer.admitHandshake
-	return pacedListener{tls.NewListener(listener, tlsConfig), pacer}, nil
+	pacer.start()
+	return pacedListener{listener, tlsConfig, pacer}, nil
 }
 
 func serve(ctx context.Context, localNode *node.Node, store storeClient, listener net.Listener) error {

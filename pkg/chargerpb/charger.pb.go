@@ -853,8 +853,6 @@ type Heartbeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The owner has lost the charger's other path. The charger probes that one, and its session.
 	RequestsProbes bool `protobuf:"varint,1,opt,name=requests_probes,json=requestsProbes,proto3" json:"requests_probes,omitempty"`
-	// On a reserve session: the owner has lost both other paths. The charger makes this session its standby session.
-	RequestsStatus bool `protobuf:"varint,2,opt,name=requests_status,json=requestsStatus,proto3" json:"requests_status,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -892,13 +890,6 @@ func (*Heartbeat) Descriptor() ([]byte, []int) {
 func (x *Heartbeat) GetRequestsProbes() bool {
 	if x != nil {
 		return x.RequestsProbes
-	}
-	return false
-}
-
-func (x *Heartbeat) GetRequestsStatus() bool {
-	if x != nil {
-		return x.RequestsStatus
 	}
 	return false
 }
@@ -1043,10 +1034,9 @@ const file_ampgrant_charger_v1_charger_proto_rawDesc = "" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x19\n" +
 	"\bmax_amps\x18\x02 \x01(\x05R\amaxAmps\"\x1d\n" +
 	"\x05Fence\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"]\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"4\n" +
 	"\tHeartbeat\x12'\n" +
-	"\x0frequests_probes\x18\x01 \x01(\bR\x0erequestsProbes\x12'\n" +
-	"\x0frequests_status\x18\x02 \x01(\bR\x0erequestsStatus\"_\n" +
+	"\x0frequests_probes\x18\x01 \x01(\bR\x0erequestsProbes\"_\n" +
 	"\x05Close\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
 	"\arefused\x18\x02 \x01(\bR\arefused\x12$\n" +

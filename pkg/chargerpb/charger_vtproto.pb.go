@@ -252,7 +252,6 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	}
 	r := new(Heartbeat)
 	r.RequestsProbes = m.RequestsProbes
-	r.RequestsStatus = m.RequestsStatus
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -629,9 +628,6 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 		return false
 	}
 	if this.RequestsProbes != that.RequestsProbes {
-		return false
-	}
-	if this.RequestsStatus != that.RequestsStatus {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1380,16 +1376,6 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.RequestsStatus {
-		i--
-		if m.RequestsStatus {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x10
-	}
 	if m.RequestsProbes {
 		i--
 		if m.RequestsProbes {
@@ -1729,9 +1715,6 @@ func (m *Heartbeat) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.RequestsProbes {
-		n += 2
-	}
-	if m.RequestsStatus {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3520,26 +3503,6 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RequestsProbes = bool(v != 0)
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RequestsStatus", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.RequestsStatus = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -307,9 +307,6 @@ type RelayDownlink struct {
 	// The chargers of these connections have lost their other path, and are to
 	// get a Heartbeat with requests_probes.
 	SoleConnectionIds []uint64 `protobuf:"varint,4,rep,packed,name=sole_connection_ids,json=soleConnectionIds,proto3" json:"sole_connection_ids,omitempty"`
-	// The controller has no usable path to these chargers. A gateway that has a reserve session
-	// of one sends it a Heartbeat with requests_status.
-	UnreachableChargerIds []string `protobuf:"bytes,5,rep,name=unreachable_charger_ids,json=unreachableChargerIds,proto3" json:"unreachable_charger_ids,omitempty"`
 	// Beside ping_number: the latest round trip of a ping, with all queues on its way. Gateways pace handshakes by it.
 	RoundTripMicros int64 `protobuf:"varint,6,opt,name=round_trip_micros,json=roundTripMicros,proto3" json:"round_trip_micros,omitempty"`
 	// The controller's time of day. A gateway serves OCPP chargers only while its own agrees.
@@ -372,13 +369,6 @@ func (x *RelayDownlink) GetPingNumber() uint64 {
 func (x *RelayDownlink) GetSoleConnectionIds() []uint64 {
 	if x != nil {
 		return x.SoleConnectionIds
-	}
-	return nil
-}
-
-func (x *RelayDownlink) GetUnreachableChargerIds() []string {
-	if x != nil {
-		return x.UnreachableChargerIds
 	}
 	return nil
 }
@@ -625,7 +615,7 @@ const file_ampgrant_wire_v1_relay_proto_rawDesc = "" +
 	"\fcapabilities\x18\a \x03(\x0e2\x1f.ampgrant.charger.v1.CapabilityR\fcapabilities\"i\n" +
 	"\rRelayedStatus\x12#\n" +
 	"\rconnection_id\x18\x01 \x01(\x04R\fconnectionId\x123\n" +
-	"\x06status\x18\x02 \x01(\v2\x1b.ampgrant.charger.v1.StatusR\x06status\"\xd2\x02\n" +
+	"\x06status\x18\x02 \x01(\v2\x1b.ampgrant.charger.v1.StatusR\x06status\"\xa0\x02\n" +
 	"\rRelayDownlink\x12/\n" +
 	"\x06claims\x18\x01 \x03(\v2\x17.ampgrant.wire.v1.ClaimR\x06claims\x12:\n" +
 	"\n" +
@@ -633,11 +623,10 @@ const file_ampgrant_wire_v1_relay_proto_rawDesc = "" +
 	"deliveries\x12\x1f\n" +
 	"\vping_number\x18\x03 \x01(\x04R\n" +
 	"pingNumber\x12.\n" +
-	"\x13sole_connection_ids\x18\x04 \x03(\x04R\x11soleConnectionIds\x126\n" +
-	"\x17unreachable_charger_ids\x18\x05 \x03(\tR\x15unreachableChargerIds\x12*\n" +
+	"\x13sole_connection_ids\x18\x04 \x03(\x04R\x11soleConnectionIds\x12*\n" +
 	"\x11round_trip_micros\x18\x06 \x01(\x03R\x0froundTripMicros\x12\x1f\n" +
 	"\vunix_micros\x18\x14 \x01(\x03R\n" +
-	"unixMicros\"\xb1\x01\n" +
+	"unixMicrosJ\x04\b\x05\x10\x06\"\xb1\x01\n" +
 	"\x05Claim\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +

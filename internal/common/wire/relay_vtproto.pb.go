@@ -139,11 +139,6 @@ func (m *RelayDownlink) CloneVT() *RelayDownlink {
 		copy(tmpContainer, rhs)
 		r.SoleConnectionIds = tmpContainer
 	}
-	if rhs := m.UnreachableChargerIds; rhs != nil {
-		tmpContainer := make([]string, len(rhs))
-		copy(tmpContainer, rhs)
-		r.UnreachableChargerIds = tmpContainer
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -421,15 +416,6 @@ func (this *RelayDownlink) EqualVT(that *RelayDownlink) bool {
 	}
 	for i, vx := range this.SoleConnectionIds {
 		vy := that.SoleConnectionIds[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if len(this.UnreachableChargerIds) != len(that.UnreachableChargerIds) {
-		return false
-	}
-	for i, vx := range this.UnreachableChargerIds {
-		vy := that.UnreachableChargerIds[i]
 		if vx != vy {
 			return false
 		}
@@ -842,15 +828,6 @@ func (m *RelayDownlink) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x30
 	}
-	if len(m.UnreachableChargerIds) > 0 {
-		for iNdEx := len(m.UnreachableChargerIds) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.UnreachableChargerIds[iNdEx])
-			copy(dAtA[i:], m.UnreachableChargerIds[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnreachableChargerIds[iNdEx])))
-			i--
-			dAtA[i] = 0x2a
-		}
-	}
 	if len(m.SoleConnectionIds) > 0 {
 		var pksize2 int
 		for _, num := range m.SoleConnectionIds {
@@ -1252,12 +1229,6 @@ func (m *RelayDownlink) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
-	}
-	if len(m.UnreachableChargerIds) > 0 {
-		for _, s := range m.UnreachableChargerIds {
-			l = len(s)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
 	}
 	if m.RoundTripMicros != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RoundTripMicros))
@@ -2161,38 +2132,6 @@ func (m *RelayDownlink) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SoleConnectionIds", wireType)
 			}
-		case 5:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnreachableChargerIds", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.UnreachableChargerIds = append(m.UnreachableChargerIds, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
 		case 6:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RoundTripMicros", wireType)
