@@ -40,6 +40,8 @@ func (l *stalledLog) Propose(term uint64, data []byte) error {
 
 func (l *stalledLog) ExpediteCommit() { l.expediteCount++ }
 
+func (*stalledLog) LacksSpace() bool { return false }
+
 func (l *stalledLog) MeasureRoom(delay time.Duration) int {
 	if l.backlog == nil {
 		return math.MaxInt

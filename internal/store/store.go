@@ -62,6 +62,7 @@ type replicatedLog interface {
 	Propose(term uint64, data []byte) error
 	ExpediteCommit()
 	MeasureRoom(delay time.Duration) int
+	LacksSpace() bool
 	ReadIndex(ctx context.Context) error
 	GetProof() replica.Proof
 	ReadClocks() (replica.HostClocks, clocksync.Steady)

@@ -124,7 +124,7 @@ func (m *machine) runCheck(check state.OperationCheck) *wire.Refusal {
 
 func (w *writeStream) submitWrites(writes []*wire.ClientWrite, lane lane, changesTotals bool) {
 	// What is left of full disks is for safety writes and the controllers.
-	if lane.isRoutine() && w.server.replica.LacksSpace() {
+	if lane.isRoutine() && w.term.proposer.log.LacksSpace() {
 		w.handleFailure(writes, lane, replica.ErrOverloaded)
 		return
 	}
