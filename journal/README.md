@@ -64,6 +64,8 @@ then; [docs/](../docs) describes it as it is.
 - [Getting past a frozen api node](client-failover.md)
 - [Dry runs that match the write](previews.md)
 - [Storm: 20,000 reconnects beside a takeover](storm.md)
+- [Climbing out of a reconnect storm](reconnect-storm.md)
+- [A starved leader and full disks](gray-failures.md)
 - [The tails on cellular links](cellular.md)
 - [Faults on separate machines](separate-machines.md)
 - [Keeping one tenant's requests from delaying another's safety cut](isolation.md)
