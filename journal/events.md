@@ -20,3 +20,7 @@ Nobody learned of a plug, a fault or a vehicle at risk without polling status. A
 - **A condition must be seen twice.** Each takeover passes through `unresponsive`, and each cut through `over_cap`.
 - **The stream is written by hand, not with huma's `sse`.** That package answers 200 before the handler can refuse a cursor, and flushes each event by itself.
 - **The webhook is a command, not a feature of the api.** No server then dials an address that a user has supplied.
+
+## An outside client
+
+The first version advanced the cursor with a message that had only an `id`, as the standard allows. The npm package `eventsource` ignores such a message. With its connection cut every 1.5 s, and once before the first event, it received 84 of 100 events and no `gap`. The message now has the type `cursor` and data.

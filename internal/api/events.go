@@ -123,7 +123,8 @@ func (s *server) writeEvents(ctx context.Context, caller *wire.Token, writer htt
 		}
 		return nil
 	})
-	fmt.Fprintf(&text, "id: %s\n\n", page.cursor)
+	// Some clients ignore the id of a message without data, and would resume too late.
+	fmt.Fprintf(&text, "id: %s\nevent: %s\ndata: {}\n\n", page.cursor, client.EventCursorMessage)
 	controller := http.NewResponseController(writer)
 	if err := cmp.Or(err, controller.SetWriteDeadline(time.Now().Add(eventWriteTimeout))); err != nil {
 		return err

@@ -132,13 +132,16 @@ func (c *Client) readEventStream(ctx context.Context, filter *EventFilter, handl
 	}
 	var cursor string
 	var data []byte
+	var isCursorMessage bool
 	lines := bufio.NewScanner(response.Body)
 	for lines.Buffer(nil, maxEventBytes); lines.Scan(); timer.Reset(silenceTimeout) {
 		timer.Stop()
 		switch field, value, _ := bytes.Cut(lines.Bytes(), []byte(": ")); {
 		case string(field) == "id":
 			cursor = string(value)
-		case string(field) == "data":
+		case string(field) == "event":
+			isCursorMessage = string(value) == EventCursorMessage
+		case string(field) == "data" && !isCursorMessage:
 			data = bytes.Clone(value)
 		case len(lines.Bytes()) == 0 && cursor != "":
 			if err := handler.dispatch(cursor, data); err != nil {
@@ -149,6 +152,9 @@ func (c *Client) readEventStream(ctx context.Context, filter *EventFilter, handl
 	}
 	return fmt.Errorf("the event stream has ended: %w", cmp.Or(lines.Err(), io.EOF))
 }
+
+// EventCursorMessage is the type of the stream's messages that only advance the cursor. FollowEvents does not pass them on as events.
+const EventCursorMessage = "cursor"
 
 // dispatch takes no data for a message that only advances the cursor.
 func (h EventHandler) dispatch(cursor string, data []byte) error {

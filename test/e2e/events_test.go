@@ -128,3 +128,22 @@ func TestChargersAreListedInPages(t *testing.T) {
 		assert.Equal(t, expected, ids, query)
 	}
 }
+
+// A client that ignores the id of a message without data would resume after events that it has not received.
+func TestEventStreamStartsWithACursorThatHasData(t *testing.T) {
+	t.Parallel()
+	c := startUnverifiedCluster(t, newDepot("north", 100, "c1"))
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, c.APIURL+"/v1/events?type=rule", nil)
+	require.NoError(t, err)
+	request.Header.Set("Authorization", "Bearer "+c.bearer)
+	waitUntil(t, func() error {
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		var cursor string
+		_, err = fmt.Fscanf(response.Body, "id: %s\nevent: cursor\ndata: {}\n", &cursor)
+		return err
+	})
+}
