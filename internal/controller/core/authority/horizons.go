@@ -168,6 +168,11 @@ func (c *Charger) addStepCeilings(now unit.Instant, ceiling *ledger.Profile) {
 		if from := (ledger.Breakpoint{Nominal: step.From.Nominal, IsAfterReadings: true}); from != step.From && c.findHorizon(from) != nil {
 			candidates = append(candidates, ledger.NewStep(from, step.Amps))
 		}
+		// A start whose caps an earlier horizon includes may have only that bound left. Once the
+		// readings have ended, its caps are judged by the ceiling at the start itself.
+		if from := (ledger.Breakpoint{Nominal: step.From.Nominal}); from != step.From && from.Nominal > a.clock.GetLatestStoreTime(now) && c.findHorizon(from) != nil {
+			candidates = append(candidates, ledger.NewStep(from, step.Amps))
+		}
 	}
 	steps := candidates[:0]
 	for _, step := range candidates {

@@ -9,6 +9,24 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
+// The earlier cap replaces the horizon of the secured one, whose only step ceiling is then that for after the readings.
+func TestCapBehindAnEarlierLowerCapStaysSecuredWhenTheReadingEnds(t *testing.T) {
+	f := newFallbackFreeFixture(t, 40, 26, 32)
+	rule := f.putScheduledCap(34, 20*time.Second)
+	f.run(time.Second)
+	require.True(t, f.getEnforcement(rule).Secured)
+
+	f.setCutOff("a", true)
+	clear(f.meterAmps)
+	f.scheduleCap("earlier", 14, 17*time.Second)
+	for second := range 18 {
+		f.run(time.Second)
+		require.True(t, f.getEnforcement(rule).Secured, "second %d", second)
+	}
+	f.run(time.Second)
+	f.requireLimits(8)
+}
+
 func TestCapStaysSecuredDuringAStallAfterARevertedClockJump(t *testing.T) {
 	f := newSettledFixture(t, 32)
 	f.depot.Chargers[0].SettleSeconds = 10
