@@ -26,6 +26,8 @@ An idle receiver steps everything, as before, so an unsaturated controller pays 
 
 Since the streams no longer lag, they no longer reveal saturation. Steps that are 100 ms late now count as a lag.
 
+Against the same build without this and without deferred updates, `flip` converged in 738 and 735 ms instead of 994 and 849, on 11 cores of a busy machine.
+
 ## Shedding by cause
 
 The earlier attempts blamed the tier with most of the recent bytes. Once operators are throttled, that is the utility. The lag of a confirmation

@@ -32,5 +32,8 @@ The price is disk traffic: up to four times the log's, and one snapshot in 4 s. 
 
 ## What remains
 
+On an otherwise idle 32-core machine, that cold start then took 0.63 s until the first write, and 1.75 s until the last of 100 cuts, for which the chargers must reconnect. No lease expired.
+`restart` took 694, 895 and 984 ms. A traced run had 150 ms for opening the directory, 230 ms for the snapshot, 310 ms for the replay and 80 ms for the proof. So the target has little margin.
+
 In a cold start of everything, the chargers' handshakes share the cores with the stores. A trace of one had 50 ms for opening the directory, 400 to 600 ms for the snapshot,
 240 ms for a replay with two takeovers in it, and 150 to 290 ms for each checksum. The record store opens only after the snapshot is loaded, and gates nothing.
