@@ -99,7 +99,7 @@ func TestLeaderWhoseClockIsAheadEndsNoCapEarly(t *testing.T) {
 	}
 }
 
-func TestStoresThatNoControllerOutvotesOpenADispute(t *testing.T) {
+func TestStoresThatNoControllerOutvotesOpenADisputeThatAnAdminEnds(t *testing.T) {
 	c := newCluster(t, 1)
 	c.openNewSession("controller-1").client.Close()
 	c.setWallError(day)
@@ -109,6 +109,12 @@ func TestStoresThatNoControllerOutvotesOpenADispute(t *testing.T) {
 	assert.InDelta(t, 0, clockError, float64(testTimeout))
 	assert.InDelta(t, day.Microseconds(), clock.State.LeadMicros, 1e6)
 	assert.Positive(t, c.findLeader().getMetric(t, "clock_dispute_seconds"))
+
+	require.NoError(t, c.api.CorrectClock(t.Context(), &wire.Caller{TokenId: "admin"}, wire.ClockSource_CLOCK_SOURCE_STORES))
+
+	clock, clockError = c.waitForClock("a status", func(*wire.ClockStatus) bool { return true })
+	assert.InDelta(t, day, clockError, float64(testTimeout))
+	assert.Zero(t, clock.State.LeadMicros)
 }
 
 func TestClockOutlastsFailoversAndRestartsBesideWrongWallClocks(t *testing.T) {
@@ -134,7 +140,7 @@ func TestClockOutlastsFailoversAndRestartsBesideWrongWallClocks(t *testing.T) {
 	assert.InDelta(t, day.Microseconds(), after.Nodes[0].OffsetMicros, 1e6)
 }
 
-func TestAdminDecidesADisputeAndOwnersSeeTheJump(t *testing.T) {
+func TestAdminAcceptsAnOutvotedSourceAndOwnersSeeTheJump(t *testing.T) {
 	c := newCluster(t, 3)
 	session := c.openNewSession("controller-1")
 	c.saveScheduledCap("present", -time.Hour, time.Hour)

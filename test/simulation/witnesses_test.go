@@ -20,4 +20,9 @@ func TestRestoreWithAWitnessRenewsMostOCPPChargers(t *testing.T) {
 	const count = 40
 	result := runSchedules(count, Options{Features: Features{HasOCPP: true}, runSequence: (*world).runRestoreThatKeepsProfiles, Properties: safetyProperties + ",P8"}, true)
 	assert.LessOrEqual(t, len(result.violations), count/8, "%v", result.violations)
+	known := knownStops["setup of OCPP chargers after a restore"]
+	for _, violation := range result.violations {
+		assert.Equal(t, known.property, violation.Property, "%v", violation)
+		assert.Contains(t, violation.Error(), known.symptom)
+	}
 }

@@ -29,6 +29,7 @@ func TestSetVariablesIsFilteredByVariable(t *testing.T) {
 	const (
 		heartbeat = `"component":{"name":"OCPPCommCtrlr"},"variable":{"name":"HeartbeatInterval"}`
 		priority  = `"component":{"name":"OCPPCommCtrlr"},"variable":{"name":"NetworkConfigurationPriority"}`
+		clock     = `"component":{"name":"ClockCtrlr"},"variable":{"name":"TimeSource"}`
 		accepted  = `{"attributeStatus":"Accepted",` + heartbeat + `}`
 		rejected  = `{"attributeStatus":"Rejected",` + priority + `}`
 	)
@@ -36,6 +37,7 @@ func TestSetVariablesIsFilteredByVariable(t *testing.T) {
 		`{"attributeValue":"60",` + heartbeat + `}`:                                         accepted,
 		`{"attributeValue":"1",` + priority + `}`:                                           rejected,
 		`{"attributeValue":"1",` + priority + `},{"attributeValue":"60",` + heartbeat + `}`: accepted + "," + rejected,
+		`{"attributeValue":"60",` + heartbeat + `},{"attributeValue":"NTP",` + clock + `}`:  accepted + `,{"attributeStatus":"Rejected",` + clock + `}`,
 	} {
 		h := newProxyHarness(t, codec.Version201)
 		h.interceptCall = func(call codec.Frame) string {
@@ -46,6 +48,6 @@ func TestSetVariablesIsFilteredByVariable(t *testing.T) {
 		reply := h.toUpstream[len(h.toUpstream)-1]
 		assert.Equal(t, "csms", reply.ID)
 		assert.JSONEq(t, `{"setVariableResult":[`+expected+`]}`, string(reply.Payload))
-		assert.NotContains(t, joinPayloads(h.sent), "NetworkConfigurationPriority")
+		assert.NotRegexp(t, "NetworkConfigurationPriority|ClockCtrlr", joinPayloads(h.sent))
 	}
 }
