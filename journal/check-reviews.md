@@ -4,6 +4,65 @@ A `Check-change:` trailer marks a commit that changes what a test or checker acc
 release cd1c64c, and of those without a trailer that edit a checker or replace lines of a test. Each review was by a model that wrote none of them.
 It judged by the diff whether a limit, wait, workload, seed, expected value or exemption is looser, whether the old check was wrong, and whether the new one is as strict.
 
+## The commits after d0925c94 up to 274c028f
+
+This review is model-made. It read the changes of the checkers, mutations, scripts and seed lists, and every replaced line of a test. Of the 23 commits with a trailer, none hides an exceeded cap
+as far as the experiments below show. It ran no sweep and no script, and of the mutations only three. Its timings are from a shared machine.
+
+### Looser than needed, and repaired
+
+| Commit | What it loosened | Repair |
+|---|---|---|
+| d12beaaf Let surviving owners witness what a restore has lost | `TestRestoreWithAWitnessRenewsMostOCPPChargers` tolerated five violations of any property in 40 schedules, also of P1. | It tolerates only the known fault's property and symptom, and passes. |
+| 34f71725 Let the other roles outvote one wrong source of time | The test of an admin's decision no longer had a dispute, so no test corrected a running store's clock during one. The trailer omits this. | The test of the dispute now ends it by a correction. |
+| 6173ad17 Follow the OCPP specification in four more places | The request that sets `ClockCtrlr` became a malformed one, so no test refused a well-formed one. | `TestSetVariablesIsFilteredByVariable` has that case. The rest of the commit follows OCPP, and is sound. |
+
+### Accepted, with a reservation
+
+| Commit | What it loosens | Verdict |
+|---|---|---|
+| 4a935db2 Keep heartbeats and lone messages from waiting on a lossy link | With zones, the cap history's dates may be wrong by a round trip for each fault, up to 0.5 s. | The lag is real, and `zones.md` states it. The tolerance is wider than its reason: only a change of leader lags, by half a round trip, and in one direction. It was not narrowed, since that needs long chaos runs. |
+| 34f71725 | After a reboot from wrong clocks, a later cap may be active until the dispute ends. | It was required to be active before, so this is no looser. But the trailer's "no cap starts early" is not asserted there. That assertion passed 7 of 7 runs. It was not added, since by the code it needs an api node or gateway to report its clock in time. |
+| 7398aa5e Drop a mutation of S19 that another clause masks | Removes a mutation. | It was never caught, so no check is lost. The reconciler's tests pass with it too: `followReleasedSteps` is untested, and redundant only by reasoning. |
+| 4966f914 Repeat no OCPP fallback that exceeds an offline limit after a takeover | A mutation removes two clauses instead of one. | The new clause masks the old one, so the old one has no mutation of its own. The new one has a pinned seed. |
+| ce37e1fc Adapt to OCPP models that take other profiles | A model with two periods holds 10 A instead of 16 A before a step. The expected failure for two stack levels has another case. | The first is sound: it held 20 A, and `ocpp.md` states the early step. The second trades one P1 fault for another that was safe before. That is listed and pinned, but that it is rarer is reasoned, not measured. |
+| 92f1438b Make the test of congested zones independent of the workload's cuts | No test on real processes bounds a safety cut on congested links any more. The network changed from 70 ms and 4% to 120 ms and 2%, which the trailer omits. | It hides no fault. In one run of 40 s each, the slowest of 63 cuts took 517 ms on the former network, and of 44 cuts 695 ms on the new one. A simulated link bounds each safety write. |
+| 4acf3a74, e6de5e6f: plans in the simulation and the verifier | P4 and P8 take ranks and ceilings from the owner. A new plan restarts the time to converge, twice at most. Schedules with departures run no stories. Under a total, P8 excuses any ranked vehicle without a fallback or floor. | The design counts a plan as operator rules, and the checkers compute fallbacks, floors and equal shares themselves. A wrong ranking is invisible to both, and only the nights judge it. The excuse under a total is wider than the design, and documented. 3,750 new schedules passed. |
+| 99bcd91b Keep the order through an edit | The offline fallbacks are not judged if a plan has changed within their two minutes. | Sound, by the same rule. It skipped 58 of 546 checks in 2,000 schedules. Without it, 2 of 12,000 schedules fail; in the one that was traced, the plan had changed 1 s earlier. It also skips the comparison with the offline limit, which each raise still gets. |
+
+### Sound
+
+| Commit | What it changes | Why it is sound |
+|---|---|---|
+| d12beaaf | The simulated admin resets the devices that the review names before it attests. P8's exemption is narrower. | An attestation states just that. With the former admin, 4,000 edit schedules violate none of P1, P3 and P5. Both cases without a witness are expected failures. |
+| a737c51d Make room for the step that a silent untrusted clock may miss | A mutation moves to a directed sequence. Three sequences save their cap 35 s later, which the trailer omits. | The mutation is caught by seed 2. With the former order, each sequence passes 10,000 schedules. |
+| 475c85a7, 40c6affd: offline limits in the simulation and the verifier | Below an offline limit, a fallback may differ from the configured one, and an idle charger may hold more than its target. | That is the feature. Vehicles' targets stay exact, S19 has new checks by the true fallbacks, and each exemption needs an offline limit. |
+| 27958287 Report OCPP connectors and sessions | A connector without a transaction demands its minimum, instead of its maximum or nothing. | It is admitted last, so it yields to a vehicle. `TestDoubtfulDemandGetsOnlySpareCurrent` requires that. |
+| 9d29133b Hold no limit for a follower that a majority outvotes | A diverged follower holds no limit. | The majority's state is intact, and the tests still require the hold for a leader. |
+| 6f39ce1f Raise the cluster version only at cluster finalize | Deletes the test of the automatic rise. | A rollback needs that change, and the finalization has its own tests. |
+| cb12150e Give gateways short-lived certificates for OCPP chargers | A revoked gateway is refused after 48 h instead of at once. A store's directory may hold the gateway CA's key, which the trailer omits. | The design asks for certificates that outlast a day without the store. The native case stays an expected failure. |
+| a74ffc48 Throttle only the writes that have caused a lag | A utility write must cause the lag for which it is throttled. | P6 requires it, and an expected failure became a test that must pass. |
+| 5dc76db8 Keep chargers unless another gateway does better | A gateway keeps its chargers if the owner is dead or only late. The flood's test is deleted with its subject. | Shedding is still required if a live owner is unreachable. `TestHandshakeDoesNotWaitForAnEarlierFloodFromItsHost` has the same flood, and must pass. |
+| d1041a36 Report a total as saved while only an owner's report is missing | `saved` instead of `blocked`. | Neither claims enforcement, and a new test keeps `blocked` for a blocker. |
+| 7a6508ae Count a negative meter reading as no load | -0.5 A is accepted. | An export is a valid reading, and a new test requires that it frees no more than 0 A. |
+
+### Without a trailer
+
+| Commit | What it changes | Verdict |
+|---|---|---|
+| f4a034c8 | The test of risks sets its departure after the arrival. | Accepted. In the former order, `vehicle.at_risk` comes once, as `not_plugged`, and not again when the reason changes. The manual promises no second event, but no test on real processes has that order now. |
+| f7901216, e8cb8f55 | One load script has 15,000 depots instead of 400. Another must pass with one core instead of three. | Stricter. The journal says that the former size passed before the fix. |
+| 480383c5, 54ab7712, 504a984a | Expected values of the forecast's capacity, of standby shares and of the handshake rate. | Each follows the behaviour that its commit changes. None is a promise. |
+| cc36c6c7, 279a187c | `--window` is exempt from the test of dropped values. Three tests skip unexported fields. | Sound. The flag appends each value, and those fields are in no file format. |
+
+These loosen nothing:
+
+- **Require more:** d87196fc, 39822aaf and 931b3679.
+- **Adapt a fixture, a text or a mutation:** d0a14d6e, 699abf6c, 9d755b53, f115be41, 7f19e023, dbc69312, d838ddbc, 4eb5ef2c, 40662653, 455394ce, f73ab6e2, 7fa64bbe, 8f20dfb9, 17e06fbd, cd89724e and f3eab49a.
+- **Pin new failures:** 0560a878.
+
+No seed has left `test/simulation/testdata`. Seed 7199 of `TestPlanOfflineSchedules` violated P4 at f3eab49a, with 6 A instead of 12 A under a total. It passes at 0429a875, and was not traced.
+
 ## The commits after 935a1abd up to d0925c94
 
 An independent review read the changes of the three checkers, the mutations, the scripts and the seed lists, every replaced line of the other tests except the rewritten
