@@ -77,6 +77,7 @@ func (p *handshakePacer) waitForPoller() {
 
 func (p *handshakePacer) close() {
 	p.stop()
+	p.queue.StopPacing()
 	p.probeReader.Close()
 	p.probeWriter.Close()
 }

@@ -107,10 +107,20 @@ func TestBacklogOfHandshakesShedsRoutineWrites(t *testing.T) {
 	require.ErrorContains(t, b.admitRoutineWrite(ctx, wire.Priority_PRIORITY_OPERATOR), "saturated")
 }
 
-func TestAdmittedHandshakeGetsAFullTimeout(t *testing.T) {
+func TestAdmittedHandshakeGetsAFullTimeoutEvenAfterClose(t *testing.T) {
 	pacer := newTestPacer(t)
 	pacer.start()
-	startTime, connection := time.Now(), &clientConnection{}
-	require.NoError(t, pacer.waitForTurn(connection))
-	assert.GreaterOrEqual(t, connection.deadline.Sub(startTime), readHeaderTimeout)
+	for range 3 {
+		startTime, connection := time.Now(), &clientConnection{}
+		require.NoError(t, pacer.waitForTurn(connection))
+		assert.GreaterOrEqual(t, connection.deadline.Sub(startTime), readHeaderTimeout)
+		pacer.close()
+	}
+}
+
+func TestCloseAdmitsTheWaitingHandshakes(t *testing.T) {
+	pacer := newTestPacer(t)
+	pacer.queueHandshakes(t, 3*handshakeBatchSize, func() {})
+	pacer.close()
+	assert.Zero(t, pacer.queue.GetWaitingCount())
 }

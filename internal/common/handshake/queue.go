@@ -47,6 +47,7 @@ type Queue struct {
 	// Arrivals is notified whenever a handshake starts to wait.
 	Arrivals     chan struct{}
 	waitingCount atomic.Int64
+	isUnpaced    atomic.Bool
 
 	mutex                     sync.Mutex
 	withTicket, withoutTicket class
@@ -126,7 +127,9 @@ func (c *Connection) Wait(config *tls.Config) (err error) {
 	if !c.enqueue(q.GetWaitingCount() > 0 && hasValidTicket(c.unread, config)) {
 		return ErrAbandoned
 	}
-	wait.Notify(q.Arrivals)
+	if wait.Notify(q.Arrivals); q.isUnpaced.Load() {
+		q.AdmitNext()
+	}
 	timeout := time.AfterFunc(MaxWait, func() {
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
@@ -192,6 +195,14 @@ func (q *Queue) AdmitNext() (isAdmitted bool) {
 		c.verdict <- ErrAbandoned
 	}
 	return false
+}
+
+// StopPacing admits all waiting handshakes, and each later one at once. Its caller no longer needs to call AdmitNext.
+func (q *Queue) StopPacing() {
+	q.isUnpaced.Store(true)
+	for q.AdmitNext() {
+		continue
+	}
 }
 
 func (q *Queue) popNext() *Connection {
