@@ -13,6 +13,7 @@ as far as the experiments below show. It ran no sweep and no script, and of the 
 
 | Commit | What it loosened | Repair |
 |---|---|---|
+| 5c94299a Order the api's handshakes like the gateway's | It dropped the case of a handshake after the listener's close, which the trailer omits. **That hid a regression:** a connection that an api node had accepted before its shutdown waited 4 s, and then failed. | `Queue.StopPacing` admits it at once, and the case is restored. The other deleted test is replaced in package `handshake`. |
 | d12beaaf Let surviving owners witness what a restore has lost | `TestRestoreWithAWitnessRenewsMostOCPPChargers` tolerated five violations of any property in 40 schedules, also of P1. | It tolerates only the known fault's property and symptom, and passes. |
 | 34f71725 Let the other roles outvote one wrong source of time | The test of an admin's decision no longer had a dispute, so no test corrected a running store's clock during one. The trailer omits this. | The test of the dispute now ends it by a correction. |
 | 6173ad17 Follow the OCPP specification in four more places | The request that sets `ClockCtrlr` became a malformed one, so no test refused a well-formed one. | `TestSetVariablesIsFilteredByVariable` has that case. The rest of the commit follows OCPP, and is sound. |
@@ -58,7 +59,7 @@ as far as the experiments below show. It ran no sweep and no script, and of the 
 These loosen nothing:
 
 - **Require more:** d87196fc, 39822aaf and 931b3679.
-- **Adapt a fixture, a text or a mutation:** d0a14d6e, 699abf6c, 9d755b53, f115be41, 7f19e023, dbc69312, d838ddbc, 4eb5ef2c, 40662653, 455394ce, f73ab6e2, 7fa64bbe, 8f20dfb9, 17e06fbd, cd89724e and f3eab49a.
+- **Adapt a fixture, a text or a mutation:** d0a14d6e, 699abf6c, 9d755b53, f115be41, 7f19e023, dbc69312, d838ddbc, 4eb5ef2c, 40662653, 455394ce, f73ab6e2, 7fa64bbe, 8f20dfb9, 17e06fbd, cd89724e, f3eab49a, 9778201f and e2818472.
 - **Pin new failures:** 0560a878.
 
 No seed has left `test/simulation/testdata`. Seed 7199 of `TestPlanOfflineSchedules` violated P4 at f3eab49a, with 6 A instead of 12 A under a total. It passes at 0429a875, and was not traced.
