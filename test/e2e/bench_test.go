@@ -110,7 +110,7 @@ func checkBenchRunsWorkload(t *testing.T, name string) {
 	assert.Zero(t, result.LeaseExpiryCount)
 	assert.Equal(t, name == workload.Storm, result.RecoveryChargerCount > 0)
 	assert.Equal(t, name == workload.Storm || name == workload.Restart, result.RecoveryMs > 0)
-	assert.Equal(t, name == workload.Outage || name == workload.Overload, len(result.Outages) > 0)
+	assert.Equal(t, name == workload.Outage || name == workload.Overload || name == workload.Starve, len(result.Outages) > 0)
 	assert.Equal(t, name == workload.Schedule, result.LateMs != nil)
 	assert.Positive(t, result.LinkBytesPerChargerDay)
 }
