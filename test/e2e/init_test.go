@@ -49,7 +49,7 @@ func TestInitIssuesClusterNodeAndChargerCredentials(t *testing.T) {
 	assert.Equal(t, "north-001", certificate.Subject.CommonName)
 	assert.Equal(t, publicKey, certificate.PublicKey)
 
-	output, err = runInit("charger", "north 001", keyFile)
+	output, err = runInit("charger", "north,001", keyFile)
 	assert.Error(t, err)
-	assert.Contains(t, output, "north 001")
+	assert.Contains(t, output, "north,001")
 }
