@@ -4,7 +4,7 @@ A `Check-change:` trailer marks a commit that changes what a test or checker acc
 release cd1c64c, and of those without a trailer that edit a checker or replace lines of a test. Each review was by a model that wrote none of them.
 It judged by the diff whether a limit, wait, workload, seed, expected value or exemption is looser, whether the old check was wrong, and whether the new one is as strict.
 
-## The commits after d0925c94 up to 274c028f
+## The commits after d0925c94 up to 7d2601f5
 
 This review is model-made. It read the changes of the checkers, mutations, scripts and seed lists, and every replaced line of a test. Of the 23 commits with a trailer, none hides an exceeded cap
 as far as the experiments below show. It ran no sweep and no script, and of the mutations only three. Its timings are from a shared machine.
@@ -59,9 +59,10 @@ as far as the experiments below show. It ran no sweep and no script, and of the 
 These loosen nothing:
 
 - **Require more:** d87196fc, 39822aaf and 931b3679.
-- **Adapt a fixture, a text or a mutation:** d0a14d6e, 699abf6c, 9d755b53, f115be41, 7f19e023, dbc69312, d838ddbc, 4eb5ef2c, 40662653, 455394ce, f73ab6e2, 7fa64bbe, 8f20dfb9, 17e06fbd, cd89724e, f3eab49a, 9778201f and e2818472.
+- **Adapt a fixture, a text or a mutation:** d0a14d6e, 699abf6c, 9d755b53, f115be41, 7f19e023, dbc69312, d838ddbc, 4eb5ef2c, 40662653, 455394ce, f73ab6e2, 7fa64bbe, 8f20dfb9, 17e06fbd, cd89724e, f3eab49a, 9778201f, e2818472, 43c3a265 and 7d2601f5.
 - **Pin new failures:** 0560a878.
 
+The repairs are c4247c4c and b7d4a493. They only require more, and no second model has reviewed them.
 No seed has left `test/simulation/testdata`. Seed 7199 of `TestPlanOfflineSchedules` violated P4 at f3eab49a, with 6 A instead of 12 A under a total. It passes at 0429a875, and was not traced.
 
 ## The commits after 935a1abd up to d0925c94
