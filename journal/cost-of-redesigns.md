@@ -37,3 +37,20 @@ In the worst second, convergence took 487 ms and a safety cut 442 ms. The server
 Both latencies are within the ranges of [43df515](cost-of-fixes.md), which used 63 to 64 KiB.
 
 `storm`, `flip`, OCPP and runs longer than a minute were not measured.
+
+## Energy, events and plans
+
+19ac5ef5 and 274c028f ran `peak` alternately, with 60,000 chargers for 30 s. Every run verified. Each cell has the former, then the latter.
+
+| Seed | Change p99, ms | Cut p99, ms | Cores | KiB per charger | `vcpu_wait_s` |
+|---|---|---|---|---|---|
+| 110471 | 11.66; 12.51 | 6.31; 8.08 | 7.45; 8.02 | 59.0; 63.6 | 16.3; 7.1 |
+| 110472 | 11.01; 11.03 | 6.56; 6.40 | 7.05; 7.15 | 58.3; 62.2 | 2.3; 1.9 |
+| 110473 | 11.56; 13.19 | 6.99; 9.16 | 7.40; 7.91 | 58.2; 63.2 | 8.4; 17.4 |
+| 110482 | 11.26; 12.07 | 6.80; 6.82 | 7.38; 7.95 | 58.4; 63.7 | 3.3; 2.5 |
+| 110483 | 11.51; 11.48 | 6.35; 6.28 | 7.32; 7.33 | 57.9; 63.2 | 2.3; 0.7 |
+
+Stores use 12% more CPU and 18% more memory, and controllers 11% and 15%. The latency was not traced. One pair of 20 s profiles points to the recording of energy and events:
+
+- In the stores, Pebble's compaction adds 1.4 s, and `recordstate.Apply` 1.1 s.
+- In the controllers, `recordReporter.collectReports` adds 1.15 s, half of it in `observeCaps`. The states of `events.Round` take 19 MB.

@@ -153,8 +153,14 @@ func (b *browser) typeText(name, text string) {
 // setValue is for selects and dates, whose keystrokes depend on the locale.
 func (b *browser) setValue(name, value string) {
 	b.t.Helper()
-	b.evaluate(`Object.assign(document.querySelector(%q), {value: %q}).dispatchEvent(new Event("input", {bubbles: true}))`,
-		fmt.Sprintf("[name=%q]", name), value)
+	selector := fmt.Sprintf("[name=%q]", name)
+	waitUntil(b.t, func() error {
+		if b.evaluate(`document.querySelector(%q) === null`, selector) == "true" {
+			return fmt.Errorf("the page has no %s", selector)
+		}
+		return nil
+	})
+	b.evaluate(`Object.assign(document.querySelector(%q), {value: %q}).dispatchEvent(new Event("input", {bubbles: true}))`, selector, value)
 }
 
 // listOverflowingElements returns the markup of what extends beyond a viewport of this width, or beyond its container.
