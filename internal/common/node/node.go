@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/veltra-depots/ampgrant/internal/common/batching"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 )
 
@@ -55,7 +56,10 @@ type Node struct {
 	Registry *prometheus.Registry
 	// Credentials is nil if Options.CredentialsDirectory is empty.
 	Credentials *pki.Credentials
+	// Batching follows the utilization of the CPU.
+	Batching *batching.Policy
 
+	stopBatching                func()
 	dialer                      net.Dialer
 	monitor                     *monitor
 	healthCheck, readinessCheck atomic.Pointer[func() error]
@@ -92,6 +96,7 @@ func Start(options Options) (*Node, error) {
 			return nil, fmt.Errorf("--metrics-listen %q: %w", options.MetricsAddress, err)
 		}
 	}
+	n.stopBatching = n.startBatching()
 	if n.Credentials != nil {
 		n.watchCredentials()
 	}
@@ -115,6 +120,7 @@ func (n *Node) loadCredentials(directory string, role pki.Role) error {
 
 // Close stops what Start has started.
 func (n *Node) Close() {
+	n.stopBatching()
 	n.certificates.stop()
 	if n.monitor != nil {
 		n.monitor.stop()

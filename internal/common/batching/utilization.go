@@ -1,0 +1,101 @@
+package batching
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wait"
+)
+
+const (
+	sampleInterval = 100 * time.Millisecond
+	// Scarcity is 0 up to spareUtilization, and 1 from scarceUtilization on. Above that, a thread usually waits longer
+	// for a processor than for a batch.
+	spareUtilization  = 0.55
+	scarceUtilization = 0.80
+	// smoothingFactor is the weight of one sample. Batching lowers the utilization that it follows, and with a larger
+	// factor that feedback would overshoot.
+	smoothingFactor = 0.15
+	// minScarcity ends the decay. The runtime rounds a shorter wait up to 1 ms.
+	minScarcity = 0.1
+)
+
+// FollowUtilization adjusts the scarcity until ctx ends. It fails if the kernel's counters cannot be read.
+func (p *Policy) FollowUtilization(ctx context.Context) error {
+	var filter scarcityFilter
+	previous, err := readCPUTimes()
+	for err == nil && wait.Sleep(ctx, sampleInterval) == nil {
+		var current cpuTimes
+		if current, err = readCPUTimes(); err == nil {
+			p.setScarcity(filter.addSample(current.computeUtilization(previous, runtime.GOMAXPROCS(0))))
+			previous = current
+		}
+	}
+	return err
+}
+
+type scarcityFilter struct {
+	average float64
+}
+
+func (f *scarcityFilter) addSample(utilization float64) (scarcity float64) {
+	target := min(max((utilization-spareUtilization)/(scarceUtilization-spareUtilization), 0), 1)
+	if f.average += smoothingFactor * (target - f.average); f.average < minScarcity {
+		return 0
+	}
+	return f.average
+}
+
+// cpuTimes has cumulative counters.
+type cpuTimes struct {
+	readAt         time.Time
+	processSeconds float64
+	// idleSeconds is by the number of each CPU on which the process may run. Unlike the busy times, which the kernel
+	// samples at its ticks, it is exact.
+	idleSeconds map[int64]float64
+}
+
+func readCPUTimes() (cpuTimes, error) {
+	var allowedCPUs unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowedCPUs); err != nil {
+		return cpuTimes{}, fmt.Errorf("read the CPU affinity: %w", err)
+	}
+	var processTime unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &processTime); err != nil {
+		return cpuTimes{}, fmt.Errorf("read the process's CPU time: %w", err)
+	}
+	files, err := procfs.NewDefaultFS()
+	if err != nil {
+		return cpuTimes{}, err
+	}
+	statistics, err := files.Stat()
+	times := cpuTimes{time.Now(), time.Duration(processTime.Nano()).Seconds(), map[int64]float64{}}
+	for number, cpu := range statistics.CPU {
+		if allowedCPUs.IsSet(int(number)) {
+			times.idleSeconds[number] = cpu.Idle + cpu.Iowait
+		}
+	}
+	return times, err
+}
+
+// computeUtilization returns the busy fraction of the allowed CPUs, or that of the process's own processorCount
+// if it is higher. The runtime derives that count from a container's CPU limit.
+func (t cpuTimes) computeUtilization(previous cpuTimes, processorCount int) float64 {
+	elapsedSeconds := t.readAt.Sub(previous.readAt).Seconds()
+	utilization := (t.processSeconds - previous.processSeconds) / elapsedSeconds / float64(processorCount)
+	var idleSeconds, totalSeconds float64
+	for number, seconds := range t.idleSeconds {
+		if previousSeconds, wasAllowed := previous.idleSeconds[number]; wasAllowed {
+			idleSeconds, totalSeconds = idleSeconds+seconds-previousSeconds, totalSeconds+elapsedSeconds
+		}
+	}
+	if totalSeconds == 0 {
+		return utilization
+	}
+	return max(utilization, 1-idleSeconds/totalSeconds)
+}

@@ -1,0 +1,25 @@
+package node
+
+import (
+	"context"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/veltra-depots/ampgrant/internal/common/batching"
+)
+
+// startBatching returns the function that stops the measurement of the CPU.
+func (n *Node) startBatching() (stop func()) {
+	n.Batching = batching.NewPolicy(0)
+	n.Registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "ampgrant_cpu_scarcity",
+		Help: "How long the node waits to collect batches: 0 with spare processors, and 1 at the longest intervals.",
+	}, n.Batching.GetScarcity))
+	ctx, cancel := context.WithCancel(context.Background())
+	go func() {
+		if err := n.Batching.FollowUtilization(ctx); err != nil {
+			n.Logger.Warn("batching does not follow the CPU's utilization", "error", err)
+		}
+	}()
+	return cancel
+}
