@@ -23,10 +23,35 @@ type usageByRole map[localcluster.Role]localcluster.Usage
 
 // Resources is the consumption of all processes of one role in the measured interval.
 type Resources struct {
-	// CPUCores is the mean.
-	CPUCores float64 `json:"cpu_cores"`
+	// CPUCores is the mean, and KernelCores its part in the kernel.
+	CPUCores    float64 `json:"cpu_cores"`
+	KernelCores float64 `json:"kernel_cores"`
+	// WaitingThreadCount is the mean number of threads that were ready to run but had no CPU.
+	WaitingThreadCount       float64 `json:"waiting_thread_count"`
+	ContextSwitchesPerSecond float64 `json:"context_switches_per_second"`
 	// RSSBytes is the highest sample.
 	RSSBytes int64 `json:"rss_bytes"`
+}
+
+func (r Resources) add(other Resources) Resources {
+	r.CPUCores += other.CPUCores
+	r.KernelCores += other.KernelCores
+	r.WaitingThreadCount += other.WaitingThreadCount
+	r.ContextSwitchesPerSecond += other.ContextSwitchesPerSecond
+	r.RSSBytes += other.RSSBytes
+	return r
+}
+
+// getRates returns what the time between two samples adds to the means over duration.
+func getRates(previous, current localcluster.Usage, duration time.Duration) Resources {
+	// A sum drops when a process exits.
+	getRate := func(previous, current float64) float64 { return max(0, current-previous) / duration.Seconds() }
+	return Resources{
+		CPUCores:                 getRate(previous.CPUSeconds, current.CPUSeconds),
+		KernelCores:              getRate(previous.KernelSeconds, current.KernelSeconds),
+		WaitingThreadCount:       getRate(previous.RunQueueSeconds, current.RunQueueSeconds),
+		ContextSwitchesPerSecond: getRate(float64(previous.ContextSwitchCount), float64(current.ContextSwitchCount)),
+	}
 }
 
 func measureResources(ctx context.Context, getUsage func() (usageByRole, error), start time.Time, duration time.Duration) (map[localcluster.Role]Resources, error) {
@@ -46,8 +71,7 @@ func measureResources(ctx context.Context, getUsage func() (usageByRole, error),
 		for role, usage := range current {
 			total := resources[role]
 			if previous != nil {
-				// The sum drops when a process of a running cluster exits.
-				total.CPUCores += max(0, usage.CPUSeconds-previous[role].CPUSeconds) / duration.Seconds()
+				total = total.add(getRates(previous[role], usage, duration))
 			}
 			total.RSSBytes = max(total.RSSBytes, usage.RSSBytes)
 			resources[role] = total

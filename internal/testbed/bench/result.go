@@ -117,11 +117,12 @@ func (r *Result) Format() string {
 	fmt.Fprintf(&text, "sender lag p50 %.2f, p99 %.2f, max %.1f ms; %d retries; status 429 for %d safety, %d utility, %d operator writes\n\n",
 		lag.P50, lag.P99, lag.Max, r.Load.RetryCount, rejected[rules.TierSafety], rejected[rules.TierUtility], rejected[rules.TierOperator])
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "ROLE\tCPU (cores)\tRSS (MiB)")
+	fmt.Fprintln(table, "ROLE\tCPU (cores)\tRSS (MiB)\tKERNEL (cores)\tWAITING THREADS\tCONTEXT SWITCHES/s")
 	for _, role := range slices.Sorted(maps.Keys(r.Roles)) {
-		fmt.Fprintf(table, "%s\t%.2f\t%d\n", role, r.Roles[role].CPUCores, r.Roles[role].RSSBytes>>20)
+		used := r.Roles[role]
+		fmt.Fprintf(table, "%s\t%.2f\t%d\t%.2f\t%.2f\t%.0f\n", role, used.CPUCores, used.RSSBytes>>20, used.KernelCores, used.WaitingThreadCount, used.ContextSwitchesPerSecond)
 	}
-	fmt.Fprintf(table, "all servers\t%.2f\t%d\n", r.ServerCPUCores, r.ServerRSSBytes>>20)
+	fmt.Fprintf(table, "all servers\t%.2f\t%d\t\n", r.ServerCPUCores, r.ServerRSSBytes>>20)
 	if len(r.Abuse) > 0 {
 		fmt.Fprintln(table, "\nABUSE\tSUCCEEDED\tSTATUS 429\tLONGEST GAP (ms)")
 	}

@@ -87,7 +87,6 @@ func (s *generatorSummary) add(other *generatorSummary) {
 	s.LinkBytes += other.LinkBytes
 	s.RecoveryMs = max(s.RecoveryMs, other.RecoveryMs)
 	for role, resources := range other.Resources {
-		total := s.Resources[role]
-		s.Resources[role] = Resources{CPUCores: total.CPUCores + resources.CPUCores, RSSBytes: total.RSSBytes + resources.RSSBytes}
+		s.Resources[role] = s.Resources[role].add(resources)
 	}
 }

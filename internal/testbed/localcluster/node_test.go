@@ -81,7 +81,7 @@ func TestUsageIncludesExitedProcesses(t *testing.T) {
 	node, _ := startShellNode(t, "while :; do :; done")
 	require.Eventually(t, func() bool {
 		usage, err := node.GetUsage()
-		return err == nil && usage.CPUSeconds > expectedCPUSeconds && usage.RSSBytes > 0
+		return err == nil && usage.CPUSeconds > expectedCPUSeconds && usage.RSSBytes > 0 && usage.ContextSwitchCount > 0
 	}, waitTimeout, time.Millisecond)
 
 	require.NoError(t, node.Restart())

@@ -12,13 +12,22 @@ type Usage struct {
 	// CPUSeconds is user and system time since the cluster started, including
 	// that of processes that have exited.
 	CPUSeconds float64
+	// KernelSeconds is the system time, and RunQueueSeconds the time for which threads were ready to run but had no CPU.
+	// They and ContextSwitchCount cover only the processes that are running.
+	KernelSeconds, RunQueueSeconds float64
+	ContextSwitchCount             uint64
 	// RSSBytes is the current resident memory.
 	RSSBytes int64
 }
 
 // Add returns the sum of u and other.
 func (u Usage) Add(other Usage) Usage {
-	return Usage{CPUSeconds: u.CPUSeconds + other.CPUSeconds, RSSBytes: u.RSSBytes + other.RSSBytes}
+	u.CPUSeconds += other.CPUSeconds
+	u.KernelSeconds += other.KernelSeconds
+	u.RunQueueSeconds += other.RunQueueSeconds
+	u.ContextSwitchCount += other.ContextSwitchCount
+	u.RSSBytes += other.RSSBytes
+	return u
 }
 
 // GetUsage returns the node's consumption.
@@ -58,7 +67,18 @@ func ReadProcessUsage(pid int) (Usage, error) {
 	if err != nil {
 		return Usage{}, err
 	}
-	return Usage{CPUSeconds: stat.CPUTime(), RSSBytes: int64(stat.ResidentMemory())}, nil
+	threads, err := procfs.AllThreads(pid)
+	if err != nil {
+		return Usage{}, err
+	}
+	usage := Usage{CPUSeconds: stat.CPUTime(), KernelSeconds: procfs.ProcStat{STime: stat.STime}.CPUTime(), RSSBytes: int64(stat.ResidentMemory())}
+	for _, thread := range threads {
+		// A thread that has just exited counts as zero.
+		schedstat, _ := thread.Schedstat()
+		usage.RunQueueSeconds += time.Duration(schedstat.WaitingNanoseconds).Seconds()
+		usage.ContextSwitchCount += schedstat.RunTimeslices
+	}
+	return usage, nil
 }
 
 // GetUsage returns the sum over the nodes that have one of the roles, or over all

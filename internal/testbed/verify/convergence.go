@@ -25,6 +25,7 @@ type change struct {
 	// affectedCount counts the affected chargers, and pendingCount those of them
 	// that have not converged.
 	affectedCount, pendingCount int
+	grants                      grantTimes
 }
 
 // pastTarget is a reference target that a charger had since its oldest pending change.
@@ -267,6 +268,9 @@ func (r *referenceReplay) compareLimit(index int, now int64) {
 		matchesLater = matchesLater || config.holdsTarget(s, past.amps)
 		if past.change != nil && (matchesNewest || matchesLater && isUnderGrant && past.change.isReflectedBy(applied)) {
 			tracked.pastTargets[i].change = nil
+			if past.change.isReflectedBy(applied) {
+				past.change.grants.add(applied.time)
+			}
 			if past.change.pendingCount--; past.change.pendingCount == 0 {
 				past.change.end = now
 			}

@@ -28,6 +28,7 @@ func summarizeSamples(samples []sample) Distribution {
 type result struct {
 	sample
 	write          *write
+	grants         grantTimes
 	isScheduled    bool
 	isReading      bool
 	isAffecting    bool
@@ -41,7 +42,7 @@ func (c *depotChecker) listResults(changes []*change) []result {
 		if !c.run.measured.contains(measured.start) || measured.isPlan || measured.write != nil && measured.write.outcome != outcomeAcknowledged {
 			continue
 		}
-		r := result{sample: sample{start: measured.start}, write: measured.write, isScheduled: measured.isScheduled, isReading: measured.isReading, isAffecting: measured.affectedCount > 0}
+		r := result{sample: sample{start: measured.start}, write: measured.write, grants: measured.grants, isScheduled: measured.isScheduled, isReading: measured.isReading, isAffecting: measured.affectedCount > 0}
 		if r.isAffecting {
 			r.latency = measured.end - measured.start
 		}
@@ -65,7 +66,9 @@ func mergeByWrite(results []result) []result {
 			continue
 		}
 		last := &merged[len(merged)-1]
-		last.latency = max(last.latency, next.latency)
+		if next.latency > last.latency {
+			last.latency, last.grants = next.latency, next.grants
+		}
 		last.isAffecting = last.isAffecting || next.isAffecting
 		last.isUnmeasurable = last.isUnmeasurable || next.isUnmeasurable
 	}
@@ -157,6 +160,7 @@ func (b *figureBuilder) computeFigures(log *ruleLog, results *checkResults) {
 	convergence := selectSamples(changes, b.isInConvergenceFigure)
 	cuts, arrivals := selectSamples(mergeByWrite(b.cuts), nil), selectSamples(b.arrivals, nil)
 	report.ConvergenceMs, report.SafetyCutMs, report.PlugToLimitMs = summarizeSamples(convergence), summarizeSamples(cuts), summarizeSamples(arrivals)
+	report.ConvergenceStagesMs = computeStages(changes, b.isInConvergenceFigure)
 	report.HottestDepotConvergenceMs = summarizeSamples(selectSamples(b.hottestWrites, b.isInConvergenceFigure))
 	if b.options.ListOutages || b.options.MeasureOutages {
 		// A client that waits for enforcement cannot tell a slow answer from a failed api node.

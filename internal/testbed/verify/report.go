@@ -92,7 +92,8 @@ type Figures struct {
 	// the history ends within a second of them.
 	UnmeasuredChangeCount int `json:"unmeasured_change_count"`
 
-	ConvergenceMs Distribution `json:"convergence_ms"`
+	ConvergenceMs       Distribution      `json:"convergence_ms"`
+	ConvergenceStagesMs ConvergenceStages `json:"convergence_stages_ms,omitzero"`
 	// HealthyConvergenceMs covers the changes outside faults. P4 limits its p99.
 	HealthyConvergenceMs      Distribution `json:"healthy_convergence_ms"`
 	HottestDepotID            string       `json:"hottest_depot_id"`

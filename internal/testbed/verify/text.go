@@ -76,6 +76,9 @@ func (r *Report) FormatFigures() string {
 		writeRow(outage.Fault+": safety cut", outage.SafetyCutMs)
 	}
 	table.Flush()
+	if stages := r.ConvergenceStagesMs; stages != (ConvergenceStages{}) {
+		fmt.Fprintf(&text, "a typical change: %s\nthe slowest 1%%: %s\n", stages.Typical, stages.Slowest)
+	}
 	fmt.Fprintf(&text, "%d chargers, %.1f s, %.0f changes/s (%.1f%% without effect), %.0f grants/s (%.0f renewals/s)\n",
 		r.ChargerCount, r.DurationSeconds, r.ChangesPerSecond, 100*r.NoEffectFraction, r.GrantsPerSecond, r.RenewalsPerSecond)
 	fmt.Fprintf(&text, "utilization %.2f%%, mismatch %.3f%%, %d failed writes, %d lease expiries, %d vehicles stopped\n",
@@ -90,6 +93,10 @@ func (r *Report) FormatFigures() string {
 		fmt.Fprintf(&text, "%d hosts, clock error %.2f ms\n", r.HostCount, r.ClockErrorMs)
 	}
 	return text.String()
+}
+
+func (s Stages) String() string {
+	return fmt.Sprintf("send %.1f, decide %.1f, release %.1f, deliver %.1f ms", s.Send, s.Decide, s.Release, s.Deliver)
 }
 
 func formatMs(milliseconds float64) string {
