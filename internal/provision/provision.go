@@ -73,6 +73,9 @@ func AddNode(directory Directory, role pki.Role, name string, options pki.LeafOp
 			return fmt.Errorf("find the other gateways' hosts, since --gateway-hosts is not given: %w", err)
 		}
 	}
+	if err := checkExclusiveHosts(directory, role, name, options.Hosts); err != nil {
+		return err
+	}
 	return writeCredentials(directory, authority, role, name, options)
 }
 
@@ -83,6 +86,9 @@ func listGatewayHosts(directory Directory) (hosts []string, err error) {
 		return nil, err
 	}
 	for _, node := range nodes {
+		if node.Role != pki.RoleGateway {
+			continue
+		}
 		nodeHosts, err := pki.ReadGatewayHosts(directory.GetCredentialsPath(node.Name))
 		if err != nil {
 			return nil, err

@@ -50,6 +50,12 @@ func renewNodes(directory Directory, names []string, options pki.LeafOptions, is
 		if index < 0 {
 			return nil, fmt.Errorf(`node %q has no certificate in %q; issue one with "ampgrant init node"`, name, directory.GetCredentialsPath(name))
 		}
+		if nodes[index].Role == pki.RoleSite && isLeaked {
+			return nil, fmt.Errorf(`chargers accept the old key of the site %q under its names; issue other names with "ampgrant init site %s --name NEW"`, name, nodes[index].DepotID)
+		}
+		if err := checkExclusiveHosts(directory, nodes[index].Role, name, options.Hosts); err != nil {
+			return nil, err
+		}
 		if nodes[index].Role != pki.RoleGateway {
 			continue
 		}

@@ -169,7 +169,7 @@ func (n *Node) watchCredentials() {
 		}
 		return 1
 	})
-	if n.Credentials.Role == pki.RoleGateway {
+	if n.Credentials.Role.ServesChargers() {
 		for index, credential := range []string{"certificate", "password"} {
 			addGauge("ampgrant_gateway_previous_ca_connections",
 				"Connections of chargers that the last step of a CA rotation may lock out. Those with a password count until that step.",

@@ -2,7 +2,6 @@ package pki
 
 import (
 	"crypto"
-	"crypto/rand"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -70,8 +69,7 @@ func NewAuthority() (*Authority, error) {
 // credentials could otherwise forge any charger's session. It also creates the P-256
 // CAs if they are missing. All gateways and the charger issuer then need new files.
 func (a *Authority) PrepareGatewayRenewal() error {
-	a.ticketSecret = make([]byte, ticketSecretBytes)
-	rand.Read(a.ticketSecret)
+	a.ticketSecret = generateTicketSecret()
 	for _, set := range a.listTrustedSets() {
 		if err := set.addMissingCAs(); err != nil {
 			return err
@@ -106,7 +104,7 @@ func (a *Authority) IssueNode(role Role, name string, options LeafOptions) (*Cre
 }
 
 // ReissueNode replaces the credentials in directory, which may have expired. The node
-// keeps its role and name, its hosts unless options has some, and its key if keepKey is set.
+// keeps its role, name and depot, its hosts unless options has some, and its key if keepKey is set.
 func (a *Authority) ReissueNode(directory string, keepKey bool, options LeafOptions) error {
 	var existing []*x509.Certificate
 	key := generateEd25519Key()
@@ -125,17 +123,18 @@ func (a *Authority) ReissueNode(directory string, keepKey bool, options LeafOpti
 	if err != nil {
 		return fmt.Errorf("read credentials in %q: %w", directory, err)
 	}
-	role, name, err := parseSubject(existing[0])
+	identity, err := parseSubject(existing[0])
 	if err != nil {
 		return err
 	}
+	options.DepotID = identity.DepotID
 	if keepKey && options.Validity == 0 {
 		// Only a new key gets a new expiry time.
 		options.notBefore, options.Validity = existing[0].NotBefore, max(time.Until(existing[0].NotAfter), time.Second)
 	} else if options.KeepsValidity {
 		options.Validity = max(existing[0].NotAfter.Sub(existing[0].NotBefore)-maxClockSkew, time.Second)
 	}
-	files, err := a.buildNodeFiles(role, name, key, options)
+	files, err := a.buildNodeFiles(identity.Role, identity.Name, key, options)
 	if err != nil {
 		return err
 	}
@@ -146,9 +145,14 @@ func (a *Authority) buildNodeFiles(role Role, name string, key crypto.Signer, op
 	if !slices.Contains(NodeRoles, role) {
 		return nil, fmt.Errorf("role %q is not one of %v", role, NodeRoles)
 	}
-	if role == RoleGateway {
+	switch role {
+	case RoleGateway:
 		options.generations = a.rotation.GatewayGenerations
-	} else {
+	case RoleSite:
+		if err := checkSiteOptions(options); err != nil {
+			return nil, err
+		}
+	default:
 		options.Hosts = nil
 	}
 	pair, err := a.getIssuingSet().node.issueKeyPair(role, name, key, options)
@@ -163,7 +167,11 @@ func (a *Authority) buildNodeFiles(role Role, name string, key crypto.Signer, op
 	}
 	switch role {
 	case RoleGateway:
-		err = a.addGatewayFiles(files, name, key, options)
+		files.addTicketSecret(a.ticketSecret)
+		err = a.addGatewayFiles(files, role, name, key, options)
+	case RoleSite:
+		files.addTicketSecret(generateTicketSecret())
+		err = a.addGatewayFiles(files, role, name, key, options)
 	case RoleStore:
 		a.addStoreFiles(files)
 	default:
@@ -171,24 +179,23 @@ func (a *Authority) buildNodeFiles(role Role, name string, key crypto.Signer, op
 	return files, err
 }
 
-// addGatewayFiles adds what a gateway shows to chargers. That comes from the oldest
+// addGatewayFiles adds what a gateway or a site shows to chargers. That comes from the oldest
 // trusted generation, which is the only one that every charger trusts.
-func (a *Authority) addGatewayFiles(files fileSet, name string, key crypto.Signer, options LeafOptions) error {
-	files.addTicketSecret(a.ticketSecret)
+func (a *Authority) addGatewayFiles(files fileSet, role Role, name string, key crypto.Signer, options LeafOptions) error {
 	oldest := a.listTrustedSets()[0]
 	if oldest.gateway != nil {
 		p256Options := options
 		if oldest.hasOnlineGatewayCA() {
-			p256Options.Validity = ShortCertificateValidity
+			p256Options.Validity = role.getShortValidity()
 		}
-		pair, err := oldest.gateway.issueKeyPair(RoleGateway, name, generateP256Key(), p256Options)
+		pair, err := oldest.gateway.issueKeyPair(role, name, generateP256Key(), p256Options)
 		if err != nil {
 			return err
 		}
 		files.addKeyPair(gatewayFile, pair)
 	}
 	if a.rotation.Step == StepIssue {
-		pair, err := oldest.node.issueKeyPair(RoleGateway, name, key, options)
+		pair, err := oldest.node.issueKeyPair(role, name, key, options)
 		if err != nil {
 			return err
 		}

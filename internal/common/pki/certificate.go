@@ -34,8 +34,10 @@ type LeafOptions struct {
 	// notBefore is the present if it is zero.
 	notBefore time.Time
 	// Hosts are the DNS names and IP addresses under which chargers that verify a
-	// host name reach a gateway. Other roles ignore them.
+	// host name reach a gateway or a site. Other roles ignore them.
 	Hosts []string
+	// DepotID is required for a site. Other roles ignore it.
+	DepotID string
 	// generations is set for gateways only.
 	generations charger.Generations
 }
@@ -91,6 +93,9 @@ func (p *keyPair) signLeaf(role Role, name string, publicKey crypto.PublicKey, o
 		return nil, fmt.Errorf("certificate validity %v must be positive", options.Validity)
 	}
 	template := newTemplate(pkix.Name{CommonName: name, OrganizationalUnit: []string{string(role)}}, leafValidityYears)
+	if role == RoleSite {
+		template.Subject.Locality = []string{options.DepotID}
+	}
 	if !options.notBefore.IsZero() {
 		template.NotBefore = options.notBefore
 	}
@@ -108,7 +113,7 @@ func (p *keyPair) signLeaf(role Role, name string, publicKey crypto.PublicKey, o
 	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
 	if role != RoleCharger {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
-		template.DNSNames = []string{role.getServerName()}
+		template.DNSNames = []string{role.getNodeServerName(name)}
 	}
 	for _, host := range options.Hosts {
 		if ip := net.ParseIP(host); ip != nil {
@@ -138,7 +143,7 @@ func (p *keyPair) issueKeyPair(role Role, name string, key crypto.Signer, option
 func listHosts(certificate *x509.Certificate) []string {
 	var hosts []string
 	for _, name := range certificate.DNSNames {
-		if name != RoleGateway.getServerName() {
+		if name != RoleGateway.getServerName() && name != GetSiteServerName(certificate.Subject.CommonName) {
 			hosts = append(hosts, name)
 		}
 	}

@@ -14,10 +14,12 @@ import (
 )
 
 // Credentials identify one node and let it verify its peers. They are safe for
-// concurrent use, and all but Role and Name can change while the node runs.
+// concurrent use, and all but Role, Name and DepotID can change while the node runs.
 type Credentials struct {
 	Role Role
 	Name string
+	// DepotID is set for a site.
+	DepotID string
 
 	current     atomic.Pointer[parsedCredentials]
 	revokedKeys atomic.Pointer[map[KeyID]bool]
@@ -35,7 +37,7 @@ type parsedCredentials struct {
 	files    fileSet
 	identity Peer
 	node     tls.Certificate
-	// Only a gateway has these two, and p256 is nil in credentials of the first release.
+	// Only a gateway or a site has these two, and p256 is nil in credentials of the first release.
 	forChargers *tls.Certificate
 	p256        *tls.Certificate
 	// extendedP256 is the store's latest extension of p256, or nil.
@@ -72,7 +74,7 @@ func newCredentials(files fileSet) (*Credentials, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Credentials{Role: parsed.identity.Role, Name: parsed.identity.Name, watches: map[*peerWatch]struct{}{}}
+	c := &Credentials{Role: parsed.identity.Role, Name: parsed.identity.Name, DepotID: parsed.identity.DepotID, watches: map[*peerWatch]struct{}{}}
 	c.current.Store(parsed)
 	c.revokedKeys.Store(&map[KeyID]bool{})
 	return c, nil
@@ -102,7 +104,7 @@ func parseCredentials(files fileSet) (*parsedCredentials, error) {
 	}
 	// During a rotation, the last charger CA is the newest.
 	p.required = slices.Concat(chains[0], chargerCAs[len(chargerCAs)-1:])
-	if p.identity.Role == RoleGateway {
+	if p.identity.Role.ServesChargers() {
 		p.parseGatewayFiles(&parser)
 	}
 	if p.identity.Role == RoleStore {
@@ -162,6 +164,9 @@ func (c *Credentials) installFiles(files fileSet) error {
 	if identity := parsed.identity; identity.Role != c.Role || identity.Name != c.Name {
 		return fmt.Errorf("node.crt is for %s %q, expected %s %q", identity.Role, identity.Name, c.Role, c.Name)
 	}
+	if parsed.identity.DepotID != c.DepotID {
+		return fmt.Errorf("node.crt is for the depot %q, expected %q", parsed.identity.DepotID, c.DepotID)
+	}
 	if parsed.p256 == nil && c.HasP256Certificate() {
 		return fmt.Errorf("%s.crt: no such file", gatewayFile)
 	}
@@ -179,7 +184,7 @@ func (c *Credentials) GetKeyID() KeyID {
 }
 
 // GetTicketSecret returns the 32 random bytes that all gateways share, from which
-// they derive the keys of TLS session tickets. It is nil for other roles.
+// they derive the keys of TLS session tickets. A site has its own, and other roles none.
 func (c *Credentials) GetTicketSecret() []byte {
 	return c.current.Load().ticketSecret
 }
@@ -307,16 +312,15 @@ func ReadNodeCertificate(directory string) (Peer, []byte, error) {
 	if parser.err != nil {
 		return Peer{}, nil, fmt.Errorf("read credentials in %q: %w", directory, parser.err)
 	}
-	role, name, err := parseSubject(certificates[0])
-	keyID := getKeyID(certificates[0])
-	return Peer{Role: role, Name: name, DeviceID: keyID[:]}, content, err
+	identity, err := parseSubject(certificates[0])
+	return identity, content, err
 }
 
-// ReadGatewayHosts returns the LeafOptions.Hosts of a gateway's credentials directory. It verifies
+// ReadGatewayHosts returns the LeafOptions.Hosts of a gateway's or a site's credentials directory. It verifies
 // nothing, and needs no private key.
 func ReadGatewayHosts(directory string) ([]string, error) {
 	content, err := os.ReadFile(filepath.Join(directory, gatewayFile+".crt"))
-	if errors.Is(err, os.ErrNotExist) { // Only a gateway has this file, and only if its authority has a CA for P-256.
+	if errors.Is(err, os.ErrNotExist) { // Only these roles have this file, and only if their authority has a CA for P-256.
 		return nil, nil
 	}
 	if err != nil {

@@ -3,8 +3,8 @@
 // A cluster has an Ed25519 certificate authority (CA) for nodes and one for chargers.
 // For chargers without Ed25519, it has a P-256 CA for gateways and one for chargers.
 // Each signs leaf certificates directly, so a full handshake verifies a single
-// certificate signature. A leaf's subject holds the role (organizational unit) and
-// the name (common name). A role is valid only under its own CA, so whoever holds
+// certificate signature. A leaf's subject holds the role (organizational unit), the name
+// (common name) and a site's depot (locality). A role is valid only under its own CA, so whoever holds
 // a charger CA's key cannot create a node.
 package pki
 
@@ -26,11 +26,12 @@ const (
 	RoleController Role = "controller"
 	RoleGateway    Role = "gateway"
 	RoleAPI        Role = "api"
+	RoleSite       Role = "site"
 	RoleCharger    Role = "charger"
 )
 
 // NodeRoles lists the roles that the node CA issues.
-var NodeRoles = []Role{RoleStore, RoleController, RoleGateway, RoleAPI}
+var NodeRoles = []Role{RoleStore, RoleController, RoleGateway, RoleAPI, RoleSite}
 
 // The common names of the CAs.
 const (
@@ -43,7 +44,7 @@ const (
 // role. Clients verify it instead of a host name, so a node may change its
 // address and a charger may resume a session at any gateway.
 func (r Role) getServerName() string {
-	return string(r) + ".ampgrant"
+	return string(r) + serverNameSuffix
 }
 
 // getCAName returns the name of the CA that may issue this role, or "" for an
@@ -64,6 +65,8 @@ type Peer struct {
 	Role Role
 	// Name is the node's name or the charger's id.
 	Name string
+	// DepotID is the only depot of a site, and empty for other roles.
+	DepotID string
 	// DeviceID is the KeyID of the certificate's key (S12).
 	DeviceID []byte
 	// CAKeyID and ExpiryTime are zero for a peer that has authenticated without a certificate.
@@ -84,23 +87,26 @@ func GetPeer(state tls.ConnectionState) (Peer, error) {
 // getIdentity reads the identity in a verified chain, which ends at its CA.
 func getIdentity(chain []*x509.Certificate) (Peer, error) {
 	leaf, ca := chain[0], chain[len(chain)-1]
-	role, name, err := parseSubject(leaf)
+	peer, err := parseSubject(leaf)
 	if err != nil {
 		return Peer{}, err
 	}
-	if role.getCAName() != ca.Subject.CommonName {
-		return Peer{}, fmt.Errorf("certificate of %q has role %q, which %q may not issue", name, role, ca.Subject.CommonName)
+	if peer.Role.getCAName() != ca.Subject.CommonName {
+		return Peer{}, fmt.Errorf("certificate of %q has role %q, which %q may not issue", peer.Name, peer.Role, ca.Subject.CommonName)
 	}
-	deviceID := getKeyID(leaf)
-	return Peer{Role: role, Name: name, DeviceID: deviceID[:], CAKeyID: getKeyID(ca), ExpiryTime: leaf.NotAfter}, nil
+	peer.CAKeyID, peer.ExpiryTime = getKeyID(ca), leaf.NotAfter
+	return peer, nil
 }
 
-func parseSubject(leaf *x509.Certificate) (role Role, name string, err error) {
+// parseSubject returns the identity that leaf claims, without CAKeyID and ExpiryTime.
+func parseSubject(leaf *x509.Certificate) (Peer, error) {
 	name, units := leaf.Subject.CommonName, leaf.Subject.OrganizationalUnit
 	if name == "" || len(units) != 1 {
-		return "", "", fmt.Errorf("certificate subject %q must have a name and exactly one role", leaf.Subject)
+		return Peer{}, fmt.Errorf("certificate subject %q must have a name and exactly one role", leaf.Subject)
 	}
-	return Role(units[0]), name, nil
+	role, keyID := Role(units[0]), getKeyID(leaf)
+	depotID, err := parseDepotID(role, leaf)
+	return Peer{Role: role, Name: name, DepotID: depotID, DeviceID: keyID[:]}, err
 }
 
 func getPeerWithRole(state tls.ConnectionState, allowed ...Role) (Peer, error) {

@@ -72,11 +72,11 @@ func (c *Credentials) GetShortLivedCertificate(now time.Time) (certificate *x509
 	if shown == nil || !isShortLived(shown.Leaf) {
 		return nil, false
 	}
-	return shown.Leaf, shown == current.p256 || shown.Leaf.NotAfter.Sub(now) < ShortCertificateValidity-extensionInterval
+	return shown.Leaf, shown == current.p256 || shown.Leaf.NotAfter.Sub(now) < c.Role.getShortValidity()-extensionInterval
 }
 
-// ExtendGatewayCertificate signs the DER certificate of gateway again, with its key and names, until ShortCertificateValidity
-// after now. c is a store's. The certificate may have expired.
+// ExtendGatewayCertificate signs the DER certificate of gateway, which may be a site, again with its key and names, until
+// ShortCertificateValidity or SiteCertificateValidity after now. c is a store's. The certificate may have expired.
 func (c *Credentials) ExtendGatewayCertificate(gateway Peer, der []byte, now time.Time) ([]byte, error) {
 	if err := c.CheckPeer(gateway); err != nil {
 		return nil, err
@@ -85,12 +85,16 @@ func (c *Credentials) ExtendGatewayCertificate(gateway Peer, der []byte, now tim
 	if err != nil {
 		return nil, err
 	}
-	if name := certificate.Subject.CommonName; gateway.Role != RoleGateway || name != gateway.Name {
-		return nil, fmt.Errorf("certificate is for gateway %q, but the caller is %s %q", name, gateway.Role, gateway.Name)
+	subject, err := parseSubject(certificate)
+	if err != nil {
+		return nil, err
+	}
+	if subject.Role != gateway.Role || subject.Name != gateway.Name || subject.DepotID != gateway.DepotID {
+		return nil, fmt.Errorf("certificate is for %s %q, but the caller is %s %q", subject.Role, subject.Name, gateway.Role, gateway.Name)
 	}
 	for _, ca := range c.current.Load().gatewayCAs {
 		if !certificate.IsCA && certificate.CheckSignatureFrom(ca.certificate) == nil {
-			certificate.SerialNumber, certificate.NotAfter = nil, now.Add(ShortCertificateValidity)
+			certificate.SerialNumber, certificate.NotAfter = nil, now.Add(gateway.Role.getShortValidity())
 			return x509.CreateCertificate(rand.Reader, certificate, ca.certificate, certificate.PublicKey, ca.key)
 		}
 	}

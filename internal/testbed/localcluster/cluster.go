@@ -130,7 +130,13 @@ func (c *Cluster) prepare() error {
 			return err
 		}
 	}
-	return runConcurrently(c.GetNodes(), c.prepareNode)
+	// A new node's hosts are compared with the files of the others, which must be complete.
+	for _, node := range c.GetNodes() {
+		if err := c.prepareNode(node); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *Cluster) launch(ctx context.Context) error {

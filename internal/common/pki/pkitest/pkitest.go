@@ -33,6 +33,14 @@ func (a *Authority) NewCredentials(role pki.Role, name string) *pki.Credentials 
 	return credentials
 }
 
+// NewSiteCredentials issues the credentials of the site "site-DEPOT".
+func (a *Authority) NewSiteCredentials(depotID string) *pki.Credentials {
+	a.t.Helper()
+	credentials, err := a.IssueNode(pki.RoleSite, "site-"+depotID, pki.LeafOptions{DepotID: depotID})
+	require.NoError(a.t, err)
+	return credentials
+}
+
 // NewChargerConfig returns the TLS client configuration of a new device.
 func (a *Authority) NewChargerConfig(chargerID string) *tls.Config {
 	a.t.Helper()
