@@ -59,20 +59,24 @@ func (p *Poller) Add(descriptor int) error {
 
 // Run calls handle with batches of readable descriptors. It returns nil when ctx ends.
 func (p *Poller) Run(ctx context.Context, handle func(descriptors []int)) error {
+	return p.RunBatches(ctx, PollBatchSize, handle)
+}
+
+// RunBatches is Run with up to batchSize descriptors in a batch.
+func (p *Poller) RunBatches(ctx context.Context, batchSize int, handle func(descriptors []int)) error {
 	raw, err := p.notifier.SyscallConn()
 	if err != nil {
 		return err
 	}
 	defer context.AfterFunc(ctx, func() { _ = p.notifier.SetReadDeadline(time.Now()) })()
-	var events [PollBatchSize]unix.EpollEvent
-	var descriptors [PollBatchSize]int
+	events, descriptors := make([]unix.EpollEvent, batchSize), make([]int, batchSize)
 	var callErr error
 	err = raw.Read(func(notifier uintptr) (isDone bool) {
 		// Consuming the notifier's event disarms it.
-		_, callErr = pollEvents(int(notifier), events[:])
+		_, callErr = pollEvents(int(notifier), events)
 		for callErr == nil && ctx.Err() == nil {
 			var eventCount int
-			eventCount, callErr = pollEvents(p.descriptor, events[:])
+			eventCount, callErr = pollEvents(p.descriptor, events)
 			if eventCount == 0 {
 				callErr = errors.Join(callErr, p.armNotifier(notifier))
 				return callErr != nil

@@ -1,0 +1,27 @@
+package socket
+
+import (
+	"net"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// Remove stops watching descriptor, which stays open.
+func (p *Poller) Remove(descriptor int) error {
+	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.descriptor, unix.EPOLL_CTL_DEL, descriptor, nil))
+}
+
+// Attach undoes Detach for a socket that no Poller watches, and returns the new value of Blocking.
+// After an error the socket is closed.
+func (s *Polled) Attach() (*net.TCPConn, error) {
+	file := os.NewFile(uintptr(s.descriptor), "socket")
+	defer file.Close()
+	s.descriptor = -1
+	attached, err := net.FileConn(file)
+	if err != nil {
+		return nil, err
+	}
+	s.Blocking = attached
+	return attached.(*net.TCPConn), nil
+}
