@@ -55,6 +55,7 @@ func indexElements(fleet *client.Fleet) map[elementKey]element {
 		elements[elementKey{kind: kindDepot, id: depot.ID}] = element{depot: depot.ID, settings: []attribute{
 			{"time_zone", cmp.Or(depot.TimeZone, "UTC")}, {"labels", quoteLabels(depot.Labels)}, {"reserve_standby", depot.ReserveStandby},
 			{"voltage", formatVoltage(depot.Voltage)}, {"resume_id_tag", cmp.Or(depot.ResumeIDTag, "(none)")}, {"offline_percent", formatOfflineLimit(depot.OfflinePercent)},
+			{"site_node", depot.HasSite},
 		}}
 		parents := map[string]string{}
 		for _, circuit := range depot.Circuits {
@@ -157,7 +158,7 @@ var unremarkableValues = map[string]any{
 	"planned": false,
 	"voltage": formatVoltage(nil), "max_base_load_amps": int32(0), "max_overload_percent": int32(topology.DefaultMaxOverloadPercent),
 	"protocol": topology.ProtocolNative, "settle_seconds": int32(0), "min_pause_seconds": int32(0),
-	"hardware_max_amps": int32(0), "ocpp": "{}", "offline_percent": formatOfflineLimit(nil), "offline_amps": formatOfflineLimit(nil),
+	"hardware_max_amps": int32(0), "ocpp": "{}", "offline_percent": formatOfflineLimit(nil), "offline_amps": formatOfflineLimit(nil), "site_node": false,
 }
 
 func formatAttributes(e element) string {

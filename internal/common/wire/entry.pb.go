@@ -488,8 +488,10 @@ type ControllerCommand struct {
 	IsDraining bool `protobuf:"varint,6,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
 	// For ACTION_REGISTER: no depot moves for the sake of balance until the next ACTION_BALANCE.
 	DefersBalancing bool `protobuf:"varint,7,opt,name=defers_balancing,json=defersBalancing,proto3" json:"defers_balancing,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For ACTION_REGISTER of a site node.
+	Site          *Site `protobuf:"bytes,40,opt,name=site,proto3" json:"site,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ControllerCommand) Reset() {
@@ -569,6 +571,13 @@ func (x *ControllerCommand) GetDefersBalancing() bool {
 		return x.DefersBalancing
 	}
 	return false
+}
+
+func (x *ControllerCommand) GetSite() *Site {
+	if x != nil {
+		return x.Site
+	}
+	return nil
 }
 
 // ExpectedNode is a controller, gateway or api node that has joined the cluster.
@@ -763,7 +772,7 @@ var File_ampgrant_wire_v1_entry_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/entry.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/facts.proto\x1a&ampgrant/wire/v1/migrate_restore.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\"\x93\n" +
+	"\x1campgrant/wire/v1/entry.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/facts.proto\x1a&ampgrant/wire/v1/migrate_restore.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1bampgrant/wire/v1/site.proto\x1a\x1campgrant/wire/v1/store.proto\"\x93\n" +
 	"\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
@@ -804,7 +813,7 @@ const file_ampgrant_wire_v1_entry_proto_rawDesc = "" +
 	"\bkey_hash\x18\x05 \x01(\fR\akeyHash\x12\x1b\n" +
 	"\tbody_hash\x18\x06 \x01(\x06R\bbodyHash\x123\n" +
 	"\arefusal\x18\a \x01(\v2\x19.ampgrant.wire.v1.RefusalR\arefusal\x120\n" +
-	"\x14released_body_hashes\x18\b \x03(\x06R\x12releasedBodyHashes\"\xc4\x03\n" +
+	"\x14released_body_hashes\x18\b \x03(\x06R\x12releasedBodyHashes\"\xf0\x03\n" +
 	"\x11ControllerCommand\x12B\n" +
 	"\x06action\x18\x01 \x01(\x0e2*.ampgrant.wire.v1.ControllerCommand.ActionR\x06action\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
@@ -813,7 +822,8 @@ const file_ampgrant_wire_v1_entry_proto_rawDesc = "" +
 	"\x17max_moved_charger_count\x18\x05 \x01(\rR\x14maxMovedChargerCount\x12\x1f\n" +
 	"\vis_draining\x18\x06 \x01(\bR\n" +
 	"isDraining\x12)\n" +
-	"\x10defers_balancing\x18\a \x01(\bR\x0fdefersBalancing\"\x97\x01\n" +
+	"\x10defers_balancing\x18\a \x01(\bR\x0fdefersBalancing\x12*\n" +
+	"\x04site\x18( \x01(\v2\x16.ampgrant.wire.v1.SiteR\x04site\"\x97\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fACTION_REGISTER\x10\x01\x12\x10\n" +
@@ -874,6 +884,7 @@ var file_ampgrant_wire_v1_entry_proto_goTypes = []any{
 	(*ClockUpdate)(nil),           // 17: ampgrant.wire.v1.ClockUpdate
 	(*Write)(nil),                 // 18: ampgrant.wire.v1.Write
 	(*Refusal)(nil),               // 19: ampgrant.wire.v1.Refusal
+	(*Site)(nil),                  // 20: ampgrant.wire.v1.Site
 }
 var file_ampgrant_wire_v1_entry_proto_depIdxs = []int32{
 	2,  // 0: ampgrant.wire.v1.Entry.zone_offsets:type_name -> ampgrant.wire.v1.ZoneOffset
@@ -894,12 +905,13 @@ var file_ampgrant_wire_v1_entry_proto_depIdxs = []int32{
 	18, // 15: ampgrant.wire.v1.ClientWrite.write:type_name -> ampgrant.wire.v1.Write
 	19, // 16: ampgrant.wire.v1.ClientWrite.refusal:type_name -> ampgrant.wire.v1.Refusal
 	0,  // 17: ampgrant.wire.v1.ControllerCommand.action:type_name -> ampgrant.wire.v1.ControllerCommand.Action
-	8,  // 18: ampgrant.wire.v1.DepotWork.change_counts:type_name -> ampgrant.wire.v1.DepotWork.ChangeCountsEntry
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	20, // 18: ampgrant.wire.v1.ControllerCommand.site:type_name -> ampgrant.wire.v1.Site
+	8,  // 19: ampgrant.wire.v1.DepotWork.change_counts:type_name -> ampgrant.wire.v1.DepotWork.ChangeCountsEntry
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_entry_proto_init() }
@@ -914,6 +926,7 @@ func file_ampgrant_wire_v1_entry_proto_init() {
 	file_ampgrant_wire_v1_records_proto_init()
 	file_ampgrant_wire_v1_restore_proto_init()
 	file_ampgrant_wire_v1_session_proto_init()
+	file_ampgrant_wire_v1_site_proto_init()
 	file_ampgrant_wire_v1_store_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

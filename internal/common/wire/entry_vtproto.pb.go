@@ -186,6 +186,7 @@ func (m *ControllerCommand) CloneVT() *ControllerCommand {
 	r.MaxMovedChargerCount = m.MaxMovedChargerCount
 	r.IsDraining = m.IsDraining
 	r.DefersBalancing = m.DefersBalancing
+	r.Site = m.Site.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -577,6 +578,9 @@ func (this *ControllerCommand) EqualVT(that *ControllerCommand) bool {
 		return false
 	}
 	if this.DefersBalancing != that.DefersBalancing {
+		return false
+	}
+	if !this.Site.EqualVT(that.Site) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1126,6 +1130,18 @@ func (m *ControllerCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Site != nil {
+		size, err := m.Site.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.DefersBalancing {
 		i--
 		if m.DefersBalancing {
@@ -1544,6 +1560,10 @@ func (m *ControllerCommand) SizeVT() (n int) {
 	}
 	if m.DefersBalancing {
 		n += 2
+	}
+	if m.Site != nil {
+		l = m.Site.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2931,6 +2951,42 @@ func (m *ControllerCommand) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DefersBalancing = bool(v != 0)
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Site", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Site == nil {
+				m.Site = &Site{}
+			}
+			if err := m.Site.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -87,6 +87,7 @@ type Depot struct {
 	ResumeIdTag string `protobuf:"bytes,9,opt,name=resume_id_tag,json=resumeIdTag,proto3" json:"resume_id_tag,omitempty"`
 	// Of the root circuit's rating. Unset for no offline limit.
 	OfflinePercent *int32 `protobuf:"varint,40,opt,name=offline_percent,json=offlinePercent,proto3,oneof" json:"offline_percent,omitempty"`
+	HasSite        bool   `protobuf:"varint,41,opt,name=has_site,json=hasSite,proto3" json:"has_site,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -182,6 +183,13 @@ func (x *Depot) GetOfflinePercent() int32 {
 		return *x.OfflinePercent
 	}
 	return 0
+}
+
+func (x *Depot) GetHasSite() bool {
+	if x != nil {
+		return x.HasSite
+	}
+	return false
 }
 
 type Circuit struct {
@@ -989,7 +997,7 @@ var File_ampgrant_wire_v1_model_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_model_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/model.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/clock.proto\"\xc3\x03\n" +
+	"\x1campgrant/wire/v1/model.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/clock.proto\"\xde\x03\n" +
 	"\x05Depot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1b\n" +
 	"\ttime_zone\x18\x02 \x01(\tR\btimeZone\x12;\n" +
@@ -999,7 +1007,8 @@ const file_ampgrant_wire_v1_model_proto_rawDesc = "" +
 	"\bchargers\x18\x06 \x03(\v2\x19.ampgrant.wire.v1.ChargerR\bchargers\x12\x18\n" +
 	"\avoltage\x18\a \x01(\x05R\avoltage\x12\"\n" +
 	"\rresume_id_tag\x18\t \x01(\tR\vresumeIdTag\x12,\n" +
-	"\x0foffline_percent\x18( \x01(\x05H\x00R\x0eofflinePercent\x88\x01\x01\x1a9\n" +
+	"\x0foffline_percent\x18( \x01(\x05H\x00R\x0eofflinePercent\x88\x01\x01\x12\x19\n" +
+	"\bhas_site\x18) \x01(\bR\ahasSite\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x12\n" +

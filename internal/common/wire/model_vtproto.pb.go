@@ -29,6 +29,7 @@ func (m *Depot) CloneVT() *Depot {
 	r.ReserveStandby = m.ReserveStandby
 	r.Voltage = m.Voltage
 	r.ResumeIdTag = m.ResumeIdTag
+	r.HasSite = m.HasSite
 	if rhs := m.Labels; rhs != nil {
 		tmpContainer := make(map[string]string, len(rhs))
 		for k, v := range rhs {
@@ -373,6 +374,9 @@ func (this *Depot) EqualVT(that *Depot) bool {
 		return false
 	}
 	if p, q := this.OfflinePercent, that.OfflinePercent; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.HasSite != that.HasSite {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -768,6 +772,18 @@ func (m *Depot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasSite {
+		i--
+		if m.HasSite {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.OfflinePercent != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.OfflinePercent))
@@ -1613,6 +1629,9 @@ func (m *Depot) SizeVT() (n int) {
 	if m.OfflinePercent != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.OfflinePercent))
 	}
+	if m.HasSite {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2305,6 +2324,26 @@ func (m *Depot) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OfflinePercent = &v
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasSite", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasSite = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

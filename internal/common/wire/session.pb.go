@@ -137,8 +137,10 @@ type SessionOpen struct {
 	Revision uint64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Replaces revision for the depots whose deferred updates the previous stream did not complete.
 	DepotRevisions map[string]uint64 `protobuf:"bytes,5,rep,name=depot_revisions,json=depotRevisions,proto3" json:"depot_revisions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set by a site node.
+	Site          *Site `protobuf:"bytes,40,opt,name=site,proto3" json:"site,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SessionOpen) Reset() {
@@ -202,6 +204,13 @@ func (x *SessionOpen) GetRevision() uint64 {
 func (x *SessionOpen) GetDepotRevisions() map[string]uint64 {
 	if x != nil {
 		return x.DepotRevisions
+	}
+	return nil
+}
+
+func (x *SessionOpen) GetSite() *Site {
+	if x != nil {
+		return x.Site
 	}
 	return nil
 }
@@ -466,9 +475,11 @@ type DepotUpdate struct {
 	// The date of the entry. Set beside an assignment, whose step delays it dates, and if scheduled rules start.
 	Clock *ClockReading `protobuf:"bytes,110,opt,name=clock,proto3" json:"clock,omitempty"`
 	// Absent if nothing has changed, which for a new epoch means that the depot has no items. It does not change revision.
-	Planning      *PlanningUpdate `protobuf:"bytes,170,opt,name=planning,proto3" json:"planning,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Planning *PlanningUpdate `protobuf:"bytes,170,opt,name=planning,proto3" json:"planning,omitempty"`
+	// Only for a site, beside revoked: the delegation that must be closed before the depot gets an owner. A complete update may have it too.
+	OpenDelegation *Delegation `protobuf:"bytes,40,opt,name=open_delegation,json=openDelegation,proto3" json:"open_delegation,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DepotUpdate) Reset() {
@@ -613,6 +624,13 @@ func (x *DepotUpdate) GetPlanning() *PlanningUpdate {
 	return nil
 }
 
+func (x *DepotUpdate) GetOpenDelegation() *Delegation {
+	if x != nil {
+		return x.OpenDelegation
+	}
+	return nil
+}
+
 // Assignment is what a new epoch starts from.
 type Assignment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -637,7 +655,9 @@ type Assignment struct {
 	// As in a DepotWrite. It is empty if none are known.
 	StepFreeSumCeilings []int32 `protobuf:"varint,15,rep,packed,name=step_free_sum_ceilings,json=stepFreeSumCeilings,proto3" json:"step_free_sum_ceilings,omitempty"`
 	// Only beside is_unconfirmed. No lease may be extended past their first start.
-	LostCaps      *LostCaps `protobuf:"bytes,141,opt,name=lost_caps,json=lostCaps,proto3" json:"lost_caps,omitempty"`
+	LostCaps *LostCaps `protobuf:"bytes,141,opt,name=lost_caps,json=lostCaps,proto3" json:"lost_caps,omitempty"`
+	// The owner is a site node, and the depot gets no other until it has stopped (D8).
+	IsDelegated   bool `protobuf:"varint,40,opt,name=is_delegated,json=isDelegated,proto3" json:"is_delegated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -733,6 +753,13 @@ func (x *Assignment) GetLostCaps() *LostCaps {
 		return x.LostCaps
 	}
 	return nil
+}
+
+func (x *Assignment) GetIsDelegated() bool {
+	if x != nil {
+		return x.IsDelegated
+	}
+	return false
 }
 
 // DrainingCharger was removed, moved, rephased or retired, and counts where it
@@ -872,8 +899,12 @@ type ChargerRecord struct {
 	RaisesRefilledUnixMicros int64 `protobuf:"varint,40,opt,name=raises_refilled_unix_micros,json=raisesRefilledUnixMicros,proto3" json:"raises_refilled_unix_micros,omitempty"`
 	// When the charger was last heard, if it is unreachable.
 	UnreachableSinceUnixMicros int64 `protobuf:"varint,41,opt,name=unreachable_since_unix_micros,json=unreachableSinceUnixMicros,proto3" json:"unreachable_since_unix_micros,omitempty"`
-	unknownFields              protoimpl.UnknownFields
-	sizeCache                  protoimpl.SizeCache
+	// A site may grant up to limit_ceiling_amps until its delegation is closed, so no lease ends that (D2).
+	IsDelegated bool `protobuf:"varint,42,opt,name=is_delegated,json=isDelegated,proto3" json:"is_delegated,omitempty"`
+	// The charger may have a site's steps, which are lower than step_ceilings. Its present limit is then no claim at a scheduled start (D10).
+	HasUnknownSteps bool `protobuf:"varint,43,opt,name=has_unknown_steps,json=hasUnknownSteps,proto3" json:"has_unknown_steps,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ChargerRecord) Reset() {
@@ -1074,6 +1105,20 @@ func (x *ChargerRecord) GetUnreachableSinceUnixMicros() int64 {
 	return 0
 }
 
+func (x *ChargerRecord) GetIsDelegated() bool {
+	if x != nil {
+		return x.IsDelegated
+	}
+	return false
+}
+
+func (x *ChargerRecord) GetHasUnknownSteps() bool {
+	if x != nil {
+		return x.HasUnknownSteps
+	}
+	return false
+}
+
 type StepCeiling struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By the store leader's clock, or 0 for the worst-case share.
@@ -1160,6 +1205,7 @@ type DepotWrite struct {
 	// Set if the depot has budgets.
 	BudgetReport *BudgetReport `protobuf:"bytes,30,opt,name=budget_report,json=budgetReport,proto3" json:"budget_report,omitempty"`
 	// The owner has failed an assertion, and asks for a new epoch. Only depot_id and epoch are set beside it.
+	// From a site, it closes the delegation with that epoch.
 	EndsEpoch bool `protobuf:"varint,40,opt,name=ends_epoch,json=endsEpoch,proto3" json:"ends_epoch,omitempty"`
 	// The records' step delays are as of this ClockReading.jump_sum_micros. The store adds the later jumps.
 	JumpSumMicros int64 `protobuf:"varint,110,opt,name=jump_sum_micros,json=jumpSumMicros,proto3" json:"jump_sum_micros,omitempty"`
@@ -1356,7 +1402,7 @@ var File_ampgrant_wire_v1_session_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\n" +
-	"\x1eampgrant/wire/v1/session.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1fampgrant/wire/v1/planning.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1campgrant/wire/v1/total.proto\"\xe2\x02\n" +
+	"\x1eampgrant/wire/v1/session.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1fampgrant/wire/v1/planning.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1bampgrant/wire/v1/site.proto\x1a\x1campgrant/wire/v1/total.proto\"\xe2\x02\n" +
 	"\x0eSessionRequest\x121\n" +
 	"\x04open\x18\x01 \x01(\v2\x1d.ampgrant.wire.v1.SessionOpenR\x04open\x12/\n" +
 	"\x13confirmation_number\x18\x02 \x01(\x04R\x12confirmationNumber\x124\n" +
@@ -1364,13 +1410,14 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\x05drain\x18\x04 \x01(\bR\x05drain\x12\x1b\n" +
 	"\thand_over\x18\x05 \x01(\bR\bhandOver\x12>\n" +
 	"\x1bapplied_confirmation_number\x18\x06 \x01(\x04R\x19appliedConfirmationNumber\x12=\n" +
-	"\twitnesses\x18\x8d\x01 \x03(\v2\x1e.ampgrant.wire.v1.EpochWitnessR\twitnessesJ\x04\bF\x10G\"\x98\x02\n" +
+	"\twitnesses\x18\x8d\x01 \x03(\v2\x1e.ampgrant.wire.v1.EpochWitnessR\twitnessesJ\x04\bF\x10G\"\xc4\x02\n" +
 	"\vSessionOpen\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x04R\brevision\x12Z\n" +
-	"\x0fdepot_revisions\x18\x05 \x03(\v21.ampgrant.wire.v1.SessionOpen.DepotRevisionsEntryR\x0edepotRevisions\x1aA\n" +
+	"\x0fdepot_revisions\x18\x05 \x03(\v21.ampgrant.wire.v1.SessionOpen.DepotRevisionsEntryR\x0edepotRevisions\x12*\n" +
+	"\x04site\x18( \x01(\v2\x16.ampgrant.wire.v1.SiteR\x04site\x1aA\n" +
 	"\x13DepotRevisionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb4\x05\n" +
@@ -1391,7 +1438,7 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\fDeferredPart\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12'\n" +
-	"\x0fremaining_bytes\x18\x03 \x01(\x04R\x0eremainingBytes\"\xd3\x05\n" +
+	"\x0fremaining_bytes\x18\x03 \x01(\x04R\x0eremainingBytes\"\x9a\x06\n" +
 	"\vDepotUpdate\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -1411,7 +1458,8 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\breadings\x18< \x03(\v2\x19.ampgrant.wire.v1.ReadingR\breadings\x12*\n" +
 	"\x11saved_unix_micros\x18_ \x01(\x03R\x0fsavedUnixMicros\x124\n" +
 	"\x05clock\x18n \x01(\v2\x1e.ampgrant.wire.v1.ClockReadingR\x05clock\x12=\n" +
-	"\bplanning\x18\xaa\x01 \x01(\v2 .ampgrant.wire.v1.PlanningUpdateR\bplanning\"\xd4\x03\n" +
+	"\bplanning\x18\xaa\x01 \x01(\v2 .ampgrant.wire.v1.PlanningUpdateR\bplanning\x12E\n" +
+	"\x0fopen_delegation\x18( \x01(\v2\x1c.ampgrant.wire.v1.DelegationR\x0eopenDelegation\"\xf7\x03\n" +
 	"\n" +
 	"Assignment\x12-\n" +
 	"\x05depot\x18\x01 \x01(\v2\x17.ampgrant.wire.v1.DepotR\x05depot\x12=\n" +
@@ -1423,7 +1471,8 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\fsum_ceilings\x18\f \x03(\x05R\vsumCeilings\x129\n" +
 	"\x19are_sum_ceilings_outdated\x18\r \x01(\bR\x16areSumCeilingsOutdated\x123\n" +
 	"\x16step_free_sum_ceilings\x18\x0f \x03(\x05R\x13stepFreeSumCeilings\x128\n" +
-	"\tlost_caps\x18\x8d\x01 \x01(\v2\x1a.ampgrant.wire.v1.LostCapsR\blostCapsJ\x04\bQ\x10R\"\xfd\x01\n" +
+	"\tlost_caps\x18\x8d\x01 \x01(\v2\x1a.ampgrant.wire.v1.LostCapsR\blostCaps\x12!\n" +
+	"\fis_delegated\x18( \x01(\bR\visDelegatedJ\x04\bQ\x10R\"\xfd\x01\n" +
 	"\x0fDrainingCharger\x123\n" +
 	"\acharger\x18\x01 \x01(\v2\x19.ampgrant.wire.v1.ChargerR\acharger\x12\x1f\n" +
 	"\vcircuit_ids\x18\x02 \x03(\tR\n" +
@@ -1431,7 +1480,7 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\n" +
 	"is_foreign\x18\x03 \x01(\bR\tisForeign\x12B\n" +
 	"\fdisplacement\x18\x04 \x01(\v2\x1e.ampgrant.wire.v1.DisplacementR\fdisplacement\x121\n" +
-	"\x15may_repeat_lost_drain\x18\x05 \x01(\bR\x12mayRepeatLostDrain\"\x9b\b\n" +
+	"\x15may_repeat_lost_drain\x18\x05 \x01(\bR\x12mayRepeatLostDrain\"\xea\b\n" +
 	"\rChargerRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1f\n" +
 	"\vtarget_amps\x18\x02 \x01(\x05R\n" +
@@ -1463,7 +1512,9 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"is_stopped\x18\x1e \x01(\bR\tisStopped\x12%\n" +
 	"\x0esuspected_amps\x18_ \x01(\x05R\rsuspectedAmps\x12=\n" +
 	"\x1braises_refilled_unix_micros\x18( \x01(\x03R\x18raisesRefilledUnixMicros\x12A\n" +
-	"\x1dunreachable_since_unix_micros\x18) \x01(\x03R\x1aunreachableSinceUnixMicrosB\x14\n" +
+	"\x1dunreachable_since_unix_micros\x18) \x01(\x03R\x1aunreachableSinceUnixMicros\x12!\n" +
+	"\fis_delegated\x18* \x01(\bR\visDelegated\x12*\n" +
+	"\x11has_unknown_steps\x18+ \x01(\bR\x0fhasUnknownStepsB\x14\n" +
 	"\x12_ocpp_device_state\"y\n" +
 	"\vStepCeiling\x12*\n" +
 	"\x11start_unix_micros\x18\x01 \x01(\x03R\x0fstartUnixMicros\x12\x12\n" +
@@ -1520,51 +1571,55 @@ var file_ampgrant_wire_v1_session_proto_goTypes = []any{
 	(*Displacement)(nil),    // 10: ampgrant.wire.v1.Displacement
 	nil,                     // 11: ampgrant.wire.v1.SessionOpen.DepotRevisionsEntry
 	(*EpochWitness)(nil),    // 12: ampgrant.wire.v1.EpochWitness
-	(*WitnessRequest)(nil),  // 13: ampgrant.wire.v1.WitnessRequest
-	(*RevisionAge)(nil),     // 14: ampgrant.wire.v1.RevisionAge
-	(*WideRuleUpdate)(nil),  // 15: ampgrant.wire.v1.WideRuleUpdate
-	(*ClockReading)(nil),    // 16: ampgrant.wire.v1.ClockReading
-	(*Rule)(nil),            // 17: ampgrant.wire.v1.Rule
-	(*Reading)(nil),         // 18: ampgrant.wire.v1.Reading
-	(*PlanningUpdate)(nil),  // 19: ampgrant.wire.v1.PlanningUpdate
-	(*Depot)(nil),           // 20: ampgrant.wire.v1.Depot
-	(*LostCaps)(nil),        // 21: ampgrant.wire.v1.LostCaps
-	(*Charger)(nil),         // 22: ampgrant.wire.v1.Charger
-	(*CapReport)(nil),       // 23: ampgrant.wire.v1.CapReport
-	(*BudgetReport)(nil),    // 24: ampgrant.wire.v1.BudgetReport
+	(*Site)(nil),            // 13: ampgrant.wire.v1.Site
+	(*WitnessRequest)(nil),  // 14: ampgrant.wire.v1.WitnessRequest
+	(*RevisionAge)(nil),     // 15: ampgrant.wire.v1.RevisionAge
+	(*WideRuleUpdate)(nil),  // 16: ampgrant.wire.v1.WideRuleUpdate
+	(*ClockReading)(nil),    // 17: ampgrant.wire.v1.ClockReading
+	(*Rule)(nil),            // 18: ampgrant.wire.v1.Rule
+	(*Reading)(nil),         // 19: ampgrant.wire.v1.Reading
+	(*PlanningUpdate)(nil),  // 20: ampgrant.wire.v1.PlanningUpdate
+	(*Delegation)(nil),      // 21: ampgrant.wire.v1.Delegation
+	(*Depot)(nil),           // 22: ampgrant.wire.v1.Depot
+	(*LostCaps)(nil),        // 23: ampgrant.wire.v1.LostCaps
+	(*Charger)(nil),         // 24: ampgrant.wire.v1.Charger
+	(*CapReport)(nil),       // 25: ampgrant.wire.v1.CapReport
+	(*BudgetReport)(nil),    // 26: ampgrant.wire.v1.BudgetReport
 }
 var file_ampgrant_wire_v1_session_proto_depIdxs = []int32{
 	1,  // 0: ampgrant.wire.v1.SessionRequest.open:type_name -> ampgrant.wire.v1.SessionOpen
 	9,  // 1: ampgrant.wire.v1.SessionRequest.writes:type_name -> ampgrant.wire.v1.DepotWrite
 	12, // 2: ampgrant.wire.v1.SessionRequest.witnesses:type_name -> ampgrant.wire.v1.EpochWitness
 	11, // 3: ampgrant.wire.v1.SessionOpen.depot_revisions:type_name -> ampgrant.wire.v1.SessionOpen.DepotRevisionsEntry
-	13, // 4: ampgrant.wire.v1.SessionUpdate.witness_request:type_name -> ampgrant.wire.v1.WitnessRequest
-	4,  // 5: ampgrant.wire.v1.SessionUpdate.depots:type_name -> ampgrant.wire.v1.DepotUpdate
-	14, // 6: ampgrant.wire.v1.SessionUpdate.revision_ages:type_name -> ampgrant.wire.v1.RevisionAge
-	15, // 7: ampgrant.wire.v1.SessionUpdate.wide_updates:type_name -> ampgrant.wire.v1.WideRuleUpdate
-	3,  // 8: ampgrant.wire.v1.SessionUpdate.deferred_parts:type_name -> ampgrant.wire.v1.DeferredPart
-	16, // 9: ampgrant.wire.v1.SessionUpdate.clock:type_name -> ampgrant.wire.v1.ClockReading
-	5,  // 10: ampgrant.wire.v1.DepotUpdate.assignment:type_name -> ampgrant.wire.v1.Assignment
-	17, // 11: ampgrant.wire.v1.DepotUpdate.put_rules:type_name -> ampgrant.wire.v1.Rule
-	17, // 12: ampgrant.wire.v1.DepotUpdate.scheduled_rules:type_name -> ampgrant.wire.v1.Rule
-	18, // 13: ampgrant.wire.v1.DepotUpdate.readings:type_name -> ampgrant.wire.v1.Reading
-	16, // 14: ampgrant.wire.v1.DepotUpdate.clock:type_name -> ampgrant.wire.v1.ClockReading
-	19, // 15: ampgrant.wire.v1.DepotUpdate.planning:type_name -> ampgrant.wire.v1.PlanningUpdate
-	20, // 16: ampgrant.wire.v1.Assignment.depot:type_name -> ampgrant.wire.v1.Depot
-	6,  // 17: ampgrant.wire.v1.Assignment.draining:type_name -> ampgrant.wire.v1.DrainingCharger
-	7,  // 18: ampgrant.wire.v1.Assignment.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	21, // 19: ampgrant.wire.v1.Assignment.lost_caps:type_name -> ampgrant.wire.v1.LostCaps
-	22, // 20: ampgrant.wire.v1.DrainingCharger.charger:type_name -> ampgrant.wire.v1.Charger
-	10, // 21: ampgrant.wire.v1.DrainingCharger.displacement:type_name -> ampgrant.wire.v1.Displacement
-	8,  // 22: ampgrant.wire.v1.ChargerRecord.step_ceilings:type_name -> ampgrant.wire.v1.StepCeiling
-	7,  // 23: ampgrant.wire.v1.DepotWrite.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	23, // 24: ampgrant.wire.v1.DepotWrite.cap_report:type_name -> ampgrant.wire.v1.CapReport
-	24, // 25: ampgrant.wire.v1.DepotWrite.budget_report:type_name -> ampgrant.wire.v1.BudgetReport
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	13, // 4: ampgrant.wire.v1.SessionOpen.site:type_name -> ampgrant.wire.v1.Site
+	14, // 5: ampgrant.wire.v1.SessionUpdate.witness_request:type_name -> ampgrant.wire.v1.WitnessRequest
+	4,  // 6: ampgrant.wire.v1.SessionUpdate.depots:type_name -> ampgrant.wire.v1.DepotUpdate
+	15, // 7: ampgrant.wire.v1.SessionUpdate.revision_ages:type_name -> ampgrant.wire.v1.RevisionAge
+	16, // 8: ampgrant.wire.v1.SessionUpdate.wide_updates:type_name -> ampgrant.wire.v1.WideRuleUpdate
+	3,  // 9: ampgrant.wire.v1.SessionUpdate.deferred_parts:type_name -> ampgrant.wire.v1.DeferredPart
+	17, // 10: ampgrant.wire.v1.SessionUpdate.clock:type_name -> ampgrant.wire.v1.ClockReading
+	5,  // 11: ampgrant.wire.v1.DepotUpdate.assignment:type_name -> ampgrant.wire.v1.Assignment
+	18, // 12: ampgrant.wire.v1.DepotUpdate.put_rules:type_name -> ampgrant.wire.v1.Rule
+	18, // 13: ampgrant.wire.v1.DepotUpdate.scheduled_rules:type_name -> ampgrant.wire.v1.Rule
+	19, // 14: ampgrant.wire.v1.DepotUpdate.readings:type_name -> ampgrant.wire.v1.Reading
+	17, // 15: ampgrant.wire.v1.DepotUpdate.clock:type_name -> ampgrant.wire.v1.ClockReading
+	20, // 16: ampgrant.wire.v1.DepotUpdate.planning:type_name -> ampgrant.wire.v1.PlanningUpdate
+	21, // 17: ampgrant.wire.v1.DepotUpdate.open_delegation:type_name -> ampgrant.wire.v1.Delegation
+	22, // 18: ampgrant.wire.v1.Assignment.depot:type_name -> ampgrant.wire.v1.Depot
+	6,  // 19: ampgrant.wire.v1.Assignment.draining:type_name -> ampgrant.wire.v1.DrainingCharger
+	7,  // 20: ampgrant.wire.v1.Assignment.records:type_name -> ampgrant.wire.v1.ChargerRecord
+	23, // 21: ampgrant.wire.v1.Assignment.lost_caps:type_name -> ampgrant.wire.v1.LostCaps
+	24, // 22: ampgrant.wire.v1.DrainingCharger.charger:type_name -> ampgrant.wire.v1.Charger
+	10, // 23: ampgrant.wire.v1.DrainingCharger.displacement:type_name -> ampgrant.wire.v1.Displacement
+	8,  // 24: ampgrant.wire.v1.ChargerRecord.step_ceilings:type_name -> ampgrant.wire.v1.StepCeiling
+	7,  // 25: ampgrant.wire.v1.DepotWrite.records:type_name -> ampgrant.wire.v1.ChargerRecord
+	25, // 26: ampgrant.wire.v1.DepotWrite.cap_report:type_name -> ampgrant.wire.v1.CapReport
+	26, // 27: ampgrant.wire.v1.DepotWrite.budget_report:type_name -> ampgrant.wire.v1.BudgetReport
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_session_proto_init() }
@@ -1578,6 +1633,7 @@ func file_ampgrant_wire_v1_session_proto_init() {
 	file_ampgrant_wire_v1_model_proto_init()
 	file_ampgrant_wire_v1_planning_proto_init()
 	file_ampgrant_wire_v1_restore_proto_init()
+	file_ampgrant_wire_v1_site_proto_init()
 	file_ampgrant_wire_v1_total_proto_init()
 	file_ampgrant_wire_v1_session_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}

@@ -63,6 +63,7 @@ func (m *SessionOpen) CloneVT() *SessionOpen {
 	r.Incarnation = m.Incarnation
 	r.Address = m.Address
 	r.Revision = m.Revision
+	r.Site = m.Site.CloneVT()
 	if rhs := m.DepotRevisions; rhs != nil {
 		tmpContainer := make(map[string]uint64, len(rhs))
 		for k, v := range rhs {
@@ -177,6 +178,7 @@ func (m *DepotUpdate) CloneVT() *DepotUpdate {
 	r.SavedUnixMicros = m.SavedUnixMicros
 	r.Clock = m.Clock.CloneVT()
 	r.Planning = m.Planning.CloneVT()
+	r.OpenDelegation = m.OpenDelegation.CloneVT()
 	if rhs := m.PutRules; rhs != nil {
 		tmpContainer := make([]*Rule, len(rhs))
 		for k, v := range rhs {
@@ -229,6 +231,7 @@ func (m *Assignment) CloneVT() *Assignment {
 	r.EditRevision = m.EditRevision
 	r.AreSumCeilingsOutdated = m.AreSumCeilingsOutdated
 	r.LostCaps = m.LostCaps.CloneVT()
+	r.IsDelegated = m.IsDelegated
 	if rhs := m.Draining; rhs != nil {
 		tmpContainer := make([]*DrainingCharger, len(rhs))
 		for k, v := range rhs {
@@ -314,6 +317,8 @@ func (m *ChargerRecord) CloneVT() *ChargerRecord {
 	r.SuspectedAmps = m.SuspectedAmps
 	r.RaisesRefilledUnixMicros = m.RaisesRefilledUnixMicros
 	r.UnreachableSinceUnixMicros = m.UnreachableSinceUnixMicros
+	r.IsDelegated = m.IsDelegated
+	r.HasUnknownSteps = m.HasUnknownSteps
 	if rhs := m.DeviceId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -539,6 +544,9 @@ func (this *SessionOpen) EqualVT(that *SessionOpen) bool {
 			return false
 		}
 	}
+	if !this.Site.EqualVT(that.Site) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -761,6 +769,9 @@ func (this *DepotUpdate) EqualVT(that *DepotUpdate) bool {
 	if this.DeferredNumber != that.DeferredNumber {
 		return false
 	}
+	if !this.OpenDelegation.EqualVT(that.OpenDelegation) {
+		return false
+	}
 	if len(this.Readings) != len(that.Readings) {
 		return false
 	}
@@ -866,6 +877,9 @@ func (this *Assignment) EqualVT(that *Assignment) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.IsDelegated != that.IsDelegated {
+		return false
 	}
 	if !this.LostCaps.EqualVT(that.LostCaps) {
 		return false
@@ -1010,6 +1024,12 @@ func (this *ChargerRecord) EqualVT(that *ChargerRecord) bool {
 		return false
 	}
 	if this.UnreachableSinceUnixMicros != that.UnreachableSinceUnixMicros {
+		return false
+	}
+	if this.IsDelegated != that.IsDelegated {
+		return false
+	}
+	if this.HasUnknownSteps != that.HasUnknownSteps {
 		return false
 	}
 	if this.SuspectedAmps != that.SuspectedAmps {
@@ -1302,6 +1322,18 @@ func (m *SessionOpen) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Site != nil {
+		size, err := m.Site.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
 	}
 	if len(m.DepotRevisions) > 0 {
 		for k := range m.DepotRevisions {
@@ -1625,6 +1657,18 @@ func (m *DepotUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xe2
 		}
 	}
+	if m.OpenDelegation != nil {
+		size, err := m.OpenDelegation.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.DeferredNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeferredNumber))
 		i--
@@ -1766,6 +1810,18 @@ func (m *Assignment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0xea
+	}
+	if m.IsDelegated {
+		i--
+		if m.IsDelegated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.StepFreeSumCeilings) > 0 {
 		var pksize2 int
@@ -1989,6 +2045,30 @@ func (m *ChargerRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0xf8
+	}
+	if m.HasUnknownSteps {
+		i--
+		if m.HasUnknownSteps {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.IsDelegated {
+		i--
+		if m.IsDelegated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.UnreachableSinceUnixMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreachableSinceUnixMicros))
@@ -2518,6 +2598,10 @@ func (m *SessionOpen) SizeVT() (n int) {
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
 	}
+	if m.Site != nil {
+		l = m.Site.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2660,6 +2744,10 @@ func (m *DepotUpdate) SizeVT() (n int) {
 	if m.DeferredNumber != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeferredNumber))
 	}
+	if m.OpenDelegation != nil {
+		l = m.OpenDelegation.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if len(m.Readings) > 0 {
 		for _, e := range m.Readings {
 			l = e.SizeVT()
@@ -2725,6 +2813,9 @@ func (m *Assignment) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.IsDelegated {
+		n += 3
 	}
 	if m.LostCaps != nil {
 		l = m.LostCaps.SizeVT()
@@ -2846,6 +2937,12 @@ func (m *ChargerRecord) SizeVT() (n int) {
 	}
 	if m.UnreachableSinceUnixMicros != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnreachableSinceUnixMicros))
+	}
+	if m.IsDelegated {
+		n += 3
+	}
+	if m.HasUnknownSteps {
+		n += 3
 	}
 	if m.SuspectedAmps != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SuspectedAmps))
@@ -3441,6 +3538,42 @@ func (m *SessionOpen) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DepotRevisions[mapkey] = mapvalue
+			iNdEx = postIndex
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Site", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Site == nil {
+				m.Site = &Site{}
+			}
+			if err := m.Site.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -4342,6 +4475,42 @@ func (m *DepotUpdate) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenDelegation", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.OpenDelegation == nil {
+				m.OpenDelegation = &Delegation{}
+			}
+			if err := m.OpenDelegation.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Readings", wireType)
@@ -4833,6 +5002,26 @@ func (m *Assignment) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field StepFreeSumCeilings", wireType)
 			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDelegated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDelegated = bool(v != 0)
 		case 141:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostCaps", wireType)
@@ -5615,6 +5804,46 @@ func (m *ChargerRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDelegated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDelegated = bool(v != 0)
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnknownSteps", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUnknownSteps = bool(v != 0)
 		case 95:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SuspectedAmps", wireType)

@@ -566,7 +566,9 @@ type StoredDepot struct {
 	// In revision order.
 	Readings []*Reading `protobuf:"bytes,60,rep,name=readings,proto3" json:"readings,omitempty"`
 	// As last reported. Only a depot with budgets has it.
-	Demand        *DepotDemand `protobuf:"bytes,50,opt,name=demand,proto3" json:"demand,omitempty"`
+	Demand *DepotDemand `protobuf:"bytes,50,opt,name=demand,proto3" json:"demand,omitempty"`
+	// Absent unless one is open.
+	Delegation    *Delegation `protobuf:"bytes,40,opt,name=delegation,proto3" json:"delegation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -737,6 +739,13 @@ func (x *StoredDepot) GetReadings() []*Reading {
 func (x *StoredDepot) GetDemand() *DepotDemand {
 	if x != nil {
 		return x.Demand
+	}
+	return nil
+}
+
+func (x *StoredDepot) GetDelegation() *Delegation {
+	if x != nil {
+		return x.Delegation
 	}
 	return nil
 }
@@ -990,7 +999,7 @@ var File_ampgrant_wire_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/archive.proto\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/facts.proto\x1a\"ampgrant/wire/v1/idempotency.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a&ampgrant/wire/v1/migrate_billing.proto\x1a&ampgrant/wire/v1/migrate_restore.proto\x1a\x1campgrant/wire/v1/model.proto\x1a ampgrant/wire/v1/passwords.proto\x1a\x1fampgrant/wire/v1/planning.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\xfd\x18\n" +
+	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/archive.proto\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/facts.proto\x1a\"ampgrant/wire/v1/idempotency.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a&ampgrant/wire/v1/migrate_billing.proto\x1a&ampgrant/wire/v1/migrate_restore.proto\x1a\x1campgrant/wire/v1/model.proto\x1a ampgrant/wire/v1/passwords.proto\x1a\x1fampgrant/wire/v1/planning.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1bampgrant/wire/v1/site.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\xfd\x18\n" +
 	"\bSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12+\n" +
@@ -1056,7 +1065,7 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\x0eplanning_items\x18\xaa\x01 \x03(\v2\x1e.ampgrant.wire.v1.PlanningItemR\rplanningItems\x12\x18\n" +
 	"\atag_key\x18\xab\x01 \x01(\fR\x06tagKey\x12R\n" +
 	"\x12planning_revisions\x18\xac\x01 \x03(\v2\".ampgrant.wire.v1.PlanningRevisionR\x11planningRevisions\x12=\n" +
-	"\tpasswords\x18\xbe\x01 \x03(\v2\x1e.ampgrant.wire.v1.PasswordListR\tpasswords\"\x9a\a\n" +
+	"\tpasswords\x18\xbe\x01 \x03(\v2\x1e.ampgrant.wire.v1.PasswordListR\tpasswords\"\xd8\a\n" +
 	"\vStoredDepot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\x06config\x18\x02 \x01(\v2\x17.ampgrant.wire.v1.DepotR\x06config\x12>\n" +
@@ -1078,7 +1087,10 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\x19are_sum_ceilings_outdated\x18\x0e \x01(\bR\x16areSumCeilingsOutdated\x123\n" +
 	"\x16step_free_sum_ceilings\x18G \x03(\x05R\x13stepFreeSumCeilings\x125\n" +
 	"\breadings\x18< \x03(\v2\x19.ampgrant.wire.v1.ReadingR\breadings\x125\n" +
-	"\x06demand\x182 \x01(\v2\x1d.ampgrant.wire.v1.DepotDemandR\x06demandJ\x04\bQ\x10RJ\x04\b\f\x10\rJ\x04\b\x13\x10\x14\"\xdd\x01\n" +
+	"\x06demand\x182 \x01(\v2\x1d.ampgrant.wire.v1.DepotDemandR\x06demand\x12<\n" +
+	"\n" +
+	"delegation\x18( \x01(\v2\x1c.ampgrant.wire.v1.DelegationR\n" +
+	"delegationJ\x04\bQ\x10RJ\x04\b\f\x10\rJ\x04\b\x13\x10\x14\"\xdd\x01\n" +
 	"\rDisplacedKeys\x12+\n" +
 	"\x11token_fingerprint\x18\x01 \x01(\x06R\x10tokenFingerprint\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x12/\n" +
@@ -1149,7 +1161,8 @@ var file_ampgrant_wire_v1_snapshot_proto_goTypes = []any{
 	(*ChargerRecord)(nil),    // 36: ampgrant.wire.v1.ChargerRecord
 	(*Reading)(nil),          // 37: ampgrant.wire.v1.Reading
 	(*DepotDemand)(nil),      // 38: ampgrant.wire.v1.DepotDemand
-	(*WriteResult)(nil),      // 39: ampgrant.wire.v1.WriteResult
+	(*Delegation)(nil),       // 39: ampgrant.wire.v1.Delegation
+	(*WriteResult)(nil),      // 40: ampgrant.wire.v1.WriteResult
 }
 var file_ampgrant_wire_v1_snapshot_proto_depIdxs = []int32{
 	6,  // 0: ampgrant.wire.v1.Snapshot.zone_offsets:type_name -> ampgrant.wire.v1.ZoneOffset
@@ -1193,13 +1206,14 @@ var file_ampgrant_wire_v1_snapshot_proto_depIdxs = []int32{
 	36, // 38: ampgrant.wire.v1.StoredDepot.records:type_name -> ampgrant.wire.v1.ChargerRecord
 	37, // 39: ampgrant.wire.v1.StoredDepot.readings:type_name -> ampgrant.wire.v1.Reading
 	38, // 40: ampgrant.wire.v1.StoredDepot.demand:type_name -> ampgrant.wire.v1.DepotDemand
-	4,  // 41: ampgrant.wire.v1.StoredClient.results:type_name -> ampgrant.wire.v1.ClientResult
-	39, // 42: ampgrant.wire.v1.ClientResult.result:type_name -> ampgrant.wire.v1.WriteResult
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	39, // 41: ampgrant.wire.v1.StoredDepot.delegation:type_name -> ampgrant.wire.v1.Delegation
+	4,  // 42: ampgrant.wire.v1.StoredClient.results:type_name -> ampgrant.wire.v1.ClientResult
+	40, // 43: ampgrant.wire.v1.ClientResult.result:type_name -> ampgrant.wire.v1.WriteResult
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_snapshot_proto_init() }
@@ -1222,6 +1236,7 @@ func file_ampgrant_wire_v1_snapshot_proto_init() {
 	file_ampgrant_wire_v1_records_proto_init()
 	file_ampgrant_wire_v1_restore_proto_init()
 	file_ampgrant_wire_v1_session_proto_init()
+	file_ampgrant_wire_v1_site_proto_init()
 	file_ampgrant_wire_v1_store_proto_init()
 	file_ampgrant_wire_v1_total_proto_init()
 	type x struct{}

@@ -322,6 +322,7 @@ func (m *StoredDepot) CloneVT() *StoredDepot {
 	r.EditRevision = m.EditRevision
 	r.AreSumCeilingsOutdated = m.AreSumCeilingsOutdated
 	r.Demand = m.Demand.CloneVT()
+	r.Delegation = m.Delegation.CloneVT()
 	if rhs := m.ActiveIndexes; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1143,6 +1144,9 @@ func (this *StoredDepot) EqualVT(that *StoredDepot) bool {
 		return false
 	}
 	if this.TakenBaseLoadAmps != that.TakenBaseLoadAmps {
+		return false
+	}
+	if !this.Delegation.EqualVT(that.Delegation) {
 		return false
 	}
 	if !this.Demand.EqualVT(that.Demand) {
@@ -2026,6 +2030,18 @@ func (m *StoredDepot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if m.Delegation != nil {
+		size, err := m.Delegation.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.TakenBaseLoadAmps != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TakenBaseLoadAmps))
 		i--
@@ -2768,6 +2784,10 @@ func (m *StoredDepot) SizeVT() (n int) {
 	}
 	if m.TakenBaseLoadAmps != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TakenBaseLoadAmps))
+	}
+	if m.Delegation != nil {
+		l = m.Delegation.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Demand != nil {
 		l = m.Demand.SizeVT()
@@ -5306,6 +5326,42 @@ func (m *StoredDepot) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Delegation", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Delegation == nil {
+				m.Delegation = &Delegation{}
+			}
+			if err := m.Delegation.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Demand", wireType)

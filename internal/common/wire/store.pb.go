@@ -170,6 +170,7 @@ type Write struct {
 	//	*Write_AttestDepots
 	//	*Write_Planning
 	//	*Write_Passwords
+	//	*Write_CloseSiteDepotId
 	Change isWrite_Change `protobuf_oneof:"change"`
 	// Chosen by the api node from the token's role. The first release had a bool
 	// here, so its log reads as PRIORITY_SAFETY.
@@ -392,6 +393,15 @@ func (x *Write) GetPasswords() *PasswordBatch {
 	return nil
 }
 
+func (x *Write) GetCloseSiteDepotId() string {
+	if x != nil {
+		if x, ok := x.Change.(*Write_CloseSiteDepotId); ok {
+			return x.CloseSiteDepotId
+		}
+	}
+	return ""
+}
+
 func (x *Write) GetPriority() Priority {
 	if x != nil {
 		return x.Priority
@@ -491,6 +501,11 @@ type Write_Passwords struct {
 	Passwords *PasswordBatch `protobuf:"bytes,190,opt,name=passwords,proto3,oneof"`
 }
 
+type Write_CloseSiteDepotId struct {
+	// Attests that the depot's site node is off (D8).
+	CloseSiteDepotId string `protobuf:"bytes,45,opt,name=close_site_depot_id,json=closeSiteDepotId,proto3,oneof"`
+}
+
 func (*Write_Rules) isWrite_Change() {}
 
 func (*Write_Topology) isWrite_Change() {}
@@ -520,6 +535,8 @@ func (*Write_AttestDepots) isWrite_Change() {}
 func (*Write_Planning) isWrite_Change() {}
 
 func (*Write_Passwords) isWrite_Change() {}
+
+func (*Write_CloseSiteDepotId) isWrite_Change() {}
 
 type RuleBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2963,11 +2980,13 @@ func (x *Directory) GetGatewayRevocationRevision() uint64 {
 }
 
 type ControllerEntry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Address       string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
-	Draining      bool                   `protobuf:"varint,4,opt,name=draining,proto3" json:"draining,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Name        string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Incarnation uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Address     string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	Draining    bool                   `protobuf:"varint,4,opt,name=draining,proto3" json:"draining,omitempty"`
+	// In a Snapshot only, since a Directory lists no site node.
+	Site          *Site `protobuf:"bytes,40,opt,name=site,proto3" json:"site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3030,6 +3049,13 @@ func (x *ControllerEntry) GetDraining() bool {
 	return false
 }
 
+func (x *ControllerEntry) GetSite() *Site {
+	if x != nil {
+		return x.Site
+	}
+	return nil
+}
+
 type DepotEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -3038,7 +3064,9 @@ type DepotEntry struct {
 	Epoch  uint64            `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Labels map[string]string `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The depot has a RestoreHold.
-	IsHeld        bool `protobuf:"varint,140,opt,name=is_held,json=isHeld,proto3" json:"is_held,omitempty"`
+	IsHeld bool `protobuf:"varint,140,opt,name=is_held,json=isHeld,proto3" json:"is_held,omitempty"`
+	// The depot has an open Delegation. Its owner is then a site node, or none.
+	IsDelegated   bool `protobuf:"varint,40,opt,name=is_delegated,json=isDelegated,proto3" json:"is_delegated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3104,6 +3132,13 @@ func (x *DepotEntry) GetLabels() map[string]string {
 func (x *DepotEntry) GetIsHeld() bool {
 	if x != nil {
 		return x.IsHeld
+	}
+	return false
+}
+
+func (x *DepotEntry) GetIsDelegated() bool {
+	if x != nil {
+		return x.IsDelegated
 	}
 	return false
 }
@@ -3244,7 +3279,7 @@ var File_ampgrant_wire_v1_store_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/store.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1eampgrant/wire/v1/inspect.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a ampgrant/wire/v1/passwords.proto\x1a\x1fampgrant/wire/v1/planning.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1campgrant/wire/v1/total.proto\"\xa5\t\n" +
+	"\x1campgrant/wire/v1/store.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1eampgrant/wire/v1/inspect.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a ampgrant/wire/v1/passwords.proto\x1a\x1fampgrant/wire/v1/planning.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1bampgrant/wire/v1/site.proto\x1a\x1campgrant/wire/v1/total.proto\"\xd6\t\n" +
 	"\x05Write\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12+\n" +
 	"\x11token_fingerprint\x18\r \x01(\x06R\x10tokenFingerprint\x12'\n" +
@@ -3265,7 +3300,8 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\renable_tokens\x18\x8c\x01 \x01(\v2\x1d.ampgrant.wire.v1.IdSelectionH\x00R\fenableTokens\x12E\n" +
 	"\rattest_depots\x18\x8d\x01 \x01(\v2\x1d.ampgrant.wire.v1.IdSelectionH\x00R\fattestDepots\x12>\n" +
 	"\bplanning\x18\xaa\x01 \x01(\v2\x1f.ampgrant.wire.v1.PlanningBatchH\x00R\bplanning\x12@\n" +
-	"\tpasswords\x18\xbe\x01 \x01(\v2\x1f.ampgrant.wire.v1.PasswordBatchH\x00R\tpasswords\x126\n" +
+	"\tpasswords\x18\xbe\x01 \x01(\v2\x1f.ampgrant.wire.v1.PasswordBatchH\x00R\tpasswords\x12/\n" +
+	"\x13close_site_depot_id\x18- \x01(\tH\x00R\x10closeSiteDepotId\x126\n" +
 	"\bpriority\x18\n" +
 	" \x01(\x0e2\x1a.ampgrant.wire.v1.PriorityR\bpriority\x12'\n" +
 	"\x10allow_key_in_use\x18\x16 \x01(\bR\rallowKeyInUse\x12$\n" +
@@ -3514,19 +3550,21 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\brecovery\x18\x1e \x01(\v2\x1a.ampgrant.wire.v1.RecoveryR\brecovery\x12\x1f\n" +
 	"\vticket_salt\x18\x15 \x01(\fR\n" +
 	"ticketSalt\x12?\n" +
-	"\x1bgateway_revocation_revision\x18\x8d\x01 \x01(\x04R\x19gatewayRevocationRevision\"}\n" +
+	"\x1bgateway_revocation_revision\x18\x8d\x01 \x01(\x04R\x19gatewayRevocationRevision\"\xa9\x01\n" +
 	"\x0fControllerEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1a\n" +
-	"\bdraining\x18\x04 \x01(\bR\bdraining\"\xdf\x01\n" +
+	"\bdraining\x18\x04 \x01(\bR\bdraining\x12*\n" +
+	"\x04site\x18( \x01(\v2\x16.ampgrant.wire.v1.SiteR\x04site\"\x82\x02\n" +
 	"\n" +
 	"DepotEntry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12@\n" +
 	"\x06labels\x18\x04 \x03(\v2(.ampgrant.wire.v1.DepotEntry.LabelsEntryR\x06labels\x12\x18\n" +
-	"\ais_held\x18\x8c\x01 \x01(\bR\x06isHeld\x1a9\n" +
+	"\ais_held\x18\x8c\x01 \x01(\bR\x06isHeld\x12!\n" +
+	"\fis_delegated\x18( \x01(\bR\visDelegated\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf2\x03\n" +
@@ -3612,6 +3650,7 @@ var file_ampgrant_wire_v1_store_proto_goTypes = []any{
 	(*DepotShortfalls)(nil),   // 47: ampgrant.wire.v1.DepotShortfalls
 	(*TotalStatus)(nil),       // 48: ampgrant.wire.v1.TotalStatus
 	(*RecoveryReview)(nil),    // 49: ampgrant.wire.v1.RecoveryReview
+	(*Site)(nil),              // 50: ampgrant.wire.v1.Site
 }
 var file_ampgrant_wire_v1_store_proto_depIdxs = []int32{
 	3,  // 0: ampgrant.wire.v1.Write.rules:type_name -> ampgrant.wire.v1.RuleBatch
@@ -3681,12 +3720,13 @@ var file_ampgrant_wire_v1_store_proto_depIdxs = []int32{
 	30, // 64: ampgrant.wire.v1.Directory.depots:type_name -> ampgrant.wire.v1.DepotEntry
 	10, // 65: ampgrant.wire.v1.Directory.tokens:type_name -> ampgrant.wire.v1.Token
 	31, // 66: ampgrant.wire.v1.Directory.recovery:type_name -> ampgrant.wire.v1.Recovery
-	33, // 67: ampgrant.wire.v1.DepotEntry.labels:type_name -> ampgrant.wire.v1.DepotEntry.LabelsEntry
-	68, // [68:68] is the sub-list for method output_type
-	68, // [68:68] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	50, // 67: ampgrant.wire.v1.ControllerEntry.site:type_name -> ampgrant.wire.v1.Site
+	33, // 68: ampgrant.wire.v1.DepotEntry.labels:type_name -> ampgrant.wire.v1.DepotEntry.LabelsEntry
+	69, // [69:69] is the sub-list for method output_type
+	69, // [69:69] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_store_proto_init() }
@@ -3701,6 +3741,7 @@ func file_ampgrant_wire_v1_store_proto_init() {
 	file_ampgrant_wire_v1_passwords_proto_init()
 	file_ampgrant_wire_v1_planning_proto_init()
 	file_ampgrant_wire_v1_restore_proto_init()
+	file_ampgrant_wire_v1_site_proto_init()
 	file_ampgrant_wire_v1_total_proto_init()
 	file_ampgrant_wire_v1_store_proto_msgTypes[0].OneofWrappers = []any{
 		(*Write_Rules)(nil),
@@ -3718,6 +3759,7 @@ func file_ampgrant_wire_v1_store_proto_init() {
 		(*Write_AttestDepots)(nil),
 		(*Write_Planning)(nil),
 		(*Write_Passwords)(nil),
+		(*Write_CloseSiteDepotId)(nil),
 	}
 	file_ampgrant_wire_v1_store_proto_msgTypes[2].OneofWrappers = []any{}
 	file_ampgrant_wire_v1_store_proto_msgTypes[7].OneofWrappers = []any{}

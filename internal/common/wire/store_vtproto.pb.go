@@ -199,6 +199,15 @@ func (m *Write_Passwords) CloneVT() isWrite_Change {
 	return r
 }
 
+func (m *Write_CloseSiteDepotId) CloneVT() isWrite_Change {
+	if m == nil {
+		return (*Write_CloseSiteDepotId)(nil)
+	}
+	r := new(Write_CloseSiteDepotId)
+	r.CloseSiteDepotId = m.CloseSiteDepotId
+	return r
+}
+
 func (m *RuleBatch) CloneVT() *RuleBatch {
 	if m == nil {
 		return (*RuleBatch)(nil)
@@ -1114,6 +1123,7 @@ func (m *ControllerEntry) CloneVT() *ControllerEntry {
 	r.Incarnation = m.Incarnation
 	r.Address = m.Address
 	r.Draining = m.Draining
+	r.Site = m.Site.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1134,6 +1144,7 @@ func (m *DepotEntry) CloneVT() *DepotEntry {
 	r.Owner = m.Owner
 	r.Epoch = m.Epoch
 	r.IsHeld = m.IsHeld
+	r.IsDelegated = m.IsDelegated
 	if rhs := m.Labels; rhs != nil {
 		tmpContainer := make(map[string]string, len(rhs))
 		for k, v := range rhs {
@@ -1443,6 +1454,23 @@ func (this *Write_ResetChargerId) EqualVT(thatIface isWrite_Change) bool {
 		return false
 	}
 	if this.ResetChargerId != that.ResetChargerId {
+		return false
+	}
+	return true
+}
+
+func (this *Write_CloseSiteDepotId) EqualVT(thatIface isWrite_Change) bool {
+	that, ok := thatIface.(*Write_CloseSiteDepotId)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.CloseSiteDepotId != that.CloseSiteDepotId {
 		return false
 	}
 	return true
@@ -3116,6 +3144,9 @@ func (this *ControllerEntry) EqualVT(that *ControllerEntry) bool {
 	if this.Draining != that.Draining {
 		return false
 	}
+	if !this.Site.EqualVT(that.Site) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3152,6 +3183,9 @@ func (this *DepotEntry) EqualVT(that *DepotEntry) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.IsDelegated != that.IsDelegated {
+		return false
 	}
 	if this.IsHeld != that.IsHeld {
 		return false
@@ -3509,6 +3543,22 @@ func (m *Write_ResetChargerId) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	dAtA[i] = 0x2
 	i--
 	dAtA[i] = 0xc2
+	return len(dAtA) - i, nil
+}
+func (m *Write_CloseSiteDepotId) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Write_CloseSiteDepotId) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.CloseSiteDepotId)
+	copy(dAtA[i:], m.CloseSiteDepotId)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CloseSiteDepotId)))
+	i--
+	dAtA[i] = 0x2
+	i--
+	dAtA[i] = 0xea
 	return len(dAtA) - i, nil
 }
 func (m *Write_Reading) MarshalToVT(dAtA []byte) (int, error) {
@@ -6036,6 +6086,18 @@ func (m *ControllerEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Site != nil {
+		size, err := m.Site.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.Draining {
 		i--
 		if m.Draining {
@@ -6109,6 +6171,18 @@ func (m *DepotEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.IsDelegated {
+		i--
+		if m.IsDelegated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.Labels) > 0 {
 		for k := range m.Labels {
@@ -6418,6 +6492,16 @@ func (m *Write_ResetChargerId) SizeVT() (n int) {
 	var l int
 	_ = l
 	l = len(m.ResetChargerId)
+	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
+func (m *Write_CloseSiteDepotId) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.CloseSiteDepotId)
 	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
@@ -7535,6 +7619,10 @@ func (m *ControllerEntry) SizeVT() (n int) {
 	if m.Draining {
 		n += 2
 	}
+	if m.Site != nil {
+		l = m.Site.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7563,6 +7651,9 @@ func (m *DepotEntry) SizeVT() (n int) {
 			mapEntrySize := 1 + len(k) + protohelpers.SizeOfVarint(uint64(len(k))) + 1 + len(v) + protohelpers.SizeOfVarint(uint64(len(v)))
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.IsDelegated {
+		n += 3
 	}
 	if m.IsHeld {
 		n += 3
@@ -8142,6 +8233,38 @@ func (m *Write) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Change = &Write_ResetChargerId{ResetChargerId: string(dAtA[iNdEx:postIndex])}
+			iNdEx = postIndex
+		case 45:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CloseSiteDepotId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Change = &Write_CloseSiteDepotId{CloseSiteDepotId: string(dAtA[iNdEx:postIndex])}
 			iNdEx = postIndex
 		case 60:
 			if wireType != 2 {
@@ -14865,6 +14988,42 @@ func (m *ControllerEntry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Draining = bool(v != 0)
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Site", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Site == nil {
+				m.Site = &Site{}
+			}
+			if err := m.Site.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15126,6 +15285,26 @@ func (m *DepotEntry) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Labels[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDelegated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDelegated = bool(v != 0)
 		case 140:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsHeld", wireType)

@@ -16,6 +16,7 @@ func EncodeDepot(depot *topology.Depot) *Depot {
 		ReserveStandby: depot.ReserveStandby,
 		ResumeIdTag:    depot.ResumeIDTag,
 		OfflinePercent: copyOptional(depot.OfflinePercent),
+		HasSite:        depot.HasSite,
 	}
 	if depot.Voltage != nil {
 		encoded.Voltage = *depot.Voltage
@@ -102,7 +103,7 @@ func (d *Depot) DecodeCircuits() topology.Depot {
 
 // DecodeSettings is Decode without the circuits and chargers.
 func (d *Depot) DecodeSettings() topology.Depot {
-	depot := topology.Depot{ID: d.Id, TimeZone: d.TimeZone, Labels: d.Labels, ReserveStandby: d.ReserveStandby, ResumeIDTag: d.ResumeIdTag}
+	depot := topology.Depot{ID: d.Id, TimeZone: d.TimeZone, Labels: d.Labels, ReserveStandby: d.ReserveStandby, ResumeIDTag: d.ResumeIdTag, HasSite: d.HasSite}
 	if depot.OfflinePercent = copyOptional(d.OfflinePercent); d.Voltage != 0 {
 		depot.Voltage = new(d.Voltage)
 	}

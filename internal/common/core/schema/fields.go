@@ -106,6 +106,7 @@ var (
 	depotFields = append(newConfirmedFields[wire.Depot](Schema2, "voltage"),
 		newField("resume_id_tag", Schema3, func(d *wire.Depot) *string { return &d.ResumeIdTag }, nil),
 		newField("offline_percent", Schema3, func(d *wire.Depot) **int32 { return &d.OfflinePercent }, nil),
+		newField("site_node", Schema3, func(d *wire.Depot) *bool { return &d.HasSite }, nil),
 	)
 	circuitFields = append(newConfirmedFields[wire.Circuit](Schema2, "max_base_load_amps"),
 		newField("max_overload_percent", Schema3, func(c *wire.Circuit) **int32 { return &c.MaxOverloadPercent }, nil),

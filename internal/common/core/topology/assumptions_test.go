@@ -69,6 +69,7 @@ func TestEachFieldOfADepotHasADecision(t *testing.T) {
 		"labels":          "the store checks the rules that select them",
 		"resume_id_tag":   "it changes no limit",
 		"offline_percent": "CompareOfflineLimits decides, because it needs the circuits",
+		"site_node":       "it needs an offline limit, which bounds what a site node grants in an outage",
 		"reserve_standby": "it only orders the allocation",
 		"circuits":        "the store compares each, and checks removed ones",
 		"chargers":        "the store compares each, and removed ones drain",

@@ -45,6 +45,15 @@ func (d *Depot) validateOfflinePercent() error {
 	return invalid.CheckRange("offline_percent", getOrDefault(d.OfflinePercent, 0), 0, 100)
 }
 
+// validateSite refuses a site node whose chargers no offline limit would bound.
+func (d *Depot) validateSite() error {
+	lacksLimit := func(circuit Circuit) bool { return circuit.Parent == "" && circuit.OfflineAmps == nil }
+	if d.HasSite && d.OfflinePercent == nil && slices.ContainsFunc(d.Circuits, lacksLimit) {
+		return invalid.Errorf("site_node", true, "needs offline_percent, or offline_amps on the root circuit")
+	}
+	return nil
+}
+
 const offlineRisk = "it may draw that much through an outage, whatever cap is saved meanwhile"
 
 // CompareOfflineLimits finds the changes that let any chargers keep more current without a lease. It needs no chargers.

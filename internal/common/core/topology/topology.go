@@ -59,6 +59,8 @@ type Depot struct {
 	Voltage *int32 `json:"voltage,omitempty" round:"up"`
 	// OfflinePercent of the root circuit's rating is an offline limit of that circuit. It is nil for none.
 	OfflinePercent *int32 `json:"offline_percent,omitempty" round:"down" doc:"The part of the root circuit's rating that the depot may draw while it cannot hear of new rules."`
+	// HasSite lets a site node own the depot. It needs an offline limit on the root circuit.
+	HasSite bool `json:"site_node,omitempty" doc:"Lets a site node on the depot's LAN own it. The root circuit needs an offline limit."`
 	// ResumeIDTag is the default of its chargers' OCPPModel.ResumeIDTag.
 	ResumeIDTag string    `json:"resume_id_tag,omitempty" minLength:"1"`
 	Circuits    []Circuit `json:"circuits"`

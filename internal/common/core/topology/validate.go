@@ -56,7 +56,7 @@ func (d *Depot) Validate() error {
 // validate adds the depot's chargers to depotByCharger.
 func (d *Depot) validate(depotByCharger map[string]string) error {
 	err := invalid.Join(ValidateID("id", d.ID), validateTimeZoneSyntax(d.TimeZone), ValidateLabels("labels", d.Labels),
-		invalid.CheckRange("voltage", d.GetVoltage(), MinVoltage, MaxVoltage), validateResumeIDTag(d.ResumeIDTag), d.validateOfflinePercent())
+		invalid.CheckRange("voltage", d.GetVoltage(), MinVoltage, MaxVoltage), validateResumeIDTag(d.ResumeIDTag), d.validateOfflinePercent(), d.validateSite())
 	if sizeErr := d.validateSize(); sizeErr != nil {
 		return invalid.Join(err, sizeErr)
 	}

@@ -34,6 +34,7 @@ var columns = map[string]column{
 	"time_zone":       {depotColumn, convertText},
 	"labels":          {depotColumn, convertLabels},
 	"reserve_standby": {depotColumn, convertBoolean},
+	"site_node":       {depotColumn, convertBoolean},
 	"voltage":         {depotColumn, newNumberConverter("V")},
 	"resume_id_tag":   {depotColumn, convertID},
 	"offline_percent": {depotColumn, newNumberConverter("%")},
