@@ -120,7 +120,9 @@ func (n *Node) loadCredentials(directory string, role pki.Role) error {
 
 // Close stops what Start has started.
 func (n *Node) Close() {
-	n.stopBatching()
+	if n.stopBatching != nil {
+		n.stopBatching()
+	}
 	n.certificates.stop()
 	if n.monitor != nil {
 		n.monitor.stop()
