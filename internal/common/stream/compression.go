@@ -11,7 +11,7 @@ import (
 )
 
 // A TCP connection with CUBIC carries about 1.22 MSS / (round trip * sqrt(loss)), which is 250 kB/s at 70 ms and 1%.
-// The messages of a distant connection therefore form one zstd stream, so that each can refer to earlier
+// The messages of a slow connection therefore form one zstd stream, so that each can refer to earlier
 // ones. That makes the store's log 4 times smaller; compressing each message alone gave 2. See journal/zones.md.
 const (
 	// minCompressedBytes spares the streams of heartbeats and replies the 5 MiB that the two ends need.

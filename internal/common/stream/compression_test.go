@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 func makeRandomBytes(random *rand.ChaCha8, count int) []byte {
@@ -61,18 +62,25 @@ func TestMalformedCompressedPayloadIsRefused(t *testing.T) {
 	}
 }
 
-func TestOnlyDistantConnectionsCompress(t *testing.T) {
+func TestOnlySlowConnectionsCompress(t *testing.T) {
 	for name, test := range map[string]struct {
 		roundTripMicros uint32
 		sizeBytes       int
 		expectedKind    frameKind
+		// retransmittedCount is of 10,000 segments.
+		retransmittedCount uint32
 	}{
-		"near":              {1_000, 5000, frameMessage},
-		"distant":           {20_000, 5000, frameCompressed},
-		"distant and small": {20_000, minCompressedBytes - 1, frameMessage},
+		"near":                 {1_000, 5000, frameMessage, 100},
+		"distant without loss": {3_000, 5000, frameMessage, 5},
+		"distant with loss":    {3_000, 5000, frameCompressed, 20},
+		"remote":               {20_000, 5000, frameCompressed, 0},
+		"remote and small":     {20_000, minCompressedBytes - 1, frameMessage, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			local, peer := connectToDistantPeer(t, test.roundTripMicros)
+			var observer Socket
+			observer.recordLoss(&unix.TCPInfo{Data_segs_out: 10_000, Total_retrans: test.retransmittedCount})
+			local.socket.isLossy.Store(observer.isLossy.Load())
 			expected := text(strings.Repeat("x", test.sizeBytes))
 			require.NoError(t, local.sendFrame(frameMessage, expected))
 			header := make([]byte, headerBytes)

@@ -49,7 +49,7 @@ const (
 	// frameEnd is a side's last frame, with a byte for the status code and then its message.
 	frameEnd
 	framePing
-	// frameCompressed replaces frameMessage on a distant connection.
+	// frameCompressed replaces frameMessage on a slow connection.
 	frameCompressed
 )
 
@@ -78,7 +78,7 @@ type connection struct {
 	sendMutex  sync.Mutex
 	sendBuffer []byte
 	compressor compressor
-	// messageSentAt is kept only for a distant peer.
+	// messageSentAt is kept only for a slow connection.
 	messageSentAt time.Time
 
 	receiveMutex  sync.Mutex
@@ -149,7 +149,7 @@ func (c *connection) writeFrameLocked(kind frameKind, content payload) error {
 	c.sendBuffer = recycleBuffer(frame)
 	putHeader(frame, kind)
 	_, err := content.MarshalToSizedBufferVT(frame[headerBytes:])
-	if err == nil && kind == frameMessage && sizeBytes >= minCompressedBytes && c.socket.isDistant() {
+	if err == nil && kind == frameMessage && sizeBytes >= minCompressedBytes && c.socket.isSlow() {
 		frame, err = c.compressor.buildFrame(frame[headerBytes:])
 	}
 	if err == nil {
@@ -186,13 +186,13 @@ func (c *connection) sendFrame(kind frameKind, content payload) error {
 // flushFrameLocked has the results of Socket.flush.
 //
 // TCP notices a lost packet after one round trip if a later one arrives, and otherwise only 200 ms after that. So
-// a ping follows a distant connection's message in a packet of its own, unless messages are frequent anyway.
+// a ping follows a slow connection's message in a packet of its own, unless messages are frequent anyway.
 func (c *connection) flushFrameLocked(kind frameKind, content payload, mayBlock bool) (isEmpty bool, err error) {
 	if err := c.writeFrameLocked(kind, content); err != nil {
 		return false, err
 	}
 	isEmpty, err = c.socket.flush(mayBlock)
-	if !isEmpty || kind != frameMessage || !c.socket.isDistant() {
+	if !isEmpty || kind != frameMessage || !c.socket.isSlow() {
 		return isEmpty, err
 	}
 	previousSentAt := c.messageSentAt

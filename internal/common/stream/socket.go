@@ -26,6 +26,12 @@ const (
 	// minDistantRoundTrip is where 1% loss limits a connection to 9 MB/s, six times the store's log at its peak.
 	// A nearer peer is worth no CPU for compression.
 	minDistantRoundTrip = 2 * time.Millisecond
+	// From minRemoteRoundTrip on, the initial congestion window allows only 1.4 MB/s, so a connection is slow without any loss.
+	minRemoteRoundTrip = 10 * time.Millisecond
+	// A nearer one is slow while it retransmits one segment in lossySegmentCount, which limits it to 5 MB/s at 10 ms.
+	lossySegmentCount = 1000
+	// segmentDecay makes the counts of segments cover about 30 s.
+	segmentDecay = 1 - float64(acknowledgementCheckInterval)/float64(30*time.Second)
 )
 
 // Socket is the net.Conn under TLS. Once it belongs to a stream, Write only buffers,
@@ -43,6 +49,9 @@ type Socket struct {
 	unansweredTime time.Duration
 	// roundTripMicros is the kernel's minimum of the last minutes, which no busy process or queue affects.
 	roundTripMicros atomic.Uint32
+	isLossy         atomic.Bool
+	// These belong to the caller of isPeerUnreachable too.
+	sentSegments, retransmittedSegments decayingCount
 
 	mutex  sync.Mutex
 	unsent []byte
@@ -82,6 +91,26 @@ func (s *Socket) isDistant() bool {
 	return s.getRoundTrip() >= minDistantRoundTrip
 }
 
+// isSlow reports whether the network limits the connection enough to spend CPU on fewer bytes and on faster recovery from a loss.
+func (s *Socket) isSlow() bool {
+	return s.isDistant() && (s.isLossy.Load() || s.getRoundTrip() >= minRemoteRoundTrip)
+}
+
+// decayingCount is the recent growth of a counter of the kernel.
+type decayingCount struct {
+	total  uint32
+	recent float64
+}
+
+func (c *decayingCount) recordTotal(total uint32) (recent float64) {
+	c.recent, c.total = c.recent*segmentDecay+float64(total-c.total), total
+	return c.recent
+}
+
+func (s *Socket) recordLoss(info *unix.TCPInfo) {
+	s.isLossy.Store(s.retransmittedSegments.recordTotal(info.Total_retrans)*lossySegmentCount > s.sentSegments.recordTotal(info.Data_segs_out))
+}
+
 func (s *Socket) Read(buffer []byte) (int, error) {
 	if !s.isBuffering {
 		return s.Conn.Read(buffer)
@@ -109,6 +138,7 @@ func (s *Socket) isPeerUnreachable() bool {
 	if err != nil {
 		return false // The socket is closed, which the receiver reports.
 	}
+	s.recordLoss(info)
 	// While the peer's window is closed, only the probes of that window need an answer.
 	if info.Probes > 0 || info.Unacked > 0 && info.Snd_wnd > 0 {
 		s.unansweredTime = min(s.unansweredTime+acknowledgementCheckInterval, time.Duration(info.Last_ack_recv)*time.Millisecond)
