@@ -42,14 +42,15 @@ func (b *wideBroadcast) isDue(now time.Duration) bool {
 // broadcastWideRules gives every depot the wide rules. It steps them at once for a safety rule, and otherwise for at most inlineBudget.
 func (c *Controller) broadcastWideRules(inlineBudget time.Duration) {
 	b, wide, startedAt := &c.session.broadcast, c.wideRules.Load(), c.readClock()
-	depots := slices.DeleteFunc(c.listDepots(), func(d *depot) bool {
-		return !c.submitEvent(d, func(r *reconciler.Reconciler) { r.HandleUpdate(c.readInstant(), emptyUpdate, wide) })
-	})
-	if b.hasSafetyRule {
-		c.stepDepots(depots)
-	} else {
-		c.stepDepotsSoon(depots, inlineBudget)
+	var depots []*depot
+	for _, d := range c.listDepots() {
+		if c.submitEvent(d, func(r *reconciler.Reconciler) { r.HandleUpdate(c.readInstant(), emptyUpdate, wide) }) {
+			if depots = append(depots, d); b.hasSafetyRule {
+				d.isUrgent.Store(true)
+			}
+		}
 	}
+	c.requestSteps(depots, inlineBudget)
 	if *b = (wideBroadcast{endedAt: c.readClock()}); b.endedAt-startedAt >= minSpacedBroadcast {
 		b.duration = b.endedAt - startedAt
 	}

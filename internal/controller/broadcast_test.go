@@ -13,7 +13,7 @@ import (
 
 func (f *deferralFixture) receiveFleetCap(tier string, revision uint64, amps int32) {
 	rule := &wire.Rule{Id: "fleet", Version: revision, Tier: tier, Scope: &wire.Scope{Fleet: true}, MaxAmps: &amps}
-	f.applyUpdate(&wire.SessionUpdate{WideUpdates: []*wire.WideRuleUpdate{{Revision: revision, PutRules: []*wire.Rule{rule}}}}, &depotBatch{}, &depotBatch{}, 0)
+	f.applyUpdate(&wire.SessionUpdate{WideUpdates: []*wire.WideRuleUpdate{{Revision: revision, PutRules: []*wire.Rule{rule}}}}, 0)
 }
 
 func TestChangesOfWideRulesShareASlowPassOverTheDepots(t *testing.T) {
@@ -29,7 +29,7 @@ func TestChangesOfWideRulesShareASlowPassOverTheDepots(t *testing.T) {
 		f.requireDepot("south", 30, 2, false)
 		require.Len(t, slices.Collect(f.wideRules.Load().IteratePutRules(2, nil, "")), 2, "the cap history of south lacks both versions")
 
-		f.unconfirmed.add(f.getDepot("south"))
+		f.unconfirmed = append(f.unconfirmed, f.getDepot("south"))
 		f.receiveUpdates()
 		f.requireDepot("south", 25, 4, true)
 

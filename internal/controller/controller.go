@@ -1,11 +1,10 @@
 // Package controller runs the reconcilers of the depots that the store assigns
 // to this process, and connects them to the store, the gateways and the clock.
 //
-// The goroutine that receives a batch applies it to the depots concerned and then
-// steps each of them once, so a busy depot acts on its latest state and a slow
-// controller pushes back on its streams. Only the store's events are queued, for a
-// depot that would delay the others. Lock order: depot.mutex, then Controller.mutex, then the mutex of
-// a relay or of the session.
+// The goroutine that receives a batch applies it to the depots concerned, and the scheduler
+// then has each of them stepped once, so a busy depot acts on its latest state. Only the store's
+// events are queued, for a depot that would delay the others. Lock order: depot.mutex, then
+// Controller.mutex, then the mutex of a relay, of the session or of the scheduler.
 package controller
 
 import (
@@ -66,14 +65,13 @@ type Controller struct {
 
 	rpc.UnimplementedControllerServer
 
-	config      Config
-	startTime   time.Time
-	metrics     *metrics
-	pathMetrics pathMetrics
-	refusalLog  rate.Sometimes
-	session     *session
-	// wakeTimers announces deadlines that have passed.
-	wakeTimers   chan struct{}
+	config       Config
+	startTime    time.Time
+	metrics      *metrics
+	pathMetrics  pathMetrics
+	refusalLog   rate.Sometimes
+	session      *session
+	scheduler    *scheduler
 	queries      queryLimiters
 	eventWorkers sync.WaitGroup
 	plans        *planQueue
@@ -81,12 +79,14 @@ type Controller struct {
 	wideRules atomic.Pointer[policy.WideRules]
 	health    health
 	// unconfirmed has the depots that have asked for a confirmation since the last one.
-	unconfirmed      depotBatch
+	unconfirmed      []*depot
 	unconfirmedMutex sync.Mutex
 
 	mutex  sync.RWMutex
 	depots map[string]*depot
-	relays map[*relay]struct{}
+	// depotList is nil, or has the values of depots. Both lists are replaced under mutex, and read without it.
+	depotList atomic.Pointer[[]*depot]
+	relays    atomic.Pointer[[]*relay]
 	// endedEpochs wait for their last energy report.
 	endedEpochs []endedEpoch
 }
@@ -122,10 +122,11 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func newController(config Config, store sessionOpener) *Controller {
-	c := &Controller{config: config, startTime: time.Now(), depots: map[string]*depot{}, relays: map[*relay]struct{}{}}
+	c := &Controller{config: config, startTime: time.Now(), depots: map[string]*depot{}}
+	c.relays.Store(new([]*relay))
 	c.config.Reconciler.CountDepots = c.countDepots
 	config.Node.SetHealthCheck(c.checkHealth)
-	c.wakeTimers, c.queries = make(chan struct{}, 1), newQueryLimiters()
+	c.scheduler, c.queries = newScheduler(config.Node.Batching, c.startTime), newQueryLimiters()
 	c.plans = newPlanQueue(config.Node.Registry)
 	c.refusalLog.First, c.refusalLog.Interval = 100, time.Second
 	c.session = newSession(c, store)
@@ -145,7 +146,7 @@ func (c *Controller) serve(ctx context.Context, listener net.Listener) error {
 	group.Go(func() error { c.runHealthChecks(loopContext); return nil })
 	group.Go(func() error { return server.Serve(listener) })
 	group.Go(func() error { c.session.run(loopContext); return nil })
-	group.Go(func() error { c.runTimers(loopContext); return nil })
+	group.Go(func() error { c.runStepWorkers(loopContext); return nil })
 	group.Go(func() error { c.runPlanWorkers(loopContext); return nil })
 	group.Go(func() error { c.runMonitor(loopContext); return nil })
 	c.config.Node.Logger.Info("controller started", "address", c.config.AdvertisedAddress)
@@ -200,28 +201,6 @@ func (c *Controller) readInstant() unit.Instant {
 	return unit.Instant(c.readClock())
 }
 
-func (c *Controller) runTimers(ctx context.Context) {
-	ticker := time.NewTicker(tickPeriod)
-	defer ticker.Stop()
-	var due []*depot
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		case <-c.wakeTimers:
-		}
-		now := c.readClock()
-		// Reading thousands of deadlines under the lock would delay each epoch of a takeover.
-		c.mutex.RLock()
-		due = slices.AppendSeq(due, maps.Values(c.depots))
-		c.mutex.RUnlock()
-		due = slices.DeleteFunc(due, func(d *depot) bool { return time.Duration(d.deadline.Load()) > now })
-		c.stepDepots(due)
-		due = slices.Delete(due, 0, len(due))
-	}
-}
-
 func (c *Controller) getDepot(id string) *depot {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
@@ -234,8 +213,19 @@ func (c *Controller) countDepots() int {
 	return len(c.depots)
 }
 
+// listDepots returns a list that the caller must not modify.
 func (c *Controller) listDepots() []*depot {
+	if cached := c.depotList.Load(); cached != nil {
+		return *cached
+	}
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	return slices.Collect(maps.Values(c.depots))
+	depots := slices.AppendSeq(make([]*depot, 0, len(c.depots)), maps.Values(c.depots))
+	c.depotList.Store(&depots)
+	return depots
+}
+
+// listRelays returns a list that the caller must not modify.
+func (c *Controller) listRelays() []*relay {
+	return *c.relays.Load()
 }

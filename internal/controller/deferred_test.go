@@ -39,6 +39,10 @@ func newCapUpdate(depotID string, revision uint64, amps int32) *wire.DepotUpdate
 	return &wire.DepotUpdate{DepotId: depotID, Epoch: 1, Revision: revision, PutRules: []*wire.Rule{rule}}
 }
 
+func newSessionUpdate(updates ...*wire.DepotUpdate) *wire.SessionUpdate {
+	return &wire.SessionUpdate{Depots: updates}
+}
+
 // deferUpdate returns the placeholder, and adds the content to f.parts.
 func (f *deferralFixture) deferUpdate(update *wire.DepotUpdate) *wire.DepotUpdate {
 	data, err := update.MarshalVT()
@@ -50,7 +54,7 @@ func (f *deferralFixture) deferUpdate(update *wire.DepotUpdate) *wire.DepotUpdat
 // receiveUpdates ends with a confirmation.
 func (f *deferralFixture) receiveUpdates(updates ...*wire.DepotUpdate) {
 	time.Sleep(time.Millisecond)
-	f.applyUpdate(&wire.SessionUpdate{Depots: updates}, &depotBatch{}, &depotBatch{}, maxInlineStepDuration)
+	f.applyUpdate(newSessionUpdate(updates...), maxInlineStepDuration)
 	f.applyConfirmation(f.readInstant(), &wire.ClockReading{UnixMicros: time.Now().UnixMicro()}, 0)
 	synctest.Wait()
 }

@@ -1,13 +1,11 @@
 package controller
 
 import (
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/chargeplan"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
@@ -18,13 +16,6 @@ import (
 const (
 	samplePeriod   = time.Second
 	maxSampleCount = 300
-	// parallelStepCount is the number of depots from which a batch is worth
-	// spreading over several goroutines.
-	parallelStepCount = 64
-	// maxInlineStepDuration bounds how long routine steps keep a safety rule unread.
-	maxInlineStepDuration = time.Millisecond
-	// usualRelayCount sizes a list that stays on the stack.
-	usualRelayCount = 32
 )
 
 // depot is one epoch of one depot. A new epoch is a new depot value.
@@ -35,7 +26,14 @@ type depot struct {
 	claim *wire.Claim
 	// deadline is the reconciler's, as a time.Duration.
 	deadline atomic.Int64
-	events   eventQueue
+	// isUrgent is set from a safety rule or a reading until the next step, and then while a safety cap is pending.
+	isUrgent atomic.Bool
+	// isStepping is written under mutex.
+	isStepping atomic.Bool
+	// queueState is guarded by the scheduler's mutex, and isUnconfirmed by Controller.unconfirmedMutex.
+	queueState    queueState
+	isUnconfirmed bool
+	events        eventQueue
 
 	mutex        sync.Mutex
 	reconciler   *reconciler.Reconciler // nil once the epoch has ended.
@@ -73,118 +71,54 @@ func (d *depot) useReconciler(action func(*reconciler.Reconciler)) (isLive bool)
 	return d.reconciler != nil
 }
 
-// depotBatch collects the depots that a batch of events has touched.
-type depotBatch struct {
-	depots   []*depot
-	contains map[*depot]bool
-}
+// depotBatch collects the depots that a batch of events has touched. A depot may be in it several times.
+type depotBatch []*depot
 
 func (b *depotBatch) add(d *depot) {
-	if count := len(b.depots); count > 0 && b.depots[count-1] == d { // A depot's acknowledgements arrive together.
-		return
-	}
-	if b.contains == nil {
-		b.contains = map[*depot]bool{}
-	}
-	if !b.contains[d] {
-		b.contains[d] = true
-		b.depots = append(b.depots, d)
+	if count := len(*b); count == 0 || (*b)[count-1] != d { // A depot's acknowledgements arrive together.
+		*b = append(*b, d)
 	}
 }
 
 func (b *depotBatch) reset() {
-	for _, d := range b.depots {
-		delete(b.contains, d)
-	}
-	b.depots = slices.Delete(b.depots, 0, len(b.depots))
-}
-
-// stepDepotsSoon leaves a large batch, and what exceeds inlineBudget, to runTimers, so that
-// the caller can receive its next message, which may hold a safety rule.
-func (c *Controller) stepDepotsSoon(depots []*depot, inlineBudget time.Duration) {
-	if len(depots) < parallelStepCount && inlineBudget > 0 {
-		for deadline := c.readClock() + inlineBudget; len(depots) > 0 && c.readClock() < deadline; depots = depots[1:] {
-			c.stepDepot(depots[0])
-		}
-		c.flushOutput()
-	}
-	if len(depots) == 0 {
-		return
-	}
-	now := c.readClock()
-	for _, d := range depots {
-		d.advanceDeadline(now)
-	}
-	wait.Notify(c.wakeTimers)
-}
-
-// advanceDeadline keeps an earlier deadline, since the health check measures the delay from it.
-func (d *depot) advanceDeadline(now time.Duration) {
-	d.deadline.Store(min(d.deadline.Load(), int64(now)))
-}
-
-// stepDepots steps the depots, starting them in order. Their frames share messages,
-// since a message costs as much as the steps of several depots.
-func (c *Controller) stepDepots(depots []*depot) {
-	if len(depots) == 0 {
-		return
-	}
-	defer c.flushOutput()
-	if len(depots) < parallelStepCount {
-		for _, d := range depots {
-			c.stepDepot(d)
-		}
-		return
-	}
-	var nextIndex atomic.Int64
-	var workers sync.WaitGroup
-	// The runtime polls the network only while a processor is idle.
-	for range max(runtime.GOMAXPROCS(0)-1, 1) {
-		workers.Go(func() {
-			for index := nextIndex.Add(1) - 1; index < int64(len(depots)); index = nextIndex.Add(1) - 1 {
-				c.stepDepot(depots[index])
-			}
-		})
-	}
-	workers.Wait()
+	*b = slices.Delete(*b, 0, len(*b))
 }
 
 // flushOutput sends what the steps have queued, from the calling goroutine. The store comes
 // last, since cuts are in force sooner that way and no cut waits for a write.
 func (c *Controller) flushOutput() {
-	defer c.session.flush()
-	// Writing under the lock would delay each epoch of a takeover.
-	relays := make([]*relay, 0, usualRelayCount)
-	c.mutex.RLock()
-	for relay := range c.relays {
-		relays = append(relays, relay)
+	messageCount := 0
+	for _, relay := range c.listRelays() {
+		if relay.outbox.flush() {
+			messageCount++
+		}
 	}
-	c.mutex.RUnlock()
-	for _, relay := range relays {
-		relay.outbox.sender.Flush()
+	if c.session.flush(); messageCount > 0 {
+		c.scheduler.recordMessages(c.readClock(), messageCount)
 	}
 }
 
-// stepDepot does not wait for a depot that is applying queued events.
+// stepDepot does not wait for a depot that is applying queued events, or for a step in progress. Both end with a step of the latest state.
 func (c *Controller) stepDepot(d *depot) {
-	if d.events.isBusy.Load() {
-		d.advanceDeadline(c.readClock())
-		return
+	if !d.events.isBusy.Load() && !d.isStepping.Load() {
+		d.useReconciler(func(*reconciler.Reconciler) { c.stepDepotLocked(d) })
 	}
-	d.useReconciler(func(*reconciler.Reconciler) { c.stepDepotLocked(d) })
 }
 
 // stepDepotLocked queues the output under the depot's lock, so that an older
 // grant or write cannot supersede a newer one.
 func (c *Controller) stepDepotLocked(d *depot) {
 	now := c.readClock()
+	d.isStepping.Store(true)
 	output := d.reconciler.Step(unit.Instant(now))
+	d.isStepping.Store(false)
 	if failure := output.Failure; failure != nil {
 		c.metrics.assertionFailures.Inc()
 		c.config.Node.Logger.Error("assertion failed; the depot starts again from the store in a new epoch",
 			"depot", d.id, "assertion", failure.Message, "stack", string(failure.Stack))
 	}
 	d.deadline.Store(int64(d.reconciler.GetDeadline()))
+	d.isUrgent.Store(output.HasPendingSafetyCap)
 	if output.HasNewDirectives {
 		c.recordOrderLocked(d)
 	}
@@ -195,7 +129,9 @@ func (c *Controller) stepDepotLocked(d *depot) {
 	}
 	if output.NeedsConfirmation {
 		c.unconfirmedMutex.Lock()
-		c.unconfirmed.add(d)
+		if !d.isUnconfirmed {
+			d.isUnconfirmed, c.unconfirmed = true, append(c.unconfirmed, d)
+		}
 		c.unconfirmedMutex.Unlock()
 		c.session.requestConfirmation()
 	}

@@ -33,8 +33,6 @@ type eventQueue struct {
 	hasWorker, isBusy atomic.Bool
 	// isUrgent is set while a safety rule is queued.
 	isUrgent atomic.Bool
-	// urgentUntil is a time.Duration. See markUrgent.
-	urgentUntil atomic.Int64
 	// hasEnded is set with the end of the epoch, under the depot's mutex.
 	hasEnded bool
 
@@ -45,7 +43,7 @@ type eventQueue struct {
 // submitEvent never blocks. If isApplied is false, another goroutine applies the event
 // and then steps the depot. Only the session's receiver calls it.
 func (c *Controller) submitEvent(d *depot, apply func(*reconciler.Reconciler)) (isApplied bool) {
-	if d.events.hasWorker.Load() || !d.mutex.TryLock() {
+	if !d.tryLockForEvent() {
 		c.queueEvent(d, storeEvent{apply: apply})
 		return false
 	}
@@ -54,6 +52,11 @@ func (c *Controller) submitEvent(d *depot, apply func(*reconciler.Reconciler)) (
 		apply(d.reconciler)
 	}
 	return true
+}
+
+// tryLockForEvent reports false if the event must go through queueEvent.
+func (d *depot) tryLockForEvent() (isLocked bool) {
+	return !d.events.hasWorker.Load() && d.mutex.TryLock()
 }
 
 func (c *Controller) queueEvent(d *depot, event storeEvent) {

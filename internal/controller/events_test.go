@@ -16,7 +16,7 @@ func TestALockedDepotDelaysNoOtherAndKeepsItsOrder(t *testing.T) {
 	t.Parallel()
 	c := newController(Config{Node: nodetest.New(t, pkitest.New(t), pki.RoleController, "controller-1"), Reconciler: reconciler.DefaultConfig}, nil)
 	apply := func(update *wire.SessionUpdate) {
-		c.applyUpdate(update, &depotBatch{}, &depotBatch{}, maxInlineStepDuration)
+		c.applyUpdate(update, maxInlineStepDuration)
 	}
 	newCap := func(id string, scope *wire.Scope, amps int32) []*wire.Rule {
 		return []*wire.Rule{{Id: id, Tier: "safety", Scope: scope, MaxAmps: &amps}}

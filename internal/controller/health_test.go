@@ -23,7 +23,7 @@ func TestAStuckControllerFailsItsHealthCheckAndDrains(t *testing.T) {
 			localNode := nodetest.New(t, pkitest.New(t), pki.RoleController, "controller-1")
 			synctest.Test(t, func(t *testing.T) {
 				c := newController(Config{Node: localNode}, nil)
-				c.depots["north"] = &depot{}
+				c.replaceDepot("north", &depot{})
 				setHealthy := func() {
 					c.getDepot("north").deadline.Store(int64(time.Hour))
 					c.health.updateStartedAt.Store(0)

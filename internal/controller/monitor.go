@@ -2,8 +2,6 @@ package controller
 
 import (
 	"context"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/controller/core/paths"
@@ -33,11 +31,8 @@ func (c *Controller) runMonitor(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
-		c.mutex.RLock()
-		relays := slices.Collect(maps.Keys(c.relays))
-		c.mutex.RUnlock()
 		now, hasAnyAnswered := c.readClock(), false
-		for _, r := range relays {
+		for _, r := range c.listRelays() {
 			if checkCount%(paths.PingPeriod/paths.CheckPeriod) == 0 {
 				r.outbox.sendPing()
 			}
@@ -102,7 +97,7 @@ func (r *relay) reportReachability(isUnreachable bool) {
 			}
 		})
 	}
-	r.controller.stepDepotsSoon(depots, 0)
+	r.controller.requestSteps(depots, 0)
 }
 
 // forEachCharger calls action, under its depot's lock, for each charger with a path through r.

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/lanes"
@@ -33,6 +34,8 @@ type outbox struct {
 	sender  *stream.Sender[wire.RelayDownlink]
 	// createdAt is the origin of the times of roundTrip.
 	createdAt time.Time
+	// hasOutput is set from a new claim or frame until the next flush.
+	hasOutput atomic.Bool
 
 	mutex             sync.Mutex
 	claims            map[string]*wire.Claim
@@ -62,8 +65,8 @@ func (o *outbox) putClaim(claim *wire.Claim) {
 	o.claims[claim.DepotId] = claim
 	isDue := len(o.claims) == earlyClaimCount
 	o.mutex.Unlock()
-	if isDue {
-		o.sender.Flush()
+	if o.hasOutput.Store(true); isDue {
+		o.flush()
 	}
 }
 
@@ -75,9 +78,17 @@ func (o *outbox) putFrame(connectionID uint64, lane wire.Lane, frame *chargerpb.
 	}
 	isDue := o.frames.Len() == earlyBatchSize
 	o.mutex.Unlock()
-	if isDue {
+	if o.hasOutput.Store(true); isDue {
+		o.flush()
+	}
+}
+
+// flush sends the claims and frames, if there are new ones.
+func (o *outbox) flush() (hadOutput bool) {
+	if hadOutput = o.hasOutput.Load() && o.hasOutput.Swap(false); hadOutput {
 		o.sender.Flush()
 	}
+	return hadOutput
 }
 
 // putSolePath leaves the notice to the next message, at the latest a ping.
@@ -91,6 +102,7 @@ func (o *outbox) sendPing() {
 	o.mutex.Lock()
 	o.isPingDue = true
 	o.mutex.Unlock()
+	o.hasOutput.Store(false)
 	o.sender.Flush()
 }
 

@@ -2,7 +2,6 @@ package controller
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -17,13 +16,13 @@ const confirmationSpacingPerDepot = 10 * time.Microsecond
 
 // applyUpdate applies the depots' part of an update from the store. Depots with
 // a new safety rule or reading are stepped first, and the others for at most inlineBudget.
-func (c *Controller) applyUpdate(update *wire.SessionUpdate, urgent, routine *depotBatch, inlineBudget time.Duration) {
+func (c *Controller) applyUpdate(update *wire.SessionUpdate, inlineBudget time.Duration) {
 	if update.Complete {
 		c.collectWitnesses(update.WitnessRequest)
 		c.releaseUnlisted(update.Depots)
 		c.session.largeUpdates.depotRevisions = nil
 	}
-	changesClaims := update.Complete
+	changesClaims, touched := update.Complete, &c.session.touched
 	broadcast, applySession := &c.session.broadcast, c.wideRules.Load().ApplySession
 	wasPending := broadcast.isPending && !update.Complete
 	if wasPending {
@@ -35,27 +34,24 @@ func (c *Controller) applyUpdate(update *wire.SessionUpdate, urgent, routine *de
 			c.session.recordProgress()
 		}
 		if d := c.applyDepotUpdate(change, wide, update.Complete); d != nil {
-			if len(change.Readings) > 0 && change.Assignment == nil || change.PutsSafetyRule() {
-				urgent.add(d)
-			} else {
-				routine.add(d)
+			if touched.add(d); len(change.Readings) > 0 && change.Assignment == nil || change.PutsSafetyRule() {
+				d.isUrgent.Store(true)
 			}
 		}
 	})
-	c.stepDepots(urgent.depots)
 	if len(update.WideUpdates) > 0 {
 		c.wideRules.Store(wide)
 		// A pass that has had to wait is left to a confirmation, which could otherwise never reach all depots.
 		if broadcast.addUpdates(update.WideUpdates); update.Complete || !wasPending && broadcast.isDue(c.readClock()) {
+			c.requestSteps(*touched, 0) // No safety rule waits for the pass.
 			c.broadcastWideRules(inlineBudget)
 		}
 	}
 	if changesClaims {
 		c.flushOutput()
 	}
-	c.stepDepotsSoon(routine.depots, inlineBudget)
-	urgent.reset()
-	routine.reset()
+	c.requestSteps(*touched, inlineBudget)
+	touched.reset()
 }
 
 var emptyUpdate = &wire.DepotUpdate{}
@@ -93,9 +89,6 @@ func (c *Controller) applyDepotUpdate(change *wire.DepotUpdate, wide *policy.Wid
 		isApplied = c.submitEvent(d, func(r *reconciler.Reconciler) { apply(r, change) })
 	}
 	d.events.receivedRevision = max(d.events.receivedRevision, change.Revision)
-	if putsSafetyRule {
-		c.markUrgent(d)
-	}
 	if isApplied {
 		return d
 	}
@@ -110,8 +103,11 @@ func (c *Controller) applyDepotUpdate(change *wire.DepotUpdate, wide *policy.Wid
 func (c *Controller) applyConfirmation(startedAt unit.Instant, reading *wire.ClockReading, pending time.Duration) {
 	now := c.readInstant()
 	c.unconfirmedMutex.Lock()
-	depots := slices.Clone(c.unconfirmed.depots)
-	c.unconfirmed.reset()
+	depots := c.unconfirmed
+	for _, d := range depots {
+		d.isUnconfirmed = false
+	}
+	c.unconfirmed = nil
 	c.unconfirmedMutex.Unlock()
 	broadcast, wide := &c.session.broadcast, c.wideRules.Load()
 	if broadcast.isDue(c.readClock()) {
@@ -124,16 +120,25 @@ func (c *Controller) applyConfirmation(startedAt unit.Instant, reading *wire.Clo
 		depots = c.listDepots()
 		spacing = time.Duration(len(depots)) * confirmationSpacingPerDepot
 	}
-	c.stepByLoad(slices.DeleteFunc(depots, func(d *depot) bool {
-		needsStep := false
-		isApplied := c.submitEvent(d, func(r *reconciler.Reconciler) {
-			if lacksWideRules { // The confirmation covers them (S6).
-				r.HandleUpdate(c.readInstant(), emptyUpdate, wide)
+	confirm := func(r *reconciler.Reconciler) (needsStep bool) {
+		if lacksWideRules { // The confirmation covers them (S6).
+			r.HandleUpdate(c.readInstant(), emptyUpdate, wide)
+		}
+		return r.HandleConfirmation(now, startedAt, reading, pending) || lacksWideRules
+	}
+	touched := &c.session.touched
+	for _, d := range depots {
+		if d.tryLockForEvent() {
+			if d.reconciler != nil && confirm(d.reconciler) {
+				touched.add(d)
 			}
-			needsStep = r.HandleConfirmation(now, startedAt, reading, pending) || lacksWideRules
-		})
-		return !isApplied || !needsStep
-	}), c.session.load.balance > 0)
+			d.mutex.Unlock()
+		} else {
+			c.queueEvent(d, storeEvent{apply: func(r *reconciler.Reconciler) { confirm(r) }})
+		}
+	}
+	c.requestSteps(*touched, min(c.session.load.balance, maxInlineStepDuration))
+	touched.reset()
 	if spacing >= confirmationPeriod/2 {
 		c.skipsConfirmationsUntil = c.readClock() + spacing
 	}
@@ -161,9 +166,6 @@ func (c *Controller) startEpoch(change *wire.DepotUpdate, wide *policy.WideRules
 		c.mutex.RUnlock()
 	}
 	start := func(change *wire.DepotUpdate) {
-		if change.PutsSafetyRule() { // Its cut may not have ended before the takeover.
-			c.markUrgent(d)
-		}
 		r := reconciler.New(c.config.Reconciler, c.readInstant(), change, wide)
 		r.HandleReadings(c.readInstant(), readings)
 		d.mutex.Lock()
@@ -212,7 +214,7 @@ func (c *Controller) replaceClaim(d *depot, claim *wire.Claim) {
 		return
 	}
 	d.claim = claim
-	for relay := range c.relays {
+	for _, relay := range c.listRelays() {
 		relay.outbox.putClaim(claim)
 	}
 }
@@ -241,8 +243,9 @@ func (c *Controller) replaceDepot(id string, next *depot) {
 	} else {
 		delete(c.depots, id)
 	}
+	c.depotList.Store(nil)
 	if claim != nil {
-		for relay := range c.relays {
+		for _, relay := range c.listRelays() {
 			relay.outbox.putClaim(claim)
 		}
 	}

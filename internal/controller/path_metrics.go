@@ -21,9 +21,7 @@ func newPathMetrics(c *Controller) pathMetrics {
 }
 
 func (c *Controller) countSilentGateways() (count float64) {
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
-	for r := range c.relays {
+	for _, r := range c.listRelays() {
 		if r.IsSilent() {
 			count++
 		}

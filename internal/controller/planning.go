@@ -102,7 +102,7 @@ func (c *Controller) planDepot(planner *roster.Planner, d *depot, input *roster.
 		c.config.Node.Logger.Error("the charging plan failed; a simpler method replaces it", "depot", d.id, "method", result.Readiness.PlanKind, "failure", result.Failure)
 	}
 	d.useReconciler(func(r *reconciler.Reconciler) { r.HandlePlan(input, result) })
-	c.stepDepots([]*depot{d})
+	c.requestSteps([]*depot{d}, maxInlineStepDuration)
 }
 
 // GetReadiness implements rpc.ControllerServer.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -101,7 +102,7 @@ func (c *Controller) addRelay(gatewayName string, transport downlinkStream) *rel
 	for _, d := range c.depots {
 		r.outbox.claims[d.id] = d.claim
 	}
-	c.relays[r] = struct{}{}
+	c.relays.Store(new(append(slices.Clip(c.listRelays()), r)))
 	return r
 }
 
@@ -109,12 +110,12 @@ func (r *relay) close() {
 	c := r.controller
 	r.isClosed.Store(true)
 	c.mutex.Lock()
-	delete(c.relays, r)
+	c.relays.Store(new(slices.DeleteFunc(slices.Clone(c.listRelays()), func(other *relay) bool { return other == r })))
 	c.mutex.Unlock()
 	for connectionID := range r.attachments {
 		r.detach(connectionID)
 	}
-	c.stepDepots(r.touched.depots)
+	c.requestSteps(r.touched, unlimitedBudget)
 }
 
 func (r *relay) applyBatch(batch *wire.RelayUplink) {
@@ -122,7 +123,7 @@ func (r *relay) applyBatch(batch *wire.RelayUplink) {
 	now := r.controller.readClock()
 	r.applyingSince.Store(int64(now))
 	defer r.applyingSince.Store(0)
-	hasSpareTime := r.load.startWorking(now) > 0
+	inlineBudget := r.load.startWorking(now)
 	defer func() { r.load.startWaiting(r.controller.readClock()) }()
 	if batch.PingNumber > r.pingNumber {
 		r.pingNumber = batch.PingNumber
@@ -148,7 +149,7 @@ func (r *relay) applyBatch(batch *wire.RelayUplink) {
 	for _, connectionID := range batch.DetachedConnectionIds {
 		r.detach(connectionID)
 	}
-	r.controller.stepByLoad(r.touched.depots, hasSpareTime)
+	r.controller.requestSteps(r.touched, inlineBudget)
 	r.touched.reset()
 	r.controller.metrics.statuses.Add(float64(len(batch.Statuses)))
 
@@ -176,7 +177,7 @@ func (r *relay) attach(request *wire.Attachment) {
 			})
 			r.outbox.putFrame(request.ConnectionId, wire.Lane_LANE_ROUTINE,
 				&chargerpb.Downlink{Close: &chargerpb.Close{Reason: err.Error(), Refused: true}})
-			r.outbox.sender.Flush()
+			r.outbox.flush()
 			return
 		}
 		if !request.IsStandby {

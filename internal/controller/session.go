@@ -51,6 +51,7 @@ type session struct {
 	revision     uint64
 	largeUpdates largeUpdates
 	load         receiverLoad
+	touched      depotBatch
 	broadcast    wideBroadcast
 	largeWork    workSlots
 	// sender is that of the latest stream. It is replaced under mutex.
@@ -219,7 +220,6 @@ func (s *session) getStreamNumber() uint64 {
 
 func (s *session) receiveUpdates(stream storeclient.SessionStream) error {
 	defer s.controller.abandonUpdates()
-	var urgent, routine depotBatch
 	var assembler wire.SessionAssembler
 	for {
 		s.load.startWaiting(s.controller.readClock())
@@ -245,15 +245,15 @@ func (s *session) receiveUpdates(stream storeclient.SessionStream) error {
 		}
 		s.controller.health.updateStartedAt.Store(int64(s.controller.readClock()))
 		s.controller.timeline.RecordAges(s.openedAt, update.RevisionAges)
-		s.controller.applyUpdate(update, &urgent, &routine, inlineBudget)
+		s.controller.applyUpdate(update, inlineBudget)
 		s.revision = max(s.revision, update.Revision)
 		if startedAt, isKnown := s.resolveConfirmation(update.ConfirmationNumber); isKnown {
 			s.watchdog.Reset(streamTimeout)
 			s.controller.timeline.RecordConfirmation(unit.Instant(startedAt), unit.Revision(update.ConfirmedRevision))
 			s.controller.applyConfirmation(unit.Instant(startedAt), update.Clock, time.Duration(update.PendingMicros)*time.Microsecond)
+			s.flush()
 		}
 		s.controller.health.updateStartedAt.Store(0)
-		s.flush()
 	}
 }
 

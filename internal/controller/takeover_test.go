@@ -36,7 +36,7 @@ func TestATakeoverTimesOutOnlyWithoutProgress(t *testing.T) {
 			time.Sleep(time.Second)
 			update := &wire.SessionUpdate{Depots: []*wire.DepotUpdate{newAssignment(fmt.Sprint("depot-", index), 1)}}
 			require.NoError(t, c.checkHealth())
-			c.applyUpdate(update, &depotBatch{}, &depotBatch{}, 0)
+			c.applyUpdate(update, 0)
 			require.NoError(t, streamContext.Err())
 		}
 
@@ -55,7 +55,7 @@ func TestOnlyAnOwnerOfThousandsOfDepotsSkipsConfirmations(t *testing.T) {
 			for index := range count {
 				update.Depots = append(update.Depots, newAssignment(fmt.Sprint("depot-", c.countDepots()+index), 1))
 			}
-			c.applyUpdate(update, &depotBatch{}, &depotBatch{}, 0)
+			c.applyUpdate(update, 0)
 		}
 		isAppliedAfter := func(delay time.Duration) bool {
 			time.Sleep(delay)

@@ -246,6 +246,14 @@ func (a *Authority) HasPendingCap() bool {
 	return len(a.caps.pending) > 0
 }
 
+// HasPendingSafetyCap reports whether the chargers exceed a rating or a cap of the safety tier.
+func (a *Authority) HasPendingSafetyCap() bool {
+	return slices.ContainsFunc(a.caps.pending, func(p pendingCap) bool {
+		_, safetyCapAmps := a.policy.GetCaps(p.counter)
+		return a.exceedsCap(p.counter, safetyCapAmps)
+	})
+}
+
 // GetLongestExcess returns for how long the oldest pending cap has been exceeded.
 func (a *Authority) GetLongestExcess(now unit.Instant) time.Duration {
 	if !a.HasPendingCap() {

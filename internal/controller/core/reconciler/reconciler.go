@@ -56,6 +56,8 @@ type Output struct {
 	Write *wire.DepotWrite
 	// NeedsConfirmation asks for a confirmation now, ahead of the periodic one.
 	NeedsConfirmation bool
+	// HasPendingSafetyCap asks for a Step at once after each event. Otherwise the caller may collect events for a few milliseconds.
+	HasPendingSafetyCap bool
 	// ExpiryCount is the number of chargers whose exposure fell because a lease ended.
 	ExpiryCount int
 	// PlanInput, if not nil, is to be planned without the depot's lock. HandlePlan takes the result.
