@@ -63,14 +63,30 @@ func (a *authenticator) authenticate(ctx context.Context, authorization string) 
 			return nil, newUnknownTokenProblem()
 		}
 	}
-	if current.tokens[id].IsDisabled {
-		return nil, newFieldProblem(http.StatusUnauthorized, "Authorization", "", "the token %s", wire.DisabledTokenMessage)
-	}
-	if current.tokens[id].HasExpired(time.Now().UnixMicro()) {
-		expiryTime := time.UnixMicro(current.tokens[id].ExpiresUnixMicros).UTC()
-		return nil, newFieldProblem(http.StatusUnauthorized, "Authorization", "", "the token expired at %s", expiryTime.Format(time.RFC3339))
+	if refusal := checkTokenValidity(current.tokens[id]); refusal != nil {
+		return nil, refusal
 	}
 	return current.tokens[id], nil
+}
+
+// findValidToken returns nil if authenticate would wait or refuse.
+func (a *authenticator) findValidToken(authorization string) *wire.Token {
+	id, secret, _ := token.Split(parseBearer(authorization))
+	if found := a.directory.getLatest().tokens[id]; token.Matches(found, secret) && checkTokenValidity(found) == nil {
+		return found
+	}
+	return nil
+}
+
+func checkTokenValidity(record *wire.Token) *problem {
+	if record.IsDisabled {
+		return newFieldProblem(http.StatusUnauthorized, "Authorization", "", "the token %s", wire.DisabledTokenMessage)
+	}
+	if record.HasExpired(time.Now().UnixMicro()) {
+		expiryTime := time.UnixMicro(record.ExpiresUnixMicros).UTC()
+		return newFieldProblem(http.StatusUnauthorized, "Authorization", "", "the token expired at %s", expiryTime.Format(time.RFC3339))
+	}
+	return nil
 }
 
 // waitForToken waits for the first directory, and for a token that exists in the

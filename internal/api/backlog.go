@@ -40,6 +40,7 @@ const (
 // the routine writes that are handled before it arrives are the backlog.
 // See journal/rest-api.md.
 type backlog struct {
+	// The probe is nil for an event loop, which sees its backlog and calls resetCounts itself.
 	probeReader, probeWriter *os.File
 	// handshakes is nil without TLS.
 	handshakes          *handshakePacer
@@ -96,7 +97,7 @@ func (b *backlog) resetCounts() {
 func (b *backlog) countWrite(now time.Time, priority wire.Priority) (isAdmitted bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.writeCount++; b.writeCount == probeSpacing {
+	if b.writeCount++; b.writeCount == probeSpacing && b.probeWriter != nil {
 		_, _ = b.probeWriter.Write([]byte{0}) // The pipe is empty, so this fails only after shutdown.
 	}
 	if b.writeCount <= probeSpacing {
@@ -109,15 +110,24 @@ func (b *backlog) countWrite(now time.Time, priority wire.Priority) (isAdmitted 
 	return isAdmitted
 }
 
-// admitRoutineWrite delays a refusal, which costs nearly as much as a write. A client
-// that ignores Retry-After would otherwise keep the node saturated with refusals.
 func (b *backlog) admitRoutineWrite(ctx context.Context, priority wire.Priority) error {
+	if b.isAdmitted(priority) {
+		return nil
+	}
+	return b.refuseAfterDelay(ctx)
+}
+
+// isAdmitted counts a routine write.
+func (b *backlog) isAdmitted(priority wire.Priority) bool {
 	// A burst of handshakes gets the CPU first, because any of them may precede a safety write.
 	hasHandshakeBacklog := b.handshakes != nil && b.handshakes.queue.GetWaitingCount() > maxWaitingHandshakeCount
 	yieldsToHandshakes := hasHandshakeBacklog && priority == wire.Priority_PRIORITY_OPERATOR
-	if b.countWrite(time.Now(), priority) && !yieldsToHandshakes {
-		return nil
-	}
+	return b.countWrite(time.Now(), priority) && !yieldsToHandshakes
+}
+
+// refuseAfterDelay delays a refusal, which costs nearly as much as a write. A client
+// that ignores Retry-After would otherwise keep the node saturated with refusals.
+func (b *backlog) refuseAfterDelay(ctx context.Context) error {
 	baseDelay := getBaseRefusalDelay(b.delayedRefusalCount.Add(1), runtime.GOMAXPROCS(0))
 	defer b.delayedRefusalCount.Add(-1)
 	_ = wait.Sleep(ctx, baseDelay+rand.N(2*baseDelay))

@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -47,6 +48,7 @@ type fakeStore struct {
 	billingStore
 	fakeEnergyStore
 	fakeEventStore
+	directWriteCount atomic.Int64
 
 	mutex   sync.Mutex
 	state   *state.State
@@ -131,6 +133,14 @@ func (s *fakeStore) Write(_ context.Context, write *wire.Write) (*wire.WriteResu
 	}
 	return result.CloneVT(), nil
 }
+
+func (s *fakeStore) StartWrite(write *wire.Write, handleResult func(*wire.WriteResult, error)) (cancel func(), err error) {
+	s.directWriteCount.Add(1)
+	go func() { handleResult(s.Write(context.Background(), write)) }()
+	return func() {}, nil
+}
+
+func (s *fakeStore) FlushWrites() {}
 
 func (s *fakeStore) Read(_ context.Context, read *wire.Read) (*wire.ReadResult, error) {
 	s.mutex.Lock()

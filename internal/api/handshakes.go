@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/api/httploop"
 	"github.com/veltra-depots/ampgrant/internal/common/handshake"
 )
 
@@ -94,7 +95,8 @@ func (l pacedListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return tls.Server(&pacedConnection{Connection: l.pacer.queue.Add(connection), tlsConfig: l.tlsConfig}, l.tlsConfig), nil
+	paced := &pacedConnection{Connection: l.pacer.queue.Add(connection), tlsConfig: l.tlsConfig}
+	return tls.Server(httploop.NewSocket(paced, connection.(*net.TCPConn)), l.tlsConfig), nil
 }
 
 func (l pacedListener) Close() error {

@@ -237,21 +237,26 @@ func (s *server) identifyCaller(request *http.Request, op *operation) (*wire.Tok
 // authorize returns the caller if its role may attempt op.
 func (s *server) authorize(request *http.Request, op *operation) (*wire.Token, *problem) {
 	caller, refusal := s.identifyCaller(request, op)
-	switch {
-	case refusal != nil:
+	if refusal != nil {
 		return nil, refusal
-	case op.access == accessAdmin && caller.Role != token.RoleAdmin:
-		return nil, newFieldProblem(http.StatusForbidden, "role", caller.Role, "this operation needs an admin token")
-	case op.access == accessWriter && caller.Role == token.RoleViewer:
-		return nil, newFieldProblem(http.StatusForbidden, "role", caller.Role, "this token cannot write")
-	case op.access == accessWriter && caller.Role == token.RoleMeter:
-		return nil, newFieldProblem(http.StatusForbidden, "role", caller.Role, "this token can write only readings")
-	case op.access == accessPlanner && caller.Role != token.RoleOperator && caller.Role != token.RoleAdmin:
-		return nil, newFieldProblem(http.StatusForbidden, "role", caller.Role, "this operation needs an operator or admin token")
-	case op.access == accessMeter && !token.CanReportBaseLoad(caller.Role):
-		return nil, newFieldProblem(http.StatusForbidden, "role", caller.Role, "this operation needs a meter, safety or admin token")
 	}
-	return caller, nil
+	return caller, checkAccess(caller, op.access)
+}
+
+func checkAccess(caller *wire.Token, required access) *problem {
+	switch {
+	case required == accessAdmin && caller.Role != token.RoleAdmin:
+		return newFieldProblem(http.StatusForbidden, "role", caller.Role, "this operation needs an admin token")
+	case required == accessWriter && caller.Role == token.RoleViewer:
+		return newFieldProblem(http.StatusForbidden, "role", caller.Role, "this token cannot write")
+	case required == accessWriter && caller.Role == token.RoleMeter:
+		return newFieldProblem(http.StatusForbidden, "role", caller.Role, "this token can write only readings")
+	case required == accessPlanner && caller.Role != token.RoleOperator && caller.Role != token.RoleAdmin:
+		return newFieldProblem(http.StatusForbidden, "role", caller.Role, "this operation needs an operator or admin token")
+	case required == accessMeter && !token.CanReportBaseLoad(caller.Role):
+		return newFieldProblem(http.StatusForbidden, "role", caller.Role, "this operation needs a meter, safety or admin token")
+	}
+	return nil
 }
 
 func isRead(request *http.Request) bool {

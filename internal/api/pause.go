@@ -51,11 +51,16 @@ func (d *pauseDetector) detectPause() time.Duration {
 	return now
 }
 
+// getResumeDelay is positive just after a pause.
+func (d *pauseDetector) getResumeDelay() time.Duration {
+	now := d.detectPause()
+	return time.Duration(d.resumeEnd.Load()) - now
+}
+
 // checkAbandoned refuses a write whose client has left. Just after a pause it first
 // waits for the news of that.
 func (d *pauseDetector) checkAbandoned(ctx context.Context) error {
-	now := d.detectPause()
-	if delay := time.Duration(d.resumeEnd.Load()) - now; delay > 0 {
+	if delay := d.getResumeDelay(); delay > 0 {
 		select {
 		case <-ctx.Done():
 		case <-time.After(delay):

@@ -103,11 +103,16 @@ type deleteInput struct {
 }
 
 func (s *server) deleteRule(ctx context.Context, caller *wire.Token, input *deleteInput) (*ruleWriteOutput, error) {
-	operation, err := input.newRuleOperation(input.ID, nil)
-	if err := cmp.Or(err, topology.ValidateID("id", input.ID)); err != nil {
+	write, err := input.decodeWrite()
+	if err != nil {
 		return nil, err
 	}
-	return s.writeRules(ctx, caller, input.WriteParameters, newRuleWrite(operation), nil)
+	return s.writeRules(ctx, caller, input.WriteParameters, write, nil)
+}
+
+func (input *deleteInput) decodeWrite() (*wire.Write, error) {
+	operation, err := input.newRuleOperation(input.ID, nil)
+	return newRuleWrite(operation), cmp.Or(err, topology.ValidateID("id", input.ID))
 }
 
 // RuleWriteParameters are the parameters of a write that may replace rules.
@@ -203,11 +208,16 @@ func (s *server) writeRules(ctx context.Context, caller *wire.Token, parameters 
 	if err != nil {
 		return nil, err
 	}
-	notices = append(notices, describeOmittedFields(result.OmittedFields)...)
+	saved := newSavedRuleOutput(result, notices)
 	if !parameters.DryRun {
-		return &ruleWriteOutput{Status: http.StatusOK, ETag: formatETag(result.Version), Body: client.WriteResult{Version: result.Version, Notices: notices}}, nil
+		return saved, nil
 	}
 	preview, err := s.describeDryRun(ctx, caller, result)
-	preview.Notices = notices
+	preview.Notices = saved.Body.Notices
 	return &ruleWriteOutput{Status: http.StatusOK, Body: preview}, err
+}
+
+func newSavedRuleOutput(result *wire.WriteResult, notices []string) *ruleWriteOutput {
+	notices = append(notices, describeOmittedFields(result.OmittedFields)...)
+	return &ruleWriteOutput{Status: http.StatusOK, ETag: formatETag(result.Version), Body: client.WriteResult{Version: result.Version, Notices: notices}}
 }

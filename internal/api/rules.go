@@ -9,12 +9,17 @@ import (
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 
+const (
+	putRuleOperationID    = "put-rule"
+	deleteRuleOperationID = "delete-rule"
+)
+
 func (s *server) registerRuleOperations(r *router) {
 	register(r, operation{
-		id: "put-rule", route: "PUT /v1/rules/{id}", summary: "Create or replace a rule",
+		id: putRuleOperationID, route: "PUT /v1/rules/{id}", summary: "Create or replace a rule",
 		access: accessWriter, bodyType: reflect.TypeFor[ruleBody](), canWait: true,
 	}, s.putRule)
-	register(r, operation{id: "delete-rule", route: "DELETE /v1/rules/{id}", summary: "Delete a rule", access: accessWriter}, s.deleteRule)
+	register(r, operation{id: deleteRuleOperationID, route: "DELETE /v1/rules/{id}", summary: "Delete a rule", access: accessWriter}, s.deleteRule)
 	register(r, operation{
 		id: "apply-rule-batch", route: "POST /v1/rules:batch", summary: "Put and delete rules atomically",
 		access: accessWriter, bodyType: reflect.TypeFor[client.RuleBatch](), maxBodyBytes: largeBodyBytes,

@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/api/httploop"
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/store/storeclient"
@@ -75,7 +76,7 @@ func listen(config Config) (net.Listener, error) {
 		return nil, err
 	}
 	if tlsConfig == nil {
-		return listener, nil
+		return plainListener{listener}, nil
 	}
 	pacer, err := newHandshakePacer()
 	if err != nil {
@@ -83,6 +84,19 @@ func listen(config Config) (net.Listener, error) {
 	}
 	pacer.start()
 	return pacedListener{listener, tlsConfig, pacer}, nil
+}
+
+// plainListener serves HTTP without TLS.
+type plainListener struct {
+	*net.TCPListener
+}
+
+func (l plainListener) Accept() (net.Conn, error) {
+	connection, err := l.AcceptTCP()
+	if err != nil {
+		return nil, err
+	}
+	return httploop.NewSocket(connection, connection), nil
 }
 
 func serve(ctx context.Context, localNode *node.Node, store storeClient, listener net.Listener) error {
@@ -110,9 +124,12 @@ func serve(ctx context.Context, localNode *node.Node, store storeClient, listene
 
 	httpServer := newHTTPServer(s.newHandler(), responseTimeout)
 	httpServer.ConnState, httpServer.ErrorLog = s.admission.trackConnection, localNode.NewHTTPErrorLog()
-	defer httpServer.Close()
-	serveErrors := make(chan error, 1)
-	goroutines.Go(func() { serveErrors <- httpServer.Serve(listener) })
+	loopServer, err := s.newLoopServer(httpServer, listener.Addr())
+	if err != nil {
+		return err
+	}
+	defer loopServer.Close()
+	serveErrors := loopServer.Serve(listener)
 	localNode.Logger.Info("serving the REST API", "address", listener.Addr().String())
 
 	select {
@@ -122,7 +139,7 @@ func serve(ctx context.Context, localNode *node.Node, store storeClient, listene
 	}
 	drainCtx, cancel := context.WithTimeout(watchCtx, drainTimeout)
 	defer cancel()
-	if errors.Is(httpServer.Shutdown(drainCtx), context.DeadlineExceeded) {
+	if errors.Is(loopServer.Shutdown(drainCtx), context.DeadlineExceeded) {
 		localNode.Logger.Warn("closing connections that did not finish", "drain_timeout", drainTimeout.String())
 	}
 	return nil

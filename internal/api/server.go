@@ -26,6 +26,8 @@ type storeClient interface {
 	energyStore
 	eventStore
 	Write(context.Context, *wire.Write) (*wire.WriteResult, error)
+	StartWrite(write *wire.Write, handleResult func(*wire.WriteResult, error)) (cancel func(), err error)
+	FlushWrites()
 	Read(context.Context, *wire.Read) (*wire.ReadResult, error)
 	WatchDirectory(context.Context, func(*wire.Directory))
 	IsDirectoryFresh() bool

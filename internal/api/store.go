@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -21,21 +22,19 @@ type WriteParameters struct {
 }
 
 const (
-	leaderlessTimeout   = 4600 * time.Millisecond
-	leaderCheckInterval = 100 * time.Millisecond
+	// maxIdempotencyKeyLength is the maxLength of WriteParameters.IdempotencyKey.
+	maxIdempotencyKeyLength = 256
+	leaderlessTimeout       = 4600 * time.Millisecond
+	leaderCheckInterval     = 100 * time.Millisecond
 )
 
 // writeStore submits write on behalf of caller. A refusal is a refusalError.
 func (s *server) writeStore(ctx context.Context, caller *wire.Token, parameters WriteParameters, write *wire.Write) (*wire.WriteResult, error) {
-	write.TokenId, write.TokenFingerprint, write.DryRun = caller.Id, caller.GetFingerprint(), parameters.DryRun
-	if !parameters.DryRun {
-		write.IdempotencyKey, write.CallUnixMicros = parameters.IdempotencyKey, parameters.CallTime
-	}
+	parameters.addCaller(write, caller)
 	endDecoding(ctx)
 	if batch := write.GetRules(); len(batch.GetOperations()) > 1 {
 		releaseBatchTree(ctx, batch)
 	}
-	write.Priority = choosePriority(caller, write)
 	if write.Priority != wire.Priority_PRIORITY_SAFETY {
 		var stop func()
 		ctx, stop = s.cancelWithoutLeader(ctx)
@@ -51,15 +50,29 @@ func (s *server) writeStore(ctx context.Context, caller *wire.Token, parameters 
 		return nil, err
 	}
 	result, err := s.store.Write(ctx, write)
-	switch {
+	switch err := cmp.Or(err, getRefusalError(result)); {
 	case err != nil:
 		return nil, err
-	case result.Refusal != nil:
-		return nil, refusalError{result.Refusal}
 	case write.DryRun:
 		return result, reserveAnswer(ctx, result)
 	}
 	return result, nil
+}
+
+// addCaller completes write with the parameters, and with what follows from its caller.
+func (p *WriteParameters) addCaller(write *wire.Write, caller *wire.Token) {
+	write.TokenId, write.TokenFingerprint, write.DryRun = caller.Id, caller.GetFingerprint(), p.DryRun
+	if !p.DryRun {
+		write.IdempotencyKey, write.CallUnixMicros = p.IdempotencyKey, p.CallTime
+	}
+	write.Priority = choosePriority(caller, write)
+}
+
+func getRefusalError(result *wire.WriteResult) error {
+	if result.GetRefusal() == nil {
+		return nil
+	}
+	return refusalError{result.Refusal}
 }
 
 // cancelWithoutLeader ends a write that is older than leaderlessTimeout as soon as the node

@@ -68,7 +68,7 @@ func New(localNode *node.Node, addresses []string) (*Client, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	client := &Client{ctx: ctx, cancel: cancel}
 	client.tracker = newLeaderTracker(ctx, localNode, &client.goroutines)
-	client.lanes = newWriteLanes(client)
+	client.lanes = newWriteLanes(client, localNode.Batching)
 	for _, address := range addresses {
 		if err := client.tracker.addSeed(address); err != nil {
 			client.Close()
@@ -109,6 +109,25 @@ func (c *Client) Write(ctx context.Context, write *wire.Write) (*wire.WriteResul
 		return result.GetDryRunResult(), err
 	}
 	return c.lanes[write.GetLane(sizeBytes)].submitWrite(ctx, write, sizeBytes)
+}
+
+// StartWrite is Write without a wait, for a write that is no dry run and within wire.MaxWriteBytes. The caller
+// calls FlushWrites after one or more. Unless there is an error, another goroutine or cancel calls handleResult
+// once, which must not block.
+func (c *Client) StartWrite(write *wire.Write, handleResult func(*wire.WriteResult, error)) (cancel func(), err error) {
+	sizeBytes := write.SizeVT()
+	pending, err := c.lanes[write.GetLane(sizeBytes)].startWrite(write, sizeBytes, handleResult)
+	if err != nil {
+		return nil, err
+	}
+	return pending.cancel, nil
+}
+
+// FlushWrites sends the writes that have been started. It does not wait for the store.
+func (c *Client) FlushWrites() {
+	for _, lane := range c.lanes {
+		lane.flush()
+	}
 }
 
 // Read runs a linearizable query. It returns ErrUnavailable after 4.5 s, or

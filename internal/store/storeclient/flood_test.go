@@ -12,7 +12,7 @@ import (
 
 func TestTheBatchLaneAcceptsABurstAndShedsAFlood(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		lanes := newWriteLanes(nil)
+		lanes := newWriteLanes(nil, nil)
 		single, batches := lanes[wire.WriteLane{Priority: wire.Priority_PRIORITY_OPERATOR}], lanes[wire.WriteLane{Priority: wire.Priority_PRIORITY_OPERATOR, IsBatch: true}]
 		for range maxPendingRoutineWrites - 1 {
 			require.True(t, single.enqueueWrite(&pendingWrite{}))

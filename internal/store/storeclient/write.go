@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/batching"
 	"github.com/veltra-depots/ampgrant/internal/common/stream"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
@@ -37,14 +38,14 @@ const (
 )
 
 type pendingWrite struct {
-	request   wire.WriteRequest
-	sizeBytes int
-	// enqueuedAt is set if the lane sheds floods.
+	lane       *writeLane
+	request    wire.WriteRequest
+	sizeBytes  int
 	enqueuedAt time.Time
-	// done is closed once result or err is set.
-	done   chan struct{}
-	result *wire.WriteResult
-	err    error
+	// handleResult is called without the lane's lock, once result or err is set.
+	handleResult func(*wire.WriteResult, error)
+	result       *wire.WriteResult
+	err          error
 	// attemptCount counts the sends that the store may have proposed. Guarded
 	// by writeLane.mutex.
 	attemptCount int
@@ -58,6 +59,7 @@ type writeLane struct {
 	maxPendingCount int
 	smallBatchCount int
 	shedsFloods     bool
+	flushTrigger    *batching.Trigger
 
 	mutex sync.Mutex
 	// sender is nil while the lane has no stream.
@@ -70,6 +72,9 @@ type writeLane struct {
 	// unanswered has the batches of the current stream, oldest first.
 	unanswered      []sentBatch
 	unansweredBytes int
+	hasExpiryTimer  bool
+	// finished belongs to finishWrites.
+	finished []*pendingWrite
 }
 
 type sentBatch struct {
@@ -90,7 +95,7 @@ func newWriteLane(client *Client, maxPendingCount, smallBatchCount int) *writeLa
 
 // newWriteLanes gives each lane its own stream, so that no write waits behind a
 // lower tier's or a large one.
-func newWriteLanes(client *Client) map[wire.WriteLane]*writeLane {
+func newWriteLanes(client *Client, policy *batching.Policy) map[wire.WriteLane]*writeLane {
 	lanes := map[wire.WriteLane]*writeLane{}
 	for _, priority := range wire.Priorities {
 		small := newWriteLane(client, maxPendingRoutineWrites, routineSmallBatchCount)
@@ -103,35 +108,82 @@ func newWriteLanes(client *Client) map[wire.WriteLane]*writeLane {
 	lanes[wire.WriteLane{Priority: wire.Priority_PRIORITY_UTILITY, IsReading: true}] = newWriteLane(client, maxPendingRoutineWrites, routineSmallBatchCount)
 	batches := newWriteLane(client, maxPendingRoutineWrites, defaultSmallBatchCount)
 	lanes[wire.WriteLane{Priority: wire.Priority_PRIORITY_OPERATOR, IsBatch: true}], batches.shedsFloods = batches, true
+	for _, lane := range lanes {
+		lane.flushTrigger = policy.NewTrigger(lane.flush)
+	}
 	return lanes
 }
 
-func (l *writeLane) submitWrite(ctx context.Context, write *wire.Write, sizeBytes int) (*wire.WriteResult, error) {
-	pending := &pendingWrite{sizeBytes: sizeBytes, done: make(chan struct{})}
+// startWrite queues a write for the next flush, as Client.StartWrite describes.
+func (l *writeLane) startWrite(write *wire.Write, sizeBytes int, handleResult func(*wire.WriteResult, error)) (*pendingWrite, error) {
+	pending := &pendingWrite{lane: l, sizeBytes: sizeBytes, handleResult: handleResult}
 	pending.request.Write = write
-	if !l.enqueueWrite(pending) {
-		if leader, _ := l.client.tracker.getLeader(); leader == nil {
-			return nil, ErrNotSaved
-		}
-		return nil, ErrOverloaded
+	if l.enqueueWrite(pending) {
+		return pending, nil
 	}
-	l.flush()
-	timeout := time.NewTimer(requestTimeout)
-	defer timeout.Stop()
+	if leader, _ := l.client.tracker.getLeader(); leader == nil {
+		return nil, ErrNotSaved
+	}
+	return nil, ErrOverloaded
+}
+
+func (l *writeLane) submitWrite(ctx context.Context, write *wire.Write, sizeBytes int) (*wire.WriteResult, error) {
+	done := make(chan struct{})
+	pending, err := l.startWrite(write, sizeBytes, func(*wire.WriteResult, error) { close(done) })
+	if err != nil {
+		return nil, err
+	}
+	if write.Priority == wire.Priority_PRIORITY_SAFETY || write.GetReading() != nil {
+		l.flushTrigger.Request(batching.Safety)
+	} else {
+		l.flushTrigger.Request(batching.Routine)
+	}
 	select {
-	case <-pending.done:
+	case <-done:
 		return pending.result, pending.err
-	case <-timeout.C:
 	case <-ctx.Done():
 	case <-l.client.ctx.Done():
 	}
-	defer l.flush()
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.pending[pending.request.Sequence] == pending {
-		l.failWriteLocked(pending, ErrNotSaved)
-	}
+	pending.cancel()
+	<-done
 	return pending.result, pending.err
+}
+
+// cancel ends the write with ErrNotSaved or ErrOutcomeUnknown, unless it has ended.
+func (w *pendingWrite) cancel() {
+	w.lane.finishWrites(func() {
+		if w.lane.pending[w.request.Sequence] == w {
+			w.lane.failWriteLocked(w, ErrNotSaved)
+		}
+	})
+}
+
+// finishWrites calls finish with the lock, and then reports the results of the writes that it has finished.
+func (l *writeLane) finishWrites(finish func()) {
+	l.mutex.Lock()
+	finish()
+	finished := l.finished
+	l.finished = nil
+	l.mutex.Unlock()
+	l.flush()
+	for _, pending := range finished {
+		pending.handleResult(pending.result, pending.err)
+	}
+}
+
+// expireWrites needs one timer for all writes, since their deadlines are in the order of their sequence numbers.
+func (l *writeLane) expireWrites() {
+	l.finishWrites(func() {
+		for len(l.pending) > 0 {
+			oldest := l.pending[l.oldestPending]
+			if remaining := requestTimeout - time.Since(oldest.enqueuedAt); remaining > 0 {
+				time.AfterFunc(remaining, l.expireWrites)
+				return
+			}
+			l.failWriteLocked(oldest, ErrNotSaved)
+		}
+		l.hasExpiryTimer = false
+	})
 }
 
 func (l *writeLane) enqueueWrite(pending *pendingWrite) bool {
@@ -140,15 +192,18 @@ func (l *writeLane) enqueueWrite(pending *pendingWrite) bool {
 	if len(l.pending) >= l.maxPendingCount || l.pendingBytes+pending.sizeBytes > maxPendingBytes {
 		return false
 	}
-	if l.shedsFloods {
-		if pending.enqueuedAt = time.Now(); len(l.pending) >= minShedCount && pending.enqueuedAt.Sub(l.pending[l.oldestPending].enqueuedAt) > maxBatchDelay {
-			return false
-		}
+	pending.enqueuedAt = time.Now()
+	if l.shedsFloods && len(l.pending) >= minShedCount && pending.enqueuedAt.Sub(l.pending[l.oldestPending].enqueuedAt) > maxBatchDelay {
+		return false
 	}
 	pending.request.Sequence = l.nextSequence
 	l.nextSequence++
 	l.pending[pending.request.Sequence] = pending
 	l.pendingBytes += pending.sizeBytes
+	if !l.hasExpiryTimer {
+		l.hasExpiryTimer = true
+		time.AfterFunc(requestTimeout, l.expireWrites)
+	}
 	return true
 }
 
@@ -160,9 +215,9 @@ func (l *writeLane) canSendLocked() bool {
 // flush must follow each change that canSendLocked depends on.
 func (l *writeLane) flush() {
 	l.mutex.Lock()
-	sender := l.sender
+	sender, canSend := l.sender, l.canSendLocked()
 	l.mutex.Unlock()
-	if sender != nil {
+	if sender != nil && canSend {
 		sender.Flush()
 	}
 }
@@ -186,7 +241,7 @@ func (l *writeLane) finishWriteLocked(pending *pendingWrite) {
 		l.unansweredBytes -= l.unanswered[0].sizeBytes
 		l.unanswered = l.unanswered[1:]
 	}
-	close(pending.done)
+	l.finished = append(l.finished, pending)
 }
 
 // run opens one stream after another until the client is closed.
@@ -212,13 +267,12 @@ func (l *writeLane) runStream(ctx context.Context, store rpc.StoreClient) error 
 	sender = stream.NewSender(transport, func() *wire.WriteRequests { return l.takeBatch(sender) })
 	l.replaceSender(sender)
 	defer l.replaceSender(nil)
-	for {
-		l.flush()
+	for l.flush(); ; {
 		batch, err := transport.Recv()
 		if err != nil {
 			return err
 		}
-		l.deliverReplies(batch.Replies)
+		l.finishWrites(func() { l.applyRepliesLocked(batch.Replies) })
 	}
 }
 
@@ -252,9 +306,7 @@ func (l *writeLane) takeBatch(sender *stream.Sender[wire.WriteRequests]) *wire.W
 	return batch
 }
 
-func (l *writeLane) deliverReplies(replies []*wire.WriteReply) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+func (l *writeLane) applyRepliesLocked(replies []*wire.WriteReply) {
 	for _, reply := range replies {
 		switch pending := l.pending[reply.Sequence]; {
 		case pending == nil: // The call has timed out or been canceled.

@@ -1,0 +1,42 @@
+package storeclient
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+func TestEachStartedWriteEndsOnceAtItsOwnTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lane := newWriteLane(nil, maxPendingRoutineWrites, routineSmallBatchCount)
+		type outcome struct {
+			duration time.Duration
+			err      error
+		}
+		outcomes := make(chan outcome, 10)
+		startWrite := func() *pendingWrite {
+			startTime := time.Now()
+			pending, err := lane.startWrite(&wire.Write{}, 1, func(_ *wire.WriteResult, err error) { outcomes <- outcome{time.Since(startTime), err} })
+			require.NoError(t, err)
+			return pending
+		}
+		canceled := startWrite()
+		time.Sleep(time.Second)
+		startWrite()
+		require.Len(t, lane.takeBatch(nil).Requests, 2)
+		time.Sleep(time.Second)
+		startWrite()
+		canceled.cancel()
+		canceled.cancel()
+		assert.Equal(t, outcome{2 * time.Second, ErrOutcomeUnknown}, <-outcomes)
+		assert.Equal(t, outcome{requestTimeout, ErrOutcomeUnknown}, <-outcomes)
+		assert.Equal(t, outcome{requestTimeout, ErrNotSaved}, <-outcomes)
+		startWrite()
+		assert.Equal(t, outcome{requestTimeout, ErrNotSaved}, <-outcomes)
+	})
+}
