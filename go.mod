@@ -39,6 +39,8 @@ require github.com/coder/websocket v1.8.17
 
 require (
 	github.com/cockroachdb/pebble/v2 v2.1.7
+	github.com/gobwas/httphead v0.1.0
+	github.com/gobwas/ws v1.5.0
 	github.com/santhosh-tekuri/jsonschema/v6 v6.0.3
 	golang.org/x/crypto v0.59.0
 )

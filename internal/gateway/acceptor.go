@@ -15,7 +15,8 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/handshake"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
-	"github.com/veltra-depots/ampgrant/internal/common/socket"
+	"github.com/veltra-depots/ampgrant/internal/gateway/polled"
+	"github.com/veltra-depots/ampgrant/internal/gateway/tlsrecord"
 )
 
 const (
@@ -174,17 +175,25 @@ func (a *acceptor) runHandshake(connection *handshake.Connection, epoch trustEpo
 	return a.takeOver(admitted, epoch)
 }
 
+// secureConnection runs the handshake, and releases its permit.
+func (a *acceptor) secureConnection(admitted *admittedConnection) (*tlsrecord.Conn, error) {
+	defer admitted.release()
+	secured, err := tlsrecord.Accept(admitted, a.tlsConfig)
+	if err == nil {
+		secured.Conn = admitted.Connection
+	}
+	return secured, err
+}
+
 // authenticate runs the handshake and, if it succeeds, passes the connection to the gateway.
 func (a *acceptor) authenticate(admitted *admittedConnection, epoch trustEpoch) error {
-	defer admitted.release()
-	c := &tlsConnection{socket: socket.Polled{Blocking: admitted}}
-	c.tls = tls.Server(&c.socket, a.tlsConfig)
-	if err := c.tls.Handshake(); err != nil {
+	secured, err := a.secureConnection(admitted)
+	if err != nil {
 		return err
 	}
-	state := c.tls.ConnectionState()
-	peer, err := pki.GetPeer(state)
-	if err != nil {
+	g, state := a.gateway, secured.ConnectionState()
+	c := &tlsConnection{partialFrame: secured.Unread}
+	if c.peer, err = pki.GetPeer(state); err != nil {
 		return err
 	}
 	admitted.Forget()
@@ -192,12 +201,13 @@ func (a *acceptor) authenticate(admitted *admittedConnection, epoch trustEpoch) 
 	if err := tcpConnection.SetWriteBuffer(sendBufferBytes); err != nil {
 		return err
 	}
-	if err := c.socket.Detach(tcpConnection); err != nil {
+	c.socket, err = g.sockets.Add(polled.Config{Connection: tcpConnection, Layer: secured.Layer, HandleClose: func() { g.socketPermits.Release(1) }})
+	if err != nil {
 		return err
 	}
 	a.countHandshake(state)
 	c.authentication = authentication{epoch: epoch, isByTicket: state.DidResume, isNative: true}
-	a.gateway.addTLSConnection(c, peer)
+	g.addTLSConnection(c)
 	return nil
 }
 

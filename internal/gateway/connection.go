@@ -57,9 +57,6 @@ func (g *gateway) closeConnection(c *connection, reason routing.CloseReason) {
 	}
 	g.router.Disconnect(c.id, reason)
 	delete(g.connectionsByID, c.id)
-	if closed, isTLS := c.transport.(*tlsConnection); isTLS {
-		delete(g.connectionsByDescriptor, closed.descriptor)
-	}
 	g.unlockAndSignal()
 	c.stopTrustWatch()
 

@@ -23,12 +23,12 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/veltra-depots/ampgrant/internal/common/node"
-	"github.com/veltra-depots/ampgrant/internal/common/socket"
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/pacing"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/routing"
 	"github.com/veltra-depots/ampgrant/internal/gateway/ocppserver"
+	"github.com/veltra-depots/ampgrant/internal/gateway/polled"
 )
 
 const (
@@ -69,7 +69,7 @@ type gateway struct {
 	logger    *slog.Logger
 	directory Directory
 	metrics   *metrics
-	poller    *socket.Poller
+	sockets   *polled.Set
 	standby   *standbyServer
 	// ticketSalt is nil before the first directory.
 	ticketSalt atomic.Pointer[ticketSalt]
@@ -78,6 +78,8 @@ type gateway struct {
 	admission  *admission
 	// isIsolated is a copy of the router's.
 	isIsolated atomic.Bool
+	// isReaderActive is set while the reader has yet to lock mutex for its batch, after which it sees to the uplinks.
+	isReaderActive atomic.Bool
 	// socketPermits has one permit for each socket that may still be accepted.
 	socketPermits *semaphore.Weighted
 	// frameSignal wakes one writer.
@@ -90,12 +92,10 @@ type gateway struct {
 	router     *routing.Router
 	pacer      *pacing.Pacer
 	isDraining bool
-	// connectionsByID holds each connection until it is closed, and
-	// connectionsByDescriptor those of them that the poller watches.
-	connectionsByID         map[routing.ConnectionID]*connection
-	connectionsByDescriptor map[int]*tlsConnection
+	// connectionsByID holds each connection until it is closed.
+	connectionsByID map[routing.ConnectionID]*connection
 	// resumedOCPPSockets holds those that a ticket has authenticated, from the handshake on.
-	resumedOCPPSockets map[*permittedConnection]struct{}
+	resumedOCPPSockets map[*ocppSocket]struct{}
 	// hasLateAuthentication makes runReauthentication check all connections again.
 	hasLateAuthentication bool
 	streams               []*relayStream
@@ -115,7 +115,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	defer g.poller.Close()
+	defer g.sockets.Close()
 	if g.standby, err = listenForStandby(g, config.Listener, config.FailureDomain); err != nil {
 		return err
 	}
@@ -136,6 +136,9 @@ func Run(ctx context.Context, config Config) error {
 	workers.Go(func() { g.runLinks(relayCtx) })
 	workers.Go(func() { g.runTicketRenewal(relayCtx) })
 	workers.Go(func() { g.runReauthentication(relayCtx) })
+	if g.ocppServer != nil {
+		workers.Go(func() { g.ocppServer.RunTimers(relayCtx) })
+	}
 	// During a push, the reader occupies a processor too.
 	for range getWorkerCount(2) {
 		workers.Go(func() { g.runWriter(relayCtx) })
@@ -163,24 +166,23 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func newGateway(config Config, connectionLimit int64) (*gateway, error) {
-	socketPoller, err := socket.NewPoller()
+	sockets, err := polled.NewSet()
 	if err != nil {
 		return nil, err
 	}
 	g := &gateway{
-		node:                    config.Node,
-		logger:                  config.Node.Logger,
-		directory:               config.Directory,
-		poller:                  socketPoller,
-		socketPermits:           semaphore.NewWeighted(connectionLimit),
-		frameSignal:             make(chan struct{}, 1),
-		uplinkSignal:            make(chan struct{}, 1),
-		admission:               newAdmission(getWorkerCount(1)),
-		pacer:                   pacing.New(),
-		router:                  routing.New(),
-		connectionsByID:         make(map[routing.ConnectionID]*connection),
-		connectionsByDescriptor: make(map[int]*tlsConnection),
-		resumedOCPPSockets:      make(map[*permittedConnection]struct{}),
+		node:               config.Node,
+		logger:             config.Node.Logger,
+		directory:          config.Directory,
+		sockets:            sockets,
+		socketPermits:      semaphore.NewWeighted(connectionLimit),
+		frameSignal:        make(chan struct{}, 1),
+		uplinkSignal:       make(chan struct{}, 1),
+		admission:          newAdmission(getWorkerCount(1)),
+		pacer:              pacing.New(),
+		router:             routing.New(),
+		connectionsByID:    make(map[routing.ConnectionID]*connection),
+		resumedOCPPSockets: make(map[*ocppSocket]struct{}),
 	}
 	if config.OCPP != nil {
 		g.ocppServer = ocppserver.New(config.OCPP.Server, g.node, ocppRouter{g})
@@ -199,7 +201,7 @@ func getWorkerCount(reservedCount int) int {
 // unlockAndSignal releases the mutex after a call that may have changed the router,
 // and leaves the output to other goroutines. See also writer.unlockAndSend.
 func (g *gateway) unlockAndSignal() {
-	if slices.ContainsFunc(g.streams, func(stream *relayStream) bool { return stream.routed.HasUplink() }) {
+	if !g.isReaderActive.Load() && slices.ContainsFunc(g.streams, func(stream *relayStream) bool { return stream.routed.HasUplink() }) {
 		wait.Notify(g.uplinkSignal)
 	}
 	g.unlockAndWakeWriter()
@@ -225,7 +227,7 @@ func (g *gateway) runTicker(ctx context.Context) {
 		case <-g.uplinkSignal:
 			g.mutex.Lock()
 			w.unlockAndSend()
-			time.Sleep(readInterval)
+			time.Sleep(minReadInterval)
 		case <-ticker.C:
 			isDirectoryFresh := g.directory.IsDirectoryFresh()
 			g.mutex.Lock()

@@ -10,6 +10,9 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/routing"
 	"github.com/veltra-depots/ampgrant/internal/gateway/ocppserver"
+	"github.com/veltra-depots/ampgrant/internal/gateway/polled"
+	"github.com/veltra-depots/ampgrant/internal/gateway/tlsrecord"
+	"github.com/veltra-depots/ampgrant/internal/gateway/wsconn"
 	"github.com/veltra-depots/ampgrant/pkg/charger"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
@@ -39,49 +42,73 @@ func (g *gateway) runOCPPAcceptor(ctx context.Context, config *OCPPConfig) {
 	a.run(ctx, config.Listener)
 }
 
-// runOCPPHandshake returns a connection that releases its share of socketPermits when it is closed.
-func (a *acceptor) runOCPPHandshake(admitted *admittedConnection, epoch trustEpoch) (*tls.Conn, error) {
-	defer admitted.release()
-	transport := &permittedConnection{Conn: admitted}
-	connection := tls.Server(transport, a.tlsConfig)
-	if err := connection.Handshake(); err != nil {
+func (a *acceptor) runOCPPHandshake(admitted *admittedConnection, epoch trustEpoch) (*pendingOCPPConnection, error) {
+	secured, err := a.secureConnection(admitted)
+	if err != nil {
 		return nil, err
 	}
-	g, state := a.gateway, connection.ConnectionState()
-	transport.Conn, transport.queued = admitted.Conn, admitted.Connection
-	transport.release = sync.OnceFunc(func() {
-		g.mutex.Lock()
-		delete(g.resumedOCPPSockets, transport)
-		g.mutex.Unlock()
-		g.socketPermits.Release(1)
-	})
+	g, state := a.gateway, secured.ConnectionState()
+	socket := &ocppSocket{gateway: g, shutDownLocked: func() { admitted.Close() }}
 	if state.DidResume && len(state.PeerCertificates) > 0 {
-		transport.authentication = authentication{epoch: epoch, isByTicket: true}
+		socket.authentication = authentication{epoch: epoch, isByTicket: true}
 		g.mutex.Lock()
-		g.noteAuthenticationLocked(transport.authentication)
-		g.resumedOCPPSockets[transport] = struct{}{}
+		g.noteAuthenticationLocked(socket.authentication)
+		g.resumedOCPPSockets[socket] = struct{}{}
 		g.mutex.Unlock()
 	}
 	a.countHandshake(state)
-	return connection, nil
+	return &pendingOCPPConnection{Conn: secured, queued: admitted.Connection, socket: socket}, nil
 }
 
-type permittedConnection struct {
-	net.Conn
+// ocppSocket holds a share of socketPermits from the handshake of an OCPP connection until its end.
+type ocppSocket struct {
+	gateway        *gateway
 	authentication authentication
-	release        func()
+	releaseOnce    sync.Once
+
+	mutex sync.Mutex
+	// shutDownLocked makes the connection's reader end it.
+	shutDownLocked func()
+}
+
+func (s *ocppSocket) shutDown() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.shutDownLocked()
+}
+
+func (s *ocppSocket) release() {
+	s.releaseOnce.Do(func() {
+		s.gateway.mutex.Lock()
+		delete(s.gateway.resumedOCPPSockets, s)
+		s.gateway.mutex.Unlock()
+		s.gateway.socketPermits.Release(1)
+	})
+}
+
+// pendingOCPPConnection implements ocppserver.PendingConnection.
+type pendingOCPPConnection struct {
+	*tlsrecord.Conn
 	// queued can be evicted until the upgrade, since a password is checked only then.
 	queued *handshake.Connection
+	socket *ocppSocket
 }
 
-// HandleUpgrade implements ocppserver.UpgradeObserver.
-func (c *permittedConnection) HandleUpgrade() {
+func (c *pendingOCPPConnection) Detach(start func(*polled.Socket, []byte) func()) error {
 	c.queued.Forget()
+	c.socket.mutex.Lock()
+	defer c.socket.mutex.Unlock()
+	detached, err := c.socket.gateway.sockets.Add(polled.Config{
+		Connection: c.queued.Conn.(*net.TCPConn), Layer: c.Layer, MaxUnsentBytes: wsconn.MaxUnsentBytes, HandleClose: c.socket.release,
+	})
+	if err == nil {
+		c.socket.shutDownLocked = start(detached, c.Unread)
+	}
+	return err
 }
 
-func (c *permittedConnection) Close() error {
-	defer c.release()
-	c.queued.Forget()
+func (c *pendingOCPPConnection) Close() error {
+	defer c.socket.release()
 	return c.Conn.Close()
 }
 

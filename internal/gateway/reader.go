@@ -4,13 +4,17 @@ import (
 	"context"
 	"time"
 
-	"github.com/veltra-depots/ampgrant/internal/common/socket"
+	"github.com/veltra-depots/ampgrant/internal/common/batching"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/routing"
+	"github.com/veltra-depots/ampgrant/internal/gateway/wsconn"
 	"github.com/veltra-depots/ampgrant/pkg/frame"
 )
 
-// readInterval lets frames accumulate after a partial batch. It delays no cut.
-const readInterval = 500 * time.Microsecond
+const (
+	// minReadInterval lets frames accumulate after a partial batch. It delays no cut.
+	minReadInterval = 500 * time.Microsecond
+	ocppBufferBytes = 32 << 10
+)
 
 // reader moves frames from readable sockets to the router. It reads a whole
 // batch before it locks the gateway, so it rarely contends with the writers,
@@ -36,26 +40,41 @@ type input struct {
 // runReader reads from all chargers. It returns nil when ctx ends.
 func (g *gateway) runReader(ctx context.Context) error {
 	r := &reader{gateway: g, writer: g.newWriter()}
-	return g.poller.Run(ctx, func(descriptors []int) {
-		g.mutex.Lock()
-		for _, descriptor := range descriptors {
-			// If the descriptor was closed and reused, the read finds nothing.
-			if c := g.connectionsByDescriptor[descriptor]; c != nil {
-				r.batch = append(r.batch, input{connection: c})
+	ocppBuffer := make([]byte, ocppBufferBytes)
+	return g.sockets.Run(ctx, func(owners []any, isFull bool) {
+		startTime := time.Now()
+		g.isReaderActive.Store(true)
+		for _, owner := range owners {
+			switch c := owner.(type) {
+			case *tlsConnection:
+				r.readSocket(c)
+			case *wsconn.Conn:
+				c.HandleReadable(ocppBuffer)
 			}
 		}
-		g.mutex.Unlock()
-		r.readBatch()
-		if len(descriptors) < socket.PollBatchSize {
-			time.Sleep(readInterval)
+		g.isReaderActive.Store(false)
+		// After a full batch more sockets are readable, and their statuses can share a message.
+		r.handleBatch(!isFull)
+		if !isFull {
+			g.waitForNextRead(startTime)
 		}
 	})
 }
 
-func (r *reader) readBatch() {
-	for index := range r.batch {
-		r.readSocket(&r.batch[index])
-	}
+// waitForNextRead follows a partial batch that began at startTime.
+func (g *gateway) waitForNextRead(startTime time.Time) {
+	time.Sleep(max(minReadInterval, time.Until(g.node.Batching.GetNextBatchTime(batching.Safety, startTime))))
+}
+
+func (r *reader) readSocket(c *tlsConnection) {
+	start := len(r.buffer)
+	var err error
+	r.buffer, err = c.socket.AppendAvailable(append(r.buffer, c.partialFrame...))
+	r.batch = append(r.batch, input{connection: c, data: r.buffer[start:], isClosed: err != nil})
+}
+
+// handleBatch sends the router's output itself if sendsOutput is set, which requires a writer.
+func (r *reader) handleBatch(sendsOutput bool) {
 	r.gateway.mutex.Lock()
 	for index := range r.batch {
 		c := r.batch[index].connection
@@ -63,13 +82,12 @@ func (r *reader) readBatch() {
 		if err != nil {
 			r.gateway.router.Close(c.id, routing.ReasonMalformedFrame, err.Error())
 		}
-		c.partialFrame = append(c.partialFrame[:0], rest...)
+		c.partialFrame = append([]byte(nil), rest...)
 	}
-	// After a full batch more sockets are readable, and their statuses can share a message.
-	if r.writer == nil || len(r.batch) == socket.PollBatchSize {
-		r.gateway.unlockAndSignal()
-	} else {
+	if sendsOutput {
 		r.writer.unlockAndSend()
+	} else {
+		r.gateway.unlockAndSignal()
 	}
 	for _, received := range r.batch {
 		if received.isClosed {
@@ -80,17 +98,6 @@ func (r *reader) readBatch() {
 	}
 	clear(r.batch)
 	r.batch, r.buffer = r.batch[:0], r.buffer[:0]
-}
-
-func (r *reader) readSocket(received *input) {
-	c := received.connection
-	start := len(r.buffer)
-	r.buffer = append(r.buffer, c.partialFrame...)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	var err error
-	r.buffer, err = c.socket.AppendAvailable(r.buffer, c.tls)
-	received.data, received.isClosed = r.buffer[start:], err != nil
 }
 
 // handleFramesLocked returns the incomplete frame at the end of the input. If the

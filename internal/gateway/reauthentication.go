@@ -117,7 +117,7 @@ func (g *gateway) listOutdated() (connections, sessions []func()) {
 	}
 	for _, socket := range resumed {
 		if socket.authentication.isOutdated(current) {
-			connections = append(connections, func() { _ = socket.Close() }) // Its reader then ends the session.
+			connections = append(connections, socket.shutDown)
 		}
 	}
 	return connections, sessions

@@ -124,7 +124,7 @@ func (s *standbyServer) run(ctx context.Context) error {
 		clear(frames)
 		frames = frames[:0]
 		if messageCount < datagramBatchSize {
-			time.Sleep(readInterval)
+			time.Sleep(minReadInterval)
 		}
 	}
 }

@@ -3,7 +3,6 @@ package gateway
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
 	"maps"
 	"slices"
 	"time"
@@ -11,9 +10,9 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
-	"github.com/veltra-depots/ampgrant/internal/common/socket"
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/routing"
+	"github.com/veltra-depots/ampgrant/internal/gateway/polled"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 	"github.com/veltra-depots/ampgrant/pkg/frame"
 )
@@ -27,58 +26,41 @@ const (
 // tlsConnection is the TLS connection of a native charger, which the reader serves.
 type tlsConnection struct {
 	connection
-	gateway    *gateway
-	peer       pki.Peer
-	descriptor int
-	// partialFrame is the start of a frame whose end has not arrived. Only the
+	peer   pki.Peer
+	socket *polled.Socket
+	// partialFrame is the input that has not been handled, or nil. Only the
 	// goroutine that reads the connection uses it.
 	partialFrame []byte
-
-	// The connection's mutex guards the fields below.
-	tls    *tls.Conn
-	socket socket.Polled
-	// ticketSecret sealed the ticket of the latest Welcome. It is nil before the first.
+	// ticketSecret sealed the ticket of the latest Welcome. It is nil before the first. The connection's mutex guards it.
 	ticketSecret []byte
 }
 
 func (c *tlsConnection) writeFrame(downlink *chargerpb.Downlink, buffer []byte) error {
 	encoded, err := frame.Append(buffer, downlink)
-	if err == nil {
-		_, err = c.tls.Write(encoded)
+	if err != nil {
+		return err
 	}
-	return err
+	return c.socket.Write(encoded)
 }
 
 func (c *tlsConnection) close() {
-	c.tls.Close()
-	c.gateway.socketPermits.Release(1)
+	c.socket.Close()
 }
 
-// addTLSConnection takes over a connection whose handshake is complete, with its
-// share of socketPermits.
-func (g *gateway) addTLSConnection(added *tlsConnection, peer pki.Peer) {
-	added.transport, added.gateway, added.peer, added.descriptor = added, g, peer, added.socket.GetDescriptor()
+// addTLSConnection takes over a connection whose handshake is complete.
+func (g *gateway) addTLSConnection(added *tlsConnection) {
+	added.transport = added
 	g.mutex.Lock()
-	g.addConnectionLocked(&added.connection, peer, g.router.Connect)
+	g.addConnectionLocked(&added.connection, added.peer, g.router.Connect)
 	g.unlockAndSignal()
 
-	// The handshake may have buffered the first frames, which the poller would not report.
-	(&reader{gateway: g, batch: []input{{connection: added}}}).readBatch()
-	if g.watchConnection(added) != nil {
+	// The handshake may have read the first frames, which the poller would not report.
+	first := &reader{gateway: g}
+	first.readSocket(added)
+	first.handleBatch(false)
+	if added.socket.Resume(added) != nil {
 		g.closeConnection(&added.connection, routing.ReasonDisconnected)
 	}
-}
-
-// watchConnection hands c to the shared reader. It fails if c is closed.
-func (g *gateway) watchConnection(c *tlsConnection) error {
-	g.mutex.Lock()
-	if g.connectionsByID[c.id] != nil {
-		g.connectionsByDescriptor[c.descriptor] = c
-	}
-	g.mutex.Unlock()
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return g.poller.Add(c.socket.GetDescriptor())
 }
 
 // sendWelcome bypasses the router's queue, where the next Grant would replace the frame.

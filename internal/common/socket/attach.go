@@ -3,13 +3,11 @@ package socket
 import (
 	"net"
 	"os"
-
-	"golang.org/x/sys/unix"
 )
 
 // Remove stops watching descriptor, which stays open.
 func (p *Poller) Remove(descriptor int) error {
-	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.descriptor, unix.EPOLL_CTL_DEL, descriptor, nil))
+	return p.ChangeEvents(descriptor, Readable, 0)
 }
 
 // Attach undoes Detach for a socket that no Poller watches, and returns the new value of Blocking.

@@ -35,18 +35,25 @@ type Polled struct {
 }
 
 // Detach closes tcpConnection, which underlies Blocking, and continues on a duplicate.
-func (s *Polled) Detach(tcpConnection *net.TCPConn) error {
+func (s *Polled) Detach(tcpConnection *net.TCPConn) (err error) {
+	s.Blocking = nil
+	s.descriptor, err = Detach(tcpConnection)
+	return err
+}
+
+// Detach closes tcpConnection, and returns a duplicate of its descriptor that the runtime does not watch, or -1.
+func Detach(tcpConnection *net.TCPConn) (duplicate int, err error) {
 	defer tcpConnection.Close()
-	s.Blocking, s.descriptor = nil, -1
 	raw, err := tcpConnection.SyscallConn()
 	if err != nil {
-		return err
+		return -1, err
 	}
+	duplicate = -1
 	var duplicateErr error
 	err = raw.Control(func(descriptor uintptr) {
-		s.descriptor, duplicateErr = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0)
+		duplicate, duplicateErr = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0)
 	})
-	return errors.Join(err, duplicateErr)
+	return duplicate, errors.Join(err, duplicateErr)
 }
 
 // GetDescriptor returns the descriptor of a detached socket, or -1 after Close.

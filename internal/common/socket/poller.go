@@ -51,13 +51,36 @@ func newNotifier(watchedDescriptor int) (*os.File, error) {
 	return os.NewFile(uintptr(descriptor), "epoll"), nil
 }
 
-// Add watches descriptor until it is closed.
+// Events is a set of conditions for which a Poller reports a descriptor. An error or a hang-up meets each of them.
+type Events uint32
+
+// The conditions.
+const (
+	Readable Events = unix.EPOLLIN
+	Writable Events = unix.EPOLLOUT
+)
+
+// Add watches descriptor for Readable until it is closed.
 func (p *Poller) Add(descriptor int) error {
-	event := unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(descriptor)}
-	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.descriptor, unix.EPOLL_CTL_ADD, descriptor, &event))
+	return p.ChangeEvents(descriptor, 0, Readable)
 }
 
-// Run calls handle with batches of readable descriptors. It returns nil when ctx ends.
+// ChangeEvents replaces the events for which descriptor is watched. Either set may be empty.
+func (p *Poller) ChangeEvents(descriptor int, previous, next Events) error {
+	operation := unix.EPOLL_CTL_MOD
+	switch {
+	case previous == next:
+		return nil
+	case previous == 0:
+		operation = unix.EPOLL_CTL_ADD
+	case next == 0:
+		operation = unix.EPOLL_CTL_DEL
+	}
+	event := unix.EpollEvent{Events: uint32(next), Fd: int32(descriptor)}
+	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.descriptor, operation, descriptor, &event))
+}
+
+// Run calls handle with batches of ready descriptors. It returns nil when ctx ends.
 func (p *Poller) Run(ctx context.Context, handle func(descriptors []int)) error {
 	return p.RunBatches(ctx, PollBatchSize, handle)
 }

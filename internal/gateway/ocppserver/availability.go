@@ -1,10 +1,8 @@
 package ocppserver
 
 import (
-	"crypto/tls"
 	"errors"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"strconv"
 	"time"
@@ -30,16 +28,4 @@ func (s *Server) setRetryAfter(header http.Header) {
 	outage := time.Since(s.startedAt) - time.Duration(s.agreedAt.Load())
 	delay := min(max(outage/outageToRetryRatio, minRetryDelay), maxRetryDelay)
 	header.Set("Retry-After", strconv.Itoa(int((delay+rand.N(delay))/time.Second)))
-}
-
-// UpgradeObserver may be implemented by the connection under the tls.Conn of AddConnection.
-type UpgradeObserver interface {
-	// HandleUpgrade is called once the charger is authenticated.
-	HandleUpgrade()
-}
-
-func reportUpgrade(connection net.Conn, state http.ConnState) {
-	if observer, isObserver := connection.(*tls.Conn).NetConn().(UpgradeObserver); isObserver && state == http.StateHijacked {
-		observer.HandleUpgrade()
-	}
 }

@@ -8,17 +8,16 @@ import (
 	"time"
 
 	"github.com/coder/websocket"
+	"github.com/gobwas/ws"
 
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/csms"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/routing"
+	"github.com/veltra-depots/ampgrant/internal/gateway/wsconn"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
-
-// maxCloseReasonBytes is that of a WebSocket close frame.
-const maxCloseReasonBytes = 123
 
 // Connection is one charger's WebSocket and its session. With a CSMS it has a relay, which outlasts both.
 type Connection struct {
@@ -32,54 +31,79 @@ type Connection struct {
 	// admission is nil for an expected device. Otherwise it is closed by the owner's first frame, and the
 	// CSMS is not dialed before, because the connection would displace that of the charger's real device.
 	admission chan struct{}
-	// arrivals has an element after a message or a pong of the charger.
+	// arrivals has an element after a message or a pong of the charger. It and relay are nil without a CSMS.
 	arrivals chan struct{}
-	// relay is nil without a CSMS.
-	relay *relay
+	relay    *relay
+	charger  *wsconn.Conn
 	// id is set before the first update.
 	id routing.ConnectionID
+	// stopPasswordWatch is nil without a password.
+	stopPasswordWatch func()
 
 	// mutex guards the fields below. It is taken before the router's, and never held
 	// while a socket blocks.
 	mutex   sync.Mutex
 	session *ocpp.Session
-	charger *sender
-	timer   *time.Timer
-	// timerDeadline is when timer fires. It is never postponed, which saves a reset
-	// for nearly every message.
-	timerDeadline time.Time
-	closeReason   string
-	isClosed      bool
-	isAdmitted    bool
+	// deadline is that in the server's deadlineQueue. It is never postponed, which saves an update
+	// of the queue for nearly every message.
+	deadline    time.Time
+	closeReason string
+	isClosed    bool
+	isAdmitted  bool
+
+	// deadlineIndex belongs to the deadlineQueue.
+	deadlineIndex int
 }
 
-// run takes over upstreamSocket, which is nil unless it was opened to choose the version.
-func (c *Connection) run(peer pki.Peer, socket, upstreamSocket *websocket.Conn) {
+// start takes over upstreamSocket, which is nil unless it was opened to choose the version.
+func (c *Connection) start(peer pki.Peer, version codec.Version, upstreamSocket *websocket.Conn) {
 	now, upstream := time.Now(), c.server.config.Upstream
-	config := ocpp.Config{Version: getVersion(socket), ConnectionID: c.server.newConnectionID(now), History: c.server.loadHistory(c.deviceID)}
+	config := ocpp.Config{Version: version, ConnectionID: c.server.newConnectionID(now), History: c.server.loadHistory(c.deviceID)}
 
 	c.mutex.Lock()
-	c.charger = &sender{socket: socket}
 	if upstream != nil {
 		config.Proxy = &upstream.Policy
 	}
 	if c.session = ocpp.NewSession(config, now); upstream != nil {
-		c.relay = c.server.newAttachedRelay(c, config.Version)
+		c.arrivals, c.relay = make(chan struct{}, 1), c.server.newAttachedRelay(c, config.Version)
 		go c.relay.run(upstreamSocket)
 	}
-	c.timer = time.AfterFunc(ocpp.ReplyTimeout, func() { c.update(func(time.Time) {}) })
 	c.id = c.server.router.Attach(peer, c)
 	c.mutex.Unlock()
 
 	if c.hasPassword {
-		defer c.server.config.Passwords.AfterRemoval(peer.Name, peer.DeviceID, func() { go c.server.router.Detach(c.id, routing.ReasonRevoked) })()
+		c.stopPasswordWatch = c.server.config.Passwords.AfterRemoval(peer.Name, peer.DeviceID, func() { go c.server.router.Detach(c.id, routing.ReasonRevoked) })
 	}
 	c.update(func(time.Time) {})
-	err := c.server.chargerReader.readMessages(socket, func(message []byte) {
-		c.signalArrival()
-		c.update(func(now time.Time) { c.session.HandleMessage(now, message) })
-	})
-	c.server.router.Detach(c.id, getCloseReason(err))
+	c.charger.Start(c)
+}
+
+// HandleMessage implements wsconn.Handler.
+func (c *Connection) HandleMessage(message []byte) {
+	c.signalArrival()
+	c.update(func(now time.Time) { c.session.HandleMessage(now, message) })
+}
+
+// HandlePing implements wsconn.Handler.
+func (c *Connection) HandlePing() {
+	c.update(c.session.HandleControlFrame)
+	if c.relay != nil {
+		c.relay.pinger.Load().forwardPing()
+	}
+}
+
+// HandlePong implements wsconn.Handler.
+func (c *Connection) HandlePong() {
+	c.signalArrival()
+	c.update(c.session.HandleControlFrame)
+}
+
+// HandleEnd implements wsconn.Handler.
+func (c *Connection) HandleEnd(cause error) {
+	c.server.router.Detach(c.id, getCloseReason(cause))
+	if c.hasPassword {
+		c.stopPasswordWatch()
+	}
 }
 
 // Deliver passes a frame of the router to the session. It does not block.
@@ -92,8 +116,8 @@ func (c *Connection) Deliver(frame *chargerpb.Downlink) {
 			c.server.refusedDeviceIDs.Store(c.deviceID, nil)
 		}
 		c.session.HandleFrame(time.Now(), frame)
-	} else if toCharger, toUpstream := c.step(func(now time.Time) { c.handleFrameLocked(now, frame) }); toCharger != nil || toUpstream != nil {
-		go flushBoth(toCharger, toUpstream)
+	} else {
+		c.update(func(now time.Time) { c.handleFrameLocked(now, frame) })
 	}
 }
 
@@ -106,51 +130,38 @@ func (c *Connection) handleFrameLocked(now time.Time, frame *chargerpb.Downlink)
 	c.session.HandleFrame(now, frame)
 }
 
-// update applies change to the session and writes its output, which may block.
+// update applies change to the session and sends its output. It does not wait for a peer.
 func (c *Connection) update(change func(now time.Time)) {
-	flushBoth(c.step(change))
-}
-
-// flushBoth takes senders that may be nil. A CSMS that does not read must not
-// block the goroutine that reads the charger.
-func flushBoth(toCharger, toUpstream *sender) {
-	if toUpstream != nil {
-		go toUpstream.flush()
-	}
-	if toCharger != nil {
-		toCharger.flush()
-	}
-}
-
-// step applies change to the session, and returns the senders that the caller must flush.
-func (c *Connection) step(change func(now time.Time)) (toCharger, toUpstream *sender) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.isClosed || c.closeReason != "" {
-		return nil, nil
+	if !c.isClosed && c.closeReason == "" {
+		now := time.Now()
+		change(now)
+		c.stepLocked(now).startFlush()
 	}
-	now := time.Now()
-	change(now)
-	return c.stepLocked(now)
 }
 
-func (c *Connection) stepLocked(now time.Time) (toCharger, toUpstream *sender) {
+// stepLocked returns the sender that the caller must flush, or nil.
+func (c *Connection) stepLocked(now time.Time) (toUpstream *sender) {
 	output := c.session.Step(now)
 	if c.relay != nil {
 		toUpstream = c.relay.applyOutputLocked(output.ToUpstream, output.OutboxCommand, output.UpstreamFailure)
 	}
 	if err := cmp.Or(output.Failure, c.server.checkClock(now)); err != nil {
 		c.failLocked(err)
-		return nil, toUpstream
+		return toUpstream
 	}
 	if output.Status != nil {
 		c.server.router.HandleStatus(c.id, output.Status)
 	}
-	if output.Deadline.Before(c.timerDeadline) || !c.timerDeadline.After(now) {
-		c.timerDeadline = output.Deadline
-		c.timer.Reset(output.Deadline.Sub(now))
+	if output.Deadline.Before(c.deadline) || !c.deadline.After(now) {
+		c.deadline = output.Deadline
+		c.server.deadlines.schedule(c, c.deadline.Sub(c.server.startedAt))
 	}
-	return c.charger.enqueue(output.ToCharger), toUpstream
+	for _, message := range output.ToCharger {
+		c.charger.WriteMessage(message)
+	}
+	return toUpstream
 }
 
 func (c *Connection) failLocked(cause error) {
@@ -163,7 +174,7 @@ func (c *Connection) failLocked(cause error) {
 
 func getCloseReason(cause error) routing.CloseReason {
 	switch {
-	case errors.Is(cause, codec.ErrMalformed), errors.Is(cause, websocket.ErrMessageTooBig):
+	case errors.Is(cause, codec.ErrMalformed), errors.Is(cause, wsconn.ErrMessageTooBig):
 		return routing.ReasonMalformedFrame
 	case errors.Is(cause, ocpp.ErrRateLimit), errors.Is(cause, csms.ErrOverflow):
 		return routing.ReasonRateLimit
@@ -186,11 +197,15 @@ func (c *Connection) Close() {
 	}
 	c.isClosed = true
 	c.server.storeHistory(c.deviceID, c.session.GetDeviceHistory(time.Now()))
-	c.timer.Stop()
+	c.server.deadlines.remove(c)
 	if c.relay != nil {
 		c.relay.detachLocked()
 	}
-	go c.charger.close(c.closeReason)
+	if c.closeReason == "" {
+		c.charger.ShutDown()
+	} else {
+		c.charger.Close(ws.StatusGoingAway, c.closeReason)
+	}
 }
 
 // waitForCharger returns false if ctx ends before the charger has answered a ping or sent a message. If the
@@ -200,12 +215,7 @@ func (c *Connection) waitForCharger(ctx context.Context) bool {
 	case <-c.arrivals:
 	default:
 	}
-	go func() {
-		// The end of this context would close the socket during the write, so an arrival does not end it.
-		pingCtx, cancel := context.WithTimeout(context.Background(), ocpp.InitialReplyTimeout)
-		defer cancel()
-		_ = c.charger.socket.Ping(pingCtx) // The pong is an arrival.
-	}()
+	c.charger.WritePing()
 	select {
 	case <-c.arrivals:
 		return true

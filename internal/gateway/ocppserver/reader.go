@@ -8,42 +8,30 @@ import (
 
 	"github.com/coder/websocket"
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
+	"github.com/veltra-depots/ampgrant/internal/gateway/wsconn"
 )
 
-const (
-	// A peer is read at bytesPerSecond after a burst of two messages of the largest size. Each message
-	// counts messageOverheadBytes more, so a charger empties its queue at about 100 messages a second.
-	bytesPerSecond       = 128 << 10
-	messageOverheadBytes = 512
-	// Only maxLargeMessageCount messages above largeMessageBytes are in memory at once. A connection
-	// that has waited for its turn and read for largeMessageTimeout is closed.
-	largeMessageBytes    = 32 << 10
-	maxLargeMessageCount = 64
-	largeMessageTimeout  = 2 * time.Minute
-)
-
-// messageReader bounds the memory and the CPU time that the messages of many peers take.
+// messageReader bounds the memory and the CPU time that the messages of many peers take, each of which has a goroutine.
 type messageReader struct {
 	largeMessages *semaphore.Weighted
 }
 
 func newMessageReader() *messageReader {
-	return &messageReader{semaphore.NewWeighted(maxLargeMessageCount)}
+	return &messageReader{wsconn.NewLargeMessagePermits()}
 }
 
 // readMessages returns why socket has ended.
 func (r *messageReader) readMessages(socket *websocket.Conn, handle func(message []byte)) error {
 	socket.SetReadLimit(codec.MaxMessageBytes)
-	limiter := rate.NewLimiter(bytesPerSecond, 2*codec.MaxMessageBytes)
+	limiter := wsconn.NewByteLimiter()
 	for {
 		byteCount, err := r.readMessage(socket, handle)
 		if err != nil {
 			return err
 		}
-		time.Sleep(limiter.ReserveN(time.Now(), byteCount+messageOverheadBytes).Delay())
+		time.Sleep(limiter.ReserveN(time.Now(), byteCount+wsconn.MessageOverheadBytes).Delay())
 	}
 }
 
@@ -52,9 +40,9 @@ func (r *messageReader) readMessage(socket *websocket.Conn, handle func(message 
 	if err != nil {
 		return 0, err
 	}
-	message, err := io.ReadAll(io.LimitReader(source, largeMessageBytes))
-	if err == nil && len(message) == largeMessageBytes {
-		ctx, cancel := context.WithTimeout(context.Background(), largeMessageTimeout)
+	message, err := io.ReadAll(io.LimitReader(source, wsconn.LargeMessageBytes))
+	if err == nil && len(message) == wsconn.LargeMessageBytes {
+		ctx, cancel := context.WithTimeout(context.Background(), wsconn.LargeMessageTimeout)
 		defer cancel()
 		defer context.AfterFunc(ctx, func() { _ = socket.CloseNow() })()
 		if err := r.largeMessages.Acquire(ctx, 1); err != nil {

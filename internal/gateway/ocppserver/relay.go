@@ -124,20 +124,20 @@ func (r *relay) detachLocked() {
 	go r.update(func(time.Time) {})
 }
 
-// update applies change to the proxy and writes the output, which may block.
+// update applies change to the proxy and sends the output.
 func (r *relay) update(change func(now time.Time)) {
 	r.mutex.Lock()
-	var toCharger, toUpstream *sender
+	var toUpstream *sender
 	now := time.Now()
 	switch change(now); {
 	case r.ctx.Err() != nil:
 	case r.connection == nil || r.isClosing:
 		toUpstream = r.stepLocked(now)
 	case r.connection.closeReason == "":
-		toCharger, toUpstream = r.connection.stepLocked(now)
+		toUpstream = r.connection.stepLocked(now)
 	}
 	r.mutex.Unlock()
-	flushBoth(toCharger, toUpstream)
+	toUpstream.startFlush()
 }
 
 // stepLocked steps a proxy without a session.
@@ -283,7 +283,7 @@ func (r *relay) dropUpstreamLocked(cause error) {
 		})
 	}
 	if r.upstream != nil {
-		go r.upstream.close("")
+		go r.upstream.socket.CloseNow() //nolint:errcheck // Its reader reports the end.
 		r.upstream = nil
 	}
 }

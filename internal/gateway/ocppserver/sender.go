@@ -2,18 +2,14 @@ package ocppserver
 
 import (
 	"context"
-	"strings"
 	"sync"
 
 	"github.com/coder/websocket"
 
-	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
+	"github.com/veltra-depots/ampgrant/internal/gateway/wsconn"
 )
 
-// maxQueuedBytes bounds the memory of a peer that does not read.
-const maxQueuedBytes = 4 * codec.MaxMessageBytes
-
-// sender writes messages in the order in which they were queued. It has no goroutine:
+// sender writes messages to a CSMS in the order in which they were queued. It has no goroutine:
 // whoever queues the first message flushes.
 type sender struct {
 	socket *websocket.Conn
@@ -31,13 +27,13 @@ func (s *sender) enqueue(messages [][]byte) *sender {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.queuedBytes > maxQueuedBytes {
+	if s.queuedBytes > wsconn.MaxUnsentBytes {
 		return nil
 	}
 	for _, message := range messages {
 		s.queuedBytes += len(message)
 	}
-	if s.queuedBytes > maxQueuedBytes {
+	if s.queuedBytes > wsconn.MaxUnsentBytes {
 		go s.socket.CloseNow() //nolint:errcheck // The socket's reader reports its end.
 		return nil
 	}
@@ -46,6 +42,13 @@ func (s *sender) enqueue(messages [][]byte) *sender {
 	}
 	s.isFlushing = true
 	return s
+}
+
+// startFlush does nothing for a nil sender. A CSMS that does not read must not block the caller.
+func (s *sender) startFlush() {
+	if s != nil {
+		go s.flush()
+	}
 }
 
 // flush needs no timeout. A peer that does not read cannot reply, and the session's
@@ -68,13 +71,4 @@ func (s *sender) takeBatch() (batch [][]byte) {
 		s.queuedBytes -= len(message)
 	}
 	return batch
-}
-
-// close tells the peer the reason, if there is one. It may block for some seconds.
-func (s *sender) close(reason string) {
-	if reason == "" {
-		_ = s.socket.CloseNow()
-		return
-	}
-	_ = s.socket.Close(websocket.StatusGoingAway, strings.ToValidUTF8(reason[:min(len(reason), maxCloseReasonBytes)], ""))
 }

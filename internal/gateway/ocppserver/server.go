@@ -1,34 +1,24 @@
 // Package ocppserver is the I/O around ocpp.Session: WebSocket connections of chargers
-// and, for a proxy, of their CSMS. Each has a goroutine that reads it.
+// and, for a proxy, of their CSMS. The gateway's event loop reads the former, and a goroutine each of the latter.
 package ocppserver
 
 import (
 	"context"
-	"crypto/tls"
-	"errors"
-	"fmt"
-	"log/slog"
 	"net"
 	"net/http"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/coder/websocket"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/passwordfile"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/routing"
+	"github.com/veltra-depots/ampgrant/internal/gateway/wsconn"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
-)
-
-const (
-	upgradeTimeout     = 10 * time.Second
-	maxHeaderBytes     = 8 << 10
-	minCompressedBytes = 4 << 10
 )
 
 // Router connects chargers to their depots' owners. It calls no method of a Connection
@@ -69,7 +59,10 @@ type Server struct {
 	// agreedAt is the monotonic time of agreement, as a time.Duration.
 	agreedAt atomic.Int64
 
-	chargerReader, upstreamReader *messageReader
+	deadlines deadlineQueue
+	// largeMessagePermits is shared by the chargers.
+	largeMessagePermits *semaphore.Weighted
+	upstreamReader      *messageReader
 
 	// histories maps a device id to its ocpp.DeviceHistory, unless that is the zero value.
 	histories sync.Map
@@ -80,13 +73,13 @@ type Server struct {
 	forwarderCount atomic.Int64
 }
 
-// New returns a server. Serve starts it.
+// New returns a server. Serve and RunTimers start it.
 func New(config Config, localNode *node.Node, router Router) *Server {
 	listener := handoffListener{connections: make(chan net.Conn), closed: make(chan struct{})}
 	listener.close = sync.OnceFunc(func() { close(listener.closed) })
 	s := &Server{
 		config: config, node: localNode, router: router, listener: listener, startedAt: time.Now(),
-		chargerReader: newMessageReader(), upstreamReader: newMessageReader(),
+		largeMessagePermits: wsconn.NewLargeMessagePermits(), upstreamReader: newMessageReader(),
 	}
 	s.agreement.Store(&ocpp.Agreement{})
 	if config.Passwords != nil {
@@ -119,7 +112,9 @@ func (s *Server) Serve(ctx context.Context) {
 		WriteTimeout:   upgradeTimeout,
 		MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog:       s.node.NewHTTPErrorLog(),
-		ConnState:      reportUpgrade,
+		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
+			return context.WithValue(ctx, pendingConnectionKey{}, connection)
+		},
 	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	if s.config.Upstream != nil {
@@ -128,100 +123,6 @@ func (s *Server) Serve(ctx context.Context) {
 		forwarding.Go(func() { s.forwardOrphans(ctx) })
 	}
 	_ = server.Serve(s.listener) // The listener fails only once it is closed.
-}
-
-// AddConnection takes over a connection whose handshake is complete.
-func (s *Server) AddConnection(connection *tls.Conn) {
-	select {
-	case s.listener.connections <- connection:
-	case <-s.listener.closed:
-		connection.Close()
-	}
-}
-
-func (s *Server) upgrade(writer http.ResponseWriter, request *http.Request) {
-	// A refused peer must not keep its share of --max-connections. An upgrade replaces this.
-	writer.Header().Set("Connection", "close")
-	peer, err := authenticate(request, s.config.Passwords, s.node.Credentials, s.node.Logger)
-	if err != nil {
-		s.node.LogHandshakeFailure(request.RemoteAddr, err)
-		writer.Header().Set("WWW-Authenticate", `Basic realm="ocpp"`)
-		http.Error(writer, err.Error(), http.StatusUnauthorized)
-		return
-	}
-	if err := s.CheckAvailability(); err != nil {
-		s.node.LogHandshakeFailure(request.RemoteAddr, err)
-		s.setRetryAfter(writer.Header())
-		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
-		return
-	}
-	c := &Connection{server: s, chargerID: peer.Name, deviceID: string(peer.DeviceID), offeredVersions: listOfferedVersions(request)}
-	c.hasPassword, c.arrivals = len(request.TLS.PeerCertificates) == 0, make(chan struct{}, 1)
-	if _, wasRefused := s.refusedDeviceIDs.Load(c.deviceID); wasRefused || !s.router.IsDeviceExpected(peer) {
-		c.admission = make(chan struct{})
-	}
-	versions, upstreamSocket := c.chooseVersions(request.Context())
-	countControlFrame := func() { c.update(c.session.HandleControlFrame) }
-	socket, err := websocket.Accept(writer, request, &websocket.AcceptOptions{
-		Subprotocols: versions,
-		// A context would keep a compressor of 1.2 MB for each connection. Profiles are too short to repay the CPU time.
-		CompressionMode: websocket.CompressionNoContextTakeover, CompressionThreshold: minCompressedBytes,
-		// Firmware libraries send arbitrary origins, and no browser holds a charger's credentials.
-		InsecureSkipVerify: true,
-		OnPingReceived: func(context.Context, []byte) bool {
-			countControlFrame()
-			if c.relay != nil {
-				c.relay.pinger.Load().forwardPing()
-			}
-			return true
-		},
-		OnPongReceived: func(context.Context, []byte) { c.signalArrival(); countControlFrame() },
-	})
-	if err != nil {
-		s.node.LogHandshakeFailure(request.RemoteAddr, err)
-		if upstreamSocket != nil {
-			_ = upstreamSocket.CloseNow()
-		}
-		return
-	}
-	if socket.Subprotocol() == "" {
-		err = fmt.Errorf("header Sec-WebSocket-Protocol must offer one of %v", subprotocols)
-		s.node.LogHandshakeFailure(request.RemoteAddr, err)
-		_ = socket.Close(websocket.StatusProtocolError, err.Error())
-		return
-	}
-	// A new goroutine releases the request and the stack of the HTTP server.
-	go c.run(peer, socket, upstreamSocket)
-}
-
-// authenticate checks the credentials for the identity, which is the last segment of the path.
-func authenticate(request *http.Request, passwords *passwordfile.File, credentials *pki.Credentials, logger *slog.Logger) (pki.Peer, error) {
-	identity := request.URL.Path[strings.LastIndexByte(request.URL.Path, '/')+1:]
-	if len(request.TLS.PeerCertificates) > 0 {
-		peer, err := pki.GetPeer(*request.TLS)
-		if err == nil && peer.Name != identity {
-			err = fmt.Errorf("the URL must end with %q, the charger id in the certificate", peer.Name)
-		}
-		return peer, err
-	}
-	// BasicAuth splits at the first colon, which may be in the charger id.
-	username, remainder, _ := request.BasicAuth()
-	password, hasPassword := strings.CutPrefix(username+":"+remainder, identity+":")
-	switch {
-	case passwords == nil:
-		return pki.Peer{}, errors.New("a client certificate is required, because the gateway has no --ocpp-passwords")
-	case !hasPassword:
-		return pki.Peer{}, errors.New("a client certificate, or a password under the charger id that ends the URL, is required")
-	}
-	deviceID, err := passwords.Authenticate(identity, password)
-	if err != nil {
-		logger.Warn("password file not reloaded", "error", err)
-	}
-	if deviceID == nil {
-		return pki.Peer{}, fmt.Errorf("the password of charger %.64q is wrong", identity)
-	}
-	peer := pki.Peer{Role: pki.RoleCharger, Name: identity, DeviceID: deviceID}
-	return peer, credentials.CheckPeer(peer)
 }
 
 func (s *Server) loadHistory(deviceID string) ocpp.DeviceHistory {
@@ -245,29 +146,4 @@ func (s *Server) newConnectionID(now time.Time) uint64 {
 			return next
 		}
 	}
-}
-
-// handoffListener gives http.Server the connections that the gateway has admitted.
-type handoffListener struct {
-	connections chan net.Conn
-	closed      chan struct{}
-	close       func()
-}
-
-func (l handoffListener) Accept() (net.Conn, error) {
-	select {
-	case connection := <-l.connections:
-		return connection, nil
-	case <-l.closed:
-		return nil, net.ErrClosed
-	}
-}
-
-func (l handoffListener) Close() error {
-	l.close()
-	return nil
-}
-
-func (handoffListener) Addr() net.Addr {
-	return &net.TCPAddr{}
 }

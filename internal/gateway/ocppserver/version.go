@@ -27,18 +27,43 @@ var subprotocols = []string{string(codec.Version201), string(codec.Version16)}
 var errVersionRefused = errors.New("the CSMS speaks none")
 
 func getVersion(socket *websocket.Conn) codec.Version {
-	return codec.Version(strings.ToLower(socket.Subprotocol()))
+	return parseVersion(socket.Subprotocol())
+}
+
+func parseVersion(subprotocol string) codec.Version {
+	if index := slices.Index(subprotocols, strings.ToLower(subprotocol)); index >= 0 {
+		return codec.Version(subprotocols[index])
+	}
+	return ""
+}
+
+func listSubprotocols(request *http.Request) []string {
+	tokens := strings.Split(strings.Join(request.Header.Values("Sec-WebSocket-Protocol"), ","), ",")
+	for index := range tokens {
+		tokens[index] = strings.TrimSpace(tokens[index])
+	}
+	return tokens
 }
 
 // listOfferedVersions returns the supported subprotocols of a request, in its order.
 func listOfferedVersions(request *http.Request) (versions []string) {
-	for token := range strings.SplitSeq(strings.Join(request.Header.Values("Sec-WebSocket-Protocol"), ","), ",") {
-		index := slices.Index(subprotocols, strings.ToLower(strings.TrimSpace(token)))
-		if index >= 0 && !slices.Contains(versions, subprotocols[index]) {
-			versions = append(versions, subprotocols[index])
+	for _, token := range listSubprotocols(request) {
+		if version := string(parseVersion(token)); version != "" && !slices.Contains(versions, version) {
+			versions = append(versions, version)
 		}
 	}
 	return versions
+}
+
+// selectSubprotocol returns the request's spelling of the first of versions that it offers, or "".
+func selectSubprotocol(request *http.Request, versions []string) string {
+	tokens := listSubprotocols(request)
+	for _, version := range versions {
+		if index := slices.IndexFunc(tokens, func(token string) bool { return string(parseVersion(token)) == version }); index >= 0 {
+			return tokens[index]
+		}
+	}
+	return ""
 }
 
 // chooseVersions returns the subprotocols to accept, in order of preference. Nothing is translated,

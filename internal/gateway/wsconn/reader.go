@@ -1,0 +1,274 @@
+package wsconn
+
+import (
+	"bytes"
+	"cmp"
+	"compress/flate"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/gobwas/ws"
+	"github.com/gobwas/ws/wsflate"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wait"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
+)
+
+const (
+	// The event loop handles at most maxInlineFrameCount frames of one read, and no message above
+	// maxInlineBytes. That keeps any connection's turn under a millisecond.
+	maxInlineFrameCount = 8
+	maxInlineBytes      = 4 << 10
+	// finalBlock follows flushMarker, so that a decompressor reports io.EOF.
+	finalBlock = "\x01\x00\x00\xff\xff"
+)
+
+var (
+	// ErrMessageTooBig is a cause of Handler.HandleEnd.
+	ErrMessageTooBig = fmt.Errorf("read limited to %d bytes for each message", codec.MaxMessageBytes)
+
+	errIncomplete     = errors.New("the frame is incomplete")
+	errNeedsGoroutine = errors.New("the next step would block the event loop")
+	errClosedByPeer   = errors.New("the peer has sent a close frame")
+)
+
+// reader belongs to the event loop, and while the socket is paused to the goroutine of catchUp.
+type reader struct {
+	conn    *Conn
+	handler Handler
+	// input is what has arrived and has not been handled, or nil.
+	input []byte
+	// fragments is the start of a message, if isFragmented is set.
+	fragments    []byte
+	isFragmented bool
+	compression  wsflate.MessageState
+
+	limiter *rate.Limiter
+	// delay must pass before the next frame is handled.
+	delay               time.Duration
+	largeMessagePermits *semaphore.Weighted
+	// largeMessageTimer is nil unless the reader holds one of largeMessagePermits.
+	largeMessageTimer *time.Timer
+
+	// headerSource and headerBuffer are fields only to spare each frame two allocations.
+	headerSource bytes.Reader
+	headerBuffer [ws.MaxHeaderSize]byte
+}
+
+// HandleReadable is for the handler of polled.Set.Run, which reports the Conn as its socket's owner. It may overwrite buffer.
+func (c *Conn) HandleReadable(buffer []byte) {
+	r := &c.reader
+	input := buffer[:0]
+	if r.input != nil {
+		input = r.input
+	}
+	input, readErr := c.socket.AppendAvailable(input)
+	err := r.handleInput(input, false)
+	if errors.Is(err, errNeedsGoroutine) {
+		c.socket.Pause()
+		go r.catchUp(readErr)
+	} else if err = cmp.Or(err, readErr); err != nil {
+		r.end(err)
+	}
+}
+
+// catchUp handles the input that the event loop has left, and returns the paused socket to the loop.
+// readErr is that of the latest read.
+func (r *reader) catchUp(readErr error) {
+	err := cmp.Or(r.handleInput(r.input, true), readErr)
+	if err == nil {
+		err = r.conn.socket.Resume(r.conn)
+	}
+	if err != nil {
+		r.end(err)
+	}
+}
+
+// handleInput handles the complete frames in input, which starts with r.input, and stores the rest there.
+func (r *reader) handleInput(input []byte, mayBlock bool) (err error) {
+	rest := input
+	for frameCount := 0; err == nil && (len(rest) > 0 || r.delay > 0); frameCount++ {
+		switch {
+		case !mayBlock && (r.delay > 0 || frameCount == maxInlineFrameCount):
+			err = errNeedsGoroutine
+		case r.delay > 0:
+			err = r.conn.runUntilShutDown(func(ctx context.Context) error { return wait.Sleep(ctx, r.delay) })
+			r.delay = 0
+		default:
+			rest, err = r.handleFrame(rest, mayBlock)
+		}
+	}
+	switch {
+	case len(rest) == 0:
+		r.input = nil
+	case r.input != nil && len(rest) == len(input):
+		r.input = rest
+	default:
+		r.input = bytes.Clone(rest)
+	}
+	if errors.Is(err, errIncomplete) {
+		return nil
+	}
+	return err
+}
+
+// handleFrame returns the input after its first frame. After errIncomplete or errNeedsGoroutine, it returns all of it.
+func (r *reader) handleFrame(input []byte, mayBlock bool) ([]byte, error) {
+	header, rest, err := r.parseHeader(input)
+	if err != nil {
+		return input, err
+	}
+	isData, messageBytes := header.OpCode.IsData(), len(r.fragments)+int(header.Length)
+	if isData && messageBytes > LargeMessageBytes {
+		err = r.acquirePermit(mayBlock)
+	}
+	switch {
+	case err != nil:
+		return input, err
+	case len(rest) < int(header.Length):
+		return input, errIncomplete
+	case isData && header.Fin && !mayBlock && (messageBytes > maxInlineBytes || r.compression.IsCompressed()):
+		return input, errNeedsGoroutine
+	}
+	payload, rest := rest[:header.Length], rest[header.Length:]
+	ws.Cipher(payload, header.Mask, 0)
+	if header.Fin {
+		r.countBytes(len(payload) + MessageOverheadBytes)
+	} else {
+		r.countBytes(len(payload) + ws.MaxHeaderSize)
+	}
+	switch header.OpCode {
+	case ws.OpPing:
+		r.handler.HandlePing()
+		r.conn.writeFrame(ws.Header{Fin: true, OpCode: ws.OpPong}, payload)
+	case ws.OpPong:
+		r.handler.HandlePong()
+	case ws.OpClose:
+		r.conn.writeCloseFrame(ws.StatusNormalClosure, "")
+		err = errClosedByPeer
+	default:
+		err = r.handleData(payload, header.Fin)
+	}
+	return rest, err
+}
+
+func (r *reader) parseHeader(input []byte) (header ws.Header, rest []byte, err error) {
+	r.headerSource.Reset(input)
+	header, err = ws.ReadHeaderBuffer(&r.headerSource, r.headerBuffer[:])
+	rest = input[len(input)-r.headerSource.Len():]
+	r.headerSource.Reset(nil)
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return header, nil, errIncomplete
+	}
+	if err == nil && r.conn.isCompressed {
+		header, err = r.compression.UnsetBits(header)
+	}
+	state := ws.StateServerSide
+	if r.isFragmented {
+		state = state.Set(ws.StateFragmented)
+	}
+	if err == nil {
+		err = ws.CheckHeader(header, state)
+	}
+	if err == nil && header.OpCode.IsData() && header.Length > int64(codec.MaxMessageBytes-len(r.fragments)) {
+		err = ErrMessageTooBig
+	}
+	return header, rest, err
+}
+
+func (r *reader) countBytes(byteCount int) {
+	now := time.Now()
+	if !r.limiter.AllowN(now, byteCount) {
+		r.delay = r.limiter.ReserveN(now, byteCount).DelayFrom(now)
+	}
+}
+
+func (r *reader) handleData(payload []byte, isFinal bool) (err error) {
+	if r.isFragmented || !isFinal {
+		r.fragments = append(r.fragments, payload...)
+		payload = r.fragments
+	}
+	if r.isFragmented = !isFinal; r.isFragmented {
+		return nil
+	}
+	r.fragments = nil
+	defer r.releasePermit()
+	if r.compression.IsCompressed() {
+		compressedBytes := len(payload)
+		if payload, err = r.decompressMessage(payload); err != nil {
+			return err
+		}
+		r.countBytes(max(len(payload)-compressedBytes, 0))
+	}
+	r.handler.HandleMessage(payload)
+	return nil
+}
+
+var decompressors = sync.Pool{New: func() any { return flate.NewReader(nil) }}
+
+// decompressMessage may block.
+func (r *reader) decompressMessage(compressed []byte) ([]byte, error) {
+	message, err := decompressPrefix(compressed, LargeMessageBytes+1)
+	if err == nil && len(message) > LargeMessageBytes {
+		if err = r.acquirePermit(true); err == nil {
+			message, err = decompressPrefix(compressed, codec.MaxMessageBytes+1)
+		}
+	}
+	if len(message) > codec.MaxMessageBytes {
+		return nil, ErrMessageTooBig
+	}
+	return message, err
+}
+
+func decompressPrefix(compressed []byte, maxBytes int64) ([]byte, error) {
+	decompressor := decompressors.Get().(io.Reader)
+	defer decompressors.Put(decompressor)
+	source := io.MultiReader(bytes.NewReader(compressed), strings.NewReader(flushMarker+finalBlock))
+	if err := decompressor.(flate.Resetter).Reset(source, nil); err != nil {
+		return nil, err
+	}
+	return io.ReadAll(io.LimitReader(decompressor, maxBytes))
+}
+
+func (r *reader) acquirePermit(mayBlock bool) error {
+	if r.largeMessageTimer != nil {
+		return nil
+	} else if !mayBlock {
+		return errNeedsGoroutine
+	}
+	timer := time.AfterFunc(LargeMessageTimeout, r.conn.ShutDown)
+	if err := r.conn.runUntilShutDown(func(ctx context.Context) error { return r.largeMessagePermits.Acquire(ctx, 1) }); err != nil {
+		timer.Stop()
+		return err
+	}
+	r.largeMessageTimer = timer
+	return nil
+}
+
+func (r *reader) releasePermit() {
+	if r.largeMessageTimer != nil {
+		r.largeMessageTimer.Stop()
+		r.largeMessageTimer = nil
+		r.largeMessagePermits.Release(1)
+	}
+}
+
+func (r *reader) end(cause error) {
+	if _, isProtocolError := errors.AsType[ws.ProtocolError](cause); isProtocolError {
+		r.conn.writeCloseFrame(ws.StatusProtocolError, cause.Error())
+	} else if errors.Is(cause, ErrMessageTooBig) {
+		r.conn.writeCloseFrame(ws.StatusMessageTooBig, cause.Error())
+	}
+	r.releasePermit()
+	r.input, r.fragments = nil, nil
+	r.conn.stopWaiting()
+	r.handler.HandleEnd(cause)
+	r.conn.socket.Close()
+}
