@@ -50,6 +50,7 @@ then; [docs/](../docs) describes it as it is.
 - [A record store beside the control state](record-store.md)
 - [Moving the audit trail and the cap history to the record store](history-records.md)
 - [Counting each watt-hour once](energy-records.md)
+- [Answering an OCPP start or stop only once it is stored](ocpp-session-durability.md)
 - [A stream of events](events.md)
 - [Commissioning without a stop](commissioning.md)
 - [One account of exposure](exposure-account.md)

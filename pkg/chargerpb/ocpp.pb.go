@@ -852,7 +852,7 @@ type OcppHandover struct {
 	Interrupted []*OcppTransaction `protobuf:"bytes,2,rep,name=interrupted,proto3" json:"interrupted,omitempty"`
 	// Why the charger may drop a billing message after an error, whatever its settings say, until its next boot.
 	BillingRisk string `protobuf:"bytes,4,opt,name=billing_risk,json=billingRisk,proto3" json:"billing_risk,omitempty"`
-	// A billing message waits in the charger, because neither the CSMS nor the outbox has taken it.
+	// A billing message waits in the charger, because it could not be saved.
 	HasBacklog bool `protobuf:"varint,5,opt,name=has_backlog,json=hasBacklog,proto3" json:"has_backlog,omitempty"`
 	// When the accepted profile reaches 0 A, in Unix seconds, or 0. The store does not get it.
 	PauseStart int64 `protobuf:"varint,6,opt,name=pause_start,json=pauseStart,proto3" json:"pause_start,omitempty"`
@@ -1062,11 +1062,12 @@ func (x *OcppHandover) GetClearedPurpose() string {
 
 // OcppSessionRecord lets a Session outlast its connection. Times are Unix microseconds.
 type OcppSessionRecord struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	OutletId int32                  `protobuf:"varint,1,opt,name=outlet_id,json=outletId,proto3" json:"outlet_id,omitempty"`
-	// While its transaction runs, this is as of the start of that.
-	Session      *Session `protobuf:"bytes,2,opt,name=session,proto3" json:"session,omitempty"`
-	EndedSession *Session `protobuf:"bytes,3,opt,name=ended_session,json=endedSession,proto3" json:"ended_session,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 for a transaction of OCPP 2.0.1 that has not named its EVSE yet.
+	OutletId int32 `protobuf:"varint,1,opt,name=outlet_id,json=outletId,proto3" json:"outlet_id,omitempty"`
+	// While its transaction runs, this is as of the start of that. It has ended_at if the vehicle has left all the same.
+	Session       *Session   `protobuf:"bytes,2,opt,name=session,proto3" json:"session,omitempty"`
+	EndedSessions []*Session `protobuf:"bytes,3,rep,name=ended_sessions,json=endedSessions,proto3" json:"ended_sessions,omitempty"`
 	// The other fields are of the latest transaction.
 	TransactionId        string `protobuf:"bytes,4,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	StartDigest          uint64 `protobuf:"fixed64,5,opt,name=start_digest,json=startDigest,proto3" json:"start_digest,omitempty"`
@@ -1124,9 +1125,9 @@ func (x *OcppSessionRecord) GetSession() *Session {
 	return nil
 }
 
-func (x *OcppSessionRecord) GetEndedSession() *Session {
+func (x *OcppSessionRecord) GetEndedSessions() []*Session {
 	if x != nil {
-		return x.EndedSession
+		return x.EndedSessions
 	}
 	return nil
 }
@@ -1633,11 +1634,11 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x0emay_lack_lease\x18\x15 \x01(\bR\fmayLackLease\x12B\n" +
 	"\bsessions\x18\x16 \x03(\v2&.ampgrant.charger.v1.OcppSessionRecordR\bsessions\x125\n" +
 	"\x17applies_only_level_zero\x18\x17 \x01(\bR\x14appliesOnlyLevelZero\x12'\n" +
-	"\x0fcleared_purpose\x18\x18 \x01(\tR\x0eclearedPurposeJ\x04\b\x03\x10\x04J\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0fJ\x04\b\x12\x10\x13\"\xd4\x03\n" +
+	"\x0fcleared_purpose\x18\x18 \x01(\tR\x0eclearedPurposeJ\x04\b\x03\x10\x04J\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0fJ\x04\b\x12\x10\x13\"\xd6\x03\n" +
 	"\x11OcppSessionRecord\x12\x1b\n" +
 	"\toutlet_id\x18\x01 \x01(\x05R\boutletId\x126\n" +
-	"\asession\x18\x02 \x01(\v2\x1c.ampgrant.charger.v1.SessionR\asession\x12A\n" +
-	"\rended_session\x18\x03 \x01(\v2\x1c.ampgrant.charger.v1.SessionR\fendedSession\x12%\n" +
+	"\asession\x18\x02 \x01(\v2\x1c.ampgrant.charger.v1.SessionR\asession\x12C\n" +
+	"\x0eended_sessions\x18\x03 \x03(\v2\x1c.ampgrant.charger.v1.SessionR\rendedSessions\x12%\n" +
 	"\x0etransaction_id\x18\x04 \x01(\tR\rtransactionId\x12!\n" +
 	"\fstart_digest\x18\x05 \x01(\x06R\vstartDigest\x12\x1e\n" +
 	"\bstart_wh\x18\x06 \x01(\x03H\x00R\astartWh\x88\x01\x01\x124\n" +
@@ -1728,7 +1729,7 @@ var file_ampgrant_charger_v1_ocpp_proto_depIdxs = []int32{
 	8,  // 8: ampgrant.charger.v1.OcppHandover.occupied_connectors:type_name -> ampgrant.charger.v1.OcppConnectors
 	7,  // 9: ampgrant.charger.v1.OcppHandover.sessions:type_name -> ampgrant.charger.v1.OcppSessionRecord
 	12, // 10: ampgrant.charger.v1.OcppSessionRecord.session:type_name -> ampgrant.charger.v1.Session
-	12, // 11: ampgrant.charger.v1.OcppSessionRecord.ended_session:type_name -> ampgrant.charger.v1.Session
+	12, // 11: ampgrant.charger.v1.OcppSessionRecord.ended_sessions:type_name -> ampgrant.charger.v1.Session
 	6,  // 12: ampgrant.charger.v1.OcppDeviceState.handover:type_name -> ampgrant.charger.v1.OcppHandover
 	13, // [13:13] is the sub-list for method output_type
 	13, // [13:13] is the sub-list for method input_type

@@ -251,13 +251,19 @@ func (m *OcppSessionRecord) CloneVT() *OcppSessionRecord {
 	r := new(OcppSessionRecord)
 	r.OutletId = m.OutletId
 	r.Session = m.Session.CloneVT()
-	r.EndedSession = m.EndedSession.CloneVT()
 	r.TransactionId = m.TransactionId
 	r.StartDigest = m.StartDigest
 	r.TransactionStartedAt = m.TransactionStartedAt
 	r.TransactionEndedAt = m.TransactionEndedAt
 	r.IsUnplugged = m.IsUnplugged
 	r.IsInterrupted = m.IsInterrupted
+	if rhs := m.EndedSessions; rhs != nil {
+		tmpContainer := make([]*Session, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.EndedSessions = tmpContainer
+	}
 	if rhs := m.StartWh; rhs != nil {
 		tmpVal := *rhs
 		r.StartWh = &tmpVal
@@ -796,8 +802,22 @@ func (this *OcppSessionRecord) EqualVT(that *OcppSessionRecord) bool {
 	if !this.Session.EqualVT(that.Session) {
 		return false
 	}
-	if !this.EndedSession.EqualVT(that.EndedSession) {
+	if len(this.EndedSessions) != len(that.EndedSessions) {
 		return false
+	}
+	for i, vx := range this.EndedSessions {
+		vy := that.EndedSessions[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Session{}
+			}
+			if q == nil {
+				q = &Session{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	if this.TransactionId != that.TransactionId {
 		return false
@@ -1970,15 +1990,17 @@ func (m *OcppSessionRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x22
 	}
-	if m.EndedSession != nil {
-		size, err := m.EndedSession.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+	if len(m.EndedSessions) > 0 {
+		for iNdEx := len(m.EndedSessions) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.EndedSessions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1a
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x1a
 	}
 	if m.Session != nil {
 		size, err := m.Session.MarshalToSizedBufferVT(dAtA[:i])
@@ -2668,9 +2690,11 @@ func (m *OcppSessionRecord) SizeVT() (n int) {
 		l = m.Session.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.EndedSession != nil {
-		l = m.EndedSession.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	if len(m.EndedSessions) > 0 {
+		for _, e := range m.EndedSessions {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	l = len(m.TransactionId)
 	if l > 0 {
@@ -5218,7 +5242,7 @@ func (m *OcppSessionRecord) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EndedSession", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field EndedSessions", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -5245,10 +5269,8 @@ func (m *OcppSessionRecord) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.EndedSession == nil {
-				m.EndedSession = &Session{}
-			}
-			if err := m.EndedSession.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.EndedSessions = append(m.EndedSessions, &Session{})
+			if err := m.EndedSessions[len(m.EndedSessions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

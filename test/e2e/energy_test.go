@@ -73,6 +73,37 @@ func TestTakeoverLosesAndDoublesNoEnergy(t *testing.T) {
 	assert.Contains(t, c.runRefusedCLI("sessions --from -1h --until -2h"), "must be before until")
 }
 
+func TestOCPPSessionOutlastsTheGatewayThatReceivedItsStop(t *testing.T) {
+	t.Parallel()
+	depot := newDepot("north", 100, "van")
+	useOCPP(depot, 0, leased)
+	c := startUnverifiedCluster(t, depot)
+	gateways, controllers := c.GetNodes(localcluster.RoleGateway), c.GetNodes(localcluster.RoleController)
+	killNodes := func(nodes []*localcluster.Node) {
+		for _, node := range nodes {
+			require.NoError(t, node.Kill())
+		}
+	}
+	startNodes := func(nodes []*localcluster.Node) {
+		for _, node := range nodes {
+			require.NoError(t, node.Start())
+		}
+	}
+	c.plug("van")
+	c.waitForLimits(limits{"van": maxAmps})
+	c.waitForSessions("running 0")
+
+	// Without a controller, the gateway can report nothing before it is killed.
+	killNodes(controllers)
+	for _, change := range []object{{"session_energy_wh": 9000}, {"demand_max_amps": 0}} {
+		c.patchCharger("van", change)
+		time.Sleep(500 * time.Millisecond)
+	}
+	killNodes(gateways)
+	startNodes(slices.Concat(gateways, controllers))
+	c.waitForSessions("finished 9000")
+}
+
 func (c *testCluster) findNorthOwner() *localcluster.Node {
 	var status client.DepotStatus
 	require.NoError(c.t, c.call(http.MethodGet, "/v1/depots/north/status", nil, &status))

@@ -39,8 +39,11 @@ type heldReply struct {
 	heldAt time.Time
 }
 
-// replyToCharger answers a CALL of the charger, as soon as the owner allows that.
+// replyToCharger answers a CALL of the charger, as soon as the store and the owner allow that.
 func (s *Session) replyToCharger(now time.Time, action string, reply codec.Frame) {
+	if s.withholdReply(reply) {
+		return
+	}
 	if startsTransaction(action) && reply.Type == codec.TypeResult {
 		_, assignedID := codec.ParseAuthorization(reply)
 		s.station.HandleStartReply(now, assignedID, codec.RefusesIDTag(reply))

@@ -13,7 +13,7 @@ const backlogGap = 3 * time.Second
 const confirmationInterval = 10 * time.Second
 
 // backlogState says whether the charger's reports may wait behind older messages. They do after it has been
-// offline, and while it keeps a billing message that neither the CSMS nor the outbox can take.
+// offline, and while it keeps a transaction message that cannot be saved.
 type backlogState struct {
 	// heldSince is the time from which it has kept such a message, or zero.
 	heldSince time.Time
@@ -44,7 +44,7 @@ func (b *backlogState) recordCall(now time.Time, isQueuedBilling bool) {
 func (s *Session) stepBacklog(now time.Time) {
 	b := &s.backlog
 	wasBlocked, hidVehicles := b.isBlocked(), b.hidesVehicles
-	switch isBlocked := b.isInherited || s.proxy != nil && s.proxy.IsHoldingBilling(); {
+	switch isBlocked := b.isInherited || s.isHoldingCall() || s.proxy != nil && s.proxy.IsHoldingBilling(); {
 	case isBlocked && !wasBlocked:
 		b.heldSince, b.hasPassedStatus = now, false
 		s.requestStatuses()

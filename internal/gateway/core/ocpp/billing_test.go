@@ -201,7 +201,7 @@ func TestStartIsNeitherRelayedNorAnsweredBeforeTheStoreHasItsRegister(t *testing
 	h.receive(start)
 	require.Empty(t, h.toUpstream)
 	h.advance(time.Second)
-	require.Len(t, h.toUpstream, 1, "an outage of the store must not keep the message in the charger")
+	require.Len(t, h.toUpstream, 1, "an outage of the store must not keep the message from the CSMS")
 
 	// The gateway fails directly after its reply, so the next one has only what the store has.
 	h = newScriptedHarness(t, codec.Version16)

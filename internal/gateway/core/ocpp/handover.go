@@ -66,11 +66,11 @@ func (s *Session) applyHandover(now time.Time, handover *chargerpb.OcppHandover)
 		s.confirmTransaction(c)
 	}
 	s.sessions.ApplyHandover(now, handover.GetSessions())
+	if !s.retries.hasRestarted {
+		s.retries.observedRisk = handover.GetBillingRisk()
+	}
+	s.backlog.isInherited = handover.GetHasBacklog() && s.observation.callCount == 0
 	if s.proxy != nil {
-		if !s.retries.hasRestarted {
-			s.retries.observedRisk = handover.GetBillingRisk()
-		}
-		s.backlog.isInherited = handover.GetHasBacklog() && s.observation.callCount == 0
 		s.proxy.InheritReports(now, handover.GetUnrelayedReports())
 	}
 }

@@ -15,12 +15,8 @@ import (
 
 // This file passes the charger's calls to the parts that observe them, and then to whoever answers them.
 
-const (
-	// maxCallSilence is above the time for which a charger awaits the reply to a call of its last connection.
-	maxCallSilence = 2 * time.Minute
-	// startStorageTimeout bounds the wait of a start for the store, which may be unreachable.
-	startStorageTimeout = time.Second
-)
+// maxCallSilence is above the time for which a charger awaits the reply to a call of its last connection.
+const maxCallSilence = 2 * time.Minute
 
 // observation is what the session notes of the charger's calls by itself.
 type observation struct {
@@ -33,32 +29,28 @@ type observation struct {
 	sampleTriggeredAt time.Time
 	// hasSetClock is set by a StatusNotification with a plausible timestamp.
 	hasSetClock bool
-	// heldStart is nil unless a start waits for the store.
-	heldStart *heldStart
-}
-
-// heldStart is a message with the register at the start of a session. Until the store has that register, the message stays
-// unanswered, so that the charger would repeat it to the next gateway.
-type heldStart struct {
-	frame          codec.Frame
-	receivedAt     time.Time
-	storageRequest uint64
 }
 
 // handleCall processes a CALL of the charger, and reports whether it is a billing message from its queue.
 func (s *Session) handleCall(now time.Time, frame codec.Frame) (isQueuedBilling bool) {
 	s.observation.callCount++
-	s.releaseStart(now)
 	message, values := s.decodeMessage(now, frame)
-	isQueuedBilling = csms.IsTransactional(frame) && message.IsQueued
+	isTransactional := csms.IsTransactional(frame)
+	isQueuedBilling = isTransactional && message.IsQueued
 	isTriggered := !message.IsQueued && s.isTriggeredSample(now, frame)
 	s.backlog.recordCall(now, isQueuedBilling)
+	if s.holdRepetition(now, frame) {
+		return isQueuedBilling
+	}
+	isRepeatable := isTransactional && !isTriggered
+	s.passHeldCall(now, isRepeatable)
 	if s.proxy == nil || !s.proxy.IsRepetition(frame) {
-		started := s.observeCall(now, frame.Action, message, values)
+		s.observeCall(now, frame.Action, message, values)
+		needsStorage := s.logSession(now, frame.Action, message, values)
 		s.scheduleUnsetClockCheck(now)
 		s.isStatusDue = s.isStatusDue || !isQueuedBilling && isObserved(frame.Action)
-		if started != nil && s.grants.encoding != nil && s.meters.GetStartWh(started.ID) != nil {
-			s.observation.heldStart = &heldStart{frame: frame, receivedAt: now}
+		if needsStorage && isRepeatable && !s.config.IsExperiment {
+			s.held = &heldCall{frame: frame, receivedAt: now}
 			return isQueuedBilling
 		}
 	}
@@ -72,19 +64,6 @@ func (s *Session) dispatchCall(now time.Time, frame codec.Frame, isTriggered boo
 		s.proxy.HandleCall(now, frame, isTriggered)
 	} else {
 		s.replyToCharger(now, frame.Action, s.config.Version.NewStandaloneReply(frame))
-	}
-}
-
-func (s *Session) stepHeldStart(now time.Time) {
-	if held := s.observation.heldStart; held != nil && (s.awaitStorage(now, &held.storageRequest) || s.isDue(now, held.receivedAt.Add(startStorageTimeout))) {
-		s.releaseStart(now)
-	}
-}
-
-func (s *Session) releaseStart(now time.Time) {
-	if held := s.observation.heldStart; held != nil {
-		s.observation.heldStart = nil
-		s.dispatchCall(now, held.frame, false)
 	}
 }
 
@@ -119,8 +98,7 @@ func (s *Session) dateMessage(now time.Time, report *codec.Report, timestamp cod
 	return message
 }
 
-// observeCall returns the connector at which the call starts a transaction, or nil.
-func (s *Session) observeCall(now time.Time, action string, message connector.Message, values *metering.Values) (started *connector.Connector) {
+func (s *Session) observeCall(now time.Time, action string, message connector.Message, values *metering.Values) {
 	var sampled *connector.Connector
 	switch action {
 	case codec.ActionBoot:
@@ -132,7 +110,7 @@ func (s *Session) observeCall(now time.Time, action string, message connector.Me
 	case "NotifyEvent":
 		message.VisitEvents(func(status *codec.Report) { s.observeStatus(now, s.dateMessage(now, status, status.Timestamp)) }, s.station.HandleProblem)
 	case codec.ActionStartTransaction:
-		if started = s.station.HandleStart(now, message); started != nil {
+		if started := s.station.HandleStart(now, message); started != nil {
 			startWh, _ := message.MeterStart.ParseNumber()
 			s.meters.StartSession(started.ID, startWh)
 			s.matchResume(started, message)
@@ -142,18 +120,13 @@ func (s *Session) observeCall(now time.Time, action string, message connector.Me
 	case codec.ActionMeterValues:
 		sampled = s.station.HandleSamples(now, message)
 	case codec.ActionTransactionEvent:
-		if sampled = s.station.HandleEvent(now, message); message.EventType == "Started" {
-			started = sampled
-		}
-		if sampled != nil {
+		if sampled = s.station.HandleEvent(now, message); sampled != nil {
 			s.matchResume(sampled, message)
 		}
 	}
 	if sampled != nil {
 		s.meters.RecordValues(now, sampled.ID, values)
 	}
-	s.logSession(now, action, message, values)
-	return started
 }
 
 func (s *Session) observeStatus(now time.Time, notification connector.Message) {

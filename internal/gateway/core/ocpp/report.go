@@ -17,8 +17,8 @@ import (
 
 // This file derives Status.connectors from the charger's calls. A tag is hashed here, and kept nowhere.
 
-// logSession passes a call to the log of sessions, if it has anything for that.
-func (s *Session) logSession(now time.Time, action string, message connector.Message, values *metering.Values) {
+// logSession passes a call to the log of sessions, if it has anything for that, and returns the result of its HandleEvent.
+func (s *Session) logSession(now time.Time, action string, message connector.Message, values *metering.Values) (needsStorage bool) {
 	event := sessionlog.Event{
 		ConnectorID: cmp.Or(message.EVSE.ID, message.EVSEID, message.ConnectorID).ParseID(), TransactionID: strings.Clone(message.GetTransactionID()),
 		IsIDExact: s.config.Version == codec.Version201, OccurredAt: message.OccurredAt, IsQueued: message.IsQueued, Reading: values.GetReading(),
@@ -36,7 +36,7 @@ func (s *Session) logSession(now time.Time, action string, message connector.Mes
 		event.Kind = sessionlog.EventNeeds
 		event.Needs, event.Reading.StateOfChargePercent = convertNeeds(message.ParseChargingNeeds())
 	case action != codec.ActionTransactionEvent && action != codec.ActionMeterValues:
-		return
+		return false
 	}
 	if tag, tagType := message.GetIDToken(); tag != "" {
 		event.VehicleKey, event.NamesVehicle = charger.HashVehicleID(tag), strings.EqualFold(tagType, "MacAddress")
@@ -44,7 +44,7 @@ func (s *Session) logSession(now time.Time, action string, message connector.Mes
 	digest := fnv.New64a()
 	fmt.Fprint(digest, message.Timestamp, "/", values.Timestamp, "/", message.MeterStart, "/", event.TransactionID)
 	event.Digest, event.IsUnplugged = digest.Sum64(), message.GetStopReason() == "EVDisconnected"
-	s.sessions.HandleEvent(now, event)
+	return s.sessions.HandleEvent(now, event)
 }
 
 // parseWattHours returns nil unless text is a plausible energy.

@@ -9,9 +9,9 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 )
 
-// A billing message that neither the CSMS nor the outbox can take must stay in the charger. That repeats a failed one
-// after its retry interval times the number of failures, and drops it after a few attempts. So the session raises that
-// number beforehand. The proxy can then answer with errors, instead of closing a connection that a cut may need.
+// A transaction message that cannot be saved must stay in the charger. That repeats a failed one after its retry
+// interval times the number of failures, and drops it after a few attempts. So the session raises that number
+// beforehand. It can then answer with errors, instead of closing a connection that a cut may need.
 
 const (
 	// outageDuration is how long the attempts must last.
@@ -50,14 +50,19 @@ func (o *retryState) recordRestart() {
 
 // prepareForOutage reads the charger's settings, and writes only those that fall short.
 func (s *Session) prepareForOutage() {
-	if s.proxy == nil {
-		return
-	}
-	if !s.retries.isPreparing {
+	if !s.retries.isPreparing && !s.config.IsExperiment {
 		s.retries.isPreparing = true
 		s.raiseAttempts(attemptCounts, 0)
 	}
-	s.readOfflineAuthorization()
+	if s.proxy != nil {
+		s.readOfflineAuthorization()
+	}
+}
+
+func (s *Session) recordDroppedMessage() {
+	if s.retries.observedRisk == "" {
+		s.retries.observedRisk, s.isStatusDue = "it has not repeated a billing message after an error", true
+	}
 }
 
 // readOfflineAuthorization writes neither setting, because the operator decides who may charge.

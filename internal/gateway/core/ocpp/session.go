@@ -42,6 +42,7 @@ const (
 var (
 	ErrRateLimit    = errors.New("rate limit exceeded")
 	ErrReplyTimeout = errors.New("the charger has not replied")
+	ErrNotStored    = errors.New("the store has not saved the message")
 )
 
 // Config describes one connection.
@@ -52,6 +53,8 @@ type Config struct {
 	History      DeviceHistory
 	// Proxy is nil if the gateway answers the charger's calls itself.
 	Proxy *csms.Policy
+	// IsExperiment is set for a session without an owner and a store, for which no message waits.
+	IsExperiment bool
 }
 
 // Output is what the caller must do after a Step. It may keep the slices.
@@ -96,6 +99,8 @@ type Session struct {
 	sessions *sessionlog.Log
 	// outlets may lack the newest of the station's connectors, so it is read through listOutlets.
 	outlets []*outlet
+	// held is nil unless a transaction message waits for the store.
+	held *heldCall
 	// proxy is nil without a CSMS.
 	proxy *csms.Proxy
 
@@ -194,7 +199,7 @@ func (s *Session) Step(now time.Time) Output {
 	if s.output.Failure == nil {
 		s.expireCalls(now)
 		s.stepBoot(now)
-		s.stepHeldStart(now)
+		s.stepHeldCall(now)
 		s.stepProxy(now)
 		s.stepBacklog(now)
 		s.stepStation(now)
@@ -309,7 +314,7 @@ func (s *Session) buildStatus(now time.Time) *chargerpb.Status {
 			StoresTwoPeriods:         s.adaptation.isTwoPeriodsProven,
 			HasStrandedVehicle:       resumeFault != "",
 			StorageRequest:           s.getStorageRequest(),
-			Faults:                   slices.DeleteFunc([]string{s.station.GetFault(), s.upstream.description.fault, resumeFault, s.observation.findSilenceFault(now), s.adaptation.unitFault}, isEmpty),
+			Faults:                   slices.DeleteFunc([]string{s.station.GetFault(), s.upstream.description.fault, s.getHoldFault(), resumeFault, s.observation.findSilenceFault(now), s.adaptation.unitFault}, isEmpty),
 			Warnings:                 s.listWarnings(),
 		},
 	}

@@ -168,6 +168,7 @@ func TestTransactionThatTheCSMSRefusesBeforeTheFirstGrantIsNotResumed(t *testing
 	h.connect()
 	h.openUpstream()
 	h.receive(`[2,"start","StartTransaction",{"connectorId":1,"idTag":"A"}]`)
+	h.advance(time.Second)
 	h.replyFromUpstream(`{"transactionId":1,"idTagInfo":{"status":"Blocked"}}`)
 	h.sendGrant(20, 20)
 	h.reconnectProxy(0)

@@ -85,8 +85,8 @@ func (s *Session) stepProxy(now time.Time) {
 			s.terminateTransaction(now, c)
 		}
 	}
-	if s.proxy.HasDroppedMessage() && s.retries.observedRisk == "" {
-		s.retries.observedRisk, s.isStatusDue = "it has not repeated a billing message after an error", true
+	if s.proxy.HasDroppedMessage() {
+		s.recordDroppedMessage()
 	}
 	previous, latest := s.upstream.description, proxyDescription{s.proxy.GetFault(), s.proxy.GetWarning(), s.proxy.ListUnrelayedReports()}
 	if latest.fault != previous.fault || latest.warning != previous.warning || !slices.EqualFunc(latest.unrelayedReports, previous.unrelayedReports, bytes.Equal) {

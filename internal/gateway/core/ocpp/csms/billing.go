@@ -165,7 +165,7 @@ func (p *Proxy) stepEntries(now time.Time) {
 				e.sent.isSlow = true
 			}
 		}
-		if e.state != entryAwaited || !hasWaited(errorDelay) {
+		if e.state != entryAwaited || !hasWaited(ErrorDelay) {
 			continue
 		}
 		isInFlight := e.sent != nil && e.sent.outcome == nil
@@ -222,7 +222,7 @@ func (p *Proxy) sendEntry(now time.Time, e *entry) {
 // finishEntry takes the CSMS's reply to a direct relay, or nil.
 func (p *Proxy) finishEntry(now time.Time, e *entry, reply *codec.Frame) {
 	if !e.sent.isDelivered() {
-		if e.needsOutbox, e.retryAt = true, now.Add(errorDelay); reply != nil {
+		if e.needsOutbox, e.retryAt = true, now.Add(ErrorDelay); reply != nil {
 			e.errorCount++
 		}
 		return

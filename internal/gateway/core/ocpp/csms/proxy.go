@@ -24,8 +24,8 @@ const (
 	// count a timeout, typically of 30 s or more, as a failed attempt, but not a disconnect. So the gateway closes the
 	// connection first. It avoids the usual timeouts, such as MicroOcpp's 20 s for Authorize, at which the next call would be lost.
 	HoldTimeout = 17 * time.Second
-	// errorDelay precedes an error of the gateway. It paces a charger that repeats a call at once.
-	errorDelay = 3 * time.Second
+	// ErrorDelay precedes an error of the gateway. It paces a charger that repeats a call at once.
+	ErrorDelay = 3 * time.Second
 	// MaxQueuedCalls bounds the calls that wait in each direction. A station has a
 	// status for each connector, and otherwise one call at a time.
 	MaxQueuedCalls = 64

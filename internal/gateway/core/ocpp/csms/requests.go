@@ -136,7 +136,7 @@ func (p *Proxy) answerRequests(now time.Time) {
 			if p.isFailing() || action == codec.ActionBoot && hasWaited(bootTimeout) || action != codec.ActionBoot && (isSlow || p.isBillingSlow() || hasWaited(p.getRelayTimeout(reportTimeout))) {
 				p.answerRequest(r, p.config.Version.NewStandaloneReply(r.frame))
 			}
-		case !hasWaited(errorDelay):
+		case !hasWaited(ErrorDelay):
 		case action != codec.ActionAuthorize:
 			if p.isFailing() && !r.isInFlight || hasWaited(HoldTimeout) {
 				p.answerRequest(r, codec.NewError("", "InternalError", "the CSMS has not answered the call"))
@@ -222,7 +222,7 @@ func (p *Proxy) finishRequest(now time.Time, r *request, reply codec.Frame) {
 		p.lossWarning = fmt.Sprintf("has given up a %s that the CSMS answers with %s", action, reply.ErrorCode)
 	case reply.Type == codec.TypeError:
 		r.failureCount++
-		r.errorCode, r.retryAt = reply.ErrorCode, now.Add(getRetryDelay(errorDelay, maxReportRetryDelay, r.failureCount))
+		r.errorCode, r.retryAt = reply.ErrorCode, now.Add(getRetryDelay(ErrorDelay, maxReportRetryDelay, r.failureCount))
 		return
 	case action == codec.ActionBoot && q.isBootRefused:
 		// The charger has been told Accepted, so the gateway repeats the boot in its place.

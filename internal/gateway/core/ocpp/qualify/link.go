@@ -83,7 +83,7 @@ func (q *qualifier) waitUntil(timeout time.Duration, isDone func() bool) (isMet 
 			return false, err
 		case event.Version != "":
 			q.connectionCount, q.version = q.connectionCount+1, event.Version
-			q.session, q.status = ocpp.NewSession(ocpp.Config{Version: event.Version, ConnectionID: q.connectionCount}, q.link.Now()), nil
+			q.session, q.status = ocpp.NewSession(ocpp.Config{Version: event.Version, ConnectionID: q.connectionCount, IsExperiment: true}, q.link.Now()), nil
 			return false, errReconnected
 		case event.Message != nil && q.session != nil:
 			if frame, err := codec.ParseFrame(event.Message); err == nil && frame.Action == "Heartbeat" && q.delaysHeartbeat {

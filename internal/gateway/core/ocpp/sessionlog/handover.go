@@ -1,6 +1,7 @@
 package sessionlog
 
 import (
+	"slices"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/metering"
@@ -9,12 +10,21 @@ import (
 
 // BuildHandover returns what the charger's next connection must know. The store gets each change of it, so no sample changes it.
 func (l *Log) BuildHandover() (handover []*chargerpb.OcppSessionRecord) {
+	if start := l.unassignedStart; start != nil {
+		stored := &chargerpb.OcppSessionRecord{
+			Session: &chargerpb.Session{VehicleKey: start.VehicleKey}, TransactionId: start.TransactionID, StartDigest: start.Digest, TransactionStartedAt: start.OccurredAt.UnixMicro(),
+		}
+		if start.Reading.StartWh != nil {
+			stored.StartWh = new(int64(*start.Reading.StartWh))
+		}
+		handover = append(handover, stored)
+	}
 	for id, r := range l.records {
 		if r.session == nil && len(r.ended) == 0 {
 			continue
 		}
 		t := &r.transaction
-		stored := &chargerpb.OcppSessionRecord{OutletId: int32(id), Session: r.session.CloneVT(), EndedSession: r.getLastEnded(), TransactionId: t.id}
+		stored := &chargerpb.OcppSessionRecord{OutletId: int32(id), Session: r.session.CloneVT(), EndedSessions: slices.Clone(r.ended), TransactionId: t.id}
 		if session := stored.Session; session != nil {
 			stored.StartDigest, stored.TransactionStartedAt, stored.IsUnplugged, stored.IsInterrupted = t.digest, t.startedAt.UnixMicro(), t.isUnplugged, t.isInterrupted
 			if r.isRunning() {
@@ -32,8 +42,16 @@ func (l *Log) BuildHandover() (handover []*chargerpb.OcppSessionRecord) {
 // ApplyHandover starts from what earlier connections have learned, and then applies the events of this one.
 func (l *Log) ApplyHandover(now time.Time, handover []*chargerpb.OcppSessionRecord) {
 	for _, stored := range handover {
+		var reading metering.Reading
+		if stored.StartWh != nil {
+			reading.StartWh = new(float64(*stored.StartWh))
+		}
 		r := l.getRecord(stored.OutletId)
 		if r == nil {
+			l.unassignedStart = &Event{
+				Kind: EventStart, TransactionID: stored.TransactionId, IsIDExact: true, Digest: stored.StartDigest,
+				OccurredAt: time.UnixMicro(stored.TransactionStartedAt), VehicleKey: stored.Session.GetVehicleKey(), Reading: reading,
+			}
 			continue
 		}
 		r.session, r.transaction = stored.Session.CloneVT(), transaction{
@@ -43,12 +61,8 @@ func (l *Log) ApplyHandover(now time.Time, handover []*chargerpb.OcppSessionReco
 		if stored.TransactionEndedAt != 0 {
 			r.transaction.endedAt = time.UnixMicro(stored.TransactionEndedAt)
 		}
-		if stored.StartWh != nil {
-			r.transaction.register.Record(metering.Reading{StartWh: new(float64(*stored.StartWh))})
-		}
-		if stored.EndedSession != nil {
-			r.ended = []*chargerpb.Session{stored.EndedSession}
-		}
+		r.transaction.register.Record(reading)
+		r.ended, r.closedAt = slices.Clone(stored.EndedSessions), now
 	}
 	l.hasHandover = true
 	for _, event := range l.earlyEvents {

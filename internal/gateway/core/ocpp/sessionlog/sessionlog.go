@@ -7,6 +7,7 @@ package sessionlog
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"hash/fnv"
 	"slices"
@@ -26,7 +27,8 @@ const (
 	maxEarlyEventCount = 256
 	// endTimeout is how long after its vehicle has left a session waits for the end of its transaction.
 	endTimeout = 2 * time.Minute
-	// endedRetention is how long a session stays in the reports once a later one has ended.
+	// endedRetention is how long after its end a session stays in the reports and the handover even if a later one ends.
+	// An owner that fails before it has saved the session leaves that time to its successor.
 	endedRetention = 10 * time.Minute
 	// maxClockError separates a transaction from the departure of the vehicle before it.
 	maxClockError = 2 * time.Second
@@ -86,7 +88,7 @@ type Log struct {
 
 // record has the sessions of one connector.
 type record struct {
-	// session is nil without a vehicle. Its energy includes that of the transaction.
+	// session is nil without a vehicle, unless it is overdue. Its energy includes that of the transaction.
 	session *chargerpb.Session
 	// transaction is the latest one, which may be of an ended session.
 	transaction transaction
@@ -136,12 +138,24 @@ func (r *record) isRunning() bool {
 	return r.session != nil && r.transaction.endedAt.IsZero()
 }
 
-// HandleEvent takes the events in the order of their messages.
-func (l *Log) HandleEvent(now time.Time, event Event) {
+// isOverdue reports whether the session counts as ended, although the end of its transaction, which has the final energy, may still arrive.
+func (r *record) isOverdue() bool {
+	return r.session.GetEndedAt() != 0
+}
+
+// HandleEvent takes the events in the order of their messages. It reports whether event has something that no later sample
+// repeats, so that only the handover can keep it. A repeated event changes nothing.
+func (l *Log) HandleEvent(now time.Time, event Event) (needsStorage bool) {
+	needsStorage = event.Kind == EventStart || event.Kind == EventEnd || event.VehicleKey != nil || event.Reading.StartWh != nil
 	if !l.hasHandover {
 		l.deferEvent(event)
-		return
+		return needsStorage
 	}
+	return l.applyEvent(now, event) || needsStorage
+}
+
+// applyEvent reports whether the energy of a transaction counts from event.
+func (l *Log) applyEvent(now time.Time, event Event) (isOrigin bool) {
 	if bytes.Equal(event.VehicleKey, l.resumeKey) {
 		event.VehicleKey = nil
 	}
@@ -149,7 +163,7 @@ func (l *Log) HandleEvent(now time.Time, event Event) {
 		if l.starting != nil && event.TransactionID != "" {
 			l.starting.transaction.id = event.TransactionID
 		}
-		return
+		return false
 	}
 	id := l.findConnectorID(&event)
 	r := l.getRecord(id)
@@ -159,33 +173,43 @@ func (l *Log) HandleEvent(now time.Time, event Event) {
 		} else if start := l.unassignedStart; start != nil && start.TransactionID == event.TransactionID && start.VehicleKey == nil {
 			start.VehicleKey = event.VehicleKey
 		}
-		return
+		return false
 	}
 	if start := l.unassignedStart; start != nil && start.TransactionID != "" && start.TransactionID == event.TransactionID {
 		l.unassignedStart = nil
 		r.startTransaction(now, start)
+		r.recordRegister(start)
 		r.recordVehicle(start)
+		isOrigin = true
+	}
+	if r.isRunning() && r.transaction.id == "" && event.Kind == EventSamples {
+		r.transaction.id = event.TransactionID // The store may have missed the reply to its start.
 	}
 	isOfOther := event.IsIDExact && event.TransactionID != "" && event.TransactionID != r.transaction.id
 	switch {
 	case event.Kind == EventStart:
 		l.starting = r
 		r.startTransaction(now, &event)
-	case event.Kind == EventNeeds && r.session == nil:
+	case event.Kind == EventNeeds && (r.session == nil || r.isOverdue()):
 		r.pendingNeeds = &event
-	case isOfOther, !r.isRunning() && event.Kind == EventSamples && event.TransactionID != "" && event.TransactionID != r.transaction.id && l.station.GetConnector(id).IsRunning():
+	case isOfOther, (!r.isRunning() || r.isOverdue()) && event.Kind == EventSamples && event.TransactionID != "" && event.TransactionID != r.transaction.id && l.station.GetConnector(id).IsRunning():
 		// Its start has reached no owner, so its energy counts from here.
 		r.closeSession(now, event.OccurredAt)
 		r.startTransaction(now, &event)
 		r.session.StartedAt = 0
 	}
+	lacksOrigin := r.transaction.register.GetStartWh() == nil
 	r.recordRegister(&event)
 	if r.isRunning() || r.session != nil && event.Kind == EventNeeds {
 		r.recordVehicle(&event)
 	}
 	if event.Kind == EventEnd && r.isRunning() {
 		r.transaction.endedAt, r.transaction.isUnplugged = event.OccurredAt, event.IsUnplugged
+		if r.isOverdue() {
+			r.closeSession(now, event.OccurredAt)
+		}
 	}
+	return isOrigin || lacksOrigin && r.transaction.register.GetStartWh() != nil
 }
 
 func (l *Log) deferEvent(event Event) {
@@ -299,25 +323,34 @@ func (r *record) closeSession(now, leftAt time.Time) {
 	if t.isUnplugged && !t.isInterrupted || !t.endedAt.IsZero() && leftAt.Before(t.endedAt) {
 		leftAt = t.endedAt
 	}
-	session.EndedAt, session.Needs = max(leftAt.UnixMicro(), session.SampledAt, session.StartedAt), nil
-	r.ended = append(r.ended[max(len(r.ended)+1-MaxEndedCount, 0):], session)
+	if r.recordEnd(leftAt); now.Sub(r.closedAt) > endedRetention {
+		r.ended = nil
+	}
+	r.ended = appendEnded(r.ended, session)
 	r.session, r.closedAt, r.vacantSince = nil, now, time.Time{}
+}
+
+func (r *record) recordEnd(leftAt time.Time) {
+	session := r.session
+	session.EndedAt, session.Needs = max(cmp.Or(session.EndedAt, leftAt.UnixMicro()), session.SampledAt, session.StartedAt), nil
+}
+
+// appendEnded leaves ended unchanged.
+func appendEnded(ended []*chargerpb.Session, session *chargerpb.Session) []*chargerpb.Session {
+	return append(slices.Clip(ended[max(len(ended)+1-MaxEndedCount, 0):]), session)
 }
 
 // Step ends the sessions whose vehicles have left, and reports whether there was one. With hasBacklog, the end of a transaction may still arrive.
 func (l *Log) Step(now time.Time, hasBacklog bool, deadlines *timer.Timer) (hasChanged bool) {
 	for id := 1; id < len(l.records); id++ {
 		r, c := l.records[id], l.station.GetConnector(int32(id))
-		if len(r.ended) > 1 && now.Sub(r.closedAt) > endedRetention {
-			r.ended = []*chargerpb.Session{r.getLastEnded()}
-		}
 		isVacant := c.State == connector.StateAvailable || c.State == connector.StateReserved
 		if isVacant {
 			r.pendingNeeds = nil
 		}
 		t, departedAt := &r.transaction, c.GetDepartureTime()
 		switch {
-		case r.session == nil:
+		case r.session == nil, r.isOverdue():
 		case !r.isRunning():
 			t.isInterrupted = t.isInterrupted || c.Transaction.Phase == connector.PhaseInterrupted
 			// A start in the charger's queue may continue the session, and dates its end better than a triggered status.
@@ -331,7 +364,7 @@ func (l *Log) Step(now time.Time, hasBacklog bool, deadlines *timer.Timer) (hasC
 			r.vacantSince = now
 			deadlines.Schedule(now.Add(endTimeout))
 		case deadlines.IsDue(now, r.vacantSince.Add(endTimeout)):
-			r.closeSession(now, departedAt)
+			r.recordEnd(departedAt)
 			hasChanged = true
 		}
 	}
@@ -341,7 +374,9 @@ func (l *Log) Step(now time.Time, hasBacklog bool, deadlines *timer.Timer) (hasC
 // FillConnector adds the sessions and the register. It reports false before the handover, when they are unknown.
 func (l *Log) FillConnector(report *chargerpb.Connector) (isKnown bool) {
 	if r := l.getRecord(report.Id); r != nil {
-		report.Session, report.EndedSessions = r.session.CloneVT(), slices.Clone(r.ended)
+		if report.Session, report.EndedSessions = r.session.CloneVT(), r.ended; r.isOverdue() {
+			report.Session, report.EndedSessions = nil, appendEnded(r.ended, report.Session)
+		}
 		if report.RegisterWh = r.registerWh; r.registerWh != nil {
 			report.RegisterSampledAt = r.registerSampledAt.UnixMicro()
 		}
