@@ -21,6 +21,7 @@ then; [docs/](../docs) describes it as it is.
 - [Base load and meters](base-load.md)
 - [How much a meter may free](overload-bound.md)
 - [Exports and watts in readings](meter-units.md)
+- [Slow meters, and meters that include the chargers](slow-and-grid-meters.md)
 - [Pauses, paced increases and measured current](vehicles.md)
 - [Limits in watts at AC chargers](watts-at-ac-chargers.md)
 - [OCPP behind the same grant authority](ocpp.md)

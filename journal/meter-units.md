@@ -12,9 +12,12 @@ The example is a rating of 14 A, `max_base_load_amps` of 12 A, `max_overload_per
 | Refuse the reading | 2 A, so the vehicle stops | The fault |
 | Subtract the export, within the overload bound | 16 A | The chargers alone exceed the rating when the export ends, which P1 forbids |
 | Take the absolute value | 5 A | Safe with a reversed clamp, but the vehicle stops at the highest generation |
-| **Count it as 0 A** | 14 A | Chosen. The api node clamps it, so no stored reading and no controller changes |
+| **Count it as 0 A** | 14 A | Chosen. The store clamps it, so no controller changes |
 
-The cost is that a reversed clamp, which used to be refused, now hides its load. P1 names that assumption.
+My first version accepted any export, and named the sign of an export as an assumption of P1. That was a wrong answer: a reversed clamp, or the
+error code -1, hid the whole load of a site that has no generation at all. With the check removed, the simulation's failed meters overdraw a fuse.
+An export is now refused beyond `max_export_amps`, which is 0 by default. Raising it is a loosening, like any other statement about the wiring.
+Saving such a reading as the worst case instead was rejected: the meter's owner would get no error, and the reading would look valid in status.
 
 ## Watts
 
@@ -25,4 +28,5 @@ The cost is that a reversed clamp, which used to be refused, now hides its load.
 | Divide a total by three | A single-phase load would count at a third of its current |
 | **Convert each phase in the store, at the lowest voltage and a stated power factor** | Chosen. It shares the formula of OCPP limits in watts |
 
-The cost is that only the converted current is saved, so the energy report overstates such a base load by 11% or more, and by 39% at the default.
+At first only the converted current was saved, so the energy report overstated such a base load by 11% or more, and by 39% at the default.
+A reading now also has `net_watts`, which only reports use.

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"reflect"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/document"
 	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
-	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
@@ -54,9 +52,6 @@ func (s *server) putBaseLoad(ctx context.Context, caller *wire.Token, input *put
 	if _, err := document.ParseJSON(input.RawBody, &body, func() error { return nil }); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(clampExports("amps", body.Amps, topology.MaxCircuitAmps), clampExports("watts", body.Watts, topology.MaxPhaseWatts)); err != nil {
-		return nil, err
-	}
 	reading := &wire.Reading{DepotId: input.ID, CircuitId: input.Circuit, Amps: body.Amps, Watts: body.Watts}
 	switch hasWatts := len(body.Watts) > 0; {
 	case hasWatts && body.PowerFactorPercent != nil:
@@ -73,18 +68,6 @@ func (s *server) putBaseLoad(ctx context.Context, caller *wire.Token, input *put
 		reading.Sequence = new(uint64(*body.Sequence))
 	}
 	return s.writeReading(ctx, caller, input.WriteParameters, reading)
-}
-
-// clampExports replaces negative values by 0. An export can end at once, so it must not raise a budget, nor offset the load
-// of another phase or circuit. A value below -maximum is a meter's error code, which must not count as no load.
-func clampExports(field string, values []int32, maximum int32) error {
-	for phase, value := range values {
-		if err := invalid.CheckRange(field, value, -maximum, maximum); err != nil {
-			return err
-		}
-		values[phase] = max(value, 0)
-	}
-	return nil
 }
 
 func (s *server) resetBaseLoad(ctx context.Context, caller *wire.Token, input *resetBaseLoadInput) (*output[client.WriteResult], error) {
@@ -111,7 +94,7 @@ func convertBaseLoad(report *wire.BaseLoadReport) *client.BaseLoad {
 	}
 	return &client.BaseLoad{
 		Amps: report.Amps, MaxAmps: report.MaxAmps, Source: report.Source, AgeMS: report.AgeMs, AboveMax: report.IsAboveMax,
-		ObservedMaxAmps: report.ObservedMaxAmps, OverloadBoundAmps: report.OverloadBoundAmps,
+		ObservedMaxAmps: report.ObservedMaxAmps, OverloadBoundAmps: report.OverloadBoundAmps, NetWatts: report.NetWatts,
 	}
 }
 

@@ -16,10 +16,10 @@ const DefaultPowerFactorPercent = 80
 // Reading is what loads other than chargers draw on a circuit. It is stale after 7.5 to 9 s, so send one every second.
 // It has either Amps or Watts.
 type Reading struct {
-	// Amps has the current on L1, L2 and L3. The server rounds it up, and counts a negative value, an export, as 0.
-	Amps []float64 `json:"amps,omitempty" minItems:"3" maxItems:"3" doc:"The current on L1, L2 and L3. It is rounded up. A negative value is an export, and counts as 0. A reading has either amps or watts."`
+	// Amps has the current on L1, L2 and L3. The server rounds it up, and counts an export of up to the circuit's max_export_amps as 0.
+	Amps []float64 `json:"amps,omitempty" minItems:"3" maxItems:"3" doc:"The current on L1, L2 and L3. It is rounded up. A negative value is an export. It counts as 0, and is refused beyond the circuit's max_export_amps. A reading has either amps or watts."`
 	// Watts has the active power on L1, L2 and L3. The server converts it to the highest current that it can stand for.
-	Watts []float64 `json:"watts,omitempty" minItems:"3" maxItems:"3" doc:"The active power on L1, L2 and L3. It is converted at 90% of the depot's voltage and at power_factor_percent, and rounded up. A negative value counts as 0."`
+	Watts []float64 `json:"watts,omitempty" minItems:"3" maxItems:"3" doc:"The active power on L1, L2 and L3. It is converted at 90% of the depot's voltage and at power_factor_percent, and rounded up. A negative value is an export, as in amps."`
 	// PowerFactorPercent is the lowest power factor of the load, for Watts. It is nil for DefaultPowerFactorPercent.
 	PowerFactorPercent *int32 `json:"power_factor_percent,omitempty" minimum:"1" maximum:"100" doc:"The lowest power factor of the load, 80 by default. Only for watts. Use 100 if watts is the apparent power."`
 	// Sequence orders the readings of a circuit, so that the server discards one that a later
@@ -32,6 +32,8 @@ type Reading struct {
 type BaseLoad struct {
 	// Amps has L1, L2 and L3.
 	Amps []int32 `json:"amps"`
+	// NetWatts is the measured power of all phases. It is set if Amps has the margin of a reading in watts, or omits an export.
+	NetWatts *int64 `json:"net_watts,omitempty" doc:"The measured power of all phases, negative for an export. It is set if amps has the margin of a reading in watts, or omits an export."`
 	// MaxAmps counts without readings. It includes the circuits below.
 	MaxAmps int32 `json:"max_amps"`
 	// Source is "maximum" for a circuit without a meter of its own.

@@ -94,6 +94,7 @@ func TestExportsAndWattsFreeNoMoreThanIsSafe(t *testing.T) {
 	depot := removeFallbacks(newDepot("north", 14, "van"))
 	// The worst-case share is 0 A, and the overload bound of 16 A does not bind.
 	depot.Circuits[0].MaxBaseLoadAmps, depot.Circuits[0].MaxOverloadPercent = 12, new(int32(100))
+	depot.Circuits[0].MaxExportAmps = 30
 	c := startUnverifiedCluster(t, depot)
 	c.plug("van")
 	for _, step := range []struct {
@@ -111,6 +112,10 @@ func TestExportsAndWattsFreeNoMoreThanIsSafe(t *testing.T) {
 		})
 	}
 	c.waitForOutput("status north", `main +0 A +0 A +0 A +12 A`)
+
+	assert.Contains(t, c.runRefusedCLI("meter report north main 0 -31 0"), "on L2 is an export above the max_export_amps of circuit main, which is 30 A")
+	c.runCLI("meter report north main 1kW 1kW 1.5kW")
+	c.waitForOutput("status north", "The base load on main measures 3.5 kW")
 }
 
 func TestGrantEndsWithItsReadingWithoutAnyController(t *testing.T) {
@@ -150,7 +155,7 @@ func TestReadingsAreCheckedAndOrdered(t *testing.T) {
 		assert.Contains(t, string(output), expected)
 	}
 	const path = "/v1/depots/north/circuits/transformer/base-load"
-	for _, body := range []object{{}, {"amps": []int{1, 2}}, {"amps": []any{1, nil, 2}}, {"amps": []float64{1, -2e5, 2}}, {"amps": 3}} {
+	for _, body := range []object{{}, {"amps": []int{1, 2}}, {"amps": []any{1, nil, 2}}, {"amps": []float64{1, -2e5, 2}}, {"amps": []int{-1, -1, -1}}, {"watts": []int{9, 9, -1}}, {"amps": 3}} {
 		assert.ErrorContains(t, c.call(http.MethodPut, path, body, nil), "status 422", body)
 	}
 	for role, isAllowed := range map[string]bool{token.RoleSafety: true, token.RoleUtility: false, token.RoleOperator: false, token.RoleViewer: false} {

@@ -53,7 +53,7 @@ func (w *world) getFeatureDelay() (delay time.Duration) {
 		delay += ocppConvergenceTimeout
 	}
 	if w.HasMeters {
-		delay += maxReadingAge
+		delay += maxReadingAge + w.getLongestMeterPeriod()
 	}
 	if w.HasMinPause { // The vehicle whose pause ends may displace another, which then pauses too.
 		delay += 2 * maxMinPause

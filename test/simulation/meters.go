@@ -25,6 +25,7 @@ type circuitMeter struct {
 	amps                     phaseAmps
 	stoppedUntil             time.Duration
 	runs                     timeline[readingRun]
+	slowMeter
 }
 
 // addMeters gives some fuses a base load, and a rating that is as much higher.
@@ -40,7 +41,12 @@ func (w *world) addMeters() {
 			w.meters = append(w.meters, m)
 			w.recordStaleReading(m, phaseAmps{})
 			w.drawBaseLoad(m)
-			w.schedulePeriodic(meterPeriod, &w.store.process, func() { w.sendReading(m) })
+			w.drawMeterPeriod(m, circuit)
+			w.schedulePeriodic(meterPeriod, &w.store.process, func() {
+				if m.isReadingDue(w.now) {
+					w.sendReading(m)
+				}
+			})
 		}
 		for circuitIndex, circuit := range depot.Circuits {
 			circuit.RatingAmps += w.computeMaxBaseLoad()[depotIndex][circuitIndex][0]
@@ -96,14 +102,21 @@ func (w *world) stopMeterAndLoseCut(until time.Duration) {
 }
 
 func (w *world) sendReading(m *circuitMeter) {
-	if w.now < m.stoppedUntil || !w.store.isAvailable() || w.hasLostEdits || w.site.isDeleted[m.depotIndex] {
+	if !w.store.isAvailable() || w.hasLostEdits || w.site.isDeleted[m.depotIndex] {
 		return
 	}
 	ids := &w.site.ids[m.depotIndex]
 	reading := &wire.Reading{DepotId: ids.depot, CircuitId: ids.circuits[m.circuitIndex], Amps: slices.Clone(m.amps[:])}
+	if w.now < m.stoppedUntil {
+		w.sendErrorCode(reading)
+		return
+	}
 	w.logf(label("meter"), "reports %v A on %s/%s", m.amps, reading.DepotId, reading.CircuitId)
 	revision := w.store.commitWrite(&wire.Write{Change: &wire.Write_Reading{Reading: reading}})
 	observed := w.computeObservedMax(m)
+	if revision != 0 {
+		m.sentAt, m.storedRevision = w.now, revision
+	}
 	switch latest, state := m.getLatestRun(), (meterState{m.amps, true}); {
 	case revision == 0:
 		if assumed := w.computeWorstCaseBaseLoad()[m.depotIndex][m.circuitIndex]; slices.Max(m.amps[:]) > slices.Max(assumed[:]) {
@@ -122,6 +135,15 @@ func (w *world) sendReading(m *circuitMeter) {
 			w.oracle.allowWithdrawal(w.now)
 			w.oracle.reportsOutdatedAt = w.now
 		}
+	}
+}
+
+// sendErrorCode is what a failed meter does in some schedules. The oracle takes that for no reading.
+func (w *world) sendErrorCode(reading *wire.Reading) {
+	if w.options.HasSlowMeters {
+		reading.Amps = []int32{-1, -1, -1}
+		w.logf(label("meter"), "reports an error code on %s/%s", reading.DepotId, reading.CircuitId)
+		w.store.commitWrite(&wire.Write{Change: &wire.Write_Reading{Reading: reading}})
 	}
 }
 

@@ -29,6 +29,12 @@ var meterMutations = []mutation{
 	{"S17 next reading lowers the observed maximum", []edit{
 		{"internal/store/core/state/observed_max.go", "if !latest.ResetsObservedMax {", "if false {"},
 	}},
+	{"S17 slow meter's reading is repeated past its period", []edit{
+		{"internal/store/core/state/reading_repeats.go", "repeated.RepeatedMicros += ", "repeated.RepeatedMicros = "},
+	}},
+	{"S17 slow meter's error code counts as no load", []edit{
+		{"internal/store/core/state/reading_values.go", "if phase < 0 {", "if true {"},
+	}},
 	{"S17 stale reading above the maximum is forgotten", []edit{
 		{readingsFile, "&& !s.IsAboveMax(circuit)", ""},
 		{readingsFile, "retention = time.Minute", "retention = 0"},

@@ -59,6 +59,9 @@ func (m *mutation) getTestPattern() string {
 	if strings.HasPrefix(m.name, "S16 ") {
 		return "^TestTotalSchedules$"
 	}
+	if strings.HasPrefix(m.name, "S17 slow meter") {
+		return "^TestSlowMeterSchedules$"
+	}
 	if strings.HasPrefix(m.name, "S17 ") {
 		return "^TestMeterSchedules$"
 	}

@@ -31,6 +31,8 @@ type Options struct {
 	HasOfflineLimits bool
 	// HasDepartures gives most chargers a departure, and some depots an objective. No seed draws it either.
 	HasDepartures bool
+	// HasSlowMeters gives most meters a period of up to a minute, and has failed ones send an error code. No seed draws it either.
+	HasSlowMeters bool
 	// runSequence, unless it is nil, is like Sequence for one that is not in sequences.
 	runSequence func(*world)
 	// hasFollower checks PropertyAgreement. It does not affect the schedule.

@@ -38,6 +38,8 @@ var testOptions = map[string]Options{
 	"TestEditSchedules":  {Features: Features{HasEdits: true}},
 	"TestQuirkSchedules": {Features: Features{HasOCPP: true, HasQuirks: true}},
 
+	"TestSlowMeterSchedules": {HasSlowMeters: true, Features: Features{HasMeters: true}},
+
 	"TestPlanSchedules":        {HasDepartures: true},
 	"TestPlanOfflineSchedules": {HasDepartures: true, HasOfflineLimits: true},
 	"TestPlanTotalSchedules":   {HasDepartures: true, Features: Features{HasTotals: true}},
@@ -170,6 +172,10 @@ func TestTotalSchedules(t *testing.T) {
 
 func TestMeterSchedules(t *testing.T) {
 	checkSchedules(t, (*scheduleCount+4)/5, testOptions[t.Name()])
+}
+
+func TestSlowMeterSchedules(t *testing.T) {
+	checkSchedules(t, (*scheduleCount+19)/20, testOptions[t.Name()])
 }
 
 func TestOCPPSchedules(t *testing.T) {

@@ -247,6 +247,7 @@ func (s *store) commit(entry *wire.Entry) *state.Effects {
 		s.oracle.sampleHistory()
 	}
 	effects := s.applyEntry(entry)
+	s.recordRepeatedReadings()
 	for index, stream := range s.sessions {
 		if stream == nil {
 			continue

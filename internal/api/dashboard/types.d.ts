@@ -58,7 +58,7 @@ interface CircuitStatus {
   cap_watts?: number;
   cap_rule?: string;
   cap_scope?: "each_depot" | "total";
-  base_load?: { amps: number[]; max_amps: number; source: "reading" | "stale" | "maximum"; age_ms: number; above_max?: boolean; observed_max_amps?: number; overload_bound_amps?: number };
+  base_load?: { amps: number[]; max_amps: number; source: "reading" | "stale" | "maximum"; age_ms: number; above_max?: boolean; observed_max_amps?: number; overload_bound_amps?: number; net_watts?: number };
   exposure_amps: number;
 }
 

@@ -27,7 +27,7 @@ func newMeterReportCommand() *cobra.Command {
 		Use:   "report DEPOT CIRCUIT L1 L2 L3",
 		Short: "Save a reading in amperes or watts, which is valid for about 10 s",
 		Example: `  ampgrant meter report north transformer 120 95.5 101
-  ampgrant meter report north transformer -9.5 -10.2 3   # an export counts as 0 A
+  ampgrant meter report north transformer -9.5 -10.2 3   # an export, which needs max_export_amps
   ampgrant meter report north transformer 24kW 19.5kW 21kW --power-factor-percent 95
   ampgrant meter report north transformer 300 300 300 --dry-run`,
 		Args: cobra.ExactArgs(5),
@@ -131,6 +131,9 @@ func (r *report) addBaseLoads(circuits []client.CircuitStatus) {
 		r.addRow(circuit.ID, formatAmps(load.Amps[0]), formatAmps(load.Amps[1]), formatAmps(load.Amps[2]), formatAmps(load.MaxAmps), formatReading(load))
 	}
 	for _, circuit := range circuits {
+		if load := circuit.BaseLoad; load != nil && load.NetWatts != nil {
+			r.addLine("The base load on %s measures %.1f kW. The table has the currents that count against its limits.", circuit.ID, float64(*load.NetWatts)/1000)
+		}
 		if load := circuit.BaseLoad; load != nil && load.ObservedMaxAmps > 0 {
 			r.addLine("The base load on %s has reached %d A. That counts as its maximum until ampgrant meter reset; if it can recur, raise max_base_load_amps.",
 				circuit.ID, load.ObservedMaxAmps)

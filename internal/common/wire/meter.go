@@ -19,3 +19,14 @@ func (r *Reading) ListWorstAmps() []int32 {
 	}
 	return amps
 }
+
+// ResolveNetWatts returns NetWatts, or the power of Amps at voltage.
+func (r *Reading) ResolveNetWatts(voltage int32) (watts int64) {
+	if r.NetWatts != nil {
+		return *r.NetWatts
+	}
+	for _, amps := range r.Amps {
+		watts += int64(amps) * int64(voltage)
+	}
+	return watts
+}

@@ -28,7 +28,7 @@ type Reading struct {
 	// Set in a Write only.
 	DepotId   string `protobuf:"bytes,1,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`
 	CircuitId string `protobuf:"bytes,2,opt,name=circuit_id,json=circuitId,proto3" json:"circuit_id,omitempty"`
-	// On L1, L2 and L3. An admin's reset has none.
+	// On L1, L2 and L3. An admin's reset has none. An export is negative in a Write, and is saved as 0.
 	Amps []int32 `protobuf:"varint,3,rep,packed,name=amps,proto3" json:"amps,omitempty"`
 	// Chosen by the meter.
 	Sequence *uint64 `protobuf:"varint,4,opt,name=sequence,proto3,oneof" json:"sequence,omitempty"`
@@ -44,10 +44,16 @@ type Reading struct {
 	ObservedMaxAmps []int32 `protobuf:"varint,9,rep,packed,name=observed_max_amps,json=observedMaxAmps,proto3" json:"observed_max_amps,omitempty"`
 	// An admin has reset observed_max_amps, so the next reading does not inherit it.
 	ResetsObservedMax bool `protobuf:"varint,10,opt,name=resets_observed_max,json=resetsObservedMax,proto3" json:"resets_observed_max,omitempty"`
-	// Set in a Write only, instead of amps. The store converts them by the depot's voltage, and saves only amps.
+	// Set in a Write only, instead of amps. The store converts them by the depot's voltage.
 	Watts []int32 `protobuf:"varint,11,rep,packed,name=watts,proto3" json:"watts,omitempty"`
 	// The lowest power factor of the load. It is set if and only if watts is.
 	PowerFactorPercent int32 `protobuf:"varint,12,opt,name=power_factor_percent,json=powerFactorPercent,proto3" json:"power_factor_percent,omitempty"`
+	// The active power of all phases, without the margin of a conversion and negative for an export. It is for
+	// reports only, and is unset if it equals amps at the depot's voltage.
+	NetWatts *int64 `protobuf:"zigzag64,13,opt,name=net_watts,json=netWatts,proto3,oneof" json:"net_watts,omitempty"`
+	// The store sets these two: the time for which it has repeated the reading, and the circuit's meter_period_seconds when it was sent.
+	RepeatedMicros int64 `protobuf:"varint,14,opt,name=repeated_micros,json=repeatedMicros,proto3" json:"repeated_micros,omitempty"`
+	PeriodMicros   int64 `protobuf:"varint,15,opt,name=period_micros,json=periodMicros,proto3" json:"period_micros,omitempty"`
 	// The store sets it to ClockState.back_sum_micros, so that no step back of its clock changes the reading's age.
 	BackSumMicros int64 `protobuf:"varint,110,opt,name=back_sum_micros,json=backSumMicros,proto3" json:"back_sum_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -168,6 +174,27 @@ func (x *Reading) GetPowerFactorPercent() int32 {
 	return 0
 }
 
+func (x *Reading) GetNetWatts() int64 {
+	if x != nil && x.NetWatts != nil {
+		return *x.NetWatts
+	}
+	return 0
+}
+
+func (x *Reading) GetRepeatedMicros() int64 {
+	if x != nil {
+		return x.RepeatedMicros
+	}
+	return 0
+}
+
+func (x *Reading) GetPeriodMicros() int64 {
+	if x != nil {
+		return x.PeriodMicros
+	}
+	return 0
+}
+
 func (x *Reading) GetBackSumMicros() int64 {
 	if x != nil {
 		return x.BackSumMicros
@@ -192,8 +219,10 @@ type BaseLoadReport struct {
 	ObservedMaxAmps int32 `protobuf:"varint,6,opt,name=observed_max_amps,json=observedMaxAmps,proto3" json:"observed_max_amps,omitempty"`
 	// What max_overload_percent leaves to chargers. It is unset unless that is less than the circuit's caps leave.
 	OverloadBoundAmps *int32 `protobuf:"varint,7,opt,name=overload_bound_amps,json=overloadBoundAmps,proto3,oneof" json:"overload_bound_amps,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The Reading.net_watts of a valid reading.
+	NetWatts      *int64 `protobuf:"zigzag64,8,opt,name=net_watts,json=netWatts,proto3,oneof" json:"net_watts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BaseLoadReport) Reset() {
@@ -275,6 +304,13 @@ func (x *BaseLoadReport) GetOverloadBoundAmps() int32 {
 	return 0
 }
 
+func (x *BaseLoadReport) GetNetWatts() int64 {
+	if x != nil && x.NetWatts != nil {
+		return *x.NetWatts
+	}
+	return 0
+}
+
 // RevisionAge says that the leader applied every later revision within this time, by its monotonic clock.
 type RevisionAge struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -332,7 +368,7 @@ var File_ampgrant_wire_v1_meter_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_meter_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/meter.proto\x12\x10ampgrant.wire.v1\"\xd3\x03\n" +
+	"\x1campgrant/wire/v1/meter.proto\x12\x10ampgrant.wire.v1\"\xd1\x04\n" +
 	"\aReading\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x1d\n" +
 	"\n" +
@@ -348,9 +384,14 @@ const file_ampgrant_wire_v1_meter_proto_rawDesc = "" +
 	"\x13resets_observed_max\x18\n" +
 	" \x01(\bR\x11resetsObservedMax\x12\x14\n" +
 	"\x05watts\x18\v \x03(\x05R\x05watts\x120\n" +
-	"\x14power_factor_percent\x18\f \x01(\x05R\x12powerFactorPercent\x12&\n" +
+	"\x14power_factor_percent\x18\f \x01(\x05R\x12powerFactorPercent\x12 \n" +
+	"\tnet_watts\x18\r \x01(\x12H\x01R\bnetWatts\x88\x01\x01\x12'\n" +
+	"\x0frepeated_micros\x18\x0e \x01(\x03R\x0erepeatedMicros\x12#\n" +
+	"\rperiod_micros\x18\x0f \x01(\x03R\fperiodMicros\x12&\n" +
 	"\x0fback_sum_micros\x18n \x01(\x03R\rbackSumMicrosB\v\n" +
-	"\t_sequence\"\x89\x02\n" +
+	"\t_sequenceB\f\n" +
+	"\n" +
+	"_net_watts\"\xb9\x02\n" +
 	"\x0eBaseLoadReport\x12\x12\n" +
 	"\x04amps\x18\x01 \x03(\x05R\x04amps\x12\x19\n" +
 	"\bmax_amps\x18\x02 \x01(\x05R\amaxAmps\x12\x16\n" +
@@ -359,8 +400,11 @@ const file_ampgrant_wire_v1_meter_proto_rawDesc = "" +
 	"\fis_above_max\x18\x05 \x01(\bR\n" +
 	"isAboveMax\x12*\n" +
 	"\x11observed_max_amps\x18\x06 \x01(\x05R\x0fobservedMaxAmps\x123\n" +
-	"\x13overload_bound_amps\x18\a \x01(\x05H\x00R\x11overloadBoundAmps\x88\x01\x01B\x16\n" +
-	"\x14_overload_bound_amps\"H\n" +
+	"\x13overload_bound_amps\x18\a \x01(\x05H\x00R\x11overloadBoundAmps\x88\x01\x01\x12 \n" +
+	"\tnet_watts\x18\b \x01(\x12H\x01R\bnetWatts\x88\x01\x01B\x16\n" +
+	"\x14_overload_bound_ampsB\f\n" +
+	"\n" +
+	"_net_watts\"H\n" +
 	"\vRevisionAge\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1d\n" +
 	"\n" +

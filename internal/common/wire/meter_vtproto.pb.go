@@ -32,6 +32,8 @@ func (m *Reading) CloneVT() *Reading {
 	r.IsStale = m.IsStale
 	r.ResetsObservedMax = m.ResetsObservedMax
 	r.PowerFactorPercent = m.PowerFactorPercent
+	r.RepeatedMicros = m.RepeatedMicros
+	r.PeriodMicros = m.PeriodMicros
 	r.BackSumMicros = m.BackSumMicros
 	if rhs := m.Amps; rhs != nil {
 		tmpContainer := make([]int32, len(rhs))
@@ -51,6 +53,10 @@ func (m *Reading) CloneVT() *Reading {
 		tmpContainer := make([]int32, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Watts = tmpContainer
+	}
+	if rhs := m.NetWatts; rhs != nil {
+		tmpVal := *rhs
+		r.NetWatts = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -81,6 +87,10 @@ func (m *BaseLoadReport) CloneVT() *BaseLoadReport {
 	if rhs := m.OverloadBoundAmps; rhs != nil {
 		tmpVal := *rhs
 		r.OverloadBoundAmps = &tmpVal
+	}
+	if rhs := m.NetWatts; rhs != nil {
+		tmpVal := *rhs
+		r.NetWatts = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -171,6 +181,15 @@ func (this *Reading) EqualVT(that *Reading) bool {
 	if this.PowerFactorPercent != that.PowerFactorPercent {
 		return false
 	}
+	if p, q := this.NetWatts, that.NetWatts; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.RepeatedMicros != that.RepeatedMicros {
+		return false
+	}
+	if this.PeriodMicros != that.PeriodMicros {
+		return false
+	}
 	if this.BackSumMicros != that.BackSumMicros {
 		return false
 	}
@@ -215,6 +234,9 @@ func (this *BaseLoadReport) EqualVT(that *BaseLoadReport) bool {
 		return false
 	}
 	if p, q := this.OverloadBoundAmps, that.OverloadBoundAmps; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if p, q := this.NetWatts, that.NetWatts; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -285,6 +307,21 @@ func (m *Reading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.PeriodMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeriodMicros))
+		i--
+		dAtA[i] = 0x78
+	}
+	if m.RepeatedMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RepeatedMicros))
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.NetWatts != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(*m.NetWatts)<<1)^uint64((*m.NetWatts>>63))))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.PowerFactorPercent != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PowerFactorPercent))
@@ -440,6 +477,11 @@ func (m *BaseLoadReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NetWatts != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(*m.NetWatts)<<1)^uint64((*m.NetWatts>>63))))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.OverloadBoundAmps != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.OverloadBoundAmps))
@@ -601,6 +643,15 @@ func (m *Reading) SizeVT() (n int) {
 	if m.PowerFactorPercent != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PowerFactorPercent))
 	}
+	if m.NetWatts != nil {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(*m.NetWatts))
+	}
+	if m.RepeatedMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RepeatedMicros))
+	}
+	if m.PeriodMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PeriodMicros))
+	}
 	if m.BackSumMicros != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackSumMicros))
 	}
@@ -639,6 +690,9 @@ func (m *BaseLoadReport) SizeVT() (n int) {
 	}
 	if m.OverloadBoundAmps != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.OverloadBoundAmps))
+	}
+	if m.NetWatts != nil {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(*m.NetWatts))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1117,6 +1171,66 @@ func (m *Reading) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NetWatts", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			v2 := int64(v)
+			m.NetWatts = &v2
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepeatedMicros", wireType)
+			}
+			m.RepeatedMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RepeatedMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeriodMicros", wireType)
+			}
+			m.PeriodMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeriodMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BackSumMicros", wireType)
@@ -1392,6 +1506,28 @@ func (m *BaseLoadReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OverloadBoundAmps = &v
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NetWatts", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			v2 := int64(v)
+			m.NetWatts = &v2
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

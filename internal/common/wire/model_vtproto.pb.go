@@ -75,6 +75,8 @@ func (m *Circuit) CloneVT() *Circuit {
 	r.Parent = m.Parent
 	r.RatingAmps = m.RatingAmps
 	r.MaxBaseLoadAmps = m.MaxBaseLoadAmps
+	r.MaxExportAmps = m.MaxExportAmps
+	r.MeterPeriodSeconds = m.MeterPeriodSeconds
 	r.HighReadingAmps = m.HighReadingAmps
 	if rhs := m.MaxOverloadPercent; rhs != nil {
 		tmpVal := *rhs
@@ -414,6 +416,12 @@ func (this *Circuit) EqualVT(that *Circuit) bool {
 		return false
 	}
 	if this.HighReadingAmps != that.HighReadingAmps {
+		return false
+	}
+	if this.MaxExportAmps != that.MaxExportAmps {
+		return false
+	}
+	if this.MeterPeriodSeconds != that.MeterPeriodSeconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -903,6 +911,20 @@ func (m *Circuit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MeterPeriodSeconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MeterPeriodSeconds))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.MaxExportAmps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxExportAmps))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.HighReadingAmps != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HighReadingAmps))
@@ -1664,6 +1686,12 @@ func (m *Circuit) SizeVT() (n int) {
 	}
 	if m.HighReadingAmps != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HighReadingAmps))
+	}
+	if m.MaxExportAmps != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxExportAmps))
+	}
+	if m.MeterPeriodSeconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MeterPeriodSeconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2552,6 +2580,44 @@ func (m *Circuit) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HighReadingAmps |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxExportAmps", wireType)
+			}
+			m.MaxExportAmps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxExportAmps |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MeterPeriodSeconds", wireType)
+			}
+			m.MeterPeriodSeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MeterPeriodSeconds |= int32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -11,7 +11,7 @@ import clients_support as support
 import harness
 
 READING_AMPS = [0, 0, 3.0] if support.IS_CONTROL else [-9.5, -10.2, 3.0]
-DEPOT = {"id": "yard", "circuits": [{"id": "main", "rating_amps": 20, "max_base_load_amps": 16, "max_overload_percent": 100}],
+DEPOT = {"id": "yard", "circuits": [{"id": "main", "rating_amps": 20, "max_base_load_amps": 16, "max_overload_percent": 100, "max_export_amps": 11}],
          "chargers": [{"id": "a", "circuit": "main", "max_amps": 16}]}
 
 

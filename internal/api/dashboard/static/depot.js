@@ -79,6 +79,7 @@ function formatBaseLoad({ base_load: load }) {
   const amps = load.amps.join(" / ");
   const note = createNote(notes.join(" "));
   if (load.source === "stale") return [`${amps} assumed, `, createBadge(load.above_max ? "critical" : "warning", "stale reading"), note];
+  if (load.net_watts !== undefined) return [`${amps} counted, ${(load.net_watts / 1000).toFixed(1)} kW measured`, note];
   return [`${amps} ${load.source === "reading" ? "measured" : "assumed"}`, note];
 }
 

@@ -111,6 +111,8 @@ var (
 	circuitFields = append(newConfirmedFields[wire.Circuit](Schema2, "max_base_load_amps"),
 		newField("max_overload_percent", Schema3, func(c *wire.Circuit) **int32 { return &c.MaxOverloadPercent }, nil),
 		newField("offline_amps", Schema3, func(c *wire.Circuit) **int32 { return &c.OfflineAmps }, nil),
+		newField("max_export_amps", Schema3, func(c *wire.Circuit) *int32 { return &c.MaxExportAmps }, nil),
+		newField("meter_period_seconds", Schema3, func(c *wire.Circuit) *int32 { return &c.MeterPeriodSeconds }, nil),
 	)
 	chargerFields = append(newConfirmedFields[wire.Charger](Schema2,
 		"protocol", "settle_seconds", "min_pause_seconds", "min_increase_interval_seconds", "hardware_max_amps", "ocpp", "ocpp.trust", "ocpp.lease_seconds",

@@ -117,6 +117,19 @@ func CompareCircuits(depotID string, before, after *Circuit) []Loosening {
 	if oldPercent, newPercent := before.GetMaxOverloadPercent(), after.GetMaxOverloadPercent(); newPercent > oldPercent {
 		c.addLoosening("max_overload_percent", oldPercent, newPercent, after.MaxOverloadPercent == nil, "its fuse must carry that overload for up to 30 s")
 	}
+	return append(c.loosenings, CompareMeters(depotID, before, after)...)
+}
+
+// CompareMeters compares the fields that describe the meter of a circuit.
+func CompareMeters(depotID string, before, after *Circuit) []Loosening {
+	c := comparison{subject: NameCircuit(depotID, after.ID)}
+	if after.MaxExportAmps > before.MaxExportAmps {
+		c.addLoosening("max_export_amps", before.MaxExportAmps, after.MaxExportAmps, false,
+			"a reversed clamp would hide that much load; check the sign of each phase with the generation off")
+	}
+	if after.MeterPeriodSeconds > before.MeterPeriodSeconds {
+		c.addLoosening("meter_period_seconds", before.MeterPeriodSeconds, after.MeterPeriodSeconds, false, "its fuse must carry an overload for that much longer")
+	}
 	return c.loosenings
 }
 

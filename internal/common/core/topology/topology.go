@@ -14,6 +14,9 @@ const DefaultVoltage = 230
 // DefaultMaxOverloadPercent is the lowest conventional tripping current of the usual breakers and fuses, above their rating.
 const DefaultMaxOverloadPercent = 30
 
+// MaxMeterPeriodSeconds bounds Circuit.MeterPeriodSeconds. An overload may last that much longer.
+const MaxMeterPeriodSeconds = 60
+
 // Protocol is what a charger speaks.
 type Protocol string
 
@@ -83,6 +86,10 @@ type Circuit struct {
 	// MaxOverloadPercent bounds what a meter's readings may free: if the base load rises to its maximum before
 	// the chargers are cut, the rating is exceeded by at most this. It is nil for DefaultMaxOverloadPercent.
 	MaxOverloadPercent *int32 `json:"max_overload_percent,omitempty" round:"down"`
+	// MaxExportAmps is the most that generation feeds back through the circuit's meter on each phase. A lower reading is refused.
+	MaxExportAmps int32 `json:"max_export_amps,omitempty" round:"down" doc:"The most that generation feeds back through the circuit's meter on each phase. A lower reading is refused."`
+	// MeterPeriodSeconds is the longest time between two readings of a slow meter. Each reading counts for that much longer.
+	MeterPeriodSeconds int32 `json:"meter_period_seconds,omitempty" round:"up" doc:"The longest time between two readings of a slow meter. Each reading counts for that much longer."`
 	// OfflineAmps is the most that the circuit draws, base load included, while its chargers have no lease.
 	// Their fallbacks then follow the vehicles. It is nil for no offline limit.
 	OfflineAmps *int32 `json:"offline_amps,omitempty" round:"down" doc:"What the circuit may draw, base load included, while it cannot hear of new rules."`

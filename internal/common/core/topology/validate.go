@@ -105,7 +105,8 @@ func (c *Circuit) validate() error {
 		err = invalid.Join(invalid.CheckRange("max_base_load_amps", c.MaxBaseLoadAmps, 0, c.RatingAmps),
 			invalid.CheckRange("offline_amps", getOrDefault(c.OfflineAmps, 0), 0, c.RatingAmps))
 	}
-	return invalid.Join(ValidateID("id", c.ID), err, invalid.CheckRange("max_overload_percent", c.GetMaxOverloadPercent(), 0, 100))
+	return invalid.Join(ValidateID("id", c.ID), err, invalid.CheckRange("max_overload_percent", c.GetMaxOverloadPercent(), 0, 100),
+		invalid.CheckRange("max_export_amps", c.MaxExportAmps, 0, MaxCircuitAmps), invalid.CheckRange("meter_period_seconds", c.MeterPeriodSeconds, 0, MaxMeterPeriodSeconds))
 }
 
 // resolveParents returns the index of each circuit's parent.

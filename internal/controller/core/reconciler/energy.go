@@ -51,10 +51,7 @@ func (r *Reconciler) CollectEnergy(now unit.Instant, mode accounting.Mode) *wire
 	defer r.recoverFailure()
 	sample := accounting.Sample{Now: now, StoreTime: r.clock.GetStoreTime(now)}
 	if reading := r.meters.readings.Find(r.layout.Root); reading != nil && reading.State == meter.Valid {
-		sample.HasBaseLoad = true
-		for _, amps := range reading.Amps {
-			sample.BaseLoadWatts += int64(amps) * int64(r.layout.Voltage)
-		}
+		sample.HasBaseLoad, sample.BaseLoadWatts = true, reading.ResolveNetWatts(r.layout.Voltage)
 	}
 	report := r.energy.Collect(sample, mode)
 	if report != nil {

@@ -105,9 +105,9 @@ func (s *Snapshot) reportBaseLoad(circuit int) *wire.BaseLoadReport {
 	if reading == nil {
 		return report
 	}
-	report.Source, report.AgeMs = "stale", max(s.StoreTime.Sub(unit.StoreTime(reading.UnixMicros)).Milliseconds(), 0)
+	report.Source, report.AgeMs = "stale", max(s.StoreTime.Sub(unit.StoreTime(reading.UnixMicros-reading.RepeatedMicros)).Milliseconds(), 0)
 	if reading.State == meter.Valid {
-		report.Source, report.Amps = "reading", reading.Amps
+		report.Source, report.Amps, report.NetWatts = "reading", reading.Amps, reading.NetWatts
 	}
 	return report
 }

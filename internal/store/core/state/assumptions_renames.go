@@ -26,12 +26,14 @@ func (c *assumptionCheck) checkRemovedCircuits(edit *depotEdit, removed []*wire.
 		if len(candidates) == 0 {
 			c.loosenings = append(c.loosenings, newRemoval(edit.id, circuit, "rating_amps", circuit.RatingAmps,
 				"the circuit is removed, and its chargers share no other with at most that rating"))
-		} else if !slices.ContainsFunc(candidates, func(candidate *wire.Circuit) bool { return candidate.MaxBaseLoadAmps >= circuit.MaxBaseLoadAmps }) {
+		} else if index := slices.IndexFunc(candidates, func(candidate *wire.Circuit) bool { return candidate.MaxBaseLoadAmps >= circuit.MaxBaseLoadAmps }); index < 0 {
 			c.loosenings = append(c.loosenings, newLostBaseLoad(edit.id, circuit))
 		} else if percent := circuit.ResolveMaxOverloadPercent(); !slices.ContainsFunc(candidates, func(candidate *wire.Circuit) bool {
 			return candidate.ResolveMaxOverloadPercent() <= percent
 		}) {
 			c.loosenings = append(c.loosenings, newRemoval(edit.id, circuit, "max_overload_percent", percent, "the circuit is removed, and its successor allows more"))
+		} else if successor := candidates[index]; edit.oldPaths[successor.Id] == nil {
+			c.loosenings = append(c.loosenings, topology.CompareMeters(edit.id, new(circuit.Decode()), new(successor.Decode()))...)
 		}
 	}
 	for _, circuit := range vacated {

@@ -15,17 +15,24 @@ var circuitSeed = maphash.MakeSeed()
 type circuitLoad struct {
 	idHash uint64
 	// parentIndex is below the circuit's own index, except that it is 0 for the root.
-	parentIndex, maxBaseLoadAmps int32
+	parentIndex, maxBaseLoadAmps      int32
+	maxExportAmps, meterPeriodSeconds int32
 }
 
 // appendCircuitLoads appends circuit and all below it.
 func appendCircuitLoads(loads []circuitLoad, circuit *wire.Circuit, parentIndex int, children map[string][]*wire.Circuit) []circuitLoad {
 	index := len(loads)
-	loads = append(loads, circuitLoad{maphash.String(circuitSeed, circuit.Id), int32(parentIndex), circuit.MaxBaseLoadAmps})
+	loads = append(loads, circuitLoad{maphash.String(circuitSeed, circuit.Id), int32(parentIndex), circuit.MaxBaseLoadAmps, circuit.MaxExportAmps, circuit.MeterPeriodSeconds})
 	for _, child := range children[circuit.Id] {
 		loads = appendCircuitLoads(loads, child, index, children)
 	}
 	return loads
+}
+
+// getCircuitLoad requires a circuit of the depot's config.
+func (d *depot) getCircuitLoad(circuitID string) *circuitLoad {
+	idHash := maphash.String(circuitSeed, circuitID)
+	return &d.loads.circuits[slices.IndexFunc(d.loads.circuits, func(circuit circuitLoad) bool { return circuit.idHash == idHash })]
 }
 
 // sumReadings returns the max_base_load_amps that a configured depot's owner reports once it has the depot's readings.

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"hash/maphash"
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
@@ -23,16 +22,10 @@ func (d *depot) computeObservedMax(latest *wire.Reading, amps []int32) []int32 {
 	for phase := range observedAmps {
 		observedAmps[phase] = max(observedAmps[phase], min(latest.Amps[phase], amps[phase]))
 	}
-	if slices.Max(observedAmps[:]) <= d.getMaxBaseLoadAmps(latest.CircuitId) {
+	if slices.Max(observedAmps[:]) <= d.getCircuitLoad(latest.CircuitId).maxBaseLoadAmps {
 		return nil
 	}
 	return slices.Clone(observedAmps[:])
-}
-
-// getMaxBaseLoadAmps requires a circuit of the depot's config.
-func (d *depot) getMaxBaseLoadAmps(circuitID string) int32 {
-	idHash := maphash.String(circuitSeed, circuitID)
-	return d.loads.circuits[slices.IndexFunc(d.loads.circuits, func(circuit circuitLoad) bool { return circuit.idHash == idHash })].maxBaseLoadAmps
 }
 
 // resetObservedMax is the reset of a meter that still reports. It takes effect with the next reading, because

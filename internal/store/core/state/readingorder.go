@@ -14,7 +14,7 @@ const sequenceRetention = time.Minute
 // orderReading returns the result of a reading that must not replace latest, the stored
 // reading of its circuit. Otherwise it gives reading what that inherits, and returns nil.
 func (s *State) orderReading(reading, latest *wire.Reading) *wire.WriteResult {
-	latestAge := time.Duration(reading.UnixMicros-latest.UnixMicros) * time.Microsecond
+	latestAge := time.Duration(reading.UnixMicros-latest.UnixMicros+latest.RepeatedMicros) * time.Microsecond
 	switch {
 	case reading.Sequence == nil:
 		// A reading from the command line must not let a delayed one of the meter in.

@@ -3,54 +3,12 @@ package state
 import (
 	"slices"
 
-	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
-	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/token"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 const actionResetReading = "reset_reading"
-
-func validateReading(reading *wire.Reading) error {
-	if reading.GetIsStale() && len(reading.Amps)+len(reading.Watts) == 0 {
-		return nil
-	}
-	if len(reading.GetWatts()) == 0 {
-		return validatePhaseValues("amps", reading.GetAmps(), topology.MaxCircuitAmps)
-	}
-	if len(reading.Amps) > 0 {
-		return invalid.Errorf("watts", reading.Watts, "must not be given together with amps")
-	}
-	if err := invalid.CheckRange("power_factor_percent", reading.PowerFactorPercent, 1, 100); err != nil {
-		return err
-	}
-	return validatePhaseValues("watts", reading.Watts, topology.MaxPhaseWatts)
-}
-
-func validatePhaseValues(field string, values []int32, maximum int32) error {
-	if len(values) != topology.PhaseCount {
-		return invalid.Errorf(field, values, "must have %d values, for L1, L2 and L3", topology.PhaseCount)
-	}
-	for _, value := range values {
-		if err := invalid.CheckRange(field, value, 0, maximum); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// resolveAmps returns the currents of a reading in a write. The store converts watts, because only it knows the voltage at the time of the write.
-func (c *configSummary) resolveAmps(reading *wire.Reading) []int32 {
-	if len(reading.Watts) == 0 {
-		return reading.Amps
-	}
-	amps := make([]int32, len(reading.Watts))
-	for phase, watts := range reading.Watts {
-		amps[phase] = topology.ConvertLoadWatts(watts, c.voltage, reading.PowerFactorPercent)
-	}
-	return amps
-}
 
 func (s *State) checkReading(caller *wire.Token, reading *wire.Reading) *wire.Refusal {
 	switch summary := s.getSummary(reading.DepotId); {
@@ -67,7 +25,7 @@ func (s *State) checkReading(caller *wire.Token, reading *wire.Reading) *wire.Re
 	case !summary.hasCircuit(reading.CircuitId):
 		return refuse(wire.Refusal_CODE_NOT_FOUND, "circuit", reading.CircuitId, "depot %s has no such circuit", reading.DepotId)
 	}
-	return nil
+	return s.depots[reading.DepotId].checkExport(reading)
 }
 
 // saveReading replaces a circuit's reading. It is no change of the depot's rules, and is not audited.
@@ -79,8 +37,9 @@ func (s *State) saveReading(write *wire.Write, caller *wire.Token, reading *wire
 	amps := target.summary.resolveAmps(reading)
 	isReplaced := func(stored *wire.Reading) bool { return stored.CircuitId == reading.CircuitId }
 	saved := &wire.Reading{
-		CircuitId: reading.CircuitId, Amps: amps, Sequence: reading.Sequence,
+		CircuitId: reading.CircuitId, Amps: amps, NetWatts: target.summary.resolveNetWatts(reading), Sequence: reading.Sequence,
 		Revision: s.revision + 1, UnixMicros: s.clock.unixMicros, CallUnixMicros: write.CallUnixMicros, BackSumMicros: s.clock.replicated.GetBackSumMicros(),
+		PeriodMicros: target.getMeterPeriodMicros(reading.CircuitId),
 		// A token from before a restore may have been revoked since, so its readings free nothing.
 		IsStale: reading.IsStale || s.recovery.Restricts(caller.Id),
 	}
@@ -106,11 +65,9 @@ func (s *State) saveReading(write *wire.Write, caller *wire.Token, reading *wire
 		target.markReadingsStale()
 	}
 	s.revision++
-	target.readings = append(target.listReadingsExcept(isReplaced), saved)
+	s.putReading(target, saved)
 	s.recordReadingEvidence(target, saved)
-	update := target.newUpdate()
-	update.Readings = []*wire.Reading{saved}
-	s.effects.addDepotUpdate(target.owner, update)
+	s.scheduleRepeats(target)
 	if reading.IsStale {
 		s.recordAudit(write.TokenId, actionResetReading, target.id+"/"+reading.CircuitId)
 	}
@@ -141,7 +98,7 @@ func (s *State) checkReplacement(caller *wire.Token, saved, latest *wire.Reading
 
 // isReadingRecent reports whether limits may still rest on the reading.
 func (s *State) isReadingRecent(latest *wire.Reading) bool {
-	ageMicros := s.clock.unixMicros + s.clock.replicated.GetBackSumMicros() - latest.UnixMicros - latest.BackSumMicros
+	ageMicros := s.clock.getMonotonicMicros() - latest.UnixMicros - latest.BackSumMicros
 	return 0 <= ageMicros && ageMicros < wire.ReadingDuration.Microseconds()
 }
 
@@ -193,10 +150,7 @@ func (s *State) endAllReadings() {
 			s.revision++ // An owner ignores a revision that it has.
 			ended := reading.CloneVT()
 			ended.IsStale, ended.Revision = true, s.revision
-			target.readings = append(target.listReadingsExcept(func(stored *wire.Reading) bool { return stored == reading }), ended)
-			update := target.newUpdate()
-			update.Readings = []*wire.Reading{ended}
-			s.effects.addDepotUpdate(target.owner, update)
+			s.putReading(target, ended)
 		}
 	}
 }

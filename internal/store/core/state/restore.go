@@ -126,6 +126,9 @@ func restore(snapshot *wire.Snapshot, loadRules func() (ruleset.Set, error)) (_ 
 	s.rules.AdvanceEnds(s.clock.getEarliest())
 	s.restoreTotals(snapshot.Totals)
 	s.markDepotsWithBudgets()
+	for _, depot := range s.sortedDepots {
+		s.scheduleRepeats(depot)
+	}
 	return s, nil
 }
 

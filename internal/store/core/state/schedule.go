@@ -173,11 +173,11 @@ func (c *clock) mergeOffsets(offsets []*wire.ZoneOffset, isHeld bool) bool {
 	return true
 }
 
-// IsScheduleDue reports whether an entry with this time may start, end or expire a rule, or change a budget.
+// IsScheduleDue reports whether an entry with this time may start, end or expire a rule, change a budget or repeat a reading.
 // The leader then proposes one, even if it is empty. It also proposes one whenever
 // a UTC offset may have changed. IsScheduleDue is read-only.
 func (s *State) IsScheduleDue(unixMicros int64) bool {
-	return s.findNextBoundary() <= unixMicros || s.findExcessEndedRule() != "" || s.totals.isDivisionDue(unixMicros)
+	return s.findNextBoundary() <= unixMicros || s.findExcessEndedRule() != "" || s.totals.isDivisionDue(unixMicros) || s.isRepeatDue(unixMicros)
 }
 
 // GetUnixMicros returns the time by which schedules are judged. It is read-only.

@@ -20,6 +20,8 @@ type State struct {
 	topologyRevision uint64
 	clock            clock
 	clockJumps       clockJumps
+	// nextRepeatMicros is at most the lowest result of findRepeatTime.
+	nextRepeatMicros int64
 
 	depots map[string]*depot
 	// sortedDepots holds the values of depots in id order.
@@ -79,17 +81,18 @@ type State struct {
 // New returns the state of a new cluster, which has tokens and nothing else.
 func New(tokens []*wire.Token) *State {
 	state := &State{
-		clusterVersion:  FormatVersion,
-		depots:          map[string]*depot{},
-		chargers:        newChargerTable(),
-		removedBindings: map[string]*wire.DeviceBinding{},
-		controllers:     map[string]*controller{},
-		expectedNodes:   map[string]*wire.ExpectedNode{},
-		tokens:          map[string]*wire.Token{},
-		clients:         clientTable{clients: map[uint64]*client{}},
-		keys:            idempotency.NewTables(),
-		audit:           audit.NewTrail(),
-		capLog:          caplog.New(),
+		nextRepeatMicros: never,
+		clusterVersion:   FormatVersion,
+		depots:           map[string]*depot{},
+		chargers:         newChargerTable(),
+		removedBindings:  map[string]*wire.DeviceBinding{},
+		controllers:      map[string]*controller{},
+		expectedNodes:    map[string]*wire.ExpectedNode{},
+		tokens:           map[string]*wire.Token{},
+		clients:          clientTable{clients: map[uint64]*client{}},
+		keys:             idempotency.NewTables(),
+		audit:            audit.NewTrail(),
+		capLog:           caplog.New(),
 	}
 	for _, token := range tokens {
 		state.tokens[token.Id] = token
@@ -138,6 +141,7 @@ func (s *State) Apply(entry *wire.Entry) (*Effects, error) {
 	}
 	s.updateExpectedNodes(entry.PutNodes, entry.ForgottenNodeNames)
 	s.deleteEndedRules()
+	s.repeatReadings()
 	s.expireDepartures()
 	s.releaseHolds(previousRevision)
 	if s.revision > 0 {
