@@ -24,6 +24,9 @@ const (
 	Store_ReportNode_FullMethodName        = "/ampgrant.rpc.v1.Store/ReportNode"
 	Store_GetLocalDirectory_FullMethodName = "/ampgrant.rpc.v1.Store/GetLocalDirectory"
 	Store_ExtendCertificate_FullMethodName = "/ampgrant.rpc.v1.Store/ExtendCertificate"
+	Store_ServeSite_FullMethodName         = "/ampgrant.rpc.v1.Store/ServeSite"
+	Store_QuerySite_FullMethodName         = "/ampgrant.rpc.v1.Store/QuerySite"
+	Store_ListSites_FullMethodName         = "/ampgrant.rpc.v1.Store/ListSites"
 	Store_WatchDirectory_FullMethodName    = "/ampgrant.rpc.v1.Store/WatchDirectory"
 	Store_Session_FullMethodName           = "/ampgrant.rpc.v1.Store/Session"
 	Store_Write_FullMethodName             = "/ampgrant.rpc.v1.Store/Write"
@@ -45,20 +48,26 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Store serves the other roles. Every member answers the first four methods. The
+// Store serves the other roles. Every member answers the first seven methods. The
 // others fail with UNAVAILABLE unless the member is the leader, and their
 // streams end when its term does.
 type StoreClient interface {
 	// For all roles.
 	WatchMember(ctx context.Context, in *wire.WatchMemberRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[wire.MemberStatus], error)
+	// For controllers, gateways and api nodes.
 	ReportNode(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[wire.NodeReport, wire.ReportNodeResponse], error)
 	// For api nodes: the directory according to this member's log, which may be out of date. It has no tokens.
 	GetLocalDirectory(ctx context.Context, in *wire.LocalDirectoryRequest, opts ...grpc.CallOption) (*wire.Directory, error)
-	// For gateways. It returns the certificate with a later expiry.
+	// For gateways and sites. It returns the certificate with a later expiry.
 	ExtendCertificate(ctx context.Context, in *wire.GatewayCertificate, opts ...grpc.CallOption) (*wire.GatewayCertificate, error)
-	// For api nodes and gateways.
+	// For sites.
+	ServeSite(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[wire.SiteMessage, wire.SiteQuery], error)
+	// For api nodes. QuerySite fails with UNAVAILABLE unless the site reports to this member.
+	QuerySite(ctx context.Context, in *wire.SiteQuery, opts ...grpc.CallOption) (*wire.SiteAnswer, error)
+	ListSites(ctx context.Context, in *wire.ListSitesRequest, opts ...grpc.CallOption) (*wire.ListSitesResponse, error)
+	// For all roles but stores. A site gets only the revoked keys.
 	WatchDirectory(ctx context.Context, in *wire.WatchDirectoryRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[wire.DirectoryUpdate], error)
-	// For controllers.
+	// For controllers and sites.
 	Session(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[wire.SessionRequest, wire.SessionUpdate], error)
 	// The rest are for api nodes.
 	Write(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[wire.WriteRequests, wire.WriteReplies], error)
@@ -70,7 +79,7 @@ type StoreClient interface {
 	GetClock(ctx context.Context, in *wire.GetClockRequest, opts ...grpc.CallOption) (*wire.ClockStatus, error)
 	CorrectClock(ctx context.Context, in *wire.CorrectClockRequest, opts ...grpc.CallOption) (*wire.ClockStatus, error)
 	ForgetNode(ctx context.Context, in *wire.ForgetNodeRequest, opts ...grpc.CallOption) (*wire.ForgetNodeResponse, error)
-	// For gateways.
+	// For gateways, and for sites, which get those of their depot's chargers.
 	WatchPasswords(ctx context.Context, in *wire.WatchPasswordsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[wire.PasswordList], error)
 	FinalizeUpgrade(ctx context.Context, in *wire.FinalizeUpgradeRequest, opts ...grpc.CallOption) (*wire.FinalizeUpgradeResponse, error)
 	Backup(ctx context.Context, in *wire.BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[wire.BackupChunk], error)
@@ -137,9 +146,42 @@ func (c *storeClient) ExtendCertificate(ctx context.Context, in *wire.GatewayCer
 	return out, nil
 }
 
+func (c *storeClient) ServeSite(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[wire.SiteMessage, wire.SiteQuery], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[2], Store_ServeSite_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[wire.SiteMessage, wire.SiteQuery]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Store_ServeSiteClient = grpc.BidiStreamingClient[wire.SiteMessage, wire.SiteQuery]
+
+func (c *storeClient) QuerySite(ctx context.Context, in *wire.SiteQuery, opts ...grpc.CallOption) (*wire.SiteAnswer, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(wire.SiteAnswer)
+	err := c.cc.Invoke(ctx, Store_QuerySite_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *storeClient) ListSites(ctx context.Context, in *wire.ListSitesRequest, opts ...grpc.CallOption) (*wire.ListSitesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(wire.ListSitesResponse)
+	err := c.cc.Invoke(ctx, Store_ListSites_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *storeClient) WatchDirectory(ctx context.Context, in *wire.WatchDirectoryRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[wire.DirectoryUpdate], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[2], Store_WatchDirectory_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[3], Store_WatchDirectory_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -158,7 +200,7 @@ type Store_WatchDirectoryClient = grpc.ServerStreamingClient[wire.DirectoryUpdat
 
 func (c *storeClient) Session(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[wire.SessionRequest, wire.SessionUpdate], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[3], Store_Session_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[4], Store_Session_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -171,7 +213,7 @@ type Store_SessionClient = grpc.BidiStreamingClient[wire.SessionRequest, wire.Se
 
 func (c *storeClient) Write(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[wire.WriteRequests, wire.WriteReplies], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[4], Store_Write_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[5], Store_Write_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -264,7 +306,7 @@ func (c *storeClient) ForgetNode(ctx context.Context, in *wire.ForgetNodeRequest
 
 func (c *storeClient) WatchPasswords(ctx context.Context, in *wire.WatchPasswordsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[wire.PasswordList], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[5], Store_WatchPasswords_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[6], Store_WatchPasswords_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -293,7 +335,7 @@ func (c *storeClient) FinalizeUpgrade(ctx context.Context, in *wire.FinalizeUpgr
 
 func (c *storeClient) Backup(ctx context.Context, in *wire.BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[wire.BackupChunk], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[6], Store_Backup_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[7], Store_Backup_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -324,20 +366,26 @@ func (c *storeClient) ReadLog(ctx context.Context, in *wire.ReadLogRequest, opts
 // All implementations must embed UnimplementedStoreServer
 // for forward compatibility.
 //
-// Store serves the other roles. Every member answers the first four methods. The
+// Store serves the other roles. Every member answers the first seven methods. The
 // others fail with UNAVAILABLE unless the member is the leader, and their
 // streams end when its term does.
 type StoreServer interface {
 	// For all roles.
 	WatchMember(*wire.WatchMemberRequest, grpc.ServerStreamingServer[wire.MemberStatus]) error
+	// For controllers, gateways and api nodes.
 	ReportNode(grpc.ClientStreamingServer[wire.NodeReport, wire.ReportNodeResponse]) error
 	// For api nodes: the directory according to this member's log, which may be out of date. It has no tokens.
 	GetLocalDirectory(context.Context, *wire.LocalDirectoryRequest) (*wire.Directory, error)
-	// For gateways. It returns the certificate with a later expiry.
+	// For gateways and sites. It returns the certificate with a later expiry.
 	ExtendCertificate(context.Context, *wire.GatewayCertificate) (*wire.GatewayCertificate, error)
-	// For api nodes and gateways.
+	// For sites.
+	ServeSite(grpc.BidiStreamingServer[wire.SiteMessage, wire.SiteQuery]) error
+	// For api nodes. QuerySite fails with UNAVAILABLE unless the site reports to this member.
+	QuerySite(context.Context, *wire.SiteQuery) (*wire.SiteAnswer, error)
+	ListSites(context.Context, *wire.ListSitesRequest) (*wire.ListSitesResponse, error)
+	// For all roles but stores. A site gets only the revoked keys.
 	WatchDirectory(*wire.WatchDirectoryRequest, grpc.ServerStreamingServer[wire.DirectoryUpdate]) error
-	// For controllers.
+	// For controllers and sites.
 	Session(grpc.BidiStreamingServer[wire.SessionRequest, wire.SessionUpdate]) error
 	// The rest are for api nodes.
 	Write(grpc.BidiStreamingServer[wire.WriteRequests, wire.WriteReplies]) error
@@ -349,7 +397,7 @@ type StoreServer interface {
 	GetClock(context.Context, *wire.GetClockRequest) (*wire.ClockStatus, error)
 	CorrectClock(context.Context, *wire.CorrectClockRequest) (*wire.ClockStatus, error)
 	ForgetNode(context.Context, *wire.ForgetNodeRequest) (*wire.ForgetNodeResponse, error)
-	// For gateways.
+	// For gateways, and for sites, which get those of their depot's chargers.
 	WatchPasswords(*wire.WatchPasswordsRequest, grpc.ServerStreamingServer[wire.PasswordList]) error
 	FinalizeUpgrade(context.Context, *wire.FinalizeUpgradeRequest) (*wire.FinalizeUpgradeResponse, error)
 	Backup(*wire.BackupRequest, grpc.ServerStreamingServer[wire.BackupChunk]) error
@@ -375,6 +423,15 @@ func (UnimplementedStoreServer) GetLocalDirectory(context.Context, *wire.LocalDi
 }
 func (UnimplementedStoreServer) ExtendCertificate(context.Context, *wire.GatewayCertificate) (*wire.GatewayCertificate, error) {
 	return nil, status.Error(codes.Unimplemented, "method ExtendCertificate not implemented")
+}
+func (UnimplementedStoreServer) ServeSite(grpc.BidiStreamingServer[wire.SiteMessage, wire.SiteQuery]) error {
+	return status.Error(codes.Unimplemented, "method ServeSite not implemented")
+}
+func (UnimplementedStoreServer) QuerySite(context.Context, *wire.SiteQuery) (*wire.SiteAnswer, error) {
+	return nil, status.Error(codes.Unimplemented, "method QuerySite not implemented")
+}
+func (UnimplementedStoreServer) ListSites(context.Context, *wire.ListSitesRequest) (*wire.ListSitesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListSites not implemented")
 }
 func (UnimplementedStoreServer) WatchDirectory(*wire.WatchDirectoryRequest, grpc.ServerStreamingServer[wire.DirectoryUpdate]) error {
 	return status.Error(codes.Unimplemented, "method WatchDirectory not implemented")
@@ -492,6 +549,49 @@ func _Store_ExtendCertificate_Handler(srv interface{}, ctx context.Context, dec 
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(StoreServer).ExtendCertificate(ctx, req.(*wire.GatewayCertificate))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Store_ServeSite_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(StoreServer).ServeSite(&grpc.GenericServerStream[wire.SiteMessage, wire.SiteQuery]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Store_ServeSiteServer = grpc.BidiStreamingServer[wire.SiteMessage, wire.SiteQuery]
+
+func _Store_QuerySite_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.SiteQuery)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServer).QuerySite(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Store_QuerySite_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServer).QuerySite(ctx, req.(*wire.SiteQuery))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Store_ListSites_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.ListSitesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServer).ListSites(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Store_ListSites_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServer).ListSites(ctx, req.(*wire.ListSitesRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -739,6 +839,14 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Store_ExtendCertificate_Handler,
 		},
 		{
+			MethodName: "QuerySite",
+			Handler:    _Store_QuerySite_Handler,
+		},
+		{
+			MethodName: "ListSites",
+			Handler:    _Store_ListSites_Handler,
+		},
+		{
 			MethodName: "Read",
 			Handler:    _Store_Read_Handler,
 		},
@@ -788,6 +896,12 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "ReportNode",
 			Handler:       _Store_ReportNode_Handler,
+			ClientStreams: true,
+		},
+		{
+			StreamName:    "ServeSite",
+			Handler:       _Store_ServeSite_Handler,
+			ServerStreams: true,
 			ClientStreams: true,
 		},
 		{
