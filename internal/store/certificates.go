@@ -15,7 +15,7 @@ import (
 
 // ExtendCertificate needs no majority. It counts from the date of this member's latest entry, because a later one may have revoked the caller's key.
 func (s *server) ExtendCertificate(ctx context.Context, certificate *wire.GatewayCertificate) (*wire.GatewayCertificate, error) {
-	if err := node.RequireRole(ctx, pki.RoleGateway); err != nil {
+	if err := node.RequireRole(ctx, pki.RoleGateway, pki.RoleSite); err != nil {
 		return nil, err
 	}
 	gateway, err := node.GetPeer(ctx)

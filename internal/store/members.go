@@ -28,6 +28,9 @@ func (s *server) WatchMember(_ *wire.WatchMemberRequest, stream rpc.Store_WatchM
 	statuses := make(chan *wire.MemberStatus)
 	s.goroutines.Go(func() { s.produceMemberStatuses(ctx, peer.Role, statuses) })
 	heartbeats := time.Tick(wire.GetHeartbeatInterval(peer.Role == pki.RoleGateway))
+	if peer.Role == pki.RoleSite {
+		heartbeats = nil // They serve only a node's reports.
+	}
 	for err == nil {
 		select {
 		case memberStatus := <-statuses:
@@ -42,6 +45,10 @@ func (s *server) WatchMember(_ *wire.WatchMemberRequest, stream rpc.Store_WatchM
 }
 
 func (s *server) produceMemberStatuses(ctx context.Context, role pki.Role, statuses chan<- *wire.MemberStatus) {
+	interval := watchHeartbeatInterval
+	if role == pki.RoleSite {
+		interval = wire.SiteHeartbeatInterval
+	}
 	for ctx.Err() == nil {
 		term, termChanged := s.machine.getTerm()
 		recordTermChanged := s.records.WatchLeadership()
@@ -52,7 +59,7 @@ func (s *server) produceMemberStatuses(ctx context.Context, role pki.Role, statu
 		select {
 		case <-termChanged:
 		case <-recordTermChanged:
-		case <-time.After(watchHeartbeatInterval):
+		case <-time.After(interval):
 		case <-ctx.Done():
 		}
 	}

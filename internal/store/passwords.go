@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -15,12 +16,19 @@ const passwordPollInterval = 250 * time.Millisecond
 
 // WatchPasswords sends all passwords after each change, since those are rare and come in bulk.
 func (s *server) WatchPasswords(request *wire.WatchPasswordsRequest, stream rpc.Store_WatchPasswordsServer) error {
-	term, err := s.requireLeader(stream.Context(), pki.RoleGateway)
+	term, err := s.requireLeader(stream.Context(), pki.RoleGateway, pki.RoleSite)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := term.bindContext(stream.Context())
 	defer cancel(nil)
+	recipient, err := node.GetPeer(stream.Context())
+	if err != nil {
+		return err
+	}
+	if recipient.Role == pki.RoleSite {
+		return term.sendDepotPasswords(ctx, recipient.DepotID, stream)
+	}
 	for sentRevision := request.Revision; ctx.Err() == nil; _ = wait.Sleep(ctx, passwordPollInterval) {
 		if readState(s.machine, (*state.State).GetPasswordRevision) == sentRevision {
 			continue

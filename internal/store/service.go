@@ -84,7 +84,7 @@ func (s *server) runStream(ctx context.Context, cancel context.CancelCauseFunc, 
 // WatchDirectory confirms its leadership before each message, so a client never
 // gets an older directory than it has, nor heartbeats from a deposed leader.
 func (s *server) WatchDirectory(_ *wire.WatchDirectoryRequest, stream rpc.Store_WatchDirectoryServer) error {
-	term, err := s.requireLeader(stream.Context(), pki.RoleAPI, pki.RoleGateway, pki.RoleController)
+	term, err := s.requireLeader(stream.Context(), pki.RoleAPI, pki.RoleGateway, pki.RoleController, pki.RoleSite)
 	if err != nil {
 		return err
 	}
@@ -96,6 +96,9 @@ func (s *server) WatchDirectory(_ *wire.WatchDirectoryRequest, stream rpc.Store_
 	// Gateways need the directory for cuts and renewals, so a dispute does not withhold it.
 	if _, err := term.waitForProof(ctx); err != nil {
 		return err
+	}
+	if recipient.Role == pki.RoleSite {
+		return term.sendRevokedKeys(ctx, stream)
 	}
 	var changed <-chan struct{}
 	var encoder directoryEncoder

@@ -35,6 +35,7 @@ var (
 // so a confirmation follows every change that was applied before it (S6, S9).
 type session struct {
 	id           state.ControllerID
+	peer         pki.Peer
 	term         *leaderTerm
 	transport    rpc.Store_SessionServer
 	ctx          context.Context
@@ -64,7 +65,7 @@ type session struct {
 }
 
 func (s *server) Session(transport rpc.Store_SessionServer) error {
-	term, err := s.requireLeader(transport.Context(), pki.RoleController)
+	term, err := s.requireLeader(transport.Context(), pki.RoleController, pki.RoleSite)
 	if err != nil {
 		return err
 	}
@@ -101,11 +102,8 @@ func (t *leaderTerm) openSession(transport rpc.Store_SessionServer, open *wire.S
 	}
 	t.liveness.setRoundTrip(id, stream.GetRoundTrip(transport.Context()))
 	ctx, cancel := t.bindContext(transport.Context())
-	if err := t.waitForAdmission(ctx, id); err != nil {
-		return nil, err
-	}
 	opened := &session{
-		id: id, term: t, transport: transport, ctx: ctx, cancel: cancel,
+		id: id, peer: peer, term: t, transport: transport, ctx: ctx, cancel: cancel,
 		outbox:                 newOutbox[*wire.SessionUpdate](ctx, cancel, maxSessionWeight),
 		roundTrip:              stream.GetRoundTrip(transport.Context()),
 		largeUpdates:           newDeferredQueue(),
@@ -116,6 +114,14 @@ func (t *leaderTerm) openSession(transport rpc.Store_SessionServer, open *wire.S
 	registration := newControllerProposal(wire.ControllerCommand_ACTION_REGISTER, id)
 	registration.entry.ControllerCommands[0].Address = open.Address
 	registration.entry.ControllerCommands[0].IsDraining = isDraining
+	if opened.isSite() {
+		err = opened.admitSite(open, registration.entry.ControllerCommands[0])
+	} else {
+		err = t.waitForAdmission(ctx, id)
+	}
+	if err != nil {
+		return nil, err
+	}
 	// Distant gateways need five round trips to learn of a new controller and connect to it, for which moved depots would wait.
 	registration.entry.ControllerCommands[0].DefersBalancing = t.presence.hasDistantNode()
 	registration.handleEffects = func(*state.Effects) { t.attachSessionLocked(opened, open) }
@@ -200,8 +206,12 @@ func (s *session) receiveRequests(request *wire.SessionRequest) (err error) {
 }
 
 func (s *session) handleRequest(request *wire.SessionRequest) error {
-	// A controller that receives no updates must time out, although its requests arrive.
-	if now := time.Now(); !s.term.presence.isCutOneWay(s.id.Name, now) {
+	if s.isSite() {
+		if err := s.admitSiteRequest(request); err != nil {
+			return err
+		}
+	} else if now := time.Now(); !s.term.presence.isCutOneWay(s.id.Name, now) {
+		// A controller that receives no updates must time out, although its requests arrive.
 		s.term.liveness.recordRequest(s.id, now)
 	}
 	if request.ConfirmationNumber != 0 {

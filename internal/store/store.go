@@ -82,6 +82,7 @@ type server struct {
 	// latestTerm is machine.term for those that must not wait for machine.mutex.
 	latestTerm atomic.Pointer[leaderTerm]
 	presence   presenceTable
+	sites      siteTable
 	logSummary atomic.Pointer[logSummary]
 	replica    *replica.Replica
 	machine    *machine
@@ -107,7 +108,7 @@ func Run(ctx context.Context, config Config) error {
 		revoked = revokedKeys{}
 	}
 	config.Node.Credentials.SetRevokedKeys(revoked.KeyIDs)
-	grpcServer := config.Node.NewGRPCServer(pki.RoleStore, pki.RoleController, pki.RoleGateway, pki.RoleAPI)
+	grpcServer := config.Node.NewGRPCServer(pki.RoleStore, pki.RoleController, pki.RoleGateway, pki.RoleAPI, pki.RoleSite)
 	s.replica.Register(grpcServer)
 	s.records.Register(grpcServer)
 	rpc.RegisterStoreServer(grpcServer, s)

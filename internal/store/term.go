@@ -45,10 +45,11 @@ type leaderTerm struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 
-	proposer    *proposer
-	liveness    *livenessTable
-	tokenLeases *tokenLeaseTable
-	revisions   revisionLog
+	proposer     *proposer
+	liveness     *livenessTable
+	tokenLeases  *tokenLeaseTable
+	revisions    revisionLog
+	siteContacts siteContactTable
 	// directoryRevision is the revision from which a directory has all changes.
 	directoryRevision atomic.Uint64
 	// clockMutex is held while a wire.ClockUpdate is decided and committed.

@@ -37,7 +37,7 @@ type Client struct {
 // the record group's leader, or "". It is called often, and must not block.
 func New(localNode *node.Node, findLeader func() string) *Client {
 	t := &networkTransport{
-		node: localNode, findLeader: findLeader, clientID: rand.Uint64() | 1,
+		node: localNode, findLeader: findLeader, clientID: wire.NewRecordClientID(localNode.Credentials.DepotID, rand.Uint64()),
 		backgroundCalls: map[uint64]*call{}, sendSignal: make(chan struct{}, 1), sessionStarted: make(chan struct{}), done: make(chan struct{}),
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())

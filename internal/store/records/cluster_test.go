@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -126,6 +127,16 @@ func (m *member) CommitGroupChange(_ context.Context, leaderTerm uint64, change 
 
 func (*member) AuthorizeAdmin(context.Context, *wire.Caller) error {
 	return nil
+}
+
+// LocateCharger takes the part of chargerID before a hyphen for its depot.
+func (m *member) LocateCharger(chargerID, depotID string) (isInDepot, isElsewhere bool) {
+	prefix, _, hasDepot := strings.Cut(chargerID, "-")
+	return hasDepot && prefix == depotID, hasDepot && prefix != depotID
+}
+
+func (m *member) GetPosition() (revision uint64, unixMicros int64) {
+	return 100, time.Now().UnixMicro()
 }
 
 func (m *member) HasMigratedBilling() bool {

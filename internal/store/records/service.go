@@ -1,6 +1,7 @@
 package records
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -88,7 +89,7 @@ type unansweredBatch struct {
 }
 
 func (s service) Execute(stream rpc.Records_ExecuteServer) error {
-	term, err := s.requireLeader(stream.Context(), pki.RoleGateway, pki.RoleAPI, pki.RoleController, pki.RoleStore)
+	term, err := s.requireLeader(stream.Context(), pki.RoleGateway, pki.RoleAPI, pki.RoleController, pki.RoleStore, pki.RoleSite)
 	if err != nil {
 		return err
 	}
@@ -117,8 +118,11 @@ func (s service) receiveBatches(ctx context.Context, term *leaderTerm, stream rp
 			identity = clientStream{requests.ClientId, requests.StreamNumber}
 		}
 		batch, sizeBytes := unansweredBatch{}, requests.SizeVT()
+		if err := cmp.Or(checkSiteClient(caller, identity.clientID), s.store.paceSite(ctx, caller, sizeBytes)); err != nil {
+			return err
+		}
 		accepted := slices.DeleteFunc(requests.Commands, func(command *wire.RecordCommand) bool {
-			refusal := s.checkCommand(ctx, caller.Role, identity.clientID, command)
+			refusal := s.checkCommand(ctx, caller, identity.clientID, command)
 			if refusal == nil && sizeBytes > maxRequestBytes {
 				refusal = &wire.RecordResult{Code: wire.RecordResult_CODE_FULL, Message: fmt.Sprintf("the request exceeds %d bytes", maxRequestBytes)}
 			}
@@ -170,7 +174,7 @@ func (b unansweredBatch) buildReplies(results []*wire.RecordResult) *wire.Record
 	return replies
 }
 
-// getRequiredRole returns the only role that may send command.
+// getRequiredRole returns the only role, beside a site, that may send command.
 func getRequiredRole(command *wire.RecordCommand) pki.Role {
 	switch billing := command.GetBilling(); {
 	case billing.GetClaim() != nil:
@@ -185,15 +189,21 @@ func getRequiredRole(command *wire.RecordCommand) pki.Role {
 }
 
 // checkCommand returns nil if command may be proposed.
-func (s service) checkCommand(ctx context.Context, role pki.Role, clientID uint64, command *wire.RecordCommand) *wire.RecordResult {
+func (s service) checkCommand(ctx context.Context, caller pki.Peer, clientID uint64, command *wire.RecordCommand) *wire.RecordResult {
 	refuse := func(code wire.RecordResult_Code, err error) *wire.RecordResult {
 		return &wire.RecordResult{Code: code, Message: err.Error()}
 	}
 	if err := recordstate.Validate(command); err != nil {
 		return refuse(wire.RecordResult_CODE_INVALID, err)
 	}
-	if required := getRequiredRole(command); role != required {
-		return refuse(wire.RecordResult_CODE_DENIED, fmt.Errorf("the caller has the role %s; this command needs the role %s", role, required))
+	if caller.Role == pki.RoleSite {
+		if err := confineSiteCommand(s.store.config.Control, caller.DepotID, command); errors.Is(err, errSiteAhead) {
+			return refuse(wire.RecordResult_CODE_UNAVAILABLE, err)
+		} else if err != nil {
+			return refuse(wire.RecordResult_CODE_DENIED, err)
+		}
+	} else if required := getRequiredRole(command); caller.Role != required {
+		return refuse(wire.RecordResult_CODE_DENIED, fmt.Errorf("the caller has the role %s; this command needs the role %s", caller.Role, required))
 	}
 	if claim := command.GetBilling().GetClaim(); claim != nil && claim.ClientId != clientID {
 		return refuse(wire.RecordResult_CODE_DENIED, fmt.Errorf("claim.client_id %x is not that of the stream", claim.ClientId))
@@ -217,9 +227,16 @@ func (s service) checkCommand(ctx context.Context, role pki.Role, clientID uint6
 
 // ListOrphans needs no quorum round, because a claim is conditional.
 func (s service) ListOrphans(ctx context.Context, request *wire.ListOrphansRequest) (*wire.ListOrphansResponse, error) {
-	term, err := s.requireLeader(ctx, pki.RoleGateway)
+	term, err := s.requireLeader(ctx, pki.RoleGateway, pki.RoleSite)
 	if err != nil {
 		return nil, err
+	}
+	caller, err := node.GetPeer(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if caller.Role == pki.RoleSite {
+		return &wire.ListOrphansResponse{Queues: term.listSiteOrphans(s.store.config.Control, caller.DepotID, request)}, nil
 	}
 	return &wire.ListOrphansResponse{Queues: term.listOrphans(request.ClientId, int(request.Limit))}, nil
 }
@@ -251,8 +268,11 @@ func (s service) QueryBilling(ctx context.Context, query *wire.BillingQuery) (pa
 }
 
 func (s service) QueryEnergy(ctx context.Context, query *wire.EnergyQuery) (page *wire.EnergyPage, err error) {
-	g, err := s.requireCurrentState(ctx, pki.RoleAPI, pki.RoleController)
+	g, err := s.requireCurrentState(ctx, pki.RoleAPI, pki.RoleController, pki.RoleSite)
 	if err != nil {
+		return nil, err
+	}
+	if err := checkSiteQuery(ctx, query); err != nil {
 		return nil, err
 	}
 	if err := energy.ValidateQuery(query); err != nil {

@@ -47,6 +47,10 @@ type Control interface {
 	AuthorizeAdmin(ctx context.Context, caller *wire.Caller) error
 	// HasMigratedBilling reports whether the outbox has all messages that an earlier release kept in the control state.
 	HasMigratedBilling() bool
+	// LocateCharger reports whether the depot depotID has the charger in the local state, or else whether another does.
+	LocateCharger(chargerID, depotID string) (isInDepot, isElsewhere bool)
+	// GetPosition returns the revision of the local state, and the time.
+	GetPosition() (revision uint64, unixMicros int64)
 }
 
 // Config configures a member of the record store.
@@ -73,6 +77,8 @@ type Store struct {
 	disk    *diskMonitor
 	client  *recordclient.Client
 	metrics *metrics
+	// siteLimiters maps a depot id to the *rate.Limiter of its sites.
+	siteLimiters sync.Map
 	// group is nil unless a replica is open.
 	group atomic.Pointer[group]
 	// stopReason says why group is nil.

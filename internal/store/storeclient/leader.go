@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -78,6 +79,7 @@ type leaderTracker struct {
 	node       *node.Node
 	goroutines *sync.WaitGroup
 	versionLog rate.Sometimes
+	site       atomic.Pointer[Site]
 
 	mutex   sync.Mutex
 	members map[string]*memberWatch // by address
@@ -128,6 +130,11 @@ func (t *leaderTracker) addMemberLocked(address string) error {
 	ctx, cancel := context.WithCancel(t.ctx)
 	member := &memberWatch{address: address, store: rpc.NewStoreClient(connection), cancel: cancel, unreachableSince: time.Now()}
 	t.members[address] = member
+	_, retryInterval := getTimeouts(t.node)
+	report := t.reportNode
+	if t.node.Credentials.Role == pki.RoleSite {
+		report = t.serveSite
+	}
 	t.goroutines.Go(func() {
 		defer connection.Close()
 		defer watchConnection.Close()
@@ -140,7 +147,7 @@ func (t *leaderTracker) addMemberLocked(address string) error {
 	})
 	t.goroutines.Go(func() {
 		for ctx.Err() == nil {
-			err := t.reportNode(ctx, member)
+			err := report(ctx, member)
 			t.node.Logger.Debug("reports to store member ended", "address", address, "error", err)
 			_ = wait.Sleep(ctx, retryInterval)
 		}
@@ -152,6 +159,7 @@ func (t *leaderTracker) addMemberLocked(address string) error {
 func (t *leaderTracker) watchMember(ctx context.Context, member *memberWatch, store rpc.StoreClient) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	silenceTimeout, _ := getTimeouts(t.node)
 	silence := time.AfterFunc(silenceTimeout, cancel)
 	defer silence.Stop()
 	stream, err := store.WatchMember(ctx, &wire.WatchMemberRequest{}, grpc.WaitForReady(true))

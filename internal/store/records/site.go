@@ -1,0 +1,118 @@
+package records
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/veltra-depots/ampgrant/internal/common/node"
+	"github.com/veltra-depots/ampgrant/internal/common/pki"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// This file confines a site node to the records of its depot (D12).
+
+const (
+	// maxSiteClockLead bounds the dates of a site's reports, by which the records of all depots expire.
+	maxSiteClockLead = time.Hour
+	// A site may add siteBytesPerSecond, which is 30 times what 300 chargers bill, after a burst for the backlog of an outage.
+	siteBytesPerSecond = 128 << 10
+	siteBurstBytes     = 4 * maxRequestBytes
+	// siteRequestOverheadBytes stands for the log entry of a request.
+	siteRequestOverheadBytes = 256
+)
+
+// checkSiteClient returns a gRPC status error if caller is a site, and clientID is not one that it may have.
+func checkSiteClient(caller pki.Peer, clientID uint64) error {
+	if caller.Role == pki.RoleSite && wire.NewRecordClientID(caller.DepotID, clientID) != clientID {
+		return status.Errorf(codes.PermissionDenied, "client_id %x is not one of the depot %q", clientID, caller.DepotID)
+	}
+	return nil
+}
+
+// paceSite waits until a site may send sizeBytes. All streams of a depot share the limit.
+func (s *Store) paceSite(ctx context.Context, caller pki.Peer, sizeBytes int) error {
+	if caller.Role != pki.RoleSite {
+		return nil
+	}
+	limiter, _ := s.siteLimiters.LoadOrStore(caller.DepotID, rate.NewLimiter(siteBytesPerSecond, siteBurstBytes))
+	return limiter.(*rate.Limiter).WaitN(ctx, min(siteRequestOverheadBytes+sizeBytes, siteBurstBytes))
+}
+
+// confineSiteCommand returns nil if a site may send command. It removes the readings of chargers that are in other
+// depots from an energy report, which must not be lost whole because a charger has moved.
+func confineSiteCommand(control Control, depotID string, command *wire.RecordCommand) error {
+	if billing := command.GetBilling(); billing.GetClaim() != nil {
+		if isInDepot, _ := control.LocateCharger(billing.ChargerId, depotID); !isInDepot {
+			return fmt.Errorf("charger_id %q is not in the depot %q", billing.ChargerId, depotID)
+		}
+		return nil
+	}
+	if energy := command.GetEnergy(); energy != nil {
+		energy.Connectors = slices.DeleteFunc(energy.Connectors, func(connector *wire.ConnectorReadings) bool {
+			_, isElsewhere := control.LocateCharger(connector.ChargerId, depotID)
+			return isElsewhere
+		})
+		return checkSiteReport(control, depotID, energy, energy.UnixMicros)
+	}
+	if events := command.GetEvents(); events != nil {
+		latestMicros := events.UnixMicros
+		for _, event := range events.Events {
+			latestMicros = max(latestMicros, event.UnixMicros)
+		}
+		return checkSiteReport(control, depotID, events, latestMicros)
+	}
+	return errors.New("a site may send only billing commands with a claim, and reports")
+}
+
+// errSiteAhead may come from a member whose control state lags, so the site repeats its report.
+var errSiteAhead = errors.New("the report is ahead of this member's control state")
+
+// checkSiteReport refuses an epoch that does not exist yet, which would outrank every later owner's reports.
+func checkSiteReport(control Control, depotID string, report interface {
+	GetDepotId() string
+	GetEpoch() uint64
+}, latestMicros int64,
+) error {
+	revision, unixMicros := control.GetPosition()
+	switch {
+	case report.GetDepotId() != depotID:
+		return fmt.Errorf("depot_id %.128q differs from the depot %q in the certificate", report.GetDepotId(), depotID)
+	case report.GetEpoch() > revision:
+		return fmt.Errorf("%w: epoch %d exceeds the revision %d", errSiteAhead, report.GetEpoch(), revision)
+	case latestMicros > unixMicros+maxSiteClockLead.Microseconds():
+		return fmt.Errorf("%w: unix_micros %d is over %v after the store's clock", errSiteAhead, latestMicros, maxSiteClockLead)
+	}
+	return nil
+}
+
+// checkSiteQuery returns a gRPC status error if the caller is a site, and query is not for the peak of its depot.
+func checkSiteQuery(ctx context.Context, query *wire.EnergyQuery) error {
+	caller, err := node.GetPeer(ctx)
+	if caller.Role == pki.RoleSite && (query.Kind != wire.EnergyQuery_KIND_PEAK || query.DepotId != caller.DepotID) {
+		return status.Errorf(codes.PermissionDenied, "a site may query only the peak of the depot %q", caller.DepotID)
+	}
+	return err
+}
+
+// listSiteOrphans returns the orphans among the chargers of a site's depot, and the queues of its own that have new messages.
+func (t *leaderTerm) listSiteOrphans(control Control, depotID string, request *wire.ListOrphansRequest) []*wire.OrphanedQueue {
+	remainingCount := int(request.Limit)
+	return slices.DeleteFunc(t.listOrphans(request.ClientId, math.MaxInt), func(orphan *wire.OrphanedQueue) bool {
+		if isInDepot, _ := control.LocateCharger(orphan.ChargerId, depotID); !isInDepot {
+			return true
+		}
+		if orphan.Holder.GetClientId() == request.ClientId {
+			return false
+		}
+		remainingCount--
+		return remainingCount < 0
+	})
+}

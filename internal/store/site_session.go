@@ -1,0 +1,119 @@
+package store
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/veltra-depots/ampgrant/internal/common/pki"
+	"github.com/veltra-depots/ampgrant/internal/common/wait"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// A site node's session differs from a controller's. Its silence ends no epoch (D1), its lag throttles no
+// writer, and it may change only its own depot, at a bounded rate (D12).
+
+const (
+	maxLockIDBytes = 64
+	// A site may send siteBytesPerSecond, which is 15 times what a depot of 300 chargers writes under constant churn.
+	// A burst holds four writes of the largest depot.
+	siteBytesPerSecond = 512 << 10
+	siteBurstBytes     = 16 << 20
+	// These stand for a request's ReadIndex round or log entry, and for a registration, which may start an epoch.
+	siteRequestOverheadBytes = 1 << 10
+	siteOpeningOverheadBytes = siteBytesPerSecond / 2
+)
+
+// siteContact is what a term knows of the sites of one depot.
+type siteContact struct {
+	limiter *rate.Limiter
+	// siteContactTable.mutex guards the rest. session is nil unless one is open.
+	session     *session
+	requestedAt time.Time
+}
+
+// siteContactTable holds the contacts by depot id.
+type siteContactTable struct {
+	mutex    sync.Mutex
+	contacts map[string]*siteContact
+}
+
+// getContactLocked counts a depot's silence from the first call.
+func (t *siteContactTable) getContactLocked(depotID string, now time.Time) *siteContact {
+	if t.contacts == nil {
+		t.contacts = map[string]*siteContact{}
+	}
+	if t.contacts[depotID] == nil {
+		t.contacts[depotID] = &siteContact{limiter: rate.NewLimiter(siteBytesPerSecond, siteBurstBytes), requestedAt: now}
+	}
+	return t.contacts[depotID]
+}
+
+// recordRequest fails while another process serves the depot, since the two would replace each other's registration in turn.
+func (t *siteContactTable) recordRequest(sender *session, now time.Time) (*rate.Limiter, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	contact := t.getContactLocked(sender.peer.DepotID, now)
+	if other := contact.session; other != nil && other.id != sender.id && other.ctx.Err() == nil && now.Sub(contact.requestedAt) < wire.SiteSilenceTimeout {
+		return nil, status.Errorf(codes.AlreadyExists, "another process is running as %q, a site of the depot %q", other.id.Name, sender.peer.DepotID)
+	}
+	contact.session, contact.requestedAt = sender, now
+	return contact.limiter, nil
+}
+
+// paceSite waits until the site may send sizeBytes.
+func (s *session) paceSite(sizeBytes int) error {
+	limiter, err := s.term.siteContacts.recordRequest(s, time.Now())
+	if err != nil {
+		return err
+	}
+	if sizeBytes > siteBurstBytes {
+		return status.Errorf(codes.ResourceExhausted, "the request has %d bytes; the limit for a site is %d", sizeBytes, siteBurstBytes)
+	}
+	return limiter.WaitN(s.ctx, sizeBytes)
+}
+
+// admitSite completes a site's registration from its certificate, and waits until that may be proposed.
+func (s *session) admitSite(open *wire.SessionOpen, registration *wire.ControllerCommand) error {
+	lockID := open.Site.GetLockId()
+	if len(lockID) == 0 || len(lockID) > maxLockIDBytes {
+		return status.Errorf(codes.InvalidArgument, "open.site.lock_id has %d bytes, expected 1 to %d", len(lockID), maxLockIDBytes)
+	}
+	registration.Address, registration.Site = "", &wire.Site{DepotId: s.peer.DepotID, LockId: lockID}
+	if err := s.paceSite(siteOpeningOverheadBytes); err != nil {
+		return err
+	}
+	for !s.term.isClockVerified() || !s.term.canAssignDepots() {
+		if wait.Sleep(s.ctx, timerInterval) != nil {
+			return context.Cause(s.ctx)
+		}
+	}
+	return nil
+}
+
+// admitSiteRequest replaces a controller's liveness and lag checks.
+func (s *session) admitSiteRequest(request *wire.SessionRequest) error {
+	for _, write := range request.Writes {
+		if write.DepotId != s.peer.DepotID {
+			return denyOtherDepot(s.peer, write.DepotId)
+		}
+	}
+	for _, witness := range request.Witnesses {
+		if witness.DepotId != s.peer.DepotID {
+			return denyOtherDepot(s.peer, witness.DepotId)
+		}
+	}
+	request.HandOver = false
+	s.confirmationsMutex.Lock()
+	s.confirmations = nil // checkLag then finds none.
+	s.confirmationsMutex.Unlock()
+	return s.paceSite(siteRequestOverheadBytes + request.SizeVT())
+}
+
+func (s *session) isSite() bool {
+	return s.peer.Role == pki.RoleSite
+}
