@@ -26,8 +26,8 @@ func newControllerCommand() *cobra.Command {
 		Example: "  ampgrant controller --credentials cluster/controller-1 --listen 10.0.0.4:7420 --stores 10.0.0.1:7410,10.0.0.2:7410,10.0.0.3:7410",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if timeout := config.Reconciler.Delivery.AcknowledgementTimeout; timeout <= 0 {
-				return fmt.Errorf("--acknowledgement-timeout %v must be positive", timeout)
+			if err := checkReconcilerFlags(&config); err != nil {
+				return err
 			}
 			if err := checkAdvertisedAddress(config.AdvertisedAddress); err != nil {
 				return err
@@ -37,15 +37,7 @@ func newControllerCommand() *cobra.Command {
 				return err
 			}
 			defer config.Node.Close()
-			if historyDirectory == "" {
-				return controller.Run(command.Context(), config)
-			}
-			writer, err := history.Create(historyDirectory, config.Node.Name)
-			if err != nil {
-				return err
-			}
-			config.Recorder = writer
-			return errors.Join(controller.Run(command.Context(), config), writer.Close())
+			return runWithHistory(&config, historyDirectory, func() error { return controller.Run(command.Context(), config) })
 		},
 	}
 	flags := command.Flags()
@@ -53,11 +45,36 @@ func newControllerCommand() *cobra.Command {
 	flags.StringVar(&config.ListenAddress, "listen", "", "`address` to which gateways and api nodes connect")
 	flags.StringVar(&config.AdvertisedAddress, "advertise", "", "`address` at which other nodes reach --listen (default: the same)")
 	addStoresFlag(command, &config.StoreAddresses)
-	flags.StringVar(&historyDirectory, "history-dir", "", "`directory` in which to record a history for \"ampgrant verify\"")
-	flags.DurationVar(&config.Reconciler.Delivery.AcknowledgementTimeout, "acknowledgement-timeout", config.Reconciler.Delivery.AcknowledgementTimeout,
-		"time after which neighbours are lowered to cover for a charger whose limit is not in force")
+	addReconcilerFlags(command, &config, &historyDirectory)
 	requireFlags(command, "listen")
 	return command
+}
+
+func addReconcilerFlags(command *cobra.Command, config *controller.Config, historyDirectory *string) {
+	flags := command.Flags()
+	flags.StringVar(historyDirectory, "history-dir", "", "`directory` in which to record a history for \"ampgrant verify\"")
+	flags.DurationVar(&config.Reconciler.Delivery.AcknowledgementTimeout, "acknowledgement-timeout", config.Reconciler.Delivery.AcknowledgementTimeout,
+		"time after which neighbours are lowered to cover for a charger whose limit is not in force")
+}
+
+func checkReconcilerFlags(config *controller.Config) error {
+	if timeout := config.Reconciler.Delivery.AcknowledgementTimeout; timeout <= 0 {
+		return fmt.Errorf("--acknowledgement-timeout %v must be positive", timeout)
+	}
+	return nil
+}
+
+// runWithHistory sets config.Recorder for the duration of run, unless historyDirectory is empty.
+func runWithHistory(config *controller.Config, historyDirectory string, run func() error) error {
+	if historyDirectory == "" {
+		return run()
+	}
+	writer, err := history.Create(historyDirectory, config.Node.Name)
+	if err != nil {
+		return err
+	}
+	config.Recorder = writer
+	return errors.Join(run(), writer.Close())
 }
 
 // checkAdvertisedAddress refuses an address at which each node would dial its own machine.

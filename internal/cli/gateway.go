@@ -55,29 +55,37 @@ func runGateway(ctx context.Context, options gatewayOptions) error {
 		return err
 	}
 	defer store.Close()
-	ocppConfig, err := options.ocpp.load(ctx, localNode)
+	config, release, err := options.prepare(ctx, localNode, store)
 	if err != nil {
 		return err
 	}
-	if ocppConfig != nil && ocppConfig.Server.Upstream != nil {
-		outbox := store.NewRecordClient()
-		defer outbox.Close()
-		ocppConfig.Server.Upstream.Outbox = outbox
+	defer release()
+	return gateway.Run(ctx, config)
+}
+
+// prepare opens the listeners, and keeps the certificate and the passwords current until release is called.
+func (o *gatewayOptions) prepare(ctx context.Context, localNode *node.Node, store *storeclient.Client) (config gateway.Config, release func(), err error) {
+	config = gateway.Config{Node: localNode, Directory: store, MaxConnections: o.maxConnections, FailureDomain: o.failureDomain}
+	if config.OCPP, err = o.ocpp.load(ctx, localNode); err != nil {
+		return config, nil, err
 	}
-	listener, err := gateway.Listen(ctx, options.listenAddress)
-	if err != nil {
-		return err
+	if config.Listener, err = gateway.Listen(ctx, o.listenAddress); err != nil {
+		return config, nil, err
 	}
-	extensionCtx, stopExtensions := context.WithCancel(ctx)
-	defer stopExtensions()
-	go store.ExtendCertificates(extensionCtx, localNode)
-	if ocppConfig != nil {
-		if ocppConfig.Server.Passwords == nil {
-			ocppConfig.Server.Passwords = passwordfile.NewEmpty()
-		}
-		go store.WatchPasswords(extensionCtx, ocppConfig.Server.Passwords.SetStored)
+	ctx, stopWatches := context.WithCancel(ctx)
+	go store.ExtendCertificates(ctx, localNode)
+	if config.OCPP == nil {
+		return config, stopWatches, nil
 	}
-	return gateway.Run(ctx, gateway.Config{
-		Node: localNode, Listener: listener, Directory: store, MaxConnections: options.maxConnections, FailureDomain: options.failureDomain, OCPP: ocppConfig,
-	})
+	server := &config.OCPP.Server
+	if server.Passwords == nil {
+		server.Passwords = passwordfile.NewEmpty()
+	}
+	go store.WatchPasswords(ctx, server.Passwords.SetStored)
+	if server.Upstream == nil {
+		return config, stopWatches, nil
+	}
+	outbox := store.NewRecordClient()
+	server.Upstream.Outbox = outbox
+	return config, func() { stopWatches(); outbox.Close() }, nil
 }

@@ -75,7 +75,7 @@ outcome unknown, 5 saved but not enforced.`,
 	}
 	addCommandGroup(root, "Set up:", newDevCommand(), newInitCommand(), newChargerCommand())
 	addCommandGroup(root, "Operate:", operator.NewCommands()...)
-	addCommandGroup(root, nodeGroupTitle, newStoreCommand(), newControllerCommand(), newGatewayCommand(), newAPICommand())
+	addCommandGroup(root, nodeGroupTitle, newStoreCommand(), newControllerCommand(), newGatewayCommand(), newSiteCommand(), newAPICommand())
 	addCommandGroup(root, testGroupTitle, newSimCommand(), newBenchCommand(), newChaosCommand(), newVerifyCommand())
 	root.InitDefaultCompletionCmd()
 	for _, command := range root.Commands() {

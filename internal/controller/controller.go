@@ -65,6 +65,10 @@ type Controller struct {
 
 	rpc.UnimplementedControllerServer
 
+	periods periods
+	// site is nil in a central controller.
+	site *siteState
+
 	config       Config
 	startTime    time.Time
 	metrics      *metrics
@@ -109,7 +113,10 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer store.Close()
-	c := newController(config, store)
+	return newController(config, store).run(ctx, store, listener)
+}
+
+func (c *Controller) run(ctx context.Context, store *storeclient.Client, listener net.Listener) error {
 	// The session has all else that a controller needs, but not the revoked keys.
 	watchContext, stopWatch := context.WithCancel(context.WithoutCancel(ctx))
 	var watcher sync.WaitGroup
@@ -124,7 +131,7 @@ func Run(ctx context.Context, config Config) error {
 func newController(config Config, store sessionOpener) *Controller {
 	c := &Controller{config: config, startTime: time.Now(), depots: map[string]*depot{}}
 	c.relays.Store(new([]*relay))
-	c.config.Reconciler.CountDepots = c.countDepots
+	c.config.Reconciler.CountDepots, c.periods = c.countDepots, centralPeriods
 	config.Node.SetHealthCheck(c.checkHealth)
 	c.scheduler, c.queries = newScheduler(config.Node.Batching, c.startTime), newQueryLimiters()
 	c.plans = newPlanQueue(config.Node.Registry)
@@ -135,6 +142,7 @@ func newController(config Config, store sessionOpener) *Controller {
 	return c
 }
 
+// serve takes a nil listener for a site.
 func (c *Controller) serve(ctx context.Context, listener net.Listener) error {
 	server := c.config.Node.NewGRPCServer(pki.RoleGateway, pki.RoleAPI)
 	rpc.RegisterControllerServer(server, c)
@@ -144,7 +152,9 @@ func (c *Controller) serve(ctx context.Context, listener net.Listener) error {
 	defer stopLoops()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { c.runHealthChecks(loopContext); return nil })
-	group.Go(func() error { return server.Serve(listener) })
+	if listener != nil {
+		group.Go(func() error { return server.Serve(listener) })
+	}
 	group.Go(func() error { c.session.run(loopContext); return nil })
 	group.Go(func() error { c.runStepWorkers(loopContext); return nil })
 	group.Go(func() error { c.runPlanWorkers(loopContext); return nil })
@@ -152,7 +162,9 @@ func (c *Controller) serve(ctx context.Context, listener net.Listener) error {
 	c.config.Node.Logger.Info("controller started", "address", c.config.AdvertisedAddress)
 
 	<-ctx.Done()
-	c.handOverDepots()
+	if c.site == nil {
+		c.handOverDepots()
+	}
 	c.drain()
 	stopLoops()
 	server.Stop()
@@ -178,7 +190,7 @@ func (c *Controller) handOverDepots() {
 // last controller. Stopping earlier is safe too, only slower.
 func (c *Controller) drain() {
 	c.session.requestMove(&c.session.isDraining)
-	for deadline := c.readClock() + drainTimeout; c.countDepots() > 0 && c.readClock() < deadline; {
+	for deadline := c.readClock() + c.periods.drainTimeout; (c.countDepots() > 0 || c.site.isClosurePending()) && c.readClock() < deadline; {
 		time.Sleep(tickPeriod)
 	}
 }
@@ -190,9 +202,12 @@ func (c *Controller) checkReadiness() error {
 	return c.checkHealth()
 }
 
-// readClock returns monotonic time. It stands still while the machine is
+// readClock returns monotonic time. Except at a site, it stands still while the machine is
 // suspended, which only makes the reconcilers hold reservations longer.
 func (c *Controller) readClock() time.Duration {
+	if c.site != nil {
+		return readBootClock() - c.site.bootOrigin
+	}
 	return time.Since(c.startTime)
 }
 

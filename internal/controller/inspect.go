@@ -144,7 +144,7 @@ func (c *Controller) GetEnforcement(ctx context.Context, request *wire.GetEnforc
 	if err := node.RequireRole(ctx, pki.RoleAPI); err != nil {
 		return nil, err
 	}
-	waitCtx, cancel := context.WithTimeout(ctx, ceilingWaitTimeout)
+	waitCtx, cancel := context.WithTimeout(ctx, c.periods.ceilingWait)
 	defer cancel()
 	response, err := c.checkEnforcement(ctx, request.Rule, c.confirmDepots(ctx, request.DepotIds))
 	if err == nil {
@@ -200,7 +200,7 @@ func (c *Controller) checkEnforcement(ctx context.Context, rule *wire.Rule, conf
 // confirmDepots returns those of depotIDs that have every change which the store had saved before this call (S6).
 // A reading or an edit can end a cap's enforcement without a new version of its rule.
 func (c *Controller) confirmDepots(ctx context.Context, depotIDs []string) (confirmedIDs []string) {
-	ctx, cancel := context.WithTimeout(ctx, confirmationWaitTimeout)
+	ctx, cancel := context.WithTimeout(ctx, c.periods.confirmationWait)
 	defer cancel()
 	calledAt := c.readInstant()
 	c.session.requestConfirmation()

@@ -97,7 +97,7 @@ func (s *session) run(ctx context.Context) {
 		s.mutex.Lock()
 		s.streamNumber = 0
 		s.mutex.Unlock()
-		if wait.Sleep(ctx, minOpenInterval-time.Since(startedAt)) != nil {
+		if wait.Sleep(ctx, s.controller.periods.openInterval-time.Since(startedAt)) != nil {
 			return
 		}
 		s.controller.config.Node.Logger.Info("store session interrupted", "error", err)
@@ -116,9 +116,9 @@ func (s *session) runStream(ctx context.Context) error {
 	config := &s.controller.config
 	open := &wire.SessionOpen{
 		Name: config.Node.Name, Incarnation: s.incarnation, Address: config.AdvertisedAddress, Revision: s.revision,
-		DepotRevisions: maps.Clone(s.largeUpdates.depotRevisions),
+		DepotRevisions: maps.Clone(s.largeUpdates.depotRevisions), Site: s.controller.site.getIdentity(),
 	}
-	s.watchdog = time.AfterFunc(streamTimeout, func() { cancel(errStreamStalled) })
+	s.watchdog = time.AfterFunc(s.controller.periods.streamTimeout, func() { cancel(errStreamStalled) })
 	defer s.watchdog.Stop()
 	s.replaceSender(stream, open)
 	group.Go(func() error { return s.sendHeartbeats(ctx) })
@@ -157,7 +157,7 @@ func (s *session) flush() {
 }
 
 func (s *session) sendHeartbeats(ctx context.Context) error {
-	ticker := time.NewTicker(confirmationPeriod)
+	ticker := time.NewTicker(s.controller.periods.confirmation)
 	defer ticker.Stop()
 	for {
 		s.flush()
@@ -166,6 +166,7 @@ func (s *session) sendHeartbeats(ctx context.Context) error {
 			return ctx.Err()
 		case <-ticker.C:
 		}
+		s.controller.queueClosure()
 		s.mutex.Lock()
 		s.isHeartbeatDue = true
 		s.mutex.Unlock()
@@ -200,8 +201,9 @@ func (s *session) takeRequestLocked() *wire.SessionRequest {
 	return request
 }
 
-// setIsolated hands the depots over while the controller reaches no gateway.
+// setIsolated hands the depots over while the controller reaches no gateway. A site's own gateway can only be late.
 func (s *session) setIsolated(isIsolated bool) {
+	isIsolated = isIsolated && s.controller.site == nil
 	defer s.flush()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -240,15 +242,17 @@ func (s *session) receiveUpdates(stream storeclient.SessionStream) error {
 		}
 		if update == nil {
 			// No confirmation can overtake a large update on a slow link.
-			s.watchdog.Reset(streamTimeout)
+			s.watchdog.Reset(s.controller.periods.streamTimeout)
 			continue
 		}
 		s.controller.health.updateStartedAt.Store(int64(s.controller.readClock()))
 		s.controller.timeline.RecordAges(s.openedAt, update.RevisionAges)
 		s.controller.applyUpdate(update, inlineBudget)
 		s.revision = max(s.revision, update.Revision)
+		s.controller.handleSiteUpdate(update)
 		if startedAt, isKnown := s.resolveConfirmation(update.ConfirmationNumber); isKnown {
-			s.watchdog.Reset(streamTimeout)
+			s.watchdog.Reset(s.controller.periods.streamTimeout)
+			s.controller.site.recordStoreClock(update.Clock, startedAt, s.controller.readClock())
 			s.controller.timeline.RecordConfirmation(unit.Instant(startedAt), unit.Revision(update.ConfirmedRevision))
 			s.controller.applyConfirmation(unit.Instant(startedAt), update.Clock, time.Duration(update.PendingMicros)*time.Microsecond)
 			s.flush()
@@ -261,7 +265,7 @@ func (s *session) receiveUpdates(stream storeclient.SessionStream) error {
 // to expire, the store would give all depots to a controller that then needs longer still.
 func (s *session) recordProgress() {
 	if s.watchdog != nil {
-		s.watchdog.Reset(streamTimeout)
+		s.watchdog.Reset(s.controller.periods.streamTimeout)
 		s.controller.health.updateStartedAt.Store(int64(s.controller.readClock()))
 	}
 }

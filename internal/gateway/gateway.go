@@ -62,6 +62,9 @@ type Config struct {
 	FailureDomain string
 	// OCPP is nil to accept only native chargers.
 	OCPP *OCPPConfig
+	// OpenLocalRelay is set within a site node. It opens a stream to the controller in the same process, which
+	// ends with ctx. Such a gateway dials no controller, and offers no standby sessions.
+	OpenLocalRelay func(ctx context.Context) RelayTransport
 }
 
 type gateway struct {
@@ -71,6 +74,8 @@ type gateway struct {
 	metrics   *metrics
 	sockets   *polled.Set
 	standby   *standbyServer
+	// openLocalRelay is that of Config.
+	openLocalRelay func(context.Context) RelayTransport
 	// ticketSalt is nil before the first directory.
 	ticketSalt atomic.Pointer[ticketSalt]
 	// ocppServer is nil without Config.OCPP.
@@ -116,6 +121,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer g.sockets.Close()
+	g.openLocalRelay = config.OpenLocalRelay
 	if g.standby, err = listenForStandby(g, config.Listener, config.FailureDomain); err != nil {
 		return err
 	}
@@ -143,7 +149,9 @@ func Run(ctx context.Context, config Config) error {
 	for range getWorkerCount(2) {
 		workers.Go(func() { g.runWriter(relayCtx) })
 	}
-	g.node.SetReadinessCheck(g.checkReadiness)
+	if g.openLocalRelay == nil {
+		g.node.SetReadinessCheck(g.checkReadiness)
+	}
 	g.logger.Info("gateway started", "address", config.Listener.Addr().String(), "max_connections", connectionLimit)
 
 	var acceptors sync.WaitGroup

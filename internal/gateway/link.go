@@ -28,6 +28,12 @@ type controllerKey struct {
 	address     string
 }
 
+// RelayTransport is the gateway's end of a stream to a controller.
+type RelayTransport interface {
+	Send(*wire.RelayUplink) error
+	Recv() (*wire.RelayDownlink, error)
+}
+
 // relayStream is the I/O side of a routing.Stream.
 type relayStream struct {
 	routed *routing.Stream
@@ -81,17 +87,24 @@ func (g *gateway) runLink(ctx context.Context, controller controllerKey) {
 // runStream runs one stream until it fails. Each stream has its own TCP connection,
 // because after a partition the old one may be deep in retransmission backoff.
 func (g *gateway) runStream(ctx context.Context, controller controllerKey) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	if g.openLocalRelay != nil {
+		return g.useTransport(ctx, cancel, controller, g.openLocalRelay(ctx))
+	}
 	client, err := g.node.DialNode(controller.address, pki.RoleController, controller.name)
 	if err != nil {
 		return err
 	}
 	defer client.Close()
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
 	transport, err := rpc.NewControllerClient(client).Relay(ctx, grpc.WaitForReady(true))
 	if err != nil {
 		return err
 	}
+	return g.useTransport(ctx, cancel, controller, transport)
+}
+
+func (g *gateway) useTransport(ctx context.Context, cancel context.CancelCauseFunc, controller controllerKey, transport RelayTransport) error {
 	stream := g.openStream(controller.name, transport, cancel)
 	defer g.closeStream(stream)
 	g.logger.Info("relay stream opened", "controller", controller.name, "address", controller.address)
@@ -100,7 +113,7 @@ func (g *gateway) runStream(ctx context.Context, controller controllerKey) error
 	return context.Cause(ctx)
 }
 
-func (g *gateway) openStream(controllerName string, transport rpc.Controller_RelayClient, cancel context.CancelCauseFunc) *relayStream {
+func (g *gateway) openStream(controllerName string, transport RelayTransport, cancel context.CancelCauseFunc) *relayStream {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	opened := &relayStream{routed: g.router.OpenStream(controllerName), cancel: cancel}
@@ -125,7 +138,7 @@ func (g *gateway) closeStream(stream *relayStream) {
 	g.router.CloseStream(stream.routed)
 }
 
-func (g *gateway) receiveDownlinks(controllerName string, stream *relayStream, transport rpc.Controller_RelayClient) error {
+func (g *gateway) receiveDownlinks(controllerName string, stream *relayStream, transport RelayTransport) error {
 	w := g.newWriter()
 	for {
 		message, err := transport.Recv()

@@ -111,6 +111,9 @@ func (r *reader) handleFramesLocked(received *input) ([]byte, error) {
 			return rest, nil
 		}
 		uplink, err := r.decoder.Decode(payload)
+		if hello := uplink.GetHello(); hello != nil && r.gateway.openLocalRelay != nil {
+			hello.RequestsStandby = false // A site has no second gateway, and its tickets are valid nowhere else.
+		}
 		if err != nil || !r.gateway.router.HandleFrame(received.connection.id, uplink) {
 			return nil, err
 		}

@@ -101,9 +101,19 @@ func (n *Node) DialTCP(ctx context.Context, address string) (net.Conn, error) {
 	return n.dialer.DialContext(ctx, "tcp", address)
 }
 
+type localPeerKey struct{}
+
+// WithLocalPeer names the caller of a handler that this process calls directly.
+func WithLocalPeer(ctx context.Context, caller pki.Peer) context.Context {
+	return context.WithValue(ctx, localPeerKey{}, caller)
+}
+
 // GetPeer returns the identity of the caller of the gRPC handler that received ctx.
 // Its error is a gRPC status.
 func GetPeer(ctx context.Context) (pki.Peer, error) {
+	if caller, isLocal := ctx.Value(localPeerKey{}).(pki.Peer); isLocal {
+		return caller, nil
+	}
 	var tlsInfo credentials.TLSInfo
 	if caller, ok := peer.FromContext(ctx); ok {
 		tlsInfo, _ = caller.AuthInfo.(credentials.TLSInfo)

@@ -55,9 +55,10 @@ func (r *Router) handleClaim(stream *Stream, message *wire.Claim) {
 }
 
 // IsDeviceExpected reports whether a claim, which may be suspended, lists chargerID and does not exclude deviceID.
+// A claim from before a site's epoch does not count.
 func (r *Router) IsDeviceExpected(chargerID string, deviceID []byte) bool {
 	owner, isSameDevice := r.claimsByCharger[chargerID], func(other []byte) bool { return bytes.Equal(other, deviceID) }
-	return owner != nil && !slices.ContainsFunc(owner.devices, func(known *wire.ClaimedDevices) bool {
+	return owner != nil && r.getDepotReachability(owner.depotID) != ownerSite && !slices.ContainsFunc(owner.devices, func(known *wire.ClaimedDevices) bool {
 		return known.ChargerId == chargerID && (len(known.DeviceId) > 0 && !isSameDevice(known.DeviceId) || slices.ContainsFunc(known.RetiredDeviceIds, isSameDevice))
 	})
 }

@@ -30,9 +30,13 @@ const (
 	ownerReachable reachability = iota
 	// ownerUndefined means that the charger is in no depot.
 	ownerUndefined
+	// ownerSite means that only a site node may serve the charger, unless that is in no depot (D1).
+	ownerSite
 	// ownerAbsent means that no other gateway would do better: the depot has no owner,
 	// its owner reaches no gateway, or its claim is on the way here.
 	ownerAbsent
+	// ownerAbsentOrSite is either of these, for a charger that no claim lists.
+	ownerAbsentOrSite
 	// ownerUnknown means that the gateway lacks both the depot's claim and the store.
 	ownerUnknown
 	// ownerUnreachable means that the owner reaches another gateway, and not this one.
@@ -75,6 +79,8 @@ func (r *Router) getDepotReachability(depotID string) reachability {
 	switch {
 	case depotClaim != nil && depotClaim.stream != nil && (depotClaim.epoch >= entry.GetEpoch() || entry.GetOwner() == ""):
 		return ownerReachable
+	case entry.GetIsDelegated():
+		return ownerSite
 	case !r.directory.isFresh:
 		return ownerUnknown
 	case entry == nil:
@@ -96,9 +102,13 @@ func (r *Router) getUnclaimedReachability() reachability {
 	if !r.directory.isFresh && len(r.streams) == 0 {
 		return ownerUnknown
 	}
-	worst := ownerUndefined
+	worst, hasSite := ownerUndefined, false
 	for depotID := range r.directory.depots {
-		worst = max(worst, r.getDepotReachability(depotID))
+		current := r.getDepotReachability(depotID)
+		worst, hasSite = max(worst, current), hasSite || current == ownerSite
+	}
+	if worst == ownerAbsent && hasSite {
+		return ownerAbsentOrSite
 	}
 	return worst
 }

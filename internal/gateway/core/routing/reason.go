@@ -35,6 +35,7 @@ const (
 	ReasonClockMismatch
 	ReasonReauthenticate
 	ReasonOwnerUnknown
+	ReasonSiteOwned
 	CloseReasonCount
 )
 
@@ -56,6 +57,7 @@ var reasons = [CloseReasonCount]struct {
 	ReasonUnknownCharger:      {name: "unknown_charger", isRefusal: true},
 	ReasonOwnerUnreachable:    {name: "owner_unreachable", retryDelay: faultRetryDelay},
 	ReasonOwnerUnknown:        {name: "owner_unknown", retryDelay: trialRetryDelay},
+	ReasonSiteOwned:           {name: "site_owned", retryDelay: faultRetryDelay},
 	ReasonClosedByOwner:       {name: "closed_by_owner"},
 	ReasonDraining:            {name: "draining"},
 	ReasonRevoked:             {name: "revoked", isRefusal: true},

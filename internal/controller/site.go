@@ -1,0 +1,155 @@
+package controller
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
+	"github.com/veltra-depots/ampgrant/internal/store/storeclient"
+)
+
+// periods depend on the link to the store.
+type periods struct {
+	confirmation, streamTimeout, openInterval, drainTimeout time.Duration
+	// confirmationWait and ceilingWait bound a query's waits for the store.
+	confirmationWait, ceilingWait time.Duration
+}
+
+var centralPeriods = periods{confirmationPeriod, streamTimeout, minOpenInterval, drainTimeout, confirmationWaitTimeout, ceilingWaitTimeout}
+
+// sitePeriods suit an uplink with round trips of up to a second.
+var sitePeriods = periods{wire.SiteConfirmationPeriod, wire.SiteSilenceTimeout, 500 * time.Millisecond, wire.SiteSilenceTimeout, 1200 * time.Millisecond, time.Second}
+
+// siteState is what only the controller within a site node has.
+type siteState struct {
+	identity *wire.Site
+	// bootOrigin is the boot clock's reading at the controller's start.
+	bootOrigin time.Duration
+	// storeClockOrigin is the store's time, in Unix microseconds, at the controller's start. It is 0 before the first confirmation.
+	storeClockOrigin atomic.Int64
+
+	mutex   sync.Mutex
+	closure reconciler.SiteClosure
+	// openDelegation is the one for whose closure the depot waits, or nil.
+	openDelegation *wire.Delegation
+}
+
+// NewSite returns the controller of a site node, which has no listener. Its process calls the methods of rpc.ControllerServer directly.
+func NewSite(config Config, store *storeclient.Client, identity *wire.Site) *Controller {
+	c := newController(config, store)
+	c.periods = sitePeriods
+	c.site = &siteState{identity: identity, bootOrigin: readBootClock() - time.Since(c.startTime), closure: reconciler.SiteClosure{LockID: identity.LockId}}
+	return c
+}
+
+// RunSite serves until ctx ends, and then closes its delegation if the store answers in time.
+func (c *Controller) RunSite(ctx context.Context, store *storeclient.Client) {
+	_ = c.run(ctx, store, nil) // Only a listener can fail.
+}
+
+// readBootClock also counts a suspension of the machine, through which a site's chargers use up their leases.
+func readBootClock() time.Duration {
+	var reading unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &reading) // It fails only for an unknown clock.
+	return time.Duration(reading.Nano())
+}
+
+// getIdentity returns nil for a central controller.
+func (s *siteState) getIdentity() *wire.Site {
+	if s == nil {
+		return nil
+	}
+	return s.identity
+}
+
+// handleSiteUpdate follows applyUpdate, which has ended any epoch that update revokes (D8).
+func (c *Controller) handleSiteUpdate(update *wire.SessionUpdate) {
+	if c.site == nil {
+		return
+	}
+	c.site.mutex.Lock()
+	if update.Complete {
+		c.site.handleDepotUpdateLocked(emptyUpdate)
+	}
+	for _, change := range update.Depots {
+		c.site.handleDepotUpdateLocked(change)
+	}
+	c.site.mutex.Unlock()
+	if c.queueClosure() {
+		c.session.flush()
+	}
+}
+
+func (s *siteState) handleDepotUpdateLocked(change *wire.DepotUpdate) {
+	s.closure.HandleUpdate(change)
+	s.openDelegation = change.OpenDelegation
+}
+
+// queueClosure reports whether a closure was due.
+func (c *Controller) queueClosure() (isQueued bool) {
+	if c.site == nil {
+		return false
+	}
+	c.site.mutex.Lock()
+	defer c.site.mutex.Unlock()
+	write := c.site.closure.TakeWrite(c.readInstant())
+	if write != nil {
+		c.session.queueWrite(write)
+	}
+	return write != nil
+}
+
+// isClosurePending is false for a central controller.
+func (s *siteState) isClosurePending() bool {
+	if s == nil {
+		return false
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.closure.IsPending()
+}
+
+// recordStoreClock takes a reading from between startedAt and now, and assumes the middle.
+func (s *siteState) recordStoreClock(reading *wire.ClockReading, startedAt, now time.Duration) {
+	// A stalled uplink delivers a reading whose time is uncertain by more than a gateway's clock may be wrong.
+	if s != nil && reading != nil && now-startedAt <= sitePeriods.confirmationWait {
+		s.storeClockOrigin.Store(reading.UnixMicros - ((startedAt + now) / 2).Microseconds())
+	}
+}
+
+// ReadStoreClock continues the store's latest reading with the site's boot clock. It returns 0 before the first one.
+func (c *Controller) ReadStoreClock() (unixMicros int64) {
+	if origin := c.site.storeClockOrigin.Load(); origin != 0 {
+		return origin + c.readClock().Microseconds()
+	}
+	return 0
+}
+
+// SiteStatus describes the controller of a site node.
+type SiteStatus struct {
+	// Summary is nil while the site has no epoch.
+	Summary *wire.DepotSummary
+	// HasReachedStore is set from the first confirmation, and ConfirmationAge is the time since the latest.
+	HasReachedStore bool
+	ConfirmationAge time.Duration
+	// AwaitsOtherSite is set while the depot is delegated to a site on another machine.
+	AwaitsOtherSite bool
+}
+
+// GetSiteStatus is for the result of NewSite.
+func (c *Controller) GetSiteStatus() SiteStatus {
+	status := SiteStatus{ConfirmationAge: c.session.getConfirmationAge()}
+	status.HasReachedStore = status.ConfirmationAge < c.readClock()
+	for _, summary := range c.summarizeDepots() {
+		status.Summary = summary
+	}
+	c.site.mutex.Lock()
+	defer c.site.mutex.Unlock()
+	status.AwaitsOtherSite = c.site.openDelegation != nil && !c.site.closure.IsPending()
+	return status
+}
