@@ -17,7 +17,7 @@ import (
 
 const (
 	blockCacheBytes = 64 << 20
-	memTableBytes   = 16 << 20
+	memTableBytes   = 8 << 20
 	bloomBitsPerKey = 10
 	// maxOpenFileCount leaves the process's descriptors to its connections.
 	maxOpenFileCount = 500

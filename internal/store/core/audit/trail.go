@@ -24,8 +24,10 @@ const (
 	QueueBytes = 64 << 20
 )
 
-// The fields of wire.AuditEntry that are copied without the generated code.
+// The fields of wire.AuditEntry that are used without the generated code.
 const (
+	unixMicrosField   = 3
+	tokenIDField      = 4
 	RuleField         = 7
 	PreviousRuleField = 8
 )
@@ -38,28 +40,27 @@ var streams = [tierCount]*facts.Stream{
 }
 
 func newStream(id byte, budgetBytes uint64) *facts.Stream {
-	return &facts.Stream{ID: id, QueueBytes: QueueBytes, ReservedBytes: budgetBytes, Summarize: summarizeEntry, ReadSpan: readEntrySpan}
+	return &facts.Stream{ID: id, QueueBytes: QueueBytes, ReservedBytes: budgetBytes, Summarize: summarizeEntry}
 }
 
-func summarizeEntry(data []byte) facts.Summary {
-	entry := facts.MustDecode(data, &wire.AuditEntry{})
-	return facts.Summary{Start: entry.UnixMicros, End: entry.UnixMicros, Terms: []string{entry.Rule.GetId(), entry.TokenId}}
-}
-
-// readEntrySpan decodes only the leading integers of an entry, which include its date.
-func readEntrySpan(data []byte) facts.Summary {
-	const unixMicrosField = 3
+// summarizeEntry reads the fields in place, since decoding an entry allocates a dozen objects.
+func summarizeEntry(data []byte) (summary facts.Summary) {
 	for len(data) > 0 {
-		number, wireType, tagBytes := protowire.ConsumeTag(data)
-		if wireType != protowire.VarintType {
-			break
+		number, _, fieldBytes := protowire.ConsumeField(data)
+		switch value := data[protowire.SizeTag(number):]; number {
+		case unixMicrosField:
+			unixMicros, _ := protowire.ConsumeVarint(value)
+			summary.Start, summary.End = int64(unixMicros), int64(unixMicros)
+		case tokenIDField:
+			summary.Terms[1], _ = protowire.ConsumeBytes(value)
+		case RuleField:
+			// The id is the first field of a rule, and is never empty.
+			rule, _ := protowire.ConsumeBytes(value)
+			summary.Terms[0], _ = protowire.ConsumeBytes(rule[min(len(rule), 1):])
 		}
-		value, valueBytes := protowire.ConsumeVarint(data[tagBytes:])
-		if data = data[tagBytes+valueBytes:]; number == unixMicrosField {
-			return facts.Summary{Start: int64(value), End: int64(value)}
-		}
+		data = data[fieldBytes:]
 	}
-	return facts.Summary{}
+	return summary
 }
 
 // ListBudgets returns one budget for each tier, so that no tier evicts another's entries.

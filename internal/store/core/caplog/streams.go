@@ -107,14 +107,14 @@ func summarizeRecord(data []byte) facts.Summary {
 	record, marginMicros := facts.MustDecode(data, &wire.CapRecord{}), caphistory.MaxConfirmationInterval.Microseconds()
 	switch {
 	case record.Period != nil:
-		return facts.Summary{Start: record.Period.Start, End: record.Period.End, Terms: []string{record.Period.Rule.Id}}
+		return facts.Summary{Start: record.Period.Start, End: record.Period.End, Terms: [2][]byte{[]byte(record.Period.Rule.Id)}}
 	case record.Excess != nil:
 		ruleID, _ := wire.ParseBudgetID(record.Excess.RuleId)
-		return facts.Summary{Start: record.Excess.Start - marginMicros, End: record.Excess.End, Terms: []string{ruleID}}
+		return facts.Summary{Start: record.Excess.Start - marginMicros, End: record.Excess.End, Terms: [2][]byte{[]byte(ruleID)}}
 	case record.Gap != nil:
 		return facts.Summary{Start: record.Gap.Start - marginMicros, End: record.Gap.End}
 	case record.Span != nil:
 		return facts.Summary{Start: record.Span.Start, End: record.Span.End}
 	}
-	return facts.Summary{Start: record.AppendedAt, End: record.AppendedAt, Terms: []string{record.Night.Date}}
+	return facts.Summary{Start: record.AppendedAt, End: record.AppendedAt, Terms: [2][]byte{[]byte(record.Night.Date)}}
 }

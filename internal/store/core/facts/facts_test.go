@@ -25,7 +25,7 @@ func buildData(number uint64, sizeBytes int) []byte {
 func newStream(id byte, queueBytes int, reservedBytes uint64) *facts.Stream {
 	return &facts.Stream{ID: id, QueueBytes: queueBytes, ReservedBytes: reservedBytes, Summarize: func(data []byte) facts.Summary {
 		number := binary.BigEndian.Uint64(data)
-		return facts.Summary{Start: int64(number), End: int64(number), Terms: []string{fmt.Sprint(number)}}
+		return facts.Summary{Start: int64(number), End: int64(number), Terms: [2][]byte{fmt.Append(nil, number)}}
 	}}
 }
 

@@ -1,13 +1,13 @@
 package facts
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
-	"hash/fnv"
 	"math"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
@@ -22,13 +22,14 @@ const (
 	cursorKind = 'c'
 	// blockKind has the number of the block's first fact.
 	blockKind = 'b'
-	factKind  = 'f'
+	// runKind has the number of the run's last fact.
+	runKind = 'r'
 )
 
 const (
 	maxBlockCount = 1024
 	maxBlockBytes = 256 << 10
-	// factOverheadBytes is what a Budget counts for a fact's key and its part of the index.
+	// factOverheadBytes is what a Budget counts for a fact's number and its part of the index.
 	factOverheadBytes = 24
 	// maxLossCount bounds a cursor. Beyond it, the oldest two losses are joined.
 	maxLossCount = 64
@@ -43,10 +44,11 @@ func buildRange(kind, streamID byte, first, last uint64) kv.Range {
 	return kv.Range{Start: buildKey(kind, streamID, first), End: buildKey(kind, streamID, min(last, math.MaxUint64-1)+1)}
 }
 
-func hashTerm(term string) []byte {
-	hash := fnv.New32a()
-	_, _ = hash.Write([]byte(term)) // It never returns an error.
-	return hash.Sum(nil)
+type termHash [4]byte
+
+func hashTerm(term []byte) (hash termHash) {
+	binary.BigEndian.PutUint32(hash[:], uint32(xxhash.Sum64(term)))
+	return hash
 }
 
 // storedStream reads one stream in the record store.
@@ -56,6 +58,7 @@ type storedStream struct {
 	cursor  *wire.FactCursor
 	// encodedCursor is the condition of a batch.
 	encodedCursor []byte
+	decoder       runDecoder
 }
 
 func openStoredStream(records kv.Reader, id byte) (*storedStream, error) {
@@ -92,30 +95,51 @@ func (s *storedStream) findBlock(number uint64) (found *wire.FactBlock, err erro
 	return found, err
 }
 
-// scanFacts visits the facts from first to last, whose data is valid only during the call.
-func (s *storedStream) scanFacts(first, last uint64, isReverse bool, visit func(Fact) bool) error {
-	keys := buildRange(factKind, s.id, first, last)
+// scanFacts visits the facts from first through the block that ends at blockEnd. Their data is valid only during the call.
+func (s *storedStream) scanFacts(first, blockEnd uint64, isReverse bool, visit func(Fact) bool) error {
+	keys := buildRange(runKind, s.id, first, blockEnd)
 	keys.IsReverse = isReverse
-	return s.records.Scan(keys, func(key, value []byte) bool { return visit(Fact{binary.BigEndian.Uint64(key[2:]), value}) })
+	var decodeErr error
+	err := s.records.Scan(keys, func(_, run []byte) bool {
+		var facts []Fact
+		if facts, decodeErr = s.decoder.decodeRun(run); isReverse {
+			slices.Reverse(facts)
+		}
+		return decodeErr == nil && !slices.ContainsFunc(facts, func(fact Fact) bool { return fact.Number >= first && !visit(fact) })
+	})
+	if err = cmp.Or(err, decodeErr); err != nil {
+		return fmt.Errorf("read the facts of stream %d from number %d: %w", s.id, first, err)
+	}
+	return nil
 }
 
+// putFacts continues block, which may be nil.
 func (s *storedStream) putFacts(batch *wire.RecordBatch, stream *Stream, block *wire.FactBlock, added []Fact) {
+	var encoder runEncoder
+	hashes := map[termHash]bool{}
+	for hash := range slices.Chunk(block.GetTermHashes(), len(termHash{})) {
+		hashes[termHash(hash)] = true
+	}
 	for index, fact := range added {
 		summary := stream.Summarize(fact.Data)
 		if block == nil || isFull(block) {
 			block = &wire.FactBlock{FirstNumber: fact.Number, Start: summary.Start}
+			clear(hashes)
 		}
 		sizeBytes := uint64(len(fact.Data) + factOverheadBytes)
 		block.LastNumber, block.Count, block.SizeBytes = fact.Number, block.Count+1, block.SizeBytes+sizeBytes
 		block.Start, block.End = min(block.Start, summary.Start), max(block.End, summary.End)
 		for _, term := range summary.Terms {
-			if hash := hashTerm(term); !bytes.Contains(block.TermHashes, hash) {
-				block.TermHashes = append(block.TermHashes, hash...)
+			if hash := hashTerm(term); len(term) > 0 && !hashes[hash] {
+				hashes[hash], block.TermHashes = true, append(block.TermHashes, hash[:]...)
 			}
 		}
 		s.cursor.SizeBytes += sizeBytes
-		batch.Mutations = append(batch.Mutations, &wire.RecordMutation{Key: buildKey(factKind, s.id, fact.Number), Value: fact.Data})
-		if isFull(block) || index == len(added)-1 {
+		endsBlock := isFull(block) || index == len(added)-1
+		if encoder.addFact(fact); endsBlock || encoder.isFull() {
+			batch.Mutations = append(batch.Mutations, &wire.RecordMutation{Key: buildKey(runKind, s.id, fact.Number), Value: encoder.takeRun()})
+		}
+		if endsBlock {
 			batch.Mutations = append(batch.Mutations, &wire.RecordMutation{Key: buildKey(blockKind, s.id, block.FirstNumber), Value: AppendMessage(nil, block)})
 		}
 	}
@@ -127,7 +151,7 @@ func isFull(block *wire.FactBlock) bool {
 
 // deleteBlocks takes consecutive blocks.
 func (s *storedStream) deleteBlocks(batch *wire.RecordBatch, blocks []*wire.FactBlock) {
-	for _, kind := range []byte{factKind, blockKind} {
+	for _, kind := range []byte{runKind, blockKind} {
 		keys := buildRange(kind, s.id, blocks[0].FirstNumber, blocks[len(blocks)-1].LastNumber)
 		batch.Mutations = append(batch.Mutations, &wire.RecordMutation{Key: keys.Start, EndKey: keys.End})
 	}

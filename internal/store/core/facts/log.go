@@ -74,21 +74,21 @@ func (l *Log) scanStored(selection *Selection, first, last uint64, yield func(Fa
 	if first > min(last, l.stored.cursor.ThroughNumber) {
 		return true
 	}
-	var hashes [][]byte
+	var hashes []termHash
 	for _, term := range selection.Terms {
 		if term != "" {
-			hashes = append(hashes, hashTerm(term))
+			hashes = append(hashes, hashTerm([]byte(term)))
 		}
 	}
 	firstBlock, err := l.stored.findBlock(first)
 	if isComplete = err == nil; isComplete {
 		err = l.stored.scanBlocks(firstBlock.GetFirstNumber(), last, selection.IsReverse, func(block *wire.FactBlock) bool {
-			lacksTerm := slices.ContainsFunc(hashes, func(hash []byte) bool { return !bytes.Contains(block.TermHashes, hash) })
+			lacksTerm := slices.ContainsFunc(hashes, func(hash termHash) bool { return !bytes.Contains(block.TermHashes, hash[:]) })
 			if lacksTerm || block.LastNumber < first || block.End < selection.From || selection.Until != 0 && block.Start > selection.Until {
 				return true
 			}
-			l.err = cmp.Or(l.err, l.stored.scanFacts(max(first, block.FirstNumber), min(last, block.LastNumber), selection.IsReverse, func(fact Fact) bool {
-				isComplete = yield(fact)
+			l.err = cmp.Or(l.err, l.stored.scanFacts(max(first, block.FirstNumber), block.LastNumber, selection.IsReverse, func(fact Fact) bool {
+				isComplete = fact.Number > last || yield(fact)
 				return isComplete
 			}))
 			return isComplete && l.err == nil

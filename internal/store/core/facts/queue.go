@@ -50,11 +50,7 @@ func (q *Queue) Append(number uint64, data []byte) {
 	q.Load(number, data)
 	for q.sizeBytes > q.stream.QueueBytes {
 		oldest := q.facts[0]
-		readSpan := q.stream.ReadSpan
-		if readSpan == nil {
-			readSpan = q.stream.Summarize
-		}
-		summary := readSpan(oldest.Data)
+		summary := q.stream.Summarize(oldest.Data)
 		loss := &wire.FactLoss{AfterNumber: oldest.Number - 1, ThroughNumber: oldest.Number, Start: summary.Start, End: summary.End}
 		q.overflow = joinLosses(q.overflow, loss)
 		q.removeOldest(1)

@@ -17,8 +17,8 @@ type Fact struct {
 type Summary struct {
 	// Start and End are the Unix microseconds that the fact describes.
 	Start, End int64
-	// Terms are the values by which a Selection finds the fact.
-	Terms []string
+	// Terms are the values by which a Selection finds the fact. They may be empty, and may share the fact's memory.
+	Terms [2][]byte
 }
 
 // Stream is one kind of fact in one tier. No stream evicts the facts of a stream in another Budget.
@@ -29,9 +29,8 @@ type Stream struct {
 	QueueBytes int
 	// ReservedBytes is the part of its Budget that no other stream can take.
 	ReservedBytes uint64
-	Summarize     func(data []byte) Summary
-	// ReadSpan, unless it is nil, is a cheaper Summarize that leaves out the terms. A full queue calls it for each fact that it drops.
-	ReadSpan func(data []byte) Summary
+	// Summarize is called for each fact that is stored, and by the applier for each that a full queue drops.
+	Summarize func(data []byte) Summary
 	// Merge, unless it is nil, returns fewer facts that stand for stored, with a subset of their numbers and in order.
 	Merge func(records kv.Reader, stored []Fact) ([]Fact, error)
 }
