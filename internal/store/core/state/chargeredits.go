@@ -85,7 +85,7 @@ func (e chargerEdit) affectsRecord() bool {
 func (e chargerEdit) raiseRecord(r *record) {
 	if e.raisesUncontrolledLoad() {
 		r.limitCeilingAmps = max(r.limitCeilingAmps, e.after.HardwareMaxAmps)
-		r.fallbackCeilingAmps, r.steps, r.isConfigured = r.limitCeilingAmps, stepCeilings{}, false
+		r.fallbackCeilingAmps, r.steps, r.isConfigured = r.limitCeilingAmps, "", false
 	}
 	r.limitCeilingAmps, r.fallbackCeilingAmps = e.convertAmps(r.limitCeilingAmps), e.convertAmps(r.fallbackCeilingAmps)
 	if e.voidsExpiry() {

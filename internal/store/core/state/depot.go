@@ -53,7 +53,7 @@ type depot struct {
 	latestRuleUpdate *wire.DepotUpdate
 }
 
-// record is a wire.ChargerRecord without its index, message overhead and pointers.
+// record is a wire.ChargerRecord without its index and message overhead.
 type record struct {
 	targetAmps, limitCeilingAmps, fallbackCeilingAmps    int32
 	demandMinAmps, demandMaxAmps                         int32

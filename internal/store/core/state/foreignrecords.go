@@ -21,7 +21,7 @@ func (s *State) newForeignRecord(home record) record {
 	}
 	// Totals rely on the owner counting the whole fallback; see totals_duplicates.go.
 	if !s.isReplaying(migrate.UnraisedForeignRecords) && home.getPinnedAmps() < home.fallbackCeilingAmps {
-		home.steps = stepCeilings{}
+		home.steps = ""
 	}
 	return home
 }

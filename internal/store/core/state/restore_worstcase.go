@@ -21,7 +21,7 @@ func (r *record) assumeLostGrants(config *wire.Charger) {
 	if config.Ocpp != nil && topology.Trust(config.Ocpp.Trust) != topology.TrustLeased {
 		r.fallbackCeilingAmps = r.limitCeilingAmps
 	}
-	r.holdMillis, r.steps, r.isEstimate, r.isStopped = 0, stepCeilings{}, true, false
+	r.holdMillis, r.steps, r.isEstimate, r.isStopped = 0, "", true, false
 }
 
 // assumeLostDrain raises the record of a draining charger, which may have taken its
