@@ -20,6 +20,11 @@ const (
 	maxChangeBurst          = 16
 )
 
+// Prefetch is packed.Map.Prefetch for the open periods of rules.
+func (l *Log) Prefetch(ruleIDs []string) {
+	l.openPeriods.Prefetch(ruleIDs)
+}
+
 func (l *Log) loadOpenPeriod(ruleID string) *wire.OpenCapPeriod {
 	data, exists := l.openPeriods.Get(ruleID)
 	if !exists {

@@ -3,6 +3,7 @@ package idempotency
 import (
 	"hash/maphash"
 	"iter"
+	"math/bits"
 	"slices"
 )
 
@@ -14,14 +15,21 @@ var bucketSeed = maphash.MakeSeed()
 
 // bucket is the start of a chain.
 type bucket struct {
-	newestNumber uint64
-	// filter has the bit of each key in the chain, and of some dropped ones.
+	// newestNumber has only the low bits. If they are those of a later record, the chain has keys of other buckets, which match no lookup.
+	newestNumber uint32
+	// filter has the bits of each key in the chain, and of some dropped ones.
 	// It spares most new keys a cache miss for each record of the chain.
-	filter uint64
+	filter uint32
 }
 
-func (k Key) getFilterBit() uint64 {
-	return 1 << (k[0] % 64)
+func (k Key) getFilterBits() uint32 {
+	return 1<<(k[0]%32) | 1<<(k[1]%32)
+}
+
+type chunk struct {
+	records [ChunkLength]Record
+	// distances has how much older the next record of each one's chain is, or 0 if there is none.
+	distances [ChunkLength]uint32
 }
 
 // Queue keeps at least its newest Capacity records. It is a chained hash table over a log whose records are
@@ -30,27 +38,36 @@ func (k Key) getFilterBit() uint64 {
 type Queue struct {
 	Capacity int
 	// All chunks but the last are full.
-	chunks [][]Record
+	chunks []*chunk
+	length int
 	// buckets is nil until the first record.
 	buckets      []bucket
-	droppedCount uint64
+	newestNumber uint32
+	// loadedSum keeps the compiler from removing the loads of Prefetch.
+	loadedSum uint32
 }
 
 // GetLength returns the number of records.
 func (q *Queue) GetLength() int {
-	if len(q.chunks) == 0 {
-		return 0
-	}
-	return (len(q.chunks)-1)*ChunkLength + len(q.chunks[len(q.chunks)-1])
+	return q.length
 }
 
 // getRecord counts index from the oldest record.
 func (q *Queue) getRecord(index int) *Record {
-	return &q.chunks[index/ChunkLength][index%ChunkLength]
+	return &q.chunks[index/ChunkLength].records[index%ChunkLength]
 }
 
 func (q *Queue) getBucket(key Key) *bucket {
-	return &q.buckets[maphash.Comparable(bucketSeed, key)%uint64(len(q.buckets))]
+	index, _ := bits.Mul64(maphash.Comparable(bucketSeed, key), uint64(len(q.buckets)))
+	return &q.buckets[index]
+}
+
+// getNewestIndex is negative if the chain is empty.
+func (q *Queue) getNewestIndex(chain *bucket) int {
+	if chain.filter == 0 {
+		return -1
+	}
+	return q.length - 1 - int(q.newestNumber-chain.newestNumber)
 }
 
 // FindRecord returns the newest record with key, or nil.
@@ -59,17 +76,32 @@ func (q *Queue) FindRecord(key Key) *Record {
 		return nil
 	}
 	chain := q.getBucket(key)
-	if chain.filter&key.getFilterBit() == 0 {
+	if filterBits := key.getFilterBits(); chain.filter&filterBits != filterBits {
 		return nil
 	}
-	for number := chain.newestNumber; number > q.droppedCount; {
-		record := q.getRecord(int(number - q.droppedCount - 1))
-		if record.Key == key {
+	for index, distance := q.getNewestIndex(chain), 1; index >= 0 && distance > 0; index -= distance {
+		if record := q.getRecord(index); record.Key == key {
 			return record
 		}
-		number = record.previousNumber
+		distance = int(q.chunks[index/ChunkLength].distances[index%ChunkLength])
 	}
 	return nil
+}
+
+// Prefetch overlaps the cache misses with which the next lookups of keys would start.
+func (q *Queue) Prefetch(keys []Key) {
+	if q.buckets == nil {
+		return
+	}
+	var chains [32]*bucket
+	for group := range slices.Chunk(keys, len(chains)) {
+		for index, key := range group {
+			chains[index] = q.getBucket(key)
+		}
+		for _, chain := range chains[:len(group)] {
+			q.loadedSum += chain.filter
+		}
+	}
 }
 
 // AddRecord returns the records that it drops, oldest first. The caller must not change them.
@@ -77,27 +109,27 @@ func (q *Queue) AddRecord(record Record) (dropped []Record) {
 	if q.buckets == nil {
 		q.buckets = make([]bucket, q.Capacity)
 	}
-	chain := q.getBucket(record.Key)
-	if chain.newestNumber <= q.droppedCount {
+	if q.length%ChunkLength == 0 {
+		if q.length >= q.Capacity+ChunkLength {
+			dropped, q.chunks[0], q.chunks, q.length = q.chunks[0].records[:], nil, q.chunks[1:], q.length-ChunkLength
+		}
+		q.chunks = append(q.chunks, &chunk{})
+	}
+	chain, last := q.getBucket(record.Key), q.chunks[len(q.chunks)-1]
+	if previousIndex := q.getNewestIndex(chain); previousIndex >= 0 {
+		last.distances[q.length%ChunkLength] = uint32(q.length - previousIndex)
+	} else {
 		chain.filter = 0
 	}
-	record.previousNumber = chain.newestNumber
-	if length := q.GetLength(); length%ChunkLength == 0 {
-		if length >= q.Capacity+ChunkLength {
-			dropped, q.chunks[0], q.chunks = q.chunks[0], nil, q.chunks[1:]
-			q.droppedCount += ChunkLength
-		}
-		q.chunks = append(q.chunks, make([]Record, 0, ChunkLength))
-	}
-	last := &q.chunks[len(q.chunks)-1]
-	*last = append(*last, record)
-	*chain = bucket{q.droppedCount + uint64(q.GetLength()), chain.filter | record.Key.getFilterBit()}
+	last.records[q.length%ChunkLength] = record
+	q.length, q.newestNumber = q.length+1, q.newestNumber+1
+	*chain = bucket{q.newestNumber, chain.filter | record.Key.getFilterBits()}
 	return dropped
 }
 
 // Clone returns a view for GetLength and All, which stays valid while the original grows.
 func (q *Queue) Clone() Queue {
-	return Queue{chunks: slices.Clone(q.chunks)}
+	return Queue{chunks: slices.Clone(q.chunks), length: q.length}
 }
 
 // All yields the records, oldest first.

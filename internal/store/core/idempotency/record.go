@@ -30,8 +30,6 @@ type Record struct {
 	// TokenFingerprint is 0 in a record from before format version 4.
 	TokenFingerprint uint64
 	CallTime         CallTime
-	// previousNumber is the number of the next older record in the same bucket of a Queue.
-	previousNumber uint64
 }
 
 // AppendEncoding appends RecordBytes.

@@ -2,6 +2,7 @@ package idempotency
 
 import (
 	"bufio"
+	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/token"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -11,6 +12,8 @@ import (
 type Store interface {
 	// FindRecord returns nil for an unknown key.
 	FindRecord(call Call, key Key) *Record
+	// Prefetch only makes the next lookups of keys faster.
+	Prefetch(keys []Key)
 	// AddRecord takes a record without a token fingerprint and a call time, which come from call.
 	AddRecord(call Call, record Record)
 	// CheckUnknownKey refuses a call without a record if that may have been evicted.
@@ -87,9 +90,22 @@ func (t *Table) SetWatermark(fingerprint uint64, watermark Watermark) {
 // AddRecord takes a complete record.
 func (t *Table) AddRecord(record Record) {
 	t.recordCounts[record.TokenFingerprint]++
+	if dropped := t.queue.AddRecord(record); len(dropped) > 0 {
+		t.evictRecords(dropped)
+	}
+}
+
+// evictRecords adds those records again whose tokens are within their shares. It does not modify pending.
+func (t *Table) evictRecords(pending []Record) {
+	var keys [ChunkLength]Key
+	for index := range pending {
+		keys[index] = pending[index].Key
+	}
+	t.queue.Prefetch(keys[:])
 	// Newer records come first, so that none is hidden by an older one with its key.
-	for pending := append([]Record(nil), t.queue.AddRecord(record)...); len(pending) > 0; {
-		record, pending = pending[len(pending)-1], pending[:len(pending)-1]
+	for len(pending) > 0 {
+		record := pending[len(pending)-1]
+		pending = slices.Clip(pending[:len(pending)-1])
 		fingerprint := record.TokenFingerprint
 		watermark, isValid := t.watermarks[fingerprint]
 		isNeeded := isValid && t.queue.FindRecord(record.Key) == nil
@@ -135,6 +151,13 @@ func (t *Tables) FindRecord(call Call, key Key) *Record {
 		}
 	}
 	return record
+}
+
+// Prefetch implements Store.
+func (t *Tables) Prefetch(keys []Key) {
+	for tier := range t {
+		t[tier].queue.Prefetch(keys)
+	}
 }
 
 // AddRecord implements Store.

@@ -4,6 +4,8 @@ import (
 	"bufio"
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
+	"math"
 	"math/rand/v2"
 	"strconv"
 	"testing"
@@ -156,4 +158,20 @@ func TestOverflowOfAbsentRulesHidesNoCreation(t *testing.T) {
 	assert.NotEqual(t, refusedVersion, absent.GetVersion("cap"))
 	absent.Watch("cap", 3)
 	assert.NotEqual(t, refusedVersion, absent.GetVersion("cap"), "after another refusal")
+}
+
+func TestQueueFindsItsRecordsWhenTheirNumbersWrap(t *testing.T) {
+	queue := Queue{Capacity: ChunkLength, newestNumber: math.MaxUint32 - 3*ChunkLength}
+	getKey := func(number int) (key Key) {
+		binary.LittleEndian.PutUint64(key[:], uint64(number))
+		return key
+	}
+	for number := range 6 * ChunkLength {
+		queue.AddRecord(Record{Key: getKey(number), Version: uint64(number)})
+		oldest := number + 1 - queue.GetLength()
+		require.Nil(t, queue.FindRecord(getKey(oldest-1)))
+		for _, kept := range []int{oldest, (oldest + number) / 2, number} {
+			require.Equal(t, &Record{Key: getKey(kept), Version: uint64(kept)}, queue.FindRecord(getKey(kept)))
+		}
+	}
 }

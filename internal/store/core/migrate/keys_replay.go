@@ -61,6 +61,8 @@ func (k *releasedKeys) selectQueues(call idempotency.Call) []int {
 	return []int{sharedQueue}
 }
 
+func (*releasedKeys) Prefetch([]idempotency.Key) {}
+
 func (k *releasedKeys) FindRecord(call idempotency.Call, key idempotency.Key) *idempotency.Record {
 	records := k.displaced[call.Token.GetFingerprint()].records
 	if index := slices.IndexFunc(records, func(record idempotency.Record) bool { return record.Key == key }); index >= 0 {

@@ -9,8 +9,8 @@ import (
 	"sort"
 )
 
-// Map maps strings to bytes. Its zero value is empty. All methods but Put, Delete
-// and Clone may run concurrently with each other.
+// Map maps strings to bytes. Its zero value is empty. All methods but Put, Delete,
+// Prefetch and Clone may run concurrently with each other.
 //
 // The slices that it returns are valid until its next change, and must not be modified.
 type Map struct {
@@ -21,6 +21,8 @@ type Map struct {
 	length      int
 	// generation counts the calls of Clone. A page of an earlier one may be shared.
 	generation uint64
+	// hints is nil before the first Prefetch.
+	hints *hintTable
 }
 
 // GetLength returns the number of entries.
@@ -29,14 +31,29 @@ func (m *Map) GetLength() int {
 }
 
 // findPage returns the index of the page to which key belongs, or -1 if there is no page.
-func (m *Map) findPage(key string) int {
+func (m *Map) findPage(key string, hash keyHash) int {
+	if m.hints != nil {
+		if pageIndex := int(m.hints.pageIndexes[hash.getHintIndex()]); m.isInPage(key, pageIndex) {
+			return pageIndex
+		}
+	}
+	return m.searchPage(key)
+}
+
+func (m *Map) isInPage(key string, pageIndex int) bool {
+	return pageIndex < len(m.pages) && string(m.lowerBounds.getString(pageIndex)) <= key &&
+		(pageIndex+1 == len(m.pages) || string(m.lowerBounds.getString(pageIndex+1)) > key)
+}
+
+func (m *Map) searchPage(key string) int {
 	return sort.Search(len(m.pages), func(index int) bool { return string(m.lowerBounds.getString(index)) > key }) - 1
 }
 
 // Get returns the value of key.
 func (m *Map) Get(key string) (value []byte, exists bool) {
-	if pageIndex := m.findPage(key); pageIndex >= 0 {
-		if index, exists := m.pages[pageIndex].findEntry(key); exists {
+	hash := hashKey(key)
+	if pageIndex := m.findPage(key, hash); pageIndex >= 0 {
+		if index, exists := m.pages[pageIndex].findEntry(key, hash); exists {
 			return m.pages[pageIndex].getValue(index), true
 		}
 	}
@@ -48,13 +65,14 @@ func (m *Map) Put(key, value string) {
 	if len(m.pages) == 0 {
 		m.insertPage(0, &page{generation: m.generation}, "")
 	}
-	pageIndex := m.findPage(key)
+	hash := hashKey(key)
+	pageIndex := m.findPage(key, hash)
 	target := m.getWritablePage(pageIndex)
-	if index, exists := target.findEntry(key); exists {
+	if index, exists := target.findEntry(key, hash); exists {
 		target.setValue(index, value)
 		return
 	}
-	target.insertEntry(key, value)
+	target.insertEntry(key, value, hash)
 	m.length++
 	if target.getEntryCount() == maxEntryCount {
 		upper := target.splitPage()
@@ -69,11 +87,12 @@ func (m *Map) insertPage(pageIndex int, inserted *page, lowerBound string) {
 
 // Delete removes key if it exists.
 func (m *Map) Delete(key string) {
-	pageIndex := m.findPage(key)
+	hash := hashKey(key)
+	pageIndex := m.findPage(key, hash)
 	if pageIndex < 0 {
 		return
 	}
-	if index, exists := m.pages[pageIndex].findEntry(key); exists {
+	if index, exists := m.pages[pageIndex].findEntry(key, hash); exists {
 		m.getWritablePage(pageIndex).deleteEntry(index)
 		m.length--
 		m.mergeIfSparse(pageIndex)
@@ -104,7 +123,7 @@ func (m *Map) getWritablePage(pageIndex int) *page {
 // must not change meanwhile.
 func (m *Map) Ascend(firstKey string) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
-		pageIndex := m.findPage(firstKey)
+		pageIndex := m.searchPage(firstKey)
 		if pageIndex < 0 {
 			return
 		}

@@ -42,6 +42,9 @@ func TestMapAndItsClonesMatchBuiltInMaps(t *testing.T) {
 		putShare := [...]float64{0, 0, 0.5, 1}[random.IntN(4)]
 		for range random.IntN(6_000) {
 			key := drawKey()
+			if random.IntN(10) == 0 {
+				changed.actual.Prefetch([]string{key, drawKey(), drawKey()})
+			}
 			expected, isExpected := changed.expected[key]
 			value, exists := changed.actual.Get(key)
 			require.True(t, exists == isExpected && string(value) == expected, "key %q", key)

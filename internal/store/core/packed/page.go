@@ -22,16 +22,19 @@ type page struct {
 	tags [maxEntryCount]byte
 }
 
-func computeTag(key string) byte {
-	return byte(maphash.String(tagSeed, key))
-}
+type keyHash uint64
+
+func hashKey(key string) keyHash { return keyHash(maphash.String(tagSeed, key)) }
+
+func (h keyHash) getTag() byte      { return byte(h) }
+func (h keyHash) getHintIndex() int { return int(h >> 8 % hintCount) }
 
 func (p *page) getEntryCount() int        { return p.fields.getLength() / 2 }
 func (p *page) getKey(index int) []byte   { return p.fields.getString(2 * index) }
 func (p *page) getValue(index int) []byte { return p.fields.getString(2*index + 1) }
 
-func (p *page) findEntry(key string) (index int, exists bool) {
-	for tag := computeTag(key); ; index++ {
+func (p *page) findEntry(key string, hash keyHash) (index int, exists bool) {
+	for tag := hash.getTag(); ; index++ {
 		skippedCount := bytes.IndexByte(p.tags[index:p.getEntryCount()], tag)
 		if skippedCount < 0 {
 			return 0, false
@@ -52,12 +55,11 @@ func (p *page) setValue(index int, value string) {
 }
 
 // insertEntry needs a key that the page does not have.
-func (p *page) insertEntry(key, value string) {
+func (p *page) insertEntry(key, value string, hash keyHash) {
 	index := p.countKeysBelow(key)
 	copy(p.tags[index+1:], p.tags[index:])
-	p.tags[index] = computeTag(key)
-	p.fields.insertString(2*index, key)
-	p.fields.insertString(2*index+1, value)
+	p.tags[index] = hash.getTag()
+	p.fields.insertPair(2*index, key, value)
 }
 
 // appendEntry needs a key above all that the page has.

@@ -14,7 +14,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/store/core/packed"
 )
 
-// Set holds the saved rules. Its zero value is empty. All methods but Apply, ApplyAll, AdvanceEnds
+// Set holds the saved rules. Its zero value is empty. All methods but Apply, ApplyAll, AdvanceEnds, Prefetch
 // and the clones may run concurrently with each other. The bytes that it returns are valid until its next change.
 type Set struct {
 	// byID has an Encoded for each id. The values of byTarget are one byte of classes.
@@ -53,6 +53,11 @@ func (s *Set) GetCounts() TierCounts {
 func (s *Set) GetEncoded(id string) []byte {
 	data, _ := s.byID.Get(id)
 	return data
+}
+
+// Prefetch is packed.Map.Prefetch for the ids of rules.
+func (s *Set) Prefetch(ids []string) {
+	s.byID.Prefetch(ids)
 }
 
 // FindEncoded is GetEncoded for an id that the set has returned.

@@ -2,69 +2,157 @@ package state_test
 
 import (
 	"io"
+	"math"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/schema"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
 
-// encodeKeyedWrites returns one entry with a keyed rule write for each charger.
-func encodeKeyedWrites(b *testing.B, chargers []*wire.Charger) []byte {
-	entry := &wire.Entry{FormatVersion: state.FormatVersion}
-	for _, charger := range chargers {
-		write := newRuleWrite("operator", "cap-"+charger.Id, newRule("operator", &wire.Scope{Charger: charger.Id}))
-		write.IdempotencyKey = strconv.FormatUint(rand.Uint64(), 16)
-		entry.Writes = append(entry.Writes, newEntry(b, write).Writes...)
-	}
-	data, err := entry.MarshalVT()
-	require.NoError(b, err)
-	return data
+// peakSource generates the entries of the workload peak: keyed rule writes and the owners' ceiling writes, Zipf over the depots.
+type peakSource struct {
+	harness     *harness
+	random      *rand.Rand
+	fleet       []*wire.Depot
+	epochs      []uint64
+	writeNumber uint64
 }
 
-// BenchmarkTenTimesTheFleet creates and then replaces the rules of 600,000 chargers
-// in random order. It then times a garbage collection and a snapshot.
-func BenchmarkTenTimesTheFleet(b *testing.B) {
-	const writesPerEntry = 10
-	h := newHarness(b)
+// The measured shape of peak's log.
+const (
+	writesPerEntry       = 10
+	depotWritesPerEntry  = 3
+	recordsPerDepotWrite = 10
+)
+
+func newPeakSource(b *testing.B, depotCount int) *peakSource {
+	source := &peakSource{harness: newHarness(b), random: rand.New(rand.NewPCG(1, 2)), fleet: newFleet(depotCount, 150)}
+	h := source.harness
 	h.connectController("a", 1).isConnected = false
-	var chargers []*wire.Charger
-	fleet := newFleet(4000, 150)
-	for start := 0; start < len(fleet); start += 1000 {
-		h.putDepots(fleet[start : start+1000]...)
-	}
-	for _, depot := range fleet {
-		chargers = append(chargers, depot.Chargers...)
-	}
-	replaceRules := func() (applyTime time.Duration) {
-		rand.Shuffle(len(chargers), func(i, j int) { chargers[i], chargers[j] = chargers[j], chargers[i] })
-		for start := 0; start < len(chargers); start += writesPerEntry {
-			entry := &wire.Entry{}
-			require.NoError(b, entry.UnmarshalVT(encodeKeyedWrites(b, chargers[start:start+writesPerEntry])))
-			applyTime += measureDuration(func() {
-				if _, err := h.state.Apply(entry); err != nil {
-					b.Fatal(err)
-				}
-			})
+	for depots := range slices.Chunk(source.fleet, 400) {
+		source.epochs = append(source.epochs, slices.Repeat([]uint64{h.requireSaved(newTopologyWrite(nil, depots...))}, len(depots))...)
+		var operations []*wire.RuleOperation
+		for _, depot := range depots {
+			for _, charger := range depot.Chargers {
+				operations = append(operations, &wire.RuleOperation{Id: "cap." + charger.Id, Rule: newRule("operator", &wire.Scope{Charger: charger.Id})})
+			}
 		}
-		return applyTime
+		h.requireSaved(newBatch("operator", operations...))
 	}
-	createTime := replaceRules()
+	return source
+}
+
+func (s *peakSource) drawDepotIndex() int {
+	return int(math.Pow(float64(len(s.fleet)+1), s.random.Float64())) - 1
+}
+
+func (s *peakSource) drawWrite() *wire.Write {
+	depot := s.fleet[s.drawDepotIndex()]
+	chargerID, circuitID := depot.Chargers[s.random.IntN(len(depot.Chargers))].Id, depot.Circuits[s.random.IntN(len(depot.Circuits))].Id
+	switch kind := s.random.Float64(); {
+	case kind < 0.1:
+		return newRuleWrite("safety", "safety."+depot.Id+"."+circuitID, newRule("safety", &wire.Scope{Depot: depot.Id, Circuit: circuitID}))
+	case kind < 0.3:
+		return newRuleWrite("utility", "utility."+depot.Id, newRule("utility", &wire.Scope{Depot: depot.Id}))
+	case kind < 0.65:
+		return newRuleWrite("operator", "priority."+chargerID, &wire.Rule{Tier: "operator", Scope: &wire.Scope{Charger: chargerID}, Priority: new(s.random.Int32N(10))})
+	}
+	return newRuleWrite("operator", "cap."+chargerID, newRule("operator", &wire.Scope{Charger: chargerID}))
+}
+
+// encodeEntries returns an api node's entry and a controller's.
+func (s *peakSource) encodeEntries(b *testing.B) (encoded [][]byte) {
+	h := s.harness
+	h.now = h.now.Add(200 * time.Microsecond)
+	writes, ceilings := &wire.Entry{}, &wire.Entry{}
+	for range writesPerEntry {
+		s.writeNumber++
+		write := s.drawWrite()
+		write.IdempotencyKey, write.CallUnixMicros, write.ClientSchema = strconv.FormatUint(s.random.Uint64(), 16), h.now.UnixMicro(), schema.Latest
+		prepared := newEntry(b, write).Writes[0]
+		prepared.ClientId, prepared.Sequence, prepared.OldestPendingSequence = 1, s.writeNumber, s.writeNumber-min(s.writeNumber, 100)
+		writes.Writes = append(writes.Writes, prepared)
+	}
+	for offset := range uint64(depotWritesPerEntry) {
+		index := s.drawDepotIndex()
+		write := &wire.DepotWrite{DepotId: s.fleet[index].Id, Epoch: s.epochs[index], Number: s.writeNumber + offset}
+		for range recordsPerDepotWrite {
+			write.Records = append(write.Records, &wire.ChargerRecord{Index: s.random.Uint32N(150), TargetAmps: 12, LimitCeilingAmps: 16, DemandMaxAmps: 32, Responsive: true})
+		}
+		ceilings.DepotWrites = append(ceilings.DepotWrites, write)
+	}
+	for _, entry := range []*wire.Entry{writes, ceilings} {
+		entry.FormatVersion, entry.UnixMicros = state.FormatVersion, h.now.UnixMicro()
+		data, err := entry.MarshalVT()
+		require.NoError(b, err)
+		encoded = append(encoded, data)
+	}
+	return encoded
+}
+
+// applyChanges decodes and applies the entries in groups, as a follower does.
+func (s *peakSource) applyChanges(b *testing.B, changeCount int) (decodeTime, applyTime time.Duration) {
+	const groupLength = 10
+	current := s.harness.state
+	for range changeCount / writesPerEntry / groupLength {
+		var encoded [][]byte
+		for range groupLength {
+			encoded = append(encoded, s.encodeEntries(b)...)
+		}
+		entries := make([]*wire.Entry, len(encoded))
+		decodeTime += measureDuration(func() {
+			for index, data := range encoded {
+				entries[index] = &wire.Entry{}
+				require.NoError(b, entries[index].UnmarshalVT(data))
+			}
+		})
+		applyTime += measureDuration(func() {
+			current.Prefetch(slices.Values(entries))
+			for _, entry := range entries {
+				effects, err := current.Apply(entry)
+				if err != nil || slices.ContainsFunc(effects.Results, func(result *wire.WriteResult) bool { return result.Refusal != nil }) {
+					b.Fatal(err, effects.Results)
+				}
+			}
+		})
+		for _, queue := range current.CopyPendingFacts().Queues {
+			if queued := queue.ListFacts(); len(queued) > 50_000 {
+				current.ConfirmFacts([]*wire.FactPosition{{Stream: uint32(queue.GetStream().ID), Number: queued[len(queued)/2].Number}})
+			}
+		}
+	}
+	return decodeTime, applyTime
+}
+
+// BenchmarkTenTimesTheFleet applies peak to 600,000 chargers whose tables of idempotency keys are full. It then times a
+// garbage collection and a snapshot.
+func BenchmarkTenTimesTheFleet(b *testing.B) {
+	depotCount, changeCount := 4000, 300_000
+	if testing.Short() {
+		depotCount, changeCount = 40, 2_000
+	}
+	source := newPeakSource(b, depotCount)
+	source.applyChanges(b, 3*changeCount)
+	var decodeTime, applyTime time.Duration
 	for b.Loop() {
-		b.ReportMetric(float64(createTime)/float64(len(chargers)), "create-ns/write")
-		b.ReportMetric(float64(replaceRules())/float64(len(chargers)), "apply-ns/write")
+		decodeTime, applyTime = source.applyChanges(b, changeCount)
 	}
+	b.ReportMetric(float64(decodeTime)/float64(changeCount), "decode-ns/change")
+	b.ReportMetric(float64(applyTime)/float64(changeCount), "apply-ns/change")
 	runtime.GC()
 	b.ReportMetric(measureDuration(runtime.GC).Seconds()*1e3, "gc-ms")
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)
 	b.ReportMetric(float64(memory.HeapAlloc>>20), "heap-MiB")
-	b.ReportMetric(measureDuration(func() { require.NoError(b, h.state.TakeSnapshot().Encode(io.Discard)) }).Seconds()*1e3, "snapshot-ms")
+	b.ReportMetric(measureDuration(func() { require.NoError(b, source.harness.state.TakeSnapshot().Encode(io.Discard)) }).Seconds()*1e3, "snapshot-ms")
 }
 
 func measureDuration(run func()) time.Duration {

@@ -28,12 +28,18 @@ func (s *State) checkRuleCounts(caller *wire.Token, edits []ruleEdit) *wire.Refu
 	}
 	var added ruleset.TierCounts
 	for index := range edits {
+		if edits[index].isUpdate {
+			continue
+		}
 		if rule := edits[index].oldRule.rule; rule != nil && !s.clock.hasRuleEnded(rule) {
 			added.AddRule(rule, -1)
 		}
 		if rule := edits[index].newRule.rule; rule != nil && !s.clock.hasRuleEnded(rule) {
 			added.AddRule(rule, 1)
 		}
+	}
+	if added == (ruleset.TierCounts{}) {
+		return nil
 	}
 	for index, tier := range ruleset.Tiers {
 		saved, ended := s.rules.GetCounts()[index], s.rules.GetEndedCounts()[index]

@@ -74,6 +74,7 @@ type State struct {
 	effects *Effects
 	// updatedDepots lists the depots whose latestRuleUpdate that entry has set.
 	updatedDepots []*depot
+	lookups       lookupKeys
 	// isCanceled is set in a View.
 	isCanceled func() bool
 }

@@ -1,0 +1,66 @@
+package state
+
+import (
+	"iter"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/idempotency"
+)
+
+// maxPrefetchedCount lookups fit a processor's own cache.
+const maxPrefetchedCount = 512
+
+// lookupKeys is the scratch space of Prefetch.
+type lookupKeys struct {
+	ruleIDs, capRuleIDs, chargerIDs []string
+	keys                            []idempotency.Key
+	// loadedSum keeps the compiler from removing the loads.
+	loadedSum int32
+}
+
+// Prefetch may precede the application of entries, and only makes that faster. In a large fleet, each write otherwise
+// waits for about fifteen cache misses in turn. It is not read-only. See journal/store-density.md.
+func (s *State) Prefetch(entries iter.Seq[*wire.Entry]) {
+	l := &s.lookups
+	for entry := range entries {
+		for _, write := range entry.Writes {
+			l.addWrite(write)
+		}
+		for _, write := range entry.DepotWrites[:min(len(entry.DepotWrites), maxPrefetchedCount)] {
+			if target := s.depots[write.DepotId]; target != nil {
+				l.loadedSum += target.prefetchRecords(write.Records)
+			}
+		}
+	}
+	s.keys.Prefetch(l.keys)
+	s.rules.Prefetch(l.ruleIDs)
+	s.capLog.Prefetch(l.capRuleIDs)
+	s.chargers.entries.Prefetch(l.chargerIDs)
+	l.ruleIDs, l.capRuleIDs, l.chargerIDs, l.keys = l.ruleIDs[:0], l.capRuleIDs[:0], l.chargerIDs[:0], l.keys[:0]
+}
+
+func (l *lookupKeys) addWrite(write *wire.ClientWrite) {
+	if len(write.KeyHash) == idempotency.KeyBytes && write.Write != nil && len(l.keys) < maxPrefetchedCount {
+		key := idempotency.Key(write.KeyHash)
+		l.keys = append(l.keys, key, deriveRefusalKey(key, write))
+	}
+	operations := write.Write.GetRules().GetOperations()
+	for _, operation := range operations[:min(len(operations), maxPrefetchedCount-len(l.ruleIDs))] {
+		l.ruleIDs = append(l.ruleIDs, operation.Id)
+		if operation.Rule.HasCapHistory() {
+			l.capRuleIDs = append(l.capRuleIDs, operation.Id)
+		}
+		if chargerID := operation.Rule.GetScope().GetCharger(); chargerID != "" {
+			l.chargerIDs = append(l.chargerIDs, chargerID)
+		}
+	}
+}
+
+func (d *depot) prefetchRecords(written []*wire.ChargerRecord) (loadedSum int32) {
+	for _, encoded := range written[:min(len(written), maxPrefetchedCount)] {
+		if int(encoded.Index) < len(d.records) {
+			loadedSum += d.records[encoded.Index].targetAmps + int32(len(d.records[encoded.Index].steps))
+		}
+	}
+	return loadedSum
+}
