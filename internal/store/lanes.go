@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/replica"
 )
 
 // lane is a class of proposals with its own queue and backpressure, so that no tier
@@ -75,6 +76,13 @@ func (l lane) String() string {
 	default:
 		return "routine"
 	}
+}
+
+func (l lane) getUrgency() replica.Urgency {
+	if l == laneSafety || l == laneBulkSafety {
+		return replica.Urgent
+	}
+	return replica.Routine
 }
 
 func (l lane) isBulk() bool {

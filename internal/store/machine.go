@@ -9,6 +9,8 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -39,6 +41,7 @@ type machine struct {
 	// fragments belongs to the goroutine that calls Apply, Snapshot and Restore.
 	fragments  fragmentTable
 	comparison comparison
+	applyNanos atomic.Int64
 	// keepsStoredFacts is for a restore, whose record store may lack the facts that the log says it has.
 	keepsStoredFacts bool
 }
@@ -56,6 +59,7 @@ func notifyChange(changed *chan struct{}) {
 }
 
 func (m *machine) Apply(entries [][]byte) error {
+	defer func(start time.Time) { m.applyNanos.Add(int64(time.Since(start))) }(time.Now())
 	ids := make([]uint64, len(entries))
 	for index, data := range entries {
 		if len(data) < proposalIDBytes {
@@ -116,6 +120,11 @@ func (m *machine) applyGroup(term *leaderTerm, group []*proposal) (err error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	effects := make([]*state.Effects, len(group))
+	m.state.Prefetch(func(yield func(*wire.Entry) bool) {
+		for index := 0; index < len(group) && yield(group[index].entry); {
+			index++
+		}
+	})
 	for index, applied := range group {
 		if effects[index], err = m.state.Apply(applied.entry); err != nil {
 			return err

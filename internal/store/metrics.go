@@ -1,6 +1,8 @@
 package store
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -25,6 +27,8 @@ type metrics struct {
 func newMetrics(registry prometheus.Registerer, machine *machine) *metrics {
 	factory := promauto.With(prometheus.WrapRegistererWithPrefix(metricPrefix, registry))
 	registerStateGauges(factory, machine)
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "apply_seconds_total", Help: "Time that the state machine's goroutine has spent on entries. At a rate of 1 it is saturated."},
+		func() float64 { return time.Duration(machine.applyNanos.Load()).Seconds() })
 	registry.MustRegister(prometheus.CollectorFunc(func(samples chan<- prometheus.Metric) {
 		for _, ruleID := range readState(machine, (*state.State).ListExceededTotalIDs) {
 			samples <- prometheus.MustNewConstMetric(totalExceededDescription, prometheus.GaugeValue, 1, ruleID)

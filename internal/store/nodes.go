@@ -107,7 +107,7 @@ func (s *server) GetLocalDirectory(ctx context.Context, _ *wire.LocalDirectoryRe
 	var directory *wire.Directory
 	if summary := s.logSummary.Load(); summary != nil {
 		directory = summary.directory.CloneVT()
-	} else if current := s.replica.GetStatus(); current.IsRecovering() || current.AppliedIndex < current.CommitIndex {
+	} else if current := s.replica.GetStatus(); current.IsRecovering() || current.IsApplying {
 		return nil, status.Error(codes.Unavailable, "this store member has not yet read its log")
 	} else {
 		directory, _ = s.machine.getDirectory(pki.Peer{Role: pki.RoleAPI})

@@ -136,7 +136,7 @@ func (p *proposer) proposeLocked(next *proposal) error {
 	}
 	next.entry.FormatVersion, next.entry.UnixMicros, next.entry.ZoneOffsets = header.FormatVersion, header.UnixMicros, header.ZoneOffsets
 	binary.BigEndian.PutUint64(next.data, p.nextID+1)
-	if err := p.log.Propose(p.term, append(next.data, encodedHeader...)); err != nil {
+	if err := p.log.Propose(p.term, append(next.data, encodedHeader...), next.lane.getUrgency()); err != nil {
 		return err
 	}
 	p.nextID++
@@ -148,9 +148,6 @@ func (p *proposer) proposeLocked(next *proposal) error {
 	next.data = nil
 	p.inLog[p.nextID] = next
 	p.lanes.addToLog(next, time.Now())
-	if next.lane == laneSafety || next.lane == laneBulkSafety {
-		p.log.ExpediteCommit()
-	}
 	return nil
 }
 

@@ -20,25 +20,26 @@ import (
 
 // stalledLog accepts proposals and commits none by itself.
 type stalledLog struct {
-	term          uint64
-	entries       [][]byte
-	err           error
-	expediteCount int
+	term        uint64
+	entries     [][]byte
+	err         error
+	urgentCount int
 	// backlog is nil for near followers.
 	backlog *stream.Backlog
 }
 
-func (l *stalledLog) Propose(term uint64, data []byte) error {
+func (l *stalledLog) Propose(term uint64, data []byte, urgency replica.Urgency) error {
 	if term != l.term {
 		return replica.ErrNotLeader
 	}
 	if l.err == nil {
 		l.entries = append(l.entries, data)
 	}
+	if urgency == replica.Urgent {
+		l.urgentCount++
+	}
 	return l.err
 }
-
-func (l *stalledLog) ExpediteCommit() { l.expediteCount++ }
 
 func (*stalledLog) LacksSpace() bool { return false }
 
@@ -87,7 +88,7 @@ func TestSafetyOvertakesRoutineBacklog(t *testing.T) {
 	safety, control := newSizedProposal(100), newSizedProposal(100)
 	require.NoError(t, proposer.submitProposal(safety, laneSafety))
 	require.NoError(t, proposer.submitProposal(control, laneControl))
-	assert.Equal(t, 1, log.expediteCount)
+	assert.Equal(t, 1, log.urgentCount)
 
 	expected := append([]*proposal{routine[0], routine[1], safety, control}, routine[2:]...)
 	for index, proposal := range expected {

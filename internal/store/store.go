@@ -59,8 +59,7 @@ type Config struct {
 
 // replicatedLog is the part of replica.Replica that a leaderTerm uses.
 type replicatedLog interface {
-	Propose(term uint64, data []byte) error
-	ExpediteCommit()
+	Propose(term uint64, data []byte, urgency replica.Urgency) error
 	MeasureRoom(delay time.Duration) int
 	LacksSpace() bool
 	ReadIndex(ctx context.Context) error
@@ -163,6 +162,7 @@ func newServer(config Config) (*server, error) {
 		ElectionTimeout:       config.ElectionTimeout,
 		StateMachine:          s.machine,
 		ComparesStates:        true,
+		CollectsEntries:       true,
 		EarlySnapshotLogBytes: earlySnapshotLogBytes,
 		OnLeadership:          s.handleLeadership,
 		ReadClocks:            s.readHostClocks,

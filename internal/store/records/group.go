@@ -28,6 +28,8 @@ const (
 	timingFactor = 2
 	// defaultCheckpointLogBytes lets a member miss 32 MiB of entries, or 256 MiB while it runs, without copying the database.
 	defaultCheckpointLogBytes = 128 << 20
+	// followerRetainedBytes is several elections at the peak. Only a member that lacks more when its leader fails must copy the database.
+	followerRetainedBytes = 4 << 20
 )
 
 // group is this member's replica of the record group, from one start until its stop.
@@ -103,16 +105,17 @@ func (g *group) buildReplicaConfig(groupPath string) replica.Config {
 		peers[member.Name] = member.Address
 	}
 	return replica.Config{
-		Node:              &node.Node{Name: g.config.Node.Name, Logger: g.logger, Registry: g.registry},
-		DataDirectory:     groupPath,
-		RuntimeDirectory:  filepath.Join(g.config.RuntimeDirectory, rootName),
-		Peers:             peers,
-		StateMachine:      g.machine,
-		ReadClocks:        g.config.ReadClocks,
-		OnLeadership:      g.handleLeadership,
-		HeartbeatInterval: timingFactor * cmp.Or(g.config.HeartbeatInterval, replica.DefaultHeartbeatInterval),
-		ElectionTimeout:   g.getElectionTimeout(),
-		SnapshotLogBytes:  cmp.Or(g.config.CheckpointLogBytes, defaultCheckpointLogBytes),
+		Node:                  &node.Node{Name: g.config.Node.Name, Logger: g.logger, Registry: g.registry, Batching: g.config.Node.Batching},
+		DataDirectory:         groupPath,
+		RuntimeDirectory:      filepath.Join(g.config.RuntimeDirectory, rootName),
+		Peers:                 peers,
+		StateMachine:          g.machine,
+		ReadClocks:            g.config.ReadClocks,
+		OnLeadership:          g.handleLeadership,
+		HeartbeatInterval:     timingFactor * cmp.Or(g.config.HeartbeatInterval, replica.DefaultHeartbeatInterval),
+		ElectionTimeout:       g.getElectionTimeout(),
+		SnapshotLogBytes:      cmp.Or(g.config.CheckpointLogBytes, defaultCheckpointLogBytes),
+		FollowerRetainedBytes: followerRetainedBytes,
 		Group: &replica.Group{
 			ID:           g.id,
 			Name:         "record store",

@@ -11,6 +11,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/outbox"
 	"github.com/veltra-depots/ampgrant/internal/store/core/recordstate"
+	"github.com/veltra-depots/ampgrant/internal/store/replica"
 )
 
 var (
@@ -79,7 +80,7 @@ func (t *leaderTerm) submitCommands(stream clientStream, commands []*wire.Record
 	t.group.machine.mutex.Unlock()
 	data, err := entry.MarshalVT()
 	if err == nil {
-		err = t.group.replica.Propose(t.number, data)
+		err = t.group.replica.Propose(t.number, data, replica.Routine)
 	}
 	if err != nil {
 		return nil, status.Errorf(codes.Unavailable, "propose: %v", err)

@@ -56,7 +56,7 @@ func (r *latencyRecorder) warmUp(b *testing.B, leader *Replica) {
 	const proposalBytes = 256 << 10
 	for range defaultSnapshotLogBytes / proposalBytes {
 		r.pending.Add(1)
-		require.NoError(b, leader.Propose(leader.GetStatus().Term, make([]byte, proposalBytes)))
+		require.NoError(b, leader.Propose(leader.GetStatus().Term, make([]byte, proposalBytes), Routine))
 		r.pending.Wait()
 	}
 	time.Sleep(time.Second)
@@ -86,7 +86,7 @@ func BenchmarkCommitLatency(b *testing.B) {
 				data := make([]byte, load.sizeBytes)
 				binary.BigEndian.PutUint64(data, uint64(min(scheduled, time.Since(recorder.start))))
 				recorder.pending.Add(1)
-				require.NoError(b, leader.replica.Propose(term, data))
+				require.NoError(b, leader.replica.Propose(term, data, Routine))
 			}
 			recorder.pending.Wait()
 			b.ReportMetric(float64(getCPUTime(b)-startCPU)/float64(time.Since(recorder.start)-startTime), "cores")

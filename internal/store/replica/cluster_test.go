@@ -292,7 +292,7 @@ func (c *testCluster) write(count int) {
 
 func (m *testMember) commit(value string) bool {
 	leadership := m.leadership.Load()
-	if m.replica.Propose(m.replica.GetStatus().Term, []byte(value)) != nil {
+	if m.replica.Propose(m.replica.GetStatus().Term, []byte(value), Routine) != nil {
 		return false
 	}
 	for !slices.Contains(m.machine.getValues(), value) {

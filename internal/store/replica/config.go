@@ -59,6 +59,8 @@ type Config struct {
 	OnLeadership func(Leadership)
 	// ComparesStates is set if the state machine records checksums and effects. The replica is then not ready without a Proof.
 	ComparesStates bool
+	// CollectsEntries is as in consensus.Config.
+	CollectsEntries bool
 	// ReadClocks defaults to ReadHostClocks.
 	ReadClocks func() HostClocks
 
@@ -68,8 +70,8 @@ type Config struct {
 	ElectionTimeout time.Duration
 	// SnapshotLogBytes is the log volume between snapshots. It defaults to 32 MiB.
 	SnapshotLogBytes int
-	// EarlySnapshotLogBytes is as in consensus.Config.
-	EarlySnapshotLogBytes int
+	// These two are as in consensus.Config.
+	EarlySnapshotLogBytes, FollowerRetainedBytes int
 }
 
 // buildCoreConfig validates c and fills in its defaults.
@@ -83,6 +85,8 @@ func (c Config) buildCoreConfig() (consensus.Config, error) {
 		EarlySnapshotLogBytes: c.EarlySnapshotLogBytes,
 		SnapshotLogBytes:      cmp.Or(c.SnapshotLogBytes, defaultSnapshotLogBytes),
 		ComparesStates:        c.ComparesStates,
+		CollectsEntries:       c.CollectsEntries,
+		FollowerRetainedBytes: c.FollowerRetainedBytes,
 		Random:                newRandom(),
 		Logger:                raftLogger{c.Node.Logger},
 	}

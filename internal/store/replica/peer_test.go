@@ -59,7 +59,7 @@ func TestHeartbeatsPassAnEntryThatIsStillInTransit(t *testing.T) {
 	c.waitUntilHealthy()
 	leader, _ := c.waitForLeader()
 
-	require.NoError(t, leader.replica.Propose(leader.replica.GetStatus().Term, make([]byte, 4*limitBytes)))
+	require.NoError(t, leader.replica.Propose(leader.replica.GetStatus().Term, make([]byte, 4*limitBytes), Routine))
 	c.waitUntil("both followers have stopped reading the entry", func() bool { return len(stalled) == followerCount })
 	require.NoError(t, leader.replica.ReadIndex(ctx))
 	require.Empty(t, leader.machine.getValues())

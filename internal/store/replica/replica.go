@@ -67,10 +67,9 @@ type Replica struct {
 	lacksSpace, hasSnapshotFailed atomic.Bool
 
 	// Each signal has capacity 1 and wakes one of Run's goroutines.
-	writeSignal    chan struct{}
-	taskSignal     chan struct{}
-	pruneSignal    chan struct{}
-	expediteSignal chan struct{}
+	writeSignal chan struct{}
+	taskSignal  chan struct{}
+	pruneSignal chan struct{}
 	// snapshots has capacity 1, since the core asks for one at a time.
 	snapshots chan snapshotJob
 	// lifetime ends when the replica stops; its cause is the failure, if any.
@@ -84,6 +83,7 @@ type Replica struct {
 
 	mutex      sync.Mutex
 	core       *consensus.Node
+	pacer      pacer
 	peers      map[string]*peer
 	readRounds []*readRound
 }
@@ -110,14 +110,14 @@ func Open(config Config) (*Replica, error) {
 		config.Group = newControlGroup(config.Node)
 	}
 	r := &Replica{
-		config:         config,
-		coreConfig:     coreConfig,
-		writeSignal:    make(chan struct{}, 1),
-		taskSignal:     make(chan struct{}, 1),
-		pruneSignal:    make(chan struct{}, 1),
-		expediteSignal: make(chan struct{}, 1),
-		snapshots:      make(chan snapshotJob, 1),
-		peers:          map[string]*peer{},
+		config:      config,
+		coreConfig:  coreConfig,
+		writeSignal: make(chan struct{}, 1),
+		taskSignal:  make(chan struct{}, 1),
+		pruneSignal: make(chan struct{}, 1),
+		pacer:       pacer{policy: config.Node.Batching},
+		snapshots:   make(chan snapshotJob, 1),
+		peers:       map[string]*peer{},
 	}
 	if r.directory, err = disk.Lock(config.DataDirectory); err != nil {
 		return nil, err
@@ -246,7 +246,7 @@ func (r *Replica) update(change func()) {
 	if r.core.HasWrite() {
 		wait.Notify(r.writeSignal)
 	}
-	if r.core.HasTasks() {
+	if r.core.AreTasksDue() {
 		wait.Notify(r.taskSignal)
 	}
 	for _, result := range r.core.TakeReadResults() {

@@ -27,7 +27,7 @@ func TestOnlyTheLeaderAcceptsRequests(t *testing.T) {
 	c.write(10)
 	c.waitUntil("a leader and a follower answer in one term", func() bool {
 		leader, followers := c.waitForLeader()
-		proposeErr, readErr := followers[0].replica.Propose(followers[0].replica.GetStatus().Term, []byte("x")), followers[0].replica.ReadIndex(t.Context())
+		proposeErr, readErr := followers[0].replica.Propose(followers[0].replica.GetStatus().Term, []byte("x"), Routine), followers[0].replica.ReadIndex(t.Context())
 		leadership := followers[0].leadership.Load()
 		if leader.replica.ReadIndex(t.Context()) != nil || leadership.Name != leader.name {
 			return false
@@ -64,7 +64,7 @@ func TestGracefulShutdownHandsOverLeadership(t *testing.T) {
 	leader.drain()
 	require.NoError(t, leader.waitForExit())
 	assert.Contains(t, []string{followers[0].name, followers[1].name}, replica.GetStatus().Leader)
-	assert.ErrorIs(t, replica.Propose(replica.GetStatus().Term, []byte("x")), ErrNotLeader)
+	assert.ErrorIs(t, replica.Propose(replica.GetStatus().Term, []byte("x"), Routine), ErrNotLeader)
 }
 
 func TestLaggingFollowerCatchesUpFromASnapshotAndDiskUseStaysFlat(t *testing.T) {

@@ -13,16 +13,14 @@ import (
 // An accepted proposal is applied, in the order of the calls, unless
 // OnLeadership first reports the end of this leadership; then its outcome is unknown.
 // It returns ErrNotLeader unless term is that of the current leadership.
-func (r *Replica) Propose(term uint64, data []byte) error {
+func (r *Replica) Propose(term uint64, data []byte, urgency Urgency) error {
 	err := ErrNotLeader
-	r.update(func() { err = r.core.Propose(term, data) })
+	r.update(func() {
+		if err = r.core.Propose(term, data); err == nil {
+			r.scheduleBatch(urgency)
+		}
+	})
 	return err
-}
-
-// ExpediteCommit starts the next group commit as soon as the disk is free, without
-// the wait that lets proposals accumulate.
-func (r *Replica) ExpediteCommit() {
-	wait.Notify(r.expediteSignal)
 }
 
 // ReadIndex returns once the state machine holds every write committed before

@@ -14,11 +14,6 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/store/replica/replicapb"
 )
 
-// minBatchInterval limits the rate of group commits on a fast disk, since each
-// costs three fsyncs and four messages whatever its size. A proposal that finds the
-// leader idle does not wait. See journal/wakeups.md.
-const minBatchInterval = 1600 * time.Microsecond
-
 type snapshotJob struct {
 	header    *replicapb.SnapshotHeader
 	serialize func(io.Writer) error
@@ -42,22 +37,10 @@ func (r *Replica) runWrites() error {
 		if write == nil {
 			continue
 		}
-		start := time.Now()
 		if err := r.persist(write); err != nil {
 			return r.describeDiskFailure(err)
 		}
-		isPaced := false
-		r.update(func() {
-			r.core.FinishWrite()
-			isPaced = r.core.IsPaced()
-		})
-		if isPaced {
-			select {
-			case <-time.After(minBatchInterval - time.Since(start)):
-			case <-r.expediteSignal:
-			}
-			r.update(r.core.ReleaseBatch)
-		}
+		r.update(r.core.FinishWrite)
 	}
 	return nil
 }

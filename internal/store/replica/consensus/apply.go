@@ -9,6 +9,9 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/store/replica/replicapb"
 )
 
+// maxCollectedBytes take about 5 ms to apply, which a follower adds to its start as a leader.
+const maxCollectedBytes = 256 << 10
+
 // Leadership is a node's view of who leads.
 type Leadership struct {
 	// Name and Address are empty while no leader is known.
@@ -42,6 +45,8 @@ func IsProposal(entry *raftpb.Entry) bool {
 
 type applierState struct {
 	tasks []Task
+	// These describe the tasks that have entries.
+	entryTaskCount, entryTaskBytes int
 	// queued is the last entry in any task, and configuration is the one in
 	// force there. Raft counts its quorums by that configuration.
 	queued        *replicapb.EntryID
@@ -64,10 +69,30 @@ func (n *Node) HasTasks() bool {
 	return len(n.applier.tasks) > 0
 }
 
+// AreTasksDue is HasTasks, except that a follower collects committed entries until the tick before its next peer status,
+// which reports their effects. Nothing waits for them, and few entries at a time cost more, in wake-ups and cache misses.
+func (n *Node) AreTasksDue() bool {
+	return n.HasTasks() && !n.isCollectingEntries()
+}
+
+func (n *Node) isCollectingEntries() bool {
+	a := &n.applier
+	return n.config.CollectsEntries && n.role == raft.StateFollower && n.leaderID != raft.None && n.hasCaughtUp() && n.GetProof() == ProofVerified &&
+		len(a.tasks) > 0 && len(a.tasks) == a.entryTaskCount && a.entryTaskBytes < maxCollectedBytes &&
+		n.now+n.config.GetTickInterval() < n.peers.nextPeerStatusTime
+}
+
+// isBehindIndex reports whether the state machine lacks the entry at index, other than by collecting entries while it is idle.
+func (n *Node) isBehindIndex(index uint64) bool {
+	a := &n.applier
+	isIdle := len(a.tasks) > 0 && len(a.tasks) == a.entryTaskCount && a.tasks[0].Entries[0].GetIndex() == a.appliedIndex+1
+	return a.appliedIndex < index && (!n.config.CollectsEntries || !isIdle || a.entryTaskBytes >= maxCollectedBytes)
+}
+
 // TakeTasks returns the queued tasks.
 func (n *Node) TakeTasks() []Task {
 	tasks := n.applier.tasks
-	n.applier.tasks = nil
+	n.applier.tasks, n.applier.entryTaskCount, n.applier.entryTaskBytes = nil, 0, 0
 	return tasks
 }
 
@@ -120,6 +145,7 @@ func (n *Node) queueEntries(message *raftpb.Message) {
 	for _, entry := range entries {
 		a.bytesSinceSnapshot += getEntryBytes(entry)
 		a.bytesSinceDrop += getEntryBytes(entry)
+		a.entryTaskBytes += getEntryBytes(entry)
 		if entry.GetType() == raftpb.EntryConfChange {
 			n.applyConfiguration(entry)
 		}
@@ -127,6 +153,7 @@ func (n *Node) queueEntries(message *raftpb.Message) {
 	last := entries[len(entries)-1]
 	a.queued = &replicapb.EntryID{Term: last.GetTerm(), Index: last.GetIndex()}
 	a.tasks = append(a.tasks, Task{Entries: entries, responses: message.GetResponses()})
+	a.entryTaskCount++
 }
 
 // publishLeadership queues a change of leadership behind the entries before it.

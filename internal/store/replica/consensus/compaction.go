@@ -47,6 +47,9 @@ func (n *Node) getSnapshotThresholdBytes() int {
 
 // getRetainedBytes is how far a silent follower may fall behind without needing a snapshot.
 func (n *Node) getRetainedBytes() int {
+	if n.role != raft.StateLeader && n.config.FollowerRetainedBytes > 0 {
+		return min(n.config.FollowerRetainedBytes, n.getSnapshotThresholdBytes()/4)
+	}
 	return n.getSnapshotThresholdBytes() / 4
 }
 
@@ -90,7 +93,7 @@ func (n *Node) ReportCorruptSnapshot(index uint64) {
 // The entries after a new snapshot are kept until they are in its log.
 func (n *Node) dropEntriesIfDue() {
 	a := &n.applier
-	if a.bytesSinceDrop >= n.getRetainedBytes() && !a.isSnapshotting && !n.writer.isSnapshotDirty {
+	if a.bytesSinceDrop >= n.getRetainedBytes()/4 && !a.isSnapshotting && !n.writer.isSnapshotDirty {
 		n.log.dropEntries(n.getDroppableIndex(), n.getRetainedBytes())
 		a.bytesSinceDrop = 0
 	}

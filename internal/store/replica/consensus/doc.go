@@ -8,10 +8,12 @@
 //   - TakeMessages: send these to peers. They may be lost, duplicated or
 //     reordered, but not delivered to a process that started after the sender's
 //     process ended.
-//   - TakeWrite: make this durable, then call FinishWrite and ReleaseBatch.
+//   - TakeWrite: make this durable, then call FinishWrite.
 //   - TakeTasks: give these to the state machine in order, calling FinishTask
 //     after each.
 //   - TakeReadResults: answer these reads.
+//
+// After each group commit, a leader holds its proposals until ReleaseBatch.
 //
 // A Node is not safe for concurrent use.
 //

@@ -42,8 +42,12 @@ type Config struct {
 	SnapshotLogBytes  int
 	// EarlySnapshotLogBytes, unless it is 0, is the log volume that a start should have to replay at most.
 	EarlySnapshotLogBytes int
+	// FollowerRetainedBytes, unless it is 0, limits the applied entries that a follower keeps in memory for the case that it becomes the leader.
+	FollowerRetainedBytes int
 	// ComparesStates is set if the caller records checksums. The node is then not ready without a Proof.
 	ComparesStates bool
+	// CollectsEntries is set if nothing waits for a follower's state machine. See AreTasksDue.
+	CollectsEntries bool
 	// Random is the only source of randomness. It must be seeded differently for
 	// each process, because it draws Raft IDs.
 	Random *rand.Rand

@@ -136,7 +136,7 @@ func (n *Node) tickPeers() {
 		return
 	}
 	n.peers.nextPeerStatusTime = n.now + heartbeatsPerPeerStatus*n.config.HeartbeatInterval
-	isLagging := n.applier.appliedIndex < n.peers.recentCommitIndices[0]
+	isLagging := n.isBehindIndex(n.peers.recentCommitIndices[0])
 	copy(n.peers.recentCommitIndices[1:], n.peers.recentCommitIndices[:])
 	n.peers.recentCommitIndices[0] = n.log.hardState.GetCommit()
 	for _, p := range n.peers.list {

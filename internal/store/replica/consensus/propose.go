@@ -44,10 +44,10 @@ func (n *Node) Propose(term uint64, data []byte) error {
 	return nil
 }
 
-// IsPaced reports whether proposals are held until ReleaseBatch. That is so after
+// IsHoldingProposals reports whether proposals wait for ReleaseBatch. They do after
 // each batch, so the caller can limit the rate of batches more finely than in ticks.
-func (n *Node) IsPaced() bool {
-	return n.proposals.isPaced
+func (n *Node) IsHoldingProposals() bool {
+	return n.proposals.isPaced && len(n.proposals.held) > 0
 }
 
 // ReleaseBatch allows the next batch of proposals.

@@ -23,6 +23,8 @@ type Status struct {
 	Term         uint64
 	CommitIndex  uint64
 	AppliedIndex uint64
+	// IsApplying is set while the state machine works on committed entries that it lacks.
+	IsApplying bool
 	// Problem is empty if the node is a voter that knows a leader and has caught up,
 	// and otherwise says what it lacks.
 	Problem string
@@ -71,6 +73,7 @@ func (n *Node) GetStatus() Status {
 		Term:                  n.log.hardState.GetTerm(),
 		CommitIndex:           n.log.hardState.GetCommit(),
 		AppliedIndex:          n.applier.appliedIndex,
+		IsApplying:            n.isBehindIndex(n.log.hardState.GetCommit()),
 		ChecksumMismatchCount: n.checksums.mismatchCount,
 		GapCount:              n.clock.gapCount,
 		StallPercent:          n.getStallPercent(),

@@ -1,0 +1,68 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/batching"
+)
+
+// minBatchInterval limits the rate of routine group commits on a fast disk even while processors are spare, since
+// each costs three fsyncs and four messages whatever its size. See journal/wakeups.md.
+const minBatchInterval = 1600 * time.Microsecond
+
+// Urgency selects how long a proposal may wait for others to share its group commit.
+type Urgency bool
+
+const (
+	// Routine proposals wait for minBatchInterval, or for batching.Commit while the CPU is scarce.
+	Routine Urgency = false
+	// Urgent proposals wait only while the CPU is scarce, and then half as long.
+	Urgent Urgency = true
+)
+
+// pacer has the times of the leader's group commits. It needs the replica's mutex.
+type pacer struct {
+	policy     *batching.Policy
+	releasedAt time.Time
+	// dueAt is zero unless timer is running.
+	dueAt time.Time
+	timer *time.Timer
+}
+
+// getDueTime returns a time in the past if the leader has been idle.
+func (p *pacer) getDueTime(urgency Urgency) time.Time {
+	if urgency == Urgent {
+		return p.policy.GetNextBatchTime(batching.Routine, p.releasedAt)
+	}
+	if p.policy.GetInterval(batching.Commit) < minBatchInterval {
+		return p.releasedAt.Add(minBatchInterval)
+	}
+	return p.policy.GetNextBatchTime(batching.Commit, p.releasedAt)
+}
+
+// scheduleBatch follows each proposal, and needs the mutex.
+func (r *Replica) scheduleBatch(urgency Urgency) {
+	p := &r.pacer
+	if !r.core.IsHoldingProposals() {
+		return
+	}
+	switch now, dueAt := time.Now(), p.getDueTime(urgency); {
+	case !dueAt.After(now):
+		r.releaseBatch()
+	case p.timer == nil:
+		p.dueAt, p.timer = dueAt, time.AfterFunc(dueAt.Sub(now), func() { r.update(r.releaseBatch) })
+	case p.dueAt.IsZero() || dueAt.Before(p.dueAt):
+		p.dueAt = dueAt
+		p.timer.Reset(dueAt.Sub(now))
+	}
+}
+
+// releaseBatch needs the mutex. The core starts the group commit as soon as the disk is free.
+func (r *Replica) releaseBatch() {
+	p := &r.pacer
+	if !p.dueAt.IsZero() {
+		p.timer.Stop()
+	}
+	p.releasedAt, p.dueAt = time.Now(), time.Time{}
+	r.core.ReleaseBatch()
+}
