@@ -157,6 +157,8 @@ type OcppGrant struct {
 	// The store has the handover of a Status with this storage_request, or a later one.
 	// This may change in a repetition of the grant.
 	StorageReceipt uint64 `protobuf:"varint,11,opt,name=storage_receipt,json=storageReceipt,proto3" json:"storage_receipt,omitempty"`
+	// The owner is a site, and any later one gets is_guard_unconfirmed from the store. So no write of the guard waits for a receipt.
+	IsDelegated bool `protobuf:"varint,40,opt,name=is_delegated,json=isDelegated,proto3" json:"is_delegated,omitempty"`
 	// With needs_guard: no reading could prove a loss of profiles, so the gateway first asks by clearing the guard.
 	ChecksGuard bool `protobuf:"varint,12,opt,name=checks_guard,json=checksGuard,proto3" json:"checks_guard,omitempty"`
 	// With is_setup: a cap will rely on the charger once the setup is complete.
@@ -272,6 +274,13 @@ func (x *OcppGrant) GetStorageReceipt() uint64 {
 		return x.StorageReceipt
 	}
 	return 0
+}
+
+func (x *OcppGrant) GetIsDelegated() bool {
+	if x != nil {
+		return x.IsDelegated
+	}
+	return false
 }
 
 func (x *OcppGrant) GetChecksGuard() bool {
@@ -1530,7 +1539,7 @@ var File_ampgrant_charger_v1_ocpp_proto protoreflect.FileDescriptor
 
 const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\n" +
-	"\x1eampgrant/charger/v1/ocpp.proto\x12\x13ampgrant.charger.v1\x1a#ampgrant/charger/v1/connector.proto\"\xc1\x04\n" +
+	"\x1eampgrant/charger/v1/ocpp.proto\x12\x13ampgrant.charger.v1\x1a#ampgrant/charger/v1/connector.proto\"\xe4\x04\n" +
 	"\tOcppGrant\x12=\n" +
 	"\bencoding\x18\x01 \x01(\v2!.ampgrant.charger.v1.OcppEncodingR\bencoding\x12\x16\n" +
 	"\x06anchor\x18\x02 \x01(\x03R\x06anchor\x12\x19\n" +
@@ -1545,6 +1554,7 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x0erequires_guard\x18\n" +
 	" \x01(\bR\rrequiresGuard\x12'\n" +
 	"\x0fstorage_receipt\x18\v \x01(\x04R\x0estorageReceipt\x12!\n" +
+	"\fis_delegated\x18( \x01(\bR\visDelegated\x12!\n" +
 	"\fchecks_guard\x18\f \x01(\bR\vchecksGuard\x12\x1f\n" +
 	"\vearns_trust\x18\r \x01(\bR\n" +
 	"earnsTrust\x12\"\n" +

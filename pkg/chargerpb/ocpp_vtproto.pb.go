@@ -36,6 +36,7 @@ func (m *OcppGrant) CloneVT() *OcppGrant {
 	r.NeedsGuard = m.NeedsGuard
 	r.RequiresGuard = m.RequiresGuard
 	r.StorageReceipt = m.StorageReceipt
+	r.IsDelegated = m.IsDelegated
 	r.ChecksGuard = m.ChecksGuard
 	r.EarnsTrust = m.EarnsTrust
 	r.ResumeIdTag = m.ResumeIdTag
@@ -415,6 +416,9 @@ func (this *OcppGrant) EqualVT(that *OcppGrant) bool {
 		return false
 	}
 	if this.ResumeIdTag != that.ResumeIdTag {
+		return false
+	}
+	if this.IsDelegated != that.IsDelegated {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1012,6 +1016,18 @@ func (m *OcppGrant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDelegated {
+		i--
+		if m.IsDelegated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.ResumeIdTag) > 0 {
 		i -= len(m.ResumeIdTag)
@@ -2383,6 +2399,9 @@ func (m *OcppGrant) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsDelegated {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3184,6 +3203,26 @@ func (m *OcppGrant) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ResumeIdTag = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDelegated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDelegated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

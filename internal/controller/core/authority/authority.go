@@ -55,6 +55,8 @@ type Authority struct {
 	horizons []horizon
 	readings readingState
 	writer   writer
+	// site is nil unless the owner is a site node.
+	site *siteState
 }
 
 // Epoch describes the start of an epoch or an edit within one.
@@ -98,6 +100,7 @@ func newAuthority(config Config, now unit.Instant, start Epoch) *Authority {
 		chargers:       make([]Charger, count),
 		readings:       readingState{end: unit.DistantPast},
 		writer:         newWriter(count),
+		site:           newSiteState(start),
 	}
 	for index := range a.chargers {
 		c, config := &a.chargers[index], &a.layout.Chargers[index]

@@ -45,6 +45,8 @@ type Charger struct {
 	setupWriteNumber uint64
 	// increaseWriteNumber is the same for the first write with PendingIncrease.
 	increaseWriteNumber uint64
+	// hasUnknownSteps is as in the latest committed record, or set if that is delegated.
+	hasUnknownSteps bool
 	ocppState
 	// hold is the longest time for which one lease keeps current reserved.
 	hold     time.Duration
@@ -65,6 +67,7 @@ func (c *Charger) inheritRecord(now unit.Instant, stored *wire.ChargerRecord, ha
 	c.isConfigured, c.binding, c.goal = r.isConfigured, binding{stored.DeviceId, stored.RetiredDeviceIds, r.isBound}, r.Goal
 	c.fallback = fallbackState{OfflineState: r.offline, shareAmps: r.ceiling.FallbackAmps, storedRefilledAt: r.offline.RaisesRefilledAt, isInherited: c.config.OCPP != nil}
 
+	c.hasUnknownSteps = stored.HasUnknownSteps || stored.IsDelegated
 	isLeased := r.ceiling.LimitAmps > r.ceiling.FallbackAmps
 	inherited := ledger.Reservation{Profile: r.ceiling, IsStoredCeiling: true, IsEstimate: r.isEstimate || r.IsResponsive && isLeased}
 	inherited.MayBeFromRestore = r.isEstimate && wire.IsRecoveredRevision(uint64(c.authority.epoch))

@@ -28,7 +28,9 @@ func (a *Authority) Edit(now unit.Instant, edit Epoch) (next *Authority, previou
 		}
 		old := &a.chargers[previous]
 		if c.hasDeviceOf(old) && c.continues(old) {
-			previousIndexes[index] = previous
+			if previousIndexes[index] = previous; a.site != nil {
+				c.copyOwnCeilings(now, old)
+			}
 			c.copyKnowledge(now, old)
 			continue
 		}
@@ -53,6 +55,9 @@ func (c *Charger) hasDeviceOf(old *Charger) bool {
 
 // continues is false if the store has changed the charger's record by itself, as it does for an isolated charger.
 func (c *Charger) continues(old *Charger) bool {
+	if c.authority.site != nil {
+		return c.continuesAtSite(old)
+	}
 	stored, highest := &c.usable, old.account.GetCeiling()
 	isOwnCeiling := old.usable.LimitAmps <= stored.LimitAmps && stored.LimitAmps <= highest.LimitAmps &&
 		old.usable.FallbackAmps <= stored.FallbackAmps && stored.FallbackAmps <= highest.FallbackAmps

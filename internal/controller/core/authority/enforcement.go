@@ -71,6 +71,9 @@ func (a *Authority) inheritBounds(update *wire.DepotUpdate) {
 			c.voidBounds()
 		}
 	}
+	if a.site != nil {
+		a.inheritSiteBounds(update)
+	}
 }
 
 // presumeSums takes the sum ceilings of a backup. Where there is none, as in format version 2, the stored targets serve instead.

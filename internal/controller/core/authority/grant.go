@@ -129,7 +129,7 @@ func (c *Charger) Issue(now unit.Instant, grant ledger.Profile, anchoredAt unit.
 	}
 	dropAmps := c.recordFallback(grant.FallbackAmps)
 	c.sequence++
-	if c.config.OCPP != nil {
+	if c.config.OCPP != nil || c.hasUnknownSteps {
 		c.held.latestGrant = grant
 	}
 	c.authority.ledger.Reserve(now, c.index, ledger.Reservation{Profile: grant, Sequence: c.sequence, UntrustedDropAmps: dropAmps}, 0)
@@ -163,10 +163,12 @@ func (c *Charger) checkGrant(grant *ledger.Profile, anchoredAt unit.Instant) {
 		c.fail("grant before the fence (S8)")
 	case !c.binding.isStored:
 		c.fail("grant before the binding is stored (S12)")
+	case c.AwaitsDelegation():
+		c.fail("grant before the delegation is stored (D2)")
 	case c.authority.caps.advancedAt != clock.GetConfirmedAt():
 		c.fail("grant before the expired leases are released (S5)")
-	case anchoredAt >= clock.GetConfirmedAt():
-		c.fail("anchor arrived %v after the latest confirmation (S6)", anchoredAt.Sub(clock.GetConfirmedAt()))
+	case anchoredAt >= clock.GetAnchorCutoff():
+		c.fail("anchor arrived %v after the latest confirmation (S6)", anchoredAt.Sub(clock.GetAnchorCutoff()))
 	case grant.HeldUntil < anchoredAt.Add(c.hold):
 		c.fail("lease is held for %v from its anchor, expected %v (S1)", grant.HeldUntil.Sub(anchoredAt), c.hold)
 	case grant.FallbackAmps < 0 || grant.FallbackAmps > grant.LimitAmps:
@@ -177,6 +179,8 @@ func (c *Charger) checkGrant(grant *ledger.Profile, anchoredAt unit.Instant) {
 		c.fail("lease of %d/%d A for a charger whose clock is not trusted (O4)", grant.LimitAmps, grant.FallbackAmps)
 	case grant.LimitAmps > c.getRenewableAmps():
 		c.fail("grant of %d A outlasts its lease, although the restore may have lost a scheduled cap (S15)", grant.LimitAmps)
+	case !c.allowsOfflineLease(grant.LimitAmps, grant.HeldUntil):
+		c.fail("grant of %d A from an unconfirmed anchor does not fit the offline limits (D4)", grant.LimitAmps)
 	case !c.AllowsLease(grant.LimitAmps, grant.HeldUntil):
 		c.fail("lease outlasts the stored hold by %v (S7)", grant.HeldUntil.Sub(c.usable.HeldUntil))
 	}
@@ -217,5 +221,5 @@ func (c *Charger) checkIncrease(amps unit.Amps) {
 // It may not for one write after a charger was silent, because a successor would
 // hold the charger's current only for the time that the record names (S7).
 func (c *Charger) AllowsLease(limitAmps unit.Amps, heldUntil unit.Instant) bool {
-	return heldUntil <= c.usable.HeldUntil || limitAmps <= c.usable.FallbackAmps
+	return (heldUntil <= c.usable.HeldUntil || limitAmps <= c.usable.FallbackAmps) && c.allowsOfflineLease(limitAmps, heldUntil)
 }

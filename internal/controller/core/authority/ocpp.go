@@ -40,6 +40,8 @@ func (c *Charger) SetKnownLimit(knownAmps unit.Amps, isUncontrolled bool) {
 // charger's ceilings rise to its hardware maximum without any (O6), so they may cover current that others hold at that start (S14).
 func (c *Charger) getHighestKeptAmps(at ledger.Breakpoint) unit.Amps {
 	switch {
+	case c.hasUnknownSteps:
+		return c.getKnownStepAmps(at)
 	case c.config.OCPP == nil || c.held.isUncontrolled || c.isOverdrawing: // Admission control limits the last two (O11).
 		return unit.Unlimited
 	case min(c.usable.FallbackAmps, c.usable.GetAmpsAt(at, unit.DistantPast)) < c.config.HardwareMaxAmps:

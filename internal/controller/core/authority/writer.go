@@ -61,7 +61,8 @@ type write struct {
 type writeEntry struct {
 	index int
 	recordFlags
-	ceiling ledger.Profile
+	ceiling     ledger.Profile
+	isDelegated bool
 }
 
 func newWriter(chargerCount int) writer {
@@ -86,6 +87,9 @@ func (a *Authority) isWriteDue(now unit.Instant) bool {
 	}
 	if len(w.unresolved) > 0 && idleTime >= writeRetryDelay {
 		return true
+	}
+	if a.site != nil {
+		return a.isSiteWriteDue(now)
 	}
 	// Every write carries the changed sum ceilings, so a busy depot needs none for them alone.
 	areSumsDue := w.hasNewEnforcement && idleTime >= a.getEnforcementWriteDelay() || w.hasNewSums && idleTime >= a.config.WriteBehindDelay
@@ -115,6 +119,9 @@ func (a *Authority) RequestWrite() {
 // below, which includes the base load. It returns the number of the write that does so, or 0 if none is outstanding.
 func (a *Authority) RequestCeilingWrite(counter int32, capAmps unit.Amps) (writeNumber uint64) {
 	w := &a.writer
+	if a.site != nil {
+		return 0
+	}
 	if index, isCharger := a.layout.FindCounterCharger(counter); isCharger {
 		switch c := &a.chargers[index]; {
 		case c.written.ceiling.LimitAmps > capAmps && c.account.GetExposure() <= capAmps && w.deferred.Contains(index):
@@ -203,14 +210,7 @@ func (a *Authority) BuildWrite(now unit.Instant) *wire.DepotWrite {
 	if !a.isWriteDue(now) {
 		return nil
 	}
-	w.repeatUnresolved()
-	if now >= w.flushAt {
-		for _, index := range w.deferred.Indexes {
-			w.urgent.Add(index)
-		}
-		w.deferred.Clear()
-		w.flushAt = unit.DistantFuture
-	}
+	a.repeatUnresolved()
 	if len(w.unresolved) == maxRetriedWrites {
 		// Forgetting the oldest is safe: usable stays within its ceilings, and
 		// only the success of a later write raises usable again.
@@ -218,29 +218,51 @@ func (a *Authority) BuildWrite(now unit.Instant) *wire.DepotWrite {
 	}
 	w.lastNumber++
 	w.lastSentAt, w.isRequested = now, false
-	pending := write{number: w.lastNumber, entries: make([]writeEntry, len(w.urgent.Indexes))}
-	message := &wire.DepotWrite{
-		DepotId: a.depotID, Epoch: uint64(a.epoch), Number: w.lastNumber, LayoutRevision: uint64(a.layoutRevision),
-		Records: make([]*wire.ChargerRecord, len(w.urgent.Indexes)),
+	pending := write{number: w.lastNumber}
+	message := &wire.DepotWrite{DepotId: a.depotID, Epoch: uint64(a.epoch), Number: w.lastNumber, LayoutRevision: uint64(a.layoutRevision)}
+	if a.site != nil {
+		a.addSiteRecords(now, &pending, message)
+	} else {
+		a.addRecords(now, &pending, message)
 	}
-	a.addSumCeilings(&pending, message)
+	w.unresolved = append(w.unresolved, pending)
+	return message
+}
+
+// flushDeferred makes the deferred records urgent once they are due.
+func (w *writer) flushDeferred(now unit.Instant) {
+	if now >= w.flushAt {
+		for _, index := range w.deferred.Indexes {
+			w.urgent.Add(index)
+		}
+		w.deferred.Clear()
+		w.flushAt = unit.DistantFuture
+	}
+}
+
+func (a *Authority) addRecords(now unit.Instant, pending *write, message *wire.DepotWrite) {
+	w := &a.writer
+	w.flushDeferred(now)
+	pending.entries, message.Records = make([]writeEntry, len(w.urgent.Indexes)), make([]*wire.ChargerRecord, len(w.urgent.Indexes))
+	a.addSumCeilings(pending, message)
 	encoded := make([]wire.ChargerRecord, len(w.urgent.Indexes))
 	for position, index := range w.urgent.Indexes {
 		c := &a.chargers[index]
 		c.written, _ = c.buildRecord(now)
 		c.checkStepCeilings(&c.written.ceiling)
 		c.includeCeiling(now, &c.written.ceiling)
-		pending.entries[position] = writeEntry{index, c.written.recordFlags, c.written.ceiling}
+		pending.entries[position] = writeEntry{index, c.written.recordFlags, c.written.ceiling, false}
 		message.Records[position] = c.encodeRecord(now, &encoded[position])
-		// The remaining hold of a silent charger is written again and again, or each
-		// takeover would start it anew.
-		if !c.goal.IsResponsive && c.account.GetExposure() > c.written.ceiling.FallbackAmps {
-			w.deferWrite(index, now.Add(holdWritePeriod))
-		}
+		c.deferHoldWrite(now)
 	}
 	w.urgent.Clear()
-	w.unresolved = append(w.unresolved, pending)
-	return message
+}
+
+// deferHoldWrite has the remaining hold of a silent charger written again and again, or each takeover would start it anew.
+func (c *Charger) deferHoldWrite(now unit.Instant) {
+	if !c.goal.IsResponsive && c.account.GetExposure() > c.written.ceiling.FallbackAmps {
+		c.authority.writer.deferWrite(c.index, now.Add(holdWritePeriod))
+	}
 }
 
 // holdWritePeriod is the most by which a takeover lengthens a silent charger's hold.
@@ -254,10 +276,15 @@ func (c *Charger) includeCeiling(now unit.Instant, written *ledger.Profile) {
 }
 
 // repeatUnresolved includes the chargers of all unresolved writes in the next one.
-func (w *writer) repeatUnresolved() {
+func (a *Authority) repeatUnresolved() {
+	w := &a.writer
+	next := &w.urgent
+	if a.site != nil {
+		next = &a.site.unsent
+	}
 	if count := len(w.unresolved); count > 0 {
 		for _, entry := range w.unresolved[count-1].entries {
-			w.urgent.Add(entry.index)
+			next.Add(entry.index)
 		}
 	}
 }
@@ -273,27 +300,18 @@ func (a *Authority) ResolveWrite(now unit.Instant, number uint64, unblocked *lay
 	}
 	resolved := w.unresolved[position]
 	w.unresolved = slices.Delete(w.unresolved, 0, position+1)
+	if a.site != nil {
+		a.resolveSiteWrite(resolved, unblocked)
+		return
+	}
 	for _, entry := range resolved.entries {
 		c := &a.chargers[entry.index]
-		if !c.usable.IsEqual(&entry.ceiling) || entry.isBound && !c.binding.isStored {
+		if !c.usable.IsEqual(&entry.ceiling) || c.hasUnknownSteps != entry.hasUnknownSteps {
 			unblocked.Add(entry.index)
 		}
-		c.usable, c.binding.isStored, c.isOverdrawStored = entry.ceiling, c.binding.isStored || entry.isBound, entry.isOverdrawing
-		if c.storedSuspectedAmps = entry.suspectedAmps; c.increaseWriteNumber != 0 && number >= c.increaseWriteNumber {
-			c.increaseWriteNumber = 0
-			unblocked.Add(entry.index)
-		}
-		if c.fallback.storedRefilledAt != entry.offline.RaisesRefilledAt {
-			c.fallback.storedRefilledAt = entry.offline.RaisesRefilledAt
-			unblocked.Add(entry.index)
-		}
-		c.resolveSetup(number, unblocked)
-		if hasShare(&entry.ceiling) {
-			c.share = shareStored
-		} else if c.share == shareStored {
-			c.share = shareReserved
-		}
-		c.setHighestCeiling(now, entry.ceiling)
+		c.usable, c.hasUnknownSteps = entry.ceiling, entry.hasUnknownSteps
+		c.resolveFlags(number, &entry, unblocked)
+		c.recordStoredCeiling(now, entry.ceiling)
 	}
 	if copy(w.usableSums, resolved.sums); resolved.sums != nil {
 		w.committedSums = resolved.sums
@@ -308,17 +326,48 @@ func (a *Authority) ResolveWrite(now unit.Instant, number uint64, unblocked *lay
 			w.usableSums[counter] = min(w.usableSums[counter], amps)
 		}
 	}
+	w.releaseAwaitingHeadroom(unblocked)
+}
+
+func (w *writer) releaseAwaitingHeadroom(unblocked *layout.ChargerList) {
 	for _, index := range w.awaitingHeadroom.Indexes {
 		unblocked.Add(index)
 	}
 	w.awaitingHeadroom.Clear()
 }
 
+// resolveFlags follows the commit of all but the ceiling of the charger's record.
+func (c *Charger) resolveFlags(number uint64, entry *writeEntry, unblocked *layout.ChargerList) {
+	if entry.isBound && !c.binding.isStored {
+		unblocked.Add(c.index)
+	}
+	c.binding.isStored, c.isOverdrawStored = c.binding.isStored || entry.isBound, entry.isOverdrawing
+	if c.storedSuspectedAmps = entry.suspectedAmps; c.increaseWriteNumber != 0 && number >= c.increaseWriteNumber {
+		c.increaseWriteNumber = 0
+		unblocked.Add(c.index)
+	}
+	if c.fallback.storedRefilledAt != entry.offline.RaisesRefilledAt {
+		c.fallback.storedRefilledAt = entry.offline.RaisesRefilledAt
+		unblocked.Add(c.index)
+	}
+	c.resolveSetup(number, unblocked)
+}
+
+// recordStoredCeiling follows the commit of the charger's ceiling.
+func (c *Charger) recordStoredCeiling(now unit.Instant, ceiling ledger.Profile) {
+	if hasShare(&ceiling) {
+		c.share = shareStored
+	} else if c.share == shareStored {
+		c.share = shareReserved
+	}
+	c.setHighestCeiling(now, ceiling)
+}
+
 // HandleStreamReset records that no unresolved write will be answered. They may
 // still apply, so their ceilings keep limiting grants until a new write succeeds.
 func (a *Authority) HandleStreamReset() {
 	if w := &a.writer; len(w.unresolved) > 0 {
-		w.repeatUnresolved()
+		a.repeatUnresolved()
 		w.unresolved, w.isRequested = nil, true
 	}
 }

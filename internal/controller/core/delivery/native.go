@@ -103,7 +103,7 @@ func (n *native) readLimits(now unit.Instant, route Route, status *chargerpb.Sta
 	}
 	n.Connectors.Record(now, status)
 	hasRebooted := status.BootId != n.anchors.newest.bootID
-	n.anchors.add(received, n.depot.Clock.GetConfirmedAt())
+	n.anchors.add(received, n.depot.Clock.GetAnchorCutoff())
 	n.recordStatus(now)
 	n.heardJumpSum = n.depot.Clock.GetSkewSum()
 	needsService = n.readStatus(status) || needsService

@@ -238,7 +238,7 @@ func (n *native) serveFence(now unit.Instant) {
 // chooseAnchor returns the anchor of a grant of limitAmps.
 func (n *native) chooseAnchor(now unit.Instant, limitAmps unit.Amps) anchor {
 	a := n.Authority
-	confirmed := n.anchors.confirm(n.depot.Clock.GetConfirmedAt())
+	confirmed := n.anchors.confirm(n.depot.Clock.GetAnchorCutoff())
 	if n.mayExtendLease(now, limitAmps) && a.AllowsLease(limitAmps, n.getHoldEnd(confirmed)) {
 		return confirmed
 	}
@@ -367,6 +367,6 @@ func (n *native) canRenew(now unit.Instant) bool {
 	if !n.IsConnected || !n.mayExtendLease(now, n.GrantedAmps) {
 		return false
 	}
-	confirmed := n.anchors.confirm(n.depot.Clock.GetConfirmedAt())
+	confirmed := n.anchors.confirm(n.depot.Clock.GetAnchorCutoff())
 	return confirmed.bootID != n.lease.anchor.bootID || confirmed.getTimeSince(n.lease.anchor) >= charger.StatusPeriod/2 || n.hasEarlySteps(confirmed)
 }

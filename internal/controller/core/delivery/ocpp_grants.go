@@ -66,7 +66,7 @@ func (o *ocpp) Serve(now unit.Instant, limitAmps unit.Amps) {
 	o.depot.NeedsAdmissionControl = o.depot.NeedsAdmissionControl || o.needsAdmissionControl()
 	o.sendAdmission()
 	o.sendStorageReceipt()
-	from := o.anchors.confirm(o.depot.Clock.GetConfirmedAt())
+	from := o.anchors.confirm(o.depot.Clock.GetAnchorCutoff())
 	a.SetClockMissing(now, from.receivedAt <= o.clockMissingAt)
 	a.SetKnownLimit(max(o.getKnownAmps(now), o.getProvenAmps(now)), o.IsUncontrolled)
 	a.SetKnownFallback(o.Reported.FallbackAmps, o.accepted != nil)
@@ -213,7 +213,7 @@ func (o *ocpp) isLive(now unit.Instant, from anchor) bool {
 // renewal, which waits for the newest anchor and for a periodic confirmation.
 func (o *ocpp) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane, isDue bool) (isSent bool) {
 	a := o.Authority
-	from := o.anchors.confirm(o.depot.Clock.GetConfirmedAt())
+	from := o.anchors.confirm(o.depot.Clock.GetAnchorCutoff())
 	isUsable := o.isLive(now, from) && (isDue || from != o.lease.anchor)
 	if !isUsable || !a.AllowsLease(limitAmps, from.receivedAt.Add(GetHold(o.getConfig()))) {
 		o.depot.Unanchored.Add(o.Index)
@@ -278,6 +278,7 @@ func (o *ocpp) buildGrant(now unit.Instant, terms ledger.Profile, from anchor) (
 			EarnsTrust:          o.distrust == "",
 			StorageReceipt:      o.storageReceipt,
 			ResumeIdTag:         config.ResumeIDTag,
+			IsDelegated:         o.Authority.IsDelegated(),
 		},
 	}
 	if o.status.Ocpp.Handover == nil {

@@ -31,6 +31,8 @@ type ocppTrust struct {
 	// bootAcceptance, unless it is nil, goes to bootRoute once the store has deviceState.
 	bootAcceptance *chargerpb.OcppBootAcceptance
 	bootRoute      Route
+	// hasNewFirmware is set from a change of the firmware in deviceState until acceptBoot finds that stored.
+	hasNewFirmware bool
 	// storageRequest is that of the latest Status until it is answered, and storageReceipt the latest answer on this connection.
 	storageRequest, storageReceipt uint64
 	// setupFailure lasts until a setup is completed, on any connection.
@@ -174,6 +176,7 @@ func (o *ocpp) prepareHandover() {
 // than one with another version. A paused gateway may report a boot long after the next one.
 func (o *ocpp) recordFirmware(connectionID uint64, version string) {
 	m := o.deviceState
+	o.hasNewFirmware = o.hasNewFirmware || version != m.FirmwareVersion
 	switch untrustedID := m.UntrustedFirmwareConnectionId; {
 	case o.isUntrustedFirmware(version):
 		m.FirmwareVersion, m.UntrustedFirmwareConnectionId = version, max(untrustedID, connectionID)
@@ -214,8 +217,11 @@ func (o *ocpp) handleBoot(now unit.Instant, route Route, status *chargerpb.Statu
 }
 
 // acceptBoot waits for the store, because a charger reports its firmware only until it is accepted (O9).
+// A site waits only for a change of that, since its successor doubts the guard of a delegated charger anyway.
 func (o *ocpp) acceptBoot() {
-	if o.bootAcceptance != nil && o.Authority.IsDeviceStateStored() {
+	isStored := o.Authority.IsDeviceStateStored()
+	o.hasNewFirmware = o.hasNewFirmware && !isStored
+	if o.bootAcceptance != nil && (isStored || o.Authority.IsDelegated() && !o.hasNewFirmware) {
 		o.notifyGateway(o.bootRoute, &chargerpb.Downlink{OcppBootAcceptance: o.bootAcceptance})
 		o.bootAcceptance = nil
 	}

@@ -265,6 +265,14 @@ func (s WideSelection) appendActive(list []*wire.Rule) []*wire.Rule {
 	return list
 }
 
+// ListRules returns all of the selection's rules by phase.
+func (s WideSelection) ListRules() (active, scheduled []*wire.Rule) {
+	for _, group := range s.groups {
+		scheduled = append(scheduled, group.scheduled...)
+	}
+	return s.appendActive(nil), scheduled
+}
+
 // CountUpcoming returns the number of rules that IterateUpcoming yields.
 func (s WideSelection) CountUpcoming() (count int) {
 	for _, group := range s.groups {

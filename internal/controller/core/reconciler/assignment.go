@@ -27,6 +27,9 @@ const (
 func (r *Reconciler) applyAssignment(now unit.Instant, update *wire.DepotUpdate, wide *policy.WideRules) {
 	assignment, previous := update.Assignment, r.layoutState
 	depot := layout.New(assignment.Depot, assignment.Draining)
+	if assignment.IsDelegated {
+		useConfiguredFallbacks(depot)
+	}
 	count := len(depot.Chargers)
 	selection := wide.Select(assignment.Depot.Labels, assignment.Depot.TimeZone)
 	r.layoutState = layoutState{

@@ -157,7 +157,7 @@ func (r *Reconciler) getPlanTime(now unit.Instant) unit.StoreTime {
 	if !r.clock.IsKnown() {
 		return r.clock.GetPassedTime()
 	}
-	return r.clock.GetStoreTime(now)
+	return r.clock.GetNominalStoreTime(now)
 }
 
 // ageOrder lets the plan expire. Plans are that late only if the caller computes none.

@@ -34,7 +34,7 @@ func (r *Reconciler) BuildPeakQuery(now unit.Instant) *wire.EnergyQuery {
 	if settings.GetObjective() != planning.ObjectivePeak || !r.clock.IsKnown() {
 		return nil
 	}
-	storeTime := r.clock.GetStoreTime(now)
+	storeTime := r.clock.GetNominalStoreTime(now)
 	start := planning.FindBillingPeriodStart(settings, storeTime.ToTime(), r.getLocation())
 	return &wire.EnergyQuery{Kind: wire.EnergyQuery_KIND_PEAK, DepotId: r.depotID, From: start.UnixMicro(), Until: int64(storeTime) + 1}
 }
@@ -49,7 +49,7 @@ func (r *Reconciler) CollectEnergy(now unit.Instant, mode accounting.Mode) *wire
 		return nil
 	}
 	defer r.recoverFailure()
-	sample := accounting.Sample{Now: now, StoreTime: r.clock.GetStoreTime(now)}
+	sample := accounting.Sample{Now: now, StoreTime: r.clock.GetNominalStoreTime(now)}
 	if reading := r.meters.readings.Find(r.layout.Root); reading != nil && reading.State == meter.Valid {
 		sample.HasBaseLoad, sample.BaseLoadWatts = true, reading.ResolveNetWatts(r.layout.Voltage)
 	}

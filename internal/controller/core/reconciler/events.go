@@ -30,7 +30,7 @@ func (r *Reconciler) ObserveStates(now unit.Instant, tracker *events.Tracker) (h
 	if !r.clock.IsKnown() {
 		return nil, false
 	}
-	storeTime, summary := r.clock.GetStoreTime(now), r.Summarize(now)
+	storeTime, summary := r.clock.GetNominalStoreTime(now), r.Summarize(now)
 	header = &wire.EventReport{DepotId: r.depotID, Epoch: uint64(r.epoch), UnixMicros: int64(storeTime), Labels: r.labels}
 	if tracker.ObserveCondition(storeTime, summary); r.failure != nil {
 		return header, false

@@ -73,7 +73,7 @@ func (r *Reconciler) claimHeadroom(index int, neededAmps unit.Amps) unit.Amps {
 // serveCharger sends the charger whatever is due. Its exposure rises by at most headroomAmps.
 func (r *Reconciler) serveCharger(now unit.Instant, index int, headroomAmps unit.Amps) {
 	c, account := &r.chargers[index], r.ledger.GetAccount(index)
-	if c.needsService = false; !c.progress.IsConnected {
+	if c.needsService = false; !c.progress.IsConnected || c.progress.Authority.IsFenced() && c.progress.Authority.AwaitsDelegation() {
 		return
 	}
 	previousAmps, previousFallbackAmps := account.GetExposure(), account.GetFallbackExposure()

@@ -22,13 +22,16 @@ func (r *Reconciler) recordReachability(index int) {
 
 // summarizeOffline returns nil for a depot without an offline limit.
 func (r *Reconciler) summarizeOffline(now unit.Instant) *wire.OfflineReport {
-	if r.offline == nil {
+	if r.layout.OfflineLimits == nil {
 		return nil
 	}
 	summary := r.getDepot().ReportOffline(r.layout.Root, func(index int) report.OfflineSupply {
 		limitAmps, _ := r.describeSteps(now, index)
 		return report.OfflineSupply{DemandAmps: r.chargers[index].progress.Demand.MaxAmps, LimitAmps: limitAmps, FallbackAmps: r.getFallbackInForce(index)}
 	})
+	if r.authority.IsSite() {
+		summary.MaxAmps, summary.KeptAmps = max(summary.MaxAmps, summary.GetLimitAmps()), min(summary.PresentAmps, summary.GetLimitAmps())
+	}
 	summary.SinceUnixMicros = int64(r.findOutageStart(now))
 	return summary
 }
@@ -47,8 +50,8 @@ func (r *Reconciler) findOutageStart(now unit.Instant) (since unit.StoreTime) {
 		}
 		since = max(since, chargerSince)
 	}
-	if confirmedAt := r.clock.GetConfirmedAt(); r.clock.IsKnown() && now.Sub(confirmedAt) > maxConfirmationAge {
-		if storeSince := r.clock.GetStoreTime(confirmedAt); since == 0 || storeSince < since {
+	if confirmedAt := r.clock.GetStoreConfirmedAt(); r.clock.IsKnown() && now.Sub(confirmedAt) > maxConfirmationAge {
+		if storeSince := r.clock.GetNominalStoreTime(confirmedAt); since == 0 || storeSince < since {
 			return storeSince
 		}
 	}

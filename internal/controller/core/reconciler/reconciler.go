@@ -95,6 +95,7 @@ type Reconciler struct {
 	charging chargingState
 	energy   accounting.Collector
 	capWatch capWatch
+	site     siteState
 	// depot is the result of getDepot, kept here so that no Step allocates one.
 	depot report.Depot
 	layoutState
@@ -172,7 +173,7 @@ func (r *Reconciler) GetEpoch() unit.Epoch {
 
 // GetConfirmedAt returns an instant by which the reconciler lacks no change that the store had saved (S6).
 func (r *Reconciler) GetConfirmedAt() unit.Instant {
-	return r.clock.GetConfirmedAt()
+	return r.clock.GetStoreConfirmedAt()
 }
 
 // GetClaim returns what the gateways must know of the depot. After an edit that
@@ -192,6 +193,7 @@ func (r *Reconciler) HandleUpdate(now unit.Instant, update *wire.DepotUpdate, wi
 		return
 	}
 	defer r.recoverFailure()
+	r.restoreStoredRules()
 	r.checkBeforeUpdate(now, update, wide)
 	r.handleClockReading(update.Clock)
 	if update.Assignment != nil {
@@ -258,14 +260,21 @@ func (r *Reconciler) HandleConfirmation(now, startedAt unit.Instant, reading *wi
 			r.dirty.Add(index)
 		}
 	}
+	r.serveUnanchored()
+	wasWithoutStore := r.site.phases != nil || r.site.isOffline
+	r.endLocalPhases()
+	storeTime := unit.StoreTime(reading.GetUnixMicros())
+	isReportDue := r.history.ObserveConfirmation(r.getDepot(), storeTime, pending, r.meters.isAdvanceDue(storeTime) || r.authority.HasRaisedCounters())
+	// Waiting increases and caps may need the current that a step or a settled vehicle has freed.
+	return isFirst || wasWithoutStore || isReportDue || len(r.dirty.Indexes) > 0 || (len(r.waiting.Indexes) > 0 || r.authority.HasPendingCap()) && r.authority.IsAdvanceDue()
+}
+
+// serveUnanchored follows a confirmation.
+func (r *Reconciler) serveUnanchored() {
 	for _, index := range r.shared.Unanchored.Indexes {
 		r.dirty.Add(index)
 	}
 	r.shared.Unanchored.Clear()
-	storeTime := unit.StoreTime(reading.GetUnixMicros())
-	isReportDue := r.history.ObserveConfirmation(r.getDepot(), storeTime, pending, r.meters.isAdvanceDue(storeTime) || r.authority.HasRaisedCounters())
-	// Waiting increases and caps may need the current that a step or a settled vehicle has freed.
-	return isFirst || isReportDue || len(r.dirty.Indexes) > 0 || (len(r.waiting.Indexes) > 0 || r.authority.HasPendingCap()) && r.authority.IsAdvanceDue()
 }
 
 // HandleStreamReset records that no write so far will be answered, and that rules may have come and gone unseen.

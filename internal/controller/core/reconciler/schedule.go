@@ -99,7 +99,7 @@ func (r *Reconciler) updatePlan(now unit.Instant) (hasNewHorizons bool) {
 	if !clock.IsKnown() {
 		return false
 	}
-	storeTime := clock.GetPassedTime()
+	storeTime := r.getScheduleTime()
 	isOutdated := s.plan != nil && (storeTime >= s.plan.ValidUntil || storeTime < s.plan.ValidFrom)
 	if !s.isStale && !isOutdated {
 		return false

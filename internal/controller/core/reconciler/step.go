@@ -33,6 +33,7 @@ func (r *Reconciler) step(now unit.Instant) (output Output) {
 	clear(r.shared.Deliveries)
 	r.shared.Deliveries = r.shared.Deliveries[:0]
 
+	r.advanceSite(now)
 	hasNewHorizons := r.advanceReadings(now)
 	output.ExpiryCount = r.observeExposures(now)
 	hasRisen := r.authority.HasRaisedCounters()
@@ -44,6 +45,7 @@ func (r *Reconciler) step(now unit.Instant) (output Output) {
 	r.divideOfflineLimits(now)
 
 	r.serveChargers(now, isPassDue)
+	r.commitLocally(now, isPassDue)
 	r.scheduleStep(now, isPassDue)
 
 	r.reportBudgets(now, hasRisen)

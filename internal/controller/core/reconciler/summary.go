@@ -47,7 +47,7 @@ func (r *Reconciler) buildSummary(now unit.Instant) *wire.DepotSummary {
 		CapAmps:            int32(capAmps),
 		ExposureAmps:       int32(exposureAmps),
 		ChargerCount:       int32(len(r.chargers)),
-		ConfirmationAgeMs:  now.Sub(max(r.clock.GetConfirmedAt(), r.startedAt)).Milliseconds(),
+		ConfirmationAgeMs:  now.Sub(max(r.clock.GetStoreConfirmedAt(), r.startedAt)).Milliseconds(),
 		OverCapMs:          a.GetLongestExcess(now).Milliseconds(),
 		UnsecuredRuleCount: r.countUnsecuredHorizons(),
 		Offline:            r.summarizeOffline(now),

@@ -60,7 +60,8 @@ func (t *totals) addBudgets(update *wire.DepotUpdate) (hasBudget bool) {
 func (r *Reconciler) reportBudgets(now unit.Instant, hasRisen bool) {
 	t := &r.totals
 	// Without the store's clock, a new owner would count a silent charger as if none of its steps had passed.
-	if len(t.budgetIDs) == 0 || r.layout.Root == layout.NoCircuit || !r.clock.IsKnown() {
+	// A site's own phases are not the store's.
+	if len(t.budgetIDs) == 0 || r.layout.Root == layout.NoCircuit || !r.clock.IsKnown() || r.site.phases != nil {
 		return
 	}
 	hasJumped := r.clock.GetJumpSum() != t.reportedJumpSum

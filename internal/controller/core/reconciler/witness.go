@@ -11,6 +11,7 @@ func (r *Reconciler) AppendWitness(witnesses []*wire.EpochWitness, request *wire
 	if r.failure != nil || uint64(r.epoch) >= gap.GetGenerationRevision() {
 		return witnesses
 	}
+	r.endLocalPhases()
 	witness := &wire.EpochWitness{
 		DepotId: r.depotID, Epoch: uint64(r.epoch), EditRevision: uint64(r.authority.GetEditRevision()),
 		GenerationRevision: gap.GenerationRevision, LostCaps: r.findLostCaps(gap.RecoveredRevision),

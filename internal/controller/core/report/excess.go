@@ -272,7 +272,7 @@ func (h *History) measureOpenExcesses(d *Depot, now unit.Instant) (dueAt unit.In
 // dateExcesses ends or splits each excess that changed before the latest confirmation was
 // requested. All changes up to that confirmation must have been checked.
 func (h *History) dateExcesses(d *Depot) {
-	storeTime, confirmedAt := h.observedUntil, d.Clock.GetConfirmedAt()
+	storeTime, confirmedAt := h.observedUntil, d.Clock.GetStoreConfirmedAt()
 	clear(h.unchecked.puts)
 	h.unchecked = uncheckedChanges{storeTime: storeTime, since: confirmedAt, puts: h.unchecked.puts[:0]}
 	for _, e := range h.open {

@@ -80,7 +80,7 @@ func (h *History) ObserveConfirmation(d *Depot, storeTime unit.StoreTime, pendin
 	}
 	if h.interruption != wire.CapGap_CAUSE_UNSPECIFIED {
 		h.observedFrom, h.observedUntil, h.gapCause, h.interruption = storeTime, storeTime, h.interruption, wire.CapGap_CAUSE_UNSPECIFIED
-		h.unchecked = uncheckedChanges{storeTime: storeTime, since: d.Clock.GetConfirmedAt(), includesAll: true}
+		h.unchecked = uncheckedChanges{storeTime: storeTime, since: d.Clock.GetStoreConfirmedAt(), includesAll: true}
 		h.rise.reportedAmps, h.judgedUntil = 0, storeTime
 	}
 	heartbeatPeriod := unit.StoreTime(caphistory.HeartbeatPeriod.Microseconds())

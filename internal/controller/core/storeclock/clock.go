@@ -27,23 +27,28 @@ type Clock struct {
 	jumpSumMicros, firstJumpSumMicros, backSumMicros int64
 	// stallSum is at least the time that the owner's clock has not counted.
 	stallSum time.Duration
+	// These two are unit.DistantPast except at a site; see site.go.
+	localAt, ownAnchorsUntil unit.Instant
 }
 
 // clockResolution is the error that rounding adds to a difference of two store times.
 const clockResolution = 2 * time.Microsecond
 
+// driftDivisor gives the most by which the two clocks differ. The owner's may be off by 1%, and the store's slewed by another 0.05%.
+const driftDivisor = 94
+
 // New returns a clock without a confirmation, for an epoch that starts at reading.
 func New(reading *wire.ClockReading) *Clock {
 	return &Clock{
-		confirmedAt: unit.DistantPast, passedTime: unit.StoreTime(reading.GetUnixMicros()),
+		confirmedAt: unit.DistantPast, localAt: unit.DistantPast, ownAnchorsUntil: unit.DistantPast, passedTime: unit.StoreTime(reading.GetUnixMicros()),
 		correctionCount: reading.GetCorrectionCount(), jumpSumMicros: reading.GetJumpSumMicros(), firstJumpSumMicros: reading.GetJumpSumMicros(),
 		backSumMicros: reading.GetBackSumMicros(),
 	}
 }
 
-// GetConfirmedAt returns when the latest successful confirmation was requested.
+// GetConfirmedAt returns when the latest successful confirmation was requested, or the latest local one of a site.
 func (c *Clock) GetConfirmedAt() unit.Instant {
-	return c.confirmedAt
+	return max(c.confirmedAt, c.localAt)
 }
 
 // IsKnown reports whether any confirmation has succeeded.
@@ -58,7 +63,7 @@ func (c *Clock) GetPassedTime() unit.StoreTime {
 
 // GetStoreTime returns an upper bound of the store's clock at an instant, if the two clocks run alike.
 func (c *Clock) GetStoreTime(instant unit.Instant) unit.StoreTime {
-	return c.storeTime.Add(instant.Sub(c.confirmedAt))
+	return c.GetNominalStoreTime(instant).Add(c.getDriftMargin())
 }
 
 // GetUncertainty returns the most by which GetStoreTime is ahead.
@@ -90,14 +95,14 @@ func (c *Clock) GetEarliest(storeTime unit.StoreTime) unit.Instant {
 	if !c.IsKnown() {
 		return unit.DistantPast
 	}
-	return c.confirmedAt.Add(storeTime.Sub(c.storeTime))
+	return c.confirmedAt.Add(storeTime.Sub(c.storeTime) - c.getDriftMargin())
 }
 
 // GetTimeUntil returns a lower bound of the true time from a confirmed instant
 // until the store's clock shows storeTime. The owner's clock may be 1% fast.
 func (c *Clock) GetTimeUntil(from unit.Instant, storeTime unit.StoreTime) time.Duration {
-	elapsed := c.confirmedAt.Sub(from)
-	return elapsed - elapsed/100 + storeTime.Sub(c.storeTime)
+	elapsed := c.GetConfirmedAt().Sub(from)
+	return elapsed - elapsed/100 + storeTime.Sub(c.GetStoreTime(c.GetConfirmedAt()))
 }
 
 // GetJumpSum returns the sum of the forward corrections of the store's clock in this epoch.
@@ -122,10 +127,10 @@ func (c *Clock) GetSkewSum() time.Duration {
 }
 
 // getMaxAdvance returns the most that the store's clock has run since storeTime by now,
-// unless the owner's clock is over 1% slow. The store's may be slewed by another 0.05%.
+// unless the owner's clock is over 1% slow.
 func (c *Clock) getMaxAdvance(now unit.Instant) time.Duration {
 	elapsed := now.Sub(c.confirmedAt)
-	return elapsed + elapsed/94 + clockResolution
+	return elapsed + elapsed/driftDivisor + clockResolution
 }
 
 // measureStall returns an upper bound of the stall of the owner's clock since the latest

@@ -52,7 +52,7 @@ func (s *Session) mayRiskGuard(now time.Time) bool {
 	if g.guardStorageRequest == 0 {
 		g.isGuardUnconfirmed, g.guardMarkedAt = true, now
 	}
-	return s.awaitStorage(now, &g.guardStorageRequest)
+	return s.awaitStorage(now, &g.guardStorageRequest) || g.highest.Ocpp.IsDelegated
 }
 
 // awaitsGuardStorage holds back a grant that the guard must precede. An owner

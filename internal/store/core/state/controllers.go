@@ -20,6 +20,8 @@ type controller struct {
 	id         ControllerID
 	address    string
 	isDraining bool
+	// site is nil except for a site node; see sites.go.
+	site *wire.Site
 }
 
 func (c *controller) getName() string {
@@ -43,8 +45,12 @@ func (s *State) IsRegistered(id ControllerID) bool {
 	return s.findController(id) != nil
 }
 
-// ListControllers returns the registered controllers in name order. It is read-only.
+// ListControllers returns the registered controllers in name order, without the site nodes. It is read-only.
 func (s *State) ListControllers() []*wire.ControllerEntry {
+	return slices.DeleteFunc(s.encodeControllers(), func(entry *wire.ControllerEntry) bool { return entry.Site != nil })
+}
+
+func (s *State) encodeControllers() []*wire.ControllerEntry {
 	var entries []*wire.ControllerEntry
 	for _, controller := range getSortedValues(s.controllers) {
 		entries = append(entries, &wire.ControllerEntry{
@@ -52,12 +58,16 @@ func (s *State) ListControllers() []*wire.ControllerEntry {
 			Incarnation: controller.id.Incarnation,
 			Address:     controller.address,
 			Draining:    controller.isDraining,
+			Site:        controller.site,
 		})
 	}
 	return entries
 }
 
 func (s *State) applyControllerCommand(command *wire.ControllerCommand) {
+	if s.applySiteCommand(command) {
+		return
+	}
 	id := ControllerID{command.Name, command.Incarnation}
 	registered := s.findController(id)
 	isRegistration := command.Action == wire.ControllerCommand_ACTION_REGISTER
@@ -156,7 +166,7 @@ type assignmentPlan struct {
 // draining controller is eligible only if all controllers are draining.
 func (s *State) newAssignmentPlan() *assignmentPlan {
 	plan := &assignmentPlan{state: s, owners: map[*depot]*controller{}}
-	eligible := getSortedValues(s.controllers)
+	eligible := slices.DeleteFunc(getSortedValues(s.controllers), (*controller).isSite)
 	if slices.ContainsFunc(eligible, func(c *controller) bool { return !c.isDraining }) {
 		eligible = slices.DeleteFunc(eligible, func(c *controller) bool { return c.isDraining })
 	}
@@ -164,9 +174,12 @@ func (s *State) newAssignmentPlan() *assignmentPlan {
 		plan.loads = append(plan.loads, &controllerLoad{controller: controller})
 	}
 	for _, depot := range s.sortedDepots {
-		if index := slices.Index(eligible, depot.owner); index >= 0 {
+		switch index := slices.Index(eligible, depot.owner); {
+		case depot.delegation != nil:
+			plan.owners[depot] = depot.owner
+		case index >= 0:
 			plan.assignDepot(depot, plan.loads[index])
-		} else {
+		default:
 			plan.unowned = append(plan.unowned, depot)
 		}
 	}

@@ -37,6 +37,8 @@ type depot struct {
 	epoch       uint64
 	revision    uint64
 	writeNumber uint64
+	// delegation is nil unless one is open. It is replaced, never modified.
+	delegation *wire.Delegation
 	// These four are as in a wire.Assignment. The slices are replaced, never modified.
 	editRevision           uint64
 	sumCeilings            []int32
@@ -60,6 +62,7 @@ type record struct {
 	isResponsive, isConfigured, isEstimate               bool
 	sessionEnergyWh                                      int64
 	binding                                              bindingSpan
+	isDelegated, hasUnknownSteps                         bool
 	isOverdrawing, isStopped                             bool
 	usageAmps, suspectedAmps                             int32
 	pausedUntilUnixMicros, pacedUntilUnixMicros          int64
@@ -90,6 +93,8 @@ func decodeRecord(encoded *wire.ChargerRecord) record {
 		stepDelayMillis:       encoded.StepDelayMs,
 		isOverdrawing:         encoded.IsOverdrawing,
 		isStopped:             encoded.IsStopped,
+		isDelegated:           encoded.IsDelegated,
+		hasUnknownSteps:       encoded.HasUnknownSteps,
 		usageAmps:             encoded.UsageAmps,
 		suspectedAmps:         encoded.SuspectedAmps,
 		pausedUntilUnixMicros: encoded.PausedUntilUnixMicros,
@@ -111,6 +116,7 @@ func (d *depot) encodeRecord(index int, encoded *wire.ChargerRecord) {
 	encoded.IsConfigured, encoded.HoldMs, encoded.StepCeilings = record.isConfigured, record.holdMillis, record.steps.encode()
 	encoded.StepDelayMs, encoded.IsEstimate, encoded.PacedUntilUnixMicros = record.stepDelayMillis, record.isEstimate, record.pacedUntilUnixMicros
 	encoded.IsOverdrawing, encoded.UsageAmps, encoded.PausedUntilUnixMicros = record.isOverdrawing, record.usageAmps, record.pausedUntilUnixMicros
+	encoded.IsDelegated, encoded.HasUnknownSteps = record.isDelegated, record.hasUnknownSteps
 	encoded.IsStopped, encoded.SuspectedAmps = record.isStopped, record.suspectedAmps
 	encoded.RaisesRefilledUnixMicros, encoded.UnreachableSinceUnixMicros = record.raisesRefilledUnixMicros, record.unreachableSinceUnixMicros
 }
@@ -161,7 +167,7 @@ func (d *depot) newUpdate() *wire.DepotUpdate {
 // acceptsWrite implements the store's side of S7 and S12. A write is accepted or
 // ignored as a whole, because its owner acts on all of it once it is committed.
 func (d *depot) acceptsWrite(write *wire.DepotWrite) bool {
-	if d.owner == nil || write.Epoch != d.epoch || write.Number <= d.writeNumber {
+	if d.owner == nil || write.Epoch != d.epoch || write.Number <= d.writeNumber || d.owner.isSite() && !d.isValidSiteWrite(write) {
 		return false
 	}
 	// The records' indexes belong to one layout. A write of cluster version 1 names only its epoch.
@@ -176,6 +182,10 @@ func (d *depot) acceptsWrite(write *wire.DepotWrite) bool {
 
 func (s *State) applyDepotWrite(write *wire.DepotWrite) {
 	target := s.depots[write.DepotId]
+	if write.EndsEpoch && target != nil && target.delegation != nil {
+		s.applySiteClosure(target, write)
+		return
+	}
 	if write.EndsEpoch && target != nil && target.owner != nil && write.Epoch == target.epoch {
 		s.revision++
 		s.startEpoch(target, target.owner)
@@ -189,6 +199,9 @@ func (s *State) applyDepotWrite(write *wire.DepotWrite) {
 		if !s.isReplaying(migrate.NoStepFreeCeilings) {
 			target.stepFreeSumCeilings = write.StepFreeSumCeilings
 		}
+	}
+	if target.owner.isSite() {
+		s.boundSiteReport(target, write.BudgetReport)
 	}
 	s.applyBudgetReport(target, write.BudgetReport)
 	target.expireReadings(write)
@@ -240,8 +253,11 @@ func (s *State) startEpoch(depot *depot, owner *controller) {
 
 // setOwner returns the owner's update, which lacks completeCatchUpUpdate, or nil without an owner.
 func (s *State) setOwner(depot *depot, owner *controller) *wire.DepotUpdate {
-	if depot.owner != owner {
+	if owner = s.admitOwner(depot, owner); depot.owner != owner {
 		s.revokeDepot(depot)
+	}
+	if owner == nil && depot.delegation != nil {
+		s.requestClosure(depot)
 	}
 	depot.owner, depot.epoch, depot.revision, depot.writeNumber = owner, s.revision, s.revision, 0
 	depot.latestRuleUpdate = nil
@@ -267,7 +283,7 @@ func (s *State) publishEdit(depot *depot, owner *controller) {
 		return
 	}
 	depot.editRevision = s.revision
-	if owner == nil || owner != depot.owner {
+	if owner = s.reviewSiteOwner(depot, owner); owner == nil || owner != depot.owner {
 		s.startEpoch(depot, owner)
 		return
 	}

@@ -229,6 +229,9 @@ func (s *State) fillSlots(rebuild depotRebuild, movable map[string]movableRecord
 		}
 	}
 	hasAddedCurrent, previousBaseLoadAmps := target.moveSumCeilings(records, s.clock.unixMicros), target.depot.loads.baseLoadAmps
+	if d := target.depot; d.delegation != nil && d.summary != nil && d.summary.timeZone != target.config.GetTimeZone() {
+		s.renewSiteBudgets(d)
+	}
 	target.saveLayout()
 	target.depot.setRecords(records)
 	if (hasAddedCurrent || target.depot.loads.baseLoadAmps > previousBaseLoadAmps) && !s.isReplaying(migrate.FirstDivision) {
@@ -273,6 +276,10 @@ func (s *State) isolateCharger(write *wire.Write, chargerID string) *wire.WriteR
 	if refusal == nil && !target.slots[index].isDraining && !target.depot.getBinding(index).isPlanned(target.slots[index].charger) {
 		refusal = refuse(wire.Refusal_CODE_CONFLICT, "charger_id", chargerID,
 			"is not draining; remove, move or retire the charger first")
+	}
+	if refusal == nil && target.depot.records[index].isDelegated {
+		refusal = refuse(wire.Refusal_CODE_CONFLICT, "charger_id", chargerID,
+			"may still get grants from the site node of depot %s, which has not heard of the drain; wait for its link, or attest that it is off", target.depot.id)
 	}
 	if refusal != nil || write.DryRun {
 		return &wire.WriteResult{Refusal: refusal}

@@ -14,7 +14,9 @@ func (s *State) waitsForHomeSlot(isForeign bool) bool {
 
 func (s *State) newForeignRecord(home record) record {
 	home.targetAmps, home.demandMinAmps, home.demandMaxAmps, home.isStopped = 0, 0, 0, false
-	home.binding = bindingSpan{}
+	if home.binding = (bindingSpan{}); home.isDelegated {
+		home.voidExpiry()
+	}
 	// The home depot's owner may yet find that a clock jump has delayed the steps, and the copy would not follow.
 	if !s.isReplaying(migrate.UnloweredForeignRecords) {
 		home.stepDelayMillis = math.MaxUint32

@@ -22,7 +22,7 @@ const (
 //     one revision per microsecond, so that exceeds every lost one. It must not
 //     jump further, or the next restore would reuse this generation's epochs.
 //   - The audit number jumps likewise, so an export that resumes after a lost entry skips no later one.
-//   - All controllers are unregistered and all epochs end.
+//   - All controllers are unregistered and all epochs end. A depot with a site node gets no owner until that has stopped.
 //   - Every charger's limit ceiling rises to its max_amps, and its fallback
 //     ceiling to the highest that its config allows. A draining charger has two configs, and both count.
 //   - The state is unconfirmed until adminToken, which must be new, confirms it.
@@ -81,6 +81,7 @@ func (s *State) startGeneration(completeUnixMicros, unixMicros int64, adminToken
 	s.revision = uint64(unixMicros)
 	clear(s.controllers)
 	s.assumeLostGeneration()
+	s.assumeLostDelegations()
 	for _, depot := range s.sortedDepots {
 		depot.areSumCeilingsOutdated = true
 		s.startEpoch(depot, nil)

@@ -119,7 +119,7 @@ func isRemovalWithoutTarget(write *wire.Write, refusal *wire.Refusal) bool {
 	switch write.Change.(type) {
 	case *wire.Write_Rules, *wire.Write_Planning, *wire.Write_Topology, *wire.Write_ReinstateKeyId, *wire.Write_Passwords:
 		return refusal.Code == wire.Refusal_CODE_NOT_FOUND
-	case *wire.Write_IsolateChargerId, *wire.Write_ResetChargerId, *wire.Write_RetireChargerId:
+	case *wire.Write_IsolateChargerId, *wire.Write_ResetChargerId, *wire.Write_RetireChargerId, *wire.Write_CloseSiteDepotId:
 		return refusal.Code == wire.Refusal_CODE_NOT_FOUND || refusal.Code == wire.Refusal_CODE_CONFLICT
 	}
 	return false

@@ -178,6 +178,7 @@ func (l *depotLayout) buildAssignment() *wire.Assignment {
 			Circuits:       config.GetCircuits(),
 		},
 		Records:                l.depot.encodeRecords(),
+		IsDelegated:            l.depot.delegation != nil,
 		EditRevision:           l.depot.editRevision,
 		SumCeilings:            l.depot.sumCeilings,
 		AreSumCeilingsOutdated: l.depot.areSumCeilingsOutdated,
@@ -202,6 +203,9 @@ type configSummary struct {
 	labels       map[string]string
 	circuitIDs   packed.Map
 	voltage      int32
+	// ratingAmps is that of the root circuit.
+	ratingAmps int32
+	hasSite    bool
 }
 
 // summarizeConfig returns nil for a nil config.
@@ -209,8 +213,11 @@ func summarizeConfig(config *wire.Depot) *configSummary {
 	if config == nil {
 		return nil
 	}
-	summary := &configSummary{id: config.Id, timeZone: config.TimeZone, labels: config.Labels, voltage: config.ResolveVoltage()}
+	summary := &configSummary{id: config.Id, timeZone: config.TimeZone, labels: config.Labels, voltage: config.ResolveVoltage(), hasSite: config.HasSite}
 	for _, circuit := range config.Circuits {
+		if circuit.Parent == "" {
+			summary.ratingAmps = circuit.RatingAmps
+		}
 		summary.circuitIDs.Put(circuit.Id, "")
 	}
 	return summary

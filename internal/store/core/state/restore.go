@@ -105,7 +105,7 @@ func restore(snapshot *wire.Snapshot, loadRules func() (ruleset.Set, error)) (_ 
 	s.clock.mergeOffsets(snapshot.ZoneOffsets, false)
 	for _, entry := range snapshot.Controllers {
 		s.controllers[entry.Name] = &controller{
-			id: ControllerID{entry.Name, entry.Incarnation}, address: entry.Address, isDraining: entry.Draining,
+			id: ControllerID{entry.Name, entry.Incarnation}, address: entry.Address, isDraining: entry.Draining, site: entry.Site,
 		}
 	}
 	s.depotWork = snapshot.DepotWork.GetChangeCounts()
@@ -135,7 +135,7 @@ func restore(snapshot *wire.Snapshot, loadRules func() (ruleset.Set, error)) (_ 
 func (s *State) restoreDepot(stored *wire.StoredDepot) {
 	depot := &depot{id: stored.Id}
 	s.configureDepot(depot, stored.Config, nil)
-	depot.owner = s.controllers[stored.Owner]
+	depot.owner, depot.delegation = s.controllers[stored.Owner], stored.Delegation
 	depot.epoch, depot.revision, depot.writeNumber = stored.Epoch, stored.Revision, stored.WriteNumber
 	depot.editRevision, depot.sumCeilings, depot.areSumCeilingsOutdated = stored.EditRevision, stored.SumCeilings, stored.AreSumCeilingsOutdated
 	depot.stepFreeSumCeilings = stored.StepFreeSumCeilings

@@ -64,7 +64,7 @@ func (s *State) TakeSnapshot() *Snapshot {
 			RemovedBindings:           getSortedValues(s.removedBindings),
 			Version4Billing:           s.version4Billing,
 			RemovedElements:           s.removed,
-			Controllers:               s.ListControllers(),
+			Controllers:               s.encodeControllers(),
 			Nodes:                     s.ListExpectedNodes(),
 			Clock:                     s.clock.replicated,
 			ClockJumpSumMicros:        s.clockJumps.sumMicros,
@@ -150,7 +150,7 @@ func (d *depot) appendStoredDepot(data []byte) []byte {
 	data = appendMessage(data, &wire.StoredDepot{
 		Id: d.id, Owner: d.owner.getName(), Epoch: d.epoch, Revision: d.revision, WriteNumber: d.writeNumber,
 		EditRevision: d.editRevision, SumCeilings: d.sumCeilings, AreSumCeilingsOutdated: d.areSumCeilingsOutdated, StepFreeSumCeilings: d.stepFreeSumCeilings,
-		Demand: d.demand, Readings: d.readings,
+		Demand: d.demand, Readings: d.readings, Delegation: d.delegation,
 	})
 	data = append(data, d.layout...)
 	encoded := &wire.ChargerRecord{}

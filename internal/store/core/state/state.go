@@ -177,7 +177,7 @@ func (s *State) GetCounts() Counts {
 		DepotCount:      len(s.depots),
 		ChargerCount:    s.chargers.configuredCount,
 		RuleCount:       s.rules.GetLength(),
-		ControllerCount: len(s.controllers),
+		ControllerCount: len(s.ListControllers()),
 	}
 }
 

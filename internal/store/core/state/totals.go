@@ -154,7 +154,9 @@ func (s *State) buildTotal(rule *wire.Rule, previous *total, depots []*depot) *t
 		old := previous.findBudget(depot.id)
 		isActive := s.clock.isActive(schedule, s.getUTCOffset(depot))
 		budget := &wire.Budget{DepotId: depot.id}
-		if old != nil && s.continuesBudget(old, isActive, schedule == previous.rule.GetSchedule()) {
+		// A site that has not heard of a new schedule ends its budget by the old one (D9).
+		hasSameSchedule := old != nil && schedule == previous.rule.GetSchedule()
+		if old != nil && s.continuesBudget(old, isActive, hasSameSchedule) && (hasSameSchedule || depot.delegation == nil) {
 			budget = old.CloneVT()
 			if !old.IsScheduled && !isActive { // Its owner has yet to report on the start.
 				budget.Version, budget.HeldFromUnixMicros = 0, never

@@ -57,6 +57,8 @@ func (s *State) applyWrite(write *wire.Write, caller *wire.Token) *wire.WriteRes
 		return s.resetCharger(write, change.ResetChargerId)
 	case *wire.Write_IsolateChargerId:
 		return s.isolateCharger(write, change.IsolateChargerId)
+	case *wire.Write_CloseSiteDepotId:
+		return s.closeSite(write, change.CloseSiteDepotId)
 	case *wire.Write_ConfirmRecovery:
 		return s.confirmRecovery(write, caller)
 	case *wire.Write_AttestDepots:

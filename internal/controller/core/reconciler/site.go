@@ -1,0 +1,100 @@
+package reconciler
+
+import (
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+)
+
+const (
+	// OfflineDelay is the time without a confirmation after which a site's offline limits are caps (D4).
+	OfflineDelay = 10 * time.Second
+	// offlineRulePrefix starts the ids of those caps. No valid rule id has it.
+	offlineRulePrefix = "offline limit of "
+)
+
+// siteState is what a site adds to the reconciler. It outlasts an edit.
+type siteState struct {
+	// isOffline is set from OfflineDelay until the store has confirmed every anchor that was used meanwhile.
+	isOffline bool
+	// offlineRuleIDs has the caps that the policy has for it.
+	offlineRuleIDs []string
+	// phases is nil while the store starts and ends the scheduled rules.
+	phases *localPhases
+}
+
+// useConfiguredFallbacks adapts a site's layout. It needs no shares of the offline limits, since it goes on granting without the store.
+func useConfiguredFallbacks(depot *layout.Layout) {
+	for index := range depot.Chargers {
+		depot.Chargers[index].HasDynamicFallback = false
+	}
+}
+
+// advanceSite does for a site what the store's confirmations and activations do for any other owner. It begins each Step.
+func (r *Reconciler) advanceSite(now unit.Instant) {
+	if !r.authority.IsSite() || !r.clock.IsKnown() {
+		return
+	}
+	s, confirmedAt := &r.site, r.clock.GetStoreConfirmedAt()
+	r.clock.ConfirmLocally(now)
+	age, isBinding := now.Sub(confirmedAt), r.authority.HasBindingOfflineLimit()
+	if age > maxConfirmationAge {
+		r.switchRulesLocally(now)
+	}
+	// A lease from an unconfirmed anchor was fitted beside the others as they were, so those may rise only once it is confirmed.
+	s.isOffline = isBinding && (age >= OfflineDelay || s.isOffline && r.clock.GetAnchorCutoff() > confirmedAt)
+	r.shared.NeedsConfirmation = r.shared.NeedsConfirmation || s.isOffline && age < OfflineDelay
+	if r.authority.SetOffline(s.isOffline); s.isOffline != (s.offlineRuleIDs != nil) {
+		r.switchOfflineCaps()
+	}
+	if age >= OfflineDelay || !isBinding {
+		r.clock.AllowOwnAnchors()
+		r.serveUnanchored()
+	}
+}
+
+// switchOfflineCaps adds the offline limits to the policy, or removes them. They are operator rules, so that no vehicle is paused to enforce them sooner (P8).
+func (r *Reconciler) switchOfflineCaps() {
+	s := &r.site
+	deletedIDs := s.offlineRuleIDs
+	var caps []*wire.Rule
+	s.offlineRuleIDs = nil
+	for circuit, config := range r.layout.Circuits {
+		if amps := r.layout.GetHighestPhase(r.layout.OfflineLimits, circuit); deletedIDs == nil && amps < config.RatingAmps {
+			id := offlineRulePrefix + config.ID
+			caps = append(caps, &wire.Rule{Id: id, Tier: string(rules.TierOperator), Scope: &wire.Scope{Depot: r.depotID, Circuit: config.ID}, MaxAmps: new(int32(amps))})
+			s.offlineRuleIDs = append(s.offlineRuleIDs, id)
+		}
+	}
+	r.policy.Apply(caps, deletedIDs)
+	r.handleLocalRuleChange()
+}
+
+func (r *Reconciler) handleLocalRuleChange() {
+	r.needsAllocation, r.schedule.isStale, r.charging.isOutdated = true, true, true
+}
+
+// restoreStoredRules precedes each update, which describes a change of the rules as the store has them. The next Step alters them again if need be.
+func (r *Reconciler) restoreStoredRules() {
+	if r.site.offlineRuleIDs != nil {
+		r.switchOfflineCaps()
+	}
+	r.endLocalPhases()
+}
+
+// commitLocally follows the grants of a site's Step, and serves the chargers that have waited for their ceilings.
+func (r *Reconciler) commitLocally(now unit.Instant, isPassDue bool) {
+	if !r.authority.IsSite() || r.schedule.plan == nil {
+		return
+	}
+	if r.authority.CommitLocally(now, &r.dirty); len(r.dirty.Indexes) == 0 {
+		return
+	}
+	r.serveChargers(now, isPassDue)
+	if r.authority.CommitLocally(now, &r.dirty); len(r.dirty.Indexes) > 0 {
+		r.scanAt = min(r.scanAt, now.Add(time.Millisecond))
+	}
+}

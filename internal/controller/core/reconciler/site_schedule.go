@@ -1,0 +1,118 @@
+package reconciler
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/schedule"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+)
+
+const (
+	// localSwitchPeriod is far below the time for which a horizon outlives its start.
+	localSwitchPeriod = 500 * time.Millisecond
+	// maxActivationDelay is how long after its end by the store's clock a rule is usually still active.
+	maxActivationDelay = 5 * time.Second
+)
+
+// localPhases starts and ends the scheduled rules while a site does not hear from the store (D10).
+// Meanwhile the policy and the schedule have the wide rules as the depot's own.
+type localPhases struct {
+	// These two are as the store has sent them.
+	storedRules     []*wire.Rule
+	storedScheduled schedule.Rules
+
+	timed    []*wire.Rule
+	switchAt unit.Instant
+}
+
+// getScheduleTime returns the time by which horizons become near and pass.
+func (r *Reconciler) getScheduleTime() unit.StoreTime {
+	if r.site.phases != nil {
+		return r.clock.GetStoreTime(r.clock.GetConfirmedAt())
+	}
+	return r.clock.GetPassedTime()
+}
+
+func (r *Reconciler) startLocalPhases() {
+	p := &localPhases{storedScheduled: r.schedule.rules, switchAt: unit.DistantPast}
+	var active, scheduled []*wire.Rule
+	for _, id := range r.policy.ListOwnRuleIDs(func(rule *wire.Rule) bool { return !slices.Contains(r.site.offlineRuleIDs, rule.Id) }) {
+		p.storedRules = append(p.storedRules, r.policy.GetRule(id))
+	}
+	active, scheduled = r.selection.ListRules()
+	r.policy.SetWideRules(policy.WideSelection{})
+	r.policy.Apply(active, nil)
+	scheduled = slices.AppendSeq(scheduled, r.schedule.rules.WithWideRules(policy.WideSelection{}).Iterate())
+	r.schedule.rules = schedule.NewRules(scheduled, policy.WideSelection{})
+
+	// A rule that is active only because the store's clocks disagree stays so, since nobody knows when it ends (S18).
+	confirmedTime := r.clock.GetNominalStoreTime(r.clock.GetStoreConfirmedAt())
+	for _, rule := range slices.Concat(p.storedRules, active) {
+		if (rule.EndUnixMicros != nil || rule.Daily != nil) && r.mayBeActive(rule, confirmedTime.Add(-maxActivationDelay), r.getLatestTime()) {
+			p.timed = append(p.timed, rule)
+		}
+	}
+	p.timed = append(p.timed, slices.DeleteFunc(scheduled, func(rule *wire.Rule) bool { return r.policy.GetRule(rule.Id) != nil })...)
+	r.site.phases = p
+	r.history.Interrupt(wire.CapGap_CAUSE_NO_STORE)
+	r.handleLocalRuleChange()
+}
+
+func (r *Reconciler) getLatestTime() unit.StoreTime {
+	return r.clock.GetStoreTime(r.clock.GetConfirmedAt())
+}
+
+// switchRulesLocally makes each rule active that may be so by the store's clock. So a cap starts up to 1% early, and ends up to 1% late.
+func (r *Reconciler) switchRulesLocally(now unit.Instant) {
+	if r.site.phases == nil {
+		r.startLocalPhases()
+	}
+	p := r.site.phases
+	if now < p.switchAt {
+		return
+	}
+	p.switchAt = now.Add(localSwitchPeriod)
+	var update wire.DepotUpdate
+	var endedIDs []string
+	for _, rule := range p.timed {
+		switch isActive := r.mayBeActive(rule, r.clock.GetPassedTime(), r.getLatestTime()); {
+		case isActive == (r.policy.GetRule(rule.Id) != nil):
+		case isActive:
+			update.PutRules = append(update.PutRules, rule)
+		default:
+			update.ScheduledRules, endedIDs = append(update.ScheduledRules, rule), append(endedIDs, rule.Id)
+		}
+	}
+	if len(update.PutRules)+len(endedIDs) > 0 {
+		r.schedule.rules.Apply(&update)
+		r.policy.Apply(update.PutRules, endedIDs)
+		r.handleLocalRuleChange()
+	}
+}
+
+// mayBeActive reports whether the rule is active at any time from one store time until another.
+func (r *Reconciler) mayBeActive(rule *wire.Rule, from, until unit.StoreTime) bool {
+	location := r.schedule.calendar.Location
+	if location == nil && rule.Daily != nil {
+		return true
+	}
+	location = cmp.Or(location, time.UTC)
+	start, exists := wire.FindNextStart(rule, from.ToTime(), location)
+	return exists && !start.After(until.ToTime()) || rule.GetSchedule().IsActiveAt(from.ToTime(), location)
+}
+
+// endLocalPhases returns to the rules as the store has sent them.
+func (r *Reconciler) endLocalPhases() {
+	p := r.site.phases
+	if p == nil {
+		return
+	}
+	r.policy.Apply(p.storedRules, r.policy.ListOwnRuleIDs(func(rule *wire.Rule) bool { return !slices.Contains(r.site.offlineRuleIDs, rule.Id) }))
+	r.policy.SetWideRules(r.selection)
+	r.schedule.rules, r.site.phases = p.storedScheduled, nil
+	r.handleLocalRuleChange()
+}
