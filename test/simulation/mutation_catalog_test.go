@@ -132,7 +132,7 @@ var mutations = []mutation{
 		{depotFile, " || write.Number <= d.writeNumber", ""},
 	}},
 	{"S7 lease outlasts the stored hold", []edit{
-		{grantFile, "return heldUntil <=", "return true || heldUntil <="},
+		{grantFile, "return (heldUntil <=", "return (true || heldUntil <="},
 	}},
 	{"S7 stored hold ends early", []edit{
 		{recordFile, "now.Add(time.Duration(stored.HoldMs) * time.Millisecond)", "now.Add(time.Duration(stored.HoldMs) * time.Millisecond / 2)"},

@@ -32,7 +32,7 @@ var evidenceMutations = []directedMutation{
 		{ownerRecordFile, "\tc.goal = goal\n", "\tif c.goal = goal; !goal.IsResponsive { c.setSuspectedDraw(now, 0) }\n"},
 	}}},
 	{selectEvidence("silence after a first sample"), mutation{"P1 status loses a suspected draw in a takeover", []edit{
-		{ownerRecordFile, ", decodeSuspectedAmps(stored)}", ", 0}"},
+		{ownerRecordFile, ", decodeSuspectedAmps(stored),", ", 0,"},
 	}}},
 	{selectEvidence("silence after a first sample"), mutation{"P1 status lets any earlier limit explain a sample", []edit{
 		{nativeSamplesFile, "const rampDuration = 3 * time.Second", "const rampDuration = time.Hour"},

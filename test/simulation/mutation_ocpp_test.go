@@ -18,7 +18,7 @@ const (
 // ocppMutations remove the rules of docs/ocpp.md. They run on schedules with OCPP chargers.
 var ocppMutations = []mutation{
 	{"O1 grant goes to a connection whose anchor is not confirmed", []edit{
-		{ocppGrantsFile, "\tfrom := o.anchors.confirm(o.depot.Clock.GetConfirmedAt())\n\tisUsable", "\tfrom := o.anchors.newest\n\tisUsable"},
+		{ocppGrantsFile, "\tfrom := o.anchors.confirm(o.depot.Clock.GetAnchorCutoff())\n\tisUsable", "\tfrom := o.anchors.newest\n\tisUsable"},
 		removeAssertions,
 	}},
 	{"O2 rejection acknowledges", []edit{
@@ -68,7 +68,7 @@ var ocppMutations = []mutation{
 		{ocppTrustFile, "return o.deviceState.ConnectorCount > model.Connectors", "return o.status.GetOcpp().GetConnectorCount() > model.Connectors"},
 	}},
 	{"O9 a boot is accepted before the store has its firmware", []edit{
-		{ocppTrustFile, " && o.Authority.IsDeviceStateStored()", ""},
+		{ocppTrustFile, " && (isStored ||", " && (true ||"},
 	}},
 	{"O9 a new guard restores trust after a loss of profiles", []edit{
 		{ocppProfilesFile, "o.Authority.RecordOverdraw(now, 0)\n\to.requireSetup", "o.requireSetup"},

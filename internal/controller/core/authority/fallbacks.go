@@ -86,7 +86,7 @@ func (c *Charger) SetKnownFallback(amps unit.Amps, isKnown bool) {
 		c.adoptFallback(min(amps, s.shareAmps))
 	}
 	// Under an exceeded limit the predecessor may have sent a cut whose reply was lost, and repeating the known fallback would undo that.
-	if c.config.HasDynamicFallback && !c.keepsWholeLimit() && !c.authority.isUnconfirmed && s.keptAmps > c.getOfflineHeadroom() {
+	if c.isBelowOfflineLimit() && !c.keepsWholeLimit() && !c.authority.isUnconfirmed && s.keptAmps > c.getOfflineHeadroom() {
 		s.keptAmps = 0
 	}
 }
@@ -98,24 +98,33 @@ func (c *Charger) followReleasedSteps() {
 	}
 }
 
+// isBelowOfflineLimit reports whether S19 applies. A site grants only the configured fallbacks, but may inherit higher ones.
+func (c *Charger) isBelowOfflineLimit() bool {
+	return c.config.HasDynamicFallback || c.authority.site != nil && c.authority.layout.OfflineLimits != nil
+}
+
 // keepsWholeLimit is true for an uncontrolled charger below an offline limit. It counts at its hardware
 // maximum there too, so it needs no share, and its fallback changes only in a profile that is written anyway.
 func (c *Charger) keepsWholeLimit() bool {
-	return c.config.HasDynamicFallback && c.config.OCPP != nil && c.config.OCPP.Trust == topology.TrustUncontrolled
+	return c.isBelowOfflineLimit() && c.config.OCPP != nil && c.config.OCPP.Trust == topology.TrustUncontrolled
 }
 
 // ClampFallback returns the highest fallback up to amps that the charger may be told now.
 func (c *Charger) ClampFallback(amps unit.Amps) unit.Amps {
 	s := &c.fallback
 	switch {
-	case !c.config.HasDynamicFallback:
+	case !c.isBelowOfflineLimit():
 		return min(amps, c.config.FallbackAmps)
 	case c.keepsWholeLimit() && c.authority.isUnconfirmed:
 		return min(amps, s.keptAmps)
 	case c.keepsWholeLimit():
 		return amps
 	}
-	if amps = min(amps, s.shareAmps); amps <= s.keptAmps {
+	shareAmps := s.shareAmps
+	if !c.config.HasDynamicFallback {
+		shareAmps = c.config.FallbackAmps
+	}
+	if amps = min(amps, shareAmps); amps <= s.keptAmps {
 		return c.RoundToMinimum(amps)
 	}
 	switch freeAmps := c.getOfflineHeadroom(); {
@@ -145,13 +154,13 @@ func (c *Charger) recordFallback(grantedAmps unit.Amps) (dropAmps unit.Amps) {
 	if c.KeepsLimit() {
 		amps = c.ClampFallback(grantedAmps)
 	}
-	if amps > c.fallback.keptAmps && c.config.HasDynamicFallback && !c.keepsWholeLimit() && amps > c.getOfflineHeadroom() {
+	if amps > c.fallback.keptAmps && c.isBelowOfflineLimit() && !c.keepsWholeLimit() && amps > c.getOfflineHeadroom() {
 		c.fail("fallback rises to %d A, where the offline limits leave %d A (S19)", amps, c.getOfflineHeadroom())
 	}
 	if amps != c.fallback.keptAmps || c.fallback.isInherited {
 		c.adoptFallback(amps)
 	}
-	if !c.config.HasDynamicFallback {
+	if !c.isBelowOfflineLimit() {
 		return 0
 	}
 	return grantedAmps - amps
