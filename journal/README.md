@@ -89,6 +89,7 @@ then; [docs/](../docs) describes it as it is.
 - [Decoding and serving REST requests](rest-api.md)
 - [Bounding the memory of an api node](api-memory.md)
 - [Ten times the fleet](scale-out.md)
+- [Where the time goes](time-accounting.md)
 - [Memory and disk over 30 minutes](soak.md)
 - [What the bug fixes since cd1c64c cost in speed](cost-of-fixes.md)
 - [What the redesigns since 935a1abd cost in speed](cost-of-redesigns.md)

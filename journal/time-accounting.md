@@ -2,3 +2,39 @@
 
 One machine cannot hold 600,000 chargers, so it leaves this question: with 50,000 changes/s on 16 machines of 8 cores,
 which stage takes the time of a change and of a takeover, and how far is each from what the hardware allows?
+
+## Method
+
+`peak --scale 10` ran [on separate machines](../docs/workloads.md#on-separate-machines): three stores, four controllers and nine edge machines, all virtual AMD EPYC, not selected
+for speed. An edge machine had an api node, a generator, six gateways and six simulators, the last two with `GOMAXPROCS=4`. Charger links and REST used loopback, with TLS. All other links crossed a tunnel
+in user space, with a round trip of 2 ms, whose CPU time counts in the machines' totals. Speeds differ between machines, and steal changes within seconds.
+
+- The stages of a change are `convergence_stages_ms` of the [verifier](../docs/history.md).
+- A machine's time is from `/proc/stat`, once a second. A process's time is divided by the stacks of a 10 s CPU profile: a system call on a socket and TLS count as sending, one on a file as disk.
+- **The limit of a change** is its network hops and one log write. There are five hops of 1 ms until a cut is in force: to the leader, to a follower and back, to the owner, and to the gateway. An increase needs
+  two more, and a log write took 1.4 ms. That is 6.4 ms for a cut and 8.4 ms for a change. On one machine it is about 0.6 ms: a write of 0.2 ms, and an estimated 0.05 ms for each of eight hops.
+- **The limit of the CPU** is 0.76 cores for 60,000 chargers on a Xeon: 13 µs for a frame out and in, 22 µs for a request, 200 µs for a log write, 4 µs for a change on each store, and the allocation.
+  The EPYC machines need 1.6 times that, so 12 cores for 600,000.
+- **The limit of connecting** is a [full handshake](tls-resumption.md) of 370 µs at both ends, on the edge machine's 8 cores.
+- **The limit of a takeover** is the 250 ms timeout, plus a fence and a grant for 150,000 chargers at 21 µs each on nine edge machines and three controllers: about 0.3 s.
+
+## Before the work on density
+
+The servers are those of e053406b. Both runs on 16 machines were verified whole, and neither exceeded a cap or lost a write.
+
+| Phase | Limit | Half; 90%; last. For changes: typical; slowest 1% | Where the time went | Why the last were last |
+|---|---|---|---|---|
+| A change, 60,000 chargers on 16 Xeon cores of one machine (seed 301001) | 0.6 ms; 0.76 cores | 4.1; 11.2 ms, with a p99 of 8.6; 5.4 cores | Typical: send 0.1, decide 2.4, release 1.3, deliver 0.3 ms. Cores: stores 1.7, gateways 1.5, api 1.1, controllers 1.1 | Decide grows to 7.2 ms |
+| Topology of 600,000 chargers | Not computed | 43 s; 37 s in the second run | The command itself computed for 24 s | One process |
+| Connecting (seed 301101) | 6.2 s | 38.9; 44.9; 51.4 s | Edge machines: 58% in user code, 34% in the kernel, 3% idle, 5% steal. The simulators' start is included | The last machine had twice the steal of most, in both runs |
+| A change at 50,000/s (seed 301101) | 8.4 ms; 12 cores | **Not sustained:** 2.9; 7.1 s. 42 cores | Typical: 2,741 ms queued in the generator, decide 118, release 49, deliver 9. Proposals waited 100 ms for the leader's applier, which was 84% busy, while a log write took 1.4 ms | Waiting for that one goroutine. With a backlog over 12 s, four generators' idempotency keys had been evicted, and **981,792 writes got 409** |
+| The leader in that run | | | 3.2 cores: computing 72%, sending 11%, disk 7%, collector 6%, scheduler 5%. It wrote 87 MB/s and sent 45 MB/s. Its machine was 29% idle | 12,900 log entries/s, of which 5,500 were the controllers' |
+| A controller in that run | | | 2.5 cores: computing 76%, sending 14%, scheduler 6%, collector 3%. Its machine was 44% idle | Its session's receiver was 52% busy |
+| An edge machine in that run | | | 35% in user code, 40% in the kernel, 22% idle, 3% steal. A gateway: sending 50%, computing 35%, scheduler 15%. An api node: computing 57%, sending 32% | On average 26 threads were ready and had no CPU |
+| A safety cut in that run | 6.4 ms | 114 ms; p99 565 ms | It waited for the applier like any write | |
+| A change at 25,000/s (seed 301102) | 8.4 ms | 69 ms; **74 s** | Typical: decide 40, release 18, deliver 10 ms | **One edge machine collapsed.** It lost 3.9 cores to steal for about 15 s, and its chargers then kept timing out and reconnecting for over two minutes, with 0.3 cores of steal. 72,630 leases expired, which violates P4 and P8 |
+| One controller frozen for 5 s, in that run | 0.3 s | Median of each second: 742, 485, 238, 428 ms | The other three rose from 2.8 to about 4.9 cores, and from 6 to 19 MB/s | Its **return** was worse: medians of 350 to 840 ms for nine seconds, and cuts of 3.3 s, while depots moved back |
+
+The collapse hides the p99 of the second run, and that machine's generator sent nothing. So only its medians count.
+
+So the order of work is: the collapse; the applier, where a single goroutine is busy and all others wait; the edge, where whole machines are busy; and the return of a controller.
