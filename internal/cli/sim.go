@@ -86,6 +86,7 @@ func loadShard(config *sim.Config, topologyPath, shardText string) error {
 		return err
 	}
 	config.Chargers, config.VoltagesByCharger = sim.Shard{Index: index, Count: count}.SelectChargers(fleet), map[string]int32{}
+	config.Homes = sim.AssignHomes(fleet)
 	for _, depot := range fleet.Depots {
 		for _, charger := range depot.Chargers {
 			if depot.Voltage != nil {

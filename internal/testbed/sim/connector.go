@@ -52,10 +52,9 @@ type connector struct {
 	tlsGeneration uint32
 }
 
-// newConnector spreads first connections over the gateways by deviceIndex.
 func newConnector(d *device, deviceIndex int) *connector {
 	gateways := d.fleet.gateways
-	first := deviceIndex % len(gateways)
+	first := d.fleet.config.Homes.selectGatewayIndex(d.id, deviceIndex, len(gateways))
 	c := &connector{device: d, fleet: d.fleet, home: gateways[first], random: newRandom(d.fleet.config.Seed, "connector/"+d.id)}
 	c.shuffleGateways(gateways[first])
 	slices.Reverse(c.untried)

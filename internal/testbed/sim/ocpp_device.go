@@ -77,7 +77,7 @@ func (f *fleet) addOCPPDeviceLocked(config topology.Charger) (simulatedCharger, 
 	}
 	d := newOCPPDevice(f, config)
 	// In a mixed fleet, the number of all devices would select every other gateway.
-	firstGatewayIndex := int(binary.LittleEndian.Uint16(d.record.idHash[1:]))
+	firstGatewayIndex := f.config.Homes.selectGatewayIndex(config.ID, int(binary.LittleEndian.Uint16(d.record.idHash[1:])), len(f.ocppGateways))
 	f.devices[config.ID] = d
 	f.workers.Go(func() { (&ocppConnector{device: d}).run(firstGatewayIndex) })
 	return d, nil

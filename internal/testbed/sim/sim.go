@@ -33,6 +33,8 @@ type Config struct {
 	OCPPVersion codec.Version
 	// VoltagesByCharger has the voltage of each charger whose depot sets one.
 	VoltagesByCharger map[string]int32
+	// Homes may lack any charger.
+	Homes Homes
 	// ListenAddress is the loopback address of the control API.
 	ListenAddress string
 	// AdminToken is the bearer token of the control API.

@@ -1,0 +1,41 @@
+package sim
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+)
+
+// Homes has the position of each charger of a fleet, from 0 up to 1. Each gateway is the home of an equal range.
+type Homes map[string]float64
+
+// AssignHomes keeps the chargers of a depot together, so that a change costs one gateway a wake-up and not all of them.
+// A depot on the boundary of a range, or larger than one, is split. Depots with similar ids often have similar
+// loads, so they are ordered by a hash.
+func AssignHomes(fleet *topology.Fleet) Homes {
+	depots := slices.SortedFunc(slices.Values(fleet.Depots), func(a, b topology.Depot) int {
+		return cmp.Compare(xxhash.Sum64String(a.ID), xxhash.Sum64String(b.ID))
+	})
+	var chargerIDs []string
+	for _, depot := range depots {
+		for _, charger := range depot.Chargers {
+			chargerIDs = append(chargerIDs, charger.ID)
+		}
+	}
+	homes := make(Homes, len(chargerIDs))
+	for index, chargerID := range chargerIDs {
+		homes[chargerID] = float64(index) / float64(len(chargerIDs))
+	}
+	return homes
+}
+
+// selectGatewayIndex spreads the chargers without a position by deviceIndex.
+func (h Homes) selectGatewayIndex(chargerID string, deviceIndex, gatewayCount int) int {
+	if position, exists := h[chargerID]; exists {
+		return int(position * float64(gatewayCount))
+	}
+	return deviceIndex % gatewayCount
+}
