@@ -13,7 +13,6 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/gateway/polled"
 	"github.com/veltra-depots/ampgrant/internal/gateway/tlsrecord"
 	"github.com/veltra-depots/ampgrant/internal/gateway/wsconn"
-	"github.com/veltra-depots/ampgrant/pkg/charger"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
@@ -125,8 +124,7 @@ func (t ocppTransport) close() {
 	t.session.Close()
 }
 
-// ocppRouter implements ocppserver.Router. To the router, a session is a charger that
-// has sent its Hello.
+// ocppRouter implements ocppserver.Router.
 type ocppRouter struct {
 	gateway *gateway
 }
@@ -146,8 +144,7 @@ func (r ocppRouter) Attach(peer pki.Peer, session *ocppserver.Connection) routin
 	added := &connection{transport: ocppTransport{session}}
 	g.mutex.Lock()
 	defer g.unlockAndSignal()
-	g.addConnectionLocked(added, peer, g.router.Connect)
-	g.router.HandleFrame(added.id, &chargerpb.Uplink{Hello: &chargerpb.Hello{ProtocolVersion: charger.ProtocolVersion, ChargerId: peer.Name}})
+	g.addConnectionLocked(added, peer, g.router.ConnectLocal)
 	return added.id
 }
 

@@ -122,7 +122,7 @@ func (c *Connection) Deliver(frame *chargerpb.Downlink) {
 }
 
 func (c *Connection) handleFrameLocked(now time.Time, frame *chargerpb.Downlink) {
-	if isFromOwner := frame.Heartbeat == nil; isFromOwner && c.admission != nil && !c.isAdmitted {
+	if c.admission != nil && !c.isAdmitted {
 		c.isAdmitted = true
 		c.server.refusedDeviceIDs.Delete(c.deviceID)
 		close(c.admission)

@@ -3,6 +3,7 @@ package ocppserver
 import (
 	"container/heap"
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -13,15 +14,22 @@ import (
 // session would cost a wake-up, a goroutine and the growth of its stack whenever it fires.
 const timerResolution = 20 * time.Millisecond
 
-// RunTimers steps each session at its deadline until ctx ends.
+// RunTimers steps each session at its deadline until ctx ends. While the clock is in doubt it steps all, which ends them (O4).
 func (s *Server) RunTimers(ctx context.Context) {
 	for wait.Sleep(ctx, timerResolution) == nil {
-		now := time.Since(s.startedAt)
-		for c := s.deadlines.popDue(now); c != nil; c = s.deadlines.popDue(now) {
-			// The deadline's clock may be the wall clock, and must be scheduled again if that was set back.
+		for c := s.popDueConnection(); c != nil; c = s.popDueConnection() {
+			// The connection has left the queue, so its next deadline must be scheduled whatever it is.
 			c.update(func(time.Time) { c.deadline = time.Time{} })
 		}
 	}
+}
+
+func (s *Server) popDueConnection() *Connection {
+	now := time.Now()
+	if s.checkClock(now) != nil {
+		return s.deadlines.popDue(math.MaxInt64)
+	}
+	return s.deadlines.popDue(now.Sub(s.startedAt))
 }
 
 // deadlineQueue has at most one monotonic time for each connection. It is safe for concurrent use.

@@ -31,6 +31,7 @@ type Router interface {
 	// Attach adds an authenticated connection. The router then passes it frames with
 	// Deliver, and ends it with Close.
 	Attach(peer pki.Peer, connection *Connection) routing.ConnectionID
+	// HandleStatus retains status.
 	HandleStatus(id routing.ConnectionID, status *chargerpb.Status)
 	// Detach may be called more than once.
 	Detach(id routing.ConnectionID, reason routing.CloseReason)

@@ -96,6 +96,12 @@ func (h *harness) exchange() {
 		output := h.session.Step(h.now)
 		h.failure = output.Failure
 		require.True(h.t, h.failure != nil || output.Deadline.After(h.now), "deadline %v is not after %v", output.Deadline, h.now)
+		if sent, copied := output.Status, output.Status.CloneVT(); sent != nil {
+			h.t.Cleanup(func() {
+				require.True(h.t, sent.EqualVT(copied), "a Status has changed after its Step:\n%v\n%v", copied, sent)
+			})
+			output.Status = sent.CloneVT() // Some tests edit the handover.
+		}
 		acceptsBoot := output.Status.GetOcpp().GetAwaitsBootAcceptance() && !h.lacksOwner
 		if acceptsBoot {
 			h.session.HandleFrame(h.now, &chargerpb.Downlink{OcppBootAcceptance: &chargerpb.OcppBootAcceptance{FirmwareVersion: output.Status.Ocpp.FirmwareVersion}})

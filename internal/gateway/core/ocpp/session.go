@@ -63,7 +63,7 @@ type Output struct {
 	ToUpstream [][]byte
 	// OutboxCommand is as csms.Output.Command.
 	OutboxCommand *wire.BillingCommand
-	// Status, if not nil, goes to the depot's owner.
+	// Status, if not nil, goes to the depot's owner. The session never modifies it or anything that it refers to.
 	Status *chargerpb.Status
 	// Failure, if not nil, ends the session. The caller closes the connection.
 	Failure error

@@ -34,6 +34,8 @@ type connection struct {
 	capabilities []chargerpb.Capability
 	// sendsProbes is set if the charger asks for its heartbeats.
 	sendsProbes bool
+	// isLocal is set for a session in the gateway's process, which needs no heartbeats and never modifies a Status.
+	isLocal bool
 	// isSolePath is set from the owner's notice that the charger has lost its other path.
 	// For a standby session it lasts until the charger answers, else until it has been told.
 	isSolePath    bool
@@ -65,6 +67,16 @@ type connection struct {
 // It is attached once it has sent a Hello and a claim lists chargerID.
 func (r *Router) Connect(chargerID string, deviceID []byte) ConnectionID {
 	added := r.addConnection(chargerID, deviceID)
+	r.limitDuplicates(added)
+	return added.id
+}
+
+// ConnectLocal adds a session that the gateway runs for a charger of another protocol. It needs no Hello and gets no
+// heartbeats. HandleFrame retains its statuses.
+func (r *Router) ConnectLocal(chargerID string, deviceID []byte) ConnectionID {
+	added := r.addConnection(chargerID, deviceID)
+	added.hasHello, added.isLocal = true, true
+	r.attach(added)
 	r.limitDuplicates(added)
 	return added.id
 }
@@ -171,7 +183,9 @@ func (r *Router) handleStatus(c *connection, status *chargerpb.Status) {
 	}
 	lane := c.selectUplinkLane(status)
 	c.isSafetyFramePending = c.isSafetyFramePending && lane != wire.Lane_LANE_SAFETY
-	c.status = status.CloneVT()
+	if c.status = status; !c.isLocal {
+		c.status = status.CloneVT()
+	}
 	if c.stream != nil && c.stream.markChanged(c, lane) {
 		r.counters.SupersededStatuses++
 	}

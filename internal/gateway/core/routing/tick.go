@@ -108,7 +108,7 @@ func (r *Router) checkConnection(c *connection, current reachability) {
 		r.Close(c.id, ReasonIdleTimeout, fmt.Sprintf("no frame for %v since the charger lost its connection", SolePathTimeout))
 	case c.isSolePath && r.now-c.solePathSince >= SolePathDelay:
 		r.queueHeartbeat(c, probeRequest)
-	case !c.sendsProbes && r.now-c.lastSentAt >= charger.HeartbeatPeriod:
+	case !c.sendsProbes && !c.isLocal && r.now-c.lastSentAt >= charger.HeartbeatPeriod:
 		r.queueHeartbeat(c, heartbeat)
 	}
 }

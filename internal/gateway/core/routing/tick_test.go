@@ -206,6 +206,18 @@ func TestHeartbeatFollowsSilenceAndNeverSupersedesAGrant(t *testing.T) {
 	h.requireFrames()
 }
 
+func TestLocalSessionIsAttachedWithoutAHelloAndGetsNoHeartbeat(t *testing.T) {
+	h := newHarness(t)
+	stream := h.openStream()
+	h.setOwner("controller-1", 5)
+	h.sendClaim(stream, "north", 5, "a")
+	id := h.ConnectLocal("a", []byte("device"))
+	require.Equal(t, id, h.PopUplink(stream).Attachments[0].ConnectionId)
+	h.advanceTime(routing.HelloTimeout + sweepSlack)
+	h.requireFrames()
+	require.Equal(t, 1, h.GetConnectionCount())
+}
+
 func TestHeartbeatLeavesTimeForFourRetransmissions(t *testing.T) {
 	// Linux retransmits after at least 200 ms, and doubles that each time.
 	const retransmissionDelay = (200 + 400 + 800 + 1600) * time.Millisecond

@@ -184,11 +184,21 @@ func ShowsEmptyQueue(reply Frame) bool {
 
 // NewScheduleQuery reads the limit of an outlet, or of the station for outletID 0. rateUnit may be empty.
 func (v Version) NewScheduleQuery(outletID int32, durationSeconds int, rateUnit string) Call {
-	return newCall(ActionGetSchedule, struct {
-		outletField
-		Duration int    `json:"duration"`
-		RateUnit string `json:"chargingRateUnit,omitzero"`
-	}{v.newOutletField(&outletID), durationSeconds, rateUnit})
+	payload := appendInteger(v.appendPayloadStart(make([]byte, 0, 64), outletID), `,"duration":`, int64(durationSeconds))
+	if rateUnit != "" {
+		payload = appendQuoted(append(payload, `,"chargingRateUnit":`...), rateUnit)
+	}
+	return Call{ActionGetSchedule, append(payload, '}')}
+}
+
+// appendPayloadStart opens an object with an outletField. The two calls that each charger gets every few seconds are
+// written this way, because reflection took 6% of a gateway's CPU time.
+func (v Version) appendPayloadStart(payload []byte, outletID int32) []byte {
+	return appendInteger(payload, v.Choose(`{"connectorId":`, `{"evseId":`), int64(outletID))
+}
+
+func appendInteger(payload []byte, prefix string, value int64) []byte {
+	return strconv.AppendInt(append(payload, prefix...), value, 10)
 }
 
 // The purposes that both versions spell alike.
@@ -211,41 +221,35 @@ type ChargingProfile struct {
 
 // ChargingPeriod is a limit in the RateUnit of its profile.
 type ChargingPeriod struct {
-	StartSeconds int64 `json:"startPeriod"`
-	Limit        int64 `json:"limit"`
+	StartSeconds, Limit int64
 }
 
 // NewProfileWrite returns a SetChargingProfile.
 func (v Version) NewProfileWrite(p ChargingProfile) Call {
-	type schedule struct {
-		ID       int              `json:"id,omitzero"`
-		Start    string           `json:"startSchedule"`
-		RateUnit string           `json:"chargingRateUnit"`
-		Periods  []ChargingPeriod `json:"chargingSchedulePeriod"`
+	payload := v.appendPayloadStart(make([]byte, 0, 384), p.OutletID)
+	payload = appendInteger(payload, v.Choose(`,"csChargingProfiles":{"chargingProfileId":`, `,"chargingProfile":{"id":`), int64(p.ID))
+	payload = appendInteger(payload, `,"stackLevel":`, int64(p.Level))
+	payload = appendQuoted(append(payload, `,"chargingProfilePurpose":`...), p.Purpose)
+	payload = append(payload, `,"chargingProfileKind":"Absolute"`...)
+	if p.TransactionID != "" {
+		payload = append(append(payload, `,"transactionId":`...), p.TransactionID...)
 	}
-	type profile struct {
-		ID16          int            `json:"chargingProfileId,omitzero"`
-		ID201         int            `json:"id,omitzero"`
-		Level         int            `json:"stackLevel"`
-		Purpose       string         `json:"chargingProfilePurpose"`
-		Kind          string         `json:"chargingProfileKind"`
-		TransactionID jsontext.Value `json:"transactionId,omitzero"`
-		Schedule      any            `json:"chargingSchedule"`
-	}
-	payload := struct {
-		outletField
-		Profile16  *profile `json:"csChargingProfiles,omitzero"`
-		Profile201 *profile `json:"chargingProfile,omitzero"`
-	}{outletField: v.newOutletField(&p.OutletID)}
-	written := &profile{Level: p.Level, Purpose: p.Purpose, Kind: "Absolute", TransactionID: toValue(p.TransactionID)}
-	periods := schedule{Start: p.Start.UTC().Format(time.RFC3339), RateUnit: p.RateUnit, Periods: p.Periods}
 	if v == Version16 {
-		written.ID16, written.Schedule, payload.Profile16 = p.ID, periods, written
+		payload = append(payload, `,"chargingSchedule":{`...)
 	} else {
-		periods.ID = p.ID
-		written.ID201, written.Schedule, payload.Profile201 = p.ID, []schedule{periods}, written
+		payload = append(appendInteger(payload, `,"chargingSchedule":[{"id":`, int64(p.ID)), ',')
 	}
-	return newCall(ActionSetProfile, payload)
+	payload = p.Start.UTC().AppendFormat(append(payload, `"startSchedule":"`...), time.RFC3339)
+	payload = appendQuoted(append(payload, `","chargingRateUnit":`...), p.RateUnit)
+	payload = append(payload, `,"chargingSchedulePeriod":[`...)
+	for index, period := range p.Periods {
+		if index > 0 {
+			payload = append(payload, ',')
+		}
+		payload = appendInteger(payload, `{"startPeriod":`, period.StartSeconds)
+		payload = append(appendInteger(payload, `,"limit":`, period.Limit), '}')
+	}
+	return Call{ActionSetProfile, append(payload, v.Choose("]}}}", "]}]}}")...)}
 }
 
 // ClearCriteria selects profiles by Purpose and by each further field that is set. In OCPP 2.0.1 an ID excludes

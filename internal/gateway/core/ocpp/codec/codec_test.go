@@ -3,6 +3,7 @@ package codec_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -56,4 +57,42 @@ func TestOnlyAnEventWithATokenGetsAnAuthorization(t *testing.T) {
 	for payload, expected := range map[string]string{`{}`: `{}`, `{"idToken":{"idToken":"A"}}`: `{"idTokenInfo":{"status":"Accepted"}}`} {
 		require.Equal(t, expected, string(codec.Version201.NewStandaloneReply(codec.Frame{Action: "TransactionEvent", Payload: []byte(payload)}).Payload))
 	}
+}
+
+func TestFrameIsParsedStrictlyAndDoesNotReferToItsMessage(t *testing.T) {
+	for message, expected := range map[string]codec.Frame{
+		"\t[ 3 , \"a\\u0062\" , { } ]\r\n": {Type: codec.TypeResult, ID: "ab", Payload: []byte(`{ }`)},
+		`[2,"a","Heartbeat",null]`:         {Type: codec.TypeCall, ID: "a", Action: "Heartbeat", Payload: []byte(`{}`)},
+		`[4,"a","Code",null,"details"]`:    codec.NewError("a", "Code", ""),
+		`[4,"a","Code","\"x\"",{}]`:        codec.NewError("a", "Code", `"x"`),
+	} {
+		buffer := []byte(message)
+		frame, err := codec.ParseFrame(buffer)
+		clear(buffer)
+		require.NoError(t, err, message)
+		require.Equal(t, expected, frame)
+		frame, err = codec.ParseFrame(frame.Encode())
+		require.NoError(t, err)
+		require.Equal(t, expected, frame)
+	}
+	for _, message := range []string{
+		``, `[]`, `{}`, `[3,"a",{}`, `[3,"a",{}]]`, `[3,"a",{}] 1`, `["3","a",{}]`, `[3.0,"a",{}]`, `[3,1,{}]`, `[3,null,{}]`, `[3,"a",[]]`,
+		`[3,"a",{},{}]`, `[5,"a",{}]`, `[2,"a",{},{}]`, `[4,"a","b","c",{},{}]`, "[3,\"\xff\",{}]", `[3,"a",{"x":1,"x":1}]`,
+	} {
+		_, err := codec.ParseFrame([]byte(message))
+		require.Error(t, err, message)
+	}
+}
+
+func TestProfileAndScheduleQueryAreSpelledInBothVersions(t *testing.T) {
+	written := codec.ChargingProfile{
+		ID: 7, Level: 1, Purpose: "TxProfile", OutletID: 2, TransactionID: "12", RateUnit: "A",
+		Start: time.Date(2030, 1, 2, 3, 4, 5, 6, time.FixedZone("", 3600)), Periods: []codec.ChargingPeriod{{Limit: 16}, {StartSeconds: 150, Limit: 6}},
+	}
+	const common = `"stackLevel":1,"chargingProfilePurpose":"TxProfile","chargingProfileKind":"Absolute","transactionId":12,"chargingSchedule":`
+	const schedule = `"startSchedule":"2030-01-02T02:04:05Z","chargingRateUnit":"A","chargingSchedulePeriod":[{"startPeriod":0,"limit":16},{"startPeriod":150,"limit":6}]`
+	require.JSONEq(t, `{"connectorId":2,"csChargingProfiles":{"chargingProfileId":7,`+common+`{`+schedule+`}}}`, string(codec.Version16.NewProfileWrite(written).Payload))
+	require.JSONEq(t, `{"evseId":2,"chargingProfile":{"id":7,`+common+`[{"id":7,`+schedule+`}]}}`, string(codec.Version201.NewProfileWrite(written).Payload))
+	require.JSONEq(t, `{"connectorId":0,"duration":1}`, string(codec.Version16.NewScheduleQuery(0, 1, "").Payload))
+	require.JSONEq(t, `{"evseId":1,"duration":60,"chargingRateUnit":"W"}`, string(codec.Version201.NewScheduleQuery(1, 60, "W").Payload))
 }

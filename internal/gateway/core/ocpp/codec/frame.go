@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -73,27 +74,32 @@ func parseFrame(message []byte, allowsDuplicateNames bool) (Frame, error) {
 	}
 	// A slice would let a message of a million commas allocate a million values.
 	var elements boundedElements
-	if err := json.Unmarshal(message, &elements, jsontext.AllowDuplicateNames(allowsDuplicateNames)); err != nil {
+	if err := elements.split(message, allowsDuplicateNames); err != nil {
 		return Frame{}, err
 	}
-	var frame Frame
-	if err := json.Unmarshal(elements.values[0], &frame.Type); err != nil {
-		return Frame{}, fmt.Errorf("message type: %w", err)
+	number, err := strconv.Atoi(string(elements.values[0]))
+	if err != nil {
+		return Frame{}, fmt.Errorf("message type %.20q is not an integer", string(elements.values[0]))
 	}
-	texts := frame.listTexts()
+	frame := Frame{Type: FrameType(number)}
 	if frame.Type == TypeError && elements.count >= 3 {
 		elements.completeError()
 	}
-	if texts == nil || elements.count != len(texts)+2 {
+	switch {
+	case frame.Type == TypeCall && elements.count == 4:
+		frame.ID, frame.Action = elements.readText(1), elements.readText(2)
+	case frame.Type == TypeResult && elements.count == 3:
+		frame.ID = elements.readText(1)
+	case frame.Type == TypeError && elements.count == 5:
+		frame.ID, frame.ErrorCode, frame.ErrorDescription = elements.readText(1), elements.readText(2), elements.readText(3)
+	default:
 		return Frame{}, fmt.Errorf("message of type %d cannot have %d elements", frame.Type, elements.count)
 	}
-	for index, text := range texts {
-		if err := json.Unmarshal(elements.values[index+1], text); err != nil {
-			return Frame{}, fmt.Errorf("element %d: %w", index+1, err)
-		}
+	if elements.textErr != nil {
+		return Frame{}, elements.textErr
 	}
 	// OCPP-J 1.6 permits null for an empty payload.
-	frame.Payload = elements.values[elements.count-1]
+	frame.Payload = elements.values[elements.count-1].Clone()
 	if frame.Payload.Kind() == 'n' {
 		frame.Payload = EmptyPayload
 	}
@@ -122,12 +128,30 @@ func (v Version) ParseUnknownType(message []byte) (reply *Frame, isUnknown bool)
 	return reply, true
 }
 
+// boundedElements refers to the elements of a message.
 type boundedElements struct {
 	values [5]jsontext.Value
 	count  int
+	// textErr is set once readText has met an element that is no string.
+	textErr error
 }
 
-func (e *boundedElements) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
+type pooledDecoder struct {
+	jsontext.Decoder
+	source bytes.Buffer
+}
+
+var decoders = sync.Pool{New: func() any { return &pooledDecoder{} }}
+
+// split also validates message.
+func (e *boundedElements) split(message []byte, allowsDuplicateNames bool) error {
+	decoder := decoders.Get().(*pooledDecoder)
+	// The decoder refers to message until its next use.
+	if len(message) <= maxStrictBytes {
+		defer decoders.Put(decoder)
+	}
+	decoder.source = *bytes.NewBuffer(message)
+	decoder.Reset(&decoder.source, jsontext.AllowDuplicateNames(allowsDuplicateNames))
 	if token, err := decoder.ReadToken(); err != nil || token.Kind() != '[' {
 		return errors.Join(errors.New("message is not a JSON array"), err)
 	}
@@ -139,10 +163,28 @@ func (e *boundedElements) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 		if err != nil {
 			return err
 		}
-		e.values[e.count] = value.Clone()
+		end := int(decoder.InputOffset())
+		e.values[e.count] = message[end-len(value) : end]
 	}
-	_, err := decoder.ReadToken()
-	return err
+	if _, err := decoder.ReadToken(); err != nil {
+		return err
+	}
+	if len(bytes.TrimLeft(message[decoder.InputOffset():], " \t\r\n")) > 0 {
+		return errors.New("message continues after its JSON array")
+	}
+	return nil
+}
+
+// readText takes null for an empty string.
+func (e *boundedElements) readText(index int) string {
+	if e.values[index].Kind() == 'n' {
+		return ""
+	}
+	text, err := jsontext.AppendUnquote(make([]byte, 0, MaxIDLength), e.values[index])
+	if err != nil {
+		e.textErr = fmt.Errorf("element %d is not a string", index)
+	}
+	return string(text)
 }
 
 // completeError fills in the description and the details of a CALLERROR. Some firmware omits
@@ -155,19 +197,6 @@ func (e *boundedElements) completeError() {
 	if e.values[4].Kind() != '{' {
 		e.values[4] = EmptyPayload
 	}
-}
-
-// listTexts returns the elements between the type and the payload, or nil for an unknown type.
-func (f *Frame) listTexts() []*string {
-	switch f.Type {
-	case TypeCall:
-		return []*string{&f.ID, &f.Action}
-	case TypeResult:
-		return []*string{&f.ID}
-	case TypeError:
-		return []*string{&f.ID, &f.ErrorCode, &f.ErrorDescription}
-	}
-	return nil
 }
 
 func (f *Frame) validate() error {
@@ -184,13 +213,22 @@ func (f *Frame) validate() error {
 
 // Encode returns the message.
 func (f Frame) Encode() []byte {
-	message := append(make([]byte, 0, 96+len(f.Payload)), '[', '0'+byte(f.Type), ',')
-	for _, text := range f.listTexts() {
-		// The only error is for invalid UTF-8, which AppendQuote replaces.
-		message, _ = jsontext.AppendQuote(message, *text)
-		message = append(message, ',')
+	message := append(make([]byte, 0, 16+len(f.ID)+len(f.Action)+len(f.Payload)), '[', '0'+byte(f.Type), ',')
+	message = append(appendQuoted(message, f.ID), ',')
+	switch f.Type {
+	case TypeCall:
+		message = append(appendQuoted(message, f.Action), ',')
+	case TypeError:
+		message = append(appendQuoted(message, f.ErrorCode), ',')
+		message = append(appendQuoted(message, f.ErrorDescription), ',')
+	case TypeResult:
 	}
 	return append(append(message, f.Payload...), ']')
+}
+
+func appendQuoted(encoded []byte, text string) []byte {
+	encoded, _ = jsontext.AppendQuote(encoded, text) // The only error is for invalid UTF-8, which it replaces.
+	return encoded
 }
 
 // NewResult returns the CALLRESULT for the CALL with this id.
@@ -207,6 +245,9 @@ func NewError(id, code, description string) Frame {
 func (f Frame) GetStatus() string {
 	if f.Type == TypeError {
 		return f.ErrorCode
+	}
+	if string(f.Payload) == `{"status":"Accepted"}` { // This is the reply to nearly every grant.
+		return "Accepted"
 	}
 	var result struct {
 		Status string `json:"status"`
