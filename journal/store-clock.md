@@ -58,3 +58,9 @@ The simulation no longer excuses a missed jump, a withdrawal after a frozen cloc
 On real processes, built with a `time.Now` that adds an offset for each process: a leader a day ahead kept leading, and changed nothing. With all three stores a day ahead,
 the clock stayed right through a kill of the leader, a restart of all and a reboot of all, in a dispute that ended when they were set back. Steps of all
 stores and controllers by +30 s and back were corrected within the 3 and 5 s after which the script looked.
+
+## A passed step that only the charger's own cap needed
+
+A sweep found a reachable charger that got no grant for 25 s and stayed above its target. A jump had passed its step to 0 A, and the cap behind that step had ended. The stored step ceiling stayed,
+because the charger exceeded a cap of its own. So the only grant allowed was a stop, which was held back as needless; the rule that ends such a wait looked at circuits only.
+Extending that rule would have stopped the vehicle. The ceiling now rises to the charger's own cap instead, and the cut takes one write.

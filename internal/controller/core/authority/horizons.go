@@ -194,7 +194,7 @@ func (c *Charger) addStepCeilings(now unit.Instant, ceiling *ledger.Profile) {
 		case h != nil || !c.needsPassedStep(now, step):
 			continue
 		default: // It had headroom, and cannot rise again without its horizon. Lowering it to the exposure could stop a vehicle.
-			amps = max(amps, step.Amps)
+			amps = max(amps, step.Amps, c.getPassedStepFloor())
 		}
 		steps = append(steps, ledger.NewStep(step.From, amps))
 	}
@@ -217,10 +217,24 @@ func (c *Charger) needsPassedStep(now unit.Instant, step ledger.Step) bool {
 	if step.From.Nominal > max(a.clock.GetLatestStoreTime(now), a.clock.GetPassedTime()) || step.Amps >= c.account.GetExposure() {
 		return false
 	}
-	return !c.isFenced || !c.goal.IsResponsive || slices.ContainsFunc(c.config.AllCounters, func(counter int32) bool {
+	return c.mayCircuitsNeedStep() || a.ledger.GetReserved(a.layout.GetChargerCounter(c.index)) > a.policy.Chargers[c.index].CapAmps
+}
+
+func (c *Charger) mayCircuitsNeedStep() bool {
+	a := c.authority
+	return !c.isFenced || !c.goal.IsResponsive || slices.ContainsFunc(c.config.Counters, func(counter int32) bool {
 		capAmps, _ := a.policy.GetCaps(counter)
 		return a.ledger.GetReserved(counter) > policy.SubtractBaseLoad(capAmps, a.policy.BaseLoad.Get(counter))
 	})
+}
+
+// getPassedStepFloor returns the charger's own cap if only that needs a passed step. A lower ceiling
+// could allow no grant but a stop, which is held back (P8), so that the charger would never be cut.
+func (c *Charger) getPassedStepFloor() unit.Amps {
+	if c.mayCircuitsNeedStep() {
+		return 0
+	}
+	return c.authority.policy.Chargers[c.index].CapAmps
 }
 
 // HasDelayedStop reports whether a jump of the store's clock has passed a step ceiling that stops the vehicle and that
