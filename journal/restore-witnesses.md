@@ -24,6 +24,8 @@ The third was an omission: one function now extends a hold, whatever the state o
 A witness can only hold more, or allow a renewal. So its order among the admin's edits does not matter, and a late one holds a released depot again.
 A missing device leaves the list when the state binds it. An isolation does not end it, because that may be the repetition of one from before the device got its current.
 A late witness at first named chargers that had drained since the restore, which held a depot in 1 of 12,000 schedules. It now gives its edit revision: without a lost edit, the backup had all its chargers.
+That still asked whether the id counts now, and so held a depot in which a drained id had got another device. The store now remembers each depot's drains since the restore, which makes the result independent of when the witness arrives.
+After a lost edit, only a drain that the device has confirmed itself counts.
 
 OCPP chargers, and firmware that does not list its steps, get no renewal beside any lost cap, however distant: a grant could erase a step that nobody can see.
 

@@ -528,10 +528,12 @@ type WitnessedDepot struct {
 	// Those of the witnesses so far.
 	Epochs []uint64 `protobuf:"varint,3,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
 	// Set once a witness has described the latest restore.
-	HasWitness    bool      `protobuf:"varint,4,opt,name=has_witness,json=hasWitness,proto3" json:"has_witness,omitempty"`
-	LostCaps      *LostCaps `protobuf:"bytes,5,opt,name=lost_caps,json=lostCaps,proto3" json:"lost_caps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasWitness bool      `protobuf:"varint,4,opt,name=has_witness,json=hasWitness,proto3" json:"has_witness,omitempty"`
+	LostCaps   *LostCaps `protobuf:"bytes,5,opt,name=lost_caps,json=lostCaps,proto3" json:"lost_caps,omitempty"`
+	// The chargers that have been removed from the depot and have drained since the restore, with the first drain of each id.
+	DrainedChargers []*DrainedCharger `protobuf:"bytes,6,rep,name=drained_chargers,json=drainedChargers,proto3" json:"drained_chargers,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *WitnessedDepot) Reset() {
@@ -599,6 +601,66 @@ func (x *WitnessedDepot) GetLostCaps() *LostCaps {
 	return nil
 }
 
+func (x *WitnessedDepot) GetDrainedChargers() []*DrainedCharger {
+	if x != nil {
+		return x.DrainedChargers
+	}
+	return nil
+}
+
+type DrainedCharger struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ChargerId string                 `protobuf:"bytes,1,opt,name=charger_id,json=chargerId,proto3" json:"charger_id,omitempty"`
+	// Empty unless that device has confirmed its drain itself.
+	AnsweringDeviceId []byte `protobuf:"bytes,2,opt,name=answering_device_id,json=answeringDeviceId,proto3" json:"answering_device_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *DrainedCharger) Reset() {
+	*x = DrainedCharger{}
+	mi := &file_ampgrant_wire_v1_restore_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainedCharger) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainedCharger) ProtoMessage() {}
+
+func (x *DrainedCharger) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_restore_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainedCharger.ProtoReflect.Descriptor instead.
+func (*DrainedCharger) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_restore_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *DrainedCharger) GetChargerId() string {
+	if x != nil {
+		return x.ChargerId
+	}
+	return ""
+}
+
+func (x *DrainedCharger) GetAnsweringDeviceId() []byte {
+	if x != nil {
+		return x.AnsweringDeviceId
+	}
+	return nil
+}
+
 // NodeKey is a key with which a node has connected to the store leader.
 type NodeKey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -613,7 +675,7 @@ type NodeKey struct {
 
 func (x *NodeKey) Reset() {
 	*x = NodeKey{}
-	mi := &file_ampgrant_wire_v1_restore_proto_msgTypes[9]
+	mi := &file_ampgrant_wire_v1_restore_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +687,7 @@ func (x *NodeKey) String() string {
 func (*NodeKey) ProtoMessage() {}
 
 func (x *NodeKey) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_restore_proto_msgTypes[9]
+	mi := &file_ampgrant_wire_v1_restore_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +700,7 @@ func (x *NodeKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeKey.ProtoReflect.Descriptor instead.
 func (*NodeKey) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_restore_proto_rawDescGZIP(), []int{9}
+	return file_ampgrant_wire_v1_restore_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NodeKey) GetKeyId() []byte {
@@ -681,7 +743,7 @@ type IdSelection struct {
 
 func (x *IdSelection) Reset() {
 	*x = IdSelection{}
-	mi := &file_ampgrant_wire_v1_restore_proto_msgTypes[10]
+	mi := &file_ampgrant_wire_v1_restore_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +755,7 @@ func (x *IdSelection) String() string {
 func (*IdSelection) ProtoMessage() {}
 
 func (x *IdSelection) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_restore_proto_msgTypes[10]
+	mi := &file_ampgrant_wire_v1_restore_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +768,7 @@ func (x *IdSelection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdSelection.ProtoReflect.Descriptor instead.
 func (*IdSelection) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_restore_proto_rawDescGZIP(), []int{10}
+	return file_ampgrant_wire_v1_restore_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *IdSelection) GetIds() []string {
@@ -737,7 +799,7 @@ type RecoveryReview struct {
 
 func (x *RecoveryReview) Reset() {
 	*x = RecoveryReview{}
-	mi := &file_ampgrant_wire_v1_restore_proto_msgTypes[11]
+	mi := &file_ampgrant_wire_v1_restore_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +811,7 @@ func (x *RecoveryReview) String() string {
 func (*RecoveryReview) ProtoMessage() {}
 
 func (x *RecoveryReview) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_restore_proto_msgTypes[11]
+	mi := &file_ampgrant_wire_v1_restore_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +824,7 @@ func (x *RecoveryReview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReview.ProtoReflect.Descriptor instead.
 func (*RecoveryReview) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_restore_proto_rawDescGZIP(), []int{11}
+	return file_ampgrant_wire_v1_restore_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RecoveryReview) GetDepots() []*HeldDepot {
@@ -804,7 +866,7 @@ type HeldDepot struct {
 
 func (x *HeldDepot) Reset() {
 	*x = HeldDepot{}
-	mi := &file_ampgrant_wire_v1_restore_proto_msgTypes[12]
+	mi := &file_ampgrant_wire_v1_restore_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +878,7 @@ func (x *HeldDepot) String() string {
 func (*HeldDepot) ProtoMessage() {}
 
 func (x *HeldDepot) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_restore_proto_msgTypes[12]
+	mi := &file_ampgrant_wire_v1_restore_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +891,7 @@ func (x *HeldDepot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldDepot.ProtoReflect.Descriptor instead.
 func (*HeldDepot) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_restore_proto_rawDescGZIP(), []int{12}
+	return file_ampgrant_wire_v1_restore_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HeldDepot) GetId() string {
@@ -911,14 +973,19 @@ const file_ampgrant_wire_v1_restore_proto_rawDesc = "" +
 	"\x17first_start_unix_micros\x18\x01 \x01(\x03R\x14firstStartUnixMicros\"y\n" +
 	"\fWitnessTable\x12/\n" +
 	"\x03gap\x18\x01 \x01(\v2\x1d.ampgrant.wire.v1.RevisionGapR\x03gap\x128\n" +
-	"\x06depots\x18\x02 \x03(\v2 .ampgrant.wire.v1.WitnessedDepotR\x06depots\"\xba\x01\n" +
+	"\x06depots\x18\x02 \x03(\v2 .ampgrant.wire.v1.WitnessedDepotR\x06depots\"\x87\x02\n" +
 	"\x0eWitnessedDepot\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x1b\n" +
 	"\tmin_epoch\x18\x02 \x01(\x04R\bminEpoch\x12\x16\n" +
 	"\x06epochs\x18\x03 \x03(\x04R\x06epochs\x12\x1f\n" +
 	"\vhas_witness\x18\x04 \x01(\bR\n" +
 	"hasWitness\x127\n" +
-	"\tlost_caps\x18\x05 \x01(\v2\x1a.ampgrant.wire.v1.LostCapsR\blostCaps\"d\n" +
+	"\tlost_caps\x18\x05 \x01(\v2\x1a.ampgrant.wire.v1.LostCapsR\blostCaps\x12K\n" +
+	"\x10drained_chargers\x18\x06 \x03(\v2 .ampgrant.wire.v1.DrainedChargerR\x0fdrainedChargers\"_\n" +
+	"\x0eDrainedCharger\x12\x1d\n" +
+	"\n" +
+	"charger_id\x18\x01 \x01(\tR\tchargerId\x12.\n" +
+	"\x13answering_device_id\x18\x02 \x01(\fR\x11answeringDeviceId\"d\n" +
 	"\aNodeKey\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\fR\x05keyId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -951,7 +1018,7 @@ func file_ampgrant_wire_v1_restore_proto_rawDescGZIP() []byte {
 	return file_ampgrant_wire_v1_restore_proto_rawDescData
 }
 
-var file_ampgrant_wire_v1_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_ampgrant_wire_v1_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_ampgrant_wire_v1_restore_proto_goTypes = []any{
 	(*Lineage)(nil),        // 0: ampgrant.wire.v1.Lineage
 	(*RevisionGap)(nil),    // 1: ampgrant.wire.v1.RevisionGap
@@ -962,10 +1029,11 @@ var file_ampgrant_wire_v1_restore_proto_goTypes = []any{
 	(*LostCaps)(nil),       // 6: ampgrant.wire.v1.LostCaps
 	(*WitnessTable)(nil),   // 7: ampgrant.wire.v1.WitnessTable
 	(*WitnessedDepot)(nil), // 8: ampgrant.wire.v1.WitnessedDepot
-	(*NodeKey)(nil),        // 9: ampgrant.wire.v1.NodeKey
-	(*IdSelection)(nil),    // 10: ampgrant.wire.v1.IdSelection
-	(*RecoveryReview)(nil), // 11: ampgrant.wire.v1.RecoveryReview
-	(*HeldDepot)(nil),      // 12: ampgrant.wire.v1.HeldDepot
+	(*DrainedCharger)(nil), // 9: ampgrant.wire.v1.DrainedCharger
+	(*NodeKey)(nil),        // 10: ampgrant.wire.v1.NodeKey
+	(*IdSelection)(nil),    // 11: ampgrant.wire.v1.IdSelection
+	(*RecoveryReview)(nil), // 12: ampgrant.wire.v1.RecoveryReview
+	(*HeldDepot)(nil),      // 13: ampgrant.wire.v1.HeldDepot
 }
 var file_ampgrant_wire_v1_restore_proto_depIdxs = []int32{
 	1,  // 0: ampgrant.wire.v1.Lineage.gaps:type_name -> ampgrant.wire.v1.RevisionGap
@@ -976,13 +1044,14 @@ var file_ampgrant_wire_v1_restore_proto_depIdxs = []int32{
 	1,  // 5: ampgrant.wire.v1.WitnessTable.gap:type_name -> ampgrant.wire.v1.RevisionGap
 	8,  // 6: ampgrant.wire.v1.WitnessTable.depots:type_name -> ampgrant.wire.v1.WitnessedDepot
 	6,  // 7: ampgrant.wire.v1.WitnessedDepot.lost_caps:type_name -> ampgrant.wire.v1.LostCaps
-	12, // 8: ampgrant.wire.v1.RecoveryReview.depots:type_name -> ampgrant.wire.v1.HeldDepot
-	9,  // 9: ampgrant.wire.v1.RecoveryReview.node_keys:type_name -> ampgrant.wire.v1.NodeKey
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	9,  // 8: ampgrant.wire.v1.WitnessedDepot.drained_chargers:type_name -> ampgrant.wire.v1.DrainedCharger
+	13, // 9: ampgrant.wire.v1.RecoveryReview.depots:type_name -> ampgrant.wire.v1.HeldDepot
+	10, // 10: ampgrant.wire.v1.RecoveryReview.node_keys:type_name -> ampgrant.wire.v1.NodeKey
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_restore_proto_init() }
@@ -996,7 +1065,7 @@ func file_ampgrant_wire_v1_restore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_restore_proto_rawDesc), len(file_ampgrant_wire_v1_restore_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

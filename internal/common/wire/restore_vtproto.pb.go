@@ -224,6 +224,13 @@ func (m *WitnessedDepot) CloneVT() *WitnessedDepot {
 		copy(tmpContainer, rhs)
 		r.Epochs = tmpContainer
 	}
+	if rhs := m.DrainedChargers; rhs != nil {
+		tmpContainer := make([]*DrainedCharger, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.DrainedChargers = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -232,6 +239,28 @@ func (m *WitnessedDepot) CloneVT() *WitnessedDepot {
 }
 
 func (m *WitnessedDepot) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *DrainedCharger) CloneVT() *DrainedCharger {
+	if m == nil {
+		return (*DrainedCharger)(nil)
+	}
+	r := new(DrainedCharger)
+	r.ChargerId = m.ChargerId
+	if rhs := m.AnsweringDeviceId; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.AnsweringDeviceId = tmpBytes
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *DrainedCharger) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -652,11 +681,50 @@ func (this *WitnessedDepot) EqualVT(that *WitnessedDepot) bool {
 	if !this.LostCaps.EqualVT(that.LostCaps) {
 		return false
 	}
+	if len(this.DrainedChargers) != len(that.DrainedChargers) {
+		return false
+	}
+	for i, vx := range this.DrainedChargers {
+		vy := that.DrainedChargers[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &DrainedCharger{}
+			}
+			if q == nil {
+				q = &DrainedCharger{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *WitnessedDepot) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*WitnessedDepot)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *DrainedCharger) EqualVT(that *DrainedCharger) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.ChargerId != that.ChargerId {
+		return false
+	}
+	if string(this.AnsweringDeviceId) != string(that.AnsweringDeviceId) {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *DrainedCharger) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*DrainedCharger)
 	if !ok {
 		return false
 	}
@@ -1317,6 +1385,18 @@ func (m *WitnessedDepot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.DrainedChargers) > 0 {
+		for iNdEx := len(m.DrainedChargers) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.DrainedChargers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
 	if m.LostCaps != nil {
 		size, err := m.LostCaps.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1366,6 +1446,53 @@ func (m *WitnessedDepot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.DepotId)
 		copy(dAtA[i:], m.DepotId)
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DepotId)))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *DrainedCharger) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *DrainedCharger) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *DrainedCharger) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.AnsweringDeviceId) > 0 {
+		i -= len(m.AnsweringDeviceId)
+		copy(dAtA[i:], m.AnsweringDeviceId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AnsweringDeviceId)))
+		i--
+		dAtA[i] = 0x12
+	}
+	if len(m.ChargerId) > 0 {
+		i -= len(m.ChargerId)
+		copy(dAtA[i:], m.ChargerId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ChargerId)))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -1842,6 +1969,30 @@ func (m *WitnessedDepot) SizeVT() (n int) {
 	}
 	if m.LostCaps != nil {
 		l = m.LostCaps.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.DrainedChargers) > 0 {
+		for _, e := range m.DrainedChargers {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *DrainedCharger) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.ChargerId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.AnsweringDeviceId)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -3222,6 +3373,157 @@ func (m *WitnessedDepot) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.LostCaps.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DrainedChargers", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DrainedChargers = append(m.DrainedChargers, &DrainedCharger{})
+			if err := m.DrainedChargers[len(m.DrainedChargers)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *DrainedCharger) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: DrainedCharger: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: DrainedCharger: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChargerId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ChargerId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnsweringDeviceId", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AnsweringDeviceId = append(m.AnsweringDeviceId[:0], dAtA[iNdEx:postIndex]...)
+			if m.AnsweringDeviceId == nil {
+				m.AnsweringDeviceId = []byte{}
 			}
 			iNdEx = postIndex
 		default:

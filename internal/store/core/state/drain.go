@@ -129,6 +129,7 @@ func (s *State) releaseSlots(source *depotLayout, movable map[string]movableReco
 	rebuild := depotRebuild{layout: source, staying: make(map[string]movableRecord, len(source.slots))}
 	configured := indexChargers(source.config)
 	hasKeptTimers := false
+	var drained []*wire.DrainedCharger
 	for index, slot := range source.slots {
 		chargerID, record := slot.charger.Id, source.depot.records[index]
 		bound := boundRecord{record, source.depot.getBinding(index)}
@@ -156,6 +157,7 @@ func (s *State) releaseSlots(source *depotLayout, movable map[string]movableReco
 		if destination := s.chargers.getCharger(chargerID).configuredDepot; destination != nil {
 			changed.includeDepot(destination)
 		} else {
+			drained = s.appendDrainedCharger(drained, &slot, &bound)
 			s.keepRetiredDevices(chargerID, bound.binding)
 			hasKeptTimers = s.keepTimers(chargerID, &bound.record) || hasKeptTimers
 		}
@@ -165,7 +167,7 @@ func (s *State) releaseSlots(source *depotLayout, movable map[string]movableReco
 			}
 		}
 	}
-	if hasKeptTimers {
+	if s.rememberDrainedChargers(source.depot.id, drained); hasKeptTimers {
 		s.deleteEndedTimers()
 	}
 	return rebuild

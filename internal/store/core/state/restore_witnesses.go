@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
@@ -84,20 +85,57 @@ func (s *State) applyWitnesses(witnesses []*wire.EpochWitness) {
 		if s.witnesses.Depots[index] = witnessed; !s.getLostCaps(witness.DepotId).EqualVT(previousCaps) {
 			changedIDs = append(changedIDs, witness.DepotId)
 		}
-		s.holdForDevices(witness.DepotId, s.listUndrainedDevices(witness))
+		s.holdForDevices(witness.DepotId, s.listUndrainedDevices(witness, witnessed))
 	}
 	s.restartEpochs(changedIDs)
 }
 
-// listUndrainedDevices omits the chargers that the recovered state has had and no longer counts, because those have drained before the witness arrived.
-func (s *State) listUndrainedDevices(witness *wire.EpochWitness) []*wire.CountedDevice {
-	if witness.EditRevision > s.witnesses.Gap.RecoveredRevision {
-		return witness.Devices
+// listUndrainedDevices omits those that have drained before the witness arrived. Without a lost edit, the recovered state has had
+// all its chargers, so any drain counts. After one, an isolation may repeat a lost one, so only the device's own answer counts.
+func (s *State) listUndrainedDevices(witness *wire.EpochWitness, witnessed *wire.WitnessedDepot) []*wire.CountedDevice {
+	answeringIDs := map[string][]byte{}
+	for _, drained := range witnessed.DrainedChargers {
+		answeringIDs[drained.ChargerId] = drained.AnsweringDeviceId
 	}
 	return slices.DeleteFunc(slices.Clone(witness.Devices), func(device *wire.CountedDevice) bool {
 		chargerID, _, _ := strings.Cut(device.ChargerId, foreignSeparator)
-		return s.chargers.getCharger(chargerID).countingDepot == nil
+		answeringID, hasDrained := answeringIDs[chargerID]
+		if witness.EditRevision > s.witnesses.Gap.RecoveredRevision {
+			return len(answeringID) > 0 && bytes.Equal(answeringID, device.DeviceId)
+		}
+		return hasDrained || s.chargers.getCharger(chargerID).countingDepot == nil
 	})
+}
+
+// appendDrainedCharger follows the drain of a removed charger. It appends nothing unless a witness may still arrive.
+func (s *State) appendDrainedCharger(drained []*wire.DrainedCharger, released *slot, bound *boundRecord) []*wire.DrainedCharger {
+	if s.witnesses == nil {
+		return drained
+	}
+	added := &wire.DrainedCharger{ChargerId: released.charger.Id}
+	if bound.record.hasAnswered() && !released.isIsolated {
+		added.AnsweringDeviceId = bound.binding.deviceID
+	}
+	return append(drained, added)
+}
+
+// rememberDrainedChargers keeps as many as a depot can have. A witness holds its depot for any other.
+func (s *State) rememberDrainedChargers(depotID string, drained []*wire.DrainedCharger) {
+	index, exists := s.findWitnessedIndex(depotID)
+	if !exists || len(drained) == 0 {
+		return
+	}
+	witnessed, knownIDs := s.witnesses.Depots[index].CloneVT(), map[string]bool{}
+	for _, known := range witnessed.DrainedChargers {
+		knownIDs[known.ChargerId] = true
+	}
+	for _, added := range drained {
+		if !knownIDs[added.ChargerId] && len(witnessed.DrainedChargers) < topology.MaxChargersPerDepot {
+			witnessed.DrainedChargers = append(witnessed.DrainedChargers, added)
+		}
+	}
+	s.witnesses = &wire.WitnessTable{Gap: s.witnesses.Gap, Depots: slices.Clone(s.witnesses.Depots)}
+	s.witnesses.Depots[index] = witnessed
 }
 
 // holdForDevices holds a depot for each of devices that the state does not count, or counts in another depot without its answer.

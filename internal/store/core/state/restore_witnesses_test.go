@@ -135,3 +135,33 @@ func TestLateWitnessWithoutALostEditMissesNoChargerThatHasDrained(t *testing.T) 
 
 	assert.Empty(t, h.listUnconfirmedDepots())
 }
+
+func TestLateWitnessMissesNoDrainedDeviceWhoseIDIsReused(t *testing.T) {
+	for _, test := range []struct{ isEditLost, hasAnswered, expectsHold bool }{{false, false, false}, {true, true, false}, {true, false, true}} {
+		h := newFleetHarness(t)
+		h.writeRecord("north", "n2", &wire.ChargerRecord{DeviceId: []byte("n2")})
+		h.restoreAfter(func() {})
+		h.answerChargers("north", "n1", "n2")
+		h.answerChargers("south", "s1")
+		witness := h.newWitness("north", "n2")
+		if !test.isEditLost {
+			witness.EditRevision--
+		}
+		h.requireSaved(newConfirmWrite("recovery"))
+		h.writeRecord("north", "n2", &wire.ChargerRecord{LimitCeilingAmps: 16, Responsive: true})
+		h.requireSaved(withRecoveryToken(allowLoosening(newTopologyWrite(nil, newDepot("north", "n1")))))
+		if test.hasAnswered {
+			h.writeRecord("north", "n2", &wire.ChargerRecord{Responsive: true})
+		} else {
+			h.requireSaved(withRecoveryToken(newIsolateWrite("n2")))
+		}
+		h.requireSaved(withRecoveryToken(allowLoosening(newTopologyWrite(nil, newDepot("north", "n1", "n2")))))
+		h.writeRecord("north", "n2", &wire.ChargerRecord{DeviceId: []byte("other")})
+		h.state = restoreCopy(t, h.state.TakeSnapshot())
+		require.Empty(t, h.listUnconfirmedDepots())
+
+		h.applyWitness(witness)
+
+		assert.Equal(t, test.expectsHold, len(h.listUnconfirmedDepots()) > 0, "%+v", test)
+	}
+}
