@@ -20,8 +20,9 @@ The simulation found three faults in the first version. A successor took an OCPP
 An `uncontrolled` charger's fallback rose before a restore was confirmed. And under a newly lowered limit, a successor repeated an OCPP charger's
 last accepted fallback, which undid a cut whose reply had been lost. That took 7,600 schedules to show, and its seed is pinned.
 
-Seven mutations remove the clauses of S19. An eighth was never caught, in 20,000 random and 10,000 directed schedules, and was dropped. It removed `followReleasedSteps`, which lowers the
-remembered fallback when a step is released. The grant for the cap's start does the same, so that clause is a second guard that no test needs.
+Mutations remove the clauses of S19. One was not caught in 20,000 random and 10,000 directed schedules. It removes `followReleasedSteps`, which lowers the remembered fallback when a step
+is released. The guess was that the grant for the cap's start does the same. But a disconnected charger gets no such grant: if it returns after the cap has ended and its neighbours have taken
+its share, it gets its old fallback without headroom. A sequence with that absence catches the mutation in its third schedule.
 
 ## Wear of the flash
 

@@ -22,6 +22,9 @@ var offlineMutations = []directedMutation{
 		{fallbacksFile, "a.policy.WorstBaseLoad.Get(counter))", "0)"},
 		{"internal/controller/core/reconciler/offline.go", "r.policy.WorstBaseLoad.Get(int32(counter)))", "0)"},
 	}}},
+	{[]string{"-run", "^TestFallbackThatAStepHasReleasedReturnsOnlyIntoHeadroom$"}, mutation{"S19 fallback from before a released step is repeated without headroom", []edit{
+		{fallbacksFile, "amps < c.fallback.keptAmps {\n\t\tc.adoptFallback(amps)", "false {\n\t\tc.adoptFallback(amps)"},
+	}}},
 	{selectOfflineOCPP, mutation{"S19 successor repeats the stored fallback of an OCPP charger", []edit{
 		{fallbacksFile, "if s.keptAmps = 0; isKnown {", "if s.keptAmps = s.shareAmps; isKnown {"},
 		{fallbacksFile, "s.keptAmps > c.getOfflineHeadroom() {\n\t\ts.keptAmps = 0", "false {\n\t\ts.keptAmps = 0"},

@@ -2,8 +2,11 @@ package simulation
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
 // TestOfflineSchedules is TestSchedules with offline limits.
@@ -25,4 +28,27 @@ func TestOfflineEditSchedules(t *testing.T) {
 
 func TestOfflineOCPPSchedules(t *testing.T) {
 	checkSchedules(t, (*scheduleCount+9)/10, testOptions[t.Name()])
+}
+
+// A charger that is disconnected gets no grant that would lower the fallback which its owner remembers (S19).
+func TestFallbackThatAStepHasReleasedReturnsOnlyIntoHeadroom(t *testing.T) {
+	checkSchedules(t, (*scheduleCount+9)/10, Options{Features: Features{HasSecondPath: true}, HasOfflineLimits: true, Properties: safetyProperties, runSequence: func(w *world) {
+		absent := w.drawDevice()
+		for _, d := range w.devices {
+			d.setPlugged(d == absent)
+		}
+		w.runUntil(w.now + time.Minute)
+		start := w.store.readWallClock() + time.Minute.Microseconds()
+		w.saveRule(&wire.Rule{
+			Id: "pause", Tier: "utility", Scope: &wire.Scope{Fleet: true}, MaxAmps: new(int32(0)),
+			StartUnixMicros: &start, EndUnixMicros: new(start + (20 * time.Second).Microseconds()),
+		})
+		w.runUntil(w.now + 20*time.Second)
+		absent.endProtection()
+		absent.goOffline(3 * time.Minute)
+		for _, d := range w.devices {
+			d.setPlugged(true)
+		}
+		w.runUntil(w.now + 4*time.Minute)
+	}})
 }
