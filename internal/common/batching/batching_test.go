@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 // recordFlushes returns the times of the flushes that run causes, since the policy's creation.
@@ -94,8 +95,8 @@ func TestScarcitySettlesWithoutOscillation(t *testing.T) {
 }
 
 func TestUtilizationIsThatOfTheScarcerResource(t *testing.T) {
-	previous := cpuTimes{time.Unix(10, 0), 1, map[int64]float64{0: 5, 1: 5}}
-	current := cpuTimes{time.Unix(12, 0), 2.5, map[int64]float64{0: 6, 1: 6.5, 2: 100}}
+	previous := cpuTimes{time.Unix(10, 0), 1, map[int]float64{0: 5, 1: 5}}
+	current := cpuTimes{time.Unix(12, 0), 2.5, map[int]float64{0: 6, 1: 6.5, 2: 100}}
 	assert.InDelta(t, 0.375, current.computeUtilization(previous, 4), 1e-9)
 	assert.InDelta(t, 0.75, current.computeUtilization(previous, 1), 1e-9)
 }
@@ -105,4 +106,19 @@ func TestCPUTimesCoverTheAllowedCPUs(t *testing.T) {
 	require.NoError(t, err)
 	assert.Len(t, times.idleSeconds, runtime.NumCPU())
 	assert.Positive(t, times.processSeconds)
+}
+
+func TestIdleTimeIncludesWaitsForTheDisk(t *testing.T) {
+	var allowedCPUs unix.CPUSet
+	allowedCPUs.Set(1)
+	idleSeconds, err := parseIdleSeconds("cpu  9 9 9 900 90 9\ncpu0 1 2 3 400 50 6\ncpu1 1 2 3 500 25 6\nintr 1 0 0\n", &allowedCPUs)
+	require.NoError(t, err)
+	assert.Equal(t, map[int]float64{1: 5.25}, idleSeconds)
+}
+
+func BenchmarkReadCPUTimes(b *testing.B) {
+	for b.Loop() {
+		_, err := readCPUTimes()
+		require.NoError(b, err)
+	}
 }

@@ -3,10 +3,12 @@ package batching
 import (
 	"context"
 	"fmt"
+	"os"
 	"runtime"
+	"strconv"
+	"strings"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
@@ -57,7 +59,7 @@ type cpuTimes struct {
 	processSeconds float64
 	// idleSeconds is by the number of each CPU on which the process may run. Unlike the busy times, which the kernel
 	// samples at its ticks, it is exact.
-	idleSeconds map[int64]float64
+	idleSeconds map[int]float64
 }
 
 func readCPUTimes() (cpuTimes, error) {
@@ -69,18 +71,43 @@ func readCPUTimes() (cpuTimes, error) {
 	if err := unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &processTime); err != nil {
 		return cpuTimes{}, fmt.Errorf("read the process's CPU time: %w", err)
 	}
-	files, err := procfs.NewDefaultFS()
+	statistics, err := os.ReadFile("/proc/stat")
 	if err != nil {
 		return cpuTimes{}, err
 	}
-	statistics, err := files.Stat()
-	times := cpuTimes{time.Now(), time.Duration(processTime.Nano()).Seconds(), map[int64]float64{}}
-	for number, cpu := range statistics.CPU {
-		if allowedCPUs.IsSet(int(number)) {
-			times.idleSeconds[number] = cpu.Idle + cpu.Iowait
+	idleSeconds, err := parseIdleSeconds(string(statistics), &allowedCPUs)
+	return cpuTimes{time.Now(), time.Duration(processTime.Nano()).Seconds(), idleSeconds}, err
+}
+
+// parseIdleSeconds reads the lines "cpuN user nice system idle iowait ..." of /proc/stat. Package procfs parses
+// the whole file with fmt, which took 4% of a gateway's CPU.
+func parseIdleSeconds(statistics string, allowedCPUs *unix.CPUSet) (map[int]float64, error) {
+	// Linux reports these times in units of 10 ms on all architectures that Go supports.
+	const ticksPerSecond = 100
+	idleSeconds := make(map[int]float64, allowedCPUs.Count())
+	for line := range strings.Lines(statistics) {
+		name, times, _ := strings.Cut(line, " ")
+		numberText, isCPU := strings.CutPrefix(name, "cpu")
+		if !isCPU {
+			break
+		}
+		number, err := strconv.Atoi(numberText)
+		if err != nil || !allowedCPUs.IsSet(number) { // The first line is the sum.
+			continue
+		}
+		fields := strings.Fields(times)
+		if len(fields) < 5 {
+			return nil, fmt.Errorf("/proc/stat has %d times for %s, expected at least 5", len(fields), name)
+		}
+		for _, field := range fields[3:5] {
+			ticks, err := strconv.ParseUint(field, 10, 64)
+			if err != nil {
+				return nil, fmt.Errorf("/proc/stat: %w", err)
+			}
+			idleSeconds[number] += float64(ticks) / ticksPerSecond
 		}
 	}
-	return times, err
+	return idleSeconds, nil
 }
 
 // computeUtilization returns the busy fraction of the allowed CPUs, or that of the process's own processorCount
