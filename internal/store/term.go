@@ -20,9 +20,12 @@ import (
 // timerInterval is the resolution of schedules and of controller timeouts.
 const timerInterval = 10 * time.Millisecond
 
-// maxInlineFlushCount messages take about 0.2 ms to send. More are worth waking another
-// thread, because the applier limits the store's throughput.
-const maxInlineFlushCount = 8
+// The applier limits the store's throughput, so it wakes another thread to send more than maxInlineFlushCount
+// messages, which take about 0.2 ms, or the effects of over maxInlineGroupBytes, which take as long to apply.
+const (
+	maxInlineFlushCount = 8
+	maxInlineGroupBytes = 16 << 10
+)
 
 var errNotLeader = status.Error(codes.Unavailable, "this store member is not the leader")
 
@@ -149,7 +152,7 @@ func (t *leaderTerm) publishEffectsLocked(applied *proposal, effects *state.Effe
 }
 
 // sendEffects sends what publishEffectsLocked has queued, first the updates, for which cuts wait.
-func (t *leaderTerm) sendEffects() {
+func (t *leaderTerm) sendEffects(groupBytes int) {
 	t.mutex.Lock()
 	sessions := slices.Collect(maps.Values(t.sessions))
 	t.mutex.Unlock()
@@ -163,7 +166,7 @@ func (t *leaderTerm) sendEffects() {
 			sender.Flush()
 		}
 	}
-	if len(sessions)+len(replySenders) > maxInlineFlushCount {
+	if len(sessions)+len(replySenders) > maxInlineFlushCount || groupBytes > maxInlineGroupBytes {
 		go send()
 	} else {
 		send()

@@ -3,6 +3,7 @@
 package audit
 
 import (
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -114,6 +115,29 @@ func (t *Trail) Append(formatVersion uint32, tier string, entry *wire.AuditEntry
 		t.appendLegacy(formatVersion, tier, entry.Number, data)
 	} else {
 		t.GetQueue(tier).Append(entry.Number, data)
+	}
+}
+
+// segmentStream leaves the bound of a queue to AppendSegments.
+var segmentStream = &facts.Stream{QueueBytes: math.MaxInt}
+
+// NewSegment returns a trail for the entries that follow the next skippedCount, so that the parts of
+// a batch can be encoded in parallel. It is read-only, and needs the present format version.
+func (t *Trail) NewSegment(skippedCount int) *Trail {
+	segment := &Trail{LatestNumber: t.LatestNumber + uint64(skippedCount)}
+	for index := range segment.Queues {
+		segment.Queues[index] = facts.NewQueue(segmentStream)
+	}
+	return segment
+}
+
+// AppendSegments takes segments without a gap between them, in order.
+func (t *Trail) AppendSegments(segments []*Trail) {
+	for _, segment := range segments {
+		for index := range t.Queues {
+			t.Queues[index].AppendQueue(&segment.Queues[index])
+		}
+		t.LatestNumber = segment.LatestNumber
 	}
 }
 

@@ -1,6 +1,7 @@
 package facts
 
 import (
+	"math"
 	"sort"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -48,13 +49,34 @@ func (q *Queue) GetSizeBytes() int {
 // Append copies data, and drops the oldest facts above the stream's QueueBytes.
 func (q *Queue) Append(number uint64, data []byte) {
 	q.Load(number, data)
+	q.dropOverflow()
+}
+
+// AppendQueue is Append for each fact of later, but shares their data.
+func (q *Queue) AppendQueue(later *Queue) {
+	q.reserveFacts(len(later.facts))
+	q.facts, q.sizeBytes = append(q.facts, later.facts...), q.sizeBytes+later.sizeBytes
+	q.dropOverflow()
+}
+
+// reserveFacts doubles the list, which append would grow by a quarter and so copy five times.
+func (q *Queue) reserveFacts(count int) {
+	if length := len(q.facts) + count; length > cap(q.facts) {
+		q.facts = append(make([]Fact, 0, 2*length), q.facts...)
+	}
+}
+
+func (q *Queue) dropOverflow() {
+	if q.sizeBytes <= q.stream.QueueBytes {
+		return
+	}
+	loss := &wire.FactLoss{AfterNumber: q.facts[0].Number - 1, Start: math.MaxInt64, End: math.MinInt64}
 	for q.sizeBytes > q.stream.QueueBytes {
-		oldest := q.facts[0]
-		summary := q.stream.Summarize(oldest.Data)
-		loss := &wire.FactLoss{AfterNumber: oldest.Number - 1, ThroughNumber: oldest.Number, Start: summary.Start, End: summary.End}
-		q.overflow = joinLosses(q.overflow, loss)
+		summary := q.stream.Summarize(q.facts[0].Data)
+		loss.ThroughNumber, loss.Start, loss.End = q.facts[0].Number, min(loss.Start, summary.Start), max(loss.End, summary.End)
 		q.removeOldest(1)
 	}
+	q.overflow = joinLosses(q.overflow, loss)
 }
 
 // Load is Append without the bound, for the facts of a snapshot.
@@ -62,6 +84,7 @@ func (q *Queue) Load(number uint64, data []byte) {
 	if cap(q.arena)-len(q.arena) < len(data) {
 		q.arena = make([]byte, 0, max(len(data), arenaBytes))
 	}
+	q.reserveFacts(1)
 	start := len(q.arena)
 	q.arena = append(q.arena, data...)
 	q.facts = append(q.facts, Fact{number, q.arena[start:len(q.arena):len(q.arena)]})

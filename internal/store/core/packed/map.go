@@ -9,7 +9,7 @@ import (
 	"sort"
 )
 
-// Map maps strings to bytes. Its zero value is empty. All methods but Put, Delete,
+// Map maps strings to bytes. Its zero value is empty. All methods but Put, PutNear, Delete,
 // Prefetch and Clone may run concurrently with each other.
 //
 // The slices that it returns are valid until its next change, and must not be modified.
@@ -30,8 +30,20 @@ func (m *Map) GetLength() int {
 	return m.length
 }
 
-// findPage returns the index of the page to which key belongs, or -1 if there is no page.
-func (m *Map) findPage(key string, hash keyHash) int {
+// Cursor makes a series of lookups in one Map faster if consecutive keys are near each other, as in a sorted batch.
+// Its zero value is ready to use, and no change of the map invalidates it.
+type Cursor struct {
+	pageIndex int
+}
+
+// findPage returns the index of the page to which key belongs, or -1 if there is no page. cursor may be nil.
+func (m *Map) findPage(key string, hash keyHash, cursor *Cursor) int {
+	if cursor != nil && len(m.pages) > 0 {
+		if !m.isInPage(key, cursor.pageIndex) {
+			cursor.pageIndex = m.searchPage(key)
+		}
+		return cursor.pageIndex
+	}
 	if m.hints != nil {
 		if pageIndex := int(m.hints.pageIndexes[hash.getHintIndex()]); m.isInPage(key, pageIndex) {
 			return pageIndex
@@ -51,8 +63,13 @@ func (m *Map) searchPage(key string) int {
 
 // Get returns the value of key.
 func (m *Map) Get(key string) (value []byte, exists bool) {
+	return m.GetNear(key, nil)
+}
+
+// GetNear is Get with a cursor, which may be nil.
+func (m *Map) GetNear(key string, cursor *Cursor) (value []byte, exists bool) {
 	hash := hashKey(key)
-	if pageIndex := m.findPage(key, hash); pageIndex >= 0 {
+	if pageIndex := m.findPage(key, hash, cursor); pageIndex >= 0 {
 		if index, exists := m.pages[pageIndex].findEntry(key, hash); exists {
 			return m.pages[pageIndex].getValue(index), true
 		}
@@ -62,11 +79,16 @@ func (m *Map) Get(key string) (value []byte, exists bool) {
 
 // Put copies key and value into the map.
 func (m *Map) Put(key, value string) {
+	m.PutNear(key, value, nil)
+}
+
+// PutNear is Put with a cursor, which may be nil.
+func (m *Map) PutNear(key, value string, cursor *Cursor) {
 	if len(m.pages) == 0 {
 		m.insertPage(0, &page{generation: m.generation}, "")
 	}
 	hash := hashKey(key)
-	pageIndex := m.findPage(key, hash)
+	pageIndex := m.findPage(key, hash, cursor)
 	target := m.getWritablePage(pageIndex)
 	if index, exists := target.findEntry(key, hash); exists {
 		target.setValue(index, value)
@@ -88,7 +110,7 @@ func (m *Map) insertPage(pageIndex int, inserted *page, lowerBound string) {
 // Delete removes key if it exists.
 func (m *Map) Delete(key string) {
 	hash := hashKey(key)
-	pageIndex := m.findPage(key, hash)
+	pageIndex := m.findPage(key, hash, nil)
 	if pageIndex < 0 {
 		return
 	}

@@ -37,8 +37,10 @@ func TestMapAndItsClonesMatchBuiltInMaps(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	drawKey := func() string { return strings.TrimLeft(fmt.Sprint(random.IntN(2_000)), "0") }
 	copies := []*checkedMap{{expected: map[string]string{}}}
+	var sharedCursor Cursor
 	for round := range 200 {
 		changed := copies[random.IntN(len(copies))]
+		cursor := [...]*Cursor{nil, &sharedCursor}[random.IntN(2)]
 		putShare := [...]float64{0, 0, 0.5, 1}[random.IntN(4)]
 		for range random.IntN(6_000) {
 			key := drawKey()
@@ -46,11 +48,11 @@ func TestMapAndItsClonesMatchBuiltInMaps(t *testing.T) {
 				changed.actual.Prefetch([]string{key, drawKey(), drawKey()})
 			}
 			expected, isExpected := changed.expected[key]
-			value, exists := changed.actual.Get(key)
+			value, exists := changed.actual.GetNear(key, cursor)
 			require.True(t, exists == isExpected && string(value) == expected, "key %q", key)
 			if random.Float64() < putShare {
 				changed.expected[key] = strings.Repeat(fmt.Sprint(round), random.IntN(4))
-				changed.actual.Put(key, changed.expected[key])
+				changed.actual.PutNear(key, changed.expected[key], cursor)
 			} else {
 				delete(changed.expected, key)
 				changed.actual.Delete(key)

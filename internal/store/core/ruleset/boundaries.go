@@ -78,10 +78,8 @@ func (b boundary) getValue(isWide bool) string {
 
 // editTables changes the tables from first up to, but not including, end. Calls for disjoint ranges may run concurrently if one has all end tables.
 func (x *boundaryIndex) editTables(edit Edit, first, end int) {
-	if !edit.KeepsIdentity {
-		x.changeEntries(edit.Old, -1, first, end)
-		x.changeEntries(edit.New, 1, first, end)
-	}
+	x.changeEntries(edit.Old, -1, first, end)
+	x.changeEntries(edit.New, 1, first, end)
 }
 
 // changeEntries adds the entries of rule, which may be nil, or deletes them if change is negative.

@@ -1,6 +1,8 @@
 package ruleset
 
 import (
+	"slices"
+
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -15,8 +17,45 @@ const versionTag = 2<<3 | byte(protowire.VarintType)
 // version, which is never 0, comes next.
 type Encoded string
 
-// Encode relies on concatenated protobuf messages decoding as their union.
+// Encode is Arena.Encode in memory of its own.
 func Encode(rule *wire.Rule) (encoded Encoded, identityBytes int) {
+	return new(Arena).Encode(rule)
+}
+
+// maxArenaChunkBytes bounds the allocations of an Arena, which double up to it.
+const maxArenaChunkBytes = 64 << 10
+
+// Arena holds the encoded rules of one batch. Its zero value is ready to use.
+type Arena struct {
+	chunk []byte
+}
+
+// Reset invalidates all that the arena has returned.
+func (a *Arena) Reset() {
+	a.chunk = a.chunk[:0]
+}
+
+func (a *Arena) allocate(sizeBytes int) []byte {
+	if cap(a.chunk)-len(a.chunk) < sizeBytes {
+		a.chunk = make([]byte, 0, max(sizeBytes, min(2*cap(a.chunk), maxArenaChunkBytes)))
+	}
+	start := len(a.chunk)
+	a.chunk = a.chunk[:start+sizeBytes]
+	return slices.Clip(a.chunk[start:])
+}
+
+// Copy returns nil for an absent rule.
+func (a *Arena) Copy(encoded []byte) []byte {
+	if len(encoded) == 0 {
+		return nil
+	}
+	copied := a.allocate(len(encoded))
+	copy(copied, encoded)
+	return copied
+}
+
+// Encode relies on concatenated protobuf messages decoding as their union.
+func (a *Arena) Encode(rule *wire.Rule) (encoded Encoded, identityBytes int) {
 	identity := wire.Rule{
 		Id: rule.Id, Tier: rule.Tier, Scope: rule.Scope,
 		StartUnixMicros: rule.StartUnixMicros, EndUnixMicros: rule.EndUnixMicros, Daily: rule.Daily,
@@ -28,12 +67,11 @@ func Encode(rule *wire.Rule) (encoded Encoded, identityBytes int) {
 		FitsMinimums: rule.FitsMinimums, AvailableAmps: rule.AvailableAmps,
 	}
 	identityBytes = identity.SizeVT()
-	var stackBuffer [256]byte
-	data := append(stackBuffer[:0], make([]byte, identityBytes+value.SizeVT())...)
+	data := a.allocate(identityBytes + value.SizeVT())
 	// The generated encoders fail only for required fields, and a Rule has none.
 	_, _ = identity.MarshalToSizedBufferVT(data[:identityBytes])
 	_, _ = value.MarshalToSizedBufferVT(data[identityBytes:])
-	return Encoded(data), identityBytes
+	return Encoded(shareString(data)), identityBytes
 }
 
 // ReadVersion returns the version of an encoded rule, or 0 if it has another identity.

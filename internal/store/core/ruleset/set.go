@@ -51,7 +51,12 @@ func (s *Set) GetCounts() TierCounts {
 
 // GetEncoded returns nil for an unused id.
 func (s *Set) GetEncoded(id string) []byte {
-	data, _ := s.byID.Get(id)
+	return s.GetEncodedNear(id, nil)
+}
+
+// GetEncodedNear is GetEncoded with a cursor, which may be nil.
+func (s *Set) GetEncodedNear(id string, cursor *packed.Cursor) []byte {
+	data, _ := s.byID.GetNear(id, cursor)
 	return data
 }
 
@@ -60,9 +65,9 @@ func (s *Set) Prefetch(ids []string) {
 	s.byID.Prefetch(ids)
 }
 
-// FindEncoded is GetEncoded for an id that the set has returned.
-func (s *Set) FindEncoded(id []byte) []byte {
-	return s.GetEncoded(shareString(id))
+// FindEncoded is GetEncodedNear for an id that the set has returned.
+func (s *Set) FindEncoded(id []byte, cursor *packed.Cursor) []byte {
+	return s.GetEncodedNear(shareString(id), cursor)
 }
 
 // GetRule returns nil for an unused id.
@@ -149,7 +154,7 @@ func (s *Set) iterateTargetIDs(target Target, class Class) iter.Seq[[]byte] {
 func (s *Set) IterateTargetRules(target Target, class Class) iter.Seq[*wire.Rule] {
 	return func(yield func(*wire.Rule) bool) {
 		for id := range s.iterateTargetIDs(target, class) {
-			if !yield(Decode(s.FindEncoded(id))) {
+			if !yield(Decode(s.FindEncoded(id, nil))) {
 				return
 			}
 		}
@@ -167,21 +172,35 @@ type Edit struct {
 
 // Apply needs an edit whose Old is the saved rule with that id.
 func (s *Set) Apply(edit Edit) {
-	s.editRule(edit)
-	s.editTargets(edit)
-	s.boundaries.editTables(edit, 0, tableCount)
+	if s.editRule(edit, nil); !edit.KeepsIdentity {
+		s.editTargets(edit, nil)
+		s.boundaries.editTables(edit, 0, tableCount)
+	}
 }
 
 // ApplyAll is Apply for each edit, with a goroutine for each index. It iterates edits concurrently.
 func (s *Set) ApplyAll(edits iter.Seq[Edit]) {
 	var workers sync.WaitGroup
+	workers.Go(func() {
+		var cursor packed.Cursor
+		for edit := range edits {
+			s.editRule(edit, &cursor)
+		}
+	})
+	var indexEdits []Edit
+	for edit := range edits {
+		if !edit.KeepsIdentity {
+			indexEdits = append(indexEdits, edit)
+		}
+	}
+	var targetCursor packed.Cursor
 	editTables := func(first, end int) func(Edit) { return func(edit Edit) { s.boundaries.editTables(edit, first, end) } }
 	for _, apply := range [...]func(Edit){
-		s.editRule, s.editTargets, editTables(windowStartTable, windowEndTable), editTables(windowEndTable, startTable),
+		func(edit Edit) { s.editTargets(edit, &targetCursor) }, editTables(windowStartTable, windowEndTable), editTables(windowEndTable, startTable),
 		editTables(startTable, firstEndTable), editTables(firstEndTable, tableCount),
 	} {
 		workers.Go(func() {
-			for edit := range edits {
+			for _, edit := range indexEdits {
 				apply(edit)
 			}
 		})
@@ -189,7 +208,7 @@ func (s *Set) ApplyAll(edits iter.Seq[Edit]) {
 	workers.Wait()
 }
 
-func (s *Set) editRule(edit Edit) {
+func (s *Set) editRule(edit Edit, cursor *packed.Cursor) {
 	if !edit.KeepsIdentity {
 		s.counts.AddRule(edit.Old, -1)
 		s.counts.AddRule(edit.New, 1)
@@ -201,19 +220,16 @@ func (s *Set) editRule(edit Edit) {
 		s.byID.Delete(edit.Old.Id)
 		return
 	}
-	if s.byID.Put(edit.New.Id, string(edit.Encoded)); edit.New.IsWide() {
+	if s.byID.PutNear(edit.New.Id, string(edit.Encoded), cursor); edit.New.IsWide() {
 		s.wide.Set(edit.New.Id, edit.New)
 	}
 }
 
-func (s *Set) editTargets(edit Edit) {
-	if edit.KeepsIdentity {
-		return
-	}
+func (s *Set) editTargets(edit Edit, cursor *packed.Cursor) {
 	if rule := edit.Old; rule != nil && !rule.IsWide() {
 		s.byTarget.Delete(string(GetTarget(rule.Scope)) + rule.Id)
 	}
 	if rule := edit.New; rule != nil && !rule.IsWide() {
-		s.byTarget.Put(string(GetTarget(rule.Scope))+rule.Id, string([]byte{byte(GetClass(rule))}))
+		s.byTarget.PutNear(string(GetTarget(rule.Scope))+rule.Id, string([]byte{byte(GetClass(rule))}), cursor)
 	}
 }

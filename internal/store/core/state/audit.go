@@ -25,7 +25,7 @@ const (
 
 // recordAudit records a change of the current revision, of anything but a rule or a depot.
 func (s *State) recordAudit(tokenID, action, subjectID string) {
-	s.appendAuditEntry(wire.AuditTierAdmin, &wire.AuditEntry{TokenId: tokenID, Action: action, SubjectId: subjectID}, "", nil)
+	s.appendAuditEntry(wire.AuditTierAdmin, &wire.AuditEntry{TokenId: tokenID, Action: action, SubjectId: subjectID})
 }
 
 // recordDepotAudit records a change of a depot. A nil config is an absent depot.
@@ -37,13 +37,12 @@ func (s *State) recordDepotAudit(tokenID, depotID string, oldConfig, newConfig *
 	if !s.isReplaying(migrate.AuditWithoutPreviousValues) {
 		audit.SetDepotChange(entry, oldConfig, newConfig)
 	}
-	s.appendAuditEntry(wire.AuditTierAdmin, entry, "", nil)
+	s.appendAuditEntry(wire.AuditTierAdmin, entry)
 }
 
 // recordRuleAudit records the new rule and the one that it replaces, or else the
-// deleted one.
-func (s *State) recordRuleAudit(tokenID, action string, edit *ruleEdit) {
-	s.recordCapEdit(edit)
+// deleted one. It changes only trail, and reads no rule but those in edit.
+func (s *State) recordRuleAudit(trail *audit.Trail, tokenID, action string, edit *ruleEdit) {
 	oldRule, newRule := edit.oldRule.rule, edit.newRule.rule
 	entry := wire.AuditEntry{TokenId: tokenID, Action: action, SubjectId: newRule.GetId()}
 	rule := edit.encoded
@@ -62,16 +61,17 @@ func (s *State) recordRuleAudit(tokenID, action string, edit *ruleEdit) {
 		}
 	}
 	entry.HasUnknownCharger = !s.isReplaying(migrate.HistoryInState) && (edit.oldRule.hasUnknownCharger() || edit.newRule.hasUnknownCharger())
-	s.appendAuditEntry(wire.GetAuditTier(oldRule, newRule), &entry, rule, previous)
+	entry.Version, entry.UnixMicros = s.revision, s.clock.unixMicros
+	trail.Append(s.clusterVersion, wire.GetAuditTier(oldRule, newRule), &entry, string(rule), previous)
 }
 
 func (r resolvedRule) hasUnknownCharger() bool {
 	return r.rule.GetScope().GetCharger() != "" && r.charger.countingDepot == nil
 }
 
-func (s *State) appendAuditEntry(tier string, entry *wire.AuditEntry, rule ruleset.Encoded, previousRule []byte) {
+func (s *State) appendAuditEntry(tier string, entry *wire.AuditEntry) {
 	entry.Version, entry.UnixMicros = s.revision, s.clock.unixMicros
-	s.audit.Append(s.clusterVersion, tier, entry, string(rule), previousRule)
+	s.audit.Append(s.clusterVersion, tier, entry, "", nil)
 }
 
 // encodeAuditEntry gives an entry of a snapshot the encoding that it had, and takes ownership of it.

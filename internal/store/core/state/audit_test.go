@@ -159,3 +159,32 @@ func TestLimitedTokenDoesNotSeeAPreviousRuleOfAnotherDepot(t *testing.T) {
 	assert.Nil(t, entries[0].PreviousRule)
 	assert.Equal(t, "south", readAudit(h.state, "viewer", nil).AuditEntries[0].PreviousRule.Scope.Depot)
 }
+
+// A large batch is applied by several goroutines, each with a part of the audit trail.
+func TestLargeBatchHasOneAuditEntryForEachOperationInOrder(t *testing.T) {
+	const ruleCount = 2_500
+	h := newFleetHarness(t)
+	newWrite := func(amps int32) *wire.Write {
+		write := newNumberedBatch("admin", "rule", ruleCount, nil)
+		for index, operation := range write.GetRules().Operations {
+			operation.Rule = &wire.Rule{Tier: []string{"operator", "utility", "safety"}[index%3], Scope: &wire.Scope{Depot: "north"}, MaxAmps: new(amps + int32(index))}
+		}
+		return write
+	}
+	h.requireSaved(newWrite(100))
+	readAudit := func(filter *wire.AuditFilter) *wire.ReadResult {
+		return h.state.Read(&wire.Read{TokenId: "admin", Query: &wire.Read_Audit{Audit: filter}}).Decode()
+	}
+	previousNumber := readAudit(&wire.AuditFilter{Limit: 1}).LatestAuditNumber
+	write := newWrite(200)
+	version := h.requireSaved(write)
+
+	entries := readAudit(&wire.AuditFilter{AfterNumber: &previousNumber, Limit: state.MaxPageSize}).AuditEntries
+	require.Len(t, entries, ruleCount)
+	for index, entry := range entries {
+		require.Equal(t, []uint64{previousNumber + uint64(index) + 1, version, version}, []uint64{entry.Number, entry.Version, entry.Rule.Version})
+		require.Equal(t, write.GetRules().Operations[index].Id, entry.SubjectId)
+		require.Equal(t, []int32{100 + int32(index), 200 + int32(index)}, []int32{*entry.PreviousRule.MaxAmps, *entry.Rule.MaxAmps})
+		require.Equal(t, *entry.Rule.MaxAmps, *h.getDepot("north").rules[entry.SubjectId].MaxAmps)
+	}
+}

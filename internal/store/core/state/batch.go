@@ -6,7 +6,9 @@ import (
 	"sync"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/audit"
 	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
+	"github.com/veltra-depots/ampgrant/internal/store/core/packed"
 	"github.com/veltra-depots/ampgrant/internal/store/core/ruleset"
 )
 
@@ -37,7 +39,8 @@ func (s *State) applyRuleBatch(write *wire.Write, token *wire.Token, operations 
 	}
 	// The edit of a single write stays on the stack.
 	edits := slices.Grow(make([]ruleEdit, 0, 1), len(operations))[:len(operations)]
-	edits, refusal := s.completeBatch(token, edits, s.resolveOperations(token, operations, edits, 0))
+	s.resolver.arena.Reset()
+	edits, refusal := s.completeBatch(token, edits, s.resolveOperations(token, operations, edits, 0, &s.resolver))
 	if refusal != nil {
 		return &wire.WriteResult{Refusal: refusal}
 	}
@@ -46,7 +49,8 @@ func (s *State) applyRuleBatch(write *wire.Write, token *wire.Token, operations 
 	}
 	s.revision++
 	s.moveTotals(edits)
-	s.recordBatchAudit(token.Id, edits)
+	s.recordCapEdits(edits)
+	s.recordBatchAudit(&s.audit, token.Id, edits)
 	s.applyRuleEdits(edits)
 	return &wire.WriteResult{Version: s.revision}
 }
@@ -54,7 +58,9 @@ func (s *State) applyRuleBatch(write *wire.Write, token *wire.Token, operations 
 func (s *State) applyLargeRuleBatch(token *wire.Token, operations []*wire.RuleOperation) *wire.WriteResult {
 	s.updateLabelIndex()
 	edits := make([]ruleEdit, len(operations))
-	refusals := mapRanges(len(edits), func(start, end int) *wire.Refusal { return s.resolveOperations(token, operations[:end], edits, start) })
+	refusals := mapRanges(len(edits), func(start, end int) *wire.Refusal {
+		return s.resolveOperations(token, operations[:end], edits, start, &resolver{ruleCursor: &packed.Cursor{}, chargerCursor: &packed.Cursor{}})
+	})
 	edits, refusal := s.completeBatch(token, edits, cmp.Or(refusals...))
 	if refusal != nil {
 		return &wire.WriteResult{Refusal: refusal}
@@ -62,7 +68,8 @@ func (s *State) applyLargeRuleBatch(token *wire.Token, operations []*wire.RuleOp
 	s.revision++
 	s.moveTotals(edits)
 	var workers sync.WaitGroup
-	workers.Go(func() { s.recordBatchAudit(token.Id, edits) })
+	workers.Go(func() { s.recordCapEdits(edits) })
+	workers.Go(func() { s.recordLargeBatchAudit(token.Id, edits) })
 	workers.Go(func() {
 		for index := range edits {
 			s.publishRuleEdit(&edits[index])
@@ -79,9 +86,9 @@ func (s *State) applyLargeRuleBatch(token *wire.Token, operations []*wire.RuleOp
 
 // resolveOperations fills edits from firstIndex on, up to the first refused operation.
 // It is read-only while the label index is current.
-func (s *State) resolveOperations(token *wire.Token, operations []*wire.RuleOperation, edits []ruleEdit, firstIndex int) *wire.Refusal {
+func (s *State) resolveOperations(token *wire.Token, operations []*wire.RuleOperation, edits []ruleEdit, firstIndex int, r *resolver) *wire.Refusal {
 	for index := firstIndex; index < len(operations); index++ {
-		edits[index] = s.resolveOperation(operations[index])
+		edits[index] = s.resolveOperation(operations[index], r)
 		edits[index].displacesOldRule = !edits[index].isUpdate && s.mustDisplaceRule(token, edits[index].oldRule.rule, operations[index].Rule)
 		if refusal := s.checkRuleOperation(token, operations[index], &edits[index]); refusal != nil {
 			refusal.OperationIndex = uint32(index)
@@ -108,14 +115,31 @@ func (s *State) completeBatch(token *wire.Token, edits []ruleEdit, operationRefu
 	return edits, s.checkTotalCounts(token, edits)
 }
 
-// recordBatchAudit changes only the audit trail and the cap history, and reads no rule but those in edits.
-func (s *State) recordBatchAudit(tokenID string, edits []ruleEdit) {
+func (s *State) recordCapEdits(edits []ruleEdit) {
+	for index := range edits {
+		s.recordCapEdit(&edits[index])
+	}
+}
+
+func (s *State) recordLargeBatchAudit(tokenID string, edits []ruleEdit) {
+	if s.isReplaying(migrate.HistoryInState) {
+		s.recordBatchAudit(&s.audit, tokenID, edits)
+		return
+	}
+	s.audit.AppendSegments(mapRanges(len(edits), func(start, end int) *audit.Trail {
+		segment := s.audit.NewSegment(start)
+		s.recordBatchAudit(segment, tokenID, edits[start:end])
+		return segment
+	}))
+}
+
+func (s *State) recordBatchAudit(trail *audit.Trail, tokenID string, edits []ruleEdit) {
 	for index := range edits {
 		action := actionPutRule
 		if edits[index].newRule.rule == nil {
 			action = actionDeleteRule
 		}
-		s.recordRuleAudit(tokenID, action, &edits[index])
+		s.recordRuleAudit(trail, tokenID, action, &edits[index])
 	}
 }
 

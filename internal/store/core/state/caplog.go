@@ -68,7 +68,7 @@ func (s *State) startCapHistory() {
 
 // recordCapEdit changes only the cap log, and reads no rule but those in edit.
 func (s *State) recordCapEdit(edit *ruleEdit) {
-	if !edit.oldRule.rule.HasCapHistory() && !edit.newRule.rule.HasCapHistory() {
+	if !edit.hasCapHistory {
 		return
 	}
 	recorded := caplog.Edit{Old: s.locateRule(edit.oldRule), New: s.locateRule(edit.newRule)}

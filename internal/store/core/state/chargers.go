@@ -20,6 +20,8 @@ type chargerEntry struct {
 // chargerTable has an entry for each charger that has a depot.
 type chargerTable struct {
 	entries packed.Map
+	// cursor is for changes, which come in the order of a depot's chargers.
+	cursor packed.Cursor
 	// depots is indexed by depot.index. Index 0 is always nil.
 	depots          []*depot
 	configuredCount int
@@ -49,8 +51,8 @@ func (t *chargerTable) removeDepot(removed *depot) {
 	t.usedCount = min(t.usedCount, int(removed.index))
 }
 
-func (t *chargerTable) getEntry(id string) chargerEntry {
-	data, exists := t.entries.Get(id)
+func (t *chargerTable) getEntry(id string, cursor *packed.Cursor) chargerEntry {
+	data, exists := t.entries.GetNear(id, cursor)
 	if !exists {
 		return chargerEntry{}
 	}
@@ -59,18 +61,22 @@ func (t *chargerTable) getEntry(id string) chargerEntry {
 
 // getCharger returns the zero value for an unknown charger.
 func (t *chargerTable) getCharger(id string) chargerLocation {
-	entry := t.getEntry(id)
+	return t.getChargerNear(id, nil)
+}
+
+func (t *chargerTable) getChargerNear(id string, cursor *packed.Cursor) chargerLocation {
+	entry := t.getEntry(id, cursor)
 	return chargerLocation{t.depots[entry.configuredIndex], t.depots[entry.countingIndex]}
 }
 
 func (t *chargerTable) updateEntry(id string, change func(*chargerEntry)) {
-	entry := t.getEntry(id)
+	entry := t.getEntry(id, &t.cursor)
 	if change(&entry); entry == (chargerEntry{}) {
 		t.entries.Delete(id)
 		return
 	}
 	data := binary.BigEndian.AppendUint32(make([]byte, 0, 8), entry.configuredIndex)
-	t.entries.Put(id, string(binary.BigEndian.AppendUint32(data, entry.countingIndex)))
+	t.entries.PutNear(id, string(binary.BigEndian.AppendUint32(data, entry.countingIndex)), &t.cursor)
 }
 
 // addConfigured needs a charger that no config lists.

@@ -18,25 +18,46 @@ type client struct {
 	lastUse               uint64
 	oldestPendingSequence uint64
 	// results is in sequence order.
-	results []*wire.ClientResult
+	results []clientResult
+}
+
+type clientResult struct {
+	sequence uint64
+	result   *wire.WriteResult
+}
+
+func (c *client) encode() *wire.StoredClient {
+	stored := &wire.StoredClient{Id: c.id, OldestPendingSequence: c.oldestPendingSequence}
+	for _, kept := range c.results {
+		stored.Results = append(stored.Results, &wire.ClientResult{Sequence: kept.sequence, Result: kept.result})
+	}
+	return stored
+}
+
+func (t *clientTable) restoreClient(stored *wire.StoredClient) {
+	restored := t.touchClient(stored.Id, stored.OldestPendingSequence)
+	for _, kept := range stored.Results {
+		restored.addResult(kept.Sequence, kept.Result)
+	}
 }
 
 func (c *client) searchResults(sequence uint64) (int, bool) {
-	return slices.BinarySearchFunc(c.results, sequence, func(result *wire.ClientResult, sequence uint64) int {
-		return cmp.Compare(result.Sequence, sequence)
-	})
+	if count := len(c.results); count == 0 || c.results[count-1].sequence < sequence {
+		return count, false // Only a repeat is not the newest.
+	}
+	return slices.BinarySearchFunc(c.results, sequence, func(kept clientResult, sequence uint64) int { return cmp.Compare(kept.sequence, sequence) })
 }
 
 func (c *client) findResult(sequence uint64) *wire.WriteResult {
 	if index, exists := c.searchResults(sequence); exists {
-		return c.results[index].Result
+		return c.results[index].result
 	}
 	return nil
 }
 
 func (c *client) addResult(sequence uint64, result *wire.WriteResult) {
 	index, _ := c.searchResults(sequence)
-	c.results = slices.Insert(c.results, index, &wire.ClientResult{Sequence: sequence, Result: result})
+	c.results = slices.Insert(c.results, index, clientResult{sequence, result})
 }
 
 type clientTable struct {

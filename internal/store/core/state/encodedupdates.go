@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/packed"
 	"github.com/veltra-depots/ampgrant/internal/store/core/ruleset"
 )
 
@@ -72,8 +73,9 @@ func (s *State) encodeOwnRules(layout *depotLayout) []byte {
 	}
 	offsetSeconds := s.getUTCOffset(layout.depot)
 	return joinFields(mapRanges(len(ids), func(start, end int) (fields []byte) {
+		var cursor packed.Cursor
 		for _, id := range ids[start:end] {
-			rule := s.rules.FindEncoded(id)
+			rule := s.rules.FindEncoded(id, &cursor)
 			header := ruleset.ReadHeader(rule)
 			if phase := s.clock.getPhase(header.Schedule, offsetSeconds); phase != phaseAbsent && summary.hasCircuitOf(&header) {
 				fields = s.clock.appendEncodedRule(fields, rule, &header, phase, offsetSeconds)
@@ -145,8 +147,9 @@ func (s *State) switchRules(ids [][]byte, previous *clock) {
 // findSwitches is read-only.
 func (s *State) findSwitches(ids [][]byte, previous *clock) switches {
 	found := switches{fields: map[*depot]*[]byte{}}
+	var cursor packed.Cursor
 	for _, id := range ids {
-		rule := s.rules.FindEncoded(id)
+		rule := s.rules.FindEncoded(id, &cursor)
 		header := ruleset.ReadHeader(rule)
 		if header.IsWide() {
 			found.wideRules = append(found.wideRules, s.rules.GetWideRule(string(id)))

@@ -49,8 +49,9 @@ func (s *State) deleteEndedRules() {
 		if id == "" {
 			return
 		}
-		edit := s.resolveOperation(&wire.RuleOperation{Id: id})
-		s.recordRuleAudit("", actionExpireRule, &edit)
+		edit := s.resolveOperation(&wire.RuleOperation{Id: id}, &resolver{})
+		s.recordCapEdit(&edit)
+		s.recordRuleAudit(&s.audit, "", actionExpireRule, &edit)
 		s.applyRuleEdit(&edit)
 	}
 }

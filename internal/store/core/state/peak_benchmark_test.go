@@ -123,10 +123,8 @@ func (s *peakSource) applyChanges(b *testing.B, changeCount int) (decodeTime, ap
 				}
 			}
 		})
-		for _, queue := range current.CopyPendingFacts().Queues {
-			if queued := queue.ListFacts(); len(queued) > 50_000 {
-				current.ConfirmFacts([]*wire.FactPosition{{Stream: uint32(queue.GetStream().ID), Number: queued[len(queued)/2].Number}})
-			}
+		if s.writeNumber%50_000 == 0 {
+			confirmAllFacts(current)
 		}
 	}
 	return decodeTime, applyTime

@@ -50,7 +50,7 @@ func (s *State) applyPlanningBatch(write *wire.Write, caller *wire.Token, batch 
 	for _, change := range changes {
 		entry := change.BuildAuditEntry()
 		entry.TokenId = write.TokenId
-		s.appendAuditEntry(entry.GetTier(), entry, "", nil)
+		s.appendAuditEntry(entry.GetTier(), entry)
 	}
 	return &wire.WriteResult{Version: s.revision}
 }

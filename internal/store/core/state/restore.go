@@ -156,7 +156,7 @@ func (s *State) restoreDepot(stored *wire.StoredDepot) {
 
 func (s *State) restoreLogs(snapshot *wire.Snapshot) {
 	for _, stored := range snapshot.Clients {
-		s.clients.touchClient(stored.Id, stored.OldestPendingSequence).results = stored.Results
+		s.clients.restoreClient(stored)
 	}
 	s.keys, s.absentRules = migrate.RestoreKeys(snapshot), idempotency.DecodeAbsentRules(snapshot.WatchedRuleIds)
 	s.restoreFacts(snapshot)

@@ -149,7 +149,7 @@ func (s *State) appendDisplacedRules(edits []ruleEdit) []ruleEdit {
 			number++
 			rule.Id = formatDisplacedID(oldID, fmt.Sprint(displacedInfix, number))
 		}
-		edits = append(edits, s.resolveOperation(&wire.RuleOperation{Id: rule.Id, Rule: rule}))
+		edits = append(edits, s.resolveOperation(&wire.RuleOperation{Id: rule.Id, Rule: rule}, &resolver{}))
 	}
 	return edits
 }

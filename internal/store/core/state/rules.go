@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/packed"
 	"github.com/veltra-depots/ampgrant/internal/store/core/ruleset"
 )
 
@@ -24,27 +25,39 @@ type ruleEdit struct {
 	displacesOldRule bool
 	// isConditional is set if the operation names the version that it expects.
 	isConditional bool
+	// These two hold for either rule. They spare a pass over a large batch the cache misses of its rules.
+	hasCapHistory, isWide bool
+}
+
+// resolver has what one goroutine needs to resolve the operations of a batch.
+type resolver struct {
+	// arena has the encoded rules of the edits.
+	arena ruleset.Arena
+	// The cursors are nil for a small batch, whose lookups are prefetched.
+	ruleCursor, chargerCursor *packed.Cursor
 }
 
 // resolveOperation gives the operation's rule the next revision as its version.
-func (s *State) resolveOperation(operation *wire.RuleOperation) ruleEdit {
-	edit := ruleEdit{newRule: s.resolveRule(operation.Rule)}
+func (s *State) resolveOperation(operation *wire.RuleOperation, r *resolver) ruleEdit {
+	edit := ruleEdit{newRule: s.resolveRuleNear(operation.Rule, r.chargerCursor)}
 	edit.isConditional = operation.IfVersion != nil || len(operation.Precondition.GetIfMatch().GetVersions()) > 0
-	saved := s.rules.GetEncoded(operation.Id)
+	saved := s.rules.GetEncodedNear(operation.Id, r.ruleCursor)
 	if rule := operation.Rule; rule != nil {
 		rule.Version = s.revision + 1
-		encoded, identityBytes := ruleset.Encode(rule)
+		encoded, identityBytes := r.arena.Encode(rule)
 		edit.encoded, edit.oldVersion = encoded, ruleset.ReadVersion(saved, encoded[:identityBytes])
-		edit.replaced = slices.Clone(saved)
+		edit.replaced = r.arena.Copy(saved)
 		// Several labels are encoded in random order, on which the state must not depend.
 		edit.isUpdate = edit.oldVersion != 0 && len(rule.Scope.Labels) <= 1
 	}
 	if edit.isUpdate {
 		edit.oldRule = edit.newRule
 	} else {
-		edit.oldRule = s.resolveRule(ruleset.Decode(saved))
+		edit.oldRule = s.resolveRuleNear(ruleset.Decode(saved), r.chargerCursor)
 		edit.oldVersion = edit.oldRule.rule.GetVersion()
 	}
+	oldRule, newRule := edit.oldRule.rule, edit.newRule.rule
+	edit.hasCapHistory, edit.isWide = oldRule.HasCapHistory() || newRule.HasCapHistory(), oldRule.IsWide() || newRule.IsWide()
 	return edit
 }
 
@@ -64,7 +77,7 @@ func (s *State) checkRuleOperation(token *wire.Token, operation *wire.RuleOperat
 	if edit.displacesOldRule && !s.canSeeRule(token, oldRule) {
 		oldRule = nil // Preconditions agree with the caller's reads, which get 404.
 	}
-	if oldRule != nil && !edit.displacesOldRule {
+	if oldRule != nil && !edit.displacesOldRule && !edit.isUpdate {
 		if refusal := s.authorizeRule(token, oldRule); refusal != nil {
 			refusal.Message += ", so it cannot change existing rule " + oldRule.Id
 			return refusal
@@ -131,11 +144,15 @@ func (e *ruleEdit) getSetEdit() ruleset.Edit {
 // publishRuleEdit records the change for each depot in which either rule is active or scheduled. It does not use s.rules.
 func (s *State) publishRuleEdit(edit *ruleEdit) {
 	oldRule, newRule := edit.oldRule, edit.newRule
-	s.recordWideEdit(oldRule.rule, newRule.rule)
+	if edit.isWide {
+		s.recordWideEdit(oldRule.rule, newRule.rule)
+	}
 	var oldBuffer, newBuffer [1]*depot
 	newDepots := s.appendInformedDepots(newBuffer[:0], newRule)
-	for _, depot := range subtractDepots(s.appendInformedDepots(oldBuffer[:0], oldRule), newDepots) {
-		s.addRuleToUpdate(s.recordRuleChange(depot), oldRule.rule, phaseAbsent)
+	if !edit.isUpdate {
+		for _, depot := range subtractDepots(s.appendInformedDepots(oldBuffer[:0], oldRule), newDepots) {
+			s.addRuleToUpdate(s.recordRuleChange(depot), oldRule.rule, phaseAbsent)
+		}
 	}
 	for _, depot := range newDepots {
 		s.addRuleToUpdate(s.recordRuleChange(depot), newRule.rule, s.clock.getRulePhase(newRule.rule, depot))

@@ -47,10 +47,19 @@ func benchmarkWrites(b *testing.B, h *harness, writes ...*wire.Write) {
 		b.StopTimer()
 		prepared, refusal := state.PrepareWrite(writes[index%len(writes)].CloneVT())
 		require.Nil(b, refusal)
+		confirmAllFacts(h.state)
 		b.StartTimer()
 		effects, err := h.state.Apply(&wire.Entry{FormatVersion: state.FormatVersion, UnixMicros: h.now.UnixMicro(), Writes: []*wire.ClientWrite{prepared}})
 		require.NoError(b, err)
 		require.Nil(b, effects.Results[0].Refusal)
+	}
+}
+
+func confirmAllFacts(current *state.State) {
+	for _, queue := range current.CopyPendingFacts().Queues {
+		if queued := queue.ListFacts(); len(queued) > 0 {
+			current.ConfirmFacts([]*wire.FactPosition{{Stream: uint32(queue.GetStream().ID), Number: queued[len(queued)-1].Number}})
+		}
 	}
 }
 
@@ -97,7 +106,9 @@ func BenchmarkDepotEditByRuleCount(b *testing.B) {
 			edited.Circuits[0].RatingAmps--
 			h.putDepots(original)
 			h.requireSaved(newPriorityBatch(ruleCount))
-			benchmarkWrites(b, h, newTopologyWrite(nil, edited), newTopologyWrite(nil, original))
+			loosening := newTopologyWrite(nil, original)
+			loosening.GetTopology().AllowLoosening = true
+			benchmarkWrites(b, h, newTopologyWrite(nil, edited), loosening)
 		})
 	}
 }

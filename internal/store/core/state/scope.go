@@ -6,6 +6,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
+	"github.com/veltra-depots/ampgrant/internal/store/core/packed"
 	"github.com/veltra-depots/ampgrant/internal/store/core/ruleset"
 )
 
@@ -18,9 +19,13 @@ type resolvedRule struct {
 
 // resolveRule looks up the charger that rule names, if any. rule may be nil.
 func (s *State) resolveRule(rule *wire.Rule) resolvedRule {
+	return s.resolveRuleNear(rule, nil)
+}
+
+func (s *State) resolveRuleNear(rule *wire.Rule, cursor *packed.Cursor) resolvedRule {
 	resolved := resolvedRule{rule: rule}
 	if chargerID := rule.GetScope().GetCharger(); chargerID != "" {
-		resolved.charger = s.chargers.getCharger(chargerID)
+		resolved.charger = s.chargers.getChargerNear(chargerID, cursor)
 	}
 	return resolved
 }

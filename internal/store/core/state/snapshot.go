@@ -92,9 +92,7 @@ func (s *State) TakeSnapshot() *Snapshot {
 			&wire.ZoneOffset{TimeZone: zone, UtcOffsetSeconds: s.clock.offsetSeconds[zone]})
 	}
 	for _, client := range s.clients.listByLastUse() {
-		snapshot.header.Clients = append(snapshot.header.Clients, &wire.StoredClient{
-			Id: client.id, OldestPendingSequence: client.oldestPendingSequence, Results: slices.Clone(client.results),
-		})
+		snapshot.header.Clients = append(snapshot.header.Clients, client.encode())
 	}
 	return snapshot
 }

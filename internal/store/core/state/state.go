@@ -74,7 +74,9 @@ type State struct {
 	effects *Effects
 	// updatedDepots lists the depots whose latestRuleUpdate that entry has set.
 	updatedDepots []*depot
-	lookups       lookupKeys
+	// These two are scratch space, which a View must not share.
+	resolver resolver
+	lookups  lookupKeys
 	// isCanceled is set in a View.
 	isCanceled func() bool
 }

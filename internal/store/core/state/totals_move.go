@@ -18,7 +18,7 @@ func (s *State) moveTotals(edits []ruleEdit) {
 	getKey := func(rule *wire.Rule) totalKey { return totalKey{rule.Tier, formatLabels(rule.Scope.Labels)} }
 	removed := map[totalKey][]*total{}
 	for index := range edits {
-		if edit := &edits[index]; edit.oldRule.rule.IsWide() && (edit.displacesOldRule || edit.newRule.rule == nil) {
+		if edit := &edits[index]; edit.isWide && edit.oldRule.rule.IsWide() && (edit.displacesOldRule || edit.newRule.rule == nil) {
 			if old := s.totals.findTotal(edit.oldRule.rule.Id); old != nil {
 				removed[getKey(old.rule)] = append(removed[getKey(old.rule)], old)
 			}

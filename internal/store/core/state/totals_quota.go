@@ -42,7 +42,7 @@ func (s *State) checkTotalCounts(caller *wire.Token, edits []ruleEdit) *wire.Ref
 // mayAddTotal is false for an edit of a total's value, except before Version4, which checks every depot even then.
 func (s *State) mayAddTotal(edit ruleEdit) bool {
 	rule := edit.newRule.rule
-	if !rule.IsTotal() {
+	if !edit.isWide || !rule.IsTotal() {
 		return false
 	}
 	saved := s.rules.GetWideRule(rule.Id)

@@ -47,6 +47,7 @@ func (s *State) ReadIfCheap(read *wire.Read) *wire.ReadResult {
 func (s *State) TakeView(read *wire.Read) *View {
 	view := &View{read: read, state: *s, depots: make([]depot, len(s.sortedDepots))}
 	copied := &view.state
+	copied.resolver, copied.lookups = resolver{}, lookupKeys{}
 	copied.chargers.entries = s.chargers.entries.Clone()
 	copied.chargers.depots = make([]*depot, len(s.chargers.depots))
 	copied.tokens, copied.controllers = maps.Clone(s.tokens), maps.Clone(s.controllers)
