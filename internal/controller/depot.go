@@ -28,6 +28,8 @@ type depot struct {
 	deadline atomic.Int64
 	// isUrgent is set from a safety rule or a reading until the next step, and then while a safety cap is pending.
 	isUrgent atomic.Bool
+	// unfencedPercent is that of the latest step, and 100 before the first.
+	unfencedPercent atomic.Int32
 	// isStepping is written under mutex.
 	isStepping atomic.Bool
 	// queueState is guarded by the scheduler's mutex, and isUnconfirmed by Controller.unconfirmedMutex.
@@ -119,6 +121,7 @@ func (c *Controller) stepDepotLocked(d *depot) {
 	}
 	d.deadline.Store(int64(d.reconciler.GetDeadline()))
 	d.isUrgent.Store(output.HasPendingSafetyCap)
+	d.unfencedPercent.Store(int32(output.UnfencedPercent))
 	if output.HasNewDirectives {
 		c.recordOrderLocked(d)
 	}

@@ -97,8 +97,10 @@ func (c *Controller) applyAndStep(d *depot, applyFirst func()) {
 	}
 	// A step that another goroutine skips from now on would lack its events.
 	d.events.isBusy.Store(false)
-	d.useReconciler(func(*reconciler.Reconciler) { c.stepDepotLocked(d) })
-	c.flushOutput()
+	if d.useReconciler(func(*reconciler.Reconciler) { c.stepDepotLocked(d) }) {
+		// The output leaves with that of the round. In a takeover, each depot would otherwise send a message to each gateway.
+		c.requestSteps([]*depot{d}, maxInlineStepDuration)
+	}
 }
 
 func (q *eventQueue) takeEvent() (next storeEvent, exists bool) {

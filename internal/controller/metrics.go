@@ -21,6 +21,7 @@ type metrics struct {
 	leaseExpiries        prometheus.Counter
 	assertionFailures    prometheus.Counter
 	refusals             prometheus.Counter
+	takeoverDurations    prometheus.Histogram
 }
 
 func newMetrics(c *Controller) *metrics {
@@ -36,6 +37,10 @@ func newMetrics(c *Controller) *metrics {
 		leaseExpiries:        newCounter("lease_expiries_total", "Chargers whose exposure fell to their fallback because a lease ended."),
 		assertionFailures:    newCounter("assertion_failures_total", "Failed checks, after each of which a depot started a new epoch."),
 		refusals:             newCounter("refused_devices_total", "Connections refused because another device is bound to the charger id."),
+		takeoverDurations: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: metricPrefix + "takeover_fence_seconds", Help: "Time from an assignment of depots until 90% of their chargers had answered their fences, up to 1 s.",
+			Buckets: prometheus.ExponentialBuckets(0.025, 2, 6),
+		}),
 	}
 	deliveries := factory.NewCounterVec(
 		prometheus.CounterOpts{Name: metricPrefix + "deliveries_total", Help: "Grants and fences sent to gateways."}, []string{"lane"})

@@ -19,9 +19,6 @@ const (
 	maxBatchSize = 256
 	// earlyBatchSize frames are sent while further depots are being stepped.
 	earlyBatchSize = 64
-	// earlyClaimCount claims are sent while further epochs start, so that a gateway attaches
-	// chargers meanwhile. A message for each depot and gateway made large takeovers take seconds.
-	earlyClaimCount = 16
 	// maxClaimBytes ends the claims of a batch. A gateway closes a stream on which no whole message arrives within its timeout.
 	maxClaimBytes = 64 << 10
 )
@@ -59,15 +56,12 @@ func newOutbox(metrics *metrics, transport downlinkStream) *outbox {
 	return o
 }
 
-// putClaim sends only a large batch. The caller calls flushOutput after its last claim.
+// putClaim sends nothing, since its caller holds Controller.mutex.
 func (o *outbox) putClaim(claim *wire.Claim) {
 	o.mutex.Lock()
 	o.claims[claim.DepotId] = claim
-	isDue := len(o.claims) == earlyClaimCount
 	o.mutex.Unlock()
-	if o.hasOutput.Store(true); isDue {
-		o.flush()
-	}
+	o.hasOutput.Store(true)
 }
 
 // putFrame sends only a large batch. The caller calls flushOutput after its last frame.

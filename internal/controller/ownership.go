@@ -22,6 +22,7 @@ func (c *Controller) applyUpdate(update *wire.SessionUpdate, inlineBudget time.D
 		c.releaseUnlisted(update.Depots)
 		c.session.largeUpdates.depotRevisions = nil
 	}
+	defer c.startTakeover()
 	changesClaims, touched := update.Complete, &c.session.touched
 	broadcast, applySession := &c.session.broadcast, c.wideRules.Load().ApplySession
 	wasPending := broadcast.isPending && !update.Complete
@@ -160,6 +161,7 @@ func (c *Controller) releaseUnlisted(owned []*wire.DepotUpdate) {
 func (c *Controller) startEpoch(change *wire.DepotUpdate, wide *policy.WideRules, readings []meter.Reading) (started *depot) {
 	d := &depot{id: change.DepotId, epoch: change.Epoch, claim: &wire.Claim{DepotId: change.DepotId, Released: true}}
 	d.deadline.Store(math.MaxInt64)
+	d.unfencedPercent.Store(100)
 	if previous := c.getDepot(d.id); previous != nil {
 		c.mutex.RLock()
 		d.claim.Epoch = previous.claim.Epoch
@@ -173,6 +175,7 @@ func (c *Controller) startEpoch(change *wire.DepotUpdate, wide *policy.WideRules
 		if !d.events.hasEnded {
 			d.reconciler, d.paths = r, make([]chargerPaths, len(r.GetClaim().ChargerIds))
 			d.deadline.Store(int64(c.readClock()))
+			r.HoldFirstRenewals()
 			c.replaceClaim(d, r.GetClaim())
 			time.AfterFunc(solePathDelay, func() { c.reportSolePaths(d) })
 		}
@@ -188,6 +191,7 @@ func (c *Controller) startEpoch(change *wire.DepotUpdate, wide *policy.WideRules
 		started = d
 	}
 	d.events.receivedRevision = change.Revision
+	c.session.startedDepots = append(c.session.startedDepots, d)
 	c.metrics.epochs.Inc()
 	c.skipsConfirmationsUntil = 0
 	// A takeover delays steps. Handing its depots on would only start a larger one.
@@ -206,16 +210,25 @@ func (c *Controller) reportSolePaths(d *depot) {
 	})
 }
 
-// replaceClaim tells the gateways if an edit has changed the depot's chargers.
+// replaceClaim tells the gateways of a new epoch, or of an edit that has changed the depot's chargers.
 func (c *Controller) replaceClaim(d *depot, claim *wire.Claim) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if claim == d.claim {
 		return
 	}
+	// The chargers of all moved depots would otherwise go to every gateway, although each has them from the previous owner.
+	shortClaim := claim
+	if d.claim.Released {
+		shortClaim = claim.OmitChargers()
+	}
 	d.claim = claim
 	for _, relay := range c.listRelays() {
-		relay.outbox.putClaim(claim)
+		if relay.acceptsDigests.Load() {
+			relay.outbox.putClaim(shortClaim)
+		} else {
+			relay.outbox.putClaim(claim)
+		}
 	}
 }
 
@@ -229,6 +242,7 @@ func (c *Controller) replaceDepot(id string, next *depot) {
 			ended = []endedEpoch{{previous, previous.reconciler}}
 		}
 		previous.reconciler, previous.events.hasEnded = nil, true
+		previous.unfencedPercent.Store(0)
 		if next != nil {
 			next.samples, next.nextSampleAt = previous.samples, previous.nextSampleAt
 		}

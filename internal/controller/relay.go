@@ -30,9 +30,10 @@ type relay struct {
 	// hasAnswered is set by each new echo of a ping, and cleared by the monitor.
 	hasAnswered atomic.Bool
 	// applyingSince is when the handler began to apply its current message, or 0.
-	applyingSince atomic.Int64
-	isSilent      atomic.Bool
-	isClosed      atomic.Bool
+	applyingSince  atomic.Int64
+	isSilent       atomic.Bool
+	isClosed       atomic.Bool
+	acceptsDigests atomic.Bool
 	// Only the monitor uses detector.
 	detector *paths.SilenceDetector
 
@@ -128,7 +129,11 @@ func (r *relay) applyBatch(batch *wire.RelayUplink) {
 	if batch.PingNumber > r.pingNumber {
 		r.pingNumber = batch.PingNumber
 		r.hasAnswered.Store(true)
+		r.acceptsDigests.Store(batch.AcceptsDigests)
 		r.outbox.handleEcho(batch.PingNumber)
+	}
+	if len(batch.UnknownDigestDepotIds) > 0 {
+		r.repeatClaims(batch.UnknownDigestDepotIds)
 	}
 	for _, request := range batch.Attachments {
 		r.attach(request)
@@ -156,6 +161,17 @@ func (r *relay) applyBatch(batch *wire.RelayUplink) {
 	if now-r.sweptAt > sweepPeriod {
 		r.sweptAt = now
 		maps.DeleteFunc(r.attachments, func(_ uint64, a attachment) bool { return !a.depot.useReconciler(func(*reconciler.Reconciler) {}) })
+	}
+}
+
+func (r *relay) repeatClaims(depotIDs []string) {
+	defer r.outbox.flush()
+	r.controller.mutex.RLock()
+	defer r.controller.mutex.RUnlock()
+	for _, id := range depotIDs {
+		if d := r.controller.depots[id]; d != nil {
+			r.outbox.putClaim(d.claim)
+		}
 	}
 }
 

@@ -53,7 +53,9 @@ type session struct {
 	load         receiverLoad
 	touched      depotBatch
 	broadcast    wideBroadcast
-	largeWork    workSlots
+	// startedDepots has the epochs that the current update has started.
+	startedDepots []*depot
+	largeWork     workSlots
 	// sender is that of the latest stream. It is replaced under mutex.
 	sender atomic.Pointer[stream.Sender[wire.SessionRequest]]
 

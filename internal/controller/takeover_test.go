@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/common/node/nodetest"
@@ -79,4 +80,57 @@ func TestOnlyAnOwnerOfThousandsOfDepotsSkipsConfirmations(t *testing.T) {
 		addDepots(1)
 		require.True(t, isAppliedAfter(time.Millisecond), "a new epoch waits for its first confirmation")
 	})
+}
+
+func TestRenewalsOfATakeoverWaitForItsFences(t *testing.T) {
+	runDeferralTest(t, func(f *deferralFixture) {
+		defer f.startStepWorkers()()
+		gateway := f.addRelay("gateway-1", discardingStream{})
+		var assignments []*wire.DepotUpdate
+		for _, id := range []string{"east", "west"} {
+			assignment := newAssignment(id, 2)
+			assignment.Assignment.Records[0] = &wire.ChargerRecord{DeviceId: []byte("bound"), LimitCeilingAmps: 32, TargetAmps: 32, DemandMaxAmps: 32, Responsive: true}
+			assignments = append(assignments, assignment)
+		}
+		f.receiveUpdates(assignments...)
+		answerFence := func(connectionID uint64, depotID string) {
+			gateway.applyBatch(&wire.RelayUplink{
+				Attachments: []*wire.Attachment{{ConnectionId: connectionID, DepotId: depotID, Epoch: 2, ChargerId: depotID + "-1", DeviceId: []byte("bound")}},
+				Statuses:    []*wire.RelayedStatus{{ConnectionId: connectionID, Status: &chargerpb.Status{BootId: 1, Clock: 1, Epoch: 2, LimitAmps: 32, DemandMaxAmps: 32}}},
+			})
+			f.receiveUpdates()
+		}
+		countGrants := func() float64 { return testutil.ToFloat64(f.metrics.deliveries[wire.Lane_LANE_ROUTINE]) }
+		answerFence(1, "east")
+		time.Sleep(300 * time.Millisecond)
+		require.Zero(t, countGrants())
+		answerFence(2, "west")
+		time.Sleep(500 * time.Millisecond)
+		require.GreaterOrEqual(t, countGrants(), 2.0)
+	})
+}
+
+func TestOnlyAGatewayThatLacksAClaimsChargersGetsThem(t *testing.T) {
+	runDeferralTest(t, func(f *deferralFixture) {
+		earlier, current := f.addRelay("gateway-1", discardingStream{}), f.addRelay("gateway-2", discardingStream{})
+		current.applyBatch(&wire.RelayUplink{PingNumber: 1, AcceptsDigests: true})
+		f.startEpoch(newAssignment("west", 2), nil, nil)
+		whole := earlier.outbox.claims["west"]
+		require.Equal(t, []string{"west-1"}, whole.ChargerIds)
+		require.Equal(t, &wire.Claim{DepotId: "west", Epoch: 2, Digest: whole.Digest, OmitsChargers: true}, current.outbox.claims["west"])
+
+		sent := make(recordingStream, 1)
+		current.outbox = newOutbox(f.metrics, sent)
+		current.applyBatch(&wire.RelayUplink{UnknownDigestDepotIds: []string{"west", "unknown"}})
+		claims := (<-sent).Claims
+		require.Len(t, claims, 1)
+		require.True(t, whole.EqualVT(claims[0]), claims[0])
+	})
+}
+
+type recordingStream chan *wire.RelayDownlink
+
+func (s recordingStream) Send(message *wire.RelayDownlink) error {
+	s <- message.CloneVT()
+	return nil
 }

@@ -82,9 +82,13 @@ type RelayUplink struct {
 	Statuses              []*RelayedStatus       `protobuf:"bytes,2,rep,name=statuses,proto3" json:"statuses,omitempty"`
 	DetachedConnectionIds []uint64               `protobuf:"varint,3,rep,packed,name=detached_connection_ids,json=detachedConnectionIds,proto3" json:"detached_connection_ids,omitempty"`
 	// The latest RelayDownlink.ping_number that has arrived. A message follows each new one.
-	PingNumber    uint64 `protobuf:"varint,4,opt,name=ping_number,json=pingNumber,proto3" json:"ping_number,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PingNumber uint64 `protobuf:"varint,4,opt,name=ping_number,json=pingNumber,proto3" json:"ping_number,omitempty"`
+	// Set in each message with a new ping_number, by a gateway that knows Claim.omits_chargers.
+	AcceptsDigests bool `protobuf:"varint,5,opt,name=accepts_digests,json=acceptsDigests,proto3" json:"accepts_digests,omitempty"`
+	// The depots of claims with omits_chargers whose digest the gateway lacks. The controller sends those claims again, whole.
+	UnknownDigestDepotIds []string `protobuf:"bytes,6,rep,name=unknown_digest_depot_ids,json=unknownDigestDepotIds,proto3" json:"unknown_digest_depot_ids,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *RelayUplink) Reset() {
@@ -143,6 +147,20 @@ func (x *RelayUplink) GetPingNumber() uint64 {
 		return x.PingNumber
 	}
 	return 0
+}
+
+func (x *RelayUplink) GetAcceptsDigests() bool {
+	if x != nil {
+		return x.AcceptsDigests
+	}
+	return false
+}
+
+func (x *RelayUplink) GetUnknownDigestDepotIds() []string {
+	if x != nil {
+		return x.UnknownDigestDepotIds
+	}
+	return nil
 }
 
 // Attachment routes an authenticated connection to the claim with this epoch.
@@ -397,7 +415,11 @@ type Claim struct {
 	// The epoch has ended; charger_ids is empty.
 	Released bool `protobuf:"varint,4,opt,name=released,proto3" json:"released,omitempty"`
 	// For each OCPP charger that had a device when the claim was made, and each charger with a retired one.
-	Devices       []*ClaimedDevices `protobuf:"bytes,5,rep,name=devices,proto3" json:"devices,omitempty"`
+	Devices []*ClaimedDevices `protobuf:"bytes,5,rep,name=devices,proto3" json:"devices,omitempty"`
+	// Identifies charger_ids and devices. A gateway keeps its routes across claims with the same digest. It may be empty.
+	Digest []byte `protobuf:"bytes,6,opt,name=digest,proto3" json:"digest,omitempty"`
+	// charger_ids and devices are left out, since the gateway probably has them from the depot's previous owner.
+	OmitsChargers bool `protobuf:"varint,7,opt,name=omits_chargers,json=omitsChargers,proto3" json:"omits_chargers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -465,6 +487,20 @@ func (x *Claim) GetDevices() []*ClaimedDevices {
 		return x.Devices
 	}
 	return nil
+}
+
+func (x *Claim) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *Claim) GetOmitsChargers() bool {
+	if x != nil {
+		return x.OmitsChargers
+	}
+	return false
 }
 
 // ClaimedDevices tells a gateway which devices the owner would refuse, so that they do not reach the CSMS.
@@ -595,13 +631,15 @@ var File_ampgrant_wire_v1_relay_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_relay_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/relay.proto\x12\x10ampgrant.wire.v1\x1a!ampgrant/charger/v1/charger.proto\"\xe3\x01\n" +
+	"\x1campgrant/wire/v1/relay.proto\x12\x10ampgrant.wire.v1\x1a!ampgrant/charger/v1/charger.proto\"\xc5\x02\n" +
 	"\vRelayUplink\x12>\n" +
 	"\vattachments\x18\x01 \x03(\v2\x1c.ampgrant.wire.v1.AttachmentR\vattachments\x12;\n" +
 	"\bstatuses\x18\x02 \x03(\v2\x1f.ampgrant.wire.v1.RelayedStatusR\bstatuses\x126\n" +
 	"\x17detached_connection_ids\x18\x03 \x03(\x04R\x15detachedConnectionIds\x12\x1f\n" +
 	"\vping_number\x18\x04 \x01(\x04R\n" +
-	"pingNumber\"\x82\x02\n" +
+	"pingNumber\x12'\n" +
+	"\x0faccepts_digests\x18\x05 \x01(\bR\x0eacceptsDigests\x127\n" +
+	"\x18unknown_digest_depot_ids\x18\x06 \x03(\tR\x15unknownDigestDepotIds\"\x82\x02\n" +
 	"\n" +
 	"Attachment\x12#\n" +
 	"\rconnection_id\x18\x01 \x01(\x04R\fconnectionId\x12\x19\n" +
@@ -626,14 +664,16 @@ const file_ampgrant_wire_v1_relay_proto_rawDesc = "" +
 	"\x13sole_connection_ids\x18\x04 \x03(\x04R\x11soleConnectionIds\x12*\n" +
 	"\x11round_trip_micros\x18\x06 \x01(\x03R\x0froundTripMicros\x12\x1f\n" +
 	"\vunix_micros\x18\x14 \x01(\x03R\n" +
-	"unixMicrosJ\x04\b\x05\x10\x06\"\xb1\x01\n" +
+	"unixMicrosJ\x04\b\x05\x10\x06\"\xf0\x01\n" +
 	"\x05Claim\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vcharger_ids\x18\x03 \x03(\tR\n" +
 	"chargerIds\x12\x1a\n" +
 	"\breleased\x18\x04 \x01(\bR\breleased\x12:\n" +
-	"\adevices\x18\x05 \x03(\v2 .ampgrant.wire.v1.ClaimedDevicesR\adevices\"z\n" +
+	"\adevices\x18\x05 \x03(\v2 .ampgrant.wire.v1.ClaimedDevicesR\adevices\x12\x16\n" +
+	"\x06digest\x18\x06 \x01(\fR\x06digest\x12%\n" +
+	"\x0eomits_chargers\x18\a \x01(\bR\romitsChargers\"z\n" +
 	"\x0eClaimedDevices\x12\x1d\n" +
 	"\n" +
 	"charger_id\x18\x01 \x01(\tR\tchargerId\x12\x1b\n" +

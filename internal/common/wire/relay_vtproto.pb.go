@@ -27,6 +27,7 @@ func (m *RelayUplink) CloneVT() *RelayUplink {
 	}
 	r := RelayUplinkFromVTPool()
 	r.PingNumber = m.PingNumber
+	r.AcceptsDigests = m.AcceptsDigests
 	if rhs := m.Attachments; rhs != nil {
 		tmpContainer := make([]*Attachment, len(rhs))
 		for k, v := range rhs {
@@ -45,6 +46,11 @@ func (m *RelayUplink) CloneVT() *RelayUplink {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.DetachedConnectionIds = tmpContainer
+	}
+	if rhs := m.UnknownDigestDepotIds; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnknownDigestDepotIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -158,6 +164,7 @@ func (m *Claim) CloneVT() *Claim {
 	r.DepotId = m.DepotId
 	r.Epoch = m.Epoch
 	r.Released = m.Released
+	r.OmitsChargers = m.OmitsChargers
 	if rhs := m.ChargerIds; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -169,6 +176,11 @@ func (m *Claim) CloneVT() *Claim {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Devices = tmpContainer
+	}
+	if rhs := m.Digest; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Digest = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -288,6 +300,18 @@ func (this *RelayUplink) EqualVT(that *RelayUplink) bool {
 	}
 	if this.PingNumber != that.PingNumber {
 		return false
+	}
+	if this.AcceptsDigests != that.AcceptsDigests {
+		return false
+	}
+	if len(this.UnknownDigestDepotIds) != len(that.UnknownDigestDepotIds) {
+		return false
+	}
+	for i, vx := range this.UnknownDigestDepotIds {
+		vy := that.UnknownDigestDepotIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -477,6 +501,12 @@ func (this *Claim) EqualVT(that *Claim) bool {
 			}
 		}
 	}
+	if string(this.Digest) != string(that.Digest) {
+		return false
+	}
+	if this.OmitsChargers != that.OmitsChargers {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -578,6 +608,25 @@ func (m *RelayUplink) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.UnknownDigestDepotIds) > 0 {
+		for iNdEx := len(m.UnknownDigestDepotIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnknownDigestDepotIds[iNdEx])
+			copy(dAtA[i:], m.UnknownDigestDepotIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnknownDigestDepotIds[iNdEx])))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
+	if m.AcceptsDigests {
+		i--
+		if m.AcceptsDigests {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.PingNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PingNumber))
@@ -910,6 +959,23 @@ func (m *Claim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OmitsChargers {
+		i--
+		if m.OmitsChargers {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
+	if len(m.Digest) > 0 {
+		i -= len(m.Digest)
+		copy(dAtA[i:], m.Digest)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Digest)))
+		i--
+		dAtA[i] = 0x32
+	}
 	if len(m.Devices) > 0 {
 		for iNdEx := len(m.Devices) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Devices[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1094,10 +1160,12 @@ func (m *RelayUplink) ResetVT() {
 		}
 		f1 := m.Statuses[:0]
 		f2 := m.DetachedConnectionIds[:0]
+		f3 := m.UnknownDigestDepotIds[:0]
 		m.Reset()
 		m.Attachments = f0
 		m.Statuses = f1
 		m.DetachedConnectionIds = f2
+		m.UnknownDigestDepotIds = f3
 	}
 }
 func (m *RelayUplink) ReturnToVTPool() {
@@ -1136,6 +1204,15 @@ func (m *RelayUplink) SizeVT() (n int) {
 	}
 	if m.PingNumber != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PingNumber))
+	}
+	if m.AcceptsDigests {
+		n += 2
+	}
+	if len(m.UnknownDigestDepotIds) > 0 {
+		for _, s := range m.UnknownDigestDepotIds {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1267,6 +1344,13 @@ func (m *Claim) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.Digest)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OmitsChargers {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1528,6 +1612,58 @@ func (m *RelayUplink) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsDigests", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsDigests = bool(v != 0)
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnknownDigestDepotIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnknownDigestDepotIds = append(m.UnknownDigestDepotIds, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2358,6 +2494,60 @@ func (m *Claim) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Digest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Digest = append(m.Digest[:0], dAtA[iNdEx:postIndex]...)
+			if m.Digest == nil {
+				m.Digest = []byte{}
+			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitsChargers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitsChargers = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

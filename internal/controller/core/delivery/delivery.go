@@ -122,7 +122,8 @@ type Depot struct {
 	// NeedsAdmissionControl is set while ControlAdmission must be called at each scan of the timers.
 	NeedsAdmissionControl bool
 
-	roundTrips roundTrips
+	roundTrips    roundTrips
+	firstRenewals firstRenewals
 }
 
 // GetJitter returns a pseudorandom value below spread. It is the same in every replay.

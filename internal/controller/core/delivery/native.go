@@ -13,9 +13,6 @@ import (
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
-// firstRenewalSpread keeps the renewals after a takeover out of the way of real changes.
-const firstRenewalSpread = 500 * time.Millisecond
-
 // native is the machine of the protocol in docs/protocol.md. This file handles what
 // the charger reports, and native_grants.go what it is sent.
 type native struct {
@@ -28,6 +25,8 @@ type native struct {
 	inheritedSteps inheritedSteps
 	// hasUnlistedSteps is set if that answer did not show the predecessor's steps.
 	hasUnlistedSteps bool
+	// isFenceExpected is set while the charger counts in firstRenewals.unfencedCount.
+	isFenceExpected bool
 
 	// heardJumpSum is the clock's sum of jumps at the arrival of the newest Status.
 	heardJumpSum time.Duration
@@ -50,6 +49,10 @@ type native struct {
 func newNative(progress Progress, now unit.Instant) *native {
 	n := &native{Progress: progress, startedAt: now}
 	n.lease.renewAt = unit.DistantFuture
+	if n.isFenceExpected = n.state != Silent; n.isFenceExpected {
+		n.depot.firstRenewals.expectedCount++
+		n.depot.firstRenewals.unfencedCount++
+	}
 	n.updateDeadline()
 	return n
 }
@@ -150,9 +153,11 @@ func (n *native) readStatus(status *chargerpb.Status) (needsEcho bool) {
 }
 
 func (n *native) acceptFence(now unit.Instant) {
-	// A charger that stayed responsive has seconds left of its lease. The spread runs
-	// from the takeover, so one that reconnects later does not wait.
-	renewAt := n.startedAt.Add(n.depot.GetJitter(firstRenewalSpread))
+	if n.isFenceExpected {
+		n.isFenceExpected = false
+		n.depot.firstRenewals.unfencedCount--
+	}
+	renewAt := n.chooseFirstRenewalTime()
 	n.needsGrant = n.state == Silent || now >= renewAt
 	// The cut before a shortened lease's end is timed by grants' answers only. That to a fence
 	// would make it too late for slow firmware, and too early after an outage.

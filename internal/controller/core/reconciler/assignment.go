@@ -114,6 +114,7 @@ func (r *Reconciler) assignChargers(now unit.Instant, previous *layoutState, pre
 				r.claim.Devices = append(r.claim.Devices, devices)
 			}
 		}
+		r.claim.SetDigest()
 	}
 }
 

@@ -58,6 +58,8 @@ type Output struct {
 	NeedsConfirmation bool
 	// HasPendingSafetyCap asks for a Step at once after each event. Otherwise the caller may collect events for a few milliseconds.
 	HasPendingSafetyCap bool
+	// UnfencedPercent is the share of the chargers that should answer the first fence of this epoch and have not.
+	UnfencedPercent int
 	// ExpiryCount is the number of chargers whose exposure fell because a lease ended.
 	ExpiryCount int
 	// PlanInput, if not nil, is to be planned without the depot's lock. HandlePlan takes the result.

@@ -52,7 +52,7 @@ func (r *Reconciler) step(now unit.Instant) (output Output) {
 	output.Deliveries, output.NeedsConfirmation, r.shared.NeedsConfirmation = r.shared.Deliveries, r.shared.NeedsConfirmation, false
 	output.Write, output.PlanInput = r.buildWrite(now), r.requestPlan(now)
 	output.HasNewDirectives, r.charging.hasNewDirectives = r.charging.hasNewDirectives, false
-	output.HasPendingSafetyCap = r.authority.HasPendingSafetyCap()
+	output.HasPendingSafetyCap, output.UnfencedPercent = r.authority.HasPendingSafetyCap(), r.shared.GetUnfencedPercent()
 	return output
 }
 

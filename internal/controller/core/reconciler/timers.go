@@ -52,6 +52,24 @@ func (r *Reconciler) scanTimers(now unit.Instant) {
 	}
 }
 
+// HoldFirstRenewals follows New in a process that paces its takeovers. The grants that only renew a lease then wait for
+// ReleaseFirstRenewals, or for delivery.MaxFirstRenewalHold.
+func (r *Reconciler) HoldFirstRenewals() {
+	r.shared.HoldFirstRenewals(r.startedAt)
+}
+
+// ReleaseFirstRenewals distributes those grants over spread. It needs no Step before GetDeadline.
+func (r *Reconciler) ReleaseFirstRenewals(now unit.Instant, spread time.Duration) {
+	if r.failure != nil {
+		return
+	}
+	r.shared.ReleaseFirstRenewals(now, spread, func(yield func(delivery.Machine) bool) {
+		for index := 0; index < len(r.chargers) && yield(r.chargers[index].machine); index++ {
+			r.deadlines[index] = r.chargers[index].getDeadline()
+		}
+	})
+}
+
 func (r *Reconciler) isCongested() bool {
 	awaitingCount := 0
 	for index := range r.chargers {

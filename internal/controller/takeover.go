@@ -1,0 +1,45 @@
+package controller
+
+import (
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
+)
+
+// maxUnfencedPercent of a takeover's chargers may be slow or have failed with their gateway.
+const maxUnfencedPercent = 10
+
+// takeover is the epochs that one update has started. Each of their chargers needs a fence, for which changes
+// wait, and a renewal, for which nothing does. So the renewals follow the fences. See journal/takeover-at-scale.md.
+type takeover struct {
+	controller *Controller
+	depots     []*depot
+	startedAt  time.Duration
+}
+
+// startTakeover follows an update. Only the session's receiver calls it.
+func (c *Controller) startTakeover() {
+	if len(c.session.startedDepots) > 0 {
+		t := &takeover{controller: c, depots: c.session.startedDepots, startedAt: c.readClock()}
+		c.session.startedDepots = nil
+		time.AfterFunc(tickPeriod, t.checkFences)
+	}
+}
+
+func (t *takeover) checkFences() {
+	c, percentSum := t.controller, 0
+	for _, d := range t.depots {
+		percentSum += int(d.unfencedPercent.Load())
+	}
+	duration := c.readClock() - t.startedAt
+	if percentSum > maxUnfencedPercent*len(t.depots) && duration < delivery.MaxFirstRenewalHold {
+		time.AfterFunc(tickPeriod, t.checkFences)
+		return
+	}
+	c.metrics.takeoverDurations.Observe(duration.Seconds())
+	// A renewal costs about as much as a fence, so at that pace the queues stay short.
+	for _, d := range t.depots {
+		d.useReconciler(func(r *reconciler.Reconciler) { r.ReleaseFirstRenewals(c.readInstant(), duration) })
+	}
+}
