@@ -238,9 +238,7 @@ func (c *Controller) replaceDepot(id string, next *depot) {
 	var ended []endedEpoch
 	if previous := c.getDepot(id); previous != nil {
 		previous.mutex.Lock()
-		if previous.reconciler != nil {
-			ended = []endedEpoch{{previous, previous.reconciler}}
-		}
+		ended = []endedEpoch{{previous, previous.reconciler}}
 		previous.reconciler, previous.events.hasEnded = nil, true
 		previous.unfencedPercent.Store(0)
 		if next != nil {

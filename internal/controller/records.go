@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,10 +13,16 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/accounting"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/events"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/report"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 	"github.com/veltra-depots/ampgrant/internal/store/recordclient"
 )
 
 const (
+	// collectionSlotCount spreads the depots over each period, so that neither this process nor the record store gets a burst.
+	collectionSlotCount = 20
+	// firstCollectionDelay keeps an epoch's first reports, which have every charger, out of its takeover.
+	firstCollectionDelay = time.Second
 	// finalReportTimeout bounds the attempts to save the reports of an epoch that has ended.
 	finalReportTimeout = time.Minute
 	// peakPeriod is how old the peak of a billing period may be in a plan.
@@ -41,7 +48,8 @@ type recordReporter struct {
 
 // epochReports belongs to the goroutine of recordReporter.run.
 type epochReports struct {
-	tracker events.Tracker
+	tracker   events.Tracker
+	collectAt time.Duration
 	// saved is closed once the latest reports are saved or given up. Those of one epoch are sent in order.
 	saved chan struct{}
 	// peakDueAt is the instant of the next query of the peak. The query sets it too.
@@ -63,14 +71,20 @@ func (r *recordReporter) run(ctx context.Context) {
 	defer cancel()
 	r.epochs = map[*depot]*epochReports{}
 	for mode := accounting.Periodic; mode != accounting.Final; {
-		if wait.Sleep(ctx, accounting.CollectionPeriod) != nil {
+		if wait.Sleep(ctx, accounting.CollectionPeriod/collectionSlotCount) != nil {
 			mode = accounting.Final
 		}
+		now := r.controller.readClock()
 		for _, d := range r.controller.listDepots() {
-			r.collectReports(sendContext, d, mode)
+			if epoch := r.getEpoch(d); now >= epoch.collectAt || mode == accounting.Final {
+				epoch.collectAt = max(epoch.collectAt+accounting.CollectionPeriod, now+accounting.CollectionPeriod/2)
+				r.collectReports(sendContext, d, mode)
+			}
 		}
 		for _, ended := range r.controller.takeEndedEpochs() {
-			r.sendReports(sendContext, ended.depot, ended.reconciler.CollectEnergy(r.controller.readInstant(), accounting.Final), nil)
+			if ended.reconciler != nil {
+				r.sendReports(sendContext, ended.depot, ended.reconciler.CollectEnergy(r.controller.readInstant(), accounting.Final), nil)
+			}
 			delete(r.epochs, ended.depot)
 		}
 	}
@@ -80,7 +94,7 @@ func (r *recordReporter) run(ctx context.Context) {
 
 func (r *recordReporter) getEpoch(d *depot) *epochReports {
 	if r.epochs[d] == nil {
-		r.epochs[d] = &epochReports{}
+		r.epochs[d] = &epochReports{collectAt: r.controller.readClock() + firstCollectionDelay + rand.N(accounting.CollectionPeriod)}
 	}
 	return r.epochs[d]
 }
@@ -92,16 +106,20 @@ func (r *recordReporter) collectReports(ctx context.Context, d *depot, mode acco
 	}
 	var energy *wire.EnergyReport
 	var header, changes *wire.EventReport
-	needsCaps := false
+	var capView *report.View
+	if d.deadline.Load() <= int64(r.controller.readClock()) { // Its latest events still await their step.
+		r.controller.stepDepot(d)
+		r.controller.flushOutput()
+	}
 	d.useReconciler(func(current *reconciler.Reconciler) {
 		energy = current.CollectEnergy(r.controller.readInstant(), mode)
-		header, needsCaps = current.ObserveStates(r.controller.readInstant(), &epoch.tracker)
+		header, capView = current.ObserveStates(r.controller.readInstant(), &epoch.tracker)
 		if now := r.controller.readInstant(); mode == accounting.Periodic && int64(now) >= epoch.peakDueAt.Load() {
 			r.queryPeak(ctx, d, epoch, current.BuildPeakQuery(now))
 		}
 	})
-	if needsCaps {
-		_ = r.observeCaps(d, &epoch.tracker) // The depot has left, or the panic is logged.
+	if capView != nil {
+		_ = r.observeCaps(&epoch.tracker, unit.StoreTime(header.UnixMicros), capView) // The panic is logged.
 	}
 	if header != nil && mode != accounting.Deferred {
 		if changes = epoch.tracker.TakeReport(); changes != nil {
@@ -126,13 +144,10 @@ func (r *recordReporter) queryPeak(ctx context.Context, d *depot, epoch *epochRe
 	})
 }
 
-func (r *recordReporter) observeCaps(d *depot, tracker *events.Tracker) (err error) {
+func (r *recordReporter) observeCaps(tracker *events.Tracker, storeTime unit.StoreTime, view *report.View) (err error) {
 	defer r.controller.recoverQuery(&err)
-	snapshot, err := r.controller.takeSnapshot(d.id, nil)
-	if err == nil && snapshot.Summary.Epoch == d.epoch {
-		tracker.ObserveCaps(snapshot)
-	}
-	return err
+	tracker.ObserveCaps(storeTime, view)
+	return nil
 }
 
 // sendReports skips a report that is nil.
@@ -171,7 +186,7 @@ func (r *recordReporter) retryReport(ctx context.Context, d *depot, send func() 
 	}
 }
 
-// endedEpoch has a reconciler that nothing else uses any more.
+// endedEpoch has a reconciler that nothing else uses any more, or nil if it ended before it had one.
 type endedEpoch struct {
 	depot      *depot
 	reconciler *reconciler.Reconciler

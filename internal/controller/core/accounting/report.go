@@ -40,6 +40,8 @@ type Sample struct {
 	// BaseLoadWatts is valid if HasBaseLoad is set.
 	BaseLoadWatts int64
 	HasBaseLoad   bool
+	// DepotHash shifts the periodic reports. Those of all depots that have started together would otherwise stay together.
+	DepotHash uint32
 }
 
 func (c *Collector) convertInstant(instant unit.Instant) int64 {
@@ -65,6 +67,9 @@ func (c *Collector) Collect(sample Sample, mode Mode) *wire.EnergyReport {
 	isPeriodic := mode == Final || c.reportCount == 1 || now.Sub(c.reportedAt) >= reportPeriod
 	if isPeriodic {
 		c.reportedAt = now
+	}
+	if c.reportCount == 1 {
+		c.reportedAt = now.Add(-time.Duration(sample.DepotHash) * time.Millisecond % reportPeriod)
 	}
 	c.baseLoads, c.hasBoundary, c.hasBacklog = nil, false, false
 	c.takeReadings(report, isPeriodic)

@@ -49,25 +49,24 @@ func (t *Tracker) HasPendingCaps() bool {
 
 // ObserveCaps judges the active safety and utility caps. One is blocked if it was not enforced in the previous call
 // either. Totals are left out, because only the store knows whether they hold.
-func (t *Tracker) ObserveCaps(snapshot *report.Snapshot) {
-	if snapshot.HasFailed() {
-		return
-	}
-	round, pendingVersions, isComplete, capCount := t.StartRound(wire.DepotEvent_KIND_ENFORCEMENT, snapshot.StoreTime), map[string]uint64{}, true, 0
-	for _, rule := range snapshot.Policy.ListRules() {
+// The store's clock must be known.
+func (t *Tracker) ObserveCaps(storeTime unit.StoreTime, view *report.View) {
+	round, pendingVersions, isComplete, capCount := t.StartRound(wire.DepotEvent_KIND_ENFORCEMENT, storeTime), map[string]uint64{}, true, 0
+	for _, rule := range view.Policy.ListRules() {
 		if !rule.HasCapHistory() || rule.IsTotal() || rule.IsBudget() || capCount == maxCapCount {
 			continue
 		}
 		capCount++
-		subject, state, enforcement := Subject{ID: rule.Id}, State{"enforced", rule.Version}, snapshot.GetEnforcement(rule)
-		if !enforcement.Enforced {
+		subject, state := Subject{ID: rule.Id}, State{"enforced", rule.Version}
+		isEnforced, excessAmps := view.CheckActiveRule(rule)
+		if !isEnforced {
 			state.Name, pendingVersions[rule.Id] = "blocked", rule.Version
 		}
-		if !enforcement.Applied || !enforcement.Enforced && t.pendingVersions[rule.Id] != rule.Version {
+		if !isEnforced && t.pendingVersions[rule.Id] != rule.Version {
 			round.Retain(subject)
 			isComplete = false
 		} else if event := round.Observe(subject, state); event != nil {
-			event.ExcessAmps = enforcement.ExcessAmps
+			event.ExcessAmps = int32(excessAmps)
 		}
 	}
 	if round.Finish(); isComplete {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
@@ -38,7 +39,10 @@ type observation struct {
 
 // Tracker belongs to one epoch. Its zero value is ready.
 type Tracker struct {
-	kinds       [wire.DepotEvent_KIND_GAP]Round
+	kinds [wire.DepotEvent_KIND_GAP]Round
+	// chargers is indexed like layout.Chargers.
+	layout      *layout.Layout
+	chargers    []chargerStates
 	queued      []*wire.DepotEvent
 	reportCount uint64
 	// condition and pendingVersions are those of the latest rounds.
@@ -114,14 +118,17 @@ func compareSubjects(a, b Subject) int {
 }
 
 func (r *Round) queueState(subject Subject, state State) *wire.DepotEvent {
+	return r.tracker.queueState(r.kind, r.storeTime, subject, state)
+}
+
+func (t *Tracker) queueState(kind wire.DepotEvent_Kind, storeTime unit.StoreTime, subject Subject, state State) *wire.DepotEvent {
 	event := &wire.DepotEvent{
-		Kind: r.kind, ChargerId: subject.ID, ConnectorId: subject.ConnectorID, DepartureId: subject.DepartureID,
-		State: state.Name, Instance: state.Instance, UnixMicros: int64(r.storeTime),
+		Kind: kind, ChargerId: subject.ID, ConnectorId: subject.ConnectorID, DepartureId: subject.DepartureID,
+		State: state.Name, Instance: state.Instance, UnixMicros: int64(storeTime),
 	}
-	if r.kind == wire.DepotEvent_KIND_ENFORCEMENT {
+	if kind == wire.DepotEvent_KIND_ENFORCEMENT {
 		event.ChargerId, event.RuleId = "", subject.ID
 	}
-	t := r.tracker
 	if t.queued = append(t.queued, event); len(t.queued) >= 2*maxQueuedCount {
 		t.dropIntermediateStates()
 	}

@@ -26,6 +26,11 @@ func (p *Policy) ListRules() []*wire.Rule {
 	return wire.SortRules(p.wide.appendActive(p.rulesByID.Values()))
 }
 
+// HasAtMostRules is also false if any wide rule covers the depot, since counting those would take as long as listing them.
+func (p *Policy) HasAtMostRules(count int) bool {
+	return len(p.wide.groups) == 0 && p.rulesByID.Len() <= count
+}
+
 // ListOwnRuleIDs returns the ids of the selected rules among those that name the depot or a part of it.
 func (p *Policy) ListOwnRuleIDs(isSelected func(*wire.Rule) bool) (ids []string) {
 	for id, rule := range p.rulesByID.Scan {

@@ -2,6 +2,7 @@ package reconciler
 
 import (
 	"cmp"
+	"hash/crc32"
 	"math/bits"
 	"time"
 
@@ -49,7 +50,7 @@ func (r *Reconciler) CollectEnergy(now unit.Instant, mode accounting.Mode) *wire
 		return nil
 	}
 	defer r.recoverFailure()
-	sample := accounting.Sample{Now: now, StoreTime: r.clock.GetNominalStoreTime(now)}
+	sample := accounting.Sample{Now: now, StoreTime: r.clock.GetNominalStoreTime(now), DepotHash: crc32.ChecksumIEEE([]byte(r.depotID))}
 	if reading := r.meters.readings.Find(r.layout.Root); reading != nil && reading.State == meter.Valid {
 		sample.HasBaseLoad, sample.BaseLoadWatts = true, reading.ResolveNetWatts(r.layout.Voltage)
 	}

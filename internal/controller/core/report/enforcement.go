@@ -34,15 +34,32 @@ func (s *Snapshot) GetEnforcement(rule *wire.Rule) *wire.Enforcement {
 		return result
 	}
 	m := s.measureRule(active, NewStatusPeriod(0))
-	result.Applied, result.Enforced, result.ExcessAmps = true, m.ChargerAmps == 0, int32(m.ChargerAmps)
-	if result.BaseLoadExcess = s.reportBaseLoadExcess(m); !result.Enforced {
+	isEnforced, excessAmps := s.judgeMeasurement(active, m)
+	result.Applied, result.Enforced, result.ExcessAmps, result.BaseLoadExcess = true, isEnforced, int32(excessAmps), s.reportBaseLoadExcess(m)
+	if m.ChargerAmps != 0 {
 		result.Blockers = s.findBlockers(s.listExceedingChargers(active, NewStatusPeriod(0)), func(index int) unit.Amps {
 			return max(s.Chargers[index].ExcessAmps, 0) + s.Ledger.GetAccount(index).GetDoubtedAmps()
 		})
-	} else if !HasStart(active) {
-		s.checkUnreleasedSteps(result, active)
+	} else if !isEnforced {
+		result.Blockers = s.findUnreleasedSteps(active)
 	}
 	return result
+}
+
+// CheckActiveRule returns Enforced and ExcessAmps of GetEnforcement for an active rule that is no total. The store's clock must be known.
+func (v *View) CheckActiveRule(rule *wire.Rule) (isEnforced bool, excessAmps unit.Amps) {
+	return v.judgeMeasurement(rule, v.measureRule(rule, NewStatusPeriod(0)))
+}
+
+// judgeMeasurement takes a rule for not enforced if it holds only by steps that have passed by the store's clock.
+// That clock may have jumped during a takeover, which may break a scheduled cap but no other.
+func (v *View) judgeMeasurement(rule *wire.Rule, m measurement) (isEnforced bool, excessAmps unit.Amps) {
+	if excessAmps = m.ChargerAmps; excessAmps == 0 && !HasStart(rule) {
+		for counter, capAmps := range v.Policy.IterateCaps(rule) {
+			excessAmps = max(excessAmps, v.Ledger.ComputeExcessWithoutSteps(counter, capAmps))
+		}
+	}
+	return excessAmps == 0, excessAmps
 }
 
 // HasStart reports whether the rule has a start or a daily window.
@@ -50,18 +67,16 @@ func HasStart(rule *wire.Rule) bool {
 	return rule.StartUnixMicros != nil || rule.Daily != nil
 }
 
-// checkUnreleasedSteps withdraws result.Enforced if the rule holds only by steps that have passed by the store's clock.
-// That clock may have jumped during a takeover, which may break a scheduled cap but no other.
-func (s *Snapshot) checkUnreleasedSteps(result *wire.Enforcement, rule *wire.Rule) {
+// findUnreleasedSteps returns the chargers by whose passed steps alone the rule holds.
+func (s *Snapshot) findUnreleasedSteps(rule *wire.Rule) []*wire.Blocker {
 	var chargers []int
 	for counter, capAmps := range s.Policy.IterateCaps(rule) {
-		if excessAmps := s.Ledger.ComputeExcessWithoutSteps(counter, capAmps); excessAmps > 0 {
-			result.Enforced, result.ExcessAmps = false, max(result.ExcessAmps, int32(excessAmps))
+		if s.Ledger.ComputeExcessWithoutSteps(counter, capAmps) > 0 {
 			chargers = slices.AppendSeq(chargers, s.Layout.IterateChargers(counter))
 		}
 	}
 	slices.Sort(chargers)
-	result.Blockers = s.findBlockers(slices.Compact(chargers), func(index int) unit.Amps {
+	return s.findBlockers(slices.Compact(chargers), func(index int) unit.Amps {
 		return s.Ledger.GetAccount(index).GetExposure() - s.Ledger.GetAccount(index).GetSteppedExposure()
 	})
 }

@@ -1,0 +1,113 @@
+package events
+
+import (
+	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/connectors"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+// chargerStates are those of KIND_PLUG and KIND_FAULT. Every charger has them, so they are kept by index and not in a Round.
+type chargerStates struct {
+	// connectors is empty until the charger is first observed.
+	connectors []connectorStates
+	isFaulted  bool
+}
+
+type connectorStates struct {
+	id uint32
+	// isReported is false for the one connector that firmware without such reports is taken to have.
+	isReported, isPlugged, isFaulted bool
+	sessionID                        uint64
+}
+
+// Charger is the present condition of a charger that has answered this owner.
+type Charger struct {
+	// Fault is empty unless the charger as a whole has one.
+	Fault      string
+	Connectors connectors.Reports
+	// HasDemand stands for Connectors if that is empty.
+	HasDemand bool
+}
+
+// SetLayout precedes the calls of ObserveCharger in each round. It returns removed chargers to their normal states.
+func (t *Tracker) SetLayout(storeTime unit.StoreTime, depot *layout.Layout) {
+	if depot == t.layout {
+		return
+	}
+	next := make([]chargerStates, len(depot.Chargers))
+	for index, states := range t.chargers {
+		id := t.layout.Chargers[index].ID
+		if nextIndex, exists := depot.FindCharger(id); exists {
+			next[nextIndex] = states
+		} else if len(states.connectors) > 0 {
+			t.queueState(wire.DepotEvent_KIND_FAULT, storeTime, Subject{ID: id}, State{})
+			t.endConnectors(storeTime, id, states.connectors, nil)
+		}
+	}
+	t.layout, t.chargers = depot, next
+}
+
+// ObserveCharger reports the states that have changed, and the first time all of them. A charger that a round leaves out keeps its states.
+func (t *Tracker) ObserveCharger(storeTime unit.StoreTime, index int, charger Charger, findVehicleID func(vehicleKey []byte) string) {
+	known, id := &t.chargers[index], t.layout.Chargers[index].ID
+	if isFaulted := charger.Fault != ""; len(known.connectors) == 0 || isFaulted != known.isFaulted {
+		known.isFaulted = isFaulted
+		t.queueState(wire.DepotEvent_KIND_FAULT, storeTime, Subject{ID: id}, newState("faulted", isFaulted, 0)).Text = charger.Fault
+	}
+	current := make([]connectorStates, 0, 4)
+	for _, reported := range charger.Connectors {
+		isFaulted := reported.State == chargerpb.ConnectorState_CONNECTOR_STATE_FAULTED
+		current = append(current, connectorStates{uint32(reported.Id), true, reported.Session != nil, isFaulted, reported.Session.GetId()})
+	}
+	if len(current) == 0 {
+		current = append(current, connectorStates{id: 1, isPlugged: charger.HasDemand})
+	}
+	if slices.Equal(current, known.connectors) {
+		return
+	}
+	for position, states := range current {
+		var reported *chargerpb.Connector
+		if states.isReported {
+			reported = charger.Connectors[position].Connector
+		}
+		subject, previous := Subject{ID: id, ConnectorID: states.id}, findConnector(known.connectors, states.id)
+		if previous == nil || previous.isPlugged != states.isPlugged || previous.sessionID != states.sessionID {
+			event := t.queueState(wire.DepotEvent_KIND_PLUG, storeTime, subject, newState("plugged", states.isPlugged, states.sessionID))
+			event.VehicleId = findVehicleID(reported.GetSession().GetVehicleKey())
+		}
+		if wasReported := previous != nil && previous.isReported; wasReported != states.isReported || wasReported && previous.isFaulted != states.isFaulted {
+			t.queueState(wire.DepotEvent_KIND_FAULT, storeTime, subject, newState("faulted", states.isFaulted, 0)).Text = connectors.CleanText(reported.GetFaultCode())
+		}
+	}
+	t.endConnectors(storeTime, id, known.connectors, current)
+	known.connectors = append(known.connectors[:0], current...)
+}
+
+// endConnectors returns those of previous that current lacks to their normal states.
+func (t *Tracker) endConnectors(storeTime unit.StoreTime, chargerID string, previous, current []connectorStates) {
+	for _, states := range previous {
+		if subject := (Subject{ID: chargerID, ConnectorID: states.id}); findConnector(current, states.id) == nil {
+			if t.queueState(wire.DepotEvent_KIND_PLUG, storeTime, subject, State{}); states.isReported {
+				t.queueState(wire.DepotEvent_KIND_FAULT, storeTime, subject, State{})
+			}
+		}
+	}
+}
+
+func findConnector(list []connectorStates, id uint32) *connectorStates {
+	if index := slices.IndexFunc(list, func(states connectorStates) bool { return states.id == id }); index >= 0 {
+		return &list[index]
+	}
+	return nil
+}
+
+func newState(name string, isSet bool, instance uint64) State {
+	if !isSet {
+		return State{}
+	}
+	return State{Name: name, Instance: instance}
+}
