@@ -8,24 +8,37 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
-// claim is the highest epoch seen of a depot. It outlives its stream and its
-// release, so that lower epochs stay rejected and each charger's depot known.
+// claim is one epoch of a depot on one stream. Each new one repeats the attachments.
 type claim struct {
-	depotID    string
-	epoch      uint64
-	chargerIDs []string
-	devices    []*wire.ClaimedDevices
+	depotID string
+	epoch   uint64
 	// stream is nil once the epoch is released or the stream closed.
 	stream *Stream
 }
 
+// listing has the claim with the highest epoch seen of a depot, and its chargers. It outlives the claim's stream and
+// its release, so that lower epochs stay rejected and each charger's depot known. A takeover replaces only the claim.
+type listing struct {
+	*claim
+	chargerIDs []string
+	devices    []*wire.ClaimedDevices
+	digest     []byte
+}
+
 func (r *Router) handleClaim(stream *Stream, message *wire.Claim) {
+	previous := r.claimsByDepot[message.DepotId]
+	hasSameChargers := previous != nil && len(message.Digest) > 0 && bytes.Equal(message.Digest, previous.digest)
+	if hasSameChargers {
+		message = &wire.Claim{DepotId: message.DepotId, Epoch: message.Epoch, ChargerIds: previous.chargerIDs, Devices: previous.devices, Digest: previous.digest}
+	} else if message.OmitsChargers {
+		stream.unknownDigestDepotIDs, stream.isUplinkDue = append(stream.unknownDigestDepotIDs, message.DepotId), true
+		return
+	}
 	if message.Released {
 		delete(stream.receivedClaims, message.DepotId)
 	} else {
 		stream.receivedClaims[message.DepotId] = message
 	}
-	previous := r.claimsByDepot[message.DepotId]
 	if previous != nil && message.Epoch < previous.epoch {
 		return
 	}
@@ -35,7 +48,14 @@ func (r *Router) handleClaim(stream *Stream, message *wire.Claim) {
 		}
 		return
 	}
-	added := &claim{depotID: message.DepotId, epoch: message.Epoch, chargerIDs: message.ChargerIds, devices: message.Devices, stream: stream}
+	next := &claim{depotID: message.DepotId, epoch: message.Epoch, stream: stream}
+	// A higher epoch changes no route unless several depots list one of the chargers.
+	if hasSameChargers && !slices.ContainsFunc(previous.chargerIDs, func(id string) bool { return r.outrankedClaims[id] != nil }) {
+		previous.claim = next
+		r.attachListedChargers(previous)
+		return
+	}
+	added := &listing{claim: next, chargerIDs: message.ChargerIds, devices: message.Devices, digest: message.Digest}
 	r.claimsByDepot[added.depotID] = added
 	for _, chargerID := range added.chargerIDs {
 		other := r.claimsByCharger[chargerID]
@@ -64,10 +84,15 @@ func (r *Router) IsDeviceExpected(chargerID string, deviceID []byte) bool {
 }
 
 // suspendClaim detaches the connections that suspended routes.
-func (r *Router) suspendClaim(suspended *claim) {
+func (r *Router) suspendClaim(suspended *listing) {
 	suspended.stream = nil
-	for _, chargerID := range suspended.chargerIDs {
-		if r.claimsByCharger[chargerID] == suspended {
+	r.attachListedChargers(suspended)
+}
+
+// attachListedChargers looks in the smaller map first: most chargers of a large fleet are at other gateways.
+func (r *Router) attachListedChargers(listed *listing) {
+	for _, chargerID := range listed.chargerIDs {
+		if len(r.connectionsByCharger[chargerID]) > 0 && r.claimsByCharger[chargerID] == listed {
 			r.attachCharger(chargerID)
 		}
 	}
@@ -75,7 +100,7 @@ func (r *Router) suspendClaim(suspended *claim) {
 
 // resumeClaim gives a suspended claim to an open stream that has delivered its epoch too.
 // Two streams can lead to one controller, which sends a claim only once on each.
-func (r *Router) resumeClaim(suspended *claim) {
+func (r *Router) resumeClaim(suspended *listing) {
 	for _, stream := range r.streams {
 		if message := stream.receivedClaims[suspended.depotID]; message != nil {
 			r.handleClaim(stream, message)
@@ -85,7 +110,7 @@ func (r *Router) resumeClaim(suspended *claim) {
 
 // removeRoutes gives the chargers of removed that no later claim lists to the next
 // highest claim, or forgets them.
-func (r *Router) removeRoutes(removed *claim) {
+func (r *Router) removeRoutes(removed *listing) {
 	for _, chargerID := range removed.chargerIDs {
 		if r.claimsByCharger[chargerID] != removed {
 			r.removeOutrankedClaim(chargerID, removed)
@@ -93,7 +118,7 @@ func (r *Router) removeRoutes(removed *claim) {
 		}
 		delete(r.claimsByCharger, chargerID)
 		if others := r.outrankedClaims[chargerID]; len(others) > 0 {
-			next := slices.MaxFunc(others, func(a, b *claim) int { return cmp.Compare(a.epoch, b.epoch) })
+			next := slices.MaxFunc(others, func(a, b *listing) int { return cmp.Compare(a.epoch, b.epoch) })
 			r.claimsByCharger[chargerID] = next
 			r.removeOutrankedClaim(chargerID, next)
 		}
@@ -101,8 +126,8 @@ func (r *Router) removeRoutes(removed *claim) {
 	}
 }
 
-func (r *Router) removeOutrankedClaim(chargerID string, removed *claim) {
-	if others := slices.DeleteFunc(r.outrankedClaims[chargerID], func(c *claim) bool { return c == removed }); len(others) > 0 {
+func (r *Router) removeOutrankedClaim(chargerID string, removed *listing) {
+	if others := slices.DeleteFunc(r.outrankedClaims[chargerID], func(c *listing) bool { return c == removed }); len(others) > 0 {
 		r.outrankedClaims[chargerID] = others
 	} else {
 		delete(r.outrankedClaims, chargerID)
@@ -120,7 +145,11 @@ func (r *Router) attachCharger(chargerID string) {
 // attach moves c to the stream of its charger's claim, or detaches it if there is none.
 func (r *Router) attach(c *connection) {
 	c.detach()
-	if c.owner = r.claimsByCharger[c.chargerID]; c.owner != nil && c.owner.stream != nil {
+	c.owner = nil
+	if listed := r.claimsByCharger[c.chargerID]; listed != nil {
+		c.owner = listed.claim
+	}
+	if c.owner != nil && c.owner.stream != nil {
 		c.stream = c.owner.stream
 		c.stream.markRouteChanged(c)
 		c.reachability = ownerReachable

@@ -290,3 +290,65 @@ func TestDeviceIsExpectedUnlessItsClaimExcludesIt(t *testing.T) {
 		h.CloseStream(stream)
 	}
 }
+
+func TestClaimWithoutChargersAppliesOnlyToTheSameChargers(t *testing.T) {
+	h := newHarness(t)
+	first, second := h.openStream(), h.openStream()
+	sendShortClaim := func(stream *routing.Stream, epoch uint64, chargerIDs ...string) {
+		h.HandleDownlink(stream, &wire.RelayDownlink{Claims: []*wire.Claim{newClaim("north", epoch, chargerIDs...).OmitChargers()}})
+		require.True(t, stream.HasUplink())
+	}
+	h.connectCharger("a")
+	sendShortClaim(first, 5, "a")
+	h.requireUplink(first, "request north")
+	h.sendClaim(first, "north", 5, "a")
+	h.requireUplink(first, "attach 1 to north@5", "status 1 at 1/1")
+
+	sendShortClaim(second, 6, "a")
+	h.requireUplink(second, "attach 1 to north@6", "status 1 at 1/1")
+	sendShortClaim(second, 7, "a", "b")
+	h.requireUplink(second, "request north")
+
+	// The new epoch also takes back a charger that another depot has claimed since.
+	h.sendClaim(first, "south", 8, "a")
+	h.requireUplink(second, "detach 1")
+	sendShortClaim(second, 9, "a")
+	h.requireUplink(second, "attach 1 to north@9", "status 1 at 1/1")
+}
+
+// A router that gets no digests rebuilds its routes for each claim.
+func TestDigestsChangeNoUplink(outer *testing.T) {
+	rapid.Check(outer, func(t *rapid.T) {
+		routers, chargerIDs := []*harness{newHarness(outer), newHarness(outer)}, []string{"a", "b", "c"}
+		var streams [2][2]*routing.Stream
+		for index, h := range routers {
+			streams[index] = [2]*routing.Stream{h.openStream(), h.openStream()}
+			for _, id := range chargerIDs {
+				h.connectCharger(id)
+			}
+		}
+		for step := range uint64(30) {
+			first, streamIndex := rapid.IntRange(0, 2).Draw(t, "first"), rapid.IntRange(0, 1).Draw(t, "stream")
+			depotID, epoch := rapid.SampledFrom([]string{"north", "south"}).Draw(t, "depot"), step+rapid.Uint64Range(1, 4).Draw(t, "epoch")
+			claim := newClaim(depotID, epoch, chargerIDs[first:min(first+2, 3)]...)
+			action := rapid.IntRange(0, 7).Draw(t, "action")
+			var uplinks [2][2]string
+			for index, h := range routers {
+				switch stream := &streams[index][streamIndex]; action {
+				case 0:
+					h.CloseStream(*stream)
+					*stream = h.openStream()
+				case 1:
+					h.sendRelease(*stream, depotID, epoch)
+				default:
+					h.HandleDownlink(*stream, &wire.RelayDownlink{Claims: []*wire.Claim{claim}})
+					claim = &wire.Claim{DepotId: depotID, Epoch: epoch, ChargerIds: claim.ChargerIds}
+				}
+				for position, stream := range streams[index] {
+					uplinks[index][position] = h.PopUplink(stream).String()
+				}
+			}
+			require.Equal(t, uplinks[1], uplinks[0])
+		}
+	})
+}

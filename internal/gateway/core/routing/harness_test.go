@@ -52,7 +52,13 @@ func (h *harness) setOwner(owner string, epoch uint64) {
 }
 
 func (h *harness) sendClaim(stream *routing.Stream, depotID string, epoch uint64, chargerIDs ...string) {
-	h.HandleDownlink(stream, &wire.RelayDownlink{Claims: []*wire.Claim{{DepotId: depotID, Epoch: epoch, ChargerIds: chargerIDs}}})
+	h.HandleDownlink(stream, &wire.RelayDownlink{Claims: []*wire.Claim{newClaim(depotID, epoch, chargerIDs...)}})
+}
+
+func newClaim(depotID string, epoch uint64, chargerIDs ...string) *wire.Claim {
+	claim := &wire.Claim{DepotId: depotID, Epoch: epoch, ChargerIds: chargerIDs}
+	claim.SetDigest()
+	return claim
 }
 
 func (h *harness) sendRelease(stream *routing.Stream, depotID string, epoch uint64) {
@@ -92,6 +98,9 @@ func (h *harness) requireUplink(stream *routing.Stream, expected ...string) {
 	h.t.Helper()
 	var actual []string
 	for message := h.PopUplink(stream); message != nil; message = h.PopUplink(stream) {
+		for _, depotID := range message.UnknownDigestDepotIds {
+			actual = append(actual, "request "+depotID)
+		}
 		for _, attachment := range message.Attachments {
 			actual = append(actual, fmt.Sprintf("attach %d to %s@%d", attachment.ConnectionId, attachment.DepotId, attachment.Epoch))
 		}

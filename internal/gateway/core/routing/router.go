@@ -68,11 +68,11 @@ type Router struct {
 	directory directory
 
 	streams         []*Stream
-	claimsByDepot   map[string]*claim
-	claimsByCharger map[string]*claim
+	claimsByDepot   map[string]*listing
+	claimsByCharger map[string]*listing
 	// outrankedClaims has the other claims that list a charger. An owner that misses the edits
 	// which take a charger to another depot and back sends no new claim, so its old one must apply again.
-	outrankedClaims map[string][]*claim
+	outrankedClaims map[string][]*listing
 
 	isolation isolation
 	// trialIntervals has, by device id, the least time for which a charger is kept once it has
@@ -122,9 +122,9 @@ type Counters struct {
 func New() *Router {
 	return &Router{
 		trialIntervals:       make(map[string]time.Duration),
-		claimsByDepot:        make(map[string]*claim),
-		claimsByCharger:      make(map[string]*claim),
-		outrankedClaims:      make(map[string][]*claim),
+		claimsByDepot:        make(map[string]*listing),
+		claimsByCharger:      make(map[string]*listing),
+		outrankedClaims:      make(map[string][]*listing),
 		connectionsByID:      make(map[ConnectionID]*connection),
 		connectionsByCharger: make(map[string][]*connection),
 	}

@@ -28,6 +28,8 @@ type Stream struct {
 	sentClaims map[ConnectionID]*claim
 	// receivedClaims has the controller's latest claim of each depot that it has not released.
 	receivedClaims map[string]*wire.Claim
+	// unknownDigestDepotIDs is that of the next message.
+	unknownDigestDepotIDs []string
 }
 
 // IsClosed reports whether CloseStream or StreamTimeout has closed the stream.
@@ -39,7 +41,11 @@ func (s *Stream) IsClosed() bool {
 // waits for goes with the next message or the next Tick, which spares both ends
 // a wakeup.
 func (s *Stream) HasUplink() bool {
-	return s.isUplinkDue && (s.changed.Len() > 0 || s.pingNumber != s.echoedPingNumber)
+	return s.isUplinkDue && s.hasUnsentItems()
+}
+
+func (s *Stream) hasUnsentItems() bool {
+	return s.changed.Len() > 0 || s.pingNumber != s.echoedPingNumber || len(s.unknownDigestDepotIDs) > 0
 }
 
 func (s *Stream) markChanged(c *connection, lane wire.Lane) (wasQueued bool) {
@@ -133,11 +139,12 @@ func (r *Router) handleDelivery(stream *Stream, delivery *wire.Delivery) {
 // there is none. The caller must not modify the statuses in it.
 func (r *Router) PopUplink(stream *Stream) *wire.RelayUplink {
 	connectionCount := min(stream.changed.Len(), MaxBatchSize)
-	if connectionCount == 0 && stream.pingNumber == stream.echoedPingNumber {
+	if !stream.hasUnsentItems() {
 		return nil
 	}
-	stream.echoedPingNumber = stream.pingNumber
 	message := &wire.RelayUplink{PingNumber: stream.pingNumber, Statuses: make([]*wire.RelayedStatus, 0, connectionCount)}
+	message.AcceptsDigests, message.UnknownDigestDepotIds = stream.pingNumber != stream.echoedPingNumber, stream.unknownDigestDepotIDs
+	stream.echoedPingNumber, stream.unknownDigestDepotIDs = stream.pingNumber, nil
 	statuses := make([]wire.RelayedStatus, connectionCount)
 	for index := range statuses {
 		_, _, c, _ := stream.changed.Pop()
