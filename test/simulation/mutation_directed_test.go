@@ -108,7 +108,7 @@ var directedMutations = []directedMutation{
 		{chargerEditsFile, "step.IsAfterReadings && e.getAddedDelay() > 0", "false"},
 	}}},
 	{selectSequence("cap after a missed jump"), mutation{"S14 cap without a schedule relies on a passed step", []edit{
-		{ruleStatusFile, "} else if !HasStart(active) {", "} else if false {"},
+		{ruleStatusFile, "excessAmps == 0 && !HasStart(rule) {", "false {"},
 	}}},
 	{selectSequence("total across a missed jump"), mutation{"S16 total without a schedule relies on a passed step", []edit{
 		{budgetReportFile, "if !r.fitsOnlyBySteps(budget) {", "if true {"},

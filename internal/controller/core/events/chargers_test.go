@@ -1,0 +1,55 @@
+package events
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/connectors"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+func newLayout(chargerIDs ...string) *layout.Layout {
+	depot := &wire.Depot{Circuits: []*wire.Circuit{{Id: "main"}}}
+	for _, id := range chargerIDs {
+		depot.Chargers = append(depot.Chargers, &wire.Charger{Id: id, Circuit: "main"})
+	}
+	return layout.New(depot, nil)
+}
+
+func TestChargerStatesAreReportedOnceAndOutlastEdits(t *testing.T) {
+	var tracker Tracker
+	assertEvents := func(expected ...string) {
+		t.Helper()
+		var actual []string
+		for _, e := range tracker.TakeReport().GetEvents() {
+			actual = append(actual, fmt.Sprintf("%v %s/%d=%s#%d %s%s", e.Kind, e.ChargerId, e.ConnectorId, e.State, e.Instance, e.VehicleId, e.Text))
+		}
+		assert.Equal(t, expected, actual)
+	}
+	observe := func(index int, charger Charger) {
+		tracker.ObserveCharger(1, index, charger, func(key []byte) string { return string(key) })
+	}
+	newCharger := func(reported *chargerpb.Connector) Charger {
+		return Charger{Connectors: connectors.Reports{{Connector: reported}}}
+	}
+	tracker.SetLayout(1, newLayout("b", "c"))
+	observe(0, Charger{HasDemand: true})
+	assertEvents("KIND_FAULT b/0=#0 ", "KIND_PLUG b/1=plugged#0 ")
+	observe(0, Charger{HasDemand: true})
+	assertEvents()
+
+	tracker.SetLayout(1, newLayout("a", "b"))
+	observe(1, Charger{HasDemand: true, Fault: "overdraws"})
+	assertEvents("KIND_FAULT b/0=faulted#0 overdraws")
+	observe(1, newCharger(&chargerpb.Connector{Id: 2, Session: &chargerpb.Session{Id: 7, VehicleKey: []byte("van")}}))
+	assertEvents("KIND_FAULT b/0=#0 ", "KIND_PLUG b/2=plugged#7 van", "KIND_FAULT b/2=#0 ", "KIND_PLUG b/1=#0 ")
+	observe(1, newCharger(&chargerpb.Connector{Id: 2, Session: &chargerpb.Session{Id: 8}, State: chargerpb.ConnectorState_CONNECTOR_STATE_FAULTED, FaultCode: "E1"}))
+	assertEvents("KIND_PLUG b/2=plugged#8 ", "KIND_FAULT b/2=faulted#0 E1")
+
+	tracker.SetLayout(1, newLayout("a"))
+	assertEvents("KIND_FAULT b/0=#0 ", "KIND_PLUG b/2=#0 ", "KIND_FAULT b/2=#0 ")
+}
