@@ -1,13 +1,16 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"net/http"
 	"reflect"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/document"
 	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
+	"github.com/veltra-depots/ampgrant/internal/common/token"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
@@ -45,6 +48,7 @@ type readingBody struct {
 	Watts              []int32 `json:"watts,omitempty" round:"up"`
 	PowerFactorPercent *int32  `json:"power_factor_percent,omitempty" round:"down"`
 	Sequence           *int64  `json:"sequence,omitempty"`
+	IncludesChargers   bool    `json:"includes_chargers,omitempty"`
 }
 
 func (s *server) putBaseLoad(ctx context.Context, caller *wire.Token, input *putBaseLoadInput) (*output[client.WriteResult], error) {
@@ -52,7 +56,7 @@ func (s *server) putBaseLoad(ctx context.Context, caller *wire.Token, input *put
 	if _, err := document.ParseJSON(input.RawBody, &body, func() error { return nil }); err != nil {
 		return nil, err
 	}
-	reading := &wire.Reading{DepotId: input.ID, CircuitId: input.Circuit, Amps: body.Amps, Watts: body.Watts}
+	reading := &wire.Reading{DepotId: input.ID, CircuitId: input.Circuit, Amps: body.Amps, Watts: body.Watts, IncludesChargers: body.IncludesChargers}
 	switch hasWatts := len(body.Watts) > 0; {
 	case hasWatts && body.PowerFactorPercent != nil:
 		reading.PowerFactorPercent = *body.PowerFactorPercent
@@ -77,6 +81,11 @@ func (s *server) resetBaseLoad(ctx context.Context, caller *wire.Token, input *r
 func (s *server) writeReading(ctx context.Context, caller *wire.Token, parameters WriteParameters, reading *wire.Reading) (*output[client.WriteResult], error) {
 	writeCtx, cancel := context.WithTimeout(ctx, readingTimeout)
 	defer cancel()
+	if reading.IncludesChargers {
+		if err := s.estimateBaseLoad(writeCtx, caller, &wire.EstimateBaseLoadRequest{Reading: reading, IsDryRun: parameters.DryRun}); err != nil {
+			return nil, err
+		}
+	}
 	result, err := s.writeStore(writeCtx, caller, parameters, &wire.Write{Change: &wire.Write_Reading{Reading: reading}})
 	if err != nil {
 		return nil, err
@@ -86,6 +95,36 @@ func (s *server) writeReading(ctx context.Context, caller *wire.Token, parameter
 	}
 	preview, err := s.describeDryRun(ctx, caller, result)
 	return &output[client.WriteResult]{preview}, err
+}
+
+// estimateBaseLoad sets the Estimate of the request's reading. It first checks what the store will check, because the owner remembers the reading.
+func (s *server) estimateBaseLoad(ctx context.Context, caller *wire.Token, request *wire.EstimateBaseLoadRequest) error {
+	reading := request.Reading
+	if !token.CanReportBaseLoad(caller.Role) {
+		return newFieldProblem(http.StatusForbidden, "token", caller.Id, "has the role %s; a reading needs the role meter, safety or admin", caller.Role)
+	}
+	if err := cmp.Or(reading.Validate(), s.checkDepotExists(ctx, caller, reading.DepotId)); err != nil {
+		return err
+	}
+	estimate, err := retryAcrossOwners(ctx, s.directory, func(ctx context.Context, d *directory) (*wire.BaseLoadEstimate, error) {
+		owner := d.getOwner(reading.DepotId)
+		if owner == nil {
+			return nil, fmt.Errorf("depot %s has no owner", reading.DepotId)
+		}
+		ctx, cancel := newOwnerContext(ctx, ownerCallTimeout)
+		defer cancel()
+		return owner.EstimateBaseLoad(ctx, request)
+	})
+	switch {
+	case err != nil:
+		return err
+	case estimate.Problem != "":
+		return invalid.Errorf("includes_chargers", true, "%s", estimate.Problem)
+	case len(estimate.Amps) == 0:
+		return newFieldProblem(http.StatusNotFound, "circuit", reading.CircuitId, "depot %s has no such circuit", reading.DepotId)
+	}
+	reading.Estimate = estimate
+	return nil
 }
 
 func convertBaseLoad(report *wire.BaseLoadReport) *client.BaseLoad {

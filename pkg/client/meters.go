@@ -22,6 +22,8 @@ type Reading struct {
 	Watts []float64 `json:"watts,omitempty" minItems:"3" maxItems:"3" doc:"The active power on L1, L2 and L3. It is converted at 90% of the depot's voltage and at power_factor_percent, and rounded up. A negative value is an export, as in amps."`
 	// PowerFactorPercent is the lowest power factor of the load, for Watts. It is nil for DefaultPowerFactorPercent.
 	PowerFactorPercent *int32 `json:"power_factor_percent,omitempty" minimum:"1" maximum:"100" doc:"The lowest power factor of the load, 80 by default. Only for watts. Use 100 if watts is the apparent power."`
+	// IncludesChargers is for a meter that measures the chargers too, such as the grid meter. The server subtracts them.
+	IncludesChargers bool `json:"includes_chargers,omitempty" doc:"The meter measures the circuit's chargers too, and the server subtracts them."`
 	// Sequence orders the readings of a circuit, so that the server discards one that a later
 	// one has overtaken. The Unix time of the measurement in milliseconds will do. Without
 	// it, they are ordered by the time of the call.

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -233,4 +234,44 @@ func TestDashboardShowsTheBaseLoad(t *testing.T) {
 	b.waitForText("#circuits", "2 / 8 / 20 measured")
 	b.waitForText("#circuits", "Base load (A)")
 	b.waitForText("#circuits", "stale reading")
+}
+
+func TestGridMeterFreesWhatTheChargersDoNotDraw(t *testing.T) {
+	t.Parallel()
+	c := startUnverifiedCluster(t, newDepotWithBaseLoad("a", "b"))
+	for _, id := range []string{"a", "b"} { // With a vehicle id, the firmware reports its power.
+		c.patchCharger(id, object{"demand_max_amps": maxAmps, "vehicle_id": id})
+	}
+	c.waitForLimits(limits{"a": 12, "b": 12})
+	report := func(baseLoadAmps int32, expected limits) {
+		waitUntil(t, func() error {
+			amps := baseLoadAmps + c.getCharger("a").ActiveAmps + c.getCharger("b").ActiveAmps
+			c.runCLI(fmt.Sprintf("meter report north main %[1]d %[1]d %[1]d --includes-chargers", amps))
+			time.Sleep(200 * time.Millisecond)
+			return c.checkLimits(expected)
+		})
+	}
+	report(10, limits{"a": 27, "b": 27})
+	c.waitForOutput("status north", `main +10 A +10 A +10 A +40 A`)
+	waitUntil(t, func() error { // The chargers' next samples show their new limits.
+		c.runCLI("meter report north main 64 64 64 --includes-chargers")
+		if output, _ := c.newCLICommand("meter report north main 10 10 10 --includes-chargers --dry-run").CombinedOutput(); !strings.Contains(string(output), "the 54 A that the chargers draw") {
+			return fmt.Errorf("a reading below the chargers' draw is answered with %q", output)
+		}
+		return nil
+	})
+	assert.Contains(t, c.runRefusedCLI("meter report north panel 70 70 70 --includes-chargers"), "no such circuit")
+	report(30, limits{"a": 17, "b": 17})
+}
+
+func TestSlowMetersReadingOutlastsTheUsualDuration(t *testing.T) {
+	t.Parallel()
+	depot := newDepotWithBaseLoad("a", "b")
+	depot.Circuits[0].MeterPeriodSeconds = 60
+	c := startUnverifiedCluster(t, depot)
+	c.plug("a", "b")
+	c.runCLI("meter report north main 10 10 10")
+	c.waitForLimits(limits{"a": 27, "b": 27})
+	c.waitForOutput("status north", `40 A +1[2-9] s old`)
+	require.NoError(t, c.checkLimits(limits{"a": 27, "b": 27}))
 }

@@ -261,6 +261,7 @@ func (d *device) closeConnection(downtime time.Duration) {
 func (d *device) sendStatus(status *chargerpb.Status) {
 	if status.SupportsSteps = !d.lacksSteps; d.HasOverdraw {
 		status.MeasuredAmps = new(d.measureCurrent())
+		d.addPower(d, status)
 	}
 	selected, willArrive := [2]bool{charger.PathConnection: true}, false
 	if d.paths != nil {

@@ -111,6 +111,9 @@ func (w *world) sendReading(m *circuitMeter) {
 		w.sendErrorCode(reading)
 		return
 	}
+	if !w.estimateBaseLoad(m, reading) {
+		return
+	}
 	w.logf(label("meter"), "reports %v A on %s/%s", m.amps, reading.DepotId, reading.CircuitId)
 	revision := w.store.commitWrite(&wire.Write{Change: &wire.Write_Reading{Reading: reading}})
 	observed := w.computeObservedMax(m)

@@ -2,6 +2,7 @@ package simulation
 
 const (
 	readingsFile = "internal/controller/core/meter/readings.go"
+	gridFile     = "internal/controller/core/meter/grid.go"
 )
 
 // meterMutations remove the clauses of S17. They run on schedules with meters.
@@ -39,4 +40,19 @@ var meterMutations = []mutation{
 		{readingsFile, "&& !s.IsAboveMax(circuit)", ""},
 		{readingsFile, "retention = time.Minute", "retention = 0"},
 	}},
+}
+
+var selectGridMeter = []string{"-run", "^TestSequences$/^meter_that_includes_the_chargers$"}
+
+// gridMeterMutations remove the clauses of S17 for a reading that includes the chargers.
+var gridMeterMutations = []directedMutation{
+	{selectGridMeter, mutation{"S17 overload at a grid meter waits for the window", []edit{
+		{gridFile, "+drawAmps <= circuit.CapAmps:", "+drawAmps <= unit.Unlimited:"},
+	}}},
+	{selectGridMeter, mutation{"S17 unused limits hide the base load at a grid meter", []edit{
+		{gridFile, "max(amps-fallAmps, min(e.lowest[phase], circuit.MaxBaseLoad[phase]))", "amps - fallAmps"},
+	}}},
+	{selectGridMeter, mutation{"S17 sample of one phase is subtracted from all at a grid meter", []edit{
+		{"internal/controller/core/reconciler/grid_meter.go", "max(sumAmps-(phaseCount-1)*highestAmps, 0)", "min(sumAmps, highestAmps)"},
+	}}},
 }

@@ -63,6 +63,7 @@ var sequences = map[string]sequence{
 	"outage after a corrected clock":              {Features{HasOCPP: true}, (*world).runOutageAfterClockCorrection},
 	"correction after an unstored cut":            {Features{HasOCPP: true}, (*world).runCorrectionAfterUnstoredCut},
 	"jump that only a successor has seen":         {Features{HasSecondPath: true}, (*world).runJumpSeenBySuccessor},
+	"meter that includes the chargers":            {Features{HasMeters: true, HasOverdraw: true}, (*world).runGridMeter},
 	"move at the start of an overdraw":            {Features{HasOverdraw: true}, (*world).runMoveAtOverdraw},
 }
 

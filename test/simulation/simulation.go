@@ -127,6 +127,7 @@ type world struct {
 	// allDevices is the cache of listAllDevices.
 	allDevices []*device
 	meters     []*circuitMeter
+	gridMeter  *gridMeter
 	relayCount uint64
 	// keepsHighReadings makes the administrator decline an edit that would lose one, as in an edit schedule.
 	keepsHighReadings bool

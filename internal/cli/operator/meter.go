@@ -21,7 +21,7 @@ func newMeterReportCommand() *cobra.Command {
 	s := new(session)
 	var options client.WriteOptions
 	var sequence int64
-	var usesWatts bool
+	var usesWatts, includesChargers bool
 	var powerFactorPercent int32
 	command := &cobra.Command{
 		Use:   "report DEPOT CIRCUIT L1 L2 L3",
@@ -33,6 +33,7 @@ func newMeterReportCommand() *cobra.Command {
 		Args: cobra.ExactArgs(5),
 	}
 	command.Flags().BoolVar(&usesWatts, "watts", false, "values without a unit are watts")
+	command.Flags().BoolVar(&includesChargers, "includes-chargers", false, "the meter measures the circuit's chargers too")
 	command.Flags().Int32Var(&powerFactorPercent, "power-factor-percent", client.DefaultPowerFactorPercent, "lowest power factor of a load in watts, in `percent`")
 	command.Flags().Int64Var(&sequence, "sequence", 0, "rising `number` by which the server discards a delayed reading")
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "show the targets that would change, and save nothing")
@@ -41,6 +42,7 @@ func newMeterReportCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		reading.IncludesChargers = includesChargers
 		if command.Flags().Changed("power-factor-percent") {
 			reading.PowerFactorPercent = &powerFactorPercent
 		}

@@ -3,6 +3,9 @@ package wire
 import (
 	"slices"
 	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 )
 
 // ReadingDuration is the time from the saving of a reading to its end.
@@ -21,12 +24,49 @@ func (r *Reading) ListWorstAmps() []int32 {
 }
 
 // ResolveNetWatts returns NetWatts, or the power of Amps at voltage.
-func (r *Reading) ResolveNetWatts(voltage int32) (watts int64) {
+func (r *Reading) ResolveNetWatts(voltage int32) int64 {
 	if r.NetWatts != nil {
 		return *r.NetWatts
 	}
-	for _, amps := range r.Amps {
-		watts += int64(amps) * int64(voltage)
+	return r.SumWatts(voltage)
+}
+
+// SumWatts returns the power of Watts, or of Amps at voltage.
+func (r *Reading) SumWatts(voltage int32) (sumWatts int64) {
+	for _, watts := range r.Watts {
+		sumWatts += int64(watts)
 	}
-	return watts
+	for _, amps := range r.Amps {
+		sumWatts += int64(amps) * int64(voltage)
+	}
+	return sumWatts
+}
+
+// Validate checks the values of a reading in a Write. It accepts nil.
+func (r *Reading) Validate() error {
+	if r.GetIsStale() && len(r.Amps)+len(r.Watts) == 0 {
+		return nil
+	}
+	if len(r.GetWatts()) == 0 {
+		return validatePhaseValues("amps", r.GetAmps(), topology.MaxCircuitAmps)
+	}
+	if len(r.Amps) > 0 {
+		return invalid.Errorf("watts", r.Watts, "must not be given together with amps")
+	}
+	if err := invalid.CheckRange("power_factor_percent", r.PowerFactorPercent, 1, 100); err != nil {
+		return err
+	}
+	return validatePhaseValues("watts", r.Watts, topology.MaxPhaseWatts)
+}
+
+func validatePhaseValues(field string, values []int32, maximum int32) error {
+	if len(values) != topology.PhaseCount {
+		return invalid.Errorf(field, values, "must have %d values, for L1, L2 and L3", topology.PhaseCount)
+	}
+	for _, value := range values {
+		if err := invalid.CheckRange(field, value, -maximum, maximum); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -54,6 +54,9 @@ type Reading struct {
 	// The store sets these two: the time for which it has repeated the reading, and the circuit's meter_period_seconds when it was sent.
 	RepeatedMicros int64 `protobuf:"varint,14,opt,name=repeated_micros,json=repeatedMicros,proto3" json:"repeated_micros,omitempty"`
 	PeriodMicros   int64 `protobuf:"varint,15,opt,name=period_micros,json=periodMicros,proto3" json:"period_micros,omitempty"`
+	// Set in a Write only. The values are those of a meter that measures the chargers too, and the store saves estimate instead.
+	IncludesChargers bool              `protobuf:"varint,16,opt,name=includes_chargers,json=includesChargers,proto3" json:"includes_chargers,omitempty"`
+	Estimate         *BaseLoadEstimate `protobuf:"bytes,17,opt,name=estimate,proto3" json:"estimate,omitempty"`
 	// The store sets it to ClockState.back_sum_micros, so that no step back of its clock changes the reading's age.
 	BackSumMicros int64 `protobuf:"varint,110,opt,name=back_sum_micros,json=backSumMicros,proto3" json:"back_sum_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -195,11 +198,140 @@ func (x *Reading) GetPeriodMicros() int64 {
 	return 0
 }
 
+func (x *Reading) GetIncludesChargers() bool {
+	if x != nil {
+		return x.IncludesChargers
+	}
+	return false
+}
+
+func (x *Reading) GetEstimate() *BaseLoadEstimate {
+	if x != nil {
+		return x.Estimate
+	}
+	return nil
+}
+
 func (x *Reading) GetBackSumMicros() int64 {
 	if x != nil {
 		return x.BackSumMicros
 	}
 	return 0
+}
+
+// EstimateBaseLoadRequest has a reading that includes the chargers, and that the api node is about to write.
+type EstimateBaseLoadRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reading       *Reading               `protobuf:"bytes,1,opt,name=reading,proto3" json:"reading,omitempty"`
+	IsDryRun      bool                   `protobuf:"varint,2,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EstimateBaseLoadRequest) Reset() {
+	*x = EstimateBaseLoadRequest{}
+	mi := &file_ampgrant_wire_v1_meter_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EstimateBaseLoadRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EstimateBaseLoadRequest) ProtoMessage() {}
+
+func (x *EstimateBaseLoadRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_meter_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EstimateBaseLoadRequest.ProtoReflect.Descriptor instead.
+func (*EstimateBaseLoadRequest) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_meter_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *EstimateBaseLoadRequest) GetReading() *Reading {
+	if x != nil {
+		return x.Reading
+	}
+	return nil
+}
+
+func (x *EstimateBaseLoadRequest) GetIsDryRun() bool {
+	if x != nil {
+		return x.IsDryRun
+	}
+	return false
+}
+
+// BaseLoadEstimate is what a depot's owner takes for the base load in such a reading. It is empty for an unknown circuit.
+type BaseLoadEstimate struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Amps     []int32                `protobuf:"varint,1,rep,packed,name=amps,proto3" json:"amps,omitempty"`
+	NetWatts int64                  `protobuf:"zigzag64,2,opt,name=net_watts,json=netWatts,proto3" json:"net_watts,omitempty"`
+	// Set instead of the others if the reading cannot include the chargers.
+	Problem       string `protobuf:"bytes,3,opt,name=problem,proto3" json:"problem,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BaseLoadEstimate) Reset() {
+	*x = BaseLoadEstimate{}
+	mi := &file_ampgrant_wire_v1_meter_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BaseLoadEstimate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BaseLoadEstimate) ProtoMessage() {}
+
+func (x *BaseLoadEstimate) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_meter_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BaseLoadEstimate.ProtoReflect.Descriptor instead.
+func (*BaseLoadEstimate) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_meter_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *BaseLoadEstimate) GetAmps() []int32 {
+	if x != nil {
+		return x.Amps
+	}
+	return nil
+}
+
+func (x *BaseLoadEstimate) GetNetWatts() int64 {
+	if x != nil {
+		return x.NetWatts
+	}
+	return 0
+}
+
+func (x *BaseLoadEstimate) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
 }
 
 // BaseLoadReport is the base load of one circuit.
@@ -227,7 +359,7 @@ type BaseLoadReport struct {
 
 func (x *BaseLoadReport) Reset() {
 	*x = BaseLoadReport{}
-	mi := &file_ampgrant_wire_v1_meter_proto_msgTypes[1]
+	mi := &file_ampgrant_wire_v1_meter_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -239,7 +371,7 @@ func (x *BaseLoadReport) String() string {
 func (*BaseLoadReport) ProtoMessage() {}
 
 func (x *BaseLoadReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_meter_proto_msgTypes[1]
+	mi := &file_ampgrant_wire_v1_meter_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -252,7 +384,7 @@ func (x *BaseLoadReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BaseLoadReport.ProtoReflect.Descriptor instead.
 func (*BaseLoadReport) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_meter_proto_rawDescGZIP(), []int{1}
+	return file_ampgrant_wire_v1_meter_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BaseLoadReport) GetAmps() []int32 {
@@ -322,7 +454,7 @@ type RevisionAge struct {
 
 func (x *RevisionAge) Reset() {
 	*x = RevisionAge{}
-	mi := &file_ampgrant_wire_v1_meter_proto_msgTypes[2]
+	mi := &file_ampgrant_wire_v1_meter_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -334,7 +466,7 @@ func (x *RevisionAge) String() string {
 func (*RevisionAge) ProtoMessage() {}
 
 func (x *RevisionAge) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_meter_proto_msgTypes[2]
+	mi := &file_ampgrant_wire_v1_meter_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -347,7 +479,7 @@ func (x *RevisionAge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevisionAge.ProtoReflect.Descriptor instead.
 func (*RevisionAge) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_meter_proto_rawDescGZIP(), []int{2}
+	return file_ampgrant_wire_v1_meter_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RevisionAge) GetRevision() uint64 {
@@ -368,7 +500,7 @@ var File_ampgrant_wire_v1_meter_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_meter_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/meter.proto\x12\x10ampgrant.wire.v1\"\xd1\x04\n" +
+	"\x1campgrant/wire/v1/meter.proto\x12\x10ampgrant.wire.v1\"\xbe\x05\n" +
 	"\aReading\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x1d\n" +
 	"\n" +
@@ -387,11 +519,21 @@ const file_ampgrant_wire_v1_meter_proto_rawDesc = "" +
 	"\x14power_factor_percent\x18\f \x01(\x05R\x12powerFactorPercent\x12 \n" +
 	"\tnet_watts\x18\r \x01(\x12H\x01R\bnetWatts\x88\x01\x01\x12'\n" +
 	"\x0frepeated_micros\x18\x0e \x01(\x03R\x0erepeatedMicros\x12#\n" +
-	"\rperiod_micros\x18\x0f \x01(\x03R\fperiodMicros\x12&\n" +
+	"\rperiod_micros\x18\x0f \x01(\x03R\fperiodMicros\x12+\n" +
+	"\x11includes_chargers\x18\x10 \x01(\bR\x10includesChargers\x12>\n" +
+	"\bestimate\x18\x11 \x01(\v2\".ampgrant.wire.v1.BaseLoadEstimateR\bestimate\x12&\n" +
 	"\x0fback_sum_micros\x18n \x01(\x03R\rbackSumMicrosB\v\n" +
 	"\t_sequenceB\f\n" +
 	"\n" +
-	"_net_watts\"\xb9\x02\n" +
+	"_net_watts\"l\n" +
+	"\x17EstimateBaseLoadRequest\x123\n" +
+	"\areading\x18\x01 \x01(\v2\x19.ampgrant.wire.v1.ReadingR\areading\x12\x1c\n" +
+	"\n" +
+	"is_dry_run\x18\x02 \x01(\bR\bisDryRun\"]\n" +
+	"\x10BaseLoadEstimate\x12\x12\n" +
+	"\x04amps\x18\x01 \x03(\x05R\x04amps\x12\x1b\n" +
+	"\tnet_watts\x18\x02 \x01(\x12R\bnetWatts\x12\x18\n" +
+	"\aproblem\x18\x03 \x01(\tR\aproblem\"\xb9\x02\n" +
 	"\x0eBaseLoadReport\x12\x12\n" +
 	"\x04amps\x18\x01 \x03(\x05R\x04amps\x12\x19\n" +
 	"\bmax_amps\x18\x02 \x01(\x05R\amaxAmps\x12\x16\n" +
@@ -422,18 +564,22 @@ func file_ampgrant_wire_v1_meter_proto_rawDescGZIP() []byte {
 	return file_ampgrant_wire_v1_meter_proto_rawDescData
 }
 
-var file_ampgrant_wire_v1_meter_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_ampgrant_wire_v1_meter_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_ampgrant_wire_v1_meter_proto_goTypes = []any{
-	(*Reading)(nil),        // 0: ampgrant.wire.v1.Reading
-	(*BaseLoadReport)(nil), // 1: ampgrant.wire.v1.BaseLoadReport
-	(*RevisionAge)(nil),    // 2: ampgrant.wire.v1.RevisionAge
+	(*Reading)(nil),                 // 0: ampgrant.wire.v1.Reading
+	(*EstimateBaseLoadRequest)(nil), // 1: ampgrant.wire.v1.EstimateBaseLoadRequest
+	(*BaseLoadEstimate)(nil),        // 2: ampgrant.wire.v1.BaseLoadEstimate
+	(*BaseLoadReport)(nil),          // 3: ampgrant.wire.v1.BaseLoadReport
+	(*RevisionAge)(nil),             // 4: ampgrant.wire.v1.RevisionAge
 }
 var file_ampgrant_wire_v1_meter_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	2, // 0: ampgrant.wire.v1.Reading.estimate:type_name -> ampgrant.wire.v1.BaseLoadEstimate
+	0, // 1: ampgrant.wire.v1.EstimateBaseLoadRequest.reading:type_name -> ampgrant.wire.v1.Reading
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_meter_proto_init() }
@@ -442,14 +588,14 @@ func file_ampgrant_wire_v1_meter_proto_init() {
 		return
 	}
 	file_ampgrant_wire_v1_meter_proto_msgTypes[0].OneofWrappers = []any{}
-	file_ampgrant_wire_v1_meter_proto_msgTypes[1].OneofWrappers = []any{}
+	file_ampgrant_wire_v1_meter_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_meter_proto_rawDesc), len(file_ampgrant_wire_v1_meter_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -274,7 +274,7 @@ func (m *OCPPModel) GetLeastChargingAmps(phaseCount int) int32 {
 	if m.Unit != UnitWatts || m.Output == OutputDC {
 		return 0
 	}
-	neededAmps, usablePermyriad := DefaultMinAmps*int32(phaseCount)*m.GetDivisor(), lowestVoltagePercent*m.EfficiencyPercent
+	neededAmps, usablePermyriad := DefaultMinAmps*int32(phaseCount)*m.GetDivisor(), LowestVoltagePercent*m.EfficiencyPercent
 	return (neededAmps*10_000 + usablePermyriad - 1) / usablePermyriad
 }
 

@@ -12,8 +12,8 @@ import (
 // MaxPhaseWatts bounds a meter's reading on one phase.
 const MaxPhaseWatts = 100_000_000
 
-// lowestVoltagePercent is the tolerance of a public supply (EN 50160).
-const lowestVoltagePercent = 90
+// LowestVoltagePercent is the tolerance of a public supply (EN 50160).
+const LowestVoltagePercent = 90
 
 // maxConversionNoticeCount bounds the notices of a fleet with many different powers.
 const maxConversionNoticeCount = 10
@@ -70,7 +70,7 @@ func (d *Depot) ConvertWatts(notices *[]string) error {
 			}
 			var amps int32
 			if milliwattsPerAmp := model.GetDCMilliwattsPerAmp(phaseCount, voltage); milliwattsPerAmp > 0 {
-				basis := fmt.Sprintf(" less %d%%, with an ocpp.efficiency_percent of %d", 100-lowestVoltagePercent, model.EfficiencyPercent)
+				basis := fmt.Sprintf(" less %d%%, with an ocpp.efficiency_percent of %d", 100-LowestVoltagePercent, model.EfficiencyPercent)
 				amps = convert(stated, milliwattsPerAmp, stated.key != "fallback_amps", basis)
 			} else {
 				errs.AddElement("chargers", index, invalid.Errorf(stated.key, fmt.Sprintf("%g kW", float64(stated.watts)/1000),
@@ -99,7 +99,7 @@ func ConvertLoadWatts(watts, voltage, powerFactorPercent int32) (amps int32) {
 
 // getLeastMilliwattsPerAmp is for one phase at the lowest voltage, where usablePercent of the apparent power counts.
 func getLeastMilliwattsPerAmp(voltage, usablePercent int32) int64 {
-	return int64(voltage) * lowestVoltagePercent * int64(usablePercent) / 10
+	return int64(voltage) * LowestVoltagePercent * int64(usablePercent) / 10
 }
 
 // convertToAmps returns MaxCircuitAmps+1 for any higher current.

@@ -25,7 +25,7 @@ var File_ampgrant_rpc_v1_controller_proto protoreflect.FileDescriptor
 
 const file_ampgrant_rpc_v1_controller_proto_rawDesc = "" +
 	"\n" +
-	" ampgrant/rpc/v1/controller.proto\x12\x0fampgrant.rpc.v1\x1a\x1eampgrant/wire/v1/inspect.proto\x1a ampgrant/wire/v1/readiness.proto\x1a\x1campgrant/wire/v1/relay.proto2\xe7\x04\n" +
+	" ampgrant/rpc/v1/controller.proto\x12\x0fampgrant.rpc.v1\x1a\x1eampgrant/wire/v1/inspect.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a ampgrant/wire/v1/readiness.proto\x1a\x1campgrant/wire/v1/relay.proto2\xca\x05\n" +
 	"\n" +
 	"Controller\x12K\n" +
 	"\x05Relay\x12\x1d.ampgrant.wire.v1.RelayUplink\x1a\x1f.ampgrant.wire.v1.RelayDownlink(\x010\x01\x12W\n" +
@@ -35,21 +35,24 @@ const file_ampgrant_rpc_v1_controller_proto_rawDesc = "" +
 	"\vStreamDepot\x12!.ampgrant.wire.v1.GetDepotRequest\x1a\x1d.ampgrant.wire.v1.DepotReport0\x01\x12c\n" +
 	"\x0eGetEnforcement\x12'.ampgrant.wire.v1.GetEnforcementRequest\x1a(.ampgrant.wire.v1.GetEnforcementResponse\x12N\n" +
 	"\aPreview\x12 .ampgrant.wire.v1.PreviewRequest\x1a!.ampgrant.wire.v1.PreviewResponse\x12]\n" +
-	"\fGetReadiness\x12%.ampgrant.wire.v1.GetReadinessRequest\x1a&.ampgrant.wire.v1.GetReadinessResponseB<Z:github.com/veltra-depots/ampgrant/internal/common/wire/rpcb\x06proto3"
+	"\fGetReadiness\x12%.ampgrant.wire.v1.GetReadinessRequest\x1a&.ampgrant.wire.v1.GetReadinessResponse\x12a\n" +
+	"\x10EstimateBaseLoad\x12).ampgrant.wire.v1.EstimateBaseLoadRequest\x1a\".ampgrant.wire.v1.BaseLoadEstimateB<Z:github.com/veltra-depots/ampgrant/internal/common/wire/rpcb\x06proto3"
 
 var file_ampgrant_rpc_v1_controller_proto_goTypes = []any{
-	(*wire.RelayUplink)(nil),            // 0: ampgrant.wire.v1.RelayUplink
-	(*wire.ListDepotsRequest)(nil),      // 1: ampgrant.wire.v1.ListDepotsRequest
-	(*wire.GetDepotRequest)(nil),        // 2: ampgrant.wire.v1.GetDepotRequest
-	(*wire.GetEnforcementRequest)(nil),  // 3: ampgrant.wire.v1.GetEnforcementRequest
-	(*wire.PreviewRequest)(nil),         // 4: ampgrant.wire.v1.PreviewRequest
-	(*wire.GetReadinessRequest)(nil),    // 5: ampgrant.wire.v1.GetReadinessRequest
-	(*wire.RelayDownlink)(nil),          // 6: ampgrant.wire.v1.RelayDownlink
-	(*wire.ListDepotsResponse)(nil),     // 7: ampgrant.wire.v1.ListDepotsResponse
-	(*wire.DepotReport)(nil),            // 8: ampgrant.wire.v1.DepotReport
-	(*wire.GetEnforcementResponse)(nil), // 9: ampgrant.wire.v1.GetEnforcementResponse
-	(*wire.PreviewResponse)(nil),        // 10: ampgrant.wire.v1.PreviewResponse
-	(*wire.GetReadinessResponse)(nil),   // 11: ampgrant.wire.v1.GetReadinessResponse
+	(*wire.RelayUplink)(nil),             // 0: ampgrant.wire.v1.RelayUplink
+	(*wire.ListDepotsRequest)(nil),       // 1: ampgrant.wire.v1.ListDepotsRequest
+	(*wire.GetDepotRequest)(nil),         // 2: ampgrant.wire.v1.GetDepotRequest
+	(*wire.GetEnforcementRequest)(nil),   // 3: ampgrant.wire.v1.GetEnforcementRequest
+	(*wire.PreviewRequest)(nil),          // 4: ampgrant.wire.v1.PreviewRequest
+	(*wire.GetReadinessRequest)(nil),     // 5: ampgrant.wire.v1.GetReadinessRequest
+	(*wire.EstimateBaseLoadRequest)(nil), // 6: ampgrant.wire.v1.EstimateBaseLoadRequest
+	(*wire.RelayDownlink)(nil),           // 7: ampgrant.wire.v1.RelayDownlink
+	(*wire.ListDepotsResponse)(nil),      // 8: ampgrant.wire.v1.ListDepotsResponse
+	(*wire.DepotReport)(nil),             // 9: ampgrant.wire.v1.DepotReport
+	(*wire.GetEnforcementResponse)(nil),  // 10: ampgrant.wire.v1.GetEnforcementResponse
+	(*wire.PreviewResponse)(nil),         // 11: ampgrant.wire.v1.PreviewResponse
+	(*wire.GetReadinessResponse)(nil),    // 12: ampgrant.wire.v1.GetReadinessResponse
+	(*wire.BaseLoadEstimate)(nil),        // 13: ampgrant.wire.v1.BaseLoadEstimate
 }
 var file_ampgrant_rpc_v1_controller_proto_depIdxs = []int32{
 	0,  // 0: ampgrant.rpc.v1.Controller.Relay:input_type -> ampgrant.wire.v1.RelayUplink
@@ -59,15 +62,17 @@ var file_ampgrant_rpc_v1_controller_proto_depIdxs = []int32{
 	3,  // 4: ampgrant.rpc.v1.Controller.GetEnforcement:input_type -> ampgrant.wire.v1.GetEnforcementRequest
 	4,  // 5: ampgrant.rpc.v1.Controller.Preview:input_type -> ampgrant.wire.v1.PreviewRequest
 	5,  // 6: ampgrant.rpc.v1.Controller.GetReadiness:input_type -> ampgrant.wire.v1.GetReadinessRequest
-	6,  // 7: ampgrant.rpc.v1.Controller.Relay:output_type -> ampgrant.wire.v1.RelayDownlink
-	7,  // 8: ampgrant.rpc.v1.Controller.ListDepots:output_type -> ampgrant.wire.v1.ListDepotsResponse
-	8,  // 9: ampgrant.rpc.v1.Controller.GetDepot:output_type -> ampgrant.wire.v1.DepotReport
-	8,  // 10: ampgrant.rpc.v1.Controller.StreamDepot:output_type -> ampgrant.wire.v1.DepotReport
-	9,  // 11: ampgrant.rpc.v1.Controller.GetEnforcement:output_type -> ampgrant.wire.v1.GetEnforcementResponse
-	10, // 12: ampgrant.rpc.v1.Controller.Preview:output_type -> ampgrant.wire.v1.PreviewResponse
-	11, // 13: ampgrant.rpc.v1.Controller.GetReadiness:output_type -> ampgrant.wire.v1.GetReadinessResponse
-	7,  // [7:14] is the sub-list for method output_type
-	0,  // [0:7] is the sub-list for method input_type
+	6,  // 7: ampgrant.rpc.v1.Controller.EstimateBaseLoad:input_type -> ampgrant.wire.v1.EstimateBaseLoadRequest
+	7,  // 8: ampgrant.rpc.v1.Controller.Relay:output_type -> ampgrant.wire.v1.RelayDownlink
+	8,  // 9: ampgrant.rpc.v1.Controller.ListDepots:output_type -> ampgrant.wire.v1.ListDepotsResponse
+	9,  // 10: ampgrant.rpc.v1.Controller.GetDepot:output_type -> ampgrant.wire.v1.DepotReport
+	9,  // 11: ampgrant.rpc.v1.Controller.StreamDepot:output_type -> ampgrant.wire.v1.DepotReport
+	10, // 12: ampgrant.rpc.v1.Controller.GetEnforcement:output_type -> ampgrant.wire.v1.GetEnforcementResponse
+	11, // 13: ampgrant.rpc.v1.Controller.Preview:output_type -> ampgrant.wire.v1.PreviewResponse
+	12, // 14: ampgrant.rpc.v1.Controller.GetReadiness:output_type -> ampgrant.wire.v1.GetReadinessResponse
+	13, // 15: ampgrant.rpc.v1.Controller.EstimateBaseLoad:output_type -> ampgrant.wire.v1.BaseLoadEstimate
+	8,  // [8:16] is the sub-list for method output_type
+	0,  // [0:8] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

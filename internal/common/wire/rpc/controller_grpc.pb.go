@@ -20,13 +20,14 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Controller_Relay_FullMethodName          = "/ampgrant.rpc.v1.Controller/Relay"
-	Controller_ListDepots_FullMethodName     = "/ampgrant.rpc.v1.Controller/ListDepots"
-	Controller_GetDepot_FullMethodName       = "/ampgrant.rpc.v1.Controller/GetDepot"
-	Controller_StreamDepot_FullMethodName    = "/ampgrant.rpc.v1.Controller/StreamDepot"
-	Controller_GetEnforcement_FullMethodName = "/ampgrant.rpc.v1.Controller/GetEnforcement"
-	Controller_Preview_FullMethodName        = "/ampgrant.rpc.v1.Controller/Preview"
-	Controller_GetReadiness_FullMethodName   = "/ampgrant.rpc.v1.Controller/GetReadiness"
+	Controller_Relay_FullMethodName            = "/ampgrant.rpc.v1.Controller/Relay"
+	Controller_ListDepots_FullMethodName       = "/ampgrant.rpc.v1.Controller/ListDepots"
+	Controller_GetDepot_FullMethodName         = "/ampgrant.rpc.v1.Controller/GetDepot"
+	Controller_StreamDepot_FullMethodName      = "/ampgrant.rpc.v1.Controller/StreamDepot"
+	Controller_GetEnforcement_FullMethodName   = "/ampgrant.rpc.v1.Controller/GetEnforcement"
+	Controller_Preview_FullMethodName          = "/ampgrant.rpc.v1.Controller/Preview"
+	Controller_GetReadiness_FullMethodName     = "/ampgrant.rpc.v1.Controller/GetReadiness"
+	Controller_EstimateBaseLoad_FullMethodName = "/ampgrant.rpc.v1.Controller/EstimateBaseLoad"
 )
 
 // ControllerClient is the client API for Controller service.
@@ -43,6 +44,7 @@ type ControllerClient interface {
 	GetEnforcement(ctx context.Context, in *wire.GetEnforcementRequest, opts ...grpc.CallOption) (*wire.GetEnforcementResponse, error)
 	Preview(ctx context.Context, in *wire.PreviewRequest, opts ...grpc.CallOption) (*wire.PreviewResponse, error)
 	GetReadiness(ctx context.Context, in *wire.GetReadinessRequest, opts ...grpc.CallOption) (*wire.GetReadinessResponse, error)
+	EstimateBaseLoad(ctx context.Context, in *wire.EstimateBaseLoadRequest, opts ...grpc.CallOption) (*wire.BaseLoadEstimate, error)
 }
 
 type controllerClient struct {
@@ -135,6 +137,16 @@ func (c *controllerClient) GetReadiness(ctx context.Context, in *wire.GetReadine
 	return out, nil
 }
 
+func (c *controllerClient) EstimateBaseLoad(ctx context.Context, in *wire.EstimateBaseLoadRequest, opts ...grpc.CallOption) (*wire.BaseLoadEstimate, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(wire.BaseLoadEstimate)
+	err := c.cc.Invoke(ctx, Controller_EstimateBaseLoad_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ControllerServer is the server API for Controller service.
 // All implementations must embed UnimplementedControllerServer
 // for forward compatibility.
@@ -149,6 +161,7 @@ type ControllerServer interface {
 	GetEnforcement(context.Context, *wire.GetEnforcementRequest) (*wire.GetEnforcementResponse, error)
 	Preview(context.Context, *wire.PreviewRequest) (*wire.PreviewResponse, error)
 	GetReadiness(context.Context, *wire.GetReadinessRequest) (*wire.GetReadinessResponse, error)
+	EstimateBaseLoad(context.Context, *wire.EstimateBaseLoadRequest) (*wire.BaseLoadEstimate, error)
 	mustEmbedUnimplementedControllerServer()
 }
 
@@ -179,6 +192,9 @@ func (UnimplementedControllerServer) Preview(context.Context, *wire.PreviewReque
 }
 func (UnimplementedControllerServer) GetReadiness(context.Context, *wire.GetReadinessRequest) (*wire.GetReadinessResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetReadiness not implemented")
+}
+func (UnimplementedControllerServer) EstimateBaseLoad(context.Context, *wire.EstimateBaseLoadRequest) (*wire.BaseLoadEstimate, error) {
+	return nil, status.Error(codes.Unimplemented, "method EstimateBaseLoad not implemented")
 }
 func (UnimplementedControllerServer) mustEmbedUnimplementedControllerServer() {}
 func (UnimplementedControllerServer) testEmbeddedByValue()                    {}
@@ -309,6 +325,24 @@ func _Controller_GetReadiness_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Controller_EstimateBaseLoad_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.EstimateBaseLoadRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControllerServer).EstimateBaseLoad(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Controller_EstimateBaseLoad_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControllerServer).EstimateBaseLoad(ctx, req.(*wire.EstimateBaseLoadRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Controller_ServiceDesc is the grpc.ServiceDesc for Controller service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -335,6 +369,10 @@ var Controller_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetReadiness",
 			Handler:    _Controller_GetReadiness_Handler,
+		},
+		{
+			MethodName: "EstimateBaseLoad",
+			Handler:    _Controller_EstimateBaseLoad_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

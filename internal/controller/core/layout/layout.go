@@ -50,6 +50,7 @@ type Circuit struct {
 	RatingAmps unit.Amps
 	// MaxBaseLoadAmps is the most that loads other than chargers draw on each phase.
 	MaxBaseLoadAmps unit.Amps
+	MaxExportAmps   unit.Amps
 	// MaxOverloadedAmps is RatingAmps and its max_overload_percent.
 	MaxOverloadedAmps unit.Amps
 	// Chargers lists every charger that counts on the circuit, at any depth.
@@ -116,6 +117,7 @@ func New(depot *wire.Depot, draining []*wire.DrainingCharger) *Layout {
 	for index, circuit := range depot.Circuits {
 		l.Circuits = append(l.Circuits, Circuit{
 			ID: circuit.Id, ParentID: circuit.Parent, RatingAmps: unit.Amps(circuit.RatingAmps), MaxBaseLoadAmps: unit.Amps(circuit.MaxBaseLoadAmps),
+			MaxExportAmps:     unit.Amps(circuit.MaxExportAmps),
 			MaxOverloadedAmps: unit.Amps(circuit.RatingAmps * (100 + circuit.ResolveMaxOverloadPercent()) / 100),
 		})
 		l.circuitIndexes[circuit.Id] = index

@@ -71,6 +71,10 @@ func encodeChange(write *wire.Write) ([]byte, error) {
 	if edit := write.GetTopology(); edit != nil {
 		change.Change = &wire.Write_Topology{Topology: migrate.ConvertToHashedForm(edit)}
 	}
+	if reading := write.GetReading(); reading.GetEstimate() != nil { // Each transmission of a request gets its own.
+		reading = reading.CloneVT()
+		reading.Estimate, change.Change = nil, &wire.Write_Reading{Reading: reading}
+	}
 	hasLabelScope := func(operation *wire.RuleOperation) bool { return len(operation.Rule.GetScope().GetLabels()) > 0 }
 	if batch := write.GetRules(); batch != nil && !slices.ContainsFunc(batch.Operations, hasLabelScope) {
 		return change.MarshalVT()

@@ -9,31 +9,10 @@ import (
 )
 
 func validateReading(reading *wire.Reading) error {
-	if reading.GetIsStale() && len(reading.Amps)+len(reading.Watts) == 0 {
-		return nil
+	if reading.GetIncludesChargers() && (len(reading.Estimate.GetAmps()) != topology.PhaseCount || slices.Min(reading.Estimate.Amps) < 0) {
+		return invalid.Errorf("includes_chargers", true, "needs the base load that the depot's owner estimates")
 	}
-	if len(reading.GetWatts()) == 0 {
-		return validatePhaseValues("amps", reading.GetAmps(), topology.MaxCircuitAmps)
-	}
-	if len(reading.Amps) > 0 {
-		return invalid.Errorf("watts", reading.Watts, "must not be given together with amps")
-	}
-	if err := invalid.CheckRange("power_factor_percent", reading.PowerFactorPercent, 1, 100); err != nil {
-		return err
-	}
-	return validatePhaseValues("watts", reading.Watts, topology.MaxPhaseWatts)
-}
-
-func validatePhaseValues(field string, values []int32, maximum int32) error {
-	if len(values) != topology.PhaseCount {
-		return invalid.Errorf(field, values, "must have %d values, for L1, L2 and L3", topology.PhaseCount)
-	}
-	for _, value := range values {
-		if err := invalid.CheckRange(field, value, -maximum, maximum); err != nil {
-			return err
-		}
-	}
-	return nil
+	return reading.Validate()
 }
 
 // checkExport refuses a value that the circuit's generation cannot explain. It is a meter's error code or comes from a
@@ -55,6 +34,9 @@ func (d *depot) checkExport(reading *wire.Reading) *wire.Refusal {
 // resolveAmps returns the currents of a reading in a write. The store converts watts, because only it knows the voltage at the time of the write.
 // An export counts as 0 A. It can end at once, so it must not raise a budget, nor offset the load of another phase or circuit.
 func (c *configSummary) resolveAmps(reading *wire.Reading) (amps []int32) {
+	if reading.IncludesChargers {
+		return reading.Estimate.Amps
+	}
 	for _, value := range reading.Amps {
 		amps = append(amps, max(value, 0))
 	}
@@ -66,15 +48,11 @@ func (c *configSummary) resolveAmps(reading *wire.Reading) (amps []int32) {
 
 // resolveNetWatts returns the wire.Reading.NetWatts of a reading in a write.
 func (c *configSummary) resolveNetWatts(reading *wire.Reading) *int64 {
-	if len(reading.Watts) == 0 && !slices.ContainsFunc(reading.Amps, func(amps int32) bool { return amps < 0 }) {
-		return reading.NetWatts
+	switch {
+	case reading.IncludesChargers:
+		return &reading.Estimate.NetWatts
+	case len(reading.Watts) > 0 || slices.ContainsFunc(reading.Amps, func(amps int32) bool { return amps < 0 }):
+		return new(reading.SumWatts(c.voltage))
 	}
-	var netWatts int64
-	for _, watts := range reading.Watts {
-		netWatts += int64(watts)
-	}
-	for _, amps := range reading.Amps {
-		netWatts += int64(amps) * int64(c.voltage)
-	}
-	return &netWatts
+	return nil
 }
