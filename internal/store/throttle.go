@@ -18,7 +18,8 @@ const (
 	// laggingBytesPerSecond is about 600 rule writes/s in each lane, so that one slow controller stops no operator.
 	laggingBytesPerSecond = 64 << 10
 	// Afterwards the rate starts at recoveryBytesPerSecond and doubles in each rateDoublingInterval, until
-	// recoveryDuration has passed. All waiting writes at once would cause a longer lag than the first.
+	// recoveryDuration has passed. All waiting writes at once would cause a longer lag than the first. Operators'
+	// single writes start at their rate before the lag if that is higher, or a large fleet would need seconds to regain it.
 	recoveryBytesPerSecond = 1 << 20
 	rateDoublingInterval   = 500 * time.Millisecond
 	recoveryDuration       = 4 * time.Second
@@ -73,6 +74,8 @@ type bucket struct {
 	// creditBytes is negative after an entry that has cost more than there was.
 	creditBytes float64
 	refilledAt  time.Time
+	// earlierBytesPerSecond is the rate before the latest lag, or 0.
+	earlierBytesPerSecond float64
 }
 
 // usageSlot has the cost of what each rank has added to the log in one usageSlotDuration.
@@ -92,15 +95,7 @@ func (t *throttle) isActive(l lane, now time.Time) bool {
 // findBlamedRank returns the lowest rank that, with those below it, has caused at least half of the work before laggingSince.
 // Later writes only wait behind that work, so a utility that writes during an operator's lag is not blamed for it.
 func (t *throttle) findBlamedRank(laggingSince time.Time) shedRank {
-	var costBytes [rankCount]int
-	totalBytes := 0
-	for number := getUsageSlotNumber(laggingSince.Add(-blameDuration)); number <= getUsageSlotNumber(laggingSince); number++ {
-		if slot := &t.usage[number%usageSlotCount]; slot.number == number {
-			for rank, cost := range slot.costBytes {
-				costBytes[rank], totalBytes = costBytes[rank]+cost, totalBytes+cost
-			}
-		}
-	}
+	costBytes, totalBytes := t.sumUsage(laggingSince)
 	if totalBytes == 0 {
 		return rankOperatorWrites
 	}
@@ -111,12 +106,29 @@ func (t *throttle) findBlamedRank(laggingSince time.Time) shedRank {
 	return rank
 }
 
+// sumUsage covers the blameDuration before end.
+func (t *throttle) sumUsage(end time.Time) (costBytes [rankCount]int, totalBytes int) {
+	for number := getUsageSlotNumber(end.Add(-blameDuration)); number <= getUsageSlotNumber(end); number++ {
+		if slot := &t.usage[number%usageSlotCount]; slot.number == number {
+			for rank, cost := range slot.costBytes {
+				costBytes[rank], totalBytes = costBytes[rank]+cost, totalBytes+cost
+			}
+		}
+	}
+	return costBytes, totalBytes
+}
+
 // throttleRanks starts or extends the lag of the ranks up to highest.
 func (t *throttle) throttleRanks(highest shedRank, now time.Time, duration time.Duration) {
 	for l := range laneCount {
 		if l.getShedRank() <= highest && !t.isActive(l, now) {
 			t.buckets[l] = bucket{refilledAt: now}
 		}
+	}
+	// If the lag returns, this second includes throttled time, so the rate falls until the controllers keep up.
+	if highest >= rankOperatorWrites && now.After(t.laggingUntil[rankOperatorWrites]) {
+		costBytes, _ := t.sumUsage(now)
+		t.buckets[laneOperator].earlierBytesPerSecond = float64(costBytes[rankOperatorWrites]) / blameDuration.Seconds()
 	}
 	for rank := range highest + 1 {
 		if until := now.Add(duration); until.After(t.laggingUntil[rank]) {
@@ -129,11 +141,10 @@ func (t *throttle) isClosed(l lane, now time.Time) bool {
 	if !t.isActive(l, now) {
 		return false
 	}
-	bytesPerSecond := float64(laggingBytesPerSecond)
+	b, bytesPerSecond := &t.buckets[l], float64(laggingBytesPerSecond)
 	if elapsed := now.Sub(t.laggingUntil[l.getShedRank()]); elapsed >= 0 {
-		bytesPerSecond = recoveryBytesPerSecond * math.Exp2(float64(elapsed)/float64(rateDoublingInterval))
+		bytesPerSecond = max(recoveryBytesPerSecond, b.earlierBytesPerSecond) * math.Exp2(float64(elapsed)/float64(rateDoublingInterval))
 	}
-	b := &t.buckets[l]
 	b.creditBytes, b.refilledAt = min(b.creditBytes+bytesPerSecond*now.Sub(b.refilledAt).Seconds(), bytesPerSecond*throttleBurstDuration.Seconds()), now
 	return b.creditBytes < 0
 }

@@ -204,3 +204,28 @@ func TestWritesOfTotalsEnterTheLogInOneEntryAtATime(t *testing.T) {
 		})
 	}
 }
+
+func TestSingleWritesRegainTheirRateAfterABriefLag(t *testing.T) {
+	const offeredBytesPerSecond = 8 * recoveryBytesPerSecond
+	var limiter throttle
+	now := time.Unix(1000, 0)
+	measureAdmittedPercent := func(duration time.Duration) (percent int) {
+		for range 100 {
+			if now = now.Add(duration / 100); !limiter.isClosed(laneOperator, now) {
+				limiter.chargeProposal(&proposal{entry: &wire.Entry{}, lane: laneOperator, sizeBytes: int(offeredBytesPerSecond * duration.Seconds() / 100)}, now)
+				percent++
+			}
+		}
+		return percent
+	}
+	measureAdmittedPercent(time.Second)
+	limiter.throttleRanks(rankOperatorWrites, now, lagReportDuration)
+	require.Less(t, measureAdmittedPercent(lagReportDuration), 5)
+	require.Greater(t, measureAdmittedPercent(200*time.Millisecond), 95)
+
+	limiter.throttleRanks(rankOperatorWrites, now, time.Second)
+	measureAdmittedPercent(time.Second + 50*time.Millisecond)
+	limiter.throttleRanks(rankOperatorWrites, now, lagReportDuration)
+	measureAdmittedPercent(lagReportDuration)
+	require.Less(t, measureAdmittedPercent(200*time.Millisecond), 20, "a lag that returns lowers the rate")
+}
