@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -11,6 +12,9 @@ const maxTokenBatchBytes = 1 << 20
 
 // directoryEncoder belongs to one stream, and sends each token only once.
 type directoryEncoder struct {
+	// With sendsChangedDepots, that also holds for each state of a depot. Each step of a balancing would otherwise send all depots to every node.
+	sendsChangedDepots bool
+	sentDepots         []*wire.DepotEntry
 	// sentTokens is compared by pointer, since the state never modifies a token.
 	sentTokens map[string]*wire.Token
 }
@@ -37,7 +41,26 @@ func (e *directoryEncoder) buildUpdates(directory *wire.Directory) (updates []*w
 		}
 	}
 	e.sentTokens, directory.Tokens, update.Directory = current, nil, directory
+	if e.sendsChangedDepots {
+		update.HasOnlyChangedDepots = e.removeUnchangedDepots(directory)
+	}
 	return append(updates, update)
+}
+
+// removeUnchangedDepots does nothing if a depot was added or removed.
+func (e *directoryEncoder) removeUnchangedDepots(directory *wire.Directory) (hasSameDepots bool) {
+	previous := e.sentDepots
+	e.sentDepots = directory.Depots
+	if len(previous) == 0 || !slices.EqualFunc(previous, e.sentDepots, func(a, b *wire.DepotEntry) bool { return a.Id == b.Id }) {
+		return false
+	}
+	directory.Depots = nil
+	for index, entry := range e.sentDepots {
+		if !entry.EqualVT(previous[index]) {
+			directory.Depots = append(directory.Depots, entry)
+		}
+	}
+	return true
 }
 
 // listLiveNames returns DirectoryUpdate.live_controllers.

@@ -83,7 +83,7 @@ func (s *server) runStream(ctx context.Context, cancel context.CancelCauseFunc, 
 
 // WatchDirectory confirms its leadership before each message, so a client never
 // gets an older directory than it has, nor heartbeats from a deposed leader.
-func (s *server) WatchDirectory(_ *wire.WatchDirectoryRequest, stream rpc.Store_WatchDirectoryServer) error {
+func (s *server) WatchDirectory(request *wire.WatchDirectoryRequest, stream rpc.Store_WatchDirectoryServer) error {
 	term, err := s.requireLeader(stream.Context(), pki.RoleAPI, pki.RoleGateway, pki.RoleController, pki.RoleSite)
 	if err != nil {
 		return err
@@ -101,7 +101,7 @@ func (s *server) WatchDirectory(_ *wire.WatchDirectoryRequest, stream rpc.Store_
 		return term.sendRevokedKeys(ctx, stream)
 	}
 	var changed <-chan struct{}
-	var encoder directoryEncoder
+	encoder := directoryEncoder{sendsChangedDepots: request.AcceptsChangedDepots}
 	for {
 		if err := term.confirmLeadership(ctx); err != nil {
 			return err

@@ -794,9 +794,11 @@ func (x *Member) GetRecords() *RecordMemberStatus {
 }
 
 type WatchDirectoryRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The client knows DirectoryUpdate.has_only_changed_depots.
+	AcceptsChangedDepots bool `protobuf:"varint,1,opt,name=accepts_changed_depots,json=acceptsChangedDepots,proto3" json:"accepts_changed_depots,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *WatchDirectoryRequest) Reset() {
@@ -829,6 +831,13 @@ func (*WatchDirectoryRequest) Descriptor() ([]byte, []int) {
 	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{12}
 }
 
+func (x *WatchDirectoryRequest) GetAcceptsChangedDepots() bool {
+	if x != nil {
+		return x.AcceptsChangedDepots
+	}
+	return false
+}
+
 // DirectoryUpdate is sent on every change and at least every 500 ms.
 type DirectoryUpdate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -839,8 +848,10 @@ type DirectoryUpdate struct {
 	DeletedTokenIds []string `protobuf:"bytes,3,rep,name=deleted_token_ids,json=deletedTokenIds,proto3" json:"deleted_token_ids,omitempty"`
 	// The names of the controllers from which the leader has current requests. Each update has all of them.
 	LiveControllers []string `protobuf:"bytes,4,rep,name=live_controllers,json=liveControllers,proto3" json:"live_controllers,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The directory has the same depots as the stream's previous one, and lists only those that differ.
+	HasOnlyChangedDepots bool `protobuf:"varint,5,opt,name=has_only_changed_depots,json=hasOnlyChangedDepots,proto3" json:"has_only_changed_depots,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *DirectoryUpdate) Reset() {
@@ -899,6 +910,13 @@ func (x *DirectoryUpdate) GetLiveControllers() []string {
 		return x.LiveControllers
 	}
 	return nil
+}
+
+func (x *DirectoryUpdate) GetHasOnlyChangedDepots() bool {
+	if x != nil {
+		return x.HasOnlyChangedDepots
+	}
+	return false
 }
 
 // WriteRequests is a batch from one client. The client sends unanswered writes
@@ -1675,14 +1693,16 @@ const file_ampgrant_wire_v1_store_service_proto_rawDesc = "" +
 	" \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\v \x01(\x04R\tlastIndex\x12>\n" +
-	"\arecords\x18Z \x01(\v2$.ampgrant.wire.v1.RecordMemberStatusR\arecords\"\x17\n" +
-	"\x15WatchDirectoryRequest\"\xdb\x01\n" +
+	"\arecords\x18Z \x01(\v2$.ampgrant.wire.v1.RecordMemberStatusR\arecords\"M\n" +
+	"\x15WatchDirectoryRequest\x124\n" +
+	"\x16accepts_changed_depots\x18\x01 \x01(\bR\x14acceptsChangedDepots\"\x92\x02\n" +
 	"\x0fDirectoryUpdate\x129\n" +
 	"\tdirectory\x18\x01 \x01(\v2\x1b.ampgrant.wire.v1.DirectoryR\tdirectory\x126\n" +
 	"\n" +
 	"put_tokens\x18\x02 \x03(\v2\x17.ampgrant.wire.v1.TokenR\tputTokens\x12*\n" +
 	"\x11deleted_token_ids\x18\x03 \x03(\tR\x0fdeletedTokenIds\x12)\n" +
-	"\x10live_controllers\x18\x04 \x03(\tR\x0fliveControllers\"\xa0\x01\n" +
+	"\x10live_controllers\x18\x04 \x03(\tR\x0fliveControllers\x125\n" +
+	"\x17has_only_changed_depots\x18\x05 \x01(\bR\x14hasOnlyChangedDepots\"\xa0\x01\n" +
 	"\rWriteRequests\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\x04R\bclientId\x126\n" +
 	"\x17oldest_pending_sequence\x18\x02 \x01(\x04R\x15oldestPendingSequence\x12:\n" +

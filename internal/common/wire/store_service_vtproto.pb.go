@@ -275,6 +275,7 @@ func (m *WatchDirectoryRequest) CloneVT() *WatchDirectoryRequest {
 		return (*WatchDirectoryRequest)(nil)
 	}
 	r := new(WatchDirectoryRequest)
+	r.AcceptsChangedDepots = m.AcceptsChangedDepots
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -292,6 +293,7 @@ func (m *DirectoryUpdate) CloneVT() *DirectoryUpdate {
 	}
 	r := new(DirectoryUpdate)
 	r.Directory = m.Directory.CloneVT()
+	r.HasOnlyChangedDepots = m.HasOnlyChangedDepots
 	if rhs := m.PutTokens; rhs != nil {
 		tmpContainer := make([]*Token, len(rhs))
 		for k, v := range rhs {
@@ -951,6 +953,9 @@ func (this *WatchDirectoryRequest) EqualVT(that *WatchDirectoryRequest) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
+	if this.AcceptsChangedDepots != that.AcceptsChangedDepots {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1004,6 +1009,9 @@ func (this *DirectoryUpdate) EqualVT(that *DirectoryUpdate) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.HasOnlyChangedDepots != that.HasOnlyChangedDepots {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2094,6 +2102,16 @@ func (m *WatchDirectoryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptsChangedDepots {
+		i--
+		if m.AcceptsChangedDepots {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -2126,6 +2144,16 @@ func (m *DirectoryUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasOnlyChangedDepots {
+		i--
+		if m.HasOnlyChangedDepots {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.LiveControllers) > 0 {
 		for iNdEx := len(m.LiveControllers) - 1; iNdEx >= 0; iNdEx-- {
@@ -3106,6 +3134,9 @@ func (m *WatchDirectoryRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.AcceptsChangedDepots {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3137,6 +3168,9 @@ func (m *DirectoryUpdate) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HasOnlyChangedDepots {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5091,6 +5125,26 @@ func (m *WatchDirectoryRequest) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: WatchDirectoryRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsChangedDepots", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsChangedDepots = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5276,6 +5330,26 @@ func (m *DirectoryUpdate) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LiveControllers = append(m.LiveControllers, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasOnlyChangedDepots", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasOnlyChangedDepots = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

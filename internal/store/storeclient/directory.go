@@ -13,7 +13,7 @@ import (
 // WatchDirectory calls handle with the current directory and again after each
 // change, until ctx ends or the client is closed. It skips values that are
 // superseded before they are sent, and repeats the current one after a reconnect.
-// It also makes the node refuse the directory's revoked keys.
+// It also makes the node refuse the directory's revoked keys. handle must not modify the depots.
 func (c *Client) WatchDirectory(ctx context.Context, handle func(*wire.Directory)) {
 	for {
 		leader, err := c.tracker.waitForLeader(ctx)
@@ -29,11 +29,12 @@ func (c *Client) WatchDirectory(ctx context.Context, handle func(*wire.Directory
 }
 
 func (c *Client) receiveDirectories(ctx context.Context, store rpc.StoreClient, handle func(*wire.Directory)) error {
-	stream, err := store.WatchDirectory(ctx, &wire.WatchDirectoryRequest{})
+	stream, err := store.WatchDirectory(ctx, &wire.WatchDirectoryRequest{AcceptsChangedDepots: true})
 	if err != nil {
 		return err
 	}
 	tokens := map[string]*wire.Token{}
+	var depots []*wire.DepotEntry
 	for {
 		update, err := stream.Recv()
 		if err != nil {
@@ -49,6 +50,7 @@ func (c *Client) receiveDirectories(ctx context.Context, store rpc.StoreClient, 
 			continue
 		}
 		if update.Directory != nil {
+			depots = update.CompleteDepots(depots)
 			for _, id := range slices.Sorted(maps.Keys(tokens)) {
 				update.Directory.Tokens = append(update.Directory.Tokens, tokens[id])
 			}

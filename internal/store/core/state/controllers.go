@@ -103,7 +103,11 @@ func (s *State) applyControllerCommand(command *wire.ControllerCommand) {
 // CanBalance reports whether an ACTION_BALANCE would move a depot. It is read-only.
 func (s *State) CanBalance() bool {
 	plan := s.newAssignmentPlan()
-	return len(plan.loads) > 0 && plan.balanceLoads(1) > 0
+	if len(plan.loads) == 0 {
+		return false
+	}
+	_, _, index := plan.findMove()
+	return index >= 0
 }
 
 // executePlan takes one revision.
@@ -139,8 +143,16 @@ func (s *State) compareHeaviestFirst(a, b *depot) int {
 	return cmp.Or(cmp.Compare(s.getWeight(b), s.getWeight(a)), cmp.Compare(a.id, b.id))
 }
 
-func compareIDHashes(a, b *depot) int {
-	return cmp.Compare(crc32.ChecksumIEEE([]byte(a.id)), crc32.ChecksumIEEE([]byte(b.id)))
+// sortByIDHash is stable.
+func sortByIDHash(depots []*depot) {
+	unsorted, keys := slices.Clone(depots), make([]uint64, len(depots))
+	for index, depot := range depots {
+		keys[index] = uint64(crc32.ChecksumIEEE([]byte(depot.id)))<<32 | uint64(index)
+	}
+	slices.Sort(keys)
+	for index, key := range keys {
+		depots[index] = unsorted[uint32(key)]
+	}
 }
 
 type controllerLoad struct {
@@ -225,19 +237,16 @@ func (p *assignmentPlan) releaseDepots(source *controller, maxChargerCount int) 
 // balanceLoads moves depots from the most to the least loaded controller while a
 // move does not reverse their order. Each move lowers the sum of the squared
 // loads, so the loop ends. It ends sooner at maxChargerCount moved chargers, unless that is 0.
-func (p *assignmentPlan) balanceLoads(maxChargerCount int) (movedDepotCount int) {
+func (p *assignmentPlan) balanceLoads(maxChargerCount int) {
 	// Depots with adjacent ids are often alike. In id order, one controller would get all
 	// the busy ones before any work has been measured.
 	if !p.state.isReplaying(migrate.BalancingInIDOrder) {
 		for _, load := range p.loads {
-			slices.SortStableFunc(load.depots, compareIDHashes)
+			sortByIDHash(load.depots)
 		}
 	}
-	for chargerCount := 0; maxChargerCount == 0 || chargerCount < maxChargerCount; movedDepotCount++ {
-		source, destination := slices.MaxFunc(p.loads, compareLoads), slices.MinFunc(p.loads, compareLoads)
-		index := slices.IndexFunc(source.depots, func(depot *depot) bool {
-			return 2*p.state.getWeight(depot) <= source.weight-destination.weight
-		})
+	for chargerCount := 0; maxChargerCount == 0 || chargerCount < maxChargerCount; {
+		source, destination, index := p.findMove()
 		if index < 0 {
 			break
 		}
@@ -247,5 +256,12 @@ func (p *assignmentPlan) balanceLoads(maxChargerCount int) (movedDepotCount int)
 		source.weight -= p.state.getWeight(moved)
 		p.assignDepot(moved, destination)
 	}
-	return movedDepotCount
+}
+
+// findMove returns the index in source.depots of the first one that can move, or -1.
+func (p *assignmentPlan) findMove() (source, destination *controllerLoad, index int) {
+	source, destination = slices.MaxFunc(p.loads, compareLoads), slices.MinFunc(p.loads, compareLoads)
+	return source, destination, slices.IndexFunc(source.depots, func(depot *depot) bool {
+		return 2*p.state.getWeight(depot) <= source.weight-destination.weight
+	})
 }
