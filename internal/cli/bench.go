@@ -58,7 +58,7 @@ in a workload without faults. The logs and the history of such a run are kept.`,
 	addZoneFlags(flags, &options.cluster.Zones)
 	options.existing.addFlags(flags)
 	addReportFlags(command, &options.verify, &options.isJSON)
-	for _, name := range []string{"seed", "scale", "rate", "duration", "warm-up", "short-lived-rules", "meters", "offline-percent", "departures"} {
+	for _, name := range []string{"seed", "scale", "rate", "duration", "warm-up", "short-lived-rules", "meters", "offline-percent", "sites", "departures"} {
 		command.MarkFlagsMutuallyExclusive("trace", name)
 	}
 	for _, name := range []string{"network", "data-dir", "base-port", "stores", "controllers", "gateways", "apis", "sims", "server-cpus", "zone-round-trip"} {

@@ -24,9 +24,9 @@ import (
 )
 
 type devOptions struct {
-	cluster      localcluster.Config
-	topologyFile string
-	isIdle       bool
+	cluster          localcluster.Config
+	topologyFile     string
+	isIdle, hasSites bool
 }
 
 func newDevCommand() *cobra.Command {
@@ -52,6 +52,7 @@ later run in the same directory resumes with all its data.`,
 	flags.StringSliceVar(&config.RewiredChargerIDs, "confirm-rewired", nil, "save --topology with these `IDs` as confirm_rewired, for chargers that were on other circuits or phases in the previous run")
 	flags.IntVar(&config.BasePort, "base-port", 7400, "`port` of the api; simulators start 50 above it (0: any free range)")
 	flags.BoolVar(&options.isIdle, "idle", false, "start all chargers unplugged, with no plug churn and no departures")
+	flags.BoolVar(&options.hasSites, "sites", false, "give each depot a site node, and an offline limit of 100% unless it has one")
 	addNodeCountAndNetworkFlags(flags, config)
 	flags.Uint64Var(&config.Seed, "seed", 1, "seed of the simulators")
 	flags.StringVar(&config.HistoryDirectory, "history-dir", "", "record a history for verify and bench in this `directory`")
@@ -66,6 +67,9 @@ func runDev(command *cobra.Command, options devOptions) error {
 	}
 	if err := checkFleetProtocol(config.Fleet, config.Protocol); err != nil {
 		return err
+	}
+	if options.hasSites {
+		localcluster.AddSites(fleet.Depots)
 	}
 	config.Churn = !options.isIdle
 	config.OnUnexpectedExit = func(node *localcluster.Node, err error) {
@@ -139,7 +143,22 @@ func printDevSummary(output io.Writer, cluster *localcluster.Cluster, config loc
 			curl, cluster.APIURL, fmt.Sprintf(`{"tier": "operator", "scope": {"depot": %q}, "max_percent": 25}`, depotID))
 		fmt.Fprintf(output, "  %s %s/v1/depots/%s/status\n", curl, cluster.APIURL, url.PathEscape(depotID))
 	}
+	printSiteHint(output, cluster)
 	fmt.Fprintln(output, "\nThe cluster is ready. Press Ctrl-C to stop it.")
+}
+
+// printSiteHint prints nothing without sites.
+func printSiteHint(output io.Writer, cluster *localcluster.Cluster) {
+	sites := cluster.GetNodes(localcluster.RoleSite)
+	if len(sites) == 0 {
+		return
+	}
+	var storePIDs string
+	for _, store := range cluster.GetNodes(localcluster.RoleStore) {
+		storePIDs += fmt.Sprintf(" %d", store.GetPID())
+	}
+	fmt.Fprintf(output, "\nTake the sites offline, see depot %s go on without the store, and end the outage:\n", sites[0].DepotID)
+	fmt.Fprintf(output, "  kill -STOP%s\n  curl -s %s | grep ^ampgrant_controller_deliveries\n  kill -CONT%[1]s\n", storePIDs, sites[0].MetricsURL)
 }
 
 func quoteForShell(text string) string {

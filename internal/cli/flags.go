@@ -47,6 +47,7 @@ func addWorkloadFlags(flags *pflag.FlagSet, config *workload.Config, defaultScal
 	flags.Float64Var(&config.ChangesPerSecond, "rate", 0, "rule `changes` per second (default: 5,000 times the scale)")
 	flags.BoolVar(&config.HasMeters, "meters", false, "give each transformer a base load, and send its reading once a second")
 	flags.Int32Var(&config.OfflinePercent, "offline-percent", 0, "give each depot under load this `percent` of its rating as an offline limit")
+	flags.BoolVar(&config.HasSites, "sites", false, "give each depot under load a site node; --network then applies to its uplink")
 	flags.BoolVar(&config.HasDepartures, "departures", false, "give each charger under load a departure, and change one in 600 in each second")
 	flags.DurationVar(&config.Duration, "duration", time.Minute, "length of the run, without start and warm-up")
 }

@@ -20,6 +20,7 @@ type simOptions struct {
 	tokenPath    string
 	shard        string
 	network      string
+	sites        []string
 }
 
 func newSimCommand() *cobra.Command {
@@ -40,6 +41,7 @@ func newSimCommand() *cobra.Command {
 	flags.StringVar(&options.shard, "shard", "0/1", "run part `INDEX/COUNT` of the fleet; INDEX starts at 0")
 	flags.StringSliceVar(&options.config.GatewayAddresses, "gateways", nil, "`addresses` of the gateways")
 	flags.StringSliceVar(&options.config.OCPPGatewayAddresses, "ocpp-gateways", nil, "`addresses` of the gateways' --ocpp-listen")
+	flags.StringSliceVar(&options.sites, "sites", nil, "site nodes, as `DEPOT=NAME=ADDRESS=OCPP_ADDRESS`; their chargers prefer them, and get no --network")
 	flags.StringVar((*string)(&options.config.OCPPVersion), "ocpp-version", "", "`version` of the OCPP chargers: ocpp1.6 or ocpp2.0.1 (default: half each)")
 	flags.StringVar(&options.config.ListenAddress, "listen", "", "loopback `address` of the control API")
 	flags.StringVar(&options.tokenPath, "token-file", "", "`file` with the bearer token of the control API")
@@ -55,7 +57,7 @@ func newSimCommand() *cobra.Command {
 
 func runSim(ctx context.Context, options simOptions) (err error) {
 	config := options.config
-	if err := loadShard(&config, options.topologyPath, options.shard); err != nil {
+	if err := loadShard(&config, options.topologyPath, options.shard, options.sites); err != nil {
 		return err
 	}
 	if config.Network, err = sim.GetNetworkProfile(options.network); err != nil {
@@ -76,7 +78,7 @@ func runSim(ctx context.Context, options simOptions) (err error) {
 	return sim.Run(ctx, config)
 }
 
-func loadShard(config *sim.Config, topologyPath, shardText string) error {
+func loadShard(config *sim.Config, topologyPath, shardText string, siteTexts []string) error {
 	index, count, err := parseShard(shardText)
 	if err != nil {
 		return err
@@ -87,8 +89,19 @@ func loadShard(config *sim.Config, topologyPath, shardText string) error {
 	}
 	config.Chargers, config.VoltagesByCharger = sim.Shard{Index: index, Count: count}.SelectChargers(fleet), map[string]int32{}
 	config.Homes = sim.AssignHomes(fleet)
+	sitesByDepot := map[string]sim.Site{}
+	for _, text := range siteTexts {
+		depotID, site, err := sim.ParseSite(text)
+		if sitesByDepot[depotID] = site; err != nil {
+			return err
+		}
+	}
+	config.SitesByCharger = map[string]sim.Site{}
 	for _, depot := range fleet.Depots {
 		for _, charger := range depot.Chargers {
+			if site, exists := sitesByDepot[depot.ID]; exists {
+				config.SitesByCharger[charger.ID] = site
+			}
 			if depot.Voltage != nil {
 				config.VoltagesByCharger[charger.ID] = *depot.Voltage
 			}

@@ -70,7 +70,8 @@ func RunOnNewCluster(ctx context.Context, config Config, clusterConfig localclus
 	if hasPartitions(config.Workload) {
 		proxiedRoles = append(proxiedRoles, localcluster.RoleController)
 	}
-	network, err := StartNetwork(ctx, &clusterConfig, config.Workload.Seed, proxiedRoles...)
+	clusterConfig.Fleet = config.Workload.Fleet
+	network, _, err := StartNetwork(ctx, &clusterConfig, config.Workload.Seed, proxiedRoles...)
 	if err != nil {
 		return err
 	}

@@ -17,18 +17,24 @@ type Network interface {
 }
 
 // StartNetwork returns the zones of config if it has any. Otherwise it makes config start the nodes of proxiedRoles behind TCP proxies.
-func StartNetwork(ctx context.Context, config *localcluster.Config, seed uint64, proxiedRoles ...localcluster.Role) (Network, error) {
+// The uplinks are nil unless config.Fleet has sites, which also puts the stores behind proxies.
+func StartNetwork(ctx context.Context, config *localcluster.Config, seed uint64, proxiedRoles ...localcluster.Role) (_ Network, uplinks *Uplinks, err error) {
 	if config.Zones.IsEnabled() {
-		return zones.Start(ctx, config.Zones, seed)
+		network, err := zones.Start(ctx, config.Zones, seed)
+		return network, nil, err
 	}
 	network := proxy.NewNetwork()
+	if len(localcluster.ListSiteDepotIDs(config.Fleet)) > 0 {
+		proxiedRoles = append(proxiedRoles, localcluster.RoleStore)
+		uplinks, err = addUplinks(config, network, seed)
+	}
 	config.StartProxy = func(node *localcluster.Node) (string, error) {
 		if !slices.Contains(proxiedRoles, node.Role) {
 			return node.ListenAddress, nil
 		}
 		return network.StartProxy(node.ListenAddress, node.SourceAddress)
 	}
-	return network, nil
+	return network, uplinks, err
 }
 
 // GetZoneConnectionCount has a connection for each write of one second, so that none waits in the generator.

@@ -17,7 +17,7 @@ const (
 )
 
 // serverRoles are the roles that a deployment runs.
-var serverRoles = []localcluster.Role{localcluster.RoleStore, localcluster.RoleAPI, localcluster.RoleController, localcluster.RoleGateway}
+var serverRoles = []localcluster.Role{localcluster.RoleStore, localcluster.RoleAPI, localcluster.RoleController, localcluster.RoleGateway, localcluster.RoleSite}
 
 type usageByRole map[localcluster.Role]localcluster.Usage
 
@@ -100,6 +100,9 @@ func measureLinkBytes(ctx context.Context, generator *load.Generator, start time
 func getClusterUsage(cluster *localcluster.Cluster) (usageByRole, error) {
 	usage := make(usageByRole)
 	for _, role := range localcluster.Roles {
+		if len(cluster.GetNodes(role)) == 0 {
+			continue
+		}
 		var err error
 		if usage[role], err = cluster.GetUsage(role); err != nil {
 			return nil, err

@@ -52,9 +52,11 @@ type run struct {
 	// depots are those of the workload, without quirkDepotID.
 	depots []topology.Depot
 	// quirkExcess is the first excess in that depot since the last check, or nil.
-	quirkExcess  atomic.Pointer[error]
-	kinds        []faultKind
-	network      bench.Network
+	quirkExcess atomic.Pointer[error]
+	kinds       []faultKind
+	network     bench.Network
+	// uplinks is nil without sites.
+	uplinks      *bench.Uplinks
 	cluster      *localcluster.Cluster
 	generator    *load.Generator
 	sender       *load.Sender
@@ -145,7 +147,8 @@ func (c *Config) applyDefaults() error {
 
 func (r *run) runOnCluster(ctx context.Context, config localcluster.Config) (err error) {
 	// Proxying every charger would exceed the limit of open files, and the simulators can impair those links.
-	r.network, err = bench.StartNetwork(ctx, &config, r.config.Workload.Seed, localcluster.RoleStore, localcluster.RoleController)
+	config.Fleet = r.config.Workload.Fleet
+	r.network, r.uplinks, err = bench.StartNetwork(ctx, &config, r.config.Workload.Seed, localcluster.RoleStore, localcluster.RoleController)
 	if err != nil {
 		return err
 	}

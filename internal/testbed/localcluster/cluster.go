@@ -149,6 +149,12 @@ func (c *Cluster) launch(ctx context.Context) error {
 	if err := c.applyTopology(ctx); err != nil {
 		return fmt.Errorf("apply topology: %w", err)
 	}
+	if c.config.BeforeSitesStart != nil {
+		c.config.BeforeSitesStart(c)
+	}
+	if err := startNodes(ctx, c.GetNodes(RoleSite)); err != nil {
+		return err
+	}
 	if err := startNodes(ctx, c.GetNodes(RoleSimulator)); err != nil {
 		return err
 	}

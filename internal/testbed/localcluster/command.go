@@ -58,6 +58,9 @@ func (c *Cluster) getRoleArguments(node *Node) []string {
 		}
 		stores = appendFlag(stores, "--csms", c.config.CSMSURL)
 		return append(stores, "--failure-domain", failureDomain, "--ocpp-listen", node.OCPPAddress, "--ocpp-passwords", c.files.GetOCPPPasswordsPath())
+	case RoleSite:
+		stores = appendFlag(appendFlag(stores, "--csms", c.config.CSMSURL), "--history-dir", c.config.HistoryDirectory)
+		return append(stores, "--lock-dir", node.DataDirectory, "--ocpp-listen", node.OCPPAddress)
 	case RoleAPI:
 		return append(stores, c.getHTTPSArguments()...)
 	case RoleSimulator:
@@ -83,6 +86,7 @@ func (c *Cluster) getSimulatorArguments(node *Node) []string {
 		ocppAddresses = append(ocppAddresses, gateway.OCPPAddress)
 	}
 	arguments = append(arguments, "--ocpp-gateways", strings.Join(ocppAddresses, ","))
+	arguments = appendFlag(arguments, "--sites", c.formatSites())
 	if strings.HasPrefix(c.config.Protocol, "ocpp") {
 		arguments = append(arguments, "--ocpp-version", c.config.Protocol)
 	}

@@ -23,11 +23,12 @@ const (
 	RoleController Role = "controller"
 	RoleGateway    Role = "gateway"
 	RoleAPI        Role = "api"
+	RoleSite       Role = "site"
 	RoleSimulator  Role = "sim"
 )
 
 // Roles lists all roles in the order in which they start.
-var Roles = []Role{RoleStore, RoleAPI, RoleController, RoleGateway, RoleSimulator}
+var Roles = []Role{RoleStore, RoleAPI, RoleController, RoleGateway, RoleSite, RoleSimulator}
 
 const (
 	// chargersPerProcess is the load of a gateway or a simulator by default.
@@ -53,7 +54,7 @@ type Config struct {
 	// cluster, that cluster resumes.
 	Directory string
 	// Fleet is what the simulators run. It is applied over the REST API, unless
-	// the previous run in Directory applied the same one.
+	// the previous run in Directory applied the same one. Each depot with site_node gets a site.
 	Fleet *topology.Fleet
 	// AllowLoosening confirms that Fleet loosens physical assumptions or rules of the previous run.
 	AllowLoosening bool
@@ -73,7 +74,7 @@ type Config struct {
 	PinsControllers bool
 	// UsesHTTPS makes the api nodes serve TLS, with a new self-signed certificate.
 	UsesHTTPS bool
-	// CSMSURL, if set, is the gateways' --csms.
+	// CSMSURL, if set, is the gateways' and the sites' --csms.
 	CSMSURL string
 
 	// Protocol is a value of --protocol. It selects the version of Fleet's OCPP chargers.
@@ -94,6 +95,8 @@ type Config struct {
 	// instead of node.ListenAddress. A store's proxy address becomes part of the
 	// cluster's membership, so a resumed cluster needs the same one.
 	StartProxy func(node *Node) (address string, err error)
+	// BeforeSitesStart, if set, is called once all nodes have their addresses.
+	BeforeSitesStart func(*Cluster)
 	// OnUnexpectedExit, if set, is called when a node exits without Kill,
 	// Terminate or Stop. It must not call methods that stop the node.
 	OnUnexpectedExit func(node *Node, err error)
@@ -105,7 +108,7 @@ func (c *Config) applyDefaults(previous layout) error {
 	if c.Fleet == nil {
 		return errors.New("no fleet is configured")
 	}
-	c.Network = cmp.Or(c.Network, "none")
+	c.Network = c.GetNetwork()
 	if _, err := sim.GetNetworkProfile(c.Network); err != nil {
 		return err
 	}
@@ -132,6 +135,12 @@ func (c *Config) validateCounts(chargerCount int) error {
 	}
 	for _, role := range Roles {
 		count := c.getCount(role)
+		if role == RoleSite {
+			if count > maxSiteCount || count > 0 && c.Zones.IsEnabled() {
+				return fmt.Errorf("%d depots have a site node; a local cluster has at most %d, and none with zones", count, maxSiteCount)
+			}
+			continue
+		}
 		if count < 1 || count > maxNodesPerRole {
 			return fmt.Errorf("%s count %d is not between 1 and %d", role, count, maxNodesPerRole)
 		}
@@ -171,6 +180,7 @@ func (c *Config) getCount(role Role) int {
 		RoleController: c.ControllerCount,
 		RoleGateway:    c.GatewayCount,
 		RoleAPI:        c.APICount,
+		RoleSite:       len(ListSiteDepotIDs(c.Fleet)),
 		RoleSimulator:  c.SimulatorCount,
 	}[role]
 }

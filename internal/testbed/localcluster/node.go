@@ -23,7 +23,9 @@ type Node struct {
 	// ListenAddress is where the node listens. Address is what other nodes
 	// dial; it differs only with Config.StartProxy or Config.Zones.
 	ListenAddress, Address string
-	// OCPPAddress is a gateway's listener for OCPP chargers.
+	// DepotID is set for a site.
+	DepotID string
+	// OCPPAddress is a gateway's or a site's listener for OCPP chargers.
 	OCPPAddress string
 	// SourceAddress is the node's own, in 127.1.0.0/16. A proxy tells its clients
 	// apart by it, and simulators do not compete for source ports.
@@ -36,7 +38,7 @@ type Node struct {
 	MetricsURL string
 	// LogFile receives the output of all the node's processes.
 	LogFile string
-	// DataDirectory is set for stores and simulators, RuntimeDirectory for stores.
+	// DataDirectory is set for stores, sites and simulators, RuntimeDirectory for stores.
 	DataDirectory, RuntimeDirectory string
 	// Command is the binary and its arguments.
 	Command []string

@@ -17,6 +17,9 @@ import (
 // ocppPortOffset is the distance of the first gateway's OCPP listener from the base port.
 const ocppPortOffset = 40
 
+// sitePortOffset is that of the first site's listener.
+const sitePortOffset = 70
+
 var certificateOptions = pki.LeafOptions{Hosts: []string{"localhost", loopbackHost}}
 
 // planNodes defines every node with its ports. It starts and writes nothing.
@@ -34,15 +37,15 @@ func (c *Cluster) planNodes(previous layout) error {
 		}
 		store.port = port
 	}
-	for _, role := range []Role{RoleAPI, RoleSimulator, RoleStore, RoleController, RoleGateway} {
+	for _, role := range []Role{RoleAPI, RoleSimulator, RoleStore, RoleController, RoleGateway, RoleSite} {
 		for _, node := range c.GetNodes(role) {
 			if err := c.assignListener(node); err != nil {
 				return err
 			}
 		}
 	}
-	for _, gateway := range c.GetNodes(RoleGateway) {
-		port, err := c.ports.allocate(c.ports.basePort + ocppPortOffset)
+	for _, gateway := range c.GetNodes(RoleGateway, RoleSite) {
+		port, err := c.ports.allocate(max(c.ports.basePort+ocppPortOffset, gateway.port))
 		if err != nil {
 			return fmt.Errorf("OCPP listener of %s: %w", gateway.Name, err)
 		}
@@ -67,14 +70,19 @@ func formatNodeName(role Role, number int) string {
 // defineNode appends the next node of a role.
 func (c *Cluster) defineNode(role Role) *Node {
 	index := len(c.GetNodes(role))
-	name := formatNodeName(role, index+1)
+	name, depotID := formatNodeName(role, index+1), ""
+	if role == RoleSite {
+		depotID = ListSiteDepotIDs(c.config.Fleet)[index]
+		name = provision.GetDefaultSiteName(depotID)
+	}
 	node := &Node{
+		DepotID:          depotID,
 		Name:             name,
 		Role:             role,
 		LogFile:          filepath.Join(c.config.Directory, logsDirectoryName, name+".log"),
 		onUnexpectedExit: c.config.OnUnexpectedExit,
 	}
-	if role == RoleStore || role == RoleSimulator {
+	if role == RoleStore || role == RoleSite || role == RoleSimulator {
 		node.DataDirectory = c.files.GetDataPath(name)
 	}
 	if role == RoleStore {
@@ -97,6 +105,8 @@ func (c *Cluster) assignListener(node *Node) error {
 		firstPort := c.ports.basePort
 		if node.Role == RoleSimulator {
 			firstPort += simulatorPortOffset
+		} else if node.Role == RoleSite {
+			firstPort += sitePortOffset
 		}
 		if node.port, err = c.ports.allocate(firstPort); err != nil {
 			return fmt.Errorf("%s: %w", node.Name, err)
@@ -109,7 +119,7 @@ func (c *Cluster) assignListener(node *Node) error {
 		port := strconv.Itoa(node.port)
 		node.ListenAddress, node.Address = net.JoinHostPort(node.SourceAddress, port), net.JoinHostPort(node.dialedHost, port)
 	}
-	if c.config.StartProxy != nil && node.Role != RoleAPI && node.Role != RoleSimulator {
+	if c.config.StartProxy != nil && node.Role != RoleAPI && node.Role != RoleSite && node.Role != RoleSimulator {
 		if node.Address, err = c.config.StartProxy(node); err != nil {
 			return fmt.Errorf("start proxy of %s: %w", node.Name, err)
 		}
@@ -200,6 +210,9 @@ func (c *Cluster) prepareNode(node *Node) error {
 	c.setCommand(node)
 	if _, err := os.Stat(c.files.GetCredentialsPath(node.Name)); err == nil || node.Role == RoleSimulator {
 		return nil
+	}
+	if node.Role == RoleSite {
+		return provision.AddNode(c.files, pki.RoleSite, node.Name, pki.LeafOptions{DepotID: node.DepotID})
 	}
 	return provision.AddNode(c.files, pki.Role(node.Role), node.Name, certificateOptions)
 }

@@ -1,10 +1,11 @@
-// Package proxy partitions the nodes of a local cluster.
+// Package proxy partitions the nodes of a local cluster, and delays their links.
 package proxy
 
 import (
 	"context"
 	"net"
 	"sync"
+	"time"
 )
 
 const proxyBufferBytes = 64 << 10
@@ -25,12 +26,13 @@ type Network struct {
 	mutex sync.RWMutex
 	// blocked maps a link to a channel that is closed when it is unblocked.
 	blocked map[Link]chan struct{}
+	delays  map[Link]func() time.Duration
 }
 
 // NewNetwork returns a Network without proxies. The caller closes it.
 func NewNetwork() *Network {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Network{ctx: ctx, cancel: cancel, blocked: make(map[Link]chan struct{})}
+	return &Network{ctx: ctx, cancel: cancel, blocked: make(map[Link]chan struct{}), delays: map[Link]func() time.Duration{}}
 }
 
 // StartProxy returns an address that forwards to targetAddress, the listener of
@@ -60,6 +62,9 @@ func (n *Network) forwardConnection(client net.Conn, targetAddress string, inbou
 	// The TCP handshake needs both directions.
 	n.waitUntilUnblocked(inbound)
 	n.waitUntilUnblocked(outbound)
+	if delay, isDelayed := n.drawDelay(inbound); isDelayed {
+		time.Sleep(2 * delay)
+	}
 	server, err := new(net.Dialer).DialContext(n.ctx, "tcp", targetAddress)
 	if err != nil {
 		return
@@ -73,6 +78,10 @@ func (n *Network) forwardConnection(client net.Conn, targetAddress string, inbou
 
 // copyData closes destination when source ends.
 func (n *Network) copyData(destination, source net.Conn, direction Link) {
+	if _, isDelayed := n.drawDelay(direction); isDelayed {
+		n.copyDelayedData(destination, source, direction)
+		return
+	}
 	buffer := make([]byte, proxyBufferBytes)
 	for {
 		length, readErr := source.Read(buffer)

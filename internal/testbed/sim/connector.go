@@ -53,11 +53,16 @@ type connector struct {
 }
 
 func newConnector(d *device, deviceIndex int) *connector {
-	gateways := d.fleet.gateways
+	gateways := d.network.gateways
 	first := d.fleet.config.Homes.selectGatewayIndex(d.id, deviceIndex, len(gateways))
+	if d.network.hasSite {
+		first = len(gateways) - 1
+	}
 	c := &connector{device: d, fleet: d.fleet, home: gateways[first], random: newRandom(d.fleet.config.Seed, "connector/"+d.id)}
 	c.shuffleGateways(gateways[first])
-	slices.Reverse(c.untried)
+	if !d.network.hasSite {
+		slices.Reverse(c.untried)
+	}
 	return c
 }
 
@@ -106,7 +111,7 @@ func (c *connector) deferAttempt() (isServed bool) {
 func (c *connector) getStandbyGateway() (standby *gateway) {
 	c.device.update(func(time.Time) {
 		if c.device.paths.HasStandby() {
-			standby = c.fleet.gateways[c.device.paths.GetStandbyGatewayIndex()]
+			standby = c.device.network.gateways[c.device.paths.GetStandbyGatewayIndex()]
 		}
 	})
 	return standby
@@ -116,7 +121,7 @@ func (c *connector) getStandbyGateway() (standby *gateway) {
 func (c *connector) planNextAttempt(failed *gateway, connectedDuration time.Duration, err error) time.Duration {
 	delay := drawDuration(c.random, 0, reconnectJitter)
 	for range handshakeTrips {
-		delay += c.fleet.config.Network.drawDelay(c.random)
+		delay += c.device.network.profile.DrawDelay(c.random)
 	}
 	switch retry, isRetry := errors.AsType[*retryError](err); {
 	case isRetry && retry.isRefusal:
@@ -135,14 +140,18 @@ func (c *connector) planNextAttempt(failed *gateway, connectedDuration time.Dura
 
 // shuffleGateways sets untried to all gateways in random order, ending in last. Before
 // that comes the standby session's, since a connection there would displace the session.
+// A charger with a site tries that, and then one central gateway.
 func (c *connector) shuffleGateways(last *gateway) {
-	others := slices.DeleteFunc(slices.Clone(c.fleet.gateways), func(g *gateway) bool { return g == last })
+	others := slices.DeleteFunc(slices.Clone(c.device.network.gateways), func(g *gateway) bool { return g == last })
 	c.random.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	if index := slices.Index(others, c.getStandbyGateway()); index >= 0 {
 		others[index], others[len(others)-1] = others[len(others)-1], others[index]
 	}
 	c.untried = others
 	c.untried = append(c.untried, last)
+	if c.device.network.hasSite {
+		c.untried = []*gateway{c.home, c.fleet.gateways[c.random.IntN(len(c.fleet.gateways))]}
+	}
 }
 
 // useGateway connects to target, and from there to home. It returns the last gateway,
@@ -209,7 +218,7 @@ func (c *connector) connect(gateway *gateway, generation uint32) (*connection, e
 		return nil, err
 	}
 	opened := &connection{gateway: gateway, socket: socket.Polled{Blocking: wrapped}, closeCause: make(chan error, 1)}
-	opened.tls = tls.Client(countedConnection{&opened.socket, &c.fleet.linkBytes}, c.tlsConfig)
+	opened.tls = tls.Client(countedConnection{&opened.socket, &c.fleet.linkBytes}, c.getTLSConfig(gateway))
 	if err := c.sendHello(ctx, opened.tls); err != nil {
 		return nil, err
 	}

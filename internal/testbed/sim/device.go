@@ -30,11 +30,12 @@ var errRebooted = errors.New("the charger rebooted")
 // device is the hardware around one charger.Charger: clock, storage, vehicle and
 // network interface. Methods with the suffix Locked run inside update.
 type device struct {
-	fleet  *fleet
-	reader *reader
-	id     string
-	ctx    context.Context
-	cancel context.CancelFunc
+	fleet   *fleet
+	network *network
+	reader  *reader
+	id      string
+	ctx     context.Context
+	cancel  context.CancelFunc
 
 	mutex     sync.Mutex
 	isStopped bool
@@ -79,7 +80,9 @@ type device struct {
 }
 
 func newDevice(f *fleet, config topology.Charger, r *reader) *device {
+	network := f.getNetworkLocked(config.ID)
 	d := &device{
+		network:         network,
 		standby:         standbyState{socket: r.datagrams},
 		needsConnection: make(chan struct{}, 1),
 		reader:          r,
@@ -87,8 +90,8 @@ func newDevice(f *fleet, config topology.Charger, r *reader) *device {
 		id:              config.ID,
 		random:          newRandom(f.config.Seed, "device/"+config.ID),
 		record:          f.stateFile.getRecord(config.ID),
-		uplink:          link{profile: f.config.Network},
-		downlink:        link{profile: f.config.Network},
+		uplink:          link{profile: network.profile},
+		downlink:        link{profile: network.profile},
 		event:           historypb.Event{ChargerId: config.ID, ChargerState: &historypb.ChargerState{}},
 	}
 	d.ctx, d.cancel = context.WithCancel(f.ctx)
@@ -205,7 +208,7 @@ func (d *device) setDemandLocked(now time.Time, demand charger.Demand) {
 func (d *device) bootLocked(now time.Time) {
 	d.closeConnectionLocked(errRebooted)
 	d.forgetStandbyLocked()
-	d.paths = charger.NewPaths(len(d.fleet.gateways), d.random.IntN(len(d.fleet.gateways)))
+	d.paths = charger.NewPaths(len(d.network.gateways), d.random.IntN(len(d.network.gateways)))
 	d.uplink.inFlight, d.downlink.inFlight = nil, nil
 	d.clock.baseTime = now
 	d.clock.baseReading = drawDuration(d.random, time.Microsecond, maxBootReading).Microseconds()

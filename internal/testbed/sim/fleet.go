@@ -24,14 +24,14 @@ const maxReaderCount = 8
 
 // fleet holds the devices of a process and what they share.
 type fleet struct {
-	config       Config
-	stateFile    *stateFile
-	history      *history.Writer
-	gateways     []*gateway
-	ocppGateways []ocppGateway
-	readers      []*reader
-	metrics      metrics
-	linkBytes    atomic.Int64
+	config    Config
+	stateFile *stateFile
+	history   *history.Writer
+	// gateways are the central ones.
+	gateways  []*gateway
+	readers   []*reader
+	metrics   metrics
+	linkBytes atomic.Int64
 	// failures receives the first error that must stop the process.
 	failures chan error
 	ctx      context.Context
@@ -42,6 +42,8 @@ type fleet struct {
 	// mutex is taken before a device's.
 	mutex   sync.RWMutex
 	devices map[string]simulatedCharger
+	// networks has that of the chargers without a site under the zero value.
+	networks map[Site]*network
 }
 
 // simulatedCharger is a native or an OCPP device.
@@ -88,9 +90,11 @@ func newFleet(config Config, stateFile *stateFile, historyWriter *history.Writer
 	for index, address := range config.GatewayAddresses {
 		f.gateways = append(f.gateways, newGateway(index, address))
 	}
+	central := &network{profile: config.Network, gateways: f.gateways}
 	for _, address := range config.OCPPGatewayAddresses {
-		f.ocppGateways = append(f.ocppGateways, ocppGateway{address, make(chan struct{}, maxHandshakesPerGateway)})
+		central.ocppGateways = append(central.ocppGateways, ocppGateway{address: address, handshakeSlots: make(chan struct{}, maxHandshakesPerGateway)})
 	}
+	f.networks = map[Site]*network{{}: central}
 	return f
 }
 

@@ -20,8 +20,10 @@ const (
 
 // gateway is an address to connect to.
 type gateway struct {
-	index          int
-	address        string
+	index   int
+	address string
+	// siteName is empty for a central gateway. A site has no datagramAddress, since it offers no standby sessions.
+	siteName       string
 	handshakeSlots chan struct{}
 	handshakeCount atomic.Int64
 	// datagramAddress is nil until address has been resolved.

@@ -36,7 +36,8 @@ func GetNetworkProfile(name string) (NetworkProfile, error) {
 	return NetworkProfile{}, fmt.Errorf("network %q is not none, cellular or lossy", name)
 }
 
-func (p NetworkProfile) drawDelay(random *rand.Rand) time.Duration {
+// DrawDelay returns a one-way delay.
+func (p NetworkProfile) DrawDelay(random *rand.Rand) time.Duration {
 	if p.MedianDelay == 0 {
 		return 0
 	}
@@ -111,7 +112,7 @@ func (l *link) applyProfile(now time.Time, random *rand.Rand) (arrives bool) {
 	if drawEvent(random, l.profile.LossProbability) {
 		return false
 	}
-	if arrival := now.Add(l.profile.drawDelay(random)); arrival.After(l.profileArrival) {
+	if arrival := now.Add(l.profile.DrawDelay(random)); arrival.After(l.profileArrival) {
 		l.profileArrival = arrival
 	}
 	return true

@@ -119,7 +119,7 @@ func (d *device) getView() ChargerView {
 			view.Gateway = d.connection.gateway.address
 		}
 		if d.paths.HasStandby() {
-			view.StandbyGateway = d.fleet.gateways[d.paths.GetStandbyGatewayIndex()].address
+			view.StandbyGateway = d.network.gateways[d.paths.GetStandbyGatewayIndex()].address
 		}
 	})
 	return view

@@ -29,10 +29,11 @@ const (
 // ocppDevice is the hardware around one ocppcharger.Charger. Methods with the suffix
 // Locked run inside update.
 type ocppDevice struct {
-	fleet  *fleet
-	config topology.Charger
-	ctx    context.Context
-	cancel context.CancelFunc
+	network *network
+	fleet   *fleet
+	config  topology.Charger
+	ctx     context.Context
+	cancel  context.CancelFunc
 
 	mutex     sync.Mutex
 	isStopped bool
@@ -72,7 +73,7 @@ type ocppObservation struct {
 
 // addOCPPDeviceLocked needs the fleet's mutex.
 func (f *fleet) addOCPPDeviceLocked(config topology.Charger) (simulatedCharger, error) {
-	if len(f.ocppGateways) == 0 {
+	if len(f.getNetworkLocked(config.ID).ocppGateways) == 0 {
 		return nil, fmt.Errorf("charger %q has protocol ocpp, which requires --ocpp-gateways", config.ID)
 	}
 	d := newOCPPDevice(f, config)
@@ -84,13 +85,15 @@ func (f *fleet) addOCPPDeviceLocked(config topology.Charger) (simulatedCharger, 
 }
 
 func newOCPPDevice(f *fleet, config topology.Charger) *ocppDevice {
+	network := f.getNetworkLocked(config.ID)
 	d := &ocppDevice{
+		network:  network,
 		fleet:    f,
 		config:   config,
 		random:   newRandom(f.config.Seed, "device/"+config.ID),
 		record:   f.stateFile.getRecord(config.ID),
-		uplink:   stream{profile: f.config.Network},
-		downlink: stream{profile: f.config.Network},
+		uplink:   stream{profile: network.profile},
+		downlink: stream{profile: network.profile},
 	}
 	d.ctx, d.cancel = context.WithCancel(f.ctx)
 	if f.config.Churn {

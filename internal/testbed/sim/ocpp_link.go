@@ -42,7 +42,7 @@ func (s *stream) isCutOff() bool {
 }
 
 func (s *stream) send(now time.Time, content []byte, extraDelay time.Duration, random *rand.Rand) {
-	delay := extraDelay + s.profile.drawDelay(random) + s.impairment.delay + drawDuration(random, 0, s.impairment.jitter)
+	delay := extraDelay + s.profile.DrawDelay(random) + s.impairment.delay + drawDuration(random, 0, s.impairment.jitter)
 	for !s.isCutOff() && (drawEvent(random, s.profile.LossProbability) || drawEvent(random, s.impairment.lossProbability)) {
 		delay += retransmissionDelay
 	}
@@ -85,7 +85,9 @@ func (c *ocppConnection) close(cause error) {
 
 // ocppGateway is an address to connect to.
 type ocppGateway struct {
-	address        string
+	address string
+	// siteName is empty for a central gateway.
+	siteName       string
 	handshakeSlots chan struct{}
 }
 
@@ -101,10 +103,10 @@ type ocppConnector struct {
 // run tries the gateways in turn. The chargers of a failed one spread over the others.
 func (c *ocppConnector) run(gatewayIndex int) {
 	d := c.device
-	gateways, random := d.fleet.ocppGateways, newRandom(d.fleet.config.Seed, "connector/"+d.config.ID)
+	gateways, random := d.network.ocppGateways, newRandom(d.fleet.config.Seed, "connector/"+d.config.ID)
 	failureCount := 0
 	for delay := time.Duration(0); wait.Sleep(d.ctx, delay) == nil; gatewayIndex++ {
-		startedAt, target := time.Now(), gateways[gatewayIndex%len(gateways)]
+		startedAt, target := time.Now(), d.network.selectOCPPGateway(gatewayIndex, failureCount)
 		wasConnected, err := c.useGateway(target)
 		d.fleet.config.Node.Logger.Debug("connection ended", "charger_id", d.config.ID, "gateway", target.address, "error", err)
 		c.retryTimes.recordError(target.address, err)
@@ -113,7 +115,7 @@ func (c *ocppConnector) run(gatewayIndex int) {
 		}
 		delay = drawDuration(random, 0, reconnectJitter)
 		for range handshakeTrips {
-			delay += d.fleet.config.Network.drawDelay(random)
+			delay += d.network.profile.DrawDelay(random)
 		}
 		if failureCount > 0 && failureCount%len(gateways) == 0 {
 			backoff := min(minBackoff<<min(failureCount/len(gateways)-1, 10), maxBackoff)
@@ -200,7 +202,7 @@ func (c *ocppConnector) connect(target ocppGateway, generation uint32, version c
 	if err != nil {
 		return nil, err
 	}
-	secured := tls.Client(countedConnection{plain, &d.fleet.linkBytes}, c.tlsConfig)
+	secured := tls.Client(countedConnection{plain, &d.fleet.linkBytes}, c.getTLSConfig(target))
 	transport := &http.Transport{DialTLSContext: func(context.Context, string, string) (net.Conn, error) { return secured, secured.HandshakeContext(ctx) }}
 	//nolint:bodyclose // Dial closes the body.
 	socket, response, err := websocket.Dial(ctx, "wss://"+target.address+"/ocpp/"+url.PathEscape(d.config.ID),

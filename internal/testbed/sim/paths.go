@@ -124,7 +124,7 @@ func (d *device) advancePathsLocked(now time.Time) {
 		d.sendUplinkLocked(now, charger.PathStandby, probe)
 	}
 	if actions.RequestsStandby {
-		d.requestStandbyLocked(now, d.fleet.gateways[actions.StandbyGatewayIndex])
+		d.requestStandbyLocked(now, d.network.gateways[actions.StandbyGatewayIndex])
 	}
 	hadConnection := d.connection != nil
 	switch {

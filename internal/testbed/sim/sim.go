@@ -35,6 +35,8 @@ type Config struct {
 	VoltagesByCharger map[string]int32
 	// Homes may lack any charger.
 	Homes Homes
+	// SitesByCharger has the site of each charger whose depot has one.
+	SitesByCharger map[string]Site
 	// ListenAddress is the loopback address of the control API.
 	ListenAddress string
 	// AdminToken is the bearer token of the control API.

@@ -46,7 +46,7 @@ func generateFleet(config Config) *topology.Fleet {
 		addBaseLoads(fleet.Depots)
 	}
 	for index := range fleet.Depots {
-		addOfflineLimit(&fleet.Depots[index], config.OfflinePercent)
+		addOfflineLimit(&fleet.Depots[index], config)
 	}
 	for index := range config.IdleDepotCount {
 		fleet.Depots = append(fleet.Depots, generateDepot(fmt.Sprintf("idle%d", index+1), idleDepotSize, random))

@@ -2,8 +2,12 @@ package workload
 
 import "github.com/veltra-depots/ampgrant/internal/common/core/topology"
 
-// addOfflineLimit gives the depot an offline_percent, unless percent is 0. It removes the configured fallbacks if they exceed that.
-func addOfflineLimit(depot *topology.Depot, percent int32) {
+// addOfflineLimit gives the depot the offline_percent and the site node of config. It removes the configured fallbacks if they exceed that.
+func addOfflineLimit(depot *topology.Depot, config Config) {
+	percent := config.OfflinePercent
+	if depot.HasSite = config.HasSites; config.HasSites && percent == 0 {
+		percent = 100
+	}
 	if percent == 0 {
 		return
 	}

@@ -59,6 +59,8 @@ type Config struct {
 	HasMeters bool
 	// OfflinePercent, unless it is 0, is the offline_percent of those depots.
 	OfflinePercent int32
+	// HasSites gives those depots a site node, and an offline_percent of 100 by default.
+	HasSites bool
 	// HasDepartures gives each charger of those depots a departure, and changes one in 600 in each second.
 	HasDepartures bool
 }
