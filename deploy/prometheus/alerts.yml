@@ -36,6 +36,17 @@ groups:
           summary: No charger of depot {{ $labels.depot }} answers. They hold their fallbacks, and new rules do not reach them.
           runbook: docs/runbook.md#a-depot-is-offline
 
+      - alert: AmpgrantSiteOffline
+        expr: max by (depot) (ampgrant_store_site_offline_max_amps)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            Depot {{ $labels.depot }} has been offline since
+            {{ with printf "max(ampgrant_store_site_offline_since_timestamp_seconds{depot=%q})" $labels.depot | query }}{{ . | first | value | toTime }}{{ end }},
+            and may draw {{ $value }} A. New rules do not reach it.
+          runbook: docs/runbook.md#a-site-is-offline
+
       # The delay skips what a late arrival or a short cap causes, and a later plan makes up for.
       - alert: AmpgrantVehiclesShort
         expr: max by (depot) (ampgrant_controller_depot_short_vehicles) > 0
@@ -139,7 +150,8 @@ groups:
       - alert: AmpgrantUnownedDepots
         expr: |
           max(ampgrant_store_depots and ampgrant_store_is_leader == 1)
-            - (sum(ampgrant_controller_depots and ampgrant_controller_confirmation_age_seconds < 5) or vector(0)) > 0
+            - (max(ampgrant_store_delegated_depots) or vector(0))
+            - (sum(ampgrant_controller_depots and ampgrant_controller_confirmation_age_seconds < 5 unless ampgrant_site_has_depot) or vector(0)) > 0
         for: 15s
         labels: {severity: critical}
         annotations:
@@ -207,7 +219,7 @@ groups:
 
       # A gateway keeps a stream to each controller that reaches the store.
       - alert: AmpgrantControllerUnreachable
-        expr: ampgrant_gateway_streams < on () group_left max(ampgrant_store_controllers and ampgrant_store_is_leader == 1)
+        expr: (ampgrant_gateway_streams unless ampgrant_site_has_depot) < on () group_left max(ampgrant_store_controllers and ampgrant_store_is_leader == 1)
         for: 2m
         labels: {severity: warning}
         annotations:

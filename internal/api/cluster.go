@@ -17,6 +17,7 @@ import (
 func (s *server) registerClusterOperations(r *router) {
 	s.registerRecoveryOperations(r)
 	s.registerClockOperations(r)
+	s.registerSiteOperations(r)
 	register(r, operation{id: "get-cluster", route: "GET /v1/cluster", summary: "Get the state of all nodes", outageAccess: outageAccessAlways}, s.getCluster)
 	register(r, operation{
 		id: "forget-node", route: "DELETE /v1/cluster/nodes/{id}", summary: "Stop expecting a controller, gateway or api node", access: accessAdmin,

@@ -24,7 +24,7 @@ func (s *server) getCluster(ctx context.Context, caller *wire.Token, _ *struct{}
 	calls.Go(func() { status.Stores = s.listStores(ctx) })
 	var clockProblems []string
 	calls.Go(func() { clockProblems = s.listClockProblems(ctx) })
-	responses := fetchSummaries(ctx, d)
+	responses, sites := s.fetchAllSummaries(ctx, d)
 	calls.Wait()
 	if err := s.checkCutOff(responses); err != nil {
 		return nil, err
@@ -50,7 +50,7 @@ func (s *server) getCluster(ctx context.Context, caller *wire.Token, _ *struct{}
 		}
 		depotCounts[depot.Owner]++
 		status.DepotCount++
-		if !controllers[depot.Owner].Reachable {
+		if !controllers[depot.Owner].Reachable && !depot.IsDelegated {
 			status.UnownedDepotCount++
 		}
 	}
@@ -64,6 +64,7 @@ func (s *server) getCluster(ctx context.Context, caller *wire.Token, _ *struct{}
 		return controller
 	})
 	status.Problems = append(listProblems(&status, view.CutOffNodeNames), clockProblems...)
+	d.addSites(&status, sites, caller)
 	d.addRecovery(&status, caller)
 	status.Healthy = len(status.Problems) == 0
 	return &output[client.ClusterStatus]{status}, nil

@@ -18,25 +18,33 @@ type directory struct {
 	tokens      map[string]*wire.Token
 	depots      map[string]*wire.DepotEntry
 	controllers map[string]rpc.ControllerClient // by name
+	// sites has the site nodes that own a depot, by name.
+	sites map[string]rpc.ControllerClient
 	// replaced is closed once there is a newer directory.
 	replaced chan struct{}
 }
 
 // getOwner returns nil if the depot has no owner.
 func (d *directory) getOwner(depotID string) rpc.ControllerClient {
-	return d.controllers[d.depots[depotID].GetOwner()]
+	return d.getController(d.depots[depotID].GetOwner())
+}
+
+// getController returns nil unless a controller, or a site that owns a depot, has this name.
+func (d *directory) getController(name string) rpc.ControllerClient {
+	return cmp.Or(d.controllers[name], d.sites[name])
 }
 
 // directoryCache holds the latest directory and a connection to each controller in it.
 type directoryCache struct {
 	node    *node.Node
+	store   siteStore
 	current atomic.Pointer[directory]
 	// connections is keyed by address and used by the watch's goroutine only.
 	connections map[string]*node.Client
 }
 
-func newDirectoryCache(localNode *node.Node) *directoryCache {
-	cache := &directoryCache{node: localNode}
+func newDirectoryCache(localNode *node.Node, store siteStore) *directoryCache {
+	cache := &directoryCache{node: localNode, store: store}
 	cache.current.Store(&directory{replaced: make(chan struct{})})
 	return cache
 }
@@ -69,6 +77,7 @@ func (c *directoryCache) update(entries *wire.Directory) {
 		tokens:      indexByID(entries.Tokens),
 		depots:      indexByID(entries.Depots),
 		controllers: c.connectControllers(entries.Controllers),
+		sites:       newSiteClients(c.store, entries.Depots),
 		replaced:    make(chan struct{}),
 	}
 	close(c.current.Swap(next).replaced)

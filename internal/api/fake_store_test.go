@@ -48,6 +48,7 @@ type fakeStore struct {
 	billingStore
 	fakeEnergyStore
 	fakeEventStore
+	fakeSiteStore
 	directWriteCount atomic.Int64
 
 	mutex   sync.Mutex

@@ -101,7 +101,7 @@ func callControllers[T any](ctx context.Context, d *directory, names iter.Seq[st
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
 	for name := range names {
-		controller := d.controllers[name]
+		controller := d.getController(name)
 		if controller == nil {
 			continue
 		}

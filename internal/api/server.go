@@ -25,6 +25,7 @@ type storeClient interface {
 	billingStore
 	energyStore
 	eventStore
+	siteStore
 	Write(context.Context, *wire.Write) (*wire.WriteResult, error)
 	StartWrite(write *wire.Write, handleResult func(*wire.WriteResult, error)) (cancel func(), err error)
 	FlushWrites()
@@ -68,7 +69,7 @@ type server struct {
 }
 
 func newServer(localNode *node.Node, store storeClient, backlog *backlog, draining <-chan struct{}) *server {
-	directory, isOutageShared := newDirectoryCache(localNode), new(atomic.Bool)
+	directory, isOutageShared := newDirectoryCache(localNode, store), new(atomic.Bool)
 	admission, memory := newAdmission(), newMemoryBudget()
 	return &server{
 		node:          localNode,
@@ -76,7 +77,7 @@ func newServer(localNode *node.Node, store storeClient, backlog *backlog, draini
 		directory:     directory,
 		authenticator: newAuthenticator(store, directory, isOutageShared),
 		lease:         &tokenLease{store: store, directory: directory},
-		quorumless:    quorumlessState{isOutageShared, newDirectoryCache(localNode)},
+		quorumless:    quorumlessState{isOutageShared, newDirectoryCache(localNode, store)},
 		admission:     admission,
 		memory:        memory,
 		pacer:         newPacer(),

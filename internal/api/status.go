@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cenkalti/backoff/v5"
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -55,7 +56,8 @@ func fetchSummaries(ctx context.Context, d *directory) map[string]*wire.ListDepo
 // isCutOff reports whether the summary's owner reaches the store while this node
 // does not. The node's directory may then be out of date, and another node has a better answer.
 func (s *server) isCutOff(summary *wire.DepotSummary) bool {
-	return summary.GetConfirmationAgeMs() < liveConfirmationAge.Milliseconds() && !s.store.IsDirectoryFresh()
+	return summary.GetConfirmationAgeMs() < liveConfirmationAge.Milliseconds() && !s.store.IsDirectoryFresh() &&
+		!s.directory.getLatest().depots[summary.GetDepotId()].GetIsDelegated() // A site's report may be old, or false.
 }
 
 // checkCutOff applies isCutOff to the result of fetchSummaries.
@@ -108,14 +110,17 @@ func (s *server) findChargerDepot(ctx context.Context, caller *wire.Token, charg
 func (s *server) findChargerAtOwners(ctx context.Context, caller *wire.Token, chargerID string) (depotID string) {
 	markDegraded(ctx)
 	d := s.directory.getLatest()
-	responses := callControllers(ctx, d, maps.Keys(d.controllers), summaryCallTimeout,
-		func(ctx context.Context, _ string, controller rpc.ControllerClient) (*wire.ListDepotsResponse, error) {
-			return controller.ListDepots(ctx, &wire.ListDepotsRequest{ChargerId: chargerID})
-		})
-	for _, response := range responses {
-		for _, summary := range response.Depots {
-			if entry := d.depots[summary.DepotId]; entry != nil && summary.Epoch >= entry.Epoch && caller.CanAccessDepot(entry.Id, entry.Labels) {
-				return entry.Id
+	// The sites come last, since each is a call over an uplink, and none may claim a central controller's charger.
+	for _, owners := range []map[string]rpc.ControllerClient{d.controllers, d.sites} {
+		responses := callControllers(ctx, d, maps.Keys(owners), summaryCallTimeout,
+			func(ctx context.Context, _ string, controller rpc.ControllerClient) (*wire.ListDepotsResponse, error) {
+				return controller.ListDepots(ctx, &wire.ListDepotsRequest{ChargerId: chargerID})
+			})
+		for _, response := range responses {
+			for _, summary := range response.Depots {
+				if entry := d.depots[summary.DepotId]; entry != nil && summary.Epoch >= entry.Epoch && caller.CanAccessDepot(entry.Id, entry.Labels) {
+					return entry.Id
+				}
 			}
 		}
 	}
@@ -128,7 +133,7 @@ func (s *server) listDepots(ctx context.Context, caller *wire.Token, input *list
 	if err != nil {
 		return nil, err
 	}
-	responses := fetchSummaries(ctx, d)
+	responses, _ := s.fetchAllSummaries(ctx, d)
 	if err := s.checkCutOff(responses); err != nil {
 		return nil, err
 	}
@@ -150,6 +155,9 @@ func (s *server) listDepots(ctx context.Context, caller *wire.Token, input *list
 		if !exists {
 			summary.DepotHeader = client.DepotHeader{ID: id, Labels: entry.Labels, Condition: client.ConditionNoOwner, Owner: entry.Owner, Epoch: entry.Epoch}
 		}
+		if header, isOffline := describeOutage(entry); isOffline {
+			summary = client.DepotSummary{DepotHeader: header}
+		}
 		d.markRestored(&summary.DepotHeader)
 		depots = append(depots, summary)
 	}
@@ -158,7 +166,7 @@ func (s *server) listDepots(ctx context.Context, caller *wire.Token, input *list
 }
 
 var conditionsBySeverity = []client.Condition{
-	client.ConditionNoOwner, client.ConditionStopped, client.ConditionUnconfirmed, client.ConditionOverCap, client.ConditionRestored,
+	client.ConditionNoOwner, client.ConditionOffline, client.ConditionStopped, client.ConditionUnconfirmed, client.ConditionOverCap, client.ConditionRestored,
 	client.ConditionUnresponsive, client.ConditionFaulty, client.ConditionShort, client.ConditionDraining, client.ConditionPaused, client.ConditionOK,
 }
 
@@ -195,6 +203,9 @@ type depotStatusInput struct {
 func (s *server) getDepotStatus(ctx context.Context, caller *wire.Token, input *depotStatusInput) (*huma.StreamResponse, error) {
 	if err := s.checkDepotExists(ctx, caller, input.ID); err != nil {
 		return nil, err
+	}
+	if header, isOffline := describeOutage(s.directory.getLatest().depots[input.ID]); isOffline {
+		return newOutageResponse(header), nil
 	}
 	request, releaseStatus := &wire.GetDepotRequest{DepotId: input.ID}, markMemory(ctx)
 	status, err := s.fetchDepotStatus(ctx, request)
@@ -237,6 +248,9 @@ func (s *server) fetchDepotStatus(ctx context.Context, request *wire.GetDepotReq
 func (s *server) queryDepotOwner(ctx context.Context, depotID string, fetchReport func(rpc.ControllerClient) (*wire.DepotReport, error)) (client.DepotStatus, error) {
 	return retryAcrossOwners(ctx, s.directory, func(_ context.Context, d *directory) (client.DepotStatus, error) {
 		owner := d.getOwner(depotID)
+		if header, isOffline := describeOutage(d.depots[depotID]); isOffline {
+			return client.DepotStatus{}, backoff.Permanent(newProblem(http.StatusServiceUnavailable, formatOutage(header)))
+		}
 		if owner == nil {
 			return client.DepotStatus{}, fmt.Errorf("depot %s has no owner", depotID)
 		}

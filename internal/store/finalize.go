@@ -26,7 +26,7 @@ func (s *server) FinalizeUpgrade(ctx context.Context, request *wire.FinalizeUpgr
 	if err != nil {
 		return nil, err
 	}
-	if err := checkSameVersion(s.replica.GetStatus().Members, s.listNodes()); err != nil {
+	if err := checkSameVersion(s.replica.GetStatus().Members, append(s.listNodes(), s.listSiteNodes()...)); err != nil {
 		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	}
 	term.proposer.raiseClusterVersion(wire.Version)

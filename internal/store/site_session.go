@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
 
 // A site node's session differs from a controller's. Its silence ends no epoch (D1), its lag throttles no
@@ -34,6 +36,9 @@ type siteContact struct {
 	// siteContactTable.mutex guards the rest. session is nil unless one is open.
 	session     *session
 	requestedAt time.Time
+	// ownerHeardAt is the latest requestedAt of the owner in the delegation with epoch.
+	epoch        uint64
+	ownerHeardAt time.Time
 }
 
 // siteContactTable holds the contacts by depot id.
@@ -42,13 +47,12 @@ type siteContactTable struct {
 	contacts map[string]*siteContact
 }
 
-// getContactLocked counts a depot's silence from the first call.
-func (t *siteContactTable) getContactLocked(depotID string, now time.Time) *siteContact {
+func (t *siteContactTable) getContactLocked(depotID string) *siteContact {
 	if t.contacts == nil {
 		t.contacts = map[string]*siteContact{}
 	}
 	if t.contacts[depotID] == nil {
-		t.contacts[depotID] = &siteContact{limiter: rate.NewLimiter(siteBytesPerSecond, siteBurstBytes), requestedAt: now}
+		t.contacts[depotID] = &siteContact{limiter: rate.NewLimiter(siteBytesPerSecond, siteBurstBytes)}
 	}
 	return t.contacts[depotID]
 }
@@ -57,7 +61,7 @@ func (t *siteContactTable) getContactLocked(depotID string, now time.Time) *site
 func (t *siteContactTable) recordRequest(sender *session, now time.Time) (*rate.Limiter, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	contact := t.getContactLocked(sender.peer.DepotID, now)
+	contact := t.getContactLocked(sender.peer.DepotID)
 	if other := contact.session; other != nil && other.id != sender.id && other.ctx.Err() == nil && now.Sub(contact.requestedAt) < wire.SiteSilenceTimeout {
 		return nil, status.Errorf(codes.AlreadyExists, "another process is running as %q, a site of the depot %q", other.id.Name, sender.peer.DepotID)
 	}
@@ -101,6 +105,11 @@ func (s *session) admitSiteRequest(request *wire.SessionRequest) error {
 		if write.DepotId != s.peer.DepotID {
 			return denyOtherDepot(s.peer, write.DepotId)
 		}
+	}
+	if len(request.Writes) > 0 {
+		// The epoch of a central owner is easy to guess.
+		epoch := readState(s.term.machine, func(current *state.State) uint64 { return current.GetDelegationEpoch(s.peer.DepotID) })
+		request.Writes = slices.DeleteFunc(request.Writes, func(write *wire.DepotWrite) bool { return epoch == 0 || write.Epoch != epoch })
 	}
 	for _, witness := range request.Witnesses {
 		if witness.DepotId != s.peer.DepotID {

@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/veltra-depots/ampgrant/internal/common/node"
@@ -151,7 +152,7 @@ func newServer(config Config) (*server, error) {
 	}
 	s.presence.controllerTimeout = s.controllerTimeout
 	s.metrics = newMetrics(config.Node.Registry, s.machine)
-	config.Node.Registry.MustRegister(nodeCollector(s.listNodes))
+	config.Node.Registry.MustRegister(nodeCollector(s.listNodes), prometheus.CollectorFunc(s.collectSiteMetrics))
 	var err error
 	s.replica, err = replica.Open(replica.Config{
 		Node:                  config.Node,

@@ -135,6 +135,9 @@ func (t *leaderTerm) publishEffectsLocked(applied *proposal, effects *state.Effe
 	if len(applied.entry.ControllerCommands) > 0 {
 		t.scheduleBalanceLocked(applied.entry.ControllerCommands, effects)
 		t.liveness.setRegistered(t.machine.state.ListControllers(), time.Now())
+	}
+	// A write can unregister a site too.
+	if len(applied.entry.ControllerCommands) > 0 || effects.DirectoryChanged {
 		for name, session := range t.sessions {
 			if !t.machine.state.IsRegistered(session.id) {
 				session.cancel(errSessionExpired)

@@ -27,6 +27,7 @@ type ClusterStatus struct {
 	Controllers    []ControllerStatus `json:"controllers"`
 	Gateways       []NodeStatus       `json:"gateways"`
 	APIs           []NodeStatus       `json:"apis"`
+	Sites          []SiteStatus       `json:"sites,omitempty" doc:"The site nodes that report, and those to which a depot is delegated"`
 	DepotCount     int                `json:"depot_count"`
 	// UnownedDepotCount counts the depots without a reachable controller.
 	UnownedDepotCount int `json:"unowned_depot_count"`

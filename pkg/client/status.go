@@ -16,6 +16,8 @@ type Condition string
 const (
 	// ConditionNoOwner means that no controller answered for the depot.
 	ConditionNoOwner Condition = "no_owner"
+	// ConditionOffline means that the store does not hear from the depot's site node, which may go on within DepotHeader.Outage.
+	ConditionOffline Condition = "offline"
 	// ConditionStopped means that a failed assertion has stopped the grants. The figures are from that time.
 	ConditionStopped Condition = "stopped"
 	// ConditionUnconfirmed means that the owner has lost the store and cannot renew leases.
@@ -63,20 +65,21 @@ type DepotSummary struct {
 
 // HasFigures reports whether DepotFigures is known. Check it before reading a figure.
 func (s *DepotSummary) HasFigures() bool {
-	return s.Condition != ConditionNoOwner
+	return s.Condition != ConditionNoOwner && s.Condition != ConditionOffline
 }
 
 // DepotHeader is what is known of a depot even if no controller answers for it.
 type DepotHeader struct {
 	ID        string            `json:"id"`
 	Labels    map[string]string `json:"labels,omitempty"`
-	Condition Condition         `json:"condition" enum:"no_owner,stopped,unconfirmed,over_cap,restored,unresponsive,faulty,short,draining,paused,ok"`
-	// Owner is the name of the controller.
-	Owner string `json:"owner,omitempty"`
-	Epoch uint64 `json:"epoch"`
+	Condition Condition         `json:"condition" enum:"no_owner,offline,stopped,unconfirmed,over_cap,restored,unresponsive,faulty,short,draining,paused,ok"`
+	// Owner is the name of the controller or the site node.
+	Owner  string      `json:"owner,omitempty"`
+	Epoch  uint64      `json:"epoch"`
+	Outage *SiteOutage `json:"outage,omitempty" doc:"Present with the condition offline"`
 }
 
-// DepotFigures is what a depot's owner reports. With ConditionNoOwner the
+// DepotFigures is what a depot's owner reports. With ConditionNoOwner and ConditionOffline the
 // document has none of these fields.
 type DepotFigures struct {
 	// RuleVersion is the version that the depot's grants carry.

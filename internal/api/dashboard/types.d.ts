@@ -4,8 +4,9 @@
 interface DepotHeader {
   id: string;
   labels?: Record<string, string>;
-  condition: "no_owner" | "stopped" | "unconfirmed" | "over_cap" | "restored" | "unresponsive" | "faulty" | "short" | "draining" | "paused" | "ok";
+  condition: "no_owner" | "offline" | "stopped" | "unconfirmed" | "over_cap" | "restored" | "unresponsive" | "faulty" | "short" | "draining" | "paused" | "ok";
   owner?: string;
+  outage?: { since: string; max_amps: number };
 }
 
 interface DepotFigures {

@@ -19,7 +19,7 @@ const startMemberHint = "Start it with an empty --data-dir; it votes once it has
 func newClusterCommand() *cobra.Command {
 	return newGroupCommand("cluster", "Inspect the cluster, change store members, back up and restore",
 		newClusterStatusCommand(), newClusterAddCommand(), newClusterRemoveCommand(), newClusterReplaceCommand(), newClusterForgetCommand(), newClusterClockCommand(), newClusterFinalizeCommand(),
-		newClusterBackupCommand(), newClusterRestoreCommand(), newClusterOverrideCommand(), newClusterConfirmCommand(), newClusterAttestCommand())
+		newClusterBackupCommand(), newClusterRestoreCommand(), newClusterOverrideCommand(), newClusterConfirmCommand(), newClusterAttestCommand(), newClusterCloseSiteCommand())
 }
 
 func newClusterStatusCommand() *cobra.Command {
@@ -66,6 +66,7 @@ func (r *report) addClusterStatus(status *client.ClusterStatus) {
 	}
 	r.addNodeTable("GATEWAY", status.Gateways)
 	r.addNodeTable("API", status.APIs)
+	r.addSiteTable(status.Sites)
 }
 
 // addRecordStoreTable leaves out the members that are unreachable.

@@ -128,6 +128,7 @@ func (r *report) addDepots(depots []client.DepotSummary) {
 		}
 	}
 	r.addOfflineDepots(depots)
+	r.addSiteOutages(depots)
 	if slices.ContainsFunc(depots, func(depot client.DepotSummary) bool { return depot.Condition == client.ConditionRestored }) {
 		r.addLine("The store was restored. No limit rises until 'ampgrant cluster confirm' is run, nor in a depot that 'ampgrant cluster attest' lists.")
 	}
@@ -135,6 +136,9 @@ func (r *report) addDepots(depots []client.DepotSummary) {
 
 func (r *report) addDepotStatus(status *client.DepotStatus) {
 	r.addDepots([]client.DepotSummary{status.DepotSummary})
+	if !status.HasFigures() {
+		return
+	}
 	r.startTable("CIRCUIT", "PARENT", "EXPOSURE", "CAP", "RATING", "CAP RULE", "CAP IN KW", "RATING IN KW")
 	for _, circuit := range status.Circuits {
 		r.addRow(circuit.ID, circuit.Parent, formatAmps(circuit.ExposureAmps), formatAmps(circuit.CapAmps), formatAmps(circuit.RatingAmps),

@@ -2,7 +2,6 @@ package operator
 
 import (
 	"slices"
-	"time"
 
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
@@ -19,7 +18,7 @@ func (r *report) addOfflineDepots(depots []client.DepotSummary) {
 	}
 	for _, depot := range depots {
 		if since := depot.Offline.Since; !since.IsZero() {
-			r.addLine("%s has been offline since %s, and may draw %s until it hears of new rules again.", depot.ID, since.Format(time.RFC3339), formatAmps(depot.Offline.MaxAmps))
+			r.addOutageLine(depot.ID, since, depot.Offline.MaxAmps)
 		}
 	}
 }

@@ -128,8 +128,10 @@ type Entry struct {
 	DivergedMemberNames []string `protobuf:"bytes,111,rep,name=diverged_member_names,json=divergedMemberNames,proto3" json:"diverged_member_names,omitempty"`
 	// The outbox has all of Snapshot.version4_billing.
 	HasImportedBilling bool `protobuf:"varint,150,opt,name=has_imported_billing,json=hasImportedBilling,proto3" json:"has_imported_billing,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// From version 5.
+	SiteContacts  []*SiteContact `protobuf:"bytes,200,rep,name=site_contacts,json=siteContacts,proto3" json:"site_contacts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -314,6 +316,13 @@ func (x *Entry) GetHasImportedBilling() bool {
 		return x.HasImportedBilling
 	}
 	return false
+}
+
+func (x *Entry) GetSiteContacts() []*SiteContact {
+	if x != nil {
+		return x.SiteContacts
+	}
+	return nil
 }
 
 type ZoneOffset struct {
@@ -772,7 +781,7 @@ var File_ampgrant_wire_v1_entry_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/entry.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/facts.proto\x1a&ampgrant/wire/v1/migrate_restore.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1bampgrant/wire/v1/site.proto\x1a\x1campgrant/wire/v1/store.proto\"\x93\n" +
+	"\x1campgrant/wire/v1/entry.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/clock.proto\x1a\x1campgrant/wire/v1/facts.proto\x1a&ampgrant/wire/v1/migrate_restore.proto\x1a\x1eampgrant/wire/v1/records.proto\x1a\x1eampgrant/wire/v1/restore.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1bampgrant/wire/v1/site.proto\x1a\x1campgrant/wire/v1/store.proto\"\xd8\n" +
 	"\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
@@ -800,7 +809,8 @@ const file_ampgrant_wire_v1_entry_proto_rawDesc = "" +
 	"\twitnesses\x18I \x03(\v2\x1e.ampgrant.wire.v1.EpochWitnessR\twitnesses\x12@\n" +
 	"\fclock_update\x18n \x01(\v2\x1d.ampgrant.wire.v1.ClockUpdateR\vclockUpdate\x122\n" +
 	"\x15diverged_member_names\x18o \x03(\tR\x13divergedMemberNames\x121\n" +
-	"\x14has_imported_billing\x18\x96\x01 \x01(\bR\x12hasImportedBilling\"W\n" +
+	"\x14has_imported_billing\x18\x96\x01 \x01(\bR\x12hasImportedBilling\x12C\n" +
+	"\rsite_contacts\x18\xc8\x01 \x03(\v2\x1d.ampgrant.wire.v1.SiteContactR\fsiteContacts\"W\n" +
 	"\n" +
 	"ZoneOffset\x12\x1b\n" +
 	"\ttime_zone\x18\x01 \x01(\tR\btimeZone\x12,\n" +
@@ -882,9 +892,10 @@ var file_ampgrant_wire_v1_entry_proto_goTypes = []any{
 	(*NodeKey)(nil),               // 15: ampgrant.wire.v1.NodeKey
 	(*EpochWitness)(nil),          // 16: ampgrant.wire.v1.EpochWitness
 	(*ClockUpdate)(nil),           // 17: ampgrant.wire.v1.ClockUpdate
-	(*Write)(nil),                 // 18: ampgrant.wire.v1.Write
-	(*Refusal)(nil),               // 19: ampgrant.wire.v1.Refusal
-	(*Site)(nil),                  // 20: ampgrant.wire.v1.Site
+	(*SiteContact)(nil),           // 18: ampgrant.wire.v1.SiteContact
+	(*Write)(nil),                 // 19: ampgrant.wire.v1.Write
+	(*Refusal)(nil),               // 20: ampgrant.wire.v1.Refusal
+	(*Site)(nil),                  // 21: ampgrant.wire.v1.Site
 }
 var file_ampgrant_wire_v1_entry_proto_depIdxs = []int32{
 	2,  // 0: ampgrant.wire.v1.Entry.zone_offsets:type_name -> ampgrant.wire.v1.ZoneOffset
@@ -902,16 +913,17 @@ var file_ampgrant_wire_v1_entry_proto_depIdxs = []int32{
 	15, // 12: ampgrant.wire.v1.Entry.put_node_keys:type_name -> ampgrant.wire.v1.NodeKey
 	16, // 13: ampgrant.wire.v1.Entry.witnesses:type_name -> ampgrant.wire.v1.EpochWitness
 	17, // 14: ampgrant.wire.v1.Entry.clock_update:type_name -> ampgrant.wire.v1.ClockUpdate
-	18, // 15: ampgrant.wire.v1.ClientWrite.write:type_name -> ampgrant.wire.v1.Write
-	19, // 16: ampgrant.wire.v1.ClientWrite.refusal:type_name -> ampgrant.wire.v1.Refusal
-	0,  // 17: ampgrant.wire.v1.ControllerCommand.action:type_name -> ampgrant.wire.v1.ControllerCommand.Action
-	20, // 18: ampgrant.wire.v1.ControllerCommand.site:type_name -> ampgrant.wire.v1.Site
-	8,  // 19: ampgrant.wire.v1.DepotWork.change_counts:type_name -> ampgrant.wire.v1.DepotWork.ChangeCountsEntry
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	18, // 15: ampgrant.wire.v1.Entry.site_contacts:type_name -> ampgrant.wire.v1.SiteContact
+	19, // 16: ampgrant.wire.v1.ClientWrite.write:type_name -> ampgrant.wire.v1.Write
+	20, // 17: ampgrant.wire.v1.ClientWrite.refusal:type_name -> ampgrant.wire.v1.Refusal
+	0,  // 18: ampgrant.wire.v1.ControllerCommand.action:type_name -> ampgrant.wire.v1.ControllerCommand.Action
+	21, // 19: ampgrant.wire.v1.ControllerCommand.site:type_name -> ampgrant.wire.v1.Site
+	8,  // 20: ampgrant.wire.v1.DepotWork.change_counts:type_name -> ampgrant.wire.v1.DepotWork.ChangeCountsEntry
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_entry_proto_init() }

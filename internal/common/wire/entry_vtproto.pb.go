@@ -113,6 +113,13 @@ func (m *Entry) CloneVT() *Entry {
 		copy(tmpContainer, rhs)
 		r.DivergedMemberNames = tmpContainer
 	}
+	if rhs := m.SiteContacts; rhs != nil {
+		tmpContainer := make([]*SiteContact, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.SiteContacts = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -475,6 +482,23 @@ func (this *Entry) EqualVT(that *Entry) bool {
 	if this.HasImportedBilling != that.HasImportedBilling {
 		return false
 	}
+	if len(this.SiteContacts) != len(that.SiteContacts) {
+		return false
+	}
+	for i, vx := range this.SiteContacts {
+		vy := that.SiteContacts[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &SiteContact{}
+			}
+			if q == nil {
+				q = &SiteContact{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -706,6 +730,20 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.SiteContacts) > 0 {
+		for iNdEx := len(m.SiteContacts) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.SiteContacts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xc
+			i--
+			dAtA[i] = 0xc2
+		}
 	}
 	if m.HasImportedBilling {
 		i--
@@ -1473,6 +1511,12 @@ func (m *Entry) SizeVT() (n int) {
 	}
 	if m.HasImportedBilling {
 		n += 3
+	}
+	if len(m.SiteContacts) > 0 {
+		for _, e := range m.SiteContacts {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2361,6 +2405,40 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasImportedBilling = bool(v != 0)
+		case 200:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SiteContacts", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SiteContacts = append(m.SiteContacts, &SiteContact{})
+			if err := m.SiteContacts[len(m.SiteContacts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

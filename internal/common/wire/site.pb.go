@@ -78,20 +78,138 @@ func (x *Site) GetLockId() []byte {
 	return nil
 }
 
+// SiteOutage is a time in which the store leader has not heard from the site to which a depot is delegated. It serves only status.
+type SiteOutage struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	SinceUnixMicros int64                  `protobuf:"varint,1,opt,name=since_unix_micros,json=sinceUnixMicros,proto3" json:"since_unix_micros,omitempty"`
+	// The root circuit's offline limit, as far as the site knows it.
+	MaxAmps       int32 `protobuf:"varint,2,opt,name=max_amps,json=maxAmps,proto3" json:"max_amps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SiteOutage) Reset() {
+	*x = SiteOutage{}
+	mi := &file_ampgrant_wire_v1_site_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SiteOutage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SiteOutage) ProtoMessage() {}
+
+func (x *SiteOutage) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_site_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SiteOutage.ProtoReflect.Descriptor instead.
+func (*SiteOutage) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_site_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SiteOutage) GetSinceUnixMicros() int64 {
+	if x != nil {
+		return x.SinceUnixMicros
+	}
+	return 0
+}
+
+func (x *SiteOutage) GetMaxAmps() int32 {
+	if x != nil {
+		return x.MaxAmps
+	}
+	return 0
+}
+
+// SiteContact starts or ends an outage.
+type SiteContact struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	DepotId string                 `protobuf:"bytes,1,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`
+	// That of the Delegation. Otherwise the contact is ignored.
+	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Absent if the site has been heard again.
+	Outage        *SiteOutage `protobuf:"bytes,3,opt,name=outage,proto3" json:"outage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SiteContact) Reset() {
+	*x = SiteContact{}
+	mi := &file_ampgrant_wire_v1_site_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SiteContact) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SiteContact) ProtoMessage() {}
+
+func (x *SiteContact) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_site_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SiteContact.ProtoReflect.Descriptor instead.
+func (*SiteContact) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_site_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SiteContact) GetDepotId() string {
+	if x != nil {
+		return x.DepotId
+	}
+	return ""
+}
+
+func (x *SiteContact) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *SiteContact) GetOutage() *SiteOutage {
+	if x != nil {
+		return x.Outage
+	}
+	return nil
+}
+
 // Delegation lasts from the start of a site's epoch until that site is known to have stopped granting (D8).
 // The depot gets no other owner meanwhile.
 type Delegation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// That of the site. It is empty if a restore has lost it.
-	LockId        []byte `protobuf:"bytes,2,opt,name=lock_id,json=lockId,proto3" json:"lock_id,omitempty"`
+	LockId        []byte      `protobuf:"bytes,2,opt,name=lock_id,json=lockId,proto3" json:"lock_id,omitempty"`
+	Outage        *SiteOutage `protobuf:"bytes,3,opt,name=outage,proto3" json:"outage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Delegation) Reset() {
 	*x = Delegation{}
-	mi := &file_ampgrant_wire_v1_site_proto_msgTypes[1]
+	mi := &file_ampgrant_wire_v1_site_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -103,7 +221,7 @@ func (x *Delegation) String() string {
 func (*Delegation) ProtoMessage() {}
 
 func (x *Delegation) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_site_proto_msgTypes[1]
+	mi := &file_ampgrant_wire_v1_site_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -116,7 +234,7 @@ func (x *Delegation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delegation.ProtoReflect.Descriptor instead.
 func (*Delegation) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_site_proto_rawDescGZIP(), []int{1}
+	return file_ampgrant_wire_v1_site_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Delegation) GetEpoch() uint64 {
@@ -133,6 +251,13 @@ func (x *Delegation) GetLockId() []byte {
 	return nil
 }
 
+func (x *Delegation) GetOutage() *SiteOutage {
+	if x != nil {
+		return x.Outage
+	}
+	return nil
+}
+
 var File_ampgrant_wire_v1_site_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_site_proto_rawDesc = "" +
@@ -140,11 +265,20 @@ const file_ampgrant_wire_v1_site_proto_rawDesc = "" +
 	"\x1bampgrant/wire/v1/site.proto\x12\x10ampgrant.wire.v1\":\n" +
 	"\x04Site\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x17\n" +
-	"\alock_id\x18\x02 \x01(\fR\x06lockId\";\n" +
+	"\alock_id\x18\x02 \x01(\fR\x06lockId\"S\n" +
+	"\n" +
+	"SiteOutage\x12*\n" +
+	"\x11since_unix_micros\x18\x01 \x01(\x03R\x0fsinceUnixMicros\x12\x19\n" +
+	"\bmax_amps\x18\x02 \x01(\x05R\amaxAmps\"t\n" +
+	"\vSiteContact\x12\x19\n" +
+	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x124\n" +
+	"\x06outage\x18\x03 \x01(\v2\x1c.ampgrant.wire.v1.SiteOutageR\x06outage\"q\n" +
 	"\n" +
 	"Delegation\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x17\n" +
-	"\alock_id\x18\x02 \x01(\fR\x06lockIdB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
+	"\alock_id\x18\x02 \x01(\fR\x06lockId\x124\n" +
+	"\x06outage\x18\x03 \x01(\v2\x1c.ampgrant.wire.v1.SiteOutageR\x06outageB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
 
 var (
 	file_ampgrant_wire_v1_site_proto_rawDescOnce sync.Once
@@ -158,17 +292,21 @@ func file_ampgrant_wire_v1_site_proto_rawDescGZIP() []byte {
 	return file_ampgrant_wire_v1_site_proto_rawDescData
 }
 
-var file_ampgrant_wire_v1_site_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_ampgrant_wire_v1_site_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_ampgrant_wire_v1_site_proto_goTypes = []any{
-	(*Site)(nil),       // 0: ampgrant.wire.v1.Site
-	(*Delegation)(nil), // 1: ampgrant.wire.v1.Delegation
+	(*Site)(nil),        // 0: ampgrant.wire.v1.Site
+	(*SiteOutage)(nil),  // 1: ampgrant.wire.v1.SiteOutage
+	(*SiteContact)(nil), // 2: ampgrant.wire.v1.SiteContact
+	(*Delegation)(nil),  // 3: ampgrant.wire.v1.Delegation
 }
 var file_ampgrant_wire_v1_site_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	1, // 0: ampgrant.wire.v1.SiteContact.outage:type_name -> ampgrant.wire.v1.SiteOutage
+	1, // 1: ampgrant.wire.v1.Delegation.outage:type_name -> ampgrant.wire.v1.SiteOutage
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_site_proto_init() }
@@ -182,7 +320,7 @@ func file_ampgrant_wire_v1_site_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_site_proto_rawDesc), len(file_ampgrant_wire_v1_site_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3066,7 +3066,9 @@ type DepotEntry struct {
 	// The depot has a RestoreHold.
 	IsHeld bool `protobuf:"varint,140,opt,name=is_held,json=isHeld,proto3" json:"is_held,omitempty"`
 	// The depot has an open Delegation. Its owner is then a site node, or none.
-	IsDelegated   bool `protobuf:"varint,40,opt,name=is_delegated,json=isDelegated,proto3" json:"is_delegated,omitempty"`
+	IsDelegated bool `protobuf:"varint,40,opt,name=is_delegated,json=isDelegated,proto3" json:"is_delegated,omitempty"`
+	// That of the Delegation.
+	Outage        *SiteOutage `protobuf:"bytes,41,opt,name=outage,proto3" json:"outage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3141,6 +3143,13 @@ func (x *DepotEntry) GetIsDelegated() bool {
 		return x.IsDelegated
 	}
 	return false
+}
+
+func (x *DepotEntry) GetOutage() *SiteOutage {
+	if x != nil {
+		return x.Outage
+	}
+	return nil
 }
 
 // Recovery is a restore or override that no admin has confirmed yet.
@@ -3556,7 +3565,7 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1a\n" +
 	"\bdraining\x18\x04 \x01(\bR\bdraining\x12*\n" +
-	"\x04site\x18( \x01(\v2\x16.ampgrant.wire.v1.SiteR\x04site\"\x82\x02\n" +
+	"\x04site\x18( \x01(\v2\x16.ampgrant.wire.v1.SiteR\x04site\"\xb8\x02\n" +
 	"\n" +
 	"DepotEntry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
@@ -3564,7 +3573,8 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12@\n" +
 	"\x06labels\x18\x04 \x03(\v2(.ampgrant.wire.v1.DepotEntry.LabelsEntryR\x06labels\x12\x18\n" +
 	"\ais_held\x18\x8c\x01 \x01(\bR\x06isHeld\x12!\n" +
-	"\fis_delegated\x18( \x01(\bR\visDelegated\x1a9\n" +
+	"\fis_delegated\x18( \x01(\bR\visDelegated\x124\n" +
+	"\x06outage\x18) \x01(\v2\x1c.ampgrant.wire.v1.SiteOutageR\x06outage\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf2\x03\n" +
@@ -3651,6 +3661,7 @@ var file_ampgrant_wire_v1_store_proto_goTypes = []any{
 	(*TotalStatus)(nil),       // 48: ampgrant.wire.v1.TotalStatus
 	(*RecoveryReview)(nil),    // 49: ampgrant.wire.v1.RecoveryReview
 	(*Site)(nil),              // 50: ampgrant.wire.v1.Site
+	(*SiteOutage)(nil),        // 51: ampgrant.wire.v1.SiteOutage
 }
 var file_ampgrant_wire_v1_store_proto_depIdxs = []int32{
 	3,  // 0: ampgrant.wire.v1.Write.rules:type_name -> ampgrant.wire.v1.RuleBatch
@@ -3722,11 +3733,12 @@ var file_ampgrant_wire_v1_store_proto_depIdxs = []int32{
 	31, // 66: ampgrant.wire.v1.Directory.recovery:type_name -> ampgrant.wire.v1.Recovery
 	50, // 67: ampgrant.wire.v1.ControllerEntry.site:type_name -> ampgrant.wire.v1.Site
 	33, // 68: ampgrant.wire.v1.DepotEntry.labels:type_name -> ampgrant.wire.v1.DepotEntry.LabelsEntry
-	69, // [69:69] is the sub-list for method output_type
-	69, // [69:69] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	51, // 69: ampgrant.wire.v1.DepotEntry.outage:type_name -> ampgrant.wire.v1.SiteOutage
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_store_proto_init() }

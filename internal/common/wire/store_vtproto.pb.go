@@ -1145,6 +1145,7 @@ func (m *DepotEntry) CloneVT() *DepotEntry {
 	r.Epoch = m.Epoch
 	r.IsHeld = m.IsHeld
 	r.IsDelegated = m.IsDelegated
+	r.Outage = m.Outage.CloneVT()
 	if rhs := m.Labels; rhs != nil {
 		tmpContainer := make(map[string]string, len(rhs))
 		for k, v := range rhs {
@@ -3185,6 +3186,9 @@ func (this *DepotEntry) EqualVT(that *DepotEntry) bool {
 		}
 	}
 	if this.IsDelegated != that.IsDelegated {
+		return false
+	}
+	if !this.Outage.EqualVT(that.Outage) {
 		return false
 	}
 	if this.IsHeld != that.IsHeld {
@@ -6172,6 +6176,18 @@ func (m *DepotEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.Outage != nil {
+		size, err := m.Outage.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xca
+	}
 	if m.IsDelegated {
 		i--
 		if m.IsDelegated {
@@ -7654,6 +7670,10 @@ func (m *DepotEntry) SizeVT() (n int) {
 	}
 	if m.IsDelegated {
 		n += 3
+	}
+	if m.Outage != nil {
+		l = m.Outage.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsHeld {
 		n += 3
@@ -15305,6 +15325,42 @@ func (m *DepotEntry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDelegated = bool(v != 0)
+		case 41:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Outage", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Outage == nil {
+				m.Outage = &SiteOutage{}
+			}
+			if err := m.Outage.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 140:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsHeld", wireType)

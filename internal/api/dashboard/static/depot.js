@@ -11,7 +11,7 @@ import { watchReadiness } from "./readiness.js";
 import { editRule } from "./rule_dialog.js";
 import { watchRules } from "./rule_list.js";
 import { listWritableTiers } from "./rule_text.js";
-import { conditions, createConditionBadge, hasFigures, renderDepotTotals } from "./summary.js";
+import { conditions, createConditionBadge, describeOutage, hasFigures, renderDepotTotals } from "./summary.js";
 import { renderTable } from "./table.js";
 import { hasPassed } from "./time.js";
 
@@ -135,10 +135,11 @@ function renderOverview(context, isStale) {
   renderContent("#title", context.id, isKnown ? createConditionBadge(depot) : createBadge("muted", "unknown"));
   renderContent("#labels", formatLabels(depot?.labels));
   const freshness = depot?.condition === "stopped" && { "data-freshness": "old figures" };
-  renderContent("#condition", condition?.explanation ? createElement("p", { class: `callout ${condition.severity}`, ...freshness }, condition.explanation) : "");
+  const explanation = isKnown && (describeOutage(depot) || condition?.explanation);
+  renderContent("#condition", explanation ? createElement("p", { class: `callout ${condition?.severity}`, ...freshness }, explanation) : "");
   renderContent("#charger-problems", ...createChargerCallouts(isKnown ? depot.chargers : []));
   renderDepotTotals(depot && [depot]);
-  renderContent("#plot", depot ? createExposurePlot(depot, getElement("#plot", HTMLElement).clientWidth, isStale || !hasFigures(depot)) : createElement("p", { class: "muted" }, "Not known yet."));
+  renderContent("#plot", depot && !depot.outage ? createExposurePlot(depot, getElement("#plot", HTMLElement).clientWidth, isStale || !hasFigures(depot)) : createElement("p", { class: "muted" }, "Not known yet."));
   renderTable("#circuits", { columns: listCircuitColumns(context), getKey: (circuit) => circuit.id, emptyText: "No circuits." }, depot && flattenTree(depot.circuits));
 }
 

@@ -1,11 +1,11 @@
 import { callAPI, describeError, hasStatus } from "./api.js";
 import { createLoadBar } from "./charts.js";
-import { createElement, renderContent, showView } from "./dom.js";
+import { createCallout, createElement, renderContent, showView } from "./dom.js";
 import { filterRows } from "./filter.js";
 import { formatLabels } from "./format.js";
 import { bindParameter, getDepotURL } from "./navigation.js";
 import { sleep, startPolling } from "./polling.js";
-import { conditions, createConditionBadge, formatFigure, hasFigures, renderDepotTotals } from "./summary.js";
+import { conditions, createConditionBadge, describeOutage, formatFigure, hasFigures, renderDepotTotals } from "./summary.js";
 import { renderTable } from "./table.js";
 
 /** Typing an id causes one search, not one for each character. */
@@ -15,6 +15,9 @@ const searchDelayMs = 200;
 function createFigureColumn(title, field, isLowerBound = () => false) {
   return { title, className: "number", render: (depot) => (hasFigures(depot) ? formatFigure(depot[field], isLowerBound(depot)) : "unknown") };
 }
+
+// The table has all depots that are offline.
+const maxOutageCount = 5;
 
 /** @type {Column<DepotHeader>[]} */
 const columns = [
@@ -77,6 +80,7 @@ export function showFleet(signal) {
   /** @type {(depots: DepotHeader[] | undefined) => void} */
   const renderDepots = (depots) => {
     renderDepotTotals(depots);
+    renderContent("#outages", ...(depots ?? []).filter((depot) => depot.outage).slice(0, maxOutageCount).map((depot) => createCallout("critical", describeOutage(depot))));
     const matches = depots && filterRows(depots, filter.value, ({ id, condition, labels }) => ({ names: [id, conditions[condition].name], labels }));
     const noMatchText = hasSearchResult ? "" : "No depot has this id or label. To find a charger, enter its whole id.";
     const emptyText = filter.value ? noMatchText : "There are no depots that this token may see.";

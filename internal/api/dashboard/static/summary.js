@@ -7,6 +7,7 @@ import { renderTotals } from "./table.js";
 /** @type {Record<DepotSummary["condition"], {severity: Severity, name: string, explanation: string}>} */
 export const conditions = {
   no_owner: { severity: "critical", name: "no controller", explanation: "" },
+  offline: { severity: "critical", name: "site offline", explanation: "" },
   stopped: {
     severity: "critical", name: "controller fault",
     explanation: "This depot's controller has stopped serving it after an internal error, so the figures are old and chargers fall to their offline current. Restart that controller.",
@@ -31,6 +32,12 @@ export const conditions = {
 /** @param {DepotHeader} depot @returns {HTMLElement} */
 export function createConditionBadge({ condition }) {
   return createBadge(conditions[condition].severity, conditions[condition].name);
+}
+
+/** @param {DepotHeader} depot @returns {string} Empty unless the store does not hear from the depot's site node. */
+export function describeOutage({ id, outage }) {
+  if (!outage) return "";
+  return `${id} has been offline since ${new Date(outage.since).toLocaleString()}, and may draw ${formatNumber(outage.max_amps)} A. No new rule reaches it until its site node is heard again.`;
 }
 
 /** @param {DepotHeader} depot @returns {depot is DepotSummary} False if they are absent, or from the time at which its controller stopped. */

@@ -9,6 +9,14 @@ import (
 
 // This file has what the store's edge needs to confine a site node to its depot (D12). All methods are read-only.
 
+// GetDelegationEpoch returns the only epoch for which a site of the depot may write, or 0.
+func (s *State) GetDelegationEpoch(depotID string) uint64 {
+	if own := s.depots[depotID]; own != nil {
+		return own.delegation.GetEpoch()
+	}
+	return 0
+}
+
 // LocateCharger reports whether the depot depotID has the charger, or else whether another does.
 func (s *State) LocateCharger(chargerID, depotID string) (isInDepot, isElsewhere bool) {
 	location, own := s.chargers.getCharger(chargerID), s.depots[depotID]

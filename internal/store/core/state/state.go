@@ -135,6 +135,7 @@ func (s *State) Apply(entry *wire.Entry) (*Effects, error) {
 	}
 	s.applyRestoreReports(entry)
 	s.applyWitnesses(entry.Witnesses)
+	s.applySiteContacts(entry.SiteContacts)
 	s.addNodeKeys(entry.PutNodeKeys)
 	s.applyTicketSeed(entry.TicketSeed)
 	s.applyRecordGroupChange(entry.RecordGroupChange)

@@ -1,4 +1,4 @@
-package controller
+package depotmetrics
 
 import (
 	"strings"
@@ -19,7 +19,7 @@ func TestOnlyDepotsWithAProblemHaveASeries(t *testing.T) {
 		{DepotId: "silent", ChargerCount: 2, BoundCount: 2, ConnectedCount: 2, UnresponsiveCount: 2, OverCapMs: 61_000, UnsecuredRuleCount: 3},
 		{DepotId: "stopped", AssertionFailure: "exposure exceeds the rating"},
 	}
-	collector := prometheus.CollectorFunc(func(output chan<- prometheus.Metric) { collectDepotProblems(summaries, output) })
+	collector := prometheus.CollectorFunc(func(output chan<- prometheus.Metric) { CollectProblems(summaries, output) })
 	assert.NoError(t, testutil.CollectAndCompare(collector, strings.NewReader(`
 # HELP ampgrant_controller_depot_assertion_failed 1 if a failed check has stopped the grants.
 # TYPE ampgrant_controller_depot_assertion_failed gauge
