@@ -67,8 +67,8 @@ func TestAlertRulesNameOnlyExportedMetrics(t *testing.T) {
 	names := regexp.MustCompile(`ampgrant_\w+`).FindAllString(readAlertRules(t), -1)
 	require.NotEmpty(t, names)
 	for _, name := range names {
-		// A series for one depot exists only during its problem. Package controller tests those, and package archive the lag.
-		assert.True(t, isExported[name] || strings.HasPrefix(name, "ampgrant_controller_depot_") || name == "ampgrant_archive_lag_seconds", "no node exports %s", name)
+		// A series for one depot exists only during its problem. Package depotmetrics tests those, site_test.go those of sites, and package archive the lag.
+		assert.True(t, isExported[name] || regexp.MustCompile(`^ampgrant_(controller_depot|site|store_site)_`).MatchString(name) || name == "ampgrant_archive_lag_seconds", "no node exports %s", name)
 	}
 }
 

@@ -78,7 +78,7 @@ func (f *fleet) addOCPPDeviceLocked(config topology.Charger) (simulatedCharger, 
 	}
 	d := newOCPPDevice(f, config)
 	// In a mixed fleet, the number of all devices would select every other gateway.
-	firstGatewayIndex := f.config.Homes.selectGatewayIndex(config.ID, int(binary.LittleEndian.Uint16(d.record.idHash[1:])), len(f.ocppGateways))
+	firstGatewayIndex := f.config.Homes.selectGatewayIndex(config.ID, int(binary.LittleEndian.Uint16(d.record.idHash[1:])), len(d.network.ocppGateways))
 	f.devices[config.ID] = d
 	f.workers.Go(func() { (&ocppConnector{device: d}).run(firstGatewayIndex) })
 	return d, nil
