@@ -102,12 +102,7 @@ func (c *Cluster) defineNode(role Role) *Node {
 func (c *Cluster) assignListener(node *Node) error {
 	var err error
 	if node.port == 0 {
-		firstPort := c.ports.basePort
-		if node.Role == RoleSimulator {
-			firstPort += simulatorPortOffset
-		} else if node.Role == RoleSite {
-			firstPort += sitePortOffset
-		}
+		firstPort := c.ports.basePort + map[Role]int{RoleSimulator: simulatorPortOffset, RoleSite: sitePortOffset}[node.Role]
 		if node.port, err = c.ports.allocate(firstPort); err != nil {
 			return fmt.Errorf("%s: %w", node.Name, err)
 		}
