@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/common/batching"
@@ -185,9 +186,9 @@ func drawChange(random *rand.Rand, depotID string, version uint64) *wire.Rule {
 	case percent < 10:
 		rule.Tier, rule.Scope.Depot, rule.Scope.Circuit, rule.MaxAmps = "safety", depotID, fmt.Sprint("circuit-", index/chargersPerCircuit), new(170+random.Int32N(30))
 	case percent < 30:
-		rule.Tier, rule.Scope.Depot, rule.MaxAmps = "utility", depotID, new(initialAmps*chargersPerDepot+random.Int32N(15))
+		rule.Tier, rule.Scope.Depot, rule.MaxAmps = "utility", depotID, new(initialAmps*chargersPerDepot-random.Int32N(40))
 	case percent < 65:
-		rule.Id, rule.Scope.Charger, rule.Priority = "priority-", fmt.Sprintf("%s-%03d", depotID, index), new(int32(0))
+		rule.Id, rule.Scope.Charger, rule.Priority = "priority-", fmt.Sprintf("%s-%03d", depotID, index), new(random.Int32N(4))
 	default:
 		rule.Id, rule.Scope.Charger, rule.MaxAmps = "cap-", fmt.Sprintf("%s-%03d", depotID, index), new(6+random.Int32N(27))
 	}
@@ -266,6 +267,7 @@ func BenchmarkSecondOfPeak(b *testing.B) {
 	f.takeOver(b, f.buildTakeover(b))
 	random, revision, ticks, cpuTime := rand.New(rand.NewPCG(1, 1)), uint64(1), time.Tick(commitPeriod), readCPUTime(b)
 	b.ReportAllocs()
+	statusCount := testutil.ToFloat64(f.metrics.statuses)
 	for b.Loop() {
 		for range time.Second / commitPeriod {
 			update := &wire.SessionUpdate{}
@@ -279,6 +281,7 @@ func BenchmarkSecondOfPeak(b *testing.B) {
 		}
 	}
 	b.ReportMetric((readCPUTime(b)-cpuTime).Seconds()/b.Elapsed().Seconds(), "cores")
+	b.ReportMetric((testutil.ToFloat64(f.metrics.statuses)-statusCount)/b.Elapsed().Seconds(), "statuses/s")
 	runtime.GC()
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)
