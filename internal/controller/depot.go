@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/prefetch"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/chargeplan"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
@@ -148,6 +149,9 @@ func (c *Controller) stepDepotLocked(d *depot) {
 }
 
 func (c *Controller) queueDeliveriesLocked(d *depot, deliveries []delivery.Delivery) {
+	for index := range deliveries {
+		prefetch.Object(&d.paths[deliveries[index].Route.ConnectionID])
+	}
 	for _, sent := range deliveries {
 		if grant := sent.Frame.Grant; grant != nil && !sent.IsRepetition {
 			c.recordGrant(sent.ChargerID, grant)

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/prefetch"
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -38,17 +39,23 @@ type relay struct {
 	detector *paths.SilenceDetector
 
 	// Only the stream's handler uses the fields below.
-	attachments map[uint64]attachment // By connection id.
-	touched     depotBatch
-	sweptAt     time.Duration
-	load        receiverLoad
-	pingNumber  uint64
+	attachments      map[uint64]attachment // By connection id.
+	touched          depotBatch
+	attachedStatuses []attachedStatus // Scratch space of applyStatuses.
+	sweptAt          time.Duration
+	load             receiverLoad
+	pingNumber       uint64
 }
 
 type attachment struct {
 	depot     *depot
 	charger   reconciler.Handle
 	isStandby bool
+}
+
+type attachedStatus struct {
+	attachment
+	*wire.RelayedStatus
 }
 
 type chargerPaths = paths.Charger[*relay]
@@ -138,19 +145,7 @@ func (r *relay) applyBatch(batch *wire.RelayUplink) {
 	for _, request := range batch.Attachments {
 		r.attach(request)
 	}
-	for _, relayed := range batch.Statuses {
-		if target, isAttached := r.attachments[relayed.ConnectionId]; isAttached && relayed.Status != nil {
-			target.depot.useReconciler(func(depot *reconciler.Reconciler) {
-				target.depot.paths[target.charger].HandleStatus(r.getPath(relayed.ConnectionId), target.isStandby, relayed.Status)
-				if depot.HandleStatus(unit.Instant(now), target.charger, target.depot.getRouteLocked(target.charger), relayed.Status) {
-					r.controller.recordReceipt(depot.GetChargerID(target.charger), relayed.Status)
-				}
-				if relayed.Status.Ocpp != nil || depot.HasChangedChargers() {
-					r.touched.add(target.depot)
-				}
-			})
-		}
-	}
+	r.applyStatuses(unit.Instant(now), batch.Statuses)
 	for _, connectionID := range batch.DetachedConnectionIds {
 		r.detach(connectionID)
 	}
@@ -161,6 +156,43 @@ func (r *relay) applyBatch(batch *wire.RelayUplink) {
 	if now-r.sweptAt > sweepPeriod {
 		r.sweptAt = now
 		maps.DeleteFunc(r.attachments, func(_ uint64, a attachment) bool { return !a.depot.useReconciler(func(*reconciler.Reconciler) {}) })
+	}
+}
+
+// applyStatuses looks up all connections first, and takes a depot's statuses in groups, so that their cache misses overlap.
+func (r *relay) applyStatuses(now unit.Instant, statuses []*wire.RelayedStatus) {
+	for _, relayed := range statuses {
+		if target, isAttached := r.attachments[relayed.ConnectionId]; isAttached && relayed.Status != nil {
+			r.attachedStatuses = append(r.attachedStatuses, attachedStatus{target, relayed})
+		}
+	}
+	for remaining := r.attachedStatuses; len(remaining) > 0; {
+		d, handles := remaining[0].depot, make([]reconciler.Handle, 0, reconciler.MaxPrefetchCount)
+		for len(handles) < min(len(remaining), cap(handles)) && remaining[len(handles)].depot == d {
+			handles = append(handles, remaining[len(handles)].charger)
+		}
+		d.useReconciler(func(current *reconciler.Reconciler) {
+			for _, handle := range handles {
+				prefetch.Object(&d.paths[handle])
+			}
+			current.PrefetchChargers(handles)
+			for _, status := range remaining[:len(handles)] {
+				r.applyStatusLocked(now, status)
+			}
+		})
+		remaining = remaining[len(handles):]
+	}
+	r.attachedStatuses = slices.Delete(r.attachedStatuses, 0, len(r.attachedStatuses))
+}
+
+func (r *relay) applyStatusLocked(now unit.Instant, s attachedStatus) {
+	d := s.depot
+	d.paths[s.charger].HandleStatus(r.getPath(s.ConnectionId), s.isStandby, s.Status)
+	if d.reconciler.HandleStatus(now, s.charger, d.getRouteLocked(s.charger), s.Status) {
+		r.controller.recordReceipt(d.reconciler.GetChargerID(s.charger), s.Status)
+	}
+	if s.Status.Ocpp != nil || d.reconciler.HasChangedChargers() {
+		r.touched.add(d)
 	}
 }
 

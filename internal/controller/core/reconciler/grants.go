@@ -9,7 +9,10 @@ import (
 
 // serveDirty reviews the changed chargers' records and serves those that need no headroom.
 func (r *Reconciler) serveDirty(now unit.Instant) {
-	for _, index := range r.dirty.Indexes {
+	for position, index := range r.dirty.Indexes {
+		if position%MaxPrefetchCount == 0 {
+			r.prefetchChargers(r.dirty.Indexes[position:min(position+MaxPrefetchCount, len(r.dirty.Indexes))])
+		}
 		c := &r.chargers[index]
 		if r.offline != nil {
 			r.recordReachability(index)
