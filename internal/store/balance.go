@@ -19,6 +19,7 @@ const (
 
 // scheduleBalanceLocked plans the step that follows an applied entry's controller commands.
 func (t *leaderTerm) scheduleBalanceLocked(commands []*wire.ControllerCommand, effects *state.Effects) {
+	t.loadCheckedAt = time.Now()
 	for _, command := range commands {
 		switch {
 		case !effects.DirectoryChanged:
@@ -30,20 +31,16 @@ func (t *leaderTerm) scheduleBalanceLocked(commands []*wire.ControllerCommand, e
 	}
 }
 
-// resumeBalance continues the steps of the previous leader, if the balancing by work would otherwise do them at once.
-func (t *leaderTerm) resumeBalance() {
-	if readState(t.machine, (*state.State).HasOverloadedController) {
-		t.balanceAt = time.Now().Add(balanceDelay)
-	}
-}
-
+// proposeBalanceStep also starts a balancing for a controller that is overloaded, by its depots' work or since the previous leader's term.
 func (t *leaderTerm) proposeBalanceStep() {
+	now := time.Now()
 	t.mutex.Lock()
-	isDue := !t.balanceAt.IsZero() && time.Now().After(t.balanceAt)
-	if isDue {
-		t.balanceAt = time.Time{}
+	isStepDue, isCheckDue := !t.balanceAt.IsZero() && now.After(t.balanceAt), t.balanceAt.IsZero() && now.Sub(t.loadCheckedAt) >= balanceDelay
+	if isStepDue || isCheckDue {
+		t.balanceAt, t.loadCheckedAt = time.Time{}, now
 	}
 	t.mutex.Unlock()
+	isDue := isStepDue || isCheckDue && readState(t.machine, (*state.State).HasOverloadedController)
 	if isDue && readState(t.machine, (*state.State).CanBalance) {
 		_ = t.proposer.submitProposal(newControllerProposal(wire.ControllerCommand_ACTION_BALANCE, state.ControllerID{}), laneControl)
 	}

@@ -72,25 +72,27 @@ type leaderTerm struct {
 	changeCounts map[string]uint32
 	// balanceAt is when the next step of a balancing is due, or zero.
 	balanceAt time.Time
+	// loadCheckedAt is when the controllers last changed, or their loads were last compared.
+	loadCheckedAt time.Time
 }
 
 func newLeaderTerm(number uint64, config termConfig) *leaderTerm {
 	ctx, cancel := context.WithCancelCause(context.Background())
 	term := &leaderTerm{
-		termConfig:   config,
-		number:       number,
-		ctx:          ctx,
-		cancel:       cancel,
-		proposer:     newProposer(config.log, number, config.clock, config.metrics),
-		liveness:     newLivenessTable(config.controllerTimeout, time.Now()),
-		tokenLeases:  newTokenLeaseTable(readState(config.machine, (*state.State).ListExpectedNodes), time.Now()),
-		sessions:     map[string]*session{},
-		changeCounts: map[string]uint32{},
+		termConfig:    config,
+		number:        number,
+		ctx:           ctx,
+		cancel:        cancel,
+		proposer:      newProposer(config.log, number, config.clock, config.metrics),
+		liveness:      newLivenessTable(config.controllerTimeout, time.Now()),
+		tokenLeases:   newTokenLeaseTable(readState(config.machine, (*state.State).ListExpectedNodes), time.Now()),
+		sessions:      map[string]*session{},
+		changeCounts:  map[string]uint32{},
+		loadCheckedAt: time.Now(),
 	}
 	term.totalIDs.Store(new(readState(config.machine, (*state.State).ListTotalIDs)))
 	term.directoryRevision.Store(readState(config.machine, (*state.State).GetRevision))
 	term.liveness.setRegistered(readState(config.machine, (*state.State).ListControllers), time.Now())
-	term.resumeBalance()
 	term.liveness.inheritReports(config.presence, time.Now())
 	term.proposer.raiseClusterVersion(readState(config.machine, (*state.State).GetClusterVersion))
 	for _, zone := range readState(config.machine, (*state.State).ListTimeZones) {

@@ -111,4 +111,6 @@ const (
 	MergingRestore = Behavior(Version4)
 	// RefusedConditionalLateCopies exempts only safety cuts from the check for evicted idempotency keys.
 	RefusedConditionalLateCopies = Behavior(Version4)
+	// BalancingByWorkAtOnce moves all of an overloaded controller's excess depots with the entry that measures their work.
+	BalancingByWorkAtOnce = Behavior(Version4)
 )

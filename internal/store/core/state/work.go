@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
 const (
@@ -27,7 +28,7 @@ func (s *State) HasDepotWork() bool {
 	return len(s.depotWork) > 0
 }
 
-// HasOverloadedController reports whether the next DepotWork may move depots, all at once. It is read-only.
+// HasOverloadedController reports whether the leader should start a balancing. It is read-only.
 func (s *State) HasOverloadedController() bool {
 	return s.newAssignmentPlan().isOverloaded()
 }
@@ -45,8 +46,9 @@ func (s *State) applyDepotWork(work *wire.DepotWork) {
 		averages[id] = uint32(sum / workSmoothingDivisor)
 	}
 	maps.DeleteFunc(averages, func(_ string, average uint32) bool { return average == 0 })
-	s.depotWork = averages
-
+	if s.depotWork = averages; !s.isReplaying(migrate.BalancingByWorkAtOnce) {
+		return
+	}
 	plan := s.newAssignmentPlan()
 	if !plan.isOverloaded() {
 		return

@@ -34,7 +34,12 @@ func TestDepotsMoveUntilTheWorkIsEven(t *testing.T) {
 			work.ChangeCounts[id] = changeCount
 		}
 		for range 30 {
+			revision := h.state.GetRevision()
 			h.applyEntry(&wire.Entry{DepotWork: work})
+			assert.Equal(t, revision, h.state.GetRevision(), "only the leader's steps move depots")
+			for isOverloaded := h.state.HasOverloadedController(); isOverloaded && h.state.CanBalance(); {
+				h.applyEntry(&wire.Entry{ControllerCommands: []*wire.ControllerCommand{{Action: wire.ControllerCommand_ACTION_BALANCE, MaxMovedChargerCount: 10}}})
+			}
 		}
 	}
 	busy := maps.Clone(a.depots)
