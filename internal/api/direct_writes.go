@@ -143,15 +143,13 @@ func (d *directWriter) StartRequest(request *http.Request, body []byte, response
 	if err != nil {
 		return nil
 	}
-	if input.addCaller(write, caller); write.Priority != wire.Priority_PRIORITY_SAFETY {
-		if estimateWriteCost(write, d.directory.getLatest()) != (writeCost{}) {
-			return nil
-		}
-		if !d.loopBacklog.isAdmitted(write.Priority) {
-			ctx, cancel := context.WithCancel(context.Background())
-			go func() { exchange.respond(nil, d.backlog.refuseAfterDelay(ctx)) }()
-			return cancel
-		}
+	if input.addCaller(write, caller); d.needsPacing(write) {
+		return nil
+	}
+	if write.Priority != wire.Priority_PRIORITY_SAFETY && !d.loopBacklog.isAdmitted(write.Priority) {
+		ctx, cancel := context.WithCancel(context.Background())
+		go func() { exchange.respond(nil, d.backlog.refuseAfterDelay(ctx)) }()
+		return cancel
 	}
 	if cancel, err = d.store.StartWrite(write, exchange.respond); err != nil {
 		go exchange.respond(nil, err)

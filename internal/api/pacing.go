@@ -51,6 +51,8 @@ type pacer struct {
 	// the processors. The runtime then has an idle one with which to notice a safety
 	// write. adminDecoders keeps an admin's safety batch from waiting for other tokens.
 	codecs, adminDecoders *fair.Limiter
+	// bulkDecoders has no share for each token, since the same writes would cost more as single requests.
+	bulkDecoders *fair.Limiter
 	// ruleEncoder gives one processor to all streamed depot statuses, whose tokens take turns.
 	ruleEncoder *fair.Limiter
 
@@ -77,6 +79,7 @@ func newPacer() *pacer {
 	return &pacer{
 		codecs:        fair.NewLimiter(fair.Config{SlotCount: slotCount, Share: 0.1, Burst: time.Second, MaxDelay: pacingTimeout / 2}),
 		adminDecoders: fair.NewLimiter(fair.Config{SlotCount: slotCount}),
+		bulkDecoders:  fair.NewLimiter(fair.Config{SlotCount: max(slotCount/2, 1)}),
 		ruleEncoder:   fair.NewLimiter(fair.Config{SlotCount: 1}),
 		querySlots:    map[queryKey]*semaphore.Weighted{},
 		writeBudgets:  map[string]writeBudget{},
@@ -115,11 +118,20 @@ func (p *pacer) newRequest(request *http.Request, op *operation, caller *wire.To
 		paced.querySlots = p.getQuerySlots(queryKey{caller.Id, op.id})
 	}
 	if hasLargeBody {
-		if paced.decoders = p.codecs; caller.Role == token.RoleAdmin && !isQuery {
-			paced.decoders = p.adminDecoders
-		}
+		paced.decoders = p.selectDecoders(request, op, caller, isQuery)
 	}
 	return paced
+}
+
+func (p *pacer) selectDecoders(request *http.Request, op *operation, caller *wire.Token, isQuery bool) *fair.Limiter {
+	switch {
+	case op.id == bulkOperationID:
+		return p.bulkDecoders
+	// "topology apply" checks each part of a large fleet with a dry run of its PATCH.
+	case caller.Role == token.RoleAdmin && (!isQuery || request.Method == http.MethodPatch):
+		return p.adminDecoders
+	}
+	return p.codecs
 }
 
 func (p *pacer) getQuerySlots(key queryKey) *semaphore.Weighted {

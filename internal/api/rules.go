@@ -24,6 +24,7 @@ func (s *server) registerRuleOperations(r *router) {
 		id: "apply-rule-batch", route: "POST /v1/rules:batch", summary: "Put and delete rules atomically",
 		access: accessWriter, bodyType: reflect.TypeFor[client.RuleBatch](), maxBodyBytes: largeBodyBytes,
 	}, s.applyRuleBatch)
+	s.registerBulkOperation(r)
 	register(r, operation{id: "get-rule", route: "GET /v1/rules/{id}", summary: "Get a rule", isLookup: true}, s.getRule)
 	register(r, operation{id: "list-rules", route: "GET /v1/rules", summary: "List rules in id order"}, s.listRules)
 	register(r, operation{

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"reflect"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -18,6 +19,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/storeclient"
+	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 
 // storeClient is the part of *storeclient.Client that the server uses.
@@ -139,6 +141,8 @@ var configureHuma = sync.OnceFunc(func() {
 
 func newHumaConfig() huma.Config {
 	configureHuma()
+	schemas := huma.NewMapRegistry("#/components/schemas/", huma.DefaultSchemaNamer)
+	schemas.RegisterTypeAlias(reflect.TypeFor[problem](), reflect.TypeFor[client.Problem]())
 	return huma.Config{
 		OpenAPI: &huma.OpenAPI{
 			Info: &huma.Info{
@@ -147,7 +151,7 @@ func newHumaConfig() huma.Config {
 				Description: "Rules, topology and live state of chargers behind shared current limits.",
 			},
 			Components: &huma.Components{
-				Schemas:         huma.NewMapRegistry("#/components/schemas/", huma.DefaultSchemaNamer),
+				Schemas:         schemas,
 				SecuritySchemes: map[string]*huma.SecurityScheme{"bearer": {Type: "http", Scheme: "bearer"}},
 			},
 			Security: []map[string][]string{{"bearer": {}}},

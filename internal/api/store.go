@@ -107,6 +107,11 @@ func (s *server) admitWrite(ctx context.Context, caller *wire.Token, write *wire
 	return s.pacer.admitWrite(ctx, caller, estimateWriteCost(write, s.directory.getLatest()))
 }
 
+// needsPacing reports whether admitWrite may make a write wait for its token's budget.
+func (s *server) needsPacing(write *wire.Write) bool {
+	return write.Priority != wire.Priority_PRIORITY_SAFETY && estimateWriteCost(write, s.directory.getLatest()) != writeCost{}
+}
+
 // applyWrite is writeStore for a handler that responds with only the version.
 func (s *server) applyWrite(ctx context.Context, caller *wire.Token, parameters WriteParameters, write *wire.Write) (*output[client.WriteResult], error) {
 	result, err := s.writeStore(ctx, caller, parameters, write)

@@ -51,6 +51,7 @@ in a workload without faults. The logs and the history of such a run are kept.`,
 	flags.StringVar(&options.newTraceDirectory, "write-trace", "", "write the workload as a trace to this `directory`")
 	flags.StringVar(&options.newTopologyDirectory, "write-topology", "", "write only topology.json to this `directory`, and exit")
 	flags.BoolVar(&options.isRunSkipped, "no-run", false, "exit after --write-trace")
+	flags.BoolVar(&options.run.WritesInBulk, "bulk", false, "send routine writes in bulk requests, through the Go client's BulkWriter")
 	flags.IntVar(&options.run.ConnectionCount, "connections", 0, "`count` of connections for routine writes (default: by rate and fleet)")
 	flags.IntVar(&options.cluster.ServerCPUCount, "server-cpus", 0, "pin all servers together to this `count` of CPUs, and the simulators and the generator to the others")
 	flags.BoolVar(&options.isVerificationSkipped, "no-verify", false, "leave the figures to a later \"bench report\"")

@@ -82,6 +82,8 @@ type request struct {
 	isStream bool
 	// isEditable is set if the caller may write the response back, so that no field of it may be dropped.
 	isEditable bool
+	// unresolvedErr is the error of a write attempt that may have been applied. A call guards it with its mutex.
+	unresolvedErr error
 }
 
 func (r *request) isWrite() bool {

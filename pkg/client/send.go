@@ -49,8 +49,8 @@ type call struct {
 	encodedBody []byte
 
 	mutex sync.Mutex
-	// unresolvedErr is the error of a write attempt that may have been applied.
-	unresolvedErr error
+	// successCount counts the 2xx responses of all nodes.
+	successCount atomic.Int32
 }
 
 // nodeResult is the end of the attempts on one node.
@@ -84,14 +84,19 @@ func (c *Client) send(ctx context.Context, r request) (*http.Response, error) {
 	if r.correctCallTime(err) {
 		response, err = call.run(ctx)
 	}
+	return response, addUnknownOutcome(err, call.unresolvedErr)
+}
+
+// addUnknownOutcome returns the error of a call whose last attempt has ended with err.
+func addUnknownOutcome(err, unresolvedErr error) error {
 	switch {
-	case err == nil || call.unresolvedErr == nil || isRefusalByStore(err):
-		return response, err
+	case err == nil || unresolvedErr == nil || isRefusalByStore(err):
+		return err
 	case isRetryable(err):
 		// A later "not saved" does not resolve an earlier unknown outcome.
-		return nil, fmt.Errorf("%w: %w", ErrOutcomeUnknown, call.unresolvedErr)
+		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, unresolvedErr)
 	default:
-		return nil, fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
 	}
 }
 
@@ -240,6 +245,7 @@ func (c *call) sendToNode(ctx context.Context, nodeIndex int, onFailure func()) 
 		var trace transmissionTrace
 		response, err := c.sendOnce(httptrace.WithClientTrace(ctx, trace.newHooks()), c.client.getURL(nodeIndex))
 		if err == nil {
+			c.successCount.Add(1)
 			return response, nil
 		}
 		if c.isWrite() && trace.mayHaveApplied(err) {

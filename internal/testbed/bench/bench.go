@@ -33,6 +33,8 @@ type Config struct {
 	ShardIndex, ShardCount, ConnectionCount int
 	// FailsOverQuickly is as in load.Config. The Outage workload implies it.
 	FailsOverQuickly bool
+	// WritesInBulk is as in load.Config.
+	WritesInBulk bool
 	// StartTime, unless it is zero, is when the measured interval starts.
 	StartTime time.Time
 }
@@ -160,7 +162,7 @@ func WithGenerator(ctx context.Context, config Config, target load.Target, run f
 	generator, err := load.NewGenerator(load.Config{
 		Target: target, Workload: config.Workload, History: writer, Progress: config.Progress,
 		ShardIndex: config.ShardIndex, ShardCount: max(config.ShardCount, 1), ConnectionCount: config.ConnectionCount,
-		FailsOverQuickly: config.FailsOverQuickly || config.Workload.Name == workload.Outage,
+		FailsOverQuickly: config.FailsOverQuickly || config.Workload.Name == workload.Outage, WritesInBulk: config.WritesInBulk,
 	})
 	if err != nil {
 		return err

@@ -20,6 +20,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/socket"
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
+	"github.com/veltra-depots/ampgrant/internal/testbed/workload"
 )
 
 const (
@@ -52,6 +53,8 @@ type Request struct {
 	// For a rule write: its tier, and the number of rules that it changes.
 	tier        rules.Tier
 	changeCount int
+	// event is set for the bulk pool.
+	event *workload.Event
 	// firstAttemptTimeout, if not 0, doubles with each attempt up to attemptTimeout.
 	firstAttemptTimeout time.Duration
 }

@@ -60,6 +60,8 @@ type Config struct {
 	// FailsOverQuickly moves the workload's writes away from an api node that stops
 	// answering, or that is slow with them because it cannot reach the store.
 	FailsOverQuickly bool
+	// WritesInBulk sends the routine writes of single rules through client.BulkWriter.
+	WritesInBulk bool
 }
 
 // Generator drives one run: Prepare, then Run, then ReadBackRules.

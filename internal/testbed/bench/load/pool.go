@@ -26,27 +26,33 @@ type pool struct {
 	handleReply func(*Request, *Reply)
 }
 
+func newPool(handleStart func(*Request), handleReply func(*Request, *Reply)) *pool {
+	return &pool{queue: make(chan *Request, maxQueuedRequests), handleStart: handleStart, handleReply: handleReply}
+}
+
 func openPool(ctx context.Context, endpoints []endpoint, connectionCount int, handleStart func(*Request), handleReply func(*Request, *Reply)) *pool {
-	p := &pool{queue: make(chan *Request, maxQueuedRequests), handleStart: handleStart, handleReply: handleReply}
+	p := newPool(handleStart, handleReply)
 	for index := range connectionCount {
 		connection := &connection{endpoints: endpoints, endpointIndex: index}
 		// A server closes a new connection that stays silent. After a failure,
 		// the first timed request dials again and reports the error.
 		connection.send(ctx, &Request{Method: http.MethodGet, Path: "/healthz"})
-		p.workers.Go(func() { p.runWorker(ctx, connection) })
+		p.workers.Go(func() {
+			defer connection.close()
+			p.runWorker(ctx, connection.send)
+		})
 	}
 	return p
 }
 
-func (p *pool) runWorker(ctx context.Context, connection *connection) {
-	defer connection.close()
+func (p *pool) runWorker(ctx context.Context, send func(context.Context, *Request) Reply) {
 	for request := range p.queue {
 		reply := Reply{Err: errNotSent}
 		if ctx.Err() == nil && time.Now().Before(cmp.Or(request.sendDeadline, request.Deadline)) {
 			if p.handleStart != nil {
 				p.handleStart(request)
 			}
-			reply = connection.send(ctx, request)
+			reply = send(ctx, request)
 		}
 		p.handleReply(request, &reply)
 	}

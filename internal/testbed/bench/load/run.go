@@ -38,7 +38,7 @@ type action struct {
 type Sender struct {
 	generator               *Generator
 	safetyPool, routinePool *pool
-	floodPool               *pool
+	floodPool, bulkPool     *pool
 	floodCount              int
 	simulatorPools          []*pool
 	healthChecks            sync.WaitGroup
@@ -55,6 +55,9 @@ func (g *Generator) Connect(ctx context.Context) *Sender {
 	if len(g.apiEndpoints) > 0 {
 		sender.safetyPool = openPool(ctx, g.apiEndpoints, (g.config.ConnectionCount+3)/4, g.recordWriteStart, sender.handleWriteReply)
 		sender.routinePool = openPool(ctx, g.apiEndpoints, g.config.ConnectionCount, g.recordWriteStart, sender.handleWriteReply)
+	}
+	if len(g.apiEndpoints) > 0 && g.config.WritesInBulk {
+		sender.bulkPool = g.openBulkPool(ctx, sender.handleWriteReply)
 	}
 	if len(g.floodTokens) > 0 {
 		sender.floodPool = openPool(ctx, g.apiEndpoints, floodConnectionCount, g.recordWriteStart, sender.handleFloodReply)
@@ -178,6 +181,8 @@ func (s *Sender) newAction(event *workload.Event) (action, bool) {
 		}
 		if next.request.tier == rules.TierSafety {
 			next.pool = s.safetyPool
+		} else if s.bulkPool != nil && event.Batch == nil && !event.WaitsForEnforcement {
+			next.pool, next.request.event = s.bulkPool, event
 		}
 	}
 	return next, true
@@ -212,7 +217,7 @@ func (s *Sender) handleWriteReply(request *Request, reply *Reply) {
 }
 
 func (s *Sender) close() {
-	for _, pool := range append(s.simulatorPools, s.safetyPool, s.routinePool, s.floodPool) {
+	for _, pool := range append(s.simulatorPools, s.safetyPool, s.routinePool, s.floodPool, s.bulkPool) {
 		if pool != nil {
 			pool.close()
 		}
