@@ -31,16 +31,26 @@ func (c *Controller) runMonitor(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
-		now, hasAnyAnswered := c.readClock(), false
-		for _, r := range c.listRelays() {
+		now, relays, hasAnyAnswered, unreadCount := c.readClock(), c.listRelays(), false, 0
+		for _, r := range relays {
 			if checkCount%(paths.PingPeriod/paths.CheckPeriod) == 0 {
 				r.outbox.sendPing()
 			}
 			// A relay that is busy with one message cannot read the next.
 			applyingSince := time.Duration(r.applyingSince.Load())
 			hasAnswered := r.hasAnswered.Swap(false) || applyingSince != 0 && now-applyingSince > paths.CheckPeriod
+			// Nor is a gateway to blame while its messages wait here. Going around it would add to the load that has caused that.
+			if !hasAnswered && !r.isSilent.Load() && r.detector.GetSilence() >= 2*paths.PingPeriod && r.outbox.sender.HasUnreadInput() {
+				r.detector.SkipCheck(now)
+				unreadCount++
+				continue
+			}
 			hasAnyAnswered = hasAnyAnswered || hasAnswered
 			r.checkSilence(now, hasAnswered)
+		}
+		if !hasAnyAnswered && 2*unreadCount > len(relays) {
+			isolation.detector.SkipCheck(now)
+			continue
 		}
 		c.session.setIsolated(isolation.check(now, hasAnyAnswered, c.session.getStreamNumber()))
 	}

@@ -1,6 +1,10 @@
 package stream
 
-import "time"
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 // Backlog is what the network has yet to take of a distant connection, after compression.
 type Backlog struct {
@@ -29,4 +33,14 @@ func (s *Sender[T]) MeasureBacklog() (backlog Backlog, isDistant bool) {
 		UnsentBytes:    int(info.Notsent_bytes) + int(socket.unsentBytes.Load()),
 		BytesPerSecond: float64(info.Snd_cwnd) * float64(info.Snd_mss) / roundTrip.Seconds(),
 	}, true
+}
+
+// HasUnreadInput reports whether the kernel holds bytes from the stream's peer that its receiver has yet to read.
+func (s *Sender[T]) HasUnreadInput() bool {
+	unreadBytes := 0
+	if s.connection != nil {
+		// The receiver reports a closed socket.
+		_ = s.connection.socket.raw.Control(func(descriptor uintptr) { unreadBytes, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCINQ) })
+	}
+	return unreadBytes > 0
 }

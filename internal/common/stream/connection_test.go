@@ -183,3 +183,14 @@ func TestBacklogCountsWhatTheKernelAndTheSocketHold(t *testing.T) {
 	_, isDistant = sender.MeasureBacklog()
 	assert.False(t, isDistant)
 }
+
+func TestInputIsUnreadUntilTheReceiverTakesIt(t *testing.T) {
+	local, peer := connectToPeer(t)
+	sender := &Sender[encodedMessage]{connection: local}
+	require.False(t, sender.HasUnreadInput())
+	_, err := peer.Write([]byte{byte(frameMessage), 0, 0, 0, 1, 'x'})
+	require.NoError(t, err)
+	require.Eventually(t, sender.HasUnreadInput, time.Minute, time.Millisecond)
+	require.NoError(t, local.receiveMessage(&encodedMessage{}))
+	require.False(t, sender.HasUnreadInput())
+}

@@ -38,7 +38,7 @@ func (l *Layout) SumBaseLoad(getReading func(circuit int) (amps []int32, isValid
 func (l *Layout) orderChildrenFirst() []int {
 	order, depths := make([]int, len(l.Circuits)), make([]int, len(l.Circuits))
 	for circuit := range l.Circuits {
-		order[circuit], depths[circuit] = circuit, len(l.findAncestors(l.Circuits[circuit].ID))
+		order[circuit], depths[circuit] = circuit, len(l.findAncestors(circuit))
 	}
 	slices.SortStableFunc(order, func(a, b int) int { return depths[b] - depths[a] })
 	return order

@@ -133,8 +133,13 @@ func New(depot *wire.Depot, draining []*wire.DrainingCharger) *Layout {
 	l.childrenFirst = l.orderChildrenFirst()
 	l.MaxBaseLoad = l.SumBaseLoad(func(int) ([]int32, bool) { return nil, false })
 	l.OfflineLimits = l.listOfflineLimits(depot)
+	paths := make([][]int, len(l.Circuits))
 	for _, charger := range depot.Chargers {
-		l.addCharger(charger, l.findAncestors(charger.Circuit), false)
+		circuit := l.circuitIndexes[charger.Circuit]
+		if paths[circuit] == nil {
+			paths[circuit] = l.findAncestors(circuit)
+		}
+		l.addCharger(charger, paths[circuit], false)
 	}
 	for _, charger := range draining {
 		l.addCharger(charger.Charger, l.findRemainingCircuits(charger.CircuitIds), true)
@@ -166,9 +171,9 @@ func countCountersPerCircuit(depot *wire.Depot, draining []*wire.DrainingCharger
 	return topology.PhaseCount
 }
 
-func (l *Layout) findAncestors(circuitID string) []int {
+func (l *Layout) findAncestors(circuit int) []int {
 	var path []int
-	for index := l.circuitIndexes[circuitID]; index != NoCircuit; index = l.Circuits[index].parent {
+	for index := circuit; index != NoCircuit; index = l.Circuits[index].parent {
 		path = append(path, index)
 	}
 	return path

@@ -140,3 +140,11 @@ func TestFlappingPeerGetsALongerTimeoutAndRecoversLater(t *testing.T) {
 	require.Equal(t, GatewayTimeout, h.waitUntil(true, CheckPeriod))
 	require.Equal(t, minRecoveryTime, h.waitUntil(false, CheckPeriod))
 }
+
+func TestSkippedChecksNeitherAddToASilenceNorEndIt(t *testing.T) {
+	detector := NewSilenceDetector(GatewayTimeout, 0)
+	detector.Check(CheckPeriod, false)
+	detector.SkipCheck(time.Second)
+	detector.Check(time.Second+CheckPeriod/2, false)
+	require.Equal(t, CheckPeriod*3/2, detector.GetSilence())
+}

@@ -68,6 +68,11 @@ func (d *SilenceDetector) Check(now time.Duration, hasAnswered bool) (isSilent b
 	return true
 }
 
+// SkipCheck replaces Check while an answer may be waiting to be read. The time since the previous call does not count.
+func (d *SilenceDetector) SkipCheck(now time.Duration) {
+	d.checkedAt = now
+}
+
 // GetSilence returns for how long the peer has not answered.
 func (d *SilenceDetector) GetSilence() time.Duration {
 	return d.silence

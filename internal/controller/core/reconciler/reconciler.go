@@ -93,11 +93,13 @@ type Reconciler struct {
 	// scanAt is when the chargers' timers are next checked.
 	scanAt   unit.Instant
 	probedAt unit.Instant
-	history  report.History
-	charging chargingState
-	energy   accounting.Collector
-	capWatch capWatch
-	site     siteState
+	// wasCongested is valid while isCongestionKnown is set.
+	isCongestionKnown, wasCongested bool
+	history                         report.History
+	charging                        chargingState
+	energy                          accounting.Collector
+	capWatch                        capWatch
+	site                            siteState
 	// depot is the result of getDepot, kept here so that no Step allocates one.
 	depot report.Depot
 	layoutState
@@ -158,7 +160,7 @@ func New(config Config, now unit.Instant, update *wire.DepotUpdate, wide *policy
 	r.clock, r.meters.staleHoldEnd = storeclock.New(update.Clock), unit.DistantPast
 	r.history.Interrupt(wire.CapGap_CAUSE_NO_OWNER)
 	r.shared = delivery.Depot{
-		Config: config.Delivery, Clock: r.clock, Revision: unit.Revision(update.Revision), NeedsConfirmation: true,
+		Config: config.Delivery, Clock: r.clock, Revision: unit.Revision(update.Revision), NeedsConfirmation: true, IsCongested: r.isCongested,
 		Random: rand.NewPCG(update.Epoch, uint64(crc32.ChecksumIEEE([]byte(update.DepotId)))),
 	}
 	r.scanAt = now.Add(r.shared.GetJitter(scanPeriod))

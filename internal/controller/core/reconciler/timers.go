@@ -1,7 +1,6 @@
 package reconciler
 
 import (
-	"sync"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
@@ -20,7 +19,7 @@ const (
 // scanTimers advances the state machines whose deadlines have passed.
 func (r *Reconciler) scanTimers(now unit.Instant) {
 	r.scanAt = now.Add(scanPeriod)
-	r.shared.IsCongested = sync.OnceValue(r.isCongested)
+	r.isCongestionKnown = false
 	for index, deadline := range r.deadlines {
 		if deadline > r.scanAt {
 			continue
@@ -70,7 +69,15 @@ func (r *Reconciler) ReleaseFirstRenewals(now unit.Instant, spread time.Duration
 	})
 }
 
+// isCongested counts at most once from one scan to the next.
 func (r *Reconciler) isCongested() bool {
+	if !r.isCongestionKnown {
+		r.isCongestionKnown, r.wasCongested = true, r.measureCongestion()
+	}
+	return r.wasCongested
+}
+
+func (r *Reconciler) measureCongestion() (isCongested bool) {
 	awaitingCount := 0
 	for index := range r.chargers {
 		if progress := r.chargers[index].progress; progress.IsAwaiting() && (progress.IsConnected || progress.GetState() != delivery.Silent) {
