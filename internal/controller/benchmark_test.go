@@ -287,3 +287,27 @@ func BenchmarkSecondOfPeak(b *testing.B) {
 	runtime.ReadMemStats(&memory)
 	b.ReportMetric(float64(memory.HeapAlloc)/chargerCount, "live-B/charger")
 }
+
+// BenchmarkDepotWithAMillionRules is the time for which that depot's own cuts wait in its takeover.
+func BenchmarkDepotWithAMillionRules(b *testing.B) {
+	update, rules := newAssignment("north", 1), &wire.DepotUpdate{}
+	for index := range 300 {
+		update.Assignment.Depot.Chargers = append(update.Assignment.Depot.Chargers, &wire.Charger{Id: fmt.Sprint("charger-", index), Circuit: "main", MinAmps: 6, MaxAmps: 32, PhaseMask: 7})
+		update.Assignment.Records = append(update.Assignment.Records, &wire.ChargerRecord{})
+		for number := range 3200 {
+			rules.PutRules = append(rules.PutRules, &wire.Rule{
+				Id: fmt.Sprint("r", 300*number+index), Version: 1, Tier: "operator", Scope: &wire.Scope{Charger: fmt.Sprint("charger-", index)}, MaxAmps: new(int32(16)), StartUnixMicros: new(int64(1)),
+			})
+		}
+	}
+	update.EncodedRules, _ = rules.MarshalVT()
+	data, err := update.MarshalVT()
+	require.NoError(b, err)
+	for b.Loop() {
+		c := newController(Config{Node: nodetest.New(b, pkitest.New(b), pki.RoleController, "controller-1"), Reconciler: reconciler.DefaultConfig}, nil)
+		c.applyUpdate(newSessionUpdate(&wire.DepotUpdate{DepotId: "north", Epoch: 1, Revision: 1, DeferredNumber: 1}), 0)
+		c.applyConfirmation(c.readInstant(), &wire.ClockReading{UnixMicros: time.Now().UnixMicro()}, 0)
+		require.NoError(b, c.session.largeUpdates.addParts([]*wire.DeferredPart{{Number: 1, Data: data}}))
+		c.eventWorkers.Wait()
+	}
+}
