@@ -125,18 +125,15 @@ func Run(ctx context.Context, config Config) error {
 	if g.standby, err = listenForStandby(g, config.Listener, config.FailureDomain); err != nil {
 		return err
 	}
+	defer g.standby.socket.Close()
 
 	ctx, stopAccepting := context.WithCancel(ctx)
 	relayCtx, stopRelaying := context.WithCancel(context.WithoutCancel(ctx))
 	var workers sync.WaitGroup
-	var readErr, standbyErr error
+	var readErr error
 	workers.Go(func() {
 		defer stopAccepting()
 		readErr = g.runReader(relayCtx)
-	})
-	workers.Go(func() {
-		defer stopAccepting()
-		standbyErr = g.standby.run(relayCtx)
 	})
 	workers.Go(func() { g.runTicker(relayCtx) })
 	workers.Go(func() { g.runLinks(relayCtx) })
@@ -170,7 +167,7 @@ func Run(ctx context.Context, config Config) error {
 	stopRelaying()
 	workers.Wait()
 	g.logger.Info("gateway drained")
-	return errors.Join(readErr, standbyErr, err)
+	return errors.Join(readErr, err)
 }
 
 func newGateway(config Config, connectionLimit int64) (*gateway, error) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/batching"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/routing"
+	"github.com/veltra-depots/ampgrant/internal/gateway/polled"
 	"github.com/veltra-depots/ampgrant/internal/gateway/wsconn"
 	"github.com/veltra-depots/ampgrant/pkg/frame"
 )
@@ -50,6 +51,8 @@ func (g *gateway) runReader(ctx context.Context) error {
 				r.readSocket(c)
 			case *wsconn.Conn:
 				c.HandleReadable(ocppBuffer)
+			case *polled.DatagramSocket:
+				isFull = g.standby.readDatagrams() || isFull
 			}
 		}
 		g.isReaderActive.Store(false)
@@ -83,6 +86,9 @@ func (r *reader) handleBatch(sendsOutput bool) {
 			r.gateway.router.Close(c.id, routing.ReasonMalformedFrame, err.Error())
 		}
 		c.partialFrame = append([]byte(nil), rest...)
+	}
+	if r.writer != nil {
+		r.gateway.standby.handleFramesLocked()
 	}
 	if sendsOutput {
 		r.writer.unlockAndSend()

@@ -1,24 +1,20 @@
 package gateway
 
 import (
-	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
-	"net/netip"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
-	"golang.org/x/net/ipv4"
-	"golang.org/x/net/ipv6"
-	"golang.org/x/sys/unix"
-
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/routing"
+	"github.com/veltra-depots/ampgrant/internal/gateway/polled"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 	"github.com/veltra-depots/ampgrant/pkg/frame"
 	"github.com/veltra-depots/ampgrant/pkg/standby"
@@ -36,12 +32,15 @@ const (
 
 // standbyServer serves the standby sessions of chargers whose connections are at other gateways.
 type standbyServer struct {
-	gateway *gateway
-	socket  *net.UDPConn
-	// batches wraps socket. ReadBatch and WriteBatch do not depend on the address family.
-	batches       *ipv6.PacketConn
+	gateway       *gateway
+	socket        *polled.DatagramSocket
 	failureDomain uint64
-	decoder       frame.UplinkDecoder
+
+	// The fields up to mutex belong to the reader.
+	decoder frame.UplinkDecoder
+	// buffer has room for one batch of datagrams, and backs the payloads of frames.
+	buffer []byte
+	frames []standbyFrame
 	// unproven has each device's accepted request until a Status follows it, so that
 	// repeated requests cost bounded memory and displace no session.
 	unproven map[pki.KeyID]*standbySession
@@ -58,12 +57,8 @@ type standbySession struct {
 	peer   pki.Peer
 	keys   *standby.Session
 
-	// The connection's mutex guards the fields below. They follow the latest valid
-	// datagram, because a NAT may change the charger's address.
-	address netip.AddrPort
-	// localAddress is the control message that names the address to which the charger
-	// sends. A NAT would drop an answer from another address of this machine.
-	localAddress []byte
+	// route is that of the latest valid datagram, because a NAT may change the charger's address. The connection's mutex guards it.
+	route polled.Route
 }
 
 // listenForStandby opens the UDP port that has the number of the listener's TCP port.
@@ -80,18 +75,16 @@ func listenForStandby(g *gateway, listener net.Listener, failureDomain string) (
 	if err != nil {
 		return nil, fmt.Errorf("--listen also needs its UDP port, for standby sessions: %w", err)
 	}
-	err = errors.Join(udp.SetReadBuffer(standbyBufferBytes), udp.SetWriteBuffer(standbyBufferBytes))
-	if local := udp.LocalAddr().(*net.UDPAddr).IP; local.IsUnspecified() && local.To4() != nil {
-		err = errors.Join(err, ipv4.NewPacketConn(udp).SetControlMessage(ipv4.FlagDst, true))
-	} else if local.IsUnspecified() {
-		err = errors.Join(err, ipv6.NewPacketConn(udp).SetControlMessage(ipv6.FlagDst, true))
-	}
-	if err != nil {
+	if err := errors.Join(udp.SetReadBuffer(standbyBufferBytes), udp.SetWriteBuffer(standbyBufferBytes)); err != nil {
 		return nil, errors.Join(err, udp.Close())
+	}
+	datagrams, err := g.sockets.AddDatagramSocket(udp)
+	if err != nil {
+		return nil, err
 	}
 	domainHash := sha256.Sum256([]byte(failureDomain))
 	return &standbyServer{
-		gateway: g, socket: udp, batches: ipv6.NewPacketConn(udp), failureDomain: binary.BigEndian.Uint64(domainHash[:]),
+		gateway: g, socket: datagrams, failureDomain: binary.BigEndian.Uint64(domainHash[:]), buffer: make([]byte, datagramBatchSize*standby.MaxDatagramBytes),
 		unproven: map[pki.KeyID]*standbySession{}, sessions: map[standby.ID]*standbySession{},
 	}, nil
 }
@@ -101,32 +94,19 @@ func (s *standbyServer) newWelcome(secret []byte, peer pki.Peer) (*chargerpb.Wel
 	return &chargerpb.Welcome{FailureDomain: s.failureDomain, Ticket: ticket, TicketKey: ticketKey}, err
 }
 
-// run reads datagrams until ctx ends, and then returns nil.
-func (s *standbyServer) run(ctx context.Context) error {
-	defer context.AfterFunc(ctx, func() { s.socket.Close() })()
-	messages := make([]ipv6.Message, datagramBatchSize)
-	for index := range messages {
-		messages[index] = ipv6.Message{Buffers: [][]byte{make([]byte, standby.MaxDatagramBytes)}, OOB: ipv6.NewControlMessage(ipv6.FlagDst)}
-	}
-	var frames []standbyFrame
-	w := s.gateway.newWriter()
-	for {
-		messageCount, err := s.batches.ReadBatch(messages, 0)
-		if errors.Is(err, net.ErrClosed) {
-			return nil
-		} else if err != nil {
-			return fmt.Errorf("read standby datagrams: %w", err)
+// readDatagrams reads one batch for handleFramesLocked, and reports whether more may be waiting.
+func (s *standbyServer) readDatagrams() (isFull bool) {
+	for buffer := range slices.Chunk(s.buffer, standby.MaxDatagramBytes) {
+		var route polled.Route
+		datagram := s.socket.Receive(buffer, &route)
+		if datagram == nil {
+			return false
 		}
-		for index := range messageCount {
-			frames = s.openDatagram(&messages[index], frames)
-		}
-		s.handleFrames(frames, w)
-		clear(frames)
-		frames = frames[:0]
-		if messageCount < datagramBatchSize {
-			time.Sleep(minReadInterval)
+		if s.openDatagram(datagram, route) != nil {
+			s.gateway.metrics.ignoredDatagrams.Inc()
 		}
 	}
+	return true
 }
 
 type standbyFrame struct {
@@ -134,35 +114,29 @@ type standbyFrame struct {
 	payload []byte
 }
 
-// openDatagram answers a request, and appends the frame in a valid data datagram to frames.
-func (s *standbyServer) openDatagram(message *ipv6.Message, frames []standbyFrame) []standbyFrame {
-	datagram := message.Buffers[0][:message.N]
+// openDatagram answers a request, and adds the frame in a valid data datagram to frames.
+func (s *standbyServer) openDatagram(datagram []byte, route polled.Route) error {
 	kind, id := standby.ParseHeader(datagram)
 	s.mutex.Lock()
 	session := s.sessions[id]
 	s.mutex.Unlock()
-	err := standby.ErrInvalid
-	switch {
-	case kind == standby.KindRequest && session == nil:
-		err = s.acceptRequest(message)
-	case kind == standby.KindData && session != nil:
-		var payload []byte
-		if payload, err = session.keys.Open(datagram); err == nil {
-			session.mutex.Lock()
-			session.address = message.Addr.(*net.UDPAddr).AddrPort()
-			session.localAddress = append(session.localAddress[:0], message.OOB[:message.NN]...)
-			session.mutex.Unlock()
-			frames = append(frames, standbyFrame{session, payload})
-		}
+	if kind == standby.KindRequest && session == nil {
+		return s.acceptRequest(datagram, route)
+	} else if kind != standby.KindData || session == nil {
+		return standby.ErrInvalid
 	}
-	if err != nil {
-		s.gateway.metrics.ignoredDatagrams.Inc()
+	payload, err := session.keys.Open(datagram)
+	if err == nil {
+		session.mutex.Lock()
+		session.route = route
+		session.mutex.Unlock()
+		s.frames = append(s.frames, standbyFrame{session, payload})
 	}
-	return frames
+	return err
 }
 
-func (s *standbyServer) acceptRequest(message *ipv6.Message) error {
-	request, credentials := message.Buffers[0][:message.N], s.gateway.node.Credentials
+func (s *standbyServer) acceptRequest(request []byte, route polled.Route) error {
+	credentials := s.gateway.node.Credentials
 	ticket, now, epoch := standby.GetTicket(request), time.Now(), s.gateway.getTrustEpoch()
 	peer, ticketKey, err := openStandbyTicket(s.gateway.ticketSalt.Load().selectStandbySecret(credentials, ticket, now), ticket, now)
 	if err != nil {
@@ -185,25 +159,12 @@ func (s *standbyServer) acceptRequest(message *ipv6.Message) error {
 	s.mutex.Lock()
 	s.sessions[session.keys.GetID()] = session
 	s.mutex.Unlock()
-	return s.sendDatagram(answer, message.OOB[:message.NN], message.Addr.(*net.UDPAddr).AddrPort())
+	return s.socket.Send(answer, route)
 }
 
-// sendDatagram drops the datagram if the send buffer is full, and its frame is resent like any
-// that is lost. All sessions share the buffer, and a datagram stays in it while ARP has no answer.
-func (s *standbyServer) sendDatagram(datagram, localAddress []byte, address netip.AddrPort) error {
-	message := ipv6.Message{Buffers: [][]byte{datagram}, OOB: localAddress, Addr: net.UDPAddrFromAddrPort(address)}
-	_, err := s.batches.WriteBatch([]ipv6.Message{message}, unix.MSG_DONTWAIT)
-	if errors.Is(err, unix.EAGAIN) {
-		return nil
-	}
-	return err
-}
-
-func (s *standbyServer) handleFrames(frames []standbyFrame, w *writer) {
+func (s *standbyServer) handleFramesLocked() {
 	g := s.gateway
-	g.mutex.Lock()
-	defer w.unlockAndSend()
-	for _, received := range frames {
+	for _, received := range s.frames {
 		session, deviceID := received.session, pki.KeyID(received.session.peer.DeviceID)
 		uplink, err := s.decoder.Decode(received.payload)
 		if err != nil {
@@ -217,6 +178,8 @@ func (s *standbyServer) handleFrames(frames []standbyFrame, w *writer) {
 		}
 		g.router.HandleFrame(session.id, uplink)
 	}
+	clear(s.frames)
+	s.frames = s.frames[:0]
 }
 
 func (c *standbySession) writeFrame(downlink *chargerpb.Downlink, buffer []byte) error {
@@ -226,7 +189,7 @@ func (c *standbySession) writeFrame(downlink *chargerpb.Downlink, buffer []byte)
 	}
 	datagram, err := c.keys.Seal(buffer, downlink)
 	if err == nil {
-		err = c.server.sendDatagram(datagram, c.localAddress, c.address)
+		err = c.server.socket.Send(datagram, c.route)
 	}
 	return err
 }

@@ -41,10 +41,13 @@ func (s *Polled) Detach(tcpConnection *net.TCPConn) (err error) {
 	return err
 }
 
-// Detach closes tcpConnection, and returns a duplicate of its descriptor that the runtime does not watch, or -1.
-func Detach(tcpConnection *net.TCPConn) (duplicate int, err error) {
-	defer tcpConnection.Close()
-	raw, err := tcpConnection.SyscallConn()
+// Detach closes connection, and returns a duplicate of its descriptor that the runtime does not watch, or -1.
+func Detach(connection interface {
+	syscall.Conn
+	io.Closer
+}) (duplicate int, err error) {
+	defer connection.Close()
+	raw, err := connection.SyscallConn()
 	if err != nil {
 		return -1, err
 	}

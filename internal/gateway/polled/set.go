@@ -1,4 +1,4 @@
-// Package polled serves many TLS sockets from one goroutine. An idle socket has no goroutine and no buffer,
+// Package polled serves many sockets from one goroutine. An idle socket has no goroutine and no buffer,
 // and no call waits for a peer.
 package polled
 
@@ -18,7 +18,12 @@ type Set struct {
 
 	// mutex is never held while that of a Socket is taken.
 	mutex               sync.Mutex
-	socketsByDescriptor []*Socket
+	membersByDescriptor []member
+}
+
+type member interface {
+	// handleEvent returns nil unless the owner is to read.
+	handleEvent() (owner any)
 }
 
 // NewSet returns an empty Set. The caller closes it.
@@ -50,29 +55,29 @@ func (s *Set) Add(config Config) (*Socket, error) {
 		return nil, err
 	}
 	added := &Socket{set: s, descriptor: descriptor, layer: config.Layer, maxUnsentBytes: config.MaxUnsentBytes, handleClose: config.HandleClose}
-	s.setSocket(descriptor, added)
+	s.setMember(descriptor, added)
 	return added, nil
 }
 
-func (s *Set) setSocket(descriptor int, value *Socket) {
+func (s *Set) setMember(descriptor int, value member) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if missingCount := descriptor + 1 - len(s.socketsByDescriptor); missingCount > 0 {
-		s.socketsByDescriptor = slices.Grow(s.socketsByDescriptor, missingCount)[:descriptor+1]
+	if missingCount := descriptor + 1 - len(s.membersByDescriptor); missingCount > 0 {
+		s.membersByDescriptor = slices.Grow(s.membersByDescriptor, missingCount)[:descriptor+1]
 	}
-	s.socketsByDescriptor[descriptor] = value
+	s.membersByDescriptor[descriptor] = value
 }
 
 // Run sends unsent data, and calls handle with the owners of the sockets that may be readable. isFull
 // is set if further sockets may be ready. It returns nil when ctx ends.
 func (s *Set) Run(ctx context.Context, handle func(owners []any, isFull bool)) error {
-	var ready []*Socket
+	var ready []member
 	var owners []any
 	return s.poller.Run(ctx, func(descriptors []int) {
 		s.mutex.Lock()
 		for _, descriptor := range descriptors {
 			// If the descriptor was closed and reused, the read finds nothing.
-			if found := s.socketsByDescriptor[descriptor]; found != nil {
+			if found := s.membersByDescriptor[descriptor]; found != nil {
 				ready = append(ready, found)
 			}
 		}

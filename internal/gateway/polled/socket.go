@@ -174,7 +174,7 @@ func (s *Socket) Close() {
 	s.descriptor, s.owner, s.unsent, s.err = -1, nil, nil, net.ErrClosed
 	s.mutex.Unlock()
 	if descriptor >= 0 {
-		s.set.setSocket(descriptor, nil)
+		s.set.setMember(descriptor, nil)
 		_ = unix.Close(descriptor) // The descriptor is released even after an error.
 		s.handleClose()
 	}
