@@ -81,6 +81,7 @@ type gateway struct {
 	// ocppServer is nil without Config.OCPP.
 	ocppServer *ocppserver.Server
 	admission  *admission
+	backlog    backlogMonitor
 	// isIsolated is a copy of the router's.
 	isIsolated atomic.Bool
 	// isReaderActive is set while the reader has yet to lock mutex for its batch, after which it sees to the uplinks.
@@ -135,6 +136,7 @@ func Run(ctx context.Context, config Config) error {
 		defer stopAccepting()
 		readErr = g.runReader(relayCtx)
 	})
+	workers.Go(func() { g.standby.serveRequests(relayCtx) })
 	workers.Go(func() { g.runTicker(relayCtx) })
 	workers.Go(func() { g.runLinks(relayCtx) })
 	workers.Go(func() { g.runTicketRenewal(relayCtx) })
@@ -213,7 +215,8 @@ func (g *gateway) unlockAndSignal() {
 }
 
 func (g *gateway) unlockAndWakeWriter() {
-	if g.router.GetQueuedFrameCount() > 0 {
+	hasFrames := g.router.GetQueuedFrameCount() > 0
+	if g.backlog.writes.report(hasFrames); hasFrames {
 		wait.Notify(g.frameSignal)
 	}
 	g.mutex.Unlock()
@@ -225,7 +228,8 @@ func (g *gateway) runTicker(ctx context.Context) {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	w := g.newWriter()
-	for start := time.Now(); ; {
+	start, now := time.Now(), time.Duration(0)
+	for {
 		select {
 		case <-ctx.Done():
 			return
@@ -237,9 +241,16 @@ func (g *gateway) runTicker(ctx context.Context) {
 			isDirectoryFresh := g.directory.IsDirectoryFresh()
 			g.mutex.Lock()
 			g.router.SetLiveControllers(g.directory.ListLiveControllers())
-			g.router.Tick(time.Since(start), isDirectoryFresh)
+			previous := now
+			now = time.Since(start)
+			backlog := g.backlog.takeBacklog(now - previous)
+			if backlog != pacing.NoBacklog {
+				g.metrics.backlogSeconds.Add((now - previous).Seconds())
+			}
+			g.router.SetBacklogged(backlog != pacing.NoBacklog)
+			g.router.Tick(now, isDirectoryFresh)
 			g.isIsolated.Store(g.router.IsIsolated())
-			g.pacer.Tick(time.Since(start))
+			g.pacer.Tick(now, backlog)
 			g.admission.limiter.SetLimit(rate.Limit(g.pacer.GetRate()))
 			for _, stream := range g.streams {
 				if stream.routed.IsClosed() {

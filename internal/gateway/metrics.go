@@ -20,6 +20,7 @@ type metrics struct {
 	uplinkBatches       prometheus.Counter
 	ignoredDatagrams    prometheus.Counter
 	reauthentications   prometheus.Counter
+	backlogSeconds      prometheus.Counter
 }
 
 func registerMetrics(registry prometheus.Registerer, g *gateway) *metrics {
@@ -43,8 +44,9 @@ func registerMetrics(registry prometheus.Registerer, g *gateway) *metrics {
 		failedHandshakes:    handshakes.WithLabelValues("failed"),
 		rejectedConnections: newCounter("rejected_connections_total", "Connections closed before the handshake because of --max-connections."),
 		brokenStreams:       newCounter("broken_streams_total", "Streams to controllers that failed or timed out."),
-		ignoredDatagrams:    newCounter("ignored_datagrams_total", "Datagrams that were invalid, repeated, of no session, or requests that were not accepted."),
+		ignoredDatagrams:    newCounter("ignored_datagrams_total", "Datagrams that were invalid, repeated, of no session, or requests that were not accepted or not served in time."),
 		reauthentications:   newCounter("reauthentications_total", "Connections and standby sessions that were closed after the revocation of a gateway."),
+		backlogSeconds:      newCounter("backlog_seconds_total", "Time in which input or frames waited for a whole tick, or the process for a processor."),
 		uplinkBatches:       newCounter("uplink_batches_total", "Messages sent to controllers."),
 	}
 }

@@ -56,6 +56,7 @@ func (g *gateway) runReader(ctx context.Context) error {
 			}
 		}
 		g.isReaderActive.Store(false)
+		g.backlog.reads.report(isFull)
 		// After a full batch more sockets are readable, and their statuses can share a message.
 		r.handleBatch(!isFull)
 		if !isFull {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
+	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/routing"
 	"github.com/veltra-depots/ampgrant/internal/gateway/polled"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
@@ -25,6 +26,8 @@ const (
 	// lowers it to net.core.rmem_max or wmem_max; a datagram that is dropped is resent.
 	standbyBufferBytes = 8 << 20
 	datagramBatchSize  = 64
+	// maxDatagramReadCount includes requests and invalid datagrams, which take the reader 2 µs each.
+	maxDatagramReadCount = 512
 	// kernelBootIDFile is the same in all containers of a machine, and differs between
 	// machines that were cloned from one image. A host name or /etc/machine-id is neither.
 	kernelBootIDFile = "/proc/sys/kernel/random/boot_id"
@@ -36,18 +39,20 @@ type standbyServer struct {
 	socket        *polled.DatagramSocket
 	failureDomain uint64
 
-	// The fields up to mutex belong to the reader.
+	requests      requestStack
+	requestSignal chan struct{}
+
+	// The fields up to mutex belong to the reader. buffers backs the payloads of frames.
 	decoder frame.UplinkDecoder
-	// buffer has room for one batch of datagrams, and backs the payloads of frames.
-	buffer []byte
-	frames []standbyFrame
+	buffers [datagramBatchSize][standby.MaxDatagramBytes]byte
+	frames  []standbyFrame
+
+	// mutex is taken after a connection's or the gateway's.
+	mutex    sync.Mutex
+	sessions map[standby.ID]*standbySession
 	// unproven has each device's accepted request until a Status follows it, so that
 	// repeated requests cost bounded memory and displace no session.
 	unproven map[pki.KeyID]*standbySession
-
-	// mutex is taken after a connection's.
-	mutex    sync.Mutex
-	sessions map[standby.ID]*standbySession
 }
 
 // standbySession is a connection once its first Status has arrived.
@@ -84,7 +89,7 @@ func listenForStandby(g *gateway, listener net.Listener, failureDomain string) (
 	}
 	domainHash := sha256.Sum256([]byte(failureDomain))
 	return &standbyServer{
-		gateway: g, socket: datagrams, failureDomain: binary.BigEndian.Uint64(domainHash[:]), buffer: make([]byte, datagramBatchSize*standby.MaxDatagramBytes),
+		gateway: g, socket: datagrams, failureDomain: binary.BigEndian.Uint64(domainHash[:]), requestSignal: make(chan struct{}, 1),
 		unproven: map[pki.KeyID]*standbySession{}, sessions: map[standby.ID]*standbySession{},
 	}, nil
 }
@@ -96,17 +101,32 @@ func (s *standbyServer) newWelcome(secret []byte, peer pki.Peer) (*chargerpb.Wel
 
 // readDatagrams reads one batch for handleFramesLocked, and reports whether more may be waiting.
 func (s *standbyServer) readDatagrams() (isFull bool) {
-	for buffer := range slices.Chunk(s.buffer, standby.MaxDatagramBytes) {
+	for readCount := 0; readCount < maxDatagramReadCount && len(s.frames) < datagramBatchSize; readCount++ {
 		var route polled.Route
-		datagram := s.socket.Receive(buffer, &route)
+		datagram := s.socket.Receive(s.buffers[len(s.frames)][:], &route)
 		if datagram == nil {
 			return false
 		}
-		if s.openDatagram(datagram, route) != nil {
-			s.gateway.metrics.ignoredDatagrams.Inc()
-		}
+		s.gateway.metrics.ignoredDatagrams.Add(float64(s.openDatagram(datagram, route)))
 	}
 	return true
+}
+
+func (s *standbyServer) findSession(id standby.ID) *standbySession {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.sessions[id]
+}
+
+// markProven reports whether session was the unproven one of its device.
+func (s *standbyServer) markProven(session *standbySession) (wasUnproven bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	deviceID := pki.KeyID(session.peer.DeviceID)
+	if wasUnproven = s.unproven[deviceID] == session; wasUnproven {
+		delete(s.unproven, deviceID)
+	}
+	return wasUnproven
 }
 
 type standbyFrame struct {
@@ -114,65 +134,38 @@ type standbyFrame struct {
 	payload []byte
 }
 
-// openDatagram answers a request, and adds the frame in a valid data datagram to frames.
-func (s *standbyServer) openDatagram(datagram []byte, route polled.Route) error {
+// openDatagram queues a request, and adds the frame in a valid data datagram to frames.
+func (s *standbyServer) openDatagram(datagram []byte, route polled.Route) (ignoredCount int) {
 	kind, id := standby.ParseHeader(datagram)
-	s.mutex.Lock()
-	session := s.sessions[id]
-	s.mutex.Unlock()
-	if kind == standby.KindRequest && session == nil {
-		return s.acceptRequest(datagram, route)
-	} else if kind != standby.KindData || session == nil {
-		return standby.ErrInvalid
+	if kind == standby.KindRequest {
+		defer wait.Notify(s.requestSignal)
+		return s.requests.push(standbyRequest{slices.Clone(datagram), route, time.Now()})
+	}
+	session := s.findSession(id)
+	if kind != standby.KindData || session == nil {
+		return 1
 	}
 	payload, err := session.keys.Open(datagram)
-	if err == nil {
-		session.mutex.Lock()
-		session.route = route
-		session.mutex.Unlock()
-		s.frames = append(s.frames, standbyFrame{session, payload})
-	}
-	return err
-}
-
-func (s *standbyServer) acceptRequest(request []byte, route polled.Route) error {
-	credentials := s.gateway.node.Credentials
-	ticket, now, epoch := standby.GetTicket(request), time.Now(), s.gateway.getTrustEpoch()
-	peer, ticketKey, err := openStandbyTicket(s.gateway.ticketSalt.Load().selectStandbySecret(credentials, ticket, now), ticket, now)
 	if err != nil {
-		return err
+		return 1
 	}
-	if err := errors.Join(credentials.CheckPeer(peer), s.gateway.checkRelaying()); err != nil {
-		return err
-	}
-	session := &standbySession{server: s, peer: peer}
-	session.authentication = authentication{epoch: epoch, isByTicket: true}
-	var answer []byte
-	session.keys, answer, err = standby.AcceptRequest(request, ticketKey, &chargerpb.Downlink{Welcome: &chargerpb.Welcome{FailureDomain: s.failureDomain}})
-	if err != nil {
-		return err
-	}
-	if previous := s.unproven[pki.KeyID(peer.DeviceID)]; previous != nil {
-		previous.close()
-	}
-	s.unproven[pki.KeyID(peer.DeviceID)] = session
-	s.mutex.Lock()
-	s.sessions[session.keys.GetID()] = session
-	s.mutex.Unlock()
-	return s.socket.Send(answer, route)
+	session.mutex.Lock()
+	session.route = route
+	session.mutex.Unlock()
+	s.frames = append(s.frames, standbyFrame{session, payload})
+	return 0
 }
 
 func (s *standbyServer) handleFramesLocked() {
 	g := s.gateway
 	for _, received := range s.frames {
-		session, deviceID := received.session, pki.KeyID(received.session.peer.DeviceID)
+		session := received.session
 		uplink, err := s.decoder.Decode(received.payload)
 		if err != nil {
 			g.router.Close(session.id, routing.ReasonMalformedFrame, err.Error())
 			continue
 		}
-		if uplink.Status != nil && s.unproven[deviceID] == session {
-			delete(s.unproven, deviceID)
+		if uplink.Status != nil && session.transport == nil && s.markProven(session) {
 			session.transport = session
 			g.addConnectionLocked(&session.connection, session.peer, g.router.ConnectStandby)
 		}

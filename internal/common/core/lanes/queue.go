@@ -84,11 +84,14 @@ func (q *Queue[K, V]) Pop() (key K, lane wire.Lane, value V, found bool) {
 	return key, lane, value, true
 }
 
-// Remove discards the value queued for key, if any.
-func (q *Queue[K, V]) Remove(key K) {
-	if queued, found := q.items[key]; found {
+// Remove removes and returns the value queued for key, if any.
+func (q *Queue[K, V]) Remove(key K) (value V, found bool) {
+	queued, found := q.items[key]
+	if found {
+		value = queued.value
 		q.releaseItem(queued)
 	}
+	return value, found
 }
 
 // selectLane returns the lowest lane that has reached MaxBypassCount, or else

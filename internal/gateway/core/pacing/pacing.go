@@ -3,7 +3,8 @@
 //
 // Its signal is the round trip of the controllers' pings. A ping waits wherever a grant and its
 // answer would: for a processor at either end, and in the stream. As in LEDBAT (RFC 6817), the
-// rate falls while the round trip exceeds its lowest value. See journal/reconnect-storm.md.
+// rate falls while the round trip exceeds its lowest value. It also falls during a backlog of
+// the gateway itself, which pings overtake. See journal/reconnect-storm.md.
 package pacing
 
 import (
@@ -15,7 +16,7 @@ const (
 	// MinRate is in handshakes a second, and takes about a tenth of a core. It connects 10,000
 	// chargers within a minute while one controller is slow.
 	MinRate = 200
-	// SaturatedRate replaces it while the queue to every controller exceeds SaturatedQueueDelay.
+	// SaturatedRate replaces it while the queue to every controller exceeds SaturatedQueueDelay, or frames wait for a whole Period.
 	// The gateway or the whole cluster then lacks the CPU for the chargers that it has.
 	SaturatedRate = 10
 	// SaturatedQueueDelay is a tenth of the time that a cut may take.
@@ -33,14 +34,28 @@ const (
 	noSample   = time.Duration(math.MaxInt64)
 )
 
+// Backlog is the work that has waited in the gateway since the previous tick. The values are ordered by severity.
+type Backlog uint8
+
+const (
+	// NoBacklog means that the gateway has caught up at some time.
+	NoBacklog Backlog = iota
+	// InputBacklog leaves MinRate, because anyone who can send datagrams can cause one.
+	InputBacklog
+	// OutputBacklog means that frames to chargers have been waiting.
+	OutputBacklog
+)
+
 // Pacer is not safe for concurrent use.
 type Pacer struct {
 	rate        float64
 	periodStart time.Duration
 	// startedCount counts the handshakes since periodStart.
 	startedCount int
-	windowStart  time.Duration
-	links        map[string]*link // by controller name
+	// lowestBacklog is the least of the period.
+	lowestBacklog Backlog
+	windowStart   time.Duration
+	links         map[string]*link // by controller name
 }
 
 // link has the lowest round trips to one controller. Only a queue that lasts for a whole period counts, and jitter or a lost packet does not.
@@ -74,16 +89,18 @@ func (p *Pacer) GetRate() float64 {
 }
 
 // Tick advances the monotonic time to now, and changes the rate once in each Period.
-func (p *Pacer) Tick(now time.Duration) {
+func (p *Pacer) Tick(now time.Duration, backlog Backlog) {
+	p.lowestBacklog = min(p.lowestBacklog, backlog)
 	if now-p.periodStart < Period {
 		return
 	}
 	usedRate := float64(p.startedCount) / (now - p.periodStart).Seconds()
-	p.periodStart, p.startedCount = now, 0
+	backlog = p.lowestBacklog
+	p.periodStart, p.startedCount, p.lowestBacklog = now, 0, OutputBacklog
 	switch lowest, highest, exists := p.takeQueueDelays(); {
-	case exists && lowest > SaturatedQueueDelay:
+	case exists && lowest > SaturatedQueueDelay, backlog == OutputBacklog:
 		p.rate = max(decreaseFactor*p.rate, SaturatedRate)
-	case highest > MaxQueueDelay:
+	case highest > MaxQueueDelay, backlog == InputBacklog:
 		p.rate = min(max(decreaseFactor*p.rate, MinRate), increaseFactor*p.rate)
 	default:
 		// A rate far above what is used would let the next burst through unchecked.

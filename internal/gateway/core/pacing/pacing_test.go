@@ -26,7 +26,7 @@ func (m *machine) run(duration time.Duration) (meanRate float64, highestDelay ti
 		m.ObserveRoundTrip("controller", m.baseRoundTrip+m.queueDelay)
 		m.queueDelay = max(m.queueDelay+time.Duration((rate/m.capacity-1)*float64(pacing.Period)), 0)
 		m.now += pacing.Period
-		m.Tick(m.now)
+		m.Tick(m.now, pacing.NoBacklog)
 		meanRate, highestDelay = meanRate+rate*pacing.Period.Seconds()/duration.Seconds(), max(highestDelay, m.queueDelay)
 	}
 	return meanRate, highestDelay
@@ -57,7 +57,7 @@ func TestOneSlowControllerLeavesMinRate(t *testing.T) {
 	for now := pacing.Period; now < 10*time.Second; now += pacing.Period {
 		p.ObserveRoundTrip("slow", now)
 		p.ObserveRoundTrip("prompt", time.Millisecond)
-		p.Tick(now)
+		p.Tick(now, pacing.NoBacklog)
 	}
 	require.EqualValues(t, pacing.MinRate, p.GetRate())
 }
@@ -74,6 +74,23 @@ func TestLongerRouteStopsCountingAsAQueue(t *testing.T) {
 func TestUnusedRateReturnsToIdleRate(t *testing.T) {
 	m := &machine{Pacer: pacing.New(), baseRoundTrip: time.Millisecond, capacity: 100_000}
 	m.run(2 * time.Second)
-	m.Tick(m.now + pacing.Period)
+	m.Tick(m.now+pacing.Period, pacing.NoBacklog)
 	require.EqualValues(t, pacing.IdleRate, m.GetRate())
+}
+
+func TestOnlyABacklogOfAWholePeriodLowersTheRate(t *testing.T) {
+	for _, test := range []struct {
+		backlogs     [2]pacing.Backlog
+		expectedRate float64
+	}{
+		{[2]pacing.Backlog{pacing.NoBacklog, pacing.OutputBacklog}, pacing.IdleRate},
+		{[2]pacing.Backlog{pacing.InputBacklog, pacing.OutputBacklog}, pacing.MinRate},
+		{[2]pacing.Backlog{pacing.OutputBacklog, pacing.OutputBacklog}, pacing.SaturatedRate},
+	} {
+		p := pacing.New()
+		for tickIndex := range 100 {
+			p.Tick(time.Duration(tickIndex)*pacing.Period/2, test.backlogs[tickIndex%2])
+		}
+		require.Equal(t, test.expectedRate, p.GetRate())
+	}
 }

@@ -38,7 +38,10 @@ type connection struct {
 	isLocal bool
 	// isSolePath is set from the owner's notice that the charger has lost its other path.
 	// For a standby session it lasts until the charger answers, else until it has been told.
-	isSolePath    bool
+	isSolePath bool
+	// isProbed is set while the connection is in backlog.probed.
+	isProbed bool
+	// solePathSince is a reading of getAttentiveTime.
 	solePathSince time.Duration
 	// owner is the claim that lists the charger, or nil. It is nil until Hello.
 	owner *claim
@@ -147,7 +150,7 @@ func (r *Router) HandleFrame(id ConnectionID, frame *chargerpb.Uplink) (isOpen b
 	case !c.hasHello:
 		r.Close(id, ReasonMalformedFrame, "the first frame must be a hello")
 	case frame.Probe != nil:
-		r.queueHeartbeat(c, heartbeat)
+		r.answerProbe(c)
 	default:
 		r.handleStatus(c, frame.Status)
 	}
@@ -233,7 +236,7 @@ func isNewer(status, other *chargerpb.Status) bool {
 // PopFrame returns the next frame to write. If it is a Close, the caller
 // closes the socket after writing it. The caller must not modify the frame.
 func (r *Router) PopFrame() (id ConnectionID, frame *chargerpb.Downlink, found bool) {
-	id, _, queued, found := r.frames.Pop()
+	queued, found := r.popQueuedFrame()
 	if !found {
 		return 0, nil, false
 	}
@@ -242,7 +245,7 @@ func (r *Router) PopFrame() (id ConnectionID, frame *chargerpb.Downlink, found b
 		queued.connection.isSolePath = false
 	}
 	queued.connection.credit = min(queued.connection.credit+creditPerFrame, maxCredit)
-	return id, queued.frame, true
+	return queued.connection.id, queued.frame, true
 }
 
 func (r *Router) queueFrame(c *connection, lane wire.Lane, frame *chargerpb.Downlink) (superseded bool) {

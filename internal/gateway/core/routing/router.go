@@ -88,6 +88,7 @@ type Router struct {
 	// standbyCount of the connections are standby sessions.
 	standbyCount int
 	frames       lanes.Queue[ConnectionID, queuedFrame]
+	backlog      backlog
 
 	// sweepIndex is the number of connections that the current sweep has yet to check.
 	sweepIndex    int

@@ -1,6 +1,8 @@
 package routing_test
 
 import (
+	"fmt"
+	"strconv"
 	"testing"
 	"time"
 
@@ -81,4 +83,46 @@ func TestPingIsEchoedWithTheNextTick(t *testing.T) {
 	require.True(t, stream.HasUplink())
 	require.EqualValues(t, 7, h.PopUplink(stream).PingNumber)
 	require.Nil(t, h.PopUplink(stream))
+}
+
+func TestBacklogNeitherProbesNorEndsASoleStandbySession(t *testing.T) {
+	h, stream, id := newStandbyHarness(t)
+	h.HandleDownlink(stream, &wire.RelayDownlink{SoleConnectionIds: []uint64{id}})
+	h.SetBacklogged(true)
+	h.advanceTime(5 * routing.SolePathTimeout)
+	h.requireFrames()
+
+	h.SetBacklogged(false)
+	h.advanceTime(routing.SolePathTimeout - tickInterval)
+	require.Equal(t, 1, h.GetStandbyCount())
+	h.advanceTime(2 * routing.SweepInterval)
+	require.Zero(t, h.GetStandbyCount())
+}
+
+func TestAnswersToProbesGetHalfOfABackloggedOutput(t *testing.T) {
+	const backlogLength = 100
+	h, chargerIDs := newHarness(t), make([]string, backlogLength+2)
+	for index := range chargerIDs {
+		chargerIDs[index] = strconv.Itoa(index)
+	}
+	stream := h.openStream()
+	h.sendClaim(stream, "north", 5, chargerIDs...)
+	for index, chargerID := range chargerIDs {
+		if id := h.connectCharger(chargerID); index <= backlogLength {
+			h.sendGrant(stream, id, wire.Lane_LANE_CUT, 1)
+		}
+	}
+	h.SetBacklogged(true)
+	for range 3 {
+		h.HandleFrame(backlogLength+1, probe)
+		h.HandleFrame(backlogLength+2, probe)
+	}
+
+	var actual []string
+	for range 5 {
+		id, frame, _ := h.PopFrame()
+		actual = append(actual, fmt.Sprint(id, frame.Grant != nil))
+	}
+	require.Equal(t, []string{"101 true", "1 true", "102 false", "2 true", "3 true"}, actual)
+	require.Equal(t, backlogLength-3, h.GetQueuedFrameCount())
 }

@@ -111,7 +111,7 @@ func (r *Router) HandleDownlink(stream *Stream, message *wire.RelayDownlink) {
 	}
 	for _, id := range message.SoleConnectionIds {
 		if c := r.connectionsByID[id]; c != nil && c.stream == stream && c.sendsProbes && !c.isSolePath {
-			c.isSolePath, c.solePathSince = true, r.now
+			c.isSolePath, c.solePathSince = true, r.getAttentiveTime()
 		}
 	}
 	for _, depotClaim := range message.Claims {

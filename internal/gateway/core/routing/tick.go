@@ -19,6 +19,9 @@ var (
 func (r *Router) Tick(now time.Duration, isDirectoryFresh bool) {
 	previous := r.now
 	r.now = now
+	if r.backlog.exists {
+		r.backlog.duration += now - previous
+	}
 	r.directory.isFresh = isDirectoryFresh
 	for _, stream := range slices.Clone(r.streams) {
 		stream.isUplinkDue = true
@@ -104,9 +107,9 @@ func (r *Router) checkConnection(c *connection, current reachability) {
 		r.Close(c.id, ReasonSiteOwned, fmt.Sprintf("no central controller has charger_id %q; connect to the site node of its depot", c.chargerID))
 	case current == ownerUndefined && r.now-c.reachabilitySince >= UnclaimedTimeout:
 		r.Close(c.id, ReasonUnknownCharger, fmt.Sprintf("charger_id %q is in no depot", c.chargerID))
-	case c.isSolePath && c.isStandby && r.now-c.solePathSince >= SolePathTimeout:
+	case c.isSolePath && c.isStandby && r.getAttentiveTime()-c.solePathSince >= SolePathTimeout:
 		r.Close(c.id, ReasonIdleTimeout, fmt.Sprintf("no frame for %v since the charger lost its connection", SolePathTimeout))
-	case c.isSolePath && r.now-c.solePathSince >= SolePathDelay:
+	case c.isSolePath && !r.backlog.exists && r.getAttentiveTime()-c.solePathSince >= SolePathDelay:
 		r.queueHeartbeat(c, probeRequest)
 	case !c.sendsProbes && !c.isLocal && r.now-c.lastSentAt >= charger.HeartbeatPeriod:
 		r.queueHeartbeat(c, heartbeat)
