@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/batching"
+	"github.com/veltra-depots/ampgrant/internal/common/socket"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/routing"
-	"github.com/veltra-depots/ampgrant/internal/gateway/polled"
 	"github.com/veltra-depots/ampgrant/internal/gateway/wsconn"
 	"github.com/veltra-depots/ampgrant/pkg/frame"
 )
@@ -51,7 +51,7 @@ func (g *gateway) runReader(ctx context.Context) error {
 				r.readSocket(c)
 			case *wsconn.Conn:
 				c.HandleReadable(ocppBuffer)
-			case *polled.DatagramSocket:
+			case *socket.Datagrams:
 				isFull = g.standby.readDatagrams() || isFull
 			}
 		}

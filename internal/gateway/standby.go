@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
+	"github.com/veltra-depots/ampgrant/internal/common/socket"
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/routing"
-	"github.com/veltra-depots/ampgrant/internal/gateway/polled"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 	"github.com/veltra-depots/ampgrant/pkg/frame"
 	"github.com/veltra-depots/ampgrant/pkg/standby"
@@ -36,7 +36,7 @@ const (
 // standbyServer serves the standby sessions of chargers whose connections are at other gateways.
 type standbyServer struct {
 	gateway       *gateway
-	socket        *polled.DatagramSocket
+	socket        *socket.Datagrams
 	failureDomain uint64
 
 	requests      requestStack
@@ -63,7 +63,7 @@ type standbySession struct {
 	keys   *standby.Session
 
 	// route is that of the latest valid datagram, because a NAT may change the charger's address. The connection's mutex guards it.
-	route polled.Route
+	route socket.Route
 }
 
 // listenForStandby opens the UDP port that has the number of the listener's TCP port.
@@ -83,8 +83,12 @@ func listenForStandby(g *gateway, listener net.Listener, failureDomain string) (
 	if err := errors.Join(udp.SetReadBuffer(standbyBufferBytes), udp.SetWriteBuffer(standbyBufferBytes)); err != nil {
 		return nil, errors.Join(err, udp.Close())
 	}
-	datagrams, err := g.sockets.AddDatagramSocket(udp)
+	datagrams, err := socket.DetachDatagrams(udp)
 	if err != nil {
+		return nil, err
+	}
+	if err := g.sockets.AddDatagrams(datagrams); err != nil {
+		datagrams.Close()
 		return nil, err
 	}
 	domainHash := sha256.Sum256([]byte(failureDomain))
@@ -102,7 +106,7 @@ func (s *standbyServer) newWelcome(secret []byte, peer pki.Peer) (*chargerpb.Wel
 // readDatagrams reads one batch for handleFramesLocked, and reports whether more may be waiting.
 func (s *standbyServer) readDatagrams() (isFull bool) {
 	for readCount := 0; readCount < maxDatagramReadCount && len(s.frames) < datagramBatchSize; readCount++ {
-		var route polled.Route
+		var route socket.Route
 		datagram := s.socket.Receive(s.buffers[len(s.frames)][:], &route)
 		if datagram == nil {
 			return false
@@ -135,7 +139,7 @@ type standbyFrame struct {
 }
 
 // openDatagram queues a request, and adds the frame in a valid data datagram to frames.
-func (s *standbyServer) openDatagram(datagram []byte, route polled.Route) (ignoredCount int) {
+func (s *standbyServer) openDatagram(datagram []byte, route socket.Route) (ignoredCount int) {
 	kind, id := standby.ParseHeader(datagram)
 	if kind == standby.KindRequest {
 		defer wait.Notify(s.requestSignal)

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
-	"github.com/veltra-depots/ampgrant/internal/gateway/polled"
+	"github.com/veltra-depots/ampgrant/internal/common/socket"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 	"github.com/veltra-depots/ampgrant/pkg/standby"
 )
@@ -22,7 +22,7 @@ const (
 
 type standbyRequest struct {
 	datagram   []byte
-	route      polled.Route
+	route      socket.Route
 	receivedAt time.Time
 }
 
@@ -76,7 +76,7 @@ func (s *standbyServer) serveRequests(ctx context.Context) {
 	}
 }
 
-func (s *standbyServer) acceptRequest(request []byte, route polled.Route) error {
+func (s *standbyServer) acceptRequest(request []byte, route socket.Route) error {
 	if _, id := standby.ParseHeader(request); s.findSession(id) != nil {
 		return standby.ErrInvalid
 	}

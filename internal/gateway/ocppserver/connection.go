@@ -10,6 +10,7 @@ import (
 	"github.com/coder/websocket"
 	"github.com/gobwas/ws"
 
+	"github.com/veltra-depots/ampgrant/internal/common/deadlines"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
@@ -44,15 +45,13 @@ type Connection struct {
 	// while a socket blocks.
 	mutex   sync.Mutex
 	session *ocpp.Session
-	// deadline is that in the server's deadlineQueue. It is never postponed, which saves an update
+	timer   deadlines.Timer[*Connection]
+	// deadline is that of timer. It is never postponed, which saves an update
 	// of the queue for nearly every message.
 	deadline    time.Time
 	closeReason string
 	isClosed    bool
 	isAdmitted  bool
-
-	// deadlineIndex belongs to the deadlineQueue.
-	deadlineIndex int
 }
 
 // start takes over upstreamSocket, which is nil unless it was opened to choose the version.
@@ -68,6 +67,7 @@ func (c *Connection) start(peer pki.Peer, version codec.Version, upstreamSocket 
 		c.arrivals, c.relay = make(chan struct{}, 1), c.server.newAttachedRelay(c, config.Version)
 		go c.relay.run(upstreamSocket)
 	}
+	c.timer.Owner = c
 	c.id = c.server.router.Attach(peer, c)
 	c.mutex.Unlock()
 
@@ -156,7 +156,7 @@ func (c *Connection) stepLocked(now time.Time) (toUpstream *sender) {
 	}
 	if output.Deadline.Before(c.deadline) || !c.deadline.After(now) {
 		c.deadline = output.Deadline
-		c.server.deadlines.schedule(c, c.deadline.Sub(c.server.startedAt))
+		c.server.deadlines.Schedule(&c.timer, c.deadline.Sub(c.server.startedAt))
 	}
 	for _, message := range output.ToCharger {
 		c.charger.WriteMessage(message)
@@ -197,7 +197,7 @@ func (c *Connection) Close() {
 	}
 	c.isClosed = true
 	c.server.storeHistory(c.deviceID, c.session.GetDeviceHistory(time.Now()))
-	c.server.deadlines.remove(c)
+	c.server.deadlines.Remove(&c.timer)
 	if c.relay != nil {
 		c.relay.detachLocked()
 	}

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/veltra-depots/ampgrant/internal/common/deadlines"
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/passwordfile"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
@@ -60,7 +61,7 @@ type Server struct {
 	// agreedAt is the monotonic time of agreement, as a time.Duration.
 	agreedAt atomic.Int64
 
-	deadlines deadlineQueue
+	deadlines deadlines.Queue[*Connection]
 	// largeMessagePermits is shared by the chargers.
 	largeMessagePermits *semaphore.Weighted
 	upstreamReader      *messageReader

@@ -59,6 +59,20 @@ func (s *Set) Add(config Config) (*Socket, error) {
 	return added, nil
 }
 
+// AddDatagrams makes Run report datagrams as its own owner. The caller closes it after Run.
+func (s *Set) AddDatagrams(datagrams *socket.Datagrams) error {
+	s.setMember(datagrams.GetDescriptor(), datagramMember{datagrams})
+	return s.poller.Add(datagrams.GetDescriptor())
+}
+
+type datagramMember struct {
+	datagrams *socket.Datagrams
+}
+
+func (m datagramMember) handleEvent() (owner any) {
+	return m.datagrams
+}
+
 func (s *Set) setMember(descriptor int, value member) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/common/deadlines"
 	"github.com/veltra-depots/ampgrant/internal/testbed/history/historypb"
 	"github.com/veltra-depots/ampgrant/pkg/charger"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
@@ -68,8 +69,8 @@ type device struct {
 	uplinkMessage   chargerpb.Uplink
 	frameBuffer     []byte
 
-	timer *time.Timer
-	// timerDeadline is when timer fires. A running timer is never postponed,
+	timer deadlines.Timer[*device]
+	// timerDeadline is when timer fires, or zero if it has. A running timer is never postponed,
 	// which saves a reset for nearly every message.
 	timerDeadline time.Time
 
@@ -101,7 +102,7 @@ func newDevice(f *fleet, config topology.Charger, r *reader) *device {
 	d.wattsPerAmp = float64(len(config.GetPhaseMask().List())) * float64(cmp.Or(f.config.VoltagesByCharger[config.ID], topology.DefaultVoltage))
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.timer = time.AfterFunc(maxTimerDelay, func() { d.update(func(time.Time) {}) })
+	d.timer.Owner = d
 	now := time.Now()
 	d.bootLocked(now)
 	d.processDueEventsLocked(now)
@@ -173,9 +174,9 @@ func (d *device) scheduleTimerLocked(now time.Time, reading int64) {
 	if d.churn != nil && d.churn.deadline.Before(deadline) {
 		deadline = d.churn.deadline
 	}
-	if deadline.Before(d.timerDeadline) || !d.timerDeadline.After(now) {
+	if deadline.Before(d.timerDeadline) || d.timerDeadline.IsZero() {
 		d.timerDeadline = deadline
-		d.timer.Reset(time.Until(deadline))
+		d.reader.timers.schedule(d, now, deadline)
 	}
 }
 
@@ -250,7 +251,7 @@ func (d *device) stop() {
 
 func (d *device) stopLocked() {
 	d.isStopped = true
-	d.timer.Stop()
+	d.reader.timers.queue.Remove(&d.timer)
 	d.cancel()
 	d.closeConnectionLocked(context.Canceled)
 	d.forgetStandbyLocked()

@@ -2,9 +2,9 @@
 // own TLS connection, clock, device key and persistent state, and runs the logic
 // of package charger. An HTTP API plugs in vehicles and injects faults.
 //
-// A few event loops read all connections. A charger costs one runtime timer and
+// A few event loops serve the sockets and timers of all native chargers. Each also costs
 // one goroutine, which sleeps while it is connected. The goroutine that causes a
-// Status also writes it.
+// Status also writes it. While the CPU is scarce, a loop runs only every 2 ms.
 //
 // # Links
 //

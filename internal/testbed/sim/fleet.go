@@ -22,6 +22,9 @@ const MaxChargerCount = 19_000
 
 const maxReaderCount = 8
 
+// readerRunLength consecutive devices share a reader, so that the grants of one change wake few threads.
+const readerRunLength = 64
+
 // fleet holds the devices of a process and what they share.
 type fleet struct {
 	config    Config
@@ -106,13 +109,11 @@ func (f *fleet) startReaders() error {
 			return err
 		}
 		f.readers = append(f.readers, r)
-		for _, run := range []func(context.Context) error{r.run, r.datagrams.run} {
-			f.workers.Go(func() {
-				if err := run(f.ctx); err != nil {
-					f.reportFailure(err)
-				}
-			})
-		}
+		f.workers.Go(func() {
+			if err := r.run(f.ctx); err != nil {
+				f.reportFailure(err)
+			}
+		})
 	}
 	return nil
 }
@@ -133,7 +134,7 @@ func (f *fleet) addDevice(config topology.Charger) (simulatedCharger, error) {
 	if config.Protocol == topology.ProtocolOCPP {
 		return f.addOCPPDeviceLocked(config)
 	}
-	d := newDevice(f, config, f.readers[len(f.devices)%len(f.readers)])
+	d := newDevice(f, config, f.readers[len(f.devices)/readerRunLength%len(f.readers)])
 	connector := newConnector(d, len(f.devices))
 	f.devices[config.ID] = d
 	f.workers.Go(connector.run)
@@ -187,6 +188,6 @@ func (f *fleet) stop() {
 	}
 	f.workers.Wait()
 	for _, r := range f.readers {
-		r.poller.Close()
+		r.close()
 	}
 }

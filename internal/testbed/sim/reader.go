@@ -6,9 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
+	"github.com/veltra-depots/ampgrant/internal/common/batching"
 	"github.com/veltra-depots/ampgrant/internal/common/socket"
 	"github.com/veltra-depots/ampgrant/pkg/charger"
 	"github.com/veltra-depots/ampgrant/pkg/frame"
@@ -25,9 +29,14 @@ type connection struct {
 	closeCause chan error
 }
 
-// reader is an event loop that serves the connections of many devices.
+// maxTimerLateness is how long steady input can postpone a timer.
+const maxTimerLateness = time.Second
+
+// reader is an event loop that serves the connections and the timers of many devices.
 type reader struct {
-	poller *socket.Poller
+	poller   *socket.Poller
+	timers   *timers
+	batching *batching.Policy
 	// datagrams carries the standby sessions of the same devices.
 	datagrams *datagramSocket
 
@@ -47,8 +56,21 @@ func newReader(f *fleet) (*reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	poller, err := socket.NewPoller()
-	return &reader{poller: poller, datagrams: datagrams, devicesByDescriptor: map[int]*device{}}, err
+	r := &reader{batching: f.config.Node.Batching, datagrams: datagrams, devicesByDescriptor: map[int]*device{}}
+	if r.timers, err = newTimers(); err != nil {
+		return nil, err
+	}
+	if r.poller, err = socket.NewPoller(); err != nil {
+		return nil, err
+	}
+	return r, errors.Join(r.poller.Add(datagrams.udp.GetDescriptor()), r.poller.Add(r.timers.descriptor))
+}
+
+// close follows the end of run and of all devices.
+func (r *reader) close() {
+	r.poller.Close()
+	r.datagrams.udp.Close()
+	unix.Close(r.timers.descriptor)
 }
 
 func (r *reader) watchSocket(descriptor int, d *device) error {
@@ -65,11 +87,13 @@ func (r *reader) forgetSocket(descriptor int) {
 	delete(r.devicesByDescriptor, descriptor)
 }
 
-// run returns nil when ctx ends.
+// run returns nil when ctx ends. Input precedes timers: a real charger has its own processor, and does not
+// time out on an answer that has arrived. Those of a starved simulator would replace their paths, and keep it starved.
 func (r *reader) run(ctx context.Context) error {
 	var buffers readBuffers
 	var batch []*device
 	return r.poller.Run(ctx, func(descriptors []int) {
+		startTime := time.Now()
 		batch = batch[:0]
 		r.mutex.Lock()
 		for _, descriptor := range descriptors {
@@ -79,11 +103,23 @@ func (r *reader) run(ctx context.Context) error {
 			}
 		}
 		r.mutex.Unlock()
+		// The poller reports a descriptor only once in a round of all that are ready, and this one serves many devices.
+		isFull := len(descriptors) == socket.PollBatchSize
+		if isFull || slices.Contains(descriptors, r.datagrams.udp.GetDescriptor()) {
+			isFull = r.datagrams.readDatagrams(socket.PollBatchSize) || isFull
+		}
 		for _, d := range batch {
 			d.readFrames(&buffers)
 		}
-		if len(descriptors) == socket.PollBatchSize {
-			runtime.Gosched() // Timers would otherwise wait for a preemption, up to 10 ms.
+		if isFull {
+			r.timers.fireTimers(socket.PollBatchSize, maxTimerLateness)
+		} else if slices.Contains(descriptors, r.timers.descriptor) {
+			isFull = r.timers.fireTimers(socket.PollBatchSize, 0)
+		}
+		if isFull {
+			runtime.Gosched() // Handshakes would otherwise wait for a preemption, up to 10 ms.
+		} else {
+			r.batching.WaitForNextBatch(batching.Safety, startTime)
 		}
 	})
 }

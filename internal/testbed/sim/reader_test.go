@@ -37,18 +37,16 @@ func TestClockIsReadAfterTheSocket(t *testing.T) {
 	c.tls = tls.Client(&c.socket, &tls.Config{ServerName: "gateway"})
 	d := &device{
 		fleet:      &fleet{metrics: newMetrics(prometheus.NewRegistry())},
-		reader:     &reader{},
+		reader:     &reader{timers: &timers{descriptor: -1}},
 		record:     &stateRecord{},
 		logic:      charger.Boot(charger.Persistent{}),
 		paths:      charger.NewPaths(1, 0),
 		connection: c,
-		timer:      time.AfterFunc(time.Hour, func() {}),
 	}
 	d.clock.baseTime = time.Now()
 	d.logic.Advance(0) // It asks once to persist the boot id.
 	d.event.ChargerState = new(historypb.ChargerState)
 	d.recorded.isConnected = true
-	defer d.timer.Stop()
 
 	d.readFrames(&readBuffers{})
 	require.Error(t, <-c.closeCause)

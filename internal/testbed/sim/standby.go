@@ -1,15 +1,13 @@
 package sim
 
 import (
-	"context"
 	"errors"
-	"fmt"
-	"net"
 	"net/netip"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/socket"
 	"github.com/veltra-depots/ampgrant/pkg/charger"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 	"github.com/veltra-depots/ampgrant/pkg/standby"
@@ -22,7 +20,9 @@ const datagramBufferBytes = 4 << 20
 // each would halve the chargers that fit in the limit of open files.
 type datagramSocket struct {
 	fleet *fleet
-	udp   *net.UDPConn
+	udp   *socket.Datagrams
+	// buffer belongs to the reader.
+	buffer [standby.MaxDatagramBytes]byte
 
 	// mutex is taken after a device's.
 	mutex       sync.Mutex
@@ -53,29 +53,30 @@ func newDatagramSocket(f *fleet) (*datagramSocket, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &datagramSocket{fleet: f, udp: udp, devicesByID: map[standby.ID]*device{}}, udp.SetReadBuffer(datagramBufferBytes)
+	if err := udp.SetReadBuffer(datagramBufferBytes); err != nil {
+		return nil, errors.Join(err, udp.Close())
+	}
+	detached, err := socket.DetachDatagrams(udp)
+	return &datagramSocket{fleet: f, udp: detached, devicesByID: map[standby.ID]*device{}}, err
 }
 
-// run returns nil when ctx ends.
-func (s *datagramSocket) run(ctx context.Context) error {
-	defer context.AfterFunc(ctx, func() { s.udp.Close() })()
-	buffer := make([]byte, standby.MaxDatagramBytes)
-	for {
-		byteCount, _, err := s.udp.ReadFromUDPAddrPort(buffer)
-		if errors.Is(err, net.ErrClosed) {
-			return nil
-		} else if err != nil {
-			return fmt.Errorf("read standby datagrams: %w", err)
+// readDatagrams reads up to maxCount, and reports whether it has reached that count.
+func (s *datagramSocket) readDatagrams(maxCount int) (isFull bool) {
+	for range maxCount {
+		datagram := s.udp.Receive(s.buffer[:], &socket.Route{})
+		if datagram == nil {
+			return false
 		}
-		s.fleet.linkBytes.Add(int64(byteCount))
-		_, id := standby.ParseHeader(buffer[:byteCount])
+		s.fleet.linkBytes.Add(int64(len(datagram)))
+		_, id := standby.ParseHeader(datagram)
 		s.mutex.Lock()
 		d := s.devicesByID[id]
 		s.mutex.Unlock()
 		if d != nil {
-			d.update(func(now time.Time) { d.receiveDatagramLocked(now, buffer[:byteCount]) })
+			d.update(func(now time.Time) { d.receiveDatagramLocked(now, datagram) })
 		}
 	}
+	return true
 }
 
 // replaceID directs the datagrams of added to d instead of those of removed. Either may be zero.
@@ -90,8 +91,9 @@ func (s *datagramSocket) replaceID(removed, added standby.ID, d *device) {
 
 // writeDatagram treats an error as loss.
 func (s *datagramSocket) writeDatagram(datagram []byte, address netip.AddrPort) {
-	byteCount, _ := s.udp.WriteToUDPAddrPort(datagram, address)
-	s.fleet.linkBytes.Add(int64(byteCount))
+	if address.IsValid() && s.udp.Send(datagram, socket.NewRoute(address)) == nil {
+		s.fleet.linkBytes.Add(int64(len(datagram)))
+	}
 }
 
 func (d *device) requestStandbyLocked(now time.Time, target *gateway) {

@@ -14,6 +14,13 @@ type claim struct {
 	epoch   uint64
 	// stream is nil once the epoch is released or the stream closed.
 	stream *Stream
+	// ownedEpoch is that of the depot's owner in the directory, or 0 without one.
+	ownedEpoch uint64
+}
+
+// isReachable reports whether the claim has a stream, and the directory shows no later owner.
+func (c *claim) isReachable() bool {
+	return c.stream != nil && c.epoch >= c.ownedEpoch
 }
 
 // listing has the claim with the highest epoch seen of a depot, and its chargers. It outlives the claim's stream and
@@ -48,7 +55,7 @@ func (r *Router) handleClaim(stream *Stream, message *wire.Claim) {
 		}
 		return
 	}
-	next := &claim{depotID: message.DepotId, epoch: message.Epoch, stream: stream}
+	next := &claim{depotID: message.DepotId, epoch: message.Epoch, stream: stream, ownedEpoch: r.directory.getOwnedEpoch(message.DepotId)}
 	// A higher epoch changes no route unless several depots list one of the chargers.
 	if hasSameChargers && !slices.ContainsFunc(previous.chargerIDs, func(id string) bool { return r.outrankedClaims[id] != nil }) {
 		previous.claim = next

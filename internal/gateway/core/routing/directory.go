@@ -22,6 +22,14 @@ func (d *directory) reachesGateways(controllerName string) bool {
 	return slices.Contains(d.liveControllers, controllerName) && !slices.Contains(d.drainingControllers, controllerName)
 }
 
+// getOwnedEpoch returns 0 for a depot without an owner.
+func (d *directory) getOwnedEpoch(depotID string) uint64 {
+	if entry := d.depots[depotID]; entry.GetOwner() != "" {
+		return entry.Epoch
+	}
+	return 0
+}
+
 // reachability tells whether another gateway could serve a charger better.
 // The values are ordered by severity.
 type reachability uint8
@@ -56,6 +64,7 @@ func (r *Router) SetDirectory(message *wire.Directory) {
 		}
 	}
 	for depotID, depotClaim := range r.claimsByDepot {
+		depotClaim.ownedEpoch = r.directory.getOwnedEpoch(depotID)
 		isDepotRemoved := r.directory.depots[depotID] == nil && message.Revision >= depotClaim.epoch
 		if isDepotRemoved && depotClaim.stream == nil {
 			delete(r.claimsByDepot, depotID)
@@ -77,7 +86,7 @@ func (r *Router) HasDirectory() bool {
 func (r *Router) getDepotReachability(depotID string) reachability {
 	entry, depotClaim := r.directory.depots[depotID], r.claimsByDepot[depotID]
 	switch {
-	case depotClaim != nil && depotClaim.stream != nil && (depotClaim.epoch >= entry.GetEpoch() || entry.GetOwner() == ""):
+	case depotClaim != nil && depotClaim.isReachable():
 		return ownerReachable
 	case entry.GetIsDelegated():
 		return ownerSite

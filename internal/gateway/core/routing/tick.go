@@ -78,15 +78,17 @@ func (r *Router) sweepConnections(previous time.Duration) {
 	unclaimedReachability := ownerReachable
 	for range getDueCount(r.sweepIndex, previous, r.now, r.sweepDeadline) {
 		r.sweepIndex--
-		c := r.connections[r.sweepIndex]
-		if c.owner != nil {
+		switch c := r.connections[r.sweepIndex]; {
+		case c.owner == nil:
+			if unclaimedReachability == ownerReachable {
+				unclaimedReachability = r.getUnclaimedReachability()
+			}
+			r.checkConnection(c, unclaimedReachability)
+		case c.owner.isReachable(): // This spares nearly every connection two map lookups.
+			r.checkConnection(c, ownerReachable)
+		default:
 			r.checkConnection(c, r.getDepotReachability(c.owner.depotID))
-			continue
 		}
-		if unclaimedReachability == ownerReachable {
-			unclaimedReachability = r.getUnclaimedReachability()
-		}
-		r.checkConnection(c, unclaimedReachability)
 	}
 }
 

@@ -1,14 +1,14 @@
-package polled
+package socket
 
 import (
+	"encoding/binary"
 	"errors"
 	"net"
+	"net/netip"
 	"os"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/veltra-depots/ampgrant/internal/common/socket"
 )
 
 // controlBytes holds a control message with IP_PKTINFO or IPV6_PKTINFO, on a 64-bit machine.
@@ -23,15 +23,28 @@ type Route struct {
 	peerBytes, controlBytes uint8
 }
 
-// DatagramSocket is a UDP socket in a Set. It is safe for concurrent use.
-type DatagramSocket struct {
+// NewRoute leaves the local address to the kernel. The address must have no zone.
+func NewRoute(address netip.AddrPort) Route {
+	var route Route
+	if address.Addr().Is4() {
+		route.peerBytes = unix.SizeofSockaddrInet4
+		*(*unix.RawSockaddrInet4)(unsafe.Pointer(&route.peer)) = unix.RawSockaddrInet4{Family: unix.AF_INET, Addr: address.Addr().As4()}
+	} else {
+		route.peerBytes, route.peer = unix.SizeofSockaddrInet6, unix.RawSockaddrInet6{Family: unix.AF_INET6, Addr: address.Addr().As16()}
+	}
+	route.peer.Port = binary.NativeEndian.Uint16(binary.BigEndian.AppendUint16(nil, address.Port()))
+	return route
+}
+
+// Datagrams is a UDP socket that an event loop serves. It never blocks, and is safe for concurrent use.
+type Datagrams struct {
 	descriptor int
 }
 
-// AddDatagramSocket closes connection, and continues on a duplicate of its descriptor. Run reports the result as its own owner.
-func (s *Set) AddDatagramSocket(connection *net.UDPConn) (*DatagramSocket, error) {
+// DetachDatagrams closes connection, and continues on a duplicate of its descriptor.
+func DetachDatagrams(connection *net.UDPConn) (*Datagrams, error) {
 	local := connection.LocalAddr().(*net.UDPAddr).IP
-	descriptor, err := socket.Detach(connection)
+	descriptor, err := Detach(connection)
 	if err != nil {
 		return nil, err
 	}
@@ -40,21 +53,19 @@ func (s *Set) AddDatagramSocket(connection *net.UDPConn) (*DatagramSocket, error
 	} else if local.IsUnspecified() {
 		err = unix.SetsockoptInt(descriptor, unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO, 1)
 	}
-	added := &DatagramSocket{descriptor}
-	s.setMember(descriptor, added)
-	if err := errors.Join(os.NewSyscallError("setsockopt", err), s.poller.Add(descriptor)); err != nil {
-		added.Close()
-		return nil, err
+	if err != nil {
+		return nil, errors.Join(os.NewSyscallError("setsockopt", err), unix.Close(descriptor))
 	}
-	return added, nil
+	return &Datagrams{descriptor}, nil
 }
 
-func (d *DatagramSocket) handleEvent() (owner any) {
-	return d
+// GetDescriptor returns the descriptor for a Poller.
+func (d *Datagrams) GetDescriptor() int {
+	return d.descriptor
 }
 
 // Receive returns the start of buffer that has the next datagram, and nil if there is none. It truncates a longer one.
-func (d *DatagramSocket) Receive(buffer []byte, route *Route) []byte {
+func (d *Datagrams) Receive(buffer []byte, route *Route) []byte {
 	route.peerBytes, route.controlBytes = unix.SizeofSockaddrInet6, controlBytes
 	byteCount, err := d.transfer(unix.SYS_RECVMSG, buffer, route)
 	if err != nil { // No error of an unconnected UDP socket is permanent.
@@ -64,14 +75,14 @@ func (d *DatagramSocket) Receive(buffer []byte, route *Route) []byte {
 }
 
 // Send drops the datagram if the send buffer is full. All peers share that buffer, and a datagram stays in it while ARP has no answer.
-func (d *DatagramSocket) Send(datagram []byte, route Route) error {
+func (d *Datagrams) Send(datagram []byte, route Route) error {
 	if _, err := d.transfer(unix.SYS_SENDMSG, datagram, &route); !errors.Is(err, unix.EAGAIN) {
 		return os.NewSyscallError("sendmsg", err)
 	}
 	return nil
 }
 
-func (d *DatagramSocket) transfer(systemCall uintptr, data []byte, route *Route) (int, error) {
+func (d *Datagrams) transfer(systemCall uintptr, data []byte, route *Route) (int, error) {
 	vector := unix.Iovec{Base: unsafe.SliceData(data)}
 	vector.SetLen(len(data))
 	header := unix.Msghdr{
@@ -79,12 +90,12 @@ func (d *DatagramSocket) transfer(systemCall uintptr, data []byte, route *Route)
 		Iov: &vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&route.control)),
 	}
 	header.SetControllen(int(route.controlBytes))
-	byteCount, err := socket.CallNonblocking(systemCall, d.descriptor, unsafe.Pointer(&header), 0)
+	byteCount, err := CallNonblocking(systemCall, d.descriptor, unsafe.Pointer(&header), 0)
 	route.peerBytes, route.controlBytes = uint8(header.Namelen), uint8(header.Controllen)
 	return byteCount, err
 }
 
-// Close must follow all other calls, and the end of Set.Run.
-func (d *DatagramSocket) Close() {
+// Close must follow all other calls, and the end of Poller.Run.
+func (d *Datagrams) Close() {
 	_ = unix.Close(d.descriptor) // The descriptor is released even after an error.
 }

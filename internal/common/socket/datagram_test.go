@@ -1,17 +1,19 @@
-package polled
+package socket_test
 
 import (
 	"errors"
 	"net"
+	"net/netip"
 	"os/exec"
 	"runtime"
 	"strings"
 	"testing"
 	"time"
-	"unsafe"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/veltra-depots/ampgrant/internal/common/socket"
 )
 
 // enterNetworkNamespace does not unlock the thread, so that ends with the test, and so does its namespace.
@@ -36,20 +38,17 @@ func TestDatagramsToUnreachableChargersDoNotBlock(t *testing.T) {
 		address add 10.8.0.1/16 dev lan0
 		ntable change name arp_cache dev lan0 retrans 60000
 	`)
-	set, err := NewSet()
-	require.NoError(t, err)
-	defer set.Close()
 	udp, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(10, 8, 0, 1)})
 	require.NoError(t, err)
 	const bufferBytes = 1 << 20
 	require.NoError(t, udp.SetWriteBuffer(bufferBytes))
-	datagrams, err := set.AddDatagramSocket(udp)
+	datagrams, err := socket.DetachDatagrams(udp)
 	require.NoError(t, err)
 	defer datagrams.Close()
 
-	datagram, route, startTime := make([]byte, 1024), Route{peerBytes: unix.SizeofSockaddrInet4}, time.Now()
+	datagram, startTime := make([]byte, 1024), time.Now()
 	for index := range 4 * bufferBytes / len(datagram) {
-		*(*unix.RawSockaddrInet4)(unsafe.Pointer(&route.peer)) = unix.RawSockaddrInet4{Family: unix.AF_INET, Port: 1, Addr: [4]byte{10, 8, 1, byte(index)}}
+		route := socket.NewRoute(netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 8, 1, byte(index)}), 1))
 		require.NoError(t, datagrams.Send(datagram, route))
 	}
 	require.Less(t, time.Since(startTime), 30*time.Second)
@@ -57,9 +56,6 @@ func TestDatagramsToUnreachableChargersDoNotBlock(t *testing.T) {
 
 func TestAnswerComesFromTheAddressThatThePeerHasUsed(t *testing.T) {
 	enterNetworkNamespace(t, "link set lo up\n")
-	set, err := NewSet()
-	require.NoError(t, err)
-	defer set.Close()
 	for _, network := range []string{"udp4", "udp"} {
 		udp, err := net.ListenUDP(network, nil)
 		require.NoError(t, err)
@@ -67,11 +63,11 @@ func TestAnswerComesFromTheAddressThatThePeerHasUsed(t *testing.T) {
 		peer, err := net.DialUDP("udp4", nil, &net.UDPAddr{IP: net.IPv4(127, 0, 0, 9), Port: udp.LocalAddr().(*net.UDPAddr).Port})
 		require.NoError(t, err)
 		defer peer.Close()
-		datagrams, err := set.AddDatagramSocket(udp)
+		datagrams, err := socket.DetachDatagrams(udp)
 		require.NoError(t, err)
 		defer datagrams.Close()
 
-		buffer, route := make([]byte, 4), Route{}
+		buffer, route := make([]byte, 4), socket.Route{}
 		require.Nil(t, datagrams.Receive(buffer, &route))
 		_, err = peer.Write([]byte("request"))
 		require.NoError(t, err)
