@@ -104,7 +104,7 @@ func TestDiffTopologyComparesEachField(t *testing.T) {
 	stored, err := topology.Parse([]byte(storedTopology))
 	require.NoError(t, err)
 	compared := []string{"id", "circuits", "chargers"}
-	for _, element := range indexElements(stored) {
+	for _, element := range indexElements(&stored.Depots[0]) {
 		for _, attribute := range slices.Concat(element.wiring, element.settings) {
 			compared = append(compared, attribute.name)
 		}

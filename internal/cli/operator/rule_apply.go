@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -167,7 +168,7 @@ func (s *session) skipOrphanedRules(ctx context.Context, changes []ruleChange) (
 	if err != nil {
 		return nil, err
 	}
-	elements := indexElements(fleet)
+	elements := indexElements(slices.Collect(maps.Values(indexDepots(fleet)))...)
 	return slices.DeleteFunc(changes, func(change ruleChange) bool {
 		if change.Old != nil || change.New.Tier != client.TierOperator || hasTarget(&change.New.Scope, fleet, elements) {
 			return false

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/pkg/client"
@@ -248,6 +249,9 @@ func (p *topologyPlan) checkRemovals(path string) error {
 	return newExitError(ExitRefused, "nothing was saved: %s", strings.Join(advice, "; "))
 }
 
+// parallelDryRunCount keeps this process, the api node and the store busy at once.
+const parallelDryRunCount = 3
+
 // saveTopology sends only the depots that change.
 func (s *session) saveTopology(ctx context.Context, plan *topologyPlan, options client.WriteOptions) (*client.WriteResult, error) {
 	patches, revision := plan.buildPatches(), plan.revision
@@ -265,16 +269,23 @@ func (s *session) saveTopology(ctx context.Context, plan *topologyPlan, options 
 	summary := plan.summarizeDepots()
 	// A refusal of a later part must not leave the earlier ones saved.
 	if rewiringErr := plan.checkRewiring(options.ConfirmRewired); rewiringErr != nil || options.DryRun || len(patches) > 1 {
-		refusals := []error{rewiringErr}
-		for _, patch := range patches {
-			// One flag confirms all parts, so the user must see the conflicts of all.
-			if _, err := sendPatch(patch, true); client.HasStatus(err, http.StatusConflict) {
-				refusals = append(refusals, err)
-			} else if err != nil {
-				return nil, err
-			}
+		// One flag confirms all parts, so the user must see the conflicts of all.
+		conflicts := make([]error, len(patches))
+		checks, checksCtx := errgroup.WithContext(ctx)
+		checks.SetLimit(parallelDryRunCount)
+		for index := 0; index < len(patches) && checksCtx.Err() == nil; index++ {
+			checks.Go(func() error {
+				_, err := sendPatch(patches[index], true)
+				if client.HasStatus(err, http.StatusConflict) {
+					conflicts[index], err = err, nil
+				}
+				return err
+			})
 		}
-		if err := errors.Join(refusals...); err != nil {
+		if err := checks.Wait(); err != nil {
+			return nil, err
+		}
+		if err := errors.Join(rewiringErr, errors.Join(conflicts...)); err != nil {
 			return nil, err
 		}
 	}

@@ -5,9 +5,13 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"reflect"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/pkg/client"
@@ -49,9 +53,13 @@ type attribute struct {
 	value any
 }
 
-func indexElements(fleet *client.Fleet) map[elementKey]element {
+// indexElements ignores nil.
+func indexElements(depots ...*client.Depot) map[elementKey]element {
 	elements := map[elementKey]element{}
-	for _, depot := range fleet.Depots {
+	for _, depot := range depots {
+		if depot == nil {
+			continue
+		}
 		elements[elementKey{kind: kindDepot, id: depot.ID}] = element{depot: depot.ID, settings: []attribute{
 			{"time_zone", cmp.Or(depot.TimeZone, "UTC")}, {"labels", quoteLabels(depot.Labels)}, {"reserve_standby", depot.ReserveStandby},
 			{"voltage", formatVoltage(depot.Voltage)}, {"resume_id_tag", cmp.Or(depot.ResumeIDTag, "(none)")}, {"offline_percent", formatOfflineLimit(depot.OfflinePercent)},
@@ -125,19 +133,64 @@ func quoteLabels(labels map[string]string) string {
 // diffTopology compares two valid fleets. The result is ordered by depot, then
 // from depot to circuits to chargers, then by id.
 func diffTopology(stored, requested *client.Fleet) []topologyChange {
-	oldElements, newElements := indexElements(stored), indexElements(requested)
-	allElements := maps.Clone(oldElements)
-	maps.Copy(allElements, newElements)
-	changes := []topologyChange{}
-	for key, current := range allElements {
+	oldDepots, newDepots := indexDepots(stored), indexDepots(requested)
+	allIDs := slices.AppendSeq(slices.Collect(maps.Keys(oldDepots)), maps.Keys(newDepots))
+	slices.Sort(allIDs)
+	ids := slices.DeleteFunc(slices.Compact(allIDs), func(id string) bool { return reflect.DeepEqual(oldDepots[id], newDepots[id]) })
+	oldElements, newElements := make([]map[elementKey]element, len(ids)), make([]map[elementKey]element, len(ids))
+	runInParallel(len(ids), func(index int) {
+		oldElements[index], newElements[index] = indexElements(oldDepots[ids[index]]), indexElements(newDepots[ids[index]])
+	})
+	// A charger may have moved from one of these depots to another.
+	departed, arrived := map[elementKey]element{}, map[elementKey]element{}
+	for index := range ids {
+		for key, old := range oldElements[index] {
+			if _, stays := newElements[index][key]; !stays {
+				departed[key] = old
+			}
+		}
+	}
+	for index := 0; index < len(ids) && len(departed) > 0; index++ {
+		for key := range newElements[index] {
+			if old, hasMoved := departed[key]; hasMoved {
+				arrived[key] = old
+			}
+		}
+	}
+	changes := make([][]topologyChange, len(ids))
+	runInParallel(len(ids), func(index int) { changes[index] = diffElements(oldElements[index], newElements[index], arrived) })
+	return append([]topologyChange{}, slices.Concat(changes...)...)
+}
+
+// runInParallel calls run for each index below count, on all processors.
+func runInParallel(count int, run func(index int)) {
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	for index := range count {
+		workers.Go(func() error { run(index); return nil })
+	}
+	_ = workers.Wait() // No worker returns an error.
+}
+
+// diffElements compares the elements of one depot. movedChargers has the old form of each that has another depot now.
+func diffElements(oldElements, newElements, movedChargers map[elementKey]element) (changes []topologyChange) {
+	for key, old := range oldElements {
+		_, stays := newElements[key]
+		if _, hasMoved := movedChargers[key]; !stays && !hasMoved {
+			changes = append(changes, topologyChange{
+				Action: actionRemove, Kind: key.kind, Depot: old.depot, ID: key.id, Detail: formatAttributes(old), Drains: key.kind == kindCharger, oldDepot: old.depot,
+			})
+		}
+	}
+	for key, current := range newElements {
 		old, isStored := oldElements[key]
-		_, isRequested := newElements[key]
+		if !isStored {
+			old, isStored = movedChargers[key]
+		}
 		change := topologyChange{Kind: key.kind, Depot: current.depot, ID: key.id, oldDepot: old.depot}
 		switch {
 		case !isStored:
 			change.Action, change.Detail = actionAdd, formatAttributes(current)
-		case !isRequested:
-			change.Action, change.Detail, change.Drains = actionRemove, formatAttributes(old), key.kind == kindCharger
 		case !slices.Equal(old.wiring, current.wiring):
 			change.Action, change.Detail, change.Drains = actionMove, formatDifferences(old, current), true
 		case !slices.Equal(old.settings, current.settings):
@@ -149,7 +202,7 @@ func diffTopology(stored, requested *client.Fleet) []topologyChange {
 	}
 	kinds := []string{kindDepot, kindCircuit, kindCharger}
 	slices.SortFunc(changes, func(a, b topologyChange) int {
-		return cmp.Or(cmp.Compare(a.Depot, b.Depot), slices.Index(kinds, a.Kind)-slices.Index(kinds, b.Kind), cmp.Compare(a.ID, b.ID))
+		return cmp.Or(slices.Index(kinds, a.Kind)-slices.Index(kinds, b.Kind), cmp.Compare(a.ID, b.ID))
 	})
 	return changes
 }

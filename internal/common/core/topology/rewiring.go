@@ -13,6 +13,9 @@ const maxNamedRewiredCount = 100
 // circuits differ. A circuit or depot that only gets a new id is still the same one. Both arguments
 // must be valid, and may leave out the depots that do not change.
 func ListRewiredChargers(before, after []Depot) []string {
+	if len(before) == 0 {
+		return nil
+	}
 	oldWiring, newWiring := indexWiring(before), indexWiring(after)
 	var rewiredIDs []string
 	chargerIDsByMove := map[circuitPair][]string{}
@@ -59,6 +62,9 @@ func ListRewiredChargers(before, after []Depot) []string {
 
 // SelectChargerIDs returns those of ids that depots list. It divides a confirmation among the parts of a change.
 func SelectChargerIDs(depots []Depot, ids []string) []string {
+	if len(ids) == 0 {
+		return nil
+	}
 	connections := indexWiring(depots).connections
 	return slices.DeleteFunc(slices.Clone(ids), func(id string) bool {
 		_, isListed := connections[id]
