@@ -2,7 +2,6 @@ package ruleset
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -51,8 +50,8 @@ func Load(encoded [][]byte) (Set, error) {
 		})
 	}
 	readers.Wait()
-	var targets []groups[string]
-	var tables [tableCount][]groups[int64]
+	var targets [][]targetEntry
+	var tables [tableCount][]groups
 	for index := range shards {
 		part := &shards[index]
 		for tierIndex, count := range part.counts {
@@ -66,11 +65,9 @@ func Load(encoded [][]byte) (Set, error) {
 			tables[table] = append(tables[table], part.tables[table])
 		}
 	}
-	workers.Go(func() {
-		s.byTarget = buildMap(targets, func(key []byte, target string) []byte { return append(key, target...) })
-	})
+	workers.Go(func() { s.byTarget = mergeTargets(targets) })
 	for table := range tables {
-		workers.Go(func() { s.boundaries.tables[table] = buildMap(tables[table], appendPosition) })
+		workers.Go(func() { s.boundaries.tables[table] = buildBoundaryTable(tables[table]) })
 	}
 	workers.Wait()
 	return s, nil
@@ -83,12 +80,15 @@ const shardCount = 4
 type shard struct {
 	counts    TierCounts
 	wideRules []*wire.Rule
-	targets   groups[string]
-	tables    [tableCount]groups[int64]
+	// targets is sorted.
+	targets []targetEntry
+	tables  [tableCount]groups
 }
 
 func (s *shard) readRules(encoded [][]byte) {
-	var target []byte
+	var key []byte
+	var keys Arena
+	s.targets = make([]targetEntry, 0, len(encoded))
 	var boundaries []boundary
 	for _, data := range encoded {
 		header := ReadHeader(data)
@@ -96,12 +96,8 @@ func (s *shard) readRules(encoded [][]byte) {
 		if header.IsWide() {
 			s.wideRules = append(s.wideRules, Decode(data))
 		} else {
-			target = header.appendTarget(target[:0])
-			group := s.targets.byKey[string(target)]
-			if group == nil {
-				group = s.targets.addGroup(string(target))
-			}
-			group.addEntry(header.ID, string([]byte{byte(getTierClass(header.tierIndex))}))
+			key = append(header.appendTarget(key[:0]), header.ID...)
+			s.targets = append(s.targets, targetEntry{keys.Copy(key), getTierClass(header.tierIndex)})
 		}
 		boundaries = appendBoundaries(boundaries[:0], header.Schedule, header.tierIndex)
 		for _, b := range boundaries {
@@ -111,6 +107,31 @@ func (s *shard) readRules(encoded [][]byte) {
 			}
 			group.addEntry(header.ID, b.getValue(header.IsWide()))
 		}
+	}
+	slices.SortFunc(s.targets, func(a, b targetEntry) int { return bytes.Compare(a.key, b.key) })
+}
+
+// targetEntry is an entry of Set.byTarget.
+type targetEntry struct {
+	key   []byte
+	class Class
+}
+
+// mergeTargets consumes sorted lists.
+func mergeTargets(lists [][]targetEntry) packed.Map {
+	var builder packed.Builder
+	for {
+		var first *[]targetEntry
+		for index, list := range lists {
+			if len(list) > 0 && (first == nil || bytes.Compare(list[0].key, (*first)[0].key) < 0) {
+				first = &lists[index]
+			}
+		}
+		if first == nil {
+			return builder.GetMap()
+		}
+		builder.Append((*first)[0].key, []byte{byte((*first)[0].class)})
+		*first = (*first)[1:]
 	}
 }
 
@@ -134,20 +155,20 @@ func (h *Header) appendTarget(target []byte) []byte {
 	return append(append(append(target, 'd'), h.DepotID...), '/')
 }
 
-// groups sorts the entries of an index whose keys are a prefix and then an id. They arrive in id order, so only the prefixes need sorting.
-type groups[Prefix cmp.Ordered] struct {
-	byKey map[Prefix]*group
+// groups sorts the entries of a boundary table. They arrive in id order, so only their positions need sorting.
+type groups struct {
+	byKey map[int64]*group
 }
 
 // group has each entry's id and value, each after a byte with its length.
 type group []byte
 
-func (g *groups[Prefix]) addGroup(prefix Prefix) *group {
+func (g *groups) addGroup(position int64) *group {
 	if g.byKey == nil {
-		g.byKey = map[Prefix]*group{}
+		g.byKey = map[int64]*group{}
 	}
-	g.byKey[prefix] = new(group)
-	return g.byKey[prefix]
+	g.byKey[position] = new(group)
+	return g.byKey[position]
 }
 
 func (g *group) addEntry(id []byte, value string) {
@@ -160,21 +181,20 @@ func (g *group) takeString() (content []byte) {
 	return content
 }
 
-// buildMap takes the groups of consecutive ranges of ids.
-func buildMap[Prefix cmp.Ordered](shards []groups[Prefix], appendPrefix func([]byte, Prefix) []byte) packed.Map {
-	var prefixes []Prefix
+// buildBoundaryTable takes the groups of consecutive ranges of ids.
+func buildBoundaryTable(shards []groups) packed.Map {
+	var positions []int64
 	for _, part := range shards {
-		prefixes = slices.AppendSeq(prefixes, maps.Keys(part.byKey))
+		positions = slices.AppendSeq(positions, maps.Keys(part.byKey))
 	}
-	slices.Sort(prefixes)
+	slices.Sort(positions)
 	var builder packed.Builder
 	var key []byte
-	for _, prefix := range slices.Compact(prefixes) {
-		key = appendPrefix(key[:0], prefix)
-		prefixBytes := len(key)
+	for _, position := range slices.Compact(positions) {
+		key = appendPosition(key[:0], position)
 		for _, part := range shards {
-			for entries := part.byKey[prefix]; entries != nil && len(*entries) > 0; {
-				key = append(key[:prefixBytes], entries.takeString()...)
+			for entries := part.byKey[position]; entries != nil && len(*entries) > 0; {
+				key = append(key[:positionBytes], entries.takeString()...)
 				builder.Append(key, entries.takeString())
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -17,12 +18,14 @@ import (
 // Decode returns the state that Snapshot.Encode has written to data, and the fields that are not the state's.
 // The caller has verified its checksum.
 func Decode(data []byte) (*State, *wire.Snapshot, error) {
-	var encodedRules, auditEntries [][]byte
+	var encodedRules, encodedDepots, auditEntries [][]byte
 	snapshot := &wire.Snapshot{}
 	otherFields, err := splitFields(data, func(number protowire.Number) *[][]byte {
 		switch number {
 		case rulesField:
 			return &encodedRules
+		case depotsField:
+			return &encodedDepots
 		case auditField:
 			return &auditEntries
 		}
@@ -36,6 +39,11 @@ func Decode(data []byte) (*State, *wire.Snapshot, error) {
 	var loader sync.WaitGroup
 	defer loader.Wait()
 	loader.Go(func() { loaded, loadErr = ruleset.Load(encodedRules) })
+	var depots []restoredDepot
+	var depotsErr error
+	var depotLoader sync.WaitGroup
+	defer depotLoader.Wait()
+	depotLoader.Go(func() { depots, depotsErr = decodeDepots(encodedDepots) })
 	for _, fields := range otherFields {
 		if err := snapshot.UnmarshalVT(fields); err != nil {
 			return nil, nil, fmt.Errorf("decode snapshot: %w", err)
@@ -47,7 +55,8 @@ func Decode(data []byte) (*State, *wire.Snapshot, error) {
 		}
 		auditEntries = nil
 	}
-	restored, err := restore(snapshot, func() (ruleset.Set, error) { loader.Wait(); return loaded, loadErr })
+	restored, err := restore(snapshot, func() ([]restoredDepot, error) { depotLoader.Wait(); return depots, depotsErr },
+		func() (ruleset.Set, error) { loader.Wait(); return loaded, loadErr })
 	if err == nil {
 		restored.audit.LoadEncoded(auditEntries)
 	}
@@ -77,7 +86,13 @@ func splitFields(data []byte, findList func(protowire.Number) *[][]byte) (others
 
 // Restore is Decode for a decoded snapshot, of which it takes ownership.
 func Restore(snapshot *wire.Snapshot) (*State, error) {
-	return restore(snapshot, func() (ruleset.Set, error) {
+	loadDepots := func() (depots []restoredDepot, _ error) {
+		for _, stored := range snapshot.Depots {
+			depots = append(depots, restoreDepot(stored))
+		}
+		return depots, nil
+	}
+	return restore(snapshot, loadDepots, func() (ruleset.Set, error) {
 		encodedRules := make([][]byte, len(snapshot.Rules))
 		for index, rule := range snapshot.Rules {
 			encodedRules[index] = appendMessage(nil, rule)
@@ -86,7 +101,7 @@ func Restore(snapshot *wire.Snapshot) (*State, error) {
 	})
 }
 
-func restore(snapshot *wire.Snapshot, loadRules func() (ruleset.Set, error)) (_ *State, err error) {
+func restore(snapshot *wire.Snapshot, loadDepots func() ([]restoredDepot, error), loadRules func() (ruleset.Set, error)) (_ *State, err error) {
 	if err := checkVersion("snapshot", snapshot.FormatVersion); err != nil {
 		return nil, err
 	}
@@ -110,8 +125,13 @@ func restore(snapshot *wire.Snapshot, loadRules func() (ruleset.Set, error)) (_ 
 	}
 	s.depotWork = snapshot.DepotWork.GetChangeCounts()
 	s.updateExpectedNodes(snapshot.Nodes, nil)
-	for _, stored := range snapshot.Depots {
-		s.restoreDepot(stored)
+	s.restoreLogs(snapshot)
+	depots, err := loadDepots()
+	if err != nil {
+		return nil, err
+	}
+	for _, restored := range depots {
+		s.addRestoredDepot(restored)
 	}
 	s.sortedDepots = getSortedValues(s.depots)
 	for _, removed := range snapshot.RemovedBindings {
@@ -119,7 +139,6 @@ func restore(snapshot *wire.Snapshot, loadRules func() (ruleset.Set, error)) (_ 
 	}
 	s.removed, s.recovery = snapshot.RemovedElements, snapshot.Recovery
 	s.planning, s.passwords = plandata.Restore(snapshot), passwords.Restore(snapshot.Passwords)
-	s.restoreLogs(snapshot)
 	if s.rules, err = loadRules(); err != nil {
 		return nil, err
 	}
@@ -132,26 +151,65 @@ func restore(snapshot *wire.Snapshot, loadRules func() (ruleset.Set, error)) (_ 
 	return s, nil
 }
 
-func (s *State) restoreDepot(stored *wire.StoredDepot) {
-	depot := &depot{id: stored.Id}
-	s.configureDepot(depot, stored.Config, nil)
-	depot.owner, depot.delegation = s.controllers[stored.Owner], stored.Delegation
+// restoredDepot is a depot that is not part of a state yet.
+type restoredDepot struct {
+	depot                      *depot
+	ownerName                  string
+	configuredIDs, countingIDs []string
+}
+
+// decodeDepots uses several goroutines, each of which holds the messages of one depot at a time.
+func decodeDepots(encoded [][]byte) ([]restoredDepot, error) {
+	depots := make([]restoredDepot, len(encoded))
+	var decoders errgroup.Group
+	decoders.SetLimit(checkWorkerCount)
+	for index, data := range encoded {
+		decoders.Go(func() error {
+			stored := &wire.StoredDepot{}
+			if err := stored.UnmarshalVT(data); err != nil {
+				return fmt.Errorf("decode depot %d of the snapshot: %w", index+1, err)
+			}
+			depots[index] = restoreDepot(stored)
+			return nil
+		})
+	}
+	return depots, decoders.Wait()
+}
+
+func restoreDepot(stored *wire.StoredDepot) restoredDepot {
+	depot := &depot{id: stored.Id, delegation: stored.Delegation}
 	depot.epoch, depot.revision, depot.writeNumber = stored.Epoch, stored.Revision, stored.WriteNumber
 	depot.editRevision, depot.sumCeilings, depot.areSumCeilingsOutdated = stored.EditRevision, stored.SumCeilings, stored.AreSumCeilingsOutdated
 	depot.stepFreeSumCeilings = stored.StepFreeSumCeilings
 	depot.demand = stored.Demand
 	depot.readings = stored.Readings
-	layout := newLayout(depot, stored)
+	restored, layout := restoredDepot{depot: depot, ownerName: stored.Owner}, newLayout(depot, stored)
+	for _, charger := range stored.Config.GetChargers() {
+		restored.configuredIDs = append(restored.configuredIDs, charger.Id)
+	}
 	layout.saveLayout()
 	records := make([]boundRecord, len(layout.slots))
 	for index, slot := range layout.slots {
 		encoded := stored.Records[index]
 		records[index] = boundRecord{decodeRecord(encoded), decodeBinding(encoded)}
 		if !slot.isForeign {
-			s.chargers.addCounting(slot.charger.Id, depot)
+			restored.countingIDs = append(restored.countingIDs, slot.charger.Id)
 		}
 	}
 	depot.setRecords(records)
+	return restored
+}
+
+func (s *State) addRestoredDepot(restored restoredDepot) {
+	depot := restored.depot
+	s.configureDepot(depot, nil, nil)
+	depot.owner = s.controllers[restored.ownerName]
+	for _, id := range restored.configuredIDs {
+		s.chargers.addConfigured(id, depot)
+	}
+	for _, id := range restored.countingIDs {
+		s.chargers.addCounting(id, depot)
+	}
 }
 
 func (s *State) restoreLogs(snapshot *wire.Snapshot) {
