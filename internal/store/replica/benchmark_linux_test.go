@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/common/node"
+	"github.com/veltra-depots/ampgrant/internal/testbed/benchsize"
 )
 
 // latencyMachine records, on the leader, how long after its scheduled time each
@@ -66,7 +67,7 @@ func (r *latencyRecorder) warmUp(b *testing.B, leader *Replica) {
 // BenchmarkCommitLatency offers Poisson load to three replicas in this process,
 // over TLS and with fsync. Run it with -benchtime 70000x.
 func BenchmarkCommitLatency(b *testing.B) {
-	for _, load := range []struct{ perSecond, sizeBytes int }{{5000, 150}, {7000, 150}, {7000, 1000}, {50000, 150}} {
+	for _, load := range benchsize.ListCases([]struct{ perSecond, sizeBytes int }{{5000, 150}, {7000, 150}, {7000, 1000}, {50000, 150}}...) {
 		b.Run(fmt.Sprintf("%dx%dB", load.perSecond, load.sizeBytes), func(b *testing.B) {
 			recorder := &latencyRecorder{start: time.Now()}
 			c := startCluster(b, 3, func(config *Config) {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/controller/core/chargeplan"
+	"github.com/veltra-depots/ampgrant/internal/testbed/benchsize"
 	"github.com/veltra-depots/ampgrant/internal/testbed/night"
 )
 
@@ -130,11 +131,11 @@ func TestPlannerMeetsItsTargetsOnGeneratedNights(t *testing.T) {
 
 // BenchmarkGeneratedNights reports the planner's figures on 100 nights whose seeds were not used for tuning.
 func BenchmarkGeneratedNights(b *testing.B) {
-	for _, scenario := range scenarios {
+	for _, scenario := range benchsize.ListCases(scenarios...) {
 		b.Run(fmt.Sprintf("load=%d/objective=%s", scenario.loadPercent, scenario.objective), func(b *testing.B) {
 			var s summary
 			for b.Loop() {
-				s = summarizeNights(b, 2001, 100, scenario.loadPercent, scenario.objective)
+				s = summarizeNights(b, 2001, benchsize.Select[uint64](100, 1), scenario.loadPercent, scenario.objective)
 			}
 			for unit, value := range map[string]float64{
 				"short-%": s.shortPercent, "stranded-%": s.strandedPercent, "stops/session": s.stopsPerSession, "changes/session": s.changesPerSession,

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltra-depots/ampgrant/internal/testbed/benchsize"
 	"github.com/veltra-depots/ampgrant/internal/testbed/history"
 	"github.com/veltra-depots/ampgrant/internal/testbed/history/historypb"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
@@ -195,8 +196,8 @@ func TestGeneratedHistory(t *testing.T) {
 
 // BenchmarkCheck verifies a minute of 5,000 writes a second on 60,000 chargers.
 func BenchmarkCheck(b *testing.B) {
-	g := newGenerator(b, 400)
-	g.recordLoad(300_000)
+	g := newGenerator(b, benchsize.Select(400, 4))
+	g.recordLoad(benchsize.Select(300_000, 3_000))
 	for b.Loop() {
 		report, err := Check(g.directory, Options{})
 		require.NoError(b, err)

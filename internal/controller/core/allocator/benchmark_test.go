@@ -12,6 +12,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+	"github.com/veltra-depots/ampgrant/internal/testbed/benchsize"
 	"github.com/veltra-depots/ampgrant/internal/testbed/workload"
 )
 
@@ -29,8 +30,8 @@ const (
 // The warm-up saves a rule for most chargers of the popular depots.
 func BenchmarkReplay(b *testing.B) {
 	for _, config := range []workload.Config{
-		{Name: workload.Peak, Seed: 1, Scale: 1, WarmUp: 10 * time.Second, Duration: 4 * time.Second},
-		{Name: workload.Flip, Seed: 1, Scale: 1, Duration: 30 * time.Second},
+		{Name: workload.Peak, Seed: 1, Scale: benchsize.Select(1, 0.02), WarmUp: 10 * time.Second, Duration: 4 * time.Second},
+		{Name: workload.Flip, Seed: 1, Scale: benchsize.Select(1, 0.02), Duration: 30 * time.Second},
 	} {
 		load, err := workload.Generate(config)
 		require.NoError(b, err)

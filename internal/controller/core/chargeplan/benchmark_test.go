@@ -12,6 +12,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/allocator"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/chargeplan"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+	"github.com/veltra-depots/ampgrant/internal/testbed/benchsize"
 	"github.com/veltra-depots/ampgrant/internal/testbed/night"
 )
 
@@ -39,8 +40,8 @@ func recordSnapshots(b *testing.B, loadPercent int, objective chargeplan.Objecti
 
 // BenchmarkPlansOfANight reports quantiles of the time of one plan.
 func BenchmarkPlansOfANight(b *testing.B) {
-	for _, loadPercent := range []int{70, 92, 110} {
-		for _, objective := range []chargeplan.Objective{chargeplan.ObjectiveNone, chargeplan.ObjectiveCost, chargeplan.ObjectivePeak} {
+	for _, loadPercent := range benchsize.ListCases(70, 92, 110) {
+		for _, objective := range benchsize.ListCases(chargeplan.ObjectiveNone, chargeplan.ObjectiveCost, chargeplan.ObjectivePeak) {
 			b.Run(fmt.Sprintf("load=%d/objective=%s", loadPercent, cmp.Or(objective, "none")), func(b *testing.B) {
 				measurePlans(b, recordSnapshots(b, loadPercent, objective), new(chargeplan.Planner).ComputePlan)
 			})

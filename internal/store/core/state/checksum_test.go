@@ -2,7 +2,6 @@ package state_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -63,15 +62,5 @@ func TestEntryWithAnUnknownPartChangesNothing(t *testing.T) {
 		_, err := replica.Apply(entry)
 		require.ErrorContains(t, err, "this build does not know")
 		assert.Equal(t, expected, computeChecksum(t, replica))
-	}
-}
-
-func BenchmarkChecksumOf600000Chargers(b *testing.B) {
-	h := newHarness(b)
-	for depots := range slices.Chunk(newFleet(4_000, 150), 400) {
-		h.putDepots(depots...)
-	}
-	for b.Loop() {
-		computeChecksum(b, h.state)
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
+	"github.com/veltra-depots/ampgrant/internal/testbed/benchsize"
 )
 
 // benchmarkOnNewState times one write on a state that prepare has filled.
@@ -32,7 +33,7 @@ func benchmarkOnNewState(b *testing.B, prepare func(*harness), write *wire.Write
 
 // BenchmarkCreateScheduledRules has the most expensive batch: the longest ids, and each kind of boundary.
 func BenchmarkCreateScheduledRules(b *testing.B) {
-	write := newPriorityBatch(state.MaxBatchOperationCount)
+	write := newPriorityBatch(benchsize.Select(state.MaxBatchOperationCount, 2_000))
 	for index, operation := range write.GetRules().Operations {
 		start := time.Date(2030, 1, 1, 0, 0, index*7919%100_000, 0, time.UTC)
 		operation.Id += strings.Repeat("x", 128-len(operation.Id))
@@ -80,7 +81,7 @@ func BenchmarkStart(b *testing.B) {
 	fleet := newFleet(100, 150)
 	h.putDepots(fleet...)
 	for batch := range 3 {
-		write := newNumberedBatch("operator", fmt.Sprint("batch", batch), state.MaxBatchOperationCount, nil)
+		write := newNumberedBatch("operator", fmt.Sprint("batch", batch), benchsize.Select(state.MaxBatchOperationCount, 2_000), nil)
 		for index, operation := range write.GetRules().Operations {
 			operation.Rule = newRule("operator", &wire.Scope{Charger: fleet[index%100].Chargers[index/100%150].Id})
 			operation.Rule.Daily = &wire.DailyWindow{Start: fmt.Sprintf("18:%02d", index%59), End: "18:59"}

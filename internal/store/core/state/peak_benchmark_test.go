@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"bytes"
 	"io"
 	"math"
 	"math/rand/v2"
@@ -15,6 +16,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/schema"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
+	"github.com/veltra-depots/ampgrant/internal/testbed/benchsize"
 )
 
 // peakSource generates the entries of the workload peak: keyed rule writes and the owners' ceiling writes, Zipf over the depots.
@@ -131,12 +133,9 @@ func (s *peakSource) applyChanges(b *testing.B, changeCount int) (decodeTime, ap
 }
 
 // BenchmarkTenTimesTheFleet applies peak to 600,000 chargers whose tables of idempotency keys are full. It then times a
-// garbage collection and a snapshot.
+// garbage collection, a snapshot, a checksum and the load of that snapshot.
 func BenchmarkTenTimesTheFleet(b *testing.B) {
-	depotCount, changeCount := 4000, 300_000
-	if testing.Short() {
-		depotCount, changeCount = 40, 2_000
-	}
+	depotCount, changeCount := benchsize.Select(4000, 40), benchsize.Select(300_000, 2_000)
 	source := newPeakSource(b, depotCount)
 	source.applyChanges(b, 3*changeCount)
 	var decodeTime, applyTime time.Duration
@@ -150,7 +149,16 @@ func BenchmarkTenTimesTheFleet(b *testing.B) {
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)
 	b.ReportMetric(float64(memory.HeapAlloc>>20), "heap-MiB")
-	b.ReportMetric(measureDuration(func() { require.NoError(b, source.harness.state.TakeSnapshot().Encode(io.Discard)) }).Seconds()*1e3, "snapshot-ms")
+	current := source.harness.state
+	b.ReportMetric(measureDuration(func() { require.NoError(b, current.TakeSnapshot().Encode(io.Discard)) }).Seconds()*1e3, "snapshot-ms")
+	b.ReportMetric(measureDuration(func() { computeChecksum(b, current) }).Seconds()*1e3, "checksum-ms")
+	var snapshot bytes.Buffer
+	require.NoError(b, current.TakeSnapshot().Encode(&snapshot))
+	b.ReportMetric(float64(snapshot.Len()>>20), "snapshot-MiB")
+	b.ReportMetric(measureDuration(func() {
+		_, _, err := state.Decode(snapshot.Bytes())
+		require.NoError(b, err)
+	}).Seconds()*1e3, "load-ms")
 }
 
 func measureDuration(run func()) time.Duration {

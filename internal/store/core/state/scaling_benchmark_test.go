@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
+	"github.com/veltra-depots/ampgrant/internal/testbed/benchsize"
 )
 
 // These benchmarks time the application of one entry, for which a safety write waits,
@@ -70,7 +71,7 @@ func newSilentHarness(b *testing.B) *harness {
 }
 
 func BenchmarkBatchBySize(b *testing.B) {
-	for _, ruleCount := range []int{1_000, 10_000, 100_000} {
+	for _, ruleCount := range benchsize.ListCases(1_000, 10_000, 100_000) {
 		b.Run(fmt.Sprint(ruleCount), func(b *testing.B) {
 			h := newSilentHarness(b)
 			h.putDepots(newSizedDepot("big", bigChargerCount))
@@ -81,7 +82,7 @@ func BenchmarkBatchBySize(b *testing.B) {
 }
 
 func BenchmarkWideBatchByDepotCount(b *testing.B) {
-	for _, depotCount := range []int{400, 4_000} {
+	for _, depotCount := range benchsize.ListCases(400, 4_000) {
 		b.Run(fmt.Sprint(depotCount), func(b *testing.B) {
 			h := newSilentHarness(b)
 			var depots []*wire.Depot
@@ -99,7 +100,7 @@ func BenchmarkWideBatchByDepotCount(b *testing.B) {
 }
 
 func BenchmarkDepotEditByRuleCount(b *testing.B) {
-	for _, ruleCount := range []int{1_000, 10_000, 100_000} {
+	for _, ruleCount := range benchsize.ListCases(1_000, 10_000, 100_000) {
 		b.Run(fmt.Sprint(ruleCount), func(b *testing.B) {
 			h := newSilentHarness(b)
 			original, edited := newSizedDepot("big", bigChargerCount), newSizedDepot("big", bigChargerCount)
@@ -115,7 +116,7 @@ func BenchmarkDepotEditByRuleCount(b *testing.B) {
 
 // BenchmarkActivationByRuleCount opens and closes the daily window of all rules at once.
 func BenchmarkActivationByRuleCount(b *testing.B) {
-	for _, ruleCount := range []int{1_000, 10_000, 100_000} {
+	for _, ruleCount := range benchsize.ListCases(1_000, 10_000, 100_000) {
 		b.Run(fmt.Sprint(ruleCount), func(b *testing.B) {
 			h := newSilentHarness(b)
 			h.putDepots(newSizedDepot("big", bigChargerCount))

@@ -2,6 +2,7 @@ package state_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,11 +10,13 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
+	"github.com/veltra-depots/ampgrant/internal/testbed/benchsize"
 )
 
 // BenchmarkEditDepots lowers a rating in some depots of a fleet of 600,000 chargers.
 func BenchmarkEditDepots(b *testing.B) {
-	const depotCount, chargersPerDepot = 4000, 150
+	const chargersPerDepot = 150
+	depotCount := benchsize.Select(4000, 4)
 	h := newHarness(b)
 	h.connectController("a", 1).isConnected = false
 	depots := make([]*wire.Depot, depotCount)
@@ -24,9 +27,11 @@ func BenchmarkEditDepots(b *testing.B) {
 		}
 		depots[index] = newDepot(fmt.Sprintf("depot-%d", index), chargerIDs...)
 		depots[index].Circuits[0].RatingAmps = topology.MaxCircuitAmps
-		h.putDepots(depots[index])
 	}
-	for _, editedCount := range []int{1, 400, topology.MaxWriteSize / topology.GetDepotSize(chargersPerDepot, len(depots[0].Circuits))} {
+	for part := range slices.Chunk(depots, 400) {
+		h.putDepots(part...)
+	}
+	for _, editedCount := range benchsize.ListCases(1, 400, topology.MaxWriteSize/topology.GetDepotSize(chargersPerDepot, len(depots[0].Circuits))) {
 		b.Run(fmt.Sprint(editedCount), func(b *testing.B) {
 			for b.Loop() {
 				for _, depot := range depots[:editedCount] {
