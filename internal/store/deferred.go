@@ -17,6 +17,8 @@ const (
 	maxInlineItemCount = 2_000
 	// minDeferredItemCount exempts an update that costs little more than its placeholder.
 	minDeferredItemCount = 16
+	// sizeClassItemCount items take a controller about 20 ms.
+	sizeClassItemCount = 10_000
 	// maxPartsBytes is what a safety rule can find ahead of it: 2 ms at 300 Mbit/s, beside the socket's buffer.
 	maxPartsBytes = 64 << 10
 	// maxDeferredItemCount bounds the unsent items of a stream, above what the largest state has.
@@ -24,10 +26,11 @@ const (
 )
 
 type deferredUpdate struct {
-	number    uint64
-	depotID   string
-	itemCount int
-	isUrgent  bool
+	number              uint64
+	depotID             string
+	itemCount           int
+	latestSafetyVersion uint64
+	isUrgent            bool
 	// The other fields belong to the goroutine of sendParts. update is nil once unsentData has its encoding.
 	update     *wire.DepotUpdate
 	unsentData []byte
@@ -67,7 +70,7 @@ func (q *deferredQueue) deferLargeUpdates(depots []*wire.DepotUpdate) bool {
 	for index, update := range depots {
 		if count := update.CountItems(); totalCount > maxInlineItemCount && count >= minDeferredItemCount {
 			q.lastNumber++
-			deferred := &deferredUpdate{number: q.lastNumber, depotID: update.DepotId, itemCount: count, update: update}
+			deferred := &deferredUpdate{number: q.lastNumber, depotID: update.DepotId, itemCount: count, latestSafetyVersion: update.LatestSafetyVersion, update: update}
 			q.all, q.byDepot[update.DepotId], q.itemCount = append(q.all, deferred), append(q.byDepot[update.DepotId], deferred), q.itemCount+count
 			depots[index] = &wire.DepotUpdate{DepotId: update.DepotId, Epoch: update.Epoch, Revision: update.Revision, Readings: update.Readings, DeferredNumber: deferred.number}
 			wait.Notify(q.hasUpdates)
@@ -76,9 +79,18 @@ func (q *deferredQueue) deferLargeUpdates(depots []*wire.DepotUpdate) bool {
 			q.promoteLocked(waiting)
 		}
 	}
-	// In a takeover, a depot with very many rules would otherwise hold up the cuts that were saved in the others.
-	slices.SortStableFunc(q.all[firstIndex:], func(a, b *deferredUpdate) int { return cmp.Compare(a.itemCount, b.itemCount) })
+	slices.SortStableFunc(q.all[firstIndex:], compareSendingOrder)
 	return hasRoom
+}
+
+// compareSendingOrder starts a takeover with the depots whose cuts the former owner has most likely left undone. Those are
+// also the ones with most other changes. A depot with very many rules comes last, since it would hold up all others.
+func compareSendingOrder(a, b *deferredUpdate) int {
+	return cmp.Or(
+		cmp.Compare(a.itemCount/sizeClassItemCount, b.itemCount/sizeClassItemCount),
+		cmp.Compare(b.latestSafetyVersion, a.latestSafetyVersion),
+		cmp.Compare(a.itemCount, b.itemCount),
+	)
 }
 
 func (q *deferredQueue) promoteLocked(updates []*deferredUpdate) {

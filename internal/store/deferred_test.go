@@ -50,11 +50,17 @@ func TestASafetyRuleOvertakesLargeUpdatesAndPullsItsDepotForward(t *testing.T) {
 	})
 }
 
-func TestTheSmallerDepotsOfATakeoverAreSentFirst(t *testing.T) {
+func TestATakeoverStartsWithTheLatestSafetyRuleAndEndsWithAVeryLargeDepot(t *testing.T) {
 	queue := newDeferredQueue()
 	require.True(t, queue.deferLargeUpdates([]*wire.DepotUpdate{
-		{DepotId: "large", EncodedRules: make([]byte, 10*maxPartsBytes)}, {DepotId: "small", EncodedRules: make([]byte, maxPartsBytes/10)},
+		{DepotId: "large", EncodedRules: make([]byte, 10*maxPartsBytes), LatestSafetyVersion: 9},
+		{DepotId: "medium", EncodedRules: make([]byte, maxPartsBytes/8)},
+		{DepotId: "small", EncodedRules: make([]byte, maxPartsBytes/10)},
+		{DepotId: "cut", EncodedRules: make([]byte, maxPartsBytes/4), LatestSafetyVersion: 8},
 	}))
-	first := queue.buildMessage().DeferredParts[0]
-	require.Equal(t, []uint64{2, 0}, []uint64{first.Number, first.RemainingBytes})
+	var numbers []uint64
+	for _, part := range queue.buildMessage().DeferredParts {
+		numbers = append(numbers, part.Number)
+	}
+	require.Equal(t, []uint64{4, 3, 2, 1}, numbers)
 }

@@ -468,6 +468,8 @@ type DepotUpdate struct {
 	// It has only depot_id, epoch, revision and readings. Later updates of other depots need not wait for
 	// the parts. Those of this depot must, and so must each later confirmation for this depot (S6, S9).
 	DeferredNumber uint64 `protobuf:"varint,12,opt,name=deferred_number,json=deferredNumber,proto3" json:"deferred_number,omitempty"`
+	// The highest version of a safety rule in encoded_rules, by which the leader orders the depots of a takeover.
+	LatestSafetyVersion uint64 `protobuf:"varint,13,opt,name=latest_safety_version,json=latestSafetyVersion,proto3" json:"latest_safety_version,omitempty"`
 	// Each is the latest of its circuit. They do not change revision.
 	Readings []*Reading `protobuf:"bytes,60,rep,name=readings,proto3" json:"readings,omitempty"`
 	// The date of the entry that saved the rules or the edit. It is 0 in a complete update and for a new epoch.
@@ -592,6 +594,13 @@ func (x *DepotUpdate) GetEncodedRules() []byte {
 func (x *DepotUpdate) GetDeferredNumber() uint64 {
 	if x != nil {
 		return x.DeferredNumber
+	}
+	return 0
+}
+
+func (x *DepotUpdate) GetLatestSafetyVersion() uint64 {
+	if x != nil {
+		return x.LatestSafetyVersion
 	}
 	return 0
 }
@@ -1438,7 +1447,7 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\fDeferredPart\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12'\n" +
-	"\x0fremaining_bytes\x18\x03 \x01(\x04R\x0eremainingBytes\"\x9a\x06\n" +
+	"\x0fremaining_bytes\x18\x03 \x01(\x04R\x0eremainingBytes\"\xce\x06\n" +
 	"\vDepotUpdate\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -1454,7 +1463,8 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\x0fscheduled_rules\x18\n" +
 	" \x03(\v2\x16.ampgrant.wire.v1.RuleR\x0escheduledRules\x12#\n" +
 	"\rencoded_rules\x18\v \x01(\fR\fencodedRules\x12'\n" +
-	"\x0fdeferred_number\x18\f \x01(\x04R\x0edeferredNumber\x125\n" +
+	"\x0fdeferred_number\x18\f \x01(\x04R\x0edeferredNumber\x122\n" +
+	"\x15latest_safety_version\x18\r \x01(\x04R\x13latestSafetyVersion\x125\n" +
 	"\breadings\x18< \x03(\v2\x19.ampgrant.wire.v1.ReadingR\breadings\x12*\n" +
 	"\x11saved_unix_micros\x18_ \x01(\x03R\x0fsavedUnixMicros\x124\n" +
 	"\x05clock\x18n \x01(\v2\x1e.ampgrant.wire.v1.ClockReadingR\x05clock\x12=\n" +

@@ -175,6 +175,7 @@ func (m *DepotUpdate) CloneVT() *DepotUpdate {
 	r.ReplaceRules = m.ReplaceRules
 	r.CommittedWriteNumber = m.CommittedWriteNumber
 	r.DeferredNumber = m.DeferredNumber
+	r.LatestSafetyVersion = m.LatestSafetyVersion
 	r.SavedUnixMicros = m.SavedUnixMicros
 	r.Clock = m.Clock.CloneVT()
 	r.Planning = m.Planning.CloneVT()
@@ -767,6 +768,9 @@ func (this *DepotUpdate) EqualVT(that *DepotUpdate) bool {
 		return false
 	}
 	if this.DeferredNumber != that.DeferredNumber {
+		return false
+	}
+	if this.LatestSafetyVersion != that.LatestSafetyVersion {
 		return false
 	}
 	if !this.OpenDelegation.EqualVT(that.OpenDelegation) {
@@ -1668,6 +1672,11 @@ func (m *DepotUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.LatestSafetyVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestSafetyVersion))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.DeferredNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeferredNumber))
@@ -2743,6 +2752,9 @@ func (m *DepotUpdate) SizeVT() (n int) {
 	}
 	if m.DeferredNumber != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeferredNumber))
+	}
+	if m.LatestSafetyVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LatestSafetyVersion))
 	}
 	if m.OpenDelegation != nil {
 		l = m.OpenDelegation.SizeVT()
@@ -4471,6 +4483,25 @@ func (m *DepotUpdate) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DeferredNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestSafetyVersion", wireType)
+			}
+			m.LatestSafetyVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatestSafetyVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

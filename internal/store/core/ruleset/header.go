@@ -33,6 +33,18 @@ func (h *Header) IsWide() bool {
 	return len(h.DepotID)+len(h.ChargerID) == 0
 }
 
+// ReadSafetyVersion takes the rule that h was read from. It returns 0 for one of another tier.
+func (h *Header) ReadSafetyVersion(data []byte) (version uint64) {
+	if h.tierIndex != GetTierIndex(string(rules.TierSafety)) {
+		return 0
+	}
+	for data[0] != versionTag {
+		consumeField(&data)
+	}
+	_, version, _ = consumeField(&data)
+	return version
+}
+
 // ReadHeader takes the result of Encode.
 func ReadHeader(data []byte) (header Header) {
 	startMicros, endMicros := int64(math.MinInt64), rules.Never

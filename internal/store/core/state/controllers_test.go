@@ -193,3 +193,18 @@ func TestACompleteUpdateRepeatsWhatABrokenStreamLeftIncomplete(t *testing.T) {
 	assert.Nil(t, findNorth(map[string]uint64{"north": version - 1}).Assignment)
 	assert.NotNil(t, findNorth(map[string]uint64{"north": 0}).Assignment)
 }
+
+func TestAnAssignmentNamesItsLatestSafetyRule(t *testing.T) {
+	h := newHarness(t)
+	depots := newFleet(1, 2)
+	h.putDepots(depots...)
+	putCap := func(id, tier string) uint64 {
+		h.requireSaved(newRuleWrite(tier, id, &wire.Rule{Tier: tier, Scope: &wire.Scope{Depot: depots[0].Id}, MaxAmps: new(int32(10))}))
+		return h.state.GetRevision()
+	}
+	putCap("z", "safety")
+	expectedVersion := putCap("a", "safety")
+	putCap("m", "utility")
+	h.connectController("a", 1)
+	assert.Equal(t, expectedVersion, h.state.BuildCompleteUpdate(&wire.SessionOpen{Name: "a", Incarnation: 1}).Depots[0].LatestSafetyVersion)
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
+	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -62,27 +63,33 @@ func (c *clock) appendEncodedRule(fields, rule []byte, header *ruleset.Header, p
 }
 
 // encodeOwnRules returns the depot's active and scheduled rules, without the wide ones. It is read-only.
-func (s *State) encodeOwnRules(layout *depotLayout) []byte {
+func (s *State) encodeOwnRules(layout *depotLayout) (encoded []byte, latestSafetyVersion uint64) {
 	summary := layout.depot.lastSummary
 	if summary == nil {
-		return nil
+		return nil, 0
 	}
 	ids := s.rules.AppendTargetIDs(nil, ruleset.GetDepotTarget(summary.id), ruleset.ClassAny)
 	for _, slot := range layout.slots {
 		ids = s.rules.AppendTargetIDs(ids, ruleset.GetChargerTarget(slot.charger.Id), ruleset.ClassAny)
 	}
 	offsetSeconds := s.getUTCOffset(layout.depot)
-	return joinFields(mapRanges(len(ids), func(start, end int) (fields []byte) {
+	var versionMutex sync.Mutex
+	encoded = joinFields(mapRanges(len(ids), func(start, end int) (fields []byte) {
 		var cursor packed.Cursor
+		var version uint64
 		for _, id := range ids[start:end] {
 			rule := s.rules.FindEncoded(id, &cursor)
 			header := ruleset.ReadHeader(rule)
 			if phase := s.clock.getPhase(header.Schedule, offsetSeconds); phase != phaseAbsent && summary.hasCircuitOf(&header) {
-				fields = s.clock.appendEncodedRule(fields, rule, &header, phase, offsetSeconds)
+				fields, version = s.clock.appendEncodedRule(fields, rule, &header, phase, offsetSeconds), max(version, header.ReadSafetyVersion(rule))
 			}
 		}
+		versionMutex.Lock()
+		defer versionMutex.Unlock()
+		latestSafetyVersion = max(latestSafetyVersion, version)
 		return fields
 	}))
+	return encoded, latestSafetyVersion
 }
 
 func joinFields(parts [][]byte) []byte {
