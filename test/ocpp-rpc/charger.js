@@ -1,16 +1,16 @@
 // A charger with a vehicle plugged in. It prints one line for each event, and exits
 // with code 1 at the first message that breaks the schemas.
 //
-// Usage: node charger.js URL VERSION CHARGER PASSWORD CA_FILE
+// Usage: node charger.js URL VERSION CHARGER PASSWORD CA_FILE [SERVER_NAME]
 import { readFileSync } from 'node:fs';
 import { RPCClient } from 'ocpp-rpc';
 
-const [endpoint, version, identity, password, caPath] = process.argv.slice(2);
+const [endpoint, version, identity, password, caPath, servername] = process.argv.slice(2);
 const isVersion16 = version === 'ocpp1.6';
 const hardwareMaxAmps = 32;
 const client = new RPCClient({
   endpoint, identity, password, protocols: [version], strictMode: true, backoff: { initialDelay: 100, maxDelay: 500 },
-  wsOpts: { ca: readFileSync(caPath) },
+  wsOpts: { ca: readFileSync(caPath), servername },
 });
 const getTimestamp = () => new Date().toISOString();
 

@@ -35,6 +35,7 @@ type faultKind struct {
 	keepsLimits bool
 	needsOCPP   bool
 	needsRoot   bool
+	needsSites  bool
 }
 
 // The faults that outlast a lease have low weights, because each takes as long
@@ -83,6 +84,15 @@ var catalog = []faultKind{
 		name: offlineScenario, summary: "cut a depot off past a lease (in the mix with --offline-percent)", weight: 2,
 		prepare: (*injection).awaitFallbacks, inject: (*injection).cutUplink,
 	},
+	{name: "site-cut", summary: "cut the uplinks of sites for up to 13 s", weight: 6, inject: (*injection).cutSitesOffBriefly, needsSites: true},
+	{name: "site-outage", summary: "the same, for well over a lease", weight: 2, inject: (*injection).cutSitesOff, needsSites: true},
+	{name: "site-delay", summary: "give the uplinks of sites round trips of up to 3 s", weight: 3, inject: (*injection).delayUplinks, needsSites: true},
+	{name: "site-flap", summary: "cut and repair them again and again for longer than a lease", weight: 2, inject: (*injection).flapUplinks, needsSites: true},
+	{name: "site-pause", summary: "pause sites", weight: 4, inject: (*injection).pauseSites, needsSites: true},
+	{name: "site-kill", summary: "kill sites and start them again", weight: 5, inject: (*injection).killSites, needsSites: true},
+	{name: "site-restart", summary: "stop sites with SIGTERM, which returns their depots, and start them", weight: 5, inject: (*injection).restartSites, needsSites: true},
+	{name: "site-offline-restart", summary: "restart sites while their uplinks are cut", weight: 3, inject: (*injection).restartSitesOffline, needsSites: true},
+	{name: "site-replace", summary: "replace a site's machine, and attest that the first is off", weight: 3, inject: (*injection).replaceSite, needsSites: true},
 	{name: "dark-depot", summary: "cut off a depot that shares a feeder", weight: 3, inject: (*injection).darkenFeederDepot},
 	{name: "charger-reboot", summary: "reboot chargers", weight: 4, inject: (*injection).rebootChargers},
 	{name: "slow-chargers", summary: "cap a depot whose chargers take seconds to answer", weight: 1, inject: (*injection).slowChargersDown},
@@ -95,6 +105,7 @@ var catalog = []faultKind{
 func DescribeScenarios() string {
 	const format = "  %-22s%s\n"
 	text := fmt.Sprintf(format, MixScenario, "a seeded random mix of all faults below")
+	text += fmt.Sprintf(format, SitesScenario, "the same of those that start with site- (in the mix with --sites)")
 	for _, kind := range catalog {
 		text += fmt.Sprintf(format, kind.name, kind.summary)
 	}
@@ -106,7 +117,7 @@ func DescribeScenarios() string {
 func selectFaultKinds(scenario string, hasOCPP bool) (kinds []faultKind, unavailableNames []string, err error) {
 	for _, kind := range catalog {
 		switch {
-		case scenario != MixScenario && scenario != kind.name:
+		case scenario != MixScenario && scenario != kind.name && (scenario != SitesScenario || !kind.needsSites):
 		case kind.needsOCPP && !hasOCPP && scenario == kind.name:
 			return nil, nil, fmt.Errorf("scenario %q needs a --protocol with OCPP", scenario)
 		case kind.needsOCPP && !hasOCPP:

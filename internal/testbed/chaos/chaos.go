@@ -87,9 +87,15 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 		}
 		kinds = slices.DeleteFunc(kinds, func(kind faultKind) bool { return kind.name == zoneLossScenario })
 	}
-	if config.Scenario == offlineScenario {
+	if config.Workload.HasSites = config.Workload.HasSites || config.Scenario != MixScenario && kinds[0].needsSites; !config.Workload.HasSites {
+		kinds = slices.DeleteFunc(kinds, func(kind faultKind) bool { return kind.needsSites })
+	} else if config.Scenario == offlineScenario {
+		return nil, fmt.Errorf("scenario %q is for depots without sites; use site-outage", config.Scenario)
+	}
+	if config.Scenario == offlineScenario || config.Workload.HasSites {
 		config.Workload.OfflinePercent = cmp.Or(config.Workload.OfflinePercent, defaultOfflinePercent)
-	} else if config.Workload.OfflinePercent == 0 {
+	}
+	if config.Workload.OfflinePercent == 0 || config.Workload.HasSites {
 		kinds = slices.DeleteFunc(kinds, func(kind faultKind) bool { return kind.name == offlineScenario })
 	}
 	if err := config.applyDefaults(); err != nil {

@@ -1,9 +1,7 @@
 package chaos
 
 import (
-	"errors"
 	"fmt"
-	"io"
 	"sync"
 	"time"
 
@@ -127,10 +125,7 @@ func checkChargerHistory(directory string, idleDepots []topology.Depot, faults [
 			checker.idleAmps[charger.ID] = 0
 		}
 	}
-	paths, err := history.ListFiles(directory)
-	for _, path := range paths {
-		err = errors.Join(err, checker.readFile(path))
-	}
+	err := history.ReadChargerStates(directory, checker.observeState)
 	for index, fault := range faults {
 		if !fault.kind.isOutage {
 			log.countCheck(expectNoLeaseExpiry, fault, checker.expiries[index].getError("leases of healthy chargers expired"))
@@ -140,28 +135,6 @@ func checkChargerHistory(directory string, idleDepots []topology.Depot, faults [
 		}
 	}
 	return err
-}
-
-// readFile relies on all of a charger's states being in one file, in order.
-func (c *chargerChecker) readFile(path string) error {
-	reader, err := history.Open(path)
-	if err != nil {
-		return err
-	}
-	defer reader.Close()
-	for {
-		data, err := reader.Next()
-		if errors.Is(err, io.EOF) {
-			return nil
-		}
-		var event historypb.Event
-		if err := errors.Join(err, event.UnmarshalVT(data)); err != nil {
-			return err
-		}
-		if event.ChargerState != nil {
-			c.observeState(&event)
-		}
-	}
 }
 
 func (c *chargerChecker) observeState(event *historypb.Event) {

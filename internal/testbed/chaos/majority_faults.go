@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/testbed/bench/load"
+	"github.com/veltra-depots/ampgrant/internal/testbed/history"
 	"github.com/veltra-depots/ampgrant/internal/testbed/localcluster"
 )
 
@@ -31,11 +32,13 @@ func (i *injection) loseMajorityPastLease(ctx context.Context) error {
 		return err
 	}
 	lossTime := time.Now()
+	i.generator.RecordMarker(history.MarkerUplinkCut, "")
 	i.checkWritesAreRefused(ctx, leaseDuration-2*refusalTimeout)
 	if err := wait.Sleep(ctx, time.Until(lossTime.Add(leaseDuration))); err != nil {
 		return err
 	}
 	i.check(expectFallback, i.checkFleetIsAtFallbacks(ctx))
+	i.generator.RecordMarker(history.MarkerUplinkRepair, "")
 	return undo()
 }
 
@@ -130,8 +133,20 @@ func (i *injection) checkFleetIsAtFallbacks(ctx context.Context) error {
 	for _, charger := range i.getLongLeaseDepot().Chargers {
 		hasLongLease[charger.ID] = charger.OCPP != nil
 	}
+	hasSite := map[string]bool{}
+	for _, depot := range i.depots {
+		for _, charger := range depot.Chargers {
+			hasSite[charger.ID] = depot.HasSite
+		}
+	}
 	chargers, err := i.generator.ListChargers(ctx)
 	for _, charger := range chargers {
+		if hasSite[charger.ID] {
+			if charger.OCPPVersion == "" && !charger.HasLease {
+				return fmt.Errorf("charger %s has no lease, although its depot has a site", charger.ID)
+			}
+			continue
+		}
 		if charger.ActiveAmps != charger.FallbackAmps && !hasLongLease[charger.ID] {
 			return fmt.Errorf("charger %s is at %d A, expected its fallback of %d A", charger.ID, charger.ActiveAmps, charger.FallbackAmps)
 		}

@@ -21,6 +21,9 @@ const (
 	MarkerGatewayFailure = "gateway_failure"
 	// MarkerGatewayRecovery has the same description, and follows once a restarted gateway is ready.
 	MarkerGatewayRecovery = "gateway_recovery"
+	// MarkerUplinkCut follows the loss of a site's uplink, and MarkerUplinkRepair precedes its return. Their description is the depot's id, or empty for all sites.
+	MarkerUplinkCut    = "uplink_cut"
+	MarkerUplinkRepair = "uplink_repair"
 	// MarkerRestore precedes the start of restored stores, and MarkerRestoreConfirmation the request that confirms them.
 	MarkerRestore             = "restore"
 	MarkerRestoreConfirmation = "restore_confirmation"

@@ -20,6 +20,7 @@ const (
 	checkScheduledCaps
 	checkTotals
 	checkRestoreIncreases
+	checkOfflineDraw
 	checkReadBack
 	checkReadContent
 	checkRefusedWrites
@@ -52,6 +53,7 @@ var checkNames = [checkCount]struct{ promise, name string }{
 	checkScheduledCaps:     {promiseCaps, "scheduled_caps"},
 	checkTotals:            {promiseCaps, "totals"},
 	checkRestoreIncreases:  {promiseCaps, "restore_increases"},
+	checkOfflineDraw:       {promiseCaps, "offline_draw"},
 	checkReadBack:          {promiseDurability, "read_back"},
 	checkReadContent:       {promiseDurability, "read_content"},
 	checkRefusedWrites:     {promiseDurability, "refused_writes"},

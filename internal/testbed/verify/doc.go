@@ -27,6 +27,8 @@
 //     P4 and P8 skip these depots.
 //   - P1 restore_increases: No grant raises an exposure between the markers restore and
 //     restore_confirmation.
+//   - P1 offline_draw: In a depot with a site node, from one lease and the settle time after an uplink_cut marker until its
+//     uplink_repair, the exposures and the maximum base load are within each offline limit.
 //   - P2 read_back: A read returns every write that was acknowledged before it, or a later one.
 //   - P2 read_content: A read returns the content that was written under that version.
 //   - P2 refused_writes: No read returns a write that was refused with 4xx or 503.
@@ -53,7 +55,7 @@
 //   - P5 fallback_raises: The fallback of a native charger below one rises at most 50 times in 24 h.
 //   - P8 needless_stops: No grant or step stops a reachable vehicle that had room under the worst caps,
 //     demands and unreachable chargers' exposures of the last 5 s. Under a safety cap all exposures
-//     count. Near a fault they do too, and for 36 s.
+//     count. Near a fault they do too, and for 36 s. From 9 s into a fault, a site's offline limits count as caps.
 //   - P8 needless_expiries: No lease of a charger without loss expires in a takeover if it answers within
 //     11 s, or in faults of up to 10 s if it answers within 2 s.
 //   - P8 min_pause: No vehicle that its owner has stopped is restarted within min_pause_seconds.

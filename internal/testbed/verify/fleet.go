@@ -25,6 +25,7 @@ type depotJSON struct {
 	Voltage        int32             `json:"voltage"`
 	ReserveStandby bool              `json:"reserve_standby"`
 	OfflinePercent *int32            `json:"offline_percent"`
+	HasSite        bool              `json:"site_node"`
 	Circuits       []circuitJSON     `json:"circuits"`
 	Chargers       []chargerJSON     `json:"chargers"`
 }
@@ -70,6 +71,7 @@ type depot struct {
 	voltage         int32
 	reserveStandby  bool
 	hasOfflineLimit bool
+	hasSite         bool
 	root            int
 	// chargers is sorted by id. nodes has one entry for each, at the same
 	// index, and then the circuits.

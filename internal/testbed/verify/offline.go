@@ -10,6 +10,7 @@ const (
 
 // addOfflineLimits follows addCircuits.
 func (d *depot) addOfflineLimits(source depotJSON) {
+	d.hasSite = source.HasSite
 	for _, circuit := range source.Circuits {
 		n := &d.nodes[d.circuitNodes[circuit.ID]]
 		if n.offlineAmps = noOfflineLimit; circuit.OfflineAmps != nil {

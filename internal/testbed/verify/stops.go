@@ -180,6 +180,7 @@ func (c *charger) getSettleTime() int64 {
 
 func (c *stopChecker) hasRoom(stopped *charger, node int, recent interval, isNearFault, countsMaximums bool) bool {
 	capAmps, _ := c.caps[node].getRange(recent)
+	capAmps = min(capAmps, c.getOfflineCap(node, recent))
 	safetyAmps, _ := c.safetyCaps[node].getRange(recent)
 	_, extraAmps := c.extraBaseLoads[node].getRange(recent)
 	for _, phase := range stopped.phases {

@@ -24,6 +24,7 @@ type timeline struct {
 	faults          []fault
 	hasMarkers      bool
 	gatewayFailures []gatewayFailure
+	uplinkOutages   []uplinkOutage
 	// unconfirmed covers the time from each restore until its confirmation was sent.
 	unconfirmed intervalSet
 }
@@ -65,6 +66,10 @@ func (t *timeline) applyMarkers(markers []marker, recoveryTime int64) {
 			t.faults = append(t.faults, fault{interval{m.time, never}, m.description})
 		case history.MarkerGatewayFailure, history.MarkerGatewayRecovery:
 			t.gatewayFailures = append(t.gatewayFailures, gatewayFailure{m.time, hashAddress(m.description), m.kind == history.MarkerGatewayRecovery})
+		case history.MarkerUplinkCut:
+			t.uplinkOutages = append(t.uplinkOutages, uplinkOutage{interval{m.time, never}, m.description})
+		case history.MarkerUplinkRepair:
+			t.endUplinkOutages(m)
 		case history.MarkerRestore:
 			t.unconfirmed = newIntervalSet(append(t.unconfirmed, interval{m.time, never}))
 		case history.MarkerRestoreConfirmation:

@@ -167,6 +167,7 @@ func (c *depotChecker) checkDepot() {
 	}
 	c.checkOfflineLimits()
 	sortExposures(exposures)
+	c.checkOfflineDraw(exposures)
 	c.accountForCaps(exposures)
 	steps := c.listSteps(c.savedRules)
 	c.checkCaps(exposures, steps)

@@ -201,7 +201,7 @@ func (g *Generator) waitForDepot(ctx context.Context, depotID string, deadline t
 func (g *Generator) checkDepotConvergence(ctx context.Context, depotID string, hasConverged map[string]bool) error {
 	var status client.DepotStatus
 	err := g.query(ctx, "/v1/depots/"+url.PathEscape(depotID)+"/status", &status)
-	if status.Condition == client.ConditionUnconfirmed {
+	if status.Condition == client.ConditionUnconfirmed || status.Condition == client.ConditionOffline {
 		return fmt.Errorf("the owner of depot %s has no confirmation from the store", depotID)
 	}
 	for _, charger := range status.Chargers {

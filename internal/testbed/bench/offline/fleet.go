@@ -26,6 +26,9 @@ type depot struct {
 	offlineAmps int32
 	// demands has 0 for an idle charger.
 	demands map[string]int32
+	// These two are for a run with sites: the chargers at which a vehicle has come or gone, and the latest that one has left.
+	hasChanged map[string]bool
+	vacatedID  string
 
 	// keptAmps is the lowest current during the outage. readyCount is from its end.
 	previousAmps, keptAmps int32
@@ -33,13 +36,13 @@ type depot struct {
 	recoveryTime           time.Duration
 }
 
-func (r *run) buildFleet() (*topology.Fleet, error) {
+func (r *run) buildFleet(offlinePercents ...int32) (*topology.Fleet, error) {
 	template, err := workload.Generate(workload.Config{Name: workload.Peak, Seed: 1, Scale: r.Scale, Duration: time.Second})
 	if err != nil {
 		return nil, err
 	}
 	fleet := &topology.Fleet{}
-	for _, offlinePercent := range []int32{0, 100, 50} {
+	for _, offlinePercent := range offlinePercents {
 		for _, protocol := range []topology.Protocol{topology.ProtocolNative, topology.ProtocolOCPP} {
 			for _, occupancyPercent := range []int{85, 30} {
 				for _, config := range template.Fleet.Depots {
@@ -54,7 +57,7 @@ func (r *run) buildFleet() (*topology.Fleet, error) {
 // addDepot returns a copy of config with the configuration, and other ids.
 func (r *run) addDepot(config topology.Depot, c Configuration) topology.Depot {
 	prefix := fmt.Sprintf("%s-%d-%d.", c.Protocol, c.OccupancyPercent, c.OfflinePercent)
-	added := &depot{Configuration: c, offlineAmps: config.Circuits[0].RatingAmps, demands: map[string]int32{}}
+	added := &depot{Configuration: c, offlineAmps: config.Circuits[0].RatingAmps, demands: map[string]int32{}, hasChanged: map[string]bool{}}
 	config.ID, config.Chargers = prefix+config.ID, slices.Clone(config.Chargers)
 	for index := range config.Chargers {
 		charger := &config.Chargers[index]

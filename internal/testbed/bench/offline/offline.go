@@ -41,6 +41,16 @@ type Config struct {
 	Progress                       *log.Logger
 }
 
+func (c Config) validate() error {
+	if c.Fault != FaultUplink && c.Fault != FaultQuorum {
+		return fmt.Errorf("fault %q is neither %s nor %s", c.Fault, FaultUplink, FaultQuorum)
+	}
+	if c.OutageDuration <= ocppLeaseSeconds*time.Second {
+		return fmt.Errorf("an outage of %v does not outlast the leases of %d s", c.OutageDuration, ocppLeaseSeconds)
+	}
+	return nil
+}
+
 type run struct {
 	Config
 	cluster *localcluster.Cluster
@@ -49,14 +59,11 @@ type run struct {
 
 // Run starts a local cluster with every configuration at once, and stops it again.
 func Run(ctx context.Context, config Config) (result *Result, err error) {
-	if config.Fault != FaultUplink && config.Fault != FaultQuorum {
-		return nil, fmt.Errorf("fault %q is neither %s nor %s", config.Fault, FaultUplink, FaultQuorum)
-	}
-	if config.OutageDuration <= ocppLeaseSeconds*time.Second {
-		return nil, fmt.Errorf("an outage of %v does not outlast the leases of %d s", config.OutageDuration, ocppLeaseSeconds)
+	if err := config.validate(); err != nil {
+		return nil, err
 	}
 	r := &run{Config: config}
-	fleet, err := r.buildFleet()
+	fleet, err := r.buildFleet(0, 100, 50)
 	if err != nil {
 		return nil, err
 	}

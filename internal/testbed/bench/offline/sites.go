@@ -1,0 +1,161 @@
+package offline
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wait"
+	"github.com/veltra-depots/ampgrant/internal/testbed/bench"
+	"github.com/veltra-depots/ampgrant/internal/testbed/history"
+	"github.com/veltra-depots/ampgrant/internal/testbed/history/historypb"
+	"github.com/veltra-depots/ampgrant/internal/testbed/localcluster"
+	"github.com/veltra-depots/ampgrant/internal/testbed/sim"
+	"github.com/veltra-depots/ampgrant/internal/testbed/verify"
+)
+
+const (
+	// siteOfflineDelay is the silence after which a site keeps to its offline limit.
+	siteOfflineDelay = 10 * time.Second
+	// turnoverPeriod separates the moments at which one vehicle leaves each depot and another arrives.
+	turnoverPeriod = 10 * time.Second
+	// finalDuration outlasts the settle time of OCPP chargers after the last repair.
+	finalDuration = 25 * time.Second
+)
+
+// flapDurations alternate between a working link and an outage, around siteOfflineDelay.
+var flapDurations = []time.Duration{2 * time.Second, 3 * time.Second, 500 * time.Millisecond, 12 * time.Second, 3 * time.Second, 9 * time.Second}
+
+// siteRun is a run in which each depot has a site node.
+type siteRun struct {
+	*run
+	network  bench.Network
+	recorder *history.Writer
+	// outage is the long one. The link flaps from its end.
+	outageStart, outageEnd time.Time
+	// maxAmps has that of each charger.
+	maxAmps map[string]int32
+}
+
+// RunWithSites is Run for depots with a site node. Vehicles come and go during the outage, and the link then flaps.
+func RunWithSites(ctx context.Context, config Config) (*SiteResult, error) {
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	r := &siteRun{run: &run{Config: config}, maxAmps: map[string]int32{}}
+	fleet, err := r.buildFleet(100, 50)
+	if err != nil {
+		return nil, err
+	}
+	localcluster.AddSites(fleet.Depots)
+	for _, depot := range fleet.Depots {
+		for _, charger := range depot.Chargers {
+			r.maxAmps[charger.ID] = charger.MaxAmps
+		}
+	}
+	clusterConfig := localcluster.Config{Binary: r.Binary, Directory: r.Directory, Fleet: fleet, GatewayCount: 2, HistoryDirectory: filepath.Join(r.Directory, "history")}
+	if err := r.runCluster(ctx, clusterConfig); err != nil {
+		return nil, err
+	}
+	r.Progress.Print("verifying the history")
+	report, err := verify.Check(clusterConfig.HistoryDirectory, verify.Options{})
+	if err != nil {
+		return nil, err
+	}
+	return r.buildSiteResult(clusterConfig.HistoryDirectory, report)
+}
+
+func (r *siteRun) runCluster(ctx context.Context, config localcluster.Config) (err error) {
+	if r.network, _, err = bench.StartNetwork(ctx, &config, 1); err != nil {
+		return err
+	}
+	defer r.network.Close()
+	if r.cluster, err = localcluster.Start(ctx, config); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, r.cluster.Stop()) }()
+	if r.recorder, err = history.Create(config.HistoryDirectory, "bench"); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, r.recorder.Close()) }()
+	// The arrival of all vehicles at once is no part of the measurement.
+	r.recordMarker(history.MarkerFaultStart)
+	for _, phase := range []func(context.Context) error{r.plugVehicles, r.runSiteOutage, r.flapLink} {
+		if err := phase(ctx); err != nil {
+			return err
+		}
+	}
+	r.recordMarker(history.MarkerFaultEnd)
+	defer r.recordMarker(history.MarkerMeasureEnd)
+	return wait.Sleep(ctx, finalDuration)
+}
+
+func (r *siteRun) recordMarker(kind string) {
+	r.recorder.Record(&historypb.Event{Marker: &historypb.Marker{Kind: kind}})
+}
+
+// runFault calls during while the sites have no store.
+func (r *siteRun) runFault(ctx context.Context, during func() error) error {
+	repair := func() error { return r.setOutage(ctx, false) }
+	if r.Fault == FaultUplink {
+		unblock := r.network.BlockLinks(bench.ListUplinks(r.cluster, r.cluster.GetNodes(localcluster.RoleSite)...))
+		repair = func() error { unblock(); return nil }
+	} else if err := r.setOutage(ctx, true); err != nil {
+		return err
+	}
+	r.recordMarker(history.MarkerUplinkCut)
+	err := during()
+	r.recordMarker(history.MarkerUplinkRepair)
+	return errors.Join(err, repair())
+}
+
+func (r *siteRun) runSiteOutage(ctx context.Context) error {
+	r.Progress.Printf("starting an outage of the %s, for %v", r.Fault, r.OutageDuration)
+	r.outageStart = time.Now()
+	r.outageEnd = r.outageStart.Add(r.OutageDuration)
+	return r.runFault(ctx, func() error {
+		// The last arrival must get its current before the outage ends.
+		for index := 0; time.Until(r.outageEnd) > turnoverPeriod+finalDuration; index++ {
+			if err := errors.Join(wait.Sleep(ctx, turnoverPeriod), r.exchangeVehicles(ctx, index)); err != nil {
+				return err
+			}
+		}
+		return wait.Sleep(ctx, time.Until(r.outageEnd))
+	})
+}
+
+// exchangeVehicles has one vehicle leave each depot, and one arrive. Every other one arrives
+// where the previous has left, at a charger whose stop still waits for the store.
+func (r *siteRun) exchangeVehicles(ctx context.Context, index int) error {
+	for _, d := range r.depots {
+		ids := slices.Sorted(maps.Keys(d.demands))
+		slices.Reverse(ids)
+		arrivingID := d.vacatedID
+		if index%2 == 0 {
+			arrivingID = ids[slices.IndexFunc(ids, func(id string) bool { return d.demands[id] == 0 && !d.hasChanged[id] })]
+		}
+		slices.Reverse(ids)
+		d.vacatedID = ids[slices.IndexFunc(ids, func(id string) bool { return d.demands[id] > 0 && !d.hasChanged[id] })]
+		for id, amps := range map[string]int32{d.vacatedID: 0, arrivingID: r.maxAmps[arrivingID]} {
+			d.demands[id], d.hasChanged[id] = amps, true
+			if err := r.cluster.Request(ctx, http.MethodPatch, r.cluster.GetChargerURL(id), sim.ChargerPatch{DemandMaxAmps: &amps}, nil); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (r *siteRun) flapLink(ctx context.Context) error {
+	r.Progress.Print("ending the outage, after which the link flaps")
+	for durations := range slices.Chunk(flapDurations, 2) {
+		if err := errors.Join(wait.Sleep(ctx, durations[0]), r.runFault(ctx, func() error { return wait.Sleep(ctx, durations[1]) })); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,208 @@
+package e2e
+
+import (
+	"errors"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/common/node/nodetest"
+	"github.com/veltra-depots/ampgrant/internal/common/pki"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
+	"github.com/veltra-depots/ampgrant/internal/testbed/bench"
+	"github.com/veltra-depots/ampgrant/internal/testbed/history"
+	"github.com/veltra-depots/ampgrant/internal/testbed/localcluster"
+)
+
+// siteCluster has the site of depot north, behind an uplink that a test can cut.
+type siteCluster struct {
+	*testCluster
+	site    *localcluster.Node
+	network bench.Network
+}
+
+// newSiteDepot returns a depot of 100 A with an offline limit of 60 A.
+func newSiteDepot(chargerIDs ...string) topology.Depot {
+	depot := newDepot("north", 100, chargerIDs...)
+	depot.HasSite, depot.OfflinePercent = true, new(int32(60))
+	return depot
+}
+
+func startSiteCluster(t *testing.T, config localcluster.Config, depots ...topology.Depot) *siteCluster {
+	t.Helper()
+	config.Fleet = &topology.Fleet{Depots: depots}
+	network, _, err := bench.StartNetwork(t.Context(), &config, 1)
+	require.NoError(t, err)
+	t.Cleanup(network.Close)
+	c := startClusterWithConfig(t, config)
+	if config.HistoryDirectory != "" {
+		c.recorder, err = history.Create(c.historyDirectory, "test")
+		require.NoError(t, err)
+	}
+	return &siteCluster{c, c.GetSite("north"), network}
+}
+
+// cutUplink returns once the store has noticed.
+func (c *siteCluster) cutUplink() (repair func()) {
+	c.t.Helper()
+	repair = c.network.BlockLinks(bench.ListUplinks(c.Cluster, c.site))
+	c.waitForOutput("status north", `north has been offline since .*, and may draw 60 A`)
+	return repair
+}
+
+func (c *siteCluster) waitForOwner(pattern string) {
+	c.t.Helper()
+	c.waitForOutput("status", `(?m)^north +(ok|paused) .* `+pattern+`$`)
+}
+
+func TestSiteReallocatesThroughAnOutage(t *testing.T) {
+	t.Parallel()
+	depot := newSiteDepot("a", "b", "van", "late-van")
+	useOCPP(depot, 2, leased)
+	useOCPP(depot, 3, leased)
+	c := startSiteCluster(t, localcluster.Config{HistoryDirectory: t.TempDir()}, depot)
+	c.plug("a", "van")
+	c.waitForLimits(limits{"a": maxAmps, "van": maxAmps})
+	assert.Contains(t, c.runCLI("explain van"), "van")
+
+	c.recordMarker(history.MarkerFaultStart)
+	repair := c.cutUplink()
+	leader, err := c.FindStoreLeader(newWaitContext(t))
+	require.NoError(t, err)
+	assert.Contains(t, fetchMonitorPage(t, leader, "/metrics"), `ampgrant_store_site_offline_max_amps{depot="north"} 60`)
+	assert.Contains(t, fetchMonitorPage(t, leader, "/metrics"), `ampgrant_store_site_offline_since_timestamp_seconds{depot="north"} 1`)
+	assert.Contains(t, fetchMonitorPage(t, c.site, "/metrics"), "\nampgrant_site_has_depot 1\n")
+	c.waitForLimits(limits{"a": 30, "van": 30})
+	c.plug("b", "late-van")
+	c.waitForLimits(limits{"a": 15, "b": 15, "van": 15, "late-van": 15})
+	c.rebootCharger("b", 0)
+	c.patchCharger("a", object{"session_energy_wh": 2500})
+	c.patchCharger("a", object{"demand_max_amps": 0})
+	c.waitForLimits(limits{"b": 20, "van": 20, "late-van": 20})
+	assert.ErrorContains(t, c.call(http.MethodPut, "/v1/rules/cap?wait=enforced&timeout=100ms", newDepotCap("north", 90), nil), `"status":"saved"`)
+
+	repair()
+	c.waitForLimits(limits{"b": 30, "van": 30, "late-van": 30})
+	c.recordMarker(history.MarkerFaultEnd)
+	c.waitForOutput("rule status cap", "enforced")
+	c.waitForOutput("sessions --ended", `a .*2\.5 kWh`)
+	c.waitForOutput("sessions", `late-van`)
+	assert.Regexp(t, `site-north +north +yes +yes`, c.runCLI("cluster status"))
+}
+
+func TestSiteTakesAndReturnsItsDepot(t *testing.T) {
+	t.Parallel()
+	c := startSiteCluster(t, localcluster.Config{HistoryDirectory: t.TempDir()}, newSiteDepot("a", "b"))
+	c.plug("a", "b")
+	c.waitForLimits(limits{"a": maxAmps, "b": maxAmps})
+	output, err := exec.CommandContext(newWaitContext(t), c.site.Command[0], c.site.Command[1:]...).CombinedOutput()
+	assert.Error(t, err)
+	assert.Contains(t, string(output), "another site process holds")
+
+	c.recordMarker(history.MarkerFaultStart)
+	for index, step := range []struct {
+		change func() error
+		owner  string
+	}{
+		{func() error { _ = c.site.Kill(); return c.site.Start() }, "site-north"},
+		{c.site.Terminate, `controller-\d`},
+		{c.site.Start, "site-north"},
+	} {
+		require.NoError(t, step.change())
+		amps := 30 - 2*index
+		c.putRule("cap", newDepotCap("north", 2*amps))
+		c.waitForLimits(limits{"a": int32(amps), "b": int32(amps)})
+		c.waitForOwner(step.owner)
+	}
+	c.recordMarker(history.MarkerFaultEnd)
+}
+
+func TestSiteOnAnotherMachineWaitsForAnAttestation(t *testing.T) {
+	t.Parallel()
+	c := startSiteCluster(t, localcluster.Config{}, newSiteDepot("a"))
+	assert.Contains(t, c.runRefusedCLI("cluster close-site north --confirm-off"), "from which the store has heard")
+
+	require.NoError(t, c.site.Kill())
+	require.NoError(t, os.RemoveAll(c.site.DataDirectory))
+	require.NoError(t, c.site.Start())
+	c.waitForOutput("cluster status", `site-north is not ready: .*ampgrant cluster close-site north`)
+	c.waitForOutput("status", `north has been offline since`)
+	assert.Contains(t, c.runRefusedCLI("cluster close-site north"), "--confirm-off")
+	c.runCLI("cluster close-site north --confirm-off")
+
+	c.plug("a")
+	c.waitForLimits(limits{"a": maxAmps})
+	c.waitForOwner("site-north")
+	c.waitForOutput("rule audit", `admin +close_site +north`)
+}
+
+func TestRevokedSiteIsCutOff(t *testing.T) {
+	t.Parallel()
+	c := startSiteCluster(t, localcluster.Config{}, newSiteDepot("a"))
+	certificatePath := filepath.Join(c.GetFiles().GetCredentialsPath(c.site.Name), "node.crt")
+	assert.Contains(t, c.runRefusedCLI("key revoke", certificatePath), "site-north")
+
+	c.runCLI("key revoke --allow-in-use", certificatePath)
+
+	c.waitForOutput("status", `north has been offline since`)
+	assert.Contains(t, c.runInit("site north --name site-north-2"), "site-north-2.site.ampgrant")
+}
+
+// waitForPassword sends requests without an upgrade, which the site refuses with 401 until it has the password.
+func (c *siteCluster) waitForPassword(chargerID, password string) {
+	issuer, err := pki.LoadChargerIssuer(c.GetFiles().GetChargerIssuerPath())
+	require.NoError(c.t, err)
+	config := issuer.OCPPClientConfig()
+	config.ServerName = pki.GetSiteServerName(c.site.Name)
+	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: config, DisableKeepAlives: true}}
+	waitUntil(c.t, func() error {
+		response, err := httpClient.Get("https://" + chargerID + ":" + password + "@" + c.site.OCPPAddress + "/" + chargerID)
+		if err != nil {
+			return err
+		}
+		if response.Body.Close(); response.StatusCode == http.StatusUnauthorized {
+			return errors.New(response.Status)
+		}
+		return nil
+	})
+}
+
+func TestBillingWaitsInTheChargerWhileItsSiteIsOffline(t *testing.T) {
+	t.Parallel()
+	requirePeers(t)
+	csmsAddress := nodetest.ReserveAddress(t)
+	csms := startPeer(t, "csms.js", strconv.Itoa(csmsAddress.Port))
+	depot := newSiteDepot("native")
+	c := startSiteCluster(t, localcluster.Config{CSMSURL: "ws://" + csmsAddress.String()}, depot)
+	depot.Chargers = slices.Concat(depot.Chargers, newDepot("north", 0, "peer").Chargers)
+	useOCPP(depot, 1, leased)
+	c.applyTopology(depot)
+	_, password, _ := strings.Cut(strings.Fields(c.runCLI("password create peer"))[1], ",")
+	caPath := filepath.Join(c.GetFiles().GetChargerIssuerPath(), "gateway-ca.crt")
+	startCharger := func() *peer {
+		return startPeer(t, "charger.js", "wss://"+c.site.OCPPAddress+"/ocpp", string(codec.Version16), "peer", password, caPath, pki.GetSiteServerName(c.site.Name))
+	}
+	c.waitForPassword("peer", password)
+	// The first connection binds the device, which needs the store.
+	charger := startCharger()
+	charger.waitForOutput("answered Heartbeat")
+	require.NoError(t, charger.process.Kill())
+
+	repair := c.cutUplink()
+	c.plug("native")
+	charger = startCharger()
+	assert.NotContains(t, charger.waitForLimit(30), "answered StartTransaction")
+
+	repair()
+	charger.waitForOutput("answered StopTransaction")
+	csms.waitForOutput(`(?s)(received StartTransaction from peer.*StopTransaction from peer 77.*){2}`)
+}
