@@ -34,6 +34,23 @@ at the moment that it is set, because the first of the two readings has already 
 A reset of a working meter could not simply store a new reading: owners date a reading from its revision, so a copy would extend it, and an empty one would cut
 every charger to its share for a second. It marks the stored reading instead, and the next one does not inherit.
 
+## OCPP chargers
+
+An OCPP limit cannot end with a reading, so these chargers had only their worst-case shares. In one trial they left 1,100 of 2,800 A unused.
+
+| Option | Verdict |
+|---|---|
+| Take the reading for the worst case on such a circuit | Not built. Fallbacks, offline limits, totals and secured caps all rest on the worst case, and each would need the old one back. |
+| Give the OCPP grant a step that its lease's end takes | Not built. A successor assumes that every such step is taken within 10 s, so the takeover and the restore would need a second kind. |
+| **Let the worst-case shares exceed the rating by its overload** | Chosen. It is one more value in the policy, and caps keep their exact promise. The cost is that a cap leaves these chargers only the worst case. |
+
+The shares had also bounded the fallbacks. Fixed fallbacks fit the rating by validation, but a charger whose clock is unknown keeps its whole limit, and
+a fallback below an offline limit follows its share. So a grant now also checks what outlasts the leases. Beside an observed maximum the fallbacks may not all fit, and
+then went to whoever asked first (10 of 5,000 schedules missed the reference). The option is suspended then instead.
+
+These schedules also found an older needless stop. Cuts to a lowered overload bound leave no cap pending, so the sum ceiling stayed at its value from before them.
+A successor beside a silent charger took the bound for exceeded, and paused two vehicles. The next write now lowers that ceiling.
+
 ## A wrong guess
 
 I first reported an increase past the bound as a violation of P1. Two of 3,000 edit schedules then failed, both beside a charger that ignored its limits before any owner could know.

@@ -275,3 +275,31 @@ func TestSlowMetersReadingOutlastsTheUsualDuration(t *testing.T) {
 	c.waitForOutput("status north", `40 A +1[2-9] s old`)
 	require.NoError(t, c.checkLimits(limits{"a": 27, "b": 27}))
 }
+
+func TestOCPPChargersUseAMeterWhereAnOverloadMayLastALease(t *testing.T) {
+	t.Parallel()
+	depot := newDepotWithBaseLoad("a", "b")
+	useOCPP(depot, 0, leased)
+	useOCPP(depot, 1, leased)
+	c := startUnverifiedCluster(t, depot)
+	c.plug("a", "b")
+	stopMeter := c.startMeter(10)
+	c.waitForOutput("status north", `main +10 A`)
+	c.waitForLimits(limits{"a": 12, "b": 12})
+
+	formatSheet := func(seconds string) string {
+		return writeFile(t, "north.csv", "depot,circuit,max_overload_seconds\nnorth,main,"+seconds)
+	}
+	assert.Contains(t, c.runRefusedCLI("topology apply --allow-loosening -f", formatSheet("29")), "is below the 30 s of the lease and settle_seconds of charger a")
+	assert.Contains(t, c.runRefusedCLI("topology apply -f", formatSheet("30")), "max_overload_seconds of circuit main of depot north changes from 0 to 30")
+	c.runCLI("topology apply --allow-loosening -f", formatSheet("30"))
+	c.waitForLimits(limits{"a": 27, "b": 27})
+	c.waitForOutput("status", `north +ok`)
+
+	c.putRule("cap", newDepotCap("north", 70))
+	c.waitForLimits(limits{"a": 15, "b": 15}) // A cap must also hold beside the worst case.
+	c.deleteRule("cap")
+	c.waitForLimits(limits{"a": 27, "b": 27})
+	stopMeter()
+	c.waitForLimits(limits{"a": 12, "b": 12})
+}

@@ -152,7 +152,7 @@ func (o *oracle) checkCap(c *capacity, sums, baseLoad *circuitAmps) {
 		if loadAmps = max(loadAmps, amps+baseLoadAmps); amps == 0 || amps+baseLoadAmps <= c.enforcedAmps {
 			continue
 		}
-		if baseLoadAmps = o.computeLowestBaseLoad(c.reportedRevision)[c.depotIndex][c.circuitIndex][phase]; amps+baseLoadAmps > c.enforcedAmps {
+		if baseLoadAmps = o.computeLowestBaseLoad(c.reportedRevision)[c.depotIndex][c.circuitIndex][phase]; amps+baseLoadAmps > c.enforcedAmps && !o.isLeaseOverload(c, phase, amps) {
 			o.reportExcess(&c.promise, amps, baseLoadAmps)
 		}
 	}

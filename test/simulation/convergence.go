@@ -155,7 +155,7 @@ func (w *world) findDeviceMismatch(fixedAmps map[*device]int32) string {
 	}) {
 		return "a meter has just started or stopped"
 	}
-	targets, worstCaseShares := w.computeReference(w.computePresentBaseLoad(), fixedAmps), w.computeReference(w.computeWorstCaseBaseLoad(), fixedAmps)
+	targets, worstCaseShares := w.computeReference(w.computePresentBaseLoad(), fixedAmps), w.computeShares(fixedAmps)
 	for _, s := range w.stations {
 		if amps := s.charger.GetState().LimitAmps; amps != targets[s.device] && !s.isUncontrolled() && (amps < targets[s.device] || !s.mayHoldStandbyShare()) {
 			return fmt.Sprintf("%v holds %d A, expected %d A", s, amps, targets[s.device])

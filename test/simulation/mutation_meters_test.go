@@ -44,6 +44,21 @@ var meterMutations = []mutation{
 
 var selectGridMeter = []string{"-run", "^TestSequences$/^meter_that_includes_the_chargers$"}
 
+var (
+	selectLeaseOverload        = []string{"-run", "^TestLeaseOverloadSchedules$"}
+	selectLeaseOverloadOffline = []string{"-run", "^TestLeaseOverloadOfflineSchedules$"}
+)
+
+// leaseOverloadMutations remove the clauses of S17 for a circuit with max_overload_seconds.
+var leaseOverloadMutations = []directedMutation{
+	{selectLeaseOverload, mutation{"S17 lease overload also applies to caps", []edit{
+		{"internal/controller/core/policy/policy.go", "min(p.layout.Circuits[circuit].WorstCaseRatingAmps, combined[sumCap])", "p.layout.Circuits[circuit].WorstCaseRatingAmps"},
+	}}},
+	{selectLeaseOverloadOffline, mutation{"S17 lease overload outlasts the leases", []edit{
+		{"internal/controller/core/authority/lease_overload.go", "if amps <= ownAmps || !a.layout.HasLeaseOverload {", "if true {"},
+	}}},
+}
+
 // gridMeterMutations remove the clauses of S17 for a reading that includes the chargers.
 var gridMeterMutations = []directedMutation{
 	{selectGridMeter, mutation{"S17 overload at a grid meter waits for the window", []edit{

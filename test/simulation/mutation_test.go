@@ -39,7 +39,7 @@ type edit struct {
 
 func listMutations() []mutation {
 	all := slices.Concat(mutations, meterMutations, ocppMutations)
-	for _, directed := range slices.Concat(directedMutations, clockMutations, evidenceMutations, offlineMutations, gridMeterMutations, planMutations) {
+	for _, directed := range slices.Concat(directedMutations, clockMutations, evidenceMutations, offlineMutations, gridMeterMutations, leaseOverloadMutations, planMutations) {
 		all = append(all, directed.mutation)
 	}
 	return all
@@ -47,7 +47,7 @@ func listMutations() []mutation {
 
 // listTestFlags selects the schedules that exercise the mutated rule.
 func (m *mutation) listTestFlags() []string {
-	for _, directed := range slices.Concat(directedMutations, clockMutations, evidenceMutations, offlineMutations, gridMeterMutations, planMutations) {
+	for _, directed := range slices.Concat(directedMutations, clockMutations, evidenceMutations, offlineMutations, gridMeterMutations, leaseOverloadMutations, planMutations) {
 		if directed.name == m.name {
 			return directed.testFlags
 		}

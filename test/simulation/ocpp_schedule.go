@@ -97,7 +97,7 @@ func (w *world) drawOCPPCharger(target *slot) *wire.Charger {
 }
 
 func (w *world) drawTrust() topology.Trust {
-	return drawOne(w.scheduler, topology.TrustLeased, topology.TrustLeased, topology.TrustLeased, topology.TrustAcknowledged)
+	return drawOne(w.scheduler, topology.TrustLeased, topology.TrustLeased, topology.TrustLeased, w.getLowestTrust())
 }
 
 func (w *world) drawOCPPLease() int32 {

@@ -221,7 +221,10 @@ func (w *world) computeReference(baseLoad *circuitAmps, fixedAmps map[*device]in
 }
 
 func (w *world) computeReferenceUnder(activeRules []*wire.Rule, planned order, baseLoad *circuitAmps, fixedAmps map[*device]int32) map[*device]int32 {
-	allowed := w.site.computeLimits(&w.site.wiring, activeRules, baseLoad, w.computeWorstCaseBaseLoad())
+	return w.allocateReference(w.site.computeLimits(&w.site.wiring, activeRules, baseLoad, w.computeWorstCaseBaseLoad()), planned, fixedAmps)
+}
+
+func (w *world) allocateReference(allowed limits, planned order, fixedAmps map[*device]int32) map[*device]int32 {
 	allowed.order = planned
 	amps, targets := computeTargets(&allowed, w.listLoads(fixedAmps)), map[*device]int32{}
 	for index, d := range w.listAllDevices() {

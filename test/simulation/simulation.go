@@ -33,6 +33,8 @@ type Options struct {
 	HasDepartures bool
 	// HasSlowMeters gives most meters a period of up to a minute, and has failed ones send an error code. No seed draws it either.
 	HasSlowMeters bool
+	// HasLeaseOverload gives most fuses max_overload_seconds. No seed draws it either.
+	HasLeaseOverload bool
 	// runSequence, unless it is nil, is like Sequence for one that is not in sequences.
 	runSequence func(*world)
 	// hasFollower checks PropertyAgreement. It does not affect the schedule.

@@ -38,7 +38,11 @@ var testOptions = map[string]Options{
 	"TestEditSchedules":  {Features: Features{HasEdits: true}},
 	"TestQuirkSchedules": {Features: Features{HasOCPP: true, HasQuirks: true}},
 
-	"TestSlowMeterSchedules": {HasSlowMeters: true, Features: Features{HasMeters: true}},
+	"TestSlowMeterSchedules":            {HasSlowMeters: true, Features: Features{HasMeters: true}},
+	"TestLeaseOverloadSchedules":        {HasLeaseOverload: true, Features: Features{HasMeters: true}},
+	"TestLeaseOverloadOCPPSchedules":    {HasLeaseOverload: true, Features: Features{HasMeters: true, HasOCPP: true}},
+	"TestLeaseOverloadOfflineSchedules": {HasLeaseOverload: true, HasOfflineLimits: true, Features: Features{HasMeters: true}, Properties: safetyProperties},
+	"TestLeaseOverloadQuirkSchedules":   {HasLeaseOverload: true, Features: Features{HasMeters: true, HasOCPP: true, HasQuirks: true}, Properties: safetyProperties},
 
 	"TestPlanSchedules":        {HasDepartures: true},
 	"TestPlanOfflineSchedules": {HasDepartures: true, HasOfflineLimits: true},
@@ -175,6 +179,22 @@ func TestMeterSchedules(t *testing.T) {
 }
 
 func TestSlowMeterSchedules(t *testing.T) {
+	checkSchedules(t, (*scheduleCount+19)/20, testOptions[t.Name()])
+}
+
+func TestLeaseOverloadSchedules(t *testing.T) {
+	checkSchedules(t, (*scheduleCount+19)/20, testOptions[t.Name()])
+}
+
+func TestLeaseOverloadOCPPSchedules(t *testing.T) {
+	checkSchedules(t, (*scheduleCount+19)/20, testOptions[t.Name()])
+}
+
+func TestLeaseOverloadOfflineSchedules(t *testing.T) {
+	checkSchedules(t, (*scheduleCount+19)/20, testOptions[t.Name()])
+}
+
+func TestLeaseOverloadQuirkSchedules(t *testing.T) {
 	checkSchedules(t, (*scheduleCount+19)/20, testOptions[t.Name()])
 }
 

@@ -118,6 +118,9 @@ func (w *world) createSite() {
 	if w.HasMeters {
 		w.addMeters()
 	}
+	if w.options.HasLeaseOverload {
+		w.allowLeaseOverloads()
+	}
 	if w.options.HasOfflineLimits {
 		w.addOfflineLimits()
 	}

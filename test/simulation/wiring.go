@@ -65,7 +65,7 @@ func (w *wiring) buildConfigs() (configs []*wire.Depot) {
 			if !w.ids[depotIndex].isOmitted[index] {
 				config.Circuits = append(config.Circuits, &wire.Circuit{
 					Id: getID(fuse.Id), Parent: getID(fuse.Parent), RatingAmps: fuse.RatingAmps, MaxBaseLoadAmps: fuse.MaxBaseLoadAmps,
-					MaxOverloadPercent: fuse.MaxOverloadPercent, MeterPeriodSeconds: fuse.MeterPeriodSeconds, OfflineAmps: fuse.OfflineAmps,
+					MaxOverloadPercent: fuse.MaxOverloadPercent, MeterPeriodSeconds: fuse.MeterPeriodSeconds, MaxOverloadSeconds: fuse.MaxOverloadSeconds, OfflineAmps: fuse.OfflineAmps,
 				})
 			}
 		}

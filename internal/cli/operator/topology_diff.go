@@ -71,7 +71,7 @@ func indexElements(depots ...*client.Depot) map[elementKey]element {
 			elements[elementKey{kindCircuit, depot.ID, circuit.ID}] = element{depot: depot.ID, settings: []attribute{
 				{"parent", cmp.Or(circuit.Parent, "(none)")}, {"rating_amps", circuit.RatingAmps}, {"max_base_load_amps", circuit.MaxBaseLoadAmps},
 				{"max_overload_percent", circuit.GetMaxOverloadPercent()}, {"offline_amps", formatOfflineLimit(circuit.OfflineAmps)},
-				{"max_export_amps", circuit.MaxExportAmps}, {"meter_period_seconds", circuit.MeterPeriodSeconds},
+				{"max_export_amps", circuit.MaxExportAmps}, {"meter_period_seconds", circuit.MeterPeriodSeconds}, {"max_overload_seconds", circuit.MaxOverloadSeconds},
 			}}
 		}
 		for _, charger := range depot.Chargers {
@@ -209,7 +209,7 @@ func diffElements(oldElements, newElements, movedChargers map[elementKey]element
 
 // unremarkableValues are defaults that the description of an added or removed element omits.
 var unremarkableValues = map[string]any{
-	"planned": false, "max_export_amps": int32(0), "meter_period_seconds": int32(0),
+	"planned": false, "max_export_amps": int32(0), "meter_period_seconds": int32(0), "max_overload_seconds": int32(0),
 	"voltage": formatVoltage(nil), "max_base_load_amps": int32(0), "max_overload_percent": int32(topology.DefaultMaxOverloadPercent),
 	"protocol": topology.ProtocolNative, "settle_seconds": int32(0), "min_pause_seconds": int32(0),
 	"hardware_max_amps": int32(0), "ocpp": "{}", "offline_percent": formatOfflineLimit(nil), "offline_amps": formatOfflineLimit(nil), "site_node": false,

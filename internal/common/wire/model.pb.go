@@ -205,6 +205,8 @@ type Circuit struct {
 	MaxExportAmps int32  `protobuf:"varint,50,opt,name=max_export_amps,json=maxExportAmps,proto3" json:"max_export_amps,omitempty"`
 	// 0 for a meter that reports every second.
 	MeterPeriodSeconds int32 `protobuf:"varint,51,opt,name=meter_period_seconds,json=meterPeriodSeconds,proto3" json:"meter_period_seconds,omitempty"`
+	// 0 unless an overload may last for a lease.
+	MaxOverloadSeconds int32 `protobuf:"varint,52,opt,name=max_overload_seconds,json=maxOverloadSeconds,proto3" json:"max_overload_seconds,omitempty"`
 	// In Snapshot.removed_elements only: the last reading's highest phase, if that was above max_base_load_amps.
 	HighReadingAmps int32 `protobuf:"varint,30,opt,name=high_reading_amps,json=highReadingAmps,proto3" json:"high_reading_amps,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -293,6 +295,13 @@ func (x *Circuit) GetMaxExportAmps() int32 {
 func (x *Circuit) GetMeterPeriodSeconds() int32 {
 	if x != nil {
 		return x.MeterPeriodSeconds
+	}
+	return 0
+}
+
+func (x *Circuit) GetMaxOverloadSeconds() int32 {
+	if x != nil {
+		return x.MaxOverloadSeconds
 	}
 	return 0
 }
@@ -1029,7 +1038,7 @@ const file_ampgrant_wire_v1_model_proto_rawDesc = "" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x12\n" +
-	"\x10_offline_percent\"\x8e\x03\n" +
+	"\x10_offline_percent\"\xc0\x03\n" +
 	"\aCircuit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\tR\x06parent\x12\x1f\n" +
@@ -1039,7 +1048,8 @@ const file_ampgrant_wire_v1_model_proto_rawDesc = "" +
 	"\x14max_overload_percent\x18\x05 \x01(\x05H\x00R\x12maxOverloadPercent\x88\x01\x01\x12&\n" +
 	"\foffline_amps\x18\x06 \x01(\x05H\x01R\vofflineAmps\x88\x01\x01\x12&\n" +
 	"\x0fmax_export_amps\x182 \x01(\x05R\rmaxExportAmps\x120\n" +
-	"\x14meter_period_seconds\x183 \x01(\x05R\x12meterPeriodSeconds\x12*\n" +
+	"\x14meter_period_seconds\x183 \x01(\x05R\x12meterPeriodSeconds\x120\n" +
+	"\x14max_overload_seconds\x184 \x01(\x05R\x12maxOverloadSeconds\x12*\n" +
 	"\x11high_reading_amps\x18\x1e \x01(\x05R\x0fhighReadingAmpsB\x17\n" +
 	"\x15_max_overload_percentB\x0f\n" +
 	"\r_offline_amps\"\x8d\x04\n" +

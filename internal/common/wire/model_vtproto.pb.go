@@ -77,6 +77,7 @@ func (m *Circuit) CloneVT() *Circuit {
 	r.MaxBaseLoadAmps = m.MaxBaseLoadAmps
 	r.MaxExportAmps = m.MaxExportAmps
 	r.MeterPeriodSeconds = m.MeterPeriodSeconds
+	r.MaxOverloadSeconds = m.MaxOverloadSeconds
 	r.HighReadingAmps = m.HighReadingAmps
 	if rhs := m.MaxOverloadPercent; rhs != nil {
 		tmpVal := *rhs
@@ -422,6 +423,9 @@ func (this *Circuit) EqualVT(that *Circuit) bool {
 		return false
 	}
 	if this.MeterPeriodSeconds != that.MeterPeriodSeconds {
+		return false
+	}
+	if this.MaxOverloadSeconds != that.MaxOverloadSeconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -911,6 +915,13 @@ func (m *Circuit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxOverloadSeconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxOverloadSeconds))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.MeterPeriodSeconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MeterPeriodSeconds))
@@ -1692,6 +1703,9 @@ func (m *Circuit) SizeVT() (n int) {
 	}
 	if m.MeterPeriodSeconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MeterPeriodSeconds))
+	}
+	if m.MaxOverloadSeconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxOverloadSeconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2618,6 +2632,25 @@ func (m *Circuit) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MeterPeriodSeconds |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxOverloadSeconds", wireType)
+			}
+			m.MaxOverloadSeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxOverloadSeconds |= int32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

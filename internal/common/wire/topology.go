@@ -41,7 +41,7 @@ func copyOptional(value *int32) *int32 {
 func encodeCircuit(circuit *topology.Circuit) *Circuit {
 	encoded := &Circuit{
 		Id: circuit.ID, Parent: circuit.Parent, RatingAmps: circuit.RatingAmps, MaxBaseLoadAmps: circuit.MaxBaseLoadAmps, OfflineAmps: copyOptional(circuit.OfflineAmps),
-		MaxExportAmps: circuit.MaxExportAmps, MeterPeriodSeconds: circuit.MeterPeriodSeconds,
+		MaxExportAmps: circuit.MaxExportAmps, MeterPeriodSeconds: circuit.MeterPeriodSeconds, MaxOverloadSeconds: circuit.MaxOverloadSeconds,
 	}
 	if percent := circuit.GetMaxOverloadPercent(); percent != topology.DefaultMaxOverloadPercent {
 		encoded.MaxOverloadPercent = &percent
@@ -118,7 +118,7 @@ func (c *Circuit) Decode() topology.Circuit {
 	return topology.Circuit{
 		ID: c.Id, Parent: c.Parent, RatingAmps: c.RatingAmps, MaxBaseLoadAmps: c.MaxBaseLoadAmps,
 		MaxOverloadPercent: copyOptional(c.MaxOverloadPercent), OfflineAmps: copyOptional(c.OfflineAmps),
-		MaxExportAmps: c.MaxExportAmps, MeterPeriodSeconds: c.MeterPeriodSeconds,
+		MaxExportAmps: c.MaxExportAmps, MeterPeriodSeconds: c.MeterPeriodSeconds, MaxOverloadSeconds: c.MaxOverloadSeconds,
 	}
 }
 

@@ -111,6 +111,7 @@ var (
 	circuitFields = append(newConfirmedFields[wire.Circuit](Schema2, "max_base_load_amps"),
 		newField("max_overload_percent", Schema3, func(c *wire.Circuit) **int32 { return &c.MaxOverloadPercent }, nil),
 		newField("offline_amps", Schema3, func(c *wire.Circuit) **int32 { return &c.OfflineAmps }, nil),
+		newField("max_overload_seconds", Schema3, func(c *wire.Circuit) *int32 { return &c.MaxOverloadSeconds }, nil),
 		newField("max_export_amps", Schema3, func(c *wire.Circuit) *int32 { return &c.MaxExportAmps }, nil),
 		newField("meter_period_seconds", Schema3, func(c *wire.Circuit) *int32 { return &c.MeterPeriodSeconds }, nil),
 	)

@@ -127,6 +127,9 @@ func CompareMeters(depotID string, before, after *Circuit) []Loosening {
 		c.addLoosening("max_export_amps", before.MaxExportAmps, after.MaxExportAmps, false,
 			"a reversed clamp would hide that much load; check the sign of each phase with the generation off")
 	}
+	if after.MaxOverloadSeconds > before.MaxOverloadSeconds {
+		c.addLoosening("max_overload_seconds", before.MaxOverloadSeconds, after.MaxOverloadSeconds, false, "its fuse must carry its max_overload_percent for that long")
+	}
 	if after.MeterPeriodSeconds > before.MeterPeriodSeconds {
 		c.addLoosening("meter_period_seconds", before.MeterPeriodSeconds, after.MeterPeriodSeconds, false, "its fuse must carry an overload for that much longer")
 	}

@@ -84,6 +84,7 @@ func TestEachFieldOfACircuitHasADecision(t *testing.T) {
 		"rating_amps":          {"250 ! 251", "250 > 200"},
 		"max_base_load_amps":   {"150 ! null", "150 ! 149", "150 > 200"},
 		"max_overload_percent": {"10 ! null", "null ! 31", "0 ! 1", "null > 30", "null > 0", "100 > null"},
+		"max_overload_seconds": {"null ! 30", "30 ! 315", "315 > null"},
 		"max_export_amps":      {"null ! 1", "10 ! 11", "10 > null"},
 		"meter_period_seconds": {"null ! 15", "15 ! 60", "60 > null"},
 	}, map[string]string{

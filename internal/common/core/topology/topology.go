@@ -86,6 +86,8 @@ type Circuit struct {
 	// MaxOverloadPercent bounds what a meter's readings may free: if the base load rises to its maximum before
 	// the chargers are cut, the rating is exceeded by at most this. It is nil for DefaultMaxOverloadPercent.
 	MaxOverloadPercent *int32 `json:"max_overload_percent,omitempty" round:"down"`
+	// MaxOverloadSeconds, unless it is 0, lets that overload last for a lease, so that OCPP and slow chargers use what a meter frees.
+	MaxOverloadSeconds int32 `json:"max_overload_seconds,omitempty" round:"down" doc:"How much longer the circuit carries its max_overload_percent. With it, OCPP and slow chargers use what a meter frees."`
 	// MaxExportAmps is the most that generation feeds back through the circuit's meter on each phase. A lower reading is refused.
 	MaxExportAmps int32 `json:"max_export_amps,omitempty" round:"down" doc:"The most that generation feeds back through the circuit's meter on each phase. A lower reading is refused."`
 	// MeterPeriodSeconds is the longest time between two readings of a slow meter. Each reading counts for that much longer.

@@ -70,7 +70,7 @@ func (d *Depot) validate(depotByCharger map[string]string) error {
 	if treeErr != nil {
 		return err
 	}
-	return invalid.Join(err, d.validateFallbackSums(circuitIndexes, parents))
+	return invalid.Join(err, d.validateFallbackSums(circuitIndexes, parents), d.validateOverloadDurations(circuitIndexes, parents))
 }
 
 func (d *Depot) validateSize() error {
@@ -106,6 +106,7 @@ func (c *Circuit) validate() error {
 			invalid.CheckRange("offline_amps", getOrDefault(c.OfflineAmps, 0), 0, c.RatingAmps))
 	}
 	return invalid.Join(ValidateID("id", c.ID), err, invalid.CheckRange("max_overload_percent", c.GetMaxOverloadPercent(), 0, 100),
+		invalid.CheckRange("max_overload_seconds", c.MaxOverloadSeconds, 0, maxOverloadSeconds),
 		invalid.CheckRange("max_export_amps", c.MaxExportAmps, 0, MaxCircuitAmps), invalid.CheckRange("meter_period_seconds", c.MeterPeriodSeconds, 0, MaxMeterPeriodSeconds))
 }
 

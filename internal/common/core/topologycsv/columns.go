@@ -44,6 +44,7 @@ var columns = map[string]column{
 	"rating_amps":          {circuitColumn, newNumberConverter("A")},
 	"max_base_load_amps":   {circuitColumn, newNumberConverter("A")},
 	"max_overload_percent": {circuitColumn, newNumberConverter("%")},
+	"max_overload_seconds": {circuitColumn, newNumberConverter("s")},
 	"max_export_amps":      {circuitColumn, newNumberConverter("A")},
 	"meter_period_seconds": {circuitColumn, newNumberConverter("s")},
 	"offline_amps":         {circuitColumn, newNumberConverter("A")},

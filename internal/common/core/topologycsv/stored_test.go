@@ -23,7 +23,7 @@ var fullSheet = [][3]string{
 	{"ocpp_trust", "", "Leased"}, {"ocpp_lease_seconds", "", "1 200 s"}, {"ocpp_reply_timeout_seconds", "", "90"}, {"ocpp_unit", "", "W"},
 	{"ocpp_output", "", "DC"}, {"ocpp_efficiency_percent", "", "85%"}, {"ocpp_connectors", "", "2"}, {"ocpp_limit_mode", "", "station"}, {"ocpp_firmware_version", "", "1.10"},
 	{"offline_percent", "80 %"}, {"site_node", "yes"}, {"offline_amps", "", "200 A"},
-	{"max_export_amps", "", "40 A"}, {"meter_period_seconds", "", "15 s"},
+	{"max_overload_seconds", "", "1220 s"}, {"max_export_amps", "", "40 A"}, {"meter_period_seconds", "", "15 s"},
 	{"resume_id_tag", "DEPOT"}, {"ocpp_resume_id_tag", "", "BUS"}, {"ocpp_keeps_transaction_at_zero", "", "yes"},
 }
 

@@ -64,6 +64,9 @@ func (c *Charger) ClampIncrease(amps, keptAmps unit.Amps) unit.Amps {
 	if c.config.Draining {
 		return 0
 	}
+	if c.KeepsLimit() {
+		amps = c.clampUnleased(amps)
+	}
 	keptAmps = min(keptAmps, c.getRenewableAmps())
 	if amps <= keptAmps || a.isUnconfirmed {
 		return min(amps, keptAmps)
@@ -94,7 +97,7 @@ func (c *Charger) Offer(limitAmps unit.Amps, heldUntil unit.Instant, isMetered b
 		fallbackAmps = min(fallbackAmps, standingAmps)
 	}
 	if !c.KeepsLimit() {
-		fallbackAmps = c.ClampFallback(fallbackAmps)
+		fallbackAmps = c.ClampFallback(c.clampUnleased(fallbackAmps))
 	}
 	terms := ledger.Profile{LimitAmps: limitAmps, FallbackAmps: c.RoundToMinimum(fallbackAmps), HeldUntil: heldUntil}
 	if len(c.usable.Steps) == 0 && len(c.authority.horizons) == 0 {

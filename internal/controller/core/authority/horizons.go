@@ -103,7 +103,7 @@ func (c *Charger) getFreeAmps(h *horizon) unit.Amps {
 		baseLoad = a.policy.WorstBaseLoad
 	}
 	for _, counter := range c.config.AllCounters {
-		capAmps, _ := a.policy.GetCaps(counter)
+		capAmps := a.policy.GetWorstCaseCap(counter)
 		if h.Caps != nil {
 			capAmps = h.Caps[counter]
 		}

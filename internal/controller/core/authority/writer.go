@@ -169,7 +169,7 @@ func (a *Authority) reviewSumCeiling(now unit.Instant, counter int32) {
 // addSumCeilings adds all of them if any has changed.
 func (a *Authority) addSumCeilings(pending *write, message *wire.DepotWrite) {
 	w := &a.writer
-	hasChanged := w.hasNewSums || w.hasNewEnforcement || w.repeatsSums || a.HasPendingCap() || a.hasNewStepFreeSums()
+	hasChanged := w.hasNewSums || w.hasNewEnforcement || w.repeatsSums || a.HasPendingCap() || a.hasNewStepFreeSums() || a.hasMetOverloadBound()
 	// After a restore, twelve unfenced chargers count as 384 A on a panel of 72 A. If that were stored,
 	// the next owner would take the rating for exceeded and pause vehicles.
 	if w.hasNewSums, w.hasNewEnforcement = false, false; !hasChanged || a.caps.presumedSums != nil {
@@ -187,6 +187,20 @@ func (a *Authority) addSumCeilings(pending *write, message *wire.DepotWrite) {
 		pending.stepFreeSums[counter], message.StepFreeSumCeilings[counter] = amps, int32(amps)
 	}
 	w.writtenStepFreeSums = pending.stepFreeSums
+}
+
+// hasMetOverloadBound reports whether cuts have brought a sum within an overload bound that its stored ceiling exceeds. No cap
+// is pending meanwhile, and a successor would pause vehicles for that ceiling beside a silent charger.
+func (a *Authority) hasMetOverloadBound() bool {
+	if !a.hasReadings() {
+		return false
+	}
+	for counter, amps := range a.writer.writtenSums {
+		if amps > a.policy.Caps[counter] && a.policy.IsOverloadBinding(int32(counter)) && a.ledger.GetBound(int32(counter)) <= a.policy.Caps[counter] {
+			return true
+		}
+	}
+	return false
 }
 
 // chooseStepFreeSumCeiling is at least the written sum ceiling, up to which grants may raise the sum.

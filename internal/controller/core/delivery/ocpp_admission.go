@@ -157,7 +157,22 @@ func (r *admissionPass) computeHeadroom(getAmps func(index int, o *ocpp) unit.Am
 	for counter, amps := range worstCase {
 		headroom[counter] = min(headroom[counter], amps)
 	}
+	if r.Layout.HasLeaseOverload {
+		r.lowerToUnleasedHeadroom(headroom, getAmps)
+	}
 	return headroom
+}
+
+// lowerToUnleasedHeadroom keeps the chargers without trust out of the overload that max_overload_seconds allows, because no lease ends their limits.
+func (r *admissionPass) lowerToUnleasedHeadroom(headroom layout.Counters, getAmps func(index int, o *ocpp) unit.Amps) {
+	unleased := r.authority.ListUnleasedCaps()
+	for index := range r.Layout.Chargers {
+		o, _ := r.getMachine(index).(*ocpp)
+		unleased.Add(&r.Layout.Chargers[index], -min(getAmps(index, o), r.authority.GetCharger(index).GetAccount().GetFallbackExposure()))
+	}
+	for counter, amps := range unleased {
+		headroom[counter] = min(headroom[counter], amps)
+	}
 }
 
 // getLowestHeadroom returns the least of values on the charger's circuits and phases.

@@ -30,6 +30,8 @@ type Layout struct {
 	Voltage int32
 	// IsPlaceholder is as for a wire.Depot.
 	IsPlaceholder bool
+	// HasLeaseOverload is set if a circuit has max_overload_seconds.
+	HasLeaseOverload bool
 	// resumeIDTag is the default of Charger.ResumeIDTag.
 	resumeIDTag string
 	// MaxBaseLoad is the base load without any reading.
@@ -53,6 +55,8 @@ type Circuit struct {
 	MaxExportAmps   unit.Amps
 	// MaxOverloadedAmps is RatingAmps and its max_overload_percent.
 	MaxOverloadedAmps unit.Amps
+	// WorstCaseRatingAmps is the rating for the worst-case shares: MaxOverloadedAmps with max_overload_seconds, and otherwise RatingAmps.
+	WorstCaseRatingAmps unit.Amps
 	// Chargers lists every charger that counts on the circuit, at any depth.
 	Chargers []int
 
@@ -120,6 +124,10 @@ func New(depot *wire.Depot, draining []*wire.DrainingCharger) *Layout {
 			MaxExportAmps:     unit.Amps(circuit.MaxExportAmps),
 			MaxOverloadedAmps: unit.Amps(circuit.RatingAmps * (100 + circuit.ResolveMaxOverloadPercent()) / 100),
 		})
+		added := &l.Circuits[index]
+		if added.WorstCaseRatingAmps = added.RatingAmps; circuit.MaxOverloadSeconds > 0 {
+			added.WorstCaseRatingAmps, l.HasLeaseOverload = added.MaxOverloadedAmps, true
+		}
 		l.circuitIndexes[circuit.Id] = index
 		if circuit.Parent == "" {
 			l.Root = index

@@ -306,7 +306,7 @@ func (v *View) HasUnreleasedSteps(counter int32) bool {
 // RatingDependsOnSteps reports whether a circuit's counter fits its rating after the readings only if its unreleased
 // steps have been taken. An undetected jump of the store's clock may have made them pass, so status must not rely on them.
 func (v *View) RatingDependsOnSteps(counter int32) bool {
-	return v.HasUnreleasedSteps(counter) && v.computeWorstCaseWithoutSteps(counter).getAmps() > v.layout.Circuits[v.layout.GetCircuit(counter)].RatingAmps
+	return v.HasUnreleasedSteps(counter) && v.computeWorstCaseWithoutSteps(counter).getAmps() > v.layout.Circuits[v.layout.GetCircuit(counter)].WorstCaseRatingAmps
 }
 
 // ComputeExcessWithoutSteps returns how far the chargers on a counter exceed capAmps, beside the readings or after

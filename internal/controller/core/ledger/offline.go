@@ -26,3 +26,11 @@ func (l *Ledger) updateOfflineSums(charger int) {
 	l.offlineSums.Add(&l.layout.Chargers[charger], amps-l.offlineAmps[charger])
 	l.offlineAmps[charger] = amps
 }
+
+// SumFallbackExposures returns what the chargers on a circuit's counter may draw once their leases have ended.
+func (v *View) SumFallbackExposures(counter int32) (amps unit.Amps) {
+	for charger := range v.layout.IterateChargers(counter) {
+		amps += v.accounts[charger].GetFallbackExposure()
+	}
+	return amps
+}

@@ -18,3 +18,13 @@ func (p *Policy) IsOverloadBinding(counter int32) bool {
 	capAmps, _ := p.GetCaps(counter)
 	return p.Caps[counter] < SubtractBaseLoad(capAmps, p.BaseLoad[counter])
 }
+
+// GetWorstCaseCap is GetCaps for the worst-case shares. With max_overload_seconds they may exceed the rating, but no cap.
+func (p *Policy) GetWorstCaseCap(counter int32) unit.Amps {
+	// Beside a load above its maximum, the rating may not carry all fallbacks, which only the shares divide.
+	if _, isCharger := p.layout.FindCounterCharger(counter); isCharger || p.WorstBaseLoad[counter] > p.layout.MaxBaseLoad[counter] {
+		capAmps, _ := p.GetCaps(counter)
+		return capAmps
+	}
+	return p.circuits[p.layout.GetCircuit(counter)].worstCaseCapAmps
+}

@@ -17,7 +17,8 @@ import (
 type Limits struct {
 	// Caps is the least of each circuit's rating and caps, less its base load, and at most its overload bound.
 	Caps layout.Counters
-	// WorstCaseCaps is like Caps, after the readings. SafetyCaps is like Caps, for the safety tier alone.
+	// WorstCaseCaps is like Caps, after the readings. It is higher only with max_overload_seconds.
+	// SafetyCaps is like Caps, for the safety tier alone.
 	WorstCaseCaps, SafetyCaps layout.Counters
 	Chargers                  []Charger
 }
@@ -74,6 +75,8 @@ type Charger struct {
 // circuitCaps include the base load.
 type circuitCaps struct {
 	capAmps, safetyCapAmps unit.Amps
+	// worstCaseCapAmps is capAmps with the circuit's WorstCaseRatingAmps.
+	worstCaseCapAmps unit.Amps
 }
 
 type scopeEffects struct {
@@ -207,7 +210,7 @@ func (p *Policy) updateCircuit(circuit int) (changed bool) {
 		combined.addWiderScope(&p.index.lowest[scopeIndex])
 	}
 	ratingAmps := p.layout.Circuits[circuit].RatingAmps
-	caps := circuitCaps{min(ratingAmps, combined[sumCap]), min(ratingAmps, combined[safetySumCap])}
+	caps := circuitCaps{min(ratingAmps, combined[sumCap]), min(ratingAmps, combined[safetySumCap]), min(p.layout.Circuits[circuit].WorstCaseRatingAmps, combined[sumCap])}
 	if caps == p.circuits[circuit] {
 		return false
 	}
@@ -223,7 +226,7 @@ func (p *Policy) updateCounter(counter int32) {
 	boundAmps := p.getOverloadBound(counter)
 	p.Caps[counter] = min(SubtractBaseLoad(capAmps, p.BaseLoad[counter]), boundAmps)
 	p.SafetyCaps[counter] = min(SubtractBaseLoad(safetyCapAmps, p.BaseLoad[counter]), boundAmps)
-	p.WorstCaseCaps[counter] = SubtractBaseLoad(capAmps, p.WorstBaseLoad[counter])
+	p.WorstCaseCaps[counter] = SubtractBaseLoad(p.GetWorstCaseCap(counter), p.WorstBaseLoad[counter])
 	p.changedCounters = append(p.changedCounters, counter)
 }
 

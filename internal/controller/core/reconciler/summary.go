@@ -61,13 +61,9 @@ func (r *Reconciler) buildSummary(now unit.Instant) *wire.DepotSummary {
 			*count++
 		}
 	}
-	isOverCap := func(counter int32) bool {
-		amps, _ := r.policy.GetCaps(counter)
-		return depot.MeasureCap(counter, amps, report.NewStatusPeriod(0)).ChargerAmps > 0
-	}
 	for circuit := range r.layout.Circuits {
 		counters := slices.Collect(r.layout.IterateCounters(circuit))
-		countIf(&summary.OverCapCount, slices.ContainsFunc(counters, isOverCap) || slices.ContainsFunc(counters, r.ledger.RatingDependsOnSteps))
+		countIf(&summary.OverCapCount, slices.ContainsFunc(counters, depot.IsOverCap) || slices.ContainsFunc(counters, r.ledger.RatingDependsOnSteps))
 		countIf(&summary.StaleHighReadingCount, depot.GetObservedMaxAmps(circuit) > 0 || depot.IsReadingAboveMax(circuit) && r.readings.Find(circuit).State != meter.Valid)
 	}
 	for index := range r.chargers {
@@ -96,7 +92,7 @@ func (r *Reconciler) buildSummary(now unit.Instant) *wire.DepotSummary {
 		countIf(&summary.WaitingCount, targetAmps > r.ledger.GetAccount(index).GetStandingLimit())
 		countIf(&summary.DrainingCount, r.layout.Chargers[index].Draining)
 		countIf(&summary.NoFallbackCount, r.getFallbackInForce(index) == 0)
-		countIf(&summary.OverCapCount, isOverCap(r.layout.GetChargerCounter(index)) && progress.Authority.IsEnforceable(r.policy.Chargers[index].CapAmps))
+		countIf(&summary.OverCapCount, depot.IsOverCap(r.layout.GetChargerCounter(index)) && progress.Authority.IsEnforceable(r.policy.Chargers[index].CapAmps))
 	}
 	return summary
 }

@@ -121,7 +121,7 @@ func (s *Snapshot) listUntrustedChargers(rule *wire.Rule) (ids []string) {
 		if rule.IsBudget() {
 			capAmps = 0
 		}
-		if _, isCharger := s.Layout.FindCounterCharger(counter); !isCharger && capAmps >= s.Layout.Circuits[s.Layout.GetCircuit(counter)].RatingAmps {
+		if _, isCharger := s.Layout.FindCounterCharger(counter); !isCharger && capAmps >= s.Layout.Circuits[s.Layout.GetCircuit(counter)].WorstCaseRatingAmps {
 			continue // No rating relies on such a step.
 		}
 		sumAmps, previousCount := s.Policy.WorstBaseLoad.Get(counter), len(ids)

@@ -76,6 +76,18 @@ func (v *View) MeasureCap(counter int32, capAmps unit.Amps, p Period) ledger.Exc
 	return excess
 }
 
+// IsOverCap reports whether the chargers on a counter exceed the lowest of its rating and caps. With max_overload_seconds,
+// only what outlasts the leases must fit the rating after the readings.
+func (v *View) IsOverCap(counter int32) bool {
+	capAmps, _ := v.Policy.GetCaps(counter)
+	worstCaseCapAmps := v.Policy.GetWorstCaseCap(counter)
+	if v.MeasureCap(counter, worstCaseCapAmps, NewStatusPeriod(0)).ChargerAmps > 0 {
+		return true
+	}
+	return worstCaseCapAmps > capAmps && (v.Ledger.ComputeExcess(ledger.Constraint{Counter: counter, Amps: capAmps, CountsDoubts: true}).ChargerAmps > 0 ||
+		v.Ledger.SumFallbackExposures(counter) > policy.SubtractBaseLoad(capAmps, v.Policy.WorstBaseLoad.Get(counter)))
+}
+
 // getHigherExcess keeps the chargers' and the confirmed part of both. Otherwise an excess of the
 // base load alone would hide one of the chargers, and the cap would pass for enforced.
 func getHigherExcess(first, second ledger.Excess) ledger.Excess {

@@ -28,7 +28,9 @@ func (d *depot) listLimits(end unit.StoreTime) (present *policy.Limits, changes 
 	cloneLimits := func(rules *policy.Policy) *policy.Limits {
 		limits := rules.Limits.Clone()
 		if usesWorstCase {
-			limits.Caps = limits.WorstCaseCaps
+			for counter, amps := range limits.WorstCaseCaps {
+				limits.Caps[counter] = min(limits.Caps[counter], amps)
+			}
 		}
 		return limits
 	}
