@@ -17,7 +17,8 @@ import (
 type controller struct {
 	*world
 	process
-	node        int
+	siteProcess
+	index, node int
 	name        string
 	incarnation uint64
 	clock       clock
@@ -48,8 +49,9 @@ type ownedDepot struct {
 	claim      *wire.Claim
 	reconciler *reconciler.Reconciler
 	// layoutRevision is that of the epoch or of its latest edit.
-	layoutRevision uint64
-	editedAt       time.Duration
+	layoutRevision      uint64
+	editedAt, updatedAt time.Duration
+	budgets             []*wire.Rule
 	// paths is indexed by reconciler.Handle.
 	paths    []chargerPaths
 	hasEnded bool
@@ -64,11 +66,14 @@ type ownedDepot struct {
 	// confirmedAt is the true time at which the latest confirmation was requested, if isConfirmed.
 	confirmedAt time.Duration
 	isConfirmed bool
+	// confirmedRevision is the store's as of that confirmation.
+	confirmedRevision uint64
 }
 
 func (w *world) startController(index int) {
 	c := &controller{
 		world:       w,
+		index:       index,
 		node:        firstControllerNode + index,
 		name:        fmt.Sprintf("controller-%d", index),
 		incarnation: w.random.Uint64(),
@@ -101,10 +106,11 @@ func (c *controller) handleTick() {
 		c.logf(c, "abandons its session")
 		c.session = nil
 	}
-	if c.session == nil && c.canConnect(c.node, storeNode) {
+	if c.session == nil && c.canConnect(c.node, storeNode) && !c.isReplaced {
 		c.openSession()
 	}
 	c.requestConfirmation()
+	c.sendClosure()
 	for _, r := range c.relays {
 		c.sendDownlink(r, emptyDownlink)
 		c.checkSilence(r)
@@ -121,7 +127,7 @@ func (c *controller) openSession() {
 	c.logf(c, "opens a session from revision %d", c.revision)
 	c.session, c.lastProgressAt = c.store.newSession(c), c.readClock()
 	c.confirmedCount = len(c.confirmationStarts)
-	c.sendRequest(&wire.SessionRequest{Open: &wire.SessionOpen{Name: c.name, Incarnation: c.incarnation, Address: c.name, Revision: c.revision}})
+	c.sendRequest(&wire.SessionRequest{Open: &wire.SessionOpen{Name: c.name, Incarnation: c.incarnation, Address: c.name, Revision: c.revision, Site: c.siteIdentity}})
 }
 
 func (c *controller) sendRequest(request *wire.SessionRequest) {
@@ -171,11 +177,13 @@ func (c *controller) handleUpdate(s *session, update *wire.SessionUpdate) {
 		}
 	}
 	c.revision = max(c.revision, update.Revision)
+	c.sendClosure()
 	if number := int(update.ConfirmationNumber); number > c.confirmedCount {
 		c.confirmedCount, c.lastProgressAt = number, c.readClock()
 		c.timeline.RecordConfirmation(c.confirmationStarts[number-1], unit.Revision(update.ConfirmedRevision))
 		for _, depot := range c.owned {
-			depot.isConfirmed, depot.confirmedAt = true, c.confirmationTrueStarts[number-1]
+			c.oracle.observeLocalPhases(c, depot)
+			depot.isConfirmed, depot.confirmedAt, depot.confirmedRevision = true, c.confirmationTrueStarts[number-1], update.ConfirmedRevision
 			depot.needsStep = depot.reconciler.HandleConfirmation(c.readClock(), c.confirmationStarts[number-1], update.Clock, time.Duration(update.PendingMicros)*time.Microsecond) || depot.needsStep
 		}
 	}
@@ -186,6 +194,7 @@ func (c *controller) applyChange(change *wire.DepotUpdate, wide *policy.WideRule
 	if c.isTracing() {
 		c.logf(c, "applies %s", formatChange(change))
 	}
+	c.observeDelegation(change)
 	depot := c.findDepot(change.DepotId)
 	if depot != nil && !change.Revoked && depot.reconciler.GetEpoch() == unit.Epoch(change.Epoch) {
 		if isNewStream {
@@ -201,7 +210,8 @@ func (c *controller) applyChange(change *wire.DepotUpdate, wide *policy.WideRule
 			depot.claim = claim
 			c.broadcastClaim(claim)
 		}
-		depot.needsStep = true
+		depot.recordBudgets(change)
+		depot.needsStep, depot.updatedAt = true, c.now
 		return
 	}
 	if change.Revoked {
@@ -219,6 +229,7 @@ func (c *controller) applyChange(change *wire.DepotUpdate, wide *policy.WideRule
 	claim := started.GetClaim()
 	_, exposureAmps := started.GetRootLoad()
 	depot = &ownedDepot{claim: claim, layoutRevision: claim.Epoch, reconciler: started, needsStep: true, rootExposureAmps: exposureAmps}
+	depot.recordBudgets(change)
 	c.owned = append(c.owned, depot)
 	c.broadcastClaim(claim)
 }
@@ -298,6 +309,9 @@ func formatRecords(records []*wire.ChargerRecord) (text string) {
 	for _, r := range records {
 		text += fmt.Sprintf(" [%d: target %d, ceilings %d/%d, responsive %t, hold %d ms %s",
 			r.Index, r.TargetAmps, r.LimitCeilingAmps, r.FallbackCeilingAmps, r.Responsive, r.HoldMs, r.DeviceId)
+		if r.IsDelegated {
+			text += ", delegated"
+		}
 		if r.StepDelayMs > 0 {
 			text += fmt.Sprintf(", steps %d ms late", r.StepDelayMs)
 		}

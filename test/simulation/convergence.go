@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/routing"
 )
 
 const (
@@ -51,6 +52,9 @@ func (w *world) getConvergenceTimeout() time.Duration {
 func (w *world) getFeatureDelay() (delay time.Duration) {
 	if w.HasOCPP {
 		delay += ocppConvergenceTimeout
+	}
+	if w.options.HasSites { // A charger may first wait at a gateway of the wrong side.
+		delay += 2 * (routing.UnclaimedTimeout + refusedRetryDelay)
 	}
 	if w.HasMeters {
 		delay += maxReadingAge + w.getLongestMeterPeriod()
@@ -132,7 +136,7 @@ func (w *world) findMismatch() string {
 // mayLowerOldFirmware reports whether a scheduled cap is near, or may have been
 // secured while the device's ceiling was below its fallback.
 func (w *world) mayLowerOldFirmware(d *device) bool {
-	return w.isNearBoundary(oldFirmwareLead) || !w.isSteady && len(d.slot.record.GetStepCeilings()) > 0
+	return w.isNearBoundary(oldFirmwareLead) || !w.isSteady && (len(d.slot.record.GetStepCeilings()) > 0 || d.slot.record.GetIsDelegated() && w.oracle.hasSavedSchedule)
 }
 
 func (w *world) canSecure(c *capacity) bool {
@@ -173,7 +177,7 @@ func (w *world) findDeviceMismatch(fixedAmps map[*device]int32) string {
 		if fallbackAmps < getLowerAmps(d.demand) {
 			fallbackAmps = 0
 		}
-		hasFallback := d.getFallbackAmps() == fallbackAmps || d.lacksSteps && w.mayLowerOldFirmware(d)
+		hasFallback := d.getFallbackAmps() == fallbackAmps || d.lacksSteps && w.mayLowerOldFirmware(d) || d.getFallbackAmps() < fallbackAmps && w.lacksOfflineRoom(d, fallbackAmps)
 		if d.hasDynamicFallback() { // checkKeptCurrent has the lower bound.
 			hasFallback = d.getFallbackAmps() <= min(targets[d], worstCaseShares[d])
 		}

@@ -219,14 +219,16 @@ func (d *device) handleTimer() {
 }
 
 func (d *device) connect() {
-	g := drawOne(d.scheduler, d.gateways[:]...)
-	if !g.isRunning(d.now) {
+	g := d.drawGateway()
+	if !d.canReach(g) {
 		d.disconnect(maxReconnectDelay)
 		return
 	}
 	if d.connection = g.accept(d); d.paths != nil {
-		d.paths.HandleConnect(d.readClock(), g.getIndex())
-		d.connection.transmit(&chargerpb.Downlink{Welcome: g.newWelcome()})
+		d.paths.HandleConnect(d.readClock(), g.getIndex()%gatewayCount)
+		if !g.isOfSite() {
+			d.connection.transmit(&chargerpb.Downlink{Welcome: g.newWelcome()})
+		}
 	}
 	d.performActions(d.logic.HandleConnect(d.readClock()))
 }

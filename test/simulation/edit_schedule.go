@@ -122,6 +122,9 @@ func (w *world) runEditSchedule() {
 	if w.drawBool(0.3) {
 		w.takeBackup()
 	}
+	if w.options.HasSites && w.drawBool(0.7) {
+		w.cutUplink(w.now + w.drawLogDuration(time.Second, 5*time.Minute))
+	}
 	w.performEdit(selected.kind, target)
 	w.runRandomInterval()
 	if second := &editKinds[w.random.IntN(len(editKinds))]; w.drawBool(0.2) && second.appliesTo(selected.isOCPP) && !second.isFault {
@@ -221,7 +224,7 @@ func (w *world) startDrain(target *slot) {
 
 func (w *world) expireOwner(target *slot) {
 	if target.owner != nil {
-		w.store.commitCommand(wire.ControllerCommand_ACTION_EXPIRE, target.owner.getID())
+		w.deposeOwner(target.owner)
 	}
 }
 

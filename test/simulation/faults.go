@@ -71,6 +71,7 @@ func (w *world) listActions() []action {
 	addIf(w.HasTotals, totalActions)
 	addIf(w.HasOverdraw, overdrawActions)
 	addIf(w.options.HasOfflineLimits, offlineActions)
+	addIf(w.options.HasSites, siteActions)
 	addIf(w.options.HasDepartures, planActions)
 	if w.HasQuirks {
 		available = removeNonQuirkActions(available)
@@ -146,7 +147,7 @@ func (w *world) drawDevice() *device {
 }
 
 func (w *world) drawController() *controller {
-	return drawOne(w.scheduler, w.controllers[:]...)
+	return drawOne(w.scheduler, w.controllers[:controllerCount]...)
 }
 
 func (w *world) changeDemand(time.Duration) {
@@ -191,7 +192,7 @@ func (w *world) restartGateway(until time.Duration) {
 }
 
 func (w *world) pauseGateway(until time.Duration) {
-	g := drawOne(w.scheduler, w.gateways[:]...)
+	g := drawOne(w.scheduler, w.gateways[:gatewayCount]...)
 	w.logf(g, "pauses")
 	g.pause(until)
 }
@@ -256,7 +257,7 @@ func (w *world) deposeController(until time.Duration) {
 // splitChargersBetweenOwners leaves one gateway's chargers with a deposed owner.
 // The others reach the successor briefly, so that it can renew but not cut them.
 func (w *world) splitChargersBetweenOwners(until time.Duration) {
-	c, g := w.drawController(), drawOne(w.scheduler, w.gateways[:]...)
+	c, g := w.drawController(), drawOne(w.scheduler, w.gateways[:gatewayCount]...)
 	w.blockSide(1<<c.node|1<<g.node, until, true)
 	if w.store.isAvailable() {
 		w.store.commitCommand(wire.ControllerCommand_ACTION_EXPIRE, c.getID())
@@ -274,7 +275,7 @@ func (w *world) splitChargersBetweenOwners(until time.Duration) {
 // takeOverWithSlowChargers holds the answers to the next owner's fences in one
 // gateway's streams, while that owner serves the other gateway's chargers.
 func (w *world) takeOverWithSlowChargers(until time.Duration) {
-	c, g := w.drawController(), drawOne(w.scheduler, w.gateways[:]...)
+	c, g := w.drawController(), drawOne(w.scheduler, w.gateways[:gatewayCount]...)
 	if !w.store.isAvailable() {
 		return
 	}
@@ -297,14 +298,14 @@ func (w *world) stallPath(until time.Duration) {
 }
 
 func (w *world) partitionNodes(until time.Duration) {
-	w.blockSide(w.random.IntN(1<<nodeCount), until, w.drawBool(0.7))
+	w.blockSide(w.random.IntN(1<<(firstSiteNode+w.getSiteCount())), until, w.drawBool(0.7))
 }
 
 // blockSide blocks the paths from the nodes in the bit set side to the others.
 func (w *world) blockSide(side int, until time.Duration, isTwoWay bool) {
 	w.logf(label("network"), "blocks nodes %05b (the store is the last bit), both ways: %t", side, isTwoWay)
-	for inside := range nodeCount {
-		for outside := range nodeCount {
+	for inside := range maxNodeCount {
+		for outside := range maxNodeCount {
 			if side&(1<<inside) == 0 || side&(1<<outside) != 0 {
 				continue
 			}

@@ -16,12 +16,12 @@ import (
 type gateway struct {
 	*world
 	process
-	node      int
-	startedAt time.Duration
-	router    *routing.Router
+	index, node int
+	startedAt   time.Duration
+	router      *routing.Router
 	// connections is indexed by connection id - 1, and keeps closed ones.
 	connections []*connection
-	relays      [controllerCount]*relay
+	relays      [controllerCount + maxDepotCount]*relay
 	directory   *wire.Directory
 }
 
@@ -38,7 +38,7 @@ type relay struct {
 }
 
 func (w *world) startGateway(index int) {
-	g := &gateway{world: w, node: firstGatewayNode + index, startedAt: w.now, router: routing.New()}
+	g := &gateway{world: w, index: index, node: firstGatewayNode + index, startedAt: w.now, router: routing.New()}
 	w.gateways[index] = g
 	w.schedulePeriodic(routing.SweepInterval, &g.process, g.handleTick)
 }
@@ -62,14 +62,14 @@ func (g *gateway) stop() {
 }
 
 func (g *gateway) handleTick() {
-	isDirectoryFresh := g.canConnect(g.node, storeNode)
-	if directory := g.store.directory; isDirectoryFresh && directory != g.directory {
+	isDirectoryFresh := g.canConnect(g.node, storeNode) || g.isOfSite()
+	if directory := g.store.directory; isDirectoryFresh && !g.isOfSite() && directory != g.directory {
 		g.directory = directory
 		g.router.SetDirectory(directory)
 	}
 	var liveControllers []string
 	for _, c := range g.controllers {
-		if !c.isStopped && c.session != nil {
+		if !c.isStopped && c.session != nil && !c.isSite() {
 			liveControllers = append(liveControllers, c.name)
 		}
 	}
@@ -80,7 +80,7 @@ func (g *gateway) handleTick() {
 			g.closeRelay(r)
 			g.relays[index] = nil
 		}
-		if g.relays[index] == nil && !c.isStopped && g.canConnect(g.node, c.node) {
+		if g.relays[index] == nil && !c.isStopped && g.mayRelayTo(c) && g.canConnect(g.node, c.node) {
 			g.relays[index] = g.openRelay(c)
 		}
 	}
@@ -118,7 +118,7 @@ func (g *gateway) register(c *connection) {
 	g.logf(d, "connects to %v", g)
 	c.id = g.router.Connect(d.slot.id, []byte(d.key))
 	g.connections = append(g.connections, c)
-	g.router.HandleFrame(c.id, &chargerpb.Uplink{Hello: d.newHello(d.paths != nil)})
+	g.router.HandleFrame(c.id, &chargerpb.Uplink{Hello: d.newHello(d.paths != nil && !g.isOfSite())})
 	g.flush()
 }
 

@@ -2,7 +2,7 @@ package simulation
 
 import "time"
 
-// The nodes are the store, then the controllers, then the gateways.
+// The nodes are the store, then the controllers, then the gateways, and then the sites.
 const (
 	controllerCount = 2
 	gatewayCount    = 2
@@ -10,7 +10,8 @@ const (
 	storeNode           = 0
 	firstControllerNode = 1
 	firstGatewayNode    = firstControllerNode + controllerCount
-	nodeCount           = firstGatewayNode + gatewayCount
+	firstSiteNode       = firstGatewayNode + gatewayCount
+	maxNodeCount        = firstSiteNode + maxDepotCount
 
 	minLatency = 100 * time.Microsecond
 )
@@ -23,7 +24,7 @@ type network struct {
 	maxChargerLatency time.Duration
 	// blockedUntil is indexed by sender and receiver. As in TCP, what is sent on a
 	// blocked path arrives when the path recovers.
-	blockedUntil [nodeCount][nodeCount]time.Duration
+	blockedUntil [maxNodeCount][maxNodeCount]time.Duration
 }
 
 // pipe is one direction of a stream.
@@ -39,6 +40,10 @@ func (n *network) drawNodeLatency() time.Duration {
 }
 
 func (n *network) sendOrdered(p *pipe, receive func()) {
+	if p.sender >= firstSiteNode && p.sender == p.receiver {
+		n.schedule(n.now, p.process, receive)
+		return
+	}
 	p.lastArrival = max(p.lastArrival, max(n.now, n.blockedUntil[p.sender][p.receiver])+n.drawNodeLatency())
 	n.schedule(p.lastArrival, p.process, receive)
 }

@@ -146,8 +146,8 @@ func (s *station) step() {
 }
 
 func (s *station) connect() {
-	g := drawOne(s.scheduler, s.gateways[:]...)
-	if g.isStopped || g.pausedUntil > s.now || s.isSwitchedOff {
+	g := s.drawGateway()
+	if !s.canReach(g) || s.isSwitchedOff {
 		s.disconnect(maxReconnectDelay)
 		return
 	}
@@ -184,7 +184,7 @@ func (s *station) disconnect(downtime time.Duration) {
 
 // readClock returns the gateway's time of day.
 func (c *ocppConnection) readClock() time.Time {
-	return c.station.getTimeOfDay().Add(c.station.gatewayClockErrors[c.gateway.node-firstGatewayNode])
+	return c.station.getTimeOfDay().Add(c.station.gatewayClockErrors[c.gateway.index%gatewayCount])
 }
 
 // drawArrival holds a message back while its direction is impaired.

@@ -77,7 +77,7 @@ func (w *world) changeOfflineLimit() {
 }
 
 func removeOfflineLimits(depot *wire.Depot) {
-	depot.OfflinePercent = nil
+	depot.OfflinePercent, depot.HasSite = nil, false
 	for _, circuit := range depot.Circuits {
 		circuit.OfflineAmps = nil
 	}
@@ -121,7 +121,7 @@ func (w *wiring) listOfflineLimits() (limits [maxDepotCount][circuitCount]int32)
 
 // hasDynamicFallback reports whether the present topology has an offline limit above the device.
 func (d *device) hasDynamicFallback() bool {
-	if !d.options.HasOfflineLimits {
+	if !d.options.HasOfflineLimits || d.slot.owner.isSite() {
 		return false
 	}
 	limits := d.site.listOfflineLimits()

@@ -136,6 +136,7 @@ type observation struct {
 	// hasUnstoredOverdraw is set from an overdraw until the store knows of it. Its owner may notice it at any time between.
 	hasUnstoredOverdraw bool
 	fallbackObservation
+	siteObservation
 }
 
 func (o *oracle) reportViolation(property Property, format string, arguments ...any) {
@@ -166,6 +167,7 @@ func (o *oracle) observeGrant(owner *controller, d *device, grant *chargerpb.Gra
 	if o.options.HasOfflineLimits {
 		o.observeFallback(d, grant)
 	}
+	o.observeGrantor(owner, d)
 	isRenewal := seen.isRenewal(grant)
 	if seen.latestGrant != grant {
 		seen.latestGrant, seen.latestGrantAt = grant, o.now
@@ -249,9 +251,6 @@ func (o *oracle) checkSafety() {
 		o.recordState(d, d.commandAmps, d.getFallbackAmps(), true)
 		o.checkLease(d)
 		o.checkCeilings(d)
-		if d.observation.mustKeepCharging && d.observation.getState().isPaused() {
-			o.reportViolation(PropertyNoStop, "%v is stopped at %d A, although the story leaves room for its vehicle:%s", d, d.commandAmps, o.formatExposures())
-		}
 	}
 	for _, s := range o.stations {
 		o.checkStation(s)
@@ -266,13 +265,20 @@ func (o *oracle) checkSafety() {
 				o.markSitePending(depotIndex)
 			}
 		}
-		if d.slot.record.GetStepDelayMs() > 0 || o.store.isUnconfirmed {
+		// A site does not store its steps, so its successor must learn them from the chargers (D10).
+		if d.slot.record.GetStepDelayMs() > 0 || o.store.isUnconfirmed || d.slot.record.GetHasUnknownSteps() {
 			o.allowWithdrawal(o.now)
+		}
+		if state := d.observation.getState(); d.observation.mustKeepCharging && state.isPaused() {
+			o.reportViolation(PropertyNoStop, "%v is stopped at %d A, although the story leaves room for its vehicle:%s", d, state.limitAmps, o.formatExposures())
 		}
 		o.checkPause(d)
 	}
 	if o.checkPromises(&sums); o.options.HasOfflineLimits {
 		o.checkOfflineLimits()
+	}
+	if o.options.HasSites {
+		o.checkSiteLimits()
 	}
 }
 
@@ -317,7 +323,7 @@ func (o *oracle) followPlacement(d *device) {
 
 // checkLease checks P5 for a cut-off charger and for a store without a majority.
 func (o *oracle) checkLease(d *device) {
-	lastContactAt := min(d.observation.lastStatusAt, o.lastConfirmedAt)
+	lastContactAt := min(d.observation.lastStatusAt, max(o.lastConfirmedAt, d.observation.siteGrantAt))
 	if o.now-lastContactAt > maxLease+d.slot.settle && d.getDrawAmps() > d.getFallbackAmps() && !d.isSettlingFromFallback() {
 		o.reportViolation(PropertyLease, "%v draws %d A, above its fallback of %d A; its last Status left at %v and the last confirmation at %v",
 			d, d.getDrawAmps(), d.getFallbackAmps(), d.observation.lastStatusAt, o.lastConfirmedAt)

@@ -29,6 +29,8 @@ type Options struct {
 	EditKind string
 	// HasOfflineLimits gives most depots offline limits. No seed draws it, so that a seed without it keeps its schedule.
 	HasOfflineLimits bool
+	// HasSites gives most depots a site node. It needs HasOfflineLimits.
+	HasSites bool
 	// HasDepartures gives most chargers a departure, and some depots an objective. No seed draws it either.
 	HasDepartures bool
 	// HasSlowMeters gives most meters a period of up to a minute, and has failed ones send an error code. No seed draws it either.
@@ -76,8 +78,10 @@ type Statistics struct {
 	FallbackRaiseCount, KeptCurrentCount int
 	// DepartureCount counts the saved departures, and OrderCount the changes of a plan's directives.
 	DepartureCount, OrderCount int
-	SimulatedTime              time.Duration
-	ActionCounts               map[string]int
+	// OfflineCheckCount counts the events after which D4 was checked, and OfflineTargetCount the steady states of offline sites.
+	OfflineCheckCount, OfflineTargetCount int
+	SimulatedTime                         time.Duration
+	ActionCounts                          map[string]int
 }
 
 // settings differ between schedules and never affect safety.
@@ -107,6 +111,7 @@ type world struct {
 	ocppSite
 	editedSite
 	plannedSite
+	siteNodes
 	options    Options
 	statistics Statistics
 	oracle     *oracle
@@ -123,8 +128,8 @@ type world struct {
 	site        site
 	backup      *backup
 	store       *store
-	controllers [controllerCount]*controller
-	gateways    [gatewayCount]*gateway
+	controllers []*controller
+	gateways    []*gateway
 	devices     []*device
 	// allDevices is the cache of listAllDevices.
 	allDevices []*device
@@ -145,12 +150,16 @@ func Run(options Options) (statistics Statistics, violation *Violation) {
 		w.statistics.SimulatedTime = w.now
 		statistics, violation = w.statistics, w.oracle.violation
 	}()
+	w.controllers, w.gateways = make([]*controller, controllerCount+w.getSiteCount()), make([]*gateway, gatewayCount+w.getSiteCount())
 	w.startStore()
 	for index := range controllerCount {
 		w.startController(index)
 	}
 	for index := range gatewayCount {
 		w.startGateway(index)
+	}
+	for index := range w.getSiteCount() {
+		w.startSite(index)
 	}
 	w.createSite()
 	if options.Sequence != "" {
@@ -177,6 +186,8 @@ func Run(options Options) (statistics Statistics, violation *Violation) {
 		w.addDepartures()
 	}
 	switch kind := w.random.Float64(); {
+	case options.HasSites && kind < 0.35:
+		w.injectSiteFault()
 	case kind < 0.1:
 		w.injectLongFault()
 	case kind < 0.35 && !options.HasDepartures: // A story forbids all stops, also those of a new plan.
@@ -249,6 +260,9 @@ func (w *world) endFaults() {
 	w.logf(label("schedule"), "all faults have ended")
 	w.isHealed = true
 	w.store.confirmRestore()
+	if w.options.HasSites {
+		w.schedulePeriodic(pollPeriod, nil, w.closeAbandonedSites)
+	}
 	w.replugStoppedVehicles()
 	w.settleMeters()
 	w.maxNodeLatency = min(w.maxNodeLatency, 50*time.Millisecond)

@@ -48,6 +48,13 @@ var testOptions = map[string]Options{
 	"TestPlanOfflineSchedules": {HasDepartures: true, HasOfflineLimits: true},
 	"TestPlanTotalSchedules":   {HasDepartures: true, Features: Features{HasTotals: true}},
 
+	"TestSiteSchedules":       {HasSites: true, HasOfflineLimits: true},
+	"TestSiteOutageSchedules": {HasSites: true, HasOfflineLimits: true, runSequence: (*world).runSiteOutage},
+	"TestSiteOCPPSchedules":   {HasSites: true, HasOfflineLimits: true, Features: Features{HasOCPP: true}},
+	"TestSiteTotalSchedules":  {HasSites: true, HasOfflineLimits: true, Features: Features{HasTotals: true}},
+	"TestSiteEditSchedules":   {HasSites: true, HasOfflineLimits: true, Features: Features{HasEdits: true}},
+	"TestSitePlanSchedules":   {HasSites: true, HasOfflineLimits: true, HasDepartures: true},
+
 	"TestOfflineSchedules":     {HasOfflineLimits: true},
 	"TestOfflineEditSchedules": {HasOfflineLimits: true, Features: Features{HasEdits: true}},
 	"TestOfflineOCPPSchedules": {HasOfflineLimits: true, Features: Features{HasOCPP: true}},
@@ -82,6 +89,8 @@ func (s *summary) add(statistics Statistics) {
 	s.KeptCurrentCount += statistics.KeptCurrentCount
 	s.DepartureCount += statistics.DepartureCount
 	s.OrderCount += statistics.OrderCount
+	s.OfflineCheckCount += statistics.OfflineCheckCount
+	s.OfflineTargetCount += statistics.OfflineTargetCount
 	s.SimulatedTime += statistics.SimulatedTime
 	for name, count := range statistics.ActionCounts {
 		s.ActionCounts[name] += count

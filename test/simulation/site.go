@@ -124,6 +124,9 @@ func (w *world) createSite() {
 	if w.options.HasOfflineLimits {
 		w.addOfflineLimits()
 	}
+	if w.options.HasSites {
+		w.addSites()
+	}
 	w.site.ids = newInitialIDs()
 	w.site.keepsRemovedDepots = w.HasEdits
 	initial := w.site.wiring
@@ -215,7 +218,9 @@ func (w *world) putTopology(edited wiring) bool {
 
 func formatDepots(depots []*wire.Depot) (text string) {
 	for _, depot := range depots {
-		text += " " + depot.Id + ":"
+		if text += " " + depot.Id + ":"; depot.HasSite {
+			text += " (site)"
+		}
 		for _, c := range depot.Circuits {
 			text += fmt.Sprintf(" [%s<%s %d A, base load %d A]", c.Id, c.Parent, c.RatingAmps, c.MaxBaseLoadAmps)
 			if amps := depot.ResolveOfflineLimit(c); amps != nil {

@@ -11,7 +11,7 @@ import (
 // This file is the firmware around charger.Paths, for the devices with a second path.
 
 func (g *gateway) getIndex() int {
-	return g.node - firstGatewayNode
+	return g.index
 }
 
 func (g *gateway) newWelcome() *chargerpb.Welcome {
@@ -53,7 +53,7 @@ func (d *device) advancePaths() (deadline int64) {
 // requestStandby opens a session, which the router learns of by its first Status.
 func (d *device) requestStandby(g *gateway) {
 	request := &connection{device: d, gateway: g, path: charger.PathStandby}
-	if d.standbyRequest = request; !g.isRunning(d.now) {
+	if d.standbyRequest = request; !d.canReach(g) {
 		return
 	}
 	d.sendUnordered(impairment{}, &g.process, func() {

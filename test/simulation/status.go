@@ -28,7 +28,7 @@ func (o *oracle) checkBlockers(depot *ownedDepot, report *wire.Enforcement) {
 
 // checkStaysSecured reviews a later report on a cap that was secured. One that confirms it ends the effect of earlier reasons for a withdrawal.
 func (o *oracle) checkStaysSecured(owner *controller, depot *ownedDepot, c *capacity, report *wire.Enforcement) {
-	switch {
+	switch o.observeLocalPhases(owner, depot); {
 	case report.Secured:
 		c.secured.confirmedAt = max(c.secured.confirmedAt, depot.confirmedAt)
 	case report.Scheduled && o.mayWithdrawUntil < c.secured.confirmedAt && !o.mayRestOnOutdatedReading(c):

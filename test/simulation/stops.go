@@ -390,6 +390,9 @@ func (o *oracle) listStartCeilings(record *wire.ChargerRecord) (amounts []int32)
 	if record.GetStepDelayMs() > 0 && o.store.hasClockJumped {
 		amounts = append(amounts, record.LimitCeilingAmps)
 	}
+	if record.GetHasUnknownSteps() {
+		amounts = append(amounts, record.LimitCeilingAmps, record.FallbackCeilingAmps)
+	}
 	return amounts
 }
 

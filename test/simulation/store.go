@@ -40,8 +40,8 @@ type store struct {
 	isAttested bool
 	lostCaps
 	// sessions holds each controller's stream once it has had its complete update.
-	sessions      [controllerCount]*session
-	lastRequestAt [controllerCount]time.Duration
+	sessions      [controllerCount + maxDepotCount]*session
+	lastRequestAt [controllerCount + maxDepotCount]time.Duration
 	log           pipe
 	// slowEntryMicros, unless it is 0, is the date of an entry that is slow to commit. No entry before it has a later one.
 	slowEntryMicros int64
@@ -102,7 +102,7 @@ func (c *controller) getID() state.ControllerID {
 }
 
 func (c *controller) getIndex() int {
-	return c.node - firstControllerNode
+	return c.index
 }
 
 // handleRequest also proposes the writes of streams that have been replaced.
@@ -136,7 +136,10 @@ func (s *store) handleRequest(stream *session, request *wire.SessionRequest) {
 func (s *store) registerController(stream *session, open *wire.SessionOpen) {
 	index := stream.controller.getIndex()
 	s.closeSession(index)
-	s.commitCommand(wire.ControllerCommand_ACTION_REGISTER, stream.controller.getID())
+	s.logf(s, "registers %s", open.Name)
+	s.commit(&wire.Entry{ControllerCommands: []*wire.ControllerCommand{
+		{Action: wire.ControllerCommand_ACTION_REGISTER, Name: open.Name, Incarnation: open.Incarnation, Address: open.Address, Site: open.Site},
+	}})
 	s.sessions[index], s.lastRequestAt[index] = stream, s.now
 	update := s.state.BuildCompleteUpdate(open)
 	update.RevisionAges = s.listRevisionAges()
@@ -186,7 +189,7 @@ func (s *store) changeLeader() {
 func (s *store) expireControllers() {
 	timeout := 3*s.tickPeriod + 4*s.maxNodeLatency
 	for _, entry := range s.directory.Controllers {
-		index := slices.IndexFunc(s.controllers[:], func(c *controller) bool { return c.name == entry.Name })
+		index := slices.IndexFunc(s.controllers, func(c *controller) bool { return c.name == entry.Name })
 		if s.now-s.lastRequestAt[index] > timeout {
 			s.commitCommand(wire.ControllerCommand_ACTION_EXPIRE, state.ControllerID{Name: entry.Name, Incarnation: entry.Incarnation})
 		}

@@ -162,7 +162,7 @@ func (d *device) cutOff(until time.Duration) {
 func (w *world) forceTakeover() {
 	for _, c := range w.controllers {
 		if len(c.owned) > 0 {
-			w.store.commitCommand(wire.ControllerCommand_ACTION_EXPIRE, c.getID())
+			w.deposeOwner(c)
 			return
 		}
 	}
@@ -420,7 +420,7 @@ func (w *world) runCutAmidEdits() {
 
 // isFenced reports whether no owner of the device's depot has a higher epoch than the device has in force.
 func (w *world) isFenced(d *device) bool {
-	return !slices.ContainsFunc(w.controllers[:], func(c *controller) bool {
+	return !slices.ContainsFunc(w.controllers, func(c *controller) bool {
 		depot := c.findDepot(d.slot.depotID)
 		return depot != nil && uint64(depot.reconciler.GetEpoch()) > d.logic.GetLimit().Epoch
 	})

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -16,6 +17,8 @@ var sweepScheduleCount = flag.Uint64("sweep", 0, "number of schedules of TestSwe
 // maxToleratedViolationsPerMillion bounds the violations of toleratedProperties. docs/known-faults.md has their causes.
 const maxToleratedViolationsPerMillion = 40
 
+var sweepPrefix = flag.String("sweep-prefix", "", "sweep only the tests whose names start with this, such as TestSite")
+
 // toleratedProperties cost only availability, or give an answer that is too cautious.
 var toleratedProperties = []Property{PropertyConvergence, PropertyNoStop, PropertyStatus}
 
@@ -25,6 +28,7 @@ var sweepPercents = map[string]uint64{
 	// These come on top, so that the others keep their share.
 	"TestOfflineSchedules": 20, "TestOfflineEditSchedules": 6, "TestOfflineOCPPSchedules": 4,
 	"TestPlanSchedules": 10, "TestPlanTotalSchedules": 2, "TestPlanOfflineSchedules": 2,
+	"TestSiteSchedules": 10, "TestSiteOutageSchedules": 2, "TestSiteOCPPSchedules": 2, "TestSiteTotalSchedules": 2, "TestSiteEditSchedules": 3, "TestSitePlanSchedules": 1,
 }
 
 func TestSweep(t *testing.T) {
@@ -33,6 +37,9 @@ func TestSweep(t *testing.T) {
 	}
 	toleratedCount := uint64(0)
 	for _, name := range slices.Sorted(maps.Keys(sweepPercents)) {
+		if !strings.HasPrefix(name, *sweepPrefix) {
+			continue
+		}
 		options := testOptions[name]
 		result := runSchedules(*sweepScheduleCount*sweepPercents[name]/100, options, true)
 		t.Logf("%s: %d violations in %d schedules", name, len(result.violations), result.scheduleCount)

@@ -251,7 +251,9 @@ type BudgetUsage struct {
 	// The base load without readings.
 	MaxBaseLoadAmps int32 `protobuf:"varint,7,opt,name=max_base_load_amps,json=maxBaseLoadAmps,proto3" json:"max_base_load_amps,omitempty"`
 	// As in a Budget.
-	IsEstimate    bool `protobuf:"varint,8,opt,name=is_estimate,json=isEstimate,proto3" json:"is_estimate,omitempty"`
+	IsEstimate bool `protobuf:"varint,8,opt,name=is_estimate,json=isEstimate,proto3" json:"is_estimate,omitempty"`
+	// Set by the store, as in a Budget.
+	IsClamped     bool `protobuf:"varint,40,opt,name=is_clamped,json=isClamped,proto3" json:"is_clamped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -342,6 +344,13 @@ func (x *BudgetUsage) GetIsEstimate() bool {
 	return false
 }
 
+func (x *BudgetUsage) GetIsClamped() bool {
+	if x != nil {
+		return x.IsClamped
+	}
+	return false
+}
+
 // Budget is a depot's part of one total.
 type Budget struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -376,6 +385,8 @@ type Budget struct {
 	// The part of amps and held_amps that does not count against the total: the fallbacks of
 	// the chargers which drain elsewhere, and which another of the total's depots counts too.
 	DuplicateAmps int32 `protobuf:"varint,43,opt,name=duplicate_amps,json=duplicateAmps,proto3" json:"duplicate_amps,omitempty"`
+	// A site node has reported more than held_amps, which is its rating (D12). Such a report proves no total.
+	IsClamped     bool `protobuf:"varint,44,opt,name=is_clamped,json=isClamped,proto3" json:"is_clamped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -527,6 +538,13 @@ func (x *Budget) GetDuplicateAmps() int32 {
 		return x.DuplicateAmps
 	}
 	return 0
+}
+
+func (x *Budget) GetIsClamped() bool {
+	if x != nil {
+		return x.IsClamped
+	}
+	return false
 }
 
 type StoredTotals struct {
@@ -814,7 +832,7 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	"floor_amps\x18\v \x01(\x05R\tfloorAmps\x12!\n" +
 	"\fnear_seconds\x18\f \x01(\x05R\vnearSeconds\x12%\n" +
 	"\x0eestimated_amps\x18\r \x01(\x05R\restimatedAmpsB\r\n" +
-	"\v_fixed_amps\"\xa3\x02\n" +
+	"\v_fixed_amps\"\xc2\x02\n" +
 	"\vBudgetUsage\x12\x17\n" +
 	"\arule_id\x18\x01 \x01(\tR\x06ruleId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1b\n" +
@@ -825,7 +843,9 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	"\x0ebase_load_amps\x18\x06 \x01(\x05R\fbaseLoadAmps\x12+\n" +
 	"\x12max_base_load_amps\x18\a \x01(\x05R\x0fmaxBaseLoadAmps\x12\x1f\n" +
 	"\vis_estimate\x18\b \x01(\bR\n" +
-	"isEstimate\"\xe5\x04\n" +
+	"isEstimate\x12\x1d\n" +
+	"\n" +
+	"is_clamped\x18( \x01(\bR\tisClamped\"\x84\x05\n" +
 	"\x06Budget\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x12\n" +
 	"\x04amps\x18\x02 \x01(\x05R\x04amps\x12\x18\n" +
@@ -846,7 +866,9 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	"\rfits_minimums\x18\x0e \x01(\bR\ffitsMinimums\x12%\n" +
 	"\x0eavailable_amps\x18\x0f \x01(\x05R\ravailableAmps\x12$\n" +
 	"\x0eheld_in_backup\x18( \x01(\bR\fheldInBackup\x12%\n" +
-	"\x0eduplicate_amps\x18+ \x01(\x05R\rduplicateAmps\"\x9d\x01\n" +
+	"\x0eduplicate_amps\x18+ \x01(\x05R\rduplicateAmps\x12\x1d\n" +
+	"\n" +
+	"is_clamped\x18, \x01(\bR\tisClamped\"\x9d\x01\n" +
 	"\fStoredTotals\x125\n" +
 	"\x06totals\x18\x01 \x03(\v2\x1d.ampgrant.wire.v1.StoredTotalR\x06totals\x12.\n" +
 	"\x13divided_unix_micros\x18\x02 \x01(\x03R\x11dividedUnixMicros\x12&\n" +

@@ -88,6 +88,7 @@ func (m *BudgetUsage) CloneVT() *BudgetUsage {
 	r.BaseLoadAmps = m.BaseLoadAmps
 	r.MaxBaseLoadAmps = m.MaxBaseLoadAmps
 	r.IsEstimate = m.IsEstimate
+	r.IsClamped = m.IsClamped
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -121,6 +122,7 @@ func (m *Budget) CloneVT() *Budget {
 	r.AvailableAmps = m.AvailableAmps
 	r.HeldInBackup = m.HeldInBackup
 	r.DuplicateAmps = m.DuplicateAmps
+	r.IsClamped = m.IsClamped
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -358,6 +360,9 @@ func (this *BudgetUsage) EqualVT(that *BudgetUsage) bool {
 	if this.IsEstimate != that.IsEstimate {
 		return false
 	}
+	if this.IsClamped != that.IsClamped {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -423,6 +428,9 @@ func (this *Budget) EqualVT(that *Budget) bool {
 		return false
 	}
 	if this.DuplicateAmps != that.DuplicateAmps {
+		return false
+	}
+	if this.IsClamped != that.IsClamped {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -783,6 +791,18 @@ func (m *BudgetUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsClamped {
+		i--
+		if m.IsClamped {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.IsEstimate {
 		i--
 		if m.IsEstimate {
@@ -862,6 +882,18 @@ func (m *Budget) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsClamped {
+		i--
+		if m.IsClamped {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.DuplicateAmps != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DuplicateAmps))
@@ -1340,6 +1372,9 @@ func (m *BudgetUsage) SizeVT() (n int) {
 	if m.IsEstimate {
 		n += 2
 	}
+	if m.IsClamped {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1401,6 +1436,9 @@ func (m *Budget) SizeVT() (n int) {
 	}
 	if m.DuplicateAmps != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DuplicateAmps))
+	}
+	if m.IsClamped {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2117,6 +2155,26 @@ func (m *BudgetUsage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsEstimate = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsClamped", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsClamped = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2509,6 +2567,26 @@ func (m *Budget) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsClamped", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsClamped = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -71,6 +71,11 @@ func (c *Charger) GetConnectionID() uint64 {
 	return c.link.connectionID
 }
 
+// HasQueuedCall reports whether any call of the charger is unsent or unanswered.
+func (c *Charger) HasQueuedCall() bool {
+	return len(c.link.queue) > 0
+}
+
 func (c *Charger) queueCall(action string, isBilling bool, template string, arguments ...any) {
 	c.link.queue = append(c.link.queue, call{action: action, payload: fmt.Sprintf(template, arguments...), isBilling: isBilling})
 }

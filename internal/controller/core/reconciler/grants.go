@@ -14,13 +14,7 @@ func (r *Reconciler) serveDirty(now unit.Instant) {
 			r.prefetchChargers(r.dirty.Indexes[position:min(position+MaxPrefetchCount, len(r.dirty.Indexes))])
 		}
 		c := &r.chargers[index]
-		if r.offline != nil {
-			r.recordReachability(index)
-		}
-		c.progress.Authority.SetGoal(now, authority.Goal{
-			TargetAmps: r.targets[index], Demand: c.progress.Demand, IsResponsive: c.condition != allocation.Silent, VehicleState: r.getVehicleState(now, index),
-			IsStopped: c.progress.IsStoppedForDrain() || c.progress.Authority.IsHeldOnlyForReplacement(),
-		})
+		r.updateGoal(now, index)
 		if r.ledger.GetAccount(index).HasUnconfirmedSettling() {
 			r.shared.Unanchored.Add(index) // Its step ceilings may fall then.
 		}
@@ -34,6 +28,17 @@ func (r *Reconciler) serveDirty(now unit.Instant) {
 		}
 	}
 	r.dirty.Clear()
+}
+
+func (r *Reconciler) updateGoal(now unit.Instant, index int) {
+	c := &r.chargers[index]
+	if r.offline != nil {
+		r.recordReachability(index)
+	}
+	c.progress.Authority.SetGoal(now, authority.Goal{
+		TargetAmps: r.targets[index], Demand: c.progress.Demand, IsResponsive: c.condition != allocation.Silent, VehicleState: r.getVehicleState(now, index),
+		IsStopped: c.progress.IsStoppedForDrain() || c.progress.Authority.IsHeldOnlyForReplacement(),
+	})
 }
 
 func (r *Reconciler) isBelowTarget(index int) bool {

@@ -20,6 +20,8 @@ const (
 type siteState struct {
 	// isOffline is set from OfflineDelay until the store has confirmed every anchor that was used meanwhile.
 	isOffline bool
+	// isStoreLost is set from OfflineDelay until the next confirmation. No division of a total is expected then.
+	isStoreLost bool
 	// offlineRuleIDs has the caps that the policy has for it.
 	offlineRuleIDs []string
 	// phases is nil while the store starts and ends the scheduled rules.
@@ -44,13 +46,16 @@ func (r *Reconciler) advanceSite(now unit.Instant) {
 	if age > maxConfirmationAge {
 		r.switchRulesLocally(now)
 	}
+	if s.isStoreLost != (age >= OfflineDelay) {
+		s.isStoreLost, r.needsAllocation = !s.isStoreLost, r.needsAllocation || len(r.totals.budgetIDs) > 0
+	}
 	// A lease from an unconfirmed anchor was fitted beside the others as they were, so those may rise only once it is confirmed.
-	s.isOffline = isBinding && (age >= OfflineDelay || s.isOffline && r.clock.GetAnchorCutoff() > confirmedAt)
-	r.shared.NeedsConfirmation = r.shared.NeedsConfirmation || s.isOffline && age < OfflineDelay
+	s.isOffline = isBinding && (s.isStoreLost || s.isOffline && r.clock.GetAnchorCutoff() > confirmedAt)
+	r.shared.NeedsConfirmation = r.shared.NeedsConfirmation || s.isOffline && !s.isStoreLost
 	if r.authority.SetOffline(s.isOffline); s.isOffline != (s.offlineRuleIDs != nil) {
 		r.switchOfflineCaps()
 	}
-	if age >= OfflineDelay || !isBinding {
+	if s.isStoreLost || !isBinding {
 		r.clock.AllowOwnAnchors()
 		r.serveUnanchored()
 	}
@@ -85,16 +90,21 @@ func (r *Reconciler) restoreStoredRules() {
 	r.endLocalPhases()
 }
 
-// commitLocally follows the grants of a site's Step, and serves the chargers that have waited for their ceilings.
-func (r *Reconciler) commitLocally(now unit.Instant, isPassDue bool) {
-	if !r.authority.IsSite() || r.schedule.plan == nil {
-		return
+// commitGoalsLocally precedes the grants of a site's Step, so that one grant takes a charger to its new target.
+func (r *Reconciler) commitGoalsLocally(now unit.Instant) {
+	if r.authority.IsSite() && r.schedule.plan != nil {
+		for _, index := range r.dirty.Indexes {
+			r.updateGoal(now, index)
+		}
+		r.authority.CommitLocally(now, &r.dirty)
 	}
-	if r.authority.CommitLocally(now, &r.dirty); len(r.dirty.Indexes) == 0 {
-		return
-	}
-	r.serveChargers(now, isPassDue)
-	if r.authority.CommitLocally(now, &r.dirty); len(r.dirty.Indexes) > 0 {
-		r.scanAt = min(r.scanAt, now.Add(time.Millisecond))
+}
+
+// commitGrantsLocally follows them. The next Step serves the chargers that have waited for another's ceiling.
+func (r *Reconciler) commitGrantsLocally(now unit.Instant) {
+	if r.authority.IsSite() && r.schedule.plan != nil {
+		if r.authority.CommitLocally(now, &r.dirty); len(r.dirty.Indexes) > 0 {
+			r.scanAt = min(r.scanAt, now.Add(time.Millisecond))
+		}
 	}
 }

@@ -44,8 +44,9 @@ func (r *Reconciler) step(now unit.Instant) (output Output) {
 	isPassDue := r.updateTargets(now, hasNewHorizons)
 	r.divideOfflineLimits(now)
 
+	r.commitGoalsLocally(now)
 	r.serveChargers(now, isPassDue)
-	r.commitLocally(now, isPassDue)
+	r.commitGrantsLocally(now)
 	r.scheduleStep(now, isPassDue)
 
 	r.reportBudgets(now, hasRisen)

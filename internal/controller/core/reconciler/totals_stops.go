@@ -19,7 +19,7 @@ import (
 
 // keepVehiclesUntilDivision undoes the stops in p that no division has meant. allocate is what has set p's targets.
 func (r *Reconciler) keepVehiclesUntilDivision(p *allocation.Planner, budgeted *policy.Policy, allocate func(*allocation.Planner, *policy.Policy)) {
-	if len(r.totals.budgetIDs) == 0 {
+	if len(r.totals.budgetIDs) == 0 || r.site.isStoreLost {
 		return
 	}
 	// A stop that equal sharing would avoid is the charging plan's, and no division would undo it.

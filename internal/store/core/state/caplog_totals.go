@@ -41,9 +41,9 @@ func (s *State) recordTotalExcesses() {
 	}
 }
 
-// isLoadUnknown reports whether the depot of an active budget has not reported, is held, or cannot know its own voltage and base load.
+// isLoadUnknown reports whether the depot of an active budget has not reported, has had its report clamped, is held, or cannot know its own voltage and base load.
 func (s *State) isLoadUnknown(budget *wire.Budget) bool {
-	return !budget.IsScheduled && (budget.ReportedVersion == 0 || s.getHold(budget.DepotId) != nil || !s.isReplaying(migrate.HistoryInState) && s.depots[budget.DepotId].loads.isPlaceholder)
+	return !budget.IsScheduled && (budget.ReportedVersion == 0 || budget.IsClamped || s.getHold(budget.DepotId) != nil || !s.isReplaying(migrate.HistoryInState) && s.depots[budget.DepotId].loads.isPlaceholder)
 }
 
 // recordUsageRise precedes the application of usage to budget. A wire.LoadRise may date the same rise earlier.
@@ -54,7 +54,7 @@ func (s *State) recordUsageRise(depotID string, budget *wire.Budget, usage *wire
 	}
 	// The first report after a scheduled start is about the time from that start.
 	s.recordTotalRise(depotID, rule.Id, rule.IsSafety(), &wire.LoadRise{
-		Start: cmp.Or(budget.HeldFromUnixMicros, s.clock.unixMicros), PeakAmps: usage.HeldAmps, AddedAmps: usage.HeldAmps, IsEstimate: usage.IsEstimate,
+		Start: cmp.Or(budget.HeldFromUnixMicros, s.clock.unixMicros), PeakAmps: usage.HeldAmps, AddedAmps: usage.HeldAmps, IsEstimate: usage.IsEstimate || usage.IsClamped,
 	})
 }
 

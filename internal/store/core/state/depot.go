@@ -200,10 +200,7 @@ func (s *State) applyDepotWrite(write *wire.DepotWrite) {
 			target.stepFreeSumCeilings = write.StepFreeSumCeilings
 		}
 	}
-	if target.owner.isSite() {
-		s.boundSiteReport(target, write.BudgetReport)
-	}
-	s.applyBudgetReport(target, write.BudgetReport)
+	s.applyBudgetReport(target, s.boundSiteReport(target, write.BudgetReport))
 	target.expireReadings(write)
 	s.recordChargerEvidence(target, write.Records)
 	s.applyCapReport(target, write.CapReport)

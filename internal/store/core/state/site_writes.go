@@ -23,11 +23,12 @@ func (d *depot) isValidSiteWrite(write *wire.DepotWrite) bool {
 	})
 }
 
-// boundSiteReport limits each current in report to the depot's rating, or to what the depot holds already. It accepts nil.
-func (s *State) boundSiteReport(d *depot, report *wire.BudgetReport) {
-	if report == nil || d.summary == nil {
-		return
+// boundSiteReport returns report, which may be nil, with each current of a site's limited to the depot's rating, or to what the depot holds already.
+func (s *State) boundSiteReport(d *depot, report *wire.BudgetReport) *wire.BudgetReport {
+	if report == nil || !d.owner.isSite() || d.summary == nil {
+		return report
 	}
+	report = report.CloneVT()
 	highestAmps := d.summary.ratingAmps
 	clamp := func(maxAmps int32, currents ...*int32) {
 		for _, amps := range currents {
@@ -39,6 +40,7 @@ func (s *State) boundSiteReport(d *depot, report *wire.BudgetReport) {
 	for _, usage := range report.Usages {
 		// A lowered rating may not hold yet.
 		maxAmps := max(d.summary.ratingAmps, s.totals.findTotal(usage.RuleId).findBudget(d.id).GetHeldAmps())
+		usage.IsClamped = usage.HeldAmps > maxAmps
 		clamp(maxAmps, &usage.HeldAmps, &usage.FixedAmps, &usage.BaseLoadAmps, &usage.MaxBaseLoadAmps)
 		highestAmps = max(highestAmps, maxAmps)
 	}
@@ -46,6 +48,7 @@ func (s *State) boundSiteReport(d *depot, report *wire.BudgetReport) {
 		clamp(highestAmps, &demand.MinimumAmps, &demand.VehicleAmps, &demand.StandbyAmps, &demand.FallbackAmps, &demand.LowestStartAmps, &demand.HighestStartAmps,
 			&demand.LowestBudgetAmps, demand.FixedAmps, &demand.LaggingMinimumAmps, &demand.FloorAmps, &demand.EstimatedAmps)
 	}
+	return report
 }
 
 // renewSiteBudgets follows an edit of a delegated depot's time zone. A site that has not heard of it ends each daily budget by the old one (D9).

@@ -3,7 +3,6 @@ package state
 import (
 	"bytes"
 	"cmp"
-	"fmt"
 	"maps"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -209,25 +208,4 @@ func (s *State) assumeLostDelegations() {
 // voidExpiry is for the foreign copy of a delegated record. A site that has not heard of the drain goes on renewing the lease (D11).
 func (r *record) voidExpiry() {
 	r.isDelegated, r.fallbackCeilingAmps = false, max(r.fallbackCeilingAmps, r.limitCeilingAmps)
-}
-
-// DescribeSiteWait returns why a registered site node does not own its depot, or "" if it does. It is read-only.
-func (s *State) DescribeSiteWait(id ControllerID) string {
-	site := s.findController(id)
-	if !site.isSite() {
-		return "it is not registered"
-	}
-	switch target := s.depots[site.site.DepotId]; {
-	case target == nil:
-		return fmt.Sprintf("the topology has no depot %s", site.site.DepotId)
-	case target.owner == site:
-		return ""
-	case !target.allowsSite():
-		return fmt.Sprintf("depot %s lacks site_node in the topology", target.id)
-	case site.isDraining:
-		return "it is stopping"
-	case len(target.delegation.GetLockId()) > 0 && !bytes.Equal(target.delegation.LockId, site.site.LockId):
-		return fmt.Sprintf("depot %s is delegated to a site node with another lock, until that stops or an admin attests that it is off", target.id)
-	}
-	return "an earlier delegation is being closed"
 }

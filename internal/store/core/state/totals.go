@@ -296,6 +296,9 @@ func (s *State) applyBudgetUsage(depot *depot, budget *wire.Budget, usage *wire.
 	if hasRisen {
 		budget.HeldAmps = usage.HeldAmps
 	}
+	wasClamped := budget.IsClamped
+	budget.IsClamped = usage.IsClamped || wasClamped && usage.Version < budget.RaisedVersion
+	hasRisen = hasRisen || budget.IsClamped != wasClamped
 	// The value of a late report may be that of the present budget, and yet the owner
 	// has been allowed more in between.
 	if usage.Version < budget.RaisedVersion {

@@ -1,0 +1,118 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+)
+
+// minLocalPhaseDelay is the 2 s of D10 by a fast clock.
+const minLocalPhaseDelay = 1950 * time.Millisecond
+
+// siteObservation is the part of an observation that only schedules with sites use.
+type siteObservation struct {
+	// grantingSite is nil unless the latest grant came from a site. siteGrantAt is the time of the latest grant by any site.
+	grantingSite *ownedDepot
+	siteGrantAt  time.Duration
+}
+
+func (o *oracle) observeGrantor(owner *controller, d *device) {
+	if seen := &d.observation; owner.isSite() && len(owner.owned) > 0 {
+		seen.grantingSite, seen.siteGrantAt = owner.owned[0], o.now
+	} else {
+		seen.grantingSite = nil
+	}
+}
+
+// observeLocalPhases lets a site withdraw a report of secured after a gap between confirmations, in which it may have started the cap early (D10).
+func (o *oracle) observeLocalPhases(owner *controller, depot *ownedDepot) {
+	if owner.isSite() && depot.isConfirmed && o.now-depot.confirmedAt > minLocalPhaseDelay {
+		o.allowWithdrawal(o.now)
+	}
+}
+
+// checkSiteLimits runs after every event. One lease after a site's latest confirmation, its chargers are within the offline limits (D4).
+func (o *oracle) checkSiteLimits() {
+	for depotIndex := range o.site.depots {
+		depot, lease := o.findSoleSite(depotIndex)
+		if depot == nil || o.now-depot.confirmedAt <= lease {
+			continue
+		}
+		o.statistics.OfflineCheckCount++
+		limits, hasLatestTopology := o.findKnownOfflineLimits(depot)
+		var exposures, fallbacks circuitAmps
+		if hasLatestTopology && o.now-depot.updatedAt > maxLease { // A new stream brings readings before its first confirmation.
+			exposures = *o.computeMaxBaseLoad()
+			fallbacks = exposures
+		}
+		for _, d := range o.listAllDevices() {
+			// An earlier topology may have allowed higher fallbacks. Nothing limits a station without a setup.
+			amps := d.observation.exposureAmps
+			if exposures.add(d.observation.placement, amps); d.logic != nil && !d.isSettlingFromFallback() || d.logic == nil && d.slot.record.GetIsConfigured() {
+				amps = o.getOfflineAmps(d)
+			}
+			fallbacks.add(d.observation.placement, amps)
+		}
+		for circuit, phases := range exposures[depotIndex] {
+			for phase, amps := range phases {
+				if limitAmps := limits[depotIndex][circuit]; amps > max(limitAmps, fallbacks[depotIndex][circuit][phase]) {
+					o.reportViolation(PropertyLease, "%s/%s may draw %d A, above its offline limit of %d A; the site's last confirmation was at %v:%s",
+						depotIDs[depotIndex], circuitIDs[circuit], amps, limitAmps, depot.confirmedAt, o.formatExposures())
+				}
+			}
+		}
+	}
+}
+
+// findSoleSite returns the epoch of a site that has sent the latest grant to any charger of a physical site, or nil.
+// lease is the longest of those chargers, settling included.
+func (o *oracle) findSoleSite(depotIndex int) (depot *ownedDepot, lease time.Duration) {
+	for _, d := range o.listAllDevices() {
+		seen := &d.observation
+		if seen.placement.depotIndex != depotIndex {
+			continue
+		}
+		if lease = max(lease, maxLease+d.slot.settle); d.logic == nil {
+			// A late Heartbeat reply sets its clock back (O4).
+			lease = max(lease, o.longestOCPPLease+o.findStation(d).charger.Config.ReplyTimeout+maxGatewayClockError)
+		}
+		if seen.grantingSite == nil && seen.exposureAmps > 0 || depot != nil && seen.grantingSite != nil && seen.grantingSite != depot {
+			return nil, 0
+		}
+		if seen.grantingSite != nil {
+			depot = seen.grantingSite
+		}
+	}
+	return depot, lease
+}
+
+// findKnownOfflineLimits returns the highest limits from the topology on that the site had at its latest confirmation.
+func (o *oracle) findKnownOfflineLimits(depot *ownedDepot) (limits [maxDepotCount][circuitCount]int32, hasLatestTopology bool) {
+	for position, version := range slices.Backward(o.offlineVersions) {
+		for depotIndex := range limits {
+			for circuit, amps := range version.limits[depotIndex] {
+				limits[depotIndex][circuit] = max(limits[depotIndex][circuit], amps)
+			}
+		}
+		if version.revision <= depot.confirmedRevision {
+			return limits, position == len(o.offlineVersions)-1
+		}
+	}
+	return limits, false
+}
+
+// lacksOfflineRoom reports whether a high reading or an uncontrolled charger leaves no room for a fallback that a site would grant (S19).
+func (w *world) lacksOfflineRoom(d *device, fallbackAmps int32) bool {
+	if !d.slot.owner.isSite() {
+		return false
+	}
+	sums, limits, wires := *w.computeWorstCaseBaseLoad(), w.site.listOfflineLimits(), d.slot.placement
+	for _, other := range w.listAllDevices() {
+		sums.add(other.slot.placement, max(w.oracle.getOfflineAmps(other), other.getUncontrolledAmps()))
+	}
+	for circuit, phase := range wires.listCounters {
+		if sums[wires.depotIndex][circuit][phase]+fallbackAmps > limits[wires.depotIndex][circuit] {
+			return true
+		}
+	}
+	return false
+}
