@@ -311,3 +311,17 @@ tests:
       - expr: *short
         eval_time: 14m
         exp_samples: [{labels: '{depot="north"}', value: 1}]
+
+  - name: an offline site's alert names the depot, the start of the outage and the offline limit
+    interval: 15s
+    input_series:
+      - {series: 'ampgrant_store_site_offline_max_amps{depot="north", instance="store-1"}', values: 1000x40}
+      - {series: 'ampgrant_store_site_offline_since_timestamp_seconds{depot="north", instance="store-1"}', values: 1799701204x40}
+    alert_rule_test:
+      - alertname: AmpgrantSiteOffline
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {depot: north, severity: critical}
+            exp_annotations:
+              summary: Depot north has been offline since 2027-01-11 21:00:04 +0000 UTC, and may draw 1000 A. New rules do not reach it.
+              runbook: docs/runbook.md#a-site-is-offline

@@ -170,7 +170,7 @@ func (s *session) sendHeartbeats(ctx context.Context) error {
 		}
 		s.controller.queueClosure()
 		s.mutex.Lock()
-		s.isHeartbeatDue = true
+		s.isHeartbeatDue = s.isHeartbeatDue || s.controller.site.takeHeartbeat(s.controller.readClock())
 		s.mutex.Unlock()
 	}
 }

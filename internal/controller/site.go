@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,8 +23,15 @@ type periods struct {
 
 var centralPeriods = periods{confirmationPeriod, streamTimeout, minOpenInterval, drainTimeout, confirmationWaitTimeout, ceilingWaitTimeout}
 
+// A site asks for confirmations at busyConfirmationPeriod for busyDuration after a new rule. The cap history
+// dates the end of the cut by them, and at wire.SiteConfirmationPeriod would take one in four for a lasting excess.
+const (
+	busyConfirmationPeriod = 100 * time.Millisecond
+	busyDuration           = 300 * time.Millisecond
+)
+
 // sitePeriods suit an uplink with round trips of up to a second.
-var sitePeriods = periods{wire.SiteConfirmationPeriod, wire.SiteSilenceTimeout, 500 * time.Millisecond, wire.SiteSilenceTimeout, 1200 * time.Millisecond, time.Second}
+var sitePeriods = periods{busyConfirmationPeriod, wire.SiteSilenceTimeout, 500 * time.Millisecond, wire.SiteSilenceTimeout, 1200 * time.Millisecond, time.Second}
 
 // siteState is what only the controller within a site node has.
 type siteState struct {
@@ -32,6 +40,8 @@ type siteState struct {
 	bootOrigin time.Duration
 	// storeClockOrigin is the store's time, in Unix microseconds, at the controller's start. It is 0 before the first confirmation.
 	storeClockOrigin atomic.Int64
+	// latestRuleAt and latestHeartbeatAt are readings of the controller's clock.
+	latestRuleAt, latestHeartbeatAt atomic.Int64
 
 	mutex   sync.Mutex
 	closure reconciler.SiteClosure
@@ -72,6 +82,9 @@ func (c *Controller) handleSiteUpdate(update *wire.SessionUpdate) {
 	if c.site == nil {
 		return
 	}
+	if len(update.WideUpdates) > 0 || slices.ContainsFunc(update.Depots, func(change *wire.DepotUpdate) bool { return len(change.PutRules) > 0 }) {
+		c.site.latestRuleAt.Store(int64(c.readClock()))
+	}
 	c.site.mutex.Lock()
 	if update.Complete {
 		c.site.handleDepotUpdateLocked(emptyUpdate)
@@ -88,6 +101,18 @@ func (c *Controller) handleSiteUpdate(update *wire.SessionUpdate) {
 func (s *siteState) handleDepotUpdateLocked(change *wire.DepotUpdate) {
 	s.closure.HandleUpdate(change)
 	s.openDelegation = change.OpenDelegation
+}
+
+// takeHeartbeat reports whether a tick at now asks for a confirmation. Each tick of a central controller does.
+func (s *siteState) takeHeartbeat(now time.Duration) (isDue bool) {
+	if s == nil {
+		return true
+	}
+	isBusy := now-time.Duration(s.latestRuleAt.Load()) < busyDuration
+	if isDue = isBusy || now-time.Duration(s.latestHeartbeatAt.Load()) > wire.SiteConfirmationPeriod-busyConfirmationPeriod/2; isDue {
+		s.latestHeartbeatAt.Store(int64(now))
+	}
+	return isDue
 }
 
 // queueClosure reports whether a closure was due.

@@ -7,7 +7,7 @@ import (
 
 // A site node's uplink may be slow and metered, and its silence moves no depot. So it has periods of its own.
 const (
-	// SiteConfirmationPeriod separates a site's requests for a confirmation, unless a grant waits for one.
+	// SiteConfirmationPeriod separates a site's requests for a confirmation, unless a grant waits for one or a rule has just arrived.
 	SiteConfirmationPeriod = 500 * time.Millisecond
 	// SiteHeartbeatInterval separates the other heartbeats between a site and each store member.
 	SiteHeartbeatInterval = 2 * time.Second

@@ -20,6 +20,9 @@ const (
 const (
 	// maxStampError allows for the time between the store's stamp and the event.
 	maxStampError = int64(50 * time.Millisecond)
+	// maxSiteRounding is how far a site node may extend each end of an excess, over the time of a brief one with another amount.
+	// Its dates are those of its confirmations, and a longer time between two of them is a gap.
+	maxSiteRounding = int64(time.Second)
 	// maxReportAge is the time at the end of an export that no owner need have reported yet.
 	maxReportAge = int64(5 * time.Second)
 )
@@ -104,7 +107,11 @@ func (c *depotChecker) compareWindow(window *capWindow, checked interval, interv
 			break
 		}
 		coveredTime += span.getOverlap(checked)
-		compared := interval{max(span.start+tolerance, checked.start), min(span.end-tolerance, checked.end)}
+		margin := tolerance
+		if c.depot.hasSite && recorded.State == "exceeded" {
+			margin += maxSiteRounding
+		}
+		compared := interval{max(span.start+margin, checked.start), min(span.end-margin, checked.end)}
 		amps, recordedAmps := window.getHighestExcess(compared), recorded.Excess.Amps
 		switch {
 		case recorded.Excess.Total != nil:
