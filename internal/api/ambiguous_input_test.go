@@ -94,7 +94,12 @@ func TestEveryFieldButParentAndReasonRefusesNull(t *testing.T) {
 			fields = append(fields, field[1:])
 			// For these two, null can only mean the empty value.
 			isNullable := strings.HasSuffix(field, "].parent") || strings.HasSuffix(field, ".reason") && strings.Contains(route, "/v1/rules")
-			detail := f.send("admin", route, body).decodeProblem(t).Detail
+			var detail string
+			if response := f.send("admin", route, body); route == bulkRoute {
+				field, detail = strings.TrimPrefix(field, "[0]"), response.decodeBulkResults(t)[0].Problem.Detail
+			} else {
+				detail = response.decodeProblem(t).Detail
+			}
 			assert.Equal(t, !isNullable, strings.Contains(detail, field[1:]+` "null"`), "%s: %s", route, detail)
 		}
 	}

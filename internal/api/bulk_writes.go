@@ -9,6 +9,7 @@ import (
 	"math"
 	"reflect"
 	"sync"
+	"time"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -72,20 +73,13 @@ func (s *server) writeRulesInBulk(ctx context.Context, caller *wire.Token, input
 func (s *server) submitItems(ctx context.Context, caller *wire.Token, items []bulkItem) {
 	var pending sync.WaitGroup
 	var cancels []func()
-	// The request takes one turn in the node's backlog for each priority, however many writes it has.
-	isAdmitted := map[wire.Priority]bool{wire.Priority_PRIORITY_SAFETY: true}
-	refuse := sync.OnceValue(func() error { return s.backlog.refuseAfterDelay(ctx) })
+	now, backlog := time.Now(), s.gate.getBacklog(caller.Role)
+	refuse := sync.OnceValue(func() error { return s.shedder.refuseAfterDelay(ctx) })
 	for index := range items {
 		item := &items[index]
-		if item.err != nil {
-			continue
-		}
-		priority := item.write.Priority
-		if _, isKnown := isAdmitted[priority]; !isKnown {
-			isAdmitted[priority] = s.backlog.isAdmitted(priority)
-		}
 		switch {
-		case !isAdmitted[priority]:
+		case item.err != nil:
+		case !s.shedder.admitWrite(now, item.write.Priority, backlog):
 			pending.Go(func() { item.err = refuse() })
 		case s.needsPacing(item.write):
 			pending.Go(func() { item.result, item.err = s.writeStore(ctx, caller, item.parameters, item.write) })

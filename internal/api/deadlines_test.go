@@ -19,7 +19,7 @@ import (
 // newBareServer has no listener, so it runs on the clock of package synctest.
 func newBareServer(t *testing.T) (*server, *fakeStore) {
 	store := newFakeStore(t, nil)
-	s := &server{store: store, directory: newDirectoryCache(nil, nil), pacer: newPacer(), backlog: &backlog{}, pauses: &pauseDetector{}}
+	s := &server{store: store, directory: newDirectoryCache(nil, nil), pacer: newPacer(), gate: newRequestGate(), shedder: &shedder{}, pauses: &pauseDetector{}}
 	s.directory.update(&wire.Directory{})
 	return s, store
 }

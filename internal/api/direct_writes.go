@@ -112,15 +112,15 @@ func (input *putRuleInput) bindHeader(name, value string) (isBound bool) {
 type directWriter struct {
 	*server
 	isForSafety bool
-	// loopBacklog needs no probe, because each batch is the loop's backlog.
-	loopBacklog               *backlog
+	// batchCounts has the writes of each priority in the current batch, which is the loop's backlog.
+	batchCounts               map[wire.Priority]int
 	observePut, observeDelete func(status int, startTime time.Time)
 	unflushedCount            int
 }
 
 func (s *server) newDirectWriter(isForSafety bool) *directWriter {
 	return &directWriter{
-		server: s, isForSafety: isForSafety, loopBacklog: &backlog{handshakes: s.backlog.handshakes},
+		server: s, isForSafety: isForSafety, batchCounts: map[wire.Priority]int{},
 		observePut: s.metrics.newObserver(putRuleOperationID), observeDelete: s.metrics.newObserver(deleteRuleOperationID),
 	}
 }
@@ -146,9 +146,9 @@ func (d *directWriter) StartRequest(request *http.Request, body []byte, response
 	if input.addCaller(write, caller); d.needsPacing(write) {
 		return nil
 	}
-	if write.Priority != wire.Priority_PRIORITY_SAFETY && !d.loopBacklog.isAdmitted(write.Priority) {
+	if !d.shedder.admitWrite(exchange.startTime, write.Priority, d.countWrite(write.Priority)) {
 		ctx, cancel := context.WithCancel(context.Background())
-		go func() { exchange.respond(nil, d.backlog.refuseAfterDelay(ctx)) }()
+		go func() { exchange.respond(nil, d.shedder.refuseAfterDelay(ctx)) }()
 		return cancel
 	}
 	if cancel, err = d.store.StartWrite(write, exchange.respond); err != nil {
@@ -161,8 +161,15 @@ func (d *directWriter) StartRequest(request *http.Request, body []byte, response
 	return cancel
 }
 
+// countWrite takes the first maxUnflushedCount writes of a batch for the arrivals of one interval, and the rest for a backlog.
+func (d *directWriter) countWrite(priority wire.Priority) backlogCounts {
+	d.batchCounts[priority]++
+	routineCount := d.batchCounts[wire.Priority_PRIORITY_OPERATOR] + d.batchCounts[wire.Priority_PRIORITY_UTILITY]
+	return backlogCounts{all: routineCount - maxUnflushedCount, own: d.batchCounts[priority] - maxUnflushedCount}
+}
+
 func (d *directWriter) EndBatch() {
-	d.loopBacklog.resetCounts()
+	clear(d.batchCounts)
 	d.flushWrites()
 }
 

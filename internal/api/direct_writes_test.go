@@ -139,7 +139,7 @@ func (s startCountingStore) StartWrite(write *wire.Write, _ func(*wire.WriteResu
 func newTestDirectWriter(t testing.TB) (writer *directWriter, store startCountingStore, newRequest func() *http.Request) {
 	f := newFixture(t)
 	store = startCountingStore{f.store, map[wire.Priority]int{}}
-	s := newServer(nodetest.New(t, f.authority, pki.RoleAPI, "api-2"), store, &backlog{}, nil)
+	s := newServer(nodetest.New(t, f.authority, pki.RoleAPI, "api-2"), store, nil)
 	s.directory.update(f.store.buildDirectory())
 	s.pauses.lastTick.Store(int64(time.Hour))
 	return s.newDirectWriter(false), store, func() *http.Request {
@@ -159,7 +159,7 @@ func (r sentRecorder) Send() { close(r.sent) }
 func TestLoopShedsABacklogOfRoutineWritesOnly(t *testing.T) {
 	writer, store, newRequest := newTestDirectWriter(t)
 	for range httploop.MaxBatchSize {
-		writer.loopBacklog.isAdmitted(wire.Priority_PRIORITY_OPERATOR)
+		writer.countWrite(wire.Priority_PRIORITY_OPERATOR)
 	}
 	operatorJSON := []byte(strings.Replace(northCapJSON, "safety", "operator", 1))
 	refusal := sentRecorder{httptest.NewRecorder(), make(chan struct{})}

@@ -3,10 +3,7 @@ package api
 import (
 	"context"
 	"crypto/tls"
-	"fmt"
 	"net"
-	"os"
-	"syscall"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/api/httploop"
@@ -20,17 +17,17 @@ const handshakeBatchSize = 64
 // network poller's queue between two batches. A request on an open connection
 // would otherwise wait for all handshakes. See journal/rest-api.md.
 type handshakePacer struct {
-	probeReader, probeWriter *os.File
-	queue                    *handshake.Queue
-	stop                     context.CancelFunc
+	pollerProbe
+	queue *handshake.Queue
+	stop  context.CancelFunc
 }
 
 func newHandshakePacer() (*handshakePacer, error) {
-	reader, writer, err := os.Pipe()
+	probe, err := newPollerProbe()
 	if err != nil {
-		return nil, fmt.Errorf("create handshake probe: %w", err)
+		return nil, err
 	}
-	return &handshakePacer{probeReader: reader, probeWriter: writer, queue: handshake.NewQueue(), stop: func() {}}, nil
+	return &handshakePacer{pollerProbe: probe, queue: handshake.NewQueue(), stop: func() {}}, nil
 }
 
 // start admits handshakes until close.
@@ -57,30 +54,10 @@ func (p *handshakePacer) admitBatch() (admittedCount int) {
 	return admittedCount
 }
 
-// waitForPoller returns after the connections that are ready now have been
-// reported, or at once after close. A plain Read would find the byte without the poller.
-func (p *handshakePacer) waitForPoller() {
-	raw, err := p.probeReader.SyscallConn()
-	if err != nil {
-		return
-	}
-	probe, isSent := make([]byte, 1), false
-	_ = raw.Read(func(descriptor uintptr) (isDone bool) {
-		if isSent {
-			_, _ = syscall.Read(int(descriptor), probe)
-			return true
-		}
-		_, err := p.probeWriter.Write(probe)
-		isSent = true
-		return err != nil
-	})
-}
-
 func (p *handshakePacer) close() {
 	p.stop()
 	p.queue.StopPacing()
-	p.probeReader.Close()
-	p.probeWriter.Close()
+	p.pollerProbe.close()
 }
 
 // pacedListener is a TLS listener that owns its pacer.

@@ -2,7 +2,6 @@ package api
 
 import (
 	"bytes"
-	"context"
 	"crypto/tls"
 	"net"
 	"runtime"
@@ -97,14 +96,11 @@ func TestOpenConnectionIsServedDuringABurstOfHandshakes(t *testing.T) {
 }
 
 func TestBacklogOfHandshakesShedsRoutineWrites(t *testing.T) {
-	b := startBacklog(t)
-	b.handshakes = newTestPacer(t)
-	ctx, cancel := context.WithCancel(t.Context())
-	cancel() // This skips the delay of a refusal.
+	b := &shedder{handshakes: newTestPacer(t)}
 	b.handshakes.queueHandshakes(t, maxWaitingHandshakeCount, func() {})
-	require.NoError(t, b.admitRoutineWrite(ctx, wire.Priority_PRIORITY_OPERATOR))
+	require.True(t, b.admitWrite(time.Now(), wire.Priority_PRIORITY_OPERATOR, backlogCounts{}))
 	b.handshakes.queueHandshakes(t, 1, func() {})
-	require.ErrorContains(t, b.admitRoutineWrite(ctx, wire.Priority_PRIORITY_OPERATOR), "saturated")
+	require.False(t, b.admitWrite(time.Now(), wire.Priority_PRIORITY_OPERATOR, backlogCounts{}))
 }
 
 func TestAdmittedHandshakeGetsAFullTimeoutEvenAfterClose(t *testing.T) {

@@ -125,7 +125,7 @@ func TestBatchThatWaitsForTheStoreKeepsNoMemoryForItsTree(t *testing.T) {
 
 func TestPacerForgetsRevokedTokens(t *testing.T) {
 	f := newUnstartedFixture(t)
-	s := newServer(f.node, f.store, nil, nil)
+	s := newServer(f.node, f.store, nil)
 	for _, id := range []string{"revoked", token.RoleViewer} {
 		s.pacer.getQuerySlots(queryKey{id, "list-rules"})
 		s.pacer.getWriteBudget(id)

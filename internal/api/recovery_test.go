@@ -87,7 +87,7 @@ func TestLargeBackupIsStreamedAndBreaksOffAtAFailure(t *testing.T) {
 	for _, failure := range []error{nil, io.ErrUnexpectedEOF} {
 		f := newFixture(t)
 		bearer, record := token.Generate("admin", token.RoleAdmin)
-		s := newServer(nodetest.New(t, f.authority, pki.RoleAPI, "api-2"), largeBackupStore{f.store, content, failure}, nil, nil)
+		s := newServer(nodetest.New(t, f.authority, pki.RoleAPI, "api-2"), largeBackupStore{f.store, content, failure}, nil)
 		s.directory.update(&wire.Directory{Tokens: []*wire.Token{record}})
 		server := httptest.NewServer(s.newHandler())
 		defer server.Close()

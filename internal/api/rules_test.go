@@ -165,7 +165,8 @@ func TestClientRetryAfterUnknownOutcomeAppliesOnce(t *testing.T) {
 // BenchmarkPutRule measures a handler, its middleware and the state machine, without sockets.
 func BenchmarkPutRule(b *testing.B) {
 	f := newFixture(b)
-	s := newServer(nodetest.New(b, f.authority, pki.RoleAPI, "api-2"), f.store, startBacklog(b), nil)
+	s := newServer(nodetest.New(b, f.authority, pki.RoleAPI, "api-2"), f.store, nil)
+	go s.gate.run(b.Context(), func() {})
 	s.directory.update(f.store.buildDirectory())
 	handler := s.newHandler()
 	request := httptest.NewRequest(http.MethodPut, "/v1/rules/cut", strings.NewReader(northCapJSON))

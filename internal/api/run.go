@@ -100,14 +100,15 @@ func (l plainListener) Accept() (net.Conn, error) {
 }
 
 func serve(ctx context.Context, localNode *node.Node, store storeClient, listener net.Listener) error {
-	backlog, err := newBacklog()
+	probe, err := newPollerProbe()
 	if err != nil {
 		return err
 	}
+	defer probe.close()
+	s := newServer(localNode, store, ctx.Done())
 	if paced, isTLS := listener.(pacedListener); isTLS {
-		backlog.handshakes = paced.pacer
+		s.shedder.handshakes = paced.pacer
 	}
-	s := newServer(localNode, store, backlog, ctx.Done())
 	defer s.directory.close()
 	localNode.SetReadinessCheck(s.checkReadiness)
 
@@ -119,7 +120,7 @@ func serve(ctx context.Context, localNode *node.Node, store storeClient, listene
 	goroutines.Go(func() { store.WatchDirectory(watchCtx, s.updateDirectory) })
 	goroutines.Go(func() { s.lease.runRenewals(watchCtx) })
 	goroutines.Go(func() { s.watchQuorum(watchCtx) })
-	goroutines.Go(func() { backlog.receiveProbes(watchCtx) })
+	goroutines.Go(func() { s.gate.run(watchCtx, probe.waitForPoller) })
 	goroutines.Go(func() { s.pauses.run(watchCtx) })
 
 	httpServer := newHTTPServer(s.newHandler(), responseTimeout)

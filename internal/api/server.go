@@ -60,7 +60,8 @@ type server struct {
 	memory        *memoryBudget
 	pacer         *pacer
 	timelines     *fair.Limiter
-	backlog       *backlog
+	gate          *requestGate
+	shedder       *shedder
 	pauses        *pauseDetector
 	metrics       *metrics
 	eventStreams  streamCounter
@@ -70,7 +71,7 @@ type server struct {
 	draining <-chan struct{}
 }
 
-func newServer(localNode *node.Node, store storeClient, backlog *backlog, draining <-chan struct{}) *server {
+func newServer(localNode *node.Node, store storeClient, draining <-chan struct{}) *server {
 	directory, isOutageShared := newDirectoryCache(localNode, store), new(atomic.Bool)
 	admission, memory := newAdmission(), newMemoryBudget()
 	return &server{
@@ -84,7 +85,8 @@ func newServer(localNode *node.Node, store storeClient, backlog *backlog, draini
 		memory:        memory,
 		pacer:         newPacer(),
 		timelines:     newTimelineLimiter(),
-		backlog:       backlog,
+		gate:          newRequestGate(),
+		shedder:       new(shedder),
 		pauses:        newPauseDetector(),
 		metrics:       newMetrics(localNode.Registry, admission, memory),
 		draining:      draining,
@@ -130,7 +132,7 @@ func (s *server) newHandler() http.Handler {
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
 		writeContent(w, "text/plain", []byte("ok\n"), s.checkReadiness())
 	})
-	return mux
+	return s.addGate(mux)
 }
 
 // configureHuma sets the options that huma offers only as package variables.

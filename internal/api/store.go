@@ -95,14 +95,15 @@ func (s *server) cancelWithoutLeader(parent context.Context) (ctx context.Contex
 
 // admitWrite never delays a safety write. A dry run was paced as a query.
 func (s *server) admitWrite(ctx context.Context, caller *wire.Token, write *wire.Write) error {
-	switch {
-	case write.DryRun:
-		return s.backlog.admitRoutineWrite(ctx, wire.Priority_PRIORITY_OPERATOR)
-	case write.Priority == wire.Priority_PRIORITY_SAFETY:
-		return nil
+	priority := write.Priority
+	if write.DryRun {
+		priority = wire.Priority_PRIORITY_OPERATOR
 	}
-	if err := s.backlog.admitRoutineWrite(ctx, write.Priority); err != nil {
-		return err
+	if !s.shedder.admitWrite(time.Now(), priority, s.gate.getBacklog(caller.Role)) {
+		return s.shedder.refuseAfterDelay(ctx)
+	}
+	if write.DryRun || !s.needsPacing(write) {
+		return nil
 	}
 	return s.pacer.admitWrite(ctx, caller, estimateWriteCost(write, s.directory.getLatest()))
 }
