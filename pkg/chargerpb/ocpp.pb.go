@@ -888,7 +888,7 @@ type OcppHandover struct {
 	NeedsResumeIdTag bool `protobuf:"varint,19,opt,name=needs_resume_id_tag,json=needsResumeIdTag,proto3" json:"needs_resume_id_tag,omitempty"`
 	// The latest boot and statuses that the gateway has answered, and the CSMS has not received.
 	UnrelayedReports [][]byte `protobuf:"bytes,20,rep,name=unrelayed_reports,json=unrelayedReports,proto3" json:"unrelayed_reports,omitempty"`
-	// A restore may have lost that a failed write has deleted the lease, so the guard may be the only profile too.
+	// A restore or a site may have lost that a failed write has deleted the lease, so the guard may be the only profile too.
 	MayLackLease bool                 `protobuf:"varint,21,opt,name=may_lack_lease,json=mayLackLease,proto3" json:"may_lack_lease,omitempty"`
 	Sessions     []*OcppSessionRecord `protobuf:"bytes,22,rep,name=sessions,proto3" json:"sessions,omitempty"`
 	// The charger has held a vehicle at the guard's 0 A under a higher lease. A setup that earns trust forgets this.

@@ -178,7 +178,8 @@ func (d *depot) endDelegatedRecords() {
 		if slot.charger.Ocpp != nil {
 			deviceState := decodeMessage(d.getBinding(index).ocppDeviceState, &chargerpb.OcppDeviceState{})
 			deviceState.MayLackGuard, deviceState.Handover = true, cmp.Or(deviceState.Handover, &chargerpb.OcppHandover{})
-			deviceState.Handover.IsGuardUnconfirmed = true
+			// A failed write may have deleted either of its profiles (O6).
+			deviceState.Handover.IsGuardUnconfirmed, deviceState.Handover.MayLackLease = true, true
 			d.writeBinding(&wire.ChargerRecord{Index: uint32(index), OcppDeviceState: appendMessage(nil, deviceState)})
 		}
 	}
