@@ -70,6 +70,16 @@
 //     Without an edit, their sum is within the limit after every event.
 //   - P4 (two minutes after the convergence): The fallbacks are within the limits, and the vehicles keep 95% of what they could.
 //
+// # Site nodes
+//
+// The TestSite tests delegate depots to site nodes. They cut, stall and flap uplinks; pause, restart and replace sites; and add
+// and remove site_node. A charger may reach any gateway. They add these checks:
+//
+//   - P5 (every event): One lease after a site's last confirmation, its depot is within the offline limits (D4).
+//   - P4 (TestSiteOutageSchedules): Through an outage of minutes, each charger holds exactly its reference target under those limits,
+//     by the site's latest plan. An arriving vehicle gets current within 1 s, plus two answers of the slowest charger, and 2 s beside OCPP chargers.
+//   - P8 (the same): A vehicle that has room both online and offline never stops while the link flaps, fails or returns.
+//
 // # Edit schedules
 //
 // TestEditSchedules runs each kind of edit in edit_kinds.go on a native and an OCPP charger that is connected,

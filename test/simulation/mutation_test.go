@@ -37,9 +37,13 @@ type edit struct {
 	path, original, replacement string
 }
 
+func listDirectedMutations() []directedMutation {
+	return slices.Concat(directedMutations, clockMutations, evidenceMutations, offlineMutations, gridMeterMutations, leaseOverloadMutations, planMutations, siteMutations)
+}
+
 func listMutations() []mutation {
 	all := slices.Concat(mutations, meterMutations, ocppMutations)
-	for _, directed := range slices.Concat(directedMutations, clockMutations, evidenceMutations, offlineMutations, gridMeterMutations, leaseOverloadMutations, planMutations) {
+	for _, directed := range listDirectedMutations() {
 		all = append(all, directed.mutation)
 	}
 	return all
@@ -47,7 +51,7 @@ func listMutations() []mutation {
 
 // listTestFlags selects the schedules that exercise the mutated rule.
 func (m *mutation) listTestFlags() []string {
-	for _, directed := range slices.Concat(directedMutations, clockMutations, evidenceMutations, offlineMutations, gridMeterMutations, leaseOverloadMutations, planMutations) {
+	for _, directed := range listDirectedMutations() {
 		if directed.name == m.name {
 			return directed.testFlags
 		}
@@ -77,7 +81,7 @@ func (m *mutation) getTestPattern() string {
 // getProperties returns those of which the mutation must violate one. For a safety rule, a panic,
 // a stall or a failed invariant would not show that the rule is needed.
 func (m *mutation) getProperties() string {
-	if strings.HasPrefix(m.name, "S") || strings.HasPrefix(m.name, "O") {
+	if strings.ContainsAny(m.name[:1], "SOD") {
 		return "P1,P3,P5"
 	}
 	return strings.Fields(m.name)[0]
@@ -120,6 +124,9 @@ func TestMutationsApplyAndCoverEveryRule(t *testing.T) {
 	}
 	for number := 1; number <= 11; number++ {
 		require.Contains(t, coveredRules, fmt.Sprintf("O%d", number))
+	}
+	for _, number := range []int{1, 2, 3, 4, 6, 8, 9, 10, 11, 12} {
+		require.Contains(t, coveredRules, fmt.Sprintf("D%d", number))
 	}
 }
 

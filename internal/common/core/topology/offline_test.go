@@ -32,6 +32,8 @@ func TestOfflineLimitLiesBetweenTheFallbacksAndTheRating(t *testing.T) {
 		{"", `"offline_amps": 25,`, "is below the 26 A of max_base_load_amps and fallback_amps under circuit main"},
 		{"", `"offline_amps": 201,`, "offline_amps"},
 		{"", `"offline_amps": -1,`, "offline_amps"},
+		{`"site_node": true,`, `"offline_amps": 26,`, ""},
+		{`"site_node": true,`, "", "needs offline_percent, or offline_amps on the root circuit"},
 	} {
 		if _, err := parseOfflineDepot(test.depotFields, test.rootFields, panelID); test.expectedError == "" {
 			assert.NoError(t, err, "%+v", test)

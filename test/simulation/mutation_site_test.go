@@ -1,0 +1,121 @@
+package simulation
+
+const (
+	sitesFile         = "internal/store/core/state/sites.go"
+	siteWritesFile    = "internal/store/core/state/site_writes.go"
+	siteAuthorityFile = "internal/controller/core/authority/site.go"
+	siteWriterFile    = "internal/controller/core/authority/site_writer.go"
+	siteClockFile     = "internal/controller/core/storeclock/site.go"
+	siteFile          = "internal/controller/core/reconciler/site.go"
+	siteScheduleFile  = "internal/controller/core/reconciler/site_schedule.go"
+	siteClosureFile   = "internal/controller/core/reconciler/site_closure.go"
+)
+
+var (
+	selectSite       = []string{"-run", "^TestSiteSchedules$"}
+	selectSiteOutage = []string{"-run", "^TestSiteOutageSchedules$"}
+	selectSiteOCPP   = []string{"-run", "^TestSiteOCPPSchedules$"}
+	selectSiteTotal  = []string{"-run", "^TestSiteTotalSchedules$"}
+	selectSiteEdit   = []string{"-run", "^TestSiteEditSchedules$"}
+)
+
+// siteMutations remove the clauses of the rules for site nodes, and what keeps a site's vehicles charging.
+var siteMutations = []directedMutation{
+	{selectSite, mutation{"D1 another owner gets a delegated depot", []edit{
+		{sitesFile, "if target.delegation != nil {\n\t\treturn nil\n\t}", ""},
+		{sitesFile, "case target.delegation == nil && target.allowsSite()", "case target.allowsSite()"},
+	}}},
+	{selectSite, mutation{"D2 grant before the delegation is stored", []edit{
+		{siteAuthorityFile, "return c.authority.site != nil && !c.config.Draining && !c.IsDelegated()", "return false"},
+	}}},
+	{selectSite, mutation{"D2 delegated record has the present limit", []edit{
+		{siteWriterFile, "LimitAmps: max(own.ceiling.LimitAmps, c.config.MaxAmps),", "LimitAmps: own.ceiling.LimitAmps,"},
+		{siteWriterFile, "min(c.usable.LimitAmps, lowest.limitAmps),", "c.usable.LimitAmps,"},
+	}}},
+	{selectSiteOCPP, mutation{"D2 delegated record of an OCPP charger has the configured fallback", []edit{
+		{siteWriterFile, "FallbackAmps: max(own.ceiling.FallbackAmps, fallbackAmps),", "FallbackAmps: min(c.config.FallbackAmps, fallbackAmps),"},
+		{siteWriterFile, "min(c.usable.FallbackAmps, lowest.fallbackAmps)", "c.usable.FallbackAmps"},
+	}}},
+	{selectSite, mutation{"D3 own anchors before the offline limits are caps", []edit{
+		{siteFile, "if s.isStoreLost || !isBinding {", "if true {"},
+	}}},
+	{selectSite, mutation{"D4 offline lease ignores the lost cuts of others", []edit{
+		{siteAuthorityFile, "if a.site == nil || !a.site.isOffline ||", "if true || !a.site.isOffline ||"},
+	}}},
+	{selectSite, mutation{"D4 offline limits are no caps", []edit{
+		{siteFile, "r.authority.HasBindingOfflineLimit()", "false"},
+	}}},
+	{selectSite, mutation{"D4 offline limits end before the own anchors are confirmed", []edit{
+		{siteFile, " || s.isOffline && r.clock.GetAnchorCutoff() > confirmedAt)", ")"},
+	}}},
+	{selectSite, mutation{"D4 configured fallback ignores the offline limit", []edit{
+		{fallbacksFile, " || c.authority.site != nil && c.authority.layout.OfflineLimits != nil", ""},
+	}}},
+	{selectSite, mutation{"D6 site releases a lease early", []edit{
+		{siteClockFile, "c.localAt = now + 1", "c.localAt = now.Add(2 * time.Second)"},
+		{siteClockFile, "c.ownAnchorsUntil = c.localAt", "c.ownAnchorsUntil = c.localAt.Add(-2 * time.Second)"},
+	}}},
+	{selectSite, mutation{"D8 process with another lock closes the delegation", []edit{
+		{siteClosureFile, "len(open.LockId) == 0 || bytes.Equal", "true || bytes.Equal"},
+	}}},
+	{selectSite, mutation{"D8 closure ends the leases at once", []edit{
+		{sitesFile, "if slot.charger.Ocpp != nil {", "if r.limitCeilingAmps = r.fallbackCeilingAmps; slot.charger.Ocpp != nil {"},
+	}}},
+	{selectSiteOCPP, mutation{"D8 closure forgets that a failed write may have deleted the lease", []edit{
+		{sitesFile, "deviceState.Handover.MayLackLease = true, true", "deviceState.Handover.MayLackLease = true, false"},
+	}}},
+	{selectSiteOCPP, mutation{"D8 closure forgets that a failed write may have deleted the guard", []edit{
+		{sitesFile, "deviceState.Handover.IsGuardUnconfirmed, deviceState.Handover.MayLackLease = true, true", ""},
+	}}},
+	{selectSite, mutation{"D9 sum ceilings of a site outlast its closure", []edit{
+		{sitesFile, "d.areSumCeilingsOutdated = false, true, true, true", "d.areSumCeilingsOutdated = false, true, true, false"},
+	}}},
+	{selectSiteTotal, mutation{"D9 budget of a silent site takes a changed schedule", []edit{
+		{"internal/store/core/state/totals.go", " && (hasSameSchedule || depot.delegation == nil)", ""},
+	}}},
+	{selectSiteTotal, mutation{"D9 budget of a silent site takes a changed time zone", []edit{
+		{siteWritesFile, "budget != nil && total.rule.Daily != nil", "false"},
+	}}},
+	{selectSite, mutation{"D10 site starts no cap without the store", []edit{
+		{siteScheduleFile, "update.PutRules = append(update.PutRules, rule)", ""},
+	}}},
+	{selectSite, mutation{"D10 cap starts without a margin for drift", []edit{
+		{siteClockFile, "return c.localAt.Sub(c.confirmedAt) / driftDivisor", "return 0"},
+	}}},
+	{selectSite, mutation{"D10 cap ends without a margin for drift", []edit{
+		{siteClockFile, "elapsed-elapsed/driftDivisor", "elapsed"},
+	}}},
+	{selectSite, mutation{"D10 successor keeps a ceiling whose steps it does not know", []edit{
+		{siteAuthorityFile, "if !c.HasIssuedGrant() {\n\t\treturn 0", "if true {\n\t\treturn unit.Unlimited"},
+	}}},
+	{selectSite, mutation{"D11 restore forgets a delegation", []edit{
+		{sitesFile, "if d.delegation == nil && !d.allowsSite() {", "if d.delegation == nil {"},
+	}}},
+	{selectSiteEdit, mutation{"D11 foreign copy of a delegated record expires", []edit{
+		{sitesFile, "false, max(r.fallbackCeilingAmps, r.limitCeilingAmps)", "false, r.fallbackCeilingAmps"},
+	}}},
+	{selectSiteEdit, mutation{"D11 isolation of a delegated charger", []edit{
+		{"internal/store/core/state/drain.go", "refusal == nil && target.depot.records[index].isDelegated", "false"},
+	}}},
+	{selectSiteTotal, mutation{"D12 clamped report proves a total", []edit{
+		{siteWritesFile, "usage.IsClamped = usage.HeldAmps > maxAmps", ""},
+	}}},
+	{selectSiteOutage, mutation{"P4 site ends no cap without the store", []edit{
+		{siteScheduleFile, "update.ScheduledRules, endedIDs = append(update.ScheduledRules, rule), append(endedIDs, rule.Id)", ""},
+	}}},
+	{selectSiteOutage, mutation{"P4 site renews no lease without the store", []edit{
+		{siteFile, "r.clock.AllowOwnAnchors()", ""},
+	}}},
+	{selectSiteOutage, mutation{"P4 rebooted OCPP charger waits for the store", []edit{
+		{"internal/controller/core/delivery/ocpp_trust.go", " || o.Authority.IsDelegated() && !o.hasNewFirmware", ""},
+	}}},
+	{selectSiteOutage, mutation{"P4 guard of an OCPP charger waits for the store", []edit{
+		{"internal/gateway/core/ocpp/storage.go", " || g.highest.Ocpp.IsDelegated", ""},
+	}}},
+	{selectSiteOutage, mutation{"P4 offline site waits for a division", []edit{
+		{"internal/controller/core/reconciler/totals_stops.go", " || r.site.isStoreLost", ""},
+	}}},
+	{selectSiteOutage, mutation{"P8 offline limits are safety caps", []edit{
+		{siteFile, "rules.TierOperator", "rules.TierSafety"},
+	}}},
+}
