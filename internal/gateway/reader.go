@@ -11,11 +11,8 @@ import (
 	"github.com/veltra-depots/ampgrant/pkg/frame"
 )
 
-const (
-	// minReadInterval lets frames accumulate after a partial batch. It delays no cut.
-	minReadInterval = 500 * time.Microsecond
-	ocppBufferBytes = 32 << 10
-)
+// minReadInterval lets frames accumulate after a partial batch. It delays no cut.
+const minReadInterval = 500 * time.Microsecond
 
 // reader moves frames from readable sockets to the router. It reads a whole
 // batch before it locks the gateway, so it rarely contends with the writers,
@@ -41,7 +38,7 @@ type input struct {
 // runReader reads from all chargers. It returns nil when ctx ends.
 func (g *gateway) runReader(ctx context.Context) error {
 	r := &reader{gateway: g, writer: g.newWriter()}
-	ocppBuffer := make([]byte, ocppBufferBytes)
+	ocpp := newOCPPReader(getWorkerCount(1))
 	return g.sockets.Run(ctx, func(owners []any, isFull bool) {
 		startTime := time.Now()
 		g.isReaderActive.Store(true)
@@ -50,11 +47,12 @@ func (g *gateway) runReader(ctx context.Context) error {
 			case *tlsConnection:
 				r.readSocket(c)
 			case *wsconn.Conn:
-				c.HandleReadable(ocppBuffer)
+				ocpp.batch = append(ocpp.batch, c)
 			case *socket.Datagrams:
 				isFull = g.standby.readDatagrams() || isFull
 			}
 		}
+		ocpp.readBatch()
 		g.isReaderActive.Store(false)
 		g.backlog.reads.report(isFull)
 		// After a full batch more sockets are readable, and their statuses can share a message.
