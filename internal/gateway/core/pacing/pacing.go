@@ -52,10 +52,10 @@ type Pacer struct {
 	periodStart time.Duration
 	// startedCount counts the handshakes since periodStart.
 	startedCount int
-	// lowestBacklog is the least of the period.
-	lowestBacklog Backlog
-	windowStart   time.Duration
-	links         map[string]*link // by controller name
+	// lowestBacklog and highestBacklog are those of the period.
+	lowestBacklog, highestBacklog Backlog
+	windowStart                   time.Duration
+	links                         map[string]*link // by controller name
 }
 
 // link has the lowest round trips to one controller. Only a queue that lasts for a whole period counts, and jitter or a lost packet does not.
@@ -90,18 +90,20 @@ func (p *Pacer) GetRate() float64 {
 
 // Tick advances the monotonic time to now, and changes the rate once in each Period.
 func (p *Pacer) Tick(now time.Duration, backlog Backlog) {
-	p.lowestBacklog = min(p.lowestBacklog, backlog)
+	p.lowestBacklog, p.highestBacklog = min(p.lowestBacklog, backlog), max(p.highestBacklog, backlog)
 	if now-p.periodStart < Period {
 		return
 	}
 	usedRate := float64(p.startedCount) / (now - p.periodStart).Seconds()
-	backlog = p.lowestBacklog
-	p.periodStart, p.startedCount, p.lowestBacklog = now, 0, OutputBacklog
+	lastingBacklog, hadBacklog := p.lowestBacklog, p.highestBacklog != NoBacklog
+	p.periodStart, p.startedCount, p.lowestBacklog, p.highestBacklog = now, 0, OutputBacklog, NoBacklog
 	switch lowest, highest, exists := p.takeQueueDelays(); {
-	case exists && lowest > SaturatedQueueDelay, backlog == OutputBacklog:
+	case exists && lowest > SaturatedQueueDelay, lastingBacklog == OutputBacklog:
 		p.rate = max(decreaseFactor*p.rate, SaturatedRate)
-	case highest > MaxQueueDelay, backlog == InputBacklog:
+	case highest > MaxQueueDelay, lastingBacklog == InputBacklog:
 		p.rate = min(max(decreaseFactor*p.rate, MinRate), increaseFactor*p.rate)
+	case hadBacklog:
+		p.rate = max(p.rate, min(increaseFactor*p.rate, MinRate))
 	default:
 		// A rate far above what is used would let the next burst through unchecked.
 		p.rate = min(increaseFactor*p.rate, max(2*usedRate, IdleRate))

@@ -78,6 +78,15 @@ func TestUnusedRateReturnsToIdleRate(t *testing.T) {
 	require.EqualValues(t, pacing.IdleRate, m.GetRate())
 }
 
+func TestRateDoesNotRiseBetweenBacklogs(t *testing.T) {
+	m := &machine{Pacer: pacing.New(), baseRoundTrip: time.Millisecond, capacity: 100_000}
+	for range 10 {
+		m.Tick(m.now+pacing.Period/2, pacing.OutputBacklog)
+		m.run(pacing.Period)
+	}
+	require.EqualValues(t, pacing.IdleRate, m.GetRate())
+}
+
 func TestOnlyABacklogOfAWholePeriodLowersTheRate(t *testing.T) {
 	for _, test := range []struct {
 		backlogs     [2]pacing.Backlog
