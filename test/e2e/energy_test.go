@@ -142,6 +142,7 @@ func TestSessionHasItsVehicleAndCostAndItsRiskIsAnEvent(t *testing.T) {
 	require.NotNil(t, session.Cost)
 	assert.InDelta(t, float64(session.EnergyWh)/1000*0.25, *session.Cost, 1e-4)
 	assert.Equal(t, []any{client.SessionFinished, "EUR"}, []any{session.State, session.Currency})
+	receiver.waitForEvents("vehicle.at_risk  not_plugged")
 	c.runCLI("departure delete early")
-	receiver.waitForEvents("vehicle.risk_ended c1 time")
+	receiver.waitForEvents("vehicle.risk_ended  not_plugged")
 }

@@ -35,7 +35,7 @@ const (
 	DepotEvent_KIND_FAULT DepotEvent_Kind = 3
 	// The state is "enforced" or "blocked", and instance the rule's version.
 	DepotEvent_KIND_ENFORCEMENT DepotEvent_Kind = 4
-	// The state is "short".
+	// The state is the reason of the shortfall.
 	DepotEvent_KIND_RISK DepotEvent_Kind = 5
 	// The owner has dropped events. It has no subject and no state.
 	DepotEvent_KIND_GAP DepotEvent_Kind = 6

@@ -33,7 +33,7 @@ func (t *Tracker) ObserveRisks(storeTime unit.StoreTime, readiness *wire.DepotRe
 		if vehicle.DepartureId == "" {
 			subject = Subject{ID: vehicle.ChargerId, ConnectorID: vehicle.ConnectorId}
 		}
-		if event := round.Observe(subject, State{Name: "short"}); event != nil {
+		if event := round.Observe(subject, State{Name: vehicle.ShortfallReason}); event != nil {
 			event.VehicleId, event.Text, event.ShortfallWh, event.DepartureUnixMicros = vehicle.VehicleId, vehicle.ShortfallReason, vehicle.ShortfallWh, vehicle.DepartureUnixMicros
 			event.PluggedChargerId = vehicle.ChargerId
 		}

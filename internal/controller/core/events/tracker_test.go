@@ -46,3 +46,17 @@ func TestFullQueueKeepsTheLastStatesBehindAGap(t *testing.T) {
 	}
 	assert.Equal(t, []string{"KIND_GAP =", "KIND_FAULT a=faulted", fmt.Sprint("KIND_PLUG a=", 2*maxQueuedCount-2)}, takeStates(&tracker))
 }
+
+func TestRiskIsReportedAgainOnlyForAnotherReason(t *testing.T) {
+	var tracker Tracker
+	var reasons []string
+	for index, reason := range []string{"capacity", "capacity", "time"} {
+		tracker.ObserveRisks(1, &wire.DepotReadiness{Vehicles: []*wire.VehicleReadiness{{DepartureId: "a", ShortfallWh: int64(1000 + index), ShortfallReason: reason}}})
+		for _, event := range tracker.TakeReport().GetEvents() {
+			if !event.CompletesKind {
+				reasons = append(reasons, event.Text)
+			}
+		}
+	}
+	assert.Equal(t, []string{"capacity", "time"}, reasons)
+}
