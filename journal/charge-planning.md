@@ -60,7 +60,7 @@ has the table, which meets every target above but the changes in a session. No c
 
 The guess was that frequent plans cost nothing, because the order has an hour of hysteresis. But each plan follows the tapers anew, and so moves the marginal vehicle.
 
-These miss, for the reasons above: 16.7 changes in a session at 92% (target 15), twice the optimum's missing energy at 110% (1.7), and 13 of 144 short on `vans-infeasible` (bound 4; 10 with a plan every minute).
+Before [steady currents](steady-currents.md), these missed for the reasons above: 16.7 changes in a session at 92% (target 15), twice the optimum's missing energy at 110% (1.7), and 13 of 144 short on `vans-infeasible` (bound 4; 10 with a plan every minute).
 The trace has each minute's limits after 12 s. So it leaves out the second in which an arrival has its equal share, which can be a further stop for it or for the last rank.
 
 `peak --departures` at 9d755b53, 30 s, alternating with `peak` on one 32-core AMD EPYC, seeds 7301 to 7303:

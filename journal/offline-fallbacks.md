@@ -65,7 +65,7 @@ The table has the vehicles short, with an offline limit of 100%. The variants we
 | And only if every urgent one does (chosen) | 0 | 15 | 283 | 15 | 1,114 | 517 | 596 |
 
 The last condition is needed because the forecast serves protected currents by urgency, and the allocation first up to equal shares. Without it, an urgent van got 10 A of the 16 A that it needed, with a forecast that showed no shortfall.
-`steady` is an objective and not the default, because an offline limit alone must change no vehicle's current.
+That was the objective `steady` (e053406b has it), until [a default](steady-currents.md) replaced it.
 A floor of 6 A left 41 instead of 102 of 151 short on one tight night with an outage at 21:00, and 4 instead of 1 without it.
 
 No division before an outage can serve the vehicles that arrive later or reuse the current of those that finish. That takes a controller at the depot, for which the same setting is meant.

@@ -15,6 +15,8 @@ func describePlanReason(constraint client.Constraint) string {
 		return "its charging is deferred to a lower price"
 	case "peak":
 		return "its charging is deferred to keep the depot's peak low"
+	case "standby":
+		return "it will be full in time, and the depot keeps current for vehicles that may arrive during an outage"
 	}
 	if constraint.Circuit != "" {
 		return "more urgent vehicles use circuit " + constraint.Circuit

@@ -14,7 +14,7 @@ import (
 type nightOptions struct {
 	nightPath, tracePath, objective, outageTime string
 	offlinePercent                              int32
-	omitsDepartures, isJSON                     bool
+	hasSite, omitsDepartures, isJSON            bool
 }
 
 func newBenchNightCommand() *cobra.Command {
@@ -34,10 +34,11 @@ The exit code is 1 if a limit or a cap is exceeded in any minute.`,
 	flags := command.Flags()
 	flags.StringVar(&options.nightPath, "night", "", "the night's JSON `file`")
 	flags.StringVar(&options.tracePath, "trace-file", "", "write each session's limits to this `file`")
-	flags.StringVar(&options.objective, "objective", "", "`name` of the plan's objective: cost, peak or steady")
+	flags.StringVar(&options.objective, "objective", "", "`name` of the plan's objective: cost or peak")
 	flags.BoolVar(&options.omitsDepartures, "no-departures", false, "withhold the roster, so that the vehicles share equally")
 	flags.Int32Var(&options.offlinePercent, "offline-percent", 0, "give the depot this `percent` of its rating as an offline limit")
-	flags.StringVar(&options.outageTime, "uplink-fails-at", "", "cut the chargers off from this `time` on, such as 21:00, and omit later announcements of curtailments")
+	flags.BoolVar(&options.hasSite, "site-node", false, "let a site node own the depot, which needs an offline limit")
+	flags.StringVar(&options.outageTime, "uplink-fails-at", "", "cut the depot off from this `time` on, such as 21:00, and omit later announcements of curtailments")
 	flags.BoolVar(&options.isJSON, "json", false, "print JSON")
 	_ = command.MarkFlagRequired("night") // It fails only for an unknown flag.
 	command.MarkFlagsMutuallyExclusive("objective", "no-departures")
@@ -46,8 +47,8 @@ The exit code is 1 if a limit or a cap is exceeded in any minute.`,
 
 func runNight(command *cobra.Command, options *nightOptions) error {
 	objective := chargeplan.Objective(options.objective)
-	if objective != chargeplan.ObjectiveNone && objective != chargeplan.ObjectiveSteady && !objective.DefersCharging() {
-		return fmt.Errorf("--objective is %q, expected cost, peak or steady", options.objective)
+	if objective != chargeplan.ObjectiveNone && !objective.DefersCharging() {
+		return fmt.Errorf("--objective is %q, expected cost or peak", options.objective)
 	}
 	n, err := night.ReadFile(options.nightPath)
 	if err != nil {
@@ -57,6 +58,11 @@ func runNight(command *cobra.Command, options *nightOptions) error {
 	if options.offlinePercent != 0 {
 		if err := n.SetOfflinePercent(options.offlinePercent); err != nil {
 			return fmt.Errorf("--offline-percent: %w", err)
+		}
+	}
+	if options.hasSite {
+		if err := n.AddSiteNode(); err != nil {
+			return fmt.Errorf("--site-node: %w", err)
 		}
 	}
 	if options.outageTime != "" {

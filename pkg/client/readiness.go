@@ -27,7 +27,7 @@ type ReadinessSummary struct {
 	TimeZone     string     `json:"time_zone" doc:"The depot's IANA time zone"`
 	Plan         string     `json:"plan" enum:"none,pending,order,full" doc:"none: no departure and no default; pending: vehicles share equally until the first plan; order: by urgency only; full: with shedding and the objective"`
 	PlanTime     *time.Time `json:"plan_time,omitempty" doc:"When the plan's input was taken"`
-	Objective    string     `json:"objective,omitempty" enum:"cost,peak,steady" doc:"cost and peak defer charging; steady lets no vehicle wait for another"`
+	Objective    string     `json:"objective,omitempty" enum:"cost,peak" doc:"What the plan defers charging for"`
 	Problem      string     `json:"problem,omitempty" doc:"Which of the depot's data the plan could not use"`
 	IsInfeasible bool       `json:"is_infeasible,omitempty" doc:"No schedule meets all needs"`
 	DeficitWh    int64      `json:"deficit_wh,omitempty" doc:"An estimate of what the best schedule misses"`

@@ -225,7 +225,7 @@ type Constraint struct {
 	PriorityCharger string `json:"priority_charger,omitempty" doc:"For the kind circuit: the charging neighbour with the highest priority, if that is above this charger's"`
 	// EqualRules has up to 8 further rules that leave the charger no more than Rule does.
 	EqualRules []string   `json:"equal_rules,omitempty"`
-	PlanReason string     `json:"plan_reason,omitempty" enum:"order,shed,price,peak" doc:"Why the kind plan gives the vehicle less than its equal share: more urgent vehicles charge first, it is served last so that the others are charged, or it is deferred for the price or the peak"`
+	PlanReason string     `json:"plan_reason,omitempty" enum:"order,shed,price,peak,standby" doc:"Why the kind plan gives the vehicle less than its equal share: more urgent vehicles charge first, it is served last so that the others are charged, it is deferred for the price or the peak, or current is kept for arrivals during an outage"`
 	StartTime  *time.Time `json:"start_time,omitempty" doc:"When a vehicle that the plan has paused is forecast to start; absent if not before its departure"`
 }
 

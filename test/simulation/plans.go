@@ -43,8 +43,8 @@ type plannedSite struct {
 
 // directive is what a plan says of one charger. A rank of 0 means equal sharing.
 type directive struct {
-	rank                                   int
-	usableAmps, protectedAmps, ceilingAmps int32
+	rank                                               int
+	usableAmps, protectedAmps, steadyAmps, ceilingAmps int32
 }
 
 // order is indexed by slot.
@@ -121,13 +121,17 @@ func (c *controller) planDepot(depot *ownedDepot, input *roster.Input) {
 	})
 }
 
-// recordOrder leaves out what no departure or objective accounts for, so that the reference does not follow such a plan.
+// recordOrder leaves out what no departure, objective or offline limit accounts for, so that the reference does not follow such a plan.
 func (c *controller) recordOrder(depot *ownedDepot) {
 	var latest order
 	for id, d := range depot.reconciler.IterateDirectives {
 		if s := c.site.getSlot(id); c.hasHadDeparture[s.index] || c.hasHadDefault {
-			latest[s.index] = directive{d.Rank, int32(d.UsableAmps), int32(d.ProtectedAmps), unlimitedAmps}
-			if c.hasHadObjective {
+			latest[s.index] = directive{d.Rank, int32(d.UsableAmps), int32(d.ProtectedAmps), 0, unlimitedAmps}
+			if c.options.HasOfflineLimits {
+				latest[s.index].steadyAmps = int32(d.SteadyAmps)
+			}
+			// Standby current for expected vehicles may lower a limit to the steady current, and no further.
+			if c.hasHadObjective || latest[s.index].steadyAmps > 0 && d.CeilingAmps >= d.SteadyAmps {
 				latest[s.index].ceilingAmps = min(int32(d.CeilingAmps), unlimitedAmps)
 			}
 		}
@@ -227,7 +231,7 @@ func applyOrder(allowed *limits, loads []load) limits {
 		}
 		a.raiseTarget(index, min(equalShares[index], protectedAmps[index]))
 	}
-	// Within a priority, the protected currents come first, then the ranks, and then the vehicles without one.
+	// Within a priority, the protected currents come first, then the ranks with their steady and their usable currents, and then the vehicles without one.
 	type turn struct {
 		index, stage int
 		amps         int32
@@ -235,9 +239,12 @@ func applyOrder(allowed *limits, loads []load) limits {
 	var turns []turn
 	for _, index := range vehicles {
 		if d := allowed.order[loads[index].slotIndex]; d.rank > 0 {
-			turns = append(turns, turn{index, 0, protectedAmps[index]}, turn{index, 1, max(d.usableAmps, getLowerAmps(loads[index].demand))})
+			if d.steadyAmps > 0 {
+				turns = append(turns, turn{index, 1, max(d.steadyAmps, getLowerAmps(loads[index].demand))})
+			}
+			turns = append(turns, turn{index, 0, protectedAmps[index]}, turn{index, 2, max(d.usableAmps, getLowerAmps(loads[index].demand))})
 		} else {
-			turns = append(turns, turn{index, 2, unlimitedAmps})
+			turns = append(turns, turn{index, 3, unlimitedAmps})
 		}
 	}
 	slices.SortStableFunc(turns, func(x, y turn) int {

@@ -20,10 +20,10 @@ var (
 // planMutations remove what a plan guarantees.
 var planMutations = []directedMutation{
 	{selectPlans, mutation{"P4 plan takes a vehicle below its fallback", []edit{
-		{jobFile, "if !s.HasSiteNode {", "if false {"},
+		{jobFile, "if depot.HasSite {", "if true {"},
 	}}},
 	{selectPlans, mutation{"P8 plan pauses a vehicle that has a fallback", []edit{
-		{jobFile, "if !s.HasSiteNode {", "if false {"},
+		{jobFile, "if depot.HasSite {", "if true {"},
 	}}},
 	{selectPlans, mutation{"P4 ranks go before the operator's priority", []edit{
 		{overlayFile, "priority: limit.Priority, ", ""},

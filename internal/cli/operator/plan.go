@@ -40,8 +40,7 @@ func newPlanSetCommand() *cobra.Command {
 
 The default departure applies to each plugged vehicle that has no departure of its own. With the
 objective cost or peak, charging is deferred to cheaper times or spread out, as far as all vehicles
-still get their energy. cost needs a tariff. With steady, no vehicle waits for a more urgent one
-while all fit, so that a depot with an offline limit gets through an outage.`,
+still get their energy. cost needs a tariff.`,
 		Example: `  ampgrant plan set north --departure 06:00 --energy 60kWh
   ampgrant plan set north --objective cost
   ampgrant plan set north --departure none`,
@@ -53,10 +52,10 @@ while all fit, so that a depot with an offline limit gets through an outage.`,
 	flags.StringVar(&departure.Time, "departure", "", "local `time` of the default departure, such as 06:00, or none")
 	flags.StringSliceVar(&departure.Weekdays, "weekdays", nil, "`days` of the default departure, such as mon-fri (default every day)")
 	addNeedFlags(flags, &departure.EnergyWh, &departure.TargetPercent)
-	flags.StringVar(&given.Objective, "objective", "", "`objective`: cost, peak, steady or none")
+	flags.StringVar(&given.Objective, "objective", "", "`objective`: cost, peak or none")
 	flags.Int32Var(&given.BillingStartDay, "billing-start-day", 0, "`day` of the month on which the period of the demand charge starts (default 1)")
 	command.MarkFlagsOneRequired("departure", "weekdays", "energy", "target", "objective", "billing-start-day")
-	setFlagCompletion(command, "objective", completeChoices(planning.ObjectiveCost, planning.ObjectivePeak, planning.ObjectiveSteady, noneValue))
+	setFlagCompletion(command, "objective", completeChoices(planning.ObjectiveCost, planning.ObjectivePeak, noneValue))
 	return s.bindCommand(command, func(ctx context.Context, arguments []string) error {
 		settings, err := s.getPlanSettings(ctx, arguments[0])
 		if err != nil {

@@ -1061,7 +1061,7 @@ type Constraint struct {
 	RemainingMs int64 `protobuf:"varint,20,opt,name=remaining_ms,json=remainingMs,proto3" json:"remaining_ms,omitempty"`
 	// Further rules that leave the charger no more than rule_id does.
 	EqualRuleIds []string `protobuf:"bytes,21,rep,name=equal_rule_ids,json=equalRuleIds,proto3" json:"equal_rule_ids,omitempty"`
-	// For "plan": "order", "shed", "price" or "peak", as VehicleReadiness.wait_reason.
+	// For "plan": "order", "shed", "price" or "peak", as VehicleReadiness.wait_reason, or "standby".
 	PlanReason string `protobuf:"bytes,70,opt,name=plan_reason,json=planReason,proto3" json:"plan_reason,omitempty"`
 	// For "plan" with a target of 0: when the vehicle is forecast to start, or 0 for not before its departure.
 	StartUnixMicros int64 `protobuf:"varint,71,opt,name=start_unix_micros,json=startUnixMicros,proto3" json:"start_unix_micros,omitempty"`

@@ -329,7 +329,7 @@ type PlanSettings struct {
 	Version uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// For a vehicle without a departure. Absent for none.
 	DefaultDeparture *DefaultDeparture `protobuf:"bytes,3,opt,name=default_departure,json=defaultDeparture,proto3" json:"default_departure,omitempty"`
-	// "", "cost", "peak" or "steady".
+	// "", "cost" or "peak".
 	Objective string `protobuf:"bytes,4,opt,name=objective,proto3" json:"objective,omitempty"`
 	// The day of the month, from 1 to 28, at whose local midnight the peak is reset. 0 means 1.
 	BillingStartDay int32 `protobuf:"varint,5,opt,name=billing_start_day,json=billingStartDay,proto3" json:"billing_start_day,omitempty"`

@@ -150,7 +150,7 @@ type DepotReadiness struct {
 	// "none" (no departure and no default), "pending" (no plan yet, so vehicles share equally),
 	// "order" (the urgency order without shedding or deferring) or "full".
 	PlanKind string `protobuf:"bytes,5,opt,name=plan_kind,json=planKind,proto3" json:"plan_kind,omitempty"`
-	// "", "cost", "peak" or "steady".
+	// "", "cost" or "peak".
 	Objective string `protobuf:"bytes,6,opt,name=objective,proto3" json:"objective,omitempty"`
 	// Which of the depot's data the plan could not use, or empty.
 	Problem string `protobuf:"bytes,7,opt,name=problem,proto3" json:"problem,omitempty"`

@@ -30,6 +30,7 @@ func (w *Writer) RecordOrder(depotID string, epoch uint64, replacesAll bool, dir
 	for id, d := range directives {
 		order.Directives = append(order.Directives, &historypb.Directive{
 			ChargerId: id, Rank: int32(d.Rank), UsableAmps: int32(d.UsableAmps), ProtectedAmps: int32(d.ProtectedAmps), CeilingAmps: int32(d.CeilingAmps),
+			SteadyAmps: int32(d.SteadyAmps),
 		})
 	}
 	w.Record(&historypb.Event{OrderChanged: order})

@@ -42,7 +42,8 @@ type cluster struct {
 	byID      map[string]*device
 	// planDurations has the wall time of each plan.
 	planDurations []time.Duration
-	isCutOff      bool
+	// With hasSite, the owner is a site node. isCutOff then separates it from the store, and otherwise from the chargers.
+	hasSite, isCutOff bool
 }
 
 type device struct {
@@ -61,6 +62,9 @@ type device struct {
 func newCluster(startTime time.Time, depot *wire.Depot) (*cluster, error) {
 	c := &cluster{startTime: startTime, store: state.New([]*wire.Token{{Id: adminTokenID, Role: token.RoleAdmin}}), byID: map[string]*device{}}
 	register := &wire.ControllerCommand{Action: wire.ControllerCommand_ACTION_REGISTER, Name: ownerID.Name, Incarnation: ownerID.Incarnation}
+	if c.hasSite = depot.HasSite; c.hasSite {
+		register.Site = &wire.Site{DepotId: depot.Id, LockId: []byte(ownerID.Name)}
+	}
 	if err := c.saveWrite(&wire.Write{Change: &wire.Write_Topology{Topology: &wire.TopologyChange{PutDepots: []*wire.Depot{depot}}}}); err != nil {
 		return nil, err
 	}
@@ -93,6 +97,9 @@ func (c *cluster) readStoreClock() int64 {
 }
 
 func (c *cluster) saveWrite(write *wire.Write) error {
+	if c.isCutOff {
+		return nil
+	}
 	write.TokenId = adminTokenID
 	prepared, refusal := state.PrepareWrite(write)
 	if refusal == nil {
@@ -129,6 +136,9 @@ func (c *cluster) commitEntry(entry *wire.Entry) (*state.Effects, error) {
 }
 
 func (c *cluster) confirmOwner() error {
+	if c.isCutOff {
+		return nil
+	}
 	if c.store.IsScheduleDue(c.readStoreClock()) {
 		if _, err := c.commitEntry(&wire.Entry{}); err != nil {
 			return err
@@ -144,7 +154,7 @@ func (c *cluster) performActions(d *device, actions charger.Actions) {
 	if actions.Persist != nil {
 		d.recordFallback(actions.Persist.FallbackAmps)
 	}
-	if d.deadline = actions.Deadline; actions.Status != nil && !c.isCutOff {
+	if d.deadline = actions.Deadline; actions.Status != nil && c.reachesChargers() {
 		actions.Status.MeasuredAmps, d.measuredAmps = d.measuredAmps, nil
 		c.owner.HandleStatus(c.now, d.handle, d.route, actions.Status)
 	}
@@ -165,7 +175,7 @@ func (c *cluster) exchangeMessages() error {
 			c.performActions(d, d.Advance(c.readChargerClock()))
 		}
 	}
-	if c.isCutOff {
+	if !c.reachesChargers() {
 		return nil
 	}
 	for range maxRoundCount {
@@ -180,7 +190,7 @@ func (c *cluster) exchangeMessages() error {
 		for _, sent := range output.Deliveries {
 			c.deliverFrame(c.byID[sent.ChargerID], sent.Frame)
 		}
-		if output.Write != nil {
+		if output.Write != nil && !c.isCutOff {
 			if _, err := c.commitEntry(&wire.Entry{DepotWrites: []*wire.DepotWrite{output.Write}}); err != nil {
 				return err
 			}
@@ -190,7 +200,7 @@ func (c *cluster) exchangeMessages() error {
 				return err
 			}
 		}
-		if len(output.Deliveries) == 0 && output.Write == nil && output.PlanInput == nil && !output.NeedsConfirmation {
+		if len(output.Deliveries) == 0 && output.PlanInput == nil && (c.isCutOff || output.Write == nil && !output.NeedsConfirmation) {
 			break
 		}
 	}

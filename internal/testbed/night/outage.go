@@ -32,9 +32,21 @@ func (n *Night) PrepareOutage(timeOfDay string) (outageMinute int, err error) {
 	return 0, fmt.Errorf("the time is %q, expected HH:MM within the night", timeOfDay)
 }
 
-// cutUplink ends all communication with the chargers for the rest of the night.
+// AddSiteNode requires an offline limit on the root circuit.
+func (n *Night) AddSiteNode() error {
+	n.getDepot().HasSite = true
+	return n.getDepot().Validate()
+}
+
+func (c *cluster) reachesChargers() bool {
+	return !c.isCutOff || c.hasSite
+}
+
+// cutUplink ends all communication with the depot for the rest of the night.
 func (c *cluster) cutUplink() {
-	c.isCutOff = true
+	if c.isCutOff = true; c.hasSite {
+		return
+	}
 	for _, d := range c.devices {
 		c.performActions(d, d.HandleDisconnect(c.readChargerClock()))
 	}

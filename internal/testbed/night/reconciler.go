@@ -32,7 +32,7 @@ type ReconcilerController struct {
 	Objective chargeplan.Objective
 	// OmitsDepartures leaves the depot to equal sharing.
 	OmitsDepartures bool
-	// OutageMinute is 0, or the minute from which the chargers are cut off.
+	// OutageMinute is 0, or the minute from which the depot is cut off.
 	OutageMinute int
 
 	setup   *Setup

@@ -9,11 +9,11 @@ import (
 )
 
 // A plan's ranks and ceilings count as operator rules. The verifier takes those from the owner, but
-// itself keeps a vehicle at its fallback and floor, and one without a rank at its equal share.
+// itself keeps a vehicle at its floor and, without a site node, its fallback, and one without a rank at its equal share.
 
 // directive is what a plan says of one charger. A rank of 0 means equal sharing.
 type directive struct {
-	rank, usableAmps, protectedAmps, ceilingAmps int32
+	rank, usableAmps, protectedAmps, steadyAmps, ceilingAmps int32
 }
 
 // orderChange is an owner's change of its directives.
@@ -38,7 +38,7 @@ func (l *fileLoader) addOrder(unixNanos int64, order *historypb.Order) error {
 			return fmt.Errorf("charger_id %q of an order is not in depot %s", entry.ChargerId, d.id)
 		}
 		change.chargers = append(change.chargers, c.index)
-		change.directives = append(change.directives, directive{entry.Rank, entry.UsableAmps, entry.ProtectedAmps, min(entry.CeilingAmps, unsetAmount)})
+		change.directives = append(change.directives, directive{entry.Rank, entry.UsableAmps, entry.ProtectedAmps, entry.SteadyAmps, min(entry.CeilingAmps, unsetAmount)})
 	}
 	if l.file.orders == nil {
 		l.file.orders = map[*depot][]orderChange{}
@@ -101,6 +101,13 @@ func (a *allocator) getLowerAmps(c *charger) int32 {
 	return max(c.minAmps, a.demands[c.index].minAmps)
 }
 
+func (c *charger) getProtectedFallback() int32 {
+	if c.depot.hasSite {
+		return 0
+	}
+	return c.fallbackAmps
+}
+
 // getFloor is the operator's. Beside a plan, a slow charger also keeps its worst-case target.
 func (a *allocator) getFloor(c *charger) int32 {
 	switch {
@@ -134,7 +141,7 @@ func (a *allocator) allocate(baseLoad phaseSums) {
 			vehicles = append(vehicles, c)
 			a.assignAmps(c, equalShares[c.index])
 		default:
-			if protectedAmps[c.index] = max(d.protectedAmps, c.fallbackAmps, a.getFloor(c)); protectedAmps[c.index] > 0 {
+			if protectedAmps[c.index] = max(d.protectedAmps, c.getProtectedFallback(), a.getFloor(c)); protectedAmps[c.index] > 0 {
 				protectedAmps[c.index] = max(protectedAmps[c.index], a.getLowerAmps(c))
 			}
 			if a.rules.priorities[c.index] <= 0 {
@@ -174,7 +181,7 @@ func (a *allocator) listEqualShares(baseLoad phaseSums) []int32 {
 	return shares
 }
 
-// serveInOrder gives, within each priority, the protected currents, then each rank its usable current, and then the others what is left.
+// serveInOrder gives, within each priority, the protected currents, then each rank its steady current, then each its usable current, and then the others what is left.
 func (a *allocator) serveInOrder(vehicles []*charger, protectedAmps []int32) {
 	type turn struct {
 		*charger
@@ -183,9 +190,12 @@ func (a *allocator) serveInOrder(vehicles []*charger, protectedAmps []int32) {
 	turns := make([]turn, 0, 2*len(vehicles))
 	for _, c := range vehicles {
 		if d := a.rules.directives[c.index]; d.rank > 0 {
-			turns = append(turns, turn{c, 0, protectedAmps[c.index]}, turn{c, 1, max(d.usableAmps, a.getLowerAmps(c))})
+			if d.steadyAmps > 0 {
+				turns = append(turns, turn{c, 1, max(d.steadyAmps, a.getLowerAmps(c))})
+			}
+			turns = append(turns, turn{c, 0, protectedAmps[c.index]}, turn{c, 2, max(d.usableAmps, a.getLowerAmps(c))})
 		} else {
-			turns = append(turns, turn{c, 2, unsetAmount})
+			turns = append(turns, turn{c, 3, unsetAmount})
 		}
 	}
 	priorities, directives := a.rules.priorities, a.rules.directives

@@ -45,7 +45,7 @@ type PlanSettings struct {
 	Depot            string            `json:"depot,omitempty" doc:"Optional in a request, whose path has it"`
 	Version          uint64            `json:"version,omitempty" doc:"The revision of the write that saved them; ignored in a request"`
 	DefaultDeparture *DefaultDeparture `json:"default_departure,omitempty" doc:"Applies to each plugged vehicle that has no departure"`
-	Objective        string            `json:"objective,omitempty" enum:"cost,peak,steady" letterCase:"lower" doc:"cost and peak defer charging; steady lets no vehicle wait for another. Without it, vehicles charge as early as possible"`
+	Objective        string            `json:"objective,omitempty" enum:"cost,peak" letterCase:"lower" doc:"Defers charging. Without it, vehicles charge as early as possible"`
 	BillingStartDay  int32             `json:"billing_start_day,omitempty" doc:"The day of the month, from 1 to 28, on which the period of the demand charge starts; 1 by default"`
 }
 

@@ -34,9 +34,8 @@ const (
 
 // The values of PlanSettings.Objective.
 const (
-	ObjectiveCost   = "cost"
-	ObjectivePeak   = "peak"
-	ObjectiveSteady = "steady"
+	ObjectiveCost = "cost"
+	ObjectivePeak = "peak"
 )
 
 var currencyPattern = regexp.MustCompile(`^[A-Z]{3}$`)
@@ -140,8 +139,8 @@ func (v *Vehicle) Validate() error {
 func validateSettings(s *wire.PlanSettings) error {
 	var errs invalid.List
 	errs.Add(topology.ValidateID("depot", s.DepotId))
-	if s.Objective != "" && s.Objective != ObjectiveCost && s.Objective != ObjectivePeak && s.Objective != ObjectiveSteady {
-		errs.Add(invalid.Errorf("objective", s.Objective, "must be cost, peak or steady"))
+	if s.Objective != "" && s.Objective != ObjectiveCost && s.Objective != ObjectivePeak {
+		errs.Add(invalid.Errorf("objective", s.Objective, "must be cost or peak"))
 	}
 	if s.BillingStartDay != 0 {
 		errs.Add(invalid.CheckRange("billing_start_day", s.BillingStartDay, 1, MaxBillingStartDay))

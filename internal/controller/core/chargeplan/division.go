@@ -15,13 +15,26 @@ type division struct {
 	defers     bool
 	headroom   headroom
 	budgetAmps int64
+	// hasSteadyTurn is set from outageSteady on. standbyJobs is nil below outageStandby.
+	hasSteadyTurn   bool
+	standbyJobs     []*job
+	offlineHeadroom headroom
+	// keepsStandby is set if the latest call has left a claim below its maximum beside standby current.
+	keepsStandby bool
 	// claims and isDeferred are indexed like the latest call's states.
 	claims     []claim
 	isDeferred []bool
 }
 
-func (p *Planner) newDivision(defers bool) *division {
-	return &division{layout: p.snapshot.Layout, defers: defers}
+// newDivision returns one that follows the objective and the outage mode, or else only the order.
+func (p *Planner) newDivision(isOrderOnly bool) *division {
+	d := &division{layout: p.snapshot.Layout}
+	if !isOrderOnly {
+		if d.defers, d.hasSteadyTurn = p.defers, p.plan.outageMode >= outageSteady; p.plan.outageMode == outageStandby {
+			d.standbyJobs = p.listStandbyJobs()
+		}
+	}
+	return d
 }
 
 // divideStep serves the protected currents, then the jobs that cannot be deferred, and then the others, each in the order of states.
@@ -37,9 +50,20 @@ func (d *division) divideStep(current *step, states []*progress, getMaxAmps func
 		d.isDeferred = append(d.isDeferred, d.defers && state.canWait(current))
 		d.raiseClaim(index, state, state.result.protectedAmps)
 	}
-	for index, state := range states {
-		if !d.isDeferred[index] {
-			d.raiseClaim(index, state, unit.Unlimited)
+	for start, end := 0, 0; start < len(states); start = end {
+		for ; end < len(states) && states[end].priority == states[start].priority; end++ {
+			if d.hasSteadyTurn {
+				d.raiseClaim(end, states[end], states[end].getSteadyAmps(current))
+			}
+		}
+		// Standby current is taken only from the lowest priority, so that it pauses no vehicle.
+		hasStandby := d.standbyJobs != nil && end == len(states) && states[start].priority <= 0 && d.reserveStandby(current, states)
+		d.keepsStandby = false
+		for index := start; index < end; index++ {
+			if !d.isDeferred[index] {
+				d.raiseClaim(index, states[index], unit.Unlimited)
+			}
+			d.keepsStandby = d.keepsStandby || hasStandby && d.claims[index].amps < d.claims[index].maxAmps
 		}
 	}
 	for index, state := range states {

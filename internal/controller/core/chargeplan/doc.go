@@ -15,6 +15,7 @@
 //     time. If not, the largest needs in the minimum cut are served last, until the others fit.
 //  3. The objective (objective.go). Only if nothing is shed, further flows give a budget for each quarter of an hour.
 //  4. The order (order.go): the operator's priority, then the departure less most of the charging time.
+//     A vehicle in its taper gets only its steady current (steady.go). So does each at first, in a depot that keeps its limits offline.
 //  5. The forecast (forecast.go) simulates that order on the real phases.
 //
 // journal/charge-planning.md has the alternatives and their figures.

@@ -17,6 +17,8 @@ const (
 type acceptedRate struct {
 	rate        int64
 	confirmedAt unit.StoreTime
+	// deliveredWh is the session's energy when rate was measured.
+	deliveredWh int64
 }
 
 // update returns the estimate after the session's latest measurement. It lasts through a pause and a gap in the samples,
@@ -25,17 +27,17 @@ func (a acceptedRate) update(now unit.StoreTime, session *Session) acceptedRate 
 	draw, limit := session.MeasuredMilliamps, convertToRate(session.LimitAmps)
 	switch {
 	case limit <= 0:
-		return acceptedRate{a.rate, now}
+		return acceptedRate{a.rate, now, a.deliveredWh}
 	case draw <= 0 && now.Sub(a.confirmedAt).Abs() <= acceptedRateLifetime:
 		return a
 	case draw <= 0:
 		return acceptedRate{}
 	case limit-draw >= unusedRate:
-		return acceptedRate{draw, now}
+		return acceptedRate{draw, now, session.getDeliveredWh()}
 	case a.rate == 0 || draw/1000 > a.rate/1000 || now.Sub(a.confirmedAt).Abs() > acceptedRateLifetime:
 		return acceptedRate{}
 	case limit > a.rate:
-		return acceptedRate{draw, a.confirmedAt}
+		return acceptedRate{draw, a.confirmedAt, session.getDeliveredWh()}
 	}
-	return acceptedRate{a.rate, now} // The limit hides what the vehicle would take.
+	return acceptedRate{a.rate, now, a.deliveredWh} // The limit hides what the vehicle would take.
 }

@@ -11,18 +11,18 @@ import (
 
 // forecastCharging simulates the order with the expected needs.
 func (p *Planner) forecastCharging() {
-	// Later plans correct the budgets, and they defer only while all needs fit. So shortfalls are forecast without deferring.
-	for _, state := range p.simulateSteps(false) {
+	// Later plans leave the order only while all needs fit. So shortfalls are forecast with the order alone.
+	for _, state := range p.simulateSteps(true) {
 		p.setShortfall(state)
 	}
-	if p.defers {
-		p.simulateSteps(true)
+	if p.defers || p.plan.outageMode != outageIgnored {
+		p.simulateSteps(false)
 	}
 }
 
 // simulateSteps sets the load and each vehicle's start and finish, and returns the jobs' final states.
-func (p *Planner) simulateSteps(defers bool) []*progress {
-	states, division := p.listProgress(), p.newDivision(defers)
+func (p *Planner) simulateSteps(isOrderOnly bool) []*progress {
+	states, division := p.listProgress(), p.newDivision(isOrderOnly)
 	for _, state := range states {
 		state.result.Start, state.result.Finish = 0, 0
 	}

@@ -22,8 +22,9 @@ const (
 // job is a usable session in the planner's units.
 type job struct {
 	session *Session
-	result  *Vehicle
-	charger *layout.Charger
+	// previous is the session's result in the previous plan, or a zero value.
+	result, previous *Vehicle
+	charger          *layout.Charger
 	// phaseCount is the charger's, and wattsPerAmp the vehicle's.
 	phaseCount, wattsPerAmp        int64
 	arrivalMinute, departureMinute int64
@@ -37,7 +38,8 @@ type job struct {
 	isFlexible bool
 	// isSatisfied is set for a vehicle that reports its target state of charge, and still demands current.
 	isSatisfied bool
-	wasShed     bool
+	// isInTaper is set if its draw has shown its position in the taper.
+	isInTaper bool
 	// maxPrice is the highest price at which the objective lets the job charge.
 	maxPrice int64
 }
@@ -84,16 +86,17 @@ func (p *Planner) listJobs() {
 	}
 	needs := newNeedModel(s.Completions, p.jobs)
 	for index := range p.jobs {
-		if p.jobs[index].setNeed(needs); s.Objective == ObjectiveSteady {
-			p.jobs[index].protectSteadyCurrent()
-		}
+		p.jobs[index].setNeed(needs)
+		p.jobs[index].setSteadyAmps(s.Objective)
 	}
 }
 
-func (j *job) protectSteadyCurrent() {
-	if minutes := j.departureMinute - j.arrivalMinute; minutes > 0 {
-		j.result.protectedAmps = max(j.result.protectedAmps, j.minAmps, min(j.result.usableAmps, roundUpToAmps(j.highCharge/minutes)))
+// getProtectedFallback returns 0 at a depot with a site node, which resumes a paused vehicle in an outage.
+func getProtectedFallback(depot *layout.Layout, charger int) unit.Amps {
+	if depot.HasSite {
+		return 0
 	}
+	return depot.Chargers[charger].FallbackAmps
 }
 
 func (j *job) setNeed(needs needModel) {
@@ -128,7 +131,7 @@ func (p *Planner) occupyCharger(session *Session, isOccupied []bool) (problem st
 func (p *Planner) newJob(session *Session, result, previous *Vehicle) job {
 	s := p.snapshot
 	charger, limit := &s.Layout.Chargers[session.Charger], s.Limits.Chargers[session.Charger]
-	j := job{session: session, result: result, charger: charger, priority: limit.Priority, wasShed: previous.IsShed, maxPrice: unknownPrice}
+	j := job{session: session, result: result, charger: charger, priority: limit.Priority, previous: previous, maxPrice: unknownPrice}
 	j.phaseCount = int64(bits.OnesCount32(charger.PhaseMask))
 	// Which phases a vehicle leaves unused is unknown, so its current counts on all of them.
 	if result.phaseCount = cmp.Or(int64(session.PhaseCount), previous.phaseCount); result.phaseCount <= 0 || result.phaseCount > j.phaseCount {
@@ -144,10 +147,7 @@ func (p *Planner) newJob(session *Session, result, previous *Vehicle) job {
 	if accepted := previous.accepted.update(s.Now, session); accepted.rate > 0 && accepted.rate < usableRate {
 		result.accepted, usableRate = accepted, 1000*(accepted.rate/1000+1)
 	}
-	result.usableAmps, result.protectedAmps = max(roundUpToAmps(usableRate), j.minAmps), limit.FloorAmps
-	if !s.HasSiteNode {
-		result.protectedAmps = max(result.protectedAmps, charger.FallbackAmps)
-	}
+	result.usableAmps, result.protectedAmps = max(roundUpToAmps(usableRate), j.minAmps), max(limit.FloorAmps, getProtectedFallback(s.Layout, session.Charger))
 	if session.CannotResume || result.protectedAmps > 0 {
 		result.protectedAmps = max(result.protectedAmps, j.minAmps)
 	}

@@ -110,7 +110,7 @@ type need struct {
 	meanWh, deviationWh, minWh int64
 }
 
-// estimateNeed returns the job's remaining need. isKnown is false if that is only the depot's typical need.
+// estimateNeed returns the job's remaining need, and sets its isInTaper. isKnown is false if that is only the depot's typical need.
 func (m needModel) estimateNeed(j *job) (n need, isKnown bool) {
 	session := j.session
 	if session.hasChargePercent() {
@@ -120,7 +120,7 @@ func (m needModel) estimateNeed(j *job) (n need, isKnown bool) {
 	}
 	if session.hasDeclaredNeed() {
 		if declared := session.getDeclaredNeed(m.meanRatio); !isKnown || declared.deviationWh < n.deviationWh {
-			n, _ = j.observeTaper(declared)
+			n, j.isInTaper = j.observeTaper(declared)
 			return n, true
 		}
 	}
@@ -149,6 +149,7 @@ func (j *job) observeTaper(declared need) (observed need, isInTaper bool) {
 	}
 	maxRate := convertToRate(j.maxAmps)
 	doneWh := session.BatteryWh * (maxRate - j.result.accepted.rate) * (100 - taperStartPercent) / (maxRate * (100 - taperEndRatePercent))
+	doneWh += max(session.getDeliveredWh()-j.result.accepted.deliveredWh, 0) // A lower limit hides the later positions.
 	if observedWh := max(taperWh-doneWh, 0); isConsistent(observedWh) {
 		return need{meanWh: observedWh, deviationWh: min(declared.deviationWh, session.BatteryWh*observedDeviation/1000)}, true
 	}

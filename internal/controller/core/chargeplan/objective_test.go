@@ -101,26 +101,3 @@ func TestOverloadSuspendsTheObjective(t *testing.T) {
 		}
 	}
 }
-
-func TestSteadyLetsNoVehicleWait(t *testing.T) {
-	s := newFlatSnapshot(32, van{3, 4}, van{2, 4}, van{2, 20})
-	require.Equal(t, []unit.Amps{16, 16, 0}, listFloors(computePlan(s)))
-
-	s.Objective = chargeplan.ObjectiveSteady
-	plan := computePlan(s)
-	assert.Empty(t, plan.Problem)
-	assert.Equal(t, []unit.Amps{16, 10, 6}, listFloors(plan))
-}
-
-func TestSteadyYieldsToDeparturesAndWaitsBeforeItReturns(t *testing.T) {
-	tight := newFlatSnapshot(16, van{2, 2.5}, van{1, 20})
-	tight.Objective = chargeplan.ObjectiveSteady
-	previous := computePlan(tight)
-	assert.Equal(t, []unit.Amps{16, 0}, listFloors(previous))
-
-	loose := newFlatSnapshot(16, van{1, 8}, van{1, 20})
-	loose.Objective, loose.Previous = chargeplan.ObjectiveSteady, previous
-	assert.Equal(t, []unit.Amps{16, 0}, listFloors(computePlan(loose)))
-	loose.Now = getTime(3)
-	assert.Equal(t, []unit.Amps{10, 6}, listFloors(computePlan(loose)))
-}

@@ -91,17 +91,24 @@ func sortByUrgency(states []*progress, minute int64) {
 	})
 }
 
-// setRanks sets each plugged vehicle's rank, its ceiling, and the circuit that makes it wait.
+// setRanks sets each plugged vehicle's rank, its steady current, its ceiling, and the circuit that makes it wait.
 func (p *Planner) setRanks() {
 	plugged := slices.DeleteFunc(p.listProgress(), func(s *progress) bool { return s.session.IsExpected })
 	sortByUrgency(plugged, 0)
-	division := p.newDivision(p.defers)
-	division.divideStep(&p.steps[0], plugged, func(s *progress) unit.Amps { return s.result.usableAmps })
+	division := p.newDivision(false)
+	division.divideStep(&p.steps[0], plugged, func(s *progress) unit.Amps { return s.result.getFullAmps() })
 	for index, state := range plugged {
-		if state.result.Rank = index + 1; division.isDeferred[index] {
-			state.result.CeilingAmps = division.claims[index].amps
-		} else if division.claims[index].amps == 0 {
-			state.result.LimitingCircuit = division.findLimitingCircuit(index)
+		v, amps := state.result, division.claims[index].amps
+		if v.Rank = index + 1; division.hasSteadyTurn {
+			v.firstTurnAmps = state.getSteadyAmps(&p.steps[0])
+		}
+		switch {
+		case division.isDeferred[index]:
+			v.CeilingAmps = amps
+		case amps == 0:
+			v.LimitingCircuit = division.findLimitingCircuit(index)
+		case division.keepsStandby && state.isFlexible && v.firstTurnAmps > 0:
+			v.CeilingAmps = max(amps, v.firstTurnAmps)
 		}
 	}
 }

@@ -47,11 +47,11 @@ func TestOrderDecidesTheFloors(t *testing.T) {
 		"fallback": {vans: []van{{2, 10}, {2, 6}}, fallbackAmps: 7, expectedFloors: []unit.Amps{7, 9}},
 		"fallback with a site node": {
 			vans: []van{{2, 10}, {2, 6}}, fallbackAmps: 7, expectedFloors: []unit.Amps{0, 16},
-			modify: func(s *chargeplan.Snapshot) { s.HasSiteNode = true },
+			modify: func(s *chargeplan.Snapshot) { s.Layout.HasSite = true },
 		},
 		"charger that cannot resume": {
 			vans: []van{{2, 10}, {2, 6}}, expectedFloors: []unit.Amps{6, 10},
-			modify: func(s *chargeplan.Snapshot) { s.HasSiteNode, s.Sessions[0].CannotResume = true, true },
+			modify: func(s *chargeplan.Snapshot) { s.Layout.HasSite, s.Sessions[0].CannotResume = true, true },
 		},
 		"uncontrolled charger": {
 			vans: []van{{2, 10}, {2, 6}}, expectedFloors: []unit.Amps{10, 6},

@@ -50,7 +50,7 @@ func (o *Overlay) SetPlan(plan *Plan) {
 	o.planTime = plan.Time
 	for index := range plan.Vehicles {
 		if v := &plan.Vehicles[index]; v.Rank > 0 && !v.sharesEqually {
-			o.directives[v.Charger], o.hasRanks = Directive{v.Rank, v.usableAmps, v.protectedAmps, v.CeilingAmps}, true
+			o.directives[v.Charger], o.hasRanks = Directive{v.Rank, v.getFullAmps(), v.protectedAmps, v.firstTurnAmps, v.CeilingAmps}, true
 		}
 	}
 	o.isSorted = false
@@ -62,7 +62,7 @@ func (o *Overlay) RemoveSession(charger int) {
 }
 
 // CloneFor returns an independent overlay with the same plan. If depot is the result of an edit, the
-// chargers that it still has keep their directives, and at least their new fallbacks.
+// chargers that it still has keep their directives, and without a site node at least their new fallbacks.
 func (o *Overlay) CloneFor(depot *layout.Layout) *Overlay {
 	clone := NewOverlay(depot)
 	if clone.planTime, clone.hasRanks = o.planTime, o.hasRanks; depot == o.layout {
@@ -71,7 +71,7 @@ func (o *Overlay) CloneFor(depot *layout.Layout) *Overlay {
 	}
 	for previous, d := range o.directives {
 		if index, exists := depot.FindCharger(o.layout.Chargers[previous].ID); exists && d.Rank > 0 {
-			d.ProtectedAmps = max(d.ProtectedAmps, depot.Chargers[index].FallbackAmps)
+			d.ProtectedAmps = max(d.ProtectedAmps, getProtectedFallback(depot, index))
 			clone.directives[index] = d
 		}
 	}
@@ -83,7 +83,9 @@ type Directive struct {
 	Rank int
 	// UsableAmps is what the vehicle gets in its turn, and ProtectedAmps what the plan may not take from it.
 	UsableAmps, ProtectedAmps unit.Amps
-	// CeilingAmps is unit.Unlimited unless the objective defers charging.
+	// SteadyAmps is what it gets before any rank of its priority gets UsableAmps. It is 0 unless the plan prepares for an outage.
+	SteadyAmps unit.Amps
+	// CeilingAmps is that of a Vehicle.
 	CeilingAmps unit.Amps
 }
 
@@ -113,6 +115,11 @@ func (o *Overlay) Apply(now unit.StoreTime, limits *policy.Limits, demands []all
 		for index := range remaining[:count] {
 			if c := &remaining[index]; o.directives[c.index].Rank > 0 {
 				o.headroom.raiseClaim(c, c.protectedAmps)
+			}
+		}
+		for index := range remaining[:count] {
+			if c := &remaining[index]; o.directives[c.index].SteadyAmps > 0 {
+				o.headroom.raiseClaim(c, max(o.directives[c.index].SteadyAmps, c.minAmps))
 			}
 		}
 		for index := range remaining[:count] {

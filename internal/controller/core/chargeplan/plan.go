@@ -31,9 +31,8 @@ type Plan struct {
 	// Problem says which part of the snapshot was unusable, apart from single sessions. It is empty if none was.
 	Problem string
 
-	layout *layout.Layout
-	// steadyFailedAt is 0, or when the currents of ObjectiveSteady last did not fit.
-	steadyFailedAt unit.StoreTime
+	layout     *layout.Layout
+	outageMode outageMode
 }
 
 // Vehicle is the plan for one session.
@@ -44,8 +43,10 @@ type Vehicle struct {
 	Rank int
 	// FloorAmps is the vehicle's current under the snapshot's limits. Overlay adapts it to later limits.
 	FloorAmps unit.Amps
-	// CeilingAmps is unit.Unlimited unless the objective defers charging.
+	// CeilingAmps is unit.Unlimited unless the objective defers charging, or the plan keeps current for expected vehicles.
 	CeilingAmps unit.Amps
+	// SteadyAmps is the lowest constant limit that meets the need in time. It is 0 if the need is unknown or met.
+	SteadyAmps unit.Amps
 	// WaitReason is empty unless FloorAmps is 0.
 	WaitReason WaitReason
 	// Start is when the vehicle is forecast to draw current, and Finish when it has its need. Either is 0 for never.
@@ -64,8 +65,10 @@ type Vehicle struct {
 
 	// usableAmps is the most that the vehicle would draw, and protectedAmps what the plan may not take from it.
 	usableAmps, protectedAmps unit.Amps
-	sharesEqually             bool
-	accepted                  acceptedRate
+	// firstTurnAmps is Directive.SteadyAmps. taperAmps is 0, or the steady current for a high need of a vehicle in its taper.
+	firstTurnAmps, taperAmps unit.Amps
+	sharesEqually            bool
+	accepted                 acceptedRate
 	// phaseCount outlasts the measurement that has shown it.
 	phaseCount int64
 }
@@ -85,6 +88,8 @@ const (
 	WaitShed  WaitReason = "shed"
 	WaitPrice WaitReason = "price"
 	WaitPeak  WaitReason = "peak"
+	// WaitStandby lowers a limit, but never to 0 A. The current is kept for vehicles that may arrive during an outage.
+	WaitStandby WaitReason = "standby"
 )
 
 // ShortfallReason says why a vehicle will miss energy.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/controller/core/allocator"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
@@ -30,43 +29,7 @@ type Planner struct {
 
 // ComputePlan returns the full plan of a snapshot.
 func (p *Planner) ComputePlan(snapshot *Snapshot) *Plan {
-	if snapshot.Objective == ObjectiveSteady {
-		return p.computeSteadyPlan(snapshot)
-	}
 	return p.computePlan(snapshot, true)
-}
-
-const (
-	// steadyRetryDelay is the time without steady currents after they did not fit. Each change back to the urgency order stops the less urgent vehicles.
-	steadyRetryDelay = 3 * time.Hour
-	// A vehicle is urgent if its steady current is at least urgentSteadyPercent of what it can draw.
-	urgentSteadyPercent = 80
-)
-
-// computeSteadyPlan falls back to the urgency order on a tight night, where the steady currents would
-// take all capacity and leave nearly as many vehicles short as equal sharing.
-func (p *Planner) computeSteadyPlan(snapshot *Snapshot) *Plan {
-	failedAt := cmp.Or(snapshot.Previous, &Plan{}).steadyFailedAt
-	if failedAt == 0 || snapshot.Now.Sub(failedAt).Abs() >= steadyRetryDelay {
-		if plan := p.computePlan(snapshot, true); !plan.LacksCapacity() && !p.delaysUrgentVehicle() {
-			return plan
-		}
-		failedAt = snapshot.Now
-	}
-	ordered := *snapshot
-	ordered.Objective = ObjectiveNone
-	plan := p.computePlan(&ordered, true)
-	plan.steadyFailedAt = failedAt
-	return plan
-}
-
-// delaysUrgentVehicle reports whether a vehicle whose steady current is near its maximum gets less now. The
-// forecast misses that: it serves the protected currents by urgency, but the Overlay first serves all up to their equal shares.
-func (p *Planner) delaysUrgentVehicle() bool {
-	return p.plan.Problem == "" && slices.ContainsFunc(p.jobs, func(j job) bool {
-		isUrgent := j.result.Rank > 0 && !j.result.sharesEqually && j.result.protectedAmps*100 >= j.result.usableAmps*urgentSteadyPercent
-		return isUrgent && j.result.FloorAmps < min(j.result.protectedAmps, j.getSoloAmps(p.snapshot.Limits))
-	})
 }
 
 // LacksCapacity reports whether the plan leaves a vehicle short because others need the same current.
@@ -104,6 +67,7 @@ func (p *Planner) computePlan(snapshot *Snapshot, solvesFlows bool) *Plan {
 		p.buildNetworks()
 		p.defers = !p.shedJobs() && plan.Problem == "" && p.setBudgets()
 	}
+	plan.outageMode = p.chooseOutageMode(solvesFlows)
 	p.setRanks()
 	p.forecastCharging()
 	p.setFloors()
@@ -128,7 +92,7 @@ const maxPriceAmount = 1 << 40
 
 func checkObjective(s *Snapshot) (problem string) {
 	switch s.Objective {
-	case ObjectiveNone, ObjectivePeak, ObjectiveSteady:
+	case ObjectiveNone, ObjectivePeak:
 		return ""
 	case ObjectiveCost:
 		for index, price := range s.Prices {
@@ -215,8 +179,6 @@ func (p *Planner) getWaitReason(j *job) WaitReason {
 		return WaitShed
 	case j.result.CeilingAmps > 0:
 		return WaitOrder
-	case p.snapshot.Objective == ObjectiveCost:
-		return WaitPrice
 	}
-	return WaitPeak
+	return p.snapshot.Objective.GetCeilingReason()
 }

@@ -48,9 +48,14 @@ func (p *profile) getRate(remainingCharge int64) int64 {
 
 // getMinutes returns the least time for the last remainingCharge.
 func (p *profile) getMinutes(remainingCharge int64) int64 {
+	return p.getMinutesBelow(remainingCharge, unboundedCharge)
+}
+
+// getMinutesBelow is getMinutes under a limit of limitRate.
+func (p *profile) getMinutesBelow(remainingCharge, limitRate int64) int64 {
 	seconds := int64(0)
 	for index := 0; remainingCharge > 0; index++ {
-		seconds += 60 * min(remainingCharge, p[index].charge) / p[index].rate
+		seconds += 60 * min(remainingCharge, p[index].charge) / min(p[index].rate, limitRate)
 		remainingCharge -= p[index].charge
 	}
 	return divideRoundingUp(seconds, 60)

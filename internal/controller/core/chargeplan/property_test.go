@@ -24,6 +24,7 @@ func drawOne[T any](t *rapid.T, label string, values ...T) T {
 func drawDepot(t *rapid.T) *topology.Depot {
 	depot := newDepot(rapid.Int32Range(10, 120).Draw(t, "rootAmps"), rapid.IntRange(1, 10).Draw(t, "chargerCount"))
 	depot.ReserveStandby = drawOne(t, "reserveStandby", false, false, true)
+	depot.OfflinePercent = drawOne(t, "offlinePercent", nil, new(int32(100)), new(int32(60)))
 	for index := range rapid.IntRange(0, 3).Draw(t, "circuitCount") {
 		parent := drawOne(t, "parent", depot.Circuits...).ID
 		depot.Circuits = append(depot.Circuits, topology.Circuit{ID: fmt.Sprint("p", index), Parent: parent, RatingAmps: rapid.Int32Range(10, 60).Draw(t, "ratingAmps")})
@@ -61,7 +62,7 @@ func drawValue[T ~int | ~int32 | ~int64](t *rapid.T, label string, low, high T) 
 func drawSnapshot(t *rapid.T) (s *chargeplan.Snapshot, ratings *policy.Limits) {
 	s = newSnapshot(drawDepot(t))
 	s.Now += unit.StoreTime(rapid.Int64Range(0, time.Hour.Microseconds()-1).Draw(t, "offset"))
-	ratings, s.Limits, s.HasSiteNode = s.Limits, drawLimits(t, s.Limits), rapid.Bool().Draw(t, "hasSiteNode")
+	ratings, s.Limits, s.Layout.HasSite = s.Limits, drawLimits(t, s.Limits), rapid.Bool().Draw(t, "hasSiteNode")
 	for range rapid.IntRange(0, 2).Draw(t, "changeCount") {
 		s.LimitChanges = append(s.LimitChanges, chargeplan.LimitChange{Start: drawValue(t, "start", now, getTime(10)), Limits: drawLimits(t, ratings)})
 	}
@@ -100,8 +101,10 @@ func TestPlanIsDeterministicAndConsistent(t *testing.T) {
 			require.Equal(t, v.FloorAmps == 0, v.WaitReason != "")
 			require.Equal(t, v.ShortfallWh > 0, v.ShortfallReason != "")
 			require.GreaterOrEqual(t, min(v.ShortfallWh, v.ExpectedWh), int64(0))
-			if v.Problem != "" || plan.Problem != "" || s.Objective == chargeplan.ObjectiveNone {
+			if v.Problem != "" || plan.Problem != "" || s.Objective == chargeplan.ObjectiveNone && (s.Layout.OfflineLimits == nil || s.Layout.HasSite) {
 				require.Equal(t, unit.Unlimited, v.CeilingAmps, "vehicle %d is deferred", index)
+			} else if s.Objective == chargeplan.ObjectiveNone {
+				require.GreaterOrEqual(t, v.CeilingAmps, s.Layout.Chargers[v.Charger].MinAmps, "vehicle %d is paused for standby current", index)
 			}
 			require.False(t, v.IsShed && v.Problem != "")
 			if v.Rank > 0 {
@@ -163,7 +166,7 @@ func TestOverlayKeepsItsGuarantees(t *testing.T) {
 			}
 
 			protectedAmps := limit.FloorAmps
-			if !s.HasSiteNode {
+			if !s.Layout.HasSite {
 				protectedAmps = max(protectedAmps, config.FallbackAmps)
 			}
 			if session.CannotResume {

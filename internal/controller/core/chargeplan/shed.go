@@ -88,7 +88,7 @@ func (p *Planner) listShedCandidates() []shedCandidate {
 				if j.isHopeless { // It will be short in any case.
 					score, c.isHopeless = 2*score, true
 				}
-				if j.wasShed {
+				if j.previous.IsShed {
 					score += score * shedBonusPercent / 100
 				}
 				c.job, c.cutCharges[phase], c.score = j.job, charge, c.score+score
@@ -96,7 +96,7 @@ func (p *Planner) listShedCandidates() []shedCandidate {
 		}
 	}
 	// If all that compete are short in any case, shedding a further one would only strand it.
-	candidates = slices.DeleteFunc(candidates, func(c shedCandidate) bool { return c.job == nil || !canSaveJob && !c.wasShed })
+	candidates = slices.DeleteFunc(candidates, func(c shedCandidate) bool { return c.job == nil || !canSaveJob && !c.previous.IsShed })
 	slices.SortStableFunc(candidates, func(a, b shedCandidate) int {
 		return cmp.Or(cmp.Compare(a.priority, b.priority), cmp.Compare(b.score, a.score))
 	})

@@ -14,13 +14,23 @@ const (
 	ObjectiveNone Objective = ""
 	ObjectiveCost Objective = "cost"
 	ObjectivePeak Objective = "peak"
-	// ObjectiveSteady protects the constant current that meets each vehicle's need. A depot that goes offline keeps only currents that it had.
-	ObjectiveSteady Objective = "steady"
 )
 
-// DefersCharging reports whether a plan may leave available current unused.
+// DefersCharging reports whether a plan may pause a vehicle beside unused current.
 func (o Objective) DefersCharging() bool {
 	return o == ObjectiveCost || o == ObjectivePeak
+}
+
+// GetCeilingReason says why a vehicle has a ceiling in a plan with this objective.
+func (o Objective) GetCeilingReason() WaitReason {
+	switch o {
+	case ObjectiveCost:
+		return WaitPrice
+	case ObjectivePeak:
+		return WaitPeak
+	default:
+		return WaitStandby
+	}
 }
 
 // Snapshot is the input of one plan. The planner modifies nothing that it refers to.
@@ -34,8 +44,6 @@ type Snapshot struct {
 	LimitChanges []LimitChange
 	// BaseLoad is the present load other than chargers. Nil means none.
 	BaseLoad layout.Counters
-	// HasSiteNode allows limits below a charger's fallback, since the node resumes charging in an outage.
-	HasSiteNode bool
 	// Sessions has the vehicles that demand current, and those that are expected.
 	Sessions []Session
 	// Completions has the sessions that recently reached their target. They calibrate the declared needs.

@@ -26,6 +26,8 @@ type Layout struct {
 	Chargers       []Charger
 	Root           int
 	ReserveStandby bool
+	// HasSite is set for a depot with a site node, whichever controller owns it now.
+	HasSite bool
 	// Voltage is between phase and neutral.
 	Voltage int32
 	// IsPlaceholder is as for a wire.Depot.
@@ -110,6 +112,7 @@ func New(depot *wire.Depot, draining []*wire.DrainingCharger) *Layout {
 	l := &Layout{
 		Root:               NoCircuit,
 		ReserveStandby:     depot.ReserveStandby,
+		HasSite:            depot.HasSite,
 		Voltage:            depot.ResolveVoltage(),
 		IsPlaceholder:      depot.IsPlaceholder(),
 		resumeIDTag:        depot.ResumeIdTag,

@@ -91,11 +91,8 @@ func (d *Divider) fillStandby(capacity, standbyRoom layout.Counters, held, resul
 	}
 	for _, index := range d.idle {
 		if m := &d.Members[index]; m.ArrivesAt != 0 {
-			position, _ := slices.BinarySearch(standbyAmps[:len(standbyAmps)-1], m.NeededAmps)
 			raise(index, 0)
-			if m.NeededAmps > m.MinAmps {
-				raise(index, standbyAmps[position])
-			}
+			raise(index, m.NeededAmps)
 		}
 	}
 	for _, index := range d.idle {

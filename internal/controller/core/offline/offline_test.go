@@ -78,11 +78,11 @@ func TestRankedVehiclesGetTheirNeedInOrder(t *testing.T) {
 }
 
 func TestRemainderGoesToExpectedArrivalsFirst(t *testing.T) {
-	f := newFixture(32+16+6+5, vehicle, idle, idle, idle)
+	f := newFixture(32+15+6+5, vehicle, idle, idle, idle)
 	f.Members[3].ArrivesAt, f.Members[3].NeededAmps = 1, 15
 	shares := f.run(time.Minute)
 	assert.EqualValues(t, 32, shares[0])
-	assert.GreaterOrEqual(t, shares[3], unit.Amps(16))
+	assert.GreaterOrEqual(t, shares[3], unit.Amps(15))
 	assert.GreaterOrEqual(t, shares[1], unit.Amps(6))
 	assert.Zero(t, shares[2], "5 A would charge no vehicle")
 }

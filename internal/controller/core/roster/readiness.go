@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/chargeplan"
@@ -74,8 +73,9 @@ func (d *depot) buildResult(plan *chargeplan.Plan, kind string) *Result {
 		}
 	}
 	for _, s := range d.stays {
-		v := d.describeStay(s)
+		v, steadyAmps := d.describeStay(s), unit.Amps(0)
 		if index, isPlanned := groupIndexes[s]; isPlanned {
+			steadyAmps = plan.Vehicles[index].SteadyAmps
 			d.addForecast(v, s, &d.groups[index], &plan.Vehicles[index])
 		} else {
 			addFinalState(v, s)
@@ -84,7 +84,7 @@ func (d *depot) buildResult(plan *chargeplan.Plan, kind string) *Result {
 			readiness.ShortCount, readiness.ShortfallWh = readiness.ShortCount+1, readiness.ShortfallWh+v.ShortfallWh
 		}
 		if s.charger != noCharger {
-			d.addToCharger(&result.Chargers[s.charger], s, v)
+			d.addToCharger(&result.Chargers[s.charger], s, v, steadyAmps)
 		}
 	}
 	readiness.VehicleCount = int32(len(readiness.Vehicles))
@@ -101,21 +101,14 @@ func (d *depot) buildResult(plan *chargeplan.Plan, kind string) *Result {
 	return result
 }
 
-func (d *depot) addToCharger(c *ChargerResult, s *stay, v *wire.VehicleReadiness) {
+func (d *depot) addToCharger(c *ChargerResult, s *stay, v *wire.VehicleReadiness, steadyAmps unit.Amps) {
 	switch {
 	case s.isPlugged:
-		c.Vehicles = append(c.Vehicles, v)
+		c.Vehicles, c.SteadyAmps = append(c.Vehicles, v), max(c.SteadyAmps, steadyAmps)
 	case s.isExpected() && c.ExpectedArrival == 0:
-		if c.ExpectedArrival = cmp.Or(s.arrival, d.Now); len(c.Vehicles) > 0 {
-			return
+		if c.ExpectedArrival = cmp.Or(s.arrival, d.Now); c.Planned == nil {
+			c.SteadyAmps = steadyAmps
 		}
-	default:
-		return
-	}
-	config, minutes := &d.Layout.Chargers[s.charger], int64(s.leavesAt.Sub(max(s.arrival, d.Now))/time.Minute)
-	if missingWh := v.NeededWh - v.DeliveredWh; minutes > 0 && missingWh > 0 && v.State != StateReady {
-		wattMinutes := d.getWattsPerAmp(s.charger) * minutes
-		c.SteadyAmps = unit.Amps(min(int64(c.SteadyAmps)+(60*missingWh+wattMinutes-1)/wattMinutes, int64(config.MaxAmps)))
 	}
 }
 
@@ -215,8 +208,6 @@ func (r *Result) GetWaitReason(charger int, targetAmps unit.Amps, hasCeilings bo
 		return chargeplan.WaitShed
 	case !hasCeilings || targetAmps < planned.CeilingAmps:
 		return chargeplan.WaitOrder
-	case r.Readiness.Objective == string(chargeplan.ObjectiveCost):
-		return chargeplan.WaitPrice
 	}
-	return chargeplan.WaitPeak
+	return chargeplan.Objective(r.Readiness.Objective).GetCeilingReason()
 }

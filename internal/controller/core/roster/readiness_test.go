@@ -162,7 +162,7 @@ func TestExpectedVehicleGivesItsChargerAnArrivalAndACurrent(t *testing.T) {
 	f := newFixture(t, 48)
 	f.putDeparture("d", 10, 4, &wire.Departure{ChargerId: "b", ArrivalUnixMicros: getMicros(2)})
 	f.computePlan()
-	assert.Equal(t, roster.ChargerResult{ExpectedArrival: unit.StoreTime(getMicros(2)), SteadyAmps: 8}, f.result.Chargers[1])
+	assert.Equal(t, roster.ChargerResult{ExpectedArrival: unit.StoreTime(getMicros(2)), SteadyAmps: 9}, f.result.Chargers[1])
 }
 
 func TestPlanLeavesOutTheLatestOfTooManyExpectedVehicles(t *testing.T) {

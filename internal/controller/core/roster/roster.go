@@ -73,7 +73,7 @@ type ChargerResult struct {
 	Vehicles []*wire.VehicleReadiness
 	// ExpectedArrival is that of the next departure that names the charger, or 0.
 	ExpectedArrival unit.StoreTime
-	// SteadyAmps is the constant current that meets the needs of the plugged vehicles, or else of the next, by their departures. It is 0 if unknown.
+	// SteadyAmps is that of Planned, or else of the next expected vehicle.
 	SteadyAmps unit.Amps
 }
 

@@ -214,6 +214,8 @@ type Directive struct {
 	UsableAmps    int32 `protobuf:"varint,3,opt,name=usable_amps,json=usableAmps,proto3" json:"usable_amps,omitempty"`
 	ProtectedAmps int32 `protobuf:"varint,4,opt,name=protected_amps,json=protectedAmps,proto3" json:"protected_amps,omitempty"`
 	CeilingAmps   int32 `protobuf:"varint,5,opt,name=ceiling_amps,json=ceilingAmps,proto3" json:"ceiling_amps,omitempty"`
+	// What it gets before any rank of its priority gets usable_amps, or 0.
+	SteadyAmps    int32 `protobuf:"varint,6,opt,name=steady_amps,json=steadyAmps,proto3" json:"steady_amps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -279,6 +281,13 @@ func (x *Directive) GetProtectedAmps() int32 {
 func (x *Directive) GetCeilingAmps() int32 {
 	if x != nil {
 		return x.CeilingAmps
+	}
+	return 0
+}
+
+func (x *Directive) GetSteadyAmps() int32 {
+	if x != nil {
+		return x.SteadyAmps
 	}
 	return 0
 }
@@ -725,7 +734,7 @@ const file_ampgrant_history_v1_history_proto_rawDesc = "" +
 	"\freplaces_all\x18\x03 \x01(\bR\vreplacesAll\x12>\n" +
 	"\n" +
 	"directives\x18\x04 \x03(\v2\x1e.ampgrant.history.v1.DirectiveR\n" +
-	"directives\"\xa9\x01\n" +
+	"directives\"\xca\x01\n" +
 	"\tDirective\x12\x1d\n" +
 	"\n" +
 	"charger_id\x18\x01 \x01(\tR\tchargerId\x12\x12\n" +
@@ -733,7 +742,9 @@ const file_ampgrant_history_v1_history_proto_rawDesc = "" +
 	"\vusable_amps\x18\x03 \x01(\x05R\n" +
 	"usableAmps\x12%\n" +
 	"\x0eprotected_amps\x18\x04 \x01(\x05R\rprotectedAmps\x12!\n" +
-	"\fceiling_amps\x18\x05 \x01(\x05R\vceilingAmps\">\n" +
+	"\fceiling_amps\x18\x05 \x01(\x05R\vceilingAmps\x12\x1f\n" +
+	"\vsteady_amps\x18\x06 \x01(\x05R\n" +
+	"steadyAmps\">\n" +
 	"\rStatusReceipt\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x04R\x06bootId\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\"\xb1\x05\n" +

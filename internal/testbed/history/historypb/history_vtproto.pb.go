@@ -86,6 +86,7 @@ func (m *Directive) CloneVT() *Directive {
 	r.UsableAmps = m.UsableAmps
 	r.ProtectedAmps = m.ProtectedAmps
 	r.CeilingAmps = m.CeilingAmps
+	r.SteadyAmps = m.SteadyAmps
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -306,6 +307,9 @@ func (this *Directive) EqualVT(that *Directive) bool {
 		return false
 	}
 	if this.CeilingAmps != that.CeilingAmps {
+		return false
+	}
+	if this.SteadyAmps != that.SteadyAmps {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -691,6 +695,11 @@ func (m *Directive) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SteadyAmps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SteadyAmps))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.CeilingAmps != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CeilingAmps))
@@ -1154,6 +1163,9 @@ func (m *Directive) SizeVT() (n int) {
 	}
 	if m.CeilingAmps != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CeilingAmps))
+	}
+	if m.SteadyAmps != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SteadyAmps))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1918,6 +1930,25 @@ func (m *Directive) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CeilingAmps |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SteadyAmps", wireType)
+			}
+			m.SteadyAmps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SteadyAmps |= int32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
