@@ -8,21 +8,39 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/document"
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 
 func newMeterCommand() *cobra.Command {
-	return newGroupCommand("meter", "Report the load on a circuit that is not chargers", newMeterReportCommand(), newMeterResetCommand())
+	return newGroupCommand("meter", "Report the load on a circuit that is not chargers", newMeterReportCommand(), newMeterBridgeCommand(), newMeterResetCommand())
+}
+
+// readingKind has the flags that say what a meter measures.
+type readingKind struct {
+	usesWatts, includesChargers bool
+	powerFactorPercent          int32
+}
+
+func (k *readingKind) addFlags(flags *pflag.FlagSet, wattsUsage string) {
+	flags.BoolVar(&k.usesWatts, "watts", false, wattsUsage)
+	flags.BoolVar(&k.includesChargers, "includes-chargers", false, "the meter measures the circuit's chargers too")
+	flags.Int32Var(&k.powerFactorPercent, "power-factor-percent", client.DefaultPowerFactorPercent, "lowest power factor of a load in watts, in `percent`")
+}
+
+func (k *readingKind) completeReading(flags *pflag.FlagSet, reading *client.Reading) {
+	if reading.IncludesChargers = k.includesChargers; flags.Changed("power-factor-percent") {
+		reading.PowerFactorPercent = &k.powerFactorPercent
+	}
 }
 
 func newMeterReportCommand() *cobra.Command {
 	s := new(session)
 	var options client.WriteOptions
 	var sequence int64
-	var usesWatts, includesChargers bool
-	var powerFactorPercent int32
+	var kind readingKind
 	command := &cobra.Command{
 		Use:   "report DEPOT CIRCUIT L1 L2 L3",
 		Short: "Save a reading in amperes or watts, which is valid for about 10 s",
@@ -32,20 +50,15 @@ func newMeterReportCommand() *cobra.Command {
   ampgrant meter report north transformer 300 300 300 --dry-run`,
 		Args: cobra.ExactArgs(5),
 	}
-	command.Flags().BoolVar(&usesWatts, "watts", false, "values without a unit are watts")
-	command.Flags().BoolVar(&includesChargers, "includes-chargers", false, "the meter measures the circuit's chargers too")
-	command.Flags().Int32Var(&powerFactorPercent, "power-factor-percent", client.DefaultPowerFactorPercent, "lowest power factor of a load in watts, in `percent`")
+	kind.addFlags(command.Flags(), "values without a unit are watts")
 	command.Flags().Int64Var(&sequence, "sequence", 0, "rising `number` by which the server discards a delayed reading")
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "show the targets that would change, and save nothing")
 	s.bindCommand(command, func(ctx context.Context, arguments []string) error {
-		reading, err := parseReading(arguments[2:], usesWatts)
+		reading, err := parseReading(arguments[2:], kind.usesWatts)
 		if err != nil {
 			return err
 		}
-		reading.IncludesChargers = includesChargers
-		if command.Flags().Changed("power-factor-percent") {
-			reading.PowerFactorPercent = &powerFactorPercent
-		}
+		kind.completeReading(command.Flags(), &reading)
 		if command.Flags().Changed("sequence") {
 			reading.Sequence = &sequence
 		}
