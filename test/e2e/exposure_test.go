@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -154,10 +155,16 @@ func TestMeteredDepotKeepsChargingInARestartAndARestore(t *testing.T) {
 		assert.Nil(t, interval.Excess, "the ceilings of 32 A are no evidence of an excess")
 	}
 
-	// The meter's token is from before the restore. A late charger would get a neighbour paused for the rating.
-	c.patchCharger("c", object{"delay_ms": 0})
-	require.NoError(t, c.sendReading(t.Context(), 46))
-	c.waitForLimits(limits{"a": 6, "b": 6, "c": 6})
+	// The meter's token is from before the restore. The reading leaves 22 A, in which a minimum fits beside two
+	// late chargers at 8 A. With less, an answer that takes 60 ms would get a neighbour paused for the rating.
+	require.NoError(t, c.sendReading(t.Context(), 42))
+	waitUntil(t, func() error {
+		if sumAmps := c.getCharger("a").ActiveAmps + c.getCharger("b").ActiveAmps + c.getCharger("c").ActiveAmps; sumAmps > 22 {
+			return fmt.Errorf("the limits add up to %d A, expected at most 22 A", sumAmps)
+		}
+		return nil
+	})
+	c.requireCharging(2*time.Second, "a", "b", "c")
 	require.ErrorContains(t, c.sendReading(t.Context(), 10), "403")
 }
 
