@@ -16,6 +16,8 @@ linters:
     - unparam
     - usestdlibvars
   settings:
+    misspell:
+      ignore-rules: [mosquitto]
     depguard:
       rules:
         core-has-no-io:
