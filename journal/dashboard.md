@@ -76,3 +76,15 @@ I expected a collision to be a 412. Across tiers it is a 403, because the store 
 
 The badge came from the pollers, and two of them run on every view. It was therefore green above the history, which is read once, and above
 the figures of a stopped controller. Such content now names itself in the badge. The history also clears its result at the first change of the form.
+
+## Events instead of polling
+
+Every list was requested every 2 s, and the fleet's asks all controllers. The options were compared on paper.
+
+| Option | Verdict |
+|---|---|
+| Apply each event to the page's data | Events have no currents, and the page would repeat the server's logic for status. |
+| Reload at each event, on one lasting stream | At the peak the rules view would receive 5,000 events a second. |
+| **Close the stream at the first event, reload, and open it again 4 s later** | Chosen. A quiet list costs one request in 16 s, and a busy one no more than before. No cursor is needed, because the list is polled until the stream has been open for 4 s. |
+
+A list without events stays live only while the polled sources get answers, since the stream's cursors are too seldom to show a frozen server within 6 s.

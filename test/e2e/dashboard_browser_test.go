@@ -200,7 +200,10 @@ func startProxy(t *testing.T, apiURL string) *faultyProxy {
 	proxy := new(faultyProxy)
 	proxy.clearFault()
 	proxy.Server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { (*proxy.fault.Load())(w, r, api) }))
-	t.Cleanup(proxy.Close)
+	t.Cleanup(func() {
+		proxy.CloseClientConnections() // Close would wait for the page's event stream.
+		proxy.Close()
+	})
 	return proxy
 }
 

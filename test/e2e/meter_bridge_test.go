@@ -80,15 +80,15 @@ func TestBridgeReadsAPymodbusMeter(t *testing.T) {
 		return startInBackground(t, exec.Command(debianPython, append([]string{"../meters/modbus_meter.py", port}, amps...)...))
 	}
 	commandLine := "meter bridge north main --modbus 127.0.0.1:" + port + " --unit-id 7 "
-	bridge := c.startBridge(commandLine+"--registers 6,8,10 --register-type float32")
+	bridge := c.startBridge(commandLine + "--registers 6,8,10 --register-type float32")
 	bridge.waitForOutput("Warning: connect to the meter")
 	meter := startMeter("9.5", "3", "7")
 	c.waitForLimits(limits{"a": 27, "b": 27})
 	c.waitForOutput("status north", `main +10 A +3 A +7 A`)
 
-	c.startBridge(commandLine+"--registers 100,102,104 --register-type int32 --holding-registers --low-word-first --scale 0.001 --dry-run").
+	c.startBridge(commandLine + "--registers 100,102,104 --register-type int32 --holding-registers --low-word-first --scale 0.001 --dry-run").
 		waitForOutput("L1 9.5 A, L2 3 A, L3 7 A")
-	c.startBridge(commandLine+"--registers 6,8,12 --register-type float32").waitForOutput("read register 12 of unit 7: illegal data address")
+	c.startBridge(commandLine + "--registers 6,8,12 --register-type float32").waitForOutput("read register 12 of unit 7: illegal data address")
 
 	meter.stop()
 	meter = startMeter("30", "3", "7")
@@ -126,8 +126,8 @@ func TestBridgeFollowsAMosquittoTopic(t *testing.T) {
 
 	commandLine := "meter bridge north main --mqtt mqtt://127.0.0.1:" + port +
 		" --topics building/status/em:0 --fields a_current,b_current,c_current --mqtt-username bridge --mqtt-password-file "
-	c.startBridge(commandLine+writeFile(t, "wrong", "other")).waitForOutput("(?i)the broker refuses the connection: not authorized")
-	bridge := c.startBridge(commandLine+writeFile(t, "password", "secret\r\n"))
+	c.startBridge(commandLine + writeFile(t, "wrong", "other")).waitForOutput("(?i)the broker refuses the connection: not authorized")
+	bridge := c.startBridge(commandLine + writeFile(t, "password", "secret\r\n"))
 	brokerLog := broker.waitForOutput(`(?s).*Sending SUBACK.*Received PINGREQ`)[0]
 	assert.NotContains(t, brokerLog, "Sending PUBLISH", "a retained message may be of any age")
 	publishUntil(10, limits{"a": 27, "b": 27})

@@ -357,6 +357,8 @@ interface RequestOptions {
 interface Source<Value> {
   /** Elements with this data-source attribute turn grey while the value is stale. */
   name: string;
+  /** Set if the view's event stream reports the changes that matter, so that the source is seldom polled. */
+  followsEvents?: boolean;
   load(signal: AbortSignal): Promise<Value>;
   /** Called after each request, and when the value becomes stale. The value is undefined if none has arrived. */
   render(value: Value | undefined, isStale: boolean): void;

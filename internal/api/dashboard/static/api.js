@@ -7,6 +7,8 @@ const tokenKey = "ampgrant-token";
 const requestTimeoutMs = 10_000;
 /** A download may take as long as the api node allows for a response. */
 const downloadTimeoutMs = 150_000;
+/** A stream is opened again after this time. */
+const streamTimeoutMs = 3_600_000;
 
 /** The page's names for the fields of requests. @type {Record<string, string>} */
 const fieldNames = {
@@ -78,6 +80,17 @@ export async function downloadFile(path, fileName, options) {
   const link = Object.assign(document.createElement("a"), { href: URL.createObjectURL(content), download: fileName });
   link.click();
   URL.revokeObjectURL(link.href);
+}
+
+/**
+ * An EventSource could not carry the token.
+ * @param {string} path @param {Record<string, string>} query @param {AbortSignal} signal
+ * @returns {Promise<ReadableStream<string>>}
+ */
+export async function openStream(path, query, signal) {
+  const response = await sendRequest(path, { query, signal, timeoutMs: streamTimeoutMs });
+  if (!response.ok || !response.body) throw new NoAnswer(`The stream was refused with HTTP ${response.status}.`);
+  return response.body.pipeThrough(new TextDecoderStream());
 }
 
 /** @param {string} path @param {RequestOptions} options @returns {Promise<Response>} */

@@ -3,6 +3,7 @@ import { createExposurePlot, createLoadBar } from "./charts.js";
 import { createConnectors } from "./connectors.js";
 import { flattenTree, getChargerState, isControlled } from "./depot_status.js";
 import { createBadge, createButton, createCallout, createElement, createNote, getElement, renderContent, showView } from "./dom.js";
+import { followEvents } from "./events.js";
 import { filterRows } from "./filter.js";
 import { formatKilowatts, formatLabels, formatList } from "./format.js";
 import { bindParameter } from "./navigation.js";
@@ -180,6 +181,7 @@ export function showDepot(signal, id, identity) {
   /** @type {(error: unknown) => string} */
   const describeOwnerError = (error) => (hasStatus(error, 503) ? "No controller answers for this depot, so its currents are unknown." : context.describeError(error));
   render(undefined, false);
+  void followEvents(signal, { depot: id });
   startPolling(signal, {
     name: "depot",
     load: () => /** @type {Promise<DepotStatus>} */ (callAPI(`depots/${encodeURIComponent(id)}/status`, { signal, headers: { Prefer: "return=minimal" } })),

@@ -1,6 +1,7 @@
 import { callAPI, describeError, hasStatus } from "./api.js";
 import { createLoadBar } from "./charts.js";
 import { createCallout, createElement, renderContent, showView } from "./dom.js";
+import { followEvents } from "./events.js";
 import { filterRows } from "./filter.js";
 import { formatLabels } from "./format.js";
 import { bindParameter, getDepotURL } from "./navigation.js";
@@ -89,8 +90,10 @@ export function showFleet(signal) {
 
   renderDepots(undefined);
   void searchChargers();
+  void followEvents(signal, { type: "depot" });
   const poller = startPolling(signal, {
     name: "depots",
+    followsEvents: true,
     load: async () => /** @type {{depots: DepotHeader[]}} */ (await callAPI("depots", { signal })).depots,
     render: (depots) => firstRender.resolve(renderDepots(depots)),
     describeError: (error) => (hasStatus(error, 503) ? "This api node is cut off from the store. Use another one." : ""),

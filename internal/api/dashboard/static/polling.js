@@ -8,6 +8,18 @@ const refreshPeriodMs = 2000;
 /** A frozen server causes no error until the request's timeout, so age alone makes data stale. */
 const maxAgeMs = 3 * refreshPeriodMs;
 const ageCheckPeriodMs = 500;
+/** The period of a source that follows events while there are none. It is for the figures that no event reports. */
+const quietPeriodMs = 16_000;
+/** The consequences of an event, such as a rule's enforcement, may have no event of their own. */
+const minQuietMs = 4000;
+
+/** Since when the view's event stream has been open without an event, or Infinity. */
+let quietSince = Infinity;
+
+/** @param {number} time */
+export function setQuietSince(time) {
+  quietSince = time;
+}
 
 /** Dispatches "unauthorized" when the server refuses the token. */
 export const sessionEvents = new EventTarget();
@@ -21,6 +33,8 @@ class Poller {
   value;
   /** When value was requested. Wall time, because it goes on while a phone sleeps. */
   requestedAt = Date.now();
+  /** When value was last known to be current. */
+  confirmedAt = this.requestedAt;
   errorText = "";
   isStale = false;
   /** Aborted to end the wait for the next request. */
@@ -34,10 +48,20 @@ class Poller {
   /** @param {AbortSignal} signal */
   async run(signal) {
     while (!signal.aborted) {
+      const isRequested = this.wakeUp.signal.aborted;
       this.wakeUp = new AbortController();
-      if (!document.hidden) await this.loadValue(signal);
+      if (!document.hidden && (isRequested || !this.confirmByEvents())) await this.loadValue(signal);
       await sleep(refreshPeriodMs, AbortSignal.any([signal, this.wakeUp.signal]));
     }
+  }
+
+  /** @returns {boolean} Whether the value needs no request, because there has been no event and the server answers the other sources. */
+  confirmByEvents() {
+    const polled = [...pollers].filter((poller) => !poller.source.followsEvents);
+    const isQuiet = this.requestedAt > quietSince + minQuietMs && Date.now() - this.requestedAt < quietPeriodMs;
+    if (!this.source.followsEvents || !isQuiet || this.isStale || polled.some((poller) => poller.isStale)) return false;
+    this.confirmedAt = Math.max(this.confirmedAt, Math.min(Date.now(), ...polled.map((poller) => poller.requestedAt + refreshPeriodMs)));
+    return true;
   }
 
   /** @param {AbortSignal} signal */
@@ -46,7 +70,7 @@ class Poller {
     try {
       const value = await this.source.load(signal);
       if (signal.aborted) return;
-      Object.assign(this, { value, requestedAt, errorText: "" });
+      Object.assign(this, { value, requestedAt, confirmedAt: requestedAt, errorText: "" });
     } catch (error) {
       if (signal.aborted) return;
       if (hasStatus(error, 401)) return void sessionEvents.dispatchEvent(new Event("unauthorized"));
@@ -57,19 +81,19 @@ class Poller {
   }
 
   renderValue() {
-    this.isStale = this.errorText !== "" || isTooOld(this.requestedAt);
+    this.isStale = this.errorText !== "" || isTooOld(this.confirmedAt);
     this.source.render(this.value, this.isStale);
   }
 
   checkAge() {
-    if (!this.isStale && isTooOld(this.requestedAt)) this.renderValue();
+    if (!this.isStale && isTooOld(this.confirmedAt)) this.renderValue();
     for (const element of document.querySelectorAll(`[data-source=${this.source.name}]`)) element.classList.toggle("stale", this.isStale);
   }
 }
 
-/** @param {number} requestedAt @returns {boolean} */
-function isTooOld(requestedAt) {
-  return Date.now() - requestedAt > maxAgeMs;
+/** @param {number} confirmedAt @returns {boolean} */
+function isTooOld(confirmedAt) {
+  return Date.now() - confirmedAt > maxAgeMs;
 }
 
 /** @param {number} durationMs @param {AbortSignal} signal @returns {Promise<void>} Resolves early if signal is aborted. */

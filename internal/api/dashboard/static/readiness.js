@@ -2,6 +2,7 @@
 
 import { callAPI } from "./api.js";
 import { createBadge, createCallout, createElement, createNote, createSVGElement, getElement, renderContent, showView } from "./dom.js";
+import { followEvents } from "./events.js";
 import { formatCount, formatKilowattHours, formatList, formatNumber, formatSentence, sumBy } from "./format.js";
 import { bindParameter, getDepotURL } from "./navigation.js";
 import { createNightChart, getVehicleName, maxDrawnVehicleCount } from "./night_chart.js";
@@ -121,6 +122,7 @@ export function watchReadiness(signal, depotID, describeError) {
   const firstRender = Promise.withResolvers();
   startPolling(signal, {
     name: "readiness",
+    followsEvents: true,
     load: () => /** @type {Promise<DepotReadiness>} */ (callAPI(`depots/${encodeURIComponent(depotID)}/readiness`, { signal })),
     render(depot) {
       getElement("#readiness-section", HTMLElement).hidden = !depot || depot.plan === "none";
@@ -165,8 +167,10 @@ export function showReadiness(signal) {
     renderContent("#vehicles-note", fleet?.vehicles.length === maxFleetVehicleCount ? `These are the ${formatNumber(maxFleetVehicleCount)} worst. A depot's page has all of its vehicles.` : "");
   };
   render(undefined);
+  void followEvents(signal, { type: "vehicle.at_risk,vehicle.risk_ended" });
   startPolling(signal, {
     name: "readiness",
+    followsEvents: true,
     load: () => /** @type {Promise<FleetReadiness>} */ (callAPI("readiness", { query: { all: String(includesReady.checked), limit: String(maxFleetVehicleCount) }, signal })),
     render: (fleet) => firstRender.resolve(render(fleet)),
   });

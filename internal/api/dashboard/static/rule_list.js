@@ -105,6 +105,6 @@ export function watchRules(signal, context) {
   };
 
   renderTable("#rules", { columns: [], getKey: String, emptyText: "" }, undefined);
-  const poller = startPolling(signal, { name: "rules", load, render, describeError: context.describeError });
+  const poller = startPolling(signal, { name: "rules", followsEvents: true, load, render, describeError: context.describeError });
   return firstRender.promise;
 }

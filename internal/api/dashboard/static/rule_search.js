@@ -2,6 +2,7 @@
 
 import { callAPI } from "./api.js";
 import { createElement, createNote, renderContent, showView } from "./dom.js";
+import { followEvents } from "./events.js";
 import { filterRows } from "./filter.js";
 import { formatNumber } from "./format.js";
 import { bindParameter, getDepotURL } from "./navigation.js";
@@ -45,8 +46,10 @@ export function showRuleSearch(signal) {
     renderContent("#rules-incomplete", page?.next_after ? `Only the first ${formatNumber(maxListedCount)} rules are searched. Choose a tier, or the start of the id.` : "");
   };
   render(undefined);
+  void followEvents(signal, { type: "rule.saved,rule.deleted" });
   const poller = startPolling(signal, {
     name: "rules",
+    followsEvents: true,
     load() {
       const query = { limit: String(maxListedCount), ...(tier.value && { tier: tier.value }), ...(prefix.value.trim() && { prefix: prefix.value.trim() }) };
       return /** @type {Promise<RulePage>} */ (callAPI("rules", { query, signal }));
