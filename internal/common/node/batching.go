@@ -8,8 +8,8 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/batching"
 )
 
-// startBatching returns the function that stops the measurement of the CPU.
-func (n *Node) startBatching() (stop func()) {
+// startBatching returns the function that stops following the load. Only a server adjusts its collector.
+func (n *Node) startBatching(isServer bool) (stop func()) {
 	n.Batching = batching.NewPolicy(0)
 	n.Registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "ampgrant_cpu_scarcity",
@@ -21,5 +21,8 @@ func (n *Node) startBatching() (stop func()) {
 			n.Logger.Warn("batching does not follow the CPU's utilization", "error", err)
 		}
 	}()
+	if isServer {
+		go adjustHeapHeadroom(ctx, n.Batching)
+	}
 	return cancel
 }
