@@ -21,6 +21,9 @@ const (
 	// lookaheadCount requests are encoded before they are due.
 	lookaheadCount           = 8192
 	simulatorConnectionCount = 8
+	// minDispatchInterval lets the requests of a high rate share the wake-ups of the generator's threads. Their
+	// latency still counts from the scheduled time, so it includes this delay.
+	minDispatchInterval = 300 * time.Microsecond
 	// startDelay lets the encoder get ahead of the sender.
 	startDelay       = 100 * time.Millisecond
 	progressInterval = 5 * time.Second
@@ -193,8 +196,16 @@ func (g *Generator) newChargerRequest(patches []sim.BatchItem, scheduled time.Ti
 }
 
 func dispatchActions(ctx context.Context, actions <-chan action, handleFault func(workload.Fault)) error {
+	var wokeAt time.Time
 	for next := range actions {
-		if err := SleepPrecisely(ctx, next.scheduled); err != nil {
+		wakeAt := next.scheduled
+		if earliest := wokeAt.Add(minDispatchInterval); wakeAt.After(time.Now()) {
+			if wakeAt.Before(earliest) {
+				wakeAt = earliest
+			}
+			wokeAt = wakeAt
+		}
+		if err := SleepPrecisely(ctx, wakeAt); err != nil {
 			return err
 		}
 		if next.fault != "" {
