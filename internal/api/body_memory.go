@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/document"
 	"github.com/veltra-depots/ampgrant/internal/common/core/topologycsv"
+	"github.com/veltra-depots/ampgrant/internal/common/token"
 )
 
 // These bound the estimated memory of one body. The first allows the largest batch. The second
@@ -15,6 +16,8 @@ import (
 const (
 	maxDecodedBytes      = 768 << 20
 	maxAdminDecodedBytes = 1536 << 20
+	// maxConcurrentDecodingBytes allows a batch of 100,000 rules without schedules. Larger bodies take turns.
+	maxConcurrentDecodingBytes = 256 << 20
 )
 
 // newDecodingReserver returns the function that reserves the memory for decoding an Input's
@@ -46,8 +49,28 @@ func newDecodingReserver[Input any](op *operation) func(context.Context, *Input)
 				"has too many values: they would take %d MiB of memory, and the limit is %d MiB; send it in parts, as \"ampgrant topology apply\" does with PATCH /v1/topology",
 				byteCount>>20, limitBytes>>20)
 		}
-		return reserveMemory(ctx, byteCount)
+		return reserveDecodingMemory(ctx, byteCount)
 	}
+}
+
+// reserveDecodingMemory waits for the turn of a very large body, which lasts until endDecoding. Each role may exceed
+// its share by one request, so the bodies of all roles would otherwise add up. A decoding waits for nothing, so its turn ends.
+func reserveDecodingMemory(ctx context.Context, byteCount int) error {
+	if r := getReservation(ctx); byteCount > maxConcurrentDecodingBytes {
+		// The slot for decoding is not needed meanwhile, and the turn replaces it.
+		endDecoding(ctx)
+		turns := r.budget.routineTurns
+		if r.pool == token.RoleSafety || r.pool == adminRulesPool {
+			turns = r.budget.safetyTurns
+		}
+		waitCtx, cancel := context.WithTimeout(ctx, pacingTimeout)
+		defer cancel()
+		var err error
+		if r.releaseTurn, err = turns.Acquire(waitCtx, r.pool); err != nil {
+			return newProblem(http.StatusTooManyRequests, "the node is decoding other very large bodies; nothing was changed")
+		}
+	}
+	return reserveMemory(ctx, byteCount)
 }
 
 func isCSV(contentType string) bool {

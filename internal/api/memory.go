@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"sync"
 
+	"github.com/veltra-depots/ampgrant/internal/common/fair"
 	"github.com/veltra-depots/ampgrant/internal/common/token"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
@@ -65,6 +66,9 @@ var competingPools = map[string][]string{
 // what the others hold, never for its own size, so the largest one passes on an idle
 // node. Each pool can therefore exceed its limit by one request. See journal/api-memory.md.
 type memoryBudget struct {
+	// safetyTurns and routineTurns each admit one body above maxConcurrentDecodingBytes. Pools take turns.
+	safetyTurns, routineTurns *fair.Limiter
+
 	mutex      sync.Mutex
 	nodeUsage  usage
 	poolUsages map[string]usage
@@ -76,7 +80,10 @@ type budgetKey struct {
 }
 
 func newMemoryBudget() *memoryBudget {
-	return &memoryBudget{poolUsages: map[string]usage{}, tokenBytes: map[budgetKey]int64{}}
+	return &memoryBudget{
+		safetyTurns: fair.NewLimiter(fair.Config{SlotCount: 1}), routineTurns: fair.NewLimiter(fair.Config{SlotCount: 1}),
+		poolUsages: map[string]usage{}, tokenBytes: map[budgetKey]int64{},
+	}
 }
 
 func (b *memoryBudget) getReservedBytes() int64 {
@@ -96,6 +103,8 @@ type reservation struct {
 	competingPools []string
 	// initialUsage covers the request and its body.
 	initialUsage usage
+	// releaseTurn is nil unless the request has had a turn. It may be called more than once.
+	releaseTurn func()
 
 	// These are guarded by budget.mutex.
 	usage usage

@@ -8,7 +8,10 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -150,4 +153,30 @@ func TestLowerTiersDoNotReduceTheBatchesOfAHigherTier(t *testing.T) {
 		}
 		assert.EqualValues(t, nodeLimits[resourceLargeBytes]/batchBytes, admittedCount, role)
 	}
+}
+
+func TestDensestBatchesOfAllRolesExceedTheNodesMemoryByOneRequestAtMost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const decodingTime = time.Second
+		budget, startTime := newMemoryBudget(), time.Now()
+		var requests sync.WaitGroup
+		for _, role := range []string{token.RoleOperator, token.RoleOperator, token.RoleOperator, token.RoleUtility, token.RoleAdmin, token.RoleSafety} {
+			request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/rules:batch", nil)
+			admitted, refusal := budget.admitRequest(request, &operation{access: accessWriter}, &wire.Token{Id: role, Role: role})
+			require.Nil(t, refusal)
+			requests.Go(func() {
+				ctx := context.WithValue(t.Context(), reservationKey{}, admitted)
+				assert.NoError(t, reserveDecodingMemory(ctx, maxDecodedBytes), role)
+				assert.LessOrEqual(t, budget.getReservedBytes(), nodeLimits.sumBytes()+maxDecodedBytes)
+				if role != token.RoleOperator {
+					assert.LessOrEqual(t, time.Since(startTime), decodingTime, "%s waits for one request at most", role)
+				}
+				time.Sleep(decodingTime)
+				admitted.releaseTo(usage{})
+				endDecoding(ctx)
+			})
+			synctest.Wait()
+		}
+		requests.Wait()
+	})
 }

@@ -132,6 +132,7 @@ func register[Input, Output any](r *router, op operation, handle func(context.Co
 	reserveDecoding := newDecodingReserver[Input](&op)
 	huma.Register(r.api, definition, func(ctx context.Context, input *Input) (*Output, error) {
 		result, err := runPaced(ctx, func() (*Output, error) {
+			defer endDecoding(ctx)
 			if err := reserveDecoding(ctx, input); err != nil {
 				return nil, err
 			}

@@ -192,9 +192,12 @@ func (r *pacedRequest) startHandler(ctx context.Context) (isAdmitted bool) {
 	return err == nil
 }
 
-// endDecoding releases the slot in which the request's body was decoded, before its
+// endDecoding releases the slot or the turn in which the request's body was decoded, before its
 // handler waits for the store.
 func endDecoding(ctx context.Context) {
+	if r := getReservation(ctx); r != nil && r.releaseTurn != nil {
+		r.releaseTurn()
+	}
 	if paced, _ := ctx.Value(pacedRequestKey{}).(*pacedRequest); paced != nil {
 		paced.endCodec()
 	}
