@@ -88,6 +88,8 @@ then; [docs/](../docs) describes it as it is.
 - [Gateway I/O: an event loop instead of a goroutine for each connection](gateway-io.md)
 - [TLS resumption across gateways, and handshake admission](tls-resumption.md)
 - [Decoding and serving REST requests](rest-api.md)
+- [The write path of an api node](write-path.md)
+- [Batching as the load demands, and the runtime's settings](adaptive-batching.md)
 - [Bounding the memory of an api node](api-memory.md)
 - [Ten times the fleet](scale-out.md)
 - [Where the time goes](time-accounting.md)

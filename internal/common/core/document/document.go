@@ -31,6 +31,8 @@ const (
 	MaxBytes = 128 << 20
 	// MaxNesting is the limit on nested JSON values and on chained YAML merges.
 	MaxNesting = 16
+	// MaxRequestChildCount is twice the operations of the largest batch. A list of millions would take a gigabyte before it is refused.
+	MaxRequestChildCount = 200_000
 	// maxAliasedValues is how many values YAML aliases may add to a document.
 	maxAliasedValues = 1_000_000
 	// bytesPerCountedValue makes a long text count as several values, since each alias of it is scanned.
@@ -55,7 +57,7 @@ func Parse(data []byte, target any, validate func() error) (notices []string, er
 	}
 	// JSON is not quite a subset of YAML: surrogate pair escapes differ.
 	if isJSON(text) {
-		return ParseJSON(text, target, validate)
+		return parseJSON(text, target, math.MaxInt, validate)
 	}
 	if err := checkJSONComment(text); err != nil {
 		return nil, err
@@ -90,13 +92,17 @@ func isJSON(text []byte) bool {
 	return jsontext.Value(text).IsValid(jsontext.AllowDuplicateNames(true))
 }
 
-// ParseJSON is Parse for JSON, and only JSON.
+// ParseJSON is Parse for a request's JSON, and only JSON. It stops at a collection with more than MaxRequestChildCount values.
 func ParseJSON(data []byte, target any, validate func() error) (notices []string, err error) {
+	return parseJSON(data, target, MaxRequestChildCount, validate)
+}
+
+func parseJSON(data []byte, target any, maxChildCount int, validate func() error) (notices []string, err error) {
 	reader := jsonReaders.Get().(*jsonReader)
 	if len(data) <= maxPooledBytes {
 		defer jsonReaders.Put(reader)
 	}
-	root, err := reader.readDocument(data)
+	root, err := reader.readDocument(data, maxChildCount)
 	if err != nil {
 		return nil, err
 	}

@@ -92,3 +92,11 @@ func TestDecodeJSONRefusesAnythingButOneJSONValue(t *testing.T) {
 		assert.IsType(t, &invalid.Error{}, document.DecodeJSON([]byte(text), &target), text)
 	}
 }
+
+func TestOnlyARequestHasALimitOnTheLengthOfAList(t *testing.T) {
+	atLimit := `{"names": ["name"` + strings.Repeat(`,"name"`, document.MaxRequestChildCount-1)
+	require.NoError(t, document.DecodeJSON([]byte(atLimit+"]}"), new(sample)))
+	assert.ErrorContains(t, document.DecodeJSON([]byte(atLimit+`,"name"]}`), new(sample)), "more than 200000 values")
+	_, err := parseSample(atLimit + `,"name"]}`)
+	assert.NoError(t, err)
+}

@@ -29,6 +29,7 @@ type jsonReader struct {
 	// text is a copy of the document. Values share its memory.
 	text           string
 	remainingNodes int
+	maxChildCount  int
 	// line is the line that contains text[lineOffset].
 	line       int
 	lineOffset int64
@@ -36,10 +37,11 @@ type jsonReader struct {
 	siblings []Node
 }
 
-func (r *jsonReader) readDocument(text []byte) (*Node, error) {
+func (r *jsonReader) readDocument(text []byte, maxChildCount int) (*Node, error) {
 	// The decoder reports duplicates itself, with their path.
 	r.tokens.Reset(bytes.NewBuffer(text), jsontext.AllowDuplicateNames(true))
 	r.text, r.line, r.lineOffset = string(text), 1, 0
+	r.maxChildCount = maxChildCount
 	r.remainingNodes, r.siblings = minNodeLimit+len(text)/minBytesPerNode, r.siblings[:0]
 	root, err := r.readNode(0)
 	if err != nil {
@@ -96,6 +98,9 @@ func (r *jsonReader) readChildren(parent Node, closer jsontext.Kind, depth int) 
 	}
 	firstIndex := len(r.siblings)
 	for r.tokens.PeekKind() != closer {
+		if len(r.siblings)-firstIndex == r.maxChildCount {
+			return Node{}, newError(&parent, "a list or mapping has more than %d values", r.maxChildCount)
+		}
 		child, err := r.readNode(depth)
 		if key := child; err == nil && parent.Kind == KindMapping {
 			child, err = r.readNode(depth)
