@@ -21,6 +21,7 @@ then; [docs/](../docs) describes it as it is.
 - [Base load and meters](base-load.md)
 - [How much a meter may free](overload-bound.md)
 - [Exports and watts in readings](meter-units.md)
+- [The image and the Helm chart](containers.md)
 - [Slow meters, and meters that include the chargers](slow-and-grid-meters.md)
 - [Pauses, paced increases and measured current](vehicles.md)
 - [Limits in watts at AC chargers](watts-at-ac-chargers.md)

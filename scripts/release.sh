@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Builds the archives of the current commit and their SHA256SUMS. The version is
+# Builds the archives and the OCI image of the current commit, and their SHA256SUMS. The version is
 # the commit's vX.Y.Z tag, or else Go's pseudo-version. The same commit gives the
 # same bytes.
 #
@@ -23,19 +23,24 @@ export GOTOOLCHAIN
 staging_directory="$(mktemp -d)"
 trap 'rm -rf "$staging_directory"' EXIT
 mkdir "$staging_directory/output"
+commit_time="$(git log -1 --format=%ct)"
+image_binaries=()
 
 for architecture in "${architectures[@]}"; do
   binary="$staging_directory/ampgrant"
   CGO_ENABLED=0 GOOS=linux GOARCH="$architecture" go build -trimpath -buildvcs=true -o "$binary" ./cmd/ampgrant
-  name="ampgrant_$(go version -m "$binary" | awk '$1 == "mod" { print $3 }')_linux_$architecture"
+  version="$(go version -m "$binary" | awk '$1 == "mod" { print $3 }')"
+  name="ampgrant_${version}_linux_$architecture"
   # The docs link to the journal, the message definitions and the reference code.
   git archive --prefix="$name/" HEAD | tar -x -C "$staging_directory"
   mv "$binary" "$staging_directory/$name/"
   tar -c -C "$staging_directory" --sort=name --owner=0 --group=0 --numeric-owner --mode=u=rwX,go=rX \
-    --mtime="@$(git log -1 --format=%ct)" "$name" | gzip --no-name >"$staging_directory/output/$name.tar.gz"
+    --mtime="@$commit_time" "$name" | gzip --no-name >"$staging_directory/output/$name.tar.gz"
+  image_binaries+=("$architecture=$staging_directory/$name/ampgrant")
 done
+scripts/build-image.sh "$staging_directory/output/ampgrant_${version}_oci.tar" "$version" "$commit_time" "${image_binaries[@]}"
 
 cd "$staging_directory/output"
-sha256sum -- *.tar.gz | tee SHA256SUMS
+sha256sum -- *.tar.gz *.tar | tee SHA256SUMS
 mkdir -p "$output_directory"
 mv -- * "$output_directory/"

@@ -5,6 +5,8 @@ import (
 	"os"
 	_ "time/tzdata" // Depots' time zones must load on hosts without a zone database.
 
+	_ "golang.org/x/crypto/x509roots/fallback" // The container image has no CAs of its own.
+
 	"github.com/veltra-depots/ampgrant/internal/cli"
 )
 

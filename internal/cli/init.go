@@ -60,7 +60,7 @@ store that has lost its disk starts with an empty directory and --peers.`,
 	}
 	addValidityFlag(command, &options)
 	addGatewayHostsFlag(command, &options)
-	command.AddCommand(newInitNodeCommand(&directory), newInitSiteCommand(&directory), newInitChargerCommand(&directory), newInitChargersCommand(&directory),
+	command.AddCommand(newInitFromSecretCommand(), newInitNodeCommand(&directory), newInitSiteCommand(&directory), newInitChargerCommand(&directory), newInitChargersCommand(&directory),
 		newInitChargerPasswordCommand(&directory), newInitRenewCommand(&directory), newInitRotateCommand(&directory))
 	return command
 }
