@@ -68,10 +68,15 @@ func (s *State) encodeOwnRules(layout *depotLayout) (encoded []byte, latestSafet
 	if summary == nil {
 		return nil, 0
 	}
-	ids := s.rules.AppendTargetIDs(nil, ruleset.GetDepotTarget(summary.id), ruleset.ClassAny)
-	for _, slot := range layout.slots {
-		ids = s.rules.AppendTargetIDs(ids, ruleset.GetChargerTarget(slot.charger.Id), ruleset.ClassAny)
-	}
+	ids := slices.Concat(mapRanges(len(layout.slots), func(start, end int) (ids [][]byte) {
+		if start == 0 {
+			ids = s.rules.AppendTargetIDs(nil, ruleset.GetDepotTarget(summary.id), ruleset.ClassAny)
+		}
+		for _, slot := range layout.slots[start:end] {
+			ids = s.rules.AppendTargetIDs(ids, ruleset.GetChargerTarget(slot.charger.Id), ruleset.ClassAny)
+		}
+		return ids
+	})...)
 	offsetSeconds := s.getUTCOffset(layout.depot)
 	var versionMutex sync.Mutex
 	encoded = joinFields(mapRanges(len(ids), func(start, end int) (fields []byte) {

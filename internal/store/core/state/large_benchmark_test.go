@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/schema"
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 	"github.com/veltra-depots/ampgrant/internal/testbed/benchsize"
@@ -103,4 +105,49 @@ func BenchmarkStart(b *testing.B) {
 			require.NoError(b, err)
 		}
 	})
+}
+
+// BenchmarkLargestDepot has the two slowest writes of the workload abuse.
+func BenchmarkLargestDepot(b *testing.B) {
+	chargerCount := benchsize.Select(topology.MaxChargersPerDepot, 200)
+	newEdit := func(variant int) *wire.Write {
+		depot := &wire.Depot{Id: "hub", TimeZone: "UTC"}
+		for level, parentID := 0, ""; level < topology.MaxDepth; level++ {
+			depot.Circuits = append(depot.Circuits, &wire.Circuit{Id: fmt.Sprint("level-", level), Parent: parentID, RatingAmps: int32(90_000 - variant)})
+			parentID = depot.Circuits[level].Id
+		}
+		for index := range chargerCount {
+			depot.Chargers = append(depot.Chargers, &wire.Charger{Id: fmt.Sprintf("hub-%05d", index), Circuit: depot.Circuits[topology.MaxDepth-1].Id, MinAmps: 6, MaxAmps: 32, PhaseMask: 7})
+		}
+		return newTopologyWrite(nil, depot)
+	}
+	newBatch := func(variant int) *wire.Write {
+		write := newNumberedBatch("operator", "hub", 10*chargerCount, nil)
+		for index, operation := range write.GetRules().Operations {
+			operation.Id = fmt.Sprintf("hub-rule-%06d", index)
+			operation.Rule = &wire.Rule{Tier: "operator", Scope: &wire.Scope{Depot: "hub"}, Priority: new(int32((index + variant) % 97))}
+			if index%2 == 1 {
+				operation.Rule.Scope = &wire.Scope{Charger: fmt.Sprintf("hub-%05d", index/2%chargerCount)}
+			}
+		}
+		return write
+	}
+	for name, newWrite := range map[string]func(int) *wire.Write{"edit": newEdit, "batch": newBatch} {
+		b.Run(name, func(b *testing.B) {
+			h := newSilentHarness(b)
+			h.requireSaved(newEdit(0))
+			h.requireSaved(newBatch(0))
+			for variant := 1; b.Loop(); variant++ {
+				b.StopTimer()
+				write := newWrite(variant)
+				write.ClientSchema = schema.Schema1 // The requests have no header.
+				entry := newEntry(b, write)
+				entry.UnixMicros, entry.StoredFacts = h.now.UnixMicro(), []*wire.FactPosition{{Stream: 2, Number: math.MaxUint32}}
+				b.StartTimer()
+				effects, err := h.state.Apply(entry)
+				require.NoError(b, err)
+				require.Nil(b, effects.Results[0].Refusal)
+			}
+		})
+	}
 }

@@ -1,8 +1,11 @@
 package state
 
 import (
+	"slices"
+
 	"github.com/veltra-depots/ampgrant/internal/common/core/schema"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/packed"
 )
 
 // mergeOmittedFields completes the change of prepared with the stored fields that its client may not know, so that all
@@ -19,14 +22,28 @@ func (s *State) mergeOmittedFields(prepared *wire.ClientWrite, caller *wire.Toke
 	return merger.Omitted
 }
 
-func (s *State) mergeRules(merger *schema.Merger, caller *wire.Token, operations []*wire.RuleOperation) *wire.Refusal {
-	for index, operation := range operations {
-		if operation.Rule == nil {
-			continue
+// listMergedOperations returns the indexes of those that replace a rule with a field that a client may not know.
+func (s *State) listMergedOperations(operations []*wire.RuleOperation) []int {
+	return slices.Concat(mapRanges(len(operations), func(start, end int) (indexes []int) {
+		var cursor *packed.Cursor
+		if len(operations) >= minParallelOperationCount {
+			cursor = &packed.Cursor{}
 		}
+		for offset, operation := range operations[start:end] {
+			if operation.Rule != nil && schema.HasLaterRuleField(s.rules.GetEncodedNear(operation.Id, cursor)) {
+				indexes = append(indexes, start+offset)
+			}
+		}
+		return indexes
+	})...)
+}
+
+func (s *State) mergeRules(merger *schema.Merger, caller *wire.Token, operations []*wire.RuleOperation) *wire.Refusal {
+	for _, index := range s.listMergedOperations(operations) {
+		operation := operations[index]
 		stored := s.rules.GetRule(operation.Id)
 		// A displaced rule continues under another id, and a rule that the caller may not change must not be revealed.
-		if stored == nil || s.authorizeRule(caller, stored) != nil || s.mustDisplaceRule(caller, stored, operation.Rule) {
+		if s.authorizeRule(caller, stored) != nil || s.mustDisplaceRule(caller, stored, operation.Rule) {
 			continue
 		}
 		if field := merger.MergeRule(stored, operation.Rule); field != "" {
