@@ -16,6 +16,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/stream"
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 	"github.com/veltra-depots/ampgrant/internal/store/storeclient"
@@ -132,15 +133,19 @@ func (s *session) runStream(ctx context.Context) error {
 // replaceSender makes transport the only stream that gets requests. The first one carries open.
 func (s *session) replaceSender(transport storeclient.SessionStream, open *wire.SessionOpen) {
 	var sender *stream.Sender[wire.SessionRequest]
+	var request *wire.SessionRequest
 	sender = stream.NewSender(transport, func() *wire.SessionRequest {
+		for _, write := range request.GetWrites() { // The sender has encoded the previous request.
+			authority.RecycleWrite(write)
+		}
+		request = nil
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		// A write that an ended stream took now would never be answered or repeated.
 		if s.sender.Load() != sender {
 			return nil
 		}
-		request := s.takeRequestLocked()
-		if request != nil {
+		if request = s.takeRequestLocked(); request != nil {
 			request.Open, open = open, nil
 		}
 		return request

@@ -2,6 +2,7 @@ package authority
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -259,17 +260,28 @@ func (a *Authority) addRecords(now unit.Instant, pending *write, message *wire.D
 	w.flushDeferred(now)
 	pending.entries, message.Records = make([]writeEntry, len(w.urgent.Indexes)), make([]*wire.ChargerRecord, len(w.urgent.Indexes))
 	a.addSumCeilings(pending, message)
-	encoded := make([]wire.ChargerRecord, len(w.urgent.Indexes))
 	for position, index := range w.urgent.Indexes {
 		c := &a.chargers[index]
 		c.written, _ = c.buildRecord(now)
 		c.checkStepCeilings(&c.written.ceiling)
 		c.includeCeiling(now, &c.written.ceiling)
 		pending.entries[position] = writeEntry{index, c.written.recordFlags, c.written.ceiling, false}
-		message.Records[position] = c.encodeRecord(now, &encoded[position])
+		message.Records[position] = c.encodeRecord(now, recordPool.Get().(*wire.ChargerRecord))
 		c.deferHoldWrite(now)
 	}
 	w.urgent.Clear()
+}
+
+// recordPool has empty records. New ones would be 40% of all that a controller allocates.
+var recordPool = sync.Pool{New: func() any { return new(wire.ChargerRecord) }}
+
+// RecycleWrite may follow the last use of a write from BuildWrite.
+func RecycleWrite(write *wire.DepotWrite) {
+	for _, record := range write.Records {
+		record.Reset()
+		recordPool.Put(record)
+	}
+	write.Records = nil
 }
 
 // deferHoldWrite has the remaining hold of a silent charger written again and again, or each takeover would start it anew.
