@@ -93,6 +93,8 @@ then; [docs/](../docs) describes it as it is.
 - [Batching as the load demands, and the runtime's settings](adaptive-batching.md)
 - [Bounding the memory of an api node](api-memory.md)
 - [Ten times the fleet](scale-out.md)
+- [A controller's CPU and memory for each charger](controller-density.md)
+- [Taking over 150,000 chargers](takeover-at-scale.md)
 - [Where the time goes](time-accounting.md)
 - [Memory and disk over 30 minutes](soak.md)
 - [What the bug fixes since cd1c64c cost in speed](cost-of-fixes.md)

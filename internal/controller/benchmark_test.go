@@ -235,6 +235,14 @@ func (f *benchmarkFleet) takeOver(b *testing.B, messages []*wire.SessionUpdate) 
 	return waitForCount(&f.fencedCount), waitForCount(&f.renewedCount)
 }
 
+// scaleCount lets -short check that a benchmark still runs.
+func scaleCount(count int) int {
+	if testing.Short() {
+		return count / 20
+	}
+	return count
+}
+
 func readCPUTime(b *testing.B) time.Duration {
 	var usage syscall.Rusage
 	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
@@ -243,7 +251,7 @@ func readCPUTime(b *testing.B) time.Duration {
 
 // BenchmarkTakeover has the share that each of three survivors gets of 150,000 chargers.
 func BenchmarkTakeover(b *testing.B) {
-	const chargerCount = 50_000
+	chargerCount := scaleCount(50_000)
 	var fenceSum, renewalSum, cpuSum time.Duration
 	for b.Loop() {
 		f, stop := startBenchmarkFleet(b, chargerCount, nil)
@@ -256,12 +264,13 @@ func BenchmarkTakeover(b *testing.B) {
 	}
 	b.ReportMetric(float64(fenceSum.Milliseconds())/float64(b.N), "ms-until-fenced")
 	b.ReportMetric(float64(renewalSum.Milliseconds())/float64(b.N), "ms-until-renewed")
-	b.ReportMetric(float64(cpuSum.Microseconds())/float64(b.N)/chargerCount, "cpu-µs/charger")
+	b.ReportMetric(float64(cpuSum.Microseconds())/float64(b.N*chargerCount), "cpu-µs/charger")
 }
 
 // BenchmarkSecondOfPeak has 30,000 chargers and 2,500 changes in each iteration, which takes a second.
 func BenchmarkSecondOfPeak(b *testing.B) {
-	const chargerCount, commitPeriod, changesPerCommit = 30_000, 4 * time.Millisecond, 10
+	const commitPeriod, changesPerCommit = 4 * time.Millisecond, 10
+	chargerCount := scaleCount(30_000)
 	f, stop := startBenchmarkFleet(b, chargerCount, batching.NewPolicy(1))
 	defer stop()
 	f.takeOver(b, f.buildTakeover(b))
@@ -285,7 +294,7 @@ func BenchmarkSecondOfPeak(b *testing.B) {
 	runtime.GC()
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)
-	b.ReportMetric(float64(memory.HeapAlloc)/chargerCount, "live-B/charger")
+	b.ReportMetric(float64(memory.HeapAlloc)/float64(chargerCount), "live-B/charger")
 }
 
 // BenchmarkDepotWithAMillionRules is the time for which that depot's own cuts wait in its takeover.
@@ -294,7 +303,7 @@ func BenchmarkDepotWithAMillionRules(b *testing.B) {
 	for index := range 300 {
 		update.Assignment.Depot.Chargers = append(update.Assignment.Depot.Chargers, &wire.Charger{Id: fmt.Sprint("charger-", index), Circuit: "main", MinAmps: 6, MaxAmps: 32, PhaseMask: 7})
 		update.Assignment.Records = append(update.Assignment.Records, &wire.ChargerRecord{})
-		for number := range 3200 {
+		for number := range scaleCount(3200) {
 			rules.PutRules = append(rules.PutRules, &wire.Rule{
 				Id: fmt.Sprint("r", 300*number+index), Version: 1, Tier: "operator", Scope: &wire.Scope{Charger: fmt.Sprint("charger-", index)}, MaxAmps: new(int32(16)), StartUnixMicros: new(int64(1)),
 			})
