@@ -3,12 +3,17 @@ package controller
 import (
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 )
 
-// maxUnfencedPercent of a takeover's chargers may be slow or have failed with their gateway.
-const maxUnfencedPercent = 10
+const (
+	// maxUnfencedPercent of a takeover's chargers may be slow or have failed with their gateway.
+	maxUnfencedPercent = 10
+	// takeoverAllocationPercent is what the takeover of a depot allocates, relative to what remains of that.
+	takeoverAllocationPercent = 200
+)
 
 // takeover is the epochs that one update has started. Each of their chargers needs a fence, for which changes
 // wait, and a renewal, for which nothing does. So the renewals follow the fences. See journal/takeover-at-scale.md.
@@ -23,6 +28,7 @@ func (c *Controller) startTakeover() {
 	if len(c.session.startedDepots) > 0 {
 		t := &takeover{controller: c, depots: c.session.startedDepots, startedAt: c.readClock()}
 		c.session.startedDepots = nil
+		node.PostponeCollection(takeoverAllocationPercent * len(t.depots) / max(c.countDepots()-len(t.depots), 1))
 		time.AfterFunc(tickPeriod, t.checkFences)
 	}
 }

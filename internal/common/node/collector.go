@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/batching"
-	"github.com/veltra-depots/ampgrant/internal/common/wait"
 )
 
 const (
@@ -24,6 +23,9 @@ const (
 	runtimeMinHeapBytes = 4 << 20
 	// allocationWindowCount samples give the allocation rate.
 	allocationWindowCount = 20
+	// After PostponeCollection, the headroom is at most maxBurstPercent for burstSampleCount samples.
+	maxBurstPercent  = 400
+	burstSampleCount = 10
 )
 
 // adjustHeapHeadroom sets the collector's percentage until ctx ends, unless GOGC does. With the default, a node that allocates
@@ -34,11 +36,31 @@ func adjustHeapHeadroom(ctx context.Context, policy *batching.Policy) {
 	}
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
 	tuner := headroomTuner{percent: defaultHeadroomPercent}
-	for wait.Sleep(ctx, heapSampleInterval) == nil {
-		metrics.Read(samples)
-		if tuner.addSample(samples[0].Value.Uint64(), samples[1].Value.Uint64()+samples[2].Value.Uint64(), policy.GetScarcity()) {
+	for ticks := time.Tick(heapSampleInterval); ; {
+		isChanged := false
+		select {
+		case <-ctx.Done():
+			return
+		case growthPercent := <-expectedGrowths:
+			isChanged = tuner.addBurst(growthPercent)
+		case <-ticks:
+			metrics.Read(samples)
+			isChanged = tuner.addSample(samples[0].Value.Uint64(), samples[1].Value.Uint64()+samples[2].Value.Uint64(), policy.GetScarcity())
+		}
+		if isChanged {
 			debug.SetGCPercent(tuner.percent)
 		}
+	}
+}
+
+// expectedGrowths belongs to the process, like the collector's percentage.
+var expectedGrowths = make(chan int, 1)
+
+// PostponeCollection precedes urgent work that allocates growthPercent of the live heap within a second. It never blocks.
+func PostponeCollection(growthPercent int) {
+	select {
+	case expectedGrowths <- growthPercent:
+	default:
 	}
 }
 
@@ -47,6 +69,16 @@ type headroomTuner struct {
 	allocatedBytes [allocationWindowCount]uint64
 	sampleCount    int
 	percent        int
+	// burstEndCount is the sampleCount up to which percent stays.
+	burstEndCount int
+}
+
+// addBurst ignores a growth that rarely causes a collection.
+func (t *headroomTuner) addBurst(growthPercent int) (isChanged bool) {
+	if isChanged = growthPercent >= minHeadroomPercent/2; isChanged {
+		t.percent, t.burstEndCount = max(min(t.percent+growthPercent, maxBurstPercent), t.percent), t.sampleCount+burstSampleCount
+	}
+	return isChanged
 }
 
 // addSample takes the cumulative allocations, and the size of the live heap and the stacks. A scarce CPU gets the default
@@ -55,7 +87,9 @@ func (t *headroomTuner) addSample(allocatedBytes, liveBytes uint64, scarcity flo
 	oldest := &t.allocatedBytes[t.sampleCount%allocationWindowCount]
 	bytesPerSecond := float64(allocatedBytes-*oldest) / (allocationWindowCount * heapSampleInterval).Seconds()
 	*oldest = allocatedBytes
-	t.sampleCount++
+	if t.sampleCount++; t.sampleCount <= t.burstEndCount {
+		return false
+	}
 
 	baseBytes := float64(max(liveBytes, runtimeMinHeapBytes))
 	headroomBytes := min(bytesPerSecond*collectionInterval.Seconds(), max(baseBytes, smallHeapHeadroomBytes))

@@ -36,3 +36,17 @@ func TestHeadroomFollowsTheAllocationRateAndTheScarcity(t *testing.T) {
 		assert.Zero(t, run(time.Minute, phase.liveMiB, phase.mibPerSecond, phase.scarcity), phase.name)
 	}
 }
+
+func TestALargeBurstGetsItsHeadroomForASecond(t *testing.T) {
+	tuner := headroomTuner{percent: minHeadroomPercent}
+	assert.False(t, tuner.addBurst(5))
+	assert.True(t, tuner.addBurst(100))
+	for range burstSampleCount {
+		assert.False(t, tuner.addSample(0, 100<<20, 0))
+	}
+	assert.Equal(t, minHeadroomPercent+100, tuner.percent)
+	assert.True(t, tuner.addSample(0, 100<<20, 0))
+	assert.Equal(t, minHeadroomPercent, tuner.percent)
+	tuner.addBurst(10_000)
+	assert.Equal(t, maxBurstPercent, tuner.percent)
+}
