@@ -22,7 +22,8 @@ func newBenchOfflineCommand() *cobra.Command {
 a new local cluster. Then cut their uplinks, or kill the store's majority.
 
 The exit code is 1 if a depot with an offline limit keeps under 95% of its current or of that limit, whichever is less.
-With --sites it is also 1 if a vehicle stops, or waits for current for over 1 s beside the settle time.`,
+With --sites it is also 1 if a vehicle stops, or waits for current for over 1 s beside the settle time,
+although the offline limit has room for every vehicle's minimum.`,
 		Example: "  ampgrant bench offline --fault quorum",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

@@ -30,6 +30,8 @@ type SiteRow struct {
 	Configuration
 	// UtilizationPercent is the vehicles' mean current from 10 s into the outage, of their previous current or the offline limit, whichever is less.
 	UtilizationPercent float64 `json:"utilization_percent"`
+	// HasRoom is false if the offline limit is too low for every vehicle's minimum, so that they must take turns.
+	HasRoom bool `json:"has_room"`
 	// ArrivalCount vehicles arrived during the outage, and the slowest waited MaxArrivalMs for current.
 	ArrivalCount int     `json:"arrival_count"`
 	MaxArrivalMs float64 `json:"max_arrival_ms"`
@@ -48,8 +50,9 @@ type chargerTrack struct {
 
 type depotFigures struct {
 	SiteRow
-	previousAmps int32
-	ampSeconds   float64
+	// previousAmps is the vehicles' current before the outage, and minAmps the sum of their minimums.
+	previousAmps, minAmps int32
+	ampSeconds            float64
 }
 
 func getDraw(state *historypb.ChargerState) int32 {
@@ -60,6 +63,7 @@ func getDraw(state *historypb.ChargerState) int32 {
 func (r *siteRun) advance(track *chargerTrack, now time.Time) {
 	if !track.time.After(r.outageStart) && now.After(r.outageStart) {
 		track.depot.previousAmps += getDraw(track.state)
+		track.depot.minAmps += min(track.state.GetDemandMaxAmps(), topology.DefaultMinAmps)
 	}
 	start := max(track.time.UnixNano(), r.outageStart.Add(siteOfflineDelay).UnixNano())
 	duration := time.Duration(min(now.UnixNano(), r.outageEnd.UnixNano()) - start)
@@ -99,11 +103,12 @@ func (r *siteRun) buildSiteResult(historyDirectory string, report *verify.Report
 	result := &SiteResult{Fault: r.Fault, ViolationCount: report.ViolationCount, Violations: report.Violations}
 	for index, d := range r.depots {
 		if len(result.Rows) == 0 || result.Rows[len(result.Rows)-1].Configuration != d.Configuration {
-			result.Rows = append(result.Rows, SiteRow{Configuration: d.Configuration, UtilizationPercent: 100})
+			result.Rows = append(result.Rows, SiteRow{Configuration: d.Configuration, UtilizationPercent: 100, HasRoom: true})
 		}
 		row, own := &result.Rows[len(result.Rows)-1], &figures[index]
 		meanAmps := own.ampSeconds / (r.OutageDuration - siteOfflineDelay).Seconds()
 		row.UtilizationPercent = min(row.UtilizationPercent, 100*meanAmps/float64(max(min(own.previousAmps, d.offlineAmps), 1)))
+		row.HasRoom = row.HasRoom && own.minAmps <= d.offlineAmps
 		row.ArrivalCount, row.MaxArrivalMs, row.StopCount = row.ArrivalCount+own.ArrivalCount, max(row.MaxArrivalMs, own.MaxArrivalMs), row.StopCount+own.StopCount
 	}
 	return result, err
@@ -117,9 +122,9 @@ func (r *SiteResult) CheckValidity() (err error) {
 	for _, row := range r.Rows {
 		maxDelay := maxArrivalDelay
 		if row.Protocol == topology.ProtocolOCPP {
-			maxDelay += topology.DefaultOCPPSettleSeconds * time.Second
+			maxDelay += ocppSettleTime
 		}
-		if row.UtilizationPercent < minKeptPercent || row.MaxArrivalMs > float64(maxDelay.Milliseconds()) || row.StopCount > 0 {
+		if row.UtilizationPercent < minKeptPercent || row.HasRoom && (row.MaxArrivalMs > float64(maxDelay.Milliseconds()) || row.StopCount > 0) {
 			err = errors.Join(err, fmt.Errorf("depots have %+v, expected a utilization of %d%%, arrivals within %v and no stop", row, minKeptPercent, maxDelay))
 		}
 	}
@@ -130,10 +135,10 @@ func (r *SiteResult) CheckValidity() (err error) {
 func (r *SiteResult) Format() string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "OFFLINE LIMIT\tPROTOCOL\tOCCUPANCY\tUTILIZATION\tARRIVALS\tLONGEST WAIT\tSTOPS")
+	fmt.Fprintln(table, "OFFLINE LIMIT\tPROTOCOL\tOCCUPANCY\tROOM FOR ALL\tUTILIZATION\tARRIVALS\tLONGEST WAIT\tSTOPS")
 	for _, row := range r.Rows {
-		fmt.Fprintf(table, "%d%%\t%s\t%d%%\t%.1f%%\t%d\t%.0f ms\t%d\n",
-			row.OfflinePercent, row.Protocol, row.OccupancyPercent, row.UtilizationPercent, row.ArrivalCount, row.MaxArrivalMs, row.StopCount)
+		fmt.Fprintf(table, "%d%%\t%s\t%d%%\t%t\t%.1f%%\t%d\t%.0f ms\t%d\n",
+			row.OfflinePercent, row.Protocol, row.OccupancyPercent, row.HasRoom, row.UtilizationPercent, row.ArrivalCount, row.MaxArrivalMs, row.StopCount)
 	}
 	_ = table.Flush() // A strings.Builder returns no error.
 	return text.String() + fmt.Sprintf("%d violations\n", r.ViolationCount)

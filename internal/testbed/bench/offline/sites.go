@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/testbed/bench"
 	"github.com/veltra-depots/ampgrant/internal/testbed/history"
@@ -21,7 +22,9 @@ import (
 const (
 	// siteOfflineDelay is the silence after which a site keeps to its offline limit.
 	siteOfflineDelay = 10 * time.Second
-	// turnoverPeriod separates the moments at which one vehicle leaves each depot and another arrives.
+	ocppSettleTime   = topology.DefaultOCPPSettleSeconds * time.Second
+	// turnoverPeriod passes from a departure to the next arrival, and twice from that to the next departure.
+	// An arrival at an OCPP charger would otherwise also wait for the departed vehicle's settle time.
 	turnoverPeriod = 10 * time.Second
 	// finalDuration outlasts the settle time of OCPP chargers after the last repair.
 	finalDuration = 25 * time.Second
@@ -119,28 +122,41 @@ func (r *siteRun) runSiteOutage(ctx context.Context) error {
 	r.outageEnd = r.outageStart.Add(r.OutageDuration)
 	return r.runFault(ctx, func() error {
 		// The last arrival must get its current before the outage ends.
-		for index := 0; time.Until(r.outageEnd) > turnoverPeriod+finalDuration; index++ {
-			if err := errors.Join(wait.Sleep(ctx, turnoverPeriod), r.exchangeVehicles(ctx, index)); err != nil {
-				return err
+		for time.Until(r.outageEnd) > 2*turnoverPeriod+ocppSettleTime+maxArrivalDelay {
+			for _, selectChargers := range []func(*depot) []string{selectDepartures, selectArrivals, nil} {
+				if err := errors.Join(wait.Sleep(ctx, turnoverPeriod), r.toggleVehicles(ctx, selectChargers)); err != nil {
+					return err
+				}
 			}
 		}
 		return wait.Sleep(ctx, time.Until(r.outageEnd))
 	})
 }
 
-// exchangeVehicles has one vehicle leave each depot, and one arrive. Every other one arrives
-// where the previous has left, at a charger whose stop still waits for the store.
-func (r *siteRun) exchangeVehicles(ctx context.Context, index int) error {
+// listUnchanged returns the chargers with or without a vehicle at which none has come or gone.
+func (d *depot) listUnchanged(hasVehicle bool) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(d.demands)), func(id string) bool { return d.hasChanged[id] || (d.demands[id] > 0) != hasVehicle })
+}
+
+func selectDepartures(d *depot) []string {
+	ids := d.listUnchanged(true)[:2]
+	d.vacatedID = ids[0]
+	return ids
+}
+
+// selectArrivals includes a charger whose previous vehicle's stop still waits for the store.
+func selectArrivals(d *depot) []string {
+	return []string{d.vacatedID, d.listUnchanged(false)[0]}
+}
+
+// toggleVehicles unplugs or plugs a vehicle at the selected chargers of each depot. selectChargers may be nil.
+func (r *siteRun) toggleVehicles(ctx context.Context, selectChargers func(*depot) []string) error {
+	if selectChargers == nil {
+		return nil
+	}
 	for _, d := range r.depots {
-		ids := slices.Sorted(maps.Keys(d.demands))
-		slices.Reverse(ids)
-		arrivingID := d.vacatedID
-		if index%2 == 0 {
-			arrivingID = ids[slices.IndexFunc(ids, func(id string) bool { return d.demands[id] == 0 && !d.hasChanged[id] })]
-		}
-		slices.Reverse(ids)
-		d.vacatedID = ids[slices.IndexFunc(ids, func(id string) bool { return d.demands[id] > 0 && !d.hasChanged[id] })]
-		for id, amps := range map[string]int32{d.vacatedID: 0, arrivingID: r.maxAmps[arrivingID]} {
+		for _, id := range selectChargers(d) {
+			amps := r.maxAmps[id] - d.demands[id]
 			d.demands[id], d.hasChanged[id] = amps, true
 			if err := r.cluster.Request(ctx, http.MethodPatch, r.cluster.GetChargerURL(id), sim.ChargerPatch{DemandMaxAmps: &amps}, nil); err != nil {
 				return err
