@@ -3,6 +3,7 @@ package e2e
 import (
 	"errors"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -21,6 +22,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/testbed/bench"
 	"github.com/veltra-depots/ampgrant/internal/testbed/history"
 	"github.com/veltra-depots/ampgrant/internal/testbed/localcluster"
+	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 
 // siteCluster has the site of depot north, behind an uplink that a test can cut.
@@ -73,6 +75,10 @@ func TestSiteReallocatesThroughAnOutage(t *testing.T) {
 	c.plug("a", "van")
 	c.waitForLimits(limits{"a": maxAmps, "van": maxAmps})
 	assert.Contains(t, c.runCLI("explain van"), "van")
+	receiver := &eventReceiver{t: t}
+	webhook := httptest.NewServer(receiver)
+	defer webhook.Close()
+	defer c.startWebhookRelay(webhook.URL, filepath.Join(t.TempDir(), "cursor"))()
 
 	c.recordMarker(history.MarkerFaultStart)
 	repair := c.cutUplink()
@@ -96,6 +102,7 @@ func TestSiteReallocatesThroughAnOutage(t *testing.T) {
 	c.waitForOutput("rule status cap", "enforced")
 	c.waitForOutput("sessions --ended", `a .*2\.5 kWh`)
 	c.waitForOutput("sessions", `late-van`)
+	receiver.waitForEvents("vehicle.plugged b", "vehicle.unplugged a", "rule.enforced cap")
 	assert.Regexp(t, `site-north +north +yes +yes`, c.runCLI("cluster status"))
 }
 
@@ -205,4 +212,29 @@ func TestBillingWaitsInTheChargerWhileItsSiteIsOffline(t *testing.T) {
 	repair()
 	charger.waitForOutput("answered StopTransaction")
 	csms.waitForOutput(`(?s)(received StartTransaction from peer.*StopTransaction from peer 77.*){2}`)
+}
+
+func TestSiteServesItsDepotAgainAfterARestore(t *testing.T) {
+	t.Parallel()
+	c := startSiteCluster(t, localcluster.Config{}, newSiteDepot("a", "b"))
+	c.plug("a")
+	c.waitForLimits(limits{"a": maxAmps})
+
+	tokenFile := c.restoreWithoutLogs(c.takeBackup())
+
+	assert.Regexp(t, `site-north +\w+ +keeps it`, c.confirmWithRunningNodes(tokenFile, 0))
+	c.runCLI("token enable admin --token-file", tokenFile)
+	c.plug("b")
+	c.waitForLimits(limits{"a": maxAmps, "b": maxAmps})
+	c.waitForOwner("site-north")
+}
+
+func TestDevRunsSites(t *testing.T) {
+	t.Parallel()
+	run := newDevDirectory(t).start("--idle", "--sites", "--topology", writeFile(t, "topology.yaml", smallTopology))
+	run.callSimulator(http.MethodPatch, "/v1/chargers/a", object{"demand_max_amps": 32}, nil)
+	run.waitForActiveAmps(32)
+	var status client.DepotStatus
+	require.NoError(t, run.call(http.MethodGet, "/v1/depots/north/status", nil, &status))
+	assert.Equal(t, "site-north", status.Owner)
 }

@@ -23,12 +23,13 @@
 //   - no_healthy_controller_expires (zone-loss): No controller of another zone times out.
 //   - no_limit_change (takeover, edits, restarts): No limit changes in the depots without load.
 //   - slow_chargers_converge (slow-chargers): Each reaches its target within 60 s.
-//   - clean_exit_on_sigterm (restart, rolling-restart): The process exits with code 0.
+//   - clean_exit_on_sigterm (restart, rolling-restart, site-restart, site-offline-restart): The process exits with code 0.
 //   - writes_refused_within_5s (majority losses, old-disk-election): Each probe gets 503 or 504 within
 //     5 s.
-//   - fallbacks_within_30s (majority-loss): 30 s after the loss, every charger is at its fallback.
+//   - fallbacks_within_30s (majority-loss): 30 s after the loss, every charger is at its fallback, or
+//     has a lease if its depot has a site node.
 //   - status_names_the_outage (uplink-outage): The depot still has fallbacks. Its status bounds them, and
-//     says since when it is offline.
+//     says since when it is offline. In site-outage, the status has that time and the offline limit.
 //
 // The run ends early after a crash or a missed recovery.
 //

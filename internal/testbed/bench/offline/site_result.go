@@ -44,8 +44,9 @@ type chargerTrack struct {
 	depot *depotFigures
 	time  time.Time
 	state *historypb.ChargerState
-	// arrivalTime is zero unless a vehicle that arrived during the outage has no current yet.
+	// arrivalTime is that of the latest vehicle that arrived during the outage, and isWaiting is set while it has no current.
 	arrivalTime time.Time
+	isWaiting   bool
 }
 
 type depotFigures struct {
@@ -68,7 +69,7 @@ func (r *siteRun) advance(track *chargerTrack, now time.Time) {
 	start := max(track.time.UnixNano(), r.outageStart.Add(siteOfflineDelay).UnixNano())
 	duration := time.Duration(min(now.UnixNano(), r.outageEnd.UnixNano()) - start)
 	track.depot.ampSeconds += float64(getDraw(track.state)) * max(duration.Seconds(), 0)
-	if !track.arrivalTime.IsZero() {
+	if track.isWaiting {
 		track.depot.MaxArrivalMs = max(track.depot.MaxArrivalMs, float64(now.Sub(track.arrivalTime).Microseconds())/1000)
 	}
 	track.time = now
@@ -77,19 +78,21 @@ func (r *siteRun) advance(track *chargerTrack, now time.Time) {
 func (r *siteRun) observeState(track *chargerTrack, state *historypb.ChargerState, now time.Time) {
 	r.advance(track, now)
 	if now.After(r.outageStart) && track.state.GetDemandMaxAmps() == 0 && state.DemandMaxAmps > 0 {
-		track.depot.ArrivalCount, track.arrivalTime = track.depot.ArrivalCount+1, now
+		track.depot.ArrivalCount, track.arrivalTime, track.isWaiting = track.depot.ArrivalCount+1, now, true
 	}
 	if now.After(r.outageStart) && getDraw(track.state) > 0 && state.DemandMaxAmps > 0 && state.ActiveAmps == 0 {
-		track.depot.StopCount++
+		// An OCPP charger may apply the withdrawal of its previous vehicle's current this late, which prolongs the wait.
+		if track.isWaiting = track.depot.Protocol == topology.ProtocolOCPP && now.Sub(track.arrivalTime) < ocppSettleTime; !track.isWaiting {
+			track.depot.StopCount++
+		}
 	}
-	if track.state = state; getDraw(state) > 0 {
-		track.arrivalTime = time.Time{}
-	}
+	track.state, track.isWaiting = state, track.isWaiting && getDraw(state) == 0
 }
 
 func (r *siteRun) buildSiteResult(historyDirectory string, report *verify.Report) (*SiteResult, error) {
 	figures, tracks := make([]depotFigures, len(r.depots)), map[string]*chargerTrack{}
 	for index, d := range r.depots {
+		figures[index].Configuration = d.Configuration
 		for id := range d.demands {
 			tracks[id] = &chargerTrack{depot: &figures[index], time: r.outageStart}
 		}
