@@ -48,10 +48,17 @@ func (t transportCredentials) ServerHandshake(plain net.Conn) (net.Conn, credent
 		return nil, nil, err
 	}
 	secure, info, err := t.runHandshake(socket, slices.Concat(grpcProtocols, streamProtocols), credentials.TransportCredentials.ServerHandshake)
-	if err != nil || slices.Contains(grpcProtocols, info.(credentials.TLSInfo).State.NegotiatedProtocol) {
-		return secure, info, err
+	if err != nil {
+		return nil, nil, err
 	}
-	t.streams.Serve(socket, secure, &peer.Peer{Addr: plain.RemoteAddr(), LocalAddr: plain.LocalAddr(), AuthInfo: info})
+	state, maxMessageBytes := info.(credentials.TLSInfo).State, stream.MaxMessageBytes
+	if caller, _ := pki.GetPeer(state); caller.Role == pki.RoleSite {
+		secure, maxMessageBytes = t.node.siteQuotas.admitConnection(caller.DepotID, secure, socket), maxSiteMessageBytes
+	}
+	if slices.Contains(grpcProtocols, state.NegotiatedProtocol) {
+		return secure, info, nil
+	}
+	t.streams.Serve(socket, secure, &peer.Peer{Addr: plain.RemoteAddr(), LocalAddr: plain.LocalAddr(), AuthInfo: info}, maxMessageBytes)
 	return nil, nil, credentials.ErrConnDispatched
 }
 

@@ -65,6 +65,7 @@ type Node struct {
 	healthCheck, readinessCheck atomic.Pointer[func() error]
 	certificates                certificateWatcher
 	handshakeLog                handshakeLog
+	siteQuotas                  siteQuotaTable
 	// refusedAt is when a peer last refused this node's certificate.
 	refusedAt atomic.Pointer[time.Time]
 }

@@ -58,13 +58,13 @@ type decompressor struct {
 }
 
 // extractMessage takes the payload of the next frameCompressed. Its result is valid until the next call.
-func (d *decompressor) extractMessage(payload []byte) (encodedMessage []byte, err error) {
+func (d *decompressor) extractMessage(payload []byte, maxBytes int) (encodedMessage []byte, err error) {
 	if len(payload) < messageSizeBytes {
 		return nil, io.ErrUnexpectedEOF
 	}
 	sizeBytes := int(binary.BigEndian.Uint32(payload))
-	if sizeBytes > MaxMessageBytes {
-		return nil, fmt.Errorf("it has %d bytes after decompression; the limit is %d", sizeBytes, MaxMessageBytes)
+	if sizeBytes > maxBytes {
+		return nil, fmt.Errorf("it has %d bytes after decompression; the limit is %d", sizeBytes, maxBytes)
 	}
 	d.input.Reset(payload[messageSizeBytes:])
 	defer d.input.Reset(nil)

@@ -28,7 +28,7 @@ func TestMessagesOfAllSizesSurviveCompression(t *testing.T) {
 		for _, expected := range [][]byte{makeRandomBytes(random, sizeBytes), bytes.Repeat([]byte{7}, sizeBytes)} {
 			frame, err := sender.buildFrame(expected)
 			require.NoError(t, err)
-			actual, err := receiver.extractMessage(frame[headerBytes:])
+			actual, err := receiver.extractMessage(frame[headerBytes:], MaxMessageBytes)
 			require.NoError(t, err)
 			require.True(t, bytes.Equal(expected, actual), "message of %d bytes", sizeBytes)
 		}
@@ -57,7 +57,7 @@ func TestMalformedCompressedPayloadIsRefused(t *testing.T) {
 		"truncated":            valid[:len(valid)-1],
 		"not zstd":             {0, 0, 0, 1, 1, 2, 3, 4, 5, 6, 7, 8},
 	} {
-		_, err := new(decompressor).extractMessage(payload)
+		_, err := new(decompressor).extractMessage(payload, MaxMessageBytes)
 		assert.Error(t, err, name)
 	}
 }

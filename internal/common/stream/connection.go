@@ -85,11 +85,13 @@ type connection struct {
 	reader        *bufio.Reader
 	receiveBuffer []byte
 	decompressor  decompressor
+	// maxReceivedBytes bounds each message.
+	maxReceivedBytes int
 }
 
 // newConnection takes ownership of secure, which is the TLS connection over socket.
 func newConnection(ctx context.Context, socket *Socket, secure net.Conn) *connection {
-	c := &connection{socket: socket, secure: secure, reader: bufio.NewReader(secure)}
+	c := &connection{socket: socket, secure: secure, reader: bufio.NewReader(secure), maxReceivedBytes: MaxMessageBytes}
 	c.ctx, c.cancel = context.WithCancelCause(context.WithValue(ctx, connectionKey{}, c))
 	socket.startBuffering()
 	go c.runPings(time.Tick(pingInterval))
@@ -218,8 +220,8 @@ func (c *connection) readFrameLocked() (frameKind, []byte, error) {
 		return 0, nil, c.failRead(err)
 	}
 	kind, sizeBytes := frameKind(header[0]), int(binary.BigEndian.Uint32(header[1:]))
-	if sizeBytes > MaxMessageBytes {
-		c.cancel(status.Errorf(codes.ResourceExhausted, "a message has %d bytes; the limit is %d", sizeBytes, MaxMessageBytes))
+	if sizeBytes > c.maxReceivedBytes {
+		c.cancel(status.Errorf(codes.ResourceExhausted, "a message has %d bytes; the limit is %d", sizeBytes, c.maxReceivedBytes))
 		return 0, nil, c.getError()
 	}
 	frame := slices.Grow(c.receiveBuffer, headerBytes+sizeBytes)[:headerBytes+sizeBytes]
@@ -289,7 +291,7 @@ func (c *connection) receiveMessage(target message) error {
 
 func (c *connection) decodeMessageLocked(kind frameKind, content []byte, target message) (err error) {
 	if kind == frameCompressed {
-		if content, err = c.decompressor.extractMessage(content); err != nil {
+		if content, err = c.decompressor.extractMessage(content, c.maxReceivedBytes); err != nil {
 			return err
 		}
 	}

@@ -47,9 +47,10 @@ func (s *Server) RegisterService(service *grpc.ServiceDesc, implementation any) 
 }
 
 // Serve takes ownership of secure, the TLS connection over socket, and handles its
-// call in the background.
-func (s *Server) Serve(socket *Socket, secure net.Conn, caller *peer.Peer) {
+// call in the background. A message above maxMessageBytes ends the call.
+func (s *Server) Serve(socket *Socket, secure net.Conn, caller *peer.Peer, maxMessageBytes int) {
 	c := newConnection(peer.NewContext(s.ctx, caller), socket, secure)
+	c.maxReceivedBytes = maxMessageBytes
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.ctx.Err() == nil {
