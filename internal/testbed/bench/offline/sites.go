@@ -26,8 +26,9 @@ const (
 	// turnoverPeriod passes from a departure to the next arrival, and twice from that to the next departure.
 	// An arrival at an OCPP charger would otherwise also wait for the departed vehicle's settle time.
 	turnoverPeriod = 10 * time.Second
-	// finalDuration outlasts the settle time of OCPP chargers after the last repair.
-	finalDuration = 25 * time.Second
+	// finalDuration follows the last repair. An OCPP charger may repeat a waiting stop only after 17 s, its
+	// queue counts as empty 3 s later, and the current of its assumed vehicle is free after the settle time.
+	finalDuration = 25*time.Second + ocppSettleTime
 )
 
 // flapDurations alternate between a working link and an outage, around siteOfflineDelay.
