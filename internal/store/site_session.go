@@ -21,8 +21,7 @@ import (
 
 const (
 	maxLockIDBytes = 64
-	// A site may send siteBytesPerSecond, which is 15 times what a depot of 300 chargers writes under constant churn.
-	// A burst holds four writes of the largest depot.
+	// A site may send siteBytesPerSecond. A burst holds four writes of the largest depot.
 	siteBytesPerSecond = 512 << 10
 	siteBurstBytes     = 16 << 20
 	// These stand for a request's ReadIndex round or log entry, and for a registration, which may start an epoch.

@@ -202,6 +202,7 @@ func TestBillingWaitsInTheChargerWhileItsSiteIsOffline(t *testing.T) {
 	// The first connection binds the device, which needs the store.
 	charger := startCharger()
 	charger.waitForOutput("answered Heartbeat")
+	csms.waitForOutput("lower ") // It exits if a call of its own loses the connection.
 	require.NoError(t, charger.process.Kill())
 
 	repair := c.cutUplink()

@@ -22,7 +22,7 @@ import (
 const (
 	// maxSiteClockLead bounds the dates of a site's reports, by which the records of all depots expire.
 	maxSiteClockLead = time.Hour
-	// A site may add siteBytesPerSecond, which is 30 times what 300 chargers bill, after a burst for the backlog of an outage.
+	// A site may add siteBytesPerSecond, after a burst for the backlog of an outage.
 	siteBytesPerSecond = 128 << 10
 	siteBurstBytes     = 4 * maxRequestBytes
 	// siteRequestOverheadBytes stands for the log entry of a request.

@@ -116,7 +116,9 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	}
 	r.config.Workload.UseProtocol(config.Cluster.Protocol)
 	r.depots = r.config.Workload.Fleet.Depots
-	r.labelFeederDepots()
+	if r.labelFeederDepots(); config.Workload.HasSites {
+		localcluster.AddSites(r.getFeederDepots()[1:2]) // Both totals then have a share that a silent site holds.
+	}
 	r.lengthenOCPPLeases()
 	r.addQuirks()
 	// Writes must keep reaching the cluster while a fault stalls earlier ones.
