@@ -5,6 +5,7 @@ import (
 	"io"
 	"math"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -159,6 +160,10 @@ func (s *Socket) Write(data []byte) (int, error) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	// A large frame arrives in TLS records, for which append would grow the buffer by a quarter, and so copy it five times.
+	if len(s.unsent)+len(data) > cap(s.unsent) {
+		s.unsent = slices.Grow(s.unsent, max(len(data), len(s.unsent)))
+	}
 	s.unsent = append(s.unsent, data...)
 	s.unsentBytes.Store(int64(len(s.unsent)))
 	return len(data), nil
