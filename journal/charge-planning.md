@@ -83,7 +83,8 @@ The target was 10% more latency and 0.5 cores more. It is cheaper because a cap 
 | A test of mixed sizes | For the same reason three vans were shed for one bus | The bus is shed if no other need covers half of the deficit. The generated nights did not change. |
 | A default that no vehicle could meet | Vehicles were shed although none could be saved | Shedding starts only if a competing vehicle can be full. The reference nights did not change. |
 
-A depot's demand on a total ignores its plan. Otherwise a deferral would lower the budget, the next plan would find too little capacity and stop deferring, and so on. That was not built, and costs the other depots that current.
+A depot's demand on a total at first ignored its plan, which cost the other depots the deferred current. Leaving that out alone would lower the budget, the next plan would find too little capacity and stop deferring, and so on.
+Remembering the budget from before the deferral would miss a total that falls meanwhile. So the owner reports both demands, the store divides twice while any depot defers, and plans go by the division without deferrals.
 
 ## How a plan reaches the allocator
 

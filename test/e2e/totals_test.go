@@ -163,3 +163,28 @@ func TestDashboardSavesATotal(t *testing.T) {
 	c.waitForLimits(limits{"e1": 20, "w1": 20})
 	assert.Contains(t, c.runCLI("rule audit"), "total_max_watts=27600")
 }
+
+func TestTotalGivesDeferredCurrentToTheOtherDepots(t *testing.T) {
+	t.Parallel()
+	east := newFeederDepot("east", "e1")
+	removeFallbacks(east)
+	c := startUnverifiedCluster(t, east, newFeederDepot("west", "w1"))
+	operator, now := c.newOperatorClient(), time.Now()
+	expensive := client.DatedPrice{StartTime: now.Add(-time.Hour), EndTime: now.Add(3 * time.Hour), PricePerKWh: 0.4}
+	_, err := operator.PutTariff(t.Context(), client.Tariff{Depot: "east", Currency: "EUR", PricePerKWh: new(0.1), Prices: []client.DatedPrice{expensive}}, client.WriteOptions{})
+	require.NoError(t, err)
+	c.runCLI("departure set van --charger e1 --energy 20kWh --time", now.Add(12*time.Hour).Format(time.RFC3339))
+	c.runCLI("rule set feeder --tier utility --labels feeder=f7 --total-max-amps 32")
+	c.plug("e1", "w1")
+	c.waitForLimits(limits{"e1": 16, "w1": 16})
+
+	c.runCLI("plan set east --objective cost")
+	c.waitForLimits(limits{"e1": 0, "w1": 32})
+	// The next plan has a budget of 0 A, and must still count on the depot's part of the total.
+	c.runCLI("departure set van --charger e1 --energy 21kWh --time", now.Add(12*time.Hour).Format(time.RFC3339))
+	c.waitForOutput("readiness east", `21\.0 kWh.*waits for a lower price`)
+	require.NoError(t, c.checkLimits(limits{"e1": 0, "w1": 32}))
+
+	c.runCLI("plan set east --objective none")
+	c.waitForLimits(limits{"e1": 16, "w1": 16})
+}

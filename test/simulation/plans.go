@@ -196,6 +196,13 @@ func (p *pauseInputs) mayPauseInOrder(allowed limits, choices [][]load, pausedIn
 	return false
 }
 
+func (d directive) getProtectedAmps(c *chargerLimits, demand charger.Demand) int32 {
+	if amps := max(d.protectedAmps, c.fallbackAmps, c.floorAmps); amps > 0 {
+		return max(amps, getLowerAmps(demand))
+	}
+	return 0
+}
+
 // applyOrder returns the floors and caps that allowed.order amounts to.
 func applyOrder(allowed *limits, loads []load) limits {
 	result := *allowed
@@ -223,10 +230,7 @@ func applyOrder(allowed *limits, loads []load) limits {
 			continue
 		}
 		isOrdered[l.placement.depotIndex] = true
-		if protectedAmps[index] = max(d.protectedAmps, c.fallbackAmps, c.floorAmps); protectedAmps[index] > 0 {
-			protectedAmps[index] = max(protectedAmps[index], getLowerAmps(l.demand))
-		}
-		if c.priority <= 0 {
+		if protectedAmps[index] = d.getProtectedAmps(c, l.demand); c.priority <= 0 {
 			c.capAmps = min(c.capAmps, max(d.ceilingAmps, protectedAmps[index]))
 		}
 		a.raiseTarget(index, min(equalShares[index], protectedAmps[index]))
@@ -265,6 +269,16 @@ func applyOrder(allowed *limits, loads []load) limits {
 		}
 	}
 	return result
+}
+
+// capDeferredVehicles lowers allowed to what the depots may ask of a total. That excludes the current that a plan defers.
+func (w *world) capDeferredVehicles(allowed *limits) {
+	present := w.getPresentOrder()
+	for _, d := range w.listAllDevices() {
+		if planned, c := present[d.slot.index], &allowed.chargers[d.slot.index]; d.isActive() && d.demand.MaxAmps > 0 && planned.rank > 0 && planned.steadyAmps == 0 && c.priority <= 0 {
+			c.capAmps = min(c.capAmps, max(planned.ceilingAmps, planned.getProtectedAmps(c, d.demand)))
+		}
+	}
 }
 
 // deferAllVehicles gives every vehicle so little need that it waits for the cheap hours.

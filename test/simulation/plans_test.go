@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
 const (
@@ -35,6 +37,9 @@ var planMutations = []directedMutation{
 	{selectPlans, mutation{"P4 vehicle without a departure loses its equal share", []edit{
 		{overlayFile, "protectedAmps: unit.Unlimited}", "protectedAmps: 0}"},
 	}}},
+	{[]string{"-run", "^TestTotalPassesDeferredCurrentOn$"}, mutation{"P4 depot asks a total for its deferred current", []edit{
+		{"internal/controller/core/allocation/demand_model.go", "if capped == nil {", "if true {"},
+	}}},
 	{[]string{"-run", "^TestPlanTotalSchedules$"}, mutation{"P4 budget keeps the vehicles that a plan pauses", []edit{
 		{"internal/controller/core/reconciler/totals_stops.go", "(p.Order == nil || getEqualShares()[index] == 0)", "getEqualShares != nil"},
 	}}},
@@ -46,7 +51,7 @@ var planMutations = []directedMutation{
 	}}},
 	{[]string{"-run", "^TestPlanPausesNoUnresumableStation$"}, mutation{"P8 plan pauses a charger that cannot resume", []edit{
 		{jobFile, "session.CannotResume || ", ""},
-		{overlayFile, " || demands[index].IsUnresumable", ""},
+		{overlayFile, " || demand.IsUnresumable", ""},
 	}}},
 }
 
@@ -71,4 +76,13 @@ func TestMissingPlanDefersNoVehicle(t *testing.T) {
 
 func TestPlanPausesNoUnresumableStation(t *testing.T) {
 	checkSchedules(t, (*scheduleCount+39)/40, Options{Features: Features{HasOCPP: true, HasQuirks: true}, runSequence: (*world).runUnresumableStations})
+}
+
+func TestTotalPassesDeferredCurrentOn(t *testing.T) {
+	checkSchedules(t, (*scheduleCount+19)/20, Options{Features: Features{HasTotals: true}, HasDepartures: true, runSequence: func(w *world) {
+		w.deferAllVehicles()
+		w.savePlanSettings(&wire.PlanSettings{DepotId: w.site.depots[0].Id})
+		w.saveRule(&wire.Rule{Id: "binding", Tier: "utility", Scope: &wire.Scope{Fleet: true}, TotalMaxAmps: new(12 + w.random.Int32N(30))})
+		w.checkConvergence(w.getConvergenceTimeout(), settlingDuration)
+	}})
 }

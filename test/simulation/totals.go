@@ -239,8 +239,9 @@ func (w *world) findTotalMismatch() string {
 	}
 	baseLoad := w.computeWorstCaseBaseLoad()
 	var demands circuitAmps
-	// A depot asks for the current of a deferred vehicle too.
-	for d, amps := range w.computeReferenceUnder(w.listActiveRules(), order{}, baseLoad, nil) {
+	allowed := w.site.computeLimits(&w.site.wiring, w.listActiveRules(), baseLoad, baseLoad)
+	w.capDeferredVehicles(&allowed)
+	for d, amps := range w.allocateReference(allowed, order{}, nil) {
 		if wires := d.slot.placement; d.demand.MaxAmps > 0 || d.getUncontrolledAmps() > 0 || w.site.depots[wires.depotIndex].ReserveStandby {
 			demands.add(wires, amps)
 		}

@@ -612,10 +612,11 @@ type Rule struct {
 	TotalMaxAmps    *int32       `protobuf:"varint,15,opt,name=total_max_amps,json=totalMaxAmps,proto3,oneof" json:"total_max_amps,omitempty"`
 	TotalMaxWatts   *int32       `protobuf:"varint,16,opt,name=total_max_watts,json=totalMaxWatts,proto3,oneof" json:"total_max_watts,omitempty"`
 	// As in a Budget. Only the rule of a budget has these, and that is never stored.
-	FitsMinimums  bool  `protobuf:"varint,90,opt,name=fits_minimums,json=fitsMinimums,proto3" json:"fits_minimums,omitempty"`
-	AvailableAmps int32 `protobuf:"varint,91,opt,name=available_amps,json=availableAmps,proto3" json:"available_amps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FitsMinimums   bool   `protobuf:"varint,90,opt,name=fits_minimums,json=fitsMinimums,proto3" json:"fits_minimums,omitempty"`
+	AvailableAmps  int32  `protobuf:"varint,91,opt,name=available_amps,json=availableAmps,proto3" json:"available_amps,omitempty"`
+	UndeferredAmps *int32 `protobuf:"varint,92,opt,name=undeferred_amps,json=undeferredAmps,proto3,oneof" json:"undeferred_amps,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Rule) Reset() {
@@ -770,6 +771,13 @@ func (x *Rule) GetFitsMinimums() bool {
 func (x *Rule) GetAvailableAmps() int32 {
 	if x != nil {
 		return x.AvailableAmps
+	}
+	return 0
+}
+
+func (x *Rule) GetUndeferredAmps() int32 {
+	if x != nil && x.UndeferredAmps != nil {
+		return *x.UndeferredAmps
 	}
 	return 0
 }
@@ -1090,7 +1098,7 @@ const file_ampgrant_wire_v1_model_proto_rawDesc = "" +
 	"\x06Output\x12\r\n" +
 	"\tOUTPUT_DC\x10\x00\x12\r\n" +
 	"\tOUTPUT_AC\x10\x01\x12\x13\n" +
-	"\x0fOUTPUT_UNSTATED\x10\x02\"\xcb\x06\n" +
+	"\x0fOUTPUT_UNSTATED\x10\x02\"\x8d\a\n" +
 	"\x04Rule\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -1112,7 +1120,9 @@ const file_ampgrant_wire_v1_model_proto_rawDesc = "" +
 	"\x0etotal_max_amps\x18\x0f \x01(\x05H\bR\ftotalMaxAmps\x88\x01\x01\x12+\n" +
 	"\x0ftotal_max_watts\x18\x10 \x01(\x05H\tR\rtotalMaxWatts\x88\x01\x01\x12#\n" +
 	"\rfits_minimums\x18Z \x01(\bR\ffitsMinimums\x12%\n" +
-	"\x0eavailable_amps\x18[ \x01(\x05R\ravailableAmpsB\v\n" +
+	"\x0eavailable_amps\x18[ \x01(\x05R\ravailableAmps\x12,\n" +
+	"\x0fundeferred_amps\x18\\ \x01(\x05H\n" +
+	"R\x0eundeferredAmps\x88\x01\x01B\v\n" +
 	"\t_max_ampsB\x0e\n" +
 	"\f_max_percentB\x13\n" +
 	"\x11_charger_max_ampsB\v\n" +
@@ -1123,7 +1133,8 @@ const file_ampgrant_wire_v1_model_proto_rawDesc = "" +
 	"\n" +
 	"_max_wattsB\x11\n" +
 	"\x0f_total_max_ampsB\x12\n" +
-	"\x10_total_max_watts\"\xdf\x01\n" +
+	"\x10_total_max_wattsB\x12\n" +
+	"\x10_undeferred_amps\"\xdf\x01\n" +
 	"\x05Scope\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\bR\x05fleet\x12;\n" +
 	"\x06labels\x18\x02 \x03(\v2#.ampgrant.wire.v1.Scope.LabelsEntryR\x06labels\x12\x14\n" +

@@ -208,6 +208,10 @@ func (m *Rule) CloneVT() *Rule {
 		tmpVal := *rhs
 		r.TotalMaxWatts = &tmpVal
 	}
+	if rhs := m.UndeferredAmps; rhs != nil {
+		tmpVal := *rhs
+		r.UndeferredAmps = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -603,6 +607,9 @@ func (this *Rule) EqualVT(that *Rule) bool {
 		return false
 	}
 	if this.AvailableAmps != that.AvailableAmps {
+		return false
+	}
+	if p, q := this.UndeferredAmps, that.UndeferredAmps; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1244,6 +1251,13 @@ func (m *Rule) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UndeferredAmps != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.UndeferredAmps))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.AvailableAmps != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AvailableAmps))
 		i--
@@ -1879,6 +1893,9 @@ func (m *Rule) SizeVT() (n int) {
 	}
 	if m.AvailableAmps != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AvailableAmps))
+	}
+	if m.UndeferredAmps != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.UndeferredAmps))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3833,6 +3850,26 @@ func (m *Rule) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 92:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UndeferredAmps", wireType)
+			}
+			var v int32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UndeferredAmps = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -41,7 +41,7 @@ func (b *Budget) BuildRule(total *Rule) *Rule {
 	return &Rule{
 		Id: GetBudgetID(total.Id), Version: b.Version, Tier: tier, Scope: &Scope{Depot: b.DepotId}, MaxAmps: new(b.Amps),
 		StartUnixMicros: total.StartUnixMicros, EndUnixMicros: total.EndUnixMicros, Daily: total.Daily,
-		FitsMinimums: b.FitsMinimums, AvailableAmps: b.AvailableAmps,
+		FitsMinimums: b.FitsMinimums, AvailableAmps: b.AvailableAmps, UndeferredAmps: b.UndeferredAmps,
 	}
 }
 

@@ -109,6 +109,8 @@ type DepotDemand struct {
 	// The part of the silent chargers' current that rests on unconfirmed ceilings and ends with their leases.
 	// It is as old as the other fields, while the records of the same write may be newer.
 	EstimatedAmps int32 `protobuf:"varint,13,opt,name=estimated_amps,json=estimatedAmps,proto3" json:"estimated_amps,omitempty"`
+	// Absent unless the depot's charging plan defers current.
+	Undeferred    *UndeferredDemand `protobuf:"bytes,14,opt,name=undeferred,proto3" json:"undeferred,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -234,6 +236,82 @@ func (x *DepotDemand) GetEstimatedAmps() int32 {
 	return 0
 }
 
+func (x *DepotDemand) GetUndeferred() *UndeferredDemand {
+	if x != nil {
+		return x.Undeferred
+	}
+	return nil
+}
+
+// UndeferredDemand has these fields of a DepotDemand as they would be without the ceilings of a charging plan.
+type UndeferredDemand struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	MinimumAmps      int32                  `protobuf:"varint,1,opt,name=minimum_amps,json=minimumAmps,proto3" json:"minimum_amps,omitempty"`
+	VehicleAmps      int32                  `protobuf:"varint,2,opt,name=vehicle_amps,json=vehicleAmps,proto3" json:"vehicle_amps,omitempty"`
+	StandbyAmps      int32                  `protobuf:"varint,3,opt,name=standby_amps,json=standbyAmps,proto3" json:"standby_amps,omitempty"`
+	LowestBudgetAmps int32                  `protobuf:"varint,4,opt,name=lowest_budget_amps,json=lowestBudgetAmps,proto3" json:"lowest_budget_amps,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *UndeferredDemand) Reset() {
+	*x = UndeferredDemand{}
+	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UndeferredDemand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UndeferredDemand) ProtoMessage() {}
+
+func (x *UndeferredDemand) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UndeferredDemand.ProtoReflect.Descriptor instead.
+func (*UndeferredDemand) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_total_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *UndeferredDemand) GetMinimumAmps() int32 {
+	if x != nil {
+		return x.MinimumAmps
+	}
+	return 0
+}
+
+func (x *UndeferredDemand) GetVehicleAmps() int32 {
+	if x != nil {
+		return x.VehicleAmps
+	}
+	return 0
+}
+
+func (x *UndeferredDemand) GetStandbyAmps() int32 {
+	if x != nil {
+		return x.StandbyAmps
+	}
+	return 0
+}
+
+func (x *UndeferredDemand) GetLowestBudgetAmps() int32 {
+	if x != nil {
+		return x.LowestBudgetAmps
+	}
+	return 0
+}
+
 type BudgetUsage struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	RuleId string                 `protobuf:"bytes,1,opt,name=rule_id,json=ruleId,proto3" json:"rule_id,omitempty"`
@@ -260,7 +338,7 @@ type BudgetUsage struct {
 
 func (x *BudgetUsage) Reset() {
 	*x = BudgetUsage{}
-	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[2]
+	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -272,7 +350,7 @@ func (x *BudgetUsage) String() string {
 func (*BudgetUsage) ProtoMessage() {}
 
 func (x *BudgetUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[2]
+	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -285,7 +363,7 @@ func (x *BudgetUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BudgetUsage.ProtoReflect.Descriptor instead.
 func (*BudgetUsage) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_total_proto_rawDescGZIP(), []int{2}
+	return file_ampgrant_wire_v1_total_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BudgetUsage) GetRuleId() string {
@@ -386,14 +464,17 @@ type Budget struct {
 	// the chargers which drain elsewhere, and which another of the total's depots counts too.
 	DuplicateAmps int32 `protobuf:"varint,43,opt,name=duplicate_amps,json=duplicateAmps,proto3" json:"duplicate_amps,omitempty"`
 	// A site node has reported more than held_amps, which is its rating (D12). Such a report proves no total.
-	IsClamped     bool `protobuf:"varint,44,opt,name=is_clamped,json=isClamped,proto3" json:"is_clamped,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsClamped bool `protobuf:"varint,44,opt,name=is_clamped,json=isClamped,proto3" json:"is_clamped,omitempty"`
+	// What amps would be if no charging plan deferred current. It is absent while none does. A plan that went
+	// by amps would take its own deferral for a lack of capacity, and end it.
+	UndeferredAmps *int32 `protobuf:"varint,45,opt,name=undeferred_amps,json=undeferredAmps,proto3,oneof" json:"undeferred_amps,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Budget) Reset() {
 	*x = Budget{}
-	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[3]
+	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -405,7 +486,7 @@ func (x *Budget) String() string {
 func (*Budget) ProtoMessage() {}
 
 func (x *Budget) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[3]
+	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -418,7 +499,7 @@ func (x *Budget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Budget.ProtoReflect.Descriptor instead.
 func (*Budget) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_total_proto_rawDescGZIP(), []int{3}
+	return file_ampgrant_wire_v1_total_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Budget) GetDepotId() string {
@@ -547,6 +628,13 @@ func (x *Budget) GetIsClamped() bool {
 	return false
 }
 
+func (x *Budget) GetUndeferredAmps() int32 {
+	if x != nil && x.UndeferredAmps != nil {
+		return *x.UndeferredAmps
+	}
+	return 0
+}
+
 type StoredTotals struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In rule id order.
@@ -559,7 +647,7 @@ type StoredTotals struct {
 
 func (x *StoredTotals) Reset() {
 	*x = StoredTotals{}
-	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[4]
+	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +659,7 @@ func (x *StoredTotals) String() string {
 func (*StoredTotals) ProtoMessage() {}
 
 func (x *StoredTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[4]
+	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +672,7 @@ func (x *StoredTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredTotals.ProtoReflect.Descriptor instead.
 func (*StoredTotals) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_total_proto_rawDescGZIP(), []int{4}
+	return file_ampgrant_wire_v1_total_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StoredTotals) GetTotals() []*StoredTotal {
@@ -621,7 +709,7 @@ type StoredTotal struct {
 
 func (x *StoredTotal) Reset() {
 	*x = StoredTotal{}
-	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[5]
+	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +721,7 @@ func (x *StoredTotal) String() string {
 func (*StoredTotal) ProtoMessage() {}
 
 func (x *StoredTotal) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[5]
+	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +734,7 @@ func (x *StoredTotal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredTotal.ProtoReflect.Descriptor instead.
 func (*StoredTotal) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_total_proto_rawDescGZIP(), []int{5}
+	return file_ampgrant_wire_v1_total_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StoredTotal) GetRuleId() string {
@@ -687,7 +775,7 @@ type DivisionInterval struct {
 
 func (x *DivisionInterval) Reset() {
 	*x = DivisionInterval{}
-	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[6]
+	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +787,7 @@ func (x *DivisionInterval) String() string {
 func (*DivisionInterval) ProtoMessage() {}
 
 func (x *DivisionInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[6]
+	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +800,7 @@ func (x *DivisionInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DivisionInterval.ProtoReflect.Descriptor instead.
 func (*DivisionInterval) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_total_proto_rawDescGZIP(), []int{6}
+	return file_ampgrant_wire_v1_total_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DivisionInterval) GetStartUnixMicros() int64 {
@@ -758,7 +846,7 @@ type TotalStatus struct {
 
 func (x *TotalStatus) Reset() {
 	*x = TotalStatus{}
-	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[7]
+	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +858,7 @@ func (x *TotalStatus) String() string {
 func (*TotalStatus) ProtoMessage() {}
 
 func (x *TotalStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[7]
+	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +871,7 @@ func (x *TotalStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TotalStatus.ProtoReflect.Descriptor instead.
 func (*TotalStatus) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_total_proto_rawDescGZIP(), []int{7}
+	return file_ampgrant_wire_v1_total_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TotalStatus) GetBudgets() []*Budget {
@@ -814,7 +902,7 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	"\x1campgrant/wire/v1/total.proto\x12\x10ampgrant.wire.v1\"|\n" +
 	"\fBudgetReport\x125\n" +
 	"\x06demand\x18\x01 \x01(\v2\x1d.ampgrant.wire.v1.DepotDemandR\x06demand\x125\n" +
-	"\x06usages\x18\x02 \x03(\v2\x1d.ampgrant.wire.v1.BudgetUsageR\x06usages\"\x9f\x04\n" +
+	"\x06usages\x18\x02 \x03(\v2\x1d.ampgrant.wire.v1.BudgetUsageR\x06usages\"\xe3\x04\n" +
 	"\vDepotDemand\x12!\n" +
 	"\fminimum_amps\x18\x01 \x01(\x05R\vminimumAmps\x12!\n" +
 	"\fvehicle_amps\x18\x02 \x01(\x05R\vvehicleAmps\x12!\n" +
@@ -831,8 +919,16 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	"\n" +
 	"floor_amps\x18\v \x01(\x05R\tfloorAmps\x12!\n" +
 	"\fnear_seconds\x18\f \x01(\x05R\vnearSeconds\x12%\n" +
-	"\x0eestimated_amps\x18\r \x01(\x05R\restimatedAmpsB\r\n" +
-	"\v_fixed_amps\"\xc2\x02\n" +
+	"\x0eestimated_amps\x18\r \x01(\x05R\restimatedAmps\x12B\n" +
+	"\n" +
+	"undeferred\x18\x0e \x01(\v2\".ampgrant.wire.v1.UndeferredDemandR\n" +
+	"undeferredB\r\n" +
+	"\v_fixed_amps\"\xa9\x01\n" +
+	"\x10UndeferredDemand\x12!\n" +
+	"\fminimum_amps\x18\x01 \x01(\x05R\vminimumAmps\x12!\n" +
+	"\fvehicle_amps\x18\x02 \x01(\x05R\vvehicleAmps\x12!\n" +
+	"\fstandby_amps\x18\x03 \x01(\x05R\vstandbyAmps\x12,\n" +
+	"\x12lowest_budget_amps\x18\x04 \x01(\x05R\x10lowestBudgetAmps\"\xc2\x02\n" +
 	"\vBudgetUsage\x12\x17\n" +
 	"\arule_id\x18\x01 \x01(\tR\x06ruleId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1b\n" +
@@ -845,7 +941,7 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	"\vis_estimate\x18\b \x01(\bR\n" +
 	"isEstimate\x12\x1d\n" +
 	"\n" +
-	"is_clamped\x18( \x01(\bR\tisClamped\"\x84\x05\n" +
+	"is_clamped\x18( \x01(\bR\tisClamped\"\xc6\x05\n" +
 	"\x06Budget\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x12\n" +
 	"\x04amps\x18\x02 \x01(\x05R\x04amps\x12\x18\n" +
@@ -868,7 +964,9 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	"\x0eheld_in_backup\x18( \x01(\bR\fheldInBackup\x12%\n" +
 	"\x0eduplicate_amps\x18+ \x01(\x05R\rduplicateAmps\x12\x1d\n" +
 	"\n" +
-	"is_clamped\x18, \x01(\bR\tisClamped\"\x9d\x01\n" +
+	"is_clamped\x18, \x01(\bR\tisClamped\x12,\n" +
+	"\x0fundeferred_amps\x18- \x01(\x05H\x00R\x0eundeferredAmps\x88\x01\x01B\x12\n" +
+	"\x10_undeferred_amps\"\x9d\x01\n" +
 	"\fStoredTotals\x125\n" +
 	"\x06totals\x18\x01 \x03(\v2\x1d.ampgrant.wire.v1.StoredTotalR\x06totals\x12.\n" +
 	"\x13divided_unix_micros\x18\x02 \x01(\x03R\x11dividedUnixMicros\x12&\n" +
@@ -902,29 +1000,31 @@ func file_ampgrant_wire_v1_total_proto_rawDescGZIP() []byte {
 	return file_ampgrant_wire_v1_total_proto_rawDescData
 }
 
-var file_ampgrant_wire_v1_total_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_ampgrant_wire_v1_total_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_ampgrant_wire_v1_total_proto_goTypes = []any{
 	(*BudgetReport)(nil),     // 0: ampgrant.wire.v1.BudgetReport
 	(*DepotDemand)(nil),      // 1: ampgrant.wire.v1.DepotDemand
-	(*BudgetUsage)(nil),      // 2: ampgrant.wire.v1.BudgetUsage
-	(*Budget)(nil),           // 3: ampgrant.wire.v1.Budget
-	(*StoredTotals)(nil),     // 4: ampgrant.wire.v1.StoredTotals
-	(*StoredTotal)(nil),      // 5: ampgrant.wire.v1.StoredTotal
-	(*DivisionInterval)(nil), // 6: ampgrant.wire.v1.DivisionInterval
-	(*TotalStatus)(nil),      // 7: ampgrant.wire.v1.TotalStatus
+	(*UndeferredDemand)(nil), // 2: ampgrant.wire.v1.UndeferredDemand
+	(*BudgetUsage)(nil),      // 3: ampgrant.wire.v1.BudgetUsage
+	(*Budget)(nil),           // 4: ampgrant.wire.v1.Budget
+	(*StoredTotals)(nil),     // 5: ampgrant.wire.v1.StoredTotals
+	(*StoredTotal)(nil),      // 6: ampgrant.wire.v1.StoredTotal
+	(*DivisionInterval)(nil), // 7: ampgrant.wire.v1.DivisionInterval
+	(*TotalStatus)(nil),      // 8: ampgrant.wire.v1.TotalStatus
 }
 var file_ampgrant_wire_v1_total_proto_depIdxs = []int32{
 	1, // 0: ampgrant.wire.v1.BudgetReport.demand:type_name -> ampgrant.wire.v1.DepotDemand
-	2, // 1: ampgrant.wire.v1.BudgetReport.usages:type_name -> ampgrant.wire.v1.BudgetUsage
-	5, // 2: ampgrant.wire.v1.StoredTotals.totals:type_name -> ampgrant.wire.v1.StoredTotal
-	3, // 3: ampgrant.wire.v1.StoredTotal.budgets:type_name -> ampgrant.wire.v1.Budget
-	6, // 4: ampgrant.wire.v1.StoredTotal.intervals:type_name -> ampgrant.wire.v1.DivisionInterval
-	3, // 5: ampgrant.wire.v1.TotalStatus.budgets:type_name -> ampgrant.wire.v1.Budget
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	3, // 1: ampgrant.wire.v1.BudgetReport.usages:type_name -> ampgrant.wire.v1.BudgetUsage
+	2, // 2: ampgrant.wire.v1.DepotDemand.undeferred:type_name -> ampgrant.wire.v1.UndeferredDemand
+	6, // 3: ampgrant.wire.v1.StoredTotals.totals:type_name -> ampgrant.wire.v1.StoredTotal
+	4, // 4: ampgrant.wire.v1.StoredTotal.budgets:type_name -> ampgrant.wire.v1.Budget
+	7, // 5: ampgrant.wire.v1.StoredTotal.intervals:type_name -> ampgrant.wire.v1.DivisionInterval
+	4, // 6: ampgrant.wire.v1.TotalStatus.budgets:type_name -> ampgrant.wire.v1.Budget
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_total_proto_init() }
@@ -933,13 +1033,14 @@ func file_ampgrant_wire_v1_total_proto_init() {
 		return
 	}
 	file_ampgrant_wire_v1_total_proto_msgTypes[1].OneofWrappers = []any{}
+	file_ampgrant_wire_v1_total_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_total_proto_rawDesc), len(file_ampgrant_wire_v1_total_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

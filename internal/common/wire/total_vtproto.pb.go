@@ -60,6 +60,7 @@ func (m *DepotDemand) CloneVT() *DepotDemand {
 	r.FloorAmps = m.FloorAmps
 	r.NearSeconds = m.NearSeconds
 	r.EstimatedAmps = m.EstimatedAmps
+	r.Undeferred = m.Undeferred.CloneVT()
 	if rhs := m.FixedAmps; rhs != nil {
 		tmpVal := *rhs
 		r.FixedAmps = &tmpVal
@@ -72,6 +73,26 @@ func (m *DepotDemand) CloneVT() *DepotDemand {
 }
 
 func (m *DepotDemand) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *UndeferredDemand) CloneVT() *UndeferredDemand {
+	if m == nil {
+		return (*UndeferredDemand)(nil)
+	}
+	r := new(UndeferredDemand)
+	r.MinimumAmps = m.MinimumAmps
+	r.VehicleAmps = m.VehicleAmps
+	r.StandbyAmps = m.StandbyAmps
+	r.LowestBudgetAmps = m.LowestBudgetAmps
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *UndeferredDemand) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -123,6 +144,10 @@ func (m *Budget) CloneVT() *Budget {
 	r.HeldInBackup = m.HeldInBackup
 	r.DuplicateAmps = m.DuplicateAmps
 	r.IsClamped = m.IsClamped
+	if rhs := m.UndeferredAmps; rhs != nil {
+		tmpVal := *rhs
+		r.UndeferredAmps = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -320,11 +345,42 @@ func (this *DepotDemand) EqualVT(that *DepotDemand) bool {
 	if this.EstimatedAmps != that.EstimatedAmps {
 		return false
 	}
+	if !this.Undeferred.EqualVT(that.Undeferred) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *DepotDemand) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*DepotDemand)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *UndeferredDemand) EqualVT(that *UndeferredDemand) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.MinimumAmps != that.MinimumAmps {
+		return false
+	}
+	if this.VehicleAmps != that.VehicleAmps {
+		return false
+	}
+	if this.StandbyAmps != that.StandbyAmps {
+		return false
+	}
+	if this.LowestBudgetAmps != that.LowestBudgetAmps {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *UndeferredDemand) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*UndeferredDemand)
 	if !ok {
 		return false
 	}
@@ -431,6 +487,9 @@ func (this *Budget) EqualVT(that *Budget) bool {
 		return false
 	}
 	if this.IsClamped != that.IsClamped {
+		return false
+	}
+	if p, q := this.UndeferredAmps, that.UndeferredAmps; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -693,6 +752,16 @@ func (m *DepotDemand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Undeferred != nil {
+		size, err := m.Undeferred.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x72
+	}
 	if m.EstimatedAmps != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EstimatedAmps))
 		i--
@@ -740,6 +809,59 @@ func (m *DepotDemand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.FallbackAmps != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FallbackAmps))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.StandbyAmps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StandbyAmps))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.VehicleAmps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VehicleAmps))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.MinimumAmps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinimumAmps))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *UndeferredDemand) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *UndeferredDemand) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *UndeferredDemand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LowestBudgetAmps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LowestBudgetAmps))
 		i--
 		dAtA[i] = 0x20
 	}
@@ -882,6 +1004,13 @@ func (m *Budget) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UndeferredAmps != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.UndeferredAmps))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.IsClamped {
 		i--
@@ -1337,6 +1466,32 @@ func (m *DepotDemand) SizeVT() (n int) {
 	if m.EstimatedAmps != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EstimatedAmps))
 	}
+	if m.Undeferred != nil {
+		l = m.Undeferred.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *UndeferredDemand) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.MinimumAmps != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinimumAmps))
+	}
+	if m.VehicleAmps != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.VehicleAmps))
+	}
+	if m.StandbyAmps != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StandbyAmps))
+	}
+	if m.LowestBudgetAmps != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LowestBudgetAmps))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1439,6 +1594,9 @@ func (m *Budget) SizeVT() (n int) {
 	}
 	if m.IsClamped {
 		n += 3
+	}
+	if m.UndeferredAmps != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.UndeferredAmps))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1934,6 +2092,169 @@ func (m *DepotDemand) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EstimatedAmps |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Undeferred", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Undeferred == nil {
+				m.Undeferred = &UndeferredDemand{}
+			}
+			if err := m.Undeferred.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *UndeferredDemand) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: UndeferredDemand: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: UndeferredDemand: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinimumAmps", wireType)
+			}
+			m.MinimumAmps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinimumAmps |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VehicleAmps", wireType)
+			}
+			m.VehicleAmps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VehicleAmps |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StandbyAmps", wireType)
+			}
+			m.StandbyAmps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StandbyAmps |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LowestBudgetAmps", wireType)
+			}
+			m.LowestBudgetAmps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LowestBudgetAmps |= int32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2587,6 +2908,26 @@ func (m *Budget) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsClamped = bool(v != 0)
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UndeferredAmps", wireType)
+			}
+			var v int32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UndeferredAmps = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

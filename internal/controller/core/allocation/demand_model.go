@@ -24,6 +24,8 @@ type DemandModel struct {
 	IsFast          []bool
 	Targets, Bounds []unit.Amps
 	IsFrozen        bool
+	// Order is nil unless the other depots may have the current that it defers.
+	Order *Order
 }
 
 // SumPhases returns the root's currents if each charger draws getAmps.
@@ -63,10 +65,25 @@ func (m DemandModel) sumLastingFixed(baseLoad layout.Counters) unit.Amps {
 
 // ComputeDemand allocates as if the depot had no budgets.
 func (m DemandModel) ComputeDemand(scratch *allocator.Allocator, budgeted *policy.Policy, budgetIDs []string) *wire.DepotDemand {
-	depot, limits := m.Layout, budgeted.Clone()
-	limits.Apply(nil, budgetIDs)
+	rules := budgeted.Clone()
+	rules.Apply(nil, budgetIDs)
+	undeferred := m.computeDemandUnder(scratch, rules, &rules.Limits)
+	capped := m.Order.capDeferredVehicles(&rules.Limits, m.Demands)
+	if capped == nil {
+		return undeferred
+	}
+	demand := m.computeDemandUnder(scratch, rules, capped)
+	demand.Undeferred = &wire.UndeferredDemand{
+		MinimumAmps: undeferred.MinimumAmps, VehicleAmps: undeferred.VehicleAmps, StandbyAmps: undeferred.StandbyAmps, LowestBudgetAmps: undeferred.LowestBudgetAmps,
+	}
+	return demand
+}
+
+// computeDemandUnder takes the chargers' limits from chargerLimits, which are those of limits or lower.
+func (m DemandModel) computeDemandUnder(scratch *allocator.Allocator, limits *policy.Policy, chargerLimits *policy.Limits) *wire.DepotDemand {
+	depot := m.Layout
 	p := Planner{layout: depot, Allocator: scratch, demands: m.Demands, isFast: m.IsFast, Targets: make([]unit.Amps, len(m.Demands))}
-	p.Allocate(&limits.Limits, m.Loads)
+	p.Allocate(chargerLimits, m.Loads)
 	targets, worstCaseTargets, usesReadings := p.Targets, p.GetWorstCaseTargets(), limits.ExceedsWorstCase()
 
 	fixedAmps := m.SumFixed(limits.WorstBaseLoad)
@@ -79,7 +96,7 @@ func (m DemandModel) ComputeDemand(scratch *allocator.Allocator, budgeted *polic
 		}
 		return int32(max(amps-fixedAmps, 0))
 	}
-	minimums := m.listMinimums(scratch, &limits.Limits, targets)
+	minimums := m.listMinimums(scratch, chargerLimits, targets)
 	for index, amps := range minimums {
 		targets[index] = max(targets[index], amps)
 	}

@@ -3,6 +3,7 @@ package allocation
 import (
 	"slices"
 
+	"github.com/veltra-depots/ampgrant/internal/controller/core/allocator"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/chargeplan"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
@@ -42,6 +43,26 @@ func (o *Order) CloneFor(depot *layout.Layout) *Order {
 		return nil
 	}
 	return &Order{o.Overlay.CloneFor(depot), o.now, o.planTime}
+}
+
+// capDeferredVehicles returns limits with the ceilings of the plan's objective, or nil if those lower no vehicle's demand.
+func (o *Order) capDeferredVehicles(limits *policy.Limits, demands []allocator.Demand) (capped *policy.Limits) {
+	if o == nil {
+		return nil
+	}
+	for index, demand := range demands {
+		// Beside a steady current, the ceiling keeps standby current that the depot needs.
+		if d := o.GetDirective(index); d.CeilingAmps >= demand.MaxAmps || d.SteadyAmps > 0 {
+			continue
+		}
+		if amps := o.Overlay.GetCapAmps(index, &limits.Chargers[index], demand); amps < min(demand.MaxAmps, limits.Chargers[index].CapAmps) {
+			if capped == nil {
+				capped = limits.Clone()
+			}
+			capped.LowerChargerCap(index, amps)
+		}
+	}
+	return capped
 }
 
 // allocateInOrder is Allocator.Allocate under the plan.

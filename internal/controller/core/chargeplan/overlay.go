@@ -168,26 +168,34 @@ func (o *Overlay) listClaims(limits *policy.Limits, demands []allocator.Demand, 
 	}
 	o.claims, o.isSorted = o.claims[:0], true
 	for _, index := range o.order {
-		config, limit, d := &o.layout.Chargers[index], &limits.Chargers[index], &o.directives[index]
-		if demands[index].MaxAmps == 0 || config.Draining || isFixed(fixedAmps, index) {
-			continue
+		if demands[index].MaxAmps > 0 && !o.layout.Chargers[index].Draining && !isFixed(fixedAmps, index) {
+			o.claims = append(o.claims, o.newClaim(index, &limits.Chargers[index], demands[index], hasCeilings))
 		}
-		c := claim{index: index, counters: config.Counters, priority: limit.Priority, protectedAmps: unit.Unlimited}
-		c.minAmps, c.maxAmps = demands[index].GetLowerAmps(config.MinAmps), min(limit.CapAmps, demands[index].GetUpperAmps(config.MinAmps))
-		if d.Rank > 0 {
-			if c.protectedAmps = max(d.ProtectedAmps, limit.FloorAmps); c.protectedAmps > 0 || demands[index].IsUnresumable {
-				c.protectedAmps = max(c.protectedAmps, c.minAmps)
-			}
-			if hasCeilings && limit.Priority <= 0 {
-				c.maxAmps = min(c.maxAmps, max(d.CeilingAmps, c.protectedAmps))
-			}
-		}
-		o.claims = append(o.claims, c)
 	}
 	comparePriorities := func(a, b claim) int { return cmp.Compare(b.priority, a.priority) }
 	if !slices.IsSortedFunc(o.claims, comparePriorities) {
 		slices.SortStableFunc(o.claims, comparePriorities)
 	}
+}
+
+func (o *Overlay) newClaim(index int, limit *policy.Charger, demand allocator.Demand, hasCeilings bool) claim {
+	config, d := &o.layout.Chargers[index], &o.directives[index]
+	c := claim{index: index, counters: config.Counters, priority: limit.Priority, protectedAmps: unit.Unlimited}
+	c.minAmps, c.maxAmps = demand.GetLowerAmps(config.MinAmps), min(limit.CapAmps, demand.GetUpperAmps(config.MinAmps))
+	if d.Rank > 0 {
+		if c.protectedAmps = max(d.ProtectedAmps, limit.FloorAmps); c.protectedAmps > 0 || demand.IsUnresumable {
+			c.protectedAmps = max(c.protectedAmps, c.minAmps)
+		}
+		if hasCeilings && limit.Priority <= 0 {
+			c.maxAmps = min(c.maxAmps, max(d.CeilingAmps, c.protectedAmps))
+		}
+	}
+	return c
+}
+
+// GetCapAmps returns the most that Apply gives a charger's vehicle while the plan's ceilings last.
+func (o *Overlay) GetCapAmps(charger int, limit *policy.Charger, demand allocator.Demand) unit.Amps {
+	return o.newClaim(charger, limit, demand, true).maxAmps
 }
 
 // reserveBaseline gives each claim its protected current as far as it would have that without a plan.

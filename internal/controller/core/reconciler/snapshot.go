@@ -46,6 +46,9 @@ func (r *Reconciler) buildSnapshot(now unit.Instant, summary *wire.DepotSummary)
 		StoreTime:      r.clock.GetPassedTime(),
 		IsClockKnown:   r.clock.IsKnown(),
 	}
+	if s.DemandModel.Order != nil {
+		s.DemandModel.Order = s.Order
+	}
 	s.ExceededTotalIDs = r.totals.listUnsavedExcesses()
 	s.HasUnreportedLoad = r.getDepot().HasDoubtedLoad() || r.authority.HasVoidedBounds()
 	for index := range r.chargers {

@@ -22,7 +22,7 @@ type ruleChange struct {
 	isStart bool
 }
 
-// listLimits returns the limits at present and until end, beside the present base load and within the present budgets.
+// listLimits returns the limits at present and until end, beside the present base load and within the budgets that no deferral has changed.
 func (d *depot) listLimits(end unit.StoreTime) (present *policy.Limits, changes []chargeplan.LimitChange) {
 	usesWorstCase := d.isMostlySlow()
 	cloneLimits := func(rules *policy.Policy) *policy.Limits {
@@ -33,6 +33,11 @@ func (d *depot) listLimits(end unit.StoreTime) (present *policy.Limits, changes 
 			}
 		}
 		return limits
+	}
+	for _, rule := range d.Policy.ListRules() {
+		if rule.UndeferredAmps != nil {
+			d.Policy.Put(getUndeferredRule(rule))
+		}
 	}
 	present = cloneLimits(d.Policy)
 	isTimed := func(rule *wire.Rule) bool { return rule.EndUnixMicros != nil || rule.Daily != nil }
@@ -48,7 +53,7 @@ func (d *depot) listLimits(end unit.StoreTime) (present *policy.Limits, changes 
 		start, hasChanged := ruleChanges[0].time, false
 		for ; len(ruleChanges) > 0 && ruleChanges[0].time == start; ruleChanges = ruleChanges[1:] {
 			if change := ruleChanges[0]; change.isStart {
-				hasChanged = rules.Apply([]*wire.Rule{change.rule}, nil) || hasChanged
+				hasChanged = rules.Put(getUndeferredRule(change.rule)) || hasChanged
 			} else {
 				hasChanged = rules.Apply(nil, []string{change.rule.Id}) || hasChanged
 			}
@@ -58,6 +63,16 @@ func (d *depot) listLimits(end unit.StoreTime) (present *policy.Limits, changes 
 		}
 	}
 	return present, changes
+}
+
+// getUndeferredRule returns rule itself unless it is a budget that a deferral in any depot has changed.
+func getUndeferredRule(rule *wire.Rule) *wire.Rule {
+	if rule.UndeferredAmps == nil {
+		return rule
+	}
+	undeferred := rule.CloneVT()
+	undeferred.MaxAmps, undeferred.UndeferredAmps = rule.UndeferredAmps, nil
+	return undeferred
 }
 
 // isMostlySlow reports whether most chargers may not use the current that a reading frees.

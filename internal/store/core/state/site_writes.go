@@ -45,6 +45,7 @@ func (s *State) boundSiteReport(d *depot, report *wire.BudgetReport) *wire.Budge
 		highestAmps = max(highestAmps, maxAmps)
 	}
 	if demand := report.Demand; demand != nil {
+		demand.Undeferred = nil // A site asks for its deferred current too.
 		clamp(highestAmps, &demand.MinimumAmps, &demand.VehicleAmps, &demand.StandbyAmps, &demand.FallbackAmps, &demand.LowestStartAmps, &demand.HighestStartAmps,
 			&demand.LowestBudgetAmps, demand.FixedAmps, &demand.LaggingMinimumAmps, &demand.FloorAmps, &demand.EstimatedAmps)
 	}

@@ -133,6 +133,8 @@ func getSilentFallbackAmps(r *record, slot slotLoad) int32 {
 // depotEstimate has the sums over a depot's records, each computed once for all its budgets.
 type depotEstimate struct {
 	*depot
+	// demand is the report that the division goes by, or nil.
+	demand *wire.DepotDemand
 	// isFirstDivision is as in a budgetEntry.
 	isFirstDivision bool
 	// removedAmps is the base load of a removed depot.
@@ -147,6 +149,7 @@ type depotEstimate struct {
 
 func (s *State) newDepotEstimate(d *depot) *depotEstimate {
 	estimate := &depotEstimate{
+		demand:                d.demand,
 		isFirstDivision:       s.isReplaying(migrate.FirstDivision),
 		removedAmps:           s.getRemovedBaseLoadAmps(d),
 		depot:                 d,

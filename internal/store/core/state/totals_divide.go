@@ -44,6 +44,10 @@ type budgetEntry struct {
 }
 
 func (s *State) planBudgets(totals []*total) *budgetPlan {
+	return s.planBudgetsBy(totals, s.newDepotEstimate)
+}
+
+func (s *State) planBudgetsBy(totals []*total, newEstimate func(*depot) *depotEstimate) *budgetPlan {
 	plan, isFirstDivision := &budgetPlan{nextMicros: never}, s.isReplaying(migrate.FirstDivision)
 	var claims []*division.Claim
 	hasPreviousAmps := map[*division.Claim]bool{}
@@ -55,7 +59,7 @@ func (s *State) planBudgets(totals []*total) *budgetPlan {
 		for _, budget := range total.budgets {
 			depot := estimates[budget.DepotId]
 			if depot == nil {
-				depot = s.newDepotEstimate(s.depots[budget.DepotId])
+				depot = newEstimate(s.depots[budget.DepotId])
 				estimates[depot.id] = depot
 			}
 			depot.estimateBudget(budget)
@@ -167,6 +171,7 @@ func (d *depot) listWeights(rule *wire.Rule, firstLimit int) (weights []division
 // divideTotals moves each budget as far towards its goal as is safe, and sends those that change.
 func (s *State) divideTotals() {
 	s.unmarkHeldTotals()
+	undeferredAmps := s.listUndeferredAmps()
 	plan := s.planBudgets(s.totals.list)
 	s.totals.dueMicros = plan.nextMicros
 	free := plan.limits
@@ -188,6 +193,7 @@ func (s *State) divideTotals() {
 		// Once the total holds, the rest of a depot's cut only serves other depots, and must stop no vehicle to be sooner (P8).
 		losesUrgency := !entry.isFirstDivision && budget.IsEnforcing && !isExceeded && budget.HeldAmps > budget.Amps
 		isUnchanged := budget.Amps == previousAmps[index] && budget.FitsMinimums == fitsMinimums && budget.AvailableAmps == availableAmps
+		isUnchanged = !updateUndeferredAmps(budget, undeferredAmps, index) && isUnchanged
 		if isUnchanged && budget.Version != 0 && !losesUrgency {
 			continue
 		}

@@ -455,3 +455,19 @@ func TestFirstDivisionAddsSilentChargersAndVehiclesByPhase(t *testing.T) {
 	h.requireSaved(newRuleWrite("utility", "feeder", newTotal(16)))
 	h.requireBudgets(10, 6)
 }
+
+func TestEachDepotIsToldItsBudgetWithoutDeferrals(t *testing.T) {
+	h := newTotalHarness(t)
+	for range 3 {
+		budget := h.getBudget("north")
+		h.reportDemand("north", &wire.DepotDemand{Undeferred: &wire.UndeferredDemand{VehicleAmps: 64}}, &wire.BudgetUsage{Version: budget.Version, HeldAmps: *budget.MaxAmps})
+		h.reportEnforced("south", 32)
+	}
+	h.requireBudgets(0, 30)
+	require.Equal(t, []int32{20, 10}, []int32{h.getBudget("north").GetUndeferredAmps(), h.getBudget("south").GetUndeferredAmps()})
+	require.False(t, h.state.IsScheduleDue(h.now.Add(time.Hour).UnixMicro()))
+
+	h.settleBudgets(64, 32)
+	h.requireBudgets(20, 10)
+	require.Nil(t, h.getBudget("south").UndeferredAmps)
+}
