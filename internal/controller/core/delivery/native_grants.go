@@ -32,6 +32,8 @@ type lease struct {
 	// anchorSequence is that of the first grant from anchor.
 	anchorSequence unit.Sequence
 	issuedAt       unit.Instant
+	// expiresAt is that of the grant, which a probe may have replaced as the frame.
+	expiresAt int64
 	// earlierHeldAnchor is the result of getHeldAnchor from before the latest grant, or the first grant's anchor.
 	earlierHeldAnchor anchor
 	// highestUnacknowledgedAmps is at least the limit of each grant of this boot above native.acknowledgedSequence.
@@ -96,8 +98,8 @@ func (n *native) serveGrant(now unit.Instant, allowedAmps unit.Amps) {
 // isStoppedAfterExpiry reports whether the charger has 0 A, and discards the latest grant as expired. A grant of 0 A
 // then stops no vehicle, and only its answer frees the current that the expired one holds.
 func (n *native) isStoppedAfterExpiry() bool {
-	grant, newest := n.frame.GetGrant(), n.anchors.newest
-	return n.Reported.LimitAmps == 0 && n.lease.sequence > n.acknowledgedSequence && grant.GetBootId() == newest.bootID && grant.GetExpiresAt() <= newest.clock
+	newest := n.anchors.newest
+	return n.Reported.LimitAmps == 0 && n.lease.sequence > n.acknowledgedSequence && n.lease.anchor.bootID == newest.bootID && n.lease.expiresAt <= newest.clock
 }
 
 // mayAnswerStart reports whether the answer to the latest grant is worth the wait, because 0 A could stop the vehicle that it has started (P8).
@@ -308,7 +310,7 @@ func (n *native) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane
 		n.lease.highestUnacknowledgedAmps = 0
 	}
 	n.lease.highestUnacknowledgedAmps = max(n.lease.highestUnacknowledgedAmps, terms.LimitAmps)
-	n.lease.terms, n.lease.sequence, n.lease.issuedAt = terms, sequence, now
+	n.lease.terms, n.lease.sequence, n.lease.issuedAt, n.lease.expiresAt = terms, sequence, now, grant.ExpiresAt
 	n.GrantedAmps, n.needsGrant, n.IsIncreaseWithheld = terms.LimitAmps, false, false
 	n.recordTimedSteps(grant)
 	n.scheduleRenewal()
