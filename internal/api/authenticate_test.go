@@ -39,6 +39,10 @@ func TestEveryOperationChecksTokenAndRole(t *testing.T) {
 			assert.Equal(t, "Bearer", response.header.Get("WWW-Authenticate"))
 			assert.NotContains(t, response.body, "wrong-secret")
 		}
+		if route == "DELETE /v1/identity" { // Any personal token may revoke itself.
+			assert.Equal(t, http.StatusConflict, f.send("admin", route, "").status)
+			continue
+		}
 		isWrite := !strings.HasPrefix(route, "GET")
 		needsAdmin := isWrite && !strings.Contains(route, "/rules") && route != "PUT /v1/depots/x/circuits/{circuit}/base-load" || strings.Contains(route, "/tokens") || strings.Contains(route, "/revoked-keys") || strings.Contains(route, "/billing") || strings.HasPrefix(route, "GET /v1/cluster/") && route != "GET /v1/cluster/clock"
 		assert.Equal(t, isWrite || needsAdmin, f.send("viewer", route, "{}").status == http.StatusForbidden, route)

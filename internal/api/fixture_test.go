@@ -97,7 +97,7 @@ func (f *fixture) start() {
 	f.address = listener.Addr().String()
 	ctx, cancel := context.WithCancel(context.Background())
 	var server sync.WaitGroup
-	server.Go(func() { assert.NoError(f.t, serve(ctx, f.node, f.store, listener)) })
+	server.Go(func() { assert.NoError(f.t, serve(ctx, f.node, f.store, listener, nil)) })
 	httpClient := &http.Client{Transport: newValidatingTransport(f.t, f.address, &http.Transport{MaxIdleConnsPerHost: 256})}
 	for _, c := range f.clients {
 		c.BaseURL, c.HTTPClient = "http://"+f.address, httpClient

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/api/httploop"
+	"github.com/veltra-depots/ampgrant/internal/api/signon"
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/store/storeclient"
@@ -38,10 +39,15 @@ type Config struct {
 	// Without these two PEM files the node serves plain HTTP, and ListenAddress
 	// must be a loopback address.
 	TLSCertificateFile, TLSKeyFile string
+	SignOn                         signon.Config
 }
 
 // Run serves until ctx ends, and then finishes the requests in progress.
 func Run(ctx context.Context, config Config) error {
+	provider, err := signon.NewProvider(config.SignOn)
+	if err != nil {
+		return err
+	}
 	listener, err := listen(config)
 	if err != nil {
 		return err
@@ -52,7 +58,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer store.Close()
-	return serve(ctx, config.Node, store, listener)
+	return serve(ctx, config.Node, store, listener, provider)
 }
 
 func listen(config Config) (net.Listener, error) {
@@ -99,13 +105,14 @@ func (l plainListener) Accept() (net.Conn, error) {
 	return httploop.NewSocket(connection, connection), nil
 }
 
-func serve(ctx context.Context, localNode *node.Node, store storeClient, listener net.Listener) error {
+func serve(ctx context.Context, localNode *node.Node, store storeClient, listener net.Listener, provider *signon.Provider) error {
 	probe, err := newPollerProbe()
 	if err != nil {
 		return err
 	}
 	defer probe.close()
 	s := newServer(localNode, store, ctx.Done())
+	s.signOn = provider
 	if paced, isTLS := listener.(pacedListener); isTLS {
 		s.shedder.handshakes = paced.pacer
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
 	"github.com/veltra-depots/ampgrant/internal/api/dashboard"
+	"github.com/veltra-depots/ampgrant/internal/api/signon"
 	"github.com/veltra-depots/ampgrant/internal/common/fair"
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -65,6 +66,8 @@ type server struct {
 	pauses        *pauseDetector
 	metrics       *metrics
 	eventStreams  streamCounter
+	// signOn is nil without single sign-on.
+	signOn *signon.Provider
 	// storeMembers is the latest list that a store has returned.
 	storeMembers atomic.Pointer[wire.ListMembersResponse]
 	// draining is closed when the node starts to shut down.
@@ -114,6 +117,7 @@ func (s *server) newHandler() http.Handler {
 	s.registerMeterOperations(router)
 	s.registerStatusOperations(router)
 	s.registerTokenOperations(router)
+	s.registerSignOn(router, mux)
 	s.registerKeyOperations(router)
 	s.registerBillingOperations(router)
 	s.registerClusterOperations(router)

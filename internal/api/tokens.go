@@ -47,15 +47,27 @@ func (s *server) createToken(ctx context.Context, caller *wire.Token, input *bod
 		return nil, err
 	}
 	bearer, record := token.Generate(spec.ID, spec.Role)
-	record.DepotIds, record.Labels = spec.Depots, spec.Labels
+	record.DepotIds, record.Labels, record.Group = spec.Depots, spec.Labels, spec.Group
+	if spec.Group != "" {
+		bearer = ""
+	}
 	if spec.ExpiresAt != nil {
 		record.ExpiresUnixMicros = spec.ExpiresAt.UnixMicro()
 	}
-	if _, err := s.writeStore(ctx, caller, WriteParameters{}, &wire.Write{Change: &wire.Write_CreateToken{CreateToken: record}}); err != nil {
+	if err := s.saveToken(ctx, caller, record); err != nil {
 		return nil, err
 	}
-	s.directory.waitUntil(ctx, func(d *directory) bool { return slices.Equal(d.tokens[spec.ID].GetSecretSha256(), record.SecretSha256) })
 	return &createTokenOutput{CacheControl: "no-store", Body: client.CreatedToken{TokenSpec: spec, Bearer: bearer}}, nil
+}
+
+func (s *server) saveToken(ctx context.Context, caller, record *wire.Token) error {
+	_, err := s.writeStore(ctx, caller, WriteParameters{}, &wire.Write{Change: &wire.Write_CreateToken{CreateToken: record}})
+	if err == nil {
+		s.directory.waitUntil(ctx, func(d *directory) bool {
+			return slices.Equal(d.tokens[record.Id].GetSecretSha256(), record.SecretSha256)
+		})
+	}
+	return err
 }
 
 // validateTokenLimits refuses an empty limit, which the store would read as none.
@@ -105,7 +117,7 @@ func (s *server) getIdentity(ctx context.Context, caller *wire.Token, _ *struct{
 }
 
 func convertToken(record *wire.Token) client.Token {
-	converted := client.Token{TokenSpec: client.TokenSpec{ID: record.Id, Role: record.Role, Depots: record.DepotIds, Labels: record.Labels}}
+	converted := client.Token{TokenSpec: client.TokenSpec{ID: record.Id, Role: record.Role, Depots: record.DepotIds, Labels: record.Labels, Group: record.Group}}
 	converted.Disabled = record.IsDisabled
 	if record.CreatedUnixMicros != 0 {
 		converted.CreatedAt = time.UnixMicro(record.CreatedUnixMicros).UTC()

@@ -34,6 +34,7 @@ func newAPICommand() *cobra.Command {
 	addStoresFlag(command, &config.StoreAddresses)
 	flags.StringVar(&config.TLSCertificateFile, "tls-cert", "", "PEM `file` with the certificate chain for HTTPS")
 	flags.StringVar(&config.TLSKeyFile, "tls-key", "", "PEM `file` with the private key for HTTPS")
+	config.SignOn.AddFlags(flags)
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	return command
 }

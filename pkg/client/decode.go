@@ -50,7 +50,7 @@ func (c *Client) decodeResponse(r request, body io.Reader, result any) error {
 func checkWriteResponse(result any) error {
 	written, isWrite := result.(*WriteResult)
 	created, isToken := result.(*CreatedToken)
-	if isWrite && written.Version == 0 && !written.DryRun || isToken && created.Bearer == "" {
+	if isWrite && written.Version == 0 && !written.DryRun || isToken && created.Bearer == "" && created.Group == "" {
 		return errors.New("the JSON is not an api node's")
 	}
 	return nil

@@ -15,6 +15,8 @@ type TokenSpec struct {
 	// to those that have all the labels. Each must be nil or have an element.
 	Depots []string          `json:"depots,omitzero"`
 	Labels map[string]string `json:"labels,omitzero"`
+	// Group, if set, gives the token no secret. Members of that group get its rights at a single sign-on.
+	Group string `json:"group,omitempty" doc:"If set, the token has no secret, and members of this group get its rights at a single sign-on."`
 	// ExpiresAt is nil for a token that does not expire.
 	ExpiresAt *time.Time `json:"expires_at,omitempty"`
 }
@@ -35,8 +37,8 @@ type TokenList struct {
 // CreatedToken is the only response that contains a secret.
 type CreatedToken struct {
 	TokenSpec
-	// Bearer is the value for the Authorization header.
-	Bearer string `json:"token"`
+	// Bearer is the value for the Authorization header. It is empty for a group's token.
+	Bearer string `json:"token,omitempty"`
 }
 
 // CreateToken creates a token. It is not retried, since each attempt has a new

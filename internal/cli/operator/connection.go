@@ -30,6 +30,7 @@ type connectionOptions struct {
 	// apiURLs is a list with commas.
 	apiURLs, manifestFile, tokenFile, caFile string
 	requestTimeout                           time.Duration
+	needsNoToken                             bool
 }
 
 func (o *connectionOptions) addFlags(flags *pflag.FlagSet) {
@@ -56,7 +57,9 @@ func (o *connectionOptions) newClient(waitTimeout time.Duration) (*client.Client
 			return nil, err
 		}
 	}
-	if _, _, ok := token.Split(bearer); !ok {
+	if o.needsNoToken {
+		bearer = ""
+	} else if _, _, ok := token.Split(bearer); !ok {
 		return nil, errors.New("no token of the form ID.SECRET in --token-file, $AMPGRANT_TOKEN_FILE or $AMPGRANT_TOKEN")
 	}
 	authorities, err := loadAuthorities(cmp.Or(o.caFile, os.Getenv("AMPGRANT_CA_FILE")))

@@ -33,6 +33,7 @@ func newTokenCreateCommand() *cobra.Command {
 	command.Flags().StringVar(&spec.Role, "role", "", "`role` of the token: admin, safety, utility, operator, meter or viewer")
 	command.Flags().StringSliceVar(&spec.Depots, "depots", nil, "limit the token to the depots with these `ids`")
 	command.Flags().StringToStringVar(&spec.Labels, "labels", nil, "limit the token to depots with all these `key=value` labels, and those of --depots")
+	command.Flags().StringVar(&spec.Group, "group", "", "print no secret, and give the token's rights to the members of this `group` at a single sign-on")
 	command.Flags().DurationVar(&validity, "valid-for", 0, "`duration` after which the token expires, such as 2160h (default: never)")
 	cobra.CheckErr(command.MarkFlagRequired("role"))
 	setFlagCompletion(command, "role", completeChoices(token.Roles...))
@@ -48,6 +49,9 @@ func newTokenCreateCommand() *cobra.Command {
 		created, err := s.api.CreateToken(ctx, spec)
 		if err != nil {
 			return err
+		}
+		if spec.Group != "" {
+			return s.printMessage(created, "Members of the group %s now get the role %s when they sign on.", spec.Group, spec.Role)
 		}
 		command.PrintErrf("Created token %s. Its secret cannot be shown again.\n", created.ID)
 		return s.printMessage(created, "%s", created.Bearer)
@@ -67,13 +71,13 @@ func newTokenListCommand() *cobra.Command {
 			return err
 		}
 		return s.printResult(list, func(r *report) {
-			r.startTable("TOKEN", "ROLE", "DEPOTS", "LABELS", "CREATED", "EXPIRES")
+			r.startTable("TOKEN", "ROLE", "DEPOTS", "LABELS", "CREATED", "EXPIRES", "GROUP")
 			for _, entry := range list.Tokens {
 				creationTime := ""
 				if !entry.CreatedAt.IsZero() {
 					creationTime = entry.CreatedAt.UTC().Format(time.RFC3339)
 				}
-				r.addRow(entry.ID, formatRole(entry), strings.Join(entry.Depots, ","), formatLabels(entry.Labels), creationTime, formatExpiry(entry.ExpiresAt))
+				r.addRow(entry.ID, formatRole(entry), strings.Join(entry.Depots, ","), formatLabels(entry.Labels), creationTime, formatExpiry(entry.ExpiresAt), entry.Group)
 			}
 		})
 	})

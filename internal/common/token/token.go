@@ -24,6 +24,9 @@ const (
 	RoleViewer   = "viewer"
 )
 
+// PersonSeparator follows the person's name in the id of a token from a single sign-on. No other id has it.
+const PersonSeparator = "~"
+
 // Roles lists every role, the most privileged first.
 var Roles = []string{RoleAdmin, RoleSafety, RoleUtility, RoleOperator, RoleMeter, RoleViewer}
 

@@ -1020,7 +1020,11 @@ type Token struct {
 	// 0 for a token that does not expire.
 	ExpiresUnixMicros int64 `protobuf:"varint,7,opt,name=expires_unix_micros,json=expiresUnixMicros,proto3" json:"expires_unix_micros,omitempty"`
 	// A restore may have lost its revocation, so it is refused until an admin enables it.
-	IsDisabled    bool `protobuf:"varint,140,opt,name=is_disabled,json=isDisabled,proto3" json:"is_disabled,omitempty"`
+	IsDisabled bool `protobuf:"varint,140,opt,name=is_disabled,json=isDisabled,proto3" json:"is_disabled,omitempty"`
+	// If set, the token has no known secret, and gives its rights to the members of this group at a single sign-on.
+	Group string `protobuf:"bytes,50,opt,name=group,proto3" json:"group,omitempty"`
+	// Set for the token of a person's sign-on, to the tokens of the groups from which it has its rights.
+	GroupTokenIds []string `protobuf:"bytes,51,rep,name=group_token_ids,json=groupTokenIds,proto3" json:"group_token_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1109,6 +1113,20 @@ func (x *Token) GetIsDisabled() bool {
 		return x.IsDisabled
 	}
 	return false
+}
+
+func (x *Token) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *Token) GetGroupTokenIds() []string {
+	if x != nil {
+		return x.GroupTokenIds
+	}
+	return nil
 }
 
 // Caller identifies the token whose secret an api node has verified.
@@ -3361,7 +3379,7 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"is_refused\x18\r \x01(\bR\tisRefused\x122\n" +
 	"\x15confirmed_rewired_ids\x18\x0e \x03(\tR\x13confirmedRewiredIdsB\x0e\n" +
-	"\f_if_revision\"\xe7\x02\n" +
+	"\f_if_revision\"\xa5\x03\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12#\n" +
@@ -3371,7 +3389,9 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x13created_unix_micros\x18\x06 \x01(\x03R\x11createdUnixMicros\x12.\n" +
 	"\x13expires_unix_micros\x18\a \x01(\x03R\x11expiresUnixMicros\x12 \n" +
 	"\vis_disabled\x18\x8c\x01 \x01(\bR\n" +
-	"isDisabled\x1a9\n" +
+	"isDisabled\x12\x14\n" +
+	"\x05group\x182 \x01(\tR\x05group\x12&\n" +
+	"\x0fgroup_token_ids\x183 \x03(\tR\rgroupTokenIds\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"P\n" +

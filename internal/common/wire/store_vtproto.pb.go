@@ -399,6 +399,7 @@ func (m *Token) CloneVT() *Token {
 	r.CreatedUnixMicros = m.CreatedUnixMicros
 	r.ExpiresUnixMicros = m.ExpiresUnixMicros
 	r.IsDisabled = m.IsDisabled
+	r.Group = m.Group
 	if rhs := m.SecretSha256; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -415,6 +416,11 @@ func (m *Token) CloneVT() *Token {
 			tmpContainer[k] = v
 		}
 		r.Labels = tmpContainer
+	}
+	if rhs := m.GroupTokenIds; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.GroupTokenIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1890,6 +1896,18 @@ func (this *Token) EqualVT(that *Token) bool {
 	}
 	if this.ExpiresUnixMicros != that.ExpiresUnixMicros {
 		return false
+	}
+	if this.Group != that.Group {
+		return false
+	}
+	if len(this.GroupTokenIds) != len(that.GroupTokenIds) {
+		return false
+	}
+	for i, vx := range this.GroupTokenIds {
+		vy := that.GroupTokenIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	if this.IsDisabled != that.IsDisabled {
 		return false
@@ -4176,6 +4194,26 @@ func (m *Token) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0xe0
+	}
+	if len(m.GroupTokenIds) > 0 {
+		for iNdEx := len(m.GroupTokenIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.GroupTokenIds[iNdEx])
+			copy(dAtA[i:], m.GroupTokenIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.GroupTokenIds[iNdEx])))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0x9a
+		}
+	}
+	if len(m.Group) > 0 {
+		i -= len(m.Group)
+		copy(dAtA[i:], m.Group)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Group)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x92
 	}
 	if m.ExpiresUnixMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiresUnixMicros))
@@ -6794,6 +6832,16 @@ func (m *Token) SizeVT() (n int) {
 	}
 	if m.ExpiresUnixMicros != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiresUnixMicros))
+	}
+	l = len(m.Group)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.GroupTokenIds) > 0 {
+		for _, s := range m.GroupTokenIds {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.IsDisabled {
 		n += 3
@@ -10042,6 +10090,70 @@ func (m *Token) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Group", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Group = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 51:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GroupTokenIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GroupTokenIds = append(m.GroupTokenIds, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 140:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsDisabled", wireType)

@@ -12,6 +12,11 @@ func (t *Token) IsLimited() bool {
 	return len(t.DepotIds) > 0 || len(t.Labels) > 0
 }
 
+// IsPersonal reports whether the token is from a single sign-on. It accepts nil.
+func (t *Token) IsPersonal() bool {
+	return len(t.GetGroupTokenIds()) > 0
+}
+
 // CanAccessDepot reports whether the token's limits include the depot that has
 // depotID and labels.
 func (t *Token) CanAccessDepot(depotID string, labels map[string]string) bool {

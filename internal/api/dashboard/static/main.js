@@ -13,9 +13,13 @@ import { showReadiness } from "./readiness.js";
 import { closeRuleDialog } from "./rule_dialog.js";
 import { showRuleSearch } from "./rule_search.js";
 import { watchWrites } from "./rule_writes.js";
+import { fetchAuthorizationURL, finishSignOn, startSignOn } from "./sign_on.js";
 
 /** The views that the navigation links to. @type {Record<string, (signal: AbortSignal) => Promise<unknown>>} */
 const views = { fleet: showFleet, readiness: showReadiness, rules: showRuleSearch, history: showHistory, cluster: showCluster };
+
+/** Follows the person's name in the id of a token from a single sign-on. */
+const personSeparator = "~";
 
 /** Aborted when the user signs out. */
 let sessionLifetime = new AbortController();
@@ -59,6 +63,35 @@ function showSignIn(message) {
     event.preventDefault();
     void signIn(input);
   });
+  void offerSignOn(getElement("#sign-on", HTMLButtonElement), getElement("#sign-on-problem", HTMLElement));
+}
+
+/** @param {HTMLButtonElement} button @param {HTMLElement} problem */
+async function offerSignOn(button, problem) {
+  const authorizationURL = await fetchAuthorizationURL().catch((error) => {
+    if (hasStatus(error, 502)) problem.textContent = error.message;
+  });
+  if (!authorizationURL) return;
+  button.hidden = false;
+  button.addEventListener("click", () => void startSignOn(authorizationURL));
+}
+
+function signOut() {
+  // A token that was pasted may be used elsewhere too. After a failure, a personal one still expires.
+  if (identity?.id.includes(personSeparator)) callAPI("identity", { method: "DELETE" }).catch(() => {});
+  showSignIn("");
+}
+
+async function startPage() {
+  try {
+    const token = await finishSignOn();
+    if (token) saveToken(token);
+  } catch (error) {
+    showSignIn("");
+    return renderContent("#sign-on-problem", error instanceof Error ? error.message : "");
+  }
+  if (hasToken()) startSession();
+  else showSignIn("");
 }
 
 function leaveView() {
@@ -94,14 +127,13 @@ function startSession() {
     render(loaded) {
       if (identity || !loaded) return;
       identity = loaded;
-      renderContent("#identity", identity.id === identity.role ? identity.id : `${identity.id} (${identity.role})`);
+      renderContent("#identity", identity.id === identity.role ? identity.id : `${identity.id.split(personSeparator)[0]} (${identity.role})`);
       openView();
     },
   });
 }
 
-getElement("#sign-out", HTMLButtonElement).addEventListener("click", () => showSignIn(""));
+getElement("#sign-out", HTMLButtonElement).addEventListener("click", signOut);
 sessionEvents.addEventListener("unauthorized", () => showSignIn("Your token has expired or was revoked. Sign in again."));
 addEventListener("hashchange", openView);
-if (hasToken()) startSession();
-else showSignIn("");
+void startPage();

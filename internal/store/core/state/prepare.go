@@ -195,7 +195,10 @@ func validateTopologyChange(change *wire.TopologyChange) error {
 }
 
 func validateToken(created *wire.Token) error {
-	err := cmp.Or(topology.ValidateID("id", created.GetId()), topology.ValidateLabels("labels", created.GetLabels()))
+	err := topology.ValidateLabels("labels", created.GetLabels())
+	if !created.IsPersonal() {
+		err = cmp.Or(topology.ValidateID("id", created.GetId()), err)
+	}
 	switch {
 	case err != nil:
 		return err
@@ -213,5 +216,5 @@ func validateToken(created *wire.Token) error {
 			return err
 		}
 	}
-	return nil
+	return validateSignOnFields(created)
 }

@@ -101,18 +101,22 @@ func (s *State) createToken(write *wire.Write, created *wire.Token) *wire.WriteR
 	switch {
 	case s.tokens[created.Id] != nil:
 		refusal = refuse(wire.Refusal_CODE_CONFLICT, "id", created.Id, "a token with this id exists")
-	case len(s.tokens) >= MaxTokenCount:
+	case len(s.tokens) >= MaxTokenCount && len(s.tokens)-len(s.listPersonalTokens()) >= MaxTokenCount:
 		refusal = refuse(wire.Refusal_CODE_LIMIT_EXCEEDED, "id", created.Id, "exceeds the limit of %d tokens", MaxTokenCount)
 	}
 	if refusal != nil || write.DryRun {
 		return &wire.WriteResult{Refusal: refusal}
 	}
+	s.addToken(created)
+	s.recordAudit(write.TokenId, actionCreateToken, created.Id)
+	return &wire.WriteResult{Version: s.revision}
+}
+
+func (s *State) addToken(created *wire.Token) {
 	s.revision++
 	s.tokens[created.Id] = created
 	s.trustLaterToken(created.Id)
 	s.effects.DirectoryChanged = true
-	s.recordAudit(write.TokenId, actionCreateToken, created.Id)
-	return &wire.WriteResult{Version: s.revision}
 }
 
 func (s *State) revokeToken(write *wire.Write, id string) *wire.WriteResult {
@@ -137,10 +141,15 @@ func (s *State) revokeToken(write *wire.Write, id string) *wire.WriteResult {
 }
 
 func (s *State) deleteToken(callerID string, revoked *wire.Token) {
-	s.keys.ForgetToken(revoked.GetFingerprint())
-	delete(s.tokens, revoked.Id)
-	s.effects.DirectoryChanged = true
+	s.removeToken(revoked)
 	s.recordAudit(callerID, actionRevokeToken, revoked.Id)
+	s.removeDerivedTokens(revoked)
+}
+
+func (s *State) removeToken(removed *wire.Token) {
+	s.keys.ForgetToken(removed.GetFingerprint())
+	delete(s.tokens, removed.Id)
+	s.effects.DirectoryChanged = true
 }
 
 func (s *State) hasOtherAdmin(tokenID string) bool {
@@ -152,10 +161,11 @@ func (s *State) hasOtherAdmin(tokenID string) bool {
 	return false
 }
 
-// hasOtherPermanentAdmin matters because nothing could create a token once the last admin's has expired.
+// hasOtherPermanentAdmin matters because nothing could create a token once the last admin's has expired. A group's
+// token does not count, since it depends on the identity provider.
 func (s *State) hasOtherPermanentAdmin(tokenID string) bool {
 	for _, other := range s.tokens {
-		if other.Id != tokenID && isAdmin(other) && !other.IsDisabled && other.ExpiresUnixMicros == 0 {
+		if other.Id != tokenID && isAdmin(other) && !other.IsDisabled && other.ExpiresUnixMicros == 0 && other.Group == "" {
 			return true
 		}
 	}

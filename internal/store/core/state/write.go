@@ -44,6 +44,12 @@ func (s *State) applyWrite(write *wire.Write, caller *wire.Token) *wire.WriteRes
 	if batch := write.GetPlanning(); batch != nil {
 		return s.applyPlanningBatch(write, caller, batch)
 	}
+	if created := write.GetCreateToken(); created.IsPersonal() && !write.DryRun {
+		return s.createPersonalToken(caller, created)
+	}
+	if caller.IsPersonal() && write.GetRevokeTokenId() == caller.Id && !write.DryRun {
+		return s.signOut(caller)
+	}
 	if !isAdmin(caller) {
 		return &wire.WriteResult{Refusal: refuse(wire.Refusal_CODE_FORBIDDEN, "token", caller.Id,
 			"has the role %s; this change needs the role admin", caller.Role)}

@@ -1,0 +1,76 @@
+package state_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/veltra-depots/ampgrant/internal/common/token"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+func (h *harness) createGroupToken(id, role string) {
+	_, record := token.Generate(id, role)
+	record.Group = id
+	h.requireSaved(&wire.Write{TokenId: "admin", Change: &wire.Write_CreateToken{CreateToken: record}})
+}
+
+func (h *harness) newSignOn(id, role string, groupTokenIDs ...string) *wire.Write {
+	_, record := token.Generate(id, role)
+	record.GroupTokenIds, record.CreatedUnixMicros = groupTokenIDs, h.state.GetUnixMicros()
+	record.ExpiresUnixMicros = record.CreatedUnixMicros + time.Hour.Microseconds()
+	return &wire.Write{TokenId: groupTokenIDs[0], Change: &wire.Write_CreateToken{CreateToken: record}}
+}
+
+func (h *harness) listPersonalTokenIDs() (ids []string) {
+	for _, stored := range decodeSnapshot(h.t, h.state.TakeSnapshot()).Tokens {
+		if stored.IsPersonal() {
+			ids = append(ids, stored.Id)
+		}
+	}
+	return ids
+}
+
+func newTokenRevocation(callerID, id string) *wire.Write {
+	return &wire.Write{TokenId: callerID, Change: &wire.Write_RevokeTokenId{RevokeTokenId: id}}
+}
+
+func TestPersonalTokenEndsWithAnyOfItsGroups(t *testing.T) {
+	h := newHarness(t)
+	h.createGroupToken("north", token.RoleOperator)
+	h.createGroupToken("south", token.RoleOperator)
+	h.requireRefused(h.newSignOn("a~1", token.RoleAdmin, "north"), wire.Refusal_CODE_FORBIDDEN, "token")
+	h.requireRefused(h.newSignOn("a~1", token.RoleAdmin, "admin"), wire.Refusal_CODE_FORBIDDEN, "token")
+	h.requireSaved(h.newSignOn("a~1", token.RoleOperator, "north", "south"))
+	h.requireSaved(h.newSignOn("b~1", token.RoleOperator, "north"))
+	h.requireRefused(newTokenRevocation("a~1", "b~1"), wire.Refusal_CODE_FORBIDDEN, "token")
+
+	h.requireSaved(newTokenRevocation("admin", "south"))
+	assert.Equal(t, []string{"b~1"}, h.listPersonalTokenIDs())
+	h.requireSaved(newTokenRevocation("b~1", "b~1"))
+	assert.Empty(t, h.listPersonalTokenIDs())
+}
+
+func TestSignOnEndsExpiredTokensAndThePersonsOldest(t *testing.T) {
+	h := newHarness(t)
+	h.createGroupToken("staff", token.RoleViewer)
+	h.requireSaved(h.newSignOn("b~1", token.RoleViewer, "staff"))
+	for number := 11; number > 0; number-- {
+		h.advanceTime(time.Second)
+		h.requireSaved(h.newSignOn(fmt.Sprint("a~", number), token.RoleViewer, "staff"))
+	}
+	assert.Len(t, h.listPersonalTokenIDs(), 11)
+	assert.NotContains(t, h.listPersonalTokenIDs(), "a~11")
+	h.advanceTime(time.Hour)
+	h.requireSaved(h.newSignOn("c~1", token.RoleViewer, "staff"))
+	assert.Equal(t, []string{"c~1"}, h.listPersonalTokenIDs())
+}
+
+func TestLastAdminTokenWithASecretOutlastsTheIdentityProvider(t *testing.T) {
+	h := newHarness(t)
+	h.createGroupToken("admins", token.RoleAdmin)
+	h.requireSaved(h.newSignOn("a~1", token.RoleAdmin, "admins"))
+	h.requireRefused(newTokenRevocation("a~1", "admin"), wire.Refusal_CODE_CONFLICT, "id")
+}
