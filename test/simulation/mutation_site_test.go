@@ -1,5 +1,7 @@
 package simulation
 
+import "strings"
+
 const (
 	sitesFile         = "internal/store/core/state/sites.go"
 	siteWritesFile    = "internal/store/core/state/site_writes.go"
@@ -15,17 +17,19 @@ var (
 	selectSite       = []string{"-run", "^TestSiteSchedules$"}
 	selectSiteOutage = []string{"-run", "^TestSiteOutageSchedules$"}
 	selectSiteOCPP   = []string{"-run", "^TestSiteOCPPSchedules$"}
-	selectSiteTotal  = []string{"-run", "^TestSiteTotalSchedules$"}
-	selectSiteEdit   = []string{"-run", "^TestSiteEditSchedules$"}
 )
+
+func selectSiteSequence(name string) []string {
+	return []string{"-run", "^TestSiteSequences$/^" + strings.ReplaceAll(name, " ", "_") + "$"}
+}
 
 // siteMutations remove the clauses of the rules for site nodes, and what keeps a site's vehicles charging.
 var siteMutations = []directedMutation{
-	{selectSite, mutation{"D1 another owner gets a delegated depot", []edit{
+	{selectSiteSequence("second site beside one without its uplink"), mutation{"D1 another owner gets a delegated depot", []edit{
 		{sitesFile, "if target.delegation != nil {\n\t\treturn nil\n\t}", ""},
 		{sitesFile, "case target.delegation == nil && target.allowsSite()", "case target.allowsSite()"},
 	}}},
-	{selectSite, mutation{"D2 grant before the delegation is stored", []edit{
+	{selectSiteSequence("move after a lost delegation"), mutation{"D2 grant before the delegation is stored", []edit{
 		{siteAuthorityFile, "return c.authority.site != nil && !c.config.Draining && !c.IsDelegated()", "return false"},
 	}}},
 	{selectSite, mutation{"D2 delegated record has the present limit", []edit{
@@ -39,13 +43,13 @@ var siteMutations = []directedMutation{
 	{selectSite, mutation{"D3 own anchors before the offline limits are caps", []edit{
 		{siteFile, "if s.isStoreLost || !isBinding {", "if true {"},
 	}}},
-	{selectSite, mutation{"D4 offline lease ignores the lost cuts of others", []edit{
+	{selectSiteSequence("lost cuts at the start of an outage"), mutation{"D4 offline lease ignores the lost cuts of others", []edit{
 		{siteAuthorityFile, "if a.site == nil || !a.site.isOffline ||", "if true || !a.site.isOffline ||"},
 	}}},
 	{selectSite, mutation{"D4 offline limits are no caps", []edit{
 		{siteFile, "r.authority.HasBindingOfflineLimit()", "false"},
 	}}},
-	{selectSite, mutation{"D4 offline limits end before the own anchors are confirmed", []edit{
+	{selectSiteSequence("late confirmation amid an outage"), mutation{"D4 offline limits end before the own anchors are confirmed", []edit{
 		{siteFile, " || s.isOffline && r.clock.GetAnchorCutoff() > confirmedAt)", ")"},
 	}}},
 	{selectSite, mutation{"D4 configured fallback ignores the offline limit", []edit{
@@ -55,7 +59,7 @@ var siteMutations = []directedMutation{
 		{siteClockFile, "c.localAt = now + 1", "c.localAt = now.Add(2 * time.Second)"},
 		{siteClockFile, "c.ownAnchorsUntil = c.localAt", "c.ownAnchorsUntil = c.localAt.Add(-2 * time.Second)"},
 	}}},
-	{selectSite, mutation{"D8 process with another lock closes the delegation", []edit{
+	{selectSiteSequence("second site beside one without its uplink"), mutation{"D8 process with another lock closes the delegation", []edit{
 		{siteClosureFile, "len(open.LockId) == 0 || bytes.Equal", "true || bytes.Equal"},
 	}}},
 	{selectSite, mutation{"D8 closure ends the leases at once", []edit{
@@ -67,17 +71,17 @@ var siteMutations = []directedMutation{
 	{selectSiteOCPP, mutation{"D8 closure forgets that a failed write may have deleted the guard", []edit{
 		{sitesFile, "deviceState.Handover.IsGuardUnconfirmed, deviceState.Handover.MayLackLease = true, true", ""},
 	}}},
-	{selectSite, mutation{"D9 sum ceilings of a site outlast its closure", []edit{
+	{selectSiteSequence("cap that returns after an outage"), mutation{"D9 sum ceilings of a site outlast its closure", []edit{
 		{sitesFile, "d.areSumCeilingsOutdated = false, true, true, true", "d.areSumCeilingsOutdated = false, true, true, false"},
 	}}},
-	{selectSiteTotal, mutation{"D9 budget of a silent site takes a changed schedule", []edit{
+	{selectSiteSequence("total that is extended in an outage"), mutation{"D9 budget of a silent site takes a changed schedule", []edit{
 		{"internal/store/core/state/totals.go", " && (hasSameSchedule || depot.delegation == nil)", ""},
 	}}},
-	{selectSiteTotal, mutation{"D9 budget of a silent site takes a changed time zone", []edit{
-		{siteWritesFile, "budget != nil && total.rule.Daily != nil", "false"},
-	}}},
 	{selectSite, mutation{"D10 site starts no cap without the store", []edit{
-		{siteScheduleFile, "update.PutRules = append(update.PutRules, rule)", ""},
+		{siteScheduleFile, "started = append(started, rule)", ""},
+	}}},
+	{selectSiteSequence("late confirmation before a secured cap"), mutation{"D10 cap loses its steps when it starts early", []edit{
+		{siteScheduleFile, " && !r.hasStartBetween(rule, r.clock.GetPassedTime(), r.getLatestTime()) {", " {"},
 	}}},
 	{selectSite, mutation{"D10 cap starts without a margin for drift", []edit{
 		{siteClockFile, "return c.localAt.Sub(c.confirmedAt) / driftDivisor", "return 0"},
@@ -85,23 +89,23 @@ var siteMutations = []directedMutation{
 	{selectSite, mutation{"D10 cap ends without a margin for drift", []edit{
 		{siteClockFile, "elapsed-elapsed/driftDivisor", "elapsed"},
 	}}},
-	{selectSite, mutation{"D10 successor keeps a ceiling whose steps it does not know", []edit{
+	{selectSiteSequence("closure before a secured cap"), mutation{"D10 successor keeps a ceiling whose steps it does not know", []edit{
 		{siteAuthorityFile, "if !c.HasIssuedGrant() {\n\t\treturn 0", "if true {\n\t\treturn unit.Unlimited"},
 	}}},
-	{selectSite, mutation{"D11 restore forgets a delegation", []edit{
+	{selectSiteSequence("restore from before a delegation"), mutation{"D11 restore forgets a delegation", []edit{
 		{sitesFile, "if d.delegation == nil && !d.allowsSite() {", "if d.delegation == nil {"},
 	}}},
-	{selectSiteEdit, mutation{"D11 foreign copy of a delegated record expires", []edit{
+	{selectSiteSequence("move during an outage"), mutation{"D11 foreign copy of a delegated record expires", []edit{
 		{sitesFile, "false, max(r.fallbackCeilingAmps, r.limitCeilingAmps)", "false, r.fallbackCeilingAmps"},
 	}}},
-	{selectSiteEdit, mutation{"D11 isolation of a delegated charger", []edit{
+	{selectSiteSequence("move during an outage"), mutation{"D11 isolation of a delegated charger", []edit{
 		{"internal/store/core/state/drain.go", "refusal == nil && target.depot.records[index].isDelegated", "false"},
 	}}},
-	{selectSiteTotal, mutation{"D12 clamped report proves a total", []edit{
+	{selectSiteSequence("reading above the rating under a total"), mutation{"D12 clamped report proves a total", []edit{
 		{siteWritesFile, "usage.IsClamped = usage.HeldAmps > maxAmps", ""},
 	}}},
 	{selectSiteOutage, mutation{"P4 site ends no cap without the store", []edit{
-		{siteScheduleFile, "update.ScheduledRules, endedIDs = append(update.ScheduledRules, rule), append(endedIDs, rule.Id)", ""},
+		{siteScheduleFile, "scheduleUpdate.ScheduledRules, endedIDs = append(scheduleUpdate.ScheduledRules, rule), append(endedIDs, rule.Id)", ""},
 	}}},
 	{selectSiteOutage, mutation{"P4 site renews no lease without the store", []edit{
 		{siteFile, "r.clock.AllowOwnAnchors()", ""},

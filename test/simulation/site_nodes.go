@@ -242,9 +242,12 @@ func (w *world) restartSiteOf(siteIndex int, stopAt, until time.Duration) {
 	})
 }
 
-// replaceSite starts another machine. The old one may go on running without its uplink until an admin switches it off and attests that.
 func (w *world) replaceSite(until time.Duration) {
-	siteIndex := w.drawSiteIndex()
+	w.replaceSiteOf(w.drawSiteIndex(), drawOne(w.scheduler, w.now, w.drawDuration(w.now, until)))
+}
+
+// replaceSiteOf starts another machine. The old one goes on running without its uplink until an admin switches it off at stopAt, and attests that.
+func (w *world) replaceSiteOf(siteIndex int, stopAt time.Duration) {
 	old, oldGateway := w.getSite(siteIndex)
 	if old.isStopping {
 		return
@@ -253,7 +256,7 @@ func (w *world) replaceSite(until time.Duration) {
 	old.isStopping, old.isReplaced, old.session = true, true, nil
 	w.replacedSites = append(w.replacedSites, old)
 	w.startSite(siteIndex)
-	w.schedule(drawOne(w.scheduler, w.now, w.drawDuration(w.now, until)), nil, func() {
+	w.schedule(stopAt, nil, func() {
 		w.logf(old, "is switched off")
 		old.stop()
 		oldGateway.stop()

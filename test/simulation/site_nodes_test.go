@@ -43,3 +43,11 @@ func TestSiteEditSchedules(t *testing.T) {
 func TestSitePlanSchedules(t *testing.T) {
 	checkSchedules(t, (*scheduleCount+19)/20, testOptions[t.Name()])
 }
+
+func TestSiteSequences(t *testing.T) {
+	t.Parallel()
+	for name, sequence := range siteSequences {
+		options := Options{HasSites: true, HasOfflineLimits: true, Features: sequence.features, runSequence: sequence.run, Properties: safetyProperties}
+		t.Run(name, func(t *testing.T) { checkSchedules(t, (*scheduleCount+19)/20, options) })
+	}
+}

@@ -67,29 +67,35 @@ func (r *Reconciler) getLatestTime() unit.StoreTime {
 }
 
 // switchRulesLocally makes each rule active that may be so by the store's clock. So a cap starts up to 1% early, and ends up to 1% late.
+// It keeps its steps until it has certainly started, since a grant without them could exceed it then.
 func (r *Reconciler) switchRulesLocally(now unit.Instant) {
 	if r.site.phases == nil {
 		r.startLocalPhases()
 	}
 	p := r.site.phases
-	if now < p.switchAt {
+	if r.schedule.calendar.Uncertainty = r.getLatestTime().Sub(r.clock.GetPassedTime()); now < p.switchAt {
 		return
 	}
 	p.switchAt = now.Add(localSwitchPeriod)
-	var update wire.DepotUpdate
+	var scheduleUpdate wire.DepotUpdate
+	var started []*wire.Rule
 	var endedIDs []string
 	for _, rule := range p.timed {
-		switch isActive := r.mayBeActive(rule, r.clock.GetPassedTime(), r.getLatestTime()); {
+		isActive := r.mayBeActive(rule, r.clock.GetPassedTime(), r.getLatestTime())
+		switch {
 		case isActive == (r.policy.GetRule(rule.Id) != nil):
 		case isActive:
-			update.PutRules = append(update.PutRules, rule)
+			started = append(started, rule)
 		default:
-			update.ScheduledRules, endedIDs = append(update.ScheduledRules, rule), append(endedIDs, rule.Id)
+			scheduleUpdate.ScheduledRules, endedIDs = append(scheduleUpdate.ScheduledRules, rule), append(endedIDs, rule.Id)
+		}
+		if isActive && r.schedule.rules.GetRule(rule.Id) != nil && !r.hasStartBetween(rule, r.clock.GetPassedTime(), r.getLatestTime()) {
+			scheduleUpdate.DeletedRuleIds = append(scheduleUpdate.DeletedRuleIds, rule.Id)
 		}
 	}
-	if len(update.PutRules)+len(endedIDs) > 0 {
-		r.schedule.rules.Apply(&update)
-		r.policy.Apply(update.PutRules, endedIDs)
+	if len(started)+len(endedIDs)+len(scheduleUpdate.DeletedRuleIds) > 0 {
+		r.schedule.rules.Apply(&scheduleUpdate)
+		r.policy.Apply(started, endedIDs)
 		r.handleLocalRuleChange()
 	}
 }
@@ -97,12 +103,12 @@ func (r *Reconciler) switchRulesLocally(now unit.Instant) {
 // mayBeActive reports whether the rule is active at any time from one store time until another.
 func (r *Reconciler) mayBeActive(rule *wire.Rule, from, until unit.StoreTime) bool {
 	location := r.schedule.calendar.Location
-	if location == nil && rule.Daily != nil {
-		return true
-	}
-	location = cmp.Or(location, time.UTC)
-	start, exists := wire.FindNextStart(rule, from.ToTime(), location)
-	return exists && !start.After(until.ToTime()) || rule.GetSchedule().IsActiveAt(from.ToTime(), location)
+	return location == nil && rule.Daily != nil || r.hasStartBetween(rule, from, until) || rule.GetSchedule().IsActiveAt(from.ToTime(), cmp.Or(location, time.UTC))
+}
+
+func (r *Reconciler) hasStartBetween(rule *wire.Rule, from, until unit.StoreTime) bool {
+	start, exists := wire.FindNextStart(rule, from.ToTime(), cmp.Or(r.schedule.calendar.Location, time.UTC))
+	return exists && !start.After(until.ToTime())
 }
 
 // endLocalPhases returns to the rules as the store has sent them.
@@ -113,6 +119,6 @@ func (r *Reconciler) endLocalPhases() {
 	}
 	r.policy.Apply(p.storedRules, r.policy.ListOwnRuleIDs(func(rule *wire.Rule) bool { return !slices.Contains(r.site.offlineRuleIDs, rule.Id) }))
 	r.policy.SetWideRules(r.selection)
-	r.schedule.rules, r.site.phases = p.storedScheduled, nil
+	r.schedule.rules, r.schedule.calendar.Uncertainty, r.site.phases = p.storedScheduled, 0, nil
 	r.handleLocalRuleChange()
 }

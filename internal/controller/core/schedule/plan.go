@@ -37,6 +37,8 @@ const (
 type Calendar struct {
 	// Location is nil if the zone is unknown on this host. No daily cap is secured then.
 	Location *time.Location
+	// Uncertainty is by how much the store's clock may be behind the now of each call. Only a site has any (D10).
+	Uncertainty time.Duration
 }
 
 // FindStart returns the rule's next start, or one that has just passed.
@@ -44,7 +46,7 @@ func (c Calendar) FindStart(rule *wire.Rule, now unit.StoreTime) (startsAt unit.
 	if c.Location == nil && rule.Daily != nil {
 		return 0, false
 	}
-	start, exists := wire.FindNextStart(rule, now.Add(-activationTimeout).ToTime(), cmp.Or(c.Location, time.UTC))
+	start, exists := wire.FindNextStart(rule, now.Add(-activationTimeout-c.Uncertainty).ToTime(), cmp.Or(c.Location, time.UTC))
 	return unit.StoreTime(start.UnixMicro()), exists
 }
 
@@ -156,7 +158,7 @@ func (p *Plan) finishHorizon(h *Horizon, caps *capBuilder, active *policy.Policy
 		p.ValidUntil = min(p.ValidUntil, nearFrom)
 		return
 	}
-	p.ValidUntil = min(p.ValidUntil, startsAt.Add(activationTimeout))
+	p.ValidUntil = min(p.ValidUntil, startsAt.Add(activationTimeout+calendar.Uncertainty))
 	h.Policy = active.CloneAt(startsAt, func(rule *wire.Rule) bool {
 		mayEnd := rule.EndUnixMicros != nil || rule.Daily != nil && calendar.Location != nil
 		return mayEnd && !rule.GetSchedule().IsActiveAt(startsAt.ToTime(), cmp.Or(calendar.Location, time.UTC))
