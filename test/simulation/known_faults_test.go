@@ -42,24 +42,26 @@ func TestKnownFaults(t *testing.T) {
 	faults := maps.Clone(knownFaults)
 	maps.Copy(faults, knownStops)
 	for name, fault := range faults {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			options := Options{Features: fault.features, runSequence: fault.run, Properties: safetyProperties + "," + string(fault.property)}
-			failureCount := 0
-			for ; options.Seed < minKnownFaultScheduleCount || failureCount == 0 && options.Seed < maxKnownFaultScheduleCount; options.Seed++ {
-				if _, violation := Run(options); violation != nil {
-					require.Equal(t, fault.property, violation.Property, "%v", violation)
-					require.Contains(t, violation.Error(), fault.symptom)
-					failureCount++
-				}
-			}
-			var failure error
-			if failureCount > 0 {
-				failure = fmt.Errorf("%s in %d of %d schedules", fault.symptom, failureCount, options.Seed)
-			}
-			knownbug.ExpectFailure(t, name, fault.symptom, failure)
-		})
+		t.Run(name, func(t *testing.T) { expectFault(t, name, fault, Options{}) })
 	}
+}
+
+func expectFault(t *testing.T, name string, fault knownFault, options Options) {
+	t.Parallel()
+	options.Features, options.runSequence, options.Properties = fault.features, fault.run, safetyProperties+","+string(fault.property)
+	failureCount := 0
+	for ; options.Seed < minKnownFaultScheduleCount || failureCount == 0 && options.Seed < maxKnownFaultScheduleCount; options.Seed++ {
+		if _, violation := Run(options); violation != nil {
+			require.Equal(t, fault.property, violation.Property, "%v", violation)
+			require.Contains(t, violation.Error(), fault.symptom)
+			failureCount++
+		}
+	}
+	var failure error
+	if failureCount > 0 {
+		failure = fmt.Errorf("%s in %d of %d schedules", fault.symptom, failureCount, options.Seed)
+	}
+	knownbug.ExpectFailure(t, name, fault.symptom, failure)
 }
 
 func (w *world) runUntrustedClockBehindStep() {

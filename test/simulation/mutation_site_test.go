@@ -29,7 +29,7 @@ var siteMutations = []directedMutation{
 		{sitesFile, "if target.delegation != nil {\n\t\treturn nil\n\t}", ""},
 		{sitesFile, "case target.delegation == nil && target.allowsSite()", "case target.allowsSite()"},
 	}}},
-	{selectSiteSequence("move after a lost delegation"), mutation{"D2 grant before the delegation is stored", []edit{
+	{selectSiteSequence("rename after a lost delegation"), mutation{"D2 grant before the delegation is stored", []edit{
 		{siteAuthorityFile, "return c.authority.site != nil && !c.config.Draining && !c.IsDelegated()", "return false"},
 	}}},
 	{selectSite, mutation{"D2 delegated record has the present limit", []edit{
@@ -65,10 +65,10 @@ var siteMutations = []directedMutation{
 	{selectSite, mutation{"D8 closure ends the leases at once", []edit{
 		{sitesFile, "if slot.charger.Ocpp != nil {", "if r.limitCeilingAmps = r.fallbackCeilingAmps; slot.charger.Ocpp != nil {"},
 	}}},
-	{selectSiteOCPP, mutation{"D8 closure forgets that a failed write may have deleted the lease", []edit{
+	{selectSiteSequence("failed writes around a closure"), mutation{"D8 closure forgets that a failed write may have deleted the lease", []edit{
 		{sitesFile, "deviceState.Handover.MayLackLease = true, true", "deviceState.Handover.MayLackLease = true, false"},
 	}}},
-	{selectSiteOCPP, mutation{"D8 closure forgets that a failed write may have deleted the guard", []edit{
+	{selectSiteSequence("failed writes around a closure"), mutation{"D8 closure forgets that a failed write may have deleted the guard", []edit{
 		{sitesFile, "deviceState.Handover.IsGuardUnconfirmed, deviceState.Handover.MayLackLease = true, true", ""},
 	}}},
 	{selectSiteSequence("cap that returns after an outage"), mutation{"D9 sum ceilings of a site outlast its closure", []edit{
@@ -95,13 +95,13 @@ var siteMutations = []directedMutation{
 	{selectSiteSequence("restore from before a delegation"), mutation{"D11 restore forgets a delegation", []edit{
 		{sitesFile, "if d.delegation == nil && !d.allowsSite() {", "if d.delegation == nil {"},
 	}}},
-	{selectSiteSequence("move during an outage"), mutation{"D11 foreign copy of a delegated record expires", []edit{
+	{selectSiteSequence("rename during an outage"), mutation{"D11 foreign copy of a delegated record expires", []edit{
 		{sitesFile, "false, max(r.fallbackCeilingAmps, r.limitCeilingAmps)", "false, r.fallbackCeilingAmps"},
 	}}},
-	{selectSiteSequence("move during an outage"), mutation{"D11 isolation of a delegated charger", []edit{
+	{selectSiteSequence("isolation during an outage"), mutation{"D11 isolation of a delegated charger", []edit{
 		{"internal/store/core/state/drain.go", "refusal == nil && target.depot.records[index].isDelegated", "false"},
 	}}},
-	{selectSiteSequence("reading above the rating under a total"), mutation{"D12 clamped report proves a total", []edit{
+	{selectSiteSequence("overdraw above the rating under a total"), mutation{"D12 clamped report proves a total", []edit{
 		{siteWritesFile, "usage.IsClamped = usage.HeldAmps > maxAmps", ""},
 	}}},
 	{selectSiteOutage, mutation{"P4 site ends no cap without the store", []edit{

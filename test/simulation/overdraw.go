@@ -40,7 +40,9 @@ func (d *device) measureCurrent() int32 {
 // observeMeasurement runs when an owner receives a Status, which may be long after the overdraw that it shows.
 func (o *oracle) observeMeasurement(d *device, status *chargerpb.Status) {
 	if d.slot.hasOverdrawn && status.GetMeasuredAmps() == d.slot.maxAmps && status.LimitAmps < d.slot.maxAmps {
-		d.observation.overdrawShownAt = o.now
+		if d.observation.overdrawShownAt = o.now; d.slot.owner.isSite() {
+			o.observeOverdrawAtSite(d)
+		}
 	}
 }
 

@@ -183,7 +183,7 @@ func (p *pauseInputs) mayPauseInOrder(allowed limits, choices [][]load, pausedIn
 				continue
 			}
 			// The oracle has no past budgets. Under any that is below the demand, the first vehicles may take all.
-			if c := allowed.chargers[slotIndex]; isUnderTotal && c.fallbackAmps == 0 && c.floorAmps == 0 {
+			if c := allowed.chargers[slotIndex]; isUnderTotal && c.getProtectedFallback() == 0 && c.floorAmps == 0 {
 				return true
 			}
 			for loads := range listCombinations(choices) {
@@ -196,8 +196,15 @@ func (p *pauseInputs) mayPauseInOrder(allowed limits, choices [][]load, pausedIn
 	return false
 }
 
+func (c *chargerLimits) getProtectedFallback() int32 {
+	if c.isAtSite {
+		return 0
+	}
+	return c.fallbackAmps
+}
+
 func (d directive) getProtectedAmps(c *chargerLimits, demand charger.Demand) int32 {
-	if amps := max(d.protectedAmps, c.fallbackAmps, c.floorAmps); amps > 0 {
+	if amps := max(d.protectedAmps, c.getProtectedFallback(), c.floorAmps); amps > 0 {
 		return max(amps, getLowerAmps(demand))
 	}
 	return 0

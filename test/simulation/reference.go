@@ -46,6 +46,8 @@ type limits struct {
 
 type chargerLimits struct {
 	capAmps, floorAmps, fallbackAmps, priority int32
+	// isAtSite is set in a depot with site_node, where a plan may go below the fallback.
+	isAtSite bool
 }
 
 // load is one device as an input of the allocation. The zero value takes no current.
@@ -67,7 +69,7 @@ func (s *site) computeLimits(installed *wiring, activeRules []*wire.Rule, baseLo
 			}
 		}
 		for _, config := range depot.Chargers {
-			result.chargers[s.getSlot(config.Id).index] = chargerLimits{capAmps: config.MaxAmps, fallbackAmps: config.FallbackAmps}
+			result.chargers[s.getSlot(config.Id).index] = chargerLimits{capAmps: config.MaxAmps, fallbackAmps: config.FallbackAmps, isAtSite: depot.HasSite}
 		}
 	}
 	for _, rule := range activeRules {

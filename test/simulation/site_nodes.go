@@ -20,6 +20,8 @@ type siteNodes struct {
 	// centralBlockedUntil is when the chargers of each physical site can reach the central gateways again.
 	centralBlockedUntil [maxDepotCount]time.Duration
 	replacedSites       []*controller
+	// siteSilentAt is the latest time at which isSiteSilent held for any depot.
+	siteSilentAt time.Duration
 }
 
 // siteProcess is the part of a controller that only a site node has.

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -50,4 +51,22 @@ func TestSiteSequences(t *testing.T) {
 		options := Options{HasSites: true, HasOfflineLimits: true, Features: sequence.features, runSequence: sequence.run, Properties: safetyProperties}
 		t.Run(name, func(t *testing.T) { checkSchedules(t, (*scheduleCount+19)/20, options) })
 	}
+}
+
+func TestKnownFaultOfADepartureInAnOutage(t *testing.T) {
+	run := func(w *world) {
+		s := w.stations[0]
+		for _, d := range w.devices {
+			d.setPlugged(false)
+		}
+		s.setDemand(ocppMaxAmps)
+		w.settleSite()
+		w.blockUplink(0, w.now+time.Hour)
+		s.setDemand(0)
+		if w.runUntil(w.now + raceDuration); s.mayPassForOccupied() && s.getUncontrolledAmps() == 0 && s.observation.getState().limitAmps > 2*ocppFallbackAmps {
+			w.oracle.reportViolation(PropertyConvergence, "%v holds a vehicle's share without one", s)
+		}
+	}
+	fault := knownFault{Features{HasOCPP: true}, run, PropertyConvergence, "holds a vehicle's share"}
+	expectFault(t, "departure from an OCPP charger in an outage", fault, Options{HasSites: true, HasOfflineLimits: true})
 }

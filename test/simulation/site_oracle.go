@@ -3,6 +3,8 @@ package simulation
 import (
 	"slices"
 	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
 // minLocalPhaseDelay is the 2 s of D10 by a fast clock.
@@ -30,9 +32,27 @@ func (o *oracle) observeLocalPhases(owner *controller, depot *ownedDepot) {
 	}
 }
 
+// observeOverdrawAtSite ends what was secured above d. A site stops relying on the steps of such a charger before the store knows of it.
+func (o *oracle) observeOverdrawAtSite(d *device) {
+	depotIndex := d.slot.placement.depotIndex
+	for _, c := range o.caps {
+		if c.depotIndex == depotIndex {
+			c.secured = nil
+		}
+	}
+	for _, t := range o.totals {
+		if t.coversSite[depotIndex] {
+			t.secured = nil
+		}
+	}
+}
+
 // checkSiteLimits runs after every event. One lease after a site's latest confirmation, its chargers are within the offline limits (D4).
 func (o *oracle) checkSiteLimits() {
 	for depotIndex := range o.site.depots {
+		if o.isSiteSilent(depotIndex) {
+			o.siteSilentAt = o.now
+		}
 		depot, lease := o.findSoleSite(depotIndex)
 		if depot == nil || o.now-depot.confirmedAt <= lease {
 			continue
@@ -61,6 +81,20 @@ func (o *oracle) checkSiteLimits() {
 			}
 		}
 	}
+}
+
+// isSiteSilent reports whether the depot is delegated, and its site has no recent confirmation.
+func (o *oracle) isSiteSilent(depotIndex int) bool {
+	if !o.HasTotals || !slices.ContainsFunc(o.store.directory.GetDepots(), func(entry *wire.DepotEntry) bool { return entry.IsDelegated && entry.Id == depotIDs[depotIndex] }) {
+		return false
+	}
+	c, _ := o.getSite(depotIndex)
+	return c.isStopped || len(c.owned) == 0 || o.now-c.owned[0].confirmedAt > minLocalPhaseDelay
+}
+
+// wasSiteSilentSince reports whether a site may have held a budget that it did not need (D9).
+func (o *oracle) wasSiteSilentSince(start time.Duration) bool {
+	return o.siteSilentAt > max(start, 0)
 }
 
 // findSoleSite returns the epoch of a site that has sent the latest grant to any charger of a physical site, or nil.

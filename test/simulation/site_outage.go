@@ -148,7 +148,7 @@ func (w *world) hasPassedBoundary(margin time.Duration) bool {
 func (w *world) findOfflineMismatch() string {
 	mismatch := w.compareOfflineTargets()
 	for _, s := range w.stations {
-		if mismatch != "" && s.demand.MaxAmps == 0 && s.slot.placement.depotIndex == 0 && s.charger.HasQueuedCall() {
+		if mismatch != "" && s.mayPassForOccupied() {
 			s.demand.MaxAmps = ocppMaxAmps
 			if w.findOfflineMismatch() == "" {
 				mismatch = ""
@@ -157,6 +157,10 @@ func (w *world) findOfflineMismatch() string {
 		}
 	}
 	return mismatch
+}
+
+func (s *station) mayPassForOccupied() bool {
+	return s.demand.MaxAmps == 0 && s.slot.placement.depotIndex == 0 && s.charger.HasQueuedCall()
 }
 
 func (w *world) compareOfflineTargets() string {
@@ -203,7 +207,7 @@ func (w *world) checkOfflineArrival(d *device) {
 	if w.HasOCPP { // A neighbor's cut may wait behind its other calls.
 		delay += 2 * time.Second
 	}
-	if w.runUntil(w.now + delay); d.commandAmps == 0 {
+	if w.runUntil(w.now + delay); d.commandAmps == 0 && !slices.ContainsFunc(w.stations, (*station).mayPassForOccupied) {
 		w.oracle.reportViolation(PropertyConvergence, "offline, %v has no current %v after its vehicle has arrived:%s", d, delay, w.oracle.formatExposures())
 	}
 }

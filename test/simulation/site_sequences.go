@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
+	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
 )
 
 // siteSequences are the races that need a site node. Each concerns the first site.
@@ -15,10 +17,12 @@ var siteSequences = map[string]sequence{
 	"closure before a secured cap":              {Features{HasSecondPath: true}, (*world).runClosureBeforeSecuredCap},
 	"cap that returns after an outage":          {Features{HasSecondPath: true}, (*world).runCapAfterOutage},
 	"restore from before a delegation":          {Features{HasSecondPath: true}, (*world).runRestoreBeforeDelegation},
+	"failed writes around a closure":            {Features{HasOCPP: true}, (*world).runFailedWritesAroundClosure},
 	"total that is extended in an outage":       {Features{HasTotals: true}, (*world).runExtensionOfTotal},
-	"reading above the rating under a total":    {Features{HasTotals: true, HasMeters: true}, (*world).runHighReadingUnderTotal},
-	"move during an outage":                     {Features{HasEdits: true}, func(w *world) { w.runMoveDuringOutage(false) }},
-	"move after a lost delegation":              {Features{HasEdits: true}, func(w *world) { w.runMoveDuringOutage(true) }},
+	"overdraw above the rating under a total":   {Features{HasTotals: true, HasOverdraw: true}, (*world).runOverdrawUnderTotal},
+	"isolation during an outage":                {Features{HasEdits: true}, (*world).runIsolationDuringOutage},
+	"rename during an outage":                   {Features{HasEdits: true}, func(w *world) { w.runRenameDuringOutage(false) }},
+	"rename after a lost delegation":            {Features{HasEdits: true}, func(w *world) { w.runRenameDuringOutage(true) }},
 }
 
 // settleSite mostly lifts the offline limits to the ratings, so that those bind in an outage.
@@ -63,14 +67,26 @@ func (w *world) runSecondSite() {
 	w.runUntil(end)
 }
 
-// runLostCutsAtOutage has faults around the first leases from own anchors (D4).
+// runLostCutsAtOutage loses one charger's cut to an offline limit near the fallbacks, and then the others' later cuts (D4).
 func (w *world) runLostCutsAtOutage() {
-	w.replugSome()
-	w.runUntil(w.now + 10*time.Second)
-	end := w.now + raceDuration + 15*time.Second
+	w.editTopology(func(edited *wiring) {
+		amps := w.random.Int32N(8)
+		for _, config := range edited.depots[0].Chargers {
+			amps += config.FallbackAmps
+		}
+		edited.depots[0].Circuits[0].OfflineAmps = &amps
+	})
+	w.runUntil(w.now + 15*time.Second)
+	offlineAt, first := w.now+reconciler.OfflineDelay, w.drawSiteDevice()
+	end := offlineAt + raceDuration
 	w.blockUplink(0, end)
-	w.runUntil(w.now + w.drawDuration(6*time.Second, 10*time.Second))
-	w.scheduleLostCuts(8*time.Second, end)
+	for _, d := range w.devices {
+		cutAt := offlineAt + w.drawDuration(0, 3*time.Second)
+		if d == first {
+			cutAt = offlineAt - time.Second
+		}
+		w.schedule(cutAt, nil, func() { d.cutOff(end) })
+	}
 	w.runUntil(end)
 }
 
@@ -97,12 +113,11 @@ func (w *world) runLateConfirmationBeforeCap() {
 	w.runUntil(w.now + 10*time.Second)
 	start := w.now + 20*time.Second
 	w.saveBindingCap("scheduled", w.drawBindingAmps(), start-w.now)
-	w.runUntil(w.now + w.drawDuration(5*time.Second, 15*time.Second))
+	w.runUntil(start - w.drawDuration(8*time.Second, 14*time.Second))
 	c, _ := w.getSite(0)
 	end := start + 15*time.Second
-	w.blockPath(storeNode, c.node, w.now+w.drawDuration(2*time.Second, 9*time.Second))
-	w.blockPath(c.node, storeNode, end)
-	w.scheduleLostCuts(10*time.Second, end)
+	w.blockPath(c.node, storeNode, w.now+w.drawDuration(5*time.Second, 8*time.Second))
+	w.scheduleLostCuts(5*time.Second, end)
 	w.runUntil(end)
 }
 
@@ -151,11 +166,44 @@ func (w *world) runExtensionOfTotal() {
 	w.runUntil(w.now + raceDuration)
 }
 
-// runHighReadingUnderTotal makes a site's true report exceed its rating (D12).
-func (w *world) runHighReadingUnderTotal() {
-	w.runUntil(w.now + 5*time.Second)
-	w.saveBindingCap("binding", w.drawBindingAmps()+w.random.Int32N(40), 0)
-	w.injectFaults(w.now + raceDuration)
+// runOverdrawUnderTotal makes a site's true report exceed its rating (D12).
+func (w *world) runOverdrawUnderTotal() {
+	totalAmps := w.site.depots[0].Circuits[0].RatingAmps + w.random.Int32N(12)
+	w.saveBindingCap("binding", totalAmps+1, 0)
+	w.runUntil(w.now + 10*time.Second)
+	for _, d := range w.devices {
+		if d.slot.placement.depotIndex == 0 {
+			d.startOverdraw(w.now + time.Hour)
+		}
+	}
+	w.runUntil(w.now + 20*time.Second)
+	w.saveBindingCap("binding", totalAmps, 0)
+	w.runUntil(w.now + 10*time.Second)
+}
+
+// runFailedWritesAroundClosure has the stations reboot in an outage, so that only the site knows of their failed writes (D8).
+func (w *world) runFailedWritesAroundClosure() {
+	w.settleSite()
+	w.runUntil(w.now + 10*time.Second)
+	end := w.now + w.drawDuration(12*time.Second, 25*time.Second)
+	w.blockUplink(0, end)
+	for _, s := range w.stations {
+		if !s.slot.record.GetIsConfigured() {
+			continue
+		}
+		s.reboot(0)
+		w.runUntil(w.now + w.drawLogDuration(time.Millisecond, time.Second))
+		s.reboot(0)
+		// Unless a reading has followed the first boot, the guard is written directly after the next lease.
+		sequence, waitsForLease := s.charger.GetState().Sequence, w.drawBool(0.7)
+		for deadline := w.now + 5*time.Second; waitsForLease && w.now < deadline && s.charger.GetState().Sequence == sequence; {
+			w.runUntil(w.now + time.Millisecond)
+		}
+		s.charger.Fault = ocppcharger.FailsWrites
+	}
+	w.runUntil(max(end-time.Second, w.now+time.Second))
+	w.restartSiteOf(0, w.now, w.now)
+	w.runUntil(w.now + maxLease)
 }
 
 // runRestoreBeforeDelegation restores a backup in which the central controllers own the depot of a site that is cut off (D11).
@@ -173,9 +221,20 @@ func (w *world) runRestoreBeforeDelegation() {
 	w.runUntil(w.now + 2*raceDuration)
 }
 
-// runMoveDuringOutage gives another depot a charger that a site goes on serving (D11).
+// runIsolationDuringOutage attests that a moved charger is isolated, although its site has not heard of the move (D11).
+func (w *world) runIsolationDuringOutage() {
+	w.settleSite()
+	w.blockUplink(0, w.now+time.Hour)
+	moved := w.drawSiteDevice().slot
+	if w.moveChargerToOtherDepot(moved); moved.isDraining {
+		w.isolateSlot(moved)
+	}
+	w.runUntil(w.now + raceDuration)
+}
+
+// runRenameDuringOutage gives the circuits of a site to another depot, which has a new charger (D11).
 // With losesDelegation, the site has just restarted, and the store has none of its writes (D2).
-func (w *world) runMoveDuringOutage(losesDelegation bool) {
+func (w *world) runRenameDuringOutage(losesDelegation bool) {
 	if w.settleSite(); losesDelegation {
 		w.restartSiteOf(0, w.now, w.now)
 		w.runUntil(w.now + time.Millisecond)
@@ -187,10 +246,12 @@ func (w *world) runMoveDuringOutage(losesDelegation bool) {
 		w.runUntil(w.now + 3*time.Second)
 	}
 	w.blockUplink(0, w.now+time.Hour)
-	moved := w.drawSiteDevice().slot
-	w.moveChargerToOtherDepot(moved)
-	if w.runUntil(w.now + time.Second); !losesDelegation && moved.isDraining && w.drawBool(0.3) {
-		w.isolateSlot(moved)
-	}
-	w.runUntil(w.now + 2*raceDuration)
+	w.editTopology(func(edited *wiring) {
+		edited.ids[0].depot = w.newID()
+		if len(w.site.slots) < maxSlotCount {
+			edited.depots[0].Chargers = append(edited.depots[0].Chargers, w.drawCharger(w.addNativeSlot().id))
+		}
+	})
+	w.plugAllVehicles()
+	w.runUntil(w.now + raceDuration + 10*time.Second)
 }
