@@ -74,11 +74,24 @@ A site goes on planning, so its depot needs neither steady nor standby currents,
 
 The whole difference is the meter. Its readings go through the store, so an offline site assumes the maximum.
 
+## The need in the order
+
+The urgency and the taper's limit first used the high need. On a tight night, vehicles with uncertain needs then finished early and left others short. They now add 35% of the difference to the expected need.
+
+| Part of the difference | Held-out nights at 92%: short | At 110%: short; missing energy over the optimum | `vans-infeasible` through the reconciler |
+|---|---|---|---|
+| 100% | 0.32% | 9.7%; 1.31 | 13 |
+| **35%** | 0.29% | 8.6%; 1.31 | 10 |
+
+Nothing is short up to 82% load with either. With `cost`, 4 of 5,528 are short with both, and 2 instead of 1 on the reference nights at 70%. The outage figures of the reference nights at 70% are unchanged.
+The other tables on this page are from before this change.
+Other weights of the charging time (55, 85 and 100%) gained nothing, and neither did a bonus for tapering or single-phase vehicles.
+
 ## What still misses
 
-`vans-infeasible` leaves 13 of 144 short, where the bound is 4, and the reference nights at 110% miss 1.88 times the optimum's energy (before 2.0, target 1.7). The bound knows the true needs, and ignores whole amperes and the 6 A minimum.
-The 255 kWh that `vans-infeasible` misses beyond it are three more vehicles. 93 kWh are limits above the draw, 25 the minimum, 88 capacity that panels and phases leave unused, and 45 the last minutes.
-The three or four others that are short lack 1 to 3 kWh, and have needs that are 10 to 20% above their declarations.
+`vans-infeasible` leaves 10 of 144 short, where the bound is 4, and the reference nights at 110% miss 1.83 times the optimum's energy (before 2.0, target 1.7). The bound knows the true needs, and ignores whole amperes and the 6 A minimum.
+When it left 13 short, it missed 255 kWh beyond the bound, which are three more vehicles. 93 kWh are limits above the draw, 25 the minimum, 88 capacity that panels and phases leave unused, and 45 the last minutes.
+The three or four others that were short lacked 1 to 3 kWh. Exact declarations saved only two of the 13.
 
 The margins of the shedding only trade one figure for the other. At 110% on the tuning nights:
 

@@ -188,3 +188,12 @@ func (j *job) setStay(now unit.StoreTime) bool {
 	}
 	return true
 }
+
+// cautionPercent is the part of the difference between the expected and the high need that getCautiousCharge adds.
+// At 100, vehicles with uncertain needs finish early on a tight night, and leave others short.
+const cautionPercent = 35
+
+// getCautiousCharge returns the need from which the job's urgency and its limit in the taper follow.
+func (j *job) getCautiousCharge() int64 {
+	return j.expectedCharge + (j.highCharge-j.expectedCharge)*cautionPercent/100
+}

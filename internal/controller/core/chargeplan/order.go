@@ -67,7 +67,7 @@ func (s *progress) updateKey(minute int64) {
 			s.urgency /= 2
 		}
 	default:
-		if s.urgency = 100*s.departureMinute - durationPercent*s.getHighMinutes(); s.isCharging {
+		if s.urgency = 100*s.departureMinute - durationPercent*s.profile.getMinutes(s.getCautiousCharge()-s.deliveredCharge); s.isCharging {
 			s.urgency -= min(100*hysteresisMinutes, hysteresisPercent*(s.departureMinute-minute))
 		}
 	}

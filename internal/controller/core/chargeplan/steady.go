@@ -98,7 +98,7 @@ func (j *job) setSteadyAmps(objective Objective) {
 	if !j.isInTaper || objective.DefersCharging() {
 		return
 	}
-	if v.taperAmps = j.findSteadyAmps(j.highCharge, 0); previous.taperAmps <= v.usableAmps {
+	if v.taperAmps = j.findSteadyAmps(j.getCautiousCharge(), 0); previous.taperAmps <= v.usableAmps {
 		v.taperAmps = max(v.taperAmps, previous.taperAmps)
 	}
 }
