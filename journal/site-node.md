@@ -42,7 +42,7 @@ With 500 ms throughout, chaos found intervals in the cap history that said "exce
 around it. So an ordinary cut that straddled one seemed to last a second, and covered the brief ones beside it. The faster period after a rule ends most cuts below that second.
 The rounding remains larger than the verifier's 50 ms, and it no longer compares the last second at each end of a site's `exceeded` intervals.
 
-An idle site still exchanges 1.4 kB/s in 42 segments a second, over 12 connections. Most of that is heartbeats to three members.
+An idle site still exchanges 0.9 kB/s in 27 segments a second, over 12 connections. Most of that is heartbeats to three members.
 
 ## What a stolen key could do
 

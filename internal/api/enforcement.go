@@ -161,7 +161,7 @@ func (t *enforcementTracker) update(ctx context.Context, d *directory, read *wir
 		}
 		t.collectReports(ctx, d, rule, read.ActiveDepotIds)
 		applyPendingBudgets(t.reports, pendingBudgets)
-		t.summarizeReports(read.ActiveDepotIds)
+		t.summarizeReports(d, read.ActiveDepotIds)
 	case len(read.ScheduledDepotIds) > 0:
 		t.finish(client.RuleScheduled)
 	default:
@@ -201,7 +201,7 @@ func fetchEnforcement(ctx context.Context, d *directory, rule *wire.Rule, depotI
 	return reports
 }
 
-func (t *enforcementTracker) summarizeReports(depotIDs []string) {
+func (t *enforcementTracker) summarizeReports(d *directory, depotIDs []string) {
 	t.finish(client.RuleEnforced)
 	t.status.DepotCount = len(depotIDs)
 	for _, id := range depotIDs {
@@ -210,7 +210,8 @@ func (t *enforcementTracker) summarizeReports(depotIDs []string) {
 		if report.GetEnforced() {
 			continue
 		}
-		pending := client.PendingDepot{ID: id, Status: client.RuleSaved}
+		header, _ := describeOutage(d.depots[id])
+		pending := client.PendingDepot{ID: id, Status: client.RuleSaved, Outage: header.Outage}
 		if report.GetApplied() {
 			pending.Status, pending.ExcessAmps, pending.Blockers = client.RuleBlocked, report.ExcessAmps, convertAll(report.Blockers, convertBlocker)
 		}

@@ -107,9 +107,9 @@ func (s *server) estimateBaseLoad(ctx context.Context, caller *wire.Token, reque
 		return err
 	}
 	estimate, err := retryAcrossOwners(ctx, s.directory, func(ctx context.Context, d *directory) (*wire.BaseLoadEstimate, error) {
-		owner := d.getOwner(reading.DepotId)
-		if owner == nil {
-			return nil, fmt.Errorf("depot %s has no owner", reading.DepotId)
+		owner, err := d.findOwner(reading.DepotId)
+		if err != nil {
+			return nil, err
 		}
 		ctx, cancel := newOwnerContext(ctx, ownerCallTimeout)
 		defer cancel()

@@ -144,7 +144,8 @@ func (s *server) fetchPreviews(ctx context.Context, depots map[string]*wire.Depo
 			}
 		}
 		if len(pending) > 0 {
-			return nil, fmt.Errorf("no preview of depot %s", slices.Sorted(maps.Keys(pending))[0])
+			depotID := slices.Min(slices.Collect(maps.Keys(pending)))
+			return nil, cmp.Or(d.checkOnline(depotID), fmt.Errorf("no preview of depot %s", depotID))
 		}
 		return joined, nil
 	})

@@ -45,9 +45,10 @@ func (s *server) getDepotReadiness(ctx context.Context, caller *wire.Token, inpu
 		return nil, err
 	}
 	report, err := retryAcrossOwners(ctx, s.directory, func(ctx context.Context, d *directory) (*wire.DepotReadiness, error) {
-		owner, entry := d.getOwner(input.ID), d.depots[input.ID]
-		if owner == nil {
-			return nil, fmt.Errorf("depot %s has no owner", input.ID)
+		entry := d.depots[input.ID]
+		owner, err := d.findOwner(input.ID)
+		if err != nil {
+			return nil, err
 		}
 		ctx, cancel := newOwnerContext(ctx, ownerCallTimeout)
 		defer cancel()

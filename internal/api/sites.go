@@ -9,9 +9,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cenkalti/backoff/v5"
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 
@@ -68,6 +70,23 @@ func describeOutage(entry *wire.DepotEntry) (header client.DepotHeader, isOfflin
 
 func formatOutage(header client.DepotHeader) string {
 	return fmt.Sprintf("depot %s has been offline since %s, and may draw %d A", header.ID, header.Outage.Since.Format(time.RFC3339), header.Outage.MaxAmps)
+}
+
+// checkOnline ends the attempts of retryAcrossOwners if the depot's site is offline.
+func (d *directory) checkOnline(depotID string) error {
+	if header, isOffline := describeOutage(d.depots[depotID]); isOffline {
+		return backoff.Permanent(newProblem(http.StatusServiceUnavailable, formatOutage(header)))
+	}
+	return nil
+}
+
+// findOwner is getOwner for a query of retryAcrossOwners.
+func (d *directory) findOwner(depotID string) (rpc.ControllerClient, error) {
+	owner := d.getOwner(depotID)
+	if err := d.checkOnline(depotID); err != nil || owner != nil {
+		return owner, err
+	}
+	return nil, fmt.Errorf("depot %s has no owner", depotID)
 }
 
 // newOutageResponse is a client.DepotStatus without figures.

@@ -12,7 +12,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cenkalti/backoff/v5"
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -247,12 +246,9 @@ func (s *server) fetchDepotStatus(ctx context.Context, request *wire.GetDepotReq
 
 func (s *server) queryDepotOwner(ctx context.Context, depotID string, fetchReport func(rpc.ControllerClient) (*wire.DepotReport, error)) (client.DepotStatus, error) {
 	return retryAcrossOwners(ctx, s.directory, func(_ context.Context, d *directory) (client.DepotStatus, error) {
-		owner := d.getOwner(depotID)
-		if header, isOffline := describeOutage(d.depots[depotID]); isOffline {
-			return client.DepotStatus{}, backoff.Permanent(newProblem(http.StatusServiceUnavailable, formatOutage(header)))
-		}
-		if owner == nil {
-			return client.DepotStatus{}, fmt.Errorf("depot %s has no owner", depotID)
+		owner, err := d.findOwner(depotID)
+		if err != nil {
+			return client.DepotStatus{}, err
 		}
 		entry := d.depots[depotID]
 		report, err := fetchReport(owner)

@@ -147,6 +147,8 @@ type PendingDepot struct {
 	// ExcessAmps is the exposure above the rule's caps.
 	ExcessAmps int32     `json:"excess_amps,omitempty"`
 	Blockers   []Blocker `json:"blockers,omitempty"`
+	// Outage is set while the depot's site node is offline, so that no rule reaches it.
+	Outage *SiteOutage `json:"outage,omitempty"`
 }
 
 func getRulePath(id string) string {

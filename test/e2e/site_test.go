@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltra-depots/ampgrant/internal/cli/operator"
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/node/nodetest"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
@@ -95,6 +96,11 @@ func TestSiteReallocatesThroughAnOutage(t *testing.T) {
 	c.patchCharger("a", object{"demand_max_amps": 0})
 	c.waitForLimits(limits{"b": 20, "van": 20, "late-van": 20})
 	assert.ErrorContains(t, c.call(http.MethodPut, "/v1/rules/cap?wait=enforced&timeout=100ms", newDepotCap("north", 90), nil), `"status":"saved"`)
+	assert.Contains(t, c.runCLI("rule status cap"), "north has been offline since")
+	for _, query := range []string{"explain a", "readiness north", "rule delete cap --loosen-safety --dry-run"} {
+		_, stderr := c.runCLIExpecting(operator.ExitUnavailable, query)
+		assert.Contains(t, stderr, "north has been offline since", query)
+	}
 
 	repair()
 	c.waitForLimits(limits{"b": 30, "van": 30, "late-van": 30})

@@ -143,6 +143,11 @@ func (r *report) addPendingDepots(depots []client.PendingDepot) {
 				time.Duration(blocker.LeaseRemainingMS)*time.Millisecond, formatAmps(blocker.FallbackAmps), blocker.Reason)
 		}
 	}
+	for _, depot := range depots {
+		if depot.Outage != nil {
+			r.addOutageLine(depot.ID, depot.Outage.Since, depot.Outage.MaxAmps)
+		}
+	}
 }
 
 func (r *report) addRuleWriteResult(result *client.WriteResult) {

@@ -23,9 +23,10 @@ const (
 	// siteOfflineDelay is the silence after which a site keeps to its offline limit.
 	siteOfflineDelay = 10 * time.Second
 	ocppSettleTime   = topology.DefaultOCPPSettleSeconds * time.Second
-	// turnoverPeriod passes from a departure to the next arrival, and twice from that to the next departure.
-	// An arrival at an OCPP charger would otherwise also wait for the departed vehicle's settle time.
-	turnoverPeriod = 10 * time.Second
+	// vacancyDuration passes from a departure to the next arrival. An earlier one may wait for an OCPP charger's min_increase_interval_seconds, online too.
+	vacancyDuration = topology.DefaultOCPPMinIncreaseIntervalSeconds * time.Second
+	// arrivalDuration passes from there to the next departure. An earlier one makes the arrival wait for the departed vehicle's settle time instead.
+	arrivalDuration = ocppSettleTime + 5*time.Second
 	// finalDuration follows the last repair. An OCPP charger may repeat a waiting stop only after 17 s, its
 	// queue counts as empty 3 s later, and the current of its assumed vehicle is free after the settle time.
 	finalDuration = 25*time.Second + ocppSettleTime
@@ -122,12 +123,12 @@ func (r *siteRun) runSiteOutage(ctx context.Context) error {
 	r.outageStart = time.Now()
 	r.outageEnd = r.outageStart.Add(r.OutageDuration)
 	return r.runFault(ctx, func() error {
+		delay := siteOfflineDelay
 		// The last arrival must get its current before the outage ends.
-		for time.Until(r.outageEnd) > 2*turnoverPeriod+ocppSettleTime+maxArrivalDelay {
-			for _, selectChargers := range []func(*depot) []string{selectDepartures, selectArrivals, nil} {
-				if err := errors.Join(wait.Sleep(ctx, turnoverPeriod), r.toggleVehicles(ctx, selectChargers)); err != nil {
-					return err
-				}
+		for ; time.Until(r.outageEnd) > delay+vacancyDuration+ocppSettleTime+maxArrivalDelay; delay = arrivalDuration {
+			err := errors.Join(wait.Sleep(ctx, delay), r.toggleVehicles(ctx, selectDepartures), wait.Sleep(ctx, vacancyDuration), r.toggleVehicles(ctx, selectArrivals))
+			if err != nil {
+				return err
 			}
 		}
 		return wait.Sleep(ctx, time.Until(r.outageEnd))
@@ -150,11 +151,8 @@ func selectArrivals(d *depot) []string {
 	return []string{d.vacatedID, d.listUnchanged(false)[0]}
 }
 
-// toggleVehicles unplugs or plugs a vehicle at the selected chargers of each depot. selectChargers may be nil.
+// toggleVehicles unplugs or plugs a vehicle at the selected chargers of each depot.
 func (r *siteRun) toggleVehicles(ctx context.Context, selectChargers func(*depot) []string) error {
-	if selectChargers == nil {
-		return nil
-	}
 	for _, d := range r.depots {
 		for _, id := range selectChargers(d) {
 			amps := r.maxAmps[id] - d.demands[id]
