@@ -22,6 +22,7 @@ then; [docs/](../docs) describes it as it is.
 - [How much a meter may free](overload-bound.md)
 - [Exports and watts in readings](meter-units.md)
 - [The image and the Helm chart](containers.md)
+- [OpenADR](openadr.md)
 - [Single sign-on](sign-on.md)
 - [Slow meters, and meters that include the chargers](slow-and-grid-meters.md)
 - [Pauses, paced increases and measured current](vehicles.md)

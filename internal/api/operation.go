@@ -38,8 +38,9 @@ type access int
 const (
 	accessViewer access = iota
 	accessWriter
-	// accessPlanner is for departures, vehicles, plan settings and tariffs.
+	// accessPlanner is for departures, vehicles and plan settings.
 	accessPlanner
+	accessTariff
 	accessMeter
 	accessAdmin
 )
@@ -254,6 +255,8 @@ func checkAccess(caller *wire.Token, required access) *problem {
 		return newFieldProblem(http.StatusForbidden, "role", caller.Role, "this token can write only readings")
 	case required == accessPlanner && caller.Role != token.RoleOperator && caller.Role != token.RoleAdmin:
 		return newFieldProblem(http.StatusForbidden, "role", caller.Role, "this operation needs an operator or admin token")
+	case required == accessTariff && !slices.Contains([]string{token.RoleOperator, token.RoleUtility, token.RoleAdmin}, caller.Role):
+		return newFieldProblem(http.StatusForbidden, "role", caller.Role, "this operation needs an operator, utility or admin token")
 	case required == accessMeter && !token.CanReportBaseLoad(caller.Role):
 		return newFieldProblem(http.StatusForbidden, "role", caller.Role, "this operation needs a meter, safety or admin token")
 	}

@@ -35,7 +35,7 @@ func registerItem[Body any](r *router, path, name, subject string, kind wire.Pla
 ) {
 	putOperation := operation{id: "put-" + name, route: "PUT " + path, summary: "Create or replace " + subject, access: accessPlanner, bodyType: reflect.TypeFor[Body]()}
 	if kind == planning.KindTariff {
-		putOperation.maxBodyBytes = tariffBodyBytes
+		putOperation.access, putOperation.maxBodyBytes = accessTariff, tariffBodyBytes
 	}
 	register(r, putOperation, put)
 	register(r, operation{id: "delete-" + name, route: "DELETE " + path, summary: "Delete " + subject, access: accessPlanner},

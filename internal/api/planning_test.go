@@ -161,3 +161,12 @@ func TestInvalidPlanningInputNamesItsField(t *testing.T) {
 		assert.Equal(t, test.field, f.send(token.RoleOperator, test.route, test.body).decodeProblem(t).Field, test.body)
 	}
 }
+
+func TestUtilitySavesATariff(t *testing.T) {
+	f := newFixture(t)
+	tariff := client.Tariff{Depot: "north", Currency: "EUR", PricePerKWh: new(0.2)}
+	for role, isAllowed := range map[string]bool{token.RoleUtility: true, token.RoleSafety: false, token.RoleMeter: false} {
+		_, err := f.clients[role].PutTariff(t.Context(), tariff, client.WriteOptions{})
+		assert.Equal(t, isAllowed, err == nil, role)
+	}
+}

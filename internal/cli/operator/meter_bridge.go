@@ -2,10 +2,8 @@ package operator
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
-	"os"
 	"strconv"
 	"strings"
 
@@ -111,11 +109,9 @@ func (s *bridgeSources) selectSource() (_ meterbridge.Source, err error) {
 		return &s.modbus, s.modbus.Validate()
 	}
 	if s.passwordFile != "" {
-		content, err := os.ReadFile(s.passwordFile)
-		if err != nil {
-			return nil, fmt.Errorf("read --mqtt-password-file: %w", errors.Unwrap(err))
+		if s.mqtt.Password, err = readSecretFile("mqtt-password-file", s.passwordFile); err != nil {
+			return nil, err
 		}
-		s.mqtt.Password = strings.TrimRight(strings.TrimPrefix(string(content), "\ufeff"), "\r\n")
 	}
 	if s.mqtt.Authorities, err = loadAuthorities(s.mqttCAFile); err != nil {
 		return nil, err

@@ -26,7 +26,7 @@ func NewCommands() []*cobra.Command {
 		newStatusCommand(), newExplainCommand(), newRuleCommand(), newTopologyCommand(), newTokenCommand(), newClusterCommand(),
 		newDeviceCommand(), newKeyCommand(), newMeterCommand(), newShortfallsCommand(), newBillingCommand(),
 		newDepartureCommand(), newVehicleCommand(), newPlanCommand(), newTariffCommand(), newReadinessCommand(),
-		newEnergyCommand(), newSessionsCommand(), newEventsCommand(), newPasswordCommand(), newLoginCommand(), newLogoutCommand(),
+		newEnergyCommand(), newSessionsCommand(), newEventsCommand(), newPasswordCommand(), newLoginCommand(), newLogoutCommand(), newOpenADRCommand(),
 	}
 }
 

@@ -94,7 +94,8 @@ func validateOperation(operation *wire.PlanningOperation) error {
 
 // ApplyBatch applies all of a valid batch or none of it. It does not modify batch.
 func (t *Table) ApplyBatch(request *Request, batch *wire.PlanningBatch) ([]Change, *wire.Refusal) {
-	if role := request.Caller.Role; role != token.RoleOperator && role != token.RoleAdmin {
+	savesOnlyTariffs := !slices.ContainsFunc(batch.Operations, func(operation *wire.PlanningOperation) bool { return operation.Item.GetTariff() == nil })
+	if role := request.Caller.Role; role != token.RoleOperator && role != token.RoleAdmin && (role != token.RoleUtility || !savesOnlyTariffs) {
 		return nil, refuse(wire.Refusal_CODE_FORBIDDEN, "token", request.Caller.Id, "has the role %s; this change needs the role operator or admin", role)
 	}
 	tagKey := t.tagKey
