@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/fleet"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
 
@@ -34,7 +35,7 @@ func TestNewLeaderResumesTheBalancingInSteps(t *testing.T) {
 		m.replaceTerm(term)
 		defer m.replaceTerm(nil)
 		stepCount := 0
-		for range state.WorkInterval / timerInterval {
+		for range fleet.WorkInterval / timerInterval {
 			time.Sleep(timerInterval)
 			term.proposeBalanceStep()
 			require.NoError(t, m.Apply(log.entries[stepCount:]))

@@ -11,6 +11,8 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/access"
+	"github.com/veltra-depots/ampgrant/internal/store/core/fleet"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
 
@@ -54,7 +56,7 @@ func (s *server) startPeriodicProposals(term *leaderTerm) {
 	start(nodeUpdateInterval, s.buildTicketSeedEntry)
 	start(nodeUpdateInterval, s.buildNodeKeyEntry)
 	start(siteContactInterval, func() *wire.Entry { return term.buildSiteContactEntry(&s.sites, time.Now()) })
-	start(state.WorkInterval, term.buildWorkUpdate)
+	start(fleet.WorkInterval, term.buildWorkUpdate)
 	s.goroutines.Go(func() { s.importVersion4Billing(term) })
 }
 
@@ -63,7 +65,7 @@ func (s *server) buildTicketSeedEntry() *wire.Entry {
 	if !readState(s.machine, (*state.State).NeedsTicketSeed) {
 		return nil
 	}
-	seed := make([]byte, state.TicketSeedBytes)
+	seed := make([]byte, access.TicketSeedBytes)
 	_, _ = rand.Read(seed) // It never returns an error.
 	return &wire.Entry{TicketSeed: seed}
 }

@@ -10,7 +10,7 @@ const (
 	plannerFile       = "internal/controller/core/allocation/planner.go"
 	historyFile       = "internal/controller/core/report/excess.go"
 	measurementFile   = "internal/controller/core/report/measurement.go"
-	sumCeilingsFile   = "internal/store/core/state/sumceilings.go"
+	sumCeilingsFile   = "internal/store/core/fleet/sumceilings.go"
 	chargerFile       = "pkg/charger/charger.go"
 	protocolFile      = "pkg/charger/protocol.go"
 	ledgerFile        = "internal/controller/core/ledger/ledger.go"
@@ -35,13 +35,13 @@ const (
 	controllersFile   = "internal/store/core/state/controllers.go"
 	depotFile         = "internal/store/core/state/depot.go"
 	drainFile         = "internal/store/core/state/drain.go"
-	displacementFile  = "internal/store/core/state/displacement.go"
-	foreignFile       = "internal/store/core/state/foreign.go"
+	displacementFile  = "internal/store/core/fleet/displacement.go"
+	foreignFile       = "internal/store/core/fleet/foreign.go"
 	effectsFile       = "internal/store/core/state/effects.go"
-	worstCaseFile     = "internal/store/core/state/restore_worstcase.go"
-	totalsFile        = "internal/store/core/state/totals.go"
-	totalsDivideFile  = "internal/store/core/state/totals_divide.go"
-	totalsReadFile    = "internal/store/core/state/totals_read.go"
+	worstCaseFile     = "internal/store/core/fleet/worstcase.go"
+	totalsFile        = "internal/store/core/totals/totals.go"
+	totalsDivideFile  = "internal/store/core/totals/divide.go"
+	totalsReadFile    = "internal/store/core/totals/read.go"
 	budgetReportFile  = "internal/controller/core/reconciler/totals.go"
 	generationFile    = "internal/store/core/state/generation.go"
 )
@@ -129,7 +129,7 @@ var mutations = []mutation{
 		{writerFile, "c.usable = c.usable.Intersection(written)", ""},
 	}},
 	{"S7 store accepts a lower write number", []edit{
-		{depotFile, " || write.Number <= d.writeNumber", ""},
+		{"internal/store/core/fleet/depot.go", " || write.Number <= d.WriteNumber", ""},
 	}},
 	{"S7 lease outlasts the stored hold", []edit{
 		{grantFile, "return (heldUntil <=", "return (true || heldUntil <="},
@@ -138,17 +138,17 @@ var mutations = []mutation{
 		{recordFile, "now.Add(time.Duration(stored.HoldMs) * time.Millisecond)", "now.Add(time.Duration(stored.HoldMs) * time.Millisecond / 2)"},
 	}},
 	{"S7 store accepts a write for an earlier layout", []edit{
-		{depotFile, "max(write.LayoutRevision, write.Epoch) != d.getLayoutRevision()", "false"},
+		{"internal/store/core/fleet/depot.go", "max(write.LayoutRevision, write.Epoch) != d.GetLayoutRevision()", "false"},
 	}},
 	{"S7 sum rises above its stored ceiling", []edit{
 		{grantFile, "return min(capAmps, w.usableSums[counter]) -", "return capAmps -"},
 		removeAssertions,
 	}},
 	{"S7 restore trusts the sum ceilings of the backup", []edit{
-		{generationFile, "depot.areSumCeilingsOutdated = true", ""},
+		{generationFile, "depot.AreSumCeilingsOutdated = true", ""},
 	}},
 	{"S7 sum ceiling outlasts a rewiring", []edit{
-		{sumCeilingsFile, "if r.isDrained() ||", "if true ||"},
+		{sumCeilingsFile, "if r.IsDrained() ||", "if true ||"},
 	}},
 	{"S7 sum ceiling falls to a pending cap", []edit{
 		{writerFile, "max(a.ledger.GetBound(counter), a.policy.Caps[counter])", "a.policy.Caps[counter]"},
@@ -163,17 +163,17 @@ var mutations = []mutation{
 		{nativeFile, "case !isFenced && hasOwnEpoch:", "case !isFenced && status != nil:"},
 	}},
 	{"S9 new owner starts from an older revision", []edit{
-		{depotFile, "owner, s.revision, s.revision, 0", "owner, s.revision, max(depot.epoch, 1), 0"},
+		{depotFile, "owner, s.revision, s.revision, 0", "owner, s.revision, max(depot.Epoch, 1), 0"},
 	}},
 	{"S9 former owner sees later rule changes", []edit{
-		{depotFile, "type depot struct {", "type depot struct { formerOwner *controller; formerEpoch uint64"},
-		{depotFile, "\t\ts.revokeDepot(depot)", "depot.formerOwner, depot.formerEpoch = depot.owner, depot.epoch"},
-		{effectsFile, "depot.latestRuleUpdate = depot.newUpdate()", `depot.latestRuleUpdate = depot.newUpdate()
-			s.effects.addDepotUpdate(depot.formerOwner, &wire.DepotUpdate{DepotId: depot.id, Epoch: depot.formerEpoch, Revision: s.revision})`},
+		{"internal/store/core/fleet/depot.go", "type Depot struct {", "type Depot struct { FormerOwner *Controller; FormerEpoch uint64"},
+		{depotFile, "\t\ts.revokeDepot(depot)", "depot.FormerOwner, depot.FormerEpoch = depot.Owner, depot.Epoch"},
+		{effectsFile, "depot.LatestRuleUpdate = depot.NewUpdate()", `depot.LatestRuleUpdate = depot.NewUpdate()
+			s.effects.addDepotUpdate(depot.FormerOwner, &wire.DepotUpdate{DepotId: depot.ID, Epoch: depot.FormerEpoch, Revision: s.revision})`},
 	}},
 	{"S10 restarted controller keeps its epochs", []edit{
-		{controllersFile, "case isRegistration && registered == nil:", `case isRegistration && registered == nil && s.controllers[id.Name] != nil:
-			s.controllers[id.Name].id = id
+		{controllersFile, "case isRegistration && registered == nil:", `case isRegistration && registered == nil && s.fleet.Controllers[id.Name] != nil:
+			s.fleet.Controllers[id.Name].ID = id
 		case isRegistration && registered == nil:`},
 	}},
 	{"S10 restore reuses epochs", []edit{
@@ -191,19 +191,19 @@ var mutations = []mutation{
 		{bindingFile, "case len(b.deviceID) > 0 && !isSameDevice(b.deviceID):", "case false:"},
 	}},
 	{"S13 charger moves without a drain", []edit{
-		{drainFile, "if !s.canReleaseSlot(&slot, &record) {", "if false {"},
+		{drainFile, "if !s.fleet.CanReleaseSlot(&slot, &record) {", "if false {"},
 	}},
 	{"S13 draining charger counts only on ids that still exist", []edit{
-		{displacementFile, "extendCircuits(nil, slices.Collect(maps.Keys(changed))...)", "extendCircuits(nil)"},
+		{displacementFile, "ExtendCircuits(nil, slices.Collect(maps.Keys(changed))...)", "ExtendCircuits(nil)"},
 	}},
 	{"S13 draining charger loses its possible circuits at the next edit", []edit{
-		{displacementFile, "slices.Concat(slot.circuitPath, slot.displacement.GetCircuitIds())", "slices.Clone(slot.circuitPath)"},
+		{displacementFile, "slices.Concat(slot.CircuitPath, slot.Displacement.GetCircuitIds())", "slices.Clone(slot.CircuitPath)"},
 	}},
 	{"S13 draining charger does not count in a renamed depot", []edit{
 		{foreignFile, "finder.addForeignSlot(edit, chargerID)", ""},
 	}},
 	{"S13 drain ends before it is acknowledged", []edit{
-		{depotFile, "r.limitCeilingAmps == 0 && r.fallbackCeilingAmps == 0", "r.targetAmps == 0"},
+		{"internal/store/core/fleet/depot.go", "r.LimitCeilingAmps == 0 && r.FallbackCeilingAmps == 0", "r.TargetAmps == 0"},
 	}},
 	{"S14 charger ignores steps", []edit{
 		{chargerFile, "copySteps(grant.Steps)", "nil"},
@@ -292,8 +292,8 @@ var mutations = []mutation{
 		{totalsDivideFile, "addedAmps := max(min(amps-budget.HeldAmps, headroomAmps), 0)", "addedAmps := max(amps-budget.HeldAmps, 0)"},
 	}},
 	{"S16 decrease frees current before it is reported", []edit{
-		{totalsDivideFile, "entry.budget.Amps = min(entry.budget.Amps, entry.goalAmps)",
-			"entry.budget.Amps = min(entry.budget.Amps, entry.goalAmps); entry.budget.HeldAmps = entry.budget.Amps"},
+		{totalsDivideFile, "entry.Budget.Amps = min(entry.Budget.Amps, entry.GoalAmps)",
+			"entry.Budget.Amps = min(entry.Budget.Amps, entry.GoalAmps); entry.Budget.HeldAmps = entry.Budget.Amps"},
 	}},
 	{"S16 owner reports a budget that it has only applied", []edit{
 		{budgetReportFile, "usage.HeldAmps = max(usage.HeldAmps, int32(r.getDepot().GetHighestLoad(counter, p)))", "if p.From != 0 { usage.HeldAmps = max(usage.HeldAmps, int32(r.getDepot().GetHighestLoad(counter, p))) }"},

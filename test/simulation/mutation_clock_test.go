@@ -25,13 +25,13 @@ var clockMutations = []directedMutation{
 		{supervisorFile, "max(update.LagMicros, -deviation)", "0"},
 	}}},
 	{selectSequence("start of a cap in a dispute"), mutation{"S18 cap starts by the latest clock", []edit{
-		{stateClockFile, "return c.unixMicros + c.replicated.GetLeadMicros()", "return c.unixMicros"},
+		{"internal/store/core/rulebook/clock.go", "return c.UnixMicros + c.Replicated.GetLeadMicros()", "return c.UnixMicros"},
 	}}},
 	{selectSequence("start of a cap in a dispute"), mutation{"S18 store's clock outvotes a source without the other nodes", []edit{
 		{supervisorFile, " && agrees(c.Others)", ""},
 	}}},
 	{selectSequence("dispute before a secured total"), mutation{"S18 dispute divides a secured total anew", []edit{
-		{totalsFile, "s.effects != nil && s.effects.hasChangedLead", "false"},
+		{totalsFile, "v.Host.HasChangedLead()", "false"},
 	}}},
 	{selectSequence("dispute before a secured cap"), mutation{"S18 cap that starts early loses its steps", []edit{
 		{"internal/controller/core/policy/wide.go", "schedule.IsActive(update.Clock.GetUnixMicros(), utcOffsetSeconds)", "update.IsRuleActive(rule, utcOffsetSeconds)"},

@@ -3,10 +3,10 @@ package simulation
 import "strings"
 
 const (
-	chargerEditsFile = "internal/store/core/state/chargeredits.go"
-	highReadingsFile = "internal/store/core/state/highreadings.go"
+	chargerEditsFile = "internal/store/core/fleet/chargeredits.go"
+	highReadingsFile = "internal/store/core/fleet/highreadings.go"
 	restoreHoldsFile = "internal/store/core/state/restore_holds.go"
-	totalsDemandFile = "internal/store/core/state/totals_demand.go"
+	totalsDemandFile = "internal/store/core/totals/demand.go"
 	replacementFile  = "internal/controller/core/authority/replacement.go"
 	ruleStatusFile   = "internal/controller/core/report/enforcement.go"
 )
@@ -37,10 +37,10 @@ var directedMutations = []directedMutation{
 		{chargerEditsFile, "\tif e.voidsExpiry() {\n", "\tif false {\n"},
 	}}},
 	{selectEdits(""), mutation{"S13 draining charger keeps its former config", []edit{
-		{chargerEditsFile, "if !edited.isDraining {", "if true {"},
+		{chargerEditsFile, "if !edited.IsDraining {", "if true {"},
 	}}},
 	{selectEdits("distrust the profiles"), mutation{"S13 edit keeps the sum ceilings unless a ceiling rises", []edit{
-		{chargerEditsFile, "layout.markRaised(slot.charger.Id)", ""},
+		{chargerEditsFile, "layout.MarkRaised(slot.Charger.Id)", ""},
 	}}},
 	{selectSequence("correction after an unstored cut"), mutation{"S13 edit keeps the lower reservations of a draining charger", []edit{
 		{ocppAuthorityFile, " || old.account.HasReservationBelow(&c.usable)", ""},
@@ -55,10 +55,10 @@ var directedMutations = []directedMutation{
 		{replacementFile, "if c.config.MayBeReplaced &&", "if false &&"},
 	}}},
 	{selectSequence("restore that loses an increase"), mutation{"S7 restore trusts the ceilings of the backup", []edit{
-		{worstCaseFile, "max(r.limitCeilingAmps, config.MaxAmps)", "r.limitCeilingAmps"},
+		{worstCaseFile, "max(r.LimitCeilingAmps, config.MaxAmps)", "r.LimitCeilingAmps"},
 	}}},
 	{selectSequence("restore that loses a higher maximum"), mutation{"S15 repeated edit assumes no lost grants", []edit{
-		{worstCaseFile, "\tcase moved.mayRepeatLostDrain:\n", "\tcase true:\n\t\treturn false\n\tcase moved.mayRepeatLostDrain:\n"},
+		{worstCaseFile, "\tcase moved.MayRepeatLostDrain:\n", "\tcase true:\n\t\treturn false\n\tcase moved.MayRepeatLostDrain:\n"},
 	}}},
 	{selectSequence("restore from before a derating"), mutation{"S15 worst-case share rises before the confirmation", []edit{
 		{horizonsFile, "h.From == ledger.ReadingsEnd && c.authority.isUnconfirmed", "false"},
@@ -70,12 +70,12 @@ var directedMutations = []directedMutation{
 		{restoreHoldsFile, "+len(missing.UnreportedCircuitIds) == 0", " == 0"},
 	}}},
 	{selectEdits(""), mutation{"S15 depot is released before its chargers have answered", []edit{
-		{restoreHoldsFile, "return r.isResponsive && !r.isEstimate", "return true"},
+		{"internal/store/core/fleet/worstcase.go", "return r.IsResponsive && !r.IsEstimate", "return true"},
 	}}},
 	{selectEdits("move to another depot"), mutation{"S15 depot is released before a charger that may have moved there has answered", []edit{
 		{restoreHoldsFile, "range hold.ArrivingChargerIds {", "range hold.ArrivingChargerIds[:0] {"},
 		// The destination's foreign slot for that charger holds it too.
-		{restoreHoldsFile, "!d.loads.slots[index].isUncontrolled", "!d.loads.slots[index].isUncontrolled && !d.loads.slots[index].isForeign"},
+		{"internal/store/core/fleet/worstcase.go", "!d.Loads.Slots[index].isUncontrolled", "!d.Loads.Slots[index].isUncontrolled && !d.Loads.Slots[index].IsForeign"},
 	}}},
 	{selectSequence("restore that loses a secured cap"), mutation{"S15 lease is renewed past the start of a lost cap", []edit{
 		{restoreHoldsFile, "LostCaps = s.getLostCaps(depotID)", "LostCaps = nil"},
@@ -87,13 +87,13 @@ var directedMutations = []directedMutation{
 		{restoreWitnessesFile, "case home == nil || len(", "case home == nil:\n\t\tcase len("},
 	}}},
 	{selectSequence("second replacement after a restore"), mutation{"S15 another device stands for the one that a witness has counted", []edit{
-		{restoreWitnessesFile, " || len(device.DeviceId) > 0 && !bytes.Equal(stored.deviceID, device.DeviceId):", ":"},
+		{restoreWitnessesFile, " || len(device.DeviceId) > 0 && !bytes.Equal(stored.DeviceID, device.DeviceId):", ":"},
 	}}},
 	{selectSequence("second replacement after a restore"), mutation{"S15 attestation of all depots covers a missing device", []edit{
 		{restoreHoldsFile, "selection.All && len(hold.MissingDevices) == 0", "selection.All"},
 	}}},
 	{selectSequence("move from a held depot to a released one"), mutation{"S15 released depot ignores a silent charger that moves there", []edit{
-		{restoreHoldsFile, "edit.oldChargers[charger.Id] == nil && s.isUnverified(home.id)", "s.getHold(edit.id) != nil && s.isUnverified(home.id)"},
+		{restoreHoldsFile, "edit.OldChargers[charger.Id] == nil && s.isUnverified(home.ID)", "s.getHold(edit.ID) != nil && s.isUnverified(home.ID)"},
 	}}},
 	{selectSequence("restore that loses a secured cap"), mutation{"S15 cut extends a lease past the start of a lost cap", []edit{
 		{"internal/controller/core/authority/lost_caps.go", "if !c.MayOutlastLostCap() || c.KeepsLimit() {", "if true {"},
@@ -130,7 +130,7 @@ var directedMutations = []directedMutation{
 		{sessionBootFile, "reply.Payload = codec.StampTime(now, isBoot, reply.Payload)", "if s.config.Proxy == nil {\nreply.Payload = codec.StampTime(now, isBoot, reply.Payload)\n}"},
 	}}},
 	{selectSequence("planned stations that have connected"), mutation{"S20 a connection does not end the planning", []edit{
-		{"internal/store/core/state/planned.go", " && len(b.deviceID) == 0", ""},
+		{"internal/store/core/fleet/binding.go", " && len(b.DeviceID) == 0", ""},
 		{"internal/controller/core/authority/planned.go", " && len(c.binding.deviceID) == 0 && len(c.binding.retiredDeviceIDs) == 0", ""},
 	}}},
 	{selectSequence("failed write after a setup"), mutation{"O6 no guard", []edit{

@@ -28,13 +28,13 @@ var meterMutations = []mutation{
 		{"internal/controller/core/policy/policy.go", "boundAmps := p.getOverloadBound(counter)", "boundAmps := unit.Amps(NoCap)"},
 	}},
 	{"S17 next reading lowers the observed maximum", []edit{
-		{"internal/store/core/state/observed_max.go", "if !latest.ResetsObservedMax {", "if false {"},
+		{"internal/store/core/fleet/readings.go", "if !latest.ResetsObservedMax {", "if false {"},
 	}},
 	{"S17 slow meter's reading is repeated past its period", []edit{
 		{"internal/store/core/state/reading_repeats.go", "repeated.RepeatedMicros += ", "repeated.RepeatedMicros = "},
 	}},
 	{"S17 slow meter's error code counts as no load", []edit{
-		{"internal/store/core/state/reading_values.go", "if phase < 0 {", "if true {"},
+		{"internal/store/core/fleet/readings.go", "if phase < 0 {", "if true {"},
 	}},
 	{"S17 stale reading above the maximum is forgotten", []edit{
 		{readingsFile, "&& !s.IsAboveMax(circuit)", ""},

@@ -8,7 +8,7 @@ const (
 	ocppTrustFile     = "internal/controller/core/delivery/ocpp_trust.go"
 	sessionBootFile   = "internal/gateway/core/ocpp/boot.go"
 	ocppAdmissionFile = "internal/controller/core/delivery/ocpp_admission.go"
-	ocppStoreFile     = "internal/store/core/state/ocpp.go"
+	ocppStoreFile     = "internal/store/core/fleet/chargeredits.go"
 	sessionGrantFile  = "internal/gateway/core/ocpp/grant.go"
 	sessionClockFile  = "internal/gateway/core/ocpp/clock.go"
 	sessionSetupFile  = "internal/gateway/core/ocpp/setup.go"
@@ -31,8 +31,8 @@ var ocppMutations = []mutation{
 		{ocppGrantsFile, " + time.Duration(config.OCPP.ReplyTimeoutSeconds)*time.Second", ""},
 	}},
 	{"O4 shorter lease shortens the hold of earlier grants", []edit{
-		{ocppStoreFile, "r.fallbackCeilingAmps = r.limitCeilingAmps", ""},
-		{chargerEditsFile, " || e.after.HasShorterLeaseThan(e.before.Charger)", ""},
+		{ocppStoreFile, "r.FallbackCeilingAmps = r.LimitCeilingAmps", ""},
+		{chargerEditsFile, " || e.After.HasShorterLeaseThan(e.Before.Charger)", ""},
 	}},
 	{"O5 ceiling passes for the limit in force", []edit{
 		{ocppGrantsFile, "a.ClampIncrease(limitAmps, max(knownAmps, o.admission.freeAmps, o.getProvenAmps(now)))", "limitAmps"},

@@ -2,7 +2,7 @@ package simulation
 
 const (
 	fallbacksFile        = "internal/controller/core/authority/fallbacks.go"
-	restoreWorstCaseFile = "internal/store/core/state/restore_worstcase.go"
+	restoreWorstCaseFile = "internal/store/core/fleet/worstcase.go"
 )
 
 var (
@@ -33,7 +33,7 @@ var offlineMutations = []directedMutation{
 		{"internal/controller/core/ledger/ledger.go", " && added.getOfflineAmps() >= e.getOfflineAmps()", ""},
 	}}},
 	{selectSequence("restore that loses a higher fallback"), mutation{"S19 restore assumes the configured fallback", []edit{
-		{restoreWorstCaseFile, "max(r.fallbackCeilingAmps, config.GetHighestFallbackAmps())", "max(r.fallbackCeilingAmps, config.FallbackAmps)"},
+		{restoreWorstCaseFile, "max(r.FallbackCeilingAmps, config.GetHighestFallbackAmps())", "max(r.FallbackCeilingAmps, config.FallbackAmps)"},
 	}}},
 	{selectSequence("restore that loses an offline limit"), mutation{"S19 repeated edit adds an offline limit without lost fallbacks", []edit{
 		{restoreWorstCaseFile, "config.GetHighestFallbackAmps() > previous.GetHighestFallbackAmps()", "config.FallbackAmps > previous.GetFallbackAmps()"},

@@ -4,7 +4,7 @@ import "strings"
 
 const (
 	sitesFile         = "internal/store/core/state/sites.go"
-	siteWritesFile    = "internal/store/core/state/site_writes.go"
+	siteWritesFile    = "internal/store/core/totals/sites.go"
 	siteAuthorityFile = "internal/controller/core/authority/site.go"
 	siteWriterFile    = "internal/controller/core/authority/site_writer.go"
 	siteClockFile     = "internal/controller/core/storeclock/site.go"
@@ -26,8 +26,8 @@ func selectSiteSequence(name string) []string {
 // siteMutations remove the clauses of the rules for site nodes, and what keeps a site's vehicles charging.
 var siteMutations = []directedMutation{
 	{selectSiteSequence("second site beside one without its uplink"), mutation{"D1 another owner gets a delegated depot", []edit{
-		{sitesFile, "if target.delegation != nil {\n\t\treturn nil\n\t}", ""},
-		{sitesFile, "case target.delegation == nil && target.allowsSite()", "case target.allowsSite()"},
+		{sitesFile, "if target.Delegation != nil {\n\t\treturn nil\n\t}", ""},
+		{sitesFile, "case target.Delegation == nil && target.AllowsSite()", "case target.AllowsSite()"},
 	}}},
 	{selectSiteSequence("rename after a lost delegation"), mutation{"D2 grant before the delegation is stored", []edit{
 		{siteAuthorityFile, "return c.authority.site != nil && !c.config.Draining && !c.IsDelegated()", "return false"},
@@ -63,19 +63,19 @@ var siteMutations = []directedMutation{
 		{siteClosureFile, "len(open.LockId) == 0 || bytes.Equal", "true || bytes.Equal"},
 	}}},
 	{selectSite, mutation{"D8 closure ends the leases at once", []edit{
-		{sitesFile, "if slot.charger.Ocpp != nil {", "if r.limitCeilingAmps = r.fallbackCeilingAmps; slot.charger.Ocpp != nil {"},
+		{"internal/store/core/fleet/sites.go", "if slot.Charger.Ocpp != nil {", "if r.LimitCeilingAmps = r.FallbackCeilingAmps; slot.Charger.Ocpp != nil {"},
 	}}},
 	{selectSiteSequence("failed writes around a closure"), mutation{"D8 closure forgets that a failed write may have deleted the lease", []edit{
-		{sitesFile, "deviceState.Handover.MayLackLease = true, true", "deviceState.Handover.MayLackLease = true, false"},
+		{"internal/store/core/fleet/sites.go", "deviceState.Handover.MayLackLease = true, true", "deviceState.Handover.MayLackLease = true, false"},
 	}}},
 	{selectSiteSequence("failed writes around a closure"), mutation{"D8 closure forgets that a failed write may have deleted the guard", []edit{
-		{sitesFile, "deviceState.Handover.IsGuardUnconfirmed, deviceState.Handover.MayLackLease = true, true", ""},
+		{"internal/store/core/fleet/sites.go", "deviceState.Handover.IsGuardUnconfirmed, deviceState.Handover.MayLackLease = true, true", ""},
 	}}},
 	{selectSiteSequence("cap that returns after an outage"), mutation{"D9 sum ceilings of a site outlast its closure", []edit{
-		{sitesFile, "d.areSumCeilingsOutdated = false, true, true, true", "d.areSumCeilingsOutdated = false, true, true, false"},
+		{"internal/store/core/fleet/sites.go", "d.AreSumCeilingsOutdated = false, true, true, true", "d.AreSumCeilingsOutdated = false, true, true, false"},
 	}}},
 	{selectSiteSequence("total that is extended in an outage"), mutation{"D9 budget of a silent site takes a changed schedule", []edit{
-		{"internal/store/core/state/totals.go", " && (hasSameSchedule || depot.delegation == nil)", ""},
+		{"internal/store/core/totals/totals.go", " && (hasSameSchedule || depot.Delegation == nil)", ""},
 	}}},
 	{selectSite, mutation{"D10 site starts no cap without the store", []edit{
 		{siteScheduleFile, "started = append(started, rule)", ""},
@@ -93,13 +93,13 @@ var siteMutations = []directedMutation{
 		{siteAuthorityFile, "if !c.HasIssuedGrant() {\n\t\treturn 0", "if true {\n\t\treturn unit.Unlimited"},
 	}}},
 	{selectSiteSequence("restore from before a delegation"), mutation{"D11 restore forgets a delegation", []edit{
-		{sitesFile, "if d.delegation == nil && !d.allowsSite() {", "if d.delegation == nil {"},
+		{sitesFile, "if d.Delegation == nil && !d.AllowsSite() {", "if d.Delegation == nil {"},
 	}}},
 	{selectSiteSequence("rename during an outage"), mutation{"D11 foreign copy of a delegated record expires", []edit{
-		{sitesFile, "false, max(r.fallbackCeilingAmps, r.limitCeilingAmps)", "false, r.fallbackCeilingAmps"},
+		{"internal/store/core/fleet/sites.go", "false, max(r.FallbackCeilingAmps, r.LimitCeilingAmps)", "false, r.FallbackCeilingAmps"},
 	}}},
 	{selectSiteSequence("isolation during an outage"), mutation{"D11 isolation of a delegated charger", []edit{
-		{"internal/store/core/state/drain.go", "refusal == nil && target.depot.records[index].isDelegated", "false"},
+		{"internal/store/core/state/drain.go", "refusal == nil && target.Depot.Records[index].IsDelegated", "false"},
 	}}},
 	{selectSiteSequence("overdraw above the rating under a total"), mutation{"D12 clamped report proves a total", []edit{
 		{siteWritesFile, "usage.IsClamped = usage.HeldAmps > maxAmps", ""},

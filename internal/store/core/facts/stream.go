@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
 )
 
@@ -49,6 +51,11 @@ func AppendMessage(data []byte, source Message) []byte {
 	// The generated encoders fail only for required fields, which proto3 does not have.
 	_, _ = source.MarshalToSizedBufferVT(data[start:])
 	return data
+}
+
+// AppendFieldHeader appends the tag and the length of a protobuf field whose content follows.
+func AppendFieldHeader(data []byte, field protowire.Number, contentBytes int) []byte {
+	return protowire.AppendVarint(protowire.AppendTag(data, field, protowire.BytesType), uint64(contentBytes))
 }
 
 // MustDecode merges data, which this process has encoded, into destination.

@@ -5,9 +5,8 @@ import (
 	"maps"
 	"slices"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/facts"
 )
 
 // The fields of wire.Snapshot and of wire.StoredKeyTable that Encode writes without the generated code.
@@ -39,18 +38,13 @@ func (s *tablesSnapshot) Encode(output *bufio.Writer) {
 		}
 		prefix, _ := stored.MarshalVT() // It fails only for required fields, and the message has none.
 		recordBytes := table.queue.GetLength() * RecordBytes
-		prefix = AppendFieldHeader(prefix, recordsField, recordBytes)
-		_, _ = output.Write(AppendFieldHeader(output.AvailableBuffer(), keyTablesField, len(prefix)+recordBytes))
+		prefix = facts.AppendFieldHeader(prefix, recordsField, recordBytes)
+		_, _ = output.Write(facts.AppendFieldHeader(output.AvailableBuffer(), keyTablesField, len(prefix)+recordBytes))
 		_, _ = output.Write(prefix)
 		for record := range table.queue.All() {
 			_, _ = output.Write(record.AppendEncoding(output.AvailableBuffer()))
 		}
 	}
-}
-
-// AppendFieldHeader appends the tag and the length of a protobuf field whose content follows.
-func AppendFieldHeader(data []byte, field protowire.Number, contentBytes int) []byte {
-	return protowire.AppendVarint(protowire.AppendTag(data, field, protowire.BytesType), uint64(contentBytes))
 }
 
 // Restore fills empty tables.

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/facts"
 	"github.com/veltra-depots/ampgrant/internal/store/core/idempotency"
 )
 
@@ -75,7 +76,7 @@ func (k *releasedKeys) TakeSnapshot() idempotency.Snapshot {
 func (k *releasedKeys) Encode(output *bufio.Writer) {
 	// writeParts writes the bytes from start to end of each record.
 	writeParts := func(field protowire.Number, queue, start, end int) {
-		_, _ = output.Write(idempotency.AppendFieldHeader(nil, field, k.queues[queue].GetLength()*(end-start)))
+		_, _ = output.Write(facts.AppendFieldHeader(nil, field, k.queues[queue].GetLength()*(end-start)))
 		var buffer [idempotency.RecordBytes]byte
 		for record := range k.queues[queue].All() {
 			_, _ = output.Write(record.AppendEncoding(buffer[:0])[start:end])
@@ -98,7 +99,7 @@ func (k *releasedKeys) Encode(output *bufio.Writer) {
 		_, _ = output.Write(encoded)
 	}
 	for _, shard := range k.forgotten {
-		_, _ = output.Write(idempotency.AppendFieldHeader(nil, forgottenField, len(shard)))
+		_, _ = output.Write(facts.AppendFieldHeader(nil, forgottenField, len(shard)))
 		_, _ = output.Write(shard)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/fleet"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
 
@@ -130,7 +131,7 @@ func TestRemovedElementsAreBounded(t *testing.T) {
 	for _, charger := range depot.Chargers {
 		charger.FallbackAmps = 0
 	}
-	const depotCount = state.MaxRemovedSize / topology.MaxChargersPerDepot
+	const depotCount = fleet.MaxRemovedSize / topology.MaxChargersPerDepot
 	for range depotCount + 1 {
 		h.putDepots(depot)
 		h.requireSaved(newTopologyWrite([]string{"north"}))

@@ -5,7 +5,9 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/audit"
+	"github.com/veltra-depots/ampgrant/internal/store/core/facts"
 	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
+	"github.com/veltra-depots/ampgrant/internal/store/core/rulebook"
 	"github.com/veltra-depots/ampgrant/internal/store/core/ruleset"
 )
 
@@ -42,47 +44,43 @@ func (s *State) recordDepotAudit(tokenID, depotID string, oldConfig, newConfig *
 
 // recordRuleAudit records the new rule and the one that it replaces, or else the
 // deleted one. It changes only trail, and reads no rule but those in edit.
-func (s *State) recordRuleAudit(trail *audit.Trail, tokenID, action string, edit *ruleEdit) {
-	oldRule, newRule := edit.oldRule.rule, edit.newRule.rule
+func (s *State) recordRuleAudit(trail *audit.Trail, tokenID, action string, edit *rulebook.Edit) {
+	oldRule, newRule := edit.OldRule.Rule, edit.NewRule.Rule
 	entry := wire.AuditEntry{TokenId: tokenID, Action: action, SubjectId: newRule.GetId()}
-	rule := edit.encoded
+	rule := edit.Encoded
 	var previous []byte
 	switch {
 	case newRule == nil:
 		entry.SubjectId = oldRule.Id
 		rule, _ = ruleset.Encode(oldRule)
 	case oldRule != nil && !s.isReplaying(migrate.AuditWithoutPreviousValues):
-		previous = edit.replaced
+		previous = edit.Replaced
 	}
 	if !s.isReplaying(migrate.ChargerRulesWithoutDepot) {
-		entry.RuleDepotId = edit.oldRule.getChargerDepotID()
+		entry.RuleDepotId = edit.OldRule.GetChargerDepotID()
 		if newRule != nil {
-			entry.RuleDepotId, entry.PreviousRuleDepotId = edit.newRule.getChargerDepotID(), entry.RuleDepotId
+			entry.RuleDepotId, entry.PreviousRuleDepotId = edit.NewRule.GetChargerDepotID(), entry.RuleDepotId
 		}
 	}
-	entry.HasUnknownCharger = !s.isReplaying(migrate.HistoryInState) && (edit.oldRule.hasUnknownCharger() || edit.newRule.hasUnknownCharger())
-	entry.Version, entry.UnixMicros = s.revision, s.clock.unixMicros
-	trail.Append(s.clusterVersion, wire.GetAuditTier(oldRule, newRule), &entry, string(rule), previous)
-}
-
-func (r resolvedRule) hasUnknownCharger() bool {
-	return r.rule.GetScope().GetCharger() != "" && r.charger.countingDepot == nil
+	entry.HasUnknownCharger = !s.isReplaying(migrate.HistoryInState) && (edit.OldRule.HasUnknownCharger() || edit.NewRule.HasUnknownCharger())
+	entry.Version, entry.UnixMicros = s.revision, s.rules.Clock.UnixMicros
+	trail.Append(s.fleet.ClusterVersion, wire.GetAuditTier(oldRule, newRule), &entry, string(rule), previous)
 }
 
 func (s *State) appendAuditEntry(tier string, entry *wire.AuditEntry) {
-	entry.Version, entry.UnixMicros = s.revision, s.clock.unixMicros
-	s.audit.Append(s.clusterVersion, tier, entry, "", nil)
+	entry.Version, entry.UnixMicros = s.revision, s.rules.Clock.UnixMicros
+	s.audit.Append(s.fleet.ClusterVersion, tier, entry, "", nil)
 }
 
 // encodeAuditEntry gives an entry of a snapshot the encoding that it had, and takes ownership of it.
 func encodeAuditEntry(entry *wire.AuditEntry) []byte {
 	rule, previousRule := entry.Rule, entry.PreviousRule
 	entry.Rule, entry.PreviousRule = nil, nil
-	data := appendMessage(nil, entry)
+	data := facts.AppendMessage(nil, entry)
 	appendRule := func(field protowire.Number, rule *wire.Rule) {
 		if rule != nil {
 			encoded, _ := ruleset.Encode(rule)
-			data = append(appendFieldHeader(data, field, len(encoded)), encoded...)
+			data = append(facts.AppendFieldHeader(data, field, len(encoded)), encoded...)
 		}
 	}
 	appendRule(audit.RuleField, rule)

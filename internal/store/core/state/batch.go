@@ -9,38 +9,18 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/store/core/audit"
 	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 	"github.com/veltra-depots/ampgrant/internal/store/core/packed"
+	"github.com/veltra-depots/ampgrant/internal/store/core/rulebook"
 	"github.com/veltra-depots/ampgrant/internal/store/core/ruleset"
 )
 
-// Every safety write waits while a batch is applied, so the independent parts of a large
-// one run in parallel. The result is the same as in order.
-const (
-	minParallelOperationCount = 2_000
-	checkWorkerCount          = 4
-)
-
-// mapRanges divides the indexes below count into ranges, and returns the result of compute for each, in order.
-func mapRanges[Result any](count int, compute func(start, end int) Result) []Result {
-	if count < minParallelOperationCount {
-		return []Result{compute(0, count)}
-	}
-	results := make([]Result, checkWorkerCount)
-	var workers sync.WaitGroup
-	for worker := range results {
-		workers.Go(func() { results[worker] = compute(worker*count/checkWorkerCount, (worker+1)*count/checkWorkerCount) })
-	}
-	workers.Wait()
-	return results
-}
-
 func (s *State) applyRuleBatch(write *wire.Write, token *wire.Token, operations []*wire.RuleOperation) *wire.WriteResult {
-	if len(operations) >= minParallelOperationCount && !write.DryRun {
+	if len(operations) >= rulebook.MinParallelOperationCount && !write.DryRun {
 		return s.applyLargeRuleBatch(token, operations)
 	}
 	// The edit of a single write stays on the stack.
-	edits := slices.Grow(make([]ruleEdit, 0, 1), len(operations))[:len(operations)]
-	s.resolver.arena.Reset()
-	edits, refusal := s.completeBatch(token, edits, s.resolveOperations(token, operations, edits, 0, &s.resolver))
+	edits := slices.Grow(make([]rulebook.Edit, 0, 1), len(operations))[:len(operations)]
+	s.resolver.Arena.Reset()
+	edits, refusal := s.rules.CompleteBatch(token, edits, s.rules.ResolveOperations(token, operations, edits, 0, &s.resolver))
 	if refusal != nil {
 		return &wire.WriteResult{Refusal: refusal}
 	}
@@ -48,7 +28,7 @@ func (s *State) applyRuleBatch(write *wire.Write, token *wire.Token, operations 
 		return s.previewRuleBatch(edits[:len(operations)], edits[len(operations):])
 	}
 	s.revision++
-	s.moveTotals(edits)
+	s.totals.MoveTotals(edits)
 	s.recordCapEdits(edits)
 	s.recordBatchAudit(&s.audit, token.Id, edits)
 	s.applyRuleEdits(edits)
@@ -56,17 +36,17 @@ func (s *State) applyRuleBatch(write *wire.Write, token *wire.Token, operations 
 }
 
 func (s *State) applyLargeRuleBatch(token *wire.Token, operations []*wire.RuleOperation) *wire.WriteResult {
-	s.updateLabelIndex()
-	edits := make([]ruleEdit, len(operations))
-	refusals := mapRanges(len(edits), func(start, end int) *wire.Refusal {
-		return s.resolveOperations(token, operations[:end], edits, start, &resolver{ruleCursor: &packed.Cursor{}, chargerCursor: &packed.Cursor{}})
+	s.fleet.UpdateLabelIndex()
+	edits := make([]rulebook.Edit, len(operations))
+	rangeRefusals := rulebook.MapRanges(len(edits), func(start, end int) *wire.Refusal {
+		return s.rules.ResolveOperations(token, operations[:end], edits, start, &rulebook.Resolver{RuleCursor: &packed.Cursor{}, ChargerCursor: &packed.Cursor{}})
 	})
-	edits, refusal := s.completeBatch(token, edits, cmp.Or(refusals...))
+	edits, refusal := s.rules.CompleteBatch(token, edits, cmp.Or(rangeRefusals...))
 	if refusal != nil {
 		return &wire.WriteResult{Refusal: refusal}
 	}
 	s.revision++
-	s.moveTotals(edits)
+	s.totals.MoveTotals(edits)
 	var workers sync.WaitGroup
 	workers.Go(func() { s.recordCapEdits(edits) })
 	workers.Go(func() { s.recordLargeBatchAudit(token.Id, edits) })
@@ -75,8 +55,8 @@ func (s *State) applyLargeRuleBatch(token *wire.Token, operations []*wire.RuleOp
 			s.publishRuleEdit(&edits[index])
 		}
 	})
-	s.rules.ApplyAll(func(yield func(ruleset.Edit) bool) {
-		for index := 0; index < len(edits) && yield(edits[index].getSetEdit()); {
+	s.rules.Set.ApplyAll(func(yield func(ruleset.Edit) bool) {
+		for index := 0; index < len(edits) && yield(edits[index].GetSetEdit()); {
 			index++
 		}
 	})
@@ -84,66 +64,35 @@ func (s *State) applyLargeRuleBatch(token *wire.Token, operations []*wire.RuleOp
 	return &wire.WriteResult{Version: s.revision}
 }
 
-// resolveOperations fills edits from firstIndex on, up to the first refused operation.
-// It is read-only while the label index is current.
-func (s *State) resolveOperations(token *wire.Token, operations []*wire.RuleOperation, edits []ruleEdit, firstIndex int, r *resolver) *wire.Refusal {
-	for index := firstIndex; index < len(operations); index++ {
-		edits[index] = s.resolveOperation(operations[index], r)
-		edits[index].displacesOldRule = !edits[index].isUpdate && s.mustDisplaceRule(token, edits[index].oldRule.rule, operations[index].Rule)
-		if refusal := s.checkRuleOperation(token, operations[index], &edits[index]); refusal != nil {
-			refusal.OperationIndex = uint32(index)
-			return refusal
-		}
-	}
-	return nil
-}
-
-// completeBatch returns all edits of the batch, or the refusal of an operation, or else of the batch as a whole.
-func (s *State) completeBatch(token *wire.Token, edits []ruleEdit, operationRefusal *wire.Refusal) ([]ruleEdit, *wire.Refusal) {
-	if operationRefusal != nil {
-		return nil, operationRefusal
-	}
-	if !s.isReplaying(migrate.NoRuleDisplacement) {
-		if refusal := s.checkFormerOwner(token, edits); refusal != nil {
-			return nil, refusal
-		}
-	}
-	edits = s.appendDisplacedRules(edits)
-	if refusal := s.checkRuleCounts(token, edits); refusal != nil {
-		return nil, refusal
-	}
-	return edits, s.checkTotalCounts(token, edits)
-}
-
-func (s *State) recordCapEdits(edits []ruleEdit) {
+func (s *State) recordCapEdits(edits []rulebook.Edit) {
 	for index := range edits {
 		s.recordCapEdit(&edits[index])
 	}
 }
 
-func (s *State) recordLargeBatchAudit(tokenID string, edits []ruleEdit) {
+func (s *State) recordLargeBatchAudit(tokenID string, edits []rulebook.Edit) {
 	if s.isReplaying(migrate.HistoryInState) {
 		s.recordBatchAudit(&s.audit, tokenID, edits)
 		return
 	}
-	s.audit.AppendSegments(mapRanges(len(edits), func(start, end int) *audit.Trail {
+	s.audit.AppendSegments(rulebook.MapRanges(len(edits), func(start, end int) *audit.Trail {
 		segment := s.audit.NewSegment(start)
 		s.recordBatchAudit(segment, tokenID, edits[start:end])
 		return segment
 	}))
 }
 
-func (s *State) recordBatchAudit(trail *audit.Trail, tokenID string, edits []ruleEdit) {
+func (s *State) recordBatchAudit(trail *audit.Trail, tokenID string, edits []rulebook.Edit) {
 	for index := range edits {
 		action := actionPutRule
-		if edits[index].newRule.rule == nil {
+		if edits[index].NewRule.Rule == nil {
 			action = actionDeleteRule
 		}
 		s.recordRuleAudit(trail, tokenID, action, &edits[index])
 	}
 }
 
-func (s *State) applyRuleEdits(edits []ruleEdit) {
+func (s *State) applyRuleEdits(edits []rulebook.Edit) {
 	for index := range edits {
 		s.applyRuleEdit(&edits[index])
 	}

@@ -5,7 +5,9 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/caplog"
+	"github.com/veltra-depots/ampgrant/internal/store/core/fleet"
 	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
+	"github.com/veltra-depots/ampgrant/internal/store/core/rulebook"
 	"github.com/veltra-depots/ampgrant/internal/store/core/ruleset"
 )
 
@@ -17,7 +19,7 @@ type capChanges struct {
 	movedRules []*wire.Rule
 }
 
-// invalidateDepotSpans follows a change of a depot's lastSummary that leaves the topology's revision unchanged.
+// invalidateDepotSpans follows a change of a depot's LastSummary that leaves the topology's revision unchanged.
 func (c *capChanges) invalidateDepotSpans() {
 	c.topologyRevision = 0
 }
@@ -26,31 +28,31 @@ func (c *capChanges) invalidateDepotSpans() {
 type capFleet State
 
 func (f *capFleet) FindDepot(id string) (ownerEpoch uint64, exists bool) {
-	depot := f.depots[id]
-	if depot == nil || depot.owner == nil {
+	depot := f.fleet.Depots[id]
+	if depot == nil || depot.Owner == nil {
 		return 0, depot != nil
 	}
-	return depot.epoch, true
+	return depot.Epoch, true
 }
 
 func (f *capFleet) FindRule(id string) caplog.Rule {
 	s := (*State)(f)
-	return s.locateRule(s.resolveRule(s.rules.GetRule(id)))
+	return s.locateRule(s.rules.ResolveRule(s.rules.Set.GetRule(id)))
 }
 
 // locateRule reads no rule but resolved.
-func (s *State) locateRule(resolved resolvedRule) caplog.Rule {
-	rule := caplog.Rule{Rule: resolved.rule, ChargerDepotID: resolved.getChargerDepotID()}
+func (s *State) locateRule(resolved rulebook.ResolvedRule) caplog.Rule {
+	rule := caplog.Rule{Rule: resolved.Rule, ChargerDepotID: resolved.GetChargerDepotID()}
 	// A depot that is gone lacks no circuit, since its span has ended.
-	if scope := resolved.rule.GetScope(); scope.GetCircuit() != "" && !s.isReplaying(migrate.ChargerRulesWithoutDepot) {
-		summary := s.getLastSummary(scope.Depot)
-		rule.LacksCircuit = summary != nil && !summary.isInScope(scope)
+	if scope := resolved.Rule.GetScope(); scope.GetCircuit() != "" && !s.isReplaying(migrate.ChargerRulesWithoutDepot) {
+		summary := s.fleet.GetLastSummary(scope.Depot)
+		rule.LacksCircuit = summary != nil && !summary.IsInScope(scope)
 	}
 	return rule
 }
 
 func (s *State) getCapRecorder() caplog.Recorder {
-	return caplog.Recorder{Log: &s.capLog, Fleet: (*capFleet)(s), FormatVersion: s.clusterVersion, UnixMicros: s.clock.unixMicros, Revision: s.revision}
+	return caplog.Recorder{Log: &s.capLog, Fleet: (*capFleet)(s), FormatVersion: s.fleet.ClusterVersion, UnixMicros: s.rules.Clock.UnixMicros, Revision: s.revision}
 }
 
 // startCapHistory opens the periods of the rules that a cluster had before its upgrade.
@@ -59,32 +61,32 @@ func (s *State) startCapHistory() {
 		return
 	}
 	recorder := s.getCapRecorder()
-	recorder.Start(len(s.depots) > 0)
-	for _, data := range s.rules.Ascend("") {
-		recorder.RecordEdit(caplog.Edit{New: s.locateRule(s.resolveRule(ruleset.Decode(data)))})
+	recorder.Start(len(s.fleet.Depots) > 0)
+	for _, data := range s.rules.Set.Ascend("") {
+		recorder.RecordEdit(caplog.Edit{New: s.locateRule(s.rules.ResolveRule(ruleset.Decode(data)))})
 	}
 	s.updateDepotSpans()
 }
 
 // recordCapEdit changes only the cap log, and reads no rule but those in edit.
-func (s *State) recordCapEdit(edit *ruleEdit) {
-	if !edit.hasCapHistory {
+func (s *State) recordCapEdit(edit *rulebook.Edit) {
+	if !edit.HasCapHistory {
 		return
 	}
-	recorded := caplog.Edit{Old: s.locateRule(edit.oldRule), New: s.locateRule(edit.newRule)}
-	if edit.isUpdate {
-		recorded.Replaced = edit.replaced
+	recorded := caplog.Edit{Old: s.locateRule(edit.OldRule), New: s.locateRule(edit.NewRule)}
+	if edit.IsUpdate {
+		recorded.Replaced = edit.Replaced
 	}
 	s.getCapRecorder().RecordEdit(recorded)
 }
 
 // applyCapReport follows the acceptance of the depot's write. report may be nil.
-func (s *State) applyCapReport(depot *depot, report *wire.CapReport) {
+func (s *State) applyCapReport(depot *fleet.Depot, report *wire.CapReport) {
 	if report == nil {
 		return
 	}
-	if rise := s.getCapRecorder().RecordReport(depot.id, depot.epoch, report, s.getHold(depot.id) != nil); rise != nil {
-		s.recordLoadRise(depot.id, rise)
+	if rise := s.getCapRecorder().RecordReport(depot.ID, depot.Epoch, report, s.getHold(depot.ID) != nil); rise != nil {
+		s.totals.RecordLoadRise(depot.ID, rise)
 	}
 }
 
@@ -96,9 +98,9 @@ func (s *State) recordRestoreGap(startMicros int64) {
 // recordStepBack follows a change of the clock to an earlier date than previousMicros.
 func (s *State) recordStepBack(previousMicros int64) {
 	s.getCapRecorder().RecordStepBack(previousMicros)
-	for _, total := range s.totals.list {
-		for _, interval := range total.intervals {
-			interval.StartUnixMicros = min(interval.StartUnixMicros, s.clock.unixMicros)
+	for _, total := range s.totals.Table.List {
+		for _, interval := range total.Intervals {
+			interval.StartUnixMicros = min(interval.StartUnixMicros, s.rules.Clock.UnixMicros)
 		}
 	}
 }
@@ -106,18 +108,18 @@ func (s *State) recordStepBack(previousMicros int64) {
 // queueChargerMove follows a change of the depot that counts the charger. From Version4, that ends the periods of its rules.
 func (s *State) queueChargerMove(chargerID string) {
 	if !s.isReplaying(migrate.ChargerRulesWithoutDepot) {
-		s.capChanges.movedRules = slices.AppendSeq(s.capChanges.movedRules, s.rules.IterateTargetRules(ruleset.GetChargerTarget(chargerID), ruleset.ClassGuarded))
+		s.capChanges.movedRules = slices.AppendSeq(s.capChanges.movedRules, s.rules.Set.IterateTargetRules(ruleset.GetChargerTarget(chargerID), ruleset.ClassGuarded))
 	}
 }
 
 // updateCapScopes runs at the end of each entry, before updateDepotSpans.
 func (s *State) updateCapScopes() {
 	c := &s.capChanges
-	if c.topologyRevision != s.topologyRevision && !s.isReplaying(migrate.ChargerRulesWithoutDepot) {
-		for _, depot := range s.sortedDepots {
-			if depot.hasUncheckedCircuits {
-				depot.hasUncheckedCircuits = false
-				c.movedRules = slices.AppendSeq(c.movedRules, s.rules.IterateTargetRules(ruleset.GetDepotTarget(depot.id), ruleset.ClassGuarded))
+	if c.topologyRevision != s.fleet.TopologyRevision && !s.isReplaying(migrate.ChargerRulesWithoutDepot) {
+		for _, depot := range s.fleet.SortedDepots {
+			if depot.HasUncheckedCircuits {
+				depot.HasUncheckedCircuits = false
+				c.movedRules = slices.AppendSeq(c.movedRules, s.rules.Set.IterateTargetRules(ruleset.GetDepotTarget(depot.ID), ruleset.ClassGuarded))
 			}
 		}
 	}
@@ -131,15 +133,15 @@ func (s *State) updateCapScopes() {
 
 // updateDepotSpans follows a change of the topology.
 func (s *State) updateDepotSpans() {
-	if !s.capLog.IsStarted() || s.capChanges.topologyRevision == s.topologyRevision {
+	if !s.capLog.IsStarted() || s.capChanges.topologyRevision == s.fleet.TopologyRevision {
 		return
 	}
-	s.capChanges.topologyRevision = s.topologyRevision
-	depots := make([]caplog.Depot, 0, len(s.sortedDepots))
-	for _, depot := range s.sortedDepots {
-		if summary := depot.lastSummary; summary != nil {
-			depots = append(depots, caplog.Depot{ID: depot.id, TimeZone: summary.timeZone, Labels: summary.labels})
+	s.capChanges.topologyRevision = s.fleet.TopologyRevision
+	depots := make([]caplog.Depot, 0, len(s.fleet.SortedDepots))
+	for _, depot := range s.fleet.SortedDepots {
+		if summary := depot.LastSummary; summary != nil {
+			depots = append(depots, caplog.Depot{ID: depot.ID, TimeZone: summary.TimeZone, Labels: summary.Labels})
 		}
 	}
-	s.getCapRecorder().RecordDepots(depots, s.topologyRevision)
+	s.getCapRecorder().RecordDepots(depots, s.fleet.TopologyRevision)
 }

@@ -2,91 +2,43 @@ package state
 
 import (
 	"fmt"
-	"math"
 	"time"
 
-	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/rulebook"
 )
 
 const actionCorrectClock = "correct_clock"
 
-// clock is the time by which schedules are judged. It steps only in an entry with a wire.ClockUpdate.
-type clock struct {
-	// unixMicros is the date of the latest entry.
-	unixMicros int64
-	// offsetSeconds maps time zones to UTC offsets. It is replaced, never modified.
-	offsetSeconds map[string]int32
-	// replicated is nil before the first update. It is replaced, never modified.
-	replicated *wire.ClockState
-}
-
-// getEarliest returns the time by which rules end. It is unixMicros unless clocks disagree.
-func (c *clock) getEarliest() int64 {
-	return min(max(c.unixMicros-c.replicated.GetLagMicros(), c.replicated.GetEndedUntilUnixMicros()), c.unixMicros)
-}
-
-// getLatest returns the time by which rules start.
-func (c *clock) getLatest() int64 {
-	return c.unixMicros + c.replicated.GetLeadMicros()
-}
-
-func (c *clock) isActive(schedule rules.Schedule, offsetSeconds int32) bool {
-	return schedule.IsActiveBetween(c.getEarliest(), c.getLatest(), offsetSeconds)
-}
-
-// getStartDate returns the date at which getLatest reaches unixMicros, which may be never.
-func (c *clock) getStartDate(unixMicros int64) int64 {
-	if unixMicros == never {
-		return never
-	}
-	return unixMicros - c.replicated.GetLeadMicros()
-}
-
-// getEndDate is getStartDate for getEarliest.
-func (c *clock) getEndDate(unixMicros int64) int64 {
-	if unixMicros == never {
-		return never
-	}
-	return unixMicros + c.replicated.GetLagMicros()
-}
-
-func (c *clock) buildReading() *wire.ClockReading {
-	return &wire.ClockReading{
-		UnixMicros: c.unixMicros, CorrectionCount: c.replicated.GetCorrectionCount(),
-		JumpSumMicros: c.replicated.GetJumpSumMicros(), BackSumMicros: c.replicated.GetBackSumMicros(),
-	}
-}
-
 // GetClockState returns a message that the caller must not modify, or nil. It is read-only.
 func (s *State) GetClockState() *wire.ClockState {
-	return s.clock.replicated
+	return s.rules.Clock.Replicated
 }
 
 // ReadClock returns the store's clock at a reading of the steady clock with the state's origin. It is read-only.
 func (s *State) ReadClock(steadyMicros int64) *wire.ClockReading {
-	reading := s.clock.buildReading()
-	reading.UnixMicros = max(reading.UnixMicros, steadyMicros+s.clock.replicated.GetStepSumMicros())
+	reading := s.rules.Clock.BuildReading()
+	reading.UnixMicros = max(reading.UnixMicros, steadyMicros+s.rules.Clock.Replicated.GetStepSumMicros())
 	return reading
 }
 
 // applyClockUpdate follows the date of its entry, and precedes the switching of rules.
-func (s *State) applyClockUpdate(update *wire.ClockUpdate, previous *clock) {
+func (s *State) applyClockUpdate(update *wire.ClockUpdate, previous *rulebook.Clock) {
 	next := &wire.ClockState{
-		Origin: previous.replicated.GetOrigin(), StepSumMicros: previous.replicated.GetStepSumMicros() + update.StepMicros,
-		CorrectionCount: previous.replicated.GetCorrectionCount(), JumpSumMicros: previous.replicated.GetJumpSumMicros(),
+		Origin: previous.Replicated.GetOrigin(), StepSumMicros: previous.Replicated.GetStepSumMicros() + update.StepMicros,
+		CorrectionCount: previous.Replicated.GetCorrectionCount(), JumpSumMicros: previous.Replicated.GetJumpSumMicros(),
 		LeadMicros: update.LeadMicros, LagMicros: update.LagMicros, OverruledSource: update.OverruledSource,
-		BackSumMicros: previous.replicated.GetBackSumMicros(), EndedUntilUnixMicros: min(previous.getEarliest(), s.clock.unixMicros),
+		BackSumMicros: previous.Replicated.GetBackSumMicros(), EndedUntilUnixMicros: min(previous.GetEarliest(), s.rules.Clock.UnixMicros),
 	}
 	var jumpMicros int64
-	switch wasUnverified := previous.replicated.GetIsUnverified(); {
+	switch wasUnverified := previous.Replicated.GetIsUnverified(); {
 	case update.StartedOrigin != 0:
-		next.Origin, next.IsUnverified, next.StoppedUnixMicros = update.StartedOrigin, true, previous.unixMicros
+		next.Origin, next.IsUnverified, next.StoppedUnixMicros = update.StartedOrigin, true, previous.UnixMicros
 		if wasUnverified {
-			next.StoppedUnixMicros = previous.replicated.StoppedUnixMicros
+			next.StoppedUnixMicros = previous.Replicated.StoppedUnixMicros
 		}
 		// The new clock follows the wall clocks, of which some were that far ahead.
-		jumpMicros = previous.replicated.GetLeadMicros()
+		jumpMicros = previous.Replicated.GetLeadMicros()
 	case !wasUnverified: // No owner has read an unverified clock.
 		jumpMicros = max(update.StepMicros, 0)
 		next.BackSumMicros += max(-update.StepMicros, 0)
@@ -95,7 +47,7 @@ func (s *State) applyClockUpdate(update *wire.ClockUpdate, previous *clock) {
 		next.CorrectionCount++
 	}
 	next.JumpSumMicros += jumpMicros
-	s.clock.replicated, s.effects.hasChangedLead = next, next.LeadMicros != previous.replicated.GetLeadMicros()
+	s.rules.Clock.Replicated, s.effects.hasChangedLead = next, next.LeadMicros != previous.Replicated.GetLeadMicros()
 	if jumpMicros > 0 {
 		s.delaySteps(jumpMicros)
 	}
@@ -106,22 +58,16 @@ func (s *State) applyClockUpdate(update *wire.ClockUpdate, previous *clock) {
 }
 
 // mayUnderstateAges reports whether a started clock has turned out wrong, so that the dates of readings may say too little of their ages.
-func mayUnderstateAges(update *wire.ClockUpdate, previous *clock) bool {
-	return previous.replicated.GetIsUnverified() && (update.GetStepMicros() < 0 || update.GetLeadMicros() > 0)
+func mayUnderstateAges(update *wire.ClockUpdate, previous *rulebook.Clock) bool {
+	return previous.Replicated.GetIsUnverified() && (update.GetStepMicros() < 0 || update.GetLeadMicros() > 0)
 }
 
 // delaySteps follows a jump forward. Chargers take their steps by their own clocks, and so that much later by the store's.
 func (s *State) delaySteps(jumpMicros int64) {
-	for _, depot := range s.sortedDepots {
-		records := depot.getWritableRecords()
+	for _, depot := range s.fleet.SortedDepots {
+		records := depot.GetWritableRecords()
 		for index := range records {
-			records[index].delaySteps(jumpMicros)
+			records[index].DelaySteps(jumpMicros)
 		}
-	}
-}
-
-func (r *record) delaySteps(micros int64) {
-	if micros > 0 && r.steps.hasStartBy(math.MaxInt64) {
-		r.stepDelayMillis = uint32(min(int64(r.stepDelayMillis)+(micros+999)/1000, math.MaxUint32))
 	}
 }

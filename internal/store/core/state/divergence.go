@@ -7,6 +7,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/maputil"
+	"github.com/veltra-depots/ampgrant/internal/store/core/rulebook"
 )
 
 const actionRecordDivergence = "record_divergence"
@@ -17,11 +19,11 @@ func (s *State) applyDivergence(memberNames []string) {
 	if len(memberNames) == 0 || s.recovery != nil {
 		return
 	}
-	s.recovery = &wire.Recovery{RecoveredRevision: s.revision, RecoveredUnixMicros: s.clock.unixMicros, IsUsed: true}
+	s.recovery = &wire.Recovery{RecoveredRevision: s.revision, RecoveredUnixMicros: s.rules.Clock.UnixMicros, IsUsed: true}
 	s.revision++
 	s.effects.DirectoryChanged = true
-	for _, depot := range s.sortedDepots {
-		s.startEpoch(depot, depot.owner)
+	for _, depot := range s.fleet.SortedDepots {
+		s.startEpoch(depot, depot.Owner)
 	}
 	s.recordAudit("", actionRecordDivergence, strings.Join(memberNames, ","))
 }
@@ -30,11 +32,11 @@ func (s *State) applyDivergence(memberNames []string) {
 func (s *State) IsCut(write *wire.Write) bool {
 	if operations := write.GetRules().GetOperations(); len(operations) > 0 {
 		return !slices.ContainsFunc(operations, func(operation *wire.RuleOperation) bool {
-			stored := s.rules.GetRule(operation.Id)
+			stored := s.rules.Set.GetRule(operation.Id)
 			if !stored.IsSafety() {
 				stored = nil // The write may take its id.
 			}
-			return !tightensSafety(stored, operation.Rule)
+			return !rulebook.TightensSafety(stored, operation.Rule)
 		})
 	}
 	return write.IsRevocation() || write.GetReading() != nil && !write.GetReading().IsStale
@@ -49,12 +51,12 @@ type Contents struct {
 
 // ListContents is read-only.
 func (s *State) ListContents() Contents {
-	contents := Contents{Tokens: getSortedValues(s.tokens)}
-	for id := range s.rules.Ascend("") {
-		contents.Rules = append(contents.Rules, s.rules.GetRule(string(id)))
+	contents := Contents{Tokens: maputil.GetSortedValues(s.access.Tokens)}
+	for id := range s.rules.Set.Ascend("") {
+		contents.Rules = append(contents.Rules, s.rules.Set.GetRule(string(id)))
 	}
-	for _, depot := range s.sortedDepots {
-		if config := depot.decodeLayout().config; config != nil {
+	for _, depot := range s.fleet.SortedDepots {
+		if config := depot.DecodeLayout().Config; config != nil {
 			contents.Depots = append(contents.Depots, config)
 		}
 	}

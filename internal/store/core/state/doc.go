@@ -1,6 +1,10 @@
 // Package state is the store's replicated state machine: topology, rules,
 // schedules, depot owners, charger records, tokens and the audit trail.
 //
+// The packages fleet, access, rulebook, totals, idempotency, audit and caplog hold the data and
+// make the decisions. This package applies each entry to them in order, assigns revisions, collects
+// the updates for the controllers, and handles snapshots and restores.
+//
 // The state is a function of the applied entries alone. It does not depend on
 // map order, a clock or the host's time zone database, because each entry carries
 // the leader's time and UTC offsets.

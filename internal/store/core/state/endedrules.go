@@ -6,6 +6,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
+	"github.com/veltra-depots/ampgrant/internal/store/core/rulebook"
 	"github.com/veltra-depots/ampgrant/internal/store/core/ruleset"
 )
 
@@ -49,7 +50,7 @@ func (s *State) deleteEndedRules() {
 		if id == "" {
 			return
 		}
-		edit := s.resolveOperation(&wire.RuleOperation{Id: id}, &resolver{})
+		edit := s.rules.ResolveOperation(&wire.RuleOperation{Id: id}, &rulebook.Resolver{})
 		s.recordCapEdit(&edit)
 		s.recordRuleAudit(&s.audit, "", actionExpireRule, &edit)
 		s.applyRuleEdit(&edit)
@@ -59,7 +60,7 @@ func (s *State) deleteEndedRules() {
 // findExcessEndedRule returns the id of the next ended rule to delete, or "". In Version1 all
 // tiers share one limit.
 func (s *State) findExcessEndedRule() (oldestID string) {
-	oldestMicros, counts := never, s.rules.GetEndedCounts()
+	oldestMicros, counts := rulebook.Never, s.rules.Set.GetEndedCounts()
 	for tierIndex, count := range counts {
 		if s.isReplaying(migrate.SharedRuleLimits) {
 			count = counts.GetSum()
@@ -67,8 +68,8 @@ func (s *State) findExcessEndedRule() (oldestID string) {
 		if count.All <= MaxEndedRuleCount {
 			continue
 		}
-		id, endMicros := s.rules.FindOldestEnded(tierIndex)
-		hasEndedWithoutJumps := endMicros <= s.clock.unixMicros-s.clockJumps.sumMicros
+		id, endMicros := s.rules.Set.FindOldestEnded(tierIndex)
+		hasEndedWithoutJumps := endMicros <= s.rules.Clock.UnixMicros-s.clockJumps.sumMicros
 		if id != "" && (hasEndedWithoutJumps || s.isTierOverfull(tierIndex)) && (endMicros < oldestMicros || endMicros == oldestMicros && id < oldestID) {
 			oldestID, oldestMicros = id, endMicros
 		}
@@ -78,6 +79,6 @@ func (s *State) findExcessEndedRule() (oldestID string) {
 
 // isTierOverfull reports whether the tier has more rules than it could have had before a jump, ended ones included.
 func (s *State) isTierOverfull(tierIndex int) bool {
-	saved, limit := s.rules.GetCounts()[tierIndex], getRuleLimit(ruleset.Tiers[tierIndex] == rules.TierSafety)
+	saved, limit := s.rules.Set.GetCounts()[tierIndex], rulebook.GetRuleLimit(ruleset.Tiers[tierIndex] == rules.TierSafety)
 	return saved.All > limit.All+MaxEndedRuleCount || saved.Wide > limit.Wide+MaxEndedRuleCount
 }

@@ -47,7 +47,7 @@ func (s *State) CopyPendingFacts() *facts.Pending {
 		return &facts.Pending{}
 	}
 	// A clock that may be ahead must not expire records, since no correction would bring them back.
-	pending := &facts.Pending{Budgets: factBudgets, UnixMicros: s.clock.unixMicros - max(s.clockJumps.sumMicros, 0)}
+	pending := &facts.Pending{Budgets: factBudgets, UnixMicros: s.rules.Clock.UnixMicros - max(s.clockJumps.sumMicros, 0)}
 	for _, queue := range listFactQueues(&s.audit, &s.capLog) {
 		pending.Queues = append(pending.Queues, *queue)
 	}
@@ -58,7 +58,7 @@ func (s *State) CopyPendingFacts() *facts.Pending {
 func (s *State) ConfirmFacts(positions []*wire.FactPosition) {
 	for _, position := range positions {
 		if queue := s.findFactQueue(position.Stream); queue != nil && !s.isReplaying(migrate.HistoryInState) {
-			queue.Confirm(position.Number, s.clock.unixMicros)
+			queue.Confirm(position.Number, s.rules.Clock.UnixMicros)
 		}
 	}
 }

@@ -4,8 +4,10 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/audit"
 	"github.com/veltra-depots/ampgrant/internal/store/core/caplog"
+	"github.com/veltra-depots/ampgrant/internal/store/core/fleet"
 	"github.com/veltra-depots/ampgrant/internal/store/core/kv"
 	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
+	"github.com/veltra-depots/ampgrant/internal/store/core/refusals"
 )
 
 // NeedsRecords reports whether read is about the audit trail, the cap history or the shortfalls.
@@ -31,7 +33,7 @@ func (v *View) ReadWithRecords(records kv.Reader, isCanceled func() bool) (*wire
 	if err != nil || isCanceled() {
 		return nil, err
 	}
-	result.Revision, result.TopologyRevision = s.revision, s.topologyRevision
+	result.Revision, result.TopologyRevision = s.revision, s.fleet.TopologyRevision
 	return result, nil
 }
 
@@ -39,7 +41,7 @@ func (v *View) ReadWithRecords(records kv.Reader, isCanceled func() bool) (*wire
 func (s *State) readQueuedFacts(caller *wire.Token, read *wire.Read) *wire.ReadResult {
 	result, err := s.readFacts(caller, read, &kv.Memory{})
 	if err != nil {
-		return &wire.ReadResult{Refusal: refuse(wire.Refusal_CODE_CONFLICT, "query", "", "needs the record store: %v", err)}
+		return &wire.ReadResult{Refusal: refusals.Newf(wire.Refusal_CODE_CONFLICT, "query", "", "needs the record store: %v", err)}
 	}
 	return result
 }
@@ -52,7 +54,7 @@ func (s *State) readFacts(caller *wire.Token, read *wire.Read, records kv.Reader
 		migrated.migrateFacts()
 		s = &migrated
 	}
-	reader := &caplog.Reader{Log: &s.capLog, Fleet: (*capFleet)(s), Records: records, Caller: caller, UnixMicros: s.clock.unixMicros, IsCanceled: s.isCanceled}
+	reader := &caplog.Reader{Log: &s.capLog, Fleet: (*capFleet)(s), Records: records, Caller: caller, UnixMicros: s.rules.Clock.UnixMicros, IsCanceled: s.isCanceled}
 	switch query := read.Query.(type) {
 	case *wire.Read_CapHistory:
 		return s.readCapHistory(reader, query.CapHistory)
@@ -65,24 +67,24 @@ func (s *State) readFacts(caller *wire.Token, read *wire.Read, records kv.Reader
 func (s *State) readAudit(reader *caplog.Reader, filter *wire.AuditFilter) (*wire.ReadResult, error) {
 	// An export would otherwise skip every entry up to its old position without a word.
 	if filter.GetAfterNumber() > s.audit.LatestNumber {
-		return &wire.ReadResult{Refusal: refuse(wire.Refusal_CODE_CONFLICT, "after", filter.GetAfterNumber(),
+		return &wire.ReadResult{Refusal: refusals.Newf(wire.Refusal_CODE_CONFLICT, "after", filter.GetAfterNumber(),
 			"is above the latest entry, %d; it is from another cluster, or from before a restore", s.audit.LatestNumber)}, nil
 	}
 	query := audit.Query{Filter: filter, PageSize: getPageSize(filter.GetLimit()), IsCanceled: s.isQueryCanceled}
-	if access := reader.NewAccessHistory(); reader.Caller.IsLimited() {
-		query.IsDepotVisible = access.CouldAccessDepot
+	if permission := reader.NewAccessHistory(); reader.Caller.IsLimited() {
+		query.IsDepotVisible = permission.CouldAccessDepot
 		query.IsVisible = func(entry *wire.AuditEntry, rule *wire.Rule, chargerDepotID string) bool {
 			switch scope := rule.Scope; {
 			case scope.Charger != "":
 				// An entry from before Version4 has no depot, so the charger's present one decides.
 				if chargerDepotID == "" && !entry.HasUnknownCharger {
-					chargerDepotID = s.resolveRule(rule).getChargerDepotID()
+					chargerDepotID = s.rules.ResolveRule(rule).GetChargerDepotID()
 				}
-				return access.CouldAccessDepot(entry, chargerDepotID)
+				return permission.CouldAccessDepot(entry, chargerDepotID)
 			case scope.Depot != "":
-				return access.CouldAccessDepot(entry, scope.Depot)
+				return permission.CouldAccessDepot(entry, scope.Depot)
 			default:
-				return scope.Fleet || hasLabels(scope.Labels, reader.Caller.Labels) || access.CouldAccessLabels(entry, scope.Labels)
+				return scope.Fleet || fleet.HasLabels(scope.Labels, reader.Caller.Labels) || permission.CouldAccessLabels(entry, scope.Labels)
 			}
 		}
 	}
@@ -111,17 +113,17 @@ func (s *State) checkCapAnswer(caller *wire.Token, filter *wire.CapHistoryFilter
 		}
 	}
 	if answer.IsTooLarge {
-		return refuse(wire.Refusal_CODE_INVALID, "from", "", "the history of this period exceeds %d bytes; choose a shorter period or one depot", caplog.MaxAnswerBytes)
+		return refusals.Newf(wire.Refusal_CODE_INVALID, "from", "", "the history of this period exceeds %d bytes; choose a shorter period or one depot", caplog.MaxAnswerBytes)
 	}
 	if filter.RuleId == "" || answer.HasRule {
 		return nil
 	}
-	rule := s.rules.GetRule(filter.RuleId)
-	switch isVisible := rule != nil && s.canSeeRule(caller, rule); {
+	rule := s.rules.Set.GetRule(filter.RuleId)
+	switch isVisible := rule != nil && s.rules.CanSeeRule(caller, rule); {
 	case isVisible && !rule.HasCapHistory():
-		return refuse(wire.Refusal_CODE_INVALID, "id", rule.Id, "is an operator rule; only safety and utility rules have a history")
+		return refusals.Newf(wire.Refusal_CODE_INVALID, "id", rule.Id, "is an operator rule; only safety and utility rules have a history")
 	case !isVisible && !answer.MayLackRules:
-		return refuse(wire.Refusal_CODE_NOT_FOUND, "id", filter.RuleId, "no such rule, now or in the history")
+		return refusals.Newf(wire.Refusal_CODE_NOT_FOUND, "id", filter.RuleId, "no such rule, now or in the history")
 	}
 	return nil
 }

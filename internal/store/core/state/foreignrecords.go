@@ -1,79 +1,56 @@
 package state
 
 import (
-	"math"
-
+	"github.com/veltra-depots/ampgrant/internal/store/core/fleet"
 	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
-// waitsForHomeSlot reports whether a slot stays even at ceilings of 0 A. The owner of a foreign slot
-// lowers them by time alone, and only the home depot can learn that the charger ignores its limit.
-func (s *State) waitsForHomeSlot(isForeign bool) bool {
-	return isForeign && !s.isReplaying(migrate.UnraisedForeignRecords)
-}
-
-func (s *State) newForeignRecord(home record) record {
-	home.targetAmps, home.demandMinAmps, home.demandMaxAmps, home.isStopped = 0, 0, 0, false
-	if home.binding = (bindingSpan{}); home.isDelegated {
-		home.voidExpiry()
-	}
-	// The home depot's owner may yet find that a clock jump has delayed the steps, and the copy would not follow.
-	if !s.isReplaying(migrate.UnloweredForeignRecords) {
-		home.stepDelayMillis = math.MaxUint32
-	}
-	// Totals rely on the owner counting the whole fallback; see totals_duplicates.go.
-	if !s.isReplaying(migrate.UnraisedForeignRecords) && home.getPinnedAmps() < home.fallbackCeilingAmps {
-		home.steps = ""
-	}
-	return home
-}
-
 // lowerForeignRecords copies the lowered ceilings of draining chargers to the depots that count them too.
 // A copy may date from just before a cut was stored, and would stop vehicles there for a lease (P8).
-func (s *State) lowerForeignRecords(home *depot, indexes []int) {
-	s.updateForeignRecords(home, indexes, func(copied, source *record) (isRaised bool) {
-		copied.limitCeilingAmps = min(copied.limitCeilingAmps, source.limitCeilingAmps)
-		copied.fallbackCeilingAmps = min(copied.fallbackCeilingAmps, source.fallbackCeilingAmps)
+func (s *State) lowerForeignRecords(home *fleet.Depot, indexes []int) {
+	s.updateForeignRecords(home, indexes, func(copied, source *fleet.Record) (isRaised bool) {
+		copied.LimitCeilingAmps = min(copied.LimitCeilingAmps, source.LimitCeilingAmps)
+		copied.FallbackCeilingAmps = min(copied.FallbackCeilingAmps, source.FallbackCeilingAmps)
 		if !s.isReplaying(migrate.UnraisedForeignRecords) {
-			copied.isOverdrawing, copied.suspectedAmps = source.isOverdrawing, source.suspectedAmps
+			copied.IsOverdrawing, copied.SuspectedAmps = source.IsOverdrawing, source.SuspectedAmps
 		}
 		return false
 	})
 }
 
 // raiseForeignRecords does the same for draining chargers that have overdrawn or lost their trust.
-func (s *State) raiseForeignRecords(home *depot, indexes []int) {
-	s.updateForeignRecords(home, indexes, func(copied, source *record) (isRaised bool) {
-		*copied = s.newForeignRecord(*source)
+func (s *State) raiseForeignRecords(home *fleet.Depot, indexes []int) {
+	s.updateForeignRecords(home, indexes, func(copied, source *fleet.Record) (isRaised bool) {
+		*copied = s.fleet.NewForeignRecord(*source)
 		return true
 	})
 }
 
 // updateForeignRecords calls update for each copy of the records of home at indexes, and tells the copies' owners.
-func (s *State) updateForeignRecords(home *depot, indexes []int, update func(copied, source *record) (isRaised bool)) {
-	slots, changed := home.decodeLayout().slots, newLayoutSet()
+func (s *State) updateForeignRecords(home *fleet.Depot, indexes []int, update func(copied, source *fleet.Record) (isRaised bool)) {
+	slots, changed := home.DecodeLayout().Slots, fleet.NewLayoutSet()
 	for _, index := range indexes {
-		foreignID := slots[index].charger.Id + foreignSeparator + home.id
-		for _, depotID := range slots[index].displacement.GetDepotIds() {
-			other := s.depots[depotID]
+		foreignID := slots[index].Charger.Id + fleet.ForeignSeparator + home.ID
+		for _, depotID := range slots[index].Displacement.GetDepotIds() {
+			other := s.fleet.Depots[depotID]
 			if other == nil {
 				continue
 			}
-			changed.includeDepot(other)
-			layout := changed.byDepot[other]
-			otherIndex := layout.findSlot(foreignID)
+			changed.IncludeDepot(other)
+			layout := changed.ByDepot[other]
+			otherIndex := layout.FindSlot(foreignID)
 			if otherIndex < 0 {
 				continue
 			}
-			copied := &other.getWritableRecords()[otherIndex]
-			pinnedAmps := copied.getPinnedAmps()
-			if update(copied, &home.records[index]) {
-				layout.markRaised(foreignID)
+			copied := &other.GetWritableRecords()[otherIndex]
+			pinnedAmps := copied.GetPinnedAmps()
+			if update(copied, &home.Records[index]) {
+				layout.MarkRaised(foreignID)
 			}
-			s.lowerDuplicateAmps(other, pinnedAmps-copied.getPinnedAmps(), s.revision+1)
+			s.totals.LowerDuplicateAmps(other, pinnedAmps-copied.GetPinnedAmps(), s.revision+1)
 		}
 	}
-	if len(changed.list) > 0 {
+	if len(changed.List) > 0 {
 		s.revision++
 		s.rebuildDepots(changed)
 	}

@@ -27,7 +27,7 @@ const (
 //     ceiling to the highest that its config allows. A draining charger has two configs, and both count.
 //   - The state is unconfirmed until adminToken, which must be new, confirms it.
 func (s *State) StartGeneration(unixMicros int64, adminToken *wire.Token) error {
-	return s.startGeneration(s.clock.unixMicros, unixMicros, adminToken, false)
+	return s.startGeneration(s.rules.Clock.UnixMicros, unixMicros, adminToken, false)
 }
 
 // StartIncompleteGeneration is StartGeneration for a state that is known to have every acknowledged write only up to
@@ -54,7 +54,7 @@ func (s *State) startGeneration(completeUnixMicros, unixMicros int64, adminToken
 	s.effects = &Effects{}
 	defer func() { s.effects = nil }()
 	recoveredRevision := s.revision
-	s.markHeldTotals()
+	s.totals.MarkHeldTotals()
 	s.raiseClusterVersion(wire.MinPeerVersion)
 	s.skipLostFactNumbers(uint64(unixMicros))
 	// The writes that an unconfirmed restore has lost may still be missing.
@@ -70,25 +70,25 @@ func (s *State) startGeneration(completeUnixMicros, unixMicros int64, adminToken
 	s.startLineage(unixMicros)
 	s.addRevisionGap(recoveredRevision, uint64(unixMicros))
 	// With a list of revoked keys that has gone back, the seed would give a salt that a revoked gateway knows.
-	s.ticketSeed = nil
+	s.access.TicketSeed = nil
 	if mayLackWrites {
-		s.disableTokens()
+		s.access.DisableTokens()
 		s.withdrawOCPPSetups()
 		s.holdAllDepots()
 	}
-	s.tokens[adminToken.Id] = adminToken
+	s.access.Tokens[adminToken.Id] = adminToken
 	s.advanceClock(unixMicros, nil, nil)
 	s.revision = uint64(unixMicros)
-	clear(s.controllers)
+	clear(s.fleet.Controllers)
 	s.assumeLostGeneration()
 	s.assumeLostDelegations()
-	for _, depot := range s.sortedDepots {
-		depot.areSumCeilingsOutdated = true
+	for _, depot := range s.fleet.SortedDepots {
+		depot.AreSumCeilingsOutdated = true
 		s.startEpoch(depot, nil)
 	}
 	s.recordAudit("", actionRestore, "")
-	s.totals.forgetReports()
-	s.updateTotals(unixMicros)
+	s.totals.Table.ForgetReports()
+	s.totals.UpdateTotals(unixMicros)
 	s.releaseRuleUpdates()
 	s.recordRestoreGap(completeUnixMicros)
 	return nil

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
-	"github.com/veltra-depots/ampgrant/internal/store/core/state"
+	"github.com/veltra-depots/ampgrant/internal/store/core/rulebook"
 )
 
 func newSiteScope(depotID string) *wire.Scope {
@@ -29,21 +29,21 @@ func newSharedTierHarness(t *testing.T) *harness {
 
 func TestLimitedTokenCannotUseUpTheWideRulesOfOthers(t *testing.T) {
 	h := newSharedTierHarness(t)
-	h.requireSaved(newNumberedBatch("north", "tariff", state.MaxWideRuleCount, newRule("utility", newSiteScope("north"))))
+	h.requireSaved(newNumberedBatch("north", "tariff", rulebook.MaxWideRuleCount, newRule("utility", newSiteScope("north"))))
 	h.requireRefused(newRuleWrite("north", "extra", newRule("utility", newSiteScope("north"))), wire.Refusal_CODE_LIMIT_EXCEEDED, "rules")
 
 	for tokenID, scope := range map[string]*wire.Scope{"south": newSiteScope("south"), "utility": fleetScope} {
-		h.requireSaved(newNumberedBatch(tokenID, tokenID, state.TokenRuleReserve, newRule("utility", scope)))
+		h.requireSaved(newNumberedBatch(tokenID, tokenID, rulebook.TokenRuleReserve, newRule("utility", scope)))
 		h.requireRefused(newRuleWrite(tokenID, "extra", newRule("utility", scope)), wire.Refusal_CODE_LIMIT_EXCEEDED, "rules")
 	}
 }
 
 func TestLimitedTokenCannotUseUpTheTotalsOfOthers(t *testing.T) {
 	h := newSharedTierHarness(t)
-	h.requireSaved(newNumberedBatch("north", "day", state.MaxTotalsPerDepot, newSiteTotal("north", 80)))
+	h.requireSaved(newNumberedBatch("north", "day", rulebook.MaxTotalsPerDepot, newSiteTotal("north", 80)))
 	h.requireRefused(newRuleWrite("north", "extra", newSiteTotal("north", 80)), wire.Refusal_CODE_LIMIT_EXCEEDED, "rules")
 
-	h.requireSaved(newNumberedBatch("utility", "fleet", state.TokenTotalReserve, newTotal(50)))
+	h.requireSaved(newNumberedBatch("utility", "fleet", rulebook.TokenTotalReserve, newTotal(50)))
 	h.requireRefused(newRuleWrite("utility", "extra", newTotal(50)), wire.Refusal_CODE_LIMIT_EXCEEDED, "rules")
 
 	// North is now above the limit, and these do not raise its count.

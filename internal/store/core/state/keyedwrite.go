@@ -8,6 +8,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/idempotency"
 	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
+	"github.com/veltra-depots/ampgrant/internal/store/core/refusals"
 )
 
 // applyKeyedWrite applies a write unless one with its idempotency key has been applied,
@@ -19,11 +20,11 @@ func (s *State) applyKeyedWrite(prepared *wire.ClientWrite) *wire.WriteResult {
 	if refusal != nil {
 		return &wire.WriteResult{Refusal: refusal}
 	}
-	omitted := s.mergeOmittedFields(prepared, caller)
+	omitted := s.rules.MergeOmittedFields(prepared, caller)
 	if len(prepared.KeyHash) != idempotency.KeyBytes {
 		return s.applyPreparedWrite(prepared, caller, omitted)
 	}
-	call, key := idempotency.Call{Prepared: prepared, Token: caller, StoreUnixMicros: s.clock.unixMicros}, idempotency.Key(prepared.KeyHash)
+	call, key := idempotency.Call{Prepared: prepared, Token: caller, StoreUnixMicros: s.rules.Clock.UnixMicros}, idempotency.Key(prepared.KeyHash)
 	if earlier := s.keys.FindRecord(call, key); earlier != nil {
 		if result := s.answerRepeat(prepared, caller, earlier); result != nil {
 			return result
@@ -47,7 +48,7 @@ func (s *State) applyKeyedWrite(prepared *wire.ClientWrite) *wire.WriteResult {
 		s.watchAbsentRules(write.GetRules().GetOperations())
 		s.keys.AddRecord(call, idempotency.Record{Key: refusalKey, Version: s.hashTargetVersions(write)})
 	}
-	if s.tokens[caller.Id] == nil { // The write has revoked its own token.
+	if s.access.Tokens[caller.Id] == nil { // The write has revoked its own token.
 		s.keys.ForgetToken(caller.GetFingerprint())
 	}
 	return result
@@ -64,10 +65,10 @@ func (s *State) answerRepeat(prepared *wire.ClientWrite, caller *wire.Token, ear
 	case isSameBody && (isSameToken || isSameCall):
 		return &wire.WriteResult{Version: earlier.Version, IsRepeat: !s.isReplaying(migrate.UnrecordedRefusals) && len(write.GetTopology().GetRequestSha256()) > 0}
 	case isSameToken:
-		return &wire.WriteResult{Refusal: refuse(wire.Refusal_CODE_CONFLICT, "Idempotency-Key", write.IdempotencyKey,
+		return &wire.WriteResult{Refusal: refusals.Newf(wire.Refusal_CODE_CONFLICT, "Idempotency-Key", write.IdempotencyKey,
 			"was used for a different request, which has version %d", earlier.Version)}
 	case isSameBody && write.GetReading() == nil && !s.hasOnlySafetyCuts(caller, write):
-		return &wire.WriteResult{Refusal: refuse(wire.Refusal_CODE_CONFLICT, "Idempotency-Key", write.IdempotencyKey,
+		return &wire.WriteResult{Refusal: refusals.Newf(wire.Refusal_CODE_CONFLICT, "Idempotency-Key", write.IdempotencyKey,
 			"was used for the same request by a revoked token with the id %s, which saved version %d; nothing was applied now, so use a new key to save it again",
 			caller.Id, earlier.Version)}
 	}
@@ -134,9 +135,9 @@ func (s *State) repeatRefusal(prepared *wire.ClientWrite, caller *wire.Token) *w
 		return refusal
 	}
 	if prepared.Write.CallUnixMicros == 0 {
-		return refuse(wire.Refusal_CODE_CONFLICT, "Ampgrant-Call-Time", "",
+		return refusals.Newf(wire.Refusal_CODE_CONFLICT, "Ampgrant-Call-Time", "",
 			"is absent, and this request was refused before with the same Idempotency-Key, so it may be a late copy; nothing was saved; use a new key")
 	}
-	return refuse(wire.Refusal_CODE_CONFLICT, "Ampgrant-Call-Time", prepared.Write.CallUnixMicros,
+	return refusals.Newf(wire.Refusal_CODE_CONFLICT, "Ampgrant-Call-Time", prepared.Write.CallUnixMicros,
 		"an earlier transmission of this call was refused, so nothing was saved; make a new call")
 }

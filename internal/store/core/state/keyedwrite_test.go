@@ -133,7 +133,7 @@ func TestForgottenRepeatWithoutItsCallTimeIsRefusedAfterAnyTraffic(t *testing.T)
 			assert.Equal(t, wire.Refusal_CODE_PRECONDITION_REQUIRED, refusal.GetCode(), key)
 			assert.Contains(t, refusal.GetMessage(), "send the header Ampgrant-Call-Time", key)
 		}
-		assert.EqualValues(t, 8, f.state.rules.GetRule("cap").GetMaxAmps())
+		assert.EqualValues(t, 8, f.state.rules.Set.GetRule("cap").GetMaxAmps())
 		assert.Nil(t, f.writeRule("dispatcher", "new", f.now, false).Refusal, "the refusal does not use up the key")
 		assert.Nil(t, f.writeRule("dispatcher", "", noTime, false).Refusal, "a write without a key is not refused")
 		assert.Nil(t, f.writeRule("scheduler", "new", noTime, false).Refusal, "another token is not refused")
@@ -214,7 +214,7 @@ func TestNewTokenDoesNotInheritTheKeysOfItsID(t *testing.T) {
 		version := f.writeRule("dispatcher", "repeated", callTime, false).Version
 		require.Nil(t, f.writeRule("dispatcher", "reused", callTime, false).Refusal)
 		require.Nil(t, f.writeRule("dispatcher", "delete", callTime, true).Refusal)
-		_, f.state.tokens["dispatcher"] = token.Generate("dispatcher", f.tier)
+		_, f.state.access.Tokens["dispatcher"] = token.Generate("dispatcher", f.tier)
 
 		assert.Equal(t, version, f.writeRule("dispatcher", "repeated", callTime, false).Version, "one call is applied once")
 		if result := f.writeRule("dispatcher", "repeated", f.now, false); f.tier == token.RoleSafety {

@@ -71,7 +71,7 @@ func putChargingHub(h *harness, chargerCount int) {
 	h.applyEntry(&wire.Entry{DepotWrites: []*wire.DepotWrite{write}})
 }
 
-// BenchmarkRenameDepot is near state.MaxDisplacementCount.
+// BenchmarkRenameDepot is near fleet.MaxDisplacementCount.
 func BenchmarkRenameDepot(b *testing.B) {
 	const chargerCount = 3_400
 	benchmarkOnNewState(b, func(h *harness) { putChargingHub(h, chargerCount) }, newTopologyWrite([]string{"hub"}, newHubDepot("renamed", chargerCount)))

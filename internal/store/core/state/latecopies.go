@@ -17,7 +17,7 @@ func (s *State) isHarmlessAsLateCopy(caller *wire.Token, write *wire.Write) bool
 	case *wire.Write_Rules:
 		return !slices.ContainsFunc(change.Rules.Operations, func(operation *wire.RuleOperation) bool {
 			// A rule that must not exist may have been created and deleted since.
-			return operation.GetIfVersion() == 0 && !namesVersions(operation.Precondition) && !s.isSafetyCut(caller, operation)
+			return operation.GetIfVersion() == 0 && !namesVersions(operation.Precondition) && !s.rules.IsSafetyCut(caller, operation)
 		})
 	case *wire.Write_Topology:
 		return namesVersions(change.Topology.Precondition) || len(change.Topology.PutDepots)+len(change.Topology.DeletedDepotIds) == 0
@@ -36,17 +36,17 @@ func namesVersions(precondition *wire.Precondition) bool {
 
 func (s *State) hasOnlySafetyCuts(caller *wire.Token, write *wire.Write) bool {
 	operations := write.GetRules().GetOperations()
-	return len(operations) > 0 && !slices.ContainsFunc(operations, func(operation *wire.RuleOperation) bool { return !s.isSafetyCut(caller, operation) })
+	return len(operations) > 0 && !slices.ContainsFunc(operations, func(operation *wire.RuleOperation) bool { return !s.rules.IsSafetyCut(caller, operation) })
 }
 
 // raisesBaseLoad reports whether reading is above the valid reading of its circuit on some phase, and below it on none.
 func (s *State) raisesBaseLoad(reading *wire.Reading) bool {
-	target := s.depots[reading.DepotId]
-	if target == nil || target.summary == nil {
+	target := s.fleet.Depots[reading.DepotId]
+	if target == nil || target.Summary == nil {
 		return false
 	}
-	reading = &wire.Reading{CircuitId: reading.CircuitId, Amps: target.summary.resolveAmps(reading)}
-	return slices.ContainsFunc(target.readings, func(latest *wire.Reading) bool {
+	reading = &wire.Reading{CircuitId: reading.CircuitId, Amps: target.Summary.ResolveAmps(reading)}
+	return slices.ContainsFunc(target.Readings, func(latest *wire.Reading) bool {
 		isValid := latest.CircuitId == reading.CircuitId && !latest.IsStale && s.isReadingRecent(latest) && len(latest.Amps) == len(reading.Amps)
 		return isValid && !slices.Equal(reading.Amps, latest.Amps) && slices.Equal(reading.Amps, listHighestAmps(reading, latest))
 	})
@@ -56,7 +56,7 @@ func (s *State) raisesBaseLoad(reading *wire.Reading) bool {
 func (s *State) watchAbsentRules(operations []*wire.RuleOperation) {
 	s.absentRules.MakeRoom()
 	for _, operation := range operations {
-		if s.rules.GetRule(operation.Id) == nil {
+		if s.rules.Set.GetRule(operation.Id) == nil {
 			s.absentRules.Watch(operation.Id, s.revision)
 		}
 	}
@@ -67,10 +67,10 @@ func (s *State) hashTargetVersions(write *wire.Write) uint64 {
 	const multiplier = 0x9e3779b97f4a7c15
 	var hash uint64
 	if write.GetTopology() != nil {
-		hash = s.topologyRevision
+		hash = s.fleet.TopologyRevision
 	}
 	for _, operation := range write.GetRules().GetOperations() {
-		version := s.rules.GetRule(operation.Id).GetVersion()
+		version := s.rules.Set.GetRule(operation.Id).GetVersion()
 		if version == 0 {
 			version = s.absentRules.GetVersion(operation.Id)
 		}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/rulebook"
 )
 
 // OperationCheck checks one operation of a batch. It is not read-only.
@@ -16,26 +17,20 @@ func CheckRulesOnLeader(write *wire.Write, now time.Time, runLocked func(Operati
 	wideCount := 0
 	for index, operation := range write.GetRules().GetOperations() {
 		rule := operation.Rule
-		if !hasSchedule(rule) || rule.GetSchedule().OccursInEveryZone(now) {
+		if !rulebook.HasSchedule(rule) || rule.GetSchedule().OccursInEveryZone(now) {
 			continue
 		}
 		if rule.IsWide() && *rule.EndUnixMicros > now.UnixMicro() {
 			wideCount++
 		}
 		// Each such check may visit every depot, and Apply refuses this batch anyway.
-		if wideCount > maxSavedWideRuleCount {
+		if wideCount > rulebook.MaxSavedWideRuleCount {
 			return nil
 		}
-		if refusal := runLocked(func(s *State) *wire.Refusal { return s.checkOccurrence(write, rule, now) }); refusal != nil {
+		if refusal := runLocked(func(s *State) *wire.Refusal { return s.rules.CheckOccurrence(write, rule, now) }); refusal != nil {
 			refusal.OperationIndex = uint32(index)
 			return refusal
 		}
 	}
 	return nil
-}
-
-// canWriteRule keeps a refusal from telling a token about rules or depots outside its limits.
-func (s *State) canWriteRule(request credential, rule *wire.Rule) bool {
-	caller, refusal := s.authenticate(request)
-	return refusal == nil && s.authorizeRule(caller, rule) == nil
 }

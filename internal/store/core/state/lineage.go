@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/maputil"
 	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 )
 
@@ -33,8 +34,8 @@ func (s *State) SharesOrigin(earlier *State) bool {
 		return s.GetOriginUnixMicros() == earlier.GetOriginUnixMicros()
 	}
 	// A state from before Version5 has no lineage, so only one that is still the same can be identified.
-	return s.revision == earlier.revision && s.topologyRevision == earlier.topologyRevision &&
-		slices.EqualFunc(getSortedValues(s.tokens), getSortedValues(earlier.tokens), (*wire.Token).EqualVT)
+	return s.revision == earlier.revision && s.fleet.TopologyRevision == earlier.fleet.TopologyRevision &&
+		slices.EqualFunc(maputil.GetSortedValues(s.access.Tokens), maputil.GetSortedValues(earlier.access.Tokens), (*wire.Token).EqualVT)
 }
 
 // Continues reports whether the state has every revision of earlier. It is read-only.

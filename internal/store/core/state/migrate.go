@@ -4,20 +4,19 @@ import "github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 
 // The files migrate*.go have the parts of package migrate that need the internals of a State.
 
-// isReplaying reports whether the state still has the format version of a release with behavior. That is so while its
-// log is replayed, and until the cluster version rises after an upgrade. It is read-only.
+// isReplaying is read-only.
 func (s *State) isReplaying(behavior migrate.Behavior) bool {
-	return behavior.AppliesTo(s.clusterVersion)
+	return s.fleet.IsReplaying(behavior)
 }
 
 // raiseClusterVersion converts the state if version is higher than its own. It runs before anything else of an entry is applied.
 // A snapshot cannot be converted as it is loaded, because the entries after it need the state that their release had.
 func (s *State) raiseClusterVersion(version uint32) {
-	previous := s.clusterVersion
+	previous := s.fleet.ClusterVersion
 	if version <= previous {
 		return
 	}
-	s.clusterVersion, s.keys = version, migrate.ConvertKeys(s.keys, version, s.tokens)
+	s.fleet.ClusterVersion, s.keys = version, migrate.ConvertKeys(s.keys, version, s.access.Tokens)
 	if s.hasReached(Version4, previous) {
 		s.recoverRemovedConfigs()
 		s.recoverForeignSlots()
@@ -31,7 +30,7 @@ func (s *State) raiseClusterVersion(version uint32) {
 
 // hasReached reports whether the rise from previousVersion has reached or passed version.
 func (s *State) hasReached(version, previousVersion uint32) bool {
-	return previousVersion < version && s.clusterVersion >= version
+	return previousVersion < version && s.fleet.ClusterVersion >= version
 }
 
 // migrateCapScopes is the part of a conversion that needs the clock of its entry.

@@ -2,20 +2,14 @@ package state
 
 import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/fleet"
+	"github.com/veltra-depots/ampgrant/internal/store/core/maputil"
 	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
 // Up to Version4, a charger's device state held copies of its billing messages. The raise to Version5 moves
 // them to State.version4Billing, where no edit of a charger reaches them, until the leader has imported them into the outbox.
-
-// keepBillingCopies returns what an entry of Version4 leaves of a device that is retired or removed, or nil.
-func (s *State) keepBillingCopies(deviceState []byte) []byte {
-	if s.clusterVersion != Version4 {
-		return nil
-	}
-	return migrate.ExtractBillingCopies(deviceState)
-}
 
 func (s *State) migrateBilling() {
 	moveBilling := func(chargerID string, deviceState []byte, isConfiguredWithOneConnector bool) {
@@ -25,27 +19,27 @@ func (s *State) migrateBilling() {
 			s.version4Billing = append(s.version4Billing, &wire.Version4Billing{ChargerId: chargerID, Handover: handover, HasOneConnector: hasOneConnector})
 		}
 	}
-	for _, removed := range getSortedValues(s.removedBindings) {
+	for _, removed := range maputil.GetSortedValues(s.fleet.RemovedBindings) {
 		moveBilling(removed.ChargerId, removed.OcppDeviceState, false)
-		if delete(s.removedBindings, removed.ChargerId); len(removed.RetiredDeviceIds) > 0 {
-			s.removedBindings[removed.ChargerId] = &wire.DeviceBinding{ChargerId: removed.ChargerId, RetiredDeviceIds: removed.RetiredDeviceIds}
+		if delete(s.fleet.RemovedBindings, removed.ChargerId); len(removed.RetiredDeviceIds) > 0 {
+			s.fleet.RemovedBindings[removed.ChargerId] = &wire.DeviceBinding{ChargerId: removed.ChargerId, RetiredDeviceIds: removed.RetiredDeviceIds}
 		}
 	}
-	for _, depot := range s.sortedDepots {
-		var layout *depotLayout
-		for index := range depot.records {
-			stored := depot.getBinding(index).ocppDeviceState
+	for _, depot := range s.fleet.SortedDepots {
+		var layout *fleet.Layout
+		for index := range depot.Records {
+			stored := depot.GetBinding(index).OCPPDeviceState
 			remaining := migrate.RemoveBilling(stored)
 			if len(remaining) == len(stored) {
 				continue
 			}
 			if layout == nil {
-				layout = depot.decodeLayout()
-				depot.getWritableRecords()
+				layout = depot.DecodeLayout()
+				depot.GetWritableRecords()
 			}
-			config := layout.slots[index].charger
+			config := layout.Slots[index].Charger
 			moveBilling(config.Id, stored, config.Ocpp.GetConnectors() <= 1)
-			depot.writeBinding(&wire.ChargerRecord{Index: uint32(index), OcppDeviceState: remaining})
+			depot.WriteBinding(&wire.ChargerRecord{Index: uint32(index), OcppDeviceState: remaining})
 		}
 	}
 }

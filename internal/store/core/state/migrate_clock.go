@@ -12,10 +12,10 @@ const (
 
 // isVersion4StepBack reports whether an entry of an earlier version sets the clock back by its date alone.
 func (s *State) isVersion4StepBack(unixMicros int64) bool {
-	return !s.IsVersionAtLeast(Version5) && s.clock.unixMicros-unixMicros > maxVersion4ClockHold.Microseconds()
+	return !s.IsVersionAtLeast(Version5) && s.rules.Clock.UnixMicros-unixMicros > maxVersion4ClockHold.Microseconds()
 }
 
 // endsVersion4Readings reports whether an entry that is dated lagMicros before the state's clock ends the readings.
 func (s *State) endsVersion4Readings(lagMicros int64) bool {
-	return s.clusterVersion == Version4 && lagMicros > maxVersion4ClockLead.Microseconds()
+	return s.fleet.ClusterVersion == Version4 && lagMicros > maxVersion4ClockLead.Microseconds()
 }

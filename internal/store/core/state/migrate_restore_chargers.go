@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/facts"
+	"github.com/veltra-depots/ampgrant/internal/store/core/fleet"
 	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
@@ -15,33 +17,33 @@ import (
 
 // mergeCharger reports whether lost needs no further pass.
 func (m *lostEpochMerge) mergeCharger(lost *wire.LostCharger) (isDone bool) {
-	chargerID, _, _ := strings.Cut(lost.Slot.Charger.Id, foreignSeparator)
-	home := m.state.chargers.getCharger(chargerID).countingDepot
+	chargerID, _, _ := strings.Cut(lost.Slot.Charger.Id, fleet.ForeignSeparator)
+	home := m.state.fleet.Chargers.GetCharger(chargerID).CountingDepot
 	if home == nil || lost.Slot.IsForeign {
 		return home != nil
 	}
 	layout, index := m.findSlot(home, chargerID)
-	slot, stored, reported := &layout.slots[index], boundRecord{home.records[index], home.getBinding(index)}, decodeBinding(lost.Record)
-	isOtherDevice := len(stored.binding.deviceID) > 0 && !bytes.Equal(stored.binding.deviceID, reported.deviceID)
-	switch wasReplaced := isOtherDevice && reported.hasRetired(stored.binding.deviceID); {
-	case stored.binding.hasRetired(reported.deviceID):
+	slot, stored, reported := &layout.Slots[index], fleet.BoundRecord{Record: home.Records[index], Binding: home.GetBinding(index)}, fleet.DecodeBinding(lost.Record)
+	isOtherDevice := len(stored.Binding.DeviceID) > 0 && !bytes.Equal(stored.Binding.DeviceID, reported.DeviceID)
+	switch wasReplaced := isOtherDevice && reported.HasRetired(stored.Binding.DeviceID); {
+	case stored.Binding.HasRetired(reported.DeviceID):
 		return true
 	case wasReplaced && m.isFinal:
 		// The stored device has drained in the lost generation. At the end of another drain, any device could take the id.
-		slot.isRetiring = false
-	case wasReplaced || isOtherDevice && slot.isRetiring:
+		slot.IsRetiring = false
+	case wasReplaced || isOtherDevice && slot.IsRetiring:
 		// A repeated retirement would lock the replacement out.
 		return m.isFinal
 	}
-	merged := mergeLostRecord(stored, lost.Record, slot.charger)
-	if merged.record == stored.record && merged.binding.isEqual(stored.binding) {
+	merged := mergeLostRecord(stored, lost.Record, slot.Charger)
+	if merged.Record == stored.Record && merged.Binding.IsEqual(stored.Binding) {
 		return true
 	}
-	merged.record.binding = home.bindings.appendBinding(merged.binding)
-	home.getWritableRecords()[index] = merged.record
-	if merged.record.exceeds(&stored.record) {
-		layout.markRaised(chargerID)
-		if len(slot.displacement.GetDepotIds()) > 0 {
+	merged.Record.Binding = home.Bindings.AppendBinding(merged.Binding)
+	home.GetWritableRecords()[index] = merged.Record
+	if merged.Record.Exceeds(&stored.Record) {
+		layout.MarkRaised(chargerID)
+		if len(slot.Displacement.GetDepotIds()) > 0 {
 			m.raisedIndexes[home] = append(m.raisedIndexes[home], index)
 		}
 	}
@@ -49,36 +51,36 @@ func (m *lostEpochMerge) mergeCharger(lost *wire.LostCharger) (isDone bool) {
 	return true
 }
 
-func (m *lostEpochMerge) findSlot(home *depot, chargerID string) (*depotLayout, int) {
+func (m *lostEpochMerge) findSlot(home *fleet.Depot, chargerID string) (*fleet.Layout, int) {
 	layout := m.getLayout(home)
 	if m.slotIndexes[home] == nil {
-		m.slotIndexes[home] = layout.indexSlots()
+		m.slotIndexes[home] = layout.IndexSlots()
 	}
 	return layout, m.slotIndexes[home][chargerID]
 }
 
 // mergeLostRecord returns stored with the reported device, and with all that lost holds against it.
-func mergeLostRecord(stored boundRecord, lost *wire.ChargerRecord, config *wire.Charger) boundRecord {
-	r, b, reported := &stored.record, &stored.binding, decodeBinding(lost)
-	if len(b.deviceID) > 0 && !bytes.Equal(b.deviceID, reported.deviceID) {
-		if len(reported.deviceID) == 0 && !reported.hasRetired(b.deviceID) {
+func mergeLostRecord(stored fleet.BoundRecord, lost *wire.ChargerRecord, config *wire.Charger) fleet.BoundRecord {
+	r, b, reported := &stored.Record, &stored.Binding, fleet.DecodeBinding(lost)
+	if len(b.DeviceID) > 0 && !bytes.Equal(b.DeviceID, reported.DeviceID) {
+		if len(reported.DeviceID) == 0 && !reported.HasRetired(b.DeviceID) {
 			return stored // It is the first device.
 		}
 		// Nothing rises before the confirmation, so the stored device has gained nothing under this id since the restore.
-		r.assumeLostGrants(config)
-		r.isConfigured, r.isResponsive, b.ocppDeviceState = lost.IsConfigured, false, migrate.ExtractBillingCopies(b.ocppDeviceState)
+		r.AssumeLostGrants(config)
+		r.IsConfigured, r.IsResponsive, b.OCPPDeviceState = lost.IsConfigured, false, migrate.ExtractBillingCopies(b.OCPPDeviceState)
 	}
-	b.deviceID, b.ocppDeviceState = reported.deviceID, mergeDeviceStates(b.ocppDeviceState, reported.ocppDeviceState, lost.IsConfigured && !r.isConfigured)
-	retired := slices.Concat(b.retiredDeviceIDs, slices.DeleteFunc(slices.Clone(reported.retiredDeviceIDs), b.hasRetired))
-	b.retiredDeviceIDs = retired[max(0, len(retired)-MaxRetiredDeviceCount):]
-	r.isOverdrawing, r.isConfigured = r.isOverdrawing || lost.IsOverdrawing, r.isConfigured && lost.IsConfigured
+	b.DeviceID, b.OCPPDeviceState = reported.DeviceID, mergeDeviceStates(b.OCPPDeviceState, reported.OCPPDeviceState, lost.IsConfigured && !r.IsConfigured)
+	retired := slices.Concat(b.RetiredDeviceIDs, slices.DeleteFunc(slices.Clone(reported.RetiredDeviceIDs), b.HasRetired))
+	b.RetiredDeviceIDs = retired[max(0, len(retired)-fleet.MaxRetiredDeviceCount):]
+	r.IsOverdrawing, r.IsConfigured = r.IsOverdrawing || lost.IsOverdrawing, r.IsConfigured && lost.IsConfigured
 
 	// The restore has assumed every ceiling that config allows, and the charger may have answered since.
-	var assumed record
-	assumed.assumeLostGrants(config)
-	if lost.LimitCeilingAmps > max(assumed.limitCeilingAmps, r.limitCeilingAmps) || lost.FallbackCeilingAmps > max(assumed.fallbackCeilingAmps, r.fallbackCeilingAmps) {
-		r.assumeLostGrants(config)
-		r.limitCeilingAmps, r.fallbackCeilingAmps = max(r.limitCeilingAmps, lost.LimitCeilingAmps), max(r.fallbackCeilingAmps, lost.FallbackCeilingAmps)
+	var assumed fleet.Record
+	assumed.AssumeLostGrants(config)
+	if lost.LimitCeilingAmps > max(assumed.LimitCeilingAmps, r.LimitCeilingAmps) || lost.FallbackCeilingAmps > max(assumed.FallbackCeilingAmps, r.FallbackCeilingAmps) {
+		r.AssumeLostGrants(config)
+		r.LimitCeilingAmps, r.FallbackCeilingAmps = max(r.LimitCeilingAmps, lost.LimitCeilingAmps), max(r.FallbackCeilingAmps, lost.FallbackCeilingAmps)
 	}
 	return stored
 }
@@ -106,12 +108,12 @@ func mergeDeviceStates(stored, lost []byte, hasLostSetup bool) []byte {
 	if merged.EqualVT(&before) {
 		return stored
 	}
-	return appendMessage(nil, merged)
+	return facts.AppendMessage(nil, merged)
 }
 
 // addUnknownChargers gives a draining slot to each reported charger that the state lacks and that may draw current.
 func (m *lostEpochMerge) addUnknownChargers(reports []*wire.LostEpoch) {
-	s, displacements, isRemoved := m.state, map[string]*wire.Displacement{}, m.state.removed.indexChargerIDs()
+	s, displacements, isRemoved := m.state, map[string]*wire.Displacement{}, m.state.fleet.Removed.IndexChargerIDs()
 	for _, isForeign := range []bool{false, true} {
 		for _, report := range slices.Backward(reports) {
 			// An unconfirmed epoch may be from an older backup. It has raised nothing, so if the state
@@ -121,14 +123,14 @@ func (m *lostEpochMerge) addUnknownChargers(reports []*wire.LostEpoch) {
 				if lost.Slot.IsForeign != isForeign || mayBeOutdated && isRemoved[lost.Slot.Charger.Id] {
 					continue
 				}
-				id, added := lost.Slot.Charger.Id, decodeRecord(lost.Record)
+				id, added := lost.Slot.Charger.Id, fleet.DecodeRecord(lost.Record)
 				switch home := displacements[id]; {
-				case !isForeign && !added.isDrained() && s.chargers.getCharger(id).countingDepot == nil:
-					displacements[id+foreignSeparator+report.Depot.Id] = m.addLostSlot(report.Depot, lost, added)
-					s.chargers.addCounting(id, s.depots[report.Depot.Id])
+				case !isForeign && !added.IsDrained() && s.fleet.Chargers.GetCharger(id).CountingDepot == nil:
+					displacements[id+fleet.ForeignSeparator+report.Depot.Id] = m.addLostSlot(report.Depot, lost, added)
+					s.fleet.Chargers.AddCounting(id, s.fleet.Depots[report.Depot.Id])
 				case isForeign && home != nil && !slices.Contains(home.DepotIds, report.Depot.Id):
 					home.DepotIds = append(home.DepotIds, report.Depot.Id)
-					m.addLostSlot(report.Depot, lost, s.newForeignRecord(added))
+					m.addLostSlot(report.Depot, lost, s.fleet.NewForeignRecord(added))
 				}
 			}
 		}
@@ -136,13 +138,13 @@ func (m *lostEpochMerge) addUnknownChargers(reports []*wire.LostEpoch) {
 }
 
 // includeLostDepot adds a depot that the state lacks as a removed one.
-func (m *lostEpochMerge) includeLostDepot(config *wire.Depot) *depotLayout {
+func (m *lostEpochMerge) includeLostDepot(config *wire.Depot) *fleet.Layout {
 	s := m.state
-	isUnknown := s.depots[config.Id] == nil
-	layout := m.getLayout(cmp.Or(s.depots[config.Id], &depot{id: config.Id}))
+	isUnknown := s.fleet.Depots[config.Id] == nil
+	layout := m.getLayout(cmp.Or(s.fleet.Depots[config.Id], &fleet.Depot{ID: config.Id}))
 	if isUnknown {
-		layout.removedConfig = config
-		s.configureDepot(layout.depot, nil, nil)
+		layout.RemovedConfig = config
+		s.fleet.ConfigureDepot(layout.Depot, nil, nil)
 		s.capChanges.invalidateDepotSpans()
 	}
 	m.markChanged(layout)
@@ -150,11 +152,11 @@ func (m *lostEpochMerge) includeLostDepot(config *wire.Depot) *depotLayout {
 }
 
 // addLostSlot returns the displacement of the added slot.
-func (m *lostEpochMerge) addLostSlot(reported *wire.Depot, lost *wire.LostCharger, ceilings record) *wire.Displacement {
+func (m *lostEpochMerge) addLostSlot(reported *wire.Depot, lost *wire.LostCharger, ceilings fleet.Record) *wire.Displacement {
 	layout := m.includeLostDepot(reported)
-	added := slot{charger: lost.Slot.Charger, circuitPath: lost.Slot.CircuitIds, isDraining: true, isForeign: lost.Slot.IsForeign}
+	added := fleet.Slot{Charger: lost.Slot.Charger, CircuitPath: lost.Slot.CircuitIds, IsDraining: true, IsForeign: lost.Slot.IsForeign}
 	circuits, _ := m.findLostCircuits(layout, reported, lost)
-	added.addDisplacement(circuits, 0)
-	layout.foreignAdditions = append(layout.foreignAdditions, foreignAddition{slot: added, record: ceilings, binding: decodeBinding(lost.Record)})
-	return added.displacement
+	added.AddDisplacement(circuits, 0)
+	layout.ForeignAdditions = append(layout.ForeignAdditions, fleet.ForeignAddition{Slot: added, Record: ceilings, Binding: fleet.DecodeBinding(lost.Record)})
+	return added.Displacement
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/fleet"
+	"github.com/veltra-depots/ampgrant/internal/store/core/maputil"
 )
 
 // In format version 4, the nodes that outlived a restore reported what its backup lacked, and the state merged
@@ -13,7 +15,7 @@ import (
 // migrateUnconfirmedRestore follows the change to Version5. It ends the merging, and holds the depots instead.
 func (s *State) migrateUnconfirmedRestore() {
 	s.mergeLostEpochs(true)
-	s.lostEpochs, s.revokedFingerprints = lostEpochTable{}, nil
+	s.lostEpochs, s.access.RevokedFingerprints = lostEpochTable{}, nil
 	if s.recovery == nil {
 		return
 	}
@@ -21,8 +23,8 @@ func (s *State) migrateUnconfirmedRestore() {
 	s.recovery.MayLackWrites = true
 	s.holdAllDepots()
 	s.revision++
-	for _, depot := range s.sortedDepots {
-		s.startEpoch(depot, depot.owner)
+	for _, depot := range s.fleet.SortedDepots {
+		s.startEpoch(depot, depot.Owner)
 	}
 }
 
@@ -79,13 +81,13 @@ type lostEpochMerge struct {
 	// isFinal is set at the confirmation, after which no lost edit is repeated.
 	isFinal bool
 	// decoded has each depot that the pass has read, and changed those that it has modified.
-	decoded, changed *layoutSet
+	decoded, changed *fleet.LayoutSet
 	// slotIndexes maps the charger ids of a decoded depot to their slots.
-	slotIndexes map[*depot]map[string]int
+	slotIndexes map[*fleet.Depot]map[string]int
 	// raisedIndexes lists the raised slots of each depot that other depots count too.
-	raisedIndexes map[*depot][]int
+	raisedIndexes map[*fleet.Depot][]int
 	// paths is for getPaths.
-	paths map[*wire.Depot]*depotLayout
+	paths map[*wire.Depot]*fleet.Layout
 }
 
 // mergeLostEpochs takes further revisions if it changes a depot.
@@ -94,8 +96,8 @@ func (s *State) mergeLostEpochs(isFinal bool) {
 		return
 	}
 	m := &lostEpochMerge{
-		state: s, isFinal: isFinal, decoded: newLayoutSet(), changed: newLayoutSet(),
-		slotIndexes: map[*depot]map[string]int{}, raisedIndexes: map[*depot][]int{}, paths: map[*wire.Depot]*depotLayout{},
+		state: s, isFinal: isFinal, decoded: fleet.NewLayoutSet(), changed: fleet.NewLayoutSet(),
+		slotIndexes: map[*fleet.Depot]map[string]int{}, raisedIndexes: map[*fleet.Depot][]int{}, paths: map[*wire.Depot]*fleet.Layout{},
 	}
 	var pending []*wire.LostEpoch
 	for _, report := range s.lostEpochs.pending {
@@ -114,50 +116,50 @@ func (s *State) mergeLostEpochs(isFinal bool) {
 	m.publishChanges()
 }
 
-func (m *lostEpochMerge) getLayout(depot *depot) *depotLayout {
-	m.decoded.includeDepot(depot)
-	return m.decoded.byDepot[depot]
+func (m *lostEpochMerge) getLayout(depot *fleet.Depot) *fleet.Layout {
+	m.decoded.IncludeDepot(depot)
+	return m.decoded.ByDepot[depot]
 }
 
-func (m *lostEpochMerge) markChanged(layout *depotLayout) {
-	if m.changed.byDepot[layout.depot] == nil {
-		m.changed.addLayout(layout)
+func (m *lostEpochMerge) markChanged(layout *fleet.Layout) {
+	if m.changed.ByDepot[layout.Depot] == nil {
+		m.changed.AddLayout(layout)
 	}
 }
 
 // publishChanges starts new epochs, because an owner that keeps its epoch keeps its own view of each device.
 func (m *lostEpochMerge) publishChanges() {
-	s, changed := m.state, slices.Clone(m.changed.list)
+	s, changed := m.state, slices.Clone(m.changed.List)
 	if len(changed) == 0 {
 		return
 	}
 	s.revision++
 	s.rebuildDepots(m.changed)
 	for _, layout := range changed {
-		if indexes := m.raisedIndexes[layout.depot]; len(indexes) > 0 {
-			s.raiseForeignRecords(layout.depot, indexes)
+		if indexes := m.raisedIndexes[layout.Depot]; len(indexes) > 0 {
+			s.raiseForeignRecords(layout.Depot, indexes)
 		}
 	}
 	s.revision++
 	for _, layout := range changed {
-		if s.depots[layout.depot.id] != nil {
-			s.startEpoch(layout.depot, layout.depot.owner)
+		if s.fleet.Depots[layout.Depot.ID] != nil {
+			s.startEpoch(layout.Depot, layout.Depot.Owner)
 		}
 	}
 }
 
 // mergeReading reports whether lost needs no further pass. It saves a high reading as a stale one, which frees no current.
 func (m *lostEpochMerge) mergeReading(depotID string, lost *wire.Reading) (isDone bool) {
-	target := m.state.depots[depotID]
+	target := m.state.fleet.Depots[depotID]
 	if target == nil {
 		return false
 	}
 	// A removed depot may finish its drain before a repeated edit adds it again.
-	isConfigured := target.summary != nil
+	isConfigured := target.Summary != nil
 	isOfCircuit := func(stored *wire.Reading) bool { return stored.CircuitId == lost.CircuitId }
 	merged := lost.CloneVT()
-	if index := slices.IndexFunc(target.readings, isOfCircuit); index >= 0 {
-		stored := target.readings[index]
+	if index := slices.IndexFunc(target.Readings, isOfCircuit); index >= 0 {
+		stored := target.Readings[index]
 		if len(stored.Amps) > 0 {
 			merged.Amps = listHighestAmps(lost, stored)
 		}
@@ -169,15 +171,15 @@ func (m *lostEpochMerge) mergeReading(depotID string, lost *wire.Reading) (isDon
 	isExceeded := func(circuit *wire.Circuit) bool {
 		return circuit.Id == lost.CircuitId && slices.Max(lost.Amps) > circuit.MaxBaseLoadAmps
 	}
-	if !slices.ContainsFunc(layout.getLastConfig().GetCircuits(), isExceeded) {
+	if !slices.ContainsFunc(layout.GetLastConfig().GetCircuits(), isExceeded) {
 		return false
 	}
 	merged.Revision, merged.IsStale = m.state.revision+1, true
-	target.readings = append(target.listReadingsExcept(isOfCircuit), merged)
+	target.Readings = append(target.ListReadingsExcept(isOfCircuit), merged)
 	if !isConfigured {
-		layout.removedConfig = target.buildRemovedConfig(layout.removedConfig)
+		layout.RemovedConfig = target.BuildRemovedConfig(layout.RemovedConfig)
 	}
-	m.state.totals.forgetDepotReports(depotID)
+	m.state.totals.Table.ForgetDepotReports(depotID)
 	m.markChanged(layout)
 	return isConfigured
 }
@@ -186,7 +188,7 @@ func (t *lostEpochTable) encode() *wire.StoredLostEpochs {
 	if len(t.cursors) == 0 {
 		return nil
 	}
-	return &wire.StoredLostEpochs{Cursors: getSortedValues(t.cursors), Pending: t.pending}
+	return &wire.StoredLostEpochs{Cursors: maputil.GetSortedValues(t.cursors), Pending: t.pending}
 }
 
 func (t *lostEpochTable) restore(stored *wire.StoredLostEpochs) {

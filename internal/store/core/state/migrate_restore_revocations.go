@@ -6,15 +6,17 @@ import (
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/access"
+	"github.com/veltra-depots/ampgrant/internal/store/core/maputil"
 )
 
 // This file merges the revocations of a report; see migrate_restore_reports.go.
 
 // rememberRevokedToken keeps the fingerprints of the latest MaxTokenCount revoked tokens.
 func (s *State) rememberRevokedToken(fingerprints ...uint64) {
-	if s.clusterVersion == Version4 {
-		all := slices.Concat(s.revokedFingerprints, fingerprints)
-		s.revokedFingerprints = all[max(0, len(all)-MaxTokenCount):]
+	if s.fleet.ClusterVersion == Version4 {
+		all := slices.Concat(s.access.RevokedFingerprints, fingerprints)
+		s.access.RevokedFingerprints = all[max(0, len(all)-access.MaxTokenCount):]
 	}
 }
 
@@ -27,8 +29,8 @@ func (s *State) lacksRevocations(lost *wire.Revocations) bool {
 }
 
 func (s *State) listRevokedTokens(lost *wire.Revocations) []*wire.Token {
-	isRevoked := newSet(lost.TokenFingerprints)
-	return slices.DeleteFunc(getSortedValues(s.tokens), func(stored *wire.Token) bool {
+	isRevoked := maputil.NewSet(lost.TokenFingerprints)
+	return slices.DeleteFunc(maputil.GetSortedValues(s.access.Tokens), func(stored *wire.Token) bool {
 		return !isRevoked[stored.GetFingerprint()] || !s.recovery.Restricts(stored.Id)
 	})
 }
@@ -54,7 +56,7 @@ func (s *State) applyLostRevocations(lost *wire.Revocations) {
 
 // revokeLostTokens modifies s.recovery, which the caller must have cloned.
 func (s *State) revokeLostTokens(lost *wire.Revocations) {
-	isKnown := newSet(s.revokedFingerprints)
+	isKnown := maputil.NewSet(s.access.RevokedFingerprints)
 	s.rememberRevokedToken(slices.DeleteFunc(slices.Clone(lost.TokenFingerprints), func(fingerprint uint64) bool { return isKnown[fingerprint] })...)
 	for _, stored := range s.listRevokedTokens(lost) {
 		s.deleteToken("", stored)
@@ -64,7 +66,7 @@ func (s *State) revokeLostTokens(lost *wire.Revocations) {
 
 // setLaterKey records a revocation or reinstatement during an unconfirmed restore.
 func (s *State) setLaterKey(keyID []byte, isRevoked bool) {
-	if s.recovery == nil || s.clusterVersion != Version4 {
+	if s.recovery == nil || s.fleet.ClusterVersion != Version4 {
 		return
 	}
 	s.recovery = s.recovery.CloneVT()
@@ -80,12 +82,12 @@ func (s *State) revokeLostKeys(lostKeyIDs [][]byte) {
 	laterKeyIDs := slices.Concat(s.recovery.LaterKeyIds, lostKeyIDs)
 	slices.SortFunc(laterKeyIDs, bytes.Compare)
 	s.recovery.LaterKeyIds = slices.CompactFunc(laterKeyIDs, bytes.Equal)
-	keyIDs := slices.Clone(s.revokedKeyIDs)
+	keyIDs := slices.Clone(s.access.RevokedKeyIDs)
 	for _, keyID := range lostKeyIDs {
 		if index, exists := slices.BinarySearchFunc(keyIDs, keyID, bytes.Compare); !exists {
 			keyIDs = slices.Insert(keyIDs, index, keyID)
 			s.recordAudit("", actionRevokeKey, hex.EncodeToString(keyID))
 		}
 	}
-	s.revokedKeyIDs = keyIDs
+	s.access.RevokedKeyIDs = keyIDs
 }

@@ -2,12 +2,13 @@ package state
 
 import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/maputil"
 )
 
 // ListExpectedNodes returns, in name order, the controllers, gateways and api nodes
 // that have joined the cluster and that no admin has forgotten. It is read-only.
 func (s *State) ListExpectedNodes() []*wire.ExpectedNode {
-	return getSortedValues(s.expectedNodes)
+	return maputil.GetSortedValues(s.expectedNodes)
 }
 
 func (s *State) updateExpectedNodes(put []*wire.ExpectedNode, forgottenNames []string) {

@@ -3,8 +3,10 @@ package state
 import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/planning"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/fleet"
 	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 	"github.com/veltra-depots/ampgrant/internal/store/core/plandata"
+	"github.com/veltra-depots/ampgrant/internal/store/core/refusals"
 )
 
 // planningItemsField is the field of wire.Snapshot that is copied without the generated code.
@@ -14,23 +16,23 @@ const planningItemsField = 170
 type planningFleet State
 
 func (f *planningFleet) HasDepot(id string) bool {
-	return (*State)(f).getSummary(id) != nil
+	return (*State)(f).fleet.GetSummary(id) != nil
 }
 
 func (f *planningFleet) FindChargerDepot(chargerID string) string {
-	if depot := f.chargers.getCharger(chargerID).configuredDepot; depot != nil {
-		return depot.id
+	if depot := f.fleet.Chargers.GetCharger(chargerID).ConfiguredDepot; depot != nil {
+		return depot.ID
 	}
 	return ""
 }
 
 func (f *planningFleet) CanAccessDepot(caller *wire.Token, depotID string) bool {
-	return (*State)(f).canAccessDepot(caller, depotID)
+	return (*State)(f).access.CanAccessDepot(caller, depotID)
 }
 
 func checkPlanningBatch(batch *wire.PlanningBatch) *wire.Refusal {
 	operationIndex, err := plandata.ValidateBatch(batch)
-	refusal := convertToRefusal(err)
+	refusal := refusals.ConvertError(err)
 	if refusal != nil {
 		refusal.OperationIndex = uint32(operationIndex)
 	}
@@ -39,9 +41,9 @@ func checkPlanningBatch(batch *wire.PlanningBatch) *wire.Refusal {
 
 func (s *State) applyPlanningBatch(write *wire.Write, caller *wire.Token, batch *wire.PlanningBatch) *wire.WriteResult {
 	if s.isReplaying(migrate.NoPlanningItems) {
-		return &wire.WriteResult{Refusal: refuse(wire.Refusal_CODE_CONFLICT, "", "", "departures, vehicles and tariffs can be saved only once every node has been upgraded")}
+		return &wire.WriteResult{Refusal: refusals.Newf(wire.Refusal_CODE_CONFLICT, "", "", "departures, vehicles and tariffs can be saved only once every node has been upgraded")}
 	}
-	request := &plandata.Request{Fleet: (*planningFleet)(s), Caller: caller, Revision: s.revision + 1, UnixMicros: s.clock.unixMicros, IsDryRun: write.DryRun}
+	request := &plandata.Request{Fleet: (*planningFleet)(s), Caller: caller, Revision: s.revision + 1, UnixMicros: s.rules.Clock.UnixMicros, IsDryRun: write.DryRun}
 	changes, refusal := s.planning.ApplyBatch(request, batch)
 	if refusal != nil || write.DryRun {
 		return &wire.WriteResult{Refusal: refusal}
@@ -59,27 +61,27 @@ func (s *State) applyPlanningBatch(write *wire.Write, caller *wire.Token, batch 
 func (s *State) publishPlanningChanges(changes []plandata.Change) {
 	s.revision++
 	for _, published := range s.planning.PublishChanges(changes, s.revision) {
-		if target := s.depots[published.DepotID]; target != nil {
-			update := target.newUpdate()
+		if target := s.fleet.Depots[published.DepotID]; target != nil {
+			update := target.NewUpdate()
 			update.Planning = published.Update
-			s.effects.addDepotUpdate(target.owner, update)
+			s.effects.addDepotUpdate(target.Owner, update)
 		}
 	}
 }
 
 // expireDepartures discounts the clock's recent jumps, since no correction would bring a departure back.
 func (s *State) expireDepartures() {
-	if changes := s.planning.ExpireDepartures(s.clock.unixMicros - max(s.clockJumps.sumMicros, 0)); len(changes) > 0 {
+	if changes := s.planning.ExpireDepartures(s.rules.Clock.UnixMicros - max(s.clockJumps.sumMicros, 0)); len(changes) > 0 {
 		s.publishPlanningChanges(changes)
 	}
 }
 
 // buildPlanningCatchUp returns nil if an owner that has applied every change up to knownRevision lacks no item.
-func (s *State) buildPlanningCatchUp(depot *depot, knownRevision uint64) *wire.PlanningUpdate {
-	if depot.epoch > knownRevision {
+func (s *State) buildPlanningCatchUp(depot *fleet.Depot, knownRevision uint64) *wire.PlanningUpdate {
+	if depot.Epoch > knownRevision {
 		knownRevision = 0
 	}
-	return s.planning.BuildCatchUpUpdate(depot.id, knownRevision)
+	return s.planning.BuildCatchUpUpdate(depot.ID, knownRevision)
 }
 
 func (s *State) readPlanningItems(caller *wire.Token, filter *wire.PlanningFilter) *wire.ReadResult {

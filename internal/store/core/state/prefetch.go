@@ -27,15 +27,15 @@ func (s *State) Prefetch(entries iter.Seq[*wire.Entry]) {
 			l.addWrite(write)
 		}
 		for _, write := range entry.DepotWrites[:min(len(entry.DepotWrites), maxPrefetchedCount)] {
-			if target := s.depots[write.DepotId]; target != nil {
-				l.loadedSum += target.prefetchRecords(write.Records)
+			if target := s.fleet.Depots[write.DepotId]; target != nil {
+				l.loadedSum += target.PrefetchRecords(write.Records[:min(len(write.Records), maxPrefetchedCount)])
 			}
 		}
 	}
 	s.keys.Prefetch(l.keys)
-	s.rules.Prefetch(l.ruleIDs)
+	s.rules.Set.Prefetch(l.ruleIDs)
 	s.capLog.Prefetch(l.capRuleIDs)
-	s.chargers.entries.Prefetch(l.chargerIDs)
+	s.fleet.Chargers.Entries.Prefetch(l.chargerIDs)
 	l.ruleIDs, l.capRuleIDs, l.chargerIDs, l.keys = l.ruleIDs[:0], l.capRuleIDs[:0], l.chargerIDs[:0], l.keys[:0]
 }
 
@@ -54,13 +54,4 @@ func (l *lookupKeys) addWrite(write *wire.ClientWrite) {
 			l.chargerIDs = append(l.chargerIDs, chargerID)
 		}
 	}
-}
-
-func (d *depot) prefetchRecords(written []*wire.ChargerRecord) (loadedSum int32) {
-	for _, encoded := range written[:min(len(written), maxPrefetchedCount)] {
-		if int(encoded.Index) < len(d.records) {
-			loadedSum += d.records[encoded.Index].targetAmps + int32(len(d.records[encoded.Index].steps))
-		}
-	}
-	return loadedSum
 }

@@ -4,36 +4,39 @@ import (
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/fleet"
+	"github.com/veltra-depots/ampgrant/internal/store/core/maputil"
+	"github.com/veltra-depots/ampgrant/internal/store/core/rulebook"
 )
 
 // previewRuleBatch describes a batch that has passed all checks. displaced is from appendDisplacedRules.
-func (s *State) previewRuleBatch(edits, displaced []ruleEdit) *wire.WriteResult {
+func (s *State) previewRuleBatch(edits, displaced []rulebook.Edit) *wire.WriteResult {
 	// The applier needs only the refusal of a dry run, and a preview may visit every depot.
 	if !s.isView() {
 		return &wire.WriteResult{}
 	}
 	scopes := &scopeCache{state: s, wideScopes: map[string]*scopeTargets{}}
 	whenActive, immediate := newBatchPreview(s, false), newBatchPreview(s, true)
-	result := &wire.WriteResult{UnixMicros: s.clock.unixMicros}
+	result := &wire.WriteResult{UnixMicros: s.rules.Clock.UnixMicros}
 	for index := range edits {
 		if s.isQueryCanceled() {
 			break
 		}
-		edit, put := &edits[index], edits[index].newRule.rule
+		edit, put := &edits[index], edits[index].NewRule.Rule
 		// A displaced rule changes no target, and may be of other depots. So it keeps its id here, and the new one takes the unused id.
-		if edit.displacesOldRule {
+		if edit.DisplacesOldRule {
 			put = put.CloneVT()
-			put.Id, edit.oldRule, displaced = displaced[0].newRule.rule.Id, resolvedRule{}, displaced[1:]
+			put.Id, edit.OldRule, displaced = displaced[0].NewRule.Rule.Id, rulebook.ResolvedRule{}, displaced[1:]
 		}
-		oldTargets, newTargets := scopes.findTargets(edit.oldRule), scopes.findTargets(edit.newRule)
+		oldTargets, newTargets := scopes.findTargets(edit.OldRule), scopes.findTargets(edit.NewRule)
 		for _, preview := range [...]*batchPreview{whenActive, immediate} {
-			preview.removeRule(edit.oldRule.rule, oldTargets)
+			preview.removeRule(edit.OldRule.Rule, oldTargets)
 			preview.putRule(put, newTargets)
 		}
 		result.ScheduleEdits = appendScheduleEdits(result.ScheduleEdits, edit, oldTargets.timeZones, newTargets.timeZones)
 	}
 	result.Preview = whenActive.build()
-	if slices.ContainsFunc(result.ScheduleEdits, s.clock.startsLater) {
+	if slices.ContainsFunc(result.ScheduleEdits, s.rules.Clock.StartsLater) {
 		result.ImmediatePreview = immediate.build()
 	}
 	return result
@@ -41,7 +44,7 @@ func (s *State) previewRuleBatch(edits, displaced []ruleEdit) *wire.WriteResult 
 
 // scopeTargets has the depots of a scope, and their distinct time zones in order.
 type scopeTargets struct {
-	depots    []*depot
+	depots    []*fleet.Depot
 	timeZones []string
 }
 
@@ -52,21 +55,21 @@ type scopeCache struct {
 	wideScopes map[string]*scopeTargets
 }
 
-func (c *scopeCache) findTargets(resolved resolvedRule) *scopeTargets {
-	if !resolved.rule.IsWide() {
+func (c *scopeCache) findTargets(resolved rulebook.ResolvedRule) *scopeTargets {
+	if !resolved.Rule.IsWide() {
 		return c.state.findTargets(resolved)
 	}
-	key := formatLabels(resolved.rule.Scope.Labels)
+	key := fleet.FormatLabels(resolved.Rule.Scope.Labels)
 	if c.wideScopes[key] == nil {
 		c.wideScopes[key] = c.state.findTargets(resolved)
 	}
 	return c.wideScopes[key]
 }
 
-func (s *State) findTargets(resolved resolvedRule) *scopeTargets {
-	targets := &scopeTargets{depots: s.appendTargetDepots(nil, resolved)}
+func (s *State) findTargets(resolved rulebook.ResolvedRule) *scopeTargets {
+	targets := &scopeTargets{depots: s.rules.AppendTargetDepots(nil, resolved)}
 	for _, depot := range targets.depots {
-		zone := wire.ResolveTimeZone(depot.lastSummary.timeZone)
+		zone := wire.ResolveTimeZone(depot.LastSummary.TimeZone)
 		if index, exists := slices.BinarySearch(targets.timeZones, zone); !exists {
 			targets.timeZones = slices.Insert(targets.timeZones, index, zone)
 		}
@@ -99,22 +102,22 @@ func (p *batchPreview) removeRule(rule *wire.Rule, targets *scopeTargets) {
 		p.listDepots(targets)
 		p.wide.DeletedRuleIds = append(p.wide.DeletedRuleIds, rule.Id)
 		// In an edit of effects only, rule has the new ones.
-		if stored := p.state.rules.GetWideRule(rule.Id); stored.IsTotal() {
+		if stored := p.state.rules.Set.GetWideRule(rule.Id); stored.IsTotal() {
 			p.budgetQuery.RemovedTotalIds = append(p.budgetQuery.RemovedTotalIds, rule.Id)
 		}
 		return
 	}
 	for _, depot := range targets.depots {
-		preview := p.getDepot(depot.id)
+		preview := p.getDepot(depot.ID)
 		preview.DeletedRuleIds = append(preview.DeletedRuleIds, rule.Id)
 	}
 }
 
 func (p *batchPreview) putRule(rule *wire.Rule, targets *scopeTargets) {
-	if rule == nil || p.state.clock.hasRuleEnded(rule) {
+	if rule == nil || p.state.rules.Clock.HasRuleEnded(rule) {
 		return
 	}
-	if hasSchedule(rule) && !p.followsSchedules {
+	if rulebook.HasSchedule(rule) && !p.followsSchedules {
 		rule = rule.CloneVT()
 		rule.StartUnixMicros, rule.EndUnixMicros, rule.Daily = nil, nil, nil
 	}
@@ -127,8 +130,8 @@ func (p *batchPreview) putRule(rule *wire.Rule, targets *scopeTargets) {
 		return
 	}
 	for _, depot := range targets.depots {
-		if p.state.clock.isRuleActive(rule, depot) {
-			preview := p.getDepot(depot.id)
+		if p.state.rules.Clock.IsRuleActive(rule, depot) {
+			preview := p.getDepot(depot.ID)
 			preview.PutRules = append(preview.PutRules, rule)
 		}
 	}
@@ -147,12 +150,12 @@ func (p *batchPreview) listDepots(targets *scopeTargets) {
 	}
 	p.listedScopes[targets] = true
 	for _, depot := range targets.depots {
-		p.getDepot(depot.id)
+		p.getDepot(depot.ID)
 	}
 }
 
 func (p *batchPreview) build() *wire.Preview {
-	preview := p.state.newPreview(getSortedValues(p.depots)...)
+	preview := p.state.newPreview(maputil.GetSortedValues(p.depots)...)
 	if len(p.listedScopes) > 0 {
 		preview.Wide = p.wide
 	}
@@ -166,7 +169,7 @@ func (p *batchPreview) build() *wire.Preview {
 // change of that depot's demand moves current to or from the others.
 func (s *State) newPreview(depots ...*wire.DepotPreview) *wire.Preview {
 	preview := &wire.Preview{Depots: depots}
-	if slices.ContainsFunc(depots, func(changed *wire.DepotPreview) bool { return s.depots[changed.DepotId].hasBudget }) {
+	if slices.ContainsFunc(depots, func(changed *wire.DepotPreview) bool { return s.fleet.Depots[changed.DepotId].HasBudget }) {
 		preview.BudgetQuery = &wire.BudgetQuery{}
 	}
 	return preview

@@ -5,12 +5,13 @@ import (
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/rulebook"
 )
 
 // appendScheduleEdits appends one entry for each time zone of the old or the new rule, if either has a schedule.
-func appendScheduleEdits(list []*wire.ScheduleEdit, edit *ruleEdit, oldZones, newZones []string) []*wire.ScheduleEdit {
-	oldRule, newRule := edit.oldRule.rule, edit.newRule.rule
-	if !hasSchedule(oldRule) && !hasSchedule(newRule) {
+func appendScheduleEdits(list []*wire.ScheduleEdit, edit *rulebook.Edit, oldZones, newZones []string) []*wire.ScheduleEdit {
+	oldRule, newRule := edit.OldRule.Rule, edit.NewRule.Rule
+	if !rulebook.HasSchedule(oldRule) && !rulebook.HasSchedule(newRule) {
 		return list
 	}
 	zones := slices.Concat(oldZones, newZones)
@@ -30,10 +31,4 @@ func appendScheduleEdits(list []*wire.ScheduleEdit, edit *ruleEdit, oldZones, ne
 
 func extractSchedule(rule *wire.Rule) *wire.Rule {
 	return &wire.Rule{StartUnixMicros: rule.StartUnixMicros, EndUnixMicros: rule.EndUnixMicros, Daily: rule.Daily}
-}
-
-// startsLater reports whether the new rule is neither active in the edit's time zone nor past its end.
-func (c *clock) startsLater(edit *wire.ScheduleEdit) bool {
-	rule := edit.NewRule
-	return rule != nil && !c.hasRuleEnded(rule) && !c.isActive(rule.GetSchedule(), c.offsetSeconds[edit.TimeZone])
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/rulebook"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
 
@@ -19,7 +20,7 @@ func (h *harness) newEndingRule(tier string, scope *wire.Scope, lifetime time.Du
 
 func TestEndedRulesDoNotCountTowardTheLimit(t *testing.T) {
 	h := newFleetHarness(t)
-	const limit = state.MaxWideRuleCount + state.SafetyWideRuleReserve
+	const limit = rulebook.MaxWideRuleCount + rulebook.SafetyWideRuleReserve
 	h.requireSaved(newNumberedBatch("safety", "ending", limit, h.newEndingRule("safety", fleetScope, time.Second)))
 	h.requireRefused(newRuleWrite("safety", "cap", newRule("safety", fleetScope)), wire.Refusal_CODE_LIMIT_EXCEEDED, "rules")
 
@@ -97,9 +98,9 @@ func TestEndedRulesStayBoundedThroughClockJumps(t *testing.T) {
 	h := newFleetHarness(t)
 	h.controllers["a"].isConnected = false
 	for batchIndex := range 13 {
-		h.requireSaved(newNumberedBatch("utility", strconv.Itoa(batchIndex), state.MaxWideRuleCount, h.newEndingRule("utility", fleetScope, time.Hour)))
+		h.requireSaved(newNumberedBatch("utility", strconv.Itoa(batchIndex), rulebook.MaxWideRuleCount, h.newEndingRule("utility", fleetScope, time.Hour)))
 		h.now = h.now.Add(2 * time.Hour)
 		h.applyDueEntries()
 	}
-	assert.Equal(t, state.MaxWideRuleCount+state.MaxEndedRuleCount, h.state.GetCounts().RuleCount)
+	assert.Equal(t, rulebook.MaxWideRuleCount+state.MaxEndedRuleCount, h.state.GetCounts().RuleCount)
 }

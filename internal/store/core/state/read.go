@@ -6,6 +6,9 @@ import (
 	"strings"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/fleet"
+	"github.com/veltra-depots/ampgrant/internal/store/core/refusals"
+	"github.com/veltra-depots/ampgrant/internal/store/core/rulebook"
 	"github.com/veltra-depots/ampgrant/internal/store/core/ruleset"
 )
 
@@ -18,14 +21,14 @@ const (
 // Answer is the result of a read, with the topology in it still encoded.
 type Answer struct {
 	result  *wire.ReadResult
-	layouts []encodedLayout
+	layouts []fleet.EncodedLayout
 }
 
 // Decode may run concurrently with any method of the State, so that a large
 // topology delays no write. Call it once.
 func (a Answer) Decode() *wire.ReadResult {
 	for _, layout := range a.layouts {
-		stored := layout.decode()
+		stored := layout.Decode()
 		if stored.Config != nil {
 			a.result.Depots = append(a.result.Depots, stored.Config)
 		}
@@ -45,7 +48,7 @@ func (s *State) Read(read *wire.Read) Answer {
 		return Answer{result: &wire.ReadResult{Refusal: refusal}}
 	}
 	var result *wire.ReadResult
-	var layouts []encodedLayout
+	var layouts []fleet.EncodedLayout
 	switch query := read.Query.(type) {
 	case *wire.Read_RuleId:
 		result = s.readRule(caller, query.RuleId)
@@ -68,12 +71,12 @@ func (s *State) Read(read *wire.Read) Answer {
 		depot, refusal := s.findChargerDepot(caller, query.ChargerId)
 		result = &wire.ReadResult{Refusal: refusal}
 		if refusal == nil {
-			result.ChargerDepotId = depot.id
+			result.ChargerDepotId = depot.ID
 		}
 	default:
-		result = &wire.ReadResult{Refusal: refuse(wire.Refusal_CODE_INVALID, "query", "", "is missing or of an unknown kind")}
+		result = &wire.ReadResult{Refusal: refusals.Newf(wire.Refusal_CODE_INVALID, "query", "", "is missing or of an unknown kind")}
 	}
-	result.Revision, result.TopologyRevision = s.revision, s.topologyRevision
+	result.Revision, result.TopologyRevision = s.revision, s.fleet.TopologyRevision
 	return Answer{result, layouts}
 }
 
@@ -85,19 +88,19 @@ func getPageSize(limit uint32) int {
 }
 
 func (s *State) readRule(caller *wire.Token, id string) *wire.ReadResult {
-	resolved := s.resolveRule(s.rules.GetRule(id))
-	rule := resolved.rule
-	if rule == nil || !s.canSeeRule(caller, rule) {
-		return &wire.ReadResult{Refusal: refuse(wire.Refusal_CODE_NOT_FOUND, "id", id, "no such rule")}
+	resolved := s.rules.ResolveRule(s.rules.Set.GetRule(id))
+	rule := resolved.Rule
+	if rule == nil || !s.rules.CanSeeRule(caller, rule) {
+		return &wire.ReadResult{Refusal: refusals.Newf(wire.Refusal_CODE_NOT_FOUND, "id", id, "no such rule")}
 	}
-	result := &wire.ReadResult{Rules: []*wire.Rule{rule}, Total: s.readTotal(caller, id)}
-	for _, depot := range s.appendTargetDepots(nil, resolved) {
-		switch phase := s.clock.getRulePhase(rule, depot); {
-		case !s.canAccessDepot(caller, depot.id):
-		case phase == phaseActive:
-			result.ActiveDepotIds = append(result.ActiveDepotIds, depot.id)
-		case phase == phaseScheduled:
-			result.ScheduledDepotIds = append(result.ScheduledDepotIds, depot.id)
+	result := &wire.ReadResult{Rules: []*wire.Rule{rule}, Total: s.totals.ReadTotal(caller, id)}
+	for _, depot := range s.rules.AppendTargetDepots(nil, resolved) {
+		switch phase := s.rules.Clock.GetRulePhase(rule, depot); {
+		case !s.access.CanAccessDepot(caller, depot.ID):
+		case phase == rulebook.PhaseActive:
+			result.ActiveDepotIds = append(result.ActiveDepotIds, depot.ID)
+		case phase == rulebook.PhaseScheduled:
+			result.ScheduledDepotIds = append(result.ScheduledDepotIds, depot.ID)
 		}
 	}
 	return result
@@ -115,7 +118,7 @@ func (s *State) readRules(caller *wire.Token, filter *wire.RuleFilter) *wire.Rea
 		}
 		isMatch := rule.Id > filter.GetAfterId() && strings.HasPrefix(rule.Id, filter.GetIdPrefix()) &&
 			(filter.GetTier() == "" || rule.Tier == filter.Tier)
-		if !isMatch || !s.canSeeRule(caller, rule) {
+		if !isMatch || !s.rules.CanSeeRule(caller, rule) {
 			continue
 		}
 		if len(result.Rules) == getPageSize(filter.GetLimit()) {
@@ -138,19 +141,19 @@ func (s *State) listCandidateRules(caller *wire.Token, filter *wire.RuleFilter) 
 	switch {
 	case chargerID != "":
 		depot, refusal := s.findChargerDepot(caller, chargerID)
-		if refusal != nil || depotID != "" && depotID != depot.id {
+		if refusal != nil || depotID != "" && depotID != depot.ID {
 			return slices.Values[[]*wire.Rule](nil), refusal
 		}
-		layout := depot.decodeLayout()
-		index := layout.findSlot(chargerID)
-		return slices.Values(slices.DeleteFunc(s.listDepotRules(layout), func(rule *wire.Rule) bool {
-			return !layout.slots[index].isInScope(rule.Scope)
+		layout := depot.DecodeLayout()
+		index := layout.FindSlot(chargerID)
+		return slices.Values(slices.DeleteFunc(s.rules.ListDepotRules(layout), func(rule *wire.Rule) bool {
+			return !layout.Slots[index].IsInScope(rule.Scope)
 		})), nil
 	case depotID != "":
-		return slices.Values(s.listDepotRules(s.depots[depotID].decodeLayout())), nil
+		return slices.Values(s.rules.ListDepotRules(s.fleet.Depots[depotID].DecodeLayout())), nil
 	default:
 		return func(yield func(*wire.Rule) bool) {
-			for _, data := range s.rules.Ascend(max(filter.GetAfterId(), filter.GetIdPrefix())) {
+			for _, data := range s.rules.Set.Ascend(max(filter.GetAfterId(), filter.GetIdPrefix())) {
 				if rule := ruleset.Decode(data); !strings.HasPrefix(rule.Id, filter.GetIdPrefix()) || !yield(rule) {
 					return
 				}
@@ -159,17 +162,11 @@ func (s *State) listCandidateRules(caller *wire.Token, filter *wire.RuleFilter) 
 	}
 }
 
-// isInScope decides for a rule that applies to the slot's depot.
-func (s *slot) isInScope(scope *wire.Scope) bool {
-	return (scope.Charger == "" || scope.Charger == s.charger.Id) &&
-		(scope.Circuit == "" || slices.Contains(s.circuitPath, scope.Circuit))
-}
-
 // findChargerDepot returns the depot in which a charger counts, if the caller may access it.
-func (s *State) findChargerDepot(caller *wire.Token, chargerID string) (*depot, *wire.Refusal) {
-	depot := s.chargers.getCharger(chargerID).countingDepot
-	if depot == nil || !s.canAccessDepot(caller, depot.id) {
-		return nil, refuseUnknownCharger(chargerID)
+func (s *State) findChargerDepot(caller *wire.Token, chargerID string) (*fleet.Depot, *wire.Refusal) {
+	depot := s.fleet.Chargers.GetCharger(chargerID).CountingDepot
+	if depot == nil || !s.access.CanAccessDepot(caller, depot.ID) {
+		return nil, fleet.RefuseUnknownCharger(chargerID)
 	}
 	return depot, nil
 }
@@ -177,16 +174,16 @@ func (s *State) findChargerDepot(caller *wire.Token, chargerID string) (*depot, 
 // checkDepotAccess checks that the caller may access the depot and that it exists.
 func (s *State) checkDepotAccess(caller *wire.Token, depotID string) *wire.Refusal {
 	switch {
-	case !s.canAccessDepot(caller, depotID):
-		return refuse(wire.Refusal_CODE_FORBIDDEN, "depot_id", depotID, "is outside the depots to which token %s is limited", caller.Id)
-	case s.getSummary(depotID) == nil:
-		return refuse(wire.Refusal_CODE_NOT_FOUND, "depot_id", depotID, "no such depot")
+	case !s.access.CanAccessDepot(caller, depotID):
+		return refusals.Newf(wire.Refusal_CODE_FORBIDDEN, "depot_id", depotID, "is outside the depots to which token %s is limited", caller.Id)
+	case s.fleet.GetSummary(depotID) == nil:
+		return refusals.Newf(wire.Refusal_CODE_NOT_FOUND, "depot_id", depotID, "no such depot")
 	}
 	return nil
 }
 
-func (s *State) readLayouts(caller *wire.Token, depotIDs []string) (layouts []encodedLayout, refusal *wire.Refusal) {
-	depots := s.sortedDepots
+func (s *State) readLayouts(caller *wire.Token, depotIDs []string) (layouts []fleet.EncodedLayout, refusal *wire.Refusal) {
+	depots := s.fleet.SortedDepots
 	if len(depotIDs) > 0 {
 		depots = nil
 	}
@@ -194,11 +191,11 @@ func (s *State) readLayouts(caller *wire.Token, depotIDs []string) (layouts []en
 		if refusal := s.checkDepotAccess(caller, id); refusal != nil {
 			return nil, refusal
 		}
-		depots = append(depots, s.depots[id])
+		depots = append(depots, s.fleet.Depots[id])
 	}
 	for _, depot := range depots {
-		if s.canAccessDepot(caller, depot.id) {
-			layouts = append(layouts, depot.layout)
+		if s.access.CanAccessDepot(caller, depot.ID) {
+			layouts = append(layouts, depot.Layout)
 		}
 	}
 	return layouts, nil

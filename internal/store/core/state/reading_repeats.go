@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/fleet"
+	"github.com/veltra-depots/ampgrant/internal/store/core/rulebook"
 )
 
 // The store repeats the reading of a circuit with meter_period_seconds, each second and under a new revision, until that
@@ -11,57 +13,48 @@ import (
 
 const repeatPeriodMicros = int64(time.Second / time.Microsecond)
 
-// getMonotonicMicros returns the store's clock without its steps back.
-func (c *clock) getMonotonicMicros() int64 {
-	return c.unixMicros + c.replicated.GetBackSumMicros()
-}
-
-// findRepeatTime returns the clock.getMonotonicMicros from which reading is repeated, or never.
+// findRepeatTime returns the clock.GetMonotonicMicros from which reading is repeated, or never.
 // It is a whole second, so that one entry repeats the readings of all depots.
-func (s *State) findRepeatTime(target *depot, reading *wire.Reading) int64 {
-	if reading.IsStale || reading.RepeatedMicros >= reading.PeriodMicros || target.summary == nil || !target.summary.hasCircuit(reading.CircuitId) || !s.isReadingRecent(reading) {
-		return never
+func (s *State) findRepeatTime(target *fleet.Depot, reading *wire.Reading) int64 {
+	if reading.IsStale || reading.RepeatedMicros >= reading.PeriodMicros || target.Summary == nil || !target.Summary.HasCircuit(reading.CircuitId) || !s.isReadingRecent(reading) {
+		return rulebook.Never
 	}
 	savedMicros := reading.UnixMicros + reading.BackSumMicros
 	dueMicros := (savedMicros/repeatPeriodMicros + 1) * repeatPeriodMicros
-	periodMicros := min(reading.PeriodMicros, target.getMeterPeriodMicros(reading.CircuitId))
-	if max(dueMicros, s.clock.getMonotonicMicros())-savedMicros+reading.RepeatedMicros > periodMicros {
-		return never
+	periodMicros := min(reading.PeriodMicros, target.GetMeterPeriodMicros(reading.CircuitId))
+	if max(dueMicros, s.rules.Clock.GetMonotonicMicros())-savedMicros+reading.RepeatedMicros > periodMicros {
+		return rulebook.Never
 	}
 	return dueMicros
 }
 
-func (d *depot) getMeterPeriodMicros(circuitID string) int64 {
-	return int64(d.getCircuitLoad(circuitID).meterPeriodSeconds) * repeatPeriodMicros
-}
-
 // scheduleRepeats follows a change of the depot's readings.
-func (s *State) scheduleRepeats(target *depot) {
-	for _, reading := range target.readings {
+func (s *State) scheduleRepeats(target *fleet.Depot) {
+	for _, reading := range target.Readings {
 		s.nextRepeatMicros = min(s.nextRepeatMicros, s.findRepeatTime(target, reading))
 	}
 }
 
 func (s *State) isRepeatDue(unixMicros int64) bool {
-	return s.nextRepeatMicros <= unixMicros+s.clock.replicated.GetBackSumMicros()
+	return s.nextRepeatMicros <= unixMicros+s.rules.Clock.Replicated.GetBackSumMicros()
 }
 
 // repeatReadings leaves the observed maximum alone, because a repetition is no second measurement.
 func (s *State) repeatReadings() {
-	if !s.isRepeatDue(s.clock.unixMicros) {
+	if !s.isRepeatDue(s.rules.Clock.UnixMicros) {
 		return
 	}
-	s.nextRepeatMicros = never
-	nowMicros := s.clock.getMonotonicMicros()
-	for _, target := range s.sortedDepots {
-		for _, reading := range target.readings {
+	s.nextRepeatMicros = rulebook.Never
+	nowMicros := s.rules.Clock.GetMonotonicMicros()
+	for _, target := range s.fleet.SortedDepots {
+		for _, reading := range target.Readings {
 			if s.findRepeatTime(target, reading) > nowMicros {
 				continue
 			}
 			s.revision++
 			repeated := reading.CloneVT()
 			repeated.RepeatedMicros += nowMicros - reading.UnixMicros - reading.BackSumMicros
-			repeated.Revision, repeated.UnixMicros, repeated.BackSumMicros = s.revision, s.clock.unixMicros, s.clock.replicated.GetBackSumMicros()
+			repeated.Revision, repeated.UnixMicros, repeated.BackSumMicros = s.revision, s.rules.Clock.UnixMicros, s.rules.Clock.Replicated.GetBackSumMicros()
 			s.putReading(target, repeated)
 		}
 		s.scheduleRepeats(target)
@@ -69,9 +62,9 @@ func (s *State) repeatReadings() {
 }
 
 // putReading replaces the reading of the same circuit, and sends it to the depot's owner.
-func (s *State) putReading(target *depot, reading *wire.Reading) {
-	target.readings = append(target.listReadingsExcept(func(stored *wire.Reading) bool { return stored.CircuitId == reading.CircuitId }), reading)
-	update := target.newUpdate()
+func (s *State) putReading(target *fleet.Depot, reading *wire.Reading) {
+	target.Readings = append(target.ListReadingsExcept(func(stored *wire.Reading) bool { return stored.CircuitId == reading.CircuitId }), reading)
+	update := target.NewUpdate()
 	update.Readings = []*wire.Reading{reading}
-	s.effects.addDepotUpdate(target.owner, update)
+	s.effects.addDepotUpdate(target.Owner, update)
 }

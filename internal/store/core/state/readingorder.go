@@ -6,6 +6,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
+	"github.com/veltra-depots/ampgrant/internal/store/core/refusals"
 )
 
 // sequenceRetention is how long a lower sequence is refused. A meter that restarts counts from 0 again.
@@ -32,7 +33,7 @@ func (s *State) orderReading(reading, latest *wire.Reading) *wire.WriteResult {
 		// A repetition succeeds, and does not extend the reading.
 		return &wire.WriteResult{Version: latest.Revision}
 	}
-	return &wire.WriteResult{Refusal: refuse(wire.Refusal_CODE_CONFLICT, "sequence", *reading.Sequence,
+	return &wire.WriteResult{Refusal: refusals.Newf(wire.Refusal_CODE_CONFLICT, "sequence", *reading.Sequence,
 		"is not above %d, the sequence of the latest reading, so this reading was discarded", *latest.Sequence)}
 }
 
@@ -41,7 +42,7 @@ func (s *State) orderReading(reading, latest *wire.Reading) *wire.WriteResult {
 func mergeOvertakenReading(reading, latest *wire.Reading) *wire.WriteResult {
 	amps := listHighestAmps(reading, latest)
 	if slices.Equal(amps, latest.Amps) {
-		return &wire.WriteResult{Refusal: refuse(wire.Refusal_CODE_CONFLICT, "Ampgrant-Call-Time", reading.CallUnixMicros,
+		return &wire.WriteResult{Refusal: refusals.Newf(wire.Refusal_CODE_CONFLICT, "Ampgrant-Call-Time", reading.CallUnixMicros,
 			"is before %d, the call time of the latest reading, so this reading was discarded", latest.CallUnixMicros)}
 	}
 	reading.Amps, reading.CallUnixMicros = amps, latest.CallUnixMicros

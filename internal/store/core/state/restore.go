@@ -8,10 +8,14 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/facts"
+	"github.com/veltra-depots/ampgrant/internal/store/core/fleet"
 	"github.com/veltra-depots/ampgrant/internal/store/core/idempotency"
+	"github.com/veltra-depots/ampgrant/internal/store/core/maputil"
 	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 	"github.com/veltra-depots/ampgrant/internal/store/core/passwords"
 	"github.com/veltra-depots/ampgrant/internal/store/core/plandata"
+	"github.com/veltra-depots/ampgrant/internal/store/core/rulebook"
 	"github.com/veltra-depots/ampgrant/internal/store/core/ruleset"
 )
 
@@ -51,7 +55,7 @@ func Decode(data []byte) (*State, *wire.Snapshot, error) {
 	}
 	if migrate.HistoryInState.AppliesTo(snapshot.FormatVersion) {
 		for _, entry := range auditEntries {
-			snapshot.AuditEntries = append(snapshot.AuditEntries, decodeMessage(entry, &wire.AuditEntry{}))
+			snapshot.AuditEntries = append(snapshot.AuditEntries, facts.MustDecode(entry, &wire.AuditEntry{}))
 		}
 		auditEntries = nil
 	}
@@ -95,7 +99,7 @@ func Restore(snapshot *wire.Snapshot) (*State, error) {
 	return restore(snapshot, loadDepots, func() (ruleset.Set, error) {
 		encodedRules := make([][]byte, len(snapshot.Rules))
 		for index, rule := range snapshot.Rules {
-			encodedRules[index] = appendMessage(nil, rule)
+			encodedRules[index] = facts.AppendMessage(nil, rule)
 		}
 		return ruleset.Load(encodedRules)
 	})
@@ -106,24 +110,24 @@ func restore(snapshot *wire.Snapshot, loadDepots func() ([]restoredDepot, error)
 		return nil, err
 	}
 	s := New(snapshot.Tokens)
-	s.clusterVersion = snapshot.FormatVersion
-	s.revision, s.topologyRevision = snapshot.Revision, snapshot.TopologyRevision
-	s.revokedKeyIDs, s.revokedFingerprints = snapshot.RevokedKeyIds, snapshot.RevokedTokenFingerprints
-	s.ticketSeed = snapshot.TicketSeed
+	s.fleet.ClusterVersion = snapshot.FormatVersion
+	s.revision, s.fleet.TopologyRevision = snapshot.Revision, snapshot.TopologyRevision
+	s.access.RevokedKeyIDs, s.access.RevokedFingerprints = snapshot.RevokedKeyIds, snapshot.RevokedTokenFingerprints
+	s.access.TicketSeed = snapshot.TicketSeed
 	s.recordGroup, s.version4Billing = snapshot.RecordGroup, snapshot.Version4Billing
-	s.lineage, s.holds, s.nodeKeys = snapshot.Lineage, snapshot.RestoreHolds, snapshot.NodeKeys
+	s.lineage, s.holds, s.access.NodeKeys = snapshot.Lineage, snapshot.RestoreHolds, snapshot.NodeKeys
 	s.witnesses = snapshot.Witnesses
-	s.gatewayRevocationRevision = snapshot.GatewayRevocationRevision
+	s.access.GatewayRevocationRevision = snapshot.GatewayRevocationRevision
 	s.lostEpochs.restore(snapshot.LostEpochs)
-	s.clock.unixMicros, s.clock.replicated = snapshot.UnixMicros, snapshot.Clock
+	s.rules.Clock.UnixMicros, s.rules.Clock.Replicated = snapshot.UnixMicros, snapshot.Clock
 	s.clockJumps = clockJumps{snapshot.ClockJumpSumMicros, snapshot.ClockJumpUnixMicros}
-	s.clock.mergeOffsets(snapshot.ZoneOffsets, false)
+	s.rules.Clock.MergeOffsets(snapshot.ZoneOffsets, false)
 	for _, entry := range snapshot.Controllers {
-		s.controllers[entry.Name] = &controller{
-			id: ControllerID{entry.Name, entry.Incarnation}, address: entry.Address, isDraining: entry.Draining, site: entry.Site,
+		s.fleet.Controllers[entry.Name] = &fleet.Controller{
+			ID: ControllerID{Name: entry.Name, Incarnation: entry.Incarnation}, Address: entry.Address, IsDraining: entry.Draining, Site: entry.Site,
 		}
 	}
-	s.depotWork = snapshot.DepotWork.GetChangeCounts()
+	s.fleet.DepotWork = snapshot.DepotWork.GetChangeCounts()
 	s.updateExpectedNodes(snapshot.Nodes, nil)
 	s.restoreLogs(snapshot)
 	depots, err := loadDepots()
@@ -133,19 +137,19 @@ func restore(snapshot *wire.Snapshot, loadDepots func() ([]restoredDepot, error)
 	for _, restored := range depots {
 		s.addRestoredDepot(restored)
 	}
-	s.sortedDepots = getSortedValues(s.depots)
+	s.fleet.SortedDepots = maputil.GetSortedValues(s.fleet.Depots)
 	for _, removed := range snapshot.RemovedBindings {
-		s.removedBindings[removed.ChargerId] = removed
+		s.fleet.RemovedBindings[removed.ChargerId] = removed
 	}
-	s.removed, s.recovery = snapshot.RemovedElements, snapshot.Recovery
+	s.fleet.Removed, s.recovery = snapshot.RemovedElements, snapshot.Recovery
 	s.planning, s.passwords = plandata.Restore(snapshot), passwords.Restore(snapshot.Passwords)
-	if s.rules, err = loadRules(); err != nil {
+	if s.rules.Set, err = loadRules(); err != nil {
 		return nil, err
 	}
-	s.rules.AdvanceEnds(s.clock.getEarliest())
-	s.restoreTotals(snapshot.Totals)
-	s.markDepotsWithBudgets()
-	for _, depot := range s.sortedDepots {
+	s.rules.Set.AdvanceEnds(s.rules.Clock.GetEarliest())
+	s.totals.RestoreTotals(snapshot.Totals)
+	s.totals.MarkDepotsWithBudgets()
+	for _, depot := range s.fleet.SortedDepots {
 		s.scheduleRepeats(depot)
 	}
 	return s, nil
@@ -153,7 +157,7 @@ func restore(snapshot *wire.Snapshot, loadDepots func() ([]restoredDepot, error)
 
 // restoredDepot is a depot that is not part of a state yet.
 type restoredDepot struct {
-	depot                      *depot
+	depot                      *fleet.Depot
 	ownerName                  string
 	configuredIDs, countingIDs []string
 }
@@ -162,7 +166,7 @@ type restoredDepot struct {
 func decodeDepots(encoded [][]byte) ([]restoredDepot, error) {
 	depots := make([]restoredDepot, len(encoded))
 	var decoders errgroup.Group
-	decoders.SetLimit(checkWorkerCount)
+	decoders.SetLimit(rulebook.CheckWorkerCount)
 	for index, data := range encoded {
 		decoders.Go(func() error {
 			stored := &wire.StoredDepot{}
@@ -177,38 +181,38 @@ func decodeDepots(encoded [][]byte) ([]restoredDepot, error) {
 }
 
 func restoreDepot(stored *wire.StoredDepot) restoredDepot {
-	depot := &depot{id: stored.Id, delegation: stored.Delegation}
-	depot.epoch, depot.revision, depot.writeNumber = stored.Epoch, stored.Revision, stored.WriteNumber
-	depot.editRevision, depot.sumCeilings, depot.areSumCeilingsOutdated = stored.EditRevision, stored.SumCeilings, stored.AreSumCeilingsOutdated
-	depot.stepFreeSumCeilings = stored.StepFreeSumCeilings
-	depot.demand = stored.Demand
-	depot.readings = stored.Readings
-	restored, layout := restoredDepot{depot: depot, ownerName: stored.Owner}, newLayout(depot, stored)
+	depot := &fleet.Depot{ID: stored.Id, Delegation: stored.Delegation}
+	depot.Epoch, depot.Revision, depot.WriteNumber = stored.Epoch, stored.Revision, stored.WriteNumber
+	depot.EditRevision, depot.SumCeilings, depot.AreSumCeilingsOutdated = stored.EditRevision, stored.SumCeilings, stored.AreSumCeilingsOutdated
+	depot.StepFreeSumCeilings = stored.StepFreeSumCeilings
+	depot.Demand = stored.Demand
+	depot.Readings = stored.Readings
+	restored, layout := restoredDepot{depot: depot, ownerName: stored.Owner}, fleet.NewLayout(depot, stored)
 	for _, charger := range stored.Config.GetChargers() {
 		restored.configuredIDs = append(restored.configuredIDs, charger.Id)
 	}
-	layout.saveLayout()
-	records := make([]boundRecord, len(layout.slots))
-	for index, slot := range layout.slots {
+	layout.SaveLayout()
+	records := make([]fleet.BoundRecord, len(layout.Slots))
+	for index, slot := range layout.Slots {
 		encoded := stored.Records[index]
-		records[index] = boundRecord{decodeRecord(encoded), decodeBinding(encoded)}
-		if !slot.isForeign {
-			restored.countingIDs = append(restored.countingIDs, slot.charger.Id)
+		records[index] = fleet.BoundRecord{Record: fleet.DecodeRecord(encoded), Binding: fleet.DecodeBinding(encoded)}
+		if !slot.IsForeign {
+			restored.countingIDs = append(restored.countingIDs, slot.Charger.Id)
 		}
 	}
-	depot.setRecords(records)
+	depot.SetRecords(records)
 	return restored
 }
 
 func (s *State) addRestoredDepot(restored restoredDepot) {
 	depot := restored.depot
-	s.configureDepot(depot, nil, nil)
-	depot.owner = s.controllers[restored.ownerName]
+	s.fleet.ConfigureDepot(depot, nil, nil)
+	depot.Owner = s.fleet.Controllers[restored.ownerName]
 	for _, id := range restored.configuredIDs {
-		s.chargers.addConfigured(id, depot)
+		s.fleet.Chargers.AddConfigured(id, depot)
 	}
 	for _, id := range restored.countingIDs {
-		s.chargers.addCounting(id, depot)
+		s.fleet.Chargers.AddCounting(id, depot)
 	}
 }
 

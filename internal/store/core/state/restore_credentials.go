@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
-	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
+	"github.com/veltra-depots/ampgrant/internal/store/core/refusals"
 )
 
 // A backup is the same with and without a later revocation. So a restore that may lack writes disables every token
@@ -16,19 +16,9 @@ import (
 
 const actionEnableToken = "enable_token"
 
-// MaxNodeKeyCount bounds the recorded node keys. The oldest are dropped first.
-const MaxNodeKeyCount = 2_000
-
-func (s *State) disableTokens() {
-	for id, stored := range s.tokens {
-		s.tokens[id] = stored.CloneVT()
-		s.tokens[id].IsDisabled = true
-	}
-}
-
 // ListDisabledTokenIDs returns them in order. It is read-only.
 func (s *State) ListDisabledTokenIDs() (ids []string) {
-	for id, stored := range s.tokens {
+	for id, stored := range s.access.Tokens {
 		if stored.IsDisabled {
 			ids = append(ids, id)
 		}
@@ -41,11 +31,11 @@ func (s *State) ListDisabledTokenIDs() (ids []string) {
 func (s *State) enableTokens(write *wire.Write, selection *wire.IdSelection) *wire.WriteResult {
 	ids := selection.Ids
 	if selection.All {
-		ids = slices.Sorted(maps.Keys(s.tokens))
+		ids = slices.Sorted(maps.Keys(s.access.Tokens))
 	}
 	for _, id := range ids {
-		if s.tokens[id] == nil {
-			return &wire.WriteResult{Refusal: refuse(wire.Refusal_CODE_NOT_FOUND, "ids", id, "no such token")}
+		if s.access.Tokens[id] == nil {
+			return &wire.WriteResult{Refusal: refusals.Newf(wire.Refusal_CODE_NOT_FOUND, "ids", id, "no such token")}
 		}
 	}
 	if write.DryRun {
@@ -54,9 +44,9 @@ func (s *State) enableTokens(write *wire.Write, selection *wire.IdSelection) *wi
 	s.revision++
 	s.effects.DirectoryChanged = true
 	for _, id := range ids {
-		if s.tokens[id].IsDisabled || s.recovery.Restricts(id) {
-			s.tokens[id] = s.tokens[id].CloneVT()
-			s.tokens[id].IsDisabled = false
+		if s.access.Tokens[id].IsDisabled || s.recovery.Restricts(id) {
+			s.access.Tokens[id] = s.access.Tokens[id].CloneVT()
+			s.access.Tokens[id].IsDisabled = false
 			s.trustLaterToken(id)
 			s.recordAudit(write.TokenId, actionEnableToken, id)
 		}
@@ -66,43 +56,19 @@ func (s *State) enableTokens(write *wire.Write, selection *wire.IdSelection) *wi
 
 // LacksNodeKey reports whether the leader must propose the key of a connected node. It is read-only.
 func (s *State) LacksNodeKey(keyID []byte) bool {
-	isRecorded := slices.ContainsFunc(s.nodeKeys, func(key *wire.NodeKey) bool { return bytes.Equal(key.KeyId, keyID) })
-	return !s.isReplaying(migrate.MergingRestore) && !isRecorded && !s.isKeyRevoked(keyID)
-}
-
-func (s *State) isKeyRevoked(keyID []byte) bool {
-	_, isRevoked := slices.BinarySearchFunc(s.revokedKeyIDs, keyID, bytes.Compare)
-	return isRevoked
-}
-
-func (s *State) addNodeKeys(keys []*wire.NodeKey) {
-	for _, key := range keys {
-		if s.LacksNodeKey(key.KeyId) {
-			s.nodeKeys = append(slices.Clip(s.nodeKeys[max(len(s.nodeKeys)+1-MaxNodeKeyCount, 0):]), key)
-		}
-	}
-}
-
-// gatewayRole is wire.NodeKey.Role of a gateway.
-const gatewayRole = "gateway"
-
-func (s *State) forgetRevokedNodeKeys() {
-	if slices.ContainsFunc(s.nodeKeys, func(key *wire.NodeKey) bool { return key.Role == gatewayRole && s.isKeyRevoked(key.KeyId) }) {
-		s.gatewayRevocationRevision = s.revision
-	}
-	s.nodeKeys = slices.DeleteFunc(slices.Clone(s.nodeKeys), func(key *wire.NodeKey) bool { return s.isKeyRevoked(key.KeyId) })
+	return s.access.LacksNodeKey(keyID)
 }
 
 // revokeUnusedNodeKeys is part of confirmation. It may exceed MaxRevokedKeyCount by MaxNodeKeyCount.
 func (s *State) revokeUnusedNodeKeys(confirmation *wire.Write) {
-	keyIDs := slices.Clone(s.revokedKeyIDs)
-	for _, key := range s.nodeKeys {
+	keyIDs := slices.Clone(s.access.RevokedKeyIDs)
+	for _, key := range s.access.NodeKeys {
 		if !slices.ContainsFunc(confirmation.KeyIdsInUse, func(usedID []byte) bool { return bytes.Equal(usedID, key.KeyId) }) {
 			keyIDs = append(keyIDs, key.KeyId)
 			s.recordAudit(confirmation.TokenId, actionRevokeKey, hex.EncodeToString(key.KeyId))
 		}
 	}
 	slices.SortFunc(keyIDs, bytes.Compare)
-	s.revokedKeyIDs = keyIDs
-	s.forgetRevokedNodeKeys()
+	s.access.RevokedKeyIDs = keyIDs
+	s.access.ForgetRevokedNodeKeys(s.revision)
 }

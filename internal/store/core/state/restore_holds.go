@@ -7,6 +7,10 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/access"
+	"github.com/veltra-depots/ampgrant/internal/store/core/fleet"
+	"github.com/veltra-depots/ampgrant/internal/store/core/maputil"
+	"github.com/veltra-depots/ampgrant/internal/store/core/refusals"
 )
 
 // A restore that may lack writes may lack what no admin can repeat: a meter's high reading, a charger's overdraw,
@@ -52,15 +56,15 @@ func (s *State) markUnconfirmed(assignment *wire.Assignment, depotID string) {
 
 // holdAllDepots discards the evidence of earlier holds, which may be outdated too.
 func (s *State) holdAllDepots() {
-	holds := slices.DeleteFunc(slices.Clone(s.holds), func(hold *wire.RestoreHold) bool { return s.depots[hold.DepotId] != nil })
-	for _, depot := range s.sortedDepots {
-		earlier := s.getHold(depot.id)
+	holds := slices.DeleteFunc(slices.Clone(s.holds), func(hold *wire.RestoreHold) bool { return s.fleet.Depots[hold.DepotId] != nil })
+	for _, depot := range s.fleet.SortedDepots {
+		earlier := s.getHold(depot.ID)
 		hold := &wire.RestoreHold{
-			DepotId: depot.id, ReboundChargerIds: earlier.GetReboundChargerIds(), ArrivingChargerIds: slices.Clone(earlier.GetArrivingChargerIds()),
+			DepotId: depot.ID, ReboundChargerIds: earlier.GetReboundChargerIds(), ArrivingChargerIds: slices.Clone(earlier.GetArrivingChargerIds()),
 			MissingDevices: earlier.GetMissingDevices(),
 		}
-		for _, charger := range depot.decodeLayout().config.GetChargers() {
-			if s.chargers.getCharger(charger.Id).countingDepot != depot {
+		for _, charger := range depot.DecodeLayout().Config.GetChargers() {
+			if s.fleet.Chargers.GetCharger(charger.Id).CountingDepot != depot {
 				hold.ArrivingChargerIds = insertSorted(hold.ArrivingChargerIds, charger.Id)
 			}
 		}
@@ -71,31 +75,31 @@ func (s *State) holdAllDepots() {
 }
 
 // holdEditedDepots precedes a topology change. A depot that it adds may be one that the restore has lost, or a held one under a new id.
-func (s *State) holdEditedDepots(plan *topologyPlan) {
+func (s *State) holdEditedDepots(plan *fleet.TopologyPlan) {
 	if len(s.holds) == 0 && !s.recovery.GetMayLackWrites() {
 		return
 	}
-	mayRepeatLostEdit := s.recovery.GetMayLackWrites() || s.hasUnplacedDevices() || slices.ContainsFunc(plan.edits, func(edit *depotEdit) bool {
-		return edit.newConfig == nil && s.getHold(edit.id) != nil
+	mayRepeatLostEdit := s.recovery.GetMayLackWrites() || s.hasUnplacedDevices() || slices.ContainsFunc(plan.Edits, func(edit *fleet.DepotEdit) bool {
+		return edit.NewConfig == nil && s.getHold(edit.ID) != nil
 	})
 	slots := slotFinder{}
-	for _, edit := range plan.edits {
-		if mayRepeatLostEdit && s.depots[edit.id] == nil && s.getHold(edit.id) == nil {
-			s.putHold(&wire.RestoreHold{DepotId: edit.id})
+	for _, edit := range plan.Edits {
+		if mayRepeatLostEdit && s.fleet.Depots[edit.ID] == nil && s.getHold(edit.ID) == nil {
+			s.putHold(&wire.RestoreHold{DepotId: edit.ID})
 		}
-		isUnverified := s.isUnverified(edit.id)
+		isUnverified := s.isUnverified(edit.ID)
 		var arrivingIDs []string
-		for _, charger := range edit.newConfig.GetChargers() {
-			home := s.chargers.getCharger(charger.Id).countingDepot
-			if home == nil || home.id == edit.id {
+		for _, charger := range edit.NewConfig.GetChargers() {
+			home := s.fleet.Chargers.GetCharger(charger.Id).CountingDepot
+			if home == nil || home.ID == edit.ID {
 				continue
 			}
 			// No evidence or attestation of the destination covers a silent charger from an unverified depot.
-			if mayRepeatLostEdit && isUnverified || edit.oldChargers[charger.Id] == nil && s.isUnverified(home.id) && home.lacksAnswer(slots.findIndex(home, charger.Id)) {
+			if mayRepeatLostEdit && isUnverified || edit.OldChargers[charger.Id] == nil && s.isUnverified(home.ID) && home.LacksAnswer(slots.findIndex(home, charger.Id)) {
 				arrivingIDs = append(arrivingIDs, charger.Id)
 			}
 		}
-		s.extendHold(edit.id, arrivingIDs, nil)
+		s.extendHold(edit.ID, arrivingIDs, nil)
 	}
 }
 
@@ -121,49 +125,39 @@ func (s *State) extendHold(depotID string, arrivingChargerIDs []string, missing 
 	s.effects.DirectoryChanged = true
 }
 
-// hasAnswered reports whether the record is from a charger's answer to an owner of this generation.
-func (r *record) hasAnswered() bool {
-	return r.isResponsive && !r.isEstimate
-}
-
-// lacksAnswer is false for an uncontrolled charger, which counts at its hardware maximum whatever the restore has lost.
-func (d *depot) lacksAnswer(index int) bool {
-	return !d.records[index].hasAnswered() && !d.loads.slots[index].isUncontrolled
-}
-
 // recordChargerEvidence precedes the storing of written.
-func (s *State) recordChargerEvidence(target *depot, written []*wire.ChargerRecord) {
+func (s *State) recordChargerEvidence(target *fleet.Depot, written []*wire.ChargerRecord) {
 	if len(s.holds) == 0 {
 		return
 	}
 	var reboundIndexes []uint32
 	for _, encoded := range written {
-		if next := decodeRecord(encoded); next.hasAnswered() && !target.records[encoded.Index].hasAnswered() {
-			s.effects.reportedDepotIDs = append(s.effects.reportedDepotIDs, target.id)
+		if next := fleet.DecodeRecord(encoded); next.HasAnswered() && !target.Records[encoded.Index].HasAnswered() {
+			s.effects.reportedDepotIDs = append(s.effects.reportedDepotIDs, target.ID)
 		}
-		if len(encoded.DeviceId) > 0 && len(target.getBinding(int(encoded.Index)).deviceID) == 0 {
+		if len(encoded.DeviceId) > 0 && len(target.GetBinding(int(encoded.Index)).DeviceID) == 0 {
 			reboundIndexes = append(reboundIndexes, encoded.Index)
 		}
 	}
-	if s.effects.hasBoundDevice = s.effects.hasBoundDevice || len(reboundIndexes) > 0; len(reboundIndexes) == 0 || !s.isUnverified(target.id) {
+	if s.effects.hasBoundDevice = s.effects.hasBoundDevice || len(reboundIndexes) > 0; len(reboundIndexes) == 0 || !s.isUnverified(target.ID) {
 		return
 	}
-	hold, slots := s.getHold(target.id).CloneVT(), target.decodeLayout().slots
+	hold, slots := s.getHold(target.ID).CloneVT(), target.DecodeLayout().Slots
 	for _, index := range reboundIndexes {
-		hold.ReboundChargerIds = insertSorted(hold.ReboundChargerIds, slots[index].charger.Id)
+		hold.ReboundChargerIds = insertSorted(hold.ReboundChargerIds, slots[index].Charger.Id)
 	}
 	s.putHold(hold)
 }
 
-func (s *State) recordReadingEvidence(target *depot, saved *wire.Reading) {
-	hold := s.getHold(target.id)
+func (s *State) recordReadingEvidence(target *fleet.Depot, saved *wire.Reading) {
+	hold := s.getHold(target.ID)
 	if hold == nil || hold.IsVerified || saved.IsStale || slices.Contains(hold.ReportedCircuitIds, saved.CircuitId) {
 		return
 	}
 	hold = hold.CloneVT()
 	hold.ReportedCircuitIds = insertSorted(hold.ReportedCircuitIds, saved.CircuitId)
 	s.putHold(hold)
-	s.effects.reportedDepotIDs = append(s.effects.reportedDepotIDs, target.id)
+	s.effects.reportedDepotIDs = append(s.effects.reportedDepotIDs, target.ID)
 }
 
 func insertSorted(ids []string, id string) []string {
@@ -174,31 +168,31 @@ func insertSorted(ids []string, id string) []string {
 }
 
 func (s *State) findMissingEvidence(hold *wire.RestoreHold) *wire.HeldDepot {
-	d, missing := s.depots[hold.DepotId], &wire.HeldDepot{Id: hold.DepotId}
+	d, missing := s.fleet.Depots[hold.DepotId], &wire.HeldDepot{Id: hold.DepotId}
 	for _, device := range hold.MissingDevices {
 		missing.MissingChargerIds = insertSorted(missing.MissingChargerIds, device.ChargerId)
 	}
 	if missing.LacksWitness = !s.getWitnessedDepot(hold.DepotId).GetHasWitness(); d == nil || hold.IsVerified {
 		return missing
 	}
-	layout := d.decodeLayout()
+	layout := d.DecodeLayout()
 	missing.UnprovenChargerIds = slices.Clone(hold.ReboundChargerIds)
-	for index, slot := range layout.slots {
-		if d.lacksAnswer(index) {
-			missing.SilentChargerIds = insertSorted(missing.SilentChargerIds, slot.getChargerID())
+	for index, slot := range layout.Slots {
+		if d.LacksAnswer(index) {
+			missing.SilentChargerIds = insertSorted(missing.SilentChargerIds, slot.GetChargerID())
 		}
 		// A charger reports its firmware only when it boots, and the restore may have lost that boot.
-		if model := slot.charger.Ocpp; model.GetFirmwareVersion() != "" && !isUncontrolled(slot.charger) {
-			missing.UnprovenChargerIds = insertSorted(missing.UnprovenChargerIds, slot.getChargerID())
+		if model := slot.Charger.Ocpp; model.GetFirmwareVersion() != "" && !fleet.IsUncontrolled(slot.Charger) {
+			missing.UnprovenChargerIds = insertSorted(missing.UnprovenChargerIds, slot.GetChargerID())
 		}
 	}
 	for _, id := range hold.ArrivingChargerIds {
-		if home, index, refusal := s.findCharger(id); refusal == nil && (home.slots[index].isDraining || !home.depot.records[index].hasAnswered()) {
+		if home, index, refusal := s.fleet.FindCharger(id); refusal == nil && (home.Slots[index].IsDraining || !home.Depot.Records[index].HasAnswered()) {
 			missing.SilentChargerIds = insertSorted(missing.SilentChargerIds, id)
 		}
 	}
-	for _, circuit := range layout.getLastConfig().GetCircuits() {
-		hasReading := slices.ContainsFunc(d.readings, func(reading *wire.Reading) bool { return reading.CircuitId == circuit.Id })
+	for _, circuit := range layout.GetLastConfig().GetCircuits() {
+		hasReading := slices.ContainsFunc(d.Readings, func(reading *wire.Reading) bool { return reading.CircuitId == circuit.Id })
 		if (circuit.MaxBaseLoadAmps > 0 || hasReading) && !slices.Contains(hold.ReportedCircuitIds, circuit.Id) {
 			missing.UnreportedCircuitIds = append(missing.UnreportedCircuitIds, circuit.Id)
 		}
@@ -206,9 +200,9 @@ func (s *State) findMissingEvidence(hold *wire.RestoreHold) *wire.HeldDepot {
 	return missing
 }
 
-func (s *State) hasAllEvidence(d *depot, hold *wire.RestoreHold) bool {
-	for index := range d.records {
-		if d.lacksAnswer(index) {
+func (s *State) hasAllEvidence(d *fleet.Depot, hold *wire.RestoreHold) bool {
+	for index := range d.Records {
+		if d.LacksAnswer(index) {
 			return false // This usual case needs no layout.
 		}
 	}
@@ -221,11 +215,11 @@ func (s *State) releaseHolds(previousRevision uint64) {
 	if len(s.holds) == 0 {
 		return
 	}
-	if s.effects.hasBoundDevice || s.topologyRevision > previousRevision {
+	if s.effects.hasBoundDevice || s.fleet.TopologyRevision > previousRevision {
 		s.deleteFoundDevices()
 	}
 	s.deleteHolds(func(hold *wire.RestoreHold) bool {
-		return s.depots[hold.DepotId] == nil && len(hold.MissingDevices) == 0
+		return s.fleet.Depots[hold.DepotId] == nil && len(hold.MissingDevices) == 0
 	})
 	s.restartEpochs(s.effects.restrictedDepotIDs)
 	// Until the confirmation, the topology may lack the chargers and circuits that have yet to report.
@@ -233,14 +227,14 @@ func (s *State) releaseHolds(previousRevision uint64) {
 		return
 	}
 	for _, hold := range s.holds {
-		target := s.depots[hold.DepotId]
+		target := s.fleet.Depots[hold.DepotId]
 		if target == nil {
 			continue
 		}
-		hasChanged := target.getLayoutRevision() > previousRevision || slices.Contains(s.effects.reportedDepotIDs, target.id)
+		hasChanged := target.GetLayoutRevision() > previousRevision || slices.Contains(s.effects.reportedDepotIDs, target.ID)
 		mayHaveArrived := len(hold.ArrivingChargerIds) > 0 && (s.revision > previousRevision || len(s.effects.reportedDepotIDs) > 0)
 		if !hold.IsVerified && (hasChanged || mayHaveArrived) && s.hasAllEvidence(target, hold) {
-			s.putHold(&wire.RestoreHold{DepotId: target.id, IsVerified: true})
+			s.putHold(&wire.RestoreHold{DepotId: target.ID, IsVerified: true})
 		}
 	}
 	if !slices.ContainsFunc(s.holds, (*wire.RestoreHold).GetIsVerified) || s.hasUnplacedDevices() {
@@ -258,9 +252,9 @@ func (s *State) releaseHolds(previousRevision uint64) {
 		return
 	}
 	s.revision++
-	s.resumeDivision(func(depotID string) bool { return slices.Contains(releasedIDs, depotID) })
+	s.totals.ResumeDivision(func(depotID string) bool { return slices.Contains(releasedIDs, depotID) })
 	for _, id := range releasedIDs {
-		s.startEpoch(s.depots[id], s.depots[id].owner)
+		s.startEpoch(s.fleet.Depots[id], s.fleet.Depots[id].Owner)
 	}
 }
 
@@ -270,8 +264,8 @@ func (s *State) restartEpochs(depotIDs []string) {
 		s.revision++
 	}
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(depotIDs))) {
-		if target := s.depots[id]; target != nil {
-			s.startEpoch(target, target.owner)
+		if target := s.fleet.Depots[id]; target != nil {
+			s.startEpoch(target, target.Owner)
 		}
 	}
 }
@@ -286,9 +280,9 @@ func (s *State) deleteHolds(isDeleted func(*wire.RestoreHold) bool) {
 func (s *State) findBlockedDepots() map[string]bool {
 	isBlocked := map[string]bool{}
 	isUnverified := func(budget *wire.Budget) bool { return s.isUnverified(budget.DepotId) }
-	for _, total := range s.totals.list {
-		if slices.ContainsFunc(total.budgets, isUnverified) {
-			for _, budget := range total.budgets {
+	for _, total := range s.totals.Table.List {
+		if slices.ContainsFunc(total.Budgets, isUnverified) {
+			for _, budget := range total.Budgets {
 				isBlocked[budget.DepotId] = true
 			}
 		}
@@ -312,8 +306,8 @@ func validateSelection(selection *wire.IdSelection) error {
 // selection.All skips a depot with missing devices, which is known to carry current that the state does not count.
 func (s *State) attestDepots(write *wire.Write, selection *wire.IdSelection) *wire.WriteResult {
 	for _, id := range selection.Ids {
-		if s.depots[id] == nil && s.getHold(id) == nil {
-			return &wire.WriteResult{Refusal: refuse(wire.Refusal_CODE_NOT_FOUND, "ids", id, "no such depot")}
+		if s.fleet.Depots[id] == nil && s.getHold(id) == nil {
+			return &wire.WriteResult{Refusal: refusals.Newf(wire.Refusal_CODE_NOT_FOUND, "ids", id, "no such depot")}
 		}
 	}
 	if write.DryRun {
@@ -321,7 +315,7 @@ func (s *State) attestDepots(write *wire.Write, selection *wire.IdSelection) *wi
 	}
 	s.revision++
 	s.effects.DirectoryChanged = true
-	isSelected := newSet(selection.Ids)
+	isSelected := maputil.NewSet(selection.Ids)
 	for _, hold := range s.holds {
 		if !hold.IsVerified && (selection.All && len(hold.MissingDevices) == 0 || isSelected[hold.DepotId]) {
 			s.putHold(&wire.RestoreHold{DepotId: hold.DepotId, IsVerified: true})
@@ -332,15 +326,15 @@ func (s *State) attestDepots(write *wire.Write, selection *wire.IdSelection) *wi
 }
 
 func (s *State) readRecovery(caller *wire.Token) *wire.ReadResult {
-	if !isAdmin(caller) {
-		return &wire.ReadResult{Refusal: refuse(wire.Refusal_CODE_FORBIDDEN, "token", caller.Id, "has the role %s; this query needs the role admin", caller.Role)}
+	if !access.IsAdmin(caller) {
+		return &wire.ReadResult{Refusal: refusals.Newf(wire.Refusal_CODE_FORBIDDEN, "token", caller.Id, "has the role %s; this query needs the role admin", caller.Role)}
 	}
 	review := &wire.RecoveryReview{DisabledTokenIds: s.ListDisabledTokenIDs()}
 	for _, hold := range s.holds {
 		review.Depots = append(review.Depots, s.findMissingEvidence(hold))
 	}
 	if s.recovery.GetMayLackWrites() {
-		for _, key := range s.nodeKeys {
+		for _, key := range s.access.NodeKeys {
 			review.NodeKeys = append(review.NodeKeys, key.CloneVT())
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/fleet"
 )
 
 // No charger or meter can show what else a restore has lost: a device that is cut off, or a scheduled cap that has sent no step.
@@ -21,9 +22,9 @@ func (s *State) expectWitnesses(loss *wire.Recovery, generationRevision uint64) 
 		return
 	}
 	table := &wire.WitnessTable{Gap: &wire.RevisionGap{RecoveredRevision: loss.RecoveredRevision, GenerationRevision: generationRevision}}
-	for _, depot := range s.sortedDepots {
-		witnessed := &wire.WitnessedDepot{DepotId: depot.id, MinEpoch: depot.epoch}
-		if earlier := s.getWitnessedDepot(depot.id); earlier != nil && s.isDepotUnconfirmed(depot.id) {
+	for _, depot := range s.fleet.SortedDepots {
+		witnessed := &wire.WitnessedDepot{DepotId: depot.ID, MinEpoch: depot.Epoch}
+		if earlier := s.getWitnessedDepot(depot.ID); earlier != nil && s.isDepotUnconfirmed(depot.ID) {
 			witnessed.MinEpoch, witnessed.Epochs = earlier.MinEpoch, earlier.Epochs
 		}
 		table.Depots = append(table.Depots, witnessed)
@@ -98,23 +99,23 @@ func (s *State) listUndrainedDevices(witness *wire.EpochWitness, witnessed *wire
 		answeringIDs[drained.ChargerId] = drained.AnsweringDeviceId
 	}
 	return slices.DeleteFunc(slices.Clone(witness.Devices), func(device *wire.CountedDevice) bool {
-		chargerID, _, _ := strings.Cut(device.ChargerId, foreignSeparator)
+		chargerID, _, _ := strings.Cut(device.ChargerId, fleet.ForeignSeparator)
 		answeringID, hasDrained := answeringIDs[chargerID]
 		if witness.EditRevision > s.witnesses.Gap.RecoveredRevision {
 			return len(answeringID) > 0 && bytes.Equal(answeringID, device.DeviceId)
 		}
-		return hasDrained || s.chargers.getCharger(chargerID).countingDepot == nil
+		return hasDrained || s.fleet.Chargers.GetCharger(chargerID).CountingDepot == nil
 	})
 }
 
 // appendDrainedCharger follows the drain of a removed charger. It appends nothing unless a witness may still arrive.
-func (s *State) appendDrainedCharger(drained []*wire.DrainedCharger, released *slot, bound *boundRecord) []*wire.DrainedCharger {
+func (s *State) appendDrainedCharger(drained []*wire.DrainedCharger, released *fleet.Slot, bound *fleet.BoundRecord) []*wire.DrainedCharger {
 	if s.witnesses == nil {
 		return drained
 	}
-	added := &wire.DrainedCharger{ChargerId: released.charger.Id}
-	if bound.record.hasAnswered() && !released.isIsolated {
-		added.AnsweringDeviceId = bound.binding.deviceID
+	added := &wire.DrainedCharger{ChargerId: released.Charger.Id}
+	if bound.Record.HasAnswered() && !released.IsIsolated {
+		added.AnsweringDeviceId = bound.Binding.DeviceID
 	}
 	return append(drained, added)
 }
@@ -144,19 +145,19 @@ func (s *State) holdForDevices(depotID string, devices []*wire.CountedDevice) {
 	var arrivingIDs []string
 	var missing []*wire.CountedDevice
 	for _, device := range devices {
-		chargerID, _, _ := strings.Cut(device.ChargerId, foreignSeparator)
-		home := s.chargers.getCharger(chargerID).countingDepot
-		var stored binding
+		chargerID, _, _ := strings.Cut(device.ChargerId, fleet.ForeignSeparator)
+		home := s.fleet.Chargers.GetCharger(chargerID).CountingDepot
+		var stored fleet.Binding
 		if home == nil {
-			stored.retiredDeviceIDs = s.removedBindings[chargerID].GetRetiredDeviceIds()
+			stored.RetiredDeviceIDs = s.fleet.RemovedBindings[chargerID].GetRetiredDeviceIds()
 		} else {
-			stored = home.getBinding(slots.findIndex(home, chargerID))
+			stored = home.GetBinding(slots.findIndex(home, chargerID))
 		}
 		switch {
-		case stored.hasRetired(device.DeviceId): // It has drained since.
-		case home == nil || len(device.DeviceId) > 0 && !bytes.Equal(stored.deviceID, device.DeviceId):
+		case stored.HasRetired(device.DeviceId): // It has drained since.
+		case home == nil || len(device.DeviceId) > 0 && !bytes.Equal(stored.DeviceID, device.DeviceId):
 			missing = append(missing, &wire.CountedDevice{ChargerId: chargerID, DeviceId: device.DeviceId})
-		case home.id != depotID && (s.isUnverified(depotID) || !home.records[slots.findIndex(home, chargerID)].hasAnswered()):
+		case home.ID != depotID && (s.isUnverified(depotID) || !home.Records[slots.findIndex(home, chargerID)].HasAnswered()):
 			arrivingIDs = append(arrivingIDs, chargerID)
 		}
 	}
@@ -179,7 +180,7 @@ func (s *State) deleteFoundDevices() {
 // hasUnplacedDevices reports whether the topology lacks a depot with missing devices. That may be any depot under another id, and under any total.
 func (s *State) hasUnplacedDevices() bool {
 	return slices.ContainsFunc(s.holds, func(hold *wire.RestoreHold) bool {
-		return len(hold.MissingDevices) > 0 && s.getSummary(hold.DepotId) == nil
+		return len(hold.MissingDevices) > 0 && s.fleet.GetSummary(hold.DepotId) == nil
 	})
 }
 
@@ -188,12 +189,12 @@ func compareDevices(a, b *wire.CountedDevice) int {
 }
 
 // slotFinder has the slot indexes of each depot by charger id, so that a layout is decoded once.
-type slotFinder map[*depot]map[string]int
+type slotFinder map[*fleet.Depot]map[string]int
 
 // findIndex requires that the charger counts in home.
-func (f slotFinder) findIndex(home *depot, chargerID string) int {
+func (f slotFinder) findIndex(home *fleet.Depot, chargerID string) int {
 	if f[home] == nil {
-		f[home] = home.decodeLayout().indexSlots()
+		f[home] = home.DecodeLayout().IndexSlots()
 	}
 	return f[home][chargerID]
 }

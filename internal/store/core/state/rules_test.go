@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/rulebook"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
 
@@ -139,10 +140,10 @@ func TestDryRunPreviewsAndChangesNothing(t *testing.T) {
 
 func TestEachTierHasItsOwnRuleLimit(t *testing.T) {
 	h := newFleetHarness(t)
-	h.requireSaved(newNumberedBatch("utility", "wide", state.MaxWideRuleCount, newRule("utility", fleetScope)))
+	h.requireSaved(newNumberedBatch("utility", "wide", rulebook.MaxWideRuleCount, newRule("utility", fleetScope)))
 	h.requireRefused(newRuleWrite("utility", "more", newRule("utility", fleetScope)), wire.Refusal_CODE_LIMIT_EXCEEDED, "rules")
-	h.requireSaved(newNumberedBatch("operator", "lower", state.MaxWideRuleCount, newRule("operator", fleetScope)))
-	h.requireSaved(newNumberedBatch("safety", "cut", state.MaxWideRuleCount+state.SafetyWideRuleReserve, newRule("safety", fleetScope)))
+	h.requireSaved(newNumberedBatch("operator", "lower", rulebook.MaxWideRuleCount, newRule("operator", fleetScope)))
+	h.requireSaved(newNumberedBatch("safety", "cut", rulebook.MaxWideRuleCount+rulebook.SafetyWideRuleReserve, newRule("safety", fleetScope)))
 	h.requireRefused(newRuleWrite("safety", "more", newRule("safety", fleetScope)), wire.Refusal_CODE_LIMIT_EXCEEDED, "rules")
 	h.requireSaved(newRuleWrite("utility", "wide-000000", newRule("utility", fleetScope)))
 	h.requireRefused(newNumberedBatch("utility", "x", state.MaxBatchOperationCount+1, nil), wire.Refusal_CODE_LIMIT_EXCEEDED, "operations")

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/rulebook"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 	"github.com/veltra-depots/ampgrant/internal/testbed/benchsize"
 )
@@ -90,7 +91,7 @@ func BenchmarkWideBatchByDepotCount(b *testing.B) {
 				depots = append(depots, newSizedDepot(fmt.Sprint("depot", index), 1))
 			}
 			h.putDepots(depots...)
-			write := newNumberedBatch("utility", "wide", state.MaxWideRuleCount, nil)
+			write := newNumberedBatch("utility", "wide", rulebook.MaxWideRuleCount, nil)
 			for index, operation := range write.GetRules().Operations {
 				operation.Rule = newRule("utility", &wire.Scope{Labels: depots[index%depotCount].Labels})
 			}

@@ -2,11 +2,12 @@ package state
 
 import (
 	"bytes"
-	"cmp"
 	"maps"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
-	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+	"github.com/veltra-depots/ampgrant/internal/store/core/fleet"
+	"github.com/veltra-depots/ampgrant/internal/store/core/maputil"
+	"github.com/veltra-depots/ampgrant/internal/store/core/refusals"
 )
 
 // A site node is a controller for one depot, which goes on granting without the store. So its epoch comes with a
@@ -15,19 +16,10 @@ import (
 
 const actionCloseSite = "close_site"
 
-// isSite accepts nil.
-func (c *controller) isSite() bool {
-	return c != nil && c.site != nil
-}
-
-func (d *depot) allowsSite() bool {
-	return d.lastSummary != nil && d.lastSummary.hasSite
-}
-
 // listSites returns the registered site nodes of a depot in name order.
-func (s *State) listSites(depotID string) (sites []*controller) {
-	for _, registered := range getSortedValues(s.controllers) {
-		if registered.site.GetDepotId() == depotID {
+func (s *State) listSites(depotID string) (sites []*fleet.Controller) {
+	for _, registered := range maputil.GetSortedValues(s.fleet.Controllers) {
+		if registered.Site.GetDepotId() == depotID {
 			sites = append(sites, registered)
 		}
 	}
@@ -36,33 +28,33 @@ func (s *State) listSites(depotID string) (sites []*controller) {
 
 // applySiteCommand reports false for the command of any other controller.
 func (s *State) applySiteCommand(command *wire.ControllerCommand) (isOfSite bool) {
-	id, action := ControllerID{command.Name, command.Incarnation}, command.Action
-	site, replaced := s.findController(id), s.controllers[id.Name]
-	if command.Site == nil && !replaced.isSite() {
+	id, action := ControllerID{Name: command.Name, Incarnation: command.Incarnation}, command.Action
+	site, replaced := s.fleet.FindController(id), s.fleet.Controllers[id.Name]
+	if command.Site == nil && !replaced.IsSite() {
 		return false
 	}
 	switch {
 	case action == wire.ControllerCommand_ACTION_REGISTER && site == nil:
 		// A name belongs to one role, and to one depot.
-		if len(command.Site.GetLockId()) == 0 || replaced != nil && replaced.site.GetDepotId() != command.Site.DepotId {
+		if len(command.Site.GetLockId()) == 0 || replaced != nil && replaced.Site.GetDepotId() != command.Site.DepotId {
 			return true
 		}
-		site = &controller{id: id, address: command.Address, isDraining: command.IsDraining, site: command.Site}
-		s.controllers[id.Name] = site
-	case !site.isSite():
+		site = &fleet.Controller{ID: id, Address: command.Address, IsDraining: command.IsDraining, Site: command.Site}
+		s.fleet.Controllers[id.Name] = site
+	case !site.IsSite():
 		return true
 	case action == wire.ControllerCommand_ACTION_DRAIN || action == wire.ControllerCommand_ACTION_RESUME:
-		site.isDraining = action == wire.ControllerCommand_ACTION_DRAIN
+		site.IsDraining = action == wire.ControllerCommand_ACTION_DRAIN
 	case action != wire.ControllerCommand_ACTION_REGISTER:
 		return true
 	}
 	s.effects.DirectoryChanged = true
-	switch target := s.depots[site.site.DepotId]; {
+	switch target := s.fleet.Depots[site.Site.DepotId]; {
 	case target == nil:
-	case target.delegation == nil && target.allowsSite() && !site.isDraining:
+	case target.Delegation == nil && target.AllowsSite() && !site.IsDraining:
 		s.revision++
 		s.startEpoch(target, site)
-	case target.owner == replaced && replaced != nil && (replaced != site || site.isDraining):
+	case target.Owner == replaced && replaced != nil && (replaced != site || site.IsDraining):
 		s.revision++
 		s.startEpoch(target, nil)
 	}
@@ -70,64 +62,57 @@ func (s *State) applySiteCommand(command *wire.ControllerCommand) (isOfSite bool
 }
 
 // admitOwner begins each epoch. It returns nil instead of owner while a delegation is open, and otherwise opens one for a site.
-func (s *State) admitOwner(target *depot, owner *controller) *controller {
-	if target.delegation != nil {
+func (s *State) admitOwner(target *fleet.Depot, owner *fleet.Controller) *fleet.Controller {
+	if target.Delegation != nil {
 		return nil
 	}
-	if owner.isSite() {
-		target.delegation = &wire.Delegation{Epoch: s.revision, LockId: owner.site.LockId}
+	if owner.IsSite() {
+		target.Delegation = &wire.Delegation{Epoch: s.revision, LockId: owner.Site.LockId}
 	}
 	return owner
 }
 
-// buildClosureUpdate tells a site that does not own the depot whether a delegation awaits its closure.
-func (d *depot) buildClosureUpdate() *wire.DepotUpdate {
-	update := d.newUpdate()
-	update.Revoked, update.OpenDelegation = true, d.delegation
-	return update
-}
-
 // requestClosure follows the end of a site's epoch.
-func (s *State) requestClosure(target *depot) {
-	for _, site := range s.listSites(target.id) {
-		s.effects.addDepotUpdate(site, target.buildClosureUpdate())
+func (s *State) requestClosure(target *fleet.Depot) {
+	for _, site := range s.listSites(target.ID) {
+		s.effects.addDepotUpdate(site, target.BuildClosureUpdate())
 	}
 }
 
 // appendClosureUpdate completes the first update of a site's stream.
-func (s *State) appendClosureUpdate(updates []*wire.DepotUpdate, receiver *controller) []*wire.DepotUpdate {
-	if target := s.depots[receiver.site.GetDepotId()]; target != nil && target.owner != receiver {
-		return append(updates, target.buildClosureUpdate())
+func (s *State) appendClosureUpdate(updates []*wire.DepotUpdate, receiver *fleet.Controller) []*wire.DepotUpdate {
+	if target := s.fleet.Depots[receiver.Site.GetDepotId()]; target != nil && target.Owner != receiver {
+		return append(updates, target.BuildClosureUpdate())
 	}
 	return updates
 }
 
 // reviewSiteOwner returns the owner of an edited depot. A site loses it with site_node.
-func (s *State) reviewSiteOwner(target *depot, owner *controller) *controller {
-	if owner.isSite() && !target.allowsSite() {
+func (s *State) reviewSiteOwner(target *fleet.Depot, owner *fleet.Controller) *fleet.Controller {
+	if owner.IsSite() && !target.AllowsSite() {
 		return nil
 	}
-	if target.delegation == nil && target.allowsSite() {
-		s.unregisterSites(target.id, nil)
+	if target.Delegation == nil && target.AllowsSite() {
+		s.unregisterSites(target.ID, nil)
 	}
 	return owner
 }
 
 // unregisterSites ends the streams of the depot's sites but kept. Nothing shows whether those are alive, and a
 // dead one could not close its delegation. A live one registers again, and gets the depot then.
-func (s *State) unregisterSites(depotID string, kept *controller) {
-	maps.DeleteFunc(s.controllers, func(_ string, c *controller) bool { return c.site.GetDepotId() == depotID && c != kept })
+func (s *State) unregisterSites(depotID string, kept *fleet.Controller) {
+	maps.DeleteFunc(s.fleet.Controllers, func(_ string, c *fleet.Controller) bool { return c.Site.GetDepotId() == depotID && c != kept })
 	s.effects.DirectoryChanged = true
 }
 
 // applySiteClosure takes a write that ends the epoch of a delegated depot.
-func (s *State) applySiteClosure(target *depot, write *wire.DepotWrite) {
-	if write.Epoch != target.delegation.Epoch {
+func (s *State) applySiteClosure(target *fleet.Depot, write *wire.DepotWrite) {
+	if write.Epoch != target.Delegation.Epoch {
 		return
 	}
-	var closer *controller
-	for _, site := range s.listSites(target.id) {
-		if lockID := target.delegation.LockId; len(lockID) == 0 || bytes.Equal(lockID, site.site.LockId) {
+	var closer *fleet.Controller
+	for _, site := range s.listSites(target.ID) {
+		if lockID := target.Delegation.LockId; len(lockID) == 0 || bytes.Equal(lockID, site.Site.LockId) {
 			closer = site
 		}
 	}
@@ -136,12 +121,12 @@ func (s *State) applySiteClosure(target *depot, write *wire.DepotWrite) {
 
 // closeSite applies an admin's attestation that the depot's site node is off.
 func (s *State) closeSite(write *wire.Write, depotID string) *wire.WriteResult {
-	target := s.depots[depotID]
+	target := s.fleet.Depots[depotID]
 	switch {
 	case target == nil:
-		return &wire.WriteResult{Refusal: refuse(wire.Refusal_CODE_NOT_FOUND, "depot_id", depotID, "no such depot")}
-	case target.delegation == nil:
-		return &wire.WriteResult{Refusal: refuse(wire.Refusal_CODE_CONFLICT, "depot_id", depotID, "is not delegated to a site node")}
+		return &wire.WriteResult{Refusal: refusals.Newf(wire.Refusal_CODE_NOT_FOUND, "depot_id", depotID, "no such depot")}
+	case target.Delegation == nil:
+		return &wire.WriteResult{Refusal: refusals.Newf(wire.Refusal_CODE_CONFLICT, "depot_id", depotID, "is not delegated to a site node")}
 	case write.DryRun:
 		return &wire.WriteResult{}
 	}
@@ -151,62 +136,38 @@ func (s *State) closeSite(write *wire.Write, depotID string) *wire.WriteResult {
 }
 
 // closeDelegation starts an epoch, whose owner counts the site's ceilings for one more lease (D8). closer may be nil.
-func (s *State) closeDelegation(target *depot, closer *controller) {
+func (s *State) closeDelegation(target *fleet.Depot, closer *fleet.Controller) {
 	s.revision++
-	target.delegation = nil
-	target.endDelegatedRecords()
-	s.unregisterSites(target.id, closer)
-	if closer != nil && !closer.isDraining && target.allowsSite() {
+	target.Delegation = nil
+	target.EndDelegatedRecords()
+	s.unregisterSites(target.ID, closer)
+	if closer != nil && !closer.IsDraining && target.AllowsSite() {
 		s.startEpoch(target, closer)
 		return
 	}
-	plan := s.newAssignmentPlan()
-	plan.assignUnowned()
-	s.startEpoch(target, plan.owners[target])
+	plan := s.fleet.NewAssignmentPlan()
+	plan.AssignUnowned()
+	s.startEpoch(target, plan.Owners[target])
 	s.requestClosure(target)
-}
-
-// endDelegatedRecords replaces what the site may have changed without the store by the worst case.
-func (d *depot) endDelegatedRecords() {
-	records := d.getWritableRecords()
-	for index, slot := range d.decodeLayout().slots {
-		r := &records[index]
-		if !r.isDelegated {
-			continue
-		}
-		r.isDelegated, r.hasUnknownSteps, r.isEstimate, d.areSumCeilingsOutdated = false, true, true, true
-		if slot.charger.Ocpp != nil {
-			deviceState := decodeMessage(d.getBinding(index).ocppDeviceState, &chargerpb.OcppDeviceState{})
-			deviceState.MayLackGuard, deviceState.Handover = true, cmp.Or(deviceState.Handover, &chargerpb.OcppHandover{})
-			// A failed write may have deleted either of its profiles (O6).
-			deviceState.Handover.IsGuardUnconfirmed, deviceState.Handover.MayLackLease = true, true
-			d.writeBinding(&wire.ChargerRecord{Index: uint32(index), OcppDeviceState: appendMessage(nil, deviceState)})
-		}
-	}
 }
 
 // assumeLostDelegations follows assumeLostGeneration. A site may still grant in an epoch that the restore has lost (D11).
 func (s *State) assumeLostDelegations() {
-	for _, d := range s.sortedDepots {
-		if d.delegation == nil && !d.allowsSite() {
+	for _, d := range s.fleet.SortedDepots {
+		if d.Delegation == nil && !d.AllowsSite() {
 			continue
 		}
-		d.delegation = &wire.Delegation{Epoch: s.revision, LockId: d.delegation.GetLockId()}
-		for index, slot := range d.loads.slots {
-			d.getWritableRecords()[index].isDelegated = !slot.isForeign
+		d.Delegation = &wire.Delegation{Epoch: s.revision, LockId: d.Delegation.GetLockId()}
+		for index, slot := range d.Loads.Slots {
+			d.GetWritableRecords()[index].IsDelegated = !slot.IsForeign
 		}
 	}
-	for _, d := range s.sortedDepots {
-		for _, foreign := range d.loads.foreignSlots {
-			copied := slot{charger: &wire.Charger{Id: foreign.id}}
-			if home := s.chargers.getCharger(copied.getChargerID()).countingDepot; home != nil && home.delegation != nil {
-				d.getWritableRecords()[foreign.index].voidExpiry()
+	for _, d := range s.fleet.SortedDepots {
+		for _, foreign := range d.Loads.ForeignSlots {
+			copied := fleet.Slot{Charger: &wire.Charger{Id: foreign.ID}}
+			if home := s.fleet.Chargers.GetCharger(copied.GetChargerID()).CountingDepot; home != nil && home.Delegation != nil {
+				d.GetWritableRecords()[foreign.Index].VoidExpiry()
 			}
 		}
 	}
-}
-
-// voidExpiry is for the foreign copy of a delegated record. A site that has not heard of the drain goes on renewing the lease (D11).
-func (r *record) voidExpiry() {
-	r.isDelegated, r.fallbackCeilingAmps = false, max(r.fallbackCeilingAmps, r.limitCeilingAmps)
 }

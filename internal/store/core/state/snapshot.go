@@ -11,18 +11,19 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/audit"
 	"github.com/veltra-depots/ampgrant/internal/store/core/caplog"
+	"github.com/veltra-depots/ampgrant/internal/store/core/facts"
+	"github.com/veltra-depots/ampgrant/internal/store/core/fleet"
 	"github.com/veltra-depots/ampgrant/internal/store/core/idempotency"
+	"github.com/veltra-depots/ampgrant/internal/store/core/maputil"
 	"github.com/veltra-depots/ampgrant/internal/store/core/passwords"
 	"github.com/veltra-depots/ampgrant/internal/store/core/plandata"
 	"github.com/veltra-depots/ampgrant/internal/store/core/ruleset"
 )
 
-// The fields of wire.Snapshot, and one of wire.StoredDepot, that Encode writes
-// without the generated code.
+// The fields of wire.Snapshot that Encode writes without the generated code.
 const (
-	depotsField       = 6
-	rulesField        = 7
-	depotRecordsField = 10
+	depotsField = 6
+	rulesField  = 7
 )
 
 // Snapshot is the state at one point of the log. It shares all large structures
@@ -30,7 +31,7 @@ const (
 type Snapshot struct {
 	// header has the fields that are small enough to encode at once.
 	header      *wire.Snapshot
-	depots      []depot
+	depots      []fleet.Depot
 	rules       ruleset.Set
 	keys        idempotency.Snapshot
 	absentRules idempotency.AbsentRules
@@ -44,35 +45,35 @@ type Snapshot struct {
 func (s *State) TakeSnapshot() *Snapshot {
 	snapshot := &Snapshot{
 		header: &wire.Snapshot{
-			FormatVersion:             s.clusterVersion,
+			FormatVersion:             s.fleet.ClusterVersion,
 			Revision:                  s.revision,
-			TopologyRevision:          s.topologyRevision,
-			UnixMicros:                s.clock.unixMicros,
-			Tokens:                    getSortedValues(s.tokens),
-			RevokedKeyIds:             s.revokedKeyIDs,
-			TicketSeed:                s.ticketSeed,
+			TopologyRevision:          s.fleet.TopologyRevision,
+			UnixMicros:                s.rules.Clock.UnixMicros,
+			Tokens:                    maputil.GetSortedValues(s.access.Tokens),
+			RevokedKeyIds:             s.access.RevokedKeyIDs,
+			TicketSeed:                s.access.TicketSeed,
 			RecordGroup:               s.recordGroup,
-			Totals:                    s.totals.encode(),
+			Totals:                    s.totals.Table.Encode(),
 			Recovery:                  s.recovery,
 			Lineage:                   s.lineage,
 			RestoreHolds:              s.holds,
 			Witnesses:                 s.witnesses,
-			NodeKeys:                  s.nodeKeys,
-			GatewayRevocationRevision: s.gatewayRevocationRevision,
+			NodeKeys:                  s.access.NodeKeys,
+			GatewayRevocationRevision: s.access.GatewayRevocationRevision,
 			LostEpochs:                s.lostEpochs.encode(),
-			RevokedTokenFingerprints:  s.revokedFingerprints,
-			RemovedBindings:           getSortedValues(s.removedBindings),
+			RevokedTokenFingerprints:  s.access.RevokedFingerprints,
+			RemovedBindings:           maputil.GetSortedValues(s.fleet.RemovedBindings),
 			Version4Billing:           s.version4Billing,
-			RemovedElements:           s.removed,
-			Controllers:               s.encodeControllers(),
+			RemovedElements:           s.fleet.Removed,
+			Controllers:               s.fleet.EncodeControllers(),
 			Nodes:                     s.ListExpectedNodes(),
-			Clock:                     s.clock.replicated,
+			Clock:                     s.rules.Clock.Replicated,
 			ClockJumpSumMicros:        s.clockJumps.sumMicros,
 			ClockJumpUnixMicros:       s.clockJumps.latestUnixMicros,
 			AuditNumber:               s.audit.LatestNumber,
 		},
-		depots:      make([]depot, len(s.sortedDepots)),
-		rules:       s.rules.CloneEncoded(),
+		depots:      make([]fleet.Depot, len(s.fleet.SortedDepots)),
+		rules:       s.rules.Set.CloneEncoded(),
 		keys:        s.keys.TakeSnapshot(),
 		absentRules: maps.Clone(s.absentRules),
 		audit:       s.audit,
@@ -81,15 +82,15 @@ func (s *State) TakeSnapshot() *Snapshot {
 		passwords:   s.passwords.Clone(),
 	}
 	if s.HasDepotWork() {
-		snapshot.header.DepotWork = &wire.DepotWork{ChangeCounts: s.depotWork}
+		snapshot.header.DepotWork = &wire.DepotWork{ChangeCounts: s.fleet.DepotWork}
 	}
-	for index, depot := range s.sortedDepots {
-		depot.isRecordsShared = true
+	for index, depot := range s.fleet.SortedDepots {
+		depot.IsRecordsShared = true
 		snapshot.depots[index] = *depot
 	}
-	for _, zone := range slices.Sorted(maps.Keys(s.clock.offsetSeconds)) {
+	for _, zone := range slices.Sorted(maps.Keys(s.rules.Clock.OffsetSeconds)) {
 		snapshot.header.ZoneOffsets = append(snapshot.header.ZoneOffsets,
-			&wire.ZoneOffset{TimeZone: zone, UtcOffsetSeconds: s.clock.offsetSeconds[zone]})
+			&wire.ZoneOffset{TimeZone: zone, UtcOffsetSeconds: s.rules.Clock.OffsetSeconds[zone]})
 	}
 	for _, client := range s.clients.listByLastUse() {
 		snapshot.header.Clients = append(snapshot.header.Clients, client.encode())
@@ -103,7 +104,7 @@ func (s *Snapshot) Encode(output io.Writer) error {
 	encoder := snapshotEncoder{output: bufio.NewWriter(output)}
 	encoder.writePart(s.header)
 	for index := range s.depots {
-		encoder.buffer = s.depots[index].appendStoredDepot(encoder.buffer[:0])
+		encoder.buffer = s.depots[index].AppendStoredDepot(encoder.buffer[:0])
 		encoder.writeField(depotsField, encoder.buffer)
 	}
 	for _, rule := range s.rules.Ascend("") {
@@ -134,29 +135,11 @@ func (e *snapshotEncoder) writeBytes(data []byte) {
 }
 
 func (e *snapshotEncoder) writePart(part *wire.Snapshot) {
-	e.buffer = appendMessage(e.buffer[:0], part)
+	e.buffer = facts.AppendMessage(e.buffer[:0], part)
 	e.writeBytes(e.buffer)
 }
 
 func (e *snapshotEncoder) writeField(field protowire.Number, content []byte) {
-	e.writeBytes(appendFieldHeader(e.output.AvailableBuffer(), field, len(content)))
+	e.writeBytes(facts.AppendFieldHeader(e.output.AvailableBuffer(), field, len(content)))
 	e.writeBytes(content)
-}
-
-// appendStoredDepot appends the fields of a wire.StoredDepot.
-func (d *depot) appendStoredDepot(data []byte) []byte {
-	data = appendMessage(data, &wire.StoredDepot{
-		Id: d.id, Owner: d.owner.getName(), Epoch: d.epoch, Revision: d.revision, WriteNumber: d.writeNumber,
-		EditRevision: d.editRevision, SumCeilings: d.sumCeilings, AreSumCeilingsOutdated: d.areSumCeilingsOutdated, StepFreeSumCeilings: d.stepFreeSumCeilings,
-		Demand: d.demand, Readings: d.readings, Delegation: d.delegation,
-	})
-	data = append(data, d.layout...)
-	encoded := &wire.ChargerRecord{}
-	for index := range d.records {
-		d.encodeRecord(index, encoded)
-		bindingFields := d.bindings.getFields(d.records[index].binding)
-		data = appendFieldHeader(data, depotRecordsField, encoded.SizeVT()+len(bindingFields))
-		data = append(appendMessage(data, encoded), bindingFields...)
-	}
-	return data
 }

@@ -1,61 +1,42 @@
 package state
 
 import (
-	"maps"
-	"slices"
-
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/access"
 	"github.com/veltra-depots/ampgrant/internal/store/core/audit"
 	"github.com/veltra-depots/ampgrant/internal/store/core/caplog"
+	"github.com/veltra-depots/ampgrant/internal/store/core/fleet"
 	"github.com/veltra-depots/ampgrant/internal/store/core/idempotency"
 	"github.com/veltra-depots/ampgrant/internal/store/core/passwords"
 	"github.com/veltra-depots/ampgrant/internal/store/core/plandata"
-	"github.com/veltra-depots/ampgrant/internal/store/core/ruleset"
+	"github.com/veltra-depots/ampgrant/internal/store/core/rulebook"
+	"github.com/veltra-depots/ampgrant/internal/store/core/totals"
 )
 
 // State is the replicated state.
 type State struct {
-	clusterVersion   uint32
-	revision         uint64
-	topologyRevision uint64
-	clock            clock
-	clockJumps       clockJumps
+	// Each of these parts may use those before it. See linkParts.
+	fleet  fleet.Fleet
+	access access.Table
+	rules  rulebook.Book
+	totals totals.Divider
+
+	revision   uint64
+	clockJumps clockJumps
 	// nextRepeatMicros is at most the lowest result of findRepeatTime.
 	nextRepeatMicros int64
 
-	depots map[string]*depot
-	// sortedDepots holds the values of depots in id order.
-	sortedDepots []*depot
-	chargers     chargerTable
-	labels       labelIndex
-	// removedBindings keeps, by charger id, the retired devices of removed chargers.
-	removedBindings map[string]*wire.DeviceBinding
-	removed         removedElements
 	// recovery is nil unless a restore awaits its confirmation. It is replaced, never modified.
 	recovery *wire.Recovery
-	// These three are as in a wire.Snapshot. They are replaced, never modified.
-	lineage  *wire.Lineage
-	holds    []*wire.RestoreHold
-	nodeKeys []*wire.NodeKey
+	// These two are as in a wire.Snapshot. They are replaced, never modified.
+	lineage *wire.Lineage
+	holds   []*wire.RestoreHold
 	// witnesses is nil unless the latest restore may lack writes. It is replaced, never modified.
 	witnesses *wire.WitnessTable
-	// gatewayRevocationRevision is as in a wire.Directory.
-	gatewayRevocationRevision uint64
-	// lostEpochs and revokedFingerprints are empty except in Version4.
-	lostEpochs          lostEpochTable
-	revokedFingerprints []uint64
+	// lostEpochs is empty except in Version4.
+	lostEpochs lostEpochTable
 
-	rules       ruleset.Set
-	totals      totalTable
-	controllers map[string]*controller
-	// depotWork holds the average of each depot's wire.DepotWork, unless that is 0.
-	depotWork     map[string]uint32
 	expectedNodes map[string]*wire.ExpectedNode
-	tokens        map[string]*wire.Token
-	// revokedKeyIDs is sorted. A change replaces it, because snapshots and directories share it.
-	revokedKeyIDs [][]byte
-	// ticketSeed is empty until a key is revoked; see ticketsalt.go.
-	ticketSeed []byte
 	// recordGroup is replaced, never modified.
 	recordGroup *wire.RecordGroup
 	// version4Billing is replaced, never modified; see migrate_billing.go.
@@ -72,10 +53,10 @@ type State struct {
 
 	// effects collects the output of the entry that is being applied.
 	effects *Effects
-	// updatedDepots lists the depots whose latestRuleUpdate that entry has set.
-	updatedDepots []*depot
+	// updatedDepots lists the depots whose LatestRuleUpdate that entry has set.
+	updatedDepots []*fleet.Depot
 	// These two are scratch space, which a View must not share.
-	resolver resolver
+	resolver rulebook.Resolver
 	lookups  lookupKeys
 	// isCanceled is set in a View.
 	isCanceled func() bool
@@ -84,22 +65,16 @@ type State struct {
 // New returns the state of a new cluster, which has tokens and nothing else.
 func New(tokens []*wire.Token) *State {
 	state := &State{
-		nextRepeatMicros: never,
-		clusterVersion:   FormatVersion,
-		depots:           map[string]*depot{},
-		chargers:         newChargerTable(),
-		removedBindings:  map[string]*wire.DeviceBinding{},
-		controllers:      map[string]*controller{},
+		nextRepeatMicros: rulebook.Never,
+		fleet:            fleet.New(FormatVersion),
 		expectedNodes:    map[string]*wire.ExpectedNode{},
-		tokens:           map[string]*wire.Token{},
+		access:           access.NewTable(tokens),
 		clients:          clientTable{clients: map[uint64]*client{}},
 		keys:             idempotency.NewTables(),
 		audit:            audit.NewTrail(),
 		capLog:           caplog.New(),
 	}
-	for _, token := range tokens {
-		state.tokens[token.Id] = token
-	}
+	state.linkParts()
 	return state
 }
 
@@ -111,10 +86,10 @@ func (s *State) Apply(entry *wire.Entry) (*Effects, error) {
 	}
 	effects := &Effects{Results: make([]*wire.WriteResult, len(entry.Writes))}
 	s.effects = effects
-	previousVersion := s.clusterVersion
+	previousVersion := s.fleet.ClusterVersion
 	s.raiseClusterVersion(entry.FormatVersion)
 	s.advanceClock(entry.UnixMicros, entry.ZoneOffsets, entry.ClockUpdate)
-	effects.clockLeadMicros = s.clock.unixMicros - entry.UnixMicros
+	effects.clockLeadMicros = s.rules.Clock.UnixMicros - entry.UnixMicros
 	s.startCapHistory()
 	s.migrateCapScopes(previousVersion)
 	if entry.CommitStall != nil {
@@ -136,7 +111,7 @@ func (s *State) Apply(entry *wire.Entry) (*Effects, error) {
 	s.applyRestoreReports(entry)
 	s.applyWitnesses(entry.Witnesses)
 	s.applySiteContacts(entry.SiteContacts)
-	s.addNodeKeys(entry.PutNodeKeys)
+	s.access.AddNodeKeys(entry.PutNodeKeys)
 	s.applyTicketSeed(entry.TicketSeed)
 	s.applyRecordGroupChange(entry.RecordGroupChange)
 	s.applyBillingImport(entry.HasImportedBilling)
@@ -151,13 +126,13 @@ func (s *State) Apply(entry *wire.Entry) (*Effects, error) {
 	if s.revision > 0 {
 		s.startLineage(entry.UnixMicros)
 	}
-	s.updateTotals(entry.UnixMicros)
+	s.totals.UpdateTotals(entry.UnixMicros)
 	s.updateCapScopes()
 	s.updateDepotSpans()
 	s.publishWideUpdates()
 	for _, output := range effects.sessions {
 		output.update.Revision = s.revision
-		decodeFewRules(output.update)
+		rulebook.DecodeFewRules(output.update)
 	}
 	s.releaseRuleUpdates()
 	s.effects = nil
@@ -177,18 +152,9 @@ type Counts struct {
 // GetCounts is read-only.
 func (s *State) GetCounts() Counts {
 	return Counts{
-		DepotCount:      len(s.depots),
-		ChargerCount:    s.chargers.configuredCount,
-		RuleCount:       s.rules.GetLength(),
+		DepotCount:      len(s.fleet.Depots),
+		ChargerCount:    s.fleet.Chargers.ConfiguredCount,
+		RuleCount:       s.rules.Set.GetLength(),
 		ControllerCount: len(s.ListControllers()),
 	}
-}
-
-// getSortedValues returns the values of a map in key order.
-func getSortedValues[V any](values map[string]V) []V {
-	sorted := make([]V, 0, len(values))
-	for _, key := range slices.Sorted(maps.Keys(values)) {
-		sorted = append(sorted, values[key])
-	}
-	return sorted
 }

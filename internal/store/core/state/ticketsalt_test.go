@@ -8,13 +8,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
-	"github.com/veltra-depots/ampgrant/internal/store/core/state"
+	"github.com/veltra-depots/ampgrant/internal/store/core/access"
 )
 
 var provisionalSeed = []byte("provisional")
 
 func newSeedEntry(value byte) *wire.Entry {
-	return &wire.Entry{TicketSeed: bytes.Repeat([]byte{value}, state.TicketSeedBytes)}
+	return &wire.Entry{TicketSeed: bytes.Repeat([]byte{value}, access.TicketSeedBytes)}
 }
 
 func TestRevokedKeyNeverGetsTheCurrentTicketSalt(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
-	"github.com/veltra-depots/ampgrant/internal/store/core/state"
+	"github.com/veltra-depots/ampgrant/internal/store/core/rulebook"
 )
 
 func newTotal(amps int32) *wire.Rule {
@@ -232,7 +232,7 @@ func TestCutLosesItsTierOnceTheTotalHolds(t *testing.T) {
 
 func TestTotalsAreLimitedForEachDepotAndTier(t *testing.T) {
 	h := newFleetHarness(t)
-	for index := range state.MaxTotalsPerDepot {
+	for index := range rulebook.MaxTotalsPerDepot {
 		h.requireSaved(newRuleWrite("utility", fmt.Sprint("total", index), newTotal(100)))
 	}
 	h.requireRefused(newRuleWrite("utility", "feeder", newTotal(100)), wire.Refusal_CODE_LIMIT_EXCEEDED, "rules")
@@ -248,7 +248,7 @@ func TestTotalsAreLimitedForEachDepotAndTier(t *testing.T) {
 // BenchmarkDivision lowers and raises one of totalCount totals that each cover 400 depots.
 // No owner has reported, so every division reads all records, which is the worst case.
 func BenchmarkDivision(b *testing.B) {
-	for _, totalCount := range []int{1, state.MaxTotalsPerDepot} {
+	for _, totalCount := range []int{1, rulebook.MaxTotalsPerDepot} {
 		b.Run(fmt.Sprint(totalCount), func(b *testing.B) {
 			h := newHarness(b)
 			var depots []*wire.Depot

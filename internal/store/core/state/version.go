@@ -28,12 +28,12 @@ const (
 
 // GetClusterVersion is read-only.
 func (s *State) GetClusterVersion() uint32 {
-	return s.clusterVersion
+	return s.fleet.ClusterVersion
 }
 
 // IsVersionAtLeast is for conversions. A change of what an entry does needs a migrate.Behavior instead. It is read-only.
 func (s *State) IsVersionAtLeast(version uint32) bool {
-	return s.clusterVersion >= version
+	return s.fleet.ClusterVersion >= version
 }
 
 func checkVersion(subject string, version uint32) error {

@@ -6,8 +6,10 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/caplog"
+	"github.com/veltra-depots/ampgrant/internal/store/core/fleet"
 	"github.com/veltra-depots/ampgrant/internal/store/core/migrate"
 	"github.com/veltra-depots/ampgrant/internal/store/core/plandata"
+	"github.com/veltra-depots/ampgrant/internal/store/core/rulebook"
 	"github.com/veltra-depots/ampgrant/internal/store/core/ruleset"
 )
 
@@ -17,7 +19,7 @@ type View struct {
 	read *wire.Read
 	// state still points to the State's depots until linkDepots has run.
 	state  State
-	depots []depot
+	depots []fleet.Depot
 }
 
 // ReadIfCheap answers a query that takes a few lookups, and returns nil for one that
@@ -30,7 +32,7 @@ func (s *State) ReadIfCheap(read *wire.Read) *wire.ReadResult {
 			return nil
 		}
 	case *wire.Read_RuleId:
-		if s.rules.GetWideRule(query.RuleId) != nil {
+		if s.rules.Set.GetWideRule(query.RuleId) != nil {
 			return nil
 		}
 	default:
@@ -45,36 +47,37 @@ func (s *State) ReadIfCheap(read *wire.Read) *wire.ReadResult {
 // A field of State that queries or dry runs read, and that Apply changes in place,
 // must be copied here.
 func (s *State) TakeView(read *wire.Read) *View {
-	view := &View{read: read, state: *s, depots: make([]depot, len(s.sortedDepots))}
+	view := &View{read: read, state: *s, depots: make([]fleet.Depot, len(s.fleet.SortedDepots))}
 	copied := &view.state
-	copied.resolver, copied.lookups = resolver{}, lookupKeys{}
-	copied.chargers.entries = s.chargers.entries.Clone()
-	copied.chargers.depots = make([]*depot, len(s.chargers.depots))
-	copied.tokens, copied.controllers = maps.Clone(s.tokens), maps.Clone(s.controllers)
+	copied.linkParts()
+	copied.resolver, copied.lookups = rulebook.Resolver{}, lookupKeys{}
+	copied.fleet.Chargers.Entries = s.fleet.Chargers.Entries.Clone()
+	copied.fleet.Chargers.Depots = make([]*fleet.Depot, len(s.fleet.Chargers.Depots))
+	copied.access.Tokens, copied.fleet.Controllers = maps.Clone(s.access.Tokens), maps.Clone(s.fleet.Controllers)
 	// Sharing costs the State a copy of each page or depot that it writes next, so the
 	// frequent queries share only what they read.
 	// A migration of old records reads the rules.
 	isTopologyOrAudit := read.GetTopology() != nil || !s.isReplaying(migrate.HistoryInState) && (read.GetAudit() != nil || read.GetShortfalls() != nil)
 	isAboutRules := read.GetRuleId() != "" || read.GetRules() != nil || read.GetCapHistory() != nil || read.GetDryRun().GetRules() != nil
-	if copied.rules = (ruleset.Set{}); !isTopologyOrAudit {
-		copied.rules = s.rules.Clone()
+	if copied.rules.Set = (ruleset.Set{}); !isTopologyOrAudit {
+		copied.rules.Set = s.rules.Set.Clone()
 	}
 	if copied.capLog = (caplog.Log{}); NeedsRecords(read) {
 		copied.capLog = s.capLog.Clone()
 	}
-	if copied.removedBindings = nil; !isTopologyOrAudit && !isAboutRules {
-		copied.removedBindings = maps.Clone(s.removedBindings)
+	if copied.fleet.RemovedBindings = nil; !isTopologyOrAudit && !isAboutRules {
+		copied.fleet.RemovedBindings = maps.Clone(s.fleet.RemovedBindings)
 	}
 	if copied.planning = (plandata.Table{}); isAboutPlanning(read) {
 		copied.planning = s.planning.Clone()
 	}
-	copied.totals = s.totals.cloneForRead(read)
+	copied.totals.Table = s.totals.Table.CloneForRead(read)
 	readsRecords := !isTopologyOrAudit && !isAboutRules && !isAboutPlanning(read)
-	for index, depot := range s.sortedDepots {
+	for index, depot := range s.fleet.SortedDepots {
 		if view.depots[index] = *depot; !readsRecords {
-			view.depots[index].records = nil
+			view.depots[index].Records = nil
 		} else {
-			depot.isRecordsShared = true
+			depot.IsRecordsShared = true
 		}
 	}
 	return view
@@ -83,7 +86,7 @@ func (s *State) TakeView(read *wire.Read) *View {
 // AdvanceClock makes a dry run judge schedules at unixMicros, as the write's entry would.
 // The state's clock is that of its latest entry, which may be a minute old.
 func (v *View) AdvanceClock(unixMicros int64) {
-	v.state.clock.unixMicros = max(v.state.clock.unixMicros, unixMicros)
+	v.state.rules.Clock.UnixMicros = max(v.state.rules.Clock.UnixMicros, unixMicros)
 }
 
 // Read answers the view's query, or returns nil if isCanceled has reported true. It
@@ -110,11 +113,11 @@ func (v *View) Read(isCanceled func() bool) *wire.ReadResult {
 // linkDepots points the view's indexes to its own depots.
 func (v *View) linkDepots() {
 	s := &v.state
-	s.depots, s.sortedDepots = make(map[string]*depot, len(v.depots)), slices.Grow([]*depot(nil), len(v.depots))
+	s.fleet.Depots, s.fleet.SortedDepots = make(map[string]*fleet.Depot, len(v.depots)), slices.Grow([]*fleet.Depot(nil), len(v.depots))
 	for index := range v.depots {
 		depot := &v.depots[index]
-		s.depots[depot.id], s.chargers.depots[depot.index] = depot, depot
-		s.sortedDepots = append(s.sortedDepots, depot)
+		s.fleet.Depots[depot.ID], s.fleet.Chargers.Depots[depot.Index] = depot, depot
+		s.fleet.SortedDepots = append(s.fleet.SortedDepots, depot)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/rulebook"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
 
@@ -23,14 +24,14 @@ func TestWideRulesTravelOnceHoweverManyDepotsTheyCover(t *testing.T) {
 	open := &wire.SessionOpen{Name: "a", Incarnation: 1}
 	bytesWithoutRules := h.state.BuildCompleteUpdate(open).SizeVT()
 
-	write := newNumberedBatch("utility", "wide", state.MaxWideRuleCount, newRule("utility", fleetScope)).CloneVT()
+	write := newNumberedBatch("utility", "wide", rulebook.MaxWideRuleCount, newRule("utility", fleetScope)).CloneVT()
 	prepared, refusal := state.PrepareWrite(write)
 	require.Nil(t, refusal)
 	effects := h.applyEntry(&wire.Entry{Writes: []*wire.ClientWrite{prepared}})
 
 	assert.Less(t, effects.GetSessionUpdate(view.id).SizeVT(), write.SizeVT())
 	assert.Less(t, h.state.BuildCompleteUpdate(open).SizeVT()-bytesWithoutRules, write.SizeVT())
-	assert.Len(t, effects.GetSessionUpdate(view.id).WideUpdates[0].PutRules, state.MaxWideRuleCount)
+	assert.Len(t, effects.GetSessionUpdate(view.id).WideUpdates[0].PutRules, rulebook.MaxWideRuleCount)
 }
 
 func TestADryRunOfWideRulesListsThemOnce(t *testing.T) {

@@ -1,17 +1,10 @@
 package state
 
 import (
-	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/access"
+	"github.com/veltra-depots/ampgrant/internal/store/core/refusals"
 )
-
-func refuse(code wire.Refusal_Code, field string, value any, format string, arguments ...any) *wire.Refusal {
-	return newRefusal(code, invalid.Errorf(field, value, format, arguments...))
-}
-
-func newRefusal(code wire.Refusal_Code, err *invalid.Error) *wire.Refusal {
-	return &wire.Refusal{Code: code, Field: err.Field, Value: err.Value, Message: err.Message}
-}
 
 // applyClientWrite applies a write unless its client has sent it before. It
 // returns nil if the client has abandoned it.
@@ -50,8 +43,8 @@ func (s *State) applyWrite(write *wire.Write, caller *wire.Token) *wire.WriteRes
 	if caller.IsPersonal() && write.GetRevokeTokenId() == caller.Id && !write.DryRun {
 		return s.signOut(caller)
 	}
-	if !isAdmin(caller) {
-		return &wire.WriteResult{Refusal: refuse(wire.Refusal_CODE_FORBIDDEN, "token", caller.Id,
+	if !access.IsAdmin(caller) {
+		return &wire.WriteResult{Refusal: refusals.Newf(wire.Refusal_CODE_FORBIDDEN, "token", caller.Id,
 			"has the role %s; this change needs the role admin", caller.Role)}
 	}
 	switch change := write.Change.(type) {
@@ -82,6 +75,6 @@ func (s *State) applyWrite(write *wire.Write, caller *wire.Token) *wire.WriteRes
 	case *wire.Write_RevokeTokenId:
 		return s.revokeToken(write, change.RevokeTokenId)
 	default:
-		return &wire.WriteResult{Refusal: newRefusal(wire.Refusal_CODE_INVALID, errNoChange)}
+		return &wire.WriteResult{Refusal: refusals.ConvertInvalid(wire.Refusal_CODE_INVALID, errNoChange)}
 	}
 }

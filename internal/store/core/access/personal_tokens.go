@@ -1,0 +1,48 @@
+package access
+
+import (
+	"cmp"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
+	"github.com/veltra-depots/ampgrant/internal/common/token"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/maputil"
+)
+
+// A personal token comes from a single sign-on. An api node creates it in the name of a group's token, whose rights it has.
+// Sign-ons are not audited and have limits of their own, so that no person can displace an admin's records or tokens (P6).
+
+const (
+	// MaxPersonalTokenCount limits those that have not expired.
+	MaxPersonalTokenCount = 2_000
+	// MaxTokensPerPerson is the count beyond which a sign-on ends the person's oldest token.
+	MaxTokensPerPerson = 10
+	maxGroupBytes      = 256
+)
+
+var personalIDPattern = regexp.MustCompile(`^[!-~]{1,110}` + token.PersonSeparator + `[a-z0-9]{1,16}$`)
+
+func validateSignOnFields(created *wire.Token) error {
+	switch {
+	case len(created.Group) > maxGroupBytes:
+		return invalid.Errorf("group", len(created.Group), "exceeds the limit of %d bytes", maxGroupBytes)
+	case created.IsPersonal() && (!personalIDPattern.MatchString(created.Id) || created.ExpiresUnixMicros == 0 || created.Group != ""):
+		return invalid.Errorf("id", created.Id, "must be that of a person, whose token expires")
+	}
+	return nil
+}
+
+// GetPersonName returns the part of a personal token's id that names the person.
+func GetPersonName(personal *wire.Token) string {
+	return personal.Id[:strings.LastIndex(personal.Id, token.PersonSeparator)]
+}
+
+// ListPersonalTokens returns them from the oldest.
+func (t *Table) ListPersonalTokens() []*wire.Token {
+	personal := slices.DeleteFunc(maputil.GetSortedValues(t.Tokens), func(stored *wire.Token) bool { return !stored.IsPersonal() })
+	slices.SortStableFunc(personal, func(a, b *wire.Token) int { return cmp.Compare(a.CreatedUnixMicros, b.CreatedUnixMicros) })
+	return personal
+}
