@@ -7,11 +7,8 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/gateway/wsconn"
 )
 
-const (
-	ocppBufferBytes = 32 << 10
-	// minOCPPShare connections take about 20 times as long as waking a thread for them.
-	minOCPPShare = 16
-)
+// minOCPPShare connections take about 20 times as long as waking a thread for them.
+const minOCPPShare = 16
 
 // ocppReader reads the OCPP connections of one batch. Their messages cost several times as much as native
 // frames and need the gateway's mutex only briefly, so several goroutines share a large batch.
@@ -19,11 +16,11 @@ type ocppReader struct {
 	batch     []*wsconn.Conn
 	nextIndex atomic.Int64
 	// buffers has one element for each goroutine.
-	buffers [][ocppBufferBytes]byte
+	buffers [][wsconn.ReadBufferBytes]byte
 }
 
 func newOCPPReader(maxGoroutineCount int) *ocppReader {
-	return &ocppReader{buffers: make([][ocppBufferBytes]byte, maxGoroutineCount)}
+	return &ocppReader{buffers: make([][wsconn.ReadBufferBytes]byte, maxGoroutineCount)}
 }
 
 func (r *ocppReader) readBatch() {

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/coder/websocket"
 	"github.com/gobwas/ws"
 
 	"github.com/veltra-depots/ampgrant/internal/common/deadlines"
@@ -54,8 +53,8 @@ type Connection struct {
 	isAdmitted  bool
 }
 
-// start takes over upstreamSocket, which is nil unless it was opened to choose the version.
-func (c *Connection) start(peer pki.Peer, version codec.Version, upstreamSocket *websocket.Conn) {
+// start takes over negotiated, which is nil unless it was opened to choose the version.
+func (c *Connection) start(peer pki.Peer, version codec.Version, negotiated *upstreamSocket) {
 	now, upstream := time.Now(), c.server.config.Upstream
 	config := ocpp.Config{Version: version, ConnectionID: c.server.newConnectionID(now), History: c.server.loadHistory(c.deviceID)}
 
@@ -65,7 +64,7 @@ func (c *Connection) start(peer pki.Peer, version codec.Version, upstreamSocket 
 	}
 	if c.session = ocpp.NewSession(config, now); upstream != nil {
 		c.arrivals, c.relay = make(chan struct{}, 1), c.server.newAttachedRelay(c, config.Version)
-		go c.relay.run(upstreamSocket)
+		go c.relay.run(negotiated)
 	}
 	c.timer.Owner = c
 	c.id = c.server.router.Attach(peer, c)
@@ -86,10 +85,11 @@ func (c *Connection) HandleMessage(message []byte) {
 
 // HandlePing implements wsconn.Handler.
 func (c *Connection) HandlePing() {
-	c.update(c.session.HandleControlFrame)
-	if c.relay != nil {
-		c.relay.pinger.Load().forwardPing()
-	}
+	c.update(func(now time.Time) {
+		if c.session.HandleControlFrame(now); c.relay != nil && c.relay.upstream != nil {
+			c.relay.upstream.forwardPing(upstreamPongTimeout)
+		}
+	})
 }
 
 // HandlePong implements wsconn.Handler.
@@ -137,19 +137,18 @@ func (c *Connection) update(change func(now time.Time)) {
 	if !c.isClosed && c.closeReason == "" {
 		now := time.Now()
 		change(now)
-		c.stepLocked(now).startFlush()
+		c.stepLocked(now)
 	}
 }
 
-// stepLocked returns the sender that the caller must flush, or nil.
-func (c *Connection) stepLocked(now time.Time) (toUpstream *sender) {
+func (c *Connection) stepLocked(now time.Time) {
 	output := c.session.Step(now)
 	if c.relay != nil {
-		toUpstream = c.relay.applyOutputLocked(output.ToUpstream, output.OutboxCommand, output.UpstreamFailure)
+		c.relay.applyOutputLocked(output.ToUpstream, output.OutboxCommand, output.UpstreamFailure)
 	}
 	if err := cmp.Or(output.Failure, c.server.checkClock(now)); err != nil {
 		c.failLocked(err)
-		return toUpstream
+		return
 	}
 	if output.Status != nil {
 		c.server.router.HandleStatus(c.id, output.Status)
@@ -161,7 +160,6 @@ func (c *Connection) stepLocked(now time.Time) (toUpstream *sender) {
 	for _, message := range output.ToCharger {
 		c.charger.WriteMessage(message)
 	}
-	return toUpstream
 }
 
 func (c *Connection) failLocked(cause error) {

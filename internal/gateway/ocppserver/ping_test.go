@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -19,23 +20,20 @@ func TestMissingPongFailsTheConnectionAfterOnePing(t *testing.T) {
 	csms := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		defer close(csmsFinished)
 		ignorePing := func(context.Context, []byte) bool { pingCount.Add(1); return false }
-		if socket, err := websocket.Accept(writer, request, &websocket.AcceptOptions{OnPingReceived: ignorePing}); err == nil {
+		if socket, err := websocket.Accept(writer, request, &websocket.AcceptOptions{Subprotocols: subprotocols, OnPingReceived: ignorePing}); err == nil {
 			<-socket.CloseRead(t.Context()).Done()
 		}
 	}))
 	defer csms.Close()
-	socket, _, err := websocket.Dial(t.Context(), csms.URL, nil) //nolint:bodyclose // Dial closes the body.
+	upstream, err := NewUpstream(strings.Replace(csms.URL, "http", "ws", 1), nil)
 	require.NoError(t, err)
-	socket.CloseRead(t.Context())
+	socket, err := upstream.dial(t.Context(), "a", subprotocols)
+	require.NoError(t, err)
 
-	ctx, cancel := context.WithCancelCause(t.Context())
-	p := &pinger{socket: socket, handleFailure: cancel, pongTimeout: 2 * time.Second}
 	for range 10 {
-		p.forwardPing()
+		socket.forwardPing(2 * time.Second)
 	}
-	require.Eventually(t, func() bool { return ctx.Err() != nil }, time.Minute, 10*time.Millisecond)
-	require.ErrorIs(t, context.Cause(ctx), context.DeadlineExceeded)
-	require.NoError(t, socket.CloseNow())
+	require.ErrorIs(t, socket.readMessages(t.Context(), func([]byte) {}), context.DeadlineExceeded)
 	<-csmsFinished
 	require.EqualValues(t, 1, pingCount.Load())
 }

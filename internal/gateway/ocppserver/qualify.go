@@ -16,6 +16,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/passwordfile"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/qualify"
 )
 
@@ -95,9 +96,12 @@ func (l *Link) upgrade(writer http.ResponseWriter, request *http.Request) {
 		l.config.Logger.Warn("no supported subprotocol", "supported", versions)
 		return
 	}
-	l.queueEvent(socketEvent{qualify.Event{Version: getVersion(socket)}, socket})
+	l.queueEvent(socketEvent{qualify.Event{Version: parseVersion(socket.Subprotocol())}, socket})
 	// The session notices a closed connection by its reply timeout.
-	_ = newMessageReader().readMessages(socket, func(message []byte) { l.queueEvent(socketEvent{qualify.Event{Message: message}, socket}) })
+	socket.SetReadLimit(codec.MaxMessageBytes)
+	for _, message, err := socket.Read(l.ctx); err == nil; _, message, err = socket.Read(l.ctx) {
+		l.queueEvent(socketEvent{qualify.Event{Message: message}, socket})
+	}
 }
 
 func (l *Link) queueEvent(event socketEvent) {

@@ -1,15 +1,12 @@
 package ocppserver
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
-	"github.com/coder/websocket"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -40,14 +37,12 @@ type relay struct {
 	finish context.CancelFunc
 	// dialSignal has an element after a step that needs a connection.
 	dialSignal chan struct{}
-	// pinger is nil unless a connection to the CSMS is open.
-	pinger atomic.Pointer[pinger]
 
 	// mutex is that of connection, if there is one. It guards the fields below.
 	mutex *sync.Mutex
 	proxy *csms.Proxy
 	// upstream is nil unless a connection to the CSMS is open.
-	upstream *sender
+	upstream *upstreamSocket
 	// timer steps the proxy while no session does. It is nil before.
 	timer              *time.Timer
 	isClosing          bool
@@ -80,7 +75,7 @@ func (r *relay) waitForAdmission() bool {
 }
 
 // run returns once the relay has finished and released its claim. socket is the first connection to the CSMS, or nil.
-func (r *relay) run(socket *websocket.Conn) {
+func (r *relay) run(socket *upstreamSocket) {
 	if !r.waitForAdmission() {
 		return
 	}
@@ -127,23 +122,21 @@ func (r *relay) detachLocked() {
 // update applies change to the proxy and sends the output.
 func (r *relay) update(change func(now time.Time)) {
 	r.mutex.Lock()
-	var toUpstream *sender
+	defer r.mutex.Unlock()
 	now := time.Now()
 	switch change(now); {
 	case r.ctx.Err() != nil:
 	case r.connection == nil || r.isClosing:
-		toUpstream = r.stepLocked(now)
+		r.stepLocked(now)
 	case r.connection.closeReason == "":
-		toUpstream = r.connection.stepLocked(now)
+		r.connection.stepLocked(now)
 	}
-	r.mutex.Unlock()
-	toUpstream.startFlush()
 }
 
 // stepLocked steps a proxy without a session.
-func (r *relay) stepLocked(now time.Time) (toUpstream *sender) {
+func (r *relay) stepLocked(now time.Time) {
 	output := r.proxy.Step(now, csms.Conditions{})
-	toUpstream = r.applyOutputLocked(output.ToCSMS, output.Command, output.LinkFailure)
+	r.applyOutputLocked(output.ToCSMS, output.Command, output.LinkFailure)
 	if r.timer != nil {
 		r.timer.Stop()
 	}
@@ -152,11 +145,9 @@ func (r *relay) stepLocked(now time.Time) (toUpstream *sender) {
 	} else if !output.Deadline.IsZero() {
 		r.timer = time.AfterFunc(output.Deadline.Sub(now), func() { r.update(func(time.Time) {}) })
 	}
-	return toUpstream
 }
 
-// applyOutputLocked returns the sender that the caller must flush, or nil.
-func (r *relay) applyOutputLocked(messages [][]byte, command *wire.BillingCommand, linkFailure error) *sender {
+func (r *relay) applyOutputLocked(messages [][]byte, command *wire.BillingCommand, linkFailure error) {
 	if command != nil {
 		go r.execute(command)
 	}
@@ -172,7 +163,9 @@ func (r *relay) applyOutputLocked(messages [][]byte, command *wire.BillingComman
 		default:
 		}
 	}
-	return r.upstream.enqueue(messages)
+	for index := 0; index < len(messages) && r.upstream != nil; index++ {
+		r.upstream.WriteMessage(messages[index])
+	}
 }
 
 func (r *relay) execute(command *wire.BillingCommand) {
@@ -183,7 +176,7 @@ func (r *relay) execute(command *wire.BillingCommand) {
 }
 
 // keepConnected dials the CSMS until the relay has finished. A forwarder's proxy paces its dials itself.
-func (r *relay) keepConnected(socket *websocket.Conn) {
+func (r *relay) keepConnected(socket *upstreamSocket) {
 	delays := backoff.NewExponentialBackOff()
 	delays.MaxInterval = maxUpstreamBackoff
 	for {
@@ -209,7 +202,7 @@ func (r *relay) keepConnected(socket *websocket.Conn) {
 }
 
 // dial returns nil after a failure, and once the relay has finished.
-func (r *relay) dial() (socket *websocket.Conn) {
+func (r *relay) dial() (socket *upstreamSocket) {
 	version := r.waitForDialVersion()
 	var err error
 	switch version {
@@ -252,18 +245,12 @@ func (r *relay) waitForDialVersion() codec.Version {
 }
 
 // useUpstream returns why one connection to the CSMS has ended.
-func (r *relay) useUpstream(socket *websocket.Conn) error {
-	defer socket.CloseNow() //nolint:errcheck // It has usually been closed already.
-	ctx, cancel := context.WithCancelCause(r.ctx)
-	defer cancel(nil)
-	defer context.AfterFunc(ctx, func() { _ = socket.CloseNow() })()
-	r.pinger.Store(&pinger{socket: socket, handleFailure: cancel, pongTimeout: upstreamPongTimeout})
-	defer r.pinger.Store(nil)
+func (r *relay) useUpstream(socket *upstreamSocket) error {
 	r.update(func(time.Time) {
-		r.upstream = &sender{socket: socket}
-		r.proxy.HandleLinkOpen(getVersion(socket))
+		r.upstream = socket
+		r.proxy.HandleLinkOpen(socket.version)
 	})
-	err := r.server.upstreamReader.readMessages(socket, func(message []byte) {
+	return socket.readMessages(r.ctx, func(message []byte) {
 		r.update(func(now time.Time) {
 			if r.connection == nil || r.isClosing {
 				r.proxy.HandleMessage(now, message)
@@ -272,7 +259,6 @@ func (r *relay) useUpstream(socket *websocket.Conn) error {
 			}
 		})
 	})
-	return cmp.Or(context.Cause(ctx), err)
 }
 
 func (r *relay) dropUpstreamLocked(cause error) {
@@ -283,7 +269,7 @@ func (r *relay) dropUpstreamLocked(cause error) {
 		})
 	}
 	if r.upstream != nil {
-		go r.upstream.socket.CloseNow() //nolint:errcheck // Its reader reports the end.
+		r.upstream.ShutDown()
 		r.upstream = nil
 	}
 }

@@ -1,5 +1,5 @@
 // Package ocppserver is the I/O around ocpp.Session: WebSocket connections of chargers
-// and, for a proxy, of their CSMS. The gateway's event loop reads the former, and a goroutine each of the latter.
+// and, for a proxy, of their CSMS. The gateway's event loop reads the former, and a second one the latter.
 package ocppserver
 
 import (
@@ -64,7 +64,6 @@ type Server struct {
 	deadlines deadlines.Queue[*Connection]
 	// largeMessagePermits is shared by the chargers.
 	largeMessagePermits *semaphore.Weighted
-	upstreamReader      *messageReader
 
 	// histories maps a device id to its ocpp.DeviceHistory, unless that is the zero value.
 	histories sync.Map
@@ -81,7 +80,7 @@ func New(config Config, localNode *node.Node, router Router) *Server {
 	listener.close = sync.OnceFunc(func() { close(listener.closed) })
 	s := &Server{
 		config: config, node: localNode, router: router, listener: listener, startedAt: time.Now(),
-		largeMessagePermits: wsconn.NewLargeMessagePermits(), upstreamReader: newMessageReader(),
+		largeMessagePermits: wsconn.NewLargeMessagePermits(),
 	}
 	s.agreement.Store(&ocpp.Agreement{})
 	if config.Passwords != nil {

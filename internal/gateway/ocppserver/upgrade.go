@@ -62,16 +62,14 @@ func (s *Server) upgrade(writer http.ResponseWriter, request *http.Request) {
 	if _, wasRefused := s.refusedDeviceIDs.Load(c.deviceID); wasRefused || !s.router.IsDeviceExpected(peer) {
 		c.admission = make(chan struct{})
 	}
-	versions, upstreamSocket := c.chooseVersions(request.Context())
+	versions, negotiated := c.chooseVersions(request.Context())
 	subprotocol := selectSubprotocol(request, versions)
 	if c.charger, err = s.openSocket(writer, request, subprotocol); err != nil {
 		s.node.LogHandshakeFailure(request.RemoteAddr, err)
-		if upstreamSocket != nil {
-			_ = upstreamSocket.CloseNow()
-		}
+		negotiated.discard()
 		return
 	}
-	c.start(peer, parseVersion(subprotocol), upstreamSocket)
+	c.start(peer, parseVersion(subprotocol), negotiated)
 }
 
 // openSocket answers the request, and closes its connection after an error.

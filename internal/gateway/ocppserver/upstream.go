@@ -3,7 +3,6 @@ package ocppserver
 import (
 	"context"
 	"crypto/tls"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"net"
@@ -14,11 +13,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/coder/websocket"
 	"golang.org/x/time/rate"
 
 	"github.com/veltra-depots/ampgrant/internal/common/passwordfile"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/csms"
+	"github.com/veltra-depots/ampgrant/internal/gateway/wsconn"
 	"github.com/veltra-depots/ampgrant/internal/store/recordclient"
 )
 
@@ -38,7 +37,7 @@ type Upstream struct {
 	Passwords *passwordfile.File
 
 	url    string
-	client *http.Client
+	client *wsconn.Client
 	// logLimiter spares the log a line for each charger during an outage.
 	logLimiter rate.Sometimes
 	// versionsByCharger has the latest choice for each charger that offers several versions. It applies during an outage.
@@ -56,32 +55,35 @@ func NewUpstream(baseURL string, tlsConfig *tls.Config) (*Upstream, error) {
 	if (parsed.Scheme != "wss" && !isLocal) || parsed.Host == "" || parsed.RawQuery != "" {
 		return nil, fmt.Errorf("URL %q must start with wss://, or ws:// for a loopback address, and have no query", parsed.Redacted())
 	}
-	client := &http.Client{
-		Transport: &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true},
-		// A redirect would carry a password to another server.
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}
-	return &Upstream{url: strings.TrimSuffix(baseURL, "/"), client: client, logLimiter: rate.Sometimes{Interval: upstreamLogInterval}}, nil
+	return &Upstream{url: strings.TrimSuffix(baseURL, "/"), client: wsconn.NewClient(tlsConfig), logLimiter: rate.Sometimes{Interval: upstreamLogInterval}}, nil
 }
 
-func (u *Upstream) dial(ctx context.Context, chargerID string, versions []string) (*websocket.Conn, error) {
-	options := &websocket.DialOptions{HTTPClient: u.client, Subprotocols: versions, HTTPHeader: http.Header{}}
+func (u *Upstream) dial(ctx context.Context, chargerID string, versions []string) (*upstreamSocket, error) {
+	ctx, cancel := context.WithTimeout(ctx, upstreamDialTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, u.url+"/"+url.PathEscape(chargerID), nil)
+	if err != nil {
+		return nil, err
+	}
+	if user := request.URL.User; user != nil {
+		password, _ := user.Password()
+		request.SetBasicAuth(user.Username(), password)
+	}
 	if u.Passwords != nil {
 		passwords, err := u.Passwords.ListSecrets(chargerID)
 		if len(passwords) > 0 {
-			options.HTTPHeader.Set("Authorization", "Basic "+base64.StdEncoding.EncodeToString([]byte(chargerID+":"+passwords[len(passwords)-1])))
+			request.SetBasicAuth(chargerID, passwords[len(passwords)-1])
 		} else if err != nil {
 			return nil, err
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, upstreamDialTimeout)
-	defer cancel()
-	socket, response, err := websocket.Dial(ctx, u.url+"/"+url.PathEscape(chargerID), options) //nolint:bodyclose // Dial closes the body.
+	opened, response, err := u.client.Dial(request, versions) //nolint:bodyclose // It has no body.
 	if err != nil {
 		return nil, classifyDialError(err, response, versions)
 	}
-	if socket.Subprotocol() == "" {
-		_ = socket.CloseNow()
+	socket := newUpstreamSocket(opened, parseVersion(response.Header.Get("Sec-WebSocket-Protocol")))
+	if socket.version == "" {
+		socket.discard()
 		return nil, fmt.Errorf("%w of %v", errVersionRefused, versions)
 	}
 	return socket, nil

@@ -9,8 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/coder/websocket"
-
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/csms"
 )
@@ -25,10 +23,6 @@ const anyCharger = ""
 var subprotocols = []string{string(codec.Version201), string(codec.Version16)}
 
 var errVersionRefused = errors.New("the CSMS speaks none")
-
-func getVersion(socket *websocket.Conn) codec.Version {
-	return parseVersion(socket.Subprotocol())
-}
 
 func parseVersion(subprotocol string) codec.Version {
 	if index := slices.Index(subprotocols, strings.ToLower(subprotocol)); index >= 0 {
@@ -67,8 +61,8 @@ func selectSubprotocol(request *http.Request, versions []string) string {
 }
 
 // chooseVersions returns the subprotocols to accept, in order of preference. Nothing is translated,
-// so the CSMS chooses among several. upstreamSocket is the connection on which it did, or nil.
-func (c *Connection) chooseVersions(ctx context.Context) (versions []string, upstreamSocket *websocket.Conn) {
+// so the CSMS chooses among several. negotiated is the connection on which it did, or nil.
+func (c *Connection) chooseVersions(ctx context.Context) (versions []string, negotiated *upstreamSocket) {
 	upstream := c.server.config.Upstream
 	if upstream == nil || len(c.offeredVersions) < 2 {
 		return subprotocols, nil
@@ -76,11 +70,11 @@ func (c *Connection) chooseVersions(ctx context.Context) (versions []string, ups
 	if c.admission == nil {
 		ctx, cancel := context.WithTimeout(ctx, negotiationTimeout)
 		defer cancel()
-		upstreamSocket, _ = c.negotiateUpstream(ctx) // The relay tries again, and logs the error.
+		negotiated, _ = c.negotiateUpstream(ctx) // The relay tries again, and logs the error.
 	}
 	for _, key := range []string{c.chargerID, anyCharger} {
 		if version, exists := upstream.versionsByCharger.Load(key); exists {
-			return []string{version.(string)}, upstreamSocket
+			return []string{version.(string)}, negotiated
 		}
 	}
 	// Nearly every CSMS speaks 1.6.
@@ -88,24 +82,24 @@ func (c *Connection) chooseVersions(ctx context.Context) (versions []string, ups
 }
 
 // negotiateUpstream offers the CSMS the charger's versions, and remembers its choice.
-func (c *Connection) negotiateUpstream(ctx context.Context) (*websocket.Conn, error) {
+func (c *Connection) negotiateUpstream(ctx context.Context) (*upstreamSocket, error) {
 	upstream := c.server.config.Upstream
 	socket, err := upstream.dial(ctx, c.chargerID, c.offeredVersions)
 	if err == nil && len(c.offeredVersions) > 1 {
-		upstream.versionsByCharger.Store(c.chargerID, string(getVersion(socket)))
-		upstream.versionsByCharger.Store(anyCharger, string(getVersion(socket)))
+		upstream.versionsByCharger.Store(c.chargerID, string(socket.version))
+		upstream.versionsByCharger.Store(anyCharger, string(socket.version))
 	}
 	return socket, err
 }
 
 // dialUpstream makes the charger reconnect if the CSMS chooses another version than the session's.
-func (c *Connection) dialUpstream(ctx context.Context, version codec.Version) (*websocket.Conn, error) {
+func (c *Connection) dialUpstream(ctx context.Context, version codec.Version) (*upstreamSocket, error) {
 	socket, err := c.negotiateUpstream(ctx)
-	if err != nil || getVersion(socket) == version {
+	if err != nil || socket.version == version {
 		return socket, err
 	}
-	_ = socket.CloseNow()
-	err = fmt.Errorf("%w in %s, and has chosen %s", csms.ErrUnavailable, version, getVersion(socket))
+	socket.discard()
+	err = fmt.Errorf("%w in %s, and has chosen %s", csms.ErrUnavailable, version, socket.version)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !c.isClosed {

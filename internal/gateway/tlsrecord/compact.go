@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"net"
 	"slices"
 
 	"golang.org/x/crypto/chacha20poly1305"
@@ -30,6 +31,11 @@ const (
 
 	levelWarning = 1
 	levelFatal   = 2
+
+	messageNewSessionTicket = 4
+	messageHeaderBytes      = 4
+	// maxMessageBytes is that of crypto/tls.
+	maxMessageBytes = 1 << 16
 
 	alertCloseNotify       = 0
 	alertUnexpectedMessage = 10
@@ -49,7 +55,7 @@ const (
 
 var (
 	headerPrefix = []byte{typeApplicationData, 3, 3}
-	// keyUpdate and keyUpdateRequest are the only handshake messages that a client may still send (4.6.3).
+	// keyUpdate and keyUpdateRequest and a server's tickets are the only handshake messages that may still arrive (4.6.3).
 	keyUpdate, keyUpdateRequest = []byte{24, 0, 0, 1, 0}, []byte{24, 0, 0, 1, 1}
 )
 
@@ -132,27 +138,31 @@ func (d *direction) openRecord(plaintext, record []byte) ([]byte, error) {
 	return d.aead.Open(slices.Grow(plaintext, len(record)), d.takeNonce(), record[headerBytes:], record[:headerBytes])
 }
 
-// compactLayer is the record layer of a TLS 1.3 server after its handshake.
+// compactLayer is the record layer of TLS 1.3 after its handshake.
 type compactLayer struct {
 	inbound, outbound direction
-	// partialRecord and partialKeyUpdate are nil between records and between messages.
-	partialRecord, partialKeyUpdate []byte
+	// partialRecord and partialMessage are nil between records and between messages.
+	partialRecord, partialMessage []byte
 	// openErr is the first error of Open.
-	openErr            error
-	suite              *cipherSuite
-	ignoredRecordCount int
-	isKeyUpdateDue     bool
+	openErr                  error
+	suite                    *cipherSuite
+	ignoredRecordCount       int
+	isKeyUpdateDue, isClient bool
 }
 
 // newCompactLayer continues where handshaken has stopped, which must not be used again.
-func newCompactLayer(suiteID uint16, secrets trafficSecrets, handshaken Layer) (*compactLayer, error) {
-	l := &compactLayer{suite: cipherSuites[suiteID]}
+func newCompactLayer(suiteID uint16, secrets trafficSecrets, handshaken Layer, isClient bool) (*compactLayer, error) {
+	l := &compactLayer{suite: cipherSuites[suiteID], isClient: isClient}
 	if l.suite == nil || secrets.client == nil || secrets.server == nil {
 		return nil, fmt.Errorf("no traffic keys for cipher suite %s", tls.CipherSuiteName(suiteID))
 	}
+	received, sent := secrets.client, secrets.server
+	if isClient {
+		received, sent = sent, received
+	}
 	// This record is never sent. It shows the next sequence number, and that both layers have the same key.
 	probe, err := handshaken.Seal(nil, []byte{0})
-	if err := errors.Join(err, l.inbound.setSecret(l.suite, secrets.client), l.outbound.setSecret(l.suite, secrets.server)); err != nil {
+	if err := errors.Join(err, l.inbound.setSecret(l.suite, received), l.outbound.setSecret(l.suite, sent)); err != nil {
 		return nil, err
 	}
 	for range maxTicketCount + 1 {
@@ -215,7 +225,7 @@ func (l *compactLayer) openRecord(plaintext, record []byte) ([]byte, error) {
 		return plaintext, tls.AlertError(alertUnexpectedMessage)
 	}
 	contentType, content := inner[len(inner)-1], inner[:len(inner)-1]
-	if contentType == typeApplicationData && len(content) > 0 && l.partialKeyUpdate == nil {
+	if contentType == typeApplicationData && len(content) > 0 && l.partialMessage == nil {
 		l.ignoredRecordCount = 0
 		return opened[:len(plaintext)+len(content)], nil
 	}
@@ -226,8 +236,8 @@ func (l *compactLayer) handleControlRecord(contentType byte, content []byte) err
 	switch l.ignoredRecordCount++; {
 	case l.ignoredRecordCount > maxIgnoredRecordCount:
 	case contentType == typeHandshake && len(content) > 0:
-		return l.handleKeyUpdate(append(l.partialKeyUpdate, content...))
-	case l.partialKeyUpdate != nil: // No other record may interrupt a handshake message (5.1).
+		return l.handleMessages(append(l.partialMessage, content...))
+	case l.partialMessage != nil: // No other record may interrupt a handshake message (5.1).
 	case contentType == typeApplicationData:
 		return nil
 	case contentType != typeAlert:
@@ -238,20 +248,35 @@ func (l *compactLayer) handleControlRecord(contentType byte, content []byte) err
 	case content[1] == alertUserCanceled:
 		return nil
 	default:
-		return errors.New("alert from the peer: " + tls.AlertError(content[1]).Error())
+		return &net.OpError{Op: "remote error", Err: errors.New(tls.AlertError(content[1]).Error())} // crypto/tls has this form too.
 	}
 	return tls.AlertError(alertUnexpectedMessage)
 }
 
-// handleKeyUpdate requires the message to end with its record, since the key changes there (5.1).
-func (l *compactLayer) handleKeyUpdate(message []byte) error {
-	l.partialKeyUpdate = nil
+// handleMessages takes handshake messages up to the end of a record. A KeyUpdate must end there, since the key changes (5.1).
+func (l *compactLayer) handleMessages(messages []byte) error {
+	l.partialMessage = nil
+	for l.isClient && len(messages) > 0 && messages[0] == messageNewSessionTicket {
+		messageBytes := messageHeaderBytes
+		if len(messages) >= messageHeaderBytes {
+			messageBytes += int(binary.BigEndian.Uint32(messages) & (1<<24 - 1))
+		}
+		if messageBytes > maxMessageBytes {
+			return tls.AlertError(alertUnexpectedMessage)
+		} else if len(messages) < messageBytes {
+			l.partialMessage = messages
+			return nil
+		}
+		messages = messages[messageBytes:]
+	}
 	switch {
-	case bytes.Equal(message, keyUpdateRequest):
+	case len(messages) == 0:
+		return nil
+	case bytes.Equal(messages, keyUpdateRequest):
 		l.isKeyUpdateDue = true
-	case bytes.Equal(message, keyUpdate):
-	case bytes.HasPrefix(keyUpdate, message):
-		l.partialKeyUpdate = message
+	case bytes.Equal(messages, keyUpdate):
+	case bytes.HasPrefix(keyUpdate, messages):
+		l.partialMessage = messages
 		return nil
 	default:
 		return tls.AlertError(alertUnexpectedMessage)

@@ -109,6 +109,53 @@ func TestConnectionWorksWithCryptoTLS(t *testing.T) {
 	}
 }
 
+func TestClientWorksWithCryptoTLS(t *testing.T) {
+	t.Parallel()
+	for _, version := range []uint16{tls.VersionTLS12, tls.VersionTLS13} {
+		listener := tls.NewListener(listen(t), newServerConfig(tls.RequireAnyClientCert))
+		go func() {
+			for server, err := listener.Accept(); err == nil; server, err = listener.Accept() {
+				_, _ = io.Copy(server, server)
+			}
+		}()
+		for _, certificates := range [][]tls.Certificate{nil, getCertificates()} {
+			plain, err := net.Dial("tcp", listener.Addr().String())
+			require.NoError(t, err)
+			config := newClientConfig(version) // Its cache makes the server send a ticket.
+			config.Certificates = certificates
+			client, err := Connect(plain, config)
+			if certificates != nil {
+				require.NoError(t, err)
+				requireEcho(t, client, 40_000)
+			} else {
+				if err == nil { // In TLS 1.3 the server's alert follows the client's handshake.
+					_, err = client.Read(make([]byte, 1))
+				}
+				require.ErrorContains(t, err, "remote error: tls:")
+			}
+			plain.Close()
+		}
+	}
+}
+
+func TestOnlyAClientSkipsTickets(t *testing.T) {
+	t.Parallel()
+	messages := slices.Concat([]byte{messageNewSessionTicket, 0, 0, 2, 24, 0}, []byte{messageNewSessionTicket, 0, 0, 0}, keyUpdate)
+	for recordBytes := 1; recordBytes <= len(messages); recordBytes++ {
+		for _, isClient := range []bool{true, false} {
+			layer, peer := newLayerPair(t)
+			layer.isClient = isClient
+			var records []byte
+			for content := range slices.Chunk(messages, recordBytes) {
+				records = peer.sealRecord(records, typeHandshake, content)
+			}
+			require.NoError(t, peer.updateSecret(layer.suite))
+			plaintext, err := layer.Open(nil, peer.sealRecord(records, typeApplicationData, []byte("x")))
+			require.Equal(t, isClient, err == nil && string(plaintext) == "x")
+		}
+	}
+}
+
 func TestKeyUpdatesWorkWithCryptoTLS(t *testing.T) {
 	t.Parallel()
 	server, _ := connectEchoClient(t, newServerConfig(tls.NoClientCert), newClientConfig(tls.VersionTLS13))

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"compress/flate"
 	"context"
+	"crypto/rand"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/gobwas/ws"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/veltra-depots/ampgrant/internal/gateway/polled"
 )
@@ -51,9 +53,9 @@ func (Discard) HandleEnd(error) {}
 
 // Conn is an upgraded connection. Its methods never block.
 type Conn struct {
-	socket       *polled.Socket
-	isCompressed bool
-	reader       reader
+	socket                 *polled.Socket
+	isCompressed, isClient bool
+	reader                 reader
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
@@ -67,8 +69,8 @@ type Conn struct {
 
 // NewConn takes over a paused socket. Start begins to read it.
 func NewConn(socket *polled.Socket, upgraded Upgraded, largeMessagePermits *semaphore.Weighted) *Conn {
-	c := &Conn{socket: socket, isCompressed: upgraded.IsCompressed}
-	c.reader = reader{conn: c, input: upgraded.Unread, limiter: NewByteLimiter(), largeMessagePermits: largeMessagePermits}
+	c := &Conn{socket: socket, isCompressed: upgraded.IsCompressed, isClient: upgraded.isClient}
+	c.reader = reader{conn: c, input: upgraded.Unread, limiter: rate.NewLimiter(BytesPerSecond, BurstBytes), largeMessagePermits: largeMessagePermits}
 	return c
 }
 
@@ -95,6 +97,7 @@ func (c *Conn) WritePing() {
 type frameBuffer struct {
 	bytes.Buffer
 	header [ws.MaxHeaderSize]byte
+	mask   [4]byte
 }
 
 var frameBuffers = sync.Pool{New: func() any { return &frameBuffer{} }}
@@ -103,9 +106,14 @@ func (c *Conn) writeFrame(header ws.Header, payload []byte) {
 	buffer := frameBuffers.Get().(*frameBuffer)
 	defer frameBuffers.Put(buffer)
 	buffer.Reset()
-	header.Length = int64(len(payload))
+	if header.Length, header.Masked = int64(len(payload)), c.isClient; header.Masked {
+		rand.Read(buffer.mask[:])
+		header.Mask = buffer.mask
+	}
 	_ = ws.WriteHeaderBuffer(buffer, header, buffer.header[:]) // A bytes.Buffer does not fail.
-	buffer.Write(payload)
+	if buffer.Write(payload); header.Masked {
+		ws.Cipher(buffer.Bytes()[buffer.Len()-len(payload):], header.Mask, 0)
+	}
 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

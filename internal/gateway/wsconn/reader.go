@@ -138,9 +138,11 @@ func (r *reader) handleFrame(input []byte, mayBlock bool) ([]byte, error) {
 		return input, errNeedsGoroutine
 	}
 	payload, rest := rest[:header.Length], rest[header.Length:]
-	ws.Cipher(payload, header.Mask, 0)
+	if header.Masked {
+		ws.Cipher(payload, header.Mask, 0)
+	}
 	if header.Fin {
-		r.countBytes(len(payload) + MessageOverheadBytes)
+		r.countBytes(len(payload) + messageOverheadBytes)
 	} else {
 		r.countBytes(len(payload) + ws.MaxHeaderSize)
 	}
@@ -171,6 +173,9 @@ func (r *reader) parseHeader(input []byte) (header ws.Header, rest []byte, err e
 		header, err = r.compression.UnsetBits(header)
 	}
 	state := ws.StateServerSide
+	if r.conn.isClient {
+		state = ws.StateClientSide
+	}
 	if r.isFragmented {
 		state = state.Set(ws.StateFragmented)
 	}
@@ -243,7 +248,7 @@ func (r *reader) acquirePermit(mayBlock bool) error {
 	} else if !mayBlock {
 		return errNeedsGoroutine
 	}
-	timer := time.AfterFunc(LargeMessageTimeout, r.conn.ShutDown)
+	timer := time.AfterFunc(largeMessageTimeout, r.conn.ShutDown)
 	if err := r.conn.runUntilShutDown(func(ctx context.Context) error { return r.largeMessagePermits.Acquire(ctx, 1) }); err != nil {
 		timer.Stop()
 		return err

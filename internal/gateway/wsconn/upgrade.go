@@ -1,4 +1,4 @@
-// Package wsconn is the server's side of RFC 6455 on a polled.Socket. github.com/gobwas/ws checks the upgrade and the
+// Package wsconn runs RFC 6455 on a polled.Socket. github.com/gobwas/ws checks the upgrade and the
 // frames. This package assembles messages as their bytes arrive, and bounds the memory and the CPU time that they take.
 package wsconn
 
@@ -12,9 +12,10 @@ import (
 
 // Upgraded is the result of an upgrade.
 type Upgraded struct {
-	// Unread is what net/http has read beyond the request.
+	// Unread is what net/http has read beyond the request or the response.
 	Unread       []byte
 	IsCompressed bool
+	isClient     bool
 }
 
 // Upgrade hijacks the connection and answers request, with subprotocol unless that is empty.

@@ -22,19 +22,9 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/socket"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp/codec"
 	"github.com/veltra-depots/ampgrant/internal/gateway/polled"
+	"github.com/veltra-depots/ampgrant/internal/gateway/tlsrecord"
 	"github.com/veltra-depots/ampgrant/internal/gateway/wsconn"
 )
-
-// plainLayer leaves the data as it is.
-type plainLayer struct{}
-
-func (plainLayer) Open(plaintext, records []byte) ([]byte, error) {
-	return append(plaintext, records...), nil
-}
-func (plainLayer) Seal(records, plaintext []byte) ([]byte, error) {
-	return append(records, plaintext...), nil
-}
-func (plainLayer) SealAlert(records []byte) []byte { return records }
 
 // echoHandler returns each message.
 type echoHandler struct {
@@ -83,7 +73,7 @@ func startEchoServer(t *testing.T) *echoServer {
 		assert.NoError(t, err)
 		assert.NoError(t, tcp.SetWriteBuffer(32<<10))
 		h := &echoHandler{causes: make(chan error, 1), isClosed: make(chan struct{})}
-		added, err := set.Add(polled.Config{Connection: tcp, Layer: plainLayer{}, MaxUnsentBytes: wsconn.MaxUnsentBytes, HandleClose: func() { close(h.isClosed) }})
+		added, err := set.Add(polled.Config{Connection: tcp, Layer: tlsrecord.Plain{}, MaxUnsentBytes: wsconn.MaxUnsentBytes, HandleClose: func() { close(h.isClosed) }})
 		assert.NoError(t, err)
 		h.conn = wsconn.NewConn(added, upgraded, s.permits)
 		h.conn.Start(h)
@@ -248,9 +238,8 @@ func TestLargeMessageWaitsForAPermitAndDelaysNoOtherConnection(t *testing.T) {
 func TestPeerIsReadSlowlyAfterItsBurst(t *testing.T) {
 	s := startEchoServer(t)
 	client, _ := s.dial(websocket.CompressionDisabled)
-	limiter, startTime := wsconn.NewByteLimiter(), time.Now()
-	excessBytes := int(limiter.Limit()) / 2
-	for _, byteCount := range []int{limiter.Burst() / 2, limiter.Burst() / 2, excessBytes, 1} {
+	startTime := time.Now()
+	for _, byteCount := range []int{wsconn.BurstBytes / 2, wsconn.BurstBytes / 2, wsconn.BytesPerSecond / 2, 1} {
 		requireEcho(t, client, make([]byte, byteCount))
 	}
 	require.Greater(t, time.Since(startTime), 500*time.Millisecond)

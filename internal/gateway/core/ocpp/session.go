@@ -14,7 +14,6 @@ package ocpp
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -314,7 +313,7 @@ func (s *Session) buildStatus(now time.Time) *chargerpb.Status {
 			StoresTwoPeriods:         s.adaptation.isTwoPeriodsProven,
 			HasStrandedVehicle:       resumeFault != "",
 			StorageRequest:           s.getStorageRequest(),
-			Faults:                   slices.DeleteFunc([]string{s.station.GetFault(), s.upstream.description.fault, s.getHoldFault(), resumeFault, s.observation.findSilenceFault(now), s.adaptation.unitFault}, isEmpty),
+			Faults:                   listNonEmpty(s.station.GetFault(), s.upstream.description.fault, s.getHoldFault(), resumeFault, s.observation.findSilenceFault(now), s.adaptation.unitFault),
 			Warnings:                 s.listWarnings(),
 		},
 	}
@@ -328,14 +327,20 @@ func (s *Session) buildStatus(now time.Time) *chargerpb.Status {
 }
 
 func (s *Session) listWarnings() []string {
-	return slices.DeleteFunc([]string{
+	return listNonEmpty(
 		s.retries.authorizationWarning, s.clock.getWarning(), s.grants.profileIDs.getWarning(), s.adaptation.getWarning(),
 		s.upstream.description.warning, s.getAvailabilityWarning(), s.malformedWarning, s.config.History.closeWarning,
-	}, isEmpty)
+	)
 }
 
-func isEmpty(value string) bool {
-	return value == ""
+// listNonEmpty allocates nothing if all texts are empty, as they are in nearly every Status.
+func listNonEmpty(texts ...string) (listed []string) {
+	for _, text := range texts {
+		if text != "" {
+			listed = append(listed, text)
+		}
+	}
+	return listed
 }
 
 // rateWindow counts a peer's messages in the current second.

@@ -1,4 +1,4 @@
-// Package tlsrecord protects the records of a server's TLS connection without doing I/O, so that an
+// Package tlsrecord protects the records of a TLS connection without doing I/O, so that an
 // event loop can serve it. crypto/tls runs every handshake. A tls.Conn then retains 7 KiB of certificates
 // and buffers and has no call to release them, so a TLS 1.3 connection continues on its two traffic
 // keys alone, as with kernel TLS. journal/gateway-density.md has the measurements.
@@ -52,9 +52,22 @@ type Conn struct {
 
 // Accept runs a server's handshake on transport. If config issues tickets, it needs explicit ticket keys.
 func Accept(transport net.Conn, config *tls.Config) (*Conn, error) {
+	return runHandshake(transport, config, false)
+}
+
+// Connect runs a client's handshake on transport. The client keeps no ticket of TLS 1.3.
+func Connect(transport net.Conn, config *tls.Config) (*Conn, error) {
+	return runHandshake(transport, config, true)
+}
+
+func runHandshake(transport net.Conn, config *tls.Config, isClient bool) (*Conn, error) {
 	var secrets trafficSecrets
 	adapter := &transportAdapter{Conn: transport, source: bufio.NewReaderSize(transport, readBytes)}
-	secured := tls.Server(adapter, withKeyLog(config, &secrets))
+	newConn := tls.Server
+	if isClient {
+		newConn = tls.Client
+	}
+	secured := newConn(adapter, withKeyLog(config, &secrets))
 	if err := secured.Handshake(); err != nil {
 		return nil, err
 	}
@@ -63,15 +76,12 @@ func Accept(transport net.Conn, config *tls.Config) (*Conn, error) {
 	c := &Conn{Conn: transport, Layer: &libraryLayer{secured, adapter}, state: secured.ConnectionState()}
 	var err error
 	if c.state.Version == tls.VersionTLS13 {
-		if c.Layer, err = newCompactLayer(c.state.CipherSuite, secrets, c.Layer); err != nil {
+		if c.Layer, err = newCompactLayer(c.state.CipherSuite, secrets, c.Layer, isClient); err != nil {
 			return nil, err
 		}
 	}
-	c.Unread, err = c.Layer.Open(nil, buffered)
-	if errors.Is(err, io.EOF) {
-		c.readErr, err = err, nil
-	}
-	return c, err
+	c.Unread, c.readErr = c.Layer.Open(nil, buffered)
+	return c, nil
 }
 
 // withKeyLog returns a copy of config that writes the secrets of one handshake to keyLog.
@@ -154,7 +164,7 @@ func (c *Conn) Close() error {
 }
 
 // transportAdapter is the net.Conn under a tls.Conn. During the handshake, no Read crosses the end of
-// a record, so crypto/tls buffers nothing that follows the client's Finished. Afterwards it works on memory.
+// a record, so crypto/tls buffers nothing that follows the peer's Finished. Afterwards it works on memory.
 type transportAdapter struct {
 	// Conn and source are nil after the handshake.
 	net.Conn
