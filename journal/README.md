@@ -90,6 +90,8 @@ then; [docs/](../docs) describes it as it is.
 - [50,000 rule changes a second on one machine](write-throughput.md)
 - [Flip: changing all 60,000 targets at once](flip.md)
 - [Gateway I/O: an event loop instead of a goroutine for each connection](gateway-io.md)
+- [More chargers for each gateway](gateway-density.md)
+- [A gateway's overload must end with its cause](gateway-overload.md)
 - [TLS resumption across gateways, and handshake admission](tls-resumption.md)
 - [Decoding and serving REST requests](rest-api.md)
 - [The write path of an api node](write-path.md)
