@@ -69,8 +69,8 @@ func (w *world) computeShares(fixedAmps map[*device]int32) map[*device]int32 {
 	activeRules, worst := append(w.listActiveRules(), w.listBudgets()...), w.computeWorstCaseBaseLoad()
 	present := w.site.computeLimits(&w.site.wiring, activeRules, w.computePresentBaseLoad(), worst)
 	later, rated := w.site.computeLimits(&overloaded, activeRules, worst, worst), w.site.computeLimits(&w.site.wiring, activeRules, worst, worst)
-	usesReadings := false
 	for depotIndex, circuits := range w.computeMaxBaseLoad() {
+		usesReadings := false
 		for index, phases := range circuits {
 			for phase, maxAmps := range phases {
 				headroom := &later.headroom[depotIndex][index][phase]
@@ -80,9 +80,9 @@ func (w *world) computeShares(fixedAmps map[*device]int32) map[*device]int32 {
 				usesReadings = usesReadings || present.headroom[depotIndex][index][phase] > *headroom
 			}
 		}
-	}
-	if !usesReadings {
-		later = present
+		if !usesReadings {
+			later.headroom[depotIndex] = present.headroom[depotIndex]
+		}
 	}
 	return w.allocateReference(later, w.getPresentOrder(), fixedAmps)
 }

@@ -285,7 +285,9 @@ func (w *world) runTakeoverWithSilentChargers() {
 		}
 	}
 	for _, m := range w.meters {
-		m.stoppedUntil = drawOne(w.scheduler, m.stoppedUntil, math.MaxInt64)
+		if m.stoppedUntil = drawOne(w.scheduler, m.stoppedUntil, math.MaxInt64); m.stoppedUntil > w.now && w.options.HasLeaseOverload {
+			w.allowStops() // A silent charger then really holds what the reading had freed.
+		}
 	}
 	for range 1 + w.random.IntN(2) {
 		w.runUntil(min(w.now+w.drawLogDuration(time.Millisecond, 15*time.Second), until))

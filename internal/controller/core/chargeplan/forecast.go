@@ -51,7 +51,7 @@ func (p *Planner) simulateSteps(isOrderOnly bool) []*progress {
 		}
 		p.plan.Load[stepIndex] = LoadInterval{
 			Start: p.convertToTime(current.startMinute), End: p.convertToTime(current.endMinute), ChargerWatts: wattMinutes / current.getMinutes(),
-			CapacityWatts: capacityWatts, BaseLoadWatts: p.getRootWatts(p.snapshot.BaseLoad),
+			CapacityWatts: capacityWatts, BaseLoadWatts: p.getBaseLoadWatts(),
 		}
 	}
 	return states
@@ -76,6 +76,14 @@ func (p *Planner) computeCapacityWatts(limits *policy.Limits) int64 {
 		}
 	}
 	return p.getRootWatts(limits.Caps) - p.getRootWatts(free)
+}
+
+// getBaseLoadWatts counts an export as 0, because the plan takes the present load for the whole night.
+func (p *Planner) getBaseLoadWatts() int64 {
+	if watts := p.snapshot.MeasuredBaseLoadWatts; watts != nil {
+		return max(*watts, 0)
+	}
+	return p.getRootWatts(p.snapshot.BaseLoad)
 }
 
 // getRootWatts returns the power of the root's counters, or 0 if they are not the layout's.

@@ -113,7 +113,7 @@ func (p *Planner) setPeakBudgets() (exists bool) {
 		}
 		budgetAmps += amps * p.getPhasesPerNetwork()
 	}
-	unusedWatts := min(max(p.snapshot.PeakWatts, 0), unlimitedBudget) - p.getRootWatts(p.snapshot.BaseLoad)
+	unusedWatts := min(max(p.snapshot.PeakWatts, 0), unlimitedBudget) - p.getBaseLoadWatts()
 	for index := range p.steps {
 		p.steps[index].budgetAmps = max(budgetAmps, unusedWatts/int64(p.snapshot.Layout.Voltage))
 	}

@@ -89,6 +89,9 @@ func TestPeakSpreadsTheLoad(t *testing.T) {
 
 	s.BaseLoad, s.PeakWatts = []unit.Amps{16}, 5*fullHourWh
 	assert.Equal(t, []unit.Amps{16, 16, 16, 16, 0, 0, 0, 0, 0, 0}, listFloors(computePlan(s)), "the peak so far is free")
+
+	s.MeasuredBaseLoadWatts = new(int64)
+	assert.Equal(t, []unit.Amps{16, 16, 16, 16, 16, 0, 0, 0, 0, 0}, listFloors(computePlan(s)), "the margin of a reading in watts adds nothing to the peak")
 }
 
 func TestOverloadSuspendsTheObjective(t *testing.T) {

@@ -44,6 +44,8 @@ type Snapshot struct {
 	LimitChanges []LimitChange
 	// BaseLoad is the present load other than chargers. Nil means none.
 	BaseLoad layout.Counters
+	// MeasuredBaseLoadWatts is nil unless a meter on the root has a power that differs from BaseLoad, which may include a margin.
+	MeasuredBaseLoadWatts *int64
 	// Sessions has the vehicles that demand current, and those that are expected.
 	Sessions []Session
 	// Completions has the sessions that recently reached their target. They calibrate the declared needs.

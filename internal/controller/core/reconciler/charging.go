@@ -10,6 +10,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/chargeplan"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/meter"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/roster"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
@@ -186,6 +187,9 @@ func (r *Reconciler) requestPlan(now unit.Instant) *roster.Input {
 	input := &roster.Input{
 		Now: planTime, Instant: now, Layout: r.layout, Items: c.items, Location: r.schedule.calendar.Location, PeakWatts: c.peakWatts, Previous: c.result,
 		Policy: r.policy.Clone(), Scheduled: r.schedule.rules.Clone(), Chargers: make([]roster.Charger, len(r.chargers)), IsIncomplete: !r.clock.IsKnown(),
+	}
+	if reading := r.meters.readings.Find(r.layout.Root); reading != nil && reading.State == meter.Valid {
+		input.MeasuredBaseLoadWatts = reading.NetWatts
 	}
 	c.hasOwnDeparture = false
 	for index := range r.chargers {

@@ -40,8 +40,9 @@ type Input struct {
 	Scheduled schedule.Rules
 	// Chargers is indexed like Layout.Chargers.
 	Chargers []Charger
-	// PeakWatts is as in a chargeplan.Snapshot.
-	PeakWatts int64
+	// These two are as in a chargeplan.Snapshot.
+	PeakWatts             int64
+	MeasuredBaseLoadWatts *int64
 	// IsIncomplete is set while chargers have yet to report their vehicles. The plan then has only the order.
 	IsIncomplete bool
 	// Previous is the depot's latest result, or nil.
@@ -153,7 +154,7 @@ func newDepot(input *Input) *depot {
 
 func (d *depot) buildSnapshot() *chargeplan.Snapshot {
 	s := &chargeplan.Snapshot{
-		Now: d.Now, Layout: d.Layout, BaseLoad: d.Policy.BaseLoad, PeakWatts: d.PeakWatts,
+		Now: d.Now, Layout: d.Layout, BaseLoad: d.Policy.BaseLoad, MeasuredBaseLoadWatts: d.MeasuredBaseLoadWatts, PeakWatts: d.PeakWatts,
 		Sessions: d.listSessions(), Completions: d.memory.listCompletions(), Objective: chargeplan.Objective(d.Items.GetSettings().GetObjective()),
 	}
 	if d.Previous != nil {

@@ -38,7 +38,7 @@ func (d *Depot) GetMeterPeriodMicros(circuitID string) int64 {
 
 // ValidateReading checks all of a reading that does not depend on the state.
 func ValidateReading(reading *wire.Reading) error {
-	if reading.GetIncludesChargers() && (len(reading.Estimate.GetAmps()) != topology.PhaseCount || slices.Min(reading.Estimate.Amps) < 0) {
+	if reading.GetIncludesChargers() && (len(reading.Estimate.GetAmps()) != topology.PhaseCount || slices.Min(reading.Estimate.Amps) < 0 || slices.Max(reading.Estimate.Amps) > topology.MaxCircuitAmps) {
 		return invalid.Errorf("includes_chargers", true, "needs the base load that the depot's owner estimates")
 	}
 	return reading.Validate()
