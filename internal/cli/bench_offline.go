@@ -22,7 +22,7 @@ func newBenchOfflineCommand() *cobra.Command {
 a new local cluster. Then cut their uplinks, or kill the store's majority.
 
 The exit code is 1 if a depot with an offline limit keeps under 95% of its current or of that limit, whichever is less.
-With --sites it is also 1 if a vehicle stops, or waits for current for over 1 s beside the settle time,
+With --sites it is 1 if a depot uses under 95% of what it could, or if a vehicle stops, or waits for current for over 1 s beside the settle time,
 although the offline limit has room for every vehicle's minimum.`,
 		Example: "  ampgrant bench offline --fault quorum",
 		Args:    cobra.NoArgs,
@@ -51,11 +51,11 @@ func runOfflineBench(command *cobra.Command, config offline.Config, hasSites, is
 	} else {
 		result, err = offline.Run(command.Context(), config)
 	}
-	if entries, _ := os.ReadDir(config.Directory); err != nil && len(entries) > 0 && command.Context().Err() == nil {
-		return fmt.Errorf("%w\nthe logs are in %s", err, config.Directory)
-	}
 	if err == nil {
 		err = printRunResult(command, result, isJSON)
+	}
+	if entries, _ := os.ReadDir(config.Directory); err != nil && len(entries) > 0 && command.Context().Err() == nil {
+		return fmt.Errorf("%w\nthe logs are in %s", err, config.Directory)
 	}
 	return errors.Join(err, os.RemoveAll(config.Directory))
 }

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"crypto/tls"
 	"errors"
 	"net/http"
 	"net/http/httptest"
@@ -244,4 +245,22 @@ func TestDevRunsSites(t *testing.T) {
 	var status client.DepotStatus
 	require.NoError(t, run.call(http.MethodGet, "/v1/depots/north/status", nil, &status))
 	assert.Equal(t, "site-north", status.Owner)
+}
+
+// The stores' methods are tested in their package. These servers refuse the handshake, and so every method.
+func TestControllersAndGatewaysRefuseTheKeyOfASite(t *testing.T) {
+	t.Parallel()
+	c := startSiteCluster(t, localcluster.Config{}, newSiteDepot("a"))
+	credentials, err := pki.Load(c.GetFiles().GetCredentialsPath(c.site.Name))
+	require.NoError(t, err)
+	for _, role := range []localcluster.Role{localcluster.RoleController, localcluster.RoleGateway} {
+		config := credentials.ClientConfig(pki.Role(role))
+		// Only the server's verdict is of interest.
+		config.InsecureSkipVerify, config.VerifyConnection = true, nil
+		connection, err := (&tls.Dialer{Config: config}).DialContext(newWaitContext(t), "tcp", c.GetNodes(role)[0].Address)
+		require.NoError(t, err)
+		_, err = connection.Read(make([]byte, 1))
+		assert.Regexp(t, "remote error: tls: (bad certificate|unknown certificate authority)", err, role)
+		connection.Close()
+	}
 }

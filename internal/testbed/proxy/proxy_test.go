@@ -1,9 +1,11 @@
 package proxy
 
 import (
+	"errors"
 	"io"
 	"net"
 	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -56,4 +58,32 @@ func TestBlockedLinkHoldsBackOneDirectionOfOneSource(t *testing.T) {
 	unblock()
 	assert.NoError(t, readByte(server, time.Minute))
 	assert.ErrorIs(t, readByte(server, time.Minute), io.EOF)
+}
+
+func TestDelayedDataKeepsItsOrderAndPrecedesTheClose(t *testing.T) {
+	const firstDelay = 100 * time.Millisecond
+	n := NewNetwork()
+	defer n.Close()
+	var delay atomic.Int64
+	delay.Store(int64(firstDelay))
+	drawn := make(chan struct{}, 100)
+	n.SetDelay([]Link{{From: "127.1.0.2", To: serverSource}}, func() time.Duration {
+		defer func() { drawn <- struct{}{} }()
+		return time.Duration(delay.Load())
+	})
+	client, server := connectThroughProxy(t, n, "127.1.0.2")
+	start := time.Now()
+	for _, value := range []byte{1, 2, 3} {
+		_, err := client.Write([]byte{value})
+		require.NoError(t, err)
+		<-drawn
+	}
+	delay.Store(0)
+	_, err := client.Write([]byte{4})
+	require.NoError(t, errors.Join(err, client.Close()))
+
+	received, err := io.ReadAll(server)
+	require.NoError(t, err)
+	assert.Equal(t, []byte{1, 2, 3, 4}, received)
+	assert.GreaterOrEqual(t, time.Since(start), firstDelay)
 }

@@ -26,9 +26,13 @@ type depot struct {
 	offlineAmps int32
 	// demands has 0 for an idle charger.
 	demands map[string]int32
-	// These two are for a run with sites: the chargers at which a vehicle has come or gone, and the latest that one has left.
-	hasChanged map[string]bool
-	vacatedID  string
+	// These are for a run with sites: the chargers at which a vehicle has come or gone, the latest
+	// that one has left, and the integral of getUsableAmps over the outage until usableUntil.
+	config           topology.Depot
+	hasChanged       map[string]bool
+	vacatedID        string
+	usableAmpSeconds float64
+	usableUntil      time.Time
 
 	// keptAmps is the lowest current during the outage. readyCount is from its end.
 	previousAmps, keptAmps int32
@@ -75,6 +79,27 @@ func (r *run) addDepot(config topology.Depot, c Configuration) topology.Depot {
 	if c.OfflinePercent > 0 {
 		config.OfflinePercent, added.offlineAmps = &c.OfflinePercent, added.offlineAmps*c.OfflinePercent/100
 	}
-	r.depots = append(r.depots, added)
+	added.config, r.depots = config, append(r.depots, added)
 	return config
+}
+
+// getUsableAmps returns the most that the present vehicles could draw through a circuit offline. All chargers have three phases.
+func (d *depot) getUsableAmps(circuit topology.Circuit) (amps int32) {
+	for _, child := range d.config.Circuits {
+		if child.Parent == circuit.ID {
+			amps += d.getUsableAmps(child)
+		}
+	}
+	for _, charger := range d.config.Chargers {
+		if charger.Circuit == circuit.ID {
+			amps += d.demands[charger.ID]
+		}
+	}
+	return min(amps, circuit.RatingAmps, d.offlineAmps)
+}
+
+// addUsableTime must precede each change of the demands.
+func (d *depot) addUsableTime(now time.Time) {
+	d.usableAmpSeconds += float64(d.getUsableAmps(d.config.Circuits[0])) * now.Sub(d.usableUntil).Seconds()
+	d.usableUntil = now
 }

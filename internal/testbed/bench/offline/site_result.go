@@ -28,7 +28,7 @@ type SiteResult struct {
 // SiteRow has the worst of the depots of one configuration.
 type SiteRow struct {
 	Configuration
-	// UtilizationPercent is the vehicles' mean current from 10 s into the outage, of their previous current or the offline limit, whichever is less.
+	// UtilizationPercent is the vehicles' mean current from 10 s into the outage, of what their demands, the ratings and the offline limit allow.
 	UtilizationPercent float64 `json:"utilization_percent"`
 	// HasRoom is false if the offline limit is too low for every vehicle's minimum, so that they must take turns.
 	HasRoom bool `json:"has_room"`
@@ -51,9 +51,9 @@ type chargerTrack struct {
 
 type depotFigures struct {
 	SiteRow
-	// previousAmps is the vehicles' current before the outage, and minAmps the sum of their minimums.
-	previousAmps, minAmps int32
-	ampSeconds            float64
+	// minAmps is the sum of the vehicles' minimums at the start of the outage.
+	minAmps    int32
+	ampSeconds float64
 }
 
 func getDraw(state *historypb.ChargerState) int32 {
@@ -63,7 +63,6 @@ func getDraw(state *historypb.ChargerState) int32 {
 // advance adds the time from the track's latest state until now.
 func (r *siteRun) advance(track *chargerTrack, now time.Time) {
 	if !track.time.After(r.outageStart) && now.After(r.outageStart) {
-		track.depot.previousAmps += getDraw(track.state)
 		track.depot.minAmps += min(track.state.GetDemandMaxAmps(), topology.DefaultMinAmps)
 	}
 	start := max(track.time.UnixNano(), r.outageStart.Add(siteOfflineDelay).UnixNano())
@@ -109,8 +108,8 @@ func (r *siteRun) buildSiteResult(historyDirectory string, report *verify.Report
 			result.Rows = append(result.Rows, SiteRow{Configuration: d.Configuration, UtilizationPercent: 100, HasRoom: true})
 		}
 		row, own := &result.Rows[len(result.Rows)-1], &figures[index]
-		meanAmps := own.ampSeconds / (r.OutageDuration - siteOfflineDelay).Seconds()
-		row.UtilizationPercent = min(row.UtilizationPercent, 100*meanAmps/float64(max(min(own.previousAmps, d.offlineAmps), 1)))
+		d.addUsableTime(r.outageEnd)
+		row.UtilizationPercent = min(row.UtilizationPercent, 100*own.ampSeconds/d.usableAmpSeconds)
 		row.HasRoom = row.HasRoom && own.minAmps <= d.offlineAmps
 		row.ArrivalCount, row.MaxArrivalMs, row.StopCount = row.ArrivalCount+own.ArrivalCount, max(row.MaxArrivalMs, own.MaxArrivalMs), row.StopCount+own.StopCount
 	}

@@ -122,6 +122,9 @@ func (r *siteRun) runSiteOutage(ctx context.Context) error {
 	r.Progress.Printf("starting an outage of the %s, for %v", r.Fault, r.OutageDuration)
 	r.outageStart = time.Now()
 	r.outageEnd = r.outageStart.Add(r.OutageDuration)
+	for _, d := range r.depots {
+		d.usableUntil = r.outageStart.Add(siteOfflineDelay)
+	}
 	return r.runFault(ctx, func() error {
 		delay := siteOfflineDelay
 		// The last arrival must get its current before the outage ends.
@@ -154,6 +157,7 @@ func selectArrivals(d *depot) []string {
 // toggleVehicles unplugs or plugs a vehicle at the selected chargers of each depot.
 func (r *siteRun) toggleVehicles(ctx context.Context, selectChargers func(*depot) []string) error {
 	for _, d := range r.depots {
+		d.addUsableTime(time.Now())
 		for _, id := range selectChargers(d) {
 			amps := r.maxAmps[id] - d.demands[id]
 			d.demands[id], d.hasChanged[id] = amps, true
