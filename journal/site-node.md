@@ -61,9 +61,15 @@ Refusing other depots' ids was the small part. These would have given it power o
 
 Its first form had one vehicle leave and another arrive every 10 s. Native arrivals waited 8 ms, but OCPP ones up to 31 s instead of 15. The plan first gave the arrival the departed vehicle's share.
 Six seconds later the gateway assumed a vehicle at that charger, whose queue was blocked by its stop. Only then were the neighbours cut, and the next departure took that cut back.
-Assuming the vehicle at once would save the 6 s, but would cost two more profiles at each departure online. The benchmark now keeps departures and arrivals apart.
+Assuming the vehicle at once would save the 6 s, but would cost two more profiles at each departure online.
 
-Those assumed vehicles are why OCPP depots reach 97 to 99% and not 100%, after three departures without a successor. Answering the stop from the site's memory would avoid them, and would lose
+With 10 s between a departure and the next arrival, two runs in four had a wait of 26 or 41 s. The charger's increase interval of 30 s had kept the assumed vehicle at 0 A, and its share
+had gone to another. The benchmark now leaves a charger vacant for 30 s, and has no departure within 20 s of an arrival.
+
+Its first utilization was that of the current before the outage. That counted a vacant charger as a loss, and gave native depots 95 to 96% where they lost nothing.
+Its first 25 s after the last repair, and then 40 s, were too short for OCPP depots to converge: two moves of current take two settle times and an increase interval.
+
+Those assumed vehicles are why OCPP depots reach 97 to 98% and not 100%, after three departures whose chargers stay vacant. Answering the stop from the site's memory would avoid them, and would lose
 billing messages in a crash.
 
 ## Not built

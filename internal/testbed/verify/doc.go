@@ -52,7 +52,7 @@
 //   - P5 fallback_minimum: A fallback is 0 A or at least the vehicle's minimum.
 //   - P5 offline_limits: No fallback rises so that those in force exceed an offline limit beside the
 //     maximum base load. For P4, an idle charger below such a limit may hold more than its target.
-//   - P5 fallback_raises: The fallback of a native charger below one rises at most 50 times in 24 h.
+//   - P5 fallback_raises: The fallback of a native charger below one rises at most 50 times in 24 h, except at a site.
 //   - P8 needless_stops: No grant or step stops a reachable vehicle that had room under the worst caps,
 //     demands and unreachable chargers' exposures of the last 5 s. Under a safety cap all exposures
 //     count. Near a fault they do too, and for 36 s. From 9 s into a fault, a site's offline limits count as caps.

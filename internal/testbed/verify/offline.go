@@ -85,9 +85,10 @@ func (c *depotChecker) checkOfflineLimits() {
 }
 
 // checkRaiseCount leaves out OCPP chargers, whose fallback also returns with a lost profile or an unset clock.
+// It leaves out sites too. They grant the configured fallback, which falls and returns with the limit, as without an offline limit.
 func (c *depotChecker) checkRaiseCount(config *charger, times []int64) {
 	last := len(times) - 1
-	if config.ocpp == nil && c.countCheck(checkFallbackRaises, last >= maxDailyRaiseCount && times[last]-times[last-maxDailyRaiseCount] < int64(24*time.Hour)) {
+	if config.ocpp == nil && !c.depot.hasSite && c.countCheck(checkFallbackRaises, last >= maxDailyRaiseCount && times[last]-times[last-maxDailyRaiseCount] < int64(24*time.Hour)) {
 		c.addViolation(checkFallbackRaises, times[last], "the fallback of charger %s rose more than %d times within 24 hours", config.id, maxDailyRaiseCount)
 	}
 }

@@ -27,9 +27,9 @@ const (
 	vacancyDuration = topology.DefaultOCPPMinIncreaseIntervalSeconds * time.Second
 	// arrivalDuration passes from there to the next departure. An earlier one makes the arrival wait for the departed vehicle's settle time instead.
 	arrivalDuration = ocppSettleTime + 5*time.Second
-	// finalDuration follows the last repair. An OCPP charger may repeat a waiting stop only after 17 s, its
-	// queue counts as empty 3 s later, and the current of its assumed vehicle is free after the settle time.
-	finalDuration = 25*time.Second + ocppSettleTime
+	// finalDuration follows the last repair. An OCPP charger may repeat a waiting stop only after 17 s, and its queue counts as empty 3 s later.
+	// Its assumed vehicle's current then takes a settle time to move, and a second move waits for an increase interval and another.
+	finalDuration = 25*time.Second + 2*ocppSettleTime + topology.DefaultOCPPMinIncreaseIntervalSeconds*time.Second
 )
 
 // flapDurations alternate between a working link and an outage, around siteOfflineDelay.
